@@ -1,0 +1,29 @@
+//go:build !linux
+
+package udp
+
+import "net"
+
+// batcher makes one system call a datagram.
+type batcher struct{ conn *net.UDPConn }
+
+func (b *batcher) init(conn *net.UDPConn) error {
+	b.conn = conn
+	return nil
+}
+
+func (b *batcher) read(batch []Datagram) (int, error) {
+	data := batch[0].Data[:cap(batch[0].Data)]
+	n, addr, err := b.conn.ReadFromUDPAddrPort(data)
+	if err != nil {
+		return 0, err
+	}
+	batch[0] = Datagram{unmap(addr), data[:n]}
+	return 1, nil
+}
+
+func (b *batcher) write(batch []Datagram) {
+	for _, d := range batch {
+		_, _ = b.conn.WriteToUDPAddrPort(d.Data, d.Addr)
+	}
+}

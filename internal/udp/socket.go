@@ -1,0 +1,40 @@
+package udp
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+)
+
+// bufferBytes is what a socket asks of the kernel, which may grant less.
+const bufferBytes = 4 << 20
+
+type socket struct {
+	*net.UDPConn
+	batcher
+}
+
+// Listen opens a kernel socket. The zero address means any port of any interface.
+func Listen(addr netip.AddrPort) (Socket, error) {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{UDPConn: conn}
+	if err := errors.Join(conn.SetReadBuffer(bufferBytes), conn.SetWriteBuffer(bufferBytes), s.init(conn)); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return s, nil
+}
+
+func (s *socket) Read(batch []Datagram) (int, error) { return s.read(batch) }
+
+func (s *socket) Write(batch []Datagram) { s.write(batch) }
+
+func (s *socket) LocalAddr() netip.AddrPort {
+	return unmap(s.UDPConn.LocalAddr().(*net.UDPAddr).AddrPort())
+}
+
+func unmap(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}

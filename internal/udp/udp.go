@@ -1,0 +1,29 @@
+// Package udp moves datagrams in batches.
+package udp
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Datagram is one packet and the peer that it came from or goes to.
+type Datagram struct {
+	Addr netip.AddrPort
+	Data []byte
+}
+
+// Socket is what links run over: a kernel socket, or something that wraps one.
+type Socket interface {
+	// Read waits for at least one datagram, and returns how many of batch it
+	// filled. It reads into each Data's full capacity and reslices it. Past the
+	// deadline it returns os.ErrDeadlineExceeded, and after Close, net.ErrClosed.
+	// One goroutine reads.
+	Read(batch []Datagram) (int, error)
+	// Write sends the datagrams without waiting for the network, drops any that
+	// it cannot send, and keeps no reference to them. Calls do not overlap.
+	Write(batch []Datagram)
+	// SetReadDeadline also applies to a Read in progress. Any goroutine may call it.
+	SetReadDeadline(time.Time) error
+	LocalAddr() netip.AddrPort
+	Close() error
+}
