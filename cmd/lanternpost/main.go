@@ -1,0 +1,35 @@
+// Command lanternpost runs every part of a Lanternpost network, and its clients.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands is the grammar. A command's Run method may ask for a context.Context,
+// which ends at the first SIGINT or SIGTERM, and a *slog.Logger.
+type commands struct {
+	LogLevel slog.Level `default:"info" help:"Least severe log lines to print: debug, info, warn or error."`
+
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+func main() {
+	var cli commands
+	parsed := kong.Parse(&cli,
+		kong.Name("lanternpost"),
+		kong.Description("An anonymity relay network for secure messaging."),
+		kong.ShortUsageOnError(),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // so that a second signal ends the process at once
+	parsed.BindTo(ctx, (*context.Context)(nil))
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cli.LogLevel}))
+	parsed.FatalIfErrorf(parsed.Run(logger))
+}
