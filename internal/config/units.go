@@ -41,7 +41,7 @@ const quantity = `(?i)^(\d{1,19}(?:\.\d{1,12})?)[\s\pZ]*([kmgt]i?)?`
 var (
 	ratePattern = regexp.MustCompile(quantity + `(bits?|bytes?|b)(/s|/sec|ps)?$`)
 	sizePattern = regexp.MustCompile(quantity + `(?:bytes?|b)$`)
-	daysPattern = regexp.MustCompile(`^(\d{1,5})d(.*)$`)
+	daysPattern = regexp.MustCompile(`^(\d{1,6})d(.*)$`)
 )
 
 // UnmarshalText implements encoding.TextUnmarshaler.
