@@ -1,0 +1,134 @@
+// Package cell defines the unit that links carry, and the pool and the queue
+// that hold cells without allocating.
+package cell
+
+import "encoding/binary"
+
+const (
+	// HeaderSize covers the circuit, the kind, the class and the length.
+	HeaderSize = 6
+	// MaxBody is the body of a cell that fills a packet.
+	MaxBody = 1344
+	// Footprint is the memory that one cell takes.
+	Footprint = 1408
+
+	headroom = 16 // for the counters and the route that go in front of a body
+	tailroom = 16 // for a tag
+)
+
+// Kind says what a cell's body is. The values are part of the protocol.
+type Kind uint8
+
+const (
+	// Ping asks for a link acknowledgement.
+	Ping Kind = iota
+	// Challenge is sent to a peer's new address, which must return it as a Response.
+	Challenge
+	// Response returns a Challenge.
+	Response
+	// Bye closes the link.
+	Bye
+	// Extend asks an entry for a leg.
+	Extend
+	// Create asks a middle for a leg.
+	Create
+	// Created is the middle's sealed answer.
+	Created
+	// Join attaches a leg to an exit.
+	Join
+	// Joined is the exit's sealed answer.
+	Joined
+	// Data carries an end-to-end frame.
+	Data
+	// Notice carries what a middle has sealed for the client, other than data.
+	Notice
+	// LegDown tells a client that the entry refused or lost a leg.
+	LegDown
+	// Destroy ends a circuit or a leg on one link, with a reason.
+	Destroy
+	// Mirror carries a frame of a client's directory stream with its entry.
+	Mirror
+	// Echo is returned as it is, to measure a relay.
+	Echo
+)
+
+// Cell is a message on one circuit of one link. It has one owner at a time.
+type Cell struct {
+	next    *Cell
+	Circuit uint32
+	Kind    Kind
+	// Bulk cells wait behind quiet ones.
+	Bulk bool
+	// Losses counts how often the current link has lost the cell.
+	Losses uint8
+	// Route is how the entry or exit chose the cell's leg, kept so that it can
+	// choose again. It is not sent. Zero means that the cell cannot move.
+	Route      [3]byte
+	start, end uint16
+	buffer     [headroom + MaxBody + tailroom]byte
+}
+
+// Body returns the body. Its capacity extends to the end of the cell.
+func (c *Cell) Body() []byte { return c.buffer[c.start:c.end] }
+
+// Len returns the body's length.
+func (c *Cell) Len() int { return int(c.end - c.start) }
+
+// Resize sets the body's length and returns the body.
+func (c *Cell) Resize(n int) []byte {
+	c.end = c.start + uint16(n)
+	return c.Body()
+}
+
+// Append extends the body with data.
+func (c *Cell) Append(data ...byte) *Cell {
+	copy(c.Resize(c.Len() + len(data))[c.Len()-len(data):], data)
+	return c
+}
+
+// Prepend extends the body by n bytes at the front, and returns them.
+func (c *Cell) Prepend(n int) []byte {
+	c.start -= uint16(n)
+	return c.Body()[:n]
+}
+
+// Strip removes the body's first n bytes and returns them.
+func (c *Cell) Strip(n int) []byte {
+	front := c.Body()[:n]
+	c.start += uint16(n)
+	return front
+}
+
+// WireSize is the room that the cell takes in a packet.
+func (c *Cell) WireSize() int { return HeaderSize + c.Len() }
+
+const (
+	kindShift  = 12
+	bulkBit    = 1 << 11
+	lengthMask = bulkBit - 1
+)
+
+// Encode appends the cell to a packet.
+func (c *Cell) Encode(packet []byte) []byte {
+	bits := uint16(c.Kind)<<kindShift | uint16(c.Len())
+	if c.Bulk {
+		bits |= bulkBit
+	}
+	packet = binary.BigEndian.AppendUint32(packet, c.Circuit)
+	return append(binary.BigEndian.AppendUint16(packet, bits), c.Body()...)
+}
+
+// Decode takes the first cell of packet. It returns nil if that is malformed.
+func (p *Pool) Decode(packet []byte) (c *Cell, rest []byte) {
+	if len(packet) < HeaderSize {
+		return nil, nil
+	}
+	bits := binary.BigEndian.Uint16(packet[4:])
+	end := HeaderSize + int(bits&lengthMask)
+	if end > len(packet) || end > HeaderSize+MaxBody {
+		return nil, nil
+	}
+	c = p.New(Kind(bits>>kindShift), binary.BigEndian.Uint32(packet))
+	c.Bulk = bits&bulkBit != 0
+	return c.Append(packet[HeaderSize:end]...), packet[end:]
+}

@@ -1,0 +1,106 @@
+package cell
+
+import "sync"
+
+var spare = sync.Pool{New: func() any { return new(Cell) }}
+
+// Pool hands out one node's cells and counts them against its memory budget.
+// It is not safe for concurrent use.
+type Pool struct {
+	// Limit is the budget, in cells. New ignores it; those who hold cells for a
+	// peer ask Allowance first.
+	Limit int
+	inUse int
+}
+
+// New returns a cell with an empty body.
+func (p *Pool) New(kind Kind, circuit uint32) *Cell {
+	p.inUse++
+	c := spare.Get().(*Cell)
+	c.next, c.Circuit, c.Kind, c.Bulk, c.Losses, c.Route = nil, circuit, kind, false, 0, [3]byte{}
+	c.start, c.end = headroom, headroom
+	return c
+}
+
+// Clone returns a copy of c.
+func (p *Pool) Clone(c *Cell) *Cell {
+	twin := p.New(c.Kind, c.Circuit)
+	twin.Bulk, twin.Route, twin.start, twin.end = c.Bulk, c.Route, c.start, c.end
+	copy(twin.Body(), c.Body())
+	return twin
+}
+
+// Free takes a cell back.
+func (p *Pool) Free(c *Cell) {
+	if c.start > c.end {
+		panic("cell: freed twice")
+	}
+	p.inUse--
+	c.start, c.end = 1, 0
+	spare.Put(c)
+}
+
+// FreeAll empties a queue.
+func (p *Pool) FreeAll(q *FIFO) {
+	for q.Len() > 0 {
+		p.Free(q.Pop())
+	}
+}
+
+// InUse returns the number of cells handed out.
+func (p *Pool) InUse() int { return p.inUse }
+
+// Reserve is how many cells any holder may have, however short memory is.
+const Reserve = 4
+
+// Allowance is how many cells one holder may have now: a fraction of what is
+// free. Greedy holders thus stop short of the limit, and leave room for others.
+func (p *Pool) Allowance() int { return max((p.Limit-p.inUse)/16, Reserve) }
+
+// FIFO is a queue of cells, linked through the cells. The zero value is empty.
+type FIFO struct {
+	head, tail *Cell
+	size       int32
+}
+
+// Len returns the number of cells.
+func (q *FIFO) Len() int { return int(q.size) }
+
+// Front returns the first cell, or nil.
+func (q *FIFO) Front() *Cell { return q.head }
+
+// Push adds a cell at the back.
+func (q *FIFO) Push(c *Cell) {
+	c.next = nil
+	if q.size++; q.head == nil {
+		q.head = c
+	} else {
+		q.tail.next = c
+	}
+	q.tail = c
+}
+
+// PushFront adds a cell at the front.
+func (q *FIFO) PushFront(c *Cell) {
+	if q.size++; q.head == nil {
+		q.tail = c
+	}
+	c.next, q.head = q.head, c
+}
+
+// Pop removes the first cell, which must exist.
+func (q *FIFO) Pop() *Cell {
+	c := q.head
+	if q.size--; q.size == 0 {
+		q.tail = nil
+	}
+	q.head, c.next = c.next, nil
+	return c
+}
+
+// All yields the cells in order.
+func (q *FIFO) All(yield func(*Cell) bool) {
+	for c := q.head; c != nil && yield(c); {
+		c = c.next
+	}
+}

@@ -1,0 +1,63 @@
+package pace
+
+import (
+	"time"
+
+	"lanternpost/internal/clock"
+)
+
+const (
+	limiterPeriod = 100 * time.Millisecond
+	// A queue that every packet of a period met is in the node's own access link.
+	standingQueue = 25 * time.Millisecond
+	minSamples    = 4
+	minRate       = 16 << 10
+	// guessedRate is where a node that has no bandwidth setting starts.
+	guessedRate = 20e6 / 8
+)
+
+// Limiter follows what one direction of a node's access link really carries,
+// which may be less than its setting.
+type Limiter struct {
+	ceiling, rate float64
+	since         clock.Time
+	bytes         int
+	samples       int
+	leastQueue    time.Duration
+}
+
+// SetCeiling sets the most that Rate returns. Zero means that it is unknown.
+func (l *Limiter) SetCeiling(rate float64) {
+	l.ceiling, l.rate = rate, rate
+	if rate == 0 {
+		l.rate = guessedRate
+	}
+}
+
+// Rate returns the current estimate.
+func (l *Limiter) Rate() float64 { return l.rate }
+
+// Carried counts bytes that crossed the link.
+func (l *Limiter) Carried(n int) { l.bytes += n }
+
+// Observe takes the queueing delay that one packet met.
+func (l *Limiter) Observe(now clock.Time, queue time.Duration) {
+	if l.samples == 0 || queue < l.leastQueue {
+		l.leastQueue = queue
+	}
+	l.samples++
+	elapsed := now - l.since
+	if elapsed < limiterPeriod || l.samples < minSamples {
+		return
+	}
+	carried := float64(l.bytes) / elapsed.Seconds()
+	switch {
+	case l.leastQueue > standingQueue && elapsed < 10*limiterPeriod:
+		l.rate = max(min(l.rate, 0.95*carried), l.rate/2, minRate)
+	case l.ceiling > 0:
+		l.rate = min(l.rate*(1+elapsed.Seconds()), l.ceiling)
+	case carried > l.rate/2:
+		l.rate *= 1.25
+	}
+	l.since, l.bytes, l.samples = now, 0, 0
+}

@@ -1,0 +1,72 @@
+// Package reason names the ways in which a circuit is refused or ends.
+package reason
+
+import (
+	"fmt"
+	"time"
+)
+
+// Code is a reason as it travels on the wire. The zero value means success.
+type Code uint8
+
+// The values are part of the protocol.
+const (
+	None Code = iota
+	Overloaded
+	Draining
+	NotAllowed
+	Unreachable
+	StaleEpoch
+	EntryLost
+	ExitLost
+	PathLost
+	Reset
+	Closed
+	Expired
+	NoPath
+	Protocol
+	Silent
+	Unknown
+)
+
+var texts = [...]string{
+	None:        "no error",
+	Overloaded:  "a relay is overloaded",
+	Draining:    "a relay is shutting down",
+	NotAllowed:  "the network does not allow this destination",
+	Unreachable: "the exit cannot reach the destination",
+	StaleEpoch:  "the consensus is out of date",
+	EntryLost:   "the entry relay does not answer",
+	ExitLost:    "the exit relay does not answer",
+	PathLost:    "no middle relay answers",
+	Reset:       "the other end reset the connection",
+	Closed:      "closed",
+	Expired:     "the circuit expired",
+	NoPath:      "the consensus offers no path",
+	Protocol:    "a peer broke the protocol",
+	Silent:      "the peer fell silent",
+	Unknown:     "the relay does not know this circuit",
+}
+
+func (c Code) Error() string {
+	if int(c) < len(texts) {
+		return texts[c]
+	}
+	return fmt.Sprintf("reason %d", uint8(c))
+}
+
+// Error is a reason with advice on when to try again.
+type Error struct {
+	Code       Code
+	RetryAfter time.Duration // zero if the relay gave none
+}
+
+func (e *Error) Error() string {
+	if e.RetryAfter > 0 {
+		return fmt.Sprintf("%v; retry in %v", e.Code, e.RetryAfter.Round(100*time.Millisecond))
+	}
+	return e.Code.Error()
+}
+
+// Unwrap lets errors.Is match the Code.
+func (e *Error) Unwrap() error { return e.Code }
