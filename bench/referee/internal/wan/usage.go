@@ -1,0 +1,41 @@
+package wan
+
+import (
+	"time"
+
+	"lanternpost/internal/netem"
+	"lanternpost/internal/stats"
+)
+
+// Usage describes the network over one period.
+type Usage struct {
+	Links []netem.Usage
+
+	// PickupP99 bounds how long packets lay unread in a device. DeliveryP99 is
+	// how long after their due time they were handed over.
+	PickupP99, DeliveryP99 time.Duration
+	// UnplannedDrops counts packets lost through the emulator's own fault.
+	UnplannedDrops int64
+}
+
+// TakeUsage returns the usage since its last call.
+func (n *Network) TakeUsage() (Usage, error) {
+	var u Usage
+	var pickup, delivery stats.Histogram
+	for _, w := range n.workers {
+		w.pickupLateness.Drain(&pickup)
+		w.deliveryLateness.Drain(&delivery)
+		u.UnplannedDrops += w.failedWrites.Swap(0)
+	}
+	u.PickupP99, u.DeliveryP99 = pickup.Quantile(0.99), delivery.Quantile(0.99)
+	for _, h := range n.hosts {
+		u.Links = append(u.Links, netem.Usage{Up: h.up.TakeCounters(), Down: h.down.TakeCounters()})
+		var drops int64
+		if err := h.namespace.Do(func() (err error) { drops, err = kernelDrops(); return err }); err != nil {
+			return u, err
+		}
+		u.UnplannedDrops += drops - h.kernelDrops
+		h.kernelDrops = drops
+	}
+	return u, nil
+}

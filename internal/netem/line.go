@@ -1,0 +1,123 @@
+// Package netem emulates a host's access link: a rate cap each way, a finite buffer,
+// delay, loss, reordering and cuts. Line is the model. Link puts a process's sockets
+// behind a pair of lines, without root.
+package netem
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// A line's buffer holds bufferTime at its cap, and at least minBufferBytes.
+const (
+	bufferTime     = 100 * time.Millisecond
+	minBufferBytes = 32 << 10
+)
+
+// Counters describes one direction of a link. Bytes are IP bytes.
+type Counters struct {
+	Packets     int64 `json:"packets"`
+	Bytes       int64 `json:"bytes"`
+	BufferDrops int64 `json:"buffer_drops"`
+	RandomDrops int64 `json:"random_drops"`
+	CutDrops    int64 `json:"cut_drops"`
+}
+
+func (c *Counters) add(d Counters) {
+	c.Packets += d.Packets
+	c.Bytes += d.Bytes
+	c.BufferDrops += d.BufferDrops
+	c.RandomDrops += d.RandomDrops
+	c.CutDrops += d.CutDrops
+}
+
+// Usage is what one host sent and received.
+type Usage struct {
+	Up   Counters `json:"up"`
+	Down Counters `json:"down"`
+}
+
+// Add adds other's counts.
+func (u *Usage) Add(other Usage) {
+	u.Up.add(other.Up)
+	u.Down.add(other.Down)
+}
+
+// Line is one direction of a host's link: a drop-tail FIFO drained at a fixed
+// rate, then random loss. It keeps no packets, only the time it will fall idle.
+// It is safe for concurrent use.
+type Line struct {
+	mu             sync.Mutex
+	bytesPerSecond float64
+	loss           float64
+	cut            bool
+	idleAt         time.Duration
+	counters       Counters
+}
+
+// NewLine returns an idle line.
+func NewLine(mbit, lossPercent float64) *Line {
+	l := &Line{}
+	l.SetRate(mbit)
+	l.SetLoss(lossPercent)
+	return l
+}
+
+// Admit offers the line a packet at time at, and returns when its last byte leaves.
+func (l *Line) Admit(at time.Duration, size int) (leaves time.Duration, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cut {
+		l.counters.CutDrops++
+		return 0, false
+	}
+	queued := (max(at, l.idleAt) - at).Seconds() * l.bytesPerSecond
+	if queued+float64(size) > max(bufferTime.Seconds()*l.bytesPerSecond, minBufferBytes) {
+		l.counters.BufferDrops++
+		return 0, false
+	}
+	l.occupy(at, 1, size)
+	if l.loss > 0 && rand.Float64() < l.loss {
+		l.counters.RandomDrops++
+		return 0, false
+	}
+	return l.idleAt, true
+}
+
+func (l *Line) occupy(at time.Duration, packets, size int) {
+	// At least a nanosecond each, so that times alone keep packets in order.
+	l.idleAt = max(at, l.idleAt) + max(1, time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second)))
+	l.counters.Packets += int64(packets)
+	l.counters.Bytes += int64(size)
+}
+
+// SetRate applies to packets admitted from now on.
+func (l *Line) SetRate(mbit float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bytesPerSecond = mbit * 1e6 / 8
+}
+
+// SetLoss sets the share of packets lost at random.
+func (l *Line) SetLoss(percent float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.loss = percent / 100
+}
+
+// SetCut starts or stops dropping every packet.
+func (l *Line) SetCut(cut bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cut = cut
+}
+
+// TakeCounters returns the counts since its last call.
+func (l *Line) TakeCounters() Counters {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := l.counters
+	l.counters = Counters{}
+	return c
+}

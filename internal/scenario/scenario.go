@@ -1,0 +1,168 @@
+// Package scenario reads and writes the folder format described in docs/scenarios.md.
+package scenario
+
+import (
+	"slices"
+	"time"
+)
+
+// Kind is a host's role.
+type Kind string
+
+// The kinds of host.
+const (
+	Authority   Kind = "authority"
+	Relay       Kind = "relay"
+	Client      Kind = "client"
+	Destination Kind = "destination"
+)
+
+// Action is what a fault does to a host.
+type Action string
+
+// The actions that need no knowledge of the system.
+const (
+	Kill    Action = "kill"
+	Restart Action = "restart"
+	Pause   Action = "pause"
+	Resume  Action = "resume"
+	Cut     Action = "cut"
+	Heal    Action = "heal"
+	Cap     Action = "cap"
+)
+
+// The actions that only the testnet takes.
+const (
+	CutIn   Action = "cut-in"  // drop what the host receives
+	CutOut  Action = "cut-out" // drop what the host sends
+	Loss    Action = "loss"
+	Reorder Action = "reorder"
+	Backup  Action = "backup"  // copy the host's disk
+	Restore Action = "restore" // restart on the last backup
+	Wipe    Action = "wipe"    // restart with nothing but keys and configuration
+)
+
+// TestnetActions lists the actions that only the testnet takes.
+var TestnetActions = []Action{CutIn, CutOut, Loss, Reorder, Backup, Restore, Wipe}
+
+// SmallLimit is the most bytes a small message, or its reply, may have.
+const SmallLimit = 4096
+
+// Scenario is a network, its traffic and its faults.
+// Rows refer to hosts and streams by their index.
+type Scenario struct {
+	Hosts   []Host
+	Delays  []Delay
+	Streams []Stream
+	Sends   []Send
+	Faults  []Fault
+}
+
+// Host is one machine and its link.
+type Host struct {
+	Name        string
+	Kind        Kind
+	Mbit        float64
+	Region      string
+	LossPercent float64
+	Entry, Exit bool
+}
+
+// Delay is the one-way delay between two regions.
+type Delay struct {
+	From, To string
+	OneWay   time.Duration
+}
+
+// Stream is one ordered connection from a user to a destination.
+type Stream struct {
+	Name, User          string
+	Client, Destination int
+	OpensAt             time.Duration
+}
+
+// Cold reports whether the stream opens during the measured run.
+func (s Stream) Cold() bool { return s.OpensAt > 0 }
+
+// Send is one message.
+type Send struct {
+	At                time.Duration
+	Stream            int
+	Bytes, ReplyBytes int
+}
+
+// Small reports whether the message is small in both directions.
+func (s Send) Small() bool { return s.Bytes <= SmallLimit && s.ReplyBytes <= SmallLimit }
+
+// Payload is the message's size plus its reply's.
+func (s Send) Payload() int { return s.Bytes + s.ReplyBytes }
+
+// Fault is one scheduled event. Value is Mbit/s for Cap, and percent for Loss and Reorder.
+type Fault struct {
+	At     time.Duration
+	Action Action
+	Host   int
+	Value  float64
+}
+
+// Duration is the time of the last send.
+func (s *Scenario) Duration() time.Duration {
+	if len(s.Sends) == 0 {
+		return 0
+	}
+	return s.Sends[len(s.Sends)-1].At
+}
+
+// Regions lists the hosts' regions, each once.
+func (s *Scenario) Regions() []string {
+	var regions []string
+	for _, h := range s.Hosts {
+		if !slices.Contains(regions, h.Region) {
+			regions = append(regions, h.Region)
+		}
+	}
+	return regions
+}
+
+// OfKind returns the indexes of the hosts of one kind.
+func (s *Scenario) OfKind(kind Kind) []int {
+	var indexes []int
+	for i, h := range s.Hosts {
+		if h.Kind == kind {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// OneWay returns the delay between two regions, and whether it is listed.
+func (s *Scenario) OneWay(a, b string) (time.Duration, bool) {
+	for _, d := range s.Delays {
+		if d.From == a && d.To == b || d.From == b && d.To == a {
+			return d.OneWay, true
+		}
+	}
+	return 0, false
+}
+
+// BottleneckMbit is the most payload that three-relay paths could carry with no
+// overhead: the capacity of the scarcest position, each relay counted once.
+func (s *Scenario) BottleneckMbit() float64 {
+	var all, entry, exit, either float64
+	for _, h := range s.Hosts {
+		if h.Kind != Relay {
+			continue
+		}
+		all += h.Mbit
+		if h.Entry {
+			entry += h.Mbit
+		}
+		if h.Exit {
+			exit += h.Mbit
+		}
+		if h.Entry || h.Exit {
+			either += h.Mbit
+		}
+	}
+	return min(entry, exit, either/2, all/3)
+}

@@ -1,0 +1,48 @@
+package scenario
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+)
+
+const hostColumns = "name,kind,mbit,region,loss_percent,entry,exit"
+
+// Write stores the scenario in dir, which it creates if needed.
+func (s *Scenario) Write(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return errors.Join(
+		writeTable(filepath.Join(dir, "hosts.csv"), hostColumns, s.Hosts, formatHost),
+		writeTable(filepath.Join(dir, "delays.csv"), "from,to,one_way_ms", s.Delays, func(d Delay) []string {
+			return []string{d.From, d.To, formatMillis(d.OneWay)}
+		}),
+		writeTable(filepath.Join(dir, "streams.csv"), "stream,user,client,destination,opens_at_ms", s.Streams, func(t Stream) []string {
+			return []string{t.Name, t.User, s.Hosts[t.Client].Name, s.Hosts[t.Destination].Name, formatMillis(t.OpensAt)}
+		}),
+		writeTable(filepath.Join(dir, "sends.csv"), "at_ms,stream,bytes,reply_bytes", s.Sends, func(m Send) []string {
+			return []string{formatMillis(m.At), s.Streams[m.Stream].Name, strconv.Itoa(m.Bytes), strconv.Itoa(m.ReplyBytes)}
+		}),
+		writeTable(filepath.Join(dir, "faults.csv"), "at_ms,action,host,value", s.Faults, func(f Fault) []string {
+			value := ""
+			if f.Action == Cap || f.Action == Loss || f.Action == Reorder {
+				value = formatNumber(f.Value)
+			}
+			return []string{formatMillis(f.At), string(f.Action), s.Hosts[f.Host].Name, value}
+		}),
+	)
+}
+
+func formatHost(h Host) []string {
+	yesNo := map[bool]string{true: "yes", false: "no"}
+	return []string{h.Name, string(h.Kind), formatNumber(h.Mbit), h.Region, formatNumber(h.LossPercent), yesNo[h.Entry], yesNo[h.Exit]}
+}
+
+func formatNumber(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }
+
+func formatMillis(d time.Duration) string {
+	return formatNumber(float64(d) / float64(time.Millisecond))
+}
