@@ -1,0 +1,111 @@
+package consensus
+
+import (
+	"bytes"
+	"compress/flate"
+	"errors"
+	"io"
+)
+
+// ErrWrongBase means that a difference was made from another document.
+var ErrWrongBase = errors.New("consensus difference is for another document")
+
+// A difference has one byte of these for each relay of its base. The lowest
+// three bits stand for the relay's numbers.
+const (
+	changedKey = 1 << (3 + iota)
+	changedPlace
+	removed
+)
+
+// Diff encodes target as its difference from base, which may be any document.
+func Diff(base, target *Document) []byte {
+	changes := make([]byte, len(base.Relays))
+	var values, added []byte
+	for i := range base.Relays {
+		old := &base.Relays[i]
+		now := target.Lookup(old.ID)
+		if now == nil {
+			changes[i] = removed
+			continue
+		}
+		for bit, n := range now.numbers() {
+			if delta := int32(*n) - int32(*old.numbers()[bit]); delta != 0 {
+				changes[i] |= 1 << bit
+				values = appendNumber(values, uint32(delta<<1^delta>>31))
+			}
+		}
+		if now.OnionKey != old.OnionKey {
+			changes[i] |= changedKey
+			values = append(values, now.OnionKey[:]...)
+		}
+		if place := appendPlace(nil, now); !bytes.Equal(place, appendPlace(nil, old)) {
+			changes[i] |= changedPlace
+			values = append(values, place...)
+		}
+	}
+	count := 0
+	for i := range target.Relays {
+		if r := &target.Relays[i]; base.Lookup(r.ID) == nil {
+			added = appendRelay(added, r)
+			count++
+		}
+	}
+
+	hash := base.Hash()
+	out := bytes.NewBuffer(append([]byte{formatVersion}, hash[:]...))
+	// Neither a valid level nor writing to memory can fail. Flushing gives each part its own code table.
+	compressor, _ := flate.NewWriter(out, flate.DefaultCompression)
+	for _, part := range [][]byte{target.appendHead(nil), changes, values, append(appendNumber(nil, count), added...)} {
+		_, _ = compressor.Write(part)
+		_ = compressor.Flush()
+	}
+	_ = compressor.Close()
+	return out.Bytes()
+}
+
+// ApplyDiff returns the valid document that a difference makes of base. It
+// does not check signatures.
+func ApplyDiff(base *Document, diff []byte) (*Document, error) {
+	r := reader{rest: diff}
+	version, hash := r.byte(), Hash(r.take(len(Hash{})))
+	if r.err != nil || version != formatVersion {
+		return nil, malformed("not a difference of version %d", formatVersion)
+	}
+	if hash != base.Hash() {
+		return nil, ErrWrongBase
+	}
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(r.rest)), MaxEncodedSize+1))
+	if err != nil || len(plain) > MaxEncodedSize {
+		return nil, malformed("difference is damaged or over %d bytes", MaxEncodedSize)
+	}
+
+	r = reader{rest: plain}
+	d := r.head()
+	kept := make([]Relay, 0, len(base.Relays))
+	for i, change := range r.take(len(base.Relays)) {
+		if change&removed == 0 {
+			kept = append(kept, base.Relays[i])
+			r.change(&kept[len(kept)-1], change)
+		}
+	}
+	added := r.relays()
+	d.Relays = append(append(make([]Relay, 0, len(kept)+len(added)), kept...), added...)
+	SortRelays(d.Relays)
+	return r.finish(d)
+}
+
+func (r *reader) change(relay *Relay, change byte) {
+	for bit, n := range relay.numbers() {
+		if change&(1<<bit) != 0 {
+			zigzag := r.number(2 * MaxWeight)
+			*n += zigzag>>1 ^ -(zigzag & 1)
+		}
+	}
+	if change&changedKey != 0 {
+		copy(relay.OnionKey[:], r.take(32))
+	}
+	if change&changedPlace != 0 {
+		r.place(relay)
+	}
+}
