@@ -1,0 +1,80 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Runs is a sequence of message numbers, in the order seen, kept as runs of
+// consecutive numbers. A healthy stream's whole history is one run.
+type Runs [][2]uint32
+
+// Append adds one number at the end.
+func (r *Runs) Append(number uint32) {
+	if last := len(*r) - 1; last >= 0 && number > 0 && (*r)[last][1] == number-1 {
+		(*r)[last][1] = number
+		return
+	}
+	*r = append(*r, [2]uint32{number, number})
+}
+
+// Len counts the numbers, repeats included.
+func (r Runs) Len() (n int) {
+	for _, run := range r {
+		n += int(run[1]-run[0]) + 1
+	}
+	return n
+}
+
+// Set returns the numbers in rising order, each once.
+func (r Runs) Set() (set Runs) {
+	for _, run := range slices.SortedFunc(slices.Values(r), func(a, b [2]uint32) int { return cmp.Compare(a[0], b[0]) }) {
+		if last := len(set) - 1; last >= 0 && uint64(run[0]) <= uint64(set[last][1])+1 {
+			set[last][1] = max(set[last][1], run[1])
+		} else {
+			set = append(set, run)
+		}
+	}
+	return set
+}
+
+// Without returns the set of the numbers that other lacks.
+func (r Runs) Without(other Runs) (rest Runs) {
+	other = other.Set()
+	for _, run := range r.Set() {
+		from, to := uint64(run[0]), uint64(run[1])
+		for _, hole := range other {
+			if uint64(hole[1]) < from || uint64(hole[0]) > to {
+				continue
+			}
+			if uint64(hole[0]) > from {
+				rest = append(rest, [2]uint32{uint32(from), hole[0] - 1})
+			}
+			from = uint64(hole[1]) + 1
+		}
+		if from <= to {
+			rest = append(rest, [2]uint32{uint32(from), uint32(to)})
+		}
+	}
+	return rest
+}
+
+// repeats counts the numbers that had been seen before.
+func (r Runs) repeats() int { return r.Len() - r.Set().Len() }
+
+// late returns the numbers first seen after a higher one.
+func (r Runs) late() (late Runs) {
+	for i, run := range r {
+		late = append(late, Runs{run}.Without(r[:i]).below(r[:i])...)
+	}
+	return late
+}
+
+// below returns the set of the numbers under the highest in other.
+func (r Runs) below(other Runs) Runs {
+	var highest uint32
+	for _, run := range other {
+		highest = max(highest, run[1])
+	}
+	return r.Without(Runs{{highest, ^uint32(0)}})
+}
