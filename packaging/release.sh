@@ -1,0 +1,25 @@
+#!/bin/sh
+# Builds release archives and their checksums into dist/, or into $DIST.
+# Usage: packaging/release.sh VERSION [OS/ARCH ...]
+set -eu
+cd "$(dirname "$0")/.."
+
+version=${1:?usage: packaging/release.sh VERSION [OS/ARCH ...]}
+shift
+[ $# -gt 0 ] || set -- linux/amd64 linux/arm64 darwin/arm64 windows/amd64
+dist=${DIST:-dist}
+stage=$(mktemp -d)
+trap 'rm -rf "$stage"' EXIT
+mkdir -p "$dist"
+
+for target; do
+	name=lanternpost-$version-${target%/*}-${target#*/}
+	mkdir "$stage/$name"
+	CGO_ENABLED=0 GOOS=${target%/*} GOARCH=${target#*/} go build -trimpath \
+		-ldflags "-s -w -X main.release=$version" -o "$stage/$name/" ./cmd/lanternpost
+	cp -R README.md CHANGELOG.md docs packaging/lanternpost-relay.service "$stage/$name"
+	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
+	echo "$dist/$name.tar.gz"
+done
+cd "$dist"
+sha256sum lanternpost-"$version"-*.tar.gz >"lanternpost-$version.sha256"
