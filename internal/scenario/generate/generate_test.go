@@ -53,3 +53,27 @@ func TestPeakHasTheStatedMix(t *testing.T) {
 		t.Errorf("%.0f of %d messages are small, with %.2f of the bytes", small, len(s.Sends), smallBytes/bytes)
 	}
 }
+
+func TestSharesAddUpToTheUsersAndTheLoad(t *testing.T) {
+	p := Presets["peak"]
+	p.Users, p.Clients = 1003, 7
+	network, err := Network(p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var users, bytes float64
+	for _, client := range network.OfKind(scenario.Client) {
+		share := Share(network, p, client)
+		for _, stream := range share.Streams {
+			if stream.Name == stream.User+"-chat" && stream.Client == client {
+				users++
+			}
+		}
+		for _, send := range share.Sends {
+			bytes += float64(send.Payload())
+		}
+	}
+	if load := bytes * 8 / 1e6 / p.Duration.Seconds() / network.BottleneckMbit(); users != 1003 || math.Abs(load-0.5) > 0.01 {
+		t.Errorf("%g users at load %.3f", users, load)
+	}
+}

@@ -33,7 +33,8 @@ func delays() []scenario.Delay {
 	return all
 }
 
-func addHosts(s *scenario.Scenario, rng *rand.Rand, relays, clients int) {
+func addHosts(s *scenario.Scenario, rng *rand.Rand, p Params) {
+	relays := p.Relays
 	// Regions are dealt from a shuffled deck, so every ten hosts have the full mix.
 	var hand []int
 	deal := func() string {
@@ -55,13 +56,13 @@ func addHosts(s *scenario.Scenario, rng *rand.Rand, relays, clients int) {
 		}
 		add(scenario.Relay, rank, h)
 	}
-	for i := range clients {
+	for i := range p.Clients {
 		add(scenario.Client, i, scenario.Host{Mbit: 1000, Region: deal()})
 	}
-	for i := range 4 {
+	for i := range p.Destinations {
 		add(scenario.Destination, i, scenario.Host{Mbit: 10000, Region: regions[i%2]})
 	}
-	for i := range 4 {
+	for i := range p.Authorities {
 		add(scenario.Authority, i, scenario.Host{Mbit: 1000, Region: regions[i%2]})
 	}
 }

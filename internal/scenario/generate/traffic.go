@@ -40,13 +40,13 @@ type trafficMaker struct {
 	payload      int
 }
 
-func addTraffic(s *scenario.Scenario, rng *rand.Rand, users int, p Params) {
+func addTraffic(s *scenario.Scenario, rng *rand.Rand, clients []int, p Params) {
 	t := &trafficMaker{Scenario: s, rng: rng, duration: p.Duration, destinations: s.OfKind(scenario.Destination)}
-	t.addUsers(users)
+	t.addUsers(p.Users, clients)
 	budget := int(p.Load * s.BottleneckMbit() * 1e6 / 8 * p.Duration.Seconds())
 	for attachments := 1; t.payload < budget; attachments++ {
 		t.addAttachment()
-		for len(s.Sends) < attachments*(smallPerAttachment+1) {
+		for len(s.Sends) < attachments*(p.SmallPerAttachment+1) {
 			t.addBurst()
 		}
 	}
@@ -54,8 +54,7 @@ func addTraffic(s *scenario.Scenario, rng *rand.Rand, users int, p Params) {
 }
 
 // addUsers gives each user a chat stream. Every tenth joins mid-run, with a message.
-func (t *trafficMaker) addUsers(count int) {
-	clients := t.OfKind(scenario.Client)
+func (t *trafficMaker) addUsers(count int, clients []int) {
 	total := 0.0
 	for rank := range count {
 		u := user{name: fmt.Sprintf("user%d", rank), client: clients[rank%len(clients)], files: noStream}
