@@ -83,46 +83,46 @@ func appendPreamble(b []byte, epoch uint64, start time.Time, length time.Duratio
 	return append(b, parent[:]...)
 }
 
-// SignedHeader is a header with the signatures of a quorum.
+// SignedHeader is a header with the signatures of a quorum or more.
 type SignedHeader struct {
 	Header
-	signatures []byte // each a signer's rank by ID and its signature, by ascending rank
+	signatures []byte // each the first byte of its signer's ID, then the signature
 }
 
-// Assemble picks a quorum of valid signatures, or returns ErrUnsigned.
+// Assemble gathers as many valid signatures as fit, or returns ErrUnsigned.
 func Assemble(h Header, authorities []Authority, signatures map[keys.ID][]byte) (SignedHeader, error) {
 	signed := SignedHeader{Header: h}
-	for rank, id := range rankedIDs(authorities) {
-		if !h.SignedBy(id, signatures[id]) {
-			continue
-		}
-		signed.signatures = append(append(signed.signatures, byte(rank)), signatures[id]...)
-		if len(signed.signatures) == Quorum(len(authorities))*signatureSize {
-			return signed, nil
+	for _, id := range distinctIDs(authorities) {
+		if headerSize+len(signed.signatures) < MaxSignedHeaderSize && h.SignedBy(id, signatures[id]) {
+			signed.signatures = append(append(signed.signatures, id[0]), signatures[id]...)
 		}
 	}
-	return SignedHeader{}, ErrUnsigned
+	if len(signed.signatures) < Quorum(len(authorities))*signatureSize {
+		return SignedHeader{}, ErrUnsigned
+	}
+	return signed, nil
 }
 
-// Verify checks that a quorum of the authorities, listed in any order, signed
-// the header. A document is genuine if its Hash equals a verified header's.
+// Verify checks that a quorum of the authorities signed the header. It ignores
+// other signatures, so that a list with one replaced authority still works.
+// A document is genuine if its Hash equals a verified header's.
 func (s SignedHeader) Verify(authorities []Authority) error {
-	ids := rankedIDs(authorities)
-	if len(s.signatures) < Quorum(len(authorities))*signatureSize {
-		return ErrUnsigned
-	}
-	last := -1
-	for item := range slices.Chunk(s.signatures, signatureSize) {
-		rank := int(item[0])
-		if rank <= last || rank >= len(ids) || !s.SignedBy(ids[rank], item[1:]) {
-			return ErrUnsigned
+	missing := Quorum(len(authorities))
+	for _, id := range distinctIDs(authorities) {
+		for item := range slices.Chunk(s.signatures, signatureSize) {
+			if item[0] == id[0] && s.SignedBy(id, item[1:]) {
+				missing--
+				break
+			}
 		}
-		last = rank
+		if missing == 0 {
+			return nil
+		}
 	}
-	return nil
+	return ErrUnsigned
 }
 
-func rankedIDs(authorities []Authority) []keys.ID {
+func distinctIDs(authorities []Authority) []keys.ID {
 	ids := make([]keys.ID, len(authorities))
 	for i, a := range authorities {
 		ids[i] = a.ID

@@ -1,0 +1,120 @@
+package weights
+
+import (
+	"cmp"
+	"slices"
+
+	"lanternpost/internal/consensus"
+)
+
+const (
+	// A relay fails if it serves under this part, per mille, of what is usual on
+	// its side. Comparing with its peers forgives a general overload.
+	passMark = 800
+	// A failing relay is full at its weight. It is cut to this part, per mille, of
+	// what it did serve, which is near the load that the network is built for.
+	cutTo = 600
+	// No first cut leaves less than this, per mille. Each further strike may cut as much again.
+	firstCutFloor = 600
+	maxStrikes    = 7
+	// forgiveAfter passes at full weight take back a strike.
+	forgiveAfter = 64
+)
+
+// Service holds down a relay that serves circuits worse than it measures. It is
+// the only place where load can reach a weight, and it can only lower it.
+type Service struct {
+	CeilingKbit uint32 // 0 if there is none
+	Strikes     uint8
+	Wait        uint8  // passes until the ceiling rises, or a strike is forgiven
+	Since       uint64 // rounds of probes that began before this epoch are spent
+}
+
+// verdict combines the rounds of service probes that began in or after an epoch.
+func verdict(reports []Report, faulty int, since uint64) (served uint32, ok bool) {
+	values := make([]uint32, 0, consensus.MaxAuthorities)
+	for _, report := range reports {
+		if report.ServedEpoch >= max(since, 1) {
+			values = append(values, uint32(min(report.Served, 1000)))
+		}
+	}
+	return Combine(values, faulty)
+}
+
+// usualService returns the median verdict on one side, by published weight, so
+// that a crowd of newcomers cannot set it.
+func usualService(members []member, side consensus.Side, faulty int) uint32 {
+	type sample struct{ served, weight uint32 }
+	var samples []sample
+	var total, seen uint64
+	for i := range members {
+		m := &members[i]
+		if served, ok := verdict(m.reports, faulty, 0); ok && m.Side == side {
+			samples = append(samples, sample{served, m.EndWeight + m.MiddleWeight})
+			total += uint64(m.EndWeight + m.MiddleWeight)
+		}
+	}
+	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(b.served, a.served) })
+	for _, s := range samples {
+		if seen += uint64(s.weight); 2*seen >= total {
+			return s.served
+		}
+	}
+	return 0
+}
+
+func judgeService(members []member, faulty int, epoch uint64) {
+	var usual [consensus.Exit + 1]uint32
+	for side := range usual {
+		usual[side] = usualService(members, consensus.Side(side), faulty)
+	}
+	for i := range members {
+		m := &members[i]
+		served, ok := verdict(m.reports, faulty, m.Service.Since)
+		switch {
+		case !ok:
+		case served*1000 < usual[m.Side]*passMark:
+			m.Service.fail(min(m.EndWeight+m.MiddleWeight, m.usableKbit()), served*1000/usual[m.Side], epoch)
+		default:
+			m.Service.pass(m.CapacityKbit, epoch)
+		}
+	}
+}
+
+func (s *Service) fail(weight, served uint32, epoch uint64) {
+	s.Strikes = min(s.Strikes+1, maxStrikes)
+	floor := uint32(1000)
+	for range s.Strikes {
+		floor = floor * firstCutFloor / 1000
+	}
+	left := max(served*cutTo/1000, floor)
+	s.CeilingKbit = max(uint32(uint64(weight)*uint64(left)/1000), leastWeight)
+	s.Wait = 1<<s.Strikes - 2
+	s.Since = epoch
+}
+
+func (s *Service) pass(capacityKbit uint32, epoch uint64) {
+	if s.Strikes == 0 {
+		return
+	}
+	s.Since = epoch
+	switch {
+	case s.Wait > 0:
+		s.Wait--
+	case s.CeilingKbit == 0:
+		s.Strikes--
+		s.Wait = forgiveAfter
+	case grown(s.CeilingKbit) >= capacityKbit:
+		s.CeilingKbit, s.Wait = 0, forgiveAfter
+	default:
+		s.CeilingKbit = grown(s.CeilingKbit)
+	}
+}
+
+// usableKbit is the capacity that weights are made from.
+func (r *Record) usableKbit() uint32 {
+	if r.Service.CeilingKbit == 0 {
+		return r.CapacityKbit
+	}
+	return min(r.CapacityKbit, r.Service.CeilingKbit)
+}
