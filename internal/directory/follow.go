@@ -1,0 +1,241 @@
+package directory
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"lanternpost/internal/consensus"
+)
+
+var (
+	errNothingNewer = errors.New("no newer consensus has been published")
+	errStalled      = errors.New("no answer in time")
+)
+
+// follower is Run's own state.
+type follower struct {
+	*Tracker
+	source   int       // the authority to ask first
+	epoch    uint64    // the newest held, which due and since are for
+	due      time.Time // network time
+	since    time.Time // when the first fetch of the next epoch began
+	retryAt  time.Time
+	urgent   uint64 // the wanted epoch that retryAt allows for
+	clockSet time.Time
+	saved    [2]*edition
+}
+
+// Run follows the consensus until ctx ends, and then returns nil.
+func (t *Tracker) Run(ctx context.Context) error {
+	if t.fixed {
+		<-ctx.Done()
+		return nil
+	}
+	f := follower{Tracker: t, source: rand.IntN(len(t.cfg.Authorities))}
+	if v := t.view.Load(); v.current != nil {
+		f.saved = [2]*edition{v.current, v.next}
+		if t.Now().Before(v.current.Document.Start) {
+			t.doubtsClock.Store(true)
+		}
+	}
+	for ctx.Err() == nil {
+		changed := t.Changed()
+		wait := f.step(ctx)
+		f.save()
+		select {
+		case <-time.After(min(wait, time.Minute)): // timers stand still while a device sleeps
+		case <-changed:
+		case <-t.asked:
+			if f.epoch > 0 && f.wanted.Load() > f.urgent {
+				f.urgent, f.since, f.retryAt = f.wanted.Load(), time.Time{}, time.Time{}
+			}
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// step does what is due, and returns how long until more is.
+func (f *follower) step(ctx context.Context) time.Duration {
+	f.promote()
+	v := f.view.Load()
+	if newest := v.newest().document(); newest != nil && newest.Epoch != f.epoch {
+		f.epoch, f.due = newest.Epoch, fetchTime(newest, f.cfg.Mirror != nil, rand.Float64())
+		f.since, f.retryAt = time.Time{}, time.Time{}
+	}
+	// A relay says that the next epoch is in force, and this clock says that it is not.
+	early := v.next != nil && f.wanted.Load() >= v.next.Document.Epoch
+	if f.doubtsClock.Swap(false) || early {
+		f.checkClock(ctx)
+	}
+	if wait := f.due.Sub(f.Now()); wait > 0 && f.wanted.Load() <= f.epoch {
+		if early {
+			return min(wait, Grace(f.length()))
+		}
+		return wait
+	}
+	if wait := time.Until(f.retryAt); wait > 0 {
+		return wait
+	}
+
+	began := time.Now()
+	if f.since.IsZero() {
+		f.since = began
+	}
+	err := f.fetch(ctx)
+	if ctx.Err() == nil {
+		f.lastError.Store(&err)
+	}
+	if err != nil {
+		f.cfg.Logger.Debug("no new consensus", "error", err)
+		pause := clamp(time.Since(f.since)/8, 100*time.Millisecond, max(time.Second, f.length()/8))
+		f.retryAt = began.Add(pause/2 + rand.N(pause))
+	}
+	return 0
+}
+
+// length is the epoch's, or a guess before the first consensus.
+func (f *follower) length() time.Duration {
+	if newest := f.view.Load().newest(); newest != nil {
+		return newest.Document.Length
+	}
+	return clamp(time.Since(f.since), 6*time.Second, time.Minute)
+}
+
+// patience is how long a source may keep silent.
+func (f *follower) patience() time.Duration {
+	return clamp(f.length()/2, 1500*time.Millisecond, 10*time.Second)
+}
+
+func (f *follower) tolerance() time.Duration { return Grace(f.length()) / 4 }
+
+func (f *follower) checkClock(ctx context.Context) {
+	if f.epoch == 0 || time.Since(f.clockSet) > 2*Grace(f.length()) {
+		f.setClock(ctx, f.patience(), f.tolerance())
+		f.clockSet = time.Now()
+	}
+}
+
+// fetch asks the mirror and, where that is not enough, the authorities.
+func (f *follower) fetch(ctx context.Context) error {
+	hold := min(Lead(f.length())/2, 5*time.Second)
+	if f.epoch == 0 {
+		hold = min(time.Since(f.since), maxHold)
+	}
+	urgent := f.wanted.Load() > f.epoch
+	if urgent {
+		hold = 0
+	}
+	if f.cfg.Mirror != nil && f.epoch > 0 {
+		err := f.ask(ctx, hold, f.openMirror)
+		if urgent = f.wanted.Load() > f.epoch; err == nil || !urgent && !f.Stale() {
+			return err
+		}
+		hold = 0
+	}
+	var err error
+	for range f.cfg.Authorities {
+		authority := f.cfg.Authorities[f.source]
+		err = f.ask(ctx, hold, func(ctx context.Context, hold time.Duration) (io.ReadCloser, error) {
+			return f.openAuthority(ctx, authority, hold)
+		})
+		if err == nil {
+			return nil
+		}
+		f.source = (f.source + 1) % len(f.cfg.Authorities)
+		if errors.Is(err, errNothingNewer) && !urgent {
+			return err
+		}
+		err = fmt.Errorf("authority at %s: %w", authority.Address, err)
+	}
+	return err
+}
+
+// opener sends a request, and returns the update that answers it.
+type opener func(ctx context.Context, hold time.Duration) (io.ReadCloser, error)
+
+// ask returns nil if it got a newer consensus.
+func (f *follower) ask(ctx context.Context, hold time.Duration, open opener) error {
+	sent := f.Now()
+	data, err := f.download(ctx, hold, open)
+	if err != nil {
+		return err
+	}
+	got, err := decodeUpdate(data)
+	if err != nil {
+		return err
+	}
+	if got.clock.Before(sent.Add(-f.tolerance())) || got.clock.After(f.Now().Add(f.tolerance())) {
+		f.checkClock(ctx)
+	}
+	if err = f.apply(got.items, false); err != nil {
+		f.cfg.Logger.Warn("refused a consensus", "error", err)
+	} else if f.view.Load().newestEpoch() == f.epoch {
+		return errNothingNewer
+	}
+	return err
+}
+
+func (f *follower) download(ctx context.Context, hold time.Duration, open opener) (data []byte, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	began, silence := time.Now(), time.AfterFunc(hold+f.patience(), func() { cancel(errStalled) })
+	defer silence.Stop()
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+	}()
+	body, err := open(ctx, hold)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	for time.Since(began) < transferLimit && len(data) <= maxUpdateBytes {
+		const chunk = 4 << 10
+		part, err := io.ReadAll(io.LimitReader(body, chunk))
+		if data = append(data, part...); err != nil || len(part) < chunk {
+			return data, err
+		}
+		silence.Reset(f.patience())
+	}
+	return nil, fmt.Errorf("an update took over %v or %d bytes", transferLimit, maxUpdateBytes)
+}
+
+func (f *follower) openAuthority(ctx context.Context, authority consensus.Authority, hold time.Duration) (io.ReadCloser, error) {
+	url := fmt.Sprintf("http://%s/v1/update?have=%d&hold_ms=%d", authority.Address, f.epoch, hold.Milliseconds())
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := f.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, errors.Join(fmt.Errorf("HTTP status %d", response.StatusCode), response.Body.Close())
+	}
+	return response.Body, nil
+}
+
+func (f *follower) openMirror(ctx context.Context, hold time.Duration) (io.ReadCloser, error) {
+	conn, err := f.cfg.Mirror(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("entry: %w", err)
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	var length uint32
+	if err = binary.Write(conn, binary.BigEndian, mirrorRequest{formatVersion, f.epoch, uint32(hold.Milliseconds())}); err == nil {
+		err = binary.Read(conn, binary.BigEndian, &length)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("entry: %w", err)
+	}
+	return io.NopCloser(io.LimitReader(conn, int64(length))), nil
+}

@@ -1,0 +1,71 @@
+package directory
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"lanternpost/internal/keys"
+)
+
+const (
+	maxMirrorStreams = 4096
+	// transferLimit bounds one fetch, on both sides.
+	transferLimit = 2 * time.Minute
+)
+
+// mirrorRequest is what a client writes. The entry answers with the length of an update, and the update.
+type mirrorRequest struct {
+	Version    uint8
+	Have       uint64
+	HoldMillis uint32
+}
+
+// ServeMirror answers one client's fetch, and closes conn.
+func (t *Tracker) ServeMirror(conn net.Conn) {
+	defer conn.Close()
+	defer t.mirroring.Add(-1)
+	if t.mirroring.Add(1) > maxMirrorStreams || t.fixed {
+		return
+	}
+	limit := time.AfterFunc(maxHold, func() { conn.Close() })
+	defer limit.Stop()
+	var request mirrorRequest
+	if binary.Read(conn, binary.BigEndian, &request) != nil || request.Version != formatVersion {
+		return
+	}
+	limit.Reset(transferLimit)
+	parts := t.answer(context.Background(), request.Have, time.Duration(request.HoldMillis)*time.Millisecond)
+	parts[0] = append(binary.BigEndian.AppendUint32(nil, uint32(size(parts))), parts[0]...)
+	if _, err := parts.WriteTo(conn); err == nil {
+		_, _ = io.CopyN(io.Discard, conn, 1) // the client closes first, so that nothing in flight is lost
+	}
+}
+
+func size(parts net.Buffers) (total int) {
+	for _, part := range parts {
+		total += len(part)
+	}
+	return total
+}
+
+// Routes adds what trackers ask of an authority: updates, and the time under its signature.
+func (t *Tracker) Routes(mux *http.ServeMux, authority *keys.Identity) {
+	mux.HandleFunc("GET /v1/update", func(w http.ResponseWriter, r *http.Request) {
+		have, _ := strconv.ParseUint(r.FormValue("have"), 10, 64)
+		hold, _ := strconv.ParseUint(r.FormValue("hold_ms"), 10, 32)
+		parts := t.answer(r.Context(), have, time.Duration(hold)*time.Millisecond)
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Content-Length", strconv.Itoa(size(parts)))
+		_, _ = parts.WriteTo(w)
+	})
+	mux.HandleFunc("GET /v1/time", func(w http.ResponseWriter, r *http.Request) {
+		clock := binary.BigEndian.AppendUint64(nil, uint64(t.Now().UnixMilli()))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = w.Write(append(clock, authority.Sign(timePurpose, append(clock[:8:8], r.FormValue("nonce")...))...))
+	})
+}

@@ -1,0 +1,243 @@
+// Package directory is how relays and clients deal with the authorities: it
+// follows the consensus, hands it on to clients, and publishes descriptors.
+// docs/directory.md describes the protocol.
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory/fetch"
+	"lanternpost/internal/keys"
+)
+
+// ErrExpired means that a consensus ended more than MaxStaleness ago.
+var ErrExpired = errors.New("the consensus has expired")
+
+// TrackerConfig describes a Tracker. Only Authorities is required.
+type TrackerConfig struct {
+	Authorities []consensus.Authority
+	StateDir    string // "" keeps everything in memory
+	Logger      *slog.Logger
+	// Dial connects to an authority.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Mirror opens a stream to the client's entry. Once a consensus is held, the
+	// authorities are asked only when the entry fails to deliver.
+	Mirror func(ctx context.Context) (net.Conn, error)
+	// Clock is the local clock. Nil means time.Now.
+	Clock func() time.Time
+}
+
+// Tracker follows the consensus. It is safe for concurrent use.
+type Tracker struct {
+	cfg    TrackerConfig
+	client *http.Client
+	fixed  bool
+
+	view      atomic.Pointer[view]
+	offset    atomic.Int64 // network time less local time
+	lastError atomic.Pointer[error]
+	mirroring atomic.Int32
+
+	// What CatchUp asks of Run.
+	wanted      atomic.Uint64
+	doubtsClock atomic.Bool
+	asked       chan struct{}
+
+	mu        sync.Mutex // held to replace the view
+	promotion *time.Timer
+}
+
+// NewTracker returns a tracker that holds what StateDir does. Run keeps it current.
+func NewTracker(cfg TrackerConfig) (*Tracker, error) {
+	if n := len(cfg.Authorities); n == 0 || n > consensus.MaxAuthorities {
+		return nil, fmt.Errorf("directory: want 1 to %d authorities, not %d", consensus.MaxAuthorities, n)
+	}
+	t := newTracker(cfg)
+	if err := t.load(); err != nil {
+		t.cfg.Logger.Warn("ignoring the saved consensus", "error", err)
+	}
+	return t, nil
+}
+
+// Fixed returns a tracker that has doc in force for ever and admits every build.
+func Fixed(doc *consensus.Document) *Tracker {
+	t := newTracker(TrackerConfig{})
+	t.fixed = true
+	t.view.Store(&view{current: newEdition(Signed{Document: doc}), changed: make(chan struct{})})
+	return t
+}
+
+func newTracker(cfg TrackerConfig) *Tracker {
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Clock == nil {
+		cfg.Clock = time.Now
+	}
+	t := &Tracker{cfg: cfg, client: fetch.NewClient(cfg.Dial), asked: make(chan struct{}, 1)}
+	t.view.Store(&view{changed: make(chan struct{}), grown: make(chan struct{})})
+	return t
+}
+
+// Now returns the network's time, which holds even if the local clock is wrong.
+// It can jump, so do not time intervals with it.
+func (t *Tracker) Now() time.Time {
+	// Round drops the monotonic reading, which stands still while a device sleeps.
+	return t.cfg.Clock().Round(0).Add(time.Duration(t.offset.Load()))
+}
+
+func (t *Tracker) inForce(v *view) *edition {
+	if v.next != nil && !t.Now().Before(v.next.Document.Start) {
+		return v.next
+	}
+	return v.current
+}
+
+// Current returns the consensus in force, or nil before the first. It takes no lock.
+func (t *Tracker) Current() *consensus.Document { return t.inForce(t.view.Load()).document() }
+
+// Changed returns a channel that closes when Current changes. Call it before Current.
+func (t *Tracker) Changed() <-chan struct{} { return t.view.Load().changed }
+
+// Wait returns the consensus in force, once there is one.
+func (t *Tracker) Wait(ctx context.Context) (*consensus.Document, error) {
+	return t.waitFor(ctx, 0)
+}
+
+func (t *Tracker) waitFor(ctx context.Context, epoch uint64) (*consensus.Document, error) {
+	for {
+		changed := t.Changed()
+		if doc := t.Current(); doc != nil && doc.Epoch >= epoch {
+			return doc, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			if cause := t.LastError(); cause != nil {
+				return nil, fmt.Errorf("%w while waiting for the consensus: %w", ctx.Err(), cause)
+			}
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Stale reports whether the consensus in force has outlasted its epoch and the grace.
+func (t *Tracker) Stale() bool {
+	doc := t.Current()
+	return doc != nil && !t.fixed && t.Now().After(end(doc).Add(Grace(doc.Length)))
+}
+
+// LastError returns why the last fetch failed, or nil if it worked.
+func (t *Tracker) LastError() error {
+	if err := t.lastError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Lookup finds a relay in the current, next or previous consensus. It never blocks.
+func (t *Tracker) Lookup(id keys.ID) *consensus.Relay {
+	return t.find(func(doc *consensus.Document) *consensus.Relay { return doc.Lookup(id) })
+}
+
+// LookupLinkKey is Lookup by the key that a relay's links use.
+func (t *Tracker) LookupLinkKey(key [32]byte) *consensus.Relay {
+	return t.find(func(doc *consensus.Document) *consensus.Relay { return doc.LookupLinkKey(key) })
+}
+
+func (t *Tracker) find(lookup func(*consensus.Document) *consensus.Relay) *consensus.Relay {
+	v := t.view.Load()
+	order := [...]*edition{v.current, v.next, v.previous}
+	if t.inForce(v) == v.next {
+		order[0], order[1] = v.next, v.current
+	}
+	for _, held := range order {
+		if held != nil {
+			if relay := lookup(held.Document); relay != nil {
+				return relay
+			}
+		}
+	}
+	return nil
+}
+
+// Admit reports whether a relay may take a build that names epoch. If not, it returns
+// the signed header of the consensus in force, for CatchUp. It never blocks.
+func (t *Tracker) Admit(epoch uint64) (header []byte, ok bool) {
+	v := t.view.Load()
+	current, now := t.inForce(v), t.Now()
+	if current == nil || t.fixed {
+		return nil, true
+	}
+	doc, grace := current.Document, Grace(current.Document.Length)
+	switch {
+	case epoch > doc.Epoch: // unless the next one is known to be far off, it is this relay that is behind
+		ok = v.next == nil || !now.Add(grace).Before(v.next.Document.Start)
+	case epoch == doc.Epoch:
+		ok = !expired(doc, now)
+	case epoch == doc.Epoch-1:
+		ok = now.Before(doc.Start.Add(grace))
+	}
+	if ok {
+		return nil, true
+	}
+	return current.header, false
+}
+
+// CatchUp takes the header that a relay refused a build with, and returns once
+// the build is worth repeating. It needs Run.
+//
+// A header never brings an epoch into force early. If it did, a hostile relay
+// could move a client to an epoch that only hostile relays accept.
+func (t *Tracker) CatchUp(ctx context.Context, signedHeader []byte) error {
+	header, err := consensus.DecodeSignedHeader(signedHeader)
+	if err != nil {
+		return err
+	}
+	if held := t.view.Load().holding(header.Epoch); held == nil || held.Header.Hash() != header.Hash() {
+		if err := header.Verify(t.cfg.Authorities); err != nil {
+			return err
+		}
+	}
+	doc := t.Current()
+	if doc != nil && header.Epoch < doc.Epoch { // it may be this clock that is ahead
+		t.doubtsClock.Store(true)
+		t.Refresh()
+		return sleep(ctx, min(doc.Start.Sub(t.Now()), Grace(doc.Length)))
+	}
+	for seen := t.wanted.Load(); seen < header.Epoch; seen = t.wanted.Load() {
+		if t.wanted.CompareAndSwap(seen, header.Epoch) {
+			t.Refresh()
+		}
+	}
+	if doc, err = t.waitFor(ctx, header.Epoch); err == nil && expired(doc, t.Now()) {
+		return ErrExpired
+	}
+	return err
+}
+
+// Refresh makes Run look at the clock again, as it should after sleep or a change of network.
+func (t *Tracker) Refresh() {
+	select {
+	case t.asked <- struct{}{}:
+	default:
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,156 @@
+package directory
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"lanternpost/internal/consensus"
+)
+
+const (
+	formatVersion  = 1
+	maxUpdateBytes = 2 * consensus.MaxEncodedSize
+	maxHold        = 10 * time.Second
+)
+
+var errMalformed = errors.New("malformed directory message")
+
+// update is the answer to "what is newer than my epoch?".
+type update struct {
+	clock time.Time // the sender's; unsigned, so only a reason to ask the authorities
+	items []item    // by ascending epoch
+}
+
+type item struct {
+	header       []byte
+	isDifference bool
+	body         []byte
+}
+
+func (i item) encode() []byte {
+	var b cryptobyte.Builder
+	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(i.header) })
+	b.AddUint8(bit(i.isDifference, 1))
+	b.AddUint24LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(i.body) })
+	return b.BytesOrPanic()
+}
+
+func bit(set bool, value uint8) uint8 {
+	if set {
+		return value
+	}
+	return 0
+}
+
+func encodeUpdate(clock time.Time, items [][]byte) net.Buffers {
+	return append(net.Buffers{binary.BigEndian.AppendUint64([]byte{formatVersion}, uint64(clock.UnixMilli()))}, items...)
+}
+
+func decodeUpdate(data []byte) (update, error) {
+	var (
+		u       update
+		version uint8
+		clock   uint64
+	)
+	s := cryptobyte.String(data)
+	if !s.ReadUint8(&version) || !s.ReadUint64(&clock) || version != formatVersion {
+		return u, fmt.Errorf("%w: not an update of version %d", errMalformed, formatVersion)
+	}
+	u.clock = time.UnixMilli(int64(clock))
+	for !s.Empty() {
+		var header, body cryptobyte.String
+		var kind uint8
+		if !s.ReadUint16LengthPrefixed(&header) || !s.ReadUint8(&kind) || !s.ReadUint24LengthPrefixed(&body) ||
+			kind > 1 || len(u.items) == keptDifferences {
+			return u, errMalformed
+		}
+		u.items = append(u.items, item{header, kind == 1, body})
+	}
+	return u, nil
+}
+
+// since returns the items that take a follower from epoch have to the newest.
+func (v *view) since(have uint64) [][]byte {
+	newest := v.newestEpoch()
+	if have >= newest {
+		return nil
+	}
+	if missing := newest - have; have > 0 && missing <= uint64(len(v.differences)) {
+		return v.differences[len(v.differences)-int(missing):]
+	}
+	items := [][]byte{v.current.whole()}
+	if v.next != nil {
+		items = append(items, v.differences[len(v.differences)-1])
+	}
+	return items
+}
+
+// answer waits up to hold for something newer than have.
+func (t *Tracker) answer(ctx context.Context, have uint64, hold time.Duration) net.Buffers {
+	if v := t.view.Load(); v.newestEpoch() <= have {
+		select {
+		case <-v.grown:
+		case <-time.After(min(hold, maxHold)):
+		case <-ctx.Done():
+		}
+	}
+	return encodeUpdate(t.Now(), t.view.Load().since(have))
+}
+
+// apply keeps the items up to the first bad one. started is as for add.
+func (t *Tracker) apply(items []item, started bool) error {
+	for _, next := range items {
+		header, err := consensus.DecodeSignedHeader(next.header)
+		if err != nil {
+			return err
+		}
+		v := t.view.Load()
+		if header.Epoch <= v.newestEpoch() {
+			continue
+		}
+		signed, difference := Signed{Header: header}, []byte(nil)
+		switch {
+		case !next.isDifference:
+			signed.Document, err = consensus.Decode(next.body)
+		case v.newest() == nil:
+			err = consensus.ErrWrongBase
+		default:
+			signed.Document, err = consensus.ApplyDiff(v.newest().Document, next.body)
+			difference = next.body
+		}
+		if err == nil {
+			err = t.add(signed, difference, started)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Encode returns the form in which authorities serve past epochs.
+func (s Signed) Encode() []byte { return item{s.Header.Encode(), false, s.Document.Encode()}.encode() }
+
+// DecodeSigned reads what Encode wrote, and checks that the authorities signed it.
+func DecodeSigned(data []byte, authorities []consensus.Authority) (Signed, error) {
+	var header, body cryptobyte.String
+	s := cryptobyte.String(data)
+	if !s.ReadUint16LengthPrefixed(&header) || !s.Skip(1) || !s.ReadUint24LengthPrefixed(&body) || !s.Empty() {
+		return Signed{}, errMalformed
+	}
+	signed, headerErr := consensus.DecodeSignedHeader(header)
+	doc, docErr := consensus.Decode(body)
+	if err := errors.Join(headerErr, docErr); err != nil {
+		return Signed{}, err
+	}
+	if doc.Hash() != signed.Hash() {
+		return Signed{}, consensus.ErrUnsigned
+	}
+	return Signed{signed, doc}, signed.Verify(authorities)
+}
