@@ -1,0 +1,32 @@
+package lanternpost
+
+import (
+	"context"
+	"io"
+
+	"lanternpost/internal/message"
+)
+
+// Attachment is a file to send with [Stream.Attach].
+type Attachment struct {
+	Name    string // at most 255 bytes
+	Content io.ReaderAt
+	Size    int64
+
+	// ResumeKey, if set, names the upload within its stream. Attach with the same
+	// key, even from another process, sends only what the inbox lacks, and the
+	// service gets the file once. It costs one round trip. If the content has
+	// changed since, Attach fails with ErrForked.
+	ResumeKey string
+
+	// Progress, if set, is told how many bytes are saved so far.
+	Progress func(saved int64)
+}
+
+// Attach sends a file on a circuit of its own, so that the stream's messages do
+// not wait behind it, and carries on through broken circuits. It returns nil once
+// the whole file is saved, which is also when the service first sees it. Its
+// errors wrap ErrRefused or ErrUnknown.
+func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
+	return s.inner.Attach(ctx, message.Attachment(attachment))
+}

@@ -1,0 +1,221 @@
+package inbox
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	minToken = 16
+	maxWait  = 5 * time.Minute
+)
+
+var (
+	errBadRequest   = errors.New("bad request")
+	errUnauthorized = errors.New("this API needs the header Authorization: Bearer TOKEN, with the token in the inbox's " + tokenFile)
+)
+
+// apiErrors are the errors that keep their identity across the API.
+var apiErrors = []struct {
+	err    error
+	code   string
+	status int
+}{
+	{errBadRequest, "bad_request", http.StatusBadRequest},
+	{errUnauthorized, "unauthorized", http.StatusUnauthorized},
+	{ErrNotFound, "not_found", http.StatusNotFound},
+	{ErrConflict, "conflict", http.StatusConflict},
+	{ErrExpired, "expired", http.StatusGone},
+	{ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
+	{ErrFull, "full", http.StatusInsufficientStorage},
+}
+
+const codeLost = "unknown_cursor"
+
+type errorBody struct {
+	Code   string  `json:"code"`
+	Error  string  `json:"error"`
+	Resume *Cursor `json:"resume,omitempty"`
+}
+
+type replyNumber struct {
+	Number uint64 `json:"number"`
+}
+
+// Handler returns the HTTP API, which docs/inbox.md describes. It refuses every
+// request that lacks the token, and every request at all if the token is shorter
+// than 16 characters.
+func (in *Inbox) Handler(token string) http.Handler {
+	mux := http.NewServeMux()
+	route := func(pattern string, answer func(*request) (any, error)) {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			result, err := answer(&request{Request: r})
+			respond(w, result, err)
+		})
+	}
+	route("/", func(*request) (any, error) { return nil, fmt.Errorf("%w: no such method and path", errBadRequest) })
+	route("GET /v1/status", func(r *request) (any, error) { return in.Status(r.Context()) })
+	route("GET /v1/messages", in.serveMessages)
+	route("DELETE /v1/messages", func(r *request) (any, error) {
+		through := Cursor(r.required("through"))
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Trim(ctx, through) })
+	})
+	route("DELETE /v1/messages/{cursor}", func(r *request) (any, error) {
+		cursor := Cursor(r.required("cursor"))
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Delete(ctx, cursor) })
+	})
+	route("GET /v1/messages/{cursor}/attachment", func(r *request) (any, error) {
+		cursor := Cursor(r.required("cursor"))
+		return r.unlessBad(func(ctx context.Context) (any, error) { return in.OpenAttachment(ctx, cursor) })
+	})
+	route("GET /v1/streams", func(r *request) (any, error) {
+		after, limit := r.stream("after"), r.limit()
+		return r.unlessBad(func(ctx context.Context) (any, error) {
+			streams, err := in.Streams(ctx, after, limit)
+			return append([]Stream{}, streams...), err
+		})
+	})
+	route("DELETE /v1/streams/{stream}", func(r *request) (any, error) {
+		stream, through := r.stream("stream"), Cursor(r.number("through", uint64(Newest)))
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.DeleteStream(ctx, stream, through) })
+	})
+	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
+		stream, after, limit := r.stream("stream"), Cursor(r.number("after", 0)), r.limit()
+		return r.unlessBad(func(ctx context.Context) (any, error) { return in.ReadStream(ctx, stream, after, limit) })
+	})
+	route("GET /v1/streams/{stream}/replies", func(r *request) (any, error) {
+		stream, after, limit := r.stream("stream"), r.number("after", 0), r.limit()
+		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Replies(ctx, stream, after, limit) })
+	})
+	route("POST /v1/streams/{stream}/replies", in.serveReply)
+
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A browser must never treat what a source sent as a page.
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
+		w.Header().Set("Cache-Control", "no-store")
+		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		if len(token) < minToken || !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			respond(w, nil, errUnauthorized)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func (in *Inbox) serveMessages(r *request) (any, error) {
+	after, limit, seconds := Cursor(r.number("after", 0)), r.limit(), r.number("wait", 0)
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		if seconds == 0 {
+			return in.Read(ctx, after, limit)
+		}
+		waited := errors.New("nothing arrived")
+		ctx, cancel := context.WithTimeoutCause(ctx, time.Duration(min(seconds, uint64(maxWait/time.Second)))*time.Second, waited)
+		defer cancel()
+		messages, err := in.Wait(ctx, after, limit)
+		if err != nil && errors.Is(context.Cause(ctx), waited) {
+			return []Message{}, nil
+		}
+		return messages, err
+	})
+}
+
+func (in *Inbox) serveReply(r *request) (any, error) {
+	stream := r.stream("stream")
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		body, err := io.ReadAll(io.LimitReader(r.Body, MaxMessageSize+1))
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errBadRequest, err)
+		}
+		number, err := in.Reply(ctx, stream, body, r.value("key"))
+		return replyNumber{number}, err
+	})
+}
+
+func respond(w http.ResponseWriter, result any, err error) {
+	status := http.StatusOK
+	if err != nil {
+		status, result = describe(err)
+	}
+	switch result := result.(type) {
+	case nil:
+		w.WriteHeader(http.StatusNoContent)
+	case *attachmentReader:
+		// With the length given, a copy that fails midway cannot pass for the whole file.
+		w.Header().Set("Content-Length", strconv.FormatInt(result.entry.Size, 10))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Content-Disposition", "attachment")
+		_, _ = io.Copy(w, result)
+	default:
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(result)
+	}
+}
+
+func describe(err error) (int, errorBody) {
+	if lost, ok := errors.AsType[*LostError](err); ok {
+		return http.StatusConflict, errorBody{codeLost, err.Error(), &lost.Resume}
+	}
+	for _, known := range apiErrors {
+		if errors.Is(err, known.err) {
+			return known.status, errorBody{Code: known.code, Error: err.Error()}
+		}
+	}
+	return http.StatusServiceUnavailable, errorBody{Code: "unavailable", Error: err.Error()}
+}
+
+// request reads parameters from the path or the query, and remembers a bad one.
+type request struct {
+	*http.Request
+	bad error
+}
+
+func (r *request) value(name string) string {
+	if value := r.PathValue(name); value != "" {
+		return value
+	}
+	return r.URL.Query().Get(name)
+}
+
+func (r *request) required(name string) uint64 {
+	number, err := strconv.ParseUint(r.value(name), 10, 63)
+	if err != nil {
+		r.bad = fmt.Errorf("%w: %s must be a whole number", errBadRequest, name)
+	}
+	return number
+}
+
+func (r *request) number(name string, otherwise uint64) uint64 {
+	if !r.URL.Query().Has(name) {
+		return otherwise
+	}
+	return r.required(name)
+}
+
+func (r *request) limit() int { return int(min(r.number("limit", 0), MaxPage)) }
+
+func (r *request) stream(name string) (id StreamID) {
+	if text := r.value(name); text != "" {
+		if err := id.UnmarshalText([]byte(text)); err != nil {
+			r.bad = fmt.Errorf("%w: %w", errBadRequest, err)
+		}
+	}
+	return id
+}
+
+func (r *request) unlessBad(call func(context.Context) (any, error)) (any, error) {
+	if r.bad != nil {
+		return nil, r.bad
+	}
+	return call(r.Context())
+}

@@ -1,0 +1,237 @@
+package inbox
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"lanternpost/internal/config"
+	"lanternpost/internal/keys"
+	"lanternpost/internal/message"
+	"lanternpost/internal/store"
+)
+
+// The files in an inbox's folder.
+const (
+	ConfigFile = "inbox.toml"
+	keyFile    = "identity.key"
+	tokenFile  = "api.token"
+	storeDir   = "store"
+)
+
+const (
+	defaultListen      = ":7400"
+	defaultAPI         = "127.0.0.1:7401"
+	defaultQuota       = 2_000_000_000
+	defaultReserve     = 250_000_000
+	defaultMemory      = 512 << 20
+	defaultConnections = 50_000
+)
+
+type (
+	// Size is bytes. In a file it needs a unit: "2 GB".
+	Size = config.Size
+	// Duration is a time.Duration. In a file it may count days: "90d".
+	Duration = config.Duration
+)
+
+// Config describes an inbox. Only Dir is required.
+type Config struct {
+	// Dir holds the key, the API token and the embedded store.
+	Dir string `toml:"-"`
+
+	// Listen is where Run accepts exits' connections. The default is ":7400".
+	Listen string `toml:"listen"`
+	// Address is the HOST:PORT by which exits reach it. The default is Listen.
+	Address string `toml:"address"`
+	// API is where Run serves the HTTP API. The default is "127.0.0.1:7401".
+	API string `toml:"api"`
+	// Postgres, if set, is the URL of a database to use instead of the embedded store.
+	Postgres string `toml:"postgres"`
+
+	// Retention is how long messages and replies are kept. By default they are kept
+	// until the service deletes them.
+	Retention Duration `toml:"retention"`
+	// Quota is the most that one stream may hold. The default is 2 GB.
+	Quota Size `toml:"quota"`
+	// Capacity is the most that all streams may hold. By default only the disk limits it.
+	Capacity Size `toml:"capacity"`
+	// Reserve is the disk space that the embedded store leaves free. The default is 250 MB.
+	Reserve Size `toml:"reserve"`
+	// Memory bounds the messages and replies in transit. The default is 512 MiB.
+	Memory Size `toml:"memory"`
+	// Connections bounds the open connections. The default is 50,000.
+	Connections int `toml:"connections"`
+
+	// Identity, if set, is used instead of the key in Dir.
+	Identity ed25519.PrivateKey `toml:"-"`
+	// Logger is quiet by default. It never gets a message, a stream or an address.
+	Logger *slog.Logger `toml:"-"`
+}
+
+// LoadConfig reads an inbox.toml. The file's folder becomes Dir.
+func LoadConfig(path string) (Config, error) {
+	c := Config{Dir: filepath.Dir(path)}
+	if err := config.Read(path, &c); err != nil {
+		return Config{}, err
+	}
+	c, err := c.complete()
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// complete fills in the defaults, and checks the rest.
+func (c Config) complete() (Config, error) {
+	c.Listen, c.API = cmp.Or(c.Listen, defaultListen), cmp.Or(c.API, defaultAPI)
+	c.Quota, c.Reserve = cmp.Or(c.Quota, defaultQuota), cmp.Or(c.Reserve, defaultReserve)
+	c.Memory, c.Connections = cmp.Or(c.Memory, defaultMemory), cmp.Or(c.Connections, defaultConnections)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	for name, address := range map[string]string{"listen": c.Listen, "api": c.API, "address": cmp.Or(c.Address, c.Listen)} {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return c, fmt.Errorf("%s = %q: want HOST:PORT", name, address)
+		}
+	}
+	switch {
+	case c.Dir == "":
+		return c, errors.New("an inbox needs a folder")
+	case c.Retention < 0 || c.Quota < 0 || c.Capacity < 0 || c.Reserve < 0 || c.Connections < 0:
+		return c, errors.New("retention, quota, capacity, reserve and connections cannot be negative")
+	case c.Memory < 4*MaxMessageSize:
+		return c, errors.New("memory must be at least 16 MiB")
+	case c.Identity != nil && len(c.Identity) != ed25519.PrivateKeySize:
+		return c, errors.New("the identity is not an Ed25519 private key")
+	}
+	return c, nil
+}
+
+func (c Config) limits() store.Limits {
+	return store.Limits{
+		Quota:     int64(c.Quota),
+		Capacity:  cmp.Or(int64(c.Capacity), math.MaxInt64),
+		Reserve:   int64(c.Reserve),
+		Retention: cmp.Or(time.Duration(c.Retention), math.MaxInt64),
+	}
+}
+
+// identity returns the inbox's key, and makes one only for a folder that has never held an inbox.
+func (c Config) identity() (_ *keys.Identity, made bool, _ error) {
+	if c.Identity != nil {
+		return keys.FromSeed([ed25519.SeedSize]byte(c.Identity.Seed())), false, nil
+	}
+	path := filepath.Join(c.Dir, keyFile)
+	identity, err := keys.Load(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return identity, false, err
+	}
+	for _, name := range []string{ConfigFile, storeDir} {
+		if _, err := os.Stat(filepath.Join(c.Dir, name)); err == nil {
+			return nil, false, fmt.Errorf("%s is missing; restore it from a backup, since sources accept no other key", path)
+		}
+	}
+	identity = keys.Generate()
+	return identity, true, identity.Save(path)
+}
+
+// SourceAddress returns what sources need to reach the inbox: KEY@HOST:PORT.
+func (c Config) SourceAddress() (string, error) {
+	identity, _, err := c.identity()
+	if err != nil {
+		return "", err
+	}
+	address, err := message.ParseAddress(identity.ID().String() + "@" + cmp.Or(c.Address, c.Listen))
+	if err != nil {
+		return "", errors.New("the inbox has no address: give the HOST:PORT by which exits reach it")
+	}
+	return address.String(), nil
+}
+
+// token returns the secret that the HTTP API asks for.
+func (c Config) token() (string, error) {
+	path := filepath.Join(c.Dir, tokenFile)
+	text, err := config.ReadText(path)
+	if text = strings.TrimSpace(text); err == nil && len(text) < minToken {
+		err = fmt.Errorf("%s: a token needs at least %d characters", path, minToken)
+	}
+	return text, err
+}
+
+// ensureToken is token, but makes one if there is none.
+func (c Config) ensureToken() (string, error) {
+	err := config.WriteNew(filepath.Join(c.Dir, tokenFile), []byte(rand.Text()+"\n"), 0o600)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	return c.token()
+}
+
+// InitOptions are the fields of Config that Init writes. Address or Listen must name a host.
+type InitOptions struct{ Listen, Address, API, Postgres string }
+
+const configTemplate = `# Where exits connect, and the HOST:PORT by which they know that place.
+# The network's consensus must allow the address.
+listen = %s
+address = %s
+
+# The HTTP API, which also serves the reporters' commands. It asks for api.token.
+api = %s
+
+# A PostgreSQL URL, or "" for the embedded store in this folder.
+postgres = %s
+
+# Delete messages and replies at this age, read or not. Unset, they are kept.
+# retention = "90d"
+
+# The most that one source's stream may hold, and all streams together.
+quota = %q
+# capacity = "100 GB"
+`
+
+// Init makes dir an inbox's folder, with a key, an API token, an empty store and
+// a commented inbox.toml. It returns the address to give to sources.
+func Init(dir string, options InitOptions) (address string, err error) {
+	path := filepath.Join(dir, ConfigFile)
+	if _, err := os.Stat(path); err == nil {
+		return "", fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	if _, port, err := net.SplitHostPort(options.Address); err == nil && options.Listen == "" {
+		options.Listen = ":" + port
+	}
+	c, err := Config{Dir: dir, Listen: options.Listen, Address: options.Address, API: options.API, Postgres: options.Postgres}.complete()
+	if err != nil {
+		return "", err
+	}
+	if address, err = c.SourceAddress(); err != nil {
+		return "", err
+	}
+	// With the store made here, an empty one later is known to be a loss.
+	inbox, err := Open(context.Background(), c)
+	if err != nil {
+		return "", err
+	}
+	_, err = c.ensureToken()
+	if err = errors.Join(err, inbox.Close()); err != nil {
+		return "", err
+	}
+	text := fmt.Appendf(nil, configTemplate, quote(c.Listen), quote(cmp.Or(c.Address, c.Listen)), quote(c.API), quote(c.Postgres), c.Quota)
+	return address, config.WriteNew(path, text, 0o600)
+}
+
+func quote(text string) []byte {
+	quoted, _ := toml.Marshal(text) // a string always encodes
+	return quoted
+}

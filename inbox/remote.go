@@ -1,0 +1,150 @@
+package inbox
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+)
+
+// Remote reaches a running inbox through its HTTP API. Its methods are those of [Inbox].
+type Remote struct {
+	base, token string
+	client      *http.Client
+}
+
+// Connect returns a Remote for the inbox that Run serves with c. It sends nothing yet.
+func Connect(c Config) (*Remote, error) {
+	token, err := c.token()
+	if err != nil {
+		return nil, err
+	}
+	return NewRemote("http://"+cmp.Or(c.API, defaultAPI), token), nil
+}
+
+// NewRemote returns a Remote for the API at a base URL.
+func NewRemote(base, token string) *Remote {
+	// A transport of its own, so that no proxy setting can carry the token elsewhere.
+	return &Remote{base, token, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}}
+}
+
+// Close frees idle connections.
+func (r *Remote) Close() error {
+	r.client.CloseIdleConnections()
+	return nil
+}
+
+func (r *Remote) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, r.base+"/v1/"+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+r.token)
+	response, err := r.client.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("no answer from the inbox at %s (is it running?): %w", r.base, errors.Unwrap(err))
+	}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	var failure errorBody
+	_ = json.NewDecoder(response.Body).Decode(&failure)
+	if failure.Code == codeLost && failure.Resume != nil {
+		return nil, &LostError{Resume: *failure.Resume}
+	}
+	for _, known := range apiErrors {
+		if known.code == failure.Code {
+			return nil, known.err
+		}
+	}
+	return nil, fmt.Errorf("the inbox answered %d: %q", response.StatusCode, failure.Error)
+}
+
+func fetch[T any](ctx context.Context, r *Remote, method, path string, body []byte) (result T, _ error) {
+	answer, err := r.open(ctx, method, path, body)
+	if err != nil {
+		return result, err
+	}
+	defer answer.Close()
+	text, err := io.ReadAll(answer)
+	if err == nil && method != http.MethodDelete {
+		err = json.Unmarshal(text, &result)
+	}
+	return result, err
+}
+
+func get[T any](ctx context.Context, r *Remote, format string, args ...any) (T, error) {
+	return fetch[T](ctx, r, http.MethodGet, fmt.Sprintf(format, args...), nil)
+}
+
+func (r *Remote) delete(ctx context.Context, format string, args ...any) error {
+	_, err := fetch[any](ctx, r, http.MethodDelete, fmt.Sprintf(format, args...), nil)
+	return err
+}
+
+// Read is [Inbox.Read].
+func (r *Remote) Read(ctx context.Context, after Cursor, limit int) ([]Message, error) {
+	return get[[]Message](ctx, r, "messages?after=%d&limit=%d", after, page(limit))
+}
+
+// Wait is [Inbox.Wait].
+func (r *Remote) Wait(ctx context.Context, after Cursor, limit int) (messages []Message, err error) {
+	for len(messages) == 0 && err == nil {
+		messages, err = get[[]Message](ctx, r, "messages?after=%d&limit=%d&wait=60", after, page(limit))
+	}
+	return messages, err
+}
+
+// ReadStream is [Inbox.ReadStream].
+func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Cursor, limit int) ([]Message, error) {
+	return get[[]Message](ctx, r, "streams/%s/messages?after=%d&limit=%d", stream, after, page(limit))
+}
+
+// OpenAttachment is [Inbox.OpenAttachment].
+func (r *Remote) OpenAttachment(ctx context.Context, cursor Cursor) (io.ReadCloser, error) {
+	return r.open(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", cursor), nil)
+}
+
+// Reply is [Inbox.Reply].
+func (r *Remote) Reply(ctx context.Context, stream StreamID, body []byte, key string) (uint64, error) {
+	if len(body) > MaxMessageSize {
+		return 0, ErrTooLarge
+	}
+	path := fmt.Sprintf("streams/%s/replies?key=%s", stream, url.QueryEscape(key))
+	answer, err := fetch[replyNumber](ctx, r, http.MethodPost, path, body)
+	return answer.Number, err
+}
+
+// Replies is [Inbox.Replies].
+func (r *Remote) Replies(ctx context.Context, stream StreamID, after uint64, limit int) ([]Reply, error) {
+	return get[[]Reply](ctx, r, "streams/%s/replies?after=%d&limit=%d", stream, after, page(limit))
+}
+
+// Streams is [Inbox.Streams].
+func (r *Remote) Streams(ctx context.Context, after StreamID, limit int) ([]Stream, error) {
+	return get[[]Stream](ctx, r, "streams?after=%s&limit=%d", after, page(limit))
+}
+
+// Status is [Inbox.Status].
+func (r *Remote) Status(ctx context.Context) (Status, error) { return get[Status](ctx, r, "status") }
+
+// Delete is [Inbox.Delete].
+func (r *Remote) Delete(ctx context.Context, cursor Cursor) error {
+	return r.delete(ctx, "messages/%d", cursor)
+}
+
+// Trim is [Inbox.Trim].
+func (r *Remote) Trim(ctx context.Context, through Cursor) error {
+	return r.delete(ctx, "messages?through=%d", through)
+}
+
+// DeleteStream is [Inbox.DeleteStream].
+func (r *Remote) DeleteStream(ctx context.Context, stream StreamID, through Cursor) error {
+	return r.delete(ctx, "streams/%s?through=%d", stream, through)
+}

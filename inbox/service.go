@@ -1,0 +1,202 @@
+package inbox
+
+import (
+	"context"
+	"io"
+	"math"
+	"time"
+
+	"lanternpost/internal/message"
+	"lanternpost/internal/store"
+)
+
+const (
+	// MaxMessageSize is the most bytes in a message or a reply.
+	MaxMessageSize = message.MaxSize
+	// MaxPage is the most items that one call returns, and what a limit of 0 means.
+	// A call also stops once it has about 4 MiB, so only an empty page is the end.
+	MaxPage = 1000
+	// Newest is past every cursor, for DeleteStream.
+	Newest Cursor = math.MaxInt64
+)
+
+type (
+	// Cursor is a place in the order in which messages were saved. Cursors only
+	// grow, with gaps, and stay below 2^53. Zero is before everything.
+	Cursor = store.Cursor
+	// StreamID names a source's stream. Its text form is hexadecimal.
+	StreamID = message.StreamID
+	// Stream describes a stream.
+	Stream = store.Summary
+	// Status describes the whole inbox.
+	Status = store.Status
+	// LostError is the answer to a cursor that the inbox does not know, as after
+	// it came back with an old or empty disk.
+	LostError = store.LostError
+)
+
+// Errors of the service's calls.
+var (
+	ErrNotFound       = store.ErrNotFound
+	ErrConflict       = store.ErrConflict
+	ErrClosed         = store.ErrClosed
+	ErrTooLarge error = message.ErrTooLarge
+	ErrFull     error = message.ErrFull
+	ErrExpired  error = message.ErrExpired
+)
+
+// Message is a saved message or attachment. Body and the attachment's name are
+// whatever bytes the source chose.
+type Message struct {
+	Cursor     Cursor      `json:"cursor"`
+	Stream     StreamID    `json:"stream"`
+	Time       time.Time   `json:"time"`
+	Number     uint64      `json:"number,omitzero"` // within the stream, from 1; 0 for an attachment
+	Body       []byte      `json:"body,omitzero"`
+	Attachment *Attachment `json:"attachment,omitzero"`
+}
+
+// Attachment describes a file that has arrived whole.
+type Attachment struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+}
+
+// Reply is a reply that the service has made.
+type Reply struct {
+	Number    uint64    `json:"number"`
+	Time      time.Time `json:"time"`
+	Body      []byte    `json:"body"`
+	Taken     bool      `json:"taken"`     // the source's application has received it
+	Withdrawn bool      `json:"withdrawn"` // its body is deleted
+}
+
+func page(limit int) int {
+	if limit <= 0 {
+		return MaxPage
+	}
+	return min(limit, MaxPage)
+}
+
+func toMessages(entries []store.Entry, err error) ([]Message, error) {
+	messages := make([]Message, len(entries))
+	for i, entry := range entries {
+		messages[i] = Message{entry.Cursor, entry.Stream, entry.Time, entry.Number, entry.Body, nil}
+		if entry.Number == 0 {
+			messages[i].Body, messages[i].Attachment = nil, &Attachment{string(entry.Body), entry.Size}
+		}
+	}
+	return messages, err
+}
+
+// Read returns the messages that follow a cursor, oldest first. To act on each
+// exactly once, store its cursor in the same transaction as the action.
+func (in *Inbox) Read(ctx context.Context, after Cursor, limit int) ([]Message, error) {
+	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
+		return toMessages(in.store.Read(ctx, after, page(limit)))
+	})
+}
+
+// Wait is Read, but waits until there is a message.
+func (in *Inbox) Wait(ctx context.Context, after Cursor, limit int) ([]Message, error) {
+	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
+		for {
+			grown := in.store.Grown()
+			if entries, err := in.store.Read(ctx, after, page(limit)); len(entries) > 0 || err != nil {
+				return toMessages(entries, err)
+			}
+			select {
+			case <-grown:
+			case <-ctx.Done():
+				return nil, context.Cause(ctx)
+			}
+		}
+	})
+}
+
+// ReadStream is Read for one stream.
+func (in *Inbox) ReadStream(ctx context.Context, stream StreamID, after Cursor, limit int) ([]Message, error) {
+	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
+		return toMessages(in.store.ReadStream(ctx, stream, after, page(limit)))
+	})
+}
+
+// OpenAttachment returns the content of the attachment at a cursor. ctx covers the reading too.
+func (in *Inbox) OpenAttachment(ctx context.Context, cursor Cursor) (io.ReadCloser, error) {
+	return using(ctx, in, func(call context.Context) (io.ReadCloser, error) {
+		entry, err := in.store.Attachment(call, cursor)
+		if err != nil {
+			return nil, err
+		}
+		return &attachmentReader{ctx: ctx, in: in, entry: entry}, nil
+	})
+}
+
+type attachmentReader struct {
+	ctx   context.Context
+	in    *Inbox
+	entry store.Entry
+	next  int64
+	rest  []byte
+}
+
+func (r *attachmentReader) Read(p []byte) (n int, err error) {
+	if len(r.rest) == 0 {
+		if r.rest, err = using(r.ctx, r.in, func(ctx context.Context) ([]byte, error) {
+			return r.in.store.Chunk(ctx, r.entry, r.next)
+		}); err != nil {
+			return 0, err
+		}
+		r.next++
+	}
+	n = copy(p, r.rest)
+	r.rest = r.rest[n:]
+	return n, nil
+}
+
+func (*attachmentReader) Close() error { return nil }
+
+// Reply saves a reply for a stream's source, who gets it now or on coming back,
+// and returns its number. If key is not empty, a repeat with the same key adds
+// nothing, which makes a retry safe.
+func (in *Inbox) Reply(ctx context.Context, stream StreamID, body []byte, key string) (uint64, error) {
+	return using(ctx, in, func(ctx context.Context) (uint64, error) { return in.store.Reply(ctx, stream, body, key) })
+}
+
+// Replies returns a stream's replies that follow the one numbered after.
+func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, limit int) ([]Reply, error) {
+	return using(ctx, in, func(ctx context.Context) ([]Reply, error) {
+		stored, err := in.store.Replies(ctx, stream, after, page(limit))
+		replies := make([]Reply, len(stored))
+		for i, reply := range stored {
+			replies[i] = Reply{reply.Number, reply.Time, reply.Body, reply.Taken, reply.Withdrawn}
+		}
+		return replies, err
+	})
+}
+
+// Streams returns the streams whose IDs follow after. The zero ID is before all.
+func (in *Inbox) Streams(ctx context.Context, after StreamID, limit int) ([]Stream, error) {
+	return using(ctx, in, func(ctx context.Context) ([]Stream, error) { return in.store.Streams(ctx, after, page(limit)) })
+}
+
+// Status returns the inbox's totals.
+func (in *Inbox) Status(ctx context.Context) (Status, error) { return using(ctx, in, in.store.Status) }
+
+// Delete deletes the message or attachment at a cursor. A source's retry does not
+// bring it back.
+func (in *Inbox) Delete(ctx context.Context, cursor Cursor) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.Delete(ctx, cursor) })
+}
+
+// Trim deletes every message and attachment up to and including a cursor.
+func (in *Inbox) Trim(ctx context.Context, through Cursor) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.Trim(ctx, through) })
+}
+
+// DeleteStream deletes a stream's messages up to and including a cursor, its
+// unfinished attachments, and the replies that its source has taken. Other
+// replies still wait for the source, who can also write again.
+func (in *Inbox) DeleteStream(ctx context.Context, stream StreamID, through Cursor) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStream(ctx, stream, through) })
+}

@@ -1,0 +1,124 @@
+package message
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// Attachment is a file to send. It travels as a sequence of its own: first its
+// size and name, then its chunks.
+type Attachment struct {
+	Name      string
+	Content   io.ReaderAt
+	Size      int64
+	ResumeKey string            // the same key names the same upload; "" is a new one
+	Progress  func(saved int64) // optional
+}
+
+// messages returns how many messages carry the attachment.
+func (a Attachment) messages() uint64 { return 1 + uint64((a.Size+ChunkSize-1)/ChunkSize) }
+
+// offset returns how many bytes of content the first n messages hold.
+func (a Attachment) offset(n uint64) int64 { return min(a.Size, int64(max(n, 1)-1)*ChunkSize) }
+
+// after returns the message that follows the first n.
+func (a Attachment) after(n uint64) ([]byte, error) {
+	if n == 0 {
+		return append(Encode(nil, a.Size), a.Name...), nil
+	}
+	chunk := make([]byte, a.offset(n+1)-a.offset(n))
+	if read, err := a.Content.ReadAt(chunk, a.offset(n)); read < len(chunk) {
+		return nil, fmt.Errorf("reading the attachment: %w", err)
+	}
+	return chunk, nil
+}
+
+func (a Attachment) report(saved uint64) {
+	if a.Progress != nil {
+		a.Progress(a.offset(saved))
+	}
+}
+
+// Attach sends a on a circuit of its own, and returns nil once all of it is saved.
+func (s *Stream) Attach(ctx context.Context, a Attachment) error {
+	if a.Size < 0 || len(a.Name) > MaxNameSize {
+		return refused(fmt.Errorf("an attachment needs a size, and a name of at most %d bytes", MaxNameSize))
+	}
+	state := s.State()
+	state.Saved, state.Taken = Position{}, Position{}
+	if a.ResumeKey == "" {
+		rand.Read(state.Attachment[:])
+	} else {
+		digest := sha256.Sum256(append(state.Secret[:], a.ResumeKey...))
+		state.Attachment = AttachmentID(digest[:16])
+	}
+	upload := Open(s.ctx, state, s.dial)
+	defer func() { upload.Close() }()
+
+	if a.ResumeKey != "" {
+		welcome, err := upload.Welcome(ctx)
+		if errors.As(err, new(Code)) {
+			return refused(err)
+		} else if err != nil {
+			return unknown(err)
+		}
+		if welcome.Held.Number > 0 {
+			upload.Close()
+			if err := a.verify(ctx, state.Hello, welcome.Held); err != nil {
+				return err
+			}
+			a.report(welcome.Held.Number)
+			if welcome.Held.Number == a.messages() {
+				return nil
+			}
+			state.Saved = welcome.Held
+			upload = Open(s.ctx, state, s.dial)
+		}
+	}
+	return a.send(ctx, upload, state.Saved.Number)
+}
+
+// verify checks that what the inbox holds is the start of this very file.
+func (a Attachment) verify(ctx context.Context, hello Hello, held Position) error {
+	chain := NewChain(hello.Secret, hello.Attachment)
+	var position Position
+	for position.Number < min(held.Number, a.messages()) {
+		body, err := a.after(position.Number)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return unknown(err)
+		}
+		position = chain.Next(position, body)
+	}
+	if position != held {
+		return refused(ErrForked)
+	}
+	return nil
+}
+
+func (a Attachment) send(ctx context.Context, upload *Stream, saved uint64) error {
+	var pending []*Delivery
+	for next := saved; saved < a.messages(); {
+		if len(pending) > 0 && (next == a.messages() || pending[0].settled()) {
+			if err := pending[0].Wait(ctx); err != nil {
+				return err
+			}
+			pending, saved = pending[1:], saved+1
+			a.report(saved)
+			continue
+		}
+		body, err := a.after(next)
+		if err != nil {
+			return refused(err)
+		}
+		delivery, err := upload.send(ctx, body)
+		if err != nil {
+			return err
+		}
+		pending, next = append(pending, delivery), next+1
+	}
+	return nil
+}

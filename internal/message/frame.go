@@ -1,0 +1,162 @@
+package message
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+)
+
+// Protocol values, which both ends must agree on.
+const (
+	Version = 1
+
+	// MaxSize is the most bytes in one message or reply.
+	MaxSize = 4 << 20
+	// MaxNameSize is the most bytes in an attachment's name.
+	MaxNameSize = 255
+	// ChunkSize is the size of every chunk of an attachment but the last.
+	ChunkSize = 64 << 10
+
+	// A side sends a further message or reply only while those that are not yet
+	// acknowledged are below both limits.
+	WindowCount = 1024
+	WindowBytes = 4 << 20
+)
+
+// WindowOpen reports whether another message may follow those unacknowledged.
+func WindowOpen(count, bytes int) bool { return count < WindowCount && bytes < WindowBytes }
+
+// Kind is the first byte of a frame.
+type Kind uint8
+
+// Frames from the source, and then those from the inbox.
+const (
+	KindHello Kind = iota + 1
+	KindMessage
+	KindTaken
+
+	KindWelcome
+	KindReceipt
+	KindReply
+	KindWithdrawn
+	KindRefusal
+)
+
+const (
+	headerSize   = 4
+	positionSize = 8 + len(Hash{})
+	recordSize   = 16 << 10 // the most that one TLS record holds
+)
+
+func (k Kind) maxSize() int {
+	switch k {
+	case KindMessage:
+		return MaxSize
+	case KindReply:
+		return positionSize + MaxSize
+	default:
+		return 512 // leaves room to tell a later version's hello from garbage
+	}
+}
+
+// ReadFrame reads one frame. The body's memory grows with what has really
+// arrived. Before each piece is allocated and read, piece is told its size, and
+// may refuse it.
+func ReadFrame(r io.Reader, piece func(size int) error) (Kind, []byte, error) {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, nil, err
+	}
+	kind, size := Kind(header[0]), int(binary.BigEndian.Uint32(header[:])&0xffffff)
+	if size > kind.maxSize() {
+		return 0, nil, ErrTooLarge
+	}
+	body := []byte{}
+	for len(body) < size {
+		start, step := len(body), min(size-len(body), ChunkSize)
+		if err := piece(step); err != nil {
+			return 0, nil, err
+		}
+		if start+step > cap(body) {
+			body = slices.Grow(body, min(size-start, max(step, start)))
+		}
+		body = body[:start+step]
+		if _, err := io.ReadFull(r, body[start:]); err != nil {
+			return 0, nil, err
+		}
+	}
+	return kind, body, nil
+}
+
+// Frame is a frame to write. Its body is Fields, a struct of fixed size or nil,
+// and then Payload.
+type Frame struct {
+	Kind    Kind
+	Fields  any
+	Payload []byte
+}
+
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
+
+// WriteFrames writes frames in as few TLS records as they fit.
+func WriteFrames(w io.Writer, frames ...Frame) error {
+	buffer := writers.Get().(*bufio.Writer)
+	defer writers.Put(buffer)
+	defer buffer.Reset(nil)
+	buffer.Reset(w)
+	for _, frame := range frames {
+		head := append(buffer.AvailableBuffer(), make([]byte, headerSize)...)
+		if frame.Fields != nil {
+			head = Encode(head, frame.Fields)
+		}
+		binary.BigEndian.PutUint32(head, uint32(frame.Kind)<<24|uint32(len(head)-headerSize+len(frame.Payload)))
+		// Flush reports the first error of these two.
+		_, _ = buffer.Write(head)
+		_, _ = buffer.Write(frame.Payload)
+	}
+	return buffer.Flush()
+}
+
+// Encode appends fields, a value of fixed size, in network byte order.
+func Encode(to []byte, fields any) []byte {
+	to, err := binary.Append(to, binary.BigEndian, fields)
+	if err != nil {
+		panic("message: " + err.Error()) // only a type of no fixed size
+	}
+	return to
+}
+
+// Decode reads what Encode wrote from the front of body, and returns the rest.
+func Decode[Fields any](body []byte) (fields Fields, payload []byte, err error) {
+	size, err := binary.Decode(body, binary.BigEndian, &fields)
+	if err != nil {
+		return fields, nil, fmt.Errorf("%w: %T is cut short", ErrProtocol, fields)
+	}
+	return fields, body[size:], nil
+}
+
+// Hello opens a connection. The messages that follow it are numbered from Saved.
+type Hello struct {
+	Version    uint8
+	Secret     Secret
+	Expiry     Day
+	Attachment AttachmentID
+	Saved      Position // the last message that the source has a receipt for
+	Taken      Position // the last reply that the source's application took
+}
+
+// Welcome answers a Hello with what the inbox holds. It is no receipt.
+type Welcome struct {
+	Held    Position
+	Replies uint64
+}
+
+// Refusal is the inbox's last frame. Nothing that followed the last receipt on
+// this connection was saved by it, unless Code is ErrBusy.
+type Refusal struct {
+	Code Code
+	Held Position // with ErrForked, the inbox's last message
+}

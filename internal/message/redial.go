@@ -1,0 +1,97 @@
+package message
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"lanternpost/internal/reason"
+)
+
+const (
+	firstBackoff = 100 * time.Millisecond
+	maxBackoff   = 10 * time.Second
+	// A connection that was welcomed and lasted this long counts as having worked.
+	settledAfter = 5 * time.Second
+	// One exit can fake a wrong key, so a stream gives up only after this many
+	// failures in a row, and only if it has never reached its inbox.
+	wrongKeyTries = 3
+)
+
+// run keeps the stream connected until it ends.
+func (s *Stream) run() {
+	defer close(s.stopped)
+	var conn *connection
+	for failures := 0; s.ctx.Err() == nil; {
+		var err error
+		if conn == nil {
+			conn, err = s.connect(s.ctx, failures)
+		}
+		if err == nil {
+			old := conn
+			if conn, err = old.carry(); old.worked() {
+				failures = 0
+			}
+		}
+		if conn != nil || s.ctx.Err() != nil {
+			continue
+		}
+		failures++
+		s.noteFailure(err, failures)
+		select {
+		case <-time.After(backoff(err, failures, rand.Float64())):
+		case <-s.ctx.Done():
+		}
+	}
+	if conn != nil {
+		conn.raw.Close()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end(nil, nil)
+}
+
+// noteFailure records why a connection failed, and ends the stream if no other can do better.
+func (s *Stream) noteFailure(err error, failures int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.trouble = err
+	neverReached := s.welcome == nil && s.state.Saved.Number == 0
+	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrTooLarge) ||
+		neverReached && failures >= wrongKeyTries && (errors.Is(err, ErrWrongInbox) || errors.Is(err, reason.NotAllowed)) {
+		s.end(err, nil)
+	}
+}
+
+// backoff returns the pause after a run of failures: none after the first,
+// unless the network or the inbox asked for one. jitter is in [0, 1).
+func backoff(err error, failures int, jitter float64) time.Duration {
+	var pause time.Duration
+	if failures > 1 {
+		pause = min(firstBackoff<<min(failures-2, 10), maxBackoff) / 2
+	}
+	var refusal *reason.Error
+	if errors.As(err, &refusal) {
+		pause = max(pause, min(refusal.RetryAfter, time.Minute))
+	} else if errors.Is(err, ErrBusy) {
+		pause = max(pause, 2*firstBackoff)
+	}
+	return pause + time.Duration(jitter*float64(pause))
+}
+
+// connect dials and completes the TLS handshake.
+func (s *Stream) connect(ctx context.Context, failures int) (*connection, error) {
+	raw, err := s.dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{stream: s, raw: raw, slowness: 1 << min(failures, 3), opened: time.Now()}
+	ctx, cancel := context.WithTimeout(ctx, c.patience(0))
+	defer cancel()
+	if c.secure, err = Handshake(ctx, raw, s.State().Inbox.Key); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return c, nil
+}

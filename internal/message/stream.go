@@ -1,0 +1,261 @@
+package message
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+)
+
+// Dial opens a fresh circuit to the inbox. The context covers only the dial.
+type Dial func(context.Context) (net.Conn, error)
+
+// Stream is the source's end of a stream. It outlives its connections, and is
+// safe for concurrent use.
+type Stream struct {
+	// Fixed at construction.
+	dial    Dial
+	ctx     context.Context // ends with the stream, and holds the reason
+	cancel  context.CancelCauseFunc
+	stopped chan struct{} // closed once every goroutine has returned
+	wake    chan struct{} // tells the writer to look again
+
+	mu         sync.Mutex
+	changed    chan struct{} // closed at any change that a caller may wait for; made on demand
+	state      State
+	chain      *Chain
+	queue      []*Delivery // without a receipt, oldest first
+	queueBytes int
+	replies    []Reply // received and not yet taken
+	replyBytes int
+	welcome    *Welcome // the latest
+	trouble    error    // why the last connection failed; nil once one works
+	unsaved    error    // the outcome of the oldest message that the stream's end left without a receipt
+}
+
+// Delivery follows one message to its outcome.
+type Delivery struct {
+	stream   *Stream
+	position Position
+	done     chan struct{}
+
+	// Under the stream's lock.
+	body      []byte
+	firstSent *connection
+	outcome   error
+}
+
+// Reply is a message from the service.
+type Reply struct {
+	Position
+	Body      []byte
+	Withdrawn bool // deleted at the inbox before it was fetched
+}
+
+// Open starts connecting, and returns at once. The stream ends with ctx.
+func Open(ctx context.Context, state State, dial Dial) *Stream {
+	s := &Stream{
+		dial:    dial,
+		stopped: make(chan struct{}),
+		wake:    make(chan struct{}, 1),
+		state:   state,
+		chain:   NewChain(state.Secret, state.Attachment),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	go s.run()
+	return s
+}
+
+// Send queues a copy of body, waiting while the window is full.
+func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
+	if len(body) > MaxSize {
+		return nil, refused(ErrTooLarge)
+	}
+	return s.send(ctx, bytes.Clone(body))
+}
+
+func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.await(ctx, func() bool {
+		return ctx.Err() == nil && s.ctx.Err() == nil && WindowOpen(len(s.queue), s.queueBytes)
+	}); err != nil {
+		return nil, refused(err)
+	}
+	last := s.state.Saved
+	if len(s.queue) > 0 {
+		last = s.queue[len(s.queue)-1].position
+	}
+	delivery := &Delivery{stream: s, position: s.chain.Next(last, body), done: make(chan struct{}), body: body}
+	s.queue = append(s.queue, delivery)
+	s.queueBytes += len(body)
+	s.wakeWriter()
+	return delivery, nil
+}
+
+// Flush waits for the receipt of everything sent before the call.
+func (s *Stream) Flush(ctx context.Context) error {
+	s.mu.Lock()
+	queue, unsaved := s.queue, s.unsaved
+	if len(queue) == 0 {
+		s.mu.Unlock()
+		return unsaved
+	}
+	last := queue[len(queue)-1]
+	s.mu.Unlock()
+	err := last.Wait(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil && s.unsaved != nil {
+		return s.unsaved
+	}
+	return err
+}
+
+// Receive waits for the next reply.
+func (s *Stream) Receive(ctx context.Context) (Reply, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.await(ctx, func() bool { return len(s.replies) > 0 }); err != nil {
+		return Reply{}, err
+	}
+	reply := s.replies[0]
+	s.replies[0] = Reply{}
+	s.replies = s.replies[1:]
+	s.replyBytes -= len(reply.Body)
+	s.state.Taken = reply.Position
+	s.wakeWriter()
+	return reply, nil
+}
+
+// Welcome waits until the inbox has answered, and returns what it last said it holds.
+func (s *Stream) Welcome(ctx context.Context) (Welcome, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.await(ctx, func() bool { return s.welcome != nil }); err != nil {
+		return Welcome{}, err
+	}
+	return *s.welcome, nil
+}
+
+// State returns the point from which Open can carry on.
+func (s *Stream) State() State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state
+}
+
+// Close ends the stream and waits for its goroutines. It returns the outcome of
+// the oldest message without a receipt, if there is one.
+func (s *Stream) Close() error {
+	s.cancel(ErrClosed)
+	<-s.stopped
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unsaved
+}
+
+// await is called with the lock held, and releases it until ready is true.
+func (s *Stream) await(ctx context.Context, ready func() bool) error {
+	for !ready() {
+		if s.ctx.Err() != nil {
+			return context.Cause(s.ctx)
+		}
+		if ctx.Err() != nil {
+			return s.explain(ctx.Err())
+		}
+		if s.changed == nil {
+			s.changed = make(chan struct{})
+		}
+		changed := s.changed
+		s.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-s.ctx.Done():
+		}
+		s.mu.Lock()
+	}
+	return nil
+}
+
+// explain adds to a caller's timeout the reason that there is no connection.
+func (s *Stream) explain(err error) error {
+	if s.trouble == nil {
+		return err
+	}
+	return fmt.Errorf("%w; the last attempt failed: %w", err, s.trouble)
+}
+
+func (s *Stream) announce() {
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+func (s *Stream) wakeWriter() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// settle gives the oldest message in the queue its outcome.
+func (s *Stream) settle(outcome error) {
+	delivery := s.queue[0]
+	s.queue[0] = nil
+	s.queue = s.queue[1:]
+	s.queueBytes -= len(delivery.body)
+	delivery.body, delivery.firstSent, delivery.outcome = nil, nil, outcome
+	close(delivery.done)
+}
+
+// end settles the whole queue. A message is refused only if no copy of it can
+// still arrive: it never left, or left only by refusedOn, where the inbox refused it.
+func (s *Stream) end(cause error, refusedOn *connection) {
+	s.cancel(cause)
+	cause = context.Cause(s.ctx)
+	for len(s.queue) > 0 {
+		outcome := unknown(cause)
+		if sent := s.queue[0].firstSent; sent == nil || sent == refusedOn {
+			outcome = refused(cause)
+		}
+		if s.unsaved == nil {
+			s.unsaved = outcome
+		}
+		s.settle(outcome)
+	}
+}
+
+// Number returns the message's place in its stream, from 1.
+func (d *Delivery) Number() uint64 { return d.position.Number }
+
+// Done is closed once the outcome is final.
+func (d *Delivery) Done() <-chan struct{} { return d.done }
+
+// Wait returns nil once the message is saved. If ctx ends first, the outcome is
+// ErrUnknown for now, and the stream keeps trying.
+func (d *Delivery) Wait(ctx context.Context) error {
+	select {
+	case <-d.done:
+		return d.outcome
+	case <-ctx.Done():
+	}
+	d.stream.mu.Lock()
+	defer d.stream.mu.Unlock()
+	if d.settled() {
+		return d.outcome
+	}
+	return unknown(d.stream.explain(ctx.Err()))
+}
+
+func (d *Delivery) settled() bool {
+	select {
+	case <-d.done:
+		return true
+	default:
+		return false
+	}
+}

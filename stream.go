@@ -1,0 +1,185 @@
+package lanternpost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"lanternpost/internal/message"
+)
+
+// MaxMessageSize is the most bytes in one message or reply. Larger things go as
+// attachments.
+const MaxMessageSize = message.MaxSize
+
+// A send has one of three outcomes: nil, which means saved, or an error that
+// wraps one of these two together with its cause.
+var (
+	// ErrRefused means that this send did not save the message, and never will.
+	ErrRefused = message.ErrRefused
+	// ErrUnknown means that the message may be saved or not. See
+	// [Client.ResumeStream] for the safe way to send it again.
+	ErrUnknown = message.ErrUnknown
+)
+
+// Causes. All but ErrTooLarge end the Stream that met them; when Attach meets
+// one, only that upload ends.
+var (
+	// ErrInboxFull means that the inbox is out of space. Resume the stream later.
+	ErrInboxFull error = message.ErrFull
+	// ErrQuota means that the inbox holds as much of this stream as it will.
+	// Resume the stream once the service has deleted some of it.
+	ErrQuota error = message.ErrQuota
+	// ErrForked means that the inbox holds a different message under this number:
+	// the state was an old copy, or a message of unknown outcome was saved after
+	// all. The Stream's State has moved past all that the inbox holds, so resume
+	// from it and send again.
+	ErrForked error = message.ErrForked
+	// ErrInboxLost means that the inbox no longer has something that it
+	// acknowledged, as after a restore from a backup. Open a new stream.
+	ErrInboxLost error = message.ErrLost
+	// ErrStreamExpired means that the stream's year is over. Open a new stream.
+	ErrStreamExpired error = message.ErrExpired
+	// ErrRemoved means that the inbox deleted an unfinished attachment. Send it
+	// under a new ResumeKey.
+	ErrRemoved error = message.ErrRemoved
+	// ErrTooLarge means that a message is longer than MaxMessageSize.
+	ErrTooLarge error = message.ErrTooLarge
+	// ErrWrongInbox means that the destination does not hold the address's key.
+	ErrWrongInbox = message.ErrWrongInbox
+	// ErrStreamClosed means that Close was called.
+	ErrStreamClosed = message.ErrClosed
+)
+
+// Stream is a conversation with an inbox. Its messages are saved exactly once
+// and in order, and its replies arrive likewise, through any number of broken
+// circuits. It is safe for concurrent use.
+type Stream struct {
+	inner   *message.Stream
+	release func()
+}
+
+// OpenStream starts a new stream to the inbox at address, KEY@HOST:PORT. It
+// connects in the background. The inbox cannot link it to any other stream.
+func (c *Client) OpenStream(address string) (*Stream, error) {
+	inbox, err := message.ParseAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	return c.ResumeStream(StreamState{message.NewState(inbox, c.now())})
+}
+
+// ResumeStream carries on a stream from a state that [Stream.State] returned.
+//
+// To retry messages whose outcome is unknown, send again, in order, every
+// message whose number is above state.Saved(). The inbox recognises those that it
+// has and acknowledges them without storing them twice, until the stream expires.
+func (c *Client) ResumeStream(state StreamState) (*Stream, error) {
+	if state == (StreamState{}) {
+		return nil, errors.New("the stream state is empty")
+	}
+	inner := message.Open(context.Background(), state.inner, func(ctx context.Context) (net.Conn, error) {
+		return c.dialStream(ctx, state.inner.Inbox.HostPort)
+	})
+	release, err := c.adopt(inner)
+	if err != nil {
+		inner.Close()
+		return nil, err
+	}
+	return &Stream{inner, sync.OnceFunc(release)}, nil
+}
+
+// ID returns the name by which the service knows the stream.
+func (s *Stream) ID() string { return s.inner.State().ID().String() }
+
+// Send queues a copy of body, and returns without waiting for the receipt. It
+// blocks only while 1,024 messages or 4 MiB are waiting for theirs. An error
+// from Send itself wraps ErrRefused.
+func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
+	delivery, err := s.inner.Send(ctx, body)
+	return (*Delivery)(delivery), err
+}
+
+// Flush returns nil once every message sent before the call is saved.
+func (s *Stream) Flush(ctx context.Context) error { return s.inner.Flush(ctx) }
+
+// Reply is a message from the service.
+type Reply struct {
+	Number    uint64 // from 1, without gaps
+	Body      []byte
+	Withdrawn bool // the inbox deleted it before it was fetched, so Body is empty
+}
+
+// Receive waits for the next reply. A stream resumed from an earlier State
+// receives again the replies that came after it.
+func (s *Stream) Receive(ctx context.Context) (Reply, error) {
+	reply, err := s.inner.Receive(ctx)
+	return Reply{reply.Number, reply.Body, reply.Withdrawn}, err
+}
+
+// Waiting waits until the inbox has answered, and returns how many of the
+// replies that it held at that moment have yet to be received.
+func (s *Stream) Waiting(ctx context.Context) (int, error) {
+	welcome, err := s.inner.Welcome(ctx)
+	return int(welcome.Replies - min(welcome.Replies, s.inner.State().Taken.Number)), err
+}
+
+// State returns the point that the stream has reached. It works after Close too.
+func (s *Stream) State() StreamState { return StreamState{s.inner.State()} }
+
+// Close ends the stream and its uploads without waiting for receipts; call Flush
+// first. If a message has none, Close returns the outcome of the oldest. It may
+// be called again.
+func (s *Stream) Close() error {
+	defer s.release()
+	return s.inner.Close()
+}
+
+// Delivery follows one message to its outcome.
+type Delivery message.Delivery
+
+// Number returns the message's place in its stream, from 1.
+func (d *Delivery) Number() uint64 { return (*message.Delivery)(d).Number() }
+
+// Done is closed once the outcome is final.
+func (d *Delivery) Done() <-chan struct{} { return (*message.Delivery)(d).Done() }
+
+// Wait returns nil once the inbox has the message on disk. If ctx ends first it
+// returns ErrUnknown, but the stream keeps trying and Wait may be called again.
+func (d *Delivery) Wait(ctx context.Context) error { return (*message.Delivery)(d).Wait(ctx) }
+
+// StreamState is what an application stores to carry on a stream later. It holds
+// no message text, but whoever has it can write as the source and read the
+// replies, so keep it as you would a key. Only MarshalText shows it.
+type StreamState struct{ inner message.State }
+
+// Saved returns the number of the last message known to be saved.
+func (s StreamState) Saved() uint64 { return s.inner.Saved.Number }
+
+// Received returns the number of the last reply that Receive returned.
+func (s StreamState) Received() uint64 { return s.inner.Taken.Number }
+
+// Address returns the inbox's address.
+func (s StreamState) Address() string { return s.inner.Inbox.String() }
+
+// Expires returns the time from which the inbox refuses the stream.
+func (s StreamState) Expires() time.Time { return s.inner.Expiry.Start() }
+
+// Format implements fmt.Formatter, and hides the state.
+func (s StreamState) Format(f fmt.State, verb rune) { s.inner.Secret.Format(f, verb) }
+
+// LogValue implements slog.LogValuer, and hides the state.
+func (s StreamState) LogValue() slog.Value { return s.inner.Secret.LogValue() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s StreamState) MarshalText() ([]byte, error) { return []byte(s.inner.Text()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *StreamState) UnmarshalText(text []byte) (err error) {
+	s.inner, err = message.ParseState(string(text))
+	return err
+}
