@@ -1,0 +1,120 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"lanternpost/internal/clock"
+	"lanternpost/internal/pace"
+)
+
+const (
+	// The node plans to use these shares of its access link.
+	outboundShare, inboundShare = 0.98, 0.97
+	// drainTime is how quickly grants remove a queue that has formed all the same.
+	drainTime = 250 * time.Millisecond
+	// fairFloor is the least that a backlogged leg should get: a quarter of 100 kbit/s.
+	fairFloor    = 100e3 / 8 / pace.WholeCircuit
+	strainMemory = time.Second
+)
+
+// access is the node's view of its own access link.
+type access struct {
+	egress, ingress pace.Limiter
+	intakes         [lanes]pace.Intake
+	updatedAt       clock.Time
+	leastQueue      time.Duration // of the packets since then; negative if none came
+	probedAt        clock.Time
+	strain          float64 // the recent share of the time spent overloaded
+}
+
+// SetBandwidth sets the access link's rate in bits a second. Zero means unknown.
+func (e *Endpoint) SetBandwidth(bits int64) {
+	e.access.egress.SetCeiling(float64(bits) / 8)
+	e.access.ingress.SetCeiling(float64(bits) / 8)
+}
+
+// Bandwidth returns the rate that the node now plans to send, in bytes a second.
+func (e *Endpoint) Bandwidth() float64 { return e.access.outRate() }
+
+func (a *access) outRate() float64 { return outboundShare * a.egress.Rate() }
+
+func (a *access) arrived(now clock.Time, size int, queue time.Duration) {
+	a.ingress.Carried(size)
+	a.ingress.Observe(now, queue)
+	if a.leastQueue < 0 || queue < a.leastQueue {
+		a.leastQueue = queue
+	}
+}
+
+// update gives quiet traffic what it wants of the inbound link, and bulk the rest.
+func (a *access) update(now clock.Time, s *scheduler) {
+	elapsed := now - a.updatedAt
+	if elapsed < pace.IntakePeriod {
+		return
+	}
+	capacity := inboundShare * a.ingress.Rate()
+	quiet, bulk := &a.intakes[quietLane], &a.intakes[bulkLane]
+	quiet.Update(now, capacity*0.9)
+	drain := capacity * float64(max(a.leastQueue-2*time.Millisecond, 0)) / float64(drainTime)
+	bulk.Update(now, max(capacity-quiet.Demand()-drain, capacity/20))
+	a.updatedAt, a.leastQueue = now, -1
+
+	// Bulk fills any link by nature, so a full link alone is no overload.
+	strained := quiet.Demand() > 0.8*capacity || s.ready[quietClass].Len() > 0
+	if now-a.probedAt > strainMemory { // a probe starves bulk on purpose
+		strained = strained || bulk.Level() < fairFloor || a.outRate() < fairFloor*float64(s.bulkWeight())
+	}
+	a.strain *= math.Exp(-float64(elapsed) / float64(strainMemory))
+	if strained {
+		a.strain += float64(min(elapsed, 2*pace.IntakePeriod)) / float64(strainMemory)
+	}
+}
+
+// Overloaded reports whether, for some time now, quiet traffic has been waiting
+// or backlogged circuits have been getting less than a floor.
+func (e *Endpoint) Overloaded() bool {
+	return e.access.strain > 0.6 && e.now-e.access.updatedAt < strainMemory
+}
+
+// count books a packet's bytes to the lanes of the inbound link.
+func (l *Link) count(r *report, bytes [lanes]int) {
+	a, now := &l.endpoint.access, l.endpoint.now
+	if bytes[quietLane] > 0 {
+		a.intakes[quietLane].Count(now, &l.in.inflows[quietLane], bytes[quietLane], 1, r.held[quietLane])
+	}
+	if bytes[bulkLane] > 0 {
+		a.intakes[bulkLane].Count(now, &l.in.inflows[bulkLane], bytes[bulkLane], l.weight(r.weight), r.held[bulkLane])
+		if l.Probe {
+			a.probedAt = now
+		}
+	}
+}
+
+func (l *Link) grants() [lanes]float64 {
+	a := &l.endpoint.access
+	return [lanes]float64{
+		a.intakes[quietLane].Grant(&l.in.inflows[quietLane], 1),
+		a.intakes[bulkLane].Grant(&l.in.inflows[bulkLane], l.weight(1)),
+	}
+}
+
+// Outside is a connection that shares the access link but is no Link: an exit's
+// TCP connection to a destination. The zero value is ready.
+type Outside struct{ inflow pace.Inflow }
+
+// SentOutside counts bytes that went out beside the links.
+func (e *Endpoint) SentOutside(n int) {
+	e.access.egress.Carried(n)
+	e.spend(n)
+}
+
+// ReceivedOutside counts bytes that came in on o, and returns the rate in bytes
+// a second that o should be held to.
+func (e *Endpoint) ReceivedOutside(o *Outside, n int) float64 {
+	bulk := &e.access.intakes[bulkLane]
+	e.Counters.BytesIn += uint64(n)
+	e.access.ingress.Carried(n)
+	bulk.Count(e.now, &o.inflow, n, pace.WholeCircuit, false)
+	return bulk.Grant(&o.inflow, pace.WholeCircuit)
+}

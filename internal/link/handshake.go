@@ -1,0 +1,181 @@
+package link
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternpost/internal/cell"
+	"lanternpost/internal/clock"
+	"lanternpost/internal/crypt"
+	"lanternpost/internal/reason"
+)
+
+// A link opens in one round trip, and the responder keeps nothing for an address
+// that it has not proved: the Welcome holds the keys in a ticket that only the
+// responder can open, and the initiator returns it ahead of its first cells.
+const (
+	tokenSize  = 16
+	saltSize   = 16
+	ticketSize = saltSize + 3*32 + tokenSize + 8 + crypt.TagSize
+	ticketLife = 10 * time.Second
+	// A Hello is padded to the size of a Welcome.
+	welcomeSize = prefixSize + crypt.PublicSize + tokenSize + ticketSize + crypt.TagSize
+	helloRoom   = welcomeSize - prefixSize - 2*crypt.PublicSize - 2*crypt.TagSize
+
+	helloGap       = 300 * time.Millisecond
+	handshakeRate  = 1500 // a second, which is about a third of a core
+	handshakeBurst = 500
+)
+
+// opening is an initiator's state until the responder has taken its ticket.
+type opening struct {
+	handshake *crypt.Handshake
+	message   []byte // the Hello, and later the Open
+	startedAt clock.Time
+}
+
+func prologue(id uint32) []byte { return be.AppendUint32([]byte("lanternpost link 1"), id) }
+
+// Dial opens a link to the holder of peerKey. Cells may be sent on it at once.
+func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, policy Policy) (*Link, error) {
+	var id uint32
+	for id == 0 || e.links[id] != nil {
+		var random [4]byte
+		rand.Read(random[:])
+		id = be.Uint32(random[:])
+	}
+	own := e.key
+	if own == nil {
+		own = new(crypt.NewPair(crypt.NewSecret()))
+	}
+	handshake, payload := crypt.Initiate(prologue(id), own, peerKey), make([]byte, helloRoom)
+	copy(payload, e.resetToken(id))
+	hello, err := handshake.Write(appendPrefix(nil, typeHello, id), payload)
+	if err != nil {
+		return nil, err
+	}
+	l := e.addLink(id, addr, peerKey)
+	l.Policy, l.opening = policy, &opening{handshake, hello, e.now}
+	l.repair.silentSince = e.now
+	l.sendOpening()
+	l.wakeBy(e.now + helloGap)
+	return l, nil
+}
+
+func (l *Link) sendOpening() {
+	l.endpoint.post(l.addr, append(l.endpoint.packet(), l.opening.message...))
+}
+
+func (l *Link) retryHello(now clock.Time) {
+	if l.missRoundTrip(); !l.closed {
+		l.sendOpening()
+		l.wakeBy(now + helloGap*time.Duration(min(l.repair.probes, 3)))
+	}
+}
+
+func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
+	if e.key == nil || len(packet) != welcomeSize || e.links[id] != nil {
+		return false
+	}
+	if !e.handshakes.Allow(e.now, handshakeRate, handshakeBurst, 1) {
+		e.Counters.HandshakesShed++
+		return true
+	}
+	handshake := crypt.Respond(prologue(id), e.key, true)
+	payload, err := handshake.Read(packet[prefixSize:])
+	if err != nil {
+		return false
+	}
+	// The keys exist only once the Noise message is written, so the ticket follows it.
+	welcome, err := handshake.Write(appendPrefix(e.packet(), typeWelcome, id), e.resetToken(id))
+	if err != nil {
+		return false
+	}
+	var salt [saltSize]byte
+	rand.Read(salt[:])
+	peer := handshake.Peer()
+	ticket := be.AppendUint64(slices.Concat(handshake.Forward[:], handshake.Backward[:], peer[:], payload[:tokenSize]), uint64(e.now))
+	e.post(from, append(append(welcome, salt[:]...), e.ticketKey(salt[:]).Seal(0, ticket, ticketHeader(id, from))...))
+	return true
+}
+
+func (e *Endpoint) ticketKey(salt []byte) *crypt.Key {
+	return new(crypt.NewKey(e.ticketSecret.Derive(string(salt))))
+}
+
+func ticketHeader(id uint32, addr netip.AddrPort) []byte {
+	return addr.AppendTo(be.AppendUint32(nil, id))
+}
+
+func (l *Link) onWelcome(packet []byte) bool {
+	if l.keyed || len(packet) != welcomeSize {
+		return l.keyed
+	}
+	e, o := l.endpoint, l.opening
+	token, err := o.handshake.Read(packet[prefixSize : welcomeSize-ticketSize])
+	if err != nil {
+		return false
+	}
+	l.setKeys(o.handshake.Backward, o.handshake.Forward, token)
+	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
+	l.repair.probes = 0
+	*o = opening{message: append(appendPrefix(nil, typeOpen, l.id), packet[welcomeSize-ticketSize:]...), startedAt: e.now}
+	l.sendOpening()
+	e.Timers.Stop(&l.timer)
+	if l.out.quiet.Len() == 0 {
+		l.Ping()
+	}
+	l.offer()
+	return true
+}
+
+func (e *Endpoint) onOpen(from netip.AddrPort, id uint32, packet []byte) bool {
+	if _, spent := e.spent[id]; spent || e.links[id] != nil {
+		return true
+	}
+	if len(packet) != prefixSize+ticketSize {
+		return false
+	}
+	salt, sealed := packet[prefixSize:][:saltSize], packet[prefixSize+saltSize:]
+	ticket, ok := e.ticketKey(salt).Open(0, sealed, ticketHeader(id, from))
+	if !ok {
+		return false
+	}
+	issued := clock.Time(be.Uint64(ticket[96+tokenSize:]))
+	if e.now-issued > ticketLife {
+		return false
+	}
+	e.spent[id] = e.now + ticketLife
+	l := e.addLink(id, from, [32]byte(ticket[64:]))
+	l.setKeys(crypt.Secret(ticket), crypt.Secret(ticket[32:]), ticket[96:])
+	l.repair.sample(min(e.now-issued, 2*helloGap))
+	if !e.handler.Accept(l) {
+		l.sendOnce(from, e.Cells.New(cell.Bye, 0))
+		delete(e.links, id)
+	}
+	return true
+}
+
+func (l *Link) setKeys(in, out crypt.Secret, peerToken []byte) {
+	l.in.key, l.out.key, l.keyed = crypt.NewKey(in), crypt.NewKey(out), true
+	l.peerToken, l.heardAt = [tokenSize]byte(peerToken), l.endpoint.now
+}
+
+func (e *Endpoint) resetToken(id uint32) []byte {
+	token := e.resetSecret.Derive(string(be.AppendUint32(nil, id)))
+	return token[:tokenSize]
+}
+
+func (l *Link) onReset(packet []byte) bool {
+	if !l.keyed || subtle.ConstantTimeCompare(packet[prefixSize:], l.peerToken[:]) != 1 {
+		return false
+	}
+	// A cell can overtake its link's ticket, which is sent again with each probe.
+	if l.opening == nil || l.repair.probes > 2 {
+		l.end(reason.Reset)
+	}
+	return true
+}

@@ -1,0 +1,176 @@
+package link
+
+import (
+	"time"
+
+	"lanternpost/internal/cell"
+	"lanternpost/internal/clock"
+	"lanternpost/internal/deque"
+	"lanternpost/internal/reason"
+)
+
+const (
+	maxFlight = 1 << 14 // packets
+	// A packet is lost once one that is this many later has arrived.
+	reorderLimit = 3
+	maxLosses    = 5 // of one cell, after which the circuit's ends must resend it
+	// A link closes only after this many probes, so that a pause of our own does not close it.
+	minProbes   = 4
+	maxProbeGap = 500 * time.Millisecond
+)
+
+// repair keeps a link's cells until the peer has them.
+type repair struct {
+	flight              deque.Deque[sentPacket]
+	largestAcked        uint64
+	smoothed, variation time.Duration
+	probes              int // unanswered ones, in a row
+	silentSince         clock.Time
+	probedAt            clock.Time
+}
+
+type sentPacket struct {
+	cells   cell.FIFO // empty once settled
+	counter uint64
+	at      clock.Time
+	size    int
+}
+
+func (r *repair) sample(roundTrip time.Duration) {
+	if r.smoothed == 0 {
+		r.smoothed, r.variation = roundTrip, roundTrip/16
+		return
+	}
+	r.variation += ((roundTrip - r.smoothed).Abs() - r.variation) / 4
+	r.smoothed += (roundTrip - r.smoothed) / 8
+}
+
+func (l *Link) onReport(r *report, newest bool) {
+	e, rep := l.endpoint, &l.repair
+	if newest {
+		l.out.grants, l.out.grantedAt = r.grants, e.now
+	}
+	largest := expand(r.largest, l.out.counter)
+	if largest > l.out.counter {
+		return
+	}
+	for i := 0; i < rep.flight.Len() && rep.flight.At(i).counter <= largest; i++ {
+		p := rep.flight.At(i)
+		if p.cells.Len() == 0 || !r.acks(p.counter, largest) {
+			continue
+		}
+		if p.counter == largest {
+			rep.sample(max(e.now-p.at-time.Duration(r.ackDelay)*time.Millisecond, stampUnit))
+		}
+		e.access.egress.Carried(p.size)
+		e.Cells.FreeAll(&p.cells)
+	}
+	if r.queue != noQueue {
+		e.access.egress.Observe(e.now, time.Duration(r.queue)*time.Millisecond)
+	}
+	if largest > rep.largestAcked {
+		rep.largestAcked, rep.probes = largest, 0
+	}
+	l.settle(e.now)
+	l.offer()
+}
+
+// settle forgets the oldest packets that have arrived, resends those that later
+// ones have overtaken, and sets the timer for the rest.
+func (l *Link) settle(now clock.Time) {
+	rep := &l.repair
+	for rep.flight.Len() > 0 {
+		p := rep.flight.At(0)
+		if p.cells.Len() > 0 {
+			if p.counter > rep.largestAcked {
+				l.wakeBy(rep.probeAt())
+				return
+			}
+			if overdue := p.at + rep.smoothed*9/8; rep.largestAcked-p.counter < reorderLimit && now < overdue {
+				l.wakeBy(clock.Lazy(overdue))
+				return
+			}
+			l.resend(p)
+		}
+		rep.flight.Pop()
+	}
+}
+
+// probeAt is when the oldest packet in flight has missed its round trip.
+func (r *repair) probeAt() clock.Time {
+	wait := r.smoothed + max(4*r.variation, 5*time.Millisecond) + ackDelay + 10*time.Millisecond
+	if r.probes == 0 {
+		return clock.Lazy(r.flight.At(0).at + wait)
+	}
+	return clock.Lazy(r.probedAt + max(wait, min(wait*time.Duration(r.probes), maxProbeGap)))
+}
+
+// checkFlight probes with the oldest packet if the peer has gone quiet.
+func (l *Link) checkFlight(now clock.Time) {
+	rep := &l.repair
+	l.settle(now)
+	if rep.flight.Len() == 0 || rep.flight.At(0).counter <= rep.largestAcked || now < rep.probeAt() {
+		return
+	}
+	if rep.probes == 0 {
+		rep.silentSince = max(rep.flight.At(0).at, l.heardAt-rep.smoothed)
+	}
+	rep.probedAt = now
+	if l.missRoundTrip(); l.closed {
+		return
+	}
+	if l.opening != nil {
+		l.sendOpening()
+	}
+	oldest := rep.flight.Pop()
+	l.endpoint.Counters.Resent++
+	l.launch(oldest.cells)
+}
+
+func (l *Link) missRoundTrip() {
+	l.repair.probes++
+	l.endpoint.handler.Silent(l)
+	if l.repair.probes > minProbes && l.Silence() > l.Patience {
+		l.end(reason.Silent)
+	}
+}
+
+// resend puts a lost packet's cells at the front of their lanes.
+func (l *Link) resend(p *sentPacket) {
+	e := l.endpoint
+	e.Counters.Resent++
+	for p.cells.Len() > 0 {
+		c := p.cells.Pop()
+		switch c.Losses++; {
+		case c.Losses > maxLosses:
+			e.drop(c)
+		case c.Bulk:
+			l.out.lostBulk.Push(c)
+		default:
+			l.out.quiet.PushFront(c)
+		}
+	}
+}
+
+// Pending visits every cell that the peer may not have yet. The cells stay the
+// link's, and the caller must not send on this link meanwhile.
+func (l *Link) Pending(visit func(*cell.Cell)) {
+	l.eachFIFO(func(q *cell.FIFO) {
+		for c := range q.All {
+			visit(c)
+		}
+	})
+}
+
+func (l *Link) discard() { l.eachFIFO(l.endpoint.Cells.FreeAll) }
+
+func (l *Link) eachFIFO(visit func(*cell.FIFO)) {
+	for i := range l.repair.flight.Len() {
+		visit(&l.repair.flight.At(i).cells)
+	}
+	visit(&l.out.quiet)
+	visit(&l.out.lostBulk)
+	for i := range l.out.queues.Len() {
+		visit(&(*l.out.queues.At(i)).cells)
+	}
+}

@@ -1,0 +1,117 @@
+package link
+
+import (
+	"time"
+
+	"lanternpost/internal/clock"
+	"lanternpost/internal/deque"
+	"lanternpost/internal/pace"
+)
+
+// paceGrid lines up pacing deadlines, so that links share a wake-up.
+const paceGrid = 2 * time.Millisecond
+
+func onPaceGrid(t clock.Time) clock.Time { return (t/paceGrid + 1) * paceGrid }
+
+// Classes are served in this order, each only when those before it are empty.
+const (
+	quietClass = iota
+	probeClass
+	bulkClass
+	classes
+)
+
+// scheduler shares the node's outbound link. It paces just under capacity, so
+// that the queue forms here, where quiet cells can pass it.
+type scheduler struct {
+	bucket pace.Bucket
+	ready  [classes]deque.Deque[*Link]
+	turn   int // packets that the first bulk link has sent in its turn
+}
+
+// offer lists the link for the lanes on which it has something to send.
+func (l *Link) offer() {
+	l.offerLane(quietLane)
+	l.offerLane(bulkLane)
+}
+
+func (l *Link) offerLane(lane int) {
+	if l.out.listed[lane] || !l.maySend(lane) {
+		return
+	}
+	class := bulkClass
+	if lane == quietLane {
+		class = quietClass
+	} else if l.Probe {
+		class = probeClass
+	}
+	l.out.listed[lane] = true
+	l.endpoint.scheduler.ready[class].Push(l)
+}
+
+// weight is a link's share of bulk: one for each leg that it speaks for.
+func (l *Link) weight(circuits int) int {
+	const mostFromOneUser = 2
+	switch {
+	case l.Probe:
+		return 1 << 14
+	case l.Whole:
+		return pace.WholeCircuit * min(max(circuits, 1), mostFromOneUser)
+	}
+	return max(circuits, 1)
+}
+
+// transmit sends until nothing is ready or the outbound link is full, and
+// returns when it should run again.
+func (e *Endpoint) transmit() clock.Time {
+	s, rate := &e.scheduler, e.access.outRate()
+	for class := 0; class < classes; {
+		ready := &s.ready[class]
+		if ready.Len() == 0 {
+			class++
+			continue
+		}
+		lane, least := bulkLane, 0.0
+		if class == quietClass {
+			lane, least = quietLane, -max(4*MaxPacket, rate*0.01)
+		}
+		if e.tokens() <= least {
+			return onPaceGrid(s.bucket.Reaches(least, rate))
+		}
+		l := *ready.At(0)
+		sent := l.sendPacket(lane)
+		if class == bulkClass {
+			if s.turn++; sent && s.turn < min(l.weight(l.out.queues.Len()), maxWeight) {
+				continue
+			}
+			s.turn = 0
+		}
+		ready.Pop()
+		if l.out.listed[lane] = false; sent {
+			l.offerLane(lane)
+		}
+		class = quietClass // a refill may have queued a quiet cell
+	}
+	return clock.Never
+}
+
+// bulkWeight is the weight of the links whose bulk waits for the node.
+func (s *scheduler) bulkWeight() (total int) {
+	for i := range s.ready[bulkClass].Len() {
+		l := *s.ready[bulkClass].At(i)
+		total += l.weight(l.out.queues.Len())
+	}
+	return total
+}
+
+// tokens returns how many bytes the outbound link has room for.
+func (e *Endpoint) tokens() float64 {
+	rate := e.access.outRate()
+	return e.scheduler.bucket.Refill(e.now, rate, MaxPacket+rate*(2*paceGrid).Seconds())
+}
+
+func (e *Endpoint) spend(size int) {
+	e.tokens()
+	e.Counters.BytesOut += uint64(size)
+	e.scheduler.bucket.Take(size)
+}

@@ -1,0 +1,243 @@
+package link
+
+import (
+	"net/netip"
+	"time"
+
+	"lanternpost/internal/cell"
+	"lanternpost/internal/clock"
+	"lanternpost/internal/crypt"
+	"lanternpost/internal/deque"
+	"lanternpost/internal/pace"
+)
+
+// A link has two lanes, each with its own grant from the peer.
+const (
+	quietLane = iota
+	bulkLane
+	lanes
+)
+
+const (
+	maxQuietCells = 4096
+	// quietBurst is what a link may send ahead of its grant, so that a small
+	// message never waits for permission.
+	quietBurst = 48 << 10
+	// A grant that is older gives way to a cautious share of the peer's capacity.
+	grantLife       = 400 * time.Millisecond
+	unknownCapacity = 20e6 // bits a second
+)
+
+// sender is the outbound half of a link.
+type sender struct {
+	key       crypt.Key
+	counter   uint64
+	quiet     cell.FIFO
+	lostBulk  cell.FIFO
+	queues    deque.Deque[*Queue] // those that may have cells, served in turn
+	grants    [lanes]float64
+	grantedAt clock.Time
+	buckets   [lanes]pace.Bucket
+	held      [lanes]bool // cells are waiting for the grant
+	listed    [lanes]bool // with the scheduler
+}
+
+// Queue holds one circuit's bulk cells for one link.
+type Queue struct {
+	// Source, if set, is called whenever a cell has left, or the link becomes held.
+	Source interface{ Refill() }
+	cells  cell.FIFO
+	listed bool
+}
+
+// Len returns the number of cells waiting.
+func (q *Queue) Len() int { return q.cells.Len() }
+
+func (q *Queue) refill() {
+	if q.Source != nil {
+		q.Source.Refill()
+	}
+}
+
+// Send queues a cell ahead of all bulk, and takes ownership of it.
+func (l *Link) Send(c *cell.Cell) {
+	e := l.endpoint
+	c.Bulk, c.Losses = false, 0
+	if l.closed || l.out.quiet.Len() >= min(maxQuietCells, 16*e.Cells.Allowance()) {
+		e.drop(c)
+		return
+	}
+	l.out.quiet.Push(c)
+	l.offerLane(quietLane)
+}
+
+// SendBulk queues a cell in q, which must never serve another link, and takes
+// ownership of it.
+func (l *Link) SendBulk(q *Queue, c *cell.Cell) {
+	e := l.endpoint
+	c.Bulk, c.Losses = true, 0
+	if l.closed || q.Len() >= e.Cells.Allowance() {
+		e.drop(c)
+		return
+	}
+	if q.cells.Push(c); !q.listed {
+		q.listed = true
+		l.out.queues.Push(q)
+	}
+	l.offerLane(bulkLane)
+}
+
+// Forward is SendBulk or Send, as the cell's class says.
+func (l *Link) Forward(q *Queue, c *cell.Cell) {
+	if c.Bulk {
+		l.SendBulk(q, c)
+	} else {
+		l.Send(c)
+	}
+}
+
+// Cancel empties q and hands back its cells.
+func (q *Queue) Cancel() (cells cell.FIFO) {
+	cells, q.cells, q.Source = q.cells, cell.FIFO{}, nil
+	return cells
+}
+
+// Discard empties q.
+func (e *Endpoint) Discard(q *Queue) { e.Cells.FreeAll(new(q.Cancel())) }
+
+// Held reports whether bulk must wait for this link, rather than for the node.
+func (l *Link) Held() bool { return !l.keyed || l.repair.probes > 0 || l.out.held[bulkLane] }
+
+func (e *Endpoint) drop(c *cell.Cell) {
+	e.Counters.Dropped++
+	e.Cells.Free(c)
+}
+
+// front returns the queue that holds a lane's next cell, or nil.
+func (s *sender) front(lane int) *cell.FIFO {
+	if lane == quietLane {
+		if s.quiet.Len() == 0 {
+			return nil
+		}
+		return &s.quiet
+	}
+	if s.lostBulk.Len() > 0 {
+		return &s.lostBulk
+	}
+	for s.queues.Len() > 0 {
+		if q := *s.queues.At(0); q.Len() > 0 {
+			return &q.cells
+		}
+		s.queues.Pop().listed = false
+	}
+	return nil
+}
+
+// take removes a packet's worth of cells from a lane.
+func (s *sender) take(lane int) (cells cell.FIFO) {
+	room := MaxPacket - sealedSize
+	for from := s.front(lane); from != nil && from.Front().WireSize() <= room; from = s.front(lane) {
+		room -= from.Front().WireSize()
+		cells.Push(from.Pop())
+		if lane == bulkLane && from != &s.lostBulk {
+			q := s.queues.Pop()
+			s.queues.Push(q)
+			q.refill()
+		}
+	}
+	return cells
+}
+
+// grant returns the rate at which a lane may send.
+func (l *Link) grant(lane int) float64 {
+	age, granted := l.endpoint.now-l.out.grantedAt, l.out.grants[lane]
+	if granted > 0 && (age < grantLife || l.out.held[lane]) {
+		return granted
+	}
+	cautious := unknownCapacity / 8 / 8
+	if l.Capacity > 0 {
+		cautious = float64(l.Capacity) / 8 / 8
+	}
+	if granted > 0 && age < 5*grantLife {
+		return min(granted, cautious)
+	}
+	return cautious
+}
+
+// sendPacket sends a lane's next cells. It reports whether it could.
+func (l *Link) sendPacket(lane int) bool {
+	out, now := &l.out, l.endpoint.now
+	if !l.maySend(lane) {
+		return false
+	}
+	rate := l.grant(lane)
+	depth := MaxPacket + rate*(3*paceGrid).Seconds()
+	if lane == quietLane {
+		depth += quietBurst
+	}
+	tokens := out.buckets[lane].Refill(now, rate, depth)
+	if tokens <= 0 {
+		out.hold(lane)
+		l.wakeBy(onPaceGrid(out.buckets[lane].Reaches(0, rate)))
+		return false
+	}
+	cells := out.take(lane)
+	if tokens >= depth || out.front(lane) == nil {
+		out.held[lane] = false
+	}
+	out.buckets[lane].Take(l.launch(cells))
+	return true
+}
+
+// hold marks a lane as held, and lets the sources of bulk turn to other links.
+func (s *sender) hold(lane int) {
+	news := !s.held[lane]
+	s.held[lane] = true
+	for i := 0; news && lane == bulkLane && i < s.queues.Len(); i++ {
+		(*s.queues.At(i)).refill()
+	}
+}
+
+func (l *Link) maySend(lane int) bool {
+	return l.Open() && l.repair.flight.Len() < maxFlight && l.out.front(lane) != nil &&
+		(lane == quietLane || l.repair.probes == 0)
+}
+
+// launch sends cells in one packet and keeps them until it is acknowledged.
+func (l *Link) launch(cells cell.FIFO) (size int) {
+	size = l.seal(l.addr, &cells)
+	l.repair.flight.Push(sentPacket{cells, l.out.counter, l.endpoint.now, size})
+	l.wakeBy(l.repair.probeAt())
+	return size
+}
+
+// sendOnce sends a report now, with c if it is not nil, and never repeats it.
+func (l *Link) sendOnce(to netip.AddrPort, c *cell.Cell) {
+	var cells cell.FIFO
+	if c != nil {
+		cells.Push(c)
+	}
+	l.seal(to, &cells)
+	l.endpoint.Cells.FreeAll(&cells)
+}
+
+func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
+	e, in, out := l.endpoint, &l.in, &l.out
+	if out.counter++; out.counter%(1<<phaseBits) == 0 {
+		out.key = out.key.Next()
+	}
+	packet := be.AppendUint32(appendPrefix(e.packet(), typeSealed, l.id), uint32(out.counter))[:clearSize+reportSize]
+	r := report{
+		stamp: uint16(e.now / stampUnit), largest: uint32(in.largest), earlier: in.earlier,
+		ackDelay: uint8(min((e.now-in.largestAt)/time.Millisecond, 255)), queue: in.queue,
+		grants: l.grants(), held: out.held, weight: out.queues.Len(),
+	}
+	r.put(packet[clearSize:])
+	for c := range cells.All {
+		packet = c.Encode(packet)
+	}
+	packet = packet[:clearSize+len(out.key.Seal(out.counter, packet[clearSize:], packet[:clearSize]))]
+	e.post(to, packet)
+	in.ackBy, in.unacked, in.queue, l.sentAt = clock.Never, 0, noQueue, e.now
+	return wireSize(to, packet)
+}
