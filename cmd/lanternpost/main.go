@@ -16,7 +16,8 @@ import (
 type commands struct {
 	LogLevel slog.Level `default:"info" help:"Least severe log lines to print: debug, info, warn or error."`
 
-	Version versionCommand `cmd:"" help:"Print the version."`
+	Authority authorityCommand `cmd:"" help:"Run a directory authority, or found a network."`
+	Version   versionCommand   `cmd:"" help:"Print the version."`
 }
 
 func main() {

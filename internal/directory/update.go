@@ -114,6 +114,9 @@ func (t *Tracker) apply(items []item, started bool) error {
 		if header.Epoch <= v.newestEpoch() {
 			continue
 		}
+		if err := header.Verify(t.cfg.Authorities); err != nil {
+			return err
+		}
 		signed, difference := Signed{Header: header}, []byte(nil)
 		switch {
 		case !next.isDifference:
@@ -137,8 +140,8 @@ func (t *Tracker) apply(items []item, started bool) error {
 // Encode returns the form in which authorities serve past epochs.
 func (s Signed) Encode() []byte { return item{s.Header.Encode(), false, s.Document.Encode()}.encode() }
 
-// DecodeSigned reads what Encode wrote, and checks that the authorities signed it.
-func DecodeSigned(data []byte, authorities []consensus.Authority) (Signed, error) {
+// DecodeSigned reads what Encode wrote. The result is genuine if its Header verifies.
+func DecodeSigned(data []byte) (Signed, error) {
 	var header, body cryptobyte.String
 	s := cryptobyte.String(data)
 	if !s.ReadUint16LengthPrefixed(&header) || !s.Skip(1) || !s.ReadUint24LengthPrefixed(&body) || !s.Empty() {
@@ -152,5 +155,5 @@ func DecodeSigned(data []byte, authorities []consensus.Authority) (Signed, error
 	if doc.Hash() != signed.Hash() {
 		return Signed{}, consensus.ErrUnsigned
 	}
-	return Signed{signed, doc}, signed.Verify(authorities)
+	return Signed{signed, doc}, nil
 }

@@ -70,19 +70,16 @@ func (v *view) holding(epoch uint64) *edition {
 	return nil
 }
 
-// Offer hands the tracker a consensus that came some other way than through Run.
+// Offer hands the tracker a consensus whose header the caller knows to be genuine.
 // Unless the tracker holds its parent, it is in force at once.
 func (t *Tracker) Offer(s Signed) error { return t.add(s, nil, true) }
 
-// add checks s and keeps it if it is newer. difference may be nil. Without its parent,
+// add keeps s if it is newer and sound. difference may be nil. Without its parent,
 // s goes into force at once, so it must have started: by the clock, or on the caller's word.
 func (t *Tracker) add(s Signed, difference []byte, started bool) error {
 	doc := s.Document
 	if doc.Hash() != s.Header.Hash() {
 		return errors.New("the consensus does not match its header")
-	}
-	if err := s.Header.Verify(t.cfg.Authorities); err != nil {
-		return err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,0 +1,173 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"lanternpost/internal/authority"
+	"lanternpost/internal/config"
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/keys"
+)
+
+type authorityCommand struct {
+	Serve   authorityRunCommand     `cmd:"" name:"run" default:"withargs" help:"Run a directory authority (the default)."`
+	Init    authorityInitCommand    `cmd:"" help:"Write a new authority's key, configuration and member file."`
+	Found   authorityFoundCommand   `cmd:"" help:"Write a new network's charter and network file from its members' files."`
+	Replace authorityReplaceCommand `cmd:"" help:"Put a new member in another's place in a charter, and rewrite the network file."`
+	Check   authorityCheckCommand   `cmd:"" help:"Check a configuration and its charter, and print the effective values."`
+	Status  authorityStatusCommand  `cmd:"" help:"Ask each of a charter's authorities how far it is."`
+}
+
+type authorityRunCommand struct {
+	Config string `default:"authority.toml" placeholder:"FILE" help:"The authority's configuration."`
+}
+
+func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	cfg, err := authority.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	return authority.Run(ctx, cfg, authority.Hooks{Logger: logger})
+}
+
+type authorityInitCommand struct {
+	Dir         string      `default:"." help:"The folder to write to."`
+	Address     string      `required:"" placeholder:"HOST:PORT" help:"Where everyone reaches its HTTP service."`
+	PeerAddress string      `required:"" placeholder:"HOST:PORT" help:"Where the other authorities reach it, on another TCP port."`
+	Bandwidth   config.Rate `default:"1 Gbit/s" help:"The most that its probes may use at once."`
+}
+
+func (c *authorityInitCommand) Run() error {
+	member, err := authority.Init(authority.Seat{Dir: c.Dir, Address: c.Address, PeerAddress: c.PeerAddress, Bandwidth: c.Bandwidth})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Wrote authority %s to %s.\nHand %s to whoever writes the charter, and put their %s beside it.\n",
+		member.Key, c.Dir, filepath.Join(c.Dir, authority.MemberFile), authority.CharterFile)
+	return nil
+}
+
+type authorityFoundCommand struct {
+	Members        []string        `arg:"" name:"member-file" help:"Each authority's member.toml."`
+	Dir            string          `default:"." help:"The folder to write to."`
+	Destination    []string        `required:"" placeholder:"HOST:PORT" help:"A destination that exits may reach. Repeat it for more."`
+	Epoch          config.Duration `default:"1h" help:"How long each consensus lasts."`
+	Relays         int             `required:"" placeholder:"N" help:"How many measured relays the first consensus waits for."`
+	WaitLimit      config.Duration `default:"30m" help:"How long it waits for them before it goes on with fewer."`
+	PrivateNetwork bool            `help:"List relays at private and loopback addresses."`
+	SharedSubnets  bool            `help:"Let a path cross one /16 twice."`
+}
+
+func (c *authorityFoundCommand) Run() error {
+	members := make([]authority.Member, len(c.Members))
+	for i, path := range c.Members {
+		if err := config.Read(path, &members[i]); err != nil {
+			return err
+		}
+	}
+	charter, err := authority.NewCharter(members,
+		authority.Rules{Epoch: c.Epoch, Destinations: c.Destination, PrivateNetwork: c.PrivateNetwork, SharedSubnets: c.SharedSubnets},
+		authority.Probing{FoundingRelays: c.Relays, FoundingLimit: c.WaitLimit})
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(c.Dir, authority.CharterFile)
+	if _, err := os.Stat(path); err == nil {
+		return fmt.Errorf("%s exists already", path)
+	}
+	fmt.Printf("Network %s has %d authorities, and works with %d of them down or lying.\n", charter.Name, len(members), consensus.Faulty(len(members)))
+	return saveCharter(charter, c.Dir)
+}
+
+func saveCharter(charter authority.Charter, dir string) error {
+	if err := charter.Save(dir); err != nil {
+		return err
+	}
+	fmt.Printf("Give %s to every authority, and %s to relays and clients.\n",
+		filepath.Join(dir, authority.CharterFile), filepath.Join(dir, authority.NetworkFile))
+	return nil
+}
+
+type authorityReplaceCommand struct {
+	Old keys.ID `arg:"" name:"old-key" help:"The key of the authority that goes."`
+	New string  `arg:"" name:"member-file" help:"The member.toml of the one that comes."`
+	Dir string  `default:"." help:"The folder that holds charter.toml."`
+}
+
+func (c *authorityReplaceCommand) Run() error {
+	charter, err := authority.LoadCharter(filepath.Join(c.Dir, authority.CharterFile))
+	if err != nil {
+		return err
+	}
+	seat := slices.IndexFunc(charter.Members, func(m authority.Member) bool { return m.Key == c.Old })
+	if seat < 0 {
+		return fmt.Errorf("the charter does not list %s", c.Old)
+	}
+	charter.Members[seat] = authority.Member{}
+	if err := config.Read(c.New, &charter.Members[seat]); err != nil {
+		return err
+	}
+	return saveCharter(charter, c.Dir)
+}
+
+type authorityCheckCommand struct {
+	Config string `default:"authority.toml" placeholder:"FILE" help:"The authority's configuration."`
+}
+
+func (c *authorityCheckCommand) Run() error {
+	cfg, err := authority.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	identity, charter, err := cfg.Open()
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s is valid.\nkey           %s\nnetwork       %q\nauthorities   %d, of which %d must sign\nepoch         %v\ndestinations  %q\n"+
+		"listen        %s, and %s for authorities\nprobes        up to %v\nstate         %s\n",
+		c.Config, identity.ID(), charter.Name, len(charter.Members), consensus.Quorum(len(charter.Members)), charter.Epoch,
+		charter.Destinations, cfg.Listen, cfg.PeerListen, cfg.Bandwidth, cfg.StateDir)
+	return nil
+}
+
+type authorityStatusCommand struct {
+	Dir string `default:"." help:"The folder that holds charter.toml."`
+}
+
+func (c *authorityStatusCommand) Run(ctx context.Context) error {
+	charter, err := authority.LoadCharter(filepath.Join(c.Dir, authority.CharterFile))
+	if err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "AUTHORITY\tADDRESS\tEPOCH\tSTART\tLISTED\tREACHABLE\tMEASURED\tSTATE")
+	voting := 0
+	for _, member := range charter.Members {
+		fmt.Fprintf(table, "%.8s\t%s\t", member.Key, member.Address)
+		status, err := authority.ReadStatus(ctx, member)
+		if err != nil {
+			fmt.Fprintf(table, "\t\t\t\t\t%v\n", err)
+			continue
+		}
+		start := "-"
+		if status.Epoch > 0 {
+			start = status.Start.UTC().Format(time.RFC3339)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%s\n", status.Epoch, start, status.Listed, status.Reachable, status.Measured, status.Summary())
+		if status.Voting() {
+			voting++
+		}
+	}
+	if err := table.Flush(); err != nil || voting >= consensus.Quorum(len(charter.Members)) {
+		return err
+	}
+	return errors.New("too few authorities are voting for a new consensus to be agreed")
+}

@@ -1,0 +1,193 @@
+package authority
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/fetch"
+	"lanternpost/internal/keys"
+)
+
+// warnEvery spaces out the warnings about one step.
+const warnEvery = 30 * time.Second
+
+// ownBallot is this authority's newest, which the others fetch.
+type ownBallot struct {
+	step   uint64
+	signed []byte
+}
+
+// agree takes part in each step of the ledger.
+func (a *authority) agree(ctx context.Context) {
+	for pause(ctx, warnEvery, a.log.CaughtUp()) && !closed(a.log.CaughtUp()) {
+		a.logger.Warn("not voting until a quorum of the authorities answers and this one has caught up")
+	}
+	a.live.Store(true)
+	for ctx.Err() == nil {
+		state, changed := a.agreed.watch()
+		step, cancel := context.WithCancel(ctx)
+		go func() {
+			select {
+			case <-changed:
+			case <-step.Done():
+			}
+			cancel()
+		}()
+		a.takeStep(step, state)
+		<-step.Done()
+	}
+}
+
+// takeStep offers bundles until one is agreed, which ends ctx. Each round has fresh
+// ballots, so that a step that ends late does not use old times or measurements.
+func (a *authority) takeStep(ctx context.Context, state agreed) {
+	round := time.Second + 2*a.charter.timeout()
+	if parent := state.Latest(); parent != nil {
+		round = min(max(round, directory.Lead(parent.Length)/2), time.Minute)
+	}
+	if !state.Signing() && !a.waitToVote(ctx, state) {
+		return
+	}
+	for warned := time.Now(); ctx.Err() == nil; {
+		a.log.Wake()
+		if !state.IsMember(a.identity.ID()) { // it follows the log until the members take it in
+			pause(ctx, round, nil)
+			continue
+		}
+		own := a.cast(state)
+		a.ballot.set(ownBallot{state.Step(), own})
+		err := a.gather(ctx, state.State, own, round)
+		if ctx.Err() == nil && time.Since(warned) > warnEvery {
+			warned = time.Now()
+			a.logger.Warn("the next consensus is not agreed yet", "signing", state.Signing(), "cause", err)
+		}
+	}
+}
+
+// earliestStart is a full epoch after the newest document started or, if that was later, was published.
+func (s agreed) earliestStart() time.Time {
+	parent := s.Latest()
+	return later(parent.Start, s.signedAt).Add(parent.Length)
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+func (a *authority) waitToVote(ctx context.Context, state agreed) bool {
+	if parent := state.Latest(); parent != nil {
+		return pause(ctx, time.Until(state.earliestStart().Add(-directory.Lead(parent.Length))), nil)
+	}
+	for logged := time.Now(); ; {
+		_, probed := a.surveyor.probed.watch()
+		reports := a.surveyor.reports()
+		measured := countMeasured(reports)
+		if measured >= max(1, a.quota()) {
+			return true
+		}
+		if time.Since(logged) > warnEvery {
+			logged = time.Now()
+			a.logger.Info("measuring the founding relays", "reachable", len(reports), "measured", measured, "wanted", a.quota())
+		}
+		a.log.Wake()
+		if !pause(ctx, time.Second, probed) {
+			return false
+		}
+	}
+}
+
+func (a *authority) quota() int {
+	if time.Since(a.started) > a.charter.foundingLimit() {
+		return 0
+	}
+	return a.charter.FoundingRelays
+}
+
+func (a *authority) cast(state agreed) []byte {
+	if state.Signing() {
+		return state.Sign(a.identity)
+	}
+	vote := ledger.Vote{Start: time.Now(), Terms: a.charter.terms(), Quota: uint32(a.quota()), Reports: a.surveyor.reports()}
+	vote.Descriptors = a.registry.newerThan(state.Relays)
+	if parent := state.Latest(); parent != nil {
+		vote.Start = later(state.earliestStart(), vote.Start.Add(directory.Lead(parent.Length)/2))
+	}
+	return state.Vote(a.identity, vote)
+}
+
+// gather fetches the others' ballots for the length of a round. It proposes them
+// once it has all, or has had a quorum for a while. It returns what stood in the way.
+func (a *authority) gather(ctx context.Context, state *ledger.State, own []byte, round time.Duration) error {
+	type fetched struct {
+		author keys.ID
+		signed []byte
+	}
+	fetching, cancel := context.WithCancel(ctx)
+	defer cancel()
+	arrivals := make(chan fetched, len(a.charter.Members)+1)
+	arrivals <- fetched{a.identity.ID(), own}
+	expected := 1
+	for _, member := range a.charter.Members {
+		if member.Key != a.identity.ID() && state.IsMember(member.Key) {
+			expected++
+			go func() {
+				if signed := a.fetchBallot(fetching, state, member); signed != nil {
+					arrivals <- fetched{member.Key, signed}
+				}
+			}()
+		}
+	}
+
+	wait := a.charter.timeout()
+	if state.Signing() {
+		wait /= 2
+	}
+	ballots, outcome := map[keys.ID][]byte{}, error(nil)
+	var propose <-chan time.Time
+	// Ballots on a slow link get several rounds' time, since a new round starts them again.
+	over := time.After(4 * round)
+	for {
+		select {
+		case got := <-arrivals:
+			ballots[got.author] = got.signed
+			outcome = fmt.Errorf("%d ballots of the %d needed", len(ballots), state.Quorum())
+			if len(ballots) >= state.Quorum() && len(ballots) == expected {
+				propose = time.After(0)
+			} else if len(ballots) >= state.Quorum() && propose == nil {
+				propose = time.After(wait)
+			}
+		case <-propose:
+			propose, over = nil, time.After(round)
+			outcome = a.log.Propose(ledger.Bundle(slices.Collect(maps.Values(ballots))))
+		case <-over:
+			return outcome
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// fetchBallot returns nil only when ctx ends.
+func (a *authority) fetchBallot(ctx context.Context, state *ledger.State, from Member) []byte {
+	for {
+		signed, err := fetch.Get(ctx, a.client, from.Address, fmt.Sprint("/v1/ballot/", state.Step()), ledger.MaxBallotBytes)
+		if err == nil {
+			var author keys.ID
+			if author, err = state.Check(signed); err == nil && author == from.Key {
+				return signed
+			}
+			a.logger.Debug("refused a ballot", "authority", from.Key, "error", err)
+		}
+		if !pause(ctx, a.charter.timeout()/2, nil) {
+			return nil
+		}
+	}
+}

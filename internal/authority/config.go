@@ -1,0 +1,253 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/config"
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/keys"
+)
+
+// The files in an authority's folder.
+const (
+	ConfigFile  = "authority.toml"
+	CharterFile = "charter.toml"
+	NetworkFile = "network.toml"
+	MemberFile  = "member.toml"
+	keyFile     = "identity.key"
+)
+
+// Config is one operator's settings.
+type Config struct {
+	Key      string `toml:"key"`     // the private key's file
+	Charter  string `toml:"charter"` // the file that all authorities share
+	StateDir string `toml:"state_dir"`
+
+	Listen      string `toml:"listen"`       // HTTP, for everyone
+	PeerListen  string `toml:"peer_listen"`  // TCP, for the other authorities
+	ProbeListen string `toml:"probe_listen"` // UDP; empty means any port
+
+	// Bandwidth is the most that probes may use at once, each way.
+	Bandwidth config.Rate `toml:"bandwidth"`
+}
+
+// Charter is what a network's authorities have settled among themselves. A change
+// to its members' keys or its Rules takes effect once 2f+1 of them run with it.
+type Charter struct {
+	Version int `toml:"version"`
+	// Name tells this network's ballots from another's. It never changes.
+	Name string `toml:"name"`
+	Rules
+	Probing
+	Members []Member `toml:"member"`
+}
+
+// Rules are the settings that shape the consensus.
+type Rules struct {
+	Epoch        config.Duration `toml:"epoch"`
+	Destinations []string        `toml:"destinations"`
+	// PrivateNetwork admits relays at private and loopback addresses.
+	PrivateNetwork bool `toml:"private_network"`
+	// SharedSubnets lets a path cross one /16 twice.
+	SharedSubnets bool `toml:"shared_subnets"`
+}
+
+// Probing is how authorities take turns at measuring. Zero means the default.
+type Probing struct {
+	// FoundingRelays is how many measured relays the first consensus waits for,
+	// until FoundingLimit has passed since the authority started.
+	FoundingRelays int             `toml:"founding_relays"`
+	FoundingLimit  config.Duration `toml:"founding_limit,omitzero"`
+	ProbeLength    config.Duration `toml:"probe_length,omitzero"`
+	// ProbeInterval is the mean time between one authority's probes of one relay.
+	// It stretches when the authority's bandwidth does not cover it.
+	ProbeInterval config.Duration `toml:"probe_interval,omitzero"`
+}
+
+// Member is one authority, as the others reach it.
+type Member struct {
+	Key         keys.ID `toml:"key"`
+	Address     string  `toml:"address"`
+	PeerAddress string  `toml:"peer_address"`
+}
+
+const (
+	charterVersion = 1
+	minEpoch       = time.Second
+	maxEpoch       = 24 * time.Hour
+	maxNameLength  = 50
+	minBandwidth   = 1e6
+)
+
+// Defaults returns the settings that a configuration file may leave out.
+func Defaults() Config {
+	return Config{Key: keyFile, Charter: CharterFile, StateDir: "state"}
+}
+
+// Load reads a configuration file. Its paths count from the file's folder.
+func Load(path string) (Config, error) {
+	cfg := Defaults()
+	if err := config.Read(path, &cfg); err != nil {
+		return cfg, err
+	}
+	for _, name := range []*string{&cfg.Key, &cfg.Charter, &cfg.StateDir} {
+		*name = config.Resolve(path, *name)
+	}
+	if err := cfg.validate(); err != nil {
+		return cfg, fmt.Errorf("%s: %w", path, err)
+	}
+	return cfg, nil
+}
+
+func (c Config) validate() error {
+	problems := []error{checkListen("listen", c.Listen), checkListen("peer_listen", c.PeerListen)}
+	if c.ProbeListen != "" {
+		problems = append(problems, checkListen("probe_listen", c.ProbeListen))
+	}
+	if c.Listen == c.PeerListen && c.Listen != "" {
+		problems = append(problems, errors.New("listen and peer_listen need a port each"))
+	}
+	if c.Bandwidth < minBandwidth {
+		problems = append(problems, errors.New(`bandwidth: want at least 1 Mbit/s, written like "1 Gbit/s"`))
+	}
+	if c.StateDir == "" {
+		problems = append(problems, errors.New("state_dir: want a folder"))
+	}
+	return errors.Join(problems...)
+}
+
+// Open reads the key and the charter that the configuration names, and checks that they fit.
+func (c Config) Open() (*keys.Identity, Charter, error) {
+	if err := c.validate(); err != nil {
+		return nil, Charter{}, err
+	}
+	identity, err := keys.Load(c.Key)
+	if err != nil {
+		return nil, Charter{}, err
+	}
+	charter, err := LoadCharter(c.Charter)
+	if err == nil && !slices.Contains(charter.memberKeys(), identity.ID()) {
+		err = fmt.Errorf("%s does not list this authority's key, %s", c.Charter, identity.ID())
+	}
+	return identity, charter, err
+}
+
+// LoadCharter reads and checks a charter file.
+func LoadCharter(path string) (Charter, error) {
+	var charter Charter
+	if err := config.Read(path, &charter); err != nil {
+		return charter, err
+	}
+	if err := charter.validate(); err != nil {
+		return charter, fmt.Errorf("%s: %w", filepath.Clean(path), err)
+	}
+	return charter, nil
+}
+
+func (c Charter) validate() error {
+	if c.Version != charterVersion {
+		return fmt.Errorf("version: this program reads version %d, not %d", charterVersion, c.Version)
+	}
+	var problems []error
+	fail := func(format string, args ...any) { problems = append(problems, fmt.Errorf(format, args...)) }
+	if c.Name == "" || len(c.Name) > maxNameLength {
+		fail("name: want 1 to %d characters", maxNameLength)
+	}
+	if c.FoundingRelays < 0 || c.FoundingRelays > consensus.MaxRelays {
+		fail("founding_relays: want 0 to %d", consensus.MaxRelays)
+	}
+	if epoch := time.Duration(c.Epoch); epoch < minEpoch || epoch > maxEpoch {
+		fail("epoch: want %v to %v", minEpoch, maxEpoch)
+	}
+	if length := c.probeLength(); length < 50*time.Millisecond || length > 10*time.Second {
+		fail("probe_length: want 50ms to 10s")
+	}
+	if len(c.Destinations) == 0 || len(c.Destinations) > consensus.MaxDestinations {
+		fail("destinations: want 1 to %d host:port pairs that exits may reach", consensus.MaxDestinations)
+	}
+	for _, destination := range c.Destinations {
+		if consensus.CheckDestination(destination) != nil {
+			fail("destinations: %q is not host:port", destination)
+		}
+	}
+	if len(c.Members) == 0 || len(c.Members) > consensus.MaxAuthorities {
+		fail("member: want 1 to %d authorities, not %d", consensus.MaxAuthorities, len(c.Members))
+	}
+	for i, member := range c.Members {
+		problems = append(problems, checkAddress("address", member.Address), checkAddress("peer_address", member.PeerAddress))
+		if member.Key == (keys.ID{}) {
+			fail("member %d has no key", i+1)
+		} else if slices.Index(c.memberKeys(), member.Key) != i {
+			fail("member %s is listed twice", member.Key)
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// Authorities returns what relays and clients need to know of the members.
+func (c Charter) Authorities() []consensus.Authority {
+	list := make([]consensus.Authority, len(c.Members))
+	for i, member := range c.Members {
+		list[i] = consensus.Authority{ID: member.Key, Address: member.Address}
+	}
+	return list
+}
+
+func (c Charter) memberKeys() []keys.ID {
+	list := make([]keys.ID, len(c.Members))
+	for i, member := range c.Members {
+		list[i] = member.Key
+	}
+	return list
+}
+
+func (c Charter) terms() ledger.Terms {
+	return ledger.Terms{
+		Members: c.memberKeys(), Epoch: time.Duration(c.Epoch), Destinations: c.Destinations,
+		PrivateNetwork: c.PrivateNetwork, SharedSubnets: c.SharedSubnets,
+	}
+}
+
+// timeout is how long the authorities wait for one that is silent, at each stage.
+func (c Charter) timeout() time.Duration {
+	return min(max(directory.Lead(time.Duration(c.Epoch))/8, 250*time.Millisecond), 5*time.Second)
+}
+
+func (c Charter) probeLength() time.Duration { return orDefault(c.ProbeLength, time.Second) }
+
+func (c Charter) foundingLimit() time.Duration { return orDefault(c.FoundingLimit, 30*time.Minute) }
+
+func (c Charter) probeInterval() time.Duration {
+	return orDefault(c.ProbeInterval, max(time.Duration(c.Epoch), time.Minute))
+}
+
+func orDefault(set config.Duration, fallback time.Duration) time.Duration {
+	if set == 0 {
+		return fallback
+	}
+	return time.Duration(set)
+}
+
+func checkListen(name, address string) error {
+	if _, err := netip.ParseAddrPort(address); err != nil {
+		return fmt.Errorf(`%s: %q is not an IP address and a port, such as "0.0.0.0:9030"`, name, address)
+	}
+	return nil
+}
+
+func checkAddress(name, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if number, _ := strconv.ParseUint(port, 10, 32); err != nil || host == "" || number == 0 || number > 65535 {
+		return fmt.Errorf(`%s: %q is not a host and a port, such as "one.example.org:9030"`, name, address)
+	}
+	return nil
+}

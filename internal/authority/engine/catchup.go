@@ -1,0 +1,193 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	cmtmath "github.com/cometbft/cometbft/libs/math"
+	"github.com/cometbft/cometbft/types"
+
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory/fetch"
+)
+
+const (
+	statusPurpose  = "lanternpost log status v1"
+	maxStatusBytes = 16 << 10
+)
+
+// status is a member's word on how far it is.
+type status struct {
+	Name, Nonce string
+	Checkpoints []mark // oldest first
+	Commit      []byte // of the last one
+}
+
+type mark struct {
+	Height int64
+	Digest [sha256.Size]byte
+}
+
+type signedStatus struct{ Status, Signature []byte }
+
+// Routes adds what the other members ask of this one.
+func (l *Log) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("GET /v1/log/status", l.serveStatus)
+	mux.HandleFunc("GET /v1/log/checkpoint/{height}", l.serveCheckpoint)
+}
+
+func (l *Log) serveStatus(w http.ResponseWriter, r *http.Request) {
+	answer, kept := status{Name: l.cfg.Name, Nonce: r.FormValue("nonce")}, *l.kept.Load()
+	for _, c := range kept {
+		answer.Checkpoints = append(answer.Checkpoints, mark{c.block.Height, c.digest})
+	}
+	if len(kept) > 0 {
+		answer.Commit, _ = kept[len(kept)-1].commit.ToProto().Marshal()
+	}
+	body, _ := json.Marshal(answer)
+	_ = json.NewEncoder(w).Encode(signedStatus{body, l.cfg.Identity.Sign(statusPurpose, body)})
+}
+
+func (l *Log) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
+	for _, c := range *l.kept.Load() {
+		if strconv.FormatInt(c.block.Height, 10) == r.PathValue("height") {
+			data, _ := c.encoded()
+			_, _ = w.Write(data)
+			return
+		}
+	}
+	http.NotFound(w, r)
+}
+
+// survey is what the other members said.
+type survey struct {
+	quorate bool            // with this member, those that answered are a quorum
+	height  int64           // the highest that f liars could not have made up
+	holders map[mark][]Peer // who keeps each checkpoint
+}
+
+type answer struct {
+	peer   Peer
+	status status
+	err    error
+}
+
+func (l *Log) faults() int { return len(l.cfg.Peers) - consensus.Quorum(len(l.cfg.Peers)) }
+
+func (l *Log) survey(ctx context.Context) survey {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second+l.cfg.Timeout)
+	defer cancel()
+	answers := make(chan answer, len(l.cfg.Peers))
+	var members []*types.Validator
+	for _, peer := range l.cfg.Peers {
+		members = append(members, types.NewValidator(publicKey(peer.ID), 1))
+		if peer.ID != l.cfg.Identity.ID() {
+			go func() {
+				status, err := l.ask(ctx, peer)
+				answers <- answer{peer, status, err}
+			}()
+		}
+	}
+	seen, needed := survey{holders: map[mark][]Peer{}}, len(l.cfg.Peers)-l.faults()-1
+	var claims []int64
+	for range len(l.cfg.Peers) - 1 {
+		got := <-answers
+		if got.err != nil {
+			continue
+		}
+		claim := int64(0)
+		for _, held := range got.status.Checkpoints {
+			if held.Height > claim { // so no member counts twice
+				claim = held.Height
+				seen.holders[held] = append(seen.holders[held], got.peer)
+			}
+		}
+		if claim > max(seen.height, l.Height()) && l.proves(members, got.status.Commit, claim) {
+			seen.height = claim
+		}
+		if claims = append(claims, claim); len(claims) == needed {
+			defer time.AfterFunc(l.cfg.Timeout/2, cancel).Stop() // the rest get a moment
+		}
+	}
+	slices.Sort(claims)
+	if vouched := len(claims) - 1 - l.faults(); vouched >= 0 {
+		seen.height = max(seen.height, claims[vouched])
+	}
+	seen.quorate = len(claims) >= needed
+	return seen
+}
+
+func (l *Log) proves(members []*types.Validator, encoded []byte, height int64) bool {
+	commit, err := decodeCommit(encoded)
+	return err == nil && commit.Height == height &&
+		types.NewValidatorSet(members).VerifyCommitLightTrusting(l.cfg.Name, commit, cmtmath.Fraction{Numerator: 2, Denominator: 3}) == nil
+}
+
+func (l *Log) ask(ctx context.Context, peer Peer) (status, error) {
+	nonce := rand.Text()
+	body, err := fetch.Get(ctx, l.cfg.Client, peer.Address, "/v1/log/status?nonce="+nonce, maxStatusBytes)
+	if err != nil {
+		return status{}, err
+	}
+	var signed signedStatus
+	var got status
+	if json.Unmarshal(body, &signed) != nil || !peer.ID.Verify(statusPurpose, signed.Status, signed.Signature) ||
+		json.Unmarshal(signed.Status, &got) != nil || got.Nonce != nonce || got.Name != l.cfg.Name {
+		return status{}, errors.New("not this member's status")
+	}
+	return got, nil
+}
+
+// catchUp takes the newest checkpoint that f+1 members vouch for, or else the
+// next block, whose commit this member can check by itself.
+func (l *Log) catchUp(ctx context.Context, seen survey) error {
+	var usable []mark
+	for held, holders := range seen.holders {
+		if held.Height == l.Height()+1 || held.Height > l.Height() && len(holders) > l.faults() {
+			usable = append(usable, held)
+		}
+	}
+	slices.SortFunc(usable, func(a, b mark) int { return cmp.Compare(b.Height, a.Height) })
+	err := errors.New("too few of them vouch for any checkpoint")
+	for _, held := range usable {
+		holders := seen.holders[held]
+		for _, i := range mathrand.Perm(len(holders)) {
+			var got *checkpoint
+			if got, err = l.download(ctx, holders[i], held); err == nil && len(holders) <= l.faults() {
+				got, err = l.checkpointAfter(got.block, got.commit)
+			}
+			if err != nil {
+				continue
+			}
+			if err := l.save(got); err != nil {
+				return err
+			}
+			return l.restore(got)
+		}
+	}
+	return err
+}
+
+func (l *Log) download(ctx context.Context, from Peer, want mark) (*checkpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, 20*l.cfg.Timeout)
+	defer cancel()
+	data, err := fetch.Get(ctx, l.cfg.Client, from.Address, fmt.Sprint("/v1/log/checkpoint/", want.Height), maxCheckpointBytes)
+	if err != nil {
+		return nil, err
+	}
+	got, err := decodeCheckpoint(data)
+	if err == nil && (got.digest != want.Digest || got.block.Height != want.Height) {
+		return nil, fmt.Errorf("authority %s sent another checkpoint than it named", from.ID)
+	}
+	return got, err
+}

@@ -1,0 +1,267 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+	"github.com/cometbft/cometbft/version"
+
+	"lanternpost/internal/keys"
+)
+
+const (
+	peerBytesPerSecond = 100 << 20
+	maxPeerConnections = 256
+)
+
+// node is the running reactor and its connections. A nil node is a stopped one.
+type node struct {
+	transport *p2p.MultiplexTransport
+	peers     *p2p.Switch
+	events    *types.EventBus
+	cancel    context.CancelFunc
+	dialers   sync.WaitGroup
+	done      chan struct{}
+}
+
+type notifier chan struct{}
+
+func (n notifier) TxsAvailable() <-chan struct{} { return n }
+
+func (l *Log) startNode() (*node, error) {
+	state, err := l.replica.states.Load()
+	if err != nil {
+		return nil, err
+	}
+	key := &p2p.NodeKey{PrivKey: ed25519.PrivKey(l.cfg.Identity.Ed25519())}
+	signer, err := l.signer(key)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.markWAL(state.LastBlockHeight); err != nil {
+		return nil, err
+	}
+	logger := cometLogger{l.cfg.Logger}
+	n := &node{events: types.NewEventBus(), done: make(chan struct{})}
+	if err := n.listen(l.cfg, key); err != nil {
+		return nil, err
+	}
+
+	machine := cmtconsensus.NewState(l.timing(), state, l.replica.executor, l.replica, notifier(l.available), sm.EmptyEvidencePool{})
+	machine.SetLogger(logger)
+	machine.SetPrivValidator(signer)
+	reactor := cmtconsensus.NewReactor(machine, false)
+	reactor.SetLogger(logger)
+	reactor.SetEventBus(n.events)
+	n.peers.AddReactor("consensus", reactor)
+	if err := errors.Join(n.events.Start(), n.peers.Start()); err != nil {
+		return nil, errors.Join(err, n.transport.Close())
+	}
+	go func() {
+		machine.Wait()
+		close(n.done)
+	}()
+
+	var ctx context.Context
+	ctx, n.cancel = context.WithCancel(context.Background())
+	for _, peer := range l.cfg.Peers {
+		if nodeID(peer.ID) > key.ID() { // one of each pair dials
+			n.dialers.Go(func() { n.keepConnected(ctx, l.cfg, peer) })
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.proposal != nil {
+		signal(l.available)
+	}
+	return n, nil
+}
+
+func (l *Log) timing() *cmtconfig.ConsensusConfig {
+	c, timeout := cmtconfig.DefaultConsensusConfig(), l.cfg.Timeout
+	c.SetWalFile(l.walPath())
+	c.CreateEmptyBlocks = false
+	c.TimeoutPropose, c.TimeoutProposeDelta = timeout, timeout
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = timeout/8, timeout/4
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = timeout/8, timeout/4
+	c.TimeoutCommit = 0
+	c.PeerGossipSleepDuration = min(timeout/32, 50*time.Millisecond)
+	c.PeerQueryMaj23SleepDuration = timeout
+	return c
+}
+
+func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
+	settings := cmtconfig.DefaultP2PConfig()
+	settings.SendRate, settings.RecvRate = peerBytesPerSecond, peerBytesPerSecond
+	settings.FlushThrottleTimeout, settings.MaxPacketMsgPayloadSize = time.Millisecond, 32<<10
+	connection := p2p.MConnConfig(settings)
+	connection.PingInterval, connection.PongTimeout = 10*time.Second, 8*time.Second
+	info := p2p.DefaultNodeInfo{
+		ProtocolVersion: p2p.NewProtocolVersion(version.P2PProtocol, version.BlockProtocol, 0),
+		DefaultNodeID:   key.ID(), ListenAddr: cfg.Listen, Network: cfg.Name, Moniker: "authority",
+		Channels: []byte{cmtconsensus.StateChannel, cmtconsensus.DataChannel, cmtconsensus.VoteChannel, cmtconsensus.VoteSetBitsChannel},
+	}
+	n.transport = p2p.NewMultiplexTransport(info, *key, connection)
+	p2p.MultiplexTransportMaxIncomingConnections(maxPeerConnections)(n.transport)
+	n.peers = p2p.NewSwitch(settings, n.transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, peer p2p.Peer) error {
+		if !slices.ContainsFunc(cfg.Peers, func(member Peer) bool { return nodeID(member.ID) == peer.ID() }) {
+			return errors.New("not a member")
+		}
+		return nil
+	}))
+	n.peers.SetLogger(cometLogger{cfg.Logger})
+	n.peers.SetNodeInfo(info)
+	n.peers.SetNodeKey(key)
+	address, err := p2p.NewNetAddressString(p2p.IDAddressString(key.ID(), cfg.Listen))
+	if err != nil {
+		return err
+	}
+	return n.transport.Listen(*address)
+}
+
+// keepConnected takes the place of CometBFT's own redialling, which waits 5 s
+// and then for hours, and resolves a name only once.
+func (n *node) keepConnected(ctx context.Context, cfg Config, peer Peer) {
+	for lost := time.Now(); ctx.Err() == nil; {
+		if err := n.connect(ctx, cfg, peer); err == nil {
+			lost = time.Now()
+		} else {
+			cfg.Logger.Debug("no connection to an authority", "authority", peer.ID, "error", err)
+		}
+		select {
+		case <-time.After(min(time.Second, 25*time.Millisecond+time.Since(lost)/16)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// connect returns when the connection ends. CometBFT takes no dialer, so it
+// dials a loopback port that leads to the connection.
+func (n *node) connect(ctx context.Context, cfg Config, peer Peer) error {
+	dialing, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	remote, err := cfg.Dial(dialing, "tcp", peer.PeerAddress)
+	if err != nil {
+		return err
+	}
+	defer remote.Close()
+	defer context.AfterFunc(ctx, func() { remote.Close() })()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	ended := make(chan error, 2)
+	pipe := func(to, from net.Conn) {
+		_, err := io.Copy(to, from)
+		ended <- errors.Join(err, to.Close(), from.Close())
+	}
+	go func() {
+		if local, err := listener.Accept(); err == nil {
+			go pipe(local, remote)
+			pipe(remote, local)
+		}
+	}()
+	if err := n.peers.DialPeerWithAddress(p2p.NewNetAddress(nodeID(peer.ID), listener.Addr())); err != nil {
+		return err
+	}
+	<-ended
+	return nil
+}
+
+func (n *node) stop() {
+	if n == nil {
+		return
+	}
+	n.cancel()
+	n.dialers.Wait()
+	_ = n.transport.Close()
+	_ = n.peers.Stop()
+	<-n.done
+	_ = n.events.Stop()
+}
+
+func (n *node) failed() <-chan struct{} {
+	if n == nil {
+		return nil
+	}
+	return n.done
+}
+
+func nodeID(id keys.ID) p2p.ID { return p2p.PubKeyToID(publicKey(id)) }
+
+// signer remembers its last vote on disk, so that a restart never signs a different one.
+func (l *Log) signer(key *p2p.NodeKey) (*privval.FilePV, error) {
+	path := filepath.Join(l.cfg.Dir, "last-vote.json")
+	signer := privval.NewFilePV(key.PrivKey, "", path)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return signer, nil
+	} else if err == nil {
+		err = cmtjson.Unmarshal(data, &signer.LastSignState)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return signer, nil
+}
+
+func (l *Log) walPath() string { return filepath.Join(l.cfg.Dir, "wal", "wal") }
+
+// markWAL makes sure that the write-ahead log has the end of height in it. Without
+// that mark, a crash in the next height would forget the block that it locked.
+func (l *Log) markWAL(height int64) error {
+	wal, err := cmtconsensus.NewWAL(l.walPath())
+	if err != nil {
+		return err
+	}
+	rest, found, _ := wal.SearchForEndHeight(height, &cmtconsensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
+	wal.Group().Close()
+	if found {
+		return rest.Close()
+	}
+	if err := os.RemoveAll(filepath.Dir(l.walPath())); err != nil {
+		return err
+	}
+	if wal, err = cmtconsensus.NewWAL(l.walPath()); err != nil {
+		return err
+	}
+	defer wal.Group().Close()
+	return wal.WriteSync(cmtconsensus.EndHeightMessage{Height: height})
+}
+
+// cometLogger keeps CometBFT quiet: it calls every lost connection an error.
+type cometLogger struct{ *slog.Logger }
+
+func (cometLogger) Debug(string, ...any) {}
+
+func (c cometLogger) Info(message string, fields ...any) { c.Logger.Debug(message, fields...) }
+
+func (c cometLogger) Error(message string, fields ...any) {
+	if message == "CONSENSUS FAILURE!!!" {
+		c.Logger.Error("the agreement engine failed", fields...)
+		return
+	}
+	c.Logger.Debug(message, fields...)
+}
+
+func (c cometLogger) With(...any) cmtlog.Logger { return c }

@@ -1,0 +1,124 @@
+package authority
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"lanternpost/internal/config"
+	"lanternpost/internal/keys"
+	"lanternpost/internal/network"
+)
+
+// Seat describes a new authority.
+type Seat struct {
+	Dir      string
+	Identity *keys.Identity // nil makes a new one
+	// Address and PeerAddress are host:port, as others reach the authority.
+	Address, PeerAddress string
+	// Listen and PeerListen default to the address if it is a loopback one, and
+	// otherwise to its port on every interface.
+	Listen, PeerListen, ProbeListen string
+	Bandwidth                       config.Rate // default 1 Gbit/s
+}
+
+const configTemplate = `# A Lanternpost directory authority. Paths count from this file's folder.
+key = %q
+charter = %q
+state_dir = %q
+
+# HTTP, open to everyone.
+listen = %q
+# TCP, open to the other authorities.
+peer_listen = %q
+# The UDP address that probes come from. Empty means any port.
+probe_listen = %q
+
+# The most that probes may use at once, each way, IP headers included.
+# No relay can measure higher than this.
+bandwidth = %q
+`
+
+// Init writes a new authority's key, its configuration and the member file that
+// its operator hands to the others. It replaces nothing.
+func Init(seat Seat) (Member, error) {
+	cfg := Defaults()
+	cfg.Listen = cmp.Or(seat.Listen, listenFor(seat.Address))
+	cfg.PeerListen = cmp.Or(seat.PeerListen, listenFor(seat.PeerAddress))
+	cfg.ProbeListen, cfg.Bandwidth = seat.ProbeListen, cmp.Or(seat.Bandwidth, 1e9)
+	if err := cmp.Or(checkAddress("address", seat.Address), checkAddress("peer address", seat.PeerAddress), cfg.validate()); err != nil {
+		return Member{}, err
+	}
+	for _, name := range []string{keyFile, ConfigFile} {
+		if _, err := os.Stat(filepath.Join(seat.Dir, name)); err == nil {
+			return Member{}, fmt.Errorf("%s: %w", filepath.Join(seat.Dir, name), fs.ErrExist)
+		}
+	}
+	identity := seat.Identity
+	if identity == nil {
+		identity = keys.Generate()
+	}
+	if err := identity.Save(filepath.Join(seat.Dir, keyFile)); err != nil {
+		return Member{}, err
+	}
+	member := Member{Key: identity.ID(), Address: seat.Address, PeerAddress: seat.PeerAddress}
+	bandwidth, _ := cfg.Bandwidth.MarshalText()
+	text := fmt.Appendf(nil, configTemplate, cfg.Key, cfg.Charter, cfg.StateDir, cfg.Listen, cfg.PeerListen, cfg.ProbeListen, bandwidth)
+	return member, errors.Join(
+		config.WriteNew(filepath.Join(seat.Dir, ConfigFile), text, 0o644),
+		config.Write(filepath.Join(seat.Dir, MemberFile), member))
+}
+
+func listenFor(address string) string {
+	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().IsLoopback() {
+		return address
+	}
+	_, port, _ := net.SplitHostPort(address)
+	return "0.0.0.0:" + port
+}
+
+// NewCharter returns a new network's charter. The same input gives the same charter.
+func NewCharter(members []Member, rules Rules, probing Probing) (Charter, error) {
+	digest := sha256.New()
+	for _, member := range members {
+		digest.Write(member.Key[:])
+	}
+	charter := Charter{
+		Version: charterVersion, Name: fmt.Sprintf("lanternpost-%.8x", digest.Sum(nil)),
+		Rules: rules, Probing: probing, Members: members,
+	}
+	return charter, charter.validate()
+}
+
+// Save writes the charter into dir, with the network file for relays and clients.
+func (c Charter) Save(dir string) error {
+	if err := c.validate(); err != nil {
+		return err
+	}
+	return errors.Join(config.Write(filepath.Join(dir, CharterFile), c), network.Save(filepath.Join(dir, NetworkFile), c.Authorities()))
+}
+
+// Found writes the folders of all of a new network's authorities, each ready for
+// Load(ConfigFile). Seats with identities give the same network on any machine.
+func Found(seats []Seat, rules Rules, probing Probing) (Charter, error) {
+	members := make([]Member, len(seats))
+	for i, seat := range seats {
+		var err error
+		if members[i], err = Init(seat); err != nil {
+			return Charter{}, err
+		}
+	}
+	charter, err := NewCharter(members, rules, probing)
+	for _, seat := range seats {
+		if err == nil {
+			err = charter.Save(seat.Dir)
+		}
+	}
+	return charter, err
+}

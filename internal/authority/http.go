@@ -1,0 +1,111 @@
+package authority
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/directory"
+)
+
+const (
+	maxConnections = 12_000
+	// ballotHold is how long a request waits for this authority to cast its ballot.
+	ballotHold = 10 * time.Second
+)
+
+func (a *authority) serve(ctx context.Context, listener net.Listener, extra func(*http.ServeMux)) error {
+	public := http.NewServeMux()
+	a.tracker.Routes(public, a.identity)
+	public.HandleFunc("GET /v1/consensus/{epoch}", a.serveConsensus)
+	public.HandleFunc("GET /v1/relay/{key}", a.serveStanding)
+	if extra != nil {
+		extra(public)
+	}
+	mux := http.NewServeMux()
+	a.log.Routes(mux)
+	mux.HandleFunc("GET /v1/ballot/{step}", a.serveBallot)
+	mux.HandleFunc("POST /v1/descriptor", a.takeDescriptor)
+	mux.HandleFunc("GET /v1/status", a.serveStatus)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		// An old disk must not speak for the network.
+		if pause(r.Context(), time.Second, a.log.Checked()); closed(a.log.Checked()) {
+			public.ServeHTTP(w, r)
+		} else {
+			http.Error(w, "this authority is catching up", http.StatusServiceUnavailable)
+		}
+	})
+
+	server := &http.Server{
+		Handler: mux, MaxHeaderBytes: 8 << 10,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, WriteTimeout: 3 * time.Minute, IdleTimeout: 10 * time.Second,
+		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // its lines name clients' addresses
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (a *authority) takeDescriptor(w http.ResponseWriter, r *http.Request) {
+	signed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, directory.MaxDescriptorBytes))
+	var d directory.Descriptor
+	if err == nil {
+		d, err = directory.OpenDescriptor(signed)
+	}
+	if err == nil {
+		err = a.charter.terms().Admit(d)
+	}
+	if err == nil {
+		err = a.registry.offer(ledger.Relay{Descriptor: d, Signed: signed}, time.Now())
+	}
+	var newer supersededError
+	switch {
+	case errors.As(err, &newer):
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.WriteHeader(http.StatusConflict)
+		_, _ = w.Write(newer)
+	case errors.Is(err, errRegistryFull):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
+}
+
+func (a *authority) serveBallot(w http.ResponseWriter, r *http.Request) {
+	step, err := strconv.ParseUint(r.PathValue("step"), 10, 64)
+	for deadline := time.Now().Add(ballotHold); err == nil && time.Now().Before(deadline); {
+		own, changed := a.ballot.watch()
+		if own.signed != nil && own.step == step {
+			w.Header().Set("Content-Type", "application/octet-stream")
+			_, _ = w.Write(own.signed)
+			return
+		}
+		if own.step > step || !pause(r.Context(), time.Until(deadline), changed) {
+			break
+		}
+	}
+	http.Error(w, "no ballot for that step", http.StatusNotFound)
+}
+
+func (a *authority) serveConsensus(w http.ResponseWriter, r *http.Request) {
+	epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
+	if doc := a.tracker.Current(); doc != nil && r.PathValue("epoch") == "current" {
+		epoch, err = doc.Epoch, nil
+	}
+	if err != nil {
+		http.NotFound(w, r)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeFile(w, r, a.archive.path(epoch))
+}

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/keys"
+)
+
+// maxRelays is the most that can have more than f of a bundle's reports.
+const maxRelays = 3 * consensus.MaxRelays
+
+// Encode returns the same bytes for equal states.
+func (s *State) Encode() []byte {
+	var descriptors, published [][]byte
+	for _, id := range slices.SortedFunc(maps.Keys(s.Relays), compareIDs) {
+		descriptors = append(descriptors, s.Relays[id].Signed)
+	}
+	for _, signed := range s.Published {
+		published = append(published, signed.Encode())
+	}
+	var unsigned []byte
+	if s.Signing() {
+		unsigned = s.unsigned.Encode()
+	}
+	history, _ := s.Weights.MarshalBinary() // of fixed-size fields, so it cannot fail
+
+	var b cryptobyte.Builder
+	b.AddUint8(formatVersion)
+	for _, part := range [][]byte{[]byte(s.name), s.Terms.encode(), history, unsigned} {
+		addBytes(&b, part)
+	}
+	addList(&b, descriptors)
+	addList(&b, published)
+	return b.BytesOrPanic()
+}
+
+// Decode reads what Encode wrote. It checks no signature.
+func Decode(data []byte) (*State, error) {
+	var (
+		version                        uint8
+		name, terms, history, unsigned []byte
+		descriptors, published         [][]byte
+	)
+	in := cryptobyte.String(data)
+	if !in.ReadUint8(&version) || version != formatVersion ||
+		!readBytes(&in, &name) || !readBytes(&in, &terms) || !readBytes(&in, &history) || !readBytes(&in, &unsigned) ||
+		!readList(&in, &descriptors, maxRelays) || !readList(&in, &published, 2) || !in.Empty() {
+		return nil, errors.New("the agreed state is damaged, or of another version")
+	}
+	s := &State{name: string(name), Relays: map[keys.ID]Relay{}}
+	var err error
+	if s.Terms, err = decodeTerms(terms); err != nil {
+		return nil, err
+	}
+	if err = s.Weights.UnmarshalBinary(history); err != nil {
+		return nil, err
+	}
+	if len(unsigned) > 0 {
+		if s.unsigned, err = consensus.Decode(unsigned); err != nil {
+			return nil, err
+		}
+	}
+	for _, signed := range descriptors {
+		d, err := directory.ParseDescriptor(signed)
+		if err != nil {
+			return nil, err
+		}
+		s.Relays[d.ID] = Relay{d, slices.Clone(signed)}
+	}
+	for _, encoded := range published {
+		signed, err := directory.DecodeSigned(encoded)
+		if err != nil {
+			return nil, err
+		}
+		s.Published = append(s.Published, signed)
+	}
+	return s, nil
+}

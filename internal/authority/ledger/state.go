@@ -1,0 +1,218 @@
+// Package ledger is the state that the authorities agree on, and the pure rules
+// that advance it. An epoch takes two entries: a bundle of votes, which
+// determines the document, and then a bundle of signatures, which publishes it.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/keys"
+	"lanternpost/internal/weights"
+)
+
+// Relay is a descriptor, with the bytes that prove it.
+type Relay struct {
+	directory.Descriptor
+	Signed []byte
+}
+
+// Candidate returns what the weights need of the descriptor.
+func (r Relay) Candidate() weights.Candidate {
+	return weights.Candidate{
+		ID: r.ID, OnionKey: r.OnionKey, Addr: r.Addr, Addr6: r.Addr6, Family: r.Family,
+		Bandwidth: r.Bandwidth, WillEnter: r.WillEnter, WillExit: r.WillExit,
+	}
+}
+
+// State is immutable, and so are its fields.
+type State struct {
+	Terms   Terms
+	Weights weights.State
+	// Relays are those that more than f authorities reached at the last vote.
+	Relays map[keys.ID]Relay
+	// Published holds the last two signed documents, oldest first.
+	Published []directory.Signed
+
+	name     string
+	unsigned *consensus.Document
+}
+
+// Genesis returns the state of a network that has agreed on nothing but its members.
+func Genesis(name string, members []keys.ID) *State {
+	return &State{name: name, Terms: Terms{Members: slices.SortedFunc(slices.Values(members), compareIDs)}}
+}
+
+// Signing reports whether a document waits for its signatures.
+func (s *State) Signing() bool { return s.unsigned != nil }
+
+// Step counts the entries so far.
+func (s *State) Step() uint64 {
+	if s.Signing() {
+		return 2*s.Weights.Epoch - 1
+	}
+	return 2 * s.Weights.Epoch
+}
+
+// Latest returns the newest published document, or nil.
+func (s *State) Latest() *consensus.Document {
+	if len(s.Published) == 0 {
+		return nil
+	}
+	return s.Published[len(s.Published)-1].Document
+}
+
+// IsMember reports whether an authority's ballots count.
+func (s *State) IsMember(id keys.ID) bool { return slices.Contains(s.Terms.Members, id) }
+
+// Quorum returns how many ballots a bundle needs.
+func (s *State) Quorum() int { return consensus.Quorum(len(s.Terms.Members)) }
+
+// Next returns the state after a bundle.
+func (s *State) Next(bundle []byte) (*State, error) {
+	var list [][]byte
+	if rest := cryptobyte.String(bundle); !readList(&rest, &list, consensus.MaxAuthorities) || !rest.Empty() {
+		return nil, errMalformed
+	}
+	var ballots []ballot
+	for _, signed := range list {
+		b, err := s.open(signed)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(ballots, func(other ballot) bool { return other.author == b.author }) {
+			return nil, fmt.Errorf("two ballots from %s", b.author)
+		}
+		ballots = append(ballots, b)
+	}
+	if len(ballots) < s.Quorum() {
+		return nil, fmt.Errorf("%d ballots, where %d are a quorum", len(ballots), s.Quorum())
+	}
+	slices.SortFunc(ballots, func(a, b ballot) int { return compareIDs(a.author, b.author) })
+	if s.Signing() {
+		return s.publish(ballots)
+	}
+	return s.decide(ballots)
+}
+
+func (s *State) publish(ballots []ballot) (*State, error) {
+	signatures := map[keys.ID][]byte{}
+	for _, b := range ballots {
+		signatures[b.author] = b.signature
+	}
+	header, err := consensus.Assemble(s.unsigned.Header(), s.Terms.authorities(), signatures)
+	if err != nil {
+		return nil, err
+	}
+	next := *s
+	next.Published = append(slices.Clone(s.Published[max(0, len(s.Published)-1):]), directory.Signed{Header: header, Document: s.unsigned})
+	next.unsigned = nil
+	return &next, nil
+}
+
+func (s *State) decide(ballots []ballot) (*State, error) {
+	next, parent := *s, s.Latest()
+	if terms, ok := s.agreedTerms(ballots); ok {
+		next.Terms = terms
+	} else if parent == nil {
+		return nil, errors.New("no quorum of the authorities has the same charter")
+	}
+	in := weights.Input{Start: time.UnixMilli(median(ballots, func(v Vote) int64 { return v.Start.UnixMilli() }))}
+	if parent != nil && in.Start.Before(parent.Start.Add(parent.Length)) {
+		in.Start = parent.Start.Add(parent.Length)
+	}
+	for _, b := range ballots {
+		in.Votes = append(in.Votes, weights.Vote{Authority: b.author, Reports: b.vote.Reports})
+	}
+	next.Relays = s.relaysAfter(ballots, next.Terms)
+	for _, id := range slices.SortedFunc(maps.Keys(next.Relays), compareIDs) {
+		if relay := next.Relays[id]; !relay.Leaving {
+			in.Candidates = append(in.Candidates, relay.Candidate())
+		}
+	}
+	params := weights.Params{
+		Authorities: len(s.Terms.Members), EpochLength: next.Terms.Epoch,
+		Destinations: next.Terms.Destinations, SubnetRule: !next.Terms.SharedSubnets,
+	}
+	var err error
+	if next.unsigned, next.Weights, err = weights.Next(params, s.Weights, parent, in); err != nil {
+		return nil, err
+	}
+	if parent == nil {
+		err = checkFounding(next.unsigned, median(ballots, func(v Vote) int64 { return int64(v.Quota) }))
+	}
+	return &next, err
+}
+
+// checkFounding guards the one document that has no growth limit. Without the
+// quota, a lying proposer could found the network on its own relays.
+func checkFounding(doc *consensus.Document, quota int64) error {
+	if int64(len(doc.Relays)) < quota {
+		return fmt.Errorf("a quorum has measured %d of the %d founding relays", len(doc.Relays), quota)
+	}
+	if pools := doc.Pools(); pools.Entries.Total() == 0 || pools.Exits.Total() == 0 || len(doc.TierShares) == 0 {
+		return fmt.Errorf("the %d measured relays do not include an entry, a middle and an exit", len(doc.Relays))
+	}
+	return nil
+}
+
+// median lies within the honest values, since liars are under half of a quorum.
+func median(ballots []ballot, value func(Vote) int64) int64 {
+	values := make([]int64, len(ballots))
+	for i, b := range ballots {
+		values[i] = value(b.vote)
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func (s *State) agreedTerms(ballots []ballot) (Terms, bool) {
+	backers := map[string]int{}
+	for _, b := range ballots {
+		encoded := b.vote.Terms.encode()
+		if backers[string(encoded)]++; backers[string(encoded)] == s.Quorum() {
+			terms, err := decodeTerms(encoded)
+			return terms, err == nil
+		}
+	}
+	return Terms{}, false
+}
+
+// relaysAfter returns the newest descriptor of each relay that more than f votes report.
+func (s *State) relaysAfter(ballots []ballot, terms Terms) map[keys.ID]Relay {
+	type tally struct{ votes, lastVoter int }
+	reported := map[keys.ID]tally{}
+	for i, b := range ballots {
+		for _, report := range b.vote.Reports {
+			if t := reported[report.ID]; t.lastVoter != i+1 {
+				reported[report.ID] = tally{t.votes + 1, i + 1}
+			}
+		}
+	}
+	faulty, relays := consensus.Faulty(len(s.Terms.Members)), map[keys.ID]Relay{}
+	wanted := func(d directory.Descriptor) bool { return reported[d.ID].votes > faulty && terms.Admit(d) == nil }
+	for id, relay := range s.Relays {
+		if wanted(relay.Descriptor) {
+			relays[id] = relay
+		}
+	}
+	for _, b := range ballots {
+		for _, signed := range b.vote.Descriptors {
+			d, err := directory.ParseDescriptor(signed)
+			if held, known := relays[d.ID]; err != nil || !wanted(d) || known && held.Revision >= d.Revision {
+				continue
+			}
+			if _, err := directory.OpenDescriptor(signed); err == nil {
+				relays[d.ID] = Relay{d, slices.Clone(signed)}
+			}
+		}
+	}
+	return relays
+}

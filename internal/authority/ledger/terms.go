@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/keys"
+)
+
+// Terms are the network's settings. Every vote names the terms that its author
+// wants, and those that a quorum names come into force.
+type Terms struct {
+	Members        []keys.ID
+	Epoch          time.Duration
+	Destinations   []string
+	PrivateNetwork bool
+	SharedSubnets  bool
+}
+
+func compareIDs(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) }
+
+// encode is the same for terms that differ only in order.
+func (t Terms) encode() []byte {
+	t.Members = slices.SortedFunc(slices.Values(t.Members), compareIDs)
+	t.Destinations = slices.Sorted(slices.Values(t.Destinations))
+	data, _ := json.Marshal(t)
+	return data
+}
+
+func decodeTerms(data []byte) (t Terms, err error) {
+	err = json.Unmarshal(data, &t)
+	return t, err
+}
+
+// Equal reports whether two sets of terms are the same.
+func (t Terms) Equal(other Terms) bool { return bytes.Equal(t.encode(), other.encode()) }
+
+// Admit returns why a relay may not be listed, if it may not.
+func (t Terms) Admit(d directory.Descriptor) error {
+	private := func(a netip.AddrPort) bool { return a.Addr().IsPrivate() || a.Addr().IsLoopback() }
+	if !t.PrivateNetwork && (private(d.Addr) || private(d.Addr6)) {
+		return errors.New("this network lists no private or loopback addresses")
+	}
+	return nil
+}
+
+func (t Terms) authorities() []consensus.Authority {
+	list := make([]consensus.Authority, len(t.Members))
+	for i, id := range t.Members {
+		list[i].ID = id
+	}
+	return list
+}
