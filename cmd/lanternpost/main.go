@@ -17,6 +17,7 @@ type commands struct {
 	LogLevel slog.Level `default:"info" help:"Least severe log lines to print: debug, info, warn or error."`
 
 	Authority authorityCommand `cmd:"" help:"Run a directory authority, or found a network."`
+	Sim       simCommand       `cmd:"" help:"Simulate the weights at full scale."`
 	Version   versionCommand   `cmd:"" help:"Print the version."`
 }
 

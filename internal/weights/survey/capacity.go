@@ -38,6 +38,9 @@ type plannedBatch struct {
 // NextBatch returns relays to measure now, all at the same time. If there are
 // none, it returns when to ask again, unless Update is called first.
 func (s *Survey) NextBatch(now time.Time) (batch []weights.Candidate, wake time.Time) {
+	if s.doc == nil {
+		return s.nextFoundingBatch(now)
+	}
 	if len(s.plan) == 0 && !now.Before(s.sweepEnd) {
 		s.planSweep(now)
 	}
@@ -50,7 +53,9 @@ func (s *Survey) NextBatch(now time.Time) (batch []weights.Candidate, wake time.
 	} else if len(s.plan) > 0 {
 		due = s.plan[0].at
 	}
-	slot, start := s.turn(now, due)
+	slot := s.freeSlot(later(now, due))
+	slot += s.slotsUntilTurn(slot)
+	start := later(s.slotStart(slot), due)
 	if start.After(now) {
 		return nil, start
 	}
@@ -63,31 +68,36 @@ func (s *Survey) NextBatch(now time.Time) (batch []weights.Candidate, wake time.
 	} else if overdue {
 		members, s.plan = s.plan[0].members, s.plan[1:]
 	}
+	return s.begin(slot, members), now
+}
+
+// nextFoundingBatch measures a network that has no document yet as quickly as it
+// can. The authorities take turns for each relay, so all of them can work at once.
+func (s *Survey) nextFoundingBatch(now time.Time) (batch []weights.Candidate, wake time.Time) {
+	slot := s.freeSlot(now)
+	if start := s.slotStart(slot); start.After(now) {
+		return nil, start
+	}
+	var relays []*subject
+	for _, r := range s.current {
+		if !r.settled && s.slotsUntilTurn(slot+int64(r.ID[0])) == 0 {
+			relays = append(relays, r)
+		}
+	}
+	if len(relays) == 0 {
+		return nil, s.slotStart(slot + 1)
+	}
+	return s.begin(slot, s.pack(relays, byAddress)[0]), now
+}
+
+func (s *Survey) begin(slot int64, members []*subject) (batch []weights.Candidate) {
 	for _, r := range members {
 		if r.reachable {
 			batch = append(batch, r.Candidate)
+			s.lastSlot = slot
 		}
 	}
-	if len(batch) > 0 {
-		s.lastSlot = slot
-	}
-	return batch, now
-}
-
-func (s *Survey) turns() int64 { return int64(max(1, s.config.Authorities)) }
-
-// turn returns this authority's first unused slot in which a probe that is due
-// can still start. Slots are counted on the wall clock, and are a quarter longer
-// than a probe, which leaves room for handshakes and small clock errors.
-func (s *Survey) turn(now, due time.Time) (slot int64, start time.Time) {
-	length := max(8, int64(s.config.ProbeLength*5/4))
-	lateness := length / 8
-	slot = (max(now.UnixNano(), due.UnixNano()) - lateness + length - 1) / length
-	if slot == s.lastSlot {
-		slot++
-	}
-	slot += ((int64(s.config.Rank)-slot)%s.turns() + s.turns()) % s.turns()
-	return slot, time.Unix(0, max(slot*length, due.UnixNano()))
+	return batch
 }
 
 // planSweep spreads every settled relay over the next interval, at secret times.
@@ -175,7 +185,7 @@ func (r *subject) note(rate int64, founding bool) {
 	steady := r.probes > 0 && rate*100 >= r.reading*shortPercent && rate*shortPercent <= r.reading*100
 	r.reading = rate
 	r.probes++
-	r.settled = steady || founding && (r.meetsClaim() || r.probes > 1)
+	r.settled = steady || founding && (r.meetsClaim() || r.probes > 1 && rate > 0)
 	r.trusted = r.trusted || r.settled && rate > 0
 	if rate*100 >= r.usual*shortPercent {
 		r.usual = max((3*r.usual+rate)/4, rate*9/10)
