@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +17,8 @@ import (
 const (
 	minToken = 16
 	maxWait  = 5 * time.Minute
+	// nameHeader, not Content-Disposition, carries a file's name, so that no tool saves under it.
+	nameHeader = "Lanternpost-Name"
 )
 
 var (
@@ -149,11 +152,12 @@ func respond(w http.ResponseWriter, result any, err error) {
 	switch result := result.(type) {
 	case nil:
 		w.WriteHeader(http.StatusNoContent)
-	case *attachmentReader:
+	case *File:
 		// With the length given, a copy that fails midway cannot pass for the whole file.
-		w.Header().Set("Content-Length", strconv.FormatInt(result.entry.Size, 10))
+		w.Header().Set("Content-Length", strconv.FormatInt(result.Size, 10))
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Disposition", "attachment")
+		w.Header().Set(nameHeader, url.PathEscape(result.Name))
 		_, _ = io.Copy(w, result)
 	default:
 		w.Header().Set("Content-Type", "application/json")

@@ -39,7 +39,7 @@ func (r *Remote) Close() error {
 	return nil
 }
 
-func (r *Remote) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+func (r *Remote) open(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, r.base+"/v1/"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (r *Remote) open(ctx context.Context, method, path string, body []byte) (io
 		return nil, fmt.Errorf("no answer from the inbox at %s (is it running?): %w", r.base, errors.Unwrap(err))
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	var failure errorBody
@@ -71,8 +71,8 @@ func fetch[T any](ctx context.Context, r *Remote, method, path string, body []by
 	if err != nil {
 		return result, err
 	}
-	defer answer.Close()
-	text, err := io.ReadAll(answer)
+	defer answer.Body.Close()
+	text, err := io.ReadAll(answer.Body)
 	if err == nil && method != http.MethodDelete {
 		err = json.Unmarshal(text, &result)
 	}
@@ -107,8 +107,13 @@ func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Cursor, 
 }
 
 // OpenAttachment is [Inbox.OpenAttachment].
-func (r *Remote) OpenAttachment(ctx context.Context, cursor Cursor) (io.ReadCloser, error) {
-	return r.open(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", cursor), nil)
+func (r *Remote) OpenAttachment(ctx context.Context, cursor Cursor) (*File, error) {
+	answer, err := r.open(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", cursor), nil) //nolint:bodyclose // the File does
+	if err != nil {
+		return nil, err
+	}
+	name, _ := url.PathUnescape(answer.Header.Get(nameHeader))
+	return &File{Attachment{name, answer.ContentLength}, answer.Body}, nil
 }
 
 // Reply is [Inbox.Reply].

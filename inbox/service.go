@@ -121,14 +121,20 @@ func (in *Inbox) ReadStream(ctx context.Context, stream StreamID, after Cursor, 
 	})
 }
 
-// OpenAttachment returns the content of the attachment at a cursor. ctx covers the reading too.
-func (in *Inbox) OpenAttachment(ctx context.Context, cursor Cursor) (io.ReadCloser, error) {
-	return using(ctx, in, func(call context.Context) (io.ReadCloser, error) {
+// File is an attachment that is open for reading.
+type File struct {
+	Attachment
+	io.ReadCloser
+}
+
+// OpenAttachment opens the attachment at a cursor. ctx covers the reading too.
+func (in *Inbox) OpenAttachment(ctx context.Context, cursor Cursor) (*File, error) {
+	return using(ctx, in, func(call context.Context) (*File, error) {
 		entry, err := in.store.Attachment(call, cursor)
 		if err != nil {
 			return nil, err
 		}
-		return &attachmentReader{ctx: ctx, in: in, entry: entry}, nil
+		return &File{Attachment{string(entry.Body), entry.Size}, io.NopCloser(&attachmentReader{ctx: ctx, in: in, entry: entry})}, nil
 	})
 }
 
@@ -153,8 +159,6 @@ func (r *attachmentReader) Read(p []byte) (n int, err error) {
 	r.rest = r.rest[n:]
 	return n, nil
 }
-
-func (*attachmentReader) Close() error { return nil }
 
 // Reply saves a reply for a stream's source, who gets it now or on coming back,
 // and returns its number. If key is not empty, a repeat with the same key adds

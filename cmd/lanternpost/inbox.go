@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/config"
+)
+
+type inboxCommand struct {
+	Dir string `default:"." env:"LANTERNPOST_INBOX" type:"path" help:"The inbox's folder."`
+
+	Init   inboxInitCommand   `cmd:"" help:"Make a new inbox in the folder, and print its address."`
+	Run    inboxRunCommand    `cmd:"" help:"Receive messages, and serve the HTTP API."`
+	Status inboxStatusCommand `cmd:"" help:"Show the address, and how full the inbox is."`
+	List   inboxListCommand   `cmd:"" help:"List the sources' streams, most recent last."`
+	Read   inboxReadCommand   `cmd:"" help:"Show one stream's messages and replies."`
+	Follow inboxFollowCommand `cmd:"" help:"Show messages as they arrive."`
+	Save   inboxSaveCommand   `cmd:"" help:"Copy an attachment to a file."`
+	Reply  inboxReplyCommand  `cmd:"" help:"Answer a source."`
+	Delete inboxDeleteCommand `cmd:"" help:"Delete a stream's messages, or one message."`
+}
+
+func (c *inboxCommand) load() (inbox.Config, error) {
+	cfg, err := inbox.LoadConfig(filepath.Join(c.Dir, inbox.ConfigFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s holds no inbox: name its folder with --dir, or make one with `lanternpost inbox init`", c.Dir)
+	}
+	return cfg, err
+}
+
+func (c *inboxCommand) connect() (*inbox.Remote, error) {
+	cfg, err := c.load()
+	if err != nil {
+		return nil, err
+	}
+	return inbox.Connect(cfg)
+}
+
+type inboxInitCommand struct {
+	Address  string `required:"" placeholder:"HOST:PORT" help:"Where exits reach the inbox."`
+	Listen   string `placeholder:"HOST:PORT" help:"Where to listen for them (default: the address's port, on every interface)."`
+	API      string `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default: 127.0.0.1:7401)."`
+	Postgres string `placeholder:"URL" help:"Store messages in this PostgreSQL database instead of the folder."`
+}
+
+func (c *inboxInitCommand) Run(parent *inboxCommand) error {
+	address, err := inbox.Init(parent.Dir, inbox.InitOptions{Listen: c.Listen, Address: c.Address, API: c.API, Postgres: c.Postgres})
+	if err == nil {
+		fmt.Println(address)
+	}
+	return err
+}
+
+type inboxRunCommand struct{}
+
+func (inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) error {
+	cfg, err := parent.load()
+	if err != nil {
+		return err
+	}
+	cfg.Logger = logger
+	return inbox.Run(ctx, cfg)
+}
+
+type inboxStatusCommand struct{}
+
+func (inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	cfg, err := parent.load()
+	if err != nil {
+		return err
+	}
+	address, err := cfg.SourceAddress()
+	if err != nil {
+		return err
+	}
+	retention := "until deleted"
+	if cfg.Retention > 0 {
+		retention = cfg.Retention.String()
+	}
+	fmt.Printf("address    %s\nretention  %s\nquota      %s a stream\n", address, retention, cfg.Quota)
+	remote, err := inbox.Connect(cfg)
+	if err != nil {
+		return err
+	}
+	status, err := remote.Status(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("holds      %s\n", config.Size(status.Bytes))
+	if cfg.Postgres == "" || cfg.Capacity > 0 {
+		fmt.Printf("room for   %s\n", config.Size(status.Room))
+	}
+	if status.LossClaims > 0 {
+		fmt.Printf("warning    %d times a source has claimed a receipt for something that is not here.\n"+
+			"           If the inbox came back with an old or empty disk, those messages are lost.\n", status.LossClaims)
+	}
+	return nil
+}

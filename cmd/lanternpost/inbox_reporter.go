@@ -1,0 +1,255 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/config"
+	"lanternpost/internal/inert"
+)
+
+// shortID is 64 bits, so that a source cannot readily make a stream that looks like another's.
+func shortID(id inbox.StreamID) string { return id.String()[:16] }
+
+func showTime(t time.Time) string { return t.Local().Format(time.DateTime) }
+
+func allStreams(ctx context.Context, remote *inbox.Remote) (streams []inbox.Stream, _ error) {
+	for after := (inbox.StreamID{}); ; after = streams[len(streams)-1].ID {
+		page, err := remote.Streams(ctx, after, 0)
+		if len(page) == 0 {
+			return streams, err
+		}
+		streams = append(streams, page...)
+	}
+}
+
+// find connects, and returns the one stream whose ID starts with prefix.
+func (c *inboxCommand) find(ctx context.Context, prefix string) (_ *inbox.Remote, id inbox.StreamID, _ error) {
+	prefix = strings.ToLower(strings.TrimSpace(prefix))
+	digits := len(id.String())
+	if len(prefix) < 4 || len(prefix) > digits || id.UnmarshalText([]byte(prefix+strings.Repeat("0", digits-len(prefix)))) != nil {
+		return nil, id, fmt.Errorf("%q is not a stream: give 4 or more digits of an ID that `lanternpost inbox list` shows", prefix)
+	}
+	remote, err := c.connect()
+	if err != nil || len(prefix) == digits {
+		return remote, id, err
+	}
+	streams, err := remote.Streams(ctx, id, 2)
+	if err != nil {
+		return nil, id, err
+	}
+	streams = slices.DeleteFunc(streams, func(s inbox.Stream) bool { return !strings.HasPrefix(s.ID.String(), prefix) })
+	switch len(streams) {
+	case 0:
+		return nil, id, fmt.Errorf("no stream starts with %s", prefix)
+	case 1:
+		return remote, streams[0].ID, nil
+	default:
+		return nil, id, fmt.Errorf("several streams start with %s, such as %s and %s", prefix, streams[0].ID, streams[1].ID)
+	}
+}
+
+func printMessage(m inbox.Message) {
+	fmt.Printf("%s  from %s  cursor %d\n", showTime(m.Time), shortID(m.Stream), m.Cursor)
+	if m.Attachment != nil {
+		fmt.Printf("  file, %s: %s\n", config.Size(m.Attachment.Size), inert.Line(m.Attachment.Name))
+	}
+	fmt.Println(inert.Quote(string(m.Body)))
+}
+
+func printReply(r inbox.Reply) {
+	state := "waiting for the source"
+	if r.Taken {
+		state = "received"
+	}
+	fmt.Printf("%s  your reply %d, %s\n%s\n", showTime(r.Time), r.Number, state, inert.Quote(string(r.Body)))
+}
+
+type inboxListCommand struct {
+	All bool `help:"Include streams that hold nothing."`
+}
+
+func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	remote, err := parent.connect()
+	if err != nil {
+		return err
+	}
+	streams, err := allStreams(ctx, remote)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(streams, func(a, b inbox.Stream) int { return a.Active.Compare(b.Active) })
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "STREAM\tLAST HEARD\tMESSAGES\tSIZE\tREPLIES RECEIVED")
+	for _, s := range streams {
+		if s.Bytes > 0 || c.All {
+			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d of %d\n",
+				shortID(s.ID), showTime(s.Active), s.Messages, config.Size(s.Bytes), s.RepliesTaken, s.Replies)
+		}
+	}
+	return table.Flush()
+}
+
+type inboxReadCommand struct {
+	Stream string `arg:"" help:"The start of the stream's ID."`
+}
+
+func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	remote, id, err := parent.find(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	var replies []inbox.Reply
+	for after := uint64(0); ; after = replies[len(replies)-1].Number {
+		page, err := remote.Replies(ctx, id, after, 0)
+		if err != nil {
+			return err
+		} else if len(page) == 0 {
+			break
+		}
+		replies = append(replies, page...)
+	}
+	replies = slices.DeleteFunc(replies, func(r inbox.Reply) bool { return r.Withdrawn })
+	for after := inbox.Cursor(0); ; {
+		page, err := remote.ReadStream(ctx, id, after, 0)
+		if err != nil {
+			return err
+		} else if len(page) == 0 {
+			break
+		}
+		for _, m := range page {
+			for ; len(replies) > 0 && replies[0].Time.Before(m.Time); replies = replies[1:] {
+				printReply(replies[0])
+			}
+			printMessage(m)
+			after = m.Cursor
+		}
+	}
+	for _, reply := range replies {
+		printReply(reply)
+	}
+	return nil
+}
+
+type inboxFollowCommand struct {
+	After *inbox.Cursor `placeholder:"CURSOR" help:"Start after this cursor, or from the oldest message with 0 (default: from now)."`
+}
+
+func (c *inboxFollowCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	remote, err := parent.connect()
+	if err != nil {
+		return err
+	}
+	status, err := remote.Status(ctx)
+	if err != nil {
+		return err
+	}
+	after := status.Head
+	if c.After != nil {
+		after = *c.After
+	}
+	for said := ""; ; {
+		messages, err := remote.Wait(ctx, after, 0)
+		if ctx.Err() != nil {
+			return nil
+		}
+		for _, m := range messages {
+			printMessage(m)
+			after, said = m.Cursor, ""
+		}
+		if lost, ok := errors.AsType[*inbox.LostError](err); ok {
+			after = lost.Resume
+		}
+		if err != nil {
+			if err.Error() != said {
+				said = err.Error()
+				fmt.Fprintln(os.Stderr, "Still following:", said)
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+	}
+}
+
+type inboxSaveCommand struct {
+	Cursor inbox.Cursor `arg:"" help:"The attachment's cursor."`
+	Into   string       `default:"." type:"existingdir" help:"The folder to put it in."`
+}
+
+func (c *inboxSaveCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	remote, err := parent.connect()
+	if err != nil {
+		return err
+	}
+	content, err := remote.OpenAttachment(ctx, c.Cursor)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	path := filepath.Join(c.Into, inert.FileName(fmt.Sprint(c.Cursor), content.Name))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	// Synced, because the next command may well delete the original.
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	fmt.Println(path)
+	return nil
+}
+
+type inboxReplyCommand struct {
+	Stream string `arg:"" help:"The start of the stream's ID."`
+	Text   string `arg:"" default:"-" help:"The reply, or - to read it from standard input (the default)."`
+}
+
+func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	remote, id, err := parent.find(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	text, err := readText(ctx, c.Text)
+	if err != nil {
+		return err
+	}
+	number, err := remote.Reply(ctx, id, text, "")
+	if err == nil {
+		fmt.Printf("Reply %d is saved, and waits for the source.\n", number)
+	}
+	return err
+}
+
+type inboxDeleteCommand struct {
+	Stream  string        `arg:"" optional:"" help:"The start of the stream's ID."`
+	Through *inbox.Cursor `placeholder:"CURSOR" xor:"extent" help:"Keep the stream's messages that came after this one."`
+	Message inbox.Cursor  `placeholder:"CURSOR" xor:"extent" help:"Delete only this message or attachment."`
+}
+
+func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	if (c.Stream == "") == (c.Message == 0) {
+		return errors.New("name either a stream or a --message")
+	}
+	if c.Message != 0 {
+		remote, err := parent.connect()
+		if err != nil {
+			return err
+		}
+		return remote.Delete(ctx, c.Message)
+	}
+	remote, id, err := parent.find(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	return remote.DeleteStream(ctx, id, *cmp.Or(c.Through, new(inbox.Newest)))
+}

@@ -1,0 +1,59 @@
+// Package inert shows a stranger's text and file names so that they cannot act
+// on a terminal or a path.
+package inert
+
+import (
+	"fmt"
+	"path"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+const maxStem, maxExtension = 100, 16 // bytes
+
+// Line returns text as one line, with whatever could move the cursor, reorder
+// the line or hide in it spelt out as an escape.
+func Line(text string) string {
+	var line strings.Builder
+	for len(text) > 0 {
+		r, size := utf8.DecodeRuneInString(text)
+		switch {
+		case r == utf8.RuneError && size == 1:
+			fmt.Fprintf(&line, `\x%02x`, text[0])
+		case unicode.IsGraphic(r) || r == '\u200c' || r == '\u200d': // Persian and emoji need the joiners
+			line.WriteRune(r)
+		default:
+			line.WriteString(strings.Trim(fmt.Sprintf("%+q", r), "'"))
+		}
+		text = text[size:]
+	}
+	return line.String()
+}
+
+// Quote returns text with a bar before each line, so that none of it can pass
+// for the program's own output.
+func Quote(text string) string {
+	var quoted strings.Builder
+	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
+		line = strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
+		quoted.WriteString("  | " + Line(strings.ReplaceAll(line, "\t", "    ")) + "\n")
+	}
+	return quoted.String()
+}
+
+// FileName returns prefix, a hyphen, and what is harmless of name on any system
+// and in any shell. The prefix keeps it from being hidden, an option or a device.
+func FileName(prefix, name string) string {
+	name = strings.Map(func(r rune) rune {
+		if unicode.In(r, unicode.Letter, unicode.Digit, unicode.Mark) || r == '.' || r == '-' {
+			return r
+		}
+		return '_'
+	}, name[strings.LastIndexAny(name, `/\`)+1:])
+	extension := path.Ext(name)
+	stem := strings.TrimSuffix(name, extension)
+	return strings.TrimRight(prefix+"-"+cut(stem, maxStem)+cut(extension, maxExtension), ".-")
+}
+
+func cut(text string, size int) string { return strings.ToValidUTF8(text[:min(len(text), size)], "") }

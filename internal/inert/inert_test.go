@@ -1,0 +1,51 @@
+package inert
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"unicode"
+	"unicode/utf8"
+)
+
+func TestQuote(t *testing.T) {
+	for text, want := range map[string]string{
+		"\ufeffone\r\n\r\ntwo\r\n": "  | one\n  | \n  | two\n",
+		"\x1b]0;title\a\rfake":     `  | \x1b]0;title\a\rfake` + "\n",
+		"\u009b2J \x9b \u202egpj":  `  | \u009b2J \x9b \u202egpj` + "\n",
+		"می\u200cخواهم 你好":         "  | می\u200cخواهم 你好\n",
+	} {
+		if got := Quote(text); got != want {
+			t.Errorf("Quote(%q) = %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestFileName(t *testing.T) {
+	for name, want := range map[string]string{
+		"../../.ssh/authorized_keys":      "7-authorized_keys",
+		`C:\Users\x\NUL`:                  "7-NUL",
+		"..":                              "7",
+		"$(reboot) ñ\u202e.pdf":           "7-__reboot__ñ_.pdf",
+		strings.Repeat("é", 120) + ".zip": "7-" + strings.Repeat("é", 50) + ".zip",
+	} {
+		if got := FileName("7", name); got != want {
+			t.Errorf("FileName(%q) = %q, want %q", name, got, want)
+		}
+	}
+}
+
+func FuzzInert(f *testing.F) {
+	f.Add("a\x1b[2J\n../b\xff\u2028\u2066")
+	f.Fuzz(func(t *testing.T, text string) {
+		acts := func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) }
+		for line := range strings.Lines(Quote(text)) {
+			if !strings.HasPrefix(line, "  | ") || !utf8.ValidString(line) || strings.ContainsFunc(line[:len(line)-1], acts) {
+				t.Errorf("line %q", line)
+			}
+		}
+		if name := FileName("7", text); !filepath.IsLocal(name) || strings.ContainsAny(name, `/\: `) || len(name) > 120 {
+			t.Errorf("name %q", name)
+		}
+	})
+}
