@@ -20,9 +20,14 @@ type Rule struct {
 	Count string `toml:"count"`
 }
 
+const minMonthly config.Size = 2e6
+
 // Check explains what is wrong with the rule.
 func (r Rule) Check() error {
 	var problems []error
+	if r.Monthly != 0 && r.Monthly < minMonthly {
+		problems = append(problems, fmt.Errorf("quota.monthly: %v is under %v", r.Monthly, minMonthly))
+	}
 	if r.ResetDay < 1 || r.ResetDay > 31 {
 		problems = append(problems, fmt.Errorf("quota.reset_day: %d is not a day of the month", r.ResetDay))
 	}
@@ -80,6 +85,8 @@ const (
 	// Spent must be silent.
 	Spent
 )
+
+func (p Phase) String() string { return [...]string{"open", "leaving", "closing", "spent"}[p] }
 
 const (
 	// floorRate is the slowest useful relay. Rather than pace below it, a relay

@@ -29,7 +29,7 @@ type Server struct {
 	// Max bounds the open tunnels. Each takes two descriptors.
 	Max int
 
-	refused atomic.Uint64
+	refused, in, out atomic.Uint64
 
 	mu       sync.Mutex
 	open     int
@@ -38,15 +38,17 @@ type Server struct {
 
 // Stats counts a Server's tunnels.
 type Stats struct {
-	Open    int    `json:"open"`
-	Refused uint64 `json:"refused"`
+	Open         int    `json:"open"`
+	Refused      uint64 `json:"refused"`
+	DatagramsIn  uint64 `json:"datagrams_in"`
+	DatagramsOut uint64 `json:"datagrams_out"`
 }
 
 // Stats may be called at any time.
 func (s *Server) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Stats{Open: s.open, Refused: s.refused.Load()}
+	return Stats{Open: s.open, Refused: s.refused.Load(), DatagramsIn: s.in.Load(), DatagramsOut: s.out.Load()}
 }
 
 // Serve bridges tunnels until ctx ends, and then closes them and the listener.
@@ -114,6 +116,7 @@ func (s *Server) bridge(conn *tls.Conn) {
 			if err != nil {
 				return
 			}
+			s.in.Add(1)
 			_, _ = relay.Write(datagram) // the link repairs a loss
 		}
 	})
@@ -126,6 +129,7 @@ func (s *Server) bridge(conn *tls.Conn) {
 		if err != nil {
 			return
 		}
+		s.out.Add(1)
 		if frame = appendFrame(frame[:0], datagram[:n]); writeFrames(conn, frame) != nil {
 			return
 		}
