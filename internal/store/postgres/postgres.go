@@ -29,7 +29,7 @@ const takeTurn = `
 begin isolation level read committed;
 set local synchronous_commit = on;
 set local idle_in_transaction_session_timeout = '3s'; -- a paused process must not keep the lock
-update lanternpost_turn set turn = turn + 1`
+update lanternpost_turn set turn = turn + 1 where single`
 
 const (
 	channel        = "lanternpost"
@@ -55,6 +55,7 @@ func Open(ctx context.Context, url string) (kv.DB, error) {
 	}
 	// A plan made while the table was small scans all of it, long after it has grown.
 	config.ConnConfig.RuntimeParams["enable_seqscan"] = "off"
+	config.ConnConfig.RuntimeParams["jit"] = "off"
 	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {
 		return nil, err

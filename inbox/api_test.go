@@ -1,0 +1,125 @@
+package inbox
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const testToken = "0123456789abcdef"
+
+func testAPI(t *testing.T, r *rig) {
+	server := httptest.NewServer(r.Handler(testToken))
+	defer server.Close()
+	remote := NewRemote(server.URL, testToken)
+	defer remote.Close()
+
+	followed := make(chan []Message)
+	go func() { followed <- must(remote.Wait(r.ctx, 0, 1)) }()
+	source, name, content := r.source(), "a\r\nb: c/é.html", noise(200_000)
+	check(r.send(source, "\xff<b>", ""))
+	check(source.Attach(r.ctx, file(name, content, "")))
+	check(r.send(r.source(), "someone else"))
+	id, all := source.State().ID(), r.all()
+	if got := <-followed; !reflect.DeepEqual(got, all[:1]) {
+		t.Errorf("followed %+v", got)
+	}
+	if got := must(remote.ReadStream(r.ctx, id, all[0].Cursor, 0)); !reflect.DeepEqual(got, all[1:3]) {
+		t.Errorf("read %+v, want %+v", got, all[1:3])
+	}
+	opened := must(remote.OpenAttachment(r.ctx, all[2].Cursor))
+	if opened.Attachment != *all[2].Attachment || !bytes.Equal(must(io.ReadAll(opened)), content) {
+		t.Errorf("opened %+v", opened.Attachment)
+	}
+	opened.Close()
+	streams := must(remote.Streams(r.ctx, StreamID{}, 1))
+	if streams = append(streams, must(remote.Streams(r.ctx, streams[0].ID, 0))...); len(streams) != 2 || streams[0].Messages+streams[1].Messages != 4 {
+		t.Errorf("streams %+v", streams)
+	}
+
+	must(remote.Reply(r.ctx, id, []byte("thanks"), "a&b"))
+	_, err := remote.Reply(r.ctx, id, []byte("other"), "a&b")
+	r.wantError(err, ErrConflict)
+	_, err = remote.Reply(r.ctx, StreamID{1}, nil, "")
+	r.wantError(err, ErrNotFound)
+	if replies := must(remote.Replies(r.ctx, id, 0, 0)); len(replies) != 1 || string(replies[0].Body) != "thanks" {
+		t.Errorf("replies %+v", replies)
+	}
+	_, err = remote.Read(r.ctx, all[3].Cursor+1, 0)
+	if lost, ok := errors.AsType[*LostError](err); !ok || lost.Resume != must(remote.Status(r.ctx)).Head {
+		t.Errorf("a cursor from the future gave %v", err)
+	}
+
+	check(remote.Delete(r.ctx, all[2].Cursor))
+	r.wantError(remote.Delete(r.ctx, all[2].Cursor), ErrNotFound)
+	check(remote.DeleteStream(r.ctx, id, all[0].Cursor))
+	r.wantTexts("", "someone else")
+	check(remote.Trim(r.ctx, all[3].Cursor))
+	r.wantEmpty()
+}
+
+func TestAPIRefusals(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	source := r.source()
+	check(r.send(source, "kept"))
+	stream := "/v1/streams/" + source.State().ID().String()
+	for _, test := range []struct {
+		token, given, method, path string
+		want                       int
+	}{
+		{testToken, "", "GET", "/v1/messages", 401},
+		{testToken, testToken[1:], "GET", "/v1/messages", 401},
+		{"", "", "GET", "/v1/messages", 401},
+		{testToken, testToken, "GET", "/v1/messages?after=-1", 400},
+		{testToken, testToken, "DELETE", "/v1/messages", 400},
+		{testToken, testToken, "DELETE", stream + "?through=", 400},
+		{testToken, testToken, "DELETE", "/v1/streams/xyz", 400},
+		{testToken, testToken, "POST", stream + "/replies", 413},
+	} {
+		request := httptest.NewRequest(test.method, test.path, bytes.NewReader(make([]byte, MaxMessageSize+1)))
+		request.Header = http.Header{"Authorization": {"Bearer " + test.given}}
+		answer := httptest.NewRecorder()
+		if r.Handler(test.token).ServeHTTP(answer, request); answer.Code != test.want {
+			t.Errorf("%+v: got %d %s", test, answer.Code, answer.Body)
+		}
+	}
+	r.wantTexts("kept")
+}
+
+func TestFolder(t *testing.T) {
+	dir := t.TempDir()
+	address := must(Init(dir, InitOptions{Address: "tips.example.org:7000"}))
+	if _, err := Init(dir, InitOptions{Address: "other:1"}); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("a second Init gave %v", err)
+	}
+	c := must(LoadConfig(filepath.Join(dir, ConfigFile)))
+	if c.Listen != ":7000" || c.API != "127.0.0.1:7401" || c.Quota != defaultQuota || must(c.SourceAddress()) != address {
+		t.Errorf("loaded %+v", c)
+	}
+	for _, lose := range []bool{false, true} {
+		if lose {
+			check(os.RemoveAll(filepath.Join(dir, storeDir)))
+		}
+		var log bytes.Buffer
+		c.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		check(must(Open(t.Context(), c)).Close())
+		if strings.Contains(log.String(), "the store is empty") != lose {
+			t.Errorf("with the store lost = %v, the log says %q", lose, &log)
+		}
+	}
+	check(os.Remove(filepath.Join(dir, keyFile)))
+	if _, err := Open(t.Context(), c); err == nil || !strings.Contains(err.Error(), "restore it") {
+		t.Errorf("without its key, Open gave %v", err)
+	}
+}

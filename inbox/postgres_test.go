@@ -1,0 +1,92 @@
+//go:build unix
+
+package inbox
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost/internal/message"
+	"lanternpost/internal/store/kv"
+	"lanternpost/internal/store/postgres"
+	"lanternpost/internal/store/postgres/pgtest"
+)
+
+func inPostgres(url string) func() (kv.DB, error) {
+	return func() (kv.DB, error) { return postgres.Open(context.Background(), url) }
+}
+
+func TestPostgres(t *testing.T) {
+	server, count := pgtest.Start(t), 0
+	runSuite(t, func() func() (kv.DB, error) {
+		count++
+		name := fmt.Sprint("inbox", count)
+		server.SQL("create database " + name)
+		return inPostgres(pgtest.URL(name, server))
+	})
+}
+
+// Three inboxes serve one destination. One of them dies, and then the primary with its disk.
+func TestPrimaryDestroyed(t *testing.T) {
+	primary := pgtest.Start(t)
+	standby := primary.Standby()
+	open := inPostgres(pgtest.URL("postgres", primary, standby))
+	rigs := []*rig{newRig(t, open, Config{}), newRig(t, open, Config{}), newRig(t, open, Config{})}
+
+	// A follower on one hears of a message that another saved.
+	followed := make(chan []Message)
+	go func() { followed <- must(rigs[0].Wait(rigs[0].ctx, 0, 0)) }()
+	check(rigs[1].send(rigs[1].source(), "across"))
+	check(rigs[2].Delete(rigs[2].ctx, (<-followed)[0].Cursor))
+
+	var turn atomic.Uint32
+	anyInbox := func(ctx context.Context) (net.Conn, error) { return rigs[turn.Add(1)%3].dial(ctx) }
+	faults := []func(){rigs[2].restart, func() {
+		primary.Destroy()
+		standby.Promote()
+	}}
+	crowd(t, rigs[0], anyInbox, len(faults), func() {
+		faults[0]()
+		faults = faults[1:]
+	})
+}
+
+// A restarted primary shows a commit that its standby never got. The retry finds
+// the message there, and must not get a receipt for that.
+func TestNoReceiptWithoutTheStandby(t *testing.T) {
+	primary := pgtest.Start(t)
+	standby := primary.Standby()
+	r := newRig(t, inPostgres(pgtest.URL("postgres", primary, standby)), Config{})
+	source := r.source()
+	check(r.send(source, "one"))
+	awaitsStandby := func() bool {
+		return primary.SQL("select count(*) from pg_stat_activity where wait_event = 'SyncRep'") != "0"
+	}
+	unreplicated := func() bool {
+		return primary.SQL(`select count(*) from lanternpost_data where position('unreplicated'::bytea in value) > 0`) == "1"
+	}
+
+	standby.Stop()
+	delivery := must(source.Send(r.ctx, []byte("unreplicated")))
+	for !unreplicated() { // a sweep's commit may be the one that waits first
+		r.eventually("a commit waits for the standby", awaitsStandby)
+		primary.Stop()
+		primary.Resume()
+	}
+	brief, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+	defer cancel()
+	if messages, err := r.Read(brief, 0, 0); err == nil {
+		t.Fatalf("the service read %d messages while there was no standby", len(messages))
+	}
+	r.wantError(delivery.Wait(brief), message.ErrUnknown)
+
+	primary.Destroy()
+	standby.Resume()
+	standby.Promote()
+	check(delivery.Wait(r.ctx))
+	r.wantTexts("one", "unreplicated")
+}

@@ -1,0 +1,204 @@
+package inbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/internal/keys"
+	"lanternpost/internal/message"
+	"lanternpost/internal/store/embedded"
+	"lanternpost/internal/store/kv"
+)
+
+// rig is an inbox on loopback that a test can restart, and whose clock it can move.
+type rig struct {
+	*Inbox
+	t        testing.TB
+	ctx      context.Context
+	config   Config
+	identity *keys.Identity
+	open     func() (kv.DB, error)
+	ahead    atomic.Int64
+	address  atomic.Value
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func onDisk(disk vfs.FS) func() (kv.DB, error) {
+	return func() (kv.DB, error) {
+		return embedded.Open(roomy{disk, 1 << 40}, "store", must(Config{Dir: "."}.complete()).Logger)
+	}
+}
+
+// roomy gives a disk in memory a size.
+type roomy struct {
+	vfs.FS
+	free uint64
+}
+
+func (r roomy) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: r.free}, nil
+}
+
+func newRig(t testing.TB, open func() (kv.DB, error), c Config) *rig {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	r := &rig{t: t, ctx: ctx, config: c, open: open, identity: keys.FromSeed([32]byte{1})}
+	r.start()
+	return r
+}
+
+func (r *rig) start() {
+	r.config.Dir = cmp.Or(r.config.Dir, ".")
+	now := func() time.Time { return time.Now().Add(time.Duration(r.ahead.Load())) }
+	in := must(start(r.ctx, must(r.config.complete()), r.identity, must(r.open()), now))
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	r.Inbox = in
+	r.address.Store(listener.Addr().String())
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = in.Serve(listener) })
+	r.t.Cleanup(func() {
+		check(in.Close())
+		serving.Wait()
+	})
+}
+
+func (r *rig) restart() {
+	check(r.Close())
+	r.start()
+}
+
+// pass moves the inbox's clock on, and lets it sweep.
+func (r *rig) pass(d time.Duration) {
+	r.ahead.Add(int64(d))
+	check(r.store.Sweep(r.ctx))
+}
+
+func (r *rig) dial(ctx context.Context) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", r.address.Load().(string))
+}
+
+func (r *rig) newState() message.State {
+	return message.NewState(message.Address{Key: r.identity.ID(), HostPort: "inbox.test:1"}, time.Now())
+}
+
+func (r *rig) resumeVia(state message.State, dial message.Dial) *message.Stream {
+	stream := message.Open(r.ctx, state, dial)
+	r.t.Cleanup(func() { stream.Close() })
+	return stream
+}
+
+func (r *rig) resume(state message.State) *message.Stream { return r.resumeVia(state, r.dial) }
+func (r *rig) source() *message.Stream                    { return r.resume(r.newState()) }
+
+// send pipelines texts, and returns the outcome of the first that is not saved.
+func (r *rig) send(stream *message.Stream, texts ...string) error {
+	for _, text := range texts {
+		if _, err := stream.Send(r.ctx, []byte(text)); err != nil {
+			return cmp.Or(stream.Close(), err)
+		}
+	}
+	return stream.Flush(r.ctx)
+}
+
+func (r *rig) all() (messages []Message) {
+	for after := Cursor(0); ; after = messages[len(messages)-1].Cursor {
+		page := must(r.Read(r.ctx, after, 0))
+		if len(page) == 0 {
+			return messages
+		}
+		messages = append(messages, page...)
+	}
+}
+
+func (r *rig) wantTexts(want ...string) {
+	r.t.Helper()
+	var got []string
+	for _, m := range r.all() {
+		got = append(got, string(m.Body))
+	}
+	if !slices.Equal(got, want) {
+		r.t.Fatalf("the inbox holds %.40q, want %.40q", got, want)
+	}
+}
+
+func (r *rig) wantError(got error, want ...error) {
+	r.t.Helper()
+	for _, target := range want {
+		if !errors.Is(got, target) {
+			r.t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func (r *rig) wantEmpty() {
+	r.t.Helper()
+	r.wantTexts()
+	if status := must(r.Status(r.ctx)); status.Bytes != 0 {
+		r.t.Fatalf("an empty inbox counts %d bytes", status.Bytes)
+	}
+}
+
+func (r *rig) eventually(what string, done func() bool) {
+	r.t.Helper()
+	for !done() {
+		if time.Sleep(2 * time.Millisecond); r.ctx.Err() != nil {
+			r.t.Fatal("never: " + what)
+		}
+	}
+}
+
+// exit is a circuit whose exit can meddle with what passes.
+type exit struct {
+	net.Conn
+	down func(p []byte) error // sees, and may change or refuse, what the inbox sent
+	up   func(p []byte) error
+}
+
+func (e exit) Read(p []byte) (int, error) {
+	n, err := e.Conn.Read(p)
+	if err == nil && e.down != nil {
+		if err := e.down(p[:n]); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+func (e exit) Write(p []byte) (int, error) {
+	if e.up != nil {
+		if err := e.up(p); err != nil {
+			_, _ = e.Conn.Write(p[:len(p)/2])
+			e.Close()
+			return 0, err
+		}
+	}
+	return e.Conn.Write(p)
+}
+
+func (r *rig) via(down, up func([]byte) error) message.Dial {
+	return func(ctx context.Context) (net.Conn, error) {
+		conn, err := r.dial(ctx)
+		return exit{conn, down, up}, err
+	}
+}
+
+var errCut = errors.New("the circuit broke")

@@ -1,0 +1,115 @@
+package inbox
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"math"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/internal/message"
+)
+
+func (r *rig) rawHello(hello message.Hello) *tls.Conn {
+	conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
+	check(message.WriteFrames(conn, message.Frame{Kind: message.KindHello, Fields: hello}))
+	return conn
+}
+
+func encoded(frames ...message.Frame) []byte {
+	var buffer bytes.Buffer
+	check(message.WriteFrames(&buffer, frames...))
+	return buffer.Bytes()
+}
+
+func attachmentStart(size int64) message.Frame {
+	return message.Frame{Kind: message.KindMessage, Fields: size, Payload: []byte("name")}
+}
+
+func TestBadInputIsRefusedByName(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	chunk := message.Frame{Kind: message.KindMessage, Payload: []byte("12345")}
+	for _, test := range []struct {
+		version, attachment uint8
+		input               []byte
+		want                message.Code
+	}{
+		{2, 0, nil, message.ErrVersion},
+		{1, 0, []byte{byte(message.KindMessage), 0x40, 0, 1}, message.ErrTooLarge},
+		{1, 0, []byte{99, 0, 0, 0}, message.ErrProtocol},
+		{1, 0, encoded(message.Frame{Kind: message.KindTaken, Fields: uint64(1)}), message.ErrProtocol},
+		{1, 1, encoded(attachmentStart(-1)), message.ErrProtocol},
+		{1, 1, encoded(attachmentStart(math.MaxInt64)), message.ErrQuota},
+		{1, 1, encoded(attachmentStart(4), chunk), message.ErrProtocol},
+	} {
+		hello := r.newState().Hello
+		hello.Version, hello.Attachment[0] = test.version, test.attachment
+		conn := r.rawHello(hello)
+		must(conn.Write(test.input))
+		for {
+			kind, body, err := message.ReadFrame(conn, func(int) error { return nil })
+			check(err)
+			if refusal, _, _ := message.Decode[message.Refusal](body); kind == message.KindRefusal {
+				r.wantError(refusal.Code, test.want)
+				break
+			}
+		}
+		conn.Close()
+	}
+	r.wantTexts()
+}
+
+// A cold message costs two flights, and then each message and receipt is one small record.
+func TestFlightsAndRecordSizes(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	var mu sync.Mutex
+	var up, down []int
+	queued := make(chan struct{})
+	note := func(sizes *[]int) func([]byte) error {
+		return func(p []byte) error {
+			<-queued
+			mu.Lock()
+			defer mu.Unlock()
+			*sizes = append(*sizes, len(p))
+			return nil
+		}
+	}
+	source := r.resumeVia(r.newState(), r.via(note(&down), note(&up)))
+	first := must(source.Send(r.ctx, []byte("first")))
+	close(queued)
+	check(first.Wait(r.ctx))
+	check(r.send(source, string(noise(10_000))))
+	check(source.Close())
+	if len(up) != 3 || up[2] != 10_026 || down[len(down)-1] != 50 {
+		t.Errorf("wrote %v and read %v", up, down)
+	}
+	t.Logf("wrote %v and read %v", up, down)
+}
+
+// Whatever follows a hello, the inbox survives, and deleting the stream frees all that it took.
+func FuzzSession(f *testing.F) {
+	f.Add(false, encoded(message.Frame{Kind: message.KindMessage, Payload: []byte("x")}, message.Frame{Kind: message.KindTaken, Fields: uint64(0)}))
+	f.Add(true, encoded(attachmentStart(1), message.Frame{Kind: message.KindMessage, Payload: []byte("x")}))
+	r := newRig(f, onDisk(vfs.NewMem()), Config{})
+	f.Fuzz(func(t *testing.T, attachment bool, input []byte) {
+		r.t, r.ctx = t, t.Context()
+		hello := r.newState().Hello
+		if attachment {
+			hello.Attachment[0] = 1
+		}
+		conn := r.rawHello(hello)
+		defer conn.Close()
+		must(conn.Write(input))
+		check(conn.CloseWrite())
+		for kind, err := message.KindWelcome, error(nil); err == nil && kind != message.KindRefusal; {
+			kind, _, err = message.ReadFrame(conn, func(int) error { return nil })
+		}
+		if err := r.DeleteStream(r.ctx, hello.ID(), Newest); !errors.Is(err, ErrNotFound) {
+			check(err)
+		}
+		r.wantEmpty()
+	})
+}
