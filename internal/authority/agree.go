@@ -1,7 +1,9 @@
 package authority
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +17,8 @@ import (
 
 // warnEvery spaces out the warnings about one step.
 const warnEvery = 30 * time.Second
+
+var errUndecided = errors.New("the ballots are in, but no quorum has answered on the peer addresses")
 
 // ownBallot is this authority's newest, which the others fetch.
 type ownBallot struct {
@@ -166,7 +170,7 @@ func (a *authority) gather(ctx context.Context, state *ledger.State, own []byte,
 			}
 		case <-propose:
 			propose, over = nil, time.After(round)
-			outcome = a.log.Propose(ledger.Bundle(slices.Collect(maps.Values(ballots))))
+			outcome = cmp.Or(a.log.Propose(ledger.Bundle(slices.Collect(maps.Values(ballots)))), errUndecided)
 		case <-over:
 			return outcome
 		case <-ctx.Done():

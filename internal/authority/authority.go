@@ -35,6 +35,8 @@ type Hooks struct {
 	Routes func(*http.ServeMux)
 	// Prober stands in for the real probes.
 	Prober Prober
+
+	opened func(*authority) // for this package's tests
 }
 
 type authority struct {
@@ -106,6 +108,10 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	}
 	a.logger.Info("authority started", "key", identity.ID(), "network", charter.Name, "listen", cfg.Listen,
 		"epoch_length", charter.Epoch, "probe_bandwidth", cfg.Bandwidth, "epoch", a.agreed.value().Weights.Epoch)
+
+	if hooks.opened != nil {
+		hooks.opened(a)
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })

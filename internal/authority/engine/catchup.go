@@ -84,7 +84,9 @@ type answer struct {
 
 func (l *Log) faults() int { return len(l.cfg.Peers) - consensus.Quorum(len(l.cfg.Peers)) }
 
-func (l *Log) survey(ctx context.Context) survey {
+// survey asks the other members how far they are. Unless it is thorough, it gives up
+// on the rest soon after a quorum has answered.
+func (l *Log) survey(ctx context.Context, thorough bool) survey {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second+l.cfg.Timeout)
 	defer cancel()
 	answers := make(chan answer, len(l.cfg.Peers))
@@ -115,8 +117,8 @@ func (l *Log) survey(ctx context.Context) survey {
 		if claim > max(seen.height, l.Height()) && l.proves(members, got.status.Commit, claim) {
 			seen.height = claim
 		}
-		if claims = append(claims, claim); len(claims) == needed {
-			defer time.AfterFunc(l.cfg.Timeout/2, cancel).Stop() // the rest get a moment
+		if claims = append(claims, claim); len(claims) == needed && !thorough {
+			defer time.AfterFunc(l.cfg.Timeout/2, cancel).Stop()
 		}
 	}
 	slices.Sort(claims)

@@ -36,12 +36,16 @@ type checkpointFile struct {
 	Engine, State, Block, Commit []byte
 }
 
-func newCheckpoint(engine sm.State, state []byte, block *types.Block, commit *types.Commit) (*checkpoint, error) {
-	// These differ between members, or point at heights that a restored store lacks.
-	engine.Version.Software = ""
-	engine.LastHeightValidatorsChanged = engine.LastBlockHeight + 2
-	engine.LastHeightConsensusParamsChanged = engine.LastBlockHeight + 1
+// standalone makes a state the same on every member, and stops its store from
+// pointing back at heights that are pruned, or that a restored member never had.
+func standalone(s sm.State) sm.State {
+	s.Version.Software = ""
+	s.LastHeightValidatorsChanged, s.LastHeightConsensusParamsChanged = s.LastBlockHeight+2, s.LastBlockHeight+1
+	return s
+}
 
+func newCheckpoint(engine sm.State, state []byte, block *types.Block, commit *types.Commit) (*checkpoint, error) {
+	engine = standalone(engine)
 	if block.Height != engine.LastBlockHeight+1 {
 		return nil, errors.New("the block does not follow the state")
 	}

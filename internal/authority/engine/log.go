@@ -184,10 +184,10 @@ func (l *Log) Run(ctx context.Context) error {
 	var running *node
 	defer func() { running.stop() }()
 	markChecked := sync.OnceFunc(func() { close(l.checked) })
-	markCaughtUp := sync.OnceFunc(func() { close(l.caughtUp) })
+	joined := false
 	started, lastHeight := time.Now(), int64(-1)
 	for {
-		seen := l.survey(ctx)
+		seen := l.survey(ctx, !joined)
 		behind := seen.height > l.Height()
 		// A running reactor closes a small gap by itself, so it gets one survey's time.
 		if behind && (running == nil || l.Height() == lastHeight) {
@@ -213,7 +213,10 @@ func (l *Log) Run(ctx context.Context) error {
 			if running, err = l.startNode(); err != nil {
 				return err
 			}
-			markCaughtUp()
+			if !joined {
+				joined = true
+				close(l.caughtUp)
+			}
 		} else if !wanted {
 			running.stop()
 			running = nil

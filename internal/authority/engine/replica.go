@@ -30,10 +30,14 @@ type replica struct {
 	executor *sm.BlockExecutor
 }
 
+type stateStore struct{ sm.Store }
+
+func (s stateStore) Save(state sm.State) error { return s.Store.Save(standalone(state)) }
+
 func (l *Log) newReplica(from sm.State) (*replica, error) {
 	r := &replica{
 		BlockStore: store.NewBlockStore(dbm.NewMemDB()), log: l,
-		states: sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{DiscardABCIResponses: true}),
+		states: stateStore{sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{DiscardABCIResponses: true})},
 	}
 	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, &application{log: l}), proxy.NopMetrics())
 	r.executor = sm.NewBlockExecutor(r.states, cometLogger{l.cfg.Logger}, app, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, r)
