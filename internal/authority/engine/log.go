@@ -185,7 +185,7 @@ func (l *Log) Run(ctx context.Context) error {
 	defer func() { running.stop() }()
 	markChecked := sync.OnceFunc(func() { close(l.checked) })
 	joined := false
-	started, lastHeight := time.Now(), int64(-1)
+	started, warned, lastHeight := time.Now(), time.Now(), int64(-1)
 	for {
 		seen := l.survey(ctx, !joined)
 		behind := seen.height > l.Height()
@@ -196,7 +196,8 @@ func (l *Log) Run(ctx context.Context) error {
 			if err := l.catchUp(ctx, seen); err == nil {
 				l.cfg.Logger.Info("caught up from another authority", "height", l.Height())
 				behind = seen.height > l.Height()
-			} else if ctx.Err() == nil {
+			} else if ctx.Err() == nil && time.Since(warned) > 10*time.Second {
+				warned = time.Now()
 				l.cfg.Logger.Warn("behind the other authorities", "height", l.Height(), "theirs", seen.height, "error", err)
 			}
 		}

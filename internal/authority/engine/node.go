@@ -111,6 +111,7 @@ func (l *Log) timing() *cmtconfig.ConsensusConfig {
 
 func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
 	settings := cmtconfig.DefaultP2PConfig()
+	settings.AllowDuplicateIP = true // every peer is dialled through loopback
 	settings.SendRate, settings.RecvRate = peerBytesPerSecond, peerBytesPerSecond
 	settings.FlushThrottleTimeout, settings.MaxPacketMsgPayloadSize = time.Millisecond, 32<<10
 	connection := p2p.MConnConfig(settings)
