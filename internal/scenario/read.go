@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+
+	"lanternpost/internal/table"
 )
 
 const (
@@ -24,10 +26,10 @@ func Read(dir string, moreActions ...Action) (*Scenario, error) {
 	if err := p.readNetwork(dir); err != nil {
 		return nil, err
 	}
-	if err := readTable(filepath.Join(dir, "streams.csv"), p.stream); err != nil {
+	if err := table.Read(filepath.Join(dir, "streams.csv"), p.stream); err != nil {
 		return nil, err
 	}
-	if err := readTable(filepath.Join(dir, "sends.csv"), p.send); err != nil {
+	if err := table.Read(filepath.Join(dir, "sends.csv"), p.send); err != nil {
 		return nil, err
 	}
 	if len(p.Sends) == 0 {
@@ -62,9 +64,9 @@ func newParser(moreActions []Action) *parser {
 func (p *parser) readNetwork(dir string) error {
 	for _, file := range []struct {
 		name  string
-		parse func(*row)
+		parse func(*table.Row)
 	}{{"hosts.csv", p.host}, {"delays.csv", p.delay}, {"faults.csv", p.fault}} {
-		if err := readTable(filepath.Join(dir, file.name), file.parse); err != nil {
+		if err := table.Read(filepath.Join(dir, file.name), file.parse); err != nil {
 			return err
 		}
 	}
@@ -80,72 +82,72 @@ func (p *parser) readNetwork(dir string) error {
 	return nil
 }
 
-func parseHost(r *row) Host {
+func parseHost(r *table.Row) Host {
 	h := Host{
-		Name:        r.text("name"),
-		Kind:        Kind(r.oneOf("kind", "authority", "relay", "client", "destination")),
-		Mbit:        r.number("mbit", minMbit, maxMbit),
-		Region:      r.folded("region"),
-		LossPercent: r.number("loss_percent", 0, 100),
-		Entry:       r.yes("entry"),
-		Exit:        r.yes("exit"),
+		Name:        r.Text("name"),
+		Kind:        Kind(r.OneOf("kind", "authority", "relay", "client", "destination")),
+		Mbit:        r.Number("mbit", minMbit, maxMbit),
+		Region:      r.Folded("region"),
+		LossPercent: r.Number("loss_percent", 0, 100),
+		Entry:       r.Yes("entry"),
+		Exit:        r.Yes("exit"),
 	}
 	if !hostName.MatchString(h.Name) {
-		r.failf("host name %q must match %s", h.Name, hostName)
+		r.Failf("host name %q must match %s", h.Name, hostName)
 	}
 	return h
 }
 
-func (p *parser) host(r *row) {
-	r.define("name", p.hosts)
+func (p *parser) host(r *table.Row) {
+	define(r, "name", p.hosts)
 	p.Hosts = append(p.Hosts, parseHost(r))
 }
 
-func (p *parser) delay(r *row) {
-	p.Delays = append(p.Delays, Delay{r.folded("from"), r.folded("to"), r.millis("one_way_ms")})
+func (p *parser) delay(r *table.Row) {
+	p.Delays = append(p.Delays, Delay{r.Folded("from"), r.Folded("to"), millis(r, "one_way_ms")})
 }
 
-func (p *parser) stream(r *row) {
+func (p *parser) stream(r *table.Row) {
 	s := Stream{
-		Name:        r.define("stream", p.streams),
-		User:        r.folded("user"),
-		Client:      r.lookup("client", p.hosts),
-		Destination: r.lookup("destination", p.hosts),
-		OpensAt:     r.millis("opens_at_ms"),
+		Name:        define(r, "stream", p.streams),
+		User:        r.Folded("user"),
+		Client:      lookup(r, "client", p.hosts),
+		Destination: lookup(r, "destination", p.hosts),
+		OpensAt:     millis(r, "opens_at_ms"),
 	}
-	if r.err == nil && (p.Hosts[s.Client].Kind != Client || p.Hosts[s.Destination].Kind != Destination) {
-		r.failf("a stream must run from a client to a destination")
+	if len(p.Hosts) > 0 && (p.Hosts[s.Client].Kind != Client || p.Hosts[s.Destination].Kind != Destination) {
+		r.Failf("a stream must run from a client to a destination")
 	}
 	if len(s.User) == 0 || len(s.User) > 255 {
-		r.failf("a user's name must have 1 to 255 bytes")
+		r.Failf("a user's name must have 1 to 255 bytes")
 	}
 	p.Streams = append(p.Streams, s)
 }
 
-func (p *parser) send(r *row) {
+func (p *parser) send(r *table.Row) {
 	s := Send{
-		At:         r.millis("at_ms"),
-		Stream:     r.lookup("stream", p.streams),
-		Bytes:      int(r.number("bytes", 0, maxMessageBytes)),
-		ReplyBytes: int(r.number("reply_bytes", 0, maxMessageBytes)),
+		At:         millis(r, "at_ms"),
+		Stream:     lookup(r, "stream", p.streams),
+		Bytes:      int(r.Number("bytes", 0, maxMessageBytes)),
+		ReplyBytes: int(r.Number("reply_bytes", 0, maxMessageBytes)),
 	}
 	if s.At < p.Duration() {
-		r.failf("sends are not sorted by time")
+		r.Failf("sends are not sorted by time")
 	}
 	p.Sends = append(p.Sends, s)
 }
 
-func (p *parser) fault(r *row) {
+func (p *parser) fault(r *table.Row) {
 	f := Fault{
-		At:     r.millis("at_ms"),
-		Action: Action(r.oneOf("action", p.actions...)),
-		Host:   r.lookup("host", p.hosts),
+		At:     millis(r, "at_ms"),
+		Action: Action(r.OneOf("action", p.actions...)),
+		Host:   lookup(r, "host", p.hosts),
 	}
 	switch f.Action {
 	case Cap:
-		f.Value = r.number("value", minMbit, maxMbit)
+		f.Value = r.Number("value", minMbit, maxMbit)
 	case Loss, Reorder:
-		f.Value = r.number("value", 0, 100)
+		f.Value = r.Number("value", 0, 100)
 	}
 	p.Faults = append(p.Faults, f)
 }
