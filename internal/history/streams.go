@@ -65,6 +65,8 @@ type ClientView struct {
 	Corrupt  int  `json:"corrupt,omitempty"` // replies
 	// InboxLost says that the stream's inbox came back with an old or empty disk.
 	InboxLost bool `json:"inbox_lost,omitempty"`
+	// ToldOfLoss says that the inbox owned up to lacking something that it had acknowledged.
+	ToldOfLoss bool `json:"told_of_loss,omitempty"`
 }
 
 // ServiceView is what the service read of a stream from the inbox's present disk.
@@ -144,6 +146,9 @@ func checkStream(id StreamID, c *ClientView, s *ServiceView) (found []Violation)
 		lost = lost.below(s.Stored)
 	}
 	forbid(Lost, lost)
+	if c.ToldOfLoss && !c.InboxLost && len(lost) == 0 {
+		count(Lost, 1, c.Saved)
+	}
 	count(Duplicate, s.Stored.repeats(), s.Stored)
 	forbid(Disorder, s.Stored.late())
 	forbid(FalseReceipt, c.Saved.Without(c.Sent))
