@@ -18,7 +18,7 @@ const (
 	shortFrame = 112
 
 	headSize    = 5
-	ackSize     = 9 + 2*split.Legs
+	ackSize     = 9 + 3*split.Legs
 	sackCells   = 256
 	segmentHead = 6
 	// MaxSegment is the stream bytes in a full cell.
@@ -57,6 +57,8 @@ type ack struct {
 	timed  uint8  // the slots that delays has news of
 	// delays are each leg's latest arrival time less its stamp, in milliseconds.
 	delays [split.Legs]uint16
+	// counts are the cells that each leg has delivered, modulo 256.
+	counts [split.Legs]uint8
 	sack   [sackCells / 8]byte // bit i: cell next+i is cached
 }
 
@@ -97,8 +99,8 @@ func (f *frame) encode(c *cell.Cell) {
 	}
 	if a := &f.ack; f.flags&hasAck != 0 {
 		b = append(be.AppendUint16(be.AppendUint16(be.AppendUint32(b, a.next), a.credit), a.held), a.timed)
-		for _, delay := range a.delays {
-			b = be.AppendUint16(b, delay)
+		for slot, delay := range a.delays {
+			b = append(be.AppendUint16(b, delay), a.counts[slot])
 		}
 	}
 	if f.flags&hasSack != 0 {
@@ -124,7 +126,7 @@ func (f *frame) decode(c *cell.Cell) bool {
 		b := c.Strip(ackSize)
 		a.next, a.credit, a.held, a.timed = be.Uint32(b), be.Uint16(b[4:]), be.Uint16(b[6:]), b[8]
 		for slot := range a.delays {
-			a.delays[slot] = be.Uint16(b[9+2*slot:])
+			a.delays[slot], a.counts[slot] = be.Uint16(b[9+3*slot:]), b[11+3*slot]
 		}
 	}
 	if f.flags&hasSack != 0 {

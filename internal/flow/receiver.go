@@ -28,6 +28,7 @@ type receiver struct {
 	unacked    int
 	timed      uint8
 	delays     [split.Legs]uint16
+	counts     [split.Legs]uint64
 }
 
 func (r *receiver) ackWithin(now clock.Time, delay time.Duration) {
@@ -121,6 +122,9 @@ func (s *Stream) acknowledge(f *frame) {
 	r, credit := &s.recv, s.credit()
 	f.flags |= hasAck
 	f.ack = ack{next: r.next, credit: uint16(credit), held: uint16(len(r.cache)), timed: r.timed, delays: r.delays}
+	for slot, count := range r.counts {
+		f.ack.counts[slot] = uint8(count)
+	}
 	for seq := range r.cache {
 		f.flags |= hasSack
 		if i := seq - r.next; i < sackCells {

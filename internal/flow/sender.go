@@ -176,13 +176,18 @@ func (s *sender) markLost(first int) {
 	}
 }
 
-// timeout allows for the slowest leg, a repair on a link, and the peer's delay.
-func (s *Stream) timeout() time.Duration {
-	const unmeasured, margin, most = 1200 * time.Millisecond, 150 * time.Millisecond, 4 * time.Second
-	wait := unmeasured
-	if s.legs.roundTrip > 0 {
-		wait = s.legs.slowest*3/2 + quietAckDelay + margin
+// firstTimeout allows for the slowest leg, a repair on a link, and the peer's delay.
+func (s *Stream) firstTimeout() time.Duration {
+	const unmeasured, margin = 1400 * time.Millisecond, 150 * time.Millisecond
+	if s.legs.roundTrip == 0 {
+		return unmeasured
 	}
+	return s.legs.slowest*3/2 + quietAckDelay + margin
+}
+
+func (s *Stream) timeout() time.Duration {
+	const most = 4 * time.Second
+	wait := s.firstTimeout()
 	return max(wait, min(wait*time.Duration(1+s.send.timeouts), most))
 }
 

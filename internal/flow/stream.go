@@ -39,6 +39,7 @@ type Stream struct {
 	newestStamp  uint32
 	ackStamp     uint32
 	closedBy     reason.Code
+	delivered    [split.Legs]uint64
 }
 
 // Init readies a Stream, which must not be copied afterwards.
@@ -78,6 +79,7 @@ func (s *Stream) timeLeg(now clock.Time, f *frame, slot int) {
 	}
 	s.recv.delays[slot] = uint16(s.stamp(now) - f.stamp)
 	s.recv.timed |= 1 << slot
+	s.recv.counts[slot]++
 	if f.flags&(isSurvey|isPing) != 0 {
 		s.recv.ackWithin(now, quietAckDelay)
 	}
@@ -97,6 +99,9 @@ func (s *Stream) accept(now clock.Time, f *frame) bool {
 		return true // overtaken by a newer one
 	}
 	s.ackStamp = f.stamp
+	for slot, count := range f.ack.counts {
+		s.delivered[slot] += uint64(max(int8(count-uint8(s.delivered[slot])), 0))
+	}
 	return s.onAck(now, &f.ack)
 }
 
@@ -171,6 +176,14 @@ func (s *Stream) Silence(now clock.Time) time.Duration {
 		return 0
 	}
 	return now - s.askedAt
+}
+
+// Patience is the Silence after which a ping on every leg has gone unanswered too.
+func (s *Stream) Patience() time.Duration { return 2 * s.firstTimeout() }
+
+// LegCells returns how many cells a slot has delivered to the peer, and from it.
+func (s *Stream) LegCells(slot int) (sent, received uint64) {
+	return s.delivered[slot], s.recv.counts[slot]
 }
 
 // Rest gives back the memory of an idle stream, and the cache behind a gap that

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// The node plans to use these shares of its access link.
-	outboundShare, inboundShare = 0.98, 0.97
+	// InboundShare and outboundShare are how much of its access link a node plans to use.
+	InboundShare, outboundShare = 0.97, 0.98
 	// drainTime is how quickly grants remove a queue that has formed all the same.
 	drainTime = 250 * time.Millisecond
 	// fairFloor is the least that a backlogged leg should get: a quarter of 100 kbit/s.
@@ -53,7 +53,7 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	if elapsed < pace.IntakePeriod {
 		return
 	}
-	capacity := inboundShare * a.ingress.Rate()
+	capacity := InboundShare * a.ingress.Rate()
 	quiet, bulk := &a.intakes[quietLane], &a.intakes[bulkLane]
 	quiet.Update(now, capacity*0.9)
 	drain := capacity * float64(max(a.leastQueue-2*time.Millisecond, 0)) / float64(drainTime)

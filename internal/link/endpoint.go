@@ -139,7 +139,7 @@ func (e *Endpoint) Run() error {
 // It takes the lock.
 func (e *Endpoint) Close() error {
 	e.Lock()
-	e.transmit()
+	e.Transmit()
 	for _, l := range e.links {
 		l.Close()
 	}
@@ -157,7 +157,7 @@ func (e *Endpoint) Lock() {
 func (e *Endpoint) Unlock() {
 	e.Timers.Fire(e.now)
 	e.access.update(e.now, &e.scheduler)
-	wake := e.transmit()
+	wake := e.Transmit()
 	e.flush()
 	if wake = min(wake, e.Timers.Next()); wake < e.deadline || e.deadline <= e.now {
 		e.deadline = wake

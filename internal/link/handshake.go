@@ -65,6 +65,9 @@ func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, pol
 	return l, nil
 }
 
+// Redirect sends the next Hello of a link that is not yet open to another address.
+func (l *Link) Redirect(addr netip.AddrPort) { l.addr = addr }
+
 func (l *Link) sendOpening() {
 	l.endpoint.post(l.addr, append(l.endpoint.packet(), l.opening.message...))
 }
@@ -110,7 +113,7 @@ func ticketHeader(id uint32, addr netip.AddrPort) []byte {
 	return addr.AppendTo(be.AppendUint32(nil, id))
 }
 
-func (l *Link) onWelcome(packet []byte) bool {
+func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
 	if l.keyed || len(packet) != welcomeSize {
 		return l.keyed
 	}
@@ -119,6 +122,7 @@ func (l *Link) onWelcome(packet []byte) bool {
 	if err != nil {
 		return false
 	}
+	l.addr = from
 	l.setKeys(o.handshake.Backward, o.handshake.Forward, token)
 	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
 	l.repair.probes = 0

@@ -59,7 +59,7 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 	case kind == typeOpen:
 		return e.onOpen(from, id, packet)
 	case kind == typeWelcome:
-		return l == nil || l.onWelcome(packet)
+		return l == nil || l.onWelcome(from, packet)
 	case kind == typeReset:
 		return l == nil || l.onReset(packet)
 	}

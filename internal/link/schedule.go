@@ -61,9 +61,9 @@ func (l *Link) weight(circuits int) int {
 	return max(circuits, 1)
 }
 
-// transmit sends until nothing is ready or the outbound link is full, and
-// returns when it should run again.
-func (e *Endpoint) transmit() clock.Time {
+// Transmit sends until nothing is ready or the outbound link is full, and
+// returns when it should run again. Unlock calls it.
+func (e *Endpoint) Transmit() clock.Time {
 	s, rate := &e.scheduler, e.access.outRate()
 	for class := 0; class < classes; {
 		ready := &s.ready[class]

@@ -49,9 +49,14 @@ func (p *Pipe) ReadLocked(b []byte) (int, error) {
 }
 
 // Write implements net.Conn. Its return is no receipt.
-func (p *Pipe) Write(b []byte) (n int, err error) {
+func (p *Pipe) Write(b []byte) (int, error) {
 	p.endpoint.Lock()
 	defer p.endpoint.Unlock()
+	return p.WriteLocked(b)
+}
+
+// WriteLocked is Write for a caller that holds the lock.
+func (p *Pipe) WriteLocked(b []byte) (n int, err error) {
 	for n < len(b) {
 		if _, err := p.AwaitRoom(); err != nil {
 			return n, err

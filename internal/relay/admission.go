@@ -1,0 +1,65 @@
+package relay
+
+import (
+	"time"
+
+	"lanternpost/internal/cell"
+	"lanternpost/internal/onion"
+	"lanternpost/internal/reason"
+)
+
+const (
+	// Cells get one part of the memory budget, and links and circuits another. The
+	// rest is for the consensus, the runtime and its garbage.
+	memoryParts = 4
+
+	// What each thing costs when in use, with the cells that it may always hold.
+	linkCost      = 4 << 10
+	hopCost       = 3 << 10
+	exitCost      = 12<<10 + cell.Reserve*cell.Footprint
+	tombstoneCost = 1 << 10
+
+	// A build takes about 100 µs, between other circuits' cells.
+	buildRate, buildBurst = 2000, 2000
+
+	retryAfter = 3 * time.Second
+)
+
+func (r *Relay) stateBytes() int64 {
+	s := &r.stats
+	return int64(len(r.peers)*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + (len(r.exits)+r.mirrors)*exitCost + len(r.buried)*tombstoneCost)
+}
+
+func (r *Relay) full() bool { return r.stateBytes() >= r.config.Memory/memoryParts }
+
+func (r *Relay) overloaded() bool {
+	return r.endpoint.Overloaded() || r.full() || r.endpoint.Cells.InUse() > r.endpoint.Cells.Limit
+}
+
+// mayHandshake limits the work and the memory that even refused builds take.
+func (r *Relay) mayHandshake() bool {
+	ok := r.stateBytes() < r.config.Memory/memoryParts*9/8 && r.builds.Allow(r.endpoint.Now(), buildRate, buildBurst, 1)
+	if !ok {
+		r.stats.Drops.Handshakes++
+	}
+	return ok
+}
+
+// judge decides on a build that names epoch. Only new circuits are refused for
+// load: no circuit is ever ended to make room.
+func (r *Relay) judge(epoch uint64, isNew bool) onion.Verdict {
+	refusals := &r.stats.Refusals
+	if header, ok := r.config.Directory.Admit(epoch); !ok {
+		refusals.StaleEpoch++
+		return onion.Verdict{Code: reason.StaleEpoch, Header: header}
+	}
+	switch {
+	case isNew && r.draining:
+		refusals.Draining++
+		return onion.Verdict{Code: reason.Draining}
+	case isNew && r.overloaded():
+		refusals.Overloaded++
+		return onion.Verdict{Code: reason.Overloaded, RetryAfter: retryAfter}
+	}
+	return onion.Verdict{}
+}

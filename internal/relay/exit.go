@@ -1,0 +1,236 @@
+package relay
+
+import (
+	"time"
+
+	"lanternpost/internal/cell"
+	"lanternpost/internal/clock"
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/link"
+	"lanternpost/internal/onion"
+	"lanternpost/internal/pace"
+	"lanternpost/internal/pipe"
+	"lanternpost/internal/reason"
+	"lanternpost/internal/split"
+)
+
+const (
+	// Data that rides with a build is taken only if the build is dated this close
+	// to now, and an exit remembers builds for longer, so that none is replayed.
+	earlyWindow   = 8 * time.Second
+	tombstoneLife = 3 * earlyWindow
+	// clientPatience is how long a circuit waits for legs, or for an answer.
+	clientPatience = 45 * time.Second
+)
+
+// tombstone remembers a circuit that has ended, or the reply that refused it.
+type tombstone struct {
+	until   clock.Time
+	refusal []byte
+}
+
+// exitCircuit merges a circuit's legs into one connection to its destination.
+type exitCircuit struct {
+	pipe.Pipe
+	relay   *Relay
+	tag     onion.Tag
+	request onion.Request
+	reply   []byte
+	opener  onion.Opener
+	early   *onion.Opener // nil unless early cells may yet come
+	sealer  onion.Sealer
+	meter   pace.Meter
+	fan     split.Fan
+	legs    [onion.MaxLegs]*exitLeg
+	// generations are the least that each slot still takes, so a token works once.
+	generations [onion.MaxLegs]int
+	changedAt   clock.Time // when a leg last came or went
+	destination destination
+}
+
+type exitLeg struct {
+	split.Leg
+	circuit *exitCircuit
+	middle  *peer
+	slot    int
+}
+
+func (r *Relay) join(from *peer, c *cell.Cell) bool {
+	j, err := onion.ParseJoin(c.Body())
+	if err != nil || !r.config.MayExit || !r.faces(consensus.Exit) {
+		from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
+		return false
+	}
+	tag := j.Tag()
+	if _, dead := r.buried[tag]; r.exits[tag] == nil && !dead && !j.Again {
+		if !r.mayHandshake() {
+			from.send(cell.Destroy, c.Circuit, byte(reason.Overloaded))
+			return true
+		}
+		if !r.startExit(&j) {
+			from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
+			return false
+		}
+	}
+	x := r.exits[tag]
+	switch refusal := r.buried[tag].refusal; {
+	case refusal != nil:
+		from.send(cell.Joined, c.Circuit, refusal...)
+	case x == nil:
+		from.send(cell.Destroy, c.Circuit, byte(reason.Expired))
+	case !x.request.Admits(&j) || int(j.Generation) < x.generations[j.Slot]:
+		from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
+		return false
+	default:
+		from.send(cell.Joined, c.Circuit, x.reply...)
+		x.attach(from, c.Circuit, &j)
+	}
+	return true
+}
+
+// startExit makes the circuit that j asks for, or buries its refusal.
+func (r *Relay) startExit(j *onion.Join) bool {
+	request, answer, err := r.responder.OpenJoin(j)
+	if err != nil || !request.Admits(j) {
+		return false
+	}
+	verdict := r.judge(request.Epoch, true)
+	if verdict.Code == reason.None && !r.config.Directory.Current().Allows(request.Destination) {
+		r.stats.Refusals.NotAllowed++
+		verdict.Code = reason.NotAllowed
+	}
+	// What this process has not been there to remember counts as a replay.
+	age := r.config.Directory.Now().Sub(request.Time)
+	verdict.Early = age.Abs() < earlyWindow && time.Since(r.started)-age > earlyWindow
+	reply, keys, err := answer.Seal(verdict)
+	if err != nil {
+		return false
+	}
+	if verdict.Code != reason.None {
+		r.buried[j.Tag()] = tombstone{r.endpoint.Now() + tombstoneLife, reply}
+		return true
+	}
+	x := &exitCircuit{
+		relay: r, tag: j.Tag(), request: request, reply: reply,
+		opener: onion.NewOpener(keys.Forward), sealer: onion.NewSealer(keys.Backward),
+	}
+	x.Init(r.endpoint, &r.memory, x)
+	x.fan = split.Fan{Cells: &r.endpoint.Cells, Source: x}
+	if r.exits[x.tag] = x; verdict.Early {
+		x.early = new(onion.NewOpener(request.EarlyKey()))
+		x.connect()
+	}
+	return true
+}
+
+func (x *exitCircuit) attach(middle *peer, id uint32, j *onion.Join) {
+	slot := int(j.Slot)
+	x.detach(slot, reason.Closed)
+	stranded := !x.fan.Answering()
+	leg := &exitLeg{Leg: split.Leg{Link: middle.Link, Circuit: id, Share: j.Share}, circuit: x, middle: middle, slot: slot}
+	middle.hops[id], x.legs[slot], x.generations[slot] = leg, leg, int(j.Generation)+1
+	if x.Stream.ForgetLeg(slot); stranded {
+		x.Stream.Rewind()
+	}
+	x.fan.Set(slot, &leg.Leg)
+}
+
+func (x *exitCircuit) detach(slot int, why reason.Code) {
+	x.changedAt = x.relay.endpoint.Now()
+	if leg := x.legs[slot]; leg != nil {
+		x.legs[slot] = nil
+		x.fan.Set(slot, nil)
+		leg.middle.destroy(leg.Circuit, why)
+	}
+}
+
+// Room implements pipe.Carrier.
+func (x *exitCircuit) Room() bool { return x.fan.Waiting() == 0 }
+
+// Carry implements pipe.Carrier.
+func (x *exitCircuit) Carry(c *cell.Cell) {
+	r := x.relay
+	c.Bulk = c.Bulk || !x.meter.Quiet(r.endpoint.Now(), c.Len())
+	switch {
+	case x.fan.Waiting() > 2*cell.Reserve && (c.Bulk || !x.fan.Answering()):
+		r.stats.Drops.QueueFull++
+		r.endpoint.Cells.Free(c)
+	case x.sealer.Seal(c):
+		r.stats.ExitCells++
+		x.fan.Send(c)
+	default:
+		r.endpoint.Cells.Free(c)
+		x.Fail(&reason.Error{Code: reason.Expired})
+	}
+}
+
+// Stirred implements pipe.Carrier.
+func (x *exitCircuit) Stirred(now clock.Time) clock.Time {
+	r := x.relay
+	if x.Err() == nil {
+		if x.destination.broken && x.Stream.Unacknowledged() == 0 {
+			x.Abort(reason.Reset)
+		}
+		return clock.Never
+	}
+	for slot := range x.legs {
+		x.detach(slot, reason.Expired)
+	}
+	x.fan.Clear()
+	delete(r.exits, x.tag)
+	r.buried[x.tag] = tombstone{until: now + tombstoneLife}
+	x.hangUp()
+	return clock.Never
+}
+
+func (r *Relay) sweepExits(now clock.Time) {
+	for tag, t := range r.buried {
+		if now > t.until {
+			delete(r.buried, tag)
+		}
+	}
+	for _, x := range r.exits {
+		x.Stream.Rest(now)
+		idle, limit := now-x.Stream.HeardAt(), lease
+		if !x.destination.begun {
+			limit = clientPatience
+		}
+		switch {
+		case idle > limit, x.Stream.Silence(now) > clientPatience,
+			x.legs == [onion.MaxLegs]*exitLeg{} && now-x.changedAt > clientPatience:
+			x.Abort(reason.Expired)
+		case idle > link.SweepPeriod:
+			x.early = nil
+			x.opener.Rest()
+			x.sealer.Rest()
+		}
+	}
+}
+
+func (l *exitLeg) receive(_ *peer, c *cell.Cell) bool {
+	x := l.circuit
+	opener := &x.opener
+	if onion.IsEarly(c) {
+		opener = x.early
+	}
+	if c.Kind != cell.Data || opener == nil {
+		inOrder := c.Kind == cell.Data || c.Kind == cell.Join
+		x.relay.endpoint.Cells.Free(c)
+		return inOrder
+	}
+	authentic, first := opener.Open(c)
+	if !authentic {
+		x.relay.endpoint.Cells.Free(c)
+		return false
+	}
+	x.relay.stats.ExitCells++
+	x.connect()
+	x.Receive(c, l.slot, first)
+	return true
+}
+
+func (l *exitLeg) lose(*peer, reason.Code) { l.circuit.detach(l.slot, reason.Closed) }
+
+func (l *exitLeg) rescue(c *cell.Cell) { l.circuit.fan.Rescue(c) }
+
+func (l *exitLeg) sweep(clock.Time) {}

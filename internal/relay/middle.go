@@ -1,0 +1,130 @@
+package relay
+
+import (
+	"lanternpost/internal/cell"
+	"lanternpost/internal/clock"
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/flow"
+	"lanternpost/internal/link"
+	"lanternpost/internal/onion"
+	"lanternpost/internal/reason"
+)
+
+// middleLeg removes a layer from forward cells and adds one to return cells.
+// It is a hop on both its links.
+type middleLeg struct {
+	entry, exit     *peer
+	entryID, exitID uint32
+	opener          onion.Opener
+	sealer          onion.Sealer
+	forward, back   lane
+	renewedAt       clock.Time
+	answered        bool // by the exit
+}
+
+func (r *Relay) create(from *peer, c *cell.Cell) bool {
+	if !r.mayHandshake() {
+		from.send(cell.Destroy, c.Circuit, byte(reason.Overloaded))
+		return true
+	}
+	order, answer, err := r.responder.OpenCreate(c.Body())
+	if err != nil {
+		from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
+		return false
+	}
+	verdict := r.judge(order.Epoch, true)
+	var exit *peer
+	if verdict.Code == reason.None {
+		if listed := r.config.Directory.Lookup(order.Exit); listed != nil && listed.Side == consensus.Exit {
+			exit = r.dial(order.Exit)
+		}
+		if exit == nil {
+			verdict.Code = reason.ExitLost
+		}
+	}
+	reply, keys, err := answer.Seal(verdict)
+	if err != nil {
+		return false
+	}
+	if from.send(cell.Created, c.Circuit, reply...); exit == nil {
+		return true
+	}
+	m := &middleLeg{
+		entry: from, entryID: c.Circuit, exit: exit, renewedAt: r.endpoint.Now(),
+		opener: onion.NewOpener(order.Forward), sealer: onion.NewSealer(keys.Backward),
+	}
+	from.hops[c.Circuit], m.exitID = m, exit.add(m)
+	exit.send(cell.Join, m.exitID, order.Join...)
+	r.stats.MiddleLegs++
+	return true
+}
+
+func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
+	r := from.relay
+	inOrder := from == m.entry && c.Kind == cell.Create // a repeat
+	switch {
+	case from == m.entry && c.Kind == cell.Data && flow.IsFrameSize(c.Len()-2*onion.LayerSize):
+		var first bool
+		if inOrder, first = m.opener.Open(c); first {
+			r.stats.MiddleCells++
+			m.renewedAt = r.endpoint.Now()
+			m.forward.forward(m.exit, m.exitID, c)
+			return true
+		}
+	case from == m.exit && c.Kind == cell.Data && flow.IsFrameSize(c.Len()-onion.LayerSize),
+		from == m.exit && c.Kind == cell.Joined && c.Len() == onion.ReplySize:
+		if inOrder = true; m.sealer.Seal(c) {
+			r.stats.MiddleCells++
+			m.answered = true
+			m.back.forward(m.entry, m.entryID, c)
+			return true
+		}
+		m.end(reason.Expired)
+	}
+	r.endpoint.Cells.Free(c)
+	return inOrder
+}
+
+func (m *middleLeg) lose(from *peer, why reason.Code) {
+	switch {
+	case from == m.entry:
+		m.release()
+	case why == reason.Unknown && !m.answered: // a cell overtook the Join
+	case why == reason.Expired || why == reason.Overloaded:
+		m.end(why)
+	default:
+		m.end(reason.ExitLost)
+	}
+}
+
+// end tells the client why, where the entry cannot read it.
+func (m *middleLeg) end(why reason.Code) {
+	cells := &m.entry.relay.endpoint.Cells
+	if notice := cells.New(cell.Notice, m.entryID).Append(byte(why)); m.sealer.Seal(notice) {
+		m.entry.Send(notice)
+	} else {
+		cells.Free(notice)
+	}
+	m.release()
+}
+
+func (m *middleLeg) release() {
+	r := m.entry.relay
+	m.entry.destroy(m.entryID, reason.Closed)
+	m.exit.destroy(m.exitID, reason.Closed)
+	r.endpoint.Discard(&m.forward.queue)
+	r.endpoint.Discard(&m.back.queue)
+	r.stats.MiddleLegs--
+}
+
+func (m *middleLeg) rescue(*cell.Cell) {}
+
+func (m *middleLeg) sweep(now clock.Time) {
+	switch idle := now - m.renewedAt; {
+	case idle > lease:
+		m.end(reason.Reset)
+	case idle > link.SweepPeriod:
+		m.opener.Rest()
+		m.sealer.Rest()
+	}
+}

@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"lanternpost/internal/cell"
+	"lanternpost/internal/clock"
+	"lanternpost/internal/pipe"
+	"lanternpost/internal/reason"
+)
+
+const maxMirrorsPerClient = 2
+
+// mirror is a client's stream for fetching the consensus from its entry.
+type mirror struct{ *pipe.Direct }
+
+// openMirror starts a stream with its first cell. A client numbers them upwards,
+// so a late cell cannot bring one back.
+func (r *Relay) openMirror(from *peer, c *cell.Cell) bool {
+	id := c.Circuit
+	if id <= from.lastID || from.mirrors >= maxMirrorsPerClient || r.full() {
+		r.endpoint.Cells.Free(c)
+		from.send(cell.Destroy, id, byte(reason.Closed))
+		return true
+	}
+	m := mirror{pipe.NewDirect(r.endpoint, &r.memory, from.Link, id, func() {
+		delete(from.hops, id)
+		from.mirrors--
+		r.mirrors--
+	})}
+	from.hops[id], from.lastID = m, id
+	from.mirrors++
+	r.mirrors++
+	r.workers.Go(func() { r.config.Directory.ServeMirror(m) })
+	return m.receive(from, c)
+}
+
+func (m mirror) receive(from *peer, c *cell.Cell) bool {
+	if c.Kind != cell.Mirror {
+		from.relay.endpoint.Cells.Free(c)
+		return false
+	}
+	m.Receive(c, 0, true)
+	return true
+}
+
+func (m mirror) lose(_ *peer, why reason.Code) { m.Fail(&reason.Error{Code: why}) }
+
+func (m mirror) rescue(*cell.Cell) {}
+
+func (m mirror) sweep(clock.Time) {}

@@ -1,0 +1,212 @@
+package relay
+
+import (
+	"time"
+
+	"lanternpost/internal/cell"
+	"lanternpost/internal/clock"
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/keys"
+	"lanternpost/internal/link"
+	"lanternpost/internal/pace"
+	"lanternpost/internal/reason"
+)
+
+// A leg can be replaced, so relays give up on each other soon. A client may be
+// passing through a tunnel.
+var (
+	dialledPolicy = link.Policy{Patience: 3 * time.Second, IdleLimit: lease + time.Minute}
+	relayPolicy   = link.Policy{Patience: 5 * time.Second, IdleLimit: lease + 2*time.Minute}
+	clientPolicy  = link.Policy{Patience: 30 * time.Second, IdleLimit: 3 * time.Minute, Whole: true}
+	proberPolicy  = link.Policy{Patience: 2 * time.Second, IdleLimit: 20 * time.Second, Probe: true}
+)
+
+// role is who is at the other end of a link.
+type role uint8
+
+const (
+	client     role = iota
+	prober          // an authority
+	upstream        // a relay that opened the link, and builds through us
+	downstream      // a relay that we opened the link to
+)
+
+// hop is a circuit, or a leg of one, as one link sees it.
+type hop interface {
+	// receive takes ownership of a cell, and reports whether it was in order.
+	receive(from *peer, c *cell.Cell) bool
+	// lose ends the hop's use of a peer that has destroyed it or gone.
+	lose(from *peer, why reason.Code)
+	// rescue is shown a cell that is stuck on the hop's silent link, which it must not send on.
+	rescue(c *cell.Cell)
+	sweep(now clock.Time)
+}
+
+// peer is a link and the circuits on it. Whoever opened the link numbers them.
+type peer struct {
+	*link.Link
+	relay   *Relay
+	role    role
+	side    consensus.Side // of an upstream relay
+	id      keys.ID        // of a downstream relay
+	hops    map[uint32]hop
+	lastID  uint32
+	builds  pace.Bucket // a client's
+	mirrors int
+	echoes  *link.Queue // a prober's
+}
+
+func (r *Relay) addPeer(l *link.Link, role role) *peer {
+	p := &peer{Link: l, relay: r, role: role, hops: map[uint32]hop{}}
+	l.Owner, r.peers[p] = p, struct{}{}
+	return p
+}
+
+// dial returns the link to a relay of the consensus, or nil if there is no such relay.
+func (r *Relay) dial(id keys.ID) *peer {
+	if p := r.dialled[id]; p != nil {
+		return p
+	}
+	listed := r.config.Directory.Lookup(id)
+	key, err := id.LinkKey()
+	if listed == nil || err != nil || id == r.responder.ID {
+		return nil
+	}
+	l, err := r.endpoint.Dial(listed.Addr, key, dialledPolicy)
+	if err != nil {
+		return nil
+	}
+	l.Capacity = int64(listed.CapacityKbit) * 1000
+	p := r.addPeer(l, downstream)
+	p.id, r.dialled[id] = id, p
+	return p
+}
+
+// add gives a hop a number on a link that we opened.
+func (p *peer) add(h hop) uint32 {
+	for p.lastID++; p.hops[p.lastID] != nil; {
+		p.lastID++
+	}
+	p.hops[p.lastID] = h
+	return p.lastID
+}
+
+func (p *peer) send(kind cell.Kind, circuit uint32, body ...byte) {
+	p.Send(p.relay.endpoint.Cells.New(kind, circuit).Append(body...))
+}
+
+// destroy forgets a hop and tells the peer.
+func (p *peer) destroy(circuit uint32, why reason.Code) {
+	if p.hops[circuit] != nil {
+		delete(p.hops, circuit)
+		p.send(cell.Destroy, circuit, byte(why))
+	}
+}
+
+// lane is one direction of a circuit that has one next hop.
+type lane struct {
+	queue link.Queue
+	meter pace.Meter
+}
+
+// forward sends a cell on, as bulk if it came as bulk or the circuit is too busy to be chat.
+func (l *lane) forward(to *peer, circuit uint32, c *cell.Cell) {
+	c.Circuit, c.Bulk = circuit, c.Bulk || !l.meter.Quiet(to.relay.endpoint.Now(), c.Len())
+	to.Forward(&l.queue, c)
+}
+
+// handler is the Relay as a link.Handler.
+type handler Relay
+
+func (h *handler) Accept(l *link.Link) bool {
+	r := (*Relay)(h)
+	switch listed := r.config.Directory.LookupLinkKey(l.PeerKey()); {
+	case r.probers[l.PeerKey()]:
+		l.Policy = proberPolicy
+		r.addPeer(l, prober).echoes = new(link.Queue)
+	case listed != nil && r.stateBytes() < r.config.Memory/memoryParts*5/4:
+		l.Policy = relayPolicy
+		l.Capacity = int64(listed.CapacityKbit) * 1000
+		r.addPeer(l, upstream).side = listed.Side
+	// A little room past the limit lets a full entry refuse with a reason.
+	case r.faces(consensus.Entry) && r.stateBytes() < r.config.Memory/memoryParts*17/16:
+		l.Policy = clientPolicy
+		r.addPeer(l, client)
+	default:
+		return false
+	}
+	return true
+}
+
+func (h *handler) Receive(l *link.Link, c *cell.Cell) {
+	r, p := (*Relay)(h), l.Owner.(*peer)
+	if !r.dispatch(p, c) {
+		r.stats.Drops.BadCells++
+	}
+}
+
+func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
+	target := p.hops[c.Circuit]
+	switch {
+	case c.Kind == cell.Echo && p.role == prober:
+		p.SendBulk(p.echoes, c)
+		return true
+	case c.Kind == cell.Mirror && p.role == client && target == nil:
+		return r.openMirror(p, c)
+	case target != nil && c.Kind != cell.Destroy && c.Kind != cell.Extend:
+		return target.receive(p, c)
+	}
+	defer r.endpoint.Cells.Free(c)
+	switch {
+	case c.Kind == cell.Destroy && c.Len() == 1:
+		if target != nil {
+			target.lose(p, reason.Code(c.Body()[0]))
+		}
+	case c.Kind == cell.Extend && p.role == client:
+		return r.extend(p, c)
+	case c.Kind == cell.Create && p.role == upstream && p.side == consensus.Entry:
+		return r.create(p, c)
+	case c.Kind == cell.Join && p.role == upstream:
+		return r.join(p, c)
+	case c.Kind >= cell.Created && c.Kind <= cell.Notice && c.Kind != cell.Join:
+		r.stats.Drops.UnknownCircuit++
+		p.send(cell.Destroy, c.Circuit, byte(reason.Unknown))
+	default:
+		return false
+	}
+	return true
+}
+
+func (h *handler) Silent(l *link.Link) {
+	p := l.Owner.(*peer)
+	l.Pending(func(c *cell.Cell) {
+		if target := p.hops[c.Circuit]; target != nil {
+			target.rescue(c)
+		}
+	})
+	for _, target := range p.hops {
+		if leg, ok := target.(*entryLeg); ok && leg.stranded {
+			leg.giveUp()
+		}
+	}
+}
+
+func (h *handler) Closed(l *link.Link, why reason.Code) {
+	p := l.Owner.(*peer)
+	delete(h.peers, p)
+	if p.role == downstream {
+		delete(h.dialled, p.id)
+	}
+	for _, target := range p.hops {
+		target.lose(p, why)
+	}
+}
+
+func (h *handler) Sweep(now clock.Time) {
+	for p := range h.peers {
+		for _, target := range p.hops {
+			target.sweep(now)
+		}
+	}
+	(*Relay)(h).sweepExits(now)
+}

@@ -1,0 +1,157 @@
+// Package relay is a relay's data plane: entry, middle and exit on one Endpoint.
+// All of it runs under the Endpoint's lock, except where a comment says otherwise.
+package relay
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/crypt"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/flow"
+	"lanternpost/internal/keys"
+	"lanternpost/internal/link"
+	"lanternpost/internal/onion"
+	"lanternpost/internal/pace"
+	"lanternpost/internal/reason"
+	"lanternpost/internal/udp"
+)
+
+// lease is how long a circuit lasts without a cell from its client.
+const lease = 8 * time.Minute
+
+// Config describes a relay.
+type Config struct {
+	Identity *keys.Identity
+	Socket   udp.Socket
+	// Bandwidth is the access link's rate in bits a second, each way.
+	Bandwidth int64
+	// Memory is the budget of the whole process, in bytes.
+	Memory      int64
+	Directory   *directory.Tracker
+	Authorities []keys.ID
+	MayExit     bool
+	// AllowPrivate lists the addresses outside the public Internet that an exit may connect to.
+	AllowPrivate []netip.Prefix
+	Logger       *slog.Logger
+	// WrapDestination, if set, wraps each connection to a destination.
+	WrapDestination func(net.Conn) net.Conn
+}
+
+// Relay is one relay.
+type Relay struct {
+	config   Config
+	endpoint *link.Endpoint
+	probers  map[[32]byte]bool // the authorities' link keys
+	started  time.Time
+	ctx      context.Context // of Run
+	workers  sync.WaitGroup
+
+	responder onion.Responder
+	memory    flow.Memory
+	peers     map[*peer]struct{}
+	dialled   map[keys.ID]*peer
+	exits     map[onion.Tag]*exitCircuit
+	buried    map[onion.Tag]tombstone
+	builds    pace.Bucket
+	mirrors   int
+	draining  bool
+	stats     Stats
+}
+
+// New returns a relay that owns the socket. Call SetOnionKeys and Run.
+func New(config Config) (*Relay, error) {
+	if config.Bandwidth <= 0 || config.Memory <= 0 {
+		return nil, errors.New("a relay needs a bandwidth and a memory budget")
+	}
+	r := &Relay{
+		config: config, probers: map[[32]byte]bool{}, started: time.Now(),
+		responder: onion.Responder{ID: config.Identity.ID()},
+		peers:     map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
+		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
+	}
+	for _, id := range config.Authorities {
+		key, err := id.LinkKey()
+		if err != nil {
+			return nil, err
+		}
+		r.probers[key] = true
+	}
+	r.endpoint = link.NewEndpoint(link.Config{
+		Socket: config.Socket, Handler: (*handler)(r), Key: new(crypt.NewPair(config.Identity.LinkSecret())),
+		Bandwidth: config.Bandwidth, Memory: config.Memory / memoryParts,
+	})
+	r.memory.Cells = &r.endpoint.Cells
+	return r, nil
+}
+
+// Run serves until ctx ends. It then tells every circuit's client, and closes the socket.
+func (r *Relay) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	r.ctx = ctx
+	r.workers.Go(func() {
+		<-ctx.Done()
+		r.locked(func() {
+			for _, x := range r.exits {
+				x.Abort(reason.Draining)
+			}
+		})
+		_ = r.endpoint.Close() // Run reports a socket that has failed
+	})
+	defer r.workers.Wait()
+	defer cancel()
+	return r.endpoint.Run()
+}
+
+func (r *Relay) locked(work func()) {
+	r.endpoint.Lock()
+	defer r.endpoint.Unlock()
+	work()
+}
+
+// SetOnionKeys sets the X25519 keys that builds may be sealed to.
+func (r *Relay) SetOnionKeys(secrets ...[32]byte) {
+	var pairs []crypt.Pair
+	for _, secret := range secrets {
+		pairs = append(pairs, crypt.NewPair(secret))
+	}
+	r.locked(func() {
+		clear(r.responder.Keys)
+		r.responder.Keys = pairs
+	})
+}
+
+// SetBandwidth changes the access link's rate, in bits a second.
+func (r *Relay) SetBandwidth(bits int64) { r.locked(func() { r.endpoint.SetBandwidth(max(bits, 1)) }) }
+
+// Drain refuses new circuits, and asks clients to move their legs to other middles.
+// It returns when no circuit is left, or ctx ends.
+func (r *Relay) Drain(ctx context.Context) {
+	r.locked(func() {
+		r.draining = true
+		for p := range r.peers {
+			for _, h := range p.hops {
+				if m, ok := h.(*middleLeg); ok {
+					m.end(reason.Draining)
+				}
+			}
+		}
+	})
+	tick := time.NewTicker(100 * time.Millisecond)
+	defer tick.Stop()
+	for open := 1; open > 0 && ctx.Err() == nil; <-tick.C {
+		r.locked(func() { open = r.stats.EntryCircuits + len(r.exits) })
+	}
+}
+
+// faces reports whether the consensus puts this relay on a side.
+func (r *Relay) faces(side consensus.Side) bool {
+	self := r.config.Directory.Lookup(r.responder.ID)
+	return self != nil && self.Side == side
+}
