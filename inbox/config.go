@@ -111,8 +111,8 @@ func (c Config) complete() (Config, error) {
 		return c, errors.New("an inbox needs a folder")
 	case c.Retention < 0 || c.Quota < 0 || c.Capacity < 0 || c.Reserve < 0 || c.Connections < 0:
 		return c, errors.New("retention, quota, capacity, reserve and connections cannot be negative")
-	case c.Memory < 4*MaxMessageSize:
-		return c, errors.New("memory must be at least 16 MiB")
+	case c.Memory < 8*MaxMessageSize:
+		return c, errors.New("memory must be at least 32 MiB")
 	case c.Identity != nil && len(c.Identity) != ed25519.PrivateKeySize:
 		return c, errors.New("the identity is not an Ed25519 private key")
 	}

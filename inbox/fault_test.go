@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"lanternpost/internal/keys"
 	"lanternpost/internal/message"
@@ -246,14 +247,14 @@ func pump(to, from net.Conn, pass func([]byte) bool) {
 // Sources that stall inside large messages use up the bulk memory, not chat's, and
 // all of it comes back.
 func TestStalledUploadsLeaveRoomForChat(t *testing.T) {
-	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: 16 << 20})
+	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: 32 << 20})
 	var stalled []net.Conn
 	for range 4 {
 		conn := r.rawHello(r.newState().Hello)
 		stalled = append(stalled, conn)
-		must(conn.Write(append([]byte{byte(message.KindMessage), 0x40, 0, 0}, make([]byte, 3<<20-100_000)...)))
+		must(conn.Write(append([]byte{byte(message.KindMessage), 0x40, 0, 0}, make([]byte, 4<<20-100_000)...)))
 	}
-	r.eventually("the bulk memory is taken", func() bool { return r.bulk.left.Load() < 1<<20 })
+	r.eventually("the bulk memory is taken", func() bool { return !has(r.memory.bulk, 1<<20) })
 	check(r.send(r.source(), "chat"))
 
 	source := r.source()
@@ -267,5 +268,13 @@ func TestStalledUploadsLeaveRoomForChat(t *testing.T) {
 		conn.Close()
 	}
 	check(delivery.Wait(r.ctx))
-	r.eventually("all memory is back", func() bool { return r.bulk.left.Load()+r.small.left.Load() == 16<<20 })
+	r.eventually("all memory is back", func() bool { return has(r.memory.bulk, 16<<20) && has(r.memory.small, 16<<20) })
+}
+
+func has(budget *semaphore.Weighted, bytes int64) bool {
+	if !budget.TryAcquire(bytes) {
+		return false
+	}
+	budget.Release(bytes)
+	return true
 }

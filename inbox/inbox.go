@@ -43,13 +43,13 @@ type Inbox struct {
 	tls    *tls.Config
 	store  *store.Store
 	logger *slog.Logger
+	memory memory
+	seats  int64 // the most connections
 	ctx    context.Context
 	stop   context.CancelCauseFunc
 	close  func() error
 
-	seats       budget // connections
-	small, bulk budget // bytes in transit; apart, so that uploads cannot crowd out chat
-
+	connections atomic.Int64
 	// working counts everything that may touch the store.
 	working sync.WaitGroup
 	warned  [message.ErrProtocol + 1]atomic.Int64 // when, by code
@@ -94,11 +94,10 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, now
 	in := &Inbox{
 		key:      identity.ID(),
 		logger:   c.Logger,
+		memory:   newMemory(int64(c.Memory)),
+		seats:    int64(c.Connections),
 		sessions: map[StreamID][]*session{},
 	}
-	in.seats.give(int64(c.Connections))
-	in.small.give(int64(c.Memory) / 4)
-	in.bulk.give(int64(c.Memory) / 4 * 3)
 	if in.tls, err = message.ServerTLS(identity); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}

@@ -108,12 +108,12 @@ func (s *session) runReplier() {
 // forward writes as many replies as the window allows, if there is memory to wait with them.
 func (s *session) forward(replies []store.Reply) bool {
 	var borrowed loan
-	defer s.in.repay(&borrowed)
+	defer s.in.memory.repay(&borrowed)
 	size := 0
 	for _, reply := range replies {
 		size += len(reply.Body)
 	}
-	if !s.in.borrow(&borrowed, size) {
+	if !s.in.memory.borrow(s.ctx, &borrowed, size) {
 		return false
 	}
 	var frames []message.Frame

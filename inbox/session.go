@@ -49,11 +49,11 @@ type session struct {
 }
 
 func (in *Inbox) converse(ctx context.Context, raw net.Conn) {
-	if !in.seats.take(1) {
+	defer in.connections.Add(-1)
+	if in.connections.Add(1) > in.seats {
 		in.warn(message.ErrBusy)
 		return
 	}
-	defer in.seats.give(1)
 	s := &session{in: in, ctx: ctx, raw: raw, secure: tls.Server(raw, in.tls)}
 	s.progress.L = &s.mu
 	defer s.finish()
@@ -75,7 +75,7 @@ func (s *session) finish() {
 	s.raw.Close()
 	s.in.unsubscribe(s)
 	s.helpers.Wait()
-	s.in.repay(&s.loan)
+	s.in.memory.repay(&s.loan)
 }
 
 // end reports whether this call was the one that ended the session.
@@ -151,9 +151,9 @@ func (s *session) read() error {
 	s.mu.Unlock()
 
 	var arriving loan
-	defer s.in.repay(&arriving)
+	defer s.in.memory.repay(&arriving)
 	piece := func(size int) error {
-		if !s.in.borrow(&arriving, size) {
+		if !s.in.memory.borrow(s.ctx, &arriving, size) {
 			return message.ErrBusy
 		}
 		if size > smallPiece {
@@ -177,7 +177,7 @@ func (s *session) read() error {
 			err = s.onMessage(store.Incoming{Position: last, Body: body}, &arriving)
 		case message.KindTaken:
 			err = s.onTaken(body)
-			s.in.repay(&arriving)
+			s.in.memory.repay(&arriving)
 		default:
 			err = message.ErrProtocol
 		}
@@ -223,7 +223,7 @@ func (s *session) runSaver() {
 		s.mu.Unlock()
 
 		outcome, err := s.in.store.Append(s.ctx, batch)
-		s.in.repay(&borrowed)
+		s.in.memory.repay(&borrowed)
 		s.answer(batch.After, outcome, first, err)
 
 		s.mu.Lock()

@@ -173,7 +173,7 @@ func (r *rig) interrupt(source *message.Stream, a message.Attachment) (saved int
 	r.eventually("the inbox has read the last of the upload", func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return defaultConnections-r.seats.left.Load() == int64(len(r.sessions[source.State().ID()]))
+		return r.connections.Load() == int64(len(r.sessions[source.State().ID()]))
 	})
 	return saved
 }

@@ -1,0 +1,212 @@
+// Command inbox loads a running inbox over plain TCP at a fixed rate, reports how
+// long receipts took, and then checks every message that the inbox holds.
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/message"
+	"lanternpost/internal/stats"
+)
+
+type load struct {
+	Dir     string        `required:"" help:"The inbox's folder."`
+	Streams int           `default:"20000" help:"Connections."`
+	Rate    int           `default:"100000" help:"Messages a second, offered whatever the inbox does."`
+	For     time.Duration `default:"30s"`
+	Skew    float64       `default:"2" help:"How uneven the streams are: 1 is even, and at 2 a tenth of them send a third."`
+	Uploads int           `help:"Sources that meanwhile send attachments as fast as they can."`
+}
+
+type source struct {
+	*message.Stream
+	id   inbox.StreamID
+	sent uint64
+
+	mu      sync.Mutex
+	pending []pending
+	waits   []float64 // milliseconds
+}
+
+type pending struct {
+	due      time.Time
+	delivery *message.Delivery
+}
+
+func main() {
+	var l load
+	parsed := kong.Parse(&l)
+	parsed.FatalIfErrorf(l.run(context.Background()))
+}
+
+// body is a stream's message: incompressible, and log-normal in size around 300 bytes.
+func body(id inbox.StreamID, number uint64) []byte {
+	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(id[:]), number))
+	size := min(int(300*math.Exp(0.8*random.NormFloat64())), 4096)
+	content := make([]byte, 0, size+8)
+	for len(content) < size {
+		content = binary.BigEndian.AppendUint64(content, random.Uint64())
+	}
+	return content[:size]
+}
+
+func (l load) run(ctx context.Context) error {
+	config, err := inbox.LoadConfig(filepath.Join(l.Dir, inbox.ConfigFile))
+	if err != nil {
+		return err
+	}
+	sources, err := l.connect(ctx, config)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("connected %d streams\n", len(sources))
+
+	uploading, stop := context.WithTimeout(ctx, l.For)
+	defer stop()
+	uploaded := make(chan int64, l.Uploads)
+	for _, s := range sources[:l.Uploads] {
+		go func() { uploaded <- upload(uploading, s) }()
+	}
+	start := time.Now()
+	if err := l.offer(ctx, sources); err != nil {
+		return err
+	}
+	elapsed := time.Since(start).Seconds()
+	var waits []float64
+	for _, s := range sources {
+		waits = append(waits, s.waits...)
+	}
+	slices.Sort(waits)
+	fmt.Printf("saved %.0f messages a second; receipt in ms: p50 %.1f, p99 %.1f, p99.9 %.1f\n",
+		float64(len(waits))/elapsed, stats.Quantile(waits, 0.5), stats.Quantile(waits, 0.99), stats.Quantile(waits, 0.999))
+	for range l.Uploads {
+		fmt.Printf("uploaded %.0f MB/s\n", float64(<-uploaded)/1e6/l.For.Seconds())
+	}
+	return verify(ctx, config, sources)
+}
+
+func (l load) connect(ctx context.Context, config inbox.Config) ([]*source, error) {
+	text, err := config.SourceAddress()
+	if err != nil {
+		return nil, err
+	}
+	address, err := message.ParseAddress(text)
+	if err != nil {
+		return nil, err
+	}
+	dial := func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address.HostPort)
+	}
+	sources := make([]*source, l.Streams)
+	var group errgroup.Group
+	group.SetLimit(64)
+	for i := range sources {
+		group.Go(func() error {
+			state := message.NewState(address, time.Now())
+			sources[i] = &source{Stream: message.Open(ctx, state, dial), id: state.ID()}
+			patient, cancel := context.WithTimeout(ctx, 20*time.Second)
+			defer cancel()
+			_, err := sources[i].Welcome(patient)
+			return err
+		})
+	}
+	return sources, group.Wait()
+}
+
+// offer sends each message when it is due. A wait counts from then, however late the send.
+func (l load) offer(ctx context.Context, sources []*source) error {
+	const senders = 8
+	var group errgroup.Group
+	start := time.Now()
+	for sender := range senders {
+		group.Go(func() error {
+			for due := start; due.Sub(start) < l.For; {
+				time.Sleep(time.Until(due))
+				s := sources[int(math.Pow(rand.Float64(), l.Skew)*float64(len(sources)/senders))*senders+sender]
+				s.sent++
+				delivery, err := s.Send(ctx, body(s.id, s.sent))
+				if err != nil {
+					return err
+				}
+				s.mu.Lock()
+				if s.pending = append(s.pending, pending{due, delivery}); len(s.pending) == 1 {
+					group.Go(func() error { return s.await(ctx) })
+				}
+				s.mu.Unlock()
+				due = due.Add(time.Duration(rand.ExpFloat64() * senders / float64(l.Rate) * float64(time.Second)))
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s *source) await(ctx context.Context) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; len(s.pending) > 0 && err == nil; s.pending = s.pending[1:] {
+		next := s.pending[0]
+		s.mu.Unlock()
+		err = next.delivery.Wait(ctx)
+		s.mu.Lock()
+		s.waits = append(s.waits, time.Since(next.due).Seconds()*1000)
+	}
+	return err
+}
+
+func upload(ctx context.Context, s *source) (total int64) {
+	content := make([]byte, 16<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for s.Attach(ctx, message.Attachment{Content: bytes.NewReader(content), Size: int64(len(content))}) == nil {
+		total += int64(len(content))
+	}
+	return total
+}
+
+func verify(ctx context.Context, config inbox.Config, sources []*source) error {
+	remote, err := inbox.Connect(config)
+	if err != nil {
+		return err
+	}
+	seen := map[inbox.StreamID]uint64{}
+	for after := inbox.Cursor(0); ; {
+		page, err := remote.Read(ctx, after, 0)
+		if err != nil {
+			return err
+		} else if len(page) == 0 {
+			break
+		}
+		after = page[len(page)-1].Cursor
+		for _, m := range page {
+			if m.Attachment != nil {
+				continue
+			}
+			if seen[m.Stream]++; m.Number != seen[m.Stream] || !bytes.Equal(m.Body, body(m.Stream, m.Number)) {
+				return errors.New("a message is repeated, out of order or changed; the inbox must start empty")
+			}
+		}
+	}
+	var total uint64
+	for _, s := range sources {
+		if total += s.sent; seen[s.id] != s.sent {
+			return fmt.Errorf("a stream has %d receipts and %d messages", s.sent, seen[s.id])
+		}
+	}
+	fmt.Printf("checked %d messages: each is there once, in order\n", total)
+	return nil
+}
