@@ -127,19 +127,27 @@ func SortRelays(relays []Relay) {
 
 // Lookup returns the listed relay with this identity, or nil.
 func (d *Document) Lookup(id keys.ID) *Relay {
+	if i := d.Index(id); i >= 0 {
+		return &d.Relays[i]
+	}
+	return nil
+}
+
+// Index returns a relay's place in Relays, or -1.
+func (d *Document) Index(id keys.ID) int32 {
 	low, high := 0, len(d.Relays)
 	for low < high {
 		i := (low + high) / 2
 		switch order := bytes.Compare(d.Relays[i].ID[:], id[:]); {
 		case order == 0:
-			return &d.Relays[i]
+			return int32(i)
 		case order < 0:
 			low = i + 1
 		default:
 			high = i
 		}
 	}
-	return nil
+	return -1
 }
 
 type linkKeyEntry struct {

@@ -1,54 +1,81 @@
 package consensus
 
-import "slices"
+import "math/bits"
+
+// Seat is what a draw needs to know of a relay, packed small.
+type Seat struct {
+	Index          int32 // in Document.Relays
+	Family, Subnet uint32
+	Weight         uint32
+	end            uint64 // the pool's weight up to and including this one
+}
 
 // Pool holds the relays that have weight in one position or tier.
 type Pool struct {
-	relays     []*Relay
-	cumulative []uint64
+	seats []Seat
+	total uint64
+	guide []int32 // for each point>>shift, the first seat that can hold it
+	shift int
 }
 
 // Pools are a document's relays, ready for drawing.
 type Pools struct {
 	Entries, Exits Pool
 	Tiers          [MaxTiers]Pool
+	TierShares     [MaxTiers]uint16
 }
 
 // Pools returns the document's pools, which the first call builds.
 func (d *Document) Pools() *Pools {
 	d.poolsOnce.Do(func() {
+		p := &d.pools
 		for i := range d.Relays {
 			r := &d.Relays[i]
-			d.pools.Entries.add(r, r.Weight(Entry))
-			d.pools.Exits.add(r, r.Weight(Exit))
-			d.pools.Tiers[r.Tier].add(r, r.MiddleWeight)
+			seat := Seat{Index: int32(i), Family: r.Family, Subnet: r.Subnet}
+			p.Entries.add(seat, r.Weight(Entry))
+			p.Exits.add(seat, r.Weight(Exit))
+			p.Tiers[r.Tier].add(seat, r.MiddleWeight)
 		}
+		p.Entries.index()
+		p.Exits.index()
+		for tier := range p.Tiers {
+			p.Tiers[tier].index()
+		}
+		copy(p.TierShares[:], TierSharesOf(d.Relays))
 	})
 	return &d.pools
 }
 
-func (p *Pool) add(r *Relay, weight uint32) {
+func (p *Pool) add(seat Seat, weight uint32) {
 	if weight > 0 {
-		p.cumulative = append(p.cumulative, p.Total()+uint64(weight))
-		p.relays = append(p.relays, r)
+		p.total += uint64(weight)
+		seat.Weight, seat.end = weight, p.total
+		p.seats = append(p.seats, seat)
 	}
 }
 
-// Relays returns the pool's members. The caller must not change them.
-func (p *Pool) Relays() []*Relay { return p.relays }
+func (p *Pool) index() {
+	p.shift = bits.Len64(p.total / uint64(4*len(p.seats)+1))
+	for i, seat := range p.seats {
+		for uint64(len(p.guide))<<p.shift < seat.end {
+			p.guide = append(p.guide, int32(i))
+		}
+	}
+}
+
+// Seats returns the pool's members. The caller must not change them.
+func (p *Pool) Seats() []Seat { return p.seats }
 
 // Total returns the sum of the members' weights.
-func (p *Pool) Total() uint64 {
-	if len(p.cumulative) == 0 {
-		return 0
-	}
-	return p.cumulative[len(p.cumulative)-1]
-}
+func (p *Pool) Total() uint64 { return p.total }
 
 // At maps each point below Total to a member, in proportion to its weight.
-func (p *Pool) At(point uint64) *Relay {
-	i, _ := slices.BinarySearch(p.cumulative, point+1)
-	return p.relays[i]
+func (p *Pool) At(point uint64) *Seat {
+	i := p.guide[point>>p.shift]
+	for p.seats[i].end <= point {
+		i++
+	}
+	return &p.seats[i]
 }
 
 // TierSharesOf returns each tier's part of the middle weight, up to the highest

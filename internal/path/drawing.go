@@ -14,44 +14,56 @@ const quickTries = 8
 
 // drawing is a path in the making.
 type drawing struct {
-	pools *consensus.Pools
-	rng   *rand.Rand
-	avoid []keys.ID
-	taken [2 + MaxLegs]*consensus.Relay
-	count int
+	relays []consensus.Relay
+	pools  *consensus.Pools
+	rng    *rand.Rand
+	avoid  []keys.ID
+	taken  [2 + MaxLegs]consensus.Seat
+	count  int
 }
 
-func (d *drawing) take(r *consensus.Relay) {
-	d.taken[d.count] = r
+func newDrawing(doc *consensus.Document, rng *rand.Rand, avoid []keys.ID) drawing {
+	return drawing{relays: doc.Relays, pools: doc.Pools(), rng: rng, avoid: avoid}
+}
+
+func (d *drawing) take(s *consensus.Seat) {
+	d.taken[d.count] = *s
 	d.count++
 }
 
-func (d *drawing) eligible(r *consensus.Relay) bool {
-	for _, taken := range d.taken[:d.count] {
-		if r.Related(taken) {
+func (d *drawing) found(s *consensus.Seat) (consensus.Relay, error) {
+	if s == nil {
+		return consensus.Relay{}, ErrNoRelay
+	}
+	return d.relays[s.Index], nil
+}
+
+func (d *drawing) eligible(s *consensus.Seat) bool {
+	for i := range d.count {
+		t := &d.taken[i]
+		if s.Index == t.Index || s.Family != 0 && s.Family == t.Family || s.Subnet != 0 && s.Subnet == t.Subnet {
 			return false
 		}
 	}
-	return !slices.Contains(d.avoid, r.ID)
+	return len(d.avoid) == 0 || !slices.Contains(d.avoid, d.relays[s.Index].ID)
 }
 
 // from draws one of a pool's eligible relays by weight, or returns nil.
-func (d *drawing) from(pool *consensus.Pool, position consensus.Side) *consensus.Relay {
+func (d *drawing) from(pool *consensus.Pool) *consensus.Seat {
 	if pool.Total() == 0 {
 		return nil
 	}
 	for range quickTries {
-		if r := pool.At(d.rng.Uint64N(pool.Total())); d.eligible(r) {
-			return r
+		if s := pool.At(d.rng.Uint64N(pool.Total())); d.eligible(s) {
+			return s
 		}
 	}
-	var chosen *consensus.Relay
+	var chosen *consensus.Seat
 	var seen uint64
-	for _, r := range pool.Relays() {
-		if d.eligible(r) {
-			weight := uint64(r.Weight(position))
-			if seen += weight; d.rng.Uint64N(seen) < weight {
-				chosen = r
+	for i := range pool.Seats() {
+		if s := &pool.Seats()[i]; d.eligible(s) {
+			if seen += uint64(s.Weight); d.rng.Uint64N(seen) < uint64(s.Weight) {
+				chosen = s
 			}
 		}
 	}
@@ -60,50 +72,47 @@ func (d *drawing) from(pool *consensus.Pool, position consensus.Side) *consensus
 
 // fromAnyTier stands in for a tier that has no eligible relay. It takes the
 // other tiers equally often, as the growth limit assumes.
-func (d *drawing) fromAnyTier() *consensus.Relay {
+func (d *drawing) fromAnyTier() *consensus.Seat {
 	for _, tier := range d.rng.Perm(consensus.MaxTiers) {
-		if r := d.from(&d.pools.Tiers[tier], consensus.MiddleOnly); r != nil {
-			return r
+		if s := d.from(&d.pools.Tiers[tier]); s != nil {
+			return s
 		}
 	}
 	return nil
 }
 
 // legs draws a middle from each tier, then fills the gaps from the other tiers.
-func (d *drawing) legs() []Leg {
+// Both ends are told the shares, so these depend on the middles alone: anything
+// else would tell one end about the other.
+func (d *drawing) legs(c *Choice) {
 	ends := d.count
-	for tier := range slices.Backward(d.pools.Tiers[:]) {
-		if r := d.from(&d.pools.Tiers[tier], consensus.MiddleOnly); r != nil {
-			d.take(r)
+	for tier := MaxLegs - 1; tier >= 0; tier-- {
+		if s := d.from(&d.pools.Tiers[tier]); s != nil {
+			d.take(s)
+			c.Middles[tier] = s.Index
 		}
 	}
-	oneFromEach := d.count == len(d.taken)
+	if d.count == len(d.taken) {
+		c.Legs, c.Shares = MaxLegs, d.pools.TierShares
+		return
+	}
 	for d.count < len(d.taken) {
-		r := d.fromAnyTier()
-		if r == nil {
+		s := d.fromAnyTier()
+		if s == nil {
 			break
 		}
-		d.take(r)
+		d.take(s)
 	}
-	middles := d.taken[ends:d.count]
-	slices.SortFunc(middles, func(a, b *consensus.Relay) int {
-		return cmp.Or(cmp.Compare(a.Tier, b.Tier), cmp.Compare(a.CapacityKbit, b.CapacityKbit))
+	middles := slices.Clone(d.taken[ends:d.count])
+	relays := d.relays
+	slices.SortFunc(middles, func(a, b consensus.Seat) int {
+		x, y := &relays[a.Index], &relays[b.Index]
+		return cmp.Or(cmp.Compare(x.Tier, y.Tier), cmp.Compare(x.CapacityKbit, y.CapacityKbit))
 	})
-
-	// Both ends are told the shares, so these depend on the middles alone:
-	// anything else would tell one end about the other.
-	var amounts [MaxLegs]uint64
-	for i, r := range middles {
-		amounts[i] = uint64(r.MiddleWeight)
-		if oneFromEach {
-			amounts[i] = d.pools.Tiers[r.Tier].Total()
-		}
+	var weights [MaxLegs]uint64
+	for i, s := range middles {
+		c.Middles[i], weights[i] = s.Index, uint64(s.Weight)
 	}
-	var shares [MaxLegs]uint16
-	consensus.PerMille(shares[:], amounts[:])
-	legs := make([]Leg, len(middles))
-	for i, r := range middles {
-		legs[i] = Leg{Middle: *r, Share: shares[i]}
-	}
-	return legs
+	c.Legs = len(middles)
+	consensus.PerMille(c.Shares[:], weights[:])
 }

@@ -29,51 +29,84 @@ type Leg struct {
 	Share  uint16 // per mille
 }
 
+// Choice is the rest of a path from an entry, as indexes of Document.Relays. It
+// suits callers that draw by the million.
+type Choice struct {
+	Exit    int32
+	Legs    int
+	Middles [MaxLegs]int32
+	Shares  [MaxLegs]uint16
+}
+
+// Path copies the chosen relays out of the document.
+func (c *Choice) Path(doc *consensus.Document, entry *consensus.Relay) Path {
+	legs := make([]Leg, c.Legs)
+	for i := range legs {
+		legs[i].Middle, legs[i].Share = doc.Relays[c.Middles[i]], c.Shares[i]
+	}
+	return Path{Entry: *entry, Exit: doc.Relays[c.Exit], Legs: legs}
+}
+
 // DrawEntry draws an entry that is not in avoid.
 func DrawEntry(doc *consensus.Document, rng *rand.Rand, avoid ...keys.ID) (consensus.Relay, error) {
-	d := drawing{pools: doc.Pools(), rng: rng, avoid: avoid}
-	return found(d.from(&d.pools.Entries, consensus.Entry))
+	d := newDrawing(doc, rng, avoid)
+	return d.found(d.from(&d.pools.Entries))
 }
 
 // Draw draws an exit and middles, none of them in avoid, to go with entry.
 func Draw(doc *consensus.Document, entry consensus.Relay, rng *rand.Rand, avoid ...keys.ID) (Path, error) {
+	choice, err := Choose(doc, SeatOf(doc, &entry), rng, avoid...)
+	if err != nil {
+		return Path{}, err
+	}
+	return choice.Path(doc, &entry), nil
+}
+
+// SeatOf describes a relay, which may come from another document, for Choose.
+func SeatOf(doc *consensus.Document, r *consensus.Relay) consensus.Seat {
+	index := doc.Index(r.ID)
+	if index >= 0 {
+		r = &doc.Relays[index]
+	}
+	return consensus.Seat{Index: index, Family: r.Family, Subnet: r.Subnet}
+}
+
+// Choose is Draw without the copying.
+func Choose(doc *consensus.Document, entry consensus.Seat, rng *rand.Rand, avoid ...keys.ID) (Choice, error) {
 	// In a very small network an exit can rule out every middle. Try the others then.
 	for {
-		d := drawing{pools: doc.Pools(), rng: rng, avoid: avoid}
+		d := newDrawing(doc, rng, avoid)
 		d.take(&entry)
-		exit := d.from(&d.pools.Exits, consensus.Exit)
+		exit := d.from(&d.pools.Exits)
 		if exit == nil {
-			return Path{}, ErrNoRelay
+			return Choice{}, ErrNoRelay
 		}
 		d.take(exit)
-		if legs := d.legs(); len(legs) > 0 {
-			return Path{Entry: entry, Exit: *exit, Legs: legs}, nil
+		choice := Choice{Exit: exit.Index}
+		if d.legs(&choice); choice.Legs > 0 {
+			return choice, nil
 		}
-		avoid = append(slices.Clip(avoid), exit.ID)
+		avoid = append(slices.Clip(avoid), doc.Relays[exit.Index].ID)
 	}
 }
 
 // ReplaceMiddle draws another middle for one leg, from the same tier if it can.
 func ReplaceMiddle(doc *consensus.Document, p Path, leg int, rng *rand.Rand, avoid ...keys.ID) (consensus.Relay, error) {
 	old := &p.Legs[leg].Middle
-	d := drawing{pools: doc.Pools(), rng: rng, avoid: append(slices.Clip(avoid), old.ID)}
-	d.take(&p.Entry)
-	d.take(&p.Exit)
+	d := newDrawing(doc, rng, append(slices.Clip(avoid), old.ID))
+	staying := []*consensus.Relay{&p.Entry, &p.Exit}
 	for i := range p.Legs {
 		if i != leg {
-			d.take(&p.Legs[i].Middle)
+			staying = append(staying, &p.Legs[i].Middle)
 		}
 	}
-	middle := d.from(&d.pools.Tiers[old.Tier], consensus.MiddleOnly)
+	for _, r := range staying {
+		seat := SeatOf(doc, r)
+		d.take(&seat)
+	}
+	middle := d.from(&d.pools.Tiers[old.Tier])
 	if middle == nil {
 		middle = d.fromAnyTier()
 	}
-	return found(middle)
-}
-
-func found(r *consensus.Relay) (consensus.Relay, error) {
-	if r == nil {
-		return consensus.Relay{}, ErrNoRelay
-	}
-	return *r, nil
+	return d.found(middle)
 }

@@ -74,8 +74,11 @@ func (w *world) flood(a spec.Attacker, round uint64) {
 
 // stallOdds is the chance that one end of a circuit stalls it, for not having an
 // accomplice at the other.
-func (w *world) stallOdds(entry, exit *relay) float64 {
-	odds := 0.0
+func (w *world) stallOdds(entryIndex, exitIndex int32) (odds float64) {
+	if len(w.spec.Attackers) == 0 {
+		return 0
+	}
+	entry, exit := w.relays[entryIndex], w.relays[exitIndex]
 	for _, end := range []*relay{entry, exit} {
 		if end.attacker != honest && entry.attacker != exit.attacker {
 			if a := &w.spec.Attackers[end.attacker]; a.Kind == spec.Stall {

@@ -107,7 +107,7 @@ func (a *authorities) measure(s *survey.Survey, now, until time.Time) {
 // try plays a service probe. No relay can tell it from a user's circuit.
 func (a *authorities) try(probe survey.ServiceProbe, t *traffic) (established, legUp bool) {
 	w := a.world
-	entry, exit := w.relays[indexOf(probe.Path.Entry.ID)], w.relays[indexOf(probe.Path.Exit.ID)]
-	odds := (1 - w.spec.Measurement.ServiceLoss) * t.served(entry) * t.served(exit) * (1 - w.stallOdds(entry, exit))
-	return a.rng.Float64() < odds, a.rng.Float64() < t.served(w.relays[indexOf(probe.Target)])
+	entry, exit := indexOf(probe.Path.Entry.ID), indexOf(probe.Path.Exit.ID)
+	odds := (1 - w.spec.Measurement.ServiceLoss) * t.served[entry] * t.served[exit] * (1 - w.stallOdds(entry, exit))
+	return a.rng.Float64() < odds, a.rng.Float64() < t.served[indexOf(probe.Target)]
 }

@@ -3,11 +3,13 @@ package sim
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/keys"
 	"lanternpost/internal/path"
+	"lanternpost/internal/sim/spec"
 )
 
 const none = -1
@@ -29,8 +31,10 @@ type clients struct {
 	rates      []float32 // quantiles of a circuit's rate, with a mean of 1
 	entryShare []float64 // expected, by relay
 
-	doc    *consensus.Document
-	listed []*consensus.Relay // by relay; nil unless it is listed and running
+	doc     *consensus.Document
+	seats   []consensus.Seat // by relay; Index is none unless it is listed and running
+	relayAt []int32          // by index in doc; none if it is not running
+	hostile bool             // an attacker stalls or floods
 }
 
 func newClients(w *world, seed uint64) *clients {
@@ -39,6 +43,7 @@ func newClients(w *world, seed uint64) *clients {
 	for i := range c.circuits {
 		c.circuits[i] = circuit{entry: none, exit: none}
 	}
+	c.hostile = slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Kind == spec.Stall || a.Kind == spec.Overload })
 	var mean float32
 	for i := range c.rates {
 		c.rates[i] = float32(min(math.Pow((float64(i)+0.5)/float64(len(c.rates)), -1/d.Tail), d.Heaviest))
@@ -53,18 +58,13 @@ func newClients(w *world, seed uint64) *clients {
 // renew redraws what has expired or broken in an epoch, and returns the open circuits.
 func (c *clients) renew(doc *consensus.Document) []circuit {
 	w := c.world
-	c.doc, c.listed = doc, make([]*consensus.Relay, len(w.relays))
-	for i := range doc.Relays {
-		if index := indexOf(doc.Relays[i].ID); w.up(w.relays[index]) {
-			c.listed[index] = &doc.Relays[i]
-		}
-	}
+	c.read(doc)
 	entryExpires, pathExpires := w.chance(float64(w.spec.Demand.EntryLifetime)), w.chance(float64(w.spec.Demand.CircuitLifetime))
 	c.expectEntries(entryExpires)
 	open, rate := w.demand()
 	for i := range c.circuits {
 		circuit := &c.circuits[i]
-		if circuit.entry == none || c.listed[circuit.entry] == nil || c.rng.Float64() < entryExpires {
+		if !c.usable(circuit.entry) || c.rng.Float64() < entryExpires {
 			circuit.entry, circuit.exit = c.drawEntry(), none
 		}
 		if i >= open || circuit.entry == none {
@@ -79,31 +79,45 @@ func (c *clients) renew(doc *consensus.Document) []circuit {
 	return c.circuits[:open]
 }
 
+func (c *clients) read(doc *consensus.Document) {
+	w := c.world
+	c.doc, c.seats, c.relayAt = doc, slices.Repeat([]consensus.Seat{{Index: none}}, len(w.relays)), make([]int32, len(doc.Relays))
+	for i := range doc.Relays {
+		r := &doc.Relays[i]
+		c.relayAt[i] = none
+		if relay := indexOf(r.ID); w.up(w.relays[relay]) {
+			c.relayAt[i], c.seats[relay] = relay, consensus.Seat{Index: int32(i), Family: r.Family, Subnet: r.Subnet, Weight: r.Weight(consensus.Entry)}
+		}
+	}
+}
+
+func (c *clients) usable(relay int32) bool { return relay != none && c.seats[relay].Index != none }
+
 func (c *clients) works(circuit *circuit) bool {
 	for _, middle := range circuit.middles[:circuit.legs] {
-		if c.listed[middle] == nil {
+		if !c.usable(middle) {
 			return false
 		}
 	}
-	return circuit.exit != none && c.listed[circuit.exit] != nil
+	return c.usable(circuit.exit)
 }
 
 // expectEntries follows each entry's expected part of the clients.
 func (c *clients) expectEntries(expires float64) {
-	shares, drawing, total := make([]float64, len(c.listed)), 1.0, 0.0
-	for i, r := range c.listed {
-		if r == nil {
+	shares, drawing, total := make([]float64, len(c.seats)), 1.0, 0.0
+	for i, seat := range c.seats {
+		if seat.Index == none {
 			continue
 		}
 		if i < len(c.entryShare) {
 			shares[i] = c.entryShare[i] * (1 - expires)
 		}
 		drawing -= shares[i]
-		total += float64(r.Weight(consensus.Entry))
+		total += float64(seat.Weight)
 	}
-	for i, r := range c.listed {
-		if r != nil && total > 0 {
-			shares[i] += drawing * float64(r.Weight(consensus.Entry)) / total
+	for i, seat := range c.seats {
+		if total > 0 {
+			shares[i] += drawing * float64(seat.Weight) / total
 		}
 	}
 	c.entryShare = shares
@@ -112,7 +126,7 @@ func (c *clients) expectEntries(expires float64) {
 func (c *clients) drawEntry() int32 {
 	for range path.RedrawBurst + 1 {
 		entry, err := path.DrawEntry(c.doc, c.rng)
-		if err == nil && c.listed[indexOf(entry.ID)] != nil {
+		if err == nil && c.usable(indexOf(entry.ID)) {
 			return indexOf(entry.ID)
 		}
 	}
@@ -122,50 +136,48 @@ func (c *clients) drawEntry() int32 {
 // drawPath keeps the entry, and tries exits for as long as the redraw budget
 // allows within a circuit's lifetime.
 func (c *clients) drawPath(circuit *circuit) {
-	w := c.world
 	circuit.exit = none
 	var budget path.Budget
 	var failed []keys.ID
-	var now time.Time
-	for end := now.Add(time.Duration(w.spec.Demand.CircuitLifetime)); now.Before(end); {
-		p, err := path.Draw(c.doc, *c.listed[circuit.entry], c.rng, failed...)
+	for now := c.doc.Start; ; budget.Spend(now) {
+		choice, err := path.Choose(c.doc, c.seats[circuit.entry], c.rng, failed...)
 		if err != nil {
 			return
 		}
-		if exit := indexOf(p.Exit.ID); c.accepts(w.relays[circuit.entry], w.relays[exit]) {
-			c.useMiddles(circuit, p)
-			if circuit.legs > 0 {
+		if exit := c.relayAt[choice.Exit]; c.accepts(circuit.entry, exit) {
+			if c.useMiddles(circuit, &choice); circuit.legs > 0 {
 				circuit.exit = exit
 			}
 			return
 		}
-		failed = append(failed, p.Exit.ID)
-		now = budget.NextAt(now)
-		budget.Spend(now)
+		failed = append(failed, c.doc.Relays[choice.Exit].ID)
+		if now = budget.NextAt(now); now.Sub(c.doc.Start) >= time.Duration(c.world.spec.Demand.CircuitLifetime) {
+			return
+		}
 	}
 }
 
-func (c *clients) accepts(entry, exit *relay) bool {
-	if !c.world.up(exit) || exit.link.flood > 0 {
-		return false
+func (c *clients) accepts(entry, exit int32) bool {
+	if exit == none || !c.hostile {
+		return exit != none
 	}
-	odds := c.world.stallOdds(entry, exit)
-	return odds == 0 || c.rng.Float64() >= odds
+	w := c.world
+	return w.relays[exit].link.flood == 0 && c.rng.Float64() >= w.stallOdds(entry, exit)
 }
 
 // useMiddles keeps the exit, and replaces the middles that are down.
-func (c *clients) useMiddles(circuit *circuit, p path.Path) {
+func (c *clients) useMiddles(circuit *circuit, choice *path.Choice) {
 	var budget path.Budget
 	circuit.legs = 0
-	for i := range p.Legs {
-		leg := &p.Legs[i]
-		for c.listed[indexOf(leg.Middle.ID)] == nil && budget.Spend(c.doc.Start) {
-			if middle, err := path.ReplaceMiddle(c.doc, p, i, c.rng); err == nil {
-				leg.Middle = middle
+	for leg := range choice.Legs {
+		for c.relayAt[choice.Middles[leg]] == none && budget.Spend(c.doc.Start) {
+			p := choice.Path(c.doc, &c.doc.Relays[c.seats[circuit.entry].Index])
+			if middle, err := path.ReplaceMiddle(c.doc, p, leg, c.rng); err == nil {
+				choice.Middles[leg] = c.doc.Index(middle.ID)
 			}
 		}
-		if middle := indexOf(leg.Middle.ID); c.listed[middle] != nil {
-			circuit.middles[circuit.legs], circuit.shares[circuit.legs] = middle, leg.Share
+		if middle := c.relayAt[choice.Middles[leg]]; middle != none {
+			circuit.middles[circuit.legs], circuit.shares[circuit.legs] = middle, choice.Shares[leg]
 			circuit.legs++
 		}
 	}

@@ -77,7 +77,7 @@ func (o *oracle) judge(doc *consensus.Document) *consensus.Document {
 
 const (
 	// A scanner's stream is also limited by its other hop, to about this rate.
-	torStreamRate = 20e6
+	torStreamRate = 3e6
 	// A relay's busiest ten seconds are this much above its mean load.
 	torBurst    = 1.5
 	torNewcomer = 160e3

@@ -1,6 +1,6 @@
 package sim
 
-import "lanternpost/internal/path"
+import "lanternpost/internal/split"
 
 // splitRounds is how often senders adapt their split to what the legs deliver.
 const splitRounds = 2
@@ -12,11 +12,13 @@ type traffic struct {
 	entryShare      []float64
 	asEnd, asMiddle []float64 // by relay
 	onLink          []float64 // by link
+	served          []float64 // by relay: the chance that it takes a new circuit in time
+	dealer          dealer
 }
 
 func newTraffic(w *world, circuits []circuit, entryShare []float64) *traffic {
 	t := &traffic{
-		world: w, circuits: circuits, entryShare: entryShare,
+		world: w, circuits: circuits, entryShare: entryShare, dealer: dealer{},
 		asEnd: make([]float64, len(w.relays)), asMiddle: make([]float64, len(w.relays)), onLink: make([]float64, len(w.links)),
 	}
 	for i := range circuits {
@@ -40,24 +42,55 @@ func newTraffic(w *world, circuits []circuit, entryShare []float64) *traffic {
 		}
 		t.split(delivers)
 	}
+	t.served = make([]float64, len(w.relays))
+	for i, r := range w.relays {
+		if w.up(r) {
+			t.served[i] = 1 / max(1, t.use(r))
+		}
+	}
 	return t
 }
 
+// dealer remembers how the production splitter deals cells under each set of weights.
+type dealer map[[split.Legs]int]*[split.Legs]float64
+
+func (d dealer) parts(weights [split.Legs]int) *[split.Legs]float64 {
+	const cells = 1000
+	if d[weights] == nil {
+		var splitter split.Splitter
+		var parts [split.Legs]float64
+		for range cells {
+			slot := splitter.Peek(weights)
+			splitter.Deal(weights, slot)
+			parts[slot] += 1.0 / cells
+		}
+		d[weights] = &parts
+	}
+	return d[weights]
+}
+
 func (t *traffic) split(delivers []float64) {
+	eighths := make([]uint8, len(delivers))
+	for i, part := range delivers {
+		eighths[i] = uint8(max(1, 8*part))
+	}
 	clear(t.asMiddle)
+	var last [split.Legs]int
+	var parts *[split.Legs]float64
 	for i := range t.circuits {
 		c := &t.circuits[i]
 		if c.exit == none {
 			continue
 		}
-		var parts [path.MaxLegs]float64
-		var sum float64
+		var weights [split.Legs]int
 		for leg, middle := range c.middles[:c.legs] {
-			parts[leg] = float64(c.shares[leg]) * delivers[middle]
-			sum += parts[leg]
+			weights[leg] = int(c.shares[leg]) * int(eighths[middle])
+		}
+		if weights != last {
+			last, parts = weights, t.dealer.parts(weights)
 		}
 		for leg, middle := range c.middles[:c.legs] {
-			t.asMiddle[middle] += float64(c.rate) * parts[leg] / sum
+			t.asMiddle[middle] += float64(c.rate) * parts[leg]
 		}
 	}
 	clear(t.onLink)
@@ -70,12 +103,4 @@ func (t *traffic) split(delivers []float64) {
 func (t *traffic) use(r *relay) float64 {
 	l := r.link
 	return (t.onLink[l.index] + l.flood) / (l.capacity * l.forUsers)
-}
-
-// served is the chance that a relay takes a new circuit in time.
-func (t *traffic) served(r *relay) float64 {
-	if !t.world.up(r) {
-		return 0
-	}
-	return 1 / max(1, t.use(r))
 }

@@ -41,11 +41,12 @@ type ServiceProbe struct {
 	Path   path.Path
 	Leg    int // the target's; -1 if it is an end
 
-	epoch uint64
+	subject *subject
+	epoch   uint64
 }
 
 type dueService struct {
-	at    time.Time
+	at    int64 // Unix nanoseconds
 	relay *subject
 }
 
@@ -53,7 +54,7 @@ type dueService struct {
 type serviceQueue []dueService
 
 func (q serviceQueue) Len() int           { return len(q) }
-func (q serviceQueue) Less(i, j int) bool { return q[i].at.Before(q[j].at) }
+func (q serviceQueue) Less(i, j int) bool { return q[i].at < q[j].at }
 func (q serviceQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
 func (q *serviceQueue) Push(item any)     { *q = append(*q, item.(dueService)) }
 
@@ -67,23 +68,23 @@ func (q *serviceQueue) Pop() any {
 // ask again, unless Update is called first.
 func (s *Survey) NextService(now time.Time) (probe ServiceProbe, ok bool, wake time.Time) {
 	for _, r := range s.waiting {
-		heap.Push(&s.services, dueService{now.Add(s.serviceGap(r)), r})
+		heap.Push(&s.services, dueService{now.Add(s.serviceGap(r)).UnixNano(), r})
 	}
 	s.waiting = s.waiting[:0]
 	for len(s.services) > 0 {
 		next := &s.services[0]
 		r := next.relay
-		if next.at.After(now) {
-			return ServiceProbe{}, false, next.at
+		if next.at > now.UnixNano() {
+			return ServiceProbe{}, false, time.Unix(0, next.at)
 		}
 		if !r.reachable {
 			r.queued = false
 			heap.Pop(&s.services)
 			continue
 		}
-		next.at = now.Add(s.serviceGap(r))
+		next.at = now.Add(s.serviceGap(r)).UnixNano()
 		heap.Fix(&s.services, 0)
-		if probe, ok := s.serviceProbe(r.ID); ok {
+		if probe, ok := s.serviceProbe(r); ok {
 			return probe, true, now
 		}
 	}
@@ -100,70 +101,76 @@ func (s *Survey) serviceGap(r *subject) time.Duration {
 
 // serviceProbe draws a path as a client would, and puts the target in one of its
 // positions. It prefers ends that work, so that a failure is the target's.
-func (s *Survey) serviceProbe(id keys.ID) (probe ServiceProbe, ok bool) {
-	if s.doc == nil {
+func (s *Survey) serviceProbe(r *subject) (probe ServiceProbe, ok bool) {
+	if r.line < 0 || s.doc.Pools().Entries.Total() == 0 {
 		return probe, false
 	}
-	target := s.doc.Lookup(id)
-	if target == nil || target.EndWeight+target.MiddleWeight == 0 {
+	target := &s.doc.Relays[r.line]
+	if target.EndWeight+target.MiddleWeight == 0 {
 		return probe, false
 	}
-	asEnd := s.rng.Uint32N(target.EndWeight+target.MiddleWeight) < target.EndWeight
+	position := consensus.MiddleOnly
+	if s.rng.Uint32N(target.EndWeight+target.MiddleWeight) < target.EndWeight {
+		position = target.Side
+	}
+	works := func(line int32) bool {
+		return line == r.line || s.byLine[line] != nil && !s.byLine[line].suspect(s.sweeps)
+	}
+	var best route
 	for range helperTries {
-		drawn, err := s.pathThrough(target, asEnd)
-		if err != nil || !drawn.valid(target) {
-			continue
-		}
-		probe, ok = drawn, true
-		if s.works(probe.Path.Entry.ID, id) && s.works(probe.Path.Exit.ID, id) {
-			break
+		if drawn, found := s.routeThrough(r.line, position); found {
+			if best, ok = drawn, true; works(best.entry) && works(best.Exit) {
+				break
+			}
 		}
 	}
-	return probe, ok
+	if !ok {
+		return probe, false
+	}
+	return ServiceProbe{r.ID, best.Path(s.doc, &s.doc.Relays[best.entry]), best.leg, r, s.doc.Epoch}, true
 }
 
-func (s *Survey) works(helper, target keys.ID) bool {
-	r := s.subjects[helper]
-	return helper == target || r != nil && r.reachable && !r.suspect(s.sweeps)
+// route is a path as indexes of the document's relays.
+type route struct {
+	path.Choice
+	entry int32
+	leg   int
 }
 
-func (s *Survey) pathThrough(target *consensus.Relay, asEnd bool) (probe ServiceProbe, err error) {
-	probe = ServiceProbe{Target: target.ID, Leg: -1, epoch: s.doc.Epoch}
-	entry := *target
-	if !asEnd || target.Side == consensus.Exit {
-		if entry, err = path.DrawEntry(s.doc, s.rng); err != nil {
-			return probe, err
+func (s *Survey) routeThrough(line int32, position consensus.Side) (r route, ok bool) {
+	target, entries := &s.doc.Relays[line], &s.doc.Pools().Entries
+	entry := consensus.Seat{Index: line, Family: target.Family, Subnet: target.Subnet}
+	if position != consensus.Entry {
+		entry = *entries.At(s.rng.Uint64N(entries.Total()))
+	}
+	choice, err := path.Choose(s.doc, entry, s.rng)
+	if err != nil {
+		return r, false
+	}
+	r = route{choice, entry.Index, -1}
+	switch position {
+	case consensus.Exit:
+		r.Exit = line
+	case consensus.MiddleOnly:
+		if r.leg = slices.Index(r.Middles[:r.Legs], line); r.leg < 0 {
+			r.leg = min(int(target.Tier), r.Legs-1)
+		}
+		r.Middles[r.leg] = line
+	}
+	lines, related := [2 + path.MaxLegs]int32{r.entry, r.Exit}, 0
+	copy(lines[2:], r.Middles[:])
+	for _, other := range lines[:2+r.Legs] {
+		if target.Related(&s.doc.Relays[other]) {
+			related++
 		}
 	}
-	if probe.Path, err = path.Draw(s.doc, entry, s.rng); err != nil {
-		return probe, err
-	}
-	legs := probe.Path.Legs
-	if !asEnd {
-		probe.Leg = slices.IndexFunc(legs, func(l path.Leg) bool { return l.Middle.ID == target.ID })
-		if probe.Leg < 0 {
-			probe.Leg = min(int(target.Tier), len(legs)-1)
-		}
-		legs[probe.Leg].Middle = *target
-	} else if target.Side == consensus.Exit {
-		probe.Path.Exit = *target
-	}
-	return probe, nil
-}
-
-// valid reports whether the target is related to no other relay of the path.
-func (p *ServiceProbe) valid(target *consensus.Relay) bool {
-	relays := append(make([]*consensus.Relay, 0, 2+path.MaxLegs), &p.Path.Entry, &p.Path.Exit)
-	for i := range p.Path.Legs {
-		relays = append(relays, &p.Path.Legs[i].Middle)
-	}
-	return len(slices.DeleteFunc(relays, target.Related)) == len(p.Path.Legs)+1
+	return r, related == 1
 }
 
 // RecordService takes a probe's outcome: whether its exit connected in time, and
 // whether the target's leg came up.
 func (s *Survey) RecordService(probe ServiceProbe, established, legUp bool) {
-	r := s.subjects[probe.Target]
+	r := probe.subject
 	if r == nil || probe.Leg >= 0 && !established {
 		return // a circuit needs no particular middle, so this says nothing of it
 	}

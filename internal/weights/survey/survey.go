@@ -30,6 +30,7 @@ type Survey struct {
 	doc      *consensus.Document
 	subjects map[keys.ID]*subject // with those lately out of reach
 	current  []*subject           // the reachable ones, by ascending ID
+	byLine   []*subject           // the reachable ones, by index in doc
 
 	sweeps   int
 	sweepEnd time.Time
@@ -46,6 +47,7 @@ type Survey struct {
 type subject struct {
 	weights.Candidate
 	reachable  bool
+	line       int32 // its index in the document, or -1
 	firstSweep int
 	seenSweep  int
 	capacity
@@ -88,10 +90,27 @@ func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) 
 		}
 	}
 	slices.SortFunc(s.current, func(a, b *subject) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	s.findLines()
 	crowded := len(s.subjects) > 4*consensus.MaxRelays
 	for id, r := range s.subjects {
 		if !r.reachable && (crowded || s.sweeps-r.seenSweep > forgetAfter) {
 			delete(s.subjects, id)
+		}
+	}
+}
+
+func (s *Survey) findLines() {
+	s.byLine = nil
+	for _, r := range s.current {
+		r.line = -1
+	}
+	if s.doc == nil {
+		return
+	}
+	s.byLine = make([]*subject, len(s.doc.Relays))
+	for i := range s.doc.Relays {
+		if r := s.subjects[s.doc.Relays[i].ID]; r != nil && r.reachable {
+			s.byLine[i], r.line = r, int32(i)
 		}
 	}
 }
