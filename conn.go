@@ -1,0 +1,136 @@
+package lanternpost
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"lanternpost/internal/client"
+	"lanternpost/internal/network"
+)
+
+// Conn is one byte stream to a destination, on a circuit of its own. Its bytes
+// arrive once and in order while the entry and the exit live, whatever happens to
+// the middles. The exit can read them, so use TLS on top.
+//
+// Write is no receipt: it returns once the bytes are queued. For receipts, use a [Stream].
+type Conn struct {
+	circuit *client.Conn
+	health  *health
+	release func()
+}
+
+var _ net.Conn = (*Conn)(nil)
+
+// DialContext connects to address, a "host:port", and returns a [*Conn] once the
+// exit has reached it. The network must be "tcp". It fits http.Transport.DialContext.
+// After it returns, ctx has no effect on the connection.
+func (c *Client) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if network != "tcp" && network != "tcp4" && network != "tcp6" {
+		return nil, fmt.Errorf("lanternpost: %w", net.UnknownNetworkError(network))
+	}
+	conn, err := c.DialEarly(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.Established(ctx); err != nil {
+		conn.Abort()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// DialEarly is DialContext without the wait for the exit. What is written at once
+// travels with the circuit's build, which saves a round trip. A refusal shows in
+// [Conn.Established], and in Read and Write.
+func (c *Client) DialEarly(ctx context.Context, address string) (*Conn, error) {
+	return c.dial(ctx, address, client.DialOptions{})
+}
+
+// dialStream is for callers that can resume on a new circuit.
+func (c *Client) dialStream(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := c.dial(ctx, address, client.DialOptions{Impatient: true})
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (c *Client) dial(ctx context.Context, address string, options client.DialOptions) (*Conn, error) {
+	if host, _, err := network.SplitAddress(address); err != nil || host == "" {
+		return nil, &Error{Kind: ErrNotAllowed, cause: fmt.Errorf("%w: it is not host:port", ErrNotAllowed)}
+	}
+	c.core.health.setAsleep(false)
+	if err := c.WaitDirectory(ctx); err != nil {
+		return nil, err
+	}
+	circuit, err := c.session.Dial(ctx, address, options)
+	if err != nil {
+		err = publicError(err)
+		c.core.health.observe(err)
+		return nil, err
+	}
+	if onCircuit := c.core.cfg.Hooks.OnCircuit; onCircuit != nil {
+		onCircuit(c.userName, circuit)
+	}
+	release, err := c.adopt(circuit)
+	if err != nil {
+		_ = circuit.Close()
+		return nil, err
+	}
+	return &Conn{circuit, &c.core.health, release}, nil
+}
+
+// Established waits until the exit has reached the destination.
+func (c *Conn) Established(ctx context.Context) error {
+	return c.observed(c.circuit.Established(ctx))
+}
+
+// Read implements net.Conn. A circuit that breaks gives an [*Error], never io.EOF.
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.circuit.Read(p)
+	return n, c.observed(err)
+}
+
+func (c *Conn) observed(err error) error {
+	err = publicError(err)
+	c.health.observe(err)
+	return err
+}
+
+// Write implements net.Conn. It blocks while the circuit's bounded queue is full.
+func (c *Conn) Write(p []byte) (int, error) {
+	n, err := c.circuit.Write(p)
+	return n, publicError(err)
+}
+
+// CloseWrite ends the sending half, after all that was written.
+func (c *Conn) CloseWrite() error { return publicError(c.circuit.CloseWrite()) }
+
+// Abort closes the connection at once, and the destination sees a reset.
+func (c *Conn) Abort() {
+	c.release()
+	c.circuit.Abort()
+}
+
+// Close implements net.Conn. What was written is still delivered, in the background.
+func (c *Conn) Close() error {
+	c.release()
+	return publicError(c.circuit.Close())
+}
+
+// LocalAddr implements net.Conn. It tells nothing.
+func (c *Conn) LocalAddr() net.Addr { return c.circuit.LocalAddr() }
+
+// RemoteAddr implements net.Conn.
+func (c *Conn) RemoteAddr() net.Addr { return c.circuit.RemoteAddr() }
+
+// SetDeadline implements net.Conn.
+func (c *Conn) SetDeadline(t time.Time) error { return c.circuit.SetDeadline(t) }
+
+// SetReadDeadline implements net.Conn.
+func (c *Conn) SetReadDeadline(t time.Time) error { return c.circuit.SetReadDeadline(t) }
+
+// SetWriteDeadline implements net.Conn.
+func (c *Conn) SetWriteDeadline(t time.Time) error { return c.circuit.SetWriteDeadline(t) }

@@ -1,0 +1,90 @@
+package lanternpost
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"lanternpost/internal/reason"
+)
+
+// The kinds of [Error]. Test for them with errors.Is.
+var (
+	// ErrOverloaded means that a relay takes no new circuits for now.
+	ErrOverloaded = errors.New("the network is overloaded")
+	// ErrNotAllowed means that exits may not connect to the destination.
+	ErrNotAllowed = errors.New("the destination is not allowed")
+	// ErrUnreachable means that the exit could not resolve or reach the destination.
+	ErrUnreachable = errors.New("the destination is unreachable")
+	// ErrStaleDirectory means that the client could not get the current consensus.
+	ErrStaleDirectory = errors.New("no current consensus")
+	// ErrNoPath means that the consensus has too few usable relays.
+	ErrNoPath = errors.New("no usable path")
+	// ErrPathLost means that the circuit's relays stopped answering.
+	ErrPathLost = errors.New("the path was lost")
+	// ErrReset means that the destination reset the connection.
+	ErrReset = errors.New("the connection was reset")
+	// ErrClosed means that the Client or Conn was closed. It is net.ErrClosed.
+	ErrClosed = net.ErrClosed
+)
+
+// Error is a failure to open or keep a connection. It never holds an address.
+type Error struct {
+	// Kind is one of this package's Err values.
+	Kind error
+	// RetryAfter is the least time to wait before a retry, if a relay named one.
+	RetryAfter time.Duration
+
+	cause error
+}
+
+func (e *Error) Error() string { return "lanternpost: " + e.Unwrap()[0].Error() }
+
+// Unwrap returns the underlying cause, if any, and then the Kind.
+func (e *Error) Unwrap() []error {
+	if e.cause == nil {
+		return []error{e.Kind}
+	}
+	return []error{e.cause, e.Kind}
+}
+
+// Retryable reports whether a later dial could succeed.
+func (e *Error) Retryable() bool {
+	return !errors.Is(e.Kind, ErrNotAllowed) && !errors.Is(e.Kind, ErrClosed)
+}
+
+var errClientClosed = publicError(&reason.Error{Code: reason.Closed})
+
+// publicError gives a circuit's error its Kind. Others, such as io.EOF, pass unchanged.
+func publicError(err error) error {
+	var code reason.Code
+	if err == nil || !errors.As(err, &code) {
+		return err
+	}
+	public := &Error{Kind: kindOf(code), cause: err}
+	if advice, ok := errors.AsType[*reason.Error](err); ok {
+		public.RetryAfter = advice.RetryAfter
+	}
+	return public
+}
+
+func kindOf(code reason.Code) error {
+	switch code {
+	case reason.Overloaded, reason.Draining:
+		return ErrOverloaded
+	case reason.NotAllowed:
+		return ErrNotAllowed
+	case reason.Unreachable:
+		return ErrUnreachable
+	case reason.StaleEpoch:
+		return ErrStaleDirectory
+	case reason.NoPath:
+		return ErrNoPath
+	case reason.Reset:
+		return ErrReset
+	case reason.Closed:
+		return ErrClosed
+	default:
+		return ErrPathLost
+	}
+}

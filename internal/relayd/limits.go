@@ -1,0 +1,76 @@
+package relayd
+
+import (
+	"fmt"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"lanternpost/internal/config"
+)
+
+const (
+	maxDefaultMemory = 4 << 30
+	// spareDescriptors are kept for files, authorities and metrics.
+	spareDescriptors = 64
+	// circuitsPerMbit is twice what an exit holds at the network's planned peak.
+	circuitsPerMbit = 20
+	maxTunnels      = 8192
+	tunnelBytes     = 64 << 10
+)
+
+// machine is what the process may use.
+type machine struct{ memory, descriptors int64 }
+
+// limits are a relay's shares of a machine.
+type limits struct {
+	// memory is the whole budget, of which the relay gets what tunnels do not.
+	memory, relay int64
+	tunnels       int
+}
+
+func thisMachine() (machine, error) {
+	memory, err := memlimit.FromSystem()
+	if container, err := memlimit.FromCgroup(); err == nil {
+		memory = min(memory, container)
+	}
+	return machine{int64(memory), descriptorLimit()}, err
+}
+
+// share sizes a relay.
+func (m machine) share(cfg Config) (limits, error) {
+	l := limits{memory: int64(cfg.Memory)}
+	if l.memory == 0 {
+		l.memory = min(m.memory/2, maxDefaultMemory)
+	}
+	if l.memory > m.memory {
+		return limits{}, fmt.Errorf("memory: %v is over the %v that this machine or container allows",
+			cfg.Memory, config.Size(m.memory))
+	}
+	if m.descriptors < 4*spareDescriptors {
+		return limits{}, fmt.Errorf("only %d files may be open; raise the limit with ulimit -n or LimitNOFILE", m.descriptors)
+	}
+	if cfg.Entry {
+		l.tunnels = int(min(maxTunnels, (m.descriptors-spareDescriptors)/2, l.memory/4/tunnelBytes))
+	}
+	l.relay = l.memory - int64(l.tunnels)*tunnelBytes
+	return l, nil
+}
+
+// warnings are what will hold a relay back without stopping it.
+func (m machine) warnings(cfg Config) []string {
+	if want := spareDescriptors + circuitsPerMbit*int64(cfg.Bandwidth)/1e6; cfg.Exit && m.descriptors < want {
+		return []string{fmt.Sprintf("only %d files may be open, and an exit of %v wants %d; raise the limit with ulimit -n or LimitNOFILE",
+			m.descriptors, cfg.Bandwidth, want)}
+	}
+	return nil
+}
+
+// MemoryBudget is what a process that runs cfg should tell its garbage collector.
+func MemoryBudget(cfg Config) (int64, error) {
+	m, err := thisMachine()
+	if err != nil {
+		return 0, err
+	}
+	l, err := m.share(cfg)
+	return l.memory, err
+}

@@ -1,0 +1,26 @@
+// Package rig is how this module's test networks reach inside a client.
+package rig
+
+import (
+	"net/netip"
+	"time"
+
+	"lanternpost/internal/client"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/udp"
+)
+
+// Hooks are all optional.
+type Hooks struct {
+	// Listen is the client's own UDP address.
+	Listen     netip.AddrPort
+	WrapSocket func(udp.Socket) udp.Socket
+	// NoTunnel keeps the client on UDP, since a tunnel would bypass WrapSocket.
+	NoTunnel bool
+	// Clock stands in for the device's wall clock.
+	Clock func() time.Time
+	// OnTracker is called once, before New returns.
+	OnTracker func(*directory.Tracker)
+	// OnCircuit is told of every circuit, with the name that NewUser was given.
+	OnCircuit func(user string, circuit *client.Conn)
+}

@@ -1,0 +1,184 @@
+// Package socks lets unmodified programs use the network through SOCKS5.
+package socks
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"lanternpost"
+	"lanternpost/internal/accept"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	connectTimeout   = time.Minute
+	// refusalLinger lets a refused program read the reply before a reset could destroy it.
+	refusalLinger = time.Second
+	// copyBytes is large because a circuit tells bulk from chat by the size of writes.
+	copyBytes = 32 << 10
+	// warnEvery spaces out warnings.
+	warnEvery = 10 * time.Second
+)
+
+// Server is a SOCKS5 proxy. Each username gets a path of its own.
+type Server struct {
+	Client *lanternpost.Client
+	// Gateway gives each username its own entry and link too.
+	Gateway bool
+	// MaxConnections bounds the open connections. Any more are refused.
+	MaxConnections int
+	Logger         *slog.Logger
+
+	identities identities
+	open       atomic.Int64
+	warnedAt   atomic.Int64 // Unix seconds
+}
+
+// Serve runs the proxy until ctx ends, and then resets what is still open.
+func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
+	defer s.identities.closeAll()
+	return accept.Serve(ctx, listener, func(conn net.Conn) {
+		if err := s.serve(ctx, conn.(*net.TCPConn)); err != nil && ctx.Err() == nil {
+			s.warn(err)
+		}
+	})
+}
+
+func (s *Server) warn(err error) {
+	last, now := s.warnedAt.Load(), time.Now().Unix()
+	if now-last >= int64(warnEvery/time.Second) && s.warnedAt.CompareAndSwap(last, now) {
+		s.Logger.Warn("a connection failed", "reason", err)
+	}
+}
+
+var errTooMany = errors.New("too many open connections")
+
+// serve returns an error that is fit to log, so never one that names local.
+func (s *Server) serve(ctx context.Context, local *net.TCPConn) error {
+	defer s.open.Add(-1)
+	if s.open.Add(1) > int64(s.MaxConnections) {
+		return errTooMany
+	}
+	_ = local.SetDeadline(time.Now().Add(handshakeTimeout))
+	req, err := handshake(local)
+	if err != nil {
+		linger(local)
+		return errHandshake
+	}
+	_ = local.SetDeadline(time.Time{})
+
+	client, release, err := s.identities.acquire(req.username, time.Now(), s.newIdentity)
+	if err != nil {
+		return refuse(local, err)
+	}
+	defer release()
+	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	circuit, err := client.DialEarly(connecting, req.address)
+	if err != nil {
+		return refuse(local, err)
+	}
+	defer context.AfterFunc(ctx, func() { circuit.Abort() })()
+	return splice(connecting, local, circuit)
+}
+
+func (s *Server) newIdentity(username string) (*lanternpost.Client, error) {
+	if s.Gateway {
+		return s.Client.NewUser(username)
+	}
+	return s.Client.Isolate(), nil
+}
+
+// splice copies both ways. Only a stream that ended cleanly both ways is closed
+// in order: either end sees anything else as a reset.
+func splice(connecting context.Context, local *net.TCPConn, circuit *lanternpost.Conn) error {
+	// Uploading starts before the reply, so that early data rides with the build.
+	uploaded := make(chan error, 1)
+	go func() {
+		readErr, writeErr := pump(circuit, local)
+		if readErr != nil {
+			circuit.Abort()
+		}
+		uploaded <- errors.Join(readErr, writeErr)
+	}()
+	stopUpload := func() {
+		circuit.Abort()
+		_ = local.SetReadDeadline(time.Now())
+		<-uploaded
+	}
+
+	if err := circuit.Established(connecting); err != nil {
+		stopUpload()
+		return refuse(local, err)
+	}
+	_ = local.SetLinger(0)      // from here, even this process's death is a reset
+	_ = reply(local, succeeded) // a failure shows again in the copy
+	if readErr, writeErr := pump(local, circuit); readErr != nil || writeErr != nil {
+		stopUpload()
+		if errors.Is(readErr, lanternpost.ErrClosed) || errors.Is(readErr, lanternpost.ErrReset) {
+			return nil // one of the two programs hung up
+		}
+		return readErr
+	}
+	if <-uploaded != nil {
+		circuit.Abort()
+		return nil
+	}
+	_ = local.SetLinger(-1)
+	return circuit.Close()
+}
+
+type halfCloser interface {
+	io.Writer
+	CloseWrite() error
+}
+
+// pump copies until from ends, and passes the end on.
+func pump(to halfCloser, from io.Reader) (readErr, writeErr error) {
+	buffer := make([]byte, copyBytes)
+	for {
+		n, err := from.Read(buffer)
+		if n > 0 {
+			if _, err := to.Write(buffer[:n]); err != nil {
+				return nil, err
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil, to.CloseWrite()
+		}
+		if err != nil {
+			return err, nil
+		}
+	}
+}
+
+func refuse(local *net.TCPConn, err error) error {
+	_ = reply(local, replyFor(err))
+	linger(local)
+	return err
+}
+
+func linger(local *net.TCPConn) {
+	_ = local.CloseWrite()
+	_ = local.SetReadDeadline(time.Now().Add(refusalLinger))
+	_, _ = io.Copy(io.Discard, local)
+}
+
+func replyFor(err error) replyCode {
+	switch {
+	case errors.Is(err, lanternpost.ErrNotAllowed):
+		return notAllowed
+	case errors.Is(err, lanternpost.ErrUnreachable):
+		return hostUnreachable
+	case errors.Is(err, lanternpost.ErrPathLost), errors.Is(err, lanternpost.ErrNoPath), errors.Is(err, lanternpost.ErrStaleDirectory):
+		return networkUnreachable
+	case errors.Is(err, context.DeadlineExceeded):
+		return timedOut
+	}
+	return generalFailure
+}

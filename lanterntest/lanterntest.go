@@ -1,0 +1,200 @@
+// Package lanterntest runs a whole Lanternpost network inside a test.
+//
+// The authority, the relays and the inbox are the real ones, on loopback sockets.
+// Exits may reach any port of 127.0.0.1, ::1 and localhost, and nothing else.
+// A network takes a few seconds to start, so share one between tests.
+package lanterntest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost"
+	"lanternpost/inbox"
+	"lanternpost/internal/authority"
+	"lanternpost/internal/config"
+)
+
+// Options are all optional.
+type Options struct {
+	// Middles is the number of middle-only relays, beside two entries and two exits.
+	// The default is 6.
+	Middles int
+	// Epoch is the life of a consensus. The default is two seconds.
+	Epoch time.Duration
+	// Logger gets every daemon's log. The default is silent.
+	Logger *slog.Logger
+}
+
+// Network is a running network.
+type Network struct {
+	// Config makes clients of this network.
+	Config lanternpost.Config
+	// NetworkFile holds the same, for the lanternpost command.
+	NetworkFile string
+	// Inbox is a destination for streams, and InboxAddress is its KEY@HOST:PORT.
+	Inbox        *inbox.Inbox
+	InboxAddress string
+
+	dir     string
+	middles []*middle
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	daemons sync.WaitGroup
+	close   func() error
+}
+
+// New starts a network with the default options, and closes it when the test ends.
+func New(t testing.TB) *Network {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	n, err := Start(ctx, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	closeAtEnd(t, n)
+	return n
+}
+
+// NewClient returns a client that keeps its state in memory, and closes when the test ends.
+func (n *Network) NewClient(t testing.TB) *lanternpost.Client {
+	t.Helper()
+	client, err := lanternpost.New(n.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	closeAtEnd(t, client)
+	return client
+}
+
+func closeAtEnd(t testing.TB, closer interface{ Close() error }) {
+	t.Cleanup(func() {
+		if err := closer.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// Start returns once a consensus lists every relay. After that, ctx has no effect.
+func Start(ctx context.Context, options Options) (*Network, error) {
+	dir, err := os.MkdirTemp("", "lanterntest")
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{dir: dir}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	n.close = sync.OnceValue(n.shutDown)
+	options.Middles, options.Epoch = cmp.Or(options.Middles, 6), cmp.Or(options.Epoch, 2*time.Second)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if err := n.start(ctx, options); err != nil {
+		return nil, fmt.Errorf("lanterntest: %w", errors.Join(err, n.Close()))
+	}
+	return n, nil
+}
+
+func (n *Network) start(ctx context.Context, options Options) error {
+	relays := entries + exits + options.Middles
+	if err := n.startAuthority(options, relays); err != nil {
+		return err
+	}
+	for i := range relays {
+		n.startRelay(i, options.Logger)
+	}
+	if err := n.startInbox(ctx, options.Logger); err != nil {
+		return err
+	}
+	watcher, err := lanternpost.New(n.Config)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	defer context.AfterFunc(n.ctx, func() { _ = watcher.Close() })()
+	for status := range watcher.Watch(ctx) {
+		if status.Relays >= relays {
+			return nil
+		}
+	}
+	return errors.Join(errors.New("no consensus listed every relay"), ctx.Err())
+}
+
+func (n *Network) startAuthority(options Options, relays int) error {
+	addresses, err := freeAddresses(2)
+	if err != nil {
+		return err
+	}
+	seat := authority.Seat{Dir: filepath.Join(n.dir, "authority"), Address: addresses[0], PeerAddress: addresses[1], ProbeListen: "127.0.0.1:0"}
+	rules := authority.Rules{
+		Epoch: config.Duration(options.Epoch), Destinations: []string{"127.0.0.1:*", "[::1]:*", "localhost:*"},
+		PrivateNetwork: true, SharedSubnets: true,
+	}
+	probing := authority.Probing{FoundingRelays: relays, ProbeLength: config.Duration(200 * time.Millisecond)}
+	if _, err := authority.Found([]authority.Seat{seat}, rules, probing); err != nil {
+		return err
+	}
+	cfg, err := authority.Load(filepath.Join(seat.Dir, authority.ConfigFile))
+	if err != nil {
+		return err
+	}
+	n.run(func() error { return authority.Run(n.ctx, cfg, authority.Hooks{Logger: options.Logger}) })
+	n.NetworkFile = filepath.Join(seat.Dir, authority.NetworkFile)
+	n.Config, err = lanternpost.LoadConfig(n.NetworkFile)
+	return err
+}
+
+func freeAddresses(count int) ([]string, error) {
+	var addresses []string
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses, nil
+}
+
+func (n *Network) startInbox(ctx context.Context, logger *slog.Logger) (err error) {
+	if n.Inbox, err = inbox.Open(ctx, inbox.Config{Dir: filepath.Join(n.dir, "inbox"), Logger: logger}); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	n.InboxAddress = n.Inbox.Key() + "@" + listener.Addr().String()
+	n.run(func() error { return n.Inbox.Serve(listener) })
+	return nil
+}
+
+// run starts a daemon, whose failure ends the network and is Close's error.
+func (n *Network) run(daemon func() error) {
+	n.daemons.Go(func() {
+		if err := daemon(); err != nil {
+			n.cancel(err)
+		}
+	})
+}
+
+// Close stops everything and removes its files. It may be called again.
+func (n *Network) Close() error { return n.close() }
+
+func (n *Network) shutDown() error {
+	errs := []error{context.Cause(n.ctx)}
+	n.cancel(nil)
+	if n.Inbox != nil {
+		errs = append(errs, n.Inbox.Close())
+	}
+	n.daemons.Wait()
+	return errors.Join(append(errs, os.RemoveAll(n.dir))...)
+}
