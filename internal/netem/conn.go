@@ -14,10 +14,11 @@ import (
 const (
 	segmentBytes = 1448
 	tcpOverhead  = 52
-	// A connection takes turns of streamTurn on a line, and only while less than
-	// streamBacklog is queued, so that it shares the line with datagrams.
+	// A connection takes turns of streamTurn on a line. Like well-paced TCP, it waits
+	// while more than streamBacklog is queued, unless it has only a burst to send.
+	burstBytes = 4 * segmentBytes
 	streamTurn    = 5 * time.Millisecond
-	streamBacklog = bufferTime / 2
+	streamBacklog = 2 * streamTurn
 	cutPoll       = 50 * time.Millisecond
 	windowBytes   = 4 << 20 // written but still on its way
 	lingerLimit   = 30 * time.Second
@@ -31,8 +32,12 @@ func (l *Line) reserve(at time.Duration, size int) (taken int, when time.Duratio
 	if l.cut {
 		return 0, at + cutPoll
 	}
-	if l.idleAt-at > streamBacklog {
-		return 0, l.idleAt - streamBacklog/2
+	limit := streamBacklog
+	if size <= burstBytes {
+		limit = bufferTime / 2
+	}
+	if l.idleAt-at > limit {
+		return 0, l.idleAt - limit/2
 	}
 	taken = min(size, max(segmentBytes, int(streamTurn.Seconds()*l.bytesPerSecond)))
 	segments := (taken + segmentBytes - 1) / segmentBytes
