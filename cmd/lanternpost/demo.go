@@ -1,0 +1,14 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"lanternpost/internal/testnet"
+)
+
+type demoCommand struct{}
+
+func (demoCommand) Run(ctx context.Context) error {
+	return inScratch("", func(dir string) error { return testnet.Demo(ctx, dir, os.Stdout) })
+}

@@ -1,0 +1,65 @@
+package plan
+
+import (
+	"time"
+
+	"lanternpost/internal/message"
+	"lanternpost/internal/scenario"
+	"lanternpost/internal/scenario/generate"
+)
+
+// FrameBytes is what the testnet adds to each message and reply, to say what it is.
+const FrameBytes = 16
+
+// Stream is one stream's schedule. Its messages are numbered from 1.
+type Stream struct {
+	scenario.Stream
+	Messages []Message
+}
+
+// Message is a send, or one part of a send that is too large for one message.
+type Message struct {
+	At                time.Duration
+	Bytes, ReplyBytes int32
+	// Payload is the whole send's size with its reply's, on its last part, and else -1.
+	Payload int64
+	Small   bool
+}
+
+// Traffic returns the streams of one client host.
+func (p *Plan) Traffic(client int) []Stream {
+	s := p.Scenario
+	if p.Crowd != nil {
+		s = generate.Share(s, *p.Crowd, client)
+	}
+	var streams []Stream
+	place := map[int]int{}
+	for i, stream := range s.Streams {
+		if stream.Client == client {
+			place[i] = len(streams)
+			streams = append(streams, Stream{Stream: stream})
+		}
+	}
+	for _, send := range s.Sends {
+		if i, ours := place[send.Stream]; ours {
+			streams[i].Messages = appendParts(streams[i].Messages, send)
+		}
+	}
+	return streams
+}
+
+func appendParts(messages []Message, send scenario.Send) []Message {
+	const most = message.MaxSize - FrameBytes
+	for bytes, reply := send.Bytes, send.ReplyBytes; ; {
+		part := Message{At: send.At, Bytes: int32(min(bytes, most)), Payload: -1, Small: send.Small()}
+		if bytes -= int(part.Bytes); bytes == 0 {
+			part.ReplyBytes = int32(min(reply, most))
+			reply -= int(part.ReplyBytes)
+		}
+		if bytes+reply == 0 {
+			part.Payload = int64(send.Payload())
+			return append(messages, part)
+		}
+		messages = append(messages, part)
+	}
+}

@@ -1,0 +1,74 @@
+package report
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lanternpost/internal/figures"
+	"lanternpost/internal/netem"
+	"lanternpost/internal/scenario"
+	"lanternpost/internal/testnet/plan"
+)
+
+// Epoch is the relays' link use while one epoch overlapped the traffic.
+type Epoch struct {
+	Epoch   int64          `json:"epoch"`
+	Seconds float64        `json:"seconds"`
+	Bands   []figures.Band `json:"bands"`
+}
+
+// Reorder is the memory that relays held for cells that came out of order.
+type Reorder struct {
+	Total    int64 `json:"sum_of_peaks_bytes"`
+	OneRelay int64 `json:"highest_peak_bytes"`
+}
+
+// Machine is one machine's CPU use by the testnet, up to the last send.
+type Machine struct {
+	Index int     `json:"index"`
+	Cores int     `json:"cores"`
+	Busy  float64 `json:"busy"`
+}
+
+func (r *Report) addUse(p *plan.Plan, all *Record, records []*Record) {
+	var relays []figures.Host
+	var wire float64
+	byEpoch := map[int64][]figures.Host{}
+	r.RelayCounts = map[string]float64{}
+	for i, h := range p.Hosts {
+		record := all.Hosts[i]
+		if record == nil {
+			continue
+		}
+		var sending netem.Usage
+		for _, usage := range record.Sending {
+			sending.Add(*usage)
+		}
+		wire += float64(sending.Up.Bytes + record.Draining.Up.Bytes)
+		host := figures.NewHost(h.Name, h.Mbit, sending, p.Length(), record.CPU, record.PeakRSS)
+		if r.Hosts = append(r.Hosts, host); h.Kind != scenario.Relay {
+			continue
+		}
+		relays = append(relays, host)
+		for epoch, usage := range record.Sending {
+			byEpoch[epoch] = append(byEpoch[epoch], figures.NewHost(h.Name, h.Mbit, *usage, all.Periods[epoch], 0, 0))
+		}
+		addCounts(r.RelayCounts, record.Counts)
+		r.Reorder = Reorder{r.Reorder.Total + record.ReorderPeak, max(r.Reorder.OneRelay, record.ReorderPeak)}
+	}
+	r.Relays, r.WirePerPayload = figures.SummariseRelays(relays), figures.Ratio(wire, all.Traffic.Answered)
+	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
+		if length := all.Periods[epoch]; length >= time.Second/2 { // a sliver says nothing
+			r.Epochs = append(r.Epochs, Epoch{epoch, length.Seconds(), figures.SummariseRelays(byEpoch[epoch]).Bands})
+		}
+	}
+	for _, record := range records {
+		cpu := record.CPU
+		for _, h := range record.Hosts {
+			cpu += h.CPU
+		}
+		r.Machines = append(r.Machines, Machine{record.Machine, record.Cores, figures.Ratio(cpu.Seconds(), p.Length().Seconds()*float64(record.Cores))})
+	}
+	slices.SortFunc(r.Machines, func(a, b Machine) int { return a.Index - b.Index })
+}
