@@ -8,7 +8,7 @@ import (
 
 const (
 	// StarterWeight is the most that a relay first gets in a position.
-	StarterWeight = 1000
+	StarterWeight = 5000
 	// leastWeight keeps rounding from stalling growth.
 	leastWeight = 16
 

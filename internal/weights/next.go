@@ -85,8 +85,8 @@ func fullWeights(params Params, members []member) []consensus.Relay {
 		m.Side, m.Slow = o.Side, o.Slow && o.Serves() != consensus.MiddleOnly
 		m.Capped = o.Capped
 		m.FullEnd, m.FullMiddle = uint32(o.End/1000), uint32(o.Middle/1000)
-		if m.FullEnd > 0 && m.FullMiddle < m.FullEnd/20 {
-			m.FullMiddle = 0 // within the measurements' noise, so it would come and go
+		if o.End == o.Usable && m.FullMiddle < m.FullEnd/20 {
+			m.FullMiddle = 0 // a scarce entry's spare part is within the noise, and would come and go
 		}
 		relays[i] = consensus.Relay{
 			ID: m.ID, OnionKey: m.candidate.OnionKey, Addr: plainAddr(m.candidate.Addr),

@@ -10,12 +10,18 @@ import (
 // Whole is all of something, in fixed point.
 const Whole = 1 << 50
 
-const (
-	// Relays under slowRate serve as middles only, slowest first, while their side
-	// keeps slowKeep per mille of the capacity that it would have with them.
-	// Those already slow stay so a little longer.
-	slowRate, slowRateAgain = 5_000_000, 5_500_000
-	slowKeep, slowKeepAgain = 971, 966
+// slowRule keeps relays under a rate out of their side, slowest first, for as long
+// as the side keeps this many relays, and this part of its aim, per mille.
+type slowRule struct {
+	rate, keep uint64
+	relays     int
+}
+
+// The first rule may cost a scarce side 3%. The second costs nothing, for it only
+// chooses which capacity goes to the middle. Both hold on longer than they take.
+var (
+	becomeSlow = [...]slowRule{{5_000_000, 971, 1}, {20_000_000, 1040, 10}}
+	staySlow   = [...]slowRule{{5_000_000, 966, 1}, {20_000_000, 1000, 8}}
 )
 
 // Offer is one relay's capacity, to be divided among positions. Rates are bits a second.
@@ -117,7 +123,7 @@ func aims(offers []Offer, withoutSlow bool) (aim [consensus.Exit + 1]uint64) {
 func markSlow(side []*Offer, aim uint64) {
 	rank := func(o *Offer) uint64 {
 		if o.Slow {
-			return consensus.MulDiv(o.Capacity, slowRate, slowRateAgain)
+			return o.Capacity / 5 * 4
 		}
 		return o.Capacity
 	}
@@ -126,14 +132,17 @@ func markSlow(side []*Offer, aim uint64) {
 	for _, o := range side {
 		left += o.Usable
 	}
+	count := len(side)
 	for _, o := range side {
-		keep := uint64(slowKeep)
+		rules := becomeSlow
 		if o.Slow {
-			keep = slowKeepAgain
+			rules = staySlow
 		}
-		o.Slow = rank(o) < slowRate && left-o.Usable > consensus.MulDiv(aim, keep, 1000)
+		o.Slow = slices.ContainsFunc(rules[:], func(r slowRule) bool {
+			return rank(o) < r.rate && count > r.relays && left-o.Usable > consensus.MulDiv(aim, r.keep, 1000)
+		})
 		if o.Slow {
-			left -= o.Usable
+			left, count = left-o.Usable, count-1
 		}
 	}
 }

@@ -25,6 +25,7 @@ const (
 // the only place where load can reach a weight, and it can only lower it.
 type Service struct {
 	CeilingKbit uint32 // 0 if there is none
+	Warned      bool   // it failed its last round, which may have been chance
 	Strikes     uint8
 	Wait        uint8  // passes until the ceiling rises, or a strike is forgiven
 	Since       uint64 // rounds of probes that began before this epoch are spent
@@ -82,6 +83,11 @@ func judgeService(members []member, faulty int, epoch uint64) {
 }
 
 func (s *Service) fail(weight, served uint32, epoch uint64) {
+	s.Since = epoch
+	if !s.Warned && s.CeilingKbit == 0 {
+		s.Warned = true
+		return
+	}
 	s.Strikes = min(s.Strikes+1, maxStrikes)
 	floor := uint32(1000)
 	for range s.Strikes {
@@ -90,11 +96,10 @@ func (s *Service) fail(weight, served uint32, epoch uint64) {
 	left := max(served*cutTo/1000, floor)
 	s.CeilingKbit = max(uint32(uint64(weight)*uint64(left)/1000), leastWeight)
 	s.Wait = 1<<s.Strikes - 2
-	s.Since = epoch
 }
 
 func (s *Service) pass(capacityKbit uint32, epoch uint64) {
-	if s.Strikes == 0 {
+	if s.Warned = false; s.Strikes == 0 {
 		return
 	}
 	s.Since = epoch
