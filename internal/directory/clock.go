@@ -38,6 +38,17 @@ func correction(readings []reading, faulty int, tolerance time.Duration) time.Du
 	return 0
 }
 
+// undoStepBack keeps network time going when the local clock is set back. A step
+// forward looks like sleep, and makes a fetch due, which then shows the error.
+func (f *follower) undoStepBack() {
+	steady, local := time.Now(), f.cfg.Clock().Round(0)
+	if back := steady.Sub(f.steady) - local.Sub(f.local); !f.steady.IsZero() && back > time.Second {
+		f.offset.Add(int64(back))
+		f.saved = [2]*edition{}
+	}
+	f.steady, f.local = steady, local
+}
+
 // setClock asks every authority for the time.
 func (t *Tracker) setClock(ctx context.Context, patience, tolerance time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -68,6 +79,6 @@ func (t *Tracker) readClock(ctx context.Context, authority consensus.Authority) 
 	if err != nil || len(answer) != 8+ed25519.SignatureSize || !authority.ID.Verify(timePurpose, append(answer[:8:8], nonce...), answer[8:]) {
 		return nil
 	}
-	clock := time.UnixMilli(int64(binary.BigEndian.Uint64(answer)))
+	clock := time.Unix(0, int64(binary.BigEndian.Uint64(answer)))
 	return &reading{clock.Sub(t.Now()), clock.Sub(sent)}
 }

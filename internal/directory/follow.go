@@ -29,6 +29,8 @@ type follower struct {
 	urgent   uint64 // the wanted epoch that retryAt allows for
 	clockSet time.Time
 	saved    [2]*edition
+
+	steady, local time.Time // the monotonic and the local clock, read together
 }
 
 // Run follows the consensus until ctx ends, and then returns nil.
@@ -63,6 +65,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 
 // step does what is due, and returns how long until more is.
 func (f *follower) step(ctx context.Context) time.Duration {
+	f.undoStepBack()
 	f.promote()
 	v := f.view.Load()
 	if newest := v.newest().document(); newest != nil && newest.Epoch != f.epoch {
@@ -117,6 +120,7 @@ func (f *follower) tolerance() time.Duration { return Grace(f.length()) / 4 }
 
 func (f *follower) checkClock(ctx context.Context) {
 	if f.epoch == 0 || time.Since(f.clockSet) > 2*Grace(f.length()) {
+		f.undoStepBack()
 		f.setClock(ctx, f.patience(), f.tolerance())
 		f.clockSet = time.Now()
 	}

@@ -35,7 +35,7 @@ func (t *Tracker) load() error {
 func (f *follower) save() {
 	v := f.view.Load()
 	held := [2]*edition{v.current, v.next}
-	if f.cfg.StateDir == "" || held == f.saved {
+	if f.cfg.StateDir == "" || v.current == nil || held == f.saved {
 		return
 	}
 	f.saved = held

@@ -64,7 +64,7 @@ func (t *Tracker) Routes(mux *http.ServeMux, authority *keys.Identity) {
 		_, _ = parts.WriteTo(w)
 	})
 	mux.HandleFunc("GET /v1/time", func(w http.ResponseWriter, r *http.Request) {
-		clock := binary.BigEndian.AppendUint64(nil, uint64(t.Now().UnixMilli()))
+		clock := binary.BigEndian.AppendUint64(nil, uint64(t.Now().UnixNano()))
 		w.Header().Set("Content-Type", "application/octet-stream")
 		_, _ = w.Write(append(clock, authority.Sign(timePurpose, append(clock[:8:8], r.FormValue("nonce")...))...))
 	})

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -79,7 +78,7 @@ func (t *Tracker) Offer(s Signed) error { return t.add(s, nil, true) }
 func (t *Tracker) add(s Signed, difference []byte, started bool) error {
 	doc := s.Document
 	if doc.Hash() != s.Header.Hash() {
-		return errors.New("the consensus does not match its header")
+		return fmt.Errorf("%w: the header is for another document", consensus.ErrUnsigned)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
