@@ -1,16 +1,78 @@
 package authority
 
 import (
+	"context"
 	"errors"
+	"net/netip"
+	"time"
 
+	"lanternpost/internal/client"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/keys"
+	"lanternpost/internal/probe"
+	"lanternpost/internal/reason"
+	"lanternpost/internal/udp"
+	"lanternpost/internal/weights/survey"
 )
 
-type networkProber struct{ Prober }
-
-func newNetworkProber(Config, *keys.Identity, *directory.Tracker, Hooks) (*networkProber, error) {
-	return nil, errors.New("this build has no network prober")
+// networkProber probes over the network: capacity under the authority's own
+// key, and service as an ordinary client on another socket.
+type networkProber struct {
+	*probe.Prober
+	client *client.Client
 }
 
-func (*networkProber) close() {}
+func newNetworkProber(cfg Config, identity *keys.Identity, tracker *directory.Tracker, hooks Hooks) (*networkProber, error) {
+	address, _ := netip.ParseAddrPort(cfg.ProbeListen) // empty gives the zero address
+	echoes, err := udp.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	if address.IsValid() {
+		address = netip.AddrPortFrom(address.Addr(), 0)
+	}
+	circuits, err := udp.Listen(address)
+	if err != nil {
+		return nil, errors.Join(err, echoes.Close())
+	}
+	if hooks.WrapSocket != nil {
+		echoes, circuits = hooks.WrapSocket(echoes), hooks.WrapSocket(circuits)
+	}
+	return &networkProber{
+		Prober: probe.New(identity, echoes, int64(cfg.Bandwidth)),
+		client: client.New(client.Config{Socket: circuits, Directory: tracker}),
+	}, nil
+}
+
+func (p *networkProber) close() {
+	p.client.Close()
+	p.Close()
+}
+
+func (p *networkProber) TryCircuit(ctx context.Context, attempt survey.ServiceProbe, destination string) (established, legUp bool, err error) {
+	user, err := p.client.NewUser("")
+	if err != nil {
+		return false, false, err
+	}
+	defer user.Close()
+	conn, err := user.DialPath(ctx, attempt.Path, destination)
+	if err != nil {
+		return false, false, err
+	}
+	defer conn.Close()
+	if err := conn.Established(ctx); err != nil {
+		if errors.Is(err, reason.Unreachable) && attempt.Target != attempt.Path.Exit.ID {
+			return false, false, err
+		}
+		return false, false, nil
+	}
+	for attempt.Leg >= 0 && !conn.Legs()[attempt.Leg].Up {
+		if err := conn.Err(); err != nil {
+			return false, false, err
+		}
+		if !pause(ctx, 50*time.Millisecond, nil) {
+			return true, false, nil
+		}
+	}
+	return true, true, nil
+}

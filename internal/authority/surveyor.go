@@ -26,6 +26,8 @@ const (
 	// Service probes are at least serviceGap apart, which bounds their cost on a large network.
 	serviceGap   = 10 * time.Millisecond
 	serviceLimit = 4 * time.Second
+	// After this many failures in a row, it is the destination or this authority that is down.
+	outageFailures = 4
 )
 
 // Prober tests relays. Calls overlap.
@@ -162,6 +164,7 @@ func (s *surveyor) measureAll(ctx context.Context, batch []weights.Candidate) []
 func (s *surveyor) tryCircuits(ctx context.Context) {
 	var trying sync.WaitGroup
 	defer trying.Wait()
+	failures := map[string]int{} // in a row, by destination; used only inside with
 	for {
 		changed := s.tracker.Changed()
 		var (
@@ -179,7 +182,14 @@ func (s *surveyor) tryCircuits(ctx context.Context) {
 				established, legUp, err := s.prober.TryCircuit(attempt, probe, destination)
 				s.logger.Debug("tried a circuit", "relay", probe.Target, "as_middle", probe.Leg >= 0, "established", established, "leg_up", legUp, "error", err)
 				if err == nil && ctx.Err() == nil {
-					s.with(func(plan *survey.Survey) { plan.RecordService(probe, established, legUp) })
+					s.with(func(plan *survey.Survey) {
+						if established {
+							delete(failures, destination)
+						} else if failures[destination]++; failures[destination] > outageFailures {
+							return
+						}
+						plan.RecordService(probe, established, legUp)
+					})
 				}
 			})
 		}
