@@ -18,6 +18,9 @@ type commands struct {
 
 	Authority authorityCommand `cmd:"" help:"Run a directory authority, or found a network."`
 	Sim       simCommand       `cmd:"" help:"Simulate the weights at full scale."`
+	Send      sendCommand      `cmd:"" help:"Send a message or files to an inbox, as an anonymous source."`
+	Replies   repliesCommand   `cmd:"" help:"Fetch the replies to what you sent."`
+	Inbox     inboxCommand     `cmd:"" help:"Run an inbox, and read and answer its messages."`
 	Proxy     proxyCommand     `cmd:"" help:"Serve SOCKS5, so that ordinary programs can use the network."`
 	Relay     relayCommand     `cmd:"" help:"Set up and run a relay."`
 	Status    statusCommand    `cmd:"" help:"Explain why a relay gets the traffic that it does."`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -65,7 +66,7 @@ func (c *connection) carry() (successor *connection, err error) {
 
 	hello := c.greet()
 	helpers.Go(func() {
-		fail(c.read())
+		fail(c.read(c.secure))
 		c.watchdog.Stop()
 	})
 	successor, err = c.write(ctx, hello, &helpers)
@@ -167,9 +168,9 @@ func (c *connection) collect(frames []Frame, draining bool) ([]Frame, int) {
 	return frames, c.written
 }
 
-func (c *connection) read() error {
+func (c *connection) read(from io.Reader) error {
 	for {
-		kind, body, err := ReadFrame(c.secure, func(size int) error {
+		kind, body, err := ReadFrame(from, func(size int) error {
 			c.watchdog.Reset(c.patience(size))
 			return nil
 		})

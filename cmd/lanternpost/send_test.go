@@ -1,0 +1,149 @@
+package main
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternpost/inbox"
+	"lanternpost/lanterntest"
+)
+
+const newsroomChild = "LANTERNPOST_TEST_NEWSROOM"
+
+// The test binary stands in for the command.
+func init() {
+	if os.Getenv(newsroomChild) != "" {
+		main()
+		os.Exit(0)
+	}
+}
+
+// newsroom runs commands in one folder.
+type newsroom struct {
+	*testing.T
+	dir, network string
+}
+
+func (n newsroom) check(err error) {
+	if n.Helper(); err != nil {
+		n.Fatal(err)
+	}
+}
+
+func (n newsroom) command(args ...string) *exec.Cmd {
+	self, err := os.Executable()
+	n.check(err)
+	command := exec.CommandContext(n.Context(), self, args...)
+	command.Dir = n.dir
+	command.Env = append(os.Environ(), newsroomChild+"=1", "LANTERNPOST_NETWORK="+n.network, "LANTERNPOST_INBOX=tips",
+		"HOME="+n.dir, "XDG_CONFIG_HOME="+n.dir)
+	return command
+}
+
+func (n newsroom) start(args ...string) (kill func()) {
+	command := n.command(args...)
+	n.check(command.Start())
+	kill = func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	}
+	n.Cleanup(kill)
+	return kill
+}
+
+// run returns the submatches of want in the command's output. A want that starts
+// with "error" expects a failure.
+func (n newsroom) run(want string, args ...string) []string {
+	n.Helper()
+	output, err := n.command(args...).CombinedOutput()
+	match := regexp.MustCompile("(?s)" + want).FindStringSubmatch(string(output))
+	if match == nil || (err != nil) != strings.HasPrefix(want, "error") || bytes.ContainsAny(output, "\x1b\a\r") {
+		n.Fatalf("%q: %v\n%s\nwant %s", args, err, output, want)
+	}
+	return match
+}
+
+func (n newsroom) freeAddress() string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	n.check(err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func (n newsroom) awaitBytes(least int64) {
+	cfg, err := inbox.LoadConfig(filepath.Join(n.dir, "tips", inbox.ConfigFile))
+	n.check(err)
+	remote, err := inbox.Connect(cfg)
+	n.check(err)
+	defer remote.Close()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(5 * time.Millisecond) {
+		if status, err := remote.Status(n.Context()); err == nil && status.Bytes >= least {
+			return
+		} else if time.Now().After(deadline) {
+			n.Fatalf("the inbox has %d bytes, %v", status.Bytes, err)
+		}
+	}
+}
+
+func TestNewsroom(t *testing.T) {
+	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
+	n.run("error.*holds no inbox", "inbox", "list")
+	n.run("error.*no conversation", "replies")
+	address := n.run(`\S+@\S+`, "inbox", "init", "--address", n.freeAddress(), "--api", n.freeAddress())[0]
+	n.run("error.*is it running", "inbox", "list")
+	killInbox := n.start("inbox", "run")
+	n.awaitBytes(0)
+
+	// The source and the inbox are both killed in mid-file.
+	name, text := "-\x1b[2J $(x), leak.pdf", "first\r\n\x1b]0;owned\a"
+	content := make([]byte, 12<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	n.check(os.WriteFile(filepath.Join(n.dir, name), content, 0o600))
+	send := []string{"send", "--to", address, "--file", "./" + name, text}
+	killSource := n.start(send...)
+	n.awaitBytes(1 << 20)
+	killInbox()
+	killSource()
+	n.start("inbox", "run")
+	n.awaitBytes(1 << 20)
+	n.run(`Saved: your message.*: [1-9]\d*%.*Saved: .*leak.pdf`, send...)
+	n.run("No new replies", "replies")
+
+	stream := n.run(`\n([0-9a-f]{16}) +\S+ \S+ +2 `, "inbox", "list")[1]
+	cursor := n.run(`\| first\n  \| \\x1b\]0;owned\\a\n.*cursor (\d+)\n  file, 12.6 MB: -\\x1b`, "inbox", "read", stream[:6])[1]
+	saved, err := os.ReadFile(n.run(`\S*/`+cursor+`--__2J___x___leak.pdf`, "inbox", "save", cursor)[0])
+	if err != nil || !bytes.Equal(saved, content) {
+		t.Fatalf("saved %d bytes, %v", len(saved), err)
+	}
+	n.run("error.*exists", "inbox", "save", cursor)
+
+	n.run("Reply 1 is saved", "inbox", "reply", stream, "Thanks.\x1b[H")
+	n.run(`Reply 1:\n  \| Thanks.\\x1b\[H`, "replies")
+	n.run("No new replies", "replies")
+	n.run("Thanks", "replies", "--all")
+	n.run("1 of 1", "inbox", "list")
+
+	// The source's file is restored from a backup.
+	path := filepath.Join(n.dir, "conversation.toml")
+	backup, err := os.ReadFile(path)
+	n.check(err)
+	n.run("Saved", "send", "second")
+	n.check(os.WriteFile(path, backup, 0o600))
+	n.run("Saved", "send", "third")
+	n.run("Saved", "send", "third")
+	n.run(`first.*Thanks.*second.*third.*third\n\n$`, "inbox", "read", stream)
+	n.run(` 5 `, "inbox", "list")
+	n.run("error.*another inbox", "send", "--to", strings.Repeat("0", 64)+"@localhost:1", "x")
+
+	n.run("^$", "inbox", "delete", stream)
+	n.run("^$", "inbox", "read", stream)
+	n.run(`holds +0 B`, "inbox", "status")
+}
