@@ -2,7 +2,7 @@
 //
 // The authority, the relays and the inbox are the real ones, on loopback sockets.
 // Exits may reach any port of 127.0.0.1, ::1 and localhost, and nothing else.
-// A network takes a few seconds to start, so share one between tests.
+// A network takes a second or two to start, and tests can share one.
 package lanterntest
 
 import (
@@ -62,7 +62,11 @@ func New(t testing.TB) *Network {
 	if err != nil {
 		t.Fatal(err)
 	}
-	closeAtEnd(t, n)
+	t.Cleanup(func() {
+		if err := n.Close(); err != nil {
+			t.Error(err)
+		}
+	})
 	return n
 }
 
@@ -73,16 +77,8 @@ func (n *Network) NewClient(t testing.TB) *lanternpost.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	closeAtEnd(t, client)
+	t.Cleanup(func() { _ = client.Close() }) // a test may leave messages unacknowledged
 	return client
-}
-
-func closeAtEnd(t testing.TB, closer interface{ Close() error }) {
-	t.Cleanup(func() {
-		if err := closer.Close(); err != nil {
-			t.Error(err)
-		}
-	})
 }
 
 // Start returns once a consensus lists every relay. After that, ctx has no effect.

@@ -20,7 +20,7 @@ type Rule struct {
 	Count string `toml:"count"`
 }
 
-const minMonthly config.Size = 2e6
+const minMonthly config.Size = 1e6
 
 // Check explains what is wrong with the rule.
 func (r Rule) Check() error {

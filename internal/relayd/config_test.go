@@ -69,7 +69,7 @@ func TestCheckNamesEachProblem(t *testing.T) {
 		valid + "state_dir = '.'":               "identity.key is missing",
 		valid + "[quota]\nreset_day = 32":       "quota.reset_day",
 		valid + "[quota]\ncount = 'both'":       "quota.count",
-		valid + "[quota]\nmonthly = '1 MB'":     "quota.monthly",
+		valid + "[quota]\nmonthly = '1 kB'":     "quota.monthly",
 		valid + "[quota]\nmonthly = '1 Gbit/s'": "is not a size",
 	} {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {

@@ -208,7 +208,11 @@ func testStatus(t *testing.T, w world) {
 func testUnreachable(t *testing.T, w world) {
 	silent := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
 	defer silent.Close()
-	w.join(t, func(cfg *relayd.Config) { cfg.Address = silent.LocalAddr().String() }).explains("open its UDP port")
+	v := w.join(t, func(cfg *relayd.Config) { cfg.Address = silent.LocalAddr().String() })
+	v.waitEpochs(4)
+	if v.explains("open its UDP port"); v.line() != nil {
+		t.Error("an unreachable relay is listed")
+	}
 }
 
 func testFamily(t *testing.T, w world) {
@@ -303,7 +307,7 @@ func testDrainAndRestart(t *testing.T, w world) {
 }
 
 func testCapAndQuota(t *testing.T, w world) {
-	const monthly = 2e6
+	const monthly = 1e6
 	v := w.join(t, func(cfg *relayd.Config) { cfg.Bandwidth, cfg.Quota.Count = 1e6, "out" })
 	v.listed()
 	conn := v.dial(func(conn *net.TCPConn) { _, _ = io.Copy(io.Discard, conn) })
