@@ -16,7 +16,7 @@ const (
 	tcpOverhead  = 52
 	// A connection takes turns of streamTurn on a line. Like well-paced TCP, it waits
 	// while more than streamBacklog is queued, unless it has only a burst to send.
-	burstBytes = 4 * segmentBytes
+	burstBytes    = 4 * segmentBytes
 	streamTurn    = 5 * time.Millisecond
 	streamBacklog = 2 * streamTurn
 	cutPoll       = 50 * time.Millisecond

@@ -35,7 +35,7 @@ type Recipe struct {
 	Outage     config.Duration `group:"Faults" help:"In mid-run, pause a quarter of the middles and cut off a tenth of the machines for this long, and kill an authority."`
 
 	Epoch         config.Duration `default:"20s" help:"Length of an epoch."`
-	ProbeInterval config.Duration `help:"Time between an authority's probes of one relay (default: the authority's own)."`
+	ProbeInterval config.Duration `default:"1h" help:"Time between an authority's probes of one relay."`
 	Turnover      config.Duration `help:"Mean time after which each stream moves to a new circuit."`
 	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
 }

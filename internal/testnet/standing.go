@@ -137,8 +137,11 @@ func Up(ctx context.Context, shape Shape, dir string, args []string) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- cmd.Wait() }()
+	ended := make(chan struct{})
+	go func() {
+		_ = cmd.Wait() // its log says why
+		close(ended)
+	}()
 	for {
 		if r, err := readRoster(dir); err == nil && r.PID == cmd.Process.Pid {
 			return nil

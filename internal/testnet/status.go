@@ -125,7 +125,7 @@ func fetchConsensus(ctx context.Context, networkFile string) (*consensus.Documen
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
 	defer cancel()
-	go tracker.Run(ctx)
+	go func() { _ = tracker.Run(ctx) }()
 	doc, _ := tracker.Wait(ctx)
 	return cmp.Or(doc, &consensus.Document{}), nil
 }

@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func seconds(n time.Duration) config.Duration { return config.Duration(n * time.Second) }
+func seconds(n int) config.Duration { return config.Duration(time.Duration(n) * time.Second) }
 
 func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
 

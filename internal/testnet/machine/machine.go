@@ -85,7 +85,7 @@ func Start(cfg Config) (_ *Machine, err error) {
 			return nil, err
 		}
 	}
-	m.working.Go(func() { m.Tracker.Run(m.ctx) })
+	m.working.Go(func() { _ = m.Tracker.Run(m.ctx) })
 	m.working.Go(m.observe)
 	return m, nil
 }

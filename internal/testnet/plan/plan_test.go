@@ -84,7 +84,8 @@ func TestEveryStormBlowsOver(t *testing.T) {
 			for _, f := range p.Faults {
 				if f.Host == host {
 					c = c.After(f)
-					if f.At > p.Length() || h.Kind != scenario.Authority && !(troubles.Touch(f.At, host) && troubles.Touch(f.At, Anyone)) {
+					noticed := troubles.Touch(f.At, host) && troubles.Touch(f.At, Anyone)
+					if f.At > p.Length() || h.Kind != scenario.Authority && !noticed {
 						t.Fatalf("%+v is late or unnoticed", f)
 					}
 				}
