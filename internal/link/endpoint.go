@@ -156,8 +156,8 @@ func (e *Endpoint) Lock() {
 // Unlock runs the timers, sends what may be sent, and releases the Endpoint.
 func (e *Endpoint) Unlock() {
 	e.Timers.Fire(e.now)
-	e.access.update(e.now, &e.scheduler)
 	wake := e.Transmit()
+	e.access.update(e.now, &e.scheduler)
 	e.flush()
 	if wake = min(wake, e.Timers.Next()); wake < e.deadline || e.deadline <= e.now {
 		e.deadline = wake
