@@ -29,7 +29,8 @@ func (a allocator) document(candidates []weights.Candidate, capacity func(*relay
 	for i, c := range candidates {
 		r := w.relays[indexOf(c.ID)]
 		rate := uint64(min(capacity(r), consensus.MaxWeight*1000))
-		offers[i] = weights.Offer{Capacity: rate, Usable: rate, WillEnter: c.WillEnter, WillExit: c.WillExit, Side: a.sides[r.index], Slow: a.slow[r.index]}
+		offers[i] = weights.Offer{Capacity: rate, Usable: rate, WillEnter: c.WillEnter, WillExit: c.WillExit, Side: a.sides[r.index]}
+		offers[i].Slow, offers[i].Established = a.slow[r.index]
 		if w.subnetRule {
 			offers[i].Subnet = consensus.SubnetOf(c.Addr.Addr())
 		}

@@ -54,6 +54,12 @@ func (r *Record) measure(reports []Report, faulty int, claimKbit uint32) {
 	r.Claimed = near(r.CapacityKbit, claimKbit, 10)
 }
 
+// withHeadroom holds back part of the slowest links, which one busy circuit can
+// fill: 40% at 1 Mbit/s or less, 10% at 2 and 1% at 6.
+func withHeadroom(capacityKbit uint32) uint32 {
+	return capacityKbit - min(capacityKbit/5*2, 400_000/max(capacityKbit, 1))
+}
+
 // near reports whether value is within percent of reference.
 func near(value, reference uint32, percent uint64) bool {
 	return uint64(max(value, reference)-min(value, reference))*100 <= uint64(reference)*percent

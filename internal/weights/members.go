@@ -108,7 +108,7 @@ func followClients(params Params, parent *consensus.Document, members []member) 
 func (m *member) offer(params Params) Offer {
 	o := Offer{
 		Capacity: uint64(m.CapacityKbit) * 1000, Usable: uint64(m.usableKbit()) * 1000,
-		WillEnter: m.candidate.WillEnter, WillExit: m.candidate.WillExit,
+		WillEnter: m.candidate.WillEnter, WillExit: m.candidate.WillExit, Established: m.ListedEpoch > 0,
 		Family: m.Family, EntryShare: m.EntryShare, Side: m.Side, Slow: m.Slow,
 	}
 	if params.SubnetRule {

@@ -18,10 +18,12 @@ type slowRule struct {
 }
 
 // The first rule may cost a scarce side 3%. The second costs nothing, for it only
-// chooses which capacity goes to the middle. Both hold on longer than they take.
+// chooses which capacity goes to the middle. A relay's weight dips when it
+// changes over, so the rules favour what it has been doing.
 var (
-	becomeSlow = [...]slowRule{{5_000_000, 971, 1}, {20_000_000, 1040, 10}}
-	staySlow   = [...]slowRule{{5_000_000, 966, 1}, {20_000_000, 1000, 8}}
+	startSlow  = [...]slowRule{{5_000_000, 971, 1}, {20_000_000, 1050, 10}}
+	becomeSlow = [...]slowRule{{4_500_000, 976, 1}, {16_000_000, 1200, 10}}
+	staySlow   = [...]slowRule{{5_000_000, 966, 1}, {20_000_000, 980, 8}}
 )
 
 // Offer is one relay's capacity, to be divided among positions. Rates are bits a second.
@@ -29,6 +31,7 @@ type Offer struct {
 	Capacity            uint64 // as measured
 	Usable              uint64 // the part that is to be loaded
 	WillEnter, WillExit bool
+	Established         bool // it has been allocated before
 	Family, Subnet      uint32
 	EntryShare          uint64 // of all clients, in parts of Whole; all zero in a new network
 
@@ -134,9 +137,11 @@ func markSlow(side []*Offer, aim uint64) {
 	}
 	count := len(side)
 	for _, o := range side {
-		rules := becomeSlow
+		rules := startSlow
 		if o.Slow {
 			rules = staySlow
+		} else if o.Established {
+			rules = becomeSlow
 		}
 		o.Slow = slices.ContainsFunc(rules[:], func(r slowRule) bool {
 			return rank(o) < r.rate && count > r.relays && left-o.Usable > consensus.MulDiv(aim, r.keep, 1000)

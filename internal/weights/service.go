@@ -118,8 +118,9 @@ func (s *Service) pass(capacityKbit uint32, epoch uint64) {
 
 // usableKbit is the capacity that weights are made from.
 func (r *Record) usableKbit() uint32 {
+	usable := withHeadroom(r.CapacityKbit)
 	if r.Service.CeilingKbit == 0 {
-		return r.CapacityKbit
+		return usable
 	}
-	return min(r.CapacityKbit, r.Service.CeilingKbit)
+	return min(usable, r.Service.CeilingKbit)
 }
