@@ -54,11 +54,12 @@ func (a *authority) takeStep(ctx context.Context, state agreed) {
 	if parent := state.Latest(); parent != nil {
 		round = min(max(round, directory.Lead(parent.Length)/2), time.Minute)
 	}
-	if !state.Signing() && !a.waitToVote(ctx, state) {
+	if state.Signing() {
+		a.log.Attend(ctx)
+	} else if !a.waitToVote(ctx, state) {
 		return
 	}
 	for warned := time.Now(); ctx.Err() == nil; {
-		a.log.Wake()
 		if !state.IsMember(a.identity.ID()) { // it follows the log until the members take it in
 			pause(ctx, round, nil)
 			continue
@@ -88,8 +89,13 @@ func later(a, b time.Time) time.Time {
 
 func (a *authority) waitToVote(ctx context.Context, state agreed) bool {
 	if parent := state.Latest(); parent != nil {
-		return pause(ctx, time.Until(state.earliestStart().Add(-directory.Lead(parent.Length))), nil)
+		voteAt := state.earliestStart().Add(-directory.Lead(parent.Length))
+		if pause(ctx, time.Until(voteAt)-a.charter.timeout(), nil) { // which leaves time to connect
+			a.log.Attend(ctx)
+		}
+		return pause(ctx, time.Until(voteAt), nil)
 	}
+	a.log.Attend(ctx)
 	for logged := time.Now(); ; {
 		_, probed := a.surveyor.probed.watch()
 		reports := a.surveyor.reports()
@@ -101,7 +107,6 @@ func (a *authority) waitToVote(ctx context.Context, state agreed) bool {
 			logged = time.Now()
 			a.logger.Info("measuring the founding relays", "reachable", len(reports), "measured", measured, "wanted", a.quota())
 		}
-		a.log.Wake()
 		if !pause(ctx, time.Second, probed) {
 			return false
 		}

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/config"
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/testkit"
@@ -74,6 +76,26 @@ func TestEpochsGoOnWithOneAuthority(t *testing.T) {
 			n.needed(n.members[0], n.members[1])
 		})
 	}
+}
+
+func TestEngineRestsBetweenVotes(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.charter.Epoch = config.Duration(6 * time.Second)
+	for _, m := range n.members {
+		check(t, n.charter.Save(m.seat.Dir))
+	}
+	n.start(n.members...)
+	n.found()
+	testkit.Eventually(t, "the engine to rest", func() bool {
+		conn, err := net.Dial("tcp", n.members[0].seat.PeerAddress)
+		return err != nil || conn.Close() != nil
+	})
+	n.members[1].stop()
+	n.members[2].stop()
+	check(t, os.RemoveAll(n.members[2].stateDir()))
+	n.start(n.members[2])
+	agreed := n.members[0].epoch()
+	n.until("the next vote", func(doc *consensus.Document) bool { return doc.Epoch > agreed })
 }
 
 func TestFoundingWithTwoOfSevenDown(t *testing.T) {

@@ -151,8 +151,9 @@ func (l *Log) ask(ctx context.Context, peer Peer) (status, error) {
 }
 
 // catchUp takes the newest checkpoint that f+1 members vouch for, or else the
-// next block, whose commit this member can check by itself.
-func (l *Log) catchUp(ctx context.Context, seen survey) error {
+// next block, whose commit this member can check by itself. It calls stop, to stop
+// the reactor, only once it has one.
+func (l *Log) catchUp(ctx context.Context, seen survey, stop func()) error {
 	var usable []mark
 	for held, holders := range seen.holders {
 		if held.Height == l.Height()+1 || held.Height > l.Height() && len(holders) > l.faults() {
@@ -165,11 +166,16 @@ func (l *Log) catchUp(ctx context.Context, seen survey) error {
 		holders := seen.holders[held]
 		for _, i := range mathrand.Perm(len(holders)) {
 			var got *checkpoint
-			if got, err = l.download(ctx, holders[i], held); err == nil && len(holders) <= l.faults() {
-				got, err = l.checkpointAfter(got.block, got.commit)
-			}
-			if err != nil {
+			if got, err = l.download(ctx, holders[i], held); err != nil {
 				continue
+			}
+			if stop(); held.Height <= l.Height() {
+				return nil
+			}
+			if len(holders) <= l.faults() {
+				if got, err = l.checkpointAfter(got.block, got.commit); err != nil {
+					continue
+				}
 			}
 			if err := l.save(got); err != nil {
 				return err

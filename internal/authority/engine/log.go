@@ -28,9 +28,6 @@ const (
 	MaxEntryBytes = 48 << 20
 	// keptBlocks is how many blocks and checkpoints stay in memory.
 	keptBlocks = 4
-	// idleAfter is how long the reactor outlives the last call to Wake. It polls
-	// thousands of times a second, so between hourly epochs it is stopped.
-	idleAfter = 2 * time.Minute
 )
 
 // State is an immutable value that entries advance.
@@ -75,7 +72,7 @@ type Log struct {
 	cfg       Config
 	available chan struct{} // tells the reactor that there is a proposal
 	woken     chan struct{}
-	wokenAt   atomic.Pointer[time.Time]
+	attending atomic.Int32
 	checked   chan struct{}
 	caughtUp  chan struct{}
 	kept      atomic.Pointer[[]*checkpoint] // oldest first
@@ -97,7 +94,6 @@ func Open(cfg Config) (*Log, error) {
 		checked: make(chan struct{}), caughtUp: make(chan struct{}),
 	}
 	l.kept.Store(new([]*checkpoint))
-	l.Wake()
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -133,12 +129,19 @@ func (l *Log) Height() int64 {
 	return 0
 }
 
-// Wake says that an entry is coming, so this member should be there to decide on it.
-func (l *Log) Wake() {
-	now := time.Now()
-	if last := l.wokenAt.Swap(&now); last != nil && now.Sub(*last) > idleAfter {
+// Attend runs the reactor until ctx ends, and a little longer for members that lag.
+// The reactor polls 10,000 times a second, so it is stopped while no entry is expected.
+func (l *Log) Attend(ctx context.Context) {
+	if l.attending.Add(1) == 1 {
 		signal(l.woken)
 	}
+	context.AfterFunc(ctx, func() {
+		time.AfterFunc(2*l.cfg.Timeout, func() {
+			if l.attending.Add(-1) == 0 {
+				signal(l.woken)
+			}
+		})
+	})
 }
 
 // Propose offers entry as the next one, in place of this member's last offer.
@@ -182,18 +185,20 @@ func (l *Log) current() State {
 // Run takes part in agreement until ctx ends.
 func (l *Log) Run(ctx context.Context) error {
 	var running *node
-	defer func() { running.stop() }()
+	stop := func() {
+		running.stop()
+		running = nil
+	}
+	defer stop()
 	markChecked := sync.OnceFunc(func() { close(l.checked) })
 	joined := false
-	started, warned, lastHeight := time.Now(), time.Now(), int64(-1)
+	waiting, warned, lastHeight := time.Now(), time.Now(), int64(-1)
 	for {
 		seen := l.survey(ctx, !joined)
 		behind := seen.height > l.Height()
 		// A running reactor closes a small gap by itself, so it gets one survey's time.
 		if behind && (running == nil || l.Height() == lastHeight) {
-			running.stop()
-			running = nil
-			if err := l.catchUp(ctx, seen); err == nil {
+			if err := l.catchUp(ctx, seen, stop); err == nil {
 				l.cfg.Logger.Info("caught up from another authority", "height", l.Height())
 				behind = seen.height > l.Height()
 			} else if ctx.Err() == nil && time.Since(warned) > 10*time.Second {
@@ -208,30 +213,35 @@ func (l *Log) Run(ctx context.Context) error {
 			markChecked()
 		}
 
-		wanted := time.Since(*l.wokenAt.Load()) <= idleAfter
-		if running == nil && wanted && seen.quorate && !behind {
+		wanted := l.attending.Load() > 0 || !joined
+		// A liar may be alone in holding the next block, so that one is no reason to stay out.
+		if running == nil && wanted && seen.quorate && seen.height <= l.Height()+1 {
 			var err error
 			if running, err = l.startNode(); err != nil {
 				return err
 			}
 			if !joined {
 				joined = true
+				markChecked()
 				close(l.caughtUp)
 			}
-		} else if !wanted {
-			running.stop()
-			running = nil
+		} else if !wanted || seen.height > l.Height()+keptBlocks {
+			stop()
+		}
+		if running != nil || !wanted {
+			waiting = time.Now()
 		}
 
 		pause := max(time.Second, 2*l.cfg.Timeout)
 		if !wanted {
 			pause = time.Minute
 		} else if running == nil {
-			pause = min(time.Second, 50*time.Millisecond+time.Since(started)/16)
+			pause = min(time.Second, 50*time.Millisecond+time.Since(waiting)/16)
 		}
 		select {
 		case <-time.After(pause):
 		case <-l.woken:
+			waiting = time.Now()
 		case <-running.failed():
 			return errors.New("the agreement engine stopped; the log's last error says why")
 		case <-ctx.Done():

@@ -46,6 +46,7 @@ func commit(t testing.TB, dir string, entries ...string) *Log {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
+	l.Attend(ctx)
 	running.Go(func() {
 		if err := l.Run(ctx); err != nil {
 			t.Error(err)
