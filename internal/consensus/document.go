@@ -195,7 +195,7 @@ func hostMatches(pattern, host string) bool {
 	}
 	addr, err := netip.ParseAddr(host)
 	if err != nil {
-		return strings.EqualFold(strings.TrimSuffix(pattern, "."), strings.TrimSuffix(host, "."))
+		return !strings.Contains(host, "/") && strings.EqualFold(strings.TrimSuffix(pattern, "."), strings.TrimSuffix(host, "."))
 	}
 	if prefix, err := netip.ParsePrefix(pattern); err == nil {
 		return prefix.Contains(addr.Unmap())

@@ -74,19 +74,20 @@ func SeatOf(doc *consensus.Document, r *consensus.Relay) consensus.Seat {
 // Choose is Draw without the copying.
 func Choose(doc *consensus.Document, entry consensus.Seat, rng *rand.Rand, avoid ...keys.ID) (Choice, error) {
 	// In a very small network an exit can rule out every middle. Try the others then.
-	for {
-		d := newDrawing(doc, rng, avoid)
+	for badExits := avoid; ; {
+		d := newDrawing(doc, rng, badExits)
 		d.take(&entry)
 		exit := d.from(&d.pools.Exits)
 		if exit == nil {
 			return Choice{}, ErrNoRelay
 		}
 		d.take(exit)
+		d.avoid = avoid
 		choice := Choice{Exit: exit.Index}
 		if d.legs(&choice); choice.Legs > 0 {
 			return choice, nil
 		}
-		avoid = append(slices.Clip(avoid), doc.Relays[exit.Index].ID)
+		badExits = append(slices.Clip(badExits), doc.Relays[exit.Index].ID)
 	}
 }
 

@@ -25,7 +25,7 @@ func (w *world) addAttackers() {
 				r := w.add(l, enters, !enters)
 				r.attacker = index
 				switch {
-				case a.Kind == spec.Boast || a.Kind == spec.Rent:
+				case a.Kind == spec.Boast || a.Kind == spec.Rent || a.Kind == spec.Authorities:
 					r.Bandwidth = int64(l.capacity * a.Factor)
 				case a.Disguise:
 					r.Bandwidth = int64(l.capacity * (1 - 0.3*w.rng.Float64()))

@@ -16,11 +16,17 @@ var shareCaps = []shareCap{
 	{func(_ int, o *Offer) uint32 { return o.Subnet }, 250, 60},
 }
 
+const capRounds = 8
+
 // Cap lowers allocated offers to the share caps. What it takes stays unused.
 func Cap(offers []Offer) {
 	for _, position := range []consensus.Side{consensus.Entry, consensus.MiddleOnly, consensus.Exit} {
-		for _, c := range shareCaps {
-			c.apply(offers, position)
+		// One cap's cut lowers the total, and with it the others' limits.
+		for round, cut := 0, true; cut && round < capRounds; round++ {
+			cut = false
+			for _, c := range shareCaps {
+				cut = c.apply(offers, position) || cut
+			}
 		}
 	}
 }
@@ -36,7 +42,7 @@ func (o *Offer) in(position consensus.Side) *uint64 {
 	}
 }
 
-func (c shareCap) apply(offers []Offer, position consensus.Side) {
+func (c shareCap) apply(offers []Offer, position consensus.Side) (cut bool) {
 	groups := map[uint32]uint64{}
 	var total, loners uint64
 	for i := range offers {
@@ -70,7 +76,8 @@ func (c shareCap) apply(offers []Offer, position consensus.Side) {
 		amount, held := offers[i].in(position), groups[c.group(i, &offers[i])]
 		if amount != nil && held > limit {
 			*amount = consensus.MulDiv(*amount, limit, held)
-			offers[i].Capped = true
+			offers[i].Capped, cut = true, true
 		}
 	}
+	return cut
 }

@@ -54,10 +54,10 @@ func (r *Record) measure(reports []Report, faulty int, claimKbit uint32) {
 	r.Claimed = near(r.CapacityKbit, claimKbit, 10)
 }
 
-// withHeadroom holds back part of the slowest links, which one busy circuit can
-// fill: 40% at 1 Mbit/s or less, 10% at 2 and 1% at 6.
+// withHeadroom holds back 4% of a link, but from 200 to 600 kbit/s. It matters only
+// on slow links, which a few busy circuits can fill.
 func withHeadroom(capacityKbit uint32) uint32 {
-	return capacityKbit - min(capacityKbit/5*2, 400_000/max(capacityKbit, 1))
+	return capacityKbit - min(max(capacityKbit/25, 200), 600, capacityKbit/3)
 }
 
 // near reports whether value is within percent of reference.

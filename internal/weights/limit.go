@@ -9,8 +9,10 @@ import (
 const (
 	// StarterWeight is the most that a relay first gets in a position.
 	StarterWeight = 5000
-	// leastWeight keeps rounding from stalling growth.
-	leastWeight = 16
+	// No weight is between 0 and leastWeight, where rounding would stall its
+	// growth. A full weight is large enough to let a newcomer in beside it.
+	leastWeight     = 24
+	leastFullWeight = 100
 
 	// keepPercent is how much of a position's weight must remain for the shares
 	// of the unchanged relays to stay within the growth limit, with room to round.
@@ -31,7 +33,7 @@ func approach(full, old, last uint32) uint32 {
 	case near(old, full, weightSlack):
 		return old
 	default:
-		return min(full, grown(max(old, leastWeight)))
+		return min(full, grown(old))
 	}
 }
 
@@ -106,7 +108,7 @@ func clamp(steps []consensus.Step) bool {
 			if !s.Stays() {
 				continue
 			}
-			if limit := g.Limit(*s); limit == 0 {
+			if limit := g.Limit(*s); limit < min(s.New, leastWeight) {
 				return false
 			} else if s.New > limit {
 				s.New, settled = limit, false
@@ -121,19 +123,32 @@ func clamp(steps []consensus.Step) bool {
 
 // limitArrivals makes newcomers and returners share one capped total.
 func limitArrivals(steps []consensus.Step) {
-	shrink := func(limit func(g consensus.Growth, tier uint8) (allowed, asked uint64)) {
-		g := consensus.GrowthOf(steps)
-		for i := range steps {
-			s := &steps[i]
-			if allowed, asked := limit(g, s.NewTier); s.Old == 0 && asked > allowed {
-				s.New = uint32(consensus.MulDiv(uint64(s.New), allowed, asked))
-			}
+	g := consensus.GrowthOf(steps)
+	for tier, staying := range g.New {
+		shrink(steps, consensus.ArrivalLimit(staying), func(s consensus.Step) bool { return s.Old == 0 && int(s.NewTier) == tier })
+	}
+	shrink(steps, consensus.ArrivalLimit(g.New.Sum()), func(s consensus.Step) bool { return s.Old == 0 })
+}
+
+// shrink scales weights down to a total. If there are too many, some wait.
+func shrink(steps []consensus.Step, allowed uint64, among func(consensus.Step) bool) {
+	var asked uint64
+	for _, s := range steps {
+		if among(s) {
+			asked += uint64(s.New)
 		}
 	}
-	shrink(func(g consensus.Growth, tier uint8) (uint64, uint64) {
-		return consensus.ArrivalLimit(g.New[tier]), g.Arrivals[tier]
-	})
-	shrink(func(g consensus.Growth, _ uint8) (uint64, uint64) {
-		return consensus.ArrivalLimit(g.New.Sum()), g.Arrivals.Sum()
-	})
+	if asked <= allowed {
+		return
+	}
+	left := allowed
+	for i, s := range steps {
+		if among(s) && s.New > 0 {
+			weight := max(consensus.MulDiv(uint64(s.New), allowed, asked), leastWeight)
+			if weight > left {
+				weight = 0
+			}
+			steps[i].New, left = uint32(weight), left-weight
+		}
+	}
 }

@@ -84,7 +84,7 @@ func fullWeights(params Params, members []member) []consensus.Relay {
 		m, o := &members[i], &offers[i]
 		m.Side, m.Slow = o.Side, o.Slow && o.Serves() != consensus.MiddleOnly
 		m.Capped = o.Capped
-		m.FullEnd, m.FullMiddle = uint32(o.End/1000), uint32(o.Middle/1000)
+		m.FullEnd, m.FullMiddle = fullWeight(o.End), fullWeight(o.Middle)
 		if o.End == o.Usable && m.FullMiddle < m.FullEnd/20 {
 			m.FullMiddle = 0 // a scarce entry's spare part is within the noise, and would come and go
 		}
@@ -98,6 +98,13 @@ func fullWeights(params Params, members []member) []consensus.Relay {
 		}
 	}
 	return relays
+}
+
+func fullWeight(bitsPerSecond uint64) uint32 {
+	if kbit := Kbit(int64(bitsPerSecond)); kbit >= leastFullWeight {
+		return kbit
+	}
+	return 0
 }
 
 // grow takes relays at their full weights, and leaves them as near to those as

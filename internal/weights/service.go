@@ -94,7 +94,7 @@ func (s *Service) fail(weight, served uint32, epoch uint64) {
 		floor = floor * firstCutFloor / 1000
 	}
 	left := max(served*cutTo/1000, floor)
-	s.CeilingKbit = max(uint32(uint64(weight)*uint64(left)/1000), leastWeight)
+	s.CeilingKbit = max(uint32(uint64(weight)*uint64(left)/1000), 2*leastFullWeight)
 	s.Wait = 1<<s.Strikes - 2
 }
 

@@ -135,7 +135,7 @@ func (e *Event) complete(c *checker, where string, s *Spec) {
 	}
 }
 
-var defaultFactors = map[string]float64{Boast: 100, ProbeOnly: 0.1, Rent: 10, Stall: 1, Overload: 2}
+var defaultFactors = map[string]float64{Boast: 100, Authorities: 100, ProbeOnly: 0.1, Rent: 10, Stall: 1, Overload: 2}
 
 func (a *Attacker) complete(c *checker, where string, epochs int) {
 	c.oneOf(where+"kind", &a.Kind, Boast, ProbeOnly, SharedLink, Rent, Stall, Overload, Authorities)
