@@ -136,8 +136,12 @@ func (s *session) readHello() (message.Hello, error) {
 
 // read runs until the connection fails, or until it has a Code to refuse with.
 func (s *session) read() error {
-	hello, err := s.readHello()
-	if err != nil {
+	// The handshake needs a deep stack, which an idle connection should not keep.
+	var hello message.Hello
+	var err error
+	var greeting sync.WaitGroup
+	greeting.Go(func() { hello, err = s.readHello() })
+	if greeting.Wait(); err != nil {
 		return err
 	}
 	s.stream = hello.ID()

@@ -35,6 +35,11 @@ func Open(files vfs.FS, dir string, logger *slog.Logger) (kv.DB, error) {
 		L0StopWritesThreshold:       64,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// With each table in files of its own, the log, which is written in order, moves
+	// down the levels without being rewritten.
+	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
+	}
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("opening the store in %s (is another inbox using it?): %w", dir, err)
@@ -43,12 +48,12 @@ func Open(files vfs.FS, dir string, logger *slog.Logger) (kv.DB, error) {
 }
 
 func (d *database) Update(_ context.Context, _ [][]byte, change func(kv.Tx) error) error {
-	batch := d.db.NewIndexedBatch()
-	defer batch.Close()
-	if err := change(transaction{reader{batch}, batch}); err != nil || batch.Empty() {
+	tx := &transaction{db: d.db, batch: d.db.NewBatch()}
+	defer func() { tx.batch.Close() }()
+	if err := change(tx); err != nil || tx.batch.Empty() {
 		return err
 	}
-	return batch.Commit(pebble.Sync)
+	return tx.batch.Commit(pebble.Sync)
 }
 
 // Listen has nothing to pass on: one process owns the folder.
@@ -96,21 +101,6 @@ func (r reader) Scan(_ context.Context, from, to []byte, limit int) ([]kv.Pair, 
 		size += len(value)
 	}
 	return pairs, iterator.Close()
-}
-
-// transaction drops the errors of a batch's writes, which are always nil for a
-// batch that it has built itself.
-type transaction struct {
-	reader
-	batch *pebble.Batch
-}
-
-func (t transaction) Put(key, value []byte) { _ = t.batch.Set(key, value, nil) }
-func (t transaction) Delete(key []byte)     { _ = t.batch.Delete(key, nil) }
-func (transaction) Announce(string)         {}
-
-func (t transaction) DeleteRange(_ context.Context, from, to []byte) error {
-	return t.batch.DeleteRange(from, to, nil)
 }
 
 type pebbleLogger struct{ *slog.Logger }

@@ -1,5 +1,6 @@
 // Package kv is what the inbox asks of a database: an ordered map with durable
-// transactions.
+// transactions. A key's first byte, from 1 to 254, names its table, and no range
+// holds keys of two tables.
 package kv
 
 import (
