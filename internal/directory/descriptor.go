@@ -112,7 +112,7 @@ func ParseDescriptor(signed []byte) (Descriptor, error) {
 		return d, errors.New("the descriptor has no bandwidth")
 	case !dialable(d.Addr):
 		return d, fmt.Errorf("others cannot reach a relay at %v", d.Addr)
-	case d.Addr6 != netip.AddrPort{} && !(dialable(d.Addr6) && d.Addr6.Addr().Is6()):
+	case d.Addr6 != netip.AddrPort{} && (!dialable(d.Addr6) || !d.Addr6.Addr().Is6()):
 		return d, fmt.Errorf("%v is not an IPv6 address that others can reach", d.Addr6)
 	}
 	return d, nil

@@ -159,13 +159,13 @@ func TestClockThatJumps(t *testing.T) {
 }
 
 func TestSleepAcrossEpochs(t *testing.T) {
-	for _, epochs := range []time.Duration{3, 3 * keptDifferences} {
+	for _, epochs := range []int{3, 3 * keptDifferences} {
 		inWorld(t, func(t *testing.T, w *world) {
 			relay := w.ready(w.follow("", 0, nil))
 			client := w.ready(w.follow("", 0, relay.ServeMirror))
 			whole := client.fetched.Load()
 			client.asleep.Store(true)
-			time.Sleep(epochs*epoch + epoch/3)
+			time.Sleep(time.Duration(epochs)*epoch + epoch/3)
 			if !client.Stale() || client.LastError() == nil {
 				t.Error("the client should say that it is stale, and why")
 			}

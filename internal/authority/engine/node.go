@@ -171,10 +171,11 @@ func (n *node) connect(ctx context.Context, cfg Config, peer Peer) error {
 		return err
 	}
 	defer listener.Close()
-	ended := make(chan error, 2)
+	ended := make(chan struct{}, 2)
 	pipe := func(to, from net.Conn) {
-		_, err := io.Copy(to, from)
-		ended <- errors.Join(err, to.Close(), from.Close())
+		_, _ = io.Copy(to, from)
+		_, _ = to.Close(), from.Close()
+		ended <- struct{}{}
 	}
 	go func() {
 		if local, err := listener.Accept(); err == nil {
