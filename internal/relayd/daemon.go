@@ -40,7 +40,6 @@ type daemon struct {
 // loop keeps the relay in step with the consensus, the quota and the
 // configuration. Idle, it wakes twice a minute and once an epoch.
 func (d *daemon) loop(ctx context.Context) error {
-	defer d.stopService()
 	for stopRequested := ctx.Done(); ; {
 		changed := d.tracker.Changed()
 		if err := d.step(ctx.Err() != nil); err != nil {

@@ -127,9 +127,9 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	// These outlive ctx, since a draining relay still needs the consensus.
 	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
-	workers.Go(func() { d.tracker.Run(background) })
+	workers.Go(func() { _ = d.tracker.Run(background) })
 	workers.Go(func() { d.publisher.run(background) })
-	err = d.loop(ctx)
+	err = errors.Join(d.loop(ctx), d.stopService())
 	cancel()
 	workers.Wait()
 	d.account()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -98,18 +99,19 @@ func (s *Server) newIdentity(username string) (*lanternpost.Client, error) {
 // in order: either end sees anything else as a reset.
 func splice(connecting context.Context, local *net.TCPConn, circuit *lanternpost.Conn) error {
 	// Uploading starts before the reply, so that early data rides with the build.
-	uploaded := make(chan error, 1)
-	go func() {
+	var upload sync.WaitGroup
+	var uploadErr error
+	upload.Go(func() {
 		readErr, writeErr := pump(circuit, local)
 		if readErr != nil {
 			circuit.Abort()
 		}
-		uploaded <- errors.Join(readErr, writeErr)
-	}()
+		uploadErr = errors.Join(readErr, writeErr)
+	})
 	stopUpload := func() {
 		circuit.Abort()
 		_ = local.SetReadDeadline(time.Now())
-		<-uploaded
+		upload.Wait()
 	}
 
 	if err := circuit.Established(connecting); err != nil {
@@ -125,7 +127,7 @@ func splice(connecting context.Context, local *net.TCPConn, circuit *lanternpost
 		}
 		return readErr
 	}
-	if <-uploaded != nil {
+	if upload.Wait(); uploadErr != nil {
 		circuit.Abort()
 		return nil
 	}

@@ -45,7 +45,7 @@ func Eventually(t testing.TB, what string, done func() bool) {
 func Serve(t testing.TB, handle func(*net.TCPConn)) string {
 	listener, done := Must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
 	go func() { done <- accept.Serve(t.Context(), listener, func(c net.Conn) { handle(c.(*net.TCPConn)) }) }()
-	t.Cleanup(func() { <-done })
+	t.Cleanup(func() { Must(0, <-done) })
 	return listener.Addr().String()
 }
 

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lanternpost/internal/testkit"
+	"lanternpost/lanterntest"
+)
+
+func TestVolunteer(t *testing.T) {
+	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
+	n.run("error.*relay init", "status")
+	n.run("error.*not a rate", "relay", "init", "--network", n.network, "--bandwidth", "20")
+	n.run("Back up state/identity.key", "relay", "init", "--network", n.network, "--bandwidth", "20Mbit/s", "--listen", n.freeAddress())
+	n.run("bandwidth +20 Mbit/s", "relay", "check")
+	n.run("error", "status")
+
+	relay, file := n.command("relay", "run"), filepath.Join(n.dir, "relay.toml")
+	n.check(relay.Start())
+	shows := func(want string) {
+		testkit.Eventually(t, want, func() bool {
+			output, err := n.command("status").Output()
+			return err == nil && strings.Contains(string(output), want)
+		})
+	}
+	reload := func(from, to string) {
+		n.check(os.WriteFile(file, []byte(strings.Replace(string(testkit.Must(os.ReadFile(file))), from, to, 1)), 0o600))
+		n.check(relay.Process.Signal(syscall.SIGHUP))
+	}
+	shows("capped at 20 Mbit/s")
+	reload("20 Mbit/s", "fast")
+	n.run(`error.*relay.toml: line \d+.*not a rate`, "relay", "check")
+	reload("fast", "5 Mbit/s")
+	shows("capped at 5 Mbit/s")
+	n.check(relay.Process.Signal(syscall.SIGTERM))
+	n.check(relay.Wait())
+}
