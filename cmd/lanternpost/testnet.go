@@ -113,10 +113,15 @@ func (f reportFlags) deliver(r *report.Report, err error) error {
 	return err
 }
 
+type profileFlag struct {
+	Profile bool `help:"Leave CPU and heap profiles beside each host's log, under --dir."`
+}
+
 type testnetRun struct {
 	testnet.Recipe
 	reportFlags
 	Dir string `type:"path" help:"A new folder in which to keep the hosts' logs and disks (default: a temporary one)."`
+	profileFlag
 }
 
 func (c testnetRun) Run(ctx context.Context, logger *slog.Logger) error {
@@ -124,7 +129,9 @@ func (c testnetRun) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	return inScratch(c.Dir, func(dir string) error { return c.deliver(testnet.Run(ctx, p, dir, logger)) })
+	return inScratch(c.Dir, func(dir string) error {
+		return c.deliver(testnet.Run(ctx, machine.Config{Plan: p, Dir: dir, Profile: c.Profile, Logger: logger}))
+	})
 }
 
 // inScratch calls use with dir, which must be new or empty. Without one it makes a
@@ -173,6 +180,7 @@ type testnetPart struct {
 	Dir       string `required:"" type:"path" help:"Folder for this machine's disks, journals and logs."`
 	Out       string `default:"." type:"existingdir" placeholder:"DIR" help:"Where to write the record, INDEX.record.gz."`
 	FirstPort int    `default:"10000" help:"Lowest port that nodes listen on."`
+	profileFlag
 }
 
 func (c testnetPart) Run(ctx context.Context, logger *slog.Logger) error {
@@ -191,7 +199,7 @@ func (c testnetPart) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	record, err := testnet.Part(ctx, machine.Config{PlanDir: c.Plan, Dir: c.Dir, Addresses: addresses, Index: c.Index, FirstPort: c.FirstPort, Logger: logger}, zero)
+	record, err := testnet.Part(ctx, machine.Config{PlanDir: c.Plan, Dir: c.Dir, Addresses: addresses, Index: c.Index, FirstPort: c.FirstPort, Profile: c.Profile, Logger: logger}, zero)
 	if err != nil {
 		return err
 	}

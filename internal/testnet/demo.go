@@ -56,8 +56,9 @@ const demoClient, demoInbox = 0, 1
 
 type demo struct {
 	*machine.Machine
-	out   io.Writer
-	hosts map[keys.ID]int
+	out    io.Writer
+	hosts  map[keys.ID]int
+	victim keys.ID
 
 	mu      sync.Mutex
 	circuit *client.Conn
@@ -146,7 +147,9 @@ func (d *demo) converse(ctx context.Context) (sent []string, err error) {
 			return nil, err
 		}
 		fmt.Fprintf(d.out, "  receipt %2d: %6d bytes saved after %4d ms\n", delivery.Number(), len(body), time.Since(began).Milliseconds())
-		sent = append(sent, body)
+		if sent = append(sent, body); number == demoMessages-1 {
+			d.awaitReplacement(ctx)
+		}
 	}
 	d.showSplit("at the end")
 	return sent, nil
@@ -166,7 +169,16 @@ func (d *demo) killBusiestMiddle() error {
 	const midStream = 20 * time.Millisecond
 	time.Sleep(midStream)
 	fmt.Fprintf(d.out, "Killing %s, with a message on its way.\n", d.host(busiest.Middle).Name)
+	d.victim = busiest.Middle
 	return d.Apply(scenario.Fault{Action: scenario.Kill, Host: d.hosts[busiest.Middle]})
+}
+
+// awaitReplacement gives the client a moment to put another middle in the dead one's place.
+func (d *demo) awaitReplacement(ctx context.Context) {
+	pending := func(leg client.LegStats) bool { return leg.Middle == d.victim || !leg.Up }
+	for limit := time.Now().Add(5 * time.Second); slices.ContainsFunc(d.latest().Legs(), pending) && time.Now().Before(limit) && ctx.Err() == nil; {
+		time.Sleep(pollInterval)
+	}
 }
 
 func (d *demo) showSplit(when string) []client.LegStats {

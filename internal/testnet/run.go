@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -39,14 +38,15 @@ func startLocal(cfg machine.Config) (m *machine.Machine, stop func(), err error)
 	return m, func() { m.Stop(); release() }, nil
 }
 
-// Run plays a one-machine plan in dir, which it leaves holding the plan and the hosts' logs.
-func Run(ctx context.Context, p *plan.Plan, dir string, logger *slog.Logger) (*report.Report, error) {
-	planDir := filepath.Join(dir, "plan")
-	if err := p.Write(planDir); err != nil {
+// Run plays a one-machine plan in cfg.Dir, which it leaves holding the plan and the hosts' logs.
+func Run(ctx context.Context, cfg machine.Config) (*report.Report, error) {
+	p, logger := cfg.Plan, cfg.Logger
+	cfg.PlanDir = filepath.Join(cfg.Dir, "plan")
+	if err := p.Write(cfg.PlanDir); err != nil {
 		return nil, err
 	}
-	logger.Info("starting", "hosts", len(p.Hosts), "folder", dir)
-	m, stop, err := startLocal(machine.Config{Plan: p, PlanDir: planDir, Dir: dir, Logger: logger})
+	logger.Info("starting", "hosts", len(p.Hosts), "folder", cfg.Dir)
+	m, stop, err := startLocal(cfg)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	p := small(t, 1, func(r *Recipe) {
 		r.Duration, r.Drain, r.Faults, r.FaultKinds = seconds(12), seconds(90), 30, []string{"relay", "client", "destination", "authority"}
 	})
-	r, err := Run(t.Context(), p, t.TempDir(), logTo(t))
+	r, err := Run(t.Context(), machine.Config{Plan: p, Dir: t.TempDir(), Logger: logTo(t)})
 	if err != nil {
 		t.Fatal(err)
 	}

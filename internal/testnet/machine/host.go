@@ -70,6 +70,9 @@ func (h *host) start() error {
 		Durable: m.Plan.Suffers(h.index, scenario.Restart, scenario.Restore), KeepAll: m.Plan.LosesDisk(h.index), DisksLost: h.disksLost,
 	}
 	m.update(func() { spec.Zero, h.done, h.sampled = m.zero, false, node.WarmingUp })
+	if m.Profile {
+		spec.Profiles = h.path("")
+	}
 	var env []string
 	if h.node.Kind != scenario.Destination {
 		env = []string{"GOMAXPROCS=2"} // idle threads of hundreds of processes would spin

@@ -42,6 +42,7 @@ type Config struct {
 	Addresses []netip.Addr // of every machine
 	Index     int
 	FirstPort int
+	Profile   bool // leave CPU and heap profiles beside each host's log
 	Logger    *slog.Logger
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/procfs"
 	"lanternpost/internal/scenario"
 	"lanternpost/internal/testnet/node"
 	"lanternpost/internal/testnet/report"
@@ -90,6 +91,7 @@ func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
 	sleepUntil(ctx, zero)
 	m.tell(node.Order{Sample: new(node.WarmingUp)})
 	cpu := node.CPUTime()
+	busyBefore, totalBefore := procfs.MachineTicks()
 	for from := time.Now(); from.Before(last) && ctx.Err() == nil; {
 		changed, period := m.Tracker.Changed(), node.Period(0)
 		if doc := m.Tracker.Current(); doc != nil {
@@ -102,9 +104,10 @@ func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
 		}
 		m.tell(node.Order{Sample: &period})
 		now := time.Now()
+		busy, total := procfs.MachineTicks()
 		m.update(func() {
 			m.record.Periods[int64(period)] += now.Sub(from)
-			m.record.CPU = node.CPUTime() - cpu
+			m.record.CPU, m.record.Busy = node.CPUTime()-cpu, (busy-busyBefore)/max(total-totalBefore, 1)
 		})
 		from = now
 	}

@@ -5,13 +5,14 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,6 +23,7 @@ import (
 	"lanternpost/internal/accept"
 	"lanternpost/internal/authority"
 	"lanternpost/internal/netem"
+	"lanternpost/internal/procfs"
 	"lanternpost/internal/relay"
 	"lanternpost/internal/relayd"
 	"lanternpost/internal/scenario"
@@ -87,9 +89,12 @@ func (n *node) obey(orders *json.Decoder, zero chan<- time.Time, finish func()) 
 			finish()
 		case order.Sample != nil:
 			total := CPUTime()
-			sample := &Sample{Period: *order.Sample, Usage: n.link.TakeUsage(), CPU: total - cpu, PeakRSS: peakRSS()}
+			sample := &Sample{Period: *order.Sample, Usage: n.link.TakeUsage(), CPU: total - cpu, PeakRSS: procfs.PeakRSS("/proc/self")}
 			if r := n.relay.Load(); r != nil {
 				sample.Relay = new(r.Stats())
+			}
+			if err := n.profile(sample.Period); err != nil {
+				return err
 			}
 			n.notify(Notice{Sample: sample})
 			cpu = total
@@ -105,12 +110,21 @@ func CPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// peakRSS is 0 without /proc. Getrusage would report the parent's if that was higher.
-func peakRSS() (bytes int64) {
-	status, _ := os.ReadFile("/proc/self/status")
-	_, value, _ := strings.Cut(string(status), "VmHWM:")
-	_, _ = fmt.Sscan(value, &bytes)
-	return bytes << 10
+// profile takes a CPU profile from time zero to the end, and then a heap profile.
+func (n *node) profile(ended Period) error {
+	name := map[Period]string{WarmingUp: "cpu.prof", Draining: "heap.prof"}[ended]
+	if n.Profiles == "" || name == "" {
+		return nil
+	}
+	pprof.StopCPUProfile()
+	file, err := os.Create(filepath.Join(n.Profiles, name))
+	if err != nil {
+		return err
+	}
+	if ended == WarmingUp {
+		return pprof.StartCPUProfile(file)
+	}
+	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
 }
 
 func (n *node) notify(notice Notice) {

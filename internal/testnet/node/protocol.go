@@ -22,6 +22,8 @@ type Spec struct {
 	Atlas string // a file
 	Link  netem.Settings
 	Zero  time.Time `json:",omitzero"`
+	// Profiles, if set, is a folder for CPU and heap profiles.
+	Profiles string
 
 	// Plan is the plan's folder if the node is to play traffic, and empty for a plain inbox.
 	Plan    string

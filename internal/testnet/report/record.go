@@ -27,6 +27,7 @@ type Record struct {
 	Zero    time.Time
 	Cores   int
 	CPU     time.Duration // the supervisor's own, up to the last send
+	Busy    float64       // the CPUs' busy share in that time, whoever used them
 
 	Hosts     map[int]*HostRecord
 	Periods   map[int64]time.Duration // how long each epoch overlapped the traffic

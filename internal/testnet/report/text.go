@@ -41,7 +41,7 @@ func (r *Report) Text() string {
 	b.Line("streams ended: %s", list(r.Circuits.StreamsEnded))
 	if len(r.Machines) > 0 {
 		busiest := slices.MaxFunc(r.Machines, func(a, b Machine) int { return cmp.Compare(a.Busy, b.Busy) })
-		b.Line("busiest machine: number %d of %d, %.0f%% of %d cores; senders' lateness p99 %.1f ms", busiest.Index, len(r.Machines), 100*busiest.Busy, busiest.Cores, r.SenderP99Ms)
+		b.Line("busiest machine: number %d of %d, %.0f%% of %d cores (the testnet: %.0f%%); senders' lateness p99 %.1f ms", busiest.Index, len(r.Machines), 100*busiest.Busy, busiest.Cores, 100*busiest.Ours, r.SenderP99Ms)
 	}
 	r.verdict(&b)
 	return b.String()

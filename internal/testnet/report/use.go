@@ -1,6 +1,7 @@
 package report
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"lanternpost/internal/scenario"
 	"lanternpost/internal/testnet/plan"
 )
+
+const maxBusy = 0.8
 
 // Epoch is the relays' link use while one epoch overlapped the traffic.
 type Epoch struct {
@@ -24,11 +27,12 @@ type Reorder struct {
 	OneRelay int64 `json:"highest_peak_bytes"`
 }
 
-// Machine is one machine's CPU use by the testnet, up to the last send.
+// Machine is one machine's CPU use, up to the last send.
 type Machine struct {
 	Index int     `json:"index"`
 	Cores int     `json:"cores"`
-	Busy  float64 `json:"busy"`
+	Busy  float64 `json:"busy"` // whoever used them; 0 where the system does not say
+	Ours  float64 `json:"busy_with_testnet"`
 }
 
 func (r *Report) addUse(p *plan.Plan, all *Record, records []*Record) {
@@ -68,7 +72,10 @@ func (r *Report) addUse(p *plan.Plan, all *Record, records []*Record) {
 		for _, h := range record.Hosts {
 			cpu += h.CPU
 		}
-		r.Machines = append(r.Machines, Machine{record.Machine, record.Cores, figures.Ratio(cpu.Seconds(), p.Length().Seconds()*float64(record.Cores))})
+		r.Machines = append(r.Machines, Machine{record.Machine, record.Cores, record.Busy, figures.Ratio(cpu.Seconds(), p.Length().Seconds()*float64(record.Cores))})
 	}
 	slices.SortFunc(r.Machines, func(a, b Machine) int { return a.Index - b.Index })
+	if n := len(slices.DeleteFunc(slices.Clone(r.Machines), func(m Machine) bool { return m.Busy <= maxBusy })); n > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the CPUs of %d of %d machines were over %.0f%% busy, so the waits measure them too", n, len(r.Machines), 100*maxBusy))
+	}
 }

@@ -1,0 +1,48 @@
+// Package procfs reads what Linux's /proc says of CPU and memory. Elsewhere all is zero.
+package procfs
+
+import (
+	"fmt"
+	"math/big"
+	"os"
+	"strconv"
+	"strings"
+)
+
+// PeakRSS is the most memory that a process has held, in bytes.
+func PeakRSS(processDir string) int64 {
+	var kib int64
+	_, value, _ := strings.Cut(Read(processDir+"/status"), "VmHWM:")
+	_, _ = fmt.Sscan(value, &kib)
+	return kib << 10
+}
+
+// MachineTicks sums /proc/stat over the CPUs in our affinity mask.
+func MachineTicks() (busy, total float64) {
+	allowed := affinity()
+	for line := range strings.Lines(Read("/proc/stat")) {
+		var name string
+		var user, nice, system, idle, ioWait, irq, softIRQ, stolen float64
+		_, _ = fmt.Sscan(line, &name, &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &stolen)
+		if cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil && allowed.Bit(cpu) == 1 {
+			used := user + nice + system + irq + softIRQ + stolen
+			busy, total = busy+used, total+used+idle+ioWait
+		}
+	}
+	return busy, total
+}
+
+// Read returns "" for a process that has just gone.
+func Read(path string) string {
+	text, _ := os.ReadFile(path)
+	return string(text)
+}
+
+func affinity() *big.Int {
+	var mask string
+	_, value, _ := strings.Cut(Read("/proc/self/status"), "Cpus_allowed:")
+	_, _ = fmt.Sscan(value, &mask)
+	allowed := new(big.Int)
+	allowed.SetString("0"+strings.ReplaceAll(mask, ",", ""), 16)
+	return allowed
+}
