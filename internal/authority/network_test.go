@@ -35,6 +35,7 @@ type testNetwork struct {
 	charter Charter
 	members []*testMember
 	relays  []*testRelay
+	byID    map[keys.ID]*testRelay
 	tracker *directory.Tracker
 	// detours maps "from to" (addresses) to where that member's connections go instead.
 	detours sync.Map
@@ -79,7 +80,7 @@ func newSeat(t *testing.T) Seat {
 // newNetwork founds a network, and starts nothing.
 func newNetwork(t *testing.T, authorities int) *testNetwork {
 	t.Parallel()
-	n := &testNetwork{t: t, seen: map[uint64]*consensus.Document{}}
+	n := &testNetwork{t: t, byID: map[keys.ID]*testRelay{}, seen: map[uint64]*consensus.Document{}}
 	var seats []Seat
 	for range authorities {
 		seats = append(seats, newSeat(t))
@@ -95,9 +96,13 @@ func newNetwork(t *testing.T, authorities int) *testNetwork {
 			ID: r.identity.ID(), Addr: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(1+i)),
 			Bandwidth: r.capacity.Load(), WillEnter: i%3 == 0, WillExit: i%3 == 1,
 		}
-		n.relays = append(n.relays, r)
+		n.add(r)
 	}
 	return n
+}
+
+func (n *testNetwork) add(r *testRelay) {
+	n.relays, n.byID[r.identity.ID()] = append(n.relays, r), r
 }
 
 // startNetwork returns once a tracker has the first consensus.
@@ -298,17 +303,8 @@ func get(t *testing.T, address, path string) ([]byte, error) {
 	return fetch.Get(testkit.Context(t), fetch.NewClient(nil), address, path, 1<<24)
 }
 
-func (n *testNetwork) relay(id keys.ID) *testRelay {
-	for _, r := range n.relays {
-		if r.identity.ID() == id {
-			return r
-		}
-	}
-	return &testRelay{}
-}
-
 func (n *testNetwork) Reach(_ context.Context, id keys.ID, _ netip.AddrPort) error {
-	if n.relay(id).capacity.Load() == 0 {
+	if r := n.byID[id]; r == nil || r.capacity.Load() == 0 {
 		return errors.New("down")
 	}
 	return nil
@@ -316,10 +312,10 @@ func (n *testNetwork) Reach(_ context.Context, id keys.ID, _ netip.AddrPort) err
 
 func (n *testNetwork) Measure(ctx context.Context, id keys.ID, _ netip.AddrPort, d time.Duration) (int64, error) {
 	pause(ctx, d, nil)
-	return n.relay(id).capacity.Load(), nil
+	return n.byID[id].capacity.Load(), nil
 }
 
 func (n *testNetwork) TryCircuit(_ context.Context, probe survey.ServiceProbe, _ string) (established, legUp bool, err error) {
-	serves := func(r consensus.Relay) bool { return !n.relay(r.ID).refuses.Load() }
-	return serves(probe.Path.Entry) && serves(probe.Path.Exit), !n.relay(probe.Target).refuses.Load(), nil
+	serves := func(r consensus.Relay) bool { return !n.byID[r.ID].refuses.Load() }
+	return serves(probe.Path.Entry) && serves(probe.Path.Exit), !n.byID[probe.Target].refuses.Load(), nil
 }
