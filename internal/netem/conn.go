@@ -158,27 +158,45 @@ func (c *conn) send(p piece) {
 	}
 }
 
-func (c *conn) deliver(p piece) {
+func (c *conn) deliver(next piece) {
 	for more := true; more; {
-		time.Sleep(p.due - c.link.now())
+		time.Sleep(next.due - c.link.now())
 		var err error
-		if p.then != nil {
-			err = p.then()
+		pieces, size := 1, 0
+		if next.then != nil {
+			err = next.then()
 		} else {
-			_, err = c.Conn.Write(p.data)
+			var due net.Buffers
+			due, size = c.dueData()
+			pieces = len(due)
+			_, err = due.WriteTo(c.Conn)
 		}
 		c.mu.Lock()
-		if c.held -= len(p.data); c.err == nil {
+		if c.held -= size; c.err == nil {
 			c.err = err
 		}
-		c.leaving[0], c.leaving = piece{}, c.leaving[1:]
-		if more = len(c.leaving) > 0; more {
-			p = c.leaving[0]
+		clear(c.leaving[:pieces])
+		if c.leaving = c.leaving[pieces:]; len(c.leaving) > 0 {
+			next = c.leaving[0]
 		} else {
-			c.leaving = nil
+			c.leaving, more = nil, false
 		}
 		c.mu.Unlock()
 	}
+}
+
+// dueData returns the first piece's bytes, and those of the next that are nearly due, for one system call.
+func (c *conn) dueData() (due net.Buffers, size int) {
+	limit := c.link.now() + timerSlack
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.leaving {
+		if p.then != nil || p.due > limit {
+			break
+		}
+		due, size = append(due, p.data), size+len(p.data)
+	}
+	return due, size
 }
 
 // CloseWrite ends this direction once what was written has arrived.
