@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"runtime"
 	"time"
 
 	"lanternpost/internal/socks"
@@ -28,6 +29,7 @@ func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer listener.Close()
+	runtime.GOMAXPROCS(1) // all circuits share one loop, so more threads only spin
 	client, err := c.open(logger)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 
@@ -84,6 +85,10 @@ func (c *relayRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	debug.SetMemoryLimit(budget)
+	// Forwarding is one loop. More threads only spin, until there is enough garbage
+	// collection and TCP to keep one busy.
+	const bitsPerThread = 400e6
+	runtime.GOMAXPROCS(min(1+int(cfg.Bandwidth/bitsPerThread), runtime.GOMAXPROCS(0)))
 	reloads := make(chan relayd.Config)
 	go func() {
 		for range hangUps {

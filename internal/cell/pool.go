@@ -47,6 +47,9 @@ func (p *Pool) FreeAll(q *FIFO) {
 	}
 }
 
+// Book counts other memory as n cells in use. A negative n gives it back.
+func (p *Pool) Book(n int) { p.inUse += n }
+
 // InUse returns the number of cells handed out.
 func (p *Pool) InUse() int { return p.inUse }
 

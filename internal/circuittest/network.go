@@ -1,17 +1,21 @@
-// Package circuittest runs relays and clients in one process, on loopback sockets
-// behind emulated links, under a consensus that never changes.
+// Package circuittest runs relays and clients in one process, behind emulated
+// links, under a consensus that never changes. Start uses loopback sockets and
+// real time. Simulate uses neither, so that minutes pass in a moment.
 package circuittest
 
 import (
 	"cmp"
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"net/netip"
+	"sync"
 	"testing"
 	"time"
 
 	"lanternpost/internal/accept"
+	"lanternpost/internal/circuittest/memnet"
 	"lanternpost/internal/client"
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/crypt"
@@ -19,10 +23,14 @@ import (
 	"lanternpost/internal/keys"
 	"lanternpost/internal/netem"
 	"lanternpost/internal/relay"
+	"lanternpost/internal/testkit"
 	"lanternpost/internal/udp"
 )
 
 var loopback = netip.MustParseAddrPort("127.0.0.1:0")
+
+// epoch leaves room for a client that is behind.
+const epoch = 5
 
 // Spec describes one relay.
 type Spec struct {
@@ -31,6 +39,11 @@ type Spec struct {
 	Mbit   float64
 	Delay  time.Duration // of trips to it
 	Memory int64         // 256 MiB if zero
+	// Absent lists the relay but does not run it, so that a test can play it.
+	Absent bool
+	// Wrap, if set, wraps the socket that the relay itself sees.
+	Wrap   func(udp.Socket) udp.Socket
+	Logger *slog.Logger
 }
 
 // Standard returns an entry, an exit, and perTier middles in each of four tiers.
@@ -49,8 +62,12 @@ type Network struct {
 	// Authority is the one identity that may probe.
 	Authority *keys.Identity
 
+	// Wire carries the packets, unless they go over loopback.
+	Wire *memnet.Network
+
 	t      testing.TB
 	delays map[netip.AddrPort]time.Duration
+	hosted sync.Map // of *hosted, by address
 }
 
 // Node is one relay.
@@ -67,10 +84,11 @@ type Node struct {
 }
 
 // Start runs a relay for each spec.
-func Start(t testing.TB, specs []Spec) *Network {
-	t.Helper()
-	n := &Network{t: t, Authority: keys.Generate(), delays: map[netip.AddrPort]time.Duration{}}
-	doc := &consensus.Document{Epoch: 1, Start: time.Now(), Length: time.Hour, Destinations: []string{"127.0.0.1:*", "localhost:*"}}
+func Start(t testing.TB, specs []Spec) *Network { return start(t, specs, nil) }
+
+func start(t testing.TB, specs []Spec, wire *memnet.Network) *Network {
+	n := &Network{t: t, Wire: wire, Authority: keys.Generate(), delays: map[netip.AddrPort]time.Duration{}}
+	doc := &consensus.Document{Epoch: epoch, Start: time.Now().Truncate(time.Second), Length: time.Hour, Destinations: []string{"127.0.0.1:*", "localhost:*"}}
 	var sockets []udp.Socket
 	for _, spec := range specs {
 		socket := n.listen(loopback)
@@ -88,20 +106,38 @@ func Start(t testing.TB, specs []Spec) *Network {
 	}
 	consensus.SortRelays(doc.Relays)
 	doc.TierShares = consensus.TierSharesOf(doc.Relays)
-	n.Directory = directory.Fixed(doc)
+	n.Directory = n.publish(doc)
 	for i, node := range n.Nodes {
+		if node.Absent {
+			_ = sockets[i].Close()
+			continue
+		}
 		node.run(sockets[i])
 		t.Cleanup(func() { node.stop() })
 	}
 	return n
 }
 
-func (n *Network) listen(addr netip.AddrPort) udp.Socket {
-	socket, err := udp.Listen(addr)
-	if err != nil {
+// publish returns a tracker that has doc in force, under the authority's signature.
+func (n *Network) publish(doc *consensus.Document) *directory.Tracker {
+	id, header := n.Authority.ID(), doc.Header()
+	authorities := []consensus.Authority{{ID: id, Address: loopback.String()}}
+	signed := testkit.Must(consensus.Assemble(header, authorities, map[keys.ID][]byte{id: header.Sign(n.Authority)}))
+	tracker := testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: authorities}))
+	if err := tracker.Offer(directory.Signed{Header: signed, Document: doc}); err != nil {
 		n.t.Fatal(err)
 	}
-	return socket
+	return tracker
+}
+
+func (n *Network) listen(addr netip.AddrPort) udp.Socket {
+	if n.Wire == nil {
+		return testkit.Must(udp.Listen(addr))
+	}
+	if addr == loopback {
+		addr = n.Wire.NewAddr()
+	}
+	return n.Wire.Listen(addr)
 }
 
 // Socket returns a new socket behind a link of its own.
@@ -118,10 +154,14 @@ func (n *Network) link(mbit float64, listed bool) *netem.Link {
 func (node *Node) run(socket udp.Socket) {
 	n := node.network
 	node.Link = n.link(node.Mbit, true)
+	if socket = node.Link.WrapSocket(socket); node.Wrap != nil {
+		socket = node.Wrap(socket)
+	}
 	r, err := relay.New(relay.Config{
-		Identity: node.identity, Socket: node.Link.WrapSocket(socket), Bandwidth: int64(node.Mbit * 1e6),
+		Identity: node.identity, Socket: socket, Bandwidth: int64(node.Mbit * 1e6),
 		Memory: cmp.Or(node.Memory, 256<<20), Directory: n.Directory, Authorities: []keys.ID{n.Authority.ID()},
-		MayExit: true, AllowPrivate: []netip.Prefix{netip.PrefixFrom(loopback.Addr(), 32)},
+		FirstRun: node.Relay == nil, MayExit: true, AllowPrivate: []netip.Prefix{netip.PrefixFrom(loopback.Addr(), 32)},
+		Logger: node.Logger, WrapDestination: n.divert,
 	})
 	if err != nil {
 		n.t.Fatal(err)
@@ -193,4 +233,6 @@ func (n *Network) Serve(handle func(*net.TCPConn)) string {
 }
 
 // Echo is a destination that returns what it is sent.
-func Echo(conn *net.TCPConn) { _, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}) }
+func Echo(conn *net.TCPConn) { echoStream(conn) }
+
+func echoStream(conn net.Conn) { _, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}) }

@@ -50,6 +50,7 @@ func (c *Conn) start(now clock.Time) {
 	}
 	c.build, c.queue, c.pingAt, c.excusedAt = build, &link.Queue{Source: c}, clock.Never, now
 	c.guard.circuits[c.id] = c
+	delete(c.guard.user.waiting, c)
 	c.guard.keepAlive()
 	c.buildLegs(now)
 }
@@ -188,6 +189,10 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 		if err != nil {
 			return
 		}
+		if !verdict.Early && verdict.Uptime < now-c.startedAt && c.Stream.Unacknowledged() > 0 {
+			c.fail(reason.ExitLost) // it has restarted, and sending again might deliver twice
+			return
+		}
 		if verdict.Code != reason.None {
 			c.refused(now, verdict)
 			return
@@ -209,13 +214,14 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 	c.detach()
 	c.restarts++
+	c.guard.user.waiting[c] = struct{}{}
 	c.refusal, c.restartAt = reason.Error{Code: verdict.Code, RetryAfter: verdict.RetryAfter}, now+c.backoff(c.restarts, verdict)
 	switch verdict.Code {
 	case reason.StaleEpoch:
 		c.client.catchUp(verdict.Header)
 	case reason.Draining:
 		if c.session != nil {
-			c.session.blameExit(c.path.Exit.ID)
+			c.session.blameExit(&c.path)
 		}
 	case reason.Overloaded:
 	default:

@@ -65,13 +65,9 @@ func (c *Conn) rest(now clock.Time) {
 
 // restart makes a new attempt. It keeps the path, unless the exit is leaving.
 func (c *Conn) restart(now clock.Time) {
-	if c.guard.user.closed {
-		c.fail(reason.Closed)
-		return
-	}
 	if s := c.session; s != nil && c.refusal.Code == reason.Draining {
-		if g, err := s.choose(c.client.directory.Current()); err == nil {
-			c.guard, c.path = g, clonePath(s.path)
+		if g, p, err := s.choose(c.client.directory.Current()); err == nil {
+			c.guard, c.path = g, clonePath(p)
 		}
 	}
 	c.start(now)
@@ -124,7 +120,7 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 		c.fail(reason.EntryLost)
 	case min(silence, now-c.excusedAt) > exitLimit:
 		if c.session != nil {
-			c.session.blameExit(c.path.Exit.ID)
+			c.session.blameExit(&c.path)
 		}
 		c.fail(reason.ExitLost)
 	case silence <= limit:

@@ -17,13 +17,19 @@ const pathLife = 8 * time.Minute
 // Session is one identity's circuits. They share a path, so that more streams do
 // not mean more draws.
 type Session struct {
-	user       *User
-	path       path.Path
-	expires    time.Time
-	exitFailed bool
-	failed     []keys.ID // the latest few relays
+	user *User
+	// Each entry keeps its path, or one could get a fresh draw by falling silent for a moment.
+	drawn  []*drawn
+	failed []keys.ID // the latest few relays
 	// Failures can be a way to steer, so redraws that they cause are rationed.
 	middleRedraws, exitRedraws path.Budget
+}
+
+// drawn is a path for new circuits.
+type drawn struct {
+	path.Path
+	expires    time.Time
+	exitFailed bool
 }
 
 // DialOptions are a circuit's settings.
@@ -40,9 +46,9 @@ func (u *User) NewSession() *Session { return &Session{user: u} }
 // is written meanwhile rides with the build.
 func (s *Session) Dial(ctx context.Context, address string, options DialOptions) (conn *Conn, err error) {
 	err = s.user.current(ctx, func(doc *consensus.Document) error {
-		g, err := s.choose(doc)
+		g, p, err := s.choose(doc)
 		if err == nil {
-			conn, err = s.user.open(doc, g, s, s.path, address, options)
+			conn, err = s.user.open(doc, g, s, p, address, options)
 		}
 		return err
 	})
@@ -62,29 +68,51 @@ func (u *User) DialPath(ctx context.Context, p path.Path, address string) (conn 
 	return conn, err
 }
 
-// choose brings the session's path up to date, and returns its entry.
-func (s *Session) choose(doc *consensus.Document) (*guard, error) {
+// choose returns the entry and the path for a new circuit.
+func (s *Session) choose(doc *consensus.Document) (*guard, path.Path, error) {
 	c := s.user.client
 	g, err := s.user.entry(doc)
 	if err != nil {
-		return nil, err
+		return nil, path.Path{}, err
 	}
 	now := c.directory.Now()
-	usable := s.path.Entry.ID == g.ID && now.Before(s.expires) && doc.Lookup(s.path.Exit.ID) != nil
-	if usable && (!s.exitFailed || !s.exitRedraws.Spend(now)) {
-		return g, nil
+	s.drawn = slices.DeleteFunc(s.drawn, func(d *drawn) bool { return now.After(d.expires) || doc.Lookup(d.Exit.ID) == nil })
+	d := s.through(g.ID)
+	if d != nil && (!d.exitFailed || !s.exitRedraws.Spend(now)) {
+		return g, d.Path, nil
 	}
-	p, err := path.Draw(doc, g.relay, c.random, s.failed...)
-	if err != nil || len(p.Legs) < len(s.path.Legs) {
-		if p, err = path.Draw(doc, g.relay, c.random); err != nil {
-			return nil, &reason.Error{Code: reason.NoPath}
-		}
-	}
-	if !usable {
+	if len(s.drawn) == 0 {
 		s.failed = nil
 	}
-	s.path, s.expires, s.exitFailed = p, now.Add(c.jitter(pathLife)), false
-	return g, nil
+	p, err := path.Draw(doc, g.relay, c.random, s.failed...)
+	if err != nil || d != nil && len(p.Legs) < len(d.Legs) {
+		if p, err = path.Draw(doc, g.relay, c.random); err != nil {
+			return nil, p, &reason.Error{Code: reason.NoPath}
+		}
+	}
+	if d == nil {
+		d = new(drawn)
+		s.drawn = append(s.drawn, d)
+	}
+	*d = drawn{Path: p, expires: now.Add(c.jitter(pathLife))}
+	return g, p, nil
+}
+
+func (s *Session) through(entry keys.ID) *drawn {
+	for _, d := range s.drawn {
+		if d.Entry.ID == entry {
+			return d
+		}
+	}
+	return nil
+}
+
+// origin returns the path that p was copied from, or nil if that has been redrawn.
+func (s *Session) origin(p *path.Path) *drawn {
+	if d := s.through(p.Entry.ID); d != nil && d.Exit.ID == p.Exit.ID && len(d.Legs) == len(p.Legs) {
+		return d
+	}
+	return nil
 }
 
 func (s *Session) remember(failed keys.ID) {
@@ -94,11 +122,11 @@ func (s *Session) remember(failed keys.ID) {
 	}
 }
 
-// blameExit makes the next circuit draw a new path, if exit is still this one's.
-func (s *Session) blameExit(exit keys.ID) {
-	if s.path.Exit.ID == exit {
-		s.exitFailed = true
-		s.remember(exit)
+// blameExit makes the next circuit draw a new path, if p is still the session's.
+func (s *Session) blameExit(p *path.Path) {
+	if d := s.origin(p); d != nil {
+		d.exitFailed = true
+		s.remember(p.Exit.ID)
 	}
 }
 
@@ -106,8 +134,8 @@ func (s *Session) blameExit(exit keys.ID) {
 // could. One redraw serves all the circuits that share the session's path.
 func (s *Session) replaceMiddle(p *path.Path, slot int) bool {
 	c, old := s.user.client, p.Legs[slot].Middle.ID
-	shared := p.Exit.ID == s.path.Exit.ID && p.Entry.ID == s.path.Entry.ID && len(p.Legs) == len(s.path.Legs)
-	if shared && s.path.Legs[slot].Middle.ID != old && place(p, slot, s.path.Legs[slot].Middle) {
+	shared := s.origin(p)
+	if shared != nil && shared.Legs[slot].Middle.ID != old && place(p, slot, shared.Legs[slot].Middle) {
 		return true
 	}
 	s.remember(old)
@@ -115,8 +143,8 @@ func (s *Session) replaceMiddle(p *path.Path, slot int) bool {
 	if err != nil || !s.middleRedraws.Spend(c.directory.Now()) {
 		return false
 	}
-	if shared && s.path.Legs[slot].Middle.ID == old {
-		place(&s.path, slot, next)
+	if shared != nil && shared.Legs[slot].Middle.ID == old {
+		place(&shared.Path, slot, next)
 	}
 	return place(p, slot, next)
 }

@@ -34,7 +34,8 @@ const (
 type User struct {
 	client    *Client
 	stateFile string
-	guards    []*guard // in order of preference
+	guards    []*guard           // in order of preference
+	waiting   map[*Conn]struct{} // refused circuits, until they start again
 	redraws   path.Budget
 	closed    bool
 	saving    sync.Mutex // held without the Endpoint's lock
@@ -52,7 +53,7 @@ type savedGuard struct {
 
 // NewUser returns a user that keeps its entries in stateFile, or only in memory if that is "".
 func (c *Client) NewUser(stateFile string) (*User, error) {
-	u := &User{client: c, stateFile: stateFile}
+	u := &User{client: c, stateFile: stateFile, waiting: map[*Conn]struct{}{}}
 	if err := u.load(); err != nil {
 		return nil, fmt.Errorf("%s: %w", stateFile, err)
 	}
@@ -187,6 +188,9 @@ func (u *User) close() {
 	u.closed = true
 	delete(c.users, u)
 	c.endpoint.Cells.Limit -= userMemory / cell.Footprint
+	for conn := range u.waiting {
+		conn.fail(reason.Closed)
+	}
 	for _, g := range u.guards {
 		g.close()
 	}

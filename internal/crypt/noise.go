@@ -1,7 +1,6 @@
 package crypt
 
 import (
-	"errors"
 	"io"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -56,7 +55,7 @@ func start(config noise.Config, own *Pair, mutual bool) *Handshake {
 	return &Handshake{state: must(noise.NewHandshakeState(config))}
 }
 
-// Write appends the next message to out. It fails if a peer's key has low order.
+// Write appends the next message to out.
 func (h *Handshake) Write(out, payload []byte) ([]byte, error) {
 	return h.keep(h.state.WriteMessage(out, payload))
 }
@@ -89,7 +88,9 @@ func (curve) GenerateKeypair(io.Reader) (noise.DHKey, error) {
 func (curve) DH(private, public []byte) ([]byte, error) {
 	var shared x25519.Key
 	if !x25519.Shared(&shared, (*x25519.Key)(private), (*x25519.Key)(public)) {
-		return nil, errors.New("public key of low order")
+		// An error would leave the library's state half advanced, and the real reply
+		// unreadable. A key that nobody knows fails at the tag, which it undoes.
+		shared = x25519.Key(NewSecret())
 	}
 	return shared[:], nil
 }

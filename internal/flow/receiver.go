@@ -66,9 +66,9 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	}
 	fits := ahead < s.credit()
 	if ahead == 0 {
-		fits = fits || int32(r.promised-f.seq) > 0 && m.Cells.InUse() < m.Cells.Limit
+		fits = fits || int32(r.promised-f.seq) > 0 && m.Cells.InUse() < m.Cells.Limit*3/4
 	} else {
-		fits = fits && m.Reordering < m.Cells.Limit/4
+		fits = fits && len(r.cache) < max((m.Cells.Limit/4-m.Reordering)/8, cell.Reserve)
 	}
 	if !fits {
 		m.Discarded++

@@ -96,7 +96,7 @@ func (s *Stream) Rewind() {
 	for i := range s.send.sent {
 		s.send.segments.At(i).lost = false
 	}
-	s.send.sent, s.send.lost, s.send.timeouts, s.askedAt = 0, 0, 0, 0
+	s.send.sent, s.send.lost, s.send.timeouts = 0, 0, 0
 }
 
 // flushAt is when a last bulk cell that is not full stops waiting for more.

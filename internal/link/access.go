@@ -39,9 +39,9 @@ func (e *Endpoint) Bandwidth() float64 { return e.access.outRate() }
 
 func (a *access) outRate() float64 { return outboundShare * a.egress.Rate() }
 
-func (a *access) arrived(now clock.Time, size int, queue time.Duration) {
+func (a *access) arrived(now clock.Time, link uint32, size int, queue time.Duration) {
 	a.ingress.Carried(size)
-	a.ingress.Observe(now, queue)
+	a.ingress.Observe(now, link, queue)
 	if a.leastQueue < 0 || queue < a.leastQueue {
 		a.leastQueue = queue
 	}
@@ -103,10 +103,12 @@ func (l *Link) grants() [lanes]float64 {
 // TCP connection to a destination. The zero value is ready.
 type Outside struct{ inflow pace.Inflow }
 
-// SentOutside counts bytes that went out beside the links.
-func (e *Endpoint) SentOutside(n int) {
+// SentOutside counts bytes that went out beside the links, and returns how long
+// their sender should wait before it sends more.
+func (e *Endpoint) SentOutside(n int) time.Duration {
 	e.access.egress.Carried(n)
 	e.spend(n)
+	return e.scheduler.bucket.Reaches(0, e.access.outRate()) - e.now
 }
 
 // ReceivedOutside counts bytes that came in on o, and returns the rate in bytes

@@ -85,6 +85,7 @@ type Endpoint struct {
 	// a replayed ticket would bring back the same keys with fresh counters.
 	spent      map[uint32]clock.Time
 	handshakes pace.Bucket
+	answers    pace.Bucket
 	access     access
 	scheduler  scheduler
 	outbox     []udp.Datagram

@@ -35,6 +35,7 @@ type opening struct {
 	handshake *crypt.Handshake
 	message   []byte // the Hello, and later the Open
 	startedAt clock.Time
+	before    netip.AddrPort // the address before the last Redirect
 }
 
 func prologue(id uint32) []byte { return be.AppendUint32([]byte("lanternpost link 1"), id) }
@@ -58,7 +59,7 @@ func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, pol
 		return nil, err
 	}
 	l := e.addLink(id, addr, peerKey)
-	l.Policy, l.opening = policy, &opening{handshake, hello, e.now}
+	l.Policy, l.opening = policy, &opening{handshake: handshake, message: hello, startedAt: e.now}
 	l.repair.silentSince = e.now
 	l.sendOpening()
 	l.wakeBy(e.now + helloGap)
@@ -66,7 +67,7 @@ func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, pol
 }
 
 // Redirect sends the next Hello of a link that is not yet open to another address.
-func (l *Link) Redirect(addr netip.AddrPort) { l.addr = addr }
+func (l *Link) Redirect(addr netip.AddrPort) { l.opening.before, l.addr = l.addr, addr }
 
 func (l *Link) sendOpening() {
 	l.endpoint.post(l.addr, append(l.endpoint.packet(), l.opening.message...))
@@ -122,7 +123,9 @@ func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
 	if err != nil {
 		return false
 	}
-	l.addr = from
+	if from == o.before {
+		l.addr = from
+	}
 	l.setKeys(o.handshake.Backward, o.handshake.Forward, token)
 	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
 	l.repair.probes = 0

@@ -165,7 +165,7 @@ func (l *Link) challenge(addr netip.AddrPort, requestSize int) {
 // control handles the cells that concern the link itself.
 func (l *Link) control(c *cell.Cell) {
 	switch {
-	case c.Kind == cell.Challenge:
+	case c.Kind == cell.Challenge && c.Len() == len(move{}.challenge) && l.endpoint.allowAnswer():
 		c.Kind = cell.Response
 		l.sendOnce(l.addr, c)
 		return

@@ -50,7 +50,7 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 	case kind == typeSealed && l != nil:
 		return l.keyed && l.onSealed(from, packet)
 	case kind == typeSealed:
-		if e.handshakes.Allow(e.now, handshakeRate, handshakeBurst, 1) {
+		if e.allowAnswer() {
 			e.post(from, append(appendPrefix(e.packet(), typeReset, id), e.resetToken(id)...))
 		}
 		return true
@@ -64,6 +64,13 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 		return l == nil || l.onReset(packet)
 	}
 	return false
+}
+
+// allowAnswer limits the packets that are sent at once, outside the scheduler, at a
+// peer's bidding, to a twentieth of the outbound link.
+func (e *Endpoint) allowAnswer() bool {
+	const size, burst = 100, 50 << 10
+	return e.answers.Allow(e.now, e.access.outRate()/20, burst, size)
 }
 
 func (l *Link) onSealed(from netip.AddrPort, packet []byte) bool {
@@ -87,7 +94,7 @@ func (l *Link) onSealed(from netip.AddrPort, packet []byte) bool {
 	l.heardAt = e.now
 
 	size, bulk := wireSize(from, packet), 0
-	e.access.arrived(e.now, size, in.queueing(e.now, r.stamp))
+	e.access.arrived(e.now, l.id, size, in.queueing(e.now, r.stamp))
 	if len(cells) > 0 {
 		in.unacked++
 		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackDelay))

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	maxFlight = 1 << 14 // packets
+	maxFlight = 1 << 14 // cells
 	// A packet is lost once one that is this many later has arrived.
 	reorderLimit = 3
 	maxLosses    = 5 // of one cell, after which the circuit's ends must resend it
@@ -22,6 +22,7 @@ const (
 // repair keeps a link's cells until the peer has them.
 type repair struct {
 	flight              deque.Deque[sentPacket]
+	cells               int // in flight
 	largestAcked        uint64
 	smoothed, variation time.Duration
 	probes              int // unanswered ones, in a row
@@ -63,10 +64,11 @@ func (l *Link) onReport(r *report, newest bool) {
 			rep.sample(max(e.now-p.at-time.Duration(r.ackDelay)*time.Millisecond, stampUnit))
 		}
 		e.access.egress.Carried(p.size)
+		rep.cells -= p.cells.Len()
 		e.Cells.FreeAll(&p.cells)
 	}
 	if r.queue != noQueue {
-		e.access.egress.Observe(e.now, time.Duration(r.queue)*time.Millisecond)
+		e.access.egress.Observe(e.now, l.id, time.Duration(r.queue)*time.Millisecond)
 	}
 	if largest > rep.largestAcked {
 		rep.largestAcked, rep.probes = largest, 0
@@ -123,6 +125,7 @@ func (l *Link) checkFlight(now clock.Time) {
 		l.sendOpening()
 	}
 	oldest := rep.flight.Pop()
+	rep.cells -= oldest.cells.Len()
 	l.endpoint.Counters.Resent++
 	l.launch(oldest.cells)
 }
@@ -139,6 +142,7 @@ func (l *Link) missRoundTrip() {
 func (l *Link) resend(p *sentPacket) {
 	e := l.endpoint
 	e.Counters.Resent++
+	l.repair.cells -= p.cells.Len()
 	for p.cells.Len() > 0 {
 		c := p.cells.Pop()
 		switch c.Losses++; {

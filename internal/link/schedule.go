@@ -11,6 +11,9 @@ import (
 // paceGrid lines up pacing deadlines, so that links share a wake-up.
 const paceGrid = 2 * time.Millisecond
 
+// quietOverdraft is how far quiet cells may run ahead of the outbound link.
+const quietOverdraft = 10 * time.Millisecond
+
 func onPaceGrid(t clock.Time) clock.Time { return (t/paceGrid + 1) * paceGrid }
 
 // Classes are served in this order, each only when those before it are empty.
@@ -24,9 +27,10 @@ const (
 // scheduler shares the node's outbound link. It paces just under capacity, so
 // that the queue forms here, where quiet cells can pass it.
 type scheduler struct {
-	bucket pace.Bucket
-	ready  [classes]deque.Deque[*Link]
-	turn   int // packets that the first bulk link has sent in its turn
+	// All traffic is charged to bucket, but quiet traffic waits only for its own.
+	bucket, quiet pace.Bucket
+	ready         [classes]deque.Deque[*Link]
+	turn          int // packets that the first bulk link has sent in its turn
 }
 
 // offer lists the link for the lanes on which it has something to send.
@@ -71,16 +75,19 @@ func (e *Endpoint) Transmit() clock.Time {
 			class++
 			continue
 		}
-		lane, least := bulkLane, 0.0
+		lane, bucket, tokens := bulkLane, &s.bucket, e.tokens()
 		if class == quietClass {
-			lane, least = quietLane, -max(4*MaxPacket, rate*0.01)
+			lane, bucket, tokens = quietLane, &s.quiet, s.quiet.Refill(e.now, rate, 4*MaxPacket+rate*quietOverdraft.Seconds())
 		}
-		if e.tokens() <= least {
-			return onPaceGrid(s.bucket.Reaches(least, rate))
+		if tokens <= 0 {
+			return onPaceGrid(bucket.Reaches(0, rate))
 		}
 		l := *ready.At(0)
-		sent := l.sendPacket(lane)
-		if class == bulkClass {
+		size := l.sendPacket(lane)
+		sent := size > 0
+		if class == quietClass {
+			s.quiet.Take(size)
+		} else if class == bulkClass {
 			if s.turn++; sent && s.turn < min(l.weight(l.out.queues.Len()), maxWeight) {
 				continue
 			}

@@ -63,7 +63,7 @@ func (q *Queue) refill() {
 func (l *Link) Send(c *cell.Cell) {
 	e := l.endpoint
 	c.Bulk, c.Losses = false, 0
-	if l.closed || l.out.quiet.Len() >= min(maxQuietCells, 16*e.Cells.Allowance()) {
+	if l.closed || l.out.quiet.Len() >= min(maxQuietCells, 2*e.Cells.Allowance()+cell.Reserve) {
 		e.drop(c)
 		return
 	}
@@ -164,11 +164,11 @@ func (l *Link) grant(lane int) float64 {
 	return cautious
 }
 
-// sendPacket sends a lane's next cells. It reports whether it could.
-func (l *Link) sendPacket(lane int) bool {
+// sendPacket sends a lane's next cells. It returns the packet's size, or zero if it could not.
+func (l *Link) sendPacket(lane int) int {
 	out, now := &l.out, l.endpoint.now
 	if !l.maySend(lane) {
-		return false
+		return 0
 	}
 	rate := l.grant(lane)
 	depth := MaxPacket + rate*(3*paceGrid).Seconds()
@@ -179,14 +179,15 @@ func (l *Link) sendPacket(lane int) bool {
 	if tokens <= 0 {
 		out.hold(lane)
 		l.wakeBy(onPaceGrid(out.buckets[lane].Reaches(0, rate)))
-		return false
+		return 0
 	}
 	cells := out.take(lane)
 	if tokens >= depth || out.front(lane) == nil {
 		out.held[lane] = false
 	}
-	out.buckets[lane].Take(l.launch(cells))
-	return true
+	size := l.launch(cells)
+	out.buckets[lane].Take(size)
+	return size
 }
 
 // hold marks a lane as held, and lets the sources of bulk turn to other links.
@@ -199,13 +200,14 @@ func (s *sender) hold(lane int) {
 }
 
 func (l *Link) maySend(lane int) bool {
-	return l.Open() && l.repair.flight.Len() < maxFlight && l.out.front(lane) != nil &&
-		(lane == quietLane || l.repair.probes == 0)
+	return l.Open() && l.out.front(lane) != nil && (lane == quietLane || l.repair.probes == 0) &&
+		l.repair.cells < min(maxFlight, 4*l.endpoint.Cells.Allowance())
 }
 
 // launch sends cells in one packet and keeps them until it is acknowledged.
 func (l *Link) launch(cells cell.FIFO) (size int) {
 	size = l.seal(l.addr, &cells)
+	l.repair.cells += cells.Len()
 	l.repair.flight.Push(sentPacket{cells, l.out.counter, l.endpoint.now, size})
 	l.wakeBy(l.repair.probeAt())
 	return size

@@ -10,10 +10,10 @@ import (
 const (
 	// MaxHeader is the room for a signed consensus header in a Verdict.
 	MaxHeader   = 560
-	verdictSize = 5 + MaxHeader
+	verdictSize = 6 + MaxHeader
 	// ReplySize is the body of a Created or Joined cell, before any layer.
 	ReplySize = noiseSize + verdictSize
-	retryUnit = 100 * time.Millisecond
+	timeUnit  = 100 * time.Millisecond
 )
 
 // Verdict is a relay's answer to a build, or why it ended a leg.
@@ -22,6 +22,8 @@ type Verdict struct {
 	RetryAfter time.Duration
 	// Early says that an exit takes the cells sent ahead of its answer.
 	Early bool
+	// Uptime, up to 25 s, tells a client whether an earlier run of the exit may have taken them.
+	Uptime time.Duration
 	// Header, with StaleEpoch, is the signed header of the consensus in force.
 	Header []byte
 }
@@ -29,21 +31,22 @@ type Verdict struct {
 // Encode returns v in a fixed size.
 func (v Verdict) Encode() []byte {
 	b := make([]byte, verdictSize)
-	b[0], b[1] = byte(v.Code), byte(min(v.RetryAfter/retryUnit, 255))
+	b[0], b[1] = byte(v.Code), byte(min(v.RetryAfter/timeUnit, 255))
 	if v.Early {
 		b[2] = 1
 	}
-	be.PutUint16(b[3:], uint16(copy(b[5:], v.Header)))
+	b[3] = byte(min(v.Uptime/timeUnit, 255))
+	be.PutUint16(b[4:], uint16(copy(b[6:], v.Header)))
 	return b
 }
 
 // ParseVerdict is the inverse of Encode. The result shares no memory with b.
 func ParseVerdict(b []byte) (Verdict, error) {
-	if len(b) != verdictSize || be.Uint16(b[3:]) > MaxHeader {
+	if len(b) != verdictSize || be.Uint16(b[4:]) > MaxHeader {
 		return Verdict{}, ErrMalformed
 	}
-	header := append([]byte(nil), b[5:][:be.Uint16(b[3:])]...)
-	return Verdict{reason.Code(b[0]), time.Duration(b[1]) * retryUnit, b[2] != 0, header}, nil
+	header := append([]byte(nil), b[6:][:be.Uint16(b[4:])]...)
+	return Verdict{reason.Code(b[0]), time.Duration(b[1]) * timeUnit, b[2] != 0, time.Duration(b[3]) * timeUnit, header}, nil
 }
 
 // Keys are what a finished handshake yields. They depend on the relay's fresh

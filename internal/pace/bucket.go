@@ -8,7 +8,7 @@ import (
 	"lanternpost/internal/clock"
 )
 
-// Bucket is a token bucket that can go into debt. The zero value fills at its
+// Bucket is a token bucket that can go a second or so into debt. The zero value fills at its
 // first Refill.
 type Bucket struct {
 	tokens float64
@@ -21,7 +21,7 @@ func (b *Bucket) Refill(now clock.Time, rate, depth float64) float64 {
 	if b.at == 0 {
 		b.tokens = depth
 	}
-	b.tokens, b.at = min(b.tokens+rate*(now-b.at).Seconds(), depth), now
+	b.tokens, b.at = min(max(b.tokens, -rate-depth)+rate*(now-b.at).Seconds(), depth), now
 	return b.tokens
 }
 

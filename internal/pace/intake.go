@@ -31,6 +31,16 @@ type Inflow struct {
 // Rate returns the sender's recent rate.
 func (f *Inflow) Rate() float64 { return float64(f.rate) }
 
+// wants is the sender's demand. That it is held is only its own word, so it counts
+// for no more than a few times what it does send.
+func (f *Inflow) wants() float64 {
+	const growth = 6
+	if f.held {
+		return growth * f.Rate()
+	}
+	return f.Rate()
+}
+
 // Intake shares an inbound link between senders, max-min fairly. No scheduler of
 // ours sits in front of that link, so each sender is granted a rate, and queues
 // what exceeds it.
@@ -77,10 +87,10 @@ func (in *Intake) fill(level float64) float64 {
 	for range 6 {
 		left, wanting := in.capacity, 0.0
 		for _, f := range in.flows {
-			if f.held || f.Rate() > level*float64(f.weight) {
+			if f.wants() > level*float64(f.weight) {
 				wanting += float64(f.weight)
 			} else {
-				left -= f.Rate()
+				left -= f.wants()
 			}
 		}
 		if wanting == 0 {
@@ -94,16 +104,12 @@ func (in *Intake) fill(level float64) float64 {
 	return level
 }
 
-// Grant returns the rate at which f's sender may send. One that is not held back
+// Grant returns the rate at which f's sender may send. Beyond what it wants, it
 // gets only part of the spare capacity, because others may start when it does.
 func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
 	weight := float64(max(int(f.weight), leastWeight))
-	grant := min(in.level*weight, in.capacity)
-	if !f.held {
-		spare := max((in.capacity-in.demand)/6, in.capacity/32)
-		grant = min(grant, f.Rate()+spare*weight)
-	}
-	return max(grant, minGrant)
+	spare := max((in.capacity-in.demand)/6, in.capacity/32)
+	return max(min(in.level*weight, f.wants()+spare*weight, in.capacity), minGrant)
 }
 
 // Demand returns the rate of all senders together.

@@ -24,6 +24,8 @@ type Limiter struct {
 	bytes         int
 	samples       int
 	leastQueue    time.Duration
+	peer          uint32
+	shared        bool // the samples are of more than one peer
 }
 
 // SetCeiling sets the most that Rate returns. Zero means that it is unknown.
@@ -40,11 +42,12 @@ func (l *Limiter) Rate() float64 { return l.rate }
 // Carried counts bytes that crossed the link.
 func (l *Limiter) Carried(n int) { l.bytes += n }
 
-// Observe takes the queueing delay that one packet met.
-func (l *Limiter) Observe(now clock.Time, queue time.Duration) {
-	if l.samples == 0 || queue < l.leastQueue {
-		l.leastQueue = queue
+// Observe takes the queueing delay that a packet to or from peer met.
+func (l *Limiter) Observe(now clock.Time, peer uint32, queue time.Duration) {
+	if l.samples == 0 {
+		l.leastQueue, l.peer, l.shared = queue, peer, false
 	}
+	l.leastQueue, l.shared = min(l.leastQueue, queue), l.shared || peer != l.peer
 	l.samples++
 	elapsed := now - l.since
 	if elapsed < limiterPeriod || l.samples < minSamples {
@@ -52,7 +55,8 @@ func (l *Limiter) Observe(now clock.Time, queue time.Duration) {
 	}
 	carried := float64(l.bytes) / elapsed.Seconds()
 	switch {
-	case l.leastQueue > standingQueue && elapsed < 10*limiterPeriod:
+	// A node with a setting does not take one peer's word against it.
+	case l.leastQueue > standingQueue && elapsed < 10*limiterPeriod && (l.shared || l.ceiling == 0):
 		l.rate = max(min(l.rate, 0.95*carried), l.rate/2, minRate)
 	case l.ceiling > 0:
 		l.rate = min(l.rate*(1+elapsed.Seconds()), l.ceiling)

@@ -39,6 +39,8 @@ func (p *Pipe) Read(b []byte) (int, error) {
 // ReadLocked is Read for a caller that holds the lock and has checked Readable.
 func (p *Pipe) ReadLocked(b []byte) (int, error) {
 	switch {
+	case p.closedAt != 0:
+		return 0, net.ErrClosed
 	case p.Stream.Readable() > 0:
 		defer p.Refill()
 		return p.Stream.Read(p.endpoint.Now(), b), nil
@@ -120,7 +122,7 @@ func (p *Pipe) closeWrite() {
 	p.Stir()
 }
 
-// Close implements net.Conn. What has been written is still delivered, for up to 30 s.
+// Close implements net.Conn. What has been written is still delivered, while the peer answers.
 func (p *Pipe) Close() error {
 	p.endpoint.Lock()
 	defer p.endpoint.Unlock()

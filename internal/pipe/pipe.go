@@ -118,17 +118,18 @@ func (p *Pipe) Refill() {
 
 // Stir sends what is ready, and lets the Carrier look at the stream.
 func (p *Pipe) Stir() {
-	const linger = 30 * time.Second
+	const patience, linger = 30 * time.Second, 10 * time.Minute
 	now := p.endpoint.Now()
 	if p.Refill(); p.err != nil {
 		return
 	}
 	if p.closedAt != 0 {
-		if p.Stream.Unacknowledged() == 0 || now >= p.closedAt+linger {
+		giveUp := min(max(p.closedAt, p.Stream.HeardAt())+patience, p.closedAt+linger)
+		if p.Stream.Unacknowledged() == 0 || now >= giveUp {
 			p.Abort(reason.Closed)
 			return
 		}
-		p.wakeBy(p.closedAt + linger)
+		p.wakeBy(giveUp)
 	}
 	p.wakeBy(p.carrier.Stirred(now))
 }

@@ -27,7 +27,7 @@ const (
 
 func (r *Relay) stateBytes() int64 {
 	s := &r.stats
-	return int64(len(r.peers)*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + (len(r.exits)+r.mirrors)*exitCost + len(r.buried)*tombstoneCost)
+	return int64(len(r.peers)*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + r.streams*exitCost + len(r.buried)*tombstoneCost)
 }
 
 func (r *Relay) full() bool { return r.stateBytes() >= r.config.Memory/memoryParts }

@@ -3,15 +3,11 @@ package relay
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"net/netip"
-	"os"
-	"sync"
 	"syscall"
 	"time"
 
-	"lanternpost/internal/flow"
 	"lanternpost/internal/link"
 	"lanternpost/internal/reason"
 )
@@ -20,27 +16,20 @@ const (
 	connectTimeout = 10 * time.Second
 	// flushTimeout is how long a destination gets to take the last of a closed circuit's bytes.
 	flushTimeout = 30 * time.Second
-	// A connection keeps its large buffer for this long at a time.
-	busyPeriod = time.Second
-
-	tcpSegment, tcpHeaders = 1448, 52
 )
-
-type copyBuffer [24 * flow.MaxSegment]byte
-
-var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 
 // destination is an exit circuit's TCP connection. One goroutine downloads. Another
 // uploads, and runs only while there is something to write.
 type destination struct {
-	tcp     *net.TCPConn
-	conn    net.Conn // tcp, or what wraps it
-	cancel  context.CancelFunc
-	outside link.Outside
+	tcp       *net.TCPConn
+	conn      net.Conn // tcp, or what wraps it
+	cancel    context.CancelFunc
+	stopWatch func() bool
+	outside   link.Outside
 
 	begun, uploading     bool
 	uploaded, downloaded bool // to the end
-	broken               bool
+	broken, released     bool
 }
 
 // connect opens the connection, once.
@@ -79,7 +68,7 @@ func (x *exitCircuit) connected(conn net.Conn, err error) {
 			r.stats.Refusals.NotAllowed++
 		}
 		x.Abort(why)
-		x.CloseLocked()
+		x.disconnect()
 		return
 	}
 	d.tcp, d.conn = conn.(*net.TCPConn), conn
@@ -103,7 +92,7 @@ func (x *exitCircuit) connected(conn net.Conn, err error) {
 func (x *exitCircuit) hangUp() {
 	switch d := &x.destination; {
 	case !d.begun:
-		x.CloseLocked()
+		x.disconnect()
 	case d.conn == nil && d.cancel != nil && !x.Stream.Arrived():
 		d.cancel()
 	case d.conn == nil:
@@ -114,12 +103,22 @@ func (x *exitCircuit) hangUp() {
 		x.disconnect()
 	default:
 		_ = d.conn.SetWriteDeadline(time.Now().Add(flushTimeout))
+		d.stopWatch = context.AfterFunc(x.relay.ctx, func() { _ = d.conn.SetWriteDeadline(time.Now()) })
 	}
 }
 
 func (x *exitCircuit) disconnect() {
-	conn := x.destination.conn
-	x.relay.workers.Go(func() { _ = conn.Close() }) // it waits for reads and writes
+	d := &x.destination
+	if d.released {
+		return
+	}
+	if d.released = true; d.conn != nil {
+		x.relay.workers.Go(func() { _ = d.conn.Close() }) // it waits for reads and writes
+	}
+	if d.stopWatch != nil {
+		d.stopWatch()
+	}
+	x.relay.streams--
 	x.CloseLocked()
 }
 
@@ -129,98 +128,3 @@ func (x *exitCircuit) finish() {
 		x.disconnect()
 	}
 }
-
-func (x *exitCircuit) startUpload() {
-	if d := &x.destination; !d.uploading && !d.uploaded {
-		d.uploading = true
-		x.relay.workers.Go(x.upload)
-	}
-}
-
-// upload writes what has arrived to the destination. It takes the lock.
-func (x *exitCircuit) upload() {
-	e, d := x.relay.endpoint, &x.destination
-	buffer := copyBuffers.Get().(*copyBuffer)
-	defer copyBuffers.Put(buffer)
-	e.Lock()
-	defer e.Unlock()
-	for x.Readable() && !d.uploaded {
-		// What is written is charged to the outbound link at once, so keep it brief.
-		chunk := min(max(int(e.Bandwidth()/100)/tcpSegment, 3)*tcpSegment, len(buffer))
-		n, err := x.ReadLocked(buffer[:chunk])
-		e.Unlock()
-		if err == nil {
-			_, err = d.conn.Write(buffer[:n])
-		} else if errors.Is(err, io.EOF) {
-			_ = d.conn.(interface{ CloseWrite() error }).CloseWrite()
-		}
-		e.Lock()
-		e.SentOutside(n + headerBytes(n))
-		d.uploaded = err != nil
-		if err != nil && !errors.Is(err, io.EOF) {
-			_ = d.tcp.SetLinger(0)
-			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
-			x.Stir()
-		}
-	}
-	d.uploading = false
-	if !d.broken || x.Err() != nil {
-		x.finish()
-	}
-}
-
-// download reads only what the stream has room for, and holds no more than a
-// cell's worth of buffer while the destination is idle. It takes the lock.
-func (x *exitCircuit) download() {
-	e, d := x.relay.endpoint, &x.destination
-	idle := make([]byte, flow.MaxSegment)
-	var busy *copyBuffer
-	var window receiveWindow
-	e.Lock()
-	defer e.Unlock()
-	for {
-		if busy != nil && x.Stream.Writable() == 0 && x.Stream.Drained() {
-			copyBuffers.Put(busy) // the wait is for the client, and may be long
-			busy = nil
-		}
-		room, err := x.AwaitRoom()
-		if err != nil {
-			return
-		}
-		e.Unlock()
-		buffer := idle
-		if busy != nil {
-			buffer = busy[:min(room, len(busy))]
-		}
-		n, err := d.conn.Read(buffer)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			if err = d.conn.SetReadDeadline(time.Time{}); busy != nil {
-				copyBuffers.Put(busy)
-				busy = nil
-			}
-		} else if busy == nil && n == len(idle) {
-			busy = copyBuffers.Get().(*copyBuffer)
-			_ = d.conn.SetReadDeadline(time.Now().Add(busyPeriod))
-		}
-		e.Lock()
-		e.SentOutside(headerBytes(n) / 2) // TCP's acknowledgements
-		window.follow(d.tcp, e.Now(), e.ReceivedOutside(&d.outside, n+headerBytes(n)))
-		if _, ended := x.WriteLocked(buffer[:n]); ended != nil || err != nil {
-			x.endDownload(err)
-			return
-		}
-	}
-}
-
-func (x *exitCircuit) endDownload(err error) {
-	d := &x.destination
-	if d.downloaded = true; errors.Is(err, io.EOF) && x.Err() == nil {
-		x.Stream.CloseWrite()
-		x.finish()
-	} else {
-		d.broken = true // the reset follows what was read before it
-	}
-	x.Stir()
-}
-
-func headerBytes(payload int) int { return (payload + tcpSegment - 1) / tcpSegment * tcpHeaders }

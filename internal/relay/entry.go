@@ -14,6 +14,8 @@ import (
 
 const (
 	maxCircuitsPerClient = 1024
+	// All of a client's circuits together get the priority of this many.
+	quietCircuitsPerClient = 8
 	// When none of a circuit's middles answers, its client is told after this long.
 	allSilentLimit = 600 * time.Millisecond
 )
@@ -102,13 +104,11 @@ func (e *entryCircuit) receive(_ *peer, c *cell.Cell) bool {
 	}
 	r.stats.EntryCells++
 	e.renewedAt, c.Route = now, split.Route(c.Strip(split.RouteSize))
-	c.Bulk = c.Bulk || !e.meter.Quiet(now, c.Len()*split.Route(c.Route).Copies())
-	if (c.Bulk || e.legs == [onion.MaxLegs]*entryLeg{}) && e.fan.Waiting() >= cells.Allowance() {
+	size := c.Len() * split.Route(c.Route).Copies()
+	c.Bulk = c.Bulk || !e.meter.Quiet(now, size) || !e.client.meter.Quiet(now, size/quietCircuitsPerClient)
+	if !e.fan.Send(c, cells.Allowance()) {
 		r.stats.Drops.QueueFull++
-		cells.Free(c)
-		return true
 	}
-	e.fan.Send(c)
 	return true
 }
 

@@ -101,7 +101,8 @@ func (r *Relay) startExit(j *onion.Join) bool {
 	}
 	// What this process has not been there to remember counts as a replay.
 	age := r.config.Directory.Now().Sub(request.Time)
-	verdict.Early = age.Abs() < earlyWindow && time.Since(r.started)-age > earlyWindow
+	verdict.Uptime = time.Since(r.started)
+	verdict.Early = age.Abs() < earlyWindow && verdict.Uptime-age > earlyWindow
 	reply, keys, err := answer.Seal(verdict)
 	if err != nil {
 		return false
@@ -116,6 +117,7 @@ func (r *Relay) startExit(j *onion.Join) bool {
 	}
 	x.Init(r.endpoint, &r.memory, x)
 	x.fan = split.Fan{Cells: &r.endpoint.Cells, Source: x}
+	r.streams++
 	if r.exits[x.tag] = x; verdict.Early {
 		x.early = new(onion.NewOpener(request.EarlyKey()))
 		x.connect()
@@ -151,16 +153,11 @@ func (x *exitCircuit) Room() bool { return x.fan.Waiting() == 0 }
 func (x *exitCircuit) Carry(c *cell.Cell) {
 	r := x.relay
 	c.Bulk = c.Bulk || !x.meter.Quiet(r.endpoint.Now(), c.Len())
-	switch {
-	case x.fan.Waiting() > 2*cell.Reserve && (c.Bulk || !x.fan.Answering()):
-		r.stats.Drops.QueueFull++
-		r.endpoint.Cells.Free(c)
-	case x.sealer.Seal(c):
-		r.stats.ExitCells++
-		x.fan.Send(c)
-	default:
+	if !x.sealer.Seal(c) {
 		r.endpoint.Cells.Free(c)
 		x.Fail(&reason.Error{Code: reason.Expired})
+	} else if r.stats.ExitCells++; !x.fan.Send(c, r.endpoint.Cells.Allowance()) {
+		r.stats.Drops.QueueFull++
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"lanternpost/internal/reason"
 )
 
-const maxMirrorsPerClient = 2
+const maxMirrorsPerClient = 4
 
 // mirror is a client's stream for fetching the consensus from its entry.
 type mirror struct{ *pipe.Direct }
@@ -18,18 +18,20 @@ func (r *Relay) openMirror(from *peer, c *cell.Cell) bool {
 	id := c.Circuit
 	if id <= from.lastID || from.mirrors >= maxMirrorsPerClient || r.full() {
 		r.endpoint.Cells.Free(c)
-		from.send(cell.Destroy, id, byte(reason.Closed))
+		from.disown(id)
 		return true
 	}
-	m := mirror{pipe.NewDirect(r.endpoint, &r.memory, from.Link, id, func() {
-		delete(from.hops, id)
-		from.mirrors--
-		r.mirrors--
-	})}
+	m := mirror{pipe.NewDirect(r.endpoint, &r.memory, from.Link, id, func() { delete(from.hops, id) })}
 	from.hops[id], from.lastID = m, id
 	from.mirrors++
-	r.mirrors++
-	r.workers.Go(func() { r.config.Directory.ServeMirror(m) })
+	r.streams++
+	r.workers.Go(func() {
+		r.config.Directory.ServeMirror(m)
+		r.locked(func() {
+			from.mirrors--
+			r.streams--
+		})
+	})
 	return m.receive(from, c)
 }
 

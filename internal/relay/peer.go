@@ -45,15 +45,17 @@ type hop interface {
 // peer is a link and the circuits on it. Whoever opened the link numbers them.
 type peer struct {
 	*link.Link
-	relay   *Relay
-	role    role
-	side    consensus.Side // of an upstream relay
-	id      keys.ID        // of a downstream relay
-	hops    map[uint32]hop
-	lastID  uint32
-	builds  pace.Bucket // a client's
-	mirrors int
-	echoes  *link.Queue // a prober's
+	relay      *Relay
+	role       role
+	side       consensus.Side // of an upstream relay
+	id         keys.ID        // of a downstream relay
+	hops       map[uint32]hop
+	lastID     uint32
+	builds     pace.Bucket // a client's
+	meter      pace.Meter  // a client's
+	mirrors    int
+	disownedAt clock.Time
+	echoes     *link.Queue // a prober's
 }
 
 func (r *Relay) addPeer(l *link.Link, role role) *peer {
@@ -93,6 +95,14 @@ func (p *peer) add(h hop) uint32 {
 
 func (p *peer) send(kind cell.Kind, circuit uint32, body ...byte) {
 	p.Send(p.relay.endpoint.Cells.New(kind, circuit).Append(body...))
+}
+
+// disown answers a cell of an unknown circuit, at most once for each batch of packets.
+func (p *peer) disown(circuit uint32) {
+	if now := p.relay.endpoint.Now(); now != p.disownedAt {
+		p.disownedAt = now
+		p.send(cell.Destroy, circuit, byte(reason.Unknown))
+	}
 }
 
 // destroy forgets a hop and tells the peer.
@@ -170,7 +180,7 @@ func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
 		return r.join(p, c)
 	case c.Kind >= cell.Created && c.Kind <= cell.Notice && c.Kind != cell.Join:
 		r.stats.Drops.UnknownCircuit++
-		p.send(cell.Destroy, c.Circuit, byte(reason.Unknown))
+		p.disown(c.Circuit)
 	default:
 		return false
 	}

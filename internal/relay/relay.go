@@ -39,7 +39,10 @@ type Config struct {
 	MayExit     bool
 	// AllowPrivate lists the addresses outside the public Internet that an exit may connect to.
 	AllowPrivate []netip.Prefix
-	Logger       *slog.Logger
+	// FirstRun says that no earlier process has held the onion keys, so no build
+	// can be a replay of one that this process has not seen.
+	FirstRun bool
+	Logger   *slog.Logger
 	// WrapDestination, if set, wraps each connection to a destination.
 	WrapDestination func(net.Conn) net.Conn
 }
@@ -60,7 +63,7 @@ type Relay struct {
 	exits     map[onion.Tag]*exitCircuit
 	buried    map[onion.Tag]tombstone
 	builds    pace.Bucket
-	mirrors   int
+	streams   int // exit circuits and mirrors, until their goroutines and sockets are gone
 	draining  bool
 	stats     Stats
 }
@@ -75,6 +78,9 @@ func New(config Config) (*Relay, error) {
 		responder: onion.Responder{ID: config.Identity.ID()},
 		peers:     map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
 		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
+	}
+	if config.FirstRun {
+		r.started = r.started.Add(-time.Hour)
 	}
 	for _, id := range config.Authorities {
 		key, err := id.LinkKey()

@@ -51,13 +51,19 @@ func (f *Fan) Clear() {
 // Waiting returns the number of bulk cells that have no leg yet.
 func (f *Fan) Waiting() int { return f.waiting.Len() }
 
-// Send takes a cell with a Route, and sends it as its class says.
-func (f *Fan) Send(c *cell.Cell) {
+// Send takes a cell with a Route, and sends it as its class says. It returns
+// false if it had to drop the cell, because limit cells are waiting already.
+func (f *Fan) Send(c *cell.Cell, limit int) bool {
 	if !c.Bulk && f.sendQuiet(c) {
-		return
+		return true
+	}
+	if f.waiting.Len() >= limit {
+		f.Cells.Free(c)
+		return false
 	}
 	f.waiting.Push(c)
 	f.deal()
+	return true
 }
 
 // sendQuiet uses the quickest legs that answer, or if none does, all of them.

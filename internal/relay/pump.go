@@ -1,0 +1,153 @@
+package relay
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"lanternpost/internal/cell"
+	"lanternpost/internal/flow"
+)
+
+const (
+	largeCells = 24
+	// A download keeps its large buffer for this long at a time.
+	busyPeriod = time.Second
+	// What an upload writes is charged to the outbound link at once, so it writes this much of it.
+	uploadSlice = 5 * time.Millisecond
+
+	tcpSegment, tcpHeaders = 1448, 52
+)
+
+type largeBuffer [largeCells * flow.MaxSegment]byte
+
+var largeBuffers = sync.Pool{New: func() any { return new(largeBuffer) }}
+
+// copyBuffer is a cell's worth of bytes, or more while there is use and memory for it.
+type copyBuffer struct {
+	cells *cell.Pool
+	small []byte
+	large *largeBuffer
+}
+
+func (b *copyBuffer) grow() {
+	if b.large == nil && b.cells.Allowance() >= 2*largeCells {
+		b.large = largeBuffers.Get().(*largeBuffer)
+		b.cells.Book(largeCells)
+	}
+}
+
+func (b *copyBuffer) shrink() {
+	if b.large != nil {
+		largeBuffers.Put(b.large)
+		b.large = nil
+		b.cells.Book(-largeCells)
+	}
+}
+
+// upTo returns at most n bytes.
+func (b *copyBuffer) upTo(n int) []byte {
+	if b.large != nil {
+		return b.large[:min(n, len(b.large))]
+	}
+	if b.small == nil {
+		b.small = make([]byte, flow.MaxSegment)
+	}
+	return b.small[:min(n, len(b.small))]
+}
+
+func headerBytes(payload int) int { return (payload + tcpSegment - 1) / tcpSegment * tcpHeaders }
+
+func (x *exitCircuit) startUpload() {
+	if d := &x.destination; !d.uploading && !d.uploaded {
+		d.uploading = true
+		x.relay.workers.Go(x.upload)
+	}
+}
+
+// upload writes what has arrived to the destination. It takes the lock.
+func (x *exitCircuit) upload() {
+	e, d := x.relay.endpoint, &x.destination
+	buffer := copyBuffer{cells: &e.Cells}
+	e.Lock()
+	defer e.Unlock()
+	buffer.grow()
+	defer buffer.shrink()
+	for x.Readable() && !d.uploaded {
+		chunk := buffer.upTo(max(int(e.Bandwidth()*uploadSlice.Seconds())/tcpSegment, 3) * tcpSegment)
+		n, err := x.ReadLocked(chunk)
+		e.Unlock()
+		if err == nil {
+			_, err = d.conn.Write(chunk[:n])
+		} else if errors.Is(err, io.EOF) {
+			_ = d.conn.(interface{ CloseWrite() error }).CloseWrite()
+		}
+		e.Lock()
+		if d.uploaded = err != nil; d.uploaded && !errors.Is(err, io.EOF) {
+			_ = d.tcp.SetLinger(0)
+			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
+			x.Stir()
+		}
+		if wait := e.SentOutside(n + headerBytes(n)); wait > 0 && x.Stream.Readable() > 0 {
+			e.Unlock()
+			time.Sleep(wait)
+			e.Lock()
+		}
+	}
+	if d.uploading = false; !d.broken || x.Err() != nil {
+		x.finish()
+	}
+}
+
+// download reads only what the stream has room for. It takes the lock.
+func (x *exitCircuit) download() {
+	e, d := x.relay.endpoint, &x.destination
+	buffer := copyBuffer{cells: &e.Cells}
+	var window receiveWindow
+	busy := false
+	e.Lock()
+	defer e.Unlock()
+	defer buffer.shrink()
+	for {
+		if x.Stream.Writable() == 0 {
+			buffer.shrink() // the wait is for the client, and may be long
+		}
+		room, err := x.AwaitRoom()
+		if err != nil {
+			return
+		}
+		if busy {
+			buffer.grow()
+		}
+		chunk := buffer.upTo(room)
+		e.Unlock()
+		n, err := d.conn.Read(chunk)
+		e.Lock()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			busy, err = false, d.conn.SetReadDeadline(time.Time{})
+			buffer.shrink()
+		} else if !busy && n == len(chunk) {
+			busy = true
+			_ = d.conn.SetReadDeadline(time.Now().Add(busyPeriod))
+		}
+		e.SentOutside(headerBytes(n) / 2) // TCP's acknowledgements
+		window.follow(d.tcp, e.Now(), e.ReceivedOutside(&d.outside, n+headerBytes(n)))
+		if _, ended := x.WriteLocked(chunk[:n]); ended != nil || err != nil {
+			x.endDownload(err)
+			return
+		}
+	}
+}
+
+func (x *exitCircuit) endDownload(err error) {
+	d := &x.destination
+	if d.downloaded = true; errors.Is(err, io.EOF) && x.Err() == nil {
+		x.Stream.CloseWrite()
+		x.finish()
+	} else {
+		d.broken = true // the reset follows what was read before it
+	}
+	x.Stir()
+}
