@@ -1,9 +1,11 @@
 package inbox
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -182,6 +184,35 @@ func TestFullDiskRefusesAndStillDeletes(t *testing.T) {
 	check(r.Delete(r.ctx, r.all()[0].Cursor))
 	r.pass(0)
 	r.wantEmpty()
+}
+
+func TestDeletedTextLeavesTheFiles(t *testing.T) {
+	disk := vfs.NewMem()
+	r := newRig(t, onDisk(disk), Config{})
+	source, secret := r.source(), noise(40)
+	holders := func() (count int) {
+		for _, name := range must(disk.List("store")) {
+			if file, err := disk.Open("store/" + name); err == nil {
+				content, _ := io.ReadAll(file)
+				count += bytes.Count(content, secret[10:30])
+				file.Close()
+			}
+		}
+		return count
+	}
+	for _, restart := range []bool{false, true} {
+		check(r.send(source, string(secret)))
+		check(source.Attach(r.ctx, file(string(secret), append(noise(3<<20), secret...), "")))
+		if restart {
+			r.restart()
+		}
+		if holders() == 0 {
+			t.Fatal("the text cannot be found even before it is deleted")
+		}
+		check(r.DeleteStream(r.ctx, source.State().ID(), Newest))
+		r.pass(time.Hour)
+		r.eventually("no file holds the text", func() bool { return holders() == 0 })
+	}
 }
 
 // The exit swallows the messages, and answers with a replay of a real receipt, with

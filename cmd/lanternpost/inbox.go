@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/config"
 )
 
 type inboxCommand struct {
@@ -92,9 +91,9 @@ func (inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("holds      %s\n", config.Size(status.Bytes))
+	fmt.Printf("holds      %s\n", showSize(status.Bytes))
 	if cfg.Postgres == "" || cfg.Capacity > 0 {
-		fmt.Printf("room for   %s\n", config.Size(status.Room))
+		fmt.Printf("room for   %s\n", showSize(status.Room))
 	}
 	if status.LossClaims > 0 {
 		fmt.Printf("warning    %d times a source has claimed a receipt for something that is not here.\n"+

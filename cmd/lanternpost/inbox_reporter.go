@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/config"
 	"lanternpost/internal/inert"
 )
 
@@ -62,7 +61,7 @@ func (c *inboxCommand) find(ctx context.Context, prefix string) (_ *inbox.Remote
 func printMessage(m inbox.Message) {
 	fmt.Printf("%s  from %s  cursor %d\n", showTime(m.Time), shortID(m.Stream), m.Cursor)
 	if m.Attachment != nil {
-		fmt.Printf("  file, %s: %s\n", config.Size(m.Attachment.Size), inert.Line(m.Attachment.Name))
+		fmt.Printf("  file, %s: %s\n", showSize(m.Attachment.Size), inert.Line(m.Attachment.Name))
 	}
 	fmt.Println(inert.Quote(string(m.Body)))
 }
@@ -94,7 +93,7 @@ func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	for _, s := range streams {
 		if s.Bytes > 0 || c.All {
 			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d of %d\n",
-				shortID(s.ID), showTime(s.Active), s.Messages, config.Size(s.Bytes), s.RepliesTaken, s.Replies)
+				shortID(s.ID), showTime(s.Active), s.Messages, showSize(s.Bytes), s.RepliesTaken, s.Replies)
 		}
 	}
 	return table.Flush()

@@ -12,6 +12,15 @@ import (
 	"lanternpost/internal/message"
 )
 
+// showSize keeps to decimal units, where config.Size would pick the most exact.
+func showSize(bytes int64) string {
+	size, units := float64(bytes), []string{"B", "kB", "MB", "GB", "TB"}
+	for size >= 999.5 && len(units) > 1 {
+		size, units = size/1000, units[1:]
+	}
+	return fmt.Sprintf("%.3g %s", size, units[0])
+}
+
 // readText returns a message given as an argument, or for "-" on standard input.
 func readText(ctx context.Context, argument string) (text []byte, err error) {
 	text = []byte(argument)

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/term"
 
 	"lanternpost"
-	"lanternpost/internal/config"
 	"lanternpost/internal/inert"
 	"lanternpost/internal/message"
 )
@@ -99,7 +98,7 @@ func (c *sendCommand) send(ctx context.Context, client *lanternpost.Client, stat
 		if err := c.sendFile(ctx, stream, c.File[i], attachment); err != nil {
 			return state, err
 		}
-		fmt.Printf("Saved: %s (%s).\n", inert.Line(attachment.Name), config.Size(attachment.Size))
+		fmt.Printf("Saved: %s (%s).\n", inert.Line(attachment.Name), showSize(attachment.Size))
 	}
 	state = stateOf(stream)
 	return state, c.update(func(file *conversation) {
@@ -168,11 +167,11 @@ func (p *progress) show(saved int64, now time.Time) {
 	if now.Sub(p.shown) < interval {
 		return
 	}
-	line := fmt.Sprintf("%.20s: %d%%, %s of %s", p.name, 100*saved/max(p.size, 1), config.Size(saved), config.Size(p.size))
+	line := fmt.Sprintf("%.20s: %d%%, %s of %s", p.name, 100*saved/max(p.size, 1), showSize(saved), showSize(p.size))
 	if p.shown = now; p.start.IsZero() || saved < p.atStart {
 		p.start, p.atStart = now, saved
 	} else if rate := float64(saved-p.atStart) / now.Sub(p.start).Seconds(); rate > 0 {
-		line += fmt.Sprintf(", %s/s, %v left", config.Size(rate), time.Duration(float64(p.size-saved)/rate)*time.Second)
+		line += fmt.Sprintf(", %s/s, %v left", showSize(int64(rate)), time.Duration(float64(p.size-saved)/rate)*time.Second)
 	}
 	if p.clear(); !p.terminal {
 		line += "\n"

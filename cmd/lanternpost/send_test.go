@@ -118,7 +118,7 @@ func TestNewsroom(t *testing.T) {
 	n.run("No new replies", "replies")
 
 	stream := n.run(`\n([0-9a-f]{16}) +\S+ \S+ +2 `, "inbox", "list")[1]
-	cursor := n.run(`\| first\n  \| \\x1b\]0;owned\\a\n.*cursor (\d+)\n  file, 12 MiB: -\\x1b`, "inbox", "read", stream[:6])[1]
+	cursor := n.run(`\| first\n  \| \\x1b\]0;owned\\a\n.*cursor (\d+)\n  file, 12.6 MB: -\\x1b`, "inbox", "read", stream[:6])[1]
 	saved, err := os.ReadFile(n.run(`\S*/`+cursor+`--__2J___x___leak.pdf`, "inbox", "save", cursor)[0])
 	if err != nil || !bytes.Equal(saved, content) {
 		t.Fatalf("saved %d bytes, %v", len(saved), err)

@@ -93,7 +93,7 @@ func (t *txn) extend(s *stream, last *message.Position, batch Batch, save func(I
 		} else if outcome.Refusal = t.fits(s, cost); outcome.Refusal == 0 {
 			if outcome.Refusal = save(incoming); outcome.Refusal == 0 {
 				*last = incoming.Position
-				t.tx.Put(hashKey(incoming.Number), incoming.Hash[:])
+				t.tx.Put(hashKey(incoming.Number), last.Hash[:])
 				t.charge(s, cost)
 				t.touch(s, batch.Expiry)
 			}

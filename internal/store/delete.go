@@ -141,7 +141,7 @@ func (t *txn) abandon(id message.StreamID, attachment message.AttachmentID, cuto
 }
 
 // Sweep applies the retention, forgets expired streams, and frees the space of
-// what was deleted if the disk is short.
+// what was deleted.
 func (s *Store) Sweep(ctx context.Context) error {
 	now := s.Now()
 	kept, idle := now.Add(-s.Retention), now.Add(-min(s.Retention, maxUploadPause))
@@ -172,11 +172,25 @@ func (s *Store) Sweep(ctx context.Context) error {
 			return err
 		}
 	}
-	if !s.short.Load() || !s.deleted.Swap(false) {
+	return s.reclaim(ctx)
+}
+
+// reclaim takes what was deleted out of the database's files. Unless the disk is
+// short, it spends at most a twentieth of the time on that.
+func (s *Store) reclaim(ctx context.Context) error {
+	s.reclaiming.Lock()
+	defer s.reclaiming.Unlock()
+	start, now := time.Now(), s.Now()
+	if now.Before(s.nextReclaim) && !s.short.Load() || !s.deleted.Swap(false) {
 		return nil
 	}
 	s.short.Store(false)
-	return s.db.Reclaim(ctx)
+	err := s.db.Reclaim(ctx)
+	s.nextReclaim = now.Add(20 * time.Since(start))
+	if err != nil {
+		s.deleted.Store(true)
+	}
+	return err
 }
 
 // forget removes every trace of an expired stream, or tries again later if the

@@ -63,6 +63,9 @@ type Store struct {
 	deleted     atomic.Bool // since the last Reclaim, something was deleted
 	short       atomic.Bool // and something was refused for want of disk
 
+	reclaiming  sync.Mutex
+	nextReclaim time.Time
+
 	// Owned by the commit loop.
 	head    Cursor // as last seen
 	jumped  bool
@@ -95,6 +98,7 @@ func Open(ctx context.Context, db kv.DB, options Options) (*Store, error) {
 	if s.fresh, err = transact(ctx, s, operation{}, func(t *txn) (bool, error) { return t.before.Version == 0, nil }); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
 	return s, nil
 }
 

@@ -25,6 +25,7 @@ type txn struct {
 	room    int64 // bytes that the disk can still take
 	streams map[message.StreamID]*stream
 	topics  []string
+	scratch []byte
 	jumped  bool
 	deleted bool
 	short   bool
@@ -93,7 +94,8 @@ func load[Record any](t *txn, k key) (Record, []byte) {
 }
 
 func (t *txn) put(k key, record any, rest []byte) {
-	t.tx.Put(k, append(message.Encode(make([]byte, 0, 96+len(rest)), record), rest...))
+	t.scratch = append(message.Encode(t.scratch[:0], record), rest...)
+	t.tx.Put(k, t.scratch)
 }
 
 func (t *txn) scan(from, to key, limit int) []kv.Pair {

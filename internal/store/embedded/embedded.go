@@ -27,6 +27,7 @@ func Open(files vfs.FS, dir string, logger *slog.Logger) (kv.DB, error) {
 	options := &pebble.Options{
 		FS:                 files,
 		Logger:             pebbleLogger{logger},
+		Cleaner:            noRecycling{},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          128 << 20,
 		MemTableSize:       32 << 20,
@@ -102,6 +103,16 @@ func (r reader) Scan(_ context.Context, from, to []byte, limit int) ([]kv.Pair, 
 	}
 	return pairs, iterator.Close()
 }
+
+// noRecycling deletes old files. Pebble would otherwise keep old write-ahead logs
+// for reuse, deleted messages and all. It does not do so for an ArchiveCleaner,
+// which is embedded, one level down, only for that.
+type noRecycling struct {
+	pebble.DeleteCleaner
+	archiving
+}
+
+type archiving struct{ pebble.ArchiveCleaner }
 
 type pebbleLogger struct{ *slog.Logger }
 

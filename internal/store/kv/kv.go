@@ -29,7 +29,7 @@ type Reader interface {
 // Tx is a transaction. It reads its own writes.
 type Tx interface {
 	Reader
-	// Put may keep key and value until the transaction ends.
+	// Put copies key and value.
 	Put(key, value []byte)
 	Delete(key []byte)
 	DeleteRange(ctx context.Context, from, to []byte) error
@@ -49,7 +49,7 @@ type DB interface {
 	Listen(ctx context.Context, heard func(topic string))
 	// Free returns the bytes left on disk, or the largest int64 if it cannot tell.
 	Free() (int64, error)
-	// Reclaim gives the space of deleted values back to the disk.
+	// Reclaim takes deleted values out of the database's files.
 	Reclaim(ctx context.Context) error
 	Close() error
 }

@@ -46,10 +46,7 @@ func (t *transaction) Scan(ctx context.Context, from, to []byte, limit int) ([]k
 }
 
 func (t *transaction) Put(key, value []byte) {
-	if value == nil {
-		value = []byte{}
-	}
-	t.known[string(key)], t.dirty[string(key)] = value, true
+	t.known[string(key)], t.dirty[string(key)] = append([]byte{}, value...), true
 }
 
 func (t *transaction) Delete(key []byte) { t.known[string(key)], t.dirty[string(key)] = nil, true }
