@@ -43,9 +43,12 @@ func (r Runs) Without(other Runs) (rest Runs) {
 	other = other.Set()
 	for _, run := range r.Set() {
 		from, to := uint64(run[0]), uint64(run[1])
+		for len(other) > 0 && other[0][1] < run[0] {
+			other = other[1:]
+		}
 		for _, hole := range other {
-			if uint64(hole[1]) < from || uint64(hole[0]) > to {
-				continue
+			if hole[0] > run[1] {
+				break
 			}
 			if uint64(hole[0]) > from {
 				rest = append(rest, [2]uint32{uint32(from), hole[0] - 1})
@@ -64,8 +67,14 @@ func (r Runs) repeats() int { return r.Len() - r.Set().Len() }
 
 // late returns the numbers first seen after a higher one.
 func (r Runs) late() (late Runs) {
-	for i, run := range r {
-		late = append(late, Runs{run}.Without(r[:i]).below(r[:i])...)
+	var seen Runs
+	for _, run := range r {
+		if len(seen) == 0 || run[0] > seen[len(seen)-1][1] {
+			seen = append(seen, run)
+			continue
+		}
+		late = append(late, Runs{run}.Without(seen).below(seen)...)
+		seen = append(seen, run).Set()
 	}
 	return late
 }

@@ -55,8 +55,8 @@ func (id StreamID) String() string {
 	return fmt.Sprintf("%d/%d/%d", host, stream, life)
 }
 
-// ClientView is what a stream's sender did and was told. A reply has the number of
-// the message that it answers.
+// ClientView is what a stream's sender did and was told. Messages and replies are
+// numbered apart, by the test and not by the system under it.
 type ClientView struct {
 	Sent     Runs `json:"sent,omitempty"`
 	Saved    Runs `json:"saved,omitempty"`

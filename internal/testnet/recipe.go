@@ -2,7 +2,6 @@ package testnet
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -71,7 +70,7 @@ func (r Recipe) scenario(settings *plan.Settings) (*scenario.Scenario, error) {
 	}
 	if info, err := os.Stat(r.Scenario); err == nil && info.IsDir() {
 		if given != (generate.Params{}) {
-			return nil, errors.New("a scenario's folder fixes its hosts and traffic, so it takes none of the presets' flags")
+			return nil, fmt.Errorf("%s is a folder, which fixes its hosts and traffic, so it takes none of the presets' flags", r.Scenario)
 		}
 		return scenario.Read(r.Scenario, scenario.TestnetActions...)
 	}

@@ -106,7 +106,7 @@ func (c *Client) applyToView(e Event) {
 		log.taken++
 		if log.taken > uint64(len(log.answered)) || log.answered[log.taken-1] != e.Number {
 			log.answered = append(log.answered, e.Number)
-			view.Received.Append(e.Number)
+			view.Received.Append(uint32(e.Value))
 		}
 	case Corrupt:
 		view.Corrupt++

@@ -26,7 +26,7 @@ const (
 	Saved              // At, Value: the path's distance floor
 	Refused
 	Abandoned // the client no longer knows of the message, or cannot retry it
-	Received  // At, Value: the reply's number
+	Received  // At, Value: the reply's place in the schedule
 	Resumed   // Value: how many replies the client's state had taken
 	Ended     // Value: an index into Endings
 	Corrupt   // content other than what was sent
@@ -34,8 +34,8 @@ const (
 	Built     // a circuit. Stream: its epoch, At: when it was dialled
 	Closed    // a circuit. Value: the reason's code
 	Read      // Value: the cursor
-	Replied
-	DiskLost // Value: how many so far
+	Replied   // Number: the reply's place in the schedule
+	DiskLost  // Value: how many so far
 )
 
 const (

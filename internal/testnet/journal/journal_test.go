@@ -33,7 +33,9 @@ func TestJournalCarriesOnAfterATornWrite(t *testing.T) {
 
 func TestOnlyAResumedStreamMayReceiveAReplyAgain(t *testing.T) {
 	id := history.NewStreamID(0, 0, 1)
-	reply := func(number uint32) Event { return Event{Kind: Received, Stream: id, Number: number, At: 1} }
+	reply := func(number uint32) Event {
+		return Event{Kind: Received, Stream: id, Number: number, At: 1, Value: uint64(number)}
+	}
 	resume := func(taken uint64) Event { return Event{Kind: Resumed, Stream: id, Value: taken} }
 	for name, c := range map[string]struct {
 		events []Event

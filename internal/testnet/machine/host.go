@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost/internal/netem"
 	"lanternpost/internal/scenario"
 	"lanternpost/internal/testnet/layout"
 	"lanternpost/internal/testnet/node"
@@ -40,7 +39,7 @@ type host struct {
 }
 
 func newHost(m *Machine, index int) *host {
-	h := &host{machine: m, index: index, node: m.Network.Nodes[index], record: &report.HostRecord{Sending: map[int64]*netem.Usage{}}}
+	h := &host{machine: m, index: index, node: m.Network.Nodes[index], record: &report.HostRecord{Sending: map[int64]report.Use{}}}
 	h.condition, m.record.Hosts[index] = plan.Healthy(h.node.Host), h.record
 	return h
 }
@@ -140,6 +139,20 @@ func (h *host) apply(f scenario.Fault) (err error) {
 	return nil
 }
 
+// recall takes up a fault from before the machine was started again, whose effect on the disk is there already.
+func (h *host) recall(f scenario.Fault) error {
+	switch f.Action {
+	case scenario.Backup:
+		return nil
+	case scenario.Wipe, scenario.Restore:
+		h.acting.Lock()
+		h.disksLost++
+		h.acting.Unlock()
+		f.Action = scenario.Restart
+	}
+	return h.apply(f)
+}
+
 // backUp holds the process still meanwhile, so that the copy is as a crash would leave the disk.
 func (h *host) backUp() error {
 	h.signal(syscall.SIGSTOP)
@@ -179,10 +192,11 @@ func (h *host) count(s *node.Sample) {
 	case node.Draining:
 		r.Draining.Add(s.Usage)
 	default:
-		if r.Sending[int64(s.Period)] == nil {
-			r.Sending[int64(s.Period)] = &netem.Usage{}
+		use := r.Sending[int64(s.Period)]
+		if use.Add(s.Usage); s.Relay != nil {
+			use.ExitCircuits = s.Relay.ExitCircuits
 		}
-		r.Sending[int64(s.Period)].Add(s.Usage)
+		r.Sending[int64(s.Period)] = use
 		r.CPU += s.CPU
 	}
 }

@@ -53,8 +53,9 @@ type Machine struct {
 	Network *layout.Network
 	Atlas   *node.Atlas
 	Tracker *directory.Tracker // an observer's view of the consensus
-	hosts   []*host            // the local ones
-	ctx     context.Context    // ends at Stop
+	started time.Time
+	hosts   []*host         // the local ones
+	ctx     context.Context // ends at Stop
 	stop    context.CancelFunc
 	working sync.WaitGroup
 
@@ -66,7 +67,7 @@ type Machine struct {
 
 // Start writes the folders that are missing, and starts every host but the clients.
 func Start(cfg Config) (_ *Machine, err error) {
-	m := &Machine{Config: cfg, record: report.NewRecord(cfg.Plan.Fingerprint(), cfg.Index), changed: make(chan struct{})}
+	m := &Machine{Config: cfg, started: time.Now(), record: report.NewRecord(cfg.Plan.Fingerprint(), cfg.Index), changed: make(chan struct{})}
 	if err := m.describe(); err != nil {
 		return nil, err
 	}

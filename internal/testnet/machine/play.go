@@ -80,7 +80,11 @@ func (m *Machine) inflict(ctx context.Context, h *host, zero time.Time) {
 			continue
 		}
 		m.Logger.Debug("fault", "at", f.At, "action", f.Action, "host", h.node.Name, "value", f.Value)
-		if err := h.apply(f); err != nil {
+		apply := h.apply
+		if zero.Add(f.At).Before(m.started) {
+			apply = h.recall
+		}
+		if err := apply(f); err != nil {
 			m.problem(fmt.Errorf("could not %s %s: %w", f.Action, h.node.Name, err))
 		}
 	}

@@ -3,9 +3,11 @@ package node
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"lanternpost"
 	"lanternpost/internal/history"
@@ -16,10 +18,19 @@ type bookmark struct {
 	ID    history.StreamID
 	State lanternpost.StreamState
 	// Outbox lists the messages that follow State.Saved(), by their place in the schedule.
-	Outbox []uint32
+	Outbox []uint32 `json:"-"`
 }
 
-// disk is a client host's store of bookmarks: a log in which each stream's last line counts.
+// slot is a bookmark on disk.
+type slot struct {
+	bookmark
+	Runs history.Runs
+}
+
+// slotBytes divides a page, so that neither a kill nor a backup can tear a slot.
+const slotBytes = 1024
+
+// disk is a client host's store of bookmarks, with a slot for each stream.
 type disk struct {
 	file  *os.File // nil if nothing need be kept
 	found map[int]bookmark
@@ -30,28 +41,45 @@ func openDisk(dir string, durable bool) (d *disk, err error) {
 	if !durable {
 		return d, nil
 	}
-	if d.file, err = os.OpenFile(filepath.Join(dir, "streams"), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+	if d.file, err = os.OpenFile(filepath.Join(dir, "streams"), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
-	text, err := io.ReadAll(d.file)
+	all, err := io.ReadAll(d.file)
 	if err != nil {
 		return nil, err
 	}
-	text = text[:bytes.LastIndexByte(text, '\n')+1] // a kill can tear the last line
-	for line := range bytes.Lines(text) {
-		var b bookmark
-		if err := json.Unmarshal(line, &b); err != nil {
+	for text := range slices.Chunk(all, slotBytes) {
+		if text = bytes.TrimRight(text, "\x00"); len(text) == 0 {
+			continue
+		}
+		var s slot
+		if err := json.Unmarshal(text, &s); err != nil {
 			return nil, err
 		}
-		_, stream, _ := b.ID.Parts()
-		d.found[stream] = b
+		for _, run := range s.Runs {
+			for number := run[0]; number <= run[1]; number++ {
+				s.Outbox = append(s.Outbox, number)
+			}
+		}
+		_, stream, _ := s.ID.Parts()
+		d.found[stream] = s.bookmark
 	}
-	return d, d.file.Truncate(int64(len(text)))
+	return d, nil
 }
 
 func (d *disk) save(b bookmark) error {
 	if d.file == nil {
 		return nil
 	}
-	return json.NewEncoder(d.file).Encode(b)
+	s := slot{bookmark: b}
+	for _, number := range b.Outbox {
+		s.Runs.Append(number)
+	}
+	text, err := json.Marshal(s)
+	if err != nil || len(text) > slotBytes {
+		return errors.Join(errors.New("cannot fit a bookmark into its slot"), err)
+	}
+	_, stream, _ := b.ID.Parts()
+	_, err = d.file.WriteAt(append(text, make([]byte, slotBytes-len(text))...), int64(stream)*slotBytes)
+	return err
 }

@@ -14,6 +14,7 @@ import (
 type frame struct {
 	stream     history.StreamID
 	number     uint32
+	reply      uint32 // as in plan.Message
 	replyBytes uint32 // in a reply, isReply
 }
 
@@ -23,7 +24,8 @@ func (f frame) body(size int) []byte {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], uint64(f.stream))
 	binary.BigEndian.PutUint32(seed[8:], f.number)
-	binary.BigEndian.PutUint32(seed[12:], f.replyBytes)
+	binary.BigEndian.PutUint32(seed[12:], f.reply)
+	binary.BigEndian.PutUint32(seed[16:], f.replyBytes)
 	binary.BigEndian.PutUint32(seed[plan.FrameBytes:], uint32(size))
 	body := make([]byte, plan.FrameBytes+size)
 	copy(body, seed[:plan.FrameBytes])
@@ -35,6 +37,6 @@ func parseFrame(body []byte) (f frame, intact bool) {
 	if len(body) < plan.FrameBytes {
 		return frame{}, false
 	}
-	f = frame{history.StreamID(binary.BigEndian.Uint64(body)), binary.BigEndian.Uint32(body[8:]), binary.BigEndian.Uint32(body[12:])}
+	f = frame{history.StreamID(binary.BigEndian.Uint64(body)), binary.BigEndian.Uint32(body[8:]), binary.BigEndian.Uint32(body[12:]), binary.BigEndian.Uint32(body[16:])}
 	return f, bytes.Equal(body, f.body(len(body)-plan.FrameBytes))
 }

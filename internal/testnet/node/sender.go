@@ -179,7 +179,7 @@ func (s *sender) send(ctx context.Context, helpers *sync.WaitGroup, number uint3
 		sent.Entry, sent.Exit = r.entry, r.exit
 	}
 	s.note(sent)
-	delivery, err := s.stream.Send(ctx, frame{sent.Stream, number, uint32(m.ReplyBytes)}.body(int(m.Bytes)))
+	delivery, err := s.stream.Send(ctx, frame{sent.Stream, number, m.Reply, uint32(m.ReplyBytes)}.body(int(m.Bytes)))
 	if err != nil {
 		return err
 	}
@@ -232,7 +232,7 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 		if !intact || f.stream != s.mark.ID || f.replyBytes != isReply {
 			s.note(journal.Event{Kind: journal.Corrupt, Stream: s.mark.ID})
 		}
-		s.note(journal.Event{Kind: journal.Received, Stream: s.mark.ID, Number: f.number, At: at, Value: reply.Number})
+		s.note(journal.Event{Kind: journal.Received, Stream: s.mark.ID, Number: f.number, At: at, Value: uint64(f.reply)})
 		s.received = reply.Number
 		s.bookmark()
 		s.lock.Unlock()

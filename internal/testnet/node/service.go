@@ -124,7 +124,7 @@ func (s *service) take(ctx context.Context, m inbox.Message) (err error) {
 		err = errors.Join(err, s.journal.Append(journal.Event{Kind: journal.Read, Stream: f.stream, Number: f.number, Value: uint64(m.Cursor)}))
 	}
 	earlier := s.before.Views[f.stream]
-	answered := earlier != nil && len(history.Runs{{f.number, f.number}}.Without(earlier.Replied)) == 0
+	answered := earlier != nil && len(history.Runs{{f.reply, f.reply}}.Without(earlier.Replied)) == 0
 	if intact && f.replyBytes > 0 && !answered {
 		s.reply(ctx, m.Stream, f)
 	}
@@ -145,11 +145,11 @@ func (s *service) reply(ctx context.Context, to inbox.StreamID, f frame) {
 		if previous != nil {
 			<-previous
 		}
-		body := frame{f.stream, f.number, isReply}.body(int(f.replyBytes))
+		body := frame{f.stream, f.number, f.reply, isReply}.body(int(f.replyBytes))
 		if _, err := s.inbox.Reply(ctx, to, body, strconv.Itoa(int(f.number))); err != nil {
 			return err
 		}
-		return s.journal.Append(journal.Event{Kind: journal.Replied, Stream: f.stream, Number: f.number})
+		return s.journal.Append(journal.Event{Kind: journal.Replied, Stream: f.stream, Number: f.reply})
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // FrameBytes is what the testnet adds to each message and reply, to say what it is.
-const FrameBytes = 16
+const FrameBytes = 20
 
 // Stream is one stream's schedule. Its messages are numbered from 1.
 type Stream struct {
@@ -21,6 +21,7 @@ type Stream struct {
 type Message struct {
 	At                time.Duration
 	Bytes, ReplyBytes int32
+	Reply             uint32 // the reply's place among the stream's, from 1; 0 if it has none
 	// Payload is the whole send's size with its reply's, on its last part, and else -1.
 	Payload int64
 	Small   bool
@@ -43,6 +44,15 @@ func (p *Plan) Traffic(client int) []Stream {
 	for _, send := range s.Sends {
 		if i, ours := place[send.Stream]; ours {
 			streams[i].Messages = appendParts(streams[i].Messages, send)
+		}
+	}
+	for _, stream := range streams {
+		var replies uint32
+		for i := range stream.Messages {
+			if m := &stream.Messages[i]; m.ReplyBytes > 0 {
+				replies++
+				m.Reply = replies
+			}
 		}
 	}
 	return streams

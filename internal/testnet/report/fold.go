@@ -97,6 +97,9 @@ func (f folder) add(s plan.Stream, m plan.Message, fate *journal.Fate, cold bool
 	for _, class := range []Class{Small, warmth, trouble} {
 		f.Waits.of(class).AddWait(wait)
 	}
+	if !s.Cold() {
+		f.Waits.of(Settled).AddWait(wait)
+	}
 	f.Timeline.of(int(m.At / slice(f.plan))).AddWait(wait)
 	f.countEnds(f.plan.Hosts[s.Client].Region, f.plan.Hosts[s.Destination].Region, 1)
 	if fate.Floor > 0 {

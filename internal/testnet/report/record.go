@@ -42,13 +42,19 @@ type Record struct {
 
 // HostRecord is what one host used, over all of its lives.
 type HostRecord struct {
-	Sending  map[int64]*netem.Usage // by epoch
+	Sending  map[int64]Use // by epoch
 	Draining netem.Usage
 	CPU      time.Duration // up to the last send
 	PeakRSS  int64
 	// Counts adds up a relay's own counters, and ReorderPeak is the most that one life held out of order.
 	Counts      map[string]float64 `json:",omitempty"`
 	ReorderPeak int64              `json:",omitempty"`
+}
+
+// Use is a host's use in one epoch.
+type Use struct {
+	netem.Usage
+	ExitCircuits int `json:",omitempty"` // at its end
 }
 
 // Class is a kind of message.
@@ -58,6 +64,7 @@ type Class string
 const (
 	Small       Class = "small"
 	Warm        Class = "warm"
+	Settled     Class = "open before" // on streams that were open at time zero
 	ColdFirst   Class = "cold first"
 	Attachments Class = "attachments"
 	Calm        Class = "no fault"

@@ -36,6 +36,7 @@ type Report struct {
 
 	Small       figures.Waits `json:"small"`
 	Warm        figures.Waits `json:"warm"`
+	Settled     figures.Waits `json:"open_before"`
 	ColdFirst   figures.Waits `json:"cold_first"`
 	Attachments figures.Waits `json:"attachments"`
 	// Small messages due while no host had a fault, while only others than their own
@@ -88,6 +89,7 @@ type Directory struct {
 // Circuits counts what the clients saw of their circuits and streams.
 type Circuits struct {
 	Built        int            `json:"built"`
+	MostOpen     int            `json:"most_open_at_an_epochs_end"`
 	Closed       map[string]int `json:"closed"`
 	StreamsEnded map[string]int `json:"streams_ended"`
 }
@@ -163,12 +165,12 @@ func (r *Report) addTraffic(p *plan.Plan, t Traffic) {
 	}
 	r.Floor = figures.PropagationFloor(p.Scenario, ends)
 	r.PathFloor = figures.Spread{P50: t.Floors.Quantile(0.5), P99: t.Floors.Quantile(0.99)}
-	r.Circuits, r.Abandoned, r.SenderP99Ms = Circuits{t.Built, t.Closed, t.Ended}, t.Abandoned, t.Lateness.Quantile(0.99)
+	r.Circuits, r.Abandoned, r.SenderP99Ms = Circuits{Built: t.Built, Closed: t.Closed, StreamsEnded: t.Ended}, t.Abandoned, t.Lateness.Quantile(0.99)
 }
 
 func (r *Report) classes() map[Class]*figures.Waits {
 	return map[Class]*figures.Waits{
-		Small: &r.Small, Warm: &r.Warm, ColdFirst: &r.ColdFirst, Attachments: &r.Attachments,
+		Small: &r.Small, Warm: &r.Warm, Settled: &r.Settled, ColdFirst: &r.ColdFirst, Attachments: &r.Attachments,
 		Calm: &r.Calm, Bystanding: &r.Bystanding, Struck: &r.Struck,
 	}
 }

@@ -35,7 +35,7 @@ func (r *Report) Text() string {
 	b.Relays(r.Relays, r.WirePerPayload)
 	r.epochTable(&b)
 	b.Line("\nreorder memory: at most %.2f MB in all, %.2f MB at one relay", float64(r.Reorder.Total)/1e6, float64(r.Reorder.OneRelay)/1e6)
-	b.Line("circuits: %d built; closed: %s", r.Circuits.Built, list(r.Circuits.Closed))
+	b.Line("circuits: %d built, %d open at once; closed: %s", r.Circuits.Built, r.Circuits.MostOpen, list(r.Circuits.Closed))
 	b.Line("refused by relays: %s", list(r.counters("refusals")))
 	b.Line("dropped by relays: %s", list(r.counters("drops")))
 	b.Line("streams ended: %s", list(r.Circuits.StreamsEnded))
@@ -73,7 +73,7 @@ func (r *Report) verdict(b *figures.Page) {
 	m := r.Messages
 	b.Line("\nmessages: %d sent, %d acknowledged, %d refused, %d unknown; %d stored; %d replies received", m.Sent, m.Saved, m.Refused, m.Unknown, m.Stored, m.Replies)
 	if r.Abandoned+m.WithDisk > 0 {
-		b.Line("lost disks left %d small messages unanswered, and took %d acknowledged ones from inboxes", r.Abandoned, m.WithDisk)
+		b.Line("lost disks left %d small messages unanswered, and inboxes without %d acknowledged ones", r.Abandoned, m.WithDisk)
 	}
 	b.Line("directory: %d epochs seen, %d checked for growth", r.Directory.Epochs, r.Directory.Compared)
 	for _, v := range r.Violations {

@@ -16,9 +16,10 @@ const maxBusy = 0.8
 
 // Epoch is the relays' link use while one epoch overlapped the traffic.
 type Epoch struct {
-	Epoch   int64          `json:"epoch"`
-	Seconds float64        `json:"seconds"`
-	Bands   []figures.Band `json:"bands"`
+	Epoch    int64          `json:"epoch"`
+	Seconds  float64        `json:"seconds"`
+	Circuits int            `json:"open_circuits"` // at exits, at its end
+	Bands    []figures.Band `json:"bands"`
 }
 
 // Reorder is the memory that relays held for cells that came out of order.
@@ -38,7 +39,7 @@ type Machine struct {
 func (r *Report) addUse(p *plan.Plan, all *Record, records []*Record) {
 	var relays []figures.Host
 	var wire float64
-	byEpoch := map[int64][]figures.Host{}
+	byEpoch, open := map[int64][]figures.Host{}, map[int64]int{}
 	r.RelayCounts = map[string]float64{}
 	for i, h := range p.Hosts {
 		record := all.Hosts[i]
@@ -47,7 +48,7 @@ func (r *Report) addUse(p *plan.Plan, all *Record, records []*Record) {
 		}
 		var sending netem.Usage
 		for _, usage := range record.Sending {
-			sending.Add(*usage)
+			sending.Add(usage.Usage)
 		}
 		wire += float64(sending.Up.Bytes + record.Draining.Up.Bytes)
 		host := figures.NewHost(h.Name, h.Mbit, sending, p.Length(), record.CPU, record.PeakRSS)
@@ -56,7 +57,8 @@ func (r *Report) addUse(p *plan.Plan, all *Record, records []*Record) {
 		}
 		relays = append(relays, host)
 		for epoch, usage := range record.Sending {
-			byEpoch[epoch] = append(byEpoch[epoch], figures.NewHost(h.Name, h.Mbit, *usage, all.Periods[epoch], 0, 0))
+			byEpoch[epoch] = append(byEpoch[epoch], figures.NewHost(h.Name, h.Mbit, usage.Usage, all.Periods[epoch], 0, 0))
+			open[epoch] += usage.ExitCircuits
 		}
 		addCounts(r.RelayCounts, record.Counts)
 		r.Reorder = Reorder{r.Reorder.Total + record.ReorderPeak, max(r.Reorder.OneRelay, record.ReorderPeak)}
@@ -64,7 +66,8 @@ func (r *Report) addUse(p *plan.Plan, all *Record, records []*Record) {
 	r.Relays, r.WirePerPayload = figures.SummariseRelays(relays), figures.Ratio(wire, all.Traffic.Answered)
 	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
 		if length := all.Periods[epoch]; length >= time.Second/2 { // a sliver says nothing
-			r.Epochs = append(r.Epochs, Epoch{epoch, length.Seconds(), figures.SummariseRelays(byEpoch[epoch]).Bands})
+			r.Circuits.MostOpen = max(r.Circuits.MostOpen, open[epoch])
+			r.Epochs = append(r.Epochs, Epoch{epoch, length.Seconds(), open[epoch], figures.SummariseRelays(byEpoch[epoch]).Bands})
 		}
 	}
 	for _, record := range records {
