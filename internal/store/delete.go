@@ -88,7 +88,7 @@ func (s *Store) DeleteStream(ctx context.Context, id message.StreamID, through C
 // repeat runs step, a transaction at a time, until it returns false.
 func (s *Store) repeat(ctx context.Context, step func(*txn) bool) (err error) {
 	for more := true; more && err == nil; {
-		more, err = transact(ctx, s, operation{bytes: groupBulk / 4}, func(t *txn) (bool, error) { return step(t), nil })
+		more, err = transact(ctx, s, operation{bytes: groupBytes / 4}, func(t *txn) (bool, error) { return step(t), nil })
 	}
 	return err
 }

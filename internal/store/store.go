@@ -16,10 +16,10 @@ import (
 
 const (
 	maxGroup = 4096 // operations in one commit
-	// An operation with more than bulkSize bytes joins a commit after the small
-	// ones, and only up to groupBulk in all, since they wait for its sync too.
-	bulkSize  = 32 << 10
-	groupBulk = 1 << 20
+	// A commit takes about groupBytes of small operations, and then as much of
+	// those over bulkSize, since all wait for the one sync.
+	groupBytes = 1 << 20
+	bulkSize   = 32 << 10
 
 	commitTimeout = 30 * time.Second
 	topicLog      = "log" // any other topic is a stream with a new reply
@@ -154,11 +154,10 @@ func (s *Store) commitLoop() {
 		case <-s.ctx.Done():
 			return
 		}
-		for len(s.small) > 0 && len(group) < maxGroup {
-			group = append(group, <-s.small)
-		}
-		for bytes := group[0].bytes; len(s.bulk) > 0 && bytes < groupBulk; bytes += group[len(group)-1].bytes {
-			group = append(group, <-s.bulk)
+		for _, queue := range []chan *operation{s.small, s.bulk} {
+			for bytes := 0; len(queue) > 0 && bytes < groupBytes && len(group) < maxGroup; bytes += group[len(group)-1].bytes {
+				group = append(group, <-queue)
+			}
 		}
 		err := s.commit(group)
 		if failing := err != nil && s.ctx.Err() == nil; failing && !s.failing {
