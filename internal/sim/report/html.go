@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"html/template"
 	"io"
-	"slices"
-	"strings"
 
+	"lanternpost/internal/plot"
 	"lanternpost/internal/sim"
 )
 
@@ -16,37 +15,8 @@ var pageText string
 
 var page = template.Must(template.New("page").Parse(pageText))
 
-// The size of a plot's data area, as in page.html.
-const plotWidth, plotHeight = 400, 200
-
-// colours stay apart for colour-blind readers.
-var colours = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7"}
-
-type plot struct {
-	Title       string
-	Top, Middle string // labels of the vertical axis
-	Epochs      int
-	Lines       []line
-}
-
-type line struct {
-	Name, Colour, Points string
-	values               []float64
-}
-
-func newPlot(title string, epochs int, lines []line) plot {
-	top := 1e-9
-	for _, l := range lines {
-		top = max(top, 1.05*slices.Max(l.values))
-	}
-	for i := range lines {
-		var points strings.Builder
-		for epoch, value := range lines[i].values {
-			fmt.Fprintf(&points, "%.1f,%.1f ", plotWidth*float64(epoch)/float64(max(1, epochs-1)), plotHeight*(1-value/top))
-		}
-		lines[i].Colour, lines[i].Points = colours[i%len(colours)], points.String()
-	}
-	return plot{title, fmt.Sprintf("%.3g", top), fmt.Sprintf("%.3g", top/2), epochs, lines}
+func newPlot(title string, epochs int, lines []plot.Line) plot.Chart {
+	return plot.Chart{Title: title, XLabel: "epoch", X: plot.Count(1, epochs), Lines: lines}
 }
 
 func series(run sim.Run, figure func(sim.Figures) float64) []float64 {
@@ -58,12 +28,12 @@ func series(run sim.Run, figure func(sim.Figures) float64) []float64 {
 }
 
 // plots draws the first seed.
-func plots(result sim.Result) (all []plot) {
+func plots(result sim.Result) (all []plot.Chart) {
 	groups, first := byPolicy(result), result.Runs[0]
 	compare := func(title string, values func(sim.Run) []float64) {
-		var lines []line
+		var lines []plot.Line
 		for _, runs := range groups {
-			lines = append(lines, line{Name: runs[0].Policy, values: values(runs[0])})
+			lines = append(lines, plot.Line{Name: runs[0].Policy, Values: values(runs[0])})
 		}
 		all = append(all, newPlot(title, len(first.Epochs), lines))
 	}
@@ -75,9 +45,9 @@ func plots(result sim.Result) (all []plot) {
 	compareEpochs("Honest capacity cut below half, %", func(f sim.Figures) float64 { return 100 * f.WronglyCut })
 	compareEpochs("Difference between documents, KB", func(f sim.Figures) float64 { return f.DiffBytes / 1000 })
 	for _, runs := range groups {
-		var lines []line
+		var lines []plot.Line
 		for band, name := range sim.BandNames {
-			lines = append(lines, line{Name: name + " Mbit/s", values: series(runs[0], func(f sim.Figures) float64 { return 100 * f.MiddleUse[band] })})
+			lines = append(lines, plot.Line{Name: name + " Mbit/s", Values: series(runs[0], func(f sim.Figures) float64 { return 100 * f.MiddleUse[band] })})
 		}
 		all = append(all, newPlot("Middle use under "+runs[0].Policy+" weights, %", len(first.Epochs), lines))
 	}
