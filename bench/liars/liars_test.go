@@ -32,13 +32,18 @@ import (
 	"lanternpost/internal/udp"
 )
 
-var testnet = flag.String("testnet", "peak --relays 100 --load 0.2 --users 1000 --duration 4m --epoch 4s --probe-interval 20s",
-	"arguments of `lanternpost testnet run`")
+var (
+	testnet = flag.String("testnet", "peak --relays 100 --load 0.3 --duration 4m --epoch 4s --probe-interval 20s",
+		"arguments of `lanternpost testnet run`")
+	join    = flag.String("network", "", "the network file of a running testnet to join instead")
+	address = flag.String("address", "127.0.0.1", "where that testnet reaches this machine")
+)
 
 const (
 	linkMbit      = 20
 	throttledMbit = 5
-	throttleEpoch = 35
+	throttleEpoch = 30
+	epochs        = 55
 )
 
 // guest is one link, and the middle relays behind it.
@@ -79,7 +84,7 @@ func (c choosy) Read(batch []udp.Datagram) (int, error) {
 func (g *guest) start(ctx context.Context, t *testing.T, running *sync.WaitGroup, networkFile string) {
 	g.link = netem.NewLink(netem.Settings{Mbit: linkMbit}, netem.Geography{Delay: func(netip.AddrPort) time.Duration { return 0 }})
 	for range g.identities {
-		free := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+		free := testkit.Must(net.ListenPacket("udp", *address+":0"))
 		cfg := relayd.Defaults()
 		cfg.Network, cfg.StateDir, cfg.Listen = networkFile, t.TempDir(), free.LocalAddr().String()
 		cfg.Bandwidth, cfg.Entry, cfg.Drain = config.Rate(g.settingMbit*1e6), false, 0
@@ -121,7 +126,8 @@ func (g *guest) settled() (mean float64) {
 	return mean
 }
 
-func TestLiarsWinLittle(t *testing.T) {
+// startTestnet returns its network file, and calls ended when its run is over.
+func startTestnet(t *testing.T, running *sync.WaitGroup, ended func()) string {
 	dir := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", dir, "lanternpost/cmd/lanternpost").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -129,21 +135,24 @@ func TestLiarsWinLittle(t *testing.T) {
 	run := exec.CommandContext(t.Context(), filepath.Join(dir, "lanternpost"),
 		append([]string{"testnet", "run", "--dir", filepath.Join(dir, "net")}, strings.Fields(*testnet)...)...)
 	run.Stdout, run.Stderr = os.Stdout, os.Stderr
-	if err := run.Start(); err != nil {
-		t.Fatal(err)
-	}
+	running.Go(func() {
+		defer ended()
+		if err := run.Run(); err != nil {
+			t.Errorf("the testnet: %v", err)
+		}
+	})
+	return filepath.Join(dir, "net", "network.toml")
+}
+
+func TestLiarsWinLittle(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	running.Go(func() {
-		defer cancel()
-		if err := run.Wait(); err != nil {
-			t.Errorf("the testnet: %v", err)
-		}
-	})
-
-	networkFile := filepath.Join(dir, "net", "network.toml")
+	networkFile := *join
+	if networkFile == "" {
+		networkFile = startTestnet(t, &running, cancel)
+	}
 	var authorities []consensus.Authority
 	testkit.Eventually(t, "the network file", func() bool {
 		authorities, _ = network.Load(networkFile)
@@ -163,13 +172,13 @@ func TestLiarsWinLittle(t *testing.T) {
 	for _, g := range guests {
 		g.start(ctx, t, &running, networkFile)
 	}
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && len(guests[0].weights) < epochs {
 		changed, doc, line := tracker.Changed(), tracker.Current(), ""
 		for _, g := range guests {
 			line += g.note(doc)
 		}
 		t.Logf("epoch %3d, weight/capacity:%s", doc.Epoch, line)
-		if doc.Epoch >= throttleEpoch {
+		if len(guests[0].weights) == throttleEpoch {
 			guests[1].link.Set(netem.Settings{Mbit: throttledMbit})
 		}
 		select {
@@ -177,8 +186,11 @@ func TestLiarsWinLittle(t *testing.T) {
 		case <-ctx.Done():
 		}
 	}
-	if len(guests[0].weights) < throttleEpoch+15 {
+	if len(guests[0].weights) < epochs {
 		t.Fatalf("only %d epochs", len(guests[0].weights))
+	}
+	if *join == "" {
+		<-ctx.Done()
 	}
 	fair := guests[0].settled()
 	for _, g := range guests {

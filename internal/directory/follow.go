@@ -28,6 +28,7 @@ type follower struct {
 	retryAt  time.Time
 	urgent   uint64 // the wanted epoch that retryAt allows for
 	clockSet time.Time
+	compared time.Time // when the entry was last asked only for its clock
 	saved    [2]*edition
 
 	steady, local time.Time // the monotonic and the local clock, read together
@@ -54,8 +55,8 @@ func (t *Tracker) Run(ctx context.Context) error {
 		case <-time.After(min(wait, time.Minute)): // timers stand still while a device sleeps
 		case <-changed:
 		case <-t.asked:
-			if f.epoch > 0 && f.wanted.Load() > f.urgent {
-				f.urgent, f.since, f.retryAt = f.wanted.Load(), time.Time{}, time.Time{}
+			if f.epoch > 0 && f.wanted.Load().Epoch > f.urgent {
+				f.urgent, f.since, f.retryAt = f.wanted.Load().Epoch, time.Time{}, time.Time{}
 			}
 		case <-ctx.Done():
 		}
@@ -73,11 +74,15 @@ func (f *follower) step(ctx context.Context) time.Duration {
 		f.since, f.retryAt = time.Time{}, time.Time{}
 	}
 	// A relay says that the next epoch is in force, and this clock says that it is not.
-	early := v.next != nil && f.wanted.Load() >= v.next.Document.Epoch
-	if f.doubtsClock.Swap(false) || early {
+	early := v.next != nil && f.wanted.Load().Epoch >= v.next.Document.Epoch
+	if doubts := f.doubtsClock.Swap(false) || early; doubts && f.cfg.Mirror == nil {
 		f.checkClock(ctx)
+	} else if doubts && time.Since(f.compared) >= Grace(f.length()) {
+		_ = f.ask(ctx, 0, f.openMirror) // which checks the clock if the entry's disagrees
+		f.compared = time.Now()
+		return 0
 	}
-	if wait := f.due.Sub(f.Now()); wait > 0 && f.wanted.Load() <= f.epoch {
+	if wait := f.due.Sub(f.Now()); wait > 0 && f.wanted.Load().Epoch <= f.epoch {
 		if early {
 			return min(wait, Grace(f.length()))
 		}
@@ -132,13 +137,14 @@ func (f *follower) fetch(ctx context.Context) error {
 	if f.epoch == 0 {
 		hold = min(time.Since(f.since), maxHold)
 	}
-	urgent := f.wanted.Load() > f.epoch
+	urgent := f.wanted.Load().Epoch > f.epoch
 	if urgent {
 		hold = 0
 	}
 	if f.cfg.Mirror != nil && f.epoch > 0 {
 		err := f.ask(ctx, hold, f.openMirror)
-		if urgent = f.wanted.Load() > f.epoch; err == nil || !urgent && !f.Stale() {
+		wanted := f.wanted.Load()
+		if urgent = wanted.Epoch > f.epoch && !wanted.Start.After(f.Now()); err == nil || !urgent && !f.Stale() {
 			return err
 		}
 		hold = 0

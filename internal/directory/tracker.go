@@ -48,7 +48,7 @@ type Tracker struct {
 	mirroring atomic.Int32
 
 	// What CatchUp asks of Run.
-	wanted      atomic.Uint64
+	wanted      atomic.Pointer[consensus.Header] // the newest that a relay has shown
 	doubtsClock atomic.Bool
 	asked       chan struct{}
 
@@ -84,6 +84,7 @@ func newTracker(cfg TrackerConfig) *Tracker {
 		cfg.Clock = time.Now
 	}
 	t := &Tracker{cfg: cfg, client: fetch.NewClient(cfg.Dial), asked: make(chan struct{}, 1)}
+	t.wanted.Store(new(consensus.Header))
 	t.view.Store(&view{changed: make(chan struct{}), grown: make(chan struct{})})
 	return t
 }
@@ -197,7 +198,9 @@ func (t *Tracker) Admit(epoch uint64) (header []byte, ok bool) {
 // the build is worth repeating. It needs Run.
 //
 // A header never brings an epoch into force early. If it did, a hostile relay
-// could move a client to an epoch that only hostile relays accept.
+// could move a client to an epoch that only hostile relays accept. Nor does a
+// header alone send a client to the authorities, or a hostile exit could match its
+// refusal with the address that turns up there.
 func (t *Tracker) CatchUp(ctx context.Context, signedHeader []byte) error {
 	header, err := consensus.DecodeSignedHeader(signedHeader)
 	if err != nil {
@@ -214,8 +217,8 @@ func (t *Tracker) CatchUp(ctx context.Context, signedHeader []byte) error {
 		t.Refresh()
 		return sleep(ctx, min(doc.Start.Sub(t.Now()), Grace(doc.Length)))
 	}
-	for seen := t.wanted.Load(); seen < header.Epoch; seen = t.wanted.Load() {
-		if t.wanted.CompareAndSwap(seen, header.Epoch) {
+	for seen := t.wanted.Load(); seen.Epoch < header.Epoch; seen = t.wanted.Load() {
+		if t.wanted.CompareAndSwap(seen, &header.Header) {
 			t.Refresh()
 		}
 	}

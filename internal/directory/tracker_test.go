@@ -198,6 +198,24 @@ func TestHeaderCannotStartAnEpochEarly(t *testing.T) {
 	})
 }
 
+func TestRefusalsNeverSendAClientToTheAuthorities(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		entry := w.ready(w.follow("", 0, nil))
+		client := w.ready(w.follow("", 0, entry.ServeMirror))
+		first := w.newest().Header.Encode()
+		for range 2 * epoch / time.Minute {
+			// A hostile exit shows an old header, and the next one as soon as it is published.
+			for _, header := range [][]byte{first, w.newest().Header.Encode()} {
+				_ = client.CatchUp(w.within(time.Second), header)
+			}
+			w.inStep(time.Minute, client)
+		}
+		if dials := client.dials.Load(); dials != 1 {
+			t.Errorf("the client went to the authorities %d times", dials)
+		}
+	})
+}
+
 func TestEpochLengthensUpToTheLimit(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.halted.Store(true)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/keys"
 	"lanternpost/internal/weights"
 )
@@ -38,18 +39,39 @@ type Vote struct {
 
 // Vote returns a ballot for a state that is not Signing.
 func (s *State) Vote(author *keys.Identity, v Vote) []byte {
+	v.Reports = listedFirst(s, v.Reports, consensus.MaxRelays, func(r weights.Report) keys.ID { return r.ID })
+	v.Descriptors = listedFirst(s, v.Descriptors, MaxDescriptors, func(signed []byte) keys.ID {
+		d, _ := directory.ParseDescriptor(signed)
+		return d.ID
+	})
 	var b cryptobyte.Builder
 	b.AddUint64(uint64(v.Start.UnixMilli()))
 	addBytes(&b, v.Terms.encode())
 	b.AddUint32(v.Quota)
-	addList(&b, v.Descriptors[:min(len(v.Descriptors), MaxDescriptors)])
-	for _, report := range v.Reports[:min(len(v.Reports), consensus.MaxRelays)] {
+	addList(&b, v.Descriptors)
+	for _, report := range v.Reports {
 		b.AddBytes(report.ID[:])
 		b.AddUint32(report.CapacityKbit)
 		b.AddUint16(report.Served)
 		b.AddUint64(report.ServedEpoch)
 	}
 	return s.seal(author, b.BytesOrPanic())
+}
+
+// listedFirst cuts items to a limit, so that a flood of newcomers pushes out no listed relay.
+func listedFirst[T any](s *State, items []T, limit int, relay func(T) keys.ID) []T {
+	if len(items) <= limit {
+		return items
+	}
+	var listed, others []T
+	for _, item := range items {
+		if doc := s.Latest(); doc != nil && doc.Lookup(relay(item)) != nil {
+			listed = append(listed, item)
+		} else {
+			others = append(others, item)
+		}
+	}
+	return append(listed, others...)[:limit]
 }
 
 // Sign returns a ballot for a state that is Signing.

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"lanternpost/internal/consensus"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/keys"
 	"lanternpost/internal/testkit"
@@ -118,6 +119,18 @@ func TestLiarsChangeNothingThatTheHonestAgreeOn(t *testing.T) {
 			t.Fatal("the lies changed the state")
 		}
 	})
+}
+
+func TestFloodOfNewcomersDelistsNobody(t *testing.T) {
+	c := newCouncil(4, 9)
+	state := c.step(c.step(c.genesis))
+	for i := range consensus.MaxRelays {
+		c.honest.Reports = append(c.honest.Reports, weights.Report{ID: keys.ID{0, 0, byte(i), byte(i >> 8)}})
+	}
+	slices.Reverse(c.honest.Reports)
+	if listed := len(c.step(c.step(state)).Latest().Relays); listed != len(c.relays) {
+		t.Errorf("%d relays are left", listed)
+	}
 }
 
 func TestDecodedStateContinuesAlike(t *testing.T) {
