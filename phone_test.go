@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/path"
 	"lanternpost/internal/testkit"
 	"lanternpost/internal/udp"
 )
@@ -190,4 +191,30 @@ func TestNeverConnectsDirectly(t *testing.T) {
 	if _, err := c.DialContext(ctx, "tcp", address); err == nil || c.Status().State == lanternpost.Ready {
 		t.Errorf("with every relay blocked: %v, %+v", err, c.Status())
 	}
+}
+
+func TestReturnsToItsEntryAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	var r radio
+	var newest path.Path
+	c := newClient(t, func(cfg *lanternpost.Config) { r.attach(cfg); recordPaths(&newest)(cfg) })
+	dialEcho(t, c)
+	entry := newest.Entry.ID
+
+	r.noUDP.Store(true)
+	r.noTCP.Store(true)
+	for range 7 { // the app keeps trying
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		if _, err := c.DialContext(ctx, "tcp", "127.0.0.1:1"); err == nil {
+			t.Fatal("dialled with no signal")
+		}
+		<-ctx.Done()
+		cancel()
+	}
+	r.noUDP.Store(false)
+	r.noTCP.Store(false)
+	testkit.Eventually(t, "the usual entry", func() bool {
+		_ = dialEcho(t, c).Close()
+		return newest.Entry.ID == entry
+	})
 }

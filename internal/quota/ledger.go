@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"time"
 
 	"lanternpost/internal/config"
 )
@@ -25,8 +24,8 @@ type Ledger struct {
 }
 
 // OpenLedger reads the file at path, or starts from nothing if there is none.
-func OpenLedger(path string, now time.Time) (*Ledger, error) {
-	stored := file{Version: fileVersion, Usage: Usage{Since: now.UTC()}}
+func OpenLedger(path string) (*Ledger, error) {
+	stored := file{Version: fileVersion}
 	switch err := config.Read(path, &stored); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:

@@ -59,14 +59,17 @@ func (r Rule) nextReset(t time.Time) time.Time {
 
 // Usage is the bytes moved in one period.
 type Usage struct {
-	// Since is a moment in the period.
+	// Since is a moment in the period. It is zero until the first Advance.
 	Since time.Time `toml:"since"`
 	In    int64     `toml:"in"`
 	Out   int64     `toml:"out"`
 }
 
-// Advance starts a new period if one is due. A clock that goes back frees nothing.
+// Advance starts a new period if one is due. Give it only a time that can be trusted.
 func (u *Usage) Advance(r Rule, now time.Time) {
+	if u.Since.IsZero() {
+		u.Since = now.UTC()
+	}
 	if !now.Before(r.nextReset(u.Since)) {
 		*u = Usage{Since: now.UTC()}
 	}
@@ -114,6 +117,9 @@ type Plan struct {
 // Plan paces a relay whose own cap is bandwidth, so that what is left would last
 // the period at full use. What it does not use raises its later rate.
 func (r Rule) Plan(u Usage, now time.Time, bandwidth int64) Plan {
+	if u.Since.IsZero() {
+		u.Since = now
+	}
 	plan := Plan{Rate: bandwidth, Used: r.billed(u.In, u.Out), ResetAt: r.nextReset(u.Since), CheckIn: maxCheck}
 	if r.Monthly == 0 {
 		return plan

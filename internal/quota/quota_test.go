@@ -29,8 +29,8 @@ func TestPeriods(t *testing.T) {
 			t.Errorf("day %d after %v: got %v, want %v", c.day, c.now, got, c.want)
 		}
 	}
-	rule, usage := Rule{ResetDay: 10}, Usage{Since: date(3, 12), Out: 5}
-	for _, now := range []time.Time{date(1, 1), date(4, 9)} {
+	rule, usage := Rule{ResetDay: 10}, Usage{Out: 5}
+	for _, now := range []time.Time{date(3, 12), date(1, 1), date(4, 9)} {
 		if usage.Advance(rule, now); usage.Out != 5 {
 			t.Errorf("use was forgotten at %v", now)
 		}
@@ -76,7 +76,7 @@ func TestAllowanceHolds(t *testing.T) {
 func TestLedgerSurvivesCrashAndRestart(t *testing.T) {
 	path, rule := filepath.Join(t.TempDir(), "quota.toml"), Rule{Monthly: 1e9, ResetDay: 1, Count: "sum"}
 	open := func() *Ledger {
-		ledger, err := OpenLedger(path, date(1, 2))
+		ledger, err := OpenLedger(path)
 		if err != nil {
 			t.Fatal(err)
 		}

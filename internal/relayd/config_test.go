@@ -35,7 +35,7 @@ func TestInitWritesWhatLoadReads(t *testing.T) {
 	if !reflect.DeepEqual(cfg, want) || cfg.Exit {
 		t.Errorf("got %+v, want %+v", cfg, want)
 	}
-	if report := testkit.Must(Check(t.Context(), cfg)); !strings.Contains(report, "20 Mbit/s each way") || !strings.Contains(report, "of 1 TB") {
+	if report := testkit.Must(Check(t.Context(), cfg)); !strings.Contains(report, "20 Mbit/s each way") || !strings.Contains(report, "1 TB (sum)") {
 		t.Errorf("check printed:\n%s", report)
 	}
 

@@ -153,6 +153,7 @@ func (d *daemon) startService() error {
 	}
 	d.log.Info("relay started", "id", d.identity.ID(), "listen", service.bound,
 		"bandwidth", config.Rate(d.plan.Rate).String(), "memory", config.Size(d.limits.memory).String())
+	d.firstRun = false
 	d.setService(service)
 	return nil
 }

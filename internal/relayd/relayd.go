@@ -12,7 +12,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -45,6 +44,7 @@ type setup struct {
 	family      *keys.Identity // may be nil
 	authorities []consensus.Authority
 	onionKeys   onionKeys
+	firstRun    bool // no relay has held onionKeys yet
 	ledger      *quota.Ledger
 	limits      limits
 	warnings    []string
@@ -67,7 +67,8 @@ func prepare(cfg Config) (setup, error) {
 		errs[2] = fmt.Errorf("network: %w", errs[2])
 	}
 	s.onionKeys, errs[3] = loadOnionKeys(cfg.statePath(onionFile))
-	s.ledger, errs[4] = quota.OpenLedger(cfg.statePath(quotaFile), time.Now())
+	s.firstRun = len(s.onionKeys) == 0
+	s.ledger, errs[4] = quota.OpenLedger(cfg.statePath(quotaFile))
 	machine, err := thisMachine()
 	if errs[5] = err; err == nil {
 		s.limits, errs[5] = machine.share(cfg)

@@ -46,7 +46,7 @@ func Check(ctx context.Context, cfg Config) (string, error) {
 		now := time.Now()
 		s.ledger.Advance(cfg.Quota, now)
 		plan := cfg.Quota.Plan(s.ledger.Usage, now, int64(cfg.Bandwidth))
-		r.line("quota", "%s", describeQuota(cfg, plan.Used, plan.Rate, plan.ResetAt))
+		r.line("quota", "%s", describeQuota(cfg, plan.Rate, plan.ResetAt))
 	}
 	r.line("memory", "%v", config.Size(s.limits.memory))
 	if s.family != nil {
@@ -77,9 +77,9 @@ func choose(condition bool, yes, no string) string {
 	return no
 }
 
-func describeQuota(cfg Config, used, rate int64, reset time.Time) string {
-	return fmt.Sprintf("%v of %v used (%s), paced at %v until %s",
-		config.Size(used), cfg.Quota.Monthly, cfg.Quota.Count, config.Rate(rate), formatTime(reset))
+func describeQuota(cfg Config, rate int64, reset time.Time) string {
+	return fmt.Sprintf("%v (%s), paced at %v until %s",
+		cfg.Quota.Monthly, cfg.Quota.Count, config.Rate(rate), formatTime(reset))
 }
 
 func formatTime(t time.Time) string { return t.UTC().Format("2006-01-02 15:04 UTC") }
@@ -129,7 +129,7 @@ func (f findings) describeLocal(r *report) {
 	r.line("traffic", "%v in and %v out since the start; %d circuits open",
 		config.Size(f.local.Relay.BytesIn), config.Size(f.local.Relay.BytesOut), f.local.Relay.EntryCircuits+f.local.Relay.MiddleLegs+f.local.Relay.ExitCircuits)
 	if f.cfg.Quota.Monthly > 0 {
-		r.line("quota", "%s", describeQuota(f.cfg, f.local.QuotaUsed, f.local.Bandwidth, f.local.QuotaReset))
+		r.line("quota", "%v used of %s", config.Size(f.local.QuotaUsed), describeQuota(f.cfg, f.local.Bandwidth, f.local.QuotaReset))
 	}
 	if f.local.Epoch == 0 || f.local.Stale {
 		r.line("consensus", "%s %s", choose(f.local.Stale, "overdue:", "none yet:"), cmp.Or(f.local.DirectoryProblem, "still asking"))
@@ -174,7 +174,8 @@ func (f findings) verdict() (text string, serving bool) {
 	case s.Reachable == 0:
 		return "No authority has reached the relay. If this lasts, open its UDP port; behind NAT, forward the port and set `address`.", false
 	case !s.Listed:
-		return "The relay is listed in the epoch after most authorities have reached and measured it." + choose(s.HeldBy != "", " Now: "+s.HeldBy+".", ""), false
+		return "The relay is not listed" + choose(s.HeldBy != "", ": "+s.HeldBy, "") +
+			". Listing comes an epoch or two after most authorities have reached and measured it.", false
 	case s.EpochsToFull > 0:
 		return "Nothing is wrong. A weight grows by a quarter an epoch at most, so traffic starts low and rises.", true
 	case s.HeldBy != "":

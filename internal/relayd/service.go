@@ -54,7 +54,7 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	s.relay, err = relay.New(relay.Config{
 		Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
 		Directory: tracker, Authorities: authorities, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
-		Logger: log, WrapDestination: hooks.WrapDestination,
+		FirstRun: setup.firstRun, Logger: log, WrapDestination: hooks.WrapDestination,
 	})
 	if err != nil {
 		if listener != nil {
