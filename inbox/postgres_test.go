@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,13 +15,15 @@ import (
 	"lanternpost/internal/store/kv"
 	"lanternpost/internal/store/postgres"
 	"lanternpost/internal/store/postgres/pgtest"
+	"lanternpost/internal/testkit"
 )
 
-func inPostgres(url string) func() (kv.DB, error) {
-	return func() (kv.DB, error) { return postgres.Open(context.Background(), url) }
+func inPostgres(address string) func() (kv.DB, error) {
+	return func() (kv.DB, error) { return postgres.Open(context.Background(), address) }
 }
 
 func TestPostgres(t *testing.T) {
+	t.Parallel()
 	server, count := pgtest.Start(t), 0
 	runSuite(t, func() func() (kv.DB, error) {
 		count++
@@ -32,6 +35,7 @@ func TestPostgres(t *testing.T) {
 
 // Three inboxes serve one destination. One of them dies, and then the primary with its disk.
 func TestPrimaryDestroyed(t *testing.T) {
+	t.Parallel()
 	primary := pgtest.Start(t)
 	standby := primary.Standby()
 	open := inPostgres(pgtest.URL("postgres", primary, standby))
@@ -55,9 +59,45 @@ func TestPrimaryDestroyed(t *testing.T) {
 	})
 }
 
+// The database's machine goes silent without closing a connection, and then
+// another answers at its address. Meanwhile an inbox is paused with the writers' lock.
+func TestSilentDatabaseAndPausedWriter(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	direct := must(url.Parse(pgtest.URL("postgres", server)))
+	var silenced atomic.Bool
+	through := *direct
+	through.Host = testkit.Serve(t, func(near *net.TCPConn) {
+		later, far := silenced.Load(), must(net.Dial("tcp", direct.Host))
+		pass := func([]byte) bool { return later || !silenced.Load() }
+		go pump(near, far, pass)
+		pump(far, near, pass)
+	})
+	r, other := newRig(t, inPostgres(through.String()), Config{}), newRig(t, inPostgres(direct.String()), Config{})
+	source := r.source()
+	check(r.send(source, "one"))
+
+	paused, locked := must(inPostgres(direct.String())()), make(chan struct{})
+	t.Cleanup(func() { paused.Close() })
+	go func() {
+		_ = paused.Update(t.Context(), nil, func(kv.Tx) error {
+			close(locked)
+			<-t.Context().Done()
+			return nil
+		})
+	}()
+	<-locked
+	silenced.Store(true)
+	check(r.send(source, "two"))
+	must(other.Reply(r.ctx, source.State().ID(), []byte("from the other inbox"), ""))
+	must(source.Receive(r.ctx))
+	r.wantTexts("one", "two")
+}
+
 // A restarted primary shows a commit that its standby never got. The retry finds
 // the message there, and must not get a receipt for that.
 func TestNoReceiptWithoutTheStandby(t *testing.T) {
+	t.Parallel()
 	primary := pgtest.Start(t)
 	standby := primary.Standby()
 	r := newRig(t, inPostgres(pgtest.URL("postgres", primary, standby)), Config{})

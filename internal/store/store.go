@@ -21,7 +21,7 @@ const (
 	groupBytes = 1 << 20
 	bulkSize   = 32 << 10
 
-	commitTimeout = 30 * time.Second
+	commitTimeout = 10 * time.Second
 	topicLog      = "log" // any other topic is a stream with a new reply
 )
 

@@ -49,7 +49,7 @@ func Open(files vfs.FS, dir string, logger *slog.Logger) (kv.DB, error) {
 }
 
 func (d *database) Update(_ context.Context, _ [][]byte, change func(kv.Tx) error) error {
-	tx := &transaction{db: d.db, batch: d.db.NewBatch(pebble.WithMaxRetainedSizeBytes(8<<20))}
+	tx := &transaction{db: d.db, batch: d.db.NewBatch(pebble.WithMaxRetainedSizeBytes(8 << 20))}
 	defer func() { tx.batch.Close() }()
 	if err := change(tx); err != nil || tx.batch.Empty() {
 		return err

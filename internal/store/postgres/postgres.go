@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -39,7 +40,8 @@ const (
 
 type database struct {
 	reader
-	pool *pgxpool.Pool
+	pool   *pgxpool.Pool
+	failed chan struct{} // tells Listen that its connection may be dead too
 }
 
 // Open connects, and creates the tables if need be. url may name several hosts,
@@ -64,10 +66,24 @@ func Open(ctx context.Context, url string) (kv.DB, error) {
 		pool.Close()
 		return nil, fmt.Errorf("opening the PostgreSQL store: %w", err)
 	}
-	return &database{reader{pool}, pool}, nil
+	return &database{reader{pool}, pool, make(chan struct{}, 1)}, nil
 }
 
+// Update gives up every connection after a failure. A machine that vanishes
+// closes none of them, and each would otherwise cost a timeout of its own.
 func (d *database) Update(ctx context.Context, expect [][]byte, change func(kv.Tx) error) error {
+	err := d.update(ctx, expect, change)
+	if err != nil {
+		d.pool.Reset()
+		select {
+		case d.failed <- struct{}{}:
+		default:
+		}
+	}
+	return err
+}
+
+func (d *database) update(ctx context.Context, expect [][]byte, change func(kv.Tx) error) error {
 	conn, err := d.pool.Acquire(ctx)
 	if err != nil {
 		return err
@@ -96,7 +112,18 @@ func classify(err error) error {
 
 func (d *database) Listen(ctx context.Context, heard func(string)) {
 	for ctx.Err() == nil {
-		d.listen(ctx, heard)
+		attempt, stop := context.WithCancel(ctx)
+		var listening sync.WaitGroup
+		listening.Go(func() {
+			defer stop()
+			d.listen(attempt, heard)
+		})
+		select {
+		case <-d.failed:
+		case <-attempt.Done():
+		}
+		stop()
+		listening.Wait()
 		select {
 		case <-time.After(500 * time.Millisecond):
 		case <-ctx.Done():
