@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"lanternpost/internal/consensus"
@@ -121,7 +122,7 @@ func (f *follower) patience() time.Duration {
 	return clamp(f.length()/2, 1500*time.Millisecond, 10*time.Second)
 }
 
-func (f *follower) tolerance() time.Duration { return Grace(f.length()) / 4 }
+func (f *follower) tolerance() time.Duration { return clockTolerance(f.length()) }
 
 func (f *follower) checkClock(ctx context.Context) {
 	if f.epoch == 0 || time.Since(f.clockSet) > 2*Grace(f.length()) {
@@ -152,7 +153,7 @@ func (f *follower) fetch(ctx context.Context) error {
 	var err error
 	for range f.cfg.Authorities {
 		authority := f.cfg.Authorities[f.source]
-		err = f.ask(ctx, hold, func(ctx context.Context, hold time.Duration) (io.ReadCloser, error) {
+		err = f.ask(ctx, hold, func(ctx context.Context, hold time.Duration) (io.ReadCloser, int64, error) {
 			return f.openAuthority(ctx, authority, hold)
 		})
 		if err == nil {
@@ -167,8 +168,8 @@ func (f *follower) fetch(ctx context.Context) error {
 	return err
 }
 
-// opener sends a request, and returns the update that answers it.
-type opener func(ctx context.Context, hold time.Duration) (io.ReadCloser, error)
+// opener sends a request, and returns the update that answers it, and its length.
+type opener func(ctx context.Context, hold time.Duration) (io.ReadCloser, int64, error)
 
 // ask returns nil if it got a newer consensus.
 func (f *follower) ask(ctx context.Context, hold time.Duration, open opener) error {
@@ -202,42 +203,48 @@ func (f *follower) download(ctx context.Context, hold time.Duration, open opener
 			err = context.Cause(ctx)
 		}
 	}()
-	body, err := open(ctx, hold)
+	body, length, err := open(ctx, hold)
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	for time.Since(began) < transferLimit && len(data) <= maxUpdateBytes {
-		const chunk = 4 << 10
-		part, err := io.ReadAll(io.LimitReader(body, chunk))
-		if data = append(data, part...); err != nil || len(part) < chunk {
-			return data, err
-		}
-		silence.Reset(f.patience())
+	if length < 0 || length > maxUpdateBytes {
+		return nil, fmt.Errorf("an update needs a length of at most %d bytes", maxUpdateBytes)
 	}
-	return nil, fmt.Errorf("an update took over %v or %d bytes", transferLimit, maxUpdateBytes)
+	const chunk, trusted = 4 << 10, 1 << 20 // only so much is set aside on the sender's word
+	for data = make([]byte, 0, min(length, trusted)); int64(len(data)) < length; silence.Reset(f.patience()) {
+		from, size := len(data), min(chunk, int(length)-len(data))
+		data = slices.Grow(data, size)[:from+size]
+		if _, err := io.ReadFull(body, data[from:]); err != nil {
+			return nil, err
+		}
+		if time.Since(began) > transferLimit {
+			return nil, errStalled
+		}
+	}
+	return data, nil
 }
 
-func (f *follower) openAuthority(ctx context.Context, authority consensus.Authority, hold time.Duration) (io.ReadCloser, error) {
+func (f *follower) openAuthority(ctx context.Context, authority consensus.Authority, hold time.Duration) (io.ReadCloser, int64, error) {
 	url := fmt.Sprintf("http://%s/v1/update?have=%d&hold_ms=%d", authority.Address, f.epoch, hold.Milliseconds())
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	response, err := f.client.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return nil, errors.Join(fmt.Errorf("HTTP status %d", response.StatusCode), response.Body.Close())
+		return nil, 0, errors.Join(fmt.Errorf("HTTP status %d", response.StatusCode), response.Body.Close())
 	}
-	return response.Body, nil
+	return response.Body, response.ContentLength, nil
 }
 
-func (f *follower) openMirror(ctx context.Context, hold time.Duration) (io.ReadCloser, error) {
+func (f *follower) openMirror(ctx context.Context, hold time.Duration) (io.ReadCloser, int64, error) {
 	conn, err := f.cfg.Mirror(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("entry: %w", err)
+		return nil, 0, fmt.Errorf("entry: %w", err)
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	var length uint32
@@ -245,7 +252,7 @@ func (f *follower) openMirror(ctx context.Context, hold time.Duration) (io.ReadC
 		err = binary.Read(conn, binary.BigEndian, &length)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("entry: %w", err)
+		return nil, 0, fmt.Errorf("entry: %w", err)
 	}
-	return io.NopCloser(io.LimitReader(conn, int64(length))), nil
+	return io.NopCloser(conn), int64(length), nil
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"lanternpost/internal/config"
@@ -39,11 +40,11 @@ func (f *follower) save() {
 		return
 	}
 	f.saved = held
-	items := [][]byte{v.current.Encode()} // not whole(), which would stay in memory
-	if v.next != nil {
-		items = append(items, v.since(v.current.Document.Epoch)...)
-	}
-	data := bytes.Join(encodeUpdate(time.Unix(0, f.offset.Load()), items), nil)
+	// Not whole(), which would stay in memory; and in one buffer, since phones count garbage too.
+	current := item{v.current.header, false, v.current.Document.Encode()}
+	next := bytes.Join(v.since(v.current.Document.Epoch), nil)
+	data := slices.Grow(encodeUpdate(time.Unix(0, f.offset.Load()), nil)[0], 1024+len(current.body)+len(next))
+	data = append(current.appendTo(data), next...)
 	if err := config.WriteAtomic(filepath.Join(f.cfg.StateDir, savedFile), data, 0o600); err != nil {
 		f.cfg.Logger.Warn("cannot save the consensus", "error", err)
 	}

@@ -9,8 +9,11 @@ import (
 // MaxStaleness is how far an epoch may lengthen when no successor is agreed.
 const MaxStaleness = 7 * 24 * time.Hour
 
-// Grace is how long either side of a boundary relays accept both epochs.
+// Grace is the longest, either side of a boundary, that relays accept both epochs.
 func Grace(epoch time.Duration) time.Duration { return clamp(epoch/4, time.Second, 30*time.Second) }
+
+// clockTolerance is how wrong a tracker's time may be. Relays take it off the grace.
+func clockTolerance(epoch time.Duration) time.Duration { return Grace(epoch) / 4 }
 
 // Lead is how long before an epoch ends the authorities vote on the next.
 func Lead(epoch time.Duration) time.Duration { return max(epoch/4, min(epoch, 4*time.Second)) }

@@ -179,7 +179,8 @@ func (t *Tracker) Admit(epoch uint64) (header []byte, ok bool) {
 	if current == nil || t.fixed {
 		return nil, true
 	}
-	doc, grace := current.Document, Grace(current.Document.Length)
+	doc := current.Document
+	grace := Grace(doc.Length) - clockTolerance(doc.Length)
 	switch {
 	case epoch > doc.Epoch: // unless the next one is known to be far off, it is this relay that is behind
 		ok = v.next == nil || !now.Add(grace).Before(v.next.Document.Start)

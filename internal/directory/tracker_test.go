@@ -51,7 +51,7 @@ func TestChangedClosesAtTheBoundary(t *testing.T) {
 func TestAdmitAllowsOnlyTheGraceAroundABoundary(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		relay := w.ready(w.follow("", 0, nil))
-		boundary, grace := end(relay.Current()).Add(epoch), Grace(epoch)
+		boundary, grace := end(relay.Current()).Add(epoch), Grace(epoch)-clockTolerance(epoch)
 		for _, step := range []struct {
 			at   time.Duration
 			want [3]bool // epochs 1, 2 and 3

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -33,8 +34,10 @@ type item struct {
 	body         []byte
 }
 
-func (i item) encode() []byte {
-	var b cryptobyte.Builder
+func (i item) encode() []byte { return i.appendTo(nil) }
+
+func (i item) appendTo(out []byte) []byte {
+	b := cryptobyte.NewBuilder(slices.Grow(out, 6+len(i.header)+len(i.body)))
 	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(i.header) })
 	b.AddUint8(bit(i.isDifference, 1))
 	b.AddUint24LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(i.body) })
