@@ -120,7 +120,8 @@ type profileFlag struct {
 type testnetRun struct {
 	testnet.Recipe
 	reportFlags
-	Dir string `type:"path" help:"A new folder in which to keep the hosts' logs and disks (default: a temporary one)."`
+	Dir  string `type:"path" help:"A new folder in which to keep the hosts' logs and disks (default: a temporary one)."`
+	Page string `placeholder:"HOST:PORT" help:"Serve the network page here, with live waits and link use."`
 	profileFlag
 }
 
@@ -130,7 +131,7 @@ func (c testnetRun) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	return inScratch(c.Dir, func(dir string) error {
-		return c.deliver(testnet.Run(ctx, machine.Config{Plan: p, Dir: dir, Profile: c.Profile, Logger: logger}))
+		return c.deliver(testnet.Run(ctx, machine.Config{Plan: p, Dir: dir, Page: c.Page, Profile: c.Profile, Logger: logger}))
 	})
 }
 

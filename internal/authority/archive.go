@@ -15,6 +15,8 @@ const archivedEpochs = 96
 // archive is a folder of signed documents, named by epoch.
 type archive string
 
+func (c Config) archive() archive { return archive(filepath.Join(c.StateDir, "epochs")) }
+
 func (a archive) path(epoch uint64) string {
 	return filepath.Join(string(a), strconv.FormatUint(epoch, 10))
 }

@@ -89,7 +89,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 
 	a := &authority{
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
-		archive: archive(filepath.Join(cfg.StateDir, "epochs")), registry: newRegistry(time.Duration(charter.Epoch)),
+		archive: cfg.archive(), registry: newRegistry(time.Duration(charter.Epoch)),
 	}
 	if a.tracker, err = directory.NewTracker(directory.TrackerConfig{Authorities: charter.Authorities()}); err != nil {
 		return err

@@ -27,6 +27,7 @@ func (a *authority) serve(ctx context.Context, listener net.Listener, extra func
 	a.tracker.Routes(public, a.identity)
 	public.HandleFunc("GET /v1/consensus/{epoch}", a.serveConsensus)
 	public.HandleFunc("GET /v1/relay/{key}", a.serveStanding)
+	a.page().Routes(public)
 	if extra != nil {
 		extra(public)
 	}

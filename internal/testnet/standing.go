@@ -43,6 +43,7 @@ type Shape struct {
 	Scenario string          `type:"existingdir" placeholder:"DIR" help:"Take the hosts and delays from this scenario instead."`
 	Epoch    config.Duration `default:"10s" help:"Length of an epoch."`
 	Allow    []string        `placeholder:"HOST:PORT" help:"Destinations that exits may reach besides the inbox."`
+	Page     string          `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where to serve the network page (default: a free port on loopback)."`
 	Seed     uint64          `default:"1" help:"Seed of the relays' regions and losses."`
 }
 
@@ -74,7 +75,7 @@ func Serve(ctx context.Context, shape Shape, dir string, logger *slog.Logger, re
 	if err := errors.Join(os.RemoveAll(filepath.Join(dir, rosterFile)), os.RemoveAll(filepath.Join(dir, "hosts"))); err != nil {
 		return err
 	}
-	m, stop, err := startLocal(machine.Config{Plan: p, Dir: dir, Logger: logger})
+	m, stop, err := startLocal(machine.Config{Plan: p, Dir: dir, Page: shape.Page, Logger: logger})
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ type Status struct {
 	PID     int          `json:"pid"`
 	Network string       `json:"network_file"`
 	Inbox   string       `json:"inbox"`
+	Page    string       `json:"page"`
 	Epoch   uint64       `json:"epoch"` // 0 if no authority answers
 	Hosts   []HostStatus `json:"hosts"`
 }
@@ -57,7 +58,7 @@ type HostStatus struct {
 }
 
 func newRoster(m *machine.Machine) Status {
-	s := Status{Version: rosterVersion, PID: os.Getpid(), Network: m.NetworkFile(), Inbox: m.Atlas.Inboxes[m.Plan.OfKind(scenario.Destination)[0]]}
+	s := Status{Version: rosterVersion, PID: os.Getpid(), Network: m.NetworkFile(), Page: m.PageURL, Inbox: m.Atlas.Inboxes[m.Plan.OfKind(scenario.Destination)[0]]}
 	pids := m.PIDs()
 	for i, n := range m.Network.Nodes {
 		if pid, runs := pids[i]; runs {
@@ -148,6 +149,6 @@ func (s *Status) Print(w io.Writer) error {
 	if s.Epoch > 0 {
 		epoch = fmt.Sprint(s.Epoch)
 	}
-	fmt.Fprintf(table, "\nepoch:\t%s\nnetwork:\t%s\ninbox:\t%s\n", epoch, s.Network, s.Inbox)
+	fmt.Fprintf(table, "\nepoch:\t%s\nnetwork:\t%s\ninbox:\t%s\npage:\t%s\n", epoch, s.Network, s.Inbox, s.Page)
 	return table.Flush()
 }

@@ -65,7 +65,7 @@ func (h *host) start() error {
 	}
 	spec := node.Spec{
 		Index: h.index, Host: h.node.Host, Addr: h.node.Addr, Disk: h.disk(), Atlas: filepath.Join(m.Dir, atlasFile),
-		Link: h.condition.Link, Plan: m.PlanDir, Journal: h.path("journal"),
+		Link: h.condition.Link, Plan: m.PlanDir, Journal: h.path("journal"), Watched: m.Page != "",
 		Durable: m.Plan.Suffers(h.index, scenario.Restart, scenario.Restore), KeepAll: m.Plan.LosesDisk(h.index), DisksLost: h.disksLost,
 	}
 	m.update(func() { spec.Zero, h.done, h.sampled = m.zero, false, node.WarmingUp })
@@ -177,6 +177,7 @@ func (h *host) hear(notice node.Notice) {
 		h.ready, h.done = h.ready || notice.Ready, h.done || notice.Done
 		if notice.Sample != nil {
 			h.count(notice.Sample)
+			h.machine.live.add(h.node.Host, notice.Sample, time.Now())
 		}
 	})
 }

@@ -43,7 +43,9 @@ type Config struct {
 	Index     int
 	FirstPort int
 	Profile   bool // leave CPU and heap profiles beside each host's log
-	Logger    *slog.Logger
+	// Page, if set, is the address at which to serve the network page.
+	Page   string
+	Logger *slog.Logger
 }
 
 // Machine is a running part.
@@ -53,6 +55,7 @@ type Machine struct {
 	Network *layout.Network
 	Atlas   *node.Atlas
 	Tracker *directory.Tracker // an observer's view of the consensus
+	PageURL string             // empty without Config.Page
 	started time.Time
 	hosts   []*host         // the local ones
 	ctx     context.Context // ends at Stop
@@ -62,6 +65,7 @@ type Machine struct {
 	mu      sync.Mutex
 	zero    time.Time
 	record  *report.Record
+	live    *live         // nil without Config.Page
 	changed chan struct{} // closed at any notice or problem
 }
 
@@ -81,6 +85,9 @@ func Start(cfg Config) (_ *Machine, err error) {
 		if m.Plan.Placement[i] == m.Index && (n.Kind != scenario.Client || m.PlanDir != "") {
 			m.hosts = append(m.hosts, newHost(m, i))
 		}
+	}
+	if err := m.servePage(); err != nil {
+		return nil, err
 	}
 	for _, kind := range []scenario.Kind{scenario.Authority, scenario.Destination, scenario.Relay} {
 		if err := m.launch(kind); err != nil {

@@ -40,6 +40,7 @@ type node struct {
 	zero     func() time.Time // waits until it is known
 	finish   context.Context  // ends at the order to finish
 	relay    atomic.Pointer[relay.Relay]
+	users    atomic.Pointer[users] // set only if Watched
 	noticing sync.Mutex
 	notices  *json.Encoder
 }
@@ -75,7 +76,7 @@ func Main(ctx context.Context, logger *slog.Logger) error {
 }
 
 func (n *node) obey(orders *json.Decoder, zero chan<- time.Time, finish func()) error {
-	for cpu := time.Duration(0); orders.More(); {
+	for cpu, sampled := time.Duration(0), time.Now(); orders.More(); {
 		var order Order
 		if err := orders.Decode(&order); err != nil {
 			return err
@@ -90,6 +91,11 @@ func (n *node) obey(orders *json.Decoder, zero chan<- time.Time, finish func()) 
 		case order.Sample != nil:
 			total := CPUTime()
 			sample := &Sample{Period: *order.Sample, Usage: n.link.TakeUsage(), CPU: total - cpu, PeakRSS: procfs.PeakRSS("/proc/self")}
+			now := time.Now()
+			if u := n.users.Load(); u != nil && sample.Period >= 0 {
+				sample.Waits = u.waits(sampled, now)
+			}
+			sample.Length, sampled = now.Sub(sampled), now
 			if r := n.relay.Load(); r != nil {
 				sample.Relay = new(r.Stats())
 			}

@@ -34,6 +34,8 @@ type Spec struct {
 	KeepAll bool
 	// DisksLost counts the host's lost disks. After each, the service reads all again.
 	DisksLost uint64
+	// Watched has a client host put its waits in each Sample.
+	Watched bool
 }
 
 // Order is one of the things that a node can be told.
@@ -65,6 +67,8 @@ type Notice struct {
 // Sample is what a node used since its last one.
 type Sample struct {
 	Period  Period
+	Length  time.Duration
+	Waits   *Waits `json:",omitempty"`
 	Usage   netem.Usage
 	CPU     time.Duration
 	PeakRSS int64

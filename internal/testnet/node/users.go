@@ -76,6 +76,9 @@ func (n *node) runUsers(ctx context.Context) error {
 	if err := gateway.WaitDirectory(ctx); err != nil {
 		return err
 	}
+	if n.Watched {
+		n.users.Store(u)
+	}
 	go u.sweep(ctx)
 	u.start(ctx, streams)
 	<-ctx.Done()
