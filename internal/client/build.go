@@ -159,7 +159,7 @@ func (c *Conn) onSealed(slot int, in *cell.Cell) bool {
 func (c *Conn) onLegDown(slot int, body []byte) {
 	verdict, err := onion.ParseVerdict(body)
 	if err == nil && verdict.Code == reason.Draining && c.count(created) == 0 {
-		c.guard.markDown()
+		c.guard.leavingUntil = c.client.endpoint.Now() + downPeriod
 		c.fail(reason.Draining)
 		return
 	}

@@ -81,18 +81,21 @@ func (c *Client) locked(work func()) {
 // Close gives closed circuits a moment to deliver, ends all others, and closes the socket.
 func (c *Client) Close() {
 	c.closing.Do(func() {
-		for deadline := time.Now().Add(closeLinger); c.isLingering() && time.Now().Before(deadline); {
-			time.Sleep(10 * time.Millisecond)
-		}
+		c.linger(&c.lingering)
 		c.locked(c.closeUsers)
 		_ = c.endpoint.Close() // nothing is left to lose
 		c.workers.Wait()
 	})
 }
 
-func (c *Client) isLingering() (yes bool) {
-	c.locked(func() { yes = c.lingering > 0 })
-	return yes
+// linger waits a moment for a count of lingering circuits to reach zero.
+func (c *Client) linger(count *int) {
+	for deadline := time.Now().Add(closeLinger); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		done := false
+		if c.locked(func() { done = *count == 0 }); done {
+			return
+		}
+	}
 }
 
 func (c *Client) closeUsers() {

@@ -80,6 +80,7 @@ func (c *Conn) Close() error {
 		if c.Pipe.Err() == nil && !c.lingering {
 			c.lingering = true
 			c.client.lingering++
+			c.guard.user.lingering++
 		}
 		c.CloseLocked()
 	})
@@ -162,12 +163,13 @@ func (c *carrier) Stirred(now clock.Time) clock.Time {
 		delete(c.guard.user.waiting, conn)
 		if conn.detach(); c.lingering {
 			c.client.lingering--
+			c.guard.user.lingering--
 		}
 		return clock.Never
 	}
 	if now >= c.reviewAt {
 		conn.review(now)
-	} else if c.Stream.Silence(now) > 0 {
+	} else if c.Stream.Silence(now) > 0 || conn.doubtsLeg() {
 		conn.reviewBy(now + 2*reviewPeriod)
 	}
 	return c.reviewAt

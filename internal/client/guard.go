@@ -24,20 +24,53 @@ var entryPolicy = link.Policy{Patience: patience, IdleLimit: 2 * time.Minute, Wh
 // guard is one of a user's entries, with the link to it and the circuits on that.
 type guard struct {
 	savedGuard
-	user      *User
-	relay     consensus.Relay
-	link      *link.Link // nil until needed
-	circuits  map[uint32]*Conn
-	mirrors   map[uint32]*pipe.Direct
-	lastID    uint32
-	downUntil clock.Time
+	user     *User
+	relay    consensus.Relay
+	link     *link.Link // nil until needed
+	circuits map[uint32]*Conn
+	mirrors  map[uint32]*pipe.Direct
+	lastID   uint32
+	// A guard is avoided for a while after its link timed out, or it said that it is leaving.
+	downUntil, leavingUntil clock.Time
+	// A spare first answered at answeredAt, after it was asked to stand in at askedAt.
+	askedAt, answeredAt clock.Time
 }
 
 func (g *guard) down() bool {
-	return g.user.client.endpoint.Now() < g.downUntil || g.link != nil && g.link.Silence() >= entrySilence
+	now := g.user.client.endpoint.Now()
+	if g.link != nil && g.link.Open() && g.link.Silence() == 0 {
+		g.downUntil = 0
+	}
+	return now < max(g.downUntil, g.leavingUntil) || g.link != nil && g.link.Silence() >= entrySilence
 }
 
-func (g *guard) markDown() { g.downUntil = g.user.client.endpoint.Now() + downPeriod }
+// standsIn reports whether this spare should be used. It must have answered while
+// the usual entry was asked too and did not, or the outage may be the user's own.
+func (g *guard) standsIn(usual *guard) bool {
+	const margin = time.Second // for the usual entry's next probe
+	now := g.user.client.endpoint.Now()
+	if now < usual.leavingUntil {
+		return true
+	}
+	if g.connect() != nil || usual.connect() != nil {
+		return false
+	}
+	if g.askedAt == 0 || g.askedAt < usual.heardAt() {
+		g.askedAt, g.answeredAt = now, 0
+		g.link.Ping()
+	}
+	if g.answeredAt == 0 && g.heardAt() > g.askedAt {
+		g.answeredAt = g.heardAt()
+	}
+	return g.answeredAt != 0 && now-g.answeredAt > margin
+}
+
+func (g *guard) heardAt() clock.Time {
+	if !g.link.Open() {
+		return 0
+	}
+	return g.link.HeardAt()
+}
 
 func (g *guard) nextID() uint32 {
 	g.lastID++
@@ -103,8 +136,8 @@ func (g *guard) receive(c *cell.Cell) {
 // linkClosed ends the circuits if the entry is gone. If it has only forgotten the
 // link, they set up their legs again, and carry on with the same exit.
 func (g *guard) linkClosed(why reason.Code) {
-	if g.link = nil; why == reason.Silent {
-		g.markDown()
+	if g.link, g.askedAt = nil, 0; why == reason.Silent {
+		g.downUntil = g.user.client.endpoint.Now() + downPeriod
 	}
 	for _, mirror := range g.mirrors {
 		mirror.Fail(&reason.Error{Code: reason.EntryLost})

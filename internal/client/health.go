@@ -45,13 +45,21 @@ func (c *Conn) review(now clock.Time) {
 	for slot := range c.path.Legs {
 		if l := &c.legs[slot]; l.state == down {
 			c.reviewBy(l.retryAt)
-		} else if l.state != joined || c.Stream.SuspectSince(slot) != 0 {
-			c.reviewBy(now + reviewPeriod)
 		}
 	}
-	if c.checkEnds(now) {
+	if c.checkEnds(now) || c.doubtsLeg() {
 		c.reviewBy(now + reviewPeriod)
 	}
+}
+
+// doubtsLeg reports whether a leg is still being built, or may have stopped delivering.
+func (c *Conn) doubtsLeg() bool {
+	for slot := range c.path.Legs {
+		if state := c.legs[slot].state; state != down && (state != joined || c.Stream.SuspectSince(slot) != 0) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Conn) rest(now clock.Time) {
@@ -89,7 +97,7 @@ func (c *Conn) checkLegs(now clock.Time) {
 			l.state == created && now-l.since > legPatience && c.count(joined) > 0,
 			l.state == joined && suspectSince != 0 && answered && now-max(suspectSince, l.since, c.excusedAt, c.silentAt) > legPatience:
 			c.loseLeg(slot, onion.Verdict{Code: reason.Silent})
-		case l.state == joined && suspectSince != 0:
+		case l.state == joined && suspectSince != 0 && now-suspectSince > legPatience/4:
 			c.pingAt = min(c.pingAt, now+legPatience/4)
 		}
 	}
@@ -116,7 +124,7 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 		c.excusedAt = now
 	}
 	switch {
-	case entry >= entrySilence && (c.impatient || !c.built()):
+	case entry >= entrySilence && now-c.dialledAt >= entrySilence/2 && (c.impatient || !c.built()):
 		c.fail(reason.EntryLost)
 	case min(silence, now-c.excusedAt) > exitLimit:
 		if c.session != nil {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,6 +36,7 @@ type User struct {
 	guards    []*guard           // in order of preference
 	waiting   map[*Conn]struct{} // refused circuits, until they start again
 	redraws   path.Budget
+	lingering int
 	closed    bool
 	saving    sync.Mutex // held without the Endpoint's lock
 }
@@ -107,29 +107,44 @@ func (u *User) save() {
 func (u *User) entry(doc *consensus.Document) (*guard, error) {
 	c := u.client
 	now := c.directory.Now()
-	var listed []*guard
-	var known []keys.ID
+	listed, known := u.listedGuards(doc, now)
+	up := slices.IndexFunc(listed, func(g *guard) bool { return !g.down() })
+	if len(listed) == 0 || up < 0 && len(listed) < maxListedGuards && u.redraws.Spend(now) {
+		if r, err := path.DrawEntry(doc, c.random, known...); err == nil {
+			up, listed = len(listed), append(listed, u.addGuard(r, now))
+		}
+	}
+	if len(listed) == 0 {
+		return nil, &reason.Error{Code: reason.NoPath}
+	}
+	if up > 0 && listed[up].standsIn(listed[0]) {
+		return listed[up], nil
+	}
+	return listed[0], nil
+}
+
+// listedGuards returns the guards that doc offers, and the identities of all. It
+// gives up for good one that the authorities have taken out of service.
+func (u *User) listedGuards(doc *consensus.Document, now time.Time) (listed []*guard, known []keys.ID) {
 	for _, g := range u.guards {
 		if now.After(g.Until) {
 			continue
 		}
 		known = append(known, g.ID)
 		if r := doc.Lookup(g.ID); r != nil && r.Weight(consensus.Entry) > 0 {
-			if g.relay = *r; !g.down() {
-				return g, nil
-			}
-			listed = append(listed, g)
+			g.relay, listed = *r, append(listed, g)
+		} else if r != nil {
+			g.Until = time.Time{}
+			u.saveSoon()
 		}
 	}
-	if len(listed) == 0 || len(listed) < maxListedGuards && u.redraws.Spend(now) {
-		if r, err := path.DrawEntry(doc, c.random, known...); err == nil {
-			return u.addGuard(r, now), nil
-		}
+	return listed, known
+}
+
+func (u *User) saveSoon() {
+	if u.stateFile != "" {
+		u.client.workers.Go(u.save)
 	}
-	if len(listed) == 0 {
-		return nil, &reason.Error{Code: reason.NoPath}
-	}
-	return slices.MinFunc(listed, func(a, b *guard) int { return cmp.Compare(a.downUntil, b.downUntil) }), nil
 }
 
 func (u *User) addGuard(r consensus.Relay, now time.Time) *guard {
@@ -139,9 +154,8 @@ func (u *User) addGuard(r consensus.Relay, now time.Time) *guard {
 		return g.link == nil && len(g.circuits) == 0 && (gone || now.After(g.Until))
 	})
 	g := &guard{savedGuard: savedGuard{r.ID, now.Add(c.jitter(guardLife * 4 / 5))}, user: u, relay: r}
-	if u.guards = append(u.guards, g); u.stateFile != "" {
-		c.workers.Go(u.save)
-	}
+	u.guards = append(u.guards, g)
+	u.saveSoon()
 	return g
 }
 
@@ -177,8 +191,11 @@ func (u *User) DialMirror(ctx context.Context) (conn net.Conn, err error) {
 	return conn, err
 }
 
-// Close ends the user's circuits and links.
-func (u *User) Close() { u.client.locked(u.close) }
+// Close gives closed circuits a moment to deliver, and ends all circuits and links.
+func (u *User) Close() {
+	u.client.linger(&u.lingering)
+	u.client.locked(u.close)
+}
 
 func (u *User) close() {
 	if u.closed {

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -131,10 +132,12 @@ func (ls *legs) route(now clock.Time, copies int) split.Route {
 }
 
 // ForgetLeg starts a slot afresh, for a new leg.
-func (s *Stream) ForgetLeg(slot int) { s.legs.each[slot] = leg{} }
+func (s *Stream) ForgetLeg(slot int) { s.legs.each[slot], s.recv.missingSince[slot] = leg{}, 0 }
 
-// SuspectSince returns when the leg in slot last stopped delivering, or zero.
-func (s *Stream) SuspectSince(slot int) clock.Time { return s.legs.each[slot].suspectSince }
+// SuspectSince returns when the leg in slot stopped delivering, either way, or zero.
+func (s *Stream) SuspectSince(slot int) clock.Time {
+	return cmp.Or(s.legs.each[slot].suspectSince, s.recv.missingSince[slot])
+}
 
 // RoundTrip returns the recent round trip, or zero if there has been none.
 func (s *Stream) RoundTrip() time.Duration { return s.legs.roundTrip }

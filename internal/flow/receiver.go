@@ -29,6 +29,8 @@ type receiver struct {
 	timed      uint8
 	delays     [split.Legs]uint16
 	counts     [split.Legs]uint64
+	// missingSince is when a frame sent on every leg came by others, and not since by this one.
+	missingSince [split.Legs]clock.Time
 }
 
 func (r *receiver) ackWithin(now clock.Time, delay time.Duration) {

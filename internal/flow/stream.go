@@ -57,7 +57,7 @@ func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) boo
 	var f frame
 	ok := f.decode(c)
 	if ok {
-		s.timeLeg(now, &f, slot)
+		s.timeLeg(now, &f, slot, first)
 	}
 	if ok && first {
 		ok = s.accept(now, &f)
@@ -69,7 +69,7 @@ func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) boo
 	return ok
 }
 
-func (s *Stream) timeLeg(now clock.Time, f *frame, slot int) {
+func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first bool) {
 	// Delays are reported modulo 65 s, so a cell that a middle has sat on could look quick.
 	const tooOld = 30_000
 	if age := int32(s.newestStamp - f.stamp); age > tooOld {
@@ -82,7 +82,13 @@ func (s *Stream) timeLeg(now clock.Time, f *frame, slot int) {
 	s.recv.counts[slot]++
 	if f.flags&(isSurvey|isPing) != 0 {
 		s.recv.ackWithin(now, quietAckDelay)
+		for other, since := range s.recv.missingSince {
+			if first && since == 0 {
+				s.recv.missingSince[other] = now
+			}
+		}
 	}
+	s.recv.missingSince[slot] = 0
 }
 
 func (s *Stream) accept(now clock.Time, f *frame) bool {

@@ -84,6 +84,9 @@ func (l *Link) Silence() time.Duration {
 	return l.endpoint.now - l.repair.silentSince
 }
 
+// HeardAt returns when the last packet came.
+func (l *Link) HeardAt() clock.Time { return l.heardAt }
+
 // RoundTrip returns the smoothed round trip.
 func (l *Link) RoundTrip() time.Duration { return l.repair.smoothed }
 

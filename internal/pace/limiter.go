@@ -10,8 +10,9 @@ const (
 	limiterPeriod = 100 * time.Millisecond
 	// A queue that every packet of a period met is in the node's own access link.
 	standingQueue = 25 * time.Millisecond
+	longQueue     = 250 * time.Millisecond
 	minSamples    = 4
-	minRate       = 16 << 10
+	minRate       = 2 << 10
 	// guessedRate is where a node that has no bandwidth setting starts.
 	guessedRate = 20e6 / 8
 )
@@ -44,8 +45,9 @@ func (l *Limiter) Carried(n int) { l.bytes += n }
 
 // Observe takes the queueing delay that a packet to or from peer met.
 func (l *Limiter) Observe(now clock.Time, peer uint32, queue time.Duration) {
+	// A period starts with a sample, so the backlog after a pause of our own never fills one.
 	if l.samples == 0 {
-		l.leastQueue, l.peer, l.shared = queue, peer, false
+		l.since, l.bytes, l.leastQueue, l.peer, l.shared = now, 0, queue, peer, false
 	}
 	l.leastQueue, l.shared = min(l.leastQueue, queue), l.shared || peer != l.peer
 	l.samples++
@@ -54,14 +56,16 @@ func (l *Limiter) Observe(now clock.Time, peer uint32, queue time.Duration) {
 		return
 	}
 	carried := float64(l.bytes) / elapsed.Seconds()
-	switch {
 	// A node with a setting does not take one peer's word against it.
-	case l.leastQueue > standingQueue && elapsed < 10*limiterPeriod && (l.shared || l.ceiling == 0):
+	switch believed := l.shared || l.ceiling == 0; {
+	case believed && l.leastQueue > longQueue:
+		l.rate = max(min(l.rate, 0.8*carried), l.rate/16, minRate)
+	case believed && l.leastQueue > standingQueue && elapsed < 10*limiterPeriod:
 		l.rate = max(min(l.rate, 0.95*carried), l.rate/2, minRate)
 	case l.ceiling > 0:
 		l.rate = min(l.rate*(1+elapsed.Seconds()), l.ceiling)
 	case carried > l.rate/2:
 		l.rate *= 1.25
 	}
-	l.since, l.bytes, l.samples = now, 0, 0
+	l.samples = 0
 }
