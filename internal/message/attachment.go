@@ -7,7 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
+
+// uploadWindow is how many of an attachment's messages may lack a receipt. It
+// trades a phone's memory against speed: 2 MiB is 40 Mbit/s at a round trip of 400 ms.
+const uploadWindow = 1 + 2<<20/ChunkSize
 
 // Attachment is a file to send. It travels as a sequence of its own: first its
 // size and name, then its chunks.
@@ -25,12 +30,13 @@ func (a Attachment) messages() uint64 { return 1 + uint64((a.Size+ChunkSize-1)/C
 // offset returns how many bytes of content the first n messages hold.
 func (a Attachment) offset(n uint64) int64 { return min(a.Size, int64(max(n, 1)-1)*ChunkSize) }
 
-// after returns the message that follows the first n.
-func (a Attachment) after(n uint64) ([]byte, error) {
+// after returns the message that follows the first n, in spare's memory if it fits.
+func (a Attachment) after(n uint64, spare []byte) ([]byte, error) {
 	if n == 0 {
 		return append(Encode(nil, a.Size), a.Name...), nil
 	}
-	chunk := make([]byte, a.offset(n+1)-a.offset(n))
+	size := int(a.offset(n+1) - a.offset(n))
+	chunk := slices.Grow(spare[:0], size)[:size]
 	if read, err := a.Content.ReadAt(chunk, a.offset(n)); read < len(chunk) {
 		return nil, fmt.Errorf("reading the attachment: %w", err)
 	}
@@ -86,8 +92,10 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 func (a Attachment) verify(ctx context.Context, hello Hello, held Position) error {
 	chain := NewChain(hello.Secret, hello.Attachment)
 	var position Position
+	var body []byte
 	for position.Number < min(held.Number, a.messages()) {
-		body, err := a.after(position.Number)
+		var err error
+		body, err = a.after(position.Number, body)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return unknown(err)
 		}
@@ -101,8 +109,9 @@ func (a Attachment) verify(ctx context.Context, hello Hello, held Position) erro
 
 func (a Attachment) send(ctx context.Context, upload *Stream, saved uint64) error {
 	var pending []*Delivery
+	var buffers [uploadWindow][]byte // message n uses number n mod uploadWindow
 	for next := saved; saved < a.messages(); {
-		if len(pending) > 0 && (next == a.messages() || pending[0].settled()) {
+		if len(pending) > 0 && (next == a.messages() || len(pending) == uploadWindow || pending[0].settled()) {
 			if err := pending[0].Wait(ctx); err != nil {
 				return err
 			}
@@ -110,10 +119,11 @@ func (a Attachment) send(ctx context.Context, upload *Stream, saved uint64) erro
 			a.report(saved)
 			continue
 		}
-		body, err := a.after(next)
+		body, err := a.after(next, buffers[next%uploadWindow])
 		if err != nil {
 			return refused(err)
 		}
+		buffers[next%uploadWindow] = body
 		delivery, err := upload.send(ctx, body)
 		if err != nil {
 			return err
