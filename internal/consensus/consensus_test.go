@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
@@ -87,7 +88,7 @@ func TestDocumentsAndDifferencesRoundTrip(t *testing.T) {
 		}
 		base := document(relays)
 		decoded, err := Decode(base.Encode())
-		if err != nil || !reflect.DeepEqual(decoded.Relays, base.Relays) || decoded.Header() != base.Header() {
+		if err != nil || !reflect.DeepEqual(decoded.Relays, base.Relays) || decoded.Header() != base.Header() || base.Header().Body != sha256.Sum256(base.Encode()) {
 			t.Fatalf("decoding changed the document: %v", err)
 		}
 		relays = append(relays[:rng.IntN(len(relays)+1)], randomRelays(rng, rng.IntN(5))...)

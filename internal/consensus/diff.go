@@ -82,15 +82,14 @@ func ApplyDiff(base *Document, diff []byte) (*Document, error) {
 
 	r = reader{rest: plain}
 	d := r.head()
-	kept := make([]Relay, 0, len(base.Relays))
+	kept := make([]Relay, 0, len(base.Relays)+len(base.Relays)/32) // with room for the usual arrivals
 	for i, change := range r.take(len(base.Relays)) {
 		if change&removed == 0 {
 			kept = append(kept, base.Relays[i])
 			r.change(&kept[len(kept)-1], change)
 		}
 	}
-	added := r.relays()
-	d.Relays = append(append(make([]Relay, 0, len(kept)+len(added)), kept...), added...)
+	d.Relays = append(kept, r.relays()...)
 	SortRelays(d.Relays)
 	return r.finish(d)
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"net"
@@ -29,6 +30,17 @@ func (d *Document) Encode() []byte {
 		b = appendRelay(b, &d.Relays[i])
 	}
 	return b
+}
+
+// bodyHash is the hash of Encode's bytes, without holding them all.
+func (d *Document) bodyHash() Hash {
+	hash, b := sha256.New(), appendNumber(d.appendHead(nil), len(d.Relays))
+	for i := range d.Relays {
+		hash.Write(b)
+		b = appendRelay(b[:0], &d.Relays[i])
+	}
+	hash.Write(b)
+	return Hash(hash.Sum(nil))
 }
 
 // Decode parses and validates a document. It does not check signatures.

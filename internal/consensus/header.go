@@ -50,7 +50,7 @@ type Header struct {
 // Header returns the document's header.
 func (d *Document) Header() Header {
 	d.headerOnce.Do(func() {
-		d.header = Header{d.Epoch, d.Start, d.Length, d.Parent, sha256.Sum256(d.Encode())}
+		d.header = Header{d.Epoch, d.Start, d.Length, d.Parent, d.bodyHash()}
 	})
 	return d.header
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost/internal/consensus"
+	"lanternpost/internal/figures"
 	"lanternpost/internal/keys"
 	"lanternpost/internal/path"
 	"lanternpost/internal/sim/spec"
@@ -16,6 +17,7 @@ const none = -1
 
 // circuit is one client's traffic. Relays are named by index.
 type circuit struct {
+	home        int32 // the entry that it returns to after an outage
 	entry, exit int32 // exit is none while it has no working path
 	middles     [path.MaxLegs]int32
 	shares      [path.MaxLegs]uint16
@@ -25,11 +27,12 @@ type circuit struct {
 
 // clients draws paths with the production code, as the real client does.
 type clients struct {
-	world      *world
-	rng        *rand.Rand
-	circuits   []circuit
-	rates      []float32 // quantiles of a circuit's rate, with a mean of 1
-	entryShare []float64 // expected, by relay
+	world    *world
+	rng      *rand.Rand
+	circuits []circuit
+	rates    []float32 // quantiles of a circuit's rate, with a mean of 1
+
+	entryShare, homeShare, guestShare []float64 // expected, by relay
 
 	doc     *consensus.Document
 	seats   []consensus.Seat // by relay; Index is none unless it is listed and running
@@ -41,7 +44,7 @@ func newClients(w *world, seed uint64) *clients {
 	d := w.spec.Demand
 	c := &clients{world: w, rng: rand.New(rand.NewPCG(seed, 3)), circuits: make([]circuit, d.Circuits), rates: make([]float32, 1<<13)}
 	for i := range c.circuits {
-		c.circuits[i] = circuit{entry: none, exit: none}
+		c.circuits[i] = circuit{home: none, entry: none, exit: none}
 	}
 	c.hostile = slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Kind == spec.Stall || a.Kind == spec.Overload })
 	var mean float32
@@ -64,9 +67,7 @@ func (c *clients) renew(doc *consensus.Document) []circuit {
 	open, rate := w.demand()
 	for i := range c.circuits {
 		circuit := &c.circuits[i]
-		if !c.usable(circuit.entry) || c.rng.Float64() < entryExpires {
-			circuit.entry, circuit.exit = c.drawEntry(), none
-		}
+		c.keepEntry(circuit, c.rng.Float64() < entryExpires)
 		if i >= open || circuit.entry == none {
 			circuit.exit = none
 			continue
@@ -102,25 +103,49 @@ func (c *clients) works(circuit *circuit) bool {
 	return c.usable(circuit.exit)
 }
 
-// expectEntries follows each entry's expected part of the clients.
+// keepEntry gives up an entry only when it expires or is listed without weight.
+func (c *clients) keepEntry(circuit *circuit, expired bool) {
+	entry := circuit.entry
+	switch home := circuit.home; {
+	case home == none || expired || c.usable(home) && c.seats[home].Weight == 0:
+		entry = c.drawEntry()
+		circuit.home = entry
+	case c.usable(home):
+		entry = home
+	case !c.usable(entry) || c.seats[entry].Weight == 0:
+		entry = c.drawEntry()
+	}
+	if entry != circuit.entry {
+		circuit.entry, circuit.exit = entry, none
+	}
+}
+
+// expectEntries follows each entry's expected part of the clients: those at home
+// there, and those whose home is away.
 func (c *clients) expectEntries(expires float64) {
-	shares, drawing, total := make([]float64, len(c.seats)), 1.0, 0.0
+	grow := func(shares []float64) []float64 { return append(shares, make([]float64, len(c.seats)-len(shares))...) }
+	c.homeShare, c.guestShare, c.entryShare = grow(c.homeShare), grow(c.guestShare), make([]float64, len(c.seats))
+	var homes, away, guests, total float64
 	for i, seat := range c.seats {
+		c.homeShare[i] *= 1 - expires
+		if seat.Weight == 0 {
+			c.guestShare[i] = 0
+		}
 		if seat.Index == none {
-			continue
+			away += c.homeShare[i]
+		} else if seat.Weight == 0 {
+			c.homeShare[i] = 0
 		}
-		if i < len(c.entryShare) {
-			shares[i] = c.entryShare[i] * (1 - expires)
-		}
-		drawing -= shares[i]
-		total += float64(seat.Weight)
+		homes, guests, total = homes+c.homeShare[i], guests+c.guestShare[i], total+float64(seat.Weight)
 	}
 	for i, seat := range c.seats {
-		if total > 0 {
-			shares[i] += drawing * float64(seat.Weight) / total
+		if seat.Weight > 0 {
+			odds := float64(seat.Weight) / total
+			c.homeShare[i] += max(0, 1-homes) * odds
+			c.guestShare[i] = c.guestShare[i]*min(1, figures.Ratio(away, guests)) + max(0, away-guests)*odds
+			c.entryShare[i] = c.homeShare[i] + c.guestShare[i]
 		}
 	}
-	c.entryShare = shares
 }
 
 func (c *clients) drawEntry() int32 {

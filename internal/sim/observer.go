@@ -41,8 +41,9 @@ func (s *swing) add(weight float64) {
 
 // winnings sums an attacker's shares over the epochs.
 type winnings struct {
-	epochs, capacity, weight, traffic, bothEnds, fairBothEnds, peak float64
-	gains                                                           []float64
+	epochs, capacity, traffic, peak float64
+	weight, bothEnds, fairBothEnds  float64
+	gains                           []float64
 }
 
 func newObserver(w *world) *observer {
@@ -81,24 +82,26 @@ func (o *observer) epoch(doc, ideal *consensus.Document, t *traffic) {
 	}
 }
 
-// followShift waits for 95% of the changed relays to be within 10% of the oracle.
+// followShift waits for 95% of the changed capacity to be within 10% of the oracle.
 func (o *observer) followShift(event int, e spec.Event, s snapshot) {
 	if o.shifts[event] == nil {
-		limited := math.Ceil(math.Log(e.Factor) / math.Log(float64(consensus.GrowthNum)/consensus.GrowthDen))
-		o.shifts[event] = &Shift{Epoch: e.Epoch, Factor: e.Factor, Settled: Never, GrowthEpochs: int(max(0, limited))}
+		o.shifts[event] = &Shift{Epoch: e.Epoch, Factor: e.Factor, Capacities: Never, Weights: Never}
 	}
-	var near, all float64
-	for _, r := range o.world.touched[event] {
-		if o.world.up(r) && r.rampFrom <= e.Epoch {
-			all += s.ideal.share(r.index)
-			if math.Abs(s.published.share(r.index)-s.ideal.share(r.index)) <= s.ideal.share(r.index)/10 {
-				near += s.ideal.share(r.index)
+	settle := func(epochs *int, share func(sheet, int) float64) {
+		var near, all float64
+		for _, r := range o.world.touched[event] {
+			if ideal := share(s.ideal, r.index); r.rampFrom <= e.Epoch {
+				if all += ideal; math.Abs(share(s.published, r.index)-ideal) <= ideal/10 {
+					near += ideal
+				}
 			}
 		}
+		if *epochs == Never && near >= 0.95*all {
+			*epochs = o.world.epoch - e.Epoch
+		}
 	}
-	if shift := o.shifts[event]; shift.Settled == Never && near >= 0.95*all {
-		shift.Settled = o.world.epoch - e.Epoch
-	}
+	settle(&o.shifts[event].Capacities, sheet.capacityShare)
+	settle(&o.shifts[event].Weights, func(of sheet, i int) float64 { return figures.Ratio(s.credit(of, i), of.capacity) })
 }
 
 func (o *observer) followNewcomer(event int, e spec.Event, s snapshot) {
@@ -114,23 +117,25 @@ func (o *observer) followNewcomer(event int, e spec.Event, s snapshot) {
 }
 
 func (won *winnings) add(attacker int, s snapshot) {
-	var capacity, allCapacity, load, allLoad, weight, entry, exit float64
+	var capacity, allCapacity, load, allLoad, weight, allWeight, entry, exit float64
 	w := s.world
 	for i, r := range w.relays {
 		if !w.up(r) {
 			continue
 		}
 		allCapacity += r.trueCapacity()
+		allWeight += s.credit(s.published, i)
 		allLoad += s.asEnd[i] + s.asMiddle[i]
 		if r.attacker == attacker {
 			capacity += r.trueCapacity()
 			load += s.asEnd[i] + s.asMiddle[i]
-			weight += s.published.share(i)
+			weight += s.credit(s.published, i)
 			entry += s.ideal.shareIn(i, consensus.Entry)
 			exit += s.ideal.shareIn(i, consensus.Exit)
 		}
 	}
 	share := figures.Ratio(capacity, allCapacity)
+	weight = figures.Ratio(weight, allWeight)
 	won.gains = append(won.gains, figures.Ratio(weight, share))
 	if capacity == 0 {
 		return

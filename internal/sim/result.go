@@ -70,10 +70,10 @@ const Never = -1
 
 // Shift is the outcome of a throttle event.
 type Shift struct {
-	Epoch        int     `json:"epoch"`
-	Factor       float64 `json:"factor"`
-	Settled      int     `json:"epochs_to_settle"`
-	GrowthEpochs int     `json:"epochs_for_growth_limit"`
+	Epoch      int     `json:"epoch"`
+	Factor     float64 `json:"factor"`
+	Capacities int     `json:"epochs_to_settle_capacities"` // no growth limit binds these
+	Weights    int     `json:"epochs_to_settle_weights"`
 }
 
 // Newcomer is the ramp of a join event's first relay.

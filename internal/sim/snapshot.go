@@ -16,14 +16,16 @@ var positions = [...]consensus.Side{consensus.Entry, consensus.MiddleOnly, conse
 
 // sheet is a document by relay index. Unlisted relays have zero lines.
 type sheet struct {
-	lines  []consensus.Relay
-	totals [consensus.Exit + 1]float64
+	lines    []consensus.Relay
+	totals   [consensus.Exit + 1]float64
+	capacity float64
 }
 
 func newSheet(doc *consensus.Document, relays int) sheet {
 	s := sheet{lines: make([]consensus.Relay, relays)}
 	for _, r := range doc.Relays {
 		s.lines[indexOf(r.ID)] = r
+		s.capacity += float64(r.CapacityKbit)
 		for _, position := range positions {
 			s.totals[position] += float64(r.Weight(position))
 		}
@@ -38,6 +40,10 @@ func (s sheet) share(i int) float64 {
 	return figures.Ratio(s.weight(i), s.totals[0]+s.totals[1]+s.totals[2])
 }
 
+func (s sheet) capacityShare(i int) float64 {
+	return figures.Ratio(float64(s.lines[i].CapacityKbit), s.capacity)
+}
+
 func (s sheet) shareIn(i int, position consensus.Side) float64 {
 	return figures.Ratio(float64(s.lines[i].Weight(position)), s.totals[position])
 }
@@ -46,6 +52,17 @@ func (s sheet) shareIn(i int, position consensus.Side) float64 {
 type snapshot struct {
 	*traffic
 	published, ideal sheet
+}
+
+// credit is the capacity that a relay's weights stand for. An entry lends the
+// middle what its clients do not use yet, and that part must count only once.
+func (s snapshot) credit(of sheet, i int) float64 {
+	line := &of.lines[i]
+	if line.Side != consensus.Entry {
+		return of.weight(i)
+	}
+	end, held := float64(line.EndWeight), s.entryShare[i]*of.totals[consensus.Entry]
+	return max(end, min(end, held)+float64(line.MiddleWeight))
 }
 
 func (s snapshot) figures() (f Figures) {

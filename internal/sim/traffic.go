@@ -33,6 +33,13 @@ func newTraffic(w *world, circuits []circuit, entryShare []float64) *traffic {
 		delivers[i] = 1
 	}
 	t.split(delivers)
+	// A relay turns circuits away by what they ask of it, before they adapt.
+	t.served = make([]float64, len(w.relays))
+	for i, r := range w.relays {
+		if w.up(r) {
+			t.served[i] = 1 / max(1, t.use(r))
+		}
+	}
 	for range splitRounds {
 		for i, r := range w.relays {
 			if use := t.use(r); use > 1 && t.asMiddle[i] > 0 {
@@ -41,12 +48,6 @@ func newTraffic(w *world, circuits []circuit, entryShare []float64) *traffic {
 			}
 		}
 		t.split(delivers)
-	}
-	t.served = make([]float64, len(w.relays))
-	for i, r := range w.relays {
-		if w.up(r) {
-			t.served[i] = 1 / max(1, t.use(r))
-		}
 	}
 	return t
 }

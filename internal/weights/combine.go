@@ -9,7 +9,7 @@ import (
 const (
 	// A reading further than this from the estimate, in percent, is a real change
 	// and replaces it. A nearer one is noise, and moves it by 1/smoothing.
-	stepPercent = 25
+	stepPercent = 15
 	smoothing   = 4
 
 	// Published numbers stay as they are while within these percentages of the

@@ -22,6 +22,7 @@ type Standing struct {
 const (
 	HeldByGrowth  = "the growth limit"
 	HeldByService = "failed service probes"
+	HeldByRest    = "a rest from entry duty, after its capacity fell"
 	HeldByCap     = "a share cap"
 	HeldByClaim   = "its own bandwidth setting"
 )
@@ -33,7 +34,7 @@ func (s State) Explain(id keys.ID) Standing {
 		return Standing{}
 	}
 	standing := Standing{
-		Known: true, Listed: r.ListedEpoch == s.Epoch, Side: r.Side, Slow: r.Slow,
+		Known: true, Listed: r.ListedEpoch == s.Epoch, Side: r.Side, Slow: r.Slow && s.Epoch >= r.RestsUntil,
 		MeasuredKbit: r.MeasuredKbit, CapacityKbit: r.CapacityKbit, FullWeight: r.FullEnd + r.FullMiddle,
 		EpochsToFull: max(epochsToGrow(r.EndWeight, r.FullEnd), epochsToGrow(r.MiddleWeight, r.FullMiddle)),
 	}
@@ -44,6 +45,8 @@ func (s State) Explain(id keys.ID) Standing {
 	switch {
 	case r.Service.CeilingKbit > 0:
 		standing.HeldBy = HeldByService
+	case s.Epoch < r.RestsUntil:
+		standing.HeldBy = HeldByRest
 	case standing.EpochsToFull > 0:
 		standing.HeldBy = HeldByGrowth
 	case r.Capped:

@@ -4,18 +4,13 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
-	"time"
 
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/keys"
 )
 
-const (
-	// LeastCapacityKbit is the capacity that a relay needs to be listed.
-	LeastCapacityKbit = 250
-
-	defaultEntryLifetime = 60 * 24 * time.Hour
-)
+// LeastCapacityKbit is the capacity that a relay needs to be listed.
+const LeastCapacityKbit = 250
 
 // member is a relay that the next document lists.
 type member struct {
@@ -81,35 +76,11 @@ func numberFamilies(state State, members []member) {
 	}
 }
 
-// followClients estimates from public history which entries the clients hold.
-// Those whose entry expired or left have drawn again from the parent's weights.
-func followClients(params Params, parent *consensus.Document, members []member) {
-	lifetime := uint64(max(cmp.Or(params.EntryLifetime, defaultEntryLifetime), params.EpochLength))
-	drawing, total := uint64(Whole), uint64(0)
-	drawn := make([]uint64, len(members))
-	for i := range members {
-		m := &members[i]
-		if m.Side != consensus.Entry || !m.candidate.WillEnter {
-			m.EntryShare = 0
-			continue
-		}
-		m.EntryShare -= consensus.MulDiv(m.EntryShare, uint64(params.EpochLength), lifetime)
-		drawing -= m.EntryShare
-		if old := parent.Lookup(m.ID); old != nil {
-			drawn[i] = uint64(old.Weight(consensus.Entry))
-			total += drawn[i]
-		}
-	}
-	for i := range members {
-		members[i].EntryShare += consensus.MulDiv(drawing, drawn[i], max(total, 1))
-	}
-}
-
-func (m *member) offer(params Params) Offer {
+func (m *member) offer(params Params, epoch uint64) Offer {
 	o := Offer{
 		Capacity: uint64(m.CapacityKbit) * 1000, Usable: uint64(m.usableKbit()) * 1000,
 		WillEnter: m.candidate.WillEnter, WillExit: m.candidate.WillExit, Established: m.ListedEpoch > 0,
-		Family: m.Family, EntryShare: m.EntryShare, Side: m.Side, Slow: m.Slow,
+		Family: m.Family, EntryShare: m.EntryShare, Side: m.Side, Slow: m.Slow, Resting: epoch < m.RestsUntil,
 	}
 	if params.SubnetRule {
 		o.Subnet = consensus.SubnetOf(m.candidate.Addr.Addr())

@@ -33,7 +33,7 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 		judgeService(members, faulty, doc.Epoch)
 		followClients(params, parent, members)
 	}
-	doc.Relays = fullWeights(params, members)
+	doc.Relays = fullWeights(params, members, doc.Epoch)
 	if len(state.Records) == 0 || parent == nil {
 		CutTiers(doc.Relays, params.TierTargets)
 	} else {
@@ -72,10 +72,10 @@ func checkInput(params Params, in Input) error {
 }
 
 // fullWeights returns the members' lines as they would be with no growth limit.
-func fullWeights(params Params, members []member) []consensus.Relay {
+func fullWeights(params Params, members []member, epoch uint64) []consensus.Relay {
 	offers := make([]Offer, len(members))
 	for i := range members {
-		offers[i] = members[i].offer(params)
+		offers[i] = members[i].offer(params, epoch)
 	}
 	Allocate(offers)
 	Cap(offers)
@@ -117,6 +117,11 @@ func grow(parent *consensus.Document, relays []consensus.Relay, members []member
 			old = *listed
 		}
 		r.EndWeight = approach(r.EndWeight, old.EndWeight, m.EndWeight)
+		// A middle that becomes an end hands its capacity over as the end grows.
+		unfilled := m.FullEnd - min(m.FullEnd, r.EndWeight)
+		if kept := min(old.MiddleWeight, r.MiddleWeight+unfilled); unfilled > m.FullEnd/10 && kept >= leastFullWeight {
+			r.MiddleWeight = max(r.MiddleWeight, kept)
+		}
 		r.MiddleWeight = approach(r.MiddleWeight, old.MiddleWeight, m.MiddleWeight)
 	}
 	CutTiers(relays, targets)

@@ -57,7 +57,10 @@ func TestAnyHistoryHasASuccessorAndSettles(t *testing.T) {
 		for _, r := range n.relays {
 			r.failed = 0
 		}
-		n.run(t, 250)
+		for i := range n.state.Records {
+			n.state.Records[i].Service.Wait = 0 // which can last longer than a test should
+		}
+		n.run(t, 120)
 		for _, r := range n.relays {
 			if s := n.state.Explain(r.ID); !r.down && (!s.Listed || s.HeldBy == HeldByService || !near(s.Weight, s.FullWeight, 30)) {
 				t.Fatalf("a relay of %d kbit/s is stuck at %+v", r.kbit, s)
@@ -172,18 +175,18 @@ func TestFailedServiceCutsAWeightUntilItRecovers(t *testing.T) {
 	r := n.relays[1]
 	n.run(t, 1)
 	full := n.weight(r)
-	for _, failed := range []uint16{900, 0, 900, 0} {
+	for _, failed := range []uint16{500, 0, 500, 0} {
 		r.failed = failed
 		if n.run(t, 1); n.weight(r) != full {
 			t.Fatal("a single bad round cut the weight")
 		}
 	}
 	r.failed = 900
-	if n.run(t, 4); n.weight(r) > full/10 || n.state.Explain(r.ID).HeldBy != HeldByService {
+	if n.run(t, 2); n.weight(r) > full/10 || n.state.Explain(r.ID).HeldBy != HeldByService {
 		t.Errorf("it still is %+v", n.state.Explain(r.ID))
 	}
 	r.failed = 0
-	if n.run(t, 40); !near(n.weight(r), full, 5) {
+	if n.run(t, 200); !near(n.weight(r), full, 5) {
 		t.Errorf("it recovered to %d of %d", n.weight(r), full)
 	}
 	for _, r := range n.relays {
@@ -206,4 +209,51 @@ func TestANewEntryLendsWhatItsFewClientsLeaveFree(t *testing.T) {
 	if n.run(t, 30); !near(n.weight(r), 50_000, 5) {
 		t.Errorf("with its share of clients it is %+v", n.doc.Lookup(r.ID))
 	}
+}
+
+func TestACrowdedEntryRestsAndComesBack(t *testing.T) {
+	n := newNetwork().crowd(60, 50)
+	r := n.relays[0]
+	n.run(t, 2)
+	r.kbit = 40_000
+	if n.run(t, 5); n.doc.Lookup(r.ID).EndWeight == 0 {
+		t.Fatal("a small fall sent its clients away")
+	}
+	r.kbit = 20_000
+	n.run(t, 1)
+	for range restEpochs {
+		if line := n.doc.Lookup(r.ID); line.EndWeight > 0 || line.Side != consensus.Entry || n.state.Explain(r.ID).HeldBy != HeldByRest {
+			t.Fatalf("it should rest, but is %+v", line)
+		}
+		n.run(t, 1)
+	}
+	if n.run(t, 10); !near(n.doc.Lookup(r.ID).EndWeight, 20_000, 10) {
+		t.Errorf("it came back as %+v", n.doc.Lookup(r.ID))
+	}
+}
+
+func TestTheOnlyEntryNeverRests(t *testing.T) {
+	n := newNetwork().crowd(3, 100)
+	n.run(t, 2)
+	n.relays[0].kbit = 1000
+	for range 20 {
+		if n.run(t, 1); n.doc.Pools().Entries.Total() == 0 {
+			t.Fatal("the network has no entry")
+		}
+	}
+}
+
+func FuzzUnmarshalState(f *testing.F) {
+	n := newNetwork().crowd(3, 100)
+	n.run(f, 1)
+	encoded, _ := n.state.MarshalBinary()
+	f.Add(encoded)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var s State
+		if s.UnmarshalBinary(data) == nil {
+			if again, _ := s.MarshalBinary(); len(again) != len(data) {
+				t.Fatal("a state changed its size")
+			}
+		}
+	})
 }

@@ -32,6 +32,7 @@ type Offer struct {
 	Usable              uint64 // the part that is to be loaded
 	WillEnter, WillExit bool
 	Established         bool // it has been allocated before
+	Resting             bool // it is to serve as a middle only, if its side has others
 	Family, Subnet      uint32
 	EntryShare          uint64 // of all clients, in parts of Whole; all zero in a new network
 
@@ -125,6 +126,9 @@ func aims(offers []Offer, withoutSlow bool) (aim [consensus.Exit + 1]uint64) {
 // route round a slow middle but not round a slow end.
 func markSlow(side []*Offer, aim uint64) {
 	rank := func(o *Offer) uint64 {
+		if o.Resting {
+			return 0
+		}
 		if o.Slow {
 			return o.Capacity / 5 * 4
 		}
@@ -143,7 +147,7 @@ func markSlow(side []*Offer, aim uint64) {
 		} else if o.Established {
 			rules = becomeSlow
 		}
-		o.Slow = slices.ContainsFunc(rules[:], func(r slowRule) bool {
+		o.Slow = o.Resting && count > 1 || slices.ContainsFunc(rules[:], func(r slowRule) bool {
 			return rank(o) < r.rate && count > r.relays && left-o.Usable > consensus.MulDiv(aim, r.keep, 1000)
 		})
 		if o.Slow {

@@ -10,13 +10,16 @@ import (
 const (
 	// A relay fails if it serves under this part, per mille, of what is usual on
 	// its side. Comparing with its peers forgives a general overload.
-	passMark = 800
+	// One that has been cut before must do better.
+	passMark, strictPassMark = 800, 900
+	// Under this part it gets no warning, and three strikes at once.
+	severeMark = 350
 	// A failing relay is full at its weight. It is cut to this part, per mille, of
 	// what it did serve, which is near the load that the network is built for.
 	cutTo = 600
 	// No first cut leaves less than this, per mille. Each further strike may cut as much again.
 	firstCutFloor = 600
-	maxStrikes    = 7
+	maxStrikes    = 6
 	// forgiveAfter passes at full weight take back a strike.
 	forgiveAfter = 64
 )
@@ -71,11 +74,17 @@ func judgeService(members []member, faulty int, epoch uint64) {
 	}
 	for i := range members {
 		m := &members[i]
+		mark := uint32(passMark)
+		if m.Service.Strikes > 0 {
+			mark = strictPassMark
+		}
 		served, ok := verdict(m.reports, faulty, m.Service.Since)
 		switch {
 		case !ok:
-		case served*1000 < usual[m.Side]*passMark:
+		case served*1000 < usual[m.Side]*mark:
 			m.Service.fail(min(m.EndWeight+m.MiddleWeight, m.usableKbit()), served*1000/usual[m.Side], epoch)
+		case grown(m.EndWeight+m.MiddleWeight) < m.FullEnd+m.FullMiddle:
+			m.Service.Warned = false // but passing far below its ceiling proves nothing about that
 		default:
 			m.Service.pass(m.CapacityKbit, epoch)
 		}
@@ -84,18 +93,23 @@ func judgeService(members []member, faulty int, epoch uint64) {
 
 func (s *Service) fail(weight, served uint32, epoch uint64) {
 	s.Since = epoch
-	if !s.Warned && s.CeilingKbit == 0 {
+	severe := served < severeMark
+	if !s.Warned && !severe && s.CeilingKbit == 0 {
 		s.Warned = true
 		return
 	}
-	s.Strikes = min(s.Strikes+1, maxStrikes)
+	s.Strikes++
+	if severe {
+		s.Strikes += 2
+	}
+	s.Strikes = min(s.Strikes, maxStrikes)
 	floor := uint32(1000)
 	for range s.Strikes {
 		floor = floor * firstCutFloor / 1000
 	}
 	left := max(served*cutTo/1000, floor)
 	s.CeilingKbit = max(uint32(uint64(weight)*uint64(left)/1000), 2*leastFullWeight)
-	s.Wait = 1<<s.Strikes - 2
+	s.Wait = 2 << s.Strikes
 }
 
 func (s *Service) pass(capacityKbit uint32, epoch uint64) {

@@ -37,6 +37,8 @@ type Record struct {
 	CapacityKbit uint32 // as published
 	Service      Service
 	EntryShare   uint64 // of all clients, in parts of Whole
+	PeakWeight   uint32 // as an end, since it last rested
+	RestsUntil   uint64 // the first epoch in which it may be an entry again
 
 	EndWeight, MiddleWeight uint32 // as last published
 	FullEnd, FullMiddle     uint32 // what they grow towards
@@ -60,7 +62,6 @@ func (s State) after(epoch uint64, listed []Record) State {
 	var gone []Record
 	for _, r := range s.Records {
 		if next.Lookup(r.ID) == nil {
-			r.EntryShare = 0 // its clients draw again
 			gone = append(gone, r)
 		}
 	}

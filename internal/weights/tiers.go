@@ -59,6 +59,7 @@ func holdTiers(steps []consensus.Step, relays []consensus.Relay, targets [consen
 		}
 	}
 	before, total := consensus.GrowthOf(steps).Old, filled.Sum()
+	percentFull := func(tier uint8) uint64 { return consensus.MulDiv(filled[tier], 100*1000, total*uint64(targets[tier])) }
 	var moved consensus.Totals
 	for i := range steps {
 		s := &steps[i]
@@ -67,7 +68,7 @@ func holdTiers(steps []consensus.Step, relays []consensus.Relay, targets [consen
 		}
 		from, to, capacity := s.OldTier, s.NewTier, uint64(relays[i].CapacityKbit)
 		far := capacity*5 < slowest[from]*4 || capacity*4 > fastest[from]*5
-		evens := filled[from]*1000 > total*uint64(targets[from])*11/10 && filled[to]*1000 < total*uint64(targets[to])
+		evens := percentFull(from) >= 100 && percentFull(to) < 100 && (percentFull(from) >= 110 || percentFull(to) < 95)
 		room := before[to] > 0 && (moved[from]+uint64(s.Old))*100 <= before[from]*movePercent
 		if !room || !far && !evens {
 			s.NewTier = from

@@ -63,8 +63,9 @@ func summary(result sim.Result) [][]string {
 	add("  in the worst epoch", 1, func(r sim.Run) float64 { return r.Worst.DiffBytes / 1000 })
 	first := result.Runs[0]
 	for i, s := range first.Shifts {
-		name := fmt.Sprintf("capacity x%g at epoch %d: epochs to settle (%d for the growth limit)", s.Factor, s.Epoch, s.GrowthEpochs)
-		add(name, 0, func(r sim.Run) float64 { return epochs(r.Shifts[i].Settled) })
+		name := fmt.Sprintf("shift x%g at %d: epochs to settle capacities", s.Factor, s.Epoch)
+		add(name, 0, func(r sim.Run) float64 { return epochs(r.Shifts[i].Capacities) })
+		add("  and weights", 0, func(r sim.Run) float64 { return epochs(r.Shifts[i].Weights) })
 	}
 	for i, n := range first.Newcomers {
 		add(fmt.Sprintf("%g Mbit/s newcomer: epochs to full weight", n.Mbit), 0, func(r sim.Run) float64 { return epochs(r.Newcomers[i].Full) })

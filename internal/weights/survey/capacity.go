@@ -7,28 +7,8 @@ import (
 	"lanternpost/internal/weights"
 )
 
-const (
-	// A reading under shortPercent of what the relay showed before is short.
-	shortPercent = 75
-	// Relays that fell short together are probed together until this many sweeps
-	// have passed without it.
-	linkSweeps = 48
-	// maxRetries bounds the extra probes that one relay can cause in a sweep.
-	maxRetries = 4
-)
-
-// capacity is what the capacity probes have shown of one relay.
-type capacity struct {
-	reading int64 // the latest
-	usual   int64 // what it delivers when it is not short
-	probes  int
-	trusted bool // reading is fit to report
-	settled bool // otherwise it is probed again soon
-	retries int
-
-	link       int // a link that it seems to share; 0 if none
-	shortSweep int
-}
+// maxRetries bounds the extra probes that one relay can cause in a sweep.
+const maxRetries = 4
 
 type plannedBatch struct {
 	at      time.Time
@@ -106,10 +86,7 @@ func (s *Survey) planSweep(now time.Time) {
 	s.sweepEnd = now.Add(s.config.Interval)
 	var relays []*subject
 	for _, r := range s.current {
-		r.retries = 0
-		if s.sweeps-r.shortSweep > linkSweeps {
-			r.link = 0
-		}
+		r.retries, r.blurred = 0, r.reading+s.rng.Int64N(r.reading/2+1)
 		if r.settled {
 			relays = append(relays, r)
 		}
@@ -120,92 +97,27 @@ func (s *Survey) planSweep(now time.Time) {
 	slices.SortStableFunc(s.plan, func(a, b plannedBatch) int { return a.at.Compare(b.at) })
 }
 
-// planSecondLooks takes the unsettled relays, with all that share their links.
+// planSecondLooks takes the unsettled relays, with all that may share their
+// links: their own groups and, for newcomers, the other newcomers' groups.
 func (s *Survey) planSecondLooks() {
 	wanted := func(r *subject) bool { return !r.settled && r.retries < maxRetries }
 	if !slices.ContainsFunc(s.current, wanted) {
 		return
 	}
+	young := func(r *subject) bool { return s.sweeps-r.firstSweep <= 1 && s.linkOf(r) != 0 }
+	newcomers := slices.ContainsFunc(s.current, func(r *subject) bool { return wanted(r) && young(r) })
 	links := map[int]bool{}
 	for _, r := range s.current {
-		if wanted(r) && r.link != 0 {
-			links[r.link] = true
+		if link := s.linkOf(r); link != 0 && (wanted(r) || newcomers && young(r) && r.retries < maxRetries) {
+			links[link] = true
 		}
 	}
 	var relays []*subject
 	for _, r := range s.current {
-		if wanted(r) || links[r.link] {
+		if wanted(r) || links[s.linkOf(r)] {
 			r.retries++
 			relays = append(relays, r)
 		}
 	}
 	s.second = s.pack(relays, byAddress)
-}
-
-// RecordBatch takes the verified rate of each relay of a batch; 0 if its probe failed.
-func (s *Survey) RecordBatch(batch []weights.Candidate, bitsPerSecond []int64) {
-	var total int64
-	for _, rate := range bitsPerSecond {
-		total += rate
-	}
-	// A full prober shows only that the relays can do at least this much.
-	full := len(batch) > 1 && total >= s.config.Bandwidth*9/10
-
-	var short, suspects []*subject
-	fell := false
-	for i, c := range batch {
-		r, rate := s.subjects[c.ID], bitsPerSecond[i]
-		if r == nil || full && rate <= r.reading {
-			continue
-		}
-		before := r.reading
-		r.note(rate, s.doc == nil)
-		if full {
-			r.settled = false
-		}
-		if rate*100 < r.usual*shortPercent || r.probes == 1 && !r.meetsClaim() {
-			r.shortSweep = s.sweeps
-			short = append(short, r)
-			fell = fell || r.link == 0 || rate*100 < before*shortPercent
-		} else if r.suspect(s.sweeps) {
-			suspects = append(suspects, r)
-		}
-	}
-	if fell {
-		s.join(append(short, suspects...))
-	}
-}
-
-func (r *subject) meetsClaim() bool { return r.reading*100 >= r.Bandwidth*80 }
-
-// note takes a reading. A relay's first one is reported only once a second
-// confirms it, so that newcomers on one link are found out before they have any
-// weight. A network that has no document yet cannot wait for that.
-func (r *subject) note(rate int64, founding bool) {
-	steady := r.probes > 0 && rate*100 >= r.reading*shortPercent && rate*shortPercent <= r.reading*100
-	r.reading = rate
-	r.probes++
-	r.settled = steady || founding && (r.meetsClaim() || r.probes > 1 && rate > 0)
-	r.trusted = r.trusted || r.settled && rate > 0
-	if rate*100 >= r.usual*shortPercent {
-		r.usual = max((3*r.usual+rate)/4, rate*9/10)
-	}
-}
-
-// join notes that relays may share a link, as may all that shared one with them.
-func (s *Survey) join(relays []*subject) {
-	if len(relays) < 2 {
-		return
-	}
-	s.links++
-	merged := map[int]bool{}
-	for _, r := range relays {
-		merged[r.link] = r.link != 0
-		r.link, r.shortSweep = s.links, s.sweeps
-	}
-	for _, r := range s.current {
-		if merged[r.link] {
-			r.link = s.links
-		}
-	}
 }

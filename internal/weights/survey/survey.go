@@ -120,8 +120,8 @@ func (s *Survey) Reports() []weights.Report {
 	reports := make([]weights.Report, len(s.current))
 	for i, r := range s.current {
 		reports[i] = weights.Report{ID: r.ID, Served: r.served, ServedEpoch: r.servedEpoch}
-		if r.trusted {
-			reports[i].CapacityKbit = max(1, weights.Kbit(r.reading))
+		if r.reported > 0 {
+			reports[i].CapacityKbit = max(1, weights.Kbit(r.reported))
 		}
 	}
 	return reports
