@@ -24,9 +24,8 @@ type commands struct {
 	Proxy     proxyCommand     `cmd:"" help:"Serve SOCKS5, so that ordinary programs can use the network."`
 	Relay     relayCommand     `cmd:"" help:"Set up and run a relay."`
 	Status    statusCommand    `cmd:"" help:"Explain why a relay gets the traffic that it does."`
-	Testnet   testnetCommand   `cmd:"" help:"Run a private network of processes on emulated links."`
-	Demo      demoCommand      `cmd:"" help:"Start a small network, send messages through it, and kill a relay on the way."`
-	Version   versionCommand   `cmd:"" help:"Print the version."`
+	unixCommands
+	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
 func main() {

@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -18,6 +20,12 @@ import (
 	"lanternpost/internal/testnet/node"
 	"lanternpost/internal/testnet/report"
 )
+
+// unixCommands pause and kill processes with signals.
+type unixCommands struct {
+	Testnet testnetCommand `cmd:"" help:"Run a private network of processes on emulated links."`
+	Demo    demoCommand    `cmd:"" help:"Start a small network, send messages through it, and kill a relay on the way."`
+}
 
 type testnetCommand struct {
 	Up     testnetUp     `cmd:"" help:"Start a private network on this machine, and leave it running."`

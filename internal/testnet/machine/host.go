@@ -33,6 +33,7 @@ type host struct {
 
 	// Under the machine's lock.
 	ready, done bool
+	unopened    int
 	sampled     node.Period
 	record      *report.HostRecord
 	counts      map[string]float64 // of this life
@@ -175,6 +176,9 @@ func copyDisk(to, from string) error {
 func (h *host) hear(notice node.Notice) {
 	h.machine.update(func() {
 		h.ready, h.done = h.ready || notice.Ready, h.done || notice.Done
+		if notice.Ready || notice.Unopened > 0 {
+			h.unopened = notice.Unopened
+		}
 		if notice.Sample != nil {
 			h.count(notice.Sample)
 			h.machine.live.add(h.node.Host, notice.Sample, time.Now())

@@ -211,42 +211,6 @@ func (m *Machine) Warn(text string) {
 	m.update(func() { m.record.Warnings = append(m.record.Warnings, fmt.Sprintf("machine %d: %s", m.Index, text)) })
 }
 
-// awaitUnlessCrashed is await, but gives up if a node ends by itself.
-func (m *Machine) awaitUnlessCrashed(ctx context.Context, what string, reached func() bool) (crash error) {
-	err := m.await(ctx, func() bool {
-		if len(m.record.Problems) > 0 {
-			crash = errors.New(m.record.Problems[0])
-		}
-		return crash != nil || reached()
-	})
-	if err != nil {
-		return fmt.Errorf("waiting for %s: %w", what, err)
-	}
-	return crash
-}
-
-// AwaitConsensus returns once the authorities have measured the relays and published.
-func (m *Machine) AwaitConsensus(ctx context.Context) (census layout.Census, err error) {
-	err = m.awaitUnlessCrashed(ctx, "the first consensus", func() bool {
-		if m.record.Census != nil {
-			census = *m.record.Census
-		}
-		return m.record.Census != nil
-	})
-	return census, err
-}
-
-// WarmUp starts the client hosts, and returns once their warm streams are open.
-func (m *Machine) WarmUp(ctx context.Context) error {
-	if err := m.launch(scenario.Client); err != nil {
-		return err
-	}
-	clients := m.ofKind(scenario.Client)
-	return m.awaitUnlessCrashed(ctx, "the warm streams to open", func() bool {
-		return !slices.ContainsFunc(clients, func(h *host) bool { return !h.ready })
-	})
-}
-
 // Apply inflicts a fault on a local host now.
 func (m *Machine) Apply(f scenario.Fault) error {
 	i := slices.IndexFunc(m.hosts, func(h *host) bool { return h.index == f.Host })

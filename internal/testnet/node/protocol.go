@@ -59,9 +59,10 @@ const (
 
 // Notice is one of the things that a node can say.
 type Notice struct {
-	Ready  bool    `json:",omitempty"` // a client host's warm streams are open
-	Done   bool    `json:",omitempty"` // a client host awaits nothing more, or a service has finished
-	Sample *Sample `json:",omitempty"`
+	Unopened int     `json:",omitempty"` // how many warm streams a client host still waits for
+	Ready    bool    `json:",omitempty"` // a client host's warm streams are open
+	Done     bool    `json:",omitempty"` // a client host awaits nothing more, or a service has finished
+	Sample   *Sample `json:",omitempty"`
 }
 
 // Sample is what a node used since its last one.

@@ -104,14 +104,19 @@ func (u *users) connect(ctx context.Context) (*lanternpost.Client, error) {
 
 // start opens the warm streams at a steady pace, or all at once after a restart.
 func (u *users) start(ctx context.Context, streams []plan.Stream) {
-	var warming sync.WaitGroup
+	var unopened atomic.Int64
+	for _, schedule := range streams {
+		if !schedule.Cold() {
+			unopened.Add(1)
+		}
+	}
+	go u.reportWarming(ctx, &unopened)
 	restarted := !u.Zero.IsZero() && time.Since(u.Zero) > 0
 	for i, schedule := range streams {
 		s := &sender{users: u, index: i, schedule: schedule, person: u.people[schedule.User]}
 		opened := func() {}
 		if !schedule.Cold() {
-			warming.Add(1)
-			opened = warming.Done
+			opened = func() { unopened.Add(-1) }
 		}
 		go func() { u.fail(s.run(ctx, opened)) }()
 		if !schedule.Cold() && !restarted {
@@ -119,9 +124,21 @@ func (u *users) start(ctx context.Context, streams []plan.Stream) {
 		}
 	}
 	u.mu.Lock()
+	defer u.mu.Unlock()
 	u.announceIfDone()
-	u.mu.Unlock()
-	warming.Wait()
+}
+
+// reportWarming says when the warm streams are open, and until then how it goes.
+func (u *users) reportWarming(ctx context.Context, unopened *atomic.Int64) {
+	const step, stepsPerReport = 100 * time.Millisecond, 50
+	for i := 1; unopened.Load() > 0 && sleep(ctx, step); i++ {
+		if i%stepsPerReport == 0 {
+			u.notify(Notice{Unopened: int(unopened.Load())})
+			u.mu.Lock()
+			u.logger.Info("opening streams", "left", unopened.Load(), "built", u.ledger.Built, "closed", u.ledger.Closed)
+			u.mu.Unlock()
+		}
+	}
 	u.notify(Notice{Ready: true})
 }
 

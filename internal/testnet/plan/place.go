@@ -43,7 +43,7 @@ func (p *Plan) costs() []float64 {
 	for i, h := range p.Hosts {
 		costs[i] = shareOfKind[h.Kind]*h.Mbit/capacity[h.Kind] + idleShare/float64(len(p.Hosts))
 		if h.Kind == scenario.Authority { // a busy machine would spoil its measurements
-			costs[i] = 6.5 / float64(max(p.Machines, 4*len(p.OfKind(h.Kind))))
+			costs[i] = 8 / float64(max(p.Machines, 4*len(p.OfKind(h.Kind))))
 		}
 	}
 	return costs
