@@ -91,9 +91,11 @@ func (l *Link) HeardAt() clock.Time { return l.heardAt }
 func (l *Link) RoundTrip() time.Duration { return l.repair.smoothed }
 
 // Ping makes the peer answer, which also shows it a new address.
-func (l *Link) Ping() {
+func (l *Link) Ping() { l.Send(l.newPing()) }
+
+func (l *Link) newPing() *cell.Cell {
 	var padding [8]byte // so that a Challenge is no larger
-	l.Send(l.endpoint.Cells.New(cell.Ping, 0).Append(padding[:]...))
+	return l.endpoint.Cells.New(cell.Ping, 0).Append(padding[:]...)
 }
 
 // Close tells the peer, if it can at once, and ends the link.

@@ -107,7 +107,7 @@ func (r *repair) probeAt() clock.Time {
 	return clock.Lazy(r.probedAt + max(wait, min(wait*time.Duration(r.probes), maxProbeGap)))
 }
 
-// checkFlight probes with the oldest packet if the peer has gone quiet.
+// checkFlight probes a peer that has gone quiet, at first with the oldest packet.
 func (l *Link) checkFlight(now clock.Time) {
 	rep := &l.repair
 	l.settle(now)
@@ -123,6 +123,12 @@ func (l *Link) checkFlight(now clock.Time) {
 	}
 	if l.opening != nil {
 		l.sendOpening()
+	}
+	if rep.probes > 1 { // the link may be very slow, so add as little as possible
+		var ping cell.FIFO
+		ping.Push(l.newPing())
+		l.launch(ping)
+		return
 	}
 	oldest := rep.flight.Pop()
 	rep.cells -= oldest.cells.Len()
