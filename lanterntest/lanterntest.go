@@ -1,6 +1,7 @@
 // Package lanterntest runs a whole Lanternpost network inside a test.
 //
-// The authority, the relays and the inbox are the real ones, on loopback sockets.
+// The authority, the relays and the inbox are the real ones, on loopback sockets,
+// but relays are not measured: each has the capacity of its bandwidth setting.
 // Exits may reach any port of 127.0.0.1, ::1 and localhost, and nothing else.
 // A network takes a second or two to start, and tests can share one.
 package lanterntest
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -22,6 +24,9 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/authority"
 	"lanternpost/internal/config"
+	"lanternpost/internal/keys"
+	"lanternpost/internal/probe"
+	"lanternpost/internal/udp"
 )
 
 // Options are all optional.
@@ -128,7 +133,7 @@ func (n *Network) startAuthority(options Options, relays int) error {
 	if err != nil {
 		return err
 	}
-	seat := authority.Seat{Dir: filepath.Join(n.dir, "authority"), Address: addresses[0], PeerAddress: addresses[1], ProbeListen: "127.0.0.1:0"}
+	seat := authority.Seat{Dir: filepath.Join(n.dir, "authority"), Address: addresses[0], PeerAddress: addresses[1], Identity: keys.Generate()}
 	rules := authority.Rules{
 		Epoch: config.Duration(options.Epoch), Destinations: []string{"127.0.0.1:*", "[::1]:*", "localhost:*"},
 		PrivateNetwork: true, SharedSubnets: true,
@@ -141,7 +146,15 @@ func (n *Network) startAuthority(options Options, relays int) error {
 	if err != nil {
 		return err
 	}
-	n.run(func() error { return authority.Run(n.ctx, cfg, authority.Hooks{Logger: options.Logger}) })
+	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		return err
+	}
+	n.run(func() error {
+		prober := trustingProber{probe.New(seat.Identity, socket, int64(cfg.Bandwidth))}
+		defer prober.Close()
+		return authority.Run(n.ctx, cfg, authority.Hooks{Logger: options.Logger, Prober: prober})
+	})
 	n.NetworkFile = filepath.Join(seat.Dir, authority.NetworkFile)
 	n.Config, err = lanternpost.LoadConfig(n.NetworkFile)
 	return err

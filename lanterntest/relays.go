@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	entries = 2
-	exits   = 2
-	// The ends are no faster than the middles together, so the consensus keeps them for the ends.
+	entries         = 2
+	exits           = 2
 	endBandwidth    = 60e6
 	middleBandwidth = 30e6
 )

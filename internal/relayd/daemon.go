@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,7 @@ type daemon struct {
 	log       *slog.Logger
 	tracker   *directory.Tracker
 	publisher *publisher
+	bound     netip.AddrPort // where the relay listens, or last did
 	warnedAt  time.Time
 
 	// directory counts the traffic with authorities.
@@ -40,6 +42,7 @@ type daemon struct {
 // loop keeps the relay in step with the consensus, the quota and the
 // configuration. Idle, it wakes twice a minute and once an epoch.
 func (d *daemon) loop(ctx context.Context) error {
+	d.bound, _ = parseListen(d.cfg.Listen)
 	for stopRequested := ctx.Done(); ; {
 		changed := d.tracker.Changed()
 		if err := d.step(ctx.Err() != nil); err != nil {
@@ -153,7 +156,7 @@ func (d *daemon) startService() error {
 	}
 	d.log.Info("relay started", "id", d.identity.ID(), "listen", service.bound,
 		"bandwidth", config.Rate(d.plan.Rate).String(), "memory", config.Size(d.limits.memory).String())
-	d.firstRun = false
+	d.firstRun, d.bound = false, service.bound
 	d.setService(service)
 	return nil
 }
@@ -177,16 +180,13 @@ func (d *daemon) setService(s *service) {
 
 // announcement never says Leaving for a stop, which may be a restart.
 func (d *daemon) announcement() announcement {
-	a := announcement{
+	return announcement{
+		bound:   d.bound,
 		address: d.cfg.Address, address6: d.cfg.Address6, enter: d.cfg.Entry, exit: d.cfg.Exit, family: d.family,
 		onionKey:  d.onionKeys[len(d.onionKeys)-1].public(),
 		bandwidth: d.plan.Rate,
 		leaving:   d.plan.Phase >= quota.Leaving,
 	}
-	if a.bound, _ = parseListen(d.cfg.Listen); d.service != nil {
-		a.bound = d.service.bound
-	}
-	return a
 }
 
 func (d *daemon) reload(next Config) {

@@ -1,0 +1,27 @@
+package lanterntest
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+
+	"lanternpost/internal/keys"
+	"lanternpost/internal/probe"
+	"lanternpost/internal/weights/survey"
+)
+
+// trustingProber checks that a relay answers, and then lets its bandwidth setting
+// stand. On loopback, a real probe measures only how busy the test machine is.
+type trustingProber struct{ *probe.Prober }
+
+func (p trustingProber) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, _ time.Duration) (int64, error) {
+	if err := p.Reach(ctx, id, addr); err != nil {
+		return 0, err
+	}
+	return endBandwidth, nil
+}
+
+func (trustingProber) TryCircuit(context.Context, survey.ServiceProbe, string) (established, legUp bool, err error) {
+	return false, false, errors.ErrUnsupported
+}
