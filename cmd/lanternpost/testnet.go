@@ -225,4 +225,4 @@ func (c testnetMerge) Run() error { return c.deliver(testnet.Merge(c.Plan, c.Rec
 
 type testnetNode struct{}
 
-func (testnetNode) Run(ctx context.Context, logger *slog.Logger) error { return node.Main(ctx, logger) }
+func (testnetNode) Run(ctx context.Context) error { return node.Main(ctx) }

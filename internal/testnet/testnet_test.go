@@ -27,7 +27,7 @@ import (
 func TestMain(m *testing.M) {
 	if !slices.Equal(os.Args[1:], machine.NodeArgs) {
 		m.Run()
-	} else if err := node.Main(context.Background(), slog.Default()); err != nil {
+	} else if err := node.Main(context.Background()); err != nil {
 		slog.Error(err.Error())
 		os.Exit(1)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -70,11 +71,14 @@ func (h *host) start() error {
 		Durable: m.Plan.Suffers(h.index, scenario.Restart, scenario.Restore), KeepAll: m.Plan.LosesDisk(h.index), DisksLost: h.disksLost,
 	}
 	m.update(func() { spec.Zero, h.done, h.sampled = m.zero, false, node.WarmingUp })
+	if m.Logger.Enabled(m.ctx, slog.LevelDebug) {
+		spec.LogLevel = slog.LevelDebug
+	}
 	if m.Profile {
 		spec.Profiles = h.path("")
 	}
 	var env []string
-	if h.node.Kind != scenario.Destination {
+	if h.node.Kind == scenario.Relay || h.node.Kind == scenario.Client {
 		env = []string{"GOMAXPROCS=2"} // idle threads of hundreds of processes would spin
 	}
 	p, err := startProcess(spec, h.path("log"), env, h.hear, h.ended)

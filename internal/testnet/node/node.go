@@ -46,13 +46,14 @@ type node struct {
 }
 
 // Main runs this process as a node, until its parent goes or ctx ends.
-func Main(ctx context.Context, logger *slog.Logger) error {
+func Main(ctx context.Context) error {
 	orders := json.NewDecoder(os.Stdin)
-	n := &node{logger: logger, notices: json.NewEncoder(os.NewFile(NoticeFD, "notices"))}
+	n := &node{notices: json.NewEncoder(os.NewFile(NoticeFD, "notices"))}
 	err := orders.Decode(&n.Spec)
 	if err != nil {
 		return fmt.Errorf("a node is started by `lanternpost testnet`: %w", err)
 	}
+	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: n.LogLevel}))
 	if n.atlas, err = readAtlas(n.Atlas); err != nil {
 		return err
 	}

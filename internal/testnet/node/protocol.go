@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"net/netip"
 	"time"
 
@@ -15,13 +16,14 @@ const NoticeFD = 3
 // Spec is the first line of a node's standard input. Each later line is an Order,
 // and the end of the input ends the node.
 type Spec struct {
-	Index int
-	Host  scenario.Host
-	Addr  netip.AddrPort
-	Disk  string // the folder that layout wrote
-	Atlas string // a file
-	Link  netem.Settings
-	Zero  time.Time `json:",omitzero"`
+	Index    int
+	Host     scenario.Host
+	Addr     netip.AddrPort
+	Disk     string // the folder that layout wrote
+	Atlas    string // a file
+	Link     netem.Settings
+	Zero     time.Time `json:",omitzero"`
+	LogLevel slog.Level
 	// Profiles, if set, is a folder for CPU and heap profiles.
 	Profiles string
 
