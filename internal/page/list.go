@@ -27,7 +27,7 @@ func (f filter) matches(r *row, text string) bool {
 	switch {
 	case f.Position != "" && f.Position != r.Side.String(), f.Tier != 0 && f.Tier != r.TierNumber(), f.Family != 0 && f.Family != r.Family:
 		return false
-	case strings.HasPrefix(r.Key, text), strings.HasPrefix(r.Name, text):
+	case strings.HasPrefix(r.Key, text), strings.HasPrefix(strings.ToLower(r.Name), text):
 		return true
 	}
 	return strings.HasPrefix(strings.TrimPrefix(r.Address, "["), text) || strings.HasPrefix(strings.TrimPrefix(r.Address6, "["), text)

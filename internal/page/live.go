@@ -52,10 +52,10 @@ func newLive(moments []Moment) *live {
 			line("99th percentile", func(m Moment) (float64, bool) { return float64(m.Waits.P99), m.Waits.Count > 0 }),
 		}})
 	}
-	use := plot.Chart{Title: "Link use by capacity band, %", XLabel: "seconds", X: seconds}
+	use := plot.Chart{Title: "Link use, %, by capacity in Mbit/s", XLabel: "seconds", X: seconds}
 	for _, band := range l.Bands {
 		if band.Name != "all" {
-			use.Lines = append(use.Lines, line(band.Name+" Mbit/s", func(m Moment) (float64, bool) {
+			use.Lines = append(use.Lines, line(band.Name, func(m Moment) (float64, bool) {
 				i := slices.IndexFunc(m.Bands, func(b figures.Band) bool { return b.Name == band.Name })
 				if i < 0 {
 					return 0, false

@@ -67,7 +67,7 @@ type tier struct {
 
 type signer struct {
 	Key, Label, Address string
-	Now                 bool
+	Now, Absent         bool   // neither, if the header was not to be had
 	Signed, Known       int    // epochs
 	Marks, Misses       string // SVG paths, one unit an epoch
 }
@@ -80,15 +80,18 @@ func (s *snapshot) summarise(cfg Config) summary {
 		who := signer{Key: a.ID.String(), Label: label(cfg.Names[a.ID], a.ID.String()), Address: a.Address}
 		var marks, misses strings.Builder
 		for x, e := range s.history {
-			if who.Now = false; e == nil || e.signers == nil {
+			if e == nil || e.signers == nil {
 				continue
 			}
 			if who.Known++; e.signers[i] {
-				who.Signed, who.Now = who.Signed+1, true
+				who.Signed++
 				fmt.Fprintf(&marks, "M%d.5 0v4", x)
 			} else {
 				fmt.Fprintf(&misses, "M%d.5 3v1", x)
 			}
+		}
+		if now := s.history.current().signers; now != nil {
+			who.Now, who.Absent = now[i], !now[i]
 		}
 		who.Marks, who.Misses = marks.String(), misses.String()
 		out.Signers = append(out.Signers, who)
