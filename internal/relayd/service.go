@@ -46,6 +46,8 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	s.tunnels = &tunnel.Server{Relay: localAddress(s.bound), Max: setup.limits.tunnels}
 	if hooks.WrapSocket != nil {
 		socket = hooks.WrapSocket(socket)
+	} else {
+		socket = udp.Dozing(socket, cfg.Exit)
 	}
 	var authorities []keys.ID
 	for _, a := range setup.authorities {

@@ -26,4 +26,6 @@ var (
 	OneMiddle = on("onemiddle")
 	// NoEarly makes the first data wait for the exit's answer.
 	NoEarly = on("noearly")
+	// NoNap wakes a relay for every packet, and LongNap only every 2 ms.
+	NoNap, LongNap = on("nonap"), on("longnap")
 )
