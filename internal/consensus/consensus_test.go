@@ -31,7 +31,7 @@ func randomRelay(rng *rand.Rand) Relay {
 		ID: randomKey(rng), OnionKey: randomKey(rng), Side: Entry, Tier: uint8(rng.IntN(MaxTiers)), Family: 1 + rng.Uint32N(2000),
 		Addr:         netip.AddrPortFrom(netip.AddrFrom4([4]byte(raw[:])), 9001),
 		Addr6:        netip.AddrPortFrom(netip.AddrFrom16([16]byte(raw[4:])), 9001),
-		CapacityKbit: uint32(kbit), EndWeight: uint32(kbit) / 2, MiddleWeight: uint32(kbit) / 2,
+		CapacityKbit: kbit, EndWeight: kbit / 2, MiddleWeight: kbit / 2,
 	}
 	r.Subnet = SubnetOf(r.Addr.Addr())
 	return r

@@ -114,4 +114,3 @@ func Read(path string, parse func(*Row)) error {
 		}
 	}
 }
-

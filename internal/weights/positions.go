@@ -195,7 +195,8 @@ func divide(side []*Offer, aim uint64) {
 // free. Clients keep an entry for months, so that can differ from its End.
 func countEarlierClients(offers []Offer) {
 	var position, known uint64
-	entries := onSide(offers, consensus.Entry)
+	// An entry with no End loses its clients to the others.
+	entries := slices.DeleteFunc(onSide(offers, consensus.Entry), func(o *Offer) bool { return o.End == 0 })
 	for _, o := range entries {
 		position += o.End
 		known += o.EntryShare

@@ -15,8 +15,8 @@ const (
 	// Under this part it gets no warning, and three strikes at once.
 	severeMark = 350
 	// A failing relay is full at its weight. It is cut to this part, per mille, of
-	// what it did serve, which is near the load that the network is built for.
-	cutTo = 600
+	// what it did serve, which is the load that the network is built for.
+	cutTo = 500
 	// No first cut leaves less than this, per mille. Each further strike may cut as much again.
 	firstCutFloor = 600
 	maxStrikes    = 6

@@ -26,7 +26,7 @@ func (c *checker) failf(format string, args ...any) {
 }
 
 func within[N cmp.Ordered](c *checker, key string, value, low, high N) {
-	if !(value >= low && value <= high) {
+	if cmp.Less(value, low) || value > high { // cmp.Less also catches NaN
 		c.failf("%s is %v, want %v to %v", key, value, low, high)
 	}
 }
