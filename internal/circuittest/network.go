@@ -88,7 +88,7 @@ func Start(t testing.TB, specs []Spec) *Network { return start(t, specs, nil) }
 
 func start(t testing.TB, specs []Spec, wire *memnet.Network) *Network {
 	n := &Network{t: t, Wire: wire, Authority: keys.Generate(), delays: map[netip.AddrPort]time.Duration{}}
-	doc := &consensus.Document{Epoch: epoch, Start: time.Now().Truncate(time.Second), Length: time.Hour, Destinations: []string{"127.0.0.1:*", "localhost:*"}}
+	doc := &consensus.Document{Epoch: epoch, Start: time.Now().Add(-10 * time.Minute).Truncate(time.Second), Length: 24 * time.Hour, Destinations: []string{"127.0.0.1:*", "localhost:*"}}
 	var sockets []udp.Socket
 	for _, spec := range specs {
 		socket := n.listen(loopback)

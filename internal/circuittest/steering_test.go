@@ -1,0 +1,110 @@
+package circuittest
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost/internal/cell"
+	"lanternpost/internal/client"
+	"lanternpost/internal/consensus"
+	"lanternpost/internal/keys"
+)
+
+// withPuppetMiddle has a test play the fastest tier's relay, which every path
+// takes at first, since the other one has next to no weight.
+func withPuppetMiddle() []Spec {
+	specs := spread(append(Standard(20, 1), Spec{Tier: 3, Mbit: 20}))
+	specs[5].Absent, specs[5].Delay, specs[5].Mbit = true, time.Millisecond, 2_000_000
+	return specs
+}
+
+func TestMiddleThatDeliversNothingIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, swallows := range map[string]func(forward bool) bool{
+		"both ways": func(bool) bool { return true },
+		"forward":   func(forward bool) bool { return forward },
+		"back":      func(forward bool) bool { return !forward },
+	} {
+		for traffic, size := range map[string]int{"chat": 300, "bulk": 300_000} {
+			t.Run(name+", "+traffic, func(t *testing.T) {
+				Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
+					var hostile atomic.Bool
+					var swallowed atomic.Int32
+					n.playMiddle(n.Nodes[5], func(_ *cell.Cell, forward bool) bool {
+						return !hostile.Load() || !swallows(forward) || swallowed.Add(1) == 0
+					})
+					conn := n.dialHosted(t)
+					time.Sleep(2 * time.Second)
+					hostile.Store(true)
+					var slowest time.Duration
+					for range 15 {
+						began := time.Now()
+						echo(t, conn, size, nil)
+						slowest = max(slowest, time.Since(began))
+						time.Sleep(time.Second)
+					}
+					t.Logf("%d cells swallowed; the slowest echo took %v", swallowed.Load(), slowest)
+					if leg := conn.Legs()[3]; swallowed.Load() == 0 || !leg.Up || leg.Middle != n.Nodes[6].Listed.ID {
+						t.Errorf("the leg was not replaced: %+v", leg)
+					}
+					if size == 300 && slowest > 1500*time.Millisecond {
+						t.Errorf("a small message took %v", slowest)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestMiddleCannotSpoilACircuit(t *testing.T) {
+	t.Parallel()
+	for name, meddle := range map[string]func(*cell.Cell){
+		"it flips a bit":       func(c *cell.Cell) { c.Body()[c.Len()/2] ^= 1 },
+		"it zeroes every byte": func(c *cell.Cell) { clear(c.Body()) }, // an ephemeral key of low order
+		"it cuts cells short":  func(c *cell.Cell) { c.Resize(c.Len() / 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
+				n.playMiddle(n.Nodes[5], func(c *cell.Cell, _ bool) bool { meddle(c); return true })
+				echo(t, n.dialHosted(t), 200_000, nil)
+			})
+		})
+	}
+}
+
+func TestEntryCannotWinRedrawsByPausing(t *testing.T) {
+	t.Parallel()
+	specs := append(Standard(20, 1), Spec{Side: consensus.Entry, Mbit: 20})
+	for range 30 {
+		specs = append(specs, Spec{Side: consensus.Exit, Mbit: 20})
+	}
+	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		address := n.Host(echoStream)
+		anchor := dial(t, s, address, client.DialOptions{})
+		_ = anchor.SetDeadline(time.Time{})
+		entry, exits := n.Node(anchor.Path().Entry.ID), map[keys.ID]bool{}
+		for range 20 {
+			echo(t, anchor, 10, nil)
+			if p := dial(t, s, address, client.DialOptions{}).Path(); p.Entry.ID == entry.Listed.ID {
+				exits[p.Exit.ID] = true
+			}
+			time.Sleep(2 * time.Second)
+			entry.Cut()
+			_, _ = anchor.Write(randomBytes(10))
+			time.Sleep(6 * time.Second)
+			dial(t, s, address, client.DialOptions{})
+			entry.Heal()
+			if _, err := io.ReadFull(anchor, make([]byte, 10)); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Fatal(err)
+			}
+		}
+		if len(exits) > 7 { // the first draw, and what the budget allows
+			t.Errorf("the entry was shown %d exits", len(exits))
+		}
+	})
+}
