@@ -23,7 +23,7 @@ func DividePositions(relays []spec.Relay) Positions {
 		rate := uint64(math.Round(r.Capacity * r.Unit))
 		offers[i] = weights.Offer{Capacity: rate, Usable: rate, WillEnter: r.Entry, WillExit: r.Exit}
 	}
-	weights.Allocate(offers)
+	weights.Allocate(offers, 0)
 	var sums [consensus.Exit + 1]uint64
 	for _, o := range offers {
 		sums[o.Side] += o.End

@@ -38,7 +38,7 @@ func (a allocator) document(candidates []weights.Candidate, capacity func(*relay
 			offers[i].EntryShare = uint64(entryShare[r.index] * weights.Whole)
 		}
 	}
-	weights.Allocate(offers)
+	weights.Allocate(offers, 0)
 	weights.Cap(offers)
 	doc := &consensus.Document{Epoch: uint64(w.epoch), Start: w.start(), Length: time.Duration(w.spec.Epoch)}
 	for i, o := range offers {

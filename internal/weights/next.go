@@ -77,7 +77,7 @@ func fullWeights(params Params, members []member, epoch uint64) []consensus.Rela
 	for i := range members {
 		offers[i] = members[i].offer(params, epoch)
 	}
-	Allocate(offers)
+	Allocate(offers, endReserve)
 	Cap(offers)
 	relays := make([]consensus.Relay, len(members))
 	for i := range members {

@@ -10,6 +10,10 @@ import (
 // Whole is all of something, in fixed point.
 const Whole = 1 << 50
 
+// Each end keeps endReserve bits a second free, or less if together that would be
+// over reservePercent of the position.
+const endReserve, reservePercent = 4_000_000, 13
+
 // slowRule keeps relays under a rate out of their side, slowest first, for as long
 // as the side keeps this many relays, and this part of its aim, per mille.
 type slowRule struct {
@@ -29,7 +33,7 @@ var (
 // Offer is one relay's capacity, to be divided among positions. Rates are bits a second.
 type Offer struct {
 	Capacity            uint64 // as measured
-	Usable              uint64 // the part that is to be loaded
+	Usable              uint64 // the part that is to be loaded; Allocate takes the reserve from it
 	WillEnter, WillExit bool
 	Established         bool // it has been allocated before
 	Resting             bool // it is to serve as a middle only, if its side has others
@@ -53,7 +57,8 @@ func (o *Offer) Serves() consensus.Side {
 }
 
 // Allocate gives entry, middle and exit equal capacity, as far as the relays allow.
-func Allocate(offers []Offer) {
+// It leaves up to reserve of each end's capacity unloaded.
+func Allocate(offers []Offer, reserve uint64) {
 	assignSides(offers)
 	for side, aim := range aims(offers, false) {
 		markSlow(onSide(offers, consensus.Side(side)), aim)
@@ -62,7 +67,9 @@ func Allocate(offers []Offer) {
 		offers[i].End, offers[i].Middle = 0, offers[i].Usable
 	}
 	for side, aim := range aims(offers, true) {
-		divide(slices.DeleteFunc(onSide(offers, consensus.Side(side)), func(o *Offer) bool { return o.Slow }), aim)
+		ends := slices.DeleteFunc(onSide(offers, consensus.Side(side)), func(o *Offer) bool { return o.Slow })
+		divide(ends, aim)
+		keepReserve(ends, reserve)
 	}
 	countEarlierClients(offers)
 }
@@ -189,6 +196,19 @@ func divide(side []*Offer, aim uint64) {
 		}
 	}
 	lend(factor)
+}
+
+// keepReserve takes the same rate from every end, which matters to the slow ones:
+// a circuit is bound to its ends, and one attachment can fill a slow one.
+func keepReserve(ends []*Offer, reserve uint64) {
+	var total uint64
+	for _, o := range ends {
+		total += o.End
+	}
+	for _, o := range ends {
+		kept := min(reserve, total/100*reservePercent/uint64(len(ends)), o.End/4*3)
+		o.End, o.Usable = o.End-kept, o.Usable-kept
+	}
 }
 
 // countEarlierClients lends the middle what an entry's present clients leave

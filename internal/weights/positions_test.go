@@ -28,7 +28,7 @@ func TestTheScarcestPositionGetsNearlyAllThatItCan(t *testing.T) {
 			}
 			offers[i] = o
 		}
-		Allocate(offers)
+		Allocate(offers, 0)
 		var got [3]float64
 		for _, o := range offers {
 			if o.End+o.Middle != o.Usable || o.End > 0 && o.Serves() == consensus.MiddleOnly {

@@ -58,9 +58,12 @@ func (s *Survey) nextFoundingBatch(now time.Time) (batch []weights.Candidate, wa
 	if start := s.slotStart(slot); start.After(now) {
 		return nil, start
 	}
+	// Relays that keep failing must not take the turns of those that have had none.
+	eager := func(r *subject) bool { return !r.settled && r.looks < maxLooks }
+	anyEager := slices.ContainsFunc(s.current, eager)
 	var relays []*subject
 	for _, r := range s.current {
-		if !r.settled && s.slotsUntilTurn(slot+int64(r.ID[0])) == 0 {
+		if !r.settled && (eager(r) || !anyEager) && s.slotsUntilTurn(slot+int64(r.ID[0])) == 0 {
 			relays = append(relays, r)
 		}
 	}

@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -18,6 +19,8 @@ const (
 	// Relays that fell together are probed together for linkSweeps. If one then
 	// does better apart, they are grouped again.
 	linkSweeps = 8
+	// After maxLooks readings that do not agree, the lower of the last two stands.
+	maxLooks = maxRetries
 )
 
 // capacity is what the capacity probes have shown of one relay.
@@ -26,6 +29,7 @@ type capacity struct {
 	reported int64 // 0 until one has been confirmed
 	blurred  int64 // reading, plus up to half of it at random
 	probes   int
+	looks    int  // probes since it was last settled
 	settled  bool // otherwise it is probed again soon
 	retries  int
 
@@ -62,7 +66,7 @@ func (s *Survey) RecordBatch(batch []weights.Candidate, bitsPerSecond []int64) {
 		}
 		if whole[r.link] {
 			r.linkReading = rate
-		} else if r.link != 0 && below(r.linkReading, rate, steadyPercent) {
+		} else if s.doc != nil && r.link != 0 && below(r.linkReading, rate, steadyPercent) {
 			s.regroup(r.link, s.groups(r.link)) // it does better apart, which proves nothing
 			r.settled = false
 			continue
@@ -107,14 +111,26 @@ func (r *subject) claim() int64 { return int64(weights.Kbit(r.Bandwidth)) * 1000
 // reported only when another confirms it, so that identities on one link are
 // found out before they gain by it. A network being founded cannot wait for that.
 func (r *subject) note(rate int64, founding, lowerBound bool) {
-	fell, rose := below(rate, r.reading, steadyPercent), below(r.reading, rate, steadyPercent)
-	r.settled = !fell && !rose && r.probes > 0 || founding && (r.probes > 0 || !below(rate, r.claim(), claimPercent))
-	r.settled = r.settled && !lowerBound && (rate > 0 || !founding)
 	previous := r.reading
+	fell, rose := below(rate, previous, steadyPercent), below(previous, rate, steadyPercent)
+	confirmed := r.probes > 0 && !fell && !rose
+	if founding {
+		confirmed = r.probes > 0 || !below(rate, r.claim(), claimPercent)
+	}
 	r.reading = rate
 	r.probes++
-	if !fell {
+	r.looks++
+	switch {
+	case confirmed && !lowerBound && !fell:
 		rate = max(rate, previous) // users' traffic can only have lowered either
+	case confirmed && !lowerBound:
+	case r.looks >= maxLooks:
+		confirmed, rate = true, min(rate, cmp.Or(previous, rate))
+	default:
+		confirmed = false
+	}
+	if r.settled = confirmed && (rate > 0 || !founding); r.settled {
+		r.looks = 0
 	}
 	if r.settled && rate > 0 || rate < r.reported {
 		r.reported = max(rate, 1)

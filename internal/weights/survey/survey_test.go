@@ -20,6 +20,7 @@ type bench struct {
 	now        time.Time
 	candidates []weights.Candidate
 	links      map[keys.ID]*int64 // capacities, which identities may share
+	noise      *rand.Rand         // if set, readings are anywhere up to the truth
 	starts     map[keys.ID][]time.Time
 }
 
@@ -73,6 +74,9 @@ func (b *bench) run(doc *consensus.Document, d time.Duration) {
 		}
 		for i := range rates {
 			rates[i] = rates[i] * min(total, proberRate) / total
+			if b.noise != nil {
+				rates[i] = 1 + b.noise.Int64N(rates[i])
+			}
 		}
 		b.RecordBatch(batch, rates)
 	}
@@ -102,6 +106,21 @@ func TestASmallNetworkIsMeasuredInSeconds(t *testing.T) {
 	b := newBench(0).addHonest(60)
 	b.run(nil, 5*time.Second)
 	b.checkExact(t)
+}
+
+func TestWildReadingsStillEndInAReport(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, doc := range []*consensus.Document{nil, running} {
+			b := newBench(0).addHonest(30)
+			b.noise = rand.New(rand.NewPCG(seed, 0))
+			b.run(doc, 30*time.Second)
+			for _, r := range b.Reports() {
+				if r.CapacityKbit == 0 || doc == nil && len(b.starts[r.ID]) > maxLooks {
+					t.Fatalf("seed %d: reported %d kbit/s after %d probes", seed, r.CapacityKbit, len(b.starts[r.ID]))
+				}
+			}
+		}
+	}
 }
 
 func TestAuthoritiesNeverProbeARelayAtTheSameTime(t *testing.T) {
