@@ -159,13 +159,13 @@ func TestAThrottledRelayLosesWeightAndTheOthersKeepTheirs(t *testing.T) {
 	n := newNetwork().crowd(6, 20)
 	big := n.add(300, false, true)
 	n.run(t, 1)
-	big.kbit = 20_000
+	big.kbit = 30_000
 	for range 15 {
 		if n.run(t, 1); n.weight(n.relays[2]) < 19_000 {
 			t.Fatalf("an unchanged relay fell to %d", n.weight(n.relays[2]))
 		}
 	}
-	if !near(n.weight(big), 20_000, 10) {
+	if !near(n.weight(big), 30_000, 10) {
 		t.Errorf("the throttled relay has %d", n.weight(big))
 	}
 }
@@ -219,7 +219,7 @@ func TestACrowdedEntryRestsAndComesBack(t *testing.T) {
 	if n.run(t, 5); n.doc.Lookup(r.ID).EndWeight == 0 {
 		t.Fatal("a small fall sent its clients away")
 	}
-	r.kbit = 20_000
+	r.kbit = 25_000
 	n.run(t, 1)
 	for range restEpochs {
 		if line := n.doc.Lookup(r.ID); line.EndWeight > 0 || line.Side != consensus.Entry || n.state.Explain(r.ID).HeldBy != HeldByRest {
@@ -227,7 +227,7 @@ func TestACrowdedEntryRestsAndComesBack(t *testing.T) {
 		}
 		n.run(t, 1)
 	}
-	if n.run(t, 10); !near(n.doc.Lookup(r.ID).EndWeight, 20_000, 10) {
+	if n.run(t, 10); !near(n.doc.Lookup(r.ID).EndWeight, 25_000, 10) {
 		t.Errorf("it came back as %+v", n.doc.Lookup(r.ID))
 	}
 }

@@ -10,7 +10,7 @@ import (
 // Whole is all of something, in fixed point.
 const Whole = 1 << 50
 
-// Each end keeps endReserve bits a second free, or less if together that would be
+// A slow end keeps endReserve bits a second free, or less if together that would be
 // over reservePercent of the position.
 const endReserve, reservePercent = 4_000_000, 13
 
@@ -57,7 +57,7 @@ func (o *Offer) Serves() consensus.Side {
 }
 
 // Allocate gives entry, middle and exit equal capacity, as far as the relays allow.
-// It leaves up to reserve of each end's capacity unloaded.
+// It leaves up to reserve of a slow end's capacity unloaded.
 func Allocate(offers []Offer, reserve uint64) {
 	assignSides(offers)
 	for side, aim := range aims(offers, false) {
@@ -198,15 +198,17 @@ func divide(side []*Offer, aim uint64) {
 	lend(factor)
 }
 
-// keepReserve takes the same rate from every end, which matters to the slow ones:
-// a circuit is bound to its ends, and one attachment can fill a slow one.
+// keepReserve leaves room on slow ends: a circuit is bound to its ends, and one
+// attachment can fill a slow one. It fades out from three to six times its size.
 func keepReserve(ends []*Offer, reserve uint64) {
-	var total uint64
+	wanted := func(o *Offer) uint64 { return min(reserve, (6*reserve-min(6*reserve, o.Capacity))/3, o.End/4*3) }
+	var total, all uint64
 	for _, o := range ends {
-		total += o.End
+		total, all = total+o.End, all+wanted(o)
 	}
+	allowed := min(all, total/100*reservePercent)
 	for _, o := range ends {
-		kept := min(reserve, total/100*reservePercent/uint64(len(ends)), o.End/4*3)
+		kept := consensus.MulDiv(wanted(o), allowed, max(all, 1))
 		o.End, o.Usable = o.End-kept, o.Usable-kept
 	}
 }

@@ -127,3 +127,19 @@ func TestSmallNetworksCarryMostOfTheirExitCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowEndsKeepAReserve(t *testing.T) {
+	n := newNetwork()
+	n.add(1000, true, false)
+	n.add(1000, false, false)
+	want := map[*testRelay]uint32{}
+	for mbit, weight := range map[float64]uint32{8: 3680, 12: 7520, 18: 15_400, 170: 169_400} {
+		want[n.add(mbit, false, true)] = weight
+	}
+	n.run(t, 1)
+	for r, weight := range want {
+		if got := n.doc.Lookup(r.ID).EndWeight; got != weight {
+			t.Errorf("an exit of %d kbit/s has %d, want %d", r.kbit, got, weight)
+		}
+	}
+}
