@@ -23,7 +23,11 @@ import (
 )
 
 const (
-	openGap       = 10 * time.Millisecond // between a host's warm streams
+	// People have a processor each, and a host has one for all of them. So its warm
+	// streams open only maxOpening at a time, none holding its turn past openingTurn.
+	maxOpening  = 100
+	openingTurn = 10 * time.Second
+
 	sweepInterval = 2 * time.Second
 )
 
@@ -102,7 +106,7 @@ func (u *users) connect(ctx context.Context) (*lanternpost.Client, error) {
 	return lanternpost.New(cfg)
 }
 
-// start opens the warm streams at a steady pace, or all at once after a restart.
+// start opens the warm streams in turns, and leaves the cold ones waiting for their time.
 func (u *users) start(ctx context.Context, streams []plan.Stream) {
 	var unopened atomic.Int64
 	for _, schedule := range streams {
@@ -111,17 +115,20 @@ func (u *users) start(ctx context.Context, streams []plan.Stream) {
 		}
 	}
 	go u.reportWarming(ctx, &unopened)
-	restarted := !u.Zero.IsZero() && time.Since(u.Zero) > 0
+	turns := make(chan struct{}, maxOpening)
 	for i, schedule := range streams {
 		s := &sender{users: u, index: i, schedule: schedule, person: u.people[schedule.User]}
 		opened := func() {}
 		if !schedule.Cold() {
-			opened = func() { unopened.Add(-1) }
+			turns <- struct{}{}
+			yield := sync.OnceFunc(func() { <-turns })
+			time.AfterFunc(openingTurn, yield)
+			opened = func() {
+				unopened.Add(-1)
+				yield()
+			}
 		}
 		go func() { u.fail(s.run(ctx, opened)) }()
-		if !schedule.Cold() && !restarted {
-			time.Sleep(openGap)
-		}
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
