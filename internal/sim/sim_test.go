@@ -82,6 +82,7 @@ func TestAttackersWinLittle(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			s := small(spec.Lanternpost)
+			s.Population.WillEnter, s.Population.WillExit = 0.8, 0.8 // so that every position is at half load
 			if kind == spec.ProbeOnly {
 				s.Epochs = 96 // it overshoots until it is caught, so the bound is on the mean of a full run
 			}

@@ -58,7 +58,8 @@ func TestAnyHistoryHasASuccessorAndSettles(t *testing.T) {
 			r.failed = 0
 		}
 		for i := range n.state.Records {
-			n.state.Records[i].Service.Wait = 0 // which can last longer than a test should
+			s := &n.state.Records[i].Service
+			s.Wait, s.Strikes = 0, min(s.Strikes, 1) // a long record takes longer to live down than a test should
 		}
 		n.run(t, 120)
 		for _, r := range n.relays {
@@ -186,7 +187,7 @@ func TestFailedServiceCutsAWeightUntilItRecovers(t *testing.T) {
 		t.Errorf("it still is %+v", n.state.Explain(r.ID))
 	}
 	r.failed = 0
-	if n.run(t, 200); !near(n.weight(r), full, 5) {
+	if n.run(t, 250); !near(n.weight(r), full, 5) {
 		t.Errorf("it recovered to %d of %d", n.weight(r), full)
 	}
 	for _, r := range n.relays {

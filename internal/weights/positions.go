@@ -10,9 +10,10 @@ import (
 // Whole is all of something, in fixed point.
 const Whole = 1 << 50
 
-// A slow end keeps endReserve bits a second free, or less if together that would be
-// over reservePercent of the position.
-const endReserve, reservePercent = 4_000_000, 13
+// A slow end keeps endReserve bits a second free. A position gives up at most
+// fullReserves of them or, if that is more, 0.5% of its capacity, so that shares in
+// a large network stay near capacities; and never over mostReservedPercent.
+const endReserve, fullReserves, mostReservedPercent = 4_000_000, 10, 13
 
 // slowRule keeps relays under a rate out of their side, slowest first, for as long
 // as the side keeps this many relays, and this part of its aim, per mille.
@@ -206,7 +207,7 @@ func keepReserve(ends []*Offer, reserve uint64) {
 	for _, o := range ends {
 		total, all = total+o.End, all+wanted(o)
 	}
-	allowed := min(all, total/100*reservePercent)
+	allowed := min(all, total/100*mostReservedPercent, max(fullReserves*reserve, total/200))
 	for _, o := range ends {
 		kept := consensus.MulDiv(wanted(o), allowed, max(all, 1))
 		o.End, o.Usable = o.End-kept, o.Usable-kept

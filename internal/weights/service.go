@@ -126,7 +126,8 @@ func (s *Service) pass(capacityKbit uint32, epoch uint64) {
 	case grown(s.CeilingKbit) >= capacityKbit:
 		s.CeilingKbit, s.Wait = 0, forgiveAfter
 	default:
-		s.CeilingKbit = grown(s.CeilingKbit)
+		// Verdicts lag, so a relay with a record gets time to fail at each step.
+		s.CeilingKbit, s.Wait = grown(s.CeilingKbit), s.Strikes-1
 	}
 }
 
