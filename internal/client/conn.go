@@ -159,7 +159,7 @@ func (c *carrier) Carry(frame *cell.Cell) {
 
 func (c *carrier) Stirred(now clock.Time) clock.Time {
 	conn := (*Conn)(c)
-	if c.Pipe.Err() != nil {
+	if c.Err() != nil {
 		delete(c.guard.user.waiting, conn)
 		if conn.detach(); c.lingering {
 			c.client.lingering--

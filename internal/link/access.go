@@ -13,8 +13,8 @@ const (
 	InboundShare, outboundShare = 0.97, 0.98
 	// drainTime is how quickly grants remove a queue that has formed all the same.
 	drainTime = 250 * time.Millisecond
-	// fairFloor is the least that a backlogged leg should get: a quarter of 100 kbit/s.
-	fairFloor    = 100e3 / 8 / pace.WholeCircuit
+	// fairFloor is the least that a backlogged leg should get: a quarter of 250 kbit/s.
+	fairFloor    = 250e3 / 8 / pace.WholeCircuit
 	strainMemory = time.Second
 )
 
@@ -97,26 +97,4 @@ func (l *Link) grants() [lanes]float64 {
 		a.intakes[quietLane].Grant(&l.in.inflows[quietLane], 1),
 		a.intakes[bulkLane].Grant(&l.in.inflows[bulkLane], l.weight(1)),
 	}
-}
-
-// Outside is a connection that shares the access link but is no Link: an exit's
-// TCP connection to a destination. The zero value is ready.
-type Outside struct{ inflow pace.Inflow }
-
-// SentOutside counts bytes that went out beside the links, and returns how long
-// their sender should wait before it sends more.
-func (e *Endpoint) SentOutside(n int) time.Duration {
-	e.access.egress.Carried(n)
-	e.spend(n)
-	return e.scheduler.bucket.Reaches(0, e.access.outRate()) - e.now
-}
-
-// ReceivedOutside counts bytes that came in on o, and returns the rate in bytes
-// a second that o should be held to.
-func (e *Endpoint) ReceivedOutside(o *Outside, n int) float64 {
-	bulk := &e.access.intakes[bulkLane]
-	e.Counters.BytesIn += uint64(n)
-	e.access.ingress.Carried(n)
-	bulk.Count(e.now, &o.inflow, n, pace.WholeCircuit, false)
-	return bulk.Grant(&o.inflow, pace.WholeCircuit)
 }

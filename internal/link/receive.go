@@ -14,8 +14,8 @@ const (
 	// An acknowledgement waits this long for a ride, or for this many packets.
 	ackDelay   = 15 * time.Millisecond
 	ackPackets = 12
-	// delaySpan is short enough that clock drift stays near a millisecond.
-	delaySpan = 10 * time.Second
+	// Over delaySpan clocks drift a few milliseconds, and a queue seldom stands throughout.
+	delaySpan = 40 * time.Second
 )
 
 // receiver is the inbound half of a link.

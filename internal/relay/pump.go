@@ -17,6 +17,8 @@ const (
 	busyPeriod = time.Second
 	// What an upload writes is charged to the outbound link at once, so it writes this much of it.
 	uploadSlice = 5 * time.Millisecond
+	// A download reads this much of its grant at a time.
+	downloadSlice = 10 * time.Millisecond
 
 	tcpSegment, tcpHeaders = 1448, 52
 )
@@ -60,6 +62,15 @@ func (b *copyBuffer) upTo(n int) []byte {
 
 func headerBytes(payload int) int { return (payload + tcpSegment - 1) / tcpSegment * tcpHeaders }
 
+// pause sleeps without the lock.
+func (x *exitCircuit) pause(wait time.Duration) {
+	if wait > 0 {
+		x.relay.endpoint.Unlock()
+		time.Sleep(min(wait, time.Second))
+		x.relay.endpoint.Lock()
+	}
+}
+
 func (x *exitCircuit) startUpload() {
 	if d := &x.destination; !d.uploading && !d.uploaded {
 		d.uploading = true
@@ -90,10 +101,8 @@ func (x *exitCircuit) upload() {
 			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
 			x.Stir()
 		}
-		if wait := e.SentOutside(n + headerBytes(n)); wait > 0 && x.Stream.Readable() > 0 {
-			e.Unlock()
-			time.Sleep(wait)
-			e.Lock()
+		if wait := e.SentOutside(n + headerBytes(n)); x.Stream.Readable() > 0 {
+			x.pause(wait)
 		}
 	}
 	if d.uploading = false; !d.broken || x.Err() != nil {
@@ -106,7 +115,7 @@ func (x *exitCircuit) download() {
 	e, d := x.relay.endpoint, &x.destination
 	buffer := copyBuffer{cells: &e.Cells}
 	var window receiveWindow
-	busy := false
+	busy, grant := false, 0.0
 	e.Lock()
 	defer e.Unlock()
 	defer buffer.shrink()
@@ -121,7 +130,7 @@ func (x *exitCircuit) download() {
 		if busy {
 			buffer.grow()
 		}
-		chunk := buffer.upTo(room)
+		chunk := buffer.upTo(min(room, max(int(grant*downloadSlice.Seconds())/flow.MaxSegment, 4)*flow.MaxSegment))
 		e.Unlock()
 		n, err := d.conn.Read(chunk)
 		e.Lock()
@@ -133,11 +142,14 @@ func (x *exitCircuit) download() {
 			_ = d.conn.SetReadDeadline(time.Now().Add(busyPeriod))
 		}
 		e.SentOutside(headerBytes(n) / 2) // TCP's acknowledgements
-		window.follow(d.tcp, e.Now(), e.ReceivedOutside(&d.outside, n+headerBytes(n)))
+		var wait time.Duration
+		grant, wait = e.ReceivedOutside(&d.outside, n+headerBytes(n))
+		window.follow(d.tcp, e.Now(), grant)
 		if _, ended := x.WriteLocked(chunk[:n]); ended != nil || err != nil {
 			x.endDownload(err)
 			return
 		}
+		x.pause(wait)
 	}
 }
 

@@ -43,7 +43,7 @@ func (w *receiveWindow) follow(conn *net.TCPConn, now clock.Time, rate float64) 
 			return
 		}
 		roundTrip := time.Duration(info.Min_rtt)*time.Microsecond + slack
-		window := min(max(int(rate*roundTrip.Seconds()), 4*int(info.Advmss)), most)
+		window := min(max(int(rate*roundTrip.Seconds()), 3*int(info.Advmss)), most)
 		// Fixing the buffer also stops the kernel from raising the clamp again.
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, max(window*3/2, 64<<10))
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, window)
