@@ -1,0 +1,37 @@
+# Probing on real processes
+
+**Problem.** Authorities must measure within a tenth under load, without disturbing users or each
+other, and found a network in seconds. docs/directory.md has the current figures and their commands.
+
+**Collisions.** Two authorities on one relay each read half. With four authorities, a 1 s probe and
+one probe a minute at random, about a tenth would overlap (by arithmetic; we did not run it).
+
+| option | trouble |
+| --- | --- |
+| A lane for each relay, by its key | All authorities probe at once. But identities on one link could choose keys in different lanes, and never be probed together. |
+| One authority at a time | No such choice, but n times slower: over 40 minutes to found 6,000 relays. |
+
+We use lanes until the first consensus, and turns from then on.
+
+**Load lowers readings.** A probe yields to small messages and shares with bulk, so a reading that
+meets a burst is low, and none is ever high. On 100 relays at load 0.3:
+
+| an authority reports | relays within a tenth, worst epoch | mean of all epochs |
+| --- | --- | --- |
+| its last reading (commit 2aada4a) | 84% | 94.7% |
+| the higher of its last two, unless the last is a fall (4c099e5) | 96% | 97.8% |
+
+Other work lies between those commits, so the gain may not all be this rule's.
+
+**A failed probe is not excused.** Forgiving one failure would spare a relay that restarts during a
+probe. But identities on one link could take turns at failing, and each show the whole link. The
+other authorities' readings outvote the one bad one instead.
+
+**What failed.** The first run shared 14 cores with other work, at a load of 150. The median reading
+was 0.08 of the link, and half of the relays were delisted. An authority cannot tell its own shortage
+of CPU from relays that share a link. Its `bandwidth` setting is the only guard.
+
+**The simulator misses the slowest relays.** For `peak` without probes, at the same total traffic,
+it gives link use of 35-38, 40-43, 44-45 and 42-44% for relays of 1-5, 5-20, 20-100 and 100+ Mbit/s.
+Two real runs gave 18, 35, 46 and 46% (both at 2aada4a). Published weights were close to the true shares
+in the 100-relay runs (total variation under 2.5%), so we suspect the split, which in the model never prefers a faster leg. That is not confirmed.
