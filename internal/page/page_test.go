@@ -219,6 +219,7 @@ func BenchmarkBigNetwork(b *testing.B) {
 		return float64(stats.HeapAlloc) / 1e6
 	}
 	b.Run("first visit", func(b *testing.B) {
+		n.page.latest = nil
 		before := heap()
 		for b.Loop() {
 			n.page.latest = nil
