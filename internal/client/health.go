@@ -170,7 +170,8 @@ func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 	case reason.Silent, reason.Draining, reason.NoPath:
 		gone = true
 	case reason.Expired: // the exit no longer has the circuit
-		if c.count(joined) == 0 && c.blaming(reason.Expired) > len(c.path.Legs)/2 {
+		// The exit's reason may still be on its way, on the leg that reached it first.
+		if c.count(joined) == 0 && c.blaming(reason.Expired) > len(c.path.Legs)/2 && (c.built() || !c.hasLeg()) {
 			c.fail(reason.ExitLost)
 		}
 	case reason.EntryLost:

@@ -12,7 +12,7 @@ const (
 	// InboundShare and outboundShare are how much of its access link a node plans to use.
 	InboundShare, outboundShare = 0.97, 0.98
 	// drainTime is how quickly grants remove a queue that has formed all the same.
-	drainTime = 250 * time.Millisecond
+	drainTime = 200 * time.Millisecond
 	// fairFloor is the least that a backlogged leg should get: a quarter of 250 kbit/s.
 	fairFloor    = 250e3 / 8 / pace.WholeCircuit
 	strainMemory = time.Second
@@ -22,6 +22,7 @@ const (
 type access struct {
 	egress, ingress pace.Limiter
 	intakes         [lanes]pace.Intake
+	outsideAcks     pace.Inflow
 	updatedAt       clock.Time
 	leastQueue      time.Duration // of the packets since then; negative if none came
 	probedAt        clock.Time

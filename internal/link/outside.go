@@ -9,6 +9,9 @@ import (
 // outsideBurst is what a connection may receive ahead of its grant: any small message.
 const outsideBurst = 16 << 10
 
+// TCPSegment is the payload of a full TCP packet on an ordinary network.
+const TCPSegment = 1448
+
 // Outside is a connection that shares the access link but is no Link: an exit's
 // TCP connection to a destination. The zero value is ready.
 type Outside struct {
@@ -17,17 +20,35 @@ type Outside struct {
 	held   bool
 }
 
-// SentOutside counts bytes that went out beside the links, and returns how long
-// their sender should wait before it sends more.
+// withHeaders returns what n bytes of TCP take on the wire, and what their
+// acknowledgements take the other way.
+func withHeaders(n int) (data, acks int) {
+	const headers = 52
+	overhead := (n + TCPSegment - 1) / TCPSegment * headers
+	return n + overhead, overhead / 2
+}
+
+func (e *Endpoint) countOutside(out, in int) {
+	e.access.egress.Carried(out)
+	e.access.ingress.Carried(in)
+	e.Counters.BytesIn += uint64(in)
+	e.spend(out)
+}
+
+// SentOutside counts bytes written to a connection, and returns how long their
+// writer should wait before it writes more.
 func (e *Endpoint) SentOutside(n int) time.Duration {
-	e.access.egress.Carried(n)
-	e.spend(n)
+	n, acks := withHeaders(n)
+	e.countOutside(n, acks)
+	e.access.intakes[quietLane].Count(e.now, &e.access.outsideAcks, acks, 1, false)
 	return e.scheduler.bucket.Reaches(0, e.access.outRate()) - e.now
 }
 
-// ReceivedOutside counts bytes that came in on o. It returns o's grant in bytes a
+// ReceivedOutside counts bytes read from o. It returns o's grant in bytes a
 // second, and how long the reader must wait to keep to it.
 func (e *Endpoint) ReceivedOutside(o *Outside, n int) (grant float64, wait time.Duration) {
+	n, acks := withHeaders(n)
+	e.countOutside(acks, n)
 	bulk := &e.access.intakes[bulkLane]
 	grant = bulk.Grant(&o.inflow, pace.WholeCircuit)
 	depth := outsideBurst + grant*(3*paceGrid).Seconds()
@@ -37,8 +58,6 @@ func (e *Endpoint) ReceivedOutside(o *Outside, n int) (grant float64, wait time.
 		wait = onPaceGrid(due) - e.now
 	}
 	o.held = wait > 0 || o.held && !rested
-	e.Counters.BytesIn += uint64(n)
-	e.access.ingress.Carried(n)
 	bulk.Count(e.now, &o.inflow, n, pace.WholeCircuit, o.held)
 	return grant, wait
 }

@@ -12,8 +12,9 @@ import (
 const (
 	maxFlight = 1 << 14 // cells
 	// A packet is lost once one that is this many later has arrived.
-	reorderLimit = 3
-	maxLosses    = 5 // of one cell, after which the circuit's ends must resend it
+	reorderLimit        = 3
+	slackStep, maxSlack = 5 * time.Millisecond, 40 * time.Millisecond
+	maxLosses           = 5 // of one cell, after which the circuit's ends must resend it
 	// A link closes only after this many probes, so that a pause of our own does not close it.
 	minProbes   = 4
 	maxProbeGap = 500 * time.Millisecond
@@ -24,6 +25,8 @@ type repair struct {
 	flight              deque.Deque[sentPacket]
 	cells               int // in flight
 	largestAcked        uint64
+	lastLost            uint64
+	slack               time.Duration // for a path that has been seen to reorder
 	smoothed, variation time.Duration
 	probes              int // unanswered ones, in a row
 	silentSince         clock.Time
@@ -67,6 +70,9 @@ func (l *Link) onReport(r *report, newest bool) {
 		rep.cells -= p.cells.Len()
 		e.Cells.FreeAll(&p.cells)
 	}
+	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
+		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
+	}
 	if r.queue != noQueue {
 		e.access.egress.Observe(e.now, l.id, time.Duration(r.queue)*time.Millisecond)
 	}
@@ -88,10 +94,12 @@ func (l *Link) settle(now clock.Time) {
 				l.wakeBy(rep.probeAt())
 				return
 			}
-			if overdue := p.at + rep.smoothed*9/8; rep.largestAcked-p.counter < reorderLimit && now < overdue {
+			overdue := p.at + rep.smoothed*9/8 + rep.slack
+			if now < overdue && (rep.largestAcked-p.counter < reorderLimit || rep.slack > 0) {
 				l.wakeBy(clock.Lazy(overdue))
 				return
 			}
+			rep.lastLost = p.counter
 			l.resend(p)
 		}
 		rep.flight.Pop()

@@ -55,13 +55,13 @@ func (l *Limiter) Observe(now clock.Time, peer uint32, queue time.Duration) {
 	if elapsed < limiterPeriod || l.samples < minSamples {
 		return
 	}
-	carried := float64(l.bytes) / elapsed.Seconds()
+	carried, least := float64(l.bytes)/elapsed.Seconds(), max(minRate, l.ceiling/64)
 	// A node with a setting does not take one peer's word against it.
 	switch believed := l.shared || l.ceiling == 0; {
 	case believed && l.leastQueue > longQueue:
-		l.rate = max(min(l.rate, 0.8*carried), l.rate/16, minRate)
+		l.rate = max(min(l.rate, 0.8*carried), l.rate/16, least)
 	case believed && l.leastQueue > standingQueue && elapsed < 10*limiterPeriod:
-		l.rate = max(min(l.rate, 0.95*carried), l.rate/2, minRate)
+		l.rate = max(min(l.rate, 0.95*carried), l.rate/2, least)
 	case l.ceiling > 0:
 		l.rate = min(l.rate*(1+elapsed.Seconds()), l.ceiling)
 	case carried > l.rate/2:

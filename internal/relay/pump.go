@@ -9,6 +9,7 @@ import (
 
 	"lanternpost/internal/cell"
 	"lanternpost/internal/flow"
+	"lanternpost/internal/link"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	uploadSlice = 5 * time.Millisecond
 	// A download reads this much of its grant at a time.
 	downloadSlice = 10 * time.Millisecond
-
-	tcpSegment, tcpHeaders = 1448, 52
 )
 
 type largeBuffer [largeCells * flow.MaxSegment]byte
@@ -60,8 +59,6 @@ func (b *copyBuffer) upTo(n int) []byte {
 	return b.small[:min(n, len(b.small))]
 }
 
-func headerBytes(payload int) int { return (payload + tcpSegment - 1) / tcpSegment * tcpHeaders }
-
 // pause sleeps without the lock.
 func (x *exitCircuit) pause(wait time.Duration) {
 	if wait > 0 {
@@ -87,7 +84,7 @@ func (x *exitCircuit) upload() {
 	buffer.grow()
 	defer buffer.shrink()
 	for x.Readable() && !d.uploaded {
-		chunk := buffer.upTo(max(int(e.Bandwidth()*uploadSlice.Seconds())/tcpSegment, 3) * tcpSegment)
+		chunk := buffer.upTo(max(int(e.Bandwidth()*uploadSlice.Seconds())/link.TCPSegment, 3) * link.TCPSegment)
 		n, err := x.ReadLocked(chunk)
 		e.Unlock()
 		if err == nil {
@@ -101,7 +98,7 @@ func (x *exitCircuit) upload() {
 			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
 			x.Stir()
 		}
-		if wait := e.SentOutside(n + headerBytes(n)); x.Stream.Readable() > 0 {
+		if wait := e.SentOutside(n); x.Stream.Readable() > 0 {
 			x.pause(wait)
 		}
 	}
@@ -141,9 +138,8 @@ func (x *exitCircuit) download() {
 			busy = true
 			_ = d.conn.SetReadDeadline(time.Now().Add(busyPeriod))
 		}
-		e.SentOutside(headerBytes(n) / 2) // TCP's acknowledgements
 		var wait time.Duration
-		grant, wait = e.ReceivedOutside(&d.outside, n+headerBytes(n))
+		grant, wait = e.ReceivedOutside(&d.outside, n)
 		window.follow(d.tcp, e.Now(), grant)
 		if _, ended := x.WriteLocked(chunk[:n]); ended != nil || err != nil {
 			x.endDownload(err)
