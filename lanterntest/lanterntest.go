@@ -29,6 +29,8 @@ import (
 	"lanternpost/internal/udp"
 )
 
+const anyPort = "127.0.0.1:0"
+
 // Options are all optional.
 type Options struct {
 	// Middles is the number of middle-only relays, beside two entries and two exits.
@@ -129,11 +131,17 @@ func (n *Network) start(ctx context.Context, options Options) error {
 }
 
 func (n *Network) startAuthority(options Options, relays int) error {
-	addresses, err := freeAddresses(2)
+	listener, err := net.Listen("tcp", anyPort)
 	if err != nil {
 		return err
 	}
-	seat := authority.Seat{Dir: filepath.Join(n.dir, "authority"), Address: addresses[0], PeerAddress: addresses[1], Identity: keys.Generate()}
+	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	address := listener.Addr().String()
+	seat := authority.Seat{
+		Dir: filepath.Join(n.dir, "authority"), Identity: keys.Generate(),
+		// It serves on the listener above, so no other test can take its port, and it has no peers.
+		Address: address, PeerAddress: address, Listen: anyPort, PeerListen: "127.0.0.1:00", // the two must differ as text
+	}
 	rules := authority.Rules{
 		Epoch: config.Duration(options.Epoch), Destinations: []string{"127.0.0.1:*", "[::1]:*", "localhost:*"},
 		PrivateNetwork: true, SharedSubnets: true,
@@ -146,38 +154,28 @@ func (n *Network) startAuthority(options Options, relays int) error {
 	if err != nil {
 		return err
 	}
-	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	socket, err := udp.Listen(netip.MustParseAddrPort(anyPort))
 	if err != nil {
 		return err
 	}
 	n.run(func() error {
 		prober := trustingProber{probe.New(seat.Identity, socket, int64(cfg.Bandwidth))}
 		defer prober.Close()
-		return authority.Run(n.ctx, cfg, authority.Hooks{Logger: options.Logger, Prober: prober})
+		return authority.Run(n.ctx, cfg, authority.Hooks{
+			Logger: options.Logger, Prober: prober,
+			WrapListener: func(net.Listener) net.Listener { return listener },
+		})
 	})
 	n.NetworkFile = filepath.Join(seat.Dir, authority.NetworkFile)
 	n.Config, err = lanternpost.LoadConfig(n.NetworkFile)
 	return err
 }
 
-func freeAddresses(count int) ([]string, error) {
-	var addresses []string
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses, nil
-}
-
 func (n *Network) startInbox(ctx context.Context, logger *slog.Logger) (err error) {
 	if n.Inbox, err = inbox.Open(ctx, inbox.Config{Dir: filepath.Join(n.dir, "inbox"), Logger: logger}); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", anyPort)
 	if err != nil {
 		return err
 	}
@@ -190,6 +188,7 @@ func (n *Network) startInbox(ctx context.Context, logger *slog.Logger) (err erro
 func (n *Network) run(daemon func() error) {
 	n.daemons.Go(func() {
 		if err := daemon(); err != nil {
+			slog.Error("lanterntest: a daemon failed, so the network stops", "error", err)
 			n.cancel(err)
 		}
 	})

@@ -22,7 +22,7 @@ const (
 func (n *Network) startRelay(index int, logger *slog.Logger) {
 	cfg := relayd.Defaults()
 	cfg.Network, cfg.StateDir = n.NetworkFile, filepath.Join(n.dir, fmt.Sprint("relay", index))
-	cfg.Listen, cfg.Metrics, cfg.Drain, cfg.Bandwidth = "127.0.0.1:0", "", 0, endBandwidth
+	cfg.Listen, cfg.Metrics, cfg.Drain, cfg.Bandwidth = anyPort, "", 0, endBandwidth
 	cfg.Entry, cfg.Exit = index < entries, index >= entries && index < entries+exits
 	cfg.AllowPrivate = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("::1/128")}
 	hooks := relayd.Hooks{Logger: logger.With("relay", index)}
