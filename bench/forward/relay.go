@@ -54,7 +54,7 @@ func serveRelay(in io.Reader, out io.Writer) error {
 	consensus.SortRelays(o.Relays)
 	identity, onionKey := keys.Generate(), crypt.NewPair(crypt.NewSecret())
 	r, err := relay.New(relay.Config{
-		Identity: identity, Socket: socket, Bandwidth: o.Bandwidth, Memory: 1 << 30,
+		Identity: identity, Socket: udp.Tuned(socket, false), Bandwidth: o.Bandwidth, Memory: 1 << 30,
 		Directory: directory.Fixed(&consensus.Document{Epoch: epoch, Relays: o.Relays}),
 	})
 	if err != nil {

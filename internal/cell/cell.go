@@ -118,6 +118,11 @@ func (c *Cell) Encode(packet []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(packet, bits), c.Body()...)
 }
 
+// FirstIsBulk reports whether packet starts with a bulk cell.
+func FirstIsBulk(packet []byte) bool {
+	return len(packet) >= HeaderSize && binary.BigEndian.Uint16(packet[4:])&bulkBit != 0
+}
+
 // Decode takes the first cell of packet. It returns nil if that is malformed.
 func (p *Pool) Decode(packet []byte) (c *Cell, rest []byte) {
 	if len(packet) < HeaderSize {

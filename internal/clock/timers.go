@@ -2,7 +2,6 @@
 package clock
 
 import (
-	"container/heap"
 	"math"
 	"time"
 )
@@ -36,63 +35,83 @@ type Timer struct {
 }
 
 // Timers is a set of running timers.
-type Timers struct{ running timerHeap }
+type Timers struct{ heap []running }
+
+// running repeats a timer's deadline, so that ordering thousands of them does not
+// touch each one's memory. For the same reason the heap is wide.
+type running struct {
+	due   Time
+	timer *Timer
+}
+
+const children = 4
 
 // WakeBy makes t wake w no later than due.
 func (s *Timers) WakeBy(t *Timer, w Waker, due Time) {
-	switch {
-	case due == Never:
-	case t.place == 0:
-		t.waker, t.due = w, due
-		heap.Push(&s.running, t)
-	case due < t.due:
-		t.due = due
-		heap.Fix(&s.running, t.place-1)
+	if due == Never || t.place != 0 && due >= t.due {
+		return
 	}
+	if t.place == 0 {
+		s.heap = append(s.heap, running{})
+		t.waker, t.place = w, len(s.heap)
+	}
+	t.due = due
+	s.settle(t.place-1, running{due, t})
 }
 
 // Stop stops t if it runs.
 func (s *Timers) Stop(t *Timer) {
-	if t.place != 0 {
-		heap.Remove(&s.running, t.place-1)
+	if t.place == 0 {
+		return
 	}
+	hole, end := t.place-1, len(s.heap)-1
+	last := s.heap[end]
+	s.heap[end], s.heap, t.place = running{}, s.heap[:end], 0
+	if hole < end {
+		s.settle(hole, last)
+	}
+}
+
+// settle moves a hole up or down the heap to where r belongs, and fills it.
+func (s *Timers) settle(hole int, r running) {
+	for hole > 0 && s.heap[(hole-1)/children].due > r.due {
+		hole = s.fill(hole, (hole-1)/children)
+	}
+	for first := hole*children + 1; first < len(s.heap); first = hole*children + 1 {
+		least := first
+		for i := first + 1; i < min(first+children, len(s.heap)); i++ {
+			if s.heap[i].due < s.heap[least].due {
+				least = i
+			}
+		}
+		if s.heap[least].due >= r.due {
+			break
+		}
+		hole = s.fill(hole, least)
+	}
+	s.heap[hole], r.timer.place = r, hole+1
+}
+
+func (s *Timers) fill(hole, from int) (newHole int) {
+	s.heap[hole] = s.heap[from]
+	s.heap[hole].timer.place = hole + 1
+	return from
 }
 
 // Next returns the earliest deadline.
 func (s *Timers) Next() Time {
-	if len(s.running) == 0 {
+	if len(s.heap) == 0 {
 		return Never
 	}
-	return s.running[0].due
+	return s.heap[0].due
 }
 
 // Fire wakes the timers that are due. One that is set for the past waits for the
 // next call at worst, so a Waker cannot spin here.
 func (s *Timers) Fire(now Time) {
-	for left := len(s.running); left > 0 && s.Next() <= now; left-- {
-		heap.Pop(&s.running).(*Timer).waker.Wake(now)
+	for left := len(s.heap); left > 0 && s.Next() <= now; left-- {
+		t := s.heap[0].timer
+		s.Stop(t)
+		t.waker.Wake(now)
 	}
-}
-
-type timerHeap []*Timer
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].due < h[j].due }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].place, h[j].place = i+1, j+1
-}
-
-func (h *timerHeap) Push(x any) {
-	t := x.(*Timer)
-	*h = append(*h, t)
-	t.place = len(*h)
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h, t.place = nil, (*h)[:last], 0
-	return t
 }

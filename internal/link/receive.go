@@ -12,8 +12,9 @@ import (
 
 const (
 	// An acknowledgement waits this long for a ride, or for this many packets.
-	ackDelay   = 15 * time.Millisecond
-	ackPackets = 12
+	// Bulk that is within its grant can wait longer, which halves a sparse link's packets.
+	ackDelay, bulkAckDelay = 15 * time.Millisecond, 120 * time.Millisecond
+	ackPackets             = 12
 	// Over delaySpan clocks drift a few milliseconds, and a queue seldom stands throughout.
 	delaySpan = 40 * time.Second
 )
@@ -66,6 +67,13 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 	return false
 }
 
+func ackWait(easyBulk bool) time.Duration {
+	if easyBulk {
+		return bulkAckDelay
+	}
+	return ackDelay
+}
+
 // allowAnswer limits the packets that are sent at once, outside the scheduler, at a
 // peer's bidding, to a twentieth of the outbound link.
 func (e *Endpoint) allowAnswer() bool {
@@ -97,7 +105,7 @@ func (l *Link) onSealed(from netip.AddrPort, packet []byte) bool {
 	e.access.arrived(e.now, l.id, size, in.queueing(e.now, r.stamp))
 	if len(cells) > 0 {
 		in.unacked++
-		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackDelay))
+		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells) && !r.held[bulkLane])))
 	}
 	for overhead := size - len(cells); len(cells) > 0 && !l.closed; {
 		var c *cell.Cell

@@ -37,6 +37,7 @@ type sentPacket struct {
 	cells   cell.FIFO // empty once settled
 	counter uint64
 	at      clock.Time
+	ackDue  clock.Time // plus a round trip
 	size    int
 }
 
@@ -108,10 +109,16 @@ func (l *Link) settle(now clock.Time) {
 
 // probeAt is when the oldest packet in flight has missed its round trip.
 func (r *repair) probeAt() clock.Time {
-	wait := r.smoothed + max(4*r.variation, 5*time.Millisecond) + ackDelay + 10*time.Millisecond
+	wait := r.smoothed + max(4*r.variation, 5*time.Millisecond) + 10*time.Millisecond
 	if r.probes == 0 {
-		return clock.Lazy(r.flight.At(0).at + wait)
+		const lookAhead = 8 // a busier link is acknowledged for its count of packets
+		due := clock.Never
+		for i := range min(r.flight.Len(), lookAhead) {
+			due = min(due, r.flight.At(i).ackDue)
+		}
+		return clock.Lazy(due + wait)
 	}
+	wait += ackDelay
 	return clock.Lazy(r.probedAt + max(wait, min(wait*time.Duration(r.probes), maxProbeGap)))
 }
 

@@ -212,7 +212,8 @@ func (l *Link) maySend(lane int) bool {
 func (l *Link) launch(cells cell.FIFO) (size int) {
 	size = l.seal(l.addr, &cells)
 	l.repair.cells += cells.Len()
-	l.repair.flight.Push(sentPacket{cells, l.out.counter, l.endpoint.now, size})
+	now := l.endpoint.now
+	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + ackWait(cells.Front().Bulk && !l.out.held[bulkLane]), size})
 	l.wakeBy(l.repair.probeAt())
 	return size
 }

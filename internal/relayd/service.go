@@ -47,7 +47,7 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	if hooks.WrapSocket != nil {
 		socket = hooks.WrapSocket(socket)
 	} else {
-		socket = udp.Dozing(socket, cfg.Exit)
+		socket = udp.Tuned(socket, cfg.Exit)
 	}
 	var authorities []keys.ID
 	for _, a := range setup.authorities {

@@ -2,5 +2,5 @@
 
 package udp
 
-// Dozing changes nothing here: without batched reads, a nap would gather nothing.
-func Dozing(s Socket, _ bool) Socket { return s }
+// doze changes nothing here: without batched reads, a nap would gather nothing.
+func doze(s Socket, _ bool) Socket { return s }
