@@ -9,7 +9,6 @@ import (
 	"lanternpost/internal/keys"
 	"lanternpost/internal/path"
 	"lanternpost/internal/reason"
-	"lanternpost/internal/variant"
 )
 
 // pathLife is the least time for which a path serves new circuits. The mean is ten minutes.
@@ -90,13 +89,6 @@ func (s *Session) choose(doc *consensus.Document) (*guard, path.Path, error) {
 		if p, err = path.Draw(doc, g.relay, c.random); err != nil {
 			return nil, p, &reason.Error{Code: reason.NoPath}
 		}
-	}
-	if variant.OneMiddle {
-		i := 0
-		for left := c.random.IntN(1000); i < len(p.Legs)-1 && left >= int(p.Legs[i].Share); i++ {
-			left -= int(p.Legs[i].Share)
-		}
-		p.Legs = p.Legs[i : i+1]
 	}
 	if d == nil {
 		d = new(drawn)

@@ -2,12 +2,10 @@ package flow
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"lanternpost/internal/clock"
 	"lanternpost/internal/split"
-	"lanternpost/internal/variant"
 )
 
 const (
@@ -25,8 +23,7 @@ var handicap = [split.Legs]time.Duration{12 * time.Millisecond, 5 * time.Millise
 // legs is what a sender knows of its legs, from the receiver's reports. A middle
 // can acknowledge on its link and deliver nothing, so only these count.
 type legs struct {
-	each     [split.Legs]leg
-	splitter split.Splitter
+	each [split.Legs]leg
 	// lag unwraps the reported delays, which include the difference of the two clocks.
 	lag                       int64
 	queue, roundTrip, slowest time.Duration
@@ -114,16 +111,6 @@ func (ls *legs) route(now clock.Time, copies int) split.Route {
 		default:
 			ceilings[slot] = split.Full
 		}
-	}
-	if variant.Twice {
-		copies = max(copies, 2)
-	}
-	if variant.Weighted {
-		shares := [split.Legs]int{150, 200, 280, 370}
-		slot := ls.splitter.Peek(shares)
-		ls.splitter.Deal(shares, slot)
-		place := slices.Index(rank[:], slot)
-		rank[0], rank[place] = slot, rank[0]
 	}
 	if leastQueue == untimed {
 		copies = split.Legs

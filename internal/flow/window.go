@@ -5,7 +5,6 @@ import (
 
 	"lanternpost/internal/cell"
 	"lanternpost/internal/clock"
-	"lanternpost/internal/variant"
 )
 
 const (
@@ -26,14 +25,7 @@ type window struct {
 	full   bool // it has held a cell back since the last adjustment
 }
 
-func (w *window) reset() {
-	w.cells = initialWindow
-	if variant.WindowOnly {
-		w.cells = 64
-	} else if variant.GrantsOnly {
-		w.cells = maxWindow / 2
-	}
-}
+func (w *window) reset() { w.cells = initialWindow }
 
 func (w *window) admits(now clock.Time, inFlight int) bool {
 	if inFlight == 0 && now-w.usedAt > windowLife {
@@ -46,12 +38,8 @@ func (w *window) admits(now clock.Time, inFlight int) bool {
 
 // adjust at most doubles or halves the window in a round trip.
 func (w *window) adjust(arrived int, queue, roundTrip time.Duration) {
-	if arrived <= 0 || variant.GrantsOnly {
+	if arrived <= 0 {
 		return
-	}
-	targetQueue := targetQueue
-	if variant.WindowOnly {
-		targetQueue = 25 * time.Millisecond
 	}
 	if queue > targetQueue {
 		w.cells -= float64(arrived) * min(0.5, float64(queue-targetQueue)/float64(max(roundTrip, queue)))

@@ -9,7 +9,6 @@ import (
 	"lanternpost/internal/crypt"
 	"lanternpost/internal/deque"
 	"lanternpost/internal/pace"
-	"lanternpost/internal/variant"
 )
 
 // A link has two lanes, each with its own grant from the peer.
@@ -151,9 +150,6 @@ func (s *sender) take(lane int) (cells cell.FIFO) {
 
 // grant returns the rate at which a lane may send.
 func (l *Link) grant(lane int) float64 {
-	if variant.WindowOnly && l.Capacity > 0 && !l.Probe {
-		return float64(l.Capacity) / 8
-	}
 	age, granted := l.endpoint.now-l.out.grantedAt, l.out.grants[lane]
 	if granted > 0 && (age < grantLife || l.out.held[lane]) {
 		return granted

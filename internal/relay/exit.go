@@ -12,7 +12,6 @@ import (
 	"lanternpost/internal/pipe"
 	"lanternpost/internal/reason"
 	"lanternpost/internal/split"
-	"lanternpost/internal/variant"
 )
 
 const (
@@ -103,7 +102,7 @@ func (r *Relay) startExit(j *onion.Join) bool {
 	// What this process has not been there to remember counts as a replay.
 	age := r.config.Directory.Now().Sub(request.Time)
 	verdict.Uptime = time.Since(r.started)
-	verdict.Early = age.Abs() < earlyWindow && verdict.Uptime-age > earlyWindow && !variant.NoEarly
+	verdict.Early = age.Abs() < earlyWindow && verdict.Uptime-age > earlyWindow
 	reply, keys, err := answer.Seal(verdict)
 	if err != nil {
 		return false

@@ -5,20 +5,15 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"lanternpost/internal/variant"
 )
 
-var nap = map[bool]time.Duration{false: time.Millisecond, true: 2 * time.Millisecond}[variant.LongNap]
+const nap = time.Millisecond
 
 // doze returns a socket that, while packets come thick and fast, naps before
 // each read. Waking up costs more than forwarding does, and a nap gathers several
 // packets for one wake-up. The nap holds its thread, so if the process has other
 // sockets to serve promptly, shared must be set, and every second read waits as usual.
 func doze(s Socket, shared bool) Socket {
-	if variant.NoNap {
-		return s
-	}
 	return &dozing{Socket: s, shared: shared}
 }
 
