@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -77,16 +78,29 @@ func (h *host) start() error {
 	if m.Profile {
 		spec.Profiles = h.path("")
 	}
-	var env []string
-	if h.node.Kind == scenario.Relay || h.node.Kind == scenario.Client {
-		env = []string{"GOMAXPROCS=2"} // idle threads of hundreds of processes would spin
-	}
+	env := []string{fmt.Sprint("GOMAXPROCS=", h.threads())}
 	p, err := startProcess(spec, h.path("log"), env, h.hear, h.ended)
 	if err != nil {
 		return fmt.Errorf("%s: %w", h.node.Name, err)
 	}
 	h.process.Store(p)
 	return nil
+}
+
+// threads is how many a node runs at once. Spare ones spin, and a machine has dozens of nodes.
+func (h *host) threads() int {
+	const mbitPerThread, usersPerThread, forServers = 400, 1000, 4
+	switch h.node.Kind {
+	case scenario.Relay:
+		return min(1+int(h.node.Mbit/mbitPerThread), runtime.NumCPU())
+	case scenario.Client: // as the proxy does, unless it has a crowd to serve
+		if crowd := h.machine.Plan.Crowd; crowd != nil && crowd.Clients > 0 {
+			return min(1+crowd.Users/crowd.Clients/usersPerThread, runtime.NumCPU())
+		}
+		return 1
+	default:
+		return min(forServers, runtime.NumCPU())
+	}
 }
 
 func (h *host) tell(order node.Order) {

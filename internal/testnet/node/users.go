@@ -25,6 +25,9 @@ import (
 const (
 	// People have a processor each, and a host has one for all of them. So its warm
 	// streams open only maxOpening at a time, none holding its turn past openingTurn.
+	// Before time zero they also spread over openingTime, as far as openingGap allows.
+	openingTime = 8 * time.Second
+	openingGap  = 100 * time.Millisecond
 	maxOpening  = 100
 	openingTurn = 10 * time.Second
 
@@ -115,11 +118,15 @@ func (u *users) start(ctx context.Context, streams []plan.Stream) {
 		}
 	}
 	go u.reportWarming(ctx, &unopened)
-	turns := make(chan struct{}, maxOpening)
+	turns, gap := make(chan struct{}, maxOpening), min(openingTime/time.Duration(len(streams)+1), openingGap)
+	if !u.Zero.IsZero() {
+		gap = 0
+	}
 	for i, schedule := range streams {
 		s := &sender{users: u, index: i, schedule: schedule, person: u.people[schedule.User]}
 		opened := func() {}
 		if !schedule.Cold() {
+			time.Sleep(gap)
 			turns <- struct{}{}
 			yield := sync.OnceFunc(func() { <-turns })
 			time.AfterFunc(openingTurn, yield)
