@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 
@@ -71,13 +71,6 @@ func (n newsroom) run(want string, args ...string) []string {
 	return match
 }
 
-func (n newsroom) freeAddress() string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	n.check(err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 func (n newsroom) awaitBytes(least int64) {
 	cfg, err := inbox.LoadConfig(filepath.Join(n.dir, "tips", inbox.ConfigFile))
 	n.check(err)
@@ -97,7 +90,7 @@ func TestNewsroom(t *testing.T) {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("error.*holds no inbox", "inbox", "list")
 	n.run("error.*no conversation", "replies")
-	address := n.run(`\S+@\S+`, "inbox", "init", "--address", n.freeAddress(), "--api", n.freeAddress())[0]
+	address := n.run(`\S+@\S+`, "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())[0]
 	n.run("error.*is it running", "inbox", "list")
 	killInbox := n.start("inbox", "run")
 	n.awaitBytes(0)

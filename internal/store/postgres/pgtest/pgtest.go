@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"lanternpost/internal/testkit"
 )
 
 // Variable names the folder that holds PostgreSQL's programs. Without it, tests
@@ -45,10 +47,7 @@ func newServer(t testing.TB) *Server {
 		s.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 		s.check(os.Chown(s.dir, uid, gid))
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	s.check(err)
-	defer listener.Close()
-	_, s.port, _ = net.SplitHostPort(listener.Addr().String())
+	_, s.port, _ = net.SplitHostPort(testkit.ServerAddress())
 	return s
 }
 
