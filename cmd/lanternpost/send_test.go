@@ -71,6 +71,8 @@ func (n newsroom) run(want string, args ...string) []string {
 	return match
 }
 
+func (newsroom) freeAddress() string { return testkit.ServerAddress() }
+
 func (n newsroom) awaitBytes(least int64) {
 	cfg, err := inbox.LoadConfig(filepath.Join(n.dir, "tips", inbox.ConfigFile))
 	n.check(err)
@@ -90,7 +92,7 @@ func TestNewsroom(t *testing.T) {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("error.*holds no inbox", "inbox", "list")
 	n.run("error.*no conversation", "replies")
-	address := n.run(`\S+@\S+`, "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())[0]
+	address := n.run(`\S+@\S+`, "inbox", "init", "--address", n.freeAddress(), "--api", n.freeAddress())[0]
 	n.run("error.*is it running", "inbox", "list")
 	killInbox := n.start("inbox", "run")
 	n.awaitBytes(0)
