@@ -62,6 +62,10 @@ func New(config Config, rng *rand.Rand) *Survey {
 	return &Survey{config: config, rng: rng, subjects: map[keys.ID]*subject{}}
 }
 
+// SetBandwidth changes the prober's bandwidth. A batch that is recorded after it
+// is lowered, and comes near it, counts as having filled the prober.
+func (s *Survey) SetBandwidth(bitsPerSecond int64) { s.config.Bandwidth = bitsPerSecond }
+
 // Update gives the relays that this authority can reach, and the newest
 // document, which is nil until the network has one.
 func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) {
