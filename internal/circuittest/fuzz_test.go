@@ -2,13 +2,18 @@ package circuittest
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"testing"
 	"time"
 
 	"lanternpost/internal/cell"
+	"lanternpost/internal/client"
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/crypt"
+	"lanternpost/internal/link"
 	"lanternpost/internal/onion"
+	"lanternpost/internal/reason"
 	"lanternpost/internal/split"
 )
 
@@ -90,7 +95,7 @@ func FuzzRelay(f *testing.F) {
 			_ = bystander.SetDeadline(time.Now().Add(time.Minute))
 			echo(t, bystander, 3000, nil)
 			_, _ = bystander.Close(), p.Close()
-			time.Sleep(2 * time.Minute)
+			time.Sleep(10 * time.Minute) // a goodbye can be lost, and then it takes a lease
 			n.awaitEmpty(t)
 		})
 	})
@@ -155,6 +160,42 @@ func FuzzHostileMiddle(f *testing.F) {
 				return s.action%4 != 3
 			})
 			echo(t, n.dialHosted(t), 50_000, nil)
+		})
+	})
+}
+
+// FuzzHostileEntry answers a client's cells with anything. With no exit behind
+// it, the circuit must end with a reason, and yield no byte.
+func FuzzHostileEntry(f *testing.F) {
+	for why := range byte(16) {
+		f.Add(bytes.Repeat([]byte{0, byte(cell.LegDown), 0, 0, 3, why, 1, 0, 1, why, 11, 4, 0}, 8))
+	}
+	f.Fuzz(func(t *testing.T, script []byte) {
+		specs := spread(Standard(20, 2))
+		for i := range specs {
+			specs[i].Absent = true
+		}
+		Simulate(t, specs, func(t *testing.T, n *Network) {
+			steps, p := parseSteps(script), n.newPuppet(n.listen(n.Nodes[0].Listed.Addr), n.Nodes[0].identity)
+			answer := func(l *link.Link, c *cell.Cell) {
+				extend, err := onion.ParseExtend(c.Body())
+				if err != nil || len(steps) == 0 {
+					return
+				}
+				s, size := steps[0], len(onion.Verdict{}.Encode())
+				if steps = steps[1:]; s.action%2 == 1 {
+					size = min(bodySizes[int(s.b)%len(bodySizes)], cell.MaxBody-1)
+				}
+				l.Send(p.Cells.New(cell.Kind(s.a%16), c.Circuit).Append(extend.Label() ^ s.c).Append(s.padded(size)...))
+			}
+			p.do(func() { p.onCell = answer })
+			s, _ := n.newSession()
+			conn := dial(t, s, "localhost:1", client.DialOptions{})
+			_, _ = io.WriteString(conn, "hello")
+			got, err := io.ReadAll(conn)
+			if _, ok := errors.AsType[*reason.Error](err); !ok || len(got) > 0 {
+				t.Fatalf("read %d bytes, then %v", len(got), err)
+			}
 		})
 	})
 }

@@ -16,10 +16,12 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/cell"
 	"lanternpost/internal/client"
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/keys"
+	"lanternpost/internal/reason"
 	"lanternpost/internal/relay"
 	"lanternpost/internal/testkit"
 	"lanternpost/internal/udp"
@@ -104,6 +106,9 @@ var misdeeds = []func(c *puppetCircuit, round uint32){
 }
 
 func TestExitProcessKeepsToItsMemoryUnderHostileClients(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector's own memory would hide the exit's")
+	}
 	const memory = 64 << 20
 	specs := Standard(100, 1)
 	specs[1].Absent, specs[1].Memory, specs[1].Mbit = true, memory, 50
@@ -124,15 +129,18 @@ func TestExitProcessKeepsToItsMemoryUnderHostileClients(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer attackers.Wait()
 	defer stop()
-	attack := func(circuits uint32) {
+	attack := func(circuits int) {
 		p := n.puppetTo(n.Nodes[0], nil)
 		attackers.Go(func() {
 			for round := uint32(0); ctx.Err() == nil; round++ {
 				p.do(func() {
 					for id, c := range p.circuits {
-						misdeeds[int(id)%len(misdeeds)](c, round)
+						if misdeeds[int(id)%len(misdeeds)](c, round); c.opener == nil && c.stamp > 30 {
+							p.send(cell.Destroy, id, byte(reason.Closed)) // it was refused, so another is tried
+							delete(p.circuits, id)
+						}
 					}
-					for id := round * 20; id < min(circuits, round*20+20); id++ {
+					for id := round * 20; id < round*20+20 && len(p.circuits) < circuits; id++ {
 						p.build(id, n.Nodes[2+id%4:][:1], n.Nodes[1], flood)
 					}
 				})
@@ -150,7 +158,7 @@ func TestExitProcessKeepsToItsMemoryUnderHostileClients(t *testing.T) {
 		stats, peak := look()
 		t.Logf("%s: %d circuits, peak of %.1f MiB, %d KB of cells, %d KB reordering at most; a small message takes %v",
 			phase, stats.ExitCircuits, float64(peak)/(1<<20), stats.CellBytes>>10, stats.PeakReorderBytes>>10, chat)
-		if peak > memory && !raceDetector() {
+		if peak > memory {
 			t.Errorf("%s: the exit took %d MiB of %d", phase, peak>>20, memory>>20)
 		}
 	}
@@ -167,10 +175,4 @@ func TestExitProcessKeepsToItsMemoryUnderHostileClients(t *testing.T) {
 	eventually(t, "the exit refuses circuits", func() bool { stats, _ := look(); return stats.Refusals.Overloaded > 0 })
 	time.Sleep(3 * time.Second)
 	check("an old user of a full exit", established)
-}
-
-// raceDetector reports whether memory is inflated by the race detector's own.
-func raceDetector() bool {
-	info, _ := debug.ReadBuildInfo()
-	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }

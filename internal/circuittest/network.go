@@ -41,6 +41,8 @@ type Spec struct {
 	Memory int64         // 256 MiB if zero
 	// Absent lists the relay but does not run it, so that a test can play it.
 	Absent bool
+	// PublicOnly keeps an exit from connecting to loopback, as is the default.
+	PublicOnly bool
 	// Wrap, if set, wraps the socket that the relay itself sees.
 	Wrap   func(udp.Socket) udp.Socket
 	Logger *slog.Logger
@@ -157,10 +159,14 @@ func (node *Node) run(socket udp.Socket) {
 	if socket = node.Link.WrapSocket(socket); node.Wrap != nil {
 		socket = node.Wrap(socket)
 	}
+	var private []netip.Prefix
+	if !node.PublicOnly {
+		private = append(private, netip.PrefixFrom(loopback.Addr(), 32))
+	}
 	r, err := relay.New(relay.Config{
 		Identity: node.identity, Socket: socket, Bandwidth: int64(node.Mbit * 1e6),
 		Memory: cmp.Or(node.Memory, 256<<20), Directory: n.Directory, Authorities: []keys.ID{n.Authority.ID()},
-		FirstRun: node.Relay == nil, MayExit: true, AllowPrivate: []netip.Prefix{netip.PrefixFrom(loopback.Addr(), 32)},
+		FirstRun: node.Relay == nil, MayExit: true, AllowPrivate: private,
 		Logger: node.Logger, WrapDestination: n.divert,
 	})
 	if err != nil {

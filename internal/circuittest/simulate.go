@@ -16,9 +16,7 @@ import (
 func Simulate(t *testing.T, specs []Spec, test func(*testing.T, *Network)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // a goroutine that outlasts this fails the test
-		n := start(t, specs, new(memnet.Network))
-		time.Sleep(30 * time.Second) // a new exit takes no early data
-		test(t, n)
+		test(t, start(t, specs, new(memnet.Network)))
 	})
 }
 
@@ -42,10 +40,11 @@ func (n *Network) divert(conn net.Conn) net.Conn {
 		return conn
 	}
 	h := found.(*hosted)
-	if accepted, err := h.listener.Accept(); err == nil {
+	accepted, err := h.listener.Accept()
+	_ = conn.(*net.TCPConn).SetLinger(0) // or a fuzzer would leave every port in TIME_WAIT
+	if _ = conn.Close(); err == nil {
 		_ = accepted.Close()
 	}
-	_ = conn.Close()
 	exitIn, hostOut := net.Pipe()
 	hostIn, exitOut := net.Pipe()
 	go func() {

@@ -51,7 +51,7 @@ func TestLinkOpensWhicheverPacketIsLost(t *testing.T) {
 			})
 			r.dial()
 			r.client.send(nil, 1, 1, 10)
-			if pass(2 * time.Second); len(r.server.arrivals[1]) == 0 || r.server.accepted != 1 || len(r.client.closed) > 0 {
+			if r.pass(2 * time.Second); len(r.server.arrivals[1]) == 0 || r.server.accepted != 1 || len(r.client.closed) > 0 {
 				t.Errorf("without packet %d: %d links, closed: %v", lost, r.server.accepted, r.client.closed)
 			}
 		})
@@ -81,10 +81,11 @@ func TestQuietCellPassesBulk(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		r.connect()
 		r.client.send(new(Queue), 1, 4000, cell.MaxBody) // two seconds' worth
-		pass(500 * time.Millisecond)
+		r.pass(500 * time.Millisecond)
+		var sentAt time.Duration
+		r.client.do(func() { sentAt = r.client.Now() })
 		r.client.send(nil, 0, 1, 300)
-		sentAt := r.client.Now()
-		pass(10 * time.Second)
+		r.pass(10 * time.Second)
 		if took := r.server.arrivals[0][0] - sentAt; took > 2*onTime[0] {
 			t.Errorf("it took %v", took)
 		}
@@ -140,7 +141,7 @@ func TestRestartedPeerResetsTheLink(t *testing.T) {
 		_ = r.server.socket.Close()
 		r.start(r.server.socket.LocalAddr(), &serverKey)
 		r.client.send(nil, 0, 1, 10)
-		if pass(3 * onTime[0]); !slices.Equal(r.client.closed, []reason.Code{reason.Reset}) || r.client.Cells.InUse() != 0 {
+		if r.pass(3 * onTime[0]); !slices.Equal(r.client.closed, []reason.Code{reason.Reset}) || r.client.Cells.InUse() != 0 {
 			t.Errorf("after a round trip the link has closed with %v", r.client.closed)
 		}
 	})
@@ -151,10 +152,10 @@ func TestSilentPeerIsGivenUp(t *testing.T) {
 		r.connect()
 		r.setFate(func(memnet.Packet) []time.Duration { return nil })
 		r.client.send(new(Queue), 0, 500, cell.MaxBody)
-		if pass(testPolicy.Patience / 2); len(r.client.closed) > 0 || r.client.link.Silence() == 0 {
+		if r.pass(testPolicy.Patience / 2); len(r.client.closed) > 0 || r.client.link.Silence() == 0 {
 			t.Errorf("halfway through its patience: closed with %v", r.client.closed)
 		}
-		if pass(testPolicy.Patience); !slices.Equal(r.client.closed, []reason.Code{reason.Silent}) || r.client.Cells.InUse() != 0 {
+		if r.pass(testPolicy.Patience); !slices.Equal(r.client.closed, []reason.Code{reason.Silent}) || r.client.Cells.InUse() != 0 {
 			t.Errorf("closed with %v, holding %d cells", r.client.closed, r.client.Cells.InUse())
 		}
 	})
@@ -164,23 +165,23 @@ func TestReplayedHandshakeOpensNoLink(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		r.connect()
 		r.client.send(nil, 7, 1, 10)
-		pass(time.Second)
+		r.pass(time.Second)
 		recorded := r.packets(func(p memnet.Packet) bool { return p.To == r.server.socket.LocalAddr() })
 		r.client.do(r.client.link.Close)
 		for range 40 {
-			pass(time.Second)
+			r.pass(time.Second)
 			for _, p := range recorded {
 				r.wire.Inject(p)
 			}
 		}
-		pass(time.Second)
+		r.pass(time.Second)
 		checkOnce(t, r.server, 1)
 		_ = r.server.socket.Close()
 		restarted := r.start(r.server.socket.LocalAddr(), &serverKey)
 		for _, p := range recorded {
 			r.wire.Inject(p)
 		}
-		pass(time.Minute)
+		r.pass(time.Minute)
 		checkOnce(t, restarted, 0)
 		r.checkCountersDiffer()
 	})
@@ -205,7 +206,7 @@ func TestHellosLeaveNoStateAndTicketsServeOneAddress(t *testing.T) {
 		for range 50 {
 			r.dial()
 		}
-		if pass(time.Second); r.server.Links()+len(r.server.spent)+r.server.Cells.InUse() != 0 || r.bytesTo(stranger) > 0 {
+		if r.pass(time.Second); r.server.Links()+len(r.server.spent)+r.server.Cells.InUse() != 0 || r.bytesTo(stranger) > 0 {
 			t.Errorf("the server has %d links and %d ids", r.server.Links(), len(r.server.spent))
 		}
 	})
@@ -232,7 +233,7 @@ func TestImpostorCannotOpenALink(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		c, other := r.client, crypt.NewPair(crypt.NewSecret())
 		c.do(func() { c.link = testkit.Must(c.Dial(r.server.socket.LocalAddr(), other.Public, testPolicy)) })
-		if pass(time.Minute); !slices.Equal(c.closed, []reason.Code{reason.Silent}) || r.bytesTo(c.socket.LocalAddr()) > 0 {
+		if r.pass(time.Minute); !slices.Equal(c.closed, []reason.Code{reason.Silent}) || r.bytesTo(c.socket.LocalAddr()) > 0 {
 			t.Errorf("closed with %v", c.closed)
 		}
 	})

@@ -74,6 +74,7 @@ type rig struct {
 	t              *testing.T
 	wire           memnet.Network
 	client, server *node
+	nodes          []*node
 
 	mu   sync.Mutex
 	sent []memnet.Packet
@@ -102,6 +103,7 @@ func simulate(t *testing.T, test func(*testing.T, *rig)) {
 
 func (r *rig) start(addr netip.AddrPort, key *crypt.Pair) *node {
 	n := newNode(r.wire.Listen(addr), key, 20e6)
+	r.nodes = append(r.nodes, n)
 	go func() { _ = n.Run() }()
 	r.t.Cleanup(func() { _ = n.Close() })
 	return n
@@ -120,11 +122,14 @@ func (r *rig) dial() {
 
 func (r *rig) connect() {
 	r.dial()
-	pass(time.Second)
+	r.pass(time.Second)
 }
 
 // pass lets time go by, and returns with every node at rest.
-func pass(d time.Duration) {
+func (r *rig) pass(d time.Duration) {
+	for _, n := range r.nodes {
+		n.do(func() {}) // orders what the test has read before what the node writes next
+	}
 	time.Sleep(d)
 	synctest.Wait()
 }
@@ -161,7 +166,7 @@ func (r *rig) checkCarries(count int) {
 		n.send(nil, 0, count/2, 200)
 		n.send(new(Queue), count/2, count-count/2, cell.MaxBody)
 	}
-	pass(time.Minute)
+	r.pass(time.Minute)
 	for from, to := range map[*node]*node{r.client: r.server, r.server: r.client} {
 		if len(to.arrivals)+int(from.Counters.Dropped) < count || len(to.arrivals) < count-count/100 || from.Cells.InUse() != 0 {
 			r.t.Errorf("%d of %d cells arrived, %d were dropped and %d are held; closed: %v",
