@@ -84,7 +84,8 @@ func (c *relayRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	debug.SetMemoryLimit(budget)
+	const programPages = 24 << 20 // resident too, but not the runtime's
+	debug.SetMemoryLimit(max(budget-programPages, budget/2))
 	// Forwarding is one loop. More threads only spin, until there is enough garbage
 	// collection and TCP to keep one busy.
 	const bitsPerThread = 400e6

@@ -33,7 +33,8 @@ func (r *Relay) stateBytes() int64 {
 func (r *Relay) full() bool { return r.stateBytes() >= r.config.Memory/memoryParts }
 
 func (r *Relay) overloaded() bool {
-	return r.endpoint.Overloaded() || r.full() || r.endpoint.Cells.InUse() > r.endpoint.Cells.Limit
+	cells := &r.endpoint.Cells // what streams may always hold is part of their cost
+	return r.endpoint.Overloaded() || r.full() || cells.InUse() > cells.Limit+r.streams*cell.Reserve
 }
 
 // mayHandshake limits the work and the memory that even refused builds take.
