@@ -68,6 +68,7 @@ func TestFilesAsPeopleSaveThemReadLikeCleanOnes(t *testing.T) {
 	for name, change := range map[string]func(string) string{
 		"BOM":         func(s string) string { return "\ufeff" + s },
 		"CRLF":        strings.NewReplacer("\n", "\r\n").Replace,
+		"CR":          strings.NewReplacer("\n", "\r").Replace,
 		"blank lines": func(s string) string { return "\n" + strings.ReplaceAll(s, "\n", "\n \n,,,\n") },
 		"spaces":      strings.NewReplacer(",", " , ").Replace,
 		"capitals":    strings.ToUpper,

@@ -3,7 +3,6 @@
 package table
 
 import (
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -69,6 +68,8 @@ func (r *Row) Number(column string, lo, hi float64) float64 {
 	return v
 }
 
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 // Read calls parse for each row under the header. It skips empty rows, and
 // the spaces around a field.
 func Read(path string, parse func(*Row)) error {
@@ -79,7 +80,7 @@ func Read(path string, parse func(*Row)) error {
 	if !utf8.Valid(text) {
 		return fmt.Errorf("%s: not UTF-8 text; save it as UTF-8", path)
 	}
-	table := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF"))))
+	table := csv.NewReader(strings.NewReader(lineEnds.Replace(strings.TrimPrefix(string(text), "\uFEFF"))))
 	table.FieldsPerRecord, table.TrimLeadingSpace = -1, true
 	var header []string
 	for {
