@@ -94,9 +94,10 @@ func TestCloseDeliversWhatWasWritten(t *testing.T) {
 		received <- data
 	})
 	c := sharedNetwork(t).NewClient(t)
-	conn := testkit.Must(c.DialContext(testkit.Context(t), "tcp", address))
+	user := testkit.Must(c.NewUser("someone"))
+	conn := testkit.Must(user.DialContext(testkit.Context(t), "tcp", address))
 	testkit.Must(conn.Write(sent))
-	if err := errors.Join(conn.Close(), c.Close()); err != nil {
+	if err := errors.Join(conn.Close(), user.Close(), c.Close()); err != nil {
 		t.Fatal(err)
 	}
 	select {

@@ -109,14 +109,14 @@ func (n *bigNetwork) publish(parent *consensus.Document, length time.Duration) *
 type reading struct{ peakKiB, epoch, bytesBefore, bytesAfter uint64 }
 
 // startPhone returns a function that makes the app send one message.
-func startPhone(t *testing.T, n *bigNetwork, program string) func() reading {
+func startPhone(t *testing.T, n *bigNetwork, program string) func(attachmentBytes int) reading {
 	phone := exec.CommandContext(t.Context(), program, n.file, t.TempDir(), n.inbox)
 	phone.Stderr = t.Output()
 	input, output := testkit.Must(phone.StdinPipe()), testkit.Must(phone.StdoutPipe())
 	testkit.Must(0, phone.Start())
 	t.Cleanup(func() { _ = phone.Wait() })
-	return func() (r reading) {
-		fmt.Fprintln(input)
+	return func(attachmentBytes int) (r reading) {
+		fmt.Fprintln(input, attachmentBytes)
 		if _, err := fmt.Fscanln(output, &r.peakKiB, &r.epoch, &r.bytesBefore, &r.bytesAfter); err != nil {
 			t.Fatal(err)
 		}
@@ -139,8 +139,10 @@ func TestPeakMemoryWith6000Relays(t *testing.T) {
 	var last reading
 	for range 6 {
 		doc = n.publish(doc, time.Second)
-		testkit.Eventually(t, "the next epoch", func() bool { last = send(); return last.epoch >= doc.Epoch })
+		testkit.Eventually(t, "the next epoch", func() bool { last = send(0); return last.epoch >= doc.Epoch })
 	}
+	t.Logf("with messages alone: %.1f MB", float64(last.peakKiB)*1024/1e6)
+	last = send(8e6)
 	peak := float64(last.peakKiB) * 1024 / 1e6
 	if t.Logf("peak resident memory: %.1f MB", peak); peak >= 25 {
 		t.Error("that is over 25 MB")
@@ -154,9 +156,9 @@ func TestIdleData(t *testing.T) {
 	program, n := buildPhone(t), startBigNetwork(t)
 	n.publish(nil, 24*time.Hour)
 	send := startPhone(t, n, program)
-	first := send()
+	first := send(0)
 	time.Sleep(*idleFor)
-	perDay := float64(send().bytesBefore-first.bytesAfter) * 24 / idleFor.Hours() / 1e6
+	perDay := float64(send(0).bytesBefore-first.bytesAfter) * 24 / idleFor.Hours() / 1e6
 	if t.Logf("an idle stream moves %.2f MB a day, both ways added", perDay); perDay >= 2 {
 		t.Error("that is over 2 MB")
 	}

@@ -193,7 +193,7 @@ func TestNeverConnectsDirectly(t *testing.T) {
 	}
 }
 
-func TestReturnsToItsEntryAfterAnOutage(t *testing.T) {
+func TestKeepsItsEntryThroughAnOutage(t *testing.T) {
 	t.Parallel()
 	var r radio
 	var newest path.Path
@@ -213,8 +213,7 @@ func TestReturnsToItsEntryAfterAnOutage(t *testing.T) {
 	}
 	r.noUDP.Store(false)
 	r.noTCP.Store(false)
-	testkit.Eventually(t, "the usual entry", func() bool {
-		_ = dialEcho(t, c).Close()
-		return newest.Entry.ID == entry
-	})
+	if dialEcho(t, c); newest.Entry.ID != entry {
+		t.Error("the outage changed the entry")
+	}
 }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Measures what a volunteer cares about, on real processes with a network namespace each.
-#   relay-limits.sh       caps and quotas by the kernel's counters, and an address change (4 minutes)
+#   relay-limits.sh       caps and quotas by the kernel's counters, a new address, blocked UDP (4 minutes)
 #   relay-limits.sh idle  the cost of an idle relay, with hourly epochs (4 minutes)
 # Needs root, iproute2, curl, python3, and lanternpost on PATH.
 set -euo pipefail
@@ -111,10 +111,29 @@ await says middle 10.9.0.1
 await fetch -m 3 http://10.0.0.1/
 echo "in use again after $SECONDS s"
 
+echo "== a client whose network drops UDP"
+host phone 10.8.0.1
+ip -n phone rule add ipproto udp blackhole
+ip netns exec phone lanternpost proxy --memory-only 2>phone.log &
+await grep -q state=idle phone.log
+ip netns exec phone curl -s --noproxy "" --socks5-hostname 127.0.0.1:9050 -o /dev/null -m 10 \
+	-w 'first byte after %{time_starttransfer} s; %{size_download} bytes in 10 s\n' http://10.0.0.1/endless || true
+
 echo "== the quota's count against the kernel's, both directions added"
 for role in "${roles[@]}"; do
-	kill -TERM "${pid[$role]}"
-	wait "${pid[$role]}"
-	awk -v role="$role" -v kernel=$(($(moved "$role" rx) + $(moved "$role" tx))) '/^(in|out) =/ { counted += $3 }
-		END { printf "%-6s counted %.1f MB of %.1f MB (%+.2f%%)\n", role, counted / 1e6, kernel / 1e6, 100 * (counted / kernel - 1) }' "$role/state/quota.toml"
+	kill -HUP "${pid[$role]}" # brings the count up to date
+	sleep 0.5
+	ip netns exec "$role" curl -sS --noproxy "*" "http://$(cat "$role/state/metrics.address")/metrics" |
+		awk -v role="$role" -v kernel=$(($(moved "$role" rx) + $(moved "$role" tx))) '/^lanternpost_relay_quota_used_bytes/ {
+			printf "%-6s counted %.1f MB of %.1f MB (%+.2f%%)\n", role, $2 / 1e6, kernel / 1e6, 100 * ($2 / kernel - 1) }'
 done
+
+echo "== stopping the entry, with a circuit open"
+fetch -m 20 --limit-rate 10k http://10.0.0.1/endless 2>/dev/null &
+sleep 1
+kill -TERM "${pid[entry]}"
+sleep 2
+status entry | grep ^state
+kill -TERM "${pid[entry]}"
+SECONDS=0
+wait "${pid[entry]}" || echo "a second signal ended it in $SECONDS s"

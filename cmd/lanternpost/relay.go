@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime"
-	"runtime/debug"
 	"syscall"
 
 	"lanternpost/internal/config"
@@ -80,16 +78,9 @@ func (c *relayRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	budget, err := relayd.MemoryBudget(cfg)
-	if err != nil {
+	if err := relayd.TuneRuntime(cfg); err != nil {
 		return err
 	}
-	const programPages = 24 << 20 // resident too, but not the runtime's
-	debug.SetMemoryLimit(max(budget-programPages, budget/2))
-	// Forwarding is one loop. More threads only spin, until there is enough garbage
-	// collection and TCP to keep one busy.
-	const bitsPerThread = 400e6
-	runtime.GOMAXPROCS(min(1+int(cfg.Bandwidth/bitsPerThread), runtime.GOMAXPROCS(0)))
 	reloads := make(chan relayd.Config)
 	go func() {
 		for range hangUps {

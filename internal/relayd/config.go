@@ -41,7 +41,7 @@ type Config struct {
 var reloadable = []string{"address", "address6", "bandwidth", "family_key", "drain", "quota"}
 
 const (
-	minBandwidth = 100e3
+	minBandwidth = 300e3 // the authorities list nothing much slower
 	maxBandwidth = 100e9
 	minMemory    = 32 << 20
 	// maxDrain is what the systemd unit's stop timeout allows for.

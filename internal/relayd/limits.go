@@ -2,6 +2,8 @@ package relayd
 
 import (
 	"fmt"
+	"runtime"
+	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -65,12 +67,21 @@ func (m machine) warnings(cfg Config) []string {
 	return nil
 }
 
-// MemoryBudget is what a process that runs cfg should tell its garbage collector.
-func MemoryBudget(cfg Config) (int64, error) {
+// TuneRuntime sizes the Go runtime, for a process that runs this relay and nothing else.
+func TuneRuntime(cfg Config) error {
 	m, err := thisMachine()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	l, err := m.share(cfg)
-	return l.memory, err
+	if err != nil {
+		return err
+	}
+	const programPages = 24 << 20 // resident too, but not the runtime's
+	debug.SetMemoryLimit(max(l.memory-programPages, l.memory/2))
+	// Forwarding is one loop. More threads only spin, until there is enough garbage
+	// collection and TCP to keep one busy.
+	const bitsPerThread = 400e6
+	runtime.GOMAXPROCS(min(1+int(cfg.Bandwidth/bitsPerThread), runtime.GOMAXPROCS(0)))
+	return nil
 }

@@ -1,6 +1,7 @@
 // Phone is the smallest app: it sends on one stream, and idles between messages.
-// For each line of input it sends one message, and prints its peak resident
-// memory, its epoch, and the bytes that its UDP socket has moved.
+// For each line of input it sends one message, and an attachment if the line gives
+// a size. It prints its peak resident memory, its epoch, and the bytes that its
+// UDP socket had moved before and after.
 package main
 
 import (
@@ -10,6 +11,7 @@ import (
 	"log"
 	"os"
 	"regexp"
+	"strconv"
 	"sync/atomic"
 
 	"lanternpost"
@@ -53,6 +55,10 @@ func main() {
 		before := moved.Load()
 		must(stream.Send(context.Background(), make([]byte, 1000)))
 		must(0, stream.Flush(context.Background()))
+		if size, err := strconv.ParseInt(input.Text(), 10, 64); err == nil && size > 0 {
+			file := lanternpost.Attachment{Name: "zeros", Content: must(os.Open("/dev/zero")), Size: size}
+			must(0, stream.Attach(context.Background(), file))
+		}
 		peak := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(must(os.ReadFile("/proc/self/status")))[1]
 		fmt.Println(string(peak), client.Status().Epoch, before, moved.Load())
 	}

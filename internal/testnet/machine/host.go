@@ -89,10 +89,8 @@ func (h *host) start() error {
 
 // threads is how many a node runs at once. Spare ones spin, and a machine has dozens of nodes.
 func (h *host) threads() int {
-	const mbitPerThread, usersPerThread, forServers = 400, 1000, 4
+	const usersPerThread, forServers = 1000, 4
 	switch h.node.Kind {
-	case scenario.Relay:
-		return min(1+int(h.node.Mbit/mbitPerThread), runtime.NumCPU())
 	case scenario.Client: // as the proxy does, unless it has a crowd to serve
 		if crowd := h.machine.Plan.Crowd; crowd != nil && crowd.Clients > 0 {
 			return min(1+crowd.Users/crowd.Clients/usersPerThread, runtime.NumCPU())

@@ -153,6 +153,9 @@ func (n *node) runRelay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := relayd.TuneRuntime(cfg); err != nil {
+		return err
+	}
 	return relayd.Run(ctx, cfg, relayd.Hooks{
 		Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapDestination: n.link.WrapConn, Dial: n.dial, Started: n.relay.Store,
 	})
