@@ -28,8 +28,20 @@ probe. But identities on one link could take turns at failing, and each show the
 other authorities' readings outvote the one bad one instead.
 
 **What failed.** The first run shared 14 cores with other work, at a load of 150. The median reading
-was 0.08 of the link, and half of the relays were delisted. An authority cannot tell its own shortage
-of CPU from relays that share a link. Its `bandwidth` setting is the only guard.
+was 0.08 of the link, and half of the relays were delisted. To the survey, an authority's own shortage
+of CPU looks like relays that share a link, so it probed them together again, and they stayed low.
+
+We first left that to the `bandwidth` setting. Then we logged how late the authority's own 2 ms sleeps
+woke during each batch. Up to 15% lag, batches gave over 80% of their links in all but one case; over 40%,
+mostly under a third. Large batches caused the lag. An authority now shrinks its batches when it lags. On
+20 relays, with the machine at a load of 150 to 175 (four pairs of runs, two with a steeper first version):
+
+| | median reading over the link | first consensus |
+| --- | --- | --- |
+| fixed batches | 0.04 to 0.12 | 9 to 16 s |
+| shrinking batches | 0.85 to 0.93 | 25 to 36 s |
+
+Someone who can starve an authority's CPU can so make its joint probes smaller. They could do worse before.
 
 **The simulator misses the slowest relays.** For `peak` without probes, at the same total traffic,
 it gives link use of 35-38, 40-43, 44-45 and 42-44% for relays of 1-5, 5-20, 20-100 and 100+ Mbit/s.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/config"
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/keys"
 	"lanternpost/internal/weights"
@@ -44,8 +45,10 @@ type Prober interface {
 // surveyor carries out the probes that a survey asks for.
 type surveyor struct {
 	*authority
-	prober Prober
-	probed watched[struct{}] // set after each batch
+	prober      Prober
+	probed      watched[struct{}] // set after each batch
+	overNetwork bool              // so the readings depend on this machine's CPU
+	allowance   allowance         // measure's alone
 
 	mu     sync.Mutex
 	survey *survey.Survey
@@ -57,7 +60,9 @@ func newSurveyor(a *authority, prober Prober, bandwidth int64) *surveyor {
 	var secret [32]byte
 	cryptorand.Read(secret[:])
 	members := slices.SortedFunc(slices.Values(a.charter.memberKeys()), func(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) })
-	return &surveyor{authority: a, prober: prober, survey: survey.New(survey.Config{
+	allowance := allowance{setting: bandwidth, bandwidth: bandwidth, last: map[keys.ID]int64{}}
+	_, overNetwork := prober.(*networkProber)
+	return &surveyor{authority: a, prober: prober, overNetwork: overNetwork, allowance: allowance, survey: survey.New(survey.Config{
 		Bandwidth: bandwidth, Interval: a.charter.probeInterval(), ProbeLength: a.charter.probeLength(),
 		Rank: slices.Index(members, a.identity.ID()), Authorities: len(members),
 	}, rand.New(rand.NewChaCha8(secret)))}
@@ -124,7 +129,7 @@ func (s *surveyor) measure(ctx context.Context) {
 	case <-s.log.Checked():
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil {
+	for warned := (time.Time{}); ctx.Err() == nil; {
 		var batch []weights.Candidate
 		var wake time.Time
 		_, changed := s.registry.changes.watch()
@@ -136,8 +141,16 @@ func (s *surveyor) measure(ctx context.Context) {
 			}
 			continue
 		}
+		lag := watchLag()
 		rates := s.measureAll(ctx, batch)
-		s.with(func(plan *survey.Survey) { plan.RecordBatch(batch, rates) })
+		if lagged := lag(); s.overNetwork && s.allowance.judge(batch, rates, lagged) && time.Since(warned) > warnEvery {
+			warned = time.Now()
+			s.logger.Warn("this machine is too busy to measure well; probing less at once", "bandwidth", config.Rate(s.allowance.bandwidth))
+		}
+		s.with(func(plan *survey.Survey) {
+			plan.SetBandwidth(s.allowance.bandwidth)
+			plan.RecordBatch(batch, rates)
+		})
 		s.probed.set(struct{}{})
 	}
 }
