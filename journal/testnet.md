@@ -30,3 +30,6 @@ These were made by reasoning. Only the chosen side was built.
   With at most 100 opening at a time, all opened in 28 s.
 - One thread or two for each relay could not be told apart on a busy machine (86 and 72 CPU seconds
   per GB, one run each). Nodes follow the daemons' own rule.
+- The check for stale builds first counted from the successor's stated start. With two of four
+  authorities down, one epoch was signed 2.4 s after its start, and a build in between was blamed
+  for not using a document that did not exist. It now counts from when any machine first held it.

@@ -16,12 +16,22 @@ const growthLimit = 1.25 * (1 + 1e-9)
 // Epoch is what clients and observers saw of one epoch.
 type Epoch struct {
 	Start time.Time `json:"start"`
+	// FirstHeld is when an observer first had it in force. It is well after Start only
+	// if the authorities signed late, and an unsigned document supersedes nothing.
+	FirstHeld time.Time `json:"first_held,omitzero"`
 	// Hashes holds each document that anyone held for the epoch.
 	Hashes []string `json:"hashes"`
 	// LastBuild is when the last circuit that was built on it was dialled.
 	LastBuild time.Time `json:"last_build,omitzero"`
 	// Compared says that an observer held this document and its parent.
 	Compared bool `json:"compared,omitempty"`
+}
+
+func (e *Epoch) began() time.Time {
+	if e.FirstHeld.After(e.Start) {
+		return e.FirstHeld
+	}
+	return e.Start
 }
 
 // Directory is the history of the consensus.
@@ -43,6 +53,9 @@ func (d *Directory) Add(number uint64, seen Epoch) {
 	}
 	if e.Start.IsZero() {
 		e.Start = seen.Start
+	}
+	if e.FirstHeld.IsZero() || !seen.FirstHeld.IsZero() && seen.FirstHeld.Before(e.FirstHeld) {
+		e.FirstHeld = seen.FirstHeld
 	}
 	if seen.LastBuild.After(e.LastBuild) {
 		e.LastBuild = seen.LastBuild
@@ -84,7 +97,7 @@ func (d *Directory) Merge(other *Directory) {
 	}
 }
 
-// Check returns the broken promises. A build may name an epoch until grace after its successor starts.
+// Check returns the broken promises. A build may name an epoch until grace after its successor begins.
 func (d *Directory) Check(grace time.Duration) []Violation {
 	found := slices.Clone(d.Grown)
 	for _, number := range slices.Sorted(maps.Keys(d.Epochs)) {
@@ -92,8 +105,11 @@ func (d *Directory) Check(grace time.Duration) []Violation {
 		if len(e.Hashes) > 1 {
 			found = append(found, Violation{Fork, len(e.Hashes), fmt.Sprintf("epoch %d: %v", number, e.Hashes)})
 		}
-		if next != nil && !next.Start.IsZero() && e.LastBuild.Sub(next.Start) > grace {
-			found = append(found, Violation{StaleBuild, 1, fmt.Sprintf("epoch %d, %v after the next began", number, e.LastBuild.Sub(next.Start))})
+		if next == nil || next.Start.IsZero() {
+			continue
+		}
+		if late := e.LastBuild.Sub(next.began()); late > grace {
+			found = append(found, Violation{StaleBuild, 1, fmt.Sprintf("epoch %d, %v after the next began", number, late)})
 		}
 	}
 	return found

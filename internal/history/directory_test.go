@@ -53,3 +53,18 @@ func TestPlantedDirectoryFaultsAreFound(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpochSignedLateBeginsWhenItIsFirstHeld(t *testing.T) {
+	second := document(2)
+	signed := second.Start.Add(time.Minute)
+	for built, want := range map[time.Time]int{signed.Add(grace): 0, signed.Add(grace + time.Millisecond): 1} {
+		d := NewDirectory()
+		d.Observe(nil, second)
+		d.Add(2, Epoch{FirstHeld: signed.Add(time.Hour)}) // a slow observer excuses nothing
+		d.Add(2, Epoch{FirstHeld: signed})
+		d.Add(1, Epoch{LastBuild: built})
+		if found := d.Check(grace); len(found) != want {
+			t.Errorf("built %v after the signing: found %v", built.Sub(signed), found)
+		}
+	}
+}

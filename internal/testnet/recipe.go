@@ -35,19 +35,25 @@ type Recipe struct {
 
 	Epoch         config.Duration `default:"20s" help:"Length of an epoch."`
 	ProbeInterval config.Duration `default:"1h" help:"Time between an authority's probes of one relay."`
+	ProbeRate     config.Rate     `help:"Each authority's link, in place of the scenario's."`
 	Turnover      config.Duration `help:"Mean time after which each stream moves to a new circuit."`
 	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
 }
 
-// Plan makes the plan for a number of machines.
-func (r Recipe) Plan(machines int) (*plan.Plan, error) {
+// Plan makes the plan for some machines.
+func (r Recipe) Plan(machines Machines) (*plan.Plan, error) {
 	settings := plan.Settings{
-		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: machines,
+		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines,
 		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover,
 	}
 	s, err := r.scenario(&settings)
 	if err != nil {
 		return nil, err
+	}
+	if r.ProbeRate > 0 {
+		for _, authority := range s.OfKind(scenario.Authority) {
+			s.Hosts[authority].Mbit = float64(r.ProbeRate) / 1e6
+		}
 	}
 	p, err := plan.New(s, settings)
 	if err != nil {

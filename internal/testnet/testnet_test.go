@@ -41,7 +41,7 @@ func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Ou
 func small(t *testing.T, machines int, change func(*Recipe)) *plan.Plan {
 	r := Recipe{Scenario: "smoke", Seed: 1, Load: 0.02, Users: 40, Clients: 2, Inboxes: 2, SmallPerAttachment: 200, Epoch: seconds(4)}
 	change(&r)
-	p, err := r.Plan(machines)
+	p, err := r.Plan(slices.Repeat(Machines{1}, machines))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -19,6 +19,7 @@ import (
 	"lanternpost/internal/config"
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/history"
 	"lanternpost/internal/network"
 	"lanternpost/internal/scenario"
 	"lanternpost/internal/testnet/layout"
@@ -160,9 +161,11 @@ func (m *Machine) observe() {
 	for before := (*consensus.Document)(nil); m.ctx.Err() == nil; {
 		changed := m.Tracker.Changed()
 		if doc := m.Tracker.Current(); doc != before {
+			held := time.Now()
 			census := layout.TakeCensus(doc, m.Network.Nodes)
 			m.update(func() {
 				m.record.Directory.Observe(before, doc)
+				m.record.Directory.Add(doc.Epoch, history.Epoch{FirstHeld: held})
 				m.record.Census = &census
 			})
 			before = doc

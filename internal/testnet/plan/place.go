@@ -14,7 +14,9 @@ import (
 // the ports that systems hand out at random.
 const PortLimit = 16384
 
-// place deals the hosts out, dearest first, each to the machine with the least work so far.
+// place deals the hosts out, dearest first, each to the machine that it leaves with the
+// least work for each core. Where there is room, the authorities get the last machines
+// to themselves, since a busy one would spoil their measurements.
 func (p *Plan) place() []int {
 	costs := p.costs()
 	order := make([]int, len(costs))
@@ -23,11 +25,31 @@ func (p *Plan) place() []int {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(costs[b], costs[a]) })
 	placement, work := make([]int, len(costs)), make([]float64, p.Machines)
+	if authorities := p.OfKind(scenario.Authority); p.Machines >= 4*len(authorities) {
+		work = work[:p.Machines-len(authorities)]
+		for i, host := range authorities {
+			placement[host] = len(work) + i
+		}
+		order = slices.DeleteFunc(order, func(host int) bool { return slices.Contains(authorities, host) })
+	}
 	for _, host := range order {
-		placement[host] = slices.Index(work, slices.Min(work))
-		work[placement[host]] += costs[host]
+		best := 0
+		for machine := range work {
+			if (work[machine]+costs[host])*p.cores(best) < (work[best]+costs[host])*p.cores(machine) {
+				best = machine
+			}
+		}
+		placement[host] = best
+		work[best] += costs[host]
 	}
 	return placement
+}
+
+func (p *Plan) cores(machine int) float64 {
+	if p.Cores == nil {
+		return 1
+	}
+	return float64(p.Cores[machine])
 }
 
 // costs estimates each host's share of the CPU time. A payload byte passes one
@@ -42,8 +64,8 @@ func (p *Plan) costs() []float64 {
 	costs := make([]float64, len(p.Hosts))
 	for i, h := range p.Hosts {
 		costs[i] = shareOfKind[h.Kind]*h.Mbit/capacity[h.Kind] + idleShare/float64(len(p.Hosts))
-		if h.Kind == scenario.Authority { // a busy machine would spoil its measurements
-			costs[i] = 8 / float64(max(p.Machines, 4*len(p.OfKind(h.Kind))))
+		if h.Kind == scenario.Authority {
+			costs[i] = 2 / float64(len(p.OfKind(h.Kind)))
 		}
 	}
 	return costs

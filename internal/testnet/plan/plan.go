@@ -47,6 +47,7 @@ type Settings struct {
 	Crowd *generate.Params `json:"crowd,omitempty"`
 
 	Machines  int   `json:"machines"`
+	Cores     []int `json:"-"`         // each machine's, for placing; nil if they are alike
 	Placement []int `json:"placement"` // each host's machine
 }
 
