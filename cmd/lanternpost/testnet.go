@@ -134,7 +134,7 @@ type testnetRun struct {
 }
 
 func (c testnetRun) Run(ctx context.Context, logger *slog.Logger) error {
-	p, err := c.Plan(1)
+	p, err := c.Plan(testnet.Machines{1})
 	if err != nil {
 		return err
 	}
@@ -167,8 +167,8 @@ func inScratch(dir string, use func(dir string) error) error {
 
 type testnetPlan struct {
 	testnet.Recipe
-	Out      string `required:"" type:"path" placeholder:"DIR" help:"Where to write the plan."`
-	Machines int    `required:"" help:"Number of machines."`
+	Out      string           `required:"" type:"path" placeholder:"DIR" help:"Where to write the plan."`
+	Machines testnet.Machines `required:"" placeholder:"N" help:"Number of machines, or groups of COUNTxCORES in the host list's order, such as 240x2,10x8."`
 }
 
 func (c testnetPlan) Run() error {
