@@ -25,5 +25,5 @@ tier alone, a network could never go from three tiers to four, which is a rise o
 error against the oracle: 3.0% with 2% of relays replaced a day, against 1.8% with no churn. At 5 Mbit/s it takes 24. A
 flood does not gain by that, since no weight exceeds what was measured.
 
-**Sizes.** With every weight recomputed each epoch, the oracle's differences were 10 KB on average and the Tor model's
-21 KB. Leaving small changes unpublished gave 5 KB.
+**Sizes.** With every weight recomputed each epoch, the oracle's differences are 10 KB on average and the Tor model's
+21 KB. Leaving small changes unpublished gives 6 KB, in spite of noise.

@@ -12,8 +12,8 @@ With four authorities and 5% noise on each reading, over 200,000 draws:
 Both stay in the honest range. We took the trimmed mean. Its cost is that three of four authorities must find a shared
 link before it counts in full, where the lower median needs two.
 
-Treating only changes over 25% as real took 7 epochs to follow a fall of a fifth. At 15% it takes 3 to 5, and no more
-weights swing. On real processes under load, readings erred only downwards, so a vote has the better of the last two.
+Treating only changes over 25% as real took 7 epochs to follow a fall of a fifth. At 15% it took 3 to 5 on the same seed,
+and 2 to 8 on five others, which still misses the target of 6. On real processes under load, readings erred only downwards, so a vote has the better of the last two.
 
 ## Shared links
 
