@@ -37,6 +37,7 @@ type Recipe struct {
 	ProbeInterval config.Duration `default:"1h" help:"Time between an authority's probes of one relay."`
 	ProbeRate     config.Rate     `help:"Each authority's link, in place of the scenario's."`
 	Turnover      config.Duration `help:"Mean time after which each stream moves to a new circuit."`
+	WarmUp        config.Duration `help:"Time over which the warm streams open (default: up to 8s)."`
 	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
 }
 
@@ -44,7 +45,7 @@ type Recipe struct {
 func (r Recipe) Plan(machines Machines) (*plan.Plan, error) {
 	settings := plan.Settings{
 		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines,
-		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover,
+		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover, WarmUp: r.WarmUp,
 	}
 	s, err := r.scenario(&settings)
 	if err != nil {

@@ -25,7 +25,8 @@ import (
 const (
 	// People have a processor each, and a host has one for all of them. So its warm
 	// streams open only maxOpening at a time, none holding its turn past openingTurn.
-	// Before time zero they also spread over openingTime, as far as openingGap allows.
+	// Before time zero they also spread over openingTime, as far as openingGap allows,
+	// or else over the plan's warm-up.
 	openingTime = 8 * time.Second
 	openingGap  = 100 * time.Millisecond
 	maxOpening  = 100
@@ -87,7 +88,7 @@ func (n *node) runUsers(ctx context.Context) error {
 		n.users.Store(u)
 	}
 	go u.sweep(ctx)
-	u.start(ctx, streams)
+	u.start(ctx, streams, time.Duration(p.WarmUp))
 	<-ctx.Done()
 	return context.Cause(ctx)
 }
@@ -110,7 +111,7 @@ func (u *users) connect(ctx context.Context) (*lanternpost.Client, error) {
 }
 
 // start opens the warm streams in turns, and leaves the cold ones waiting for their time.
-func (u *users) start(ctx context.Context, streams []plan.Stream) {
+func (u *users) start(ctx context.Context, streams []plan.Stream, warmUp time.Duration) {
 	var unopened atomic.Int64
 	for _, schedule := range streams {
 		if !schedule.Cold() {
@@ -121,12 +122,16 @@ func (u *users) start(ctx context.Context, streams []plan.Stream) {
 	turns, gap := make(chan struct{}, maxOpening), min(openingTime/time.Duration(len(streams)+1), openingGap)
 	if !u.Zero.IsZero() {
 		gap = 0
+	} else if warmUp > 0 {
+		gap = warmUp / time.Duration(unopened.Load()+1)
 	}
+	pace := time.NewTicker(max(gap, time.Microsecond))
+	defer pace.Stop()
 	for i, schedule := range streams {
 		s := &sender{users: u, index: i, schedule: schedule, person: u.people[schedule.User]}
 		opened := func() {}
 		if !schedule.Cold() {
-			time.Sleep(gap)
+			<-pace.C
 			turns <- struct{}{}
 			yield := sync.OnceFunc(func() { <-turns })
 			time.AfterFunc(openingTurn, yield)

@@ -41,6 +41,8 @@ type Settings struct {
 	ProbeInterval config.Duration `json:"probe_interval,omitzero"`
 	// Turnover is the mean time after which a stream moves to a new circuit. Zero is never.
 	Turnover config.Duration `json:"turnover,omitzero"`
+	// WarmUp is the time over which each client host opens its warm streams. Zero is a few seconds.
+	WarmUp config.Duration `json:"warm_up,omitzero"`
 	// Allow lists the host:port destinations that exits may reach besides the inboxes.
 	Allow []string `json:"allow,omitempty"`
 	// Crowd, if set, gives the traffic in place of streams.csv and sends.csv.
