@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/url"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,20 +63,19 @@ func TestPrimaryDestroyed(t *testing.T) {
 func TestSilentDatabaseAndPausedWriter(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	direct := must(url.Parse(pgtest.URL("postgres", server)))
+	direct := pgtest.URL("postgres", server)
 	var silenced atomic.Bool
-	through := *direct
-	through.Host = testkit.Serve(t, func(near *net.TCPConn) {
-		later, far := silenced.Load(), must(net.Dial("tcp", direct.Host))
+	proxy := testkit.Serve(t, func(near *net.TCPConn) {
+		later, far := silenced.Load(), must(net.Dial("unix", server.Socket()))
 		pass := func([]byte) bool { return later || !silenced.Load() }
 		go pump(near, far, pass)
 		pump(far, near, pass)
 	})
-	r, other := newRig(t, inPostgres(through.String()), Config{}), newRig(t, inPostgres(direct.String()), Config{})
+	r, other := newRig(t, inPostgres("postgres://postgres@"+proxy+"/postgres?sslmode=disable"), Config{}), newRig(t, inPostgres(direct), Config{})
 	source := r.source()
 	check(r.send(source, "one"))
 
-	paused, locked := must(inPostgres(direct.String())()), make(chan struct{})
+	paused, locked := must(inPostgres(direct)()), make(chan struct{})
 	t.Cleanup(func() { paused.Close() })
 	go func() {
 		_ = paused.Update(t.Context(), nil, func(kv.Tx) error {

@@ -5,7 +5,6 @@ package pgtest
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"os/user"
@@ -14,19 +13,17 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"lanternpost/internal/testkit"
 )
 
 // Variable names the folder that holds PostgreSQL's programs. Without it, tests
 // that need a server are skipped.
 const Variable = "LANTERNPOST_TEST_POSTGRES"
 
-// Server is one PostgreSQL server on loopback. It ends with its test.
+// Server is one PostgreSQL server. It listens only on a socket in its own folder, so
+// it competes for no port, and it ends with its test.
 type Server struct {
 	t     testing.TB
 	dir   string
-	port  string
 	owner *syscall.Credential // PostgreSQL refuses to run as root
 }
 
@@ -47,7 +44,6 @@ func newServer(t testing.TB) *Server {
 		s.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 		s.check(os.Chown(s.dir, uid, gid))
 	}
-	_, s.port, _ = net.SplitHostPort(testkit.ServerAddress())
 	return s
 }
 
@@ -74,10 +70,13 @@ func (s *Server) Standby() *Server {
 func URL(database string, servers ...*Server) string {
 	var hosts []string
 	for _, s := range servers {
-		hosts = append(hosts, "127.0.0.1:"+s.port)
+		hosts = append(hosts, s.dir)
 	}
-	return fmt.Sprintf("postgres://postgres@%s/%s?sslmode=disable", strings.Join(hosts, ","), database)
+	return fmt.Sprintf("postgres:///%s?user=postgres&port=5432&host=%s", database, strings.Join(hosts, ","))
 }
+
+// Socket returns the path at which the server listens.
+func (s *Server) Socket() string { return filepath.Join(s.dir, ".s.PGSQL.5432") }
 
 // SQL runs a statement, and returns its output.
 func (s *Server) SQL(statement string) string {
@@ -86,7 +85,7 @@ func (s *Server) SQL(statement string) string {
 
 // Resume starts a stopped server.
 func (s *Server) Resume() {
-	s.run("pg_ctl", "start", "-w", "-D", "data", "-l", "log", "-o", "-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c wal_retrieve_retry_interval=100ms -p "+s.port)
+	s.run("pg_ctl", "start", "-w", "-D", "data", "-l", "log", "-o", "-c listen_addresses= -c wal_retrieve_retry_interval=100ms -p 5432 -k "+s.dir)
 }
 
 // Stop ends the server as a crash would.
@@ -110,7 +109,8 @@ func (s *Server) command(program string, args ...string) *exec.Cmd {
 func (s *Server) run(program string, args ...string) string {
 	output, err := s.command(program, args...).CombinedOutput()
 	if err != nil {
-		s.t.Fatalf("%s: %v\n%s", program, err, output)
+		log, _ := os.ReadFile(filepath.Join(s.dir, "log"))
+		s.t.Fatalf("%s: %v\n%s\n%s", program, err, output, log)
 	}
 	return strings.TrimSpace(string(output))
 }
