@@ -54,8 +54,13 @@ func (c *Client) dialStream(ctx context.Context, address string) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	return conn, nil
+	return streamConn{conn}, nil
 }
+
+// streamConn is a [message.Circuit].
+type streamConn struct{ *Conn }
+
+func (c streamConn) BlameExit() { c.circuit.BlameExit() }
 
 func (c *Client) dial(ctx context.Context, address string, options client.DialOptions) (*Conn, error) {
 	if host, _, err := network.SplitAddress(address); err != nil || host == "" {

@@ -8,6 +8,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"lanternpost/internal/config"
+	"lanternpost/internal/relay"
 )
 
 const (
@@ -77,8 +78,7 @@ func TuneRuntime(cfg Config) error {
 	if err != nil {
 		return err
 	}
-	const programPages = 24 << 20 // resident too, but not the runtime's
-	debug.SetMemoryLimit(max(l.memory-programPages, l.memory/2))
+	debug.SetMemoryLimit(relay.RuntimeMemory(l.memory))
 	// Forwarding is one loop. More threads only spin, until there is enough garbage
 	// collection and TCP to keep one busy.
 	const bitsPerThread = 400e6
