@@ -49,7 +49,7 @@ func TestMain(m *testing.M) {
 func runExit(text string) {
 	var order exitOrder
 	testkit.Must(0, json.Unmarshal([]byte(text), &order))
-	debug.SetMemoryLimit(order.Spec.Memory)
+	debug.SetMemoryLimit(relay.RuntimeMemory(order.Spec.Memory))
 	r := testkit.Must(relay.New(relay.Config{
 		Identity: keys.FromSeed(order.Seed), Socket: testkit.Must(udp.Listen(order.Addr)),
 		Bandwidth: order.Spec.Bandwidth, Memory: order.Spec.Memory, Directory: directory.Fixed(testkit.Must(consensus.Decode(order.Consensus))),
@@ -63,7 +63,7 @@ func runExit(text string) {
 }
 
 // startExit runs an absent exit as a process. look returns its Stats, and its peak
-// resident memory less the program's own file, which is shared and can be paged out.
+// resident memory.
 func startExit(t *testing.T, node *Node) (look func() (relay.Stats, int64)) {
 	order := exitOrder{
 		Seed: [32]byte(node.identity.Ed25519().Seed()), OnionKey: node.onion.Secret, Addr: node.Listed.Addr,
@@ -84,7 +84,7 @@ func startExit(t *testing.T, node *Node) (look func() (relay.Stats, int64)) {
 			testkit.Must(fmt.Sscan(line, &kilobytes))
 			return kilobytes << 10
 		}
-		return stats, field("VmHWM:") - field("RssFile:")
+		return stats, field("VmHWM:")
 	}
 	look()
 	return look

@@ -220,9 +220,7 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 	case reason.StaleEpoch:
 		c.client.catchUp(verdict.Header)
 	case reason.Draining:
-		if c.session != nil {
-			c.session.blameExit(&c.path)
-		}
+		c.blameExit()
 	case reason.Overloaded:
 	default:
 		c.restartAt = clock.Never

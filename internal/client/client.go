@@ -42,7 +42,10 @@ type Client struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
-	closing   sync.Once
+	// dialling lets one build at a time wait for the Endpoint, so that a crowd of
+	// them cannot keep its loop from reading.
+	dialling sync.Mutex
+	closing  sync.Once
 
 	random     *rand.Rand
 	memory     flow.Memory

@@ -95,6 +95,16 @@ func (c *Conn) Abort() {
 	})
 }
 
+// BlameExit tells the session that the exit answers but does not deliver, so that
+// its next circuit draws another if the budget allows.
+func (c *Conn) BlameExit() { c.client.locked(c.blameExit) }
+
+func (c *Conn) blameExit() {
+	if c.session != nil {
+		c.session.blameExit(&c.path)
+	}
+}
+
 // Err returns why the circuit has ended, or nil.
 func (c *Conn) Err() (err error) {
 	c.client.locked(func() { err = c.Pipe.Err() })

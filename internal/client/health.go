@@ -127,9 +127,7 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 	case entry >= entrySilence && now-c.dialledAt >= entrySilence/2 && (c.impatient || !c.built()):
 		c.fail(reason.EntryLost)
 	case min(silence, now-c.excusedAt) > exitLimit:
-		if c.session != nil {
-			c.session.blameExit(&c.path)
-		}
+		c.blameExit()
 		c.fail(reason.ExitLost)
 	case silence <= limit:
 		return silence > 0 || !c.built()

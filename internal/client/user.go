@@ -165,6 +165,8 @@ func (u *User) current(ctx context.Context, work func(*consensus.Document) error
 	if err != nil {
 		return err
 	}
+	u.client.dialling.Lock()
+	defer u.client.dialling.Unlock()
 	u.client.locked(func() {
 		if err = (&reason.Error{Code: reason.Closed}); !u.closed {
 			err = work(doc)

@@ -3,7 +3,10 @@ package message
 import (
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
+	"net"
+	"slices"
 	"time"
 
 	"lanternpost/internal/reason"
@@ -25,11 +28,15 @@ func (s *Stream) run() {
 	var conn *connection
 	for failures := 0; s.ctx.Err() == nil; {
 		var err error
+		var last net.Conn
 		if conn == nil {
-			conn, err = s.connect(s.ctx, failures)
+			if last, err = s.dial(s.ctx); err == nil {
+				conn, err = s.secure(s.ctx, last, failures)
+			}
 		}
 		if err == nil {
 			old := conn
+			last = old.raw
 			if conn, err = old.carry(); old.worked() {
 				failures = 0
 			}
@@ -39,6 +46,9 @@ func (s *Stream) run() {
 		}
 		failures++
 		s.noteFailure(err, failures)
+		if circuit, ok := last.(Circuit); ok && failures > 1 && mayBeExit(err) {
+			circuit.BlameExit()
+		}
 		select {
 		case <-time.After(backoff(err, failures, rand.Float64())):
 		case <-s.ctx.Done():
@@ -50,6 +60,16 @@ func (s *Stream) run() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.end(nil, nil)
+}
+
+// Circuit is a connection whose exit can be given up.
+type Circuit interface{ BlameExit() }
+
+// mayBeExit reports whether a failure is one that an exit could cause while it keeps
+// its circuit alive. A refusal for load is not, since load must never cause a redraw.
+func mayBeExit(err error) bool {
+	return slices.ContainsFunc([]error{errSilent, context.DeadlineExceeded, io.EOF, io.ErrUnexpectedEOF, reason.Unreachable, reason.Reset},
+		func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // noteFailure records why a connection failed, and ends the stream if no other can do better.
@@ -86,6 +106,10 @@ func (s *Stream) connect(ctx context.Context, failures int) (*connection, error)
 	if err != nil {
 		return nil, err
 	}
+	return s.secure(ctx, raw, failures)
+}
+
+func (s *Stream) secure(ctx context.Context, raw net.Conn, failures int) (_ *connection, err error) {
 	c := &connection{stream: s, raw: raw, slowness: 1 << min(failures, 3), opened: time.Now()}
 	ctx, cancel := context.WithTimeout(ctx, c.patience(0))
 	defer cancel()

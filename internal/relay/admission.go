@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// Cells get one part of the memory budget, and links and circuits another. The
-	// rest is for the consensus, the runtime and its garbage.
-	memoryParts = 4
-
 	// What each thing costs when in use, with the cells that it may always hold.
 	linkCost      = 4 << 10
 	hopCost       = 3 << 10
@@ -25,12 +21,22 @@ const (
 	retryAfter = 3 * time.Second
 )
 
+// RuntimeMemory returns the Go memory limit that keeps a whole process within budget.
+func RuntimeMemory(budget int64) int64 {
+	const programPages = 28 << 20 // resident too, but not the runtime's
+	return max(budget-programPages, budget/2)
+}
+
+// memoryPart is what cells get of a budget, and links and circuits again. The rest
+// is for the consensus, the runtime and its garbage.
+func memoryPart(budget int64) int64 { return min(budget/4, RuntimeMemory(budget)/3) }
+
 func (r *Relay) stateBytes() int64 {
 	s := &r.stats
 	return int64(len(r.peers)*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + r.streams*exitCost + len(r.buried)*tombstoneCost)
 }
 
-func (r *Relay) full() bool { return r.stateBytes() >= r.config.Memory/memoryParts }
+func (r *Relay) full() bool { return r.stateBytes() >= r.part }
 
 func (r *Relay) overloaded() bool {
 	cells := &r.endpoint.Cells // what streams may always hold is part of their cost
@@ -39,7 +45,7 @@ func (r *Relay) overloaded() bool {
 
 // mayHandshake limits the work and the memory that even refused builds take.
 func (r *Relay) mayHandshake() bool {
-	ok := r.stateBytes() < r.config.Memory/memoryParts*9/8 && r.builds.Allow(r.endpoint.Now(), buildRate, buildBurst, 1)
+	ok := r.stateBytes() < r.part*9/8 && r.builds.Allow(r.endpoint.Now(), buildRate, buildBurst, 1)
 	if !ok {
 		r.stats.Drops.Handshakes++
 	}

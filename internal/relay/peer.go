@@ -134,12 +134,12 @@ func (h *handler) Accept(l *link.Link) bool {
 	case r.probers[l.PeerKey()]:
 		l.Policy = proberPolicy
 		r.addPeer(l, prober).echoes = new(link.Queue)
-	case listed != nil && r.stateBytes() < r.config.Memory/memoryParts*5/4:
+	case listed != nil && r.stateBytes() < r.part*5/4:
 		l.Policy = relayPolicy
 		l.Capacity = int64(listed.CapacityKbit) * 1000
 		r.addPeer(l, upstream).side = listed.Side
 	// A little room past the limit lets a full entry refuse with a reason.
-	case r.faces(consensus.Entry) && r.stateBytes() < r.config.Memory/memoryParts*17/16:
+	case r.faces(consensus.Entry) && r.stateBytes() < r.part*17/16:
 		l.Policy = clientPolicy
 		r.addPeer(l, client)
 	default:

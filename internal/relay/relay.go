@@ -52,6 +52,7 @@ type Relay struct {
 	config   Config
 	endpoint *link.Endpoint
 	probers  map[[32]byte]bool // the authorities' link keys
+	part     int64             // see memoryPart
 	started  time.Time
 	ctx      context.Context // of Run
 	workers  sync.WaitGroup
@@ -74,7 +75,7 @@ func New(config Config) (*Relay, error) {
 		return nil, errors.New("a relay needs a bandwidth and a memory budget")
 	}
 	r := &Relay{
-		config: config, probers: map[[32]byte]bool{}, started: time.Now(),
+		config: config, part: memoryPart(config.Memory), probers: map[[32]byte]bool{}, started: time.Now(),
 		responder: onion.Responder{ID: config.Identity.ID()},
 		peers:     map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
 		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
@@ -91,7 +92,7 @@ func New(config Config) (*Relay, error) {
 	}
 	r.endpoint = link.NewEndpoint(link.Config{
 		Socket: config.Socket, Handler: (*handler)(r), Key: new(crypt.NewPair(config.Identity.LinkSecret())),
-		Bandwidth: config.Bandwidth, Memory: config.Memory / memoryParts,
+		Bandwidth: config.Bandwidth, Memory: r.part,
 	})
 	r.memory.Cells = &r.endpoint.Cells
 	return r, nil

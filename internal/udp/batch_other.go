@@ -15,6 +15,9 @@ func (b *batcher) init(conn *net.UDPConn) error {
 func (b *batcher) read(batch []Datagram) (int, error) {
 	data := batch[0].Data[:cap(batch[0].Data)]
 	n, addr, err := b.conn.ReadFromUDPAddrPort(data)
+	if n > 0 && err != nil {
+		return 0, nil // Windows reports a datagram that was too large as an error
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -1,0 +1,38 @@
+package message
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternpost/internal/reason"
+)
+
+// failing is a circuit on which every read and write fails.
+type failing struct {
+	net.Conn
+	err    error
+	blamed *int
+}
+
+func (f failing) Read([]byte) (int, error)  { return 0, f.err }
+func (f failing) Write([]byte) (int, error) { return 0, f.err }
+func (f failing) BlameExit()                { *f.blamed++ }
+
+func TestOnlyWhatAnExitCouldCauseBlamesIt(t *testing.T) {
+	for code, want := range map[reason.Code]bool{reason.Unreachable: true, reason.Reset: true, reason.Overloaded: false, reason.EntryLost: false} {
+		synctest.Test(t, func(t *testing.T) {
+			blamed := 0
+			stream := Open(t.Context(), NewState(Address{HostPort: "inbox.example:1"}, time.Now()), func(context.Context) (net.Conn, error) {
+				conn, _ := net.Pipe()
+				return failing{conn, &reason.Error{Code: code}, &blamed}, nil
+			})
+			time.Sleep(time.Minute)
+			if _ = stream.Close(); blamed > 0 != want {
+				t.Errorf("%v: the exit was blamed %d times", code, blamed)
+			}
+		})
+	}
+}
