@@ -14,8 +14,8 @@ const (
 	patience, buildPatience = 30 * time.Second, 15 * time.Second
 	// An exit is blamed after these silences, if there was a way to reach it.
 	impatientExit, unbuiltExit = 1500 * time.Millisecond, 8 * time.Second
-	// legPatience is how long a leg may fail to join, or to deliver, while others do.
-	legPatience = 4 * time.Second
+	// A leg may fail to join, or to deliver, for this long while others do.
+	joinPatience, legPatience = 10 * time.Second, 4 * time.Second
 	// renewal is the least time between pings of an idle circuit, which renew its leases.
 	renewal      = 2 * time.Minute
 	reviewPeriod = 200 * time.Millisecond
@@ -93,8 +93,8 @@ func (c *Conn) checkLegs(now clock.Time) {
 	for slot := range c.path.Legs {
 		l, suspectSince := &c.legs[slot], c.Stream.SuspectSince(slot)
 		switch {
-		case l.state == asked && now-l.since > legPatience,
-			l.state == created && now-l.since > legPatience && c.count(joined) > 0,
+		case l.state == asked && now-l.since > joinPatience,
+			l.state == created && now-l.since > joinPatience && c.count(joined) > 0,
 			l.state == joined && suspectSince != 0 && answered && now-max(suspectSince, l.since, c.excusedAt, c.silentAt) > legPatience:
 			c.loseLeg(slot, onion.Verdict{Code: reason.Silent})
 		case l.state == joined && suspectSince != 0 && now-suspectSince > legPatience/4:

@@ -84,6 +84,7 @@ type Endpoint struct {
 	// spent holds the ids of accepted links until their tickets expire, because
 	// a replayed ticket would bring back the same keys with fresh counters.
 	spent      map[uint32]clock.Time
+	welcomes   *[recentWelcomes]welcome
 	handshakes pace.Bucket
 	answers    pace.Bucket
 	access     access

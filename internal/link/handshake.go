@@ -25,9 +25,12 @@ const (
 	welcomeSize = prefixSize + crypt.PublicSize + tokenSize + ticketSize + crypt.TagSize
 	helloRoom   = welcomeSize - prefixSize - 2*crypt.PublicSize - 2*crypt.TagSize
 
-	helloGap       = 300 * time.Millisecond
-	handshakeRate  = 1500 // a second, which is about a third of a core
-	handshakeBurst = 500
+	helloGap = 300 * time.Millisecond
+	// Giving up on a busy relay sooner would only bring it, or another, more handshakes.
+	openingPatience = 8 * time.Second
+	recentWelcomes  = 1024
+	handshakeRate   = 1500 // a second, which is about a third of a core
+	handshakeBurst  = 500
 )
 
 // opening is an initiator's state until the responder has taken its ticket.
@@ -36,6 +39,15 @@ type opening struct {
 	message   []byte // the Hello, and later the Open
 	startedAt clock.Time
 	before    netip.AddrPort // the address before the last Redirect
+}
+
+// welcome is a recent answer, in a table of fixed size. A node that is short of CPU
+// is sent each Hello several times, and must not do the work again.
+type welcome struct {
+	to      netip.AddrPort
+	answers [crypt.PublicSize]byte
+	at      clock.Time
+	packet  [welcomeSize]byte
 }
 
 func prologue(id uint32) []byte { return be.AppendUint32([]byte("lanternpost link 1"), id) }
@@ -76,13 +88,25 @@ func (l *Link) sendOpening() {
 func (l *Link) retryHello(now clock.Time) {
 	if l.missRoundTrip(); !l.closed {
 		l.sendOpening()
-		l.wakeBy(now + helloGap*time.Duration(min(l.repair.probes, 3)))
+		gap := helloGap << min(l.repair.probes, 3)
+		if l.Whole || l.Probe { // someone is waiting
+			gap = min(gap, 3*helloGap)
+		}
+		l.wakeBy(now + gap)
 	}
 }
 
 func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 	if e.key == nil || len(packet) != welcomeSize || e.links[id] != nil {
 		return false
+	}
+	if e.welcomes == nil {
+		e.welcomes = new([recentWelcomes]welcome)
+	}
+	recent, ephemeral := &e.welcomes[id%recentWelcomes], [crypt.PublicSize]byte(packet[prefixSize:])
+	if recent.to == from && recent.answers == ephemeral && be.Uint32(recent.packet[1:]) == id && e.now-recent.at < ticketLife/2 {
+		e.post(from, append(e.packet(), recent.packet[:]...))
+		return true
 	}
 	if !e.handshakes.Allow(e.now, handshakeRate, handshakeBurst, 1) {
 		e.Counters.HandshakesShed++
@@ -94,7 +118,7 @@ func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 		return false
 	}
 	// The keys exist only once the Noise message is written, so the ticket follows it.
-	welcome, err := handshake.Write(appendPrefix(e.packet(), typeWelcome, id), e.resetToken(id))
+	reply, err := handshake.Write(appendPrefix(e.packet(), typeWelcome, id), e.resetToken(id))
 	if err != nil {
 		return false
 	}
@@ -102,7 +126,9 @@ func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 	rand.Read(salt[:])
 	peer := handshake.Peer()
 	ticket := be.AppendUint64(slices.Concat(handshake.Forward[:], handshake.Backward[:], peer[:], payload[:tokenSize]), uint64(e.now))
-	e.post(from, append(append(welcome, salt[:]...), e.ticketKey(salt[:]).Seal(0, ticket, ticketHeader(id, from))...))
+	reply = append(append(reply, salt[:]...), e.ticketKey(salt[:]).Seal(0, ticket, ticketHeader(id, from))...)
+	*recent = welcome{from, ephemeral, e.now, [welcomeSize]byte(reply)}
+	e.post(from, reply)
 	return true
 }
 

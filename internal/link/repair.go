@@ -154,7 +154,11 @@ func (l *Link) checkFlight(now clock.Time) {
 func (l *Link) missRoundTrip() {
 	l.repair.probes++
 	l.endpoint.handler.Silent(l)
-	if l.repair.probes > minProbes && l.Silence() > l.Patience {
+	patience := l.Patience
+	if !l.keyed && !l.Probe {
+		patience = max(patience, openingPatience)
+	}
+	if l.repair.probes > minProbes && l.Silence() > patience {
 		l.end(reason.Silent)
 	}
 }
