@@ -73,6 +73,7 @@ func (f folder) add(s plan.Stream, m plan.Message, fate *journal.Fate, cold bool
 	if at := fate.AnsweredAt(m); at != 0 {
 		wait = max(time.Duration(at-f.zero)-m.At, 0)
 		rate = figures.Mbit(payload, wait)
+		f.Carried[int((m.At+wait)/slice(f.plan))] += payload
 		if f.Answered += payload; m.At+wait <= f.plan.Length() {
 			f.AnsweredInTime += payload
 		}
@@ -97,10 +98,12 @@ func (f folder) add(s plan.Stream, m plan.Message, fate *journal.Fate, cold bool
 	for _, class := range []Class{Small, warmth, trouble} {
 		f.Waits.of(class).AddWait(wait)
 	}
+	step := int(m.At / slice(f.plan))
 	if !s.Cold() {
 		f.Waits.of(Settled).AddWait(wait)
+		f.SettledTimeline.of(step).AddWait(wait)
 	}
-	f.Timeline.of(int(m.At / slice(f.plan))).AddWait(wait)
+	f.Timeline.of(step).AddWait(wait)
 	f.countEnds(f.plan.Hosts[s.Client].Region, f.plan.Hosts[s.Destination].Region, 1)
 	if fate.Floor > 0 {
 		f.Floors.AddWait(fate.Floor)

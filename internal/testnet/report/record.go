@@ -76,6 +76,9 @@ const (
 type Traffic struct {
 	Waits    Histograms[Class]
 	Timeline Histograms[int] // of small messages, by the slice of the run in which they were due
+	// SettledTimeline is Timeline for the class Settled, and Carried the payload answered in each slice.
+	SettledTimeline Histograms[int]
+	Carried         map[int]float64
 	// Floors is each small message's distance floor, Lateness how late it was handed
 	// to the client package, and Rates each attachment's goodput.
 	Floors, Lateness, Rates figures.Histogram
@@ -115,7 +118,7 @@ func NewRecord(plan string, machine int) *Record {
 		Hosts: map[int]*HostRecord{}, Periods: map[int64]time.Duration{},
 		Streams: history.NewStreams(), Directory: history.NewDirectory(),
 		Traffic: Traffic{
-			Waits: Histograms[Class]{}, Timeline: Histograms[int]{},
+			Waits: Histograms[Class]{}, Timeline: Histograms[int]{}, SettledTimeline: Histograms[int]{}, Carried: map[int]float64{},
 			Floors: figures.Histogram{}, Lateness: figures.Histogram{}, Rates: figures.Histogram{},
 			Regions: map[string]map[string]float64{}, Closed: map[string]int{}, Ended: map[string]int{},
 		},
@@ -132,6 +135,8 @@ func (t *Traffic) countEnds(from, to string, messages float64) {
 func (t *Traffic) merge(other Traffic) {
 	t.Waits.merge(other.Waits)
 	t.Timeline.merge(other.Timeline)
+	t.SettledTimeline.merge(other.SettledTimeline)
+	addCounts(t.Carried, other.Carried)
 	t.Floors.Merge(other.Floors)
 	t.Lateness.Merge(other.Lateness)
 	t.Rates.Merge(other.Rates)
@@ -147,7 +152,7 @@ func (t *Traffic) merge(other Traffic) {
 	addCounts(t.Ended, other.Ended)
 }
 
-func addCounts[N int | float64](total, more map[string]N) {
+func addCounts[K comparable, N int | float64](total, more map[K]N) {
 	for key, n := range more {
 		total[key] += n
 	}

@@ -77,6 +77,8 @@ type Report struct {
 type Step struct {
 	FromSecond float64 `json:"from_second"`
 	figures.Waits
+	Settled     figures.Waits `json:"open_before"`
+	GoodputMbit float64       `json:"goodput_mbit"` // of all messages answered in the slice
 }
 
 // Directory says what was seen of the consensus.
@@ -154,7 +156,10 @@ func (r *Report) addTraffic(p *plan.Plan, t Traffic) {
 		*waits = t.Waits[class].Waits()
 	}
 	for _, step := range slices.Sorted(maps.Keys(t.Timeline)) {
-		r.Timeline = append(r.Timeline, Step{float64(step) * slice(p).Seconds(), t.Timeline[step].Waits()})
+		r.Timeline = append(r.Timeline, Step{
+			FromSecond: float64(step) * slice(p).Seconds(), Waits: t.Timeline[step].Waits(),
+			Settled: t.SettledTimeline[step].Waits(), GoodputMbit: figures.Mbit(t.Carried[step], slice(p)),
+		})
 	}
 	r.Goodput = figures.Goodput{Total: figures.Mbit(t.AnsweredInTime, p.Length()), AttachmentP10: t.Rates.Quantile(0.1), AttachmentP50: t.Rates.Quantile(0.5)}
 	ends := map[figures.Ends]float64{}
