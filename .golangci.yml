@@ -24,4 +24,6 @@ issues:
   max-same-issues: 0
 
 run:
+  build-tags:
+    - calibration
   allow-parallel-runners: true

@@ -13,7 +13,8 @@ import (
 	"lanternpost/internal/scenario"
 )
 
-const testPatience = 300 * time.Millisecond
+// endless is a patience that no busy machine uses up.
+const endless = time.Minute
 
 // tampered is a proxy's connection to the sink, with hooks on the bytes that pass.
 type tampered struct {
@@ -47,7 +48,7 @@ func listen(t *testing.T) net.Listener {
 }
 
 // play runs three messages over loopback, with hooks on the first connection only.
-func play(t *testing.T, opensAt time.Duration, hooks tampered) (Outcome, SinkTally) {
+func play(t *testing.T, opensAt, patience time.Duration, hooks tampered) (Outcome, SinkTally) {
 	s := &scenario.Scenario{
 		Streams: []scenario.Stream{{Name: "s", User: "u", OpensAt: opensAt}},
 		Sends: []scenario.Send{
@@ -71,9 +72,9 @@ func play(t *testing.T, opensAt time.Duration, hooks tampered) (Outcome, SinkTal
 	load := NewLoad(s, Config{
 		DialProxy: func(int) (net.Conn, error) { return net.Dial("tcp4", proxyListener.Addr().String()) },
 		Address:   func(int) netip.Addr { return netip.MustParseAddr("127.0.0.1") },
-		Patience:  testPatience,
+		Patience:  patience,
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), endless)
 	defer cancel()
 	if err := load.Open(ctx, 0); err != nil {
 		t.Fatal(err)
@@ -90,22 +91,23 @@ func play(t *testing.T, opensAt time.Duration, hooks tampered) (Outcome, SinkTal
 }
 
 func TestCleanRunCountsNothing(t *testing.T) {
-	o, k := play(t, 0, tampered{})
+	o, k := play(t, 0, endless, tampered{})
 	if o.Closed+o.GivenUp+o.FailedOpens+o.Corrupt+k.Corrupt+k.Duplicates+k.OutOfOrder != 0 {
 		t.Errorf("senders %+v, sink %+v", o, k)
 	}
 }
 
 func TestWaitCountsFromTheScheduledTime(t *testing.T) {
-	o, _ := play(t, 110*time.Millisecond, tampered{})
+	o, _ := play(t, 110*time.Millisecond, endless, tampered{})
 	if o.Waits[0] < 100*time.Millisecond {
 		t.Errorf("a message due 100 ms before its stream opened waited %v", o.Waits[0])
 	}
 }
 
 func TestLostReceiptsCauseResendsAndDuplicates(t *testing.T) {
-	o, k := play(t, time.Millisecond, tampered{onRead: func() bool { return false }})
-	if o.GivenUp != 1 || k.Duplicates != 3 || k.OutOfOrder != 0 || o.Waits[0] < testPatience {
+	const patience = 2 * time.Second
+	o, k := play(t, time.Millisecond, patience, tampered{onRead: func() bool { return false }})
+	if o.GivenUp != 1 || k.Duplicates != 3 || k.OutOfOrder != 0 || o.Waits[0] < patience {
 		t.Errorf("senders %+v, sink %+v", o, k)
 	}
 }
@@ -113,7 +115,7 @@ func TestLostReceiptsCauseResendsAndDuplicates(t *testing.T) {
 func TestOneFlippedBitIsCaught(t *testing.T) {
 	const flipAt = 100_000
 	passed := 0
-	o, k := play(t, 0, tampered{onWrite: func(b []byte) {
+	o, k := play(t, 0, endless, tampered{onWrite: func(b []byte) {
 		if passed <= flipAt && flipAt < passed+len(b) {
 			b[flipAt-passed] ^= 1
 		}

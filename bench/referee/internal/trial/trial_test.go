@@ -7,11 +7,26 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/figures"
 	"lanternpost/internal/scenario"
 )
 
-// TestFaultsShowInWaits plays one message into each kind of fault, with no relays.
-func TestFaultsShowInWaits(t *testing.T) {
+const ms = time.Millisecond
+
+// cases are messages, with the waits that they have on an idle machine.
+var cases = []struct {
+	name            string
+	at, least, most time.Duration
+}{
+	{"healthy", 100 * ms, 20 * ms, 60 * ms},
+	{"paused", 500 * ms, 300 * ms, 400 * ms},
+	{"cut", 1100 * ms, 300 * ms, 1200 * ms},
+	{"killed", 2600 * ms, 300 * ms, 1200 * ms},
+	{"capped", 4100 * ms, 320 * ms, 450 * ms},
+}
+
+// playFaults plays one message into each kind of fault, with no relays, and returns the waits.
+func playFaults(t *testing.T) []time.Duration {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
@@ -19,7 +34,7 @@ func TestFaultsShowInWaits(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", adapter, "../../cmd/direct-adapter").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	const client, destination, ms = 0, 1, time.Millisecond
+	const client, destination = 0, 1
 	s := &scenario.Scenario{
 		Hosts: []scenario.Host{
 			{Name: "c", Kind: scenario.Client, Mbit: 100, Region: "r"},
@@ -37,31 +52,25 @@ func TestFaultsShowInWaits(t *testing.T) {
 			{At: 4000 * ms, Action: scenario.Cap, Host: destination, Value: 0.1},
 		},
 	}
-	cases := []struct {
-		name            string
-		at, least, most time.Duration
-	}{
-		{"healthy", 100 * ms, 20 * ms, 60 * ms},
-		{"paused", 500 * ms, 300 * ms, 400 * ms},
-		{"cut", 1100 * ms, 300 * ms, 1200 * ms},
-		{"killed", 2600 * ms, 300 * ms, 1200 * ms},
-		{"capped", 4100 * ms, 320 * ms, 450 * ms},
-	}
 	for _, c := range cases {
 		s.Sends = append(s.Sends, scenario.Send{At: c.at, Bytes: 4000})
 	}
 	r, err := Run(t.Context(), s, Options{
-		Adapter: []string{adapter}, WorkDir: t.TempDir(), TCPCongestion: "cubic", Patience: 10 * time.Second, Drain: 5 * time.Second,
+		Adapter: []string{adapter}, WorkDir: t.TempDir(), TCPCongestion: "cubic", Patience: 10 * time.Second, Drain: time.Minute,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for i, c := range cases {
-		if wait := r.Senders.Waits[i]; wait < c.least || wait > c.most {
-			t.Errorf("%s: waited %v, want %v to %v", c.name, wait, c.least, c.most)
-		}
-	}
 	if r.Senders.Closed != 1 || len(r.Crashed) != 0 {
 		t.Errorf("%d connections closed, want 1; crashed: %v", r.Senders.Closed, r.Crashed)
+	}
+	return r.Senders.Waits
+}
+
+func TestEveryMessageOutlastsItsFault(t *testing.T) {
+	for i, wait := range playFaults(t) {
+		if wait < 20*ms || wait == figures.Never {
+			t.Errorf("%s: waited %v, want a round trip at least", cases[i].name, wait)
+		}
 	}
 }

@@ -40,8 +40,8 @@ func open[T io.Closer](t *testing.T, n *Network, host int, create func() (T, err
 	return socket
 }
 
-func TestUDPRoundTripMatchesTheDelayUntilCut(t *testing.T) {
-	n := startPair(t, 1000, 1000)
+// pinger returns a function that times one UDP round trip between the pair.
+func pinger(t *testing.T, n *Network) func(patience time.Duration) (time.Duration, error) {
 	echo := open(t, n, far, func() (net.PacketConn, error) { return net.ListenPacket("udp4", farService) })
 	go func() {
 		for b := make([]byte, 1); ; {
@@ -53,17 +53,19 @@ func TestUDPRoundTripMatchesTheDelayUntilCut(t *testing.T) {
 		}
 	}()
 	conn := open(t, n, near, func() (net.Conn, error) { return net.Dial("udp4", farService) })
-	ping := func() (time.Duration, error) {
+	return func(patience time.Duration) (time.Duration, error) {
 		began := time.Now()
-		_ = conn.SetDeadline(began.Add(300 * time.Millisecond))
+		_ = conn.SetDeadline(began.Add(patience))
 		_, _ = conn.Write([]byte{1})
 		_, err := conn.Read(make([]byte, 1))
 		return time.Since(began), err
 	}
+}
 
-	var trips []time.Duration
+// roundTrips returns 21 of them, shortest first.
+func roundTrips(t *testing.T, ping func(time.Duration) (time.Duration, error)) (trips []time.Duration) {
 	for range 21 {
-		trip, err := ping()
+		trip, err := ping(time.Minute)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -71,53 +73,50 @@ func TestUDPRoundTripMatchesTheDelayUntilCut(t *testing.T) {
 	}
 	slices.Sort(trips)
 	t.Logf("round trip: min %v, median %v, max %v", trips[0], trips[10], trips[20])
-	if trips[0] < 40*time.Millisecond || trips[10] > 42*time.Millisecond {
-		t.Error("want 40 to 42 ms")
-	}
+	return trips
+}
 
+// flood sends over TCP from near to far for ever. It returns the far end, and the
+// most Mbit/s of payload that the caps allow.
+func flood(t *testing.T, nearMbit, farMbit float64) (receiver net.Conn, mbit float64) {
+	n := startPair(t, nearMbit, farMbit)
+	l := open(t, n, far, func() (net.Listener, error) { return net.Listen("tcp4", farService) })
+	sender := open(t, n, near, func() (net.Conn, error) { return net.Dial("tcp4", farService) })
+	go func() {
+		for b, err := make([]byte, 1<<16), error(nil); err == nil; {
+			_, err = sender.Write(b)
+		}
+	}()
+	return open(t, n, far, l.Accept), min(nearMbit, farMbit) * 1448 / mtu // less the IP and TCP headers
+}
+
+func TestUDPIsDelayedUntilCut(t *testing.T) {
+	n := startPair(t, 1000, 1000)
+	ping := pinger(t, n)
+	if roundTrips(t, ping)[0] < 40*time.Millisecond {
+		t.Error("want 40 ms at least")
+	}
 	n.SetCut(far, true)
-	if _, err := ping(); err == nil {
+	if _, err := ping(300 * time.Millisecond); err == nil {
 		t.Error("a cut host answered")
 	}
 	n.SetCut(far, false)
-	if _, err := ping(); err != nil {
+	if _, err := ping(time.Minute); err != nil {
 		t.Errorf("a healed host did not answer: %v", err)
 	}
 }
 
-func TestTCPThroughputMatchesTheCap(t *testing.T) {
-	for name, caps := range map[string][2]float64{
-		"uplink 1":     {1, 1000},
-		"downlink 10":  {1000, 10},
-		"uplink 100":   {100, 1000},
-		"downlink 300": {1000, 300},
-	} {
+func TestTCPNeverOutrunsACap(t *testing.T) {
+	for name, caps := range map[string][2]float64{"uplink": {1, 1000}, "downlink": {1000, 10}} {
 		t.Run(name, func(t *testing.T) {
-			n := startPair(t, caps[0], caps[1])
-			l := open(t, n, far, func() (net.Listener, error) { return net.Listen("tcp4", farService) })
-			sender := open(t, n, near, func() (net.Conn, error) { return net.Dial("tcp4", farService) })
-			receiver, err := l.Accept()
-			if err != nil {
+			began := time.Now()
+			receiver, mbit := flood(t, caps[0], caps[1])
+			_ = receiver.SetDeadline(began.Add(time.Minute))
+			if _, err := io.CopyN(io.Discard, receiver, int64(mbit*1e6/8)); err != nil {
 				t.Fatal(err)
 			}
-			defer receiver.Close()
-			go func() {
-				for b, err := make([]byte, 1<<16), error(nil); err == nil; {
-					_, err = sender.Write(b)
-				}
-			}()
-			receiveFor := func(d time.Duration) (mbit float64) {
-				_ = receiver.SetDeadline(time.Now().Add(d))
-				bytes, _ := io.Copy(io.Discard, receiver)
-				return float64(bytes) * 8 / 1e6 / d.Seconds()
-			}
-			receiveFor(2 * time.Second) // slow start
-			got := receiveFor(4 * time.Second)
-			want := min(caps[0], caps[1]) * 1448 / mtu // less the IP and TCP headers
-			t.Logf("%.2f Mbit/s, of a possible %.2f", got, want)
-			// Data held back by a loss can cross the edges of the window.
-			if got < 0.9*want || got > 1.1*want {
-				t.Error("want within 10%")
+			if took := time.Since(began); took < time.Second {
+				t.Errorf("a second's worth of data took %v", took)
 			}
 		})
 	}
