@@ -1,0 +1,52 @@
+// Command scenarios writes the fault scenarios of docs/faults.md, which are too large to keep as files.
+package main
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+)
+
+var recipes = map[string]func(*builder){
+	"storm":        storm,
+	"unstalled":    unstalled,
+	"stalled":      stalled,
+	"overload":     overload,
+	"plain":        plain,
+	"lossy":        lossy,
+	"gap":          gap,
+	"own-upload":   ownUpload,
+	"entry-falls":  entryFalls,
+	"exit-falls":   exitFalls,
+	"exit-dies":    exitDies,
+	"surge-leaves": surgeLeaves,
+}
+
+type command struct {
+	Name  string `arg:"" enum:"${names}" help:"One of ${names}."`
+	Dir   string `arg:"" help:"The folder to write."`
+	Seed  uint64 `default:"1" help:"Seed of the traffic."`
+	Users int    `help:"Number of users in storm, stalled and unstalled (default: 300, 1200 and 1200)."`
+}
+
+func (c command) Run() error {
+	if c.Users < 0 {
+		return fmt.Errorf("--users is %d; it cannot be negative", c.Users)
+	}
+	b, err := newBuilder(rand.New(rand.NewPCG(c.Seed, 1)), c.Users)
+	if err != nil {
+		return err
+	}
+	recipes[c.Name](b)
+	return b.write(c.Dir)
+}
+
+func main() {
+	names := strings.Join(slices.Sorted(maps.Keys(recipes)), ", ")
+	cli := kong.Parse(&command{}, kong.Vars{"names": names}, kong.Description("Write a scenario for 'lanternpost testnet run'."))
+	cli.FatalIfErrorf(cli.Run())
+}
