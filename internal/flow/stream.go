@@ -185,7 +185,13 @@ func (s *Stream) Silence(now clock.Time) time.Duration {
 }
 
 // Patience is the Silence after which a ping on every leg has gone unanswered too.
-func (s *Stream) Patience() time.Duration { return 2 * s.firstTimeout() }
+func (s *Stream) Patience() time.Duration {
+	if s.legs.roundTrip == 0 {
+		return 2 * s.firstTimeout()
+	}
+	const margin = 200 * time.Millisecond
+	return s.firstTimeout() + s.legs.slowest + margin
+}
 
 // LegCells returns how many cells a slot has delivered to the peer, and from it.
 func (s *Stream) LegCells(slot int) (sent, received uint64) {

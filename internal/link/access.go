@@ -10,7 +10,9 @@ import (
 
 const (
 	// InboundShare and outboundShare are how much of its access link a node plans to use.
-	InboundShare, outboundShare = 0.97, 0.98
+	InboundShare, outboundShare = 0.99, 0.99
+	// allowedQueue keeps a saturated inbound link from running dry between bursts.
+	allowedQueue = 6 * time.Millisecond
 	// drainTime is how quickly grants remove a queue that has formed all the same.
 	drainTime = 200 * time.Millisecond
 	// fairFloor is the least that a backlogged leg should get: a quarter of 250 kbit/s.
@@ -57,7 +59,7 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	capacity := InboundShare * a.ingress.Rate()
 	quiet, bulk := &a.intakes[quietLane], &a.intakes[bulkLane]
 	quiet.Update(now, capacity*0.9)
-	drain := capacity * float64(max(a.leastQueue-2*time.Millisecond, 0)) / float64(drainTime)
+	drain := capacity * float64(max(a.leastQueue-allowedQueue, 0)) / float64(drainTime)
 	bulk.Update(now, max(capacity-quiet.Demand()-drain, capacity/20))
 	a.updatedAt, a.leastQueue = now, -1
 
