@@ -108,6 +108,11 @@ func (c *Client) applyToView(e Event) {
 			log.answered = append(log.answered, e.Number)
 			view.Received.Append(uint32(e.Value))
 		}
+	case Withdrawn: // the service deletes only replies that were taken
+		if log.taken++; log.taken > uint64(len(log.answered)) {
+			log.answered = append(log.answered, 0)
+			view.Corrupt++
+		}
 	case Corrupt:
 		view.Corrupt++
 	case Ended:

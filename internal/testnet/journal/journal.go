@@ -36,6 +36,7 @@ const (
 	Read      // Value: the cursor
 	Replied   // Number: the reply's place in the schedule
 	DiskLost  // Value: how many so far
+	Withdrawn // a reply that came without its body, which the service had deleted
 )
 
 const (

@@ -70,3 +70,20 @@ func FuzzReplay(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAReplyThatWasReceivedMayBeWithdrawn(t *testing.T) {
+	c := NewClient(nil)
+	for _, e := range []Event{
+		{Kind: Received, Number: 7, Value: 1},
+		{Kind: Resumed}, // from a backup
+		{Kind: Withdrawn},
+	} {
+		c.Apply(e)
+	}
+	if view := c.Views[0]; view.Corrupt != 0 || len(view.Received) != 1 {
+		t.Errorf("after a received reply was withdrawn: %+v", view)
+	}
+	if c.Apply(Event{Kind: Withdrawn}); c.Views[0].Corrupt != 1 {
+		t.Errorf("after an unseen reply was withdrawn: %+v", c.Views[0])
+	}
+}

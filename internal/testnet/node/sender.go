@@ -227,16 +227,24 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 			return err
 		}
 		at := time.Now().UnixNano()
-		f, intact := parseFrame(reply.Body)
 		s.lock.Lock()
-		if !intact || f.stream != s.mark.ID || f.replyBytes != isReply {
-			s.note(journal.Event{Kind: journal.Corrupt, Stream: s.mark.ID})
-		}
-		s.note(journal.Event{Kind: journal.Received, Stream: s.mark.ID, Number: f.number, At: at, Value: uint64(f.reply)})
+		s.noteReply(reply, at)
 		s.received = reply.Number
 		s.bookmark()
 		s.lock.Unlock()
 	}
+}
+
+func (s *sender) noteReply(reply lanternpost.Reply, at int64) {
+	if reply.Withdrawn {
+		s.note(journal.Event{Kind: journal.Withdrawn, Stream: s.mark.ID})
+		return
+	}
+	f, intact := parseFrame(reply.Body)
+	if !intact || f.stream != s.mark.ID || f.replyBytes != isReply {
+		s.note(journal.Event{Kind: journal.Corrupt, Stream: s.mark.ID})
+	}
+	s.note(journal.Event{Kind: journal.Received, Stream: s.mark.ID, Number: f.number, At: at, Value: uint64(f.reply)})
 }
 
 // conclude decides, for a stream that has ended, what to send again and where.
