@@ -60,12 +60,14 @@ func (in *Inbox) Handler(token string) http.Handler {
 	mux := http.NewServeMux()
 	route := func(pattern string, answer func(*request) (any, error)) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			result, err := answer(&request{Request: r})
+			result, err := answer(newRequest(r))
 			respond(w, result, err)
 		})
 	}
 	route("/", func(*request) (any, error) { return nil, fmt.Errorf("%w: no such method and path", errBadRequest) })
-	route("GET /v1/status", func(r *request) (any, error) { return in.Status(r.Context()) })
+	route("GET /v1/status", func(r *request) (any, error) {
+		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Status(ctx) })
+	})
 	route("GET /v1/messages", in.serveMessages)
 	route("DELETE /v1/messages", func(r *request) (any, error) {
 		through := Cursor(r.required("through"))
@@ -133,13 +135,13 @@ func (in *Inbox) serveMessages(r *request) (any, error) {
 }
 
 func (in *Inbox) serveReply(r *request) (any, error) {
-	stream := r.stream("stream")
+	stream, key := r.stream("stream"), r.value("key")
 	return r.unlessBad(func(ctx context.Context) (any, error) {
 		body, err := io.ReadAll(io.LimitReader(r.Body, MaxMessageSize+1))
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errBadRequest, err)
 		}
-		number, err := in.Reply(ctx, stream, body, r.value("key"))
+		number, err := in.Reply(ctx, stream, body, key)
 		return replyNumber{number}, err
 	})
 }
@@ -176,50 +178,4 @@ func describe(err error) (int, errorBody) {
 		}
 	}
 	return http.StatusServiceUnavailable, errorBody{Code: "unavailable", Error: err.Error()}
-}
-
-// request reads parameters from the path or the query, and remembers a bad one.
-type request struct {
-	*http.Request
-	bad error
-}
-
-func (r *request) value(name string) string {
-	if value := r.PathValue(name); value != "" {
-		return value
-	}
-	return r.URL.Query().Get(name)
-}
-
-func (r *request) required(name string) uint64 {
-	number, err := strconv.ParseUint(r.value(name), 10, 63)
-	if err != nil {
-		r.bad = fmt.Errorf("%w: %s must be a whole number", errBadRequest, name)
-	}
-	return number
-}
-
-func (r *request) number(name string, otherwise uint64) uint64 {
-	if !r.URL.Query().Has(name) {
-		return otherwise
-	}
-	return r.required(name)
-}
-
-func (r *request) limit() int { return int(min(r.number("limit", 0), MaxPage)) }
-
-func (r *request) stream(name string) (id StreamID) {
-	if text := r.value(name); text != "" {
-		if err := id.UnmarshalText([]byte(text)); err != nil {
-			r.bad = fmt.Errorf("%w: %w", errBadRequest, err)
-		}
-	}
-	return id
-}
-
-func (r *request) unlessBad(call func(context.Context) (any, error)) (any, error) {
-	if r.bad != nil {
-		return nil, r.bad
-	}
-	return call(r.Context())
 }

@@ -85,9 +85,18 @@ func TestAPIRefusals(t *testing.T) {
 		{testToken, testToken, "DELETE", "/v1/messages", 400},
 		{testToken, testToken, "DELETE", stream + "?through=", 400},
 		{testToken, testToken, "DELETE", "/v1/streams/xyz", 400},
+		{testToken, testToken, "DELETE", stream + "?thru=1", 400},
+		{testToken, testToken, "DELETE", stream + "?through=1;", 400},
+		{testToken, testToken, "DELETE", stream + "?through=1&through=2", 400},
+		{testToken, testToken, "DELETE", stream + " through=1", 400},
+		{testToken, testToken, "POST", stream + "/replies?kee=1", 400},
 		{testToken, testToken, "POST", stream + "/replies", 413},
 	} {
-		request := httptest.NewRequest(test.method, test.path, bytes.NewReader(make([]byte, MaxMessageSize+1)))
+		path, body, _ := strings.Cut(test.path, " ")
+		if test.method == http.MethodPost {
+			body = strings.Repeat("x", MaxMessageSize+1)
+		}
+		request := httptest.NewRequest(test.method, path, strings.NewReader(body))
 		request.Header = http.Header{"Authorization": {"Bearer " + test.given}}
 		answer := httptest.NewRecorder()
 		if r.Handler(test.token).ServeHTTP(answer, request); answer.Code != test.want {

@@ -58,6 +58,9 @@ func (r *Remote) open(ctx context.Context, method, path string, body []byte) (*h
 	if failure.Code == codeLost && failure.Resume != nil {
 		return nil, &LostError{Resume: *failure.Resume}
 	}
+	if response.StatusCode == http.StatusUnauthorized {
+		return nil, fmt.Errorf("the server at %s refused this inbox's token: it is another inbox, or %s has changed since it started", r.base, tokenFile)
+	}
 	for _, known := range apiErrors {
 		if known.code == failure.Code {
 			return nil, known.err

@@ -1,0 +1,76 @@
+package inbox
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
+// request reads parameters from the path or the query, and remembers a bad one.
+type request struct {
+	*http.Request
+	unread url.Values
+	bad    error
+}
+
+func newRequest(r *http.Request) *request {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errBadRequest, err)
+	} else if r.Method == http.MethodDelete && r.ContentLength != 0 {
+		err = fmt.Errorf("%w: DELETE takes no body; put its parameters in the query", errBadRequest)
+	}
+	return &request{r, query, err}
+}
+
+// value returns a parameter, which can be read once.
+func (r *request) value(name string) string {
+	if value := r.PathValue(name); value != "" {
+		return value
+	}
+	value := r.unread.Get(name)
+	if len(r.unread[name]) == 1 {
+		r.unread.Del(name)
+	}
+	return value
+}
+
+func (r *request) required(name string) uint64 {
+	number, err := strconv.ParseUint(r.value(name), 10, 63)
+	if err != nil {
+		r.bad = fmt.Errorf("%w: %s must be a whole number", errBadRequest, name)
+	}
+	return number
+}
+
+func (r *request) number(name string, otherwise uint64) uint64 {
+	if !r.unread.Has(name) {
+		return otherwise
+	}
+	return r.required(name)
+}
+
+func (r *request) limit() int { return int(min(r.number("limit", 0), MaxPage)) }
+
+func (r *request) stream(name string) (id StreamID) {
+	if text := r.value(name); text != "" {
+		if err := id.UnmarshalText([]byte(text)); err != nil {
+			r.bad = fmt.Errorf("%w: %w", errBadRequest, err)
+		}
+	}
+	return id
+}
+
+// unlessBad makes the call if every parameter was understood. To ignore one could
+// widen a deletion, or repeat a reply.
+func (r *request) unlessBad(call func(context.Context) (any, error)) (any, error) {
+	for name := range r.unread {
+		r.bad = fmt.Errorf("%w: the parameter %q is unknown here, or repeated", errBadRequest, name)
+	}
+	if r.bad != nil {
+		return nil, r.bad
+	}
+	return call(r.Context())
+}
