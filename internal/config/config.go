@@ -4,11 +4,13 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -25,24 +27,56 @@ func Read(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	if err := Parse(text, v); err != nil {
+	if err := parse(text, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
 
-// Parse is Read for a file's contents.
-func Parse(text string, v any) error {
+func parse(text string, v any) error {
+	if _, err := toml.Decode(text, new(map[string]any)); err != nil {
+		return fmt.Errorf(`%s; a line of TOML is like key = "text", with straight quotes and plain spaces`, withoutPrefix(err))
+	}
 	meta, err := toml.Decode(text, v)
 	if err != nil {
-		return errors.New(strings.TrimPrefix(err.Error(), "toml: "))
+		return errors.New(withoutPrefix(err))
 	}
-	var unknown []string
-	for _, key := range meta.Undecoded() {
-		unknown = append(unknown, fmt.Sprintf("%q", key.String()))
+	return cmp.Or(checkKnown(meta.Undecoded()), checkSpellings(meta.Keys()))
+}
+
+func withoutPrefix(err error) string { return strings.TrimPrefix(err.Error(), "toml: ") }
+
+// checkKnown names each unknown key once, and of an unknown table only the table.
+func checkKnown(undecoded []toml.Key) error {
+	var names []string
+	named, hint := map[string]bool{}, ""
+	for _, key := range undecoded {
+		table := key[:len(key)-1]
+		if !named[key.String()] && !named[table.String()] {
+			names = append(names, strconv.Quote(key.String()))
+			if len(table) > 0 {
+				hint = fmt.Sprintf("; every key below a heading such as [%s] belongs to it", table)
+			}
+		}
+		named[key.String()] = true
 	}
-	if len(unknown) > 0 {
-		return fmt.Errorf("unknown key %s", strings.Join(unknown, ", "))
+	if len(names) > 0 {
+		return fmt.Errorf("unknown key %s%s", strings.Join(names, ", "), hint)
+	}
+	return nil
+}
+
+// checkSpellings refuses a key that is set in two letter cases, since the decoder
+// ignores case and would keep either value.
+func checkSpellings(keys []toml.Key) error {
+	spelling := map[string]string{}
+	for _, key := range keys {
+		name := key.String()
+		folded := strings.ToLower(name)
+		if first, ok := spelling[folded]; ok && first != name {
+			return fmt.Errorf("%q and %q are the same key; spell it one way, and set it once", first, name)
+		}
+		spelling[folded] = name
 	}
 	return nil
 }

@@ -53,16 +53,21 @@ func TestReadsFilesAsPeopleSaveThem(t *testing.T) {
 
 func TestNamesWhatIsWrong(t *testing.T) {
 	for text, want := range map[string]string{
-		"speed = 1":                   `unknown key "speed"`,
-		"[table]\nnmae = 1":           `unknown key "table.nmae"`,
-		"\nrate = 20":                 `line 2 (last key "rate"): "20" is not a rate`,
-		`rate = "20 MB"`:              "bits or bytes",
-		`rate = "1,5 Mbit/s"`:         "not a rate",
-		`rate = "-1 Mbit/s"`:          "not a rate",
-		`size = "99999999999 TB"`:     "too large",
-		`wait = 30`:                   "not a duration",
-		"\xff\xfer\x00":               "not UTF-8",
-		strings.Repeat("#", 1<<20+10): "larger than 1 MiB",
+		"speed = 1":                                `unknown key "speed"`,
+		"[table]\nnmae = 1":                        `unknown key "table.nmae"`,
+		"\nrate = 20":                              `line 2 (last key "rate"): "20" is not a rate`,
+		"[table]\nrate = 1":                        "below a heading such as [table]",
+		"[[a]]\nb = 1\n[[a]]\nb = 2\n[c]":          `unknown key "a", "c"`,
+		"rate = \"1 Mbit/s\"\nRate = \"2 Mbit/s\"": `"rate" and "Rate" are the same key`,
+		"rate = 20 Mbit/s":                         "straight quotes",
+		"rate = “20 Mbit/s”":                       "straight quotes",
+		`rate = "20 MB"`:                           "bits or bytes",
+		`rate = "1,5 Mbit/s"`:                      "not a rate",
+		`rate = "-1 Mbit/s"`:                       "not a rate",
+		`size = "99999999999 TB"`:                  "too large",
+		`wait = 30`:                                "not a duration",
+		"\xff\xfer\x00":                            "not UTF-8",
+		strings.Repeat("#", 1<<20+10):              "larger than 1 MiB",
 	} {
 		if _, err := readSample(t, text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.30q: got %v, want %s", text, err, want)
