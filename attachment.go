@@ -11,7 +11,7 @@ import (
 type Attachment struct {
 	Name    string // at most 255 bytes
 	Content io.ReaderAt
-	Size    int64
+	Size    int64 // how many bytes of Content to send
 
 	// ResumeKey, if set, names the upload within its stream. Attach with the same
 	// key, even from another process, sends only what the inbox lacks, and the

@@ -141,6 +141,20 @@ func openStream(t *testing.T, client *lanternpost.Client, address string) *lante
 	return stream
 }
 
+func TestAnAttachmentNeedsContentAndItsSize(t *testing.T) {
+	network := sharedNetwork(t)
+	stream := openStream(t, network.NewClient(t), network.InboxAddress)
+	defer stream.Close()
+	for _, attachment := range []lanternpost.Attachment{{Size: 3}, {Content: strings.NewReader("abc")}} {
+		if err := stream.Attach(t.Context(), attachment); !errors.Is(err, lanternpost.ErrRefused) {
+			t.Errorf("%+v: got %v", attachment, err)
+		}
+	}
+	if err := stream.Attach(t.Context(), lanternpost.Attachment{Name: "empty", Content: strings.NewReader("")}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAttachmentOutlivesAMiddle(t *testing.T) {
 	network := sharedNetwork(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

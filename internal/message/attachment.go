@@ -24,6 +24,17 @@ type Attachment struct {
 	Progress  func(saved int64) // optional
 }
 
+func (a Attachment) check() error {
+	if a.Content == nil || a.Size < 0 || len(a.Name) > MaxNameSize {
+		return fmt.Errorf("an attachment needs content, a size, and a name of at most %d bytes", MaxNameSize)
+	}
+	// A size that was left out must not earn a receipt for an empty file.
+	if read, _ := a.Content.ReadAt(make([]byte, 1), 0); read > 0 && a.Size == 0 {
+		return errors.New("the attachment has content, but its size is 0")
+	}
+	return nil
+}
+
 // messages returns how many messages carry the attachment.
 func (a Attachment) messages() uint64 { return 1 + uint64((a.Size+ChunkSize-1)/ChunkSize) }
 
@@ -51,8 +62,8 @@ func (a Attachment) report(saved uint64) {
 
 // Attach sends a on a circuit of its own, and returns nil once all of it is saved.
 func (s *Stream) Attach(ctx context.Context, a Attachment) error {
-	if a.Size < 0 || len(a.Name) > MaxNameSize {
-		return refused(fmt.Errorf("an attachment needs a size, and a name of at most %d bytes", MaxNameSize))
+	if err := a.check(); err != nil {
+		return refused(err)
 	}
 	state := s.State()
 	state.Saved, state.Taken = Position{}, Position{}
