@@ -3,10 +3,8 @@ package message
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"time"
 
 	"lanternpost/internal/reason"
@@ -17,8 +15,8 @@ const (
 	maxBackoff   = 10 * time.Second
 	// A connection that was welcomed and lasted this long counts as having worked.
 	settledAfter = 5 * time.Second
-	// One exit can fake a wrong key, so a stream gives up only after this many
-	// failures in a row, and only if it has never reached its inbox.
+	// One exit can fake a wrong key, so a stream gives up only after this many failures
+	// in a row, the last on another exit, and only if it has never reached its inbox.
 	wrongKeyTries = 3
 )
 
@@ -68,8 +66,11 @@ type Circuit interface{ BlameExit() }
 // mayBeExit reports whether a failure is one that an exit could cause while it keeps
 // its circuit alive. A refusal for load is not, since load must never cause a redraw.
 func mayBeExit(err error) bool {
-	return slices.ContainsFunc([]error{errSilent, context.DeadlineExceeded, io.EOF, io.ErrUnexpectedEOF, reason.Unreachable, reason.Reset},
-		func(cause error) bool { return errors.Is(err, cause) })
+	if code, ok := errors.AsType[reason.Code](err); ok {
+		return code == reason.Unreachable || code == reason.Reset || code == reason.NotAllowed
+	}
+	// The inbox's own refusals come inside TLS. Silence, a wrong key and garbled bytes do not.
+	return err != nil && !errors.As(err, new(Code)) && !errors.Is(err, net.ErrClosed)
 }
 
 // noteFailure records why a connection failed, and ends the stream if no other can do better.

@@ -2,6 +2,8 @@ package message
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -22,16 +24,21 @@ func (f failing) Write([]byte) (int, error) { return 0, f.err }
 func (f failing) BlameExit()                { *f.blamed++ }
 
 func TestOnlyWhatAnExitCouldCauseBlamesIt(t *testing.T) {
-	for code, want := range map[reason.Code]bool{reason.Unreachable: true, reason.Reset: true, reason.Overloaded: false, reason.EntryLost: false} {
+	circuit := func(code reason.Code) error { return &reason.Error{Code: code} }
+	for cause, want := range map[error]bool{
+		circuit(reason.Unreachable): true, circuit(reason.Reset): true, circuit(reason.NotAllowed): true,
+		ErrWrongInbox: true, errors.New("tls: bad record MAC"): true, io.EOF: true,
+		circuit(reason.Overloaded): false, circuit(reason.EntryLost): false, ErrBusy: false,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			blamed := 0
 			stream := Open(t.Context(), NewState(Address{HostPort: "inbox.example:1"}, time.Now()), func(context.Context) (net.Conn, error) {
 				conn, _ := net.Pipe()
-				return failing{conn, &reason.Error{Code: code}, &blamed}, nil
+				return failing{conn, cause, &blamed}, nil
 			})
 			time.Sleep(time.Minute)
 			if _ = stream.Close(); blamed > 0 != want {
-				t.Errorf("%v: the exit was blamed %d times", code, blamed)
+				t.Errorf("%v: the exit was blamed %d times", cause, blamed)
 			}
 		})
 	}
