@@ -24,6 +24,8 @@ type sendCommand struct {
 	File []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
 	Wait bool     `help:"Then wait for a reply."`
 	Text *string  `arg:"" optional:"" help:"The message, or - to read it from standard input (the default without --file)."`
+
+	savedAny bool
 }
 
 func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -62,6 +64,10 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 
 	state, err := c.send(ctx, client, conversation.state, text, attachments)
+	if conversation.isNew && !c.savedAny && isWrongAddress(err) {
+		// Nothing reached any inbox, and the file would only refuse the right address.
+		err = errors.Join(err, os.Remove(c.Conversation))
+	}
 	if err != nil || !c.Wait {
 		return advise(ctx, err, client, "Run the same command again to carry on; nothing will arrive twice")
 	}
@@ -78,7 +84,7 @@ func (c *sendCommand) send(ctx context.Context, client *lanternpost.Client, stat
 	defer func() { stream.Close() }()
 	for text != nil {
 		if err = c.sendText(ctx, stream, text); err == nil {
-			fmt.Println("Saved: your message.")
+			c.announce("your message")
 			break
 		} else if !errors.Is(err, lanternpost.ErrForked) {
 			return state, err
@@ -98,7 +104,7 @@ func (c *sendCommand) send(ctx context.Context, client *lanternpost.Client, stat
 		if err := c.sendFile(ctx, stream, c.File[i], attachment); err != nil {
 			return state, err
 		}
-		fmt.Printf("Saved: %s (%s).\n", inert.Line(attachment.Name), showSize(attachment.Size))
+		c.announce(fmt.Sprintf("%s (%s)", inert.Line(attachment.Name), showSize(attachment.Size)))
 	}
 	state = stateOf(stream)
 	return state, c.update(func(file *conversation) {
@@ -109,6 +115,11 @@ func (c *sendCommand) send(ctx context.Context, client *lanternpost.Client, stat
 			delete(file.Uploads, file.uploadName(path))
 		}
 	})
+}
+
+func (c *sendCommand) announce(saved string) {
+	c.savedAny = true
+	fmt.Printf("Saved: %s.\n", saved)
 }
 
 func (c *sendCommand) sendText(ctx context.Context, stream *lanternpost.Stream, text []byte) error {

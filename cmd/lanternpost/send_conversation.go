@@ -31,6 +31,7 @@ type conversation struct {
 	Uploads map[string]string `toml:"uploads,omitempty"`
 
 	state message.State
+	isNew bool // this command started it
 }
 
 func (f conversationFlags) load() (c conversation, err error) {
@@ -77,7 +78,7 @@ func (f conversationFlags) loadOrStart(to string) (conversation, error) {
 	case err != nil:
 		return c, err
 	case isNew:
-		c.state = message.NewState(address, time.Now())
+		c.state, c.isNew = message.NewState(address, time.Now()), true
 		fmt.Fprintf(os.Stderr, "Starting a conversation. Keep %s private: it is your only way to read replies.\n", f.Conversation)
 		return c, f.save(c)
 	case address != c.state.Inbox:
@@ -172,6 +173,10 @@ func (f conversationFlags) ask(ctx context.Context, client *lanternpost.Client, 
 	return stream, waiting, err
 }
 
+func isWrongAddress(err error) bool {
+	return errors.Is(err, lanternpost.ErrWrongInbox) || errors.Is(err, lanternpost.ErrNotAllowed)
+}
+
 // advise adds to a source's error what to do about it. again is the advice when a retry may help.
 func advise(ctx context.Context, err error, client *lanternpost.Client, again string) error {
 	switch {
@@ -183,7 +188,7 @@ func advise(ctx context.Context, err error, client *lanternpost.Client, again st
 		return fmt.Errorf("%w. Start a new conversation, with --to and a new --conversation file", err)
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
 		return fmt.Errorf("%w. Send less, or try again once the newsroom has made room", err)
-	case errors.Is(err, lanternpost.ErrWrongInbox), errors.Is(err, lanternpost.ErrNotAllowed):
+	case isWrongAddress(err):
 		return fmt.Errorf("%w. Check the inbox's address", err)
 	}
 	if trouble := client.Status().Problem; trouble != nil && !errors.Is(err, trouble) {
