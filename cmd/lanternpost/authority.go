@@ -26,9 +26,11 @@ type authorityCommand struct {
 	Status  authorityStatusCommand  `cmd:"" help:"Ask each of a charter's authorities how far it is."`
 }
 
-type authorityRunCommand struct {
-	Config string `default:"authority.toml" placeholder:"FILE" help:"The authority's configuration."`
+type authorityConfigFlag struct {
+	Config string `short:"c" default:"authority.toml" placeholder:"FILE" help:"The authority's configuration (${default})."`
 }
+
+type authorityRunCommand struct{ authorityConfigFlag }
 
 func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cfg, err := authority.Load(c.Config)
@@ -118,9 +120,7 @@ func (c *authorityReplaceCommand) Run() error {
 	return saveCharter(charter, c.Dir)
 }
 
-type authorityCheckCommand struct {
-	Config string `default:"authority.toml" placeholder:"FILE" help:"The authority's configuration."`
-}
+type authorityCheckCommand struct{ authorityConfigFlag }
 
 func (c *authorityCheckCommand) Run() error {
 	cfg, err := authority.Load(c.Config)

@@ -14,7 +14,8 @@ import (
 // commands is the grammar. A command's Run method may ask for a context.Context,
 // which ends at the first SIGINT or SIGTERM, and a *slog.Logger.
 type commands struct {
-	LogLevel slog.Level `default:"info" help:"Least severe log lines to print: debug, info, warn or error."`
+	LogLevel    slog.Level       `default:"info" help:"Least severe log lines to print: debug, info, warn or error."`
+	VersionFlag kong.VersionFlag `name:"version" hidden:""`
 
 	Authority authorityCommand `cmd:"" help:"Run a directory authority, or found a network."`
 	Sim       simCommand       `cmd:"" help:"Simulate the weights at full scale."`
@@ -29,10 +30,14 @@ type commands struct {
 }
 
 func main() {
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
 	var cli commands
 	parsed := kong.Parse(&cli,
 		kong.Name("lanternpost"),
 		kong.Description("An anonymity relay network for secure messaging."),
+		kong.Vars{"version": version()},
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/netip"
 	"os"
 	"os/signal"
 	"syscall"
@@ -18,6 +19,7 @@ type relayCommand struct {
 	Init   relayInitCommand   `cmd:"" help:"Write a new relay's key and configuration."`
 	Check  relayCheckCommand  `cmd:"" help:"Explain what is wrong with a configuration, or print its effective values."`
 	Run    relayRunCommand    `cmd:"" default:"withargs" help:"Run in the foreground. SIGHUP reloads, SIGTERM drains, and a second SIGTERM stops at once."`
+	Status statusCommand      `cmd:"" help:"The same as lanternpost status."`
 	Family relayFamilyCommand `cmd:"" help:"Write a key for all of one operator's relays to share."`
 }
 
@@ -42,12 +44,14 @@ type relayInitCommand struct {
 	Quota     config.Size `placeholder:"SIZE" help:"The monthly allowance, both directions added, such as 1TB."`
 	Entry     bool        `default:"true" negatable:"" help:"Offer to be an entry."`
 	Exit      bool        `help:"Offer to be an exit."`
+
+	AllowPrivate []netip.Prefix `placeholder:"PREFIX" help:"Private addresses that this exit may reach, such as 127.0.0.1/32."`
 }
 
 func (c *relayInitCommand) Run() error {
 	cfg := relayd.Defaults()
 	cfg.Network, cfg.Bandwidth, cfg.Listen, cfg.Address = c.Network, c.Bandwidth, c.Listen, c.Address
-	cfg.Quota.Monthly, cfg.Entry, cfg.Exit = c.Quota, c.Entry, c.Exit
+	cfg.Quota.Monthly, cfg.Entry, cfg.Exit, cfg.AllowPrivate = c.Quota, c.Entry, c.Exit, c.AllowPrivate
 	id, err := relayd.Init(c.Config, cfg)
 	if err != nil {
 		return err

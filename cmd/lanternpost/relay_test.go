@@ -15,9 +15,10 @@ func TestVolunteer(t *testing.T) {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("error.*relay init", "status")
 	n.run("error.*not a rate", "relay", "init", "--network", n.network, "--bandwidth", "20")
-	n.run("Back up state/identity.key", "relay", "init", "--network", n.network, "--bandwidth", "20Mbit/s", "--listen", n.freeAddress())
-	n.run("bandwidth +20 Mbit/s", "relay", "check")
-	n.run("error", "status")
+	n.run("Back up state/identity.key", "relay", "init", "--network", n.network, "--bandwidth", "20Mbit/s", "--listen", n.freeAddress(),
+		"--allow-private", "127.0.0.1/32,10.0.0.0/8")
+	n.run(`bandwidth +20 Mbit/s.*127.0.0.1/32 10.0.0.0/8`, "relay", "check")
+	n.run("error.*not in service", "relay", "status")
 
 	relay, file := n.command("relay", "run"), filepath.Join(n.dir, "relay.toml")
 	n.check(relay.Start())

@@ -12,10 +12,14 @@ var release string
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	version := release
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		version = info.Main.Version
-	}
-	fmt.Printf("lanternpost %s %s/%s %s\n", version, runtime.GOOS, runtime.GOARCH, runtime.Version())
+	fmt.Println(version())
 	return nil
+}
+
+func version() string {
+	name := release
+	if info, ok := debug.ReadBuildInfo(); ok && name == "" {
+		name = info.Main.Version
+	}
+	return fmt.Sprintf("lanternpost %s %s/%s %s", name, runtime.GOOS, runtime.GOARCH, runtime.Version())
 }
