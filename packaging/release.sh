@@ -17,7 +17,9 @@ for target; do
 	mkdir "$stage/$name"
 	CGO_ENABLED=0 GOOS=${target%/*} GOARCH=${target#*/} go build -trimpath \
 		-ldflags "-s -w -X main.release=$version" -o "$stage/$name/" ./cmd/lanternpost
-	cp -R README.md CHANGELOG.md docs packaging/lanternpost-relay.service "$stage/$name"
+	# The docs, and all that they link to or run.
+	tar -cf - README.md CHANGELOG.md docs journal examples bench/referee/*.md bench/scenarios/*/ | tar -C "$stage/$name" -xf -
+	cp packaging/lanternpost-relay.service "$stage/$name"
 	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
 	echo "$dist/$name.tar.gz"
 done
