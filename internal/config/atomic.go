@@ -28,7 +28,7 @@ func WriteNew(path string, data []byte, perm fs.FileMode) error {
 
 func place(path string, data []byte, perm fs.FileMode, move func(temporary, path string) error) error {
 	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := MakeDir(dir); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
@@ -43,10 +43,26 @@ func place(path string, data []byte, perm fs.FileMode, move func(temporary, path
 	if err := move(file.Name(), path); err != nil {
 		return err
 	}
-	return syncDir(dir)
+	return SyncDir(dir)
 }
 
-func syncDir(dir string) error {
+// MakeDir creates missing folders, private to their owner, so that they outlast a power cut.
+func MakeDir(dir string) error {
+	parent := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := MakeDir(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(parent)
+}
+
+// SyncDir makes the names in a folder outlast a power cut.
+func SyncDir(dir string) error {
 	if runtime.GOOS == "windows" { // it cannot sync a folder
 		return nil
 	}

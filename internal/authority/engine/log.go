@@ -18,8 +18,10 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"lanternpost/internal/config"
 	"lanternpost/internal/keys"
 )
 
@@ -94,7 +96,7 @@ func Open(cfg Config) (*Log, error) {
 		checked: make(chan struct{}), caughtUp: make(chan struct{}),
 	}
 	l.kept.Store(new([]*checkpoint))
-	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+	if err := config.MakeDir(cfg.Dir); err != nil {
 		return nil, err
 	}
 	data, err := os.ReadFile(l.checkpointPath())
@@ -193,6 +195,7 @@ func (l *Log) Run(ctx context.Context) error {
 	markChecked := sync.OnceFunc(func() { close(l.checked) })
 	joined := false
 	waiting, warned, lastHeight := time.Now(), time.Now(), int64(-1)
+	var warnedOfPort time.Time
 	for {
 		seen := l.survey(ctx, !joined)
 		behind := seen.height > l.Height()
@@ -217,10 +220,16 @@ func (l *Log) Run(ctx context.Context) error {
 		// A liar may be alone in holding the next block, so that one is no reason to stay out.
 		if running == nil && wanted && seen.quorate && seen.height <= l.Height()+1 {
 			var err error
-			if running, err = l.startNode(); err != nil {
+			running, err = l.startNode()
+			switch {
+			case errors.Is(err, syscall.EADDRINUSE): // between votes, any outgoing connection may have taken it
+				if time.Since(warnedOfPort) > 10*time.Second {
+					warnedOfPort = time.Now()
+					l.cfg.Logger.Warn("not voting until the peer port is free", "error", err)
+				}
+			case err != nil:
 				return err
-			}
-			if !joined {
+			case !joined:
 				joined = true
 				markChecked()
 				close(l.caughtUp)

@@ -3,13 +3,9 @@ package engine
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -17,10 +13,8 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
-	"github.com/cometbft/cometbft/privval"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
@@ -130,6 +124,7 @@ func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
 		return nil
 	}))
 	n.peers.SetLogger(cometLogger{cfg.Logger})
+	n.peers.SetAddrBook(noAddressBook{})
 	n.peers.SetNodeInfo(info)
 	n.peers.SetNodeKey(key)
 	address, err := p2p.NewNetAddressString(p2p.IDAddressString(key.ID(), cfg.Listen))
@@ -211,45 +206,18 @@ func (n *node) failed() <-chan struct{} {
 
 func nodeID(id keys.ID) p2p.ID { return p2p.PubKeyToID(publicKey(id)) }
 
-// signer remembers its last vote on disk, so that a restart never signs a different one.
-func (l *Log) signer(key *p2p.NodeKey) (*privval.FilePV, error) {
-	path := filepath.Join(l.cfg.Dir, "last-vote.json")
-	signer := privval.NewFilePV(key.PrivKey, "", path)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return signer, nil
-	} else if err == nil {
-		err = cmtjson.Unmarshal(data, &signer.LastSignState)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return signer, nil
-}
+// noAddressBook stands where CometBFT's switch assumes one: it crashes without, when a
+// member greets itself. Anyone can cause that, by joining two connections to the peer port.
+type noAddressBook struct{}
 
-func (l *Log) walPath() string { return filepath.Join(l.cfg.Dir, "wal", "wal") }
-
-// markWAL makes sure that the write-ahead log has the end of height in it. Without
-// that mark, a crash in the next height would forget the block that it locked.
-func (l *Log) markWAL(height int64) error {
-	wal, err := cmtconsensus.NewWAL(l.walPath())
-	if err != nil {
-		return err
-	}
-	rest, found, _ := wal.SearchForEndHeight(height, &cmtconsensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
-	wal.Group().Close()
-	if found {
-		return rest.Close()
-	}
-	if err := os.RemoveAll(filepath.Dir(l.walPath())); err != nil {
-		return err
-	}
-	if wal, err = cmtconsensus.NewWAL(l.walPath()); err != nil {
-		return err
-	}
-	defer wal.Group().Close()
-	return wal.WriteSync(cmtconsensus.EndHeightMessage{Height: height})
-}
+func (noAddressBook) AddAddress(_, _ *p2p.NetAddress) error { return nil }
+func (noAddressBook) AddPrivateIDs([]string)                {}
+func (noAddressBook) AddOurAddress(*p2p.NetAddress)         {}
+func (noAddressBook) OurAddress(*p2p.NetAddress) bool       { return false }
+func (noAddressBook) MarkGood(p2p.ID)                       {}
+func (noAddressBook) RemoveAddress(*p2p.NetAddress)         {}
+func (noAddressBook) HasAddress(*p2p.NetAddress) bool       { return false }
+func (noAddressBook) Save()                                 {}
 
 // cometLogger keeps CometBFT quiet: it calls every lost connection an error.
 type cometLogger struct{ *slog.Logger }

@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"lanternpost/internal/testkit"
+)
+
+// runAt runs a new log with its peer port at address, until the test ends.
+func runAt(t *testing.T, address string) *Log {
+	l := testkit.Must(openLog(t.TempDir(), "test"))
+	l.cfg.Listen = address
+	l.Attend(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- l.Run(t.Context()) }()
+	t.Cleanup(func() {
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+	return l
+}
+
+func TestATakenPeerPortCostsOnlyTime(t *testing.T) {
+	squatter := testkit.Must(net.Listen("tcp", testkit.ServerAddress()))
+	l := runAt(t, squatter.Addr().String())
+	<-l.Checked()
+	time.Sleep(200 * time.Millisecond)
+	squatter.Close()
+	testkit.Eventually(t, "the first block", func() bool { return l.Height() > 0 })
+}
+
+// Two connections that are joined to each other make a member greet itself, which takes no key.
+func TestAMemberOutlivesMeetingItself(t *testing.T) {
+	address := testkit.ServerAddress()
+	l := runAt(t, address)
+	<-l.CaughtUp()
+	one, other := testkit.Must(net.Dial("tcp", address)), testkit.Must(net.Dial("tcp", address))
+	defer one.Close()
+	defer other.Close()
+	go func() { _, _ = io.Copy(one, other) }()
+	_, _ = io.Copy(other, one)
+	testkit.Must(0, l.Propose([]byte("a")))
+	testkit.Eventually(t, "an entry", func() bool { return l.current() == text("a") })
+}
+
+func TestARestartedSignerRefusesAnotherVote(t *testing.T) {
+	dir := t.TempDir()
+	sign := func(block byte) error {
+		l := testkit.Must(openLog(dir, "test"))
+		testkit.Must(0, l.markWAL(0))
+		hash := append(make([]byte, 31), block)
+		id := cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}
+		signer := testkit.Must(l.signer(&p2p.NodeKey{PrivKey: ed25519.PrivKey(soleMember.Ed25519())}))
+		return signer.SignVote("test", &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 1, BlockID: id})
+	}
+	if first, other, again := sign(1), sign(2), sign(1); first != nil || other == nil || again != nil {
+		t.Errorf("a vote: %v; another: %v; the first again: %v", first, other, again)
+	}
+}
+
+func TestAnUnreadableWriteAheadLogIsKept(t *testing.T) {
+	l := testkit.Must(openLog(t.TempDir(), "test"))
+	testkit.Must(0, l.markWAL(0))
+	older := l.walPath() + ".000"
+	testkit.Must(0, os.Rename(l.walPath(), older))
+	testkit.Must(0, os.Symlink(filepath.Base(l.walPath())+".001", l.walPath()+".001")) // a loop, which cannot be opened
+	err := l.markWAL(0)
+	if _, gone := os.Stat(older); err == nil || gone != nil {
+		t.Errorf("marking gave %v, and the file with the mark %v", err, gone)
+	}
+}
