@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,4 +128,33 @@ func TestNoReceiptWithoutTheStandby(t *testing.T) {
 	standby.Promote()
 	check(delivery.Wait(r.ctx))
 	r.wantTexts("one", "unreplicated")
+}
+
+// PostgreSQL answers a cancelled wait for the standby with success, and only a warning.
+func TestACancelledWaitForTheStandbyIsNoCommit(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	standby := server.Standby()
+	db := must(inPostgres(pgtest.URL("postgres", server) + "&client_min_messages=error")())
+	defer db.Close()
+	standby.Stop()
+	saved := make(chan error, 1)
+	go func() { saved <- db.Update(t.Context(), nil, func(kv.Tx) error { return nil }) }()
+	testkit.Eventually(t, "a commit to wait for the standby", func() bool {
+		return server.SQL("select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'") != ""
+	})
+	if <-saved == nil {
+		t.Error("a commit that no standby has counted as durable")
+	}
+}
+
+func TestAServerThatDoesNotSyncIsRefused(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	server.SQL("alter system set fsync = off")
+	server.Stop()
+	server.Resume()
+	if _, err := inPostgres(pgtest.URL("postgres", server))(); err == nil || !strings.Contains(err.Error(), "fsync") {
+		t.Errorf("opening gave %v", err)
+	}
 }

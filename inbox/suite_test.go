@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,6 +31,7 @@ var suite = []struct {
 	{"SourceRestoredFromBackup", Config{}, testSourceRestoredFromBackup},
 	{"RepliesBeyondTheWindow", Config{}, testRepliesBeyondTheWindow},
 	{"AttachmentResumes", Config{}, testAttachmentResumes},
+	{"DeletionDuringAnUpload", Config{}, testDeletionDuringAnUpload},
 	{"Quota", Config{Quota: 100_000, Capacity: 150_000}, testQuota},
 	{"Retention", Config{Retention: Duration(30 * day)}, testRetention},
 	{"Expiry", Config{}, testExpiry},
@@ -215,6 +217,19 @@ func testAttachmentResumes(t *testing.T, r *rig) {
 	r.wantError(source.Attach(r.ctx, file("b.pdf", content, "abandoned")), message.ErrRefused, message.ErrRemoved)
 	r.interrupt(source, file("c.pdf", content, "deleted"))
 	check(r.DeleteStream(r.ctx, source.State().ID(), Newest))
+	r.wantEmpty()
+}
+
+// Chunks that are still on their way must not bring a deleted upload back.
+func testDeletionDuringAnUpload(t *testing.T, r *rig) {
+	source, upload := r.source(), file("a.pdf", noise(12<<20), "")
+	deletion := sync.OnceFunc(func() { check(r.DeleteStream(r.ctx, source.State().ID(), Newest)) })
+	upload.Progress = func(saved int64) {
+		if saved > 0 {
+			deletion()
+		}
+	}
+	r.wantError(source.Attach(r.ctx, upload), message.ErrRefused, message.ErrRemoved)
 	r.wantEmpty()
 }
 

@@ -29,6 +29,7 @@ insert into lanternpost_turn (turn) values (0) on conflict do nothing`
 const takeTurn = `
 begin isolation level read committed;
 set local synchronous_commit = on;
+set local client_min_messages = warning;
 set local idle_in_transaction_session_timeout = '3s'; -- a paused process must not keep the lock
 update lanternpost_turn set turn = turn + 1 where single`
 
@@ -36,6 +37,8 @@ const (
 	channel        = "lanternpost"
 	connectTimeout = 5 * time.Second
 	diskFull       = "53100"
+	// lastWarning is a key of a connection's custom data.
+	lastWarning = "warning"
 )
 
 type database struct {
@@ -58,6 +61,12 @@ func Open(ctx context.Context, url string) (kv.DB, error) {
 	// A plan made while the table was small scans all of it, long after it has grown.
 	config.ConnConfig.RuntimeParams["enable_seqscan"] = "off"
 	config.ConnConfig.RuntimeParams["jit"] = "off"
+	config.ConnConfig.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
+		if notice.SeverityUnlocalized == "WARNING" {
+			conn.CustomData()[lastWarning] = notice.Message
+		}
+	}
+	config.AfterConnect = requireSync
 	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {
 		return nil, err
@@ -67,6 +76,14 @@ func Open(ctx context.Context, url string) (kv.DB, error) {
 		return nil, fmt.Errorf("opening the PostgreSQL store: %w", err)
 	}
 	return &database{reader{pool}, pool, make(chan struct{}, 1)}, nil
+}
+
+func requireSync(ctx context.Context, conn *pgx.Conn) error {
+	var syncs bool
+	if err := conn.QueryRow(ctx, "select current_setting('fsync')::bool").Scan(&syncs); err != nil || syncs {
+		return err
+	}
+	return errors.New("the server runs with fsync off, so a power cut would lose acknowledged messages")
 }
 
 // Update gives up every connection after a failure. A machine that vanishes
@@ -99,8 +116,24 @@ func (d *database) update(ctx context.Context, expect [][]byte, change func(kv.T
 	if err := tx.flush(ctx); err != nil {
 		return classify(err)
 	}
-	_, err = conn.Exec(ctx, "commit")
-	return err
+	return commit(ctx, conn.Conn())
+}
+
+// commit tells apart the two failures that PostgreSQL reports as success: a transaction
+// that it rolled back instead, and a wait for the standby that someone cancelled.
+func commit(ctx context.Context, conn *pgx.Conn) error {
+	notes := conn.PgConn().CustomData()
+	delete(notes, lastWarning)
+	tag, err := conn.Exec(ctx, "commit")
+	switch {
+	case err != nil:
+		return err
+	case tag.String() != "COMMIT":
+		return pgx.ErrTxCommitRollback
+	case notes[lastWarning] != nil:
+		return fmt.Errorf("the commit may not be durable: %s", notes[lastWarning])
+	}
+	return nil
 }
 
 func classify(err error) error {
