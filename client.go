@@ -2,12 +2,10 @@ package lanternpost
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -69,8 +67,7 @@ func (c *Client) NewUser(name string) (*Client, error) {
 	if c.ctx.Err() != nil {
 		return nil, errClientClosed
 	}
-	digest := sha256.Sum256([]byte(name))
-	user, err := c.core.circuits.NewUser(c.core.statePath(filepath.Join("users", fmt.Sprintf("%x", digest[:16]))))
+	user, err := c.core.circuits.NewUser(c.core.userFiles.path(name, time.Now()))
 	if err != nil {
 		return nil, fmt.Errorf("lanternpost: %w", err)
 	}

@@ -18,12 +18,13 @@ import (
 
 // core is what a Client shares with those made from it.
 type core struct {
-	cfg      Config
-	tracker  *directory.Tracker
-	tunnel   *tunnel.Socket // nil under Hooks.NoTunnel
-	circuits *client.Client
-	user     *client.User // the first Client's, whose entry also serves the consensus
-	health   health
+	cfg       Config
+	tracker   *directory.Tracker
+	tunnel    *tunnel.Socket // nil under Hooks.NoTunnel
+	circuits  *client.Client
+	user      *client.User // the first Client's, whose entry also serves the consensus
+	health    health
+	userFiles userFiles
 
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -38,6 +39,7 @@ func startCore(cfg Config) (*core, error) {
 		cfg.Hooks.Clock = time.Now
 	}
 	c := &core{cfg: cfg}
+	c.userFiles.dir = c.statePath("users")
 	if err := c.openTracker(); err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ type identity struct {
 
 func (ids *identities) acquire(
 	name string, now time.Time, create func(name string) (*lanternpost.Client, error),
-) (client *lanternpost.Client, release func(), err error) {
+) (client *lanternpost.Client, release func(now time.Time), err error) {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
 	ids.sweep(now)
@@ -51,11 +51,10 @@ func (ids *identities) acquire(
 		ids.byName[name] = id
 	}
 	id.users++
-	id.usedAt = now
-	return id.client, func() {
+	return id.client, func(now time.Time) {
 		ids.mu.Lock()
 		defer ids.mu.Unlock()
-		id.users--
+		id.users, id.usedAt = id.users-1, now
 	}, nil
 }
 

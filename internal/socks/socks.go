@@ -77,7 +77,7 @@ func (s *Server) serve(ctx context.Context, local *net.TCPConn) error {
 	if err != nil {
 		return refuse(local, err)
 	}
-	defer release()
+	defer func() { release(time.Now()) }()
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	circuit, err := client.DialEarly(connecting, req.address)

@@ -172,9 +172,14 @@ func TestIdleUsernamesAreForgotten(t *testing.T) {
 	server, now := &Server{Client: root}, time.Now()
 	busy, _, _ := server.identities.acquire("busy", now, server.newIdentity)
 	idle, release, _ := server.identities.acquire("idle", now, server.newIdentity)
-	release()
+	release(now)
+	long, release, _ := server.identities.acquire("long", now, server.newIdentity)
+	release(now.Add(2*keepIdle - time.Minute))
 	again, _, _ := server.identities.acquire("busy", now.Add(2*keepIdle), server.newIdentity)
-	if again != busy || idle.Status().State != lanternpost.Closed || len(server.identities.byName) != 1 {
+	if again != busy || idle.Status().State != lanternpost.Closed || len(server.identities.byName) != 2 {
 		t.Errorf("kept the busy name: %v; the idle one is %s", again == busy, idle.Status().State)
+	}
+	if long.Status().State == lanternpost.Closed {
+		t.Error("forgot a name a minute after its long connection ended")
 	}
 }
