@@ -104,7 +104,11 @@ func (p *parser) host(r *table.Row) {
 }
 
 func (p *parser) delay(r *table.Row) {
-	p.Delays = append(p.Delays, Delay{r.Folded("from"), r.Folded("to"), millis(r, "one_way_ms")})
+	from, to := r.Folded("from"), r.Folded("to")
+	if _, listed := p.OneWay(from, to); listed || from == "" || to == "" {
+		r.Failf("the pair %q, %q lacks a region or is listed twice", from, to)
+	}
+	p.Delays = append(p.Delays, Delay{from, to, millis(r, "one_way_ms")})
 }
 
 func (p *parser) stream(r *table.Row) {

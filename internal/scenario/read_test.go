@@ -23,6 +23,8 @@ func TestReadNamesTheMistake(t *testing.T) {
 		{"hosts.csv", "../r,relay,10,eu,0,no,no", "host name"},
 		{"hosts.csv", "r,relay,0,eu,0,no,no", "mbit"},
 		{"hosts.csv", "r,relay,10,us,0,no,no", "lacks the pair"},
+		{"delays.csv", "eu,eu,9", "listed twice"},
+		{"delays.csv", "total,,7.5", "lacks a region"},
 		{"streams.csv", "t,u,d,c,0", "from a client to a destination"},
 		{"sends.csv", "4,s,100,0", "not sorted"},
 		{"sends.csv", "6,t,100,0", "unknown stream"},

@@ -1,5 +1,5 @@
 // Package table reads CSV files as people save them: any letter case, a
-// byte-order mark, CRLF, blank rows and stray spaces.
+// byte-order mark, CRLF, blank rows, stray spaces, and semicolons or tabs for commas.
 package table
 
 import (
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,7 @@ import (
 // can read every column and be checked once.
 type Row struct {
 	header, fields []string
+	separator      rune
 	err            error
 }
 
@@ -35,7 +37,7 @@ func (r *Row) Has(column string) bool { return slices.Contains(r.header, column)
 func (r *Row) Text(column string) string {
 	i := slices.Index(r.header, column)
 	if i < 0 {
-		r.Failf("no column %q in the header %q; columns are separated by commas", column, strings.Join(r.header, ","))
+		r.Failf("no column %q in the header %q, which must be the first row", column, strings.Join(r.header, ","))
 		return ""
 	}
 	if i >= len(r.fields) {
@@ -63,12 +65,31 @@ func (r *Row) Yes(column string) bool { return r.OneOf(column, "yes", "no") == "
 func (r *Row) Number(column string, lo, hi float64) float64 {
 	v, err := strconv.ParseFloat(r.Text(column), 64)
 	if err != nil || !(v >= lo && v <= hi) {
-		r.Failf("%s is %q, want a number from %g to %g", column, r.Text(column), lo, hi)
+		r.Failf("%s is %q, want a number from %s to %s", column, r.Text(column), plain(lo), plain(hi))
+	} else if r.separator == ';' && pointedThousands.MatchString(r.Text(column)) {
+		r.Failf("%s is %q, where the point could mark thousands; remove it, or separate the columns with commas", column, r.Text(column))
 	}
 	return v
 }
 
-var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+func plain(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
+
+var (
+	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	// Spreadsheets that separate with semicolons write a thousand as 1.000.
+	pointedThousands = regexp.MustCompile(`^[1-9]\d{0,2}\.\d{3}$`)
+)
+
+// separatorOf takes the separator from the header, whose names hold none.
+func separatorOf(text string) rune {
+	header, _, _ := strings.Cut(strings.TrimSpace(text), "\n")
+	for _, separator := range ",;\t" {
+		if strings.ContainsRune(header, separator) {
+			return separator
+		}
+	}
+	return ','
+}
 
 // Read calls parse for each row under the header. It skips empty rows, and
 // the spaces around a field.
@@ -80,8 +101,10 @@ func Read(path string, parse func(*Row)) error {
 	if !utf8.Valid(text) {
 		return fmt.Errorf("%s: not UTF-8 text; save it as UTF-8", path)
 	}
-	table := csv.NewReader(strings.NewReader(lineEnds.Replace(strings.TrimPrefix(string(text), "\uFEFF"))))
-	table.FieldsPerRecord, table.TrimLeadingSpace = -1, true
+	lines := lineEnds.Replace(strings.TrimPrefix(string(text), "\uFEFF"))
+	table := csv.NewReader(strings.NewReader(lines))
+	table.Comma = separatorOf(lines)
+	table.FieldsPerRecord, table.TrimLeadingSpace = -1, table.Comma != '\t' // which would swallow empty fields
 	var header []string
 	for {
 		fields, err := table.Read()
@@ -101,13 +124,17 @@ func Read(path string, parse func(*Row)) error {
 		}
 		if header == nil {
 			for _, name := range fields {
-				header = append(header, strings.ToLower(name))
+				name = strings.ReplaceAll(strings.ToLower(name), " ", "_")
+				if name != "" && slices.Contains(header, name) {
+					return fmt.Errorf("%s: the header has the column %q twice", path, name)
+				}
+				header = append(header, name)
 			}
 			continue
 		}
-		r := Row{header: header, fields: fields}
+		r := Row{header: header, fields: fields, separator: table.Comma}
 		if len(fields) > len(header) && strings.Join(fields[len(header):], "") != "" {
-			r.Failf("%d fields under a header of %d", len(fields), len(header))
+			r.Failf("%d fields under a header of %d: %q", len(fields), len(header), strings.Join(header, ","))
 		}
 		if parse(&r); r.err != nil {
 			line, _ := table.FieldPos(0)

@@ -56,9 +56,10 @@ func TestPopulationFilesAsPeopleSaveThem(t *testing.T) {
 		"name,kind,mbit,region,loss_percent,entry,exit\nr0,Relay,2.5,asia,0,yes,no\nc0,client,1000,asia,0,no,no": {
 			{Name: "r0", Capacity: 2.5, Unit: 1e6, Entry: true},
 		},
-		"weight;guard;exit\n1;1;1\n":  nil,
-		"weight,guard,exit\n-1,1,1\n": nil,
-		"weight,guard,exit\n":         nil,
+		"weight;guard;exit\n1;1;1\n":      {{Capacity: 1, Unit: 8000, Entry: true, Exit: true}},
+		"weight;guard;exit\n12.000;1;1\n": nil,
+		"weight,guard,exit\n-1,1,1\n":     nil,
+		"weight,guard,exit\n":             nil,
 	} {
 		got, err := ReadRelays(write(t, t.TempDir(), "relays.csv", text))
 		if (err != nil) != (want == nil) || err == nil && !reflect.DeepEqual(got, want) {
