@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"lanternpost/internal/sim/spec"
@@ -87,8 +88,13 @@ func TestAttackersWinLittle(t *testing.T) {
 				s.Epochs = 96 // it overshoots until it is caught, so the bound is on the mean of a full run
 			}
 			s.Attackers = []spec.Attacker{{Kind: kind, Links: 4, Capacity: 50e6, Joins: 2}}
-			if won := simulate(t, s)[0].Attackers[0]; won.WeightGain > bound || won.TrafficGain > bound || won.PeakGain == 0 {
+			won := simulate(t, s)[0].Attackers[0]
+			if won.WeightGain > bound || won.TrafficGain > bound || won.PeakGain == 0 {
 				t.Errorf("won %+v", won)
+			}
+			// A long mean would hide an overshoot that grew, or that was caught later.
+			if kind == spec.ProbeOnly && (won.PeakGain > 3.5 || slices.Max(won.Gains[20:]) > 2) {
+				t.Errorf("overshot: %.2f", won.Gains)
 			}
 		})
 	}

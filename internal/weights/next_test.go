@@ -57,9 +57,11 @@ func TestAnyHistoryHasASuccessorAndSettles(t *testing.T) {
 		for _, r := range n.relays {
 			r.failed = 0
 		}
-		for i := range n.state.Records {
-			s := &n.state.Records[i].Service
-			s.Wait, s.Strikes = 0, min(s.Strikes, 1) // a long record takes longer to live down than a test should
+		// The longest record takes a wait of 128 epochs, and then 6 for each of some 40 steps up.
+		for left := 400; left > 0 && slices.ContainsFunc(n.relays, func(r *testRelay) bool {
+			return !r.down && n.state.Explain(r.ID).HeldBy == HeldByService
+		}); left -= 20 {
+			n.run(t, 20)
 		}
 		n.run(t, 120)
 		for _, r := range n.relays {
