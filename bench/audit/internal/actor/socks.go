@@ -1,0 +1,159 @@
+package actor
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"lanternpost/bench/audit/internal/record"
+)
+
+// terms open a connection. Both ends derive its bytes from them.
+type terms struct {
+	ID, Up, Down uint64
+	Piece        uint64 // bytes in one write
+	Gap          time.Duration
+}
+
+func (t terms) name() string { return strconv.FormatUint(t.ID, 16) }
+
+// Programs are a proxy's users. Each makes one connection after another.
+type Programs struct {
+	Proxy       string
+	Destination netip.AddrPort
+	Chats, Bulk int
+	Seed        uint64
+	Until       time.Time
+}
+
+// Run dials until p.Until, and returns once every connection has ended.
+func (p Programs) Run(ctx context.Context, log record.Log) {
+	ctx, stop := context.WithDeadline(ctx, p.Until)
+	defer stop()
+	var programs sync.WaitGroup
+	for i := range p.Chats + p.Bulk {
+		programs.Go(func() {
+			rng := rand.New(noise(p.Seed, i))
+			for pause(ctx, 300*time.Millisecond) {
+				t := terms{ID: rng.Uint64(), Up: logNormal(rng, 1500), Down: logNormal(rng, 1500), Piece: 300, Gap: 300 * time.Millisecond}
+				if i < p.Bulk {
+					t.Up, t.Down, t.Piece, t.Gap = logNormal(rng, 100_000), logNormal(rng, 400_000), 32<<10, 0
+				}
+				p.connect(log, fmt.Sprint("user", i), t)
+			}
+		})
+	}
+	programs.Wait()
+}
+
+func (p Programs) connect(log record.Log, username string, t terms) {
+	conn, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(netip.MustParseAddrPort(p.Proxy)))
+	if err != nil {
+		return // The proxy is down.
+	}
+	defer conn.Close()
+	log.Add(record.Event{Kind: record.Dialled, Stream: t.name()})
+	if cause := p.request(conn, username, t); cause != "" {
+		log.Add(record.Event{Kind: record.Declined, Stream: t.name(), Text: cause})
+		return
+	}
+	log.Add(record.Event{Kind: record.Connected, Stream: t.name()})
+	log.Add(t.exchange(conn, record.UserEnd))
+}
+
+// request speaks SOCKS5, with the terms as early data. It returns why it failed, or nothing.
+func (p Programs) request(conn net.Conn, username string, t terms) string {
+	login := append(append([]byte{1, byte(len(username))}, username...), 1, 'x')
+	connect := binary.BigEndian.AppendUint16(append([]byte{5, 1, 0, 1}, p.Destination.Addr().AsSlice()...), p.Destination.Port())
+	connect, _ = binary.Append(connect, binary.BigEndian, t) // t has a fixed size
+	var answer []byte
+	for _, step := range []struct {
+		say  []byte
+		hear int
+	}{{[]byte{5, 1, 2}, 2}, {login, 2}, {connect, 10}} {
+		answer = make([]byte, step.hear)
+		_, err := conn.Write(step.say)
+		if err == nil {
+			_, err = io.ReadFull(conn, answer)
+		}
+		if err != nil {
+			return "no reply"
+		}
+	}
+	if answer[1] != 0 {
+		return fmt.Sprint("reply ", answer[1])
+	}
+	return ""
+}
+
+// Destination serves the far end of Programs' connections, until the listener is closed.
+func Destination(listener *net.TCPListener, log record.Log) {
+	for {
+		conn, err := listener.AcceptTCP()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer conn.Close()
+			var t terms
+			if binary.Read(conn, binary.BigEndian, &t) != nil {
+				return // An authority's service probe sends nothing.
+			}
+			log.Add(record.Event{Kind: record.Accepted, Stream: t.name(), Peer: conn.RemoteAddr().(*net.TCPAddr).IP.String()})
+			log.Add(t.exchange(conn, record.ServiceEnd))
+		}()
+	}
+}
+
+// exchange writes one direction while it reads and compares the other.
+func (t terms) exchange(conn *net.TCPConn, end record.Kind) record.Event {
+	out, in, outSize, inSize := noise(t.ID, "up"), noise(t.ID, "down"), t.Up, t.Down
+	if end == record.ServiceEnd {
+		out, in, outSize, inSize = in, out, inSize, outSize
+	}
+	written := make(chan error, 1)
+	go func() { written <- t.write(conn, out, outSize) }()
+
+	e := record.Event{Kind: end, Stream: t.name(), Number: inSize, Ending: record.Clean}
+	got, want := make([]byte, 32<<10), make([]byte, 32<<10)
+	var err error
+	for err == nil {
+		var n int
+		n, err = conn.Read(got)
+		_, _ = in.Read(want[:n]) // never fails
+		if e.Size += uint64(n); !bytes.Equal(got[:n], want[:n]) {
+			e.Ending = record.Garbled
+			return e
+		}
+	}
+	// The kernel reports a reset once. If the writer gets it, the reader sees an ordinary end.
+	if writeErr := <-written; errors.Is(writeErr, syscall.ECONNRESET) || writeErr != nil && e.Size == inSize {
+		err = writeErr
+	}
+	if !errors.Is(err, io.EOF) {
+		e.Ending, e.Text = record.Broken, err.Error()
+	}
+	return e
+}
+
+func (t terms) write(conn *net.TCPConn, source io.Reader, size uint64) error {
+	for size > 0 {
+		piece := min(size, t.Piece)
+		if _, err := io.CopyN(struct{ io.Writer }{conn}, source, int64(piece)); err != nil {
+			return err
+		}
+		size -= piece
+		time.Sleep(t.Gap)
+	}
+	return conn.CloseWrite()
+}

@@ -1,0 +1,86 @@
+// Package check holds a record to the promises in docs/promises.md. It is
+// written from the documents, and shares no code with what it checks.
+package check
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"lanternpost/bench/audit/internal/record"
+)
+
+// Rule names a promise.
+type Rule string
+
+const (
+	Lost         Rule = "lost"
+	Duplicate    Rule = "duplicate"
+	Disorder     Rule = "disorder"
+	Invented     Rule = "invented"
+	FalseReceipt Rule = "false receipt"
+	FalseRefusal Rule = "false refusal"
+	SilentLoss   Rule = "silent loss"
+	FalseAlarm   Rule = "false alarm"
+	Reply        Rule = "reply"
+	Bytes        Rule = "bytes"
+	SilentEnd    Rule = "silent end"
+	Dropped      Rule = "dropped"
+	Stuck        Rule = "stuck"
+	Fork         Rule = "fork"
+	Signature    Rule = "signature"
+	Epoch        Rule = "epoch"
+	Growth       Rule = "growth"
+	Side         Rule = "side"
+	Leak         Rule = "leak"
+	Crash        Rule = "crash"
+)
+
+// Verdict is what a record shows.
+type Verdict struct {
+	Counts     map[string]int
+	Violations map[Rule][]string
+}
+
+// Record checks the events of a run that has been left to drain.
+func Record(events []record.Event) Verdict {
+	v := Verdict{Counts: map[string]int{}, Violations: map[Rule][]string{}}
+	for _, e := range events {
+		switch e.Kind {
+		case record.Struck:
+			v.Counts["faults"]++
+			v.Counts["faults: "+e.Text]++
+		case record.Crashed:
+			v.broke(Crash, e, "%s", e.Text)
+		case record.Logged:
+			v.broke(Leak, e, "%s", e.Text)
+		}
+	}
+	v.messages(events)
+	v.connections(events)
+	v.directory(events)
+	return v
+}
+
+// Settled reports whether more time could change nothing.
+func (v Verdict) Settled() bool {
+	return len(v.Violations[Stuck])+len(v.Violations[Lost]) == 0
+}
+
+// Print writes the counts, and the first violations of each rule.
+func (v Verdict) Print(w io.Writer) {
+	for _, name := range slices.Sorted(maps.Keys(v.Counts)) {
+		fmt.Fprintf(w, "%9d  %s\n", v.Counts[name], name)
+	}
+	for _, rule := range slices.Sorted(maps.Keys(v.Violations)) {
+		found := v.Violations[rule]
+		fmt.Fprintf(w, "BROKEN: %s (%d)\n    %s\n", rule, len(found), strings.Join(found[:min(len(found), 5)], "\n    "))
+	}
+}
+
+func (v Verdict) broke(rule Rule, e record.Event, format string, args ...any) {
+	where := fmt.Sprintf("%s %s %s: ", e.Time.Format("15:04:05.000"), e.Host, e.Stream)
+	v.Violations[rule] = append(v.Violations[rule], where+fmt.Sprintf(format, args...))
+}

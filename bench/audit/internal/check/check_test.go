@@ -1,0 +1,110 @@
+package check
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	. "lanternpost/bench/audit/internal/record"
+)
+
+var authority = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// item encodes a signed consensus of relays on one side, and returns its hash too.
+func item(epoch uint64, parent [32]byte, side position, weights ...uint64) ([]byte, [32]byte) {
+	start := slices.Concat(binary.BigEndian.AppendUint64([]byte{1}, epoch), make([]byte, 12), parent[:])
+	body := append(slices.Clone(start), 0, 0, byte(len(weights)))
+	for i, weight := range weights {
+		body = slices.Concat(body, []byte{byte(i)}, make([]byte, 63), []byte{byte(side) * 16}, make([]byte, 8))
+		body = append(binary.AppendUvarint(body, weight), 0)
+	}
+	digest := sha256.Sum256(body)
+	header := append(start, digest[:]...)
+	signature, _ := authority.Sign(nil, header, &ed25519.Options{Context: "lanternpost consensus 1"})
+	return slices.Concat([]byte{0, headerSize + signatureSize}, header, authority[32:33], signature,
+		binary.BigEndian.AppendUint32(nil, uint32(len(body))), body), sha256.Sum256(header)
+}
+
+func message(kind Kind, number uint64, digest string) Event {
+	return Event{Kind: kind, Host: "inbox", Stream: "s", Number: number, Digest: digest}
+}
+
+func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
+	first, hash := item(1, [32]byte{}, entry, 8000, 8000)
+	second := func(parent [32]byte, side position, weights ...uint64) Event {
+		encoded, _ := item(2, parent, side, weights...)
+		return Event{Kind: Current, Host: "authority", Item: encoded}
+	}
+	next := second(hash, entry, 10000, 8000)
+	unsigned := second(hash, entry, 8000, 8000)
+	unsigned.Item[100]++
+	opened := Event{Kind: Opened, Stream: "s", Peer: "inbox"}
+	healthy := []Event{
+		{Kind: Joined, Host: "authority", Key: hex.EncodeToString(authority[32:])},
+		{Kind: Joined, Host: "exit", Peer: "10.0.0.2", Text: "exit"},
+		{Kind: Current, Host: "authority", Item: first},
+		opened, message(Sent, 1, "a"), message(Saved, 1, "a"), message(Read, 1, "a"),
+		message(Sent, 2, "b"), message(Sent, 3, "c"),
+		message(Offered, 0, "r"), message(Posted, 1, "r"), message(Received, 1, "r"), message(Finished, 0, ""),
+	}
+	diskLost, rewound := Event{Kind: DiskLost, Host: "inbox"}, Event{Kind: Rewound, Host: "inbox"}
+	dialled, accepted := Event{Kind: Dialled, Stream: "c"}, Event{Kind: Accepted, Stream: "c", Peer: "10.0.0.2"}
+	end := func(size uint64, how Ending) Event {
+		return Event{Kind: UserEnd, Stream: "c", Number: 10, Size: size, Ending: how}
+	}
+
+	for name, test := range map[string]struct {
+		then []Event
+		want []Rule
+	}{
+		"nothing":                     {[]Event{next, dialled, accepted, end(10, Clean)}, nil},
+		"a receipt for nothing":       {[]Event{message(Saved, 2, "b")}, []Rule{Lost}},
+		"a receipt on a lost disk":    {[]Event{message(Saved, 2, "b"), diskLost}, nil},
+		"a repeat":                    {[]Event{message(Read, 1, "a")}, []Rule{Duplicate}},
+		"a repeat after a lost disk":  {[]Event{diskLost, message(Read, 1, "a")}, []Rule{Duplicate}},
+		"a repeat that was announced": {[]Event{diskLost, rewound, message(Read, 1, "a")}, nil},
+		"a swap":                      {[]Event{message(Read, 3, "c"), message(Read, 2, "b")}, []Rule{Disorder}},
+		"a gap after a lost disk":     {[]Event{diskLost, rewound, message(Read, 3, "c")}, []Rule{SilentLoss}},
+		"changed content":             {[]Event{message(Read, 2, "x")}, []Rule{Invented}},
+		"a receipt for other content": {[]Event{message(Sent, 1, "x"), message(Saved, 1, "x")}, []Rule{FalseReceipt}},
+		"a stored refusal":            {[]Event{message(Refused, 2, "b"), message(Read, 2, "b")}, []Rule{FalseRefusal}},
+		"a cursor forgotten":          {[]Event{rewound}, []Rule{FalseAlarm}},
+		"a loss claimed":              {[]Event{message(ToldLost, 0, "")}, []Rule{FalseAlarm}},
+		"a reply twice":               {[]Event{message(Received, 1, "r")}, []Rule{Reply}},
+		"a reply that nobody wrote":   {[]Event{message(Received, 2, "x")}, []Rule{Reply}},
+		"a reply that never came":     {[]Event{message(Posted, 2, "q")}, []Rule{Lost}},
+		"two replies from one key":    {[]Event{message(Posted, 2, "r"), message(Received, 2, "r")}, []Rule{Reply}},
+		"sends without an outcome":    {[]Event{opened, message(Received, 1, "r")}, []Rule{Stuck}},
+		"wrong bytes":                 {[]Event{dialled, end(5, Garbled)}, []Rule{Bytes}},
+		"early data twice":            {[]Event{dialled, accepted, accepted, end(10, Clean)}, []Rule{Bytes}},
+		"half a stream":               {[]Event{dialled, end(5, Clean)}, []Rule{SilentEnd}},
+		"a reset without a cause":     {[]Event{dialled, accepted, end(5, Broken)}, []Rule{Dropped}},
+		"a reset with its exit":       {[]Event{dialled, accepted, {Kind: Struck, Host: "exit"}, end(5, Broken)}, nil},
+		"a connection that hangs":     {[]Event{dialled}, []Rule{Stuck}},
+		"a direct connection":         {[]Event{dialled, {Kind: Accepted, Stream: "c", Peer: "10.0.0.9"}, end(10, Clean)}, []Rule{Leak}},
+		"two documents":               {[]Event{next, second(hash, entry, 8000, 8000)}, []Rule{Fork}},
+		"another parent":              {[]Event{second([32]byte{1}, entry, 8000, 8000)}, []Rule{Fork}},
+		"a bad signature":             {[]Event{unsigned}, []Rule{Signature}},
+		"an answer from an old disk":  {[]Event{next, {Kind: DiskLost, Host: "authority"}, healthy[2]}, []Rule{Epoch}},
+		"no epoch after a fault":      {[]Event{{Kind: Mended}}, []Rule{Stuck}},
+		"a weight that jumps":         {[]Event{second(hash, entry, 10001, 10001)}, []Rule{Growth}},
+		"a share that jumps":          {[]Event{second(hash, entry, 8000, 4000)}, []Rule{Growth}},
+		"a large newcomer":            {[]Event{second(hash, entry, 8000, 8000, 5001)}, []Rule{Growth}},
+		"an entry turned exit":        {[]Event{second(hash, exit, 1000, 1000)}, []Rule{Side}},
+		"a crash":                     {[]Event{{Kind: Crashed}}, []Rule{Crash}},
+	} {
+		events := slices.Concat(healthy, test.then)
+		for i := range events {
+			events[i].Time = time.Unix(int64(i), 0)
+		}
+		found := Record(events).Violations
+		if !slices.Equal(slices.Collect(maps.Keys(found)), test.want) {
+			t.Errorf("%s: found %v, want %v", name, found, test.want)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package check
+
+import (
+	"time"
+
+	"lanternpost/bench/audit/internal/record"
+)
+
+// aftermath is how long after its end a fault may still break a new connection.
+const aftermath = 10 * time.Second
+
+type connection struct {
+	dialled          record.Event
+	exit             string
+	connected, ended bool
+}
+
+// outages tells when each host last had a fault.
+type outages struct {
+	roles  map[string]string
+	struck map[string]bool
+	mended map[string]time.Time
+}
+
+// excuse reports whether a fault could have reached the connection's proxy,
+// entry or exit. Nobody outside knows which entry it has, so any counts.
+func (o outages) excuse(c *connection) bool {
+	for host, role := range o.roles {
+		onPath := host == c.dialled.Host || host == c.exit || role == "entry" || role == "exit" && c.exit == ""
+		if onPath && (o.struck[host] || o.mended[host].Add(aftermath).After(c.dialled.Time)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v Verdict) connections(events []record.Event) {
+	faults := outages{map[string]string{}, map[string]bool{}, map[string]time.Time{}}
+	hostAt := map[string]string{}
+	all := map[string]*connection{}
+	for _, e := range events {
+		switch c := all[e.Stream]; e.Kind {
+		case record.Joined:
+			faults.roles[e.Host], hostAt[e.Peer] = e.Text, e.Host
+		case record.Struck:
+			faults.struck[e.Host] = true
+		case record.Mended:
+			faults.struck[e.Host], faults.mended[e.Host] = false, e.Time
+		case record.Dialled:
+			all[e.Stream] = &connection{dialled: e}
+		case record.Declined:
+			c.ended = true
+			v.Counts["connections declined: "+e.Text]++
+		case record.Connected:
+			c.connected = true
+		case record.Accepted:
+			if faults.roles[hostAt[e.Peer]] != "exit" {
+				v.broke(Leak, e, "%s, which is no exit, reached the destination", e.Peer)
+			}
+			if c == nil || c.exit != "" {
+				v.broke(Bytes, e, "the destination got a connection that nobody made, or one twice")
+				continue
+			}
+			c.exit = hostAt[e.Peer]
+		case record.ServiceEnd:
+			v.ending(e)
+		case record.UserEnd:
+			c.ended = true
+			v.ending(e)
+			v.Counts["connections "+string(e.Ending)]++
+			if faults.excuse(c) {
+				continue
+			}
+			v.Counts["connections whose ends had no fault"]++
+			if e.Ending == record.Broken {
+				v.broke(Dropped, e, "after %v, through %s: %s", e.Time.Sub(c.dialled.Time), c.exit, e.Text)
+			}
+		}
+	}
+	for _, c := range all {
+		if !c.ended {
+			v.broke(Stuck, c.dialled, "the connection never ended (connected: %t, through %q)", c.connected, c.exit)
+		}
+	}
+}
+
+func (v Verdict) ending(e record.Event) {
+	v.Counts["connection bytes checked"] += int(e.Size)
+	switch {
+	case e.Ending == record.Garbled, e.Size > e.Number:
+		v.broke(Bytes, e, "wrong bytes within the first %d", e.Size)
+	case e.Ending == record.Clean && e.Size < e.Number:
+		v.broke(SilentEnd, e, "a clean end after %d of %d bytes", e.Size, e.Number)
+	}
+}

@@ -1,0 +1,125 @@
+package check
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"maps"
+	"slices"
+
+	"lanternpost/bench/audit/internal/record"
+)
+
+const newcomerKbit = 5000
+
+type sighting struct {
+	document
+	first record.Event
+}
+
+func (v Verdict) directory(events []record.Event) {
+	var authorities []ed25519.PublicKey
+	epochs := map[uint64]sighting{}
+	held := map[string]record.Event{} // each host's latest epoch, in Number
+	follow := func(e record.Event) {
+		if before := held[e.Host].Number; e.Number < before {
+			v.broke(Epoch, e, "went back from epoch %d to %d", before, e.Number)
+		}
+		held[e.Host] = e
+	}
+	var lastMended uint64 // the newest epoch when the last fault ended
+	var newest uint64
+	for _, e := range events {
+		switch e.Kind {
+		case record.Joined:
+			if key, err := hex.DecodeString(e.Key); err == nil && len(key) == ed25519.PublicKeySize {
+				authorities = append(authorities, key)
+			}
+		case record.Mended:
+			lastMended = newest
+		case record.DiskLost:
+			// A client forgets with its disk. An authority must catch up before it answers.
+			if held[e.Host].Kind == record.InEpoch {
+				delete(held, e.Host)
+			}
+		case record.InEpoch:
+			follow(e)
+		case record.Current, record.Archived:
+			d, err := parseItem(e.Item)
+			if err != nil {
+				v.broke(Signature, e, "%v", err)
+				continue
+			}
+			v.Counts["consensus copies compared"]++
+			if signers := d.signers(authorities); 3*signers <= 2*len(authorities) {
+				v.broke(Signature, e, "epoch %d has %d signatures", d.epoch, signers)
+			}
+			if seen, known := epochs[d.epoch]; !known {
+				epochs[d.epoch] = sighting{d, e}
+			} else if seen.hash != d.hash {
+				v.broke(Fork, e, "its epoch %d differs from %s's", d.epoch, seen.first.Host)
+			}
+			if e.Number = d.epoch; e.Kind == record.Current {
+				newest = max(newest, d.epoch)
+				follow(e)
+			}
+		}
+	}
+	for _, e := range held {
+		if e.Number <= lastMended {
+			v.broke(Stuck, e, "still in epoch %d after the last fault", e.Number)
+		}
+	}
+	v.Counts["epochs"] = len(epochs)
+	v.succession(epochs)
+}
+
+func (v Verdict) succession(epochs map[uint64]sighting) {
+	past := map[[32]byte]relay{} // each relay's side, and its last weights that were not zero
+	for _, epoch := range slices.Sorted(maps.Keys(epochs)) {
+		child := epochs[epoch]
+		if parent, known := epochs[epoch-1]; known {
+			if child.parent != parent.hash {
+				v.broke(Fork, child.first, "epoch %d has another parent", epoch)
+			}
+			for _, at := range []position{middle, entry, exit} {
+				v.growth(parent, child, past, at)
+			}
+		}
+		for id, now := range child.relays {
+			was := past[id]
+			if was.side != middle && now.side != middle && was.side != now.side {
+				v.broke(Side, child.first, "%x changed sides in epoch %d", id[:4], epoch)
+			}
+			was.side = max(was.side, now.side)
+			for at, weight := range now.weight {
+				if weight > 0 {
+					was.weight[at] = weight
+				}
+			}
+			past[id] = was
+		}
+	}
+}
+
+func (v Verdict) growth(parent, child sighting, past map[[32]byte]relay, at position) {
+	var totalBefore, totalNow uint64 // of the relays that have weight in both
+	for id, listed := range child.relays {
+		if before, now := parent.relays[id].weight[at], listed.weight[at]; before > 0 && now > 0 {
+			totalBefore, totalNow = totalBefore+before, totalNow+now
+		}
+	}
+	for id, listed := range child.relays {
+		before, now := parent.relays[id].weight[at], listed.weight[at]
+		if now > before {
+			v.Counts["rises of a weight"]++
+		}
+		tooFast := 4*now > 5*before || 4*now*totalBefore > 5*before*totalNow
+		if before == 0 {
+			tooFast = now > max(newcomerKbit, past[id].weight[at])
+		}
+		if tooFast {
+			v.broke(Growth, child.first, "in epoch %d, position %d, %x went from %d of %d to %d of %d",
+				child.epoch, at, id[:4], before, totalBefore, now, totalNow)
+		}
+	}
+}

@@ -1,0 +1,217 @@
+package check
+
+import (
+	"time"
+
+	"lanternpost/bench/audit/internal/record"
+)
+
+// place is a message's number or an attachment's name.
+type place struct {
+	number uint64
+	name   string
+}
+
+// version is one content at a place. A source with an old disk sends several.
+type version struct {
+	place
+	digest string
+}
+
+type fate struct {
+	firstSent        time.Time
+	sends, refusals  int
+	receipt, reading *record.Event
+}
+
+type stream struct {
+	inbox    string
+	opened   time.Time
+	fates    map[version]*fate
+	readIn   map[place]int // how often the inbox had been rewound, plus one, when it was read
+	last     uint64
+	lastIn   int // the same for last, without the one
+	finished bool
+
+	taken    uint64
+	offered  map[string]bool
+	posted   map[uint64]string
+	numbered map[string]uint64
+	received []record.Event
+}
+
+type inbox struct {
+	diskLost time.Time
+	rewinds  int
+}
+
+type conversations struct {
+	Verdict
+	streams map[string]*stream
+	inboxes map[string]inbox
+	latest  map[string]record.Event // each user's last Opened
+}
+
+func (v Verdict) messages(events []record.Event) {
+	c := conversations{v, map[string]*stream{}, map[string]inbox{}, map[string]record.Event{}}
+	for _, e := range events {
+		c.apply(e)
+	}
+	for _, s := range c.streams {
+		c.settleMessages(s)
+		c.settleReplies(s)
+	}
+	for _, e := range c.latest {
+		s := c.streams[e.Stream]
+		if !s.finished {
+			v.broke(Stuck, e, "its sends have no outcome")
+		}
+		if c.intact(s) && s.taken < uint64(len(s.posted)) {
+			v.broke(Lost, e, "%d of %d replies arrived", s.taken, len(s.posted))
+		}
+	}
+	v.Counts["streams"] = len(c.streams)
+}
+
+// intact reports whether the stream's inbox has kept its disk since the stream began.
+func (c conversations) intact(s *stream) bool { return c.inboxes[s.inbox].diskLost.Before(s.opened) }
+
+func (c conversations) apply(e record.Event) {
+	switch box := c.inboxes[e.Host]; e.Kind {
+	case record.DiskLost:
+		box.diskLost = e.Time
+		c.inboxes[e.Host] = box
+	case record.Rewound:
+		if box.diskLost.IsZero() {
+			c.broke(FalseAlarm, e, "the inbox forgot a cursor, though it kept its disk")
+		}
+		box.rewinds++
+		c.inboxes[e.Host] = box
+	case record.Opened:
+		if c.streams[e.Stream] == nil {
+			c.streams[e.Stream] = &stream{
+				inbox: e.Peer, opened: e.Time, fates: map[version]*fate{}, readIn: map[place]int{},
+				offered: map[string]bool{}, posted: map[uint64]string{}, numbered: map[string]uint64{},
+			}
+		}
+		c.latest[e.Host+" "+e.Name] = e
+	}
+	if s := c.streams[e.Stream]; s != nil {
+		c.applyToStream(s, e)
+	} else if e.Kind == record.Read {
+		c.broke(Invented, e, "nobody opened this stream")
+	}
+}
+
+func (c conversations) applyToStream(s *stream, e record.Event) {
+	content := version{place{e.Number, e.Name}, e.Digest}
+	f := s.fates[content]
+	switch e.Kind {
+	case record.Opened:
+		s.taken, s.finished = e.Number, false
+	case record.Finished:
+		s.finished = true
+	case record.Sent:
+		if f == nil {
+			f = &fate{firstSent: e.Time}
+			s.fates[content] = f
+		}
+		f.sends++
+	case record.Saved:
+		if f == nil {
+			c.broke(FalseReceipt, e, "%v was never sent", content)
+			return
+		}
+		f.receipt = &e
+	case record.Refused:
+		if f != nil {
+			f.refusals++
+		}
+	case record.Ended:
+		c.Counts["streams ended: "+e.Text]++
+	case record.ToldLost:
+		if c.intact(s) {
+			c.broke(FalseAlarm, e, "the inbox claims a loss, though it kept its disk")
+		}
+	case record.Read:
+		if f == nil {
+			c.broke(Invented, e, "%v was never sent", content)
+			return
+		}
+		f.reading = &e
+		c.read(s, e)
+	case record.Offered:
+		s.offered[e.Digest] = true
+	case record.Posted:
+		c.post(s, e)
+	case record.Received:
+		if e.Number != s.taken+1 {
+			c.broke(Reply, e, "reply %d came after %d", e.Number, s.taken)
+		}
+		s.taken = e.Number
+		s.received = append(s.received, e)
+	}
+}
+
+// read allows a repeat only after the inbox has said that it lost the service's cursor, and never a gap.
+func (c conversations) read(s *stream, e record.Event) {
+	at, rewinds := place{e.Number, e.Name}, c.inboxes[s.inbox].rewinds
+	repeated := s.readIn[at] == rewinds+1
+	s.readIn[at] = rewinds + 1
+	if repeated {
+		c.broke(Duplicate, e, "%v was read again", at)
+	}
+	if repeated || e.Name != "" {
+		return
+	}
+	switch {
+	case e.Number > s.last+1 && !c.intact(s):
+		c.broke(SilentLoss, e, "%d was read after %d", e.Number, s.last)
+	case e.Number > s.last+1, e.Number <= s.last && s.lastIn == rewinds:
+		c.broke(Disorder, e, "%d was read after %d", e.Number, s.last)
+	}
+	s.last, s.lastIn = e.Number, rewinds
+}
+
+func (c conversations) post(s *stream, e record.Event) {
+	if digest, used := s.posted[e.Number]; used && digest != e.Digest && c.intact(s) {
+		c.broke(Reply, e, "two replies have number %d", e.Number)
+	}
+	if number, known := s.numbered[e.Digest]; known && number != e.Number && c.intact(s) {
+		c.broke(Reply, e, "one key made replies %d and %d", number, e.Number)
+	}
+	s.posted[e.Number], s.numbered[e.Digest] = e.Digest, e.Number
+}
+
+func (c conversations) settleMessages(s *stream) {
+	for content, f := range s.fates {
+		what := "messages"
+		if content.name != "" {
+			what = "attachments"
+		}
+		c.Counts[what+" sent"]++
+		if f.reading != nil && f.refusals == f.sends {
+			c.broke(FalseRefusal, *f.reading, "%v was refused, and stored", content)
+		}
+		switch {
+		case f.receipt == nil:
+		case f.reading != nil:
+			c.Counts[what+" saved and read"]++
+		case c.inboxes[s.inbox].diskLost.After(f.firstSent):
+			c.Counts[what+" saved on a disk that was then lost"]++
+		case s.readIn[content.place] > 0:
+			c.broke(FalseReceipt, *f.receipt, "%v was stored with other content", content)
+		default:
+			c.broke(Lost, *f.receipt, "%v has a receipt, and was never read", content)
+		}
+	}
+}
+
+func (c conversations) settleReplies(s *stream) {
+	for _, e := range s.received {
+		c.Counts["replies received"]++
+		if !s.offered[e.Digest] || c.intact(s) && s.posted[e.Number] != e.Digest {
+			c.broke(Reply, e, "reply %d is not what the service posted", e.Number)
+		}
+	}
+}
