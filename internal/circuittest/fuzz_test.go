@@ -53,7 +53,7 @@ const (
 	actions
 )
 
-func addScripts(f *testing.F) {
+func addScripts(f interface{ Add(...any) }) {
 	frame := append([]byte{flagData | flagAck, 0, 0, 0, 1}, append(ack(0, 9), segment(0, []byte("hello"))...)...)
 	for position := range uint8(3) {
 		f.Add(position, append([]byte{sendBuild, 1, 0, 1, 0, sendBuild, 1, 1, 1, 0, pause, 20, 0, 0, 0, sendFrame, 1, 0, 0, byte(len(frame))},
@@ -71,33 +71,46 @@ func addScripts(f *testing.F) {
 func FuzzRelay(f *testing.F) {
 	addScripts(f)
 	f.Fuzz(func(t *testing.T, position uint8, script []byte) {
-		Simulate(t, spread([]Spec{{Side: consensus.Entry, Mbit: 20}, {Side: consensus.Exit, Mbit: 20}, {Mbit: 20}}), func(t *testing.T, n *Network) {
-			entry, exit, middle := n.Nodes[0], n.Nodes[1], n.Nodes[2]
-			bystander := n.dialHosted(t)
-			target := []*Node{entry, middle, exit}[position%3]
-			var p *puppet
-			switch target {
-			case entry:
-				p = n.puppetTo(entry, nil)
-			case middle:
-				p = n.puppetTo(middle, entry.identity)
-			case exit:
-				p = n.puppetTo(exit, middle.identity)
+		attackRelay(t, position, script, 10*time.Minute) // a goodbye can be lost, and then it takes a lease
+	})
+}
+
+// scriptsNow runs a fuzzer's seeds as a test.
+type scriptsNow func(position uint8, script []byte)
+
+func (run scriptsNow) Add(args ...any) { run(args[0].(uint8), args[1].([]byte)) }
+
+func TestAGoodbyeFreesAHostilePeersCircuitsBeforeTheirLease(t *testing.T) {
+	addScripts(scriptsNow(func(position uint8, script []byte) { attackRelay(t, position, script, 0) }))
+}
+
+func attackRelay(t *testing.T, position uint8, script []byte, wait time.Duration) {
+	Simulate(t, spread([]Spec{{Side: consensus.Entry, Mbit: 20}, {Side: consensus.Exit, Mbit: 20}, {Mbit: 20}}), func(t *testing.T, n *Network) {
+		entry, exit, middle := n.Nodes[0], n.Nodes[1], n.Nodes[2]
+		bystander := n.dialHosted(t)
+		target := []*Node{entry, middle, exit}[position%3]
+		var p *puppet
+		switch target {
+		case entry:
+			p = n.puppetTo(entry, nil)
+		case middle:
+			p = n.puppetTo(middle, entry.identity)
+		case exit:
+			p = n.puppetTo(exit, middle.identity)
+		}
+		var c *puppetCircuit
+		p.do(func() { c = p.prepare(1<<31, nil, exit, n.Host(echoStream)) })
+		for _, s := range parseSteps(script) {
+			if p.do(func() { c.play(s, target) }); s.action%actions == pause {
+				time.Sleep(time.Duration(s.a) * time.Duration(s.a) * 100 * time.Microsecond)
 			}
-			var c *puppetCircuit
-			p.do(func() { c = p.prepare(1<<31, nil, exit, n.Host(echoStream)) })
-			for _, s := range parseSteps(script) {
-				if p.do(func() { c.play(s, target) }); s.action%actions == pause {
-					time.Sleep(time.Duration(s.a) * time.Duration(s.a) * 100 * time.Microsecond)
-				}
-			}
-			time.Sleep(time.Second)
-			_ = bystander.SetDeadline(time.Now().Add(time.Minute))
-			echo(t, bystander, 3000, nil)
-			_, _ = bystander.Close(), p.Close()
-			time.Sleep(10 * time.Minute) // a goodbye can be lost, and then it takes a lease
-			n.awaitEmpty(t)
-		})
+		}
+		time.Sleep(time.Second)
+		_ = bystander.SetDeadline(time.Now().Add(time.Minute))
+		echo(t, bystander, 3000, nil)
+		_, _ = bystander.Close(), p.Close()
+		time.Sleep(wait)
+		n.awaitEmpty(t)
 	})
 }
 
