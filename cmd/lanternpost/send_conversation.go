@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"lanternpost"
@@ -177,6 +178,9 @@ func isWrongAddress(err error) bool {
 	return errors.Is(err, lanternpost.ErrWrongInbox) || errors.Is(err, lanternpost.ErrNotAllowed)
 }
 
+// plainWords rewords the library's errors for someone who is no programmer.
+var plainWords = strings.NewReplacer("lanternpost: ", "", context.DeadlineExceeded.Error(), "no answer in time", context.Canceled.Error(), "gave up")
+
 // advise adds to a source's error what to do about it. again is the advice when a retry may help.
 func advise(ctx context.Context, err error, client *lanternpost.Client, again string) error {
 	switch {
@@ -189,10 +193,10 @@ func advise(ctx context.Context, err error, client *lanternpost.Client, again st
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
 		return fmt.Errorf("%w. Send less, or try again once the newsroom has made room", err)
 	case isWrongAddress(err):
-		return fmt.Errorf("%w. Check the inbox's address", err)
+		return fmt.Errorf("%s. Check the inbox's address", plainWords.Replace(err.Error()))
 	}
 	if trouble := client.Status().Problem; trouble != nil && !errors.Is(err, trouble) {
 		err = fmt.Errorf("%w (network: %w)", err, trouble)
 	}
-	return fmt.Errorf("%w. %s", err, again)
+	return fmt.Errorf("%s. %s", plainWords.Replace(err.Error()), again)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,7 +28,7 @@ type simRunCommand struct {
 	Seeds []uint64 `help:"Use these seeds, not the spec's."`
 }
 
-func (c simRunCommand) Run(ctx context.Context) error {
+func (c simRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	s, err := spec.Read(c.Spec)
 	if err != nil {
 		return err
@@ -43,6 +44,7 @@ func (c simRunCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("cannot write %s: %w", output, err)
 		}
 	}
+	logger.Info("simulating; a full-scale run takes minutes", "epochs", s.Epochs, "seeds", len(s.Seeds), "policies", len(s.Policies))
 	result, err := sim.Simulate(ctx, s)
 	if err != nil {
 		return err
