@@ -133,6 +133,19 @@ func (b *builder) crowd(clients []int, users int, mbit float64, length time.Dura
 	}
 }
 
+// chunk cuts large sends into even pieces. A send counts as goodput once it is whole,
+// which under overload would hide the progress of hundreds of slow transfers.
+func (b *builder) chunk() {
+	const most = 64 << 10
+	whole := b.Sends
+	b.Sends = nil
+	for _, send := range whole {
+		pieces := (max(send.Bytes, send.ReplyBytes) + most - 1) / most
+		send.Bytes, send.ReplyBytes = max(send.Bytes/pieces, 1), send.ReplyBytes/pieces
+		b.Sends = append(b.Sends, slices.Repeat([]scenario.Send{send}, pieces)...)
+	}
+}
+
 func (b *builder) fault(at time.Duration, action scenario.Action, value float64, hosts ...int) {
 	for _, host := range hosts {
 		b.Faults = append(b.Faults, scenario.Fault{At: at, Action: action, Host: host, Value: value})

@@ -12,18 +12,20 @@ import (
 )
 
 var recipes = map[string]func(*builder){
-	"storm":        storm,
-	"unstalled":    unstalled,
-	"stalled":      stalled,
-	"overload":     overload,
-	"plain":        plain,
-	"lossy":        lossy,
-	"gap":          gap,
-	"own-upload":   ownUpload,
-	"entry-falls":  entryFalls,
-	"exit-falls":   exitFalls,
-	"exit-dies":    exitDies,
-	"surge-leaves": surgeLeaves,
+	"storm":          storm,
+	"unstalled":      unstalled,
+	"stalled":        stalled,
+	"full":           full,
+	"inbox-restarts": inboxRestarts,
+	"overload":       overload,
+	"plain":          plain,
+	"lossy":          lossy,
+	"gap":            gap,
+	"own-upload":     ownUpload,
+	"entry-falls":    entryFalls,
+	"exit-falls":     exitFalls,
+	"exit-dies":      exitDies,
+	"surge-leaves":   surgeLeaves,
 }
 
 type command struct {

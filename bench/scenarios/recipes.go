@@ -52,19 +52,31 @@ func stalled(b *builder) {
 
 const surgeFrom, surgeTo = 20 * time.Second, 80 * time.Second
 
-// surge offers exits of 40 Mbit/s twice that for a minute, four fifths of it from new users,
-// who each send a small message and an attachment. It returns the new users' hosts.
-func surge(b *builder) []int {
+// village is 150 users on a network whose exits have 40 Mbit/s.
+func village(b *builder, attachmentMbit float64, length time.Duration) {
 	b.hosts(entry, 3, 20)
 	b.hosts(exit, 2, 20)
 	b.hosts(middle, 2, 6, 8, 11, 15)
-	b.crowd(b.hosts(client, 5, 1000), 150, 15, 115*time.Second)
+	b.crowd(b.hosts(client, 5, 1000), 150, attachmentMbit, length)
+}
+
+// full offers just the exits' capacity, from existing users, to find the best goodput.
+func full(b *builder) {
+	village(b, 39, time.Minute)
+	b.chunk()
+}
+
+// surge offers twice the exits' capacity for a minute, four fifths of it from new users,
+// who each send a small message and an attachment. It returns the new users' hosts.
+func surge(b *builder) []int {
+	village(b, 15, 115*time.Second)
 	newcomers := b.hosts(client, 5, 1000)
 	for at := range b.arrivals(surgeFrom, surgeTo, attachments.perSecond(64)) {
 		stream := b.user(newcomers, at)
 		b.send(at, stream, chat)
 		b.send(at, stream, attachments)
 	}
+	b.chunk()
 	return newcomers
 }
 
@@ -120,6 +132,13 @@ func exitFalls(b *builder) {
 func exitDies(b *builder) {
 	_, exits, _ := town(b, severalEnds, severalEnds)
 	b.fault(mishapAt, scenario.Kill, 0, exits[0])
+}
+
+func inboxRestarts(b *builder) {
+	town(b, severalEnds, severalEnds)
+	inbox := b.OfKind(scenario.Destination)[0]
+	b.fault(mishapAt, scenario.Kill, 0, inbox)
+	b.fault(mishapAt+5*time.Second, scenario.Restart, 0, inbox)
 }
 
 // ownUpload gives each user a slow link of their own, and an upload that fills it for the whole run.
