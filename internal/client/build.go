@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"lanternpost/internal/cell"
@@ -86,9 +87,9 @@ func (c *Conn) count(state legState) (n int) {
 // buildLegs asks the entry for the legs that are due.
 func (c *Conn) buildLegs(now clock.Time) {
 	stranded := !c.hasLeg()
-	for slot, drawn := range c.path.Legs {
+	for slot, drawn := range slices.Backward(c.path.Legs) {
 		l := &c.legs[slot]
-		if l.state != down || now < l.retryAt || c.guard.connect() != nil {
+		if l.state != down || c.wary && c.hasLeg() || now < l.retryAt || c.guard.connect() != nil {
 			continue
 		}
 		l.generation++
@@ -149,6 +150,10 @@ func (c *Conn) onSealed(slot int, in *cell.Cell) bool {
 	case in.Kind == cell.Data && c.built():
 		if authentic, first := c.opener.Open(in); authentic {
 			c.legs[slot].state, c.legs[slot].failures = joined, 0
+			if c.impatient && in.Bulk { // nothing else would show that a download's exit has died
+				c.pingAt = c.client.endpoint.Now() + downloadGap
+				c.reviewBy(c.pingAt)
+			}
 			c.Receive(in, slot, first)
 			return true
 		}
@@ -198,9 +203,11 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 			return
 		}
 		c.build.Inner, c.opener = onion.NewSealer(keys.Forward), onion.NewOpener(keys.Backward)
-		if c.excusedAt = now; !verdict.Early {
+		if c.excusedAt = now; !verdict.Early || c.wary {
+			c.wary = false
 			c.Stream.Rewind()
 			c.Stream.Ping()
+			c.reviewBy(now)
 		}
 	}
 	l := &c.legs[slot]
@@ -222,6 +229,9 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 	case reason.Draining:
 		c.blameExit()
 	case reason.Overloaded:
+		if c.wary = true; c.session != nil {
+			c.session.waryUntil = now + patience
+		}
 	default:
 		c.restartAt = clock.Never
 	}
@@ -234,5 +244,5 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 // backoff is the wait after a number of failures in a row.
 func (c *Conn) backoff(failures int, verdict onion.Verdict) time.Duration {
 	const first, most = 100 * time.Millisecond, 20 * time.Second
-	return c.client.jitter(max(min(first<<min(failures-1, 10), most), verdict.RetryAfter))
+	return c.client.jitter(min(max(first, verdict.RetryAfter)<<min(failures-1, 10), max(most, verdict.RetryAfter)))
 }

@@ -29,6 +29,9 @@ type Conn struct {
 	impatient bool
 	dialledAt clock.Time
 	lingering bool
+	// wary says that the exit has lately refused for load. Asking again then takes one
+	// leg and carries no data, so that refusals do not fill the exit's link.
+	wary bool
 
 	attempt
 	refusal   reason.Error // the latest, while the circuit is not built
@@ -58,6 +61,7 @@ func (u *User) open(doc *consensus.Document, g *guard, s *Session, p path.Path, 
 	}
 	c, e := u.client, u.client.endpoint
 	conn := &Conn{client: c, guard: g, session: s, path: clonePath(p), address: address, impatient: options.Impatient, dialledAt: e.Now()}
+	conn.wary = s != nil && e.Now() < s.waryUntil
 	conn.Init(e, &c.memory, (*carrier)(conn))
 	conn.start(e.Now())
 	if conn.Stir(); conn.Pipe.Err() != nil {
@@ -147,13 +151,14 @@ func (c *Conn) fail(why reason.Code) { c.Pipe.Abort(why) }
 // carrier is the Conn as a pipe.Carrier.
 type carrier Conn
 
+// Room holds bulk back until the exit has accepted, since a refusal would waste it.
 func (c *carrier) Room() bool {
-	return c.build != nil && c.guard.link != nil && c.queue.Len() < 2 && (*Conn)(c).hasLeg()
+	return (*Conn)(c).built() && c.guard.link != nil && c.queue.Len() < 2 && (*Conn)(c).hasLeg()
 }
 
 func (c *carrier) Carry(frame *cell.Cell) {
 	cells := &c.client.endpoint.Cells
-	if c.build == nil || c.guard.link == nil || !(*Conn)(c).hasLeg() {
+	if c.build == nil || c.guard.link == nil || !(*Conn)(c).hasLeg() || c.wary {
 		cells.Free(frame) // it is sent again with the next leg
 		return
 	}

@@ -17,7 +17,9 @@ const (
 	// A leg may fail to join, or to deliver, for this long while others do.
 	joinPatience, legPatience = 10 * time.Second, 4 * time.Second
 	// renewal is the least time between pings of an idle circuit, which renew its leases.
-	renewal      = 2 * time.Minute
+	renewal = 2 * time.Minute
+	// An impatient circuit pings when bulk has stopped coming for this long.
+	downloadGap  = 500 * time.Millisecond
 	reviewPeriod = 200 * time.Millisecond
 )
 
@@ -33,6 +35,10 @@ func (c *Conn) review(now clock.Time) {
 		c.reviewBy(c.restartAt)
 		return
 	}
+	if c.wary && now-c.startedAt > impatientExit { // its one leg may be dead
+		c.wary = false
+		c.Stream.Rewind()
+	}
 	c.checkLegs(now)
 	c.buildLegs(now)
 	if now >= c.pingAt {
@@ -43,7 +49,7 @@ func (c *Conn) review(now clock.Time) {
 	c.Refill()
 	c.reviewBy(c.pingAt)
 	for slot := range c.path.Legs {
-		if l := &c.legs[slot]; l.state == down {
+		if l := &c.legs[slot]; l.state == down && (!c.wary || !c.hasLeg()) {
 			c.reviewBy(l.retryAt)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost/internal/clock"
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/keys"
 	"lanternpost/internal/path"
@@ -19,8 +20,9 @@ const pathLife = 8 * time.Minute
 type Session struct {
 	user *User
 	// Each entry keeps its path, or one could get a fresh draw by falling silent for a moment.
-	drawn  []*drawn
-	failed []keys.ID // the latest few relays
+	drawn     []*drawn
+	waryUntil clock.Time
+	failed    []keys.ID // the latest few relays
 	// Failures can be a way to steer, so redraws that they cause are rationed.
 	middleRedraws, exitRedraws path.Budget
 }

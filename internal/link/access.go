@@ -58,7 +58,7 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	}
 	capacity := InboundShare * a.ingress.Rate()
 	quiet, bulk := &a.intakes[quietLane], &a.intakes[bulkLane]
-	quiet.Update(now, capacity*0.9)
+	quiet.Update(now, 0.9*a.ingress.QuietRate())
 	drain := capacity * float64(max(a.leastQueue-allowedQueue, 0)) / float64(drainTime)
 	bulk.Update(now, max(capacity-quiet.Demand()-drain, capacity/20))
 	a.updatedAt, a.leastQueue = now, -1

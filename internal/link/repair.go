@@ -23,7 +23,8 @@ const (
 // repair keeps a link's cells until the peer has them.
 type repair struct {
 	flight              deque.Deque[sentPacket]
-	cells               int // in flight
+	cells               int        // in flight
+	probed              sentPacket // one whose cells were sent again, and which may yet arrive
 	largestAcked        uint64
 	lastLost            uint64
 	slack               time.Duration // for a path that has been seen to reorder
@@ -59,6 +60,13 @@ func (l *Link) onReport(r *report, newest bool) {
 	if largest > l.out.counter {
 		return
 	}
+	var lateSince clock.Time
+	if p := &rep.probed; p.counter != 0 && p.counter <= largest {
+		if r.acks(p.counter, largest) {
+			lateSince = p.at
+		}
+		p.counter = 0
+	}
 	for i := 0; i < rep.flight.Len() && rep.flight.At(i).counter <= largest; i++ {
 		p := rep.flight.At(i)
 		if p.cells.Len() == 0 || !r.acks(p.counter, largest) {
@@ -66,10 +74,16 @@ func (l *Link) onReport(r *report, newest bool) {
 		}
 		if p.counter == largest {
 			rep.sample(max(e.now-p.at-time.Duration(r.ackDelay)*time.Millisecond, stampUnit))
+		} else {
+			lateSince = p.at
 		}
 		e.access.egress.Carried(p.size)
 		rep.cells -= p.cells.Len()
 		e.Cells.FreeAll(&p.cells)
+	}
+	// Without these, a round trip that has outgrown the probe timer would never be measured.
+	if least := e.now - lateSince - 2*bulkAckDelay; lateSince != 0 && least > rep.smoothed {
+		rep.sample(min(least, 4*rep.smoothed))
 	}
 	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
 		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
@@ -146,6 +160,9 @@ func (l *Link) checkFlight(now clock.Time) {
 		return
 	}
 	oldest := rep.flight.Pop()
+	if rep.probed.counter == 0 {
+		rep.probed = sentPacket{counter: oldest.counter, at: oldest.at}
+	}
 	rep.cells -= oldest.cells.Len()
 	l.endpoint.Counters.Resent++
 	l.launch(oldest.cells)

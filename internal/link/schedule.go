@@ -68,15 +68,16 @@ func (l *Link) weight(circuits int) int {
 // Transmit sends until nothing is ready or the outbound link is full, and
 // returns when it should run again. Unlock calls it.
 func (e *Endpoint) Transmit() clock.Time {
-	s, rate := &e.scheduler, e.access.outRate()
+	s := &e.scheduler
 	for class := 0; class < classes; {
 		ready := &s.ready[class]
 		if ready.Len() == 0 {
 			class++
 			continue
 		}
-		lane, bucket, tokens := bulkLane, &s.bucket, e.tokens()
+		lane, bucket, rate, tokens := bulkLane, &s.bucket, e.access.outRate(), e.tokens()
 		if class == quietClass {
+			rate = outboundShare * e.access.egress.QuietRate()
 			lane, bucket, tokens = quietLane, &s.quiet, s.quiet.Refill(e.now, rate, 4*MaxPacket+rate*quietOverdraft.Seconds())
 		}
 		if tokens <= 0 {

@@ -23,6 +23,9 @@ const (
 // run keeps the stream connected until it ends.
 func (s *Stream) run() {
 	defer close(s.stopped)
+	// An inbox that restarts looks like a bad exit for a while, and must not use up the redraws.
+	const exitDoubt = 15 * time.Second
+	var doubtedAt time.Time
 	var conn *connection
 	for failures := 0; s.ctx.Err() == nil; {
 		var err error
@@ -44,7 +47,12 @@ func (s *Stream) run() {
 		}
 		failures++
 		s.noteFailure(err, failures)
-		if circuit, ok := last.(Circuit); ok && failures > 1 && mayBeExit(err) {
+		if failures == 1 {
+			doubtedAt = time.Now()
+		}
+		due := time.Since(doubtedAt) > exitDoubt || failures == wrongKeyTries-1 && isFinal(err)
+		if circuit, ok := last.(Circuit); ok && due && mayBeExit(err) {
+			doubtedAt = time.Now()
 			circuit.BlameExit()
 		}
 		select {
@@ -73,6 +81,11 @@ func mayBeExit(err error) bool {
 	return err != nil && !errors.As(err, new(Code)) && !errors.Is(err, net.ErrClosed)
 }
 
+// isFinal reports whether a failure, unless an exit faked it, will never pass.
+func isFinal(err error) bool {
+	return errors.Is(err, ErrWrongInbox) || errors.Is(err, reason.NotAllowed)
+}
+
 // noteFailure records why a connection failed, and ends the stream if no other can do better.
 func (s *Stream) noteFailure(err error, failures int) {
 	s.mu.Lock()
@@ -80,7 +93,7 @@ func (s *Stream) noteFailure(err error, failures int) {
 	s.trouble = err
 	neverReached := s.welcome == nil && s.state.Saved.Number == 0
 	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrTooLarge) ||
-		neverReached && failures >= wrongKeyTries && (errors.Is(err, ErrWrongInbox) || errors.Is(err, reason.NotAllowed)) {
+		neverReached && failures >= wrongKeyTries && isFinal(err) {
 		s.end(err, nil)
 	}
 }

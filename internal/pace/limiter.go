@@ -22,6 +22,9 @@ const (
 type Limiter struct {
 	ceiling, rate float64
 	since         clock.Time
+	cuts          int // since the rate was last at the ceiling
+	cutAt         clock.Time
+	crawling      bool // it has met a queue that only a very slow link has
 	bytes         int
 	samples       int
 	leastQueue    time.Duration
@@ -40,6 +43,15 @@ func (l *Limiter) SetCeiling(rate float64) {
 // Rate returns the current estimate.
 func (l *Limiter) Rate() float64 { return l.rate }
 
+// QuietRate is Rate, except that a node with no setting does not hold chat back on
+// the strength of a short queue, which may be its peer's.
+func (l *Limiter) QuietRate() float64 {
+	if l.ceiling == 0 && !l.crawling {
+		return max(l.rate, quietRate)
+	}
+	return l.rate
+}
+
 // Carried counts bytes that crossed the link.
 func (l *Limiter) Carried(n int) { l.bytes += n }
 
@@ -56,16 +68,41 @@ func (l *Limiter) Observe(now clock.Time, peer uint32, queue time.Duration) {
 		return
 	}
 	carried, least := float64(l.bytes)/elapsed.Seconds(), max(minRate, l.ceiling/64)
+	l.crawling = l.leastQueue > 2*longQueue || l.crawling && l.rate < quietRate
 	// A node with a setting does not take one peer's word against it.
 	switch believed := l.shared || l.ceiling == 0; {
 	case believed && l.leastQueue > longQueue:
-		l.rate = max(min(l.rate, 0.8*carried), l.rate/16, least)
+		l.cut(now, max(min(l.rate, 0.8*carried), l.rate/16, least))
 	case believed && l.leastQueue > standingQueue && elapsed < 10*limiterPeriod:
-		l.rate = max(min(l.rate, 0.95*carried), l.rate/2, least)
+		l.cut(now, max(min(l.rate, 0.95*carried), l.rate/2, least))
 	case l.ceiling > 0:
-		l.rate = min(l.rate*(1+elapsed.Seconds()), l.ceiling)
+		if l.rate = min(l.rate*(1+l.growth(now, carried)*elapsed.Seconds()), l.ceiling); l.rate == l.ceiling {
+			l.cuts = 0
+		}
+	case l.leastQueue > standingQueue:
 	case carried > l.rate/2:
 		l.rate *= 1.25
+	case l.rate < guessedRate && !l.crawling: // the queue may have been the peer's
+		l.rate = min(l.rate*(1+elapsed.Seconds()), guessedRate)
 	}
 	l.samples = 0
+}
+
+func (l *Limiter) cut(now clock.Time, rate float64) {
+	l.rate, l.cutAt = rate, now
+	l.cuts++
+}
+
+// growth is how fast the rate returns to its ceiling, a second. One or two cuts may
+// be a hiccup. After more, the link has really shrunk, and each burst would flood
+// it if the rate went back untested.
+func (l *Limiter) growth(now clock.Time, carried float64) float64 {
+	const convincing = 3
+	switch {
+	case l.cuts < convincing:
+		return 1
+	case carried > 0.7*l.rate:
+		return min(0.1+0.2*(now-l.cutAt).Seconds(), 1)
+	}
+	return 0.02
 }

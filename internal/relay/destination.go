@@ -72,6 +72,9 @@ func (x *exitCircuit) connected(conn net.Conn, err error) {
 		return
 	}
 	d.tcp, d.conn = conn.(*net.TCPConn), conn
+	// Until the client's stream has been written to its end, even this process's death
+	// is a reset, so that a cut stream cannot pass for a whole one.
+	_ = d.tcp.SetLinger(0)
 	paceSocket(d.tcp, r.endpoint.Bandwidth())
 	if r.config.WrapDestination != nil {
 		d.conn = r.config.WrapDestination(conn)
@@ -97,7 +100,6 @@ func (x *exitCircuit) hangUp() {
 		d.cancel()
 	case d.conn == nil:
 	case !x.Stream.Arrived() || x.relay.ctx.Err() != nil:
-		_ = d.tcp.SetLinger(0) // a reset, so that a cut stream cannot pass for a whole one
 		x.disconnect()
 	case d.uploaded:
 		x.disconnect()

@@ -90,11 +90,11 @@ func (x *exitCircuit) upload() {
 		if err == nil {
 			_, err = d.conn.Write(chunk[:n])
 		} else if errors.Is(err, io.EOF) {
+			_ = d.tcp.SetLinger(-1)
 			_ = d.conn.(interface{ CloseWrite() error }).CloseWrite()
 		}
 		e.Lock()
 		if d.uploaded = err != nil; d.uploaded && !errors.Is(err, io.EOF) {
-			_ = d.tcp.SetLinger(0)
 			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
 			x.Stir()
 		}
