@@ -62,16 +62,15 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	}
 }
 
-func TestMachinesPlayAloneAndPlantedFaultsAreFound(t *testing.T) {
-	t.Parallel()
-	p, planDir := small(t, 2, func(r *Recipe) { r.Duration, r.Drain = seconds(4), seconds(10) }), t.TempDir()
+// playApart plays two machines that start a lead before time zero, and returns their records.
+func playApart(t *testing.T, p *plan.Plan, planDir string, lead time.Duration) (r *report.Report, paths []string) {
 	first, release, err := reservePorts(p.Ports())
 	if err = errors.Join(err, p.Write(planDir)); err != nil {
 		t.Fatal(err)
 	}
 	defer release()
-	zero, out := time.Now().Add(15*time.Second), t.TempDir()
-	paths := []string{filepath.Join(out, "0"+RecordSuffix), filepath.Join(out, "1"+RecordSuffix)}
+	zero, out := time.Now().Add(lead), t.TempDir()
+	paths = []string{filepath.Join(out, "0"+RecordSuffix), filepath.Join(out, "1"+RecordSuffix)}
 	var machines errgroup.Group
 	for index, path := range paths {
 		cfg := machine.Config{PlanDir: planDir, Dir: t.TempDir(), Addresses: []netip.Addr{loopback, loopback}, Index: index, FirstPort: first, Logger: logTo(t)}
@@ -86,12 +85,25 @@ func TestMachinesPlayAloneAndPlantedFaultsAreFound(t *testing.T) {
 	if err := machines.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	r, err := Merge(planDir, []string{out})
+	r, err = Merge(planDir, []string{out})
 	if err != nil {
 		t.Fatal(err)
 	}
 	// Time zero does not wait for a slow computer, so late answers are no failure here.
-	if err := r.Err(); err != nil && !errors.Is(err, report.ErrUnanswered) || r.Messages.Saved == 0 || r.Users != 40 {
+	if err := r.Err(); err != nil && !errors.Is(err, report.ErrUnanswered) {
+		t.Fatal(r.Text())
+	}
+	return r, paths
+}
+
+func TestMachinesPlayAloneAndPlantedFaultsAreFound(t *testing.T) {
+	t.Parallel()
+	p, planDir := small(t, 2, func(r *Recipe) { r.Duration, r.Drain = seconds(4), seconds(10) }), t.TempDir()
+	r, paths := playApart(t, p, planDir, 15*time.Second)
+	if r.Messages.Saved == 0 { // it broke no promise, but the network was founded too late to keep one
+		r, paths = playApart(t, p, planDir, 90*time.Second)
+	}
+	if r.Messages.Saved == 0 || r.Users != 40 {
 		t.Fatal(r.Text())
 	}
 	if r, err := Merge(planDir, paths[:1]); err != nil || r.Err() == nil {
