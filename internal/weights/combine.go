@@ -46,6 +46,10 @@ func (r *Record) measure(reports []Report, faulty int, claimKbit uint32) {
 		if near(reading, r.MeasuredKbit, stepPercent) {
 			reading = (r.MeasuredKbit*(smoothing-1) + reading + smoothing/2) / smoothing
 		}
+		if r.ListedEpoch > 0 {
+			// Small messages go before probes, so an overload could otherwise delist a whole side.
+			reading = max(reading, LeastCapacityKbit)
+		}
 		r.MeasuredKbit = reading
 	}
 	if !near(r.CapacityKbit, min(r.MeasuredKbit, claimKbit), capacitySlack) || r.CapacityKbit > claimKbit {

@@ -173,6 +173,20 @@ func TestAThrottledRelayLosesWeightAndTheOthersKeepTheirs(t *testing.T) {
 	}
 }
 
+func TestARelayTooBusyForProbesStaysListed(t *testing.T) {
+	n := newNetwork().crowd(9, 20)
+	busy, slow := n.relays[0], n.add(0.1, true, false)
+	n.run(t, 1)
+	busy.kbit = 1
+	n.run(t, 20)
+	if listed := n.doc.Lookup(busy.ID); listed == nil || listed.CapacityKbit != LeastCapacityKbit {
+		t.Errorf("the busy relay is listed as %+v", listed)
+	}
+	if n.doc.Lookup(slow.ID) != nil {
+		t.Error("a relay that was never fast enough is listed")
+	}
+}
+
 func TestFailedServiceCutsAWeightUntilItRecovers(t *testing.T) {
 	n := newNetwork().crowd(60, 50)
 	r := n.relays[1]
