@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -92,10 +93,17 @@ func (c runCommand) play() error {
 		return err
 	}
 	time.Sleep(time.Until(until))
-	if err := c.settle(); err != nil {
+	if err := c.await(check.Stuck, check.Lost); err != nil {
 		return err
 	}
 	fmt.Printf("The drain took %v.\n", time.Since(until).Round(time.Second))
+	// If sources are still sending, their last messages must not pass for lost.
+	for _, h := range network.With(lab.Source) {
+		h.Kill()
+	}
+	if err := c.await(check.Lost); err != nil {
+		return err
+	}
 	for _, w := range watchers {
 		w.Archive(ctx, int(time.Since(began)/lab.Epoch))
 	}
@@ -180,16 +188,17 @@ func printLoad(network *lab.Network, work func() error) error {
 	return nil
 }
 
-// settle waits until nothing is outstanding twice in a row, or the drain is over.
-func (c runCommand) settle() error {
-	for start, quiet := time.Now(), 0; quiet < 2 && time.Since(start) < c.Drain; {
+// await returns once the record has kept the rules twice in a row, or the drain is over.
+func (c runCommand) await(rules ...check.Rule) error {
+	for start, kept := time.Now(), 0; kept < 2 && time.Since(start) < c.Drain; {
 		time.Sleep(2 * time.Second)
 		events, err := record.Load(c.recordPath())
 		if err != nil {
 			return err
 		}
-		if quiet++; !check.Record(events).Settled() {
-			quiet = 0
+		broken := check.Record(events).Violations
+		if kept++; slices.ContainsFunc(rules, func(rule check.Rule) bool { return broken[rule] != nil }) {
+			kept = 0
 		}
 	}
 	return nil

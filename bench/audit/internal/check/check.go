@@ -64,11 +64,6 @@ func Record(events []record.Event) Verdict {
 	return v
 }
 
-// Settled reports whether more time could change nothing.
-func (v Verdict) Settled() bool {
-	return len(v.Violations[Stuck])+len(v.Violations[Lost]) == 0
-}
-
 // Print writes the counts, and the first violations of each rule.
 func (v Verdict) Print(w io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(v.Counts)) {

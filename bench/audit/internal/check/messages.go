@@ -65,8 +65,7 @@ func (v Verdict) messages(events []record.Event) {
 		s := c.streams[e.Stream]
 		if !s.finished {
 			v.broke(Stuck, e, "its sends have no outcome")
-		}
-		if c.intact(s) && s.taken < uint64(len(s.posted)) {
+		} else if c.intact(s) && s.taken < uint64(len(s.posted)) {
 			v.broke(Lost, e, "%d of %d replies arrived", s.taken, len(s.posted))
 		}
 	}

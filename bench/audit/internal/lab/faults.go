@@ -49,7 +49,8 @@ func (n *Network) Storm(seed uint64, length, gap time.Duration) error {
 	faults := []fault{kill, stop, pause, cut, restore, wipe}
 	var strikes errgroup.Group
 	var authorityDiskDue time.Duration
-	for start, at := time.Now(), time.Duration(0); at < length; at += time.Duration(rng.ExpFloat64() * float64(gap)) {
+	start := time.Now()
+	for at := time.Duration(0); at < length; at += time.Duration(rng.ExpFloat64() * float64(gap)) {
 		time.Sleep(time.Until(start.Add(at)))
 		exposed := roles
 		if at < length/3 {
@@ -75,6 +76,7 @@ func (n *Network) Storm(seed uint64, length, gap time.Duration) error {
 			})
 		}
 	}
+	time.Sleep(time.Until(start.Add(length)))
 	return strikes.Wait()
 }
 
@@ -96,13 +98,13 @@ func (h *Host) suffer(f fault, lasts time.Duration) (err error) {
 		case <-h.exited:
 		case <-time.After(20 * time.Second):
 			h.Log.Add(record.Event{Kind: record.Crashed, Text: "it outlived SIGTERM by 20 s"})
-			h.kill()
+			h.Kill()
 		}
 	case kill:
-		h.kill()
+		h.Kill()
 		err = replace(h.Disk+oldDisk, h.Disk)
 	case restore, wipe:
-		h.kill()
+		h.Kill()
 		h.disksLost++
 		h.Log.Add(record.Event{Kind: record.DiskLost})
 		err = replace(h.Disk, h.Disk+map[fault]string{restore: oldDisk, wipe: emptyDisk}[f])

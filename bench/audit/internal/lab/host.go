@@ -106,7 +106,8 @@ func (h *Host) Start() error {
 // signal ignores a process that has ended, since Start has recorded that.
 func (h *Host) signal(signal syscall.Signal) { _ = h.process.Signal(signal) }
 
-func (h *Host) kill() {
+// Kill ends the process at once, and waits for that.
+func (h *Host) Kill() {
 	h.doomed.Store(true)
 	h.signal(syscall.SIGKILL)
 	<-h.exited
