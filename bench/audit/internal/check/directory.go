@@ -85,6 +85,7 @@ func (v Verdict) succession(epochs map[uint64]sighting) {
 				v.growth(parent, child, past, at)
 			}
 		}
+		var filled [3]bool
 		for id, now := range child.relays {
 			was := past[id]
 			if was.side != middle && now.side != middle && was.side != now.side {
@@ -93,10 +94,13 @@ func (v Verdict) succession(epochs map[uint64]sighting) {
 			was.side = max(was.side, now.side)
 			for at, weight := range now.weight {
 				if weight > 0 {
-					was.weight[at] = weight
+					was.weight[at], filled[at] = weight, true
 				}
 			}
 			past[id] = was
+		}
+		if slices.Contains(filled[:], false) {
+			v.Counts["epochs with no path"]++
 		}
 	}
 }
