@@ -70,7 +70,8 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	if ahead == 0 {
 		fits = fits || int32(r.promised-f.seq) > 0 && m.Cells.InUse() < m.Cells.Limit*3/4
 	} else {
-		fits = fits && len(r.cache) < max((m.Cells.Limit/4-m.Reordering)/8, cell.Reserve)
+		full := len(r.cache) >= max((m.Cells.Limit/4-m.Reordering)/8, cell.Reserve)
+		fits = fits && (!full || ahead < sackCells && s.evictBeyond(ahead))
 	}
 	if !fits {
 		m.Discarded++
@@ -92,6 +93,23 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	r.cache[f.seq] = c
 	m.Reordering++
 	m.PeakReordering = max(m.PeakReordering, m.Reordering)
+	return true
+}
+
+// evictBeyond drops the cache's furthest cell, if it is further ahead than this. A full
+// cache must take the cells that fill its gaps, or it would close one gap a round trip.
+func (s *Stream) evictBeyond(ahead int) bool {
+	r, furthest := &s.recv, uint32(ahead)
+	for seq := range r.cache {
+		furthest = max(furthest, seq-r.next)
+	}
+	if furthest == uint32(ahead) {
+		return false
+	}
+	s.memory.Cells.Free(r.cache[r.next+furthest])
+	delete(r.cache, r.next+furthest)
+	s.memory.Reordering--
+	s.memory.Discarded++
 	return true
 }
 

@@ -42,6 +42,17 @@ func (e *Endpoint) Bandwidth() float64 { return e.access.outRate() }
 
 func (a *access) outRate() float64 { return outboundShare * a.egress.Rate() }
 
+// quietShare is how much of the link quiet traffic may take. A probe leaves it
+// several times its usual part, but no more, or a flood of chat would cut the
+// relay's measured capacity to nothing.
+func (a *access) quietShare(now clock.Time) float64 {
+	const duringProbe, probeGap = 0.25, 200 * time.Millisecond
+	if a.probedAt != 0 && now-a.probedAt < probeGap {
+		return duringProbe
+	}
+	return 1
+}
+
 func (a *access) arrived(now clock.Time, link uint32, size int, queue time.Duration) {
 	a.ingress.Carried(size)
 	a.ingress.Observe(now, link, queue)
@@ -58,15 +69,15 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	}
 	capacity := InboundShare * a.ingress.Rate()
 	quiet, bulk := &a.intakes[quietLane], &a.intakes[bulkLane]
-	quiet.Update(now, 0.9*a.ingress.QuietRate())
+	quiet.Update(now, min(0.9, a.quietShare(now))*a.ingress.QuietRate())
 	drain := capacity * float64(max(a.leastQueue-allowedQueue, 0)) / float64(drainTime)
-	bulk.Update(now, max(capacity-quiet.Demand()-drain, capacity/20))
+	bulk.Update(now, max(capacity-quiet.Demand()-drain, capacity/20, capacity*(1-a.quietShare(now))/2))
 	a.updatedAt, a.leastQueue = now, -1
 
 	// Bulk fills any link by nature, so a full link alone is no overload.
-	strained := quiet.Demand() > 0.8*capacity || s.ready[quietClass].Len() > 0
-	if now-a.probedAt > strainMemory { // a probe starves bulk on purpose
-		strained = strained || bulk.Level() < fairFloor || a.outRate() < fairFloor*float64(s.bulkWeight())
+	strained := quiet.Demand() > 0.8*capacity
+	if now-a.probedAt > strainMemory { // a probe fills the link on purpose
+		strained = strained || s.ready[quietClass].Len() > 0 || bulk.Level() < fairFloor || a.outRate() < fairFloor*float64(s.bulkWeight())
 	}
 	a.strain *= math.Exp(-float64(elapsed) / float64(strainMemory))
 	if strained {

@@ -68,7 +68,7 @@ func (l *Link) weight(circuits int) int {
 // Transmit sends until nothing is ready or the outbound link is full, and
 // returns when it should run again. Unlock calls it.
 func (e *Endpoint) Transmit() clock.Time {
-	s := &e.scheduler
+	s, wake := &e.scheduler, clock.Never
 	for class := 0; class < classes; {
 		ready := &s.ready[class]
 		if ready.Len() == 0 {
@@ -77,11 +77,15 @@ func (e *Endpoint) Transmit() clock.Time {
 		}
 		lane, bucket, rate, tokens := bulkLane, &s.bucket, e.access.outRate(), e.tokens()
 		if class == quietClass {
-			rate = outboundShare * e.access.egress.QuietRate()
+			rate = outboundShare * e.access.quietShare(e.now) * e.access.egress.QuietRate()
 			lane, bucket, tokens = quietLane, &s.quiet, s.quiet.Refill(e.now, rate, 4*MaxPacket+rate*quietOverdraft.Seconds())
 		}
 		if tokens <= 0 {
-			return onPaceGrid(bucket.Reaches(0, rate))
+			if wake = min(wake, onPaceGrid(bucket.Reaches(0, rate))); class != quietClass || s.ready[probeClass].Len() == 0 {
+				return wake
+			}
+			class = probeClass
+			continue
 		}
 		l := *ready.At(0)
 		size := l.sendPacket(lane)
@@ -100,7 +104,7 @@ func (e *Endpoint) Transmit() clock.Time {
 		}
 		class = quietClass // a refill may have queued a quiet cell
 	}
-	return clock.Never
+	return wake
 }
 
 // bulkWeight is the weight of the links whose bulk waits for the node.

@@ -158,6 +158,9 @@ func (h *handler) Receive(l *link.Link, c *cell.Cell) {
 func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
 	target := p.hops[c.Circuit]
 	switch {
+	case c.Kind == cell.Echo && p.role == prober && c.Len() == 0:
+		p.Send(c) // it only asks whether we are there, which a full link must not hide
+		return true
 	case c.Kind == cell.Echo && p.role == prober:
 		p.SendBulk(p.echoes, c)
 		return true
