@@ -40,7 +40,7 @@ func TestProbeGetsAThirdOfALinkThatChatFills(t *testing.T) {
 		entry := n.Nodes[0].Listed
 		began := time.Now()
 		bits, err := prober.Measure(t.Context(), entry.ID, entry.Addr, time.Second)
-		if took := time.Since(began); err != nil || bits < 10e6/3 || took > 2*time.Second {
+		if took := time.Since(began); err != nil || 3*bits < 10e6 || took > 2*time.Second {
 			t.Errorf("measured %d bit/s of 10 Mbit/s in %v, %v", bits, took, err)
 		}
 	})
