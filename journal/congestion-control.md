@@ -55,3 +55,21 @@ fight, because one sets a rate and the other a backlog. Single runs cannot separ
   grant. It now counts for at most six times what it really sends.
 - A base delay remembered for 10 s absorbed the standing queue, which crept up by 20 ms in a run.
 - Wrong guess: I expected the queues of the slow middles to matter most. The exits' did.
+
+## Filling a saturated link
+
+Commit `0695e0b` planned on 97% of the inbound link and drained any queue over 2 ms. Run alternately
+with Tor on fresh seeds, its goodput at load 0.8 was 3 to 6% lower, with delay to spare. Commit `e8441b7`
+plans on 99% and lets 6 ms stand, which cost 4 ms of median excess at that load.
+
+| `0695e0b`, seed | small p50 / p99 / p99.9 | distance p50 / p99 | attachment p50 / p99 | goodput | Tor's goodput | `e8441b7`'s |
+| --- | --- | --- | --- | --- | --- | --- |
+| peak, 101 | 269 / 662 / 790 | 250 / 630 | 881 / 5,677 | 190 | 184 | 187 |
+| peak, 102 | 238 / 632 / 692 | 208 / 600 | 876 / 6,532 | 188 | 183 | 189 |
+| peak, 103 | 284 / 529 / 648 | 268 / 504 | 792 / 3,645 | 191 | 185 | 189 |
+| load 0.8, 101 | 262 / 634 / 733 | 208 / 596 | 2,488 / 23,405 | 258 | 275 | 272 |
+| load 0.8, 102 | 249 / 628 / 665 | 208 / 590 | 2,390 / 20,960 | 273 | 280 | 276 |
+| load 0.8, 103 | 295 / 543 / 803 | 268 / 504 | 2,238 / 19,960 | 268 | 278 | 285 |
+
+At load 0.9 goodput is still up to 7% under Tor's. Not tried: serving the oldest attachment first, which
+would finish more of them, and dropping the slow ends' reserve, which would lengthen the tail at peak.
