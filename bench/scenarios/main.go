@@ -17,6 +17,7 @@ var recipes = map[string]func(*builder){
 	"stalled":        stalled,
 	"full":           full,
 	"inbox-restarts": inboxRestarts,
+	"hiccup":         hiccup,
 	"overload":       overload,
 	"plain":          plain,
 	"lossy":          lossy,
@@ -32,7 +33,7 @@ type command struct {
 	Name  string `arg:"" enum:"${names}" help:"One of ${names}."`
 	Dir   string `arg:"" help:"The folder to write."`
 	Seed  uint64 `default:"1" help:"Seed of the traffic."`
-	Users int    `help:"Number of users in storm, stalled and unstalled (default: 300, 1200 and 1200)."`
+	Users int    `help:"Number of users in storm (default: 300), and in unstalled, stalled and hiccup (default: 1200)."`
 }
 
 func (c command) Run() error {

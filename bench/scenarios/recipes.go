@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lanternpost/internal/scenario"
@@ -48,6 +49,20 @@ func stalled(b *builder) {
 	unstalled(b)
 	relays := b.OfKind(scenario.Relay)
 	b.fault(15*time.Second, scenario.Pause, 0, relays[len(relays)-3:]...)
+}
+
+// hiccup is the first half of unstalled, in which three busy entries falter for a moment.
+func hiccup(b *builder) {
+	const at = 5 * time.Second
+	unstalled(b)
+	b.Sends = slices.DeleteFunc(b.Sends, func(s scenario.Send) bool { return s.At >= 30*time.Second })
+	entries := b.OfKind(scenario.Relay)[:3]
+	mbit := b.Hosts[entries[2]].Mbit
+	b.fault(at, scenario.Pause, 0, entries[0], entries[1])
+	b.fault(at, scenario.Cap, mbit/4, entries[2])
+	b.fault(at+300*time.Millisecond, scenario.Resume, 0, entries[0])
+	b.fault(at+time.Second, scenario.Resume, 0, entries[1])
+	b.fault(at+time.Second, scenario.Cap, mbit, entries[2])
 }
 
 const surgeFrom, surgeTo = 20 * time.Second, 80 * time.Second
