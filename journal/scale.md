@@ -1,0 +1,58 @@
+# Running at full size
+
+**Problem.** Nothing had run with more than 150 relay processes. The aim was 6,000, with 400,000 circuits
+and 10 Gbit/s, on about 250 two-core machines. docs/scale.md has the figures that stand.
+
+## Which machines
+
+A forwarding spike had moved 100,000 packets a second on two cores. That was one process with dense
+batches. With 25 sparse processes, a two-core machine was full at 10,000 to 15,000: our processes got
+0.85 of a core, and the tunnel and the hypervisor took the rest, at 50,000 context switches a second.
+
+| rehearsal: 480 relays, 32,000 users | offered, Mbit/s | result |
+| --- | --- | --- |
+| 20 two-core machines, streams opened as fast as answered | 330 | 10% of the payload answered; CPUs at 100% |
+| 20 four-core machines, paced | 134 | warm p99 633 ms; CPUs at 15 to 45% |
+| the same, with a 15 s outage | 264 | all answered; 1.4 s for users with intact ends; CPUs up to 92% on the return |
+
+So the full run had four cores a machine. We changed the cores and the pacing together, and never ran
+two-core machines paced. A thousand cores could be held for about 25 minutes, and founding took nine of them.
+Taking relays at their word would have saved those, but would have left measuring untried at this size.
+Instead the authorities kept running and the other processes restarted on their disks, so three runs shared one founding.
+
+## What broke
+
+**Handshakes fed on themselves.** With 2,000 builds at once on one eight-core machine, fewer than 200 of 90,000 streams
+opened in a minute. A repeated Hello cost the responder a whole handshake, and a link that was silent for 3 s
+was closed and its leg redrawn, which cost two more. X25519 was over a third of the largest relay's profile.
+Commit 126449b repeats a cached Welcome, doubles the gap between Hellos, and waits 8 s for a new link.
+The testnet got `--warm-up`, since a loop that opens a stream whenever one finishes always fills the CPU.
+We have no run that separates the two changes. With both, 400,000 streams opened in 65 s.
+
+**The one-machine step did not fit.** Paced, and before 126449b, 1,000 relays on eight cores reached 45,000
+circuits, ran out of CPU, and never recovered. The client hosts grew from 3.9 to 11.5 GB while they retried.
+
+**Placement was wrong.** It counted a client at two thirds of a relay's work; the rehearsal measured under a third.
+It also knew nothing of machine sizes. Inbox machines are still the first to fill under load.
+
+**The return from an outage is worse than the outage.** While 25 machines were cut off, about two thirds of the
+messages were on time. When they returned, packets rose almost fivefold, CPUs filled, and the median wait
+was 1.8 s for 13 s. This is open.
+
+**Past the CPU's limit, goodput collapses.** Offered 10.25 Gbit/s, the network carried 1.1, in twice the packets
+that had carried 6. Grants follow a link's bandwidth, and nothing follows the CPU. This is open.
+Commit 7826914 fixed a likely cause: a round trip that had outgrown the probe timer was never measured.
+On 20 machines the commits before and after it behave alike, and neither collapses, so it is unproved.
+
+## Wrong guesses
+
+- That the rehearsal's density made it a model of the full run. It predicted CPU and calm waits well, but not
+  overload. The likely reason is that 480 relays share their links, at 4 link ends a circuit against 10.
+- That founding takes 0.75 s times the relays' capacity over an authority's, which gave under three minutes.
+  It took 2.3 s times that ratio. Probes averaged 200 of the authorities' 700 Mbit/s.
+- That 20 machines holding 0.26 of capacity on the later commit showed the fix at work. The earlier commit held it too.
+
+## Next
+
+Let a relay lower its grants, and refuse builds, when its own loop runs late, as an authority already does for
+its probes. Back link probes off exponentially. Then repeat the outage and the 10 Gbit/s run at full size.
