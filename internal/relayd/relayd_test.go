@@ -71,7 +71,7 @@ type volunteer struct {
 
 func (w world) join(t *testing.T, change func(*relayd.Config)) *volunteer {
 	v := &volunteer{world: w, t: t, cfg: relayd.Defaults(), reload: make(chan relayd.Config)}
-	v.cfg.Network, v.cfg.StateDir, v.cfg.Listen = w.networkFile, t.TempDir(), testkit.UnusedAddress()
+	v.cfg.Network, v.cfg.StateDir, v.cfg.Listen = w.networkFile, t.TempDir(), testkit.ServerAddress()
 	v.cfg.Bandwidth, v.cfg.Entry, v.cfg.Drain = 8e6, false, 0
 	if change != nil {
 		change(&v.cfg)

@@ -63,7 +63,7 @@ func testCurl(t *testing.T, network *lanterntest.Network) {
 
 // At quality of service 0, MQTT repairs nothing itself.
 func testMQTT(t *testing.T, network *lanterntest.Network) {
-	address, settings := testkit.UnusedAddress(), filepath.Join(t.TempDir(), "mosquitto.conf")
+	address, settings := testkit.ServerAddress(), filepath.Join(t.TempDir(), "mosquitto.conf")
 	host, port, _ := net.SplitHostPort(address)
 	if err := os.WriteFile(settings, fmt.Appendf(nil, "listener %s %s\nallow_anonymous true\nlog_type error\n", port, host), 0o600); err != nil {
 		t.Fatal(err)

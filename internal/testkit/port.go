@@ -7,10 +7,11 @@ import (
 )
 
 // ServerAddress is a free loopback address for another process to listen on. It is
-// below the ports of outgoing connections, so none takes it before a start or a restart.
+// below the ports of outgoing connections, and above a testnet's, so
+// none takes it before a start or a restart.
 func ServerAddress() string {
 	for {
-		address := fmt.Sprint("127.0.0.1:", 10000+rand.N(10000))
+		address := fmt.Sprint("127.0.0.1:", 20000+rand.N(12000))
 		if listener, err := net.Listen("tcp", address); err == nil {
 			listener.Close()
 			return address

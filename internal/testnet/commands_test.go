@@ -90,7 +90,7 @@ func TestCurlMoves50MBEachWayWhileMiddlesDie(t *testing.T) {
 	if err := json.Unmarshal(output(t, program, "testnet", "status", network, "--json"), status); err != nil {
 		t.Fatal(err)
 	}
-	socks := testkit.UnusedAddress()
+	socks := testkit.ServerAddress()
 	proxy := exec.CommandContext(t.Context(), program, "proxy", "--network", status.Network, "--listen", socks, "--memory-only")
 	if err := proxy.Start(); err != nil {
 		t.Fatal(err)

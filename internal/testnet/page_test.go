@@ -13,7 +13,7 @@ import (
 
 func TestThePageFollowsARun(t *testing.T) {
 	t.Parallel()
-	cfg := machine.Config{Plan: small(t, 1, func(r *Recipe) { r.Duration = seconds(60) }), Dir: t.TempDir(), Page: testkit.UnusedAddress(), Logger: logTo(t)}
+	cfg := machine.Config{Plan: small(t, 1, func(r *Recipe) { r.Duration = seconds(60) }), Dir: t.TempDir(), Page: testkit.ServerAddress(), Logger: logTo(t)}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan struct{})
 	go func() {
