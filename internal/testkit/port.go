@@ -11,7 +11,7 @@ import (
 // none takes it before a start or a restart.
 func ServerAddress() string {
 	for {
-		address := fmt.Sprint("127.0.0.1:", 20000+rand.N(12000))
+		address := fmt.Sprint("127.0.0.1:", 17000+rand.N(3000))
 		if listener, err := net.Listen("tcp", address); err == nil {
 			listener.Close()
 			return address
