@@ -126,9 +126,6 @@ func (s *Stream) SuspectSince(slot int) clock.Time {
 	return cmp.Or(s.legs.each[slot].suspectSince, s.recv.missingSince[slot])
 }
 
-// RoundTrip returns the recent round trip, or zero if there has been none.
-func (s *Stream) RoundTrip() time.Duration { return s.legs.roundTrip }
-
 // LegRoundTrip returns the round trip that a leg allows, or zero if it is untimed.
 func (s *Stream) LegRoundTrip(slot int) time.Duration {
 	l := &s.legs.each[slot]

@@ -99,9 +99,7 @@ func (x *exitCircuit) hangUp() {
 	case d.conn == nil && d.cancel != nil && !x.Stream.Arrived():
 		d.cancel()
 	case d.conn == nil:
-	case !x.Stream.Arrived() || x.relay.ctx.Err() != nil:
-		x.disconnect()
-	case d.uploaded:
+	case !x.Stream.Arrived() || x.relay.ctx.Err() != nil || d.uploaded:
 		x.disconnect()
 	default:
 		_ = d.conn.SetWriteDeadline(time.Now().Add(flushTimeout))
