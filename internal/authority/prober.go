@@ -19,7 +19,8 @@ import (
 // key, and service as an ordinary client on another socket.
 type networkProber struct {
 	*probe.Prober
-	client *client.Client
+	client  *client.Client
+	tracker *directory.Tracker
 }
 
 func newNetworkProber(cfg Config, identity *keys.Identity, tracker *directory.Tracker, hooks Hooks) (*networkProber, error) {
@@ -39,14 +40,23 @@ func newNetworkProber(cfg Config, identity *keys.Identity, tracker *directory.Tr
 		echoes, circuits = hooks.WrapSocket(echoes), hooks.WrapSocket(circuits)
 	}
 	return &networkProber{
-		Prober: probe.New(identity, echoes, int64(cfg.Bandwidth)),
-		client: client.New(client.Config{Socket: circuits, Directory: tracker}),
+		Prober:  probe.New(identity, echoes, int64(cfg.Bandwidth)),
+		client:  client.New(client.Config{Socket: circuits, Directory: tracker}),
+		tracker: tracker,
 	}, nil
 }
 
 func (p *networkProber) close() {
 	p.client.Close()
 	p.Close()
+}
+
+// Measure takes the published capacity as proven, so that a restart forgets nothing.
+func (p *networkProber) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d time.Duration) (int64, error) {
+	if listed := p.tracker.Lookup(id); listed != nil {
+		p.Vouch(id, listed.Addr, int64(listed.CapacityKbit)*1000)
+	}
+	return p.Prober.Measure(ctx, id, addr, d)
 }
 
 func (p *networkProber) TryCircuit(ctx context.Context, attempt survey.ServiceProbe, destination string) (established, legUp bool, err error) {

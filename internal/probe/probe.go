@@ -22,17 +22,24 @@ const (
 	// A relay that answers slowly earns no more time than this to store echoes up.
 	maxRoundTrip = 400 * time.Millisecond
 	echoWireBits = 8 * (link.MaxPacket + 28)
+	maxProven    = 1 << 17
 )
 
 // Prober is an authority's end of probes. Its methods are safe for concurrent use.
 type Prober struct {
 	endpoint *link.Endpoint
 	stopped  chan struct{}
+	proven   map[target]int64 // the best rate of echoes so far; under the endpoint's lock
+}
+
+type target struct {
+	id   keys.ID
+	addr netip.AddrPort
 }
 
 // New starts a Prober that owns the socket. bandwidth is in bits a second.
 func New(identity *keys.Identity, socket udp.Socket, bandwidth int64) *Prober {
-	p := &Prober{stopped: make(chan struct{})}
+	p := &Prober{stopped: make(chan struct{}), proven: map[target]int64{}}
 	p.endpoint = link.NewEndpoint(link.Config{
 		Socket: socket, Handler: handler{}, Key: new(crypt.NewPair(identity.LinkSecret())), Bandwidth: bandwidth, Memory: memory,
 	})
@@ -55,8 +62,27 @@ func (p *Prober) Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) err
 	return err
 }
 
+// Vouch says that the relay has shown this many bits a second at addr before.
+func (p *Prober) Vouch(id keys.ID, addr netip.AddrPort, bits int64) {
+	p.endpoint.Lock()
+	defer p.endpoint.Unlock()
+	p.prove(target{id, addr}, bits)
+}
+
+func (p *Prober) prove(t target, bits int64) (best int64) {
+	if bits > p.proven[t] {
+		if len(p.proven) >= maxProven {
+			clear(p.proven)
+		}
+		p.proven[t] = bits
+	}
+	return p.proven[t]
+}
+
 // Measure saturates the relay for d, and returns the bits a second that came back.
-// Each echo is sealed, so only bytes that made the whole trip count.
+// An echo is sealed, so it proves both directions of the link. A busy relay adds filler
+// for the echoes that its other traffic crowded out. That proves only the way out, so it
+// counts up to the best rate that echoes alone have reached.
 func (p *Prober) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d time.Duration) (int64, error) {
 	key, err := id.LinkKey()
 	if err != nil {
@@ -82,7 +108,7 @@ func (p *Prober) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d
 	if m.link.Close(); m.from == 0 || e.Now() < m.until {
 		return 0, cmp.Or(context.Cause(ctx), error(m.ended))
 	}
-	return int64(float64(m.echoes) * echoWireBits / max(m.until-m.from, 1).Seconds() / link.InboundShare), nil
+	return min(m.rate(m.echoes+m.filler), p.prove(target{id, addr}, m.rate(m.echoes))), nil
 }
 
 type measurement struct {
@@ -95,9 +121,13 @@ type measurement struct {
 	timer    clock.Timer
 	// Echoes are sent until stop, and those that arrive between from and until count.
 	stop, from, until clock.Time
-	echoes            int
+	echoes, filler    int
 	ended             reason.Code
 	done              chan struct{}
+}
+
+func (m *measurement) rate(cells int) int64 {
+	return int64(float64(cells) * echoWireBits / max(m.until-m.from, 1).Seconds() / link.InboundShare)
 }
 
 func (m *measurement) begin(now clock.Time) {
@@ -129,10 +159,17 @@ func (handler) Sweep(clock.Time)       {}
 func (handler) Receive(l *link.Link, c *cell.Cell) {
 	m := l.Owner.(*measurement)
 	defer m.endpoint.Cells.Free(c)
-	if now := m.endpoint.Now(); m.from == 0 {
+	now, full := m.endpoint.Now(), c.Len() == cell.MaxBody
+	if m.from == 0 {
 		m.begin(now)
-	} else if _, first := m.opener.Open(c); first && now >= m.from && now < m.until {
+		return
+	}
+	switch _, first := m.opener.Open(c); {
+	case now < m.from || now >= m.until:
+	case first:
 		m.echoes++
+	case full:
+		m.filler++
 	}
 }
 
