@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -15,25 +16,44 @@ import (
 	"lanternpost/internal/store/kv"
 )
 
+const (
+	memTableBytes = 32 << 20
+	// With maxMemTables and maxSublevels, a burst of attachments does not stall
+	// receipts while compaction catches up.
+	maxMemTables = 4
+	maxSublevels = 64
+	// tableBytes bounds a compaction. By default it doubles with each level.
+	tableBytes = 8 << 20
+	// OpenFiles is the most descriptors that a database holds.
+	OpenFiles = 500
+)
+
 type database struct {
 	reader
-	db    *pebble.DB
-	files vfs.FS
-	dir   string
+	db        *pebble.DB
+	disk      disk
+	reshaped  atomic.Bool // since workspace was worked out
+	workspace atomic.Int64
 }
 
-// Open opens or creates the database in dir, on files (vfs.Default for the real disk).
+// Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
 func Open(files vfs.FS, dir string, logger *slog.Logger) (kv.DB, error) {
+	d := &database{disk: disk{files, dir}}
+	d.reshaped.Store(true)
 	options := &pebble.Options{
-		FS:                 files,
-		Logger:             pebbleLogger{logger},
-		Cleaner:            noRecycling{},
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize:          128 << 20,
-		MemTableSize:       32 << 20,
-		// A burst of attachments must not stall receipts while compaction catches up.
-		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       64,
+		FS:                          d.disk,
+		Logger:                      pebbleLogger{logger},
+		EventListener:               d.events(logger),
+		Cleaner:                     noRecycling{},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   128 << 20,
+		MaxOpenFiles:                OpenFiles,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: maxMemTables,
+		L0StopWritesThreshold:       maxSublevels,
+	}
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(int64(2<<20)<<level, tableBytes)
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// With each table in files of its own, the log, which is written in order, moves
@@ -41,11 +61,15 @@ func Open(files vfs.FS, dir string, logger *slog.Logger) (kv.DB, error) {
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
 	}
-	db, err := pebble.Open(dir, options)
+	err := d.disk.needFlush()
 	if err != nil {
+		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
+	}
+	if d.db, err = pebble.Open(dir, options); err != nil {
 		return nil, fmt.Errorf("opening the store in %s (is another inbox using it?): %w", dir, err)
 	}
-	return &database{reader{db}, db, files, dir}, nil
+	d.reader = reader{d.db}
+	return d, nil
 }
 
 func (d *database) Update(_ context.Context, _ [][]byte, change func(kv.Tx) error) error {
@@ -54,20 +78,14 @@ func (d *database) Update(_ context.Context, _ [][]byte, change func(kv.Tx) erro
 	if err := change(tx); err != nil || tx.batch.Empty() {
 		return err
 	}
+	if err := d.disk.need(logFloor + int64(tx.batch.Len())); err != nil {
+		return err
+	}
 	return tx.batch.Commit(pebble.Sync)
 }
 
 // Listen has nothing to pass on: one process owns the folder.
 func (*database) Listen(context.Context, func(string)) {}
-
-func (d *database) Free() (int64, error) {
-	usage, err := d.files.GetDiskUsage(d.dir)
-	return int64(usage.AvailBytes), err
-}
-
-func (d *database) Reclaim(ctx context.Context) error {
-	return d.db.Compact(ctx, []byte{0}, []byte{0xff}, false)
-}
 
 func (d *database) Close() error { return d.db.Close() }
 
@@ -113,12 +131,3 @@ type noRecycling struct {
 }
 
 type archiving struct{ pebble.ArchiveCleaner }
-
-type pebbleLogger struct{ *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
-
-// Fatalf is Pebble's answer to a failed sync, after which nothing may be
-// acknowledged. It must not return.
-func (pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

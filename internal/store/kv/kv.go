@@ -47,7 +47,7 @@ type DB interface {
 	// Listen passes on other processes' announcements until ctx ends, and ""
 	// whenever it may have missed some.
 	Listen(ctx context.Context, heard func(topic string))
-	// Free returns the bytes left on disk, or the largest int64 if it cannot tell.
+	// Free returns the bytes that its disk can still take, or the largest int64 if it cannot tell.
 	Free() (int64, error)
 	// Reclaim takes deleted values out of the database's files.
 	Reclaim(ctx context.Context) error

@@ -1,0 +1,43 @@
+package embedded
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// retryPause slows Pebble, which repeats a failed flush or compaction at once.
+	retryPause = 100 * time.Millisecond
+	logEvery   = time.Minute
+)
+
+func (d *database) events(logger *slog.Logger) *pebble.EventListener {
+	failed, damaged := &rate.Sometimes{Interval: logEvery}, &rate.Sometimes{Interval: logEvery}
+	return &pebble.EventListener{
+		FlushEnd:      func(pebble.FlushInfo) { d.reshaped.Store(true) },
+		CompactionEnd: func(pebble.CompactionInfo) { d.reshaped.Store(true) },
+		BackgroundError: func(err error) {
+			if !pebble.IsCorruptionError(err) {
+				failed.Do(func() { logger.Error("the store cannot rewrite its files, and keeps trying", "error", err) })
+			}
+			time.Sleep(retryPause)
+		},
+		// The default ends the process, and prints keys, which name streams.
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			damaged.Do(func() { logger.Error("part of a file of the store is damaged", "file", info.Path) })
+		},
+	}
+}
+
+type pebbleLogger struct{ *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf is Pebble's answer to a failed sync, after which nothing may be
+// acknowledged. It must not return.
+func (pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
