@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -191,11 +192,15 @@ func TestDeletedTextLeavesTheFiles(t *testing.T) {
 	r := newRig(t, onDisk(disk), Config{})
 	source, secret := r.source(), noise(40)
 	holders := func() (count int) {
-		for _, name := range must(disk.List("store")) {
-			if file, err := disk.Open("store/" + name); err == nil {
-				content, _ := io.ReadAll(file)
-				count += bytes.Count(content, secret[10:30])
-				file.Close()
+		list := func() []string { return slices.Sorted(slices.Values(must(disk.List("store")))) }
+		for names := []string(nil); !slices.Equal(names, list()); { // again if a compaction moved the text meanwhile
+			names, count = list(), 0
+			for _, name := range names {
+				if file, err := disk.Open("store/" + name); err == nil {
+					content, _ := io.ReadAll(file)
+					count += bytes.Count(content, secret[10:30])
+					file.Close()
+				}
 			}
 		}
 		return count

@@ -51,6 +51,7 @@ func Open(files vfs.FS, dir string, logger *slog.Logger) (kv.DB, error) {
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,
 		L0StopWritesThreshold:       maxSublevels,
+		L0CompactionFileThreshold:   64, // Free counts level 0 twice, and by default 1 GB rests there
 	}
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(int64(2<<20)<<level, tableBytes)

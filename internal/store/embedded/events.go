@@ -22,7 +22,7 @@ func (d *database) events(logger *slog.Logger) *pebble.EventListener {
 		CompactionEnd: func(pebble.CompactionInfo) { d.reshaped.Store(true) },
 		BackgroundError: func(err error) {
 			if !pebble.IsCorruptionError(err) {
-				failed.Do(func() { logger.Error("the store cannot rewrite its files, and keeps trying", "error", err) })
+				failed.Do(func() { logger.Error("the store cannot rewrite its files, and keeps trying", "error", err.Error()) })
 			}
 			time.Sleep(retryPause)
 		},

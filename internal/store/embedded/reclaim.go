@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,7 +28,9 @@ func (d *database) Reclaim(ctx context.Context) error {
 			return cmp.Or(failure, err)
 		}
 		from = append(bytes.Clone(last), 0)
-		failure = cmp.Or(failure, d.db.Compact(ctx, first, from, false))
+		if err := d.db.Compact(ctx, first, from, false); err != nil {
+			failure = fmt.Errorf("rewriting the store's files: %w", err)
+		}
 	}
 	return ctx.Err()
 }
