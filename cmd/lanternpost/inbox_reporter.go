@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/config"
 	"lanternpost/internal/inert"
 )
 
@@ -201,7 +202,7 @@ func (c *inboxSaveCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	}
 	_, err = io.Copy(file, content)
 	// Synced, because the next command may well delete the original.
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, file.Sync(), file.Close(), config.SyncDir(c.Into)); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	fmt.Println(path)

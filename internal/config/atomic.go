@@ -6,7 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
+	"time"
 )
+
+// unfinished ends the name of a file that is being written.
+const unfinished = ".unfinished"
 
 // WriteAtomic replaces the file at path. After a crash it holds either the old
 // contents or the new. It creates missing folders, private to their owner.
@@ -17,7 +22,11 @@ func WriteAtomic(path string, data []byte, perm fs.FileMode) error {
 // WriteNew is WriteAtomic, but fails with fs.ErrExist if the file exists.
 func WriteNew(path string, data []byte, perm fs.FileMode) error {
 	return place(path, data, perm, func(temporary, path string) error {
-		// Claiming the name works where hard links do not, as on Android.
+		if os.Link(temporary, path) == nil {
+			return os.Remove(temporary)
+		}
+		// Claiming the name works where hard links do not, as on Android, but a
+		// crash can leave the file empty.
 		claim, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
 		if err != nil {
 			return err
@@ -31,7 +40,9 @@ func place(path string, data []byte, perm fs.FileMode, move func(temporary, path
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
+	prefix := "." + filepath.Base(path) + "."
+	removeUnfinished(dir, prefix)
+	file, err := os.CreateTemp(dir, prefix+"*"+unfinished)
 	if err != nil {
 		return err
 	}
@@ -44,6 +55,25 @@ func place(path string, data []byte, perm fs.FileMode, move func(temporary, path
 		return err
 	}
 	return SyncDir(dir)
+}
+
+// removeUnfinished removes what crashes left of earlier writes, which may hold a key
+// that was since erased. It spares a write that may be in progress.
+func removeUnfinished(dir, prefix string) {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return
+	}
+	defer folder.Close()
+	names, _ := folder.Readdirnames(0)
+	for _, name := range names {
+		if !strings.HasPrefix(name, prefix) || !strings.HasSuffix(name, unfinished) {
+			continue
+		}
+		if info, err := os.Stat(filepath.Join(dir, name)); err == nil && time.Since(info.ModTime()) > time.Minute {
+			_ = os.Remove(filepath.Join(dir, name))
+		}
+	}
 }
 
 // MakeDir creates missing folders, private to their owner, so that they outlast a power cut.
