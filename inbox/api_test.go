@@ -132,3 +132,18 @@ func TestFolder(t *testing.T) {
 		t.Errorf("without its key, Open gave %v", err)
 	}
 }
+
+// A proxy in front of the API may send a caller to a page that says 200 and deletes nothing.
+func TestRemoteFollowsNoRedirect(t *testing.T) {
+	elsewhere := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		t.Errorf("another server got %q", r.Header.Get("Authorization"))
+	}))
+	defer elsewhere.Close()
+	proxy := httptest.NewServer(http.RedirectHandler(elsewhere.URL, http.StatusFound))
+	defer proxy.Close()
+	remote := NewRemote(proxy.URL, testToken)
+	defer remote.Close()
+	if remote.Delete(t.Context(), 1) == nil {
+		t.Error("a redirect passed for a deletion")
+	}
+}

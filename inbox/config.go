@@ -172,6 +172,9 @@ func (c Config) token() (string, error) {
 
 // ensureToken is token, but makes one if there is none.
 func (c Config) ensureToken() (string, error) {
+	if token, err := c.token(); !errors.Is(err, fs.ErrNotExist) {
+		return token, err
+	}
 	err := config.WriteNew(filepath.Join(c.Dir, tokenFile), []byte(rand.Text()+"\n"), 0o600)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return "", err

@@ -5,17 +5,17 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 )
 
 // Remote reaches a running inbox through its HTTP API. Its methods are those of [Inbox].
 type Remote struct {
 	base, token string
-	client      *http.Client
+	transport   *http.Transport
 }
 
 // Connect returns a Remote for the inbox that Run serves with c. It sends nothing yet.
@@ -29,13 +29,13 @@ func Connect(c Config) (*Remote, error) {
 
 // NewRemote returns a Remote for the API at a base URL.
 func NewRemote(base, token string) *Remote {
-	// A transport of its own, so that no proxy setting can carry the token elsewhere.
-	return &Remote{base, token, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}}
+	// No proxy setting or redirect can carry the token elsewhere, or turn a DELETE into a GET.
+	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{MaxIdleConnsPerHost: 64}}
 }
 
 // Close frees idle connections.
 func (r *Remote) Close() error {
-	r.client.CloseIdleConnections()
+	r.transport.CloseIdleConnections()
 	return nil
 }
 
@@ -45,9 +45,9 @@ func (r *Remote) open(ctx context.Context, method, path string, body []byte) (*h
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
-	response, err := r.client.Do(request)
+	response, err := r.transport.RoundTrip(request)
 	if err != nil {
-		return nil, fmt.Errorf("no answer from the inbox at %s (is it running?): %w", r.base, errors.Unwrap(err))
+		return nil, fmt.Errorf("no answer from the inbox at %s (is it running?): %w", r.base, err)
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
 		return response, nil
