@@ -13,16 +13,17 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"lanternpost/internal/accept"
+	"lanternpost/internal/config"
 	"lanternpost/internal/keys"
 	"lanternpost/internal/message"
 	"lanternpost/internal/store"
@@ -44,21 +45,22 @@ type Inbox struct {
 	store  *store.Store
 	logger *slog.Logger
 	memory memory
-	seats  int64 // the most connections
+	seats  accept.Seats
 	ctx    context.Context
 	stop   context.CancelCauseFunc
 	close  func() error
 
-	connections atomic.Int64
 	// working counts everything that may touch the store.
 	working sync.WaitGroup
-	warned  [message.ErrProtocol + 1]atomic.Int64 // when, by code
+	warned  [message.ErrProtocol + 1]rate.Sometimes // by code
 
 	mu       sync.Mutex
 	sessions map[StreamID][]*session // those that replies go to
 }
 
-// Open opens the inbox in c.Dir, and creates it if the folder is new.
+// Open opens the inbox in c.Dir, and creates it if the folder is new. If the disk
+// fails a sync of the embedded store, the process ends, since nothing more can be
+// known to be saved. A full disk is only an error.
 func Open(ctx context.Context, c Config) (*Inbox, error) {
 	c, err := c.complete()
 	if err != nil {
@@ -84,10 +86,19 @@ func openDatabase(ctx context.Context, c Config) (kv.DB, error) {
 		return postgres.Open(ctx, c.Postgres)
 	}
 	dir := filepath.Join(c.Dir, storeDir)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := config.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	return embedded.Open(vfs.Default, dir, c.Logger)
+}
+
+// shareDescriptors returns how many connections leave the store its files, without
+// which it ends the process.
+func shareDescriptors() (sources, service int) {
+	const spare, least = 64, 16
+	free := accept.Descriptors() - embedded.OpenFiles - spare
+	service = max(least, free/32)
+	return max(least, free-service), service
 }
 
 func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, now func() time.Time) (_ *Inbox, err error) {
@@ -95,8 +106,15 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, now
 		key:      identity.ID(),
 		logger:   c.Logger,
 		memory:   newMemory(int64(c.Memory)),
-		seats:    int64(c.Connections),
 		sessions: map[StreamID][]*session{},
+	}
+	for code := range in.warned {
+		in.warned[code].Interval = warnInterval
+	}
+	sources, _ := shareDescriptors()
+	in.seats.Max, in.seats.OnFull = min(c.Connections, sources), func() { in.warn(message.ErrBusy) }
+	if sources < c.Connections {
+		c.Logger.Warn("the limit on open files allows fewer connections; raise it with ulimit -n or LimitNOFILE", "connections", sources)
 	}
 	if in.tls, err = message.ServerTLS(identity); err != nil {
 		return nil, errors.Join(err, db.Close())
@@ -149,7 +167,7 @@ func (in *Inbox) do(ctx context.Context, call func(context.Context) error) error
 func (in *Inbox) Serve(listener net.Listener) error {
 	defer listener.Close()
 	return in.do(context.Background(), func(ctx context.Context) error {
-		return accept.Serve(ctx, listener, func(conn net.Conn) { in.converse(ctx, conn) })
+		return in.seats.Serve(ctx, listener, func(conn net.Conn) { in.converse(ctx, conn) })
 	})
 }
 
@@ -168,10 +186,7 @@ func (in *Inbox) sweep() {
 
 // warn tells the operator of a refusal, at most once a minute for each reason.
 func (in *Inbox) warn(code message.Code) {
-	now, last := time.Now().UnixNano(), in.warned[code].Load()
-	if now-last > int64(warnInterval) && in.warned[code].CompareAndSwap(last, now) {
-		in.logger.Warn("refused a source", "reason", code.Error())
-	}
+	in.warned[code].Do(func() { in.logger.Warn("refused a source", "reason", code.Error()) })
 }
 
 // Run is the inbox daemon: it serves sources on c.Listen and the HTTP API on
@@ -201,9 +216,10 @@ func Run(ctx context.Context, c Config) (err error) {
 	c.Logger.Info("the inbox is open", "key", in.Key(), "listen", sources.Addr(), "api", service.Addr())
 
 	server := &http.Server{Handler: in.Handler(token), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	_, callers := shareDescriptors()
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.Serve(sources) })
-	group.Go(func() error { return server.Serve(service) })
+	group.Go(func() error { return server.Serve(netutil.LimitListener(service, callers)) })
 	<-running.Done()
 	server.Close()
 	in.Close() // its error is reported above

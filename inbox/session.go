@@ -2,13 +2,13 @@ package inbox
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"sync"
 	"time"
 
+	"lanternpost/internal/accept"
 	"lanternpost/internal/message"
 	"lanternpost/internal/store"
 )
@@ -49,12 +49,7 @@ type session struct {
 }
 
 func (in *Inbox) converse(ctx context.Context, raw net.Conn) {
-	defer in.connections.Add(-1)
-	if in.connections.Add(1) > in.seats {
-		in.warn(message.ErrBusy)
-		return
-	}
-	s := &session{in: in, ctx: ctx, raw: raw, secure: tls.Server(raw, in.tls)}
+	s := &session{in: in, ctx: ctx, raw: raw, secure: accept.TLS(raw, in.tls)}
 	s.progress.L = &s.mu
 	defer s.finish()
 

@@ -175,7 +175,7 @@ func (r *rig) interrupt(source *message.Stream, a message.Attachment) (saved int
 	r.eventually("the inbox has read the last of the upload", func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return r.connections.Load() == int64(len(r.sessions[source.State().ID()]))
+		return r.seats.Taken() == len(r.sessions[source.State().ID()])
 	})
 	return saved
 }

@@ -10,19 +10,19 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/net/netutil"
-
+	"lanternpost/internal/accept"
 	"lanternpost/internal/authority/ledger"
 	"lanternpost/internal/directory"
 )
 
-const (
-	maxConnections = 12_000
-	// ballotHold is how long a request waits for this authority to cast its ballot.
-	ballotHold = 10 * time.Second
-)
+// ballotHold is how long a request waits for this authority to cast its ballot.
+const ballotHold = 10 * time.Second
 
 func (a *authority) serve(ctx context.Context, listener net.Listener, extra func(*http.ServeMux)) error {
+	open, err := newConnections(accept.Descriptors())
+	if err != nil {
+		return err
+	}
 	public := http.NewServeMux()
 	a.tracker.Routes(public, a.identity)
 	public.HandleFunc("GET /v1/consensus/{epoch}", a.serveConsensus)
@@ -46,12 +46,12 @@ func (a *authority) serve(ctx context.Context, listener net.Listener, extra func
 	})
 
 	server := &http.Server{
-		Handler: mux, MaxHeaderBytes: 8 << 10,
+		Handler: mux, MaxHeaderBytes: 8 << 10, ConnState: open.track,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, WriteTimeout: 3 * time.Minute, IdleTimeout: 10 * time.Second,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // its lines name clients' addresses
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); ctx.Err() == nil {
+	if err := server.Serve(listener); ctx.Err() == nil {
 		return err
 	}
 	return nil

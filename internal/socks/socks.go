@@ -8,8 +8,9 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"lanternpost"
 	"lanternpost/internal/accept"
@@ -24,7 +25,11 @@ const (
 	copyBytes = 32 << 10
 	// warnEvery spaces out warnings.
 	warnEvery = 10 * time.Second
+	// spareDescriptors let the client save its choice of entry, and reach the network.
+	spareDescriptors = 64
 )
+
+var errTooMany = errors.New("too many open connections")
 
 // Server is a SOCKS5 proxy. Each username gets a path of its own.
 type Server struct {
@@ -36,35 +41,23 @@ type Server struct {
 	Logger         *slog.Logger
 
 	identities identities
-	open       atomic.Int64
-	warnedAt   atomic.Int64 // Unix seconds
 }
 
 // Serve runs the proxy until ctx ends, and then resets what is still open.
 func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
 	defer s.identities.closeAll()
-	return accept.Serve(ctx, listener, func(conn net.Conn) {
+	warnings := rate.Sometimes{Interval: warnEvery}
+	warn := func(err error) { warnings.Do(func() { s.Logger.Warn("a connection failed", "reason", err) }) }
+	seats := accept.Seats{Max: min(s.MaxConnections, accept.Descriptors()-spareDescriptors), OnFull: func() { warn(errTooMany) }}
+	return seats.Serve(ctx, listener, func(conn net.Conn) {
 		if err := s.serve(ctx, conn.(*net.TCPConn)); err != nil && ctx.Err() == nil {
-			s.warn(err)
+			warn(err)
 		}
 	})
 }
 
-func (s *Server) warn(err error) {
-	last, now := s.warnedAt.Load(), time.Now().Unix()
-	if now-last >= int64(warnEvery/time.Second) && s.warnedAt.CompareAndSwap(last, now) {
-		s.Logger.Warn("a connection failed", "reason", err)
-	}
-}
-
-var errTooMany = errors.New("too many open connections")
-
 // serve returns an error that is fit to log, so never one that names local.
 func (s *Server) serve(ctx context.Context, local *net.TCPConn) error {
-	defer s.open.Add(-1)
-	if s.open.Add(1) > int64(s.MaxConnections) {
-		return errTooMany
-	}
 	_ = local.SetDeadline(time.Now().Add(handshakeTimeout))
 	req, err := handshake(local)
 	if err != nil {

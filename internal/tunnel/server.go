@@ -29,10 +29,10 @@ type Server struct {
 	// Max bounds the open tunnels. Each takes two descriptors.
 	Max int
 
+	seats            accept.Seats
 	refused, in, out atomic.Uint64
 
 	mu       sync.Mutex
-	open     int
 	bySource map[netip.Prefix]int
 }
 
@@ -46,9 +46,7 @@ type Stats struct {
 
 // Stats may be called at any time.
 func (s *Server) Stats() Stats {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return Stats{Open: s.open, Refused: s.refused.Load(), DatagramsIn: s.in.Load(), DatagramsOut: s.out.Load()}
+	return Stats{Open: s.seats.Taken(), Refused: s.refused.Load(), DatagramsIn: s.in.Load(), DatagramsOut: s.out.Load()}
 }
 
 // Serve bridges tunnels until ctx ends, and then closes them and the listener.
@@ -57,33 +55,27 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	return accept.Serve(ctx, listener, func(conn net.Conn) {
-		source := sourceOf(conn)
+	s.seats.Max, s.seats.OnFull = s.Max, func() { s.refused.Add(1) }
+	return s.seats.Serve(ctx, listener, func(conn net.Conn) {
+		source := accept.Source(conn)
 		if !s.admit(source) {
 			s.refused.Add(1)
 			return
 		}
 		defer s.release(source)
-		s.bridge(tls.Server(conn, config))
+		s.bridge(conn, accept.TLS(conn, config))
 	})
-}
-
-func sourceOf(conn net.Conn) netip.Prefix {
-	addr := conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-	source, _ := addr.Prefix(min(addr.BitLen(), 64))
-	return source
 }
 
 func (s *Server) admit(source netip.Prefix) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open >= s.Max || s.bySource[source] >= maxPerSource {
+	if s.bySource[source] >= maxPerSource {
 		return false
 	}
 	if s.bySource == nil {
 		s.bySource = map[netip.Prefix]int{}
 	}
-	s.open++
 	s.bySource[source]++
 	return true
 }
@@ -91,7 +83,6 @@ func (s *Server) admit(source netip.Prefix) bool {
 func (s *Server) release(source netip.Prefix) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.open--
 	if s.bySource[source]--; s.bySource[source] == 0 {
 		delete(s.bySource, source)
 	}
@@ -99,11 +90,13 @@ func (s *Server) release(source netip.Prefix) {
 
 // bridge keeps a tunnel only while the relay answers it, so bytes that are not
 // a link hold a place for handshakeTimeout at most.
-func (s *Server) bridge(conn *tls.Conn) {
-	firstAnswer := time.Now().Add(handshakeTimeout)
-	if conn.SetDeadline(firstAnswer) != nil || conn.Handshake() != nil || conn.SetDeadline(time.Time{}) != nil {
+func (s *Server) bridge(raw, conn net.Conn) {
+	firstAnswer, frames := time.Now().Add(handshakeTimeout), newFrameReader(conn)
+	_ = raw.SetDeadline(firstAnswer)
+	if _, err := frames.Peek(1); err != nil {
 		return
 	}
+	_ = raw.SetDeadline(time.Time{})
 	relay, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(s.Relay))
 	if err != nil {
 		return
@@ -111,7 +104,7 @@ func (s *Server) bridge(conn *tls.Conn) {
 	var inbound sync.WaitGroup
 	inbound.Go(func() {
 		defer relay.Close()
-		for frames := newFrameReader(conn); ; {
+		for {
 			datagram, err := readFrame(frames)
 			if err != nil {
 				return
@@ -121,7 +114,7 @@ func (s *Server) bridge(conn *tls.Conn) {
 		}
 	})
 	defer inbound.Wait()
-	defer conn.NetConn().Close()
+	defer raw.Close()
 
 	datagram, frame := make([]byte, maxDatagram), []byte(nil)
 	for deadline := firstAnswer; relay.SetReadDeadline(deadline) == nil; deadline = time.Now().Add(idleTimeout) {

@@ -1,0 +1,32 @@
+package inbox
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/internal/message"
+	"lanternpost/internal/store/embedded"
+)
+
+func TestSourcesLeaveTheStoreItsDescriptors(t *testing.T) {
+	const spare = 200
+	var limit syscall.Rlimit
+	check(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	check(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: embedded.OpenFiles + spare, Max: limit.Max}))
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	check(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+
+	early := r.source()
+	check(r.send(early, "before"))
+	for range spare {
+		raw := must(r.dial(r.ctx))
+		defer raw.Close()
+		if _, err := message.Handshake(r.ctx, raw, r.identity.ID()); err != nil {
+			check(r.send(early, "after"))
+			return
+		}
+	}
+	t.Error("no connection was refused")
+}
