@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command audit checks a network's promises from outside. See docs/promises.md.
+// Command audit checks a network's promises from outside. See docs/audit.md.
 package main
 
 import (
@@ -19,8 +19,10 @@ import (
 
 func main() {
 	var cli struct {
-		Run   runCommand   `cmd:"" default:"withargs" help:"Record a network under load and faults, and check the record. It needs root."`
-		Check checkCommand `cmd:"" help:"Check a record again."`
+		Run   runCommand   `cmd:"" default:"withargs" help:"Record a network under load and faults on this machine, and check the record. It needs root."`
+		Plan  planCommand  `cmd:"" help:"Write the folder of a run on several machines."`
+		Part  partCommand  `cmd:"" help:"Play one machine's part of a plan. After a power cut, start it again."`
+		Check checkCommand `cmd:"" help:"Check the records of a run."`
 		Act   actCommand   `cmd:"" hidden:""`
 	}
 	ctx := kong.Parse(&cli)
@@ -28,11 +30,11 @@ func main() {
 }
 
 type checkCommand struct {
-	Record string `arg:"" type:"existingfile" help:"A run's record.jsonl."`
+	Records []string `arg:"" type:"existingfile" help:"Every machine's record."`
 }
 
 func (c checkCommand) Run() error {
-	events, err := record.Load(c.Record)
+	events, err := record.Load(c.Records...)
 	if err != nil {
 		return err
 	}
@@ -48,35 +50,35 @@ func (c checkCommand) Run() error {
 	return nil
 }
 
-// part is what a client host's process does: one of Sources and Programs.
-type part struct {
+// act is what a client host's process does: one of Sources and Programs.
+type act struct {
 	Record, Host string
 	Sources      *actor.Sources
 	Programs     *actor.Programs
 }
 
-func (p part) command() []string {
-	text, _ := json.Marshal(p) // it holds only plain values
+func (a act) command() []string {
+	text, _ := json.Marshal(a) // it holds only plain values
 	self, _ := os.Executable() // Linux always has it
 	return []string{self, "act", string(text)}
 }
 
 type actCommand struct {
-	Part string `arg:""`
+	Act string `arg:""`
 }
 
 func (c actCommand) Run() error {
-	var p part
-	if err := json.Unmarshal([]byte(c.Part), &p); err != nil {
+	var a act
+	if err := json.Unmarshal([]byte(c.Act), &a); err != nil {
 		return err
 	}
-	log, err := record.Open(p.Record)
+	log, err := record.Open(a.Record)
 	if err != nil {
 		return err
 	}
-	if p.Sources != nil {
-		return p.Sources.Run(context.Background(), log.For(p.Host))
+	if a.Sources != nil {
+		return a.Sources.Run(context.Background(), log.For(a.Host))
 	}
-	p.Programs.Run(context.Background(), log.For(p.Host))
+	a.Programs.Run(context.Background(), log.For(a.Host))
 	return nil
 }

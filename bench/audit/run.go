@@ -6,167 +6,80 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"lanternpost/bench/audit/internal/actor"
 	"lanternpost/bench/audit/internal/check"
 	"lanternpost/bench/audit/internal/lab"
 	"lanternpost/bench/audit/internal/record"
 )
 
-const (
-	warmUp = 8 * time.Second // of load before the first fault
-	calm   = 5 * time.Second // of load after the last
-)
-
 type runCommand struct {
-	Program string        `required:"" type:"existingfile" help:"The lanternpost program."`
-	Dir     string        `required:"" type:"path" help:"A new folder, for the hosts' disks and logs and the record."`
-	Seed    uint64        `default:"1" help:"Of the faults and the connections' sizes."`
-	For     time.Duration `default:"90s" help:"How long faults go on."`
-	Gap     time.Duration `default:"1s" help:"The mean time between faults."`
-	Drain   time.Duration `default:"90s" help:"How long the last answers may take."`
-	Users   int           `default:"15" help:"Sources of each inbox on each client host, and chatting programs at each proxy."`
-	Bulk    int           `default:"3" help:"How many of those sources upload, and how many more programs transfer in bulk."`
-	Inside  bool          `hidden:""`
+	planFlags
+	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store."`
+	Inside   bool   `hidden:""`
 }
-
-func (c runCommand) recordPath() string { return filepath.Join(c.Dir, "record.jsonl") }
 
 // Run starts itself again in new namespaces, so that no packet leaves and no process outlives it.
 func (c runCommand) Run() error {
+	plan := c.plan()
+	plan.Postgres = c.Postgres
 	if c.Inside {
-		return c.play()
+		return playAlone(plan)
 	}
-	if err := os.Mkdir(c.Dir, 0o700); err != nil {
+	if err := os.Mkdir(c.Dir, 0o711); err != nil {
 		return err
 	}
 	inside := exec.Command("/proc/self/exe", append(os.Args[1:], "--inside")...)
 	inside.Stdout, inside.Stderr = os.Stdout, os.Stderr
-	inside.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
+	inside.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:   syscall.CLONE_NEWPID | syscall.CLONE_NEWIPC,
+		Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS,
+	}
 	if err := inside.Run(); err != nil {
 		return err
 	}
-	return checkCommand{c.recordPath()}.Run()
+	return checkCommand{[]string{plan.Record(0)}}.Run()
 }
 
-func (c runCommand) play() error {
-	began := time.Now()
-	log, err := record.Open(c.recordPath())
+// playAlone sees the whole record as it grows, so it need not wait for fixed times.
+func playAlone(plan *lab.Plan) error {
+	if err := plan.Write(); err != nil {
+		return err
+	}
+	if err := plan.Wire(); err != nil {
+		return err
+	}
+	m, err := boot(plan, 0, filepath.Join(plan.Dir, "disks"))
 	if err != nil {
 		return err
 	}
-	network, err := lab.Build(c.Program, c.Dir, log)
-	if err != nil {
-		return err
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	defer stop()
-	var services errgroup.Group
-	watchers, err := serve(ctx, network, log, &services)
-	if err != nil {
-		return err
-	}
-	for watchers[0].Fetch(ctx, "current") == nil {
-		if time.Sleep(time.Second); time.Since(began) > 3*time.Minute {
+	for m.observer.watchers[0].Fetch(context.Background(), "current") == nil {
+		if time.Sleep(time.Second); time.Since(m.observer.began) > 3*time.Minute {
 			return errors.New("no first consensus")
 		}
 	}
-	fmt.Printf("The first consensus came after %v.\n", time.Since(began).Round(time.Second))
+	fmt.Printf("The first consensus came after %v.\n", time.Since(m.observer.began).Round(time.Second))
 
-	until := time.Now().Add(warmUp + c.For + calm)
-	if err := c.load(network, until); err != nil {
+	if err := printLoad(plan, func() error { return m.play(time.Now()) }); err != nil {
 		return err
 	}
-	time.Sleep(warmUp)
-	if err := printLoad(network, func() error { return network.Storm(c.Seed, c.For, c.Gap) }); err != nil {
-		return err
-	}
-	time.Sleep(time.Until(until))
-	if err := c.await(check.Stuck, check.Lost); err != nil {
+	until := time.Now()
+	if err := await(plan, check.Stuck, check.Lost); err != nil {
 		return err
 	}
 	fmt.Printf("The drain took %v.\n", time.Since(until).Round(time.Second))
-	// If sources are still sending, their last messages must not pass for lost.
-	for _, h := range network.With(lab.Source) {
-		h.Kill()
-	}
-	if err := c.await(check.Lost); err != nil {
-		return err
-	}
-	for _, w := range watchers {
-		w.Archive(ctx, int(time.Since(began)/lab.Epoch))
-	}
-	stop()
-	return errors.Join(services.Wait(), network.SearchLogs())
-}
-
-// serve starts all but the clients.
-func serve(ctx context.Context, network *lab.Network, log record.Log, services *errgroup.Group) (watchers []actor.Watcher, err error) {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.MustParseAddrPort(lab.Destination)))
-	if err != nil {
-		return nil, err
-	}
-	go actor.Destination(listener, log.For("destination"))
-	for _, h := range network.With(lab.Authority, lab.Entry, lab.Middle, lab.Exit, lab.Inbox) {
-		if err := h.Start(); err != nil {
-			return nil, err
-		}
-	}
-	for _, h := range network.With(lab.Authority) {
-		w := actor.Watcher{Address: h.IP + lab.AuthorityPort, Log: h.Log}
-		go w.Run(ctx)
-		watchers = append(watchers, w)
-	}
-	for _, h := range network.With(lab.Inbox) {
-		token, err := os.ReadFile(filepath.Join(h.Dir, "api.token"))
-		if err != nil {
-			return nil, err
-		}
-		service := actor.Service{Address: h.IP + lab.APIPort, Token: strings.TrimSpace(string(token)), Log: h.Log}
-		services.Go(func() error { return service.Run(ctx) })
-	}
-	return watchers, nil
-}
-
-// load starts the clients.
-func (c runCommand) load(network *lab.Network, until time.Time) error {
-	for _, h := range network.With(lab.Source) {
-		h.Command = func(disksLost int) []string {
-			return part{Record: c.recordPath(), Host: h.Name, Sources: &actor.Sources{
-				Network: network.File, Disk: h.Disk, Inboxes: network.Inboxes,
-				Users: c.Users, Uploaders: c.Bulk, Until: until, Draft: disksLost,
-			}}.command()
-		}
-		if err := h.Start(); err != nil {
-			return err
-		}
-	}
-	for i, h := range network.With(lab.Proxy) {
-		_, err := h.Launch(part{Record: c.recordPath(), Host: h.Name, Programs: &actor.Programs{
-			Proxy: lab.ProxyAddress, Destination: netip.MustParseAddrPort(lab.Destination),
-			Chats: c.Users, Bulk: c.Bulk, Seed: c.Seed<<8 | uint64(i), Until: until,
-		}}.command())
-		if err := errors.Join(err, h.Start()); err != nil {
-			return err
-		}
-	}
-	return nil
+	m.endClients()
+	return errors.Join(await(plan, check.Lost), m.observer.end(), m.end())
 }
 
 // printLoad prints how much of their caps the relays of each role used during work.
-func printLoad(network *lab.Network, work func() error) error {
-	relays := network.With(lab.Entry, lab.Middle, lab.Exit)
+func printLoad(plan *lab.Plan, work func() error) error {
+	relays := lab.With(plan.Hosts, lab.Entry, lab.Middle, lab.Exit)
 	bits, caps := map[lab.Role]float64{}, map[lab.Role]float64{}
 	count := func(sign float64) (errs error) {
 		for _, h := range relays {
@@ -189,10 +102,10 @@ func printLoad(network *lab.Network, work func() error) error {
 }
 
 // await returns once the record has kept the rules twice in a row, or the drain is over.
-func (c runCommand) await(rules ...check.Rule) error {
-	for start, kept := time.Now(), 0; kept < 2 && time.Since(start) < c.Drain; {
+func await(plan *lab.Plan, rules ...check.Rule) error {
+	for start, kept := time.Now(), 0; kept < 2 && time.Since(start) < plan.Drain; {
 		time.Sleep(2 * time.Second)
-		events, err := record.Load(c.recordPath())
+		events, err := record.Load(plan.Record(0))
 		if err != nil {
 			return err
 		}

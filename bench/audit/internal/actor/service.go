@@ -104,7 +104,7 @@ func (s Service) take(ctx context.Context, page []message) error {
 		} else if m.Number%replyEvery == 0 {
 			replies.Go(func() error { return s.reply(ctx, m) })
 		}
-		read.Digest = record.Digest(m.Body)
+		read.Digest, read.Size = record.Digest(m.Body), uint64(len(m.Body))
 		s.Log.Add(read)
 	}
 	return replies.Wait()

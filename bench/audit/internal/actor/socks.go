@@ -32,7 +32,7 @@ type Programs struct {
 	Proxy       string
 	Destination netip.AddrPort
 	Chats, Bulk int
-	Seed        uint64
+	Seed        string
 	Until       time.Time
 }
 
@@ -62,6 +62,9 @@ func (p Programs) connect(log record.Log, username string, t terms) {
 		return // The proxy is down.
 	}
 	defer conn.Close()
+	// A program that is killed must reset, or the proxy rightly passes on a clean end.
+	_ = conn.SetLinger(0)
+	defer func() { _ = conn.SetLinger(-1) }()
 	log.Add(record.Event{Kind: record.Dialled, Stream: t.name()})
 	if cause := p.request(conn, username, t); cause != "" {
 		log.Add(record.Event{Kind: record.Declined, Stream: t.name(), Text: cause})

@@ -137,10 +137,15 @@ func (c *conversation) save() error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.path+".new", text, 0o600); err != nil {
+	file, err := os.Create(c.path + ".new")
+	if err != nil {
 		return err
 	}
-	return os.Rename(c.path+".new", c.path)
+	_, err = file.Write(text)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), c.path)
 }
 
 // hold runs the conversation until something ends it, and returns that.

@@ -36,6 +36,7 @@ const (
 	Side         Rule = "side"
 	Leak         Rule = "leak"
 	Crash        Rule = "crash"
+	Incomplete   Rule = "incomplete"
 )
 
 // Verdict is what a record shows.
@@ -44,11 +45,20 @@ type Verdict struct {
 	Violations map[Rule][]string
 }
 
-// Record checks the events of a run that has been left to drain.
+// Record checks the events of a run that has been left to drain. Machines' clocks differ a
+// little, so a message may be read, or a connection accepted, before the record has it sent.
 func Record(events []record.Event) Verdict {
 	v := Verdict{Counts: map[string]int{}, Violations: map[Rule][]string{}}
+	present := map[string]record.Event{}
 	for _, e := range events {
 		switch e.Kind {
+		case record.Joined:
+			present[e.Host] = e
+		case record.Left:
+			delete(present, e.Host)
+		case record.Rebooted:
+			v.Counts["faults"]++
+			v.Counts["faults: power cut"]++
 		case record.Struck:
 			v.Counts["faults"]++
 			v.Counts["faults: "+e.Text]++
@@ -57,6 +67,9 @@ func Record(events []record.Event) Verdict {
 		case record.Logged:
 			v.broke(Leak, e, "%s", e.Text)
 		}
+	}
+	for _, e := range present {
+		v.broke(Incomplete, e, "its machine's record is missing, or stops early")
 	}
 	v.messages(events)
 	v.connections(events)

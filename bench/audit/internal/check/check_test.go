@@ -51,6 +51,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		opened, message(Sent, 1, "a"), message(Saved, 1, "a"), message(Read, 1, "a"),
 		message(Sent, 2, "b"), message(Sent, 3, "c"),
 		message(Offered, 0, "r"), message(Posted, 1, "r"), message(Received, 1, "r"), message(Finished, 0, ""),
+		{Kind: Left, Host: "authority"}, {Kind: Left, Host: "exit"},
 	}
 	diskLost, rewound := Event{Kind: DiskLost, Host: "inbox"}, Event{Kind: Rewound, Host: "inbox"}
 	dialled, accepted := Event{Kind: Dialled, Stream: "c"}, Event{Kind: Accepted, Stream: "c", Peer: "10.0.0.2"}
@@ -96,11 +97,19 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a share that jumps":          {[]Event{second(hash, entry, 8000, 4000)}, []Rule{Growth}},
 		"a large newcomer":            {[]Event{second(hash, entry, 8000, 8000, 5001)}, []Rule{Growth}},
 		"an entry turned exit":        {[]Event{second(hash, exit, 1000, 1000)}, []Rule{Side}},
+		"a machine without a record":  {[]Event{{Kind: Joined, Host: "middle"}}, []Rule{Incomplete}},
+		"a clock that is ahead":       {[]Event{message(Read, 2, "x"), message(Sent, 2, "x"), accepted, dialled, end(10, Clean)}, nil},
+		"a reset in a partition":      {[]Event{{Kind: Struck, Host: "exit", Text: Unreachable}, {Kind: Mended, Host: "exit"}, next, {Kind: Dialled, Stream: "c", Time: time.Unix(1000, 0)}, end(5, Broken)}, nil},
+		"a program that lost power":   {[]Event{dialled, {Kind: Rebooted}, next}, nil},
+		"a hang after a power cut":    {[]Event{{Kind: Rebooted}, next, dialled}, []Rule{Stuck}},
+		"a loss in a power cut":       {[]Event{message(Saved, 2, "b"), {Kind: Rebooted, Host: "inbox"}, next}, []Rule{Lost}},
 		"a crash":                     {[]Event{{Kind: Crashed}}, []Rule{Crash}},
 	} {
 		events := slices.Concat(healthy, test.then)
 		for i := range events {
-			events[i].Time = time.Unix(int64(i), 0)
+			if events[i].Time.IsZero() {
+				events[i].Time = time.Unix(int64(i), 0)
+			}
 		}
 		found := Record(events).Violations
 		if !slices.Equal(slices.Collect(maps.Keys(found)), test.want) {

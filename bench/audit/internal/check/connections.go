@@ -18,7 +18,8 @@ type connection struct {
 // outages tells when each host last had a fault.
 type outages struct {
 	roles  map[string]string
-	struck map[string]bool
+	struck map[string]bool // by the lab
+	silent map[string]bool // with its machine
 	mended map[string]time.Time
 }
 
@@ -27,41 +28,62 @@ type outages struct {
 func (o outages) excuse(c *connection) bool {
 	for host, role := range o.roles {
 		onPath := host == c.dialled.Host || host == c.exit || role == "entry" || role == "exit" && c.exit == ""
-		if onPath && (o.struck[host] || o.mended[host].Add(aftermath).After(c.dialled.Time)) {
+		if onPath && (o.struck[host] || o.silent[host] || o.mended[host].Add(aftermath).After(c.dialled.Time)) {
 			return true
 		}
 	}
 	return false
 }
 
+func (o outages) apply(e record.Event) {
+	ongoing := o.struck
+	if e.Text == record.Unreachable {
+		ongoing = o.silent
+	}
+	if ongoing[e.Host] = e.Kind == record.Struck; !ongoing[e.Host] {
+		o.mended[e.Host] = e.Time
+	}
+}
+
 func (v Verdict) connections(events []record.Event) {
-	faults := outages{map[string]string{}, map[string]bool{}, map[string]time.Time{}}
-	hostAt := map[string]string{}
+	faults := outages{map[string]string{}, map[string]bool{}, map[string]bool{}, map[string]time.Time{}}
+	exitAt := map[string]string{}
 	all := map[string]*connection{}
+	for _, e := range events {
+		if e.Kind == record.Dialled {
+			all[e.Stream] = &connection{dialled: e}
+		}
+	}
 	for _, e := range events {
 		switch c := all[e.Stream]; e.Kind {
 		case record.Joined:
-			faults.roles[e.Host], hostAt[e.Peer] = e.Text, e.Host
-		case record.Struck:
-			faults.struck[e.Host] = true
-		case record.Mended:
-			faults.struck[e.Host], faults.mended[e.Host] = false, e.Time
-		case record.Dialled:
-			all[e.Stream] = &connection{dialled: e}
+			if faults.roles[e.Host] = e.Text; e.Text == "exit" {
+				exitAt[e.Peer] = e.Host
+			}
+		case record.Struck, record.Mended:
+			faults.apply(e)
+		case record.Rebooted:
+			faults.apply(e)
+			for _, c := range all {
+				if !c.ended && c.dialled.Host == e.Host && c.dialled.Time.Before(e.Time) {
+					c.ended = true
+					v.Counts["connections whose program lost power"]++
+				}
+			}
 		case record.Declined:
 			c.ended = true
 			v.Counts["connections declined: "+e.Text]++
 		case record.Connected:
 			c.connected = true
 		case record.Accepted:
-			if faults.roles[hostAt[e.Peer]] != "exit" {
+			if exitAt[e.Peer] == "" {
 				v.broke(Leak, e, "%s, which is no exit, reached the destination", e.Peer)
 			}
 			if c == nil || c.exit != "" {
 				v.broke(Bytes, e, "the destination got a connection that nobody made, or one twice")
 				continue
 			}
-			c.exit = hostAt[e.Peer]
+			c.exit = exitAt[e.Peer]
 		case record.ServiceEnd:
 			v.ending(e)
 		case record.UserEnd:

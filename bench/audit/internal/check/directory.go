@@ -34,7 +34,7 @@ func (v Verdict) directory(events []record.Event) {
 			if key, err := hex.DecodeString(e.Key); err == nil && len(key) == ed25519.PublicKeySize {
 				authorities = append(authorities, key)
 			}
-		case record.Mended:
+		case record.Mended, record.Rebooted:
 			lastMended = newest
 		case record.DiskLost:
 			// A client forgets with its disk. An authority must catch up before it answers.

@@ -55,6 +55,9 @@ type conversations struct {
 func (v Verdict) messages(events []record.Event) {
 	c := conversations{v, map[string]*stream{}, map[string]inbox{}, map[string]record.Event{}}
 	for _, e := range events {
+		c.declare(e)
+	}
+	for _, e := range events {
 		c.apply(e)
 	}
 	for _, s := range c.streams {
@@ -75,6 +78,23 @@ func (v Verdict) messages(events []record.Event) {
 // intact reports whether the stream's inbox has kept its disk since the stream began.
 func (c conversations) intact(s *stream) bool { return c.inboxes[s.inbox].diskLost.Before(s.opened) }
 
+// declare collects the streams and what was sent on them.
+func (c conversations) declare(e record.Event) {
+	switch s := c.streams[e.Stream]; {
+	case e.Kind == record.Opened && s == nil:
+		c.streams[e.Stream] = &stream{
+			inbox: e.Peer, opened: e.Time, fates: map[version]*fate{}, readIn: map[place]int{},
+			offered: map[string]bool{}, posted: map[uint64]string{}, numbered: map[string]uint64{},
+		}
+	case e.Kind == record.Sent:
+		content := version{place{e.Number, e.Name}, e.Digest}
+		if s.fates[content] == nil {
+			s.fates[content] = &fate{firstSent: e.Time}
+		}
+		s.fates[content].sends++
+	}
+}
+
 func (c conversations) apply(e record.Event) {
 	switch box := c.inboxes[e.Host]; e.Kind {
 	case record.DiskLost:
@@ -87,12 +107,6 @@ func (c conversations) apply(e record.Event) {
 		box.rewinds++
 		c.inboxes[e.Host] = box
 	case record.Opened:
-		if c.streams[e.Stream] == nil {
-			c.streams[e.Stream] = &stream{
-				inbox: e.Peer, opened: e.Time, fates: map[version]*fate{}, readIn: map[place]int{},
-				offered: map[string]bool{}, posted: map[uint64]string{}, numbered: map[string]uint64{},
-			}
-		}
 		c.latest[e.Host+" "+e.Name] = e
 	}
 	if s := c.streams[e.Stream]; s != nil {
@@ -110,12 +124,6 @@ func (c conversations) applyToStream(s *stream, e record.Event) {
 		s.taken, s.finished = e.Number, false
 	case record.Finished:
 		s.finished = true
-	case record.Sent:
-		if f == nil {
-			f = &fate{firstSent: e.Time}
-			s.fates[content] = f
-		}
-		f.sends++
 	case record.Saved:
 		if f == nil {
 			c.broke(FalseReceipt, e, "%v was never sent", content)
@@ -138,6 +146,7 @@ func (c conversations) applyToStream(s *stream, e record.Event) {
 			return
 		}
 		f.reading = &e
+		c.Counts["message and attachment bytes checked"] += int(e.Size)
 		c.read(s, e)
 	case record.Offered:
 		s.offered[e.Digest] = true

@@ -1,5 +1,5 @@
-// Package record is what an audit saw: one file of JSON lines, to which every
-// process appends. The order of the lines is the order of the events.
+// Package record is what an audit saw: a file of JSON lines on each machine,
+// to which every process there appends.
 package record
 
 import (
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -23,7 +24,9 @@ const (
 	Mended   Kind = "mended"
 	DiskLost Kind = "disk-lost"
 	Crashed  Kind = "crashed"
-	Logged   Kind = "logged" // Text is a log line that holds a secret
+	Rebooted Kind = "rebooted" // its machine is back from a power cut
+	Left     Kind = "left"     // its machine has played its whole part
+	Logged   Kind = "logged"   // Text is a log line that holds a secret
 
 	// Of a source. A message has a Number, and an attachment has a Name.
 	Opened   Kind = "opened" // Name is the user, Peer the inbox, Number the replies taken
@@ -54,6 +57,9 @@ const (
 	Current  Kind = "current"
 	Archived Kind = "archived"
 )
+
+// Unreachable is the fault of a host whose machine does not answer the first one.
+const Unreachable = "machine unreachable"
 
 // Ending is how one direction of a connection ended for its reader.
 type Ending string
@@ -105,14 +111,29 @@ func (l Log) For(host string) Log { return Log{l.file, host} }
 // Add writes at once, so that a kill loses nothing. It panics if it cannot,
 // because a record with a hole proves nothing.
 func (l Log) Add(e Event) {
-	e.Time, e.Host = time.Now(), l.host
+	if e.Host = l.host; e.Time.IsZero() {
+		e.Time = time.Now()
+	}
 	if err := json.NewEncoder(l.file).Encode(e); err != nil {
 		panic(err)
 	}
 }
 
-// Load reads a record, but for a last line that is still being written.
-func Load(path string) ([]Event, error) {
+// Load merges records in the order of their machines' clocks.
+func Load(paths ...string) (events []Event, err error) {
+	for _, path := range paths {
+		more, err := load(path)
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, more...)
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	return events, nil
+}
+
+// load reads a record, but for a last line that is still being written.
+func load(path string) ([]Event, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

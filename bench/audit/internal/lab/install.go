@@ -1,0 +1,167 @@
+//go:build linux
+
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"lanternpost/bench/audit/internal/record"
+)
+
+// install writes every host's folder, and what its disk holds once it has been emptied.
+func (p *Plan) install() error {
+	for _, h := range With(p.Hosts, Authority, Entry, Middle, Exit, Source, Proxy, Database) {
+		if err := os.MkdirAll(filepath.Join(p.path(h.Name), h.diskName()), 0o700); err != nil {
+			return err
+		}
+	}
+	if err := p.found(); err != nil {
+		return err
+	}
+	for _, h := range p.Hosts {
+		dir := p.path(h.Name)
+		if err := p.configure(h, dir); err != nil {
+			return err
+		}
+		var err error
+		if h.Role == Inbox {
+			err = os.Mkdir(dir+emptyDisk, 0o700)
+		} else {
+			err = replace(dir+emptyDisk, filepath.Join(dir, h.diskName())) // a relay keeps its identity
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Host) rate() string { return fmt.Sprint(h.Mbit, "Mbit/s") }
+
+func (p *Plan) found() error {
+	found := []string{
+		p.Program, "authority", "found", "--dir", p.Dir, "--private-network", "--shared-subnets", "--epoch", Epoch.String(),
+		"--relays", strconv.Itoa(len(With(p.Hosts, Entry, Middle, Exit))), "--destination", p.Destination().String(),
+	}
+	for _, h := range With(p.Hosts, Inbox) {
+		found = append(found, "--destination", h.Address())
+	}
+	for _, h := range With(p.Hosts, Authority) {
+		_, err := run(p.Program, "authority", "init", "--dir", p.path(h.Name), "--address", h.Address(), "--peer-address", h.SecondAddress(), "--bandwidth", h.rate())
+		if err != nil {
+			return err
+		}
+		found = append(found, filepath.Join(p.path(h.Name), "member.toml"))
+	}
+	if _, err := run(found...); err != nil {
+		return err
+	}
+	return prepend(p.path("charter.toml"), `probe_interval = "20s"`, `probe_length = "500ms"`)
+}
+
+func prepend(path string, settings ...string) error {
+	return rewrite(path, "", strings.Join(settings, "\n")+"\n")
+}
+
+// rewrite replaces the first place where a file has the old text.
+func rewrite(path, old, text string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, []byte(strings.Replace(string(content), old, text, 1)), 0o600)
+}
+
+func (p *Plan) configure(h *Host, dir string) error {
+	switch h.Role {
+	case Authority:
+		member, err := os.ReadFile(filepath.Join(dir, "member.toml"))
+		h.Key = string(regexp.MustCompile(`[0-9a-f]{64}`).Find(member))
+		return errors.Join(err, os.Link(p.path("charter.toml"), filepath.Join(dir, "charter.toml")))
+	case Entry, Middle, Exit:
+		config := filepath.Join(dir, "relay.toml")
+		command := []string{
+			p.Program, "relay", "init", "-c", config, "--network", p.NetworkFile(), "--bandwidth", h.rate(),
+			"--listen", h.Address(), fmt.Sprint("--entry=", h.Role == Entry),
+		}
+		if h.Role == Exit {
+			command = append(command, "--exit", "--allow-private", p.Destination().Addr().String()+"/32")
+			for _, inbox := range With(p.Hosts, Inbox) {
+				command = append(command, "--allow-private", inbox.IP.String()+"/32")
+			}
+		}
+		_, err := run(command...)
+		return errors.Join(err, prepend(config, `drain = "2s"`))
+	case Inbox:
+		address, err := run(p.Program, "inbox", "--dir", dir, "init", "--address", h.Address(), "--api", h.SecondAddress())
+		if err == nil && p.Postgres != "" {
+			err = rewrite(filepath.Join(dir, "inbox.toml"), `postgres = ""`, fmt.Sprintf("postgres = %q", p.databaseURL(h)))
+		}
+		token, tokenErr := os.ReadFile(filepath.Join(dir, "api.token"))
+		h.InboxAddress, h.Token = address, strings.TrimSpace(string(token))
+		return errors.Join(err, tokenErr)
+	case Database:
+		return p.initDatabase(h, filepath.Join(dir, h.diskName()))
+	}
+	return nil
+}
+
+// Prepare readies a machine's hosts to be started. Unless they are there already,
+// it copies their folders into disks, which is all that a power cut may reach.
+func (p *Plan) Prepare(machine int, disks string, log record.Log) error {
+	if err := os.MkdirAll(disks, 0o711); err != nil {
+		return err
+	}
+	for _, h := range p.On(machine) {
+		dir := filepath.Join(disks, h.Name)
+		h.plan, h.Log, h.Disk = p, log.For(h.Name), filepath.Join(dir, h.diskName())
+		if _, err := os.Stat(dir); err != nil {
+			if err := replace(dir, p.path(h.Name)); err != nil {
+				return err
+			}
+		}
+		var args []string
+		switch h.Role {
+		case Authority:
+			args = []string{"authority", "run", "--config", filepath.Join(dir, "authority.toml")}
+		case Entry, Middle, Exit:
+			args = []string{"relay", "run", "-c", filepath.Join(dir, "relay.toml")}
+		case Inbox:
+			args = []string{"inbox", "--dir", dir, "run"}
+		case Proxy:
+			args = []string{"proxy", "--network", p.NetworkFile(), "--state-dir", h.Disk, "--listen", h.ProxyAddress(), "--gateway"}
+		}
+		h.Command = func() []string { return append([]string{p.Program, "--log-level", "debug"}, args...) }
+		if h.Role == Database {
+			h.Command = h.databaseCommand
+		}
+	}
+	return nil
+}
+
+// SearchLogs records each line of a relay's or a client's log that names a client or a destination.
+func (p *Plan) SearchLogs(machine int) error {
+	secrets := []string{regexp.QuoteMeta(p.Destination().String())}
+	for _, h := range With(p.Hosts, Source, Proxy, Inbox) {
+		secrets = append(secrets, regexp.QuoteMeta(h.IP.String())+`\b`)
+	}
+	secret := regexp.MustCompile(strings.Join(secrets, "|"))
+	for _, h := range With(p.On(machine), Entry, Middle, Exit, Source, Proxy) {
+		text, err := os.ReadFile(h.logPath())
+		if err != nil {
+			return err
+		}
+		for line := range strings.Lines(string(text)) {
+			if secret.MatchString(line) {
+				h.Log.Add(record.Event{Kind: record.Logged, Text: strings.TrimSpace(line)})
+			}
+		}
+	}
+	return nil
+}

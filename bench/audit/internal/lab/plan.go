@@ -1,0 +1,168 @@
+//go:build linux
+
+// Package lab builds a network of real processes with the documented commands,
+// on one machine or on several, and inflicts faults on it.
+package lab
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// Role is what a host does.
+type Role string
+
+const (
+	Authority Role = "authority"
+	Entry     Role = "entry"
+	Middle    Role = "middle"
+	Exit      Role = "exit"
+	Inbox     Role = "inbox"
+	Source    Role = "source"
+	Proxy     Role = "proxy"
+	Database  Role = "database"
+)
+
+// Epoch is the length of the network's epochs.
+const Epoch = 5 * time.Second
+
+// Of several machines, the first observes, and these follow. Clients and inboxes have
+// machines to themselves, so that their addresses are secrets. Authorities and relays
+// share the rest, with at most one authority and one exit on each.
+const (
+	clientMachines = 1
+	inboxMachines  = 3
+	relayMachines  = 5
+	leastMachines  = 9
+)
+
+// Ports of every machine. The hosts' own follow, two each.
+const (
+	destinationPort = 7000
+	pulsePort       = 7001
+	firstHostPort   = 7002
+)
+
+// Options describe a run. They are also its flags.
+type Options struct {
+	Seed  uint64        `default:"1" help:"Of the faults and the connections' sizes."`
+	For   time.Duration `default:"90s" help:"How long faults go on."`
+	Gap   time.Duration `default:"1s" help:"The mean time between faults."`
+	Drain time.Duration `default:"90s" help:"How long the last answers may take."`
+	Users int           `default:"15" help:"Sources of each inbox on each client host, and chatting programs at each proxy."`
+	Bulk  int           `default:"3" help:"How many of those sources upload, and how many more programs transfer in bulk."`
+}
+
+// Plan is all that the machines share. Its folder also holds every host's files as new.
+type Plan struct {
+	Options
+	// Machines is empty for a run on one machine, where each host has a network namespace.
+	Machines []netip.Addr
+	// Postgres is the folder of PostgreSQL's programs, if the inboxes use it.
+	Postgres string
+	Hosts    []*Host
+
+	Dir     string `json:"-"`
+	Program string `json:"-"`
+}
+
+func (p *Plan) path(name string) string { return filepath.Join(p.Dir, name) }
+
+// NetworkFile is the path of network.toml.
+func (p *Plan) NetworkFile() string { return p.path("network.toml") }
+
+// Record is the path of a machine's record.
+func (p *Plan) Record(machine int) string { return p.path(fmt.Sprintf("record%d.jsonl", machine)) }
+
+// Alone reports whether the run has one machine.
+func (p *Plan) Alone() bool { return len(p.Machines) == 0 }
+
+// Destination is where SOCKS connections go.
+func (p *Plan) Destination() netip.AddrPort {
+	if p.Alone() {
+		return netip.AddrPortFrom(bridgeAddress, destinationPort)
+	}
+	return netip.AddrPortFrom(p.Machines[0], destinationPort)
+}
+
+// Pulse is where a machine shows that it is alive.
+func (p *Plan) Pulse(machine int) netip.AddrPort {
+	return netip.AddrPortFrom(p.Machines[machine], pulsePort)
+}
+
+// With returns the hosts that have one of the roles.
+func With(hosts []*Host, roles ...Role) []*Host {
+	return slices.DeleteFunc(slices.Clone(hosts), func(h *Host) bool { return !slices.Contains(roles, h.Role) })
+}
+
+// On returns a machine's hosts.
+func (p *Plan) On(machine int) []*Host {
+	return slices.DeleteFunc(slices.Clone(p.Hosts), func(h *Host) bool { return h.Machine != machine })
+}
+
+func (p *Plan) layOut() {
+	p.add(Authority, 100, 100, 100, 100)
+	p.add(Entry, 30, 25, 20)
+	p.add(Middle, 30, 20, 15, 10, 8, 5, 3, 2)
+	p.add(Exit, 20, 15, 12)
+	p.add(Inbox, 0, 0)
+	p.add(Source, 0, 0, 0)
+	p.add(Proxy, 0, 0)
+	if p.Postgres != "" {
+		p.add(Database, 0, 0, 0)
+	}
+	if !p.Alone() {
+		p.deal(clientMachines, inboxMachines, Source, Proxy)
+		p.deal(inboxMachines, relayMachines, Inbox)
+		p.deal(relayMachines, len(p.Machines), Authority, Entry, Middle, Exit)
+	}
+}
+
+// add makes a host for each bandwidth, in Mbit/s.
+func (p *Plan) add(role Role, bandwidths ...int) {
+	for i, mbit := range bandwidths {
+		n := len(p.Hosts)
+		p.Hosts = append(p.Hosts, &Host{
+			Name: fmt.Sprint(role, i), Role: role, Mbit: mbit,
+			IP: netip.AddrFrom4([4]byte{10, 0, 1, byte(n + 1)}), Port: uint16(firstHostPort + 2*n),
+		})
+	}
+}
+
+func (p *Plan) deal(from, to int, roles ...Role) {
+	for i, h := range With(p.Hosts, roles...) {
+		h.Machine = from + i%(to-from)
+		h.IP = p.Machines[h.Machine]
+	}
+}
+
+// Write lays the hosts out, and writes their files and the plan into p.Dir, which must exist.
+func (p *Plan) Write() error {
+	if !p.Alone() && len(p.Machines) < leastMachines {
+		return fmt.Errorf("the plan needs %d machines or more", leastMachines)
+	}
+	p.layOut()
+	if err := p.install(); err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(p, "", "\t")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(p.path("plan.json"), text, 0o600)
+}
+
+// Load reads the plan in a folder.
+func Load(program, dir string) (*Plan, error) {
+	p := &Plan{Dir: dir, Program: program}
+	text, err := os.ReadFile(p.path("plan.json"))
+	if err != nil {
+		return nil, err
+	}
+	return p, json.Unmarshal(text, p)
+}

@@ -1,0 +1,128 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"lanternpost/bench/audit/internal/actor"
+	"lanternpost/bench/audit/internal/lab"
+	"lanternpost/bench/audit/internal/record"
+)
+
+const (
+	warmUp = 8 * time.Second // of load before the first fault
+	calm   = 5 * time.Second // of load after the last
+)
+
+// machine runs the hosts that a plan gives it.
+type machine struct {
+	plan     *lab.Plan
+	index    int
+	hosts    []*lab.Host
+	observer *observer // only on the first
+	programs []*exec.Cmd
+}
+
+// boot starts all but the clients. A record that exists already means that the power was cut.
+func boot(plan *lab.Plan, index int, disks string) (*machine, error) {
+	m := &machine{plan: plan, index: index, hosts: plan.On(index)}
+	_, err := os.Stat(plan.Record(index))
+	rebooted := err == nil
+	if rebooted && index == 0 {
+		return nil, errors.New("the first machine has played this plan before, and cannot resume it")
+	}
+	log, err := record.Open(plan.Record(index))
+	if err != nil {
+		return nil, err
+	}
+	if err := plan.Prepare(index, disks, log); err != nil {
+		return nil, err
+	}
+	if rebooted {
+		m.note(record.Rebooted)
+	}
+	if index == 0 {
+		if m.observer, err = observe(plan, log); err != nil {
+			return nil, err
+		}
+	}
+	for _, h := range lab.With(m.hosts, lab.Database) {
+		if err := errors.Join(h.Start(), h.Await()); err != nil {
+			return nil, err
+		}
+	}
+	for _, h := range lab.With(m.hosts, lab.Authority, lab.Entry, lab.Middle, lab.Exit, lab.Inbox) {
+		if err := h.Start(); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+func (m *machine) note(kind record.Kind) {
+	for _, h := range m.hosts {
+		h.Log.Add(record.Event{Kind: kind})
+	}
+}
+
+// play starts the clients and inflicts the faults. It returns when the load ends.
+func (m *machine) play(start time.Time) error {
+	plan, storm := m.plan, start.Add(warmUp)
+	until := storm.Add(plan.For + calm)
+	inboxes := map[string]string{}
+	for _, h := range lab.With(plan.Hosts, lab.Inbox) {
+		inboxes[h.Name] = h.InboxAddress
+	}
+	for _, h := range lab.With(m.hosts, lab.Source) {
+		h.Command = func() []string {
+			return act{Record: plan.Record(m.index), Host: h.Name, Sources: &actor.Sources{
+				Network: plan.NetworkFile(), Disk: h.Disk, Inboxes: inboxes,
+				Users: plan.Users, Uploaders: plan.Bulk, Until: until, Draft: plan.DisksLost(h, time.Since(storm)),
+			}}.command()
+		}
+		if err := h.Start(); err != nil {
+			return err
+		}
+	}
+	for _, h := range lab.With(m.hosts, lab.Proxy) {
+		programs, err := h.Launch(act{Record: plan.Record(m.index), Host: h.Name, Programs: &actor.Programs{
+			Proxy: h.ProxyAddress(), Destination: plan.Destination(), Chats: plan.Users, Bulk: plan.Bulk, Until: until,
+			Seed: fmt.Sprint(plan.Seed, h.Name, time.Since(start).Truncate(time.Second)), // new connections after a power cut
+		}}.command())
+		if err := errors.Join(err, h.Start()); err != nil {
+			return err
+		}
+		m.programs = append(m.programs, programs)
+	}
+	err := plan.Storm(m.index, storm)
+	time.Sleep(time.Until(until))
+	return err
+}
+
+// endClients comes before the end of the rest, so that messages which are still being
+// sent do not pass for lost, nor connections which still hang for ended.
+func (m *machine) endClients() {
+	for _, h := range lab.With(m.hosts, lab.Source) {
+		h.Kill()
+	}
+	for _, programs := range m.programs {
+		_ = programs.Process.Kill() // they may have ended
+		_ = programs.Wait()
+	}
+}
+
+func (m *machine) end() error {
+	for _, h := range m.hosts {
+		h.Kill()
+	}
+	if err := m.plan.SearchLogs(m.index); err != nil {
+		return err
+	}
+	m.note(record.Left)
+	return nil
+}

@@ -1,0 +1,69 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternpost/bench/audit/internal/actor"
+	"lanternpost/bench/audit/internal/lab"
+	"lanternpost/bench/audit/internal/record"
+)
+
+// observer plays what no fault strikes: the destination, the services and the authorities' watchers.
+type observer struct {
+	plan     *lab.Plan
+	log      record.Log
+	began    time.Time
+	watchers []actor.Watcher
+	ctx      context.Context
+	stop     context.CancelFunc
+	tasks    errgroup.Group
+}
+
+func observe(plan *lab.Plan, log record.Log) (*observer, error) {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(plan.Destination()))
+	if err != nil {
+		return nil, err
+	}
+	go actor.Destination(listener, log.For("destination"))
+
+	o := &observer{plan: plan, log: log, began: time.Now()}
+	o.ctx, o.stop = context.WithCancel(context.Background())
+	for _, h := range plan.Hosts {
+		log.For(h.Name).Add(record.Event{Kind: record.Joined, Peer: h.IP.String(), Text: string(h.Role), Key: h.Key})
+	}
+	for _, h := range lab.With(plan.Hosts, lab.Authority) {
+		w := actor.Watcher{Address: h.Address(), Log: log.For(h.Name)}
+		go w.Run(o.ctx)
+		o.watchers = append(o.watchers, w)
+	}
+	for _, h := range lab.With(plan.Hosts, lab.Inbox) {
+		service := actor.Service{Address: h.SecondAddress(), Token: h.Token, Log: log.For(h.Name)}
+		o.tasks.Go(func() error { return service.Run(o.ctx) })
+	}
+	return o, nil
+}
+
+func (o *observer) takePulses() {
+	for machine := 1; machine < len(o.plan.Machines); machine++ {
+		var hosts []record.Log
+		for _, h := range o.plan.On(machine) {
+			hosts = append(hosts, o.log.For(h.Name))
+		}
+		o.tasks.Go(func() error { return actor.TakePulse(o.ctx, o.plan.Pulse(machine), hosts) })
+	}
+}
+
+// end records every document that the authorities still hold.
+func (o *observer) end() error {
+	for _, w := range o.watchers {
+		o.tasks.Go(func() error { w.Archive(context.Background(), int(time.Since(o.began)/lab.Epoch)); return nil })
+	}
+	o.stop()
+	return o.tasks.Wait()
+}
