@@ -98,17 +98,14 @@ func TestAFullStoreGetsItsSpaceBack(t *testing.T) {
 	db := testkit.Must(disk.open())
 	defer db.Close()
 	blobs := 0
-	for range 2 { // the second time with nothing waiting for compaction
+	testkit.Eventually(t, "the disk to take 630 MiB", func() bool { // less while compaction lags
 		for ; testkit.Must(db.Free()) > 2<<20; blobs++ {
 			testkit.Must(0, change(t, db, blobs, true))
 		}
 		testkit.Must(0, db.Reclaim(t.Context()))
-	}
-	if blobs < 550 {
-		t.Fatalf("a disk of 1,000 MiB took only %d", blobs)
-	}
+		return blobs >= 630
+	})
 
-	testkit.Must(0, db.Reclaim(t.Context()))
 	before := disk.written.Load()
 	testkit.Must(0, errors.Join(change(t, db, 0, false), db.Reclaim(t.Context())))
 	if rewritten := disk.written.Load() - before; rewritten > 100<<20 {
