@@ -35,6 +35,7 @@ import (
 const (
 	sweepInterval = 10 * time.Second
 	warnInterval  = time.Minute
+	openPause     = 500 * time.Millisecond
 )
 
 // Inbox is an open inbox. It is safe for concurrent use.
@@ -189,14 +190,31 @@ func (in *Inbox) warn(code message.Code) {
 	in.warned[code].Do(func() { in.logger.Warn("refused a source", "reason", code.Error()) })
 }
 
+// openPatiently is Open, but waits for a database that is down. It returns nothing if ctx ends first.
+func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
+	warnings := rate.Sometimes{Interval: warnInterval}
+	for {
+		in, err := Open(ctx, c)
+		if !errors.Is(err, kv.ErrUnavailable) {
+			return in, err
+		}
+		warnings.Do(func() { c.Logger.Warn("waiting for the database", "error", err) })
+		select {
+		case <-time.After(openPause):
+		case <-ctx.Done():
+			return nil, nil
+		}
+	}
+}
+
 // Run is the inbox daemon: it serves sources on c.Listen and the HTTP API on
-// c.API until ctx ends.
+// c.API until ctx ends. Unlike Open, it waits for a database that is down.
 func Run(ctx context.Context, c Config) (err error) {
 	if c, err = c.complete(); err != nil {
 		return err
 	}
-	in, err := Open(ctx, c)
-	if err != nil {
+	in, err := openPatiently(ctx, c)
+	if in == nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, in.Close()) }()

@@ -4,6 +4,7 @@ package inbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -156,5 +157,43 @@ func TestAServerThatDoesNotSyncIsRefused(t *testing.T) {
 	server.Resume()
 	if _, err := inPostgres(pgtest.URL("postgres", server))(); err == nil || !strings.Contains(err.Error(), "fsync") {
 		t.Errorf("opening gave %v", err)
+	}
+}
+
+// The database is down, and then cuts each connection after ever more of its answers.
+func TestRunWaitsForTheDatabase(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	var attempts atomic.Int32
+	proxy := testkit.Serve(t, func(near *net.TCPConn) {
+		answers, far := attempts.Add(1)-1, must(net.Dial("unix", server.Socket()))
+		go pump(near, far, func([]byte) bool {
+			if answers--; answers < 0 && attempts.Load() < 12 {
+				near.Close()
+			}
+			return true
+		})
+		pump(far, near, func([]byte) bool { return true })
+	})
+	c := Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", API: testkit.ServerAddress(), Postgres: "postgres://postgres@" + proxy + "/postgres?sslmode=disable"}
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, c) }()
+	testkit.Eventually(t, "the inbox to answer", func() bool {
+		remote, err := Connect(c)
+		if err == nil {
+			defer remote.Close()
+			_, err = remote.Status(ctx)
+		}
+		return err == nil || len(ended) > 0
+	})
+	stop()
+	if err := <-ended; err != nil {
+		t.Fatal(err)
+	}
+
+	c.Postgres = pgtest.URL("misspelt", server)
+	if err := Run(testkit.Context(t), c); err == nil || errors.Is(err, kv.ErrUnavailable) {
+		t.Errorf("a wrong database gave %v", err)
 	}
 }

@@ -14,6 +14,10 @@ const ScanBytes = 4 << 20
 // ErrFull means that a transaction failed, and changed nothing, for lack of space.
 var ErrFull = errors.New("the database is out of space")
 
+// ErrUnavailable means that the database did not answer, and may later. A transaction
+// may have taken effect.
+var ErrUnavailable = errors.New("the database is unavailable")
+
 // Pair is a key and its value.
 type Pair struct{ Key, Value []byte }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,6 +43,11 @@ const (
 	lastWarning = "warning"
 )
 
+// misconfigured are the SQLSTATE classes of a wrong password, database, schema and privilege.
+var misconfigured = []string{"28", "3D", "3F", "42"}
+
+var errNoSync = errors.New("the server runs with fsync off, so a power cut would lose acknowledged messages")
+
 type database struct {
 	reader
 	pool   *pgxpool.Pool
@@ -71,9 +78,11 @@ func Open(ctx context.Context, url string) (kv.DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(2+len(config.ConnConfig.Fallbacks))*config.ConnConfig.ConnectTimeout)
+	defer cancel()
 	if _, err := pool.Exec(ctx, schema); err != nil {
 		pool.Close()
-		return nil, fmt.Errorf("opening the PostgreSQL store: %w", err)
+		return nil, fmt.Errorf("opening the PostgreSQL store: %w", unavailable(err))
 	}
 	return &database{reader{pool}, pool, make(chan struct{}, 1)}, nil
 }
@@ -83,7 +92,7 @@ func requireSync(ctx context.Context, conn *pgx.Conn) error {
 	if err := conn.QueryRow(ctx, "select current_setting('fsync')::bool").Scan(&syncs); err != nil || syncs {
 		return err
 	}
-	return errors.New("the server runs with fsync off, so a power cut would lose acknowledged messages")
+	return errNoSync
 }
 
 // Update gives up every connection after a failure. A machine that vanishes
@@ -103,7 +112,7 @@ func (d *database) Update(ctx context.Context, expect [][]byte, change func(kv.T
 func (d *database) update(ctx context.Context, expect [][]byte, change func(kv.Tx) error) error {
 	conn, err := d.pool.Acquire(ctx)
 	if err != nil {
-		return err
+		return unavailable(err)
 	}
 	defer conn.Release() // which closes a connection that is still in a transaction
 	tx := &transaction{conn: conn, known: map[string][]byte{}, dirty: map[string]bool{}}
@@ -111,12 +120,18 @@ func (d *database) update(ctx context.Context, expect [][]byte, change func(kv.T
 		return classify(err)
 	}
 	if err := change(tx); err != nil {
+		if !conn.Conn().IsClosed() && !errors.As(err, new(*pgconn.PgError)) {
+			return err // the caller's own
+		}
 		return classify(err)
 	}
 	if err := tx.flush(ctx); err != nil {
 		return classify(err)
 	}
-	return commit(ctx, conn.Conn())
+	if err := commit(ctx, conn.Conn()); err != nil {
+		return unavailable(err)
+	}
+	return nil
 }
 
 // commit tells apart the two failures that PostgreSQL reports as success: a transaction
@@ -140,7 +155,16 @@ func classify(err error) error {
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == diskFull {
 		return fmt.Errorf("%w: %w", kv.ErrFull, err)
 	}
-	return err
+	return unavailable(err)
+}
+
+// unavailable marks a failure as one that may pass, unless only the operator can cure it.
+func unavailable(err error) error {
+	failure, answered := errors.AsType[*pgconn.PgError](err)
+	if errors.Is(err, errNoSync) || answered && slices.ContainsFunc(misconfigured, func(class string) bool { return strings.HasPrefix(failure.Code, class) }) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
 }
 
 func (d *database) Listen(ctx context.Context, heard func(string)) {
