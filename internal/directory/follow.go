@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -201,6 +202,8 @@ func (f *follower) download(ctx context.Context, hold time.Duration, open opener
 	defer func() {
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
+		} else if failure, ok := errors.AsType[*net.OpError](err); ok {
+			err = failure.Err // the rest names this device's address
 		}
 	}()
 	body, length, err := open(ctx, hold)

@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -289,4 +291,17 @@ func TestRestartRemembersTheHighestEpoch(t *testing.T) {
 		w.inStep(time.Minute, w.ready(w.follow(dir, 0, nil)))
 		synctest.Wait()
 	})
+}
+
+func TestAFailedFetchDoesNotNameTheClientsAddress(t *testing.T) {
+	var own atomic.Value
+	address := testkit.Serve(t, func(conn *net.TCPConn) {
+		own.CompareAndSwap(nil, conn.RemoteAddr().String())
+		_, _ = conn.Read(make([]byte, 1))
+		_ = conn.SetLinger(0)
+	})
+	f := follower{Tracker: testkit.Must(NewTracker(TrackerConfig{Authorities: []consensus.Authority{{Address: address}}})), since: time.Now()}
+	if err := f.fetch(t.Context()); err == nil || strings.Contains(err.Error(), own.Load().(string)) {
+		t.Errorf("from %s: %v", own.Load(), err)
+	}
 }
