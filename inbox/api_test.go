@@ -147,3 +147,16 @@ func TestRemoteFollowsNoRedirect(t *testing.T) {
 		t.Error("a redirect passed for a deletion")
 	}
 }
+
+func TestSettingsThatCouldMeanTheOppositeAreRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), ConfigFile)
+	for line, taken := range map[string]bool{
+		`retention = "6m"`: false, `Retention = "3 M"`: false, `retention = "0d"`: false, `capacity = "0 GB"`: false, `connections = 0`: false,
+		`retention = "0h30m"`: true, `retention = "90d"`: true, `capacity = "1 GB"`: true, `postgres = ""`: true,
+	} {
+		check(os.WriteFile(path, []byte(line), 0o600))
+		if _, err := LoadConfig(path); (err == nil) != taken {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -85,14 +86,34 @@ type Config struct {
 // LoadConfig reads an inbox.toml. The file's folder becomes Dir.
 func LoadConfig(path string) (Config, error) {
 	c := Config{Dir: filepath.Dir(path)}
-	if err := config.Read(path, &c); err != nil {
+	var written map[string]any
+	if err := cmp.Or(config.Read(path, &c), config.Read(path, &written)); err != nil {
 		return Config{}, err
 	}
-	c, err := c.complete()
-	if err != nil {
+	completed, err := c.complete()
+	if err = cmp.Or(err, c.checkWritten(written)); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return c, nil
+	return completed, nil
+}
+
+var bareMinutes = regexp.MustCompile(`(?i)^\s*[\d.]+\s*m\s*$`)
+
+// checkWritten refuses the values in a file that could do the opposite of what they seem to say.
+func (c Config) checkWritten(written map[string]any) error {
+	zero := map[string]bool{
+		"retention": c.Retention == 0, "quota": c.Quota == 0, "capacity": c.Capacity == 0,
+		"reserve": c.Reserve == 0, "memory": c.Memory == 0, "connections": c.Connections == 0,
+	}
+	for key, value := range written {
+		switch key = strings.ToLower(key); {
+		case zero[key]:
+			return fmt.Errorf("%s = %#v could mean none or no limit: give more than zero, or leave it out", key, value)
+		case key == "retention" && bareMinutes.MatchString(fmt.Sprint(value)):
+			return fmt.Errorf(`%s = %#v could mean minutes or months: write it like "180d" or "0h30m"`, key, value)
+		}
+	}
+	return nil
 }
 
 // complete fills in the defaults, and checks the rest.
