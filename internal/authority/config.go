@@ -3,11 +3,9 @@ package authority
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"lanternpost/internal/authority/ledger"
@@ -15,6 +13,7 @@ import (
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/keys"
+	"lanternpost/internal/network"
 )
 
 // The files in an authority's folder.
@@ -160,7 +159,7 @@ func (c Charter) validate() error {
 	var problems []error
 	fail := func(format string, args ...any) { problems = append(problems, fmt.Errorf(format, args...)) }
 	if c.Name == "" || len(c.Name) > maxNameLength {
-		fail("name: want 1 to %d characters", maxNameLength)
+		fail("name: want 1 to %d bytes", maxNameLength)
 	}
 	if c.FoundingRelays < 0 || c.FoundingRelays > consensus.MaxRelays {
 		fail("founding_relays: want 0 to %d", consensus.MaxRelays)
@@ -245,8 +244,7 @@ func checkListen(name, address string) error {
 }
 
 func checkAddress(name, address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if number, _ := strconv.ParseUint(port, 10, 32); err != nil || host == "" || number == 0 || number > 65535 {
+	if host, port, err := network.SplitAddress(address); err != nil || host == "" || port == 0 {
 		return fmt.Errorf(`%s: %q is not a host and a port, such as "one.example.org:9030"`, name, address)
 	}
 	return nil

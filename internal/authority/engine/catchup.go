@@ -82,7 +82,7 @@ type answer struct {
 	err    error
 }
 
-func (l *Log) faults() int { return len(l.cfg.Peers) - consensus.Quorum(len(l.cfg.Peers)) }
+func (l *Log) faults() int { return consensus.Faulty(len(l.cfg.Peers)) }
 
 // survey asks the other members how far they are. Unless it is thorough, it gives up
 // on the rest soon after a quorum has answered.
@@ -100,7 +100,7 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 			}()
 		}
 	}
-	seen, needed := survey{holders: map[mark][]Peer{}}, len(l.cfg.Peers)-l.faults()-1
+	seen, needed := survey{holders: map[mark][]Peer{}}, consensus.Quorum(len(l.cfg.Peers))-1
 	var claims []int64
 	for range len(l.cfg.Peers) - 1 {
 		got := <-answers
