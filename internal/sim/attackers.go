@@ -56,20 +56,30 @@ func (w *world) attack() {
 				}
 			}
 		case spec.Overload:
-			w.flood(a, uint64(index)<<32|uint64((w.epoch-a.Joins)/a.Epochs))
+			if flooded := w.epoch - a.Joins - a.Waits; flooded >= 0 {
+				w.flood(a, uint64(index)<<32|uint64(flooded/a.Epochs))
+			}
 		}
 	}
 }
 
-// flood fills the links of honest exits, and moves on to others each round.
+// flood fills the links of honest exits or entries, and moves on to others each round.
 func (w *world) flood(a spec.Attacker, round uint64) {
 	left := a.Factor * float64(a.Capacity) * float64(a.Links)
 	for _, i := range rand.New(rand.NewPCG(round, 0)).Perm(w.spec.Population.Relays) {
-		if r := w.relays[i]; r.WillExit && w.up(r) && r.link.capacity <= left {
+		if r := w.relays[i]; floods(a, r) && w.up(r) && r.link.capacity <= left {
 			r.link.flood, r.changed = r.link.capacity, true
 			left -= r.link.capacity
 		}
 	}
+}
+
+// floods reports whether a relay is on the attacker's target side. One that offers both may be an exit.
+func floods(a spec.Attacker, r *relay) bool {
+	if a.Entries {
+		return r.WillEnter && !r.WillExit
+	}
+	return r.WillExit
 }
 
 // stallOdds is the chance that one end of a circuit stalls it, for not having an

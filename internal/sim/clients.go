@@ -33,6 +33,7 @@ type clients struct {
 	rates    []float32 // quantiles of a circuit's rate, with a mean of 1
 
 	entryShare, homeShare, guestShare []float64 // expected, by relay
+	moved                             float64   // the expected part of the clients whose entry has been taken from them so far
 
 	doc     *consensus.Document
 	seats   []consensus.Seat // by relay; Index is none unless it is listed and running
@@ -134,6 +135,7 @@ func (c *clients) expectEntries(expires float64) {
 		if seat.Index == none {
 			away += c.homeShare[i]
 		} else if seat.Weight == 0 {
+			c.moved += c.homeShare[i]
 			c.homeShare[i] = 0
 		}
 		homes, guests, total = homes+c.homeShare[i], guests+c.guestShare[i], total+float64(seat.Weight)

@@ -43,6 +43,7 @@ func (s *swing) add(weight float64) {
 type winnings struct {
 	epochs, capacity, traffic, peak float64
 	weight, bothEnds, fairBothEnds  float64
+	clientsGain                     float64
 	gains                           []float64
 }
 
@@ -117,7 +118,7 @@ func (o *observer) followNewcomer(event int, e spec.Event, s snapshot) {
 }
 
 func (won *winnings) add(attacker int, s snapshot) {
-	var capacity, allCapacity, load, allLoad, weight, allWeight, entry, exit float64
+	var capacity, allCapacity, load, allLoad, weight, allWeight, entry, exit, clients float64
 	w := s.world
 	for i, r := range w.relays {
 		if !w.up(r) {
@@ -131,6 +132,7 @@ func (won *winnings) add(attacker int, s snapshot) {
 			load += s.asEnd[i] + s.asMiddle[i]
 			weight += s.credit(s.published, i)
 			entry += s.ideal.shareIn(i, consensus.Entry)
+			clients += s.entryShare[i]
 			exit += s.ideal.shareIn(i, consensus.Exit)
 		}
 	}
@@ -146,6 +148,7 @@ func (won *winnings) add(attacker int, s snapshot) {
 		}
 	}
 	won.epochs++
+	won.clientsGain = figures.Ratio(clients, entry)
 	won.capacity += share
 	won.weight += weight
 	won.traffic += figures.Ratio(load, allLoad)
@@ -191,7 +194,7 @@ func (o *observer) summary(policy string, seed uint64) Run {
 			Name: w.spec.Attackers[i].Name, TrueShare: figures.Ratio(won.capacity, won.epochs),
 			WeightGain: figures.Ratio(won.weight, won.capacity), PeakGain: won.peak,
 			TrafficGain: figures.Ratio(won.traffic, won.capacity), BothEndsGain: figures.Ratio(won.bothEnds, won.fairBothEnds),
-			Gains: won.gains,
+			ClientsGain: won.clientsGain, Gains: won.gains,
 		})
 	}
 	return run

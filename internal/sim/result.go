@@ -15,6 +15,7 @@ type Run struct {
 	Mean       Figures    `json:"mean"`
 	Worst      Figures    `json:"worst"` // each figure's highest epoch
 	Swinging   float64    `json:"unchanged_relays_swinging"`
+	Moved      float64    `json:"clients_moved"`
 	Shifts     []Shift    `json:"shifts,omitempty"`
 	Newcomers  []Newcomer `json:"newcomers,omitempty"`
 	Attackers  []Attacker `json:"attackers,omitempty"`
@@ -93,6 +94,7 @@ type Attacker struct {
 	PeakGain     float64   `json:"peak_weight_gain"`
 	TrafficGain  float64   `json:"traffic_gain"`
 	BothEndsGain float64   `json:"both_ends_gain"`
+	ClientsGain  float64   `json:"clients_gain"` // in the last epoch
 	Gains        []float64 `json:"weight_gains"` // by epoch of the run
 }
 

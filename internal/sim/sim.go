@@ -71,5 +71,6 @@ func run(ctx context.Context, s spec.Spec, name string, seed uint64) (Run, error
 		source.watch(t)
 		judge.watch(t)
 	}
+	seen.run.Moved = users.moved
 	return seen.summary(name, seed), nil
 }

@@ -54,6 +54,7 @@ func summary(result sim.Result) [][]string {
 	add("  over 100%", 2, func(r sim.Run) float64 { return 100 * r.Mean.Full })
 	add("circuits without a path, %", 2, func(r sim.Run) float64 { return 100 * r.Mean.NoPath })
 	add("unchanged relays moving 10% and back, %", 2, func(r sim.Run) float64 { return 100 * r.Swinging })
+	add("clients moved off their entry, %", 2, func(r sim.Run) float64 { return 100 * r.Moved })
 	add("honest capacity cut below half, %", 2, func(r sim.Run) float64 { return 100 * r.Mean.WronglyCut })
 	add("  in the worst epoch", 2, func(r sim.Run) float64 { return 100 * r.Worst.WronglyCut })
 	add("most seats for a share of weight", 2, func(r sim.Run) float64 { return r.Worst.SeatExposure })
@@ -75,6 +76,7 @@ func summary(result sim.Result) [][]string {
 		add(fmt.Sprintf("attacker %q: weight over true share", a.Name), 2, func(r sim.Run) float64 { return r.Attackers[i].WeightGain })
 		add("  in its best epoch", 2, func(r sim.Run) float64 { return r.Attackers[i].PeakGain })
 		add("  traffic", 2, func(r sim.Run) float64 { return r.Attackers[i].TrafficGain })
+		add("  clients at the end", 2, func(r sim.Run) float64 { return r.Attackers[i].ClientsGain })
 		add("  circuits with both ends", 2, func(r sim.Run) float64 { return r.Attackers[i].BothEndsGain })
 	}
 	return rows

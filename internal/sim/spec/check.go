@@ -156,6 +156,7 @@ func (a *Attacker) complete(c *checker, where string, epochs int) {
 	within(c, where+"factor", a.Factor, 0.001, 1000)
 	within(c, where+"epochs", a.Epochs, 1, 10_000)
 	within(c, where+"every", a.Every, 1, 10_000)
+	within(c, where+"waits", a.Waits, 0, epochs)
 	if a.Kind == Stall || a.Kind == ProbeOnly {
 		within(c, where+"factor", a.Factor, 0, 1)
 	}

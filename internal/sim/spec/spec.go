@@ -122,6 +122,8 @@ type Attacker struct {
 	Epochs     int
 	Every      int
 	Disguise   bool
+	Entries    bool // it floods them instead of exits
+	Waits      int  // epochs from joining to flooding
 }
 
 // Default returns the full-scale network at half load.
