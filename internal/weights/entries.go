@@ -7,21 +7,19 @@ import (
 	"lanternpost/internal/consensus"
 )
 
-const (
-	defaultEntryLifetime = 60 * 24 * time.Hour
+const defaultEntryLifetime = 60 * 24 * time.Hour
 
-	// An entry rests for restEpochs if both its clients' part of the position and
-	// its highest entry weight are over crowdedPercent of its capacity. It then has no
-	// entry weight, so they draw again.
-	crowdedPercent = 150
-	restEpochs     = 12
-)
+// entryLifetime is how many epochs a client keeps its entry, on average.
+func (p Params) entryLifetime() uint64 {
+	return uint64(max(1, cmp.Or(p.EntryLifetime, defaultEntryLifetime)/p.EpochLength))
+}
 
 // followClients estimates from public history which entries the clients hold.
 // Those whose entry expired, left or lost its weight have drawn again from the
-// parent's weights. Those of an entry that was only away come back to it.
+// parent's weights. Those that an entry's was only away come back to it. They need
+// their part of the position, but no more than the entry has ever offered.
 func followClients(params Params, parent *consensus.Document, members []member) {
-	lifetime := uint64(max(1, cmp.Or(params.EntryLifetime, defaultEntryLifetime)/params.EpochLength))
+	lifetime := params.entryLifetime()
 	var held, position uint64
 	drawn := make([]uint64, len(members))
 	for i := range members {
@@ -36,27 +34,32 @@ func followClients(params Params, parent *consensus.Document, members []member) 
 		position += drawn[i]
 	}
 	for i := range members {
-		if m := &members[i]; held > Whole {
+		m := &members[i]
+		if held > Whole {
 			m.EntryShare = consensus.MulDiv(m.EntryShare, Whole, held)
 		} else {
 			m.EntryShare += consensus.MulDiv(Whole-held, drawn[i], max(position, 1))
 		}
+		m.PeakWeight = max(m.PeakWeight, m.EndWeight)
+		m.neededKbit = uint32(min(consensus.MulDiv(position, m.EntryShare, Whole), uint64(m.PeakWeight)))
 	}
-	restCrowded(members, position, parent.Epoch+1)
 }
 
-// restCrowded releases the clients of entries that have turned out much smaller
-// than they seemed. A lower weight alone would take months to do that, and a
-// liar would keep what it had won. At most half of the position goes at once.
-func restCrowded(members []member, position, epoch uint64) {
-	room := position / 2
-	for i := range members {
-		m := &members[i]
-		carried := consensus.MulDiv(position, m.EntryShare, Whole)
-		m.PeakWeight = max(m.PeakWeight, m.EndWeight)
-		if min(carried, uint64(m.PeakWeight))*100 > uint64(m.usableKbit())*crowdedPercent && uint64(m.EndWeight) <= room {
-			m.RestsUntil, m.PeakWeight = epoch+restEpochs, 0
-			room -= uint64(m.EndWeight)
-		}
+// bearableKbit is the least that an entry's clients can make do with.
+func (m *member) bearableKbit() uint32 { return m.neededKbit * 2 / 3 }
+
+func (m *member) crowded() bool { return m.usableKbit() < m.bearableKbit() }
+
+// keepsClients reports whether the member is an entry that must have some weight
+// as one, since its clients would otherwise leave it for good.
+func (m *member) keepsClients(epoch uint64) bool {
+	return m.Side == consensus.Entry && m.candidate.WillEnter && m.EndWeight > 0 && epoch >= m.RestsUntil
+}
+
+// graceWeight is the entry weight that no load can take from a member in its grace.
+func (m *member) graceWeight(epoch uint64) uint32 {
+	if !m.inGrace() || !m.keepsClients(epoch) {
+		return 0
 	}
+	return min(m.bearableKbit(), m.EndWeight, Kbit(m.candidate.Bandwidth))
 }

@@ -22,7 +22,7 @@ type Standing struct {
 const (
 	HeldByGrowth  = "the growth limit"
 	HeldByService = "failed service probes"
-	HeldByRest    = "a rest from entry duty, after its capacity fell"
+	HeldByRest    = "a rest from entry duty, after it stayed too small for its clients"
 	HeldByCap     = "a share cap"
 	HeldByClaim   = "its own bandwidth setting"
 )

@@ -15,8 +15,9 @@ const LeastCapacityKbit = 250
 // member is a relay that the next document lists.
 type member struct {
 	Record
-	candidate Candidate
-	reports   []Report
+	candidate  Candidate
+	reports    []Report
+	neededKbit uint32 // by an entry's clients
 }
 
 // admit returns the relays to list, by ascending ID: those that more than f
@@ -81,6 +82,10 @@ func (m *member) offer(params Params, epoch uint64) Offer {
 		Capacity: uint64(m.CapacityKbit) * 1000, Usable: uint64(m.usableKbit()) * 1000,
 		WillEnter: m.candidate.WillEnter, WillExit: m.candidate.WillExit, Established: m.ListedEpoch > 0,
 		Family: m.Family, EntryShare: m.EntryShare, Side: m.Side, Slow: m.Slow, Resting: epoch < m.RestsUntil,
+		KeepsClients: m.keepsClients(epoch),
+	}
+	if m.crowded() {
+		o.Needed = uint64(m.neededKbit) * 1000
 	}
 	if params.SubnetRule {
 		o.Subnet = consensus.SubnetOf(m.candidate.Addr.Addr())

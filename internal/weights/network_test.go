@@ -30,7 +30,7 @@ type testNetwork struct {
 }
 
 func newNetwork() *testNetwork {
-	return &testNetwork{params: Params{Authorities: 4, EpochLength: 2 * time.Second}}
+	return &testNetwork{params: Params{Authorities: 4, EpochLength: time.Hour}}
 }
 
 func (n *testNetwork) add(mbit float64, enter, exit bool) *testRelay {
@@ -52,7 +52,7 @@ func (n *testNetwork) crowd(count int, mbit float64) *testNetwork {
 }
 
 func (n *testNetwork) input() Input {
-	in := Input{Start: time.Unix(int64(2*n.state.Epoch), 0), Votes: make([]Vote, n.params.Authorities)}
+	in := Input{Start: time.Unix(0, 0).Add(time.Duration(n.state.Epoch) * n.params.EpochLength), Votes: make([]Vote, n.params.Authorities)}
 	for _, r := range n.relays {
 		if r.down {
 			continue

@@ -28,10 +28,15 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 	faulty := consensus.Faulty(params.Authorities)
 	members := admit(state, in, faulty)
 	numberFamilies(state, members)
+	var moved uint64
 	if parent != nil {
 		doc.Parent = parent.Hash()
 		judgeService(members, faulty, doc.Epoch)
 		followClients(params, parent, members)
+		for i := range members {
+			members[i].settleGrace(parent.Length)
+		}
+		moved = restCrowded(params, members, state.Moved, doc.Epoch)
 	}
 	doc.Relays = fullWeights(params, members, doc.Epoch)
 	if len(state.Records) == 0 || parent == nil {
@@ -53,7 +58,7 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 		listed[i] = members[i].Record
 		listed[i].ListedEpoch, listed[i].EndWeight, listed[i].MiddleWeight = doc.Epoch, r.EndWeight, r.MiddleWeight
 	}
-	return doc, state.after(doc.Epoch, listed), nil
+	return doc, state.after(doc.Epoch, moved, listed), nil
 }
 
 func checkInput(params Params, in Input) error {
@@ -85,6 +90,9 @@ func fullWeights(params Params, members []member, epoch uint64) []consensus.Rela
 		m.Side, m.Slow = o.Side, o.Slow && o.Serves() != consensus.MiddleOnly
 		m.Capped = o.Capped
 		m.FullEnd, m.FullMiddle = fullWeight(o.End), fullWeight(o.Middle)
+		if o.KeepsClients {
+			m.FullEnd = max(m.FullEnd, leastFullWeight)
+		}
 		if o.End == o.Usable && m.FullMiddle < m.FullEnd/20 {
 			m.FullMiddle = 0 // a scarce entry's spare part is within the noise, and would come and go
 		}
@@ -119,7 +127,7 @@ func grow(parent *consensus.Document, relays []consensus.Relay, members []member
 		if m.Service.Warned { // no growth until it has passed a round
 			r.EndWeight, r.MiddleWeight = min(r.EndWeight, cmp.Or(old.EndWeight, r.EndWeight)), min(r.MiddleWeight, cmp.Or(old.MiddleWeight, r.MiddleWeight))
 		}
-		r.EndWeight = approach(r.EndWeight, old.EndWeight, m.EndWeight)
+		r.EndWeight = approach(max(r.EndWeight, m.graceWeight(parent.Epoch+1)), old.EndWeight, m.EndWeight)
 		// A middle that becomes an end hands its capacity over as the end grows.
 		unfilled := m.FullEnd - min(m.FullEnd, r.EndWeight)
 		if kept := min(old.MiddleWeight, r.MiddleWeight+unfilled); unfilled > m.FullEnd/10 && kept >= leastFullWeight {

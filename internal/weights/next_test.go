@@ -38,6 +38,10 @@ func TestAnyHistoryHasASuccessorAndSettles(t *testing.T) {
 					r.failed = 1000 - r.failed
 				}
 			}
+			var held []consensus.Relay
+			if n.doc != nil {
+				held = n.doc.Relays
+			}
 			twin, in := *n, n.input()
 			before, _ := n.state.MarshalBinary()
 			n.apply(t, in)
@@ -50,12 +54,22 @@ func TestAnyHistoryHasASuccessorAndSettles(t *testing.T) {
 			if twin.doc.Hash() != n.doc.Hash() || !slices.Equal(twin.state.Records, n.state.Records) {
 				t.Fatal("a restored state and another order gave another result")
 			}
+			for _, old := range held {
+				if line := n.doc.Lookup(old.ID); line != nil && old.Weight(consensus.Entry) > 0 && line.Side == consensus.Entry &&
+					line.EndWeight == 0 && n.state.Lookup(old.ID).RestsUntil <= n.doc.Epoch {
+					t.Fatalf("an entry lost its clients without a rest: %+v", line)
+				}
+			}
 			if decoded, err := consensus.Decode(n.doc.Encode()); err != nil || !reflect.DeepEqual(decoded.Relays, n.doc.Relays) {
 				t.Fatalf("the document does not survive encoding: %v", err)
 			}
 		}
 		for _, r := range n.relays {
 			r.failed = 0
+		}
+		for range 40 { // rests that wait for their ration would come at any time
+			n.state.Moved = 0
+			n.run(t, 1)
 		}
 		// The longest record takes a wait of 128 epochs, and then 6 for each of some 40 steps up.
 		for left := 400; left > 0 && slices.ContainsFunc(n.relays, func(r *testRelay) bool {
@@ -228,38 +242,6 @@ func TestANewEntryLendsWhatItsFewClientsLeaveFree(t *testing.T) {
 	}
 }
 
-func TestACrowdedEntryRestsAndComesBack(t *testing.T) {
-	n := newNetwork().crowd(60, 50)
-	r := n.relays[0]
-	n.run(t, 2)
-	r.kbit = 40_000
-	if n.run(t, 5); n.doc.Lookup(r.ID).EndWeight == 0 {
-		t.Fatal("a small fall sent its clients away")
-	}
-	r.kbit = 25_000
-	n.run(t, 1)
-	for range restEpochs {
-		if line := n.doc.Lookup(r.ID); line.EndWeight > 0 || line.Side != consensus.Entry || n.state.Explain(r.ID).HeldBy != HeldByRest {
-			t.Fatalf("it should rest, but is %+v", line)
-		}
-		n.run(t, 1)
-	}
-	if n.run(t, 10); !near(n.doc.Lookup(r.ID).EndWeight, 25_000, 10) {
-		t.Errorf("it came back as %+v", n.doc.Lookup(r.ID))
-	}
-}
-
-func TestTheOnlyEntryNeverRests(t *testing.T) {
-	n := newNetwork().crowd(3, 100)
-	n.run(t, 2)
-	n.relays[0].kbit = 1000
-	for range 20 {
-		if n.run(t, 1); n.doc.Pools().Entries.Total() == 0 {
-			t.Fatal("the network has no entry")
-		}
-	}
-}
-
 func FuzzUnmarshalState(f *testing.F) {
 	n := newNetwork().crowd(3, 100)
 	n.run(f, 1)
@@ -268,7 +250,7 @@ func FuzzUnmarshalState(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var s State
 		if s.UnmarshalBinary(data) == nil {
-			if again, _ := s.MarshalBinary(); len(again) != len(data) {
+			if again, _ := s.MarshalBinary(); data[0] == stateVersion && len(again) != len(data) {
 				t.Fatal("a state changed its size")
 			}
 		}

@@ -38,8 +38,10 @@ type Offer struct {
 	WillEnter, WillExit bool
 	Established         bool // it has been allocated before
 	Resting             bool // it is to serve as a middle only, if its side has others
+	KeepsClients        bool // it is to stay an entry, however slow
 	Family, Subnet      uint32
 	EntryShare          uint64 // of all clients, in parts of Whole; all zero in a new network
+	Needed              uint64 // by the clients of a crowded entry
 
 	// Allocate reads and updates these.
 	Side consensus.Side
@@ -155,7 +157,7 @@ func markSlow(side []*Offer, aim uint64) {
 		} else if o.Established {
 			rules = becomeSlow
 		}
-		o.Slow = o.Resting && count > 1 || slices.ContainsFunc(rules[:], func(r slowRule) bool {
+		o.Slow = o.Resting && count > 1 || !o.KeepsClients && slices.ContainsFunc(rules[:], func(r slowRule) bool {
 			return rank(o) < r.rate && count > r.relays && left-o.Usable > consensus.MulDiv(aim, r.keep, 1000)
 		})
 		if o.Slow {
@@ -221,7 +223,7 @@ func countEarlierClients(offers []Offer) {
 	// An entry with no End loses its clients to the others.
 	entries := slices.DeleteFunc(onSide(offers, consensus.Entry), func(o *Offer) bool { return o.End == 0 })
 	for _, o := range entries {
-		position += o.End
+		position += max(o.End, o.Needed)
 		known += o.EntryShare
 	}
 	if known == 0 {

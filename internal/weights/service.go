@@ -67,10 +67,25 @@ func usualService(members []member, side consensus.Side, faulty int) uint32 {
 	return 0
 }
 
+// isWidelyCut reports whether ceilings hold back over a quarter of a side. They
+// outlast their cause, so a flood that moved on could otherwise hold down all of it.
+func isWidelyCut(members []member, side consensus.Side) bool {
+	var cut, total uint64
+	for i := range members {
+		if m := &members[i]; m.Side == side {
+			whole := withHeadroom(m.CapacityKbit)
+			cut, total = cut+uint64(whole-m.usableKbit()), total+uint64(whole)
+		}
+	}
+	return 4*cut > total
+}
+
 func judgeService(members []member, faulty int, epoch uint64) {
 	var usual [consensus.Exit + 1]uint32
+	var widelyCut [consensus.Exit + 1]bool
 	for side := range usual {
 		usual[side] = usualService(members, consensus.Side(side), faulty)
+		widelyCut[side] = isWidelyCut(members, consensus.Side(side))
 	}
 	for i := range members {
 		m := &members[i]
@@ -83,7 +98,9 @@ func judgeService(members []member, faulty int, epoch uint64) {
 		case !ok:
 		case served*1000 < usual[m.Side]*mark:
 			m.Service.fail(min(m.EndWeight+m.MiddleWeight, m.usableKbit()), served*1000/usual[m.Side], epoch)
-		case grown(m.EndWeight+m.MiddleWeight) < m.FullEnd+m.FullMiddle:
+		case m.Service.CeilingKbit > 0 && (m.inGrace() || widelyCut[m.Side]):
+			m.Service = Service{Since: epoch} // a flood must not outlast itself in the weights
+		case !m.atFullWeight():
 			m.Service.Warned = false // but passing far below its ceiling proves nothing about that
 		default:
 			m.Service.pass(m.CapacityKbit, epoch)

@@ -6,21 +6,25 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/keys"
 )
 
 const (
-	stateVersion = 1
+	stateVersion = 2
 	// maxRecords bounds the state. Past it, the relays gone longest are forgotten.
 	maxRecords = 100_000
 )
+
+var be = binary.BigEndian
 
 // State is what the authorities remember between epochs, beyond the last
 // document. The zero value starts a network.
 type State struct {
 	Epoch   uint64
+	Moved   uint64   // clients that rests have moved lately, in parts of Whole
 	Records []Record // by ascending ID
 }
 
@@ -43,6 +47,8 @@ type Record struct {
 	EndWeight, MiddleWeight uint32 // as last published
 	FullEnd, FullMiddle     uint32 // what they grow towards
 	Claimed, Capped         bool   // its own setting, or a share cap, lowers them
+
+	Earned time.Duration // grace, beyond the first
 }
 
 func compareIDs(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) }
@@ -57,8 +63,8 @@ func (s State) Lookup(id keys.ID) *Record {
 }
 
 // after returns the state that follows an epoch which listed these relays.
-func (s State) after(epoch uint64, listed []Record) State {
-	next := State{Epoch: epoch, Records: listed}
+func (s State) after(epoch, moved uint64, listed []Record) State {
+	next := State{Epoch: epoch, Moved: moved, Records: listed}
 	var gone []Record
 	for _, r := range s.Records {
 		if next.Lookup(r.ID) == nil {
@@ -73,17 +79,31 @@ func (s State) after(epoch uint64, listed []Record) State {
 
 // MarshalBinary returns the same bytes for equal states.
 func (s State) MarshalBinary() ([]byte, error) {
-	return binary.Append(binary.BigEndian.AppendUint64([]byte{stateVersion}, s.Epoch), binary.BigEndian, s.Records)
+	return binary.Append(be.AppendUint64(be.AppendUint64([]byte{stateVersion}, s.Epoch), s.Moved), be, s.Records)
 }
 
-// UnmarshalBinary reads what MarshalBinary wrote.
+// UnmarshalBinary reads what MarshalBinary wrote, in this version or the first.
 func (s *State) UnmarshalBinary(data []byte) error {
-	const head = 1 + 8
-	size := binary.Size(Record{})
+	const head = 1 + 8 + 8
+	data, size := upgrade(data), binary.Size(Record{})
 	if len(data) < head || data[0] != stateVersion || (len(data)-head)%size != 0 {
 		return errors.New("weights state is damaged, or of another version")
 	}
-	*s = State{Epoch: binary.BigEndian.Uint64(data[1:]), Records: make([]Record, (len(data)-head)/size)}
-	_, err := binary.Decode(data[head:], binary.BigEndian, s.Records)
+	*s = State{Epoch: be.Uint64(data[1:]), Moved: be.Uint64(data[9:]), Records: make([]Record, (len(data)-head)/size)}
+	_, err := binary.Decode(data[head:], be, s.Records)
 	return err
+}
+
+// upgrade gives a state of version 1 the fields that it lacks, Moved and each Earned, as zeros.
+func upgrade(data []byte) []byte {
+	const head, field = 1 + 8, 8
+	size := binary.Size(Record{}) - field
+	if len(data) < head || data[0] != 1 || (len(data)-head)%size != 0 {
+		return data
+	}
+	upgraded := be.AppendUint64(append([]byte{stateVersion}, data[1:head]...), 0)
+	for record := range slices.Chunk(data[head:], size) {
+		upgraded = be.AppendUint64(append(upgraded, record...), 0)
+	}
+	return upgraded
 }
