@@ -36,7 +36,7 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 		for i := range members {
 			members[i].settleGrace(parent.Length)
 		}
-		moved = restCrowded(params, members, state.Moved, doc.Epoch)
+		moved = restCrowded(params, parent, members, state.Moved)
 	}
 	doc.Relays = fullWeights(params, members, doc.Epoch)
 	if len(state.Records) == 0 || parent == nil {
