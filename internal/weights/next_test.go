@@ -17,73 +17,77 @@ import (
 // Next checks the growth limit itself, so the property is that it always finds
 // a document, the same one, and in the end the right one.
 func TestAnyHistoryHasASuccessorAndSettles(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		n := newNetwork()
-		n.params.SubnetRule = true
-		capacity := func() float64 { return math.Pow(1000, rng.Float64()) }
-		for range 25 {
-			for range rng.IntN(1 + 30>>n.state.Epoch + 1) {
-				n.add(capacity(), rng.IntN(2) == 0, rng.IntN(2) == 0).Family = keys.ID{byte(rng.IntN(3))}
-			}
-			for _, r := range n.relays {
-				switch rng.IntN(25) {
-				case 0, 1:
-					r.kbit = uint32(1000 * capacity())
-				case 2, 3:
-					r.down = !r.down
-				case 4:
-					r.WillEnter, r.WillExit = r.WillExit, r.WillEnter
-				case 5:
-					r.failed = 1000 - r.failed
-				}
-			}
-			var held []consensus.Relay
-			if n.doc != nil {
-				held = n.doc.Relays
-			}
-			twin, in := *n, n.input()
-			before, _ := n.state.MarshalBinary()
-			n.apply(t, in)
-			if err := twin.state.UnmarshalBinary(before); err != nil {
-				t.Fatal(err)
-			}
-			slices.Reverse(in.Candidates)
-			slices.Reverse(in.Votes)
-			twin.apply(t, in)
-			if twin.doc.Hash() != n.doc.Hash() || !slices.Equal(twin.state.Records, n.state.Records) {
-				t.Fatal("a restored state and another order gave another result")
-			}
-			for _, old := range held {
-				if line := n.doc.Lookup(old.ID); line != nil && old.Weight(consensus.Entry) > 0 && line.Side == consensus.Entry &&
-					line.EndWeight == 0 && n.state.Lookup(old.ID).RestsUntil <= n.doc.Epoch {
-					t.Fatalf("an entry lost its clients without a rest: %+v", line)
-				}
-			}
-			if decoded, err := consensus.Decode(n.doc.Encode()); err != nil || !reflect.DeepEqual(decoded.Relays, n.doc.Relays) {
-				t.Fatalf("the document does not survive encoding: %v", err)
-			}
+	rapid.Check(t, func(t *rapid.T) { checkHistory(t, rapid.Uint64().Draw(t, "seed")) })
+}
+
+func TestAMiddleDoesNotShuttleBetweenTiers(t *testing.T) { checkHistory(t, 2134) }
+
+func checkHistory(t rapid.TB, seed uint64) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	n := newNetwork()
+	n.params.SubnetRule = true
+	capacity := func() float64 { return math.Pow(1000, rng.Float64()) }
+	for range 25 {
+		for range rng.IntN(1 + 30>>n.state.Epoch + 1) {
+			n.add(capacity(), rng.IntN(2) == 0, rng.IntN(2) == 0).Family = keys.ID{byte(rng.IntN(3))}
 		}
 		for _, r := range n.relays {
-			r.failed = 0
-		}
-		for range 40 { // rests that wait for their ration would come at any time
-			n.state.Moved = 0
-			n.run(t, 1)
-		}
-		// The longest record takes a wait of 128 epochs, and then 6 for each of some 40 steps up.
-		for left := 400; left > 0 && slices.ContainsFunc(n.relays, func(r *testRelay) bool {
-			return !r.down && n.state.Explain(r.ID).HeldBy == HeldByService
-		}); left -= 20 {
-			n.run(t, 20)
-		}
-		n.run(t, 120)
-		for _, r := range n.relays {
-			if s := n.state.Explain(r.ID); !r.down && (!s.Listed || s.HeldBy == HeldByService || !near(s.Weight, s.FullWeight, 30)) {
-				t.Fatalf("a relay of %d kbit/s is stuck at %+v", r.kbit, s)
+			switch rng.IntN(25) {
+			case 0, 1:
+				r.kbit = uint32(1000 * capacity())
+			case 2, 3:
+				r.down = !r.down
+			case 4:
+				r.WillEnter, r.WillExit = r.WillExit, r.WillEnter
+			case 5:
+				r.failed = 1000 - r.failed
 			}
 		}
-	})
+		var held []consensus.Relay
+		if n.doc != nil {
+			held = n.doc.Relays
+		}
+		twin, in := *n, n.input()
+		before, _ := n.state.MarshalBinary()
+		n.apply(t, in)
+		if err := twin.state.UnmarshalBinary(before); err != nil {
+			t.Fatal(err)
+		}
+		slices.Reverse(in.Candidates)
+		slices.Reverse(in.Votes)
+		twin.apply(t, in)
+		if twin.doc.Hash() != n.doc.Hash() || !slices.Equal(twin.state.Records, n.state.Records) {
+			t.Fatal("a restored state and another order gave another result")
+		}
+		for _, old := range held {
+			if line := n.doc.Lookup(old.ID); line != nil && old.Weight(consensus.Entry) > 0 && line.Side == consensus.Entry &&
+				line.EndWeight == 0 && n.state.Lookup(old.ID).RestsUntil <= n.doc.Epoch {
+				t.Fatalf("an entry lost its clients without a rest: %+v", line)
+			}
+		}
+		if decoded, err := consensus.Decode(n.doc.Encode()); err != nil || !reflect.DeepEqual(decoded.Relays, n.doc.Relays) {
+			t.Fatalf("the document does not survive encoding: %v", err)
+		}
+	}
+	for _, r := range n.relays {
+		r.failed = 0
+	}
+	for range 40 { // rests that wait for their ration would come at any time
+		n.state.Moved = 0
+		n.run(t, 1)
+	}
+	// The longest record takes a wait of 128 epochs, and then 6 for each of some 40 steps up.
+	for left := 400; left > 0 && slices.ContainsFunc(n.relays, func(r *testRelay) bool {
+		return !r.down && n.state.Explain(r.ID).HeldBy == HeldByService
+	}); left -= 20 {
+		n.run(t, 20)
+	}
+	n.run(t, 120)
+	for _, r := range n.relays {
+		if s := n.state.Explain(r.ID); !r.down && (!s.Listed || s.HeldBy == HeldByService || !near(s.Weight, s.FullWeight, 30)) {
+			t.Fatalf("a relay of %d kbit/s is stuck at %+v", r.kbit, s)
+		}
+	}
 }
 
 func TestNextLeavesItsArgumentsAlone(t *testing.T) {
