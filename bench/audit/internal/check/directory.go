@@ -74,7 +74,8 @@ func (v Verdict) directory(events []record.Event) {
 }
 
 func (v Verdict) succession(epochs map[uint64]sighting) {
-	past := map[[32]byte]relay{} // each relay's side, and its last weights that were not zero
+	past := map[[32]byte]relay{} // each relay's side, its highest capacity, and its last weights that were not zero
+	lowest := uint64(100)
 	for _, epoch := range slices.Sorted(maps.Keys(epochs)) {
 		child := epochs[epoch]
 		if parent, known := epochs[epoch-1]; known {
@@ -91,7 +92,11 @@ func (v Verdict) succession(epochs map[uint64]sighting) {
 			if was.side != middle && now.side != middle && was.side != now.side {
 				v.broke(Side, child.first, "%x changed sides in epoch %d", id[:4], epoch)
 			}
-			was.side = max(was.side, now.side)
+			was.side, was.capacity = max(was.side, now.side), max(was.capacity, now.capacity, 1)
+			lowest = min(lowest, 100*now.capacity/was.capacity)
+			if now.side == entry && now.weight[entry] == 0 {
+				v.Counts["epochs that an entry spent without entry weight"]++
+			}
 			for at, weight := range now.weight {
 				if weight > 0 {
 					was.weight[at], filled[at] = weight, true
@@ -103,6 +108,7 @@ func (v Verdict) succession(epochs map[uint64]sighting) {
 			v.Counts["epochs with no path"]++
 		}
 	}
+	v.Counts["percent of its capacity that the worst measured relay kept"] = int(lowest)
 }
 
 func (v Verdict) growth(parent, child sighting, past map[[32]byte]relay, at position) {

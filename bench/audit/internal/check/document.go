@@ -25,8 +25,9 @@ const (
 )
 
 type relay struct {
-	side   position
-	weight [3]uint64 // by position, in kbit/s
+	side     position
+	capacity uint64
+	weight   [3]uint64 // by position, in kbit/s
 }
 
 type document struct {
@@ -109,7 +110,7 @@ func parseRelay(r *reader) relay {
 			r.number()
 		}
 	}
-	r.number() // capacity
+	listed.capacity = r.number()
 	listed.weight[listed.side] = r.number()
 	listed.weight[middle] = r.number()
 	return listed
