@@ -232,6 +232,20 @@ func TestFailedServiceCutsAWeightUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestChanceCutsNobodyInAGeneralOverload(t *testing.T) {
+	n, rng := newNetwork().crowd(30, 50), rand.New(rand.NewPCG(1, 1))
+	n.run(t, 1)
+	for range 20 {
+		for _, r := range n.relays {
+			r.failed = uint16(600 + rng.IntN(400))
+		}
+		n.run(t, 1)
+		if i := slices.IndexFunc(n.state.Records, func(r Record) bool { return r.Service.CeilingKbit > 0 }); i >= 0 {
+			t.Fatalf("cut %+v", n.state.Records[i])
+		}
+	}
+}
+
 func TestANewEntryLendsWhatItsFewClientsLeaveFree(t *testing.T) {
 	n := newNetwork().crowd(90, 50)
 	n.run(t, 1)

@@ -8,11 +8,13 @@ import (
 )
 
 const (
-	// A relay fails if it serves under this part, per mille, of what is usual on
-	// its side. Comparing with its peers forgives a general overload.
-	// One that has been cut before must do better.
-	passMark, strictPassMark = 800, 900
-	// Under this part it gets no warning, and three strikes at once.
+	// A relay fails if it serves this much less, per mille, than is usual on its side.
+	// Comparing with its peers forgives a general overload. One that has been cut
+	// before must do better.
+	passMargin, strictPassMargin = 200, 100
+	// Where less than this is usual, a round's outcome is mostly chance.
+	leastUsual = 500
+	// Under this part of the usual it gets no warning, and three strikes at once.
 	severeMark = 350
 	// A failing relay is full at its weight. It is cut to this part, per mille, of
 	// what it did serve, which is the load that the network is built for.
@@ -89,17 +91,19 @@ func judgeService(members []member, faulty int, epoch uint64) {
 	}
 	for i := range members {
 		m := &members[i]
-		mark := uint32(passMark)
+		margin := uint32(passMargin)
 		if m.Service.Strikes > 0 {
-			mark = strictPassMark
+			margin = strictPassMargin
 		}
 		served, ok := verdict(m.reports, faulty, m.Service.Since)
 		switch {
 		case !ok:
-		case served*1000 < usual[m.Side]*mark:
+		case usual[m.Side] >= leastUsual && served+margin < usual[m.Side]:
 			m.Service.fail(min(m.EndWeight+m.MiddleWeight, m.usableKbit()), served*1000/usual[m.Side], epoch)
 		case m.Service.CeilingKbit > 0 && (m.inGrace() || widelyCut[m.Side]):
 			m.Service = Service{Since: epoch} // a flood must not outlast itself in the weights
+		case usual[m.Side] < leastUsual:
+			m.Service.Warned, m.Service.Since = false, epoch
 		case !m.atFullWeight():
 			m.Service.Warned = false // but passing far below its ceiling proves nothing about that
 		default:
