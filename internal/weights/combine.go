@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// A reading further than this from the estimate, in percent, is a real change
-	// and replaces it. A nearer one is noise, and moves it by 1/smoothing.
-	stepPercent = 15
-	smoothing   = 4
+	// A reading further than stepPercent from the estimate is a real change, and replaces
+	// it. One within noisePercent moves it by 1/smoothing, and one between by half.
+	stepPercent, noisePercent = 15, 8
+	smoothing                 = 4
 
 	// Published numbers stay as they are while within these percentages of the
 	// new ones, which keeps differences between documents small.
@@ -43,8 +43,11 @@ func (r *Record) measure(reports []Report, faulty int, claimKbit uint32) {
 		}
 	}
 	if reading, ok := Combine(readings, faulty); ok {
-		if near(reading, r.MeasuredKbit, stepPercent) {
+		switch {
+		case near(reading, r.MeasuredKbit, noisePercent):
 			reading = (r.MeasuredKbit*(smoothing-1) + reading + smoothing/2) / smoothing
+		case near(reading, r.MeasuredKbit, stepPercent):
+			reading = (r.MeasuredKbit + reading) / 2
 		}
 		if r.ListedEpoch > 0 {
 			// Small messages go before probes, so an overload could otherwise delist a whole side.
