@@ -52,7 +52,7 @@ func (n *testNetwork) crowd(count int, mbit float64) *testNetwork {
 }
 
 func (n *testNetwork) input() Input {
-	in := Input{Start: time.Unix(0, 0).Add(time.Duration(n.state.Epoch) * n.params.EpochLength), Votes: make([]Vote, n.params.Authorities)}
+	in := Input{Start: time.Unix(0, 0).Add(time.Duration(n.state.Epoch) * 24 * time.Hour), Votes: make([]Vote, n.params.Authorities)}
 	for _, r := range n.relays {
 		if r.down {
 			continue

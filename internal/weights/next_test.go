@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -26,6 +27,7 @@ func checkHistory(t rapid.TB, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	n := newNetwork()
 	n.params.SubnetRule = true
+	n.params.EpochLength = [...]time.Duration{2 * time.Second, time.Hour, 24 * time.Hour}[seed%3]
 	capacity := func() float64 { return math.Pow(1000, rng.Float64()) }
 	for range 25 {
 		for range rng.IntN(1 + 30>>n.state.Epoch + 1) {
@@ -72,7 +74,8 @@ func checkHistory(t rapid.TB, seed uint64) {
 	for _, r := range n.relays {
 		r.failed = 0
 	}
-	for range 40 { // rests that wait for their ration would come at any time
+	n.params.EpochLength = time.Hour // so that any grace runs out
+	for range 40 {                   // rests that wait for their ration would come at any time
 		n.state.Moved = 0
 		n.run(t, 1)
 	}
