@@ -144,7 +144,11 @@ func (c *Conn) receive(in *cell.Cell) {
 func (c *Conn) onSealed(slot int, in *cell.Cell) bool {
 	switch {
 	case in.Kind == cell.Notice && in.Len() == 1:
-		c.loseLeg(slot, onion.Verdict{Code: reason.Code(in.Body()[0])})
+		if code := reason.Code(in.Body()[0]); code == reason.ExitQuiet {
+			c.warnedAt = c.client.endpoint.Now()
+		} else {
+			c.loseLeg(slot, onion.Verdict{Code: code})
+		}
 	case in.Kind == cell.Joined:
 		c.onJoined(slot, in.Body())
 	case in.Kind == cell.Data && c.built():

@@ -42,6 +42,7 @@ type Conn struct {
 	// excusedAt is when the exit last had an excuse for silence: no way to reach it.
 	excusedAt clock.Time
 	silentAt  clock.Time // when it last owed an answer for long, which is no one leg's fault
+	warnedAt  clock.Time // when a middle last said that the exit does not answer it
 }
 
 // attempt is one handshake with the exit, and the legs that go with it.

@@ -13,7 +13,7 @@ const (
 	// patience is how long a circuit waits for any answer, and buildPatience for its first.
 	patience, buildPatience = 30 * time.Second, 15 * time.Second
 	// An exit is blamed after these silences, if there was a way to reach it.
-	impatientExit, unbuiltExit = 1500 * time.Millisecond, 8 * time.Second
+	impatientExit, unwitnessedExit = 1500 * time.Millisecond, 8 * time.Second
 	// A leg may fail to join, or to deliver, for this long while others do.
 	joinPatience, legPatience = 10 * time.Second, 4 * time.Second
 	// renewal is the least time between pings of an idle circuit, which renew its leases.
@@ -115,12 +115,16 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 	silence, limit := c.Stream.Silence(now), patience
 	exitLimit := patience - time.Second
 	if !c.built() {
-		silence, limit, exitLimit = now-c.dialledAt, buildPatience, unbuiltExit
+		silence, limit, exitLimit = now-c.dialledAt, buildPatience, unwitnessedExit
 	} else if silence > impatientExit {
 		c.silentAt = now
 	}
 	if c.impatient {
-		exitLimit = max(impatientExit, c.Stream.Patience())
+		// Without a middle's word the path may only be slow, and a new circuit would add to its load.
+		if exitLimit = unwitnessedExit; c.warnedAt > now-silence || c.blaming(reason.ExitLost) > 0 {
+			exitLimit = impatientExit
+		}
+		exitLimit = max(exitLimit, c.Stream.Patience())
 	}
 	var entry time.Duration
 	if c.guard.link != nil {

@@ -34,6 +34,7 @@ type User struct {
 	client    *Client
 	stateFile string
 	guards    []*guard           // in order of preference
+	movedAt   time.Time          // when it last left an entry that had lost its weight
 	waiting   map[*Conn]struct{} // refused circuits, until they start again
 	redraws   path.Budget
 	lingering int
@@ -44,6 +45,7 @@ type User struct {
 type savedState struct {
 	Version int          `json:"version"`
 	Entries []savedGuard `json:"entries"`
+	MovedAt time.Time    `json:"moved_at,omitzero"`
 }
 
 type savedGuard struct {
@@ -78,6 +80,7 @@ func (u *User) load() error {
 	if err == nil && state.Version != stateVersion {
 		err = fmt.Errorf("its format is version %d, and this program reads version %d", state.Version, stateVersion)
 	}
+	u.movedAt = state.MovedAt
 	for _, saved := range state.Entries {
 		u.guards = append(u.guards, &guard{savedGuard: saved, user: u})
 	}
@@ -89,6 +92,7 @@ func (u *User) save() {
 	defer u.saving.Unlock()
 	state := savedState{Version: stateVersion}
 	u.client.locked(func() {
+		state.MovedAt = u.movedAt
 		for _, g := range u.guards {
 			state.Entries = append(state.Entries, g.savedGuard)
 		}
@@ -124,21 +128,31 @@ func (u *User) entry(doc *consensus.Document) (*guard, error) {
 }
 
 // listedGuards returns the guards that doc offers, and the identities of all. It
-// gives up for good one that the authorities have taken out of service.
+// gives up for good one that is no entry any more. It leaves its usual entry for having
+// no weight only once in a guard's life, since a long flood can bring that about.
 func (u *User) listedGuards(doc *consensus.Document, now time.Time) (listed []*guard, known []keys.ID) {
 	for _, g := range u.guards {
 		if now.After(g.Until) {
 			continue
 		}
 		known = append(known, g.ID)
-		if r := doc.Lookup(g.ID); r != nil && r.Weight(consensus.Entry) > 0 {
+		switch r := doc.Lookup(g.ID); {
+		case r == nil:
+		case r.Side != consensus.Entry:
+			u.giveUp(g)
+		case r.EndWeight == 0 && len(listed) == 0 && now.Sub(u.movedAt) > guardLife:
+			u.movedAt = now
+			u.giveUp(g)
+		default:
 			g.relay, listed = *r, append(listed, g)
-		} else if r != nil {
-			g.Until = time.Time{}
-			u.saveSoon()
 		}
 	}
 	return listed, known
+}
+
+func (u *User) giveUp(g *guard) {
+	g.Until = time.Time{}
+	u.saveSoon()
 }
 
 func (u *User) saveSoon() {

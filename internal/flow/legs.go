@@ -12,6 +12,8 @@ const (
 	legSpan = time.Minute
 	// A leg that was slow is trusted again over this time, since only use can tell.
 	forgiveness = 2 * time.Second
+	// The slowest round trip is remembered for this long, however many quick ones follow.
+	slowMemory = 3 * time.Second
 	// A leg this far behind the best one gets half its share, and at thrice that an eighth.
 	lagging = 200 * time.Millisecond
 )
@@ -27,6 +29,7 @@ type legs struct {
 	// lag unwraps the reported delays, which include the difference of the two clocks.
 	lag                       int64
 	queue, roundTrip, slowest time.Duration
+	reportedAt, jammedUntil   clock.Time
 }
 
 type leg struct {
@@ -62,9 +65,16 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) {
 	}
 	if count > 0 {
 		ls.queue, ls.roundTrip = queues/count, trips/count
-		ls.slowest = max(slowest, ls.slowest-(ls.slowest-slowest)/8)
+		if ls.queue > jammedQueue {
+			ls.jammedUntil = now + slowMemory + min(ls.queue, slowMemory)
+		}
+		fade := min(1.0/8, float64(now-ls.reportedAt)/float64(slowMemory))
+		ls.slowest, ls.reportedAt = max(slowest, ls.slowest-time.Duration(fade*float64(ls.slowest-slowest))), now
 	}
 }
+
+// jammed reports whether the path has lately been slow for load, which silence then is too.
+func (ls *legs) jammed(now clock.Time) bool { return now < ls.jammedUntil }
 
 // suspect avoids the legs that have delivered nothing since a lost cell was sent.
 func (ls *legs) suspect(now, sentAt clock.Time) {

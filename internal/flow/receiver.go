@@ -5,6 +5,7 @@ import (
 
 	"lanternpost/internal/cell"
 	"lanternpost/internal/clock"
+	"lanternpost/internal/pace"
 	"lanternpost/internal/split"
 )
 
@@ -13,8 +14,9 @@ const (
 	quietAckDelay = 220 * time.Millisecond
 	bulkAckDelay  = 60 * time.Millisecond
 	ackCells      = 32
-	maxGapAge     = 5 * time.Second
 )
+
+var maxGapAge = time.Duration(pace.Env("GA", 20)) * time.Second
 
 type receiver struct {
 	ready      cell.FIFO // in order, and not yet read
@@ -57,7 +59,7 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	r, m := &s.recv, s.memory
 	if r.unacked++; r.unacked >= ackCells || f.flags&isLast != 0 {
 		r.ackWithin(now, 0)
-	} else if c.Bulk {
+	} else if c.Bulk && r.unacked >= ackCells/4 { // a trickle would cost an acknowledgement a cell
 		r.ackWithin(now, bulkAckDelay)
 	} else {
 		r.ackWithin(now, quietAckDelay)

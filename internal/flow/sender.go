@@ -120,7 +120,9 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, c
 		return nil, 1
 	}
 	seg, copies := snd.segments.At(i), 1
-	if seg.lost && (!seg.bulk || i == 0) {
+	seg.bulk = seg.bulk || snd.window.binds(now)
+	// Copies get round a dead leg. On a jammed path they would only keep it jammed.
+	if seg.lost && (i == 0 || !seg.bulk && i < cell.Reserve) && !s.legs.jammed(now) {
 		copies = split.Legs
 	} else if seg.bulk && !room {
 		return nil, 1
@@ -159,11 +161,23 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	}
 	arrived := n + int(a.held) - int(snd.peer.held)
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
-	snd.window.adjust(min(arrived, maxWindow), s.legs.queue, s.legs.roundTrip)
+	snd.window.adjust(min(arrived, maxWindow), snd.sent, s.legs.queue, s.legs.roundTrip)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
-		snd.markLost(sackCells)
+		snd.markLost(s.doubted(now))
 	}
 	return true
+}
+
+var holes = pace.Env("HO", 0) > 0
+
+// doubted returns how many of the first cells may be lost once a timer has run out. On a
+// jammed path that is only those which others have overtaken: the rest are still queued.
+func (s *Stream) doubted(now clock.Time) int {
+	n := sackCells
+	for holes && s.legs.jammed(now) && n > 0 && !s.send.peer.cached(n-1) {
+		n--
+	}
+	return n
 }
 
 // markLost marks, among the first cells, those from before lostBefore that the peer lacks.
@@ -187,8 +201,7 @@ func (s *Stream) firstTimeout() time.Duration {
 
 func (s *Stream) timeout() time.Duration {
 	const most = 4 * time.Second
-	wait := s.firstTimeout()
-	return max(wait, min(wait*time.Duration(1+s.send.timeouts), most))
+	return min(s.firstTimeout()*time.Duration(1+s.send.timeouts), most)
 }
 
 func (s *Stream) timeoutAt() clock.Time {
@@ -211,10 +224,13 @@ func (s *Stream) checkTimeout(now clock.Time) {
 	if s.ping = true; snd.sent > 0 {
 		s.legs.suspect(now, snd.segments.At(0).sentAt)
 		snd.lostBefore, snd.peer.sack[0] = now-s.timeout()*3/4, snd.peer.sack[0]&^1
+		if s.legs.jammed(now) {
+			snd.lostBefore = now - s.firstTimeout()
+		}
 		if snd.window.halve(); s.Silence(now) > s.timeout()/2 {
 			snd.markLost(cell.Reserve) // one small message; the answer will tell the rest
 		} else {
-			snd.markLost(sackCells)
+			snd.markLost(max(s.doubted(now), 1))
 		}
 	}
 	snd.progressAt = now

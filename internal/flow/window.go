@@ -3,8 +3,8 @@ package flow
 import (
 	"time"
 
-	"lanternpost/internal/cell"
 	"lanternpost/internal/clock"
+	"lanternpost/internal/pace"
 )
 
 const (
@@ -14,15 +14,19 @@ const (
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
 	// keep the narrowest hop busy.
 	targetQueue = 150 * time.Millisecond
+	// A path whose queue is longer than jammedQueue is slow for load, not for a fault.
+	jammedQueue = 3 * targetQueue
 	windowLife  = 2 * time.Second
 )
+
+var minWindow = pace.Env("MW", 8)
 
 // window bounds a stream's cells in flight, over all its legs. It does not set the
 // rate, which the links' grants do, but the backlog that relays hold.
 type window struct {
-	cells  float64
-	usedAt clock.Time
-	full   bool // it has held a cell back since the last adjustment
+	cells              float64
+	usedAt, boundUntil clock.Time
+	full               bool // it has held a cell back since the last adjustment
 }
 
 func (w *window) reset() { w.cells = initialWindow }
@@ -32,21 +36,31 @@ func (w *window) admits(now clock.Time, inFlight int) bool {
 		w.reset()
 	}
 	w.usedAt = now
-	w.full = w.full || float64(inFlight) >= w.cells
-	return float64(inFlight) < w.cells
+	if float64(inFlight) < w.cells {
+		return true
+	}
+	w.full, w.boundUntil = true, now+windowLife
+	return false
 }
 
-// adjust at most doubles or halves the window in a round trip.
-func (w *window) adjust(arrived int, queue, roundTrip time.Duration) {
+// binds reports whether the window has lately held a cell back. Such a stream sends
+// more than its path carries, so it is no chat, however small its writes are.
+func (w *window) binds(now clock.Time) bool { return now < w.boundUntil }
+
+// adjust at most doubles or halves the window's used part in a round trip.
+func (w *window) adjust(arrived, inFlight int, queue, roundTrip time.Duration) {
 	if arrived <= 0 {
 		return
+	}
+	if queue > jammedQueue { // or chat, which never fills its window, would never slow down
+		w.cells = min(w.cells, float64(inFlight+arrived))
 	}
 	if queue > targetQueue {
 		w.cells -= float64(arrived) * min(0.5, float64(queue-targetQueue)/float64(max(roundTrip, queue)))
 	} else if w.full {
 		w.cells += float64(arrived) * float64(targetQueue-queue) / float64(targetQueue)
 	}
-	w.cells, w.full = min(max(w.cells, 2*cell.Reserve), maxWindow), false
+	w.cells, w.full = min(max(w.cells, minWindow), maxWindow), false
 }
 
-func (w *window) halve() { w.cells = max(w.cells/2, 2*cell.Reserve) }
+func (w *window) halve() { w.cells = max(w.cells/2, minWindow) }

@@ -20,14 +20,18 @@ const (
 	strainMemory = time.Second
 )
 
+var allowedDebt = time.Duration(pace.Env("AD", 100) * 1e6)
+
 // access is the node's view of its own access link.
 type access struct {
 	egress, ingress pace.Limiter
+	processor       pace.Governor
 	intakes         [lanes]pace.Intake
 	outsideAcks     pace.Inflow
 	updatedAt       clock.Time
 	leastQueue      time.Duration // of the packets since then; negative if none came
 	probedAt        clock.Time
+	probeEnds       clock.Time
 	strain          float64 // the recent share of the time spent overloaded
 }
 
@@ -42,15 +46,16 @@ func (e *Endpoint) Bandwidth() float64 { return e.access.outRate() }
 
 func (a *access) outRate() float64 { return outboundShare * a.egress.Rate() }
 
-// quietShare is how much of the link quiet traffic may take. A probe leaves it
-// several times its usual part, but no more, or a flood of chat would cut the
-// relay's measured capacity to nothing.
-func (a *access) quietShare(now clock.Time) float64 {
-	const duringProbe, probeGap = 0.25, 200 * time.Millisecond
-	if a.probedAt != 0 && now-a.probedAt < probeGap {
-		return duringProbe
+// bulkRate is what the processor lets bulk send.
+func (a *access) bulkRate() float64 { return a.processor.Share() * a.outRate() }
+
+// waited takes how long a packet lay unread. A probe is meant to find the processor's limit too.
+func (a *access) waited(now clock.Time, wait time.Duration) {
+	if a.probing(now) {
+		a.processor = pace.Governor{}
+		return
 	}
-	return 1
+	a.processor.Observe(now, wait, a.outRate())
 }
 
 func (a *access) arrived(now clock.Time, link uint32, size int, queue time.Duration) {
@@ -69,15 +74,18 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	}
 	capacity := InboundShare * a.ingress.Rate()
 	quiet, bulk := &a.intakes[quietLane], &a.intakes[bulkLane]
-	quiet.Update(now, min(0.9, a.quietShare(now))*a.ingress.QuietRate())
-	drain := capacity * float64(max(a.leastQueue-allowedQueue, 0)) / float64(drainTime)
-	bulk.Update(now, max(capacity-quiet.Demand()-drain, capacity/20, capacity*(1-a.quietShare(now))/2))
+	quiet.Update(now, a.quietShare(now)*a.ingress.QuietRate())
+	// An exit's uploads leave at once, so only its grants can hold them to the outbound link.
+	debt := s.link.Reaches(0, a.outRate()) - now
+	drain := capacity * float64(max(a.leastQueue-allowedQueue, debt-allowedDebt, 0)) / float64(drainTime)
+	room := max(capacity-quiet.Demand()-drain, capacity*(1-a.quietShare(now))/2)
+	bulk.Update(now, min(room, a.processor.Share()*capacity))
 	a.updatedAt, a.leastQueue = now, -1
 
 	// Bulk fills any link by nature, so a full link alone is no overload.
 	strained := quiet.Demand() > 0.8*capacity
 	if now-a.probedAt > strainMemory { // a probe fills the link on purpose
-		strained = strained || s.ready[quietClass].Len() > 0 || bulk.Level() < fairFloor || a.outRate() < fairFloor*float64(s.bulkWeight())
+		strained = strained || s.ready[quietClass].Len() > 0 || bulk.Level() < fairFloor || a.bulkRate() < fairFloor*float64(s.bulkWeight())
 	}
 	a.strain *= math.Exp(-float64(elapsed) / float64(strainMemory))
 	if strained {
@@ -95,12 +103,12 @@ func (e *Endpoint) Overloaded() bool {
 func (l *Link) count(r *report, bytes [lanes]int) {
 	a, now := &l.endpoint.access, l.endpoint.now
 	if bytes[quietLane] > 0 {
-		a.intakes[quietLane].Count(now, &l.in.inflows[quietLane], bytes[quietLane], 1, r.held[quietLane])
+		a.intakes[quietLane].Count(now, &l.in.inflows[quietLane], bytes[quietLane], l.quietWeight(), r.held[quietLane])
 	}
 	if bytes[bulkLane] > 0 {
 		a.intakes[bulkLane].Count(now, &l.in.inflows[bulkLane], bytes[bulkLane], l.weight(r.weight), r.held[bulkLane])
-		if l.Probe {
-			a.probedAt = now
+		if a.processor.Carried(bytes[bulkLane], 0); l.Probe {
+			l.endpoint.probed()
 		}
 	}
 }

@@ -78,9 +78,11 @@ type Endpoint struct {
 	Timers   clock.Timers
 	Counters Counters
 	now      clock.Time
-	deadline clock.Time // the socket's
-	sweeper  clock.Timer
-	links    map[uint32]*Link
+	// readUntil is when the last packet that was read arrived. Later ones may be waiting.
+	readUntil clock.Time
+	deadline  clock.Time // the socket's
+	sweeper   clock.Timer
+	links     map[uint32]*Link
 	// spent holds the ids of accepted links until their tickets expire, because
 	// a replayed ticket would bring back the same keys with fresh counters.
 	spent      map[uint32]clock.Time
@@ -123,9 +125,7 @@ func (e *Endpoint) Run() error {
 	batch, n := newBatch(), 0
 	for {
 		e.Lock()
-		for _, d := range batch[:n] {
-			e.receive(d.Addr, d.Data)
-		}
+		e.receiveAll(batch[:n])
 		e.Unlock()
 		var err error
 		switch n, err = e.socket.Read(batch); {

@@ -111,7 +111,9 @@ func (l *Link) end(why reason.Code) {
 		return
 	}
 	e := l.endpoint
-	l.closed = true
+	if l.closed = true; l.Probe {
+		e.access.probeEnds = 0
+	}
 	delete(e.links, l.id)
 	e.Timers.Stop(&l.timer)
 	e.handler.Closed(l, why)

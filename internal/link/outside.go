@@ -33,6 +33,9 @@ func (e *Endpoint) countOutside(out, in int) {
 	e.access.ingress.Carried(in)
 	e.Counters.BytesIn += uint64(in)
 	e.spend(out)
+	if e.access.probing(e.now) { // otherwise chat would wait for uploads
+		e.sentUnscheduled(out)
+	}
 }
 
 // SentOutside counts bytes written to a connection, and returns how long their
@@ -41,7 +44,7 @@ func (e *Endpoint) SentOutside(n int) time.Duration {
 	n, acks := withHeaders(n)
 	e.countOutside(n, acks)
 	e.access.intakes[quietLane].Count(e.now, &e.access.outsideAcks, acks, 1, false)
-	return e.scheduler.bucket.Reaches(0, e.access.outRate()) - e.now
+	return e.scheduler.link.Reaches(0, e.access.outRate()) - e.now
 }
 
 // ReceivedOutside counts bytes read from o. It returns o's grant in bytes a
@@ -49,13 +52,14 @@ func (e *Endpoint) SentOutside(n int) time.Duration {
 func (e *Endpoint) ReceivedOutside(o *Outside, n int) (grant float64, wait time.Duration) {
 	n, acks := withHeaders(n)
 	e.countOutside(acks, n)
+	e.access.processor.Carried(n, 0)
 	bulk := &e.access.intakes[bulkLane]
 	grant = bulk.Grant(&o.inflow, pace.WholeCircuit)
 	depth := outsideBurst + grant*(3*paceGrid).Seconds()
 	rested := o.bucket.Refill(e.now, grant, depth) >= depth
 	o.bucket.Take(n)
 	if due := o.bucket.Reaches(0, grant); due > e.now {
-		wait = onPaceGrid(due) - e.now
+		wait = onGrid(due, paceGrid) - e.now
 	}
 	o.held = wait > 0 || o.held && !rested
 	bulk.Count(e.now, &o.inflow, n, pace.WholeCircuit, o.held)

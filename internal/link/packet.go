@@ -26,6 +26,8 @@ const (
 	sealedSize = clearSize + reportSize + crypt.TagSize
 	// MaxPacket is the largest UDP payload. With IPv4 it makes 1,420 bytes.
 	MaxPacket = sealedSize + cell.HeaderSize + cell.MaxBody
+	// FullPacket is that size on the wire.
+	FullPacket = MaxPacket + 28
 
 	// A key seals this many packets, and then gives way to the next in its chain.
 	phaseBits = 23

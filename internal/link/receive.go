@@ -8,6 +8,7 @@ import (
 	"lanternpost/internal/clock"
 	"lanternpost/internal/crypt"
 	"lanternpost/internal/pace"
+	"lanternpost/internal/udp"
 )
 
 const (
@@ -34,6 +35,22 @@ type receiver struct {
 	lag     int64
 	delay   clock.Floor
 	inflows [lanes]pace.Inflow
+}
+
+// receiveAll takes what a read returned, which is nothing only if nothing is waiting.
+func (e *Endpoint) receiveAll(batch []udp.Datagram) {
+	if len(batch) == 0 {
+		e.readUntil = e.now
+	}
+	for _, d := range batch {
+		arrived := e.now
+		if !d.Arrived.IsZero() {
+			arrived = min(d.Arrived.Sub(e.started), e.now)
+		}
+		e.readUntil = max(e.readUntil, arrived)
+		e.access.waited(e.now, e.now-e.readUntil)
+		e.receive(d.Addr, d.Data)
+	}
 }
 
 func (e *Endpoint) receive(from netip.AddrPort, packet []byte) {
@@ -102,7 +119,7 @@ func (l *Link) onSealed(from netip.AddrPort, packet []byte) bool {
 	l.heardAt = e.now
 
 	size, bulk := wireSize(from, packet), 0
-	e.access.arrived(e.now, l.id, size, in.queueing(e.now, r.stamp))
+	e.access.arrived(e.readUntil, l.id, size, in.queueing(e.readUntil, r.stamp))
 	if len(cells) > 0 {
 		in.unacked++
 		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells) && !r.held[bulkLane])))

@@ -89,29 +89,28 @@ func (l *Link) onReport(r *report, newest bool) {
 		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
 	}
 	if r.queue != noQueue {
-		e.access.egress.Observe(e.now, l.id, time.Duration(r.queue)*time.Millisecond)
+		e.access.egress.Observe(e.readUntil, l.id, time.Duration(r.queue)*time.Millisecond)
 	}
 	if largest > rep.largestAcked {
 		rep.largestAcked, rep.probes = largest, 0
 	}
-	l.settle(e.now)
+	l.settle()
 	l.offer()
 }
 
 // settle forgets the oldest packets that have arrived, resends those that later
 // ones have overtaken, and sets the timer for the rest.
-func (l *Link) settle(now clock.Time) {
+func (l *Link) settle() {
 	rep := &l.repair
 	for rep.flight.Len() > 0 {
 		p := rep.flight.At(0)
 		if p.cells.Len() > 0 {
 			if p.counter > rep.largestAcked {
-				l.wakeBy(rep.probeAt())
+				l.wakeBy(max(rep.probeAt(), onGrid(l.endpoint.now, paceGrid)))
 				return
 			}
 			overdue := p.at + rep.smoothed*9/8 + rep.slack
-			if now < overdue && (rep.largestAcked-p.counter < reorderLimit || rep.slack > 0) {
-				l.wakeBy(clock.Lazy(overdue))
+			if (rep.largestAcked-p.counter < reorderLimit || rep.slack > 0) && !l.missed(clock.Lazy(overdue)) {
 				return
 			}
 			rep.lastLost = p.counter
@@ -119,6 +118,16 @@ func (l *Link) settle(now clock.Time) {
 		}
 		rep.flight.Pop()
 	}
+}
+
+// missed reports whether all that came by due has been read, and otherwise sets the
+// timer. A node that runs late must not take the answers that it has yet to read for lost.
+func (l *Link) missed(due clock.Time) bool {
+	e := l.endpoint
+	if due > e.readUntil {
+		l.wakeBy(max(due, onGrid(e.now, paceGrid)))
+	}
+	return due <= e.readUntil
 }
 
 // probeAt is when the oldest packet in flight has missed its round trip.
@@ -139,8 +148,8 @@ func (r *repair) probeAt() clock.Time {
 // checkFlight probes a peer that has gone quiet, at first with the oldest packet.
 func (l *Link) checkFlight(now clock.Time) {
 	rep := &l.repair
-	l.settle(now)
-	if rep.flight.Len() == 0 || rep.flight.At(0).counter <= rep.largestAcked || now < rep.probeAt() {
+	l.settle()
+	if rep.flight.Len() == 0 || rep.flight.At(0).counter <= rep.largestAcked || !l.missed(rep.probeAt()) {
 		return
 	}
 	if rep.probes == 0 {
@@ -156,7 +165,7 @@ func (l *Link) checkFlight(now clock.Time) {
 	if rep.probes > 1 { // the link may be very slow, so add as little as possible
 		var ping cell.FIFO
 		ping.Push(l.newPing())
-		l.launch(ping)
+		l.endpoint.sentUnscheduled(l.launch(ping))
 		return
 	}
 	oldest := rep.flight.Pop()
@@ -165,7 +174,7 @@ func (l *Link) checkFlight(now clock.Time) {
 	}
 	rep.cells -= oldest.cells.Len()
 	l.endpoint.Counters.Resent++
-	l.launch(oldest.cells)
+	l.endpoint.sentUnscheduled(l.launch(oldest.cells))
 }
 
 func (l *Link) missRoundTrip() {

@@ -8,15 +8,19 @@ import (
 	"lanternpost/internal/pace"
 )
 
-// paceGrid lines up pacing deadlines, so that links share a wake-up.
-const paceGrid = 2 * time.Millisecond
+const (
+	// paceGrid lines up pacing deadlines, so that links share a wake-up.
+	paceGrid = 2 * time.Millisecond
+	// quietOverdraft is how far quiet cells may run ahead of the outbound link.
+	quietOverdraft = 10 * time.Millisecond
+	// A node that is short of CPU sends bulk in fewer and longer turns, which cost
+	// fewer wake-ups and acknowledgements.
+	thriftyGrid, thriftyTurns = 20 * time.Millisecond, 8
+)
 
-// quietOverdraft is how far quiet cells may run ahead of the outbound link.
-const quietOverdraft = 10 * time.Millisecond
+func onGrid(t clock.Time, grid time.Duration) clock.Time { return (t/grid + 1) * grid }
 
-func onPaceGrid(t clock.Time) clock.Time { return (t/paceGrid + 1) * paceGrid }
-
-// Classes are served in this order, each only when those before it are empty.
+// Classes are served in this order, each only when those before it are empty or have had their share.
 const (
 	quietClass = iota
 	probeClass
@@ -27,10 +31,14 @@ const (
 // scheduler shares the node's outbound link. It paces just under capacity, so
 // that the queue forms here, where quiet cells can pass it.
 type scheduler struct {
-	// All traffic is charged to bucket, but quiet traffic waits only for its own.
-	bucket, quiet pace.Bucket
-	ready         [classes]deque.Deque[*Link]
-	turn          int // packets that the first bulk link has sent in its turn
+	// All traffic is charged to link, but quiet traffic waits only for its own bucket.
+	// Bulk waits for the processor's too.
+	link, quiet, processor pace.Bucket
+	ready                  [classes]deque.Deque[*Link]
+	quietTurn              int
+	servedAt               clock.Time
+	clearAt, jammedUntil   clock.Time
+	turn                   int // packets that the first bulk link has sent in its turn
 }
 
 // offer lists the link for the lanes on which it has something to send.
@@ -46,6 +54,9 @@ func (l *Link) offerLane(lane int) {
 	class := bulkClass
 	if lane == quietLane {
 		class = quietClass
+		if s := &l.endpoint.scheduler; s.ready[class].Len() == 0 && l.endpoint.now-s.servedAt > nodeJam {
+			s.clearAt = l.endpoint.now
+		}
 	} else if l.Probe {
 		class = probeClass
 	}
@@ -68,43 +79,83 @@ func (l *Link) weight(circuits int) int {
 // Transmit sends until nothing is ready or the outbound link is full, and
 // returns when it should run again. Unlock calls it.
 func (e *Endpoint) Transmit() clock.Time {
-	s, wake := &e.scheduler, clock.Never
-	for class := 0; class < classes; {
-		ready := &s.ready[class]
-		if ready.Len() == 0 {
-			class++
-			continue
+	for {
+		class, wake := e.nextClass()
+		if wake > e.now {
+			return wake
 		}
-		lane, bucket, rate, tokens := bulkLane, &s.bucket, e.access.outRate(), e.tokens()
-		if class == quietClass {
-			rate = outboundShare * e.access.quietShare(e.now) * e.access.egress.QuietRate()
-			lane, bucket, tokens = quietLane, &s.quiet, s.quiet.Refill(e.now, rate, 4*MaxPacket+rate*quietOverdraft.Seconds())
-		}
-		if tokens <= 0 {
-			if wake = min(wake, onPaceGrid(bucket.Reaches(0, rate))); class != quietClass || s.ready[probeClass].Len() == 0 {
-				return wake
-			}
-			class = probeClass
-			continue
-		}
-		l := *ready.At(0)
-		size := l.sendPacket(lane)
-		sent := size > 0
-		if class == quietClass {
-			s.quiet.Take(size)
-		} else if class == bulkClass {
-			if s.turn++; sent && s.turn < min(l.weight(l.out.queues.Len()), maxWeight) {
-				continue
-			}
-			s.turn = 0
-		}
-		ready.Pop()
-		if l.out.listed[lane] = false; sent {
-			l.offerLane(lane)
-		}
-		class = quietClass // a refill may have queued a quiet cell
+		e.serve(class)
 	}
-	return wake
+}
+
+// nextClass returns the class that may send first, and when.
+func (e *Endpoint) nextClass() (class int, at clock.Time) {
+	ready, chatAt := &e.scheduler.ready, clock.Never
+	if ready[quietClass].Len() > 0 {
+		chatAt = e.quietRoomAt()
+		if e.now-e.scheduler.clearAt > nodeJam && !e.access.probing(e.now) && chatAt > e.now {
+			e.scheduler.jammedUntil = e.now + jamMemory
+		}
+	} else {
+		e.scheduler.clearAt = e.now
+	}
+	switch {
+	case chatAt <= e.now:
+	case ready[probeClass].Len() > 0:
+		return probeClass, min(chatAt, e.linkRoomAt())
+	case ready[bulkClass].Len() > 0:
+		return bulkClass, min(chatAt, max(e.linkRoomAt(), e.processorRoomAt()))
+	}
+	return quietClass, chatAt
+}
+
+// serve lets a class's first link send a packet.
+func (e *Endpoint) serve(class int) {
+	s, lane := &e.scheduler, bulkLane
+	if class == quietClass {
+		lane = quietLane
+	}
+	l := *s.ready[class].At(0)
+	size := l.sendPacket(lane)
+	switch class {
+	case quietClass:
+		s.quiet.Take(size)
+		s.servedAt = e.now
+		if s.quietTurn++; size > 0 && s.quietTurn < l.quietWeight() {
+			return
+		}
+		s.quietTurn = 0
+	case bulkClass:
+		s.processor.Take(size)
+		e.access.processor.Carried(0, size)
+		if s.turn++; size > 0 && s.turn < l.turnLength() {
+			return
+		}
+		s.turn = 0
+	}
+	s.ready[class].Pop()
+	if l.out.listed[lane] = false; size > 0 {
+		l.offerLane(lane)
+	}
+}
+
+var nodeJam = time.Duration(pace.Env("NJ", 1e9) * 1e6)
+var qw = int(pace.Env("QW", 32))
+
+func (l *Link) quietWeight() int {
+	if l.Whole {
+		return 1
+	}
+	return qw
+}
+
+// turnLength is how many packets of bulk the link may send in a row.
+func (l *Link) turnLength() int {
+	packets := min(l.weight(l.out.queues.Len()), maxWeight)
+	if l.endpoint.access.processor.Share() < 1 {
+		return thriftyTurns * packets
+	}
+	return packets
 }
 
 // bulkWeight is the weight of the links whose bulk waits for the node.
@@ -116,14 +167,38 @@ func (s *scheduler) bulkWeight() (total int) {
 	return total
 }
 
-// tokens returns how many bytes the outbound link has room for.
-func (e *Endpoint) tokens() float64 {
+func (e *Endpoint) linkRoomAt() clock.Time {
 	rate := e.access.outRate()
-	return e.scheduler.bucket.Refill(e.now, rate, MaxPacket+rate*(2*paceGrid).Seconds())
+	return e.roomAt(&e.scheduler.link, rate, MaxPacket+rate*(2*paceGrid).Seconds(), paceGrid)
+}
+
+func (e *Endpoint) quietRoomAt() clock.Time {
+	rate := outboundShare * e.access.quietShare(e.now) * e.access.egress.QuietRate()
+	return e.roomAt(&e.scheduler.quiet, rate, 4*MaxPacket+rate*quietOverdraft.Seconds(), paceGrid)
+}
+
+func (e *Endpoint) processorRoomAt() clock.Time {
+	rate := e.access.bulkRate()
+	return e.roomAt(&e.scheduler.processor, rate, MaxPacket+rate*(3*thriftyGrid).Seconds(), thriftyGrid)
+}
+
+// roomAt refills a bucket, and returns when it has tokens: now, or on the grid.
+func (e *Endpoint) roomAt(b *pace.Bucket, rate, depth float64, grid time.Duration) clock.Time {
+	if b.Refill(e.now, rate, depth) > 0 {
+		return e.now
+	}
+	return onGrid(b.Reaches(0, rate), grid)
 }
 
 func (e *Endpoint) spend(size int) {
-	e.tokens()
+	e.linkRoomAt()
+	e.scheduler.link.Take(size)
 	e.Counters.BytesOut += uint64(size)
-	e.scheduler.bucket.Take(size)
+}
+
+// sentUnscheduled books a packet that could not wait for the scheduler. It comes out of
+// chat's part, or a link that is full of chat would overflow with its acknowledgements.
+func (e *Endpoint) sentUnscheduled(size int) {
+	e.quietRoomAt()
+	e.scheduler.quiet.Take(size)
 }

@@ -26,20 +26,27 @@ const (
 	// A grant that is older gives way to a cautious share of the peer's capacity.
 	grantLife       = 400 * time.Millisecond
 	unknownCapacity = 20e6 // bits a second
+	// A link on which quiet cells have waited for jamAfter on end is jammed for jamMemory.
+	jamMemory = 2 * time.Second
 )
+
+var jamAfter = time.Duration(pace.Env("JA", 250) * 1e6)
+var burstTime = time.Duration(pace.Env("BT", 4) * 1e6)
 
 // sender is the outbound half of a link.
 type sender struct {
-	key       crypt.Key
-	counter   uint64
-	quiet     cell.FIFO
-	lostBulk  cell.FIFO
-	queues    deque.Deque[*Queue] // those that may have cells, served in turn
-	grants    [lanes]float64
-	grantedAt clock.Time
-	buckets   [lanes]pace.Bucket
-	held      [lanes]bool // cells are waiting for the grant
-	listed    [lanes]bool // with the scheduler
+	key                     crypt.Key
+	counter                 uint64
+	quiet                   cell.FIFO
+	lostBulk                cell.FIFO
+	queues                  deque.Deque[*Queue] // those that may have cells, served in turn
+	grants                  [lanes]float64
+	grantedAt               clock.Time
+	buckets                 [lanes]pace.Bucket
+	held                    [lanes]bool // cells are waiting for the grant
+	spent                   [lanes]bool // the bucket has run dry, and has yet to hold a burst
+	listed                  [lanes]bool // with the scheduler
+	quietSince, jammedUntil clock.Time
 }
 
 // Queue holds one circuit's bulk cells for one link.
@@ -67,8 +74,19 @@ func (l *Link) Send(c *cell.Cell) {
 		e.drop(c)
 		return
 	}
+	if l.out.quiet.Len() == 0 {
+		l.out.quietSince = e.now
+	} else if e.now-l.out.quietSince > jamAfter && l.keyed && l.repair.probes == 0 {
+		l.out.jammedUntil = e.now + jamMemory
+	}
 	l.out.quiet.Push(c)
 	l.offerLane(quietLane)
+}
+
+// Demotes reports whether a circuit's cell should go as bulk, because chat has jammed the
+// link. Circuits then take turns, and acknowledgements and builds still pass at once.
+func (l *Link) Demotes(c *cell.Cell) bool {
+	return l.endpoint.now < max(l.out.jammedUntil, l.endpoint.scheduler.jammedUntil) && c.Kind == cell.Data && c.Len() > cell.MaxBody/4
 }
 
 // SendBulk queues a cell in q, which must never serve another link, and takes
@@ -87,9 +105,9 @@ func (l *Link) SendBulk(q *Queue, c *cell.Cell) {
 	l.offerLane(bulkLane)
 }
 
-// Forward is SendBulk or Send, as the cell's class says.
+// Forward is SendBulk or Send, as the cell's class and the link's state say.
 func (l *Link) Forward(q *Queue, c *cell.Cell) {
-	if c.Bulk {
+	if c.Bulk || l.Demotes(c) {
 		l.SendBulk(q, c)
 	} else {
 		l.Send(c)
@@ -166,19 +184,22 @@ func (l *Link) grant(lane int) float64 {
 
 // sendPacket sends a lane's next cells. It returns the packet's size, or zero if it could not.
 func (l *Link) sendPacket(lane int) int {
-	out, now := &l.out, l.endpoint.now
+	out := &l.out
 	if !l.maySend(lane) {
 		return 0
 	}
-	rate := l.grant(lane)
+	rate, burst := l.grant(lane), 0.0
 	depth := MaxPacket + rate*(3*paceGrid).Seconds()
 	if lane == quietLane {
 		depth += quietBurst
+	} else {
+		burst = l.bulkBurst(rate)
+		depth += burst
 	}
-	tokens := out.buckets[lane].Refill(now, rate, depth)
-	if tokens <= 0 {
+	tokens := out.buckets[lane].Refill(l.endpoint.now, rate, depth)
+	if out.spent[lane] = tokens <= 0 || out.spent[lane] && tokens < burst; out.spent[lane] {
 		out.hold(lane)
-		l.wakeBy(onPaceGrid(out.buckets[lane].Reaches(0, rate)))
+		l.wakeBy(onGrid(out.buckets[lane].Reaches(burst, rate), paceGrid))
 		return 0
 	}
 	cells := out.take(lane)
@@ -188,6 +209,13 @@ func (l *Link) sendPacket(lane int) int {
 	size := l.launch(cells)
 	out.buckets[lane].Take(size)
 	return size
+}
+
+// bulkBurst is how much of a spent grant is saved up before more is sent. A trickle
+// would cost both ends a wake-up and an acknowledgement for each packet.
+func (l *Link) bulkBurst(grant float64) float64 {
+	const longestGap = 300 * time.Millisecond
+	return min(float64(l.Capacity)/8*burstTime.Seconds(), grant*longestGap.Seconds(), ackPackets*MaxPacket)
 }
 
 // hold marks a lane as held, and lets the sources of bulk turn to other links.
@@ -220,7 +248,7 @@ func (l *Link) sendOnce(to netip.AddrPort, c *cell.Cell) {
 	if c != nil {
 		cells.Push(c)
 	}
-	l.seal(to, &cells)
+	l.endpoint.sentUnscheduled(l.seal(to, &cells))
 	l.endpoint.Cells.FreeAll(&cells)
 }
 

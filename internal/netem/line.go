@@ -53,6 +53,7 @@ type Line struct {
 	loss           float64
 	cut            bool
 	idleAt         time.Duration
+	latest         time.Duration // of the offers so far
 	counters       Counters
 }
 
@@ -65,6 +66,7 @@ func NewLine(mbit, lossPercent float64) *Line {
 }
 
 // Admit offers the line a packet at time at, and returns when its last byte leaves.
+// One that is offered out of turn meets the queue of the latest offer.
 func (l *Line) Admit(at time.Duration, size int) (leaves time.Duration, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -72,6 +74,8 @@ func (l *Line) Admit(at time.Duration, size int) (leaves time.Duration, ok bool)
 		l.counters.CutDrops++
 		return 0, false
 	}
+	overdue := max(l.latest-at, 0)
+	at += overdue
 	queued := (max(at, l.idleAt) - at).Seconds() * l.bytesPerSecond
 	if queued+float64(size) > max(bufferTime.Seconds()*l.bytesPerSecond, minBufferBytes) {
 		l.counters.BufferDrops++
@@ -82,12 +86,20 @@ func (l *Line) Admit(at time.Duration, size int) (leaves time.Duration, ok bool)
 		l.counters.RandomDrops++
 		return 0, false
 	}
-	return l.idleAt, true
+	return l.idleAt - overdue, true
+}
+
+// duration returns how long the line takes over size bytes.
+func (l *Line) duration(size int) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Duration(float64(size) / l.bytesPerSecond * float64(time.Second))
 }
 
 func (l *Line) occupy(at time.Duration, packets, size int) {
 	// At least a nanosecond each, so that times alone keep packets in order.
 	l.idleAt = max(at, l.idleAt) + max(1, time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second)))
+	l.latest = max(l.latest, at)
 	l.counters.Packets += int64(packets)
 	l.counters.Bytes += int64(size)
 }

@@ -16,8 +16,8 @@ type Settings struct {
 	CutOut         bool    `json:"cut_out,omitempty"`
 }
 
-// Geography places a host among its peers. Every trip is delayed once: by the sender
-// if the receiver's address is listed, and otherwise by the receiver.
+// Geography places a host among its peers. Every trip is delayed once: by the receiver
+// if the sender's address is listed, and otherwise by the sender.
 type Geography struct {
 	// Delay returns the one-way delay to a listed address, and 0 for any other.
 	Delay func(netip.AddrPort) time.Duration

@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// Timers fire up to a millisecond late, so senders release packets in clumps.
-	// The downlink counts a packet as that much older, which undoes both effects.
+	// Timers fire up to a millisecond late, so what is due this soon is not worth one.
 	timerSlack = time.Millisecond
 
 	reorderHold = 10 * time.Millisecond // how long a reordered packet is kept back
@@ -24,8 +23,10 @@ type socket struct {
 	udp.Socket
 	link *Link
 
-	arriving timeline // the reader's
-	backlog  bool     // the reader's: the kernel may have more
+	// The reader's. A packet travels to the downlink, and arrives once it has crossed it.
+	// The kernel's stamps time both, so a reader that is late adds no queue to its link.
+	travelling, arriving timeline
+	seenUntil            time.Duration // all that the kernel had by then is in them
 
 	read struct {
 		sync.Mutex
@@ -38,6 +39,8 @@ type socket struct {
 		leaving timeline
 		timer   *time.Timer
 		closed  bool
+		sending bool // flush has packets in hand
+		prompt  []udp.Datagram
 	}
 	flushing struct {
 		sync.Mutex
@@ -53,41 +56,43 @@ func (l *Link) WrapSocket(inner udp.Socket) udp.Socket {
 	return s
 }
 
-// cross returns when a datagram that is offered to a line comes out, if it does.
-func (l *Link) cross(line *Line, at time.Duration, d udp.Datagram, delayed bool) (due time.Duration, ok bool) {
-	if len(d.Data) > maxDatagram {
-		return 0, false
-	}
-	if due, ok = line.Admit(at, len(d.Data)+udpOverhead); !ok {
-		return 0, false
-	}
-	if delayed {
-		due += l.geography.Delay(d.Addr)
-	}
+func (l *Link) reordering() time.Duration {
 	if share := math.Float64frombits(l.reorder.Load()); share > 0 && rand.Float64() < share {
-		due += reorderHold
+		return reorderHold
 	}
-	return due, true
+	return 0
 }
 
 func (s *socket) Write(batch []udp.Datagram) {
-	w, now := &s.write, s.link.now()
+	w, link, now := &s.write, s.link, s.link.now()
 	w.Lock()
 	defer w.Unlock()
 	if w.closed {
 		return
 	}
-	armed := time.Duration(math.MaxInt64)
-	if len(w.leaving) > 0 {
-		armed = w.leaving[0].due
-	}
+	armed := w.leaving.next()
+	w.prompt = w.prompt[:0]
 	for _, d := range batch {
-		if due, ok := s.link.cross(s.link.up, now, d, true); ok {
-			w.leaving.hold(due, d.Addr, d.Data)
+		if len(d.Data) > maxDatagram {
+			continue
+		}
+		due, ok := link.up.Admit(now, len(d.Data)+udpOverhead)
+		if due += link.reordering(); !link.geography.Listed {
+			due += link.geography.Delay(d.Addr)
+		}
+		switch {
+		case !ok:
+		case due <= now+timerSlack && due < armed && !w.sending:
+			w.prompt = append(w.prompt, d)
+		default:
+			w.leaving.put(due, newPacket(d))
 		}
 	}
-	if len(w.leaving) > 0 && w.leaving[0].due < armed {
-		w.timer.Reset(w.leaving[0].due - now)
+	if len(w.prompt) > 0 {
+		s.Socket.Write(w.prompt)
+	}
+	if due := w.leaving.next(); due < armed {
+		w.timer.Reset(due - now)
 	}
 }
 
@@ -102,7 +107,9 @@ func (s *socket) flush() {
 		for _, p := range f.held {
 			f.batch = append(f.batch, udp.Datagram{Addr: p.addr, Data: p.data()})
 		}
-		s.Socket.Write(f.batch)
+		if more {
+			s.Socket.Write(f.batch)
+		}
 		for _, p := range f.held {
 			packets.Put(p)
 		}
@@ -113,29 +120,23 @@ func (s *socket) takeLeaving(due []*packet) (_ []*packet, more bool) {
 	w, now := &s.write, s.link.now()
 	w.Lock()
 	defer w.Unlock()
-	for len(due) < writeBatch {
-		p := w.leaving.takeDue(now)
-		if p == nil {
-			if len(w.leaving) > 0 {
-				// The floor keeps a fast link from waking for every packet.
-				w.timer.Reset(max(w.leaving[0].due-now, timerSlack/2))
-			}
-			return due, false
-		}
-		due = append(due, p)
+	for len(due) < writeBatch && w.leaving.next() <= now+timerSlack/2 {
+		due = append(due, w.leaving.take())
 	}
-	return due, true
+	if w.sending = len(due) > 0; !w.sending && len(w.leaving) > 0 {
+		w.timer.Reset(w.leaving.next() - now)
+	}
+	return due, w.sending
 }
 
 func (s *socket) Read(batch []udp.Datagram) (int, error) {
-	// The kernel's queue is emptied first, or it would act as a second, larger buffer.
-	if !s.backlog {
-		if n := s.deliver(batch, s.link.now()); n > 0 {
-			s.backlog = n < len(batch) // so that the next call looks at the kernel's queue
+	for expired := false; ; {
+		if n := s.deliver(batch); n > 0 {
 			return n, nil
 		}
-	}
-	for {
+		if expired {
+			return 0, os.ErrDeadlineExceeded
+		}
 		if err := s.wakeForNextDue(); err != nil {
 			return 0, err
 		}
@@ -143,30 +144,42 @@ func (s *socket) Read(batch []udp.Datagram) (int, error) {
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return 0, err
 		}
-		now := s.link.now()
-		s.backlog = n == len(batch)
-		for _, d := range batch[:n] {
-			if due, ok := s.link.cross(s.link.down, now-timerSlack, d, !s.link.geography.Listed); ok {
-				s.arriving.hold(due, d.Addr, d.Data)
-			}
+		s.dispatch(batch[:n], n == len(batch))
+		expired = n < len(batch) && s.pastDeadline()
+	}
+}
+
+// dispatch sends what the kernel had on its way. more says that it may have more.
+func (s *socket) dispatch(batch []udp.Datagram, more bool) {
+	link, now := s.link, s.link.now()
+	s.seenUntil = now
+	for _, d := range batch {
+		at := now
+		if !d.Arrived.IsZero() {
+			at = d.Arrived.Sub(link.started)
 		}
-		if n = s.deliver(batch, now); n > 0 {
-			return n, nil
+		if more {
+			s.seenUntil = at
 		}
-		if s.pastDeadline() {
-			return 0, os.ErrDeadlineExceeded
+		if len(d.Data) <= maxDatagram {
+			s.travelling.put(at+link.geography.Delay(d.Addr)+link.reordering(), newPacket(d))
+		}
+	}
+	for s.travelling.next() <= s.seenUntil+timerSlack/2 {
+		at, p := s.travelling.next(), s.travelling.take()
+		if due, ok := link.down.Admit(at, p.size+udpOverhead); ok {
+			s.arriving.put(due, p)
+		} else {
+			packets.Put(p)
 		}
 	}
 }
 
-func (s *socket) deliver(batch []udp.Datagram, now time.Duration) (n int) {
-	for ; n < len(batch); n++ {
-		p := s.arriving.takeDue(now)
-		if p == nil {
-			break
-		}
+func (s *socket) deliver(batch []udp.Datagram) (n int) {
+	for ; n < len(batch) && s.arriving.next() <= s.seenUntil+timerSlack/2; n++ {
+		due, p := s.arriving.next(), s.arriving.take()
 		room := batch[n].Data[:cap(batch[n].Data)]
-		batch[n] = udp.Datagram{Addr: p.addr, Data: room[:copy(room, p.data())]}
+		batch[n] = udp.Datagram{Addr: p.addr, Data: room[:copy(room, p.data())], Arrived: s.link.started.Add(due)}
 		packets.Put(p)
 	}
 	return n
@@ -176,11 +189,14 @@ func (s *socket) wakeForNextDue() error {
 	r := &s.read
 	r.Lock()
 	defer r.Unlock()
-	r.nextDue = time.Time{}
-	if len(s.arriving) > 0 {
-		// A deadline in the past would fail the read without looking at the queue.
-		const leastWait = 50 * time.Microsecond
-		r.nextDue = s.link.started.Add(max(s.arriving[0].due, s.link.now()+leastWait))
+	switch {
+	case len(s.arriving) > 0:
+		r.nextDue = s.link.started.Add(s.arriving.next())
+	case len(s.travelling) > 0:
+		first := s.travelling[0]
+		r.nextDue = s.link.started.Add(first.due + s.link.down.duration(first.size+udpOverhead))
+	default:
+		r.nextDue = time.Time{}
 	}
 	return s.applyDeadline()
 }

@@ -1,10 +1,14 @@
 package netem
 
 import (
-	"container/heap"
+	"math"
 	"net/netip"
+	"slices"
+	"sort"
 	"sync"
 	"time"
+
+	"lanternpost/internal/udp"
 )
 
 // maxDatagram is the most that a datagram may hold in a 1500-byte IPv4 packet.
@@ -15,7 +19,6 @@ const (
 
 // packet is a datagram that is held until it is due.
 type packet struct {
-	due    time.Duration
 	addr   netip.AddrPort
 	size   int
 	buffer [maxDatagram]byte
@@ -23,33 +26,41 @@ type packet struct {
 
 var packets = sync.Pool{New: func() any { return new(packet) }}
 
+func newPacket(d udp.Datagram) *packet {
+	p := packets.Get().(*packet)
+	p.addr, p.size = d.Addr, copy(p.buffer[:], d.Data)
+	return p
+}
+
 func (p *packet) data() []byte { return p.buffer[:p.size] }
 
-// timeline is a heap of packets, the next one due first.
-type timeline []*packet
+// timeline holds packets in the order that they are due, and equals in the order that they came.
+type timeline []held
 
-func (t *timeline) hold(due time.Duration, addr netip.AddrPort, data []byte) {
-	p := packets.Get().(*packet)
-	p.due, p.addr, p.size = due, addr, copy(p.buffer[:], data)
-	heap.Push(t, p)
+type held struct {
+	due time.Duration
+	*packet
 }
 
-// takeDue returns the next packet due by now, or nil.
-func (t *timeline) takeDue(now time.Duration) *packet {
-	if len(*t) == 0 || (*t)[0].due > now {
-		return nil
+func (t *timeline) put(due time.Duration, p *packet) {
+	place := sort.Search(len(*t), func(i int) bool { return (*t)[i].due > due })
+	*t = slices.Insert(*t, place, held{due, p})
+}
+
+// next returns when the first packet is due.
+func (t timeline) next() time.Duration {
+	if len(t) == 0 {
+		return math.MaxInt64
 	}
-	return heap.Pop(t).(*packet)
+	return t[0].due
 }
 
-func (t *timeline) Len() int           { return len(*t) }
-func (t *timeline) Less(i, j int) bool { return (*t)[i].due < (*t)[j].due }
-func (t *timeline) Swap(i, j int)      { (*t)[i], (*t)[j] = (*t)[j], (*t)[i] }
-func (t *timeline) Push(p any)         { *t = append(*t, p.(*packet)) }
-
-func (t *timeline) Pop() any {
-	last := len(*t) - 1
-	p := (*t)[last]
-	(*t)[last], *t = nil, (*t)[:last]
+func (t *timeline) take() *packet {
+	p := (*t)[0].packet
+	if (*t)[0] = (held{}); len(*t) == 1 {
+		*t = (*t)[:0] // which keeps its room
+	} else {
+		*t = (*t)[1:]
+	}
 	return p
 }

@@ -21,7 +21,7 @@ const (
 	memory = 1 << 30
 	// A relay that answers slowly earns no more time than this to store echoes up.
 	maxRoundTrip = 400 * time.Millisecond
-	echoWireBits = 8 * (link.MaxPacket + 28)
+	echoWireBits = 8 * link.FullPacket
 	maxProven    = 1 << 17
 )
 

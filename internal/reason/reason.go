@@ -27,6 +27,7 @@ const (
 	Protocol
 	Silent
 	Unknown
+	ExitQuiet
 )
 
 var texts = [...]string{
@@ -46,6 +47,7 @@ var texts = [...]string{
 	Protocol:    "a peer broke the protocol",
 	Silent:      "the peer fell silent",
 	Unknown:     "the relay does not know this circuit",
+	ExitQuiet:   "a middle relay is waiting for the exit",
 }
 
 func (c Code) Error() string {

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"lanternpost/internal/cell"
 	"lanternpost/internal/clock"
 	"lanternpost/internal/consensus"
@@ -19,6 +21,7 @@ type middleLeg struct {
 	sealer          onion.Sealer
 	forward, back   lane
 	renewedAt       clock.Time
+	warnedAt        clock.Time
 	answered        bool // by the exit
 }
 
@@ -97,15 +100,19 @@ func (m *middleLeg) lose(from *peer, why reason.Code) {
 	}
 }
 
-// end tells the client why, where the entry cannot read it.
 func (m *middleLeg) end(why reason.Code) {
+	m.notify(why)
+	m.release()
+}
+
+// notify tells the client, where the entry cannot read it.
+func (m *middleLeg) notify(why reason.Code) {
 	cells := &m.entry.relay.endpoint.Cells
 	if notice := cells.New(cell.Notice, m.entryID).Append(byte(why)); m.sealer.Seal(notice) {
 		m.entry.Send(notice)
 	} else {
 		cells.Free(notice)
 	}
-	m.release()
 }
 
 func (m *middleLeg) release() {
@@ -117,7 +124,15 @@ func (m *middleLeg) release() {
 	r.stats.MiddleLegs--
 }
 
-func (m *middleLeg) rescue(*cell.Cell) {}
+// rescue warns of a silent exit. Only a middle can tell that from a slow path.
+func (m *middleLeg) rescue(*cell.Cell) {
+	const after = 700 * time.Millisecond
+	now := m.exit.relay.endpoint.Now()
+	if m.exit.Silence() > after && m.entry.Silence() == 0 && m.warnedAt < now-m.exit.Silence() {
+		m.warnedAt = now
+		m.notify(reason.ExitQuiet)
+	}
+}
 
 func (m *middleLeg) sweep(now clock.Time) {
 	switch idle := now - m.renewedAt; {

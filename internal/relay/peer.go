@@ -55,7 +55,7 @@ type peer struct {
 	meter      pace.Meter  // a client's
 	mirrors    int
 	disownedAt clock.Time
-	echoes     *link.Queue // a prober's
+	echoer     *echoer // a prober's
 }
 
 func (r *Relay) addPeer(l *link.Link, role role) *peer {
@@ -133,7 +133,8 @@ func (h *handler) Accept(l *link.Link) bool {
 	switch listed := r.config.Directory.LookupLinkKey(l.PeerKey()); {
 	case r.probers[l.PeerKey()]:
 		l.Policy = proberPolicy
-		r.addPeer(l, prober).echoes = new(link.Queue)
+		p := r.addPeer(l, prober)
+		p.echoer = &echoer{peer: p}
 	case listed != nil && r.stateBytes() < r.part*5/4:
 		l.Policy = relayPolicy
 		l.Capacity = int64(listed.CapacityKbit) * 1000
@@ -158,11 +159,8 @@ func (h *handler) Receive(l *link.Link, c *cell.Cell) {
 func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
 	target := p.hops[c.Circuit]
 	switch {
-	case c.Kind == cell.Echo && p.role == prober && c.Len() == 0:
-		p.Send(c) // it only asks whether we are there, which a full link must not hide
-		return true
 	case c.Kind == cell.Echo && p.role == prober:
-		p.SendBulk(p.echoes, c)
+		p.echoer.receive(c)
 		return true
 	case c.Kind == cell.Mirror && p.role == client && target == nil:
 		return r.openMirror(p, c)

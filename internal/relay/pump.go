@@ -84,6 +84,10 @@ func (x *exitCircuit) upload() {
 	buffer.grow()
 	defer buffer.shrink()
 	for x.Readable() && !d.uploaded {
+		if wait := e.ProbeWait(); wait > 0 {
+			x.pause(wait)
+			continue
+		}
 		chunk := buffer.upTo(max(int(e.Bandwidth()*uploadSlice.Seconds())/link.TCPSegment, 3) * link.TCPSegment)
 		n, err := x.ReadLocked(chunk)
 		e.Unlock()

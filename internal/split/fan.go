@@ -67,6 +67,7 @@ func (f *Fan) Send(c *cell.Cell, limit int) bool {
 }
 
 // sendQuiet uses the quickest legs that answer, or if none does, all of them.
+// It declines a cell that must go as bulk.
 func (f *Fan) sendQuiet(c *cell.Cell) bool {
 	route, answering := Route(c.Route), f.Answering()
 	var chosen [Legs]*Leg
@@ -78,6 +79,9 @@ func (f *Fan) sendQuiet(c *cell.Cell) bool {
 			n++
 		}
 	}
+	if n == 0 || chosen[0].Link.Demotes(c) {
+		return false
+	}
 	for i := n - 1; i >= 0; i-- {
 		twin := c
 		if i > 0 {
@@ -87,7 +91,7 @@ func (f *Fan) sendQuiet(c *cell.Cell) bool {
 		twin.Circuit = chosen[i].Circuit
 		chosen[i].Link.Send(twin)
 	}
-	return n > 0
+	return true
 }
 
 // Answering reports whether any leg's link answers.
@@ -107,11 +111,9 @@ func (f *Fan) Rescue(stuck *cell.Cell) {
 	}
 	c := f.Cells.Clone(stuck)
 	stuck.Route = Route{}
-	if c.Bulk {
+	if c.Bulk || !f.sendQuiet(c) {
 		f.waiting.PushFront(c)
 		f.deal()
-	} else if !f.sendQuiet(c) {
-		f.Cells.Free(c)
 	}
 }
 

@@ -2,9 +2,12 @@ package udp
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +19,8 @@ type batcher struct {
 	raw     syscall.RawConn
 	ipv4    bool // the socket's family is AF_INET
 	in, out vector
+	stamps  []stamp
+	readNow func(fd uintptr)
 }
 
 // mmsghdr is the kernel's struct of that name.
@@ -26,6 +31,12 @@ type mmsghdr struct {
 
 // sockaddr has room for a sockaddr_in or a sockaddr_in6.
 type sockaddr [unix.SizeofSockaddrInet6]byte
+
+// stamp is the control message that says when a datagram arrived.
+type stamp struct {
+	unix.Cmsghdr
+	at unix.Timespec
+}
 
 // vector is the argument and the result of one direction's system call.
 type vector struct {
@@ -42,8 +53,13 @@ func (b *batcher) init(conn *net.UDPConn) (err error) {
 	b.ipv4 = len(conn.LocalAddr().(*net.UDPAddr).IP) == net.IPv4len
 	b.in.call = func(fd uintptr) bool { return b.in.syscall(unix.SYS_RECVMMSG, fd) != unix.EAGAIN }
 	b.out.call = func(fd uintptr) bool { _ = b.out.syscall(unix.SYS_SENDMMSG, fd); return true }
-	b.raw, err = conn.SyscallConn()
-	return err
+	b.readNow = func(fd uintptr) { b.in.call(fd) }
+	if b.raw, err = conn.SyscallConn(); err != nil {
+		return err
+	}
+	var refused error
+	err = b.raw.Control(func(fd uintptr) { refused = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
+	return errors.Join(err, refused)
 }
 
 // syscall skips the runtime's bookkeeping, since the socket never blocks.
@@ -71,18 +87,29 @@ func (v *vector) point(i int, data []byte) {
 
 func (b *batcher) read(batch []Datagram) (int, error) {
 	v := &b.in
-	v.reserve(len(batch))
+	if v.reserve(len(batch)); len(b.stamps) < len(batch) {
+		b.stamps = make([]stamp, len(batch))
+	}
 	for i, d := range batch {
 		v.point(i, d.Data[:cap(d.Data)])
+		v.headers[i].Control = (*byte)(unsafe.Pointer(&b.stamps[i]))
+		v.headers[i].SetControllen(int(unsafe.Sizeof(stamp{})))
 	}
-	if err := b.raw.Read(v.call); err != nil {
+	err := b.raw.Read(v.call)
+	// Past a deadline the runtime does not look, but a late reader must see what has come.
+	if errors.Is(err, os.ErrDeadlineExceeded) && b.raw.Control(b.readNow) == nil && v.errno != unix.EAGAIN {
+		err = nil
+	}
+	if err != nil {
 		return 0, err
 	}
 	if v.errno != 0 {
 		return 0, v.errno
 	}
+	now := time.Now()
 	for i := range v.done {
-		batch[i] = Datagram{v.addrs[i].get(), batch[i].Data[:v.headers[i].n]}
+		waited := time.Duration(max(now.UnixNano()-b.stamps[i].at.Nano(), 0)) // a stamp has no monotonic clock
+		batch[i] = Datagram{v.addrs[i].get(), batch[i].Data[:v.headers[i].n], now.Add(-waited)}
 	}
 	return v.done, nil
 }

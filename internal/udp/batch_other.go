@@ -21,7 +21,7 @@ func (b *batcher) read(batch []Datagram) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	batch[0] = Datagram{unmap(addr), data[:n]}
+	batch[0] = Datagram{Addr: unmap(addr), Data: data[:n]}
 	return 1, nil
 }
 

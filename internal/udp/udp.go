@@ -10,14 +10,17 @@ import (
 type Datagram struct {
 	Addr netip.AddrPort
 	Data []byte
+	// Arrived is when a datagram that was read reached the host, or zero if that is
+	// unknown. It tells a late reader from a slow link.
+	Arrived time.Time
 }
 
 // Socket is what links run over: a kernel socket, or something that wraps one.
 type Socket interface {
 	// Read waits for at least one datagram, and returns how many of batch it
-	// filled. It reads into each Data's full capacity and reslices it. Past the
-	// deadline it returns os.ErrDeadlineExceeded, and after Close, net.ErrClosed.
-	// One goroutine reads.
+	// filled. It reads into each Data's full capacity and reslices it. If the
+	// deadline passes with nothing to read it returns os.ErrDeadlineExceeded, and
+	// after Close, net.ErrClosed. One goroutine reads.
 	Read(batch []Datagram) (int, error)
 	// Write sends the datagrams without waiting for the network, drops any that
 	// it cannot send, and keeps no reference to them. Calls do not overlap.

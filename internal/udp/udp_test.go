@@ -46,7 +46,7 @@ func TestBatchesArriveWithTheirSender(t *testing.T) {
 			to, from := listen(t, ends[1]), listen(t, ends[0])
 			var batch []Datagram
 			for i := range 40 {
-				batch = append(batch, Datagram{to.LocalAddr(), bytes.Repeat([]byte{byte(i)}, 30*i)})
+				batch = append(batch, Datagram{Addr: to.LocalAddr(), Data: bytes.Repeat([]byte{byte(i)}, 30*i)})
 			}
 			from.Write(batch)
 			sender := netip.AddrPortFrom(ends[1].Addr(), from.LocalAddr().Port())
@@ -55,7 +55,7 @@ func TestBatchesArriveWithTheirSender(t *testing.T) {
 					t.Errorf("datagram %d has %d bytes from %v", i, len(d.Data), d.Addr)
 				}
 			}
-			to.Write([]Datagram{{sender, []byte("back")}})
+			to.Write([]Datagram{{Addr: sender, Data: []byte("back")}})
 			if d := read(t, from, 1, 1500)[0]; d.Addr != to.LocalAddr() {
 				t.Errorf("the answer came from %v", d.Addr)
 			}
@@ -66,7 +66,7 @@ func TestBatchesArriveWithTheirSender(t *testing.T) {
 func TestBadDatagramCostsOnlyItself(t *testing.T) {
 	s := listen(t, netip.MustParseAddrPort("127.0.0.1:0"))
 	self := s.LocalAddr()
-	s.Write([]Datagram{{self, make([]byte, 1<<17)}, {self, make([]byte, 2000)}, {self, []byte("last")}})
+	s.Write([]Datagram{{Addr: self, Data: make([]byte, 1<<17)}, {Addr: self, Data: make([]byte, 2000)}, {Addr: self, Data: []byte("last")}})
 	if got := read(t, s, 2, 100); len(got[0].Data) != 100 || string(got[1].Data) != "last" {
 		t.Errorf("got %v", got)
 	}

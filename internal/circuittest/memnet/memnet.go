@@ -40,7 +40,7 @@ func (n *Network) Inject(p Packet) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if s := n.sockets[p.To]; s != nil {
-		s.inbox = append(s.inbox, udp.Datagram{Addr: p.From, Data: p.Data})
+		s.inbox = append(s.inbox, udp.Datagram{Addr: p.From, Data: p.Data, Arrived: time.Now()})
 		s.stir()
 	}
 }
@@ -121,7 +121,7 @@ func (s *Socket) take(batch []udp.Datagram) (n int, deadline time.Time, closed b
 	n = min(len(batch), len(s.inbox))
 	for i, d := range s.inbox[:n] {
 		room := batch[i].Data[:cap(batch[i].Data)]
-		batch[i] = udp.Datagram{Addr: d.Addr, Data: room[:copy(room, d.Data)]}
+		batch[i] = udp.Datagram{Addr: d.Addr, Data: room[:copy(room, d.Data)], Arrived: d.Arrived}
 	}
 	if s.inbox = s.inbox[n:]; len(s.inbox) == 0 {
 		s.inbox = nil
