@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
@@ -101,7 +100,7 @@ func TestNoRelayLearnsBothEnds(t *testing.T) {
 	spies := make([]*spy, len(specs))
 	for i := range specs {
 		spies[i] = newSpy()
-		specs[i].Wrap, specs[i].Logger = spies[i].wrap, slog.New(slog.NewTextHandler(spies[i], &slog.HandlerOptions{Level: slog.LevelDebug}))
+		specs[i].Wrap = spies[i].wrap
 	}
 	n := start(t, specs, new(memnet.Network))
 	entry, exit := n.Nodes[0], n.Nodes[1]

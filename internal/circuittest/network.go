@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -44,8 +43,9 @@ type Spec struct {
 	// PublicOnly keeps an exit from connecting to loopback, as is the default.
 	PublicOnly bool
 	// Wrap, if set, wraps the socket that the relay itself sees.
-	Wrap   func(udp.Socket) udp.Socket
-	Logger *slog.Logger
+	Wrap func(udp.Socket) udp.Socket
+	// Sockets, if set, bounds an exit's connections.
+	Sockets int
 }
 
 // Standard returns an entry, an exit, and perTier middles in each of four tiers.
@@ -167,7 +167,7 @@ func (node *Node) run(socket udp.Socket) {
 		Identity: node.identity, Socket: socket, Bandwidth: int64(node.Mbit * 1e6),
 		Memory: cmp.Or(node.Memory, 256<<20), Directory: n.Directory, Authorities: []keys.ID{n.Authority.ID()},
 		FirstRun: node.Relay == nil, MayExit: true, AllowPrivate: private,
-		Logger: node.Logger, WrapDestination: n.divert,
+		Sockets: node.Sockets, WrapDestination: n.divert,
 	})
 	if err != nil {
 		n.t.Fatal(err)

@@ -18,7 +18,7 @@ import (
 )
 
 // spy records all that one relay can know: who sends to it, what it decrypts, what
-// it holds whenever it sends, and what it logs.
+// it holds whenever it sends, and what it reports.
 type spy struct {
 	mu      sync.Mutex
 	relay   *relay.Relay
@@ -36,7 +36,7 @@ func (s *spy) watch(r *relay.Relay) {
 	s.relay = r
 }
 
-// Write takes the relay's log.
+// Write takes what the relay reports.
 func (s *spy) Write(line []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

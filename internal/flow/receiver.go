@@ -5,7 +5,6 @@ import (
 
 	"lanternpost/internal/cell"
 	"lanternpost/internal/clock"
-	"lanternpost/internal/pace"
 	"lanternpost/internal/split"
 )
 
@@ -14,9 +13,8 @@ const (
 	quietAckDelay = 220 * time.Millisecond
 	bulkAckDelay  = 60 * time.Millisecond
 	ackCells      = 32
+	maxGapAge     = 20 * time.Second
 )
-
-var maxGapAge = time.Duration(pace.Env("GA", 20)) * time.Second
 
 type receiver struct {
 	ready      cell.FIFO // in order, and not yet read

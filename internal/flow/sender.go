@@ -163,21 +163,9 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
 	snd.window.adjust(min(arrived, maxWindow), snd.sent, s.legs.queue, s.legs.roundTrip)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
-		snd.markLost(s.doubted(now))
+		snd.markLost(sackCells)
 	}
 	return true
-}
-
-var holes = pace.Env("HO", 0) > 0
-
-// doubted returns how many of the first cells may be lost once a timer has run out. On a
-// jammed path that is only those which others have overtaken: the rest are still queued.
-func (s *Stream) doubted(now clock.Time) int {
-	n := sackCells
-	for holes && s.legs.jammed(now) && n > 0 && !s.send.peer.cached(n-1) {
-		n--
-	}
-	return n
 }
 
 // markLost marks, among the first cells, those from before lostBefore that the peer lacks.
@@ -224,13 +212,13 @@ func (s *Stream) checkTimeout(now clock.Time) {
 	if s.ping = true; snd.sent > 0 {
 		s.legs.suspect(now, snd.segments.At(0).sentAt)
 		snd.lostBefore, snd.peer.sack[0] = now-s.timeout()*3/4, snd.peer.sack[0]&^1
-		if s.legs.jammed(now) {
+		if s.legs.jammed(now) { // what is younger is still in a queue
 			snd.lostBefore = now - s.firstTimeout()
 		}
 		if snd.window.halve(); s.Silence(now) > s.timeout()/2 {
 			snd.markLost(cell.Reserve) // one small message; the answer will tell the rest
 		} else {
-			snd.markLost(max(s.doubted(now), 1))
+			snd.markLost(sackCells)
 		}
 	}
 	snd.progressAt = now

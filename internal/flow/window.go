@@ -3,14 +3,14 @@ package flow
 import (
 	"time"
 
+	"lanternpost/internal/cell"
 	"lanternpost/internal/clock"
-	"lanternpost/internal/pace"
 )
 
 const (
 	// Links pace every hop, so a stream can start with a typical attachment's worth.
-	initialWindow = 256 // cells
-	maxWindow     = 2048
+	initialWindow        = 256 // cells
+	minWindow, maxWindow = 2 * cell.Reserve, 2048
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
 	// keep the narrowest hop busy.
 	targetQueue = 150 * time.Millisecond
@@ -18,8 +18,6 @@ const (
 	jammedQueue = 3 * targetQueue
 	windowLife  = 2 * time.Second
 )
-
-var minWindow = pace.Env("MW", 8)
 
 // window bounds a stream's cells in flight, over all its legs. It does not set the
 // rate, which the links' grants do, but the backlog that relays hold.

@@ -13,14 +13,14 @@ const (
 	InboundShare, outboundShare = 0.99, 0.99
 	// allowedQueue keeps a saturated inbound link from running dry between bursts.
 	allowedQueue = 6 * time.Millisecond
+	// allowedDebt is how far an exit's uploads may run ahead of its outbound link.
+	allowedDebt = 100 * time.Millisecond
 	// drainTime is how quickly grants remove a queue that has formed all the same.
 	drainTime = 200 * time.Millisecond
 	// fairFloor is the least that a backlogged leg should get: a quarter of 250 kbit/s.
 	fairFloor    = 250e3 / 8 / pace.WholeCircuit
 	strainMemory = time.Second
 )
-
-var allowedDebt = time.Duration(pace.Env("AD", 100) * 1e6)
 
 // access is the node's view of its own access link.
 type access struct {
@@ -45,6 +45,10 @@ func (e *Endpoint) SetBandwidth(bits int64) {
 func (e *Endpoint) Bandwidth() float64 { return e.access.outRate() }
 
 func (a *access) outRate() float64 { return outboundShare * a.egress.Rate() }
+
+// ProcessorShare returns the part of the link that bulk may use. It is under 1 while
+// the node is short of CPU.
+func (e *Endpoint) ProcessorShare() float64 { return e.access.processor.Share() }
 
 // bulkRate is what the processor lets bulk send.
 func (a *access) bulkRate() float64 { return a.processor.Share() * a.outRate() }

@@ -206,6 +206,7 @@ func (s *sweeper) Wake(now clock.Time) {
 	for _, l := range e.links {
 		l.sweep(now)
 	}
+	e.access.waited(now, 0)
 	e.handler.Sweep(now)
 	e.Timers.WakeBy(&e.sweeper, s, clock.Lazy(now+SweepPeriod))
 }

@@ -15,7 +15,8 @@ import (
 
 // A link opens in one round trip, and the responder keeps nothing for an address
 // that it has not proved: the Welcome holds the keys in a ticket that only the
-// responder can open, and the initiator returns it ahead of its first cells.
+// responder can open, and the initiator returns it ahead of its first cells, with
+// proof that it has the keys too, since anyone can replay a Hello.
 const (
 	tokenSize  = 16
 	saltSize   = 16
@@ -140,6 +141,11 @@ func ticketHeader(id uint32, addr netip.AddrPort) []byte {
 	return addr.AppendTo(be.AppendUint32(nil, id))
 }
 
+func keyProof(forward crypt.Secret) []byte {
+	proof := forward.Derive("lanternpost open")
+	return proof[:tokenSize]
+}
+
 func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
 	if l.keyed || len(packet) != welcomeSize {
 		return l.keyed
@@ -155,7 +161,8 @@ func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
 	l.setKeys(o.handshake.Backward, o.handshake.Forward, token)
 	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
 	l.repair.probes = 0
-	*o = opening{message: append(appendPrefix(nil, typeOpen, l.id), packet[welcomeSize-ticketSize:]...), startedAt: e.now}
+	open := slices.Concat(appendPrefix(nil, typeOpen, l.id), packet[welcomeSize-ticketSize:], keyProof(o.handshake.Forward))
+	*o = opening{message: open, startedAt: e.now}
 	l.sendOpening()
 	e.Timers.Stop(&l.timer)
 	if l.out.quiet.Len() == 0 {
@@ -169,12 +176,12 @@ func (e *Endpoint) onOpen(from netip.AddrPort, id uint32, packet []byte) bool {
 	if _, spent := e.spent[id]; spent || e.links[id] != nil {
 		return true
 	}
-	if len(packet) != prefixSize+ticketSize {
+	if len(packet) != prefixSize+ticketSize+tokenSize {
 		return false
 	}
-	salt, sealed := packet[prefixSize:][:saltSize], packet[prefixSize+saltSize:]
+	salt, sealed := packet[prefixSize:][:saltSize], packet[prefixSize+saltSize:prefixSize+ticketSize]
 	ticket, ok := e.ticketKey(salt).Open(0, sealed, ticketHeader(id, from))
-	if !ok {
+	if !ok || subtle.ConstantTimeCompare(packet[prefixSize+ticketSize:], keyProof(crypt.Secret(ticket))) != 1 {
 		return false
 	}
 	issued := clock.Time(be.Uint64(ticket[96+tokenSize:]))

@@ -187,6 +187,39 @@ func TestReplayedHandshakeOpensNoLink(t *testing.T) {
 	})
 }
 
+func TestReplayedHelloEarnsATicketThatOpensNoLink(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.connect()
+		r.client.do(r.client.link.Close)
+		r.pass(time.Minute)
+		hello, open := r.first(typeHello), r.first(typeOpen)
+		r.wire.Inject(memnet.Packet{From: stranger, To: hello.To, Data: hello.Data})
+		r.pass(time.Second)
+		welcome := r.packets(func(p memnet.Packet) bool { return p.To == stranger })[0]
+		forged := slices.Clone(open.Data)
+		copy(forged[prefixSize:], welcome.Data[welcomeSize-ticketSize:])
+		r.wire.Inject(memnet.Packet{From: stranger, To: hello.To, Data: forged})
+		if r.pass(time.Second); r.server.accepted != 1 {
+			t.Errorf("%d links were opened", r.server.accepted)
+		}
+	})
+}
+
+func TestClientDoesNotAnswerAStranger(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.connect()
+		for kind := range byte(typeReset - typeHello + 1) {
+			for _, size := range []int{sealedSize, welcomeSize} {
+				packet := append(appendPrefix(nil, typeHello+kind, 1), make([]byte, size-prefixSize)...)
+				r.wire.Inject(memnet.Packet{From: stranger, To: r.client.socket.LocalAddr(), Data: packet})
+			}
+		}
+		if r.pass(time.Second); r.bytesTo(stranger) > 0 {
+			t.Errorf("it answered with %d bytes", r.bytesTo(stranger))
+		}
+	})
+}
+
 func checkOnce(t *testing.T, n *node, want int) {
 	t.Helper()
 	if n.accepted != want || len(n.arrivals[7]) != want || n.Links() != 0 {

@@ -68,7 +68,8 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 	case kind == typeSealed && l != nil:
 		return l.keyed && l.onSealed(from, packet)
 	case kind == typeSealed:
-		if e.allowAnswer() {
+		// A client's tokens would let anyone know it again, at any address.
+		if e.key != nil && e.allowAnswer() {
 			e.post(from, append(appendPrefix(e.packet(), typeReset, id), e.resetToken(id)...))
 		}
 		return true

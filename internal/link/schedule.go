@@ -35,10 +35,7 @@ type scheduler struct {
 	// Bulk waits for the processor's too.
 	link, quiet, processor pace.Bucket
 	ready                  [classes]deque.Deque[*Link]
-	quietTurn              int
-	servedAt               clock.Time
-	clearAt, jammedUntil   clock.Time
-	turn                   int // packets that the first bulk link has sent in its turn
+	sent                   [classes]int // packets, by the class's first link in its turn
 }
 
 // offer lists the link for the lanes on which it has something to send.
@@ -54,9 +51,6 @@ func (l *Link) offerLane(lane int) {
 	class := bulkClass
 	if lane == quietLane {
 		class = quietClass
-		if s := &l.endpoint.scheduler; s.ready[class].Len() == 0 && l.endpoint.now-s.servedAt > nodeJam {
-			s.clearAt = l.endpoint.now
-		}
 	} else if l.Probe {
 		class = probeClass
 	}
@@ -76,6 +70,15 @@ func (l *Link) weight(circuits int) int {
 	return max(circuits, 1)
 }
 
+// quietWeight is a link's share of chat. One between relays speaks for many users.
+func (l *Link) quietWeight() int {
+	const betweenRelays = 32
+	if l.Whole {
+		return 1
+	}
+	return betweenRelays
+}
+
 // Transmit sends until nothing is ready or the outbound link is full, and
 // returns when it should run again. Unlock calls it.
 func (e *Endpoint) Transmit() clock.Time {
@@ -93,11 +96,6 @@ func (e *Endpoint) nextClass() (class int, at clock.Time) {
 	ready, chatAt := &e.scheduler.ready, clock.Never
 	if ready[quietClass].Len() > 0 {
 		chatAt = e.quietRoomAt()
-		if e.now-e.scheduler.clearAt > nodeJam && !e.access.probing(e.now) && chatAt > e.now {
-			e.scheduler.jammedUntil = e.now + jamMemory
-		}
-	} else {
-		e.scheduler.clearAt = e.now
 	}
 	switch {
 	case chatAt <= e.now:
@@ -120,39 +118,29 @@ func (e *Endpoint) serve(class int) {
 	switch class {
 	case quietClass:
 		s.quiet.Take(size)
-		s.servedAt = e.now
-		if s.quietTurn++; size > 0 && s.quietTurn < l.quietWeight() {
-			return
-		}
-		s.quietTurn = 0
 	case bulkClass:
 		s.processor.Take(size)
 		e.access.processor.Carried(0, size)
-		if s.turn++; size > 0 && s.turn < l.turnLength() {
-			return
-		}
-		s.turn = 0
 	}
+	if s.sent[class]++; size > 0 && s.sent[class] < l.turn(class) {
+		return
+	}
+	s.sent[class] = 0
 	s.ready[class].Pop()
 	if l.out.listed[lane] = false; size > 0 {
 		l.offerLane(lane)
 	}
 }
 
-var nodeJam = time.Duration(pace.Env("NJ", 1e9) * 1e6)
-var qw = int(pace.Env("QW", 32))
-
-func (l *Link) quietWeight() int {
-	if l.Whole {
-		return 1
-	}
-	return qw
-}
-
-// turnLength is how many packets of bulk the link may send in a row.
-func (l *Link) turnLength() int {
+// turn is how many packets of a class the link may send in a row.
+func (l *Link) turn(class int) int {
 	packets := min(l.weight(l.out.queues.Len()), maxWeight)
-	if l.endpoint.access.processor.Share() < 1 {
+	switch {
+	case class == quietClass:
+		return l.quietWeight()
+	case class == probeClass:
+		return 1
+	case l.endpoint.ProcessorShare() < 1:
 		return thriftyTurns * packets
 	}
 	return packets

@@ -27,11 +27,8 @@ const (
 	grantLife       = 400 * time.Millisecond
 	unknownCapacity = 20e6 // bits a second
 	// A link on which quiet cells have waited for jamAfter on end is jammed for jamMemory.
-	jamMemory = 2 * time.Second
+	jamAfter, jamMemory = 250 * time.Millisecond, 2 * time.Second
 )
-
-var jamAfter = time.Duration(pace.Env("JA", 250) * 1e6)
-var burstTime = time.Duration(pace.Env("BT", 4) * 1e6)
 
 // sender is the outbound half of a link.
 type sender struct {
@@ -86,7 +83,7 @@ func (l *Link) Send(c *cell.Cell) {
 // Demotes reports whether a circuit's cell should go as bulk, because chat has jammed the
 // link. Circuits then take turns, and acknowledgements and builds still pass at once.
 func (l *Link) Demotes(c *cell.Cell) bool {
-	return l.endpoint.now < max(l.out.jammedUntil, l.endpoint.scheduler.jammedUntil) && c.Kind == cell.Data && c.Len() > cell.MaxBody/4
+	return l.endpoint.now < l.out.jammedUntil && c.Kind == cell.Data && c.Len() > cell.MaxBody/4
 }
 
 // SendBulk queues a cell in q, which must never serve another link, and takes
@@ -214,8 +211,8 @@ func (l *Link) sendPacket(lane int) int {
 // bulkBurst is how much of a spent grant is saved up before more is sent. A trickle
 // would cost both ends a wake-up and an acknowledgement for each packet.
 func (l *Link) bulkBurst(grant float64) float64 {
-	const longestGap = 300 * time.Millisecond
-	return min(float64(l.Capacity)/8*burstTime.Seconds(), grant*longestGap.Seconds(), ackPackets*MaxPacket)
+	const ofPeersLink, longestGap = 4 * time.Millisecond, 300 * time.Millisecond
+	return min(float64(l.Capacity)/8*ofPeersLink.Seconds(), grant*longestGap.Seconds(), ackPackets*MaxPacket)
 }
 
 // hold marks a lane as held, and lets the sources of bulk turn to other links.

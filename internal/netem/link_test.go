@@ -110,8 +110,9 @@ func TestDatagramsMeetEachCondition(t *testing.T) {
 
 func TestEveryTripIsDelayedOnce(t *testing.T) {
 	for name, ends := range map[string][2]Geography{
-		"to a listed host":    {{everywhere, true}, {everywhere, true}},
-		"to an unlisted host": {{nowhere, true}, {everywhere, false}},
+		"to a listed host":      {{everywhere, true}, {everywhere, true}},
+		"to an unlisted host":   {{nowhere, true}, {everywhere, false}},
+		"from an unlisted host": {{everywhere, false}, {nowhere, true}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			_, first := offer(NewLink(Settings{Mbit: 1000}, ends[0]), NewLink(Settings{Mbit: 1000}, ends[1]))

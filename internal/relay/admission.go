@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternpost/internal/cell"
+	"lanternpost/internal/consensus"
 	"lanternpost/internal/onion"
 	"lanternpost/internal/reason"
 )
@@ -36,7 +37,9 @@ func (r *Relay) stateBytes() int64 {
 	return int64(len(r.peers)*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + r.streams*exitCost + len(r.buried)*tombstoneCost)
 }
 
-func (r *Relay) full() bool { return r.stateBytes() >= r.part }
+func (r *Relay) full() bool {
+	return r.stateBytes() >= r.part || r.config.Sockets > 0 && r.streams >= r.config.Sockets && r.faces(consensus.Exit)
+}
 
 func (r *Relay) overloaded() bool {
 	cells := &r.endpoint.Cells // what streams may always hold is part of their cost

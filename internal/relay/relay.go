@@ -5,7 +5,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -37,12 +36,13 @@ type Config struct {
 	Directory   *directory.Tracker
 	Authorities []keys.ID
 	MayExit     bool
+	// Sockets, if set, bounds an exit's connections to destinations.
+	Sockets int
 	// AllowPrivate lists the addresses outside the public Internet that an exit may connect to.
 	AllowPrivate []netip.Prefix
 	// FirstRun says that no earlier process has held the onion keys, so no build
 	// can be a replay of one that this process has not seen.
 	FirstRun bool
-	Logger   *slog.Logger
 	// WrapDestination, if set, wraps each connection to a destination.
 	WrapDestination func(net.Conn) net.Conn
 }

@@ -110,6 +110,9 @@ func TestLimitsFitTheMachine(t *testing.T) {
 	if cfg.Exit = true; len(container.warnings(cfg)) != 1 {
 		t.Error("no warning for an exit with few descriptors")
 	}
+	if l = testkit.Must(container.share(cfg)); l.destinations < 800 || l.destinations+2*l.tunnels+spareDescriptors > 1024 {
+		t.Errorf("an exit shares 1,024 descriptors as %+v", l)
+	}
 	container.descriptors = 100
 	if _, err := container.share(cfg); err == nil {
 		t.Error("would start with 100 descriptors")

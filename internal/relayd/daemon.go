@@ -150,7 +150,7 @@ func (d *daemon) rotateOnionKeys() error {
 }
 
 func (d *daemon) startService() error {
-	service, err := startService(d.cfg, d.setup, d.hooks, d.tracker, d.plan.Rate, d.log)
+	service, err := startService(d.cfg, d.setup, d.hooks, d.tracker, d.plan.Rate)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"lanternpost/internal/accept"
 	"lanternpost/internal/config"
 	"lanternpost/internal/relay"
 )
@@ -27,8 +28,8 @@ type machine struct{ memory, descriptors int64 }
 // limits are a relay's shares of a machine.
 type limits struct {
 	// memory is the whole budget, of which the relay gets what tunnels do not.
-	memory, relay int64
-	tunnels       int
+	memory, relay         int64
+	tunnels, destinations int
 }
 
 func thisMachine() (machine, error) {
@@ -36,7 +37,7 @@ func thisMachine() (machine, error) {
 	if container, err := memlimit.FromCgroup(); err == nil {
 		memory = min(memory, container)
 	}
-	return machine{int64(memory), descriptorLimit()}, err
+	return machine{int64(memory), int64(accept.Descriptors())}, err
 }
 
 // share sizes a relay.
@@ -52,9 +53,15 @@ func (m machine) share(cfg Config) (limits, error) {
 	if m.descriptors < 4*spareDescriptors {
 		return limits{}, fmt.Errorf("only %d files may be open; raise the limit with ulimit -n or LimitNOFILE", m.descriptors)
 	}
+	free := m.descriptors - spareDescriptors
 	if cfg.Entry {
-		l.tunnels = int(min(maxTunnels, (m.descriptors-spareDescriptors)/2, l.memory/4/tunnelBytes))
+		most := free / 2 // a tunnel takes two
+		if cfg.Exit {
+			most /= 8
+		}
+		l.tunnels = int(min(maxTunnels, most, l.memory/4/tunnelBytes))
 	}
+	l.destinations = int(free) - 2*l.tunnels
 	l.relay = l.memory - int64(l.tunnels)*tunnelBytes
 	return l, nil
 }

@@ -86,6 +86,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	counter("bytes_total", "Traffic, IP headers included.", float64(s.Relay.BytesOut), "direction", "out")
 	counter("packets_resent_total", "Packets that links sent again.", float64(s.Relay.PacketsResent))
 	gauge("links", "Open links.", float64(s.Relay.Links))
+	gauge("bulk_shed_ratio", "The part of the link that is closed to bulk, for want of CPU.", s.Relay.BulkShed)
 	gauge("overloaded", "1 while new circuits are refused for load.", flag[s.Relay.Overloaded])
 	gauge("cell_bytes", "Memory that holds cells.", float64(s.Relay.CellBytes))
 	gauge("reorder_bytes", "Memory that holds out-of-order cells.", float64(s.Relay.ReorderBytes))

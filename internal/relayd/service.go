@@ -37,7 +37,7 @@ type service struct {
 	secrets   [][32]byte
 }
 
-func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Tracker, bandwidth int64, log *slog.Logger) (*service, error) {
+func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Tracker, bandwidth int64) (*service, error) {
 	socket, listener, err := listen(cfg)
 	if err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	s.relay, err = relay.New(relay.Config{
 		Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
 		Directory: tracker, Authorities: authorities, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
-		FirstRun: setup.firstRun, Logger: log, WrapDestination: hooks.WrapDestination,
+		FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination,
 	})
 	if err != nil {
 		if listener != nil {
