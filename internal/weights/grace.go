@@ -7,7 +7,7 @@ import "time"
 // half speed while it serves at full weight, and spends it while it is in trouble.
 const firstGrace, mostGrace = time.Hour, 12 * time.Hour
 
-func (r *Record) inGrace() bool { return r.Earned > -firstGrace && trial != "no-grace" }
+func (r *Record) inGrace() bool { return r.Earned > -firstGrace }
 
 // atFullWeight reports whether the relay is within an epoch's growth of its full weight.
 func (r *Record) atFullWeight() bool {

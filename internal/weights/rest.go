@@ -21,7 +21,7 @@ func restCrowded(params Params, parent *consensus.Document, members []member, mo
 	moved -= min(moved, restRate/params.entryLifetime())
 	var crowded []*member
 	for i := range members {
-		if m := &members[i]; m.crowded() && !m.inGrace() && trial != "no-rest" {
+		if m := &members[i]; m.crowded() && !m.inGrace() {
 			crowded = append(crowded, m)
 		}
 	}
@@ -30,7 +30,7 @@ func restCrowded(params Params, parent *consensus.Document, members []member, mo
 	})
 	for _, m := range crowded {
 		// In a small network, one entry may have more than the burst. It goes alone, if the others can take over.
-		if trial == "no-ration" && m.EntryShare <= Whole/2 || moved+m.EntryShare <= restBurst || moved == 0 && 2*uint64(m.EndWeight) <= parent.Pools().Entries.Total() {
+		if moved+m.EntryShare <= restBurst || moved == 0 && 2*uint64(m.EndWeight) <= parent.Pools().Entries.Total() {
 			m.RestsUntil, m.PeakWeight = parent.Epoch+1+restEpochs, 0
 			moved += m.EntryShare
 		}
