@@ -64,9 +64,10 @@ func probeEachPosition(t *testing.T, test func(t *testing.T, n *Network, measure
 				prober := probe.New(n.Authority, socket, 100e6)
 				defer prober.Close()
 				test(t, n, func() float64 {
+					began := time.Now()
 					bits, err := prober.Measure(t.Context(), n.Nodes[i].Listed.ID, n.Nodes[i].Listed.Addr, time.Second)
-					if err != nil {
-						t.Error(err)
+					if took := time.Since(began); err != nil || took > 2*time.Second {
+						t.Errorf("the probe took %v: %v", took, err)
 					}
 					return float64(bits) / (probedMbit * 1e6)
 				})

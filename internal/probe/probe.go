@@ -93,7 +93,7 @@ func (p *Prober) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d
 	e.Lock()
 	if m.link, err = e.Dial(addr, key, link.Policy{Patience: 2 * time.Second, Probe: true}); err == nil {
 		m.link.Owner, m.queue.Source = m, m
-		m.link.Send(e.Cells.New(cell.Echo, 0)) // its return shows that the link is open, and brings a grant
+		m.ask()
 	}
 	e.Unlock()
 	if err != nil {
@@ -124,6 +124,17 @@ type measurement struct {
 	echoes, filler    int
 	ended             reason.Code
 	done              chan struct{}
+}
+
+// ask sends a small echo, whose return shows that the link is open, and brings a grant.
+// Unless it is empty, it also makes the relay clear its link, before the count starts.
+func (m *measurement) ask() {
+	c := m.endpoint.Cells.New(cell.Echo, 0)
+	if m.length == 0 {
+		m.link.Send(c)
+		return
+	}
+	m.link.SendBulk(&m.queue, c.Append(0))
 }
 
 func (m *measurement) rate(cells int) int64 {
