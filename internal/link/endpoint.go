@@ -81,6 +81,7 @@ type Endpoint struct {
 	// readUntil is when the last packet that was read arrived. Later ones may be waiting.
 	readUntil clock.Time
 	deadline  clock.Time // the socket's
+	reachedAt netip.Addr // by the packet that is being read
 	sweeper   clock.Timer
 	links     map[uint32]*Link
 	// spent holds the ids of accepted links until their tickets expire, because
@@ -182,8 +183,11 @@ func (e *Endpoint) packet() []byte {
 	return e.outbox[:len(e.outbox)+1][len(e.outbox)].Data[:0]
 }
 
-func (e *Endpoint) post(to netip.AddrPort, packet []byte) {
-	e.outbox = append(e.outbox, udp.Datagram{Addr: to, Data: packet})
+// answer posts a packet from the address that the one being read came to.
+func (e *Endpoint) answer(to netip.AddrPort, packet []byte) { e.post(e.reachedAt, to, packet) }
+
+func (e *Endpoint) post(local netip.Addr, to netip.AddrPort, packet []byte) {
+	e.outbox = append(e.outbox, udp.Datagram{Addr: to, Local: local, Data: packet})
 	e.spend(wireSize(to, packet))
 }
 

@@ -83,7 +83,7 @@ func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, pol
 func (l *Link) Redirect(addr netip.AddrPort) { l.opening.before, l.addr = l.addr, addr }
 
 func (l *Link) sendOpening() {
-	l.endpoint.post(l.addr, append(l.endpoint.packet(), l.opening.message...))
+	l.endpoint.post(l.local, l.addr, append(l.endpoint.packet(), l.opening.message...))
 }
 
 func (l *Link) retryHello(now clock.Time) {
@@ -106,7 +106,7 @@ func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 	}
 	recent, ephemeral := &e.welcomes[id%recentWelcomes], [crypt.PublicSize]byte(packet[prefixSize:])
 	if recent.to == from && recent.answers == ephemeral && be.Uint32(recent.packet[1:]) == id && e.now-recent.at < ticketLife/2 {
-		e.post(from, append(e.packet(), recent.packet[:]...))
+		e.answer(from, append(e.packet(), recent.packet[:]...))
 		return true
 	}
 	if !e.handshakes.Allow(e.now, handshakeRate, handshakeBurst, 1) {
@@ -129,7 +129,7 @@ func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 	ticket := be.AppendUint64(slices.Concat(handshake.Forward[:], handshake.Backward[:], peer[:], payload[:tokenSize]), uint64(e.now))
 	reply = append(append(reply, salt[:]...), e.ticketKey(salt[:]).Seal(0, ticket, ticketHeader(id, from))...)
 	*recent = welcome{from, ephemeral, e.now, [welcomeSize]byte(reply)}
-	e.post(from, reply)
+	e.answer(from, reply)
 	return true
 }
 
@@ -190,6 +190,7 @@ func (e *Endpoint) onOpen(from netip.AddrPort, id uint32, packet []byte) bool {
 	}
 	e.spent[id] = e.now + ticketLife
 	l := e.addLink(id, from, [32]byte(ticket[64:]))
+	l.local = e.reachedAt
 	l.setKeys(crypt.Secret(ticket), crypt.Secret(ticket[32:]), ticket[96:])
 	l.repair.sample(min(e.now-issued, 2*helloGap))
 	if !e.handler.Accept(l) {

@@ -36,10 +36,12 @@ type Link struct {
 	endpoint *Endpoint
 	id       uint32
 	addr     netip.AddrPort
-	peerKey  [crypt.PublicSize]byte
-	opening  *opening // until the peer has answered under the link's keys
-	keyed    bool
-	closed   bool
+	// local is the address at which the peer opened the link. Its firewall expects no other.
+	local   netip.Addr
+	peerKey [crypt.PublicSize]byte
+	opening *opening // until the peer has answered under the link's keys
+	keyed   bool
+	closed  bool
 	// peerToken is what the peer will send if it forgets the link.
 	peerToken [tokenSize]byte
 	move      *move

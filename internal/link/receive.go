@@ -47,7 +47,7 @@ func (e *Endpoint) receiveAll(batch []udp.Datagram) {
 		if !d.Arrived.IsZero() {
 			arrived = min(d.Arrived.Sub(e.started), e.now)
 		}
-		e.readUntil = max(e.readUntil, arrived)
+		e.readUntil, e.reachedAt = max(e.readUntil, arrived), d.Local
 		e.access.waited(e.now, e.now-e.readUntil)
 		e.receive(d.Addr, d.Data)
 	}
@@ -70,7 +70,7 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 	case kind == typeSealed:
 		// A client's tokens would let anyone know it again, at any address.
 		if e.key != nil && e.allowAnswer() {
-			e.post(from, append(appendPrefix(e.packet(), typeReset, id), e.resetToken(id)...))
+			e.answer(from, append(appendPrefix(e.packet(), typeReset, id), e.resetToken(id)...))
 		}
 		return true
 	case kind == typeHello:
@@ -113,6 +113,9 @@ func (l *Link) onSealed(from netip.AddrPort, packet []byte) bool {
 	newest, gap := counter > in.largest, counter != in.largest+1
 	in.record(counter, e.now)
 	l.opening = nil
+	if newest && l.local.IsValid() {
+		l.local = e.reachedAt // the host may have been given a new one
+	}
 	if newest && from != l.addr {
 		l.challenge(from, len(packet))
 	}

@@ -265,7 +265,7 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 		packet = c.Encode(packet)
 	}
 	packet = packet[:clearSize+len(out.key.Seal(out.counter, packet[clearSize:], packet[:clearSize]))]
-	e.post(to, packet)
+	e.post(l.local, to, packet)
 	in.ackBy, in.unacked, in.queue, l.sentAt = clock.Never, 0, noQueue, e.now
 	return wireSize(to, packet)
 }

@@ -1,10 +1,36 @@
 package udp
 
 import (
+	"net"
 	"net/netip"
 	"testing"
 	"time"
 )
+
+func TestWildcardSocketOfEitherFamilyAnswersFromTheAddressAsked(t *testing.T) {
+	for _, family := range []string{"udp", "udp4"} {
+		conn, err := net.ListenUDP(family, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		server, client := &socket{UDPConn: conn}, listen(t, netip.MustParseAddrPort("127.0.0.1:0"))
+		defer server.Close()
+		if err := server.init(conn); err != nil {
+			t.Fatal(err)
+		}
+		asked := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.3"), server.LocalAddr().Port())
+		batch := []Datagram{{Addr: asked, Data: []byte("x")}}
+		client.Write(batch)
+		if _, err := server.Read(batch); err != nil {
+			t.Fatal(err)
+		}
+		server.Write(batch)
+		_ = client.SetReadDeadline(time.Now().Add(10 * time.Second))
+		if _, err := client.Read(batch); err != nil || batch[0].Addr != asked {
+			t.Errorf("%s: the answer came from %v, %v", family, batch[0].Addr, err)
+		}
+	}
+}
 
 func TestLateReaderGetsWhatCameAndWhen(t *testing.T) {
 	s, batch := listen(t, netip.MustParseAddrPort("127.0.0.1:0")), []Datagram{{Data: make([]byte, 10)}}

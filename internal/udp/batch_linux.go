@@ -19,7 +19,6 @@ type batcher struct {
 	raw     syscall.RawConn
 	ipv4    bool // the socket's family is AF_INET
 	in, out vector
-	stamps  []stamp
 	readNow func(fd uintptr)
 }
 
@@ -32,17 +31,12 @@ type mmsghdr struct {
 // sockaddr has room for a sockaddr_in or a sockaddr_in6.
 type sockaddr [unix.SizeofSockaddrInet6]byte
 
-// stamp is the control message that says when a datagram arrived.
-type stamp struct {
-	unix.Cmsghdr
-	at unix.Timespec
-}
-
 // vector is the argument and the result of one direction's system call.
 type vector struct {
 	headers []mmsghdr
 	buffers []unix.Iovec
 	addrs   []sockaddr
+	notes   []control
 	todo    []mmsghdr
 	done    int
 	errno   syscall.Errno
@@ -50,7 +44,8 @@ type vector struct {
 }
 
 func (b *batcher) init(conn *net.UDPConn) (err error) {
-	b.ipv4 = len(conn.LocalAddr().(*net.UDPAddr).IP) == net.IPv4len
+	local := conn.LocalAddr().(*net.UDPAddr).IP
+	b.ipv4 = len(local) == net.IPv4len
 	b.in.call = func(fd uintptr) bool { return b.in.syscall(unix.SYS_RECVMMSG, fd) != unix.EAGAIN }
 	b.out.call = func(fd uintptr) bool { _ = b.out.syscall(unix.SYS_SENDMMSG, fd); return true }
 	b.readNow = func(fd uintptr) { b.in.call(fd) }
@@ -58,7 +53,7 @@ func (b *batcher) init(conn *net.UDPConn) (err error) {
 		return err
 	}
 	var refused error
-	err = b.raw.Control(func(fd uintptr) { refused = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
+	err = b.raw.Control(func(fd uintptr) { refused = askForControl(int(fd), b.ipv4, local.IsUnspecified()) })
 	return errors.Join(err, refused)
 }
 
@@ -71,7 +66,7 @@ func (v *vector) syscall(number, fd uintptr) syscall.Errno {
 
 func (v *vector) reserve(n int) {
 	if len(v.headers) < n {
-		v.headers, v.buffers, v.addrs = make([]mmsghdr, n), make([]unix.Iovec, n), make([]sockaddr, n)
+		v.headers, v.buffers, v.addrs, v.notes = make([]mmsghdr, n), make([]unix.Iovec, n), make([]sockaddr, n), make([]control, n)
 		for i := range v.headers {
 			v.headers[i].Name, v.headers[i].Iov, v.headers[i].Iovlen = &v.addrs[i][0], &v.buffers[i], 1
 		}
@@ -87,13 +82,10 @@ func (v *vector) point(i int, data []byte) {
 
 func (b *batcher) read(batch []Datagram) (int, error) {
 	v := &b.in
-	if v.reserve(len(batch)); len(b.stamps) < len(batch) {
-		b.stamps = make([]stamp, len(batch))
-	}
+	v.reserve(len(batch))
 	for i, d := range batch {
 		v.point(i, d.Data[:cap(d.Data)])
-		v.headers[i].Control = (*byte)(unsafe.Pointer(&b.stamps[i]))
-		v.headers[i].SetControllen(int(unsafe.Sizeof(stamp{})))
+		v.notes[i].expect(&v.headers[i].Msghdr)
 	}
 	err := b.raw.Read(v.call)
 	// Past a deadline the runtime does not look, but a late reader must see what has come.
@@ -108,8 +100,7 @@ func (b *batcher) read(batch []Datagram) (int, error) {
 	}
 	now := time.Now()
 	for i := range v.done {
-		waited := time.Duration(max(now.UnixNano()-b.stamps[i].at.Nano(), 0)) // a stamp has no monotonic clock
-		batch[i] = Datagram{v.addrs[i].get(), batch[i].Data[:v.headers[i].n], now.Add(-waited)}
+		batch[i] = Datagram{v.addrs[i].get(), batch[i].Data[:v.headers[i].n], v.notes[i].local(), v.notes[i].arrived(now)}
 	}
 	return v.done, nil
 }
@@ -120,6 +111,7 @@ func (b *batcher) write(batch []Datagram) {
 	for i, d := range batch {
 		v.point(i, d.Data)
 		v.addrs[i].set(d.Addr, b.ipv4)
+		v.notes[i].leaveFrom(&v.headers[i].Msghdr, d.Local, b.ipv4)
 	}
 	for len(v.todo) > 0 && b.raw.Write(v.call) == nil {
 		v.todo = v.todo[max(v.done, 1):] // a datagram that fails is dropped

@@ -10,6 +10,9 @@ import (
 type Datagram struct {
 	Addr netip.AddrPort
 	Data []byte
+	// Local is the host's own address that a datagram came to, or should leave from. It
+	// is zero if that is unknown, or the system's to choose.
+	Local netip.Addr
 	// Arrived is when a datagram that was read reached the host, or zero if that is
 	// unknown. It tells a late reader from a slow link.
 	Arrived time.Time
