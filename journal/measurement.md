@@ -13,7 +13,8 @@ Both stay in the honest range. We took the trimmed mean. Its cost is that three 
 link before it counts in full, where the lower median needs two.
 
 Treating only changes over 25% as real took 7 epochs to follow a fall of a fifth. At 15% it took 3 to 5 on the same seed,
-and 2 to 8 on five others, which still misses the target of 6. On real processes under load, readings erred only downwards, so a vote has the better of the last two.
+and 2 to 8 on five others, against a target of 6. Such a fall tends to arrive in two steps, each under 15%. Moving by half
+for readings 8 to 15% off gave 3 to 6 on those five seeds. On real processes under load, readings erred only downwards, so a vote has the better of the last two.
 
 ## Shared links
 
@@ -36,6 +37,10 @@ turns, so it was never probed whole. Founding now skips that test, and four look
 Cutting a weight after one failed round made 4.4% of unchanged relays swing, because slow relays are overloaded by chance.
 A warning first brought that under 1%. It also let a ramping cheat overshoot to 6 times its share, so a warning now stops
 growth (3.5 to 4 times), and a severe failure needs none.
+
+The mark was first four fifths of the usual rate. In a real overload a fifth of all probes succeeded, a round of twelve
+was mostly luck, and two entries of three lost half their weight. The mark is now 20 points under the usual rate, and
+there is none where that is under a half.
 
 Our first model let a relay's service be judged after senders had routed around it. A probe-only middle then passed at
 ten times its share. The model now judges what is asked of a relay. The first model is the truth for a relay that accepts

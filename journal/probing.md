@@ -47,3 +47,39 @@ Someone who can starve an authority's CPU can so make its joint probes smaller. 
 it gives link use of 35-38, 40-43, 44-45 and 42-44% for relays of 1-5, 5-20, 20-100 and 100+ Mbit/s.
 Two real runs gave 18, 35, 46 and 46% (both at 2aada4a). Published weights were close to the true shares
 in the 100-relay runs (total variation under 2.5%), so we suspect the split, which in the model never prefers a faster leg. That is not confirmed.
+
+## Chat that fills a link
+
+A probe held chat to a quarter of the link, so we expected readings of 75%. Over 27 workloads on a 10 Mbit/s link in
+memory, a middle gave that, but entries and exits gave as little as 0. Counting the relay's bytes by kind showed why:
+
+- Chat ran at 99% of the link, with acknowledgements on top. That left the shared bucket a second in debt, and the
+  probe sat out its whole second on an idle link.
+- Acknowledgements, resends after a timeout (30% of the link in one case) and an exit's TCP were outside the quarter.
+- Inbound, grants do not hold chat. Each link may send 48 KiB ahead, and 2 KiB a second whatever its grant.
+
+The first two were bugs. For the third:
+
+| Option | Result |
+| --- | --- |
+| Count the traffic that the relay says it carried, as FlashFlow does | Chat need not wait, but a liar gains what it may claim: 1.33 times for a quarter. Not built. |
+| Send echoes faster than the grant | Gets only its part of a full queue, and drops users' packets. Not built. |
+| Filler for the bytes that others sent | The prober counts real bytes. With the two fixes, the reading is the link less chat's share, in every position. |
+
+Filler alone, without the two fixes, left the worst readings at 0. It proves only the outbound link, so it counts only up to
+what echoes have shown before.
+
+What the probe gets, chat does not, so chat's share is a trade. The slowest round trip through an entry, usually 50 ms:
+
+| Chat's share in a probe | Reading of a full link | With chat at 15% of the link | At 27% | At 52% |
+| --- | --- | --- | --- | --- |
+| 25%, before the fixes | 0-50% | 75 ms | 100 ms | 1.4 s |
+| 25% | 74-75% | 74 ms | 130 ms | 1.4 s |
+| 15%, which we took | 82-86% | 64 ms | 700 ms | 1.5 s |
+| 12.5% | 85-88% | 290 ms | 970 ms | 1.8 s |
+
+With four authorities and hourly probes, that wait comes for about a thousandth of the time. The loss of weight would last.
+
+One workload stayed low: 400 users who overflow an entry's inbound buffer, at 42-85% over 24 runs. The first full echoes
+were lost, so the relay learnt of the probe late. A longer memory of the last echo did not help. Opening with an echo of one
+byte gave 75-85%, and once 59%. Under junk of four times the link, it took the reading from 23% to 91%.
