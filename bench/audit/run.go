@@ -68,11 +68,9 @@ func playAlone(plan *lab.Plan) error {
 	if err := printLoad(plan, func() error { return m.play(time.Now()) }); err != nil {
 		return err
 	}
-	until := time.Now()
 	if err := await(plan, check.Stuck, check.Lost); err != nil {
 		return err
 	}
-	fmt.Printf("The drain took %v.\n", time.Since(until).Round(time.Second))
 	m.endClients()
 	return errors.Join(await(plan, check.Lost), m.observer.end(), m.end())
 }

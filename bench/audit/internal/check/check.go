@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"lanternpost/bench/audit/internal/record"
 )
@@ -50,8 +51,13 @@ type Verdict struct {
 func Record(events []record.Event) Verdict {
 	v := Verdict{Counts: map[string]int{}, Violations: map[Rule][]string{}}
 	present := map[string]record.Event{}
+	var lastSend time.Time
 	for _, e := range events {
 		switch e.Kind {
+		case record.Sent:
+			lastSend = e.Time
+		case record.Saved:
+			v.Counts["seconds from the last send to the last receipt"] = int(e.Time.Sub(lastSend).Seconds())
 		case record.Joined:
 			present[e.Host] = e
 		case record.Left:
