@@ -81,6 +81,7 @@ type Endpoint struct {
 	// readUntil is when the last packet that was read arrived. Later ones may be waiting.
 	readUntil clock.Time
 	deadline  clock.Time // the socket's
+	fullSince clock.Time // when reads began to fill their batch, or zero
 	reachedAt netip.Addr // by the packet that is being read
 	sweeper   clock.Timer
 	links     map[uint32]*Link

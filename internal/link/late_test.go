@@ -1,6 +1,7 @@
 package link
 
 import (
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +19,32 @@ func (s *lateSocket) Read(batch []udp.Datagram) (int, error) {
 	n, err := s.Socket.Read(batch)
 	time.Sleep(time.Duration(s.wait.Load()))
 	return n, err
+}
+
+// smallBuffer is a socket that is never empty, and whose packets are always fresh.
+type smallBuffer struct {
+	udp.Socket
+	until time.Time
+}
+
+func (s smallBuffer) Read(batch []udp.Datagram) (int, error) {
+	if time.Sleep(time.Millisecond); time.Now().After(s.until) {
+		return 0, net.ErrClosed
+	}
+	for i := range batch {
+		batch[i].Addr, batch[i].Arrived = stranger, time.Now()
+	}
+	return len(batch), nil
+}
+
+func TestNodeThatNeverEmptiesItsSocketShedsBulk(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		n := newNode(nil, &serverKey, 20e6)
+		n.Endpoint.socket = smallBuffer{r.wire.Listen(r.wire.NewAddr()), time.Now().Add(time.Second)}
+		if err := n.Run(); err != nil || n.ProcessorShare() > 0.5 {
+			t.Errorf("it gives bulk %.2f of its link, %v", n.ProcessorShare(), err)
+		}
+	})
 }
 
 func TestLateNodeBlamesItsProcessorAndNotItsLink(t *testing.T) {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -42,13 +43,20 @@ func (e *Endpoint) receiveAll(batch []udp.Datagram) {
 	if len(batch) == 0 {
 		e.readUntil = e.now
 	}
+	// A small socket buffer overflows before its packets have waited long, so a
+	// long run of full reads is lateness too.
+	const longestRun = 100 * time.Millisecond
+	if e.fullSince = cmp.Or(e.fullSince, e.now); len(batch) < batchSize {
+		e.fullSince = 0
+	}
+	behind := e.now - cmp.Or(e.fullSince, e.now) - longestRun
 	for _, d := range batch {
 		arrived := e.now
 		if !d.Arrived.IsZero() {
 			arrived = min(d.Arrived.Sub(e.started), e.now)
 		}
 		e.readUntil, e.reachedAt = max(e.readUntil, arrived), d.Local
-		e.access.waited(e.now, e.now-e.readUntil)
+		e.access.waited(e.now, max(e.now-e.readUntil, behind))
 		e.receive(d.Addr, d.Data)
 	}
 }

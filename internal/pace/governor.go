@@ -9,7 +9,7 @@ import (
 
 const (
 	// tolerableWait is how long packets may lie unread, on average, before a node sheds bulk.
-	tolerableWait = 25 * time.Millisecond
+	tolerableWait = 10 * time.Millisecond
 	leastShare    = 1.0 / 64
 )
 

@@ -55,7 +55,7 @@ func (p *Plan) cores(machine int) float64 {
 // costs estimates each host's share of the CPU time. A payload byte passes one
 // client, three relays and one inbox, and an idle process is not free.
 func (p *Plan) costs() []float64 {
-	shareOfKind := map[scenario.Kind]float64{scenario.Client: 1, scenario.Relay: 3, scenario.Destination: 0.7}
+	shareOfKind := map[scenario.Kind]float64{scenario.Client: 1, scenario.Relay: 3, scenario.Destination: 1.2}
 	const idleShare = 1.0
 	capacity := map[scenario.Kind]float64{}
 	for _, h := range p.Hosts {
