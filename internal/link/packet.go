@@ -63,6 +63,7 @@ type report struct {
 	queue    uint8  // the least queueing delay seen since the last report, in milliseconds
 	grants   [lanes]float64
 	held     [lanes]bool // the sender has more than its grant lets through
+	thrifty  bool        // the sender is short of CPU, and wants its bulk in bursts
 	weight   int         // how many circuits have bulk waiting
 }
 
@@ -77,12 +78,15 @@ func (r *report) put(b []byte) {
 			b[16] |= 0x80 >> lane
 		}
 	}
+	if b[15] &^= 1; r.thrifty {
+		b[15] |= 1
+	}
 }
 
 func parseReport(b []byte) report {
 	r := report{
 		stamp: be.Uint16(b), largest: be.Uint32(b[2:]), earlier: be.Uint32(b[6:]),
-		ackDelay: b[10], queue: b[11], weight: max(int(b[16]&maxWeight), 1),
+		ackDelay: b[10], queue: b[11], weight: max(int(b[16]&maxWeight), 1), thrifty: b[15]&1 != 0,
 	}
 	// A grant is a float32 without its sign and its last 15 bits. These are 1 KiB/s and 8 GiB/s.
 	const least, most = 137 << 8, 160 << 8

@@ -54,7 +54,7 @@ func (r *repair) sample(roundTrip time.Duration) {
 func (l *Link) onReport(r *report, newest bool) {
 	e, rep := l.endpoint, &l.repair
 	if newest {
-		l.out.grants, l.out.grantedAt = r.grants, e.now
+		l.out.grants, l.out.grantedAt, l.out.bursts = r.grants, e.now, r.thrifty
 	}
 	largest := expand(r.largest, l.out.counter)
 	if largest > l.out.counter {

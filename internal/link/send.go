@@ -38,6 +38,7 @@ type sender struct {
 	lostBulk                cell.FIFO
 	queues                  deque.Deque[*Queue] // those that may have cells, served in turn
 	grants                  [lanes]float64
+	bursts                  bool // the peer wants them
 	grantedAt               clock.Time
 	buckets                 [lanes]pace.Bucket
 	held                    [lanes]bool // cells are waiting for the grant
@@ -189,7 +190,7 @@ func (l *Link) sendPacket(lane int) int {
 	depth := MaxPacket + rate*(3*paceGrid).Seconds()
 	if lane == quietLane {
 		depth += quietBurst
-	} else {
+	} else if out.bursts {
 		burst = l.bulkBurst(rate)
 		depth += burst
 	}
@@ -208,8 +209,9 @@ func (l *Link) sendPacket(lane int) int {
 	return size
 }
 
-// bulkBurst is how much of a spent grant is saved up before more is sent. A trickle
-// would cost both ends a wake-up and an acknowledgement for each packet.
+// bulkBurst is how much of a spent grant is saved up for a peer that is short of CPU. A
+// trickle would cost it a wake-up and an acknowledgement for each packet. A peer that is
+// short of bandwidth gets the trickle, since its chat would queue behind bursts.
 func (l *Link) bulkBurst(grant float64) float64 {
 	const ofPeersLink, longestGap = 4 * time.Millisecond, 300 * time.Millisecond
 	return min(float64(l.Capacity)/8*ofPeersLink.Seconds(), grant*longestGap.Seconds(), ackPackets*MaxPacket)
@@ -258,7 +260,7 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 	r := report{
 		stamp: uint16(e.now / stampUnit), largest: uint32(in.largest), earlier: in.earlier,
 		ackDelay: uint8(min((e.now-in.largestAt)/time.Millisecond, 255)), queue: in.queue,
-		grants: l.grants(), held: out.held, weight: out.queues.Len(),
+		grants: l.grants(), held: out.held, weight: out.queues.Len(), thrifty: e.ProcessorShare() < 1,
 	}
 	r.put(packet[clearSize:])
 	for c := range cells.All {
