@@ -57,6 +57,7 @@ bound of their own.
 | Better probes alone | 88% | 1 | 56% |
 | Grace and ration alone | 39% | 0 | 51% |
 | Both | 86% | 0 | 47% |
+| Both, with the later changes to links and service marks (f89bbb7) | 87% | 0 | 42% |
 
 These runs are shorter than the first hour of grace, so only the simulator and unit tests reach the ration.
 
