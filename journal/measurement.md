@@ -14,7 +14,8 @@ link before it counts in full, where the lower median needs two.
 
 Treating only changes over 25% as real took 7 epochs to follow a fall of a fifth. At 15% it took 3 to 5 on the same seed,
 and 2 to 8 on five others, against a target of 6. Such a fall tends to arrive in two steps, each under 15%. Moving by half
-for readings 8 to 15% off gave 3 to 6 on those five seeds. On real processes under load, readings erred only downwards, so a vote has the better of the last two.
+for readings 8 to 15% lower met the target on those five seeds. Doing so for rises too took a cheat to 2.05 in a test whose
+bound is 2. That bound is thin: 3 or 4 of 16 seeds exceed it under each of these rules. On real processes under load, readings erred only downwards, so a vote has the better of the last two.
 
 ## Shared links
 

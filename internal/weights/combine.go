@@ -8,7 +8,7 @@ import (
 
 const (
 	// A reading further than stepPercent from the estimate is a real change, and replaces
-	// it. One within noisePercent moves it by 1/smoothing, and one between by half.
+	// it. A nearer one moves it by 1/smoothing, or by half if it is over noisePercent lower.
 	stepPercent, noisePercent = 15, 8
 	smoothing                 = 4
 
@@ -44,9 +44,10 @@ func (r *Record) measure(reports []Report, faulty int, claimKbit uint32) {
 	}
 	if reading, ok := Combine(readings, faulty); ok {
 		switch {
-		case near(reading, r.MeasuredKbit, noisePercent):
+		case !near(reading, r.MeasuredKbit, stepPercent):
+		case reading > r.MeasuredKbit || near(reading, r.MeasuredKbit, noisePercent):
 			reading = (r.MeasuredKbit*(smoothing-1) + reading + smoothing/2) / smoothing
-		case near(reading, r.MeasuredKbit, stepPercent):
+		default:
 			reading = (r.MeasuredKbit + reading) / 2
 		}
 		if r.ListedEpoch > 0 {
