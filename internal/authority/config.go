@@ -13,6 +13,7 @@ import (
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/keys"
+	"lanternpost/internal/link"
 	"lanternpost/internal/network"
 )
 
@@ -167,8 +168,10 @@ func (c Charter) validate() error {
 	if epoch := time.Duration(c.Epoch); epoch < minEpoch || epoch > maxEpoch {
 		fail("epoch: want %v to %v", minEpoch, maxEpoch)
 	}
-	if length := c.probeLength(); length < 50*time.Millisecond || length > 10*time.Second {
-		fail("probe_length: want 50ms to 10s")
+	if length := c.probeLength(); length < 50*time.Millisecond || length > 9*time.Second {
+		fail("probe_length: want 50ms to 9s")
+	} else if (length+link.ProbeGap).Seconds()*time.Duration(c.Epoch).Seconds() > link.ProbeTime.Seconds()*c.probeInterval().Seconds() {
+		fail("probe_interval: too short for probe_length; a relay lets each authority probe it for %v an epoch", link.ProbeTime)
 	}
 	if len(c.Destinations) == 0 || len(c.Destinations) > consensus.MaxDestinations {
 		fail("destinations: want 1 to %d host:port pairs that exits may reach", consensus.MaxDestinations)

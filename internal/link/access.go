@@ -112,7 +112,7 @@ func (l *Link) count(r *report, bytes [lanes]int) {
 	if bytes[bulkLane] > 0 {
 		a.intakes[bulkLane].Count(now, &l.in.inflows[bulkLane], bytes[bulkLane], l.weight(r.weight), r.held[bulkLane])
 		if a.processor.Carried(bytes[bulkLane], 0); l.Probe {
-			l.endpoint.probed()
+			l.probed()
 		}
 	}
 }

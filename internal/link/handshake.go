@@ -160,7 +160,7 @@ func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
 	}
 	l.setKeys(o.handshake.Backward, o.handshake.Forward, token)
 	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
-	l.repair.probes = 0
+	l.repair.probes, l.out.quietSince = 0, e.now
 	open := slices.Concat(appendPrefix(nil, typeOpen, l.id), packet[welcomeSize-ticketSize:], keyProof(o.handshake.Forward))
 	*o = opening{message: open, startedAt: e.now}
 	l.sendOpening()

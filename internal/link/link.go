@@ -25,6 +25,8 @@ type Policy struct {
 	Whole bool
 	// Probe puts the link's bulk ahead of all other bulk, both ways.
 	Probe bool
+	// Ration, if set, bounds that.
+	Ration *Ration
 }
 
 // Link is one encrypted association with a peer.
@@ -47,6 +49,7 @@ type Link struct {
 	move      *move
 	timer     clock.Timer
 	sentAt    clock.Time
+	probeEnds clock.Time
 	heardAt   clock.Time
 
 	in     receiver
@@ -171,6 +174,14 @@ func (l *Link) challenge(addr netip.AddrPort, requestSize int) {
 	l.sendOnce(addr, l.endpoint.Cells.New(cell.Challenge, 0).Append(l.move.challenge[:]...))
 }
 
+// localForReply is the own address from which to answer the packet that is being read.
+func (l *Link) localForReply() netip.Addr {
+	if !l.local.IsValid() {
+		return l.local
+	}
+	return l.endpoint.reachedAt
+}
+
 // control handles the cells that concern the link itself.
 func (l *Link) control(c *cell.Cell) {
 	switch {
@@ -179,7 +190,7 @@ func (l *Link) control(c *cell.Cell) {
 		l.sendOnce(l.addr, c)
 		return
 	case c.Kind == cell.Response && l.move != nil && string(c.Body()) == string(l.move.challenge[:]):
-		l.addr, l.move = l.move.addr, nil
+		l.addr, l.local, l.move = l.move.addr, l.localForReply(), nil
 		l.in.delay = clock.Floor{} // the path is new
 		l.Ping()                   // its answer shows what the old address swallowed
 	case c.Kind == cell.Bye:

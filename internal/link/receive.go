@@ -121,10 +121,9 @@ func (l *Link) onSealed(from netip.AddrPort, packet []byte) bool {
 	newest, gap := counter > in.largest, counter != in.largest+1
 	in.record(counter, e.now)
 	l.opening = nil
-	if newest && l.local.IsValid() {
-		l.local = e.reachedAt // the host may have been given a new one
-	}
-	if newest && from != l.addr {
+	if newest && from == l.addr {
+		l.local = l.localForReply() // the host may have been given a new one
+	} else if newest {
 		l.challenge(from, len(packet))
 	}
 	l.onReport(&r, newest)

@@ -194,6 +194,9 @@ func (l *Link) resend(p *sentPacket) {
 	e := l.endpoint
 	e.Counters.Resent++
 	l.repair.cells -= p.cells.Len()
+	if l.out.quiet.Len() == 0 {
+		l.out.quietSince = e.now
+	}
 	for p.cells.Len() > 0 {
 		c := p.cells.Pop()
 		switch c.Losses++; {

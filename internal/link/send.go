@@ -72,9 +72,9 @@ func (l *Link) Send(c *cell.Cell) {
 		e.drop(c)
 		return
 	}
-	if l.out.quiet.Len() == 0 {
+	if l.out.quiet.Len() == 0 || !l.keyed || l.repair.probes > 0 {
 		l.out.quietSince = e.now
-	} else if e.now-l.out.quietSince > jamAfter && l.keyed && l.repair.probes == 0 {
+	} else if e.now-l.out.quietSince > jamAfter {
 		l.out.jammedUntil = e.now + jamMemory
 	}
 	l.out.quiet.Push(c)
@@ -267,7 +267,11 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 		packet = c.Encode(packet)
 	}
 	packet = packet[:clearSize+len(out.key.Seal(out.counter, packet[clearSize:], packet[:clearSize]))]
-	e.post(l.local, to, packet)
+	if to == l.addr {
+		e.post(l.local, to, packet)
+	} else {
+		e.post(l.localForReply(), to, packet)
+	}
 	in.ackBy, in.unacked, in.queue, l.sentAt = clock.Never, 0, noQueue, e.now
 	return wireSize(to, packet)
 }

@@ -19,7 +19,7 @@ func (e *echoer) receive(c *cell.Cell) {
 		e.peer.Send(c) // it only asks whether we are there, which a full link must not hide
 		return
 	}
-	if e.queue.Source == nil {
+	if !e.peer.Probing() || e.queue.Source == nil {
 		e.queue.Source, e.answered = e, e.peer.relay.endpoint.Counters.BytesIn
 	}
 	e.send(c)
@@ -32,7 +32,7 @@ func (e *echoer) send(c *cell.Cell) {
 
 // Refill adds filler when no echo waits.
 func (e *echoer) Refill() {
-	if endpoint := e.peer.relay.endpoint; e.queue.Len() == 0 && e.answered < endpoint.Counters.BytesIn {
+	if endpoint := e.peer.relay.endpoint; e.peer.Probing() && e.queue.Len() == 0 && e.answered < endpoint.Counters.BytesIn {
 		filler := endpoint.Cells.New(cell.Echo, 0)
 		clear(filler.Resize(cell.MaxBody))
 		e.send(filler)

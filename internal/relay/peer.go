@@ -131,8 +131,12 @@ type handler Relay
 func (h *handler) Accept(l *link.Link) bool {
 	r := (*Relay)(h)
 	switch listed := r.config.Directory.LookupLinkKey(l.PeerKey()); {
-	case r.probers[l.PeerKey()]:
+	case r.probers[l.PeerKey()] != nil:
 		l.Policy = proberPolicy
+		l.Ration = r.probers[l.PeerKey()]
+		if doc := r.config.Directory.Current(); doc != nil {
+			l.Ration.Epoch = doc.Length
+		}
 		p := r.addPeer(l, prober)
 		p.echoer = &echoer{peer: p}
 	case listed != nil && r.stateBytes() < r.part*5/4:

@@ -51,8 +51,8 @@ type Config struct {
 type Relay struct {
 	config   Config
 	endpoint *link.Endpoint
-	probers  map[[32]byte]bool // the authorities' link keys
-	part     int64             // see memoryPart
+	probers  map[[32]byte]*link.Ration // by the authorities' link keys
+	part     int64                     // see memoryPart
 	started  time.Time
 	ctx      context.Context // of Run
 	workers  sync.WaitGroup
@@ -75,7 +75,7 @@ func New(config Config) (*Relay, error) {
 		return nil, errors.New("a relay needs a bandwidth and a memory budget")
 	}
 	r := &Relay{
-		config: config, part: memoryPart(config.Memory), probers: map[[32]byte]bool{}, started: time.Now(),
+		config: config, part: memoryPart(config.Memory), probers: map[[32]byte]*link.Ration{}, started: time.Now(),
 		responder: onion.Responder{ID: config.Identity.ID()},
 		peers:     map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
 		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
@@ -88,7 +88,7 @@ func New(config Config) (*Relay, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.probers[key] = true
+		r.probers[key] = &link.Ration{Epoch: time.Minute} // until a consensus says
 	}
 	r.endpoint = link.NewEndpoint(link.Config{
 		Socket: config.Socket, Handler: (*handler)(r), Key: new(crypt.NewPair(config.Identity.LinkSecret())),

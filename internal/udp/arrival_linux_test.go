@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestWildcardSocketOfEitherFamilyAnswersFromTheAddressAsked(t *testing.T) {
@@ -29,6 +31,16 @@ func TestWildcardSocketOfEitherFamilyAnswersFromTheAddressAsked(t *testing.T) {
 		if _, err := client.Read(batch); err != nil || batch[0].Addr != asked {
 			t.Errorf("%s: the answer came from %v, %v", family, batch[0].Addr, err)
 		}
+	}
+}
+
+func TestDatagramWithoutAStampHasNoArrival(t *testing.T) {
+	s := listen(t, netip.MustParseAddrPort("127.0.0.1:0")).(*socket)
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 0) })
+	batch := []Datagram{{Addr: s.LocalAddr(), Data: []byte("x")}}
+	s.Write(batch)
+	if _, err := s.Read(batch); err != nil || !batch[0].Arrived.IsZero() {
+		t.Errorf("it arrived at %v, %v", batch[0].Arrived, err)
 	}
 }
 

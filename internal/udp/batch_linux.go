@@ -52,9 +52,7 @@ func (b *batcher) init(conn *net.UDPConn) (err error) {
 	if b.raw, err = conn.SyscallConn(); err != nil {
 		return err
 	}
-	var refused error
-	err = b.raw.Control(func(fd uintptr) { refused = askForControl(int(fd), b.ipv4, local.IsUnspecified()) })
-	return errors.Join(err, refused)
+	return b.raw.Control(func(fd uintptr) { askForControl(int(fd), b.ipv4, local.IsUnspecified()) })
 }
 
 // syscall skips the runtime's bookkeeping, since the socket never blocks.
@@ -85,7 +83,7 @@ func (b *batcher) read(batch []Datagram) (int, error) {
 	v.reserve(len(batch))
 	for i, d := range batch {
 		v.point(i, d.Data[:cap(d.Data)])
-		v.notes[i].expect(&v.headers[i].Msghdr)
+		v.notes[i].attach(&v.headers[i].Msghdr, int(unsafe.Sizeof(control{})))
 	}
 	err := b.raw.Read(v.call)
 	// Past a deadline the runtime does not look, but a late reader must see what has come.
@@ -100,7 +98,8 @@ func (b *batcher) read(batch []Datagram) (int, error) {
 	}
 	now := time.Now()
 	for i := range v.done {
-		batch[i] = Datagram{v.addrs[i].get(), batch[i].Data[:v.headers[i].n], v.notes[i].local(), v.notes[i].arrived(now)}
+		batch[i] = Datagram{Addr: v.addrs[i].get(), Data: batch[i].Data[:v.headers[i].n]}
+		readControl(&v.headers[i].Msghdr, now, &batch[i])
 	}
 	return v.done, nil
 }
