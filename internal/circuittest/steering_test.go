@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"lanternpost/internal/client"
 	"lanternpost/internal/consensus"
 	"lanternpost/internal/keys"
+	"lanternpost/internal/link"
 )
 
 // withPuppetMiddle has a test play the fastest tier's relay, which every path
@@ -74,6 +76,42 @@ func TestMiddleCannotSpoilACircuit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The middle swallows data, and passes short cells both at once and again much later.
+func TestMiddleCannotStallACircuitByFeigningAJam(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
+		var hostile atomic.Bool
+		var middle *puppet
+		var exit *link.Link
+		middle = n.playMiddle(n.Nodes[5], func(c *cell.Cell, forward bool) bool {
+			if !hostile.Load() || !forward || c.Kind != cell.Data {
+				return true
+			}
+			if body := slices.Clone(c.Body()); len(body) < 200 {
+				time.AfterFunc(25*time.Second, func() { middle.do(func() { exit.Send(middle.Cells.New(cell.Data, 1).Append(body...)) }) })
+			}
+			return c.Len() < 200
+		})
+		middle.do(func() {
+			relay := middle.onCell
+			middle.onCell = func(l *link.Link, c *cell.Cell) {
+				if c.Kind == cell.Joined {
+					exit = l
+				}
+				relay(l, c)
+			}
+		})
+		conn := n.dialHosted(t)
+		time.Sleep(2 * time.Second)
+		_ = conn.SetDeadline(time.Now().Add(10 * time.Minute))
+		hostile.Store(true)
+		if trips := lightTrips(t, conn, 2*time.Minute); slices.Max(trips) > 5*time.Second {
+			t.Errorf("a message took %v", slices.Max(trips))
+		}
+		hostile.Store(false)
+	})
 }
 
 func TestEntryCannotWinRedrawsByPausing(t *testing.T) {

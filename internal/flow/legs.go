@@ -35,6 +35,7 @@ type legs struct {
 type leg struct {
 	floor        clock.Floor
 	queue        time.Duration
+	jammed       bool
 	reportedAt   clock.Time
 	suspectSince clock.Time
 }
@@ -61,11 +62,12 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) {
 		}
 		before := l.queueAt(now)
 		l.queue, l.reportedAt, l.suspectSince = min(queue, before+(queue-before)/3), now, 0
+		l.jammed = queue > jammedQueue
 		queues, trips, slowest, count = queues+queue, trips+trip, max(slowest, trip), count+1
 	}
 	if count > 0 {
 		ls.queue, ls.roundTrip = queues/count, trips/count
-		if ls.queue > jammedQueue {
+		if ls.queue > jammedQueue && ls.agreeOnJam() {
 			ls.jammedUntil = now + slowMemory + min(ls.queue, slowMemory)
 		}
 		fade := min(1.0/8, float64(now-ls.reportedAt)/float64(slowMemory))
@@ -73,8 +75,25 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) {
 	}
 }
 
+// agreeOnJam reports whether a jam is more than one middle's word.
+func (ls *legs) agreeOnJam() bool {
+	timed, jammed := 0, 0
+	for slot := range ls.each {
+		if l := &ls.each[slot]; l.floor.Known() {
+			if timed++; l.jammed {
+				jammed++
+			}
+		}
+	}
+	return jammed >= min(timed, 2)
+}
+
 // jammed reports whether the path has lately been slow for load, which silence then is too.
-func (ls *legs) jammed(now clock.Time) bool { return now < ls.jammedUntil }
+// Middles can feign that, so a few timeouts in a row count as a fault all the same.
+func (s *Stream) jammed(now clock.Time) bool {
+	const excusable = 2
+	return now < s.legs.jammedUntil && s.send.timeouts <= excusable
+}
 
 // suspect avoids the legs that have delivered nothing since a lost cell was sent.
 func (ls *legs) suspect(now, sentAt clock.Time) {

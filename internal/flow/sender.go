@@ -122,7 +122,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, c
 	seg, copies := snd.segments.At(i), 1
 	seg.bulk = seg.bulk || snd.window.binds(now)
 	// Copies get round a dead leg. On a jammed path they would only keep it jammed.
-	if seg.lost && (i == 0 || !seg.bulk && i < cell.Reserve) && !s.legs.jammed(now) {
+	if seg.lost && (i == 0 || !seg.bulk && i < cell.Reserve) && !s.jammed(now) {
 		copies = split.Legs
 	} else if seg.bulk && !room {
 		return nil, 1
@@ -212,7 +212,7 @@ func (s *Stream) checkTimeout(now clock.Time) {
 	if s.ping = true; snd.sent > 0 {
 		s.legs.suspect(now, snd.segments.At(0).sentAt)
 		snd.lostBefore, snd.peer.sack[0] = now-s.timeout()*3/4, snd.peer.sack[0]&^1
-		if s.legs.jammed(now) { // what is younger is still in a queue
+		if s.jammed(now) { // what is younger is still in a queue
 			snd.lostBefore = now - s.firstTimeout()
 		}
 		if snd.window.halve(); s.Silence(now) > s.timeout()/2 {

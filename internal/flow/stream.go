@@ -126,7 +126,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	everyLeg, bulk := f.flags&(isPing|isSurvey) != 0, segment != nil && segment.bulk && copies == 1
 	wanted := everyLeg || s.recv.ackBy != clock.Never || s.recv.timed != 0
 	switch {
-	case bulk || segment != nil && (everyLeg && s.legs.jammed(now) || padded(f.size()+s.recv.ackSize()) > padded(f.size())):
+	case bulk || segment != nil && (everyLeg && s.jammed(now) || padded(f.size()+s.recv.ackSize()) > padded(f.size())):
 		f.flags &^= isPing | isSurvey // they and the acknowledgement follow in a cell of their own
 		everyLeg = false
 	case segment == nil && !everyLeg && now < s.recv.ackBy:
