@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `3192bc9f962937cc2b5bec84987d67a616d81204`, tagged `baseline`, is the first in which a whole
+Commit `3192bc9f962937cc2b5bec84987d67a616d81204` is the first in which a whole
 network ran both the testnet's and the referee's `peak` to the end, with the first review's bugs
 fixed. It comes before any speed work except one thread a relay. The README came later.
 
