@@ -21,7 +21,11 @@ func TestAnyHistoryHasASuccessorAndSettles(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) { checkHistory(t, rapid.Uint64().Draw(t, "seed")) })
 }
 
-func TestAMiddleDoesNotShuttleBetweenTiers(t *testing.T) { checkHistory(t, 2134) }
+func TestAMiddleDoesNotShuttleBetweenTiers(t *testing.T) {
+	for _, seed := range []uint64{2134, 7726, 22423} {
+		checkHistory(t, seed)
+	}
+}
 
 func checkHistory(t rapid.TB, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 0))

@@ -14,9 +14,10 @@ var DefaultTierTargets = [consensus.MaxTiers]uint16{150, 200, 280, 370}
 // would raise the odds of those left behind towards the growth limit.
 const movePercent = 8
 
-// No relay moves into a tier that has overfullPercent of its target. The way back
-// would cost it most of its weight, and it could go round like that for ever.
-const overfullPercent = 150
+// No relay moves into a tier that has overfullPercent of its target, or that is fullerTimes
+// as full as its own. The way back would cost it most of its weight, and it could go round
+// like that for ever.
+const overfullPercent, fullerTimes = 150, 2
 
 // CutTiers sorts the middles into tiers by capacity, so that each tier's weight
 // is as near its target as whole relays allow, and no tier is needlessly empty.
@@ -73,7 +74,8 @@ func holdTiers(steps []consensus.Step, relays []consensus.Relay, targets [consen
 		from, to, capacity := s.OldTier, s.NewTier, uint64(relays[i].CapacityKbit)
 		far := capacity*5 < slowest[from]*4 || capacity*4 > fastest[from]*5
 		evens := percentFull(from) >= 100 && percentFull(to) < 100 && (percentFull(from) >= 110 || percentFull(to) < 95)
-		room := before[to] > 0 && percentFull(to) < overfullPercent && (moved[from]+uint64(s.Old))*100 <= before[from]*movePercent
+		tooFull := percentFull(to) >= overfullPercent || percentFull(to) > fullerTimes*percentFull(from)
+		room := before[to] > 0 && !tooFull && (moved[from]+uint64(s.Old))*100 <= before[from]*movePercent
 		if !room || !far && !evens {
 			s.NewTier = from
 			continue
