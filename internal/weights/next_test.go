@@ -18,7 +18,9 @@ import (
 // Next checks the growth limit itself, so the property is that it always finds
 // a document, the same one, and in the end the right one.
 func TestAnyHistoryHasASuccessorAndSettles(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) { checkHistory(t, rapid.Uint64().Draw(t, "seed")) })
+	for seed := range uint64(100) {
+		checkHistory(t, seed)
+	}
 }
 
 func TestAMiddleDoesNotShuttleBetweenTiers(t *testing.T) {
@@ -27,7 +29,7 @@ func TestAMiddleDoesNotShuttleBetweenTiers(t *testing.T) {
 	}
 }
 
-func checkHistory(t rapid.TB, seed uint64) {
+func checkHistory(t *testing.T, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	n := newNetwork()
 	n.params.SubnetRule = true
