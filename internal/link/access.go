@@ -59,7 +59,7 @@ func (a *access) waited(now clock.Time, wait time.Duration) {
 		a.processor = pace.Governor{}
 		return
 	}
-	a.processor.Observe(now, wait, a.outRate())
+	a.processor.Observe(now, wait)
 }
 
 func (a *access) arrived(now clock.Time, link uint32, size int, queue time.Duration) {
@@ -111,7 +111,7 @@ func (l *Link) count(r *report, bytes [lanes]int) {
 	}
 	if bytes[bulkLane] > 0 {
 		a.intakes[bulkLane].Count(now, &l.in.inflows[bulkLane], bytes[bulkLane], l.weight(r.weight), r.held[bulkLane])
-		if a.processor.Carried(bytes[bulkLane], 0); l.Probe {
+		if l.Probe {
 			l.probed()
 		}
 	}

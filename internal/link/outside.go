@@ -52,7 +52,6 @@ func (e *Endpoint) SentOutside(n int) time.Duration {
 func (e *Endpoint) ReceivedOutside(o *Outside, n int) (grant float64, wait time.Duration) {
 	n, acks := withHeaders(n)
 	e.countOutside(acks, n)
-	e.access.processor.Carried(n, 0)
 	bulk := &e.access.intakes[bulkLane]
 	grant = bulk.Grant(&o.inflow, pace.WholeCircuit)
 	depth := outsideBurst + grant*(3*paceGrid).Seconds()

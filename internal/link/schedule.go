@@ -120,7 +120,6 @@ func (e *Endpoint) serve(class int) {
 		s.quiet.Take(size)
 	case bulkClass:
 		s.processor.Take(size)
-		e.access.processor.Carried(0, size)
 	}
 	if s.sent[class]++; size > 0 && s.sent[class] < l.turn(class) {
 		return

@@ -10,7 +10,10 @@ import (
 const (
 	// tolerableWait is how long packets may lie unread, on average, before a node sheds bulk.
 	tolerableWait = 10 * time.Millisecond
-	leastShare    = 1.0 / 64
+	// Each period, a node gives up the part of its bulk that the excess is of wholeWait,
+	// and at most half, so that one stumble costs it little.
+	wholeWait  = 250 * time.Millisecond
+	leastShare = 1.0 / 64
 )
 
 // Governor follows how much bulk a node's processor can carry, which may be less
@@ -20,17 +23,13 @@ type Governor struct {
 	since   clock.Time
 	waited  time.Duration
 	packets int
-	in, out int
 }
 
 // Share returns the part of the link that bulk may use.
 func (g *Governor) Share() float64 { return 1 - g.shed }
 
-// Carried counts bulk that came in and went out.
-func (g *Governor) Carried(in, out int) { g.in, g.out = g.in+in, g.out+out }
-
-// Observe takes how long a packet lay unread at a node whose link carries rate.
-func (g *Governor) Observe(now clock.Time, wait time.Duration, rate float64) {
+// Observe takes how long a packet lay unread.
+func (g *Governor) Observe(now clock.Time, wait time.Duration) {
 	if now-g.since > time.Second && wait < tolerableWait { // it has been idle
 		*g = Governor{since: now}
 	}
@@ -40,12 +39,9 @@ func (g *Governor) Observe(now clock.Time, wait time.Duration, rate float64) {
 	if elapsed < limiterPeriod {
 		return
 	}
-	share, used := g.Share(), float64(max(g.in, g.out))/elapsed.Seconds()/rate
+	factor := math.Exp(elapsed.Seconds())
 	if excess := g.waited/time.Duration(g.packets) - tolerableWait; excess > 0 {
-		// It at most halves, so that one stumble costs a node little.
-		share = max(min(share, used)*(0.95-min(3*excess.Seconds(), 0.45)), share/2, leastShare)
-	} else {
-		share = min(share*math.Exp(elapsed.Seconds()), 1)
+		factor = max(1-float64(excess)/float64(wholeWait), 0.5)
 	}
-	*g = Governor{shed: 1 - share, since: now}
+	*g = Governor{shed: 1 - min(max(g.Share()*factor, leastShare), 1), since: now}
 }
