@@ -74,12 +74,11 @@ plans on 99% and lets 6 ms stand, which cost 4 ms of median excess at that load.
 At load 0.9 goodput is still up to 7% under Tor's. Not tried: serving the oldest attachment first, which
 would finish more of them, and dropping the slow ends' reserve, which would lengthen the tail at peak.
 
-## Still open: a node cannot tell its own lateness from its link's queue
+## A node could not tell its own lateness from its link's queue
 
-Delay is stamped when the loop reads a packet, so a stalled process looks like a shrunken link. In a
+Delay was stamped when the loop read a packet, so a stalled process looked like a shrunken link. In a
 traced run of `hiccup`, an entry of 240 Mbit/s that carried about 100 cut its inbound estimate to 120 and
-then 85 before any fault, and took 6 s to regrow. Another, capped for one second, took 5 s.
+then 85 before any fault, and took 6 s to regrow. [overload.md](overload.md) has the cure.
 
 Slow regrowth is deliberate. With quick regrowth, a link that had really fallen to a quarter was flooded
-again by each burst, and chat through it waited 3.7 s, ten seconds after the fall. Kernel receive timestamps
-would separate the two causes, and let a late loop lower its grants and refuse builds instead. They are not built.
+again by each burst, and chat through it waited 3.7 s, ten seconds after the fall.

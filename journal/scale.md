@@ -37,10 +37,10 @@ It also knew nothing of machine sizes. Inbox machines are still the first to fil
 
 **The return from an outage is worse than the outage.** While 25 machines were cut off, about two thirds of the
 messages were on time. When they returned, packets rose almost fivefold, CPUs filled, and the median wait
-was 1.8 s for 13 s. This is open.
+was 1.8 s for 13 s. Neither the old nor the new code does this at a fifth of the size, so no cure is shown.
 
 **Past the CPU's limit, goodput collapses.** Offered 10.25 Gbit/s, the network carried 1.1, in twice the packets
-that had carried 6. Grants follow a link's bandwidth, and nothing follows the CPU. This is open.
+that had carried 6. Grants follow a link's bandwidth, and nothing followed the CPU: see [overload.md](overload.md).
 Commit 7826914 fixed a likely cause: a round trip that had outgrown the probe timer was never measured.
 On 20 machines the commits before and after it behave alike, and neither collapses, so it is unproved.
 
@@ -52,7 +52,7 @@ On 20 machines the commits before and after it behave alike, and neither collaps
   It took 2.3 s times that ratio. Probes averaged 200 of the authorities' 700 Mbit/s.
 - That 20 machines holding 0.26 of capacity on the later commit showed the fix at work. The earlier commit held it too.
 
-## Next
+## Not done
 
-Let a relay lower its grants, and refuse builds, when its own loop runs late, as an authority already does for
-its probes. Back link probes off exponentially. Then repeat the outage and the 10 Gbit/s run at full size.
+The full size has not been run since. Starting and founding it takes about 200 core-hours, which was more than was left.
+The one-machine step does fit on 32 cores.
