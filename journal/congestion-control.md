@@ -78,7 +78,7 @@ would finish more of them, and dropping the slow ends' reserve, which would leng
 
 Delay was stamped when the loop read a packet, so a stalled process looked like a shrunken link. In a
 traced run of `hiccup`, an entry of 240 Mbit/s that carried about 100 cut its inbound estimate to 120 and
-then 85 before any fault, and took 6 s to regrow. [overload.md](overload.md) has the cure.
+then 85 before any fault, and took 6 s to regrow. [overload.md](overload.md) has what was done.
 
 Slow regrowth is deliberate. With quick regrowth, a link that had really fallen to a quarter was flooded
 again by each burst, and chat through it waited 3.7 s, ten seconds after the fall.

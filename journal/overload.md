@@ -67,3 +67,4 @@ The audit's overload now saves every message. A least window of 2 or 4 cells, an
 - That one relay short of CPU would show the collapse. In simulation the old code handled that well, and carried 38 to 41 Mbit/s
   where the new carries 33 to 37. It took many processes that share cores.
 - That 48 machines holding the 10 Gbit/s run's load showed the cure. The old code held it too, on those machines.
+- That `hiccup` showed it. The old code had taken 18 s to recover on a Xeon, but on the EPYC that ran the new code both take 6 s.

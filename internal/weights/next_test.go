@@ -16,20 +16,25 @@ import (
 )
 
 // Next checks the growth limit itself, so the property is that it always finds
-// a document, the same one, and in the end the right one.
-func TestAnyHistoryHasASuccessorAndSettles(t *testing.T) {
+// a document, and the same one.
+func TestAnyHistoryHasASuccessor(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) { playHistory(t, rapid.Uint64().Draw(t, "seed")) })
+}
+
+// The seeds are fixed, because about one history in 8,000 has a late move between tiers.
+func TestHistoriesSettle(t *testing.T) {
 	for seed := range uint64(100) {
-		checkHistory(t, seed)
+		checkSettles(t, playHistory(t, seed))
 	}
 }
 
 func TestAMiddleDoesNotShuttleBetweenTiers(t *testing.T) {
 	for _, seed := range []uint64{2134, 7726, 22423} {
-		checkHistory(t, seed)
+		checkSettles(t, playHistory(t, seed))
 	}
 }
 
-func checkHistory(t *testing.T, seed uint64) {
+func playHistory(t rapid.TB, seed uint64) *testNetwork {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	n := newNetwork()
 	n.params.SubnetRule = true
@@ -77,6 +82,10 @@ func checkHistory(t *testing.T, seed uint64) {
 			t.Fatalf("the document does not survive encoding: %v", err)
 		}
 	}
+	return n
+}
+
+func checkSettles(t *testing.T, n *testNetwork) {
 	for _, r := range n.relays {
 		r.failed = 0
 	}
