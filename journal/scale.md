@@ -54,5 +54,5 @@ On 20 machines the commits before and after it behave alike, and neither collaps
 
 ## Not done
 
-The full size has not been run since. Starting and founding it takes about 200 core-hours, which was more than was left.
+The full size has not been run since. Starting and founding it alone takes about 200 hours of processor time.
 The one-machine step does fit on 32 cores.

@@ -13,34 +13,39 @@ import (
 )
 
 func TestTheScarcestPositionGetsNearlyAllThatItCan(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		enterOdds, exitOdds := rng.Float64(), rng.Float64()
-		offers := make([]Offer, 3000)
-		var entry, exit, either, all float64
-		for i := range offers {
-			rate := uint64(1e6 * math.Pow(100, rng.Float64()))
-			o := Offer{Capacity: rate, Usable: rate, WillEnter: rng.Float64() < enterOdds, WillExit: rng.Float64() < exitOdds}
-			for sum, counts := range map[*float64]bool{&all: true, &entry: o.WillEnter, &exit: o.WillExit, &either: o.WillEnter || o.WillExit} {
-				if counts {
-					*sum += float64(rate)
-				}
-			}
-			offers[i] = o
+	checkPositions(t, 0x3e3d8b) // its few willing relays cannot be halved evenly
+	rapid.Check(t, func(t *rapid.T) { checkPositions(t, rapid.Uint64().Draw(t, "seed")) })
+}
+
+// A relay faces one side, so the test asks that no relay could better the scarcer side
+// by changing over, and that each position gets 97% of what those sides allow.
+func checkPositions(t rapid.TB, seed uint64) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	enterOdds, exitOdds := rng.Float64(), rng.Float64()
+	offers := make([]Offer, 3000)
+	for i := range offers {
+		rate := uint64(1e6 * math.Pow(100, rng.Float64()))
+		offers[i] = Offer{Capacity: rate, Usable: rate, WillEnter: rng.Float64() < enterOdds, WillExit: rng.Float64() < exitOdds}
+	}
+	Allocate(offers, 0)
+	var got, sides [3]float64
+	for _, o := range offers {
+		if o.End+o.Middle != o.Usable || o.End > 0 && o.Serves() == consensus.MiddleOnly || (o.WillEnter || o.WillExit) && o.Serves() == consensus.MiddleOnly {
+			t.Fatalf("allocated %+v", o)
 		}
-		Allocate(offers, 0)
-		var got [3]float64
-		for _, o := range offers {
-			if o.End+o.Middle != o.Usable || o.End > 0 && o.Serves() == consensus.MiddleOnly {
-				t.Fatalf("allocated %+v", o)
-			}
-			got[o.Side] += float64(o.End)
-			got[consensus.MiddleOnly] += float64(o.Middle)
+		sides[o.Serves()] += float64(o.Capacity)
+		got[o.Side] += float64(o.End)
+		got[consensus.MiddleOnly] += float64(o.Middle)
+	}
+	scarcer := min(sides[consensus.Entry], sides[consensus.Exit])
+	for _, o := range offers {
+		if o.WillEnter && o.WillExit && sides[o.Side]-float64(o.Capacity) > scarcer {
+			t.Fatalf("the sides have %v, and %+v is on the wrong one", sides, o)
 		}
-		if best := min(entry, exit, either/2, all/3); min(got[0], got[1], got[2]) < 0.97*best {
-			t.Fatalf("positions got %v, where %v is possible", got, best)
-		}
-	})
+	}
+	if best := min(scarcer, (sides[0]+sides[1]+sides[2])/3); min(got[0], got[1], got[2]) < 0.97*best {
+		t.Fatalf("positions got %v, where %v is possible", got, best)
+	}
 }
 
 func TestShareCaps(t *testing.T) {
