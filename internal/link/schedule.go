@@ -133,13 +133,14 @@ func (e *Endpoint) serve(class int) {
 
 // turn is how many packets of a class the link may send in a row.
 func (l *Link) turn(class int) int {
-	packets := min(l.weight(l.out.queues.Len()), maxWeight)
-	switch {
-	case class == quietClass:
+	switch class {
+	case quietClass:
 		return l.quietWeight()
-	case class == probeClass:
+	case probeClass:
 		return 1
-	case l.endpoint.ProcessorShare() < 1:
+	}
+	packets := min(l.weight(l.out.queues.Len()), maxWeight)
+	if l.endpoint.ProcessorShare() < 1 {
 		return thriftyTurns * packets
 	}
 	return packets

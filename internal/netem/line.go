@@ -93,12 +93,16 @@ func (l *Line) Admit(at time.Duration, size int) (leaves time.Duration, ok bool)
 func (l *Line) duration(size int) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.timeFor(size)
+}
+
+func (l *Line) timeFor(size int) time.Duration {
 	return time.Duration(float64(size) / l.bytesPerSecond * float64(time.Second))
 }
 
 func (l *Line) occupy(at time.Duration, packets, size int) {
 	// At least a nanosecond each, so that times alone keep packets in order.
-	l.idleAt = max(at, l.idleAt) + max(1, time.Duration(float64(size)/l.bytesPerSecond*float64(time.Second)))
+	l.idleAt = max(at, l.idleAt) + max(1, l.timeFor(size))
 	l.latest = max(l.latest, at)
 	l.counters.Packets += int64(packets)
 	l.counters.Bytes += int64(size)

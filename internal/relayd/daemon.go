@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lanternpost/internal/config"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/quota"
@@ -26,7 +28,7 @@ type daemon struct {
 	tracker   *directory.Tracker
 	publisher *publisher
 	bound     netip.AddrPort // where the relay listens, or last did
-	warnedAt  time.Time
+	warned    rate.Sometimes
 
 	// directory counts the traffic with authorities.
 	directory traffic
@@ -103,10 +105,7 @@ func (d *daemon) step(stopping bool) error {
 
 // warn logs a lasting problem once a minute at most.
 func (d *daemon) warn(message string, err error) {
-	if time.Since(d.warnedAt) >= time.Minute {
-		d.warnedAt = time.Now()
-		d.log.Warn(message, "error", err)
-	}
+	d.warned.Do(func() { d.log.Warn(message, "error", err) })
 }
 
 // account books new traffic in the ledger.

@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -103,6 +104,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	defer lock.Close()
 
 	d := &daemon{cfg: cfg, hooks: hooks, log: cmp.Or(hooks.Logger, slog.New(slog.DiscardHandler))}
+	d.warned.Interval = time.Minute
 	var err error
 	if d.setup, err = prepare(cfg); err != nil {
 		return err

@@ -16,7 +16,7 @@ func (p Params) entryLifetime() uint64 {
 
 // followClients estimates from public history which entries the clients hold.
 // Those whose entry expired, left or lost its weight have drawn again from the
-// parent's weights. Those that an entry's was only away come back to it. They need
+// parent's weights. Those of an entry that was only away come back to it. They need
 // their part of the position, but no more than the entry has ever offered.
 func followClients(params Params, parent *consensus.Document, members []member) {
 	lifetime := params.entryLifetime()
