@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/client"
+	"lanternpost/internal/circuit/client"
 )
 
 // Client opens connections and message streams. Those of one Client share a path

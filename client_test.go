@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/client"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/path"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory/path"
+	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
 

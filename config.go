@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"net"
 
-	"lanternpost/internal/network"
+	"lanternpost/internal/directory/network"
 	"lanternpost/internal/rig"
 )
 

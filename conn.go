@@ -6,8 +6,8 @@ import (
 	"net"
 	"time"
 
-	"lanternpost/internal/client"
-	"lanternpost/internal/network"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory/network"
 )
 
 // Conn is one byte stream to a destination, on a circuit of its own. Its bytes

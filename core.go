@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/client"
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/network"
-	"lanternpost/internal/tunnel"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/transport/tunnel"
+	"lanternpost/internal/transport/udp"
 )
 
 // core is what a Client shares with those made from it.

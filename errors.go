@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"lanternpost/internal/reason"
+	"lanternpost/internal/base/reason"
 )
 
 // The kinds of [Error]. Test for them with errors.Is.

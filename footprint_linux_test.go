@@ -17,12 +17,12 @@ import (
 	"time"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/network"
-	"lanternpost/internal/relayd"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/relay/relayd"
 )
 
 var idleFor = flag.Duration("idle", 0, "how long TestIdleData watches an idle stream")

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/path"
-	"lanternpost/internal/testkit"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/directory/path"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/transport/udp"
 )
 
 // radio is a phone's network. Its UDP address can change, and UDP and TCP can each be blocked.

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/net/proxy"
 
+	"lanternpost/internal/lab/stats"
+	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/socks"
-	"lanternpost/internal/stats"
-	"lanternpost/internal/testkit"
 )
 
 // BenchmarkWarmMessage alternates a message and its receipt with the same bytes

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/lab/testkit"
 )
 
 func TestAGatewayKeepsOnlyTheFilesOfLiveEntries(t *testing.T) {

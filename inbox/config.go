@@ -19,10 +19,10 @@ import (
 
 	"github.com/BurntSushi/toml"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/keys"
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store"
 )
 
 // The files in an inbox's folder.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store/embedded"
 )
 
 func TestSourcesLeaveTheStoreItsDescriptors(t *testing.T) {

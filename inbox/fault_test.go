@@ -17,10 +17,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
-	"lanternpost/internal/keys"
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store/embedded"
-	"lanternpost/internal/store/kv"
 )
 
 // crowd has many sources send through circuits that keep breaking, while fault

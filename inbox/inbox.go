@@ -22,14 +22,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"lanternpost/internal/accept"
-	"lanternpost/internal/config"
-	"lanternpost/internal/keys"
+	"lanternpost/inbox/internal/store"
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/inbox/internal/store/postgres"
+	"lanternpost/internal/base/accept"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store"
-	"lanternpost/internal/store/embedded"
-	"lanternpost/internal/store/kv"
-	"lanternpost/internal/store/postgres"
 )
 
 const (

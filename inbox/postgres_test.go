@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/inbox/internal/store/postgres"
+	"lanternpost/internal/lab/pgtest"
+	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store/kv"
-	"lanternpost/internal/store/postgres"
-	"lanternpost/internal/store/postgres/pgtest"
-	"lanternpost/internal/testkit"
 )
 
 func inPostgres(address string) func() (kv.DB, error) {

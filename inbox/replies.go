@@ -3,8 +3,8 @@ package inbox
 import (
 	"slices"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store"
 )
 
 const repliesAtOnce = 64

@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lanternpost/internal/keys"
+	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store/embedded"
-	"lanternpost/internal/store/kv"
 )
 
 // rig is an inbox on loopback that a test can restart, and whose clock it can move.

@@ -6,8 +6,8 @@ import (
 	"math"
 	"time"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/accept"
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/base/accept"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store/kv"
 	"lanternpost/internal/message"
-	"lanternpost/internal/store/kv"
 )
 
 const day = 24 * time.Hour

@@ -23,10 +23,10 @@ import (
 	"lanternpost"
 	"lanternpost/inbox"
 	"lanternpost/internal/authority"
-	"lanternpost/internal/config"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/probe"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/authority/probe"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/transport/udp"
 )
 
 const anyPort = "127.0.0.1:0"

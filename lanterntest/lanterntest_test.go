@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
 

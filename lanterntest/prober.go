@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"time"
 
-	"lanternpost/internal/keys"
-	"lanternpost/internal/probe"
-	"lanternpost/internal/weights/survey"
+	"lanternpost/internal/authority/probe"
+	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/base/keys"
 )
 
 // trustingProber checks that a relay answers, and then lets its bandwidth setting

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 
 	"lanternpost/internal/relay"
-	"lanternpost/internal/relayd"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/transport/udp"
 )
 
 const (

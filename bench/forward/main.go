@@ -14,7 +14,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"lanternpost/internal/config"
+	"lanternpost/internal/base/config"
 )
 
 type options struct {

@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"time"
 
-	"lanternpost/internal/cell"
-	"lanternpost/internal/clock"
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/crypt"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/link"
-	"lanternpost/internal/onion"
-	"lanternpost/internal/reason"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+	"lanternpost/internal/transport/udp"
 )
 
 const peerBits = 1e9

@@ -13,12 +13,12 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/crypt"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/transport/udp"
 )
 
 // relayVariable makes this program the relay. It reads an order, says where it

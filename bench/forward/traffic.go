@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/cell"
-	"lanternpost/internal/link"
-	"lanternpost/internal/onion"
-	"lanternpost/internal/split"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 )
 
 const (

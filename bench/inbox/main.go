@@ -20,8 +20,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/lab/stats"
 	"lanternpost/internal/message"
-	"lanternpost/internal/stats"
 )
 
 type load struct {

@@ -21,15 +21,15 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/netem"
-	"lanternpost/internal/network"
-	"lanternpost/internal/relayd"
-	"lanternpost/internal/testkit"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/relay/relayd"
+	"lanternpost/internal/transport/udp"
 )
 
 var (

@@ -16,9 +16,9 @@ import (
 
 	"lanternpost/internal/authority"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/network"
-	"lanternpost/internal/scenario"
-	"lanternpost/internal/testnet/layout"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testnet/layout"
 )
 
 const port = 9030

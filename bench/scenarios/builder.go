@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/scenario"
-	"lanternpost/internal/scenario/generate"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/scenario/generate"
 )
 
 // builder adds relays, users and faults to the presets' delays, inboxes and authorities.

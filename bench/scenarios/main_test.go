@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 func TestEveryRecipeWritesAScenarioThatReads(t *testing.T) {

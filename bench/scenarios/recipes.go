@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 // storm is many short messages in bursts, for random faults to strike.

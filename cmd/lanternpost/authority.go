@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"lanternpost/internal/authority"
-	"lanternpost/internal/config"
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/keys"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 )
 
 type authorityCommand struct {

@@ -6,7 +6,7 @@ import (
 	"context"
 	"os"
 
-	"lanternpost/internal/testnet"
+	"lanternpost/internal/lab/testnet"
 )
 
 type demoCommand struct{}

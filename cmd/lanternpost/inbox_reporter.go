@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/config"
-	"lanternpost/internal/inert"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/inert"
 )
 
 // shortID is 64 bits, so that a source cannot readily make a stream that looks like another's.

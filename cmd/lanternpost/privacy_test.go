@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
 

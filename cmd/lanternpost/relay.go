@@ -11,8 +11,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/relayd"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/relay/relayd"
 )
 
 type relayCommand struct {

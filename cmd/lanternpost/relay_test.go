@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
 

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"lanternpost"
-	"lanternpost/internal/inert"
+	"lanternpost/internal/base/inert"
 	"lanternpost/internal/message"
 )
 

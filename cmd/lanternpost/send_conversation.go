@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/config"
-	"lanternpost/internal/inert"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/inert"
 	"lanternpost/internal/message"
 )
 

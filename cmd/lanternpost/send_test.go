@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
 

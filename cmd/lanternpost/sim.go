@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"lanternpost/internal/sim"
-	"lanternpost/internal/sim/report"
-	"lanternpost/internal/sim/spec"
+	"lanternpost/internal/lab/sim"
+	"lanternpost/internal/lab/sim/report"
+	"lanternpost/internal/lab/sim/spec"
 )
 
 type simCommand struct {

@@ -14,11 +14,11 @@ import (
 	"strconv"
 	"time"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/testnet"
-	"lanternpost/internal/testnet/machine"
-	"lanternpost/internal/testnet/node"
-	"lanternpost/internal/testnet/report"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/lab/testnet"
+	"lanternpost/internal/lab/testnet/machine"
+	"lanternpost/internal/lab/testnet/node"
+	"lanternpost/internal/lab/testnet/report"
 )
 
 // unixCommands pause and kill processes with signals.

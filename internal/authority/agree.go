@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/keys"
 )
 
 // warnEvery spaces out the warnings about one step.

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"lanternpost/internal/config"
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory"
 )
 

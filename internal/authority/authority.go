@@ -16,10 +16,10 @@ import (
 
 	"lanternpost/internal/authority/engine"
 	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/transport/udp"
 )
 
 // Hooks let a test network or an embedding program take part. All are optional.

@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
-	"lanternpost/internal/weights"
+	"lanternpost/internal/lab/testkit"
 )
 
 func TestFoundingListsEveryRelayAtItsMeasuredCapacity(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/ledger"
-	"lanternpost/internal/config"
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/link"
-	"lanternpost/internal/network"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/transport/link"
 )
 
 // The files in an authority's folder.

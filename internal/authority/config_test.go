@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/lab/testkit"
 )
 
 func TestMain(m *testing.M) {

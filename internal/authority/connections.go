@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"lanternpost/internal/accept"
+	"lanternpost/internal/base/accept"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"testing"
 
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/lab/testkit"
 )
 
 type visitor struct {

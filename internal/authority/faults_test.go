@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/ledger"
-	"lanternpost/internal/config"
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/testkit"
-	"lanternpost/internal/weights"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/testkit"
 )
 
 // away is more epochs than the log keeps blocks for.

@@ -11,9 +11,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/network"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/network"
 )
 
 // Seat describes a new authority.

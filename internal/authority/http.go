@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"lanternpost/internal/accept"
 	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/base/accept"
 	"lanternpost/internal/directory"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"lanternpost/internal/keys"
-	"lanternpost/internal/weights"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
 )
 
 // watchLag times this process's own sleeps. stop gives the share of the time that it

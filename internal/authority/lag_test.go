@@ -3,8 +3,8 @@ package authority
 import (
 	"testing"
 
-	"lanternpost/internal/keys"
-	"lanternpost/internal/weights"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
 )
 
 func TestBusyAuthorityProbesLessAndLowersWeightsSlowly(t *testing.T) {

@@ -15,13 +15,13 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
-	"lanternpost/internal/weights/survey"
+	"lanternpost/internal/lab/testkit"
 )
 
 const (

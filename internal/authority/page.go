@@ -3,8 +3,8 @@ package authority
 import (
 	"os"
 
+	"lanternpost/internal/authority/page"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/page"
 )
 
 // page shows only what anyone can fetch from the authority.

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/lab/testkit"
 )
 
 func TestAnAuthorityServesTheNetworkPage(t *testing.T) {

@@ -6,13 +6,13 @@ import (
 	"net/netip"
 	"time"
 
-	"lanternpost/internal/client"
+	"lanternpost/internal/authority/probe"
+	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/probe"
-	"lanternpost/internal/reason"
-	"lanternpost/internal/udp"
-	"lanternpost/internal/weights/survey"
+	"lanternpost/internal/transport/udp"
 )
 
 // networkProber probes over the network: capacity under the authority's own

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/ledger"
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/weights"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 )
 
 const (

@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/testkit"
 )
 
 var probeMbit = flag.Int64("probe-mbit", 400, "each authority's bandwidth")

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/config"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/weights"
 )
 
 func (a *authority) serveStanding(w http.ResponseWriter, r *http.Request) {

@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/weights"
-	"lanternpost/internal/weights/survey"
+	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 )
 

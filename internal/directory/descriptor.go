@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"lanternpost/internal/keys"
+	"lanternpost/internal/base/keys"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory/consensus"
 )
 
 var (

@@ -8,8 +8,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/keys"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 )
 
 func sampleDescriptor() (Descriptor, *keys.Identity) {

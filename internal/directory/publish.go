@@ -14,9 +14,9 @@ import (
 	"time"
 	"unicode"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/keys"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/config"
+	"lanternpost/internal/base/config"
 )
 
 // savedFile holds an update whose clock is the tracker's offset, counted from 1970.

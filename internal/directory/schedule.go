@@ -3,7 +3,7 @@ package directory
 import (
 	"time"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory/consensus"
 )
 
 // MaxStaleness is how far an epoch may lengthen when no successor is agreed.

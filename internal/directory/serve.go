@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"lanternpost/internal/keys"
+	"lanternpost/internal/base/keys"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
-	"lanternpost/internal/keys"
 )
 
 // ErrExpired means that a consensus ended more than MaxStaleness ago.

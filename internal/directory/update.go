@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory/consensus"
 )
 
 const (

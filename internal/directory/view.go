@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory/consensus"
 )
 
 // keptDifferences is how many epochs behind a follower may be and still get differences.

@@ -13,9 +13,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/testkit"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"lanternpost/internal/reason"
+	"lanternpost/internal/base/reason"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternpost/internal/reason"
+	"lanternpost/internal/base/reason"
 )
 
 // failing is a circuit on which every read and write fails.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost/internal/keys"
+	"lanternpost/internal/base/keys"
 )
 
 const (

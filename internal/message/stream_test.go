@@ -15,8 +15,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lanternpost/internal/keys"
-	"lanternpost/internal/reason"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
 )
 
 const roundTrip = 400 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 	"math/big"
 	"net"
 
-	"lanternpost/internal/keys"
+	"lanternpost/internal/base/keys"
 )
 
 func baseTLS() *tls.Config {

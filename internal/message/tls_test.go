@@ -5,8 +5,8 @@ import (
 	"net"
 	"testing"
 
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/lab/testkit"
 )
 
 func TestBothEndsInsistOnTheHybridKeyExchange(t *testing.T) {

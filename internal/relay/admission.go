@@ -3,10 +3,10 @@ package relay
 import (
 	"time"
 
-	"lanternpost/internal/cell"
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/onion"
-	"lanternpost/internal/reason"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/transport/cell"
 )
 
 const (

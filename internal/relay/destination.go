@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost/internal/link"
-	"lanternpost/internal/reason"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/transport/link"
 )
 
 const (

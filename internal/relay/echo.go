@@ -1,8 +1,8 @@
 package relay
 
 import (
-	"lanternpost/internal/cell"
-	"lanternpost/internal/link"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 )
 
 // echoer answers a capacity probe. A relay cannot choose what fills its inbound link,

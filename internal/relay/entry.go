@@ -3,13 +3,13 @@ package relay
 import (
 	"time"
 
-	"lanternpost/internal/cell"
-	"lanternpost/internal/clock"
-	"lanternpost/internal/flow"
-	"lanternpost/internal/onion"
-	"lanternpost/internal/pace"
-	"lanternpost/internal/reason"
-	"lanternpost/internal/split"
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/flow"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
 )
 
 const (

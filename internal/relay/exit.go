@@ -3,15 +3,15 @@ package relay
 import (
 	"time"
 
-	"lanternpost/internal/cell"
-	"lanternpost/internal/clock"
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/link"
-	"lanternpost/internal/onion"
-	"lanternpost/internal/pace"
-	"lanternpost/internal/pipe"
-	"lanternpost/internal/reason"
-	"lanternpost/internal/split"
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/circuit/pipe"
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+	"lanternpost/internal/transport/pace"
 )
 
 const (

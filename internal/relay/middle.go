@@ -3,13 +3,13 @@ package relay
 import (
 	"time"
 
-	"lanternpost/internal/cell"
-	"lanternpost/internal/clock"
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/flow"
-	"lanternpost/internal/link"
-	"lanternpost/internal/onion"
-	"lanternpost/internal/reason"
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/flow"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 )
 
 // middleLeg removes a layer from forward cells and adds one to return cells.

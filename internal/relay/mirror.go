@@ -1,10 +1,10 @@
 package relay
 
 import (
-	"lanternpost/internal/cell"
-	"lanternpost/internal/clock"
-	"lanternpost/internal/pipe"
-	"lanternpost/internal/reason"
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/pipe"
+	"lanternpost/internal/transport/cell"
 )
 
 const maxMirrorsPerClient = 4

@@ -3,13 +3,13 @@ package relay
 import (
 	"time"
 
-	"lanternpost/internal/cell"
-	"lanternpost/internal/clock"
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/link"
-	"lanternpost/internal/pace"
-	"lanternpost/internal/reason"
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+	"lanternpost/internal/transport/pace"
 )
 
 // A leg can be replaced, so relays give up on each other soon. A client may be

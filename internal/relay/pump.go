@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/cell"
-	"lanternpost/internal/flow"
-	"lanternpost/internal/link"
+	"lanternpost/internal/circuit/flow"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 )
 
 const (

@@ -10,16 +10,16 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/consensus"
-	"lanternpost/internal/crypt"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/flow"
+	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/flow"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/link"
-	"lanternpost/internal/onion"
-	"lanternpost/internal/pace"
-	"lanternpost/internal/reason"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/transport/link"
+	"lanternpost/internal/transport/pace"
+	"lanternpost/internal/transport/udp"
 )
 
 // lease is how long a circuit lasts without a cell from its client.

@@ -1,8 +1,8 @@
 package relay
 
 import (
-	"lanternpost/internal/cell"
-	"lanternpost/internal/link"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 )
 
 // Stats are a relay's totals, and say nothing of any one user.

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost/internal/clock"
+	"lanternpost/internal/base/clock"
 )
 
 // TCP to a destination shares the exit's access link with its cells, and left

@@ -5,7 +5,7 @@ package relay
 import (
 	"net"
 
-	"lanternpost/internal/clock"
+	"lanternpost/internal/base/clock"
 )
 
 // Only Linux lets an exit pace its TCP connections.

@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"time"
 
-	"lanternpost/internal/client"
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/transport/udp"
 )
 
 // Hooks are all optional.

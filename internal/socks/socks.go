@@ -13,7 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost"
-	"lanternpost/internal/accept"
+	"lanternpost/internal/base/accept"
 )
 
 const (

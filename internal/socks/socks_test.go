@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"lanternpost"
-	"lanternpost/internal/client"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
 

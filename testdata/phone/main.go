@@ -15,7 +15,7 @@ import (
 	"sync/atomic"
 
 	"lanternpost"
-	"lanternpost/internal/udp"
+	"lanternpost/internal/transport/udp"
 )
 
 type meter struct {

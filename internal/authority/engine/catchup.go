@@ -17,7 +17,7 @@ import (
 	cmtmath "github.com/cometbft/cometbft/libs/math"
 	"github.com/cometbft/cometbft/types"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 )
 

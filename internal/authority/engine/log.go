@@ -21,8 +21,8 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/keys"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 )
 
 const (

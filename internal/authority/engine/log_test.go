@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/lab/testkit"
 )
 
 var soleMember = keys.FromSeed([32]byte{1})

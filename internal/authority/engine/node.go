@@ -19,7 +19,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
 
-	"lanternpost/internal/keys"
+	"lanternpost/internal/base/keys"
 )
 
 const (

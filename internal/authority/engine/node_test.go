@@ -12,7 +12,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"lanternpost/internal/testkit"
+	"lanternpost/internal/lab/testkit"
 )
 
 // runAt runs a new log with its peer port at address, until the test ends.

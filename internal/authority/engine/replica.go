@@ -18,8 +18,8 @@ import (
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 
-	"lanternpost/internal/config"
-	"lanternpost/internal/keys"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 )
 
 // replica is CometBFT's view of the log: its stores, in memory, and its executor.

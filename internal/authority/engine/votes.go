@@ -14,7 +14,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"lanternpost/internal/config"
+	"lanternpost/internal/base/config"
 )
 
 // durableSigner gives out no signature that a power cut could make it forget. CometBFT

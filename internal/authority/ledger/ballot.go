@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/weights"
+	"lanternpost/internal/directory/consensus"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
+	"lanternpost/internal/directory/consensus"
 )
 
 // maxRelays is the most that can have more than f of a bundle's reports.

@@ -10,11 +10,11 @@ import (
 
 	"pgregory.net/rapid"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
-	"lanternpost/internal/testkit"
-	"lanternpost/internal/weights"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/testkit"
 )
 
 var founded = time.UnixMilli(1e12)

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/consensus"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/keys"
+	"lanternpost/internal/directory/consensus"
 )
 
 // Terms are the network's settings. Every vote names the terms that its author

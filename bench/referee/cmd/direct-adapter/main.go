@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"lanternpost/bench/referee/internal/directproxy"
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 func main() {

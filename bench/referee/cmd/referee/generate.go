@@ -5,7 +5,7 @@ import (
 	"flag"
 	"fmt"
 
-	"lanternpost/internal/scenario/generate"
+	"lanternpost/internal/lab/scenario/generate"
 )
 
 func generateCommand(args []string) error {

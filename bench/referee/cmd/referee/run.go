@@ -12,7 +12,7 @@ import (
 
 	"lanternpost/bench/referee/internal/report"
 	"lanternpost/bench/referee/internal/trial"
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 func runCommand(args []string) error {

@@ -6,7 +6,7 @@ import (
 	"log"
 	"os"
 
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 // settings are the choices that were tried in search of Tor's best.

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 const (

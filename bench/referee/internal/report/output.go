@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost/internal/figures"
+	"lanternpost/internal/lab/figures"
 )
 
 // Save writes report.txt, report.json and waits.csv, which has a row for each

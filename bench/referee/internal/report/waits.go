@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"lanternpost/internal/figures"
-	"lanternpost/internal/scenario"
-	"lanternpost/internal/stats"
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/stats"
 )
 
 func waitsByClass(s *scenario.Scenario, waits []time.Duration) (small, coldFirst, attachments figures.Waits) {

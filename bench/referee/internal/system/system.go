@@ -16,7 +16,7 @@ import (
 
 	"lanternpost/bench/referee/internal/netns"
 	"lanternpost/bench/referee/internal/wan"
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 // System is the processes of all hosts, which are named by their index.

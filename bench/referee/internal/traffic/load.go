@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/figures"
-	"lanternpost/internal/scenario"
-	"lanternpost/internal/stats"
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/stats"
 )
 
 // Config connects a Load to a network.

@@ -1,6 +1,6 @@
 package traffic
 
-import "lanternpost/internal/scenario"
+import "lanternpost/internal/lab/scenario"
 
 // A user's first stream goes to firstSinkPort, the next to the port after, and so
 // on, so that a system can tell them apart without reading them.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 const progressInterval = time.Second

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"lanternpost/bench/referee/internal/directproxy"
-	"lanternpost/internal/figures"
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/scenario"
 )
 
 // endless is a patience that no busy machine uses up.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternpost/bench/referee/internal/traffic"
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 // restartGap lets a killed process release its ports before its successor starts.

@@ -13,7 +13,7 @@ import (
 	"lanternpost/bench/referee/internal/system"
 	"lanternpost/bench/referee/internal/traffic"
 	"lanternpost/bench/referee/internal/wan"
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 const (

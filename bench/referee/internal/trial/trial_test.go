@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/figures"
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/scenario"
 )
 
 const ms = time.Millisecond

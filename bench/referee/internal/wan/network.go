@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternpost/bench/referee/internal/netns"
-	"lanternpost/internal/netem"
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/scenario"
 )
 
 // Network is a running emulation. Hosts are named by their index in the scenario.

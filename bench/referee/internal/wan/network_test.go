@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/internal/scenario"
+	"lanternpost/internal/lab/scenario"
 )
 
 const near, far = 0, 1

@@ -3,8 +3,8 @@ package wan
 import (
 	"time"
 
-	"lanternpost/internal/netem"
-	"lanternpost/internal/stats"
+	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/stats"
 )
 
 // Usage describes the network over one period.

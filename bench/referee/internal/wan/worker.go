@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost/internal/stats"
+	"lanternpost/internal/lab/stats"
 )
 
 const (

@@ -1,0 +1,105 @@
+package embedded
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/kv"
+)
+
+// Pebble ends the process if it cannot write its log or its manifest, and needs free
+// space in order to free any. So each kind of write stops short of the next.
+const (
+	// logFloor is what commits leave free, for the manifest.
+	logFloor = 4 << 20
+	// tableFloor is what flushes and compactions leave free, for commits.
+	tableFloor = 16 << 20
+	// flushSpace covers the memtables that wait to become tables.
+	flushSpace = maxMemTables * memTableBytes
+	// compactionSpace covers one compaction below the top two levels: a reclaimStep, and
+	// at each end a table that overlaps ten of the next level's.
+	compactionSpace = reclaimStep + 2*11*tableBytes
+)
+
+// disk is a database's folder.
+type disk struct {
+	vfs.FS
+	dir string
+}
+
+func (d disk) available() (int64, error) {
+	usage, err := d.GetDiskUsage(d.dir)
+	return int64(usage.AvailBytes), err
+}
+
+// need returns kv.ErrFull unless size bytes are free.
+func (d disk) need(size int64) error {
+	available, err := d.available()
+	if err == nil && available < size {
+		return fmt.Errorf("%w: its disk needs another %d MB", kv.ErrFull, (size-available)/1e6+1)
+	}
+	return err
+}
+
+// needFlush checks that the logs can become tables, which Pebble would otherwise try for ever.
+func (d disk) needFlush() error {
+	size := int64(tableFloor)
+	names, _ := d.List(d.dir) // Pebble reports a folder that it cannot read
+	for _, name := range names {
+		if info, err := d.Stat(d.PathJoin(d.dir, name)); err == nil && strings.HasSuffix(name, ".log") {
+			size += info.Size() + info.Size()/8
+		}
+	}
+	return d.need(size)
+}
+
+// Create implements vfs.FS.
+func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return sparingFile{file, d, strings.HasSuffix(name, ".sst")}, nil
+}
+
+// sparingFile keeps to tableFloor.
+type sparingFile struct {
+	vfs.File
+	disk    disk
+	isTable bool
+}
+
+func (f sparingFile) Write(p []byte) (int, error) {
+	if f.isTable {
+		if err := f.disk.need(tableFloor + int64(len(p))); err != nil {
+			return 0, err
+		}
+	}
+	return f.File.Write(p)
+}
+
+func (f sparingFile) Preallocate(offset, length int64) error {
+	if err := f.disk.need(flushSpace + length); err != nil {
+		return err // Pebble carries on without
+	}
+	return f.File.Preallocate(offset, length)
+}
+
+// Free leaves out the space that Pebble needs to work in.
+func (d *database) Free() (int64, error) {
+	if d.reshaped.Swap(false) {
+		var top, total int64 // top is level 0, and the first below it unless that is the last
+		topEnded := false
+		levels := d.db.Metrics().Levels
+		for i, level := range levels {
+			if total += level.TablesSize; !topEnded && i < len(levels)-1 {
+				top, topEnded = total, i > 0 && level.TablesSize > 0
+			}
+		}
+		d.workspace.Store(tableFloor + flushSpace + min(total, top+compactionSpace))
+	}
+	available, err := d.disk.available()
+	return available - d.workspace.Load(), err
+}

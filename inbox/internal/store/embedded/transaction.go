@@ -1,0 +1,56 @@
+package embedded
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"lanternpost/inbox/internal/store/kv"
+)
+
+// transaction indexes its batch only once it reads from a table that it has
+// written to, which saving new messages never does. It drops the errors of a
+// batch's writes, which are always nil for a batch that it has built itself.
+type transaction struct {
+	db      *pebble.DB
+	batch   *pebble.Batch
+	written [256]bool // by table
+}
+
+func (t *transaction) reader(table byte) reader {
+	if !t.written[table] {
+		return reader{t.db}
+	}
+	if !t.batch.Indexed() {
+		plain := t.batch
+		defer plain.Close()
+		t.batch = t.db.NewIndexedBatch()
+		_ = t.batch.Apply(plain, nil)
+	}
+	return reader{t.batch}
+}
+
+func (t *transaction) Get(ctx context.Context, key []byte) ([]byte, error) {
+	return t.reader(key[0]).Get(ctx, key)
+}
+
+func (t *transaction) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
+	return t.reader(from[0]).Scan(ctx, from, to, limit)
+}
+
+func (t *transaction) Put(key, value []byte) {
+	t.written[key[0]] = true
+	_ = t.batch.Set(key, value, nil)
+}
+
+func (t *transaction) Delete(key []byte) {
+	t.written[key[0]] = true
+	_ = t.batch.Delete(key, nil)
+}
+
+func (t *transaction) DeleteRange(_ context.Context, from, to []byte) error {
+	t.written[from[0]] = true
+	return t.batch.DeleteRange(from, to, nil)
+}
+
+func (*transaction) Announce(string) {}

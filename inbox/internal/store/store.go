@@ -1,0 +1,239 @@
+// Package store is an inbox's durable state: what makes a message count once,
+// and what the service reads. The rules are written once, over any kv.DB.
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/internal/message"
+)
+
+const (
+	maxGroup = 4096 // operations in one commit
+	// A commit takes about groupBytes of small operations, and then as much of
+	// those over bulkSize, since all wait for the one sync.
+	groupBytes = 1 << 20
+	bulkSize   = 32 << 10
+
+	commitTimeout = 10 * time.Second
+	topicLog      = "log" // any other topic is a stream with a new reply
+)
+
+// Errors that the service may meet.
+var (
+	ErrNotFound = errors.New("no such stream, message or attachment")
+	ErrConflict = errors.New("this key was used for a different reply")
+	ErrClosed   = errors.New("the inbox is closed")
+)
+
+// Limits are an operator's bounds on the store.
+type Limits struct {
+	Quota     int64         // bytes that one stream may hold
+	Capacity  int64         // bytes that all streams may hold
+	Reserve   int64         // bytes to leave free on the disk
+	Retention time.Duration // how long a message or a reply is kept
+}
+
+// Options are all required.
+type Options struct {
+	Limits
+	Now    func() time.Time
+	Logger *slog.Logger
+	// OnReply hears that a stream may have a new reply, or with the zero ID that
+	// any may. It must not block.
+	OnReply func(message.StreamID)
+}
+
+// Store is safe for concurrent use. Nothing that it returns can be undone by a crash.
+type Store struct {
+	Options
+	db          kv.DB
+	small, bulk chan *operation
+	ctx         context.Context
+	stop        context.CancelFunc
+	running     sync.WaitGroup
+	stopped     chan struct{} // closed when no more operations will finish
+	fresh       bool
+	deleted     atomic.Bool // since the last Reclaim, something was deleted
+	short       atomic.Bool // and something was refused for want of disk
+
+	reclaiming  sync.Mutex
+	nextReclaim time.Time
+
+	// Owned by the commit loop.
+	head    Cursor // as last seen
+	jumped  bool
+	failing bool
+
+	mu    sync.Mutex
+	grown chan struct{} // closed when the log may have grown; made on demand
+}
+
+type operation struct {
+	expect []key
+	bytes  int
+	apply  func(*txn)
+	done   chan error
+}
+
+// Open starts a store on db, which it closes when it is closed or fails to open.
+func Open(ctx context.Context, db kv.DB, options Options) (*Store, error) {
+	s := &Store{
+		Options: options,
+		db:      db,
+		small:   make(chan *operation, maxGroup),
+		bulk:    make(chan *operation, maxGroup),
+		stopped: make(chan struct{}),
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.running.Go(s.commitLoop)
+	s.running.Go(func() { db.Listen(s.ctx, s.heard) })
+	var err error
+	if s.fresh, err = transact(ctx, s, operation{}, func(t *txn) (bool, error) { return t.before.Version == 0, nil }); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
+	return s, nil
+}
+
+// Fresh reports whether Open found the database empty.
+func (s *Store) Fresh() bool { return s.fresh }
+
+// Close stops the store. No other call may be in progress.
+func (s *Store) Close() error {
+	s.stop()
+	s.running.Wait()
+	return s.db.Close()
+}
+
+// transact runs apply in the next commit, and returns once that is durable. An
+// error from apply does not undo its writes.
+func transact[T any](ctx context.Context, s *Store, op operation, apply func(*txn) (T, error)) (none T, _ error) {
+	var result T
+	var refusal error
+	op.apply = func(t *txn) { result, refusal = apply(t) }
+	op.done = make(chan error, 1)
+	queue := s.small
+	if op.bytes > bulkSize {
+		queue = s.bulk
+	}
+	for {
+		select {
+		case queue <- &op:
+			queue = nil
+		case err := <-op.done:
+			if err != nil {
+				return none, err
+			}
+			return result, refusal
+		case <-ctx.Done():
+			return none, context.Cause(ctx)
+		case <-s.stopped:
+			return none, ErrClosed
+		}
+	}
+}
+
+// commitLoop commits whatever gathered during the previous commit, so a lone
+// message waits for no timer and a crowd shares one sync.
+func (s *Store) commitLoop() {
+	defer close(s.stopped)
+	for {
+		var group []*operation
+		select {
+		case op := <-s.small:
+			group = append(group, op)
+		case op := <-s.bulk:
+			group = append(group, op)
+		case <-s.ctx.Done():
+			return
+		}
+		for _, queue := range []chan *operation{s.small, s.bulk} {
+			for bytes := 0; len(queue) > 0 && bytes < groupBytes && len(group) < maxGroup; bytes += group[len(group)-1].bytes {
+				group = append(group, <-queue)
+			}
+		}
+		err := s.commit(group)
+		if failing := err != nil && s.ctx.Err() == nil; failing && !s.failing {
+			s.Logger.Error("the store failed; nothing is acknowledged until it recovers", "error", err)
+		} else if err == nil && s.failing {
+			s.Logger.Info("the store has recovered")
+		}
+		s.failing = err != nil
+		for _, op := range group {
+			op.done <- err
+		}
+	}
+}
+
+func (s *Store) commit(group []*operation) error {
+	ctx, cancel := context.WithTimeout(s.ctx, commitTimeout)
+	defer cancel()
+	free, err := s.db.Free()
+	if err != nil {
+		return err
+	}
+	expect := [][]byte{in(tableHeader)}
+	for _, op := range group {
+		for _, k := range op.expect {
+			expect = append(expect, k)
+		}
+	}
+	var t *txn
+	if err := s.db.Update(ctx, expect, func(tx kv.Tx) error {
+		if t = begin(ctx, tx, s.Limits, s.Now(), free); t.err != nil {
+			return t.err
+		}
+		if t.Head < s.head {
+			s.Logger.Error("the store has gone back in time, and has lost messages that were acknowledged")
+			s.head, s.jumped = t.Head, false
+		}
+		t.jumped = s.jumped
+		for _, op := range group {
+			op.apply(t)
+		}
+		return t.finish()
+	}); err != nil {
+		return err
+	}
+	s.head, s.jumped = t.Head, t.jumped
+	if t.deleted {
+		s.deleted.Store(true)
+	}
+	if t.short {
+		s.short.Store(true)
+	}
+	for _, topic := range t.topics {
+		s.heard(topic)
+	}
+	return nil
+}
+
+func (s *Store) heard(topic string) {
+	var stream message.StreamID
+	if topic == "" || stream.UnmarshalText([]byte(topic)) == nil {
+		s.OnReply(stream)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if (topic == "" || topic == topicLog) && s.grown != nil {
+		close(s.grown)
+		s.grown = nil
+	}
+}
+
+// Grown returns a channel that is closed when there may be more to read.
+func (s *Store) Grown() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.grown == nil {
+		s.grown = make(chan struct{})
+	}
+	return s.grown
+}

@@ -1,0 +1,116 @@
+package page
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"unique"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/plot"
+	"lanternpost/internal/directory/consensus"
+)
+
+// history holds consecutive epochs up to the one in force. One that the archive
+// lacks is nil. Neither it nor its items change.
+type history []*epoch
+
+// epoch is what the page keeps of a past consensus.
+type epoch struct {
+	number   uint64
+	signers  []bool // by place in Config.Authorities; nil if the header was not to be had
+	listings []listing
+
+	// By position, where MiddleOnly names the middle.
+	weight  [positions]uint64
+	serving [positions]int
+	// By tier.
+	tierWeight [consensus.MaxTiers]uint64
+}
+
+const positions = 3
+
+// listing is a relay's line in 24 bytes, since there are Epochs of them for each relay.
+type listing struct {
+	id                    unique.Handle[keys.ID]
+	capacity, end, middle uint32
+	side                  consensus.Side
+	tier                  uint8
+}
+
+// advance returns the history that ends at doc. It reads only the epochs that h lacks.
+func (h history) advance(cfg Config, doc *consensus.Document) history {
+	next := make(history, min(doc.Epoch, Epochs))
+	for i := range next {
+		number := doc.Epoch - uint64(len(next)-1-i)
+		if held := slices.IndexFunc(h, func(e *epoch) bool { return e != nil && e.number == number && e.signers != nil }); held >= 0 {
+			next[i] = h[held]
+		} else if signed, err := cfg.Archive(number); err == nil && signed.Document.Epoch == number {
+			next[i] = condense(signed.Document)
+			next[i].signers = signers(signed.Header, cfg.Authorities)
+		}
+	}
+	if len(next) == 0 {
+		return history{condense(doc)}
+	}
+	if last := &next[len(next)-1]; *last == nil {
+		*last = condense(doc)
+	}
+	return next[slices.IndexFunc(next, func(e *epoch) bool { return e != nil }):]
+}
+
+func signers(header consensus.SignedHeader, authorities []consensus.Authority) []bool {
+	signed := make([]bool, len(authorities))
+	for i := range authorities {
+		signed[i] = header.Verify(authorities[i:i+1]) == nil // one is a quorum of one
+	}
+	return signed
+}
+
+func condense(doc *consensus.Document) *epoch {
+	e := &epoch{number: doc.Epoch, listings: make([]listing, len(doc.Relays))}
+	for i := range doc.Relays {
+		r := &doc.Relays[i]
+		e.listings[i] = listing{unique.Make(r.ID), r.CapacityKbit, r.EndWeight, r.MiddleWeight, r.Side, r.Tier}
+		e.tierWeight[r.Tier] += uint64(r.MiddleWeight)
+		for position := range consensus.Side(positions) {
+			if weight := r.Weight(position); weight > 0 {
+				e.weight[position] += uint64(weight)
+				e.serving[position]++
+			}
+		}
+	}
+	return e
+}
+
+// lookup returns nil if the relay was not listed, or e is nil.
+func (e *epoch) lookup(id keys.ID) *listing {
+	if e == nil {
+		return nil
+	}
+	i, found := slices.BinarySearchFunc(e.listings, id, func(l listing, id keys.ID) int {
+		listed := l.id.Value()
+		return bytes.Compare(listed[:], id[:])
+	})
+	if !found {
+		return nil
+	}
+	return &e.listings[i]
+}
+
+func (h history) current() *epoch { return h[len(h)-1] }
+
+func (h history) chart(title string, lines ...plot.Line) plot.Chart {
+	return plot.Chart{Title: title, XLabel: "epoch", X: plot.Count(float64(h[0].number), len(h)), Lines: lines}
+}
+
+// line has a gap at each epoch that is missing.
+func (h history) line(name string, value func(*epoch) float64) plot.Line {
+	values := make([]float64, len(h))
+	for i, e := range h {
+		if values[i] = math.NaN(); e != nil {
+			values[i] = value(e)
+		}
+	}
+	return plot.Line{Name: name, Values: values}
+}

@@ -1,0 +1,97 @@
+// Package page serves the network page: relays, weights, tiers and signatures, from
+// public data alone. It has no script, and each view is one response.
+package page
+
+import (
+	"fmt"
+	"hash/maphash"
+	"net/http"
+	"sync"
+	"time"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
+)
+
+// Epochs is how far back the page looks, the epoch in force included.
+const Epochs = 96
+
+// Directory says which consensus is in force. A *directory.Tracker is one.
+type Directory interface {
+	Current() *consensus.Document
+	Now() time.Time
+}
+
+// Config is all that a page knows.
+type Config struct {
+	Network     string
+	Authorities []consensus.Authority
+	Directory   Directory
+	// Archive returns an epoch's consensus. An error leaves a gap in the charts.
+	Archive func(epoch uint64) (directory.Signed, error)
+
+	// The rest is optional.
+
+	// Explain gives an authority's own word on a relay.
+	Explain func(keys.ID) directory.Standing
+	// Names are a testnet's names for its relays and authorities.
+	Names map[keys.ID]string
+	// Live returns a testnet's recent traffic, oldest first.
+	Live func() []Moment
+}
+
+// Page does no work and holds no history until it is visited.
+type Page struct {
+	cfg      Config
+	visitors visitors
+
+	mu     sync.Mutex
+	latest *snapshot
+}
+
+// New returns a page.
+func New(cfg Config) *Page {
+	return &Page{cfg: cfg, visitors: visitors{seed: maphash.MakeSeed(), since: time.Now()}}
+}
+
+// Routes adds the page's views.
+func (p *Page) Routes(mux *http.ServeMux) {
+	mux.Handle("GET /{$}", p.handle(p.overview))
+	mux.Handle("GET /relays", p.handle(p.list))
+	mux.Handle("GET /relay/{key}", p.handle(p.relay))
+}
+
+func (p *Page) handle(show func(*snapshot, *http.Request) view) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		protect(w.Header())
+		if !p.visitors.admit(r.RemoteAddr) {
+			w.Header().Set("Retry-After", "1")
+			http.Error(w, "too many requests for the network page; try again in a second", http.StatusTooManyRequests)
+			return
+		}
+		v := notice(http.StatusServiceUnavailable, "No consensus yet", "The authorities are measuring the founding relays. This page reloads by itself.")
+		v.reload = true
+		if s := p.snapshot(); s != nil {
+			v = show(s, r)
+		}
+		if err := p.write(w, v); err != nil {
+			http.Error(w, fmt.Sprint("cannot draw the page: ", err), http.StatusInternalServerError)
+		}
+	}
+}
+
+// snapshot returns nil before the first consensus. The first visitor of an epoch
+// builds it, and any others wait.
+func (p *Page) snapshot() *snapshot {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if doc := p.cfg.Directory.Current(); doc != nil && (p.latest == nil || p.latest.Document != doc) {
+		var held history
+		if p.latest != nil {
+			held = p.latest.history
+		}
+		p.latest = newSnapshot(p.cfg, doc, held.advance(p.cfg, doc))
+	}
+	return p.latest
+}

@@ -1,0 +1,84 @@
+package page
+
+import (
+	"cmp"
+	"html/template"
+	"slices"
+	"sync"
+
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/figures"
+)
+
+// snapshot is what all visitors of one epoch share. It does not change.
+type snapshot struct {
+	*consensus.Document
+	history history
+	rows    []*row // in the document's order
+	ranked  []*row // by falling weight
+	// summary is the part of the overview that depends on the epoch alone.
+	summary func() (template.HTML, error)
+}
+
+// row is a listed relay, ready for showing and searching.
+type row struct {
+	*consensus.Relay
+	Key, Name, Address, Address6 string
+	Rank                         int // from 1
+	// EndShare and MiddleShare are its parts of all the weight in its two positions.
+	EndShare, MiddleShare float64
+}
+
+// Total is the relay's weight in all positions.
+func (r *row) Total() uint32 { return r.EndWeight + r.MiddleWeight }
+
+// Label is the shortest thing to call the relay.
+func (r *row) Label() string { return label(r.Name, r.Key) }
+
+// TierNumber counts from 1, and is 0 for a relay without weight as a middle.
+func (r *row) TierNumber() int {
+	if r.MiddleWeight == 0 {
+		return 0
+	}
+	return int(r.Tier) + 1
+}
+
+func label(name, key string) string { return cmp.Or(name, key[:12]) }
+
+func newSnapshot(cfg Config, doc *consensus.Document, h history) *snapshot {
+	s := &snapshot{Document: doc, history: h, rows: make([]*row, len(doc.Relays))}
+	totals := h.current().weight
+	for i := range doc.Relays {
+		r := &doc.Relays[i]
+		s.rows[i] = &row{
+			Relay: r, Key: r.ID.String(), Name: cfg.Names[r.ID], Address: r.Addr.String(),
+			EndShare: share(r.EndWeight, totals[r.Side]), MiddleShare: share(r.MiddleWeight, totals[consensus.MiddleOnly]),
+		}
+		if r.Addr6.IsValid() {
+			s.rows[i].Address6 = r.Addr6.String()
+		}
+	}
+	s.ranked = slices.SortedStableFunc(slices.Values(s.rows), func(a, b *row) int { return cmp.Compare(b.Total(), a.Total()) })
+	for i, r := range s.ranked {
+		r.Rank = i + 1
+	}
+	s.summary = sync.OnceValues(func() (template.HTML, error) { return render("summary", s.summarise(cfg)) })
+	return s
+}
+
+func share(weight uint32, total uint64) float64 {
+	return figures.Ratio(float64(weight), float64(total))
+}
+
+// Capacity is that of all the listed relays, in kbit/s.
+func (s *snapshot) Capacity() (kbit uint64) {
+	for i := range s.Relays {
+		kbit += uint64(s.Relays[i].CapacityKbit)
+	}
+	return kbit
+}
+
+// Serving counts the relays that have weight in a position.
+func (s *snapshot) Serving(position consensus.Side) int {
+	return s.history.current().serving[position]
+}

@@ -1,0 +1,191 @@
+package survey
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
+)
+
+const (
+	// A round of service probes ends after shortRound that all pass, or else
+	// after longRound. Either takes about an interval.
+	shortRound = 4
+	longRound  = 12
+	// A relay that fails suspectFailures in a round is a suspect for suspectSweeps.
+	suspectFailures = 2
+	suspectSweeps   = 8
+	// helperTries bounds the search for a path whose other relays work.
+	helperTries = 6
+)
+
+// service is what the service probes have shown of one relay.
+type service struct {
+	queued        bool
+	tried, failed int
+	roundEpoch    uint64
+	suspectUntil  int
+
+	served      uint16
+	servedEpoch uint64
+}
+
+func (r *subject) suspect(sweep int) bool { return sweep < r.suspectUntil }
+
+// ServiceProbe is an ordinary circuit that tests one of its relays.
+type ServiceProbe struct {
+	Target keys.ID
+	Path   path.Path
+	Leg    int // the target's; -1 if it is an end
+
+	subject *subject
+	epoch   uint64
+}
+
+type dueService struct {
+	at    int64 // Unix nanoseconds
+	relay *subject
+}
+
+// serviceQueue is a heap by time.
+type serviceQueue []dueService
+
+func (q serviceQueue) Len() int           { return len(q) }
+func (q serviceQueue) Less(i, j int) bool { return q[i].at < q[j].at }
+func (q serviceQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *serviceQueue) Push(item any)     { *q = append(*q, item.(dueService)) }
+
+func (q *serviceQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// NextService returns a circuit to try now. If there is none, it returns when to
+// ask again, unless Update is called first.
+func (s *Survey) NextService(now time.Time) (probe ServiceProbe, ok bool, wake time.Time) {
+	for _, r := range s.waiting {
+		heap.Push(&s.services, dueService{now.Add(s.serviceGap(r)).UnixNano(), r})
+	}
+	s.waiting = s.waiting[:0]
+	for len(s.services) > 0 {
+		next := &s.services[0]
+		r := next.relay
+		if next.at > now.UnixNano() {
+			return ServiceProbe{}, false, time.Unix(0, next.at)
+		}
+		if !r.reachable {
+			r.queued = false
+			heap.Pop(&s.services)
+			continue
+		}
+		next.at = now.Add(s.serviceGap(r)).UnixNano()
+		heap.Fix(&s.services, 0)
+		if probe, ok := s.serviceProbe(r); ok {
+			return probe, true, now
+		}
+	}
+	return ServiceProbe{}, false, now.Add(s.config.Interval)
+}
+
+func (s *Survey) serviceGap(r *subject) time.Duration {
+	mean := s.config.Interval / shortRound
+	if r.failed > 0 {
+		mean = s.config.Interval / longRound / 2
+	}
+	return 1 + s.within(2*mean)
+}
+
+// serviceProbe draws a path as a client would, and puts the target in one of its
+// positions. It prefers ends that work, so that a failure is the target's.
+func (s *Survey) serviceProbe(r *subject) (probe ServiceProbe, ok bool) {
+	if r.line < 0 || s.doc.Pools().Entries.Total() == 0 {
+		return probe, false
+	}
+	target := &s.doc.Relays[r.line]
+	if target.EndWeight+target.MiddleWeight == 0 {
+		return probe, false
+	}
+	position := consensus.MiddleOnly
+	if s.rng.Uint32N(target.EndWeight+target.MiddleWeight) < target.EndWeight {
+		position = target.Side
+	}
+	works := func(line int32) bool {
+		return line == r.line || s.byLine[line] != nil && !s.byLine[line].suspect(s.sweeps)
+	}
+	var best route
+	for range helperTries {
+		if drawn, found := s.routeThrough(r.line, position); found {
+			if best, ok = drawn, true; works(best.entry) && works(best.Exit) {
+				break
+			}
+		}
+	}
+	if !ok {
+		return probe, false
+	}
+	return ServiceProbe{r.ID, best.Path(s.doc, &s.doc.Relays[best.entry]), best.leg, r, s.doc.Epoch}, true
+}
+
+// route is a path as indexes of the document's relays.
+type route struct {
+	path.Choice
+	entry int32
+	leg   int
+}
+
+func (s *Survey) routeThrough(line int32, position consensus.Side) (r route, ok bool) {
+	target, entries := &s.doc.Relays[line], &s.doc.Pools().Entries
+	entry := consensus.Seat{Index: line, Family: target.Family, Subnet: target.Subnet}
+	if position != consensus.Entry {
+		entry = *entries.At(s.rng.Uint64N(entries.Total()))
+	}
+	choice, err := path.Choose(s.doc, entry, s.rng)
+	if err != nil {
+		return r, false
+	}
+	r = route{choice, entry.Index, -1}
+	switch position {
+	case consensus.Exit:
+		r.Exit = line
+	case consensus.MiddleOnly:
+		if r.leg = slices.Index(r.Middles[:r.Legs], line); r.leg < 0 {
+			r.leg = min(int(target.Tier), r.Legs-1)
+		}
+		r.Middles[r.leg] = line
+	}
+	lines, related := [2 + path.MaxLegs]int32{r.entry, r.Exit}, 0
+	copy(lines[2:], r.Middles[:])
+	for _, other := range lines[:2+r.Legs] {
+		if target.Related(&s.doc.Relays[other]) {
+			related++
+		}
+	}
+	return r, related == 1
+}
+
+// RecordService takes a probe's outcome: whether its exit connected in time, and
+// whether the target's leg came up.
+func (s *Survey) RecordService(probe ServiceProbe, established, legUp bool) {
+	r := probe.subject
+	if r == nil || probe.Leg >= 0 && !established {
+		return // a circuit needs no particular middle, so this says nothing of it
+	}
+	if r.tried == 0 {
+		r.roundEpoch = probe.epoch
+	}
+	r.tried++
+	if !established || probe.Leg >= 0 && !legUp {
+		r.failed++
+	}
+	if r.failed >= suspectFailures {
+		r.suspectUntil = s.sweeps + suspectSweeps
+	}
+	if r.failed == 0 && r.tried == shortRound || r.tried == longRound {
+		r.served, r.servedEpoch = uint16(1000*(r.tried-r.failed)/r.tried), r.roundEpoch
+		r.tried, r.failed = 0, 0
+	}
+}

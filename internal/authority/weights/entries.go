@@ -1,0 +1,65 @@
+package weights
+
+import (
+	"cmp"
+	"time"
+
+	"lanternpost/internal/directory/consensus"
+)
+
+const defaultEntryLifetime = 60 * 24 * time.Hour
+
+// entryLifetime is how many epochs a client keeps its entry, on average.
+func (p Params) entryLifetime() uint64 {
+	return uint64(max(1, cmp.Or(p.EntryLifetime, defaultEntryLifetime)/p.EpochLength))
+}
+
+// followClients estimates from public history which entries the clients hold.
+// Those whose entry expired, left or lost its weight have drawn again from the
+// parent's weights. Those of an entry that was only away come back to it. They need
+// their part of the position, but no more than the entry has ever offered.
+func followClients(params Params, parent *consensus.Document, members []member) {
+	lifetime := params.entryLifetime()
+	var held, position uint64
+	drawn := make([]uint64, len(members))
+	for i := range members {
+		m := &members[i]
+		if m.Side != consensus.Entry || m.EndWeight == 0 || !m.candidate.WillEnter {
+			m.EntryShare = 0
+		} else if m.ListedEpoch == parent.Epoch {
+			drawn[i] = uint64(m.EndWeight)
+		}
+		m.EntryShare -= consensus.MulDiv(m.EntryShare, min(parent.Epoch+1-m.ListedEpoch, lifetime), lifetime)
+		held += m.EntryShare
+		position += drawn[i]
+	}
+	for i := range members {
+		m := &members[i]
+		if held > Whole {
+			m.EntryShare = consensus.MulDiv(m.EntryShare, Whole, held)
+		} else {
+			m.EntryShare += consensus.MulDiv(Whole-held, drawn[i], max(position, 1))
+		}
+		m.PeakWeight = max(m.PeakWeight, m.EndWeight)
+		m.neededKbit = uint32(min(consensus.MulDiv(position, m.EntryShare, Whole), uint64(m.PeakWeight)))
+	}
+}
+
+// bearableKbit is the least that an entry's clients can make do with.
+func (m *member) bearableKbit() uint32 { return m.neededKbit * 2 / 3 }
+
+func (m *member) crowded() bool { return m.usableKbit() < m.bearableKbit() }
+
+// keepsClients reports whether the member is an entry that must have some weight
+// as one, since its clients would otherwise leave it for good.
+func (m *member) keepsClients(epoch uint64) bool {
+	return m.Side == consensus.Entry && m.candidate.WillEnter && m.EndWeight > 0 && epoch >= m.RestsUntil
+}
+
+// graceWeight is the entry weight that no load can take from a member in its grace.
+func (m *member) graceWeight(epoch uint64) uint32 {
+	if !m.inGrace() || !m.keepsClients(epoch) {
+		return 0
+	}
+	return min(m.bearableKbit(), m.EndWeight, Kbit(m.candidate.Bandwidth))
+}

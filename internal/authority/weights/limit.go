@@ -1,0 +1,154 @@
+package weights
+
+import (
+	"slices"
+
+	"lanternpost/internal/directory/consensus"
+)
+
+const (
+	// StarterWeight is the most that a relay first gets in a position.
+	StarterWeight = 5000
+	// No weight is between 0 and leastWeight, where rounding would stall its
+	// growth. A full weight is large enough to let a newcomer in beside it.
+	leastWeight     = 24
+	leastFullWeight = 100
+
+	// keepPercent is how much of a position's weight must remain for the shares
+	// of the unchanged relays to stay within the growth limit, with room to round.
+	keepPercent = 81
+	clampRounds = 200
+)
+
+func grown(weight uint32) uint32 { return weight * consensus.GrowthNum / consensus.GrowthDen }
+
+// approach returns the next weight on the way to full. Old is the parent's, and
+// last is what a returning relay had when it left.
+func approach(full, old, last uint32) uint32 {
+	switch {
+	case old == 0 && last == 0:
+		return min(full, StarterWeight)
+	case old == 0:
+		return min(full, last)
+	case near(old, full, weightSlack):
+		return old
+	default:
+		return min(full, grown(old))
+	}
+}
+
+// limitGrowth changes one position's steps as little as it can, so that they
+// pass consensus.CheckGrowth.
+func limitGrowth(steps []consensus.Step) {
+	for tier := range uint8(consensus.MaxTiers) {
+		slowDecline(steps, func(s consensus.Step) bool { return s.Stays() && s.OldTier == tier })
+	}
+	slowDecline(steps, consensus.Step.Stays)
+
+	// Each retreat asks for less. The last one changes nothing, so it always passes.
+	retreats := []func(s *consensus.Step){
+		func(s *consensus.Step) { s.NewTier = s.OldTier },
+		func(s *consensus.Step) { s.New = min(s.New, s.Old) },
+		func(s *consensus.Step) { s.New = s.Old },
+	}
+	for _, retreat := range retreats {
+		if attempt := slices.Clone(steps); clamp(attempt) {
+			copy(steps, attempt)
+			break
+		}
+		for i := range steps {
+			if steps[i].Stays() {
+				retreat(&steps[i])
+			}
+		}
+	}
+	limitArrivals(steps)
+}
+
+// slowDecline holds up falling weights where they would raise the other relays'
+// shares past the limit. Lowering the others would give the same shares, but
+// leave every weight far from its capacity.
+func slowDecline(steps []consensus.Step, among func(consensus.Step) bool) {
+	const one = 1 << 30
+	var best, have, old uint64 // best is the largest part of its weight that any relay keeps
+	for _, s := range steps {
+		if among(s) {
+			kept := uint64(min(s.New, s.Old))
+			best = max(best, kept*one/uint64(s.Old))
+			have += kept
+			old += uint64(s.Old)
+		}
+	}
+	most := consensus.MulDiv(old, best, one)
+	need := most * keepPercent / 100
+	if have >= need {
+		return
+	}
+	for i := range steps {
+		s := &steps[i]
+		if top := uint64(s.Old) * best / one; among(*s) && top > uint64(s.New) {
+			s.New += uint32(consensus.MulDiv(top-uint64(s.New), need-have, most-have))
+		}
+	}
+}
+
+// clamp lowers weights to their limits, which that lowers in turn. It gives up
+// if they do not settle, or fall so far that a relay is lost.
+func clamp(steps []consensus.Step) bool {
+	wanted := consensus.GrowthOf(steps).New
+	for range clampRounds {
+		g, settled := consensus.GrowthOf(steps), true
+		for tier, total := range g.New {
+			if total < wanted[tier]/2 {
+				return false
+			}
+		}
+		for i := range steps {
+			s := &steps[i]
+			if !s.Stays() {
+				continue
+			}
+			if limit := g.Limit(*s); limit < min(s.New, leastWeight) {
+				return false
+			} else if s.New > limit {
+				s.New, settled = limit, false
+			}
+		}
+		if settled {
+			return true
+		}
+	}
+	return false
+}
+
+// limitArrivals makes newcomers and returners share one capped total.
+func limitArrivals(steps []consensus.Step) {
+	g := consensus.GrowthOf(steps)
+	for tier, staying := range g.New {
+		shrink(steps, consensus.ArrivalLimit(staying), func(s consensus.Step) bool { return s.Old == 0 && int(s.NewTier) == tier })
+	}
+	shrink(steps, consensus.ArrivalLimit(g.New.Sum()), func(s consensus.Step) bool { return s.Old == 0 })
+}
+
+// shrink scales weights down to a total. If there are too many, some wait.
+func shrink(steps []consensus.Step, allowed uint64, among func(consensus.Step) bool) {
+	var asked uint64
+	for _, s := range steps {
+		if among(s) {
+			asked += uint64(s.New)
+		}
+	}
+	if asked <= allowed {
+		return
+	}
+	left := allowed
+	for i, s := range steps {
+		if among(s) && s.New > 0 {
+			weight := max(consensus.MulDiv(uint64(s.New), allowed, asked), leastWeight)
+			if weight > left {
+				weight = 0
+			}
+			steps[i].New, left = uint32(weight), left-weight
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package weights
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
+)
+
+// LeastCapacityKbit is the capacity that a relay needs to be listed.
+const LeastCapacityKbit = 250
+
+// member is a relay that the next document lists.
+type member struct {
+	Record
+	candidate  Candidate
+	reports    []Report
+	neededKbit uint32 // by an entry's clients
+}
+
+// admit returns the relays to list, by ascending ID: those that more than f
+// authorities reach, and that have been measured as fast enough.
+func admit(state State, in Input, faulty int) []member {
+	reports := make(map[keys.ID][]Report, len(in.Candidates))
+	for _, c := range in.Candidates {
+		reports[c.ID] = make([]Report, 0, len(in.Votes))
+	}
+	for _, vote := range in.Votes {
+		counted := make(map[keys.ID]bool, len(vote.Reports))
+		for _, report := range vote.Reports {
+			if earlier, wanted := reports[report.ID]; wanted && !counted[report.ID] {
+				reports[report.ID], counted[report.ID] = append(earlier, report), true
+			}
+		}
+	}
+	members := make([]member, 0, len(in.Candidates))
+	for _, c := range in.Candidates {
+		m := member{Record: Record{ID: c.ID}, candidate: c, reports: reports[c.ID]}
+		delete(reports, c.ID)
+		if known := state.Lookup(c.ID); known != nil {
+			m.Record = *known
+		}
+		m.measure(m.reports, faulty, Kbit(c.Bandwidth))
+		if len(m.reports) > faulty && m.CapacityKbit >= LeastCapacityKbit && c.Addr.IsValid() {
+			members = append(members, m)
+		}
+	}
+	if len(members) > consensus.MaxRelays {
+		// Relays that are listed already keep their places, then the fastest get one.
+		slices.SortFunc(members, func(a, b member) int {
+			return cmp.Or(cmp.Compare(b.ListedEpoch, a.ListedEpoch), cmp.Compare(b.CapacityKbit, a.CapacityKbit), compareIDs(a.ID, b.ID))
+		})
+		members = members[:consensus.MaxRelays]
+	}
+	slices.SortFunc(members, func(a, b member) int { return compareIDs(a.ID, b.ID) })
+	return members
+}
+
+// numberFamilies gives each family key a small number that lasts.
+func numberFamilies(state State, members []member) {
+	numbers := map[keys.ID]uint32{{}: 0}
+	var highest uint32
+	for i := range state.Records {
+		r := &state.Records[i]
+		numbers[r.FamilyKey], highest = r.Family, max(highest, r.Family)
+	}
+	for i := range members {
+		m := &members[i]
+		m.FamilyKey = m.candidate.Family
+		if _, known := numbers[m.FamilyKey]; !known {
+			highest++
+			numbers[m.FamilyKey] = highest
+		}
+		m.Family = numbers[m.FamilyKey]
+	}
+}
+
+func (m *member) offer(params Params, epoch uint64) Offer {
+	o := Offer{
+		Capacity: uint64(m.CapacityKbit) * 1000, Usable: uint64(m.usableKbit()) * 1000,
+		WillEnter: m.candidate.WillEnter, WillExit: m.candidate.WillExit, Established: m.ListedEpoch > 0,
+		Family: m.Family, EntryShare: m.EntryShare, Side: m.Side, Slow: m.Slow, Resting: epoch < m.RestsUntil,
+		KeepsClients: m.keepsClients(epoch),
+	}
+	if m.crowded() {
+		o.Needed = uint64(m.neededKbit) * 1000
+	}
+	if params.SubnetRule {
+		o.Subnet = consensus.SubnetOf(m.candidate.Addr.Addr())
+	}
+	return o
+}
+
+// plainAddr returns an address as a document can hold it.
+func plainAddr(a netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(a.Addr().Unmap().WithZone(""), a.Port())
+}

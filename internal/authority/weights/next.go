@@ -1,0 +1,154 @@
+package weights
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
+)
+
+// Next computes the document that follows parent, and the state that goes with
+// it. It changes none of its arguments. A network's first document has a nil
+// parent and a zero state, and gives every relay its full weight.
+func Next(params Params, state State, parent *consensus.Document, in Input) (*consensus.Document, State, error) {
+	doc := &consensus.Document{
+		Epoch:        state.Epoch + 1,
+		Start:        time.UnixMilli(in.Start.UnixMilli()).UTC(),
+		Length:       params.EpochLength.Truncate(time.Millisecond),
+		Destinations: slices.Clone(params.Destinations),
+	}
+	params.TierTargets = cmp.Or(params.TierTargets, DefaultTierTargets)
+	if err := checkInput(params, in); err != nil {
+		return nil, State{}, err
+	}
+	faulty := consensus.Faulty(params.Authorities)
+	members := admit(state, in, faulty)
+	numberFamilies(state, members)
+	var moved uint64
+	if parent != nil {
+		doc.Parent = parent.Hash()
+		judgeService(members, faulty, doc.Epoch)
+		followClients(params, parent, members)
+		for i := range members {
+			members[i].settleGrace(parent.Length)
+		}
+		moved = restCrowded(params, parent, members, state.Moved)
+	}
+	doc.Relays = fullWeights(params, members, doc.Epoch)
+	if len(state.Records) == 0 || parent == nil {
+		CutTiers(doc.Relays, params.TierTargets)
+	} else {
+		grow(parent, doc.Relays, members, params.TierTargets)
+	}
+	doc.TierShares = consensus.TierSharesOf(doc.Relays)
+
+	err := doc.Validate()
+	if err == nil && parent != nil {
+		err = consensus.CheckSuccessor(parent, doc)
+	}
+	if err != nil {
+		return nil, State{}, err
+	}
+	listed := make([]Record, len(members))
+	for i, r := range doc.Relays {
+		listed[i] = members[i].Record
+		listed[i].ListedEpoch, listed[i].EndWeight, listed[i].MiddleWeight = doc.Epoch, r.EndWeight, r.MiddleWeight
+	}
+	return doc, state.after(doc.Epoch, moved, listed), nil
+}
+
+func checkInput(params Params, in Input) error {
+	if slices.Contains(params.TierTargets[:], 0) || params.EpochLength <= 0 {
+		return errors.New("the epoch length and every tier's target must be above zero")
+	}
+	voters := map[keys.ID]bool{}
+	for _, vote := range in.Votes {
+		voters[vote.Authority] = true
+	}
+	if len(voters) < len(in.Votes) || len(voters) < consensus.Quorum(params.Authorities) || len(voters) > params.Authorities {
+		return fmt.Errorf("%d votes from %d authorities: want one each from %d to %d",
+			len(in.Votes), len(voters), consensus.Quorum(params.Authorities), params.Authorities)
+	}
+	return nil
+}
+
+// fullWeights returns the members' lines as they would be with no growth limit.
+func fullWeights(params Params, members []member, epoch uint64) []consensus.Relay {
+	offers := make([]Offer, len(members))
+	for i := range members {
+		offers[i] = members[i].offer(params, epoch)
+	}
+	Allocate(offers, endReserve)
+	Cap(offers)
+	relays := make([]consensus.Relay, len(members))
+	for i := range members {
+		m, o := &members[i], &offers[i]
+		m.Side, m.Slow = o.Side, o.Slow && o.Serves() != consensus.MiddleOnly
+		m.Capped = o.Capped
+		m.FullEnd, m.FullMiddle = fullWeight(o.End), fullWeight(o.Middle)
+		if o.KeepsClients {
+			m.FullEnd = max(m.FullEnd, leastFullWeight)
+		}
+		if o.End == o.Usable && m.FullMiddle < m.FullEnd/20 {
+			m.FullMiddle = 0 // a scarce entry's spare part is within the noise, and would come and go
+		}
+		relays[i] = consensus.Relay{
+			ID: m.ID, OnionKey: m.candidate.OnionKey, Addr: plainAddr(m.candidate.Addr),
+			Family: m.Family, Subnet: o.Subnet, Side: o.Serves(),
+			CapacityKbit: m.CapacityKbit, EndWeight: m.FullEnd, MiddleWeight: m.FullMiddle,
+		}
+		if addr6 := plainAddr(m.candidate.Addr6); addr6.Addr().Is6() {
+			relays[i].Addr6 = addr6
+		}
+	}
+	return relays
+}
+
+func fullWeight(bitsPerSecond uint64) uint32 {
+	if kbit := Kbit(int64(bitsPerSecond)); kbit >= leastFullWeight {
+		return kbit
+	}
+	return 0
+}
+
+// grow takes relays at their full weights, and leaves them as near to those as
+// the growth limit allows.
+func grow(parent *consensus.Document, relays []consensus.Relay, members []member, targets [consensus.MaxTiers]uint16) {
+	for i := range relays {
+		r, m := &relays[i], &members[i]
+		var old consensus.Relay
+		if listed := parent.Lookup(r.ID); listed != nil {
+			old = *listed
+		}
+		if m.Service.Warned { // no growth until it has passed a round
+			r.EndWeight, r.MiddleWeight = min(r.EndWeight, cmp.Or(old.EndWeight, r.EndWeight)), min(r.MiddleWeight, cmp.Or(old.MiddleWeight, r.MiddleWeight))
+		}
+		r.EndWeight = approach(max(r.EndWeight, m.graceWeight(parent.Epoch+1)), old.EndWeight, m.EndWeight)
+		// A middle that becomes an end hands its capacity over as the end grows.
+		unfilled := m.FullEnd - min(m.FullEnd, r.EndWeight)
+		if kept := min(old.MiddleWeight, r.MiddleWeight+unfilled); unfilled > m.FullEnd/10 && kept >= leastFullWeight {
+			r.MiddleWeight = max(r.MiddleWeight, kept)
+		}
+		r.MiddleWeight = approach(r.MiddleWeight, old.MiddleWeight, m.MiddleWeight)
+	}
+	CutTiers(relays, targets)
+	steps := consensus.Steps(parent, relays, consensus.MiddleOnly)
+	holdTiers(steps, relays, targets)
+	limitGrowth(steps)
+	for i, s := range steps {
+		relays[i].MiddleWeight, relays[i].Tier = s.New, s.NewTier
+	}
+	for _, side := range []consensus.Side{consensus.Entry, consensus.Exit} {
+		steps := consensus.Steps(parent, relays, side)
+		limitGrowth(steps)
+		for i, s := range steps {
+			if relays[i].Side == side {
+				relays[i].EndWeight = s.New
+			}
+		}
+	}
+}

@@ -1,0 +1,153 @@
+// Package client builds circuits and keeps them working. A Client is one socket, a
+// User has one entry, a Session has one path, and a Conn is one circuit.
+// Exported methods take the Endpoint's lock, and all else runs under it.
+package client
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/flow"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+	"lanternpost/internal/transport/udp"
+)
+
+const (
+	// Each user adds userMemory to a client's budget for cells.
+	baseMemory, userMemory = 48 << 20, 1 << 20
+	closeLinger            = 2 * time.Second
+	catchUpTimeout         = 30 * time.Second
+)
+
+// Config describes a client.
+type Config struct {
+	Socket    udp.Socket
+	Directory *directory.Tracker
+	Logger    *slog.Logger // optional
+}
+
+// Client serves any number of users from one socket.
+type Client struct {
+	endpoint  *link.Endpoint
+	directory *directory.Tracker
+	logger    *slog.Logger
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	// dialling lets one build at a time wait for the Endpoint, so that a crowd of
+	// them cannot keep its loop from reading.
+	dialling sync.Mutex
+	closing  sync.Once
+
+	random     *rand.Rand
+	memory     flow.Memory
+	users      map[*User]struct{}
+	lingering  int // circuits that are closed, with bytes yet to deliver
+	catchingUp bool
+}
+
+// New starts a Client that owns the socket.
+func New(config Config) *Client {
+	c := &Client{
+		directory: config.Directory, logger: config.Logger,
+		random: rand.New(rand.NewChaCha8(crypt.NewSecret())), users: map[*User]struct{}{},
+	}
+	if c.logger == nil {
+		c.logger = slog.New(slog.DiscardHandler)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.endpoint = link.NewEndpoint(link.Config{Socket: config.Socket, Handler: handler{}, Memory: baseMemory})
+	c.memory.Cells = &c.endpoint.Cells
+	c.workers.Go(func() {
+		if err := c.endpoint.Run(); err != nil {
+			c.logger.Error("the socket has failed", "error", err)
+			c.locked(c.closeUsers)
+		}
+	})
+	return c
+}
+
+func (c *Client) locked(work func()) {
+	c.endpoint.Lock()
+	defer c.endpoint.Unlock()
+	work()
+}
+
+// Close gives closed circuits a moment to deliver, ends all others, and closes the socket.
+func (c *Client) Close() {
+	c.closing.Do(func() {
+		c.linger(&c.lingering)
+		c.locked(c.closeUsers)
+		_ = c.endpoint.Close() // nothing is left to lose
+		c.workers.Wait()
+	})
+}
+
+// linger waits a moment for a count of lingering circuits to reach zero.
+func (c *Client) linger(count *int) {
+	for deadline := time.Now().Add(closeLinger); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		done := false
+		if c.locked(func() { done = *count == 0 }); done {
+			return
+		}
+	}
+}
+
+func (c *Client) closeUsers() {
+	c.cancel()
+	for u := range c.users {
+		u.close()
+	}
+}
+
+// NetworkChanged shows entries the new address at once, and forgives those that
+// seemed down from the old one.
+func (c *Client) NetworkChanged() {
+	c.locked(func() {
+		for u := range c.users {
+			for _, g := range u.guards {
+				if g.downUntil = 0; g.link != nil {
+					g.link.Ping()
+				}
+			}
+		}
+	})
+}
+
+// catchUp follows a relay's proof of a newer consensus.
+func (c *Client) catchUp(header []byte) {
+	if c.catchingUp || len(header) == 0 {
+		return
+	}
+	c.catchingUp = true
+	c.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, catchUpTimeout)
+		defer cancel()
+		if err := c.directory.CatchUp(ctx, header); err != nil && c.ctx.Err() == nil {
+			c.logger.Warn("a relay named a newer consensus, which could not be had", "error", err)
+		}
+		c.locked(func() { c.catchingUp = false })
+	})
+}
+
+// jitter returns a time between d and one and a half d.
+func (c *Client) jitter(d time.Duration) time.Duration {
+	return d + time.Duration(c.random.Int64N(int64(d/2)+1))
+}
+
+// handler passes a link's events to its guard.
+type handler struct{}
+
+func (handler) Accept(*link.Link) bool               { return false }
+func (handler) Silent(l *link.Link)                  { l.Owner.(*guard).linkSilent() }
+func (handler) Sweep(clock.Time)                     {}
+func (handler) Receive(l *link.Link, c *cell.Cell)   { l.Owner.(*guard).receive(c) }
+func (handler) Closed(l *link.Link, why reason.Code) { l.Owner.(*guard).linkClosed(why) }

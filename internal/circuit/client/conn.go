@@ -1,0 +1,192 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/circuit/pipe"
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+)
+
+// Conn is one circuit, as a net.Conn. Its bytes arrive once and in order, or it
+// ends with a *reason.Error.
+type Conn struct {
+	pipe.Pipe
+	client    *Client
+	guard     *guard
+	session   *Session // nil if the path is fixed
+	path      path.Path
+	address   string
+	impatient bool
+	dialledAt clock.Time
+	lingering bool
+	// wary says that the exit has lately refused for load. Asking again then takes one
+	// leg and carries no data, so that refusals do not fill the exit's link.
+	wary bool
+
+	attempt
+	refusal   reason.Error // the latest, while the circuit is not built
+	restartAt clock.Time   // when a refused circuit starts again
+	restarts  int
+	reviewAt  clock.Time
+	pingAt    clock.Time
+	// excusedAt is when the exit last had an excuse for silence: no way to reach it.
+	excusedAt clock.Time
+	silentAt  clock.Time // when it last owed an answer for long, which is no one leg's fault
+	warnedAt  clock.Time // when a middle last said that the exit does not answer it
+}
+
+// attempt is one handshake with the exit, and the legs that go with it.
+type attempt struct {
+	id        uint32
+	epoch     uint64
+	startedAt clock.Time
+	build     *onion.Circuit // nil between attempts
+	opener    onion.Opener
+	legs      [onion.MaxLegs]leg
+	queue     *link.Queue
+}
+
+func (u *User) open(doc *consensus.Document, g *guard, s *Session, p path.Path, address string, options DialOptions) (*Conn, error) {
+	if len(address) > onion.MaxDestination || s != nil && !doc.Allows(address) {
+		return nil, &reason.Error{Code: reason.NotAllowed}
+	}
+	c, e := u.client, u.client.endpoint
+	conn := &Conn{client: c, guard: g, session: s, path: clonePath(p), address: address, impatient: options.Impatient, dialledAt: e.Now()}
+	conn.wary = s != nil && e.Now() < s.waryUntil
+	conn.Init(e, &c.memory, (*carrier)(conn))
+	conn.start(e.Now())
+	if conn.Stir(); conn.Pipe.Err() != nil {
+		return nil, conn.Pipe.Err()
+	}
+	return conn, nil
+}
+
+func clonePath(p path.Path) path.Path {
+	p.Legs = slices.Clone(p.Legs)
+	return p
+}
+
+// Established returns once the exit has connected to the destination.
+func (c *Conn) Established(ctx context.Context) error { return c.AwaitBegun(ctx) }
+
+// Close implements net.Conn. What has been written is still delivered.
+func (c *Conn) Close() error {
+	c.client.locked(func() {
+		if c.Pipe.Err() == nil && !c.lingering {
+			c.lingering = true
+			c.client.lingering++
+			c.guard.user.lingering++
+		}
+		c.CloseLocked()
+	})
+	return nil
+}
+
+// Abort closes the circuit at once, and resets the destination's connection.
+func (c *Conn) Abort() {
+	c.client.locked(func() {
+		c.Pipe.Abort(reason.Reset)
+		c.CloseLocked()
+	})
+}
+
+// BlameExit tells the session that the exit answers but does not deliver, so that
+// its next circuit draws another if the budget allows.
+func (c *Conn) BlameExit() { c.client.locked(c.blameExit) }
+
+func (c *Conn) blameExit() {
+	if c.session != nil {
+		c.session.blameExit(&c.path)
+	}
+}
+
+// Err returns why the circuit has ended, or nil.
+func (c *Conn) Err() (err error) {
+	c.client.locked(func() { err = c.Pipe.Err() })
+	return err
+}
+
+// Path returns the circuit's relays.
+func (c *Conn) Path() (p path.Path) {
+	c.client.locked(func() { p = clonePath(c.path) })
+	return p
+}
+
+// Epoch returns the epoch that the circuit's build named.
+func (c *Conn) Epoch() (epoch uint64) {
+	c.client.locked(func() { epoch = c.epoch })
+	return epoch
+}
+
+// LegStats describes one of a circuit's slots. The counts include earlier middles'.
+type LegStats struct {
+	Middle                   keys.ID
+	Up                       bool
+	CellsSent, CellsReceived uint64
+	RoundTrip                time.Duration
+}
+
+// Legs describes the circuit's legs, slowest tier first.
+func (c *Conn) Legs() (stats []LegStats) {
+	c.client.locked(func() {
+		for slot, l := range c.path.Legs {
+			sent, received := c.Stream.LegCells(slot)
+			stats = append(stats, LegStats{l.Middle.ID, c.legs[slot].state == joined, sent, received, c.Stream.LegRoundTrip(slot)})
+		}
+	})
+	return stats
+}
+
+func (c *Conn) fail(why reason.Code) { c.Pipe.Abort(why) }
+
+// carrier is the Conn as a pipe.Carrier.
+type carrier Conn
+
+// Room holds bulk back until the exit has accepted, since a refusal would waste it.
+func (c *carrier) Room() bool {
+	return (*Conn)(c).built() && c.guard.link != nil && c.queue.Len() < 2 && (*Conn)(c).hasLeg()
+}
+
+func (c *carrier) Carry(frame *cell.Cell) {
+	cells := &c.client.endpoint.Cells
+	if c.build == nil || c.guard.link == nil || !(*Conn)(c).hasLeg() || c.wary {
+		cells.Free(frame) // it is sent again with the next leg
+		return
+	}
+	if !c.build.Inner.Seal(frame) || !c.build.Outer.Seal(frame) {
+		cells.Free(frame)
+		c.Fail(&reason.Error{Code: reason.Expired})
+		return
+	}
+	copy(frame.Prepend(split.RouteSize), frame.Route[:])
+	frame.Circuit = c.id
+	c.guard.link.Forward(c.queue, frame)
+}
+
+func (c *carrier) Stirred(now clock.Time) clock.Time {
+	conn := (*Conn)(c)
+	if c.Err() != nil {
+		delete(c.guard.user.waiting, conn)
+		if conn.detach(); c.lingering {
+			c.client.lingering--
+			c.guard.user.lingering--
+		}
+		return clock.Never
+	}
+	if now >= c.reviewAt {
+		conn.review(now)
+	} else if c.Stream.Silence(now) > 0 || conn.doubtsLeg() {
+		conn.reviewBy(now + 2*reviewPeriod)
+	}
+	return c.reviewAt
+}

@@ -1,0 +1,165 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/circuit/split"
+)
+
+const (
+	legSpan = time.Minute
+	// A leg that was slow is trusted again over this time, since only use can tell.
+	forgiveness = 2 * time.Second
+	// The slowest round trip is remembered for this long, however many quick ones follow.
+	slowMemory = 3 * time.Second
+	// A leg this far behind the best one gets half its share, and at thrice that an eighth.
+	lagging = 200 * time.Millisecond
+)
+
+// handicap favours the faster tiers where legs are about as near: a small relay
+// takes longer over a message, and loses more packets.
+var handicap = [split.Legs]time.Duration{12 * time.Millisecond, 5 * time.Millisecond, 2 * time.Millisecond, 0}
+
+// legs is what a sender knows of its legs, from the receiver's reports. A middle
+// can acknowledge on its link and deliver nothing, so only these count.
+type legs struct {
+	each [split.Legs]leg
+	// lag unwraps the reported delays, which include the difference of the two clocks.
+	lag                       int64
+	queue, roundTrip, slowest time.Duration
+	reportedAt, jammedUntil   clock.Time
+}
+
+type leg struct {
+	floor        clock.Floor
+	queue        time.Duration
+	jammed       bool
+	reportedAt   clock.Time
+	suspectSince clock.Time
+}
+
+func (l *leg) queueAt(now clock.Time) time.Duration {
+	left := max(forgiveness-(now-l.reportedAt), 0)
+	return time.Duration(float64(l.queue) * float64(left) / float64(forgiveness))
+}
+
+// report takes the delays in an acknowledgement, which itself took back.
+func (ls *legs) report(now clock.Time, a *ack, back uint16) {
+	var queues, trips, slowest, count time.Duration
+	for slot := range ls.each {
+		if a.timed>>slot&1 == 0 {
+			continue
+		}
+		l := &ls.each[slot]
+		ls.lag += int64(int16(a.delays[slot] - uint16(ls.lag)))
+		trip := time.Duration(max(int16(a.delays[slot]+back), 1)) * time.Millisecond
+		queue := l.floor.Add(now, time.Duration(ls.lag)*time.Millisecond, legSpan)
+		if queue > trip { // one of the clocks stood still, as in sleep
+			*ls = legs{}
+			return
+		}
+		before := l.queueAt(now)
+		l.queue, l.reportedAt, l.suspectSince = min(queue, before+(queue-before)/3), now, 0
+		l.jammed = queue > jammedQueue
+		queues, trips, slowest, count = queues+queue, trips+trip, max(slowest, trip), count+1
+	}
+	if count > 0 {
+		ls.queue, ls.roundTrip = queues/count, trips/count
+		if ls.queue > jammedQueue && ls.agreeOnJam() {
+			ls.jammedUntil = now + slowMemory + min(ls.queue, slowMemory)
+		}
+		fade := min(1.0/8, float64(now-ls.reportedAt)/float64(slowMemory))
+		ls.slowest, ls.reportedAt = max(slowest, ls.slowest-time.Duration(fade*float64(ls.slowest-slowest))), now
+	}
+}
+
+// agreeOnJam reports whether a jam is more than one middle's word.
+func (ls *legs) agreeOnJam() bool {
+	timed, jammed := 0, 0
+	for slot := range ls.each {
+		if l := &ls.each[slot]; l.floor.Known() {
+			if timed++; l.jammed {
+				jammed++
+			}
+		}
+	}
+	return jammed >= min(timed, 2)
+}
+
+// jammed reports whether the path has lately been slow for load, which silence then is too.
+// Middles can feign that, so a few timeouts in a row count as a fault all the same.
+func (s *Stream) jammed(now clock.Time) bool {
+	const excusable = 2
+	return now < s.legs.jammedUntil && s.send.timeouts <= excusable
+}
+
+// suspect avoids the legs that have delivered nothing since a lost cell was sent.
+func (ls *legs) suspect(now, sentAt clock.Time) {
+	for slot := range ls.each {
+		if l := &ls.each[slot]; l.reportedAt < sentAt+ls.roundTrip && l.suspectSince == 0 {
+			l.suspectSince = now
+		}
+	}
+}
+
+// route ranks the legs by when a cell would arrive. Until one has been timed, a
+// quiet cell takes them all.
+func (ls *legs) route(now clock.Time, copies int) split.Route {
+	const untimed, suspected = 1 << 60, 1 << 61
+	var arrival [split.Legs]time.Duration
+	leastQueue := time.Duration(untimed)
+	for slot := range ls.each {
+		switch l := &ls.each[slot]; {
+		case l.suspectSince != 0:
+			arrival[slot] = suspected
+		case !l.floor.Known():
+			arrival[slot] = untimed
+		default:
+			arrival[slot] = l.floor.Value() + l.queueAt(now)
+			leastQueue = min(leastQueue, l.queueAt(now))
+		}
+		arrival[slot] += handicap[slot]
+	}
+	var rank [split.Legs]int
+	var ceilings [split.Legs]split.Ceiling
+	for slot := range ls.each {
+		place := slot
+		for ; place > 0 && arrival[rank[place-1]] > arrival[slot]; place-- {
+			rank[place] = rank[place-1]
+		}
+		rank[place] = slot
+		switch behind := ls.each[slot].queueAt(now) - leastQueue; {
+		case arrival[slot] >= suspected:
+			ceilings[slot] = split.Avoid
+		case behind > 3*lagging:
+			ceilings[slot] = split.Eighth
+		case behind > lagging:
+			ceilings[slot] = split.Half
+		default:
+			ceilings[slot] = split.Full
+		}
+	}
+	if leastQueue == untimed {
+		copies = split.Legs
+	}
+	return split.NewRoute(rank, ceilings, copies)
+}
+
+// ForgetLeg starts a slot afresh, for a new leg.
+func (s *Stream) ForgetLeg(slot int) { s.legs.each[slot], s.recv.missingSince[slot] = leg{}, 0 }
+
+// SuspectSince returns when the leg in slot stopped delivering, either way, or zero.
+func (s *Stream) SuspectSince(slot int) clock.Time {
+	return cmp.Or(s.legs.each[slot].suspectSince, s.recv.missingSince[slot])
+}
+
+// LegRoundTrip returns the round trip that a leg allows, or zero if it is untimed.
+func (s *Stream) LegRoundTrip(slot int) time.Duration {
+	l := &s.legs.each[slot]
+	if !l.floor.Known() {
+		return 0
+	}
+	return time.Duration(max(int16(uint16(l.floor.Value()/time.Millisecond)+s.recv.delays[slot]), 0)) * time.Millisecond
+}

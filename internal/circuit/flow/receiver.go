@@ -1,0 +1,181 @@
+package flow
+
+import (
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/transport/cell"
+)
+
+const (
+	// A quiet acknowledgement waits for the answer that it can ride with.
+	quietAckDelay = 220 * time.Millisecond
+	bulkAckDelay  = 60 * time.Millisecond
+	ackCells      = 32
+	maxGapAge     = 20 * time.Second
+)
+
+type receiver struct {
+	ready      cell.FIFO // in order, and not yet read
+	cache      map[uint32]*cell.Cell
+	next       uint32
+	promised   uint32 // the end of the last credit
+	end        uint32 // the cell after the last one, if ending is set
+	ending     bool
+	advancedAt clock.Time
+	ackBy      clock.Time
+	unacked    int
+	timed      uint8
+	delays     [split.Legs]uint16
+	counts     [split.Legs]uint64
+	// missingSince is when a frame sent on every leg came by others, and not since by this one.
+	missingSince [split.Legs]clock.Time
+}
+
+func (r *receiver) ackWithin(now clock.Time, delay time.Duration) {
+	if delay > 0 {
+		now = clock.Lazy(now + delay)
+	}
+	r.ackBy = min(r.ackBy, now)
+}
+
+func (r *receiver) ackSize() int {
+	if len(r.cache) > 0 {
+		return ackSize + sackCells/8
+	}
+	return ackSize
+}
+
+// credit is how many more cells the stream's part of the memory has room for.
+func (s *Stream) credit() int {
+	return max(min(s.memory.Cells.Allowance(), maxWindow)-s.recv.ready.Len(), 0)
+}
+
+// store reports whether it has kept c.
+func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
+	r, m := &s.recv, s.memory
+	if r.unacked++; r.unacked >= ackCells || f.flags&isLast != 0 {
+		r.ackWithin(now, 0)
+	} else if c.Bulk && r.unacked >= ackCells/4 { // a trickle would cost an acknowledgement a cell
+		r.ackWithin(now, bulkAckDelay)
+	} else {
+		r.ackWithin(now, quietAckDelay)
+	}
+	ahead := int(int32(f.seq - r.next))
+	if ahead < 0 || r.cache[f.seq] != nil || r.ending && int32(f.seq-r.end) >= 0 {
+		return false
+	}
+	fits := ahead < s.credit()
+	if ahead == 0 {
+		fits = fits || int32(r.promised-f.seq) > 0 && m.Cells.InUse() < m.Cells.Limit*3/4
+	} else {
+		full := len(r.cache) >= max((m.Cells.Limit/4-m.Reordering)/8, cell.Reserve)
+		fits = fits && (!full || ahead < sackCells && s.evictBeyond(ahead))
+	}
+	if !fits {
+		m.Discarded++
+		return false
+	}
+	if f.flags&isLast != 0 {
+		r.end, r.ending = f.seq+1, true
+	}
+	if ahead == 0 {
+		s.advance(now, c)
+		return true
+	}
+	if len(r.cache) == 0 {
+		r.advancedAt = now
+	}
+	if r.cache == nil {
+		r.cache = map[uint32]*cell.Cell{}
+	}
+	r.cache[f.seq] = c
+	m.Reordering++
+	m.PeakReordering = max(m.PeakReordering, m.Reordering)
+	return true
+}
+
+// evictBeyond drops the cache's furthest cell, if it is further ahead than this. A full
+// cache must take the cells that fill its gaps, or it would close one gap a round trip.
+func (s *Stream) evictBeyond(ahead int) bool {
+	r, furthest := &s.recv, uint32(ahead)
+	for seq := range r.cache {
+		furthest = max(furthest, seq-r.next)
+	}
+	if furthest == uint32(ahead) {
+		return false
+	}
+	s.memory.Cells.Free(r.cache[r.next+furthest])
+	delete(r.cache, r.next+furthest)
+	s.memory.Reordering--
+	s.memory.Discarded++
+	return true
+}
+
+// advance takes the next cell, and those in the cache that follow it.
+func (s *Stream) advance(now clock.Time, c *cell.Cell) {
+	r := &s.recv
+	for r.advancedAt = now; ; s.memory.Reordering-- {
+		if r.next++; c.Len() > 0 {
+			r.ready.Push(c)
+		} else {
+			s.memory.Cells.Free(c)
+		}
+		if c = r.cache[r.next]; c == nil || s.Arrived() {
+			return
+		}
+		delete(r.cache, r.next)
+	}
+}
+
+func (s *Stream) dropCache() {
+	for _, c := range s.recv.cache {
+		s.memory.Cells.Free(c)
+		s.memory.Reordering--
+		s.memory.Discarded++
+	}
+	s.recv.cache = nil
+}
+
+func (s *Stream) acknowledge(f *frame) {
+	r, credit := &s.recv, s.credit()
+	f.flags |= hasAck
+	f.ack = ack{next: r.next, credit: uint16(credit), held: uint16(len(r.cache)), timed: r.timed, delays: r.delays}
+	for slot, count := range r.counts {
+		f.ack.counts[slot] = uint8(count)
+	}
+	for seq := range r.cache {
+		f.flags |= hasSack
+		if i := seq - r.next; i < sackCells {
+			f.ack.sack[i/8] |= 1 << (i % 8)
+		}
+	}
+	r.promised, r.ackBy, r.unacked, r.timed = r.next+uint32(credit), clock.Never, 0, 0
+}
+
+// Read moves bytes that have arrived in order into p.
+func (s *Stream) Read(now clock.Time, p []byte) (n int) {
+	r := &s.recv
+	for r.ready.Len() > 0 && n < len(p) {
+		c := r.ready.Front()
+		n += copy(p[n:], c.Strip(min(c.Len(), len(p)-n)))
+		if c.Len() == 0 {
+			s.memory.Cells.Free(r.ready.Pop())
+		}
+	}
+	// Tell a sender that is short of credit as soon as there is much more.
+	if left := int(int32(r.promised - r.next)); n > 0 && left < ackCells && s.credit() > 2*max(left, 1) {
+		r.ackWithin(now, 0)
+	}
+	return n
+}
+
+// Readable returns the number of cells that wait for Read.
+func (s *Stream) Readable() int { return s.recv.ready.Len() }
+
+// Begun reports whether the peer's first cell has arrived.
+func (s *Stream) Begun() bool { return s.recv.next != 0 }
+
+// Arrived reports whether all that the peer will ever write has arrived.
+func (s *Stream) Arrived() bool { return s.recv.ending && s.recv.next == s.recv.end }

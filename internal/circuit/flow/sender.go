@@ -1,0 +1,229 @@
+package flow
+
+import (
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/deque"
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
+)
+
+const (
+	// A stream is chat while its writes stay within this rate and burst. Both are
+	// under the limits that relays enforce, which also cover copies and padding.
+	chatRate, chatBurst = 32 << 10, 16 << 10
+	maxUnsent           = 64 // cells
+	// A bulk cell that is not full waits this long for more.
+	flushDelay = 4 * time.Millisecond
+)
+
+type segment struct {
+	data             *cell.Cell
+	sentAt           clock.Time
+	bulk, lost, last bool
+	tries            uint8
+}
+
+type sender struct {
+	segments deque.Deque[segment] // from first on: sent ones, then unsent ones
+	first    uint32
+	sent     int
+	lost     int    // segments marked for resending
+	limit    uint32 // the end of the peer's credit
+	peer     ack    // the newest
+	window   window
+	chat     pace.Bucket
+	wroteAt  clock.Time
+	closed   bool
+
+	progressAt clock.Time // when first moved, or the timer last ran out
+	lostBefore clock.Time // what was sent earlier and has not arrived is lost
+	timeouts   int        // in a row
+}
+
+func (s *sender) unsent() int { return s.segments.Len() - s.sent }
+
+func (s *sender) credit() int { return int(int32(s.limit-s.first)) - s.sent }
+
+// Writable returns how many bytes Write would take. A peer that gives no credit
+// ties up one cell.
+func (s *Stream) Writable() int {
+	snd := &s.send
+	cells := min(min(maxUnsent, snd.credit()+1)-snd.unsent(), s.memory.Cells.Allowance()-snd.segments.Len())
+	return max(cells, 0) * MaxSegment
+}
+
+// Write takes what it has room for, and returns how much.
+func (s *Stream) Write(now clock.Time, p []byte) int {
+	snd := &s.send
+	tokens := snd.chat.Refill(now, chatRate, chatBurst)
+	bulk := float64(len(p)) > tokens
+	p = p[:min(len(p), s.Writable())]
+	snd.chat.Take(min(len(p), int(tokens)+chatBurst/2))
+	snd.wroteAt = now
+	for rest := p; len(rest) > 0; {
+		if snd.unsent() == 0 || snd.back().data.Len() == MaxSegment || snd.back().tries > 0 {
+			s.Mark()
+		}
+		back := snd.back()
+		n := min(len(rest), MaxSegment-back.data.Len())
+		back.data.Append(rest[:n]...)
+		back.bulk, rest = bulk, rest[n:]
+	}
+	return len(p)
+}
+
+func (s *sender) back() *segment { return s.segments.At(s.segments.Len() - 1) }
+
+// Mark sends a cell even if nothing is written, so that the peer has Begun.
+func (s *Stream) Mark() { s.send.segments.Push(segment{data: s.memory.Cells.New(cell.Data, 0)}) }
+
+// CloseWrite ends this direction after what has been written.
+func (s *Stream) CloseWrite() {
+	if !s.send.closed {
+		s.Mark()
+		s.send.back().last, s.send.closed = true, true
+	}
+}
+
+// Unacknowledged returns the number of cells that the peer does not have in order.
+func (s *Stream) Unacknowledged() int { return s.send.segments.Len() }
+
+// Rewind sends again all that is unacknowledged, as if for the first time.
+func (s *Stream) Rewind() {
+	for i := range s.send.sent {
+		s.send.segments.At(i).lost = false
+	}
+	s.send.sent, s.send.lost, s.send.timeouts = 0, 0, 0
+}
+
+// flushAt is when a last bulk cell that is not full stops waiting for more.
+func (s *sender) flushAt() clock.Time {
+	if s.unsent() != 1 || !s.back().bulk || s.back().data.Len() == MaxSegment {
+		return 0
+	}
+	return clock.Lazy(s.wroteAt + flushDelay)
+}
+
+// nextSegment puts a lost or a new segment in f, and says on how many legs it should go.
+func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, copies int) {
+	snd := &s.send
+	i := 0
+	if snd.lost > 0 {
+		for !snd.segments.At(i).lost {
+			i++
+		}
+	} else if i = snd.sent; snd.unsent() == 0 || snd.credit() <= 0 || now < snd.flushAt() ||
+		!snd.window.admits(now, snd.sent-min(int(snd.peer.held), snd.sent)) {
+		return nil, 1
+	}
+	seg, copies := snd.segments.At(i), 1
+	seg.bulk = seg.bulk || snd.window.binds(now)
+	// Copies get round a dead leg. On a jammed path they would only keep it jammed.
+	if seg.lost && (i == 0 || !seg.bulk && i < cell.Reserve) && !s.jammed(now) {
+		copies = split.Legs
+	} else if seg.bulk && !room {
+		return nil, 1
+	}
+	if seg.lost {
+		snd.lost--
+		s.memory.Resent++
+	} else {
+		snd.sent++
+	}
+	seg.lost, seg.sentAt, seg.tries = false, now, min(seg.tries, 254)+1
+	f.flags, f.seq, f.data = hasData, snd.first+uint32(i), seg.data.Body()
+	if seg.last {
+		f.flags |= isLast
+	}
+	return seg, copies
+}
+
+func (s *Stream) onAck(now clock.Time, a *ack) bool {
+	snd := &s.send
+	n := int(int32(a.next - snd.first))
+	if n < 0 {
+		return true
+	}
+	if n > snd.segments.Len() || n > 0 && snd.segments.At(n-1).tries == 0 {
+		return false // it acknowledges what was never sent
+	}
+	for range n {
+		seg := snd.segments.Pop()
+		if s.memory.Cells.Free(seg.data); seg.lost {
+			snd.lost--
+		}
+	}
+	if n > 0 {
+		snd.progressAt, snd.timeouts = now, 0
+	}
+	arrived := n + int(a.held) - int(snd.peer.held)
+	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
+	snd.window.adjust(min(arrived, maxWindow), snd.sent, s.legs.queue, s.legs.roundTrip)
+	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
+		snd.markLost(sackCells)
+	}
+	return true
+}
+
+// markLost marks, among the first cells, those from before lostBefore that the peer lacks.
+func (s *sender) markLost(first int) {
+	for i := range min(s.sent, first) {
+		if seg := s.segments.At(i); !seg.lost && seg.sentAt < s.lostBefore && !s.peer.cached(i) {
+			seg.lost = true
+			s.lost++
+		}
+	}
+}
+
+// firstTimeout allows for the slowest leg, a repair on a link, and the peer's delay.
+func (s *Stream) firstTimeout() time.Duration {
+	const unmeasured, margin = 1400 * time.Millisecond, 150 * time.Millisecond
+	if s.legs.roundTrip == 0 {
+		return unmeasured
+	}
+	return s.legs.slowest*3/2 + quietAckDelay + margin
+}
+
+func (s *Stream) timeout() time.Duration {
+	const most = 4 * time.Second
+	return min(s.firstTimeout()*time.Duration(1+s.send.timeouts), most)
+}
+
+func (s *Stream) timeoutAt() clock.Time {
+	switch snd := &s.send; {
+	case snd.sent > 0:
+		return clock.Lazy(max(snd.segments.At(0).sentAt, snd.progressAt) + s.timeout())
+	case snd.unsent() > 0 && snd.credit() <= 0: // the news of more credit may be lost
+		return clock.Lazy(snd.progressAt + s.timeout())
+	}
+	return clock.Never
+}
+
+// checkTimeout resends a gap. Links repair their own losses, so there is one only
+// when a relay has dropped a cell or failed with it.
+func (s *Stream) checkTimeout(now clock.Time) {
+	if now < s.timeoutAt() {
+		return
+	}
+	snd := &s.send
+	if s.ping = true; snd.sent > 0 {
+		s.legs.suspect(now, snd.segments.At(0).sentAt)
+		snd.lostBefore, snd.peer.sack[0] = now-s.timeout()*3/4, snd.peer.sack[0]&^1
+		if s.jammed(now) { // what is younger is still in a queue
+			snd.lostBefore = now - s.firstTimeout()
+		}
+		if snd.window.halve(); s.Silence(now) > s.timeout()/2 {
+			snd.markLost(cell.Reserve) // one small message; the answer will tell the rest
+		} else {
+			snd.markLost(sackCells)
+		}
+	}
+	snd.progressAt = now
+	snd.timeouts++
+}
+
+// Drained reports whether at most one cell has yet to be sent.
+func (s *Stream) Drained() bool { return s.send.unsent() <= 1 }

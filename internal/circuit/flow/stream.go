@@ -1,0 +1,224 @@
+// Package flow turns a circuit's cells, which may be lost, repeated and reordered,
+// into one ordered byte stream each way. It does no I/O and is handed its time.
+//
+// Correctness is end to end: the sender keeps each cell until the receiver has it
+// in order. Cells that arrive out of order are only a cache.
+package flow
+
+import (
+	"cmp"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/transport/cell"
+)
+
+// Memory is what all of a node's streams share.
+type Memory struct {
+	Cells *cell.Pool
+	// Reordering counts the cells cached out of order.
+	Reordering, PeakReordering int
+	// Resent counts the cells sent again end to end, and Discarded those that
+	// arrived and were not kept.
+	Resent, Discarded uint64
+}
+
+// Stream is one end of a circuit's byte stream.
+type Stream struct {
+	memory *Memory
+	began  clock.Time
+	send   sender
+	recv   receiver
+	legs   legs
+
+	ping, survey bool // to be sent
+	heardAt      clock.Time
+	askedAt      clock.Time // when we first sent something since heardAt that needs an answer
+	newestStamp  uint32
+	ackStamp     uint32
+	closedBy     reason.Code
+	delivered    [split.Legs]uint64
+}
+
+// Init readies a Stream, which must not be copied afterwards.
+func (s *Stream) Init(memory *Memory, now clock.Time) {
+	*s = Stream{memory: memory, began: now, heardAt: now}
+	s.send.window.reset()
+	s.send.limit, s.recv.promised, s.recv.ackBy = initialWindow, initialWindow, clock.Never
+}
+
+func (s *Stream) stamp(now clock.Time) uint32 { return uint32((now - s.began) / time.Millisecond) }
+
+// Receive takes an authentic frame that came on the leg in slot. A copy that is
+// not the first only times its leg. It returns false if the peer broke the protocol.
+func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) bool {
+	var f frame
+	ok := f.decode(c)
+	if ok {
+		s.timeLeg(now, &f, slot, first)
+	}
+	if ok && first {
+		ok = s.accept(now, &f)
+		if ok && f.flags&hasData != 0 && s.store(now, &f, c) {
+			return true
+		}
+	}
+	s.memory.Cells.Free(c)
+	return ok
+}
+
+func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first bool) {
+	// Delays are reported modulo 65 s, so a cell that a middle has sat on could look quick.
+	const tooOld = 30_000
+	if age := int32(s.newestStamp - f.stamp); age > tooOld {
+		return
+	} else if age < 0 {
+		s.newestStamp = f.stamp
+	}
+	s.recv.delays[slot] = uint16(s.stamp(now) - f.stamp)
+	s.recv.timed |= 1 << slot
+	s.recv.counts[slot]++
+	if f.flags&(isSurvey|isPing) != 0 {
+		s.recv.ackWithin(now, quietAckDelay)
+		for other, since := range s.recv.missingSince {
+			if first && since == 0 {
+				s.recv.missingSince[other] = now
+			}
+		}
+	}
+	s.recv.missingSince[slot] = 0
+}
+
+func (s *Stream) accept(now clock.Time, f *frame) bool {
+	s.heardAt, s.askedAt = now, 0
+	if f.flags&isClose != 0 {
+		s.closedBy = cmp.Or(f.code, reason.Protocol)
+	}
+	s.survey = s.survey || f.flags&isPing != 0
+	if f.flags&hasAck == 0 {
+		return true
+	}
+	s.legs.report(now, &f.ack, uint16(s.stamp(now)-f.stamp))
+	if int32(f.stamp-s.ackStamp) < 0 {
+		return true // overtaken by a newer one
+	}
+	s.ackStamp = f.stamp
+	for slot, count := range f.ack.counts {
+		s.delivered[slot] += uint64(max(int8(count-uint8(s.delivered[slot])), 0))
+	}
+	return s.onAck(now, &f.ack)
+}
+
+// Next returns the next frame to send, in a cell with its class and its Route, or
+// nil. It returns bulk only if there is room for it.
+func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
+	s.checkTimeout(now)
+	f := frame{stamp: s.stamp(now)}
+	segment, copies := s.nextSegment(now, room, &f)
+	switch {
+	case s.ping:
+		f.flags |= isPing
+	case s.survey:
+		f.flags |= isSurvey
+	}
+	everyLeg, bulk := f.flags&(isPing|isSurvey) != 0, segment != nil && segment.bulk && copies == 1
+	wanted := everyLeg || s.recv.ackBy != clock.Never || s.recv.timed != 0
+	switch {
+	case bulk || segment != nil && (everyLeg && s.jammed(now) || padded(f.size()+s.recv.ackSize()) > padded(f.size())):
+		f.flags &^= isPing | isSurvey // they and the acknowledgement follow in a cell of their own
+		everyLeg = false
+	case segment == nil && !everyLeg && now < s.recv.ackBy:
+		return nil
+	case wanted:
+		s.acknowledge(&f)
+		s.ping, s.survey = false, false
+	}
+	if s.askedAt == 0 && f.flags&(hasData|isPing) != 0 {
+		s.askedAt = now
+	}
+	if everyLeg {
+		copies = split.Legs
+	}
+	return s.emit(now, &f, bulk, copies)
+}
+
+func (s *Stream) emit(now clock.Time, f *frame, bulk bool, copies int) *cell.Cell {
+	c := s.memory.Cells.New(cell.Data, 0)
+	c.Bulk, c.Route = bulk, s.legs.route(now, copies)
+	f.encode(c)
+	return c
+}
+
+// Deadline returns when Next will have something to do without further input.
+func (s *Stream) Deadline(now clock.Time) clock.Time {
+	due := min(s.recv.ackBy, s.timeoutAt())
+	if flush := s.send.flushAt(); flush > now {
+		due = min(due, flush)
+	}
+	return due
+}
+
+// Ping times every leg both ways, and renews the circuit's leases.
+func (s *Stream) Ping() { s.ping = true }
+
+// Farewell returns the frame that tells the peer why the stream has ended.
+func (s *Stream) Farewell(now clock.Time, why reason.Code) *cell.Cell {
+	f := frame{flags: isClose, stamp: s.stamp(now), code: why}
+	s.acknowledge(&f)
+	return s.emit(now, &f, false, split.Legs)
+}
+
+// ClosedBy returns the reason in the peer's Farewell, or None.
+func (s *Stream) ClosedBy() reason.Code { return s.closedBy }
+
+// HeardAt returns when the peer's last frame came.
+func (s *Stream) HeardAt() clock.Time { return s.heardAt }
+
+// Silence returns how long the peer has owed us an answer.
+func (s *Stream) Silence(now clock.Time) time.Duration {
+	if s.askedAt == 0 {
+		return 0
+	}
+	return now - s.askedAt
+}
+
+// Patience is the Silence after which a ping on every leg has gone unanswered too.
+func (s *Stream) Patience() time.Duration {
+	if s.legs.roundTrip == 0 {
+		return 2 * s.firstTimeout()
+	}
+	const margin = 200 * time.Millisecond
+	return s.firstTimeout() + s.legs.slowest + margin
+}
+
+// LegCells returns how many cells a slot has delivered to the peer, and from it.
+func (s *Stream) LegCells(slot int) (sent, received uint64) {
+	return s.delivered[slot], s.recv.counts[slot]
+}
+
+// Rest gives back the memory of an idle stream, and the cache behind a gap that
+// the sender is not filling.
+func (s *Stream) Rest(now clock.Time) {
+	s.send.segments.Rest()
+	if now-s.recv.advancedAt > maxGapAge {
+		s.dropCache()
+	}
+}
+
+// StopSending discards what has not been acknowledged, and the cache. What has
+// arrived in order can still be read.
+func (s *Stream) StopSending() {
+	for s.send.segments.Len() > 0 {
+		s.memory.Cells.Free(s.send.segments.Pop().data)
+	}
+	s.send.sent, s.send.lost = 0, 0
+	s.dropCache()
+}
+
+// Release discards everything.
+func (s *Stream) Release() {
+	s.StopSending()
+	s.memory.Cells.FreeAll(&s.recv.ready)
+}

@@ -1,0 +1,64 @@
+package flow
+
+import (
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/transport/cell"
+)
+
+const (
+	// Links pace every hop, so a stream can start with a typical attachment's worth.
+	initialWindow        = 256 // cells
+	minWindow, maxWindow = 2 * cell.Reserve, 2048
+	// targetQueue is how long the stream's bulk should wait in relays: enough to
+	// keep the narrowest hop busy.
+	targetQueue = 150 * time.Millisecond
+	// A path whose queue is longer than jammedQueue is slow for load, not for a fault.
+	jammedQueue = 3 * targetQueue
+	windowLife  = 2 * time.Second
+)
+
+// window bounds a stream's cells in flight, over all its legs. It does not set the
+// rate, which the links' grants do, but the backlog that relays hold.
+type window struct {
+	cells              float64
+	usedAt, boundUntil clock.Time
+	full               bool // it has held a cell back since the last adjustment
+}
+
+func (w *window) reset() { w.cells = initialWindow }
+
+func (w *window) admits(now clock.Time, inFlight int) bool {
+	if inFlight == 0 && now-w.usedAt > windowLife {
+		w.reset()
+	}
+	w.usedAt = now
+	if float64(inFlight) < w.cells {
+		return true
+	}
+	w.full, w.boundUntil = true, now+windowLife
+	return false
+}
+
+// binds reports whether the window has lately held a cell back. Such a stream sends
+// more than its path carries, so it is no chat, however small its writes are.
+func (w *window) binds(now clock.Time) bool { return now < w.boundUntil }
+
+// adjust at most doubles or halves the window's used part in a round trip.
+func (w *window) adjust(arrived, inFlight int, queue, roundTrip time.Duration) {
+	if arrived <= 0 {
+		return
+	}
+	if queue > jammedQueue { // or chat, which never fills its window, would never slow down
+		w.cells = min(w.cells, float64(inFlight+arrived))
+	}
+	if queue > targetQueue {
+		w.cells -= float64(arrived) * min(0.5, float64(queue-targetQueue)/float64(max(roundTrip, queue)))
+	} else if w.full {
+		w.cells += float64(arrived) * float64(targetQueue-queue) / float64(targetQueue)
+	}
+	w.cells, w.full = min(max(w.cells, minWindow), maxWindow), false
+}
+
+func (w *window) halve() { w.cells = max(w.cells/2, minWindow) }

@@ -1,0 +1,41 @@
+package onion
+
+import (
+	"slices"
+
+	"lanternpost/internal/base/keys"
+)
+
+// MaxLegs is the most middles that a circuit has at a time.
+const MaxLegs = 4
+
+// Label returns the byte that the entry puts in front of a leg's cells for the client.
+func (l Leg) Label() byte { return l.Slot | byte(l.Generation)<<2 }
+
+// LabelSlot returns the slot in a Label.
+func LabelSlot(label byte) int { return int(label % MaxLegs) }
+
+// Extend is what an entry is told: a middle, and something sealed for it.
+type Extend struct {
+	Leg
+	Share  uint16 // per mille
+	Epoch  uint64
+	Middle keys.ID
+	Create []byte
+}
+
+const extendSize = 5 + 8 + 32 + CreateSize
+
+// Encode returns the body of an Extend cell.
+func (x *Extend) Encode() []byte {
+	head := be.AppendUint16(be.AppendUint16([]byte{x.Slot}, x.Generation), x.Share)
+	return slices.Concat(be.AppendUint64(head, x.Epoch), x.Middle[:], x.Create)
+}
+
+// ParseExtend is the inverse of Encode. The result refers to body.
+func ParseExtend(body []byte) (Extend, error) {
+	if len(body) != extendSize || body[0] >= MaxLegs {
+		return Extend{}, ErrMalformed
+	}
+	return Extend{Leg{body[0], be.Uint16(body[1:])}, be.Uint16(body[3:]), be.Uint64(body[5:]), keys.ID(body[13:]), body[45:]}, nil
+}

@@ -1,0 +1,86 @@
+// Package onion is the cryptography and the formats of circuits: the messages
+// that build them, and the two layers that their cells wear inside the links.
+package onion
+
+import (
+	"encoding/binary"
+
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/transport/cell"
+)
+
+const (
+	counterSize = 4
+	// LayerSize is what one layer adds to a cell.
+	LayerSize = counterSize + crypt.TagSize
+	// earlyBit, in a counter, marks the key that is used before the exit has answered.
+	earlyBit = 1 << 31
+)
+
+var (
+	be = binary.BigEndian
+	// kinds lends each layer its cell's kind, as associated data, without allocating.
+	kinds = [...]byte{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+)
+
+func kindOf(c *cell.Cell) []byte { return kinds[c.Kind : c.Kind+1] }
+
+// Sealer adds one layer. It is the only user of its key and counter.
+type Sealer struct {
+	key           crypt.Key
+	counter, last uint32
+}
+
+// NewSealer starts at a random count, so that no two layers show the same one.
+func NewSealer(secret crypt.Secret) Sealer {
+	random := crypt.NewSecret()
+	return Sealer{key: crypt.NewKey(secret), counter: be.Uint32(random[:]) >> 3, last: earlyBit - 1}
+}
+
+func newEarlySealer(secret crypt.Secret) Sealer {
+	s := NewSealer(secret)
+	s.counter, s.last = s.counter|earlyBit, s.last|earlyBit
+	return s
+}
+
+// Seal adds the layer. It returns false once the counters are used up, after
+// some two terabytes, and the circuit must then end.
+func (s *Sealer) Seal(c *cell.Cell) bool {
+	if s.counter == s.last {
+		return false
+	}
+	s.counter++
+	c.Resize(len(s.key.Seal(uint64(s.counter), c.Body(), kindOf(c))))
+	be.PutUint32(c.Prepend(counterSize), s.counter)
+	return true
+}
+
+// Rest frees memory until the next use.
+func (s *Sealer) Rest() { s.key.Rest() }
+
+// Opener removes one layer.
+type Opener struct {
+	key    crypt.Key
+	replay crypt.Replay
+}
+
+// NewOpener returns the Opener for a Sealer's secret.
+func NewOpener(secret crypt.Secret) Opener { return Opener{key: crypt.NewKey(secret)} }
+
+// Open removes the layer. It reports whether the cell is authentic, and whether
+// this is its first arrival.
+func (o *Opener) Open(c *cell.Cell) (authentic, first bool) {
+	if c.Len() < LayerSize {
+		return false, false
+	}
+	counter := uint64(be.Uint32(c.Strip(counterSize)))
+	text, ok := o.key.Open(counter, c.Body(), kindOf(c))
+	c.Resize(len(text))
+	return ok, ok && o.replay.Accept(counter)
+}
+
+// Rest frees memory until the next use.
+func (o *Opener) Rest() { o.key.Rest() }
+
+// IsEarly reports whether c's outermost layer is sealed with an early key.
+func IsEarly(c *cell.Cell) bool { return c.Len() >= LayerSize && be.Uint32(c.Body())&earlyBit != 0 }

@@ -1,0 +1,176 @@
+package pipe
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"lanternpost/internal/base/clock"
+)
+
+// wait blocks until ready, under the lock.
+func (p *Pipe) wait(w *waiters, ready func() bool) error {
+	for {
+		switch {
+		case p.closedAt != 0:
+			return net.ErrClosed
+		case p.endpoint.Now() >= w.deadline:
+			return os.ErrDeadlineExceeded
+		case ready():
+			return nil
+		}
+		w.Wait()
+	}
+}
+
+// Read implements net.Conn. It returns io.EOF only if the peer ended its
+// direction and all of it has arrived.
+func (p *Pipe) Read(b []byte) (int, error) {
+	p.endpoint.Lock()
+	defer p.endpoint.Unlock()
+	if err := p.wait(&p.reading, p.Readable); err != nil {
+		return 0, err
+	}
+	return p.ReadLocked(b)
+}
+
+// ReadLocked is Read for a caller that holds the lock and has checked Readable.
+func (p *Pipe) ReadLocked(b []byte) (int, error) {
+	switch {
+	case p.closedAt != 0:
+		return 0, net.ErrClosed
+	case p.Stream.Readable() > 0:
+		defer p.Refill()
+		return p.Stream.Read(p.endpoint.Now(), b), nil
+	case p.Stream.Arrived():
+		return 0, io.EOF
+	}
+	return 0, p.err
+}
+
+// Write implements net.Conn. Its return is no receipt.
+func (p *Pipe) Write(b []byte) (int, error) {
+	p.endpoint.Lock()
+	defer p.endpoint.Unlock()
+	return p.WriteLocked(b)
+}
+
+// WriteLocked is Write for a caller that holds the lock.
+func (p *Pipe) WriteLocked(b []byte) (n int, err error) {
+	for n < len(b) {
+		if _, err := p.AwaitRoom(); err != nil {
+			return n, err
+		}
+		n += p.Stream.Write(p.endpoint.Now(), b[n:])
+		p.Stir()
+	}
+	return n, nil
+}
+
+// AwaitRoom blocks until the stream takes bytes, and returns how many. The caller holds the lock.
+func (p *Pipe) AwaitRoom() (int, error) {
+	err := p.wait(&p.writing, func() bool { return p.err != nil || p.writeClosed || p.Stream.Writable() > 0 })
+	switch {
+	case err != nil:
+		return 0, err
+	case p.err != nil:
+		return 0, p.err
+	case p.writeClosed:
+		return 0, io.ErrClosedPipe
+	}
+	return p.Stream.Writable(), nil
+}
+
+// AwaitBegun blocks until the peer's first cell has come.
+func (p *Pipe) AwaitBegun(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() {
+		p.endpoint.Lock()
+		defer p.endpoint.Unlock()
+		p.reading.Broadcast()
+	})()
+	p.endpoint.Lock()
+	defer p.endpoint.Unlock()
+	for !p.Stream.Begun() {
+		switch {
+		case p.closedAt != 0:
+			return net.ErrClosed
+		case p.err != nil:
+			return p.err
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		}
+		p.reading.Wait()
+	}
+	return nil
+}
+
+// CloseWrite ends this direction after what has been written.
+func (p *Pipe) CloseWrite() error {
+	p.endpoint.Lock()
+	defer p.endpoint.Unlock()
+	p.closeWrite()
+	return p.err
+}
+
+func (p *Pipe) closeWrite() {
+	if p.writeClosed = true; p.err == nil {
+		p.Stream.CloseWrite()
+	}
+	p.writing.Broadcast()
+	p.Stir()
+}
+
+// Close implements net.Conn. What has been written is still delivered, while the peer answers.
+func (p *Pipe) Close() error {
+	p.endpoint.Lock()
+	defer p.endpoint.Unlock()
+	p.CloseLocked()
+	return nil
+}
+
+// CloseLocked is Close for a caller that holds the lock.
+func (p *Pipe) CloseLocked() {
+	if p.closedAt != 0 {
+		return
+	}
+	p.closedAt = p.endpoint.Now()
+	p.reading.Broadcast()
+	if p.closeWrite(); p.err != nil {
+		p.Stream.Release()
+	}
+}
+
+// SetDeadline implements net.Conn.
+func (p *Pipe) SetDeadline(t time.Time) error { return p.setDeadline(t, &p.reading, &p.writing) }
+
+// SetReadDeadline implements net.Conn.
+func (p *Pipe) SetReadDeadline(t time.Time) error { return p.setDeadline(t, &p.reading) }
+
+// SetWriteDeadline implements net.Conn.
+func (p *Pipe) SetWriteDeadline(t time.Time) error { return p.setDeadline(t, &p.writing) }
+
+func (p *Pipe) setDeadline(t time.Time, directions ...*waiters) error {
+	const century = 100 * 365 * 24 * time.Hour
+	p.endpoint.Lock()
+	defer p.endpoint.Unlock()
+	for _, w := range directions {
+		if w.deadline = clock.Never; !t.IsZero() {
+			w.deadline = p.endpoint.Now() + min(max(time.Until(t), 0), century)
+		}
+		p.wakeBy(w.deadline)
+	}
+	return nil
+}
+
+// LocalAddr implements net.Conn. A circuit's ends have no address.
+func (p *Pipe) LocalAddr() net.Addr { return noAddr{} }
+
+// RemoteAddr implements net.Conn.
+func (p *Pipe) RemoteAddr() net.Addr { return noAddr{} }
+
+type noAddr struct{}
+
+func (noAddr) Network() string { return "lanternpost" }
+func (noAddr) String() string  { return "circuit" }

@@ -1,0 +1,183 @@
+// Package pipe drives a flow.Stream from an Endpoint's loop, and lets goroutines
+// use it as a net.Conn.
+package pipe
+
+import (
+	"sync"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/flow"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+)
+
+// Bulk is handed to the reader in batches: this many cells, or at the next shared wake-up.
+const readBatch = 24
+
+// Carrier is the circuit under a Pipe. It is called under the Endpoint's lock.
+type Carrier interface {
+	// Room reports whether Carry should be given bulk. When that becomes true, the
+	// Carrier calls Refill.
+	Room() bool
+	// Carry takes a frame to seal and send.
+	Carry(*cell.Cell)
+	// Stirred is called after the stream's state may have changed. It returns when
+	// it next wants to be called.
+	Stirred(now clock.Time) clock.Time
+}
+
+// Pipe is one end of a stream. Its net.Conn methods take the Endpoint's lock, and
+// all others need it held.
+type Pipe struct {
+	Stream flow.Stream
+	// OnReadable, if set, is called whenever a Read would not block.
+	OnReadable func()
+
+	endpoint         *link.Endpoint
+	carrier          Carrier
+	timer            clock.Timer
+	reading, writing waiters
+	readBy           clock.Time // when bulk that has arrived must wake the reader
+	writeClosed      bool
+	closedAt         clock.Time // by the user
+	err              error      // why the stream has ended
+	pumping          bool
+}
+
+// waiters are the goroutines blocked in one direction.
+type waiters struct {
+	sync.Cond
+	deadline clock.Time
+}
+
+// Init readies a Pipe, which must not be copied afterwards.
+func (p *Pipe) Init(e *link.Endpoint, memory *flow.Memory, carrier Carrier) {
+	p.endpoint, p.carrier, p.readBy = e, carrier, clock.Never
+	p.reading.L, p.reading.deadline = e, clock.Never
+	p.writing.L, p.writing.deadline = e, clock.Never
+	p.Stream.Init(memory, e.Now())
+}
+
+// Receive takes an authentic frame. See flow.Stream.Receive.
+func (p *Pipe) Receive(c *cell.Cell, slot int, first bool) {
+	if p.err != nil {
+		p.endpoint.Cells.Free(c)
+		return
+	}
+	now, bulk, begun := p.endpoint.Now(), c.Bulk, p.Stream.Begun()
+	if !p.Stream.Receive(now, c, slot, first) {
+		p.Abort(reason.Protocol)
+		return
+	}
+	if why := p.Stream.ClosedBy(); why != reason.None {
+		p.Fail(&reason.Error{Code: why})
+		return
+	}
+	switch readable := p.Stream.Readable(); {
+	case readable >= readBatch || readable > 0 && !bulk || p.Stream.Arrived() || begun != p.Stream.Begun():
+		p.wakeReader()
+	case readable > 0:
+		p.readBy = min(p.readBy, clock.Lazy(now))
+	}
+	p.Stir()
+}
+
+func (p *Pipe) wakeReader() {
+	p.readBy = clock.Never
+	if p.reading.Broadcast(); p.OnReadable != nil && p.Readable() {
+		p.OnReadable()
+	}
+}
+
+// Readable reports whether a Read would not block.
+func (p *Pipe) Readable() bool { return p.Stream.Readable() > 0 || p.Stream.Arrived() || p.err != nil }
+
+// Refill sends what the stream has ready.
+func (p *Pipe) Refill() {
+	if p.pumping || p.err != nil {
+		return
+	}
+	p.pumping = true
+	now := p.endpoint.Now()
+	for p.err == nil {
+		c := p.Stream.Next(now, p.carrier.Room())
+		if c == nil {
+			break
+		}
+		p.carrier.Carry(c)
+	}
+	p.pumping = false
+	// Waking the writer for each free cell would cost a system call each.
+	if room := p.Stream.Writable(); room >= 24*flow.MaxSegment || room > 0 && p.Stream.Drained() {
+		p.writing.Broadcast()
+	}
+	p.wakeBy(min(p.Stream.Deadline(now), p.readBy))
+}
+
+// Stir sends what is ready, and lets the Carrier look at the stream.
+func (p *Pipe) Stir() {
+	const patience, linger = 30 * time.Second, 10 * time.Minute
+	now := p.endpoint.Now()
+	if p.Refill(); p.err != nil {
+		return
+	}
+	if p.closedAt != 0 {
+		giveUp := min(max(p.closedAt, p.Stream.HeardAt())+patience, p.closedAt+linger)
+		if p.Stream.Unacknowledged() == 0 || now >= giveUp {
+			p.Abort(reason.Closed)
+			return
+		}
+		p.wakeBy(giveUp)
+	}
+	p.wakeBy(p.carrier.Stirred(now))
+}
+
+func (p *Pipe) wakeBy(due clock.Time) {
+	if p.err == nil {
+		p.endpoint.Timers.WakeBy(&p.timer, p, due)
+	}
+}
+
+// Wake implements clock.Waker.
+func (p *Pipe) Wake(now clock.Time) {
+	if now >= p.readBy {
+		p.wakeReader()
+	}
+	for _, w := range []*waiters{&p.reading, &p.writing} {
+		if now >= w.deadline {
+			w.Broadcast()
+		} else {
+			p.wakeBy(w.deadline)
+		}
+	}
+	p.Stir()
+}
+
+// Abort tells the peer why, and ends the stream.
+func (p *Pipe) Abort(why reason.Code) {
+	if p.err == nil {
+		p.carrier.Carry(p.Stream.Farewell(p.endpoint.Now(), why))
+		p.Fail(&reason.Error{Code: why})
+	}
+}
+
+// Fail ends the stream without telling the peer. What has arrived in order can
+// still be read, so the user must Close the Pipe all the same.
+func (p *Pipe) Fail(err *reason.Error) {
+	if p.err != nil {
+		return
+	}
+	p.err = err
+	p.endpoint.Timers.Stop(&p.timer)
+	if p.Stream.StopSending(); p.closedAt != 0 {
+		p.Stream.Release()
+	}
+	p.writing.Broadcast()
+	p.wakeReader()
+	p.carrier.Stirred(p.endpoint.Now())
+}
+
+// Err returns why the stream has ended, or nil.
+func (p *Pipe) Err() error { return p.err }

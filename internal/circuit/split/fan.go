@@ -1,0 +1,160 @@
+package split
+
+import (
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+)
+
+// Bulk is bound to a leg as late as possible, so that a leg that falls behind its
+// share leaves the rest to the others. These are the cells that may wait at a leg
+// whose link is held back, and at one whose link is not.
+const heldDepth, freeDepth = 2, 4
+
+// Leg is where one of a circuit's legs leaves this relay.
+type Leg struct {
+	Link    *link.Link
+	Circuit uint32
+	Share   uint16 // per mille
+	queue   link.Queue
+}
+
+// Fan sends one circuit's cells on its legs.
+type Fan struct {
+	Cells *cell.Pool
+	// Source, if set, is called when the Fan has room for bulk.
+	Source   interface{ Refill() }
+	legs     [Legs]*Leg
+	waiting  cell.FIFO
+	splitter Splitter
+}
+
+// Set puts a leg in a slot, or empties the slot if leg is nil. What waited for the
+// old leg goes to the others.
+func (f *Fan) Set(slot int, leg *Leg) {
+	if old := f.legs[slot]; old != nil {
+		for rescued := old.queue.Cancel(); rescued.Len() > 0; {
+			f.waiting.PushFront(rescued.Pop())
+		}
+	}
+	if f.legs[slot] = leg; leg != nil {
+		leg.queue.Source = f
+	}
+	f.Refill()
+}
+
+// Clear discards the waiting cells and forgets the Source.
+func (f *Fan) Clear() {
+	f.Source = nil
+	f.Cells.FreeAll(&f.waiting)
+}
+
+// Waiting returns the number of bulk cells that have no leg yet.
+func (f *Fan) Waiting() int { return f.waiting.Len() }
+
+// Send takes a cell with a Route, and sends it as its class says. It returns
+// false if it had to drop the cell, because limit cells are waiting already.
+func (f *Fan) Send(c *cell.Cell, limit int) bool {
+	if !c.Bulk && f.sendQuiet(c) {
+		return true
+	}
+	if f.waiting.Len() >= limit {
+		f.Cells.Free(c)
+		return false
+	}
+	f.waiting.Push(c)
+	f.deal()
+	return true
+}
+
+// sendQuiet uses the quickest legs that answer, or if none does, all of them.
+// It declines a cell that must go as bulk.
+func (f *Fan) sendQuiet(c *cell.Cell) bool {
+	route, answering := Route(c.Route), f.Answering()
+	var chosen [Legs]*Leg
+	n := 0
+	for place := range Legs {
+		leg := f.legs[route.Rank(place)]
+		if leg != nil && (!answering || n < route.Copies() && leg.Link.Silence() == 0) {
+			chosen[n] = leg
+			n++
+		}
+	}
+	if n == 0 || chosen[0].Link.Demotes(c) {
+		return false
+	}
+	for i := n - 1; i >= 0; i-- {
+		twin := c
+		if i > 0 {
+			twin = f.Cells.Clone(c)
+			twin.Route = Route{} // only the first copy moves
+		}
+		twin.Circuit = chosen[i].Circuit
+		chosen[i].Link.Send(twin)
+	}
+	return true
+}
+
+// Answering reports whether any leg's link answers.
+func (f *Fan) Answering() bool {
+	for _, leg := range f.legs {
+		if leg != nil && leg.Link.Silence() == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Rescue copies a cell that is stuck on a silent link to another leg, once.
+func (f *Fan) Rescue(stuck *cell.Cell) {
+	if stuck.Route == (Route{}) || !f.Answering() {
+		return
+	}
+	c := f.Cells.Clone(stuck)
+	stuck.Route = Route{}
+	if c.Bulk || !f.sendQuiet(c) {
+		f.waiting.PushFront(c)
+		f.deal()
+	}
+}
+
+// Refill deals waiting cells to the legs that have room.
+func (f *Fan) Refill() {
+	if f.deal(); f.waiting.Len() == 0 && f.Source != nil {
+		f.Source.Refill()
+	}
+}
+
+func (f *Fan) deal() {
+	for f.waiting.Len() > 0 {
+		weights := f.weights(f.waiting.Front().Route)
+		slot := f.splitter.Peek(weights)
+		if slot < 0 || f.legs[slot].queue.Len() >= freeDepth {
+			return
+		}
+		f.splitter.Deal(weights, slot)
+		leg, c := f.legs[slot], f.waiting.Pop()
+		c.Circuit = leg.Circuit
+		leg.Link.SendBulk(&leg.queue, c)
+	}
+}
+
+// weights gives each leg that has room its share under its ceiling. Only if no leg
+// both answers and is wanted does it fall back on the others.
+func (f *Fan) weights(route Route) (weights [Legs]int) {
+	answering, wanted := f.Answering(), false
+	for slot, leg := range f.legs {
+		if leg != nil && (!answering || leg.Link.Silence() == 0) {
+			weights[slot] = max(int(leg.Share), 1)
+			wanted = wanted || route.Ceiling(slot) != Avoid
+		}
+	}
+	for slot, leg := range f.legs {
+		if wanted {
+			weights[slot] *= eighths[route.Ceiling(slot)]
+		}
+		if weights[slot] > 0 && leg.Link.Held() && leg.queue.Len() >= heldDepth {
+			weights[slot] = 0
+		}
+	}
+	return weights
+}

@@ -1,0 +1,205 @@
+// Package consensus defines the document that the authorities publish each
+// epoch, its encodings, and the checks that every relay and client makes on it.
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lanternpost/internal/base/keys"
+)
+
+// Limits on a document.
+const (
+	MaxAuthorities  = 10
+	MaxTiers        = 4
+	MaxRelays       = 30000
+	MaxDestinations = 1024
+	// MaxWeight bounds capacities and weights, in kbit/s.
+	MaxWeight = 100_000_000
+	// MaxEncodedSize bounds an encoded document or difference.
+	MaxEncodedSize = 8 << 20
+
+	maxDestinationLength = 262
+)
+
+// Authority is one signer of the consensus.
+type Authority struct {
+	ID      keys.ID
+	Address string // host:port, HTTP
+}
+
+// Side is the end of a circuit that a relay may be. It never changes between
+// Entry and Exit.
+type Side uint8
+
+// The sides.
+const (
+	MiddleOnly Side = iota
+	Entry
+	Exit
+)
+
+func (s Side) String() string {
+	switch s {
+	case Entry:
+		return "entry"
+	case Exit:
+		return "exit"
+	default:
+		return "middle"
+	}
+}
+
+// Relay is one relay's line in a document. Weights are in kbit/s.
+type Relay struct {
+	ID       keys.ID
+	OnionKey [32]byte
+	Addr     netip.AddrPort
+	Addr6    netip.AddrPort // optional
+	Family   uint32         // 0 = none
+	Subnet   uint32         // 0 = none
+	Side     Side
+	Tier     uint8 // as a middle; 0 is the slowest
+
+	CapacityKbit uint32
+	EndWeight    uint32 // as its Side; 0 if it gets no new circuits there
+	MiddleWeight uint32
+}
+
+// Related reports whether two relays may not share a path.
+func (r *Relay) Related(other *Relay) bool {
+	return r.ID == other.ID ||
+		r.Family != 0 && r.Family == other.Family ||
+		r.Subnet != 0 && r.Subnet == other.Subnet
+}
+
+// Weight returns the relay's weight in a position. MiddleOnly names the middle.
+func (r *Relay) Weight(position Side) uint32 {
+	switch position {
+	case MiddleOnly:
+		return r.MiddleWeight
+	case r.Side:
+		return r.EndWeight
+	default:
+		return 0
+	}
+}
+
+// SubnetOf numbers an address's IPv4 /16 or IPv6 /32. It never returns 0.
+func SubnetOf(addr netip.Addr) uint32 {
+	raw := addr.As16()
+	if addr.Unmap().Is4() {
+		return 1 + uint32(binary.BigEndian.Uint16(raw[12:]))
+	}
+	return 1<<31 | binary.BigEndian.Uint32(raw[:])
+}
+
+// Document is one epoch's consensus. It must not be changed or copied after
+// its first use, and is then safe for concurrent use.
+type Document struct {
+	Epoch        uint64
+	Start        time.Time     // whole milliseconds
+	Length       time.Duration // whole milliseconds; the least time until a successor starts
+	Parent       Hash          // zero in a network's first document
+	Destinations []string      // see Allows
+	TierShares   []uint16      // per mille, slowest first; see TierSharesOf
+	Relays       []Relay       // by ascending ID
+
+	headerOnce sync.Once
+	header     Header
+	linkOnce   sync.Once
+	byLinkKey  []linkKeyEntry
+	poolsOnce  sync.Once
+	pools      Pools
+}
+
+// SortRelays puts relays in a document's order.
+func SortRelays(relays []Relay) {
+	slices.SortFunc(relays, func(a, b Relay) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+}
+
+// Lookup returns the listed relay with this identity, or nil.
+func (d *Document) Lookup(id keys.ID) *Relay {
+	if i := d.Index(id); i >= 0 {
+		return &d.Relays[i]
+	}
+	return nil
+}
+
+// Index returns a relay's place in Relays, or -1.
+func (d *Document) Index(id keys.ID) int32 {
+	low, high := 0, len(d.Relays)
+	for low < high {
+		i := (low + high) / 2
+		switch order := bytes.Compare(d.Relays[i].ID[:], id[:]); {
+		case order == 0:
+			return int32(i)
+		case order < 0:
+			low = i + 1
+		default:
+			high = i
+		}
+	}
+	return -1
+}
+
+type linkKeyEntry struct {
+	key   [32]byte
+	relay int32
+}
+
+// LookupLinkKey returns the listed relay whose links use this key, or nil.
+// The first call builds an index, at some 10 µs a relay.
+func (d *Document) LookupLinkKey(key [32]byte) *Relay {
+	order := func(a, b linkKeyEntry) int { return bytes.Compare(a.key[:], b.key[:]) }
+	d.linkOnce.Do(func() {
+		d.byLinkKey = make([]linkKeyEntry, 0, len(d.Relays))
+		for i := range d.Relays {
+			if key, err := d.Relays[i].ID.LinkKey(); err == nil {
+				d.byLinkKey = append(d.byLinkKey, linkKeyEntry{key, int32(i)})
+			}
+		}
+		slices.SortFunc(d.byLinkKey, order)
+	})
+	i, found := slices.BinarySearchFunc(d.byLinkKey, linkKeyEntry{key: key}, order)
+	if !found {
+		return nil
+	}
+	return &d.Relays[d.byLinkKey[i].relay]
+}
+
+// Allows reports whether exits may connect to a host:port. An item of
+// Destinations is host:port, where the host may be "*" or a prefix such as
+// 192.0.2.0/24, and the port may be "*". Names match in any letter case.
+func (d *Document) Allows(destination string) bool {
+	host, port, err := net.SplitHostPort(destination)
+	if err != nil || host == "" {
+		return false
+	}
+	return slices.ContainsFunc(d.Destinations, func(allowed string) bool {
+		allowedHost, allowedPort, err := net.SplitHostPort(allowed)
+		return err == nil && (allowedPort == "*" || allowedPort == port) && hostMatches(allowedHost, host)
+	})
+}
+
+func hostMatches(pattern, host string) bool {
+	if pattern == "*" {
+		return true
+	}
+	addr, err := netip.ParseAddr(host)
+	if err != nil {
+		return !strings.Contains(host, "/") && strings.EqualFold(strings.TrimSuffix(pattern, "."), strings.TrimSuffix(host, "."))
+	}
+	if prefix, err := netip.ParsePrefix(pattern); err == nil {
+		return prefix.Contains(addr.Unmap())
+	}
+	allowed, err := netip.ParseAddr(pattern)
+	return err == nil && allowed.Unmap() == addr.Unmap()
+}

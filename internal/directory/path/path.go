@@ -1,0 +1,113 @@
+// Package path draws a circuit's relays from the published weights, and from
+// nothing else.
+package path
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
+)
+
+// MaxLegs is how many middles a path has, if the network has that many.
+const MaxLegs = consensus.MaxTiers
+
+// ErrNoRelay means that the consensus lists no relay that can fill a position.
+var ErrNoRelay = errors.New("no eligible relay")
+
+// Path is the relays of a circuit. No two of them are related.
+type Path struct {
+	Entry, Exit consensus.Relay
+	Legs        []Leg // 1 to MaxLegs, slowest tier first
+}
+
+// Leg is one middle and its part of the traffic.
+type Leg struct {
+	Middle consensus.Relay
+	Share  uint16 // per mille
+}
+
+// Choice is the rest of a path from an entry, as indexes of Document.Relays. It
+// suits callers that draw by the million.
+type Choice struct {
+	Exit    int32
+	Legs    int
+	Middles [MaxLegs]int32
+	Shares  [MaxLegs]uint16
+}
+
+// Path copies the chosen relays out of the document.
+func (c *Choice) Path(doc *consensus.Document, entry *consensus.Relay) Path {
+	legs := make([]Leg, c.Legs)
+	for i := range legs {
+		legs[i].Middle, legs[i].Share = doc.Relays[c.Middles[i]], c.Shares[i]
+	}
+	return Path{Entry: *entry, Exit: doc.Relays[c.Exit], Legs: legs}
+}
+
+// DrawEntry draws an entry that is not in avoid.
+func DrawEntry(doc *consensus.Document, rng *rand.Rand, avoid ...keys.ID) (consensus.Relay, error) {
+	d := newDrawing(doc, rng, avoid)
+	return d.found(d.from(&d.pools.Entries))
+}
+
+// Draw draws an exit and middles, none of them in avoid, to go with entry.
+func Draw(doc *consensus.Document, entry consensus.Relay, rng *rand.Rand, avoid ...keys.ID) (Path, error) {
+	choice, err := Choose(doc, SeatOf(doc, &entry), rng, avoid...)
+	if err != nil {
+		return Path{}, err
+	}
+	return choice.Path(doc, &entry), nil
+}
+
+// SeatOf describes a relay, which may come from another document, for Choose.
+func SeatOf(doc *consensus.Document, r *consensus.Relay) consensus.Seat {
+	index := doc.Index(r.ID)
+	if index >= 0 {
+		r = &doc.Relays[index]
+	}
+	return consensus.Seat{Index: index, Family: r.Family, Subnet: r.Subnet}
+}
+
+// Choose is Draw without the copying.
+func Choose(doc *consensus.Document, entry consensus.Seat, rng *rand.Rand, avoid ...keys.ID) (Choice, error) {
+	// In a very small network an exit can rule out every middle. Try the others then.
+	for badExits := avoid; ; {
+		d := newDrawing(doc, rng, badExits)
+		d.take(&entry)
+		exit := d.from(&d.pools.Exits)
+		if exit == nil {
+			return Choice{}, ErrNoRelay
+		}
+		d.take(exit)
+		d.avoid = avoid
+		choice := Choice{Exit: exit.Index}
+		if d.legs(&choice); choice.Legs > 0 {
+			return choice, nil
+		}
+		badExits = append(slices.Clip(badExits), doc.Relays[exit.Index].ID)
+	}
+}
+
+// ReplaceMiddle draws another middle for one leg, from the same tier if it can.
+func ReplaceMiddle(doc *consensus.Document, p Path, leg int, rng *rand.Rand, avoid ...keys.ID) (consensus.Relay, error) {
+	old := &p.Legs[leg].Middle
+	d := newDrawing(doc, rng, append(slices.Clip(avoid), old.ID))
+	staying := []*consensus.Relay{&p.Entry, &p.Exit}
+	for i := range p.Legs {
+		if i != leg {
+			staying = append(staying, &p.Legs[i].Middle)
+		}
+	}
+	for _, r := range staying {
+		seat := SeatOf(doc, r)
+		d.take(&seat)
+	}
+	middle := d.from(&d.pools.Tiers[old.Tier])
+	if middle == nil {
+		middle = d.fromAnyTier()
+	}
+	return d.found(middle)
+}

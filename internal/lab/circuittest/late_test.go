@@ -1,0 +1,113 @@
+package circuittest
+
+import (
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/transport/udp"
+)
+
+// slowProcessor makes its reader spend time on each packet: enough for 41 Mbit/s of payload.
+type slowProcessor struct{ udp.Socket }
+
+func (p slowProcessor) Read(batch []udp.Datagram) (int, error) {
+	n, err := p.Socket.Read(batch)
+	time.Sleep(time.Duration(n) * 250 * time.Microsecond)
+	return n, err
+}
+
+// uploadFor keeps some users' uploads going, and counts what arrives.
+func (n *Network) uploadFor(t *testing.T, users int, d time.Duration) *counter {
+	arrived := new(counter)
+	address := n.Host(func(c net.Conn) { _, _ = io.Copy(arrived, c) })
+	for range users {
+		s, _ := n.newSession()
+		conn := dial(t, s, address, client.DialOptions{})
+		_ = conn.SetDeadline(time.Now().Add(d))
+		go func() {
+			defer conn.Abort()
+			for err := error(nil); err == nil; {
+				_, err = conn.Write(make([]byte, 64<<10))
+			}
+		}()
+	}
+	return arrived
+}
+
+func TestRelayShortOfCPUShedsBulkAndKeepsChatQuick(t *testing.T) {
+	t.Parallel()
+	for i, position := range []string{"entry", "exit"} {
+		t.Run(position, func(t *testing.T) {
+			t.Parallel()
+			specs := spread(Standard(400, 1))
+			specs[i].Wrap = func(s udp.Socket) udp.Socket { return slowProcessor{s} }
+			Simulate(t, specs, func(t *testing.T, n *Network) {
+				light, arrived := n.dialHosted(t), n.uploadFor(t, 10, 14*time.Second)
+				time.Sleep(4 * time.Second)
+				arrived.Store(0)
+				began := time.Now()
+				trips := lightTrips(t, light, 9*time.Second)
+				mbit := 8e-6 * float64(arrived.Load()) / time.Since(began).Seconds()
+				t.Logf("%.1f Mbit/s of at most 41; chat took %v at the median and %v at most", mbit, trips[len(trips)/2], trips[len(trips)-1])
+				if mbit < 25 || trips[len(trips)-1] > 500*time.Millisecond {
+					t.Fail()
+				}
+				time.Sleep(15 * time.Second)
+				if echo(t, light, 300, nil); n.Nodes[i].Stats().BulkShed != 0 {
+					t.Errorf("at rest it still sheds %.2f", n.Nodes[i].Stats().BulkShed)
+				}
+			})
+		})
+	}
+}
+
+func TestImpatientCircuitTellsASlowPathFromADeadExit(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(100, 1)), func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		conn := dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
+		echo(t, conn, 300, nil)
+		time.Sleep(5 * time.Second)
+		entry, exit := n.Nodes[0].Listed.Addr, n.Nodes[1].Listed.Addr
+		n.Wire.Filter(func(p memnet.Packet) bool { // links answer at once, but cells take 2.4 s to return
+			toMiddle := slices.ContainsFunc(n.Nodes[2:], func(m *Node) bool { return m.Listed.Addr == p.To })
+			slow := len(p.Data) > 100 && (p.From == exit || p.From == entry && !toMiddle)
+			if slow {
+				time.AfterFunc(1200*time.Millisecond, func() { n.Wire.Inject(p) })
+			}
+			return !slow
+		})
+		echo(t, conn, 300, nil)
+
+		n.Wire.Filter(func(p memnet.Packet) bool { return p.From != exit })
+		conn = dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
+		began := time.Now()
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, reason.ExitLost) || time.Since(began) > 3500*time.Millisecond {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestExitRefusesCircuitsThatItHasNoDescriptorFor(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(100, 1))
+	specs[1].Sockets = 2
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		first, second := n.dialHosted(t), n.dialHosted(t)
+		s, _ := n.newSession()
+		if err := dial(t, s, n.Host(echoStream), client.DialOptions{}).Established(t.Context()); !errors.Is(err, reason.Overloaded) {
+			t.Errorf("a third circuit: %v", err)
+		}
+		echo(t, first, 300, nil)
+		_ = second.Close()
+		time.Sleep(time.Second)
+		n.dialHosted(t)
+	})
+}

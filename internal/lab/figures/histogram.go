@@ -1,0 +1,76 @@
+package figures
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"lanternpost/internal/lab/stats"
+)
+
+// Histogram counts positive values, each rounded up to three significant digits,
+// so that any number of machines' counts can be added. It is keyed by the rounded
+// value in thousandths.
+type Histogram map[int64]int64
+
+const endless = math.MaxInt64
+
+// Add counts one value, which may be infinite.
+func (h Histogram) Add(value float64) {
+	if math.IsInf(value, 1) {
+		h[endless]++
+		return
+	}
+	key, step := int64(math.Ceil(max(value, 0)*1000)), int64(1)
+	for key > 1000*step {
+		step *= 10
+	}
+	h[(key+step-1)/step*step]++
+}
+
+// AddWait counts a wait in milliseconds, or Never.
+func (h Histogram) AddWait(wait time.Duration) {
+	if wait == Never {
+		h.Add(math.Inf(1))
+		return
+	}
+	h.Add(Millis(wait))
+}
+
+// Merge adds other's counts.
+func (h Histogram) Merge(other Histogram) {
+	for key, count := range other {
+		h[key] += count
+	}
+}
+
+func (h Histogram) countAbove(key int64) (count int) {
+	for k, n := range h {
+		if k > key {
+			count += int(n)
+		}
+	}
+	return count
+}
+
+// Quantile returns the nearest-rank q-quantile, or 0 if nothing was counted.
+func (h Histogram) Quantile(q float64) float64 {
+	left := int64(stats.Rank(q, h.countAbove(-1)))
+	for _, key := range slices.Sorted(maps.Keys(h)) {
+		if left -= h[key]; left > 0 {
+			continue
+		}
+		if key == endless {
+			return math.Inf(1)
+		}
+		return float64(key) / 1000
+	}
+	return 0
+}
+
+// Waits summarises a histogram of waits.
+func (h Histogram) Waits() Waits {
+	const secondKey = 1000 * 1000
+	return summary(h.countAbove(-1), h.countAbove(secondKey), int(h[endless]), h.Quantile)
+}

@@ -1,0 +1,237 @@
+package netem
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"lanternpost/internal/transport/udp"
+)
+
+const (
+	// Timers fire up to a millisecond late, so what is due this soon is not worth one.
+	timerSlack = time.Millisecond
+
+	reorderHold = 10 * time.Millisecond // how long a reordered packet is kept back
+	writeBatch  = 64
+)
+
+type socket struct {
+	udp.Socket
+	link *Link
+
+	// The reader's. A packet travels to the downlink, and arrives once it has crossed it.
+	// The kernel's stamps time both, so a reader that is late adds no queue to its link.
+	travelling, arriving timeline
+	seenUntil            time.Duration // all that the kernel had by then is in them
+
+	read struct {
+		sync.Mutex
+		deadline time.Time // the caller's
+		applied  time.Time // the inner socket's
+		nextDue  time.Time
+	}
+	write struct {
+		sync.Mutex
+		leaving timeline
+		timer   *time.Timer
+		closed  bool
+		sending bool // flush has packets in hand
+		prompt  []udp.Datagram
+	}
+	flushing struct {
+		sync.Mutex
+		held  []*packet
+		batch []udp.Datagram
+	}
+}
+
+// WrapSocket puts a UDP socket behind the link. Its MTU is 1500.
+func (l *Link) WrapSocket(inner udp.Socket) udp.Socket {
+	s := &socket{Socket: inner, link: l}
+	s.write.timer = time.AfterFunc(math.MaxInt64, s.flush)
+	return s
+}
+
+func (l *Link) reordering() time.Duration {
+	if share := math.Float64frombits(l.reorder.Load()); share > 0 && rand.Float64() < share {
+		return reorderHold
+	}
+	return 0
+}
+
+func (s *socket) Write(batch []udp.Datagram) {
+	w, link, now := &s.write, s.link, s.link.now()
+	w.Lock()
+	defer w.Unlock()
+	if w.closed {
+		return
+	}
+	armed := w.leaving.next()
+	w.prompt = w.prompt[:0]
+	for _, d := range batch {
+		if len(d.Data) > maxDatagram {
+			continue
+		}
+		due, ok := link.up.Admit(now, len(d.Data)+udpOverhead)
+		if due += link.reordering(); !link.geography.Listed {
+			due += link.geography.Delay(d.Addr)
+		}
+		switch {
+		case !ok:
+		case due <= now+timerSlack && due < armed && !w.sending:
+			w.prompt = append(w.prompt, d)
+		default:
+			w.leaving.put(due, newPacket(d))
+		}
+	}
+	if len(w.prompt) > 0 {
+		s.Socket.Write(w.prompt)
+	}
+	if due := w.leaving.next(); due < armed {
+		w.timer.Reset(due - now)
+	}
+}
+
+// flush sends what is due, and sets the timer for the rest.
+func (s *socket) flush() {
+	f := &s.flushing
+	f.Lock()
+	defer f.Unlock()
+	for more := true; more; {
+		f.held, more = s.takeLeaving(f.held[:0])
+		f.batch = f.batch[:0]
+		for _, p := range f.held {
+			f.batch = append(f.batch, udp.Datagram{Addr: p.addr, Data: p.data()})
+		}
+		if more {
+			s.Socket.Write(f.batch)
+		}
+		for _, p := range f.held {
+			packets.Put(p)
+		}
+	}
+}
+
+func (s *socket) takeLeaving(due []*packet) (_ []*packet, more bool) {
+	w, now := &s.write, s.link.now()
+	w.Lock()
+	defer w.Unlock()
+	for len(due) < writeBatch && w.leaving.next() <= now+timerSlack/2 {
+		due = append(due, w.leaving.take())
+	}
+	if w.sending = len(due) > 0; !w.sending && len(w.leaving) > 0 {
+		w.timer.Reset(w.leaving.next() - now)
+	}
+	return due, w.sending
+}
+
+func (s *socket) Read(batch []udp.Datagram) (int, error) {
+	for expired := false; ; {
+		if n := s.deliver(batch); n > 0 {
+			return n, nil
+		}
+		if expired {
+			return 0, os.ErrDeadlineExceeded
+		}
+		if err := s.wakeForNextDue(); err != nil {
+			return 0, err
+		}
+		n, err := s.Socket.Read(batch)
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return 0, err
+		}
+		s.dispatch(batch[:n], n == len(batch))
+		expired = n < len(batch) && s.pastDeadline()
+	}
+}
+
+// dispatch sends what the kernel had on its way. more says that it may have more.
+func (s *socket) dispatch(batch []udp.Datagram, more bool) {
+	link, now := s.link, s.link.now()
+	s.seenUntil = now
+	for _, d := range batch {
+		at := now
+		if !d.Arrived.IsZero() {
+			at = d.Arrived.Sub(link.started)
+		}
+		if more {
+			s.seenUntil = at
+		}
+		if len(d.Data) <= maxDatagram {
+			s.travelling.put(at+link.geography.Delay(d.Addr)+link.reordering(), newPacket(d))
+		}
+	}
+	for s.travelling.next() <= s.seenUntil+timerSlack/2 {
+		at, p := s.travelling.next(), s.travelling.take()
+		if due, ok := link.down.Admit(at, p.size+udpOverhead); ok {
+			s.arriving.put(due, p)
+		} else {
+			packets.Put(p)
+		}
+	}
+}
+
+func (s *socket) deliver(batch []udp.Datagram) (n int) {
+	for ; n < len(batch) && s.arriving.next() <= s.seenUntil+timerSlack/2; n++ {
+		due, p := s.arriving.next(), s.arriving.take()
+		room := batch[n].Data[:cap(batch[n].Data)]
+		batch[n] = udp.Datagram{Addr: p.addr, Data: room[:copy(room, p.data())], Arrived: s.link.started.Add(due)}
+		packets.Put(p)
+	}
+	return n
+}
+
+func (s *socket) wakeForNextDue() error {
+	r := &s.read
+	r.Lock()
+	defer r.Unlock()
+	switch {
+	case len(s.arriving) > 0:
+		r.nextDue = s.link.started.Add(s.arriving.next())
+	case len(s.travelling) > 0:
+		first := s.travelling[0]
+		r.nextDue = s.link.started.Add(first.due + s.link.down.duration(first.size+udpOverhead))
+	default:
+		r.nextDue = time.Time{}
+	}
+	return s.applyDeadline()
+}
+
+func (s *socket) SetReadDeadline(t time.Time) error {
+	s.read.Lock()
+	defer s.read.Unlock()
+	s.read.deadline = t
+	return s.applyDeadline()
+}
+
+func (s *socket) applyDeadline() error {
+	r := &s.read
+	first := r.deadline
+	if first.IsZero() || !r.nextDue.IsZero() && r.nextDue.Before(first) {
+		first = r.nextDue
+	}
+	if first.Equal(r.applied) {
+		return nil
+	}
+	r.applied = first
+	return s.Socket.SetReadDeadline(first)
+}
+
+func (s *socket) pastDeadline() bool {
+	s.read.Lock()
+	defer s.read.Unlock()
+	return !s.read.deadline.IsZero() && time.Until(s.read.deadline) <= 0
+}
+
+// Close loses the packets that are still held.
+func (s *socket) Close() error {
+	s.write.Lock()
+	defer s.write.Unlock()
+	s.write.closed, s.write.leaving = true, nil
+	s.write.timer.Stop()
+	return s.Socket.Close()
+}

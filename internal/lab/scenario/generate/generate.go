@@ -1,0 +1,119 @@
+// Package generate makes the public scenarios from a seed.
+package generate
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lanternpost/internal/lab/scenario"
+)
+
+// Params sizes a scenario.
+type Params struct {
+	Seed     uint64        `json:"seed"`
+	Relays   int           `json:"relays"`
+	Load     float64       `json:"load"` // payload as a share of the bottleneck position's capacity
+	Duration time.Duration `json:"duration_ns"`
+	Stall    bool          `json:"stall,omitempty"` // a quarter of the middle-only relays fail mid-run
+
+	// Zero means what the public scenarios have.
+	Users              int `json:"users,omitempty"`
+	Clients            int `json:"clients,omitempty"`
+	Destinations       int `json:"destinations,omitempty"`
+	Authorities        int `json:"authorities,omitempty"`
+	SmallPerAttachment int `json:"small_per_attachment,omitempty"`
+}
+
+func (p Params) withDefaults() Params {
+	p.Users = cmp.Or(p.Users, p.Relays*usersPerRelay)
+	p.Clients = cmp.Or(p.Clients, (p.Users+usersPerClient-1)/usersPerClient)
+	p.Destinations, p.Authorities = cmp.Or(p.Destinations, 4), cmp.Or(p.Authorities, 4)
+	p.SmallPerAttachment = cmp.Or(p.SmallPerAttachment, smallPerAttachment)
+	return p
+}
+
+// Presets are the public scenarios.
+var Presets = map[string]Params{
+	"smoke": {Seed: 1, Relays: 12, Load: 0.1, Duration: 8 * time.Second},
+	"calm":  {Seed: 1, Relays: 60, Load: 0.2, Duration: time.Minute},
+	"peak":  {Seed: 1, Relays: 60, Load: 0.5, Duration: time.Minute},
+	"stall": {Seed: 1, Relays: 60, Load: 0.5, Duration: time.Minute, Stall: true},
+}
+
+const (
+	usersPerRelay  = 25
+	usersPerClient = 75
+)
+
+// Scenario makes the scenario that p describes. The network and the users depend
+// only on Seed and Relays, so a load sweep changes nothing but the messages.
+func Scenario(p Params) (*scenario.Scenario, error) {
+	s, err := Network(p)
+	if err != nil {
+		return nil, err
+	}
+	addTraffic(s, rand.New(rand.NewPCG(p.Seed, 2)), s.OfKind(scenario.Client), p.withDefaults())
+	return s, nil
+}
+
+// Network is Scenario without the streams and the sends.
+func Network(p Params) (*scenario.Scenario, error) {
+	if p.Relays < 8 || !(p.Load > 0) || p.Duration < time.Second {
+		return nil, errors.New("a scenario needs 8 relays or more, a load above 0 and a second or more")
+	}
+	p = p.withDefaults()
+	if min(p.Clients, p.Destinations, p.Authorities, p.SmallPerAttachment) < 1 || p.Users < p.Clients {
+		return nil, errors.New("a scenario needs a host of each kind, small messages, and a user for each client host")
+	}
+	s := &scenario.Scenario{Delays: delays()}
+	addHosts(s, rand.New(rand.NewPCG(p.Seed, 1)), p)
+	if p.Stall {
+		addStall(s, rand.New(rand.NewPCG(p.Seed, 3)), p.Duration)
+	}
+	return s, nil
+}
+
+// Share returns the network with one client host's part of the users and the load.
+// Each part is drawn by itself, so no process holds the traffic of a large network.
+func Share(network *scenario.Scenario, p Params, client int) *scenario.Scenario {
+	p = p.withDefaults()
+	clients := network.OfKind(scenario.Client)
+	p.Load /= float64(len(clients))
+	p.Users = (p.Users + len(clients) - 1 - slices.Index(clients, client)) / len(clients)
+	s := &scenario.Scenario{Hosts: network.Hosts, Delays: network.Delays, Faults: network.Faults}
+	addTraffic(s, rand.New(rand.NewPCG(p.Seed, 1<<32+uint64(client))), []int{client}, p)
+	return s
+}
+
+// addStall pauses, kills or cuts every fourth middle-only relay, for good, in the
+// middle third of the run. Relays are listed by capacity, so victims span the range.
+func addStall(s *scenario.Scenario, rng *rand.Rand, duration time.Duration) {
+	actions := []scenario.Action{scenario.Pause, scenario.Kill, scenario.Cut}
+	middles := 0
+	for i, h := range s.Hosts {
+		if h.Kind != scenario.Relay || h.Entry || h.Exit {
+			continue
+		}
+		if middles%4 == 0 {
+			s.Faults = append(s.Faults, scenario.Fault{
+				At:     between(rng, duration/3, 2*duration/3),
+				Action: actions[len(s.Faults)%len(actions)],
+				Host:   i,
+			})
+		}
+		middles++
+	}
+}
+
+// between draws a time in [lo, hi), in whole milliseconds.
+func between(rng *rand.Rand, lo, hi time.Duration) time.Duration {
+	return (lo + time.Duration(rng.Int64N(int64(hi-lo)))).Truncate(time.Millisecond)
+}
+
+func logUniform(rng *rand.Rand, lo, hi float64) int {
+	return int(lo * math.Pow(hi/lo, rng.Float64()))
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/sim/spec"
+)
+
+const none = -1
+
+// circuit is one client's traffic. Relays are named by index.
+type circuit struct {
+	home        int32 // the entry that it returns to after an outage
+	entry, exit int32 // exit is none while it has no working path
+	middles     [path.MaxLegs]int32
+	shares      [path.MaxLegs]uint16
+	legs        uint8
+	rate        float32
+}
+
+// clients draws paths with the production code, as the real client does.
+type clients struct {
+	world    *world
+	rng      *rand.Rand
+	circuits []circuit
+	rates    []float32 // quantiles of a circuit's rate, with a mean of 1
+
+	entryShare, homeShare, guestShare []float64 // expected, by relay
+	moved                             float64   // the expected part of the clients whose entry has been taken from them so far
+
+	doc     *consensus.Document
+	seats   []consensus.Seat // by relay; Index is none unless it is listed and running
+	relayAt []int32          // by index in doc; none if it is not running
+	hostile bool             // an attacker stalls or floods
+}
+
+func newClients(w *world, seed uint64) *clients {
+	d := w.spec.Demand
+	c := &clients{world: w, rng: rand.New(rand.NewPCG(seed, 3)), circuits: make([]circuit, d.Circuits), rates: make([]float32, 1<<13)}
+	for i := range c.circuits {
+		c.circuits[i] = circuit{home: none, entry: none, exit: none}
+	}
+	c.hostile = slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Kind == spec.Stall || a.Kind == spec.Overload })
+	var mean float32
+	for i := range c.rates {
+		c.rates[i] = float32(min(math.Pow((float64(i)+0.5)/float64(len(c.rates)), -1/d.Tail), d.Heaviest))
+		mean += c.rates[i] / float32(len(c.rates))
+	}
+	for i := range c.rates {
+		c.rates[i] /= mean
+	}
+	return c
+}
+
+// renew redraws what has expired or broken in an epoch, and returns the open circuits.
+func (c *clients) renew(doc *consensus.Document) []circuit {
+	w := c.world
+	c.read(doc)
+	entryExpires, pathExpires := w.chance(float64(w.spec.Demand.EntryLifetime)), w.chance(float64(w.spec.Demand.CircuitLifetime))
+	c.expectEntries(entryExpires)
+	open, rate := w.demand()
+	for i := range c.circuits {
+		circuit := &c.circuits[i]
+		c.keepEntry(circuit, c.rng.Float64() < entryExpires)
+		if i >= open || circuit.entry == none {
+			circuit.exit = none
+			continue
+		}
+		if c.rng.Float64() < pathExpires || !c.works(circuit) {
+			c.drawPath(circuit)
+		}
+		circuit.rate = float32(rate) * c.rates[c.rng.IntN(len(c.rates))]
+	}
+	return c.circuits[:open]
+}
+
+func (c *clients) read(doc *consensus.Document) {
+	w := c.world
+	c.doc, c.seats, c.relayAt = doc, slices.Repeat([]consensus.Seat{{Index: none}}, len(w.relays)), make([]int32, len(doc.Relays))
+	for i := range doc.Relays {
+		r := &doc.Relays[i]
+		c.relayAt[i] = none
+		if relay := indexOf(r.ID); w.up(w.relays[relay]) {
+			c.relayAt[i], c.seats[relay] = relay, consensus.Seat{Index: int32(i), Family: r.Family, Subnet: r.Subnet, Weight: r.Weight(consensus.Entry)}
+		}
+	}
+}
+
+func (c *clients) usable(relay int32) bool { return relay != none && c.seats[relay].Index != none }
+
+func (c *clients) works(circuit *circuit) bool {
+	for _, middle := range circuit.middles[:circuit.legs] {
+		if !c.usable(middle) {
+			return false
+		}
+	}
+	return c.usable(circuit.exit)
+}
+
+// keepEntry gives up an entry only when it expires or is listed without weight.
+func (c *clients) keepEntry(circuit *circuit, expired bool) {
+	entry := circuit.entry
+	switch home := circuit.home; {
+	case home == none || expired || c.usable(home) && c.seats[home].Weight == 0:
+		entry = c.drawEntry()
+		circuit.home = entry
+	case c.usable(home):
+		entry = home
+	case !c.usable(entry) || c.seats[entry].Weight == 0:
+		entry = c.drawEntry()
+	}
+	if entry != circuit.entry {
+		circuit.entry, circuit.exit = entry, none
+	}
+}
+
+// expectEntries follows each entry's expected part of the clients: those at home
+// there, and those whose home is away.
+func (c *clients) expectEntries(expires float64) {
+	grow := func(shares []float64) []float64 { return append(shares, make([]float64, len(c.seats)-len(shares))...) }
+	c.homeShare, c.guestShare, c.entryShare = grow(c.homeShare), grow(c.guestShare), make([]float64, len(c.seats))
+	var homes, away, guests, total float64
+	for i, seat := range c.seats {
+		c.homeShare[i] *= 1 - expires
+		if seat.Weight == 0 {
+			c.guestShare[i] = 0
+		}
+		if seat.Index == none {
+			away += c.homeShare[i]
+		} else if seat.Weight == 0 {
+			c.moved += c.homeShare[i]
+			c.homeShare[i] = 0
+		}
+		homes, guests, total = homes+c.homeShare[i], guests+c.guestShare[i], total+float64(seat.Weight)
+	}
+	for i, seat := range c.seats {
+		if seat.Weight > 0 {
+			odds := float64(seat.Weight) / total
+			c.homeShare[i] += max(0, 1-homes) * odds
+			c.guestShare[i] = c.guestShare[i]*min(1, figures.Ratio(away, guests)) + max(0, away-guests)*odds
+			c.entryShare[i] = c.homeShare[i] + c.guestShare[i]
+		}
+	}
+}
+
+func (c *clients) drawEntry() int32 {
+	for range path.RedrawBurst + 1 {
+		entry, err := path.DrawEntry(c.doc, c.rng)
+		if err == nil && c.usable(indexOf(entry.ID)) {
+			return indexOf(entry.ID)
+		}
+	}
+	return none
+}
+
+// drawPath keeps the entry, and tries exits for as long as the redraw budget
+// allows within a circuit's lifetime.
+func (c *clients) drawPath(circuit *circuit) {
+	circuit.exit = none
+	var budget path.Budget
+	var failed []keys.ID
+	for now := c.doc.Start; ; budget.Spend(now) {
+		choice, err := path.Choose(c.doc, c.seats[circuit.entry], c.rng, failed...)
+		if err != nil {
+			return
+		}
+		if exit := c.relayAt[choice.Exit]; c.accepts(circuit.entry, exit) {
+			if c.useMiddles(circuit, &choice); circuit.legs > 0 {
+				circuit.exit = exit
+			}
+			return
+		}
+		failed = append(failed, c.doc.Relays[choice.Exit].ID)
+		if now = budget.NextAt(now); now.Sub(c.doc.Start) >= time.Duration(c.world.spec.Demand.CircuitLifetime) {
+			return
+		}
+	}
+}
+
+func (c *clients) accepts(entry, exit int32) bool {
+	if exit == none || !c.hostile {
+		return exit != none
+	}
+	w := c.world
+	return w.relays[exit].link.flood == 0 && c.rng.Float64() >= w.stallOdds(entry, exit)
+}
+
+// useMiddles keeps the exit, and replaces the middles that are down.
+func (c *clients) useMiddles(circuit *circuit, choice *path.Choice) {
+	var budget path.Budget
+	circuit.legs = 0
+	for leg := range choice.Legs {
+		for c.relayAt[choice.Middles[leg]] == none && budget.Spend(c.doc.Start) {
+			p := choice.Path(c.doc, &c.doc.Relays[c.seats[circuit.entry].Index])
+			if middle, err := path.ReplaceMiddle(c.doc, p, leg, c.rng); err == nil {
+				choice.Middles[leg] = c.doc.Index(middle.ID)
+			}
+		}
+		if middle := c.relayAt[choice.Middles[leg]]; middle != none {
+			circuit.middles[circuit.legs], circuit.shares[circuit.legs] = middle, choice.Shares[leg]
+			circuit.legs++
+		}
+	}
+}

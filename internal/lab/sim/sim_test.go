@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"lanternpost/internal/lab/sim/spec"
+)
+
+// small returns a twentieth of the full-scale network.
+func small(policies ...string) spec.Spec {
+	s := spec.Default()
+	s.Policies, s.Epochs, s.Population.Relays, s.Population.Fastest, s.Demand.Circuits = policies, 40, 300, 200e6, 20_000
+	s.Churn.ReplacedPerDay, s.Churn.OutagesPerDay = 0, 0
+	return s
+}
+
+func simulate(t *testing.T, s spec.Spec) []Run {
+	t.Helper()
+	if err := s.Complete(); err != nil {
+		t.Fatal(err)
+	}
+	result, err := Simulate(t.Context(), s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result.Runs
+}
+
+func TestWeightsBalanceLoadAndHoldStill(t *testing.T) {
+	runs := simulate(t, small(spec.Lanternpost, spec.Tor, spec.Oracle))
+	ours, tor, oracle := runs[0], runs[1], runs[2]
+	if ours.Mean.Variation > 0.05 || ours.Mean.BandSpread > 0.08 || ours.Swinging > 0.01 || ours.Worst.Growth > 1.25 || ours.Mean.WronglyCut > 0.01 {
+		t.Errorf("our weights gave %+v, with %.3f swinging", ours.Mean, ours.Swinging)
+	}
+	if tor.Mean.Variation < 2*ours.Mean.Variation || oracle.Mean.Variation > 1e-9 {
+		t.Errorf("Tor's rule is %.3f from the oracle, and the oracle %.3f from itself", tor.Mean.Variation, oracle.Mean.Variation)
+	}
+	for band, use := range oracle.Mean.LinkUse {
+		if use < 0.35 || use > 0.55 {
+			t.Errorf("at half load, links of %s Mbit/s are at %.2f", BandNames[band], use)
+		}
+	}
+}
+
+func TestANewcomerIsNeverOverloaded(t *testing.T) {
+	s := small(spec.Lanternpost)
+	s.Events = []spec.Event{{Kind: spec.Join, Epoch: 2, Capacity: 100e6}}
+	run := simulate(t, s)[0]
+	if n := run.Newcomers[0]; n.Full < 10 || n.Full > 20 || n.PeakUse > 0.9 {
+		t.Errorf("the newcomer took %d epochs, with a peak use of %.2f", n.Full, n.PeakUse)
+	}
+}
+
+func TestEventsTakeEffectAndRunsRepeat(t *testing.T) {
+	s := small(spec.Lanternpost)
+	s.Churn = spec.Default().Churn
+	s.Events = []spec.Event{
+		{Kind: spec.Throttle, Epoch: 5, Fraction: 0.1, Factor: 0.7},
+		{Kind: spec.Missed, Epoch: 25, Epochs: 2},
+		{Kind: spec.Surge, Epoch: 30, Epochs: 1, Factor: 3},
+		{Kind: spec.Outage, Epoch: 35, Epochs: 2, Fraction: 0.3},
+	}
+	run := simulate(t, s)[0]
+	if settled := run.Shifts[0].Capacities; settled < 1 || settled > 6 {
+		t.Errorf("the shift took %d epochs", settled)
+	}
+	at := func(epoch int) Figures { return run.Epochs[epoch-1] }
+	if at(25).DiffBytes != 0 || at(27).DiffBytes == 0 || at(30).Hot < 0.9 || at(29).Hot > 0.2 || at(35).Variation < 0.1 || at(35).NoPath > 0.05 {
+		t.Errorf("missed %+v\nsurge %+v\noutage %+v", at(25), at(30), at(35))
+	}
+	if again := simulate(t, s)[0]; !reflect.DeepEqual(run, again) {
+		t.Error("one seed gave two results")
+	}
+}
+
+func TestAttackersWinLittle(t *testing.T) {
+	for kind, bound := range map[string]float64{
+		spec.Boast: 1.1, spec.Authorities: 1.5, spec.ProbeOnly: 1.5, spec.SharedLink: 1.5, spec.Rent: 1.5, spec.Stall: 2, spec.Overload: 2,
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			s := small(spec.Lanternpost)
+			s.Population.WillEnter, s.Population.WillExit = 0.8, 0.8 // so that every position is at half load
+			if kind == spec.ProbeOnly {
+				s.Epochs = 96 // it overshoots until it is caught, so the bound is on the mean of a full run
+			}
+			s.Attackers = []spec.Attacker{{Kind: kind, Links: 4, Capacity: 50e6, Joins: 2}}
+			won := simulate(t, s)[0].Attackers[0]
+			if won.WeightGain > bound || won.TrafficGain > bound || won.PeakGain == 0 {
+				t.Errorf("won %+v", won)
+			}
+			// A long mean would hide an overshoot that grew, or that was caught later.
+			if kind == spec.ProbeOnly && (won.PeakGain > 3.5 || slices.Max(won.Gains[20:]) > 2) {
+				t.Errorf("overshot: %.2f", won.Gains)
+			}
+		})
+	}
+}
+
+func TestBoastingWinsUnderTorsRule(t *testing.T) {
+	s := small(spec.Tor)
+	s.Attackers = []spec.Attacker{{Kind: spec.Boast, Links: 4, Capacity: 20e6}}
+	if won := simulate(t, s)[0].Attackers[0]; won.WeightGain < 5 {
+		t.Errorf("won only %.1f", won.WeightGain)
+	}
+}
+
+func TestNamedRelaysGetAPrediction(t *testing.T) {
+	s := small(spec.Lanternpost)
+	s.Epochs, s.Demand.Rate = 3, 10e6
+	for _, r := range []spec.Relay{{Name: "in", Capacity: 100, Entry: true}, {Name: "out", Capacity: 20, Exit: true}, {Name: "mid", Capacity: 40}} {
+		r.Unit = 1e6
+		s.Population.Listed = append(s.Population.Listed, r)
+	}
+	relays := simulate(t, s)[0].Relays
+	for i, want := range []float64{0.1, 0.5, 0.25} {
+		if math.Abs(relays[i].Use/want-1) > 0.05 {
+			t.Errorf("predicted %+v, want a use of %v", relays[i], want)
+		}
+	}
+}
+
+func TestScarceEntriesAndScarceExitsAreAlike(t *testing.T) {
+	var relays, mirrored []spec.Relay
+	for i := range 1000 {
+		r := spec.Relay{Capacity: float64(1000 + i), Unit: 8000, Entry: i%10 < 7, Exit: i%10 >= 6 && i%10 < 8}
+		relays = append(relays, r)
+		r.Entry, r.Exit = r.Exit, r.Entry
+		mirrored = append(mirrored, r)
+	}
+	a, b := DividePositions(relays), DividePositions(mirrored)
+	if a != (Positions{b.Exit, b.Middle, b.Entry}) || a.Exit != 300_300 || math.Abs(a.Entry/a.Middle-1) > 0.001 {
+		t.Errorf("got %+v and %+v", a, b)
+	}
+}

@@ -1,0 +1,166 @@
+// Package spec reads what a simulation is to model.
+package spec
+
+import (
+	"fmt"
+	"time"
+
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/config"
+)
+
+// Policies: where a run's weights come from.
+const (
+	Lanternpost = "lanternpost"
+	Tor         = "tor"
+	Oracle      = "oracle"
+)
+
+// Kinds of event.
+const (
+	Join     = "join"
+	Outage   = "outage"
+	Throttle = "throttle"
+	Surge    = "surge"
+	Missed   = "missed"
+)
+
+// Kinds of attacker.
+const (
+	Boast       = "boast"
+	ProbeOnly   = "probe-only"
+	SharedLink  = "shared-link"
+	Rent        = "rent"
+	Stall       = "stall"
+	Overload    = "overload"
+	Authorities = "authorities"
+)
+
+// Spec is a simulation's input. docs/simulator.md describes every key.
+type Spec struct {
+	Seeds       []uint64
+	Policies    []string
+	Epochs      int
+	Epoch       config.Duration
+	TierShares  []uint16 `toml:"tier_shares"`
+	Population  Population
+	Demand      Demand
+	Churn       Churn
+	Measurement Measurement
+	Events      []Event    `toml:"event"`
+	Attackers   []Attacker `toml:"attacker"`
+}
+
+// Population is the honest relays at the start.
+type Population struct {
+	CSV              string
+	Relays           int
+	Median           config.Rate
+	Sigma            float64
+	Slowest, Fastest config.Rate
+	WillEnter        float64 `toml:"will_enter"`
+	WillExit         float64 `toml:"will_exit"`
+
+	Listed []Relay `toml:"-"` // read from CSV
+}
+
+// Demand is the users' traffic at the daily peak.
+type Demand struct {
+	Circuits        int
+	Load            float64
+	Rate            config.Rate
+	DailySwing      float64 `toml:"daily_swing"`
+	Tail            float64
+	Heaviest        float64
+	CircuitLifetime config.Duration `toml:"circuit_lifetime"`
+	EntryLifetime   config.Duration `toml:"entry_lifetime"`
+}
+
+// Churn is how honest relays come and go.
+type Churn struct {
+	ReplacedPerDay   float64         `toml:"replaced_per_day"`
+	OutagesPerDay    float64         `toml:"outages_per_day"`
+	OutageLength     config.Duration `toml:"outage_length"`
+	OnionKeyLifetime config.Duration `toml:"onion_key_lifetime"`
+}
+
+// Measurement is the authorities and their probes.
+type Measurement struct {
+	Authorities int
+	Bandwidth   config.Rate
+	Interval    config.Duration
+	ProbeLength config.Duration `toml:"probe_length"`
+	Noise, Bias float64
+	ServiceLoss float64 `toml:"service_loss"`
+}
+
+// Event is something that happens at the start of an epoch.
+type Event struct {
+	Kind     string
+	Epoch    int
+	Epochs   int // how long it lasts; 0 is for good
+	Fraction float64
+	Relay    string
+	Factor   float64
+	Capacity config.Rate
+	Count    int
+}
+
+// Active reports whether the event is in effect in an epoch.
+func (e Event) Active(epoch int) bool {
+	return epoch >= e.Epoch && (e.Epochs == 0 || epoch < e.Epoch+e.Epochs)
+}
+
+// Attacker is a group of hostile relays.
+type Attacker struct {
+	Kind, Name string
+	Links      int
+	Capacity   config.Rate // of each link
+	Identities int         // on each link
+	Joins      int         // epoch; 0 is at the founding
+	Factor     float64
+	Epochs     int
+	Every      int
+	Disguise   bool
+	Entries    bool // it floods them instead of exits
+	Waits      int  // epochs from joining to flooding
+}
+
+// Default returns the full-scale network at half load.
+func Default() Spec {
+	return Spec{
+		Seeds: []uint64{1}, Policies: []string{Lanternpost, Tor, Oracle},
+		Epochs: 96, Epoch: config.Duration(time.Hour), TierShares: append([]uint16(nil), weights.DefaultTierTargets[:]...),
+		Population: Population{Relays: 6000, Median: 10e6, Sigma: 1.6, Slowest: 1e6, Fastest: 1e9, WillEnter: 0.6, WillExit: 0.4},
+		Demand: Demand{
+			Circuits: 400_000, Load: 0.5, Tail: 1.3, Heaviest: 200,
+			CircuitLifetime: config.Duration(10 * time.Minute), EntryLifetime: config.Duration(60 * 24 * time.Hour),
+		},
+		Churn: Churn{
+			ReplacedPerDay: 0.02, OutagesPerDay: 0.05,
+			OutageLength: config.Duration(3 * time.Hour), OnionKeyLifetime: config.Duration(7 * 24 * time.Hour),
+		},
+		Measurement: Measurement{
+			Authorities: 4, Bandwidth: 2.5e9, ProbeLength: config.Duration(time.Second),
+			Noise: 0.05, Bias: 0.02, ServiceLoss: 0.01,
+		},
+	}
+}
+
+// Read loads and checks a spec. Keys that it leaves out have Default's values.
+func Read(path string) (Spec, error) {
+	s := Default()
+	if err := config.Read(path, &s); err != nil {
+		return s, err
+	}
+	if s.Population.CSV != "" {
+		var err error
+		if s.Population.Listed, err = ReadRelays(config.Resolve(path, s.Population.CSV)); err != nil {
+			return s, err
+		}
+	}
+	if err := s.Complete(); err != nil {
+		return s, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}

@@ -1,0 +1,76 @@
+package machine
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"lanternpost/internal/authority"
+	"lanternpost/internal/authority/page"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testnet/node"
+)
+
+// servePage serves the network page until the machine stops, if Config.Page asks for it.
+func (m *Machine) servePage() error {
+	if m.Page == "" {
+		return nil
+	}
+	charter, err := m.Network.Charter()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", m.Page)
+	if err != nil {
+		return fmt.Errorf("the network page: %w", err)
+	}
+	m.PageURL, m.live = fmt.Sprintf("http://%s/", listener.Addr()), &live{}
+	m.Logger.Info("serving the network page", "at", m.PageURL)
+
+	names, mux := map[keys.ID]string{}, http.NewServeMux()
+	for _, n := range m.Network.Nodes {
+		names[m.Network.Identity(n).ID()] = n.Name
+	}
+	page.New(page.Config{
+		Network: "testnet", Authorities: charter.Authorities(), Directory: m.Tracker, Archive: m.archived, Names: names,
+		Live: func() []page.Moment {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			return slices.Clone(m.live.moments)
+		},
+	}).Routes(mux)
+	server := &http.Server{Handler: mux, MaxHeaderBytes: 64 << 10, ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute}
+	context.AfterFunc(m.ctx, func() { _ = server.Close() })
+	m.working.Go(func() { _ = server.Serve(listener) })
+
+	if m.PlanDir == "" { // nothing will be played, so nothing else asks for samples
+		for _, h := range m.ofKind(scenario.Relay) {
+			m.working.Go(func() { // one each, since a paused relay stops taking orders
+				for sleepUntil(m.ctx, time.Now().Add(sampleInterval)) {
+					h.tell(node.Order{Sample: new(node.Period(0))})
+				}
+			})
+		}
+	}
+	return nil
+}
+
+// archived reads a consensus from the authorities' disks, so that the page adds
+// nothing to their emulated links, and works through their faults.
+func (m *Machine) archived(epoch uint64) (directory.Signed, error) {
+	for _, h := range m.ofKind(scenario.Authority) {
+		if cfg, err := authority.Load(filepath.Join(h.disk(), authority.ConfigFile)); err == nil {
+			if signed, err := cfg.Archived(epoch); err == nil {
+				return signed, nil
+			}
+		}
+	}
+	return directory.Signed{}, fs.ErrNotExist
+}

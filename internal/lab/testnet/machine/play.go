@@ -1,0 +1,162 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost/internal/lab/procfs"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testnet/node"
+	"lanternpost/internal/lab/testnet/report"
+)
+
+const (
+	// sampleInterval bounds what a killed node takes with it of its counts.
+	sampleInterval = 2 * time.Second
+	// clockMargin covers the difference between machines' clocks.
+	clockMargin = 2 * time.Second
+	finishLimit = 2 * time.Minute
+	lastWords   = 3 * time.Second
+)
+
+// Play runs the plan's traffic and faults from zero, stops the machine, and returns its record.
+func (m *Machine) Play(ctx context.Context, zero time.Time) (*report.Record, error) {
+	defer m.Stop()
+	m.update(func() { m.zero, m.record.Zero, m.record.Cores = zero, zero, runtime.NumCPU() })
+	m.tell(node.Order{Zero: zero})
+	if err := m.launch(scenario.Client); err != nil {
+		return nil, err
+	}
+	last := zero.Add(m.Plan.Length())
+	whole, finish := context.WithDeadline(ctx, last.Add(time.Duration(m.Plan.Drain)))
+	defer finish()
+	var faults sync.WaitGroup
+	for _, h := range m.hosts {
+		faults.Go(func() { m.inflict(whole, h, zero) })
+	}
+	m.meter(ctx, zero, last)
+	if m.Plan.Machines == 1 { // otherwise users elsewhere may still need this machine
+		faults.Wait()
+		_ = m.awaitAll(whole, m.ofKind(scenario.Client), func(h *host) bool { return h.done })
+		finish()
+	}
+	<-whole.Done()
+	faults.Wait()
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	m.conclude(ctx)
+	m.Stop()
+	return m.record, m.fold()
+}
+
+func (m *Machine) tell(order node.Order) {
+	for _, h := range m.hosts {
+		h.tell(order)
+	}
+}
+
+func (m *Machine) awaitAll(ctx context.Context, hosts []*host, reached func(*host) bool) error {
+	return m.await(ctx, func() bool { return !slices.ContainsFunc(hosts, func(h *host) bool { return !reached(h) }) })
+}
+
+func sleepUntil(ctx context.Context, at time.Time) bool {
+	select {
+	case <-time.After(time.Until(at)):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// inflict applies one host's faults, each at its time.
+func (m *Machine) inflict(ctx context.Context, h *host, zero time.Time) {
+	for _, f := range m.Plan.Faults {
+		if f.Host != h.index || !sleepUntil(ctx, zero.Add(f.At)) {
+			continue
+		}
+		m.Logger.Debug("fault", "at", f.At, "action", f.Action, "host", h.node.Name, "value", f.Value)
+		apply := h.apply
+		if zero.Add(f.At).Before(m.started) {
+			apply = h.recall
+		}
+		if err := apply(f); err != nil {
+			m.problem(fmt.Errorf("could not %s %s: %w", f.Action, h.node.Name, err))
+		}
+	}
+}
+
+// meter has the nodes report their use at each change of epoch, and in between, until the last send.
+func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
+	sleepUntil(ctx, zero)
+	m.tell(node.Order{Sample: new(node.WarmingUp)})
+	cpu := node.CPUTime()
+	busyBefore, totalBefore := procfs.MachineTicks()
+	for from := time.Now(); from.Before(last) && ctx.Err() == nil; {
+		changed, period := m.Tracker.Changed(), node.Period(0)
+		if doc := m.Tracker.Current(); doc != nil {
+			period = node.Period(doc.Epoch)
+		}
+		select {
+		case <-changed:
+		case <-time.After(min(sampleInterval, time.Until(last))):
+		case <-ctx.Done():
+		}
+		m.tell(node.Order{Sample: &period})
+		now := time.Now()
+		busy, total := procfs.MachineTicks()
+		m.update(func() {
+			m.record.Periods[int64(period)] += now.Sub(from)
+			m.record.CPU, m.record.Busy = node.CPUTime()-cpu, (busy-busyBefore)/max(total-totalBefore, 1)
+		})
+		from = now
+	}
+}
+
+// conclude takes the last samples, stops the clients, and has each service read all
+// that its inbox holds, which is then at least what was acknowledged.
+func (m *Machine) conclude(ctx context.Context) {
+	var running []*host
+	for _, h := range m.hosts {
+		if !h.condition.Paused {
+			running = append(running, h)
+			h.tell(node.Order{Sample: new(node.Draining)})
+		}
+	}
+	brief, cancel := context.WithTimeout(ctx, lastWords)
+	defer cancel()
+	_ = m.awaitAll(brief, running, func(h *host) bool { return h.sampled == node.Draining })
+	for _, h := range m.ofKind(scenario.Client) {
+		h.stop()
+	}
+	if m.Plan.Machines > 1 {
+		sleepUntil(ctx, m.zero.Add(m.Plan.Length()+time.Duration(m.Plan.Drain)+lastWords+clockMargin))
+	}
+
+	inboxes := m.ofKind(scenario.Destination)
+	for _, h := range inboxes {
+		if err := errors.Join(h.apply(scenario.Fault{Action: scenario.Resume}), h.launch()); err != nil {
+			m.problem(err)
+		}
+		h.tell(node.Order{Finish: true})
+	}
+	ctx, cancel = context.WithTimeout(ctx, finishLimit)
+	defer cancel()
+	if err := m.awaitAll(ctx, inboxes, func(h *host) bool { return h.done }); err != nil {
+		m.problem(fmt.Errorf("a service did not finish reading: %w", err))
+	}
+}
+
+func (m *Machine) fold() (err error) {
+	for _, h := range m.ofKind(scenario.Client) {
+		err = errors.Join(err, m.record.AddClient(m.Plan, h.index, h.path("journal")))
+	}
+	for _, h := range m.ofKind(scenario.Destination) {
+		err = errors.Join(err, m.record.AddService(h.path("journal")))
+	}
+	return err
+}

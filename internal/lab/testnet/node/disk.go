@@ -1,0 +1,85 @@
+package node
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lanternpost"
+	"lanternpost/internal/lab/history"
+)
+
+// bookmark is what an application stores to carry on a stream.
+type bookmark struct {
+	ID    history.StreamID
+	State lanternpost.StreamState
+	// Outbox lists the messages that follow State.Saved(), by their place in the schedule.
+	Outbox []uint32 `json:"-"`
+}
+
+// slot is a bookmark on disk.
+type slot struct {
+	bookmark
+	Runs history.Runs
+}
+
+// slotBytes divides a page, so that neither a kill nor a backup can tear a slot.
+const slotBytes = 1024
+
+// disk is a client host's store of bookmarks, with a slot for each stream.
+type disk struct {
+	file  *os.File // nil if nothing need be kept
+	found map[int]bookmark
+}
+
+func openDisk(dir string, durable bool) (d *disk, err error) {
+	d = &disk{found: map[int]bookmark{}}
+	if !durable {
+		return d, nil
+	}
+	if d.file, err = os.OpenFile(filepath.Join(dir, "streams"), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return nil, err
+	}
+	all, err := io.ReadAll(d.file)
+	if err != nil {
+		return nil, err
+	}
+	for text := range slices.Chunk(all, slotBytes) {
+		if text = bytes.TrimRight(text, "\x00"); len(text) == 0 {
+			continue
+		}
+		var s slot
+		if err := json.Unmarshal(text, &s); err != nil {
+			return nil, err
+		}
+		for _, run := range s.Runs {
+			for number := run[0]; number <= run[1]; number++ {
+				s.Outbox = append(s.Outbox, number)
+			}
+		}
+		_, stream, _ := s.ID.Parts()
+		d.found[stream] = s.bookmark
+	}
+	return d, nil
+}
+
+func (d *disk) save(b bookmark) error {
+	if d.file == nil {
+		return nil
+	}
+	s := slot{bookmark: b}
+	for _, number := range b.Outbox {
+		s.Runs.Append(number)
+	}
+	text, err := json.Marshal(s)
+	if err != nil || len(text) > slotBytes {
+		return errors.Join(errors.New("cannot fit a bookmark into its slot"), err)
+	}
+	_, stream, _ := b.ID.Parts()
+	_, err = d.file.WriteAt(append(text, make([]byte, slotBytes-len(text))...), int64(stream)*slotBytes)
+	return err
+}

@@ -1,0 +1,105 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/scenario"
+)
+
+// Condition is the state that faults have left a host in.
+type Condition struct {
+	Down, Paused bool
+	Link         netem.Settings
+}
+
+// Healthy returns a host's condition before any fault.
+func Healthy(h scenario.Host) Condition {
+	return Condition{Link: netem.Settings{Mbit: h.Mbit, LossPercent: h.LossPercent}}
+}
+
+// After returns the condition that follows a fault.
+func (c Condition) After(f scenario.Fault) Condition {
+	switch f.Action {
+	case scenario.Kill:
+		c.Down, c.Paused = true, false
+	case scenario.Restart, scenario.Restore, scenario.Wipe:
+		c.Down, c.Paused = false, false
+	case scenario.Pause, scenario.Resume:
+		c.Paused = f.Action == scenario.Pause && !c.Down
+	case scenario.Cut, scenario.Heal:
+		c.Link.CutIn, c.Link.CutOut = f.Action == scenario.Cut, f.Action == scenario.Cut
+	case scenario.CutIn:
+		c.Link.CutIn = true
+	case scenario.CutOut:
+		c.Link.CutOut = true
+	case scenario.Cap:
+		c.Link.Mbit = f.Value
+	case scenario.Loss:
+		c.Link.LossPercent = f.Value
+	case scenario.Reorder:
+		c.Link.ReorderPercent = f.Value
+	}
+	return c
+}
+
+// Suffers reports whether the plan has any of the actions befall a host.
+func (p *Plan) Suffers(host int, actions ...scenario.Action) bool {
+	return slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool { return f.Host == host && slices.Contains(actions, f.Action) })
+}
+
+// LosesDisk reports whether a host ever comes back with an old or empty disk.
+func (p *Plan) LosesDisk(host int) bool { return p.Suffers(host, scenario.Restore, scenario.Wipe) }
+
+// recovery is how long after a fault's end a host still counts as troubled.
+const recovery = 5 * time.Second
+
+type span struct{ from, to time.Duration }
+
+// Troubles says when each host is under a fault, or has just been.
+type Troubles map[int][]span
+
+// Anyone stands in Troubles for all hosts but the authorities, which carry no messages.
+const Anyone = -1
+
+// Troubles works out the plan's troubles.
+func (p *Plan) Troubles() Troubles {
+	troubles, conditions, ailing := Troubles{}, map[int]Condition{}, map[int]bool{}
+	extend := func(who int, at time.Duration, lasting bool) {
+		spans := troubles[who]
+		if len(spans) == 0 || spans[len(spans)-1].to < at {
+			spans = append(spans, span{from: at})
+		}
+		spans[len(spans)-1].to = at + recovery
+		if lasting {
+			spans[len(spans)-1].to = math.MaxInt64
+		}
+		troubles[who] = spans
+	}
+	for _, f := range p.Faults {
+		h := p.Hosts[f.Host]
+		if h.Kind == scenario.Authority {
+			continue
+		}
+		c, known := conditions[f.Host]
+		if !known {
+			c = Healthy(h)
+		}
+		conditions[f.Host] = c.After(f)
+		if ailing[f.Host] = true; conditions[f.Host] == Healthy(h) {
+			delete(ailing, f.Host)
+		}
+		extend(f.Host, f.At, ailing[f.Host])
+		extend(Anyone, f.At, len(ailing) > 0)
+	}
+	return troubles
+}
+
+// Touch reports whether any of the hosts is troubled in the second that follows at.
+func (t Troubles) Touch(at time.Duration, hosts ...int) bool {
+	return slices.ContainsFunc(hosts, func(host int) bool {
+		return slices.ContainsFunc(t[host], func(s span) bool { return s.from <= at+time.Second && at <= s.to })
+	})
+}

@@ -1,0 +1,144 @@
+// Package plan describes a testnet run so that any number of machines can each
+// play their part of it alone. A plan is a scenario folder with a plan.json added.
+package plan
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/scenario/generate"
+)
+
+const (
+	version  = 1
+	planFile = "plan.json"
+
+	// MaxMachines is the most machines that a plan may span.
+	MaxMachines = 1000
+	maxHosts    = 1<<16 - 1
+)
+
+// Settings are what a plan adds to its scenario.
+type Settings struct {
+	Version int    `json:"version"`
+	Name    string `json:"name"`
+	// Seed gives every key. Whoever has the plan has the keys.
+	Seed     uint64          `json:"seed"`
+	Epoch    config.Duration `json:"epoch"`
+	Duration config.Duration `json:"duration"` // until the last send
+	Drain    config.Duration `json:"drain"`    // how much longer answers count
+	// ProbeInterval is the time between an authority's probes of one relay. Zero is its default.
+	ProbeInterval config.Duration `json:"probe_interval,omitzero"`
+	// Turnover is the mean time after which a stream moves to a new circuit. Zero is never.
+	Turnover config.Duration `json:"turnover,omitzero"`
+	// WarmUp is the time over which each client host opens its warm streams. Zero is a few seconds.
+	WarmUp config.Duration `json:"warm_up,omitzero"`
+	// Allow lists the host:port destinations that exits may reach besides the inboxes.
+	Allow []string `json:"allow,omitempty"`
+	// Crowd, if set, gives the traffic in place of streams.csv and sends.csv.
+	Crowd *generate.Params `json:"crowd,omitempty"`
+
+	Machines  int   `json:"machines"`
+	Cores     []int `json:"-"`         // each machine's, for placing; nil if they are alike
+	Placement []int `json:"placement"` // each host's machine
+}
+
+// Plan is a scenario and its settings.
+type Plan struct {
+	Settings
+	*scenario.Scenario
+}
+
+// New places a scenario's hosts on the settings' machines.
+func New(s *scenario.Scenario, settings Settings) (*Plan, error) {
+	p := &Plan{settings, s}
+	p.Version = version
+	if p.Machines < 1 || p.Machines > MaxMachines {
+		return nil, fmt.Errorf("a plan spans 1 to %d machines, not %d", MaxMachines, p.Machines)
+	}
+	p.Settings.Duration = config.Duration(s.Duration())
+	if p.Crowd != nil {
+		p.Settings.Duration = config.Duration(p.Crowd.Duration)
+	}
+	p.Placement = p.place()
+	return p, p.check()
+}
+
+// Length is the time from zero to the last send.
+func (p *Plan) Length() time.Duration { return time.Duration(p.Settings.Duration) }
+
+func (p *Plan) check() error {
+	authorities := len(p.OfKind(scenario.Authority))
+	switch {
+	case p.Version != version:
+		return fmt.Errorf("this program reads plans of version %d, not %d", version, p.Version)
+	case authorities < 1 || authorities > consensus.MaxAuthorities:
+		return fmt.Errorf("a network needs 1 to %d authorities, not %d", consensus.MaxAuthorities, authorities)
+	case len(p.OfKind(scenario.Relay)) < 3 || p.BottleneckMbit() == 0:
+		return errors.New("a network needs three relays or more, with an entry and an exit among them")
+	case len(p.OfKind(scenario.Destination)) == 0:
+		return errors.New("a network needs a destination")
+	case len(p.Hosts) > maxHosts:
+		return fmt.Errorf("a network has at most %d hosts", maxHosts)
+	case time.Duration(p.Epoch) < time.Second:
+		return errors.New("an epoch lasts a second or more")
+	case len(p.Placement) != len(p.Hosts) || slices.Min(p.Placement) < 0 || slices.Max(p.Placement) >= p.Machines:
+		return fmt.Errorf("the placement must put each of the %d hosts on one of the %d machines", len(p.Hosts), p.Machines)
+	}
+	return nil
+}
+
+// Write stores the plan in dir.
+func (p *Plan) Write(dir string) error {
+	text, err := json.Marshal(p.Settings)
+	if err != nil {
+		return err
+	}
+	if err := p.Scenario.Write(dir); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, planFile), append(text, '\n'), 0o644)
+}
+
+// Read loads the plan in dir.
+func Read(dir string) (*Plan, error) {
+	path := filepath.Join(dir, planFile)
+	text, err := config.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{}
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&p.Settings); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	read := scenario.Read
+	if p.Crowd != nil {
+		read = scenario.ReadNetwork
+	}
+	if p.Scenario, err = read(dir, scenario.TestnetActions...); err != nil {
+		return nil, err
+	}
+	if err := p.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return p, nil
+}
+
+// Fingerprint tells one plan's records from another's.
+func (p *Plan) Fingerprint() string {
+	digest := sha256.New()
+	_ = json.NewEncoder(digest).Encode([]any{p.Settings, p.Hosts, p.Delays, len(p.Faults), len(p.Sends)}) // plain data
+	return fmt.Sprintf("%.8x", digest.Sum(nil))
+}

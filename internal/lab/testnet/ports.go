@@ -1,0 +1,66 @@
+package testnet
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+
+	"lanternpost/internal/lab/testnet/plan"
+)
+
+const (
+	lowestPort = 2048
+	blockPorts = 128
+	portTries  = 200
+)
+
+var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// reservePorts finds count free loopback ports in a row. Until release it holds a
+// port for each block of them, above those that nodes use, so that testnets side by
+// side keep out of each other's range even while their nodes are down.
+func reservePorts(count int) (first int, release func(), err error) {
+	blocks := count/blockPorts + 1
+	room := (plan.PortLimit-lowestPort)/blockPorts - blocks
+	for try := 0; try < portTries && room >= 0; try++ {
+		first = lowestPort + rand.IntN(room+1)*blockPorts
+		release, held := hold(plan.PortLimit+first/blockPorts, blocks)
+		if held && free(first, count) {
+			return first, release, nil
+		}
+		release()
+	}
+	return 0, nil, errors.New("found no free range of loopback ports")
+}
+
+func free(first, count int) bool {
+	release, held := hold(first, count)
+	release()
+	return held
+}
+
+// hold binds TCP and UDP ports, and reports whether it got them all.
+func hold(first, count int) (release func(), held bool) {
+	var sockets []io.Closer
+	release = func() {
+		for _, socket := range sockets {
+			_ = socket.Close()
+		}
+	}
+	for port := first; port < first+count; port++ {
+		address := netip.AddrPortFrom(loopback, uint16(port)).String()
+		tcp, err := net.Listen("tcp", address)
+		if err != nil {
+			return release, false
+		}
+		sockets = append(sockets, tcp)
+		udp, err := net.ListenPacket("udp", address)
+		if err != nil {
+			return release, false
+		}
+		sockets = append(sockets, udp)
+	}
+	return release, true
+}

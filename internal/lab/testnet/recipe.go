@@ -1,0 +1,95 @@
+package testnet
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/scenario/generate"
+	"lanternpost/internal/lab/testnet/plan"
+)
+
+// Recipe is the command line's way to describe a plan.
+type Recipe struct {
+	Scenario string `arg:"" help:"A scenario's folder, or a preset: smoke, calm, peak or stall."`
+	Seed     uint64 `default:"1" help:"Seed of a preset, of random faults and of the keys."`
+
+	Relays             int             `group:"Presets" help:"Number of relays."`
+	Load               float64         `group:"Presets" help:"Payload as a share of the scarcest position's capacity."`
+	Duration           config.Duration `group:"Presets" help:"Time until the last send."`
+	Users              int             `group:"Presets" help:"Number of users. Each client host then draws its own traffic."`
+	Clients            int             `group:"Presets" help:"Number of client hosts (default: one for 75 users)."`
+	Inboxes            int             `group:"Presets" help:"Number of inboxes (default: 4)."`
+	Authorities        int             `group:"Presets" help:"Number of authorities (default: 4)."`
+	SmallPerAttachment int             `group:"Presets" help:"Small messages for each attachment (default: 32)."`
+
+	Faults     int             `group:"Faults" help:"Add this many random faults."`
+	FaultKinds []string        `group:"Faults" default:"relay,client,destination,authority" enum:"relay,client,destination,authority" help:"Kinds of host that random faults strike."`
+	InboxDisks bool            `group:"Faults" help:"Let random faults take an inbox's disk."`
+	Outage     config.Duration `group:"Faults" help:"In mid-run, pause a quarter of the middles and cut off a tenth of the machines for this long, and kill an authority."`
+
+	Epoch         config.Duration `default:"20s" help:"Length of an epoch."`
+	ProbeInterval config.Duration `default:"1h" help:"Time between an authority's probes of one relay."`
+	ProbeRate     config.Rate     `help:"Each authority's link, in place of the scenario's."`
+	Turnover      config.Duration `help:"Mean time after which each stream moves to a new circuit."`
+	WarmUp        config.Duration `help:"Time over which the warm streams open (default: up to 8s)."`
+	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
+}
+
+// Plan makes the plan for some machines.
+func (r Recipe) Plan(machines Machines) (*plan.Plan, error) {
+	settings := plan.Settings{
+		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines,
+		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover, WarmUp: r.WarmUp,
+	}
+	s, err := r.scenario(&settings)
+	if err != nil {
+		return nil, err
+	}
+	if r.ProbeRate > 0 {
+		for _, authority := range s.OfKind(scenario.Authority) {
+			s.Hosts[authority].Mbit = float64(r.ProbeRate) / 1e6
+		}
+	}
+	p, err := plan.New(s, settings)
+	if err != nil {
+		return nil, err
+	}
+	if r.Outage > 0 {
+		p.AddOutage(time.Duration(r.Outage))
+	}
+	storm := plan.Storm{Count: r.Faults, InboxDisks: r.InboxDisks}
+	for _, kind := range r.FaultKinds {
+		storm.Kinds = append(storm.Kinds, scenario.Kind(kind))
+	}
+	return p, p.AddStorm(storm)
+}
+
+func (r Recipe) scenario(settings *plan.Settings) (*scenario.Scenario, error) {
+	given := generate.Params{
+		Relays: r.Relays, Load: r.Load, Duration: time.Duration(r.Duration), Users: r.Users, Clients: r.Clients,
+		Destinations: r.Inboxes, Authorities: r.Authorities, SmallPerAttachment: r.SmallPerAttachment,
+	}
+	if info, err := os.Stat(r.Scenario); err == nil && info.IsDir() {
+		if given != (generate.Params{}) {
+			return nil, fmt.Errorf("%s is a folder, which fixes its hosts and traffic, so it takes none of the presets' flags", r.Scenario)
+		}
+		return scenario.Read(r.Scenario, scenario.TestnetActions...)
+	}
+	preset, known := generate.Presets[strings.ToLower(r.Scenario)]
+	if !known {
+		return nil, fmt.Errorf("%q is neither a scenario's folder nor one of the presets smoke, calm, peak and stall", r.Scenario)
+	}
+	given.Seed, given.Stall = r.Seed, preset.Stall
+	given.Relays, given.Load, given.Duration = cmp.Or(given.Relays, preset.Relays), cmp.Or(given.Load, preset.Load), cmp.Or(given.Duration, preset.Duration)
+	if r.Users == 0 && settings.Machines == 1 {
+		return generate.Scenario(given) // the same as the referee's
+	}
+	settings.Crowd = &given
+	return generate.Network(given)
+}

@@ -1,0 +1,114 @@
+package report
+
+import (
+	"time"
+
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/history"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testnet/journal"
+	"lanternpost/internal/lab/testnet/plan"
+)
+
+// slice is the width of one step of the timeline.
+func slice(p *plan.Plan) time.Duration {
+	const steps = 24
+	return max((p.Length()/steps + time.Second).Truncate(time.Second), 2*time.Second)
+}
+
+// AddService folds in a destination's journal.
+func (r *Record) AddService(path string) error {
+	service := journal.NewService()
+	_, err := journal.Replay(path, service.Apply)
+	r.Streams.Merge(history.Streams{Services: service.Views})
+	return err
+}
+
+// AddClient folds in a client host's journal.
+func (r *Record) AddClient(p *plan.Plan, host int, path string) error {
+	c := journal.NewClient(p.Traffic(host))
+	if _, err := journal.Replay(path, c.Apply); err != nil {
+		return err
+	}
+	lostDisk := map[int]bool{}
+	for _, destination := range p.OfKind(scenario.Destination) {
+		lostDisk[destination] = p.LosesDisk(destination)
+	}
+	for id, view := range c.Views {
+		_, stream, _ := id.Parts()
+		view.Sent, view.Saved, view.InboxLost = view.Sent.Set(), view.Saved.Set(), lostDisk[c.Streams[stream].Destination]
+		if len(view.Sent)+len(view.Saved)+len(view.Received) > 0 || view.ToldOfLoss {
+			r.Streams.Clients[id] = view
+		}
+	}
+	r.Directory.Merge(c.Directory)
+	r.Traffic.merge(Traffic{Built: c.Built, Closed: c.Closed, Ended: c.Ended})
+
+	f := folder{&r.Traffic, p, p.Troubles(), r.Zero.UnixNano()}
+	users := map[string]bool{}
+	for i, s := range c.Streams {
+		if users[s.User] = true; !s.Cold() {
+			r.Traffic.WarmStreams++
+		}
+		for j, m := range s.Messages {
+			if m.Payload >= 0 {
+				f.add(s, m, &c.Fates[i][j], j == 0 && s.Cold())
+			}
+		}
+	}
+	r.Traffic.Users += len(users)
+	return nil
+}
+
+type folder struct {
+	*Traffic
+	plan     *plan.Plan
+	troubles plan.Troubles
+	zero     int64
+}
+
+func (f folder) add(s plan.Stream, m plan.Message, fate *journal.Fate, cold bool) {
+	payload, wait, rate := float64(m.Payload), figures.Never, 0.0
+	f.Offered += payload
+	if at := fate.AnsweredAt(m); at != 0 {
+		wait = max(time.Duration(at-f.zero)-m.At, 0)
+		rate = figures.Mbit(payload, wait)
+		f.Carried[int((m.At+wait)/slice(f.plan))] += payload
+		if f.Answered += payload; m.At+wait <= f.plan.Length() {
+			f.AnsweredInTime += payload
+		}
+	} else if fate.Abandoned && m.Small {
+		f.Abandoned++
+	}
+	if !m.Small {
+		f.Waits.of(Attachments).AddWait(wait)
+		f.Rates.Add(rate)
+		return
+	}
+
+	warmth, trouble := Warm, Calm
+	if cold {
+		warmth = ColdFirst
+	}
+	if f.troubles.Touch(m.At, s.Client, s.Destination, int(fate.Entry), int(fate.Exit)) {
+		trouble = Struck
+	} else if f.troubles.Touch(m.At, plan.Anyone) {
+		trouble = Bystanding
+	}
+	for _, class := range []Class{Small, warmth, trouble} {
+		f.Waits.of(class).AddWait(wait)
+	}
+	step := int(m.At / slice(f.plan))
+	if !s.Cold() {
+		f.Waits.of(Settled).AddWait(wait)
+		f.SettledTimeline.of(step).AddWait(wait)
+	}
+	f.Timeline.of(step).AddWait(wait)
+	f.countEnds(f.plan.Hosts[s.Client].Region, f.plan.Hosts[s.Destination].Region, 1)
+	if fate.Floor > 0 {
+		f.Floors.AddWait(fate.Floor)
+	}
+	if fate.SentAt != 0 && trouble != Struck {
+		f.Lateness.AddWait(max(time.Duration(fate.SentAt-f.zero)-m.At, 0))
+	}
+}

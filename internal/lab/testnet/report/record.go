@@ -1,0 +1,190 @@
+// Package report folds what one machine saw into a small record, and any number of
+// records into a checked report.
+package report
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/history"
+	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/testnet/layout"
+)
+
+const recordVersion = 1
+
+// Record is one machine's account of a run. Its size follows the number of streams,
+// not of messages.
+type Record struct {
+	Version int
+	Plan    string // its fingerprint
+	Machine int
+	Zero    time.Time
+	Cores   int
+	CPU     time.Duration // the supervisor's own, up to the last send
+	Busy    float64       // the CPUs' busy share in that time, whoever used them
+
+	Hosts     map[int]*HostRecord
+	Periods   map[int64]time.Duration // how long each epoch overlapped the traffic
+	Census    *layout.Census          // of the last consensus seen
+	Traffic   Traffic
+	Streams   history.Streams
+	Directory *history.Directory
+	// Problems make the run fail: a node that crashed, or a fault that could not be applied.
+	Problems []string
+	Warnings []string
+}
+
+// HostRecord is what one host used, over all of its lives.
+type HostRecord struct {
+	Sending  map[int64]Use // by epoch
+	Draining netem.Usage
+	CPU      time.Duration // up to the last send
+	PeakRSS  int64
+	// Counts adds up a relay's own counters, and ReorderPeak is the most that one life held out of order.
+	Counts      map[string]float64 `json:",omitempty"`
+	ReorderPeak int64              `json:",omitempty"`
+}
+
+// Use is a host's use in one epoch.
+type Use struct {
+	netem.Usage
+	ExitCircuits int `json:",omitempty"` // at its end
+}
+
+// Class is a kind of message.
+type Class string
+
+// The classes. Small messages are warm or cold, and calm or in one of the two kinds of trouble.
+const (
+	Small       Class = "small"
+	Warm        Class = "warm"
+	Settled     Class = "open before" // on streams that were open at time zero
+	ColdFirst   Class = "cold first"
+	Attachments Class = "attachments"
+	Calm        Class = "no fault"
+	Bystanding  Class = "ends intact"
+	Struck      Class = "ends struck"
+)
+
+// Traffic sums up the messages of some client hosts.
+type Traffic struct {
+	Waits    Histograms[Class]
+	Timeline Histograms[int] // of small messages, by the slice of the run in which they were due
+	// SettledTimeline is Timeline for the class Settled, and Carried the payload answered in each slice.
+	SettledTimeline Histograms[int]
+	Carried         map[int]float64
+	// Floors is each small message's distance floor, Lateness how late it was handed
+	// to the client package, and Rates each attachment's goodput.
+	Floors, Lateness, Rates figures.Histogram
+	// Regions counts small messages by their client's region, then their destination's.
+	Regions map[string]map[string]float64
+
+	Offered, Answered, AnsweredInTime float64 // payload bytes
+	// Abandoned counts the small messages that a lost disk left with nobody to wait for them.
+	Abandoned   int
+	Users       int
+	WarmStreams int
+	Built       int
+	Closed      map[string]int
+	Ended       map[string]int
+}
+
+// Histograms makes each histogram on first use.
+type Histograms[K comparable] map[K]figures.Histogram
+
+func (h Histograms[K]) of(key K) figures.Histogram {
+	if h[key] == nil {
+		h[key] = figures.Histogram{}
+	}
+	return h[key]
+}
+
+func (h Histograms[K]) merge(other Histograms[K]) {
+	for key, histogram := range other {
+		h.of(key).Merge(histogram)
+	}
+}
+
+// NewRecord returns an empty record.
+func NewRecord(plan string, machine int) *Record {
+	return &Record{
+		Version: recordVersion, Plan: plan, Machine: machine,
+		Hosts: map[int]*HostRecord{}, Periods: map[int64]time.Duration{},
+		Streams: history.NewStreams(), Directory: history.NewDirectory(),
+		Traffic: Traffic{
+			Waits: Histograms[Class]{}, Timeline: Histograms[int]{}, SettledTimeline: Histograms[int]{}, Carried: map[int]float64{},
+			Floors: figures.Histogram{}, Lateness: figures.Histogram{}, Rates: figures.Histogram{},
+			Regions: map[string]map[string]float64{}, Closed: map[string]int{}, Ended: map[string]int{},
+		},
+	}
+}
+
+func (t *Traffic) countEnds(from, to string, messages float64) {
+	if t.Regions[from] == nil {
+		t.Regions[from] = map[string]float64{}
+	}
+	t.Regions[from][to] += messages
+}
+
+func (t *Traffic) merge(other Traffic) {
+	t.Waits.merge(other.Waits)
+	t.Timeline.merge(other.Timeline)
+	t.SettledTimeline.merge(other.SettledTimeline)
+	addCounts(t.Carried, other.Carried)
+	t.Floors.Merge(other.Floors)
+	t.Lateness.Merge(other.Lateness)
+	t.Rates.Merge(other.Rates)
+	for from, counts := range other.Regions {
+		for to, messages := range counts {
+			t.countEnds(from, to, messages)
+		}
+	}
+	t.Offered, t.Answered, t.AnsweredInTime = t.Offered+other.Offered, t.Answered+other.Answered, t.AnsweredInTime+other.AnsweredInTime
+	t.Abandoned, t.Built = t.Abandoned+other.Abandoned, t.Built+other.Built
+	t.Users, t.WarmStreams = t.Users+other.Users, t.WarmStreams+other.WarmStreams
+	addCounts(t.Closed, other.Closed)
+	addCounts(t.Ended, other.Ended)
+}
+
+func addCounts[K comparable, N int | float64](total, more map[K]N) {
+	for key, n := range more {
+		total[key] += n
+	}
+}
+
+// Write saves the record as gzipped JSON.
+func (r *Record) Write(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	zipped := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(zipped).Encode(r), zipped.Close(), file.Close())
+}
+
+// ReadRecord loads what Write saved.
+func ReadRecord(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	r := NewRecord("", 0)
+	zipped, err := gzip.NewReader(file)
+	if err == nil {
+		err = json.NewDecoder(zipped).Decode(r)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: not a testnet record: %w", path, err)
+	}
+	if r.Version != recordVersion {
+		return nil, fmt.Errorf("%s: this program reads records of version %d, not %d", path, recordVersion, r.Version)
+	}
+	return r, nil
+}

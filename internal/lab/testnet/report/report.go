@@ -1,0 +1,222 @@
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"lanternpost/internal/directory"
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/history"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testnet/layout"
+	"lanternpost/internal/lab/testnet/plan"
+)
+
+const (
+	reportVersion    = 1
+	listedViolations = 20
+)
+
+// Report is everything reported about one run. What the referee reports too has the same name.
+type Report struct {
+	Version     int     `json:"version"`
+	Scenario    string  `json:"scenario"`
+	Seed        uint64  `json:"seed"`
+	Seconds     float64 `json:"seconds"`
+	OfferedMbit float64 `json:"offered_mbit"`
+	Load        float64 `json:"load"`
+	Users       int     `json:"users"`
+	WarmStreams int     `json:"warm_streams"`
+	Faults      int     `json:"fault_actions"`
+
+	Small       figures.Waits `json:"small"`
+	Warm        figures.Waits `json:"warm"`
+	Settled     figures.Waits `json:"open_before"`
+	ColdFirst   figures.Waits `json:"cold_first"`
+	Attachments figures.Waits `json:"attachments"`
+	// Small messages due while no host had a fault, while only others than their own
+	// client, entry, exit and inbox had, and while one of those had.
+	Calm       figures.Waits `json:"no_fault"`
+	Bystanding figures.Waits `json:"ends_intact"`
+	Struck     figures.Waits `json:"ends_struck"`
+	Timeline   []Step        `json:"timeline"`
+
+	Goodput       figures.Goodput `json:"goodput"`
+	BytesAnswered float64         `json:"share_of_bytes_answered"`
+	Floor         figures.Floor   `json:"propagation_floor"`
+	// PathFloor is over the paths that small messages really had, by their shortest leg.
+	PathFloor figures.Spread `json:"path_floor"`
+
+	Messages   history.Tally        `json:"messages"`
+	Abandoned  int                  `json:"small_abandoned_with_a_disk"`
+	Broken     map[history.Kind]int `json:"broken_promises"`
+	Violations []history.Violation  `json:"first_violations"`
+	Directory  Directory            `json:"directory"`
+	Circuits   Circuits             `json:"circuits"`
+
+	Relays         figures.Relays `json:"relays"`
+	Epochs         []Epoch        `json:"epochs"`
+	WirePerPayload float64        `json:"wire_bytes_per_payload_byte"`
+	// Reorder adds up each relay's own peak, so it is an upper bound.
+	Reorder     Reorder            `json:"reorder_memory"`
+	RelayCounts map[string]float64 `json:"relay_counters"`
+
+	SenderP99Ms float64        `json:"sender_lateness_p99_ms"`
+	Machines    []Machine      `json:"machines"`
+	Problems    []string       `json:"problems"`
+	Warnings    []string       `json:"warnings"`
+	Hosts       []figures.Host `json:"hosts"`
+}
+
+// Step is the small messages due in one slice of the run.
+type Step struct {
+	FromSecond float64 `json:"from_second"`
+	figures.Waits
+	Settled     figures.Waits `json:"open_before"`
+	GoodputMbit float64       `json:"goodput_mbit"` // of all messages answered in the slice
+}
+
+// Directory says what was seen of the consensus.
+type Directory struct {
+	Epochs   int            `json:"epochs_seen"`
+	Compared int            `json:"epochs_checked_for_growth"`
+	Last     *layout.Census `json:"last"`
+}
+
+// Circuits counts what the clients saw of their circuits and streams.
+type Circuits struct {
+	Built        int            `json:"built"`
+	MostOpen     int            `json:"most_open_at_an_epochs_end"`
+	Closed       map[string]int `json:"closed"`
+	StreamsEnded map[string]int `json:"streams_ended"`
+}
+
+// New checks a run's records against each other, and computes its figures.
+func New(p *plan.Plan, records []*Record) (*Report, error) {
+	all, err := merge(p, records)
+	if err != nil {
+		return nil, err
+	}
+	r := &Report{
+		Version: reportVersion, Scenario: p.Name, Seed: p.Seed, Seconds: p.Length().Seconds(), Faults: len(p.Faults),
+		Problems: all.Problems, Warnings: all.Warnings,
+	}
+	r.addTraffic(p, all.Traffic)
+	r.addChecks(p, all)
+	r.addUse(p, all, records)
+	return r, nil
+}
+
+func merge(p *plan.Plan, records []*Record) (*Record, error) {
+	all, seen := NewRecord(p.Fingerprint(), 0), make([]bool, p.Machines)
+	for _, r := range records {
+		switch {
+		case r.Plan != all.Plan || r.Machine < 0 || r.Machine >= p.Machines:
+			return nil, fmt.Errorf("machine %d's record is of another plan", r.Machine)
+		case seen[r.Machine]:
+			return nil, fmt.Errorf("machine %d has two records", r.Machine)
+		case !r.Zero.Equal(records[0].Zero):
+			return nil, fmt.Errorf("machines %d and %d began at different times", records[0].Machine, r.Machine)
+		}
+		seen[r.Machine] = true
+		maps.Copy(all.Hosts, r.Hosts)
+		for epoch, length := range r.Periods {
+			all.Periods[epoch] = max(all.Periods[epoch], length)
+		}
+		if all.Census == nil || r.Census != nil && r.Census.Epoch > all.Census.Epoch {
+			all.Census = r.Census
+		}
+		all.Traffic.merge(r.Traffic)
+		all.Streams.Merge(r.Streams)
+		all.Directory.Merge(r.Directory)
+		all.Problems, all.Warnings = append(all.Problems, r.Problems...), append(all.Warnings, r.Warnings...)
+	}
+	// Without a client's or an inbox's side, the other side's history would prove nothing.
+	for host, h := range p.Hosts {
+		machine := p.Placement[host]
+		if !seen[machine] && (h.Kind == scenario.Client || h.Kind == scenario.Destination) {
+			all.Problems = append(all.Problems, fmt.Sprintf("machine %d, which ran %s, has no record, so the check is incomplete", machine, h.Name))
+		}
+	}
+	if len(records) < p.Machines {
+		all.Warnings = append(all.Warnings, fmt.Sprintf("only %d of %d machines have a record", len(records), p.Machines))
+	}
+	return all, nil
+}
+
+func (r *Report) addTraffic(p *plan.Plan, t Traffic) {
+	r.OfferedMbit, r.Users, r.WarmStreams = figures.Mbit(t.Offered, p.Length()), t.Users, t.WarmStreams
+	r.Load, r.BytesAnswered = figures.Ratio(r.OfferedMbit, p.BottleneckMbit()), figures.Ratio(t.Answered, t.Offered)
+	for class, waits := range r.classes() {
+		*waits = t.Waits[class].Waits()
+	}
+	for _, step := range slices.Sorted(maps.Keys(t.Timeline)) {
+		r.Timeline = append(r.Timeline, Step{
+			FromSecond: float64(step) * slice(p).Seconds(), Waits: t.Timeline[step].Waits(),
+			Settled: t.SettledTimeline[step].Waits(), GoodputMbit: figures.Mbit(t.Carried[step], slice(p)),
+		})
+	}
+	r.Goodput = figures.Goodput{Total: figures.Mbit(t.AnsweredInTime, p.Length()), AttachmentP10: t.Rates.Quantile(0.1), AttachmentP50: t.Rates.Quantile(0.5)}
+	ends := map[figures.Ends]float64{}
+	for from, counts := range t.Regions {
+		for to, messages := range counts {
+			ends[figures.Ends{From: from, To: to}] = messages
+		}
+	}
+	r.Floor = figures.PropagationFloor(p.Scenario, ends)
+	r.PathFloor = figures.Spread{P50: t.Floors.Quantile(0.5), P99: t.Floors.Quantile(0.99)}
+	r.Circuits, r.Abandoned, r.SenderP99Ms = Circuits{Built: t.Built, Closed: t.Closed, StreamsEnded: t.Ended}, t.Abandoned, t.Lateness.Quantile(0.99)
+}
+
+func (r *Report) classes() map[Class]*figures.Waits {
+	return map[Class]*figures.Waits{
+		Small: &r.Small, Warm: &r.Warm, Settled: &r.Settled, ColdFirst: &r.ColdFirst, Attachments: &r.Attachments,
+		Calm: &r.Calm, Bystanding: &r.Bystanding, Struck: &r.Struck,
+	}
+}
+
+func (r *Report) addChecks(p *plan.Plan, all *Record) {
+	var found []history.Violation
+	r.Messages, found = all.Streams.Check()
+	found = append(all.Directory.Check(directory.Grace(time.Duration(p.Epoch))), found...)
+	r.Broken, r.Violations = map[history.Kind]int{}, found[:min(len(found), listedViolations)]
+	for _, v := range found {
+		r.Broken[v.Kind] += v.Count
+	}
+	r.Directory = Directory{Epochs: len(all.Directory.Epochs), Last: all.Census}
+	for _, e := range all.Directory.Epochs {
+		if e.Compared {
+			r.Directory.Compared++
+		}
+	}
+}
+
+// ErrUnanswered means that every promise held, but some small messages got no answer in time.
+var ErrUnanswered = errors.New("small messages went unanswered")
+
+// Err returns why the run failed, or nil if it passed.
+func (r *Report) Err() error {
+	switch {
+	case len(r.Broken) > 0:
+		return fmt.Errorf("promises were broken: %s", list(r.Broken))
+	case len(r.Problems) > 0:
+		return errors.New(r.Problems[0])
+	case r.Small.Never > r.Abandoned:
+		return fmt.Errorf("%d %w", r.Small.Never-r.Abandoned, ErrUnanswered)
+	}
+	return nil
+}
+
+// Write saves the report as JSON.
+func (r *Report) Write(path string) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}

@@ -1,0 +1,73 @@
+package relayd
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
+)
+
+const lookupTimeout = 10 * time.Second
+
+// findAddress returns the address to publish, for a relay that listens on bound.
+func findAddress(ctx context.Context, configured string, bound netip.AddrPort, authorities []consensus.Authority) (netip.AddrPort, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	switch {
+	case configured != "":
+		return resolve(ctx, configured)
+	case bound.Addr().IsValid() && !bound.Addr().IsUnspecified():
+		return bound, nil
+	}
+	var err error
+	for _, authority := range authorities {
+		var source netip.Addr
+		if source, err = sourceFor(ctx, authority.Address); err == nil {
+			return netip.AddrPortFrom(source, bound.Port()), nil
+		}
+	}
+	return netip.AddrPort{}, fmt.Errorf("no route to any authority: %w", err)
+}
+
+// resolve prefers IPv4, which more clients have, and picks alike each time.
+func resolve(ctx context.Context, address string) (netip.AddrPort, error) {
+	host, port, err := network.SplitAddress(address)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	for i := range addrs {
+		addrs[i] = addrs[i].Unmap()
+	}
+	return netip.AddrPortFrom(slices.MinFunc(addrs, netip.Addr.Compare), port), nil
+}
+
+// sourceFor asks the kernel which local address leads to a host. It sends nothing.
+func sourceFor(ctx context.Context, address string) (netip.Addr, error) {
+	target, err := resolve(ctx, address)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(target))
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	defer conn.Close()
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(), nil
+}
+
+// localAddress is where this machine reaches a socket that is bound to bound.
+func localAddress(bound netip.AddrPort) netip.AddrPort {
+	if bound.Addr().IsUnspecified() { // such a socket serves both families
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), bound.Port())
+	}
+	return bound
+}

@@ -1,0 +1,218 @@
+package relayd
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/relay/quota"
+)
+
+var errNetworkChanged = errors.New("changing the network file needs a restart")
+
+// daemon belongs to the goroutine that runs loop, but for what mu guards.
+type daemon struct {
+	setup
+	cfg       Config
+	hooks     Hooks
+	log       *slog.Logger
+	tracker   *directory.Tracker
+	publisher *publisher
+	bound     netip.AddrPort // where the relay listens, or last did
+	warned    rate.Sometimes
+
+	// directory counts the traffic with authorities.
+	directory traffic
+	// booked is the traffic already in the ledger: the directory's, and the current service's.
+	bookedDirectory, bookedService bytesMoved
+
+	// Only loop writes these, so it reads them without the lock.
+	mu      sync.Mutex
+	service *service // nil while the quota is spent
+	plan    quota.Plan
+}
+
+// loop keeps the relay in step with the consensus, the quota and the
+// configuration. Idle, it wakes twice a minute and once an epoch.
+func (d *daemon) loop(ctx context.Context) error {
+	d.bound, _ = parseListen(d.cfg.Listen)
+	for stopRequested := ctx.Done(); ; {
+		changed := d.tracker.Changed()
+		if err := d.step(ctx.Err() != nil); err != nil {
+			return err
+		}
+		var ended <-chan struct{}
+		if d.service != nil {
+			ended = d.service.ended
+		} else if ctx.Err() != nil {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(d.plan.CheckIn):
+		case next := <-d.hooks.Reload:
+			d.reload(next)
+		case <-stopRequested:
+			stopRequested = nil
+		case <-ended:
+			if err := d.stopService(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (d *daemon) step(stopping bool) error {
+	d.replan()
+	// A relay whose disk is full carries on with what it holds.
+	if err := d.ledger.Reserve(d.cfg.Quota); err != nil {
+		d.warn("cannot record the quota's use", err)
+	}
+	if err := d.rotateOnionKeys(); err != nil {
+		if len(d.onionKeys) == 0 {
+			return err
+		}
+		d.warn("cannot rotate the onion key", err)
+	}
+
+	var err error
+	switch wanted := !stopping && d.plan.Phase < quota.Closing; {
+	case wanted && d.service == nil:
+		err = d.startService()
+	case d.plan.Phase == quota.Spent:
+		err = d.stopService()
+	case !wanted && d.service != nil:
+		d.service.drain(time.Duration(d.cfg.Drain), d.log)
+	}
+	if err != nil {
+		return err
+	}
+	if d.service != nil {
+		d.service.adjust(d.plan.Rate, d.onionKeys)
+	}
+	d.publisher.want(d.announcement())
+	return nil
+}
+
+// warn logs a lasting problem once a minute at most.
+func (d *daemon) warn(message string, err error) {
+	d.warned.Do(func() { d.log.Warn(message, "error", err) })
+}
+
+// account books new traffic in the ledger.
+func (d *daemon) account() {
+	book := func(total bytesMoved, booked *bytesMoved) {
+		d.ledger.In += total.in - booked.in
+		d.ledger.Out += total.out - booked.out
+		*booked = total
+	}
+	book(d.directory.total(), &d.bookedDirectory)
+	if d.service != nil {
+		book(d.service.moved(), &d.bookedService)
+	}
+}
+
+func (d *daemon) replan() {
+	d.account()
+	now := d.tracker.Now()
+	if d.tracker.Current() != nil { // until then the time may be wrong
+		d.ledger.Advance(d.cfg.Quota, now)
+	}
+	plan := d.cfg.Quota.Plan(d.ledger.Usage, now, int64(d.cfg.Bandwidth))
+	if plan.Phase != d.plan.Phase {
+		d.log.Info("quota", "phase", plan.Phase, "used", config.Size(plan.Used).String(), "reset", plan.ResetAt)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.plan = plan
+}
+
+func (d *daemon) rotateOnionKeys() error {
+	next := d.onionKeys.next(d.tracker.Current(), d.identity.ID(), d.tracker.Now(), freshSecret())
+	if slices.Equal(next, d.onionKeys) {
+		return nil
+	}
+	if err := next.save(d.cfg.statePath(onionFile)); err != nil {
+		return err
+	}
+	d.onionKeys = next
+	return nil
+}
+
+func (d *daemon) startService() error {
+	service, err := startService(d.cfg, d.setup, d.hooks, d.tracker, d.plan.Rate)
+	if err != nil {
+		return err
+	}
+	d.log.Info("relay started", "id", d.identity.ID(), "listen", service.bound,
+		"bandwidth", config.Rate(d.plan.Rate).String(), "memory", config.Size(d.limits.memory).String())
+	d.firstRun, d.bound = false, service.bound
+	d.setService(service)
+	return nil
+}
+
+func (d *daemon) stopService() error {
+	if d.service == nil {
+		return nil
+	}
+	err := d.service.stop()
+	d.account()
+	d.setService(nil)
+	d.log.Info("relay stopped")
+	return err
+}
+
+func (d *daemon) setService(s *service) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.service, d.bookedService = s, bytesMoved{}
+}
+
+// announcement never says Leaving for a stop, which may be a restart.
+func (d *daemon) announcement() announcement {
+	return announcement{
+		bound:   d.bound,
+		address: d.cfg.Address, address6: d.cfg.Address6, enter: d.cfg.Entry, exit: d.cfg.Exit, family: d.family,
+		onionKey:  d.onionKeys[len(d.onionKeys)-1].public(),
+		bandwidth: d.plan.Rate,
+		leaving:   d.plan.Phase >= quota.Leaving,
+	}
+}
+
+func (d *daemon) reload(next Config) {
+	err := d.cfg.checkReload(next)
+	var prepared setup
+	if err == nil {
+		prepared, err = prepare(next)
+	}
+	if err == nil && !slices.Equal(prepared.authorities, d.authorities) {
+		err = errNetworkChanged
+	}
+	if err != nil {
+		d.log.Error("reload refused; nothing was changed", "error", err)
+		return
+	}
+	d.cfg, d.family = next, prepared.family
+	d.log.Info("reloaded", "bandwidth", next.Bandwidth.String(), "quota", next.Quota.Monthly.String())
+}
+
+func (d *daemon) dialAuthority(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := d.hooks.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	conn, err := dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return d.directory.count(conn), nil
+}

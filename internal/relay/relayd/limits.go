@@ -1,0 +1,94 @@
+package relayd
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"lanternpost/internal/base/accept"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/relay"
+)
+
+const (
+	maxDefaultMemory = 4 << 30
+	// spareDescriptors are kept for files, authorities and metrics.
+	spareDescriptors = 64
+	// circuitsPerMbit is twice what an exit holds at the network's planned peak.
+	circuitsPerMbit = 20
+	maxTunnels      = 8192
+	tunnelBytes     = 64 << 10
+)
+
+// machine is what the process may use.
+type machine struct{ memory, descriptors int64 }
+
+// limits are a relay's shares of a machine.
+type limits struct {
+	// memory is the whole budget, of which the relay gets what tunnels do not.
+	memory, relay         int64
+	tunnels, destinations int
+}
+
+func thisMachine() (machine, error) {
+	memory, err := memlimit.FromSystem()
+	if container, err := memlimit.FromCgroup(); err == nil {
+		memory = min(memory, container)
+	}
+	return machine{int64(memory), int64(accept.Descriptors())}, err
+}
+
+// share sizes a relay.
+func (m machine) share(cfg Config) (limits, error) {
+	l := limits{memory: int64(cfg.Memory)}
+	if l.memory == 0 {
+		l.memory = min(m.memory/2, maxDefaultMemory)
+	}
+	if l.memory > m.memory {
+		return limits{}, fmt.Errorf("memory: %v is over the %v that this machine or container allows",
+			cfg.Memory, config.Size(m.memory))
+	}
+	if m.descriptors < 4*spareDescriptors {
+		return limits{}, fmt.Errorf("only %d files may be open; raise the limit with ulimit -n or LimitNOFILE", m.descriptors)
+	}
+	free := m.descriptors - spareDescriptors
+	if cfg.Entry {
+		most := free / 2 // a tunnel takes two
+		if cfg.Exit {
+			most /= 8
+		}
+		l.tunnels = int(min(maxTunnels, most, l.memory/4/tunnelBytes))
+	}
+	l.destinations = int(free) - 2*l.tunnels
+	l.relay = l.memory - int64(l.tunnels)*tunnelBytes
+	return l, nil
+}
+
+// warnings are what will hold a relay back without stopping it.
+func (m machine) warnings(cfg Config) []string {
+	if want := spareDescriptors + circuitsPerMbit*int64(cfg.Bandwidth)/1e6; cfg.Exit && m.descriptors < want {
+		return []string{fmt.Sprintf("only %d files may be open, and an exit of %v wants %d; raise the limit with ulimit -n or LimitNOFILE",
+			m.descriptors, cfg.Bandwidth, want)}
+	}
+	return nil
+}
+
+// TuneRuntime sizes the Go runtime, for a process that runs this relay and nothing else.
+func TuneRuntime(cfg Config) error {
+	m, err := thisMachine()
+	if err != nil {
+		return err
+	}
+	l, err := m.share(cfg)
+	if err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(relay.RuntimeMemory(l.memory))
+	// Forwarding is one loop. More threads only spin, until there is enough garbage
+	// collection and TCP to keep one busy.
+	const bitsPerThread = 400e6
+	runtime.GOMAXPROCS(min(1+int(cfg.Bandwidth/bitsPerThread), runtime.GOMAXPROCS(0)))
+	return nil
+}

@@ -1,0 +1,140 @@
+// Package relayd is the volunteer's daemon. It gives package relay its keys,
+// sockets and limits, tells the authorities about it, and reports on it.
+package relayd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/relay"
+	"lanternpost/internal/relay/quota"
+	"lanternpost/internal/transport/udp"
+)
+
+// Hooks are what a caller gives Run beside the configuration. All are optional.
+type Hooks struct {
+	Logger *slog.Logger
+	// Reload delivers new configurations. One that cannot be applied whole is logged and ignored.
+	Reload <-chan Config
+
+	// For emulated links. Dial reaches the authorities.
+	WrapSocket      func(udp.Socket) udp.Socket
+	WrapDestination func(net.Conn) net.Conn
+	Dial            func(ctx context.Context, network, address string) (net.Conn, error)
+	// Started is called at start, and again after a pause for the quota.
+	Started func(*relay.Relay)
+}
+
+// setup is what a configuration's files and the machine provide.
+type setup struct {
+	identity    *keys.Identity
+	family      *keys.Identity // may be nil
+	authorities []consensus.Authority
+	onionKeys   onionKeys
+	firstRun    bool // no relay has held onionKeys yet
+	ledger      *quota.Ledger
+	limits      limits
+	warnings    []string
+}
+
+// prepare reads all that cfg names, changes nothing, and reports every problem.
+func prepare(cfg Config) (setup, error) {
+	var s setup
+	var errs [6]error
+	s.identity, errs[0] = keys.Load(IdentityPath(cfg))
+	if errors.Is(errs[0], fs.ErrNotExist) {
+		errs[0] = fmt.Errorf("%s is missing; restore it from a backup, or make a new relay with `lanternpost relay init`", IdentityPath(cfg))
+	}
+	if cfg.FamilyKey != "" {
+		if s.family, errs[1] = keys.Load(cfg.FamilyKey); errs[1] != nil {
+			errs[1] = fmt.Errorf("family_key: %w", errs[1])
+		}
+	}
+	if s.authorities, errs[2] = network.Load(cfg.Network); errs[2] != nil {
+		errs[2] = fmt.Errorf("network: %w", errs[2])
+	}
+	s.onionKeys, errs[3] = loadOnionKeys(cfg.statePath(onionFile))
+	s.firstRun = len(s.onionKeys) == 0
+	s.ledger, errs[4] = quota.OpenLedger(cfg.statePath(quotaFile))
+	machine, err := thisMachine()
+	if errs[5] = err; err == nil {
+		s.limits, errs[5] = machine.share(cfg)
+		s.warnings = machine.warnings(cfg)
+	}
+	return s, errors.Join(errs[:]...)
+}
+
+// The files in a state folder, beside the identity and the consensus.
+const (
+	onionFile   = "onion.keys"
+	quotaFile   = "quota.toml"
+	lockFile    = "lock"
+	metricsFile = "metrics.address"
+)
+
+// Run serves until ctx ends, then drains for cfg.Drain at most and returns nil.
+// A state folder that does not exist yet gets a new identity.
+func Run(ctx context.Context, cfg Config, hooks Hooks) error {
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	if _, err := os.Stat(cfg.StateDir); errors.Is(err, fs.ErrNotExist) {
+		if _, err := LoadOrCreateKey(IdentityPath(cfg)); err != nil {
+			return err
+		}
+	}
+	lock := flock.New(cfg.statePath(lockFile))
+	if locked, err := lock.TryLock(); !locked {
+		return cmp.Or(err, fmt.Errorf("another relay is running from %s", cfg.StateDir))
+	}
+	defer lock.Close()
+
+	d := &daemon{cfg: cfg, hooks: hooks, log: cmp.Or(hooks.Logger, slog.New(slog.DiscardHandler))}
+	d.warned.Interval = time.Minute
+	var err error
+	if d.setup, err = prepare(cfg); err != nil {
+		return err
+	}
+	for _, warning := range d.warnings {
+		d.log.Warn(warning)
+	}
+	d.tracker, err = directory.NewTracker(directory.TrackerConfig{
+		Authorities: d.authorities, StateDir: cfg.StateDir, Logger: d.log, Dial: d.dialAuthority,
+	})
+	if err != nil {
+		return err
+	}
+	d.publisher = newPublisher(d.identity, d.authorities, d.tracker, d.dialAuthority, d.log)
+	if cfg.Metrics != "" {
+		stop, err := serveMetrics(cfg, d.status)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+
+	// These outlive ctx, since a draining relay still needs the consensus.
+	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	workers.Go(func() { _ = d.tracker.Run(background) })
+	workers.Go(func() { d.publisher.run(background) })
+	err = errors.Join(d.loop(ctx), d.stopService())
+	cancel()
+	workers.Wait()
+	d.account()
+	return errors.Join(err, d.ledger.Close())
+}

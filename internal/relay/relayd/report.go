@@ -1,0 +1,185 @@
+package relayd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/relay/quota"
+)
+
+// report is labelled lines for a terminal.
+type report struct{ strings.Builder }
+
+func (r *report) line(label, format string, args ...any) {
+	fmt.Fprintf(r, "%-11s %s\n", label, fmt.Sprintf(format, args...))
+}
+
+// Check reads all that a relay would at start, and returns the effective values.
+func Check(ctx context.Context, cfg Config) (string, error) {
+	s, err := prepare(cfg)
+	if err != nil {
+		return "", err
+	}
+	var r report
+	r.line("relay", "%v", s.identity.ID())
+	r.line("network", "%d authorities", len(s.authorities))
+	r.line("offers", "%s", offers(cfg))
+	r.line("listen", "%s, UDP%s", cfg.Listen, choose(cfg.Entry, " and TCP", ""))
+	bound, _ := parseListen(cfg.Listen)
+	if address, err := findAddress(ctx, cfg.Address, bound, s.authorities); err != nil {
+		s.warnings = append(s.warnings, fmt.Sprintf("no address to publish yet: %v", err))
+	} else {
+		r.line("address", "%s", strings.TrimSpace(address.String()+" "+cfg.Address6))
+		if address.Addr().IsPrivate() {
+			s.warnings = append(s.warnings, "the address is private; behind NAT, set `address` to the router's and forward the port")
+		}
+	}
+	r.line("bandwidth", "%v each way, IP headers included", cfg.Bandwidth)
+	if cfg.Quota.Monthly > 0 {
+		now := time.Now()
+		s.ledger.Advance(cfg.Quota, now)
+		plan := cfg.Quota.Plan(s.ledger.Usage, now, int64(cfg.Bandwidth))
+		r.line("quota", "%s", describeQuota(cfg, plan.Rate, plan.ResetAt))
+	}
+	r.line("memory", "%v", config.Size(s.limits.memory))
+	if s.family != nil {
+		r.line("family", "%v", s.family.ID())
+	}
+	if len(cfg.AllowPrivate) > 0 {
+		r.line("private", "%v allowed as destinations", cfg.AllowPrivate)
+	}
+	r.line("drain", "%v at most", cfg.Drain)
+	r.line("metrics", "%s", cmp.Or(cfg.Metrics, "off"))
+	for _, warning := range s.warnings {
+		r.line("warning", "%s", warning)
+	}
+	return r.String(), nil
+}
+
+func offers(cfg Config) string {
+	if cfg.Entry && cfg.Exit {
+		return "middle, and entry or exit"
+	}
+	return "middle" + choose(cfg.Entry, " and entry", "") + choose(cfg.Exit, " and exit", "")
+}
+
+func choose(condition bool, yes, no string) string {
+	if condition {
+		return yes
+	}
+	return no
+}
+
+func describeQuota(cfg Config, rate int64, reset time.Time) string {
+	return fmt.Sprintf("%v (%s), paced at %v until %s",
+		cfg.Quota.Monthly, cfg.Quota.Count, config.Rate(rate), formatTime(reset))
+}
+
+func formatTime(t time.Time) string { return t.UTC().Format("2006-01-02 15:04 UTC") }
+
+// Explain answers "why do I get no traffic?", from the running relay and the
+// authorities. It returns an error, with the report, unless the relay is running and listed.
+func Explain(ctx context.Context, cfg Config) (string, error) {
+	s, err := prepare(cfg)
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	f := findings{cfg: cfg, authorities: len(s.authorities)}
+	f.local, f.localErr = ReadStatus(ctx, cfg)
+	f.standing, f.standingErr = directory.Explain(ctx, s.authorities, s.identity.ID())
+
+	var r report
+	r.line("relay", "%v", s.identity.ID())
+	f.describeLocal(&r)
+	f.describeStanding(&r)
+	verdict, serving := f.verdict()
+	fmt.Fprintf(&r, "\n%s\n", verdict)
+	if !serving {
+		err = errors.New("the relay is not in service")
+	}
+	return r.String(), err
+}
+
+type findings struct {
+	cfg                   Config
+	authorities           int
+	local                 Status
+	standing              directory.Standing
+	localErr, standingErr error
+}
+
+func (f findings) describeLocal(r *report) {
+	if f.localErr != nil {
+		r.line("state", "%v", f.localErr)
+		return
+	}
+	r.line("state", "%s, capped at %v", f.local.State, config.Rate(f.local.Bandwidth))
+	if f.local.Address.IsValid() {
+		r.line("address", "%v", f.local.Address)
+	}
+	r.line("traffic", "%v in and %v out since the start; %d circuits open",
+		config.Size(f.local.Relay.BytesIn), config.Size(f.local.Relay.BytesOut), f.local.Relay.EntryCircuits+f.local.Relay.MiddleLegs+f.local.Relay.ExitCircuits)
+	if f.cfg.Quota.Monthly > 0 {
+		r.line("quota", "%v used of %s", config.Size(f.local.QuotaUsed), describeQuota(f.cfg, f.local.Bandwidth, f.local.QuotaReset))
+	}
+	if f.local.Epoch == 0 || f.local.Stale {
+		r.line("consensus", "%s %s", choose(f.local.Stale, "overdue:", "none yet:"), cmp.Or(f.local.DirectoryProblem, "still asking"))
+	}
+}
+
+func (f findings) describeStanding(r *report) {
+	if f.standingErr != nil {
+		r.line("reachable", "unknown: %v", f.standingErr)
+		return
+	}
+	s := f.standing
+	kbit := func(n uint32) config.Rate { return config.Rate(n) * 1000 }
+	r.line("reachable", "%s, by %d of %d authorities (%d answered)", choose(s.Reachable > 0, "yes", "no"), s.Reachable, f.authorities, s.Answered)
+	r.line("measured", "%s, by %d of %d authorities", choose(s.MeasuredKbit > 0, kbit(s.MeasuredKbit).String(), "not yet"), s.Measured, f.authorities)
+	if !s.Listed {
+		r.line("listed", "no")
+		return
+	}
+	r.line("listed", "yes, in epoch %d, as %s", s.Epoch, choose(s.Side == consensus.MiddleOnly, "middle", s.Side.String()+" and middle"))
+	r.line("weight", "%v, of a full %v", kbit(s.Weight), kbit(s.FullWeight))
+	r.line("held by", "%s", cmp.Or(s.HeldBy, "nothing"))
+	if s.EpochsToFull > 0 {
+		r.line("full", "in %d epochs, about %s", s.EpochsToFull, formatTime(s.FullAt))
+	}
+}
+
+// verdict names the first thing in the way, and what to do about it.
+func (f findings) verdict() (text string, serving bool) {
+	s := f.standing
+	switch {
+	case errors.Is(f.localErr, ErrNotRunning):
+		return "Start the relay with `lanternpost relay run`.", false
+	case f.localErr == nil && f.local.QuotaPhase != quota.Open.String():
+		return "The quota is nearly or wholly spent. The relay comes back by itself at " + formatTime(f.local.QuotaReset) + ".", false
+	case f.standingErr != nil:
+		return "Check this machine's connection, and the authorities' addresses in " + f.cfg.Network + ".", false
+	case f.local.PublishProblem != "":
+		return "The relay cannot publish its descriptor: " + f.local.PublishProblem, false
+	case s.Known == 0:
+		return "The authorities have not heard from the relay yet. Look again in a minute.", false
+	case s.Reachable == 0:
+		return "No authority has reached the relay. If this lasts, open its UDP port; behind NAT, forward the port and set `address`.", false
+	case !s.Listed:
+		return "The relay is not listed" + choose(s.HeldBy != "", ": "+s.HeldBy, "") +
+			". Listing comes an epoch or two after most authorities have reached and measured it.", false
+	case s.EpochsToFull > 0:
+		return "Nothing is wrong. A weight grows by a quarter an epoch at most, so traffic starts low and rises.", true
+	case s.HeldBy != "":
+		return "The relay gets traffic in proportion to its weight, which is limited by " + s.HeldBy + ".", true
+	}
+	return "The relay has its full weight, and gets traffic in proportion to the network's load.", true
+}

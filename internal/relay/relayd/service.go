@@ -1,0 +1,146 @@
+package relayd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/relay"
+	"lanternpost/internal/transport/tunnel"
+	"lanternpost/internal/transport/udp"
+)
+
+// service is one life of the relay, from opening its ports to closing them.
+type service struct {
+	relay   *relay.Relay
+	tunnels *tunnel.Server
+	bound   netip.AddrPort
+	// ended is closed once a drain is over or the relay has failed.
+	ended <-chan struct{}
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	errs    [2]error
+
+	draining  atomic.Bool
+	bandwidth int64
+	secrets   [][32]byte
+}
+
+func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Tracker, bandwidth int64) (*service, error) {
+	socket, listener, err := listen(cfg)
+	if err != nil {
+		return nil, err
+	}
+	s := &service{bound: socket.LocalAddr(), bandwidth: bandwidth}
+	s.tunnels = &tunnel.Server{Relay: localAddress(s.bound), Max: setup.limits.tunnels}
+	if hooks.WrapSocket != nil {
+		socket = hooks.WrapSocket(socket)
+	} else {
+		socket = udp.Tuned(socket, cfg.Exit)
+	}
+	var authorities []keys.ID
+	for _, a := range setup.authorities {
+		authorities = append(authorities, a.ID)
+	}
+	s.relay, err = relay.New(relay.Config{
+		Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
+		Directory: tracker, Authorities: authorities, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
+		FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination,
+	})
+	if err != nil {
+		if listener != nil {
+			_ = listener.Close()
+		}
+		return nil, errors.Join(err, socket.Close())
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ended = s.ctx.Done()
+	s.workers.Go(func() {
+		defer s.cancel()
+		if err := s.relay.Run(s.ctx); s.ctx.Err() == nil {
+			s.errs[0] = err
+		}
+	})
+	if listener != nil {
+		s.workers.Go(func() {
+			defer s.cancel()
+			s.errs[1] = s.tunnels.Serve(s.ctx, listener)
+		})
+	}
+	s.adjust(bandwidth, setup.onionKeys)
+	if hooks.Started != nil {
+		hooks.Started(s.relay)
+	}
+	return s, nil
+}
+
+// listen opens the UDP port and, for an entry, the TCP port of the same number.
+func listen(cfg Config) (udp.Socket, net.Listener, error) {
+	addr, _ := parseListen(cfg.Listen)
+	for tries := 1; ; tries++ {
+		socket, err := udp.Listen(addr)
+		if err != nil || !cfg.Entry {
+			return socket, nil, err
+		}
+		tcpAddr := netip.AddrPortFrom(addr.Addr(), socket.LocalAddr().Port())
+		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(tcpAddr))
+		if err == nil {
+			return socket, listener, nil
+		}
+		_ = socket.Close()
+		if addr.Port() != 0 || tries == 10 { // a free UDP port may be a busy TCP one
+			return nil, nil, fmt.Errorf("an entry needs its port for TCP too: %w", err)
+		}
+	}
+}
+
+func (s *service) adjust(bandwidth int64, onionKeys onionKeys) {
+	if bandwidth != s.bandwidth {
+		s.bandwidth = bandwidth
+		s.relay.SetBandwidth(bandwidth)
+	}
+	if secrets := onionKeys.secrets(); !slices.Equal(secrets, s.secrets) {
+		s.secrets = secrets
+		s.relay.SetOnionKeys(secrets...)
+	}
+}
+
+// drain ends the service once its circuits are gone, or after limit.
+func (s *service) drain(limit time.Duration, log *slog.Logger) {
+	if s.draining.Swap(true) {
+		return
+	}
+	log.Info("draining", "at_most", limit)
+	s.workers.Go(func() {
+		defer s.cancel()
+		ctx, cancel := context.WithTimeout(s.ctx, limit)
+		defer cancel()
+		s.relay.Drain(ctx)
+	})
+}
+
+func (s *service) stop() error {
+	s.cancel()
+	s.workers.Wait()
+	return errors.Join(s.errs[:]...)
+}
+
+// moved is the traffic so far, as a provider would count it.
+func (s *service) moved() bytesMoved {
+	stats, tunnelled := s.relay.Stats(), s.tunnels.Stats()
+	return bytesMoved{
+		in:  int64(stats.BytesIn + tunnelled.DatagramsIn*tunnelExtraBytes + tunnelled.DatagramsOut*ackBytes),
+		out: int64(stats.BytesOut + tunnelled.DatagramsOut*tunnelExtraBytes + tunnelled.DatagramsIn*ackBytes),
+	}
+}

@@ -1,0 +1,117 @@
+package relayd
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/netip"
+	"strings"
+	"time"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/relay"
+	"lanternpost/internal/transport/tunnel"
+)
+
+const statusVersion = 1
+
+// Status is what a running relay knows of itself.
+type Status struct {
+	Version int     `json:"version"`
+	ID      keys.ID `json:"id"`
+	// State is "running", "draining" or "paused", which is for the quota.
+	State string `json:"state"`
+	// Address is as last published, and PublishProblem says why that now fails.
+	Address        netip.AddrPort `json:"address"`
+	PublishProblem string         `json:"publish_problem,omitempty"`
+	// Bandwidth is the cap in force, in bits a second. A quota may lower it.
+	Bandwidth int64 `json:"bandwidth"`
+	Memory    int64 `json:"memory"`
+
+	QuotaPhase string    `json:"quota_phase"`
+	QuotaUsed  int64     `json:"quota_used"`
+	QuotaReset time.Time `json:"quota_reset"`
+
+	// These come from the consensus in force. Epoch is 0 if there is none.
+	Epoch            uint64 `json:"epoch"`
+	DirectoryProblem string `json:"directory_problem,omitempty"`
+	Stale            bool   `json:"stale"`
+	Listed           bool   `json:"listed"`
+	Capacity         int64  `json:"capacity"`
+	EndWeight        int64  `json:"end_weight"`
+	MiddleWeight     int64  `json:"middle_weight"`
+
+	Relay   relay.Stats  `json:"relay"`
+	Tunnels tunnel.Stats `json:"tunnels"`
+}
+
+func (d *daemon) status() Status {
+	d.mu.Lock()
+	service, plan := d.service, d.plan
+	d.mu.Unlock()
+	s := Status{
+		Version: statusVersion, ID: d.identity.ID(), State: "paused", Bandwidth: plan.Rate, Memory: d.limits.memory,
+		QuotaPhase: plan.Phase.String(), QuotaUsed: plan.Used, QuotaReset: plan.ResetAt, Stale: d.tracker.Stale(),
+	}
+	if service != nil {
+		s.State, s.Relay, s.Tunnels = "running", service.relay.Stats(), service.tunnels.Stats()
+		if service.draining.Load() {
+			s.State = "draining"
+		}
+	}
+	var problem error
+	if s.Address, problem = d.publisher.state(); problem != nil {
+		s.PublishProblem = problem.Error()
+	}
+	if problem = d.tracker.LastError(); problem != nil {
+		s.DirectoryProblem = problem.Error()
+	}
+	if doc := d.tracker.Current(); doc != nil {
+		s.Epoch = doc.Epoch
+		if self := doc.Lookup(s.ID); self != nil {
+			s.Listed, s.Capacity = true, 1000*int64(self.CapacityKbit)
+			s.EndWeight, s.MiddleWeight = 1000*int64(self.EndWeight), 1000*int64(self.MiddleWeight)
+		}
+	}
+	return s
+}
+
+// ErrNotRunning means that no relay answers for a configuration.
+var ErrNotRunning = errors.New("not running")
+
+// ReadStatus asks the relay that runs from cfg's state folder.
+func ReadStatus(ctx context.Context, cfg Config) (Status, error) {
+	if cfg.Metrics == "" {
+		return Status{}, errors.New("unknown, because metrics are off")
+	}
+	address, err := config.ReadText(cfg.statePath(metricsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Status{}, ErrNotRunning
+	}
+	if err != nil {
+		return Status{}, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+strings.TrimSpace(address)+"/status", nil)
+	if err != nil {
+		return Status{}, err
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return Status{}, fmt.Errorf("%w: %w", ErrNotRunning, err)
+	}
+	defer response.Body.Close()
+	identity, err := keys.Load(IdentityPath(cfg))
+	if err != nil {
+		return Status{}, err
+	}
+	var s Status
+	if json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(&s) != nil || s.ID != identity.ID() {
+		return Status{}, fmt.Errorf("%w: another program has its port", ErrNotRunning)
+	}
+	return s, nil
+}

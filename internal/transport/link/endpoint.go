@@ -1,0 +1,217 @@
+// Package link carries cells between neighbours over encrypted UDP. Links repair
+// their own losses, deliver out of order, and keep quiet cells ahead of bulk.
+//
+// An Endpoint is one node's socket, links, timers and cells under a single lock.
+// Everything above it runs under that lock too: from a Handler, from a timer, or
+// between Lock and Unlock. Nothing is sent until Unlock.
+package link
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
+	"lanternpost/internal/transport/udp"
+)
+
+const (
+	batchSize = 32
+	// SweepPeriod is how often idle state is examined.
+	SweepPeriod = 5 * time.Second
+)
+
+// Handler is told what happens on an Endpoint's links.
+type Handler interface {
+	// Accept decides on a link that a peer has opened.
+	Accept(*Link) bool
+	// Receive takes ownership of a cell. A link may deliver one twice.
+	Receive(*Link, *cell.Cell)
+	// Silent is called each time that a link misses a round trip.
+	Silent(*Link)
+	// Closed is called once, with Silent, Reset, Expired or Closed.
+	Closed(*Link, reason.Code)
+	// Sweep is called every SweepPeriod.
+	Sweep(now clock.Time)
+}
+
+// Config describes a node.
+type Config struct {
+	Socket  udp.Socket
+	Handler Handler
+	// Key is the node's link key. Without one it accepts no links, and opens each
+	// under a key that it never uses again.
+	Key *crypt.Pair
+	// Bandwidth is the access link's rate in bits a second, or zero if unknown.
+	Bandwidth int64
+	// Memory bounds the cells held, in bytes.
+	Memory int64
+}
+
+// Counters are an Endpoint's totals. Bytes include IP headers.
+type Counters struct {
+	BytesIn, BytesOut uint64
+	Resent            uint64 // packets
+	Malformed         uint64 // packets that did not parse or authenticate
+	Dropped           uint64 // cells, for a full queue or repeated loss
+	HandshakesShed    uint64
+}
+
+// Endpoint is one node's end of all its links.
+type Endpoint struct {
+	socket       udp.Socket
+	handler      Handler
+	key          *crypt.Pair
+	resetSecret  crypt.Secret
+	ticketSecret crypt.Secret
+	started      time.Time
+
+	mu       sync.Mutex
+	Cells    cell.Pool
+	Timers   clock.Timers
+	Counters Counters
+	now      clock.Time
+	// readUntil is when the last packet that was read arrived. Later ones may be waiting.
+	readUntil clock.Time
+	deadline  clock.Time // the socket's
+	fullSince clock.Time // when reads began to fill their batch, or zero
+	reachedAt netip.Addr // by the packet that is being read
+	sweeper   clock.Timer
+	links     map[uint32]*Link
+	// spent holds the ids of accepted links until their tickets expire, because
+	// a replayed ticket would bring back the same keys with fresh counters.
+	spent      map[uint32]clock.Time
+	welcomes   *[recentWelcomes]welcome
+	handshakes pace.Bucket
+	answers    pace.Bucket
+	access     access
+	scheduler  scheduler
+	outbox     []udp.Datagram
+}
+
+// NewEndpoint returns an Endpoint that owns the socket. Call Run.
+func NewEndpoint(config Config) *Endpoint {
+	e := &Endpoint{
+		socket: config.Socket, handler: config.Handler, key: config.Key,
+		resetSecret: crypt.NewSecret(), ticketSecret: crypt.NewSecret(),
+		started: time.Now().Add(-time.Second), // so that zero is long ago
+		links:   map[uint32]*Link{}, spent: map[uint32]clock.Time{},
+		outbox: newBatch()[:0],
+	}
+	if e.key != nil {
+		e.resetSecret = e.key.Secret.Derive("lanternpost resets") // outlives a restart
+	}
+	e.Cells.Limit = int(config.Memory / cell.Footprint)
+	e.SetBandwidth(config.Bandwidth)
+	e.Timers.WakeBy(&e.sweeper, (*sweeper)(e), 0)
+	return e
+}
+
+func newBatch() []udp.Datagram {
+	batch, memory := make([]udp.Datagram, batchSize), make([]byte, batchSize*MaxPacket)
+	for i := range batch {
+		batch[i].Data = memory[i*MaxPacket : i*MaxPacket : (i+1)*MaxPacket]
+	}
+	return batch
+}
+
+// Run serves the socket until Close.
+func (e *Endpoint) Run() error {
+	batch, n := newBatch(), 0
+	for {
+		e.Lock()
+		e.receiveAll(batch[:n])
+		e.Unlock()
+		var err error
+		switch n, err = e.socket.Read(batch); {
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
+			return err
+		}
+	}
+}
+
+// Close sends what it can at once, closes every link, and makes Run return.
+// It takes the lock.
+func (e *Endpoint) Close() error {
+	e.Lock()
+	e.Transmit()
+	for _, l := range e.links {
+		l.Close()
+	}
+	e.Unlock()
+	return e.socket.Close()
+}
+
+// Lock takes the Endpoint and advances its time.
+func (e *Endpoint) Lock() {
+	e.mu.Lock()
+	e.now = time.Since(e.started)
+}
+
+// Unlock runs the timers, sends what may be sent, and releases the Endpoint.
+func (e *Endpoint) Unlock() {
+	e.Timers.Fire(e.now)
+	wake := e.Transmit()
+	e.access.update(e.now, &e.scheduler)
+	e.flush()
+	if wake = min(wake, e.Timers.Next()); wake < e.deadline || e.deadline <= e.now {
+		e.deadline = wake
+		_ = e.socket.SetReadDeadline(e.started.Add(wake)) // fails only once closed
+	}
+	e.mu.Unlock()
+}
+
+// Now returns the time of the last Lock.
+func (e *Endpoint) Now() clock.Time { return e.now }
+
+// Links returns the number of open links.
+func (e *Endpoint) Links() int { return len(e.links) }
+
+// packet returns an empty buffer for the next datagram, which post sends.
+func (e *Endpoint) packet() []byte {
+	if len(e.outbox) == batchSize {
+		e.flush()
+	}
+	return e.outbox[:len(e.outbox)+1][len(e.outbox)].Data[:0]
+}
+
+// answer posts a packet from the address that the one being read came to.
+func (e *Endpoint) answer(to netip.AddrPort, packet []byte) { e.post(e.reachedAt, to, packet) }
+
+func (e *Endpoint) post(local netip.Addr, to netip.AddrPort, packet []byte) {
+	e.outbox = append(e.outbox, udp.Datagram{Addr: to, Local: local, Data: packet})
+	e.spend(wireSize(to, packet))
+}
+
+func (e *Endpoint) flush() {
+	if len(e.outbox) > 0 {
+		e.socket.Write(e.outbox)
+		e.outbox = e.outbox[:0]
+	}
+}
+
+type sweeper Endpoint
+
+func (s *sweeper) Wake(now clock.Time) {
+	e := (*Endpoint)(s)
+	for id, until := range e.spent {
+		if now > until {
+			delete(e.spent, id)
+		}
+	}
+	for _, l := range e.links {
+		l.sweep(now)
+	}
+	e.access.waited(now, 0)
+	e.handler.Sweep(now)
+	e.Timers.WakeBy(&e.sweeper, s, clock.Lazy(now+SweepPeriod))
+}

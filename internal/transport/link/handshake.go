@@ -1,0 +1,222 @@
+package link
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/transport/cell"
+)
+
+// A link opens in one round trip, and the responder keeps nothing for an address
+// that it has not proved: the Welcome holds the keys in a ticket that only the
+// responder can open, and the initiator returns it ahead of its first cells, with
+// proof that it has the keys too, since anyone can replay a Hello.
+const (
+	tokenSize  = 16
+	saltSize   = 16
+	ticketSize = saltSize + 3*32 + tokenSize + 8 + crypt.TagSize
+	ticketLife = 10 * time.Second
+	// A Hello is padded to the size of a Welcome.
+	welcomeSize = prefixSize + crypt.PublicSize + tokenSize + ticketSize + crypt.TagSize
+	helloRoom   = welcomeSize - prefixSize - 2*crypt.PublicSize - 2*crypt.TagSize
+
+	helloGap = 300 * time.Millisecond
+	// Giving up on a busy relay sooner would only bring it, or another, more handshakes.
+	openingPatience = 8 * time.Second
+	recentWelcomes  = 1024
+	handshakeRate   = 1500 // a second, which is about a third of a core
+	handshakeBurst  = 500
+)
+
+// opening is an initiator's state until the responder has taken its ticket.
+type opening struct {
+	handshake *crypt.Handshake
+	message   []byte // the Hello, and later the Open
+	startedAt clock.Time
+	before    netip.AddrPort // the address before the last Redirect
+}
+
+// welcome is a recent answer, in a table of fixed size. A node that is short of CPU
+// is sent each Hello several times, and must not do the work again.
+type welcome struct {
+	to      netip.AddrPort
+	answers [crypt.PublicSize]byte
+	at      clock.Time
+	packet  [welcomeSize]byte
+}
+
+func prologue(id uint32) []byte { return be.AppendUint32([]byte("lanternpost link 1"), id) }
+
+// Dial opens a link to the holder of peerKey. Cells may be sent on it at once.
+func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, policy Policy) (*Link, error) {
+	var id uint32
+	for id == 0 || e.links[id] != nil {
+		var random [4]byte
+		rand.Read(random[:])
+		id = be.Uint32(random[:])
+	}
+	own := e.key
+	if own == nil {
+		own = new(crypt.NewPair(crypt.NewSecret()))
+	}
+	handshake, payload := crypt.Initiate(prologue(id), own, peerKey), make([]byte, helloRoom)
+	copy(payload, e.resetToken(id))
+	hello, err := handshake.Write(appendPrefix(nil, typeHello, id), payload)
+	if err != nil {
+		return nil, err
+	}
+	l := e.addLink(id, addr, peerKey)
+	l.Policy, l.opening = policy, &opening{handshake: handshake, message: hello, startedAt: e.now}
+	l.repair.silentSince = e.now
+	l.sendOpening()
+	l.wakeBy(e.now + helloGap)
+	return l, nil
+}
+
+// Redirect sends the next Hello of a link that is not yet open to another address.
+func (l *Link) Redirect(addr netip.AddrPort) { l.opening.before, l.addr = l.addr, addr }
+
+func (l *Link) sendOpening() {
+	l.endpoint.post(l.local, l.addr, append(l.endpoint.packet(), l.opening.message...))
+}
+
+func (l *Link) retryHello(now clock.Time) {
+	if l.missRoundTrip(); !l.closed {
+		l.sendOpening()
+		gap := helloGap << min(l.repair.probes, 3)
+		if l.Whole || l.Probe { // someone is waiting
+			gap = min(gap, 3*helloGap)
+		}
+		l.wakeBy(now + gap)
+	}
+}
+
+func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
+	if e.key == nil || len(packet) != welcomeSize || e.links[id] != nil {
+		return false
+	}
+	if e.welcomes == nil {
+		e.welcomes = new([recentWelcomes]welcome)
+	}
+	recent, ephemeral := &e.welcomes[id%recentWelcomes], [crypt.PublicSize]byte(packet[prefixSize:])
+	if recent.to == from && recent.answers == ephemeral && be.Uint32(recent.packet[1:]) == id && e.now-recent.at < ticketLife/2 {
+		e.answer(from, append(e.packet(), recent.packet[:]...))
+		return true
+	}
+	if !e.handshakes.Allow(e.now, handshakeRate, handshakeBurst, 1) {
+		e.Counters.HandshakesShed++
+		return true
+	}
+	handshake := crypt.Respond(prologue(id), e.key, true)
+	payload, err := handshake.Read(packet[prefixSize:])
+	if err != nil {
+		return false
+	}
+	// The keys exist only once the Noise message is written, so the ticket follows it.
+	reply, err := handshake.Write(appendPrefix(e.packet(), typeWelcome, id), e.resetToken(id))
+	if err != nil {
+		return false
+	}
+	var salt [saltSize]byte
+	rand.Read(salt[:])
+	peer := handshake.Peer()
+	ticket := be.AppendUint64(slices.Concat(handshake.Forward[:], handshake.Backward[:], peer[:], payload[:tokenSize]), uint64(e.now))
+	reply = append(append(reply, salt[:]...), e.ticketKey(salt[:]).Seal(0, ticket, ticketHeader(id, from))...)
+	*recent = welcome{from, ephemeral, e.now, [welcomeSize]byte(reply)}
+	e.answer(from, reply)
+	return true
+}
+
+func (e *Endpoint) ticketKey(salt []byte) *crypt.Key {
+	return new(crypt.NewKey(e.ticketSecret.Derive(string(salt))))
+}
+
+func ticketHeader(id uint32, addr netip.AddrPort) []byte {
+	return addr.AppendTo(be.AppendUint32(nil, id))
+}
+
+func keyProof(forward crypt.Secret) []byte {
+	proof := forward.Derive("lanternpost open")
+	return proof[:tokenSize]
+}
+
+func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
+	if l.keyed || len(packet) != welcomeSize {
+		return l.keyed
+	}
+	e, o := l.endpoint, l.opening
+	token, err := o.handshake.Read(packet[prefixSize : welcomeSize-ticketSize])
+	if err != nil {
+		return false
+	}
+	if from == o.before {
+		l.addr = from
+	}
+	l.setKeys(o.handshake.Backward, o.handshake.Forward, token)
+	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
+	l.repair.probes, l.out.quietSince = 0, e.now
+	open := slices.Concat(appendPrefix(nil, typeOpen, l.id), packet[welcomeSize-ticketSize:], keyProof(o.handshake.Forward))
+	*o = opening{message: open, startedAt: e.now}
+	l.sendOpening()
+	e.Timers.Stop(&l.timer)
+	if l.out.quiet.Len() == 0 {
+		l.Ping()
+	}
+	l.offer()
+	return true
+}
+
+func (e *Endpoint) onOpen(from netip.AddrPort, id uint32, packet []byte) bool {
+	if _, spent := e.spent[id]; spent || e.links[id] != nil {
+		return true
+	}
+	if len(packet) != prefixSize+ticketSize+tokenSize {
+		return false
+	}
+	salt, sealed := packet[prefixSize:][:saltSize], packet[prefixSize+saltSize:prefixSize+ticketSize]
+	ticket, ok := e.ticketKey(salt).Open(0, sealed, ticketHeader(id, from))
+	if !ok || subtle.ConstantTimeCompare(packet[prefixSize+ticketSize:], keyProof(crypt.Secret(ticket))) != 1 {
+		return false
+	}
+	issued := clock.Time(be.Uint64(ticket[96+tokenSize:]))
+	if e.now-issued > ticketLife {
+		return false
+	}
+	e.spent[id] = e.now + ticketLife
+	l := e.addLink(id, from, [32]byte(ticket[64:]))
+	l.local = e.reachedAt
+	l.setKeys(crypt.Secret(ticket), crypt.Secret(ticket[32:]), ticket[96:])
+	l.repair.sample(min(e.now-issued, 2*helloGap))
+	if !e.handler.Accept(l) {
+		l.sendOnce(from, e.Cells.New(cell.Bye, 0))
+		delete(e.links, id)
+	}
+	return true
+}
+
+func (l *Link) setKeys(in, out crypt.Secret, peerToken []byte) {
+	l.in.key, l.out.key, l.keyed = crypt.NewKey(in), crypt.NewKey(out), true
+	l.peerToken, l.heardAt = [tokenSize]byte(peerToken), l.endpoint.now
+}
+
+func (e *Endpoint) resetToken(id uint32) []byte {
+	token := e.resetSecret.Derive(string(be.AppendUint32(nil, id)))
+	return token[:tokenSize]
+}
+
+func (l *Link) onReset(packet []byte) bool {
+	if !l.keyed || subtle.ConstantTimeCompare(packet[prefixSize:], l.peerToken[:]) != 1 {
+		return false
+	}
+	// A cell can overtake its link's ticket, which is sent again with each probe.
+	if l.opening == nil || l.repair.probes > 2 {
+		l.end(reason.Reset)
+	}
+	return true
+}

@@ -1,0 +1,200 @@
+package link
+
+import (
+	"crypto/rand"
+	"net/netip"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/transport/cell"
+)
+
+// Policy is how a link is treated. The Handler may change it at any time.
+type Policy struct {
+	// Patience is how long the peer may leave packets unanswered.
+	Patience time.Duration
+	// IdleLimit closes a link on which nothing has arrived for this long.
+	IdleLimit time.Duration
+	// KeepAlive, if set, pings a link that has been unused for this long.
+	KeepAlive time.Duration
+	// Capacity is the peer's published capacity in bits a second, if it has one.
+	Capacity int64
+	// Whole says that the link carries whole circuits, not single legs.
+	Whole bool
+	// Probe puts the link's bulk ahead of all other bulk, both ways.
+	Probe bool
+	// Ration, if set, bounds that.
+	Ration *Ration
+}
+
+// Link is one encrypted association with a peer.
+type Link struct {
+	Policy
+	// Owner is the Handler's.
+	Owner any
+
+	endpoint *Endpoint
+	id       uint32
+	addr     netip.AddrPort
+	// local is the address at which the peer opened the link. Its firewall expects no other.
+	local   netip.Addr
+	peerKey [crypt.PublicSize]byte
+	opening *opening // until the peer has answered under the link's keys
+	keyed   bool
+	closed  bool
+	// peerToken is what the peer will send if it forgets the link.
+	peerToken [tokenSize]byte
+	move      *move
+	timer     clock.Timer
+	sentAt    clock.Time
+	probeEnds clock.Time
+	heardAt   clock.Time
+
+	in     receiver
+	out    sender
+	repair repair
+}
+
+// move is a peer's new address, which is not used until it has answered there.
+type move struct {
+	addr      netip.AddrPort
+	challenge [8]byte
+	askedAt   clock.Time
+}
+
+func (e *Endpoint) addLink(id uint32, addr netip.AddrPort, peerKey [crypt.PublicSize]byte) *Link {
+	l := &Link{endpoint: e, id: id, addr: addr, peerKey: peerKey, heardAt: e.now, sentAt: e.now}
+	l.in.queue, l.in.ackBy = noQueue, clock.Never
+	e.links[id] = l
+	return l
+}
+
+// PeerKey returns the peer's link key.
+func (l *Link) PeerKey() [crypt.PublicSize]byte { return l.peerKey }
+
+// Addr returns the peer's address.
+func (l *Link) Addr() netip.AddrPort { return l.addr }
+
+// Open reports whether the handshake is done and the link has not closed.
+func (l *Link) Open() bool { return l.keyed && !l.closed }
+
+// Silence returns how long the peer has failed to answer. It is zero until the
+// peer has missed a round trip.
+func (l *Link) Silence() time.Duration {
+	if l.repair.probes == 0 {
+		return 0
+	}
+	return l.endpoint.now - l.repair.silentSince
+}
+
+// HeardAt returns when the last packet came.
+func (l *Link) HeardAt() clock.Time { return l.heardAt }
+
+// RoundTrip returns the smoothed round trip.
+func (l *Link) RoundTrip() time.Duration { return l.repair.smoothed }
+
+// Ping makes the peer answer, which also shows it a new address.
+func (l *Link) Ping() { l.Send(l.newPing()) }
+
+func (l *Link) newPing() *cell.Cell {
+	var padding [8]byte // so that a Challenge is no larger
+	return l.endpoint.Cells.New(cell.Ping, 0).Append(padding[:]...)
+}
+
+// Close tells the peer, if it can at once, and ends the link.
+func (l *Link) Close() {
+	if l.Open() {
+		l.sendOnce(l.addr, l.endpoint.Cells.New(cell.Bye, 0))
+	}
+	l.end(reason.Closed)
+}
+
+func (l *Link) end(why reason.Code) {
+	if l.closed {
+		return
+	}
+	e := l.endpoint
+	if l.closed = true; l.Probe {
+		e.access.probeEnds = 0
+	}
+	delete(e.links, l.id)
+	e.Timers.Stop(&l.timer)
+	e.handler.Closed(l, why)
+	l.discard()
+}
+
+// Wake implements clock.Waker.
+func (l *Link) Wake(now clock.Time) {
+	if !l.keyed {
+		l.retryHello(now)
+		return
+	}
+	if l.checkFlight(now); l.closed {
+		return
+	}
+	if now >= l.in.ackBy {
+		l.sendOnce(l.addr, nil)
+	}
+	l.wakeBy(l.in.ackBy)
+	l.offer()
+}
+
+func (l *Link) wakeBy(due clock.Time) { l.endpoint.Timers.WakeBy(&l.timer, l, due) }
+
+func (l *Link) sweep(now clock.Time) {
+	unused := now - max(l.sentAt, l.heardAt)
+	switch {
+	case l.IdleLimit > 0 && now-l.heardAt > l.IdleLimit:
+		l.Close()
+	case l.KeepAlive > 0 && unused >= l.KeepAlive:
+		l.Ping()
+	case unused > SweepPeriod:
+		l.in.key.Rest()
+		l.out.key.Rest()
+		l.in.previous = nil
+		l.repair.flight.Rest()
+		l.out.queues.Rest()
+	}
+}
+
+// challenge asks the peer to prove that it receives at addr.
+func (l *Link) challenge(addr netip.AddrPort, requestSize int) {
+	const gap = 100 * time.Millisecond
+	now := l.endpoint.now
+	if requestSize < sealedSize+cell.HeaderSize+len(move{}.challenge) || l.move != nil && now-l.move.askedAt < gap {
+		return
+	}
+	if l.move == nil || l.move.addr != addr {
+		l.move = &move{addr: addr}
+		rand.Read(l.move.challenge[:])
+	}
+	l.move.askedAt = now
+	l.sendOnce(addr, l.endpoint.Cells.New(cell.Challenge, 0).Append(l.move.challenge[:]...))
+}
+
+// localForReply is the own address from which to answer the packet that is being read.
+func (l *Link) localForReply() netip.Addr {
+	if !l.local.IsValid() {
+		return l.local
+	}
+	return l.endpoint.reachedAt
+}
+
+// control handles the cells that concern the link itself.
+func (l *Link) control(c *cell.Cell) {
+	switch {
+	case c.Kind == cell.Challenge && c.Len() == len(move{}.challenge) && l.endpoint.allowAnswer():
+		c.Kind = cell.Response
+		l.sendOnce(l.addr, c)
+		return
+	case c.Kind == cell.Response && l.move != nil && string(c.Body()) == string(l.move.challenge[:]):
+		l.addr, l.local, l.move = l.move.addr, l.localForReply(), nil
+		l.in.delay = clock.Floor{} // the path is new
+		l.Ping()                   // its answer shows what the old address swallowed
+	case c.Kind == cell.Bye:
+		l.end(reason.Reset)
+	}
+	l.endpoint.Cells.Free(c)
+}

@@ -1,0 +1,199 @@
+package link
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
+	"lanternpost/internal/transport/udp"
+)
+
+const (
+	// An acknowledgement waits this long for a ride, or for this many packets.
+	// Bulk that is within its grant can wait longer, which halves a sparse link's packets.
+	ackDelay, bulkAckDelay = 15 * time.Millisecond, 120 * time.Millisecond
+	ackPackets             = 12
+	// Over delaySpan clocks drift a few milliseconds, and a queue seldom stands throughout.
+	delaySpan = 40 * time.Second
+)
+
+// receiver is the inbound half of a link.
+type receiver struct {
+	key       crypt.Key
+	previous  *crypt.Key // of the phase before largest's
+	replay    crypt.Replay
+	largest   uint64
+	earlier   uint32
+	largestAt clock.Time
+	ackBy     clock.Time
+	unacked   uint8
+	queue     uint8 // for the next report
+	// lag is the one-way delay in stamp units, plus the unknown difference of clocks.
+	lag     int64
+	delay   clock.Floor
+	inflows [lanes]pace.Inflow
+}
+
+// receiveAll takes what a read returned, which is nothing only if nothing is waiting.
+func (e *Endpoint) receiveAll(batch []udp.Datagram) {
+	if len(batch) == 0 {
+		e.readUntil = e.now
+	}
+	// A small socket buffer overflows before its packets have waited long, so a
+	// long run of full reads is lateness too.
+	const longestRun = 100 * time.Millisecond
+	if e.fullSince = cmp.Or(e.fullSince, e.now); len(batch) < batchSize {
+		e.fullSince = 0
+	}
+	behind := e.now - cmp.Or(e.fullSince, e.now) - longestRun
+	for _, d := range batch {
+		arrived := e.now
+		if !d.Arrived.IsZero() {
+			arrived = min(d.Arrived.Sub(e.started), e.now)
+		}
+		e.readUntil, e.reachedAt = max(e.readUntil, arrived), d.Local
+		e.access.waited(e.now, max(e.now-e.readUntil, behind))
+		e.receive(d.Addr, d.Data)
+	}
+}
+
+func (e *Endpoint) receive(from netip.AddrPort, packet []byte) {
+	e.Counters.BytesIn += uint64(wireSize(from, packet))
+	if len(packet) < prefixSize || !e.dispatch(from, packet) {
+		e.Counters.Malformed++
+	}
+}
+
+func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool) {
+	id := be.Uint32(packet[1:])
+	switch l, kind := e.links[id], packet[0]; {
+	case kind == typeSealed && len(packet) < sealedSize:
+		return false
+	case kind == typeSealed && l != nil:
+		return l.keyed && l.onSealed(from, packet)
+	case kind == typeSealed:
+		// A client's tokens would let anyone know it again, at any address.
+		if e.key != nil && e.allowAnswer() {
+			e.answer(from, append(appendPrefix(e.packet(), typeReset, id), e.resetToken(id)...))
+		}
+		return true
+	case kind == typeHello:
+		return e.onHello(from, id, packet)
+	case kind == typeOpen:
+		return e.onOpen(from, id, packet)
+	case kind == typeWelcome:
+		return l == nil || l.onWelcome(from, packet)
+	case kind == typeReset:
+		return l == nil || l.onReset(packet)
+	}
+	return false
+}
+
+func ackWait(easyBulk bool) time.Duration {
+	if easyBulk {
+		return bulkAckDelay
+	}
+	return ackDelay
+}
+
+// allowAnswer limits the packets that are sent at once, outside the scheduler, at a
+// peer's bidding, to a twentieth of the outbound link.
+func (e *Endpoint) allowAnswer() bool {
+	const size, burst = 100, 50 << 10
+	return e.answers.Allow(e.now, e.access.outRate()/20, burst, size)
+}
+
+func (l *Link) onSealed(from netip.AddrPort, packet []byte) bool {
+	e, in := l.endpoint, &l.in
+	counter := expand(be.Uint32(packet[prefixSize:]), in.largest)
+	text, ok := in.open(counter, packet)
+	if !ok {
+		return false
+	}
+	if !in.replay.Accept(counter) {
+		return true
+	}
+	r, cells := parseReport(text), text[reportSize:]
+	newest, gap := counter > in.largest, counter != in.largest+1
+	in.record(counter, e.now)
+	l.opening = nil
+	if newest && from == l.addr {
+		l.local = l.localForReply() // the host may have been given a new one
+	} else if newest {
+		l.challenge(from, len(packet))
+	}
+	l.onReport(&r, newest)
+	l.heardAt = e.now
+
+	size, bulk := wireSize(from, packet), 0
+	e.access.arrived(e.readUntil, l.id, size, in.queueing(e.readUntil, r.stamp))
+	if len(cells) > 0 {
+		in.unacked++
+		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells) && !r.held[bulkLane])))
+	}
+	for overhead := size - len(cells); len(cells) > 0 && !l.closed; {
+		var c *cell.Cell
+		if c, cells = e.Cells.Decode(cells); c == nil {
+			return false
+		}
+		if c.Bulk {
+			bulk, overhead = bulk+c.WireSize()+overhead, 0
+		}
+		if c.Kind <= cell.Bye {
+			l.control(c)
+		} else {
+			e.handler.Receive(l, c)
+		}
+	}
+	if l.closed {
+		return true
+	}
+	l.count(&r, [lanes]int{size - bulk, bulk})
+	if in.unacked >= ackPackets || gap && in.unacked > 0 {
+		l.sendOnce(l.addr, nil)
+	}
+	l.wakeBy(in.ackBy)
+	return true
+}
+
+// open decrypts with the key of the counter's phase.
+func (in *receiver) open(counter uint64, packet []byte) ([]byte, bool) {
+	header, sealed := packet[:clearSize], packet[clearSize:]
+	switch phase, current := counter>>phaseBits, in.largest>>phaseBits; {
+	case phase == current:
+		return in.key.Open(counter, sealed, header)
+	case phase+1 == current && in.previous != nil:
+		return in.previous.Open(counter, sealed, header)
+	case phase == current+1:
+		next := in.key.Next()
+		text, ok := next.Open(counter, sealed, header)
+		if ok {
+			in.previous, in.key = new(in.key), next
+		}
+		return text, ok
+	}
+	return nil, false
+}
+
+func (in *receiver) record(counter uint64, now clock.Time) {
+	if counter < in.largest {
+		in.earlier |= 1 << (in.largest - counter - 1)
+		return
+	}
+	if ahead := counter - in.largest; ahead > 0 {
+		in.earlier = in.earlier<<ahead | 1<<(ahead-1)
+	}
+	in.largest, in.largestAt = counter, now
+}
+
+// queueing returns how much longer than the quickest ones a packet took.
+func (in *receiver) queueing(now clock.Time, stamp uint16) time.Duration {
+	in.lag += int64(int16(uint16(now/stampUnit) - stamp - uint16(in.lag)))
+	queue := in.delay.Add(now, time.Duration(in.lag)*stampUnit, delaySpan)
+	in.queue = min(in.queue, uint8(min(queue/time.Millisecond, noQueue-1)))
+	return queue
+}

@@ -1,0 +1,234 @@
+package link
+
+import (
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/deque"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/transport/cell"
+)
+
+const (
+	maxFlight = 1 << 14 // cells
+	// A packet is lost once one that is this many later has arrived.
+	reorderLimit        = 3
+	slackStep, maxSlack = 5 * time.Millisecond, 40 * time.Millisecond
+	maxLosses           = 5 // of one cell, after which the circuit's ends must resend it
+	// A link closes only after this many probes, so that a pause of our own does not close it.
+	minProbes   = 4
+	maxProbeGap = 500 * time.Millisecond
+)
+
+// repair keeps a link's cells until the peer has them.
+type repair struct {
+	flight              deque.Deque[sentPacket]
+	cells               int        // in flight
+	probed              sentPacket // one whose cells were sent again, and which may yet arrive
+	largestAcked        uint64
+	lastLost            uint64
+	slack               time.Duration // for a path that has been seen to reorder
+	smoothed, variation time.Duration
+	probes              int // unanswered ones, in a row
+	silentSince         clock.Time
+	probedAt            clock.Time
+}
+
+type sentPacket struct {
+	cells   cell.FIFO // empty once settled
+	counter uint64
+	at      clock.Time
+	ackDue  clock.Time // plus a round trip
+	size    int
+}
+
+func (r *repair) sample(roundTrip time.Duration) {
+	if r.smoothed == 0 {
+		r.smoothed, r.variation = roundTrip, roundTrip/16
+		return
+	}
+	r.variation += ((roundTrip - r.smoothed).Abs() - r.variation) / 4
+	r.smoothed += (roundTrip - r.smoothed) / 8
+}
+
+func (l *Link) onReport(r *report, newest bool) {
+	e, rep := l.endpoint, &l.repair
+	if newest {
+		l.out.grants, l.out.grantedAt, l.out.bursts = r.grants, e.now, r.thrifty
+	}
+	largest := expand(r.largest, l.out.counter)
+	if largest > l.out.counter {
+		return
+	}
+	var lateSince clock.Time
+	if p := &rep.probed; p.counter != 0 && p.counter <= largest {
+		if r.acks(p.counter, largest) {
+			lateSince = p.at
+		}
+		p.counter = 0
+	}
+	for i := 0; i < rep.flight.Len() && rep.flight.At(i).counter <= largest; i++ {
+		p := rep.flight.At(i)
+		if p.cells.Len() == 0 || !r.acks(p.counter, largest) {
+			continue
+		}
+		if p.counter == largest {
+			rep.sample(max(e.now-p.at-time.Duration(r.ackDelay)*time.Millisecond, stampUnit))
+		} else {
+			lateSince = p.at
+		}
+		e.access.egress.Carried(p.size)
+		rep.cells -= p.cells.Len()
+		e.Cells.FreeAll(&p.cells)
+	}
+	// Without these, a round trip that has outgrown the probe timer would never be measured.
+	if least := e.now - lateSince - 2*bulkAckDelay; lateSince != 0 && least > rep.smoothed {
+		rep.sample(min(least, 4*rep.smoothed))
+	}
+	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
+		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
+	}
+	if r.queue != noQueue {
+		e.access.egress.Observe(e.readUntil, l.id, time.Duration(r.queue)*time.Millisecond)
+	}
+	if largest > rep.largestAcked {
+		rep.largestAcked, rep.probes = largest, 0
+	}
+	l.settle()
+	l.offer()
+}
+
+// settle forgets the oldest packets that have arrived, resends those that later
+// ones have overtaken, and sets the timer for the rest.
+func (l *Link) settle() {
+	rep := &l.repair
+	for rep.flight.Len() > 0 {
+		p := rep.flight.At(0)
+		if p.cells.Len() > 0 {
+			if p.counter > rep.largestAcked {
+				l.wakeBy(max(rep.probeAt(), onGrid(l.endpoint.now, paceGrid)))
+				return
+			}
+			overdue := p.at + rep.smoothed*9/8 + rep.slack
+			if (rep.largestAcked-p.counter < reorderLimit || rep.slack > 0) && !l.missed(clock.Lazy(overdue)) {
+				return
+			}
+			rep.lastLost = p.counter
+			l.resend(p)
+		}
+		rep.flight.Pop()
+	}
+}
+
+// missed reports whether all that came by due has been read, and otherwise sets the
+// timer. A node that runs late must not take the answers that it has yet to read for lost.
+func (l *Link) missed(due clock.Time) bool {
+	e := l.endpoint
+	if due > e.readUntil {
+		l.wakeBy(max(due, onGrid(e.now, paceGrid)))
+	}
+	return due <= e.readUntil
+}
+
+// probeAt is when the oldest packet in flight has missed its round trip.
+func (r *repair) probeAt() clock.Time {
+	wait := r.smoothed + max(4*r.variation, 5*time.Millisecond) + 10*time.Millisecond
+	if r.probes == 0 {
+		const lookAhead = 8 // a busier link is acknowledged for its count of packets
+		due := clock.Never
+		for i := range min(r.flight.Len(), lookAhead) {
+			due = min(due, r.flight.At(i).ackDue)
+		}
+		return clock.Lazy(due + wait)
+	}
+	wait += ackDelay
+	return clock.Lazy(r.probedAt + max(wait, min(wait*time.Duration(r.probes), maxProbeGap)))
+}
+
+// checkFlight probes a peer that has gone quiet, at first with the oldest packet.
+func (l *Link) checkFlight(now clock.Time) {
+	rep := &l.repair
+	l.settle()
+	if rep.flight.Len() == 0 || rep.flight.At(0).counter <= rep.largestAcked || !l.missed(rep.probeAt()) {
+		return
+	}
+	if rep.probes == 0 {
+		rep.silentSince = max(rep.flight.At(0).at, l.heardAt-rep.smoothed)
+	}
+	rep.probedAt = now
+	if l.missRoundTrip(); l.closed {
+		return
+	}
+	if l.opening != nil {
+		l.sendOpening()
+	}
+	if rep.probes > 1 { // the link may be very slow, so add as little as possible
+		var ping cell.FIFO
+		ping.Push(l.newPing())
+		l.endpoint.sentUnscheduled(l.launch(ping))
+		return
+	}
+	oldest := rep.flight.Pop()
+	if rep.probed.counter == 0 {
+		rep.probed = sentPacket{counter: oldest.counter, at: oldest.at}
+	}
+	rep.cells -= oldest.cells.Len()
+	l.endpoint.Counters.Resent++
+	l.endpoint.sentUnscheduled(l.launch(oldest.cells))
+}
+
+func (l *Link) missRoundTrip() {
+	l.repair.probes++
+	l.endpoint.handler.Silent(l)
+	patience := l.Patience
+	if !l.keyed && !l.Probe {
+		patience = max(patience, openingPatience)
+	}
+	if l.repair.probes > minProbes && l.Silence() > patience {
+		l.end(reason.Silent)
+	}
+}
+
+// resend puts a lost packet's cells at the front of their lanes.
+func (l *Link) resend(p *sentPacket) {
+	e := l.endpoint
+	e.Counters.Resent++
+	l.repair.cells -= p.cells.Len()
+	if l.out.quiet.Len() == 0 {
+		l.out.quietSince = e.now
+	}
+	for p.cells.Len() > 0 {
+		c := p.cells.Pop()
+		switch c.Losses++; {
+		case c.Losses > maxLosses:
+			e.drop(c)
+		case c.Bulk:
+			l.out.lostBulk.Push(c)
+		default:
+			l.out.quiet.PushFront(c)
+		}
+	}
+}
+
+// Pending visits every cell that the peer may not have yet. The cells stay the
+// link's, and the caller must not send on this link meanwhile.
+func (l *Link) Pending(visit func(*cell.Cell)) {
+	l.eachFIFO(func(q *cell.FIFO) {
+		for c := range q.All {
+			visit(c)
+		}
+	})
+}
+
+func (l *Link) discard() { l.eachFIFO(l.endpoint.Cells.FreeAll) }
+
+func (l *Link) eachFIFO(visit func(*cell.FIFO)) {
+	for i := range l.repair.flight.Len() {
+		visit(&l.repair.flight.At(i).cells)
+	}
+	visit(&l.out.quiet)
+	visit(&l.out.lostBulk)
+	for i := range l.out.queues.Len() {
+		visit(&(*l.out.queues.At(i)).cells)
+	}
+}

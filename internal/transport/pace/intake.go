@@ -1,0 +1,120 @@
+package pace
+
+import (
+	"math"
+	"time"
+
+	"lanternpost/internal/base/clock"
+)
+
+const (
+	// IntakePeriod is how often an Intake should be updated while it has traffic.
+	IntakePeriod = 20 * time.Millisecond
+	// WholeCircuit is the weight of a circuit, where one of its legs weighs 1.
+	WholeCircuit = 4
+
+	smoothing = 60 * time.Millisecond
+	forgetAge = 500 * time.Millisecond
+	minGrant  = 2 << 10
+)
+
+// Inflow is one sender's traffic into a node. The zero value is ready.
+type Inflow struct {
+	last   clock.Time
+	rate   float32
+	bytes  int32
+	weight uint16
+	held   bool // the sender has more than its grant lets through
+	listed bool
+}
+
+// Rate returns the sender's recent rate.
+func (f *Inflow) Rate() float64 { return float64(f.rate) }
+
+// wants is the sender's demand. That it is held is only its own word, so it counts
+// for no more than a few times what it does send.
+func (f *Inflow) wants() float64 {
+	const growth = 6
+	if f.held {
+		return growth * f.Rate()
+	}
+	return f.Rate()
+}
+
+// Intake shares an inbound link between senders, max-min fairly. No scheduler of
+// ours sits in front of that link, so each sender is granted a rate, and queues
+// what exceeds it.
+type Intake struct {
+	flows            []*Inflow
+	at               clock.Time
+	capacity, demand float64
+	level            float64 // the rate for one unit of weight; infinite if all fit
+}
+
+// Count records n bytes from a sender that speaks for weight legs.
+func (in *Intake) Count(now clock.Time, f *Inflow, n, weight int, held bool) {
+	if !f.listed {
+		in.flows = append(in.flows, f)
+	}
+	f.last, f.listed, f.weight, f.held = now, true, uint16(weight), held
+	f.bytes += int32(n)
+}
+
+// Update shares out capacity anew.
+func (in *Intake) Update(now clock.Time, capacity float64) {
+	elapsed := max(now-in.at, time.Millisecond)
+	gain := 1 - math.Exp(-float64(elapsed)/float64(smoothing))
+	in.at, in.capacity, in.demand = now, capacity, 0
+	kept, weights := in.flows[:0], 0.0
+	for _, f := range in.flows {
+		f.rate += float32(gain * (float64(f.bytes)/elapsed.Seconds() - f.Rate()))
+		f.bytes = 0
+		if now-f.last > forgetAge {
+			*f = Inflow{}
+			continue
+		}
+		kept = append(kept, f)
+		in.demand += f.Rate()
+		weights += float64(f.weight)
+	}
+	clear(in.flows[len(kept):])
+	in.flows = kept
+	in.level = in.fill(capacity / max(weights, 1))
+}
+
+// fill raises an equal share by what the senders below it leave unused.
+func (in *Intake) fill(level float64) float64 {
+	for range 6 {
+		left, wanting := in.capacity, 0.0
+		for _, f := range in.flows {
+			if f.wants() > level*float64(f.weight) {
+				wanting += float64(f.weight)
+			} else {
+				left -= f.wants()
+			}
+		}
+		if wanting == 0 {
+			return math.Inf(1)
+		}
+		if left/wanting <= level*1.01 {
+			break
+		}
+		level = left / wanting
+	}
+	return level
+}
+
+// Grant returns the rate at which f's sender may send. Beyond what it wants, it
+// gets only part of the spare capacity, because others may start when it does.
+func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
+	weight := float64(max(int(f.weight), leastWeight))
+	spare := max((in.capacity-in.demand)/6, in.capacity/32)
+	return max(min(in.level*weight, f.wants()+spare*weight, in.capacity), minGrant)
+}
+
+// Demand returns the rate of all senders together.
+func (in *Intake) Demand() float64 { return in.demand }
+
+// Level returns the fair rate of one leg, which is infinite while every sender
+// has what it wants.
+func (in *Intake) Level() float64 { return in.level }
