@@ -87,7 +87,7 @@ type visit struct {
 // consensus, which names every relay to everyone.
 func private(t reflect.Type) bool {
 	name, ours := strings.CutPrefix(t.PkgPath(), "lanternpost/internal/")
-	return t.PkgPath() == "" || ours && name != "directory" && name != "circuittest"
+	return t.PkgPath() == "" || ours && name != "directory" && name != "lab/circuittest"
 }
 
 // servesConsensus reports whether v is part of a stream that hands on the consensus.
