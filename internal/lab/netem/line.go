@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A line's buffer holds bufferTime at its cap, and at least minBufferBytes.
+// A host's line buffers bufferTime at its cap. Any line buffers at least minBufferBytes.
 const (
 	bufferTime     = 100 * time.Millisecond
 	minBufferBytes = 32 << 10
@@ -50,7 +50,9 @@ func (u *Usage) Add(other Usage) {
 type Line struct {
 	mu             sync.Mutex
 	bytesPerSecond float64
+	buffer         time.Duration
 	loss           float64
+	random         func() float64
 	cut            bool
 	idleAt         time.Duration
 	latest         time.Duration // of the offers so far
@@ -59,34 +61,46 @@ type Line struct {
 
 // NewLine returns an idle line.
 func NewLine(mbit, lossPercent float64) *Line {
-	l := &Line{}
+	l := &Line{buffer: bufferTime, random: rand.Float64}
 	l.SetRate(mbit)
 	l.SetLoss(lossPercent)
 	return l
 }
 
 // Admit offers the line a packet at time at, and returns when its last byte leaves.
-// One that is offered out of turn meets the queue of the latest offer.
+// Packets leave in the order of the calls.
 func (l *Line) Admit(at time.Duration, size int) (leaves time.Duration, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.admit(at, size)
+}
+
+// admitOverdue is Admit for a packet that may have been due before the latest offer.
+// It then meets that offer's queue, and is not charged for the emulator's lateness.
+func (l *Line) admitOverdue(at time.Duration, size int) (leaves time.Duration, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	overdue := max(l.latest-at, 0)
+	leaves, ok = l.admit(at+overdue, size)
+	return leaves - overdue, ok
+}
+
+func (l *Line) admit(at time.Duration, size int) (leaves time.Duration, ok bool) {
 	if l.cut {
 		l.counters.CutDrops++
 		return 0, false
 	}
-	overdue := max(l.latest-at, 0)
-	at += overdue
 	queued := (max(at, l.idleAt) - at).Seconds() * l.bytesPerSecond
-	if queued+float64(size) > max(bufferTime.Seconds()*l.bytesPerSecond, minBufferBytes) {
+	if queued+float64(size) > max(l.buffer.Seconds()*l.bytesPerSecond, minBufferBytes) {
 		l.counters.BufferDrops++
 		return 0, false
 	}
 	l.occupy(at, 1, size)
-	if l.loss > 0 && rand.Float64() < l.loss {
+	if l.loss > 0 && l.random() < l.loss {
 		l.counters.RandomDrops++
 		return 0, false
 	}
-	return l.idleAt - overdue, true
+	return l.idleAt, true
 }
 
 // duration returns how long the line takes over size bytes.
@@ -113,6 +127,20 @@ func (l *Line) SetRate(mbit float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.bytesPerSecond = mbit * 1e6 / 8
+}
+
+// SetBuffer sets how much the line queues, as time at its rate.
+func (l *Line) SetBuffer(buffer time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.buffer = buffer
+}
+
+// Seed makes the line's random losses repeatable.
+func (l *Line) Seed(seed uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.random = rand.New(rand.NewPCG(seed, 0)).Float64
 }
 
 // SetLoss sets the share of packets lost at random.

@@ -36,7 +36,7 @@ type Link struct {
 
 // NewLink returns a link under the given conditions.
 func NewLink(s Settings, g Geography) *Link {
-	l := &Link{geography: g, started: time.Now(), up: &Line{}, down: &Line{}}
+	l := &Link{geography: g, started: time.Now(), up: NewLine(s.Mbit, 0), down: NewLine(s.Mbit, 0)}
 	l.Set(s)
 	return l
 }

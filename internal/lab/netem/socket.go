@@ -76,7 +76,7 @@ func (s *socket) Write(batch []udp.Datagram) {
 		if len(d.Data) > maxDatagram {
 			continue
 		}
-		due, ok := link.up.Admit(now, len(d.Data)+udpOverhead)
+		due, ok := link.up.admitOverdue(now, len(d.Data)+udpOverhead)
 		if due += link.reordering(); !link.geography.Listed {
 			due += link.geography.Delay(d.Addr)
 		}
@@ -167,7 +167,7 @@ func (s *socket) dispatch(batch []udp.Datagram, more bool) {
 	}
 	for s.travelling.next() <= s.seenUntil+timerSlack/2 {
 		at, p := s.travelling.next(), s.travelling.take()
-		if due, ok := link.down.Admit(at, p.size+udpOverhead); ok {
+		if due, ok := link.down.admitOverdue(at, p.size+udpOverhead); ok {
 			s.arriving.put(due, p)
 		} else {
 			packets.Put(p)

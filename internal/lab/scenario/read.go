@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -12,8 +13,8 @@ import (
 )
 
 const (
-	minMbit, maxMbit = 0.001, 1e6
-	maxMessageBytes  = 1 << 30
+	minMbit         = 0.001
+	maxMessageBytes = 1 << 30
 )
 
 // Host names become folder names.
@@ -55,7 +56,7 @@ type parser struct {
 
 func newParser(moreActions []Action) *parser {
 	p := &parser{hosts: map[string]int{}, streams: map[string]int{}}
-	for _, action := range append([]Action{Kill, Restart, Pause, Resume, Cut, Heal, Cap}, moreActions...) {
+	for _, action := range append([]Action{Kill, Restart, Pause, Resume, Cut, Heal, Cap, Narrow}, moreActions...) {
 		p.actions = append(p.actions, string(action))
 	}
 	return p
@@ -63,10 +64,12 @@ func newParser(moreActions []Action) *parser {
 
 func (p *parser) readNetwork(dir string) error {
 	for _, file := range []struct {
-		name  string
-		parse func(*table.Row)
-	}{{"hosts.csv", p.host}, {"delays.csv", p.delay}, {"faults.csv", p.fault}} {
-		if err := table.Read(filepath.Join(dir, file.name), file.parse); err != nil {
+		name     string
+		parse    func(*table.Row)
+		optional bool
+	}{{"hosts.csv", p.host, false}, {"delays.csv", p.delay, false}, {"trunks.csv", p.trunk, true}, {"faults.csv", p.fault, false}} {
+		err := table.Read(filepath.Join(dir, file.name), file.parse)
+		if err != nil && (!file.optional || !errors.Is(err, fs.ErrNotExist)) {
 			return err
 		}
 	}
@@ -86,7 +89,7 @@ func parseHost(r *table.Row) Host {
 	h := Host{
 		Name:        r.Text("name"),
 		Kind:        Kind(r.OneOf("kind", "authority", "relay", "client", "destination")),
-		Mbit:        r.Number("mbit", minMbit, maxMbit),
+		Mbit:        r.Number("mbit", minMbit, MaxMbit),
 		Region:      r.Folded("region"),
 		LossPercent: r.Number("loss_percent", 0, 100),
 		Entry:       r.Yes("entry"),
@@ -141,6 +144,17 @@ func (p *parser) send(r *table.Row) {
 	p.Sends = append(p.Sends, s)
 }
 
+func (p *parser) trunk(r *table.Row) {
+	t := Trunk{Name: r.Folded("trunk"), Host: lookup(r, "host", p.hosts), Buffer: millis(r, "buffer_ms")}
+	if _, listed := p.TrunkOf(t.Host); listed || t.Name == "" {
+		r.Failf("host %q is listed twice, or its trunk has no name", r.Text("host"))
+	}
+	if i := slices.IndexFunc(p.Trunks, func(other Trunk) bool { return other.Name == t.Name }); i >= 0 {
+		t.Buffer = p.Trunks[i].Buffer // a trunk's first row sets it
+	}
+	p.Trunks = append(p.Trunks, t)
+}
+
 func (p *parser) fault(r *table.Row) {
 	f := Fault{
 		At:     millis(r, "at_ms"),
@@ -148,10 +162,13 @@ func (p *parser) fault(r *table.Row) {
 		Host:   lookup(r, "host", p.hosts),
 	}
 	switch f.Action {
-	case Cap:
-		f.Value = r.Number("value", minMbit, maxMbit)
+	case Cap, Narrow:
+		f.Value = r.Number("value", minMbit, MaxMbit)
 	case Loss, Reorder:
 		f.Value = r.Number("value", 0, 100)
+	}
+	if _, found := p.TrunkOf(f.Host); f.Action == Narrow && !found {
+		r.Failf("host %q is behind no trunk in trunks.csv", r.Text("host"))
 	}
 	p.Faults = append(p.Faults, f)
 }

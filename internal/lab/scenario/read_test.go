@@ -13,7 +13,8 @@ var good = map[string]string{
 	"delays.csv":  "from,to,one_way_ms\neu,eu,7.5\n",
 	"streams.csv": "stream,user,client,destination,opens_at_ms\ns,u,c,d,0\n",
 	"sends.csv":   "at_ms,stream,bytes,reply_bytes\n5,s,100,0\n",
-	"faults.csv":  "at_ms,action,host,value\n1,cut,c,\n",
+	"trunks.csv":  "trunk,host,buffer_ms\nt,c,5\n",
+	"faults.csv":  "at_ms,action,host,value\n1,cut,c,\n2,narrow,c,3\n",
 }
 
 func TestReadNamesTheMistake(t *testing.T) {
@@ -29,6 +30,8 @@ func TestReadNamesTheMistake(t *testing.T) {
 		{"sends.csv", "4,s,100,0", "not sorted"},
 		{"sends.csv", "6,t,100,0", "unknown stream"},
 		{"faults.csv", "2,cap,c,", "value"},
+		{"faults.csv", "2,narrow,d,1", "behind no trunk"},
+		{"trunks.csv", "u,c,5", "listed twice"},
 		{"faults.csv", "2,wipe,c,", "want one of"},
 		{"sends.csv", "\n6,s,1,000,0", "sends.csv:4: 5 fields"},
 	} {
@@ -86,7 +89,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, hosts, streams, sends, faults string) {
 		dir := t.TempDir()
 		for name, text := range map[string]string{
-			"hosts.csv": hosts, "delays.csv": good["delays.csv"], "streams.csv": streams, "sends.csv": sends, "faults.csv": faults,
+			"hosts.csv": hosts, "delays.csv": good["delays.csv"], "streams.csv": streams, "sends.csv": sends, "trunks.csv": good["trunks.csv"], "faults.csv": faults,
 		} {
 			if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644); err != nil {
 				t.Fatal(err)

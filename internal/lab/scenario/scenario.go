@@ -29,6 +29,7 @@ const (
 	Cut     Action = "cut"
 	Heal    Action = "heal"
 	Cap     Action = "cap"
+	Narrow  Action = "narrow" // cap the trunk that the host is behind
 )
 
 // The actions that only the testnet takes.
@@ -45,6 +46,9 @@ const (
 // TestnetActions lists the actions that only the testnet takes.
 var TestnetActions = []Action{CutIn, CutOut, Loss, Reorder, Backup, Restore, Wipe}
 
+// MaxMbit is the highest rate of a link, which stands for no limit.
+const MaxMbit = 1e6
+
 // SmallLimit is the most bytes a small message, or its reply, may have.
 const SmallLimit = 4096
 
@@ -56,6 +60,7 @@ type Scenario struct {
 	Streams []Stream
 	Sends   []Send
 	Faults  []Fault
+	Trunks  []Trunk
 }
 
 // Host is one machine and its link.
@@ -66,6 +71,14 @@ type Host struct {
 	Region      string
 	LossPercent float64
 	Entry, Exit bool
+}
+
+// Trunk puts a host behind a line that it shares with others, as at one hosting
+// company. The line has no limit until a Narrow fault gives it one.
+type Trunk struct {
+	Name   string
+	Host   int
+	Buffer time.Duration
 }
 
 // Delay is the one-way delay between two regions.
@@ -97,7 +110,7 @@ func (s Send) Small() bool { return s.Bytes <= SmallLimit && s.ReplyBytes <= Sma
 // Payload is the message's size plus its reply's.
 func (s Send) Payload() int { return s.Bytes + s.ReplyBytes }
 
-// Fault is one scheduled event. Value is Mbit/s for Cap, and percent for Loss and Reorder.
+// Fault is one scheduled event. Value is Mbit/s for Cap and Narrow, and percent for Loss and Reorder.
 type Fault struct {
 	At     time.Duration
 	Action Action
@@ -133,6 +146,16 @@ func (s *Scenario) OfKind(kind Kind) []int {
 		}
 	}
 	return indexes
+}
+
+// TrunkOf returns the trunk that a host is behind, if any.
+func (s *Scenario) TrunkOf(host int) (Trunk, bool) {
+	for _, t := range s.Trunks {
+		if t.Host == host {
+			return t, true
+		}
+	}
+	return Trunk{}, false
 }
 
 // OneWay returns the delay between two regions, and whether it is listed.

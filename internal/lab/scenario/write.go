@@ -26,9 +26,12 @@ func (s *Scenario) Write(dir string) error {
 		writeTable(filepath.Join(dir, "sends.csv"), "at_ms,stream,bytes,reply_bytes", s.Sends, func(m Send) []string {
 			return []string{formatMillis(m.At), s.Streams[m.Stream].Name, strconv.Itoa(m.Bytes), strconv.Itoa(m.ReplyBytes)}
 		}),
+		writeTable(filepath.Join(dir, "trunks.csv"), "trunk,host,buffer_ms", s.Trunks, func(t Trunk) []string {
+			return []string{t.Name, s.Hosts[t.Host].Name, formatMillis(t.Buffer)}
+		}),
 		writeTable(filepath.Join(dir, "faults.csv"), "at_ms,action,host,value", s.Faults, func(f Fault) []string {
 			value := ""
-			if f.Action == Cap || f.Action == Loss || f.Action == Reorder {
+			if f.Action == Cap || f.Action == Narrow || f.Action == Loss || f.Action == Reorder {
 				value = formatNumber(f.Value)
 			}
 			return []string{formatMillis(f.At), string(f.Action), s.Hosts[f.Host].Name, value}

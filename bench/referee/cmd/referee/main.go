@@ -8,7 +8,7 @@ import (
 )
 
 const usage = `usage:
-  referee generate [flags] smoke|calm|peak|stall SCENARIO_DIR
+  referee generate [flags] smoke|calm|peak|stall|narrow|chat SCENARIO_DIR
   referee run [flags] SCENARIO_DIR OUT_DIR ADAPTER [adapter flags]
 Give a command -h to list its flags`
 

@@ -34,6 +34,19 @@ func (r *Report) Save(dir string, waits []time.Duration) error {
 	)
 }
 
+// Summary gives the headline figures in one line.
+func (r *Report) Summary() string {
+	var use []string
+	for _, band := range r.Relays.Bands {
+		use = append(use, fmt.Sprintf("%s:%.0f", band.Name, 100*band.Overall))
+	}
+	return fmt.Sprintf("p50=%v p99=%v p99.9=%v never=%d cold_p50=%v cold_p99=%v attach_p50=%v attach_p99=%v attach_never=%d "+
+		"goodput=%.1f offered=%.1f breaks=%d failed_opens=%d wire=%.2f use=%s cpu_per_gb=%.1f distance=%.0f/%.0f valid=%t",
+		r.Small.P50, r.Small.P99, r.Small.P999, r.Small.Never, r.ColdFirst.P50, r.ColdFirst.P99, r.Attachments.P50, r.Attachments.P99, r.Attachments.Never,
+		r.Goodput.Total, r.OfferedMbit, r.Integrity.Closed+r.Integrity.GivenUp, r.Integrity.FailedOpens, r.WirePerPayload, strings.Join(use, ","),
+		r.Relays.CPUSecondsPerGB, r.Floor.RandomPath.P50, r.Floor.RandomPath.P99, r.Rig.Valid)
+}
+
 // Text renders the report for a person.
 func (r *Report) Text() string {
 	var b figures.Page
@@ -69,5 +82,6 @@ func (r *Report) Text() string {
 	} else {
 		line("run is INVALID: %s", strings.Join(g.Problems, "; "))
 	}
+	line("summary: %s", r.Summary())
 	return b.String()
 }

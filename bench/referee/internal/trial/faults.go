@@ -33,10 +33,8 @@ func (t *trial) injectFaults(ctx context.Context, start time.Time) error {
 			t.system.Signal(f.Host, syscall.SIGSTOP)
 		case scenario.Resume:
 			t.system.Signal(f.Host, syscall.SIGCONT)
-		case scenario.Cut, scenario.Heal:
-			t.network.SetCut(f.Host, f.Action == scenario.Cut)
-		case scenario.Cap:
-			t.network.SetCap(f.Host, f.Value)
+		default:
+			t.network.Apply(f)
 		}
 	}
 	return nil

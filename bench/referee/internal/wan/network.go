@@ -1,10 +1,11 @@
 // Package wan emulates a wide-area network. Each host is a network namespace
 // with one TUN device. A packet passes its sender's uplink, the delay between
-// the two regions, and its receiver's downlink.
+// the two regions, and its receiver's downlink, and any trunk that either is behind.
 package wan
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 
 // Network is a running emulation. Hosts are named by their index in the scenario.
 type Network struct {
+	*netem.Topology
 	started time.Time
 	hosts   []*host
 	workers []*worker
@@ -30,8 +32,6 @@ type host struct {
 	index       int
 	namespace   *netns.Namespace
 	tun         int
-	up, down    *netem.Line
-	delayTo     []time.Duration
 	worker      *worker
 	kernelDrops int64 // as of the last TakeUsage
 }
@@ -42,7 +42,7 @@ func Start(s *scenario.Scenario, tcpCongestion string) (*Network, error) {
 	if len(s.Hosts) > maxHosts {
 		return nil, fmt.Errorf("%d hosts, but there are addresses for %d", len(s.Hosts), maxHosts)
 	}
-	n := &Network{started: time.Now()}
+	n := &Network{Topology: netem.NewTopology(s, rand.Uint64()), started: time.Now()}
 	for range min(max(runtime.NumCPU()/2, 1), len(s.Hosts)) {
 		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
@@ -52,7 +52,7 @@ func Start(s *scenario.Scenario, tcpCongestion string) (*Network, error) {
 		n.workers = append(n.workers, &worker{network: n, epoll: epoll})
 	}
 	for _, spec := range s.Hosts {
-		if err := n.addHost(s, spec, tcpCongestion); err != nil {
+		if err := n.addHost(tcpCongestion); err != nil {
 			n.Close()
 			return nil, fmt.Errorf("host %s: %w", spec.Name, err)
 		}
@@ -63,18 +63,9 @@ func Start(s *scenario.Scenario, tcpCongestion string) (*Network, error) {
 	return n, nil
 }
 
-func (n *Network) addHost(s *scenario.Scenario, spec scenario.Host, tcpCongestion string) (err error) {
+func (n *Network) addHost(tcpCongestion string) (err error) {
 	index := len(n.hosts)
-	h := &host{
-		index:  index,
-		up:     netem.NewLine(spec.Mbit, spec.LossPercent),
-		down:   netem.NewLine(spec.Mbit, spec.LossPercent),
-		worker: n.workers[index%len(n.workers)],
-	}
-	for _, peer := range s.Hosts {
-		delay, _ := s.OneWay(spec.Region, peer.Region)
-		h.delayTo = append(h.delayTo, delay)
-	}
+	h := &host{index: index, worker: n.workers[index%len(n.workers)]}
 	if h.namespace, err = netns.New(); err != nil {
 		return err
 	}
@@ -116,17 +107,5 @@ func (n *Network) Close() {
 
 // On runs fn in a host's namespace.
 func (n *Network) On(host int, fn func() error) error { return n.hosts[host].namespace.Do(fn) }
-
-// SetCut starts or stops dropping all of a host's packets.
-func (n *Network) SetCut(host int, cut bool) {
-	n.hosts[host].up.SetCut(cut)
-	n.hosts[host].down.SetCut(cut)
-}
-
-// SetCap changes a host's rate, both ways.
-func (n *Network) SetCap(host int, mbit float64) {
-	n.hosts[host].up.SetRate(mbit)
-	n.hosts[host].down.SetRate(mbit)
-}
 
 func (n *Network) now() time.Duration { return time.Since(n.started) }

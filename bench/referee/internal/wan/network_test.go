@@ -96,11 +96,11 @@ func TestUDPIsDelayedUntilCut(t *testing.T) {
 	if roundTrips(t, ping)[0] < 40*time.Millisecond {
 		t.Error("want 40 ms at least")
 	}
-	n.SetCut(far, true)
+	n.Apply(scenario.Fault{Action: scenario.Cut, Host: far})
 	if _, err := ping(300 * time.Millisecond); err == nil {
 		t.Error("a cut host answered")
 	}
-	n.SetCut(far, false)
+	n.Apply(scenario.Fault{Action: scenario.Heal, Host: far})
 	if _, err := ping(time.Minute); err != nil {
 		t.Errorf("a healed host did not answer: %v", err)
 	}

@@ -86,11 +86,10 @@ func (w *worker) launch(p *packet, from *host, now time.Duration) bool {
 	if !ok || to >= len(w.network.hosts) {
 		return false
 	}
-	leaves, ok := from.up.Admit(now, p.size)
-	if !ok {
+	p.to, p.due, p.ahead = w.network.hosts[to], now, w.network.AppendRoute(p.hops[:0], from.index, to)
+	if !p.cross() {
 		return false
 	}
-	p.to, p.due, p.pastDownlink = w.network.hosts[to], leaves+from.delayTo[to], false
 	p.courier = w.network.courier(from.index, to)
 	p.to.worker.accept(p)
 	return true
@@ -113,14 +112,17 @@ func (w *worker) advance() {
 
 	for now := w.network.now(); len(w.timeline) > 0 && w.timeline[0].due <= now; {
 		p := heap.Pop(&w.timeline).(*packet)
-		if p.pastDownlink {
+		switch {
+		case len(p.ahead) == 0:
 			w.deliver(p)
-		} else if leaves, ok := p.to.down.Admit(p.due, p.size); ok {
-			p.due, p.pastDownlink = leaves, true
+			packets.Put(p)
+		case !p.cross():
+			packets.Put(p)
+		case len(p.ahead) > 0:
+			heap.Push(&w.timeline, p)
+		default:
 			p.courier.accept(p)
-			continue
 		}
-		packets.Put(p)
 	}
 }
 

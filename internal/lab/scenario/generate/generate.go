@@ -4,6 +4,7 @@ package generate
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +19,9 @@ type Params struct {
 	Relays   int           `json:"relays"`
 	Load     float64       `json:"load"` // payload as a share of the bottleneck position's capacity
 	Duration time.Duration `json:"duration_ns"`
-	Stall    bool          `json:"stall,omitempty"` // a quarter of the middle-only relays fail mid-run
+	Stall    bool          `json:"stall,omitempty"`     // a quarter of the middle-only relays fail mid-run
+	Narrow   bool          `json:"narrow,omitempty"`    // a third of the relays share trunks that narrow mid-run
+	ChatOnly bool          `json:"chat_only,omitempty"` // there are no attachments
 
 	// Zero means what the public scenarios have.
 	Users              int `json:"users,omitempty"`
@@ -38,10 +41,12 @@ func (p Params) withDefaults() Params {
 
 // Presets are the public scenarios.
 var Presets = map[string]Params{
-	"smoke": {Seed: 1, Relays: 12, Load: 0.1, Duration: 8 * time.Second},
-	"calm":  {Seed: 1, Relays: 60, Load: 0.2, Duration: time.Minute},
-	"peak":  {Seed: 1, Relays: 60, Load: 0.5, Duration: time.Minute},
-	"stall": {Seed: 1, Relays: 60, Load: 0.5, Duration: time.Minute, Stall: true},
+	"smoke":  {Seed: 1, Relays: 12, Load: 0.1, Duration: 8 * time.Second},
+	"calm":   {Seed: 1, Relays: 60, Load: 0.2, Duration: time.Minute},
+	"peak":   {Seed: 1, Relays: 60, Load: 0.5, Duration: time.Minute},
+	"stall":  {Seed: 1, Relays: 60, Load: 0.5, Duration: time.Minute, Stall: true},
+	"narrow": {Seed: 1, Relays: 60, Load: 0.5, Duration: time.Minute, Narrow: true},
+	"chat":   {Seed: 1, Relays: 60, Load: 0.4, Duration: 30 * time.Second, ChatOnly: true},
 }
 
 const (
@@ -74,6 +79,9 @@ func Network(p Params) (*scenario.Scenario, error) {
 	if p.Stall {
 		addStall(s, rand.New(rand.NewPCG(p.Seed, 3)), p.Duration)
 	}
+	if p.Narrow {
+		addNarrowing(s, p)
+	}
 	return s, nil
 }
 
@@ -84,7 +92,7 @@ func Share(network *scenario.Scenario, p Params, client int) *scenario.Scenario 
 	clients := network.OfKind(scenario.Client)
 	p.Load /= float64(len(clients))
 	p.Users = (p.Users + len(clients) - 1 - slices.Index(clients, client)) / len(clients)
-	s := &scenario.Scenario{Hosts: network.Hosts, Delays: network.Delays, Faults: network.Faults}
+	s := &scenario.Scenario{Hosts: network.Hosts, Delays: network.Delays, Faults: network.Faults, Trunks: network.Trunks}
 	addTraffic(s, rand.New(rand.NewPCG(p.Seed, 1<<32+uint64(client))), []int{client}, p)
 	return s
 }
@@ -106,6 +114,26 @@ func addStall(s *scenario.Scenario, rng *rand.Rand, duration time.Duration) {
 			})
 		}
 		middles++
+	}
+}
+
+// addNarrowing deals every third relay to one of four trunks, two with a router's
+// buffer and two with a policer's. For the middle half of the run, each trunk carries
+// only about two thirds of what its relays need: they use 0.9 of the load's share of their links.
+func addNarrowing(s *scenario.Scenario, p Params) {
+	buffers := []time.Duration{100 * time.Millisecond, 5 * time.Millisecond}
+	const trunks = 4
+	for trunk := range trunks {
+		first, mbit := 2+3*trunk, 0.0
+		for host := first; host < p.Relays; host += 3 * trunks {
+			s.Trunks = append(s.Trunks, scenario.Trunk{Name: fmt.Sprintf("trunk%d", trunk), Host: host, Buffer: buffers[trunk%2]})
+			mbit += s.Hosts[host].Mbit
+		}
+		if mbit > 0 {
+			s.Faults = append(s.Faults,
+				scenario.Fault{At: p.Duration / 4, Action: scenario.Narrow, Host: first, Value: math.Ceil(0.6 * p.Load * mbit)},
+				scenario.Fault{At: p.Duration * 3 / 4, Action: scenario.Narrow, Host: first, Value: scenario.MaxMbit})
+		}
 	}
 }
 

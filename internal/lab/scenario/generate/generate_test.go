@@ -20,14 +20,14 @@ func preset(t *testing.T, name string) *scenario.Scenario {
 
 func TestSameSeedSurvivesWritingAndReading(t *testing.T) {
 	dir := t.TempDir()
-	if err := preset(t, "stall").Write(dir); err != nil {
+	if err := preset(t, "narrow").Write(dir); err != nil {
 		t.Fatal(err)
 	}
 	got, err := scenario.Read(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := preset(t, "stall")
+	want := preset(t, "narrow")
 	slices.SortStableFunc(want.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	if !reflect.DeepEqual(got, want) {
 		t.Error("the scenario read back differs from a fresh one")

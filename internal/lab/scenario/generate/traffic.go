@@ -44,6 +44,9 @@ func addTraffic(s *scenario.Scenario, rng *rand.Rand, clients []int, p Params) {
 	t := &trafficMaker{Scenario: s, rng: rng, duration: p.Duration, destinations: s.OfKind(scenario.Destination)}
 	t.addUsers(p.Users, clients)
 	budget := int(p.Load * s.BottleneckMbit() * 1e6 / 8 * p.Duration.Seconds())
+	for p.ChatOnly && t.payload < budget {
+		t.addBurst()
+	}
 	for attachments := 1; t.payload < budget; attachments++ {
 		t.addAttachment()
 		for len(s.Sends) < attachments*(p.SmallPerAttachment+1) {
