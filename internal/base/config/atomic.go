@@ -1,12 +1,13 @@
 package config
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"time"
 )
 
@@ -16,12 +17,17 @@ const unfinished = ".unfinished"
 // WriteAtomic replaces the file at path. After a crash it holds either the old
 // contents or the new. It creates missing folders, private to their owner.
 func WriteAtomic(path string, data []byte, perm fs.FileMode) error {
-	return place(path, data, perm, os.Rename)
+	return place(path, bytes.NewReader(data), perm, os.Rename)
 }
 
 // WriteNew is WriteAtomic, but fails with fs.ErrExist if the file exists.
 func WriteNew(path string, data []byte, perm fs.FileMode) error {
-	return place(path, data, perm, func(temporary, path string) error {
+	return CopyNew(path, bytes.NewReader(data), perm)
+}
+
+// CopyNew is WriteNew for content of any size. The name appears only once all is on disk.
+func CopyNew(path string, content io.Reader, perm fs.FileMode) error {
+	return place(path, content, perm, func(temporary, path string) error {
 		if os.Link(temporary, path) == nil {
 			return os.Remove(temporary)
 		}
@@ -35,19 +41,18 @@ func WriteNew(path string, data []byte, perm fs.FileMode) error {
 	})
 }
 
-func place(path string, data []byte, perm fs.FileMode, move func(temporary, path string) error) error {
+func place(path string, content io.Reader, perm fs.FileMode, move func(temporary, path string) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
-	prefix := "." + filepath.Base(path) + "."
-	removeUnfinished(dir, prefix)
-	file, err := os.CreateTemp(dir, prefix+"*"+unfinished)
+	removeUnfinished(path)
+	file, err := os.CreateTemp(dir, hiddenPrefix(path)+"*"+unfinished)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(data)
+	_, err = io.Copy(file, content)
 	if err := errors.Join(err, file.Chmod(perm), file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -59,19 +64,10 @@ func place(path string, data []byte, perm fs.FileMode, move func(temporary, path
 
 // removeUnfinished removes what crashes left of earlier writes, which may hold a key
 // that was since erased. It spares a write that may be in progress.
-func removeUnfinished(dir, prefix string) {
-	folder, err := os.Open(dir)
-	if err != nil {
-		return
-	}
-	defer folder.Close()
-	names, _ := folder.Readdirnames(0)
-	for _, name := range names {
-		if !strings.HasPrefix(name, prefix) || !strings.HasSuffix(name, unfinished) {
-			continue
-		}
-		if info, err := os.Stat(filepath.Join(dir, name)); err == nil && time.Since(info.ModTime()) > time.Minute {
-			_ = os.Remove(filepath.Join(dir, name))
+func removeUnfinished(path string) {
+	for _, leftover := range hiddenFiles(path, unfinished) {
+		if info, err := os.Stat(leftover); err == nil && time.Since(info.ModTime()) > time.Minute {
+			_ = os.Remove(leftover)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -12,7 +13,7 @@ func TestAWriteRemovesWhatACrashLeft(t *testing.T) {
 	dir := t.TempDir()
 	path, long := filepath.Join(dir, "keys"), time.Now().Add(-time.Hour)
 	abandon := func() (left string) { // a write that gets no further than its temporary file
-		_ = place(path, []byte("secret"), 0o600, func(temporary, _ string) error {
+		_ = place(path, strings.NewReader("secret"), 0o600, func(temporary, _ string) error {
 			left = temporary
 			return os.Rename(temporary, path)
 		})

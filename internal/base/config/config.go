@@ -27,13 +27,14 @@ func Read(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	if err := parse(text, v); err != nil {
+	if err := Decode(text, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
 
-func parse(text string, v any) error {
+// Decode is Read for text that is in memory.
+func Decode(text string, v any) error {
 	if _, err := toml.Decode(text, new(map[string]any)); err != nil {
 		return fmt.Errorf(`%s; a line of TOML is like key = "text", with straight quotes and plain spaces`, withoutPrefix(err))
 	}
@@ -102,13 +103,20 @@ func ReadText(path string) (string, error) {
 
 // Write saves v as TOML, atomically and readable by its owner alone.
 func Write(path string, v any) error {
+	text, err := Encode(v)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return WriteAtomic(path, text, 0o600)
+}
+
+// Encode returns v as TOML.
+func Encode(v any) ([]byte, error) {
 	var text bytes.Buffer
 	encoder := toml.NewEncoder(&text)
 	encoder.Indent = ""
-	if err := encoder.Encode(v); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return WriteAtomic(path, text.Bytes(), 0o600)
+	err := encoder.Encode(v)
+	return text.Bytes(), err
 }
 
 // Resolve returns name, which the configuration file at configPath gave, as a

@@ -1,0 +1,80 @@
+package config
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+)
+
+const (
+	lockSuffix = "lock"
+	lockPoll   = 5 * time.Millisecond
+	// updateTimeout ends the wait for a process that was stopped in mid-update.
+	updateTimeout = time.Minute
+)
+
+// Lock waits until no other goroutine or process holds the lock of that name for
+// path, and takes it. A process's death frees its locks. The lock is a hidden file
+// beside path, which unlock removes. unlock may be called again.
+func Lock(ctx context.Context, path, name string) (unlock func(), err error) {
+	if err := MakeDir(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(filepath.Dir(path), hiddenPrefix(path)+name+"."+lockSuffix))
+	for {
+		if _, err := lock.TryLockContext(ctx, lockPoll); err != nil {
+			return nil, fmt.Errorf("locking %s: %w", path, err)
+		}
+		if isInPlace(lock) {
+			return func() { release(lock) }, nil
+		}
+		_ = lock.Unlock() // its last holder has removed it
+	}
+}
+
+func isInPlace(lock *flock.Flock) bool {
+	held, heldErr := lock.Stat()
+	named, namedErr := os.Stat(lock.Path())
+	return heldErr == nil && namedErr == nil && os.SameFile(held, named)
+}
+
+// release removes the file first, so that the next holder can tell. Windows cannot
+// remove an open file, so there it stays until Erase.
+func release(lock *flock.Flock) {
+	if lock.Locked() {
+		_ = os.Remove(lock.Path())
+		_ = lock.Unlock()
+	}
+}
+
+// Update replaces the file at path with what change makes of it, and keeps other
+// Updates out meanwhile. old is nil if there is no file. If change returns nil,
+// nothing is written.
+func Update(path string, perm fs.FileMode, change func(old []byte) ([]byte, error)) error {
+	unlock, err := lockForUpdate(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	old, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	data, err := change(old)
+	if err != nil || data == nil {
+		return err
+	}
+	return WriteAtomic(path, data, perm)
+}
+
+func lockForUpdate(path string) (unlock func(), err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), updateTimeout)
+	defer cancel()
+	return Lock(ctx, path, "update")
+}

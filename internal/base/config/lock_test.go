@@ -1,0 +1,69 @@
+package config
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestUpdatesTakeTurnsAndLeaveNoLock(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state", "count")
+	var writers sync.WaitGroup
+	for range 8 {
+		writers.Go(func() {
+			for range 10 {
+				if err := Update(path, 0o600, func(old []byte) ([]byte, error) { return append(old, '+'), nil }); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	count, _ := os.ReadFile(path)
+	if files, _ := os.ReadDir(filepath.Dir(path)); len(count) != 80 || len(files) != 1 {
+		t.Errorf("80 updates counted to %d, and left %v", len(count), files)
+	}
+}
+
+func TestASecondUnlockFreesNobodyElsesLock(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	first, _ := Lock(t.Context(), path, "a")
+	first()
+	second, _ := Lock(t.Context(), path, "a")
+	defer second()
+	first()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	if _, err := Lock(ctx, path, "a"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("taking a held lock: %v", err)
+	}
+}
+
+func TestEraseLeavesOnlyOtherFiles(t *testing.T) {
+	dir := t.TempDir()
+	kept := map[string]bool{
+		"a": false, ".a.123.unfinished": false, ".a.send.lock": false,
+		"a.b": true, ".a.b.123.unfinished": true, ".a.b.send.lock": true, ".a.swp": true,
+	}
+	for name := range kept {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte("secret"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := errors.Join(Erase(filepath.Join(dir, "a")), Erase(filepath.Join(dir, "missing", "a"))); err != nil {
+		t.Fatal(err)
+	}
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if !kept[file.Name()] {
+			t.Errorf("%s is left", file.Name())
+		}
+	}
+	if len(files) != 4 {
+		t.Errorf("left: %v", files)
+	}
+}
