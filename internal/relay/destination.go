@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
-	"syscall"
 	"time"
 
 	"lanternpost/internal/base/reason"
@@ -21,7 +19,7 @@ const (
 // destination is an exit circuit's TCP connection. One goroutine downloads. Another
 // uploads, and runs only while there is something to write.
 type destination struct {
-	tcp       *net.TCPConn
+	tcp       TCPConn
 	conn      net.Conn // tcp, or what wraps it
 	cancel    context.CancelFunc
 	stopWatch func() bool
@@ -44,22 +42,12 @@ func (x *exitCircuit) connect() {
 	x.request.Destination = ""
 	r.workers.Go(func() {
 		defer cancel()
-		dialer := net.Dialer{Control: r.checkAddress, KeepAlive: -1}
-		dialer.SetMultipathTCP(false)
-		conn, err := dialer.DialContext(ctx, "tcp", address)
+		conn, err := r.config.Dial(ctx, address)
 		r.locked(func() { x.connected(conn, err) })
 	})
 }
 
-// checkAddress runs after name resolution, without the lock.
-func (r *Relay) checkAddress(_, address string, _ syscall.RawConn) error {
-	if to, err := netip.ParseAddrPort(address); err != nil || !mayConnect(to.Addr(), r.config.AllowPrivate) {
-		return reason.NotAllowed
-	}
-	return nil
-}
-
-func (x *exitCircuit) connected(conn net.Conn, err error) {
+func (x *exitCircuit) connected(conn TCPConn, err error) {
 	r, d := x.relay, &x.destination
 	if d.cancel = nil; err != nil {
 		why := reason.Unreachable
@@ -71,11 +59,11 @@ func (x *exitCircuit) connected(conn net.Conn, err error) {
 		x.disconnect()
 		return
 	}
-	d.tcp, d.conn = conn.(*net.TCPConn), conn
+	d.tcp, d.conn = conn, conn
 	// Until the client's stream has been written to its end, even this process's death
 	// is a reset, so that a cut stream cannot pass for a whole one.
 	_ = d.tcp.SetLinger(0)
-	paceSocket(d.tcp, r.endpoint.Bandwidth())
+	d.tcp.SetPacingRate(pacingShare * r.endpoint.Bandwidth())
 	if r.config.WrapDestination != nil {
 		d.conn = r.config.WrapDestination(conn)
 	}

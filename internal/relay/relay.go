@@ -43,6 +43,8 @@ type Config struct {
 	// FirstRun says that no earlier process has held the onion keys, so no build
 	// can be a replay of one that this process has not seen.
 	FirstRun bool
+	// Dial connects an exit to a destination. The default uses the kernel, and keeps to AllowPrivate.
+	Dial func(ctx context.Context, address string) (TCPConn, error)
 	// WrapDestination, if set, wraps each connection to a destination.
 	WrapDestination func(net.Conn) net.Conn
 }
@@ -79,6 +81,9 @@ func New(config Config) (*Relay, error) {
 		responder: onion.Responder{ID: config.Identity.ID()},
 		peers:     map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
 		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
+	}
+	if config.Dial == nil {
+		r.config.Dial = r.dialKernel
 	}
 	if config.FirstRun {
 		r.started = r.started.Add(-time.Hour)

@@ -2,16 +2,10 @@
 
 package relay
 
-import (
-	"net"
-
-	"lanternpost/internal/base/clock"
-)
+import "time"
 
 // Only Linux lets an exit pace its TCP connections.
 
-func paceSocket(*net.TCPConn, float64) {}
-
-type receiveWindow struct{}
-
-func (*receiveWindow) follow(*net.TCPConn, clock.Time, float64) {}
+func (kernelConn) SetPacingRate(float64)      {}
+func (kernelConn) Path() (time.Duration, int) { return 0, 0 }
+func (kernelConn) SetReceiveWindow(int)       {}

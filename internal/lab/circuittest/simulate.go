@@ -9,6 +9,7 @@ import (
 
 	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/relay"
 )
 
 // Simulate runs test on a network in memory, in simulated time. Its destinations
@@ -41,7 +42,7 @@ func (n *Network) divert(conn net.Conn) net.Conn {
 	}
 	h := found.(*hosted)
 	accepted, err := h.listener.Accept()
-	_ = conn.(*net.TCPConn).SetLinger(0) // or a fuzzer would leave every port in TIME_WAIT
+	_ = conn.(relay.TCPConn).SetLinger(0) // or a fuzzer would leave every port in TIME_WAIT
 	if _ = conn.Close(); err == nil {
 		_ = accepted.Close()
 	}

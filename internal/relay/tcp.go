@@ -1,0 +1,63 @@
+package relay
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+)
+
+// pacingShare is the part of the access link that one upload may use.
+const pacingShare = 0.9
+
+// TCPConn is an exit's connection to a destination. It shares the exit's access link
+// with the cells, and left alone it would fill that link's buffer both ways.
+type TCPConn interface {
+	net.Conn
+	CloseWrite() error
+	SetLinger(seconds int) error
+	// SetPacingRate keeps writes to a rate in bytes a second, and from piling up unsent.
+	SetPacingRate(rate float64)
+	// Path returns the least round trip and the bytes of a full segment, or zeros if they are unknown.
+	Path() (roundTrip time.Duration, segment int)
+	// SetReceiveWindow bounds the bytes that the destination may have in flight.
+	SetReceiveWindow(bytes int)
+}
+
+type kernelConn struct{ *net.TCPConn }
+
+func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error) {
+	dialer := net.Dialer{Control: r.checkAddress, KeepAlive: -1}
+	dialer.SetMultipathTCP(false)
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return kernelConn{conn.(*net.TCPConn)}, nil
+}
+
+// checkAddress runs after name resolution, without the lock.
+func (r *Relay) checkAddress(_, address string, _ syscall.RawConn) error {
+	if to, err := netip.ParseAddrPort(address); err != nil || !mayConnect(to.Addr(), r.config.AllowPrivate) {
+		return reason.NotAllowed
+	}
+	return nil
+}
+
+// receiveWindow holds a destination to its grant of the inbound link.
+type receiveWindow struct{ setAt clock.Time }
+
+func (w *receiveWindow) follow(conn TCPConn, now clock.Time, rate float64) {
+	const period, slack, most = 40 * time.Millisecond, 4 * time.Millisecond, 2 << 20
+	if now-w.setAt < period {
+		return
+	}
+	w.setAt = now
+	if roundTrip, segment := conn.Path(); segment > 0 {
+		conn.SetReceiveWindow(min(max(int(rate*(roundTrip+slack).Seconds()), 3*segment), most))
+	}
+}
