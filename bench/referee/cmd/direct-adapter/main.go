@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"lanternpost/bench/referee/internal/directproxy"
 	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/traffic/directproxy"
 )
 
 func main() {

@@ -51,12 +51,12 @@ func New(name string, s *scenario.Scenario, r *trial.Result) *Report {
 		Adapter:    r.Options.Adapter,
 		TCP:        r.Options.TCPCongestion,
 		Inspection: r.Inspection,
-		Goodput:    goodput(s, r.Senders.Waits),
-		Floor:      floor(s),
+		Goodput:    figures.GoodputOf(s, r.Senders.Waits),
+		Floor:      figures.FloorOf(s),
 		Integrity:  integrity(s, r),
 		Rig:        rig(s, r),
 	}
-	report.Small, report.ColdFirst, report.Attachments = waitsByClass(s, r.Senders.Waits)
+	report.Small, report.ColdFirst, report.Attachments = figures.WaitsByClass(s, r.Senders.Waits)
 	var relays []figures.Host
 	for i, spec := range s.Hosts {
 		cost := r.Cost.Hosts[i]
@@ -100,14 +100,4 @@ func integrity(s *scenario.Scenario, r *trial.Result) Integrity {
 		}
 	}
 	return counts
-}
-
-func floor(s *scenario.Scenario) figures.Floor {
-	messages := map[figures.Ends]float64{}
-	for _, send := range s.Sends {
-		if stream := s.Streams[send.Stream]; send.Small() {
-			messages[figures.Ends{From: s.Hosts[stream.Client].Region, To: s.Hosts[stream.Destination].Region}]++
-		}
-	}
-	return figures.PropagationFloor(s, messages)
 }

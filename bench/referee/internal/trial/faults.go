@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost/bench/referee/internal/traffic"
 	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/traffic"
 )
 
 // restartGap lets a killed process release its ports before its successor starts.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"lanternpost/bench/referee/internal/system"
-	"lanternpost/bench/referee/internal/traffic"
 	"lanternpost/bench/referee/internal/wan"
 	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/traffic"
 )
 
 const (
@@ -69,7 +69,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *Result,
 		return nil, err
 	}
 	defer t.system.Stop()
-	t.load = traffic.NewLoad(s, traffic.Config{DialProxy: t.dialProxy, Address: wan.Address, Patience: t.Patience})
+	t.load = traffic.NewLoad(s, traffic.Config{Connect: traffic.SOCKS(t.dialProxy), Address: wan.Address, Patience: t.Patience})
 	defer t.load.Stop()
 
 	result := &Result{Options: options}

@@ -15,10 +15,20 @@ import (
 	"lanternpost/internal/lab/stats"
 )
 
+// Conn is a stream's connection, which may be written to before it is established.
+type Conn interface {
+	net.Conn
+	// Established waits until the sink has been reached, or ctx ends.
+	Established(ctx context.Context) error
+}
+
+// Connector starts a stream's connection to a sink. Attempts count from zero.
+type Connector func(ctx context.Context, stream scenario.Stream, attempt int, sink netip.AddrPort) (Conn, error)
+
 // Config connects a Load to a network.
 type Config struct {
-	DialProxy func(clientHost int) (net.Conn, error)
-	Address   func(host int) netip.Addr
+	Connect Connector
+	Address func(host int) netip.Addr
 	// Patience is how long a sender waits without progress before it reconnects.
 	Patience time.Duration
 }

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/bench/referee/internal/directproxy"
 	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/traffic/directproxy"
 )
 
 // endless is a patience that no busy machine uses up.
@@ -70,9 +70,9 @@ func play(t *testing.T, opensAt, patience time.Duration, hooks tampered) (Outcom
 		})
 	}()
 	load := NewLoad(s, Config{
-		DialProxy: func(int) (net.Conn, error) { return net.Dial("tcp4", proxyListener.Addr().String()) },
-		Address:   func(int) netip.Addr { return netip.MustParseAddr("127.0.0.1") },
-		Patience:  patience,
+		Connect:  SOCKS(func(int) (net.Conn, error) { return net.Dial("tcp4", proxyListener.Addr().String()) }),
+		Address:  func(int) netip.Addr { return netip.MustParseAddr("127.0.0.1") },
+		Patience: patience,
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), endless)
 	defer cancel()

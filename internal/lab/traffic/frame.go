@@ -1,4 +1,4 @@
-// Package traffic plays a scenario's messages through SOCKS5 proxies to a sink,
+// Package traffic plays a scenario's messages through a network to a sink,
 // and checks every byte at both ends.
 package traffic
 

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -55,10 +54,11 @@ func (s *stream) run(ctx context.Context) {
 	}
 }
 
-// connect runs one connection until it fails. The password changes with each
-// attempt, which invites the proxy to leave a path that has just failed.
+// connect runs one connection until it fails.
 func (s *stream) connect(ctx context.Context, attempt int) (established bool, err error) {
-	conn, err := s.load.config.DialProxy(s.Client)
+	opening, cancel := context.WithTimeout(ctx, openPatience)
+	defer cancel()
+	conn, err := s.load.config.Connect(opening, s.Stream, attempt, s.sink)
 	if err != nil {
 		return false, err
 	}
@@ -68,13 +68,9 @@ func (s *stream) connect(ctx context.Context, attempt int) (established bool, er
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
 
-	_ = conn.SetReadDeadline(time.Now().Add(openPatience))
-	if err := requestConnect(conn, s.User, strconv.Itoa(attempt), s.sink); err != nil {
-		return false, err
-	}
 	first := s.next
 	writer.Go(func() { s.writeMessages(ctx, conn, first) })
-	if err := readConnectReply(conn); err != nil {
+	if err := conn.Established(opening); err != nil {
 		return false, err
 	}
 	answers := bufio.NewReader(patientReader{s, conn})
