@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/net/proxy"
 
-	"lanternpost/internal/lab/stats"
+	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/socks"
 )
@@ -62,8 +62,8 @@ func BenchmarkWarmMessage(b *testing.B) {
 	}
 	for name, waits := range waits {
 		slices.Sort(waits)
-		b.ReportMetric(stats.Quantile(waits, 0.5), name+"-p50-ms")
-		b.ReportMetric(stats.Quantile(waits, 0.99), name+"-p99-ms")
+		b.ReportMetric(figures.Quantile(waits, 0.5), name+"-p50-ms")
+		b.ReportMetric(figures.Quantile(waits, 0.99), name+"-p99-ms")
 	}
 	b.ReportMetric(0, "ns/op")
 }

@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/lab/stats"
+	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/message"
 )
 
@@ -93,7 +93,7 @@ func (l load) run(ctx context.Context) error {
 	}
 	slices.Sort(waits)
 	fmt.Printf("saved %.0f messages a second; receipt in ms: p50 %.1f, p99 %.1f, p99.9 %.1f\n",
-		float64(len(waits))/elapsed, stats.Quantile(waits, 0.5), stats.Quantile(waits, 0.99), stats.Quantile(waits, 0.999))
+		float64(len(waits))/elapsed, figures.Quantile(waits, 0.5), figures.Quantile(waits, 0.99), figures.Quantile(waits, 0.999))
 	for range l.Uploads {
 		fmt.Printf("uploaded %.0f MB/s\n", float64(<-uploaded)/1e6/l.For.Seconds())
 	}

@@ -33,7 +33,8 @@ func (d Distribution) quantile(q float64) (value float64) {
 	}
 	left := q * total
 	for _, value = range slices.Sorted(maps.Keys(d)) {
-		if left -= d[value]; left <= 0 {
+		left -= d[value]
+		if left <= 0 {
 			break
 		}
 	}

@@ -4,9 +4,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
-
-	"lanternpost/internal/lab/stats"
 )
 
 // Histogram counts positive values, each rounded up to three significant digits,
@@ -56,9 +55,10 @@ func (h Histogram) countAbove(key int64) (count int) {
 
 // Quantile returns the nearest-rank q-quantile, or 0 if nothing was counted.
 func (h Histogram) Quantile(q float64) float64 {
-	left := int64(stats.Rank(q, h.countAbove(-1)))
+	left := int64(rank(q, h.countAbove(-1)))
 	for _, key := range slices.Sorted(maps.Keys(h)) {
-		if left -= h[key]; left > 0 {
+		left -= h[key]
+		if left > 0 {
 			continue
 		}
 		if key == endless {
@@ -73,4 +73,28 @@ func (h Histogram) Quantile(q float64) float64 {
 func (h Histogram) Waits() Waits {
 	const secondKey = 1000 * 1000
 	return summary(h.countAbove(-1), h.countAbove(secondKey), int(h[endless]), h.Quantile)
+}
+
+// Meter gathers a Histogram of waits from any number of goroutines. Its zero value is ready.
+type Meter struct {
+	mu     sync.Mutex
+	counts Histogram
+}
+
+// Add counts one wait.
+func (m *Meter) Add(wait time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.counts == nil {
+		m.counts = Histogram{}
+	}
+	m.counts.AddWait(max(wait, 0))
+}
+
+// Take returns the counts since its last call.
+func (m *Meter) Take() (counts Histogram) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	counts, m.counts = m.counts, nil
+	return counts
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/netem"
-	"lanternpost/internal/lab/stats"
 )
 
 // Host is one host's figures up to the last send.
@@ -67,7 +66,7 @@ func SummariseRelays(all []Host) Relays {
 		cpu, sent = cpu+h.CPUSeconds, sent+float64(h.Up.Bytes)
 	}
 	slices.Sort(rss)
-	r := Relays{CPUSecondsPerGB: Ratio(cpu, sent/1e9), MedianRSSMB: stats.Quantile(rss, 0.5), MaxRSSMB: stats.Quantile(rss, 1)}
+	r := Relays{CPUSecondsPerGB: Ratio(cpu, sent/1e9), MedianRSSMB: Quantile(rss, 0.5), MaxRSSMB: Quantile(rss, 1)}
 	for _, b := range bands {
 		members := slices.DeleteFunc(slices.Clone(all), func(h Host) bool { return h.Mbit < b.from || h.Mbit >= b.to })
 		if len(members) > 0 {
@@ -94,7 +93,7 @@ func band(name string, members []Host) Band {
 		Relays:      len(members),
 		Overall:     used / capacity,
 		Min:         shares[0],
-		Median:      stats.Quantile(shares, 0.5),
+		Median:      Quantile(shares, 0.5),
 		Max:         shares[len(shares)-1],
 		StdDev:      math.Sqrt(max(squares/n-sum*sum/(n*n), 0)),
 		BufferDrops: Ratio(dropped, passed+dropped),

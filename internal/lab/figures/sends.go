@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/stats"
 )
 
 // WaitsByClass summarises the waits of a scenario's sends. coldFirst is the first message of each cold stream.
@@ -43,7 +42,7 @@ func GoodputOf(s *scenario.Scenario, waits []time.Duration) Goodput {
 		}
 	}
 	slices.Sort(rates)
-	return Goodput{Total: Mbit(inTime, s.Duration()), AttachmentP10: stats.Quantile(rates, 0.1), AttachmentP50: stats.Quantile(rates, 0.5)}
+	return Goodput{Total: Mbit(inTime, s.Duration()), AttachmentP10: Quantile(rates, 0.1), AttachmentP50: Quantile(rates, 0.5)}
 }
 
 // FloorOf computes the floor of a scenario's small messages.

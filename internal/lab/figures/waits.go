@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"lanternpost/internal/lab/stats"
 )
 
 // Never is the wait of a message that was not answered.
@@ -67,7 +65,7 @@ func Summarise(waits []time.Duration) Waits {
 		sorted = append(sorted, ms)
 	}
 	slices.Sort(sorted)
-	return summary(len(waits), slow, never, func(q float64) float64 { return stats.Quantile(sorted, q) })
+	return summary(len(waits), slow, never, func(q float64) float64 { return Quantile(sorted, q) })
 }
 
 func summary(count, slow, never int, quantile func(float64) float64) Waits {

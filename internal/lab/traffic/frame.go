@@ -90,7 +90,8 @@ func readContent(r io.Reader, h header, d direction, partial func()) error {
 		if !bytes.Equal(got[:n], want[:n]) {
 			return errCorrupt
 		}
-		if left -= n; left > 0 {
+		left -= n
+		if left > 0 {
 			partial()
 		}
 	}

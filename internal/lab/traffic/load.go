@@ -12,7 +12,6 @@ import (
 
 	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/stats"
 )
 
 // Conn is a stream's connection, which may be written to before it is established.
@@ -40,7 +39,7 @@ type Outcome struct {
 	GivenUp     int             // connections dropped for lack of progress
 	FailedOpens int
 	Corrupt     int
-	LatenessP99 time.Duration // of the senders' timers
+	LatenessP99 float64 // of the senders' timers, in milliseconds
 }
 
 // Load is the senders of all a scenario's streams.
@@ -55,7 +54,7 @@ type Load struct {
 	start    time.Time
 	started  chan struct{}
 	answered chan struct{} // closed when every message is
-	lateness stats.Histogram
+	lateness figures.Meter
 
 	mu          sync.Mutex
 	outcome     Outcome
@@ -157,7 +156,7 @@ func (l *Load) Wait(ctx context.Context) {
 func (l *Load) Stop() Outcome {
 	l.cancel()
 	l.running.Wait()
-	l.outcome.LatenessP99 = l.lateness.Quantile(0.99)
+	l.outcome.LatenessP99 = l.lateness.Take().Quantile(0.99)
 	return l.outcome
 }
 
@@ -166,7 +165,8 @@ func (l *Load) recordAnswer(m message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.outcome.Waits[m.index] = max(now-m.At, 0)
-	if l.unanswered--; l.unanswered == 0 {
+	l.unanswered--
+	if l.unanswered == 0 {
 		close(l.answered)
 	}
 }

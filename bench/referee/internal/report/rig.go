@@ -38,9 +38,9 @@ type Rig struct {
 
 func rig(s *scenario.Scenario, r *trial.Result) Rig {
 	g := Rig{
-		PickupP99Ms:    figures.Millis(r.Sending.PickupP99),
-		DeliveryP99Ms:  figures.Millis(r.Sending.DeliveryP99),
-		SenderP99Ms:    figures.Millis(r.Senders.LatenessP99),
+		PickupP99Ms:    r.Sending.PickupP99,
+		DeliveryP99Ms:  r.Sending.DeliveryP99,
+		SenderP99Ms:    r.Senders.LatenessP99,
 		UnplannedDrops: r.Sending.UnplannedDrops + r.Draining.UnplannedDrops,
 		CPUs:           runtime.NumCPU(),
 		MachineBusy:    r.Cost.MachineBusy,

@@ -1,10 +1,8 @@
 package wan
 
 import (
-	"time"
-
+	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/netem"
-	"lanternpost/internal/lab/stats"
 )
 
 // Usage describes the network over one period.
@@ -12,8 +10,8 @@ type Usage struct {
 	Links []netem.Usage
 
 	// PickupP99 bounds how long packets lay unread in a device. DeliveryP99 is
-	// how long after their due time they were handed over.
-	PickupP99, DeliveryP99 time.Duration
+	// how long after their due time they were handed over. Both are in milliseconds.
+	PickupP99, DeliveryP99 float64
 	// UnplannedDrops counts packets lost through the emulator's own fault.
 	UnplannedDrops int64
 }
@@ -21,10 +19,10 @@ type Usage struct {
 // TakeUsage returns the usage since its last call.
 func (n *Network) TakeUsage() (Usage, error) {
 	var u Usage
-	var pickup, delivery stats.Histogram
+	pickup, delivery := figures.Histogram{}, figures.Histogram{}
 	for _, w := range n.workers {
-		w.pickupLateness.Drain(&pickup)
-		w.deliveryLateness.Drain(&delivery)
+		pickup.Merge(w.pickupLateness.Take())
+		delivery.Merge(w.deliveryLateness.Take())
 		u.UnplannedDrops += w.failedWrites.Swap(0)
 	}
 	u.PickupP99, u.DeliveryP99 = pickup.Quantile(0.99), delivery.Quantile(0.99)

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost/internal/lab/stats"
+	"lanternpost/internal/lab/figures"
 )
 
 const (
@@ -28,7 +28,7 @@ type worker struct {
 	mu    sync.Mutex
 	inbox []*packet // from any worker, for this one's timeline
 
-	pickupLateness, deliveryLateness stats.Histogram
+	pickupLateness, deliveryLateness figures.Meter
 	failedWrites                     atomic.Int64
 }
 

@@ -10,7 +10,6 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/stats"
 )
 
 // Census compares a consensus with the network as it really is.
@@ -67,7 +66,7 @@ func TakeCensus(doc *consensus.Document, nodes []Node) Census {
 	}
 	slices.Sort(ratios)
 	c.Relays, c.Listed, c.WithinTen = len(caps), len(ratios), figures.Ratio(near, float64(len(ratios)))
-	c.Least, c.Median, c.Most = stats.Quantile(ratios, 0), stats.Quantile(ratios, 0.5), stats.Quantile(ratios, 1)
+	c.Least, c.Median, c.Most = figures.Quantile(ratios, 0), figures.Quantile(ratios, 0.5), figures.Quantile(ratios, 1)
 	return c
 }
 
