@@ -9,9 +9,9 @@ import (
 	"os/exec"
 	"time"
 
-	"lanternpost/bench/audit/internal/actor"
-	"lanternpost/bench/audit/internal/lab"
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/actor"
+	"lanternpost/bench/blackbox/internal/lab"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/bench/audit/internal/actor"
-	"lanternpost/bench/audit/internal/lab"
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/actor"
+	"lanternpost/bench/blackbox/internal/lab"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 // observer plays what no fault strikes: the destination, the services and the authorities' watchers.

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 const newcomerKbit = 5000

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 // Rule names a promise.

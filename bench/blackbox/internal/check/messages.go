@@ -3,7 +3,7 @@ package check
 import (
 	"time"
 
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 // place is a message's number or an attachment's name.

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 const (

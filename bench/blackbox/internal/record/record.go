@@ -1,4 +1,4 @@
-// Package record is what an audit saw: a file of JSON lines on each machine,
+// Package record is what a run saw: a file of JSON lines on each machine,
 // to which every process there appends.
 package record
 

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 // Host is one node, with its disk. Only one goroutine at a time may act on it.

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 // install writes every host's folder, and what its disk holds once it has been emptied.

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command audit checks a network's promises from outside. See docs/audit.md.
+// Command blackbox checks a network's promises from outside. See docs/blackbox.md.
 package main
 
 import (
@@ -12,9 +12,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"lanternpost/bench/audit/internal/actor"
-	"lanternpost/bench/audit/internal/check"
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/actor"
+	"lanternpost/bench/blackbox/internal/check"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 func main() {

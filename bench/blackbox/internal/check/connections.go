@@ -3,7 +3,7 @@ package check
 import (
 	"time"
 
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 // aftermath is how long after its end a fault may still break a new connection.

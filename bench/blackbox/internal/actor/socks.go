@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 // terms open a connection. Both ends derive its bytes from them.

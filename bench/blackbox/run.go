@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost/bench/audit/internal/check"
-	"lanternpost/bench/audit/internal/lab"
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/check"
+	"lanternpost/bench/blackbox/internal/lab"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 type runCommand struct {

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost"
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 // Sources is a client host. Each of its users holds one conversation.

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"lanternpost/bench/audit/internal/actor"
-	"lanternpost/bench/audit/internal/lab"
+	"lanternpost/bench/blackbox/internal/actor"
+	"lanternpost/bench/blackbox/internal/lab"
 )
 
 // settle is how long the services go on reading after the clients end, and the nodes after that.

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"lanternpost/bench/audit/internal/record"
+	"lanternpost/bench/blackbox/internal/record"
 )
 
 // Watcher records the documents that one authority serves.

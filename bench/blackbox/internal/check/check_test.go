@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	. "lanternpost/bench/audit/internal/record"
+	. "lanternpost/bench/blackbox/internal/record"
 )
 
 var authority = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
