@@ -13,13 +13,15 @@ import (
 	"lanternpost/internal/circuit/client"
 )
 
-// Client opens connections and message streams. Those of one Client share a path
-// for about ten minutes at a time, so its exit can tell that they belong together.
+// Client opens connections and message streams. Each stream draws its own middles
+// and exit. A Client's connections share a path for about ten minutes at a time,
+// so its exit can tell that they belong together.
 type Client struct {
 	core     *core
 	user     *client.User
 	userName string
-	session  *client.Session
+	session  *client.Session // for connections
+	streams  streamSessions
 
 	// ctx ends when Close begins.
 	ctx    context.Context
@@ -67,7 +69,11 @@ func (c *Client) NewUser(name string) (*Client, error) {
 	if c.ctx.Err() != nil {
 		return nil, errClientClosed
 	}
-	user, err := c.core.circuits.NewUser(c.core.userFiles.path(name, time.Now()))
+	file, err := c.core.userFiles.path(name, time.Now())
+	if err != nil {
+		return nil, fmt.Errorf("lanternpost: %w", err)
+	}
+	user, err := c.core.circuits.NewUser(file)
 	if err != nil {
 		return nil, fmt.Errorf("lanternpost: %w", err)
 	}
@@ -106,7 +112,8 @@ func (c *Client) adopt(closer io.Closer) (release func(), err error) {
 }
 
 // Close closes the Client's connections and the Clients made from it, and waits
-// for its goroutines. It may be called again.
+// for its goroutines. That takes at most about two seconds, however many there are.
+// It may be called again.
 func (c *Client) Close() error { return c.close() }
 
 func (c *Client) shutDown() error {
@@ -114,10 +121,13 @@ func (c *Client) shutDown() error {
 	c.mu.Lock()
 	adopted := maps.Clone(c.adopted)
 	c.mu.Unlock()
-	var errs []error
-	for _, serial := range slices.Sorted(maps.Keys(adopted)) {
-		errs = append(errs, adopted[serial].Close())
+	// All at once, since each may wait for its last bytes while the others would go on sending.
+	errs := make([]error, len(adopted))
+	var closing sync.WaitGroup
+	for i, serial := range slices.Sorted(maps.Keys(adopted)) {
+		closing.Go(func() { errs[i] = adopted[serial].Close() })
 	}
+	closing.Wait()
 	c.finish()
 	return errors.Join(errs...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/network"
+	"lanternpost/internal/message"
 )
 
 // Conn is one byte stream to a destination, on a circuit of its own. Its bytes
@@ -45,16 +46,19 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 // travels with the circuit's build, which saves a round trip. A refusal shows in
 // [Conn.Established], and in Read and Write.
 func (c *Client) DialEarly(ctx context.Context, address string) (*Conn, error) {
-	return c.dial(ctx, address, client.DialOptions{})
+	return c.dial(ctx, c.session, address, client.DialOptions{})
 }
 
-// dialStream is for callers that can resume on a new circuit.
-func (c *Client) dialStream(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := c.dial(ctx, address, client.DialOptions{Impatient: true})
-	if err != nil {
-		return nil, err
+// streamDialer opens the circuits of a stream and of its attachments.
+func (c *Client) streamDialer(state message.State) message.Dial {
+	return func(ctx context.Context) (net.Conn, error) {
+		session := c.streams.get(c.user, state.ID(), time.Now())
+		conn, err := c.dial(ctx, session, state.Inbox.HostPort, client.DialOptions{Impatient: true})
+		if err != nil {
+			return nil, err
+		}
+		return streamConn{conn}, nil
 	}
-	return streamConn{conn}, nil
 }
 
 // streamConn is a [message.Circuit].
@@ -62,7 +66,7 @@ type streamConn struct{ *Conn }
 
 func (c streamConn) BlameExit() { c.circuit.BlameExit() }
 
-func (c *Client) dial(ctx context.Context, address string, options client.DialOptions) (*Conn, error) {
+func (c *Client) dial(ctx context.Context, session *client.Session, address string, options client.DialOptions) (*Conn, error) {
 	if host, _, err := network.SplitAddress(address); err != nil || host == "" {
 		return nil, &Error{Kind: ErrNotAllowed, cause: fmt.Errorf("%w: it is not host:port", ErrNotAllowed)}
 	}
@@ -70,7 +74,7 @@ func (c *Client) dial(ctx context.Context, address string, options client.DialOp
 	if err := c.WaitDirectory(ctx); err != nil {
 		return nil, err
 	}
-	circuit, err := c.session.Dial(ctx, address, options)
+	circuit, err := session.Dial(ctx, address, options)
 	if err != nil {
 		err = publicError(err)
 		c.core.health.observe(err)

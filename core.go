@@ -16,6 +16,12 @@ import (
 	"lanternpost/internal/transport/udp"
 )
 
+// What a client keeps in its StateDir, beside the tracker's consensus.
+const (
+	entryFile   = "entry"
+	usersFolder = "users"
+)
+
 // core is what a Client shares with those made from it.
 type core struct {
 	cfg       Config
@@ -39,7 +45,7 @@ func startCore(cfg Config) (*core, error) {
 		cfg.Hooks.Clock = time.Now
 	}
 	c := &core{cfg: cfg}
-	c.userFiles.dir = c.statePath("users")
+	c.userFiles.dir = c.statePath(usersFolder)
 	if err := c.openTracker(); err != nil {
 		return nil, err
 	}
@@ -48,7 +54,7 @@ func startCore(cfg Config) (*core, error) {
 		return nil, err
 	}
 	c.circuits = client.New(client.Config{Socket: socket, Directory: c.tracker, Logger: cfg.Logger})
-	if c.user, err = c.circuits.NewUser(c.statePath("entry")); err != nil {
+	if c.user, err = c.circuits.NewUser(c.statePath(entryFile)); err != nil {
 		c.circuits.Close()
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
@@ -64,7 +63,8 @@ type Stream struct {
 }
 
 // OpenStream starts a new stream to the inbox at address, KEY@HOST:PORT. It
-// connects in the background. The inbox cannot link it to any other stream.
+// connects in the background. It draws its own middles and exit, so the inbox cannot
+// link it to other streams by their exit. Timing and content still can.
 func (c *Client) OpenStream(address string) (*Stream, error) {
 	inbox, err := message.ParseAddress(address)
 	if err != nil {
@@ -82,9 +82,7 @@ func (c *Client) ResumeStream(state StreamState) (*Stream, error) {
 	if state == (StreamState{}) {
 		return nil, errors.New("the stream state is empty")
 	}
-	inner := message.Open(context.Background(), state.inner, func(ctx context.Context) (net.Conn, error) {
-		return c.dialStream(ctx, state.inner.Inbox.HostPort)
-	})
+	inner := message.Open(context.Background(), state.inner, c.streamDialer(state.inner))
 	release, err := c.adopt(inner)
 	if err != nil {
 		inner.Close()

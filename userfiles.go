@@ -1,12 +1,17 @@
 package lanternpost
 
 import (
+	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
+
+	"lanternpost/internal/base/config"
 )
 
 const (
@@ -14,34 +19,80 @@ const (
 	// and written when it is drawn. So removing an older file causes no extra draw.
 	userFileLife = 90 * 24 * time.Hour
 	pruneEvery   = 24 * time.Hour
+
+	// saltSuffix makes the name of the folder's salt from the folder's own.
+	saltSuffix = ".salt"
+	saltSize   = 32
+	// A file's name once was a digest of this size, and now is a longer MAC of that digest.
+	digestSize, nameSize = 16, 20
 )
 
-// userFiles is the folder in which a gateway's users keep their entries.
+// userFiles is the folder in which a gateway's users keep their entries. Names are
+// salted, so that no list made elsewhere or beforehand shows whose they are.
 type userFiles struct {
 	dir string // empty when they are kept in memory
 
-	mu     sync.Mutex
-	pruned time.Time
+	mu       sync.Mutex
+	salt     []byte
+	prunedAt time.Time
 }
 
 // path names a user's file. Only new users add files, so this is also where old ones go.
-func (u *userFiles) path(name string, now time.Time) string {
+func (u *userFiles) path(name string, now time.Time) (string, error) {
 	if u.dir == "" {
-		return ""
+		return "", nil
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.salt == nil {
+		if err := config.Update(u.dir+saltSuffix, 0o600, u.open); err != nil {
+			u.salt = nil
+			return "", err
+		}
+		u.saltOldNames()
 	}
 	u.prune(now)
 	digest := sha256.Sum256([]byte(name))
-	return filepath.Join(u.dir, fmt.Sprintf("%x", digest[:16]))
+	return u.salted(digest[:digestSize]), nil
+}
+
+// open takes the saved salt, or returns a new one to save.
+func (u *userFiles) open(saved []byte) (unsaved []byte, _ error) {
+	if saved == nil {
+		u.salt = make([]byte, saltSize)
+		rand.Read(u.salt)
+		return u.salt, nil
+	}
+	if len(saved) != saltSize {
+		return nil, fmt.Errorf("%s is damaged: restore it, or remove it and every user draws a new entry", u.dir+saltSuffix)
+	}
+	u.salt = saved
+	return nil, nil
+}
+
+func (u *userFiles) salted(digest []byte) string {
+	mac := hmac.New(sha256.New, u.salt)
+	mac.Write(digest)
+	return filepath.Join(u.dir, hex.EncodeToString(mac.Sum(nil)[:nameSize]))
+}
+
+// saltOldNames renames the files that are named by a bare digest. Another process
+// may get to one first.
+func (u *userFiles) saltOldNames() {
+	files, _ := os.ReadDir(u.dir)
+	for _, file := range files {
+		if digest, err := hex.DecodeString(file.Name()); err == nil && len(digest) == digestSize {
+			_ = os.Rename(filepath.Join(u.dir, file.Name()), u.salted(digest))
+		}
+	}
 }
 
 // prune leaves whatever it cannot read or remove for the next time.
 func (u *userFiles) prune(now time.Time) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if now.Sub(u.pruned) < pruneEvery {
+	if now.Sub(u.prunedAt) < pruneEvery {
 		return
 	}
-	u.pruned = now
+	u.prunedAt = now
 	files, _ := os.ReadDir(u.dir)
 	for _, file := range files {
 		if info, err := file.Info(); err == nil && now.Sub(info.ModTime()) > userFileLife {

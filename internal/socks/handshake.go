@@ -41,9 +41,9 @@ const (
 
 var errHandshake = errors.New("not a SOCKS5 CONNECT")
 
-// request is what a program asks for. The password is no part of it, or a
-// program could draw a new path at every reconnection.
-type request struct{ username, address string }
+// request is what a program asks for. The username and password prove nothing:
+// they only say which connections may share a path.
+type request struct{ username, password, address string }
 
 // handshake reads up to the end of the request, and no further. It answers all
 // but a valid request.
@@ -69,7 +69,7 @@ func handshake(conn io.ReadWriter) (request, error) {
 			return request{}, errHandshake
 		}
 		req.username = string(in.counted())
-		in.counted()
+		req.password = string(in.counted())
 		if _, err := conn.Write([]byte{authVersion, 0}); err != nil {
 			return request{}, err
 		}

@@ -25,9 +25,9 @@ const (
 
 func TestHandshake(t *testing.T) {
 	for input, want := range map[string]request{
-		anonymous + "\x05\x01\x00\x01\x7f\x00\x00\x01\x00\x50":                       {"", "127.0.0.1:80"},
-		anonymous + "\x05\x01\x00\x04" + strings.Repeat("\x00", 15) + "\x01\x00\x50": {"", "[::1]:80"},
-		alice + toName: {"alice", "localhost:443"},
+		anonymous + "\x05\x01\x00\x01\x7f\x00\x00\x01\x00\x50":                       {address: "127.0.0.1:80"},
+		anonymous + "\x05\x01\x00\x04" + strings.Repeat("\x00", 15) + "\x01\x00\x50": {address: "[::1]:80"},
+		alice + toName: {"alice", "pw", "localhost:443"},
 	} {
 		if got, _, rest, err := shake(input + "early"); err != nil || got != want || rest != "early" {
 			t.Errorf("%q: got %v and then %q, %v", input, got, rest, err)

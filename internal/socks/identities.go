@@ -1,7 +1,6 @@
 package socks
 
 import (
-	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -10,73 +9,90 @@ import (
 )
 
 const (
-	// keepIdle outlasts a path, so that forgetting a username causes no extra draw.
-	keepIdle      = 30 * time.Minute
-	maxIdentities = 1 << 16
+	// keepIdle outlasts a path, so that forgetting an identity causes no extra draw.
+	keepIdle = 30 * time.Minute
+	// maxIdentities is more than 65,535 open connections can use, at two each.
+	maxIdentities = 1 << 17
 )
 
-var errTooManyNames = errors.New("too many usernames in use")
+// identityName is a login, which has its own path, or at a gateway a person, who
+// has an entry.
+type identityName struct {
+	username, password string
+	isPerson           bool
+}
 
-// identities holds a Client for each recent username.
+// identities holds a Client for each recent name.
 type identities struct {
-	mu     sync.Mutex
-	byName map[string]*identity
-	swept  time.Time
+	mu      sync.Mutex
+	byName  map[identityName]*identity
+	sweptAt time.Time
+	closing sync.WaitGroup
 }
 
 type identity struct {
-	client *lanternpost.Client
-	users  int
-	usedAt time.Time
+	client      *lanternpost.Client
+	connections int
+	usedAt      time.Time
 }
 
 func (ids *identities) acquire(
-	name string, now time.Time, create func(name string) (*lanternpost.Client, error),
+	name identityName, now time.Time, create func() (*lanternpost.Client, error),
 ) (client *lanternpost.Client, release func(now time.Time), err error) {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
 	ids.sweep(now)
 	id := ids.byName[name]
 	if id == nil {
-		if len(ids.byName) >= maxIdentities {
-			return nil, nil, errTooManyNames
-		}
 		id = new(identity)
-		if id.client, err = create(name); err != nil {
+		if id.client, err = create(); err != nil {
 			return nil, nil, err
 		}
 		if ids.byName == nil {
-			ids.byName = map[string]*identity{}
+			ids.byName = map[identityName]*identity{}
 		}
 		ids.byName[name] = id
 	}
-	id.users++
+	id.connections++
 	return id.client, func(now time.Time) {
 		ids.mu.Lock()
 		defer ids.mu.Unlock()
-		id.users, id.usedAt = id.users-1, now
+		id.connections--
+		if now.After(id.usedAt) {
+			id.usedAt = now
+		}
 	}, nil
 }
 
+// sweep forgets identities that have long been idle, and younger ones while there are too many.
 func (ids *identities) sweep(now time.Time) {
-	if now.Sub(ids.swept) < time.Minute {
-		return
+	if now.Sub(ids.sweptAt) >= time.Minute {
+		ids.sweptAt = now
+		ids.forgetIdleSince(now.Add(-keepIdle))
 	}
-	ids.swept = now
-	maps.DeleteFunc(ids.byName, func(_ string, id *identity) bool {
-		idle := id.users == 0 && now.Sub(id.usedAt) > keepIdle
-		if idle {
-			_ = id.client.Close()
+	for keep := keepIdle; keep > 0 && len(ids.byName) >= maxIdentities; keep /= 2 {
+		ids.forgetIdleSince(now.Add(-keep))
+	}
+}
+
+func (ids *identities) forgetIdleSince(since time.Time) {
+	ids.forget(func(id *identity) bool { return id.connections == 0 && id.usedAt.Before(since) })
+}
+
+// forget closes in the background, since a Client may wait for its last bytes.
+func (ids *identities) forget(due func(*identity) bool) {
+	maps.DeleteFunc(ids.byName, func(_ identityName, id *identity) bool {
+		if !due(id) {
+			return false
 		}
-		return idle
+		ids.closing.Go(func() { _ = id.client.Close() })
+		return true
 	})
 }
 
 func (ids *identities) closeAll() {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
-	for _, id := range ids.byName {
-		_ = id.client.Close()
-	}
-	clear(ids.byName)
+	ids.forget(func(*identity) bool { return true })
+	ids.closing.Wait()
 }

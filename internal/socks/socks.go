@@ -31,7 +31,7 @@ const (
 
 var errTooMany = errors.New("too many open connections")
 
-// Server is a SOCKS5 proxy. Each username gets a path of its own.
+// Server is a SOCKS5 proxy. Each pair of username and password gets a path of its own.
 type Server struct {
 	Client *lanternpost.Client
 	// Gateway gives each username its own entry and link too.
@@ -66,7 +66,7 @@ func (s *Server) serve(ctx context.Context, local *net.TCPConn) error {
 	}
 	_ = local.SetDeadline(time.Time{})
 
-	client, release, err := s.identities.acquire(req.username, time.Now(), s.newIdentity)
+	client, release, err := s.identify(req, time.Now())
 	if err != nil {
 		return refuse(local, err)
 	}
@@ -81,11 +81,22 @@ func (s *Server) serve(ctx context.Context, local *net.TCPConn) error {
 	return splice(connecting, local, circuit)
 }
 
-func (s *Server) newIdentity(username string) (*lanternpost.Client, error) {
+// identify returns the Client whose path a request shares.
+func (s *Server) identify(req request, now time.Time) (_ *lanternpost.Client, release func(now time.Time), err error) {
+	person, releasePerson := s.Client, func(time.Time) {}
 	if s.Gateway {
-		return s.Client.NewUser(username)
+		person, releasePerson, err = s.identities.acquire(identityName{username: req.username, isPerson: true}, now,
+			func() (*lanternpost.Client, error) { return s.Client.NewUser(req.username) })
+		if err != nil {
+			return nil, nil, err
+		}
 	}
-	return s.Client.Isolate(), nil
+	login, releaseLogin, _ := s.identities.acquire(identityName{username: req.username, password: req.password}, now,
+		func() (*lanternpost.Client, error) { return person.Isolate(), nil })
+	return login, func(now time.Time) {
+		releaseLogin(now) // first, so that a person is never forgotten before its logins
+		releasePerson(now)
+	}, nil
 }
 
 // splice copies both ways. Only a stream that ended cleanly both ways is closed

@@ -131,17 +131,19 @@ func testResets(t *testing.T, network *lanterntest.Network) {
 func testIsolation(t *testing.T, network *lanterntest.Network) {
 	address := testkit.Serve(t, testkit.Echo)
 	for _, test := range []struct {
-		gateway, newNames bool
-		entries, exits    int
-	}{{false, false, 1, 1}, {false, true, 1, 2}, {true, false, 1, 1}, {true, true, 2, 2}} {
+		gateway        bool
+		varies         string
+		entries, exits int
+	}{
+		{false, "nothing", 1, 1}, {false, "password", 1, 2}, {false, "username", 1, 2},
+		{true, "nothing", 1, 1}, {true, "password", 1, 2}, {true, "username", 2, 2},
+	} {
 		p := startProxy(t, network, &Server{Gateway: test.gateway})
 		entries, exits := map[keys.ID]bool{}, map[keys.ID]bool{}
 		for i := range 30 {
-			name := "user"
-			if test.newNames {
-				name = fmt.Sprint(i)
-			}
-			conn, _ := p.connect(t, name, fmt.Sprint(i), address, "")
+			login := map[string]string{"username": "user", "password": "secret"}
+			login[test.varies] = fmt.Sprint(i)
+			conn, _ := p.connect(t, login["username"], login["password"], address, "")
 			testkit.CheckEcho(t, conn, 10)
 			path := p.newest.Load().Path()
 			entries[path.Entry.ID], exits[path.Exit.ID] = true, true
@@ -164,22 +166,43 @@ func testLimit(t *testing.T, network *lanterntest.Network) {
 	testkit.CheckEcho(t, first, 10)
 }
 
-func TestIdleUsernamesAreForgotten(t *testing.T) {
+func offlineServer(t *testing.T) *Server {
 	root := testkit.Must(lanternpost.New(lanternpost.Config{
 		Authorities: []lanternpost.Authority{{Key: keys.Generate().ID().String(), Address: testkit.UnusedAddress()}},
 	}))
-	defer root.Close()
-	server, now := &Server{Client: root}, time.Now()
-	busy, _, _ := server.identities.acquire("busy", now, server.newIdentity)
-	idle, release, _ := server.identities.acquire("idle", now, server.newIdentity)
+	t.Cleanup(func() { _ = root.Close() })
+	return &Server{Client: root}
+}
+
+func TestIdleUsernamesAreForgotten(t *testing.T) {
+	server, now := offlineServer(t), time.Now()
+	busy, _, _ := server.identify(request{username: "busy"}, now)
+	idle, release, _ := server.identify(request{username: "idle"}, now)
 	release(now)
-	long, release, _ := server.identities.acquire("long", now, server.newIdentity)
+	long, release, _ := server.identify(request{username: "long"}, now)
 	release(now.Add(2*keepIdle - time.Minute))
-	again, _, _ := server.identities.acquire("busy", now.Add(2*keepIdle), server.newIdentity)
+	again, _, _ := server.identify(request{username: "busy"}, now.Add(2*keepIdle))
+	server.identities.closing.Wait()
 	if again != busy || idle.Status().State != lanternpost.Closed || len(server.identities.byName) != 2 {
 		t.Errorf("kept the busy name: %v; the idle one is %s", again == busy, idle.Status().State)
 	}
 	if long.Status().State == lanternpost.Closed {
 		t.Error("forgot a name a minute after its long connection ended")
+	}
+}
+
+func TestANewPasswordForEachConnectionNeverFillsTheProxy(t *testing.T) {
+	server, now := offlineServer(t), time.Now()
+	busy, _, _ := server.identify(request{password: "busy"}, now)
+	for i := range maxIdentities + 10 {
+		now = now.Add(time.Millisecond)
+		_, release, err := server.identify(request{password: fmt.Sprint(i)}, now)
+		if err != nil || len(server.identities.byName) > maxIdentities {
+			t.Fatalf("password %d: %v, with %d held", i, err, len(server.identities.byName))
+		}
+		release(now)
+	}
+	if again, _, _ := server.identify(request{password: "busy"}, now); again != busy {
+		t.Error("forgot a password that was in use")
 	}
 }
