@@ -1,10 +1,12 @@
 // Package network reads and writes the network file, which names a network's
-// authorities. It is all that a relay or a client needs in order to join.
+// authorities and some entries to start from. It is all that a relay or a client
+// needs in order to join.
 package network
 
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"strconv"
 	"strings"
 
@@ -13,7 +15,12 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-const fileVersion = 1
+const (
+	// Version 2 adds entries. A file without any is written as version 1.
+	oldestVersion, newestVersion = 1, 2
+
+	maxEntries = 256
+)
 
 // Authority is an authority in text form.
 type Authority struct {
@@ -21,26 +28,47 @@ type Authority struct {
 	Address string `toml:"address"`
 }
 
-type file struct {
-	Version     int         `toml:"version"`
-	Authorities []Authority `toml:"authority"`
+// Entry is a starting entry in text form.
+type Entry struct {
+	Key      string `toml:"key"`
+	Address  string `toml:"address"`
+	Address6 string `toml:"address6"`
 }
 
-// Load reads and checks a network file.
+// File is what a network file says. Of an entry it has the identity and the addresses.
+type File struct {
+	Authorities []consensus.Authority
+	Entries     []consensus.Relay
+}
+
+// Read reads and checks a network file.
+func Read(path string) (File, error) {
+	text := struct {
+		Version     int         `toml:"version"`
+		Authorities []Authority `toml:"authority"`
+		Entries     []Entry     `toml:"entry"`
+	}{Version: oldestVersion}
+	err := config.Read(path, &text)
+	if text.Version < oldestVersion || text.Version > newestVersion {
+		return File{}, fmt.Errorf("%s has version %d, and this program reads versions %d to %d", path, text.Version, oldestVersion, newestVersion)
+	}
+	if err != nil {
+		return File{}, err
+	}
+	var f File
+	if f.Authorities, err = Parse(text.Authorities); err == nil {
+		f.Entries, err = ParseEntries(text.Entries)
+	}
+	if err != nil {
+		return File{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return f, nil
+}
+
+// Load is Read for those who need only the authorities.
 func Load(path string) ([]consensus.Authority, error) {
-	f := file{Version: fileVersion}
-	err := config.Read(path, &f)
-	if f.Version != fileVersion {
-		return nil, fmt.Errorf("%s has version %d, and this program reads version %d", path, f.Version, fileVersion)
-	}
-	if err != nil {
-		return nil, err
-	}
-	authorities, err := Parse(f.Authorities)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return authorities, nil
+	f, err := Read(path)
+	return f.Authorities, err
 }
 
 // Parse checks a list of authorities.
@@ -76,12 +104,82 @@ func SplitAddress(address string) (host string, port uint16, err error) {
 	return host, uint16(number), nil
 }
 
+// ParseEntries checks a list of starting entries. They have no names, since a
+// look-up would tell a resolver who uses the network.
+func ParseEntries(list []Entry) ([]consensus.Relay, error) {
+	if len(list) > maxEntries {
+		return nil, fmt.Errorf("%d entries are listed, and the limit is %d", len(list), maxEntries)
+	}
+	var entries []consensus.Relay
+	seen := map[keys.ID]bool{}
+	for i, text := range list {
+		entry, err := parseEntry(text)
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", i+1, err)
+		}
+		if seen[entry.ID] {
+			return nil, fmt.Errorf("entry %d has the same key as an earlier one", i+1)
+		}
+		seen[entry.ID], entries = true, append(entries, entry)
+	}
+	return entries, nil
+}
+
+func parseEntry(text Entry) (entry consensus.Relay, err error) {
+	if entry.ID, err = keys.ParseID(text.Key); err != nil {
+		return entry, err
+	}
+	if entry.Addr, err = parseAddress(text.Address); err != nil || text.Address6 == "" {
+		return entry, err
+	}
+	if entry.Addr6, err = parseAddress(text.Address6); err == nil && !entry.Addr6.Addr().Is6() {
+		err = fmt.Errorf("address6 %q is not an IPv6 address", text.Address6)
+	}
+	return entry, err
+}
+
+func parseAddress(text string) (netip.AddrPort, error) {
+	addr, err := netip.ParseAddrPort(strings.TrimSpace(text))
+	if err != nil || addr.Port() == 0 || addr.Addr().IsUnspecified() || addr.Addr().Zone() != "" {
+		return netip.AddrPort{}, fmt.Errorf(`address %q is not like "192.0.2.1:8443" or "[2001:db8::1]:8443"`, text)
+	}
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port()), nil
+}
+
+// EntryText is the inverse of ParseEntries, for one entry.
+func EntryText(entry consensus.Relay) Entry {
+	text := Entry{Key: entry.ID.String(), Address: entry.Addr.String()}
+	if entry.Addr6.IsValid() {
+		text.Address6 = entry.Addr6.String()
+	}
+	return text
+}
+
 // Save writes a network file that anyone may read.
-func Save(path string, authorities []consensus.Authority) error {
+func (f File) Save(path string) error {
+	version := oldestVersion
+	if len(f.Entries) > 0 {
+		version = newestVersion
+	}
 	text := fmt.Appendf(nil, "# The authorities of a Lanternpost network. Whoever can change this file\n"+
-		"# chooses your relays, so get it from a source that you trust.\nversion = %d\n", fileVersion)
-	for _, a := range authorities {
+		"# chooses your relays, so get it from a source that you trust.\nversion = %d\n", version)
+	for _, a := range f.Authorities {
 		text = fmt.Appendf(text, "\n[[authority]]\nkey = %q\naddress = %q\n", a.ID, a.Address)
 	}
+	if len(f.Entries) > 0 {
+		text = append(text, "\n# Clients get their first consensus from these, and never contact an authority.\n"...)
+	}
+	for _, entry := range f.Entries {
+		e := EntryText(entry)
+		text = fmt.Appendf(text, "\n[[entry]]\nkey = %q\naddress = %q\n", e.Key, e.Address)
+		if e.Address6 != "" {
+			text = fmt.Appendf(text, "address6 = %q\n", e.Address6)
+		}
+	}
 	return config.WriteAtomic(path, text, 0o644)
+}
+
+// Save writes a network file that names no entries.
+func Save(path string, authorities []consensus.Authority) error {
+	return File{Authorities: authorities}.Save(path)
 }

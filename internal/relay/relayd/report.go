@@ -144,6 +144,9 @@ func (f findings) describeStanding(r *report) {
 	s := f.standing
 	kbit := func(n uint32) config.Rate { return config.Rate(n) * 1000 }
 	r.line("reachable", "%s, by %d of %d authorities (%d answered)", choose(s.Reachable > 0, "yes", "no"), s.Reachable, f.authorities, s.Answered)
+	for _, fault := range s.Faults {
+		r.line("problem", "%s", fault)
+	}
 	r.line("measured", "%s, by %d of %d authorities", choose(s.MeasuredKbit > 0, kbit(s.MeasuredKbit).String(), "not yet"), s.Measured, f.authorities)
 	if !s.Listed {
 		r.line("listed", "no")

@@ -3,7 +3,6 @@ package tunnel
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"maps"
 	"net"
@@ -17,9 +16,6 @@ import (
 
 // queueLength bounds the datagrams that wait to enter or leave a tunnel.
 const queueLength = 256
-
-// DialFunc opens a TCP connection.
-type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
 // Socket is a client's udp.Socket. It turns to TLS for an entry that UDP does
 // not reach, and back once UDP does.
@@ -226,19 +222,12 @@ func (s *Socket) open(p *peer, addr netip.AddrPort) {
 
 // carry runs one tunnel until it fails or ctx ends.
 func (s *Socket) carry(ctx context.Context, t *clientTunnel, addr netip.AddrPort) {
-	opening, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	raw, err := s.dial(opening, "tcp", addr.String())
+	conn, err := connect(ctx, s.dial, addr)
 	if err != nil {
 		return
 	}
-	defer raw.Close()
-	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	// See the package comment for why the certificate goes unchecked.
-	conn := tls.Client(raw, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
-	if conn.HandshakeContext(opening) != nil {
-		return
-	}
+	defer conn.NetConn().Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
 	s.mu.Lock()
 	t.open = true
 	s.mu.Unlock()

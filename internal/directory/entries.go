@@ -1,0 +1,72 @@
+package directory
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"lanternpost/internal/directory/consensus"
+)
+
+// A restriction is a kind of network that reaches only some entries.
+type restriction struct {
+	ipv6      bool // it has only IPv6, or else only IPv4
+	httpsOnly bool // it lets only port 443 through
+}
+
+var restrictions = [...]restriction{{false, false}, {true, false}, {false, true}, {true, true}}
+
+func (r restriction) reaches(entry consensus.Relay) bool {
+	const httpsPort = 443
+	return slices.ContainsFunc([]netip.AddrPort{entry.Addr, entry.Addr6}, func(addr netip.AddrPort) bool {
+		return addr.IsValid() && addr.Addr().Is6() == r.ipv6 && (!r.httpsOnly || addr.Port() == httpsPort)
+	})
+}
+
+// pick returns the first n candidates, and then the first few more that it takes
+// for every restriction to reach some number of those picked.
+func pick(candidates []consensus.Relay, n, each int) (picked []consensus.Relay) {
+	var reached [len(restrictions)]int
+	for _, entry := range candidates {
+		wanted, with := len(picked) < n, reached
+		for i, r := range restrictions {
+			if r.reaches(entry) {
+				wanted = wanted || reached[i] < each
+				with[i]++
+			}
+		}
+		if wanted {
+			picked, reached = append(picked, entry), with
+		}
+	}
+	return picked
+}
+
+// byWeight returns doc's entries in the order of repeated draws by weight
+// (Efraimidis and Spirakis, 2006).
+func byWeight(doc *consensus.Document, random *rand.Rand) []consensus.Relay {
+	type draw struct {
+		relay int
+		key   float64
+	}
+	var draws []draw
+	for i := range doc.Relays {
+		if weight := doc.Relays[i].Weight(consensus.Entry); weight > 0 {
+			draws = append(draws, draw{i, random.ExpFloat64() / float64(weight)})
+		}
+	}
+	slices.SortFunc(draws, func(a, b draw) int { return cmp.Compare(a.key, b.key) })
+	entries := make([]consensus.Relay, len(draws))
+	for i, d := range draws {
+		entries[i] = doc.Relays[d.relay]
+	}
+	return entries
+}
+
+// StartingEntries draws the entries for a network file: by weight, and with a few
+// for clients that have only IPv6 or only port 443.
+func StartingEntries(doc *consensus.Document, random *rand.Rand) []consensus.Relay {
+	const count, forEachRestriction = 32, 4
+	return pick(byWeight(doc, random), count, forEachRestriction)
+}
