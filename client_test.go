@@ -20,6 +20,7 @@ import (
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/rig"
 	"lanternpost/lanterntest"
 )
 
@@ -193,7 +194,7 @@ func TestReadyMeansThatAPathWorked(t *testing.T) {
 // recordPaths makes a client note the path of its newest circuit.
 func recordPaths(newest *path.Path) func(*lanternpost.Config) {
 	return func(cfg *lanternpost.Config) {
-		cfg.Hooks.OnCircuit = func(_ string, circuit *client.Conn) { *newest = circuit.Path() }
+		rig.Of(cfg).OnCircuit = func(_ string, circuit *client.Conn) { *newest = circuit.Path() }
 	}
 }
 
@@ -232,7 +233,7 @@ func TestEachStreamDrawsItsOwnExitOnce(t *testing.T) {
 	var mu sync.Mutex
 	entries, exits := map[keys.ID]bool{}, map[keys.ID]bool{}
 	c := newClient(t, func(cfg *lanternpost.Config) {
-		cfg.Hooks.OnCircuit = func(_ string, circuit *client.Conn) {
+		rig.Of(cfg).OnCircuit = func(_ string, circuit *client.Conn) {
 			mu.Lock()
 			defer mu.Unlock()
 			entries[circuit.Path().Entry.ID], exits[circuit.Path().Exit.ID] = true, true

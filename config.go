@@ -31,9 +31,10 @@ type Config struct {
 	// entry where UDP is blocked. The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 
-	// Hooks is for this module's test networks. Leave it empty.
-	Hooks rig.Hooks
+	hooks rig.Hooks
 }
+
+func init() { rig.Of = func(cfg any) *rig.Hooks { return &cfg.(*Config).hooks } }
 
 // LoadConfig reads the authorities from a network file.
 func LoadConfig(path string) (Config, error) {

@@ -80,7 +80,7 @@ func (c *Client) dial(ctx context.Context, session *client.Session, address stri
 		c.core.health.observe(err)
 		return nil, err
 	}
-	if onCircuit := c.core.cfg.Hooks.OnCircuit; onCircuit != nil {
+	if onCircuit := c.core.cfg.hooks.OnCircuit; onCircuit != nil {
 		onCircuit(c.userName, circuit)
 	}
 	release, err := c.adopt(circuit)

@@ -11,9 +11,7 @@ import (
 
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/directory/network"
 	"lanternpost/internal/transport/tunnel"
-	"lanternpost/internal/transport/udp"
 )
 
 // What a client keeps in its StateDir, beside the tracker's consensus.
@@ -26,7 +24,7 @@ const (
 type core struct {
 	cfg       Config
 	tracker   *directory.Tracker
-	tunnel    *tunnel.Socket // nil under Hooks.NoTunnel
+	tunnel    *tunnel.Socket // nil under rig.Hooks.NoTunnel
 	circuits  *client.Client
 	user      *client.User // the first Client's, whose entry also serves the consensus
 	health    health
@@ -41,8 +39,8 @@ func startCore(cfg Config) (*core, error) {
 	if cfg.Dial == nil {
 		cfg.Dial = new(net.Dialer).DialContext
 	}
-	if cfg.Hooks.Clock == nil {
-		cfg.Hooks.Clock = time.Now
+	if cfg.hooks.Clock == nil {
+		cfg.hooks.Clock = time.Now
 	}
 	c := &core{cfg: cfg}
 	c.userFiles.dir = c.statePath(usersFolder)
@@ -58,8 +56,8 @@ func startCore(cfg Config) (*core, error) {
 		c.circuits.Close()
 		return nil, err
 	}
-	if cfg.Hooks.OnTracker != nil {
-		cfg.Hooks.OnTracker(c.tracker)
+	if cfg.hooks.OnTracker != nil {
+		cfg.hooks.OnTracker(c.tracker)
 	}
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(context.Background())
@@ -77,40 +75,6 @@ func (c *core) follow(ctx context.Context) {
 		})
 		_ = c.tracker.Run(awake) // it returns nil
 	}
-}
-
-func (c *core) openTracker() error {
-	listed := make([]network.Authority, len(c.cfg.Authorities))
-	for i, a := range c.cfg.Authorities {
-		listed[i] = network.Authority(a)
-	}
-	authorities, err := network.Parse(listed)
-	if err != nil {
-		return err
-	}
-	c.tracker, err = directory.NewTracker(directory.TrackerConfig{
-		Authorities: authorities, StateDir: c.cfg.StateDir, Logger: c.cfg.Logger,
-		Dial:   c.cfg.Dial,
-		Mirror: func(ctx context.Context) (net.Conn, error) { return c.user.DialMirror(ctx) },
-		Clock:  c.cfg.Hooks.Clock,
-	})
-	return err
-}
-
-func (c *core) openSocket() (udp.Socket, error) {
-	hooks := c.cfg.Hooks
-	socket, err := udp.Listen(hooks.Listen)
-	if err != nil {
-		return nil, err
-	}
-	if hooks.WrapSocket != nil {
-		socket = hooks.WrapSocket(socket)
-	}
-	if hooks.NoTunnel {
-		return socket, nil
-	}
-	c.tunnel = tunnel.Wrap(socket, c.cfg.Dial, func() { c.health.update(func() {}) })
-	return c.tunnel, nil
 }
 
 // statePath is empty when the client keeps its state in memory.

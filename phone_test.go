@@ -12,6 +12,7 @@ import (
 	"lanternpost"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/rig"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -22,7 +23,7 @@ type radio struct {
 }
 
 func (r *radio) attach(cfg *lanternpost.Config) {
-	cfg.Hooks.WrapSocket = func(socket udp.Socket) udp.Socket {
+	rig.Of(cfg).WrapSocket = func(socket udp.Socket) udp.Socket {
 		r.socket.Store(&socket)
 		return r
 	}
@@ -153,7 +154,7 @@ func TestClockWrongByADay(t *testing.T) {
 		var skew atomic.Int64
 		skew.Store(int64(wrong))
 		c := newClient(t, func(cfg *lanternpost.Config) {
-			cfg.Hooks.Clock = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+			rig.Of(cfg).Clock = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
 		})
 		dialEcho(t, c)
 		if status := c.Status(); status.ClockError != wrong {

@@ -56,7 +56,7 @@ func (c *Client) Status() Status {
 	status := Status{
 		Stale:      tracker.Stale(),
 		Tunnelled:  c.core.tunnel != nil && c.core.tunnel.Tunnelled(),
-		ClockError: c.core.cfg.Hooks.Clock().Round(0).Sub(tracker.Now()).Round(time.Minute),
+		ClockError: c.core.cfg.hooks.Clock().Round(0).Sub(tracker.Now()).Round(time.Minute),
 	}
 	status.State, status.Problem = c.core.health.state()
 	if doc := tracker.Current(); doc != nil {

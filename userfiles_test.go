@@ -13,6 +13,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/rig"
 )
 
 func TestAGatewayKeepsOnlyTheFilesOfLiveEntries(t *testing.T) {
@@ -56,7 +57,7 @@ func TestAUserKeepsTheEntryThatWasSavedUnderAnUnsaltedName(t *testing.T) {
 	start := func(dir string, onCircuit func(user string, entry keys.ID)) {
 		gateway := newClient(t, func(cfg *lanternpost.Config) {
 			cfg.StateDir = dir
-			cfg.Hooks.OnCircuit = func(user string, c *client.Conn) { onCircuit(user, c.Path().Entry.ID) }
+			rig.Of(cfg).OnCircuit = func(user string, c *client.Conn) { onCircuit(user, c.Path().Entry.ID) }
 		})
 		for i := range 16 {
 			dialEcho(t, testkit.Must(gateway.NewUser(fmt.Sprint(i))))

@@ -78,4 +78,3 @@ func deliver(ctx context.Context, client *http.Client, to consensus.Authority, i
 		}
 	}
 }
-

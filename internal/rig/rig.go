@@ -10,8 +10,14 @@ import (
 	"lanternpost/internal/transport/udp"
 )
 
+// Of returns the hooks of a *lanternpost.Config, which keeps them out of its API.
+// That package sets it.
+var Of func(config any) *Hooks
+
 // Hooks are all optional.
 type Hooks struct {
+	// Socket, if set, is used in place of a kernel socket.
+	Socket udp.Socket
 	// Listen is the client's own UDP address.
 	Listen     netip.AddrPort
 	WrapSocket func(udp.Socket) udp.Socket

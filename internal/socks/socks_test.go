@@ -18,6 +18,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/rig"
 	"lanternpost/lanterntest"
 )
 
@@ -32,7 +33,7 @@ type proxy struct {
 func startProxy(t *testing.T, network *lanterntest.Network, server *Server) *proxy {
 	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	p, cfg := &proxy{address: listener.Addr().String()}, network.Config
-	cfg.Hooks.OnCircuit = func(_ string, circuit *client.Conn) { p.newest.Store(circuit) }
+	rig.Of(&cfg).OnCircuit = func(_ string, circuit *client.Conn) { p.newest.Store(circuit) }
 	p.client = testkit.Must(lanternpost.New(cfg))
 	server.Client, server.Logger = p.client, slog.New(slog.DiscardHandler)
 	if server.MaxConnections == 0 {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"lanternpost"
+	"lanternpost/internal/rig"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -48,7 +49,7 @@ func main() {
 	var moved atomic.Int64
 	cfg := must(lanternpost.LoadConfig(os.Args[1]))
 	cfg.StateDir = os.Args[2]
-	cfg.Hooks.WrapSocket = func(s udp.Socket) udp.Socket { return meter{s, &moved} }
+	rig.Of(&cfg).WrapSocket = func(s udp.Socket) udp.Socket { return meter{s, &moved} }
 	client := must(lanternpost.New(cfg))
 	stream := must(client.OpenStream(os.Args[3]))
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {

@@ -107,7 +107,7 @@ func (d *demo) connect() (*lanternpost.Client, error) {
 		return nil, err
 	}
 	link := netem.NewLink(plan.Healthy(d.Plan.Hosts[demoClient]).Link, d.Atlas.Geography(demoClient, scenario.Client))
-	cfg.Hooks = rig.Hooks{Listen: netip.AddrPortFrom(loopback, 0), WrapSocket: link.WrapSocket, NoTunnel: true, OnCircuit: func(_ string, c *client.Conn) {
+	*rig.Of(&cfg) = rig.Hooks{Listen: netip.AddrPortFrom(loopback, 0), WrapSocket: link.WrapSocket, NoTunnel: true, OnCircuit: func(_ string, c *client.Conn) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.circuit = c

@@ -102,7 +102,7 @@ func (u *users) connect(ctx context.Context) (*lanternpost.Client, error) {
 		cfg.StateDir = filepath.Join(u.Disk, "state")
 	}
 	cfg.Logger, cfg.Dial = u.logger, u.dial
-	cfg.Hooks = rig.Hooks{
+	*rig.Of(&cfg) = rig.Hooks{
 		Listen: layout.Listen(netip.AddrPortFrom(u.Addr.Addr(), 0)), WrapSocket: u.link.WrapSocket, NoTunnel: true,
 		OnTracker: func(t *directory.Tracker) { go u.follow(ctx, t) },
 		OnCircuit: func(user string, c *client.Conn) { go u.watch(ctx, u.people[user], c, time.Now()) },
