@@ -12,23 +12,29 @@ import (
 // left of earlier writes. A missing file is no error. Flash memory and journalling
 // file systems can still keep old blocks.
 func Erase(path string) error {
-	dir := filepath.Dir(path)
-	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Dir(path)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	return errors.Join(wipeBetweenUpdates(path, path), wipeAll(hiddenFiles(path, "."+lockSuffix)), SyncDir(filepath.Dir(path)))
+}
+
+// EraseUnfinished erases only what crashes left of earlier Updates of the file at path.
+func EraseUnfinished(path string) error { return wipeBetweenUpdates(path) }
+
+func wipeBetweenUpdates(path string, also ...string) error {
 	unlock, err := lockForUpdate(path)
 	if err != nil {
 		return err
 	}
-	errs := []error{wipe(path)}
-	for _, leftover := range hiddenFiles(path, unfinished) {
-		errs = append(errs, wipe(leftover))
+	defer unlock()
+	return wipeAll(append(also, hiddenFiles(path, unfinished)...))
+}
+
+func wipeAll(paths []string) (err error) {
+	for _, path := range paths {
+		err = errors.Join(err, wipe(path))
 	}
-	unlock()
-	for _, lock := range hiddenFiles(path, "."+lockSuffix) {
-		errs = append(errs, wipe(lock))
-	}
-	return errors.Join(append(errs, SyncDir(dir))...)
+	return err
 }
 
 // wipe removes a file even if it cannot overwrite it, as on a full disk.

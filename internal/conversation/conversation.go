@@ -1,0 +1,92 @@
+// Package conversation is the file that lets a source's commands carry on one
+// stream: its state, and what interrupted sends have left unfinished.
+package conversation
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+const (
+	// MaxFiles is the most files in one send.
+	MaxFiles = 1000
+	// maxUnfinished keeps the file small enough to read. Past it, the oldest are forgotten.
+	maxUnfinished = 2 * MaxFiles
+)
+
+// Conversation is what the file holds.
+type Conversation struct {
+	State message.State
+	// unfinished has the parts of every send that has yet to report all of them saved, oldest first.
+	unfinished []part
+}
+
+// part is a text or a file of a send. Sent again in the same way, it is one that the inbox recognises.
+type part struct {
+	Name      string           // a digest of the text, or of the file's path
+	After     message.Position // what a text follows in the stream
+	ResumeKey string           // a file's, and empty for a text
+}
+
+func (c *Conversation) fileName(path string) string {
+	digest := sha256.Sum256(append(c.State.Secret[:], path...))
+	return hex.EncodeToString(digest[:12])
+}
+
+// textName differs from every fileName, since no path holds a zero byte.
+func (c *Conversation) textName(text []byte) string { return c.fileName("\x00" + string(text)) }
+
+// begin returns the unfinished part that has fresh's name, or else adds fresh.
+func (c *Conversation) begin(fresh part) part {
+	if i := slices.IndexFunc(c.unfinished, func(p part) bool { return p.Name == fresh.Name }); i >= 0 {
+		return c.unfinished[i]
+	}
+	c.unfinished = append(c.unfinished[max(0, len(c.unfinished)+1-maxUnfinished):], fresh)
+	return fresh
+}
+
+func (c *Conversation) drop(name string) {
+	c.unfinished = slices.DeleteFunc(c.unfinished, func(p part) bool { return p.Name == name })
+}
+
+// BeginText returns the state from which to send text: at the place that an
+// unfinished send gave it, or else at the end.
+func (c *Conversation) BeginText(text []byte) message.State {
+	state := c.State
+	state.Saved = c.begin(part{Name: c.textName(text), After: c.State.Saved}).After
+	return state
+}
+
+// TextSaved records that text has the place that follows after. No other text can have it.
+func (c *Conversation) TextSaved(text []byte, after message.Position) {
+	name := c.textName(text)
+	c.unfinished = slices.DeleteFunc(c.unfinished, func(p part) bool { return p.ResumeKey == "" && p.After == after && p.Name != name })
+}
+
+// DropText makes the next BeginText of this text a new message.
+func (c *Conversation) DropText(text []byte) { c.drop(c.textName(text)) }
+
+// BeginFile returns the resume key of the file at path: an unfinished send's, or else a new one.
+func (c *Conversation) BeginFile(path string) string {
+	return c.begin(part{Name: c.fileName(path), ResumeKey: rand.Text()}).ResumeKey
+}
+
+// DropFile makes the next BeginFile of this path a new upload.
+func (c *Conversation) DropFile(path string) { c.drop(c.fileName(path)) }
+
+// Unfinished counts the texts and files that have been begun and not dropped.
+func (c *Conversation) Unfinished() int { return len(c.unfinished) }
+
+// Advance takes from reached what is further on. Another command may have got further still.
+func (c *Conversation) Advance(reached message.State) {
+	if reached.Saved.Number > c.State.Saved.Number {
+		c.State.Saved = reached.Saved
+	}
+	if reached.Taken.Number > c.State.Taken.Number {
+		c.State.Taken = reached.Taken
+	}
+}

@@ -1,0 +1,164 @@
+package conversation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/message"
+)
+
+// ErrGone means that another command removed or replaced the file that this one had open.
+var ErrGone = errors.New("another command has forgotten this conversation, or changed its passphrase")
+
+// File is one command's hold on a conversation. Any number of processes may have
+// one open. It is not safe for concurrent use.
+type File struct {
+	// Conversation is what the file held when this command last read or changed it.
+	Conversation
+
+	path string
+	key  *Key // nil unless the file is locked
+}
+
+// resolve follows a symbolic link, which a write would otherwise replace.
+func resolve(path string) string {
+	target, _ := filepath.EvalSymlinks(path)
+	return cmp.Or(target, path)
+}
+
+// Create makes the file of a new stream, locked if key is set. It fails with
+// fs.ErrExist if there is one.
+func Create(path string, state message.State, key *Key) (*File, error) {
+	f := &File{Conversation{State: state}, path, key}
+	return f, config.Update(path, 0o600, func(old []byte) ([]byte, error) {
+		if old != nil {
+			return nil, fs.ErrExist
+		}
+		return f.encode(key)
+	})
+}
+
+// Open reads a file, and asks for its passphrase if it is locked. A missing one is fs.ErrNotExist.
+func Open(path string, passphrase func() (string, error)) (*File, error) {
+	f := &File{path: resolve(path)}
+	d, err := readDocument(f.path)
+	if err != nil {
+		return nil, err
+	}
+	if d.Sealed != "" {
+		phrase, err := passphrase()
+		if err != nil {
+			return nil, err
+		}
+		f.key = deriveKey(phrase, d.Salt)
+	}
+	f.Conversation, err = f.decode(d)
+	return f, err
+}
+
+func readDocument(path string) (document, error) {
+	text, err := config.ReadText(path)
+	if err != nil {
+		return document{}, err
+	}
+	d, err := parseDocument(text)
+	if err != nil {
+		return d, fmt.Errorf("%s: %w", path, err)
+	}
+	return d, nil
+}
+
+func (f *File) decode(d document) (c Conversation, err error) {
+	if (d.Sealed != "") != f.Locked() || f.Locked() && d.Salt != f.key.salt {
+		return c, ErrGone
+	}
+	if f.Locked() {
+		d, err = f.key.open(d)
+	}
+	if err == nil {
+		c, err = d.conversation()
+	}
+	if err != nil {
+		return c, fmt.Errorf("%s: %w", f.path, err)
+	}
+	return c, nil
+}
+
+func (f *File) encode(key *Key) ([]byte, error) {
+	unlocked, err := f.Conversation.encode()
+	if err != nil || key == nil {
+		return unlocked, err
+	}
+	return key.seal(unlocked)
+}
+
+// reload takes in what other commands have written.
+func (f *File) reload() error {
+	d, err := readDocument(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrGone
+	} else if err != nil {
+		return err
+	}
+	c, err := f.decode(d)
+	if err != nil {
+		return err
+	} else if c.State.ID() != f.State.ID() {
+		return ErrGone
+	}
+	f.Conversation = c
+	return nil
+}
+
+// Locked reports whether the file needs a passphrase.
+func (f *File) Locked() bool { return f.key != nil }
+
+// Update changes the file as it is now, and returns once that is on disk.
+func (f *File) Update(change func(*Conversation)) error { return f.rewrite(f.key, change) }
+
+func (f *File) rewrite(key *Key, change func(*Conversation)) error {
+	return config.Update(f.path, 0o600, func([]byte) ([]byte, error) {
+		if err := f.reload(); err != nil {
+			return nil, err
+		}
+		change(&f.Conversation)
+		return f.encode(key)
+	})
+}
+
+// SetKey locks the file under key, or unlocks it if that is nil. No copy that a
+// crash left in the old form stays beside it.
+func (f *File) SetKey(key *Key) error {
+	if err := f.rewrite(key, func(*Conversation) {}); err != nil {
+		return err
+	}
+	f.key = key
+	return config.EraseUnfinished(f.path)
+}
+
+// TakeTurn waits until no other command is doing that job on the file.
+func (f *File) TakeTurn(ctx context.Context, job string) (done func(), err error) {
+	return config.Lock(ctx, f.path, job)
+}
+
+// Erase removes the file at path, locked or not, and a link to it. It refuses any
+// other kind of file, and reports whether there was one.
+func Erase(path string) (existed bool, _ error) {
+	_, err := readDocument(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("%w; if it is a conversation all the same, delete it yourself and run this again", err)
+	}
+	target := resolve(path)
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSymlink {
+		if err := os.Remove(path); err != nil {
+			return false, err
+		}
+	}
+	return err == nil, config.Erase(target)
+}

@@ -1,0 +1,61 @@
+package conversation
+
+import (
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"strings"
+
+	"golang.org/x/crypto/argon2"
+	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/text/unicode/norm"
+
+	"lanternpost/internal/base/config"
+)
+
+// The Argon2id costs that RFC 9106 recommends where memory is limited.
+const argonPasses, argonKiB, argonThreads = 3, 64 << 10, 4
+
+// paddedSize hides the length of the inbox's address, and whether a few sends are unfinished.
+const paddedSize = 1024
+
+// ErrWrongPassphrase means that a locked file did not open.
+var ErrWrongPassphrase = errors.New("the passphrase is wrong, or the file is damaged")
+
+// Key locks a file, with XChaCha20-Poly1305.
+type Key struct {
+	salt string
+	aead cipher.AEAD
+}
+
+// NewKey derives a key from a passphrase and a fresh salt.
+func NewKey(passphrase string) *Key { return deriveKey(passphrase, rand.Text()) }
+
+// deriveKey normalises the passphrase, since keyboards spell accented letters in two ways.
+func deriveKey(passphrase, salt string) *Key {
+	key := argon2.IDKey([]byte(norm.NFC.String(passphrase)), []byte(salt), argonPasses, argonKiB, argonThreads, chacha20poly1305.KeySize)
+	aead, _ := chacha20poly1305.NewX(key) // the size is right
+	return &Key{salt, aead}
+}
+
+// seal returns the locked document that holds an unlocked one.
+func (k *Key) seal(unlocked []byte) ([]byte, error) {
+	unlocked = append(unlocked, strings.Repeat("\n", paddedSize-len(unlocked)%paddedSize)...)
+	nonce := make([]byte, chacha20poly1305.NonceSizeX)
+	rand.Read(nonce)
+	sealed := k.aead.Seal(nonce, nonce, unlocked, nil)
+	return config.Encode(document{Version: version, Salt: k.salt, Sealed: base64.StdEncoding.EncodeToString(sealed)})
+}
+
+func (k *Key) open(locked document) (document, error) {
+	sealed, err := base64.StdEncoding.DecodeString(locked.Sealed)
+	if err != nil || len(sealed) < chacha20poly1305.NonceSizeX {
+		return document{}, errors.New("the file is damaged")
+	}
+	unlocked, err := k.aead.Open(nil, sealed[:chacha20poly1305.NonceSizeX], sealed[chacha20poly1305.NonceSizeX:], nil)
+	if err != nil {
+		return document{}, ErrWrongPassphrase
+	}
+	return parseDocument(string(unlocked))
+}
