@@ -14,12 +14,6 @@ import (
 	"lanternpost/internal/transport/tunnel"
 )
 
-// What a client keeps in its StateDir, beside the tracker's consensus.
-const (
-	entryFile   = "entry"
-	usersFolder = "users"
-)
-
 // core is what a Client shares with those made from it.
 type core struct {
 	cfg       Config

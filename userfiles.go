@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"time"
 
@@ -99,4 +101,21 @@ func (u *userFiles) prune(now time.Time) {
 			_ = os.Remove(filepath.Join(u.dir, file.Name()))
 		}
 	}
+}
+
+// userFileName also matches the hidden files that serve a user's.
+var userFileName = regexp.MustCompile(`^\.?([0-9a-f]{32,40})(\.|$)`)
+
+// eraseUserFiles removes the folder too, unless it holds something else.
+func eraseUserFiles(dir string) (err error) {
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if match := userFileName.FindStringSubmatch(file.Name()); match != nil {
+			err = errors.Join(err, config.Erase(filepath.Join(dir, match[1])))
+		}
+	}
+	if files != nil {
+		_ = os.Remove(dir)
+	}
+	return err
 }

@@ -1,11 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +19,9 @@ import (
 )
 
 // shortID is 64 bits, so that a source cannot readily make a stream that looks like another's.
-func shortID(id inbox.StreamID) string { return id.String()[:16] }
+func shortID(id inbox.StreamID) string { return id.String()[:shortDigits] }
+
+const shortDigits = 16
 
 func showTime(t time.Time) string { return t.Local().Format(time.DateTime) }
 
@@ -30,6 +32,27 @@ func allStreams(ctx context.Context, remote *inbox.Remote) (streams []inbox.Stre
 			return streams, err
 		}
 		streams = append(streams, page...)
+	}
+}
+
+// messagesOf yields a stream's messages, oldest first, and ends with an error if a page fails.
+func messagesOf(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter.Seq2[inbox.Message, error] {
+	return func(yield func(inbox.Message, error) bool) {
+		for after := inbox.Cursor(0); ; {
+			page, err := remote.ReadStream(ctx, id, after, 0)
+			if err != nil {
+				yield(inbox.Message{}, err)
+			}
+			if len(page) == 0 {
+				return
+			}
+			for _, m := range page {
+				if !yield(m, nil) {
+					return
+				}
+				after = m.Cursor
+			}
+		}
 	}
 }
 
@@ -120,20 +143,14 @@ func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		replies = append(replies, page...)
 	}
 	replies = slices.DeleteFunc(replies, func(r inbox.Reply) bool { return r.Withdrawn })
-	for after := inbox.Cursor(0); ; {
-		page, err := remote.ReadStream(ctx, id, after, 0)
+	for m, err := range messagesOf(ctx, remote, id) {
 		if err != nil {
 			return err
-		} else if len(page) == 0 {
-			break
 		}
-		for _, m := range page {
-			for ; len(replies) > 0 && replies[0].Time.Before(m.Time); replies = replies[1:] {
-				printReply(replies[0])
-			}
-			printMessage(m)
-			after = m.Cursor
+		for ; len(replies) > 0 && replies[0].Time.Before(m.Time); replies = replies[1:] {
+			printReply(replies[0])
 		}
+		printMessage(m)
 	}
 	for _, reply := range replies {
 		printReply(reply)
@@ -196,60 +213,16 @@ func (c *inboxSaveCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	}
 	defer content.Close()
 	path := filepath.Join(c.Into, inert.FileName(fmt.Sprint(c.Cursor), content.Name))
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
+	exists := fmt.Errorf("%s exists already", path)
+	if _, err := os.Lstat(path); err == nil {
+		return exists
 	}
-	_, err = io.Copy(file, content)
-	// Synced, because the next command may well delete the original.
-	if err = errors.Join(err, file.Sync(), file.Close(), config.SyncDir(c.Into)); err != nil {
-		return errors.Join(err, os.Remove(path))
+	// Whole and synced before it has its name, because the next command may well delete the original.
+	if err := config.CopyNew(path, content, 0o600); errors.Is(err, fs.ErrExist) {
+		return exists
+	} else if err != nil {
+		return err
 	}
 	fmt.Println(path)
 	return nil
-}
-
-type inboxReplyCommand struct {
-	Stream string `arg:"" help:"The start of the stream's ID."`
-	Text   string `arg:"" default:"-" help:"The reply, or - to read it from standard input (the default)."`
-}
-
-func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	remote, id, err := parent.find(ctx, c.Stream)
-	if err != nil {
-		return err
-	}
-	text, err := readText(ctx, c.Text)
-	if err != nil {
-		return err
-	}
-	number, err := remote.Reply(ctx, id, text, "")
-	if err == nil {
-		fmt.Printf("Reply %d is saved, and waits for the source.\n", number)
-	}
-	return err
-}
-
-type inboxDeleteCommand struct {
-	Stream  string        `arg:"" optional:"" help:"The start of the stream's ID."`
-	Through *inbox.Cursor `placeholder:"CURSOR" xor:"extent" help:"Keep the stream's messages that came after this one."`
-	Message inbox.Cursor  `placeholder:"CURSOR" xor:"extent" help:"Delete only this message or attachment."`
-}
-
-func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	if (c.Stream == "") == (c.Message == 0) {
-		return errors.New("name either a stream or a --message")
-	}
-	if c.Message != 0 {
-		remote, err := parent.connect()
-		if err != nil {
-			return err
-		}
-		return remote.Delete(ctx, c.Message)
-	}
-	remote, id, err := parent.find(ctx, c.Stream)
-	if err != nil {
-		return err
-	}
-	return remote.DeleteStream(ctx, id, *cmp.Or(c.Through, new(inbox.Newest)))
 }

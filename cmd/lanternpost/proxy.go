@@ -30,7 +30,7 @@ func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	defer listener.Close()
 	runtime.GOMAXPROCS(1) // all circuits share one loop, so more threads only spin
-	client, err := c.open(logger)
+	client, stop, err := c.open(logger)
 	if err != nil {
 		return err
 	}
@@ -50,5 +50,5 @@ func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		}
 	}()
 	server := &socks.Server{Client: client, Gateway: c.Gateway, MaxConnections: int(c.MaxConnections), Logger: logger}
-	return errors.Join(server.Serve(ctx, listener), client.Close())
+	return errors.Join(server.Serve(ctx, listener), stop())
 }

@@ -4,216 +4,192 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
-	"golang.org/x/term"
-
 	"lanternpost"
-	"lanternpost/internal/base/inert"
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
 
-const checkAgain = "Come back with `lanternpost replies`"
+const sendAgain = "Run the same command again to carry on; nothing will arrive twice"
 
 type sendCommand struct {
-	conversationFlags
+	sourceFlags
 	To   string   `placeholder:"KEY@HOST:PORT" help:"The inbox's address. Needed only the first time."`
 	File []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
+	Lock bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
 	Wait bool     `help:"Then wait for a reply."`
 	Text *string  `arg:"" optional:"" help:"The message, or - to read it from standard input (the default without --file)."`
-
-	savedAny bool
 }
 
 func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	attachments := make([]lanternpost.Attachment, len(c.File))
-	for i, path := range c.File {
-		info, err := os.Stat(path)
-		if err != nil {
-			return err
-		} else if !info.Mode().IsRegular() {
-			return fmt.Errorf("%s is not an ordinary file", path)
-		}
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		attachments[i] = lanternpost.Attachment{Name: filepath.Base(path), Content: file, Size: info.Size()}
-	}
-	client, err := c.open(logger)
+	files, err := openFiles(c.File)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
-	conversation, err := c.loadOrStart(c.To)
+	defer closeFiles(files)
+	file, key, err := c.openOrPrepare(ctx)
 	if err != nil {
 		return err
 	}
-	if c.Text == nil && len(c.File) == 0 {
-		c.Text = new("-")
+	client, stop, err := c.open(logger)
+	if err != nil {
+		return err
 	}
-	var text []byte
-	if c.Text != nil {
-		if text, err = readText(ctx, *c.Text); err != nil {
+	defer func() { _ = stop() }() // every send has had its say
+	text, err := readTextBeside(ctx, c.Text, files)
+	if err != nil {
+		return err
+	}
+	started := false
+	if file == nil {
+		if file, started, err = c.start(ctx, client, key); err != nil {
 			return err
 		}
 	}
 
-	state, err := c.send(ctx, client, conversation.state, text, attachments)
-	if conversation.isNew && !c.savedAny && isWrongAddress(err) {
+	s := source{client, file, c.Timeout}
+	err = s.send(ctx, text, files)
+	if started && isWrongAddress(err) && file.Reload() == nil && file.Unused() {
 		// Nothing reached any inbox, and the file would only refuse the right address.
-		err = errors.Join(err, os.Remove(c.Conversation))
+		_, eraseErr := conversation.Erase(c.Conversation)
+		err = errors.Join(err, eraseErr)
 	}
 	if err != nil || !c.Wait {
-		return advise(ctx, err, client, "Run the same command again to carry on; nothing will arrive twice")
+		return advise(ctx, err, client, sendAgain)
 	}
-	return advise(ctx, c.showReplies(ctx, client, state, true), client, "All was saved. "+checkAgain)
+	return advise(ctx, s.showReplies(ctx, file.State, true), client, "All was saved. "+checkAgain)
 }
 
-// send moves the file's position only when everything is saved. So a second run
-// of an interrupted command repeats the same message, which the inbox recognises.
-func (c *sendCommand) send(ctx context.Context, client *lanternpost.Client, state message.State, text []byte, attachments []lanternpost.Attachment) (_ message.State, err error) {
-	stream, err := resume(client, state)
-	if err != nil {
-		return state, err
+// openOrPrepare returns the conversation, or if there is none yet, the key for a new one.
+func (c *sendCommand) openOrPrepare(ctx context.Context) (file *conversation.File, key *conversation.Key, _ error) {
+	address, err := message.ParseAddress(c.To)
+	if c.To != "" && err != nil {
+		return nil, nil, err
 	}
-	defer func() { stream.Close() }()
-	for text != nil {
-		if err = c.sendText(ctx, stream, text); err == nil {
-			c.announce("your message")
-			break
-		} else if !errors.Is(err, lanternpost.ErrForked) {
-			return state, err
+	file, err = c.openConversation(ctx)
+	switch _, missing := errors.AsType[noConversation](err); {
+	case missing && c.To != "":
+	case err != nil:
+		return nil, nil, err
+	case c.To != "" && address != file.State.Inbox:
+		return nil, nil, fmt.Errorf("%s is a conversation with another inbox: name a new file with --conversation", c.Conversation)
+	case file.Locked():
+		return file, nil, nil
+	}
+	if !c.Lock && c.PassphraseFile == "" {
+		return file, nil, nil
+	}
+	key, err = newKey(ctx, c.PassphraseFile)
+	if err == nil && file != nil {
+		err = file.SetKey(key)
+	}
+	return file, key, err
+}
+
+// start creates the conversation, or joins the one that another command has just created.
+func (c *sendCommand) start(ctx context.Context, client *lanternpost.Client, key *conversation.Key) (_ *conversation.File, started bool, _ error) {
+	address, _ := message.ParseAddress(c.To) // openOrPrepare has checked it
+	waiting, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	if err := client.WaitDirectory(waiting); err != nil { // for the network's time
+		return nil, false, advise(ctx, err, client, "Nothing was sent")
+	}
+	state := message.NewState(address, time.Now().Add(-client.Status().ClockError))
+	file, err := conversation.Create(c.Conversation, state, key)
+	if errors.Is(err, fs.ErrExist) {
+		if file, _, err = c.openOrPrepare(ctx); file == nil && err == nil {
+			err = conversation.ErrGone
 		}
-		// An earlier run saved something else in this place.
-		state = stateOf(stream)
-		if err := c.update(func(file *conversation) { file.state.Saved = state.Saved }); err != nil {
-			return state, err
-		}
-		next, err := resume(client, state)
+		return file, false, err
+	}
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "Starting a conversation. Keep %s private: it is your only way to read replies.\n", c.Conversation)
+	}
+	return file, true, err
+}
+
+// send records each part in the file before it leaves, and drops the records only
+// once all are reported saved. So a second run of an interrupted command sends what
+// the inbox recognises, whatever was sent in between.
+func (s source) send(ctx context.Context, text []byte, files []localFile) error {
+	if text != nil {
+		// Without turns, two commands with one text would each take the other for an interrupted run.
+		done, err := s.takeTurn(ctx, "send")
 		if err != nil {
-			return state, err
+			return err
 		}
-		stream = next
+		defer done()
+		earlier, err := s.file.SendText(text, func(from message.State) (message.State, error) { return s.deliver(ctx, from, text) })
+		if err != nil {
+			return err
+		} else if earlier {
+			fmt.Fprintln(os.Stderr, "An earlier run had delivered this text, so it was not delivered again.")
+		}
+		fmt.Println("Saved: your message.")
+		if len(files) > 0 {
+			done() // other texts need not wait for an upload
+		}
 	}
-	for i, attachment := range attachments {
-		if err := c.sendFile(ctx, stream, c.File[i], attachment); err != nil {
-			return state, err
+	for _, file := range files {
+		if err := s.sendFile(ctx, file); err != nil {
+			return err
 		}
-		c.announce(fmt.Sprintf("%s (%s)", inert.Line(attachment.Name), showSize(attachment.Size)))
+		fmt.Printf("Saved: %s.\n", showFile(file.name(), file.info.Size()))
 	}
-	state = stateOf(stream)
-	return state, c.update(func(file *conversation) {
-		if state.Saved.Number > file.state.Saved.Number {
-			file.state.Saved = state.Saved
-		}
-		for _, path := range c.File {
-			delete(file.Uploads, file.uploadName(path))
+	return s.file.Update(func(c *conversation.Conversation) {
+		c.DropText(text)
+		for _, file := range files {
+			c.DropFile(file.Name())
 		}
 	})
 }
 
-func (c *sendCommand) announce(saved string) {
-	c.savedAny = true
-	fmt.Printf("Saved: %s.\n", saved)
-}
-
-func (c *sendCommand) sendText(ctx context.Context, stream *lanternpost.Stream, text []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+// deliver sends text as the message that follows from.
+func (s source) deliver(ctx context.Context, from message.State, text []byte) (reached message.State, _ error) {
+	stream, err := s.resume(from)
+	if err != nil {
+		return from, err
+	}
+	defer stream.Close()
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	delivery, err := stream.Send(ctx, text)
+	if err == nil {
+		err = delivery.Wait(ctx)
+	}
+	return stateOf(stream), err
+}
+
+func (s source) sendFile(ctx context.Context, file localFile) error {
+	stream, err := s.resume(s.file.State)
 	if err != nil {
 		return err
 	}
-	return delivery.Wait(ctx)
-}
-
-func (c *sendCommand) sendFile(ctx context.Context, stream *lanternpost.Stream, path string, attachment lanternpost.Attachment) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stalled := time.AfterFunc(c.Timeout, cancel)
-	defer stalled.Stop()
-	meter := progress{name: inert.Line(attachment.Name), size: attachment.Size, terminal: term.IsTerminal(int(os.Stderr.Fd()))}
-	defer meter.clear()
-	attachment.Progress = func(saved int64) {
-		stalled.Reset(c.Timeout)
-		meter.show(saved, time.Now())
-	}
-	for fresh := false; ; fresh = true {
-		if attachment.ResumeKey, err = c.resumeKey(path, fresh); err != nil {
-			return err
-		}
-		err = stream.Attach(ctx, attachment)
-		if err != nil && ctx.Err() != nil {
-			return fmt.Errorf("no progress for %v: %w", c.Timeout, err)
-		}
-		if fresh || !errors.Is(err, lanternpost.ErrForked) && !errors.Is(err, lanternpost.ErrRemoved) && !errors.Is(err, lanternpost.ErrInboxLost) {
-			return err
-		}
-		meter.clear()
+	defer stream.Close()
+	err = s.attach(ctx, stream, file)
+	if errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
 		fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
+		if err = s.file.Update(func(c *conversation.Conversation) { c.DropFile(file.Name()) }); err == nil {
+			err = s.attach(ctx, stream, file)
+		}
 	}
-}
-
-// progress shows how much of a file is saved: in place on a terminal, and
-// otherwise as a line now and then.
-type progress struct {
-	name     string
-	size     int64
-	terminal bool
-
-	start, shown time.Time
-	atStart      int64
-}
-
-func (p *progress) show(saved int64, now time.Time) {
-	interval := 2 * time.Second
-	if p.terminal {
-		interval = 200 * time.Millisecond
-	}
-	if now.Sub(p.shown) < interval {
-		return
-	}
-	line := fmt.Sprintf("%.20s: %d%%, %s of %s", p.name, 100*saved/max(p.size, 1), showSize(saved), showSize(p.size))
-	if p.shown = now; p.start.IsZero() || saved < p.atStart {
-		p.start, p.atStart = now, saved
-	} else if rate := float64(saved-p.atStart) / now.Sub(p.start).Seconds(); rate > 0 {
-		line += fmt.Sprintf(", %s/s, %v left", showSize(int64(rate)), time.Duration(float64(p.size-saved)/rate)*time.Second)
-	}
-	if p.clear(); !p.terminal {
-		line += "\n"
-	}
-	fmt.Fprint(os.Stderr, line)
-}
-
-func (p *progress) clear() {
-	if p.terminal {
-		fmt.Fprint(os.Stderr, "\r\x1b[K")
-	}
-}
-
-type repliesCommand struct {
-	conversationFlags
-	Wait bool `help:"If there is no new reply, wait for one."`
-	All  bool `help:"Show again the replies that you have seen."`
-}
-
-func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	conversation, err := c.loadOrStart("")
 	if err != nil {
 		return err
 	}
-	client, err := c.open(logger)
-	if err != nil {
+	return s.file.Update(func(c *conversation.Conversation) { c.Advance(stateOf(stream)) })
+}
+
+func (s source) attach(ctx context.Context, stream *lanternpost.Stream, file localFile) error {
+	attachment := lanternpost.Attachment{Name: file.name(), Content: file, Size: file.info.Size()}
+	if err := s.file.Update(func(c *conversation.Conversation) { attachment.ResumeKey = c.BeginFile(file.Name()) }); err != nil {
 		return err
 	}
-	defer client.Close()
-	if c.All {
-		conversation.state.Taken = message.Position{}
-	}
-	return advise(ctx, c.showReplies(ctx, client, conversation.state, c.Wait), client, checkAgain)
+	return transfer(ctx, attachment.Name, attachment.Size, s.timeout, func(ctx context.Context, report func(int64)) error {
+		attachment.Progress = report
+		return stream.Attach(ctx, attachment)
+	})
 }

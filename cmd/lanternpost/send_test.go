@@ -141,7 +141,9 @@ func TestNewsroom(t *testing.T) {
 	n.run(` 5 `, "inbox", "list")
 	n.run("error.*another inbox", "send", "--to", strings.Repeat("0", 64)+"@localhost:1", "x")
 
-	n.run("^$", "inbox", "delete", stream)
+	n.run("error.*would delete 4 messages and 1 file.*--yes", "inbox", "delete", stream[:6])
+	n.run("^Deleted 1 message and 1 file", "inbox", "delete", stream[:6], "--through", cursor)
+	n.run("^Deleted 3 messages and 0 files", "inbox", "delete", stream)
 	n.run("^$", "inbox", "read", stream)
 	n.run(`holds +0 B`, "inbox", "status")
 }

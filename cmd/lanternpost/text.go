@@ -7,8 +7,6 @@ import (
 	"io"
 	"os"
 
-	"golang.org/x/term"
-
 	"lanternpost/internal/message"
 )
 
@@ -21,32 +19,31 @@ func showSize(bytes int64) string {
 	return fmt.Sprintf("%.3g %s", size, units[0])
 }
 
+// count returns "1 file" or "2 files".
+func count[N int | uint64](n N, thing string) string {
+	if n == 1 {
+		return "1 " + thing
+	}
+	return fmt.Sprintf("%d %ss", n, thing)
+}
+
 // readText returns a message given as an argument, or for "-" on standard input.
 func readText(ctx context.Context, argument string) (text []byte, err error) {
 	text = []byte(argument)
 	if argument == "-" {
-		if term.IsTerminal(int(os.Stdin.Fd())) {
+		if isTerminal(os.Stdin) {
 			fmt.Fprintln(os.Stderr, "Type the message, then press Enter and Ctrl-D.")
 		}
-		read := make(chan struct{})
-		var input []byte
-		var failure error
-		go func() { // a read of standard input cannot be cancelled
-			defer close(read)
-			input, failure = io.ReadAll(io.LimitReader(os.Stdin, message.MaxSize+1))
-		}()
-		select {
-		case <-read:
-			text, err = input, failure
-		case <-ctx.Done():
-			return nil, errors.New("interrupted; nothing was sent")
-		}
+		text, err = interruptible(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(os.Stdin, message.MaxSize+1)) })
+	} else if _, err := os.Lstat(argument); err == nil {
+		return nil, fmt.Errorf("%q names a file or folder here, so nothing was sent. Put --file before each file to attach. "+
+			"To send those very words, give them on standard input", argument)
 	}
 	switch {
 	case err == nil && len(text) == 0:
 		return nil, errors.New("the message is empty")
 	case len(text) > message.MaxSize:
-		return nil, message.ErrTooLarge
+		return nil, fmt.Errorf("%w: attach it with --file", message.ErrTooLarge)
 	}
 	return text, err
 }

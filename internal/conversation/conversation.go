@@ -53,21 +53,21 @@ func (c *Conversation) drop(name string) {
 	c.unfinished = slices.DeleteFunc(c.unfinished, func(p part) bool { return p.Name == name })
 }
 
-// BeginText returns the state from which to send text: at the place that an
+// beginText returns the state from which to send text: at the place that an
 // unfinished send gave it, or else at the end.
-func (c *Conversation) BeginText(text []byte) message.State {
+func (c *Conversation) beginText(text []byte) message.State {
 	state := c.State
 	state.Saved = c.begin(part{Name: c.textName(text), After: c.State.Saved}).After
 	return state
 }
 
-// TextSaved records that text has the place that follows after. No other text can have it.
-func (c *Conversation) TextSaved(text []byte, after message.Position) {
+// textSaved records that text has the place that follows after. No other text can have it.
+func (c *Conversation) textSaved(text []byte, after message.Position) {
 	name := c.textName(text)
 	c.unfinished = slices.DeleteFunc(c.unfinished, func(p part) bool { return p.ResumeKey == "" && p.After == after && p.Name != name })
 }
 
-// DropText makes the next BeginText of this text a new message.
+// DropText makes the next SendText of this text a new message.
 func (c *Conversation) DropText(text []byte) { c.drop(c.textName(text)) }
 
 // BeginFile returns the resume key of the file at path: an unfinished send's, or else a new one.
@@ -78,8 +78,8 @@ func (c *Conversation) BeginFile(path string) string {
 // DropFile makes the next BeginFile of this path a new upload.
 func (c *Conversation) DropFile(path string) { c.drop(c.fileName(path)) }
 
-// Unfinished counts the texts and files that have been begun and not dropped.
-func (c *Conversation) Unfinished() int { return len(c.unfinished) }
+// Unused reports whether at most one text or file has ever been begun, and none saved.
+func (c *Conversation) Unused() bool { return c.State.Saved.Number == 0 && len(c.unfinished) <= 1 }
 
 // Advance takes from reached what is further on. Another command may have got further still.
 func (c *Conversation) Advance(reached message.State) {

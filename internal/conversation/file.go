@@ -98,8 +98,8 @@ func (f *File) encode(key *Key) ([]byte, error) {
 	return key.seal(unlocked)
 }
 
-// reload takes in what other commands have written.
-func (f *File) reload() error {
+// Reload takes in what other commands have written.
+func (f *File) Reload() error {
 	d, err := readDocument(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return ErrGone
@@ -124,12 +124,41 @@ func (f *File) Update(change func(*Conversation)) error { return f.rewrite(f.key
 
 func (f *File) rewrite(key *Key, change func(*Conversation)) error {
 	return config.Update(f.path, 0o600, func([]byte) ([]byte, error) {
-		if err := f.reload(); err != nil {
+		if err := f.Reload(); err != nil {
 			return nil, err
 		}
 		change(&f.Conversation)
 		return f.encode(key)
 	})
+}
+
+// SendText gives text its place in the stream, on disk, and has deliver send it
+// from the state before that place. Until DropText, it is the same message however
+// often it is sent. earlier reports that the file shows it saved by an earlier call.
+func (f *File) SendText(text []byte, deliver func(from message.State) (reached message.State, _ error)) (earlier bool, _ error) {
+	for {
+		var from message.State
+		if err := f.Update(func(c *Conversation) { from = c.beginText(text) }); err != nil {
+			return false, err
+		}
+		earlier = from.Saved != f.State.Saved
+		reached, err := deliver(from)
+		forked := errors.Is(err, message.ErrForked)
+		if err != nil && !forked {
+			return false, err
+		}
+		err = f.Update(func(c *Conversation) {
+			c.Advance(reached)
+			if forked { // another text has the place, so this one was never saved
+				c.DropText(text)
+			} else {
+				c.textSaved(text, from.Saved)
+			}
+		})
+		if err != nil || !forked {
+			return earlier, err
+		}
+	}
 }
 
 // SetKey locks the file under key, or unlocks it if that is nil. No copy that a

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"lanternpost/internal/base/inert"
+)
+
+// transfer moves a file, shows how far it has got, and gives up once it has stood still for timeout.
+func transfer(ctx context.Context, name string, size int64, timeout time.Duration, move func(ctx context.Context, report func(done int64)) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(timeout, cancel)
+	defer stalled.Stop()
+	meter := progress{name: inert.Line(name), size: size, terminal: isTerminal(os.Stderr)}
+	defer meter.clear()
+	err := move(ctx, func(done int64) {
+		stalled.Reset(timeout)
+		meter.show(done, time.Now())
+	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("no progress for %v: %w", timeout, err)
+	}
+	return err
+}
+
+// progress shows how much of a file is saved: in place on a terminal, and
+// otherwise as a line now and then.
+type progress struct {
+	name     string
+	size     int64
+	terminal bool
+
+	start, shown time.Time
+	atStart      int64
+}
+
+func (p *progress) show(saved int64, now time.Time) {
+	interval := 2 * time.Second
+	if p.terminal {
+		interval = 200 * time.Millisecond
+	}
+	if now.Sub(p.shown) < interval {
+		return
+	}
+	line := fmt.Sprintf("%.20s: %d%%, %s of %s", p.name, 100*saved/max(p.size, 1), showSize(saved), showSize(p.size))
+	if p.shown = now; p.start.IsZero() || saved < p.atStart {
+		p.start, p.atStart = now, saved
+	} else if rate := float64(saved-p.atStart) / now.Sub(p.start).Seconds(); rate > 0 {
+		line += fmt.Sprintf(", %s/s, %v left", showSize(int64(rate)), time.Duration(float64(p.size-saved)/rate)*time.Second)
+	}
+	if p.clear(); !p.terminal {
+		line += "\n"
+	}
+	fmt.Fprint(os.Stderr, line)
+}
+
+func (p *progress) clear() {
+	if p.terminal {
+		fmt.Fprint(os.Stderr, "\r\x1b[K")
+	}
+}

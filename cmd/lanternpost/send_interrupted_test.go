@@ -1,0 +1,190 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
+)
+
+// tips is a source's folder, and an inbox behind a gate that can stall uploads.
+type tips struct {
+	newsroom
+	inbox   *inbox.Inbox
+	address string
+	after   inbox.Cursor
+	stall   atomic.Bool
+	stalled chan struct{}
+}
+
+func newTips(t *testing.T, network *lanterntest.Network) *tips {
+	const stallAfter = 200_000
+	p := &tips{newsroom: newsroom{t, t.TempDir(), network.NetworkFile}, inbox: network.Inbox, stalled: make(chan struct{}, 100)}
+	p.after = testkit.Must(p.inbox.Status(t.Context())).Head
+	key, behind, _ := strings.Cut(network.InboxAddress, "@")
+	p.address = key + "@" + testkit.Serve(t, func(exit *net.TCPConn) {
+		conn := testkit.Must(net.Dial("tcp", behind))
+		defer conn.Close()
+		go func() {
+			_, _ = io.Copy(exit, conn)
+			_ = exit.Close()
+		}()
+		if _, err := io.CopyN(conn, exit, stallAfter); err == nil && p.stall.Load() {
+			p.stalled <- struct{}{}
+			_, _ = io.Copy(io.Discard, exit)
+		}
+		_, _ = io.Copy(conn, exit)
+	})
+	return p
+}
+
+func (p *tips) write(name string, content []byte) {
+	p.check(os.WriteFile(filepath.Join(p.dir, name), content, 0o600))
+}
+
+// startStalled starts a command, and returns once it is stuck in an upload.
+func (p *tips) startStalled(args ...string) (kill func()) {
+	p.stall.Store(true)
+	defer p.stall.Store(false)
+	kill = p.start(args...)
+	select {
+	case <-p.stalled:
+	case <-testkit.Context(p).Done():
+		p.Fatalf("%q began no upload", args)
+	}
+	return kill
+}
+
+// arrived returns the texts and file names that the inbox has had since the last call.
+func (p *tips) arrived() (contents []string, streams []inbox.StreamID) {
+	for _, m := range testkit.Must(p.inbox.Read(p.Context(), p.after, 0)) {
+		if m.Attachment != nil {
+			m.Body = []byte(m.Attachment.Name)
+		}
+		contents, streams, p.after = append(contents, string(m.Body)), append(streams, m.Stream), m.Cursor
+	}
+	return contents, slices.Compact(streams)
+}
+
+func (p *tips) expect(want ...string) inbox.StreamID {
+	p.Helper()
+	got, streams := p.arrived()
+	if !slices.Equal(got, want) || len(streams) != 1 {
+		p.Fatalf("the inbox has %q in %d streams, want %q in one", got, len(streams), want)
+	}
+	return streams[0]
+}
+
+func TestSource(t *testing.T) {
+	network := lanterntest.New(t)
+	for name, test := range map[string]func(*tips){
+		"a repeat delivers nothing twice":      testRepeat,
+		"commands at once share one stream":    testAtOnce,
+		"a file's name is no message":          testFileAsText,
+		"a reply that was not shown is kept":   testUnshownReply,
+		"no text or file name is left":         testNoTextLeft,
+		"a locked file needs its passphrase":   testLock,
+		"forget leaves nothing":                testForget,
+		"a network has one folder":             testOneStateDir,
+		"a linked conversation stays one file": testLinkedConversation,
+	} {
+		t.Run(name, func(t *testing.T) { test(newTips(t, network)) })
+	}
+}
+
+func testRepeat(p *tips) {
+	p.write("small", []byte("x"))
+	p.write("big", testkit.Random(1<<20))
+	first := []string{"send", "--to", p.address, "A", "--file", "small", "--file", "big"}
+	kill := p.startStalled(first...)
+	p.run("Saved", "send", "B") // it does not wait for the upload
+	kill()
+	p.run("Saved", "send", "C")
+	p.run("earlier run.*Saved: your message.*Saved: small.*Saved: big", first...)
+	p.expect("A", "small", "B", "C", "big")
+	p.run("Saved", first...) // it was finished, so this is a new one
+	p.expect("A", "small", "big")
+}
+
+func testAtOnce(p *tips) {
+	var want []string
+	var commands sync.WaitGroup
+	for i := range 8 {
+		want = append(want, fmt.Sprint("text ", i/2))
+		command := p.command("send", "--to", p.address, want[i])
+		commands.Go(func() {
+			if output, err := command.CombinedOutput(); err != nil {
+				p.Errorf("%v: %s", err, output)
+			}
+		})
+	}
+	commands.Wait()
+	got, streams := p.arrived()
+	slices.Sort(got)
+	if !slices.Equal(got, want) || len(streams) != 1 {
+		p.Errorf("the inbox has %q in %d streams", got, len(streams))
+	}
+	p.run("Saved", "send", "last")
+}
+
+func testFileAsText(p *tips) {
+	p.write("a.pdf", []byte("a"))
+	p.write("b.pdf", []byte("b"))
+	p.check(os.Mkdir(filepath.Join(p.dir, "leaks"), 0o700))
+	for _, args := range [][]string{{"a.pdf"}, {"leaks/"}, {"--file", "a.pdf", "b.pdf"}} {
+		p.run("error.*names a file or folder.*--file", append([]string{"send", "--to", p.address}, args...)...)
+	}
+	p.run("error.*no conversation", "replies")
+	command := p.command("send", "--to", p.address)
+	command.Stdin = strings.NewReader("a.pdf")
+	p.check(command.Run())
+	p.expect("a.pdf")
+}
+
+func testUnshownReply(p *tips) {
+	p.run("Saved", "send", "--to", p.address, "tip")
+	stream := p.expect("tip")
+	testkit.Must(p.inbox.Reply(p.Context(), stream, []byte("Thanks."), ""))
+	p.write("readonly", nil)
+	command, unwritable := p.command("replies"), testkit.Must(os.Open(filepath.Join(p.dir, "readonly")))
+	defer unwritable.Close()
+	command.Stdout = unwritable
+	if command.Run() == nil {
+		p.Error("a reply that could not be printed is no error")
+	}
+	p.check(p.inbox.DeleteStream(p.Context(), stream, inbox.Newest)) // this spares a reply that is not taken
+	p.run("Thanks", "replies")
+}
+
+func testLinkedConversation(p *tips) {
+	p.run("Saved", "send", "--to", p.address, "--conversation", "stick/tip.toml", "one")
+	p.check(os.Symlink("stick/tip.toml", filepath.Join(p.dir, "conversation.toml")))
+	p.run("Saved", "send", "same")
+	p.run("Saved", "send", "--conversation", "stick/tip.toml", "same")
+	p.expect("one", "same", "same")
+	p.run("Erased", "forget")
+	if left := p.files(); len(left) != 1 {
+		p.Errorf("left: %q", left)
+	}
+}
+
+func TestAFileThatChangesIsNotSent(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "growing")
+	testkit.Must(0, os.WriteFile(path, []byte("start"), 0o600))
+	files := testkit.Must(openFiles([]string{path, path}))
+	defer closeFiles(files)
+	testkit.Must(0, os.WriteFile(path, []byte("start and more"), 0o600))
+	if _, err := files[0].ReadAt(make([]byte, 5), 0); err == nil || len(files) != 1 {
+		t.Errorf("%d files, and a read gave %v", len(files), err)
+	}
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"lanternpost/internal/conversation"
+)
+
+type lockCommand struct {
+	conversationFlags
+	NewPassphraseFile string `xor:"new" type:"path" placeholder:"FILE" help:"Change the passphrase to the one in this file."`
+	Remove            bool   `xor:"new" help:"Take the passphrase off."`
+}
+
+func (c *lockCommand) Run(ctx context.Context) error {
+	file, err := c.openConversation(ctx)
+	if err != nil {
+		return err
+	}
+	var key *conversation.Key
+	outcome := "%s needs no passphrase.\n"
+	if !c.Remove {
+		if key, err = newKey(ctx, cmp.Or(c.NewPassphraseFile, c.PassphraseFile)); err != nil {
+			return err
+		}
+		outcome = "%s is locked. Nobody can open it without the passphrase.\n"
+	}
+	if err := file.SetKey(key); err != nil {
+		return err
+	}
+	fmt.Printf(outcome, c.Conversation)
+	return nil
+}
+
+type forgetCommand struct {
+	conversationFlag
+	StateDir  string `xor:"state" type:"path" placeholder:"DIR" help:"Also erase this state folder, if you gave one to the other commands."`
+	KeepEntry bool   `xor:"state" help:"Erase only the conversation, and keep the choice of entry for your others."`
+	Yes       bool   `short:"y" help:"Do not ask."`
+}
+
+func (c *forgetCommand) Run(ctx context.Context) error {
+	if !c.Yes && isTerminal(os.Stdin) {
+		if err := confirm(ctx, fmt.Sprintf("Erase %s? You could never read its replies again.", c.Conversation)); err != nil {
+			return err
+		}
+	}
+	existed, err := conversation.Erase(c.Conversation)
+	if err != nil {
+		return err
+	} else if existed {
+		fmt.Printf("Erased %s.\n", c.Conversation)
+	} else {
+		fmt.Fprintf(os.Stderr, "Found no conversation in %s. If yours is elsewhere, name it with --conversation.\n", c.Conversation)
+	}
+	if c.KeepEntry {
+		return nil
+	}
+	if c.StateDir != "" {
+		err = eraseStateDir(c.StateDir)
+	}
+	if err := errors.Join(err, eraseDefaultStateDirs()); err != nil {
+		return err
+	}
+	fmt.Println("Erased the choice of entry and the list of relays.\n" +
+		"Yours to remove: this program, the network file, files that you sent or saved, and your shell's history.")
+	return nil
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+
+	"golang.org/x/term"
+)
+
+var errInterrupted = errors.New("interrupted; nothing was done")
+
+func isTerminal(file *os.File) bool { return term.IsTerminal(int(file.Fd())) }
+
+// interruptible runs a read that cannot be cancelled, and abandons it when ctx ends.
+func interruptible[T any](ctx context.Context, read func() (T, error)) (none T, _ error) {
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, errInterrupted
+	}
+}
+
+// confirm asks on standard input, and fails unless the answer is yes.
+func confirm(ctx context.Context, question string) error {
+	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
+	answer, _ := interruptible(ctx, func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
+	switch strings.ToLower(strings.TrimSpace(answer)) {
+	case "y", "yes":
+		return nil
+	}
+	return errors.New("nothing was deleted")
+}
+
+// askSecret reads a hidden line from the terminal itself, since standard input may hold a message.
+func askSecret(ctx context.Context, prompt string) (string, error) {
+	device := "/dev/tty"
+	if runtime.GOOS == "windows" {
+		device = "CONIN$"
+	}
+	terminal, err := os.OpenFile(device, os.O_RDWR, 0)
+	if err != nil {
+		return "", err
+	}
+	defer terminal.Close()
+	descriptor := int(terminal.Fd())
+	before, err := term.GetState(descriptor)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = term.Restore(descriptor, before) }() // an interrupted read leaves the echo off
+	fmt.Fprint(os.Stderr, prompt)
+	defer fmt.Fprintln(os.Stderr)
+	secret, err := interruptible(ctx, func() ([]byte, error) { return term.ReadPassword(descriptor) })
+	return string(secret), err
+}
