@@ -12,21 +12,23 @@ import (
 )
 
 var recipes = map[string]func(*builder){
-	"storm":          storm,
-	"unstalled":      unstalled,
-	"stalled":        stalled,
-	"full":           full,
-	"inbox-restarts": inboxRestarts,
-	"hiccup":         hiccup,
-	"overload":       overload,
-	"plain":          plain,
-	"lossy":          lossy,
-	"gap":            gap,
-	"own-upload":     ownUpload,
-	"entry-falls":    entryFalls,
-	"exit-falls":     exitFalls,
-	"exit-dies":      exitDies,
-	"surge-leaves":   surgeLeaves,
+	"storm":           storm,
+	"unstalled":       unstalled,
+	"stalled":         stalled,
+	"full":            full,
+	"inbox-restarts":  inboxRestarts,
+	"hiccup":          hiccup,
+	"overload":        overload,
+	"plain":           plain,
+	"lossy":           lossy,
+	"gap":             gap,
+	"own-upload":      ownUpload,
+	"entry-falls":     entryFalls,
+	"exit-falls":      exitFalls,
+	"exit-dies":       exitDies,
+	"idle-entry-dies": idleEntryDies,
+	"idle-exit-dies":  idleExitDies,
+	"surge-leaves":    surgeLeaves,
 }
 
 type command struct {

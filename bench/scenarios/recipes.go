@@ -149,6 +149,25 @@ func exitDies(b *builder) {
 	b.fault(mishapAt, scenario.Kill, 0, exits[0])
 }
 
+// idleRecipients adds 100 users to a town, who each write once and get their reply 5 s after the mishap.
+func idleRecipients(b *builder) (entries, exits []int) {
+	entries, exits, clients := town(b, severalEnds, severalEnds)
+	for range 100 {
+		b.Sends = append(b.Sends, scenario.Send{Stream: b.user(clients, 0), Bytes: 200, ReplyBytes: 200, ReplyAfter: mishapAt + 5*time.Second})
+	}
+	return entries, exits
+}
+
+func idleEntryDies(b *builder) {
+	entries, _ := idleRecipients(b)
+	b.fault(mishapAt, scenario.Kill, 0, entries[0])
+}
+
+func idleExitDies(b *builder) {
+	_, exits := idleRecipients(b)
+	b.fault(mishapAt, scenario.Kill, 0, exits[0])
+}
+
 func inboxRestarts(b *builder) {
 	town(b, severalEnds, severalEnds)
 	inbox := b.OfKind(scenario.Destination)[0]

@@ -93,12 +93,14 @@ func (c testnetDown) Run(ctx context.Context, logger *slog.Logger) error {
 
 type reportFlags struct {
 	JSON string `type:"path" placeholder:"FILE" help:"Also write the report here, as JSON."`
+	HTML string `type:"path" placeholder:"FILE" help:"Also write it here as a page, with plots."`
 }
 
 // Validate keeps a long run from ending in a report that has nowhere to go.
 func (f reportFlags) Validate() error {
-	_, err := os.Stat(filepath.Dir(f.JSON))
-	return err
+	_, jsonErr := os.Stat(filepath.Dir(f.JSON))
+	_, htmlErr := os.Stat(filepath.Dir(f.HTML))
+	return errors.Join(jsonErr, htmlErr)
 }
 
 type unansweredError struct{ error }
@@ -111,18 +113,21 @@ func (f reportFlags) deliver(r *report.Report, err error) error {
 	}
 	fmt.Print(r.Text())
 	if f.JSON != "" {
-		if err := r.Write(f.JSON); err != nil {
-			return err
-		}
+		err = r.Write(f.JSON)
 	}
-	if err = r.Err(); errors.Is(err, report.ErrUnanswered) {
+	if f.HTML != "" {
+		err = errors.Join(err, r.WriteHTML(f.HTML))
+	}
+	err = cmp.Or(err, r.Err())
+	if errors.Is(err, report.ErrUnanswered) {
 		return unansweredError{err}
 	}
 	return err
 }
 
-type profileFlag struct {
-	Profile bool `help:"Leave CPU and heap profiles beside each host's log, under --dir."`
+type machineFlags struct {
+	Founding string `type:"path" placeholder:"DIR" help:"Keep the authorities' and relays' disks here, and carry on from them if an earlier run did."`
+	Profile  bool   `help:"Leave CPU and heap profiles beside each host's log, under --dir."`
 }
 
 type testnetRun struct {
@@ -130,16 +135,16 @@ type testnetRun struct {
 	reportFlags
 	Dir  string `type:"path" help:"A new folder in which to keep the hosts' logs and disks (default: a temporary one)."`
 	Page string `placeholder:"HOST:PORT" help:"Serve the network page here, with live waits and link use."`
-	profileFlag
+	machineFlags
 }
 
 func (c testnetRun) Run(ctx context.Context, logger *slog.Logger) error {
-	p, err := c.Plan(testnet.Machines{1})
+	p, err := c.Plan(testnet.Machines{1}, 0)
 	if err != nil {
 		return err
 	}
 	return inScratch(c.Dir, func(dir string) error {
-		return c.deliver(testnet.Run(ctx, machine.Config{Plan: p, Dir: dir, Page: c.Page, Profile: c.Profile, Logger: logger}))
+		return c.deliver(testnet.Run(ctx, machine.Config{Plan: p, Dir: dir, Page: c.Page, Founding: c.Founding, Profile: c.Profile, Logger: logger}))
 	})
 }
 
@@ -155,7 +160,8 @@ func inScratch(dir string, use func(dir string) error) error {
 	if err != nil {
 		return err
 	}
-	if err = use(dir); err == nil || errors.Is(err, context.Canceled) {
+	err = use(dir)
+	if err == nil || errors.Is(err, context.Canceled) {
 		return cmp.Or(err, os.RemoveAll(dir))
 	}
 	disks, _ := filepath.Glob(filepath.Join(dir, "hosts", "*", "disk"))
@@ -169,10 +175,11 @@ type testnetPlan struct {
 	testnet.Recipe
 	Out      string           `required:"" type:"path" placeholder:"DIR" help:"Where to write the plan."`
 	Machines testnet.Machines `required:"" placeholder:"N" help:"Number of machines, or groups of COUNTxCORES in the host list's order, such as 240x2,10x8."`
+	Alone    config.Rate      `placeholder:"RATE" help:"Give each relay of this rate or more one of the first machines to itself."`
 }
 
 func (c testnetPlan) Run() error {
-	p, err := c.Plan(c.Machines)
+	p, err := c.Plan(c.Machines, c.Alone)
 	if err != nil {
 		return err
 	}
@@ -189,7 +196,7 @@ type testnetPart struct {
 	Dir       string `required:"" type:"path" help:"Folder for this machine's disks, journals and logs."`
 	Out       string `default:"." type:"existingdir" placeholder:"DIR" help:"Where to write the record, INDEX.record.gz."`
 	FirstPort int    `default:"10000" help:"Lowest port that nodes listen on."`
-	profileFlag
+	machineFlags
 }
 
 func (c testnetPart) Run(ctx context.Context, logger *slog.Logger) error {
@@ -208,7 +215,7 @@ func (c testnetPart) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	record, err := testnet.Part(ctx, machine.Config{PlanDir: c.Plan, Dir: c.Dir, Addresses: addresses, Index: c.Index, FirstPort: c.FirstPort, Profile: c.Profile, Logger: logger}, zero)
+	record, err := testnet.Part(ctx, machine.Config{PlanDir: c.Plan, Dir: c.Dir, Addresses: addresses, Index: c.Index, FirstPort: c.FirstPort, Founding: c.Founding, Profile: c.Profile, Logger: logger}, zero)
 	if err != nil {
 		return err
 	}

@@ -34,10 +34,10 @@ func (p *Page) Goodput(g Goodput) {
 
 // Relays adds the table of link use, and the relays' costs.
 func (p *Page) Relays(r Relays, wirePerPayload float64) {
-	p.Line("\n%-12s %7s %7s %7s %7s %7s %7s %8s", "link use (%)", "relays", "overall", "min", "median", "max", "std dev", "dropped")
+	p.Line("\n%-12s %7s %7s %7s %7s %7s %7s %7s %8s", "link use (%)", "relays", "overall", "of all", "min", "median", "max", "std dev", "dropped")
 	for _, band := range r.Bands {
-		p.Line("%-12s %7d %7.1f %7.1f %7.1f %7.1f %7.1f %8.2f", band.Name, band.Relays,
-			100*band.Overall, 100*band.Min, 100*band.Median, 100*band.Max, 100*band.StdDev, 100*band.BufferDrops)
+		p.Line("%-12s %7d %7.1f %7.2f %7.1f %7.1f %7.1f %7.1f %8.2f", band.Name, band.Relays,
+			100*band.Overall, band.OverNetwork, 100*band.Min, 100*band.Median, 100*band.Max, 100*band.StdDev, 100*band.BufferDrops)
 	}
 	p.Line("wire bytes per payload byte: %.2f", wirePerPayload)
 	p.Line("relay CPU: %.1f s per GB; peak RSS: median %.0f MB, max %.0f MB", r.CPUSecondsPerGB, r.MedianRSSMB, r.MaxRSSMB)

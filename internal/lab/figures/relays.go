@@ -44,7 +44,8 @@ type Relays struct {
 type Band struct {
 	Name        string  `json:"mbit"`
 	Relays      int     `json:"relays"`
-	Overall     float64 `json:"overall"` // weighted by capacity
+	Overall     float64 `json:"overall"`      // weighted by capacity
+	OverNetwork float64 `json:"over_network"` // Overall, over that of all relays
 	Min         float64 `json:"min"`
 	Median      float64 `json:"median"`
 	Max         float64 `json:"max"`
@@ -72,6 +73,9 @@ func SummariseRelays(all []Host) Relays {
 		if len(members) > 0 {
 			r.Bands = append(r.Bands, band(b.name, members))
 		}
+	}
+	for i := range r.Bands {
+		r.Bands[i].OverNetwork = Ratio(r.Bands[i].Overall, r.Bands[len(r.Bands)-1].Overall)
 	}
 	return r
 }

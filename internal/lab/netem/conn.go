@@ -55,6 +55,7 @@ type piece struct {
 type conn struct {
 	net.Conn
 	link      *Link
+	peer      netip.AddrPort
 	roundTrip time.Duration
 	openAt    time.Duration // when the handshake would have ended
 
@@ -74,8 +75,9 @@ type conn struct {
 // round trip, so that an idle connection needs no goroutine to read ahead.
 func (l *Link) WrapConn(inner net.Conn) net.Conn {
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String())
-	roundTrip := 2 * l.geography.Delay(netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()))
-	return &conn{Conn: inner, link: l, roundTrip: roundTrip, openAt: l.now() + roundTrip}
+	peer = netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port())
+	roundTrip := 2 * l.geography.Delay(peer)
+	return &conn{Conn: inner, link: l, peer: peer, roundTrip: roundTrip, openAt: l.now() + roundTrip}
 }
 
 // sleepUntil waits in steps, to notice a new deadline or Close.
@@ -107,13 +109,15 @@ func (c *conn) Read(b []byte) (n int, err error) {
 	var taken int
 	for taken == 0 && err == nil {
 		var when time.Duration
-		taken, when = c.link.down.reserve(c.link.now()-timerSlack, n)
+		taken, when = c.link.reserve(down, c.peer, c.link.now()-timerSlack, n)
 		err = c.sleepUntil(when, &c.readDeadline)
 	}
 	if fresh {
 		c.unread = append([]byte(nil), b[taken:n]...)
-	} else if c.unread = c.unread[taken:]; len(c.unread) == 0 {
+	} else if taken == len(c.unread) {
 		c.unread = nil
+	} else {
+		c.unread = c.unread[taken:]
 	}
 	if taken > 0 {
 		return taken, nil
@@ -137,7 +141,7 @@ func (c *conn) Write(b []byte) (n int, err error) {
 			next = now + streamTurn
 			continue
 		}
-		taken, when := c.link.up.reserve(now, len(b)-n)
+		taken, when := c.link.reserve(up, c.peer, now, len(b)-n)
 		if taken == 0 {
 			next = when
 			continue
@@ -153,7 +157,8 @@ func (c *conn) send(p piece) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.held += len(p.data)
-	if c.leaving = append(c.leaving, p); len(c.leaving) == 1 {
+	c.leaving = append(c.leaving, p)
+	if len(c.leaving) == 1 {
 		go c.deliver(p)
 	}
 }
@@ -172,11 +177,13 @@ func (c *conn) deliver(next piece) {
 			_, err = due.WriteTo(c.Conn)
 		}
 		c.mu.Lock()
-		if c.held -= size; c.err == nil {
+		c.held -= size
+		if c.err == nil {
 			c.err = err
 		}
 		clear(c.leaving[:pieces])
-		if c.leaving = c.leaving[pieces:]; len(c.leaving) > 0 {
+		c.leaving = c.leaving[pieces:]
+		if len(c.leaving) > 0 {
 			next = c.leaving[0]
 		} else {
 			c.leaving, more = nil, false

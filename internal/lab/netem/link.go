@@ -1,7 +1,6 @@
 package netem
 
 import (
-	"math"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -12,6 +11,7 @@ type Settings struct {
 	Mbit           float64 `json:"mbit"`
 	LossPercent    float64 `json:"loss_percent,omitempty"`
 	ReorderPercent float64 `json:"reorder_percent,omitempty"`
+	TrunkMbit      float64 `json:"trunk_mbit,omitempty"` // 0 is no limit
 	CutIn          bool    `json:"cut_in,omitempty"`
 	CutOut         bool    `json:"cut_out,omitempty"`
 }
@@ -23,6 +23,7 @@ type Geography struct {
 	Delay func(netip.AddrPort) time.Duration
 	// Listed says that peers find this host's own address in their Delay.
 	Listed bool
+	Trunk  *Trunk // or nil
 }
 
 // Link is one host's access link, shared by every socket that it wraps. An idle
@@ -31,7 +32,8 @@ type Link struct {
 	geography Geography
 	started   time.Time
 	up, down  *Line
-	reorder   atomic.Uint64 // the bits of a float64 share
+	settings  atomic.Pointer[Settings]
+	datagrams atomic.Int64
 }
 
 // NewLink returns a link under the given conditions.
@@ -48,10 +50,13 @@ func (l *Link) Set(s Settings) {
 		line.SetLoss(s.LossPercent)
 		line.SetCut(cut)
 	}
-	l.reorder.Store(math.Float64bits(s.ReorderPercent / 100))
+	l.settings.Store(&s)
 }
 
 // TakeUsage returns the counts since its last call.
 func (l *Link) TakeUsage() Usage { return Usage{l.up.TakeCounters(), l.down.TakeCounters()} }
+
+// TakeDatagrams returns how many datagrams the host has written since its last call, lost ones included.
+func (l *Link) TakeDatagrams() int64 { return l.datagrams.Swap(0) }
 
 func (l *Link) now() time.Duration { return time.Since(l.started) }

@@ -100,7 +100,7 @@ func TestDatagramsMeetEachCondition(t *testing.T) {
 		"other way is cut": {Settings{Mbit: 1000, CutIn: true}, Settings{Mbit: 1000, CutOut: true}, 1000, 1000, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			arrived, _ := offer(NewLink(c.from, Geography{everywhere, true}), NewLink(c.to, Geography{everywhere, true}))
+			arrived, _ := offer(NewLink(c.from, Geography{Delay: everywhere, Listed: true}), NewLink(c.to, Geography{Delay: everywhere, Listed: true}))
 			if n := len(arrived); n < c.least || n > c.most || slices.IsSorted(arrived) == c.reordered {
 				t.Errorf("%s: %d arrived, want %d to %d; in order: %v", name, n, c.least, c.most, slices.IsSorted(arrived))
 			}
@@ -110,9 +110,9 @@ func TestDatagramsMeetEachCondition(t *testing.T) {
 
 func TestEveryTripIsDelayedOnce(t *testing.T) {
 	for name, ends := range map[string][2]Geography{
-		"to a listed host":      {{everywhere, true}, {everywhere, true}},
-		"to an unlisted host":   {{nowhere, true}, {everywhere, false}},
-		"from an unlisted host": {{everywhere, false}, {nowhere, true}},
+		"to a listed host":      {{Delay: everywhere, Listed: true}, {Delay: everywhere, Listed: true}},
+		"to an unlisted host":   {{Delay: nowhere, Listed: true}, {Delay: everywhere, Listed: false}},
+		"from an unlisted host": {{Delay: everywhere, Listed: false}, {Delay: nowhere, Listed: true}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			_, first := offer(NewLink(Settings{Mbit: 1000}, ends[0]), NewLink(Settings{Mbit: 1000}, ends[1]))

@@ -57,7 +57,7 @@ func (l *Link) WrapSocket(inner udp.Socket) udp.Socket {
 }
 
 func (l *Link) reordering() time.Duration {
-	if share := math.Float64frombits(l.reorder.Load()); share > 0 && rand.Float64() < share {
+	if share := l.settings.Load().ReorderPercent / 100; share > 0 && rand.Float64() < share {
 		return reorderHold
 	}
 	return 0
@@ -70,14 +70,16 @@ func (s *socket) Write(batch []udp.Datagram) {
 	if w.closed {
 		return
 	}
+	link.datagrams.Add(int64(len(batch)))
 	armed := w.leaving.next()
 	w.prompt = w.prompt[:0]
 	for _, d := range batch {
 		if len(d.Data) > maxDatagram {
 			continue
 		}
-		due, ok := link.up.admitOverdue(now, len(d.Data)+udpOverhead)
-		if due += link.reordering(); !link.geography.Listed {
+		due, ok := link.admit(up, d.Addr, now, len(d.Data))
+		due += link.reordering()
+		if !link.geography.Listed {
 			due += link.geography.Delay(d.Addr)
 		}
 		switch {
@@ -123,7 +125,8 @@ func (s *socket) takeLeaving(due []*packet) (_ []*packet, more bool) {
 	for len(due) < writeBatch && w.leaving.next() <= now+timerSlack/2 {
 		due = append(due, w.leaving.take())
 	}
-	if w.sending = len(due) > 0; !w.sending && len(w.leaving) > 0 {
+	w.sending = len(due) > 0
+	if !w.sending && len(w.leaving) > 0 {
 		w.timer.Reset(w.leaving.next() - now)
 	}
 	return due, w.sending
@@ -167,7 +170,7 @@ func (s *socket) dispatch(batch []udp.Datagram, more bool) {
 	}
 	for s.travelling.next() <= s.seenUntil+timerSlack/2 {
 		at, p := s.travelling.next(), s.travelling.take()
-		if due, ok := link.down.admitOverdue(at, p.size+udpOverhead); ok {
+		if due, ok := link.admit(down, p.addr, at, p.size); ok {
 			s.arriving.put(due, p)
 		} else {
 			packets.Put(p)

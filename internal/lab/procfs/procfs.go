@@ -1,4 +1,4 @@
-// Package procfs reads what Linux's /proc says of CPU and memory. Elsewhere all is zero.
+// Package procfs reads what Linux's /proc says of CPU, memory and the network. Elsewhere all is zero.
 package procfs
 
 import (

@@ -138,6 +138,9 @@ func (p *parser) send(r *table.Row) {
 		Bytes:      int(r.Number("bytes", 0, maxMessageBytes)),
 		ReplyBytes: int(r.Number("reply_bytes", 0, maxMessageBytes)),
 	}
+	if given(r, "reply_after_ms") {
+		s.ReplyAfter = millis(r, "reply_after_ms")
+	}
 	if s.At < p.Duration() {
 		r.Failf("sends are not sorted by time")
 	}
@@ -146,11 +149,14 @@ func (p *parser) send(r *table.Row) {
 
 func (p *parser) trunk(r *table.Row) {
 	t := Trunk{Name: r.Folded("trunk"), Host: lookup(r, "host", p.hosts), Buffer: millis(r, "buffer_ms")}
+	if given(r, "mbit") {
+		t.Mbit = r.Number("mbit", minMbit, MaxMbit)
+	}
 	if _, listed := p.TrunkOf(t.Host); listed || t.Name == "" {
 		r.Failf("host %q is listed twice, or its trunk has no name", r.Text("host"))
 	}
 	if i := slices.IndexFunc(p.Trunks, func(other Trunk) bool { return other.Name == t.Name }); i >= 0 {
-		t.Buffer = p.Trunks[i].Buffer // a trunk's first row sets it
+		t.Buffer, t.Mbit = p.Trunks[i].Buffer, p.Trunks[i].Mbit // a trunk's first row sets them
 	}
 	p.Trunks = append(p.Trunks, t)
 }
@@ -169,6 +175,9 @@ func (p *parser) fault(r *table.Row) {
 	}
 	if _, found := p.TrunkOf(f.Host); f.Action == Narrow && !found {
 		r.Failf("host %q is behind no trunk in trunks.csv", r.Text("host"))
+	}
+	if f.Action == Join && len(p.Hosts) > 0 && p.Hosts[f.Host].Kind != Relay {
+		r.Failf("only a relay can join, and %q is none", r.Text("host"))
 	}
 	p.Faults = append(p.Faults, f)
 }

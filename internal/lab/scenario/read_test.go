@@ -12,8 +12,8 @@ var good = map[string]string{
 	"hosts.csv":   hostColumns + "\nc,client,10,eu,0,no,no\nd,destination,10,eu,0,no,no\n",
 	"delays.csv":  "from,to,one_way_ms\neu,eu,7.5\n",
 	"streams.csv": "stream,user,client,destination,opens_at_ms\ns,u,c,d,0\n",
-	"sends.csv":   "at_ms,stream,bytes,reply_bytes\n5,s,100,0\n",
-	"trunks.csv":  "trunk,host,buffer_ms\nt,c,5\n",
+	"sends.csv":   "at_ms,stream,bytes,reply_bytes,reply_after_ms\n5,s,100,0,70\n",
+	"trunks.csv":  "trunk,host,buffer_ms,mbit\nt,c,5,\n",
 	"faults.csv":  "at_ms,action,host,value\n1,cut,c,\n2,narrow,c,3\n",
 }
 
@@ -31,9 +31,10 @@ func TestReadNamesTheMistake(t *testing.T) {
 		{"sends.csv", "6,t,100,0", "unknown stream"},
 		{"faults.csv", "2,cap,c,", "value"},
 		{"faults.csv", "2,narrow,d,1", "behind no trunk"},
+		{"trunks.csv", "u,d,5,fast", "mbit"},
 		{"trunks.csv", "u,c,5", "listed twice"},
 		{"faults.csv", "2,wipe,c,", "want one of"},
-		{"sends.csv", "\n6,s,1,000,0", "sends.csv:4: 5 fields"},
+		{"sends.csv", "\n6,s,1,000,0,0", "sends.csv:4: 6 fields"},
 	} {
 		dir := t.TempDir()
 		for name, text := range good {

@@ -41,10 +41,11 @@ const (
 	Backup  Action = "backup"  // copy the host's disk
 	Restore Action = "restore" // restart on the last backup
 	Wipe    Action = "wipe"    // restart with nothing but keys and configuration
+	Join    Action = "join"    // start a relay that has been absent from the founding on
 )
 
 // TestnetActions lists the actions that only the testnet takes.
-var TestnetActions = []Action{CutIn, CutOut, Loss, Reorder, Backup, Restore, Wipe}
+var TestnetActions = []Action{CutIn, CutOut, Loss, Reorder, Backup, Restore, Wipe, Join}
 
 // MaxMbit is the highest rate of a link, which stands for no limit.
 const MaxMbit = 1e6
@@ -74,11 +75,12 @@ type Host struct {
 }
 
 // Trunk puts a host behind a line that it shares with others, as at one hosting
-// company. The line has no limit until a Narrow fault gives it one.
+// company. A Narrow fault changes its rate.
 type Trunk struct {
 	Name   string
 	Host   int
 	Buffer time.Duration
+	Mbit   float64 // from the start; 0 is no limit
 }
 
 // Delay is the one-way delay between two regions.
@@ -102,6 +104,8 @@ type Send struct {
 	At                time.Duration
 	Stream            int
 	Bytes, ReplyBytes int
+	// ReplyAfter holds the reply back until this long after At. Only the testnet does so.
+	ReplyAfter time.Duration
 }
 
 // Small reports whether the message is small in both directions.
@@ -158,6 +162,29 @@ func (s *Scenario) TrunkOf(host int) (Trunk, bool) {
 	return Trunk{}, false
 }
 
+// Joins reports whether a host is absent until a Join fault.
+func (s *Scenario) Joins(host int) bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Host == host && f.Action == Join })
+}
+
+// FaultsByHost is Faults, with each Narrow repeated for every host behind its trunk.
+func (s *Scenario) FaultsByHost() (faults []Fault) {
+	for _, f := range s.Faults {
+		if f.Action != Narrow {
+			faults = append(faults, f)
+			continue
+		}
+		narrowed, _ := s.TrunkOf(f.Host)
+		for _, t := range s.Trunks {
+			if t.Name == narrowed.Name {
+				f.Host = t.Host
+				faults = append(faults, f)
+			}
+		}
+	}
+	return faults
+}
+
 // OneWay returns the delay between two regions, and whether it is listed.
 func (s *Scenario) OneWay(a, b string) (time.Duration, bool) {
 	for _, d := range s.Delays {
@@ -170,9 +197,21 @@ func (s *Scenario) OneWay(a, b string) (time.Duration, bool) {
 
 // BottleneckMbit is the most payload that three-relay paths could carry with no
 // overhead: the capacity of the scarcest position, each relay counted once.
+// Relays that join later do not count.
 func (s *Scenario) BottleneckMbit() float64 {
+	hosts := slices.Clone(s.Hosts)
+	for _, f := range s.Faults {
+		if f.Action == Join {
+			hosts[f.Host].Mbit = 0
+		}
+	}
+	return BottleneckMbit(hosts)
+}
+
+// BottleneckMbit is the capacity of the scarcest position among some hosts.
+func BottleneckMbit(hosts []Host) float64 {
 	var all, entry, exit, either float64
-	for _, h := range s.Hosts {
+	for _, h := range hosts {
 		if h.Kind != Relay {
 			continue
 		}

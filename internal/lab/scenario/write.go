@@ -23,11 +23,11 @@ func (s *Scenario) Write(dir string) error {
 		writeTable(filepath.Join(dir, "streams.csv"), "stream,user,client,destination,opens_at_ms", s.Streams, func(t Stream) []string {
 			return []string{t.Name, t.User, s.Hosts[t.Client].Name, s.Hosts[t.Destination].Name, formatMillis(t.OpensAt)}
 		}),
-		writeTable(filepath.Join(dir, "sends.csv"), "at_ms,stream,bytes,reply_bytes", s.Sends, func(m Send) []string {
-			return []string{formatMillis(m.At), s.Streams[m.Stream].Name, strconv.Itoa(m.Bytes), strconv.Itoa(m.ReplyBytes)}
+		writeTable(filepath.Join(dir, "sends.csv"), "at_ms,stream,bytes,reply_bytes,reply_after_ms?", s.Sends, func(m Send) []string {
+			return []string{formatMillis(m.At), s.Streams[m.Stream].Name, strconv.Itoa(m.Bytes), strconv.Itoa(m.ReplyBytes), unlessZero(formatMillis(m.ReplyAfter))}
 		}),
-		writeTable(filepath.Join(dir, "trunks.csv"), "trunk,host,buffer_ms", s.Trunks, func(t Trunk) []string {
-			return []string{t.Name, s.Hosts[t.Host].Name, formatMillis(t.Buffer)}
+		writeTable(filepath.Join(dir, "trunks.csv"), "trunk,host,buffer_ms,mbit?", s.Trunks, func(t Trunk) []string {
+			return []string{t.Name, s.Hosts[t.Host].Name, formatMillis(t.Buffer), unlessZero(formatNumber(t.Mbit))}
 		}),
 		writeTable(filepath.Join(dir, "faults.csv"), "at_ms,action,host,value", s.Faults, func(f Fault) []string {
 			value := ""
@@ -42,6 +42,13 @@ func (s *Scenario) Write(dir string) error {
 func formatHost(h Host) []string {
 	yesNo := map[bool]string{true: "yes", false: "no"}
 	return []string{h.Name, string(h.Kind), formatNumber(h.Mbit), h.Region, formatNumber(h.LossPercent), yesNo[h.Entry], yesNo[h.Exit]}
+}
+
+func unlessZero(number string) string {
+	if number == "0" {
+		return ""
+	}
+	return number
 }
 
 func formatNumber(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }

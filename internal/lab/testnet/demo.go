@@ -106,7 +106,7 @@ func (d *demo) connect() (*lanternpost.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	link := netem.NewLink(plan.Healthy(d.Plan.Hosts[demoClient]).Link, d.Atlas.Geography(demoClient, scenario.Client))
+	link := netem.NewLink(d.Plan.Healthy(demoClient).Link, d.Atlas.Geography(demoClient, scenario.Client))
 	*rig.Of(&cfg) = rig.Hooks{Listen: netip.AddrPortFrom(loopback, 0), WrapSocket: link.WrapSocket, NoTunnel: true, OnCircuit: func(_ string, c *client.Conn) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -147,7 +147,8 @@ func (d *demo) converse(ctx context.Context) (sent []string, err error) {
 			return nil, err
 		}
 		fmt.Fprintf(d.out, "  receipt %2d: %6d bytes saved after %4d ms\n", delivery.Number(), len(body), time.Since(began).Milliseconds())
-		if sent = append(sent, body); number == demoMessages-1 {
+		sent = append(sent, body)
+		if number == demoMessages-1 {
 			d.awaitReplacement(ctx)
 		}
 	}

@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"slices"
 	"testing"
 
 	"lanternpost/internal/base/config"
@@ -17,7 +18,7 @@ func TestLargerMachinesGetMoreWorkAndAuthoritiesTheirOwn(t *testing.T) {
 	if err := machines.UnmarshalText([]byte("20x2, 5X8,4x4")); err != nil {
 		t.Fatal(err)
 	}
-	p, err := Recipe{Scenario: "peak", Relays: 1000, Epoch: config.Duration(1e9), ProbeRate: 400e6}.Plan(machines)
+	p, err := Recipe{Scenario: "peak", Relays: 1000, Epoch: config.Duration(1e9), ProbeRate: 400e6}.Plan(machines, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,5 +36,26 @@ func TestLargerMachinesGetMoreWorkAndAuthoritiesTheirOwn(t *testing.T) {
 	}
 	if large/5 < 2*small/20 {
 		t.Errorf("20 small machines have %v hosts, and 5 of four times their size have %v", small, large)
+	}
+}
+
+func TestFastRelaysArePlacedAloneAndTrunksTogether(t *testing.T) {
+	recipe := Recipe{Scenario: "narrow", Relays: 200, Epoch: config.Duration(1e9)}
+	if _, err := recipe.Plan(Machines{1, 1}, 100e6); err == nil {
+		t.Error("two machines had room for the fast relays")
+	}
+	p, err := recipe.Plan(slices.Repeat(Machines{4}, 30), 100e6)
+	if err != nil {
+		t.Fatal(err) // which it is if a trunk spans machines
+	}
+	hosts := map[int]int{}
+	for _, machine := range p.Placement {
+		hosts[machine]++
+	}
+	for _, host := range p.OfKind(scenario.Relay) {
+		_, shares := p.TrunkOf(host)
+		if h := p.Hosts[host]; h.Mbit >= 100 && !shares && hosts[p.Placement[host]] != 1 {
+			t.Errorf("%s has neighbours", h.Name)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -18,14 +19,14 @@ const (
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
-// reservePorts finds count free loopback ports in a row. Until release it holds a
+// reservePorts finds count free loopback ports in a row, from wanted if that is not 0. Until release it holds a
 // port for each block of them, above those that nodes use, so that testnets side by
 // side keep out of each other's range even while their nodes are down.
-func reservePorts(count int) (first int, release func(), err error) {
+func reservePorts(count, wanted int) (first int, release func(), err error) {
 	blocks := count/blockPorts + 1
 	room := (plan.PortLimit-lowestPort)/blockPorts - blocks
 	for try := 0; try < portTries && room >= 0; try++ {
-		first = lowestPort + rand.IntN(room+1)*blockPorts
+		first = cmp.Or(wanted, lowestPort+rand.IntN(room+1)*blockPorts)
 		release, held := hold(plan.PortLimit+first/blockPorts, blocks)
 		if held && free(first, count) {
 			return first, release, nil

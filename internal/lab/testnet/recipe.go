@@ -16,7 +16,7 @@ import (
 
 // Recipe is the command line's way to describe a plan.
 type Recipe struct {
-	Scenario string `arg:"" help:"A scenario's folder, or a preset: smoke, calm, peak or stall."`
+	Scenario string `arg:"" help:"A scenario's folder, or a preset: smoke, calm, peak, stall, narrow or chat."`
 	Seed     uint64 `default:"1" help:"Seed of a preset, of random faults and of the keys."`
 
 	Relays             int             `group:"Presets" help:"Number of relays."`
@@ -27,6 +27,10 @@ type Recipe struct {
 	Inboxes            int             `group:"Presets" help:"Number of inboxes (default: 4)."`
 	Authorities        int             `group:"Presets" help:"Number of authorities (default: 4)."`
 	SmallPerAttachment int             `group:"Presets" help:"Small messages for each attachment (default: 32)."`
+	Median             config.Rate     `group:"Presets" help:"The median relay's link (default: 9Mbit/s)."`
+	Join               int             `group:"Presets" help:"Let this many idle gigabit relays join after a quarter of the run."`
+	Halve              bool            `group:"Presets" help:"Halve a tenth of the relays' capacity for the third quarter of the run."`
+	Surge              float64         `group:"Presets" help:"Add this much load in the last quarter of the run."`
 
 	Faults     int             `group:"Faults" help:"Add this many random faults."`
 	FaultKinds []string        `group:"Faults" default:"relay,client,destination,authority" enum:"relay,client,destination,authority" help:"Kinds of host that random faults strike."`
@@ -41,10 +45,10 @@ type Recipe struct {
 	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
 }
 
-// Plan makes the plan for some machines.
-func (r Recipe) Plan(machines Machines) (*plan.Plan, error) {
+// Plan makes the plan for some machines. Relays of the rate alone or more, if it is not 0, get one each.
+func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	settings := plan.Settings{
-		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines,
+		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines, AloneMbit: float64(alone) / 1e6,
 		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover, WarmUp: r.WarmUp,
 	}
 	s, err := r.scenario(&settings)
@@ -74,6 +78,7 @@ func (r Recipe) scenario(settings *plan.Settings) (*scenario.Scenario, error) {
 	given := generate.Params{
 		Relays: r.Relays, Load: r.Load, Duration: time.Duration(r.Duration), Users: r.Users, Clients: r.Clients,
 		Destinations: r.Inboxes, Authorities: r.Authorities, SmallPerAttachment: r.SmallPerAttachment,
+		MedianMbit: float64(r.Median) / 1e6, Joiners: r.Join, Halve: r.Halve, Surge: r.Surge,
 	}
 	if info, err := os.Stat(r.Scenario); err == nil && info.IsDir() {
 		if given != (generate.Params{}) {
@@ -83,9 +88,9 @@ func (r Recipe) scenario(settings *plan.Settings) (*scenario.Scenario, error) {
 	}
 	preset, known := generate.Presets[strings.ToLower(r.Scenario)]
 	if !known {
-		return nil, fmt.Errorf("%q is neither a scenario's folder nor one of the presets smoke, calm, peak and stall", r.Scenario)
+		return nil, fmt.Errorf("%q is neither a scenario's folder nor one of the presets smoke, calm, peak, stall, narrow and chat", r.Scenario)
 	}
-	given.Seed, given.Stall = r.Seed, preset.Stall
+	given.Seed, given.Stall, given.Narrow, given.ChatOnly = r.Seed, preset.Stall, preset.Narrow, preset.ChatOnly
 	given.Relays, given.Load, given.Duration = cmp.Or(given.Relays, preset.Relays), cmp.Or(given.Load, preset.Load), cmp.Or(given.Duration, preset.Duration)
 	if r.Users == 0 && settings.Machines == 1 {
 		return generate.Scenario(given) // the same as the referee's

@@ -26,7 +26,7 @@ const (
 
 // startLocal starts a whole plan on this machine's loopback interface.
 func startLocal(cfg machine.Config) (m *machine.Machine, stop func(), err error) {
-	first, release, err := reservePorts(cfg.Plan.Ports())
+	first, release, err := reservePorts(cfg.Plan.Ports(), cfg.FoundingPort())
 	if err != nil {
 		return nil, nil, err
 	}

@@ -41,7 +41,7 @@ func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Ou
 func small(t *testing.T, machines int, change func(*Recipe)) *plan.Plan {
 	r := Recipe{Scenario: "smoke", Seed: 1, Load: 0.02, Users: 40, Clients: 2, Inboxes: 2, SmallPerAttachment: 200, Epoch: seconds(4)}
 	change(&r)
-	p, err := r.Plan(slices.Repeat(Machines{1}, machines))
+	p, err := r.Plan(slices.Repeat(Machines{1}, machines), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,7 +64,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 
 // playApart plays two machines that start a lead before time zero, and returns their records.
 func playApart(t *testing.T, p *plan.Plan, planDir string, lead time.Duration) (r *report.Report, paths []string) {
-	first, release, err := reservePorts(p.Ports())
+	first, release, err := reservePorts(p.Ports(), 0)
 	if err = errors.Join(err, p.Write(planDir)); err != nil {
 		t.Fatal(err)
 	}

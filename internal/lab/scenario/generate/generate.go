@@ -4,7 +4,6 @@ package generate
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -24,17 +23,23 @@ type Params struct {
 	ChatOnly bool          `json:"chat_only,omitempty"` // there are no attachments
 
 	// Zero means what the public scenarios have.
-	Users              int `json:"users,omitempty"`
-	Clients            int `json:"clients,omitempty"`
-	Destinations       int `json:"destinations,omitempty"`
-	Authorities        int `json:"authorities,omitempty"`
-	SmallPerAttachment int `json:"small_per_attachment,omitempty"`
+	Users              int     `json:"users,omitempty"`
+	Clients            int     `json:"clients,omitempty"`
+	Destinations       int     `json:"destinations,omitempty"`
+	Authorities        int     `json:"authorities,omitempty"`
+	SmallPerAttachment int     `json:"small_per_attachment,omitempty"`
+	MedianMbit         float64 `json:"median_mbit,omitempty"` // of the relays
+
+	Joiners int     `json:"joiners,omitempty"` // idle gigabit relays that join after a quarter of the run
+	Halve   bool    `json:"halve,omitempty"`   // a tenth of the capacity is halved for the third quarter
+	Surge   float64 `json:"surge,omitempty"`   // load that is added in the last quarter
 }
 
 func (p Params) withDefaults() Params {
 	p.Users = cmp.Or(p.Users, p.Relays*usersPerRelay)
 	p.Clients = cmp.Or(p.Clients, (p.Users+usersPerClient-1)/usersPerClient)
 	p.Destinations, p.Authorities = cmp.Or(p.Destinations, 4), cmp.Or(p.Authorities, 4)
+	p.MedianMbit = cmp.Or(p.MedianMbit, medianRelayMbit)
 	p.SmallPerAttachment = cmp.Or(p.SmallPerAttachment, smallPerAttachment)
 	return p
 }
@@ -74,6 +79,9 @@ func Network(p Params) (*scenario.Scenario, error) {
 	if min(p.Clients, p.Destinations, p.Authorities, p.SmallPerAttachment) < 1 || p.Users < p.Clients {
 		return nil, errors.New("a scenario needs a host of each kind, small messages, and a user for each client host")
 	}
+	if !(p.MedianMbit > 0) || p.Joiners < 0 || !(p.Surge >= 0) {
+		return nil, errors.New("a scenario's median rate, joining relays and surge cannot be negative")
+	}
 	s := &scenario.Scenario{Delays: delays()}
 	addHosts(s, rand.New(rand.NewPCG(p.Seed, 1)), p)
 	if p.Stall {
@@ -82,6 +90,10 @@ func Network(p Params) (*scenario.Scenario, error) {
 	if p.Narrow {
 		addNarrowing(s, p)
 	}
+	if p.Halve {
+		addHalving(s, rand.New(rand.NewPCG(p.Seed, 6)), p)
+	}
+	addJoiners(s, p)
 	return s, nil
 }
 
@@ -90,51 +102,11 @@ func Network(p Params) (*scenario.Scenario, error) {
 func Share(network *scenario.Scenario, p Params, client int) *scenario.Scenario {
 	p = p.withDefaults()
 	clients := network.OfKind(scenario.Client)
-	p.Load /= float64(len(clients))
+	p.Load, p.Surge = p.Load/float64(len(clients)), p.Surge/float64(len(clients))
 	p.Users = (p.Users + len(clients) - 1 - slices.Index(clients, client)) / len(clients)
 	s := &scenario.Scenario{Hosts: network.Hosts, Delays: network.Delays, Faults: network.Faults, Trunks: network.Trunks}
 	addTraffic(s, rand.New(rand.NewPCG(p.Seed, 1<<32+uint64(client))), []int{client}, p)
 	return s
-}
-
-// addStall pauses, kills or cuts every fourth middle-only relay, for good, in the
-// middle third of the run. Relays are listed by capacity, so victims span the range.
-func addStall(s *scenario.Scenario, rng *rand.Rand, duration time.Duration) {
-	actions := []scenario.Action{scenario.Pause, scenario.Kill, scenario.Cut}
-	middles := 0
-	for i, h := range s.Hosts {
-		if h.Kind != scenario.Relay || h.Entry || h.Exit {
-			continue
-		}
-		if middles%4 == 0 {
-			s.Faults = append(s.Faults, scenario.Fault{
-				At:     between(rng, duration/3, 2*duration/3),
-				Action: actions[len(s.Faults)%len(actions)],
-				Host:   i,
-			})
-		}
-		middles++
-	}
-}
-
-// addNarrowing deals every third relay to one of four trunks, two with a router's
-// buffer and two with a policer's. For the middle half of the run, each trunk carries
-// only about two thirds of what its relays need: they use 0.9 of the load's share of their links.
-func addNarrowing(s *scenario.Scenario, p Params) {
-	buffers := []time.Duration{100 * time.Millisecond, 5 * time.Millisecond}
-	const trunks = 4
-	for trunk := range trunks {
-		first, mbit := 2+3*trunk, 0.0
-		for host := first; host < p.Relays; host += 3 * trunks {
-			s.Trunks = append(s.Trunks, scenario.Trunk{Name: fmt.Sprintf("trunk%d", trunk), Host: host, Buffer: buffers[trunk%2]})
-			mbit += s.Hosts[host].Mbit
-		}
-		if mbit > 0 {
-			s.Faults = append(s.Faults,
-				scenario.Fault{At: p.Duration / 4, Action: scenario.Narrow, Host: first, Value: math.Ceil(0.6 * p.Load * mbit)},
-				scenario.Fault{At: p.Duration * 3 / 4, Action: scenario.Narrow, Host: first, Value: scenario.MaxMbit})
-		}
-	}
 }
 
 // between draws a time in [lo, hi), in whole milliseconds.

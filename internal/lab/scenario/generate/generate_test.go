@@ -2,12 +2,17 @@ package generate
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
 
 	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testkit"
 )
 
 func preset(t *testing.T, name string) *scenario.Scenario {
@@ -75,5 +80,47 @@ func TestSharesAddUpToTheUsersAndTheLoad(t *testing.T) {
 	}
 	if load := bytes * 8 / 1e6 / p.Duration.Seconds() / network.BottleneckMbit(); users != 1003 || math.Abs(load-0.5) > 0.01 {
 		t.Errorf("%g users at load %.3f", users, load)
+	}
+}
+
+// Figures are compared across builds and with Tor's, so a preset must never change.
+func TestPresetsKeepTheirFiles(t *testing.T) {
+	for name, want := range map[string]string{"smoke": "640e2060755999ce", "stall": "b0f044efbd6531cf", "narrow": "af08327c43b6dc0d", "chat": "2ea6094a7a5a1842"} {
+		dir, digest := t.TempDir(), sha256.New()
+		if err := preset(t, name).Write(dir); err != nil {
+			t.Fatal(err)
+		}
+		for _, file := range testkit.Must(filepath.Glob(filepath.Join(dir, "*.csv"))) {
+			digest.Write(testkit.Must(os.ReadFile(file)))
+		}
+		if got := fmt.Sprintf("%.8x", digest.Sum(nil)); got != want {
+			t.Errorf("%s's files have the digest %s, want %s", name, got, want)
+		}
+	}
+}
+
+func TestJoinersHalvingAndSurgeLeaveTheBaseLoadAlone(t *testing.T) {
+	p := Presets["calm"]
+	p.Joiners, p.Halve, p.Surge = 3, true, 0.4
+	s := testkit.Must(Scenario(p))
+	var early, late, halved, all float64
+	for _, send := range s.Sends {
+		if send.At < p.Duration*3/4 {
+			early += float64(send.Payload()) / 45
+		} else {
+			late += float64(send.Payload()) / 15
+		}
+	}
+	for _, f := range s.Faults {
+		if f.At == p.Duration/2 {
+			halved += s.Hosts[f.Host].Mbit
+		}
+	}
+	for _, h := range s.Hosts[:p.Relays] {
+		all += h.Mbit
+	}
+	perLoad := preset(t, "calm").BottleneckMbit() * 1e6 / 8
+	if math.Abs(early/perLoad-0.2) > 0.02 || math.Abs(late/perLoad-0.6) > 0.04 || math.Abs(halved/all-0.1) > 0.005 || !s.Joins(len(s.Hosts)-3) {
+		t.Errorf("loads %.2f and %.2f, with %.3f of the capacity halved", early/perLoad, late/perLoad, halved/all)
 	}
 }

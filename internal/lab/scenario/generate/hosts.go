@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	medianRelayMbit = 9
-	relayLogSigma   = 1.5
-	homeRelayMbit   = 10 // slower relays are on home lines, which lose packets
+	medianRelayMbit  = 9
+	fastestRelayMbit = 1000
+	relayLogSigma    = 1.5
+	homeRelayMbit    = 10 // slower relays are on home lines, which lose packets
 )
 
 var regions = []string{"europe", "us-east", "us-west", "asia"}
@@ -50,7 +51,7 @@ func addHosts(s *scenario.Scenario, rng *rand.Rand, p Params) {
 		s.Hosts = append(s.Hosts, h)
 	}
 	for rank := range relays {
-		h := scenario.Host{Mbit: relayMbit(rank, relays), Region: deal(), Entry: rank < relays/2, Exit: rank%4 == 1}
+		h := scenario.Host{Mbit: relayMbit(rank, relays, p.MedianMbit), Region: deal(), Entry: rank < relays/2, Exit: rank%4 == 1}
 		if h.Mbit < homeRelayMbit {
 			h.LossPercent = float64(10+rng.IntN(41)) / 100
 		}
@@ -68,9 +69,9 @@ func addHosts(s *scenario.Scenario, rng *rand.Rand, p Params) {
 }
 
 // relayMbit is the log-normal quantile for a relay's rank, fastest first.
-func relayMbit(rank, relays int) float64 {
+func relayMbit(rank, relays int, median float64) float64 {
 	quantile := 1 - (float64(rank)+0.5)/float64(relays)
 	z := math.Sqrt2 * math.Erfinv(2*quantile-1)
-	mbit := medianRelayMbit * math.Exp(relayLogSigma*z)
-	return math.Round(min(max(mbit, 1), 1000)*10) / 10
+	mbit := median * math.Exp(relayLogSigma*z)
+	return math.Round(min(max(mbit, 1), fastestRelayMbit)*10) / 10
 }

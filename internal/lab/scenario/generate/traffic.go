@@ -32,28 +32,37 @@ type user struct {
 
 type trafficMaker struct {
 	*scenario.Scenario
-	rng          *rand.Rand
-	duration     time.Duration
-	destinations []int
-	users        []user
-	activity     []float64 // running total over users
-	payload      int
+	rng                  *rand.Rand
+	from, duration       time.Duration // sends are drawn between these
+	destinations         []int
+	users                []user
+	activity             []float64 // running total over users
+	payload, attachments int
 }
 
 func addTraffic(s *scenario.Scenario, rng *rand.Rand, clients []int, p Params) {
 	t := &trafficMaker{Scenario: s, rng: rng, duration: p.Duration, destinations: s.OfKind(scenario.Destination)}
 	t.addUsers(p.Users, clients)
-	budget := int(p.Load * s.BottleneckMbit() * 1e6 / 8 * p.Duration.Seconds())
-	for p.ChatOnly && t.payload < budget {
-		t.addBurst()
-	}
-	for attachments := 1; t.payload < budget; attachments++ {
+	perSecond := func(load float64) float64 { return load * s.BottleneckMbit() * 1e6 / 8 }
+	t.fill(p, int(perSecond(p.Load)*p.Duration.Seconds()))
+	t.from = p.Duration * 3 / 4
+	t.fill(p, t.payload+int(perSecond(p.Surge)*(p.Duration-t.from).Seconds()))
+	slices.SortStableFunc(s.Sends, func(a, b scenario.Send) int { return cmp.Compare(a.At, b.At) })
+}
+
+// fill adds messages until their payload reaches budget.
+func (t *trafficMaker) fill(p Params, budget int) {
+	for t.payload < budget {
+		if p.ChatOnly {
+			t.addBurst()
+			continue
+		}
 		t.addAttachment()
-		for len(s.Sends) < attachments*(p.SmallPerAttachment+1) {
+		t.attachments++
+		for len(t.Sends) < t.attachments*(p.SmallPerAttachment+1) {
 			t.addBurst()
 		}
 	}
-	slices.SortStableFunc(s.Sends, func(a, b scenario.Send) int { return cmp.Compare(a.At, b.At) })
 }
 
 // addUsers gives each user a chat stream. Every tenth joins mid-run, with a message.
@@ -87,7 +96,7 @@ func (t *trafficMaker) addStream(u *user, purpose string) int {
 
 // pick draws a time, and by activity a user who has joined by then.
 func (t *trafficMaker) pick() (time.Duration, *user) {
-	at := between(t.rng, 0, t.duration)
+	at := between(t.rng, t.from, t.duration)
 	for {
 		i, _ := slices.BinarySearch(t.activity, t.rng.Float64()*t.activity[len(t.activity)-1])
 		if t.users[i].joinsAt <= at {

@@ -19,6 +19,7 @@ type Fate struct {
 	Stream                     history.StreamID // where it was last sent
 	SentAt, SavedAt, RepliedAt int64            // the first time of each
 	Floor                      time.Duration
+	PostedAt                   time.Duration // the reply, from time zero
 	Entry, Exit                uint16
 	Abandoned                  bool
 }
@@ -31,8 +32,34 @@ func (f *Fate) AnsweredAt(m plan.Message) int64 {
 	return max(f.SavedAt, f.RepliedAt)
 }
 
+// WaitedUntil is AnsweredAt, but for a reply that was held back, for which the user does not wait.
+func (f *Fate) WaitedUntil(m plan.Message) int64 {
+	if m.ReplyAfter > 0 {
+		return f.SavedAt
+	}
+	return f.AnsweredAt(m)
+}
+
 // Open reports whether the client still waits for an answer.
 func (f *Fate) Open(m plan.Message) bool { return f.AnsweredAt(m) == 0 && !f.Abandoned }
+
+// Circuits counts what clients saw of their circuits and streams.
+type Circuits struct {
+	Built        int            `json:"built"`
+	Closed       map[string]int `json:"closed"` // built or not, by reason
+	StreamsEnded map[string]int `json:"streams_ended"`
+
+	// From time zero on, Rebuilt counts the builds beyond one for each opening of a stream, Broken the
+	// circuits that ended without their user closing them, and NotBuilt the builds that failed.
+	Rebuilt  int            `json:"rebuilt"`
+	Broken   map[string]int `json:"broken"`
+	NotBuilt map[string]int `json:"not_built"`
+}
+
+// NewCircuits returns empty counts.
+func NewCircuits() Circuits {
+	return Circuits{Closed: map[string]int{}, StreamsEnded: map[string]int{}, Broken: map[string]int{}, NotBuilt: map[string]int{}}
+}
 
 // Client is a client host's journal, folded.
 type Client struct {
@@ -42,9 +69,9 @@ type Client struct {
 
 	Views     map[history.StreamID]*history.ClientView
 	Directory *history.Directory
-	Built     int
-	Closed    map[string]int // circuits, by reason
-	Ended     map[string]int // streams, by cause
+	Circuits  Circuits
+	// Zero is time zero, for what Circuits counts only from then.
+	Zero int64
 
 	replies map[history.StreamID]*replyLog
 }
@@ -59,7 +86,7 @@ type replyLog struct {
 func NewClient(streams []plan.Stream) *Client {
 	c := &Client{
 		Streams: streams, Views: map[history.StreamID]*history.ClientView{}, Directory: history.NewDirectory(),
-		Closed: map[string]int{}, Ended: map[string]int{}, replies: map[history.StreamID]*replyLog{},
+		Circuits: NewCircuits(), replies: map[history.StreamID]*replyLog{},
 	}
 	for _, s := range streams {
 		c.Fates = append(c.Fates, make([]Fate, len(s.Messages)))
@@ -70,17 +97,37 @@ func NewClient(streams []plan.Stream) *Client {
 
 // Apply folds in one event.
 func (c *Client) Apply(e Event) {
+	c.countCircuits(e)
 	switch e.Kind {
 	case Held:
 		c.Directory.Add(uint64(e.Stream), history.Epoch{Start: time.Unix(0, e.At), Hashes: []string{fmt.Sprintf("%016x", e.Value)}})
 	case Built:
-		c.Built++
 		c.Directory.Add(uint64(e.Stream), history.Epoch{LastBuild: time.Unix(0, e.At)})
-	case Closed:
-		c.Closed[reason.Code(e.Value).Error()]++
+	case Closed, NotBuilt:
 	default:
 		c.applyToView(e)
 		c.applyToFate(e)
+	}
+}
+
+func (c *Client) countCircuits(e Event) {
+	counts, code := &c.Circuits, reason.Code(e.Value)
+	switch e.Kind {
+	case Built:
+		counts.Built++
+	case Closed, NotBuilt:
+		counts.Closed[code.Error()]++
+	}
+	switch {
+	case e.At < c.Zero:
+	case e.Kind == Built:
+		counts.Rebuilt++
+	case e.Kind == Resumed:
+		counts.Rebuilt--
+	case e.Kind == NotBuilt:
+		counts.NotBuilt[code.Error()]++
+	case e.Kind == Closed && code != reason.Closed:
+		counts.Broken[code.Error()]++
 	}
 }
 
@@ -109,7 +156,8 @@ func (c *Client) applyToView(e Event) {
 			view.Received.Append(uint32(e.Value))
 		}
 	case Withdrawn: // the service deletes only replies that were taken
-		if log.taken++; log.taken > uint64(len(log.answered)) {
+		log.taken++
+		if log.taken > uint64(len(log.answered)) {
 			log.answered = append(log.answered, 0)
 			view.Corrupt++
 		}
@@ -117,7 +165,7 @@ func (c *Client) applyToView(e Event) {
 		view.Corrupt++
 	case Ended:
 		cause := Endings[min(e.Value, uint64(len(Endings)-1))]
-		c.Ended[cause.Error()]++
+		c.Circuits.StreamsEnded[cause.Error()]++
 		view.ToldOfLoss = view.ToldOfLoss || errors.Is(cause, message.ErrLost)
 	}
 }
@@ -139,7 +187,7 @@ func (c *Client) applyToFate(e Event) {
 	case e.Kind == Saved && f.SavedAt == 0:
 		f.SavedAt, f.Floor = e.At, time.Duration(e.Value)
 	case e.Kind == Received && f.RepliedAt == 0:
-		f.RepliedAt = e.At
+		f.RepliedAt, f.PostedAt = e.At, time.Duration(e.Value>>32)*time.Millisecond
 	case e.Kind == Abandoned:
 		f.Abandoned = true
 	}

@@ -26,21 +26,22 @@ const (
 	Saved              // At, Value: the path's distance floor
 	Refused
 	Abandoned // the client no longer knows of the message, or cannot retry it
-	Received  // At, Value: the reply's place in the schedule
-	Resumed   // Value: how many replies the client's state had taken
+	Received  // At, Value: when it was posted, in ms from time zero, <<32 | its place in the schedule
+	Resumed   // At, Value: how many replies the client's state had taken
 	Ended     // Value: an index into Endings
 	Corrupt   // content other than what was sent
 	Held      // a consensus. Stream: its epoch, At: its start, Value: its hash
 	Built     // a circuit. Stream: its epoch, At: when it was dialled
-	Closed    // a circuit. Value: the reason's code
+	Closed    // a circuit that had been built. At, Value: the reason's code
 	Read      // Value: the cursor
 	Replied   // Number: the reply's place in the schedule
 	DiskLost  // Value: how many so far
 	Withdrawn // a reply that came without its body, which the service had deleted
+	NotBuilt  // a circuit. At, Value: the reason's code
 )
 
 const (
-	version   = 1
+	version   = 2
 	eventSize = 33
 )
 

@@ -43,12 +43,14 @@ type host struct {
 
 func newHost(m *Machine, index int) *host {
 	h := &host{machine: m, index: index, node: m.Network.Nodes[index], record: &report.HostRecord{Sending: map[int64]report.Use{}}}
-	h.condition, m.record.Hosts[index] = plan.Healthy(h.node.Host), h.record
+	h.condition, m.record.Hosts[index] = m.Plan.Healthy(index), h.record
 	return h
 }
 
-func (h *host) disk() string            { return h.machine.Disk(h.index) }
-func (h *host) path(name string) string { return filepath.Join(filepath.Dir(h.disk()), name) }
+func (h *host) disk() string { return h.machine.Disk(h.index) }
+func (h *host) path(name string) string {
+	return filepath.Join(h.machine.Dir, "hosts", h.node.Name, name)
+}
 
 func (h *host) launch() error {
 	h.acting.Lock()
@@ -60,6 +62,9 @@ func (h *host) start() error {
 	m := h.machine
 	if m.ctx.Err() != nil || h.process.Load() != nil {
 		return nil
+	}
+	if err := os.MkdirAll(h.path(""), 0o755); err != nil {
+		return err
 	}
 	if _, err := os.Stat(h.disk()); errors.Is(err, fs.ErrNotExist) {
 		if err := m.Network.Write(h.disk(), h.node); err != nil {
@@ -128,10 +133,11 @@ func (h *host) stop() {
 func (h *host) apply(f scenario.Fault) (err error) {
 	h.acting.Lock()
 	defer h.acting.Unlock()
-	switch h.condition = h.condition.After(f); f.Action {
+	h.condition = h.condition.After(f)
+	switch f.Action {
 	case scenario.Kill:
 		h.kill()
-	case scenario.Restart:
+	case scenario.Restart, scenario.Join:
 		h.kill()
 		return h.start()
 	case scenario.Wipe, scenario.Restore:
@@ -214,7 +220,9 @@ func (h *host) count(s *node.Sample) {
 		r.Draining.Add(s.Usage)
 	default:
 		use := r.Sending[int64(s.Period)]
-		if use.Add(s.Usage); s.Relay != nil {
+		use.Add(s.Usage)
+		use.Datagrams, use.Resent = use.Datagrams+s.Datagrams, use.Resent+s.Resent
+		if s.Relay != nil {
 			use.ExitCircuits = s.Relay.ExitCircuits
 		}
 		r.Sending[int64(s.Period)] = use

@@ -39,6 +39,8 @@ type Config struct {
 	// PlanDir is where the plan is stored. Without it the inboxes are plain ones, and no client host runs.
 	PlanDir string
 	Dir     string // gets a folder for each host
+	// Founding, if set, holds the authorities' and relays' disks instead, from one run to the next.
+	Founding string
 
 	Addresses []netip.Addr // of every machine
 	Index     int
@@ -111,6 +113,11 @@ func (m *Machine) describe() error {
 		return err
 	}
 	n := layout.New(p.Seed, nodes, time.Duration(p.Epoch))
+	for _, relay := range p.OfKind(scenario.Relay) {
+		if p.Joins(relay) {
+			n.Probing.FoundingRelays--
+		}
+	}
 	n.Forwarded, n.Rules.SharedSubnets = true, true
 	n.Probing.ProbeLength, n.Probing.ProbeInterval = config.Duration(probeLength), p.ProbeInterval
 	for _, destination := range p.OfKind(scenario.Destination) {
@@ -123,6 +130,9 @@ func (m *Machine) describe() error {
 	}
 	charter, err := n.Charter()
 	if err != nil {
+		return err
+	}
+	if err := m.claimFounding(nodes); err != nil {
 		return err
 	}
 	m.Network, m.Atlas = n, node.NewAtlas(p.Scenario, n)
@@ -140,7 +150,11 @@ func (m *Machine) NetworkFile() string { return filepath.Join(m.Dir, layout.Netw
 
 // Disk is a host's folder of keys, configuration and state.
 func (m *Machine) Disk(host int) string {
-	return filepath.Join(m.Dir, "hosts", m.Plan.Hosts[host].Name, "disk")
+	root, h := m.Dir, m.Plan.Hosts[host]
+	if m.Founding != "" && (h.Kind == scenario.Authority || h.Kind == scenario.Relay) {
+		root = m.Founding
+	}
+	return filepath.Join(root, "hosts", h.Name, "disk")
 }
 
 func (m *Machine) ofKind(kind scenario.Kind) []*host {
@@ -151,7 +165,9 @@ func (m *Machine) launch(kind scenario.Kind) error {
 	var group errgroup.Group
 	group.SetLimit(16)
 	for _, h := range m.ofKind(kind) {
-		group.Go(h.launch)
+		if !m.Plan.Joins(h.index) {
+			group.Go(h.launch)
+		}
 	}
 	return group.Wait()
 }

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,8 +39,9 @@ func (m *Machine) Play(ctx context.Context, zero time.Time) (*report.Record, err
 	whole, finish := context.WithDeadline(ctx, last.Add(time.Duration(m.Plan.Drain)))
 	defer finish()
 	var faults sync.WaitGroup
+	schedule := m.Plan.FaultsByHost()
 	for _, h := range m.hosts {
-		faults.Go(func() { m.inflict(whole, h, zero) })
+		faults.Go(func() { m.inflict(whole, h, schedule, zero) })
 	}
 	m.meter(ctx, zero, last)
 	if m.Plan.Machines == 1 { // otherwise users elsewhere may still need this machine
@@ -74,8 +78,8 @@ func sleepUntil(ctx context.Context, at time.Time) bool {
 }
 
 // inflict applies one host's faults, each at its time.
-func (m *Machine) inflict(ctx context.Context, h *host, zero time.Time) {
-	for _, f := range m.Plan.Faults {
+func (m *Machine) inflict(ctx context.Context, h *host, schedule []scenario.Fault, zero time.Time) {
+	for _, f := range schedule {
 		if f.Host != h.index || !sleepUntil(ctx, zero.Add(f.At)) {
 			continue
 		}
@@ -96,6 +100,7 @@ func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
 	m.tell(node.Order{Sample: new(node.WarmingUp)})
 	cpu := node.CPUTime()
 	busyBefore, totalBefore := procfs.MachineTicks()
+	defer m.meterNetwork()()
 	for from := time.Now(); from.Before(last) && ctx.Err() == nil; {
 		changed, period := m.Tracker.Changed(), node.Period(0)
 		if doc := m.Tracker.Current(); doc != nil {
@@ -115,6 +120,33 @@ func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
 		})
 		from = now
 	}
+}
+
+// meterNetwork counts the machine's own packets and drops, until the function that it returns is called.
+func (m *Machine) meterNetwork() func() {
+	var ports []uint16
+	for _, h := range m.ofKind(scenario.Relay) {
+		ports = append(ports, h.node.Addr.Port())
+	}
+	before := procfs.ReadNetwork(ports)
+	return func() {
+		counted := procfs.ReadNetwork(ports).Since(before)
+		m.update(func() {
+			m.record.Packets, m.record.Drops = counted.Packets[interfaceOf(m.Addresses[m.Index])], counted.Drops
+		})
+	}
+}
+
+// interfaceOf names the interface that has an address, or nothing for loopback.
+func interfaceOf(address netip.Addr) string {
+	interfaces, _ := net.Interfaces() // without them, no packets are reported
+	for _, i := range interfaces {
+		addresses, _ := i.Addrs()
+		if !address.IsLoopback() && slices.ContainsFunc(addresses, func(a net.Addr) bool { return strings.HasPrefix(a.String(), address.String()+"/") }) {
+			return i.Name
+		}
+	}
+	return ""
 }
 
 // conclude takes the last samples, stops the clients, and has each service read all

@@ -66,7 +66,8 @@ func startProcess(spec node.Spec, logFile string, env []string, hear func(node.N
 			}
 			hear(notice)
 		}
-		if _ = p.cmd.Wait(); p.killed.Load() {
+		_ = p.cmd.Wait()
+		if p.killed.Load() {
 			ended(nil)
 		} else {
 			ended(errors.New(p.cmd.ProcessState.String()))

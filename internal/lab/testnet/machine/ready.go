@@ -58,7 +58,8 @@ func (m *Machine) WarmUp(ctx context.Context) error {
 			}
 			return !slices.ContainsFunc(clients, func(h *host) bool { return !h.ready })
 		})
-		if cancel(); ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+		cancel()
+		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
 		if unopened != before {

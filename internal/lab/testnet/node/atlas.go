@@ -19,11 +19,15 @@ type Atlas struct {
 	Regions []uint16                  // by host
 	Delays  [][]time.Duration         // by region and region
 	Inboxes map[int]string            // by host
+	Trunks  map[int]scenario.Trunk    // by host
 }
 
 // NewAtlas describes a network.
 func NewAtlas(s *scenario.Scenario, network *layout.Network) *Atlas {
-	a := &Atlas{Hosts: map[netip.AddrPort]uint16{}, Inboxes: map[int]string{}}
+	a := &Atlas{Hosts: map[netip.AddrPort]uint16{}, Inboxes: map[int]string{}, Trunks: map[int]scenario.Trunk{}}
+	for _, t := range s.Trunks {
+		a.Trunks[t.Host] = t
+	}
 	regions := s.Regions()
 	for i, from := range regions {
 		a.Delays = append(a.Delays, make([]time.Duration, len(regions)))

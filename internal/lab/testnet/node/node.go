@@ -57,7 +57,11 @@ func Main(ctx context.Context) error {
 	if n.atlas, err = readAtlas(n.Atlas); err != nil {
 		return err
 	}
-	n.link = netem.NewLink(n.Link, n.atlas.Geography(n.Index, n.Host.Kind))
+	geography := n.atlas.Geography(n.Index, n.Host.Kind)
+	if geography.Trunk, err = n.joinTrunk(); err != nil {
+		return err
+	}
+	n.link = netem.NewLink(n.Link, geography)
 	zero := make(chan time.Time, 2)
 	n.zero = sync.OnceValue(func() time.Time { return <-zero })
 	if !n.Zero.IsZero() {
@@ -77,6 +81,7 @@ func Main(ctx context.Context) error {
 }
 
 func (n *node) obey(orders *json.Decoder, zero chan<- time.Time, finish func()) error {
+	var resent uint64
 	for cpu, sampled := time.Duration(0), time.Now(); orders.More(); {
 		var order Order
 		if err := orders.Decode(&order); err != nil {
@@ -91,7 +96,7 @@ func (n *node) obey(orders *json.Decoder, zero chan<- time.Time, finish func()) 
 			finish()
 		case order.Sample != nil:
 			total := CPUTime()
-			sample := &Sample{Period: *order.Sample, Usage: n.link.TakeUsage(), CPU: total - cpu, PeakRSS: procfs.PeakRSS("/proc/self")}
+			sample := &Sample{Period: *order.Sample, Usage: n.link.TakeUsage(), Datagrams: n.link.TakeDatagrams(), CPU: total - cpu, PeakRSS: procfs.PeakRSS("/proc/self")}
 			now := time.Now()
 			if u := n.users.Load(); u != nil && sample.Period >= 0 {
 				sample.Waits = u.waits(sampled, now)
@@ -99,6 +104,7 @@ func (n *node) obey(orders *json.Decoder, zero chan<- time.Time, finish func()) 
 			sample.Length, sampled = now.Sub(sampled), now
 			if r := n.relay.Load(); r != nil {
 				sample.Relay = new(r.Stats())
+				sample.Resent, resent = int64(sample.Relay.PacketsResent-resent), sample.Relay.PacketsResent
 			}
 			if err := n.profile(sample.Period); err != nil {
 				return err

@@ -69,11 +69,13 @@ type Notice struct {
 
 // Sample is what a node used since its last one.
 type Sample struct {
-	Period  Period
-	Length  time.Duration
-	Waits   *Waits `json:",omitempty"`
-	Usage   netem.Usage
-	CPU     time.Duration
-	PeakRSS int64
-	Relay   *relay.Stats `json:",omitempty"` // since the process started
+	Period Period
+	Length time.Duration
+	Waits  *Waits `json:",omitempty"`
+	Usage  netem.Usage
+	// Datagrams is how many the node wrote, and Resent how many of those a relay had sent before.
+	Datagrams, Resent int64
+	CPU               time.Duration
+	PeakRSS           int64
+	Relay             *relay.Stats `json:",omitempty"` // since the process started
 }

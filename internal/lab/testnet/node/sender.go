@@ -53,7 +53,8 @@ func (s *sender) run(ctx context.Context, opened func()) error {
 			return err
 		}
 		cause := s.play(ctx, opened)
-		if s.conclude(cause); !errors.Is(cause, errTurnover) && !errors.Is(cause, lanternpost.ErrForked) {
+		s.conclude(cause)
+		if !errors.Is(cause, errTurnover) && !errors.Is(cause, lanternpost.ErrForked) {
 			sleep(ctx, retryPause)
 		}
 	}
@@ -92,7 +93,7 @@ func (s *sender) open() error {
 		return err
 	}
 	s.received = s.mark.State.Received()
-	s.note(journal.Event{Kind: journal.Resumed, Stream: s.mark.ID, Value: s.received})
+	s.note(journal.Event{Kind: journal.Resumed, Stream: s.mark.ID, At: time.Now().UnixNano(), Value: s.received})
 	s.abandonForgotten()
 	return s.disk.save(s.mark)
 }
@@ -149,7 +150,8 @@ func (s *sender) sendAll(ctx context.Context, helpers *sync.WaitGroup) error {
 			return nil
 		}
 		if turnAt < due {
-			if turnAt += time.Second; s.idle() {
+			turnAt += time.Second
+			if s.idle() {
 				return errTurnover
 			}
 			continue
@@ -179,7 +181,11 @@ func (s *sender) send(ctx context.Context, helpers *sync.WaitGroup, number uint3
 		sent.Entry, sent.Exit = r.entry, r.exit
 	}
 	s.note(sent)
-	delivery, err := s.stream.Send(ctx, frame{sent.Stream, number, m.Reply, uint32(m.ReplyBytes)}.body(int(m.Bytes)))
+	f := frame{stream: sent.Stream, number: number, reply: m.Reply, replyBytes: uint32(m.ReplyBytes)}
+	if m.ReplyAfter > 0 {
+		f.replyAt = uint32((m.At + m.ReplyAfter).Milliseconds())
+	}
+	delivery, err := s.stream.Send(ctx, f.body(int(m.Bytes)))
 	if err != nil {
 		return err
 	}
@@ -244,7 +250,7 @@ func (s *sender) noteReply(reply lanternpost.Reply, at int64) {
 	if !intact || f.stream != s.mark.ID || f.replyBytes != isReply {
 		s.note(journal.Event{Kind: journal.Corrupt, Stream: s.mark.ID})
 	}
-	s.note(journal.Event{Kind: journal.Received, Stream: s.mark.ID, Number: f.number, At: at, Value: uint64(f.reply)})
+	s.note(journal.Event{Kind: journal.Received, Stream: s.mark.ID, Number: f.number, At: at, Value: uint64(f.replyAt)<<32 | uint64(f.reply)})
 }
 
 // conclude decides, for a stream that has ended, what to send again and where.

@@ -28,7 +28,8 @@ func (n *node) runInbox(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if cfg.Logger = n.logger; n.Plan == "" {
+	cfg.Logger = n.logger
+	if n.Plan == "" {
 		return inbox.Run(ctx, cfg)
 	}
 	in, err := inbox.Open(ctx, cfg)
@@ -145,7 +146,10 @@ func (s *service) reply(ctx context.Context, to inbox.StreamID, f frame) {
 		if previous != nil {
 			<-previous
 		}
-		body := frame{f.stream, f.number, f.reply, isReply}.body(int(f.replyBytes))
+		if f.replyAt > 0 && !sleep(s.finish, time.Until(s.zero().Add(time.Duration(f.replyAt)*time.Millisecond))) {
+			return nil
+		}
+		body := frame{f.stream, f.number, f.reply, isReply, uint32(max(time.Since(s.zero()).Milliseconds(), 0))}.body(int(f.replyBytes))
 		if _, err := s.inbox.Reply(ctx, to, body, strconv.Itoa(int(f.number))); err != nil {
 			return err
 		}

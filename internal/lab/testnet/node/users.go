@@ -48,8 +48,13 @@ type users struct {
 	mu       sync.Mutex
 	ledger   *journal.Client
 	lives    []int // by stream: the latest
-	circuits []*client.Conn
+	circuits []circuit
 	done     bool
+}
+
+type circuit struct {
+	*client.Conn
+	built bool
 }
 
 type person struct {
@@ -154,7 +159,7 @@ func (u *users) reportWarming(ctx context.Context, unopened *atomic.Int64) {
 		if i%stepsPerReport == 0 {
 			u.notify(Notice{Unopened: int(unopened.Load())})
 			u.mu.Lock()
-			u.logger.Info("opening streams", "left", unopened.Load(), "built", u.ledger.Built, "closed", u.ledger.Closed)
+			u.logger.Info("opening streams", "left", unopened.Load(), "built", u.ledger.Circuits.Built, "closed", u.ledger.Circuits.Closed)
 			u.mu.Unlock()
 		}
 	}
@@ -203,30 +208,35 @@ func (u *users) follow(ctx context.Context, t *directory.Tracker) {
 
 // watch notes a circuit's path and epoch once it stands, and leaves its end to sweep.
 func (u *users) watch(ctx context.Context, p *person, c *client.Conn, dialled time.Time) {
-	if c.Established(ctx) == nil && p != nil {
+	built := c.Established(ctx) == nil
+	if built && p != nil {
 		p.route.Store(new(u.atlas.route(u.Index, c.Path())))
 		u.note(journal.Event{Kind: journal.Built, Stream: history.StreamID(c.Epoch()), At: dialled.UnixNano()})
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.circuits = append(u.circuits, c)
+	u.circuits = append(u.circuits, circuit{c, built})
 }
 
 func (u *users) sweep(ctx context.Context) {
 	for sleep(ctx, sweepInterval) {
-		var ended []error
+		var ended []journal.Event
 		u.mu.Lock()
-		u.circuits = slices.DeleteFunc(u.circuits, func(c *client.Conn) bool {
+		u.circuits = slices.DeleteFunc(u.circuits, func(c circuit) bool {
 			err := c.Err()
 			if err != nil {
-				ended = append(ended, err)
+				code, _ := errors.AsType[reason.Code](err)
+				e := journal.Event{Kind: journal.NotBuilt, At: time.Now().UnixNano(), Value: uint64(code)}
+				if c.built {
+					e.Kind = journal.Closed
+				}
+				ended = append(ended, e)
 			}
 			return err != nil
 		})
 		u.mu.Unlock()
-		for _, err := range ended {
-			code, _ := errors.AsType[reason.Code](err)
-			u.note(journal.Event{Kind: journal.Closed, Value: uint64(code)})
+		for _, e := range ended {
+			u.note(e)
 		}
 	}
 }

@@ -30,9 +30,9 @@ func (u *users) waits(from, to time.Time) *Waits {
 				continue
 			}
 			fate := &u.ledger.Fates[i][j]
-			if at := fate.AnsweredAt(m); after < at && at <= until {
+			if at := fate.WaitedUntil(m); after < at && at <= until {
 				w.Answered.AddWait(max(time.Unix(0, at).Sub(due), 0))
-			} else if fate.Open(m) && to.Sub(due) > time.Second {
+			} else if at == 0 && !fate.Abandoned && to.Sub(due) > time.Second {
 				w.Overdue++
 			}
 		}

@@ -16,8 +16,18 @@ type Condition struct {
 }
 
 // Healthy returns a host's condition before any fault.
-func Healthy(h scenario.Host) Condition {
-	return Condition{Link: netem.Settings{Mbit: h.Mbit, LossPercent: h.LossPercent}}
+func (p *Plan) Healthy(host int) Condition {
+	trunk, _ := p.TrunkOf(host)
+	h := p.Hosts[host]
+	return Condition{Link: netem.Settings{Mbit: h.Mbit, LossPercent: h.LossPercent, TrunkMbit: trunk.Mbit}}
+}
+
+// Mbit is the rate at which a host in this condition can exchange packets.
+func (c Condition) Mbit() float64 {
+	if c.Down || c.Paused || c.Link.CutIn || c.Link.CutOut {
+		return 0
+	}
+	return c.Link.Mbit
 }
 
 // After returns the condition that follows a fault.
@@ -25,7 +35,7 @@ func (c Condition) After(f scenario.Fault) Condition {
 	switch f.Action {
 	case scenario.Kill:
 		c.Down, c.Paused = true, false
-	case scenario.Restart, scenario.Restore, scenario.Wipe:
+	case scenario.Restart, scenario.Restore, scenario.Wipe, scenario.Join:
 		c.Down, c.Paused = false, false
 	case scenario.Pause, scenario.Resume:
 		c.Paused = f.Action == scenario.Pause && !c.Down
@@ -37,6 +47,11 @@ func (c Condition) After(f scenario.Fault) Condition {
 		c.Link.CutOut = true
 	case scenario.Cap:
 		c.Link.Mbit = f.Value
+	case scenario.Narrow:
+		c.Link.TrunkMbit = f.Value
+		if f.Value == scenario.MaxMbit {
+			c.Link.TrunkMbit = 0
+		}
 	case scenario.Loss:
 		c.Link.LossPercent = f.Value
 	case scenario.Reorder:
@@ -78,17 +93,17 @@ func (p *Plan) Troubles() Troubles {
 		}
 		troubles[who] = spans
 	}
-	for _, f := range p.Faults {
-		h := p.Hosts[f.Host]
-		if h.Kind == scenario.Authority {
+	for _, f := range p.FaultsByHost() {
+		if p.Hosts[f.Host].Kind == scenario.Authority || f.Action == scenario.Join {
 			continue
 		}
 		c, known := conditions[f.Host]
 		if !known {
-			c = Healthy(h)
+			c = p.Healthy(f.Host)
 		}
 		conditions[f.Host] = c.After(f)
-		if ailing[f.Host] = true; conditions[f.Host] == Healthy(h) {
+		ailing[f.Host] = true
+		if conditions[f.Host] == p.Healthy(f.Host) {
 			delete(ailing, f.Host)
 		}
 		extend(f.Host, f.At, ailing[f.Host])
@@ -102,4 +117,33 @@ func (t Troubles) Touch(at time.Duration, hosts ...int) bool {
 	return slices.ContainsFunc(hosts, func(host int) bool {
 		return slices.ContainsFunc(t[host], func(s span) bool { return s.from <= at+time.Second && at <= s.to })
 	})
+}
+
+// Capacities is what the faults leave of each host's link, in Mbit/s, by host and then by second
+// from time zero to the end of the drain. Hosts behind a trunk share its rate in proportion.
+func (p *Plan) Capacities() [][]float64 {
+	conditions, capacities := make([]Condition, len(p.Hosts)), make([][]float64, len(p.Hosts))
+	for host := range conditions {
+		conditions[host] = p.Healthy(host)
+		conditions[host].Down = p.Joins(host)
+	}
+	faults := p.FaultsByHost()
+	for at := time.Duration(0); at <= p.Length()+time.Duration(p.Drain); at += time.Second {
+		for ; len(faults) > 0 && faults[0].At <= at; faults = faults[1:] {
+			conditions[faults[0].Host] = conditions[faults[0].Host].After(faults[0])
+		}
+		for host, c := range conditions {
+			capacities[host] = append(capacities[host], c.Mbit())
+		}
+		behind := map[string]float64{}
+		for _, t := range p.Trunks {
+			behind[t.Name] += conditions[t.Host].Mbit()
+		}
+		for _, t := range p.Trunks {
+			if limit := conditions[t.Host].Link.TrunkMbit; limit > 0 && limit < behind[t.Name] {
+				capacities[t.Host][at/time.Second] *= limit / behind[t.Name]
+			}
+		}
+	}
+	return capacities
 }

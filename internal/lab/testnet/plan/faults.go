@@ -67,7 +67,7 @@ func (p *Plan) AddStorm(storm Storm) error {
 		deck := decks[rng.IntN(len(decks))]
 		host, e, when := deck[rng.IntN(len(deck))], episodes[rng.IntN(len(episodes))], p.drawSpan(rng)
 		kind := p.Hosts[host].Kind
-		if overlaps(busy[host], when) > 0 || e.losesDisk() && kind == scenario.Destination && !storm.InboxDisks {
+		if overlaps(busy[host], when) > 0 || p.Joins(host) || e.losesDisk() && kind == scenario.Destination && !storm.InboxDisks {
 			continue
 		}
 		if e.losesDisk() && kind == scenario.Authority {
@@ -81,7 +81,7 @@ func (p *Plan) AddStorm(storm Storm) error {
 		p.addEpisode(rng, host, e, when)
 		drawn++
 	}
-	p.sortFaults()
+	slices.SortStableFunc(p.Faults, byTime)
 	return nil
 }
 
@@ -134,16 +134,15 @@ func (p *Plan) AddOutage(length time.Duration) {
 		if slices.Contains(machines, p.Placement[host]) {
 			p.addEpisode(rng, host, episode{scenario.Cut, scenario.Heal}, when)
 		}
-		if h.Kind == scenario.Relay && !h.Entry && !h.Exit {
-			if middles++; middles%4 == 1 {
+		if h.Kind == scenario.Relay && !h.Entry && !h.Exit && !p.Joins(host) {
+			middles++
+			if middles%4 == 1 {
 				p.addEpisode(rng, host, episode{scenario.Pause, scenario.Resume}, when)
 			}
 		}
 	}
 	p.addEpisode(rng, authorities[rng.IntN(len(authorities))], episode{begin: scenario.Kill}, when)
-	p.sortFaults()
+	slices.SortStableFunc(p.Faults, byTime)
 }
 
-func (p *Plan) sortFaults() {
-	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-}
+func byTime(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) }

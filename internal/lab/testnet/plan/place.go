@@ -15,34 +15,57 @@ import (
 const PortLimit = 16384
 
 // place deals the hosts out, dearest first, each to the machine that it leaves with the
-// least work for each core. Where there is room, the authorities get the last machines
-// to themselves, since a busy one would spoil their measurements.
-func (p *Plan) place() []int {
-	costs := p.costs()
-	order := make([]int, len(costs))
-	for i := range order {
-		order[i] = i
+// least work for each core. Hosts behind one trunk stay together, since they emulate it in
+// shared memory. Where there is room, the authorities get the last machines to themselves,
+// since a busy one would spoil their measurements. Relays of AloneMbit or more get the first ones.
+func (p *Plan) place() ([]int, error) {
+	placement, costs := make([]int, len(p.Hosts)), p.costs()
+	first, end := 0, p.Machines // of the machines that are shared
+	authorities := p.OfKind(scenario.Authority)
+	if p.Machines >= 4*len(authorities) {
+		end -= len(authorities)
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(costs[b], costs[a]) })
-	placement, work := make([]int, len(costs)), make([]float64, p.Machines)
-	if authorities := p.OfKind(scenario.Authority); p.Machines >= 4*len(authorities) {
-		work = work[:p.Machines-len(authorities)]
-		for i, host := range authorities {
-			placement[host] = len(work) + i
+	type group struct {
+		hosts []int
+		cost  float64
+	}
+	var groups []*group
+	byTrunk := map[string]*group{}
+	for host, h := range p.Hosts {
+		trunk, shares := p.TrunkOf(host)
+		switch {
+		case !shares && h.Kind == scenario.Authority && end < p.Machines:
+			placement[host] = end + slices.Index(authorities, host)
+		case !shares && h.Kind == scenario.Relay && p.AloneMbit > 0 && h.Mbit >= p.AloneMbit:
+			placement[host] = first
+			first++
+		default:
+			if !shares || byTrunk[trunk.Name] == nil {
+				byTrunk[trunk.Name] = &group{}
+				groups = append(groups, byTrunk[trunk.Name])
+			}
+			g := byTrunk[trunk.Name]
+			g.hosts, g.cost = append(g.hosts, host), g.cost+costs[host]
 		}
-		order = slices.DeleteFunc(order, func(host int) bool { return slices.Contains(authorities, host) })
 	}
-	for _, host := range order {
-		best := 0
-		for machine := range work {
-			if (work[machine]+costs[host])*p.cores(best) < (work[best]+costs[host])*p.cores(machine) {
+	if first >= end {
+		return nil, fmt.Errorf("%d relays have %g Mbit/s or more, which leaves none of %d machines for the other hosts", first, p.AloneMbit, end)
+	}
+	slices.SortStableFunc(groups, func(a, b *group) int { return cmp.Compare(b.cost, a.cost) })
+	work := make([]float64, end)
+	for _, g := range groups {
+		best := first
+		for machine := first; machine < end; machine++ {
+			if (work[machine]+g.cost)*p.cores(best) < (work[best]+g.cost)*p.cores(machine) {
 				best = machine
 			}
 		}
-		placement[host] = best
-		work[best] += costs[host]
+		work[best] += g.cost
+		for _, host := range g.hosts {
+			placement[host] = best
+		}
 	}
-	return placement
+	return placement, nil
 }
 
 func (p *Plan) cores(machine int) float64 {
@@ -88,7 +111,8 @@ func (p *Plan) Nodes(machines []netip.Addr, firstPort int) ([]layout.Node, error
 	for i, h := range p.Hosts {
 		addr := machines[p.Placement[i]]
 		port := firstPort + used[addr]
-		if used[addr] += layout.Ports(h.Kind); firstPort < 1 || firstPort+used[addr] > PortLimit {
+		used[addr] += layout.Ports(h.Kind)
+		if firstPort < 1 || firstPort+used[addr] > PortLimit {
 			return nil, fmt.Errorf("the ports from %d to %d are too few for the nodes at %v", firstPort, PortLimit-1, addr)
 		}
 		if h.Kind == scenario.Client {

@@ -48,9 +48,10 @@ type Settings struct {
 	// Crowd, if set, gives the traffic in place of streams.csv and sends.csv.
 	Crowd *generate.Params `json:"crowd,omitempty"`
 
-	Machines  int   `json:"machines"`
-	Cores     []int `json:"-"`         // each machine's, for placing; nil if they are alike
-	Placement []int `json:"placement"` // each host's machine
+	Machines  int     `json:"machines"`
+	Cores     []int   `json:"-"`         // each machine's, for placing; nil if they are alike
+	AloneMbit float64 `json:"-"`         // for placing: relays this fast get a machine each
+	Placement []int   `json:"placement"` // each host's machine
 }
 
 // Plan is a scenario and its settings.
@@ -70,7 +71,12 @@ func New(s *scenario.Scenario, settings Settings) (*Plan, error) {
 	if p.Crowd != nil {
 		p.Settings.Duration = config.Duration(p.Crowd.Duration)
 	}
-	p.Placement = p.place()
+	slices.SortStableFunc(p.Faults, byTime)
+	placement, err := p.place()
+	if err != nil {
+		return nil, err
+	}
+	p.Placement = placement
 	return p, p.check()
 }
 
@@ -94,6 +100,13 @@ func (p *Plan) check() error {
 		return errors.New("an epoch lasts a second or more")
 	case len(p.Placement) != len(p.Hosts) || slices.Min(p.Placement) < 0 || slices.Max(p.Placement) >= p.Machines:
 		return fmt.Errorf("the placement must put each of the %d hosts on one of the %d machines", len(p.Hosts), p.Machines)
+	}
+	machineOf := map[string]int{}
+	for _, t := range p.Trunks {
+		if machine, seen := machineOf[t.Name]; seen && machine != p.Placement[t.Host] {
+			return fmt.Errorf("the placement must put the hosts of trunk %q on one machine", t.Name)
+		}
+		machineOf[t.Name] = p.Placement[t.Host]
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func TestEveryStormBlowsOver(t *testing.T) {
 		}
 		troubles := p.Troubles()
 		for host, h := range p.Hosts {
-			c := Healthy(h)
+			c := p.Healthy(host)
 			for _, f := range p.Faults {
 				if f.Host == host {
 					c = c.After(f)
@@ -90,7 +90,7 @@ func TestEveryStormBlowsOver(t *testing.T) {
 					}
 				}
 			}
-			if c != Healthy(h) || h.Kind == scenario.Destination && p.LosesDisk(host) {
+			if c != p.Healthy(host) || h.Kind == scenario.Destination && p.LosesDisk(host) {
 				t.Fatalf("%s ends as %+v", h.Name, c)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // FrameBytes is what the testnet adds to each message and reply, to say what it is.
-const FrameBytes = 20
+const FrameBytes = 24
 
 // Stream is one stream's schedule. Its messages are numbered from 1.
 type Stream struct {
@@ -19,7 +19,7 @@ type Stream struct {
 
 // Message is a send, or one part of a send that is too large for one message.
 type Message struct {
-	At                time.Duration
+	At, ReplyAfter    time.Duration
 	Bytes, ReplyBytes int32
 	Reply             uint32 // the reply's place among the stream's, from 1; 0 if it has none
 	// Payload is the whole send's size with its reply's, on its last part, and else -1.
@@ -61,8 +61,9 @@ func (p *Plan) Traffic(client int) []Stream {
 func appendParts(messages []Message, send scenario.Send) []Message {
 	const most = message.MaxSize - FrameBytes
 	for bytes, reply := send.Bytes, send.ReplyBytes; ; {
-		part := Message{At: send.At, Bytes: int32(min(bytes, most)), Payload: -1, Small: send.Small()}
-		if bytes -= int(part.Bytes); bytes == 0 {
+		part := Message{At: send.At, ReplyAfter: send.ReplyAfter, Bytes: int32(min(bytes, most)), Payload: -1, Small: send.Small()}
+		bytes -= int(part.Bytes)
+		if bytes == 0 {
 			part.ReplyBytes = int32(min(reply, most))
 			reply -= int(part.ReplyBytes)
 		}

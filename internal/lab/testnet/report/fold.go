@@ -27,6 +27,7 @@ func (r *Record) AddService(path string) error {
 // AddClient folds in a client host's journal.
 func (r *Record) AddClient(p *plan.Plan, host int, path string) error {
 	c := journal.NewClient(p.Traffic(host))
+	c.Zero = r.Zero.UnixNano()
 	if _, err := journal.Replay(path, c.Apply); err != nil {
 		return err
 	}
@@ -42,12 +43,14 @@ func (r *Record) AddClient(p *plan.Plan, host int, path string) error {
 		}
 	}
 	r.Directory.Merge(c.Directory)
-	r.Traffic.merge(Traffic{Built: c.Built, Closed: c.Closed, Ended: c.Ended})
+	r.Traffic.merge(Traffic{Circuits: c.Circuits})
+	r.Traffic.Room.addClient(c, host, p.Capacities())
 
 	f := folder{&r.Traffic, p, p.Troubles(), r.Zero.UnixNano()}
 	users := map[string]bool{}
 	for i, s := range c.Streams {
-		if users[s.User] = true; !s.Cold() {
+		users[s.User] = true
+		if !s.Cold() {
 			r.Traffic.WarmStreams++
 		}
 		for j, m := range s.Messages {
@@ -70,11 +73,12 @@ type folder struct {
 func (f folder) add(s plan.Stream, m plan.Message, fate *journal.Fate, cold bool) {
 	payload, wait, rate := float64(m.Payload), figures.Never, 0.0
 	f.Offered += payload
-	if at := fate.AnsweredAt(m); at != 0 {
+	if at := fate.WaitedUntil(m); at != 0 {
 		wait = max(time.Duration(at-f.zero)-m.At, 0)
 		rate = figures.Mbit(payload, wait)
 		f.Carried[int((m.At+wait)/slice(f.plan))] += payload
-		if f.Answered += payload; m.At+wait <= f.plan.Length() {
+		f.Answered += payload
+		if m.At+wait <= f.plan.Length() {
 			f.AnsweredInTime += payload
 		}
 	} else if fate.Abandoned && m.Small {
@@ -98,6 +102,13 @@ func (f folder) add(s plan.Stream, m plan.Message, fate *journal.Fate, cold bool
 	for _, class := range []Class{Small, warmth, trouble} {
 		f.Waits.of(class).AddWait(wait)
 	}
+	if f.sparesHosts(s, m.At) {
+		f.Waits.of(HostsUp).AddWait(wait)
+		if trouble == Struck {
+			f.Waits.of(PathStruck).AddWait(wait)
+		}
+	}
+	f.addReply(s, m, fate)
 	step := int(m.At / slice(f.plan))
 	if !s.Cold() {
 		f.Waits.of(Settled).AddWait(wait)
@@ -110,5 +121,28 @@ func (f folder) add(s plan.Stream, m plan.Message, fate *journal.Fate, cold bool
 	}
 	if fate.SentAt != 0 && trouble != Struck {
 		f.Lateness.AddWait(max(time.Duration(fate.SentAt-f.zero)-m.At, 0))
+	}
+}
+
+// sparesHosts reports whether some host has a fault at a time, but neither of the stream's own.
+func (f folder) sparesHosts(s plan.Stream, at time.Duration) bool {
+	return f.troubles.Touch(at, plan.Anyone) && !f.troubles.Touch(at, s.Client, s.Destination)
+}
+
+// addReply counts the wait of a small reply, if its message was saved.
+func (f folder) addReply(s plan.Stream, m plan.Message, fate *journal.Fate) {
+	if m.ReplyBytes == 0 || fate.SavedAt == 0 || fate.Abandoned {
+		return
+	}
+	posted, wait := m.At+m.ReplyAfter, figures.Never
+	if fate.RepliedAt != 0 {
+		posted, wait = fate.PostedAt, max(time.Duration(fate.RepliedAt-f.zero)-fate.PostedAt, 0)
+	}
+	f.Waits.of(ToSource).AddWait(wait)
+	if m.ReplyAfter > 0 {
+		f.Waits.of(ToIdleSource).AddWait(wait)
+	}
+	if f.sparesHosts(s, posted) {
+		f.Waits.of(ToSourceHostsUp).AddWait(wait)
 	}
 }

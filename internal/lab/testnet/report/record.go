@@ -13,10 +13,12 @@ import (
 	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/history"
 	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/procfs"
+	"lanternpost/internal/lab/testnet/journal"
 	"lanternpost/internal/lab/testnet/layout"
 )
 
-const recordVersion = 1
+const recordVersion = 2
 
 // Record is one machine's account of a run. Its size follows the number of streams,
 // not of messages.
@@ -28,6 +30,9 @@ type Record struct {
 	Cores   int
 	CPU     time.Duration // the supervisor's own, up to the last send
 	Busy    float64       // the CPUs' busy share in that time, whoever used them
+	// Packets went through the interface that faces the other machines in that time. Drops are the whole machine's.
+	Packets procfs.Packets
+	Drops   map[string]int64
 
 	Hosts     map[int]*HostRecord
 	Periods   map[int64]time.Duration // how long each epoch overlapped the traffic
@@ -54,13 +59,14 @@ type HostRecord struct {
 // Use is a host's use in one epoch.
 type Use struct {
 	netem.Usage
-	ExitCircuits int `json:",omitempty"` // at its end
+	Datagrams, Resent int64
+	ExitCircuits      int `json:",omitempty"` // at its end
 }
 
 // Class is a kind of message.
 type Class string
 
-// The classes. Small messages are warm or cold, and calm or in one of the two kinds of trouble.
+// The classes. All but Attachments are of small messages.
 const (
 	Small       Class = "small"
 	Warm        Class = "warm"
@@ -70,6 +76,13 @@ const (
 	Calm        Class = "no fault"
 	Bystanding  Class = "ends intact"
 	Struck      Class = "ends struck"
+	HostsUp     Class = "own hosts up" // due during a fault that spared the user's own host and inbox
+	PathStruck  Class = "path struck"  // those of HostsUp whose entry or exit had the fault
+
+	// These are the waits of replies, from the service to the source.
+	ToSource        Class = "to source"
+	ToIdleSource    Class = "to, idle" // replies that were held back
+	ToSourceHostsUp Class = "to, hosts up"
 )
 
 // Traffic sums up the messages of some client hosts.
@@ -90,9 +103,8 @@ type Traffic struct {
 	Abandoned   int
 	Users       int
 	WarmStreams int
-	Built       int
-	Closed      map[string]int
-	Ended       map[string]int
+	Circuits    journal.Circuits
+	Room        Room
 }
 
 // Histograms makes each histogram on first use.
@@ -120,7 +132,7 @@ func NewRecord(plan string, machine int) *Record {
 		Traffic: Traffic{
 			Waits: Histograms[Class]{}, Timeline: Histograms[int]{}, SettledTimeline: Histograms[int]{}, Carried: map[int]float64{},
 			Floors: figures.Histogram{}, Lateness: figures.Histogram{}, Rates: figures.Histogram{},
-			Regions: map[string]map[string]float64{}, Closed: map[string]int{}, Ended: map[string]int{},
+			Regions: map[string]map[string]float64{}, Circuits: journal.NewCircuits(), Room: Room{Ready: map[int]float64{}},
 		},
 	}
 }
@@ -146,10 +158,15 @@ func (t *Traffic) merge(other Traffic) {
 		}
 	}
 	t.Offered, t.Answered, t.AnsweredInTime = t.Offered+other.Offered, t.Answered+other.Answered, t.AnsweredInTime+other.AnsweredInTime
-	t.Abandoned, t.Built = t.Abandoned+other.Abandoned, t.Built+other.Built
+	t.Abandoned += other.Abandoned
 	t.Users, t.WarmStreams = t.Users+other.Users, t.WarmStreams+other.WarmStreams
-	addCounts(t.Closed, other.Closed)
-	addCounts(t.Ended, other.Ended)
+	t.Room.merge(other.Room)
+	c := &t.Circuits
+	c.Built, c.Rebuilt = c.Built+other.Circuits.Built, c.Rebuilt+max(other.Circuits.Rebuilt, 0)
+	addCounts(c.Closed, other.Circuits.Closed)
+	addCounts(c.Broken, other.Circuits.Broken)
+	addCounts(c.NotBuilt, other.Circuits.NotBuilt)
+	addCounts(c.StreamsEnded, other.Circuits.StreamsEnded)
 }
 
 func addCounts[K comparable, N int | float64](total, more map[K]N) {

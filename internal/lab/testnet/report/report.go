@@ -13,6 +13,7 @@ import (
 	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/history"
 	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testnet/journal"
 	"lanternpost/internal/lab/testnet/layout"
 	"lanternpost/internal/lab/testnet/plan"
 )
@@ -44,7 +45,14 @@ type Report struct {
 	Calm       figures.Waits `json:"no_fault"`
 	Bystanding figures.Waits `json:"ends_intact"`
 	Struck     figures.Waits `json:"ends_struck"`
-	Timeline   []Step        `json:"timeline"`
+	// Those due during a fault that spared their own client and inbox, and of these, those whose entry or exit had it.
+	HostsUp    figures.Waits `json:"own_hosts_up"`
+	PathStruck figures.Waits `json:"path_struck"`
+	// Small replies, from when the service posted them: all, those held back, and those during a fault that spared their client and inbox.
+	ToSource        figures.Waits `json:"to_source"`
+	ToIdleSource    figures.Waits `json:"to_idle_source"`
+	ToSourceHostsUp figures.Waits `json:"to_source_own_hosts_up"`
+	Timeline        []Step        `json:"timeline"`
 
 	Goodput       figures.Goodput `json:"goodput"`
 	BytesAnswered float64         `json:"share_of_bytes_answered"`
@@ -54,6 +62,7 @@ type Report struct {
 
 	Messages   history.Tally        `json:"messages"`
 	Abandoned  int                  `json:"small_abandoned_with_a_disk"`
+	Missed     int                  `json:"attachments_unanswered_with_room"`
 	Broken     map[history.Kind]int `json:"broken_promises"`
 	Violations []history.Violation  `json:"first_violations"`
 	Directory  Directory            `json:"directory"`
@@ -65,6 +74,11 @@ type Report struct {
 	// Reorder adds up each relay's own peak, so it is an upper bound.
 	Reorder     Reorder            `json:"reorder_memory"`
 	RelayCounts map[string]float64 `json:"relay_counters"`
+
+	ResentShare float64 `json:"resent_share"` // of the relays' datagrams
+	Cost        Cost    `json:"cost_per_gbit"`
+	// LostBetween is the share of the packets that machines sent which no machine received.
+	LostBetween float64 `json:"share_lost_between_machines"`
 
 	SenderP99Ms float64        `json:"sender_lateness_p99_ms"`
 	Machines    []Machine      `json:"machines"`
@@ -90,10 +104,8 @@ type Directory struct {
 
 // Circuits counts what the clients saw of their circuits and streams.
 type Circuits struct {
-	Built        int            `json:"built"`
-	MostOpen     int            `json:"most_open_at_an_epochs_end"`
-	Closed       map[string]int `json:"closed"`
-	StreamsEnded map[string]int `json:"streams_ended"`
+	journal.Circuits
+	MostOpen int `json:"most_open_at_an_epochs_end"`
 }
 
 // New checks a run's records against each other, and computes its figures.
@@ -108,7 +120,8 @@ func New(p *plan.Plan, records []*Record) (*Report, error) {
 	}
 	r.addTraffic(p, all.Traffic)
 	r.addChecks(p, all)
-	r.addUse(p, all, records)
+	r.addUse(p, all)
+	r.addMachines(p, records)
 	return r, nil
 }
 
@@ -170,13 +183,15 @@ func (r *Report) addTraffic(p *plan.Plan, t Traffic) {
 	}
 	r.Floor = figures.PropagationFloor(p.Scenario, ends)
 	r.PathFloor = figures.Spread{P50: t.Floors.Quantile(0.5), P99: t.Floors.Quantile(0.99)}
-	r.Circuits, r.Abandoned, r.SenderP99Ms = Circuits{Built: t.Built, Closed: t.Closed, StreamsEnded: t.Ended}, t.Abandoned, t.Lateness.Quantile(0.99)
+	r.Circuits, r.Abandoned, r.SenderP99Ms = Circuits{Circuits: t.Circuits}, t.Abandoned, t.Lateness.Quantile(0.99)
+	r.Missed = t.Room.missed(p)
 }
 
 func (r *Report) classes() map[Class]*figures.Waits {
 	return map[Class]*figures.Waits{
 		Small: &r.Small, Warm: &r.Warm, Settled: &r.Settled, ColdFirst: &r.ColdFirst, Attachments: &r.Attachments,
-		Calm: &r.Calm, Bystanding: &r.Bystanding, Struck: &r.Struck,
+		Calm: &r.Calm, Bystanding: &r.Bystanding, Struck: &r.Struck, HostsUp: &r.HostsUp, PathStruck: &r.PathStruck,
+		ToSource: &r.ToSource, ToIdleSource: &r.ToIdleSource, ToSourceHostsUp: &r.ToSourceHostsUp,
 	}
 }
 
@@ -196,8 +211,8 @@ func (r *Report) addChecks(p *plan.Plan, all *Record) {
 	}
 }
 
-// ErrUnanswered means that every promise held, but some small messages got no answer in time.
-var ErrUnanswered = errors.New("small messages went unanswered")
+// ErrUnanswered means that every promise held, but something that should have been answered in time was not.
+var ErrUnanswered = errors.New("went unanswered")
 
 // Err returns why the run failed, or nil if it passed.
 func (r *Report) Err() error {
@@ -207,7 +222,11 @@ func (r *Report) Err() error {
 	case len(r.Problems) > 0:
 		return errors.New(r.Problems[0])
 	case r.Small.Never > r.Abandoned:
-		return fmt.Errorf("%d %w", r.Small.Never-r.Abandoned, ErrUnanswered)
+		return fmt.Errorf("%d small messages %w", r.Small.Never-r.Abandoned, ErrUnanswered)
+	case r.ToIdleSource.Never > 0:
+		return fmt.Errorf("%d small messages that asked for a later reply %w", r.ToIdleSource.Never, ErrUnanswered)
+	case r.Missed > 0:
+		return fmt.Errorf("%d attachments %w, while there was room for more than the network carried", r.Missed, ErrUnanswered)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/scenario"
 )
 
 const listedEpochs = 12
@@ -20,9 +21,12 @@ func (r *Report) Text() string {
 		b.Line("%v", r.Directory.Last)
 	}
 	b.WaitsHeading()
-	classes := []Class{Small, Warm, ColdFirst, Attachments}
+	classes := []Class{Small, Warm, ColdFirst, Attachments, ToSource}
+	if r.ToIdleSource.Count > 0 {
+		classes = append(classes, ToIdleSource)
+	}
 	if r.Faults > 0 {
-		classes = append(classes, Calm, Bystanding, Struck)
+		classes = append(classes, Calm, Bystanding, Struck, HostsUp, PathStruck, ToSourceHostsUp)
 	}
 	for _, class := range classes {
 		b.Waits(string(class), *r.classes()[class])
@@ -36,13 +40,15 @@ func (r *Report) Text() string {
 	r.epochTable(&b)
 	b.Line("\nreorder memory: at most %.2f MB in all, %.2f MB at one relay", float64(r.Reorder.Total)/1e6, float64(r.Reorder.OneRelay)/1e6)
 	b.Line("circuits: %d built, %d open at once; closed: %s", r.Circuits.Built, r.Circuits.MostOpen, list(r.Circuits.Closed))
+	b.Line("from time zero: %d rebuilt; broken: %s; not built: %s", r.Circuits.Rebuilt, list(r.Circuits.Broken), list(r.Circuits.NotBuilt))
+	b.Line("resent by relays: %.2f%% of their packets", 100*r.ResentShare)
 	b.Line("refused by relays: %s", list(r.counters("refusals")))
 	b.Line("dropped by relays: %s", list(r.counters("drops")))
 	b.Line("streams ended: %s", list(r.Circuits.StreamsEnded))
-	if len(r.Machines) > 0 {
-		busiest := slices.MaxFunc(r.Machines, func(a, b Machine) int { return cmp.Compare(a.Busy, b.Busy) })
-		b.Line("busiest machine: number %d of %d, %.0f%% of %d cores (the testnet: %.0f%%); senders' lateness p99 %.1f ms", busiest.Index, len(r.Machines), 100*busiest.Busy, busiest.Cores, 100*busiest.Ours, r.SenderP99Ms)
-	}
+	c := r.Cost
+	b.Line("per Gbit/s: %.1f cores (relays %.1f, clients %.1f, inboxes %.1f; with all else on the machines %.1f), %.0f datagrams a second",
+		c.Cores, c.CoresByKind[scenario.Relay], c.CoresByKind[scenario.Client], c.CoresByKind[scenario.Destination], c.AllCores, c.Datagrams)
+	r.machineLines(&b)
 	r.verdict(&b)
 	return b.String()
 }
@@ -51,21 +57,19 @@ func (r *Report) epochTable(b *figures.Page) {
 	if len(r.Epochs) < 2 {
 		return
 	}
-	fmt.Fprintf(b, "\n%-12s", "by epoch (%)")
 	epochs := r.Epochs[max(len(r.Epochs)-listedEpochs, 0):]
-	for _, e := range epochs {
-		fmt.Fprintf(b, " %5d", e.Epoch)
-	}
-	for _, band := range r.Relays.Bands {
-		fmt.Fprintf(b, "\n%-12s", band.Name)
+	row := func(name, format string, value func(Epoch) float64) {
+		fmt.Fprintf(b, "\n%-14s", name)
 		for _, e := range epochs {
-			if i := slices.IndexFunc(e.Bands, func(other figures.Band) bool { return other.Name == band.Name }); i >= 0 {
-				fmt.Fprintf(b, " %5.1f", 100*e.Bands[i].Overall)
-			} else {
-				fmt.Fprintf(b, " %5s", "-")
-			}
+			fmt.Fprintf(b, format, value(e))
 		}
 	}
+	row("by epoch", " %5.0f", func(e Epoch) float64 { return float64(e.Epoch) })
+	row("all, use (%)", " %5.1f", func(e Epoch) float64 { return 100 * e.band("all").Overall })
+	for _, band := range r.Relays.Bands[:len(r.Relays.Bands)-1] {
+		row(band.Name+", of all", " %5.2f", func(e Epoch) float64 { return e.band(band.Name).OverNetwork })
+	}
+	row("resent (%)", " %5.1f", func(e Epoch) float64 { return 100 * e.ResentShare })
 	b.Line("")
 }
 
@@ -87,6 +91,8 @@ func (r *Report) verdict(b *figures.Page) {
 	}
 	if err := r.Err(); err != nil {
 		b.Line("FAILED: %v", err)
+	} else if r.Attachments.Never > 0 {
+		b.Line("PASSED: nothing lost, repeated or out of order; %d attachments lacked room or an end to answer them", r.Attachments.Never)
 	} else {
 		b.Line("PASSED: nothing lost, repeated or out of order")
 	}

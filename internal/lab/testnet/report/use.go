@@ -1,25 +1,23 @@
 package report
 
 import (
-	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"lanternpost/internal/lab/figures"
-	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testnet/plan"
 )
 
-const maxBusy = 0.8
-
 // Epoch is the relays' link use while one epoch overlapped the traffic.
 type Epoch struct {
-	Epoch    int64          `json:"epoch"`
-	Seconds  float64        `json:"seconds"`
-	Circuits int            `json:"open_circuits"` // at exits, at its end
-	Bands    []figures.Band `json:"bands"`
+	Epoch       int64          `json:"epoch"`
+	Seconds     float64        `json:"seconds"`
+	Circuits    int            `json:"open_circuits"` // at exits, at its end
+	ResentShare float64        `json:"resent_share"`
+	Bands       []figures.Band `json:"bands"`
 }
 
 // Reorder is the memory that relays held for cells that came out of order.
@@ -28,57 +26,73 @@ type Reorder struct {
 	OneRelay int64 `json:"highest_peak_bytes"`
 }
 
-// Machine is one machine's CPU use, up to the last send.
-type Machine struct {
-	Index int     `json:"index"`
-	Cores int     `json:"cores"`
-	Busy  float64 `json:"busy"` // whoever used them; 0 where the system does not say
-	Ours  float64 `json:"busy_with_testnet"`
+// Cost is what one Gbit/s of goodput takes, up to the last send.
+type Cost struct {
+	Cores       float64                   `json:"cores"` // of relays, clients and inboxes, with their emulated links
+	CoresByKind map[scenario.Kind]float64 `json:"cores_by_kind"`
+	AllCores    float64                   `json:"cores_with_kernel_and_others"`
+	Datagrams   float64                   `json:"datagrams_per_second"` // written by all hosts
+	Packets     float64                   `json:"packets_between_machines_per_second"`
 }
 
-func (r *Report) addUse(p *plan.Plan, all *Record, records []*Record) {
+// perGbit turns a count over the run into a rate for each Gbit/s of goodput.
+func (r *Report) perGbit(count float64) float64 {
+	return figures.Ratio(count, r.Seconds*r.Goodput.Total/1000)
+}
+
+func (r *Report) addUse(p *plan.Plan, all *Record) {
 	var relays []figures.Host
 	var wire float64
-	byEpoch, open := map[int64][]figures.Host{}, map[int64]int{}
-	r.RelayCounts = map[string]float64{}
+	var relayed Use
+	byEpoch, sums := map[int64][]figures.Host{}, map[int64]Use{}
+	r.RelayCounts, r.Cost.CoresByKind = map[string]float64{}, map[scenario.Kind]float64{}
 	for i, h := range p.Hosts {
 		record := all.Hosts[i]
 		if record == nil {
 			continue
 		}
-		var sending netem.Usage
-		for _, usage := range record.Sending {
-			sending.Add(usage.Usage)
+		var sending Use
+		for _, use := range record.Sending {
+			sending = sending.plus(use)
 		}
 		wire += float64(sending.Up.Bytes + record.Draining.Up.Bytes)
-		host := figures.NewHost(h.Name, h.Mbit, sending, p.Length(), record.CPU, record.PeakRSS)
-		if r.Hosts = append(r.Hosts, host); h.Kind != scenario.Relay {
+		r.Cost.CoresByKind[h.Kind] += r.perGbit(record.CPU.Seconds())
+		r.Cost.Datagrams += r.perGbit(float64(sending.Datagrams))
+		host := figures.NewHost(h.Name, h.Mbit, sending.Usage, p.Length(), record.CPU, record.PeakRSS)
+		r.Hosts = append(r.Hosts, host)
+		if h.Kind != scenario.Relay {
 			continue
 		}
-		relays = append(relays, host)
-		for epoch, usage := range record.Sending {
-			byEpoch[epoch] = append(byEpoch[epoch], figures.NewHost(h.Name, h.Mbit, usage.Usage, all.Periods[epoch], 0, 0))
-			open[epoch] += usage.ExitCircuits
+		relays, relayed = append(relays, host), relayed.plus(sending)
+		for epoch, use := range record.Sending {
+			byEpoch[epoch] = append(byEpoch[epoch], figures.NewHost(h.Name, h.Mbit, use.Usage, all.Periods[epoch], 0, 0))
+			sums[epoch] = sums[epoch].plus(use)
 		}
 		addCounts(r.RelayCounts, record.Counts)
 		r.Reorder = Reorder{r.Reorder.Total + record.ReorderPeak, max(r.Reorder.OneRelay, record.ReorderPeak)}
 	}
-	r.Relays, r.WirePerPayload = figures.SummariseRelays(relays), figures.Ratio(wire, all.Traffic.Answered)
+	cores := r.Cost.CoresByKind
+	r.Cost.Cores = cores[scenario.Relay] + cores[scenario.Client] + cores[scenario.Destination]
+	r.Relays, r.WirePerPayload, r.ResentShare = figures.SummariseRelays(relays), figures.Ratio(wire, all.Traffic.Answered), relayed.resentShare()
 	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
-		if length := all.Periods[epoch]; length >= time.Second/2 { // a sliver says nothing
-			r.Circuits.MostOpen = max(r.Circuits.MostOpen, open[epoch])
-			r.Epochs = append(r.Epochs, Epoch{epoch, length.Seconds(), open[epoch], figures.SummariseRelays(byEpoch[epoch]).Bands})
+		if length, sum := all.Periods[epoch], sums[epoch]; length >= time.Second/2 { // a sliver says nothing
+			r.Circuits.MostOpen = max(r.Circuits.MostOpen, sum.ExitCircuits)
+			r.Epochs = append(r.Epochs, Epoch{epoch, length.Seconds(), sum.ExitCircuits, sum.resentShare(), figures.SummariseRelays(byEpoch[epoch]).Bands})
 		}
 	}
-	for _, record := range records {
-		cpu := record.CPU
-		for _, h := range record.Hosts {
-			cpu += h.CPU
-		}
-		r.Machines = append(r.Machines, Machine{record.Machine, record.Cores, record.Busy, figures.Ratio(cpu.Seconds(), p.Length().Seconds()*float64(record.Cores))})
+}
+
+func (u Use) plus(other Use) Use {
+	u.Add(other.Usage)
+	return Use{u.Usage, u.Datagrams + other.Datagrams, u.Resent + other.Resent, u.ExitCircuits + other.ExitCircuits}
+}
+
+func (u Use) resentShare() float64 { return figures.Ratio(float64(u.Resent), float64(u.Datagrams)) }
+
+// band returns the epoch's figures for a band, which are not numbers if none of its relays ran.
+func (e Epoch) band(name string) figures.Band {
+	if i := slices.IndexFunc(e.Bands, func(b figures.Band) bool { return b.Name == name }); i >= 0 {
+		return e.Bands[i]
 	}
-	slices.SortFunc(r.Machines, func(a, b Machine) int { return a.Index - b.Index })
-	if n := len(slices.DeleteFunc(slices.Clone(r.Machines), func(m Machine) bool { return m.Busy <= maxBusy })); n > 0 {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("the CPUs of %d of %d machines were over %.0f%% busy, so the waits measure them too", n, len(r.Machines), 100*maxBusy))
-	}
+	return figures.Band{Overall: math.NaN(), OverNetwork: math.NaN()}
 }

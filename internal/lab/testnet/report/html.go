@@ -1,0 +1,55 @@
+package report
+
+import (
+	"bytes"
+	"html/template"
+	"os"
+
+	"lanternpost/internal/base/plot"
+)
+
+var page = template.Must(template.New("").Parse(`<!doctype html>
+<html lang="en">
+<meta charset="utf-8">
+<title>Lanternpost testnet: {{.Report.Scenario}}</title>
+<style>
+body { font: 15px/1.4 system-ui, sans-serif; color: #222; background: #fff; max-width: 66em; margin: 2em auto }
+figure { display: inline-block; width: 31em; margin: 1em 1em 1em 0; vertical-align: top }
+figure span { margin-right: 1em }
+pre { white-space: pre-wrap }
+</style>
+{{range .Plots}}{{if .X}}{{.HTML}}{{end}}{{end}}
+<pre>{{.Report.Text}}</pre>
+</html>
+`))
+
+// WriteHTML saves the report as a page, with plots of link use by epoch and of waits and goodput over time.
+func (r *Report) WriteHTML(path string) error {
+	epochs := series(r.Epochs, func(e Epoch) float64 { return float64(e.Epoch) })
+	use := plot.Chart{Title: "Link use by band of Mbit/s (%)", XLabel: "epoch", X: epochs}
+	balance := plot.Chart{Title: "Each band's use over the network's", XLabel: "epoch", X: epochs}
+	for _, band := range r.Relays.Bands {
+		use.Lines = append(use.Lines, plot.Line{Name: band.Name, Values: series(r.Epochs, func(e Epoch) float64 { return 100 * e.band(band.Name).Overall })})
+		balance.Lines = append(balance.Lines, plot.Line{Name: band.Name, Values: series(r.Epochs, func(e Epoch) float64 { return e.band(band.Name).OverNetwork })})
+	}
+	seconds := series(r.Timeline, func(s Step) float64 { return s.FromSecond })
+	waits := plot.Chart{Title: "Small messages' waits (ms)", XLabel: "second", X: seconds, Lines: []plot.Line{
+		{Name: "p50", Values: series(r.Timeline, func(s Step) float64 { return float64(s.P50) })},
+		{Name: "p99", Values: series(r.Timeline, func(s Step) float64 { return float64(s.P99) })},
+	}}
+	goodput := plot.Chart{Title: "Goodput (Mbit/s)", XLabel: "second", X: seconds, Lines: []plot.Line{
+		{Name: "answered", Values: series(r.Timeline, func(s Step) float64 { return s.GoodputMbit })},
+	}}
+	var text bytes.Buffer
+	if err := page.Execute(&text, map[string]any{"Report": r, "Plots": []plot.Chart{use, balance, waits, goodput}}); err != nil {
+		return err
+	}
+	return os.WriteFile(path, text.Bytes(), 0o644)
+}
+
+func series[T any](items []T, value func(T) float64) (values []float64) {
+	for _, item := range items {
+		values = append(values, value(item))
+	}
+	return values
+}

@@ -1,0 +1,80 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/testnet/plan"
+)
+
+// Past these limits, a run measures the machines as well as the network.
+const (
+	maxBusy        = 0.8
+	maxLostBetween = 0.005
+)
+
+// Machine is one machine's CPU use and packets, up to the last send.
+type Machine struct {
+	Index int     `json:"index"`
+	Cores int     `json:"cores"`
+	Busy  float64 `json:"busy"` // whoever used them; 0 where the system does not say
+	Ours  float64 `json:"busy_with_testnet"`
+	// These are of the interface that faces the other machines, a second.
+	PacketsOut float64 `json:"packets_out_per_second"`
+	PacketsIn  float64 `json:"packets_in_per_second"`
+	// Drops are the system's own counts, by place, whoever sent the packets.
+	Drops map[string]int64 `json:"drops"`
+}
+
+func (r *Report) addMachines(p *plan.Plan, records []*Record) {
+	var out, in float64
+	busy := 0
+	for _, record := range records {
+		cpu := record.CPU
+		for _, h := range record.Hosts {
+			cpu += h.CPU
+		}
+		sent, received := float64(record.Packets.Out), float64(record.Packets.In)
+		r.Machines = append(r.Machines, Machine{
+			Index: record.Machine, Cores: record.Cores, Busy: record.Busy, Ours: figures.Ratio(cpu.Seconds(), r.Seconds*float64(record.Cores)),
+			PacketsOut: figures.Ratio(sent, r.Seconds), PacketsIn: figures.Ratio(received, r.Seconds), Drops: record.Drops,
+		})
+		out, in = out+sent, in+received
+		r.Cost.AllCores += r.perGbit(record.Busy * float64(record.Cores) * r.Seconds)
+		if record.Busy > maxBusy {
+			busy++
+		}
+	}
+	slices.SortFunc(r.Machines, func(a, b Machine) int { return a.Index - b.Index })
+	r.Cost.Packets = r.perGbit(out)
+	if len(records) == p.Machines {
+		r.LostBetween = figures.Ratio(max(out-in, 0), out)
+	}
+	if busy > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the CPUs of %d of %d machines were over %.0f%% busy, so the waits measure them too", busy, len(records), 100*maxBusy))
+	}
+	if r.LostBetween > maxLostBetween {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%.1f%% of the packets between machines were lost on the way, so the figures measure their network too", 100*r.LostBetween))
+	}
+}
+
+func (r *Report) machineLines(b *figures.Page) {
+	if len(r.Machines) == 0 {
+		return
+	}
+	busiest := slices.MaxFunc(r.Machines, func(a, b Machine) int { return cmp.Compare(a.Busy, b.Busy) })
+	b.Line("busiest machine: number %d of %d, %.0f%% of %d cores (the testnet: %.0f%%); senders' lateness p99 %.1f ms", busiest.Index, len(r.Machines), 100*busiest.Busy, busiest.Cores, 100*busiest.Ours, r.SenderP99Ms)
+	if loudest := slices.MaxFunc(r.Machines, func(a, b Machine) int { return cmp.Compare(a.PacketsOut, b.PacketsOut) }); loudest.PacketsOut > 0 {
+		b.Line("between machines: %.0f packets a second per Gbit/s, %.2f%% lost; number %d sent the most, %.0f a second", r.Cost.Packets, 100*r.LostBetween, loudest.Index, loudest.PacketsOut)
+	}
+	drops, dropping := map[string]int{}, 0
+	for _, m := range r.Machines {
+		dropping += min(len(m.Drops), 1)
+		for place, count := range m.Drops {
+			drops[place] += int(count)
+		}
+	}
+	b.Line("dropped by the systems of %d machines: %s", dropping, list(drops))
+}

@@ -1,0 +1,106 @@
+package report
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/lab/history"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/lab/testnet/journal"
+	"lanternpost/internal/lab/testnet/plan"
+)
+
+const client, inbox, entry, exit = 0, 1, 2, 3
+
+var zero = time.Unix(1e9, 0)
+
+// play reports on one stream over relays of 80 Mbit/s, with a drain of 20 s. Answer gives each message's events.
+func play(t *testing.T, sends []scenario.Send, faults []scenario.Fault, answer func(number int, due time.Time) []journal.Event) *Report {
+	s := &scenario.Scenario{
+		Hosts: []scenario.Host{
+			{Kind: scenario.Client, Mbit: 1000}, {Kind: scenario.Destination, Mbit: 1000},
+			{Kind: scenario.Relay, Mbit: 80, Entry: true}, {Kind: scenario.Relay, Mbit: 80, Exit: true},
+			{Kind: scenario.Relay, Mbit: 80}, {Kind: scenario.Authority},
+		},
+		Streams: []scenario.Stream{{Client: client, Destination: inbox}}, Sends: sends, Faults: faults,
+	}
+	p := testkit.Must(plan.New(s, plan.Settings{Name: "<b>", Machines: 1, Epoch: config.Duration(time.Hour), Drain: config.Duration(20 * time.Second)}))
+	path, id := filepath.Join(t.TempDir(), "journal"), history.NewStreamID(client, 0, 1)
+	w, record := testkit.Must(journal.Open(path, func(journal.Event) {})), NewRecord(p.Fingerprint(), 0)
+	service := &history.ServiceView{}
+	for i, send := range sends {
+		for _, e := range append([]journal.Event{{Kind: journal.Sent, At: 1, Entry: entry, Exit: exit}}, answer(i+1, zero.Add(send.At))...) {
+			e.Stream, e.Number = id, uint32(i+1)
+			testkit.Must(0, w.Append(e))
+			switch e.Kind {
+			case journal.Saved:
+				service.Stored.Append(e.Number)
+			case journal.Received:
+				service.Replied.Append(uint32(e.Value))
+			}
+		}
+	}
+	record.Zero, record.Streams.Services[id] = zero, service
+	testkit.Must(0, record.AddClient(p, client, path))
+	return testkit.Must(New(p, []*Record{record}))
+}
+
+func TestUnansweredAttachmentsFailARunThatHadRoomForThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		offered, answered int // attachments of 1 MB, where half of the links carry 105 MB in time
+		fault             scenario.Fault
+		passes            bool
+	}{
+		"all answered":                {offered: 50, answered: 50, passes: true},
+		"none answered":               {offered: 50},
+		"one left over":               {offered: 50, answered: 49},
+		"overload, with full links":   {offered: 500, answered: 150, passes: true},
+		"overload, with a collapse":   {offered: 500, answered: 20},
+		"a relay's link shrinks":      {offered: 50, answered: 20, fault: scenario.Fault{Action: scenario.Cap, Host: exit, Value: 8}, passes: true},
+		"the user's own link shrinks": {offered: 50, answered: 20, fault: scenario.Fault{Action: scenario.Cap, Host: client, Value: 8}, passes: true},
+		"the inbox dies for good":     {offered: 50, answered: 2, fault: scenario.Fault{At: 15 * time.Second, Action: scenario.Kill, Host: inbox}, passes: true},
+	} {
+		sends := make([]scenario.Send, c.offered)
+		for i := range sends {
+			sends[i].Bytes = 1e6
+		}
+		r := play(t, sends, []scenario.Fault{c.fault}, func(number int, due time.Time) []journal.Event {
+			if number > c.answered {
+				return nil
+			}
+			return []journal.Event{{Kind: journal.Saved, At: due.Add(time.Second).UnixNano()}}
+		})
+		if strings.Contains(r.Text(), "PASSED") != c.passes || errors.Is(r.Err(), ErrUnanswered) == c.passes {
+			t.Errorf("%s: %v", name, r.Err())
+		}
+	}
+}
+
+func TestAReplysWaitCountsFromItsPosting(t *testing.T) {
+	sends := []scenario.Send{{At: time.Second, Bytes: 100, ReplyBytes: 100, ReplyAfter: 15 * time.Second}, {At: 12 * time.Second, Bytes: 100}}
+	r := play(t, sends, []scenario.Fault{{At: 10 * time.Second, Action: scenario.Kill, Host: exit}}, func(number int, due time.Time) []journal.Event {
+		if number == 2 {
+			return []journal.Event{{Kind: journal.Saved, At: due.Add(2 * time.Second).UnixNano()}}
+		}
+		return []journal.Event{
+			{Kind: journal.Saved, At: due.Add(300 * time.Millisecond).UnixNano()},
+			{Kind: journal.Received, At: zero.Add(19 * time.Second).UnixNano(), Value: 16_000<<32 | 1},
+		}
+	})
+	if r.Err() != nil || r.Calm.Max != 300 || r.ToSource.Max != 3000 || r.ToIdleSource.Count != 1 || r.ToSourceHostsUp.Count != 1 || r.HostsUp.Count != 1 || r.PathStruck.Max != 2000 {
+		t.Error(r.Text())
+	}
+	path := filepath.Join(t.TempDir(), "report.html")
+	if err := r.WriteHTML(path); err != nil {
+		t.Fatal(err)
+	}
+	if text := string(testkit.Must(os.ReadFile(path))); !strings.Contains(text, "<svg") || strings.Contains(text, "<b>") {
+		t.Error(text)
+	}
+}
