@@ -108,7 +108,8 @@ func (h history) chart(title string, lines ...plot.Line) plot.Chart {
 func (h history) line(name string, value func(*epoch) float64) plot.Line {
 	values := make([]float64, len(h))
 	for i, e := range h {
-		if values[i] = math.NaN(); e != nil {
+		values[i] = math.NaN()
+		if e != nil {
 			values[i] = value(e)
 		}
 	}

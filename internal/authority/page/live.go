@@ -6,17 +6,29 @@ import (
 	"time"
 
 	"lanternpost/internal/base/plot"
-	"lanternpost/internal/lab/figures"
 )
 
 // Moment is a few seconds of a testnet's traffic. A real network publishes nothing like it.
 type Moment struct {
 	At time.Duration // its end, since the first moment began
 	// Waits are those of the small messages that were answered in it.
-	Waits figures.Waits
+	Waits Waits
 	// Overdue counts the small messages that were unanswered, and over a second old, at its end.
 	Overdue int
-	Bands   []figures.Band
+	Bands   []Band
+}
+
+// Waits are in milliseconds.
+type Waits struct {
+	Count    int
+	P50, P99 float64
+}
+
+// Band is the use of the links of relays of like capacity, as shares of that capacity.
+type Band struct {
+	Name         string
+	Relays       int
+	Overall, Max float64
 }
 
 type live struct {
@@ -38,9 +50,9 @@ func newLive(moments []Moment) *live {
 	line := func(name string, value func(Moment) (float64, bool)) plot.Line {
 		values := make([]float64, len(moments))
 		for i, m := range moments {
-			var known bool
-			if values[i], known = value(m); !known {
-				values[i] = math.NaN()
+			values[i] = math.NaN()
+			if v, known := value(m); known {
+				values[i] = v
 			}
 		}
 		return plot.Line{Name: name, Values: values}
@@ -48,15 +60,15 @@ func newLive(moments []Moment) *live {
 
 	if l.HasUsers {
 		l.Charts = append(l.Charts, plot.Chart{Title: "Wait of small messages, ms", XLabel: "seconds", X: seconds, Lines: []plot.Line{
-			line("median", func(m Moment) (float64, bool) { return float64(m.Waits.P50), m.Waits.Count > 0 }),
-			line("99th percentile", func(m Moment) (float64, bool) { return float64(m.Waits.P99), m.Waits.Count > 0 }),
+			line("median", func(m Moment) (float64, bool) { return m.Waits.P50, m.Waits.Count > 0 }),
+			line("99th percentile", func(m Moment) (float64, bool) { return m.Waits.P99, m.Waits.Count > 0 }),
 		}})
 	}
 	use := plot.Chart{Title: "Link use, %, by capacity in Mbit/s", XLabel: "seconds", X: seconds}
 	for _, band := range l.Bands {
 		if band.Name != "all" {
 			use.Lines = append(use.Lines, line(band.Name, func(m Moment) (float64, bool) {
-				i := slices.IndexFunc(m.Bands, func(b figures.Band) bool { return b.Name == band.Name })
+				i := slices.IndexFunc(m.Bands, func(b Band) bool { return b.Name == band.Name })
 				if i < 0 {
 					return 0, false
 				}

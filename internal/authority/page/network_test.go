@@ -53,7 +53,8 @@ func newNetwork(relays int, change func(*network, *Config)) *network {
 			Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 9001),
 			Side: consensus.Side(i % 3), Tier: uint8(4 * i / relays), CapacityKbit: kbit, MiddleWeight: kbit / 2,
 		}
-		if _, _ = random.Read(r.ID[:]); r.Side != consensus.MiddleOnly {
+		_, _ = random.Read(r.ID[:])
+		if r.Side != consensus.MiddleOnly {
 			r.EndWeight = kbit / 2
 		}
 		n.relays = append(n.relays, r)

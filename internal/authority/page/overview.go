@@ -37,7 +37,8 @@ func (p *Page) overview(s *snapshot, r *http.Request) view {
 		}
 	}
 	left := s.Start.Add(s.Length).Sub(p.cfg.Directory.Now()).Round(time.Second)
-	if o.Left = max(left, 0); -left > directory.Lead(s.Length) {
+	o.Left = max(left, 0)
+	if -left > directory.Lead(s.Length) {
 		o.Overdue = -left
 	}
 	if p.cfg.Live != nil {
@@ -83,7 +84,8 @@ func (s *snapshot) summarise(cfg Config) summary {
 			if e == nil || e.signers == nil {
 				continue
 			}
-			if who.Known++; e.signers[i] {
+			who.Known++
+			if e.signers[i] {
 				who.Signed++
 				fmt.Fprintf(&marks, "M%d.5 0v4", x)
 			} else {
@@ -117,7 +119,8 @@ func (s *snapshot) tiers() (inUse []tier) {
 	for _, r := range s.rows {
 		if r.MiddleWeight > 0 {
 			t := &tiers[r.Tier]
-			if t.Relays++; t.Relays == 1 || r.CapacityKbit < t.Slowest {
+			t.Relays++
+			if t.Relays == 1 || r.CapacityKbit < t.Slowest {
 				t.Slowest = r.CapacityKbit
 			}
 			t.Fastest = max(t.Fastest, r.CapacityKbit)

@@ -18,7 +18,6 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/figures"
 )
 
 var markup = regexp.MustCompile(`(?s)<style>.*</style>|<[^>]*>`)
@@ -170,8 +169,8 @@ func TestVisitorsAreRationed(t *testing.T) {
 }
 
 func someMoments() []Moment {
-	bands := []figures.Band{{Name: "1-5", Relays: 3, Overall: 0.25, Max: 0.5}, {Name: "all", Relays: 3, Overall: 0.25, Max: 0.5}}
-	return []Moment{{At: 4 * time.Second}, {At: 8 * time.Second, Waits: figures.Waits{Count: 40, P50: 180, P99: 420}, Overdue: 2, Bands: bands}}
+	bands := []Band{{Name: "1-5", Relays: 3, Overall: 0.25, Max: 0.5}, {Name: "all", Relays: 3, Overall: 0.25, Max: 0.5}}
+	return []Moment{{At: 4 * time.Second}, {At: 8 * time.Second, Waits: Waits{Count: 40, P50: 180, P99: 420}, Overdue: 2, Bands: bands}}
 }
 
 func TestATestnetShowsItsTraffic(t *testing.T) {
@@ -181,7 +180,7 @@ func TestATestnetShowsItsTraffic(t *testing.T) {
 	n.expect(t, "/", http.StatusOK, "Waiting for the first samples")
 	moments = someMoments()
 	n.expect(t, "/", http.StatusOK, "420 ms of 40; 2 pending over 1 s", "1-5 3 25.0% 50.0%", "Wait of small messages")
-	moments[1].Waits, moments[1].Overdue = figures.Waits{}, 0
+	moments[1].Waits, moments[1].Overdue = Waits{}, 0
 	n.expect(t, "/", http.StatusOK, "Waits appear when simulated users send", "NOT Wait of small messages")
 	if n.visit("/").Header().Get("Refresh") == "" || n.visit("/?still").Header().Get("Refresh") != "" {
 		t.Error("the overview should reload unless it is paused")

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/lab/figures"
 )
 
 // snapshot is what all visitors of one epoch share. It does not change.
@@ -67,7 +66,7 @@ func newSnapshot(cfg Config, doc *consensus.Document, h history) *snapshot {
 }
 
 func share(weight uint32, total uint64) float64 {
-	return figures.Ratio(float64(weight), float64(total))
+	return float64(weight) / float64(max(total, 1))
 }
 
 // Capacity is that of all the listed relays, in kbit/s.

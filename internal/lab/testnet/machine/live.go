@@ -71,7 +71,11 @@ func (l *live) close() {
 		use := l.relays[name]
 		relays = append(relays, figures.NewHost(name, use.mbit, use.Usage, use.length, 0, 0))
 	}
-	moment := page.Moment{At: l.end.Sub(l.origin), Waits: l.waits.Waits(), Bands: figures.SummariseRelays(relays).Bands}
+	waits := l.waits.Waits()
+	moment := page.Moment{At: l.end.Sub(l.origin), Waits: page.Waits{Count: waits.Count, P50: float64(waits.P50), P99: float64(waits.P99)}}
+	for _, band := range figures.SummariseRelays(relays).Bands {
+		moment.Bands = append(moment.Bands, page.Band{Name: band.Name, Relays: band.Relays, Overall: band.Overall, Max: band.Max})
+	}
 	for _, count := range l.overdue {
 		moment.Overdue += count
 	}
