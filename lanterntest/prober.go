@@ -16,7 +16,7 @@ import (
 type trustingProber struct{ *probe.Prober }
 
 func (p trustingProber) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, _ time.Duration) (int64, error) {
-	if err := p.Reach(ctx, id, addr); err != nil {
+	if _, err := p.Reach(ctx, id, addr); err != nil {
 		return 0, err
 	}
 	return endBandwidth, nil

@@ -68,7 +68,7 @@ type authorityFoundCommand struct {
 	SharedSubnets  bool            `help:"Let a path cross one /16 twice."`
 }
 
-func (c *authorityFoundCommand) Run() error {
+func (c *authorityFoundCommand) Run(ctx context.Context) error {
 	members := make([]authority.Member, len(c.Members))
 	for i, path := range c.Members {
 		if err := config.Read(path, &members[i]); err != nil {
@@ -81,21 +81,23 @@ func (c *authorityFoundCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(c.Dir, authority.CharterFile)
-	if _, err := os.Stat(path); err == nil {
-		return fmt.Errorf("%s exists already", path)
-	}
-	fmt.Printf("Network %s has %d authorities, and works with %d of them down or lying.\n", charter.Name, len(members), consensus.Faulty(len(members)))
-	return saveCharter(charter, c.Dir)
-}
-
-func saveCharter(charter authority.Charter, dir string) error {
-	if err := charter.Save(dir); err != nil {
+	err = authority.ChangeCharter(ctx, c.Dir, func(old *authority.Charter) (authority.Charter, error) {
+		if old != nil {
+			return charter, fmt.Errorf("%s exists already", filepath.Join(c.Dir, authority.CharterFile))
+		}
+		return charter, nil
+	})
+	if err != nil {
 		return err
 	}
+	fmt.Printf("Network %s has %d authorities, and works with %d of them down or lying.\n", charter.Name, len(members), consensus.Faulty(len(members)))
+	printHandOut(c.Dir)
+	return nil
+}
+
+func printHandOut(dir string) {
 	fmt.Printf("Give %s to every authority, and %s to relays and clients.\n",
 		filepath.Join(dir, authority.CharterFile), filepath.Join(dir, authority.NetworkFile))
-	return nil
 }
 
 type authorityReplaceCommand struct {
@@ -104,20 +106,26 @@ type authorityReplaceCommand struct {
 	Dir string  `default:"." help:"The folder that holds charter.toml."`
 }
 
-func (c *authorityReplaceCommand) Run() error {
-	charter, err := authority.LoadCharter(filepath.Join(c.Dir, authority.CharterFile))
-	if err != nil {
+func (c *authorityReplaceCommand) Run(ctx context.Context) error {
+	var successor authority.Member
+	if err := config.Read(c.New, &successor); err != nil {
 		return err
 	}
-	seat := slices.IndexFunc(charter.Members, func(m authority.Member) bool { return m.Key == c.Old })
-	if seat < 0 {
-		return fmt.Errorf("the charter does not list %s", c.Old)
+	err := authority.ChangeCharter(ctx, c.Dir, func(charter *authority.Charter) (authority.Charter, error) {
+		if charter == nil {
+			return authority.Charter{}, fmt.Errorf("%s has no %s", c.Dir, authority.CharterFile)
+		}
+		seat := slices.IndexFunc(charter.Members, func(m authority.Member) bool { return m.Key == c.Old })
+		if seat < 0 {
+			return *charter, fmt.Errorf("the charter does not list %s", c.Old)
+		}
+		charter.Members[seat] = successor
+		return *charter, nil
+	})
+	if err == nil {
+		printHandOut(c.Dir)
 	}
-	charter.Members[seat] = authority.Member{}
-	if err := config.Read(c.New, &charter.Members[seat]); err != nil {
-		return err
-	}
-	return saveCharter(charter, c.Dir)
+	return err
 }
 
 type authorityCheckCommand struct{ authorityConfigFlag }

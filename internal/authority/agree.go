@@ -29,7 +29,7 @@ type ownBallot struct {
 // agree takes part in each step of the ledger.
 func (a *authority) agree(ctx context.Context) {
 	for pause(ctx, warnEvery, a.log.CaughtUp()) && !closed(a.log.CaughtUp()) {
-		a.logger.Warn("not voting until a quorum of the authorities answers and this one has caught up")
+		a.logger.Warn("not voting until a quorum of the authorities answers and this one has caught up", "cause", a.log.Trouble())
 	}
 	a.live.Store(true)
 	for ctx.Err() == nil {
@@ -60,7 +60,8 @@ func (a *authority) takeStep(ctx context.Context, state agreed) {
 		return
 	}
 	for warned := time.Now(); ctx.Err() == nil; {
-		if !state.IsMember(a.identity.ID()) { // it follows the log until the members take it in
+		// It follows the log until the members take it in, or it has caught up.
+		if !state.IsMember(a.identity.ID()) || !a.upToDate() {
 			pause(ctx, round, nil)
 			continue
 		}
@@ -75,9 +76,12 @@ func (a *authority) takeStep(ctx context.Context, state agreed) {
 }
 
 // earliestStart is a full epoch after the newest document started or, if that was later, was published.
-func (s agreed) earliestStart() time.Time {
-	parent := s.Latest()
-	return later(parent.Start, s.signedAt).Add(parent.Length)
+func (a *authority) earliestStart(s agreed) time.Time {
+	start := s.Latest().Start
+	if !s.signedAt.IsZero() {
+		start = later(start, a.log.Now().Add(-time.Since(s.signedAt)))
+	}
+	return start.Add(s.Latest().Length)
 }
 
 func later(a, b time.Time) time.Time {
@@ -89,11 +93,19 @@ func later(a, b time.Time) time.Time {
 
 func (a *authority) waitToVote(ctx context.Context, state agreed) bool {
 	if parent := state.Latest(); parent != nil {
-		voteAt := state.earliestStart().Add(-directory.Lead(parent.Length))
-		if pause(ctx, time.Until(voteAt)-a.charter.timeout(), nil) { // which leaves time to connect
+		waitUntil := func(ahead time.Duration) bool {
+			for {
+				left := a.until(a.earliestStart(state).Add(-ahead))
+				if left <= 0 || !pause(ctx, left, nil) {
+					return ctx.Err() == nil
+				}
+			}
+		}
+		lead := directory.Lead(parent.Length)
+		if waitUntil(lead + a.charter.timeout()) { // which leaves time to connect
 			a.log.Attend(ctx)
 		}
-		return pause(ctx, time.Until(voteAt), nil)
+		return waitUntil(lead)
 	}
 	a.log.Attend(ctx)
 	for logged := time.Now(); ; {
@@ -124,10 +136,10 @@ func (a *authority) cast(state agreed) []byte {
 	if state.Signing() {
 		return state.Sign(a.identity)
 	}
-	vote := ledger.Vote{Start: time.Now(), Terms: a.charter.terms(), Quota: uint32(a.quota()), Reports: a.surveyor.reports()}
+	vote := ledger.Vote{Start: a.log.Now(), Terms: a.charter.terms(), Quota: uint32(a.quota()), Reports: a.surveyor.reports()}
 	vote.Descriptors = a.registry.newerThan(state.Relays)
 	if parent := state.Latest(); parent != nil {
-		vote.Start = later(state.earliestStart(), vote.Start.Add(directory.Lead(parent.Length)/2))
+		vote.Start = later(a.earliestStart(state), vote.Start.Add(directory.Lead(parent.Length)/2))
 	}
 	return state.Vote(a.identity, vote)
 }
@@ -190,7 +202,8 @@ func (a *authority) fetchBallot(ctx context.Context, state *ledger.State, from M
 		signed, err := fetch.Get(ctx, a.client, from.Address, fmt.Sprint("/v1/ballot/", state.Step()), ledger.MaxBallotBytes)
 		if err == nil {
 			var author keys.ID
-			if author, err = state.Check(signed); err == nil && author == from.Key {
+			author, err = state.Check(signed)
+			if err == nil && author == from.Key {
 				return signed
 			}
 			a.logger.Debug("refused a ballot", "authority", from.Key, "error", err)

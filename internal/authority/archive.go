@@ -34,3 +34,29 @@ func (a archive) put(signed directory.Signed) error {
 	}
 	return err
 }
+
+func (a archive) get(epoch uint64) (directory.Signed, error) {
+	data, err := os.ReadFile(a.path(epoch))
+	if err != nil {
+		return directory.Signed{}, err
+	}
+	return directory.DecodeSigned(data)
+}
+
+// newestHeader returns nil if there is none that can be read.
+func (a archive) newestHeader() []byte {
+	files, _ := os.ReadDir(string(a))
+	var newest uint64
+	for _, file := range files {
+		epoch, _ := strconv.ParseUint(file.Name(), 10, 64)
+		newest = max(newest, epoch)
+	}
+	signed, err := a.get(newest)
+	if err != nil {
+		return nil
+	}
+	return signed.Header.Encode()
+}
+
+// Archived reads from an authority's disk the consensus that it serves for an epoch.
+func (c Config) Archived(epoch uint64) (directory.Signed, error) { return c.archive().get(epoch) }

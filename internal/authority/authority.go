@@ -8,19 +8,23 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"lanternpost/internal/authority/engine"
 	"lanternpost/internal/authority/ledger"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/transport/udp"
 )
+
+// wrongClock is the error past which an operator is told.
+const wrongClock = 2 * time.Second
 
 // Hooks let a test network or an embedding program take part. All are optional.
 type Hooks struct {
@@ -36,7 +40,9 @@ type Hooks struct {
 	// Prober stands in for the real probes.
 	Prober Prober
 
-	opened func(*authority) // for this package's tests
+	// For this package's tests.
+	opened func(*authority)
+	clock  func() time.Time
 }
 
 type authority struct {
@@ -56,12 +62,20 @@ type authority struct {
 	ballot watched[ownBallot]
 	// live is set once entries arrive as they are agreed, rather than from a checkpoint at start-up.
 	live atomic.Bool
+	// witnessed is the newest header that this authority lacked when it was shown.
+	witnessed atomic.Pointer[consensus.Header]
+	// confirmed is set once others have shown that the disk was not an old one, or it has caught up.
+	confirmed atomic.Bool
+	// unpublished says that the newest documents could not be archived or served.
+	unpublished atomic.Bool
+
+	warnOfClock, warnOfServing rate.Sometimes
 }
 
 // agreed is the newest state.
 type agreed struct {
 	*ledger.State
-	// signedAt is when this authority saw the newest document published; zero if it did not.
+	// signedAt is when this authority saw the newest document published, on the monotonic clock; zero if it did not.
 	signedAt time.Time
 }
 
@@ -77,7 +91,14 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	if hooks.Dial == nil {
 		hooks.Dial = new(net.Dialer).DialContext
 	}
-	// Listening comes first, so that a second process on this folder stops before it writes.
+	if hooks.clock == nil {
+		hooks.clock = time.Now
+	}
+	unlock, err := cfg.lockState()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err
@@ -91,7 +112,8 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
 		archive: cfg.archive(), registry: newRegistry(time.Duration(charter.Epoch)),
 	}
-	if a.tracker, err = directory.NewTracker(directory.TrackerConfig{Authorities: charter.Authorities()}); err != nil {
+	a.warnOfClock.Interval, a.warnOfServing.Interval = time.Hour, warnEvery
+	if err := a.openLog(cfg, hooks); err != nil {
 		return err
 	}
 	if hooks.Prober == nil {
@@ -103,9 +125,6 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		hooks.Prober = prober
 	}
 	a.surveyor = newSurveyor(a, hooks.Prober, int64(cfg.Bandwidth))
-	if err := a.openLog(cfg, hooks); err != nil {
-		return err
-	}
 	a.logger.Info("authority started", "key", identity.ID(), "network", charter.Name, "listen", cfg.Listen,
 		"epoch_length", charter.Epoch, "probe_bandwidth", cfg.Bandwidth, "epoch", a.agreed.value().Weights.Epoch)
 
@@ -115,8 +134,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
-	group.Go(func() error { return a.log.Run(ctx) })
-	for _, loop := range []func(context.Context){a.agree, a.surveyor.reach, a.surveyor.measure, a.surveyor.tryCircuits} {
+	for _, loop := range []func(context.Context){a.log.Run, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.measure, a.surveyor.tryCircuits} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil
@@ -129,20 +147,61 @@ func (a *authority) openLog(cfg Config, hooks Hooks) (err error) {
 	genesis := ledger.Genesis(a.charter.Name, a.charter.memberKeys())
 	a.agreed.set(agreed{State: genesis})
 	settings := engine.Config{
-		Name: a.charter.Name, Identity: a.identity, Listen: cfg.PeerListen, Dir: filepath.Join(cfg.StateDir, "log"),
+		Name: a.charter.Name, Identity: a.identity, Listen: cfg.PeerListen, Dir: cfg.logDir(),
 		Genesis: logState{genesis},
 		Decode: func(data []byte) (engine.State, error) {
 			state, err := ledger.Decode(data)
 			return logState{state}, err
 		},
-		OnCommit: func(state engine.State) { a.adopt(state.(logState).State) },
-		Timeout:  a.charter.timeout(), Client: a.client, Dial: hooks.Dial, Logger: a.logger,
+		OnCommit:  func(state engine.State) { a.adopt(state.(logState).State) },
+		Witnesses: a.checkHistory, Clock: hooks.clock,
+		Timeout: a.charter.timeout(), Client: a.client, Dial: hooks.Dial, Logger: a.logger,
 	}
 	for _, member := range a.charter.Members {
 		settings.Peers = append(settings.Peers, engine.Peer{ID: member.Key, Address: member.Address, PeerAddress: member.PeerAddress})
 	}
 	a.log, err = engine.Open(settings)
-	return err
+	if err != nil {
+		return err
+	}
+	a.tracker, err = directory.NewTracker(directory.TrackerConfig{Authorities: a.charter.Authorities(), Clock: a.log.Now})
+	if err != nil {
+		return err
+	}
+	a.witness(a.archive.newestHeader()) // the checkpoint alone may have been lost
+	a.publish(a.agreed.value().State)
+	return nil
+}
+
+// until returns the time left to t by the authorities' clocks. It is short enough for a sleeper to notice their correction.
+func (a *authority) until(t time.Time) time.Duration {
+	return min(t.Sub(a.log.Now()), a.charter.timeout())
+}
+
+// upkeep makes good what a full disk or a wrong clock kept publish from doing.
+func (a *authority) upkeep(ctx context.Context) {
+	for pause(ctx, 2*a.charter.timeout(), nil) {
+		if a.unpublished.Load() {
+			a.publish(a.agreed.value().State)
+		}
+		if wrong := a.log.ClockError(); wrong.Abs() > wrongClock {
+			a.warnOfClock.Do(func() {
+				a.logger.Warn("this machine's clock is wrong; following the other authorities'", "ahead_by", wrong.Round(time.Second))
+			})
+		}
+	}
+}
+
+// publish serves a state's documents.
+func (a *authority) publish(state *ledger.State) {
+	var failures error
+	for _, signed := range state.Published {
+		failures = errors.Join(failures, a.archive.put(signed), a.tracker.Offer(signed))
+	}
+	a.unpublished.Store(failures != nil)
+	if failures != nil {
+		a.warnOfServing.Do(func() { a.logger.Warn("cannot serve a consensus", "error", failures) })
+	}
 }
 
 // logState is a ledger as the engine sees it.
@@ -170,10 +229,10 @@ func (a *authority) adopt(state *ledger.State) {
 		if a.live.Load() {
 			now.signedAt = time.Now()
 		}
-		if err := errors.Join(a.archive.put(signed), a.tracker.Offer(signed)); err != nil {
-			a.logger.Warn("cannot serve a consensus", "epoch", doc.Epoch, "error", err)
-		}
 		a.logger.Info("consensus published", "epoch", doc.Epoch, "relays", len(doc.Relays), "start", doc.Start, "hash", doc.Hash())
+	}
+	if a.tracker != nil { // it is nil while the log opens
+		a.publish(state)
 	}
 	if before.Step() > 0 && !state.Terms.Equal(before.Terms) {
 		a.logger.Info("a changed charter is in force", "members", state.Terms.Members, "epoch_length", state.Terms.Epoch, "destinations", state.Terms.Destinations)

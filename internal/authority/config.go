@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -139,6 +140,19 @@ func (c Config) Open() (*keys.Identity, Charter, error) {
 		err = fmt.Errorf("%s does not list this authority's key, %s", c.Charter, identity.ID())
 	}
 	return identity, charter, err
+}
+
+func (c Config) logDir() string { return filepath.Join(c.StateDir, "log") }
+
+// lockState keeps a second process off the folder, whatever ports that one is given.
+func (c Config) lockState() (unlock func(), err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	unlock, err = config.Lock(ctx, c.logDir(), "run")
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("another authority is running from %s", c.StateDir)
+	}
+	return unlock, err
 }
 
 // LoadCharter reads and checks a charter file.

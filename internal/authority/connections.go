@@ -60,7 +60,8 @@ func (c *connections) crowded() (worst net.Conn) {
 		if count := c.bySource[source]; count > most {
 			worst, most = conn, count
 		}
-		if samples--; samples == 0 {
+		samples--
+		if samples == 0 {
 			break
 		}
 	}
@@ -70,7 +71,8 @@ func (c *connections) crowded() (worst net.Conn) {
 func (c *connections) forget(conn net.Conn) {
 	if source, open := c.open[conn]; open {
 		delete(c.open, conn)
-		if c.bySource[source]--; c.bySource[source] == 0 {
+		c.bySource[source]--
+		if c.bySource[source] == 0 {
 			delete(c.bySource, source)
 		}
 	}

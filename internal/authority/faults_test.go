@@ -113,7 +113,8 @@ func TestAgreementResumesAfterAQuorumIsLost(t *testing.T) {
 			n := startNetwork(t, 4)
 			n.advance(1)
 			for _, m := range n.members[:max(down, -down)] {
-				if m.frozen.set(down < 0); down > 0 {
+				m.frozen.set(down < 0)
+				if down > 0 {
 					m.stop()
 				}
 			}
@@ -126,7 +127,8 @@ func TestAgreementResumesAfterAQuorumIsLost(t *testing.T) {
 
 			resumed := time.Now()
 			for _, m := range n.members[:max(down, -down)] {
-				if m.frozen.set(false); down > 0 {
+				m.frozen.set(false)
+				if down > 0 {
 					n.start(m)
 				}
 			}

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -104,13 +105,36 @@ func (c Charter) Save(dir string) error {
 	return errors.Join(config.Write(filepath.Join(dir, CharterFile), c), network.Save(filepath.Join(dir, NetworkFile), c.Authorities()))
 }
 
+// ChangeCharter keeps other commands off the charter in dir while change runs, and then saves what change
+// returns. old is nil if there is no charter.
+func ChangeCharter(ctx context.Context, dir string, change func(old *Charter) (Charter, error)) error {
+	path := filepath.Join(dir, CharterFile)
+	unlock, err := config.Lock(ctx, path, "change")
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	var old *Charter
+	if held, err := LoadCharter(path); err == nil {
+		old = &held
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	charter, err := change(old)
+	if err != nil {
+		return err
+	}
+	return charter.Save(dir)
+}
+
 // Found writes the folders of all of a new network's authorities, each ready for
 // Load(ConfigFile). Seats with identities give the same network on any machine.
 func Found(seats []Seat, rules Rules, probing Probing) (Charter, error) {
 	members := make([]Member, len(seats))
 	for i, seat := range seats {
 		var err error
-		if members[i], err = Init(seat); err != nil {
+		members[i], err = Init(seat)
+		if err != nil {
 			return Charter{}, err
 		}
 	}

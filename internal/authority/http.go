@@ -26,7 +26,6 @@ func (a *authority) serve(ctx context.Context, listener net.Listener, extra func
 	public := http.NewServeMux()
 	a.tracker.Routes(public, a.identity)
 	public.HandleFunc("GET /v1/consensus/{epoch}", a.serveConsensus)
-	public.HandleFunc("GET /v1/relay/{key}", a.serveStanding)
 	a.page().Routes(public)
 	if extra != nil {
 		extra(public)
@@ -36,14 +35,9 @@ func (a *authority) serve(ctx context.Context, listener net.Listener, extra func
 	mux.HandleFunc("GET /v1/ballot/{step}", a.serveBallot)
 	mux.HandleFunc("POST /v1/descriptor", a.takeDescriptor)
 	mux.HandleFunc("GET /v1/status", a.serveStatus)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		// An old disk must not speak for the network.
-		if pause(r.Context(), time.Second, a.log.Checked()); closed(a.log.Checked()) {
-			public.ServeHTTP(w, r)
-		} else {
-			http.Error(w, "this authority is catching up", http.StatusServiceUnavailable)
-		}
-	})
+	// An old disk must not speak for the network. But a relay that cannot be reached must hear so.
+	mux.Handle("GET /v1/relay/{key}", once(func() bool { return !a.knownBehind() }, http.HandlerFunc(a.serveStanding)))
+	mux.Handle("/", once(a.upToDate, public))
 
 	server := &http.Server{
 		Handler: mux, MaxHeaderBytes: 8 << 10, ConnState: open.track,
@@ -55,6 +49,19 @@ func (a *authority) serve(ctx context.Context, listener net.Listener, extra func
 		return err
 	}
 	return nil
+}
+
+// once serves a request once ready holds, or refuses it after a second.
+func once(ready func() bool, next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		for began := time.Now(); !ready(); {
+			if time.Since(began) > time.Second || !pause(r.Context(), 50*time.Millisecond, nil) {
+				http.Error(w, "this authority is catching up", http.StatusServiceUnavailable)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	}
 }
 
 func (a *authority) takeDescriptor(w http.ResponseWriter, r *http.Request) {

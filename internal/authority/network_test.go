@@ -31,12 +31,13 @@ const (
 
 // testNetwork is real authorities on loopback, with relays that exist only as descriptors.
 type testNetwork struct {
-	t       *testing.T
-	charter Charter
-	members []*testMember
-	relays  []*testRelay
-	byID    map[keys.ID]*testRelay
-	tracker *directory.Tracker
+	t        *testing.T
+	charter  Charter
+	members  []*testMember
+	relays   []*testRelay
+	byID     map[keys.ID]*testRelay
+	tracker  *directory.Tracker
+	followed atomic.Pointer[directory.Tracker] // the same, for other goroutines
 	// detours maps "from to" (addresses) to where that member's connections go instead.
 	detours sync.Map
 
@@ -48,6 +49,7 @@ type testMember struct {
 	seat    Seat
 	running atomic.Pointer[authority]
 	stop    func()
+	skew    atomic.Int64  // of its clock
 	frozen  watched[bool] // while true, nothing that it sends or is sent moves
 }
 
@@ -114,13 +116,17 @@ func startNetwork(t *testing.T, authorities int) *testNetwork {
 }
 
 func (n *testNetwork) found() {
+	n.publishFounders()
+	n.tracker = n.follow()
+	n.advance(1)
+}
+
+func (n *testNetwork) publishFounders() {
 	var publishing sync.WaitGroup
 	for _, r := range n.relays[:testRelays] {
 		publishing.Go(func() { n.publish(r) })
 	}
 	publishing.Wait()
-	n.tracker = n.follow()
-	n.advance(1)
 }
 
 func (n *testNetwork) publish(r *testRelay) {
@@ -132,6 +138,7 @@ func (n *testNetwork) publish(r *testRelay) {
 func (n *testNetwork) follow() *directory.Tracker {
 	tracker := testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: n.charter.Authorities()}))
 	n.background(tracker.Run)
+	n.followed.Store(tracker)
 	return tracker
 }
 
@@ -158,6 +165,7 @@ func (n *testNetwork) start(members ...*testMember) {
 			Logger: slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", m.seat.Address),
 			Prober: n, Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return n.dial(ctx, m, address) },
 			WrapListener: func(l net.Listener) net.Listener { return frozenListener{l, m} },
+			clock:        func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
 			opened: func(a *authority) {
 				m.running.Store(a)
 				close(opened)
@@ -303,11 +311,15 @@ func get(t *testing.T, address, path string) ([]byte, error) {
 	return fetch.Get(testkit.Context(t), fetch.NewClient(nil), address, path, 1<<24)
 }
 
-func (n *testNetwork) Reach(_ context.Context, id keys.ID, _ netip.AddrPort) error {
+// Reach has every relay hold what the network's tracker does.
+func (n *testNetwork) Reach(_ context.Context, id keys.ID, _ netip.AddrPort) ([]byte, error) {
 	if r := n.byID[id]; r == nil || r.capacity.Load() == 0 {
-		return errors.New("down")
+		return nil, errors.New("down")
 	}
-	return nil
+	if tracker := n.followed.Load(); tracker != nil {
+		return tracker.NewestHeader(), nil
+	}
+	return nil, nil
 }
 
 func (n *testNetwork) Measure(ctx context.Context, id keys.ID, _ netip.AddrPort, d time.Duration) (int64, error) {

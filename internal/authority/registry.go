@@ -41,6 +41,7 @@ type registered struct {
 	ledger.Relay
 	reachable    bool
 	checking     bool
+	answered     bool // since this authority started
 	checkAt      time.Time
 	failingSince time.Time // zero if the last handshake worked
 }
@@ -147,12 +148,13 @@ func (g *registry) checked(tried weights.Candidate, answered bool, now time.Time
 		return
 	}
 	defer g.nudge()
-	if held.checking = false; held.Addr != tried.Addr {
+	held.checking = false
+	if held.Addr != tried.Addr {
 		return
 	}
 	was, wait := held.reachable, g.checkEvery
 	if answered {
-		held.reachable, held.failingSince = true, time.Time{}
+		held.reachable, held.answered, held.failingSince = true, true, time.Time{}
 	} else {
 		if held.failingSince.IsZero() {
 			held.failingSince = now
@@ -182,6 +184,30 @@ func (g *registry) reachable() (relays []weights.Candidate) {
 	return relays
 }
 
+// mostHaveAnswered reports whether every relay that doc lists has been tried since the start, and those
+// that answered have most of the capacity that still counts as reachable. doc may be nil.
+func (g *registry) mostHaveAnswered(doc *consensus.Document) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var answered, reachable uint64
+	for id, held := range g.relays {
+		capacity := uint64(1)
+		if doc != nil && doc.Lookup(id) != nil {
+			if !held.answered && held.failingSince.IsZero() {
+				return false
+			}
+			capacity += uint64(doc.Lookup(id).CapacityKbit)
+		}
+		if held.answered {
+			answered += capacity
+		}
+		if held.answered || held.reachable {
+			reachable += capacity
+		}
+	}
+	return 2*answered > reachable
+}
+
 // newerThan returns the reachable relays' descriptors that say something new.
 func (g *registry) newerThan(agreed map[keys.ID]ledger.Relay) (signed [][]byte) {
 	g.mu.Lock()
@@ -189,7 +215,8 @@ func (g *registry) newerThan(agreed map[keys.ID]ledger.Relay) (signed [][]byte) 
 	for id, held := range g.relays {
 		old := agreed[id]
 		newer := held.Revision > old.Revision || old.Signed == nil
-		if old.Revision = held.Revision; held.reachable && newer && old.Descriptor != held.Descriptor {
+		old.Revision = held.Revision
+		if held.reachable && newer && old.Descriptor != held.Descriptor {
 			signed = append(signed, held.Signed)
 		}
 	}

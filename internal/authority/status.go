@@ -10,6 +10,7 @@ import (
 
 	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/inert"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/fetch"
@@ -70,7 +71,11 @@ type Status struct {
 	Key     keys.ID
 	// CaughtUp says that a quorum has answered since the start, and the authority votes.
 	CaughtUp bool
-	Members  []keys.ID // as agreed
+	// Trouble is what keeps it from voting, other than a missing quorum.
+	Trouble string
+	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
+	ClockError time.Duration
+	Members    []keys.ID // as agreed
 	// CharterInForce says that the agreed members and rules are those of this authority's charter.
 	CharterInForce bool
 	Height         int64
@@ -85,7 +90,10 @@ func (a *authority) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	status := Status{
 		Network: a.charter.Name, Key: a.identity.ID(), CaughtUp: closed(a.log.CaughtUp()), Height: a.log.Height(),
 		Members: state.Terms.Members, CharterInForce: state.Terms.Equal(a.charter.terms()),
-		Reachable: len(reports), Measured: countMeasured(reports),
+		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
+	}
+	if trouble := a.log.Trouble(); trouble != nil {
+		status.Trouble = trouble.Error()
 	}
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)
@@ -113,11 +121,15 @@ func ReadStatus(ctx context.Context, member Member) (status Status, err error) {
 }
 
 // Voting reports whether the authority counts towards a quorum.
-func (s Status) Voting() bool { return s.CaughtUp && slices.Contains(s.Members, s.Key) }
+func (s Status) Voting() bool {
+	return s.CaughtUp && s.Trouble == "" && slices.Contains(s.Members, s.Key)
+}
 
 // Summary says in a few words what the authority is doing.
 func (s Status) Summary() string {
 	switch {
+	case s.Trouble != "":
+		return "not voting: " + inert.Line(s.Trouble)
 	case !s.CaughtUp:
 		return "waiting for a quorum, or catching up"
 	case !s.Voting():
@@ -126,6 +138,8 @@ func (s Status) Summary() string {
 		return "measuring the founding relays"
 	case !s.CharterInForce:
 		return "voting; its charter is not the one in force"
+	case s.ClockError.Abs() > wrongClock:
+		return fmt.Sprint("voting; its clock is wrong by ", s.ClockError.Abs().Round(time.Second))
 	default:
 		return "voting"
 	}

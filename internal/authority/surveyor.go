@@ -33,8 +33,8 @@ const (
 
 // Prober tests relays. Calls overlap.
 type Prober interface {
-	// Reach completes a handshake.
-	Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) error
+	// Reach completes a handshake, and returns the newest signed header that the relay holds, if any.
+	Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) (header []byte, err error)
 	// Measure saturates a relay for d, and returns the bits a second that provably came back.
 	Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d time.Duration) (int64, error)
 	// TryCircuit reports whether the probe's exit connected to destination, and whether its
@@ -112,7 +112,8 @@ func (s *surveyor) reach(ctx context.Context) {
 			trying.Go(func() {
 				attempt, cancel := context.WithTimeout(ctx, handshakeLimit)
 				defer cancel()
-				err := s.prober.Reach(attempt, relay.ID, relay.Addr)
+				header, err := s.prober.Reach(attempt, relay.ID, relay.Addr)
+				s.witness(header)
 				s.registry.checked(relay, err == nil, time.Now())
 			})
 		}
@@ -133,11 +134,11 @@ func (s *surveyor) measure(ctx context.Context) {
 		var batch []weights.Candidate
 		var wake time.Time
 		_, changed := s.registry.changes.watch()
-		s.with(func(plan *survey.Survey) { batch, wake = plan.NextBatch(time.Now()) })
+		s.with(func(plan *survey.Survey) { batch, wake = plan.NextBatch(s.log.Now()) })
 		if len(batch) == 0 {
 			// A flood of descriptors must not keep the survey rebuilding.
-			if pause(ctx, min(time.Until(wake), 20*time.Millisecond), nil) {
-				pause(ctx, time.Until(wake), changed)
+			if pause(ctx, min(s.until(wake), 20*time.Millisecond), nil) {
+				pause(ctx, s.until(wake), changed)
 			}
 			continue
 		}

@@ -16,7 +16,8 @@ type echoer struct {
 
 func (e *echoer) receive(c *cell.Cell) {
 	if c.Len() == 0 {
-		e.peer.Send(c) // it only asks whether we are there, which a full link must not hide
+		// It asks whether we are there, which a full link must not hide, and what we have seen signed.
+		e.peer.Send(c.Append(e.peer.relay.config.Directory.NewestHeader()...))
 		return
 	}
 	if !e.peer.Probing() || e.queue.Source == nil {

@@ -17,6 +17,7 @@ import (
 	cmtmath "github.com/cometbft/cometbft/libs/math"
 	"github.com/cometbft/cometbft/types"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 )
@@ -31,6 +32,9 @@ type status struct {
 	Name, Nonce string
 	Checkpoints []mark // oldest first
 	Commit      []byte // of the last one
+	Voting      bool
+	Clock       time.Time // its own, uncorrected
+	Asker       evidence
 }
 
 type mark struct {
@@ -47,7 +51,11 @@ func (l *Log) Routes(mux *http.ServeMux) {
 }
 
 func (l *Log) serveStatus(w http.ResponseWriter, r *http.Request) {
-	answer, kept := status{Name: l.cfg.Name, Nonce: r.FormValue("nonce")}, *l.kept.Load()
+	answer, kept := status{Name: l.cfg.Name, Nonce: r.FormValue("nonce"), Voting: l.voting()}, *l.kept.Load()
+	if asker, err := keys.ParseID(r.FormValue("asker")); err == nil {
+		answer.Asker = evidenceOf(l.machine.Load(), asker)
+	}
+	answer.Clock = l.cfg.Clock().UTC()
 	for _, c := range kept {
 		answer.Checkpoints = append(answer.Checkpoints, mark{c.block.Height, c.digest})
 	}
@@ -74,11 +82,15 @@ type survey struct {
 	quorate bool            // with this member, those that answered are a quorum
 	height  int64           // the highest that f liars could not have made up
 	holders map[mark][]Peer // who keeps each checkpoint
+	voting  int             // how many of them know their own state to be the newest
+	clocks  []clockReading
+	own     []signature // what they have seen this member sign
 }
 
 type answer struct {
 	peer   Peer
 	status status
+	clock  clockReading
 	err    error
 }
 
@@ -95,8 +107,10 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 		members = append(members, types.NewValidator(publicKey(peer.ID), 1))
 		if peer.ID != l.cfg.Identity.ID() {
 			go func() {
+				asked, sent := l.cfg.Clock().Round(0), time.Now()
 				status, err := l.ask(ctx, peer)
-				answers <- answer{peer, status, err}
+				ahead := status.Clock.Sub(asked)
+				answers <- answer{peer, status, clockReading{ahead - time.Since(sent), ahead}, err}
 			}()
 		}
 	}
@@ -107,6 +121,13 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 		if got.err != nil {
 			continue
 		}
+		if got.status.Voting {
+			seen.voting++
+		}
+		if !got.status.Clock.IsZero() {
+			seen.clocks = append(seen.clocks, got.clock)
+		}
+		seen.own = append(seen.own, got.status.Asker.signedBy(l.cfg.Name, l.cfg.Identity.ID())...)
 		claim := int64(0)
 		for _, held := range got.status.Checkpoints {
 			if held.Height > claim { // so no member counts twice
@@ -117,7 +138,8 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 		if claim > max(seen.height, l.Height()) && l.proves(members, got.status.Commit, claim) {
 			seen.height = claim
 		}
-		if claims = append(claims, claim); len(claims) == needed && !thorough {
+		claims = append(claims, claim)
+		if len(claims) == needed && !thorough {
 			defer time.AfterFunc(l.cfg.Timeout/2, cancel).Stop()
 		}
 	}
@@ -137,7 +159,7 @@ func (l *Log) proves(members []*types.Validator, encoded []byte, height int64) b
 
 func (l *Log) ask(ctx context.Context, peer Peer) (status, error) {
 	nonce := rand.Text()
-	body, err := fetch.Get(ctx, l.cfg.Client, peer.Address, "/v1/log/status?nonce="+nonce, maxStatusBytes)
+	body, err := fetch.Get(ctx, l.cfg.Client, peer.Address, fmt.Sprintf("/v1/log/status?nonce=%s&asker=%s", nonce, l.cfg.Identity.ID()), maxStatusBytes)
 	if err != nil {
 		return status{}, err
 	}
@@ -166,14 +188,17 @@ func (l *Log) catchUp(ctx context.Context, seen survey, stop func()) error {
 		holders := seen.holders[held]
 		for _, i := range mathrand.Perm(len(holders)) {
 			var got *checkpoint
-			if got, err = l.download(ctx, holders[i], held); err != nil {
+			got, err = l.download(ctx, holders[i], held)
+			if err != nil {
 				continue
 			}
-			if stop(); held.Height <= l.Height() {
+			stop()
+			if held.Height <= l.Height() {
 				return nil
 			}
 			if len(holders) <= l.faults() {
-				if got, err = l.checkpointAfter(got.block, got.commit); err != nil {
+				got, err = l.checkpointAfter(got.block, got.commit)
+				if err != nil {
 					continue
 				}
 			}

@@ -18,8 +18,9 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
@@ -31,6 +32,9 @@ const (
 	// keptBlocks is how many blocks and checkpoints stay in memory.
 	keptBlocks = 4
 )
+
+// ErrUnconfirmed is for Config.Witnesses to return while too few of them have spoken.
+var ErrUnconfirmed = errors.New("it cannot tell yet whether its disk is current")
 
 // State is an immutable value that entries advance.
 type State interface {
@@ -61,7 +65,12 @@ type Config struct {
 	Decode  func([]byte) (State, error)
 	// OnCommit hears of each new state, in order. After a catch-up it skips some.
 	OnCommit func(State)
+	// Witnesses returns nil if those outside the members who follow the log have seen nothing
+	// newer than this member's state. Any error but ErrUnconfirmed says that they have.
+	Witnesses func() error
 
+	// Clock is the local clock.
+	Clock func() time.Time
 	// Timeout is how long the members wait for a proposer at first.
 	Timeout time.Duration
 	Client  *http.Client
@@ -77,7 +86,11 @@ type Log struct {
 	attending atomic.Int32
 	checked   chan struct{}
 	caughtUp  chan struct{}
-	kept      atomic.Pointer[[]*checkpoint] // oldest first
+	kept      atomic.Pointer[[]*checkpoint]      // oldest first
+	machine   atomic.Pointer[cmtconsensus.State] // the reactor's, even after it has stopped
+	clock     atomic.Pointer[clockSetting]
+	trouble   atomic.Pointer[error]
+	signed    signedRecord
 
 	replica *replica // Run's alone
 
@@ -96,9 +109,16 @@ func Open(cfg Config) (*Log, error) {
 		checked: make(chan struct{}), caughtUp: make(chan struct{}),
 	}
 	l.kept.Store(new([]*checkpoint))
+	l.trouble.Store(new(error))
+	l.setClock(0)
 	if err := config.MakeDir(cfg.Dir); err != nil {
 		return nil, err
 	}
+	signer, err := l.signer()
+	if err != nil {
+		return nil, err
+	}
+	l.signed.add(signer.onDisk())
 	data, err := os.ReadFile(l.checkpointPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, l.begin()
@@ -110,7 +130,7 @@ func Open(cfg Config) (*Log, error) {
 		err = l.restore(saved)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w; remove the folder to catch up from the other authorities", l.checkpointPath(), err)
+		return nil, fmt.Errorf("%s: %w; remove that file alone, and the authority catches up from the others", l.checkpointPath(), err)
 	}
 	return l, nil
 }
@@ -120,13 +140,33 @@ func (l *Log) checkpointPath() string { return filepath.Join(l.cfg.Dir, "checkpo
 // Checked closes once the other members have been asked, and none that answered is ahead of this one.
 func (l *Log) Checked() <-chan struct{} { return l.checked }
 
-// CaughtUp closes once a quorum has answered and none of it is ahead of this member.
+// CaughtUp closes once a quorum has answered, and this member's state is known to be the newest.
 func (l *Log) CaughtUp() <-chan struct{} { return l.caughtUp }
+
+// Trouble returns what keeps this member from voting, other than a missing quorum.
+func (l *Log) Trouble() error { return *l.trouble.Load() }
+
+func (l *Log) voting() bool {
+	select {
+	case <-l.caughtUp:
+		return l.Trouble() == nil
+	default:
+		return false
+	}
+}
+
+// newest returns nil before the first block.
+func (l *Log) newest() *checkpoint {
+	if kept := *l.kept.Load(); len(kept) > 0 {
+		return kept[len(kept)-1]
+	}
+	return nil
+}
 
 // Height returns how many blocks have been agreed.
 func (l *Log) Height() int64 {
-	if kept := *l.kept.Load(); len(kept) > 0 {
-		return kept[len(kept)-1].block.Height
+	if newest := l.newest(); newest != nil {
+		return newest.block.Height
 	}
 	return 0
 }
@@ -182,81 +222,6 @@ func (l *Log) current() State {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.state
-}
-
-// Run takes part in agreement until ctx ends.
-func (l *Log) Run(ctx context.Context) error {
-	var running *node
-	stop := func() {
-		running.stop()
-		running = nil
-	}
-	defer stop()
-	markChecked := sync.OnceFunc(func() { close(l.checked) })
-	joined := false
-	waiting, warned, lastHeight := time.Now(), time.Now(), int64(-1)
-	var warnedOfPort time.Time
-	for {
-		seen := l.survey(ctx, !joined)
-		behind := seen.height > l.Height()
-		// A running reactor closes a small gap by itself, so it gets one survey's time.
-		if behind && (running == nil || l.Height() == lastHeight) {
-			if err := l.catchUp(ctx, seen, stop); err == nil {
-				l.cfg.Logger.Info("caught up from another authority", "height", l.Height())
-				behind = seen.height > l.Height()
-			} else if ctx.Err() == nil && time.Since(warned) > 10*time.Second {
-				warned = time.Now()
-				l.cfg.Logger.Warn("behind the other authorities", "height", l.Height(), "theirs", seen.height, "error", err)
-			}
-		}
-		lastHeight = -1
-		if behind {
-			lastHeight = l.Height()
-		} else {
-			markChecked()
-		}
-
-		wanted := l.attending.Load() > 0 || !joined
-		// A liar may be alone in holding the next block, so that one is no reason to stay out.
-		if running == nil && wanted && seen.quorate && seen.height <= l.Height()+1 {
-			var err error
-			running, err = l.startNode()
-			switch {
-			case errors.Is(err, syscall.EADDRINUSE): // between votes, any outgoing connection may have taken it
-				if time.Since(warnedOfPort) > 10*time.Second {
-					warnedOfPort = time.Now()
-					l.cfg.Logger.Warn("not voting until the peer port is free", "error", err)
-				}
-			case err != nil:
-				return err
-			case !joined:
-				joined = true
-				markChecked()
-				close(l.caughtUp)
-			}
-		} else if !wanted || seen.height > l.Height()+keptBlocks {
-			stop()
-		}
-		if running != nil || !wanted {
-			waiting = time.Now()
-		}
-
-		pause := max(time.Second, 2*l.cfg.Timeout)
-		if !wanted {
-			pause = time.Minute
-		} else if running == nil {
-			pause = min(time.Second, 50*time.Millisecond+time.Since(waiting)/16)
-		}
-		select {
-		case <-time.After(pause):
-		case <-l.woken:
-			waiting = time.Now()
-		case <-running.failed():
-			return errors.New("the agreement engine stopped; the log's last error says why")
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }
 
 func signal(c chan struct{}) {

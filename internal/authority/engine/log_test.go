@@ -35,6 +35,7 @@ func openLog(dir, name string) (*Log, error) {
 	return Open(Config{
 		Name: name, Identity: soleMember, Peers: []Peer{{ID: soleMember.ID()}}, Listen: "127.0.0.1:0", Dir: dir,
 		Genesis: text(""), Decode: func(data []byte) (State, error) { return text(data), nil }, OnCommit: func(State) {},
+		Witnesses: func() error { return nil }, Clock: time.Now,
 		Timeout: time.Second, Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler),
 	})
 }
@@ -47,11 +48,7 @@ func commit(t testing.TB, dir string, entries ...string) *Log {
 	defer running.Wait()
 	defer cancel()
 	l.Attend(ctx)
-	running.Go(func() {
-		if err := l.Run(ctx); err != nil {
-			t.Error(err)
-		}
-	})
+	running.Go(func() { l.Run(ctx) })
 	testkit.Eventually(t, "the first block", func() bool { return l.Height() > 0 })
 	for _, entry := range entries {
 		want := l.current().(text) + text(entry)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"net"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
-	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -35,27 +33,32 @@ type node struct {
 	cancel    context.CancelFunc
 	dialers   sync.WaitGroup
 	done      chan struct{}
+	failed    chan error
 }
 
 type notifier chan struct{}
 
 func (n notifier) TxsAvailable() <-chan struct{} { return n }
 
+func (l *Log) nodeKey() *p2p.NodeKey {
+	return &p2p.NodeKey{PrivKey: ed25519.PrivKey(l.cfg.Identity.Ed25519())}
+}
+
 func (l *Log) startNode() (*node, error) {
 	state, err := l.replica.states.Load()
 	if err != nil {
 		return nil, err
 	}
-	key := &p2p.NodeKey{PrivKey: ed25519.PrivKey(l.cfg.Identity.Ed25519())}
-	signer, err := l.signer(key)
+	key := l.nodeKey()
+	signer, err := l.signer()
 	if err != nil {
 		return nil, err
 	}
 	if err := l.markWAL(state.LastBlockHeight); err != nil {
 		return nil, err
 	}
-	logger := cometLogger{l.cfg.Logger}
-	n := &node{events: types.NewEventBus(), done: make(chan struct{})}
+	n := &node{events: types.NewEventBus(), done: make(chan struct{}), failed: make(chan error, 1)}
+	logger := cometLogger{l.cfg.Logger, n.failed}
 	if err := n.listen(l.cfg, key); err != nil {
 		return nil, err
 	}
@@ -68,8 +71,9 @@ func (l *Log) startNode() (*node, error) {
 	reactor.SetEventBus(n.events)
 	n.peers.AddReactor("consensus", reactor)
 	if err := errors.Join(n.events.Start(), n.peers.Start()); err != nil {
-		return nil, errors.Join(err, n.transport.Close())
+		return nil, errors.Join(err, n.transport.Close(), n.events.Stop())
 	}
+	l.machine.Store(machine)
 	go func() {
 		machine.Wait()
 		close(n.done)
@@ -123,7 +127,7 @@ func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
 		}
 		return nil
 	}))
-	n.peers.SetLogger(cometLogger{cfg.Logger})
+	n.peers.SetLogger(cometLogger{Logger: cfg.Logger})
 	n.peers.SetAddrBook(noAddressBook{})
 	n.peers.SetNodeInfo(info)
 	n.peers.SetNodeKey(key)
@@ -197,11 +201,12 @@ func (n *node) stop() {
 	_ = n.events.Stop()
 }
 
-func (n *node) failed() <-chan struct{} {
+// failures tells why the reactor cannot go on.
+func (n *node) failures() <-chan error {
 	if n == nil {
 		return nil
 	}
-	return n.done
+	return n.failed
 }
 
 func nodeID(id keys.ID) p2p.ID { return p2p.PubKeyToID(publicKey(id)) }
@@ -218,20 +223,3 @@ func (noAddressBook) MarkGood(p2p.ID)                       {}
 func (noAddressBook) RemoveAddress(*p2p.NetAddress)         {}
 func (noAddressBook) HasAddress(*p2p.NetAddress) bool       { return false }
 func (noAddressBook) Save()                                 {}
-
-// cometLogger keeps CometBFT quiet: it calls every lost connection an error.
-type cometLogger struct{ *slog.Logger }
-
-func (cometLogger) Debug(string, ...any) {}
-
-func (c cometLogger) Info(message string, fields ...any) { c.Logger.Debug(message, fields...) }
-
-func (c cometLogger) Error(message string, fields ...any) {
-	if message == "CONSENSUS FAILURE!!!" {
-		c.Logger.Error("the agreement engine failed", fields...)
-		return
-	}
-	c.Logger.Debug(message, fields...)
-}
-
-func (c cometLogger) With(...any) cmtlog.Logger { return c }

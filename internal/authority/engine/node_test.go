@@ -5,11 +5,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/crypto/ed25519"
-	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"lanternpost/internal/lab/testkit"
@@ -20,13 +19,9 @@ func runAt(t *testing.T, address string) *Log {
 	l := testkit.Must(openLog(t.TempDir(), "test"))
 	l.cfg.Listen = address
 	l.Attend(t.Context())
-	ended := make(chan error, 1)
-	go func() { ended <- l.Run(t.Context()) }()
-	t.Cleanup(func() {
-		if err := <-ended; err != nil {
-			t.Error(err)
-		}
-	})
+	var running sync.WaitGroup
+	running.Go(func() { l.Run(t.Context()) })
+	t.Cleanup(running.Wait)
 	return l
 }
 
@@ -60,7 +55,7 @@ func TestARestartedSignerRefusesAnotherVote(t *testing.T) {
 		testkit.Must(0, l.markWAL(0))
 		hash := append(make([]byte, 31), block)
 		id := cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}
-		signer := testkit.Must(l.signer(&p2p.NodeKey{PrivKey: ed25519.PrivKey(soleMember.Ed25519())}))
+		signer := testkit.Must(l.signer())
 		return signer.SignVote("test", &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 1, BlockID: id})
 	}
 	if first, other, again := sign(1), sign(2), sign(1); first != nil || other == nil || again != nil {

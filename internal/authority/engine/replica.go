@@ -40,7 +40,7 @@ func (l *Log) newReplica(from sm.State) (*replica, error) {
 		states: stateStore{sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{DiscardABCIResponses: true})},
 	}
 	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, &application{log: l}), proxy.NopMetrics())
-	r.executor = sm.NewBlockExecutor(r.states, cometLogger{l.cfg.Logger}, app, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, r)
+	r.executor = sm.NewBlockExecutor(r.states, cometLogger{Logger: l.cfg.Logger}, app, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, r)
 	return r, r.states.Bootstrap(from)
 }
 
@@ -129,6 +129,9 @@ func (l *Log) save(c *checkpoint) error {
 }
 
 func (l *Log) keep(c *checkpoint) {
+	if c == l.newest() {
+		return
+	}
 	kept := *l.kept.Load()
 	kept = append(slices.Clone(kept[max(0, len(kept)+1-keptBlocks):]), c)
 	l.kept.Store(&kept)
@@ -157,6 +160,8 @@ func (a *application) ProcessProposal(_ context.Context, block *abci.RequestProc
 	var err error
 	if len(block.Txs) > 1 || len(block.Misbehavior) > 0 {
 		err = fmt.Errorf("%d entries and %d pieces of evidence in one block", len(block.Txs), len(block.Misbehavior))
+	} else if limit := a.log.latestBlockTime(); block.Time.After(limit) {
+		err = fmt.Errorf("the block's time, %v, is past %v", block.Time, limit)
 	} else if len(block.Txs) == 1 {
 		_, err = a.log.try(block.Txs[0])
 	}
@@ -165,6 +170,17 @@ func (a *application) ProcessProposal(_ context.Context, block *abci.RequestProc
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+// latestBlockTime bounds the next block's time. Nothing here reads that time, but each must be later
+// than the last, so a proposer could stop the log by going to the last that can be encoded.
+// CometBFT's own bound also applies to agreed blocks, which would stop a member whose clock is slow.
+func (l *Log) latestBlockTime() time.Time {
+	from := l.Now()
+	if newest := l.newest(); newest != nil && newest.block.Time.After(from) {
+		from = newest.block.Time
+	}
+	return from.Add(time.Hour)
 }
 
 func (a *application) FinalizeBlock(_ context.Context, block *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {

@@ -9,45 +9,55 @@ import (
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
-	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
 
 	"lanternpost/internal/base/config"
 )
 
-// durableSigner gives out no signature that a power cut could make it forget. CometBFT
-// syncs the contents of the last vote and the write-ahead log, but not their names.
+// durableSigner gives out no signature that a power cut could make it forget, and none
+// that contradicts one which its disk has forgotten.
 type durableSigner struct {
 	*privval.FilePV
 	log *Log
 }
 
 func (s durableSigner) SignVote(chain string, vote *cmtproto.Vote) error {
-	return errors.Join(s.FilePV.SignVote(chain, vote), s.syncNames())
+	return s.sign(ofVote(vote), func() error { return s.FilePV.SignVote(chain, vote) })
 }
 
 func (s durableSigner) SignProposal(chain string, proposal *cmtproto.Proposal) error {
-	return errors.Join(s.FilePV.SignProposal(chain, proposal), s.syncNames())
+	return s.sign(ofProposal(proposal), func() error { return s.FilePV.SignProposal(chain, proposal) })
 }
 
-func (s durableSigner) syncNames() error {
+func (s durableSigner) sign(next signature, sign func() error) error {
+	if err := s.log.signed.allow(next, s.onDisk()); err != nil {
+		return err
+	}
+	if err := sign(); err != nil {
+		return err
+	}
+	s.log.signed.add(next)
+	// CometBFT syncs the contents of the last vote and the write-ahead log, but not their names.
 	return errors.Join(config.SyncDir(filepath.Dir(s.log.walPath())), config.SyncDir(s.log.cfg.Dir))
 }
 
+func (s durableSigner) onDisk() signature {
+	return signature{height: s.LastSignState.Height, round: s.LastSignState.Round, step: s.LastSignState.Step}
+}
+
 // signer remembers its last vote on disk, so that a restart never signs a different one.
-func (l *Log) signer(key *p2p.NodeKey) (types.PrivValidator, error) {
+func (l *Log) signer() (durableSigner, error) {
 	path := filepath.Join(l.cfg.Dir, "last-vote.json")
-	signer := durableSigner{privval.NewFilePV(key.PrivKey, "", path), l}
+	signer := durableSigner{privval.NewFilePV(l.nodeKey().PrivKey, "", path), l}
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return signer, nil
-	} else if err == nil {
-		err = cmtjson.Unmarshal(data, &signer.LastSignState)
+	} else if err != nil {
+		return signer, err
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := cmtjson.Unmarshal(data, &signer.LastSignState); err != nil {
+		return signer, fmt.Errorf("%s: %w; remove that file alone, and the other authorities show this one its votes", path, err)
 	}
 	return signer, nil
 }

@@ -126,10 +126,13 @@ func (s *State) open(signed []byte) (b ballot, err error) {
 	}
 	if !s.Signing() {
 		b.vote, err = decodeVote(signed[head:end])
-	} else if b.signature = signed[head:end]; !s.unsigned.Header().SignedBy(b.author, b.signature) {
-		err = errors.New("the ballot signs another document")
+		return b, err
 	}
-	return b, err
+	b.signature = signed[head:end]
+	if !s.unsigned.Header().SignedBy(b.author, b.signature) {
+		return b, errors.New("the ballot signs another document")
+	}
+	return b, nil
 }
 
 func decodeVote(s cryptobyte.String) (v Vote, err error) {

@@ -137,7 +137,8 @@ func TestDecodedStateContinuesAlike(t *testing.T) {
 	c := newCouncil(4, 30)
 	for state := c.genesis; state.Step() < 6; {
 		restored := testkit.Must(Decode(state.Encode()))
-		if state = c.step(state); !bytes.Equal(c.step(restored).Encode(), state.Encode()) {
+		state = c.step(state)
+		if !bytes.Equal(c.step(restored).Encode(), state.Encode()) {
 			t.Fatalf("a restored state went another way at step %d", state.Step())
 		}
 	}

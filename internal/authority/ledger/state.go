@@ -177,7 +177,8 @@ func (s *State) agreedTerms(ballots []ballot) (Terms, bool) {
 	backers := map[string]int{}
 	for _, b := range ballots {
 		encoded := b.vote.Terms.encode()
-		if backers[string(encoded)]++; backers[string(encoded)] == s.Quorum() {
+		backers[string(encoded)]++
+		if backers[string(encoded)] == s.Quorum() {
 			terms, err := decodeTerms(encoded)
 			return terms, err == nil
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"net/netip"
+	"slices"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -56,10 +57,13 @@ func (p *Prober) Close() {
 	<-p.stopped
 }
 
-// Reach reports whether the relay completes a link handshake at addr.
-func (p *Prober) Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) error {
-	_, err := p.Measure(ctx, id, addr, 0)
-	return err
+// Reach completes a link handshake at addr, and returns the newest signed header that the relay holds.
+func (p *Prober) Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) (header []byte, err error) {
+	m, err := p.run(ctx, id, addr, 0)
+	if err != nil {
+		return nil, err
+	}
+	return m.greeting, nil
 }
 
 // Vouch says that the relay has shown this many bits a second at addr before.
@@ -84,9 +88,19 @@ func (p *Prober) prove(t target, bits int64) (best int64) {
 // for the echoes that its other traffic crowded out. That proves only the way out, so it
 // counts up to the best rate that echoes alone have reached.
 func (p *Prober) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d time.Duration) (int64, error) {
-	key, err := id.LinkKey()
+	m, err := p.run(ctx, id, addr, d)
 	if err != nil {
 		return 0, err
+	}
+	p.endpoint.Lock()
+	defer p.endpoint.Unlock()
+	return min(m.rate(m.echoes+m.filler), p.prove(target{id, addr}, m.rate(m.echoes))), nil
+}
+
+func (p *Prober) run(ctx context.Context, id keys.ID, addr netip.AddrPort, d time.Duration) (*measurement, error) {
+	key, err := id.LinkKey()
+	if err != nil {
+		return nil, err
 	}
 	secret, e := crypt.NewSecret(), p.endpoint
 	m := &measurement{endpoint: e, length: d, sealer: onion.NewSealer(secret), opener: onion.NewOpener(secret), done: make(chan struct{})}
@@ -97,7 +111,7 @@ func (p *Prober) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d
 	}
 	e.Unlock()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	select {
 	case <-m.done:
@@ -105,10 +119,11 @@ func (p *Prober) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d
 	}
 	e.Lock()
 	defer e.Unlock()
-	if m.link.Close(); m.from == 0 || e.Now() < m.until {
-		return 0, cmp.Or(context.Cause(ctx), error(m.ended))
+	m.link.Close()
+	if m.from == 0 || e.Now() < m.until {
+		return nil, cmp.Or(context.Cause(ctx), error(m.ended))
 	}
-	return min(m.rate(m.echoes+m.filler), p.prove(target{id, addr}, m.rate(m.echoes))), nil
+	return m, nil
 }
 
 type measurement struct {
@@ -122,6 +137,7 @@ type measurement struct {
 	// Echoes are sent until stop, and those that arrive between from and until count.
 	stop, from, until clock.Time
 	echoes, filler    int
+	greeting          []byte
 	ended             reason.Code
 	done              chan struct{}
 }
@@ -172,6 +188,7 @@ func (handler) Receive(l *link.Link, c *cell.Cell) {
 	defer m.endpoint.Cells.Free(c)
 	now, full := m.endpoint.Now(), c.Len() == cell.MaxBody
 	if m.from == 0 {
+		m.greeting = slices.Clone(c.Body())
 		m.begin(now)
 		return
 	}

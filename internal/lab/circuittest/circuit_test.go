@@ -274,7 +274,7 @@ func TestProbeCountsNoMoreThanTheLinkCarries(t *testing.T) {
 		t.Errorf("measured %d bit/s on a 4 Mbit/s link, %v", bits, err)
 	}
 	node.Cut()
-	if err := prober.Reach(t.Context(), node.Listed.ID, node.Listed.Addr); err == nil {
+	if _, err := prober.Reach(t.Context(), node.Listed.ID, node.Listed.Addr); err == nil {
 		t.Error("reached a relay that is cut off")
 	}
 }

@@ -1,0 +1,62 @@
+package authority
+
+import (
+	"fmt"
+
+	"lanternpost/internal/authority/engine"
+	"lanternpost/internal/directory/consensus"
+)
+
+// No authority can tell from its own disk that the disk is old, and nor can a quorum of such
+// authorities. Relays can: each shows the newest signed header that it holds. A header cannot
+// be forged, so one relay is enough to keep the authorities from signing a second history.
+
+// witness takes a signed header from anyone.
+func (a *authority) witness(encoded []byte) {
+	header, err := consensus.DecodeSignedHeader(encoded)
+	if err != nil || !a.lacks(header.Header) {
+		return
+	}
+	for {
+		known := a.witnessed.Load()
+		if known != nil && known.Epoch >= header.Epoch || header.Verify(a.charter.Authorities()) != nil {
+			return
+		}
+		if a.witnessed.CompareAndSwap(known, &header.Header) {
+			return
+		}
+	}
+}
+
+// lacks reports whether a header comes after all that this authority has agreed to. One that
+// started earlier is of a history that the authorities gave up, and must not stop them now.
+func (a *authority) lacks(header consensus.Header) bool {
+	state := a.agreed.value()
+	return header.Epoch > state.Weights.Epoch && (state.Latest() == nil || header.Start.After(state.Latest().Start))
+}
+
+// checkHistory returns why this authority may not hold the newest consensus, if it may not.
+func (a *authority) checkHistory() error {
+	if newest := a.witnessed.Load(); newest != nil && a.lacks(*newest) {
+		return fmt.Errorf("epoch %d was signed, but its disk ends at epoch %d; start an authority whose disk is newer",
+			newest.Epoch, a.agreed.value().Weights.Epoch)
+	}
+	if !a.registry.mostHaveAnswered(a.agreed.value().Latest()) {
+		return fmt.Errorf("%w, until most relays have answered it over UDP", engine.ErrUnconfirmed)
+	}
+	return nil
+}
+
+// knownBehind reports whether others have, or may well have, a newer state.
+func (a *authority) knownBehind() bool {
+	newest := a.witnessed.Load()
+	return !closed(a.log.Checked()) || newest != nil && a.lacks(*newest)
+}
+
+// upToDate reports whether this authority may hand out its consensus as the newest.
+func (a *authority) upToDate() bool {
+	if !a.confirmed.Load() && (closed(a.log.CaughtUp()) || a.checkHistory() == nil) {
+		a.confirmed.Store(true)
+	}
+	return !a.knownBehind() && (a.confirmed.Load() || a.agreed.value().Latest() == nil)
+}
