@@ -20,6 +20,8 @@ const (
 	stateDirPrefix = "client-"
 	// inUseFile is locked, shared, by every command that has the folder open.
 	inUseFile = "in-use"
+	// authoritiesFile lists the keys of a default folder's network.
+	authoritiesFile = "authorities"
 )
 
 // stateRoot holds the default state folders.
@@ -28,28 +30,61 @@ func stateRoot() (string, error) {
 	return filepath.Join(home, "lanternpost"), err
 }
 
-// defaultStateDir names one folder for each network, so that every copy of its file
-// leads to the same entry. It takes over a folder that was named after networkFile's path.
+// defaultStateDirs lists those that exist.
+func defaultStateDirs(root string) (dirs []string, _ error) {
+	entries, err := os.ReadDir(root)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), stateDirPrefix) {
+			dirs = append(dirs, filepath.Join(root, entry.Name()))
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return dirs, err
+}
+
+// defaultStateDir has one folder for each network, so that every copy and every
+// edition of its file leads to the same entry. It takes over a folder that was named
+// after networkFile's path.
 func defaultStateDir(authorities []lanternpost.Authority, networkFile string) (string, error) {
 	root, err := stateRoot()
 	if err != nil {
 		return "", err
-	}
-	named := func(input string, size int) string {
-		digest := sha256.Sum256([]byte(input))
-		return filepath.Join(root, fmt.Sprintf("%s%x", stateDirPrefix, digest[:size]))
 	}
 	var keys []string
 	for _, authority := range authorities {
 		keys = append(keys, authority.Key)
 	}
 	slices.Sort(keys)
-	dir := named(strings.Join(keys, " "), 8)
-	err = os.Rename(named(networkFile, 6), dir)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
-		err = nil
+	list := strings.Join(keys, "\n") + "\n"
+	named := func(input string, size int) string {
+		digest := sha256.Sum256([]byte(input))
+		return filepath.Join(root, fmt.Sprintf("%s%x", stateDirPrefix, digest[:size]))
 	}
-	return dir, err
+	dirs, err := defaultStateDirs(root)
+	if err != nil {
+		return "", err
+	}
+	dir := named(list, 8)
+	if i := slices.IndexFunc(dirs, func(dir string) bool { return servesNetwork(dir, keys) }); i >= 0 {
+		dir = dirs[i]
+	} else if err := os.Rename(named(networkFile, 6), dir); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	return dir, config.WriteAtomic(filepath.Join(dir, authoritiesFile), []byte(list), 0o600)
+}
+
+// servesNetwork asks for most authorities to be the same, since a network replaces one at a time.
+func servesNetwork(dir string, keys []string) bool {
+	list, _ := os.ReadFile(filepath.Join(dir, authoritiesFile))
+	known, shared := strings.Fields(string(list)), 0
+	for _, key := range keys {
+		if slices.Contains(known, key) {
+			shared++
+		}
+	}
+	return 2*shared > max(len(known), len(keys))
 }
 
 func markInUse(dir string) (release func() error, _ error) {
@@ -62,7 +97,7 @@ func markInUse(dir string) (release func() error, _ error) {
 
 // eraseStateDir removes a state folder, unless it holds files of someone else's.
 // A running client would only write it again, so that is an error.
-func eraseStateDir(dir string) error {
+func eraseStateDir(dir string, also ...string) error {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -72,7 +107,11 @@ func eraseStateDir(dir string) error {
 	} else if !free {
 		return fmt.Errorf("another lanternpost command is using %s: stop it, and run this again", dir)
 	}
-	if err := errors.Join(lanternpost.EraseState(dir), lock.Unlock(), os.Remove(lock.Path())); err != nil {
+	err := lanternpost.EraseState(dir)
+	for _, name := range also {
+		err = errors.Join(err, config.Erase(filepath.Join(dir, name)))
+	}
+	if err := errors.Join(err, lock.Unlock(), os.Remove(lock.Path())); err != nil {
 		return err
 	}
 	if err := os.Remove(dir); err != nil {
@@ -87,14 +126,9 @@ func eraseDefaultStateDirs() error {
 	if err != nil {
 		return nil // then no command could have made one
 	}
-	dirs, err := os.ReadDir(root)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	dirs, err := defaultStateDirs(root)
 	for _, dir := range dirs {
-		if strings.HasPrefix(dir.Name(), stateDirPrefix) {
-			err = errors.Join(err, eraseStateDir(filepath.Join(root, dir.Name())))
-		}
+		err = errors.Join(err, eraseStateDir(dir, authoritiesFile))
 	}
 	_ = os.Remove(root) // it fails while anything is left inside
 	return err
