@@ -28,6 +28,7 @@ const (
 	Silent
 	Unknown
 	ExitQuiet
+	Version
 )
 
 var texts = [...]string{
@@ -47,6 +48,7 @@ var texts = [...]string{
 	Protocol:    "a peer broke the protocol",
 	Silent:      "the peer fell silent",
 	Unknown:     "the relay does not know this circuit",
+	Version:     "the relay speaks another version of the protocol: upgrade the older program",
 	ExitQuiet:   "a middle relay is waiting for the exit",
 }
 

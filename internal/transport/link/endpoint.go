@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +37,7 @@ type Handler interface {
 	Receive(*Link, *cell.Cell)
 	// Silent is called each time that a link misses a round trip.
 	Silent(*Link)
-	// Closed is called once, with Silent, Reset, Expired or Closed.
+	// Closed is called once, with Silent, Reset, Version or Closed.
 	Closed(*Link, reason.Code)
 	// Sweep is called every SweepPeriod.
 	Sweep(now clock.Time)
@@ -62,6 +63,7 @@ type Counters struct {
 	Malformed         uint64 // packets that did not parse or authenticate
 	Dropped           uint64 // cells, for a full queue or repeated loss
 	HandshakesShed    uint64
+	OtherVersions     uint64 // Hellos that were refused for their version
 }
 
 // Endpoint is one node's end of all its links.
@@ -69,7 +71,6 @@ type Endpoint struct {
 	socket       udp.Socket
 	handler      Handler
 	key          *crypt.Pair
-	resetSecret  crypt.Secret
 	ticketSecret crypt.Secret
 	started      time.Time
 
@@ -84,29 +85,31 @@ type Endpoint struct {
 	fullSince clock.Time // when reads began to fill their batch, or zero
 	reachedAt netip.Addr // by the packet that is being read
 	sweeper   clock.Timer
-	links     map[uint32]*Link
+	// links are in an order that depends only on what has happened.
+	links []*Link
+	byID  map[uint32]*Link // under each of their aliases
 	// spent holds the ids of accepted links until their tickets expire, because
 	// a replayed ticket would bring back the same keys with fresh counters.
-	spent      map[uint32]clock.Time
-	welcomes   *[recentWelcomes]welcome
-	handshakes pace.Bucket
-	answers    pace.Bucket
-	access     access
-	scheduler  scheduler
-	outbox     []udp.Datagram
+	spent     map[uint32]clock.Time
+	welcomes  *[recentWelcomes]welcome
+	gate      *gate
+	answers   pace.Bucket
+	access    access
+	scheduler scheduler
+	outbox    []udp.Datagram
 }
 
 // NewEndpoint returns an Endpoint that owns the socket. Call Run.
 func NewEndpoint(config Config) *Endpoint {
 	e := &Endpoint{
 		socket: config.Socket, handler: config.Handler, key: config.Key,
-		resetSecret: crypt.NewSecret(), ticketSecret: crypt.NewSecret(),
-		started: time.Now().Add(-time.Second), // so that zero is long ago
-		links:   map[uint32]*Link{}, spent: map[uint32]clock.Time{},
+		ticketSecret: crypt.NewSecret(),
+		started:      time.Now().Add(-time.Second), // so that zero is long ago
+		byID:         map[uint32]*Link{}, spent: map[uint32]clock.Time{},
 		outbox: newBatch()[:0],
 	}
 	if e.key != nil {
-		e.resetSecret = e.key.Secret.Derive("lanternpost resets") // outlives a restart
+		e.gate = newGate()
 	}
 	e.Cells.Limit = int(config.Memory / cell.Footprint)
 	e.SetBandwidth(config.Bandwidth)
@@ -144,7 +147,7 @@ func (e *Endpoint) Run() error {
 func (e *Endpoint) Close() error {
 	e.Lock()
 	e.Transmit()
-	for _, l := range e.links {
+	for _, l := range slices.Clone(e.links) {
 		l.Close()
 	}
 	e.Unlock()
@@ -208,7 +211,7 @@ func (s *sweeper) Wake(now clock.Time) {
 			delete(e.spent, id)
 		}
 	}
-	for _, l := range e.links {
+	for _, l := range slices.Clone(e.links) {
 		l.sweep(now)
 	}
 	e.access.waited(now, 0)

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func FuzzPacketFromAStranger(f *testing.F) {
 	client, hellos := idleServer()
 	client.do(func() { testkit.Must(client.Dial(stranger, serverKey.Public, testPolicy)) })
 	f.Add((*hellos)[0].Data)
-	for kind, size := range map[byte]int{typeWelcome: welcomeSize, typeOpen: prefixSize + ticketSize, typeSealed: sealedSize, typeReset: prefixSize + tokenSize} {
+	for kind, size := range map[byte]int{typeWelcome: welcomeSize, typeOpen: prefixSize + ticketSize, typeSealed: sealedSize, typeReset: prefixSize + echoSize, typeCookie: prefixSize + cookieSize, typeHello - 0x10: welcomeSize} {
 		f.Add(append([]byte{kind, 0, 0, 0, 1}, make([]byte, size-prefixSize)...))
 		f.Add(append([]byte{kind, 0, 0, 0, 2}, make([]byte, size-prefixSize)...))
 		f.Add(append([]byte{kind, 0, 0, 0, 3}, make([]byte, size-prefixSize)...))
@@ -33,10 +34,9 @@ func FuzzPacketFromAStranger(f *testing.F) {
 		server, sent := idleServer()
 		peer := netip.MustParseAddrPort("10.1.1.1:1")
 		server.do(func() {
-			server.addLink(1, peer, [32]byte{}).setKeys(crypt.NewSecret(), crypt.NewSecret(), server.resetToken(9))
+			server.addLink(1, peer, [32]byte{}).setKeys(crypt.NewSecret(), crypt.NewSecret())
 			opening := testkit.Must(server.Dial(peer, serverKey.Public, testPolicy))
-			delete(server.links, opening.id)
-			opening.id, server.links[2] = 2, opening
+			server.byID[2] = opening
 			server.receive(stranger, packet[:min(len(packet), MaxPacket)])
 		})
 		replied := 0
@@ -55,7 +55,7 @@ func FuzzReport(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, reportSize))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, text []byte) {
-		r, again := parseReport(append(text, make([]byte, reportSize)...)), make([]byte, reportSize)
+		r, again := parseReport(append(slices.Clip(text), make([]byte, reportSize)...)), make([]byte, reportSize)
 		if r.put(again); parseReport(again) != r || !(min(r.grants[0], r.grants[1]) > 0 && max(r.grants[0], r.grants[1]) < 1e12) {
 			t.Fatalf("%+v came back as %+v", r, parseReport(again))
 		}
@@ -76,7 +76,7 @@ func FuzzSealedPackets(f *testing.F) {
 		key, peer := crypt.NewKey(secret), netip.MustParseAddrPort("10.1.1.1:1")
 		server.do(func() {
 			l := server.addLink(1, peer, [32]byte{})
-			l.setKeys(secret, crypt.NewSecret(), make([]byte, tokenSize))
+			l.setKeys(secret, crypt.NewSecret())
 			server.Accept(l)
 		})
 		fromStranger := 0

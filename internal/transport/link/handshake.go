@@ -18,20 +18,20 @@ import (
 // responder can open, and the initiator returns it ahead of its first cells, with
 // proof that it has the keys too, since anyone can replay a Hello.
 const (
-	tokenSize  = 16
+	proofSize  = 16
 	saltSize   = 16
-	ticketSize = saltSize + 3*32 + tokenSize + 8 + crypt.TagSize
+	ticketSize = saltSize + 3*32 + 8 + crypt.TagSize
 	ticketLife = 10 * time.Second
-	// A Hello is padded to the size of a Welcome.
-	welcomeSize = prefixSize + crypt.PublicSize + tokenSize + ticketSize + crypt.TagSize
-	helloRoom   = welcomeSize - prefixSize - 2*crypt.PublicSize - 2*crypt.TagSize
+	// A Hello is padded to the size of a Welcome, and ends with a cookie or zeros.
+	welcomeSize = prefixSize + crypt.PublicSize + ticketSize + crypt.TagSize
+	helloRoom   = welcomeSize - prefixSize - 2*crypt.PublicSize - 2*crypt.TagSize - cookieSize
+	// A Reset repeats this much of the end of the packet that it answers.
+	echoSize = 8
 
 	helloGap = 300 * time.Millisecond
 	// Giving up on a busy relay sooner would only bring it, or another, more handshakes.
 	openingPatience = 8 * time.Second
 	recentWelcomes  = 1024
-	handshakeRate   = 1500 // a second, which is about a third of a core
-	handshakeBurst  = 500
 )
 
 // opening is an initiator's state until the responder has taken its ticket.
@@ -39,7 +39,11 @@ type opening struct {
 	handshake *crypt.Handshake
 	message   []byte // the Hello, and later the Open
 	startedAt clock.Time
-	before    netip.AddrPort // the address before the last Redirect
+	// refused says that the peer seems to speak another version. Anyone on the path could say
+	// so, so it only names the reason if the link never opens.
+	refused bool
+	cookies int
+	before  netip.AddrPort // the address before the last Redirect
 }
 
 // welcome is a recent answer, in a table of fixed size. A node that is short of CPU
@@ -51,12 +55,12 @@ type welcome struct {
 	packet  [welcomeSize]byte
 }
 
-func prologue(id uint32) []byte { return be.AppendUint32([]byte("lanternpost link 1"), id) }
+func prologue(id uint32) []byte { return be.AppendUint32([]byte("lanternpost link 2"), id) }
 
 // Dial opens a link to the holder of peerKey. Cells may be sent on it at once.
 func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, policy Policy) (*Link, error) {
 	var id uint32
-	for id == 0 || e.links[id] != nil {
+	for id == 0 || e.byID[id] != nil {
 		var random [4]byte
 		rand.Read(random[:])
 		id = be.Uint32(random[:])
@@ -65,12 +69,12 @@ func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, pol
 	if own == nil {
 		own = new(crypt.NewPair(crypt.NewSecret()))
 	}
-	handshake, payload := crypt.Initiate(prologue(id), own, peerKey), make([]byte, helloRoom)
-	copy(payload, e.resetToken(id))
-	hello, err := handshake.Write(appendPrefix(nil, typeHello, id), payload)
+	handshake := crypt.Initiate(prologue(id), own, peerKey)
+	hello, err := handshake.Write(appendPrefix(nil, typeHello, id), make([]byte, helloRoom))
 	if err != nil {
 		return nil, err
 	}
+	hello = append(hello, make([]byte, cookieSize)...)
 	l := e.addLink(id, addr, peerKey)
 	l.Policy, l.opening = policy, &opening{handshake: handshake, message: hello, startedAt: e.now}
 	l.repair.silentSince = e.now
@@ -98,7 +102,7 @@ func (l *Link) retryHello(now clock.Time) {
 }
 
 func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
-	if e.key == nil || len(packet) != welcomeSize || e.links[id] != nil {
+	if e.key == nil || len(packet) != welcomeSize || e.byID[id] != nil {
 		return false
 	}
 	if e.welcomes == nil {
@@ -109,24 +113,26 @@ func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 		e.answer(from, append(e.packet(), recent.packet[:]...))
 		return true
 	}
-	if !e.handshakes.Allow(e.now, handshakeRate, handshakeBurst, 1) {
+	if ok, cookie := e.gate.admit(e.now, from, packet[welcomeSize-cookieSize:]); !ok {
 		e.Counters.HandshakesShed++
+		if cookie != nil {
+			e.answer(from, append(appendPrefix(e.packet(), typeCookie, id), cookie...))
+		}
 		return true
 	}
 	handshake := crypt.Respond(prologue(id), e.key, true)
-	payload, err := handshake.Read(packet[prefixSize:])
-	if err != nil {
+	if _, err := handshake.Read(packet[prefixSize : welcomeSize-cookieSize]); err != nil {
 		return false
 	}
 	// The keys exist only once the Noise message is written, so the ticket follows it.
-	reply, err := handshake.Write(appendPrefix(e.packet(), typeWelcome, id), e.resetToken(id))
+	reply, err := handshake.Write(appendPrefix(e.packet(), typeWelcome, id), nil)
 	if err != nil {
 		return false
 	}
 	var salt [saltSize]byte
 	rand.Read(salt[:])
 	peer := handshake.Peer()
-	ticket := be.AppendUint64(slices.Concat(handshake.Forward[:], handshake.Backward[:], peer[:], payload[:tokenSize]), uint64(e.now))
+	ticket := be.AppendUint64(slices.Concat(handshake.Forward[:], handshake.Backward[:], peer[:]), uint64(e.now))
 	reply = append(append(reply, salt[:]...), e.ticketKey(salt[:]).Seal(0, ticket, ticketHeader(id, from))...)
 	*recent = welcome{from, ephemeral, e.now, [welcomeSize]byte(reply)}
 	e.answer(from, reply)
@@ -143,7 +149,7 @@ func ticketHeader(id uint32, addr netip.AddrPort) []byte {
 
 func keyProof(forward crypt.Secret) []byte {
 	proof := forward.Derive("lanternpost open")
-	return proof[:tokenSize]
+	return proof[:proofSize]
 }
 
 func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
@@ -151,17 +157,17 @@ func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
 		return l.keyed
 	}
 	e, o := l.endpoint, l.opening
-	token, err := o.handshake.Read(packet[prefixSize : welcomeSize-ticketSize])
-	if err != nil {
+	if _, err := o.handshake.Read(packet[prefixSize : welcomeSize-ticketSize]); err != nil {
 		return false
 	}
 	if from == o.before {
 		l.addr = from
 	}
-	l.setKeys(o.handshake.Backward, o.handshake.Forward, token)
+	l.setKeys(o.handshake.Backward, o.handshake.Forward)
+	l.startAliases(o.handshake.Forward)
 	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
 	l.repair.probes, l.out.quietSince = 0, e.now
-	open := slices.Concat(appendPrefix(nil, typeOpen, l.id), packet[welcomeSize-ticketSize:], keyProof(o.handshake.Forward))
+	open := slices.Concat(appendPrefix(nil, typeOpen, l.aliases.current.id), packet[welcomeSize-ticketSize:], keyProof(o.handshake.Forward))
 	*o = opening{message: open, startedAt: e.now}
 	l.sendOpening()
 	e.Timers.Stop(&l.timer)
@@ -173,10 +179,10 @@ func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
 }
 
 func (e *Endpoint) onOpen(from netip.AddrPort, id uint32, packet []byte) bool {
-	if _, spent := e.spent[id]; spent || e.links[id] != nil {
+	if _, spent := e.spent[id]; spent || e.byID[id] != nil {
 		return true
 	}
-	if len(packet) != prefixSize+ticketSize+tokenSize {
+	if len(packet) != prefixSize+ticketSize+proofSize {
 		return false
 	}
 	salt, sealed := packet[prefixSize:][:saltSize], packet[prefixSize+saltSize:prefixSize+ticketSize]
@@ -184,34 +190,59 @@ func (e *Endpoint) onOpen(from netip.AddrPort, id uint32, packet []byte) bool {
 	if !ok || subtle.ConstantTimeCompare(packet[prefixSize+ticketSize:], keyProof(crypt.Secret(ticket))) != 1 {
 		return false
 	}
-	issued := clock.Time(be.Uint64(ticket[96+tokenSize:]))
+	issued := clock.Time(be.Uint64(ticket[96:]))
 	if e.now-issued > ticketLife {
 		return false
 	}
 	e.spent[id] = e.now + ticketLife
 	l := e.addLink(id, from, [32]byte(ticket[64:]))
 	l.local = e.reachedAt
-	l.setKeys(crypt.Secret(ticket), crypt.Secret(ticket[32:]), ticket[96:])
+	l.setKeys(crypt.Secret(ticket), crypt.Secret(ticket[32:]))
+	l.startAliases(crypt.Secret(ticket))
 	l.repair.sample(min(e.now-issued, 2*helloGap))
 	if !e.handler.Accept(l) {
 		l.sendOnce(from, e.Cells.New(cell.Bye, 0))
-		delete(e.links, id)
+		e.removeLink(l)
 	}
 	return true
 }
 
-func (l *Link) setKeys(in, out crypt.Secret, peerToken []byte) {
+func (l *Link) setKeys(in, out crypt.Secret) {
 	l.in.key, l.out.key, l.keyed = crypt.NewKey(in), crypt.NewKey(out), true
-	l.peerToken, l.heardAt = [tokenSize]byte(peerToken), l.endpoint.now
+	l.heardAt = l.endpoint.now
 }
 
-func (e *Endpoint) resetToken(id uint32) []byte {
-	token := e.resetSecret.Derive(string(be.AppendUint32(nil, id)))
-	return token[:tokenSize]
+// onCookie repeats the Hello with the cookie: at once the first time, and later on its timer.
+func (l *Link) onCookie(packet []byte) bool {
+	if l.keyed || len(packet) != prefixSize+cookieSize {
+		return l.keyed
+	}
+	o := l.opening
+	copy(o.message[welcomeSize-cookieSize:], packet[prefixSize:])
+	o.cookies++
+	if o.cookies == 1 {
+		l.sendOpening()
+	}
+	return true
 }
 
-func (l *Link) onReset(packet []byte) bool {
-	if !l.keyed || subtle.ConstantTimeCompare(packet[prefixSize:], l.peerToken[:]) != 1 {
+// onOtherVersion refuses a Hello of another version, and notes such a refusal of our own.
+func (e *Endpoint) onOtherVersion(from netip.AddrPort, id uint32, kind byte) bool {
+	switch l := e.byID[id]; {
+	case kind&0xf == typeVersion&0xf && l != nil && !l.keyed:
+		l.opening.refused = true
+	case kind&0xf == typeHello&0xf && kind != 0 && e.key != nil && e.allowAnswer():
+		e.Counters.OtherVersions++
+		e.answer(from, appendPrefix(e.packet(), typeVersion, id))
+	default:
+		return false
+	}
+	return true
+}
+
+// onReset ends a link that the peer has forgotten. Only someone on the path knows the echo.
+func (l *Link) onReset(id uint32, echo []byte) bool {
+	if len(echo) != echoSize || id != l.aliases.current.id || !l.repair.awaits([echoSize]byte(echo)) {
 		return false
 	}
 	// A cell can overtake its link's ticket, which is sent again with each probe.

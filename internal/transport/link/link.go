@@ -36,16 +36,15 @@ type Link struct {
 	Owner any
 
 	endpoint *Endpoint
-	id       uint32
+	place    int // in the endpoint's links
+	aliases  aliases
 	addr     netip.AddrPort
 	// local is the address at which the peer opened the link. Its firewall expects no other.
-	local   netip.Addr
-	peerKey [crypt.PublicSize]byte
-	opening *opening // until the peer has answered under the link's keys
-	keyed   bool
-	closed  bool
-	// peerToken is what the peer will send if it forgets the link.
-	peerToken [tokenSize]byte
+	local     netip.Addr
+	peerKey   [crypt.PublicSize]byte
+	opening   *opening // until the peer has answered under the link's keys
+	keyed     bool
+	closed    bool
 	move      *move
 	timer     clock.Timer
 	sentAt    clock.Time
@@ -60,15 +59,28 @@ type Link struct {
 // move is a peer's new address, which is not used until it has answered there.
 type move struct {
 	addr      netip.AddrPort
+	alias     alias // never shown to the old address
 	challenge [8]byte
 	askedAt   clock.Time
 }
 
 func (e *Endpoint) addLink(id uint32, addr netip.AddrPort, peerKey [crypt.PublicSize]byte) *Link {
-	l := &Link{endpoint: e, id: id, addr: addr, peerKey: peerKey, heardAt: e.now, sentAt: e.now}
+	l := &Link{endpoint: e, place: len(e.links), addr: addr, peerKey: peerKey, heardAt: e.now, sentAt: e.now}
 	l.in.queue, l.in.ackBy = noQueue, clock.Never
-	e.links[id] = l
+	l.aliases.current.id = id
+	for i := range l.aliases.known {
+		l.aliases.known[i].id = id
+	}
+	e.links, e.byID[id] = append(e.links, l), l
 	return l
+}
+
+func (e *Endpoint) removeLink(l *Link) {
+	end := len(e.links) - 1
+	last := e.links[end]
+	e.links[l.place], last.place = last, l.place
+	e.links[end], e.links = nil, e.links[:end]
+	l.forgetAliases()
 }
 
 // PeerKey returns the peer's link key.
@@ -96,7 +108,10 @@ func (l *Link) HeardAt() clock.Time { return l.heardAt }
 func (l *Link) RoundTrip() time.Duration { return l.repair.smoothed }
 
 // Ping makes the peer answer, which also shows it a new address.
-func (l *Link) Ping() { l.Send(l.newPing()) }
+func (l *Link) Ping() {
+	l.changeAlias()
+	l.Send(l.newPing())
+}
 
 func (l *Link) newPing() *cell.Cell {
 	var padding [8]byte // so that a Challenge is no larger
@@ -119,7 +134,7 @@ func (l *Link) end(why reason.Code) {
 	if l.closed = true; l.Probe {
 		e.access.probeEnds = 0
 	}
-	delete(e.links, l.id)
+	e.removeLink(l)
 	e.Timers.Stop(&l.timer)
 	e.handler.Closed(l, why)
 	l.discard()
@@ -155,12 +170,11 @@ func (l *Link) sweep(now clock.Time) {
 		l.out.key.Rest()
 		l.in.previous = nil
 		l.repair.flight.Rest()
-		l.out.queues.Rest()
 	}
 }
 
 // challenge asks the peer to prove that it receives at addr.
-func (l *Link) challenge(addr netip.AddrPort, requestSize int) {
+func (l *Link) challenge(addr netip.AddrPort, shown alias, requestSize int) {
 	const gap = 100 * time.Millisecond
 	now := l.endpoint.now
 	if requestSize < sealedSize+cell.HeaderSize+len(move{}.challenge) || l.move != nil && now-l.move.askedAt < gap {
@@ -170,7 +184,7 @@ func (l *Link) challenge(addr netip.AddrPort, requestSize int) {
 		l.move = &move{addr: addr}
 		rand.Read(l.move.challenge[:])
 	}
-	l.move.askedAt = now
+	l.move.alias, l.move.askedAt = shown, now
 	l.sendOnce(addr, l.endpoint.Cells.New(cell.Challenge, 0).Append(l.move.challenge[:]...))
 }
 
@@ -190,7 +204,7 @@ func (l *Link) control(c *cell.Cell) {
 		l.sendOnce(l.addr, c)
 		return
 	case c.Kind == cell.Response && l.move != nil && string(c.Body()) == string(l.move.challenge[:]):
-		l.addr, l.local, l.move = l.move.addr, l.localForReply(), nil
+		l.addr, l.aliases.current, l.local, l.move = l.move.addr, l.move.alias, l.localForReply(), nil
 		l.in.delay = clock.Floor{} // the path is new
 		l.Ping()                   // its answer shows what the old address swallowed
 	case c.Kind == cell.Bye:

@@ -134,7 +134,7 @@ func TestRestartedPeerResetsTheLink(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		r.connect()
 		forged := r.first(typeOpen)
-		forged.From, forged.To, forged.Data = forged.To, forged.From, append([]byte{typeReset}, forged.Data[1:prefixSize+tokenSize]...)
+		forged.From, forged.To, forged.Data = forged.To, forged.From, append([]byte{typeReset}, forged.Data[1:prefixSize+echoSize]...)
 		r.wire.Inject(forged)
 		r.checkCarries(2)
 
@@ -208,7 +208,7 @@ func TestReplayedHelloEarnsATicketThatOpensNoLink(t *testing.T) {
 func TestClientDoesNotAnswerAStranger(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		r.connect()
-		for kind := range byte(typeReset - typeHello + 1) {
+		for kind := range byte(typeVersion - typeHello + 1) {
 			for _, size := range []int{sealedSize, welcomeSize} {
 				packet := append(appendPrefix(nil, typeHello+kind, 1), make([]byte, size-prefixSize)...)
 				r.wire.Inject(memnet.Packet{From: stranger, To: r.client.socket.LocalAddr(), Data: packet})

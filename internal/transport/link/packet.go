@@ -10,13 +10,16 @@ import (
 	"lanternpost/internal/transport/cell"
 )
 
-// A packet's first byte is the protocol version, 1, and then its type.
+// A packet's first byte is the protocol version, 2, and then its type.
 const (
-	typeHello = 0x10 + iota
+	typeHello = 0x20 + iota
 	typeWelcome
 	typeOpen
 	typeSealed
 	typeReset
+	typeCookie
+	// typeVersion answers a Hello of another version, with the one that is spoken here.
+	typeVersion = 0x2f
 )
 
 const (

@@ -70,15 +70,17 @@ func (e *Endpoint) receive(from netip.AddrPort, packet []byte) {
 
 func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool) {
 	id := be.Uint32(packet[1:])
-	switch l, kind := e.links[id], packet[0]; {
+	switch l, kind := e.byID[id], packet[0]; {
+	case kind>>4 != typeHello>>4:
+		return e.onOtherVersion(from, id, kind)
 	case kind == typeSealed && len(packet) < sealedSize:
 		return false
 	case kind == typeSealed && l != nil:
-		return l.keyed && l.onSealed(from, packet)
+		return l.keyed && l.onSealed(from, id, packet)
 	case kind == typeSealed:
-		// A client's tokens would let anyone know it again, at any address.
+		// A client shows itself to nobody but its entries.
 		if e.key != nil && e.allowAnswer() {
-			e.answer(from, append(appendPrefix(e.packet(), typeReset, id), e.resetToken(id)...))
+			e.answer(from, append(appendPrefix(e.packet(), typeReset, id), packet[len(packet)-echoSize:]...))
 		}
 		return true
 	case kind == typeHello:
@@ -88,7 +90,9 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 	case kind == typeWelcome:
 		return l == nil || l.onWelcome(from, packet)
 	case kind == typeReset:
-		return l == nil || l.onReset(packet)
+		return l == nil || l.onReset(id, packet[prefixSize:])
+	case kind == typeCookie:
+		return l == nil || l.onCookie(packet)
 	}
 	return false
 }
@@ -107,9 +111,11 @@ func (e *Endpoint) allowAnswer() bool {
 	return e.answers.Allow(e.now, e.access.outRate()/20, burst, size)
 }
 
-func (l *Link) onSealed(from netip.AddrPort, packet []byte) bool {
+func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	e, in := l.endpoint, &l.in
-	counter := expand(be.Uint32(packet[prefixSize:]), in.largest)
+	place := l.aliases.find(id)
+	shown := l.aliases.known[place]
+	counter := expand(be.Uint32(packet[prefixSize:])-shown.offset, in.largest)
 	text, ok := in.open(counter, packet)
 	if !ok {
 		return false
@@ -121,16 +127,20 @@ func (l *Link) onSealed(from netip.AddrPort, packet []byte) bool {
 	newest, gap := counter > in.largest, counter != in.largest+1
 	in.record(counter, e.now)
 	l.opening = nil
+	l.sawAlias(place)
 	if newest && from == l.addr {
 		l.local = l.localForReply() // the host may have been given a new one
+		if e.key != nil {
+			l.aliases.current = shown
+		}
 	} else if newest {
-		l.challenge(from, len(packet))
+		l.challenge(from, shown, len(packet))
 	}
 	l.onReport(&r, newest)
 	l.heardAt = e.now
 
 	size, bulk := wireSize(from, packet), 0
-	e.access.arrived(e.readUntil, l.id, size, in.queueing(e.readUntil, r.stamp))
+	e.access.arrived(e.readUntil, uint32(l.place), size, in.queueing(e.readUntil, r.stamp))
 	if len(cells) > 0 {
 		in.unacked++
 		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells) && !r.held[bulkLane])))

@@ -40,6 +40,17 @@ type sentPacket struct {
 	at      clock.Time
 	ackDue  clock.Time // plus a round trip
 	size    int
+	echo    [echoSize]byte
+}
+
+// awaits reports whether a packet that ends with echo is in flight.
+func (r *repair) awaits(echo [echoSize]byte) bool {
+	for i := range r.flight.Len() {
+		if r.flight.At(i).echo == echo {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *repair) sample(roundTrip time.Duration) {
@@ -89,7 +100,7 @@ func (l *Link) onReport(r *report, newest bool) {
 		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
 	}
 	if r.queue != noQueue {
-		e.access.egress.Observe(e.readUntil, l.id, time.Duration(r.queue)*time.Millisecond)
+		e.access.egress.Observe(e.readUntil, uint32(l.place), time.Duration(r.queue)*time.Millisecond)
 	}
 	if largest > rep.largestAcked {
 		rep.largestAcked, rep.probes = largest, 0
@@ -159,6 +170,7 @@ func (l *Link) checkFlight(now clock.Time) {
 	if l.missRoundTrip(); l.closed {
 		return
 	}
+	l.changeAlias()
 	if l.opening != nil {
 		l.sendOpening()
 	}
@@ -185,7 +197,11 @@ func (l *Link) missRoundTrip() {
 		patience = max(patience, openingPatience)
 	}
 	if l.repair.probes > minProbes && l.Silence() > patience {
-		l.end(reason.Silent)
+		why := reason.Silent
+		if !l.keyed && l.opening.refused {
+			why = reason.Version
+		}
+		l.end(why)
 	}
 }
 
@@ -228,7 +244,7 @@ func (l *Link) eachFIFO(visit func(*cell.FIFO)) {
 	}
 	visit(&l.out.quiet)
 	visit(&l.out.lostBulk)
-	for i := range l.out.queues.Len() {
-		visit(&(*l.out.queues.At(i)).cells)
+	for q := range l.out.queues.all {
+		visit(&q.cells)
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/base/deque"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/pace"
 )
@@ -34,9 +33,10 @@ const (
 type sender struct {
 	key                     crypt.Key
 	counter                 uint64
+	echo                    [echoSize]byte // of the latest packet
 	quiet                   cell.FIFO
 	lostBulk                cell.FIFO
-	queues                  deque.Deque[*Queue] // those that may have cells, served in turn
+	queues                  ring // those that have cells, served in turn
 	grants                  [lanes]float64
 	bursts                  bool // the peer wants them
 	grantedAt               clock.Time
@@ -45,23 +45,6 @@ type sender struct {
 	spent                   [lanes]bool // the bucket has run dry, and has yet to hold a burst
 	listed                  [lanes]bool // with the scheduler
 	quietSince, jammedUntil clock.Time
-}
-
-// Queue holds one circuit's bulk cells for one link.
-type Queue struct {
-	// Source, if set, is called whenever a cell has left, or the link becomes held.
-	Source interface{ Refill() }
-	cells  cell.FIFO
-	listed bool
-}
-
-// Len returns the number of cells waiting.
-func (q *Queue) Len() int { return q.cells.Len() }
-
-func (q *Queue) refill() {
-	if q.Source != nil {
-		q.Source.Refill()
-	}
 }
 
 // Send queues a cell ahead of all bulk, and takes ownership of it.
@@ -96,10 +79,8 @@ func (l *Link) SendBulk(q *Queue, c *cell.Cell) {
 		e.drop(c)
 		return
 	}
-	if q.cells.Push(c); !q.listed {
-		q.listed = true
-		l.out.queues.Push(q)
-	}
+	q.cells.Push(c)
+	l.out.queues.add(q)
 	l.offerLane(bulkLane)
 }
 
@@ -111,15 +92,6 @@ func (l *Link) Forward(q *Queue, c *cell.Cell) {
 		l.Send(c)
 	}
 }
-
-// Cancel empties q and hands back its cells.
-func (q *Queue) Cancel() (cells cell.FIFO) {
-	cells, q.cells, q.Source = q.cells, cell.FIFO{}, nil
-	return cells
-}
-
-// Discard empties q.
-func (e *Endpoint) Discard(q *Queue) { e.Cells.FreeAll(new(q.Cancel())) }
 
 // Held reports whether bulk must wait for this link, rather than for the node.
 func (l *Link) Held() bool { return !l.keyed || l.repair.probes > 0 || l.out.held[bulkLane] }
@@ -140,11 +112,8 @@ func (s *sender) front(lane int) *cell.FIFO {
 	if s.lostBulk.Len() > 0 {
 		return &s.lostBulk
 	}
-	for s.queues.Len() > 0 {
-		if q := *s.queues.At(0); q.Len() > 0 {
-			return &q.cells
-		}
-		s.queues.Pop().listed = false
+	if s.queues.first != nil {
+		return &s.queues.first.cells
 	}
 	return nil
 }
@@ -156,9 +125,7 @@ func (s *sender) take(lane int) (cells cell.FIFO) {
 		room -= from.Front().WireSize()
 		cells.Push(from.Pop())
 		if lane == bulkLane && from != &s.lostBulk {
-			q := s.queues.Pop()
-			s.queues.Push(q)
-			q.refill()
+			s.queues.advance().refill()
 		}
 	}
 	return cells
@@ -221,8 +188,10 @@ func (l *Link) bulkBurst(grant float64) float64 {
 func (s *sender) hold(lane int) {
 	news := !s.held[lane]
 	s.held[lane] = true
-	for i := 0; news && lane == bulkLane && i < s.queues.Len(); i++ {
-		(*s.queues.At(i)).refill()
+	if news && lane == bulkLane {
+		for q := range s.queues.all {
+			q.refill()
+		}
 	}
 }
 
@@ -236,7 +205,7 @@ func (l *Link) launch(cells cell.FIFO) (size int) {
 	size = l.seal(l.addr, &cells)
 	l.repair.cells += cells.Len()
 	now := l.endpoint.now
-	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + ackWait(cells.Front().Bulk && !l.out.held[bulkLane]), size})
+	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + ackWait(cells.Front().Bulk && !l.out.held[bulkLane]), size, l.out.echo})
 	l.wakeBy(l.repair.probeAt())
 	return size
 }
@@ -256,7 +225,14 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 	if out.counter++; out.counter%(1<<phaseBits) == 0 {
 		out.key = out.key.Next()
 	}
-	packet := be.AppendUint32(appendPrefix(e.packet(), typeSealed, l.id), uint32(out.counter))[:clearSize+reportSize]
+	if e.now-l.sentAt > aliasPause {
+		l.changeAlias()
+	}
+	shown := l.aliases.current
+	if to != l.addr && e.key != nil {
+		shown = l.move.alias
+	}
+	packet := be.AppendUint32(appendPrefix(e.packet(), typeSealed, shown.id), uint32(out.counter)+shown.offset)[:clearSize+reportSize]
 	r := report{
 		stamp: uint16(e.now / stampUnit), largest: uint32(in.largest), earlier: in.earlier,
 		ackDelay: uint8(min((e.now-in.largestAt)/time.Millisecond, 255)), queue: in.queue,
@@ -267,6 +243,7 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 		packet = c.Encode(packet)
 	}
 	packet = packet[:clearSize+len(out.key.Seal(out.counter, packet[clearSize:], packet[:clearSize]))]
+	out.echo = [echoSize]byte(packet[len(packet)-echoSize:])
 	if to == l.addr {
 		e.post(l.local, to, packet)
 	} else {

@@ -1,0 +1,76 @@
+package link
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/transport/cell"
+)
+
+// shown returns the ids and the counters that an observer of one address sees, both ways.
+func (r *rig) shown(addr netip.AddrPort) (ids map[uint32]bool, counters []uint32) {
+	ids = map[uint32]bool{}
+	for _, p := range r.packets(func(p memnet.Packet) bool { return (p.From == addr || p.To == addr) && p.Data[0] == typeSealed }) {
+		ids[be.Uint32(p.Data[1:])], counters = true, append(counters, be.Uint32(p.Data[prefixSize:]))
+	}
+	return ids, counters
+}
+
+func TestNothingInTheClearLinksAClientsTwoAddresses(t *testing.T) {
+	for name, move := range map[string]func(*rig){
+		"after a pause": func(r *rig) {
+			r.pass(time.Second)
+			r.client.socket.Move(r.wire.NewAddr())
+		},
+		"when told": func(r *rig) {
+			r.client.do(func() {
+				r.client.socket.Move(r.wire.NewAddr())
+				r.client.link.Ping()
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, r *rig) {
+				r.connect()
+				home := r.client.socket.LocalAddr()
+				for i := range 3 * spareAliases { // so that the spares are seen to be renewed
+					r.pass(time.Second)
+					r.client.send(nil, i, 1, 100)
+				}
+				r.pass(100 * time.Millisecond)
+				move(r)
+				r.checkCarries(100)
+				homeIDs, homeCounters := r.shown(home)
+				ids, counters := r.shown(r.client.socket.LocalAddr())
+				for id := range ids {
+					if homeIDs[id] {
+						t.Errorf("both networks saw the id %x", id)
+					}
+				}
+				for _, before := range homeCounters {
+					if counters[0]-before < 256 {
+						t.Errorf("the counter went on from %d to %d", before, counters[0])
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestLinkOutlastsAnOutageThatUsesUpItsIDs(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.connect()
+		r.setFate(func(memnet.Packet) []time.Duration { return nil })
+		r.client.send(new(Queue), 0, 10, cell.MaxBody)
+		r.pass(testPolicy.Patience / 2)
+		r.setFate(func(memnet.Packet) []time.Duration { return onTime })
+		r.checkCarries(100)
+		r.client.do(r.client.link.Close)
+		r.pass(time.Second)
+		if left := len(r.client.byID) + len(r.server.byID); r.server.accepted != 1 || left > 0 {
+			t.Errorf("%d links left %d ids", r.server.accepted, left)
+		}
+	})
+}

@@ -1,0 +1,62 @@
+package link
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/lab/memnet"
+)
+
+func TestFloodOfHellosCostsADialOneRoundTrip(t *testing.T) {
+	for _, name := range []string{"forged sources", "a source that returns its cookies"} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, r *rig) {
+				const dials = 20
+				r.server.do(func() { r.server.SetBandwidth(1e9) })
+				for step := range 400 + dials { // 10,000 a second
+					for i := range 10 {
+						from, junk := stranger, append(appendPrefix(nil, typeHello, uint32(10*step+i)), make([]byte, welcomeSize-prefixSize)...)
+						if name == "forged sources" {
+							from = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(i), byte(step >> 8), byte(step)}), 1)
+						} else {
+							r.server.do(func() { copy(junk[welcomeSize-cookieSize:], r.server.gate.cookie(r.server.now, from)) })
+						}
+						r.wire.Inject(memnet.Packet{From: from, To: r.server.socket.LocalAddr(), Data: junk})
+					}
+					if step >= 300 && step < 300+dials {
+						r.dial()
+					}
+					time.Sleep(time.Millisecond)
+				}
+				r.pass(0)
+				if worked := r.server.Counters.Malformed; r.server.accepted != dials || worked > 2*unprovenBurst {
+					t.Errorf("%d of %d links opened in a tenth of a second, and %d junk Hellos got a handshake", r.server.accepted, dials, worked)
+				}
+			})
+		})
+	}
+}
+
+func TestOtherVersionsAreRefusedByName(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		released := append(appendPrefix(nil, 0x10, 7), make([]byte, 216)...)
+		r.wire.Inject(memnet.Packet{From: stranger, To: r.server.socket.LocalAddr(), Data: released})
+		r.pass(time.Second)
+		if answer := r.first(typeVersion); answer.To != stranger || be.Uint32(answer.Data[1:]) != 7 || r.server.Counters.OtherVersions != 1 {
+			t.Errorf("the answer was %x", answer.Data)
+		}
+
+		r.setFate(func(p memnet.Packet) []time.Duration {
+			r.wire.Inject(memnet.Packet{From: p.To, To: p.From, Data: appendPrefix(nil, typeVersion+0x10, be.Uint32(p.Data[1:]))})
+			return nil
+		})
+		r.dial()
+		r.pass(time.Minute)
+		if !slices.Equal(r.client.closed, []reason.Code{reason.Version}) {
+			t.Errorf("a link to a later version closed with %v", r.client.closed)
+		}
+	})
+}
