@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxCircuitsPerClient = 1024
+	// maxCircuitsPerClient is a proxy's connections, and some that are closing.
+	maxCircuitsPerClient = 17_000
 	// All of a client's circuits together get the priority of this many.
 	quietCircuitsPerClient = 8
 	// When none of a circuit's middles answers, its client is told after this long.
@@ -27,7 +28,7 @@ type entryCircuit struct {
 	id        uint32
 	legs      [onion.MaxLegs]*entryLeg
 	fan       split.Fan
-	back      lane
+	back      direction
 	meter     pace.Meter
 	renewedAt clock.Time
 }
@@ -53,7 +54,7 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 	}
 	verdict := r.judge(request.Epoch, !known)
 	// Otherwise one client could use up a middle's handshakes at no cost to itself.
-	const legRate, legBurst = 200, 4 * maxCircuitsPerClient
+	const legRate, legBurst = 200, 4096
 	if verdict.Code == reason.None && (!known && len(from.hops) >= maxCircuitsPerClient || !from.builds.Allow(r.endpoint.Now(), legRate, legBurst, 1)) {
 		r.stats.Refusals.Overloaded++
 		verdict = onion.Verdict{Code: reason.Overloaded, RetryAfter: retryAfter}
@@ -159,11 +160,16 @@ func (l *entryLeg) lose(_ *peer, why reason.Code) {
 	if why == reason.Unknown && !l.answered {
 		return // a cell overtook the Create
 	}
-	if why != reason.Silent {
-		why = reason.Reset // nothing that the middle says goes further unsealed
+	// The client must tell load from failure. Nothing else that the middle says goes further unsealed.
+	verdict := onion.Verdict{Code: reason.Reset}
+	switch why {
+	case reason.Silent:
+		verdict.Code = why
+	case reason.Overloaded:
+		verdict = onion.Verdict{Code: why, RetryAfter: retryAfter}
 	}
 	l.circuit.dropLeg(l.name.Slot)
-	l.circuit.client.sendLegDown(l.circuit.id, l.name, onion.Verdict{Code: why})
+	l.circuit.client.sendLegDown(l.circuit.id, l.name, verdict)
 }
 
 func (l *entryLeg) rescue(c *cell.Cell) {
@@ -173,7 +179,8 @@ func (l *entryLeg) rescue(c *cell.Cell) {
 
 // giveUp ends a stranded leg early if the circuit has no other to wait on.
 func (l *entryLeg) giveUp() {
-	if l.stranded = false; !l.circuit.fan.Answering() && l.middle.Open() && l.middle.Silence() > allSilentLimit {
+	l.stranded = false
+	if !l.circuit.fan.Answering() && l.middle.Open() && l.middle.Silence() > allSilentLimit {
 		l.lose(nil, reason.Silent)
 	}
 }

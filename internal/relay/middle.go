@@ -19,7 +19,7 @@ type middleLeg struct {
 	entryID, exitID uint32
 	opener          onion.Opener
 	sealer          onion.Sealer
-	forward, back   lane
+	forward, back   direction
 	renewedAt       clock.Time
 	warnedAt        clock.Time
 	answered        bool // by the exit
@@ -49,7 +49,8 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 	if err != nil {
 		return false
 	}
-	if from.send(cell.Created, c.Circuit, reply...); exit == nil {
+	from.send(cell.Created, c.Circuit, reply...)
+	if exit == nil {
 		return true
 	}
 	m := &middleLeg{
@@ -68,7 +69,8 @@ func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
 	switch {
 	case from == m.entry && c.Kind == cell.Data && flow.IsFrameSize(c.Len()-2*onion.LayerSize):
 		var first bool
-		if inOrder, first = m.opener.Open(c); first {
+		inOrder, first = m.opener.Open(c)
+		if first {
 			r.stats.MiddleCells++
 			m.renewedAt = r.endpoint.Now()
 			m.forward.forward(m.exit, m.exitID, c)
@@ -76,7 +78,8 @@ func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
 		}
 	case from == m.exit && c.Kind == cell.Data && flow.IsFrameSize(c.Len()-onion.LayerSize),
 		from == m.exit && c.Kind == cell.Joined && c.Len() == onion.ReplySize:
-		if inOrder = true; m.sealer.Seal(c) {
+		inOrder = true
+		if m.sealer.Seal(c) {
 			r.stats.MiddleCells++
 			m.answered = true
 			m.back.forward(m.entry, m.entryID, c)
@@ -95,8 +98,10 @@ func (m *middleLeg) lose(from *peer, why reason.Code) {
 	case why == reason.Unknown && !m.answered: // a cell overtook the Join
 	case why == reason.Expired || why == reason.Overloaded:
 		m.end(why)
-	default:
+	case why == reason.Silent || why == reason.Reset: // the link has ended
 		m.end(reason.ExitLost)
+	default: // an entry can bring these about, as by repeating a Create, so they are no word against the exit
+		m.end(reason.Reset)
 	}
 }
 

@@ -47,8 +47,7 @@ type peer struct {
 	*link.Link
 	relay      *Relay
 	role       role
-	side       consensus.Side // of an upstream relay
-	id         keys.ID        // of a downstream relay
+	id         keys.ID // of a downstream relay
 	hops       map[uint32]hop
 	lastID     uint32
 	builds     pace.Bucket // a client's
@@ -113,16 +112,16 @@ func (p *peer) destroy(circuit uint32, why reason.Code) {
 	}
 }
 
-// lane is one direction of a circuit that has one next hop.
-type lane struct {
+// direction is one way through a circuit that has one next hop.
+type direction struct {
 	queue link.Queue
 	meter pace.Meter
 }
 
 // forward sends a cell on, as bulk if it came as bulk or the circuit is too busy to be chat.
-func (l *lane) forward(to *peer, circuit uint32, c *cell.Cell) {
-	c.Circuit, c.Bulk = circuit, c.Bulk || !l.meter.Quiet(to.relay.endpoint.Now(), c.Len())
-	to.Forward(&l.queue, c)
+func (d *direction) forward(to *peer, circuit uint32, c *cell.Cell) {
+	c.Circuit, c.Bulk = circuit, c.Bulk || !d.meter.Quiet(to.relay.endpoint.Now(), c.Len())
+	to.Forward(&d.queue, c)
 }
 
 // handler is the Relay as a link.Handler.
@@ -140,9 +139,7 @@ func (h *handler) Accept(l *link.Link) bool {
 		p := r.addPeer(l, prober)
 		p.echoer = &echoer{peer: p}
 	case listed != nil && r.stateBytes() < r.part*5/4:
-		l.Policy = relayPolicy
-		l.Capacity = int64(listed.CapacityKbit) * 1000
-		r.addPeer(l, upstream).side = listed.Side
+		r.addPeer(l, upstream).serveAsUpstream(listed)
 	// A little room past the limit lets a full entry refuse with a reason.
 	case r.faces(consensus.Entry) && r.stateBytes() < r.part*17/16:
 		l.Policy = clientPolicy
@@ -179,10 +176,8 @@ func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
 		}
 	case c.Kind == cell.Extend && p.role == client:
 		return r.extend(p, c)
-	case c.Kind == cell.Create && p.role == upstream && p.side == consensus.Entry:
-		return r.create(p, c)
-	case c.Kind == cell.Join && p.role == upstream:
-		return r.join(p, c)
+	case c.Kind == cell.Create || c.Kind == cell.Join:
+		return r.buildFor(p, c)
 	case c.Kind >= cell.Created && c.Kind <= cell.Notice && c.Kind != cell.Join:
 		r.stats.Drops.UnknownCircuit++
 		p.disown(c.Circuit)
@@ -190,6 +185,26 @@ func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
 		return false
 	}
 	return true
+}
+
+// buildFor takes a Create or a Join from a relay that the consensus now allows to send it.
+// A link outlasts epochs, so what its opener was when it opened does not count.
+func (r *Relay) buildFor(p *peer, c *cell.Cell) bool {
+	listed := r.config.Directory.LookupLinkKey(p.PeerKey())
+	newlyListed := p.role == client && len(p.hops) == 0
+	if listed == nil || p.role != upstream && !newlyListed {
+		return false
+	}
+	p.serveAsUpstream(listed)
+	if c.Kind == cell.Join {
+		return r.join(p, c)
+	}
+	return listed.Side == consensus.Entry && r.create(p, c)
+}
+
+func (p *peer) serveAsUpstream(listed *consensus.Relay) {
+	p.role, p.Policy = upstream, relayPolicy
+	p.Capacity = int64(listed.CapacityKbit) * 1000
 }
 
 func (h *handler) Silent(l *link.Link) {

@@ -47,6 +47,8 @@ type frame struct {
 	seq   uint32
 	data  []byte
 	code  reason.Code // with isClose
+
+	leastSize int // before padding
 }
 
 // ack is the receiver's whole state, so the newest replaces all before it.
@@ -92,7 +94,7 @@ func padded(size int) int {
 }
 
 func (f *frame) encode(c *cell.Cell) {
-	body := c.Resize(padded(f.size()))
+	body := c.Resize(padded(max(f.size(), f.leastSize)))
 	b := be.AppendUint32(append(body[:0], f.flags), f.stamp)
 	if f.flags&isClose != 0 {
 		b = append(b, byte(f.code))

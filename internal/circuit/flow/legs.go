@@ -16,6 +16,8 @@ const (
 	slowMemory = 3 * time.Second
 	// A leg this far behind the best one gets half its share, and at thrice that an eighth.
 	lagging = 200 * time.Millisecond
+	// A leg that has lost a chat cell ranks last for this long, and twice as long each further time.
+	firstPenalty, maxStrikes = 30 * time.Second, 6
 )
 
 // handicap favours the faster tiers where legs are about as near: a small relay
@@ -30,6 +32,9 @@ type legs struct {
 	lag                       int64
 	queue, roundTrip, slowest time.Duration
 	reportedAt, jammedUntil   clock.Time
+	// lostSize is the size of the last chat frame that was lost. While a leg is suspect,
+	// pings and surveys are as large, so that passing only short cells does not clear it.
+	lostSize int
 }
 
 type leg struct {
@@ -38,6 +43,30 @@ type leg struct {
 	jammed       bool
 	reportedAt   clock.Time
 	suspectSince clock.Time
+	strikes      int
+	penaltyEnds  clock.Time
+	// justStruck says that the next report may be of a cell from before the loss, and clears no suspicion.
+	justStruck bool
+}
+
+// strike keeps chat off a leg that has lost some. A ping cannot undo that, since
+// a middle can pass whatever follows a loss.
+func (l *leg) strike(now clock.Time) {
+	if now-l.penaltyEnds > firstPenalty<<maxStrikes {
+		l.strikes = 0
+	}
+	l.penaltyEnds, l.justStruck = now+firstPenalty<<l.strikes, true
+	l.strikes = min(l.strikes+1, maxStrikes)
+}
+
+// surveySize returns the least size of a frame that times every leg.
+func (ls *legs) surveySize() int {
+	for slot := range ls.each {
+		if l := &ls.each[slot]; l.suspectSince != 0 && l.floor.Known() {
+			return ls.lostSize
+		}
+	}
+	return 0
 }
 
 func (l *leg) queueAt(now clock.Time) time.Duration {
@@ -45,8 +74,9 @@ func (l *leg) queueAt(now clock.Time) time.Duration {
 	return time.Duration(float64(l.queue) * float64(left) / float64(forgiveness))
 }
 
-// report takes the delays in an acknowledgement, which itself took back.
-func (ls *legs) report(now clock.Time, a *ack, back uint16) {
+// report takes the delays in an acknowledgement, which itself took back. It returns
+// whether a leg should be timed again.
+func (ls *legs) report(now clock.Time, a *ack, back uint16) (doubtful bool) {
 	var queues, trips, slowest, count time.Duration
 	for slot := range ls.each {
 		if a.timed>>slot&1 == 0 {
@@ -58,10 +88,15 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) {
 		queue := l.floor.Add(now, time.Duration(ls.lag)*time.Millisecond, legSpan)
 		if queue > trip { // one of the clocks stood still, as in sleep
 			*ls = legs{}
-			return
+			return false
 		}
 		before := l.queueAt(now)
-		l.queue, l.reportedAt, l.suspectSince = min(queue, before+(queue-before)/3), now, 0
+		l.queue, l.reportedAt = min(queue, before+(queue-before)/3), now
+		if l.justStruck {
+			l.justStruck, doubtful = false, true
+		} else {
+			l.suspectSince = 0
+		}
 		l.jammed = queue > jammedQueue
 		queues, trips, slowest, count = queues+queue, trips+trip, max(slowest, trip), count+1
 	}
@@ -73,6 +108,7 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) {
 		fade := min(1.0/8, float64(now-ls.reportedAt)/float64(slowMemory))
 		ls.slowest, ls.reportedAt = max(slowest, ls.slowest-time.Duration(fade*float64(ls.slowest-slowest))), now
 	}
+	return doubtful
 }
 
 // agreeOnJam reports whether a jam is more than one middle's word.
@@ -107,7 +143,7 @@ func (ls *legs) suspect(now, sentAt clock.Time) {
 // route ranks the legs by when a cell would arrive. Until one has been timed, a
 // quiet cell takes them all.
 func (ls *legs) route(now clock.Time, copies int) split.Route {
-	const untimed, suspected = 1 << 60, 1 << 61
+	const penalty, untimed, suspected = 1 << 59, 1 << 60, 1 << 61
 	var arrival [split.Legs]time.Duration
 	leastQueue := time.Duration(untimed)
 	for slot := range ls.each {
@@ -121,6 +157,9 @@ func (ls *legs) route(now clock.Time, copies int) split.Route {
 			leastQueue = min(leastQueue, l.queueAt(now))
 		}
 		arrival[slot] += handicap[slot]
+		if now < ls.each[slot].penaltyEnds {
+			arrival[slot] += penalty
+		}
 	}
 	var rank [split.Legs]int
 	var ceilings [split.Legs]split.Ceiling

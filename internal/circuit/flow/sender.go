@@ -24,6 +24,7 @@ type segment struct {
 	sentAt           clock.Time
 	bulk, lost, last bool
 	tries            uint8
+	route            split.Route // of its last sending
 }
 
 type sender struct {
@@ -210,7 +211,7 @@ func (s *Stream) checkTimeout(now clock.Time) {
 	}
 	snd := &s.send
 	if s.ping = true; snd.sent > 0 {
-		s.legs.suspect(now, snd.segments.At(0).sentAt)
+		s.blameLegs(now, snd.segments.At(0))
 		snd.lostBefore, snd.peer.sack[0] = now-s.timeout()*3/4, snd.peer.sack[0]&^1
 		if s.jammed(now) { // what is younger is still in a queue
 			snd.lostBefore = now - s.firstTimeout()
@@ -223,6 +224,19 @@ func (s *Stream) checkTimeout(now clock.Time) {
 	}
 	snd.progressAt = now
 	snd.timeouts++
+}
+
+// blameLegs follows the loss of a segment.
+func (s *Stream) blameLegs(now clock.Time, lost *segment) {
+	s.legs.suspect(now, lost.sentAt)
+	s.legs.lostSize = 0
+	if lost.bulk || s.jammed(now) {
+		return
+	}
+	s.legs.lostSize = headSize + segmentHead + lost.data.Len()
+	if lost.route.Copies() == 1 {
+		s.legs.each[lost.route.Rank(0)].strike(now)
+	}
 }
 
 // Drained reports whether at most one cell has yet to be sent.

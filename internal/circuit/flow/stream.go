@@ -100,7 +100,9 @@ func (s *Stream) accept(now clock.Time, f *frame) bool {
 	if f.flags&hasAck == 0 {
 		return true
 	}
-	s.legs.report(now, &f.ack, uint16(s.stamp(now)-f.stamp))
+	if s.legs.report(now, &f.ack, uint16(s.stamp(now)-f.stamp)) {
+		s.Ping()
+	}
 	if int32(f.stamp-s.ackStamp) < 0 {
 		return true // overtaken by a newer one
 	}
@@ -139,9 +141,13 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 		s.askedAt = now
 	}
 	if everyLeg {
-		copies = split.Legs
+		copies, f.leastSize = split.Legs, s.legs.surveySize()
 	}
-	return s.emit(now, &f, bulk, copies)
+	c := s.emit(now, &f, bulk, copies)
+	if segment != nil {
+		segment.route = c.Route
+	}
+	return c
 }
 
 func (s *Stream) emit(now clock.Time, f *frame, bulk bool, copies int) *cell.Cell {

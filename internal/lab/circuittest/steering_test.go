@@ -146,3 +146,70 @@ func TestEntryCannotWinRedrawsByPausing(t *testing.T) {
 		}
 	})
 }
+
+// chatTrips echoes a message every five seconds, and returns the waits, shortest first.
+func chatTrips(t *testing.T, conn *client.Conn, count int) (trips []time.Duration) {
+	_ = conn.SetDeadline(time.Time{})
+	for range count {
+		began := time.Now()
+		echo(t, conn, 300, nil)
+		trips = append(trips, time.Since(began))
+		time.Sleep(5 * time.Second)
+	}
+	slices.Sort(trips)
+	return trips
+}
+
+func TestMiddleThatPassesOnlyShortCellsIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, ways := range map[string][]bool{"both ways": {true, false}, "forward": {true}, "back": {false}} {
+		t.Run(name, func(t *testing.T) {
+			Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
+				var hostile atomic.Bool
+				n.playMiddle(n.Nodes[5], func(c *cell.Cell, forward bool) bool {
+					return !hostile.Load() || !slices.Contains(ways, forward) || c.Len() < 200
+				})
+				conn := n.dialHosted(t)
+				time.Sleep(2 * time.Second)
+				hostile.Store(true)
+				if trips := chatTrips(t, conn, 10); trips[8] > 300*time.Millisecond {
+					t.Errorf("more than one message waited: %v", trips)
+				}
+				if leg := conn.Legs()[3]; !leg.Up || leg.Middle != n.Nodes[6].Listed.ID {
+					t.Errorf("the leg was not replaced: %+v", leg)
+				}
+			})
+		})
+	}
+}
+
+// The middle swallows a message, and then passes everything until its good name is back.
+func TestMiddleThatSwallowsNowAndThenLosesTheChat(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
+		behaveUntil := time.Now().Add(3 * time.Second)
+		n.playMiddle(n.Nodes[5], func(c *cell.Cell, forward bool) bool {
+			if !forward || c.Len() < 200 || time.Now().Before(behaveUntil) {
+				return true
+			}
+			behaveUntil = time.Now().Add(4 * time.Second)
+			return false
+		})
+		if trips := chatTrips(t, n.dialHosted(t), 100); trips[94] > 300*time.Millisecond {
+			t.Errorf("more than five messages in a hundred waited: %v", trips[90:])
+		}
+	})
+}
+
+func TestOverloadedMiddleIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	specs := withPuppetMiddle()
+	specs[5].Absent, specs[5].Memory = false, 20_000 // too little even for a sealed refusal
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		conn := n.dialHosted(t)
+		time.Sleep(2 * time.Minute)
+		if leg := conn.Legs()[3]; leg.Up || leg.Middle != n.Nodes[5].Listed.ID {
+			t.Errorf("the leg is %+v", leg)
+		}
+	})
+}
