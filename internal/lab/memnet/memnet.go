@@ -1,16 +1,17 @@
-// Package memnet is a datagram network in memory. Unlike kernel sockets, its
-// sockets let the time of a testing/synctest bubble advance.
+// Package memnet is a network in memory. Unlike kernel sockets, its sockets let the
+// time of a testing/synctest bubble advance.
+//
+// Sockets from Network.Listen exchange datagrams at once. Those of a Host, and its
+// TCP connections, send their packets over emulated lines.
 package memnet
 
 import (
-	"bytes"
-	"net"
+	"hash/crc32"
 	"net/netip"
-	"os"
 	"sync"
 	"time"
 
-	"lanternpost/internal/transport/udp"
+	"lanternpost/internal/lab/netem"
 )
 
 // Packet is a datagram on its way.
@@ -19,153 +20,135 @@ type Packet struct {
 	Data     []byte
 }
 
-// Network delivers datagrams at once and in order. The zero value is ready.
-type Network struct {
-	mu      sync.Mutex
-	sockets map[netip.AddrPort]*Socket
-	hosts   int
-	filter  func(Packet) bool
+// Router lists the lines between two hosts. A *netem.Topology is one.
+type Router interface {
+	AppendRoute(route []netem.Hop, from, to int) []netem.Hop
 }
 
-// Filter shows every packet that a socket sends to pass, which says whether it
-// arrives. Calls can overlap.
+// Network holds sockets and hosts. The zero value is ready, and has no hosts.
+type Network struct {
+	// mu guards the network and all its hosts, sockets and connections.
+	mu      sync.Mutex
+	sockets map[netip.AddrPort]*Socket
+	hosts   map[netip.Addr]*Host
+	issued  int // addresses
+	filter  func(Packet) bool
+	router  Router
+	agenda  agenda
+	spare   []*transit
+	trace   uint64
+}
+
+// New returns a network whose hosts are joined by router's lines. It wakes no more
+// often than once a tick, which gives readers batches and saves real time.
+func New(router Router, tick time.Duration) *Network {
+	return &Network{router: router, agenda: agenda{tick: tick}}
+}
+
+// Filter shows every datagram that a socket sends to pass, which says whether it
+// leaves. Calls can overlap.
 func (n *Network) Filter(pass func(Packet) bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.filter = pass
 }
 
-// Inject delivers a packet without showing it to the filter.
+// Inject delivers a datagram at once, without showing it to the filter.
 func (n *Network) Inject(p Packet) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if s := n.sockets[p.To]; s != nil {
-		s.inbox = append(s.inbox, udp.Datagram{Addr: p.From, Data: p.Data, Arrived: time.Now()})
-		s.stir()
-	}
+	n.lock()
+	defer n.unlock()
+	n.datagram(p).deliver()
 }
 
 // NewAddr returns the address of a host that has not been seen before.
 func (n *Network) NewAddr() netip.AddrPort {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.hosts++
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 217, byte(n.hosts >> 8), byte(n.hosts)}), 9001)
+	n.issued++
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 217, byte(n.issued >> 8), byte(n.issued)}), 9001)
 }
 
-// Listen opens a socket at addr.
-func (n *Network) Listen(addr netip.AddrPort) *Socket {
-	s := &Socket{network: n, stirred: make(chan struct{}, 1)}
-	s.Move(addr)
-	return s
-}
-
-// Socket is a udp.Socket. The Network's lock guards its fields.
-type Socket struct {
-	network  *Network
-	stirred  chan struct{}
-	addr     netip.AddrPort
-	inbox    []udp.Datagram
-	deadline time.Time
-	closed   bool
-}
-
-// Move gives the socket another address, as a NAT or a change of network does.
-func (s *Socket) Move(addr netip.AddrPort) {
-	n := s.network
+// Trace returns a hash of the time, the ends and the bytes of all that hosts have sent.
+func (n *Network) Trace() uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.sockets == nil {
-		n.sockets = map[netip.AddrPort]*Socket{}
-	}
-	delete(n.sockets, s.addr)
-	s.addr, n.sockets[addr] = addr, s
+	return n.trace
 }
 
-func (s *Socket) stir() {
-	select {
-	case s.stirred <- struct{}{}:
-	default:
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (n *Network) record(from, to *Host, size int, data []byte) {
+	const fnvPrime = 1099511628211
+	for _, value := range [...]int{int(n.agenda.now), from.index, to.index, size, int(crc32.Checksum(data, castagnoli))} {
+		n.trace = (n.trace ^ uint64(value)) * fnvPrime
 	}
 }
 
-// Read implements udp.Socket.
-func (s *Socket) Read(batch []udp.Datagram) (int, error) {
-	for expired := false; ; {
-		n, deadline, closed := s.take(batch)
-		switch {
-		case closed:
-			return 0, net.ErrClosed
-		case n > 0:
-			return n, nil
-		case expired:
-			return 0, os.ErrDeadlineExceeded
-		case deadline.IsZero():
-			<-s.stirred
-			continue
-		}
-		// A bubble's time stands still unless even a missed deadline takes a moment.
-		timer := time.NewTimer(max(time.Until(deadline), time.Microsecond))
-		select {
-		case <-s.stirred:
-			timer.Stop()
-		case <-timer.C:
-			expired = true
-		}
+// transit is a datagram or a TCP segment, with the lines that it has yet to cross.
+type transit struct {
+	network *Network
+	Packet
+	segment segment // if segment.from is set
+	size    int     // with IP headers
+	arrived time.Duration
+	ahead   []netem.Hop
+	route   [netem.MaxHops]netem.Hop
+}
+
+func (n *Network) newTransit() *transit {
+	if len(n.spare) == 0 {
+		return &transit{network: n}
+	}
+	t := n.spare[len(n.spare)-1]
+	n.spare = n.spare[:len(n.spare)-1]
+	return t
+}
+
+func (t *transit) release() {
+	t.segment, t.Data = segment{}, t.Data[:0]
+	t.network.spare = append(t.network.spare, t)
+}
+
+func (n *Network) datagram(p Packet) *transit {
+	const udpHeaders = 28
+	t := n.newTransit()
+	t.Packet, t.size = Packet{p.From, p.To, append(t.Data, p.Data...)}, len(p.Data)+udpHeaders
+	return t
+}
+
+// launch sends t on its way at a time that is not past.
+func (t *transit) launch(from, to *Host, at time.Duration) {
+	n := t.network
+	n.record(from, to, t.size, t.Data)
+	t.ahead = n.router.AppendRoute(t.route[:0], from.index, to.index)
+	if at > n.agenda.now {
+		n.agenda.add(at, t)
+	} else {
+		t.happen()
 	}
 }
 
-func (s *Socket) take(batch []udp.Datagram) (n int, deadline time.Time, closed bool) {
-	s.network.mu.Lock()
-	defer s.network.mu.Unlock()
-	n = min(len(batch), len(s.inbox))
-	for i, d := range s.inbox[:n] {
-		room := batch[i].Data[:cap(batch[i].Data)]
-		batch[i] = udp.Datagram{Addr: d.Addr, Data: room[:copy(room, d.Data)], Arrived: d.Arrived}
+// happen takes t over its next line, or hands it to its receiver.
+func (t *transit) happen() {
+	if len(t.ahead) == 0 {
+		t.deliver()
+		return
 	}
-	if s.inbox = s.inbox[n:]; len(s.inbox) == 0 {
-		s.inbox = nil
-	}
-	return n, s.deadline, s.closed
-}
-
-// Write implements udp.Socket.
-func (s *Socket) Write(batch []udp.Datagram) {
-	n := s.network
-	n.mu.Lock()
-	from, pass := s.addr, n.filter
-	n.mu.Unlock()
-	for _, d := range batch {
-		if p := (Packet{from, d.Addr, bytes.Clone(d.Data)}); pass == nil || pass(p) {
-			n.Inject(p)
-		}
+	agenda, hop := &t.network.agenda, t.ahead[0]
+	t.ahead = t.ahead[1:]
+	if leaves, ok := hop.Line.Admit(agenda.now, t.size); ok {
+		agenda.add(leaves+hop.Delay, t)
+	} else {
+		t.release()
 	}
 }
 
-// SetReadDeadline implements udp.Socket.
-func (s *Socket) SetReadDeadline(t time.Time) error {
-	s.network.mu.Lock()
-	defer s.network.mu.Unlock()
-	s.deadline = t
-	s.stir()
-	return nil
-}
-
-// LocalAddr implements udp.Socket.
-func (s *Socket) LocalAddr() netip.AddrPort {
-	s.network.mu.Lock()
-	defer s.network.mu.Unlock()
-	return s.addr
-}
-
-// Close implements udp.Socket.
-func (s *Socket) Close() error {
-	s.network.mu.Lock()
-	defer s.network.mu.Unlock()
-	if !s.closed {
-		delete(s.network.sockets, s.addr)
+func (t *transit) deliver() {
+	n := t.network
+	if t.segment.from != nil {
+		t.segment.deliver()
+	} else if s := n.sockets[t.To]; s != nil && s.accept(t) {
+		return
 	}
-	s.closed = true
-	s.stir()
-	return nil
+	t.release()
 }

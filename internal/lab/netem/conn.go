@@ -29,7 +29,7 @@ const (
 func (l *Line) reserve(at time.Duration, size int) (taken int, when time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.cut {
+	if l.conditions.Cut {
 		return 0, at + cutPoll
 	}
 	limit := streamBacklog
@@ -39,7 +39,7 @@ func (l *Line) reserve(at time.Duration, size int) (taken int, when time.Duratio
 	if l.idleAt-at > limit {
 		return 0, l.idleAt - limit/2
 	}
-	taken = min(size, max(segmentBytes, int(streamTurn.Seconds()*l.bytesPerSecond)))
+	taken = min(size, max(segmentBytes, int(streamTurn.Seconds()*l.bytesPerSecond())))
 	segments := (taken + segmentBytes - 1) / segmentBytes
 	l.occupy(at, segments, taken+segments*tcpOverhead)
 	return taken, l.idleAt

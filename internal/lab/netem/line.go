@@ -4,6 +4,7 @@
 package netem
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -44,26 +45,45 @@ func (u *Usage) Add(other Usage) {
 	u.Down.add(other.Down)
 }
 
+// Conditions describe one direction of a link.
+type Conditions struct {
+	Mbit float64
+	// Buffer is how much the line queues, as time at its rate.
+	Buffer time.Duration
+	// Policer, if set, replaces the queue by a token bucket of this many bytes: a packet
+	// passes at once or is dropped.
+	Policer     int
+	LossPercent float64
+	// LossBurst, if set, gathers the losses into outages of this mean length.
+	LossBurst time.Duration
+	// Jitter is the most that a packet is delayed at random. It keeps packets in order.
+	Jitter time.Duration
+	// ReorderPercent of the packets are held back, and overtaken.
+	ReorderPercent float64
+	// MTU, if set, drops larger packets without a word.
+	MTU int
+	Cut bool
+}
+
 // Line is one direction of a host's link: a drop-tail FIFO drained at a fixed
 // rate, then random loss. It keeps no packets, only the time it will fall idle.
 // It is safe for concurrent use.
 type Line struct {
-	mu             sync.Mutex
-	bytesPerSecond float64
-	buffer         time.Duration
-	loss           float64
-	random         func() float64
-	cut            bool
-	idleAt         time.Duration
-	latest         time.Duration // of the offers so far
-	counters       Counters
+	mu         sync.Mutex
+	conditions Conditions
+	random     *rand.Rand
+	idleAt     time.Duration
+	latest     time.Duration // of the offers so far
+	jitteredTo time.Duration // when the last packet left
+	// The current or next outage of a line with bursty loss.
+	outageFrom, outageTo time.Duration
+	counters             Counters
 }
 
 // NewLine returns an idle line.
 func NewLine(mbit, lossPercent float64) *Line {
-	l := &Line{buffer: bufferTime, random: rand.Float64}
-	l.SetRate(mbit)
-	l.SetLoss(lossPercent)
+	l := &Line{conditions: Conditions{Mbit: mbit, LossPercent: lossPercent, Buffer: bufferTime}}
+	l.Seed(rand.Uint64())
 	return l
 }
 
@@ -86,22 +106,55 @@ func (l *Line) admitOverdue(at time.Duration, size int) (leaves time.Duration, o
 }
 
 func (l *Line) admit(at time.Duration, size int) (leaves time.Duration, ok bool) {
-	if l.cut {
+	c := &l.conditions
+	if c.Cut || c.MTU > 0 && size > c.MTU {
 		l.counters.CutDrops++
 		return 0, false
 	}
-	queued := (max(at, l.idleAt) - at).Seconds() * l.bytesPerSecond
-	if queued+float64(size) > max(l.buffer.Seconds()*l.bytesPerSecond, minBufferBytes) {
+	// A token bucket lacks what a queue of the same rate would hold.
+	queued := (max(at, l.idleAt) - at).Seconds() * l.bytesPerSecond()
+	room := cmp.Or(float64(c.Policer), max(c.Buffer.Seconds()*l.bytesPerSecond(), minBufferBytes))
+	if queued+float64(size) > room {
 		l.counters.BufferDrops++
 		return 0, false
 	}
 	l.occupy(at, 1, size)
-	if l.loss > 0 && l.random() < l.loss {
+	if l.loses(at) {
 		l.counters.RandomDrops++
 		return 0, false
 	}
-	return l.idleAt, true
+	if c.Policer > 0 {
+		return l.disturb(at), true
+	}
+	return l.disturb(l.idleAt), true
 }
+
+func (l *Line) loses(at time.Duration) bool {
+	share, burst := l.conditions.LossPercent/100, float64(l.conditions.LossBurst)
+	if share == 0 || burst == 0 {
+		return share > 0 && l.random.Float64() < share
+	}
+	for l.outageTo <= at {
+		l.outageFrom = l.outageTo + time.Duration(l.random.ExpFloat64()*burst*(1-share)/share)
+		l.outageTo = l.outageFrom + time.Duration(l.random.ExpFloat64()*burst)
+	}
+	return at >= l.outageFrom
+}
+
+// disturb adds jitter and reordering.
+func (l *Line) disturb(leaves time.Duration) time.Duration {
+	c := &l.conditions
+	if c.Jitter > 0 {
+		leaves = max(leaves+time.Duration(l.random.Int64N(int64(c.Jitter))), l.jitteredTo)
+		l.jitteredTo = leaves
+	}
+	if c.ReorderPercent > 0 && l.random.Float64() < c.ReorderPercent/100 {
+		leaves += reorderHold
+	}
+	return leaves
+}
+
+func (l *Line) bytesPerSecond() float64 { return l.conditions.Mbit * 1e6 / 8 }
 
 // duration returns how long the line takes over size bytes.
 func (l *Line) duration(size int) time.Duration {
@@ -111,7 +164,7 @@ func (l *Line) duration(size int) time.Duration {
 }
 
 func (l *Line) timeFor(size int) time.Duration {
-	return time.Duration(float64(size) / l.bytesPerSecond * float64(time.Second))
+	return time.Duration(float64(size) / l.bytesPerSecond() * float64(time.Second))
 }
 
 func (l *Line) occupy(at time.Duration, packets, size int) {
@@ -122,39 +175,36 @@ func (l *Line) occupy(at time.Duration, packets, size int) {
 	l.counters.Bytes += int64(size)
 }
 
-// SetRate applies to packets admitted from now on.
-func (l *Line) SetRate(mbit float64) {
+// Change alters the conditions for packets admitted from now on.
+func (l *Line) Change(change func(*Conditions)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.bytesPerSecond = mbit * 1e6 / 8
+	change(&l.conditions)
 }
 
-// SetBuffer sets how much the line queues, as time at its rate.
-func (l *Line) SetBuffer(buffer time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.buffer = buffer
+// MTU returns the size of the largest packet that passes, or zero if any does.
+func (l *Line) MTU() (mtu int) {
+	l.Change(func(c *Conditions) { mtu = c.MTU })
+	return mtu
 }
 
-// Seed makes the line's random losses repeatable.
+// SetRate changes Conditions.Mbit.
+func (l *Line) SetRate(mbit float64) { l.Change(func(c *Conditions) { c.Mbit = mbit }) }
+
+// SetBuffer changes Conditions.Buffer.
+func (l *Line) SetBuffer(buffer time.Duration) { l.Change(func(c *Conditions) { c.Buffer = buffer }) }
+
+// SetLoss changes Conditions.LossPercent.
+func (l *Line) SetLoss(percent float64) { l.Change(func(c *Conditions) { c.LossPercent = percent }) }
+
+// SetCut starts or stops dropping every packet.
+func (l *Line) SetCut(cut bool) { l.Change(func(c *Conditions) { c.Cut = cut }) }
+
+// Seed makes the line's random choices repeatable.
 func (l *Line) Seed(seed uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.random = rand.New(rand.NewPCG(seed, 0)).Float64
-}
-
-// SetLoss sets the share of packets lost at random.
-func (l *Line) SetLoss(percent float64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.loss = percent / 100
-}
-
-// SetCut starts or stops dropping every packet.
-func (l *Line) SetCut(cut bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.cut = cut
+	l.random = rand.New(rand.NewPCG(seed, 0))
 }
 
 // TakeCounters returns the counts since its last call.
