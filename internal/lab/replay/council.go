@@ -1,0 +1,105 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/testkit"
+)
+
+// council stands in for the authorities' probes and agreement. It gives the real
+// weights rules each reachable relay's capacity from the scenario, and signs the result.
+type council struct {
+	world       *world
+	members     []*host
+	authorities []consensus.Authority
+	params      weights.Params
+	state       weights.State
+	newest      *consensus.Document
+	tracker     *directory.Tracker // which every member serves
+}
+
+func newCouncil(w *world) *council {
+	c := &council{world: w}
+	for _, h := range w.hosts {
+		switch h.Kind {
+		case scenario.Authority:
+			c.members = append(c.members, h)
+			c.authorities = append(c.authorities, consensus.Authority{ID: h.identity.ID(), Address: h.addr().String()})
+		case scenario.Destination:
+			c.params.Destinations = append(c.params.Destinations, h.machine.Addr().String()+":*")
+		}
+	}
+	c.params.Authorities, c.params.EpochLength = len(c.members), cmp.Or(w.config.Epoch, time.Hour)
+	c.tracker = testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: c.authorities}))
+	if err := c.publish(time.Now().Truncate(time.Second), func(*host) bool { return true }); err != nil {
+		w.t.Fatal(err)
+	}
+	return c
+}
+
+// run publishes each epoch's successor when the authorities would.
+func (c *council) run() {
+	for {
+		start := c.newest.Start.Add(c.newest.Length)
+		select {
+		case <-time.After(time.Until(start) - directory.Lead(c.newest.Length)*3/4):
+		case <-c.world.ctx.Done():
+			return
+		}
+		if err := c.publish(start, (*host).reachable); err != nil {
+			c.world.t.Errorf("epoch %d: %v", c.newest.Epoch+1, err)
+			return
+		}
+	}
+}
+
+func (c *council) publish(start time.Time, reachable func(*host) bool) error {
+	in := weights.Input{Start: start}
+	var reports []weights.Report
+	for _, h := range c.world.hosts {
+		if h.Kind != scenario.Relay {
+			continue
+		}
+		bandwidth := int64(h.Mbit * 1e6)
+		in.Candidates = append(in.Candidates, weights.Candidate{
+			ID: h.identity.ID(), OnionKey: h.onion.Public, Addr: h.addr(), Bandwidth: bandwidth, WillEnter: h.Entry, WillExit: h.Exit,
+		})
+		if reachable(h) {
+			reports = append(reports, weights.Report{ID: h.identity.ID(), CapacityKbit: weights.Kbit(bandwidth)})
+		}
+	}
+	for _, a := range c.authorities {
+		in.Votes = append(in.Votes, weights.Vote{Authority: a.ID, Reports: reports})
+	}
+	doc, state, err := weights.Next(c.params, c.state, c.newest, in)
+	if err != nil {
+		return err
+	}
+	header, signatures := doc.Header(), map[keys.ID][]byte{}
+	for _, h := range c.members {
+		signatures[h.identity.ID()] = header.Sign(h.identity)
+	}
+	signed, err := consensus.Assemble(header, c.authorities, signatures)
+	if err != nil {
+		return err
+	}
+	c.newest, c.state = doc, state
+	return c.tracker.Offer(directory.Signed{Header: signed, Document: doc})
+}
+
+// serve is an authority's program.
+func (c *council) serve(ctx context.Context, h *host) {
+	mux, listener := http.NewServeMux(), h.machine.ListenTCP(port)
+	c.tracker.Routes(mux, h.identity)
+	server := &http.Server{Handler: mux}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	c.world.running.Go(func() { _ = server.Serve(listener) })
+}

@@ -1,0 +1,36 @@
+package replay
+
+import (
+	"context"
+
+	"lanternpost/internal/directory"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/relay"
+)
+
+// relayProcess is one life of a relay.
+type relayProcess struct {
+	*relay.Relay
+	sampled relay.Stats // the meter's
+}
+
+// runRelay runs the data plane and the tracker, without the daemon's files and descriptors.
+func runRelay(ctx context.Context, h *host) {
+	w := h.world
+	tracker := testkit.Must(directory.NewTracker(directory.TrackerConfig{
+		Authorities: w.council.authorities, Dial: h.dial, Clock: h.clock, Logger: h.logger,
+	}))
+	r := testkit.Must(relay.New(relay.Config{
+		Identity: h.identity, Socket: h.machine.ListenUDP(port), Bandwidth: int64(h.Mbit * 1e6), Memory: h.memory.Load(),
+		Directory: tracker, FirstRun: h.starts == 1, MayExit: h.Exit,
+		Dial: func(ctx context.Context, address string) (relay.TCPConn, error) { return h.machine.Dial(ctx, address) },
+	}))
+	r.SetOnionKeys(h.onion.Secret)
+	h.relay.Store(&relayProcess{Relay: r})
+	w.running.Go(func() { _ = tracker.Run(ctx) })
+	w.running.Go(func() {
+		if err := r.Run(ctx); err != nil {
+			w.t.Errorf("%s: %v", h.Name, err)
+		}
+	})
+}
