@@ -1,6 +1,7 @@
 package netem
 
 import (
+	"cmp"
 	"time"
 
 	"lanternpost/internal/lab/scenario"
@@ -49,7 +50,7 @@ func NewTopology(s *scenario.Scenario, seed uint64) *Topology {
 	trunks := map[string]*Duplex{}
 	for _, row := range s.Trunks {
 		if trunks[row.Name] == nil {
-			trunk := newDuplex(scenario.MaxMbit, 0)
+			trunk := newDuplex(cmp.Or(row.Mbit, scenario.MaxMbit), 0)
 			trunk.Up.SetBuffer(row.Buffer)
 			trunk.Down.SetBuffer(row.Buffer)
 			trunk.seed(^seed, len(trunks))
