@@ -1,8 +1,12 @@
 package relay
 
 import (
+	"net"
 	"net/netip"
 	"slices"
+	"syscall"
+
+	"lanternpost/internal/base/reason"
 )
 
 // special are the ranges that are not the public Internet, beside those that netip knows.
@@ -19,10 +23,59 @@ var special = []netip.Prefix{
 	netip.MustParsePrefix("fec0::/10"),
 }
 
-// mayConnect reports whether addr is public, or one that the operator allows.
-func mayConnect(addr netip.Addr, allowed []netip.Prefix) bool {
+// Public reports whether addr is on the public Internet.
+func Public(addr netip.Addr) bool {
 	addr = addr.Unmap().WithZone("")
-	contains := func(p netip.Prefix) bool { return p.Contains(addr) }
-	return slices.ContainsFunc(allowed, contains) ||
-		addr.IsGlobalUnicast() && !addr.IsPrivate() && !slices.ContainsFunc(special, contains)
+	return addr.IsGlobalUnicast() && !addr.IsPrivate() && !within(special, addr)
+}
+
+func within(prefixes []netip.Prefix, addr netip.Addr) bool {
+	return slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Contains(addr) })
+}
+
+// MayConnect reports whether an exit may connect to addr: if the operator allows it,
+// or if it is public and none of the exit's own, which lie behind its firewall.
+func MayConnect(addr netip.Addr, own []netip.Addr, allowed []netip.Prefix) bool {
+	addr = addr.Unmap().WithZone("")
+	return within(allowed, addr) || Public(addr) && !slices.Contains(own, addr)
+}
+
+// OwnAddresses returns this machine's addresses, and those that a relay publishes, which may be its router's.
+func OwnAddresses(published ...netip.AddrPort) ([]netip.Addr, error) {
+	local, err := net.InterfaceAddrs()
+	var own []netip.Addr
+	for _, addr := range local {
+		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
+			own = append(own, prefix.Addr().Unmap())
+		}
+	}
+	for _, addr := range published {
+		own = append(own, addr.Addr().Unmap())
+	}
+	return own, err
+}
+
+// checkAddress returns the check of each address that a destination resolves to. It runs without the lock.
+func (r *Relay) checkAddress(destination string) func(_, address string, _ syscall.RawConn) error {
+	return func(_, address string, _ syscall.RawConn) error {
+		to, err := netip.ParseAddrPort(address)
+		if err != nil {
+			return reason.NotAllowed
+		}
+		var own []netip.Addr
+		// A service that the consensus names by IP address and port may share the exit's machine.
+		if doc := r.config.Directory.Current(); doc == nil || address != destination || !slices.Contains(doc.Destinations, address) {
+			var published []netip.AddrPort
+			if self := r.config.Directory.Lookup(r.responder.ID); self != nil {
+				published = []netip.AddrPort{self.Addr, self.Addr6}
+			}
+			if own, err = OwnAddresses(published...); err != nil {
+				return err
+			}
+		}
+		if !MayConnect(to.Addr(), own, r.config.AllowPrivate) {
+			return reason.NotAllowed
+		}
+		return nil
+	}
 }

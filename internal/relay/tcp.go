@@ -3,12 +3,9 @@ package relay
 import (
 	"context"
 	"net"
-	"net/netip"
-	"syscall"
 	"time"
 
 	"lanternpost/internal/base/clock"
-	"lanternpost/internal/base/reason"
 )
 
 // pacingShare is the part of the access link that one upload may use.
@@ -31,21 +28,13 @@ type TCPConn interface {
 type kernelConn struct{ *net.TCPConn }
 
 func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error) {
-	dialer := net.Dialer{Control: r.checkAddress, KeepAlive: -1}
+	dialer := net.Dialer{Control: r.checkAddress(address), KeepAlive: -1}
 	dialer.SetMultipathTCP(false)
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	return kernelConn{conn.(*net.TCPConn)}, nil
-}
-
-// checkAddress runs after name resolution, without the lock.
-func (r *Relay) checkAddress(_, address string, _ syscall.RawConn) error {
-	if to, err := netip.ParseAddrPort(address); err != nil || !mayConnect(to.Addr(), r.config.AllowPrivate) {
-		return reason.NotAllowed
-	}
-	return nil
 }
 
 // receiveWindow holds a destination to its grant of the inbound link.
