@@ -15,9 +15,21 @@ type Authority struct {
 	Address string // host:port
 }
 
+// Entry is a relay from which a new client can get the consensus.
+type Entry struct {
+	Key      string // its public key, in hexadecimal
+	Address  string // IP:port
+	Address6 string // optional: a second address, like "[2001:db8::1]:443"
+}
+
 // Config describes a Client. Only Authorities is required.
 type Config struct {
 	Authorities []Authority
+
+	// Entries are where the client gets its first consensus. With any, it never
+	// contacts an authority. Without, it shows one its address, and Status.Exposed
+	// says so. They have no part in the choice of the entry that carries its circuits.
+	Entries []Entry
 
 	// StateDir is a folder in which the client keeps the consensus and its choice
 	// of entry. If it is empty, nothing touches the disk, but every start draws a
@@ -27,8 +39,8 @@ type Config struct {
 	// Logger gets no addresses, paths or payloads. The default is silent.
 	Logger *slog.Logger
 
-	// Dial opens the client's own TCP connections: to authorities, and to its
-	// entry where UDP is blocked. The default is a net.Dialer.
+	// Dial opens the client's own TCP connections: to entries where UDP is
+	// blocked, and to authorities if there are no Entries. The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 
 	hooks rig.Hooks
@@ -36,12 +48,30 @@ type Config struct {
 
 func init() { rig.Of = func(cfg any) *rig.Hooks { return &cfg.(*Config).hooks } }
 
-// LoadConfig reads the authorities from a network file.
+// LoadConfig reads the authorities and the entries from a network file.
 func LoadConfig(path string) (Config, error) {
-	authorities, err := network.Load(path)
+	file, err := network.Read(path)
 	var cfg Config
-	for _, a := range authorities {
+	for _, a := range file.Authorities {
 		cfg.Authorities = append(cfg.Authorities, Authority{Key: a.ID.String(), Address: a.Address})
 	}
+	for _, entry := range file.Entries {
+		cfg.Entries = append(cfg.Entries, Entry(network.EntryText(entry)))
+	}
 	return cfg, err
+}
+
+// network is the inverse of LoadConfig.
+func (cfg Config) network() (file network.File, err error) {
+	authorities, entries := make([]network.Authority, len(cfg.Authorities)), make([]network.Entry, len(cfg.Entries))
+	for i, a := range cfg.Authorities {
+		authorities[i] = network.Authority(a)
+	}
+	for i, entry := range cfg.Entries {
+		entries[i] = network.Entry(entry)
+	}
+	if file.Authorities, err = network.Parse(authorities); err == nil {
+		file.Entries, err = network.ParseEntries(entries)
+	}
+	return file, err
 }

@@ -176,6 +176,7 @@ func TestNeverConnectsDirectly(t *testing.T) {
 	r.noUDP.Store(true)
 	c := newClient(t, func(cfg *lanternpost.Config) {
 		r.attach(cfg)
+		cfg.Entries = nil // so that it gets a consensus
 		dial := cfg.Dial
 		cfg.Dial = func(ctx context.Context, network, to string) (net.Conn, error) {
 			if to == address {

@@ -2,7 +2,6 @@ package lanternpost
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 )
@@ -38,6 +37,9 @@ type Status struct {
 	Stale bool
 	// Tunnelled means that UDP got no answer, and the entry is reached over TLS.
 	Tunnelled bool
+	// Exposed means that Config names no Entries, so the client shows its address to
+	// an authority: at its first start, and when entries do not deliver.
+	Exposed bool
 	// ClockError is how far the device's clock is ahead of the network's, to the
 	// minute. The client corrects for it.
 	ClockError time.Duration
@@ -56,6 +58,7 @@ func (c *Client) Status() Status {
 	status := Status{
 		Stale:      tracker.Stale(),
 		Tunnelled:  c.core.tunnel != nil && c.core.tunnel.Tunnelled(),
+		Exposed:    len(c.core.cfg.Entries) == 0,
 		ClockError: c.core.cfg.hooks.Clock().Round(0).Sub(tracker.Now()).Round(time.Minute),
 	}
 	status.State, status.Problem = c.core.health.state()
@@ -111,21 +114,17 @@ func (s Status) same(other Status) bool {
 	return sameProblem && s == other
 }
 
-// WaitDirectory returns once the client has a consensus. Dials wait for it anyway.
+// WaitDirectory returns once the client has the consensus in force. Dials wait for it anyway.
 func (c *Client) WaitDirectory(ctx context.Context) error {
-	tracker := c.core.tracker
-	for c.ctx.Err() == nil {
-		changed := tracker.Changed()
-		if tracker.Current() != nil {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-c.ctx.Done():
-		case <-ctx.Done():
-			cause := fmt.Errorf("%w: %w", ErrStaleDirectory, errors.Join(ctx.Err(), tracker.LastError()))
-			return &Error{Kind: ErrStaleDirectory, cause: cause}
-		}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	_, err := c.core.tracker.InForce(ctx)
+	switch {
+	case c.ctx.Err() != nil:
+		return errClientClosed
+	case err != nil:
+		return &Error{Kind: ErrStaleDirectory, cause: fmt.Errorf("%w: %w", ErrStaleDirectory, err)}
 	}
-	return errClientClosed
+	return nil
 }

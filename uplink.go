@@ -4,28 +4,31 @@ import (
 	"context"
 	"net"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/directory/network"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
 )
 
 func (c *core) openTracker() error {
-	listed := make([]network.Authority, len(c.cfg.Authorities))
-	for i, a := range c.cfg.Authorities {
-		listed[i] = network.Authority(a)
-	}
-	authorities, err := network.Parse(listed)
+	file, err := c.cfg.network()
 	if err != nil {
 		return err
 	}
 	c.tracker, err = directory.NewTracker(directory.TrackerConfig{
-		Authorities: authorities, StateDir: c.cfg.StateDir, Logger: c.cfg.Logger,
-		Dial:   c.cfg.Dial,
-		Mirror: func(ctx context.Context) (net.Conn, error) { return c.user.DialMirror(ctx) },
-		Clock:  c.cfg.hooks.Clock,
+		Authorities: file.Authorities, Entries: file.Entries, StateDir: c.cfg.StateDir, Logger: c.cfg.Logger,
+		Dial: c.cfg.Dial, Clock: c.cfg.hooks.Clock,
+		Mirror: c.dialMirror, KeptEntries: func() []keys.ID { return c.user.KeptEntries() },
 	})
 	return err
+}
+
+func (c *core) dialMirror(ctx context.Context, entry *consensus.Relay) (net.Conn, error) {
+	if entry == nil {
+		return c.user.DialMirror(ctx)
+	}
+	return c.user.DialMirrorAt(*entry)
 }
 
 func (c *core) openSocket() (udp.Socket, error) {

@@ -26,6 +26,8 @@ import (
 	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/network"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -124,10 +126,25 @@ func (n *Network) start(ctx context.Context, options Options) error {
 	defer context.AfterFunc(n.ctx, func() { _ = watcher.Close() })()
 	for status := range watcher.Watch(ctx) {
 		if status.Relays >= relays {
-			return nil
+			return n.nameEntries(ctx)
 		}
 	}
 	return errors.Join(errors.New("no consensus listed every relay"), ctx.Err())
+}
+
+// nameEntries makes the network file one that is fit for sources.
+func (n *Network) nameEntries(ctx context.Context) error {
+	file, err := network.Read(n.NetworkFile)
+	if err == nil {
+		file, err = directory.NetworkFile(ctx, file.Authorities)
+	}
+	if err == nil {
+		err = file.Save(n.NetworkFile)
+	}
+	if err == nil {
+		n.Config, err = lanternpost.LoadConfig(n.NetworkFile)
+	}
+	return err
 }
 
 func (n *Network) startAuthority(options Options, relays int) error {

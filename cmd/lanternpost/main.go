@@ -17,16 +17,17 @@ type commands struct {
 	LogLevel    slog.Level       `default:"info" help:"Least severe log lines to print: debug, info, warn or error."`
 	VersionFlag kong.VersionFlag `name:"version" hidden:""`
 
-	Authority authorityCommand `cmd:"" help:"Run a directory authority, or found a network."`
-	Sim       simCommand       `cmd:"" help:"Simulate the weights at full scale."`
-	Send      sendCommand      `cmd:"" help:"Send a message or files to an inbox, as an anonymous source."`
-	Replies   repliesCommand   `cmd:"" help:"Fetch the replies to what you sent."`
-	Lock      lockCommand      `cmd:"" help:"Lock a conversation with a passphrase."`
-	Forget    forgetCommand    `cmd:"" help:"Erase a conversation, and all else that these commands keep."`
-	Inbox     inboxCommand     `cmd:"" help:"Run an inbox, and read and answer its messages."`
-	Proxy     proxyCommand     `cmd:"" help:"Serve SOCKS5, so that ordinary programs can use the network."`
-	Relay     relayCommand     `cmd:"" help:"Set up and run a relay."`
-	Status    statusCommand    `cmd:"" help:"Explain why a relay gets the traffic that it does."`
+	Authority   authorityCommand   `cmd:"" help:"Run a directory authority, or found a network."`
+	Sim         simCommand         `cmd:"" help:"Simulate the weights at full scale."`
+	Send        sendCommand        `cmd:"" help:"Send a message or files to an inbox, as an anonymous source."`
+	Replies     repliesCommand     `cmd:"" help:"Fetch the replies to what you sent."`
+	Lock        lockCommand        `cmd:"" help:"Lock a conversation with a passphrase."`
+	Forget      forgetCommand      `cmd:"" help:"Erase a conversation, and all else that these commands keep."`
+	Inbox       inboxCommand       `cmd:"" help:"Run an inbox, and read and answer its messages."`
+	Proxy       proxyCommand       `cmd:"" help:"Serve SOCKS5, so that ordinary programs can use the network."`
+	Relay       relayCommand       `cmd:"" help:"Set up and run a relay."`
+	Status      statusCommand      `cmd:"" help:"Explain why a relay gets the traffic that it does."`
+	NetworkFile networkFileCommand `cmd:"" help:"Add entries to a network file, so that its users never contact an authority."`
 	unixCommands
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

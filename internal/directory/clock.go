@@ -2,17 +2,12 @@ package directory
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/directory/fetch"
 )
-
-const timePurpose = "lanternpost time 1"
 
 // reading is the range in which one authority's clock lies, relative to Now.
 type reading struct{ least, most time.Duration }
@@ -38,47 +33,65 @@ func correction(readings []reading, faulty int, tolerance time.Duration) time.Du
 	return 0
 }
 
-// undoStepBack keeps network time going when the local clock is set back. A step
-// forward looks like sleep, and makes a fetch due, which then shows the error.
-func (f *follower) undoStepBack() {
+// watchSteps keeps network time going when the local clock is set back. A step
+// forward may be sleep. A relay checks it at once; a phone, which sleeps all the
+// time, waits until a fetch is due or a build is refused.
+func (f *follower) watchSteps() {
 	steady, local := time.Now(), f.cfg.Clock().Round(0)
-	if back := steady.Sub(f.steady) - local.Sub(f.local); !f.steady.IsZero() && back > time.Second {
-		f.offset.Add(int64(back))
-		f.saved = [2]*edition{}
+	switch step := local.Sub(f.local) - steady.Sub(f.steady); {
+	case f.steady.IsZero():
+	case step < -time.Second:
+		f.offset.Add(int64(-step))
+	case step > time.Second:
+		f.provedAt = time.Time{}
+		if f.cfg.Mirror == nil {
+			f.doubtsClock.Store(true)
+		}
 	}
 	f.steady, f.local = steady, local
 }
 
-// setClock asks every authority for the time.
-func (t *Tracker) setClock(ctx context.Context, patience, tolerance time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	n := len(t.cfg.Authorities)
-	answers := make(chan *reading, n)
-	for _, authority := range t.cfg.Authorities {
-		go func() { answers <- t.readClock(ctx, authority) }()
+// proveTime sets the clock by the authorities' signed times, unless it has just
+// done so. It reports whether enough of them answered.
+func (f *follower) proveTime(ctx context.Context, via source) bool {
+	if f.epoch > 0 && time.Since(f.provedAt) <= 2*Grace(f.length()) {
+		return true
 	}
-	var readings []reading
-	for range n {
-		if answer := <-answers; answer != nil {
-			if readings = append(readings, *answer); len(readings) == consensus.Quorum(n) {
-				cancel()
-			}
+	f.watchSteps()
+	readings, faulty := f.readClocks(ctx, via), consensus.Faulty(len(f.cfg.Authorities))
+	if len(readings) <= faulty {
+		return false
+	}
+	f.provedAt = time.Now()
+	if by := correction(readings, faulty, f.tolerance()); by != 0 {
+		offset := time.Duration(f.offset.Add(int64(by)))
+		f.cfg.Logger.Info("following the authorities' time", "local_clock_behind_by", offset.Round(time.Millisecond))
+		f.promote()
+		if by < 0 {
+			f.demote()
 		}
 	}
-	if by := correction(readings, consensus.Faulty(n), tolerance); by != 0 {
-		offset := time.Duration(t.offset.Add(int64(by)))
-		t.cfg.Logger.Info("following the authorities' time", "local_clock_behind_by", offset.Round(time.Millisecond))
-		t.promote()
-	}
+	return true
 }
 
-func (t *Tracker) readClock(ctx context.Context, authority consensus.Authority) *reading {
-	nonce, sent := rand.Text(), t.Now()
-	answer, err := fetch.Get(ctx, t.client, authority.Address, "/v1/time?nonce="+nonce, 1024)
-	if err != nil || len(answer) != 8+ed25519.SignatureSize || !authority.ID.Verify(timePurpose, append(answer[:8:8], nonce...), answer[8:]) {
-		return nil
+// readClocks returns at most one reading for each authority, and stops at a quorum.
+func (f *follower) readClocks(ctx context.Context, via source) (readings []reading) {
+	ctx, cancel := context.WithTimeout(ctx, f.patience())
+	defer cancel()
+	var own nonce
+	rand.Read(own[:])
+	sent, unheard := f.Now(), slices.Clone(f.cfg.Authorities)
+	for challenge, signed := range via.times(ctx, own) {
+		i := slices.IndexFunc(unheard, func(a consensus.Authority) bool { return a.ID == signed.Authority })
+		if i < 0 || !signed.answers(challenge) {
+			continue
+		}
+		unheard = slices.Delete(unheard, i, i+1)
+		clock := time.Unix(0, signed.UnixNano)
+		readings = append(readings, reading{clock.Sub(f.Now()), clock.Sub(sent)})
+		if len(readings) == consensus.Quorum(len(f.cfg.Authorities)) {
+			break
+		}
 	}
-	clock := time.Unix(0, int64(binary.BigEndian.Uint64(answer)))
-	return &reading{clock.Sub(t.Now()), clock.Sub(sent)}
+	return readings
 }

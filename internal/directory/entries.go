@@ -2,11 +2,16 @@ package directory
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
 )
 
 // A restriction is a kind of network that reaches only some entries.
@@ -69,4 +74,26 @@ func byWeight(doc *consensus.Document, random *rand.Rand) []consensus.Relay {
 func StartingEntries(doc *consensus.Document, random *rand.Rand) []consensus.Relay {
 	const count, forEachRestriction = 32, 4
 	return pick(byWeight(doc, random), count, forEachRestriction)
+}
+
+// NetworkFile asks the authorities for the consensus, and returns a network file that names entries from it.
+func NetworkFile(ctx context.Context, authorities []consensus.Authority) (network.File, error) {
+	tracker, err := NewTracker(TrackerConfig{Authorities: authorities})
+	if err != nil {
+		return network.File{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { _ = tracker.Run(ctx) }) // it returns nil
+	doc, err := tracker.Wait(ctx)
+	if err != nil {
+		return network.File{}, err
+	}
+	entries := StartingEntries(doc, rand.New(rand.NewChaCha8(crypt.NewSecret())))
+	if len(entries) == 0 {
+		return network.File{}, errors.New("the consensus lists no entry; `lanternpost authority status` says why")
+	}
+	return network.File{Authorities: authorities, Entries: entries}, nil
 }

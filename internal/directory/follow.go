@@ -2,36 +2,35 @@ package directory
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net"
-	"net/http"
-	"slices"
 	"time"
 
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/directory/consensus"
 )
 
 var (
 	errNothingNewer = errors.New("no newer consensus has been published")
-	errStalled      = errors.New("no answer in time")
+	errUnprovedTime = errors.New("this clock disagrees with the network's, and too few authorities told the time")
 )
 
 // follower is Run's own state.
 type follower struct {
 	*Tracker
-	source   int       // the authority to ask first
-	epoch    uint64    // the newest held, which due and since are for
-	due      time.Time // network time
-	since    time.Time // when the first fetch of the next epoch began
-	retryAt  time.Time
-	urgent   uint64 // the wanted epoch that retryAt allows for
-	clockSet time.Time
-	compared time.Time // when the entry was last asked only for its clock
-	saved    [2]*edition
+	random    *rand.Rand
+	authority int               // the one to ask first
+	others    []consensus.Relay // the entries to ask after the client's own, in order
+	epoch     uint64            // the newest held, which due and since are for
+	due       time.Time         // network time
+	since     time.Time         // when the first fetch of the next epoch began
+	fetchedAt time.Time         // when the last one did
+	retryAt   time.Time
+	urgent    uint64 // the wanted epoch that retryAt allows for
+	provedAt  time.Time
+	compared  time.Time // when the entry was last asked only for its clock
+	saved     savedState
 
 	steady, local time.Time // the monotonic and the local clock, read together
 }
@@ -42,12 +41,10 @@ func (t *Tracker) Run(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	}
-	f := follower{Tracker: t, source: rand.IntN(len(t.cfg.Authorities))}
-	if v := t.view.Load(); v.current != nil {
-		f.saved = [2]*edition{v.current, v.next}
-		if t.Now().Before(v.current.Document.Start) {
-			t.doubtsClock.Store(true)
-		}
+	f := follower{Tracker: t, random: rand.New(rand.NewChaCha8(crypt.NewSecret())), saved: t.state()}
+	f.authority = f.random.IntN(len(t.cfg.Authorities))
+	if t.cfg.Mirror == nil && t.Current() != nil { // nothing has vouched for the clock since it was saved
+		t.doubtsClock.Store(true)
 	}
 	for ctx.Err() == nil {
 		changed := t.Changed()
@@ -68,19 +65,29 @@ func (t *Tracker) Run(ctx context.Context) error {
 
 // step does what is due, and returns how long until more is.
 func (f *follower) step(ctx context.Context) time.Duration {
-	f.undoStepBack()
+	f.watchSteps()
 	f.promote()
 	v := f.view.Load()
 	if newest := v.newest().document(); newest != nil && newest.Epoch != f.epoch {
-		f.epoch, f.due = newest.Epoch, fetchTime(newest, f.cfg.Mirror != nil, rand.Float64())
+		f.epoch, f.due = newest.Epoch, fetchTime(newest, f.cfg.Mirror != nil, f.random.Float64())
 		f.since, f.retryAt = time.Time{}, time.Time{}
 	}
+	awaited := f.awaited.Swap(false)
+	if f.Current() == nil || f.Overdue() {
+		const leastPause = time.Second
+		if soon := f.fetchedAt.Add(leastPause); awaited && soon.Before(f.retryAt) {
+			f.retryAt = soon
+		}
+		return f.fetchWhenAllowed(ctx)
+	}
+	f.announce(outcome{})
+
 	// A relay says that the next epoch is in force, and this clock says that it is not.
 	early := v.next != nil && f.wanted.Load().Epoch >= v.next.Document.Epoch
 	if doubts := f.doubtsClock.Swap(false) || early; doubts && f.cfg.Mirror == nil {
-		f.checkClock(ctx)
+		f.proveTime(ctx, authoritySource{tracker: f.Tracker})
 	} else if doubts && time.Since(f.compared) >= Grace(f.length()) {
-		_ = f.ask(ctx, 0, f.openMirror) // which checks the clock if the entry's disagrees
+		_ = f.askEntries(ctx, 0) // which checks the clock if theirs disagree
 		f.compared = time.Now()
 		return 0
 	}
@@ -90,22 +97,28 @@ func (f *follower) step(ctx context.Context) time.Duration {
 		}
 		return wait
 	}
+	return f.fetchWhenAllowed(ctx)
+}
+
+// fetchWhenAllowed fetches, unless the last failure is too recent.
+func (f *follower) fetchWhenAllowed(ctx context.Context) time.Duration {
 	if wait := time.Until(f.retryAt); wait > 0 {
 		return wait
 	}
-
-	began := time.Now()
+	f.fetchedAt = time.Now()
 	if f.since.IsZero() {
-		f.since = began
+		f.since = f.fetchedAt
 	}
 	err := f.fetch(ctx)
-	if ctx.Err() == nil {
-		f.lastError.Store(&err)
+	if ctx.Err() != nil {
+		return 0
 	}
+	f.lastError.Store(&err)
+	f.announce(outcome{began: f.fetchedAt, err: err})
 	if err != nil {
 		f.cfg.Logger.Debug("no new consensus", "error", err)
 		pause := clamp(time.Since(f.since)/8, 100*time.Millisecond, max(time.Second, f.length()/8))
-		f.retryAt = began.Add(pause/2 + rand.N(pause))
+		f.retryAt = f.fetchedAt.Add(pause/2 + time.Duration(f.random.Int64N(int64(pause))))
 	}
 	return 0
 }
@@ -125,137 +138,67 @@ func (f *follower) patience() time.Duration {
 
 func (f *follower) tolerance() time.Duration { return clockTolerance(f.length()) }
 
-func (f *follower) checkClock(ctx context.Context) {
-	if f.epoch == 0 || time.Since(f.clockSet) > 2*Grace(f.length()) {
-		f.undoStepBack()
-		f.setClock(ctx, f.patience(), f.tolerance())
-		f.clockSet = time.Now()
-	}
+// lacking reports whether there is reason to think that a newer consensus is in force.
+func (f *follower) lacking() bool {
+	doc, newest, wanted := f.Current(), f.view.Load().newestEpoch(), f.wanted.Load()
+	// An epoch is signed only after the one before has started, whatever this clock says.
+	return doc == nil || f.untimely(doc) || wanted.Epoch > newest+1 || wanted.Epoch > newest && !wanted.Start.After(f.Now())
 }
 
-// fetch asks the mirror and, where that is not enough, the authorities.
 func (f *follower) fetch(ctx context.Context) error {
 	hold := min(Lead(f.length())/2, 5*time.Second)
-	if f.epoch == 0 {
+	switch {
+	case f.epoch == 0:
 		hold = min(time.Since(f.since), maxHold)
-	}
-	urgent := f.wanted.Load().Epoch > f.epoch
-	if urgent {
+	case f.wanted.Load().Epoch > f.epoch, f.cfg.Mirror != nil && f.lacking():
 		hold = 0
 	}
-	if f.cfg.Mirror != nil && f.epoch > 0 {
-		err := f.ask(ctx, hold, f.openMirror)
-		wanted := f.wanted.Load()
-		if urgent = wanted.Epoch > f.epoch && !wanted.Start.After(f.Now()); err == nil || !urgent && !f.Stale() {
-			return err
-		}
-		hold = 0
+	if f.cfg.Mirror == nil {
+		return f.askAuthorities(ctx, hold)
 	}
-	var err error
+	return f.askEntries(ctx, hold)
+}
+
+func (f *follower) askAuthorities(ctx context.Context, hold time.Duration) (err error) {
 	for range f.cfg.Authorities {
-		authority := f.cfg.Authorities[f.source]
-		err = f.ask(ctx, hold, func(ctx context.Context, hold time.Duration) (io.ReadCloser, int64, error) {
-			return f.openAuthority(ctx, authority, hold)
-		})
+		address := f.cfg.Authorities[f.authority].Address
+		r := f.query(ctx, authoritySource{f.Tracker, address}, query{have: f.epoch, hold: hold, patience: f.patience()})
+		if err = f.take(ctx, r); errors.Is(err, errUnprovedTime) {
+			err = f.keep(r.update)
+		}
 		if err == nil {
 			return nil
 		}
-		f.source = (f.source + 1) % len(f.cfg.Authorities)
-		if errors.Is(err, errNothingNewer) && !urgent {
+		f.authority = (f.authority + 1) % len(f.cfg.Authorities)
+		if errors.Is(err, errNothingNewer) && f.wanted.Load().Epoch <= f.epoch {
 			return err
 		}
-		err = fmt.Errorf("authority at %s: %w", authority.Address, err)
+		err = fmt.Errorf("authority at %s: %w", address, err)
 	}
 	return err
 }
 
-// opener sends a request, and returns the update that answers it, and its length.
-type opener func(ctx context.Context, hold time.Duration) (io.ReadCloser, int64, error)
+// take returns nil if a reply had a newer consensus. It keeps none unless the time is
+// known: from two clocks that agree, or from the authorities.
+func (f *follower) take(ctx context.Context, r reply) error {
+	if r.err != nil {
+		return r.err
+	}
+	clock := r.clock.Add(-time.Duration(f.offset.Load()))
+	agrees := !clock.Before(r.sent.Add(-f.tolerance())) && !clock.After(r.received.Add(f.tolerance()))
+	if !agrees && !f.proveTime(ctx, r.from) {
+		return errUnprovedTime
+	}
+	return f.keep(r.update)
+}
 
-// ask returns nil if it got a newer consensus.
-func (f *follower) ask(ctx context.Context, hold time.Duration, open opener) error {
-	sent := f.Now()
-	data, err := f.download(ctx, hold, open)
-	if err != nil {
-		return err
-	}
-	got, err := decodeUpdate(data)
-	if err != nil {
-		return err
-	}
-	if got.clock.Before(sent.Add(-f.tolerance())) || got.clock.After(f.Now().Add(f.tolerance())) {
-		f.checkClock(ctx)
-	}
-	if err = f.apply(got.items, false); err != nil {
+func (f *follower) keep(u update) error {
+	if err := f.apply(u.items, fetched); err != nil {
 		f.cfg.Logger.Warn("refused a consensus", "error", err)
-	} else if f.view.Load().newestEpoch() == f.epoch {
+		return err
+	}
+	if f.view.Load().newestEpoch() == f.epoch {
 		return errNothingNewer
 	}
-	return err
-}
-
-func (f *follower) download(ctx context.Context, hold time.Duration, open opener) (data []byte, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	began, silence := time.Now(), time.AfterFunc(hold+f.patience(), func() { cancel(errStalled) })
-	defer silence.Stop()
-	defer func() {
-		if err != nil && ctx.Err() != nil {
-			err = context.Cause(ctx)
-		} else if failure, ok := errors.AsType[*net.OpError](err); ok {
-			err = failure.Err // the rest names this device's address
-		}
-	}()
-	body, length, err := open(ctx, hold)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	if length < 0 || length > maxUpdateBytes {
-		return nil, fmt.Errorf("an update needs a length of at most %d bytes", maxUpdateBytes)
-	}
-	const chunk, trusted = 4 << 10, 1 << 20 // only so much is set aside on the sender's word
-	for data = make([]byte, 0, min(length, trusted)); int64(len(data)) < length; silence.Reset(f.patience()) {
-		from, size := len(data), min(chunk, int(length)-len(data))
-		data = slices.Grow(data, size)[:from+size]
-		if _, err := io.ReadFull(body, data[from:]); err != nil {
-			return nil, err
-		}
-		if time.Since(began) > transferLimit {
-			return nil, errStalled
-		}
-	}
-	return data, nil
-}
-
-func (f *follower) openAuthority(ctx context.Context, authority consensus.Authority, hold time.Duration) (io.ReadCloser, int64, error) {
-	url := fmt.Sprintf("http://%s/v1/update?have=%d&hold_ms=%d", authority.Address, f.epoch, hold.Milliseconds())
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, 0, err
-	}
-	response, err := f.client.Do(request)
-	if err != nil {
-		return nil, 0, err
-	}
-	if response.StatusCode != http.StatusOK {
-		return nil, 0, errors.Join(fmt.Errorf("HTTP status %d", response.StatusCode), response.Body.Close())
-	}
-	return response.Body, response.ContentLength, nil
-}
-
-func (f *follower) openMirror(ctx context.Context, hold time.Duration) (io.ReadCloser, int64, error) {
-	conn, err := f.cfg.Mirror(ctx)
-	if err != nil {
-		return nil, 0, fmt.Errorf("entry: %w", err)
-	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	var length uint32
-	if err = binary.Write(conn, binary.BigEndian, mirrorRequest{formatVersion, f.epoch, uint32(hold.Milliseconds())}); err == nil {
-		err = binary.Read(conn, binary.BigEndian, &length)
-	}
-	if err != nil {
-		return nil, 0, fmt.Errorf("entry: %w", err)
-	}
-	return io.NopCloser(conn), int64(length), nil
+	return nil
 }

@@ -87,7 +87,7 @@ func FuzzUpdate(f *testing.F) {
 		_, _ = DecodeSigned(data)
 		tracker := newTracker(TrackerConfig{Authorities: w.authorities, Clock: func() time.Time { return now }})
 		if u, err := decodeUpdate(data); err == nil {
-			_ = tracker.apply(u.items, false)
+			_ = tracker.apply(u.items, fetched)
 		}
 		if doc := tracker.Current(); doc != nil && doc.Hash() != genuine.Document.Hash() {
 			t.Fatal("took a document that nobody signed")

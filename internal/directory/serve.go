@@ -18,9 +18,13 @@ const (
 	transferLimit = 2 * time.Minute
 )
 
-// mirrorRequest is what a client writes. The entry answers with the length of an update, and the update.
-type mirrorRequest struct {
-	Version    uint8
+// The first byte of what a client writes to an entry. A changed format needs a new one.
+const (
+	wantUpdate uint8 = 1 // an updateRequest follows; the answer is the length of an update, and the update
+	wantTime   uint8 = 2 // a nonce follows; see serveTime
+)
+
+type updateRequest struct {
 	Have       uint64
 	HoldMillis uint32
 }
@@ -34,11 +38,23 @@ func (t *Tracker) ServeMirror(conn net.Conn) {
 	}
 	limit := time.AfterFunc(maxHold, func() { conn.Close() })
 	defer limit.Stop()
-	var request mirrorRequest
-	if binary.Read(conn, binary.BigEndian, &request) != nil || request.Version != formatVersion {
-		return
+	read := func(into any) bool { return binary.Read(conn, binary.BigEndian, into) == nil }
+	var (
+		kind    uint8
+		request updateRequest
+		own     nonce
+	)
+	switch {
+	case !read(&kind):
+	case kind == wantUpdate && read(&request):
+		limit.Reset(transferLimit)
+		t.serveUpdate(conn, request)
+	case kind == wantTime && read(&own):
+		_ = t.serveTime(conn, own) // the client asks another entry
 	}
-	limit.Reset(transferLimit)
+}
+
+func (t *Tracker) serveUpdate(conn net.Conn, request updateRequest) {
 	parts := t.answer(context.Background(), request.Have, time.Duration(request.HoldMillis)*time.Millisecond)
 	parts[0] = append(binary.BigEndian.AppendUint32(nil, uint32(size(parts))), parts[0]...)
 	if _, err := parts.WriteTo(conn); err == nil {
@@ -64,8 +80,8 @@ func (t *Tracker) Routes(mux *http.ServeMux, authority *keys.Identity) {
 		_, _ = parts.WriteTo(w)
 	})
 	mux.HandleFunc("GET /v1/time", func(w http.ResponseWriter, r *http.Request) {
-		clock := binary.BigEndian.AppendUint64(nil, uint64(t.Now().UnixNano()))
+		message := timeMessage(t.Now().UnixNano(), r.FormValue("nonce"))
 		w.Header().Set("Content-Type", "application/octet-stream")
-		_, _ = w.Write(append(clock, authority.Sign(timePurpose, append(clock[:8:8], r.FormValue("nonce")...))...))
+		_, _ = w.Write(append(message[:8:8], authority.Sign(timePurpose, message)...))
 	})
 }

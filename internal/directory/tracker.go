@@ -29,9 +29,13 @@ type TrackerConfig struct {
 	Logger      *slog.Logger
 	// Dial connects to an authority.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Mirror opens a stream to the client's entry. Once a consensus is held, the
-	// authorities are asked only when the entry fails to deliver.
-	Mirror func(ctx context.Context) (net.Conn, error)
+	// Mirror makes this a client's tracker. It opens a stream to an entry, or for nil to
+	// the client's own, which it may draw: the tracker is not Overdue then.
+	Mirror func(ctx context.Context, entry *consensus.Relay) (net.Conn, error)
+	// KeptEntries lists the entries that the client has drawn, best first.
+	KeptEntries func() []keys.ID
+	// Entries are for a client to start from. With any, it never contacts an authority.
+	Entries []consensus.Relay
 	// Clock is the local clock. Nil means time.Now.
 	Clock func() time.Time
 }
@@ -45,9 +49,16 @@ type Tracker struct {
 	view      atomic.Pointer[view]
 	offset    atomic.Int64 // network time less local time
 	lastError atomic.Pointer[error]
-	mirroring atomic.Int32
+	outcome   atomic.Pointer[outcome]
+	// canvassedAt is the network time at which entries last told all that they have.
+	canvassedAt atomic.Pointer[time.Time]
+	exposed     sync.Once
 
-	// What CatchUp asks of Run.
+	mirroring atomic.Int32
+	batches   timeBatches
+
+	// What CatchUp and InForce ask of Run.
+	awaited     atomic.Bool
 	wanted      atomic.Pointer[consensus.Header] // the newest that a relay has shown
 	doubtsClock atomic.Bool
 	asked       chan struct{}
@@ -83,8 +94,12 @@ func newTracker(cfg TrackerConfig) *Tracker {
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now
 	}
+	if cfg.KeptEntries == nil {
+		cfg.KeptEntries = func() []keys.ID { return nil }
+	}
 	t := &Tracker{cfg: cfg, client: fetch.NewClient(cfg.Dial), asked: make(chan struct{}, 1)}
 	t.wanted.Store(new(consensus.Header))
+	t.announce(outcome{})
 	t.view.Store(&view{changed: make(chan struct{}), grown: make(chan struct{})})
 	return t
 }
@@ -200,8 +215,8 @@ func (t *Tracker) Admit(epoch uint64) (header []byte, ok bool) {
 //
 // A header never brings an epoch into force early. If it did, a hostile relay
 // could move a client to an epoch that only hostile relays accept. Nor does a
-// header alone send a client to the authorities, or a hostile exit could match its
-// refusal with the address that turns up there.
+// header alone send a client past its entry, or a hostile exit could match its
+// refusal with the address that turns up elsewhere.
 func (t *Tracker) CatchUp(ctx context.Context, signedHeader []byte) error {
 	header, err := consensus.DecodeSignedHeader(signedHeader)
 	if err != nil {

@@ -93,7 +93,7 @@ func TestWithholdingEntryCannotHoldAClientBack(t *testing.T) {
 				w.servers[0].withholds.Store(true)
 				entry := map[string]func(net.Conn){
 					"old":    w.servers[0].tracker.ServeMirror,
-					"silent": func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) },
+					"silent": silent,
 					"garbage": func(conn net.Conn) {
 						go func() { _, _ = io.Copy(io.Discard, conn) }()
 						_, _ = conn.Write(testkit.Random(9000))
@@ -261,7 +261,7 @@ func TestBadDocumentsAreRefused(t *testing.T) {
 			"wrong parent":   {w.sign(orphan, 3), consensus.ErrBrokenChain},
 			"early":          {w.sign(document(first, first.Start), 3), consensus.ErrBrokenChain},
 		} {
-			err := relay.apply([]item{{bad.Header.Encode(), false, bad.Document.Encode()}}, false)
+			err := relay.apply([]item{{bad.Header.Encode(), false, bad.Document.Encode()}}, fetched)
 			if !errors.Is(err, bad.want) || relay.view.Load().newestEpoch() != 1 {
 				t.Errorf("%s: %v", name, err)
 			}

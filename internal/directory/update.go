@@ -106,8 +106,8 @@ func (t *Tracker) answer(ctx context.Context, have uint64, hold time.Duration) n
 	return encodeUpdate(t.Now(), t.view.Load().since(have))
 }
 
-// apply keeps the items up to the first bad one. started is as for add.
-func (t *Tracker) apply(items []item, started bool) error {
+// apply keeps the items up to the first bad one.
+func (t *Tracker) apply(items []item, from origin) error {
 	for _, next := range items {
 		header, err := consensus.DecodeSignedHeader(next.header)
 		if err != nil {
@@ -131,7 +131,7 @@ func (t *Tracker) apply(items []item, started bool) error {
 			difference = next.body
 		}
 		if err == nil {
-			err = t.add(signed, difference, started)
+			err = t.add(signed, difference, from)
 		}
 		if err != nil {
 			return err

@@ -71,11 +71,22 @@ func (v *view) holding(epoch uint64) *edition {
 
 // Offer hands the tracker a consensus whose header the caller knows to be genuine.
 // Unless the tracker holds its parent, it is in force at once.
-func (t *Tracker) Offer(s Signed) error { return t.add(s, nil, true) }
+func (t *Tracker) Offer(s Signed) error { return t.add(s, nil, offered) }
+
+// origin is where a consensus comes from, which decides what the clock may hold against it.
+type origin uint8
+
+const (
+	fetched origin = iota // it must have started, and not expired
+	offered               // the caller knows that it has started
+	// restored was in force here once. Even if it has expired, it keeps the tracker
+	// from going back, and names entries to ask.
+	restored
+)
 
 // add keeps s if it is newer and sound. difference may be nil. Without its parent,
-// s goes into force at once, so it must have started: by the clock, or on the caller's word.
-func (t *Tracker) add(s Signed, difference []byte, started bool) error {
+// s goes into force at once.
+func (t *Tracker) add(s Signed, difference []byte, from origin) error {
 	doc := s.Document
 	if doc.Hash() != s.Header.Hash() {
 		return fmt.Errorf("%w: the header is for another document", consensus.ErrUnsigned)
@@ -105,10 +116,10 @@ func (t *Tracker) add(s Signed, difference []byte, started bool) error {
 		}
 		v.next = added
 	} else {
-		if expired(doc, now) {
+		if from != restored && expired(doc, now) {
 			return fmt.Errorf("%w: epoch %d ended at %v", ErrExpired, doc.Epoch, end(doc))
 		}
-		if !started && doc.Start.After(now.Add(Grace(doc.Length))) {
+		if from == fetched && doc.Start.After(now.Add(Grace(doc.Length))) {
 			return fmt.Errorf("epoch %d does not start until %v, and its parent is missing", doc.Epoch, doc.Start)
 		}
 		v.previous, v.current, v.next, v.differences = t.inForce(old), added, nil, nil
@@ -125,6 +136,21 @@ func (t *Tracker) promote() {
 	defer t.mu.Unlock()
 	if v := t.view.Load(); v.next != nil {
 		t.replace(v, *v)
+	}
+}
+
+// demote undoes a promotion that a fast clock made. Only the authorities' time may cause it.
+func (t *Tracker) demote() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	old := t.view.Load()
+	if old.next != nil || old.previous == nil || len(old.differences) == 0 {
+		return
+	}
+	if doc := old.current.Document; t.Now().Before(doc.Start.Add(-Grace(doc.Length))) {
+		v := *old
+		v.previous, v.current, v.next = nil, old.previous, old.current
+		t.replace(old, v)
 	}
 }
 

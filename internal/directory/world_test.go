@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -23,6 +24,9 @@ const (
 	day   = 24 * time.Hour
 )
 
+// ownEntry is the identity of every client's entry.
+var ownEntry = keys.ID{199}
+
 // world is four authorities that publish hourly, on an in-memory network, in virtual time.
 type world struct {
 	t           *testing.T
@@ -33,6 +37,8 @@ type world struct {
 
 	mu        sync.Mutex
 	published []Signed
+	entries   map[keys.ID]func(net.Conn) // others do not answer
+	file      []consensus.Relay          // the entries that new clients are given
 }
 
 // server is one authority's HTTP service.
@@ -61,7 +67,7 @@ func (s *server) Addr() net.Addr { return &net.TCPAddr{} }
 func inWorld(t *testing.T, test func(*testing.T, *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(context.Background())
-		w := &world{t: t, ctx: ctx}
+		w := &world{t: t, ctx: ctx, entries: map[keys.ID]func(net.Conn){}}
 		for i := range 4 {
 			s := &server{identity: keys.Generate(), conns: make(chan net.Conn), done: ctx.Done()}
 			w.servers = append(w.servers, s)
@@ -126,6 +132,7 @@ func document(parent *consensus.Document, start time.Time) *consensus.Document {
 			ID: keys.ID{byte(i)}, Addr: netip.MustParseAddrPort("192.0.2.1:1"), CapacityKbit: 1000, MiddleWeight: 1000,
 		})
 	}
+	doc.Relays[ownEntry[0]].Side = consensus.Entry
 	doc.Relays[doc.Epoch%200].MiddleWeight = 1100
 	doc.TierShares = consensus.TierSharesOf(doc.Relays)
 	return doc
@@ -152,6 +159,7 @@ type node struct {
 	skew    atomic.Int64
 	dials   atomic.Int64 // to authorities
 	fetched atomic.Int64 // bytes
+	others  atomic.Int64 // streams to entries that are not its own
 }
 
 type countedConn struct {
@@ -193,7 +201,22 @@ func (w *world) follow(stateDir string, skew time.Duration, entry func(net.Conn)
 		},
 	}
 	if entry != nil {
-		cfg.Mirror = func(context.Context) (net.Conn, error) { return connect(entry) }
+		cfg.Entries, cfg.KeptEntries = w.file, func() []keys.ID { return []keys.ID{ownEntry} }
+		cfg.Mirror = func(_ context.Context, to *consensus.Relay) (net.Conn, error) {
+			if to == nil && n.Overdue() {
+				w.t.Error("an overdue client may have drawn its entry")
+			}
+			if to == nil || to.ID == ownEntry {
+				return connect(entry)
+			}
+			n.others.Add(1)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if serve := w.entries[to.ID]; serve != nil {
+				return connect(serve)
+			}
+			return connect(silent)
+		}
 	}
 	n.Tracker = testkit.Must(NewTracker(cfg))
 	ctx, cancel := context.WithCancel(w.ctx)
@@ -204,6 +227,18 @@ func (w *world) follow(stateDir string, skew time.Duration, entry func(net.Conn)
 		running.Wait()
 	}
 	return n
+}
+
+func silent(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }
+
+// name adds entries to the network file.
+func (w *world) name(entries ...func(net.Conn)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, serve := range entries {
+		id := keys.ID{255, byte(len(w.file))}
+		w.entries[id], w.file = serve, append(w.file, consensus.Relay{ID: id, Addr: netip.MustParseAddrPort("192.0.2.1:1")})
+	}
 }
 
 func (w *world) ready(n *node) *node {

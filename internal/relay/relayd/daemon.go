@@ -124,7 +124,7 @@ func (d *daemon) account() {
 func (d *daemon) replan() {
 	d.account()
 	now := d.tracker.Now()
-	if d.tracker.Current() != nil { // until then the time may be wrong
+	if d.tracker.Timely() { // or this machine's clock alone could renew the allowance
 		d.ledger.Advance(d.cfg.Quota, now)
 	}
 	plan := d.cfg.Quota.Plan(d.ledger.Usage, now, int64(d.cfg.Bandwidth))

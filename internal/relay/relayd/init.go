@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"text/template"
 
@@ -44,15 +45,15 @@ func Init(path string, cfg Config) (keys.ID, error) {
 }
 
 func copyNetwork(from, to string) error {
-	authorities, err := network.Load(from)
+	file, err := network.Read(from)
 	if err != nil {
 		return err
 	}
 	existing, err := network.Load(to)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return network.Save(to, authorities)
-	case err == nil && fmt.Sprint(existing) != fmt.Sprint(authorities):
+		return file.Save(to)
+	case err == nil && !slices.Equal(existing, file.Authorities):
 		return fmt.Errorf("%s exists and describes another network than %s", to, from)
 	}
 	return err

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"net"
+	"slices"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/pipe"
+	"lanternpost/internal/directory/consensus"
+)
+
+// KeptEntries lists the entries that the user has drawn and not given up, those that answer first.
+func (u *User) KeptEntries() (ids []keys.ID) {
+	u.client.locked(func() {
+		var down []keys.ID
+		for _, g := range u.guards {
+			switch {
+			case g.Until.IsZero():
+			case g.down():
+				down = append(down, g.ID)
+			default:
+				ids = append(ids, g.ID)
+			}
+		}
+		ids = append(ids, down...)
+	})
+	return ids
+}
+
+// DialMirrorAt opens a stream for the consensus to any entry, and draws nothing. An
+// entry that is not the user's gets a link that ends with the stream, and no circuit.
+func (u *User) DialMirrorAt(entry consensus.Relay) (conn net.Conn, err error) {
+	c := u.client
+	c.locked(func() {
+		if u.closed {
+			err = &reason.Error{Code: reason.Closed}
+			return
+		}
+		kept := slices.IndexFunc(u.guards, func(g *guard) bool { return g.ID == entry.ID })
+		if kept >= 0 {
+			conn, err = u.guards[kept].openMirror()
+			return
+		}
+		g := &guard{savedGuard: savedGuard{ID: entry.ID}, user: u, relay: entry}
+		if conn, err = g.openMirror(); err == nil {
+			conn = passingMirror{conn, g}
+		}
+	})
+	return conn, err
+}
+
+func (g *guard) openMirror() (net.Conn, error) {
+	if err := g.connect(); err != nil {
+		return nil, err
+	}
+	c, id := g.user.client, g.nextID()
+	g.mirrors[id] = pipe.NewDirect(c.endpoint, &c.memory, g.link, id, func() { delete(g.mirrors, id) })
+	return g.mirrors[id], nil
+}
+
+// passingMirror is a stream that has its link to itself.
+type passingMirror struct {
+	net.Conn
+	guard *guard
+}
+
+func (m passingMirror) Close() error {
+	defer m.guard.user.client.locked(m.guard.close)
+	return m.Conn.Close()
+}

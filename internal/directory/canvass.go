@@ -1,0 +1,168 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost/internal/directory/consensus"
+)
+
+const (
+	// witnesses is how many entries must have nothing newer before a client believes it.
+	witnesses = 3
+	// othersTried is how many entries one canvass asks, beside the client's own and those for restricted networks.
+	othersTried = 8
+	// stagger is how long an entry is waited for before the next is asked too. It
+	// allows for a turn to TLS. One whose answer has begun gets downloadStagger.
+	stagger, downloadStagger = 2 * time.Second, 20 * time.Second
+)
+
+// askEntries is a client's fetch. It asks its own entry, and others only where
+// that is not enough. It goes to the authorities only if it was given no entries.
+func (f *follower) askEntries(ctx context.Context, hold time.Duration) error {
+	if !f.lacking() {
+		err := f.take(ctx, f.query(ctx, entrySource{f.Tracker, nil}, query{have: f.epoch, hold: hold, patience: f.patience()}))
+		if !errors.Is(err, errUnprovedTime) && !f.lacking() {
+			return err
+		}
+	}
+	c := f.canvass(ctx, f.candidates())
+	if len(f.cfg.Entries) == 0 && !c.satisfied && c.timely < witnesses && ctx.Err() == nil {
+		f.exposed.Do(func() {
+			f.cfg.Logger.Warn("the network file names no entries, so an authority will see this device's address, and when it connects; " +
+				"ask the file's publisher for one from `lanternpost network-file`")
+		})
+		c.err = f.askAuthorities(ctx, hold)
+		c.heard = c.heard || c.err == nil || errors.Is(c.err, errNothingNewer)
+	}
+	// With too few authorities up, nobody can prove the time, and this clock is all there is.
+	for _, u := range c.unproved {
+		if f.lacking() {
+			c.err = f.keep(u)
+		}
+	}
+	if c.heard && ctx.Err() == nil {
+		f.canvassedAt.Store(new(f.Now()))
+	}
+	return c.err
+}
+
+// candidates returns whom to ask: the entries that know the client already, and
+// then a few others. Those serve the directory alone, and have no part in the
+// choice of the client's own entry.
+func (f *follower) candidates() (entries []consensus.Relay) {
+	for _, id := range f.cfg.KeptEntries() {
+		if listed := f.Lookup(id); listed != nil && listed.Side == consensus.Entry {
+			entries = append(entries, *listed)
+		}
+	}
+	if len(f.others) < othersTried {
+		f.others = distinct(append(f.others, f.shuffleOthers()...))
+	}
+	return distinct(slices.Concat(entries, pick(f.others, 2, 1), pick(f.others, othersTried, 2)))
+}
+
+// shuffleOthers mixes the network file's entries with some from the consensus that
+// is held, since either may be the more recent.
+func (f *follower) shuffleOthers() []consensus.Relay {
+	others := slices.Clone(f.cfg.Entries)
+	if doc := f.Current(); doc != nil {
+		others = append(others, StartingEntries(doc, f.random)...)
+	}
+	f.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others
+}
+
+func distinct(entries []consensus.Relay) (unique []consensus.Relay) {
+	for _, entry := range entries {
+		if !slices.ContainsFunc(unique, func(earlier consensus.Relay) bool { return earlier.ID == entry.ID }) {
+			unique = append(unique, entry)
+		}
+	}
+	return unique
+}
+
+// canvassed is what a canvass found.
+type canvassed struct {
+	err       error // as for take
+	satisfied bool  // the client has the consensus in force, and knows the time
+	heard     bool  // some entry gave a sound update
+	timely    int   // how many did, with the right time
+	unproved  []update
+}
+
+// canvass asks entries in turn, until one has the consensus in force or enough have
+// answered. One entry could otherwise choose the weights that a client draws from,
+// out of a week of consensuses.
+func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c canvassed) {
+	if len(entries) == 0 {
+		return c
+	}
+	asking, cancel := context.WithCancel(ctx)
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	defer cancel()
+	replies, began := make(chan reply, len(entries)), make(chan struct{}, len(entries))
+	q := query{have: f.epoch, patience: max(f.patience(), 2*stagger), began: func() { began <- struct{}{} }}
+	next := time.NewTimer(0)
+	defer next.Stop()
+
+	var failure error
+	for asked, replied := 0, 0; replied < len(entries) && !c.satisfied && c.timely+len(c.unproved) < witnesses; {
+		select {
+		case <-next.C:
+			if asked == len(entries) {
+				if c.heard {
+					replied = asked // the rest are too slow
+				}
+				continue
+			}
+			from := entrySource{f.Tracker, &entries[asked]}
+			queries.Go(func() { replies <- f.query(asking, from, q) })
+			asked++
+			next.Reset(stagger)
+		case <-began:
+			next.Reset(downloadStagger)
+		case r := <-replies:
+			replied++
+			if err := f.tally(ctx, r, &c); err != nil && (failure == nil || r.err == nil) {
+				failure = err
+			}
+			if asked < len(entries) {
+				next.Reset(0)
+			} else {
+				next.Reset(stagger)
+			}
+		case <-ctx.Done():
+			return canvassed{err: ctx.Err()}
+		}
+	}
+	if !c.heard {
+		c.err = fmt.Errorf("no entry gave a consensus (check the connection, or get a newer network file): %w", cmp.Or(failure, errStalled))
+	}
+	return c
+}
+
+// tally takes one reply. It returns an error, and passes over that entry from now on, if the reply was of no use.
+func (f *follower) tally(ctx context.Context, r reply, c *canvassed) error {
+	switch err := f.take(ctx, r); {
+	case err == nil, errors.Is(err, errNothingNewer):
+		c.err, c.heard, c.satisfied = err, true, !f.lacking()
+		c.timely++
+	case errors.Is(err, errUnprovedTime):
+		c.heard, c.unproved = true, append(c.unproved, r.update)
+		if c.timely == 0 {
+			c.err = err
+		}
+	default:
+		failed := r.from.(entrySource).entry.ID
+		f.others = slices.DeleteFunc(f.others, func(other consensus.Relay) bool { return other.ID == failed })
+		return err
+	}
+	return nil
+}
