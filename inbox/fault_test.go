@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lanternpost/inbox/internal/store/embedded"
-	"lanternpost/inbox/internal/store/kv"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 

@@ -24,11 +24,11 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
-	"lanternpost/inbox/internal/store/kv"
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternpost/inbox/internal/store/kv"
 	"lanternpost/inbox/internal/store/postgres"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/pgtest"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"

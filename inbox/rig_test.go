@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store/embedded"
-	"lanternpost/inbox/internal/store/kv"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 

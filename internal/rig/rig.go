@@ -1,10 +1,11 @@
-// Package rig is how this module's test networks reach inside a client.
+// Package rig is how this module's test networks reach inside a client or an inbox.
 package rig
 
 import (
 	"net/netip"
 	"time"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/transport/udp"
@@ -13,6 +14,10 @@ import (
 // Of returns the hooks of a *lanternpost.Config, which keeps them out of its API.
 // That package sets it.
 var Of func(config any) *Hooks
+
+// OpenInbox opens an inbox.Config on any database and clock, and returns an *inbox.Inbox.
+// That package sets it.
+var OpenInbox func(config any, db kv.DB, now func() time.Time) (any, error)
 
 // Hooks are all optional.
 type Hooks struct {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"math"
 
-	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 

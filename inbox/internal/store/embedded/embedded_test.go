@@ -14,7 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"lanternpost/inbox/internal/store/kv"
+	"lanternpost/internal/base/kv"
 )
 
 const schema = `
