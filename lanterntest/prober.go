@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"lanternpost/internal/authority"
 	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/authority/survey"
 	"lanternpost/internal/base/keys"
@@ -24,4 +25,8 @@ func (p trustingProber) Measure(ctx context.Context, id keys.ID, addr netip.Addr
 
 func (trustingProber) TryCircuit(context.Context, survey.ServiceProbe, string) (established, legUp bool, err error) {
 	return false, false, errors.ErrUnsupported
+}
+
+func (trustingProber) TryPort(context.Context, keys.ID, authority.Port) error {
+	return errors.ErrUnsupported
 }

@@ -13,6 +13,7 @@ import (
 
 	"lanternpost/internal/authority"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/inert"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 )
@@ -92,7 +93,14 @@ func (c *authorityFoundCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Network %s has %d authorities, and works with %d of them down or lying.\n", charter.Name, len(members), consensus.Faulty(len(members)))
 	printHandOut(c.Dir)
+	printCharterWarnings(charter)
 	return nil
+}
+
+func printCharterWarnings(charter authority.Charter) {
+	for _, warning := range charter.Warnings() {
+		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)
+	}
 }
 
 func printHandOut(dir string) {
@@ -143,6 +151,7 @@ func (c *authorityCheckCommand) Run() error {
 		"listen        %s, and %s for authorities\nprobes        up to %v\nstate         %s\n",
 		c.Config, identity.ID(), charter.Name, len(charter.Members), consensus.Quorum(len(charter.Members)), charter.Epoch,
 		charter.Destinations, cfg.Listen, cfg.PeerListen, cfg.Bandwidth, cfg.StateDir)
+	printCharterWarnings(charter)
 	return nil
 }
 
@@ -157,7 +166,7 @@ func (c *authorityStatusCommand) Run(ctx context.Context) error {
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "AUTHORITY\tADDRESS\tEPOCH\tSTART\tLISTED\tREACHABLE\tMEASURED\tSTATE")
-	voting := 0
+	voting, noPath := 0, map[string]int{}
 	for _, member := range charter.Members {
 		fmt.Fprintf(table, "%.8s\t%s\t", member.Key, member.Address)
 		status, err := authority.ReadStatus(ctx, member)
@@ -173,9 +182,18 @@ func (c *authorityStatusCommand) Run(ctx context.Context) error {
 		if status.Voting() {
 			voting++
 		}
+		noPath[status.NoPath]++
 	}
-	if err := table.Flush(); err != nil || voting >= consensus.Quorum(len(charter.Members)) {
+	if err := table.Flush(); err != nil {
 		return err
 	}
-	return errors.New("too few authorities are voting for a new consensus to be agreed")
+	if voting < consensus.Quorum(len(charter.Members)) {
+		return errors.New("too few authorities are voting for a new consensus to be agreed")
+	}
+	for cause, authorities := range noPath {
+		if cause != "" && authorities > consensus.Faulty(len(charter.Members)) {
+			return fmt.Errorf("clients have no path: %s", inert.Line(cause))
+		}
+	}
+	return nil
 }

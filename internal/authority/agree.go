@@ -26,6 +26,12 @@ type ownBallot struct {
 	signed []byte
 }
 
+// stall is why a round of a step ended without agreement.
+type stall struct {
+	step  uint64
+	cause error
+}
+
 // agree takes part in each step of the ledger.
 func (a *authority) agree(ctx context.Context) {
 	for pause(ctx, warnEvery, a.log.CaughtUp()) && !closed(a.log.CaughtUp()) {
@@ -68,6 +74,9 @@ func (a *authority) takeStep(ctx context.Context, state agreed) {
 		own := a.cast(state)
 		a.ballot.set(ownBallot{state.Step(), own})
 		err := a.gather(ctx, state.State, own, round)
+		if ctx.Err() == nil {
+			a.stalled.set(stall{state.Step(), err})
+		}
 		if ctx.Err() == nil && time.Since(warned) > warnEvery {
 			warned = time.Now()
 			a.logger.Warn("the next consensus is not agreed yet", "signing", state.Signing(), "cause", err)
@@ -137,7 +146,7 @@ func (a *authority) cast(state agreed) []byte {
 		return state.Sign(a.identity)
 	}
 	vote := ledger.Vote{Start: a.log.Now(), Terms: a.charter.terms(), Quota: uint32(a.quota()), Reports: a.surveyor.reports()}
-	vote.Descriptors = a.registry.newerThan(state.Relays)
+	vote.Descriptors, vote.DeadAddr6 = a.registry.newerThan(state.Relays), a.registry.deadAddr6()
 	if parent := state.Latest(); parent != nil {
 		vote.Start = later(a.earliestStart(state), vote.Start.Add(directory.Lead(parent.Length)/2))
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost/internal/authority/engine"
+	"lanternpost/internal/authority/health"
 	"lanternpost/internal/authority/ledger"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
@@ -58,8 +59,9 @@ type authority struct {
 	registry *registry
 	surveyor *surveyor
 
-	agreed watched[agreed]
-	ballot watched[ownBallot]
+	agreed  watched[agreed]
+	ballot  watched[ownBallot]
+	stalled watched[stall]
 	// live is set once entries arrive as they are agreed, rather than from a checkpoint at start-up.
 	live atomic.Bool
 	// witnessed is the newest header that this authority lacked when it was shown.
@@ -77,6 +79,8 @@ type agreed struct {
 	*ledger.State
 	// signedAt is when this authority saw the newest document published, on the monotonic clock; zero if it did not.
 	signedAt time.Time
+	// noPath is why the newest document has no path, if it has none.
+	noPath string
 }
 
 // Run runs an authority until ctx ends, and then returns nil.
@@ -220,7 +224,7 @@ func (a *authority) adopt(state *ledger.State) {
 	if state == before.State {
 		return
 	}
-	now := agreed{state, before.signedAt}
+	now := agreed{state, before.signedAt, before.noPath}
 	for _, signed := range state.Published {
 		doc := signed.Document
 		if last := before.Latest(); last != nil && doc.Epoch <= last.Epoch {
@@ -230,6 +234,10 @@ func (a *authority) adopt(state *ledger.State) {
 			now.signedAt = time.Now()
 		}
 		a.logger.Info("consensus published", "epoch", doc.Epoch, "relays", len(doc.Relays), "start", doc.Start, "hash", doc.Hash())
+		now.noPath = health.NoPath(doc)
+		if now.noPath != "" {
+			a.logger.Warn("clients have no path", "epoch", doc.Epoch, "cause", now.noPath)
+		}
 	}
 	if a.tracker != nil { // it is nil while the log opens
 		a.publish(state)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,44 @@ func TestRelaysComeChangeAndGo(t *testing.T) {
 		return doc.Lookup(leaver.identity.ID()) == nil && doc.Lookup(rekeyed.identity.ID()).OnionKey == [32]byte{7} &&
 			doc.Lookup(throttled.identity.ID()).CapacityKbit <= 3500
 	})
+}
+
+func TestEveryPublishedPortIsTried(t *testing.T) {
+	n := newNetwork(t, 4)
+	broken, sound, untried := n.relays[0], n.relays[3], n.relays[6]
+	addr6 := netip.MustParseAddrPort("[2001:db8::1]:443")
+	for _, r := range []*testRelay{broken, sound, untried} {
+		r.descriptor.Addr6 = addr6
+	}
+	broken.ports = map[Port]error{{"udp", addr6}: errors.New("closed"), {"tcp", broken.descriptor.Addr}: errors.New("closed")}
+	untried.ports = map[Port]error{{"udp", addr6}: errors.ErrUnsupported}
+	n.start(n.members...)
+	n.found()
+	doc := n.advance(1)
+	for r, want := range map[*testRelay][]string{broken: {"TCP at 127.0.0.1:1,", "UDP at [2001:db8::1]:443"}, sound: nil, untried: nil} {
+		faults := testkit.Must(directory.Explain(testkit.Context(t), n.charter.Authorities(), r.identity.ID())).Faults
+		if published := doc.Lookup(r.identity.ID()).Addr6; !slices.EqualFunc(faults, want, strings.Contains) || published.IsValid() != (want == nil) {
+			t.Errorf("published %v, with the faults %q; want %q", published, faults, want)
+		}
+	}
+}
+
+func TestStatusNamesWhyThereIsNoNetworkOrNoPath(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.charter.SharedSubnets = false
+	check(t, n.charter.Save(n.members[0].seat.Dir))
+	if warnings := n.charter.Warnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "--shared-subnets") {
+		t.Errorf("warned of %q", warnings)
+	}
+	for _, r := range n.relays {
+		r.descriptor.WillExit = false
+	}
+	n.start(n.members...)
+	n.publishFounders()
+	n.says(n.members[0], "relay init --exit")
+	n.relays[testRelays].descriptor.WillEnter, n.relays[testRelays].descriptor.WillExit = false, true
+	n.publish(n.relays[testRelays])
+	testkit.Eventually(t, "the cause", func() bool { return strings.Contains(n.status(n.members[0]).NoPath, "subnets") })
 }
 
 func TestRelayThatServesOnlyProbesLosesWeight(t *testing.T) {

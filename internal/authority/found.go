@@ -97,12 +97,46 @@ func NewCharter(members []Member, rules Rules, probing Probing) (Charter, error)
 	return charter, charter.validate()
 }
 
+// Warnings returns what is likely to leave the network without relays or paths, and what to do.
+func (c Charter) Warnings() (list []string) {
+	for _, member := range c.Members {
+		if isPrivate(member.Address) && !c.PrivateNetwork {
+			list = append(list, "authority "+member.Address+" is at a private address, but relays at such addresses are refused; set private_network (--private-network)")
+			break
+		}
+	}
+	if c.PrivateNetwork && !c.SharedSubnets {
+		list = append(list, "a path needs relays in three different /16 subnets, which a private network seldom has; set shared_subnets (--shared-subnets)")
+	}
+	for _, destination := range c.Destinations {
+		if isPrivate(destination) {
+			list = append(list, "destination "+destination+" is a private address, which an exit reaches only with allow_private (relay init --allow-private)")
+		}
+	}
+	if len(plainDestinations(c.Destinations)) == 0 {
+		list = append(list, "no destination is a plain host:port, so nothing can test that relays carry circuits")
+	}
+	if c.FoundingRelays < 3 {
+		list = append(list, "the first consensus may come before most relays, and the rest must grow into their weight; raise founding_relays (--relays)")
+	}
+	return list
+}
+
+func isPrivate(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	addr, _ := netip.ParseAddr(host)
+	return host == "localhost" || addr.IsPrivate() || addr.IsLoopback()
+}
+
 // Save writes the charter into dir, with the network file for relays and clients.
 func (c Charter) Save(dir string) error {
 	if err := c.validate(); err != nil {
 		return err
 	}
-	return errors.Join(config.Write(filepath.Join(dir, CharterFile), c), network.Save(filepath.Join(dir, NetworkFile), c.Authorities()))
+	path := filepath.Join(dir, NetworkFile)
+	file, _ := network.Read(path) // for its starting entries, if there is one
+	file.Authorities = c.Authorities()
+	return errors.Join(config.Write(filepath.Join(dir, CharterFile), c), file.Save(path))
 }
 
 // ChangeCharter keeps other commands off the charter in dir while change runs, and then saves what change

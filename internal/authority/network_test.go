@@ -57,7 +57,8 @@ type testRelay struct {
 	identity   *keys.Identity
 	descriptor directory.Descriptor
 	capacity   atomic.Int64 // 0 is down
-	refuses    atomic.Bool  // fails every circuit
+	ports      map[Port]error
+	refuses    atomic.Bool // fails every circuit
 }
 
 var lastPort atomic.Int32
@@ -320,6 +321,10 @@ func (n *testNetwork) Reach(_ context.Context, id keys.ID, _ netip.AddrPort) ([]
 		return tracker.NewestHeader(), nil
 	}
 	return nil, nil
+}
+
+func (n *testNetwork) TryPort(_ context.Context, id keys.ID, port Port) error {
+	return n.byID[id].ports[port]
 }
 
 func (n *testNetwork) Measure(ctx context.Context, id keys.ID, _ netip.AddrPort, d time.Duration) (int64, error) {

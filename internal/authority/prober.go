@@ -3,6 +3,7 @@ package authority
 import (
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -21,6 +23,8 @@ type networkProber struct {
 	*probe.Prober
 	client  *client.Client
 	tracker *directory.Tracker
+	dial    tunnel.DialFunc
+	local   netip.Addr // that probes come from; invalid for any
 }
 
 func newNetworkProber(cfg Config, identity *keys.Identity, tracker *directory.Tracker, hooks Hooks) (*networkProber, error) {
@@ -42,13 +46,27 @@ func newNetworkProber(cfg Config, identity *keys.Identity, tracker *directory.Tr
 	return &networkProber{
 		Prober:  probe.New(identity, echoes, int64(cfg.Bandwidth)),
 		client:  client.New(client.Config{Socket: circuits, Directory: tracker}),
-		tracker: tracker,
+		tracker: tracker, dial: hooks.Dial, local: address.Addr(),
 	}, nil
 }
 
 func (p *networkProber) close() {
 	p.client.Close()
 	p.Close()
+}
+
+func (p *networkProber) TryPort(ctx context.Context, id keys.ID, port Port) error {
+	// Connecting a UDP socket sends nothing, and fails if there is no route.
+	route, err := net.DialUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(p.local, 0)), net.UDPAddrFromAddrPort(port.Addr))
+	if err != nil {
+		return errors.ErrUnsupported
+	}
+	route.Close()
+	if port.Network == "tcp" {
+		return tunnel.Check(ctx, p.dial, port.Addr)
+	}
+	_, err = p.Reach(ctx, id, port.Addr)
+	return err
 }
 
 // Measure takes the published capacity as proven, so that a restart forgets nothing.

@@ -3,6 +3,7 @@ package authority
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,7 @@ type registered struct {
 	checking     bool
 	answered     bool // since this authority started
 	checkAt      time.Time
+	closedPorts  []Port
 	failingSince time.Time // zero if the last handshake worked
 }
 
@@ -94,8 +96,8 @@ func (g *registry) put(relay ledger.Relay, now time.Time) *registered {
 		held = &registered{}
 		g.relays[relay.ID] = held
 	}
-	if held.Addr != relay.Addr || !held.reachable {
-		held.checkAt = now
+	if held.Addr != relay.Addr || held.Addr6 != relay.Addr6 || !held.reachable {
+		held.checkAt, held.closedPorts = now, nil
 		g.nudge()
 	}
 	held.Relay = relay
@@ -170,6 +172,26 @@ func (g *registry) checked(tried weights.Candidate, answered bool, now time.Time
 	if held.reachable != was {
 		g.changes.set(struct{}{})
 	}
+}
+
+func (g *registry) setClosedPorts(tried weights.Candidate, closed []Port) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if held := g.relays[tried.ID]; held != nil && held.Addr == tried.Addr && held.Addr6 == tried.Addr6 {
+		held.closedPorts = closed
+	}
+}
+
+// deadAddr6 returns the relays that answer, but not at their second address.
+func (g *registry) deadAddr6() (relays []keys.ID) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for id, held := range g.relays {
+		if held.available() && slices.Contains(held.closedPorts, Port{"udp", held.Addr6}) {
+			relays = append(relays, id)
+		}
+	}
+	return relays
 }
 
 // reachable returns the relays to measure and report.

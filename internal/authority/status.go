@@ -40,6 +40,9 @@ func (a *authority) standing(id keys.ID) directory.Standing {
 	reading := a.surveyor.reading(id)
 	standing.Known, standing.Reachable = count(known), count(held.reachable && held.failingSince.IsZero())
 	standing.Measured = count(reading > 0)
+	for _, port := range held.closedPorts {
+		standing.Faults = append(standing.Faults, port.advice())
+	}
 	switch {
 	case agreed.Listed:
 	case !known:
@@ -73,6 +76,10 @@ type Status struct {
 	CaughtUp bool
 	// Trouble is what keeps it from voting, other than a missing quorum.
 	Trouble string
+	// Stalled is why the last round ended without agreement, if the step is still open.
+	Stalled string
+	// NoPath is why clients can draw no path from the newest consensus.
+	NoPath string
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
 	ClockError time.Duration
 	Members    []keys.ID // as agreed
@@ -91,6 +98,10 @@ func (a *authority) serveStatus(w http.ResponseWriter, _ *http.Request) {
 		Network: a.charter.Name, Key: a.identity.ID(), CaughtUp: closed(a.log.CaughtUp()), Height: a.log.Height(),
 		Members: state.Terms.Members, CharterInForce: state.Terms.Equal(a.charter.terms()),
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
+	}
+	status.NoPath = state.noPath
+	if stalled := a.stalled.value(); stalled.step == state.Step() && stalled.cause != nil {
+		status.Stalled = stalled.cause.Error()
 	}
 	if trouble := a.log.Trouble(); trouble != nil {
 		status.Trouble = trouble.Error()
@@ -134,6 +145,8 @@ func (s Status) Summary() string {
 		return "waiting for a quorum, or catching up"
 	case !s.Voting():
 		return "waiting for the members to take it in"
+	case s.Stalled != "":
+		return "voting, but not agreed: " + inert.Line(s.Stalled)
 	case s.Epoch == 0:
 		return "measuring the founding relays"
 	case !s.CharterInForce:

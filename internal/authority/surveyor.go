@@ -35,6 +35,8 @@ const (
 type Prober interface {
 	// Reach completes a handshake, and returns the newest signed header that the relay holds, if any.
 	Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) (header []byte, err error)
+	// TryPort completes a handshake at another of a relay's ports. It returns errors.ErrUnsupported if this authority cannot try.
+	TryPort(ctx context.Context, id keys.ID, port Port) error
 	// Measure saturates a relay for d, and returns the bits a second that provably came back.
 	Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d time.Duration) (int64, error)
 	// TryCircuit reports whether the probe's exit connected to destination, and whether its
@@ -115,6 +117,9 @@ func (s *surveyor) reach(ctx context.Context) {
 				header, err := s.prober.Reach(attempt, relay.ID, relay.Addr)
 				s.witness(header)
 				s.registry.checked(relay, err == nil, time.Now())
+				if err == nil {
+					s.registry.setClosedPorts(relay, closedPorts(ctx, s.prober, relay))
+				}
 			})
 		}
 		if !pause(ctx, handshakeTick, nil) || !pause(ctx, time.Until(next), s.registry.wake) {
@@ -218,9 +223,13 @@ func pickDestination(doc *consensus.Document) string {
 	if doc == nil {
 		return ""
 	}
-	concrete := slices.DeleteFunc(slices.Clone(doc.Destinations), func(d string) bool { return strings.ContainsAny(d, "*/") })
+	concrete := plainDestinations(doc.Destinations)
 	if len(concrete) == 0 {
 		return ""
 	}
 	return concrete[rand.IntN(len(concrete))]
+}
+
+func plainDestinations(all []string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(d string) bool { return strings.ContainsAny(d, "*/") })
 }

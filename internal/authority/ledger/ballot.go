@@ -15,8 +15,12 @@ import (
 )
 
 const (
+	// formatVersion is that of the state, and of ballots that sign a document.
 	formatVersion = 1
+	voteVersion   = 2
 	ballotPurpose = "lanternpost ballot 1"
+
+	flagDeadAddr6 = 1
 
 	// MaxBallotBytes bounds a signed ballot.
 	MaxBallotBytes = 4608 << 10
@@ -24,7 +28,10 @@ const (
 	MaxDescriptors = 8000
 )
 
-var errMalformed = errors.New("malformed ballot")
+var (
+	errMalformed = errors.New("malformed ballot")
+	errOldVote   = errors.New("the vote is of an earlier release")
+)
 
 // Vote is one authority's part in making the next document.
 type Vote struct {
@@ -34,7 +41,9 @@ type Vote struct {
 	Quota uint32
 	// Descriptors are signed, and newer than the state's.
 	Descriptors [][]byte
-	Reports     []weights.Report
+	// DeadAddr6 lists the relays whose second address was tried and did not answer.
+	DeadAddr6 []keys.ID
+	Reports   []weights.Report
 }
 
 // Vote returns a ballot for a state that is not Signing.
@@ -49,8 +58,13 @@ func (s *State) Vote(author *keys.Identity, v Vote) []byte {
 	addBytes(&b, v.Terms.encode())
 	b.AddUint32(v.Quota)
 	addList(&b, v.Descriptors)
+	dead := map[keys.ID]uint8{}
+	for _, id := range v.DeadAddr6 {
+		dead[id] = flagDeadAddr6
+	}
 	for _, report := range v.Reports {
 		b.AddBytes(report.ID[:])
+		b.AddUint8(dead[report.ID])
 		b.AddUint32(report.CapacityKbit)
 		b.AddUint16(report.Served)
 		b.AddUint64(report.ServedEpoch)
@@ -94,8 +108,15 @@ func Bundle(ballots [][]byte) []byte {
 
 func (s *State) seal(author *keys.Identity, content []byte) []byte {
 	id := author.ID()
-	body := append(append([]byte{formatVersion}, id[:]...), content...)
+	body := append(append([]byte{s.ballotVersion()}, id[:]...), content...)
 	return append(body, author.Sign(ballotPurpose, s.digest(body))...)
+}
+
+func (s *State) ballotVersion() byte {
+	if s.Signing() {
+		return formatVersion
+	}
+	return voteVersion
 }
 
 // digest binds a ballot to its network and step, which it does not carry.
@@ -117,12 +138,17 @@ type ballot struct {
 func (s *State) open(signed []byte) (b ballot, err error) {
 	const head = 1 + len(keys.ID{})
 	end := len(signed) - ed25519.SignatureSize
-	if end < head || len(signed) > MaxBallotBytes || signed[0] != formatVersion {
+	if end < head || len(signed) > MaxBallotBytes {
 		return b, errMalformed
 	}
 	b.author = keys.ID(signed[1:head])
 	if !s.IsMember(b.author) || !b.author.Verify(ballotPurpose, s.digest(signed[:end]), signed[end:]) {
 		return b, errors.New("not a member's ballot for this step")
+	}
+	if signed[0] < s.ballotVersion() {
+		return b, errOldVote
+	} else if signed[0] > s.ballotVersion() {
+		return b, errors.New("the ballot is of a later release")
 	}
 	if !s.Signing() {
 		b.vote, err = decodeVote(signed[head:end])
@@ -144,11 +170,15 @@ func decodeVote(s cryptobyte.String) (v Vote, err error) {
 	v.Start = time.UnixMilli(int64(start))
 	for !s.Empty() {
 		var r weights.Report
-		if !s.CopyBytes(r.ID[:]) || !s.ReadUint32(&r.CapacityKbit) || !s.ReadUint16(&r.Served) || !s.ReadUint64(&r.ServedEpoch) ||
+		var flags uint8
+		if !s.CopyBytes(r.ID[:]) || !s.ReadUint8(&flags) || !s.ReadUint32(&r.CapacityKbit) || !s.ReadUint16(&r.Served) || !s.ReadUint64(&r.ServedEpoch) ||
 			len(v.Reports) == consensus.MaxRelays {
 			return v, errMalformed
 		}
 		v.Reports = append(v.Reports, r)
+		if flags&flagDeadAddr6 != 0 {
+			v.DeadAddr6 = append(v.DeadAddr6, r.ID)
+		}
 	}
 	v.Terms, err = decodeTerms(terms)
 	return v, err

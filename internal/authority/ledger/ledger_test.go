@@ -30,7 +30,8 @@ type council struct {
 func descriptor(relay *keys.Identity, i int, revision uint64) []byte {
 	return directory.Descriptor{
 		ID: relay.ID(), Revision: revision, OnionKey: [32]byte{byte(revision)}, Bandwidth: 1e9, WillEnter: i%3 == 0, WillExit: i%3 == 1,
-		Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{11 + byte(i>>8), byte(i), 0, 1}), 443),
+		Addr:  netip.AddrPortFrom(netip.AddrFrom4([4]byte{11 + byte(i>>8), byte(i), 0, 1}), 443),
+		Addr6: netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 1, byte(i >> 8), byte(i), 1}), 443),
 	}.Sign(relay)
 }
 
@@ -109,6 +110,7 @@ func TestLiarsChangeNothingThatTheHonestAgreeOn(t *testing.T) {
 				Reports:     slices.Repeat([]weights.Report{{ID: sybil.ID(), CapacityKbit: 1e6}}, 5),
 			}
 			lie.Descriptors[2][50]++
+			lie.DeadAddr6 = []keys.ID{c.relays[0].ID(), c.relays[1].ID()}
 			for _, relay := range c.relays[:rapid.IntRange(0, len(c.relays)).Draw(t, "reported")] {
 				lie.Reports = append(lie.Reports, weights.Report{ID: relay.ID(), CapacityKbit: rapid.Uint32().Draw(t, "capacity")})
 			}

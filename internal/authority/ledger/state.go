@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -84,6 +85,11 @@ func (s *State) Next(bundle []byte) (*State, error) {
 	var ballots []ballot
 	for _, signed := range list {
 		b, err := s.open(signed)
+		if errors.Is(err, errOldVote) && !s.Signing() {
+			// A checkpoint may end with votes that earlier rules made a document of. They are cast again.
+			unchanged := *s
+			return &unchanged, nil
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -132,8 +138,13 @@ func (s *State) decide(ballots []ballot) (*State, error) {
 		in.Votes = append(in.Votes, weights.Vote{Authority: b.author, Reports: b.vote.Reports})
 	}
 	next.Relays = s.relaysAfter(ballots, next.Terms)
+	dead := countVoters(ballots, func(v Vote) []keys.ID { return v.DeadAddr6 })
 	for _, id := range slices.SortedFunc(maps.Keys(next.Relays), compareIDs) {
-		if relay := next.Relays[id]; !relay.Leaving {
+		relay := next.Relays[id]
+		if 2*dead[id] > len(s.Terms.Members) {
+			relay.Addr6 = netip.AddrPort{}
+		}
+		if !relay.Leaving {
 			in.Candidates = append(in.Candidates, relay.Candidate())
 		}
 	}
@@ -158,7 +169,7 @@ func checkFounding(doc *consensus.Document, quota int64) error {
 		return fmt.Errorf("a quorum has measured %d of the %d founding relays", len(doc.Relays), quota)
 	}
 	if pools := doc.Pools(); pools.Entries.Total() == 0 || pools.Exits.Total() == 0 || len(doc.TierShares) == 0 {
-		return fmt.Errorf("the %d measured relays do not include an entry, a middle and an exit", len(doc.Relays))
+		return fmt.Errorf("the %d measured relays do not include an entry, a middle and an exit (relay init --exit)", len(doc.Relays))
 	}
 	return nil
 }
@@ -186,19 +197,28 @@ func (s *State) agreedTerms(ballots []ballot) (Terms, bool) {
 	return Terms{}, false
 }
 
-// relaysAfter returns the newest descriptor of each relay that more than f votes report.
-func (s *State) relaysAfter(ballots []ballot, terms Terms) map[keys.ID]Relay {
-	type tally struct{ votes, lastVoter int }
-	reported := map[keys.ID]tally{}
-	for i, b := range ballots {
-		for _, report := range b.vote.Reports {
-			if t := reported[report.ID]; t.lastVoter != i+1 {
-				reported[report.ID] = tally{t.votes + 1, i + 1}
-			}
+// countVoters returns how many ballots name each relay.
+func countVoters(ballots []ballot, named func(Vote) []keys.ID) map[keys.ID]int {
+	voters := map[keys.ID]int{}
+	for _, b := range ballots {
+		for _, id := range slices.Compact(slices.SortedFunc(slices.Values(named(b.vote)), compareIDs)) {
+			voters[id]++
 		}
 	}
+	return voters
+}
+
+// relaysAfter returns the newest descriptor of each relay that more than f votes report.
+func (s *State) relaysAfter(ballots []ballot, terms Terms) map[keys.ID]Relay {
+	reported := countVoters(ballots, func(v Vote) []keys.ID {
+		ids := make([]keys.ID, len(v.Reports))
+		for i, report := range v.Reports {
+			ids[i] = report.ID
+		}
+		return ids
+	})
 	faulty, relays := consensus.Faulty(len(s.Terms.Members)), map[keys.ID]Relay{}
-	wanted := func(d directory.Descriptor) bool { return reported[d.ID].votes > faulty && terms.Admit(d) == nil }
+	wanted := func(d directory.Descriptor) bool { return reported[d.ID] > faulty && terms.Admit(d) == nil }
 	for id, relay := range s.Relays {
 		if wanted(relay.Descriptor) {
 			relays[id] = relay

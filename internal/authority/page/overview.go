@@ -23,12 +23,13 @@ type overview struct {
 	Authorities    int
 	Left, Overdue  time.Duration // until the epoch's end, or since
 	Live           *live
+	Warnings       func() (template.HTML, error)
 	Still          bool
 }
 
 func (p *Page) overview(s *snapshot, r *http.Request) view {
 	o := overview{
-		snapshot: s, Summary: s.summary, Entries: s.Serving(consensus.Entry), Exits: s.Serving(consensus.Exit),
+		snapshot: s, Summary: s.summary, Warnings: s.warnings, Entries: s.Serving(consensus.Entry), Exits: s.Serving(consensus.Exit),
 		Authorities: len(p.cfg.Authorities), Quorum: consensus.Quorum(len(p.cfg.Authorities)), Still: r.URL.Query().Has("still"),
 	}
 	for _, signed := range s.history.current().signers {

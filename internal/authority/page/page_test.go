@@ -56,6 +56,18 @@ func TestOverviewShowsTiersAndWhoSigned(t *testing.T) {
 	n.expect(t, "/", http.StatusOK, "The next consensus is 2h0m0s late")
 }
 
+func TestOverviewWarnsOfLargeHoldersAndOfNoPath(t *testing.T) {
+	n := newNetwork(12, nil)
+	n.publish()
+	n.expect(t, "/", http.StatusOK, "Relay "+n.relays[11].ID.String()[:12]+" holds 40.0% of the exit weight",
+		"Subnet 198.18.0.0/16, with 4 relays, holds 100.0% of the entry weight", "NOT no path", "NOT Family")
+	for i := range n.relays {
+		n.relays[i].Family = 3
+	}
+	n.publish()
+	n.expect(t, "/", http.StatusOK, "Family 3 , with 12 relays, holds 100.0% of the middle weight", "Clients have no path")
+}
+
 func TestARelayIsFollowedThroughItsChanges(t *testing.T) {
 	n := newNetwork(12, nil)
 	all, path := n.relays, "/relay/"+strings.ToUpper(n.relays[11].ID.String())

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"lanternpost/internal/authority/health"
 	"lanternpost/internal/directory/consensus"
 )
 
@@ -15,8 +16,8 @@ type snapshot struct {
 	history history
 	rows    []*row // in the document's order
 	ranked  []*row // by falling weight
-	// summary is the part of the overview that depends on the epoch alone.
-	summary func() (template.HTML, error)
+	// These parts of the overview depend on the epoch alone.
+	summary, warnings func() (template.HTML, error)
 }
 
 // row is a listed relay, ready for showing and searching.
@@ -62,6 +63,9 @@ func newSnapshot(cfg Config, doc *consensus.Document, h history) *snapshot {
 		r.Rank = i + 1
 	}
 	s.summary = sync.OnceValues(func() (template.HTML, error) { return render("summary", s.summarise(cfg)) })
+	s.warnings = sync.OnceValues(func() (template.HTML, error) {
+		return render("warnings", map[string]any{"NoPath": health.NoPath(doc), "Concentrations": health.Concentrations(doc)})
+	})
 	return s
 }
 
