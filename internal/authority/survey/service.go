@@ -139,7 +139,7 @@ type route struct {
 
 func (s *Survey) routeThrough(line int32, position consensus.Side) (r route, ok bool) {
 	target, entries := &s.doc.Relays[line], &s.doc.Pools().Entries
-	entry := consensus.Seat{Index: line, Family: target.Family, Subnet: target.Subnet}
+	entry := consensus.Seat{Index: line, Ties: target.Ties()}
 	if position != consensus.Entry {
 		entry = *entries.At(s.rng.Uint64N(entries.Total()))
 	}

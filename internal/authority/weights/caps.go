@@ -14,6 +14,7 @@ var shareCaps = []shareCap{
 	{func(index int, _ *Offer) uint32 { return uint32(index + 1) }, 50, 30},
 	{func(_ int, o *Offer) uint32 { return o.Family }, 200, 60},
 	{func(_ int, o *Offer) uint32 { return o.Subnet }, 250, 60},
+	{func(_ int, o *Offer) uint32 { return o.Subnet6 }, 250, 60},
 }
 
 const capRounds = 8

@@ -40,29 +40,46 @@ func approach(full, old, last uint32) uint32 {
 // limitGrowth changes one position's steps as little as it can, so that they
 // pass consensus.CheckGrowth.
 func limitGrowth(steps []consensus.Step) {
+	if !slices.ContainsFunc(steps, consensus.Step.Stays) {
+		copy(steps, partWay(steps, 0)) // until arrivals have weight to take over with
+	}
+	attempt := slices.Clone(steps)
+	// Holding up a relay for the position can keep its tier in use, so the tiers come second.
+	slowDecline(attempt, func(consensus.Step) bool { return true })
 	for tier := range uint8(consensus.MaxTiers) {
-		slowDecline(steps, func(s consensus.Step) bool { return s.Stays() && s.OldTier == tier })
+		slowDecline(attempt, func(s consensus.Step) bool { return s.OldTier == tier })
 	}
-	slowDecline(steps, consensus.Step.Stays)
-
-	// Each retreat asks for less. The last one changes nothing, so it always passes.
-	retreats := []func(s *consensus.Step){
-		func(s *consensus.Step) { s.NewTier = s.OldTier },
-		func(s *consensus.Step) { s.New = min(s.New, s.Old) },
-		func(s *consensus.Step) { s.New = s.Old },
-	}
-	for _, retreat := range retreats {
-		if attempt := slices.Clone(steps); clamp(attempt) {
-			copy(steps, attempt)
-			break
-		}
-		for i := range steps {
-			if steps[i].Stays() {
-				retreat(&steps[i])
+	if !clamp(attempt) {
+		// Going no way at all always passes, and a little way does unless many relays left.
+		var part uint64
+		for bit := uint64(wholeWay / 2); bit > 0; bit /= 2 {
+			if withinLimits(partWay(steps, part+bit)) {
+				part += bit
 			}
 		}
+		attempt = partWay(steps, part)
 	}
+	copy(steps, attempt)
 	limitArrivals(steps)
+}
+
+const wholeWay = 256
+
+// partWay moves every remaining relay the same part of the way, and none to another tier.
+func partWay(steps []consensus.Step, part uint64) []consensus.Step {
+	steps = slices.Clone(steps)
+	for i := range steps {
+		if s := &steps[i]; s.Remains() {
+			s.New, s.NewTier = uint32((uint64(s.Old)*(wholeWay-part)+uint64(s.New)*part)/wholeWay), s.OldTier
+			s.New = max(s.New, min(s.Old, leastWeight))
+		}
+	}
+	return steps
+}
+
+func withinLimits(steps []consensus.Step) bool {
+	g := consensus.GrowthOf(steps)
+	return !slices.ContainsFunc(steps, func(s consensus.Step) bool { return s.Stays() && s.New > g.Limit(s) })
 }
 
 // slowDecline holds up falling weights where they would raise the other relays'
@@ -70,24 +87,31 @@ func limitGrowth(steps []consensus.Step) {
 // leave every weight far from its capacity.
 func slowDecline(steps []consensus.Step, among func(consensus.Step) bool) {
 	const one = 1 << 30
-	var best, have, old uint64 // best is the largest part of its weight that any relay keeps
+	var best, have, remaining, old uint64 // best is the largest part of its weight that any relay keeps
 	for _, s := range steps {
-		if among(s) {
+		if !among(s) {
+			continue
+		}
+		old += uint64(s.Old)
+		if s.Remains() {
 			kept := uint64(min(s.New, s.Old))
 			best = max(best, kept*one/uint64(s.Old))
 			have += kept
-			old += uint64(s.Old)
+			remaining += uint64(s.Old)
 		}
 	}
-	most := consensus.MulDiv(old, best, one)
-	need := most * keepPercent / 100
+	most := consensus.MulDiv(remaining, best, one)
+	need := min(most, consensus.MulDiv(old, best, one)*keepPercent/100)
 	if have >= need {
 		return
 	}
 	for i := range steps {
 		s := &steps[i]
-		if top := uint64(s.Old) * best / one; among(*s) && top > uint64(s.New) {
-			s.New += uint32(consensus.MulDiv(top-uint64(s.New), need-have, most-have))
+		if top := uint64(s.Old) * best / one; among(*s) && s.Remains() && top > uint64(s.New) {
+			if s.New == 0 {
+				s.NewTier = s.OldTier
+			}
+			s.New = max(leastWeight, s.New+uint32(consensus.MulDiv(top-uint64(s.New), need-have, most-have)))
 		}
 	}
 }
@@ -124,10 +148,10 @@ func clamp(steps []consensus.Step) bool {
 // limitArrivals makes newcomers and returners share one capped total.
 func limitArrivals(steps []consensus.Step) {
 	g := consensus.GrowthOf(steps)
-	for tier, staying := range g.New {
-		shrink(steps, consensus.ArrivalLimit(staying), func(s consensus.Step) bool { return s.Old == 0 && int(s.NewTier) == tier })
+	for tier := range g.New {
+		shrink(steps, g.TierArrivalLimit(tier), func(s consensus.Step) bool { return s.Old == 0 && int(s.NewTier) == tier })
 	}
-	shrink(steps, consensus.ArrivalLimit(g.New.Sum()), func(s consensus.Step) bool { return s.Old == 0 })
+	shrink(steps, g.ArrivalLimit(), func(s consensus.Step) bool { return s.Old == 0 })
 }
 
 // shrink scales weights down to a total. If there are too many, some wait.

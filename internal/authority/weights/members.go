@@ -77,20 +77,29 @@ func numberFamilies(state State, members []member) {
 	}
 }
 
-func (m *member) offer(params Params, epoch uint64) Offer {
+func (m *member) offer(line *consensus.Relay, epoch uint64) Offer {
 	o := Offer{
 		Capacity: uint64(m.CapacityKbit) * 1000, Usable: uint64(m.usableKbit()) * 1000,
 		WillEnter: m.candidate.WillEnter, WillExit: m.candidate.WillExit, Established: m.ListedEpoch > 0,
-		Family: m.Family, EntryShare: m.EntryShare, Side: m.Side, Slow: m.Slow, Resting: epoch < m.RestsUntil,
+		Ties: line.Ties(), EntryShare: m.EntryShare, Side: m.Side, Slow: m.Slow, Resting: epoch < m.RestsUntil,
 		KeepsClients: m.keepsClients(epoch),
 	}
 	if m.crowded() {
 		o.Needed = uint64(m.neededKbit) * 1000
 	}
-	if params.SubnetRule {
-		o.Subnet = consensus.SubnetOf(m.candidate.Addr.Addr())
-	}
 	return o
+}
+
+// Line returns a relay's line in a document, without its family, role and weights.
+func (c *Candidate) Line(subnetRule bool) consensus.Relay {
+	line := consensus.Relay{ID: c.ID, OnionKey: c.OnionKey, Addr: plainAddr(c.Addr)}
+	if addr6 := plainAddr(c.Addr6); addr6.Addr().Is6() {
+		line.Addr6 = addr6
+	}
+	if subnetRule {
+		line.Subnet = consensus.SubnetOf(line.Addr.Addr())
+	}
+	return line
 }
 
 // plainAddr returns an address as a document can hold it.

@@ -78,13 +78,14 @@ func checkInput(params Params, in Input) error {
 
 // fullWeights returns the members' lines as they would be with no growth limit.
 func fullWeights(params Params, members []member, epoch uint64) []consensus.Relay {
-	offers := make([]Offer, len(members))
+	offers, relays := make([]Offer, len(members)), make([]consensus.Relay, len(members))
 	for i := range members {
-		offers[i] = members[i].offer(params, epoch)
+		relays[i] = members[i].candidate.Line(params.SubnetRule)
+		relays[i].Family = members[i].Family
+		offers[i] = members[i].offer(&relays[i], epoch)
 	}
 	Allocate(offers, endReserve)
 	Cap(offers)
-	relays := make([]consensus.Relay, len(members))
 	for i := range members {
 		m, o := &members[i], &offers[i]
 		m.Side, m.Slow = o.Side, o.Slow && o.Serves() != consensus.MiddleOnly
@@ -96,14 +97,8 @@ func fullWeights(params Params, members []member, epoch uint64) []consensus.Rela
 		if o.End == o.Usable && m.FullMiddle < m.FullEnd/20 {
 			m.FullMiddle = 0 // a scarce entry's spare part is within the noise, and would come and go
 		}
-		relays[i] = consensus.Relay{
-			ID: m.ID, OnionKey: m.candidate.OnionKey, Addr: plainAddr(m.candidate.Addr),
-			Family: m.Family, Subnet: o.Subnet, Side: o.Serves(),
-			CapacityKbit: m.CapacityKbit, EndWeight: m.FullEnd, MiddleWeight: m.FullMiddle,
-		}
-		if addr6 := plainAddr(m.candidate.Addr6); addr6.Addr().Is6() {
-			relays[i].Addr6 = addr6
-		}
+		r := &relays[i]
+		r.Side, r.CapacityKbit, r.EndWeight, r.MiddleWeight = o.Serves(), m.CapacityKbit, m.FullEnd, m.FullMiddle
 	}
 	return relays
 }
@@ -139,13 +134,13 @@ func grow(parent *consensus.Document, relays []consensus.Relay, members []member
 	steps := consensus.Steps(parent, relays, consensus.MiddleOnly)
 	holdTiers(steps, relays, targets)
 	limitGrowth(steps)
-	for i, s := range steps {
+	for i, s := range steps[:len(relays)] {
 		relays[i].MiddleWeight, relays[i].Tier = s.New, s.NewTier
 	}
 	for _, side := range []consensus.Side{consensus.Entry, consensus.Exit} {
 		steps := consensus.Steps(parent, relays, side)
 		limitGrowth(steps)
-		for i, s := range steps {
+		for i, s := range steps[:len(relays)] {
 			if relays[i].Side == side {
 				relays[i].EndWeight = s.New
 			}

@@ -21,15 +21,12 @@ func TestAnyHistoryHasASuccessor(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) { playHistory(t, rapid.Uint64().Draw(t, "seed")) })
 }
 
-// The seeds are fixed, because about one history in 8,000 has a late move between tiers.
 func TestHistoriesSettle(t *testing.T) {
-	for seed := range uint64(100) {
-		checkSettles(t, playHistory(t, seed))
-	}
+	rapid.Check(t, func(t *rapid.T) { checkSettles(t, playHistory(t, rapid.Uint64().Draw(t, "seed"))) })
 }
 
 func TestAMiddleDoesNotShuttleBetweenTiers(t *testing.T) {
-	for _, seed := range []uint64{2134, 7726, 22423} {
+	for _, seed := range []uint64{1540, 2134, 7726, 13577, 20337, 22423} {
 		checkSettles(t, playHistory(t, seed))
 	}
 }
@@ -72,6 +69,7 @@ func playHistory(t rapid.TB, seed uint64) *testNetwork {
 		if twin.doc.Hash() != n.doc.Hash() || !slices.Equal(twin.state.Records, n.state.Records) {
 			t.Fatal("a restored state and another order gave another result")
 		}
+		checkShares(t, held, n.doc)
 		for _, old := range held {
 			if line := n.doc.Lookup(old.ID); line != nil && old.Weight(consensus.Entry) > 0 && line.Side == consensus.Entry &&
 				line.EndWeight == 0 && n.state.Lookup(old.ID).RestsUntil <= n.doc.Epoch {
@@ -85,7 +83,50 @@ func playHistory(t rapid.TB, seed uint64) *testNetwork {
 	return n
 }
 
-func checkSettles(t *testing.T, n *testNetwork) {
+// checkShares works out every relay's share of each position, apart from the code that limits it.
+func checkShares(t rapid.TB, parent []consensus.Relay, child *consensus.Document) {
+	for _, position := range []consensus.Side{consensus.Entry, consensus.MiddleOnly, consensus.Exit} {
+		var before, remaining, after float64
+		for _, r := range parent {
+			before += float64(r.Weight(position))
+			if now := child.Lookup(r.ID); now != nil && (position == consensus.MiddleOnly || now.Side == position) {
+				remaining += float64(r.Weight(position))
+			}
+		}
+		for _, r := range child.Relays {
+			after += float64(r.Weight(position))
+		}
+		for _, r := range parent {
+			if now := child.Lookup(r.ID); now != nil && r.Weight(position) > 0 {
+				old, share := float64(r.Weight(position))/before, float64(now.Weight(position))/after
+				if share > old*max(1.25, before/remaining)+1e-9 {
+					t.Fatalf("a share of the %v position rose from %.3f to %.3f", position, old, share)
+				}
+			}
+		}
+	}
+}
+
+func TestALargeExitThatFallsAwayHandsOverItsShareSlowly(t *testing.T) {
+	n := newNetwork()
+	n.add(1000, true, false)
+	n.add(1000, false, false)
+	n.add(40, false, true)
+	n.add(10, false, true)
+	large := n.add(400, false, true)
+	n.run(t, 1)
+	large.kbit = 300
+	for range 30 {
+		parent := n.doc
+		n.run(t, 1)
+		checkShares(t, parent.Relays, n.doc)
+	}
+	if line := n.doc.Lookup(large.ID); line.EndWeight > 300 {
+		t.Errorf("it is still %+v", line)
+	}
+}
+
+func checkSettles(t rapid.TB, n *testNetwork) {
 	for _, r := range n.relays {
 		r.failed = 0
 	}

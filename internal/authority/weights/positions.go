@@ -39,9 +39,9 @@ type Offer struct {
 	Established         bool // it has been allocated before
 	Resting             bool // it is to serve as a middle only, if its side has others
 	KeepsClients        bool // it is to stay an entry, however slow
-	Family, Subnet      uint32
-	EntryShare          uint64 // of all clients, in parts of Whole; all zero in a new network
-	Needed              uint64 // by the clients of a crowded entry
+	consensus.Ties
+	EntryShare uint64 // of all clients, in parts of Whole; all zero in a new network
+	Needed     uint64 // by the clients of a crowded entry
 
 	// Allocate reads and updates these.
 	Side consensus.Side

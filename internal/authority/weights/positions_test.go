@@ -1,8 +1,11 @@
 package weights
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/netip"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -10,6 +13,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
+	"lanternpost/internal/lab/testkit"
 )
 
 func TestTheScarcestPositionGetsNearlyAllThatItCan(t *testing.T) {
@@ -70,6 +74,39 @@ func TestShareCaps(t *testing.T) {
 	relay := float64(n.doc.Lookup(giant.ID).EndWeight)
 	if relay/exits > 0.0505 || family/entries > 0.202 || subnet/exits > 0.2525 || n.state.Explain(giant.ID).HeldBy != HeldByCap {
 		t.Errorf("a relay has %.3f, a family %.3f and a subnet %.3f", relay/exits, family/entries, subnet/exits)
+	}
+}
+
+func TestRelaysOfOneIPv6SubnetAreCappedAndNeverShareAPath(t *testing.T) {
+	n := newNetwork().crowd(3000, 30)
+	n.params.SubnetRule = true
+	inSubnet := map[keys.ID]bool{}
+	for i := range 90 {
+		r := n.add(1000, i%3 == 0, i%3 == 1)
+		r.Addr6, inSubnet[r.ID] = netip.MustParseAddrPort(fmt.Sprintf("[2001:db8:%x::1]:1", i)), true
+		if i%2 == 0 {
+			r.Addr, r.Addr6 = r.Addr6, netip.AddrPort{}
+		}
+	}
+	n.run(t, 1)
+	rng, exits := rand.New(rand.NewPCG(1, 2)), 0.0
+	for range 2000 {
+		entry := testkit.Must(path.DrawEntry(n.doc, rng))
+		p := testkit.Must(path.Draw(n.doc, entry, rng))
+		crossed := []keys.ID{entry.ID, p.Exit.ID}
+		for _, leg := range p.Legs {
+			crossed = append(crossed, leg.Middle.ID)
+		}
+		crossed = slices.DeleteFunc(crossed, func(id keys.ID) bool { return !inSubnet[id] })
+		if len(crossed) > 1 {
+			t.Fatalf("a path crosses the subnet %d times", len(crossed))
+		}
+	}
+	for id := range inSubnet {
+		exits += float64(n.doc.Lookup(id).Weight(consensus.Exit)) / float64(n.doc.Pools().Exits.Total())
+	}
+	if exits > 0.2525 {
+		t.Errorf("the subnet has %.3f of the exit weight", exits)
 	}
 }
 

@@ -14,6 +14,11 @@ var DefaultTierTargets = [consensus.MaxTiers]uint16{150, 200, 280, 370}
 // would raise the odds of those left behind towards the growth limit.
 const movePercent = 8
 
+// A move to a lighter tier costs a relay weight, since its odds of a leg may not jump. It
+// must keep keptOnMovePercent. Only a tier of manyRelays, where each is a small loss to the
+// network, gives them up at any cost.
+const keptOnMovePercent, manyRelays = 80, 64
+
 // No relay moves into a tier that has overfullPercent of its target, or that is fullerTimes
 // as full as its own. The way back would cost it most of its weight, and it could go round
 // like that for ever.
@@ -51,7 +56,7 @@ func CutTiers(relays []consensus.Relay, targets [consensus.MaxTiers]uint16) {
 // range, or if it evens out the tiers.
 func holdTiers(steps []consensus.Step, relays []consensus.Relay, targets [consensus.MaxTiers]uint16) {
 	var slowest, fastest [consensus.MaxTiers]uint64
-	var filled consensus.Totals
+	var filled, count consensus.Totals
 	for i, s := range steps {
 		if s.New == 0 {
 			continue
@@ -61,9 +66,10 @@ func holdTiers(steps []consensus.Step, relays []consensus.Relay, targets [consen
 		fastest[s.NewTier] = max(fastest[s.NewTier], capacity)
 		if s.Stays() {
 			filled[s.OldTier] += uint64(s.New)
+			count[s.OldTier]++
 		}
 	}
-	before, total := consensus.GrowthOf(steps).Old, filled.Sum()
+	before, total := consensus.GrowthOf(steps).Remaining, filled.Sum()
 	percentFull := func(tier uint8) uint64 { return consensus.MulDiv(filled[tier], 100*1000, total*uint64(targets[tier])) }
 	var moved consensus.Totals
 	for i := range steps {
@@ -76,7 +82,8 @@ func holdTiers(steps []consensus.Step, relays []consensus.Relay, targets [consen
 		evens := percentFull(from) >= 100 && percentFull(to) < 100 && (percentFull(from) >= 110 || percentFull(to) < 95)
 		tooFull := percentFull(to) >= overfullPercent || percentFull(to) > fullerTimes*percentFull(from)
 		room := before[to] > 0 && !tooFull && (moved[from]+uint64(s.Old))*100 <= before[from]*movePercent
-		if !room || !far && !evens {
+		kept := consensus.MulDiv(filled[to], 100*consensus.GrowthNum, before[from]*consensus.GrowthDen)
+		if !room || !far && !evens || kept < keptOnMovePercent && count[from] < manyRelays {
 			s.NewTier = from
 			continue
 		}

@@ -64,7 +64,7 @@ type Relay struct {
 	Addr     netip.AddrPort
 	Addr6    netip.AddrPort // optional
 	Family   uint32         // 0 = none
-	Subnet   uint32         // 0 = none
+	Subnet   uint32         // of Addr; 0 where the subnet rule is off
 	Side     Side
 	Tier     uint8 // as a middle; 0 is the slowest
 
@@ -75,9 +75,30 @@ type Relay struct {
 
 // Related reports whether two relays may not share a path.
 func (r *Relay) Related(other *Relay) bool {
-	return r.ID == other.ID ||
-		r.Family != 0 && r.Family == other.Family ||
-		r.Subnet != 0 && r.Subnet == other.Subnet
+	return r.ID == other.ID || r.Ties().Shared(other.Ties())
+}
+
+// Ties are the groups that a relay is in, of which a path may cross each once. 0 is none.
+type Ties struct{ Family, Subnet, Subnet6 uint32 }
+
+// Ties returns the relay's groups. Where the subnet rule is on, it covers both addresses.
+func (r *Relay) Ties() Ties {
+	t := Ties{Family: r.Family, Subnet: r.Subnet}
+	switch {
+	case r.Subnet == 0:
+	case r.Addr6.IsValid():
+		t.Subnet6 = SubnetOf(r.Addr6.Addr())
+	case r.Addr.Addr().Is6():
+		t.Subnet6 = r.Subnet
+	}
+	return t
+}
+
+// Shared reports whether two relays have a group in common.
+func (t Ties) Shared(other Ties) bool {
+	return t.Family != 0 && t.Family == other.Family ||
+		t.Subnet != 0 && (t.Subnet == other.Subnet || t.Subnet == other.Subnet6) ||
+		t.Subnet6 != 0 && (t.Subnet6 == other.Subnet6 || t.Subnet6 == other.Subnet)
 }
 
 // Weight returns the relay's weight in a position. MiddleOnly names the middle.

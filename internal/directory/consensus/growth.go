@@ -46,25 +46,37 @@ func CheckSuccessor(parent, child *Document) error {
 type Step struct {
 	Old, New         uint32
 	OldTier, NewTier uint8
+	Left             bool // it is no longer listed, or no longer offers the position
 }
 
 // Stays reports whether the relay is usable in both epochs.
 func (s Step) Stays() bool { return s.Old > 0 && s.New > 0 }
 
-// Steps returns a step for each of relays. A nil parent gives no old weights.
+// Remains reports whether the relay had weight and could have it again.
+func (s Step) Remains() bool { return s.Old > 0 && !s.Left }
+
+// Steps returns a step for each of relays, which are by ascending ID, and then one
+// for each relay that only parent lists.
 func Steps(parent *Document, relays []Relay, position Side) []Step {
-	steps := make([]Step, len(relays))
-	for i := range relays {
-		s := Step{New: relays[i].Weight(position), NewTier: relays[i].Tier}
-		if parent != nil {
-			if old := parent.Lookup(relays[i].ID); old != nil {
-				s.Old, s.OldTier = old.Weight(position), old.Tier
-			}
-		}
+	steps, listed := make([]Step, len(relays)), make([]bool, len(parent.Relays))
+	tier := func(r *Relay) uint8 {
 		if position != MiddleOnly {
-			s.OldTier, s.NewTier = 0, 0
+			return 0
 		}
-		steps[i] = s
+		return r.Tier
+	}
+	for i := range relays {
+		r := &relays[i]
+		steps[i] = Step{New: r.Weight(position), NewTier: tier(r), Left: position != MiddleOnly && r.Side != position}
+		if at := parent.Index(r.ID); at >= 0 {
+			old := &parent.Relays[at]
+			steps[i].Old, steps[i].OldTier, listed[at] = old.Weight(position), tier(old), true
+		}
+	}
+	for i := range parent.Relays {
+		if old := &parent.Relays[i]; !listed[i] {
+			steps = append(steps, Step{Old: old.Weight(position), OldTier: tier(old), Left: true})
+		}
 	}
 	return steps
 }
@@ -84,42 +96,66 @@ func (t Totals) tiersInUse() (n uint64) {
 
 // Growth sums up a position's steps.
 type Growth struct {
-	Old, New Totals // of the relays that stay
-	Arrivals Totals // of those that had no weight
+	Old       Totals // the parent's
+	Remaining Totals // Old, without the relays that left
+	New       Totals // of the relays that stay
+	Arrivals  Totals // of those that had no weight
+
+	lastingTiers uint64 // the parent's tiers from which a relay stays
 }
 
 // GrowthOf sums up steps.
 func GrowthOf(steps []Step) (g Growth) {
+	var staying Totals
 	for _, s := range steps {
+		g.Old[s.OldTier] += uint64(s.Old)
+		if s.Remains() {
+			g.Remaining[s.OldTier] += uint64(s.Old)
+		}
 		if s.Stays() {
-			g.Old[s.OldTier] += uint64(s.Old)
 			g.New[s.NewTier] += uint64(s.New)
+			staying[s.OldTier]++
 		} else {
 			g.Arrivals[s.NewTier] += uint64(s.New)
 		}
 	}
+	g.lastingTiers = staying.tiersInUse()
 	return g
 }
 
 // Limit returns the most weight that a staying relay may have. It bounds three
-// things: the weight, its share of the position, and the odds of being drawn for
-// a leg, which takes each tier in use equally often.
+// things: the weight, its share of the position, and the odds of being drawn for a
+// leg, which takes each tier in use equally often. Shares add up to 1, so departures
+// can force the last two past the limit. They may then grow by that much, and no more.
 func (g *Growth) Limit(s Step) uint32 {
-	grown := uint64(s.Old) * GrowthNum
+	old := uint64(s.Old)
+	within := func(before, remaining, now uint64) uint64 {
+		return max(MulDiv(old*GrowthNum, now, GrowthDen*before), MulDiv(old, now, remaining))
+	}
 	return uint32(min(
-		grown/GrowthDen,
-		MulDiv(grown, g.New.Sum(), GrowthDen*g.Old.Sum()),
-		MulDiv(grown, g.New[s.NewTier]*g.New.tiersInUse(), GrowthDen*g.Old[s.OldTier]*g.Old.tiersInUse()),
+		old*GrowthNum/GrowthDen,
+		within(g.Old.Sum(), g.Remaining.Sum(), g.New.Sum()),
+		within(g.Old[s.OldTier]*g.lastingTiers, g.Remaining[s.OldTier]*g.lastingTiers, g.New[s.NewTier]*g.New.tiersInUse()),
 	))
 }
 
-// ArrivalLimit returns the most weight that may arrive beside this much staying
-// weight. Where none stays, there is nothing to compare with, and no limit.
-func ArrivalLimit(staying uint64) uint64 {
-	if staying == 0 {
-		return MaxRelays * MaxWeight
+const unlimited = MaxRelays * MaxWeight
+
+// ArrivalLimit returns the most weight that may arrive in the position. Where every
+// relay has left, there is nothing to compare with, and no limit.
+func (g *Growth) ArrivalLimit() uint64 {
+	if g.Remaining.Sum() == 0 {
+		return unlimited
 	}
-	return staying * (GrowthNum - GrowthDen) / GrowthDen
+	return g.New.Sum() * (GrowthNum - GrowthDen) / GrowthDen
+}
+
+// TierArrivalLimit returns the most weight that may arrive in one tier.
+func (g *Growth) TierArrivalLimit(tier int) uint64 {
+	if g.New[tier] == 0 {
+		return unlimited
+	}
+	return g.New[tier] * (GrowthNum - GrowthDen) / GrowthDen
 }
 
 // CheckGrowth checks one position against the growth limit.
@@ -130,9 +166,9 @@ func CheckGrowth(steps []Step) error {
 			return fmt.Errorf("%w: a weight of %d became %d, where %d is the most", ErrGrowth, s.Old, s.New, g.Limit(s))
 		}
 	}
-	tooMany := g.Arrivals.Sum() > ArrivalLimit(g.New.Sum())
+	tooMany := g.Arrivals.Sum() > g.ArrivalLimit()
 	for tier, arrivals := range g.Arrivals {
-		tooMany = tooMany || arrivals > ArrivalLimit(g.New[tier])
+		tooMany = tooMany || arrivals > g.TierArrivalLimit(tier)
 	}
 	if tooMany {
 		return fmt.Errorf("%w: new and returning relays have too much weight", ErrGrowth)

@@ -39,6 +39,25 @@ func TestCheckSuccessor(t *testing.T) {
 		{"growth at the limit", func(d *Document) { d.Relays[0].EndWeight = 1250 }, nil},
 		{"growth past the limit", func(d *Document) { d.Relays[0].EndWeight = 1251 }, ErrGrowth},
 		{"half of the relays leave", func(d *Document) { d.Relays = d.Relays[20:] }, nil},
+		{"half fall to no weight", func(d *Document) {
+			for i := range 20 {
+				d.Relays[i].EndWeight = 0
+			}
+		}, ErrGrowth},
+		{"half leave, and another grows", func(d *Document) { d.Relays = d.Relays[20:]; d.Relays[0].EndWeight = 1100 }, ErrGrowth},
+		{"a tenth leave, and another grows a little", func(d *Document) { d.Relays = d.Relays[:36]; d.Relays[0].EndWeight = 1100 }, nil},
+		{"a tenth leave, and another grows a lot", func(d *Document) { d.Relays = d.Relays[:36]; d.Relays[0].EndWeight = 1200 }, ErrGrowth},
+		{"all fall to no weight, for an arrival", func(d *Document) {
+			for i := range d.Relays {
+				d.Relays[i].EndWeight = 0
+			}
+			arrival(1000, 0)(d)
+		}, ErrGrowth},
+		{"half of a tier falls to no weight", func(d *Document) {
+			for i := range 5 {
+				d.Relays[i].MiddleWeight = 0
+			}
+		}, ErrGrowth},
 		{"the others shrink", func(d *Document) {
 			for i := range d.Relays[1:] {
 				d.Relays[1+i].EndWeight = 700

@@ -4,10 +4,10 @@ import "math/bits"
 
 // Seat is what a draw needs to know of a relay, packed small.
 type Seat struct {
-	Index          int32 // in Document.Relays
-	Family, Subnet uint32
-	Weight         uint32
-	end            uint64 // the pool's weight up to and including this one
+	Index int32 // in Document.Relays
+	Ties
+	Weight uint32
+	end    uint64 // the pool's weight up to and including this one
 }
 
 // Pool holds the relays that have weight in one position or tier.
@@ -31,7 +31,7 @@ func (d *Document) Pools() *Pools {
 		p := &d.pools
 		for i := range d.Relays {
 			r := &d.Relays[i]
-			seat := Seat{Index: int32(i), Family: r.Family, Subnet: r.Subnet}
+			seat := Seat{Index: int32(i), Ties: r.Ties()}
 			p.Entries.add(seat, r.Weight(Entry))
 			p.Exits.add(seat, r.Weight(Exit))
 			p.Tiers[r.Tier].add(seat, r.MiddleWeight)

@@ -41,7 +41,7 @@ func (d *drawing) found(s *consensus.Seat) (consensus.Relay, error) {
 func (d *drawing) eligible(s *consensus.Seat) bool {
 	for i := range d.count {
 		t := &d.taken[i]
-		if s.Index == t.Index || s.Family != 0 && s.Family == t.Family || s.Subnet != 0 && s.Subnet == t.Subnet {
+		if s.Index == t.Index || s.Shared(t.Ties) {
 			return false
 		}
 	}

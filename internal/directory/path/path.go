@@ -68,7 +68,7 @@ func SeatOf(doc *consensus.Document, r *consensus.Relay) consensus.Seat {
 	if index >= 0 {
 		r = &doc.Relays[index]
 	}
-	return consensus.Seat{Index: index, Family: r.Family, Subnet: r.Subnet}
+	return consensus.Seat{Index: index, Ties: r.Ties()}
 }
 
 // Choose is Draw without the copying.

@@ -88,7 +88,7 @@ func (c *clients) read(doc *consensus.Document) {
 		r := &doc.Relays[i]
 		c.relayAt[i] = none
 		if relay := indexOf(r.ID); w.up(w.relays[relay]) {
-			c.relayAt[i], c.seats[relay] = relay, consensus.Seat{Index: int32(i), Family: r.Family, Subnet: r.Subnet, Weight: r.Weight(consensus.Entry)}
+			c.relayAt[i], c.seats[relay] = relay, consensus.Seat{Index: int32(i), Ties: r.Ties(), Weight: r.Weight(consensus.Entry)}
 		}
 	}
 }

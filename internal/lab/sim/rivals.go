@@ -31,9 +31,8 @@ func (a allocator) document(candidates []weights.Candidate, capacity func(*relay
 		rate := uint64(min(capacity(r), consensus.MaxWeight*1000))
 		offers[i] = weights.Offer{Capacity: rate, Usable: rate, WillEnter: c.WillEnter, WillExit: c.WillExit, Side: a.sides[r.index]}
 		offers[i].Slow, offers[i].Established = a.slow[r.index]
-		if w.subnetRule {
-			offers[i].Subnet = consensus.SubnetOf(c.Addr.Addr())
-		}
+		line := c.Line(w.subnetRule)
+		offers[i].Ties = line.Ties()
 		if r.index < len(entryShare) {
 			offers[i].EntryShare = uint64(entryShare[r.index] * weights.Whole)
 		}
