@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
+	"syscall"
 	"time"
 
 	"lanternpost/bench/blackbox/internal/actor"
 	"lanternpost/bench/blackbox/internal/lab"
 	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/fault"
 )
 
 const (
@@ -25,7 +26,7 @@ type machine struct {
 	index    int
 	hosts    []*lab.Host
 	observer *observer // only on the first
-	programs []*exec.Cmd
+	programs []*fault.Process
 }
 
 // boot starts all but the clients. A record that exists already means that the power was cut.
@@ -93,7 +94,7 @@ func (m *machine) play(start time.Time) error {
 		programs, err := h.Launch(act{Record: plan.Record(m.index), Host: h.Name, Programs: &actor.Programs{
 			Proxy: h.ProxyAddress(), Destination: plan.Destination(), Chats: plan.Users, Bulk: plan.Bulk, Until: until,
 			Seed: fmt.Sprint(plan.Seed, h.Name, time.Since(start).Truncate(time.Second)), // new connections after a power cut
-		}}.command())
+		}}.command(), func(error) {}) // they end with their last connection
 		if err := errors.Join(err, h.Start()); err != nil {
 			return err
 		}
@@ -111,8 +112,7 @@ func (m *machine) endClients() {
 		h.Kill()
 	}
 	for _, programs := range m.programs {
-		_ = programs.Process.Kill() // they may have ended
-		_ = programs.Wait()
+		programs.End(syscall.SIGKILL)
 	}
 }
 

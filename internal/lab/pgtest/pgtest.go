@@ -4,15 +4,14 @@
 package pgtest
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"testing"
+
+	"lanternpost/internal/lab/fault"
+	"lanternpost/internal/lab/postgres"
 )
 
 // Variable names the folder that holds PostgreSQL's programs. Without it, tests
@@ -22,35 +21,27 @@ const Variable = "LANTERNPOST_TEST_POSTGRES"
 // Server is one PostgreSQL server. It listens only on a socket in its own folder, so
 // it competes for no port, and it ends with its test.
 type Server struct {
-	t     testing.TB
-	dir   string
-	owner *syscall.Credential // PostgreSQL refuses to run as root
+	t             testing.TB
+	self, primary postgres.Server
+	process       *fault.Process
 }
 
 func newServer(t testing.TB) *Server {
 	if os.Getenv(Variable) == "" {
 		t.Skip("set " + Variable + " to PostgreSQL's bin folder")
 	}
-	s := &Server{t: t}
-	var err error
-	s.dir, err = os.MkdirTemp("", "pgtest") //nolint:usetesting // another user must be able to reach it
+	dir, err := os.MkdirTemp("", "pgtest") //nolint:usetesting // another user must be able to reach it
+	s := &Server{t: t, self: postgres.Server{Bin: os.Getenv(Variable), Data: filepath.Join(dir, "data"), Host: dir, Port: 5432}}
 	s.check(err)
 	t.Cleanup(s.Destroy)
-	if os.Geteuid() == 0 {
-		account, err := user.Lookup("postgres")
-		s.check(err)
-		uid, _ := strconv.Atoi(account.Uid)
-		gid, _ := strconv.Atoi(account.Gid)
-		s.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-		s.check(os.Chown(s.dir, uid, gid))
-	}
+	s.check(s.self.Claim())
 	return s
 }
 
 // Start starts an empty server.
 func Start(t testing.TB) *Server {
 	s := newServer(t)
-	s.run("initdb", "--no-sync", "--auth=trust", "--username=postgres", "--no-locale", "-D", "data")
+	s.check(s.self.Init())
 	s.Resume()
 	return s
 }
@@ -58,7 +49,7 @@ func Start(t testing.TB) *Server {
 // Standby starts a copy of s, and makes s wait for it at every commit.
 func (s *Server) Standby() *Server {
 	standby := newServer(s.t)
-	standby.run("pg_basebackup", "--no-sync", "--write-recovery-conf", "--checkpoint=fast", "-d", URL("postgres", s), "-D", "data")
+	standby.primary = s.self
 	standby.Resume()
 	s.SQL("alter system set synchronous_standby_names = '*'")
 	s.Stop() // a reload takes effect only some time later
@@ -68,55 +59,53 @@ func (s *Server) Standby() *Server {
 
 // URL names a database on whichever of the servers is the primary.
 func URL(database string, servers ...*Server) string {
-	var hosts []string
+	var all []postgres.Server
 	for _, s := range servers {
-		hosts = append(hosts, s.dir)
+		all = append(all, s.self)
 	}
-	return fmt.Sprintf("postgres:///%s?user=postgres&port=5432&host=%s", database, strings.Join(hosts, ","))
+	return postgres.URL(database, all...)
 }
 
 // Socket returns the path at which the server listens.
-func (s *Server) Socket() string { return filepath.Join(s.dir, ".s.PGSQL.5432") }
+func (s *Server) Socket() string { return filepath.Join(s.self.Host, ".s.PGSQL.5432") }
 
 // SQL runs a statement, and returns its output.
 func (s *Server) SQL(statement string) string {
-	return s.run("psql", "-XAt", "-d", URL("postgres", s), "-c", statement)
+	output, err := s.self.SQL(statement)
+	s.check(err)
+	return output
 }
 
 // Resume starts a stopped server.
 func (s *Server) Resume() {
-	s.run("pg_ctl", "start", "-w", "-D", "data", "-l", "log", "-o", "-c listen_addresses= -c wal_retrieve_retry_interval=100ms -p 5432 -k "+s.dir)
+	command := s.self.Command(s.primary)
+	process, err := fault.Spawn(exec.Command(command[0], command[1:]...), s.logPath(), func(error) {})
+	s.check(err)
+	s.process = process
+	s.check(s.self.Await())
 }
 
 // Stop ends the server as a crash would.
-func (s *Server) Stop() { s.run("pg_ctl", "stop", "-m", "immediate", "-D", "data") }
+func (s *Server) Stop() {
+	if s.process != nil {
+		s.process.End(syscall.SIGQUIT)
+	}
+}
 
 // Destroy ends the server as a crash would, and deletes its disk.
 func (s *Server) Destroy() {
-	_ = s.command("pg_ctl", "stop", "-m", "immediate", "-D", "data").Run() // it may be stopped already
-	s.check(os.RemoveAll(s.dir))
+	s.Stop()
+	s.check(os.RemoveAll(s.self.Host))
 }
 
 // Promote makes a standby the primary.
-func (s *Server) Promote() { s.run("pg_ctl", "promote", "-w", "-D", "data") }
+func (s *Server) Promote() { s.check(s.self.Promote()) }
 
-func (s *Server) command(program string, args ...string) *exec.Cmd {
-	command := exec.Command(filepath.Join(os.Getenv(Variable), program), args...)
-	command.Dir, command.SysProcAttr = s.dir, &syscall.SysProcAttr{Credential: s.owner}
-	return command
-}
-
-func (s *Server) run(program string, args ...string) string {
-	output, err := s.command(program, args...).CombinedOutput()
-	if err != nil {
-		log, _ := os.ReadFile(filepath.Join(s.dir, "log"))
-		s.t.Fatalf("%s: %v\n%s\n%s", program, err, output, log)
-	}
-	return strings.TrimSpace(string(output))
-}
+func (s *Server) logPath() string { return filepath.Join(s.self.Host, "log") }
 
 func (s *Server) check(err error) {
 	if err != nil {
-		s.t.Fatal(err)
+		log, _ := os.ReadFile(s.logPath())
+		s.t.Fatalf("%v\n%s", err, log)
 	}
 }

@@ -3,119 +3,86 @@
 package lab
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/fault"
+	"lanternpost/internal/lab/scenario"
 )
 
-type fault string
+var (
+	kill    = fault.Kind{Begin: scenario.Kill, End: scenario.Restart}
+	stop    = fault.Kind{Begin: fault.Stop, End: scenario.Restart}
+	pause   = fault.Kind{Begin: scenario.Pause, End: scenario.Resume}
+	cut     = fault.Kind{Begin: scenario.Cut, End: scenario.Heal}
+	restore = fault.Kind{Begin: scenario.Kill, End: scenario.Restore}
+	wipe    = fault.Kind{Begin: scenario.Kill, End: scenario.Wipe}
 
-const (
-	kill     fault = "kill"
-	stop     fault = "stop"
-	pause    fault = "pause"
-	cut      fault = "cut"
-	restore  fault = "old disk"
-	wipe     fault = "empty disk"
-	failOver fault = "lost primary"
+	faultNames = map[fault.Kind]string{kill: "kill", stop: "stop", pause: "pause", cut: "cut", restore: "old disk", wipe: "empty disk"}
 )
 
 // Suffixes of a disk's copies, in the plan's folder.
-const (
-	oldDisk   = ".old"
-	emptyDisk = ".empty"
-)
-
-// One authority's lost disk is within f. The next waits until that one has had time to catch up.
-const authorityDiskGap = 25 * time.Second
-
-type strike struct {
-	fault     fault
-	at, lasts time.Duration
-}
-
-func (f fault) losesDisk() bool { return f == restore || f == wipe }
+const oldDisk, emptyDisk = ".old", ".empty"
 
 // schedule draws every host's faults from the seed, so all machines have the same.
-// For its first third it spares the ends of SOCKS connections, which then must not break.
-func (p *Plan) schedule() map[*Host][]strike {
-	rng := rand.New(rand.NewPCG(p.Seed, 0))
-	spared := []Role{Entry, Exit, Proxy}
-	exposed := []Role{Middle, Middle, Authority, Inbox, Source}
-	if p.Postgres != "" {
-		exposed = append(exposed, Database)
+func (p *Plan) schedule() (episodes []fault.Episode) {
+	deck := func(role Role) (hosts []int) {
+		for _, h := range With(p.Hosts, role) {
+			hosts = append(hosts, slices.Index(p.Hosts, h))
+		}
+		return hosts
 	}
-	faults := []fault{kill, stop, pause, cut, restore, wipe}
-	strikes := map[*Host][]strike{}
-	free := map[*Host]time.Duration{}
-	var authorityDiskDue time.Duration
-	for at := time.Duration(0); at < p.For; at += time.Duration(rng.ExpFloat64() * float64(p.Gap)) {
-		roles := exposed
-		if at >= p.For/3 {
-			roles = slices.Concat(exposed, spared)
-		}
-		hosts := With(p.Hosts, roles[rng.IntN(len(roles))])
-		h := hosts[rng.IntN(len(hosts))]
-		f := p.adapt(h, faults[rng.IntN(len(faults))])
-		lasts := time.Duration(rng.Float64() * float64(5*time.Second))
-		if rng.IntN(12) == 0 {
-			lasts *= 8 // long enough to be delisted, and for a client to give up
-		}
-		if at < free[h] {
-			continue
-		}
-		if h.Role == Authority && f.losesDisk() {
-			if at < authorityDiskDue {
-				f = kill
-			} else {
-				authorityDiskDue = at + lasts + authorityDiskGap
+	storm := fault.Storm{
+		Count: max(int(p.For/max(p.Gap, time.Millisecond)), 1), Length: p.For, Kinds: []fault.Kind{kill, stop, pause, cut, restore, wipe},
+		Allow: p.allows, Authorities: deck(Authority),
+		Lasts: func(rng *rand.Rand) time.Duration {
+			if rng.IntN(12) == 0 { // long enough to be delisted, and for a client to give up
+				return time.Duration(rng.Float64() * float64(40*time.Second))
 			}
-		}
-		strikes[h], free[h] = append(strikes[h], strike{f, at, min(lasts, p.For-at)}), at+lasts
+			return time.Duration(rng.Float64() * float64(5*time.Second))
+		},
 	}
-	return strikes
-}
-
-// adapt changes a fault that the host cannot have. The first inbox never loses its store.
-func (p *Plan) adapt(h *Host, f fault) fault {
-	switch {
-	case f == cut && !p.Alone():
-		return pause
-	case h.Role == Inbox && f.losesDisk() && (p.Postgres != "" || h == With(p.Hosts, Inbox)[0]):
-		return kill
-	case h.Role == Database && f.losesDisk() && h == p.databases().lone:
-		return restore
-	case h.Role == Database && (f.losesDisk() || f == stop):
-		return kill
-	}
-	return f
-}
-
-// DisksLost counts the disks that the plan takes from a host in the storm's first part.
-func (p *Plan) DisksLost(h *Host, within time.Duration) (count int) {
-	for _, s := range p.schedule()[h] {
-		if s.at <= within && s.fault.losesDisk() {
-			count++
+	for _, role := range []Role{Entry, Middle, Middle, Exit, Authority, Inbox, Source, Proxy, Database} {
+		if hosts := deck(role); hosts != nil {
+			storm.Decks = append(storm.Decks, hosts)
 		}
 	}
-	return count
+	_ = storm.Draw(rand.New(rand.NewPCG(p.Seed, 0)), func(e fault.Episode) { episodes = append(episodes, e) }) // as many as there is room for
+	slices.SortFunc(episodes, func(a, b fault.Episode) int { return cmp.Compare(a.From, b.From) })
+	return episodes
+}
+
+// allows spares the ends of SOCKS connections for the first third, so that those must not
+// break. The first inbox never loses its store.
+func (p *Plan) allows(e fault.Episode) bool {
+	switch h := p.Hosts[e.Host]; {
+	case e.Kind == cut && !p.Alone():
+		return false
+	case h.Role == Entry || h.Role == Exit || h.Role == Proxy:
+		return e.From >= p.For/3
+	case h.Role == Inbox && e.LosesDisk():
+		return p.Postgres == "" && h != With(p.Hosts, Inbox)[0]
+	case h.Role == Database:
+		return e.Kind != stop && (!e.LosesDisk() || e.Kind == restore && h == p.databases().lone)
+	}
+	return true
 }
 
 // Storm plays what is still to come of a machine's faults, and returns once all are mended.
 func (p *Plan) Storm(machine int, start time.Time) error {
 	late, schedule := time.Since(start), p.schedule()
 	play := func(h *Host, from, to time.Duration) error {
-		for _, s := range schedule[h] {
-			if s.at >= max(from, late) && s.at < to {
-				time.Sleep(time.Until(start.Add(s.at)))
-				if err := h.suffer(s.fault, start.Add(s.at+s.lasts)); err != nil {
+		for _, e := range schedule {
+			if p.Hosts[e.Host] == h && e.From >= max(from, late) && e.From < to {
+				time.Sleep(time.Until(start.Add(e.From)))
+				if err := h.suffer(e.Kind, start.Add(e.To)); err != nil {
 					return err
 				}
 			}
@@ -136,55 +103,46 @@ func (p *Plan) Storm(machine int, start time.Time) error {
 	return hosts.Wait()
 }
 
-func (h *Host) backUp() error { return replace(h.plan.path(h.Name+oldDisk), h.Disk) }
+// DisksLost counts the disks that the plan takes from a host in the storm's first part.
+func (p *Plan) DisksLost(h *Host, within time.Duration) (count int) {
+	for _, e := range p.schedule() {
+		if p.Hosts[e.Host] == h && e.From <= within && e.LosesDisk() {
+			count++
+		}
+	}
+	return count
+}
+
+func (h *Host) do(action scenario.Action) error { return h.Apply(scenario.Fault{Action: action}) }
 
 // backUpOnce makes the first old disk. Each kill makes a newer one.
 func (h *Host) backUpOnce() error {
-	if _, err := os.Stat(h.plan.path(h.Name + oldDisk)); err == nil {
+	if _, err := os.Stat(h.Backup); err == nil {
 		return nil
 	}
-	h.signal(syscall.SIGSTOP)
-	defer h.signal(syscall.SIGCONT)
-	time.Sleep(20 * time.Millisecond)
-	return h.backUp()
+	return h.do(scenario.Backup)
 }
 
 // struck records a fault, and returns a function that records its end.
-func (h *Host) struck(f fault) func() {
-	h.Log.Add(record.Event{Kind: record.Struck, Text: string(f)})
-	return func() { h.Log.Add(record.Event{Kind: record.Mended, Text: string(f)}) }
+func (h *Host) struck(name string) func() {
+	h.Log.Add(record.Event{Kind: record.Struck, Text: name})
+	return func() { h.Log.Add(record.Event{Kind: record.Mended, Text: name}) }
 }
 
-func (h *Host) suffer(f fault, until time.Time) (err error) {
-	defer h.struck(f)()
-	mend := h.Start
-	switch f {
-	case pause:
-		h.signal(syscall.SIGSTOP)
-		mend = func() error { h.signal(syscall.SIGCONT); return nil }
-	case cut:
-		err, mend = h.unplug(), h.plugIn
-	case stop:
-		h.doomed.Store(true)
-		h.signal(syscall.SIGTERM)
-		select {
-		case <-h.exited:
-		case <-time.After(20 * time.Second):
-			h.Log.Add(record.Event{Kind: record.Crashed, Text: "it outlived SIGTERM by 20 s"})
-			h.Kill()
-		}
-	case kill:
-		h.Kill()
-		err = h.backUp()
-	case restore, wipe:
-		h.Kill()
-		owner := h
-		if h.Role == Database {
-			owner = With(h.plan.Hosts, Inbox)[1]
-		}
-		owner.Log.Add(record.Event{Kind: record.DiskLost})
-		err = replace(h.Disk, h.plan.path(h.Name+map[fault]string{restore: oldDisk, wipe: emptyDisk}[f]))
+func (h *Host) suffer(kind fault.Kind, until time.Time) error {
+	defer h.struck(faultNames[kind])()
+	err := h.do(kind.Begin)
+	switch {
+	case errors.Is(err, fault.ErrOutlived):
+		h.Log.Add(record.Event{Kind: record.Crashed, Text: err.Error()})
+		err = nil
+	case kind == kill:
+		err = h.do(scenario.Backup)
+	case kind.LosesDisk() && h.Role == Database:
+		With(h.plan.Hosts, Inbox)[1].Log.Add(record.Event{Kind: record.DiskLost})
+	case kind.LosesDisk():
+		h.Log.Add(record.Event{Kind: record.DiskLost})
 	}
 	time.Sleep(time.Until(until))
-	return errors.Join(err, mend())
+	return errors.Join(err, h.do(kind.End))
 }

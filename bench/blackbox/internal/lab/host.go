@@ -3,23 +3,16 @@
 package lab
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/netip"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
-	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/fault"
 )
 
-// Host is one node, with its disk. Only one goroutine at a time may act on it.
+// Host is one node, with its disk.
 type Host struct {
 	Name         string
 	Role         Role
@@ -31,15 +24,11 @@ type Host struct {
 	InboxAddress string `json:",omitempty"`
 	Token        string `json:",omitempty"` // of an inbox's API
 
-	// The rest is set on the host's own machine. Disk is the folder that a fault may replace.
-	Log     record.Log      `json:"-"`
-	Disk    string          `json:"-"`
-	Command func() []string `json:"-"`
-
-	plan    *Plan
-	process *os.Process
-	doomed  atomic.Bool
-	exited  chan struct{}
+	// The rest is set on the host's own machine.
+	fault.Host `json:"-"`
+	Log        record.Log      `json:"-"`
+	Command    func() []string `json:"-"`
+	plan       *Plan
 }
 
 // Address is where the host serves everyone.
@@ -60,87 +49,19 @@ func (h *Host) diskName() string {
 
 func (h *Host) logPath() string { return h.plan.path(h.Name + ".log") }
 
-// run runs a command to its end, and returns its standard output.
-func run(command ...string) (string, error) {
-	cmd := exec.Command(command[0], command[1:]...)
-	var complaint strings.Builder
-	cmd.Stderr = &complaint
-	output, err := cmd.Output()
-	if err != nil {
-		return "", fmt.Errorf("%s: %w: %s", strings.Join(command, " "), err, complaint.String())
-	}
-	return strings.TrimSpace(string(output)), nil
-}
-
 // Launch starts a command at the host's address, writing to the host's log. It ends with this process.
-func (h *Host) Launch(command []string) (*exec.Cmd, error) {
-	output, err := os.OpenFile(h.logPath(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer output.Close()
+func (h *Host) Launch(command []string, ended func(crash error)) (*fault.Process, error) {
 	command = h.inside(command...)
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Stdout, cmd.Stderr = output, output
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return cmd, cmd.Start()
+	return fault.Spawn(cmd, h.logPath(), ended)
 }
 
-// Start runs the host's Command, and records it if that ends by itself.
-func (h *Host) Start() error {
-	cmd, err := h.Launch(h.Command())
-	if err != nil {
-		return err
-	}
-	h.process, h.exited = cmd.Process, make(chan struct{})
-	h.doomed.Store(false)
-	go func() {
-		defer close(h.exited)
-		if err := cmd.Wait(); !h.doomed.Load() {
-			h.Log.Add(record.Event{Kind: record.Crashed, Text: fmt.Sprint("it ended by itself: ", err)})
+// spawn runs the host's Command, and records it if that ends by itself.
+func (h *Host) spawn() (*fault.Process, error) {
+	return h.Launch(h.Command(), func(crash error) {
+		if crash != nil {
+			h.Log.Add(record.Event{Kind: record.Crashed, Text: fmt.Sprint("it ended by itself: ", crash)})
 		}
-	}()
-	return nil
-}
-
-// signal ignores a process that has ended, since Start has recorded that.
-func (h *Host) signal(signal syscall.Signal) {
-	_ = h.process.Signal(signal)
-	if h.Role == Database {
-		h.signalBackends(signal)
-	}
-}
-
-// Kill ends the process at once, and waits for that.
-func (h *Host) Kill() {
-	h.doomed.Store(true)
-	h.signal(syscall.SIGKILL)
-	<-h.exited
-}
-
-// replace makes a folder a copy of another, whole or not at all even in a power cut.
-// It syncs only the copy, so that what a node has left unsynced stays so.
-func replace(folder, original string) error {
-	next := folder + ".next"
-	if err := errors.Join(os.RemoveAll(next), os.MkdirAll(folder, 0o700)); err != nil {
-		return err
-	}
-	if _, err := run("cp", "-a", original, next); err != nil {
-		return err
-	}
-	if err := filepath.WalkDir(next, func(path string, _ fs.DirEntry, err error) error { return errors.Join(err, syncPath(path)) }); err != nil {
-		return err
-	}
-	if err := unix.Renameat2(unix.AT_FDCWD, next, unix.AT_FDCWD, folder, unix.RENAME_EXCHANGE); err != nil {
-		return err
-	}
-	return errors.Join(syncPath(filepath.Dir(folder)), os.RemoveAll(next))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/fault"
 )
 
 // install writes every host's folder, and what its disk holds once it has been emptied.
@@ -33,7 +34,7 @@ func (p *Plan) install() error {
 		if h.Role == Inbox {
 			err = os.Mkdir(dir+emptyDisk, 0o700)
 		} else {
-			err = replace(dir+emptyDisk, filepath.Join(dir, h.diskName())) // a relay keeps its identity
+			err = fault.Replace(dir+emptyDisk, filepath.Join(dir, h.diskName())) // a relay keeps its identity
 		}
 		if err != nil {
 			return err
@@ -53,13 +54,13 @@ func (p *Plan) found() error {
 		found = append(found, "--destination", h.Address())
 	}
 	for _, h := range With(p.Hosts, Authority) {
-		_, err := run(p.Program, "authority", "init", "--dir", p.path(h.Name), "--address", h.Address(), "--peer-address", h.SecondAddress(), "--bandwidth", h.rate())
+		_, err := fault.Run(p.Program, "authority", "init", "--dir", p.path(h.Name), "--address", h.Address(), "--peer-address", h.SecondAddress(), "--bandwidth", h.rate())
 		if err != nil {
 			return err
 		}
 		found = append(found, filepath.Join(p.path(h.Name), "member.toml"))
 	}
-	if _, err := run(found...); err != nil {
+	if _, err := fault.Run(found...); err != nil {
 		return err
 	}
 	return prepend(p.path("charter.toml"), `probe_interval = "20s"`, `probe_length = "500ms"`)
@@ -96,10 +97,10 @@ func (p *Plan) configure(h *Host, dir string) error {
 				command = append(command, "--allow-private", inbox.IP.String()+"/32")
 			}
 		}
-		_, err := run(command...)
+		_, err := fault.Run(command...)
 		return errors.Join(err, prepend(config, `drain = "2s"`))
 	case Inbox:
-		address, err := run(p.Program, "inbox", "--dir", dir, "init", "--address", h.Address(), "--api", h.SecondAddress())
+		address, err := fault.Run(p.Program, "inbox", "--dir", dir, "init", "--address", h.Address(), "--api", h.SecondAddress())
 		if err == nil && p.Postgres != "" {
 			err = rewrite(filepath.Join(dir, "inbox.toml"), `postgres = ""`, fmt.Sprintf("postgres = %q", p.databaseURL(h)))
 		}
@@ -121,8 +122,9 @@ func (p *Plan) Prepare(machine int, disks string, log record.Log) error {
 	for _, h := range p.On(machine) {
 		dir := filepath.Join(disks, h.Name)
 		h.plan, h.Log, h.Disk = p, log.For(h.Name), filepath.Join(dir, h.diskName())
+		h.Spawn, h.Link, h.Backup, h.Empty = h.spawn, h.setLink, p.path(h.Name+oldDisk), p.path(h.Name+emptyDisk)
 		if _, err := os.Stat(dir); err != nil {
-			if err := replace(dir, p.path(h.Name)); err != nil {
+			if err := fault.Replace(dir, p.path(h.Name)); err != nil {
 				return err
 			}
 		}
@@ -139,7 +141,7 @@ func (p *Plan) Prepare(machine int, disks string, log record.Log) error {
 		}
 		h.Command = func() []string { return append([]string{p.Program, "--log-level", "debug"}, args...) }
 		if h.Role == Database {
-			h.Command = h.databaseCommand
+			h.Command, h.Signalled = h.databaseCommand, h.signalBackends
 		}
 	}
 	return nil

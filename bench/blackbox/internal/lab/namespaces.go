@@ -9,6 +9,9 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"lanternpost/internal/lab/fault"
+	"lanternpost/internal/lab/scenario"
 )
 
 var bridgeAddress = netip.AddrFrom4([4]byte{10, 0, 0, 1})
@@ -37,7 +40,7 @@ func (p *Plan) Wire() error {
 // ip runs iproute2 commands, one a line.
 func ip(format string, args ...any) error {
 	for line := range strings.Lines(fmt.Sprintf(format, args...)) {
-		if _, err := run(append([]string{"ip"}, strings.Fields(line)...)...); err != nil {
+		if _, err := fault.Run(append([]string{"ip"}, strings.Fields(line)...)...); err != nil {
 			return err
 		}
 	}
@@ -52,12 +55,16 @@ func (h *Host) inside(command ...string) []string {
 	return append([]string{"ip", "netns", "exec", h.Name}, command...)
 }
 
-func (h *Host) unplug() error { return ip("link set to-%s nomaster", h.Name) }
-func (h *Host) plugIn() error { return ip("link set to-%s master lan", h.Name) }
+func (h *Host) setLink(f scenario.Fault) error {
+	if f.Action == scenario.Cut {
+		return ip("link set to-%s nomaster", h.Name)
+	}
+	return ip("link set to-%s master lan", h.Name)
+}
 
 // Sent returns the bytes that a host has put on the bridge, by the kernel's count.
 func (h *Host) Sent() (bytes uint64, err error) {
-	text, err := run(h.inside("cat", "/sys/class/net/eth0/statistics/tx_bytes")...)
+	text, err := fault.Run(h.inside("cat", "/sys/class/net/eth0/statistics/tx_bytes")...)
 	if err != nil {
 		return 0, err
 	}

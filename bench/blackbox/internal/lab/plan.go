@@ -128,7 +128,7 @@ func (p *Plan) add(role Role, bandwidths ...int) {
 	for i, mbit := range bandwidths {
 		n := len(p.Hosts)
 		p.Hosts = append(p.Hosts, &Host{
-			Name: fmt.Sprint(role, i), Role: role, Mbit: mbit,
+			Name: fmt.Sprint(role, i), Role: role, Mbit: mbit, plan: p,
 			IP: netip.AddrFrom4([4]byte{10, 0, 1, byte(n + 1)}), Port: uint16(firstHostPort + 2*n),
 		})
 	}

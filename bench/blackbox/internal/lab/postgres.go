@@ -4,7 +4,6 @@ package lab
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -13,10 +12,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-)
 
-// nobody runs the servers, which refuse to be root.
-const nobody = 65534
+	"lanternpost/internal/lab/fault"
+	"lanternpost/internal/lab/postgres"
+	"lanternpost/internal/lab/scenario"
+)
 
 // databases are the PostgreSQL servers. The first inbox uses a primary with a
 // synchronous standby. The second uses a lone server, which can get an old disk.
@@ -27,54 +27,42 @@ func (p *Plan) databases() databases {
 	return databases{hosts[0], hosts[1], hosts[2]}
 }
 
-func (p *Plan) databaseURL(inbox *Host) string {
-	d := p.databases()
-	servers := d.lone.Address()
-	if inbox == With(p.Hosts, Inbox)[0] {
-		servers = d.primary.Address() + "," + d.standby.Address()
-	}
-	return "postgres://postgres@" + servers + "/postgres"
+func (h *Host) server() postgres.Server {
+	return postgres.Server{Bin: h.plan.Postgres, Data: h.Disk, Host: h.IP.String(), Port: int(h.Port)}
 }
 
-func asNobody(command ...string) []string {
-	id := strconv.Itoa(nobody)
-	return append([]string{"setpriv", "--reuid", id, "--regid", id, "--clear-groups", "env", "--chdir", "/"}, command...)
+func (p *Plan) databaseURL(inbox *Host) string {
+	d := p.databases()
+	if inbox == With(p.Hosts, Inbox)[0] {
+		return postgres.URL("postgres", d.primary.server(), d.standby.server())
+	}
+	return postgres.URL("postgres", d.lone.server())
 }
 
 // initDatabase leaves the standby's disk empty, so that it copies the primary's when it starts.
 func (p *Plan) initDatabase(h *Host, disk string) error {
-	err := errors.Join(os.Chown(filepath.Dir(disk), nobody, nobody), os.Chown(disk, nobody, nobody))
-	if err != nil || h == p.databases().standby {
+	server, settings := postgres.Server{Bin: p.Postgres, Data: disk}, []string{"dynamic_shared_memory_type = sysv"} // which ends with the run's namespace
+	if err := server.Claim(); err != nil || h == p.databases().standby {
 		return err
 	}
-	if _, err := run(asNobody(filepath.Join(p.Postgres, "initdb"), "--pgdata", disk, "--username", "postgres", "--auth", "trust", "--locale", "C")...); err != nil {
-		return err
-	}
-	settings := []string{"unix_socket_directories = ''", "wal_keep_size = 1GB", "wal_retrieve_retry_interval = 200ms"}
 	if h == p.databases().primary {
 		settings = append(settings, "synchronous_standby_names = '*'")
 	}
-	return errors.Join(prepend(filepath.Join(disk, "postgresql.conf"), settings...),
-		prepend(filepath.Join(disk, "pg_hba.conf"), "host all all samenet trust", "host replication all samenet trust"))
+	return server.Init(settings...)
 }
 
 // databaseCommand first fills an empty disk from the other server of the pair, as its standby.
 func (h *Host) databaseCommand() []string {
-	other := h.plan.databases().primary
-	if h == other {
-		other = h.plan.databases().standby
+	d := h.plan.databases()
+	if h == d.primary {
+		return h.server().Command(d.standby.server())
 	}
-	const script = `until [ -e "$2/global/pg_control" ]; do
-			sleep 0.2; find "$2" -mindepth 1 -delete
-			"$1/pg_basebackup" --dbname "$3" --pgdata "$2" --checkpoint fast --write-recovery-conf
-		done
-		exec "$1/postgres" -D "$2" -h "$4" -p "$5" -c dynamic_shared_memory_type=sysv`
-	return asNobody("sh", "-c", script, "sh", h.plan.Postgres, h.Disk, "postgres://postgres@"+other.Address(), h.IP.String(), fmt.Sprint(h.Port))
+	return h.server().Command(d.primary.server())
 }
 
 // signalBackends reaches a server's other processes, each of which has a session of its own.
 func (h *Host) signalBackends(signal syscall.Signal) {
-	pids, _ := run("ip", "netns", "pids", h.Name) // without them, the next start fails and is recorded
+	pids, _ := fault.Run("ip", "netns", "pids", h.Name) // without them, the next start fails and is recorded
 	for text := range strings.FieldsSeq(pids) {
 		if pid, err := strconv.Atoi(text); err == nil {
 			_ = syscall.Kill(pid, signal) // it may have ended
@@ -83,18 +71,7 @@ func (h *Host) signalBackends(signal syscall.Signal) {
 }
 
 // Await returns once a database server answers.
-func (h *Host) Await() error {
-	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
-		if err := h.query("select 1"); err == nil || time.Since(start) > time.Minute {
-			return err
-		}
-	}
-}
-
-func (h *Host) query(sql string) error {
-	_, err := run(filepath.Join(h.plan.Postgres, "psql"), "postgres://postgres@"+h.Address()+"?connect_timeout=2", "--command", sql)
-	return err
-}
+func (h *Host) Await() error { return h.server().Await() }
 
 // storm plays the pair's faults, with the loss of the primary in the middle.
 func (d databases) storm(start time.Time, length time.Duration, play func(h *Host, from, to time.Duration) error) error {
@@ -122,8 +99,8 @@ func (d databases) failOver() error {
 		return err
 	}
 	time.Sleep(moment)
-	defer d.primary.struck(failOver)()
-	if err := d.standby.unplug(); err != nil {
+	defer d.primary.struck("lost primary")()
+	if err := d.standby.do(scenario.Cut); err != nil {
 		return err
 	}
 	time.Sleep(moment)
@@ -134,5 +111,5 @@ func (d databases) failOver() error {
 	time.Sleep(moment)
 	d.primary.Kill()
 	return errors.Join(os.Remove(filepath.Join(d.primary.Disk, "global", "pg_control")),
-		d.standby.plugIn(), d.standby.Await(), d.standby.query("select pg_promote()"), d.primary.Start(), d.primary.Await())
+		d.standby.do(scenario.Heal), d.standby.Await(), d.standby.server().Promote(), d.primary.Start(), d.primary.Await())
 }

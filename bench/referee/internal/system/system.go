@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 
 	"lanternpost/bench/referee/internal/netns"
 	"lanternpost/bench/referee/internal/wan"
+	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/scenario"
 )
 
@@ -26,11 +28,10 @@ type System struct {
 	hosts   []scenario.Host
 	network *wan.Network
 
-	reaping    sync.WaitGroup
+	running    []*fault.Host
 	firstCrash chan struct{}
 
 	mu      sync.Mutex
-	groups  map[int]int // the process group of each running host
 	crashed []string
 }
 
@@ -48,7 +49,14 @@ func Prepare(ctx context.Context, adapter []string, workDir string, hosts []scen
 	}
 	s := &System{
 		adapter: adapter, workDir: workDir, hosts: hosts, network: network,
-		firstCrash: make(chan struct{}), groups: map[int]int{},
+		firstCrash: make(chan struct{}),
+	}
+	link := func(f scenario.Fault) error {
+		network.Apply(f)
+		return nil
+	}
+	for host := range hosts {
+		s.running = append(s.running, &fault.Host{Spawn: func() (*fault.Process, error) { return s.spawn(host) }, Link: link})
 	}
 	_, err := s.callAdapter(ctx, "prepare")
 	return s, err
@@ -74,62 +82,47 @@ func (s *System) callAdapter(ctx context.Context, verb string) (string, error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-// Launch starts a host's launcher, if it has one, in a process group of its own.
-func (s *System) Launch(host int) error {
-	dir := filepath.Join(s.workDir, s.hosts[host].Name)
-	launcher := filepath.Join(dir, "launch")
-	if _, err := os.Stat(launcher); errors.Is(err, fs.ErrNotExist) {
-		return nil
+// Launch starts every host's launcher.
+func (s *System) Launch() error {
+	for _, h := range s.running {
+		if err := h.Start(); err != nil {
+			return err
+		}
 	}
-	log, err := os.OpenFile(filepath.Join(dir, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	cmd := exec.Command(launcher)
-	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := s.network.On(host, cmd.Start); err != nil {
-		return fmt.Errorf("launch %s: %w", s.hosts[host].Name, err)
-	}
-	s.groups[host] = cmd.Process.Pid
-	s.reaping.Go(func() { s.reap(host, cmd) })
 	return nil
 }
 
-// reap waits for a launcher, and notes it if nobody asked it to end.
-func (s *System) reap(host int, cmd *exec.Cmd) {
-	_ = cmd.Wait()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.groups[host] != cmd.Process.Pid {
+// Apply inflicts a fault now.
+func (s *System) Apply(f scenario.Fault) error {
+	log.Printf("%v: %s %s", f.At, f.Action, s.hosts[f.Host].Name)
+	return s.running[f.Host].Apply(f)
+}
+
+// spawn starts a host's launcher, if it has one.
+func (s *System) spawn(host int) (p *fault.Process, err error) {
+	name := s.hosts[host].Name
+	dir := filepath.Join(s.workDir, name)
+	cmd := exec.Command(filepath.Join(dir, "launch"))
+	if _, err := os.Stat(cmd.Path); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	err = s.network.On(host, func() (err error) {
+		p, err = fault.Spawn(cmd, filepath.Join(dir, "log"), func(crash error) { s.noteEnd(name, crash) })
+		return err
+	})
+	return p, err
+}
+
+func (s *System) noteEnd(name string, crash error) {
+	if crash == nil {
 		return
 	}
-	s.signalLocked(host, syscall.SIGKILL)
-	s.crashed = append(s.crashed, fmt.Sprintf("%s (%s)", s.hosts[host].Name, cmd.ProcessState))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.crashed = append(s.crashed, fmt.Sprintf("%s (%v)", name, crash))
 	if len(s.crashed) == 1 {
 		close(s.firstCrash)
-	}
-}
-
-// Signal signals all of a host's processes.
-func (s *System) Signal(host int, signal syscall.Signal) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.signalLocked(host, signal)
-}
-
-func (s *System) signalLocked(host int, signal syscall.Signal) {
-	group, running := s.groups[host]
-	if !running {
-		return
-	}
-	_ = syscall.Kill(-group, signal) // fails only if the group is already empty
-	if signal == syscall.SIGKILL {
-		delete(s.groups, host)
 	}
 }
 
@@ -145,8 +138,9 @@ func (s *System) Crashed() []string {
 
 // Stop kills every host's processes.
 func (s *System) Stop() {
-	for host := range s.hosts {
-		s.Signal(host, syscall.SIGKILL)
+	var stopping sync.WaitGroup
+	for _, h := range s.running {
+		stopping.Go(h.Kill)
 	}
-	s.reaping.Wait()
+	stopping.Wait()
 }

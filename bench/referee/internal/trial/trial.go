@@ -12,6 +12,7 @@ import (
 
 	"lanternpost/bench/referee/internal/system"
 	"lanternpost/bench/referee/internal/wan"
+	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/traffic"
 )
@@ -92,10 +93,8 @@ func (t *trial) setUp(ctx context.Context) (inspection string, err error) {
 		}
 	}()
 	log.Printf("launching %d hosts", len(t.scenario.Hosts))
-	for host := range t.scenario.Hosts {
-		if err := t.system.Launch(host); err != nil {
-			return "", err
-		}
+	if err := t.system.Launch(); err != nil {
+		return "", err
 	}
 	if err := t.load.Probe(ctx); err != nil {
 		return "", err
@@ -120,7 +119,7 @@ func (t *trial) measure(ctx context.Context, r *Result) (err error) {
 	whole, finish := context.WithDeadline(ctx, start.Add(t.scenario.Duration()+t.Drain))
 	defer finish()
 	faultErr := make(chan error, 1)
-	go func() { faultErr <- t.injectFaults(whole, start) }()
+	go func() { faultErr <- fault.Play(whole, t.scenario.Faults, start, t.system.Apply) }()
 
 	r.Cost = t.system.Meter(sending)
 	var sendingErr, drainingErr error

@@ -7,14 +7,12 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testnet/layout"
 	"lanternpost/internal/lab/testnet/node"
@@ -24,16 +22,15 @@ import (
 
 // host is one local host, through all of its lives.
 type host struct {
+	fault.Host
 	machine *Machine
 	index   int
 	node    layout.Node
-	process atomic.Pointer[process] // nil while it is down
-
-	acting    sync.Mutex // held while it is started, stopped or faulted
-	condition plan.Condition
-	disksLost uint64
+	latest  atomic.Pointer[process]
 
 	// Under the machine's lock.
+	condition   plan.Condition
+	disksLost   uint64
 	ready, done bool
 	unopened    int
 	sampled     node.Period
@@ -44,52 +41,47 @@ type host struct {
 func newHost(m *Machine, index int) *host {
 	h := &host{machine: m, index: index, node: m.Network.Nodes[index], record: &report.HostRecord{Sending: map[int64]report.Use{}}}
 	h.condition, m.record.Hosts[index] = m.Plan.Healthy(index), h.record
+	h.Spawn, h.Link, h.Disk, h.Backup = h.spawn, h.setLink, m.Disk(index), h.path("backup")
 	return h
 }
 
-func (h *host) disk() string { return h.machine.Disk(h.index) }
 func (h *host) path(name string) string {
 	return filepath.Join(h.machine.Dir, "hosts", h.node.Name, name)
 }
 
-func (h *host) launch() error {
-	h.acting.Lock()
-	defer h.acting.Unlock()
-	return h.start()
-}
-
-func (h *host) start() error {
+func (h *host) spawn() (*fault.Process, error) {
 	m := h.machine
-	if m.ctx.Err() != nil || h.process.Load() != nil {
-		return nil
+	if m.ctx.Err() != nil {
+		return nil, nil
 	}
-	if err := os.MkdirAll(h.path(""), 0o755); err != nil {
-		return err
+	err := os.MkdirAll(h.path(""), 0o755)
+	if _, missing := os.Stat(h.Disk); err == nil && errors.Is(missing, fs.ErrNotExist) {
+		err = m.Network.Write(h.Disk, h.node)
 	}
-	if _, err := os.Stat(h.disk()); errors.Is(err, fs.ErrNotExist) {
-		if err := m.Network.Write(h.disk(), h.node); err != nil {
-			return fmt.Errorf("%s: %w", h.node.Name, err)
-		}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", h.node.Name, err)
 	}
 	spec := node.Spec{
-		Index: h.index, Host: h.node.Host, Addr: h.node.Addr, Disk: h.disk(), Atlas: filepath.Join(m.Dir, atlasFile),
-		Link: h.condition.Link, Plan: m.PlanDir, Journal: h.path("journal"), Watched: m.Page != "",
-		Durable: m.Plan.Suffers(h.index, scenario.Restart, scenario.Restore), KeepAll: m.Plan.LosesDisk(h.index), DisksLost: h.disksLost,
+		Index: h.index, Host: h.node.Host, Addr: h.node.Addr, Disk: h.Disk, Atlas: filepath.Join(m.Dir, atlasFile),
+		Plan: m.PlanDir, Journal: h.path("journal"), Watched: m.Page != "",
+		Durable: m.Plan.Suffers(h.index, scenario.Restart, scenario.Restore), KeepAll: m.Plan.LosesDisk(h.index),
 	}
-	m.update(func() { spec.Zero, h.done, h.sampled = m.zero, false, node.WarmingUp })
+	m.update(func() {
+		spec.Zero, spec.Link, spec.DisksLost = m.zero, h.condition.Link, h.disksLost
+		h.done, h.sampled = false, node.WarmingUp
+	})
 	if m.Logger.Enabled(m.ctx, slog.LevelDebug) {
 		spec.LogLevel = slog.LevelDebug
 	}
 	if m.Profile {
 		spec.Profiles = h.path("")
 	}
-	env := []string{fmt.Sprint("GOMAXPROCS=", h.threads())}
-	p, err := startProcess(spec, h.path("log"), env, h.hear, h.ended)
+	p, err := startProcess(spec, h.path("log"), []string{fmt.Sprint("GOMAXPROCS=", h.threads())}, h.hear, h.ended)
 	if err != nil {
-		return fmt.Errorf("%s: %w", h.node.Name, err)
+		return nil, fmt.Errorf("%s: %w", h.node.Name, err)
 	}
-	h.process.Store(p)
-	return nil
+	h.latest.Store(p)
+	return p.Process, nil
 }
 
 // threads is how many a node runs at once. Spare ones spin, and a machine has dozens of nodes.
@@ -107,92 +99,42 @@ func (h *host) threads() int {
 }
 
 func (h *host) tell(order node.Order) {
-	if p := h.process.Load(); p != nil {
+	if p := h.latest.Load(); p != nil {
 		p.tell(order)
 	}
 }
 
-func (h *host) signal(s syscall.Signal) {
-	if p := h.process.Load(); p != nil {
-		p.signal(s)
-	}
+func (h *host) apply(f scenario.Fault) error {
+	h.note(f)
+	return h.Apply(f)
 }
 
-func (h *host) kill() {
-	if p := h.process.Swap(nil); p != nil {
-		p.kill()
-	}
-}
-
-func (h *host) stop() {
-	h.acting.Lock()
-	defer h.acting.Unlock()
-	h.kill()
-}
-
-func (h *host) apply(f scenario.Fault) (err error) {
-	h.acting.Lock()
-	defer h.acting.Unlock()
-	h.condition = h.condition.After(f)
-	switch f.Action {
-	case scenario.Kill:
-		h.kill()
-	case scenario.Restart, scenario.Join:
-		h.kill()
-		return h.start()
-	case scenario.Wipe, scenario.Restore:
-		h.kill()
-		h.disksLost++
-		if err := os.RemoveAll(h.disk()); err != nil {
-			return err
+func (h *host) note(f scenario.Fault) {
+	h.machine.update(func() {
+		h.condition = h.condition.After(f)
+		if f.Action == scenario.Wipe || f.Action == scenario.Restore {
+			h.disksLost++
 		}
-		if _, missing := os.Stat(h.path("backup")); missing == nil && f.Action == scenario.Restore {
-			err = copyDisk(h.disk(), h.path("backup"))
-		}
-		return errors.Join(err, h.start())
-	case scenario.Backup:
-		return h.backUp()
-	case scenario.Pause:
-		h.signal(syscall.SIGSTOP)
-	case scenario.Resume:
-		h.signal(syscall.SIGCONT)
-	default:
-		h.tell(node.Order{Link: new(h.condition.Link)})
-	}
+	})
+}
+
+func (h *host) setLink(scenario.Fault) error {
+	var order node.Order
+	h.machine.update(func() { order.Link = new(h.condition.Link) })
+	h.tell(order)
 	return nil
 }
 
 // recall takes up a fault from before the machine was started again, whose effect on the disk is there already.
 func (h *host) recall(f scenario.Fault) error {
+	h.note(f)
 	switch f.Action {
 	case scenario.Backup:
 		return nil
 	case scenario.Wipe, scenario.Restore:
-		h.acting.Lock()
-		h.disksLost++
-		h.acting.Unlock()
 		f.Action = scenario.Restart
 	}
-	return h.apply(f)
-}
-
-// backUp holds the process still meanwhile, so that the copy is as a crash would leave the disk.
-func (h *host) backUp() error {
-	h.signal(syscall.SIGSTOP)
-	if !h.condition.Paused {
-		defer h.signal(syscall.SIGCONT)
-	}
-	const callsInProgress = 20 * time.Millisecond
-	time.Sleep(callsInProgress)
-	return errors.Join(os.RemoveAll(h.path("backup")), copyDisk(h.path("backup"), h.disk()))
-}
-
-// copyDisk keeps permissions, which os.CopyFS does not.
-func copyDisk(to, from string) error {
-	if out, err := exec.Command("cp", "-Rp", from, to).CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
-	}
-	return nil
+	return h.Apply(f)
 }
 
 func (h *host) hear(notice node.Notice) {

@@ -166,7 +166,7 @@ func (m *Machine) launch(kind scenario.Kind) error {
 	group.SetLimit(16)
 	for _, h := range m.ofKind(kind) {
 		if !m.Plan.Joins(h.index) {
-			group.Go(h.launch)
+			group.Go(h.Start)
 		}
 	}
 	return group.Wait()
@@ -243,8 +243,8 @@ func (m *Machine) Apply(f scenario.Fault) error {
 func (m *Machine) PIDs() map[int]int {
 	pids := map[int]int{}
 	for _, h := range m.hosts {
-		if p := h.process.Load(); p != nil {
-			pids[h.index] = p.pid()
+		if p := h.Process(); p != nil {
+			pids[h.index] = p.PID
 		}
 	}
 	return pids
@@ -255,7 +255,7 @@ func (m *Machine) Stop() {
 	m.stop()
 	var stopping sync.WaitGroup
 	for _, h := range m.hosts {
-		stopping.Go(h.stop)
+		stopping.Go(h.Kill)
 	}
 	stopping.Wait()
 	m.working.Wait()

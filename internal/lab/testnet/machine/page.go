@@ -16,6 +16,7 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testnet/node"
+	"lanternpost/internal/lab/traffic"
 )
 
 // servePage serves the network page until the machine stops, if Config.Page asks for it.
@@ -53,7 +54,7 @@ func (m *Machine) servePage() error {
 	if m.PlanDir == "" { // nothing will be played, so nothing else asks for samples
 		for _, h := range m.ofKind(scenario.Relay) {
 			m.working.Go(func() { // one each, since a paused relay stops taking orders
-				for sleepUntil(m.ctx, time.Now().Add(sampleInterval)) {
+				for traffic.Sleep(m.ctx, sampleInterval) {
 					h.tell(node.Order{Sample: new(node.Period(0))})
 				}
 			})
@@ -66,7 +67,7 @@ func (m *Machine) servePage() error {
 // nothing to their emulated links, and works through their faults.
 func (m *Machine) archived(epoch uint64) (directory.Signed, error) {
 	for _, h := range m.ofKind(scenario.Authority) {
-		if cfg, err := authority.Load(filepath.Join(h.disk(), authority.ConfigFile)); err == nil {
+		if cfg, err := authority.Load(filepath.Join(h.Disk, authority.ConfigFile)); err == nil {
 			if signed, err := cfg.Archived(epoch); err == nil {
 				return signed, nil
 			}

@@ -12,10 +12,12 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/procfs"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testnet/node"
 	"lanternpost/internal/lab/testnet/report"
+	"lanternpost/internal/lab/traffic"
 )
 
 const (
@@ -69,20 +71,10 @@ func (m *Machine) awaitAll(ctx context.Context, hosts []*host, reached func(*hos
 	return m.await(ctx, func() bool { return !slices.ContainsFunc(hosts, func(h *host) bool { return !reached(h) }) })
 }
 
-func sleepUntil(ctx context.Context, at time.Time) bool {
-	select {
-	case <-time.After(time.Until(at)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // inflict applies one host's faults, each at its time.
 func (m *Machine) inflict(ctx context.Context, h *host, schedule []scenario.Fault, zero time.Time) {
-	for _, f := range schedule {
-		if f.Host != h.index || !sleepUntil(ctx, zero.Add(f.At)) {
-			continue
-		}
+	own := slices.DeleteFunc(slices.Clone(schedule), func(f scenario.Fault) bool { return f.Host != h.index })
+	_ = fault.Play(ctx, own, zero, func(f scenario.Fault) error {
 		m.Logger.Debug("fault", "at", f.At, "action", f.Action, "host", h.node.Name, "value", f.Value)
 		apply := h.apply
 		if zero.Add(f.At).Before(m.started) {
@@ -91,12 +83,13 @@ func (m *Machine) inflict(ctx context.Context, h *host, schedule []scenario.Faul
 		if err := apply(f); err != nil {
 			m.problem(fmt.Errorf("could not %s %s: %w", f.Action, h.node.Name, err))
 		}
-	}
+		return nil // others depend on this machine, so it plays on
+	})
 }
 
 // meter has the nodes report their use at each change of epoch, and in between, until the last send.
 func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
-	sleepUntil(ctx, zero)
+	traffic.Sleep(ctx, time.Until(zero))
 	m.tell(node.Order{Sample: new(node.WarmingUp)})
 	cpu := node.CPUTime()
 	busyBefore, totalBefore := procfs.MachineTicks()
@@ -163,15 +156,15 @@ func (m *Machine) conclude(ctx context.Context) {
 	defer cancel()
 	_ = m.awaitAll(brief, running, func(h *host) bool { return h.sampled == node.Draining })
 	for _, h := range m.ofKind(scenario.Client) {
-		h.stop()
+		h.Kill()
 	}
 	if m.Plan.Machines > 1 {
-		sleepUntil(ctx, m.zero.Add(m.Plan.Length()+time.Duration(m.Plan.Drain)+lastWords+clockMargin))
+		traffic.Sleep(ctx, time.Until(m.zero.Add(m.Plan.Length()+time.Duration(m.Plan.Drain)+lastWords+clockMargin)))
 	}
 
 	inboxes := m.ofKind(scenario.Destination)
 	for _, h := range inboxes {
-		if err := errors.Join(h.apply(scenario.Fault{Action: scenario.Resume}), h.launch()); err != nil {
+		if err := errors.Join(h.apply(scenario.Fault{Action: scenario.Resume}), h.Start()); err != nil {
 			m.problem(err)
 		}
 		h.tell(node.Order{Finish: true})

@@ -2,12 +2,11 @@ package machine
 
 import (
 	"encoding/json"
-	"errors"
 	"os"
 	"os/exec"
-	"sync/atomic"
-	"syscall"
+	"sync"
 
+	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/testnet/node"
 )
 
@@ -17,62 +16,50 @@ var NodeArgs = []string{"testnet", "node"}
 // maxOrders bounds what waits for a paused node, beyond what its pipe holds.
 const maxOrders = 1024
 
-// process is one life of a host.
+// process is one life of a host, and the pipe that takes its orders.
 type process struct {
-	cmd    *exec.Cmd
+	*fault.Process
 	orders chan any
-	killed atomic.Bool
-	gone   chan struct{}
 }
 
-// startProcess runs a node. It passes each notice to hear, and then calls ended, with
-// an error if nobody asked the process to end.
+// startProcess runs a node. It passes each notice to hear, and then calls ended as fault.Spawn does.
 func startProcess(spec node.Spec, logFile string, env []string, hear func(node.Notice), ended func(error)) (*process, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	defer log.Close()
 	notices, theirs, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
-	p := &process{cmd: exec.Command(self, NodeArgs...), orders: make(chan any, maxOrders), gone: make(chan struct{})}
-	p.cmd.Env, p.cmd.Stdout, p.cmd.Stderr, p.cmd.ExtraFiles = append(env, os.Environ()...), log, log, []*os.File{theirs}
-	// In a group of its own it misses the terminal's signals, and if it is paused
-	// when its parent dies, the kernel hangs it up.
-	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	input, err := p.cmd.StdinPipe()
-	if err == nil {
-		err = p.cmd.Start()
-	}
-	if err != nil {
-		return nil, errors.Join(err, notices.Close())
-	}
-	p.tell(spec)
-	go p.feed(json.NewEncoder(input))
-	go func() {
-		defer close(p.gone)
+	var hearing sync.WaitGroup
+	hearing.Go(func() {
 		defer notices.Close()
 		for lines := json.NewDecoder(notices); ; {
 			var notice node.Notice
 			if lines.Decode(&notice) != nil {
-				break
+				return
 			}
 			hear(notice)
 		}
-		_ = p.cmd.Wait()
-		if p.killed.Load() {
-			ended(nil)
-		} else {
-			ended(errors.New(p.cmd.ProcessState.String()))
-		}
-	}()
+	})
+	cmd := exec.Command(self, NodeArgs...)
+	cmd.Env, cmd.ExtraFiles = append(env, os.Environ()...), []*os.File{theirs}
+	input, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	p := &process{orders: make(chan any, maxOrders)}
+	p.Process, err = fault.Spawn(cmd, logFile, func(crash error) {
+		hearing.Wait()
+		ended(crash)
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.tell(spec)
+	go p.feed(json.NewEncoder(input))
 	return p, nil
 }
 
@@ -81,7 +68,7 @@ func (p *process) feed(input *json.Encoder) {
 		select {
 		case order := <-p.orders:
 			_ = input.Encode(order) // fails only once the process has gone
-		case <-p.gone:
+		case <-p.Gone():
 			return
 		}
 	}
@@ -90,18 +77,6 @@ func (p *process) feed(input *json.Encoder) {
 func (p *process) tell(order any) {
 	select {
 	case p.orders <- order:
-	case <-p.gone:
+	case <-p.Gone():
 	}
-}
-
-func (p *process) pid() int { return p.cmd.Process.Pid }
-
-func (p *process) signal(s syscall.Signal) {
-	_ = p.cmd.Process.Signal(s) // fails only once the process has gone
-}
-
-func (p *process) kill() {
-	p.killed.Store(true)
-	p.signal(syscall.SIGKILL)
-	<-p.gone
 }

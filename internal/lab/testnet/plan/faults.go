@@ -2,40 +2,32 @@ package plan
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/scenario"
 )
 
-// An episode is a fault, and the action that ends it.
-type episode struct{ begin, end scenario.Action }
-
-var episodes = []episode{
-	{scenario.Kill, scenario.Restart},
-	{scenario.Restart, ""},
-	{scenario.Pause, scenario.Resume},
-	{scenario.Cut, scenario.Heal},
-	{scenario.CutIn, scenario.Heal},
-	{scenario.CutOut, scenario.Heal},
-	{scenario.Loss, scenario.Loss},
-	{scenario.Reorder, scenario.Reorder},
-	{scenario.Cap, scenario.Cap},
-	{scenario.Backup, scenario.Restore},
-	{scenario.Kill, scenario.Wipe},
+var episodes = []fault.Kind{
+	{Begin: scenario.Kill, End: scenario.Restart},
+	{Begin: scenario.Restart},
+	{Begin: scenario.Pause, End: scenario.Resume},
+	{Begin: scenario.Cut, End: scenario.Heal},
+	{Begin: scenario.CutIn, End: scenario.Heal},
+	{Begin: scenario.CutOut, End: scenario.Heal},
+	{Begin: scenario.Loss, End: scenario.Loss},
+	{Begin: scenario.Reorder, End: scenario.Reorder},
+	{Begin: scenario.Cap, End: scenario.Cap},
+	{Begin: scenario.Backup, End: scenario.Restore},
+	{Begin: scenario.Kill, End: scenario.Wipe},
 }
-
-func (e episode) losesDisk() bool { return e.end == scenario.Restore || e.end == scenario.Wipe }
 
 const (
 	shortestEpisode = 300 * time.Millisecond
 	longestEpisode  = 8 * time.Second
-	// An authority that lost its disk counts against f for this long afterwards.
-	catchUp = 20 * time.Second
 )
 
 // Storm asks for random faults.
@@ -57,54 +49,24 @@ func (p *Plan) AddStorm(storm Storm) error {
 			decks = append(decks, hosts)
 		}
 	}
-	rng, busy := rand.New(rand.NewPCG(p.Seed, 4)), map[int][]span{}
-	var amnesia []span
-	tolerated := consensus.Faulty(len(p.OfKind(scenario.Authority)))
-	for drawn, tries := 0, 0; drawn < storm.Count; tries++ {
-		if len(decks) == 0 || p.Length() < time.Second || tries > 100*storm.Count {
-			return fmt.Errorf("there is room for only %d faults; add hosts or time", drawn)
-		}
-		deck := decks[rng.IntN(len(decks))]
-		host, e, when := deck[rng.IntN(len(deck))], episodes[rng.IntN(len(episodes))], p.drawSpan(rng)
-		kind := p.Hosts[host].Kind
-		if overlaps(busy[host], when) > 0 || p.Joins(host) || e.losesDisk() && kind == scenario.Destination && !storm.InboxDisks {
-			continue
-		}
-		if e.losesDisk() && kind == scenario.Authority {
-			lost := span{when.to, when.to + catchUp}
-			if overlaps(amnesia, lost) >= tolerated {
-				continue
-			}
-			amnesia = append(amnesia, lost)
-		}
-		busy[host] = append(busy[host], when)
-		p.addEpisode(rng, host, e, when)
-		drawn++
-	}
+	rng := rand.New(rand.NewPCG(p.Seed, 4))
+	err := fault.Storm{
+		Count: storm.Count, Length: p.Length(), Decks: decks, Kinds: episodes, Authorities: p.OfKind(scenario.Authority),
+		Lasts: func(rng *rand.Rand) time.Duration {
+			return time.Duration(float64(shortestEpisode) * math.Pow(float64(longestEpisode)/float64(shortestEpisode), rng.Float64()))
+		},
+		Allow: func(e fault.Episode) bool {
+			return !p.Joins(e.Host) && (storm.InboxDisks || !e.LosesDisk() || p.Hosts[e.Host].Kind != scenario.Destination)
+		},
+	}.Draw(rng, func(e fault.Episode) { p.addEpisode(rng, e) })
 	slices.SortStableFunc(p.Faults, byTime)
-	return nil
+	return err
 }
 
-func (p *Plan) drawSpan(rng *rand.Rand) span {
-	ratio := float64(longestEpisode) / float64(shortestEpisode)
-	length := min(time.Duration(float64(shortestEpisode)*math.Pow(ratio, rng.Float64())), p.Length()/2)
-	from := time.Duration(rng.Int64N(int64(p.Length() - length)))
-	return span{from.Truncate(time.Millisecond), (from + length).Truncate(time.Millisecond)}
-}
-
-func overlaps(spans []span, s span) (n int) {
-	for _, other := range spans {
-		if other.from <= s.to && s.from <= other.to {
-			n++
-		}
-	}
-	return n
-}
-
-func (p *Plan) addEpisode(rng *rand.Rand, host int, e episode, when span) {
-	h := p.Hosts[host]
+func (p *Plan) addEpisode(rng *rand.Rand, e fault.Episode) {
+	h := p.Hosts[e.Host]
 	var during, after float64
-	switch e.begin {
+	switch e.Begin {
 	case scenario.Loss:
 		during, after = float64(2+rng.IntN(29)), h.LossPercent
 	case scenario.Reorder:
@@ -112,9 +74,9 @@ func (p *Plan) addEpisode(rng *rand.Rand, host int, e episode, when span) {
 	case scenario.Cap:
 		during, after = max(math.Round(h.Mbit*100/float64(4+rng.IntN(17)))/100, 0.01), h.Mbit
 	}
-	p.Faults = append(p.Faults, scenario.Fault{At: when.from, Action: e.begin, Host: host, Value: during})
-	if e.end != "" {
-		p.Faults = append(p.Faults, scenario.Fault{At: when.to, Action: e.end, Host: host, Value: after})
+	p.Faults = append(p.Faults, scenario.Fault{At: e.From, Action: e.Begin, Host: e.Host, Value: during})
+	if e.End != "" {
+		p.Faults = append(p.Faults, scenario.Fault{At: e.To, Action: e.End, Host: e.Host, Value: after})
 	}
 }
 
@@ -123,7 +85,9 @@ func (p *Plan) addEpisode(rng *rand.Rand, host int, e episode, when span) {
 // The machines that it cuts off hold no authority.
 func (p *Plan) AddOutage(length time.Duration) {
 	rng := rand.New(rand.NewPCG(p.Seed, 5))
-	when := span{p.Length() / 2, p.Length()/2 + length}
+	strike := func(host int, begin, end scenario.Action) {
+		p.addEpisode(rng, fault.Episode{Kind: fault.Kind{Begin: begin, End: end}, Host: host, From: p.Length() / 2, To: p.Length()/2 + length})
+	}
 	authorities := p.OfKind(scenario.Authority)
 	machines := slices.DeleteFunc(rng.Perm(p.Machines), func(machine int) bool {
 		return slices.ContainsFunc(authorities, func(host int) bool { return p.Placement[host] == machine })
@@ -132,16 +96,16 @@ func (p *Plan) AddOutage(length time.Duration) {
 	middles := 0
 	for host, h := range p.Hosts {
 		if slices.Contains(machines, p.Placement[host]) {
-			p.addEpisode(rng, host, episode{scenario.Cut, scenario.Heal}, when)
+			strike(host, scenario.Cut, scenario.Heal)
 		}
 		if h.Kind == scenario.Relay && !h.Entry && !h.Exit && !p.Joins(host) {
 			middles++
 			if middles%4 == 1 {
-				p.addEpisode(rng, host, episode{scenario.Pause, scenario.Resume}, when)
+				strike(host, scenario.Pause, scenario.Resume)
 			}
 		}
 	}
-	p.addEpisode(rng, authorities[rng.IntN(len(authorities))], episode{begin: scenario.Kill}, when)
+	strike(authorities[rng.IntN(len(authorities))], scenario.Kill, "")
 	slices.SortStableFunc(p.Faults, byTime)
 }
 
