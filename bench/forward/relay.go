@@ -48,13 +48,16 @@ func serveRelay(in io.Reader, out io.Writer) error {
 		return err
 	}
 	socket, err := udp.Listen(loopback)
+	if err == nil {
+		socket, err = udp.Tuned(socket)
+	}
 	if err != nil {
 		return err
 	}
 	consensus.SortRelays(o.Relays)
 	identity, onionKey := keys.Generate(), crypt.NewPair(crypt.NewSecret())
 	r, err := relay.New(relay.Config{
-		Identity: identity, Socket: udp.Tuned(socket, false), Bandwidth: o.Bandwidth, Memory: 1 << 30,
+		Identity: identity, Socket: socket, Bandwidth: o.Bandwidth, Memory: 1 << 30,
 		Directory: directory.Fixed(&consensus.Document{Epoch: epoch, Relays: o.Relays}),
 	})
 	if err != nil {

@@ -46,18 +46,18 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	s.tunnels = &tunnel.Server{Relay: localAddress(s.bound), Max: setup.limits.tunnels}
 	if hooks.WrapSocket != nil {
 		socket = hooks.WrapSocket(socket)
-	} else {
-		socket = udp.Tuned(socket, cfg.Exit)
 	}
 	var authorities []keys.ID
 	for _, a := range setup.authorities {
 		authorities = append(authorities, a.ID)
 	}
-	s.relay, err = relay.New(relay.Config{
-		Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
-		Directory: tracker, Authorities: authorities, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
-		FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination,
-	})
+	if socket, err = udp.Tuned(socket); err == nil {
+		s.relay, err = relay.New(relay.Config{
+			Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
+			Directory: tracker, Authorities: authorities, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
+			FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination,
+		})
+	}
 	if err != nil {
 		if listener != nil {
 			_ = listener.Close()

@@ -34,7 +34,7 @@ func TestHostWithManyAddressesAnswersFromTheOneThatWasDialled(t *testing.T) {
 	second := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), wildcard.LocalAddr().Port())
 	guarded := &firewall{Socket: testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))), expected: second}
 	client, server := newNode(nil, nil, 20e6), newNode(nil, &serverKey, 20e6)
-	client.Endpoint.socket, server.Endpoint.socket = guarded, udp.Tuned(wildcard, false)
+	client.Endpoint.socket, server.Endpoint.socket = guarded, testkit.Must(udp.Tuned(wildcard))
 	for _, n := range []*node{client, server} {
 		go func() { _ = n.Run() }()
 		defer n.Close()

@@ -3,4 +3,4 @@
 package udp
 
 // doze changes nothing here: without batched reads, a nap would gather nothing.
-func doze(s Socket, _ bool) Socket { return s }
+func doze(s Socket) (Socket, error) { return s, nil }

@@ -2,11 +2,11 @@ package udp
 
 import "runtime"
 
-// Tuned fits a socket to a relay that has its process to itself. shared says that
-// the process has other sockets to serve promptly, as an exit has.
-func Tuned(s Socket, shared bool) Socket {
-	if runtime.GOMAXPROCS(0) > 1 {
+// Tuned fits a socket to a relay that has its process to itself. If it fails, the result can still be closed.
+func Tuned(s Socket) (Socket, error) {
+	s, err := doze(s)
+	if err == nil && runtime.GOMAXPROCS(0) > 1 {
 		s = pipeline(s)
 	}
-	return doze(s, shared)
+	return s, err
 }
