@@ -57,7 +57,7 @@ func testNoTextLeft(p *tips) {
 
 func testLock(p *tips) {
 	p.write("right", []byte("caf\u00e9 horse battery\n"))
-	p.write("retyped", []byte("\ufeffcafe\u0301 horse battery \r\n\r\n"))
+	p.write("retyped", []byte("\ufeffcafe\u0301 horse\u00a0battery \r\n \r\n"))
 	p.write("other", []byte("staple"))
 	p.run("error.*no terminal", "send", "--to", p.address, "--lock", "never")
 	p.run("error.*missing", "send", "--to", p.address, "--passphrase-file", "missing", "never")

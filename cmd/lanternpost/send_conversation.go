@@ -46,21 +46,26 @@ func (f conversationFlags) openConversation(ctx context.Context) (*conversation.
 	return conversation.Open(f.Conversation, func() (string, error) { return readPassphrase(ctx, f.PassphraseFile, "Passphrase: ") })
 }
 
-// readPassphrase takes the first line of file, or asks if that is "".
-func readPassphrase(ctx context.Context, file, prompt string) (string, error) {
-	if file != "" {
-		text, err := config.ReadText(file)
-		text = strings.Trim(text, "\r\n")
-		if strings.ContainsAny(text, "\r\n") {
-			return "", fmt.Errorf("%s has several lines, and a passphrase is one", file)
-		}
-		return strings.TrimSpace(text), err
+// readPassphrase takes the one line of file, or asks if that is "".
+func readPassphrase(ctx context.Context, file, prompt string) (passphrase string, err error) {
+	switch {
+	case file != "":
+		passphrase, err = config.ReadText(file)
+	case isTerminal(os.Stderr):
+		passphrase, err = askSecret(ctx, prompt)
+	default:
+		err = errors.New("a passphrase is needed, and there is no terminal to ask on: use --passphrase-file")
 	}
-	if !isTerminal(os.Stderr) {
-		return "", errors.New("a passphrase is needed, and there is no terminal to ask on: use --passphrase-file")
+	passphrase = strings.TrimSpace(passphrase)
+	switch {
+	case err != nil:
+		return "", err
+	case passphrase == "":
+		return "", errors.New("the passphrase is empty")
+	case strings.ContainsAny(passphrase, "\r\n"):
+		return "", fmt.Errorf("%s has several lines, and a passphrase is one", file)
 	}
-	passphrase, err := askSecret(ctx, prompt)
-	return strings.TrimSpace(passphrase), err
+	return passphrase, nil
 }
 
 // newKey asks twice, since a slip would lock the source out for good.
@@ -68,8 +73,6 @@ func newKey(ctx context.Context, file string) (*conversation.Key, error) {
 	passphrase, err := readPassphrase(ctx, file, "New passphrase (five or more random words are good): ")
 	if err != nil {
 		return nil, err
-	} else if passphrase == "" {
-		return nil, errors.New("the passphrase is empty")
 	}
 	if file == "" {
 		if again, err := readPassphrase(ctx, "", "Once more: "); err != nil {

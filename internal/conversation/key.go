@@ -32,9 +32,9 @@ type Key struct {
 // NewKey derives a key from a passphrase and a fresh salt.
 func NewKey(passphrase string) *Key { return deriveKey(passphrase, rand.Text()) }
 
-// deriveKey normalises the passphrase, since keyboards spell accented letters in two ways.
+// deriveKey normalises the passphrase, since keyboards spell accents and spaces in several ways.
 func deriveKey(passphrase, salt string) *Key {
-	key := argon2.IDKey([]byte(norm.NFC.String(passphrase)), []byte(salt), argonPasses, argonKiB, argonThreads, chacha20poly1305.KeySize)
+	key := argon2.IDKey([]byte(norm.NFKC.String(passphrase)), []byte(salt), argonPasses, argonKiB, argonThreads, chacha20poly1305.KeySize)
 	aead, _ := chacha20poly1305.NewX(key) // the size is right
 	return &Key{salt, aead}
 }
