@@ -3,7 +3,7 @@
 **Problem.** A receipt waits for a sync, the target is 100,000 small messages a second on 4 cores, and
 the same exactly-once rules must hold on an embedded store and on PostgreSQL.
 
-**Shape.** The rules are written once, over an ordered map with transactions (`internal/store/kv`). One
+**Shape.** The rules are written once, over an ordered map with transactions (`internal/base/kv`). One
 loop commits whatever gathered during the last commit, so there is no batching timer. The price is
 that PostgreSQL holds opaque rows, which a service cannot query with SQL, and that its writers take
 turns on one row. The turn is also what makes cursor order equal commit order.

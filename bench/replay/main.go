@@ -1,76 +1,119 @@
-// Replay plays a scenario on the real client and relay code, in virtual time. See docs/replay.md.
+// Replay plays a scenario on the real client, relay and inbox code, in virtual time. See docs/replay.md.
 package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
-	"log/slog"
 	"os"
+	"os/signal"
 	"runtime"
 	"runtime/debug"
-	"runtime/pprof"
 	"strings"
-	"testing"
+	"syscall"
 	"time"
 
+	"lanternpost/internal/lab/exact"
 	"lanternpost/internal/lab/replay"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/scenario/generate"
 )
 
+const usage = `usage: replay [flags] PRESET|FOLDER   play a scenario
+       replay [flags] seed N           play one seed's random faults against the promises
+       replay [flags] seeds FROM-TO    play many seeds
+-h lists the flags`
+
 type options struct {
 	replay.Config
 	params   generate.Params
+	messages bool
+	exact    bool
 	timeline time.Duration
-	watch    string
+	watch    []string
 	hosts    bool
 	brief    bool
 	log      bool
 	profile  string
+	parallel int
+	twice    bool
 }
 
 func main() {
 	log.SetFlags(0)
 	log.SetPrefix("replay: ")
-	var o options
-	flags := flag.NewFlagSet("replay", flag.ExitOnError)
-	flags.Uint64Var(&o.Seed, "seed", 1, "random seed")
+	o, args := parseFlags()
+	if err := o.run(args); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func parseFlags() (*options, []string) {
+	o, flags := new(options), flag.NewFlagSet("replay", flag.ExitOnError)
+	flags.Uint64Var(&o.Seed, "seed", 1, "a scenario's random seed")
 	flags.IntVar(&o.params.Relays, "relays", 0, "number of relays (default: the preset's)")
 	flags.IntVar(&o.params.Users, "users", 0, "number of users (default: 25 for each relay)")
 	flags.Float64Var(&o.params.Load, "load", 0, "payload as a share of the scarcest position's capacity (default: the preset's)")
 	flags.DurationVar(&o.params.Duration, "duration", 0, "length of the run (default: the preset's)")
-	flags.DurationVar(&o.Epoch, "epoch", time.Hour, "length of an epoch")
+	flags.DurationVar(&o.Epoch, "epoch", time.Hour, "length of a scenario's epochs")
+	flags.BoolVar(&o.messages, "messages", false, "play a scenario on message streams to inboxes, and check the promises")
+	flags.BoolVar(&o.exact, "exact", false, "play a scenario so that it repeats exactly, as seeds always do")
 	flags.Func("set", "a change; may be repeated:\n"+replay.ChangeSyntax, func(text string) error {
 		o.Changes = append(o.Changes, text)
 		return nil
 	})
 	flags.DurationVar(&o.timeline, "timeline", 0, "print a row for each period of this many whole seconds")
-	flags.StringVar(&o.watch, "watch", "", "hosts and trunks to show in the timeline, with commas between")
+	flags.Func("watch", "hosts and trunks to show in the timeline, with commas between", func(text string) error {
+		o.watch = append(o.watch, strings.Split(text, ",")...)
+		return nil
+	})
 	flags.BoolVar(&o.hosts, "hosts", false, "print a row for each host and trunk")
-	flags.BoolVar(&o.brief, "brief", false, "print only the last line")
-	flags.BoolVar(&o.log, "log", false, "print what the programs log")
+	flags.BoolVar(&o.brief, "brief", false, "print only broken promises and the summary")
+	flags.BoolVar(&o.log, "log", false, "print what the programs log, each change and each circuit")
 	flags.StringVar(&o.profile, "cpuprofile", "", "write a CPU profile to this file")
+	flags.IntVar(&o.parallel, "parallel", runtime.GOMAXPROCS(0), "seeds to play at once")
+	flags.BoolVar(&o.twice, "twice", false, "play each seed twice, and compare the traces")
 	_ = flags.Parse(os.Args[1:])
-	if flags.NArg() != 1 {
-		log.Fatal("usage: replay [flags] PRESET|FOLDER; -h lists the flags")
-	}
-	if err := o.load(flags.Arg(0)); err != nil {
-		log.Fatal(err)
-	}
+	return o, flags.Args()
+}
 
-	// Virtual time is only to be had inside a test. Its goroutines take turns, so one thread is quickest.
-	runtime.GOMAXPROCS(1)
-	debug.SetGCPercent(400)
-	os.Args = os.Args[:1]
-	testing.Main(func(string, string) (bool, error) { return true, nil }, []testing.InternalTest{{Name: "replay", F: o.play}}, nil, nil)
+func (o *options) run(args []string) error {
+	play := replay.Play
+	switch {
+	case len(args) == 2 && args[0] == "seeds":
+		return withExactBuild(func(ctx context.Context, program string) error { return o.playSeeds(ctx, program, args[1]) })
+	case len(args) == 2 && args[0] == "seed":
+		if _, err := fmt.Sscanln(args[1], &o.Seed); err != nil {
+			return fmt.Errorf("%q is not a seed", args[1])
+		}
+		added := o.Changes
+		o.Config, o.exact, play = replay.Seed(o.Seed), true, replay.PlaySeed
+		o.Changes = append(o.Changes, added...)
+	case len(args) == 1:
+		if err := o.load(args[0]); err != nil {
+			return err
+		}
+		if o.messages {
+			play = replay.PlayMessages
+		}
+	default:
+		return errors.New(usage)
+	}
+	if !exact.Running() {
+		if o.exact {
+			return withExactBuild(o.runAgain)
+		}
+		runtime.GOMAXPROCS(1) // goroutines in virtual time take turns, so one thread is quickest
+		debug.SetGCPercent(400)
+	}
+	exact.Main(o.reporting(play))
+	return nil
 }
 
 func (o *options) load(name string) (err error) {
-	if o.log {
-		o.Log = slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug})
-	}
 	p, preset := generate.Presets[name]
 	if !preset {
 		o.Scenario, err = scenario.Read(name, scenario.TestnetActions...)
@@ -82,28 +125,24 @@ func (o *options) load(name string) (err error) {
 	return err
 }
 
-func (o *options) play(t *testing.T) {
-	if o.profile != "" {
-		file, err := os.Create(o.profile)
-		if err != nil || pprof.StartCPUProfile(file) != nil {
-			t.Fatal("the profile cannot be written: ", err)
-		}
+// withExactBuild builds this program again, from the source in the current folder's module.
+func withExactBuild(use func(ctx context.Context, program string) error) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	dir, err := os.MkdirTemp("", "replay")
+	if err != nil {
+		return err
 	}
-	began := time.Now()
-	result := replay.Play(t, o.Config)
-	pprof.StopCPUProfile()
-	if t.Failed() {
-		return
+	defer os.RemoveAll(dir)
+	program, err := exact.Build(ctx, dir, "lanternpost/bench/replay")
+	if err != nil {
+		return err
 	}
-	if o.timeline > 0 {
-		fmt.Print(result.Timeline(max(o.timeline, time.Second), strings.FieldsFunc(o.watch, func(r rune) bool { return r == ',' })...))
-	}
-	if o.hosts {
-		fmt.Print(result.Hosts())
-	}
-	if !o.brief {
-		fmt.Print(result)
-	}
-	fmt.Printf("summary: %s trace=%016x took=%.0fs\n", result.Summary(), result.Trace, time.Since(began).Seconds())
-	os.Exit(0) // or the test's verdict would be the last line
+	return use(ctx, program)
+}
+
+func (o *options) runAgain(ctx context.Context, program string) error {
+	again := exact.Command(ctx, program, o.Seed, os.Args[1:]...)
+	again.Stdout, again.Stderr = os.Stdout, os.Stderr
+	return again.Run()
 }

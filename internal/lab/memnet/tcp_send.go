@@ -49,7 +49,7 @@ type sender struct {
 func (c *Conn) establish() {
 	mtu, rtt := ethernetMTU, time.Duration(0)
 	for _, hop := range c.host.network.router.AppendRoute(nil, c.host.index, c.far.index) {
-		if limit := hop.Line.MTU(); limit > 0 {
+		if limit := hop.Line.Conditions().MTU; limit > 0 {
 			mtu = min(mtu, limit)
 		}
 		rtt += 2 * hop.Delay

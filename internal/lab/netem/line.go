@@ -182,10 +182,10 @@ func (l *Line) Change(change func(*Conditions)) {
 	change(&l.conditions)
 }
 
-// MTU returns the size of the largest packet that passes, or zero if any does.
-func (l *Line) MTU() (mtu int) {
-	l.Change(func(c *Conditions) { mtu = c.MTU })
-	return mtu
+// Conditions returns the present conditions.
+func (l *Line) Conditions() (now Conditions) {
+	l.Change(func(c *Conditions) { now = *c })
+	return now
 }
 
 // SetRate changes Conditions.Mbit.

@@ -16,7 +16,8 @@ import (
 // ChangeSyntax describes the text of a change.
 const ChangeSyntax = `[FROM[-TO[/EVERY]]] TARGET[,TARGET...][/up|/down] SETTING...
 A change without a time holds from before the start. One with an end is undone then, and
-repeats with EVERY. A target is a pattern for the names of hosts or trunks, as in relay[0-3].
+repeats with EVERY. A target is a pattern for the names of hosts or trunks, as in relay[0-3];
+* alone is every host.
 Lines:    mbit=2.5 buffer=2s policer=32KiB loss=1 (percent) burst=200ms (of each loss)
           jitter=20ms reorder=5 (percent) mtu=1280 cut
 Machines: cpu=50us (a packet) sockbuf=200 (packets) memory=32MiB (from its next start)
@@ -153,7 +154,9 @@ func findPlaces(target string, s *scenario.Scenario) (places []place, err error)
 			}
 		}
 		for _, t := range s.Trunks {
-			offer(t.Name, t.Host, true)
+			if pattern != "*" {
+				offer(t.Name, t.Host, true)
+			}
 		}
 		if !matched {
 			return nil, fmt.Errorf("no host or trunk matches %q", pattern)

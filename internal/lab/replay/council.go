@@ -12,6 +12,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/lab/traffic"
 )
 
 // council stands in for the authorities' probes and agreement. It gives the real
@@ -49,9 +50,7 @@ func newCouncil(w *world) *council {
 func (c *council) run() {
 	for {
 		start := c.newest.Start.Add(c.newest.Length)
-		select {
-		case <-time.After(time.Until(start) - directory.Lead(c.newest.Length)*3/4):
-		case <-c.world.ctx.Done():
+		if !traffic.Sleep(c.world.ctx, time.Until(start)-directory.Lead(c.newest.Length)*3/4) {
 			return
 		}
 		if err := c.publish(start, (*host).reachable); err != nil {
@@ -90,6 +89,9 @@ func (c *council) publish(start time.Time, reachable func(*host) bool) error {
 	signed, err := consensus.Assemble(header, c.authorities, signatures)
 	if err != nil {
 		return err
+	}
+	if witness := c.world.witness; witness != nil {
+		witness.published(c.newest, doc)
 	}
 	c.newest, c.state = doc, state
 	return c.tracker.Offer(directory.Signed{Header: signed, Document: doc})

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"lanternpost"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/lab/traffic"
@@ -16,6 +18,7 @@ import (
 
 // gateway is a client host's program: one socket, and a Client for each user.
 type gateway struct {
+	ctx    context.Context // ends with its life
 	client *lanternpost.Client
 	mu     sync.Mutex
 	users  map[string]*lanternpost.Client
@@ -27,7 +30,12 @@ func runGateway(ctx context.Context, h *host) {
 		cfg.Authorities = append(cfg.Authorities, lanternpost.Authority{Key: a.ID.String(), Address: a.Address})
 	}
 	*rig.Of(&cfg) = rig.Hooks{Socket: h.machine.ListenUDP(port + uint16(h.starts)), NoTunnel: true, Clock: h.clock}
-	g := &gateway{client: testkit.Must(lanternpost.New(cfg)), users: map[string]*lanternpost.Client{}}
+	if witness := h.world.witness; witness != nil {
+		var tracker *directory.Tracker
+		rig.Of(&cfg).OnTracker = func(t *directory.Tracker) { tracker = t }
+		rig.Of(&cfg).OnCircuit = func(user string, circuit *client.Conn) { witness.dialled(h, tracker.Current(), user, circuit) }
+	}
+	g := &gateway{ctx: ctx, client: testkit.Must(lanternpost.New(cfg)), users: map[string]*lanternpost.Client{}}
 	h.gateway.Store(g)
 	h.world.running.Go(func() {
 		<-ctx.Done()

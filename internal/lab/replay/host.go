@@ -41,6 +41,8 @@ type host struct {
 	stop   context.CancelFunc // nil while it is dead
 	paused bool
 	starts int
+	// The last times that it was out of order, and that its clock was moved.
+	failedAt, steppedAt time.Time
 }
 
 func newHost(w *world, index int, spec scenario.Host, logger *slog.Logger) *host {
@@ -94,7 +96,7 @@ func (h *host) kill() {
 	if h.stop != nil {
 		h.stop()
 	}
-	h.stop, h.paused = nil, false
+	h.stop, h.paused, h.failedAt = nil, false, time.Now()
 }
 
 func (h *host) setPaused(paused bool) {
@@ -108,11 +110,39 @@ func (h *host) setPaused(paused bool) {
 func (h *host) reachable() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	link, cut := h.world.topology.Link(h.index), false
-	for _, line := range []*netem.Line{link.Up, link.Down} {
-		line.Change(func(c *netem.Conditions) { cut = cut || c.Cut })
+	cut := false
+	for _, duplex := range []*netem.Duplex{h.world.topology.Link(h.index), h.world.topology.Trunk(h.index)} {
+		if duplex != nil {
+			cut = cut || duplex.Up.Conditions().Cut || duplex.Down.Conditions().Cut
+		}
 	}
 	return h.stop != nil && !h.paused && !cut
+}
+
+func (h *host) noteOutage() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.failedAt = time.Now()
+}
+
+func (h *host) stepClock(step time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.skew.Add(int64(step))
+	h.steppedAt = time.Now()
+}
+
+func (h *host) failedSince(t time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.failedAt.Before(t)
+}
+
+// troubledSince is failedSince, but also counts a step of the clock.
+func (h *host) troubledSince(t time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.failedAt.Before(t) || !h.steppedAt.Before(t)
 }
 
 func (h *host) suffer(f scenario.Fault) {

@@ -37,6 +37,8 @@ type Config struct {
 	Patience time.Duration
 	// Drain is how long after the last send answers still count: 30 s if zero.
 	Drain time.Duration
+	// Echoes is how many plain connections PlayMessages keeps open and checks, beside the streams.
+	Echoes int
 	// Log, if set, gets what the programs log and each change, with the host's name.
 	Log slog.Handler
 }

@@ -55,3 +55,15 @@ func TestAMistakenChangeIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestMessagesOutliveTheirExitTheirInboxAndTheirOwnHost(t *testing.T) {
+	const end = 40 * time.Second
+	r := PlayMessages(t, Config{
+		Scenario: Small{Exits: 2}.With(Chat(3, end), Uploads(1, 0.5, end)), Epoch: 15 * time.Second, Echoes: 2,
+		Changes: []string{"5s-10s exit* kill", "15s-17s destination0 kill", "25s-26s client0 kill"},
+	})
+	if len(r.Violations) > 0 || r.Small.Never+r.Attachments.Never > 0 || r.Attachments.Count == 0 {
+		t.Error(r, r.Violations)
+	}
+	within(t, "the longest wait", float64(r.Small.Max), 4000, 30000)
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/history"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/traffic"
 )
@@ -21,6 +22,8 @@ type Result struct {
 	GivenUp int
 	// Damaged counts messages that arrived corrupt or out of order.
 	Damaged int
+	// Violations are the broken promises. Play does not look for them.
+	Violations []history.Violation
 	// Trace is a hash of every packet. An exact build gives the same for the same Config.
 	Trace uint64
 

@@ -35,8 +35,8 @@ var machineSettings = map[string]settingParser{
 		return func() { h.memory.Store(old) }
 	}),
 	"clock": onHost(time.ParseDuration, func(h *host, step time.Duration) func() {
-		h.skew.Add(int64(step))
-		return func() { h.skew.Add(-int64(step)) }
+		h.stepClock(step)
+		return func() { h.stepClock(-step) }
 	}),
 	"kill": onHost(parseFlag, func(h *host, _ bool) func() {
 		h.kill()

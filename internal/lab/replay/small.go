@@ -13,9 +13,10 @@ import (
 // Small describes a network for a test, all in one region. Its hosts are entry0, entry1 and
 // so on, exit0, middle0, client0, destination0 and authority0.
 type Small struct {
-	Entries, Exits, Middles, Clients int           // 1, 1, 4 and 1 if zero
-	Mbit                             float64       // of each relay: 20 if zero
-	OneWay                           time.Duration // between any two hosts: 10 ms if zero
+	Middles                              int           // 4 if zero
+	Entries, Exits, Clients, Authorities int           // 1 if zero
+	Mbit                                 float64       // of each relay: 20 if zero
+	OneWay                               time.Duration // between any two hosts: 10 ms if zero
 }
 
 // Flow is a load of equal users, each with one stream. They are dealt over the client hosts.
@@ -64,7 +65,7 @@ func (n Small) With(flows ...Flow) *scenario.Scenario {
 	add("middle", cmp.Or(n.Middles, 4), scenario.Host{Kind: scenario.Relay, Mbit: mbit})
 	add("client", cmp.Or(n.Clients, 1), scenario.Host{Kind: scenario.Client, Mbit: 1000})
 	add("destination", 1, scenario.Host{Kind: scenario.Destination, Mbit: 10000})
-	add("authority", 1, scenario.Host{Kind: scenario.Authority, Mbit: 1000})
+	add("authority", cmp.Or(n.Authorities, 1), scenario.Host{Kind: scenario.Authority, Mbit: 1000})
 	for i, f := range flows {
 		f.addTo(s, rand.New(rand.NewPCG(uint64(i), 0)))
 	}

@@ -14,12 +14,15 @@ import (
 	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/traffic"
 )
 
 const (
 	// tick is how finely the network tells time. The referee's is a little coarser.
 	tick = 100 * time.Microsecond
 	port = 9030
+	// bootTime is how long relays get to fetch the consensus.
+	bootTime = 2 * time.Second
 )
 
 // world is a scenario's hosts and lines.
@@ -32,6 +35,7 @@ type world struct {
 	network  *memnet.Network
 	hosts    []*host
 	council  *council
+	witness  *witness // or nil
 	meter    meter
 	flows    atomic.Int64 // of TCP, so far
 	// destination is the program of the destination hosts.
@@ -81,7 +85,7 @@ func (w *world) boot(destination program) {
 		h.start()
 	}
 	w.running.Go(w.council.run)
-	time.Sleep(2 * time.Second) // for relays to fetch the consensus
+	time.Sleep(bootTime)
 }
 
 // startChanges plays the faults and the timed changes from now on.
@@ -103,11 +107,7 @@ func (w *world) startChanges() {
 
 // sleepUntil waits for a time in the scenario, and reports whether the run is still on.
 func (w *world) sleepUntil(at time.Duration) bool {
-	select {
-	case <-time.After(at - w.meter.elapsed()):
-	case <-w.ctx.Done():
-	}
-	return w.ctx.Err() == nil
+	return traffic.Sleep(w.ctx, at-w.meter.elapsed())
 }
 
 // close ends every program. A goroutine that outlasts it fails the test.

@@ -1,0 +1,89 @@
+package replay
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/history"
+	"lanternpost/internal/rig"
+)
+
+// service reads a destination's inbox and replies. Its cursor outlives the host's deaths.
+type service struct {
+	post   *post
+	host   *host
+	disk   disk
+	cursor inbox.Cursor
+	gone   chan struct{} // closed when its last life has ended
+}
+
+func (s *service) run(ctx context.Context) {
+	h, w := s.host, s.post.world
+	listener, db := h.machine.ListenTCP(inboxPort), s.disk.open()
+	predecessor, gone := s.gone, make(chan struct{})
+	s.gone = gone
+	w.running.Go(func() {
+		defer close(gone)
+		if predecessor != nil {
+			<-predecessor
+		}
+		opened, err := rig.OpenInbox(inbox.Config{Dir: "memory", Identity: h.identity.Ed25519(), Logger: h.logger}, db, h.clock)
+		if err == nil {
+			in := opened.(*inbox.Inbox)
+			w.running.Go(func() { _ = in.Serve(listener) })
+			err = s.read(ctx, in)
+			_ = in.Close()
+		}
+		if ctx.Err() == nil {
+			w.witness.violate(Failed, "the service of %s: %v", h.Name, err)
+		}
+	})
+}
+
+func (s *service) read(ctx context.Context, in *inbox.Inbox) error {
+	for {
+		page, err := in.Wait(ctx, s.cursor, 0)
+		if err != nil {
+			return err
+		}
+		for _, m := range page {
+			if err := s.handle(ctx, in, m); err != nil {
+				return err
+			}
+			s.cursor = m.Cursor
+		}
+	}
+}
+
+// handle may be cut short and repeated, since a reply has a key.
+func (s *service) handle(ctx context.Context, in *inbox.Inbox, m inbox.Message) error {
+	if m.Attachment != nil {
+		file, err := in.OpenAttachment(ctx, m.Cursor)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if m.Body, err = io.ReadAll(file); err != nil {
+			return err
+		}
+	}
+	l, known := s.post.recognise(m.Body, false)
+	if !known {
+		return nil
+	}
+	replies := m.Attachment == nil && l.ReplyBytes > 0
+	if replies {
+		if _, err := in.Reply(ctx, m.Stream, l.content(true), fmt.Sprint(l.number)); err != nil {
+			return err
+		}
+	}
+	s.post.record(l, func(_ *history.ClientView, view *history.ServiceView) {
+		view.Stored.Append(l.number)
+		if replies {
+			view.Replied.Append(l.number)
+		}
+	})
+	return nil
+}
