@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
 	"lanternpost/bench/blackbox/internal/actor"
 	"lanternpost/bench/blackbox/internal/lab"
-	"lanternpost/bench/blackbox/internal/record"
 	"lanternpost/internal/lab/fault"
+	"lanternpost/internal/lab/journal"
 )
 
 const (
@@ -37,7 +38,7 @@ func boot(plan *lab.Plan, index int, disks string) (*machine, error) {
 	if rebooted && index == 0 {
 		return nil, errors.New("the first machine has played this plan before, and cannot resume it")
 	}
-	log, err := record.Open(plan.Record(index))
+	log, err := journal.Open(plan.Record(index))
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +46,7 @@ func boot(plan *lab.Plan, index int, disks string) (*machine, error) {
 		return nil, err
 	}
 	if rebooted {
-		m.note(record.Rebooted)
+		m.note(journal.Rebooted)
 	}
 	if index == 0 {
 		if m.observer, err = observe(plan, log); err != nil {
@@ -65,9 +66,9 @@ func boot(plan *lab.Plan, index int, disks string) (*machine, error) {
 	return m, nil
 }
 
-func (m *machine) note(kind record.Kind) {
+func (m *machine) note(kind journal.Kind) {
 	for _, h := range m.hosts {
-		h.Log.Add(record.Event{Kind: kind})
+		h.Log.Add(journal.Event{Kind: kind})
 	}
 }
 
@@ -75,15 +76,15 @@ func (m *machine) note(kind record.Kind) {
 func (m *machine) play(start time.Time) error {
 	plan, storm := m.plan, start.Add(warmUp)
 	until := storm.Add(plan.For + calm)
-	inboxes := map[string]string{}
+	var inboxes []actor.Inbox
 	for _, h := range lab.With(plan.Hosts, lab.Inbox) {
-		inboxes[h.Name] = h.InboxAddress
+		inboxes = append(inboxes, actor.Inbox{Name: h.Name, Address: h.InboxAddress})
 	}
 	for _, h := range lab.With(m.hosts, lab.Source) {
 		h.Command = func() []string {
 			return act{Record: plan.Record(m.index), Host: h.Name, Sources: &actor.Sources{
-				Network: plan.NetworkFile(), Disk: h.Disk, Inboxes: inboxes,
-				Users: plan.Users, Uploaders: plan.Bulk, Until: until, Draft: plan.DisksLost(h, time.Since(storm)),
+				Index: slices.Index(plan.Hosts, h), Network: plan.NetworkFile(), Disk: h.Disk, Inboxes: inboxes,
+				Users: plan.Users, Uploaders: plan.Bulk, From: start, Until: until,
 			}}.command()
 		}
 		if err := h.Start(); err != nil {
@@ -123,6 +124,6 @@ func (m *machine) end() error {
 	if err := m.plan.SearchLogs(m.index); err != nil {
 		return err
 	}
-	m.note(record.Left)
+	m.note(journal.Left)
 	return nil
 }

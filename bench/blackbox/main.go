@@ -14,7 +14,7 @@ import (
 
 	"lanternpost/bench/blackbox/internal/actor"
 	"lanternpost/bench/blackbox/internal/check"
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
 )
 
 func main() {
@@ -34,7 +34,7 @@ type checkCommand struct {
 }
 
 func (c checkCommand) Run() error {
-	events, err := record.Load(c.Records...)
+	events, err := journal.Load(c.Records...)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (c actCommand) Run() error {
 	if err := json.Unmarshal([]byte(c.Act), &a); err != nil {
 		return err
 	}
-	log, err := record.Open(a.Record)
+	log, err := journal.Open(a.Record)
 	if err != nil {
 		return err
 	}

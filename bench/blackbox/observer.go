@@ -11,13 +11,13 @@ import (
 
 	"lanternpost/bench/blackbox/internal/actor"
 	"lanternpost/bench/blackbox/internal/lab"
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
 )
 
 // observer plays what no fault strikes: the destination, the services and the authorities' watchers.
 type observer struct {
 	plan     *lab.Plan
-	log      record.Log
+	log      journal.Log
 	began    time.Time
 	watchers []actor.Watcher
 	ctx      context.Context
@@ -25,7 +25,7 @@ type observer struct {
 	tasks    errgroup.Group
 }
 
-func observe(plan *lab.Plan, log record.Log) (*observer, error) {
+func observe(plan *lab.Plan, log journal.Log) (*observer, error) {
 	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(plan.Destination()))
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func observe(plan *lab.Plan, log record.Log) (*observer, error) {
 	o := &observer{plan: plan, log: log, began: time.Now()}
 	o.ctx, o.stop = context.WithCancel(context.Background())
 	for _, h := range plan.Hosts {
-		log.For(h.Name).Add(record.Event{Kind: record.Joined, Peer: h.IP.String(), Text: string(h.Role), Key: h.Key})
+		log.For(h.Name).Add(journal.Event{Kind: journal.Joined, Peer: h.IP.String(), Text: string(h.Role), Key: h.Key})
 	}
 	for _, h := range lab.With(plan.Hosts, lab.Authority) {
 		w := actor.Watcher{Address: h.Address(), Log: log.For(h.Name)}
@@ -51,7 +51,7 @@ func observe(plan *lab.Plan, log record.Log) (*observer, error) {
 
 func (o *observer) takePulses() {
 	for machine := 1; machine < len(o.plan.Machines); machine++ {
-		var hosts []record.Log
+		var hosts []journal.Log
 		for _, h := range o.plan.On(machine) {
 			hosts = append(hosts, o.log.For(h.Name))
 		}

@@ -15,7 +15,7 @@ import (
 
 	"lanternpost/bench/blackbox/internal/check"
 	"lanternpost/bench/blackbox/internal/lab"
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
 )
 
 type runCommand struct {
@@ -59,7 +59,8 @@ func playAlone(plan *lab.Plan) error {
 		return err
 	}
 	for m.observer.watchers[0].Fetch(context.Background(), "current") == nil {
-		if time.Sleep(time.Second); time.Since(m.observer.began) > 3*time.Minute {
+		time.Sleep(time.Second)
+		if time.Since(m.observer.began) > 3*time.Minute {
 			return errors.New("no first consensus")
 		}
 	}
@@ -103,12 +104,13 @@ func printLoad(plan *lab.Plan, work func() error) error {
 func await(plan *lab.Plan, rules ...check.Rule) error {
 	for start, kept := time.Now(), 0; kept < 2 && time.Since(start) < plan.Drain; {
 		time.Sleep(2 * time.Second)
-		events, err := record.Load(plan.Record(0))
+		events, err := journal.Load(plan.Record(0))
 		if err != nil {
 			return err
 		}
 		broken := check.Record(events).Violations
-		if kept++; slices.ContainsFunc(rules, func(rule check.Rule) bool { return broken[rule] != nil }) {
+		kept++
+		if slices.ContainsFunc(rules, func(rule check.Rule) bool { return broken[rule] != nil }) {
 			kept = 0
 		}
 	}

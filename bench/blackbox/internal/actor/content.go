@@ -9,19 +9,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"lanternpost/internal/lab/traffic"
 )
 
 // noise returns the endless bytes that belong to a label.
 func noise(label ...any) *rand.ChaCha8 {
 	return rand.NewChaCha8(sha256.Sum256(fmt.Appendln(nil, label...)))
-}
-
-// content returns the bytes that belong to a label, of a log-normal size.
-func content(median float64, label ...any) []byte {
-	source := noise(label...)
-	body := make([]byte, 16+logNormal(rand.New(source), median))
-	_, _ = source.Read(body) // never fails
-	return body
 }
 
 func logNormal(rng *rand.Rand, median float64) uint64 {
@@ -30,9 +24,5 @@ func logNormal(rng *rand.Rand, median float64) uint64 {
 
 // pause waits for an exponential time, and reports whether ctx outlasted it.
 func pause(ctx context.Context, mean time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Duration(rand.ExpFloat64() * float64(mean))):
-	}
-	return ctx.Err() == nil
+	return traffic.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(mean)))
 }

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
 )
 
 const (
@@ -27,28 +27,29 @@ func AnswerPulses(conn *net.UDPConn) {
 
 // TakePulse records, for each of a machine's hosts, when the machine stops answering and when
 // it is back. So the record has the partitions and power cuts that really took place.
-func TakePulse(ctx context.Context, machine netip.AddrPort, hosts []record.Log) error {
+func TakePulse(ctx context.Context, machine netip.AddrPort, hosts []journal.Log) error {
 	conn, err := net.ListenUDP("udp4", nil)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	note := func(kind record.Kind, at time.Time) {
+	note := func(kind journal.Kind, at time.Time) {
 		for _, log := range hosts {
-			log.Add(record.Event{Time: at, Kind: kind, Text: record.Unreachable})
+			log.Add(journal.Event{Time: at, Kind: kind, Text: journal.Unreachable})
 		}
 	}
 	for heard, silent, pulse := time.Now(), false, make([]byte, 1); ctx.Err() == nil; {
 		_, _ = conn.WriteToUDPAddrPort(pulse, machine) // a failure is a missed pulse
 		_ = conn.SetReadDeadline(time.Now().Add(pulseEvery))
 		for _, err := conn.Read(pulse); err == nil; _, err = conn.Read(pulse) {
-			if heard = time.Now(); silent {
-				note(record.Mended, heard)
+			heard = time.Now()
+			if silent {
+				note(journal.Mended, heard)
 			}
 			silent = false
 		}
 		if !silent && time.Since(heard) > silentAfter {
-			note(record.Struck, heard)
+			note(journal.Struck, heard)
 			silent = true
 		}
 	}

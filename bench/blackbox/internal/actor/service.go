@@ -12,10 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
+	"lanternpost/internal/lab/traffic/messages"
 )
-
-const replyEvery = 5
 
 var web = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
 
@@ -38,7 +37,7 @@ func call(ctx context.Context, method, url, token string, body []byte) (int, []b
 // Service reads an inbox by cursor, answers some messages, and deletes what it has read.
 type Service struct {
 	Address, Token string
-	Log            record.Log
+	Log            journal.Log
 }
 
 type message struct {
@@ -73,7 +72,7 @@ func (s Service) Run(ctx context.Context) error {
 		case http.StatusOK:
 			err = json.Unmarshal(answer, &page)
 		case http.StatusConflict:
-			s.Log.Add(record.Event{Kind: record.Rewound})
+			s.Log.Add(journal.Event{Kind: journal.Rewound})
 			err = json.Unmarshal(answer, &lost)
 			cursor = lost.Resume
 		default:
@@ -94,26 +93,25 @@ func (s Service) take(ctx context.Context, page []message) error {
 	var replies errgroup.Group
 	replies.SetLimit(16)
 	for _, m := range page {
-		read := record.Event{Kind: record.Read, Stream: m.Stream, Number: m.Number}
+		read := journal.Event{Kind: journal.Read, Stream: m.Stream, Number: m.Number}
 		if m.Attachment != nil {
 			var status int
 			if status, m.Body = s.insist(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", m.Cursor), nil); status != http.StatusOK {
 				continue // The checker calls it lost, unless the disk was.
 			}
 			read.Name = m.Attachment.Name
-		} else if m.Number%replyEvery == 0 {
-			replies.Go(func() error { return s.reply(ctx, m) })
+		} else if f, intact := messages.ParseFrame(m.Body); intact && f.ReplyBytes > 0 {
+			replies.Go(func() error { return s.reply(ctx, m, f.Answer(0)) })
 		}
-		read.Digest, read.Size = record.Digest(m.Body), uint64(len(m.Body))
+		read.Digest, read.Size = journal.Digest(m.Body), uint64(len(m.Body))
 		s.Log.Add(read)
 	}
 	return replies.Wait()
 }
 
 // reply posts twice under one key, which must make one reply.
-func (s Service) reply(ctx context.Context, m message) error {
-	body := content(200, "reply", m.Cursor)
-	reply := record.Event{Kind: record.Offered, Stream: m.Stream, Digest: record.Digest(body)}
+func (s Service) reply(ctx context.Context, m message, body []byte) error {
+	reply := journal.Event{Kind: journal.Offered, Stream: m.Stream, Digest: journal.Digest(body)}
 	s.Log.Add(reply)
 	for range 2 {
 		status, answer := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/replies?key=%d", m.Stream, m.Cursor), body)
@@ -124,7 +122,7 @@ func (s Service) reply(ctx context.Context, m message) error {
 		if status/100 != 2 || json.Unmarshal(answer, &posted) != nil {
 			return fmt.Errorf("a reply got status %d: %s", status, answer)
 		}
-		reply.Kind, reply.Number = record.Posted, posted.Number
+		reply.Kind, reply.Number = journal.Posted, posted.Number
 		s.Log.Add(reply)
 	}
 	return nil

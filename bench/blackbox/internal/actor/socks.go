@@ -15,7 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/traffic"
 )
 
 // terms open a connection. Both ends derive its bytes from them.
@@ -37,7 +39,7 @@ type Programs struct {
 }
 
 // Run dials until p.Until, and returns once every connection has ended.
-func (p Programs) Run(ctx context.Context, log record.Log) {
+func (p Programs) Run(ctx context.Context, log journal.Log) {
 	ctx, stop := context.WithDeadline(ctx, p.Until)
 	defer stop()
 	var programs sync.WaitGroup
@@ -56,7 +58,7 @@ func (p Programs) Run(ctx context.Context, log record.Log) {
 	programs.Wait()
 }
 
-func (p Programs) connect(log record.Log, username string, t terms) {
+func (p Programs) connect(log journal.Log, username string, t terms) {
 	conn, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(netip.MustParseAddrPort(p.Proxy)))
 	if err != nil {
 		return // The proxy is down.
@@ -65,42 +67,35 @@ func (p Programs) connect(log record.Log, username string, t terms) {
 	// A program that is killed must reset, or the proxy rightly passes on a clean end.
 	_ = conn.SetLinger(0)
 	defer func() { _ = conn.SetLinger(-1) }()
-	log.Add(record.Event{Kind: record.Dialled, Stream: t.name()})
+	log.Add(journal.Event{Kind: journal.Dialled, Stream: t.name()})
 	if cause := p.request(conn, username, t); cause != "" {
-		log.Add(record.Event{Kind: record.Declined, Stream: t.name(), Text: cause})
+		log.Add(journal.Event{Kind: journal.Declined, Stream: t.name(), Text: cause})
 		return
 	}
-	log.Add(record.Event{Kind: record.Connected, Stream: t.name()})
-	log.Add(t.exchange(conn, record.UserEnd))
+	log.Add(journal.Event{Kind: journal.Connected, Stream: t.name()})
+	log.Add(t.exchange(conn, journal.UserEnd))
 }
 
 // request speaks SOCKS5, with the terms as early data. It returns why it failed, or nothing.
 func (p Programs) request(conn net.Conn, username string, t terms) string {
-	login := append(append([]byte{1, byte(len(username))}, username...), 1, 'x')
-	connect := binary.BigEndian.AppendUint16(append([]byte{5, 1, 0, 1}, p.Destination.Addr().AsSlice()...), p.Destination.Port())
-	connect, _ = binary.Append(connect, binary.BigEndian, t) // t has a fixed size
-	var answer []byte
-	for _, step := range []struct {
-		say  []byte
-		hear int
-	}{{[]byte{5, 1, 2}, 2}, {login, 2}, {connect, 10}} {
-		answer = make([]byte, step.hear)
-		_, err := conn.Write(step.say)
-		if err == nil {
-			_, err = io.ReadFull(conn, answer)
-		}
-		if err != nil {
-			return "no reply"
-		}
+	ctx := context.Background()
+	proxy, err := traffic.SOCKS(func(int) (net.Conn, error) { return conn, nil })(ctx, scenario.Stream{User: username}, 0, p.Destination)
+	if err == nil {
+		err = binary.Write(proxy, binary.BigEndian, t)
 	}
-	if answer[1] != 0 {
-		return fmt.Sprint("reply ", answer[1])
+	if err == nil {
+		err = proxy.Established(ctx)
+	}
+	if _, broken := errors.AsType[*net.OpError](err); broken {
+		return "no reply"
+	} else if err != nil {
+		return err.Error()
 	}
 	return ""
 }
 
 // Destination serves the far end of Programs' connections, until the listener is closed.
-func Destination(listener *net.TCPListener, log record.Log) {
+func Destination(listener *net.TCPListener, log journal.Log) {
 	for {
 		conn, err := listener.AcceptTCP()
 		if err != nil {
@@ -112,22 +107,22 @@ func Destination(listener *net.TCPListener, log record.Log) {
 			if binary.Read(conn, binary.BigEndian, &t) != nil {
 				return // An authority's service probe sends nothing.
 			}
-			log.Add(record.Event{Kind: record.Accepted, Stream: t.name(), Peer: conn.RemoteAddr().(*net.TCPAddr).IP.String()})
-			log.Add(t.exchange(conn, record.ServiceEnd))
+			log.Add(journal.Event{Kind: journal.Accepted, Stream: t.name(), Peer: conn.RemoteAddr().(*net.TCPAddr).IP.String()})
+			log.Add(t.exchange(conn, journal.ServiceEnd))
 		}()
 	}
 }
 
 // exchange writes one direction while it reads and compares the other.
-func (t terms) exchange(conn *net.TCPConn, end record.Kind) record.Event {
+func (t terms) exchange(conn *net.TCPConn, end journal.Kind) journal.Event {
 	out, in, outSize, inSize := noise(t.ID, "up"), noise(t.ID, "down"), t.Up, t.Down
-	if end == record.ServiceEnd {
+	if end == journal.ServiceEnd {
 		out, in, outSize, inSize = in, out, inSize, outSize
 	}
 	written := make(chan error, 1)
 	go func() { written <- t.write(conn, out, outSize) }()
 
-	e := record.Event{Kind: end, Stream: t.name(), Number: inSize, Ending: record.Clean}
+	e := journal.Event{Kind: end, Stream: t.name(), Number: inSize, Ending: journal.Clean}
 	got, want := make([]byte, 32<<10), make([]byte, 32<<10)
 	var err error
 	for err == nil {
@@ -135,7 +130,7 @@ func (t terms) exchange(conn *net.TCPConn, end record.Kind) record.Event {
 		n, err = conn.Read(got)
 		_, _ = in.Read(want[:n]) // never fails
 		if e.Size += uint64(n); !bytes.Equal(got[:n], want[:n]) {
-			e.Ending = record.Garbled
+			e.Ending = journal.Garbled
 			return e
 		}
 	}
@@ -144,7 +139,7 @@ func (t terms) exchange(conn *net.TCPConn, end record.Kind) record.Event {
 		err = writeErr
 	}
 	if !errors.Is(err, io.EOF) {
-		e.Ending, e.Text = record.Broken, err.Error()
+		e.Ending, e.Text = journal.Broken, err.Error()
 	}
 	return e
 }

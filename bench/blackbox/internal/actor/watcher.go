@@ -7,13 +7,13 @@ import (
 	"strconv"
 	"time"
 
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
 )
 
 // Watcher records the documents that one authority serves.
 type Watcher struct {
 	Address string
-	Log     record.Log
+	Log     journal.Log
 }
 
 // Fetch returns the item of an epoch or of "current", or nil.
@@ -30,7 +30,7 @@ func (w Watcher) Run(ctx context.Context) {
 	var last []byte
 	for pause(ctx, 50*time.Millisecond) {
 		if item := w.Fetch(ctx, "current"); item != nil && !bytes.Equal(item, last) {
-			w.Log.Add(record.Event{Kind: record.Current, Item: item})
+			w.Log.Add(journal.Event{Kind: journal.Current, Item: item})
 			last = item
 		}
 	}
@@ -40,7 +40,7 @@ func (w Watcher) Run(ctx context.Context) {
 func (w Watcher) Archive(ctx context.Context, last int) {
 	for epoch := 1; epoch <= last; epoch++ {
 		if item := w.Fetch(ctx, strconv.Itoa(epoch)); item != nil {
-			w.Log.Add(record.Event{Kind: record.Archived, Item: item})
+			w.Log.Add(journal.Event{Kind: journal.Archived, Item: item})
 		}
 	}
 }

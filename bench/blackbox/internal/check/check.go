@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
 )
 
 // Rule names a promise.
@@ -48,29 +48,29 @@ type Verdict struct {
 
 // Record checks the events of a run that has been left to drain. Machines' clocks differ a
 // little, so a message may be read, or a connection accepted, before the record has it sent.
-func Record(events []record.Event) Verdict {
+func Record(events []journal.Event) Verdict {
 	v := Verdict{Counts: map[string]int{}, Violations: map[Rule][]string{}}
-	present := map[string]record.Event{}
+	present := map[string]journal.Event{}
 	var lastSend time.Time
 	for _, e := range events {
 		switch e.Kind {
-		case record.Sent:
+		case journal.Sent:
 			lastSend = e.Time
-		case record.Saved:
+		case journal.Saved:
 			v.Counts["seconds from the last send to the last receipt"] = int(e.Time.Sub(lastSend).Seconds())
-		case record.Joined:
+		case journal.Joined:
 			present[e.Host] = e
-		case record.Left:
+		case journal.Left:
 			delete(present, e.Host)
-		case record.Rebooted:
+		case journal.Rebooted:
 			v.Counts["faults"]++
 			v.Counts["faults: power cut"]++
-		case record.Struck:
+		case journal.Struck:
 			v.Counts["faults"]++
 			v.Counts["faults: "+e.Text]++
-		case record.Crashed:
+		case journal.Crashed:
 			v.broke(Crash, e, "%s", e.Text)
-		case record.Logged:
+		case journal.Logged:
 			v.broke(Leak, e, "%s", e.Text)
 		}
 	}
@@ -94,7 +94,7 @@ func (v Verdict) Print(w io.Writer) {
 	}
 }
 
-func (v Verdict) broke(rule Rule, e record.Event, format string, args ...any) {
+func (v Verdict) broke(rule Rule, e journal.Event, format string, args ...any) {
 	where := fmt.Sprintf("%s %s %s: ", e.Time.Format("15:04:05.000"), e.Host, e.Stream)
 	v.Violations[rule] = append(v.Violations[rule], where+fmt.Sprintf(format, args...))
 }

@@ -3,14 +3,14 @@ package check
 import (
 	"time"
 
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
 )
 
 // aftermath is how long after its end a fault may still break a new connection.
 const aftermath = 10 * time.Second
 
 type connection struct {
-	dialled          record.Event
+	dialled          journal.Event
 	exit             string
 	connected, ended bool
 }
@@ -35,34 +35,36 @@ func (o outages) excuse(c *connection) bool {
 	return false
 }
 
-func (o outages) apply(e record.Event) {
+func (o outages) apply(e journal.Event) {
 	ongoing := o.struck
-	if e.Text == record.Unreachable {
+	if e.Text == journal.Unreachable {
 		ongoing = o.silent
 	}
-	if ongoing[e.Host] = e.Kind == record.Struck; !ongoing[e.Host] {
+	ongoing[e.Host] = e.Kind == journal.Struck
+	if e.Kind != journal.Struck {
 		o.mended[e.Host] = e.Time
 	}
 }
 
-func (v Verdict) connections(events []record.Event) {
+func (v Verdict) connections(events []journal.Event) {
 	faults := outages{map[string]string{}, map[string]bool{}, map[string]bool{}, map[string]time.Time{}}
 	exitAt := map[string]string{}
 	all := map[string]*connection{}
 	for _, e := range events {
-		if e.Kind == record.Dialled {
+		if e.Kind == journal.Dialled {
 			all[e.Stream] = &connection{dialled: e}
 		}
 	}
 	for _, e := range events {
 		switch c := all[e.Stream]; e.Kind {
-		case record.Joined:
-			if faults.roles[e.Host] = e.Text; e.Text == "exit" {
+		case journal.Joined:
+			faults.roles[e.Host] = e.Text
+			if e.Text == "exit" {
 				exitAt[e.Peer] = e.Host
 			}
-		case record.Struck, record.Mended:
+		case journal.Struck, journal.Mended:
 			faults.apply(e)
-		case record.Rebooted:
+		case journal.Rebooted:
 			faults.apply(e)
 			for _, c := range all {
 				if !c.ended && c.dialled.Host == e.Host && c.dialled.Time.Before(e.Time) {
@@ -70,12 +72,12 @@ func (v Verdict) connections(events []record.Event) {
 					v.Counts["connections whose program lost power"]++
 				}
 			}
-		case record.Declined:
+		case journal.Declined:
 			c.ended = true
 			v.Counts["connections declined: "+e.Text]++
-		case record.Connected:
+		case journal.Connected:
 			c.connected = true
-		case record.Accepted:
+		case journal.Accepted:
 			if exitAt[e.Peer] == "" {
 				v.broke(Leak, e, "%s, which is no exit, reached the destination", e.Peer)
 			}
@@ -84,9 +86,9 @@ func (v Verdict) connections(events []record.Event) {
 				continue
 			}
 			c.exit = exitAt[e.Peer]
-		case record.ServiceEnd:
+		case journal.ServiceEnd:
 			v.ending(e)
-		case record.UserEnd:
+		case journal.UserEnd:
 			c.ended = true
 			v.ending(e)
 			v.Counts["connections "+string(e.Ending)]++
@@ -94,7 +96,7 @@ func (v Verdict) connections(events []record.Event) {
 				continue
 			}
 			v.Counts["connections whose ends had no fault"]++
-			if e.Ending == record.Broken {
+			if e.Ending == journal.Broken {
 				v.broke(Dropped, e, "after %v, through %s: %s", e.Time.Sub(c.dialled.Time), c.exit, e.Text)
 			}
 		}
@@ -106,12 +108,12 @@ func (v Verdict) connections(events []record.Event) {
 	}
 }
 
-func (v Verdict) ending(e record.Event) {
+func (v Verdict) ending(e journal.Event) {
 	v.Counts["connection bytes checked"] += int(e.Size)
 	switch {
-	case e.Ending == record.Garbled, e.Size > e.Number:
+	case e.Ending == journal.Garbled, e.Size > e.Number:
 		v.broke(Bytes, e, "wrong bytes within the first %d", e.Size)
-	case e.Ending == record.Clean && e.Size < e.Number:
+	case e.Ending == journal.Clean && e.Size < e.Number:
 		v.broke(SilentEnd, e, "a clean end after %d of %d bytes", e.Size, e.Number)
 	}
 }

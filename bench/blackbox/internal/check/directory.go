@@ -6,21 +6,21 @@ import (
 	"maps"
 	"slices"
 
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
 )
 
 const newcomerKbit = 5000
 
 type sighting struct {
 	document
-	first record.Event
+	first journal.Event
 }
 
-func (v Verdict) directory(events []record.Event) {
+func (v Verdict) directory(events []journal.Event) {
 	var authorities []ed25519.PublicKey
 	epochs := map[uint64]sighting{}
-	held := map[string]record.Event{} // each host's latest epoch, in Number
-	follow := func(e record.Event) {
+	held := map[string]journal.Event{} // each host's latest epoch, in Number
+	follow := func(e journal.Event) {
 		if before := held[e.Host].Number; e.Number < before {
 			v.broke(Epoch, e, "went back from epoch %d to %d", before, e.Number)
 		}
@@ -30,20 +30,20 @@ func (v Verdict) directory(events []record.Event) {
 	var newest uint64
 	for _, e := range events {
 		switch e.Kind {
-		case record.Joined:
+		case journal.Joined:
 			if key, err := hex.DecodeString(e.Key); err == nil && len(key) == ed25519.PublicKeySize {
 				authorities = append(authorities, key)
 			}
-		case record.Mended, record.Rebooted:
+		case journal.Mended, journal.Rebooted:
 			lastMended = newest
-		case record.DiskLost:
+		case journal.DiskLost:
 			// A client forgets with its disk. An authority must catch up before it answers.
-			if held[e.Host].Kind == record.InEpoch {
+			if held[e.Host].Kind == journal.InEpoch {
 				delete(held, e.Host)
 			}
-		case record.InEpoch:
+		case journal.InEpoch:
 			follow(e)
-		case record.Current, record.Archived:
+		case journal.Current, journal.Archived:
 			d, err := parseItem(e.Item)
 			if err != nil {
 				v.broke(Signature, e, "%v", err)
@@ -58,7 +58,8 @@ func (v Verdict) directory(events []record.Event) {
 			} else if seen.hash != d.hash {
 				v.broke(Fork, e, "its epoch %d differs from %s's", d.epoch, seen.first.Host)
 			}
-			if e.Number = d.epoch; e.Kind == record.Current {
+			e.Number = d.epoch
+			if e.Kind == journal.Current {
 				newest = max(newest, d.epoch)
 				follow(e)
 			}

@@ -3,7 +3,7 @@ package check
 import (
 	"time"
 
-	"lanternpost/bench/blackbox/internal/record"
+	"lanternpost/internal/lab/journal"
 )
 
 // place is a message's number or an attachment's name.
@@ -21,7 +21,7 @@ type version struct {
 type fate struct {
 	firstSent        time.Time
 	sends, refusals  int
-	receipt, reading *record.Event
+	receipt, reading *journal.Event
 }
 
 type stream struct {
@@ -37,7 +37,7 @@ type stream struct {
 	offered  map[string]bool
 	posted   map[uint64]string
 	numbered map[string]uint64
-	received []record.Event
+	received []journal.Event
 }
 
 type inbox struct {
@@ -49,11 +49,11 @@ type conversations struct {
 	Verdict
 	streams map[string]*stream
 	inboxes map[string]inbox
-	latest  map[string]record.Event // each user's last Opened
+	latest  map[string]journal.Event // each user's last Opened
 }
 
-func (v Verdict) messages(events []record.Event) {
-	c := conversations{v, map[string]*stream{}, map[string]inbox{}, map[string]record.Event{}}
+func (v Verdict) messages(events []journal.Event) {
+	c := conversations{v, map[string]*stream{}, map[string]inbox{}, map[string]journal.Event{}}
 	for _, e := range events {
 		c.declare(e)
 	}
@@ -79,14 +79,14 @@ func (v Verdict) messages(events []record.Event) {
 func (c conversations) intact(s *stream) bool { return c.inboxes[s.inbox].diskLost.Before(s.opened) }
 
 // declare collects the streams and what was sent on them.
-func (c conversations) declare(e record.Event) {
+func (c conversations) declare(e journal.Event) {
 	switch s := c.streams[e.Stream]; {
-	case e.Kind == record.Opened && s == nil:
+	case e.Kind == journal.Opened && s == nil:
 		c.streams[e.Stream] = &stream{
 			inbox: e.Peer, opened: e.Time, fates: map[version]*fate{}, readIn: map[place]int{},
 			offered: map[string]bool{}, posted: map[uint64]string{}, numbered: map[string]uint64{},
 		}
-	case e.Kind == record.Sent:
+	case e.Kind == journal.Sent:
 		content := version{place{e.Number, e.Name}, e.Digest}
 		if s.fates[content] == nil {
 			s.fates[content] = &fate{firstSent: e.Time}
@@ -95,52 +95,52 @@ func (c conversations) declare(e record.Event) {
 	}
 }
 
-func (c conversations) apply(e record.Event) {
+func (c conversations) apply(e journal.Event) {
 	switch box := c.inboxes[e.Host]; e.Kind {
-	case record.DiskLost:
+	case journal.DiskLost:
 		box.diskLost = e.Time
 		c.inboxes[e.Host] = box
-	case record.Rewound:
+	case journal.Rewound:
 		if box.diskLost.IsZero() {
 			c.broke(FalseAlarm, e, "the inbox forgot a cursor, though it kept its disk")
 		}
 		box.rewinds++
 		c.inboxes[e.Host] = box
-	case record.Opened:
+	case journal.Opened:
 		c.latest[e.Host+" "+e.Name] = e
 	}
 	if s := c.streams[e.Stream]; s != nil {
 		c.applyToStream(s, e)
-	} else if e.Kind == record.Read {
+	} else if e.Kind == journal.Read {
 		c.broke(Invented, e, "nobody opened this stream")
 	}
 }
 
-func (c conversations) applyToStream(s *stream, e record.Event) {
+func (c conversations) applyToStream(s *stream, e journal.Event) {
 	content := version{place{e.Number, e.Name}, e.Digest}
 	f := s.fates[content]
 	switch e.Kind {
-	case record.Opened:
+	case journal.Opened:
 		s.taken, s.finished = e.Number, false
-	case record.Finished:
+	case journal.Finished:
 		s.finished = true
-	case record.Saved:
+	case journal.Saved:
 		if f == nil {
 			c.broke(FalseReceipt, e, "%v was never sent", content)
 			return
 		}
 		f.receipt = &e
-	case record.Refused:
+	case journal.Refused:
 		if f != nil {
 			f.refusals++
 		}
-	case record.Ended:
+	case journal.Ended:
 		c.Counts["streams ended: "+e.Text]++
-	case record.ToldLost:
+	case journal.ToldLost:
 		if c.intact(s) {
 			c.broke(FalseAlarm, e, "the inbox claims a loss, though it kept its disk")
 		}
-	case record.Read:
+	case journal.Read:
 		if f == nil {
 			c.broke(Invented, e, "%v was never sent", content)
 			return
@@ -148,11 +148,11 @@ func (c conversations) applyToStream(s *stream, e record.Event) {
 		f.reading = &e
 		c.Counts["message and attachment bytes checked"] += int(e.Size)
 		c.read(s, e)
-	case record.Offered:
+	case journal.Offered:
 		s.offered[e.Digest] = true
-	case record.Posted:
+	case journal.Posted:
 		c.post(s, e)
-	case record.Received:
+	case journal.Received, journal.Withdrawn: // which has no digest, so it is not what was posted
 		if e.Number != s.taken+1 {
 			c.broke(Reply, e, "reply %d came after %d", e.Number, s.taken)
 		}
@@ -162,7 +162,7 @@ func (c conversations) applyToStream(s *stream, e record.Event) {
 }
 
 // read allows a repeat only after the inbox has said that it lost the service's cursor, and never a gap.
-func (c conversations) read(s *stream, e record.Event) {
+func (c conversations) read(s *stream, e journal.Event) {
 	at, rewinds := place{e.Number, e.Name}, c.inboxes[s.inbox].rewinds
 	repeated := s.readIn[at] == rewinds+1
 	s.readIn[at] = rewinds + 1
@@ -181,7 +181,7 @@ func (c conversations) read(s *stream, e record.Event) {
 	s.last, s.lastIn = e.Number, rewinds
 }
 
-func (c conversations) post(s *stream, e record.Event) {
+func (c conversations) post(s *stream, e journal.Event) {
 	if digest, used := s.posted[e.Number]; used && digest != e.Digest && c.intact(s) {
 		c.broke(Reply, e, "two replies have number %d", e.Number)
 	}

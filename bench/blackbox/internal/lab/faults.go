@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/bench/blackbox/internal/record"
 	"lanternpost/internal/lab/fault"
+	"lanternpost/internal/lab/journal"
 	"lanternpost/internal/lab/scenario"
 )
 
@@ -103,16 +103,6 @@ func (p *Plan) Storm(machine int, start time.Time) error {
 	return hosts.Wait()
 }
 
-// DisksLost counts the disks that the plan takes from a host in the storm's first part.
-func (p *Plan) DisksLost(h *Host, within time.Duration) (count int) {
-	for _, e := range p.schedule() {
-		if p.Hosts[e.Host] == h && e.From <= within && e.LosesDisk() {
-			count++
-		}
-	}
-	return count
-}
-
 func (h *Host) do(action scenario.Action) error { return h.Apply(scenario.Fault{Action: action}) }
 
 // backUpOnce makes the first old disk. Each kill makes a newer one.
@@ -125,8 +115,8 @@ func (h *Host) backUpOnce() error {
 
 // struck records a fault, and returns a function that records its end.
 func (h *Host) struck(name string) func() {
-	h.Log.Add(record.Event{Kind: record.Struck, Text: name})
-	return func() { h.Log.Add(record.Event{Kind: record.Mended, Text: name}) }
+	h.Log.Add(journal.Event{Kind: journal.Struck, Text: name})
+	return func() { h.Log.Add(journal.Event{Kind: journal.Mended, Text: name}) }
 }
 
 func (h *Host) suffer(kind fault.Kind, until time.Time) error {
@@ -134,14 +124,14 @@ func (h *Host) suffer(kind fault.Kind, until time.Time) error {
 	err := h.do(kind.Begin)
 	switch {
 	case errors.Is(err, fault.ErrOutlived):
-		h.Log.Add(record.Event{Kind: record.Crashed, Text: err.Error()})
+		h.Log.Add(journal.Event{Kind: journal.Crashed, Text: err.Error()})
 		err = nil
 	case kind == kill:
 		err = h.do(scenario.Backup)
 	case kind.LosesDisk() && h.Role == Database:
-		With(h.plan.Hosts, Inbox)[1].Log.Add(record.Event{Kind: record.DiskLost})
+		With(h.plan.Hosts, Inbox)[1].Log.Add(journal.Event{Kind: journal.DiskLost})
 	case kind.LosesDisk():
-		h.Log.Add(record.Event{Kind: record.DiskLost})
+		h.Log.Add(journal.Event{Kind: journal.DiskLost})
 	}
 	time.Sleep(time.Until(until))
 	return errors.Join(err, h.do(kind.End))

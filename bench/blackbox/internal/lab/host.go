@@ -8,8 +8,8 @@ import (
 	"os/exec"
 	"syscall"
 
-	"lanternpost/bench/blackbox/internal/record"
 	"lanternpost/internal/lab/fault"
+	"lanternpost/internal/lab/journal"
 )
 
 // Host is one node, with its disk.
@@ -26,7 +26,7 @@ type Host struct {
 
 	// The rest is set on the host's own machine.
 	fault.Host `json:"-"`
-	Log        record.Log      `json:"-"`
+	Log        journal.Log     `json:"-"`
 	Command    func() []string `json:"-"`
 	plan       *Plan
 }
@@ -61,7 +61,7 @@ func (h *Host) Launch(command []string, ended func(crash error)) (*fault.Process
 func (h *Host) spawn() (*fault.Process, error) {
 	return h.Launch(h.Command(), func(crash error) {
 		if crash != nil {
-			h.Log.Add(record.Event{Kind: record.Crashed, Text: fmt.Sprint("it ended by itself: ", crash)})
+			h.Log.Add(journal.Event{Kind: journal.Crashed, Text: fmt.Sprint("it ended by itself: ", crash)})
 		}
 	})
 }

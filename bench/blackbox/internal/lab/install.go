@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"lanternpost/bench/blackbox/internal/record"
 	"lanternpost/internal/lab/fault"
+	"lanternpost/internal/lab/journal"
 )
 
 // install writes every host's folder, and what its disk holds once it has been emptied.
@@ -115,7 +115,7 @@ func (p *Plan) configure(h *Host, dir string) error {
 
 // Prepare readies a machine's hosts to be started. Unless they are there already,
 // it copies their folders into disks, which is all that a power cut may reach.
-func (p *Plan) Prepare(machine int, disks string, log record.Log) error {
+func (p *Plan) Prepare(machine int, disks string, log journal.Log) error {
 	if err := os.MkdirAll(disks, 0o711); err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func (p *Plan) SearchLogs(machine int) error {
 		}
 		for line := range strings.Lines(string(text)) {
 			if secret.MatchString(line) {
-				h.Log.Add(record.Event{Kind: record.Logged, Text: strings.TrimSpace(line)})
+				h.Log.Add(journal.Event{Kind: journal.Logged, Text: strings.TrimSpace(line)})
 			}
 		}
 	}

@@ -14,8 +14,10 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/lab/history"
+	"lanternpost/internal/lab/journal"
 	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/testnet/journal"
+	"lanternpost/internal/lab/traffic"
+	"lanternpost/internal/lab/traffic/messages"
 )
 
 const (
@@ -40,7 +42,7 @@ func (n *node) runInbox(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &service{node: n, inbox: in, before: journal.NewService(), replying: map[inbox.StreamID]chan struct{}{}}
+	s := &service{node: n, inbox: in, before: messages.NewReadings(), replying: map[inbox.StreamID]chan struct{}{}}
 	if err := s.recall(ctx); err != nil {
 		return err
 	}
@@ -57,8 +59,8 @@ func (n *node) runInbox(ctx context.Context) error {
 type service struct {
 	*node
 	inbox   *inbox.Inbox
-	journal *journal.Writer
-	before  *journal.Service // what earlier lives did
+	journal journal.Log
+	before  *messages.Readings // what earlier lives did
 	tasks   *errgroup.Group
 
 	// The reading goroutine's.
@@ -75,12 +77,16 @@ type round struct {
 }
 
 func (s *service) recall(ctx context.Context) (err error) {
-	if s.journal, err = journal.Open(s.Journal, s.before.Apply); err != nil {
+	if s.journal, err = journal.Mend(s.Journal); err != nil {
+		return err
+	}
+	if err := s.journal.Past(s.before.Apply); err != nil {
 		return err
 	}
 	if s.DisksLost > s.before.DisksLost {
-		s.before = journal.NewService()
-		return s.journal.Append(journal.Event{Kind: journal.DiskLost, Value: s.DisksLost})
+		s.before = messages.NewReadings()
+		s.journal.Add(journal.Event{Kind: journal.DiskLost, Number: s.DisksLost})
+		return nil
 	}
 	if _, err := s.inbox.Read(ctx, inbox.Cursor(s.before.Cursor), 1); err != nil {
 		return fmt.Errorf("the inbox kept its disk, but not what the service had read: %w", err)
@@ -105,9 +111,7 @@ func (s *service) run(ctx context.Context) error {
 			return err
 		}
 		for _, m := range page {
-			if err := s.take(ctx, m); err != nil {
-				return err
-			}
+			s.take(ctx, m)
 			cursor = m.Cursor
 		}
 		if !s.KeepAll && time.Since(s.round.began) > trimInterval {
@@ -116,27 +120,26 @@ func (s *service) run(ctx context.Context) error {
 	}
 }
 
-func (s *service) take(ctx context.Context, m inbox.Message) (err error) {
-	f, intact := parseFrame(m.Body)
+func (s *service) take(ctx context.Context, m inbox.Message) {
+	f, intact := messages.ParseFrame(m.Body)
 	if uint64(m.Cursor) > s.before.Cursor {
 		if !intact {
-			err = s.journal.Append(journal.Event{Kind: journal.Corrupt, Stream: f.stream})
+			s.journal.Add(journal.Event{Kind: journal.Corrupt, Tag: f.Tag})
 		}
-		err = errors.Join(err, s.journal.Append(journal.Event{Kind: journal.Read, Stream: f.stream, Number: f.number, Value: uint64(m.Cursor)}))
+		s.journal.Add(journal.Event{Kind: journal.Read, Tag: f.Tag, Cursor: uint64(m.Cursor)})
 	}
-	earlier := s.before.Views[f.stream]
-	answered := earlier != nil && len(history.Runs{{f.reply, f.reply}}.Without(earlier.Replied)) == 0
-	if intact && f.replyBytes > 0 && !answered {
+	earlier := s.before.Views[f.Stream]
+	answered := earlier != nil && len(history.Runs{{f.Reply, f.Reply}}.Without(earlier.Replied)) == 0
+	if intact && f.ReplyBytes > 0 && !answered {
 		s.reply(ctx, m.Stream, f)
 	}
-	return err
 }
 
 // reply saves replies side by side, but one stream's in order.
-func (s *service) reply(ctx context.Context, to inbox.StreamID, f frame) {
+func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame) {
 	previous, done, round := s.replying[to], make(chan struct{}), s.round
 	s.replying[to] = done
-	if f.replyBytes > scenario.SmallLimit {
+	if f.ReplyBytes > scenario.SmallLimit {
 		round.bulky = append(round.bulky, to)
 	}
 	round.replies.Add(1)
@@ -146,14 +149,14 @@ func (s *service) reply(ctx context.Context, to inbox.StreamID, f frame) {
 		if previous != nil {
 			<-previous
 		}
-		if f.replyAt > 0 && !sleep(s.finish, time.Until(s.zero().Add(time.Duration(f.replyAt)*time.Millisecond))) {
+		if f.ReplyAt > 0 && !traffic.Sleep(s.finish, time.Until(s.zero().Add(f.ReplyAt))) {
 			return nil
 		}
-		body := frame{f.stream, f.number, f.reply, isReply, uint32(max(time.Since(s.zero()).Milliseconds(), 0))}.body(int(f.replyBytes))
-		if _, err := s.inbox.Reply(ctx, to, body, strconv.Itoa(int(f.number))); err != nil {
+		if _, err := s.inbox.Reply(ctx, to, f.Answer(time.Since(s.zero())), strconv.Itoa(int(f.Number))); err != nil {
 			return err
 		}
-		return s.journal.Append(journal.Event{Kind: journal.Replied, Stream: f.stream, Number: f.reply})
+		s.journal.Add(journal.Event{Kind: journal.Posted, Tag: f.Tag})
+		return nil
 	})
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"net/netip"
 	"path/filepath"
@@ -16,9 +15,11 @@ import (
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/lab/history"
-	"lanternpost/internal/lab/testnet/journal"
+	"lanternpost/internal/lab/journal"
 	"lanternpost/internal/lab/testnet/layout"
 	"lanternpost/internal/lab/testnet/plan"
+	"lanternpost/internal/lab/traffic"
+	"lanternpost/internal/lab/traffic/messages"
 	"lanternpost/internal/rig"
 )
 
@@ -39,17 +40,11 @@ const (
 type users struct {
 	// Fixed once the streams start.
 	*node
-	turnover time.Duration
-	people   map[string]*person
-	disk     *disk
-	journal  *journal.Writer
-	fail     context.CancelCauseFunc
+	senders *messages.Host
+	people  map[string]*person
 
 	mu       sync.Mutex
-	ledger   *journal.Client
-	lives    []int // by stream: the latest
 	circuits []circuit
-	done     bool
 }
 
 type circuit struct {
@@ -67,16 +62,25 @@ func (n *node) runUsers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	streams := p.Traffic(n.Index)
-	u := &users{node: n, turnover: time.Duration(p.Turnover), people: map[string]*person{}, ledger: journal.NewClient(streams), lives: make([]int, len(streams))}
-	ctx, u.fail = context.WithCancelCause(ctx)
-	defer u.fail(nil)
-	if u.journal, err = journal.Open(n.Journal, u.apply); err != nil {
+	log, err := journal.Mend(n.Journal)
+	if err != nil {
 		return err
 	}
-	if u.disk, err = openDisk(n.Disk, n.Durable); err != nil {
+	streams, u := p.Traffic(n.Index), &users{node: n, people: map[string]*person{}}
+	cfg := messages.Config{
+		Index: n.Index, Streams: streams, Journal: log, Turnover: time.Duration(p.Turnover), Zero: n.zero, Route: u.route, Logger: n.logger,
+		Client: func(user string) (*lanternpost.Client, error) { return u.people[user].client() },
+		Inbox:  func(host int) (string, string) { return "", n.atlas.Inboxes[host] },
+		Done:   func() { n.notify(Notice{Done: true}) },
+	}
+	if n.Durable {
+		cfg.Disk = n.Disk
+	}
+	if u.senders, err = messages.Open(cfg); err != nil {
 		return err
 	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	gateway, err := u.connect(ctx)
 	if err != nil {
 		return err
@@ -93,7 +97,7 @@ func (n *node) runUsers(ctx context.Context) error {
 		n.users.Store(u)
 	}
 	go u.sweep(ctx)
-	u.start(ctx, streams, time.Duration(p.WarmUp))
+	u.start(ctx, streams, time.Duration(p.WarmUp), fail)
 	<-ctx.Done()
 	return context.Cause(ctx)
 }
@@ -116,7 +120,7 @@ func (u *users) connect(ctx context.Context) (*lanternpost.Client, error) {
 }
 
 // start opens the warm streams in turns, and leaves the cold ones waiting for their time.
-func (u *users) start(ctx context.Context, streams []plan.Stream, warmUp time.Duration) {
+func (u *users) start(ctx context.Context, streams []messages.Stream, warmUp time.Duration, fail func(error)) {
 	var unopened atomic.Int64
 	for _, schedule := range streams {
 		if !schedule.Cold() {
@@ -133,7 +137,6 @@ func (u *users) start(ctx context.Context, streams []plan.Stream, warmUp time.Du
 	pace := time.NewTicker(max(gap, time.Microsecond))
 	defer pace.Stop()
 	for i, schedule := range streams {
-		s := &sender{users: u, index: i, schedule: schedule, person: u.people[schedule.User]}
 		opened := func() {}
 		if !schedule.Cold() {
 			<-pace.C
@@ -145,50 +148,34 @@ func (u *users) start(ctx context.Context, streams []plan.Stream, warmUp time.Du
 				yield()
 			}
 		}
-		go func() { u.fail(s.run(ctx, opened)) }()
+		go func() { fail(u.senders.Play(ctx, i, opened)) }()
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.announceIfDone()
 }
 
 // reportWarming says when the warm streams are open, and until then how it goes.
 func (u *users) reportWarming(ctx context.Context, unopened *atomic.Int64) {
 	const step, stepsPerReport = 100 * time.Millisecond, 50
-	for i := 1; unopened.Load() > 0 && sleep(ctx, step); i++ {
+	for i := 1; unopened.Load() > 0 && traffic.Sleep(ctx, step); i++ {
 		if i%stepsPerReport == 0 {
 			u.notify(Notice{Unopened: int(unopened.Load())})
-			u.mu.Lock()
-			u.logger.Info("opening streams", "left", unopened.Load(), "built", u.ledger.Circuits.Built, "closed", u.ledger.Circuits.Closed)
-			u.mu.Unlock()
+			u.senders.Inspect(func(l *messages.Ledger) {
+				u.logger.Info("opening streams", "left", unopened.Load(), "built", l.Circuits.Built, "closed", l.Circuits.Closed)
+			})
 		}
 	}
 	u.notify(Notice{Ready: true})
 }
 
-func (u *users) apply(e journal.Event) {
-	u.ledger.Apply(e)
-	if _, stream, life := e.Stream.Parts(); e.Kind == journal.Resumed && stream < len(u.lives) {
-		u.lives[stream] = max(u.lives[stream], life)
-	}
-}
+// noHost stands for an entry or an exit that is not known yet.
+const noHost = 1<<16 - 1
 
-// note writes an event to the journal.
-func (u *users) note(e journal.Event) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if err := u.journal.Append(e); err != nil {
-		u.fail(err)
+// route describes the latest circuit of a stream's user.
+func (u *users) route(s messages.Stream) (ends [2]uint16, floor time.Duration) {
+	r := u.people[s.User].route.Load()
+	if r == nil {
+		return [2]uint16{noHost, noHost}, 0
 	}
-	u.apply(e)
-	u.announceIfDone()
-}
-
-func (u *users) announceIfDone() {
-	if u.ledger.Unanswered == 0 && !u.done {
-		u.done = true
-		u.notify(Notice{Done: true})
-	}
+	return [2]uint16{r.entry, r.exit}, 2 * (r.toExit + u.atlas.delay(int(r.exit), s.Destination))
 }
 
 // follow notes each consensus that the host uses.
@@ -196,8 +183,7 @@ func (u *users) follow(ctx context.Context, t *directory.Tracker) {
 	for ctx.Err() == nil {
 		changed := t.Changed()
 		if doc := t.Current(); doc != nil {
-			hash := doc.Hash()
-			u.note(journal.Event{Kind: journal.Held, Stream: history.StreamID(doc.Epoch), At: doc.Start.UnixNano(), Value: binary.BigEndian.Uint64(hash[:])})
+			u.senders.Note(journal.Event{Kind: journal.InEpoch, Number: doc.Epoch, Began: doc.Start, Digest: history.Fingerprint(doc)})
 		}
 		select {
 		case <-changed:
@@ -211,7 +197,7 @@ func (u *users) watch(ctx context.Context, p *person, c *client.Conn, dialled ti
 	built := c.Established(ctx) == nil
 	if built && p != nil {
 		p.route.Store(new(u.atlas.route(u.Index, c.Path())))
-		u.note(journal.Event{Kind: journal.Built, Stream: history.StreamID(c.Epoch()), At: dialled.UnixNano()})
+		u.senders.Note(journal.Event{Kind: journal.Built, Number: c.Epoch(), Began: dialled})
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -219,14 +205,14 @@ func (u *users) watch(ctx context.Context, p *person, c *client.Conn, dialled ti
 }
 
 func (u *users) sweep(ctx context.Context) {
-	for sleep(ctx, sweepInterval) {
+	for traffic.Sleep(ctx, sweepInterval) {
 		var ended []journal.Event
 		u.mu.Lock()
 		u.circuits = slices.DeleteFunc(u.circuits, func(c circuit) bool {
 			err := c.Err()
 			if err != nil {
 				code, _ := errors.AsType[reason.Code](err)
-				e := journal.Event{Kind: journal.NotBuilt, At: time.Now().UnixNano(), Value: uint64(code)}
+				e := journal.Event{Kind: journal.NotBuilt, Text: code.Error()}
 				if c.built {
 					e.Kind = journal.Closed
 				}
@@ -236,16 +222,7 @@ func (u *users) sweep(ctx context.Context) {
 		})
 		u.mu.Unlock()
 		for _, e := range ended {
-			u.note(e)
+			u.senders.Note(e)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

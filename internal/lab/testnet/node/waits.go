@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/traffic/messages"
 )
 
 // journalLag is left for an answer to reach the journal after it came.
@@ -18,24 +19,24 @@ type Waits struct {
 func (u *users) waits(from, to time.Time) *Waits {
 	w, zero := &Waits{Answered: figures.Histogram{}}, u.zero()
 	after, until := from.Add(-journalLag).UnixNano(), to.Add(-journalLag).UnixNano()
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for i, stream := range u.ledger.Streams {
-		for j, m := range stream.Messages {
-			due := zero.Add(m.At)
-			if due.After(to) {
-				break
-			}
-			if !m.Small || m.Payload < 0 {
-				continue
-			}
-			fate := &u.ledger.Fates[i][j]
-			if at := fate.WaitedUntil(m); after < at && at <= until {
-				w.Answered.AddWait(max(time.Unix(0, at).Sub(due), 0))
-			} else if at == 0 && !fate.Abandoned && to.Sub(due) > time.Second {
-				w.Overdue++
+	u.senders.Inspect(func(ledger *messages.Ledger) {
+		for i, stream := range ledger.Streams {
+			for j, m := range stream.Messages {
+				due := zero.Add(m.At)
+				if due.After(to) {
+					break
+				}
+				if !m.Small || m.Payload < 0 {
+					continue
+				}
+				fate := &ledger.Fates[i][j]
+				if at := fate.WaitedUntil(m); after < at && at <= until {
+					w.Answered.AddWait(max(time.Unix(0, at).Sub(due), 0))
+				} else if at == 0 && !fate.Abandoned && to.Sub(due) > time.Second {
+					w.Overdue++
+				}
 			}
 		}
-	}
+	})
 	return w
 }

@@ -17,6 +17,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/scenario/generate"
+	"lanternpost/internal/lab/traffic/messages"
 )
 
 const (
@@ -82,6 +83,14 @@ func New(s *scenario.Scenario, settings Settings) (*Plan, error) {
 
 // Length is the time from zero to the last send.
 func (p *Plan) Length() time.Duration { return time.Duration(p.Settings.Duration) }
+
+// Traffic returns the streams of one client host.
+func (p *Plan) Traffic(client int) []messages.Stream {
+	if p.Crowd != nil {
+		return messages.Schedule(generate.Share(p.Scenario, *p.Crowd, client), client)
+	}
+	return messages.Schedule(p.Scenario, client)
+}
 
 func (p *Plan) check() error {
 	authorities := len(p.OfKind(scenario.Authority))

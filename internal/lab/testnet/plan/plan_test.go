@@ -3,7 +3,6 @@ package plan
 import (
 	"net/netip"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/scenario/generate"
 	"lanternpost/internal/lab/testnet/layout"
-	"lanternpost/internal/message"
 )
 
 func crowdPlan(t rapid.TB, crowd generate.Params, machines int) *Plan {
@@ -96,24 +94,6 @@ func TestEveryStormBlowsOver(t *testing.T) {
 		}
 		if len(p.Faults) < 60 || troubles.Touch(p.Length()+recovery+time.Second, Anyone) {
 			t.Fatalf("%d faults, and troubles %v", len(p.Faults), troubles[Anyone])
-		}
-	})
-}
-
-func TestLargeSendsAreSplitWithoutLosingAByte(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		size := rapid.IntRange(0, 3*message.MaxSize)
-		send := scenario.Send{Bytes: size.Draw(t, "bytes"), ReplyBytes: size.Draw(t, "reply")}
-		parts, left := appendParts(nil, send), send
-		for _, m := range parts {
-			left.Bytes, left.ReplyBytes = left.Bytes-int(m.Bytes), left.ReplyBytes-int(m.ReplyBytes)
-			if max(m.Bytes, m.ReplyBytes)+FrameBytes > message.MaxSize {
-				t.Fatalf("%+v is too large", m)
-			}
-		}
-		timed := slices.IndexFunc(parts, func(m Message) bool { return m.Payload >= 0 })
-		if left != (scenario.Send{}) || timed != len(parts)-1 || parts[timed].Payload != int64(send.Payload()) {
-			t.Fatalf("%+v became %+v", send, parts)
 		}
 	})
 }

@@ -5,9 +5,10 @@ import (
 
 	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/history"
+	"lanternpost/internal/lab/journal"
 	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/testnet/journal"
 	"lanternpost/internal/lab/testnet/plan"
+	"lanternpost/internal/lab/traffic/messages"
 )
 
 // slice is the width of one step of the timeline.
@@ -18,17 +19,17 @@ func slice(p *plan.Plan) time.Duration {
 
 // AddService folds in a destination's journal.
 func (r *Record) AddService(path string) error {
-	service := journal.NewService()
-	_, err := journal.Replay(path, service.Apply)
+	service := messages.NewReadings()
+	err := journal.Replay(path, service.Apply)
 	r.Streams.Merge(history.Streams{Services: service.Views})
 	return err
 }
 
 // AddClient folds in a client host's journal.
 func (r *Record) AddClient(p *plan.Plan, host int, path string) error {
-	c := journal.NewClient(p.Traffic(host))
-	c.Zero = r.Zero.UnixNano()
-	if _, err := journal.Replay(path, c.Apply); err != nil {
+	c := messages.NewLedger(p.Traffic(host))
+	c.Zero = r.Zero
+	if err := journal.Replay(path, c.Apply); err != nil {
 		return err
 	}
 	lostDisk := map[int]bool{}
@@ -70,7 +71,7 @@ type folder struct {
 	zero     int64
 }
 
-func (f folder) add(s plan.Stream, m plan.Message, fate *journal.Fate, cold bool) {
+func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, cold bool) {
 	payload, wait, rate := float64(m.Payload), figures.Never, 0.0
 	f.Offered += payload
 	if at := fate.WaitedUntil(m); at != 0 {
@@ -125,12 +126,12 @@ func (f folder) add(s plan.Stream, m plan.Message, fate *journal.Fate, cold bool
 }
 
 // sparesHosts reports whether some host has a fault at a time, but neither of the stream's own.
-func (f folder) sparesHosts(s plan.Stream, at time.Duration) bool {
+func (f folder) sparesHosts(s messages.Stream, at time.Duration) bool {
 	return f.troubles.Touch(at, plan.Anyone) && !f.troubles.Touch(at, s.Client, s.Destination)
 }
 
 // addReply counts the wait of a small reply, if its message was saved.
-func (f folder) addReply(s plan.Stream, m plan.Message, fate *journal.Fate) {
+func (f folder) addReply(s messages.Stream, m messages.Message, fate *messages.Fate) {
 	if m.ReplyBytes == 0 || fate.SavedAt == 0 || fate.Abandoned {
 		return
 	}

@@ -14,8 +14,8 @@ import (
 	"lanternpost/internal/lab/history"
 	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/lab/procfs"
-	"lanternpost/internal/lab/testnet/journal"
 	"lanternpost/internal/lab/testnet/layout"
+	"lanternpost/internal/lab/traffic/messages"
 )
 
 const recordVersion = 2
@@ -103,7 +103,7 @@ type Traffic struct {
 	Abandoned   int
 	Users       int
 	WarmStreams int
-	Circuits    journal.Circuits
+	Circuits    messages.Circuits
 	Room        Room
 }
 
@@ -132,16 +132,16 @@ func NewRecord(plan string, machine int) *Record {
 		Traffic: Traffic{
 			Waits: Histograms[Class]{}, Timeline: Histograms[int]{}, SettledTimeline: Histograms[int]{}, Carried: map[int]float64{},
 			Floors: figures.Histogram{}, Lateness: figures.Histogram{}, Rates: figures.Histogram{},
-			Regions: map[string]map[string]float64{}, Circuits: journal.NewCircuits(), Room: Room{Ready: map[int]float64{}},
+			Regions: map[string]map[string]float64{}, Circuits: messages.NewCircuits(), Room: Room{Ready: map[int]float64{}},
 		},
 	}
 }
 
-func (t *Traffic) countEnds(from, to string, messages float64) {
+func (t *Traffic) countEnds(from, to string, count float64) {
 	if t.Regions[from] == nil {
 		t.Regions[from] = map[string]float64{}
 	}
-	t.Regions[from][to] += messages
+	t.Regions[from][to] += count
 }
 
 func (t *Traffic) merge(other Traffic) {
@@ -153,8 +153,8 @@ func (t *Traffic) merge(other Traffic) {
 	t.Lateness.Merge(other.Lateness)
 	t.Rates.Merge(other.Rates)
 	for from, counts := range other.Regions {
-		for to, messages := range counts {
-			t.countEnds(from, to, messages)
+		for to, count := range counts {
+			t.countEnds(from, to, count)
 		}
 	}
 	t.Offered, t.Answered, t.AnsweredInTime = t.Offered+other.Offered, t.Answered+other.Answered, t.AnsweredInTime+other.AnsweredInTime

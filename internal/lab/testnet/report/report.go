@@ -13,9 +13,9 @@ import (
 	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/history"
 	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/testnet/journal"
 	"lanternpost/internal/lab/testnet/layout"
 	"lanternpost/internal/lab/testnet/plan"
+	"lanternpost/internal/lab/traffic/messages"
 )
 
 const (
@@ -104,7 +104,7 @@ type Directory struct {
 
 // Circuits counts what the clients saw of their circuits and streams.
 type Circuits struct {
-	journal.Circuits
+	messages.Circuits
 	MostOpen int `json:"most_open_at_an_epochs_end"`
 }
 
@@ -177,8 +177,8 @@ func (r *Report) addTraffic(p *plan.Plan, t Traffic) {
 	r.Goodput = figures.Goodput{Total: figures.Mbit(t.AnsweredInTime, p.Length()), AttachmentP10: t.Rates.Quantile(0.1), AttachmentP50: t.Rates.Quantile(0.5)}
 	ends := map[figures.Ends]float64{}
 	for from, counts := range t.Regions {
-		for to, messages := range counts {
-			ends[figures.Ends{From: from, To: to}] = messages
+		for to, count := range counts {
+			ends[figures.Ends{From: from, To: to}] = count
 		}
 	}
 	r.Floor = figures.PropagationFloor(p.Scenario, ends)

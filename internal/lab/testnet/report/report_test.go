@@ -10,9 +10,9 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/lab/history"
+	"lanternpost/internal/lab/journal"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/lab/testnet/journal"
 	"lanternpost/internal/lab/testnet/plan"
 )
 
@@ -32,17 +32,17 @@ func play(t *testing.T, sends []scenario.Send, faults []scenario.Fault, answer f
 	}
 	p := testkit.Must(plan.New(s, plan.Settings{Name: "<b>", Machines: 1, Epoch: config.Duration(time.Hour), Drain: config.Duration(20 * time.Second)}))
 	path, id := filepath.Join(t.TempDir(), "journal"), history.NewStreamID(client, 0, 1)
-	w, record := testkit.Must(journal.Open(path, func(journal.Event) {})), NewRecord(p.Fingerprint(), 0)
+	w, record := testkit.Must(journal.Open(path)), NewRecord(p.Fingerprint(), 0)
 	service := &history.ServiceView{}
 	for i, send := range sends {
-		for _, e := range append([]journal.Event{{Kind: journal.Sent, At: 1, Entry: entry, Exit: exit}}, answer(i+1, zero.Add(send.At))...) {
-			e.Stream, e.Number = id, uint32(i+1)
-			testkit.Must(0, w.Append(e))
+		for _, e := range append([]journal.Event{{Kind: journal.Sent, Ends: [2]uint16{entry, exit}}}, answer(i+1, zero.Add(send.At))...) {
+			e.Tag.Stream, e.Tag.Number = id, uint32(i+1)
+			w.Add(e)
 			switch e.Kind {
 			case journal.Saved:
-				service.Stored.Append(e.Number)
+				service.Stored.Append(e.Tag.Number)
 			case journal.Received:
-				service.Replied.Append(uint32(e.Value))
+				service.Replied.Append(e.Tag.Reply)
 			}
 		}
 	}
@@ -74,7 +74,7 @@ func TestUnansweredAttachmentsFailARunThatHadRoomForThem(t *testing.T) {
 			if number > c.answered {
 				return nil
 			}
-			return []journal.Event{{Kind: journal.Saved, At: due.Add(time.Second).UnixNano()}}
+			return []journal.Event{{Kind: journal.Saved, Time: due.Add(time.Second)}}
 		})
 		if strings.Contains(r.Text(), "PASSED") != c.passes || errors.Is(r.Err(), ErrUnanswered) == c.passes {
 			t.Errorf("%s: %v", name, r.Err())
@@ -86,11 +86,11 @@ func TestAReplysWaitCountsFromItsPosting(t *testing.T) {
 	sends := []scenario.Send{{At: time.Second, Bytes: 100, ReplyBytes: 100, ReplyAfter: 15 * time.Second}, {At: 12 * time.Second, Bytes: 100}}
 	r := play(t, sends, []scenario.Fault{{At: 10 * time.Second, Action: scenario.Kill, Host: exit}}, func(number int, due time.Time) []journal.Event {
 		if number == 2 {
-			return []journal.Event{{Kind: journal.Saved, At: due.Add(2 * time.Second).UnixNano()}}
+			return []journal.Event{{Kind: journal.Saved, Time: due.Add(2 * time.Second)}}
 		}
 		return []journal.Event{
-			{Kind: journal.Saved, At: due.Add(300 * time.Millisecond).UnixNano()},
-			{Kind: journal.Received, At: zero.Add(19 * time.Second).UnixNano(), Value: 16_000<<32 | 1},
+			{Kind: journal.Saved, Time: due.Add(300 * time.Millisecond)},
+			{Kind: journal.Received, Time: zero.Add(19 * time.Second), Span: 16 * time.Second, Tag: journal.Tag{Reply: 1}},
 		}
 	})
 	if r.Err() != nil || r.Calm.Max != 300 || r.ToSource.Max != 3000 || r.ToIdleSource.Count != 1 || r.ToSourceHostsUp.Count != 1 || r.HostsUp.Count != 1 || r.PathStruck.Max != 2000 {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/testnet/journal"
 	"lanternpost/internal/lab/testnet/plan"
+	"lanternpost/internal/lab/traffic/messages"
 )
 
 // usableShare is the part of a link that counts as room for payload. It is low enough
@@ -28,7 +28,7 @@ func (r *Room) merge(other Room) {
 }
 
 // addClient leaves out what went unanswered with a lost disk, or with an end that never came back.
-func (r *Room) addClient(c *journal.Client, host int, capacities [][]float64) {
+func (r *Room) addClient(c *messages.Ledger, host int, capacities [][]float64) {
 	due := map[int]float64{}
 	gone := func(host int) bool { return capacities[host][len(capacities[host])-1] == 0 }
 	for i, s := range c.Streams {

@@ -1,4 +1,4 @@
-package node
+package messages
 
 import (
 	"bytes"
@@ -15,8 +15,9 @@ import (
 
 // bookmark is what an application stores to carry on a stream.
 type bookmark struct {
-	ID    history.StreamID
-	State lanternpost.StreamState
+	ID       history.StreamID
+	State    lanternpost.StreamState
+	Attached uint32 // files saved
 	// Outbox lists the messages that follow State.Saved(), by their place in the schedule.
 	Outbox []uint32 `json:"-"`
 }
@@ -36,9 +37,9 @@ type disk struct {
 	found map[int]bookmark
 }
 
-func openDisk(dir string, durable bool) (d *disk, err error) {
+func openDisk(dir string) (d *disk, err error) {
 	d = &disk{found: map[int]bookmark{}}
-	if !durable {
+	if dir == "" {
 		return d, nil
 	}
 	if d.file, err = os.OpenFile(filepath.Join(dir, "streams"), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
@@ -49,7 +50,8 @@ func openDisk(dir string, durable bool) (d *disk, err error) {
 		return nil, err
 	}
 	for text := range slices.Chunk(all, slotBytes) {
-		if text = bytes.TrimRight(text, "\x00"); len(text) == 0 {
+		text = bytes.TrimRight(text, "\x00")
+		if len(text) == 0 {
 			continue
 		}
 		var s slot

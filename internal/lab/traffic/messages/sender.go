@@ -1,4 +1,4 @@
-package node
+package messages
 
 import (
 	"context"
@@ -11,8 +11,9 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/lab/history"
-	"lanternpost/internal/lab/testnet/journal"
-	"lanternpost/internal/lab/testnet/plan"
+	"lanternpost/internal/lab/journal"
+	"lanternpost/internal/lab/traffic"
+	"lanternpost/internal/message"
 )
 
 // retryPause follows a refusal that a retry at once would only meet again.
@@ -21,15 +22,17 @@ const retryPause = 500 * time.Millisecond
 // sender plays one stream's schedule as a careful application would: it stores its
 // outbox before it sends, and retries by the rules that the client package states.
 type sender struct {
-	*users
+	*Host
 	index    int
-	schedule plan.Stream
-	person   *person
+	schedule Stream
+	fail     context.CancelCauseFunc
 	next     uint32 // the first message never sent
+	numbered uint64 // the stream's own number for the latest message sent
 
 	lock     sync.Mutex
 	stream   *lanternpost.Stream
 	mark     bookmark
+	advanced time.Time // when mark last moved on
 	flying   []flight
 	received uint64 // the last reply in the journal
 	noted    uint64 // the last receipt in the journal, by the stream's numbering
@@ -38,24 +41,43 @@ type sender struct {
 }
 
 type flight struct {
-	number   uint32
+	sent     journal.Event
 	delivery *lanternpost.Delivery
 }
 
-// run returns only if the test itself cannot go on. It calls opened once the inbox has answered.
+func (f flight) outcome(kind journal.Kind) journal.Event {
+	return journal.Event{Kind: kind, Tag: f.sent.Tag, Number: f.delivery.Number(), Digest: f.sent.Digest}
+}
+
+// note adds an event about the stream, or about the message that it tags, to the journal.
+func (s *sender) note(e journal.Event) {
+	e.Tag.Stream = s.mark.ID
+	if s.Public {
+		e.Stream = s.stream.ID()
+	}
+	s.Note(e)
+}
+
+func (s *sender) digest(body []byte) string {
+	if !s.Public {
+		return ""
+	}
+	return journal.Digest(body)
+}
+
 func (s *sender) run(ctx context.Context, opened func()) error {
-	if s.schedule.Cold() && !sleep(ctx, time.Until(s.zero().Add(s.schedule.OpensAt))) {
+	if s.schedule.Cold() && !traffic.Sleep(ctx, time.Until(s.Zero().Add(s.schedule.OpensAt))) {
 		return nil
 	}
 	s.recall()
-	for opened = sync.OnceFunc(opened); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		if err := s.open(); err != nil {
 			return err
 		}
 		cause := s.play(ctx, opened)
 		s.conclude(cause)
 		if !errors.Is(cause, errTurnover) && !errors.Is(cause, lanternpost.ErrForked) {
-			sleep(ctx, retryPause)
+			traffic.Sleep(ctx, retryPause)
 		}
 	}
 	return nil
@@ -78,22 +100,23 @@ func (s *sender) recall() {
 }
 
 func (s *sender) open() error {
-	client, err := s.person.client()
+	inbox, address := s.Inbox(s.schedule.Destination)
+	client, err := s.Client(s.schedule.User)
 	if err != nil {
 		return err
 	}
 	if s.mark.ID != 0 {
 		s.stream, err = client.ResumeStream(s.mark.State)
-	} else if s.stream, err = client.OpenStream(s.atlas.Inboxes[s.schedule.Destination]); err == nil {
+	} else if s.stream, err = client.OpenStream(address); err == nil {
 		s.mu.Lock()
-		s.mark.ID, s.mark.State = history.NewStreamID(s.Index, s.index, s.lives[s.index]+1), s.stream.State()
+		s.mark.Attached, s.mark.ID, s.mark.State = 0, history.NewStreamID(s.Index, s.index, s.lives[s.index]+1), s.stream.State()
 		s.mu.Unlock()
 	}
 	if err != nil {
 		return err
 	}
-	s.received = s.mark.State.Received()
-	s.note(journal.Event{Kind: journal.Resumed, Stream: s.mark.ID, At: time.Now().UnixNano(), Value: s.received})
+	s.received, s.numbered = s.mark.State.Received(), s.mark.State.Saved()
+	s.note(journal.Event{Kind: journal.Opened, Name: s.schedule.Name, Peer: inbox, Number: s.received})
 	s.abandonForgotten()
 	return s.disk.save(s.mark)
 }
@@ -105,7 +128,7 @@ func (s *sender) abandonForgotten() {
 	for i, fate := range s.ledger.Fates[s.index][:s.next-1] {
 		number, replyMayCome := uint32(i+1), fate.SavedAt != 0 && fate.Stream == s.mark.ID
 		if fate.Open(s.schedule.Messages[i]) && !replyMayCome && !slices.Contains(s.mark.Outbox, number) {
-			lost = append(lost, journal.Event{Kind: journal.Abandoned, Stream: s.mark.ID, Number: number})
+			lost = append(lost, journal.Event{Kind: journal.Abandoned, Tag: journal.Tag{Number: number}})
 		}
 	}
 	s.mu.Unlock()
@@ -121,13 +144,22 @@ func (s *sender) play(ctx context.Context, opened func()) error {
 	ctx, end := context.WithCancelCause(ctx)
 	var helpers sync.WaitGroup
 	helpers.Go(func() { end(s.receive(ctx, opened)) })
-	end(s.sendAll(ctx, &helpers))
+	uploaded := make(chan struct{})
+	if s.Public {
+		helpers.Go(func() {
+			if err := s.upload(ctx); err != nil {
+				end(err)
+			}
+			close(uploaded)
+		})
+	}
+	end(s.sendAll(ctx, &helpers, uploaded))
 	_ = s.stream.Close() // each delivery has its own outcome
 	helpers.Wait()
 	return context.Cause(ctx)
 }
 
-func (s *sender) sendAll(ctx context.Context, helpers *sync.WaitGroup) error {
+func (s *sender) sendAll(ctx context.Context, helpers *sync.WaitGroup, uploaded <-chan struct{}) error {
 	s.lock.Lock()
 	outbox := slices.Clone(s.mark.Outbox)
 	s.lock.Unlock()
@@ -136,17 +168,22 @@ func (s *sender) sendAll(ctx context.Context, helpers *sync.WaitGroup) error {
 			return err
 		}
 	}
-	zero := s.zero()
+	zero := s.Zero()
 	turnAt := time.Duration(math.MaxInt64)
-	if s.turnover > 0 {
-		turnAt = max(time.Since(zero), 0) + time.Duration(rand.ExpFloat64()*float64(s.turnover))
+	if s.Turnover > 0 {
+		turnAt = max(time.Since(zero), 0) + time.Duration(rand.ExpFloat64()*float64(s.Turnover))
 	}
 	for {
 		due := time.Duration(math.MaxInt64)
 		if int(s.next) <= len(s.schedule.Messages) {
 			due = s.schedule.Messages[s.next-1].At
+		} else if s.Public {
+			<-uploaded
+			if s.stream.Flush(ctx) == nil && ctx.Err() == nil {
+				s.note(journal.Event{Kind: journal.Finished})
+			}
 		}
-		if !sleep(ctx, time.Until(zero.Add(min(due, turnAt)))) {
+		if !traffic.Sleep(ctx, time.Until(zero.Add(min(due, turnAt)))) {
 			return nil
 		}
 		if turnAt < due {
@@ -176,21 +213,21 @@ func (s *sender) idle() bool {
 
 func (s *sender) send(ctx context.Context, helpers *sync.WaitGroup, number uint32) error {
 	m := s.schedule.Messages[number-1]
-	sent := journal.Event{Kind: journal.Sent, Stream: s.mark.ID, Number: number, At: time.Now().UnixNano(), Entry: journal.NoHost, Exit: journal.NoHost}
-	if r := s.person.route.Load(); r != nil {
-		sent.Entry, sent.Exit = r.entry, r.exit
-	}
-	s.note(sent)
-	f := frame{stream: sent.Stream, number: number, reply: m.Reply, replyBytes: uint32(m.ReplyBytes)}
+	f := Frame{Tag: journal.Tag{Stream: s.mark.ID, Number: number, Reply: m.Reply}, ReplyBytes: uint32(m.ReplyBytes)}
 	if m.ReplyAfter > 0 {
-		f.replyAt = uint32((m.At + m.ReplyAfter).Milliseconds())
+		f.ReplyAt = m.At + m.ReplyAfter
 	}
-	delivery, err := s.stream.Send(ctx, f.body(int(m.Bytes)))
+	body := f.body(int(m.Bytes))
+	s.numbered++
+	sent := journal.Event{Kind: journal.Sent, Tag: journal.Tag{Number: number}, Number: s.numbered, Digest: s.digest(body)}
+	sent.Ends, _ = s.Route(s.schedule)
+	s.note(sent)
+	delivery, err := s.stream.Send(ctx, body)
 	if err != nil {
 		return err
 	}
 	s.lock.Lock()
-	s.flying = append(s.flying, flight{number, delivery})
+	s.flying = append(s.flying, flight{sent, delivery})
 	s.lock.Unlock()
 	helpers.Go(func() {
 		<-delivery.Done()
@@ -206,15 +243,14 @@ func (s *sender) send(ctx context.Context, helpers *sync.WaitGroup, number uint3
 func (s *sender) bookmark() {
 	state := s.stream.State()
 	for len(s.flying) > 0 && s.flying[0].delivery.Number() <= state.Saved() && s.flying[0].delivery.Wait(context.Background()) == nil {
-		saved := journal.Event{Kind: journal.Saved, Stream: s.mark.ID, Number: s.flying[0].number, At: time.Now().UnixNano()}
-		if r := s.person.route.Load(); r != nil {
-			saved.Value = uint64(2 * (r.toExit + s.atlas.delay(int(r.exit), s.schedule.Destination)))
-		}
+		saved := s.flying[0].outcome(journal.Saved)
+		_, saved.Span = s.Route(s.schedule)
 		s.note(saved)
-		delete(s.maybeSaved, saved.Number)
+		delete(s.maybeSaved, saved.Tag.Number)
 		s.noted, s.flying = s.flying[0].delivery.Number(), s.flying[1:]
 	}
-	if state.Received() == s.received && state.Saved() == max(s.noted, s.mark.State.Saved()) {
+	if state.Received() == s.received && state.Saved() == max(s.noted, s.mark.State.Saved()) && time.Since(s.advanced) >= s.Lag {
+		s.advanced = time.Now()
 		s.mark.Outbox, s.mark.State = s.mark.Outbox[state.Saved()-s.mark.State.Saved():], state
 	}
 	if err := s.disk.save(s.mark); err != nil {
@@ -232,7 +268,7 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 		if err != nil {
 			return err
 		}
-		at := time.Now().UnixNano()
+		at := time.Now()
 		s.lock.Lock()
 		s.noteReply(reply, at)
 		s.received = reply.Number
@@ -241,17 +277,20 @@ func (s *sender) receive(ctx context.Context, opened func()) error {
 	}
 }
 
-func (s *sender) noteReply(reply lanternpost.Reply, at int64) {
+func (s *sender) noteReply(reply lanternpost.Reply, at time.Time) {
 	if reply.Withdrawn {
-		s.note(journal.Event{Kind: journal.Withdrawn, Stream: s.mark.ID})
+		s.note(journal.Event{Kind: journal.Withdrawn, Number: reply.Number})
 		return
 	}
-	f, intact := parseFrame(reply.Body)
-	if !intact || f.stream != s.mark.ID || f.replyBytes != isReply {
-		s.note(journal.Event{Kind: journal.Corrupt, Stream: s.mark.ID})
+	f, intact := ParseFrame(reply.Body)
+	if !intact || f.Stream != s.mark.ID || f.ReplyBytes != isReply {
+		s.note(journal.Event{Kind: journal.Corrupt})
 	}
-	s.note(journal.Event{Kind: journal.Received, Stream: s.mark.ID, Number: f.number, At: at, Value: uint64(f.replyAt)<<32 | uint64(f.reply)})
+	s.note(journal.Event{Kind: journal.Received, Time: at, Tag: f.Tag, Span: f.ReplyAt, Number: reply.Number, Digest: s.digest(reply.Body)})
 }
+
+// endings are the causes that are counted apart. Others' texts may differ from stream to stream.
+var endings = []error{message.ErrLost, message.ErrForked, message.ErrFull, message.ErrQuota, message.ErrExpired}
 
 // conclude decides, for a stream that has ended, what to send again and where.
 func (s *sender) conclude(cause error) {
@@ -261,18 +300,24 @@ func (s *sender) conclude(cause error) {
 	}
 	for _, f := range s.flying {
 		if !errors.Is(f.delivery.Wait(context.Background()), lanternpost.ErrRefused) {
-			s.maybeSaved[f.number] = true
-		} else if !s.maybeSaved[f.number] {
-			s.note(journal.Event{Kind: journal.Refused, Stream: s.mark.ID, Number: f.number})
+			s.maybeSaved[f.sent.Tag.Number] = true
+		} else if !s.maybeSaved[f.sent.Tag.Number] {
+			s.note(f.outcome(journal.Refused))
 		}
 	}
 	s.flying, s.noted, s.mark.State = nil, 0, s.stream.State()
 	if errors.Is(cause, errTurnover) || errors.Is(cause, context.Canceled) {
 		return
 	}
-	s.logger.Info("a stream ended", "cause", cause)
-	ending := slices.IndexFunc(journal.Endings, func(ending error) bool { return errors.Is(cause, ending) })
-	s.note(journal.Event{Kind: journal.Ended, Stream: s.mark.ID, Value: uint64(ending)})
+	s.Logger.Info("a stream ended", "cause", cause)
+	ended := journal.Event{Kind: journal.Ended, Text: "another error"}
+	if i := slices.IndexFunc(endings, func(ending error) bool { return errors.Is(cause, ending) }); i >= 0 {
+		ended.Text = endings[i].Error()
+	}
+	s.note(ended)
+	if errors.Is(cause, lanternpost.ErrInboxLost) {
+		s.note(journal.Event{Kind: journal.ToldLost})
+	}
 	switch {
 	case errors.Is(cause, lanternpost.ErrForked): // new numbers follow, under which a saved message would be saved twice
 		s.mark.Outbox = slices.DeleteFunc(s.mark.Outbox, func(number uint32) bool { return s.maybeSaved[number] })

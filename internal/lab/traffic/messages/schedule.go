@@ -1,20 +1,23 @@
-package plan
+// Package messages plays streams through the client package's message API, as a careful
+// application would, and keeps a journal of all that it sends and is told.
+package messages
 
 import (
 	"time"
 
 	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/lab/scenario/generate"
 	"lanternpost/internal/message"
 )
 
-// FrameBytes is what the testnet adds to each message and reply, to say what it is.
+// FrameBytes is what a run adds to each message and reply, to say what it is.
 const FrameBytes = 24
 
 // Stream is one stream's schedule. Its messages are numbered from 1.
 type Stream struct {
 	scenario.Stream
 	Messages []Message
+	// FileBytes, if set, is the median size of files that are attached one after another, until the last message.
+	FileBytes int
 }
 
 // Message is a send, or one part of a send that is too large for one message.
@@ -27,12 +30,8 @@ type Message struct {
 	Small   bool
 }
 
-// Traffic returns the streams of one client host.
-func (p *Plan) Traffic(client int) []Stream {
-	s := p.Scenario
-	if p.Crowd != nil {
-		s = generate.Share(s, *p.Crowd, client)
-	}
+// Schedule returns the streams of one client host.
+func Schedule(s *scenario.Scenario, client int) []Stream {
 	var streams []Stream
 	place := map[int]int{}
 	for i, stream := range s.Streams {

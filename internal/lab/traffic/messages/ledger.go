@@ -1,18 +1,13 @@
-package journal
+package messages
 
 import (
-	"errors"
-	"fmt"
+	"math"
 	"time"
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/lab/history"
-	"lanternpost/internal/lab/testnet/plan"
-	"lanternpost/internal/message"
+	"lanternpost/internal/lab/journal"
 )
-
-// Endings are the causes for which a stream ends. The last stands for any other.
-var Endings = []error{message.ErrLost, message.ErrForked, message.ErrFull, message.ErrQuota, message.ErrExpired, errors.New("another error")}
 
 // Fate is what became of one scheduled message. Times are Unix nanoseconds, or 0.
 type Fate struct {
@@ -25,7 +20,7 @@ type Fate struct {
 }
 
 // AnsweredAt is when the receipt and any reply were both back, or 0.
-func (f *Fate) AnsweredAt(m plan.Message) int64 {
+func (f *Fate) AnsweredAt(m Message) int64 {
 	if f.SavedAt == 0 || m.ReplyBytes > 0 && f.RepliedAt == 0 {
 		return 0
 	}
@@ -33,7 +28,7 @@ func (f *Fate) AnsweredAt(m plan.Message) int64 {
 }
 
 // WaitedUntil is AnsweredAt, but for a reply that was held back, for which the user does not wait.
-func (f *Fate) WaitedUntil(m plan.Message) int64 {
+func (f *Fate) WaitedUntil(m Message) int64 {
 	if m.ReplyAfter > 0 {
 		return f.SavedAt
 	}
@@ -41,7 +36,7 @@ func (f *Fate) WaitedUntil(m plan.Message) int64 {
 }
 
 // Open reports whether the client still waits for an answer.
-func (f *Fate) Open(m plan.Message) bool { return f.AnsweredAt(m) == 0 && !f.Abandoned }
+func (f *Fate) Open(m Message) bool { return f.AnsweredAt(m) == 0 && !f.Abandoned }
 
 // Circuits counts what clients saw of their circuits and streams.
 type Circuits struct {
@@ -61,9 +56,9 @@ func NewCircuits() Circuits {
 	return Circuits{Closed: map[string]int{}, StreamsEnded: map[string]int{}, Broken: map[string]int{}, NotBuilt: map[string]int{}}
 }
 
-// Client is a client host's journal, folded.
-type Client struct {
-	Streams    []plan.Stream
+// Ledger is a client host's journal, folded.
+type Ledger struct {
+	Streams    []Stream
 	Fates      [][]Fate // by stream, then by message
 	Unanswered int
 
@@ -71,7 +66,7 @@ type Client struct {
 	Directory *history.Directory
 	Circuits  Circuits
 	// Zero is time zero, for what Circuits counts only from then.
-	Zero int64
+	Zero time.Time
 
 	replies map[history.StreamID]*replyLog
 }
@@ -82,9 +77,9 @@ type replyLog struct {
 	taken    uint64
 }
 
-// NewClient returns the fold of an empty journal.
-func NewClient(streams []plan.Stream) *Client {
-	c := &Client{
+// NewLedger returns the fold of an empty journal.
+func NewLedger(streams []Stream) *Ledger {
+	c := &Ledger{
 		Streams: streams, Views: map[history.StreamID]*history.ClientView{}, Directory: history.NewDirectory(),
 		Circuits: NewCircuits(), replies: map[history.StreamID]*replyLog{},
 	}
@@ -96,99 +91,98 @@ func NewClient(streams []plan.Stream) *Client {
 }
 
 // Apply folds in one event.
-func (c *Client) Apply(e Event) {
+func (c *Ledger) Apply(e journal.Event) {
 	c.countCircuits(e)
-	switch e.Kind {
-	case Held:
-		c.Directory.Add(uint64(e.Stream), history.Epoch{Start: time.Unix(0, e.At), Hashes: []string{fmt.Sprintf("%016x", e.Value)}})
-	case Built:
-		c.Directory.Add(uint64(e.Stream), history.Epoch{LastBuild: time.Unix(0, e.At)})
-	case Closed, NotBuilt:
-	default:
+	switch {
+	case e.Kind == journal.InEpoch:
+		c.Directory.Add(e.Number, history.Epoch{Start: e.Began, Hashes: []string{e.Digest}})
+	case e.Kind == journal.Built:
+		c.Directory.Add(e.Number, history.Epoch{LastBuild: e.Began})
+	case e.Tag.Stream != 0:
 		c.applyToView(e)
 		c.applyToFate(e)
 	}
 }
 
-func (c *Client) countCircuits(e Event) {
-	counts, code := &c.Circuits, reason.Code(e.Value)
+func (c *Ledger) countCircuits(e journal.Event) {
+	counts := &c.Circuits
 	switch e.Kind {
-	case Built:
+	case journal.Built:
 		counts.Built++
-	case Closed, NotBuilt:
-		counts.Closed[code.Error()]++
+	case journal.Closed, journal.NotBuilt:
+		counts.Closed[e.Text]++
+	case journal.Ended:
+		counts.StreamsEnded[e.Text]++
 	}
 	switch {
-	case e.At < c.Zero:
-	case e.Kind == Built:
+	case e.Time.Before(c.Zero):
+	case e.Kind == journal.Built:
 		counts.Rebuilt++
-	case e.Kind == Resumed:
+	case e.Kind == journal.Opened:
 		counts.Rebuilt--
-	case e.Kind == NotBuilt:
-		counts.NotBuilt[code.Error()]++
-	case e.Kind == Closed && code != reason.Closed:
-		counts.Broken[code.Error()]++
+	case e.Kind == journal.NotBuilt:
+		counts.NotBuilt[e.Text]++
+	case e.Kind == journal.Closed && e.Text != reason.Closed.Error():
+		counts.Broken[e.Text]++
 	}
 }
 
-func (c *Client) applyToView(e Event) {
-	view := c.Views[e.Stream]
-	if view == nil {
-		view = &history.ClientView{}
-		c.Views[e.Stream], c.replies[e.Stream] = view, &replyLog{}
+func (c *Ledger) applyToView(e journal.Event) {
+	id, number := e.Tag.Stream, e.Tag.Number
+	if c.Views[id] == nil {
+		c.Views[id], c.replies[id] = &history.ClientView{}, &replyLog{}
 	}
-	switch log := c.replies[e.Stream]; e.Kind {
-	case Sent:
-		view.Sent.Append(e.Number)
+	switch view, log := c.Views[id], c.replies[id]; e.Kind {
+	case journal.Sent:
+		view.Sent.Append(number)
 		if len(view.Refused) > 0 {
-			view.Refused = view.Refused.Without(history.Runs{{e.Number, e.Number}})
+			view.Refused = view.Refused.Without(history.Runs{{number, number}})
 		}
-	case Saved:
-		view.Saved.Append(e.Number)
-	case Refused:
-		view.Refused.Append(e.Number)
-	case Resumed:
-		log.taken = e.Value
-	case Received:
+	case journal.Saved:
+		view.Saved.Append(number)
+	case journal.Refused:
+		view.Refused.Append(number)
+	case journal.Opened:
+		log.taken = min(e.Number, math.MaxUint32)
+	case journal.Received:
 		log.taken++
-		if log.taken > uint64(len(log.answered)) || log.answered[log.taken-1] != e.Number {
-			log.answered = append(log.answered, e.Number)
-			view.Received.Append(uint32(e.Value))
+		if log.taken > uint64(len(log.answered)) || log.answered[log.taken-1] != number {
+			log.answered = append(log.answered, number)
+			view.Received.Append(e.Tag.Reply)
 		}
-	case Withdrawn: // the service deletes only replies that were taken
+	case journal.Withdrawn: // the service deletes only replies that were taken
 		log.taken++
 		if log.taken > uint64(len(log.answered)) {
 			log.answered = append(log.answered, 0)
 			view.Corrupt++
 		}
-	case Corrupt:
+	case journal.Corrupt:
 		view.Corrupt++
-	case Ended:
-		cause := Endings[min(e.Value, uint64(len(Endings)-1))]
-		c.Circuits.StreamsEnded[cause.Error()]++
-		view.ToldOfLoss = view.ToldOfLoss || errors.Is(cause, message.ErrLost)
+	case journal.ToldLost:
+		view.ToldOfLoss = true
 	}
 }
 
-func (c *Client) applyToFate(e Event) {
-	_, stream, _ := e.Stream.Parts()
-	if stream >= len(c.Fates) || e.Number == 0 || int(e.Number) > len(c.Fates[stream]) {
+func (c *Ledger) applyToFate(e journal.Event) {
+	_, stream, _ := e.Tag.Stream.Parts()
+	index, at := int(e.Tag.Number)-1, e.Time.UnixNano()
+	if stream >= len(c.Fates) || index < 0 || index >= len(c.Fates[stream]) {
 		return
 	}
-	f, m := &c.Fates[stream][e.Number-1], c.Streams[stream].Messages[e.Number-1]
+	f, m := &c.Fates[stream][index], c.Streams[stream].Messages[index]
 	if f.Open(m) {
 		c.Unanswered--
 	}
 	switch {
-	case e.Kind == Sent && f.SentAt == 0:
-		f.Stream, f.SentAt, f.Entry, f.Exit = e.Stream, e.At, e.Entry, e.Exit
-	case e.Kind == Sent:
-		f.Stream = e.Stream
-	case e.Kind == Saved && f.SavedAt == 0:
-		f.SavedAt, f.Floor = e.At, time.Duration(e.Value)
-	case e.Kind == Received && f.RepliedAt == 0:
-		f.RepliedAt, f.PostedAt = e.At, time.Duration(e.Value>>32)*time.Millisecond
-	case e.Kind == Abandoned:
+	case e.Kind == journal.Sent && f.SentAt == 0:
+		f.Stream, f.SentAt, f.Entry, f.Exit = e.Tag.Stream, at, e.Ends[0], e.Ends[1]
+	case e.Kind == journal.Sent:
+		f.Stream = e.Tag.Stream
+	case e.Kind == journal.Saved && f.SavedAt == 0:
+		f.SavedAt, f.Floor = at, e.Span
+	case e.Kind == journal.Received && f.RepliedAt == 0:
+		f.RepliedAt, f.PostedAt = at, e.Span
+	case e.Kind == journal.Abandoned:
 		f.Abandoned = true
 	}
 	if f.Open(m) {

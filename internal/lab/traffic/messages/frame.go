@@ -1,0 +1,50 @@
+package messages
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"lanternpost/internal/lab/history"
+	"lanternpost/internal/lab/journal"
+)
+
+// Frame starts each message, file and reply. The rest of the body follows from it, so the
+// other end can check every byte.
+type Frame struct {
+	journal.Tag
+	ReplyBytes uint32 // in a reply, isReply
+	// ReplyAt counts from time zero. In a message it is the earliest time for its reply, and in a reply when it was posted.
+	ReplyAt time.Duration
+}
+
+const isReply = 1<<32 - 1
+
+func (f Frame) body(size int) []byte {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], uint64(f.Stream))
+	for i, word := range []uint32{f.Number, f.Reply, f.ReplyBytes, uint32(f.ReplyAt.Milliseconds()), uint32(size)} {
+		binary.BigEndian.PutUint32(seed[8+4*i:], word)
+	}
+	body := make([]byte, FrameBytes+size)
+	copy(body, seed[:FrameBytes])
+	_, _ = rand.NewChaCha8(seed).Read(body[FrameBytes:])
+	return body
+}
+
+// Answer returns the reply that a message asks for, to be posted at a time from zero.
+func (f Frame) Answer(at time.Duration) []byte {
+	return Frame{f.Tag, isReply, max(at, 0)}.body(int(f.ReplyBytes))
+}
+
+// ParseFrame returns a body's frame, and whether all the rest is what follows from it.
+func ParseFrame(body []byte) (f Frame, intact bool) {
+	if len(body) < FrameBytes {
+		return Frame{}, false
+	}
+	word := func(i int) uint32 { return binary.BigEndian.Uint32(body[8+4*i:]) }
+	f.Tag = journal.Tag{Stream: history.StreamID(binary.BigEndian.Uint64(body)), Number: word(0), Reply: word(1)}
+	f.ReplyBytes, f.ReplyAt = word(2), time.Duration(word(3))*time.Millisecond
+	return f, bytes.Equal(body, f.body(len(body)-FrameBytes))
+}

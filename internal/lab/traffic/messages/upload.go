@@ -1,0 +1,47 @@
+package messages
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"lanternpost"
+	"lanternpost/internal/lab/journal"
+	"lanternpost/internal/lab/traffic"
+)
+
+const meanFileGap = time.Second
+
+// upload attaches files until the stream's last message is due. A file's content follows from
+// its number, so one that is attached again after a restart is the same.
+func (s *sender) upload(ctx context.Context) error {
+	if s.schedule.FileBytes == 0 || len(s.schedule.Messages) == 0 {
+		return nil
+	}
+	until := s.Zero().Add(s.schedule.Messages[len(s.schedule.Messages)-1].At)
+	for traffic.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(meanFileGap))) && time.Now().Before(until) {
+		tag := journal.Tag{Stream: s.mark.ID, Reply: s.mark.Attached}
+		spread := rand.New(rand.NewPCG(uint64(tag.Stream), uint64(tag.Reply))).NormFloat64()
+		name, body := strconv.Itoa(int(tag.Reply)), Frame{Tag: tag}.body(int(float64(s.schedule.FileBytes)*math.Exp(min(spread, 3))))
+		e := journal.Event{Kind: journal.Sent, Stream: s.stream.ID(), Name: name, Digest: journal.Digest(body)}
+		s.Note(e)
+		err := s.stream.Attach(ctx, lanternpost.Attachment{Name: name, ResumeKey: name, Content: bytes.NewReader(body), Size: int64(len(body))})
+		if errors.Is(err, lanternpost.ErrRefused) {
+			e.Kind = journal.Refused
+			s.Note(e)
+		}
+		if err != nil {
+			return err
+		}
+		e.Kind = journal.Saved
+		s.Note(e)
+		s.lock.Lock()
+		s.mark.Attached++
+		s.lock.Unlock()
+	}
+	return ctx.Err()
+}
