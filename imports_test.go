@@ -1,8 +1,13 @@
 package lanternpost_test
 
 import (
+	"go/parser"
+	"go/token"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -26,5 +31,55 @@ func TestImportsStaySmall(t *testing.T) {
 				t.Errorf("%s: the library imports %s", target, pkg)
 			}
 		}
+	}
+}
+
+// layers lists the folders from the bottom up. A package may import its own layer and those below it.
+var layers = [][]string{
+	{"internal/base"}, {"internal/transport"}, {"internal/directory"}, {"internal/circuit"}, {"internal/message", "internal/conversation", "internal/rig"},
+	{"internal/relay"}, {"internal/authority"}, {".", "inbox"}, {"internal/socks"}, {"cmd", "examples"},
+	{"internal/lab", "lanterntest", "bench"},
+}
+
+// doors are the files through which the one binary reaches the lab.
+var doors = []string{"cmd/lanternpost/testnet*.go", "cmd/lanternpost/demo.go", "cmd/lanternpost/sim*.go"}
+
+func layerOf(folder string) int {
+	return slices.IndexFunc(layers, func(roots []string) bool {
+		return slices.ContainsFunc(roots, func(root string) bool { return folder == root || strings.HasPrefix(folder, root+"/") })
+	})
+}
+
+// It reads the files, so that it sees those of every system. Tests may import anything.
+func TestImportsPointDownAndKeepTheLabOut(t *testing.T) {
+	err := filepath.WalkDir(".", func(name string, entry fs.DirEntry, err error) error {
+		name = filepath.ToSlash(name)
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && (entry.Name() == "testdata" || name != "." && strings.HasPrefix(entry.Name(), ".")):
+			return fs.SkipDir
+		case !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go"):
+			return nil
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ImportsOnly)
+		if err != nil {
+			return err
+		}
+		own := layerOf(path.Dir(name))
+		if own < 0 {
+			t.Errorf("%s is in no layer", name)
+		}
+		door := slices.ContainsFunc(doors, func(pattern string) bool { matches, _ := path.Match(pattern, name); return matches })
+		for _, spec := range file.Imports {
+			folder, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`)+"/", "lanternpost/")
+			if ours && !door && layerOf(path.Clean(folder)) > own {
+				t.Errorf("%s imports %s, which is above it", name, spec.Path.Value)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

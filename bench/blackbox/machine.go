@@ -76,6 +76,9 @@ func (m *machine) note(kind journal.Kind) {
 func (m *machine) play(start time.Time) error {
 	plan, storm := m.plan, start.Add(warmUp)
 	until := storm.Add(plan.For + calm)
+	if err := plan.NameEntries(); err != nil {
+		return err
+	}
 	var inboxes []actor.Inbox
 	for _, h := range lab.With(plan.Hosts, lab.Inbox) {
 		inboxes = append(inboxes, actor.Inbox{Name: h.Name, Address: h.InboxAddress})
@@ -83,7 +86,7 @@ func (m *machine) play(start time.Time) error {
 	for _, h := range lab.With(m.hosts, lab.Source) {
 		h.Command = func() []string {
 			return act{Record: plan.Record(m.index), Host: h.Name, Sources: &actor.Sources{
-				Index: slices.Index(plan.Hosts, h), Network: plan.NetworkFile(), Disk: h.Disk, Inboxes: inboxes,
+				Index: slices.Index(plan.Hosts, h), Network: plan.ClientsFile(), Disk: h.Disk, Inboxes: inboxes,
 				Users: plan.Users, Uploaders: plan.Bulk, From: start, Until: until,
 			}}.command()
 		}

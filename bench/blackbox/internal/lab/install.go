@@ -137,7 +137,7 @@ func (p *Plan) Prepare(machine int, disks string, log journal.Log) error {
 		case Inbox:
 			args = []string{"inbox", "--dir", dir, "run"}
 		case Proxy:
-			args = []string{"proxy", "--network", p.NetworkFile(), "--state-dir", h.Disk, "--listen", h.ProxyAddress(), "--gateway"}
+			args = []string{"proxy", "--network", p.ClientsFile(), "--state-dir", h.Disk, "--listen", h.ProxyAddress(), "--gateway"}
 		}
 		h.Command = func() []string { return append([]string{p.Program, "--log-level", "debug"}, args...) }
 		if h.Role == Database {
@@ -145,6 +145,14 @@ func (p *Plan) Prepare(machine int, disks string, log journal.Log) error {
 		}
 	}
 	return nil
+}
+
+// NameEntries writes ClientsFile from the consensus, unless it is there from before a power cut.
+func (p *Plan) NameEntries() (err error) {
+	if _, err = os.Stat(p.ClientsFile()); err != nil {
+		_, err = fault.Run(p.Program, "network-file", "--network", p.NetworkFile(), "--out", p.ClientsFile())
+	}
+	return err
 }
 
 // SearchLogs records each line of a relay's or a client's log that names a client or a destination.

@@ -76,6 +76,9 @@ func (p *Plan) path(name string) string { return filepath.Join(p.Dir, name) }
 // NetworkFile is the path of network.toml.
 func (p *Plan) NetworkFile() string { return p.path("network.toml") }
 
+// ClientsFile is the network file that also names entries.
+func (p *Plan) ClientsFile() string { return p.path("clients.toml") }
+
 // Record is the path of a machine's record.
 func (p *Plan) Record(machine int) string { return p.path(fmt.Sprintf("record%d.jsonl", machine)) }
 

@@ -58,6 +58,9 @@ func (h *host) spawn() (*fault.Process, error) {
 	if _, missing := os.Stat(h.Disk); err == nil && errors.Is(missing, fs.ErrNotExist) {
 		err = m.Network.Write(h.Disk, h.node)
 	}
+	if err == nil && h.node.Kind == scenario.Client {
+		err = m.saveNetworkFile(filepath.Join(h.Disk, layout.NetworkFile))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", h.node.Name, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -142,7 +143,21 @@ func (m *Machine) describe() error {
 	if err := os.MkdirAll(m.Dir, 0o755); err != nil {
 		return err
 	}
-	return errors.Join(m.Atlas.Write(filepath.Join(m.Dir, atlasFile)), network.Save(m.NetworkFile(), charter.Authorities()))
+	return errors.Join(m.Atlas.Write(filepath.Join(m.Dir, atlasFile)), m.saveNetworkFile(m.NetworkFile()))
+}
+
+// saveNetworkFile writes a file for clients. Once there is a consensus it names
+// entries to start from, so that they never contact an authority.
+func (m *Machine) saveNetworkFile(path string) error {
+	charter, err := m.Network.Charter()
+	if err != nil {
+		return err
+	}
+	file := network.File{Authorities: charter.Authorities()}
+	if doc := m.Tracker.Current(); doc != nil {
+		file.Entries = directory.StartingEntries(doc, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	}
+	return file.Save(path)
 }
 
 // NetworkFile is what a client of this network needs.
@@ -178,6 +193,9 @@ func (m *Machine) observe() {
 		changed := m.Tracker.Changed()
 		if doc := m.Tracker.Current(); doc != before {
 			held := time.Now()
+			if err := m.saveNetworkFile(m.NetworkFile()); err != nil {
+				m.problem(err)
+			}
 			census := layout.TakeCensus(doc, m.Network.Nodes)
 			m.update(func() {
 				m.record.Directory.Observe(before, doc)
