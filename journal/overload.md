@@ -36,7 +36,7 @@ lost half at every stumble. `8736e36` cuts in proportion to the excess. These ra
 | cut to what was carried | 83; 1.6 s | 42; 524 |
 | in proportion | 127; 1.3 s | 84; 671 |
 
-Fresh seeds were less kind: [docs/scale.md](../docs/scale.md#short-of-cpu) has them. At the limit, shedding still costs goodput. We keep it,
+Fresh seeds were less kind: [past runs](past-runs.md#short-of-cpu) have them. At the limit, shedding still costs goodput. We keep it,
 because small messages come first, and because the old code's failure past the limit was far worse than this one's cost at it.
 
 ## Chat

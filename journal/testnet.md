@@ -33,3 +33,28 @@ These were made by reasoning. Only the chosen side was built.
 - The check for stale builds first counted from the successor's stated start. With two of four
   authorities down, one epoch was signed 2.4 s after its start, and a build in between was blamed
   for not using a document that did not exist. It now counts from when any machine first held it.
+
+## When unanswered attachments fail a run
+
+A run in which 500 uploads of 4 MB livelocked an inbox printed PASSED, because only small messages had to be answered. Failing
+on every unanswered attachment would fail every overload run. Two measures of room were weighed, by reasoning:
+
+- **Link use** misleads, since in that run the exits were busy, carrying 4.9 GB of restarts.
+- **An ideal queue** over the offered bytes, at half of the rates that the faults leave, does not depend on what the system did. It was
+  chosen. Comparing bytes, and not asking whether all had room, also catches a collapse in overload.
+
+The same run now fails with 495 attachments unanswered.
+
+## Trunks
+
+A trunk spans processes. A process of its own would handle each packet twice more, and a fixed share of the rate for each host would
+not be a shared queue. So its hosts map one word each way, the time at which it falls idle, and update it by compare-and-swap: a lock
+could be held by a paused process. The price is that they must share a machine, and that a packet meets the trunk before its own uplink.
+
+## One of each
+
+The referee, the testnet and the black-box check now share one fault injector, one histogram and one PostgreSQL launcher, and the
+last two share one journal and one player of message streams. The guess was that this would save 2,500 lines. It saved none to speak of:
+the copies were small, and each shared part needs the hooks that its users differ by. Nearly all of the rest of the black-box check is
+what makes it one: real commands, namespaces, the HTTP API, SOCKS5 and its own parser of the consensus. Running its checker on the
+testnet's nodes would have saved about 1,300 lines by estimate, and given up those, so it was not built.

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -15,8 +17,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternpost/internal/authority"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/lab/history"
+	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/lab/testnet/machine"
 	"lanternpost/internal/lab/testnet/node"
 	"lanternpost/internal/lab/testnet/plan"
@@ -142,5 +147,37 @@ func TestDemo(t *testing.T) {
 	err := Demo(t.Context(), t.TempDir(), &out)
 	if err != nil || strings.Count(out.String(), "receipt") != demoMessages || !strings.Contains(out.String(), "Killing middle") {
 		t.Errorf("%v\n%s", err, out.String())
+	}
+}
+
+func TestASavedFoundingCarriesOnWithTrunksAndAJoiner(t *testing.T) {
+	t.Parallel()
+	founding := t.TempDir()
+	run := func(seed uint64) (*report.Report, error) {
+		p := small(t, 1, func(r *Recipe) {
+			r.Scenario, r.Seed, r.Relays, r.Join, r.ProbeRate = "narrow", seed, 8, 1, 50e6
+			r.Users, r.Load, r.Duration, r.Drain, r.WarmUp = 8, 0.05, seconds(2), seconds(90), seconds(1)
+		})
+		return Run(t.Context(), machine.Config{Plan: p, Dir: t.TempDir(), Founding: founding, Logger: logTo(t)})
+	}
+	var first *directory.Signed
+	for range 2 {
+		r, err := run(1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		joiner := r.Hosts[len(r.Hosts)-1]
+		if r.Err() != nil || r.Messages.Saved == 0 || joiner.PeakRSSMB == 0 && runtime.GOOS == "linux" {
+			t.Fatal(r.Text())
+		}
+		cfg := testkit.Must(authority.Load(filepath.Join(founding, "hosts", "authority0", "disk", authority.ConfigFile)))
+		signed, err := cfg.Archived(1)
+		if err != nil || first != nil && !reflect.DeepEqual(*first, signed) {
+			t.Fatalf("the network was founded again (%v)", err)
+		}
+		first = &signed
+	}
+	if _, err := run(2); err == nil || !strings.Contains(err.Error(), "another network") {
+		t.Errorf("another seed's run on the founding gave %v", err)
 	}
 }

@@ -16,14 +16,16 @@ func TestUDPRoundTripMatchesTheDelay(t *testing.T) {
 }
 
 func TestTCPThroughputMatchesTheCap(t *testing.T) {
-	for name, caps := range map[string][2]float64{
-		"uplink 1":     {1, 1000},
-		"downlink 10":  {1000, 10},
-		"uplink 100":   {100, 1000},
-		"downlink 300": {1000, 300},
+	for name, caps := range map[string]caps{
+		"uplink 1":      {1, 1e3, 1e6, 1e6},
+		"downlink 10":   {1e3, 10, 1e6, 1e6},
+		"uplink 100":    {100, 1e3, 1e6, 1e6},
+		"downlink 300":  {1e3, 300, 1e6, 1e6},
+		"near trunk 20": {1e3, 1e3, 20, 1e6},
+		"far trunk 30":  {1e3, 1e3, 1e6, 30},
 	} {
 		t.Run(name, func(t *testing.T) {
-			receiver, want := flood(t, caps[0], caps[1])
+			receiver, want := flood(t, caps)
 			receiveFor := func(d time.Duration) (mbit float64) {
 				_ = receiver.SetDeadline(time.Now().Add(d))
 				bytes, _ := io.Copy(io.Discard, receiver)

@@ -17,12 +17,13 @@ const near, far = 0, 1
 var farService = netip.AddrPortFrom(Address(far), 7000).String()
 
 // startPair starts two hosts 20 ms apart.
-func startPair(t *testing.T, nearMbit, farMbit float64) *Network {
+func startPair(t *testing.T, nearMbit, farMbit float64, trunks ...scenario.Trunk) *Network {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
 	n, err := Start(&scenario.Scenario{
 		Hosts:  []scenario.Host{{Mbit: nearMbit, Region: "near"}, {Mbit: farMbit, Region: "far"}},
+		Trunks: trunks,
 		Delays: []scenario.Delay{{From: "near", To: "far", OneWay: 20 * time.Millisecond}},
 	}, "cubic")
 	if err != nil {
@@ -76,10 +77,16 @@ func roundTrips(t *testing.T, ping func(time.Duration) (time.Duration, error)) (
 	return trips
 }
 
+// caps are the rates of the near link, the far link, the near trunk and the far trunk.
+type caps [4]float64
+
 // flood sends over TCP from near to far for ever. It returns the far end, and the
 // most Mbit/s of payload that the caps allow.
-func flood(t *testing.T, nearMbit, farMbit float64) (receiver net.Conn, mbit float64) {
-	n := startPair(t, nearMbit, farMbit)
+func flood(t *testing.T, caps caps) (receiver net.Conn, mbit float64) {
+	const buffer = 100 * time.Millisecond
+	n := startPair(t, caps[0], caps[1], scenario.Trunk{Name: "a", Host: near, Buffer: buffer}, scenario.Trunk{Name: "b", Host: far, Buffer: buffer})
+	n.Apply(scenario.Fault{Action: scenario.Narrow, Host: near, Value: caps[2]})
+	n.Apply(scenario.Fault{Action: scenario.Narrow, Host: far, Value: caps[3]})
 	l := open(t, n, far, func() (net.Listener, error) { return net.Listen("tcp4", farService) })
 	sender := open(t, n, near, func() (net.Conn, error) { return net.Dial("tcp4", farService) })
 	go func() {
@@ -87,7 +94,7 @@ func flood(t *testing.T, nearMbit, farMbit float64) (receiver net.Conn, mbit flo
 			_, err = sender.Write(b)
 		}
 	}()
-	return open(t, n, far, l.Accept), min(nearMbit, farMbit) * 1448 / mtu // less the IP and TCP headers
+	return open(t, n, far, l.Accept), slices.Min(caps[:]) * 1448 / mtu // less the IP and TCP headers
 }
 
 func TestUDPIsDelayedUntilCut(t *testing.T) {
@@ -107,10 +114,10 @@ func TestUDPIsDelayedUntilCut(t *testing.T) {
 }
 
 func TestTCPNeverOutrunsACap(t *testing.T) {
-	for name, caps := range map[string][2]float64{"uplink": {1, 1000}, "downlink": {1000, 10}} {
+	for name, caps := range map[string]caps{"uplink": {1, 1e3, 1e6, 1e6}, "downlink": {1e3, 10, 1e6, 1e6}, "trunk": {1e3, 1e3, 1e6, 10}} {
 		t.Run(name, func(t *testing.T) {
 			began := time.Now()
-			receiver, mbit := flood(t, caps[0], caps[1])
+			receiver, mbit := flood(t, caps)
 			_ = receiver.SetDeadline(began.Add(time.Minute))
 			if _, err := io.CopyN(io.Discard, receiver, int64(mbit*1e6/8)); err != nil {
 				t.Fatal(err)

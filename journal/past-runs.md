@@ -1,0 +1,518 @@
+# Past runs
+
+These runs led up to the first release, commit 8b727a2, and each names the commit that it measured. The current figures are in
+[performance](../docs/performance.md), [faults](../docs/faults.md), [scale](../docs/scale.md) and [the black-box check](../docs/blackbox.md).
+
+## Beside Tor
+
+Lanternpost beside Tor 0.4.9.11 on the [referee](../bench/referee/README.md): 60 relays of 1 to 326
+Mbit/s in four regions, 1,500 users, 60 s, default settings, through SOCKS5. Tor has `-nodelay`, its
+stronger form, unless it is marked stock. Waits are in milliseconds.
+
+![Small-message p99 by load](p99-by-load.svg)
+
+### Against the targets
+
+Ratios are Lanternpost (commit `b01239b`) over Tor on the same seed, for seeds 301, 302 and 303.
+At load 0.8 they leave out seed 302, whose Tor run was invalid.
+
+| scenario | figure | target | measured | met |
+| --- | --- | --- | --- | --- |
+| `peak` | small p50 | 0.8 | 0.91, 0.90, 0.87 | **no** |
+| `peak` | small p99 | 0.8 | 0.78, 0.81, 0.74 | two of three |
+| `peak` | small p99 over distance alone | 1.10 | 1.05, 1.03, 1.04 | yes |
+| `peak` | small p99.9 | 0.65 | 0.54, 0.59, 0.651 | two of three |
+| `peak` | attachment p50 | 0.8 | 0.76, 0.79, 0.69 | yes |
+| `peak` | attachment p99 | 0.5 | 0.64, 1.16, 0.15 | **one of three** |
+| `peak` | wire bytes per payload byte | 1 | 0.96, 0.99, 0.96 | yes |
+| `peak` | relay CPU per GB | 1 | 0.81, 0.81, 0.88 | yes |
+| load 0.8 | small p99 | 0.6 | 0.53, 0.49 | yes |
+| load 0.8 | goodput | 1 | 0.96, 0.99 | **no** |
+| load 0.9 | small p99 | under 1 s | 694, 627, 706 ms | yes |
+| load 0.9 | goodput | 1 | 1.01, 0.99, 1.02 | two of three |
+| `stall` | small p99.9; broken streams | 0.1; none | 0.03, 0.07, 0.08; none | yes |
+| sweep | highest load with p99 under 1 s and 99% of attachment bytes | 0.8 | 0.9, the highest tried | yes |
+
+- **p50** is nearly all distance: that alone is 0.77 to 0.85 of Tor's p50. The median message waits about 21 ms
+  longer than its distance at `peak`, and 49 ms longer at load 0.9.
+- **Attachment p99** at `peak` is 4.3 to 7.3 s, while Tor's ranges from 6.3 to 30 s with the seed.
+- **In overload** p99 is 2.5 to 3.8 times better than Tor's, not six. Tor's was 1.7 to 2.7 s at load 0.9.
+  The median attachment is slower than Tor's in four of the five valid pairs at loads 0.8 and 0.9, by 8 to 22%.
+- **Goodput** counts only finished messages. The likely causes of the gap at load 0.8 are that slow exits are given less
+  than their share, to shorten the attachments' tail, and that fair sharing leaves many attachments half done.
+
+### Every run
+
+*Distance* is the round trip over the shortest leg of each message's own path, as first drawn, so in `stall` it
+includes middles that later fail. *Breaks* are connections that closed or that their sender gave up on.
+A sender resends after one.
+
+| scenario, seed | system | small p50 / p99 / p99.9 | distance p50 / p99 | cold p50 / p99 | attachment p50 / p99 | attachment bytes (%) | goodput (Mbit/s) | breaks | wire | CPU (s/GB) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak`, 301 | Tor | 354 / 832 / 1,313 | | 638 / 1,340 | 1,211 / 8,240 | 100 | 184.5 | 0 | 4.77 | 39 |
+| | Lanternpost | 322 / 648 / 712 | 300 / 620 | 447 / 905 | 922 / 5,312 | 100 | 188.2 | 0 | 4.58 | 32 |
+| `peak`, 302 | Tor | 350 / 765 / 1,197 | | 680 / 1,353 | 1,159 / 6,288 | 100 | 187.6 | 0 | 4.76 | 41 |
+| | Lanternpost | 314 / 620 / 706 | 272 / 600 | 516 / 1,038 | 920 / 7,290 | 100 | 189.0 | 0 | 4.71 | 33 |
+| `peak`, 303 | Tor | 308 / 859 / 1,263 | | 610 / 1,440 | 1,135 / 29,754 | 99.9 | 184.1 | 0 | 4.78 | 38 |
+| | Lanternpost | 267 / 634 / 822 | 236 / 610 | 432 / 1,021 | 783 / 4,335 | 100 | 188.9 | 0 | 4.58 | 33 |
+| load 0.8, 301 | Tor | 484 / 1,232 / 1,909 | | 851 / 1,960 | 1,905 / 35,254 | 100 | 275.8 | 2 | 4.78 | 41 |
+| | Lanternpost | 355 / 654 / 731 | 314 / 610 | 458 / 960 | 2,320 / 31,517 | 100 | 264.6 | 0 | 4.58 | 32 |
+| load 0.8, 302 | Tor (invalid: emulator 7 ms late) | 475 / 1,631 / 19,157 | | 928 / 1,531 | 1,847 / never | 98.2 | 274.7 | 4 | 4.79 | 42 |
+| | Lanternpost | 300 / 602 / 732 | 260 / 530 | 501 / 974 | 1,757 / 39,130 | 100 | 278.5 | 0 | 4.57 | 31 |
+| load 0.8, 303 | Tor | 442 / 1,359 / 2,272 | | 796 / 2,796 | 1,775 / 39,144 | 99.5 | 277.5 | 3 | 4.80 | 38 |
+| | Lanternpost | 289 / 660 / 851 | 242 / 596 | 434 / 1,077 | 1,995 / 27,544 | 100 | 273.7 | 0 | 4.58 | 29 |
+| load 0.9, 301 | Tor | 633 / 1,713 / 5,401 | | 1,163 / 2,318 | 3,206 / 58,833 | 99.1 | 281.7 | 24 | 4.84 | 39 |
+| | Lanternpost | 351 / 694 / 788 | 310 / 610 | 516 / 981 | 3,078 / 48,108 | 100 | 285.5 | 0 | 4.58 | 31 |
+| load 0.9, 302 | Tor | 614 / 2,383 / 12,336 | | 1,176 / 2,560 | 3,258 / 49,065 | 99.2 | 282.4 | 54 | 4.88 | 41 |
+| | Lanternpost | 323 / 627 / 798 | 268 / 584 | 534 / 1,027 | 3,532 / 37,299 | 100 | 280.7 | 0 | 4.58 | 29 |
+| load 0.9, 303 | Tor | 614 / 2,665 / 10,034 | | 1,088 / 2,014 | 3,223 / 42,658 | 99.6 | 270.9 | 85 | 4.98 | 37 |
+| | Lanternpost | 282 / 706 / 869 | 232 / 610 | 472 / 1,058 | 3,737 / 33,303 | 100 | 277.6 | 0 | 4.59 | 29 |
+| `stall`, 301 | Tor | 352 / 4,445 / 21,779 | | 690 / 30,392 | 1,248 / 15,030 | 99.7 | 183.0 | 162 | 4.84 | 37 |
+| | Lanternpost | 323 / 642 / 720 | 300 / 610 | 443 / 971 | 943 / 4,424 | 100 | 187.1 | 0 | 4.58 | 31 |
+| `stall`, 302 | Tor | 351 / 1,547 / 10,630 | | 672 / 1,394 | 1,156 / 12,528 | 100 | 185.5 | 136 | 4.82 | 38 |
+| | Lanternpost | 310 / 590 / 763 | 272 / 522 | 483 / 925 | 934 / 3,246 | 100 | 189.6 | 0 | 4.71 | 32 |
+| `stall`, 303 | Tor | 306 / 1,263 / 10,439 | | 648 / 1,385 | 1,144 / 46,394 | 98.9 | 183.1 | 116 | 4.84 | 42 |
+| | Lanternpost | 253 / 677 / 798 | 232 / 620 | 411 / 1,071 | 819 / 4,748 | 100 | 189.3 | 0 | 4.59 | 33 |
+
+Stock Tor and the baseline were measured on another seed, beside an earlier commit:
+
+| scenario, seed | system | small p50 / p99 / p99.9 | distance p50 / p99 | cold p50 / p99 | attachment p50 / p99 | attachment bytes (%) | goodput (Mbit/s) | breaks | wire | CPU (s/GB) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak`, 101 | Tor | 301 / 925 / 1,394 | | 658 / 1,646 | 1,163 / 15,295 | 100 | 184 | 0 | 4.77 | 37 |
+| | Lanternpost, `e8441b7` | 246 / 640 / 794 | 208 / 610 | 454 / 1,112 | 827 / 4,061 | 100 | 187 | 0 | 4.58 | 30 |
+| | Tor, stock | 429 / 1,203 / 1,691 | | 832 / 1,823 | 1,277 / 9,951 | 100 | 185 | 0 | 4.72 | 35 |
+| | [baseline](baseline.md) | 266 / 682 / 829 | | 454 / 1,146 | 806 / 7,119 | 100 | 189 | 0 | 4.61 | 46 |
+
+### What load shedding costs
+
+Commit `417f80e` has no CPU governor, and `f89bbb7` has. They ran alternately on `peak` for 30 s, with CPU to spare.
+No stream broke, and every attachment arrived.
+
+| load, seed | commit | small p50 / p99 / p99.9 | cold p50 / p99 | attachment p50 / p99 | goodput (Mbit/s) | wire | CPU (s/GB) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5, 201 | `417f80e` | 271 / 682 / 798 | 402 / 967 | 936 / 9,190 | 186.8 | 4.83 | 40 |
+| | `f89bbb7` | 263 / 651 / 737 | 375 / 947 | 820 / 5,244 | 185.0 | 4.59 | 40 |
+| 0.5, 202 | `417f80e` | 417 / 791 / 955 | 663 / 1,142 | 1,231 / 8,933 | 179.1 | 4.83 | 40 |
+| | `f89bbb7` | 445 / 777 / 860 | 666 / 1,105 | 1,174 / 4,062 | 183.0 | 4.57 | 39 |
+| 0.5, 203 | `417f80e` | 230 / 492 / 559 | 397 / 810 | 729 / 2,986 | 183.5 | 4.58 | 38 |
+| | `f89bbb7` | 227 / 498 / 627 | 392 / 829 | 692 / 2,920 | 187.3 | 4.57 | 30 |
+| 0.9, 201 | `417f80e` (invalid: emulator 6 ms late) | 300 / 670 / 742 | 438 / 891 | 2,884 / 17,928 | 253.9 | 4.61 | 41 |
+| | `f89bbb7` | 300 / 694 / 806 | 444 / 1,020 | 2,337 / 22,219 | 261.0 | 4.58 | 38 |
+| 0.9, 202 | `417f80e` | 403 / 728 / 860 | 677 / 1,088 | 3,081 / 26,667 | 251.6 | 4.59 | 37 |
+| | `f89bbb7` | 445 / 707 / 847 | 708 / 1,104 | 3,219 / 18,226 | 256.2 | 4.58 | 37 |
+| 0.9, 203 | `417f80e` | 250 / 515 / 574 | 392 / 819 | 2,369 / 24,574 | 264.4 | 4.60 | 38 |
+| | `f89bbb7` | 248 / 550 / 620 | 405 / 796 | 2,210 / 28,622 | 266.9 | 4.59 | 29 |
+
+The lower CPU on seed 203 came as the host grew quiet, and is no gain of the code.
+
+### Other networks and crowds
+
+Lanternpost alone (commit `76d6bd4`), on `peak` with seed 104 for 25 s, after one change to the scenario's files. No stream broke,
+and every attachment arrived.
+
+| change | small p50 / p99 / p99.9 | distance p50 / p99 | attachment p50 / p99 |
+| --- | --- | --- | --- |
+| Scarce entries: the `entry` and `exit` columns swapped | 324 / 645 / 744 | 300 / 600 | 876 / 3,242 |
+| Even relays: capacity c becomes 22 × (c / 9)^⅓, so 11 to 73 Mbit/s | 301 / 682 / 860 | 268 / 610 | 1,072 / 7,167 |
+| Half the users join cold within 2 s, which lowers the mean load | 329 / 704 / 896 | 314 / 608 | 949 / 3,666 |
+| Ten users have 30% of the attachments | 325 / 658 / 821 | 300 / 600 | 1,043 / 4,846 |
+
+### One relay
+
+```sh
+go run ./bench/forward --relay-cpus 0-1 --length 6s
+```
+
+A middle on 2 cores forwarded 1,002 and 1,001 Mbit/s of 1 Gbit/s offered over 4,000 links, in two runs of `b01239b`.
+It lost no cell, used 1.4 cores, and allocated once in 270 cells. Delay through it was 5.7 and 5.2 ms at p99.
+
+### Method
+
+```sh
+sudo bench/compare.sh out/peak "301 302 303" peak
+sudo bench/compare.sh out/0.8 "301 302 303" -load 0.8 peak
+sudo bench/compare.sh out/0.9 "301 302 303" -load 0.9 peak
+sudo bench/compare.sh out/stall "301 302 303" stall
+```
+
+- Each run had a 32-core AMD EPYC virtual machine to itself. `peak` keeps a quarter of it busy.
+- The two systems ran alternately, once on each seed. No tuning used seeds 301 to 303.
+- Lanternpost is commit `b01239b` unless marked, built to also write each client's paths to a file, for the distance column.
+  Later changes to the data plane, such as `0e45df1` (bulk goes in bursts only to a peer that is short of CPU), are not measured here.
+- Users draw new paths in every run, which alone moves p50 by up to 30 ms and p99 by up to 80.
+- A seed fixes the relays' places, so compare rows of one seed only.
+
+### Through the message API
+
+`lanternpost testnet run peak`, with receipts synced to disk, on the same kind of machine:
+
+| figure | baseline (`3192bc9`, 18 cores of a busy machine) | commit `b01239b`, 32 cores | target |
+| --- | --- | --- | --- |
+| small p50 / p99 / p99.9 | 314 / 797 / 1,020 | 242 / 649 / 829 | |
+| distance p50 / p99 | 208 / 620 | 208 / 620 | |
+| a cold user's first message, p50 / p99 | 787 / 1,840 | 592 / 1,560 | 1,000 / 2,500 |
+| attachment p50 / p99 | 798 / 4,970 | 645 / 3,270 | |
+
+Through middles of 2, 5, 20 and 50 Mbit/s (`lanternpost testnet run bench/scenarios/split --epoch 1h`) one upload
+gets 55 Mbit/s, and the legs carry 2.7, 6.7, 25.9 and 64.7% of it.
+On loopback a warm message waits 2.3 ms (p50) and 6.9 ms (p99) longer than an echo through SOCKS5 (measured before `b01239b`).
+
+[Faults](../docs/faults.md) has the waits under loss, throttling and crashes, [scale](../docs/scale.md) those of 6,000 relays,
+and the [inbox](../docs/inbox.md#speed) page its own rate.
+
+## Faults and overload
+
+The machine is a Linux guest with 32 AMD EPYC cores. Each run had the number of cores given below, and kept
+them under 60% busy. Paths and losses are not seeded, so a repeat differs a little. Figures are of commit b01239b,
+unless they name another.
+
+### Exactly once, in order
+
+`storm` has 300 users who send 9,600 short messages a second, in bursts, over 16 relays for three minutes. It ran on
+8 cores with `--faults 160 --turnover 1m --drain 60s`, which strikes a relay, a client host, an inbox or an authority
+about once a second. Seed 12 adds `--inbox-disks`. These runs are of commit c943a72.
+
+**Met:** in 5.2 million messages and 480 faults, the checker found nothing lost, repeated, reordered or invented. Nor did it
+in nine runs of earlier commits, with 15.6 million messages and 1,440 faults.
+
+| seed | sent | acknowledged | refused | unknown | gone with an inbox's disk | p99, ends intact (s) | p99, ends struck (s) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1,725,303 | 1,721,344 | 0 | 3,959 | 0 | 1.42 | 8.0 |
+| 11 | 1,746,977 | 1,745,095 | 0 | 1,882 | 0 | 1.52 | 7.6 |
+| 12 | 1,743,047 | 1,723,285 | 10,946 | 8,816 | 139,427 | 1.25 | 13.2 |
+
+- A small message stays unanswered only where its client or its inbox lost a disk.
+- An embedded inbox that loses its only disk loses what it held. It then refuses the streams concerned, and acknowledges
+  nothing across the gap. [inbox.md](../docs/inbox.md) describes the store that survives this.
+- After an inbox's outage of 5 s alone (`inbox-restarts`), the longest wait is 11.3 s.
+
+### A stalled middle
+
+In `unstalled`, each user has one circuit that carries 100 kbit/s of chat and uploads. `stalled` pauses the whole fastest
+tier for good at 15 s, so every circuit loses the leg that carries 37% of its bulk. Replacements come from the other
+tiers. Both were written with `--users 10000 --seed 3`, and [ran once](../docs/testnet.md#many-machines) on 24 machines of
+8 cores, at most 43% busy, with `--warm-up 25s`, before commit 417f80e.
+
+| figure | target | unstalled | stalled | result |
+| --- | --- | --- | --- | --- |
+| Reorder memory per circuit | under 2.5 KB | 1.3 KB | 2.3 KB | met |
+| Goodput | within 10% | 998 Mbit/s | 995 Mbit/s | met |
+| Circuits closed | none | none | none | met |
+| Small p99 | under 1.5 s | 0.61 s | 0.61 s | met |
+
+Reorder memory is the sum of the four exits' own peaks, so it is an upper bound. On one machine it was 2.0 KB at 4,000
+circuits, and over the target with fewer: 2.7 KB at 1,800 and 3.5 KB at 800. The runs do not count leg replacements.
+
+### A busy entry that stumbles
+
+In `hiccup` (`--users 4000`, 16 cores, commit c943a72), each entry has 1,000 client links and uses about half of its
+240 Mbit/s. One is paused for 1 s, and another has a quarter of its link for 1 s. The whole network's small p99 is
+1.7, 1.5 and 0.9 s in the three spans of 2 s that follow, and then 0.6 s as before.
+
+### Overload
+
+`overload` has exits of 40 Mbit/s in all, and 150 existing users who offer 16. For a minute, about 880 new users raise that to
+80 Mbit/s, and each keeps trying until served. In `surge-leaves` they vanish when the minute ends. `full` offers the
+exits' capacity from existing users alone, and gives the best goodput. All ran on 4 cores, `overload` with `--drain 150s`.
+Where there are two figures, they are of seeds 1 and 2; seed 2 had `--drain 20s`.
+
+| figure | target | measured | result |
+| --- | --- | --- | --- |
+| New circuits | refused with a reason | 1,514 and 1,665 failed as overloaded | met |
+| Existing circuits ended by a relay | none | none | met |
+| Existing users' small p99 | under 1.5 s | 0.76 and 0.75 s; 0.87 s in the worst 5 s | met |
+| Goodput from 5 s into the surge | over 90% of the best | 31.7 of 34.1 and of 34.6 Mbit/s: 93 and 92% | met, narrowly |
+| Small p99 5 to 10 s after the new users leave | as before the surge | 0.66 s, against 0.62 s | met |
+| The same if they keep trying | as before the surge | 0.75 and 0.72 s; a new user's first message waits up to 117 s | missed |
+
+New users who keep trying hold the network full until all that they offered is carried. Existing users' attachments get
+no precedence over those of admitted newcomers. Clients closed 37 and 38 circuits themselves, and resumed on new ones.
+
+#### More chat than a link carries
+
+`TestChatPastALinksCapacityKeepsItUseful` runs in simulated time. 150 users offer 7.2 Mbit/s of small messages each way for
+30 s, through a position that has 10 Mbit/s and could carry about 4. These are eight runs of commit c943a72.
+
+| the narrow position | carried each way (Mbit/s) | a light user's round trip: median; longest |
+| --- | --- | --- |
+| entry | 2.7 to 2.9 | 0.10 s; 4.7 s |
+| middles | 3.0 to 3.3 | 0.18 s; 2.5 s |
+| exit | 3.4 to 3.9 | 0.06 s; 1.6 s |
+
+[Scale](#short-of-cpu) has overload of the CPU.
+
+### Bad links and dead exits
+
+Each ran for 40 s on 4 cores. All but `own-upload` have 150 users, who each chat once a second, and about 20 Mbit/s of
+attachments.
+
+| scenario | what happens | target | measured | result |
+| --- | --- | --- | --- | --- |
+| `plain` | Nothing. | | p99 0.56 s; distance alone gives 0.51 s | |
+| `lossy` | Every client loses 2% of its packets, each way. | p99 under 1 s | 0.68 s | met |
+| `gap` | Every client is cut off for 1 s, three times. | no circuit closes | none of 300; longest wait 2.0 s | met |
+| `own-upload`† | 12 users fill their own links of 1 to 10 Mbit/s. | chat p99 under 1 s | 0.97 s | met, narrowly |
+| `entry-falls`† | The only entry drops from 50 to 12.5 Mbit/s. | chat under 1.5 s within 5 s | in three seeds, none over 1.1 s that is sent 2 s or more after the fall | met |
+| `exit-falls` | The only exit does. | the same | none over 1.2 s | met |
+| `exit-dies` | One of four exits is killed. | delivering within 3 s | longest wait 3.7, 3.1 and 5.0 s in three seeds | missed |
+
+† On 2 cores, with commit 0e45df1.
+
+A stream that is idle when its exit dies finds out at its next send, and that message waits as long. Sessions do not
+tell each other of a dead exit, since that would link them.
+
+### Limits
+
+- Chat near a network's capacity waits long under faults. With 16 relays, 5,000 small messages a second and 80 faults on
+  8 cores, p50 was 1.0 s and p99 24 s. No promise was broken, and every relay measured at least 91% of its capacity.
+  The command is `lanternpost testnet run peak --relays 16 --users 300 --clients 6 --load 0.3 --small-per-attachment 100000
+  --duration 2m --faults 80 --turnover 1m`, on commit c943a72.
+- An exit whose cache of out-of-order cells is full stalls bulk. With 40 uploads in simulated time and 8 to 16 MiB of memory, circuits stood
+  for up to 12 s and goodput fell by 13 to 48%. With 32 MiB it did not happen. This is commit 3cfb2ab.
+- A killed process keeps what it had written, so these runs do not test a power cut. The [black-box check](../docs/blackbox.md) does.
+
+## Scale
+
+A [testnet](../docs/testnet.md#many-machines) of 6,000 relay processes, seven authorities, 80 inboxes and
+400,000 users carries **6.05 Gbit/s** of payload for a minute on 250 four-core machines, with 464,000 circuits open
+and a small-message p99 of 0.80 s. At 10 Gbit/s those machines ran out of CPU, and that commit collapsed. Relays now [shed load](#short-of-cpu), but the current
+code has run only at [a fifth of the size](#a-fifth-of-the-size) and on [one machine](#on-one-machine), so **10 Gbit/s is not shown**.
+No run has lost, repeated or reordered an acknowledged message.
+
+### Method
+
+```sh
+lanternpost testnet plan peak --out plan/ --machines 243x4,7x4 --relays 6000 --authorities 7 \
+    --users 400000 --clients 243 --inboxes 80 --probe-rate 700Mbit/s --epoch 1m --turnover 10m \
+    --load 0.06 --duration 5m --warm-up 100s --outage 20s
+```
+
+Each machine runs `testnet part`, and `testnet merge` reports. The two heavier runs have `--load 0.15`
+and `--load 0.25`, with `--duration 1m --warm-up 65s --drain 15s` and no outage.
+
+- **Machines.** Virtual, with four cores and 16 GiB, on shared hosts whose speeds differ by up to a factor
+  of two. The MTU is 1500. Packets between them pass through a tunnel that uses their own cores.
+- **Relays.** Capped from 1 Mbit/s to 1 Gbit/s, 163 Gbit/s in all, in four regions. A machine has about 25.
+- **Users.** Each has its own keys, link and entry, and one or two circuits. A tenth join in mid-run.
+  97% of messages are small, and attachments are most of the bytes.
+- **Authorities.** They have machines of their own, and founded the network once, by real probes. They ran on,
+  at commit 36057b0, through all three runs, so the reports lack their seven records. The other processes restarted before each run.
+
+Each figure is from one run of commit 3bec6c8, with seed 1, unless it says otherwise.
+
+### Measured
+
+| payload offered, Gbit/s | 2.46, with the outage | 6.16 | 10.25 |
+| --- | --- | --- | --- |
+| goodput, Gbit/s | 2.45 | 6.05 | 1.33 |
+| circuits open at exits | 467,000 to 536,000 | 438,000 to 464,000 | 438,000 to 459,000 |
+| small messages, p50 / p99 | 0.26 / 0.63 to 0.70 s before the outage | 0.29 / 0.80 s | 26 s / never |
+| p99 of the distance alone | 0.61 s | 0.61 s | 0.61 s |
+| a new user's first message, p50 / p99 | 0.78 / 26 s | 0.75 / 1.76 s | never |
+| attachments, p50 / p99 | 0.62 / 27 s | 0.62 / 2.6 s | never |
+| messages sent | 5,389,048 | 2,698,021 | 4,495,790 |
+| still unanswered after the drain | 1 attachment | 0 | 2,149,393 |
+| acknowledged but lost, repeated or reordered | 0 | 0 | 0 |
+| reorder memory: sum of the relays' peaks | 768 MB | 548 MB | 1,131 MB |
+| link use at 1-5, 5-20, 20-100, 100+ Mbit/s | 4, 6, 7, 7% | 6, 11, 14, 15% | 21, 23, 20, 15% |
+| machines' CPU: least, median, most | 29, 46, 69% | 41, 63, 81% | 62, 94, 98% |
+
+The first consensus took 8 min 48 s. The ninth had 99.5% of the relays within a tenth of their true capacity,
+and the worst at 0.21 of it. A running authority takes a third of a core and up to 240 MB.
+A machine's record is at most 160 kB.
+
+#### The outage
+
+From second 150 to 170, a quarter of the middle-only relays are paused and 25 machines are cut off.
+At second 150 an authority's machine is destroyed.
+
+| seconds | small messages, p50 / p99 | what happens |
+| --- | --- | --- |
+| 0 to 143 | 0.26 / 0.70 s at most | |
+| 156 to 169 | 0.38 / 45 s | 31% wait over a second, about the share whose client, entry, exit or inbox is cut off. |
+| 169 to 182 | 1.8 / 32 s | Those users return at once. Packets rise from 1.8 to 8.7 million a second, and CPUs to 91%. |
+| 182 to 208 | 0.58 / 20 s, then 0.29 / 6.6 s | The backlog clears. |
+| 208 to 300 | 0.27 / 0.78 s at most | |
+
+- Users whose client, entry, exit and inbox are all intact have a p99 of **11 s** from second 149 to 175,
+  against a target of 2 s. At [a fifth of the size](#a-fifth-of-the-size) it is 1.3 s.
+- The network takes about 38 s to recover. The report counts a fault for only 5 s after its end, so its `no_fault` p99 is 5.9 s.
+- Clients saw 154,000 circuits fail, each with a reason. No stream ended.
+- The six remaining authorities published the same document for each of 15 epochs, each on time after the first.
+
+| link use by epoch, % | 4 | 5 | 6 | 7 | 8 | 9 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1-5 Mbit/s | 2.6 | 2.6 | 3.2 | 7.6 | 2.5 | 2.6 |
+| 5-20 | 4.3 | 4.5 | 4.6 | 8.9 | 4.6 | 4.7 |
+| 20-100 | 5.8 | 6.0 | 5.7 | 9.4 | 6.0 | 6.0 |
+| 100+ | 6.3 | 6.4 | 6.0 | 9.3 | 6.4 | 6.4 |
+
+The outage falls in epoch 6, and the return in epoch 7.
+
+#### What sets the limit
+
+The machines' CPUs do, with links at a seventh of their capacity. These are cores in use on the 243
+machines, of 972, from `/proc` over 10 s:
+
+| payload, Gbit/s | 2.46 | 6.16 | each further Gbit/s |
+| --- | --- | --- | --- |
+| relays, with their emulated links | 113 | 177 | 17 |
+| clients | 33 | 51 | 5 |
+| inboxes and their services | 33 | 57 | 6.5 |
+| the tunnel, the kernel and the hypervisor | 215 | 342 | 34 |
+| all | 394 | 627 | 63 |
+| packets, millions a second | 1.8 | 4.1 | 0.6 |
+
+The collapse past that limit was Lanternpost's own. Late packets looked lost, so links resent them
+and clients rebuilt their circuits, which took more CPU. At 10.25 Gbit/s offered, relays resent 93 million
+packets in 75 s and goodput settled near 1.1 Gbit/s.
+
+#### A fifth of the size
+
+These runs have `--machines 48x4,4x4 --relays 1200 --authorities 4 --users 80000 --clients 48 --inboxes 16 --warm-up 45s --drain 12s`,
+so each machine has its share of the full size, and 94,000 to 106,000 circuits are open. Each row is one run. *Before* is commit 417f80e,
+which sheds no load.
+
+| load | commit | goodput of offered, Mbit/s | small p50 / p99 | median CPU |
+| --- | --- | --- | --- | --- |
+| 0.06 for 100 s, with the outage | before | 494 of 499 | 0.27 / 1.32 s for users whose ends are intact | 30% |
+| | b01239b | 494 of 499 | 0.27 / 1.32 s | 29% |
+| 0.25 for 40 s, as in the 10 Gbit/s run | before | 2,017 of 2,075 | 0.28 / 0.78 s | 62% |
+| | b01239b | 2,015 of 2,075 | 0.27 / 0.75 s | 59% |
+| 0.55 for 30 s | before | 2,485 of 4,563 | 0.72 / 10.1 s | 83% |
+| | c943a72 | 2,313 of 4,563 | 0.56 / 5.6 s | 82% |
+
+- Neither commit collapses here, or has a storm when the cut machines return. These machines needed about two thirds of the CPU that
+  the full run's did at the same load, so the rows do not show what the full size would now do.
+- Users whose own client, entry, exit or inbox was cut off have a p99 of 36 s, against 28 s before.
+- In b01239b's outage run, 20 machines were still opening their last streams at time zero.
+
+#### Short of CPU
+
+```sh
+taskset -c 0-6 lanternpost testnet run peak --relays 200 --users 8000 --clients 8 --inboxes 3 --load 0.24 --seed 31 \
+    --duration 24s --warm-up 16s --drain 10s --epoch 1m --probe-rate 700Mbit/s
+```
+
+Seven cores carry about load 0.15. Each cell has seeds 31, 32 and 33. Both commits ran at once, on different cores of a
+machine that had other work. Each has its own link emulator, and the later one keeps its own lateness out of the link's queue.
+
+| | load 0.16, 417f80e | load 0.16, 8736e36 | load 0.24, 417f80e | load 0.24, 8736e36 |
+| --- | --- | --- | --- | --- |
+| goodput, Mbit/s | 112, 172, 130 | 98, 120, 107 | 98, 53, 57 | 104, 97, 58 |
+| small p50, s | 0.60, 0.38, 0.55 | 0.47, 0.38, 0.49 | 1.0, 1.9, 2.4 | 0.72, 0.71, 0.86 |
+| small p99 on open streams, s | 13.0, 0.99, 1.95 | 1.62, 1.11, 1.28 | never | 12, 13, never |
+| a new user's first message, p90, s | 16, 1.6, 7.7 | 14, 15, 15 | never | never, 23, never |
+| small messages unanswered after the drain | 143, 0, 11 | 0, 21, 14 | 7,351, 14,367, 13,110 | 682, 333, 3,372 |
+
+Shedding keeps chat going past the limit. At the limit it costs 12 to 30% of the goodput, and new users wait.
+
+#### On one machine
+
+```sh
+lanternpost testnet run peak --relays 1000 --users 100000 --clients 24 --inboxes 12 --load 0.04 \
+    --duration 40s --warm-up 130s --drain 15s --epoch 1m --probe-rate 1000Mbit/s
+```
+
+On 32 AMD EPYC cores, 64% busy, commit c943a72 holds 1,000 relays and 102,287 circuits, and carries 272 Mbit/s. No circuit is refused
+or closed. Warm small messages have a p99 of 0.63 s, against 0.61 s for the distance. With new users' first messages it is 1.3 s.
+
+#### Idle costs
+
+| cost | measured | how |
+| --- | --- | --- |
+| private memory of an idle relay with a 6,000-relay consensus | median 14 MB, p99 18 MB, most 42 MB | All 6,000 a minute after founding, from `smaps_rollup`; commit 36057b0 |
+| its CPU between epochs | median 0.07% of a core, p90 0.14% | The same, each relay's median over seven spans of 5 s, from `schedstat`. Authorities check on it every 30 s, and not every 10 min. |
+| its CPU for a new consensus | about 70 ms | The same |
+| all traffic on the quietest 1 Mbit/s relay | 0.75% of its link | The 6.16 Gbit/s run, with its users and an epoch a minute |
+| relays' memory for each circuit, with its links | 65 kB at 4,300 circuits, 51 kB at 43,000 | 1,000 relays on one eight-core machine, growth in anonymous memory; commit 36057b0 |
+
+#### Power loss
+
+An inbox's machine lost power six times in 100 s, dropping its unsynced writes, and its part was started again
+2 s after each. All 65,478 messages were acknowledged and stored once, in order, and all 19,825 replies
+arrived. Small messages had a p99 of 4.4 s. This is commit c82be1e, on 21 two-core machines and four for authorities:
+
+```sh
+lanternpost testnet plan peak --out plan/ --machines 24 --relays 100 --users 2000 --clients 20 \
+    --inboxes 1 --load 0.05 --small-per-attachment 100 --duration 100s --epoch 30s --probe-rate 600Mbit/s
+```
+
+The inbox has a 25th machine to itself, added in `plan.json`.
+
+### Projected
+
+These extend the line through the 2.46 and 6.16 Gbit/s runs. None is measured.
+
+| | 10 Gbit/s | 40 Gbit/s |
+| --- | --- | --- |
+| cores in use, as a testnet on such machines | 870 | 2,800 |
+| four-core machines, at 65% busy | 335 | 1,060 |
+| cores in the relays alone | 240 | 760, or 0.13 a relay |
+| cores in the inboxes and their services | 80 | 280 |
+| use of the exits' links | 28% | about 110% |
+
+- **Exits are the scarce part.** This mix has 41 Gbit/s of them, and their links carry 1.1 to 1.2 bytes for each byte
+  of payload. To stay at 80%, 40 Gbit/s needs 55 to 60 Gbit/s of exits.
+- **A gigabit exit needs about two cores.** It took 0.47 of one at 6% of its link and 0.56 at 13%, with its emulated link.
+- **With hourly epochs,** a 1 Mbit/s relay spends about 0.3% of its link on seven probes of 1 s and a whole consensus of 0.55 MB,
+  and new consensuses add 0.002% of a core.
+
+## The black-box check
+
+`TestEachPlantedFaultIsFoundAndNothingElse` shows that the rules can fail. So did two builds with planted bugs:
+
+- On one machine, the check found a repeated message, an ignored reply key, a raised growth limit and a
+  proxy's missing reset. A fifth bug needs a source with an old disk, which that run did not draw.
+- On ten machines, one power cut exposed an inbox that wrote its log without syncing it: 4 messages
+  *lost*, and 46 *false alarms*.
+
+### Results
+
+No rule was broken in any of these runs. All are of commit `8736e36`, unless marked.
+
+One machine is six cores of a shared AMD EPYC guest. Ten machines are AMD EPYC guests of two cores each,
+in three sites, with round trips of 40, 80 and 100 ms between them and 0.2, 0.2 and 1% loss each way.
+Speeds on such machines vary between runs.
+
+#### Under faults
+
+Each run has `--for 300s`.
+
+| | One machine | With PostgreSQL 15 | Ten machines |
+| --- | --- | --- | --- |
+| Flags | `--seed 106` | `--seed 108 --postgres …` | `--seed 110 --gap 1500ms --users 20 --bulk 5` |
+| Kills, stops, pauses and cuts | 192 | 201 | 130 |
+| Old and empty disks | 66 | 69, and the lost primary | 46 |
+| Power cuts, partitions | | | 13, 4 |
+| Exits' use of their caps, outages included | 62% | 57% | not counted |
+| Messages with a receipt, read once and in order | 135,918 | 127,578 | 165,340 |
+| Attachments, replies | 622, 32,370 | 569, 29,108 | 564, 51,685 |
+| Messages and attachments that went with the second inbox's disk | 40 | 29 | 71 |
+| Connections whole, reset, declined | 2,054, 176, 173 | 1,937, 208, 137 | 2,294, 337, 310 |
+| Those whose ends had no fault, of which none broke | 974 | 956 | 1,165 |
+| Epochs, each with one document within the growth limit | 72 | 70 | 79 |
+| Lowest capacity of any relay, against its highest | under 1% | 1% | 45% |
+
+A power cut took one to five machines, for 3 to 6 s, and dropped their unsynced writes. Every machine but
+the first had at least two, and the last three cuts overlapped to take all nine. One partition was one-way,
+and one parted the authorities two and two. A relay that is down for several probes is published at the
+[lowest capacity](../docs/weights.md#limits), which explains the last row.
+
+#### In an overload of small messages
+
+With `--for 60s --gap 1h --users 150 --bulk 20`, 900 streams offer 5,900 messages a second for 73 s,
+which is about twice what the network carries. One fault strikes at the start.
+
+| | One machine, seed 107 | One machine, seed 109 | Ten machines, seed 102 |
+| --- | --- | --- | --- |
+| Messages sent, all of which were read | 434,151 | 433,311 | 434,753 |
+| From the last send to the last receipt | 58 s | 89 s | 111 s |
+| Connections, of which none broke | 2,080 | 2,213 | 1,831 |
+| Declined as overloaded, as unreachable | 616, 7 | 439, 5 | 533, 11 |
+| Lowest capacity of any relay, against its highest | 86% | 87% | 85% |
+
+No entry lost its weight. The backlog takes nearly all of the default `--drain` of 90 s, so a slower run
+can break *stuck* while it still makes progress. The ten machines had `--drain 150s`, and four cores for
+the first three. That run is of commit `1638d12`, which differs in the shedding of bulk and in one rule for tiers.
+
