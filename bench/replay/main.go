@@ -90,7 +90,7 @@ func (o *options) run(args []string) error {
 			return fmt.Errorf("%q is not a seed", args[1])
 		}
 		added := o.Changes
-		o.Config, o.exact, play = replay.Seed(o.Seed), true, replay.PlaySeed
+		o.Config, o.exact, play = replay.Seed(o.Seed), true, replay.PlayMessages
 		o.Changes = append(o.Changes, added...)
 	case len(args) == 1:
 		if err := o.load(args[0]); err != nil {

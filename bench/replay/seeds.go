@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/internal/lab/exact"
+	"lanternpost/internal/lab/replay"
 )
 
 const (
@@ -42,7 +43,8 @@ func (o *options) playSeeds(ctx context.Context, program, seeds string) error {
 			var err error
 			if traces[i], err = o.checkSeed(ctx, program, seed); err != nil && ctx.Err() == nil {
 				failed.Add(1)
-				fmt.Printf("seed %d failed. To replay it: go run ./bench/replay -log seed %d\n    %v\n", seed, seed, err)
+				fmt.Printf("seed %d failed. To replay it: go run ./bench/replay -log seed %d\n    changes: %s\n    %v\n",
+					seed, seed, strings.Join(replay.Seed(seed).Changes, "; "), err)
 			}
 			return nil
 		})

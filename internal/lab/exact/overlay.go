@@ -32,6 +32,9 @@ var patches = []patch{
 	after("runtime/proc.go", "func runqempty(pp *p) bool {", "if !exact.runnable.empty() { return false }"),
 	after("runtime/proc.go", "func retake(now int64) uint32 {", "if true { return 0 }"),
 	after("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if true { return 1 }"),
+	// Time goes on while a goroutine waits for a mutex, whose holder may be waiting for the network.
+	after("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
+		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncRWMutexLock: true,"),
 
 	// The seed decides math/rand, select, the order of timers that tie, and where a map's iteration starts.
 	after("runtime/synctest.go", "bubble.now = synctestBaseTime", "exactStart()"),

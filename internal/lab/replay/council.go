@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"lanternpost"
 	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
@@ -15,12 +16,15 @@ import (
 	"lanternpost/internal/lab/traffic"
 )
 
+const startingEntries = 3
+
 // council stands in for the authorities' probes and agreement. It gives the real
 // weights rules each reachable relay's capacity from the scenario, and signs the result.
 type council struct {
 	world       *world
 	members     []*host
 	authorities []consensus.Authority
+	entries     []lanternpost.Entry // for a network file
 	params      weights.Params
 	state       weights.State
 	newest      *consensus.Document
@@ -42,6 +46,11 @@ func newCouncil(w *world) *council {
 	c.tracker = testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: c.authorities}))
 	if err := c.publish(time.Now().Truncate(time.Second), func(*host) bool { return true }); err != nil {
 		w.t.Fatal(err)
+	}
+	for _, h := range w.hosts {
+		if r := c.newest.Lookup(h.identity.ID()); r != nil && r.Side == consensus.Entry && len(c.entries) < startingEntries {
+			c.entries = append(c.entries, lanternpost.Entry{Key: r.ID.String(), Address: r.Addr.String()})
+		}
 	}
 	return c
 }

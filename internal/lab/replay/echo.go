@@ -57,7 +57,7 @@ func (w *world) runEchoes(ctx context.Context) {
 	var all sync.WaitGroup
 	for i := range w.config.Echoes {
 		all.Go(func() {
-			for ; w.meter.elapsed() < w.scenario.Duration(); time.Sleep(time.Second) {
+			for ; w.meter.elapsed() < w.scenario.Duration(); time.Sleep(time.Second + rand.N(w.scenario.Duration()/20+1)) {
 				w.tryEcho(ctx, fmt.Sprint("echo", i), w.hosts[clients[i%len(clients)]], w.hosts[destinations[i%len(destinations)]])
 			}
 		})

@@ -10,6 +10,7 @@ import (
 	"lanternpost"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/lab/traffic"
@@ -19,6 +20,7 @@ import (
 // gateway is a client host's program: one socket, and a Client for each user.
 type gateway struct {
 	ctx    context.Context // ends with its life
+	socket *memnet.Socket
 	client *lanternpost.Client
 	mu     sync.Mutex
 	users  map[string]*lanternpost.Client
@@ -29,19 +31,32 @@ func runGateway(ctx context.Context, h *host) {
 	for _, a := range h.world.council.authorities {
 		cfg.Authorities = append(cfg.Authorities, lanternpost.Authority{Key: a.ID.String(), Address: a.Address})
 	}
-	*rig.Of(&cfg) = rig.Hooks{Socket: h.machine.ListenUDP(port + uint16(h.starts)), NoTunnel: true, Clock: h.clock}
+	if h.index%2 == 0 { // the others start from the authorities
+		cfg.Entries = h.world.council.entries
+	}
+	socket := h.machine.ListenUDP(h.nextPort())
+	*rig.Of(&cfg) = rig.Hooks{Socket: socket, NoTunnel: true, Clock: h.clock}
 	if witness := h.world.witness; witness != nil {
 		var tracker *directory.Tracker
 		rig.Of(&cfg).OnTracker = func(t *directory.Tracker) { tracker = t }
 		rig.Of(&cfg).OnCircuit = func(user string, circuit *client.Conn) { witness.dialled(h, tracker.Current(), user, circuit) }
 	}
-	g := &gateway{ctx: ctx, client: testkit.Must(lanternpost.New(cfg)), users: map[string]*lanternpost.Client{}}
+	g := &gateway{ctx: ctx, socket: socket, client: testkit.Must(lanternpost.New(cfg)), users: map[string]*lanternpost.Client{}}
 	h.gateway.Store(g)
 	h.world.running.Go(func() {
 		<-ctx.Done()
 		_ = g.client.Close()
 	})
 }
+
+// rebind gives a client host's socket another port, as a NAT may.
+func (h *host) rebind() {
+	if g := h.gateway.Load(); g != nil && g.ctx.Err() == nil {
+		g.socket.Move(netip.AddrPortFrom(h.machine.Addr(), h.nextPort()))
+	}
+}
+
+func (h *host) nextPort() uint16 { return port + uint16(h.ports.Add(1)) }
 
 func (g *gateway) user(name string) (user *lanternpost.Client, err error) {
 	g.mu.Lock()

@@ -34,13 +34,15 @@ type host struct {
 	skew     atomic.Int64 // of its wall clock
 	memory   atomic.Int64 // a relay's budget, from its next start
 
+	ports atomic.Int32 // that a client has used
+
 	relay   atomic.Pointer[relayProcess]
 	gateway atomic.Pointer[gateway]
 
-	mu     sync.Mutex
-	stop   context.CancelFunc // nil while it is dead
-	paused bool
-	starts int
+	mu               sync.Mutex
+	stop             context.CancelFunc // nil while it is dead
+	paused, draining bool
+	starts           int
 	// The last times that it was out of order, and that its clock was moved.
 	failedAt, steppedAt time.Time
 }
@@ -96,7 +98,7 @@ func (h *host) kill() {
 	if h.stop != nil {
 		h.stop()
 	}
-	h.stop, h.paused, h.failedAt = nil, false, time.Now()
+	h.stop, h.paused, h.draining, h.failedAt = nil, false, false, time.Now()
 }
 
 func (h *host) setPaused(paused bool) {
@@ -116,7 +118,7 @@ func (h *host) reachable() bool {
 			cut = cut || duplex.Up.Conditions().Cut || duplex.Down.Conditions().Cut
 		}
 	}
-	return h.stop != nil && !h.paused && !cut
+	return h.stop != nil && !h.paused && !h.draining && !cut
 }
 
 func (h *host) noteOutage() {
@@ -150,7 +152,7 @@ func (h *host) suffer(f scenario.Fault) {
 	switch f.Action {
 	case scenario.Kill:
 		h.kill()
-	case scenario.Restart, scenario.Wipe, scenario.Restore: // no program here has a disk to lose
+	case scenario.Restart, scenario.Wipe, scenario.Restore: // an inbox keeps its disk, and no other program has one
 		h.kill()
 		h.start()
 	case scenario.Pause, scenario.Resume:

@@ -20,6 +20,8 @@ const (
 	inboxPort, echoPort = 7400, 7
 	// warmUp is how long warm streams get to connect.
 	warmUp = 5 * time.Second
+	// Once a network has had the time for recovery, no message may wait over calmWait.
+	recovery, calmWait = 40 * time.Second, 5 * time.Second
 )
 
 // MessagesStart is the virtual time at which PlayMessages starts its scenario.
@@ -166,6 +168,31 @@ func (p *post) conclude(r *Result) {
 	defer p.mu.Unlock()
 	_, found := p.history.Check()
 	r.Violations = append(found, p.world.witness.conclude()...)
+	if calm := p.world.config.CalmFrom; calm > 0 {
+		r.checkProgress(max(calm, p.world.witness.pathlessUntil().Add(recovery).Sub(MessagesStart)))
+	}
+}
+
+func (r *Result) checkProgress(calmFrom time.Duration) {
+	for i, wait := range r.Waits {
+		send := r.Scenario.Sends[i]
+		detail := fmt.Sprintf("%d bytes that %s sent at %.3fs", send.Bytes, r.Scenario.Streams[send.Stream].User, send.At.Seconds())
+		switch {
+		case wait == figures.Never:
+			r.addViolation(Unanswered, detail+" had no answer")
+		case send.At >= calmFrom && wait > calmWait:
+			r.addViolation(Slow, fmt.Sprintf("%s waited %.1fs", detail, wait.Seconds()))
+		}
+	}
+}
+
+// addViolation gives the detail of only the first of a kind.
+func (r *Result) addViolation(kind history.Kind, detail string) {
+	if i := slices.IndexFunc(r.Violations, func(v history.Violation) bool { return v.Kind == kind }); i >= 0 {
+		r.Violations[i].Count++
+	} else {
+		r.Violations = append(r.Violations, history.Violation{Kind: kind, Count: 1, Detail: detail})
+	}
 }
 
 func (p *post) inboxAddress(host int) string {

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"time"
 
 	"lanternpost/internal/directory"
 	"lanternpost/internal/lab/testkit"
@@ -12,6 +13,34 @@ import (
 type relayProcess struct {
 	*relay.Relay
 	sampled relay.Stats // the meter's
+}
+
+// drainLimit is how long a relay that is leaving waits for its circuits to end.
+const drainLimit = 5 * time.Second
+
+// drain asks a relay to leave, and stops it once it is idle or at the limit. The function
+// that it returns starts it again.
+func (h *host) drain() (restart func()) {
+	ctx, cancel := context.WithTimeout(h.world.ctx, drainLimit)
+	stopped := make(chan struct{})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.draining = true
+	stop := h.stop
+	h.world.running.Go(func() {
+		defer close(stopped)
+		if r := h.relay.Load(); r != nil && stop != nil {
+			r.Drain(ctx)
+			stop()
+			time.Sleep(time.Millisecond) // for its goodbyes
+		}
+		h.kill()
+	})
+	return func() {
+		cancel()
+		<-stopped
+		h.start()
+	}
 }
 
 // runRelay runs the data plane and the tracker, without the daemon's files and descriptors.

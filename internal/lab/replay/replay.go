@@ -39,6 +39,9 @@ type Config struct {
 	Drain time.Duration
 	// Echoes is how many plain connections PlayMessages keeps open and checks, beside the streams.
 	Echoes int
+	// CalmFrom, if set, makes PlayMessages require an answer to every message, and one within
+	// 5 s to those sent from this time on.
+	CalmFrom time.Duration
 	// Log, if set, gets what the programs log and each change, with the host's name.
 	Log slog.Handler
 }

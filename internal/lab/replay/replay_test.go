@@ -1,9 +1,12 @@
 package replay
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"lanternpost/internal/lab/history"
 )
 
 func within(t *testing.T, what string, got, least, most float64) {
@@ -66,4 +69,28 @@ func TestMessagesOutliveTheirExitTheirInboxAndTheirOwnHost(t *testing.T) {
 		t.Error(r, r.Violations)
 	}
 	within(t, "the longest wait", float64(r.Small.Max), 4000, 30000)
+}
+
+func TestBrokenPromisesAreFound(t *testing.T) {
+	for change, want := range map[string]history.Kind{
+		"5s exit0 cut":           Unanswered,
+		"18s-26s entry0 pause":   Slow,
+		"5s-55s entry0 loss=100": Dropped, // no excuse, unlike a cut
+	} {
+		r := PlayMessages(t, Config{Scenario: Small{}.With(Chat(1, 20*time.Second)), Changes: []string{change}, Echoes: 8, CalmFrom: 15 * time.Second, Drain: time.Minute})
+		if !slices.ContainsFunc(r.Violations, func(v history.Violation) bool { return v.Kind == want }) {
+			t.Errorf("%s: found %v, want %q", change, r.Violations, want)
+		}
+	}
+}
+
+func TestEverySeedsChangesParse(t *testing.T) {
+	for seed := range uint64(300) {
+		config := Seed(seed)
+		for _, text := range config.Changes {
+			if _, err := parseChange(text, config.Scenario); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+	}
 }

@@ -42,6 +42,11 @@ var machineSettings = map[string]settingParser{
 		h.kill()
 		return h.start
 	}),
+	"drain": onHost(parseFlag, func(h *host, _ bool) func() { return h.drain() }),
+	"rebind": onHost(parseFlag, func(h *host, _ bool) func() {
+		h.rebind()
+		return h.rebind
+	}),
 	"pause": onHost(parseFlag, func(h *host, _ bool) func() {
 		h.setPaused(true)
 		return func() { h.setPaused(false) }

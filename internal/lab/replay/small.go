@@ -17,6 +17,7 @@ type Small struct {
 	Entries, Exits, Clients, Authorities int           // 1 if zero
 	Mbit                                 float64       // of each relay: 20 if zero
 	OneWay                               time.Duration // between any two hosts: 10 ms if zero
+	Seed                                 uint64        // of the times of the sends
 }
 
 // Flow is a load of equal users, each with one stream. They are dealt over the client hosts.
@@ -67,7 +68,7 @@ func (n Small) With(flows ...Flow) *scenario.Scenario {
 	add("destination", 1, scenario.Host{Kind: scenario.Destination, Mbit: 10000})
 	add("authority", cmp.Or(n.Authorities, 1), scenario.Host{Kind: scenario.Authority, Mbit: 1000})
 	for i, f := range flows {
-		f.addTo(s, rand.New(rand.NewPCG(uint64(i), 0)))
+		f.addTo(s, rand.New(rand.NewPCG(uint64(i), n.Seed)))
 	}
 	slices.SortStableFunc(s.Sends, func(a, b scenario.Send) int { return cmp.Compare(a.At, b.At) })
 	return s

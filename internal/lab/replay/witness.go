@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -114,12 +115,13 @@ func (x *witness) dialled(from *host, held *consensus.Document, user string, cir
 		x.directory.Add(held.Epoch, history.Epoch{Hashes: []string{history.Fingerprint(held)}})
 	})
 	x.checkPath(user, held, circuit.Path())
+	from.logger.Debug("dials", "user", user, "path", x.describe(circuit))
 	x.world.running.Go(func() {
 		err := circuit.Established(x.world.ctx)
 		if err != nil && !errors.Is(err, net.ErrClosed) && !errors.Is(err, reason.Closed) && !errors.Is(err, context.Canceled) {
 			x.world.meter.failure(user, false, err)
 		}
-		from.logger.Debug("circuit", "user", user, "dialled", now, "error", err, "path", x.describe(circuit))
+		from.logger.Debug("dialled", "user", user, "since", now, "error", err)
 		// A relay that was cut off, or had its clock moved, may lag an epoch through no fault of its own.
 		if err == nil && !x.byID[circuit.Path().Exit.ID].troubledSince(now.Add(-held.Length)) {
 			epoch := circuit.Epoch()
@@ -168,6 +170,25 @@ func (x *witness) describe(circuit *client.Conn) string {
 		middles = append(middles, x.byID[leg.Middle.ID].Name)
 	}
 	return fmt.Sprintf("%s > %s > %s", x.byID[p.Entry.ID].Name, strings.Join(middles, "|"), x.byID[p.Exit.ID].Name)
+}
+
+// pathlessUntil returns the end of the last epoch that offered no path. Relays that are
+// down at one vote stay unlisted for its whole epoch.
+func (x *witness) pathlessUntil() (until time.Time) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	until = MessagesStart.Add(-recovery)
+	for _, doc := range x.documents {
+		random := rand.New(rand.NewPCG(0, 0))
+		entry, err := path.DrawEntry(doc, random)
+		if err == nil {
+			_, err = path.Draw(doc, entry, random)
+		}
+		if err != nil {
+			until = doc.Start.Add(doc.Length)
+		}
+	}
+	return until
 }
 
 func (x *witness) conclude() []history.Violation {
