@@ -54,7 +54,7 @@ could be held by a paused process. The price is that they must share a machine, 
 ## One of each
 
 The referee, the testnet and the black-box check now share one fault injector, one histogram and one PostgreSQL launcher, and the
-last two share one journal and one player of message streams. The guess was that this would save 2,500 lines. It saved none to speak of:
+last two share one journal and one player of message streams. The guess was that this would save 2,500 lines. It added about 120:
 the copies were small, and each shared part needs the hooks that its users differ by. Nearly all of the rest of the black-box check is
 what makes it one: real commands, namespaces, the HTTP API, SOCKS5 and its own parser of the consensus. Running its checker on the
 testnet's nodes would have saved about 1,300 lines by estimate, and given up those, so it was not built.

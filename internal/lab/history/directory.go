@@ -97,8 +97,8 @@ func (d *Directory) Merge(other *Directory) {
 	}
 }
 
-// Check returns the broken promises. A build may name an epoch until grace after its successor begins.
-func (d *Directory) Check(grace time.Duration) []Violation {
+// Check returns the broken promises. A build may name an epoch until overlap after its successor begins.
+func (d *Directory) Check(overlap time.Duration) []Violation {
 	found := slices.Clone(d.Grown)
 	for _, number := range slices.Sorted(maps.Keys(d.Epochs)) {
 		e, next := d.Epochs[number], d.Epochs[number+1]
@@ -108,7 +108,7 @@ func (d *Directory) Check(grace time.Duration) []Violation {
 		if next == nil || next.Start.IsZero() {
 			continue
 		}
-		if late := e.LastBuild.Sub(next.began()); late > grace {
+		if late := e.LastBuild.Sub(next.began()); late > overlap {
 			found = append(found, Violation{StaleBuild, 1, fmt.Sprintf("epoch %d, %v after the next began", number, late)})
 		}
 	}

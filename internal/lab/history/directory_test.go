@@ -9,7 +9,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-const grace = 5 * time.Second
+const overlap = 5 * time.Second
 
 // document lists middles, each given as its weight and its tier.
 func document(epoch uint64, middles ...[2]uint32) *consensus.Document {
@@ -29,9 +29,9 @@ func TestPlantedDirectoryFaultsAreFound(t *testing.T) {
 		buildAfter      time.Duration
 		want            []Kind
 	}{
-		"nothing":                  {fair, fair, grace, nil},
+		"nothing":                  {fair, fair, overlap, nil},
 		"two documents":            {fair, middles{{124, 0}, {100, 0}, {200, 1}, {200, 1}, {200, 1}}, 0, []Kind{Fork}},
-		"a late build":             {fair, fair, grace + time.Millisecond, []Kind{StaleBuild}},
+		"a late build":             {fair, fair, overlap + time.Millisecond, []Kind{StaleBuild}},
 		"a weight grows":           {middles{{126, 0}, {100, 0}, {200, 1}, {200, 1}, {200, 1}}, nil, 0, []Kind{Growth}},
 		"a share grows":            {middles{{100, 0}, {100, 0}, {100, 1}, {100, 1}, {100, 1}}, nil, 0, []Kind{Growth}},
 		"a tier move lifts a seat": {middles{{100, 0}, {100, 0}, {200, 0}, {200, 1}, {200, 1}}, nil, 0, []Kind{Growth}},
@@ -45,7 +45,7 @@ func TestPlantedDirectoryFaultsAreFound(t *testing.T) {
 		elsewhere.Add(1, Epoch{LastBuild: second.Start.Add(c.buildAfter)})
 		here.Merge(elsewhere)
 		var got []Kind
-		for _, v := range here.Check(grace) {
+		for _, v := range here.Check(overlap) {
 			got = append(got, v.Kind)
 		}
 		if !slices.Equal(got, c.want) {
@@ -57,13 +57,13 @@ func TestPlantedDirectoryFaultsAreFound(t *testing.T) {
 func TestAnEpochSignedLateBeginsWhenItIsFirstHeld(t *testing.T) {
 	second := document(2)
 	signed := second.Start.Add(time.Minute)
-	for built, want := range map[time.Time]int{signed.Add(grace): 0, signed.Add(grace + time.Millisecond): 1} {
+	for built, want := range map[time.Time]int{signed.Add(overlap): 0, signed.Add(overlap + time.Millisecond): 1} {
 		d := NewDirectory()
 		d.Observe(nil, second)
 		d.Add(2, Epoch{FirstHeld: signed.Add(time.Hour)}) // a slow observer excuses nothing
 		d.Add(2, Epoch{FirstHeld: signed})
 		d.Add(1, Epoch{LastBuild: built})
-		if found := d.Check(grace); len(found) != want {
+		if found := d.Check(overlap); len(found) != want {
 			t.Errorf("built %v after the signing: found %v", built.Sub(signed), found)
 		}
 	}

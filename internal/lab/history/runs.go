@@ -39,7 +39,7 @@ func (r Runs) Set() (set Runs) {
 }
 
 // Without returns the set of the numbers that other lacks.
-func (r Runs) Without(other Runs) (rest Runs) {
+func (r Runs) Without(other Runs) (left Runs) {
 	other = other.Set()
 	for _, run := range r.Set() {
 		from, to := uint64(run[0]), uint64(run[1])
@@ -51,15 +51,15 @@ func (r Runs) Without(other Runs) (rest Runs) {
 				break
 			}
 			if uint64(hole[0]) > from {
-				rest = append(rest, [2]uint32{uint32(from), hole[0] - 1})
+				left = append(left, [2]uint32{uint32(from), hole[0] - 1})
 			}
 			from = uint64(hole[1]) + 1
 		}
 		if from <= to {
-			rest = append(rest, [2]uint32{uint32(from), uint32(to)})
+			left = append(left, [2]uint32{uint32(from), uint32(to)})
 		}
 	}
-	return rest
+	return left
 }
 
 // repeats counts the numbers that had been seen before.

@@ -95,8 +95,8 @@ func TestRunsAgreeWithLists(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		numbers := rapid.SliceOf(rapid.Uint32Range(0, 20))
 		a, b := numbers.Draw(t, "a"), numbers.Draw(t, "b")
-		rest := slices.DeleteFunc(slices.Sorted(slices.Values(a)), func(n uint32) bool { return slices.Contains(b, n) })
-		if got, want := runsOf(a).Without(runsOf(b)), runsOf(slices.Compact(rest)); !slices.Equal(got, want) || runsOf(a).Len() != len(a) {
+		left := slices.DeleteFunc(slices.Sorted(slices.Values(a)), func(n uint32) bool { return slices.Contains(b, n) })
+		if got, want := runsOf(a).Without(runsOf(b)), runsOf(slices.Compact(left)); !slices.Equal(got, want) || runsOf(a).Len() != len(a) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
 	})

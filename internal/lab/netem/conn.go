@@ -103,7 +103,10 @@ func (c *conn) Read(b []byte) (n int, err error) {
 	fresh := len(c.unread) == 0
 	if !fresh {
 		n = copy(b, c.unread)
-	} else if n, err = c.Conn.Read(b); n == 0 {
+	} else {
+		n, err = c.Conn.Read(b)
+	}
+	if n == 0 {
 		return 0, err
 	}
 	var taken int

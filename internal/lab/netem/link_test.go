@@ -77,7 +77,8 @@ func offer(from, to *Link) (arrived []uint32, first time.Duration) {
 		if _, err := in.Read(batch); err != nil {
 			return arrived, first
 		}
-		if arrived = append(arrived, binary.BigEndian.Uint32(batch[0].Data)); first == 0 {
+		arrived = append(arrived, binary.BigEndian.Uint32(batch[0].Data))
+		if first == 0 {
 			first = time.Since(began)
 		}
 	}

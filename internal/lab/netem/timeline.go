@@ -57,7 +57,8 @@ func (t timeline) next() time.Duration {
 
 func (t *timeline) take() *packet {
 	p := (*t)[0].packet
-	if (*t)[0] = (held{}); len(*t) == 1 {
+	(*t)[0] = held{}
+	if len(*t) == 1 {
 		*t = (*t)[:0] // which keeps its room
 	} else {
 		*t = (*t)[1:]

@@ -96,7 +96,8 @@ func (s Service) take(ctx context.Context, page []message) error {
 		read := journal.Event{Kind: journal.Read, Stream: m.Stream, Number: m.Number}
 		if m.Attachment != nil {
 			var status int
-			if status, m.Body = s.insist(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", m.Cursor), nil); status != http.StatusOK {
+			status, m.Body = s.insist(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", m.Cursor), nil)
+			if status != http.StatusOK {
 				continue // The checker calls it lost, unless the disk was.
 			}
 			read.Name = m.Attachment.Name

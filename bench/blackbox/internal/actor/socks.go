@@ -129,7 +129,8 @@ func (t terms) exchange(conn *net.TCPConn, end journal.Kind) journal.Event {
 		var n int
 		n, err = conn.Read(got)
 		_, _ = in.Read(want[:n]) // never fails
-		if e.Size += uint64(n); !bytes.Equal(got[:n], want[:n]) {
+		e.Size += uint64(n)
+		if !bytes.Equal(got[:n], want[:n]) {
 			e.Ending = journal.Garbled
 			return e
 		}

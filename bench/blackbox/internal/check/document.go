@@ -39,17 +39,17 @@ type document struct {
 
 // reader yields zeros once its input has run out.
 type reader struct {
-	rest  []byte
-	short bool
+	unread []byte
+	short  bool
 }
 
 func (r *reader) take(n uint64) []byte {
-	if n > uint64(len(r.rest)) {
-		r.short, r.rest = true, nil
+	if n > uint64(len(r.unread)) {
+		r.short, r.unread = true, nil
 		return make([]byte, min(n, headerSize))
 	}
-	taken := r.rest[:n]
-	r.rest = r.rest[n:]
+	taken := r.unread[:n]
+	r.unread = r.unread[n:]
 	return taken
 }
 
@@ -61,17 +61,17 @@ func (r *reader) fixed(size uint64) (n uint64) {
 }
 
 func (r *reader) number() uint64 {
-	n, size := binary.Uvarint(r.rest)
+	n, size := binary.Uvarint(r.unread)
 	if size <= 0 {
 		r.short = true
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.unread = r.unread[size:]
 	return n
 }
 
 func parseItem(item []byte) (document, error) {
-	outer := reader{rest: item}
+	outer := reader{unread: item}
 	signed := outer.take(outer.fixed(2))
 	whole := outer.fixed(1) == 0
 	body := outer.take(outer.fixed(3))
@@ -81,7 +81,7 @@ func parseItem(item []byte) (document, error) {
 	d := document{header: signed[:headerSize], signatures: signed[headerSize:], relays: map[[32]byte]relay{}}
 	d.epoch, d.parent, d.hash = binary.BigEndian.Uint64(d.header[1:]), [32]byte(d.header[21:]), sha256.Sum256(d.header)
 
-	r := reader{rest: body}
+	r := reader{unread: body}
 	if !bytes.Equal(r.take(sharedFields), d.header[:sharedFields]) || sha256.Sum256(body) != [32]byte(d.header[sharedFields:]) {
 		return document{}, errors.New("the header is another document's")
 	}
@@ -95,7 +95,7 @@ func parseItem(item []byte) (document, error) {
 		id := [32]byte(r.take(64))
 		d.relays[id] = parseRelay(&r)
 	}
-	if r.short || len(r.rest) > 0 {
+	if r.short || len(r.unread) > 0 {
 		return document{}, errors.New("the document does not follow its format")
 	}
 	return d, nil
