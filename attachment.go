@@ -26,7 +26,8 @@ type Attachment struct {
 // Attach sends a file on a circuit of its own, so that the stream's messages do
 // not wait behind it, and carries on through broken circuits. It returns nil once
 // the whole file is saved, which is also when the service first sees it. Its
-// errors wrap ErrRefused or ErrUnknown.
+// errors wrap ErrRefused or ErrUnknown. From then on the stream's State shows the
+// file, so that an inbox that loses it says so.
 func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
 	return s.inner.Attach(ctx, message.Attachment(attachment))
 }

@@ -25,8 +25,8 @@ var (
 	ErrUnknown = message.ErrUnknown
 )
 
-// Causes. All but ErrTooLarge end the Stream that met them; when Attach meets
-// one, only that upload ends.
+// Causes. All but ErrTooLarge end the Stream that met them; when Attach or
+// Download meets one, only that transfer ends.
 var (
 	// ErrInboxFull means that the inbox is out of space. Resume the stream later.
 	ErrInboxFull error = message.ErrFull
@@ -43,9 +43,11 @@ var (
 	ErrInboxLost error = message.ErrLost
 	// ErrStreamExpired means that the stream's year is over. Open a new stream.
 	ErrStreamExpired error = message.ErrExpired
-	// ErrRemoved means that the inbox deleted an unfinished attachment. Send it
-	// under a new ResumeKey.
+	// ErrRemoved means that the inbox deleted an unfinished attachment, which can be sent
+	// under a new ResumeKey, or a file that was to be downloaded.
 	ErrRemoved error = message.ErrRemoved
+	// ErrBanned means that the service refuses this stream.
+	ErrBanned error = message.ErrBanned
 	// ErrTooLarge means that a message is longer than MaxMessageSize.
 	ErrTooLarge error = message.ErrTooLarge
 	// ErrWrongInbox means that the destination does not hold the address's key.
@@ -102,22 +104,29 @@ func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
 	return (*Delivery)(delivery), err
 }
 
-// Flush returns nil once every message sent before the call is saved.
+// Flush returns nil once every message sent before the call is saved, and the inbox
+// has recorded what Keep was told.
 func (s *Stream) Flush(ctx context.Context) error { return s.inner.Flush(ctx) }
 
 // Reply is a message from the service.
 type Reply struct {
 	Number    uint64 // from 1, without gaps
 	Body      []byte
-	Withdrawn bool // the inbox deleted it before it was fetched, so Body is empty
+	File      *File // set, in place of Body, for a file to pass to [Stream.Download]
+	Withdrawn bool  // the inbox deleted it before it was fetched, so Body is empty
 }
 
 // Receive waits for the next reply. A stream resumed from an earlier State
-// receives again the replies that came after it.
+// receives again the replies that came after it. Call [Stream.Keep] once it is stored.
 func (s *Stream) Receive(ctx context.Context) (Reply, error) {
 	reply, err := s.inner.Receive(ctx)
-	return Reply{reply.Number, reply.Body, reply.Withdrawn}, err
+	return Reply{Number: reply.Number, Body: reply.Body, File: publicFile(reply.File), Withdrawn: reply.Withdrawn}, err
 }
+
+// Keep says that the application has stored the replies up to number. Only then does the
+// service see them as taken, and may its deletions remove them. It does not wait; Flush
+// does. Resuming from a state that was stored keeps all that the state had received.
+func (s *Stream) Keep(number uint64) { s.inner.Keep(number) }
 
 // Waiting waits until the inbox has answered, and returns how many of the
 // replies that it held at that moment have yet to be received.
@@ -126,7 +135,8 @@ func (s *Stream) Waiting(ctx context.Context) (int, error) {
 	return int(welcome.Replies - min(welcome.Replies, s.inner.State().Taken.Number)), err
 }
 
-// State returns the point that the stream has reached. It works after Close too.
+// State returns the point that the stream has reached. It works after Close too. Store it
+// after Attach as well, and never ahead of a reply that Receive has returned.
 func (s *Stream) State() StreamState { return StreamState{s.inner.State()} }
 
 // Close ends the stream and its uploads without waiting for receipts; call Flush
@@ -164,8 +174,9 @@ func (s StreamState) Received() uint64 { return s.inner.Taken.Number }
 // Address returns the inbox's address.
 func (s StreamState) Address() string { return s.inner.Inbox.String() }
 
-// Expires returns the time from which the inbox refuses the stream.
-func (s StreamState) Expires() time.Time { return s.inner.Expiry.Start() }
+// Expires returns the time from which the inbox refuses the stream. The inbox sets it, so
+// until it has answered this is a guess by the device's clock.
+func (s StreamState) Expires() time.Time { return s.inner.Expires.Start() }
 
 // Format implements fmt.Formatter, and hides the state.
 func (s StreamState) Format(f fmt.State, verb rune) { s.inner.Secret.Format(f, verb) }

@@ -7,22 +7,27 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
+
+	"lanternpost/inbox/internal/store"
 )
 
 const (
 	minToken = 16
 	maxWait  = 5 * time.Minute
+	// maxBatchBytes bounds the JSON of one request for many replies.
+	maxBatchBytes = 4 * MaxMessageSize
 	// nameHeader, not Content-Disposition, carries a file's name, so that no tool saves under it.
 	nameHeader = "Lanternpost-Name"
 )
 
 var (
-	errBadRequest   = errors.New("bad request")
+	errBadRequest   = store.ErrInvalid
 	errUnauthorized = errors.New("this API needs the header Authorization: Bearer TOKEN, with the token in the inbox's " + tokenFile)
 )
 
@@ -32,16 +37,21 @@ var apiErrors = []struct {
 	code   string
 	status int
 }{
-	{errBadRequest, "bad_request", http.StatusBadRequest},
+	{errBadRequest, codeBadRequest, http.StatusBadRequest},
 	{errUnauthorized, "unauthorized", http.StatusUnauthorized},
 	{ErrNotFound, "not_found", http.StatusNotFound},
 	{ErrConflict, "conflict", http.StatusConflict},
 	{ErrExpired, "expired", http.StatusGone},
 	{ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{ErrFull, "full", http.StatusInsufficientStorage},
+	{ErrQuota, "quota", http.StatusInsufficientStorage},
+	{ErrBanned, "banned", http.StatusForbidden},
 }
 
-const codeLost = "unknown_cursor"
+const (
+	codeBadRequest = "bad_request"
+	codeLost       = "unknown_cursor"
+)
 
 type errorBody struct {
 	Code   string  `json:"code"`
@@ -51,6 +61,13 @@ type errorBody struct {
 
 type replyNumber struct {
 	Number uint64 `json:"number"`
+}
+
+// sentBody is a Sent in JSON: a number or an error.
+type sentBody struct {
+	Number uint64 `json:"number,omitzero"`
+	Code   string `json:"code,omitzero"`
+	Error  string `json:"error,omitzero"`
 }
 
 // Handler returns the HTTP API, which docs/inbox.md describes. It refuses every
@@ -101,6 +118,22 @@ func (in *Inbox) Handler(token string) http.Handler {
 		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Replies(ctx, stream, after, limit) })
 	})
 	route("POST /v1/streams/{stream}/replies", in.serveReply)
+	route("POST /v1/streams/{stream}/files", in.serveFile)
+	route("POST /v1/replies", in.serveReplyAll)
+	route("DELETE /v1/streams/{stream}/replies/{number}", func(r *request) (any, error) {
+		stream, number := r.stream("stream"), r.required("number")
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Withdraw(ctx, stream, number) })
+	})
+	for _, method := range []string{http.MethodPut, http.MethodDelete} {
+		route(method+" /v1/streams/{stream}/ban", func(r *request) (any, error) {
+			stream := r.stream("stream")
+			return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Ban(ctx, stream, method == http.MethodPut) })
+		})
+	}
+	route("GET /v1/events", func(r *request) (any, error) {
+		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Events(ctx), nil })
+	})
+	mux.Handle("GET /metrics", in.metricsHandler())
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A browser must never treat what a source sent as a page.
@@ -146,6 +179,40 @@ func (in *Inbox) serveReply(r *request) (any, error) {
 	})
 }
 
+func (in *Inbox) serveFile(r *request) (any, error) {
+	stream, name, key := r.stream("stream"), r.value("name"), r.value("key")
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		if r.ContentLength < 0 {
+			return nil, fmt.Errorf("%w: a file needs the header Content-Length", errBadRequest)
+		}
+		number, err := in.ReplyFile(ctx, stream, Attachment{name, r.ContentLength}, r.Body, key)
+		return replyNumber{number}, err
+	})
+}
+
+func (in *Inbox) serveReplyAll(r *request) (any, error) {
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		var replies []Outgoing
+		decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBatchBytes))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&replies); err != nil {
+			return nil, fmt.Errorf("%w: want a JSON array of at most 16 MiB: %w", errBadRequest, err)
+		} else if decoder.More() {
+			return nil, fmt.Errorf("%w: something follows the JSON array", errBadRequest)
+		}
+		results, err := in.ReplyAll(ctx, replies)
+		bodies := make([]sentBody, len(results))
+		for i, result := range results {
+			bodies[i].Number = result.Number
+			if result.Err != nil {
+				_, failure := describe(result.Err)
+				bodies[i].Code, bodies[i].Error = failure.Code, failure.Error
+			}
+		}
+		return bodies, err
+	})
+}
+
 func respond(w http.ResponseWriter, result any, err error) {
 	status := http.StatusOK
 	if err != nil {
@@ -161,6 +228,13 @@ func respond(w http.ResponseWriter, result any, err error) {
 		w.Header().Set("Content-Disposition", "attachment")
 		w.Header().Set(nameHeader, url.PathEscape(result.Name))
 		_, _ = io.Copy(w, result)
+	case iter.Seq2[Event, error]:
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		for event, err := range result {
+			if err != nil || json.NewEncoder(w).Encode(event) != nil || http.NewResponseController(w).Flush() != nil {
+				return
+			}
+		}
 	default:
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(status)

@@ -66,6 +66,8 @@ func testAPI(t *testing.T, r *rig) {
 	check(remote.DeleteStream(r.ctx, id, all[0].Cursor))
 	r.wantTexts("", "someone else")
 	check(remote.Trim(r.ctx, all[3].Cursor))
+	check(remote.Withdraw(r.ctx, id, 1))
+	r.wantError(remote.Withdraw(r.ctx, id, 2), ErrNotFound)
 	r.wantEmpty()
 }
 
@@ -152,6 +154,7 @@ func TestSettingsThatCouldMeanTheOppositeAreRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), ConfigFile)
 	for line, taken := range map[string]bool{
 		`retention = "6m"`: false, `Retention = "3 M"`: false, `retention = "0d"`: false, `capacity = "0 GB"`: false, `connections = 0`: false,
+		"": false, "\ufeff\r\n# listen = \":1\"\r\n": false, `move_to = "example.org"`: false, `move_to = "example.org:1"`: true,
 		`retention = "0h30m"`: true, `retention = "90d"`: true, `capacity = "1 GB"`: true, `postgres = ""`: true,
 	} {
 		check(os.WriteFile(path, []byte(line), 0o600))

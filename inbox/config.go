@@ -38,7 +38,6 @@ const (
 	defaultAPI         = "127.0.0.1:7401"
 	defaultQuota       = 2_000_000_000
 	defaultReserve     = 250_000_000
-	defaultMemory      = 512 << 20
 	defaultConnections = 50_000
 )
 
@@ -60,7 +59,12 @@ type Config struct {
 	Address string `toml:"address"`
 	// API is where Run serves the HTTP API. The default is "127.0.0.1:7401".
 	API string `toml:"api"`
-	// Postgres, if set, is the URL of a database to use instead of the embedded store.
+	// Metrics, if set, is where Run serves Prometheus metrics without asking for the token.
+	Metrics string `toml:"metrics"`
+	// MoveTo, if set, is a HOST:PORT that every source that connects is to use from then on.
+	MoveTo string `toml:"move_to"`
+	// Postgres, if set, is the URL of a database to use instead of the embedded store. It
+	// must have a synchronous standby, unless the URL has standby=none.
 	Postgres string `toml:"postgres"`
 
 	// Retention is how long messages and replies are kept. By default they are kept
@@ -72,7 +76,8 @@ type Config struct {
 	Capacity Size `toml:"capacity"`
 	// Reserve is the disk space that the embedded store leaves free. The default is 250 MB.
 	Reserve Size `toml:"reserve"`
-	// Memory bounds the messages and replies in transit. The default is 512 MiB.
+	// Memory bounds all that the inbox holds in memory, and with it the connections. Less
+	// than 128 MiB counts as that. The default is 512 MiB, and 64 KiB for each of Connections.
 	Memory Size `toml:"memory"`
 	// Connections bounds the open connections. The default is 50,000.
 	Connections int `toml:"connections"`
@@ -91,7 +96,7 @@ func LoadConfig(path string) (Config, error) {
 		return Config{}, err
 	}
 	completed, err := c.complete()
-	if err = cmp.Or(err, c.checkWritten(written)); err != nil {
+	if err := cmp.Or(err, c.checkWritten(written)); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return completed, nil
@@ -101,12 +106,17 @@ var bareMinutes = regexp.MustCompile(`(?i)^\s*[\d.]+\s*m\s*$`)
 
 // checkWritten refuses the values in a file that could do the opposite of what they seem to say.
 func (c Config) checkWritten(written map[string]any) error {
+	if len(written) == 0 {
+		// The defaults could be another store, on every interface, with no retention.
+		return errors.New(`it has no settings, as if it had been emptied: restore it, or to run on the defaults write listen = ":7400"`)
+	}
 	zero := map[string]bool{
 		"retention": c.Retention == 0, "quota": c.Quota == 0, "capacity": c.Capacity == 0,
 		"reserve": c.Reserve == 0, "memory": c.Memory == 0, "connections": c.Connections == 0,
 	}
 	for key, value := range written {
-		switch key = strings.ToLower(key); {
+		key = strings.ToLower(key)
+		switch {
 		case zero[key]:
 			return fmt.Errorf("%s = %#v could mean none or no limit: give more than zero, or leave it out", key, value)
 		case key == "retention" && bareMinutes.MatchString(fmt.Sprint(value)):
@@ -120,9 +130,10 @@ func (c Config) checkWritten(written map[string]any) error {
 func (c Config) complete() (Config, error) {
 	c.Listen, c.API = cmp.Or(c.Listen, defaultListen), cmp.Or(c.API, defaultAPI)
 	c.Quota, c.Reserve = cmp.Or(c.Quota, defaultQuota), cmp.Or(c.Reserve, defaultReserve)
-	c.Memory, c.Connections = cmp.Or(c.Memory, defaultMemory), cmp.Or(c.Connections, defaultConnections)
+	c.Connections = cmp.Or(c.Connections, defaultConnections)
+	c.Memory = max(leastMemory, cmp.Or(c.Memory, usualMemory+Size(min(c.Connections, math.MaxInt32))*connectionMemory))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	for name, address := range map[string]string{"listen": c.Listen, "api": c.API, "address": cmp.Or(c.Address, c.Listen)} {
+	for name, address := range map[string]string{"listen": c.Listen, "api": c.API, "address": cmp.Or(c.Address, c.Listen), "metrics": cmp.Or(c.Metrics, c.API)} {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return c, fmt.Errorf("%s = %q: want HOST:PORT", name, address)
 		}
@@ -132,8 +143,8 @@ func (c Config) complete() (Config, error) {
 		return c, errors.New("an inbox needs a folder")
 	case c.Retention < 0 || c.Quota < 0 || c.Capacity < 0 || c.Reserve < 0 || c.Connections < 0:
 		return c, errors.New("retention, quota, capacity, reserve and connections cannot be negative")
-	case c.Memory < 8*MaxMessageSize:
-		return c, errors.New("memory must be at least 32 MiB")
+	case c.MoveTo != "" && message.CheckHostPort(c.MoveTo) != nil:
+		return c, fmt.Errorf("move_to = %q: want HOST:PORT", c.MoveTo)
 	case c.Identity != nil && len(c.Identity) != ed25519.PrivateKeySize:
 		return c, errors.New("the identity is not an Ed25519 private key")
 	}
@@ -185,7 +196,8 @@ func (c Config) SourceAddress() (string, error) {
 func (c Config) token() (string, error) {
 	path := filepath.Join(c.Dir, tokenFile)
 	text, err := config.ReadText(path)
-	if text = strings.TrimSpace(text); err == nil && len(text) < minToken {
+	text = strings.TrimSpace(text)
+	if err == nil && len(text) < minToken {
 		err = fmt.Errorf("%s: a token needs at least %d characters", path, minToken)
 	}
 	return text, err

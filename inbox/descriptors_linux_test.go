@@ -20,13 +20,12 @@ func TestSourcesLeaveTheStoreItsDescriptors(t *testing.T) {
 
 	early := r.source()
 	check(r.send(early, "before"))
-	for range spare {
-		raw := must(r.dial(r.ctx))
-		defer raw.Close()
-		if _, err := message.Handshake(r.ctx, raw, r.identity.ID()); err != nil {
-			check(r.send(early, "after"))
-			return
-		}
+	for range 2 * spare {
+		defer must(r.dial(r.ctx)).Close()
 	}
-	t.Error("no connection was refused")
+	r.wantError(refusalOn(r.rawHello(r.newState().Hello)), message.ErrCrowded)
+	if open := r.seats.taken(); open >= spare {
+		t.Errorf("%d connections are open", open)
+	}
+	check(r.send(early, "after"))
 }

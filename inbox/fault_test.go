@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/keys"
@@ -174,7 +173,7 @@ func TestOldOrEmptyDisk(t *testing.T) {
 func TestFullDiskRefusesAndStillDeletes(t *testing.T) {
 	disk, free := vfs.NewMem(), uint64(1<<40)
 	r := newRig(t, func() (kv.DB, error) {
-		return embedded.Open(roomy{disk, free}, "store", must(Config{Dir: "."}.complete()).Logger)
+		return embedded.Open(roomy{disk, free}, "store", embedded.MaxMemory, must(Config{Dir: "."}.complete()).Logger)
 	}, Config{})
 	source := r.source()
 	check(r.send(source, "one"))
@@ -278,39 +277,4 @@ func pump(to, from net.Conn, pass func([]byte) bool) {
 			_, _ = to.Write(buffer[:n])
 		}
 	}
-}
-
-// Sources that stall inside large messages use up the bulk memory, not chat's, and
-// all of it comes back.
-func TestStalledUploadsLeaveRoomForChat(t *testing.T) {
-	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: 32 << 20})
-	var stalled []net.Conn
-	for range 4 {
-		conn := r.rawHello(r.newState().Hello)
-		stalled = append(stalled, conn)
-		must(conn.Write(append([]byte{byte(message.KindMessage), 0x40, 0, 0}, make([]byte, 4<<20-100_000)...)))
-	}
-	r.eventually("the bulk memory is taken", func() bool { return !has(r.memory.bulk, 1<<20) })
-	check(r.send(r.source(), "chat"))
-
-	source := r.source()
-	delivery := must(source.Send(r.ctx, noise(2<<20)))
-	r.eventually("the source hears that the inbox is busy", func() bool {
-		ctx, cancel := context.WithTimeout(r.ctx, time.Millisecond)
-		defer cancel()
-		return errors.Is(delivery.Wait(ctx), message.ErrBusy)
-	})
-	for _, conn := range stalled {
-		conn.Close()
-	}
-	check(delivery.Wait(r.ctx))
-	r.eventually("all memory is back", func() bool { return has(r.memory.bulk, 16<<20) && has(r.memory.small, 16<<20) })
-}
-
-func has(budget *semaphore.Weighted, bytes int64) bool {
-	if !budget.TryAcquire(bytes) {
-		return false
-	}
-	budget.Release(bytes)
-	return true
 }

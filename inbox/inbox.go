@@ -12,14 +12,11 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/net/netutil"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox/internal/store"
@@ -35,25 +32,27 @@ import (
 const (
 	sweepInterval = 10 * time.Second
 	warnInterval  = time.Minute
-	openPause     = 500 * time.Millisecond
 )
 
 // Inbox is an open inbox. It is safe for concurrent use.
 type Inbox struct {
 	// Fixed at construction.
-	key    keys.ID
-	tls    *tls.Config
-	store  *store.Store
-	logger *slog.Logger
-	memory memory
-	seats  accept.Seats
-	ctx    context.Context
-	stop   context.CancelCauseFunc
-	close  func() error
+	key     keys.ID
+	tls     *tls.Config
+	store   *store.Store
+	logger  *slog.Logger
+	transit transit
+	seats   *seats
+	metrics metrics
+	moveTo  []byte
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	close   func() error
 
 	// working counts everything that may touch the store.
-	working sync.WaitGroup
-	warned  [message.ErrProtocol + 1]rate.Sometimes // by code
+	working   sync.WaitGroup
+	warned    [message.ErrBanned + 1]rate.Sometimes // by code
+	listeners listeners
 
 	mu       sync.Mutex
 	sessions map[StreamID][]*session // those that replies go to
@@ -75,7 +74,7 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	in, err := start(ctx, c, identity, db, time.Now)
+	in, err := start(ctx, c, identity, db, store.SystemClocks())
 	if err == nil && in.store.Fresh() && !made {
 		c.Logger.Warn("the store is empty but the key is not new: if this inbox has run before, what it held is lost, and sources with receipts will be told so")
 	}
@@ -90,7 +89,7 @@ func openDatabase(ctx context.Context, c Config) (kv.DB, error) {
 	if err := config.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	return embedded.Open(vfs.Default, dir, c.Logger)
+	return embedded.Open(vfs.Default, dir, c.budget().store, c.Logger)
 }
 
 // shareDescriptors returns how many connections leave the store its files, without
@@ -102,25 +101,40 @@ func shareDescriptors() (sources, service int) {
 	return max(least, free-service), service
 }
 
-func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, now func() time.Time) (_ *Inbox, err error) {
+// allowedConnections returns how many the settings, the memory and the descriptors allow.
+func (c Config) allowedConnections() int {
+	byMemory := c.budget().connections
+	byDescriptors, _ := shareDescriptors()
+	if byDescriptors < byMemory {
+		c.Logger.Warn("the limit on open files allows fewer connections; raise it with ulimit -n or LimitNOFILE", "connections", byDescriptors)
+	} else if byMemory < c.Connections {
+		c.Logger.Warn("the memory setting allows fewer connections; each takes 64 KiB of it", "connections", byMemory)
+	}
+	return min(byMemory, byDescriptors)
+}
+
+func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clocks store.Clocks) (_ *Inbox, err error) {
 	in := &Inbox{
 		key:      identity.ID(),
 		logger:   c.Logger,
-		memory:   newMemory(int64(c.Memory)),
+		transit:  newTransit(c.budget().transit),
+		seats:    newSeats(c.allowedConnections()),
+		metrics:  newMetrics(),
+		moveTo:   []byte(c.MoveTo),
 		sessions: map[StreamID][]*session{},
 	}
+	in.listeners.queues = map[chan Event]bool{}
 	for code := range in.warned {
 		in.warned[code].Interval = warnInterval
 	}
-	sources, _ := shareDescriptors()
-	in.seats.Max, in.seats.OnFull = min(c.Connections, sources), func() { in.warn(message.ErrBusy) }
-	if sources < c.Connections {
-		c.Logger.Warn("the limit on open files allows fewer connections; raise it with ulimit -n or LimitNOFILE", "connections", sources)
-	}
-	if in.tls, err = message.ServerTLS(identity); err != nil {
+	in.tls, err = message.ServerTLS(identity)
+	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	if in.store, err = store.Open(ctx, db, store.Options{Limits: c.limits(), Now: now, Logger: c.Logger, OnReply: in.onReply}); err != nil {
+	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, OnReply: in.onReply, OnEvent: in.listeners.tell}
+	options.Burst = in.seats.max / 2
+	in.store, err = store.Open(ctx, db, options)
+	if err != nil {
 		return nil, err
 	}
 	in.ctx, in.stop = context.WithCancelCause(context.Background())
@@ -168,14 +182,22 @@ func (in *Inbox) do(ctx context.Context, call func(context.Context) error) error
 func (in *Inbox) Serve(listener net.Listener) error {
 	defer listener.Close()
 	return in.do(context.Background(), func(ctx context.Context) error {
-		return in.seats.Serve(ctx, listener, func(conn net.Conn) { in.converse(ctx, conn) })
+		return accept.Serve(ctx, seating{listener, in, ctx}, func(conn net.Conn) { conn.(*session).converse() })
 	})
 }
 
 func (in *Inbox) sweep() {
+	clockWarnings := rate.Sometimes{Interval: time.Hour}
 	for ticks := time.Tick(min(sweepInterval, max(in.store.Retention/2, time.Second))); ; {
-		if err := in.store.Sweep(in.ctx); err != nil && in.ctx.Err() == nil {
+		clockError, err := in.store.Sweep(in.ctx)
+		if err != nil && in.ctx.Err() == nil {
 			in.logger.Warn("could not apply the retention", "error", err)
+		}
+		in.metrics.clockError.Set(clockError.Seconds())
+		if clockError > 0 {
+			clockWarnings.Do(func() {
+				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock, since the retention follows it by a day an hour", "by", clockError.Round(time.Minute))
+			})
 		}
 		select {
 		case <-ticks:
@@ -185,64 +207,10 @@ func (in *Inbox) sweep() {
 	}
 }
 
-// warn tells the operator of a refusal, at most once a minute for each reason.
-func (in *Inbox) warn(code message.Code) {
-	in.warned[code].Do(func() { in.logger.Warn("refused a source", "reason", code.Error()) })
-}
-
-// openPatiently is Open, but waits for a database that is down. It returns nothing if ctx ends first.
-func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
-	warnings := rate.Sometimes{Interval: warnInterval}
-	for {
-		in, err := Open(ctx, c)
-		if !errors.Is(err, kv.ErrUnavailable) {
-			return in, err
-		}
-		warnings.Do(func() { c.Logger.Warn("waiting for the database", "error", err) })
-		select {
-		case <-time.After(openPause):
-		case <-ctx.Done():
-			return nil, nil
-		}
+// noteRefusal counts a refusal, and logs it at most once a minute for each reason.
+func (in *Inbox) noteRefusal(code message.Code) {
+	if in.ctx.Err() == nil {
+		in.metrics.refusals.WithLabelValues(code.Name()).Inc()
+		in.warned[code].Do(func() { in.logger.Warn("refused a source", "reason", code.Error()) })
 	}
-}
-
-// Run is the inbox daemon: it serves sources on c.Listen and the HTTP API on
-// c.API until ctx ends. Unlike Open, it waits for a database that is down.
-func Run(ctx context.Context, c Config) (err error) {
-	if c, err = c.complete(); err != nil {
-		return err
-	}
-	in, err := openPatiently(ctx, c)
-	if in == nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, in.Close()) }()
-	token, err := c.ensureToken()
-	if err != nil {
-		return err
-	}
-	sources, err := net.Listen("tcp", c.Listen)
-	if err != nil {
-		return err
-	}
-	defer sources.Close()
-	service, err := net.Listen("tcp", c.API)
-	if err != nil {
-		return err
-	}
-	c.Logger.Info("the inbox is open", "key", in.Key(), "listen", sources.Addr(), "api", service.Addr())
-
-	server := &http.Server{Handler: in.Handler(token), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
-	_, callers := shareDescriptors()
-	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return in.Serve(sources) })
-	group.Go(func() error { return server.Serve(netutil.LimitListener(service, callers)) })
-	<-running.Done()
-	server.Close()
-	in.Close() // its error is reported above
-	if err := group.Wait(); ctx.Err() == nil {
-		return err
-	}
-	return nil
 }

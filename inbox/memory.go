@@ -2,57 +2,95 @@ package inbox
 
 import (
 	"context"
-	"time"
+	"runtime/debug"
 
 	"golang.org/x/sync/semaphore"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/inbox/internal/store/embedded"
 )
 
 const (
-	// smallPiece is the most bytes that come out of the small budget at once. By
-	// default, every connection can stall in such a piece and leave some over.
-	smallPiece = 4 << 10
+	// smallFrame is the largest frame that counts as chat. A connection reads one with
+	// memory of its own, so stalling inside it holds up nobody else.
+	smallFrame = store.InlineSize
 	// frameCost is the memory that a frame takes beside its body.
-	frameCost = 64
-	// memoryWait is how long a connection pauses for memory before it is refused.
-	// Pausing is much cheaper than the handshake that a refusal leads to, but those
-	// that hold half a message each could wait for one another for ever.
-	memoryWait = 3 * time.Second
+	frameCost = 128
+
+	leastMemory = 128 << 20
+	// usualMemory is the default for everything but the connections.
+	usualMemory = 512 << 20
+	// codeMemory is the program itself, and workMemory what commits, compactions and
+	// the service's pages use.
+	codeMemory = 24 << 20
+	workMemory = 32 << 20
+	maxTransit = 128 << 20
+	// connectionMemory covers a connection's goroutines, and TLS buffers that have grown to their largest.
+	connectionMemory = 64 << 10
 )
 
-// memory bounds the bytes in transit. Its halves are apart so that uploads cannot
-// crowd out chat.
-type memory struct{ small, bulk *semaphore.Weighted }
-
-func newMemory(size int64) memory {
-	return memory{semaphore.NewWeighted(size / 2), semaphore.NewWeighted(size / 2)}
+// budget divides the process's memory.
+type budget struct {
+	store       int64 // the embedded store's cache and memtables
+	transit     int64
+	connections int
 }
 
-// loan is memory that a connection holds.
-type loan struct{ small, bulk int64 }
-
-func (l *loan) add(other loan) { l.small, l.bulk = l.small+other.small, l.bulk+other.bulk }
-
-// borrow adds size bytes to a loan, if they can be had soon.
-func (m memory) borrow(ctx context.Context, l *loan, size int) bool {
-	from, total, cost := m.small, &l.small, int64(size+frameCost)
-	if size > smallPiece {
-		from, total = m.bulk, &l.bulk
+func (c Config) budget() budget {
+	memory := int64(c.Memory)
+	b := budget{transit: min(memory/12, maxTransit)}
+	if c.Postgres == "" {
+		b.store = min(memory/4, embedded.MaxMemory)
 	}
-	if !from.TryAcquire(cost) {
-		ctx, cancel := context.WithTimeout(ctx, memoryWait)
-		defer cancel()
-		if from.Acquire(ctx, cost) != nil {
-			return false
-		}
-	}
-	*total += cost
-	return true
+	// What is in transit counts twice, since it becomes garbage as fast as it arrives.
+	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-2*b.transit)/connectionMemory))
+	return b
 }
 
-func (m memory) repay(l *loan) {
-	m.small.Release(l.small)
+// LimitProcess makes Go's garbage collector keep the process within c.Memory. Call it in
+// a process that runs one inbox and little else.
+func (c Config) LimitProcess() error {
+	c, err := c.complete()
+	if err != nil {
+		return err
+	}
+	limit := int64(c.Memory) - codeMemory
+	if embedded.OffHeap {
+		limit -= c.budget().store
+	}
+	debug.SetMemoryLimit(limit)
+	return nil
+}
+
+// transit bounds the bytes on their way to and from the store. Its pools are apart so
+// that bulk cannot crowd out chat, nor one direction the other.
+//
+// Nobody waits for a pool while holding memory that only it can free, and nobody needs
+// more than one chunk at once. So every wait ends, in order of arrival.
+type transit struct{ chatIn, bulkIn, chatOut, bulkOut *semaphore.Weighted }
+
+func newTransit(size int64) transit {
+	eighths := func(n int64) *semaphore.Weighted { return semaphore.NewWeighted(n * size / 8) }
+	return transit{eighths(2), eighths(3), eighths(1), eighths(2)}
+}
+
+// loan is memory that a connection holds for what it has read.
+type loan struct{ chat, bulk int64 }
+
+func (l *loan) add(other loan) { l.chat, l.bulk = l.chat+other.chat, l.bulk+other.bulk }
+
+// borrow waits for the memory of a frame or a piece.
+func (t transit) borrow(ctx context.Context, size int) (loan, error) {
+	cost := int64(size + frameCost)
+	if size > smallFrame {
+		return loan{bulk: cost}, t.bulkIn.Acquire(ctx, cost)
+	}
+	return loan{chat: cost}, t.chatIn.Acquire(ctx, cost)
+}
+
+func (t transit) repay(l loan) {
+	t.chatIn.Release(l.chat)
 	if l.bulk > 0 {
-		m.bulk.Release(l.bulk)
+		t.bulkIn.Release(l.bulk)
 	}
-	*l = loan{}
 }

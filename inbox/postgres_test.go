@@ -6,11 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
@@ -23,6 +27,9 @@ func inPostgres(address string) func() (kv.DB, error) {
 	return func() (kv.DB, error) { return postgres.Open(context.Background(), address) }
 }
 
+// alone lets a URL's server do without a standby.
+const alone = "&standby=none"
+
 func TestPostgres(t *testing.T) {
 	t.Parallel()
 	server, count := pgtest.Start(t), 0
@@ -30,7 +37,7 @@ func TestPostgres(t *testing.T) {
 		count++
 		name := fmt.Sprint("inbox", count)
 		server.SQL("create database " + name)
-		return inPostgres(pgtest.URL(name, server))
+		return inPostgres(pgtest.URL(name, server) + alone)
 	})
 }
 
@@ -39,7 +46,7 @@ func TestPrimaryDestroyed(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t)
 	standby := primary.Standby()
-	open := inPostgres(pgtest.URL("postgres", primary, standby))
+	open := inPostgres(pgtest.URL("postgres", primary, standby) + alone) // as the standby will be
 	rigs := []*rig{newRig(t, open, Config{}), newRig(t, open, Config{}), newRig(t, open, Config{})}
 
 	// A follower on one hears of a message that another saved.
@@ -65,7 +72,7 @@ func TestPrimaryDestroyed(t *testing.T) {
 func TestSilentDatabaseAndPausedWriter(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	direct := pgtest.URL("postgres", server)
+	direct := pgtest.URL("postgres", server) + alone
 	var silenced atomic.Bool
 	proxy := testkit.Serve(t, func(near *net.TCPConn) {
 		later, far := silenced.Load(), must(net.Dial("unix", server.Socket()))
@@ -73,7 +80,7 @@ func TestSilentDatabaseAndPausedWriter(t *testing.T) {
 		go pump(near, far, pass)
 		pump(far, near, pass)
 	})
-	r, other := newRig(t, inPostgres("postgres://postgres@"+proxy+"/postgres?sslmode=disable"), Config{}), newRig(t, inPostgres(direct), Config{})
+	r, other := newRig(t, inPostgres("postgres://postgres@"+proxy+"/postgres?sslmode=disable"+alone), Config{}), newRig(t, inPostgres(direct), Config{})
 	source := r.source()
 	check(r.send(source, "one"))
 
@@ -100,7 +107,7 @@ func TestNoReceiptWithoutTheStandby(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t)
 	standby := primary.Standby()
-	r := newRig(t, inPostgres(pgtest.URL("postgres", primary, standby)), Config{})
+	r := newRig(t, inPostgres(pgtest.URL("postgres", primary, standby)+alone), Config{})
 	source := r.source()
 	check(r.send(source, "one"))
 	awaitsStandby := func() bool {
@@ -175,7 +182,7 @@ func TestRunWaitsForTheDatabase(t *testing.T) {
 		})
 		pump(far, near, func([]byte) bool { return true })
 	})
-	c := Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", API: testkit.ServerAddress(), Postgres: "postgres://postgres@" + proxy + "/postgres?sslmode=disable"}
+	c := Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", API: testkit.ServerAddress(), Postgres: "postgres://postgres@" + proxy + "/postgres?sslmode=disable" + alone}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
 	go func() { ended <- Run(ctx, c) }()
@@ -196,4 +203,117 @@ func TestRunWaitsForTheDatabase(t *testing.T) {
 	if err := Run(testkit.Context(t), c); err == nil || errors.Is(err, kv.ErrUnavailable) {
 		t.Errorf("a wrong database gave %v", err)
 	}
+}
+
+func TestAServerWithoutAStandbyIsRefused(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t)
+	c := Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", API: "127.0.0.1:0", Postgres: pgtest.URL("postgres", primary)}
+	if err := Run(testkit.Context(t), c); err == nil || !strings.Contains(err.Error(), "standby=none") {
+		t.Fatalf("starting gave %v", err)
+	}
+
+	// The setting is also dropped under a running inbox.
+	primary.Standby()
+	r := newRig(t, inPostgres(c.Postgres), Config{})
+	source := r.source()
+	check(r.send(source, "one"))
+	primary.SQL("alter system reset synchronous_standby_names")
+	primary.SQL("select pg_reload_conf()")
+	r.eventually("nothing more is acknowledged", func() bool {
+		_, err := r.Status(r.ctx)
+		return err != nil && strings.Contains(err.Error(), "no synchronous standby")
+	})
+}
+
+// backUp copies a database's rows, and returns what loads them again under running
+// inboxes, whose connections it leaves open.
+func backUp(server *pgtest.Server) (restore func()) {
+	server.SQL("drop table if exists backup; create table backup as select * from lanternpost_data")
+	return func() {
+		server.SQL("update lanternpost_turn set turn = turn; delete from lanternpost_data; insert into lanternpost_data select * from backup")
+	}
+}
+
+func TestRestoresUnderRunningInboxes(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	open := inPostgres(pgtest.URL("postgres", server) + alone)
+	p, q := newRig(t, open, Config{}), newRig(t, open, Config{})
+
+	t.Run("a cursor from one skips nothing that the other saves", func(t *testing.T) {
+		for _, slowBy := range []time.Duration{0, time.Hour} {
+			q.wrongBy.Store(int64(-slowBy))
+			check(errors.Join(p.send(p.source(), "p"), q.send(q.source(), "q")))
+			before := len(p.all())
+			restore := backUp(server)
+			check(p.send(p.source(), "1", "2", "3", "4", "5"))
+			seen := p.all()[before+4].Cursor
+			restore()
+			check(q.send(q.source(), "a", "b", "c", "d", "e", "f", "g", "h"))
+			if got := textsAfterLoss(q, seen); got != "abcdefgh" {
+				t.Errorf("with a clock slow by %v, the service read %q", slowBy, got)
+			}
+		}
+	})
+	t.Run("a connected source skips no reply", func(t *testing.T) {
+		source, unread := p.source(), p.source()
+		check(errors.Join(p.send(source, "ask"), p.send(unread, "ask")))
+		restore := backUp(server)
+		answer := func(texts ...string) {
+			for _, text := range texts {
+				must(p.Reply(p.ctx, source.State().ID(), []byte(text), ""))
+				must(p.Reply(p.ctx, unread.State().ID(), []byte(text), ""))
+			}
+		}
+		answer("lost 1", "lost 2")
+		must(source.Receive(p.ctx))
+		must(source.Receive(p.ctx))
+		first := p.session(unread)
+		p.eventually("the other source has been sent both", func() bool {
+			first.mu.Lock()
+			defer first.mu.Unlock()
+			return first.out.sent.Number == 2
+		})
+		restore()
+		answer("new 1", "new 2", "new 3")
+		_, err := source.Receive(p.ctx)
+		p.wantError(err, message.ErrLost)
+		if taken := p.summary(source.State().ID()).RepliesTaken; taken != 0 {
+			t.Errorf("%d replies count as taken", taken)
+		}
+		// One that had taken none of the lost replies gets all of the new ones.
+		p.eventually("the other source has connected again", func() bool { return !slices.Contains([]*session{first, nil}, p.session(unread)) })
+		for _, want := range []string{"new 1", "new 2", "new 3"} {
+			if got := must(unread.Receive(p.ctx)); string(got.Body) != want {
+				t.Errorf("got %q, want %q", got.Body, want)
+			}
+		}
+	})
+	t.Run("a connected source hears of a lost attachment", func(t *testing.T) {
+		source := p.source()
+		check(p.send(source, "one"))
+		restore := backUp(server)
+		check(source.Attach(p.ctx, file("a.pdf", noise(100), "")))
+		restore()
+		p.wantError(p.send(source, "two"), message.ErrLost)
+	})
+	t.Run("an empty database is used again", func(t *testing.T) {
+		source := p.source()
+		check(p.send(source, "one"))
+		server.SQL("drop table lanternpost_data, lanternpost_turn")
+		check(p.send(p.source(), "afresh"))
+		_, err := source.Receive(p.ctx)
+		p.wantError(err, message.ErrLost)
+		p.wantTexts("afresh")
+	})
+}
+
+func TestAPostgresStoreOfFormat1OpensWhole(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	conn := must(pgx.Connect(t.Context(), pgtest.URL("postgres", server)))
+	must(conn.Exec(t.Context(), string(must(fs.ReadFile(format1(t), "postgres.sql")))))
+	check(conn.Close(t.Context()))
+	checkFormat1(t, "postgres.txt", inPostgres(pgtest.URL("postgres", server)+alone))
 }

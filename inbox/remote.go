@@ -7,9 +7,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // Remote reaches a running inbox through its HTTP API. Its methods are those of [Inbox].
@@ -30,7 +33,7 @@ func Connect(c Config) (*Remote, error) {
 // NewRemote returns a Remote for the API at a base URL.
 func NewRemote(base, token string) *Remote {
 	// No proxy setting or redirect can carry the token elsewhere, or turn a DELETE into a GET.
-	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{MaxIdleConnsPerHost: 64}}
+	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}}
 }
 
 // Close frees idle connections.
@@ -39,10 +42,20 @@ func (r *Remote) Close() error {
 	return nil
 }
 
-func (r *Remote) open(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, r.base+"/v1/"+path, bytes.NewReader(body))
+// sizedBody is the content of a file that is not empty.
+type sizedBody struct {
+	io.Reader
+	size int64
+}
+
+func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, r.base+"/v1/"+path, body)
 	if err != nil {
 		return nil, err
+	}
+	if file, ok := body.(sizedBody); ok {
+		request.ContentLength = file.size
+		request.Header.Set("Expect", "100-continue") // so that a refusal comes before the content goes
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
 	response, err := r.transport.RoundTrip(request)
@@ -61,22 +74,29 @@ func (r *Remote) open(ctx context.Context, method, path string, body []byte) (*h
 	if response.StatusCode == http.StatusUnauthorized {
 		return nil, fmt.Errorf("the server at %s refused this inbox's token: it is another inbox, or %s has changed since it started", r.base, tokenFile)
 	}
-	for _, known := range apiErrors {
-		if known.code == failure.Code {
-			return nil, known.err
-		}
-	}
-	return nil, fmt.Errorf("the inbox answered %d: %q", response.StatusCode, failure.Error)
+	return nil, errorOf(failure.Code, fmt.Sprintf("%d: %q", response.StatusCode, failure.Error))
 }
 
-func fetch[T any](ctx context.Context, r *Remote, method, path string, body []byte) (result T, _ error) {
+// errorOf undoes describe.
+func errorOf(code, text string) error {
+	for _, known := range apiErrors {
+		if known.code == code && code == codeBadRequest {
+			return fmt.Errorf("%w: the inbox answered %s", known.err, text)
+		} else if known.code == code {
+			return known.err
+		}
+	}
+	return fmt.Errorf("the inbox answered %s", text)
+}
+
+func fetch[T any](ctx context.Context, r *Remote, method, path string, body io.Reader) (result T, _ error) {
 	answer, err := r.open(ctx, method, path, body)
 	if err != nil {
 		return result, err
 	}
 	defer answer.Body.Close()
 	text, err := io.ReadAll(answer.Body)
-	if err == nil && method != http.MethodDelete {
+	if err == nil && answer.StatusCode != http.StatusNoContent {
 		err = json.Unmarshal(text, &result)
 	}
 	return result, err
@@ -125,8 +145,75 @@ func (r *Remote) Reply(ctx context.Context, stream StreamID, body []byte, key st
 		return 0, ErrTooLarge
 	}
 	path := fmt.Sprintf("streams/%s/replies?key=%s", stream, url.QueryEscape(key))
+	answer, err := fetch[replyNumber](ctx, r, http.MethodPost, path, bytes.NewReader(body))
+	return answer.Number, err
+}
+
+// ReplyFile is [Inbox.ReplyFile].
+func (r *Remote) ReplyFile(ctx context.Context, stream StreamID, file Attachment, content io.Reader, key string) (uint64, error) {
+	var body io.Reader = sizedBody{content, file.Size}
+	if file.Size <= 0 {
+		if extra, _ := io.ReadFull(content, make([]byte, 1)); extra > 0 || file.Size < 0 {
+			return 0, fmt.Errorf("%w: the file is longer than its size", errBadRequest)
+		}
+		body = nil
+	}
+	path := fmt.Sprintf("streams/%s/files?name=%s&key=%s", stream, url.QueryEscape(file.Name), url.QueryEscape(key))
 	answer, err := fetch[replyNumber](ctx, r, http.MethodPost, path, body)
 	return answer.Number, err
+}
+
+// ReplyAll is [Inbox.ReplyAll].
+func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, error) {
+	body, err := json.Marshal(replies)
+	if err != nil {
+		return nil, err
+	}
+	answers, err := fetch[[]sentBody](ctx, r, http.MethodPost, "replies", bytes.NewReader(body))
+	results := make([]Sent, len(answers))
+	for i, answer := range answers {
+		results[i].Number = answer.Number
+		if answer.Code != "" {
+			results[i].Err = errorOf(answer.Code, strconv.Quote(answer.Error))
+		}
+	}
+	return results, err
+}
+
+// Withdraw is [Inbox.Withdraw].
+func (r *Remote) Withdraw(ctx context.Context, stream StreamID, number uint64) error {
+	return r.delete(ctx, "streams/%s/replies/%d", stream, number)
+}
+
+// Ban is [Inbox.Ban].
+func (r *Remote) Ban(ctx context.Context, stream StreamID, banned bool) error {
+	method := http.MethodDelete
+	if banned {
+		method = http.MethodPut
+	}
+	_, err := fetch[any](ctx, r, method, fmt.Sprintf("streams/%s/ban", stream), nil)
+	return err
+}
+
+// Events is [Inbox.Events]. It also ends if the connection does.
+func (r *Remote) Events(ctx context.Context) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		answer, err := r.open(ctx, http.MethodGet, "events", nil)
+		if err != nil {
+			yield(Event{}, err)
+			return
+		}
+		defer answer.Body.Close()
+		for decoder := json.NewDecoder(answer.Body); ; {
+			var event Event
+			if err := decoder.Decode(&event); err != nil {
+				yield(Event{}, cmp.Or(context.Cause(ctx), fmt.Errorf("the inbox's events have stopped: %w", err)))
+				return
+			} else if !yield(event, nil) {
+				return
+			}
+		}
+	}
 }
 
 // Replies is [Inbox.Replies].

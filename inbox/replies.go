@@ -1,137 +1,103 @@
 package inbox
 
 import (
-	"slices"
-
-	"lanternpost/inbox/internal/store"
-	"lanternpost/internal/message"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
 )
 
-const repliesAtOnce = 64
-
-// replyWindow is a session's replies on their way. It is under the session's lock.
-type replyWindow struct {
-	sent     uint64 // the number of the last
-	inFlight []sentReply
-	bytes    int
-	due      bool // the store may have more
-	running  bool
+// Reply is a reply that the service has made.
+type Reply struct {
+	Number     uint64      `json:"number"`
+	Time       time.Time   `json:"time"` // zero once it is withdrawn
+	Body       []byte      `json:"body"`
+	Attachment *Attachment `json:"attachment,omitzero"` // for a file, in place of Body
+	Fetched    int64       `json:"fetched,omitzero"`    // bytes of the file that the source has stored
+	Taken      bool        `json:"taken"`               // the source's application has stored it
+	Withdrawn  bool        `json:"withdrawn"`           // its body is deleted
 }
 
-type sentReply struct {
-	position message.Position
-	size     int
+// Outgoing is one reply for [Inbox.ReplyAll].
+type Outgoing struct {
+	Stream StreamID `json:"stream"`
+	Body   []byte   `json:"body"`
+	Key    string   `json:"key,omitzero"`
 }
 
-func (w *replyWindow) open() bool { return message.WindowOpen(len(w.inFlight), w.bytes) }
-
-func (in *Inbox) subscribe(s *session) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.sessions[s.stream] = append(in.sessions[s.stream], s)
+// Sent is what [Inbox.Reply] would have returned for an Outgoing.
+type Sent struct {
+	Number uint64
+	Err    error
 }
 
-func (in *Inbox) unsubscribe(s *session) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.sessions[s.stream] = slices.DeleteFunc(in.sessions[s.stream], func(other *session) bool { return other == s })
-	if len(in.sessions[s.stream]) == 0 {
-		delete(in.sessions, s.stream)
+// Reply saves a reply for a stream's source, who gets it now or on coming back,
+// and returns its number. If key is not empty, a repeat with the same key adds
+// nothing, which makes a retry safe. A stream can be answered once it has connected.
+func (in *Inbox) Reply(ctx context.Context, stream StreamID, body []byte, key string) (uint64, error) {
+	return in.reply(ctx, func(ctx context.Context) (uint64, error) { return in.store.Reply(ctx, stream, body, key) })
+}
+
+// ReplyFile is Reply for a file of any size that fits the quota. The source hears of it
+// in its turn, and downloads it beside its chat.
+func (in *Inbox) ReplyFile(ctx context.Context, stream StreamID, file Attachment, content io.Reader, key string) (uint64, error) {
+	return in.reply(ctx, func(ctx context.Context) (uint64, error) {
+		return in.store.ReplyFile(ctx, stream, file.Name, file.Size, content, key)
+	})
+}
+
+func (in *Inbox) reply(ctx context.Context, save func(context.Context) (uint64, error)) (uint64, error) {
+	number, err := using(ctx, in, save)
+	if err == nil {
+		in.metrics.replies.Inc()
 	}
+	return number, err
 }
 
-// onReply wakes a stream's sessions, or for the zero ID all sessions.
-func (in *Inbox) onReply(stream StreamID) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	wake := func(sessions []*session) {
-		for _, s := range sessions {
-			s.mu.Lock()
-			s.replies.due = true
-			s.sendReplies()
-			s.mu.Unlock()
+// ReplyAll is Reply for up to MaxPage replies, which share their syncs. Each succeeds or
+// fails by itself, and those to one stream keep their order.
+func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, error) {
+	if len(replies) > MaxPage {
+		return nil, fmt.Errorf("%w: more than %d replies at once", errBadRequest, MaxPage)
+	}
+	byStream := map[StreamID][]int{}
+	for i, reply := range replies {
+		byStream[reply.Stream] = append(byStream[reply.Stream], i)
+	}
+	results := make([]Sent, len(replies))
+	var streams sync.WaitGroup
+	for _, indexes := range byStream {
+		streams.Go(func() {
+			for _, i := range indexes {
+				results[i].Number, results[i].Err = in.Reply(ctx, replies[i].Stream, replies[i].Body, replies[i].Key)
+			}
+		})
+	}
+	streams.Wait()
+	return results, nil
+}
+
+// Replies returns a stream's replies that follow the one numbered after.
+func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, limit int) ([]Reply, error) {
+	return using(ctx, in, func(ctx context.Context) ([]Reply, error) {
+		stored, err := in.store.Replies(ctx, stream, after, page(limit))
+		if err != nil {
+			return nil, err
 		}
-	}
-	if stream != (StreamID{}) {
-		wake(in.sessions[stream])
-		return
-	}
-	for _, sessions := range in.sessions {
-		wake(sessions)
-	}
-}
-
-func (s *session) onTaken(body []byte) error {
-	number, _, err := message.Decode[uint64](body)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	w := &s.replies
-	if err != nil || number > w.sent {
-		return message.ErrProtocol
-	}
-	for len(w.inFlight) > 0 && w.inFlight[0].position.Number <= number {
-		s.batch.Taken = w.inFlight[0].position
-		w.bytes -= w.inFlight[0].size
-		w.inFlight = w.inFlight[1:]
-		s.save()
-	}
-	s.sendReplies()
-	return nil
-}
-
-func (s *session) mayReply() bool { return s.replies.due && s.replies.open() && s.welcomed && !s.ended }
-
-// sendReplies is called with the lock held. It starts the replier if there is work.
-func (s *session) sendReplies() {
-	if s.mayReply() && !s.replies.running {
-		s.replies.running = true
-		s.helpers.Go(s.runReplier)
-	}
-}
-
-func (s *session) runReplier() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for s.mayReply() {
-		s.replies.due = false
-		after := s.replies.sent
-		s.mu.Unlock()
-		replies, err := s.in.store.Replies(s.ctx, s.stream, after, repliesAtOnce)
-		if err != nil || !s.forward(replies) {
-			s.refuse(message.Refusal{Code: message.ErrBusy})
+		replies := make([]Reply, len(stored))
+		for i, reply := range stored {
+			replies[i] = Reply{reply.Number, reply.Time, reply.Body, nil, reply.Fetched, reply.Taken, reply.Withdrawn}
+			if reply.File {
+				replies[i].Body, replies[i].Attachment = []byte{}, &Attachment{string(reply.Body), reply.Size}
+			}
 		}
-		s.mu.Lock()
-	}
-	s.replies.running = false
+		return replies, nil
+	})
 }
 
-// forward writes as many replies as the window allows, if there is memory to wait with them.
-func (s *session) forward(replies []store.Reply) bool {
-	var borrowed loan
-	defer s.in.memory.repay(&borrowed)
-	size := 0
-	for _, reply := range replies {
-		size += len(reply.Body)
-	}
-	if !s.in.memory.borrow(s.ctx, &borrowed, size) {
-		return false
-	}
-	var frames []message.Frame
-	s.mu.Lock()
-	for w := &s.replies; len(replies) > 0; replies = replies[1:] {
-		reply := replies[0]
-		if w.due = true; !w.open() {
-			break
-		}
-		w.sent, w.bytes = reply.Number, w.bytes+len(reply.Body)
-		w.inFlight = append(w.inFlight, sentReply{reply.Position, len(reply.Body)})
-		frame := message.Frame{Kind: message.KindReply, Fields: reply.Position, Payload: reply.Body}
-		if reply.Withdrawn {
-			frame.Kind = message.KindWithdrawn
-		}
-		frames = append(frames, frame)
-	}
-	s.mu.Unlock()
-	s.write(frames...)
-	return true
+// Withdraw deletes a reply. A source that has yet to fetch it sees only that there was
+// one. What has already left the inbox cannot be called back.
+func (in *Inbox) Withdraw(ctx context.Context, stream StreamID, number uint64) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.Withdraw(ctx, stream, number) })
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/base/kv"
 	hooks "lanternpost/internal/rig"
 )
@@ -16,6 +17,6 @@ func init() {
 		if err := errors.Join(err, keyErr); err != nil {
 			return nil, err
 		}
-		return start(context.Background(), c, identity, db, now)
+		return start(context.Background(), c, identity, db, store.Clocks{Now: now, Uptime: store.SystemClocks().Uptime})
 	}
 }

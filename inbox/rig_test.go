@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
@@ -27,7 +28,9 @@ type rig struct {
 	config   Config
 	identity *keys.Identity
 	open     func() (kv.DB, error)
-	ahead    atomic.Int64
+	db       kv.DB
+	passed   atomic.Int64 // time that has really gone by, beside the test's own
+	wrongBy  atomic.Int64 // the error of the machine's clock
 	address  atomic.Value
 }
 
@@ -44,7 +47,7 @@ func check(err error) {
 
 func onDisk(disk vfs.FS) func() (kv.DB, error) {
 	return func() (kv.DB, error) {
-		return embedded.Open(roomy{disk, 1 << 40}, "store", must(Config{Dir: "."}.complete()).Logger)
+		return embedded.Open(roomy{disk, 1 << 40}, "store", embedded.MaxMemory, must(Config{Dir: "."}.complete()).Logger)
 	}
 }
 
@@ -59,17 +62,27 @@ func (r roomy) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func newRig(t testing.TB, open func() (kv.DB, error), c Config) *rig {
+	return newRigAt(t, open, c, 0)
+}
+
+// newRigAt starts an inbox at another time than now.
+func newRigAt(t testing.TB, open func() (kv.DB, error), c Config, shift time.Duration) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	r := &rig{t: t, ctx: ctx, config: c, open: open, identity: keys.FromSeed([32]byte{1})}
+	r.passed.Store(int64(shift))
 	r.start()
 	return r
 }
 
 func (r *rig) start() {
 	r.config.Dir = cmp.Or(r.config.Dir, ".")
-	now := func() time.Time { return time.Now().Add(time.Duration(r.ahead.Load())) }
-	in := must(start(r.ctx, must(r.config.complete()), r.identity, must(r.open()), now))
+	system := store.SystemClocks()
+	r.db = must(r.open())
+	in := must(start(r.ctx, must(r.config.complete()), r.identity, r.db, store.Clocks{
+		Now:    func() time.Time { return system.Now().Add(time.Duration(r.passed.Load() + r.wrongBy.Load())) },
+		Uptime: func() time.Duration { return system.Uptime() + time.Duration(r.passed.Load()) },
+	}))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	r.Inbox = in
 	r.address.Store(listener.Addr().String())
@@ -86,10 +99,10 @@ func (r *rig) restart() {
 	r.start()
 }
 
-// pass moves the inbox's clock on, and lets it sweep.
+// pass lets time go by, and the inbox sweep.
 func (r *rig) pass(d time.Duration) {
-	r.ahead.Add(int64(d))
-	check(r.store.Sweep(r.ctx))
+	r.passed.Add(int64(d))
+	must(r.store.Sweep(r.ctx))
 }
 
 func (r *rig) dial(ctx context.Context) (net.Conn, error) {
@@ -127,6 +140,40 @@ func (r *rig) all() (messages []Message) {
 		}
 		messages = append(messages, page...)
 	}
+}
+
+// stored returns a stream's state as its application would find it after a crash.
+func stored(stream *message.Stream) message.State {
+	return must(message.ParseState(stream.State().Text()))
+}
+
+func (r *rig) summary(id StreamID) Stream {
+	streams := must(r.Streams(r.ctx, StreamID{}, 0))
+	return streams[slices.IndexFunc(streams, func(s Stream) bool { return s.ID == id })]
+}
+
+// session returns a source's latest connection, or nil.
+func (r *rig) session(source *message.Stream) (latest *session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.sessions[source.State().ID()] {
+		latest = s
+	}
+	return latest
+}
+
+// rows returns all that the database holds.
+func (r *rig) rows() (rows []kv.Pair) {
+	for table := byte('A'); table <= 'Z'; table++ {
+		for from := []byte{table}; ; from = append(slices.Clone(rows[len(rows)-1].Key), 0) {
+			page := must(r.db.Scan(r.ctx, from, []byte{table + 1}, 1000))
+			if len(page) == 0 {
+				break
+			}
+			rows = append(rows, page...)
+		}
+	}
+	return rows
 }
 
 func (r *rig) wantTexts(want ...string) {

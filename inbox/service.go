@@ -42,7 +42,9 @@ var (
 	ErrClosed         = store.ErrClosed
 	ErrTooLarge error = message.ErrTooLarge
 	ErrFull     error = message.ErrFull
+	ErrQuota    error = message.ErrQuota
 	ErrExpired  error = message.ErrExpired
+	ErrBanned   error = message.ErrBanned
 )
 
 // Message is a saved message or attachment. Body and the attachment's name are
@@ -60,15 +62,6 @@ type Message struct {
 type Attachment struct {
 	Name string `json:"name"`
 	Size int64  `json:"size"`
-}
-
-// Reply is a reply that the service has made.
-type Reply struct {
-	Number    uint64    `json:"number"`
-	Time      time.Time `json:"time"`
-	Body      []byte    `json:"body"`
-	Taken     bool      `json:"taken"`     // the source's application has received it
-	Withdrawn bool      `json:"withdrawn"` // its body is deleted
 }
 
 func page(limit int) int {
@@ -139,44 +132,24 @@ func (in *Inbox) OpenAttachment(ctx context.Context, cursor Cursor) (*File, erro
 }
 
 type attachmentReader struct {
-	ctx   context.Context
-	in    *Inbox
-	entry store.Entry
-	next  int64
-	rest  []byte
+	ctx    context.Context
+	in     *Inbox
+	entry  store.Entry
+	next   int64
+	unread []byte
 }
 
-func (r *attachmentReader) Read(p []byte) (n int, err error) {
-	if len(r.rest) == 0 {
-		if r.rest, err = using(r.ctx, r.in, func(ctx context.Context) ([]byte, error) {
-			return r.in.store.Chunk(ctx, r.entry, r.next)
-		}); err != nil {
+func (r *attachmentReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		chunk, err := using(r.ctx, r.in, func(ctx context.Context) ([]byte, error) { return r.in.store.Chunk(ctx, r.entry, r.next) })
+		if err != nil {
 			return 0, err
 		}
-		r.next++
+		r.unread, r.next = chunk, r.next+1
 	}
-	n = copy(p, r.rest)
-	r.rest = r.rest[n:]
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
 	return n, nil
-}
-
-// Reply saves a reply for a stream's source, who gets it now or on coming back,
-// and returns its number. If key is not empty, a repeat with the same key adds
-// nothing, which makes a retry safe.
-func (in *Inbox) Reply(ctx context.Context, stream StreamID, body []byte, key string) (uint64, error) {
-	return using(ctx, in, func(ctx context.Context) (uint64, error) { return in.store.Reply(ctx, stream, body, key) })
-}
-
-// Replies returns a stream's replies that follow the one numbered after.
-func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, limit int) ([]Reply, error) {
-	return using(ctx, in, func(ctx context.Context) ([]Reply, error) {
-		stored, err := in.store.Replies(ctx, stream, after, page(limit))
-		replies := make([]Reply, len(stored))
-		for i, reply := range stored {
-			replies[i] = Reply{reply.Number, reply.Time, reply.Body, reply.Taken, reply.Withdrawn}
-		}
-		return replies, err
-	})
 }
 
 // Streams returns the streams whose IDs follow after. The zero ID is before all.
@@ -193,14 +166,22 @@ func (in *Inbox) Delete(ctx context.Context, cursor Cursor) error {
 	return in.do(ctx, func(ctx context.Context) error { return in.store.Delete(ctx, cursor) })
 }
 
-// Trim deletes every message and attachment up to and including a cursor.
+// Trim deletes every message and attachment up to and including a cursor, and the
+// replies that were made before the next one. A reply that its source has yet to
+// take is deleted as soon as it is taken.
 func (in *Inbox) Trim(ctx context.Context, through Cursor) error {
 	return in.do(ctx, func(ctx context.Context) error { return in.store.Trim(ctx, through) })
 }
 
 // DeleteStream deletes a stream's messages up to and including a cursor, its
-// unfinished attachments, and the replies that its source has taken. Other
-// replies still wait for the source, who can also write again.
+// unfinished attachments, and its replies. A reply that the source has yet to take is
+// deleted as soon as it is taken. The source can write again.
 func (in *Inbox) DeleteStream(ctx context.Context, stream StreamID, through Cursor) error {
 	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStream(ctx, stream, through) })
+}
+
+// Ban refuses all of a stream's connections, those that are open too, or lifts that. It
+// deletes nothing, and works on a stream that has yet to connect.
+func (in *Inbox) Ban(ctx context.Context, stream StreamID, banned bool) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.Ban(ctx, stream, banned) })
 }

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -25,93 +26,107 @@ const (
 )
 
 // session is one connection from a source. While idle it has one goroutine, the
-// reader. A saver and a replier start when there is work for them.
+// reader. A saver and a sender start when there is work for them.
 type session struct {
-	// Fixed once the hello is read.
-	in      *Inbox
-	ctx     context.Context
-	raw     net.Conn
-	secure  net.Conn
-	helpers sync.WaitGroup
-	stream  StreamID
+	net.Conn // from the exit
 
-	writing sync.Mutex
+	in      *Inbox
+	ctx     context.Context // ends with the session
+	cancel  context.CancelFunc
+	seat    seat
+	helpers sync.WaitGroup
+
+	// Fixed once the hello is read.
+	secure   net.Conn
+	stream   StreamID
+	side     bool             // it carries an attachment or a download
+	download message.Position // the reply whose file it sends
 
 	mu       sync.Mutex
 	progress sync.Cond   // the saver took the batch or stopped, or the session ended
 	batch    store.Batch // what the saver takes next
 	loan     loan        // the batch's
 	due      bool        // the batch has something to save
+	confirm  bool        // the source waits for a welcome after it
+	spools   []store.BodyID
+	greeted  bool // the handshake is over, so frames can be written
 	saving   bool
-	welcomed bool
-	ended    bool // nothing more is saved or sent
-	replies  replyWindow
+	ended    bool // nothing more is saved
+	out      outbox
 }
 
-func (in *Inbox) converse(ctx context.Context, raw net.Conn) {
-	s := &session{in: in, ctx: ctx, raw: raw, secure: accept.TLS(raw, in.tls)}
-	s.progress.L = &s.mu
-	defer s.finish()
+// seating is a listener whose connections are sessions. It seats each before it accepts
+// the next, so that a flood holds no descriptors.
+type seating struct {
+	net.Listener
+	in  *Inbox
+	ctx context.Context
+}
 
+func (l seating) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	s := &session{Conn: conn, in: l.in}
+	s.ctx, s.cancel = context.WithCancel(l.ctx)
+	s.progress.L, s.seat.occupant = &s.mu, s
+	l.in.seats.take(&s.seat, time.Now())
+	return s, nil
+}
+
+func (s *session) dismiss() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refuse(message.Refusal{Code: message.ErrCrowded}, nil)
+}
+
+func (s *session) hangUp() { _ = s.Close() }
+
+func (s *session) converse() {
+	defer s.finish()
 	code, refusing := errors.AsType[message.Code](s.read())
 	s.mu.Lock()
 	for s.saving {
 		s.progress.Wait()
 	}
+	if refusing {
+		s.refuse(message.Refusal{Code: code}, nil)
+	}
+	refusing = s.ended
 	s.mu.Unlock()
 	if refusing {
-		s.refuse(message.Refusal{Code: code})
-		_, _ = io.Copy(io.Discard, raw)
+		_, _ = io.Copy(io.Discard, s.Conn)
 	}
 }
 
 func (s *session) finish() {
+	s.mu.Lock()
 	s.end()
-	s.raw.Close()
+	s.greeted = false // so that no sender starts
+	s.mu.Unlock()
+	s.hangUp()
 	s.in.unsubscribe(s)
 	s.helpers.Wait()
-	s.in.memory.repay(&s.loan)
+	s.in.transit.repay(s.loan)
+	for _, body := range s.spools {
+		_ = s.in.store.Discard(s.in.ctx, s.stream, body) // else a sweep does
+	}
+	s.in.seats.leave(&s.seat)
 }
 
-// end reports whether this call was the one that ended the session.
-func (s *session) end() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	ended := s.ended
+// end is called with the lock held.
+func (s *session) end() {
 	s.ended = true
+	s.cancel()
 	s.progress.Broadcast()
-	return !ended
-}
-
-func (s *session) refuse(refusal message.Refusal) {
-	if !s.end() {
-		return
-	}
-	if s.ctx.Err() == nil {
-		s.in.warn(refusal.Code)
-	}
-	s.write(message.Frame{Kind: message.KindRefusal, Fields: refusal})
-	time.AfterFunc(refusalLinger, func() { s.raw.Close() })
-}
-
-// write closes the connection if it fails, which the reader then notices.
-func (s *session) write(frames ...message.Frame) {
-	size := 0
-	for _, frame := range frames {
-		size += len(frame.Payload)
-	}
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	_ = s.raw.SetWriteDeadline(time.Now().Add(chunkTimeout * time.Duration(1+size/message.ChunkSize)))
-	if err := message.WriteFrames(s.secure, frames...); err != nil {
-		s.raw.Close()
-	}
 }
 
 func (s *session) readHello() (message.Hello, error) {
-	_ = s.raw.SetDeadline(time.Now().Add(helloTimeout))
+	_ = s.SetDeadline(time.Now().Add(helloTimeout))
+	s.secure = accept.TLS(s.Conn, s.in.tls)
 	kind, body, err := message.ReadFrame(s.secure, func(size int) error {
-		if size > smallPiece {
+		if size > smallFrame {
 			return message.ErrProtocol
 		}
 		return nil
@@ -119,7 +134,10 @@ func (s *session) readHello() (message.Hello, error) {
 	if err != nil {
 		return message.Hello{}, err
 	}
-	_ = s.raw.SetDeadline(time.Time{})
+	if kind == message.KindProbe {
+		return message.Hello{}, cmp.Or(message.AnswerProbe(s.secure, body), io.EOF)
+	}
+	_ = s.SetDeadline(time.Time{})
 	if kind != message.KindHello || len(body) == 0 {
 		return message.Hello{}, message.ErrProtocol
 	} else if body[0] != message.Version {
@@ -129,127 +147,138 @@ func (s *session) readHello() (message.Hello, error) {
 	return hello, err
 }
 
-// read runs until the connection fails, or until it has a Code to refuse with.
-func (s *session) read() error {
+// greet reads the hello, and starts on the welcome.
+func (s *session) greet() (hello message.Hello, err error) {
 	// The handshake needs a deep stack, which an idle connection should not keep.
-	var hello message.Hello
-	var err error
 	var greeting sync.WaitGroup
 	greeting.Go(func() { hello, err = s.readHello() })
-	if greeting.Wait(); err != nil {
-		return err
-	}
-	s.stream = hello.ID()
-	s.batch = store.Batch{Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, After: hello.Saved, Taken: hello.Taken}
-	s.replies.sent = hello.Taken.Number
-	if hello.Attachment == (message.AttachmentID{}) {
+	greeting.Wait()
+	if err == nil {
+		s.stream, s.download = hello.ID(), hello.Download
+		s.side = hello.Attachment != message.AttachmentID{} || hello.Download.Number != 0
 		s.in.subscribe(s)
 	}
 	s.mu.Lock()
-	s.save()
-	s.mu.Unlock()
-
-	var arriving loan
-	defer s.in.memory.repay(&arriving)
-	piece := func(size int) error {
-		if !s.in.memory.borrow(s.ctx, &arriving, size) {
-			return message.ErrBusy
+	defer s.mu.Unlock()
+	s.greeted = err == nil || errors.As(err, new(message.Code))
+	if err == nil {
+		s.batch = store.Batch{
+			Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, Download: hello.Download,
+			Work: hello.Work, First: true, After: hello.Saved, Marks: hello.Marks,
 		}
-		if size > smallPiece {
-			return s.raw.SetReadDeadline(time.Now().Add(chunkTimeout))
-		}
-		return nil
+		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true
+		s.save()
 	}
-	chain, last := message.NewChain(hello.Secret, hello.Attachment), hello.Saved
-	for err == nil {
-		var kind message.Kind
-		var body []byte
-		if kind, body, err = message.ReadFrame(s.secure, piece); err != nil {
-			break
-		}
-		if arriving.bulk > 0 {
-			_ = s.raw.SetReadDeadline(time.Time{})
-		}
-		switch kind {
-		case message.KindMessage:
-			last = chain.Next(last, body)
-			err = s.onMessage(store.Incoming{Position: last, Body: body}, &arriving)
-		case message.KindTaken:
-			err = s.onTaken(body)
-			s.in.memory.repay(&arriving)
-		default:
-			err = message.ErrProtocol
-		}
-	}
-	return err
+	s.startSender() // for a refusal that came before the hello
+	return hello, err
 }
 
-func (s *session) onMessage(incoming store.Incoming, arriving *loan) error {
+// read runs until the connection fails, or until it has a Code to refuse with.
+func (s *session) read() error {
+	hello, err := s.greet()
+	if err != nil {
+		return err
+	}
+	chain, last := message.NewChain(hello.Secret, hello.Attachment), hello.Saved
+	for {
+		kind, size, err := message.ReadHeader(s.secure)
+		switch {
+		case err != nil:
+		case kind == message.KindProgress:
+			err = s.readProgress(size)
+		case kind != message.KindMessage, s.side && size > message.ChunkSize:
+			err = message.ErrProtocol
+		default:
+			last, err = s.readMessage(chain, last, size)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// readMessage passes on a message that follows last, a large one piece by piece.
+func (s *session) readMessage(chain *message.Chain, last message.Position, size int) (message.Position, error) {
+	incoming := store.Incoming{Position: message.Position{Number: last.Number + 1}}
+	if size > message.ChunkSize {
+		incoming.Of, incoming.Size = store.NewBodyID(), int64(size)
+	}
+	chain.Begin(last)
+	for {
+		body, borrowed, err := s.readPiece(min(size-int(incoming.Offset), message.ChunkSize))
+		if err != nil {
+			return last, err
+		}
+		chain.Add(body)
+		incoming.Body = body
+		if incoming.Ends() {
+			incoming.Hash = chain.Sum()
+		}
+		if err := s.onMessage(incoming, borrowed); err != nil || incoming.Ends() {
+			return incoming.Position, err
+		}
+		incoming.Offset += int64(len(body))
+	}
+}
+
+func (s *session) readPiece(size int) ([]byte, loan, error) {
+	if size <= smallFrame {
+		body := make([]byte, size)
+		if _, err := io.ReadFull(s.secure, body); err != nil {
+			return nil, loan{}, err
+		}
+		borrowed, err := s.in.transit.borrow(s.ctx, size)
+		return body, borrowed, err
+	}
+	borrowed, err := s.in.transit.borrow(s.ctx, size)
+	if err != nil {
+		return nil, loan{}, err
+	}
+	body := make([]byte, size)
+	_ = s.SetReadDeadline(time.Now().Add(chunkTimeout))
+	if _, err := io.ReadFull(s.secure, body); err != nil {
+		s.in.transit.repay(borrowed)
+		return nil, loan{}, err
+	}
+	_ = s.SetReadDeadline(time.Time{})
+	return body, borrowed, nil
+}
+
+func (s *session) onMessage(incoming store.Incoming, borrowed loan) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended {
+		s.in.transit.repay(borrowed)
 		return message.ErrBusy // already refused, so this only starts the discarding
 	}
+	if incoming.Size != 0 && incoming.Offset == 0 {
+		s.spools = append(s.spools, incoming.Of)
+	}
 	s.batch.Messages = append(s.batch.Messages, incoming)
-	s.loan.add(*arriving)
-	*arriving = loan{}
+	s.loan.add(borrowed)
 	s.save()
-	for !s.ended && (s.loan.small+s.loan.bulk >= readAhead || len(s.batch.Messages) >= message.WindowCount) {
+	for !s.ended && (s.loan.chat+s.loan.bulk >= readAhead || len(s.batch.Messages) >= message.WindowCount) {
 		s.progress.Wait()
 	}
 	return nil
 }
 
-// save is called with the lock held. It sees to it that the batch is saved.
-func (s *session) save() {
-	s.due = true
-	if !s.saving && !s.ended {
-		s.saving = true
-		s.helpers.Go(s.runSaver)
+func (s *session) readProgress(size int) error {
+	body := make([]byte, size)
+	if _, err := io.ReadFull(s.secure, body); err != nil {
+		return err
 	}
-}
-
-func (s *session) runSaver() {
+	progress, _, err := message.Decode[message.Progress](body)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.due && !s.ended {
-		batch, borrowed, first := s.batch, s.loan, !s.welcomed
-		if count := len(batch.Messages); count > 0 {
-			s.batch.After = batch.Messages[count-1].Position
-		}
-		s.batch.Messages, s.batch.Taken, s.loan, s.due = nil, message.Position{}, loan{}, false
-		s.progress.Broadcast()
-		s.mu.Unlock()
-
-		outcome, err := s.in.store.Append(s.ctx, batch)
-		s.in.memory.repay(&borrowed)
-		s.answer(batch.After, outcome, first, err)
-
-		s.mu.Lock()
-		s.welcomed = true
-		if first {
-			s.replies.due = s.replies.due || outcome.Replies > s.replies.sent
-			s.sendReplies()
-		}
+	if err != nil || !s.out.acknowledge(progress) {
+		return message.ErrProtocol
 	}
-	s.saving = false
-	s.progress.Broadcast()
-}
-
-func (s *session) answer(after message.Position, outcome store.Outcome, first bool, err error) {
-	if err != nil {
-		s.refuse(message.Refusal{Code: message.ErrBusy})
-		return
+	changed := progress.Kept != s.batch.Kept || progress.File != s.batch.File
+	s.batch.Marks, s.confirm = progress.Marks, s.confirm || progress.Confirm
+	if changed || progress.Confirm {
+		s.save()
 	}
-	frames := make([]message.Frame, 0, 2)
-	if first && outcome.Refusal == 0 {
-		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: outcome.Welcome})
-	}
-	if outcome.Saved != after {
-		frames = append(frames, message.Frame{Kind: message.KindReceipt, Fields: outcome.Saved})
-	}
-	s.write(frames...)
-	if outcome.Refusal != 0 {
-		s.refuse(message.Refusal{Code: outcome.Refusal, Held: outcome.Held})
-	}
+	s.startSender()
+	return nil
 }

@@ -19,6 +19,18 @@ func (r *rig) rawHello(hello message.Hello) *tls.Conn {
 	return conn
 }
 
+// refusalOn reads up to the inbox's last frame.
+func refusalOn(conn *tls.Conn) error {
+	for {
+		kind, body, err := message.ReadFrame(conn, func(int) error { return nil })
+		if err != nil {
+			return err
+		} else if refusal, _, _ := message.Decode[message.Refusal](body); kind == message.KindRefusal {
+			return refusal.Code
+		}
+	}
+}
+
 func encoded(frames ...message.Frame) []byte {
 	var buffer bytes.Buffer
 	check(message.WriteFrames(&buffer, frames...))
@@ -37,26 +49,21 @@ func TestBadInputIsRefusedByName(t *testing.T) {
 		input               []byte
 		want                message.Code
 	}{
-		{2, 0, nil, message.ErrVersion},
-		{1, 0, []byte{byte(message.KindMessage), 0x40, 0, 1}, message.ErrTooLarge},
-		{1, 0, []byte{99, 0, 0, 0}, message.ErrProtocol},
-		{1, 0, encoded(message.Frame{Kind: message.KindTaken, Fields: uint64(1)}), message.ErrProtocol},
-		{1, 1, encoded(attachmentStart(-1)), message.ErrProtocol},
-		{1, 1, encoded(attachmentStart(math.MaxInt64)), message.ErrQuota},
-		{1, 1, encoded(attachmentStart(4), chunk), message.ErrProtocol},
+		{1, 0, nil, message.ErrVersion},
+		{3, 0, nil, message.ErrVersion},
+		{2, 0, []byte{byte(message.KindMessage), 0x40, 0, 1}, message.ErrTooLarge},
+		{2, 0, []byte{99, 0, 0, 0}, message.ErrProtocol},
+		{2, 0, encoded(message.Frame{Kind: message.KindProgress, Fields: message.Progress{Bytes: 1}}), message.ErrProtocol},
+		{2, 1, []byte{byte(message.KindMessage), 1, 0, 1}, message.ErrProtocol},
+		{2, 1, encoded(attachmentStart(-1)), message.ErrProtocol},
+		{2, 1, encoded(attachmentStart(math.MaxInt64)), message.ErrQuota},
+		{2, 1, encoded(attachmentStart(4), chunk), message.ErrProtocol},
 	} {
 		hello := r.newState().Hello
 		hello.Version, hello.Attachment[0] = test.version, test.attachment
 		conn := r.rawHello(hello)
 		must(conn.Write(test.input))
-		for {
-			kind, body, err := message.ReadFrame(conn, func(int) error { return nil })
-			check(err)
-			if refusal, _, _ := message.Decode[message.Refusal](body); kind == message.KindRefusal {
-				r.wantError(refusal.Code, test.want)
-				break
-			}
-		}
+		r.wantError(refusalOn(conn), test.want)
 		conn.Close()
 	}
 	r.wantTexts()
@@ -91,7 +98,7 @@ func TestFlightsAndRecordSizes(t *testing.T) {
 
 // Whatever follows a hello, the inbox survives, and deleting the stream frees all that it took.
 func FuzzSession(f *testing.F) {
-	f.Add(false, encoded(message.Frame{Kind: message.KindMessage, Payload: []byte("x")}, message.Frame{Kind: message.KindTaken, Fields: uint64(0)}))
+	f.Add(false, encoded(message.Frame{Kind: message.KindMessage, Payload: []byte("x")}, message.Frame{Kind: message.KindProgress, Fields: message.Progress{Confirm: true}}))
 	f.Add(true, encoded(attachmentStart(1), message.Frame{Kind: message.KindMessage, Payload: []byte("x")}))
 	r := newRig(f, onDisk(vfs.NewMem()), Config{})
 	f.Fuzz(func(t *testing.T, attachment bool, input []byte) {
@@ -101,12 +108,13 @@ func FuzzSession(f *testing.F) {
 			hello.Attachment[0] = 1
 		}
 		conn := r.rawHello(hello)
-		defer conn.Close()
 		must(conn.Write(input))
 		check(conn.CloseWrite())
 		for kind, err := message.KindWelcome, error(nil); err == nil && kind != message.KindRefusal; {
 			kind, _, err = message.ReadFrame(conn, func(int) error { return nil })
 		}
+		conn.Close()
+		r.eventually("the session ends", func() bool { return r.seats.taken() == 0 })
 		if err := r.DeleteStream(r.ctx, hello.ID(), Newest); !errors.Is(err, ErrNotFound) {
 			check(err)
 		}

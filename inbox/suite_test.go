@@ -35,6 +35,13 @@ var suite = []struct {
 	{"Quota", Config{Quota: 100_000, Capacity: 150_000}, testQuota},
 	{"Retention", Config{Retention: Duration(30 * day)}, testRetention},
 	{"Expiry", Config{}, testExpiry},
+	{"AReplyIsTakenOnlyOnceKept", Config{}, testAReplyIsTakenOnlyOnceKept},
+	{"RepliesCountAgainstTheLimits", Config{Quota: 3 << 20, Capacity: 5 << 20}, testRepliesCountAgainstTheLimits},
+	{"DeletionsReachReplies", Config{}, testDeletionsReachReplies},
+	{"NothingLeftDatesASource", Config{}, testNothingLeftDatesASource},
+	{"AClockFarAheadDeletesNothing", Config{Retention: Duration(30 * day)}, testAClockFarAheadDeletesNothing},
+	{"RetentionOutlastsAWrongClock", Config{Retention: Duration(30 * day)}, testRetentionOutlastsAWrongClock},
+	{"ADevicesClockDoesNotMatter", Config{}, testADevicesClockDoesNotMatter},
 	{"API", Config{}, testAPI},
 	{"BrokenCircuitsAndRestarts", Config{}, func(t *testing.T, r *rig) { crowd(t, r, r.dial, 3, r.restart) }},
 }
@@ -77,16 +84,21 @@ func testConversation(t *testing.T, r *rig) {
 	if reply := must(source.Receive(r.ctx)); string(reply.Body) != largest {
 		t.Fatal("the reply changed on its way")
 	}
+	source.Keep(1)
 	r.eventually("the reply counts as taken", func() bool { return must(r.Streams(r.ctx, StreamID{}, 0))[0].RepliesTaken == 1 })
 
 	// Deleting the conversation spares the reply that the source has yet to fetch.
 	check(source.Close())
 	must(r.Reply(r.ctx, id, []byte("later"), ""))
 	check(r.DeleteStream(r.ctx, id, Newest))
-	r.wantEmpty()
-	if reply := must(r.resume(source.State()).Receive(r.ctx)); reply.Number != 2 || string(reply.Body) != "later" {
+	r.wantTexts()
+	source = r.resume(source.State())
+	if reply := must(source.Receive(r.ctx)); reply.Number != 2 || string(reply.Body) != "later" {
 		t.Fatalf("got reply %d, %.20q", reply.Number, reply.Body)
 	}
+	source.Keep(2)
+	check(source.Flush(r.ctx))
+	r.wantEmpty()
 }
 
 // The exit dies between delivery and receipt.
@@ -175,7 +187,7 @@ func (r *rig) interrupt(source *message.Stream, a message.Attachment) (saved int
 	r.eventually("the inbox has read the last of the upload", func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return r.seats.Taken() == len(r.sessions[source.State().ID()])
+		return r.seats.taken() == len(r.sessions[source.State().ID()])
 	})
 	return saved
 }
@@ -274,14 +286,14 @@ func testRetention(t *testing.T, r *rig) {
 }
 
 func testExpiry(t *testing.T, r *rig) {
-	distant := r.newState()
-	distant.Expiry += 400
-	r.wantError(r.send(r.resume(distant), "x"), message.ErrExpired)
+	past := r.newState() // as version 1 began them
+	past.Expiry = message.DayOf(time.Now())
+	r.wantError(r.send(r.resume(past), "x"), message.ErrExpired)
 
 	start := r.newState()
 	check(r.send(r.resume(start), "one"))
 	must(r.Reply(r.ctx, start.ID(), []byte("reply"), "key"))
-	r.pass(message.Lifetime + 10*day)
+	r.pass(time.Until(must(r.Streams(r.ctx, StreamID{}, 0))[0].Expires) + 10*day)
 	r.wantTexts("one") // expiry deletes no message
 	check(r.Trim(r.ctx, r.all()[0].Cursor))
 	r.pass(10 * day)

@@ -64,6 +64,9 @@ func (inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *inb
 		return err
 	}
 	cfg.Logger = logger
+	if err := cfg.LimitProcess(); err != nil {
+		return err
+	}
 	return inbox.Run(ctx, cfg)
 }
 

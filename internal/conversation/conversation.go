@@ -83,10 +83,5 @@ func (c *Conversation) Unused() bool { return c.State.Saved.Number == 0 && len(c
 
 // Advance takes from reached what is further on. Another command may have got further still.
 func (c *Conversation) Advance(reached message.State) {
-	if reached.Saved.Number > c.State.Saved.Number {
-		c.State.Saved = reached.Saved
-	}
-	if reached.Taken.Number > c.State.Taken.Number {
-		c.State.Taken = reached.Taken
-	}
+	c.State = c.State.Merge(reached)
 }

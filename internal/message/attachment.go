@@ -36,7 +36,7 @@ func (a Attachment) check() error {
 }
 
 // messages returns how many messages carry the attachment.
-func (a Attachment) messages() uint64 { return 1 + uint64((a.Size+ChunkSize-1)/ChunkSize) }
+func (a Attachment) messages() uint64 { return 1 + uint64(Chunks(a.Size)) }
 
 // offset returns how many bytes of content the first n messages hold.
 func (a Attachment) offset(n uint64) int64 { return min(a.Size, int64(max(n, 1)-1)*ChunkSize) }
@@ -65,8 +65,7 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 	if err := a.check(); err != nil {
 		return refused(err)
 	}
-	state := s.State()
-	state.Saved, state.Taken = Position{}, Position{}
+	state := s.sideState()
 	if a.ResumeKey == "" {
 		rand.Read(state.Attachment[:])
 	} else {
@@ -83,20 +82,58 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 		} else if err != nil {
 			return unknown(err)
 		}
-		if welcome.Held.Number > 0 {
+		held := welcome.Held
+		if welcome.File != 0 {
+			held.Number = a.messages() // the inbox keeps only the hash of a finished file
+		}
+		if held.Number > 0 {
 			upload.Close()
-			if err := a.verify(ctx, state.Hello, welcome.Held); err != nil {
+			if err := a.verify(ctx, state.Hello, held); err != nil {
 				return err
 			}
-			a.report(welcome.Held.Number)
-			if welcome.Held.Number == a.messages() {
-				return nil
-			}
-			state.Saved = welcome.Held
+			a.report(held.Number)
+			state.Saved = held
+		}
+		if welcome.File != 0 {
+			return s.noteFile(state.Attachment, held, welcome)
+		} else if held.Number > 0 {
 			upload = Open(s.ctx, state, s.dial)
 		}
 	}
-	return a.send(ctx, upload, state.Saved.Number)
+	if err := a.send(ctx, upload, state.Saved.Number); err != nil {
+		return err
+	}
+	welcome, err := upload.Welcome(ctx)
+	if err != nil {
+		return unknown(err)
+	}
+	return s.noteFile(state.Attachment, upload.State().Saved, welcome)
+}
+
+// sideState is the state of a sequence that runs beside the stream's own.
+func (s *Stream) sideState() State {
+	state := s.State()
+	state.Saved, state.Marks = Position{}, Marks{File: state.File}
+	return state
+}
+
+// noteFile adds a finished attachment to the state, so that the inbox is asked for
+// it at every later connection. last is the position of its last message.
+func (s *Stream) noteFile(id AttachmentID, last Position, welcome Welcome) error {
+	if welcome.File == 0 {
+		return unknown(fmt.Errorf("%w: a whole file did not count as finished", ErrProtocol))
+	} else if welcome.Held.Hash != last.Hash {
+		return refused(ErrForked)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	file := Position{welcome.File, Hash(id)}
+	if file.Number == s.state.File.Number && file != s.state.File {
+		s.end(ErrLost, nil) // the inbox has numbered two files alike, so it has lost the first
+	}
+	s.state.File = furthest(s.state.File, file)
+	s.wakeWriter()
+	return nil
 }
 
 // verify checks that what the inbox holds is the start of this very file.

@@ -3,8 +3,6 @@ package message
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -37,11 +35,15 @@ type connection struct {
 	watchdog *time.Timer
 
 	// Under the stream's lock.
-	written   int    // how many of the queue were handed to this connection
-	toldTaken uint64 // the last reply that the inbox was told is taken
-	lastReply uint64
-	welcomed  bool
-	delivered bool // a receipt or a reply arrived
+	written     int      // how many of the queue were handed to this connection
+	told        Progress // what the inbox last heard
+	asked       uint64   // the Kept that it was last asked to confirm
+	lastReply   uint64
+	replyBytes  uint64 // of all the replies that arrived on this connection
+	lastWaiting uint64 // the last reply that the inbox has announced
+	watching    bool   // the watchdog runs
+	welcomed    bool
+	delivered   bool // a receipt or a reply arrived
 }
 
 func (c *connection) patience(bytes int) time.Duration {
@@ -78,16 +80,6 @@ func (c *connection) carry() (successor *connection, err error) {
 		}
 	}
 	return successor, err
-}
-
-// greet returns the hello. Replies that are not yet taken will come again.
-func (c *connection) greet() Frame {
-	s := c.stream
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.replies, s.replyBytes = nil, 0
-	c.toldTaken, c.lastReply = s.state.Taken.Number, s.state.Taken.Number
-	return Frame{Kind: KindHello, Fields: s.state.Hello}
 }
 
 // write sends what there is to send. Once the circuit is old, the next message
@@ -141,129 +133,4 @@ func (s *Stream) offerConnection(ctx context.Context, to chan<- *connection) {
 			conn.raw.Close()
 		}
 	}
-}
-
-// collect appends what is due to frames, and counts the messages in flight.
-func (c *connection) collect(frames []Frame, draining bool) ([]Frame, int) {
-	s := c.stream
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if taken := s.state.Taken.Number; taken > c.toldTaken {
-		c.toldTaken = taken
-		frames = append(frames, Frame{Kind: KindTaken, Fields: taken})
-	}
-	if draining || c.written >= len(s.queue) {
-		return frames, c.written
-	}
-	if c.written == 0 {
-		c.watchdog.Reset(c.patience(len(s.queue[0].body)))
-	}
-	for _, delivery := range s.queue[c.written:] {
-		if delivery.firstSent == nil {
-			delivery.firstSent = c
-		}
-		frames = append(frames, Frame{Kind: KindMessage, Payload: delivery.body})
-	}
-	c.written = len(s.queue)
-	return frames, c.written
-}
-
-func (c *connection) read(from io.Reader) error {
-	for {
-		kind, body, err := ReadFrame(from, func(size int) error {
-			c.watchdog.Reset(c.patience(size))
-			return nil
-		})
-		if err == nil {
-			err = c.handle(kind, body)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (c *connection) handle(kind Kind, body []byte) (err error) {
-	s := c.stream
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ctx.Err() != nil {
-		return context.Cause(s.ctx)
-	}
-	switch kind {
-	case KindWelcome:
-		err = c.onWelcome(body)
-	case KindReceipt:
-		err = c.onReceipt(body)
-	case KindReply, KindWithdrawn:
-		err = c.onReply(body, kind == KindWithdrawn)
-	case KindRefusal:
-		return c.onRefusal(body)
-	default:
-		return fmt.Errorf("%w: frame of kind %d", ErrProtocol, kind)
-	}
-	if c.written > 0 {
-		c.watchdog.Reset(c.patience(len(s.queue[0].body)))
-	} else {
-		c.watchdog.Stop()
-	}
-	s.announce()
-	return err
-}
-
-func (c *connection) onWelcome(body []byte) error {
-	welcome, _, err := Decode[Welcome](body)
-	if err == nil {
-		c.welcomed, c.stream.welcome, c.stream.trouble = true, &welcome, nil
-	}
-	return err
-}
-
-func (c *connection) onReceipt(body []byte) error {
-	s := c.stream
-	receipt, _, err := Decode[Position](body)
-	if err != nil {
-		return err
-	}
-	count := receipt.Number - s.state.Saved.Number
-	if count == 0 || count > uint64(c.written) || s.queue[count-1].position != receipt {
-		return fmt.Errorf("%w: a receipt for a message that was not sent", ErrProtocol)
-	}
-	s.state.Saved, c.delivered = receipt, true
-	for range count {
-		s.settle(nil)
-	}
-	if c.written -= int(count); c.written == 0 {
-		s.wakeWriter() // a successor may be waiting for this lull
-	}
-	return nil
-}
-
-func (c *connection) onReply(body []byte, withdrawn bool) error {
-	s := c.stream
-	position, payload, err := Decode[Position](body)
-	if err != nil {
-		return err
-	}
-	if position.Number != c.lastReply+1 || !WindowOpen(len(s.replies), s.replyBytes) {
-		return fmt.Errorf("%w: a reply out of turn", ErrProtocol)
-	}
-	c.lastReply, c.delivered = position.Number, true
-	s.replies = append(s.replies, Reply{position, payload, withdrawn})
-	s.replyBytes += len(payload)
-	return nil
-}
-
-func (c *connection) onRefusal(body []byte) error {
-	refusal, _, err := Decode[Refusal](body)
-	if err != nil {
-		return err
-	}
-	if refusal.Code == ErrForked {
-		c.stream.state.Saved = refusal.Held
-	}
-	if refusal.Code != ErrBusy {
-		c.stream.end(refusal.Code, c)
-	}
-	return refusal.Code
 }

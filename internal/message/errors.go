@@ -8,7 +8,7 @@ import (
 // Code is the reason for a Refusal.
 type Code uint8
 
-// The codes. Only ErrBusy is worth an automatic retry.
+// The codes.
 const (
 	ErrBusy Code = iota + 1
 	ErrFull
@@ -20,24 +20,36 @@ const (
 	ErrTooLarge
 	ErrVersion
 	ErrProtocol
+	ErrCrowded
+	ErrWork
+	ErrBanned
 )
 
-var codeText = map[Code]string{
-	ErrBusy:     "the inbox is busy",
-	ErrFull:     "the inbox's disk is full",
-	ErrQuota:    "this stream's quota at the inbox is full",
-	ErrExpired:  "the stream has expired, or its expiry is too far ahead",
-	ErrForked:   "the inbox holds a different message under this number",
-	ErrLost:     "the inbox has lost messages that it acknowledged",
-	ErrRemoved:  "the inbox removed the unfinished attachment",
-	ErrTooLarge: "the message is larger than 4 MiB",
-	ErrVersion:  "the inbox speaks another version of the protocol",
-	ErrProtocol: "the message protocol was broken",
+// Temporary reports whether a source tries again by itself after this refusal.
+func (c Code) Temporary() bool { return c == ErrBusy || c == ErrCrowded || c == ErrWork }
+
+var codes = map[Code]struct{ name, text string }{
+	ErrBusy:     {"busy", "the inbox is busy"},
+	ErrFull:     {"full", "the inbox's disk is full"},
+	ErrQuota:    {"quota", "this stream's quota at the inbox is full"},
+	ErrExpired:  {"expired", "the stream has expired"},
+	ErrForked:   {"forked", "the inbox holds a different message under this number"},
+	ErrLost:     {"lost", "the inbox has lost messages that it acknowledged"},
+	ErrRemoved:  {"removed", "the inbox has removed the file"},
+	ErrTooLarge: {"too_large", "the message is larger than 4 MiB"},
+	ErrVersion:  {"version", "the inbox speaks another version of the protocol"},
+	ErrProtocol: {"protocol", "the message protocol was broken"},
+	ErrCrowded:  {"crowded", "all of the inbox's connections are taken"},
+	ErrWork:     {"work", "the inbox has too many new streams, and asks for a proof of work"},
+	ErrBanned:   {"banned", "the service refuses this stream"},
 }
 
+// Name returns the code as one word, for a metric's label.
+func (c Code) Name() string { return codes[c].name }
+
 func (c Code) Error() string {
-	if text, known := codeText[c]; known {
-		return text
+	if code, known := codes[c]; known {
+		return code.text
 	}
 	return fmt.Sprintf("the inbox refused with code %d", uint8(c))
 }

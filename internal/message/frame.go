@@ -11,7 +11,7 @@ import (
 
 // Protocol values, which both ends must agree on.
 const (
-	Version = 1
+	Version = 2
 
 	// MaxSize is the most bytes in one message or reply.
 	MaxSize = 4 << 20
@@ -36,13 +36,14 @@ type Kind uint8
 const (
 	KindHello Kind = iota + 1
 	KindMessage
-	KindTaken
+	KindProgress
 
 	KindWelcome
 	KindReceipt
 	KindReply
 	KindWithdrawn
 	KindRefusal
+	KindFile
 )
 
 const (
@@ -62,17 +63,26 @@ func (k Kind) maxSize() int {
 	}
 }
 
+// ReadHeader reads the start of a frame, and returns the size of its body.
+func ReadHeader(r io.Reader) (Kind, int, error) {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, 0, err
+	}
+	kind, size := Kind(header[0]), int(binary.BigEndian.Uint32(header[:])&0xffffff)
+	if size > kind.maxSize() {
+		return 0, 0, ErrTooLarge
+	}
+	return kind, size, nil
+}
+
 // ReadFrame reads one frame. The body's memory grows with what has really
 // arrived. Before each piece is allocated and read, piece is told its size, and
 // may refuse it.
 func ReadFrame(r io.Reader, piece func(size int) error) (Kind, []byte, error) {
-	var header [headerSize]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
+	kind, size, err := ReadHeader(r)
+	if err != nil {
 		return 0, nil, err
-	}
-	kind, size := Kind(header[0]), int(binary.BigEndian.Uint32(header[:])&0xffffff)
-	if size > kind.maxSize() {
-		return 0, nil, ErrTooLarge
 	}
 	body := []byte{}
 	for len(body) < size {
@@ -97,6 +107,7 @@ type Frame struct {
 	Kind    Kind
 	Fields  any
 	Payload []byte
+	Follows int // bytes of the body that the caller writes itself, after Payload
 }
 
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
@@ -112,7 +123,7 @@ func WriteFrames(w io.Writer, frames ...Frame) error {
 		if frame.Fields != nil {
 			head = Encode(head, frame.Fields)
 		}
-		binary.BigEndian.PutUint32(head, uint32(frame.Kind)<<24|uint32(len(head)-headerSize+len(frame.Payload)))
+		binary.BigEndian.PutUint32(head, uint32(frame.Kind)<<24|uint32(len(head)-headerSize+len(frame.Payload)+frame.Follows))
 		// Flush reports the first error of these two.
 		_, _ = buffer.Write(head)
 		_, _ = buffer.Write(frame.Payload)
@@ -136,27 +147,4 @@ func Decode[Fields any](body []byte) (fields Fields, payload []byte, err error) 
 		return fields, nil, fmt.Errorf("%w: %T is cut short", ErrProtocol, fields)
 	}
 	return fields, body[size:], nil
-}
-
-// Hello opens a connection. The messages that follow it are numbered from Saved.
-type Hello struct {
-	Version    uint8
-	Secret     Secret
-	Expiry     Day
-	Attachment AttachmentID
-	Saved      Position // the last message that the source has a receipt for
-	Taken      Position // the last reply that the source's application took
-}
-
-// Welcome answers a Hello with what the inbox holds. It is no receipt.
-type Welcome struct {
-	Held    Position
-	Replies uint64
-}
-
-// Refusal is the inbox's last frame. Nothing that followed the last receipt on
-// this connection was saved by it, unless Code is ErrBusy.
-type Refusal struct {
-	Code Code
-	Held Position // with ErrForked, the inbox's last message
 }

@@ -25,8 +25,7 @@ func (Secret) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[secret]")
 // LogValue implements slog.LogValuer, and hides the secret.
 func (Secret) LogValue() slog.Value { return slog.StringValue("[secret]") }
 
-// Day counts days since 1970. Expiries are this coarse so that they show neither
-// a source's clock nor the moment at which it made the stream.
+// Day counts days since 1970.
 type Day uint32
 
 const secondsADay = 24 * 60 * 60
@@ -40,8 +39,7 @@ func (d Day) Start() time.Time { return time.Unix(int64(d)*secondsADay, 0).UTC()
 // StreamID is the name by which an inbox knows a stream.
 type StreamID [16]byte
 
-// IDOf derives a stream's name. It commits to the expiry, so that an inbox can
-// forget an expired stream and still never accept its messages again.
+// IDOf derives a stream's name. expiry is zero, except for a stream that version 1 began.
 func IDOf(secret Secret, expiry Day) StreamID {
 	input := append([]byte("lanternpost stream 1"), secret[:]...)
 	digest := sha256.Sum256(binary.BigEndian.AppendUint32(input, uint32(expiry)))
@@ -69,7 +67,7 @@ type AttachmentID [16]byte
 // Hash stands for a message and for all those before it.
 type Hash [16]byte
 
-// Position is a point in a sequence of messages. Zero is before the first.
+// Position is a point in a sequence. Number 0 is before the first.
 type Position struct {
 	Number uint64
 	Hash   Hash
@@ -91,8 +89,19 @@ func NewChain(secret Secret, attachment AttachmentID) *Chain {
 
 // Next returns the position of body when it follows last.
 func (c *Chain) Next(last Position, body []byte) Position {
+	c.Begin(last)
+	c.Add(body)
+	return Position{last.Number + 1, c.Sum()}
+}
+
+// Begin starts on the message that follows last, for a body that comes in parts.
+func (c *Chain) Begin(last Position) {
 	c.mac.Reset()
 	c.mac.Write(append(append(c.scratch[:0], c.attachment[:]...), last.Hash[:]...))
-	c.mac.Write(body)
-	return Position{last.Number + 1, Hash(c.mac.Sum(c.scratch[:0]))}
 }
+
+// Add takes the next part of the body.
+func (c *Chain) Add(part []byte) { c.mac.Write(part) }
+
+// Sum returns the hash of the message that Begin started.
+func (c *Chain) Sum() Hash { return Hash(c.mac.Sum(c.scratch[:0])) }

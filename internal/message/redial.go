@@ -13,6 +13,8 @@ import (
 const (
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 10 * time.Second
+	// crowdedBackoff lets those who were waiting have the connection that a stream has lost.
+	crowdedBackoff = 2 * time.Second
 	// A connection that was welcomed and lasted this long counts as having worked.
 	settledAfter = 5 * time.Second
 	// One exit can fake a wrong key, so a stream gives up only after this many failures
@@ -55,6 +57,7 @@ func (s *Stream) run() {
 			doubtedAt = time.Now()
 			circuit.BlameExit()
 		}
+		s.meetChallenge()
 		select {
 		case <-time.After(backoff(err, failures, rand.Float64())):
 		case <-s.ctx.Done():
@@ -110,6 +113,8 @@ func backoff(err error, failures int, jitter float64) time.Duration {
 		pause = max(pause, min(refusal.RetryAfter, time.Minute))
 	} else if errors.Is(err, ErrBusy) {
 		pause = max(pause, 2*firstBackoff)
+	} else if errors.Is(err, ErrCrowded) {
+		pause = max(pause, crowdedBackoff)
 	}
 	return pause + time.Duration(jitter*float64(pause))
 }

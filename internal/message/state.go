@@ -15,12 +15,10 @@ import (
 	"lanternpost/internal/base/keys"
 )
 
-const (
-	// Lifetime is how long a new stream lasts.
-	Lifetime = 365 * 24 * time.Hour
-	// MaxLifetime is the furthest expiry that an inbox accepts.
-	MaxLifetime = 2 * Lifetime
-)
+// Lifetime is the least time that a stream lasts, from its first connection.
+const Lifetime = 365 * 24 * time.Hour
+
+const maxHost = 255
 
 // Address is an inbox's key and the place where exits reach it.
 type Address struct {
@@ -31,8 +29,7 @@ type Address struct {
 // ParseAddress reads KEY@HOST:PORT.
 func ParseAddress(text string) (Address, error) {
 	keyText, hostPort, _ := strings.Cut(strings.ToLower(strings.TrimSpace(text)), "@")
-	host, port, _ := net.SplitHostPort(hostPort)
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {
+	if CheckHostPort(hostPort) != nil {
 		return Address{}, fmt.Errorf("%q is not an inbox's address: want KEY@HOST:PORT", text)
 	}
 	key, err := keys.ParseID(keyText)
@@ -42,46 +39,112 @@ func ParseAddress(text string) (Address, error) {
 	return Address{key, hostPort}, nil
 }
 
+// CheckHostPort returns an error unless text is the HOST:PORT of an address.
+func CheckHostPort(text string) error {
+	host, port, _ := net.SplitHostPort(text)
+	number, err := strconv.ParseUint(port, 10, 16)
+	if err != nil || number == 0 || host == "" || len(host) > maxHost || strings.ContainsFunc(host, func(r rune) bool { return r <= ' ' || r == 0x7f }) {
+		return errors.New("want HOST:PORT")
+	}
+	return nil
+}
+
 func (a Address) String() string { return a.Key.String() + "@" + a.HostPort }
 
 // State is all that a source needs to carry on a stream. It holds no message text.
 type State struct {
 	Hello
-	Inbox Address
+	Inbox   Address
+	Former  string // the HOST:PORT that the inbox is moving from, until the new one has answered
+	Expires Day    // as the inbox last said, or a guess until it has answered
 }
 
-// NewState returns the state of a new stream to inbox.
+// NewState returns the state of a new stream to inbox. now serves only to guess its expiry.
 func NewState(inbox Address, now time.Time) State {
-	state := State{Hello{Version: Version, Expiry: DayOf(now.Add(Lifetime))}, inbox}
+	state := State{Hello: Hello{Version: Version}, Inbox: inbox, Expires: DayOf(now.Add(Lifetime))}
 	rand.Read(state.Secret[:])
+	// A chain that starts at random lets no later state confirm a guess at the first text.
+	rand.Read(state.Saved.Hash[:])
 	return state
 }
 
-// ID returns the stream's name at the inbox.
-func (h Hello) ID() StreamID { return IDOf(h.Secret, h.Expiry) }
+// Merge returns other, a later copy of the same stream's state, with the furthest
+// positions of the two.
+func (s State) Merge(other State) State {
+	other.Saved, other.Taken, other.File = furthest(other.Saved, s.Saved), furthest(other.Taken, s.Taken), furthest(other.File, s.File)
+	other.Kept = max(other.Kept, s.Kept)
+	return other
+}
 
-const statePrefix = "lanternpost-stream-v1:"
+func furthest(a, b Position) Position {
+	if b.Number > a.Number {
+		return b
+	}
+	return a
+}
+
+const (
+	statePrefix   = "lanternpost-stream-v2:"
+	statePrefixV1 = "lanternpost-stream-v1:"
+)
+
+var errDamagedState = errors.New("not a stream state of version 1 or 2, or damaged")
+
+// storedState is the start of a state's text. The inbox's address follows it, and
+// then a space and the former HOST:PORT if there is one.
+type storedState struct {
+	Secret             Secret
+	Expiry, Expires    Day
+	Saved, Taken, File Position
+}
+
+type storedStateV1 struct {
+	Version      uint8
+	Secret       Secret
+	Expiry       Day
+	Attachment   AttachmentID
+	Saved, Taken Position
+}
 
 // Text returns the state as one line, secret included.
 func (s State) Text() string {
-	raw := append(Encode(nil, s.Hello), s.Inbox.String()...)
+	raw := Encode(nil, storedState{s.Secret, s.Expiry, s.Expires, s.Saved, s.Taken, s.File})
+	raw = append(raw, strings.TrimSpace(s.Inbox.String()+" "+s.Former)...)
 	raw = binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw))
 	return statePrefix + base64.RawURLEncoding.EncodeToString(raw)
 }
 
-// ParseState reads what Text wrote.
+// ParseState reads what Text wrote, now or in version 1. An application that stored
+// the state has kept the replies that it had taken by then.
 func ParseState(text string) (State, error) {
-	damaged := errors.New("not a " + statePrefix + " stream state, or damaged")
-	text, tagged := strings.CutPrefix(strings.Trim(text, "\ufeff \t\r\n"), statePrefix)
-	raw, err := base64.RawURLEncoding.DecodeString(text)
-	end := len(raw) - crc32.Size
-	if !tagged || err != nil || end < 0 || crc32.ChecksumIEEE(raw[:end]) != binary.BigEndian.Uint32(raw[end:]) {
-		return State{}, damaged
-	}
-	hello, address, err := Decode[Hello](raw[:end])
+	stored, addresses, err := decodeState(strings.Trim(text, "\ufeff \t\r\n"))
 	if err != nil {
-		return State{}, damaged
+		return State{}, errDamagedState
 	}
-	inbox, err := ParseAddress(string(address))
-	return State{hello, inbox}, err
+	address, former, _ := strings.Cut(string(addresses), " ")
+	inbox, err := ParseAddress(address)
+	return State{
+		Hello: Hello{
+			Version: Version, Secret: stored.Secret, Expiry: stored.Expiry, Saved: stored.Saved,
+			Marks: Marks{Taken: stored.Taken, Kept: stored.Taken.Number, File: stored.File},
+		},
+		Inbox: inbox, Former: strings.TrimSpace(former), Expires: stored.Expires,
+	}, err
+}
+
+func decodeState(text string) (_ storedState, addresses []byte, _ error) {
+	tag, encoded, _ := strings.Cut(text, ":")
+	raw, err := base64.RawURLEncoding.DecodeString(encoded)
+	end := len(raw) - crc32.Size
+	if err != nil || end < 0 || crc32.ChecksumIEEE(raw[:end]) != binary.BigEndian.Uint32(raw[end:]) {
+		return storedState{}, nil, errDamagedState
+	}
+	switch tag + ":" {
+	case statePrefix:
+		return Decode[storedState](raw[:end])
+	case statePrefixV1:
+		old, address, err := Decode[storedStateV1](raw[:end])
+		return storedState{Secret: old.Secret, Expiry: old.Expiry, Expires: old.Expiry, Saved: old.Saved, Taken: old.Taken}, address, err
+	}
+	return storedState{}, nil, errDamagedState
 }

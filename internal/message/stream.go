@@ -27,11 +27,14 @@ type Stream struct {
 	chain      *Chain
 	queue      []*Delivery // without a receipt, oldest first
 	queueBytes int
-	replies    []Reply // received and not yet taken
+	replies    []Reply // arrived and not yet taken
 	replyBytes int
-	welcome    *Welcome // the latest
-	trouble    error    // why the last connection failed; nil once one works
-	unsaved    error    // the outcome of the oldest message that the stream's end left without a receipt
+	keeping    uint64     // the highest number given to Keep
+	confirming uint64     // the highest that Flush has waited for
+	challenge  *Challenge // what the next hello must answer
+	welcome    *Welcome   // the latest
+	trouble    error      // why the last connection failed; nil once one works
+	unsaved    error      // the outcome of the oldest message that the stream's end left without a receipt
 }
 
 // Delivery follows one message to its outcome.
@@ -46,15 +49,9 @@ type Delivery struct {
 	outcome   error
 }
 
-// Reply is a message from the service.
-type Reply struct {
-	Position
-	Body      []byte
-	Withdrawn bool // deleted at the inbox before it was fetched
-}
-
 // Open starts connecting, and returns at once. The stream ends with ctx.
 func Open(ctx context.Context, state State, dial Dial) *Stream {
+	state.Kept = min(state.Kept, state.Taken.Number)
 	s := &Stream{
 		dial:    dial,
 		stopped: make(chan struct{}),
@@ -94,8 +91,16 @@ func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
 	return delivery, nil
 }
 
-// Flush waits for the receipt of everything sent before the call.
+// Flush waits for the receipt of everything sent before the call, and until the
+// inbox has recorded what Keep was told.
 func (s *Stream) Flush(ctx context.Context) error {
+	if err := s.flushMessages(ctx); err != nil {
+		return err
+	}
+	return s.flushKept(ctx)
+}
+
+func (s *Stream) flushMessages(ctx context.Context) error {
 	s.mu.Lock()
 	queue, unsaved := s.queue, s.unsaved
 	if len(queue) == 0 {
@@ -111,22 +116,6 @@ func (s *Stream) Flush(ctx context.Context) error {
 		return s.unsaved
 	}
 	return err
-}
-
-// Receive waits for the next reply.
-func (s *Stream) Receive(ctx context.Context) (Reply, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := s.await(ctx, func() bool { return len(s.replies) > 0 }); err != nil {
-		return Reply{}, err
-	}
-	reply := s.replies[0]
-	s.replies[0] = Reply{}
-	s.replies = s.replies[1:]
-	s.replyBytes -= len(reply.Body)
-	s.state.Taken = reply.Position
-	s.wakeWriter()
-	return reply, nil
 }
 
 // Welcome waits until the inbox has answered, and returns what it last said it holds.

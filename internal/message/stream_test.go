@@ -257,7 +257,7 @@ func TestFramesSurviveTheWire(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var frames []Frame
 		for _, size := range rapid.SliceOfN(rapid.IntRange(0, 3*ChunkSize), 0, 5).Draw(t, "sizes") {
-			frames = append(frames, Frame{KindReply, Position{Number: uint64(size)}, bytes.Repeat([]byte{1, 2, byte(size)}, size/3)})
+			frames = append(frames, Frame{Kind: KindReply, Fields: Position{Number: uint64(size)}, Payload: bytes.Repeat([]byte{1, 2, byte(size)}, size/3)})
 		}
 		var wire bytes.Buffer
 		_ = WriteFrames(&wire, frames...)
@@ -275,8 +275,10 @@ func TestFramesSurviveTheWire(t *testing.T) {
 func FuzzInboxFrames(f *testing.F) {
 	saved := NewChain(Secret{}, AttachmentID{}).Next(Position{}, nil)
 	var seed bytes.Buffer
-	_ = WriteFrames(&seed, Frame{KindWelcome, Welcome{}, nil}, Frame{KindReply, Position{Number: 1}, []byte("x")},
-		Frame{KindReceipt, saved, nil}, Frame{KindRefusal, Refusal{Code: ErrForked}, nil})
+	_ = WriteFrames(&seed, Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: []byte("new.test:1")},
+		Frame{Kind: KindReply, Fields: Position{Number: 1}, Payload: []byte("x")},
+		Frame{Kind: KindFile, Fields: Position{Number: 2}, Payload: append(Encode(nil, int64(5)), "name"...)},
+		Frame{Kind: KindReceipt, Fields: saved}, Frame{Kind: KindRefusal, Fields: Refusal{Code: ErrWork}, Payload: Encode(nil, Challenge{})})
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		s := &Stream{chain: NewChain(Secret{}, AttachmentID{})}

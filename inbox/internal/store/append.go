@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"math"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -14,22 +13,34 @@ type Batch struct {
 	Stream     message.StreamID
 	Expiry     message.Day
 	Attachment message.AttachmentID
+	Download   message.Position
+	Work       uint64
+	First      bool             // of its connection
 	After      message.Position // what the messages follow
-	Taken      message.Position // the last reply that the source took, or zero
-	Messages   []Incoming
+	message.Marks
+	Messages []Incoming
 }
 
-// Incoming is a message and its place in the chain.
+// Incoming is a message and its place in the chain, or one piece of a large message.
+// Only the last piece has the hash.
 type Incoming struct {
 	message.Position
 	Body []byte
+	// These are set for a piece.
+	Of           BodyID
+	Offset, Size int64
 }
+
+// Ends reports whether the message is complete with this.
+func (i Incoming) Ends() bool { return i.Offset+int64(len(i.Body)) >= i.Size }
 
 // Outcome is the durable result of a Batch.
 type Outcome struct {
 	message.Welcome
-	Saved   message.Position // how far the batch is saved, now or earlier
-	Refusal message.Code     // why no further, or 0
+	Saved     message.Position // how far the batch is saved, now or earlier
+	Refusal   message.Code     // why no further, or 0
+	Challenge message.Challenge
+	Known     bool // the stream has exchanged something, and did not come with a flood
 }
 
 // Append saves the messages of a batch that the store lacks, together with the
@@ -40,44 +51,78 @@ func (s *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 		op.bytes += len(incoming.Body)
 	}
 	if batch.Attachment != (message.AttachmentID{}) {
-		op.expect = append(op.expect, in(tableUpload).id(batch.Stream).id(batch.Attachment))
+		op.expect = append(op.expect, uploadKey(batch.Stream, batch.Attachment))
 	}
-	outcome, err := transact(ctx, s, op, func(t *txn) (Outcome, error) { return t.append(batch), nil })
+	if batch.First {
+		op.expect = append(op.expect, in(tableEnded).id(batch.Stream))
+	}
+	outcome, err := transact(ctx, s, op, func(t *txn) (Outcome, error) {
+		stream := t.stream(batch.Stream)
+		if refusal, challenge := s.admit(t, stream, batch); refusal != 0 {
+			return Outcome{Saved: batch.After, Refusal: refusal, Challenge: challenge}, nil
+		}
+		stream.Late = stream.Late && t.spaceIsShort()
+		outcome := t.append(stream, batch)
+		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && stream.Last.Number+stream.LastReply.Number > 0
+		return outcome, nil
+	})
 	if errors.Is(err, kv.ErrFull) {
 		return Outcome{Saved: batch.After, Refusal: message.ErrFull}, nil
 	}
 	return outcome, err
 }
 
-func (t *txn) append(batch Batch) Outcome {
-	if expiry := batch.Expiry.Start(); !t.now.Before(expiry) || expiry.After(t.now.Add(message.MaxLifetime)) {
-		return Outcome{Saved: batch.After, Refusal: message.ErrExpired}
-	}
-	s := t.stream(batch.Stream)
-	if batch.Attachment != (message.AttachmentID{}) {
+func (t *txn) append(s *stream, batch Batch) Outcome {
+	switch {
+	case !t.holdsFile(s, batch.File):
+		return t.lost(batch)
+	case batch.Download.Number != 0:
+		return t.noteDownload(s, batch)
+	case batch.Attachment != message.AttachmentID{}:
 		return t.appendChunks(s, batch)
-	}
-	if !t.holdsReply(s, batch.Taken) {
+	case !t.holdsReply(s, batch.Taken):
 		return t.lost(batch)
 	}
-	s.Taken = max(s.Taken, batch.Taken.Number)
-	outcome := t.extend(s, &s.Last, batch, func(incoming Incoming) message.Code {
+	if batch.First {
+		t.announce(Connected, s, 0)
+	}
+	t.keep(s, min(batch.Kept, batch.Taken.Number))
+	outcome := t.extend(s, &s.Last, batch, func(incoming Incoming) message.Code { return t.saveMessage(s, incoming) })
+	outcome.Replies, outcome.Kept = s.LastReply.Number, s.Kept
+	return outcome
+}
+
+func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
+	size := max(incoming.Size, int64(len(incoming.Body)))
+	if incoming.Offset == 0 {
+		// A large message is charged whole, so that many halves cannot fill the store.
+		if refusal := t.fitsFromSource(s, size+entryCost); refusal != 0 {
+			return refusal
+		}
+		t.chargeSource(s, size+entryCost)
+	}
+	if incoming.Size == 0 {
 		t.publish(s, entryRecord{Number: incoming.Number}, incoming.Body)
 		return 0
-	})
-	outcome.Replies = s.LastReply.Number
-	return outcome
+	}
+	if refusal := t.spool(s, incoming); refusal != 0 {
+		return refusal
+	}
+	if incoming.Ends() {
+		t.tx.Delete(spoolKey(s.id, incoming.Of))
+		t.publish(s, entryRecord{Number: incoming.Number, Parts: incoming.Of, Size: size}, nil)
+	}
+	return 0
 }
 
 // extend is the exactly-once rule. A message at or before last must be the one
 // that is there already. The next after it goes to save.
 func (t *txn) extend(s *stream, last *message.Position, batch Batch, save func(Incoming) message.Code) Outcome {
-	hashKey := func(number uint64) key { return in(tableHash).id(s.id).id(batch.Attachment).number(number) }
 	holds := func(position message.Position) bool {
 		if position.Number == 0 || position.Number >= last.Number {
-			return position == *last || position == message.Position{}
+			return position == *last || position.Number == 0
 		}
-		hash, _ := load[message.Hash](t, hashKey(position.Number))
+		hash, _ := load[message.Hash](t, hashKey(s.id, batch.Attachment, position.Number))
 		return hash == position.Hash
 	}
 	if !holds(batch.After) {
@@ -85,21 +130,22 @@ func (t *txn) extend(s *stream, last *message.Position, batch Batch, save func(I
 	}
 	outcome := Outcome{Saved: batch.After}
 	for _, incoming := range batch.Messages {
-		cost := int64(len(incoming.Body)) + entryCost
-		if incoming.Number <= last.Number {
-			if !holds(incoming.Position) {
-				outcome.Refusal = message.ErrForked
-			}
-		} else if outcome.Refusal = t.fits(s, cost); outcome.Refusal == 0 {
-			if outcome.Refusal = save(incoming); outcome.Refusal == 0 {
-				*last = incoming.Position
-				t.tx.Put(hashKey(incoming.Number), last.Hash[:])
-				t.charge(s, cost)
-				t.touch(s, batch.Expiry)
-			}
+		isNew := incoming.Number > last.Number
+		if isNew {
+			outcome.Refusal = save(incoming)
+		} else if incoming.Ends() && !holds(incoming.Position) {
+			outcome.Refusal = message.ErrForked
 		}
 		if outcome.Refusal != 0 {
 			break
+		} else if !incoming.Ends() {
+			continue
+		}
+		if isNew {
+			*last = incoming.Position
+			t.tx.Put(hashKey(s.id, batch.Attachment, incoming.Number), last.Hash[:])
+		} else if incoming.Size != 0 {
+			t.discard(s, incoming.Of) // another connection finished it first
 		}
 		outcome.Saved = incoming.Position
 	}
@@ -107,66 +153,11 @@ func (t *txn) extend(s *stream, last *message.Position, batch Batch, save func(I
 	return outcome
 }
 
-// touch notes a write by the source, which the first time creates the stream.
-func (t *txn) touch(s *stream, expiry message.Day) {
-	if !s.exists() {
-		s.Expiry = expiry
-		t.tx.Put(in(tableExpiry).time(expiry.Start().UnixMilli()).id(s.id), nil)
-	}
-	s.Active = t.now.UnixMilli()
-}
-
 func (t *txn) lost(batch Batch) Outcome {
 	t.LossClaims++
 	return Outcome{Saved: batch.After, Refusal: message.ErrLost}
 }
 
-func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
-	uploadKey := in(tableUpload).id(s.id).id(batch.Attachment)
-	upload, name := load[uploadRecord](t, uploadKey)
-	if upload.Removed {
-		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
-	}
-	before := upload
-	outcome := t.extend(s, &upload.Last, batch, func(incoming Incoming) message.Code {
-		if incoming.Number == 1 {
-			size, rest, err := message.Decode[int64](incoming.Body)
-			if err != nil || size < 0 || len(rest) > message.MaxNameSize {
-				return message.ErrProtocol
-			}
-			// Say at once, not at the last chunk, that a file is too large.
-			if refusal := t.fits(s, attachmentCost(min(size, math.MaxInt64/2), rest)); refusal != 0 {
-				return refusal
-			}
-			upload.Size, name = size, rest
-			t.tx.Put(in(tableIdle).time(t.now.UnixMilli()).id(s.id).id(batch.Attachment), nil)
-		} else {
-			if size := int64(len(incoming.Body)); size == 0 || size != min(upload.Size-upload.Received, message.ChunkSize) {
-				return message.ErrProtocol
-			}
-			upload.Received += int64(len(incoming.Body))
-			t.tx.Put(chunkKey(s.id, batch.Attachment, chunks(upload.Received)-1), incoming.Body)
-		}
-		upload.Active = t.now.UnixMilli()
-		if upload.Received == upload.Size {
-			t.publish(s, entryRecord{Attachment: batch.Attachment, Size: upload.Size}, name)
-			name = nil // the entry holds it from now on, and is deleted with it
-		}
-		return 0
-	})
-	if upload != before {
-		t.put(uploadKey, &upload, name)
-	}
-	return outcome
-}
-
-func chunkKey(stream message.StreamID, attachment message.AttachmentID, index int64) key {
-	return in(tableChunk).id(stream).id(attachment).number(uint64(index))
-}
-
-func chunks(size int64) int64 { return (size + message.ChunkSize - 1) / message.ChunkSize }
-
-// attachmentCost is what extend has charged once size bytes of content are in.
-func attachmentCost(size int64, name []byte) int64 {
-	return 8 + int64(len(name)) + size + (1+chunks(size))*entryCost
+func hashKey(stream message.StreamID, attachment message.AttachmentID, number uint64) key {
+	return in(tableHash).id(stream).id(attachment).number(number)
 }

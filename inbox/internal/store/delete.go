@@ -2,207 +2,143 @@ package store
 
 import (
 	"context"
-	"time"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
-const (
-	// deleteStep bounds one transaction's deletions, so that receipts keep flowing.
-	deleteStep = 256
-	// An unfinished attachment is removed after this long without a chunk.
-	maxUploadPause = 7 * 24 * time.Hour
-	// expiryGrace keeps a stream's position past its expiry, in case a clock goes back.
-	expiryGrace = 7 * 24 * time.Hour
-)
+// deleteStep bounds one transaction's deletions, so that receipts keep flowing.
+const deleteStep = 256
 
 // Delete deletes the entry at a cursor. A retry of it is still recognised.
 func (s *Store) Delete(ctx context.Context, cursor Cursor) error {
-	_, err := transact(ctx, s, operation{}, func(t *txn) (any, error) {
-		if !t.removeAt(cursor) {
-			return nil, ErrNotFound
+	return s.update(ctx, operation{}, func(t *txn) error {
+		entry, found := t.entry(cursor)
+		if !found {
+			return ErrNotFound
 		}
-		return nil, nil
+		t.remove(entry)
+		return nil
 	})
-	return err
 }
 
-// Trim deletes every entry up to and including a cursor.
+// Trim deletes every entry up to and including a cursor, and dismisses the replies that
+// were made before any later entry.
 func (s *Store) Trim(ctx context.Context, through Cursor) error {
-	if _, err := s.durableHead(ctx, through); err != nil {
+	if _, err := s.durableHead(ctx, through, false); err != nil {
 		return err // a cursor from before a restore must not delete what came after it
 	}
-	return s.trim(ctx, func(entry Entry) bool { return entry.Cursor <= through })
-}
-
-// trim deletes from the start of the log for as long as old says so.
-func (s *Store) trim(ctx context.Context, old func(Entry) bool) error {
-	var after Cursor
-	return s.repeat(ctx, func(t *txn) bool {
-		pairs := t.scan(in(tableLog).cursor(after+1), in(tableLog).end(), deleteStep)
-		for _, pair := range pairs {
-			entry, err := decodeEntry(Cursor(key(pair.Key).lastNumber()), pair.Value)
-			if t.note(err); !old(entry) {
-				return false
-			}
-			t.remove(entry)
-			after = entry.Cursor
-		}
-		return len(pairs) > 0
+	if err := s.each(ctx, in(tableLog), in(tableLog).cursor(through+1), func(t *txn, pair kv.Pair) bool {
+		t.remove(t.decodeEntry(pair))
+		return true
+	}); err != nil {
+		return err
+	}
+	return s.each(ctx, in(tableUntrimmed), in(tableUntrimmed).cursor(through+1), func(t *txn, pair kv.Pair) bool {
+		t.dismiss(t.stream(message.StreamID(pair.Key[9:25])), key(pair.Key).lastNumber())
+		return true
 	})
 }
 
-// DeleteStream deletes a stream's entries up to and including a cursor, its
-// unfinished attachments, and the replies that its source has taken.
+// DeleteStream deletes a stream's entries up to and including a cursor, and its
+// unfinished attachments. It dismisses its replies.
 func (s *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) error {
-	var after Cursor
-	found := false
-	err := s.repeat(ctx, func(t *txn) bool {
+	stream, err := transact(ctx, s, operation{}, func(t *txn) (streamRecord, error) {
 		stream := t.stream(id)
-		found = stream.exists()
-		pairs := t.scan(in(tableIndex).id(id).cursor(after+1), in(tableIndex).id(id).cursor(through).end(), deleteStep)
-		for _, pair := range pairs {
-			after = Cursor(key(pair.Key).lastNumber())
-			t.removeAt(after)
+		if !stream.exists() {
+			return streamRecord{}, ErrNotFound
+		} else if through > maxCursor {
+			return stream.streamRecord, nil
 		}
-		t.withdraw(stream, min(stream.Taken, stream.Withdrawn+deleteStep))
-		return len(pairs) > 0 || stream.Withdrawn < stream.Taken
+		return stream.streamRecord, t.checkCursor(through)
 	})
 	if err != nil {
 		return err
-	} else if !found {
-		return ErrNotFound
 	}
-	uploads := in(tableUpload).id(id)
-	from := uploads
-	return s.repeat(ctx, func(t *txn) bool {
-		pairs := t.scan(from, uploads.end(), deleteStep)
-		for _, pair := range pairs {
-			t.abandon(id, message.AttachmentID(pair.Key[len(uploads):]), t.now)
-			from = key(pair.Key).end()
+	index, uploads := func() key { return in(tableIndex).id(id) }, in(tableUpload).id(id)
+	if err := s.each(ctx, index(), index().cursor(min(through, maxCursor)+1), func(t *txn, pair kv.Pair) bool {
+		if entry, found := t.entry(Cursor(key(pair.Key).lastNumber())); found {
+			t.remove(entry)
 		}
-		return len(pairs) > 0
+		return true
+	}); err != nil {
+		return err
+	}
+	if err := s.each(ctx, replyKey(id, stream.Withdrawn+1), replyKey(id, stream.LastReply.Number+1), func(t *txn, pair kv.Pair) bool {
+		stream, number := t.stream(id), key(pair.Key).lastNumber()
+		gone := t.dismiss(stream, number)
+		if gone && number == stream.Withdrawn+1 {
+			stream.Withdrawn++
+		}
+		return true
+	}); err != nil {
+		return err
+	}
+	return s.each(ctx, uploads, uploads.end(), func(t *txn, pair kv.Pair) bool {
+		t.abandon(t.stream(id), message.AttachmentID(pair.Key[len(uploads):]), t.now)
+		return true
 	})
 }
 
-// repeat runs step, a transaction at a time, until it returns false.
-func (s *Store) repeat(ctx context.Context, step func(*txn) bool) (err error) {
-	for more := true; more && err == nil; {
-		more, err = transact(ctx, s, operation{bytes: groupBytes / 4}, func(t *txn) (bool, error) { return step(t), nil })
+// each visits the pairs in [from, to), a few to a transaction, until visit returns false.
+func (s *Store) each(ctx context.Context, from, to key, visit func(*txn, kv.Pair) bool) (err error) {
+	for from != nil && err == nil {
+		start := from
+		from, err = transact(ctx, s, operation{bytes: groupBytes / 4}, func(t *txn) (next key, _ error) {
+			for _, pair := range t.scan(start, to, deleteStep) {
+				if !visit(t, pair) {
+					return nil, nil
+				}
+				next = append(pair.Key, 0)
+			}
+			return next, nil
+		})
 	}
 	return err
 }
 
-func (t *txn) removeAt(cursor Cursor) (found bool) {
-	value, err := t.tx.Get(t.ctx, in(tableLog).cursor(cursor))
-	if t.note(err); value == nil {
-		return false
-	}
-	entry, err := decodeEntry(cursor, value)
+func (t *txn) decodeEntry(pair kv.Pair) Entry {
+	entry, err := decodeEntry(pair)
 	t.note(err)
-	t.remove(entry)
-	return true
+	return entry
+}
+
+func (t *txn) entry(cursor Cursor) (_ Entry, found bool) {
+	k := in(tableLog).cursor(cursor)
+	value, err := t.tx.Get(t.ctx, k)
+	t.note(err)
+	return t.decodeEntry(kv.Pair{Key: k, Value: value}), value != nil
 }
 
 func (t *txn) remove(entry Entry) {
 	s := t.stream(entry.Stream)
 	s.Entries--
+	s.redate = s.redate || s.Entries == 0 || entry.Time.UnixMilli() >= s.Active
 	t.tx.Delete(in(tableLog).cursor(entry.Cursor))
 	t.tx.Delete(in(tableIndex).id(s.id).cursor(entry.Cursor))
 	if entry.Number == 0 {
-		t.removeChunks(s, entry.attachment, entry.Size, entry.Body)
-	} else {
-		t.charge(s, -int64(len(entry.Body))-entryCost)
-	}
-}
-
-func (t *txn) removeChunks(s *stream, attachment message.AttachmentID, size int64, name []byte) {
-	for index := range chunks(size) {
-		t.tx.Delete(chunkKey(s.id, attachment, index))
-	}
-	t.charge(s, -attachmentCost(size, name))
-}
-
-// abandon removes an unfinished attachment that has been idle since cutoff. If it
-// has been active since, abandon returns when, and otherwise 0.
-func (t *txn) abandon(id message.StreamID, attachment message.AttachmentID, cutoff time.Time) (active int64) {
-	uploadKey := in(tableUpload).id(id).id(attachment)
-	upload, name := load[uploadRecord](t, uploadKey)
-	if upload.Last.Number == 0 || upload.finished() || upload.Removed {
-		return 0
-	}
-	if upload.Active > cutoff.UnixMilli() {
-		return upload.Active
-	}
-	t.removeChunks(t.stream(id), attachment, upload.Received, name)
-	upload.Removed = true
-	t.put(uploadKey, upload, nil)
-	return 0
-}
-
-// Sweep applies the retention, forgets expired streams, and frees the space of
-// what was deleted.
-func (s *Store) Sweep(ctx context.Context) error {
-	now := s.Now()
-	kept, idle := now.Add(-s.Retention), now.Add(-min(s.Retention, maxUploadPause))
-	if err := s.trim(ctx, func(entry Entry) bool { return entry.Time.Before(kept) }); err != nil {
-		return err
-	}
-	for _, timer := range []struct {
-		table  byte
-		cutoff time.Time
-		fire   func(t *txn, id message.StreamID, rest key)
-	}{
-		{tableReplied, kept, func(t *txn, id message.StreamID, rest key) { t.withdraw(t.stream(id), rest.lastNumber()) }},
-		{tableIdle, idle, func(t *txn, id message.StreamID, rest key) {
-			if active := t.abandon(id, message.AttachmentID(rest), idle); active != 0 {
-				t.tx.Put(in(tableIdle).time(active).id(id).id([16]byte(rest)), nil)
-			}
-		}},
-		{tableExpiry, now.Add(-expiryGrace), func(t *txn, id message.StreamID, _ key) { t.forget(t.stream(id)) }},
-	} {
-		if err := s.repeat(ctx, func(t *txn) bool {
-			due := t.scan(in(timer.table), in(timer.table).time(timer.cutoff.UnixMilli()), deleteStep)
-			for _, pair := range due {
-				t.tx.Delete(pair.Key)
-				timer.fire(t, message.StreamID(pair.Key[9:25]), pair.Key[25:])
-			}
-			return len(due) > 0
-		}); err != nil {
-			return err
-		}
-	}
-	return s.reclaim(ctx)
-}
-
-// reclaim takes what was deleted out of the database's files. Unless the disk is
-// short, it spends at most a twentieth of the time on that.
-func (s *Store) reclaim(ctx context.Context) error {
-	s.reclaiming.Lock()
-	defer s.reclaiming.Unlock()
-	start, now := time.Now(), s.Now()
-	if now.Before(s.nextReclaim) && !s.short.Load() || !s.deleted.Swap(false) {
-		return nil
-	}
-	s.short.Store(false)
-	err := s.db.Reclaim(ctx)
-	s.nextReclaim = now.Add(20 * time.Since(start))
-	if err != nil {
-		s.deleted.Store(true)
-	}
-	return err
-}
-
-// forget removes every trace of an expired stream, or tries again later if the
-// service has yet to delete its messages.
-func (t *txn) forget(s *stream) {
-	if s.Entries > 0 {
-		t.tx.Put(in(tableExpiry).time(t.now.UnixMilli()).id(s.id), nil)
+		t.removeChunks(s, entry.parts, entry.Size, entry.Body)
 		return
 	}
-	for _, table := range []byte{tableUpload, tableHash, tableKey, tableReply, tableChunk} {
-		t.note(t.tx.DeleteRange(t.ctx, in(table).id(s.id), in(table).id(s.id).end()))
+	if entry.Size != 0 {
+		t.removePieces(s, entry.parts, entry.Size)
 	}
-	t.charge(s, -s.Bytes)
-	s.streamRecord = streamRecord{}
+	t.refund(s, entry.Size+int64(len(entry.Body))+entryCost)
+}
+
+// newestTime returns when the newest entry that a stream still holds was saved, or 0.
+func (t *txn) newestTime(s *stream) int64 {
+	var newest Cursor
+	for more := s.Entries > 0; more; {
+		pairs := t.scan(in(tableIndex).id(s.id).cursor(newest+1), in(tableIndex).id(s.id).end(), maxGroup)
+		more = len(pairs) > 0
+		if more {
+			newest = Cursor(key(pairs[len(pairs)-1].Key).lastNumber())
+		}
+	}
+	if newest == 0 {
+		return 0
+	}
+	record, _ := load[entryRecord](t, in(tableLog).cursor(newest))
+	return record.Time
 }

@@ -6,27 +6,34 @@ import (
 	"lanternpost/internal/message"
 )
 
-// formatVersion covers every key and record in this file.
-const formatVersion = 1
+// formatVersion covers every key and record in this file. upgrade.go reads version 1.
+const formatVersion = 2
 
 // A key is a table's byte and then the fields shown. Times are Unix milliseconds.
 const (
-	tableHeader  = 'A' // → header
-	tableGap     = 'B' // first cursor after a jump → the last cursor before it
-	tableStream  = 'C' // stream → streamRecord
-	tableUpload  = 'D' // stream, attachment → uploadRecord, name
-	tableHash    = 'E' // stream, attachment, number → hash; kept until the stream expires
-	tableIndex   = 'F' // stream, cursor → nothing
-	tableKey     = 'G' // stream, digest of an idempotency key → reply number
-	tableReply   = 'H' // stream, number → replyRecord, body
-	tableChunk   = 'I' // stream, attachment, number → content
-	tableLog     = 'J' // cursor → entryRecord, then the body or the attachment's name
-	tableExpiry  = 'K' // time, stream → nothing
-	tableIdle    = 'L' // time, stream, attachment → nothing
-	tableReplied = 'M' // time, stream, number → nothing
+	tableHeader    = 'A' // → header
+	tableGap       = 'B' // the first cursor of a term → gapRecord
+	tableHash      = 'E' // stream, attachment, number → hash
+	tableIndex     = 'F' // stream, cursor → nothing
+	tableKey       = 'G' // stream, digest of an idempotency key → reply number
+	tableChunk     = 'I' // stream, attachment, number → content
+	tableLog       = 'J' // cursor → entryRecord, then the body or the attachment's name
+	tableStream    = 'N' // stream → streamRecord
+	tableUpload    = 'O' // stream, attachment → uploadRecord, name
+	tableReply     = 'P' // stream, number → replyRecord, then a small body or the file's name
+	tablePiece     = 'Q' // stream, body, number → part of a large message or reply
+	tableSpool     = 'R' // stream, body → spoolRecord, while its pieces arrive
+	tableUntrimmed = 'S' // the head when a reply was made, stream, number → nothing
+	tableEnded     = 'T' // stream → nothing, once it is forgotten
+
+	// Timers: time, stream, and the rest of the key of what is due → nothing.
+	timerExpiry = 'U'
+	timerUpload = 'V'
+	timerReply  = 'W'
+	timerEnded  = 'X'
 )
 
-// entryCost is what a message, a chunk or an attachment counts for beside its content.
+// entryCost is what a message, a reply, a chunk or an attachment counts for beside its content.
 const entryCost = 128
 
 type header struct {
@@ -34,42 +41,61 @@ type header struct {
 	Head       Cursor
 	Bytes      int64
 	LossClaims uint64
+	Upgrading  bool
+	Clock      clockRecord
+	Term       termRecord
+	Seeds      [2][16]byte // of the challenges in force, newest first
 }
 
 type streamRecord struct {
-	Expiry    message.Day
+	Expiry    message.Day // the end of a period, so that it does not date the stream
 	Last      message.Position
 	LastReply message.Position
-	Taken     uint64 // replies that the source has taken
-	Withdrawn uint64 // replies whose bodies are deleted
+	LastFile  message.Position // the last finished attachment: its place, and its ID
+	Kept      uint64           // replies that the source's application has stored
+	Withdrawn uint64           // no reply up to this one has a body
+	Unwanted  int64            // replies that are to be deleted once they are taken
 	Entries   int64
 	Bytes     int64 // against the quota
-	Active    int64 // when the source last saved something
+	Borrowed  int64 // of those, from the shared reserve
+	Active    int64 // the time of the newest entry that is still held, or 0
+	Late      bool  // it began while space was short
+	Banned    bool
 }
 
+// uploadRecord shrinks, once the upload ends, to what recognises a retry: Removed, or
+// else Place and the last hash.
 type uploadRecord struct {
 	Last     message.Position
 	Size     int64
 	Received int64
 	Active   int64
-	Removed  bool // deleted before it was finished
+	Timer    int64  // the time in its key in timerUpload
+	Place    uint64 // among the stream's finished attachments, from 1
+	Removed  bool   // deleted before it was finished
 }
-
-func (u uploadRecord) finished() bool { return u.Last.Number > 0 && u.Received == u.Size }
 
 type entryRecord struct {
-	Stream     message.StreamID
-	Attachment message.AttachmentID
-	Number     uint64 // 0 for an attachment
-	Size       int64  // of an attachment
-	Time       int64
+	Stream message.StreamID
+	Parts  [16]byte // an attachment's ID, or a large message's BodyID
+	Number uint64   // 0 for an attachment
+	Size   int64    // of what is in parts
+	Time   int64
 }
 
+// replyRecord shrinks to Tag and Withdrawn once its body is deleted.
 type replyRecord struct {
-	Tag       message.Hash // random, so that a restored inbox cannot repeat a position
+	Tag       message.Hash // random, so that a restored inbox cannot repeat a position; also its BodyID
 	Time      int64
+	Head      Cursor
+	Size      int64
+	Fetched   uint64 // the chunks of a file that the source has stored
+	File      bool
+	Unwanted  bool
 	Withdrawn bool
 }
+
+type spoolRecord struct{ Size, Received, Active int64 }
 
 type key []byte
 

@@ -2,7 +2,7 @@ package store
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"io"
 	"time"
 
@@ -10,115 +10,87 @@ import (
 	"lanternpost/internal/message"
 )
 
-// Cursor is a place in the order in which messages were saved. Cursors only grow,
-// with gaps, and stay below 2^53. Zero is before everything.
-type Cursor uint64
-
-// LostError means that the store does not know a reader's cursor. Either it has
-// lost messages that the reader has seen, or the cursor is from somewhere else.
-type LostError struct {
-	// Resume is the last cursor before the loss. Reading on from it misses nothing
-	// that the store has.
-	Resume Cursor
-}
-
-func (e *LostError) Error() string {
-	return fmt.Sprintf("the inbox does not know this cursor, and may have come back with an old or empty disk; read on from cursor %d", e.Resume)
-}
-
 // Entry is a message, or a finished attachment.
 type Entry struct {
-	Cursor     Cursor
-	Stream     message.StreamID
-	Time       time.Time
-	Number     uint64 // 0 for an attachment
-	Body       []byte // for an attachment, its name
-	Size       int64  // of an attachment
-	attachment message.AttachmentID
+	Cursor Cursor
+	Stream message.StreamID
+	Time   time.Time
+	Number uint64 // 0 for an attachment
+	Body   []byte // for an attachment, its name
+	Size   int64  // of an attachment, or of a message that is stored in pieces
+	parts  [16]byte
 }
 
-func decodeEntry(cursor Cursor, value []byte) (Entry, error) {
-	record, body, err := decode[entryRecord](value)
-	return Entry{cursor, record.Stream, time.UnixMilli(record.Time).UTC(), record.Number, body, record.Size, record.Attachment}, err
+// timeOf turns a stored time into a time.Time, and 0 into the zero Time.
+func timeOf(stored int64) time.Time {
+	if stored == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(stored).UTC()
 }
 
-// durableHead returns the newest cursor that a crash cannot take back, having
-// checked that after was really issued.
-func (s *Store) durableHead(ctx context.Context, after Cursor) (Cursor, error) {
-	return transact(ctx, s, operation{}, func(t *txn) (Cursor, error) {
-		if after > t.Head {
-			return 0, &LostError{t.Head}
-		}
-		for _, gap := range t.scan(in(tableGap).cursor(after+1), in(tableGap).end(), 1) {
-			if before := Cursor(key(gap.Value).lastNumber()); after > before {
-				return 0, &LostError{before}
-			}
-		}
-		return t.Head, nil
-	})
+func decodeEntry(pair kv.Pair) (Entry, error) {
+	record, body, err := decode[entryRecord](pair.Value)
+	return Entry{Cursor(key(pair.Key).lastNumber()), record.Stream, timeOf(record.Time), record.Number, body, record.Size, record.Parts}, err
 }
 
 // Read returns the next entries after a cursor: at most limit, and about 4 MiB.
 func (s *Store) Read(ctx context.Context, after Cursor, limit int) ([]Entry, error) {
-	head, err := s.durableHead(ctx, after)
+	head, err := s.durableHead(ctx, after, true)
 	if err != nil {
 		return nil, err
 	}
-	pairs, err := s.db.Scan(ctx, in(tableLog).cursor(after+1), in(tableLog).cursor(head+1), limit)
-	if err != nil {
-		return nil, err
-	}
-	entries := make([]Entry, len(pairs))
-	for i, pair := range pairs {
-		if entries[i], err = decodeEntry(Cursor(key(pair.Key).lastNumber()), pair.Value); err != nil {
-			return nil, err
-		}
-	}
-	return entries, nil
+	return s.page(ctx, in(tableLog).cursor(after+1), in(tableLog).cursor(head+1), limit, decodeEntry)
 }
 
 // ReadStream is Read for one stream.
 func (s *Store) ReadStream(ctx context.Context, id message.StreamID, after Cursor, limit int) ([]Entry, error) {
-	head, err := s.durableHead(ctx, after)
+	head, err := s.durableHead(ctx, after, false)
 	if err != nil {
 		return nil, err
 	}
-	var entries []Entry
+	from, to := in(tableIndex).id(id).cursor(after+1), in(tableIndex).id(id).cursor(head+1)
+	return s.page(ctx, from, to, limit, func(pair kv.Pair) (Entry, error) {
+		return s.entry(ctx, Cursor(key(pair.Key).lastNumber()))
+	})
+}
+
+// page returns the entries that the first pairs of a range stand for, with their bodies.
+func (s *Store) page(ctx context.Context, from, to key, limit int, entryOf func(kv.Pair) (Entry, error)) (entries []Entry, _ error) {
 	for size := 0; len(entries) == 0; { // again if all that it found was deleted meanwhile
-		pairs, err := s.db.Scan(ctx, in(tableIndex).id(id).cursor(after+1), in(tableIndex).id(id).cursor(head+1), limit)
+		pairs, err := s.db.Scan(ctx, from, to, limit)
 		if len(pairs) == 0 {
 			return nil, err
 		}
-		for _, pair := range pairs {
-			after = Cursor(key(pair.Key).lastNumber())
-			entry, found, err := s.entry(ctx, after)
-			if err != nil {
+		for i := 0; i < len(pairs) && size < kv.ScanBytes; i++ {
+			entry, err := entryOf(pairs[i])
+			if err == nil && entry.Number != 0 && entry.Size != 0 {
+				entry.Body, err = s.join(ctx, entry.Stream, entry.parts, entry.Size)
+			}
+			if err == nil {
+				entries, size = append(entries, entry), size+len(entry.Body)
+			} else if !errors.Is(err, ErrNotFound) {
 				return nil, err
 			}
-			if found {
-				entries = append(entries, entry)
-			}
-			if size += len(entry.Body); size >= kv.ScanBytes {
-				break
-			}
 		}
+		from = append(pairs[len(pairs)-1].Key, 0)
 	}
 	return entries, nil
 }
 
-func (s *Store) entry(ctx context.Context, cursor Cursor) (_ Entry, found bool, _ error) {
-	value, err := s.db.Get(ctx, in(tableLog).cursor(cursor))
-	if value == nil {
-		return Entry{}, false, err
+func (s *Store) entry(ctx context.Context, cursor Cursor) (Entry, error) {
+	k := in(tableLog).cursor(cursor)
+	value, err := s.need(ctx, k)
+	if err != nil {
+		return Entry{}, err
 	}
-	entry, err := decodeEntry(cursor, value)
-	return entry, true, err
+	return decodeEntry(kv.Pair{Key: k, Value: value})
 }
 
 // Attachment returns the attachment at a cursor.
 func (s *Store) Attachment(ctx context.Context, cursor Cursor) (Entry, error) {
-	entry, found, err := s.entry(ctx, cursor)
-	if err == nil && (!found || entry.Number != 0) {
+	entry, err := s.entry(ctx, cursor)
+	if err == nil && entry.Number != 0 {
 		err = ErrNotFound
 	}
 	return entry, err
@@ -126,14 +98,10 @@ func (s *Store) Attachment(ctx context.Context, cursor Cursor) (Entry, error) {
 
 // Chunk returns one piece of an attachment's content, or io.EOF after the last.
 func (s *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([]byte, error) {
-	if index >= chunks(attachment.Size) {
+	if index >= message.Chunks(attachment.Size) {
 		return nil, io.EOF
 	}
-	chunk, err := s.db.Get(ctx, chunkKey(attachment.Stream, attachment.attachment, index))
-	if chunk == nil && err == nil {
-		err = ErrNotFound
-	}
-	return chunk, err
+	return s.need(ctx, chunkKey(attachment.Stream, attachment.parts, index))
 }
 
 // Summary describes a stream.
@@ -142,9 +110,10 @@ type Summary struct {
 	Messages     int64            `json:"messages"`      // held now, attachments included
 	Bytes        int64            `json:"bytes"`         // counted against the quota
 	Replies      uint64           `json:"replies"`       // ever made
-	RepliesTaken uint64           `json:"replies_taken"` // that the source's application has received
-	Active       time.Time        `json:"active"`        // when the source last saved something
+	RepliesTaken uint64           `json:"replies_taken"` // that the source's application has stored
+	Active       time.Time        `json:"active"`        // of the newest message held, or zero
 	Expires      time.Time        `json:"expires"`
+	Banned       bool             `json:"banned"`
 }
 
 // Streams returns the next streams in the order of their IDs.
@@ -154,8 +123,8 @@ func (s *Store) Streams(ctx context.Context, after message.StreamID, limit int) 
 			r, _, err := decode[streamRecord](pair.Value)
 			t.note(err)
 			summaries = append(summaries, Summary{
-				message.StreamID(pair.Key[1:]), r.Entries, r.Bytes, r.LastReply.Number, r.Taken,
-				time.UnixMilli(r.Active).UTC(), r.Expiry.Start(),
+				message.StreamID(pair.Key[1:]), r.Entries, r.Bytes, r.LastReply.Number, r.Kept,
+				timeOf(r.Active), r.Expiry.Start(), r.Banned,
 			})
 		}
 		return summaries, nil
@@ -170,11 +139,13 @@ type Status struct {
 	// LossClaims counts connections that showed a receipt for something that the
 	// store does not have. Anyone can claim one falsely.
 	LossClaims uint64 `json:"loss_claims"`
+	// WorkBits is the proof of work that this process asks of a new stream, or 0.
+	WorkBits uint8 `json:"work_bits"`
 }
 
 // Status returns the store's totals.
 func (s *Store) Status(ctx context.Context) (Status, error) {
 	return transact(ctx, s, operation{}, func(t *txn) (Status, error) {
-		return Status{t.Head, t.Bytes, max(0, min(t.room, t.limits.Capacity-t.Bytes)), t.LossClaims}, nil
+		return Status{t.Head, t.Bytes, t.free(), t.LossClaims, s.price(t)}, nil
 	})
 }

@@ -22,14 +22,14 @@ const (
 	bulkSize   = 32 << 10
 
 	commitTimeout = 10 * time.Second
-	topicLog      = "log" // any other topic is a stream with a new reply
 )
 
 // Errors that the service may meet.
 var (
-	ErrNotFound = errors.New("no such stream, message or attachment")
+	ErrNotFound = errors.New("no such stream, message, reply or attachment")
 	ErrConflict = errors.New("this key was used for a different reply")
 	ErrClosed   = errors.New("the inbox is closed")
+	ErrInvalid  = errors.New("bad request")
 )
 
 // Limits are an operator's bounds on the store.
@@ -38,15 +38,18 @@ type Limits struct {
 	Capacity  int64         // bytes that all streams may hold
 	Reserve   int64         // bytes to leave free on the disk
 	Retention time.Duration // how long a message or a reply is kept
+	Burst     int           // the most new streams that are admitted at once without work
 }
 
 // Options are all required.
 type Options struct {
 	Limits
-	Now    func() time.Time
+	Clocks
 	Logger *slog.Logger
+	// OnEvent hears what sources do, through any process. It must not block.
+	OnEvent func(Event)
 	// OnReply hears that a stream may have a new reply, or with the zero ID that
-	// any may. It must not block.
+	// anything may have changed. It must not block.
 	OnReply func(message.StreamID)
 }
 
@@ -64,12 +67,14 @@ type Store struct {
 	short       atomic.Bool // and something was refused for want of disk
 
 	reclaiming  sync.Mutex
-	nextReclaim time.Time
+	nextReclaim time.Duration // by Uptime
 
 	// Owned by the commit loop.
-	head    Cursor // as last seen
-	jumped  bool
-	failing bool
+	head      Cursor // as last seen
+	unbroken  bool   // the store cannot have been restored since the last commit
+	failing   bool
+	clock     steadyClock
+	admission admission
 
 	mu    sync.Mutex
 	grown chan struct{} // closed when the log may have grown; made on demand
@@ -94,10 +99,11 @@ func Open(ctx context.Context, db kv.DB, options Options) (*Store, error) {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.running.Go(s.commitLoop)
 	s.running.Go(func() { db.Listen(s.ctx, s.heard) })
-	var err error
-	if s.fresh, err = transact(ctx, s, operation{}, func(t *txn) (bool, error) { return t.before.Version == 0, nil }); err != nil {
+	fresh, err := transact(ctx, s, operation{}, func(t *txn) (bool, error) { return t.before.Version == 0, nil })
+	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.fresh = fresh
 	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
 	return s, nil
 }
@@ -140,6 +146,12 @@ func transact[T any](ctx context.Context, s *Store, op operation, apply func(*tx
 	}
 }
 
+// update is transact, for a change without a result.
+func (s *Store) update(ctx context.Context, op operation, apply func(*txn) error) error {
+	_, err := transact(ctx, s, op, func(t *txn) (any, error) { return nil, apply(t) })
+	return err
+}
+
 // commitLoop commits whatever gathered during the previous commit, so a lone
 // message waits for no timer and a crowd shares one sync.
 func (s *Store) commitLoop() {
@@ -159,8 +171,11 @@ func (s *Store) commitLoop() {
 				group = append(group, <-queue)
 			}
 		}
-		err := s.commit(group)
-		if failing := err != nil && s.ctx.Err() == nil; failing && !s.failing {
+		applied, err := s.commit(group)
+		for !applied && err == nil {
+			applied, err = s.commit(group)
+		}
+		if err != nil && s.ctx.Err() == nil && !s.failing {
 			s.Logger.Error("the store failed; nothing is acknowledged until it recovers", "error", err)
 		} else if err == nil && s.failing {
 			s.Logger.Info("the store has recovered")
@@ -172,12 +187,14 @@ func (s *Store) commitLoop() {
 	}
 }
 
-func (s *Store) commit(group []*operation) error {
+// commit applies a group in one transaction. If the store is of an older format, it
+// makes one step of the upgrade instead.
+func (s *Store) commit(group []*operation) (applied bool, _ error) {
 	ctx, cancel := context.WithTimeout(s.ctx, commitTimeout)
 	defer cancel()
 	free, err := s.db.Free()
 	if err != nil {
-		return err
+		return false, err
 	}
 	expect := [][]byte{in(tableHeader)}
 	for _, op := range group {
@@ -186,46 +203,56 @@ func (s *Store) commit(group []*operation) error {
 		}
 	}
 	var t *txn
-	if err := s.db.Update(ctx, expect, func(tx kv.Tx) error {
-		if t = begin(ctx, tx, s.Limits, s.Now(), free); t.err != nil {
+	err = s.db.Update(ctx, expect, func(tx kv.Tx) error {
+		t = begin(ctx, tx, s.Limits, free)
+		if t.err != nil {
 			return t.err
 		}
-		if t.Head < s.head {
-			s.Logger.Error("the store has gone back in time, and has lost messages that were acknowledged")
-			s.head, s.jumped = t.Head, false
+		s.unbroken = s.unbroken && !tx.Interrupted() && t.Head >= s.head
+		if t.Upgrading {
+			t.upgrade(s.Now())
+			return t.finish()
 		}
-		t.jumped = s.jumped
+		t.earliest, t.now = s.clock.read(t.Clock, s.Now(), s.Uptime())
+		if !s.unbroken {
+			s.restart(t)
+		}
 		for _, op := range group {
 			op.apply(t)
 		}
+		applied = true
 		return t.finish()
-	}); err != nil {
-		return err
+	})
+	if err != nil {
+		return false, err
 	}
-	s.head, s.jumped = t.Head, t.jumped
 	if t.deleted {
 		s.deleted.Store(true)
 	}
 	if t.short {
 		s.short.Store(true)
 	}
+	if applied {
+		s.head, s.unbroken = t.Head, true
+	}
 	for _, topic := range t.topics {
 		s.heard(topic)
 	}
-	return nil
+	return applied, nil
 }
 
-func (s *Store) heard(topic string) {
-	var stream message.StreamID
-	if topic == "" || stream.UnmarshalText([]byte(topic)) == nil {
-		s.OnReply(stream)
+// restart begins the first transaction since a moment at which the store could have
+// been replaced by an old copy, or by an empty one.
+func (s *Store) restart(t *txn) {
+	if t.Head < s.head {
+		s.Logger.Error("the store has gone back in time, and has lost messages that were acknowledged")
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if (topic == "" || topic == topicLog) && s.grown != nil {
-		close(s.grown)
-		s.grown = nil
+	t.endTerm(s.Now())
+	if t.Clock.Time == 0 {
+		t.Clock = s.clock.record()
+		t.Seeds = [2][16]byte{randomID(), randomID()}
 	}
+	t.topics = append(t.topics, topicUnknown)
 }
 
 // Grown returns a channel that is closed when there may be more to read.

@@ -39,6 +39,9 @@ type Tx interface {
 	DeleteRange(ctx context.Context, from, to []byte) error
 	// Announce reaches Listen in other processes if the transaction commits.
 	Announce(topic string)
+	// Interrupted reports whether the database could have been replaced, by an old copy
+	// or an empty one, since this process's last transaction.
+	Interrupted() bool
 }
 
 // DB is a database. Its own Reader may see writes that are not yet durable.

@@ -98,6 +98,7 @@ func (t transaction) write(key, value []byte) {
 
 func (t transaction) Put(key, value []byte) { t.write(key, append([]byte{}, value...)) }
 func (t transaction) Delete(key []byte)     { t.write(key, nil) }
+func (transaction) Interrupted() bool       { return false }
 func (transaction) Announce(string)         {}
 
 func (t transaction) DeleteRange(_ context.Context, from, to []byte) error {

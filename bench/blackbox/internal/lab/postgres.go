@@ -32,11 +32,12 @@ func (h *Host) server() postgres.Server {
 }
 
 func (p *Plan) databaseURL(inbox *Host) string {
+	const options = "&sslmode=disable&standby=none" // a promoted standby has none of its own
 	d := p.databases()
 	if inbox == With(p.Hosts, Inbox)[0] {
-		return postgres.URL("postgres", d.primary.server(), d.standby.server())
+		return postgres.URL("postgres", d.primary.server(), d.standby.server()) + options
 	}
-	return postgres.URL("postgres", d.lone.server())
+	return postgres.URL("postgres", d.lone.server()) + options
 }
 
 // initDatabase leaves the standby's disk empty, so that it copies the primary's when it starts.

@@ -17,7 +17,10 @@ import (
 )
 
 const (
+	// MaxMemory is the most memory that a database has a use for.
+	MaxMemory     = maxMemTables*memTableBytes + cacheBytes
 	memTableBytes = 32 << 20
+	cacheBytes    = 32 << 20
 	// With maxMemTables and maxSublevels, a burst of attachments does not stall
 	// receipts while compaction catches up.
 	maxMemTables = 4
@@ -37,7 +40,8 @@ type database struct {
 }
 
 // Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
-func Open(files vfs.FS, dir string, logger *slog.Logger) (kv.DB, error) {
+// Its cache and memtables take about memory bytes.
+func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, error) {
 	d := &database{disk: disk{files, dir}}
 	d.reshaped.Store(true)
 	options := &pebble.Options{
@@ -46,9 +50,9 @@ func Open(files vfs.FS, dir string, logger *slog.Logger) (kv.DB, error) {
 		EventListener:               d.events(logger),
 		Cleaner:                     noRecycling{},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   128 << 20,
+		CacheSize:                   memory, // Pebble takes its memtables out of this
 		MaxOpenFiles:                OpenFiles,
-		MemTableSize:                memTableBytes,
+		MemTableSize:                uint64(min(memTableBytes, memory/(maxMemTables+1))),
 		MemTableStopWritesThreshold: maxMemTables,
 		L0StopWritesThreshold:       maxSublevels,
 		L0CompactionFileThreshold:   64, // Free counts level 0 twice, and by default 1 GB rests there

@@ -33,7 +33,9 @@ func newDisk(t *testing.T, size int64) *smallDisk {
 	return d
 }
 
-func (d *smallDisk) open() (kv.DB, error) { return Open(d, d.dir, slog.New(slog.DiscardHandler)) }
+func (d *smallDisk) open() (kv.DB, error) {
+	return Open(d, d.dir, MaxMemory, slog.New(slog.DiscardHandler))
+}
 
 func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: uint64(max(0, d.size.Load()-d.used.Load()))}, nil
@@ -159,7 +161,7 @@ func TestADamagedBlockCostsOnlyWhatItHolds(t *testing.T) {
 		}
 	}
 	var log bytes.Buffer
-	db = testkit.Must(Open(disk, disk.dir, slog.New(slog.NewTextHandler(&log, nil))))
+	db = testkit.Must(Open(disk, disk.dir, MaxMemory, slog.New(slog.NewTextHandler(&log, nil))))
 	if _, err := db.Get(t.Context(), blobKey(0, 0)); err == nil {
 		t.Error("the damage went unnoticed")
 	}

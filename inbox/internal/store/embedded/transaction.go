@@ -54,3 +54,6 @@ func (t *transaction) DeleteRange(_ context.Context, from, to []byte) error {
 }
 
 func (*transaction) Announce(string) {}
+
+// Interrupted is false, since nothing can replace a folder that is open.
+func (*transaction) Interrupted() bool { return false }

@@ -4,23 +4,24 @@ import (
 	"context"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"lanternpost/internal/base/kv"
 )
 
 // transaction gathers its writes, so that a whole group commit takes a few round trips.
 type transaction struct {
-	conn   *pgxpool.Conn
-	known  map[string][]byte // nil for a key known to be absent
-	dirty  map[string]bool
-	topics []string
+	conn        *pgx.Conn
+	origin      string // starts each notification, so that its own process can skip it
+	interrupted bool
+	known       map[string][]byte // nil for a key known to be absent
+	dirty       map[string]bool
+	topics      []string
 }
 
-func (t *transaction) begin(ctx context.Context, expect [][]byte) error {
-	if _, err := t.conn.Exec(ctx, takeTurn); err != nil {
-		return err
-	}
+func (t *transaction) Interrupted() bool { return t.interrupted }
+
+// prefetch reads in one round trip the keys that the transaction expects to need.
+func (t *transaction) prefetch(ctx context.Context, expect [][]byte) error {
 	pairs, err := reader{t.conn}.pairs(ctx, "select key, value from lanternpost_data where key = any($1)", expect)
 	for _, key := range expect {
 		t.known[string(key)] = nil
@@ -60,7 +61,7 @@ func (t *transaction) DeleteRange(ctx context.Context, from, to []byte) error {
 	return err
 }
 
-func (t *transaction) Announce(topic string) { t.topics = append(t.topics, topic) }
+func (t *transaction) Announce(topic string) { t.topics = append(t.topics, t.origin+topic) }
 
 func (t *transaction) flush(ctx context.Context) error {
 	var keys, values, deleted [][]byte

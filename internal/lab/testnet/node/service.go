@@ -31,6 +31,9 @@ func (n *node) runInbox(ctx context.Context) error {
 		return err
 	}
 	cfg.Logger = n.logger
+	if err := cfg.LimitProcess(); err != nil {
+		return err
+	}
 	if n.Plan == "" {
 		return inbox.Run(ctx, cfg)
 	}

@@ -1,0 +1,156 @@
+package inbox
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
+)
+
+func testAReplyIsTakenOnlyOnceKept(t *testing.T, r *rig) {
+	source := r.source()
+	check(r.send(source, "ask"))
+	id, beforeCrash := source.State().ID(), stored(source)
+	for _, text := range []string{"first", "second"} {
+		must(r.Reply(r.ctx, id, []byte(text), ""))
+		must(source.Receive(r.ctx))
+	}
+	check(r.send(source, "so the inbox has heard all that it will"))
+	check(source.Close())
+	check(r.DeleteStream(r.ctx, id, Newest))
+
+	source = r.resume(beforeCrash)
+	if reply := must(source.Receive(r.ctx)); string(reply.Body) != "first" || r.summary(id).RepliesTaken != 0 {
+		t.Fatalf("after a crash, got %+v", reply)
+	}
+	source.Keep(2) // which it has yet to receive
+	check(source.Flush(r.ctx))
+	if taken := r.summary(id).RepliesTaken; taken != 1 {
+		t.Fatalf("%d replies count as taken", taken)
+	}
+
+	// An application that never calls Keep shows what it has stored by resuming from it.
+	must(source.Receive(r.ctx))
+	check(source.Close())
+	must(r.resume(stored(source)).Welcome(r.ctx))
+	r.wantEmpty()
+}
+
+func testRepliesCountAgainstTheLimits(t *testing.T, r *rig) {
+	first, second := r.source(), r.source()
+	fill := func(source *message.Stream) (count int, err error) {
+		must(source.Welcome(r.ctx))
+		for ; err == nil && count < 30; count++ {
+			_, err = r.Reply(r.ctx, source.State().ID(), noise(1_000_000), "")
+		}
+		return count - 1, err
+	}
+	count, err := fill(first)
+	r.wantError(err, ErrQuota)
+	more, err := fill(second)
+	r.wantError(err, ErrFull)
+	if count != 3 || more != 2 {
+		t.Errorf("%d and %d replies fitted", count, more)
+	}
+	check(r.Withdraw(r.ctx, first.State().ID(), 1))
+	must(r.Reply(r.ctx, second.State().ID(), noise(1_000_000), ""))
+}
+
+func testDeletionsReachReplies(t *testing.T, r *rig) {
+	source := r.source()
+	check(errors.Join(r.send(source, "ask"), source.Close()))
+	id, cursor := source.State().ID(), r.all()[0].Cursor
+	for _, body := range [][]byte{[]byte("to the wrong source"), noise(100_000), []byte("unread")} {
+		must(r.Reply(r.ctx, id, body, ""))
+	}
+	check(r.Withdraw(r.ctx, id, 1))
+	source = r.resume(source.State())
+	if reply := must(source.Receive(r.ctx)); !reply.Withdrawn || len(reply.Body) > 0 {
+		t.Fatalf("got %+v", reply)
+	}
+	source.Keep(must(source.Receive(r.ctx)).Number)
+	check(r.send(source, "ask again"))
+	must(r.Reply(r.ctx, id, []byte("after the cursor"), ""))
+
+	wantHeld := func(want ...uint64) {
+		t.Helper()
+		var held []uint64
+		for _, reply := range must(r.Replies(r.ctx, id, 0, 0)) {
+			if len(reply.Body) > 0 {
+				held = append(held, reply.Number)
+			}
+		}
+		if !slices.Equal(held, want) {
+			t.Fatalf("the inbox holds replies %v, want %v", held, want)
+		}
+	}
+	wantHeld(2, 3, 4)
+	check(r.Trim(r.ctx, cursor))
+	wantHeld(3, 4)
+	must(source.Receive(r.ctx))
+	source.Keep(must(source.Receive(r.ctx)).Number)
+	check(source.Flush(r.ctx))
+	wantHeld(4)
+	check(r.Trim(r.ctx, r.all()[0].Cursor))
+	r.wantEmpty()
+}
+
+// Two sources do as many things, of other sizes and on other days. Once those are deleted,
+// their rows differ only in what is random.
+func testNothingLeftDatesASource(t *testing.T, r *rig) {
+	const period = 91 * day
+	r.pass(period - (time.Duration(time.Now().UnixNano())+message.Lifetime)%period + day)
+	var shapes [2][]int
+	for i, size := range []int{54_321, 3_456_789} {
+		source := r.source()
+		id := source.State().ID()
+		check(r.send(source, string(noise(size))))
+		check(source.Attach(r.ctx, file("a.pdf", noise(size), "")))
+		r.interrupt(source, file("b.pdf", noise(6<<20+size), ""))
+		must(r.Reply(r.ctx, id, noise(size), "key"))
+		source.Keep(must(source.Receive(r.ctx)).Number)
+		check(errors.Join(source.Flush(r.ctx), source.Close()))
+		saved := r.all()[0].Time
+		check(r.DeleteStream(r.ctx, id, Newest))
+		r.pass(20 * day)
+
+		for _, row := range r.rows() {
+			if bytes.Contains(row.Key, id[:]) {
+				shapes[i] = append(shapes[i], len(row.Key), len(row.Value))
+			}
+			if row.Key[0] != 'B' { // which dates a start of the inbox
+				wantNoTrace(t, row, saved, size)
+			}
+		}
+	}
+	streams := must(r.Streams(r.ctx, StreamID{}, 0))
+	streams[0].ID = streams[1].ID
+	if !slices.Equal(shapes[0], shapes[1]) || streams[0] != streams[1] || !streams[0].Active.IsZero() {
+		t.Errorf("rows of lengths %v are left, for %+v", shapes, streams)
+	}
+
+	// The time of a message goes with it, while an older one stays.
+	source := r.source()
+	check(r.send(source, "older"))
+	r.pass(day)
+	check(r.send(source, "newer"))
+	check(r.Delete(r.ctx, r.all()[1].Cursor))
+	if active := r.summary(source.State().ID()).Active; active != r.all()[0].Time {
+		t.Errorf("the stream was last active at %v", active)
+	}
+}
+
+func wantNoTrace(t *testing.T, row kv.Pair, saved time.Time, size int) {
+	t.Helper()
+	for content := slices.Concat(row.Key, row.Value); len(content) >= 8; content = content[1:] {
+		number := int64(binary.BigEndian.Uint64(content))
+		if number == int64(size) || time.UnixMilli(number).Sub(saved).Abs() < time.Hour {
+			t.Errorf("a row of table %c holds %d", row.Key[0], number)
+		}
+	}
+}

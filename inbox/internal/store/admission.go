@@ -1,0 +1,129 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"lanternpost/internal/message"
+)
+
+const (
+	// A stream expires at the end of a period, so its expiry does not date it.
+	expiryPeriod = 91 // days
+
+	// A burst of new streams is free: one for each burstBytes of room, and leastBurst.
+	// It is earned back in burstRefill.
+	burstBytes  = 1 << 20
+	leastBurst  = 64
+	burstRefill = time.Minute
+	// Beyond it, the work starts at leastWorkBits and doubles with each priceStep of a burst.
+	leastWorkBits = 16
+	priceStep     = 1.0 / 16
+	seedLifetime  = 10 * time.Minute
+)
+
+// admission prices new streams. It is each process's own, since a stored count would date them.
+type admission struct {
+	recent float64 // streams admitted, less those earned back
+	at     time.Duration
+	seeded time.Duration
+}
+
+// price returns the bits of work that the next stream must show.
+func (a *admission) price(burst int64, uptime time.Duration) uint8 {
+	size := float64(burst)
+	dearest := size * (1 + priceStep*(message.MaxWorkBits-leastWorkBits))
+	a.recent = max(0, min(a.recent, dearest+1)-size*float64(uptime-a.at)/float64(burstRefill))
+	a.at = uptime
+	if a.recent < size {
+		return 0
+	}
+	return uint8(min(message.MaxWorkBits, leastWorkBits+(a.recent/size-1)/priceStep))
+}
+
+// price returns what a new stream costs now.
+func (s *Store) price(t *txn) uint8 {
+	return s.admission.price(max(leastBurst, min(t.free()/burstBytes, int64(s.Burst))), s.Uptime())
+}
+
+// admit lets a batch's stream in, and creates it if it is new. Otherwise it says why not.
+func (s *Store) admit(t *txn, stream *stream, batch Batch) (message.Code, message.Challenge) {
+	if stream.exists() || t.ended(stream.id) {
+		return t.standing(stream), message.Challenge{}
+	}
+	switch {
+	case batch.Expiry != 0 && !t.earliest.Before(batch.Expiry.Start()):
+		return message.ErrExpired, message.Challenge{}
+	case max(batch.After.Number, batch.Taken.Number, batch.File.Number, batch.Download.Number) > 0:
+		t.LossClaims++
+		return message.ErrLost, message.Challenge{}
+	case !t.hasRoom(entryCost):
+		return message.ErrFull, message.Challenge{}
+	}
+	bits := s.price(t)
+	challenge, previous := message.Challenge{Seed: t.Seeds[0], Bits: bits}, message.Challenge{Seed: t.Seeds[1], Bits: bits}
+	if !challenge.Met(stream.id, batch.Work) && !previous.Met(stream.id, batch.Work) {
+		return message.ErrWork, challenge
+	}
+	s.admission.recent++
+	t.create(stream)
+	return 0, message.Challenge{}
+}
+
+// standing returns why a stream that the store has known may not go on, or 0.
+func (t *txn) standing(s *stream) message.Code {
+	switch {
+	case s.Banned:
+		return message.ErrBanned
+	case !t.earliest.Before(s.Expiry.Start()):
+		return message.ErrExpired
+	}
+	return 0
+}
+
+func (t *txn) ended(id message.StreamID) bool {
+	value, err := t.tx.Get(t.ctx, in(tableEnded).id(id))
+	t.note(err)
+	return value != nil
+}
+
+func (t *txn) create(s *stream) {
+	s.Late = t.spaceIsShort()
+	t.setExpiry(s, message.DayOf(t.now.Add(message.Lifetime))+1)
+}
+
+func (t *txn) setExpiry(s *stream, least message.Day) {
+	s.Expiry = (least + expiryPeriod - 1) / expiryPeriod * expiryPeriod
+	t.tx.Put(in(timerExpiry).time(s.Expiry.Start().UnixMilli()).id(s.id), nil)
+}
+
+// established reports whether the service has answered a stream that did not come with a flood.
+func (s *stream) established() bool { return !s.Late && s.LastReply.Number > 0 }
+
+// renewSeed retires old challenges, so that work cannot be done far in advance.
+func (s *Store) renewSeed(t *txn) {
+	if uptime := s.Uptime(); uptime-s.admission.seeded > seedLifetime {
+		s.admission.seeded, t.Seeds = uptime, [2][16]byte{randomID(), t.Seeds[0]}
+	}
+}
+
+func randomID() (id [16]byte) {
+	rand.Read(id[:])
+	return id
+}
+
+// Ban makes the inbox refuse a stream, even one that has yet to connect, or lifts that.
+func (s *Store) Ban(ctx context.Context, id message.StreamID, banned bool) error {
+	return s.update(ctx, operation{}, func(t *txn) error {
+		stream := t.stream(id)
+		if !stream.exists() && (!banned || id == message.StreamID{} || t.ended(id)) {
+			return ErrNotFound
+		} else if !stream.exists() {
+			t.create(stream)
+		}
+		stream.Banned = banned
+		t.announce(replied, stream, 0) // which makes its sessions look
+		return nil
+	})
+}

@@ -1,0 +1,68 @@
+package store
+
+import "time"
+
+const (
+	// maxSlew is how much faster than real time the steady clock moves toward the
+	// machine's: a day in an hour.
+	maxSlew = 24
+	// The clocks disagree when they are further apart than clockTolerance. After
+	// maxDisagreement of running time, the machine's clock is believed.
+	clockTolerance  = time.Hour
+	maxDisagreement = 7 * 24 * time.Hour
+)
+
+// Clocks are a machine's two clocks.
+type Clocks struct {
+	Now    func() time.Time     // which may be set to anything
+	Uptime func() time.Duration // which only counts
+}
+
+// SystemClocks returns this machine's clocks.
+func SystemClocks() Clocks {
+	start := time.Now()
+	return Clocks{time.Now, func() time.Duration { return time.Since(start) }}
+}
+
+// clockRecord is a steadyClock between runs.
+type clockRecord struct {
+	Time         int64
+	Disagreement time.Duration
+}
+
+// steadyClock follows the machine's clock, but never jumps. It cannot tell a wrong
+// clock from time spent stopped, so it makes up both gradually.
+type steadyClock struct {
+	now          time.Time
+	uptime       time.Duration
+	disagreement time.Duration // for how long
+}
+
+// read moves the clock on, and returns it and the machine's, in order. It starts from saved.
+func (c *steadyClock) read(saved clockRecord, wall time.Time, uptime time.Duration) (earlier, later time.Time) {
+	wall = wall.Round(0)
+	if c.now.IsZero() {
+		*c = steadyClock{wall, uptime, saved.Disagreement}
+		if saved.Time != 0 {
+			c.now = time.UnixMilli(saved.Time)
+		}
+	}
+	elapsed := uptime - c.uptime
+	c.now, c.uptime = c.now.Add(elapsed), uptime
+	most := (maxSlew - 1) * elapsed
+	c.now = c.now.Add(max(-most, min(most, wall.Sub(c.now))))
+
+	c.disagreement += elapsed
+	if c.disagreement > maxDisagreement {
+		c.now = wall
+	}
+	if wall.Sub(c.now).Abs() < clockTolerance {
+		c.disagreement = 0
+	}
+	if wall.Before(c.now) {
+		return wall, c.now
+	}
+	return c.now, wall
+}
+
+func (c *steadyClock) record() clockRecord { return clockRecord{c.now.UnixMilli(), c.disagreement} }

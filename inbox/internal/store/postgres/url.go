@@ -1,0 +1,52 @@
+package postgres
+
+import (
+	"crypto/tls"
+	"errors"
+	"net/netip"
+	"os"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// parseURL reads a database's URL. alone is its parameter standby=none.
+func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
+	config, err := pgxpool.ParseConfig(url)
+	if err != nil {
+		return nil, false, err
+	}
+	standby, given := config.ConnConfig.RuntimeParams["standby"]
+	delete(config.ConnConfig.RuntimeParams, "standby")
+	if given && standby != "none" {
+		return nil, false, errors.New("the only value of standby in the PostgreSQL URL is none")
+	}
+	if !strings.Contains(url, "sslmode") && os.Getenv("PGSSLMODE") == "" {
+		verifyTLS(&config.ConnConfig.Config)
+	}
+	return config, given, nil
+}
+
+// verifyTLS gives every host on another machine the sslmode verify-full. The default,
+// prefer, accepts any certificate or none.
+func verifyTLS(config *pgconn.Config) {
+	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
+	var hosts []*pgconn.FallbackConfig
+	for _, host := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
+		if isLocal(host.Host) {
+			hosts = append(hosts, host)
+		} else if tried := host.TLSConfig; tried != nil {
+			host.TLSConfig = &tls.Config{ServerName: host.Host, RootCAs: tried.RootCAs, Certificates: tried.Certificates, NextProtos: tried.NextProtos}
+			hosts = append(hosts, host)
+		}
+	}
+	if len(hosts) > 0 { // none only if a service file has turned TLS off
+		config.Host, config.Port, config.TLSConfig, config.Fallbacks = hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
+	}
+}
+
+func isLocal(host string) bool {
+	address, _ := netip.ParseAddr(host)
+	return strings.HasPrefix(host, "/") || host == "localhost" || address.IsLoopback()
+}

@@ -1,0 +1,30 @@
+package postgres
+
+import "testing"
+
+func TestTLSIsVerifiedUnlessTheURLSaysOtherwise(t *testing.T) {
+	t.Setenv("PGSSLMODE", "")
+	for url, want := range map[string]bool{
+		"postgres://inbox@db1.example.org,db2.example.org/tips": true,
+		"host=192.0.2.1 dbname=tips standby=none":               true,
+		"postgres://inbox@db1.example.org/tips?sslmode=disable": false,
+		"postgres://inbox@127.0.0.1/tips":                       false,
+		"postgres:///tips?host=/run/postgresql":                 false,
+	} {
+		config, _, err := parseURL(url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		first := config.ConnConfig
+		verified := first.TLSConfig != nil && !first.TLSConfig.InsecureSkipVerify && first.TLSConfig.ServerName == first.Host
+		for _, next := range first.Fallbacks {
+			verified = verified && next.TLSConfig != nil && !next.TLSConfig.InsecureSkipVerify && next.TLSConfig.ServerName == next.Host
+		}
+		if verified != want {
+			t.Errorf("%s: verified is %v", url, verified)
+		}
+	}
+	if _, _, err := parseURL("postgres:///tips?standby=off"); err == nil {
+		t.Error("a misspelt standby=none was accepted")
+	}
+}

@@ -1,0 +1,82 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/message"
+)
+
+// save is called with the lock held. It sees to it that the batch is saved, or if it
+// is empty, that the store still holds all that the source has been told.
+func (s *session) save() {
+	s.due = true
+	if !s.saving && !s.ended {
+		s.saving = true
+		s.helpers.Go(s.runSaver)
+	}
+}
+
+// runSaver never waits for the source, so the memory of a batch is soon free.
+func (s *session) runSaver() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.due && !s.ended {
+		s.startSender()
+		batch, borrowed, confirm := s.takeBatch()
+		s.mu.Unlock()
+		outcome, err := s.in.store.Append(s.in.ctx, batch)
+		s.in.transit.repay(borrowed)
+		if outcome.Known && !s.side && (batch.First || confirm || len(batch.Messages) > 0) && s.in.leads(s) {
+			s.in.seats.active(&s.seat, time.Now())
+		}
+		s.mu.Lock()
+		if err != nil {
+			outcome = store.Outcome{Saved: batch.After, Refusal: message.ErrBusy}
+		}
+		s.answer(batch, outcome, confirm)
+	}
+	s.saving = false
+	s.progress.Broadcast()
+	if s.claimSender() {
+		s.send() // on this goroutine, which saves a receipt one hand-over
+	}
+}
+
+func (s *session) takeBatch() (_ store.Batch, _ loan, confirm bool) {
+	batch, borrowed, confirm := s.batch, s.loan, s.confirm
+	for _, incoming := range batch.Messages {
+		if incoming.Ends() {
+			s.batch.After = incoming.Position
+		}
+	}
+	s.batch.Messages, s.batch.First, s.loan, s.due, s.confirm = nil, false, loan{}, false, false
+	s.progress.Broadcast()
+	return batch, borrowed, confirm
+}
+
+// answer is called with the lock held. It puts the outcome of a batch in the outbox.
+func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool) {
+	for _, incoming := range batch.Messages {
+		if incoming.Size != 0 && incoming.Ends() && incoming.Number <= outcome.Saved.Number {
+			s.spools = slices.DeleteFunc(s.spools, func(body store.BodyID) bool { return body == incoming.Of })
+		}
+	}
+	if outcome.Refusal == 0 && (confirm || outcome.File != 0) {
+		s.out.welcome = new(outcome.Welcome)
+		s.out.welcomed, s.out.last = true, outcome.Replies
+		s.out.due = s.out.due || outcome.Replies > s.out.sent.Number
+	}
+	if outcome.Saved != batch.After {
+		s.out.receipt = outcome.Saved
+		s.in.metrics.receipts.Add(float64(outcome.Saved.Number - batch.After.Number))
+	}
+	if outcome.Refusal != 0 {
+		var challenge []byte
+		if outcome.Refusal == message.ErrWork {
+			challenge = message.Encode(nil, outcome.Challenge)
+		}
+		s.refuse(message.Refusal{Code: outcome.Refusal, Held: outcome.Held}, challenge)
+	}
+}

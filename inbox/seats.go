@@ -1,0 +1,109 @@
+package inbox
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+const (
+	// When every seat is taken, a newcomer gets that of a stranger who has had it for
+	// strangerTenure, or else that of a known stream that has been idle for idleTenure.
+	strangerTenure = 10 * time.Second
+	idleTenure     = time.Minute
+	// One seat in leavingPart is for connections that are being told that there is none.
+	leavingPart = 16
+)
+
+// occupant is a connection, as seats sees it. Its methods must not block.
+type occupant interface {
+	// dismiss tells the source that the inbox is crowded.
+	dismiss()
+	hangUp()
+}
+
+// seats bounds the open connections, and decides who gives way when they are all taken.
+type seats struct {
+	max, maxLeaving int
+
+	mu        sync.Mutex
+	strangers list.List // in order of arrival
+	known     list.List // least recently active first
+	leaving   list.List
+}
+
+type seat struct {
+	occupant
+	since   time.Time
+	queue   *list.List // nil once it has left
+	element *list.Element
+}
+
+func newSeats(connections int) *seats {
+	leaving := max(1, connections/leavingPart)
+	return &seats{max: max(1, connections-leaving), maxLeaving: leaving}
+}
+
+func (s *seat) move(to *list.List, now time.Time) {
+	if s.queue != nil {
+		s.queue.Remove(s.element)
+	}
+	s.queue, s.since = to, now
+	if to != nil {
+		s.element = to.PushBack(s)
+	}
+}
+
+// take seats a new connection, or dismisses it.
+func (s *seats) take(place *seat, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	place.move(&s.strangers, now)
+	if s.strangers.Len()+s.known.Len() <= s.max {
+		return
+	}
+	loser := place
+	if stranger := first(&s.strangers); now.Sub(stranger.since) >= strangerTenure {
+		loser = stranger
+	} else if idle := first(&s.known); idle != nil && now.Sub(idle.since) >= idleTenure {
+		loser = idle
+	}
+	loser.move(&s.leaving, now)
+	loser.dismiss()
+	if s.leaving.Len() > s.maxLeaving {
+		oldest := first(&s.leaving)
+		oldest.move(nil, now)
+		oldest.hangUp()
+	}
+}
+
+func first(queue *list.List) *seat {
+	if queue.Len() == 0 {
+		return nil
+	}
+	return queue.Front().Value.(*seat)
+}
+
+// active notes that a known stream has used its seat.
+func (s *seats) active(place *seat, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if place.queue == &s.known {
+		place.since = now
+		s.known.MoveToBack(place.element)
+	} else if place.queue == &s.strangers {
+		place.move(&s.known, now)
+	}
+}
+
+func (s *seats) leave(place *seat) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	place.move(nil, time.Time{})
+}
+
+func (s *seats) taken() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.strangers.Len() + s.known.Len() + s.leaving.Len()
+}

@@ -1,0 +1,291 @@
+package inbox
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/message"
+)
+
+const (
+	repliesAtOnce = 16
+	// pageMemory is the most that reading those can take.
+	pageMemory = (repliesAtOnce + 1) * (store.InlineSize + frameCost)
+)
+
+// outbox is what a session has to send. It is under the session's lock.
+type outbox struct {
+	welcome *message.Welcome
+	receipt message.Position // or zero
+	refusal *message.Frame
+	running bool // the sender
+
+	// Replies, which in a download are the file's chunks.
+	welcomed              bool
+	due                   bool   // the store may have more
+	last                  uint64 // in a download, the number of the last
+	sent                  message.Position
+	taken                 uint64
+	sentBytes, takenBytes uint64
+}
+
+func (o *outbox) windowOpen() bool {
+	return message.WindowOpen(int(o.sent.Number-o.taken), int(o.sentBytes-o.takenBytes))
+}
+
+func (o *outbox) count(position message.Position, size int64) {
+	o.sent, o.sentBytes = position, o.sentBytes+uint64(size)
+}
+
+// acknowledge opens the window, and reports whether progress was possible.
+func (o *outbox) acknowledge(progress message.Progress) bool {
+	if progress.Taken.Number > o.sent.Number || progress.Taken.Number < o.taken || progress.Bytes > o.sentBytes {
+		return false
+	}
+	o.taken, o.takenBytes = progress.Taken.Number, progress.Bytes
+	return true
+}
+
+func (in *Inbox) subscribe(s *session) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !s.side {
+		in.sessions[s.stream] = append(in.sessions[s.stream], s)
+	}
+}
+
+func (in *Inbox) unsubscribe(s *session) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.sessions[s.stream] = slices.DeleteFunc(in.sessions[s.stream], func(other *session) bool { return other == s })
+	if len(in.sessions[s.stream]) == 0 {
+		delete(in.sessions, s.stream)
+	}
+}
+
+// leads reports whether a session is one of its stream's first two. Only those keep a
+// known stream's seat, so that one stream cannot hold many.
+func (in *Inbox) leads(s *session) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	sessions := in.sessions[s.stream]
+	return slices.Contains(sessions[:min(len(sessions), 2)], s)
+}
+
+// onReply wakes a stream's sessions. For the zero ID it wakes all, and has each check
+// that the store has lost nothing.
+func (in *Inbox) onReply(stream StreamID) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if stream != (StreamID{}) {
+		for _, s := range in.sessions[stream] {
+			s.wake(false)
+		}
+		return
+	}
+	for _, sessions := range in.sessions {
+		for _, s := range sessions {
+			s.wake(true)
+		}
+	}
+}
+
+func (s *session) wake(recheck bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.out.due = true
+	if recheck && s.greeted {
+		s.save()
+	}
+	s.startSender()
+}
+
+// refuse is called with the lock held. The first refusal ends the session.
+func (s *session) refuse(refusal message.Refusal, payload []byte) {
+	if s.ended {
+		return
+	}
+	s.end()
+	s.in.noteRefusal(refusal.Code)
+	s.out.refusal = &message.Frame{Kind: message.KindRefusal, Fields: refusal, Payload: payload}
+	s.startSender()
+}
+
+func (s *session) mayReply() bool {
+	return s.out.due && s.out.welcomed && s.out.windowOpen() && !s.ended
+}
+
+func (s *session) hasAnswer() bool {
+	return s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil
+}
+
+// claimSender is called with the lock held. If it returns true, the caller must run send.
+func (s *session) claimSender() bool {
+	if s.out.running || !s.greeted || !s.hasAnswer() && !s.mayReply() {
+		return false
+	}
+	s.out.running = true
+	return true
+}
+
+// startSender is called with the lock held.
+func (s *session) startSender() {
+	if s.claimSender() {
+		s.helpers.Go(func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.send()
+		})
+	}
+}
+
+// send is called with the lock held, and releases it while it works.
+func (s *session) send() {
+	for s.hasAnswer() || s.mayReply() {
+		step := s.sendAnswer
+		if !s.hasAnswer() {
+			s.out.due, step = false, s.sendReplies
+			if s.download.Number != 0 {
+				step = s.sendChunk
+			}
+		}
+		s.mu.Unlock()
+		err := step()
+		s.mu.Lock()
+		if errors.Is(err, message.ErrBanned) || errors.Is(err, store.ErrNotFound) {
+			s.save() // the saver gives the reason, after any receipt that is due
+		} else if err != nil {
+			// After a loss, the next hello shows whether the source has taken what is gone.
+			s.refuse(message.Refusal{Code: message.ErrBusy}, nil)
+		}
+	}
+	s.out.running = false
+}
+
+// takeAnswer is called with the lock held.
+func (s *session) takeAnswer() (frames []message.Frame) {
+	if s.out.welcome != nil {
+		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: s.out.welcome, Payload: s.in.moveTo})
+	}
+	if s.out.receipt.Number != 0 {
+		frames = append(frames, message.Frame{Kind: message.KindReceipt, Fields: s.out.receipt})
+	}
+	s.out.welcome, s.out.receipt = nil, message.Position{}
+	return frames
+}
+
+func (s *session) sendAnswer() error {
+	s.mu.Lock()
+	frames, refusal := s.takeAnswer(), s.out.refusal
+	s.out.refusal = nil
+	s.mu.Unlock()
+	if refusal != nil {
+		frames = append(frames, *refusal)
+		defer time.AfterFunc(refusalLinger, s.hangUp)
+	}
+	s.write(frames...)
+	return nil
+}
+
+// write hangs up if it fails, which the reader then notices.
+func (s *session) write(frames ...message.Frame) {
+	_ = s.SetWriteDeadline(time.Now().Add(chunkTimeout))
+	if err := message.WriteFrames(s.secure, frames...); err != nil {
+		s.hangUp()
+	}
+}
+
+// sendReplies writes the next small replies, or else the next large one. A receipt that
+// has come meanwhile shares the write.
+func (s *session) sendReplies() error {
+	pool := s.in.transit.chatOut
+	if err := pool.Acquire(s.ctx, pageMemory); err != nil {
+		return err
+	}
+	replies, err := s.in.store.Pending(s.ctx, s.stream, s.out.sent, repliesAtOnce)
+	s.mu.Lock()
+	frames, large, size := s.takeReplies(replies)
+	s.mu.Unlock()
+	pool.Release(pageMemory - size)
+	s.write(frames...)
+	pool.Release(size)
+	if large != nil {
+		s.sendLarge(*large)
+	}
+	return err
+}
+
+// takeReplies is called with the lock held. It counts as sent all that fits the window,
+// up to a reply that is too large to be among the frames.
+func (s *session) takeReplies(replies []store.Reply) (frames []message.Frame, large *store.Reply, memory int64) {
+	frames = s.takeAnswer()
+	s.out.due = s.out.due || len(replies) == repliesAtOnce
+	for _, reply := range replies {
+		if large != nil || !s.out.windowOpen() {
+			s.out.due = true
+			break
+		}
+		frame := message.Frame{Kind: message.KindReply, Fields: reply.Position, Payload: reply.Body}
+		switch {
+		case reply.Withdrawn:
+			frame.Kind = message.KindWithdrawn
+		case reply.File:
+			frame.Kind, frame.Payload = message.KindFile, append(message.Encode(nil, reply.Size), reply.Body...)
+			reply.Size = 0
+		case reply.InPieces:
+			large = &reply
+		}
+		s.out.count(reply.Position, reply.Size)
+		if large == nil {
+			frames, memory = append(frames, frame), memory+int64(len(frame.Payload))
+		}
+	}
+	return frames, large, memory
+}
+
+// sendLarge writes one reply, a piece at a time. Nothing can follow half a frame, so
+// if it is withdrawn meanwhile, the source has to connect again.
+func (s *session) sendLarge(reply store.Reply) {
+	for index := range message.Chunks(reply.Size) {
+		if err := s.withPiece(reply.Position, index, func(piece []byte) {
+			if index == 0 {
+				s.write(message.Frame{Kind: message.KindReply, Fields: reply.Position, Payload: piece, Follows: int(reply.Size) - len(piece)})
+				return
+			}
+			_ = s.SetWriteDeadline(time.Now().Add(chunkTimeout))
+			if _, err := s.secure.Write(piece); err != nil {
+				s.hangUp()
+			}
+		}); err != nil {
+			s.hangUp()
+			return
+		}
+	}
+}
+
+// sendChunk writes the next chunk of a download.
+func (s *session) sendChunk() error {
+	next := message.Position{Number: s.out.sent.Number + 1}
+	return s.withPiece(s.download, int64(s.out.sent.Number), func(piece []byte) {
+		s.mu.Lock()
+		s.out.count(next, int64(len(piece)))
+		s.out.due = next.Number < s.out.last
+		s.mu.Unlock()
+		s.write(message.Frame{Kind: message.KindReply, Fields: next, Payload: piece})
+	})
+}
+
+func (s *session) withPiece(reply message.Position, index int64, use func([]byte)) error {
+	pool := s.in.transit.bulkOut
+	if err := pool.Acquire(s.ctx, message.ChunkSize); err != nil {
+		return err
+	}
+	defer pool.Release(message.ChunkSize)
+	piece, err := s.in.store.Piece(s.ctx, s.stream, store.BodyID(reply.Hash), index)
+	if err == nil {
+		use(piece)
+	}
+	return err
+}

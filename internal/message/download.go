@@ -1,0 +1,74 @@
+package message
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// syncChunks is how many chunks a download writes between syncs: 1 MiB.
+const syncChunks = 16
+
+// File is a reply that has to be downloaded.
+type File struct {
+	Reply Position
+	Name  string
+	Size  int64
+}
+
+// Chunks returns how many chunks hold size bytes.
+func Chunks(size int64) int64 { return size/ChunkSize + min(size%ChunkSize, 1) }
+
+// DownloadLength returns how many replies carry a file of size bytes. An empty file
+// has an empty one, so that there is something to keep.
+func DownloadLength(size int64) uint64 { return uint64(max(1, Chunks(size))) }
+
+// Destination is where a download goes, such as an *os.File.
+type Destination interface {
+	io.WriteSeeker
+	Sync() error
+}
+
+// Download fetches what to lacks of file, on a circuit of its own. It returns nil
+// once all is synced, and the inbox has recorded that.
+func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
+	have, err := to.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	} else if have > file.Size {
+		return errors.New("the destination already holds more than the file")
+	}
+	// What followed the last sync comes again, since a power cut may have spoilt it.
+	length := DownloadLength(file.Size)
+	state := s.sideState()
+	state.Download, state.Taken.Number = file.Reply, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks)
+	if have, err = to.Seek(int64(state.Taken.Number)*ChunkSize, io.SeekStart); err != nil {
+		return err
+	}
+	download := Open(s.ctx, state, s.dial)
+	defer download.Close()
+
+	for number := state.Taken.Number + 1; number <= length; number++ {
+		chunk, err := download.Receive(ctx)
+		if err != nil {
+			return err
+		} else if int64(len(chunk.Body)) != min(file.Size-have, ChunkSize) {
+			return fmt.Errorf("%w: the file is not of the size given", ErrProtocol)
+		}
+		if _, err := to.Write(chunk.Body); err != nil {
+			return err
+		}
+		if number%syncChunks == 0 || number == length {
+			if err := to.Sync(); err != nil {
+				return err
+			}
+			download.Keep(number)
+		}
+		have += int64(len(chunk.Body))
+		if progress != nil {
+			progress(have)
+		}
+	}
+	return download.Flush(ctx)
+}

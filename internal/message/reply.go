@@ -1,0 +1,97 @@
+package message
+
+import (
+	"context"
+	"fmt"
+)
+
+// Reply is a message from the service.
+type Reply struct {
+	Position
+	Body      []byte
+	File      *File // in place of a body
+	Withdrawn bool  // deleted at the inbox before it was fetched
+}
+
+// Receive waits for the next reply.
+func (s *Stream) Receive(ctx context.Context) (Reply, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.await(ctx, func() bool { return len(s.replies) > 0 }); err != nil {
+		return Reply{}, err
+	}
+	reply := s.replies[0]
+	s.replies[0] = Reply{}
+	s.replies = s.replies[1:]
+	s.replyBytes -= len(reply.Body)
+	s.state.Taken = reply.Position
+	s.wakeWriter()
+	return reply, nil
+}
+
+// Keep tells the inbox that the application has stored the replies up to number.
+// One that Receive has yet to return is left out.
+func (s *Stream) Keep(number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keeping = max(s.keeping, min(number, s.state.Taken.Number))
+	s.state.Kept = max(s.state.Kept, s.keeping)
+	s.wakeWriter()
+}
+
+func (s *Stream) flushKept(ctx context.Context) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	kept := s.keeping
+	s.confirming = kept
+	s.wakeWriter()
+	if err := s.await(ctx, func() bool { return s.confirmed() >= kept }); err != nil {
+		return unknown(err)
+	}
+	return nil
+}
+
+// confirmed returns the last reply that the inbox has recorded as kept.
+func (s *Stream) confirmed() uint64 {
+	if s.welcome == nil {
+		return 0
+	}
+	return s.welcome.Kept
+}
+
+// progress returns what the inbox should now be told, if anything. Replies that are
+// only taken need no word until they fill a quarter of the window.
+func (c *connection) progress() (_ Progress, due bool) {
+	s := c.stream
+	now := Progress{Marks: s.state.Marks, Bytes: c.replyBytes - uint64(s.replyBytes)}
+	now.Confirm = s.confirming > max(c.asked, s.confirmed())
+	wide := !WindowOpen(4*int(now.Taken.Number-c.told.Taken.Number), 4*int(now.Bytes-c.told.Bytes))
+	return now, now.Confirm || wide || now.Kept != c.told.Kept || now.File != c.told.File
+}
+
+func (c *connection) onReply(kind Kind, body []byte) error {
+	s := c.stream
+	position, payload, err := Decode[Position](body)
+	if err != nil {
+		return err
+	}
+	if position.Number != c.lastReply+1 || !WindowOpen(len(s.replies), s.replyBytes) {
+		return fmt.Errorf("%w: a reply out of turn", ErrProtocol)
+	}
+	reply := Reply{Position: position, Withdrawn: kind == KindWithdrawn}
+	switch kind {
+	case KindReply:
+		reply.Body = payload
+	case KindFile:
+		size, name, err := Decode[int64](payload)
+		if err != nil || size < 0 || len(name) > MaxNameSize {
+			return fmt.Errorf("%w: a file without a proper size and name", ErrProtocol)
+		}
+		reply.File = &File{position, string(name), size}
+	}
+	c.lastReply, c.delivered = position.Number, true
+	c.replyBytes += uint64(len(reply.Body))
+	s.replies = append(s.replies, reply)
+	s.replyBytes += len(reply.Body)
+	return nil
+}
