@@ -78,6 +78,8 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a loss claimed":              {[]Event{message(ToldLost, 0, "")}, []Rule{FalseAlarm}},
 		"a reply twice":               {[]Event{message(Received, 1, "r")}, []Rule{Reply}},
 		"a reply that nobody wrote":   {[]Event{message(Received, 2, "x")}, []Rule{Reply}},
+		"a kept reply withdrawn":      {[]Event{opened, message(Withdrawn, 1, ""), message(Finished, 0, "")}, nil},
+		"an unseen reply withdrawn":   {[]Event{message(Offered, 0, "q"), message(Posted, 2, "q"), message(Withdrawn, 2, "")}, []Rule{Reply}},
 		"a reply that never came":     {[]Event{message(Posted, 2, "q")}, []Rule{Lost}},
 		"two replies from one key":    {[]Event{message(Posted, 2, "r"), message(Received, 2, "r")}, []Rule{Reply}},
 		"sends without an outcome":    {[]Event{opened, message(Received, 1, "r")}, []Rule{Stuck}},

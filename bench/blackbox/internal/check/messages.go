@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"lanternpost/internal/lab/journal"
@@ -152,12 +153,15 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 		s.offered[e.Digest] = true
 	case journal.Posted:
 		c.post(s, e)
-	case journal.Received, journal.Withdrawn: // which has no digest, so it is not what was posted
+	case journal.Received, journal.Withdrawn:
 		if e.Number != s.taken+1 {
 			c.broke(Reply, e, "reply %d came after %d", e.Number, s.taken)
 		}
 		s.taken = e.Number
-		s.received = append(s.received, e)
+		// A source with an old disk gets, without its body, what it had kept and the service has deleted.
+		if e.Kind == journal.Received || !slices.ContainsFunc(s.received, func(r journal.Event) bool { return r.Number == e.Number }) {
+			s.received = append(s.received, e)
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 	"lanternpost/inbox"
 	"lanternpost/internal/lab/history"
 	"lanternpost/internal/lab/journal"
-	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/traffic"
 	"lanternpost/internal/lab/traffic/messages"
 )
@@ -75,8 +73,6 @@ type service struct {
 type round struct {
 	began   time.Time
 	replies sync.WaitGroup
-	bulky   []inbox.StreamID // streams with large replies
-	earlier *round
 }
 
 func (s *service) recall(ctx context.Context) (err error) {
@@ -142,9 +138,6 @@ func (s *service) take(ctx context.Context, m inbox.Message) {
 func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame) {
 	previous, done, round := s.replying[to], make(chan struct{}), s.round
 	s.replying[to] = done
-	if f.ReplyBytes > scenario.SmallLimit {
-		round.bulky = append(round.bulky, to)
-	}
 	round.replies.Add(1)
 	s.tasks.Go(func() error {
 		defer round.replies.Done()
@@ -165,9 +158,8 @@ func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame
 
 // trim frees the disk of what is read and answered, so that a long run fits on it.
 func (s *service) trim(ctx context.Context, through inbox.Cursor) {
-	ended, earlier := s.round, s.round.earlier
-	ended.earlier, s.round = nil, &round{began: time.Now(), earlier: ended}
-	next := s.round
+	ended, next := s.round, &round{began: time.Now()}
+	s.round = next
 	next.replies.Add(1) // so that trims keep their order
 	s.tasks.Go(func() error {
 		defer next.replies.Done()
@@ -175,12 +167,6 @@ func (s *service) trim(ctx context.Context, through inbox.Cursor) {
 		if err := s.journal.Sync(); err != nil {
 			return err
 		}
-		err := s.inbox.Trim(ctx, through)
-		if earlier != nil { // by now its replies have been taken
-			for _, stream := range earlier.bulky {
-				err = errors.Join(err, s.inbox.DeleteStream(ctx, stream, through))
-			}
-		}
-		return err
+		return s.inbox.Trim(ctx, through)
 	})
 }

@@ -255,7 +255,9 @@ func (s *sender) bookmark() {
 	}
 	if err := s.disk.save(s.mark); err != nil {
 		s.fail(err)
+		return
 	}
+	s.stream.Keep(s.mark.State.Received())
 }
 
 // receive takes replies, and is the first to learn that the stream has ended.
