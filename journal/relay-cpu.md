@@ -24,7 +24,19 @@ All runs are the referee on a quiet 32-core machine, one run a row, and valid un
 
 One thread for each 400 Mbit/s, and the 1 ms nap. It costs about 4 ms of a 240 ms wait, and no change
 in p99 could be seen. The nap is a raw `nanosleep`, because the runtime's sleep wakes for every packet
-that its poller sees. An exit naps only every second time, so that its TCP connections are polled.
+that its poller sees.
+
+A reader that only naps and reads is never idle, so the runtime polls other sockets only every 10 ms. The first remedy,
+for exits alone, was to nap every second time; it failed once the second read found packets too. Now each nap follows
+a wait for a pipe that is already readable, which makes the runtime poll. A stand-alone echo server on one thread, on a
+busy machine, gave these medians for a TCP echo, one 3 s run each:
+
+| UDP packets a second | always napping | every second time | polling first |
+| --- | --- | --- | --- |
+| 3,000 | 17 ms | 0.9 ms | 0.3 ms |
+| 20,000 | 17 ms | 17 ms | 0.3 ms |
+| 35,000 | 17 ms | 17 ms | 1.0 ms |
+| CPU seconds at 20,000 | 0.53 | 0.51 | 0.48 |
 
 Not built: a second socket for bulk, steered by a class bit, would let only bulk wait. It would
 reorder each link's packets, and show the class to anyone on the wire.
