@@ -69,7 +69,7 @@ func (a *agenda) arm() {
 	}
 	due := a.heap[0].at
 	if a.tick > 0 {
-		due = (due + a.tick - 1) / a.tick * a.tick
+		due = (due + a.tick - 1).Truncate(a.tick)
 	}
 	if due < a.wakesAt {
 		a.wakesAt = due

@@ -53,9 +53,11 @@ func (c *Conn) transmit(s segment) {
 	t.launch(c.host, c.far, c.now())
 }
 
-// edge is how far the peer could be allowed to send. It never moves back.
+// edge is how far the peer could be allowed to send. It never moves back, and
+// as in Linux the window opens only as data comes.
 func (c *Conn) edge() int {
-	return max(c.offered, min(c.arrived+c.window, c.read+max(c.window*3/2, leastBuffer)))
+	window := min(c.window, leastBuffer+2*c.arrived)
+	return max(c.offered, min(c.arrived+window, c.read+max(c.window*3/2, leastBuffer)))
 }
 
 func (s *segment) deliver() {

@@ -46,8 +46,8 @@ type Counts struct {
 	CellBytes   int64 // the most that a sample found
 }
 
-func (c *Counts) add(d Counts) {
-	c.Usage.Add(d.Usage)
+func (c *Counts) merge(d Counts) {
+	c.Add(d.Usage)
 	c.Datagrams += d.Datagrams
 	c.SocketDrops += d.SocketDrops
 	c.Resent += d.Resent

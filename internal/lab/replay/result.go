@@ -110,7 +110,7 @@ func (r *Result) Between(from, to time.Duration) Figures {
 		f.TCPUpMbit += rate(s.tcpUp)
 		f.TCPDownMbit += rate(s.tcpDown)
 		for i, counts := range s.links {
-			f.Links[i].add(counts)
+			f.Links[i].merge(counts)
 		}
 	}
 	wireMbit := 0.0
@@ -118,7 +118,7 @@ func (r *Result) Between(from, to time.Duration) Figures {
 		l := &f.Links[i]
 		l.UpMbit, l.DownMbit = rate(l.Up.Bytes), rate(l.Down.Bytes)
 		if l.Kind == scenario.Relay {
-			f.Relays.add(l.Counts)
+			f.Relays.merge(l.Counts)
 		}
 		if l.Kind != trunkKind && l.Kind != competitor {
 			wireMbit += l.UpMbit

@@ -14,11 +14,10 @@ import (
 // Seed returns the network, load and faults that a seed stands for, for PlayMessages.
 // Most have a minute of faults. One in eight has twelve, which outlasts paths and leases.
 func Seed(seed uint64) Config {
-	d := draw{Rand: rand.New(rand.NewPCG(seed, 0)), stretch: 1}
+	d := draw{Rand: rand.New(rand.NewPCG(seed, 0)), faultsEnd: time.Minute}
 	if d.IntN(8) == 0 {
-		d.stretch = 12
+		d.faultsEnd = 12 * time.Minute
 	}
-	d.faultsEnd = d.stretch * time.Minute
 	d.scenario = d.network(seed)
 	config := Config{
 		Scenario: d.scenario, Seed: seed, Epoch: d.span(20*time.Second, time.Minute).Truncate(time.Second),
@@ -51,7 +50,6 @@ func Seed(seed uint64) Config {
 
 type draw struct {
 	*rand.Rand
-	stretch   time.Duration // a factor
 	faultsEnd time.Duration
 	scenario  *scenario.Scenario
 }
@@ -71,13 +69,13 @@ func (d draw) pick(choices ...string) string { return choices[d.IntN(len(choices
 
 func (d draw) network(seed uint64) *scenario.Scenario {
 	end := d.faultsEnd + recovery + 10*time.Second
-	bulkGap := d.stretch * d.span(5*time.Second, 40*time.Second)
+	bulkGap := d.span(d.faultsEnd/12, d.faultsEnd*2/3)
 	s := Small{
 		Entries: 3 + d.IntN(2), Exits: 3 + d.IntN(2), Middles: 4 + d.IntN(5), Clients: 2, Authorities: 2,
 		OneWay: d.span(2*time.Millisecond, 80*time.Millisecond), Seed: seed,
 	}.With(
 		Flow{Users: 3, Bytes: 200, ReplyBytes: 100, Gap: d.span(500*time.Millisecond, 5*time.Second), To: end},
-		Flow{Users: 2, Bytes: 3000, Gap: d.stretch * d.span(time.Second, 20*time.Second), To: end},
+		Flow{Users: 2, Bytes: 3000, Gap: d.span(d.faultsEnd/60, d.faultsEnd/3), To: end},
 		Flow{Users: 2, Bytes: 500, ReplyBytes: 2000, Gap: 5 * time.Second, From: d.before(d.faultsEnd), To: end, Cold: true},
 		Flow{Users: 2, Bytes: int(d.between(10e3, 600e3)), Gap: bulkGap, To: d.faultsEnd},
 		Flow{Bytes: 100, ReplyBytes: int(d.between(10e3, 300e3)), Gap: bulkGap, To: d.faultsEnd},
@@ -111,9 +109,9 @@ func (d draw) condition() string {
 // faults returns up to four for one target, one after another.
 func (d draw) faults(target string) (changes []string) {
 	for at := d.before(d.faultsEnd * 5 / 6); len(changes) < 4; {
-		end := at + d.span(100*time.Millisecond, 45*time.Second*min(d.stretch, 4))
+		end := at + d.span(100*time.Millisecond, min(d.faultsEnd*3/4, 3*time.Minute))
 		changes = append(changes, fmt.Sprintf("%v-%v %s", at, min(end, d.faultsEnd), d.fault(target)))
-		at = end + d.span(50*time.Millisecond, 30*time.Second*d.stretch)
+		at = end + d.span(50*time.Millisecond, d.faultsEnd/2)
 		if at >= d.faultsEnd || d.IntN(3) == 0 {
 			break
 		}

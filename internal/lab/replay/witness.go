@@ -172,17 +172,23 @@ func (x *witness) describe(circuit *client.Conn) string {
 	return fmt.Sprintf("%s > %s > %s", x.byID[p.Entry.ID].Name, strings.Join(middles, "|"), x.byID[p.Exit.ID].Name)
 }
 
-// pathlessUntil returns the end of the last epoch that offered no path. Relays that are
-// down at one vote stay unlisted for its whole epoch.
+// pathlessUntil returns the end of the last epoch that offered no path among the relays that
+// still work. A relay that is down at one vote stays unlisted for that whole epoch.
 func (x *witness) pathlessUntil() (until time.Time) {
+	var gone []keys.ID
+	for _, h := range x.world.hosts {
+		if !h.reachable() {
+			gone = append(gone, h.identity.ID())
+		}
+	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	until = MessagesStart.Add(-recovery)
 	for _, doc := range x.documents {
 		random := rand.New(rand.NewPCG(0, 0))
-		entry, err := path.DrawEntry(doc, random)
+		entry, err := path.DrawEntry(doc, random, gone...)
 		if err == nil {
-			_, err = path.Draw(doc, entry, random)
+			_, err = path.Draw(doc, entry, random, gone...)
 		}
 		if err != nil {
 			until = doc.Start.Add(doc.Length)
