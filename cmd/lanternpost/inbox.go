@@ -14,15 +14,18 @@ import (
 type inboxCommand struct {
 	Dir string `default:"." env:"LANTERNPOST_INBOX" type:"path" help:"The inbox's folder."`
 
-	Init   inboxInitCommand   `cmd:"" help:"Make a new inbox in the folder, and print its address."`
-	Run    inboxRunCommand    `cmd:"" help:"Receive messages, and serve the HTTP API."`
-	Status inboxStatusCommand `cmd:"" help:"Show the address, and how full the inbox is."`
-	List   inboxListCommand   `cmd:"" help:"List the sources' streams, most recent last."`
-	Read   inboxReadCommand   `cmd:"" help:"Show one stream's messages and replies."`
-	Follow inboxFollowCommand `cmd:"" help:"Show messages as they arrive."`
-	Save   inboxSaveCommand   `cmd:"" help:"Copy an attachment to a file."`
-	Reply  inboxReplyCommand  `cmd:"" help:"Answer a source."`
-	Delete inboxDeleteCommand `cmd:"" help:"Delete a stream's messages, or one message."`
+	Init     inboxInitCommand     `cmd:"" help:"Make a new inbox in the folder, and print its address."`
+	Run      inboxRunCommand      `cmd:"" help:"Receive messages, and serve the HTTP API."`
+	Status   inboxStatusCommand   `cmd:"" help:"Show the address, and how full the inbox is."`
+	List     inboxListCommand     `cmd:"" help:"List the sources' streams, most recent last."`
+	Read     inboxReadCommand     `cmd:"" help:"Show one stream's messages and replies."`
+	Follow   inboxFollowCommand   `cmd:"" help:"Show messages as they arrive."`
+	Save     inboxSaveCommand     `cmd:"" help:"Copy an attachment to a file."`
+	Reply    inboxReplyCommand    `cmd:"" help:"Answer a source."`
+	Withdraw inboxWithdrawCommand `cmd:"" help:"Delete one of your replies."`
+	Events   inboxEventsCommand   `cmd:"" help:"Show when sources connect and receive replies."`
+	Ban      inboxBanCommand      `cmd:"" help:"Refuse all that a stream sends."`
+	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, or one message."`
 }
 
 func (c *inboxCommand) load() (inbox.Config, error) {

@@ -61,7 +61,7 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent *inboxComm
 	switch {
 	case c.Yes:
 	case isTerminal(os.Stdin):
-		if err := confirm(ctx, "Delete "+extent+", with its unfinished uploads and received replies, for good?"); err != nil {
+		if err := confirm(ctx, "Delete "+extent+", with its unfinished uploads and your replies, for good?"); err != nil {
 			return err
 		}
 	case !exact:

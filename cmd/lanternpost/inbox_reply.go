@@ -6,40 +6,82 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 
 	"lanternpost/inbox"
 )
 
 type inboxReplyCommand struct {
-	Stream string `arg:"" help:"The start of the stream's ID."`
-	Text   string `arg:"" default:"-" help:"The reply, or - to read it from standard input (the default)."`
-	Key    string `help:"Names the reply, so that repeating the command adds nothing."`
+	Stream string   `arg:"" help:"The start of the stream's ID."`
+	Text   *string  `arg:"" optional:"" help:"The reply, or - to read it from standard input (the default without --file)."`
+	File   []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to send, as a reply of its own. May be repeated."`
+	Key    string   `help:"Names the reply, so that repeating the command adds nothing."`
 }
 
 func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	files, err := openFiles(c.File)
+	if err != nil {
+		return err
+	}
+	defer closeFiles(files)
 	remote, id, err := parent.find(ctx, c.Stream)
 	if err != nil {
 		return err
 	}
-	text, err := readText(ctx, c.Text)
+	text, err := readTextBeside(ctx, c.Text, files)
 	if err != nil {
 		return err
 	}
 	key := cmp.Or(c.Key, rand.Text()[:10])
-	number, err := remote.Reply(ctx, id, text, key)
-	if err != nil {
-		return adviseReply(err, key)
+	if text != nil {
+		number, err := remote.Reply(ctx, id, text, key)
+		if err != nil {
+			return adviseReply(err, key)
+		}
+		fmt.Printf("Reply %d is saved, and waits for the source.\n", number)
 	}
-	fmt.Printf("Reply %d is saved, and waits for the source.\n", number)
+	for i, file := range files {
+		attachment := inbox.Attachment{Name: file.name(), Size: file.info.Size()}
+		number, err := remote.ReplyFile(ctx, id, attachment, io.NewSectionReader(file, 0, attachment.Size), fmt.Sprintf("%s file %d", key, i+1))
+		if err != nil {
+			return adviseReply(err, key)
+		}
+		fmt.Printf("Reply %d is saved, and waits for the source: %s.\n", number, showFile(attachment.Name, attachment.Size))
+	}
 	return nil
 }
 
-// adviseReply says how to try again without sending twice, unless the inbox refused.
+// adviseReply says how to try again without sending twice, unless no retry can help.
 func adviseReply(err error, key string) error {
-	for _, refusal := range []error{inbox.ErrNotFound, inbox.ErrConflict, inbox.ErrExpired, inbox.ErrFull, inbox.ErrTooLarge} {
-		if errors.Is(err, refusal) {
+	for _, final := range []error{inbox.ErrNotFound, inbox.ErrConflict, inbox.ErrExpired, inbox.ErrBanned} {
+		if errors.Is(err, final) {
 			return err
 		}
 	}
-	return fmt.Errorf("%w. The reply may be saved: run the command again with --key %s, and nothing will arrive twice", err, key)
+	return fmt.Errorf("%w. To try again, repeat the command with --key %s, and nothing will arrive twice", err, key)
+}
+
+type inboxWithdrawCommand struct {
+	Stream string `arg:"" help:"The start of the stream's ID."`
+	Number uint64 `arg:"" help:"The reply's number."`
+}
+
+func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	remote, id, err := parent.find(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	if err := remote.Withdraw(ctx, id, c.Number); errors.Is(err, inbox.ErrNotFound) {
+		return fmt.Errorf("stream %s has no reply %d", shortID(id), c.Number)
+	} else if err != nil {
+		return err
+	}
+	fmt.Printf("Reply %d is deleted.\n", c.Number)
+	replies, err := remote.Replies(ctx, id, c.Number-1, 1)
+	if len(replies) == 1 && replies[0].Taken {
+		fmt.Println("The source had already received it.")
+	} else if err == nil {
+		fmt.Println("The source had not confirmed it, but has it if it was fetching replies just then.")
+	}
+	return err
 }

@@ -23,7 +23,13 @@ func shortID(id inbox.StreamID) string { return id.String()[:shortDigits] }
 
 const shortDigits = 16
 
-func showTime(t time.Time) string { return t.Local().Format(time.DateTime) }
+// showTime shows the zero time, which is all that a deletion leaves, as a dash.
+func showTime(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.Local().Format(time.DateTime)
+}
 
 func allStreams(ctx context.Context, remote *inbox.Remote) (streams []inbox.Stream, _ error) {
 	for after := (inbox.StreamID{}); ; after = streams[len(streams)-1].ID {
@@ -85,17 +91,27 @@ func (c *inboxCommand) find(ctx context.Context, prefix string) (_ *inbox.Remote
 func printMessage(m inbox.Message) {
 	fmt.Printf("%s  from %s  cursor %d\n", showTime(m.Time), shortID(m.Stream), m.Cursor)
 	if m.Attachment != nil {
-		fmt.Printf("  file, %s: %s\n", showSize(m.Attachment.Size), inert.Line(m.Attachment.Name))
+		fmt.Println(fileLine(m.Attachment.Name, m.Attachment.Size))
 	}
 	fmt.Println(inert.Quote(string(m.Body)))
 }
 
 func printReply(r inbox.Reply) {
-	state := "waiting for the source"
-	if r.Taken {
-		state = "received"
+	fmt.Printf("%s  your reply %d, %s\n", showTime(r.Time), r.Number, replyState(r))
+	if r.Attachment != nil {
+		fmt.Println(fileLine(r.Attachment.Name, r.Attachment.Size))
 	}
-	fmt.Printf("%s  your reply %d, %s\n%s\n", showTime(r.Time), r.Number, state, inert.Quote(string(r.Body)))
+	fmt.Println(inert.Quote(string(r.Body)))
+}
+
+func replyState(r inbox.Reply) string {
+	switch {
+	case r.Taken:
+		return "received"
+	case r.Fetched > 0:
+		return showSize(r.Fetched) + " received"
+	}
+	return "waiting for the source"
 }
 
 type inboxListCommand struct {
@@ -115,9 +131,13 @@ func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "STREAM\tLAST HEARD\tMESSAGES\tSIZE\tREPLIES RECEIVED")
 	for _, s := range streams {
-		if s.Bytes > 0 || c.All {
-			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d of %d\n",
-				shortID(s.ID), showTime(s.Active), s.Messages, showSize(s.Bytes), s.RepliesTaken, s.Replies)
+		note := ""
+		if s.Banned {
+			note = "\tbanned"
+		}
+		if s.Bytes > 0 || s.Banned || c.All {
+			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d of %d%s\n",
+				shortID(s.ID), showTime(s.Active), s.Messages, showSize(s.Bytes), s.RepliesTaken, s.Replies, note)
 		}
 	}
 	return table.Flush()

@@ -80,3 +80,8 @@ func readTextBeside(ctx context.Context, argument *string, files []localFile) ([
 func showFile(name string, size int64) string {
 	return fmt.Sprintf("%s (%s)", inert.Line(name), showSize(size))
 }
+
+// fileLine stands for a file among a conversation's texts.
+func fileLine(name string, size int64) string {
+	return fmt.Sprintf("  file, %s: %s", showSize(size), inert.Line(name))
+}

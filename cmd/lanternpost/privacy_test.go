@@ -11,7 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
 )
 
 // files lists all that is under the source's folder, which is also its home.
@@ -49,6 +51,10 @@ func testNoTextLeft(p *tips) {
 	path := filepath.Join(p.dir, "conversation.toml")
 	if mode := testkit.Must(os.Stat(path)).Mode(); mode.Perm()&0o077 != 0 {
 		p.Errorf("others can read the conversation: %v", mode)
+	}
+	state := testkit.Must(conversation.Open(path, nil)).State
+	if guess := message.NewChain(state.Secret, message.AttachmentID{}).Next(message.Position{}, []byte(text)); guess == state.Saved {
+		p.Error("the file confirms a guess of the text")
 	}
 	if bytes.Count(p.read("conversation.toml"), []byte("\n")) != 2 {
 		p.Errorf("the file holds more than its version and the stream:\n%s", p.read("conversation.toml"))

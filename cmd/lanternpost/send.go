@@ -46,7 +46,7 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	started := false
 	if file == nil {
-		if file, started, err = c.start(ctx, client, key); err != nil {
+		if file, started, err = c.start(ctx, key); err != nil {
 			return err
 		}
 	}
@@ -61,7 +61,7 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil || !c.Wait {
 		return advise(ctx, err, client, sendAgain)
 	}
-	return advise(ctx, s.showReplies(ctx, file.State, true), client, "All was saved. "+checkAgain)
+	return advise(ctx, s.showReplies(ctx, file.State, true, ""), client, "All was saved. "+checkAgain)
 }
 
 // openOrPrepare returns the conversation, or if there is none yet, the key for a new one.
@@ -91,15 +91,9 @@ func (c *sendCommand) openOrPrepare(ctx context.Context) (file *conversation.Fil
 }
 
 // start creates the conversation, or joins the one that another command has just created.
-func (c *sendCommand) start(ctx context.Context, client *lanternpost.Client, key *conversation.Key) (_ *conversation.File, started bool, _ error) {
+func (c *sendCommand) start(ctx context.Context, key *conversation.Key) (_ *conversation.File, started bool, _ error) {
 	address, _ := message.ParseAddress(c.To) // openOrPrepare has checked it
-	waiting, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	if err := client.WaitDirectory(waiting); err != nil { // for the network's time
-		return nil, false, advise(ctx, err, client, "Nothing was sent")
-	}
-	state := message.NewState(address, time.Now().Add(-client.Status().ClockError))
-	file, err := conversation.Create(c.Conversation, state, key)
+	file, err := conversation.Create(c.Conversation, message.NewState(address, time.Now()), key)
 	if errors.Is(err, fs.ErrExist) {
 		if file, _, err = c.openOrPrepare(ctx); file == nil && err == nil {
 			err = conversation.ErrGone
@@ -165,7 +159,7 @@ func (s source) deliver(ctx context.Context, from message.State, text []byte) (r
 }
 
 func (s source) sendFile(ctx context.Context, file localFile) error {
-	stream, err := s.resume(s.file.State)
+	stream, _, err := s.connect(ctx, s.file.State) // first, so that a loss below is of this file alone
 	if err != nil {
 		return err
 	}
@@ -180,7 +174,7 @@ func (s source) sendFile(ctx context.Context, file localFile) error {
 	if err != nil {
 		return err
 	}
-	return s.file.Update(func(c *conversation.Conversation) { c.Advance(stateOf(stream)) })
+	return s.advance(stream)
 }
 
 func (s source) attach(ctx context.Context, stream *lanternpost.Stream, file localFile) error {

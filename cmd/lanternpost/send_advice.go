@@ -24,9 +24,12 @@ func advise(ctx context.Context, err error, client *lanternpost.Client, again st
 		return nil
 	case ctx.Err() != nil:
 		return errors.New("interrupted. " + again)
-	case errors.Is(err, conversation.ErrGone):
+	case errors.Is(err, conversation.ErrGone), errors.Is(err, lanternpost.ErrBanned):
 		return err
-	case errors.Is(err, lanternpost.ErrInboxLost), errors.Is(err, lanternpost.ErrStreamExpired):
+	case errors.Is(err, lanternpost.ErrInboxLost):
+		return fmt.Errorf("%w. Texts and files that were shown as saved may be gone: send them again in a new conversation, "+
+			"with --to and a new --conversation file", err)
+	case errors.Is(err, lanternpost.ErrStreamExpired):
 		return fmt.Errorf("%w. Start a new conversation, with --to and a new --conversation file", err)
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
 		return fmt.Errorf("%w. Send less, or try again once the newsroom has made room", err)

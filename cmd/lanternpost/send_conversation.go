@@ -99,11 +99,30 @@ func (s source) resume(state message.State) (*lanternpost.Stream, error) {
 	return s.client.ResumeStream(public)
 }
 
+// connect is resume, but waits until the inbox has accepted state. It returns how many replies wait.
+func (s source) connect(ctx context.Context, state message.State) (_ *lanternpost.Stream, waiting int, _ error) {
+	stream, err := s.resume(state)
+	if err != nil {
+		return nil, 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	if waiting, err = stream.Waiting(ctx); err != nil {
+		return nil, 0, errors.Join(err, stream.Close())
+	}
+	return stream, waiting, nil
+}
+
 func stateOf(stream *lanternpost.Stream) message.State {
 	// Neither can fail on a stream's own state.
 	text, _ := stream.State().MarshalText()
 	state, _ := message.ParseState(string(text))
 	return state
+}
+
+// advance stores how far stream has got.
+func (s source) advance(stream *lanternpost.Stream) error {
+	return s.file.Update(func(c *conversation.Conversation) { c.Advance(stateOf(stream)) })
 }
 
 // takeTurn waits for other commands to finish a job, and says so if that takes long.

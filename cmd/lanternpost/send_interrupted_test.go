@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net"
@@ -17,7 +18,7 @@ import (
 	"lanternpost/lanterntest"
 )
 
-// tips is a source's folder, and an inbox behind a gate that can stall uploads.
+// tips is a source's folder, and an inbox behind a gate that can stall files.
 type tips struct {
 	newsroom
 	inbox   *inbox.Inbox
@@ -28,31 +29,32 @@ type tips struct {
 }
 
 func newTips(t *testing.T, network *lanterntest.Network) *tips {
-	const stallAfter = 200_000
 	p := &tips{newsroom: newsroom{t, t.TempDir(), network.NetworkFile}, inbox: network.Inbox, stalled: make(chan struct{}, 100)}
 	p.after = testkit.Must(p.inbox.Status(t.Context())).Head
 	key, behind, _ := strings.Cut(network.InboxAddress, "@")
 	p.address = key + "@" + testkit.Serve(t, func(exit *net.TCPConn) {
 		conn := testkit.Must(net.Dial("tcp", behind))
-		defer conn.Close()
-		go func() {
-			_, _ = io.Copy(exit, conn)
-			_ = exit.Close()
-		}()
-		if _, err := io.CopyN(conn, exit, stallAfter); err == nil && p.stall.Load() {
-			p.stalled <- struct{}{}
-			_, _ = io.Copy(io.Discard, exit)
-		}
-		_, _ = io.Copy(conn, exit)
+		go p.pass(exit, conn)
+		p.pass(conn, exit)
 	})
 	return p
+}
+
+func (p *tips) pass(to, from net.Conn) {
+	const stallAfter = 200_000
+	defer to.Close()
+	if _, err := io.CopyN(to, from, stallAfter); err == nil && p.stall.Load() {
+		p.stalled <- struct{}{}
+		_, _ = io.Copy(io.Discard, from)
+	}
+	_, _ = io.Copy(to, from)
 }
 
 func (p *tips) write(name string, content []byte) {
 	p.check(os.WriteFile(filepath.Join(p.dir, name), content, 0o600))
 }
 
-// startStalled starts a command, and returns once it is stuck in an upload.
+// startStalled starts a command, and returns once it is stuck in a file.
 func (p *tips) startStalled(args ...string) (kill func()) {
 	p.stall.Store(true)
 	defer p.stall.Store(false)
@@ -60,7 +62,7 @@ func (p *tips) startStalled(args ...string) (kill func()) {
 	select {
 	case <-p.stalled:
 	case <-testkit.Context(p).Done():
-		p.Fatalf("%q began no upload", args)
+		p.Fatalf("%q moved no file", args)
 	}
 	return kill
 }
@@ -88,15 +90,16 @@ func (p *tips) expect(want ...string) inbox.StreamID {
 func TestSource(t *testing.T) {
 	network := lanterntest.New(t)
 	for name, test := range map[string]func(*tips){
-		"a repeat delivers nothing twice":      testRepeat,
-		"commands at once share one stream":    testAtOnce,
-		"a file's name is no message":          testFileAsText,
-		"a reply that was not shown is kept":   testUnshownReply,
-		"no text or file name is left":         testNoTextLeft,
-		"a locked file needs its passphrase":   testLock,
-		"forget leaves nothing":                testForget,
-		"a network has one folder":             testOneStateDir,
-		"a linked conversation stays one file": testLinkedConversation,
+		"a repeat delivers nothing twice":       testRepeat,
+		"commands at once share one stream":     testAtOnce,
+		"a file's name is no message":           testFileAsText,
+		"a reply that was not shown is kept":    testUnshownReply,
+		"a file comes down only when asked for": testFileDown,
+		"no text or file name is left":          testNoTextLeft,
+		"a locked file needs its passphrase":    testLock,
+		"forget leaves nothing":                 testForget,
+		"a network has one folder":              testOneStateDir,
+		"a linked conversation stays one file":  testLinkedConversation,
 	} {
 		t.Run(name, func(t *testing.T) { test(newTips(t, network)) })
 	}
@@ -154,16 +157,47 @@ func testFileAsText(p *tips) {
 func testUnshownReply(p *tips) {
 	p.run("Saved", "send", "--to", p.address, "tip")
 	stream := p.expect("tip")
-	testkit.Must(p.inbox.Reply(p.Context(), stream, []byte("Thanks."), ""))
-	p.write("readonly", nil)
-	command, unwritable := p.command("replies"), testkit.Must(os.Open(filepath.Join(p.dir, "readonly")))
-	defer unwritable.Close()
-	command.Stdout = unwritable
-	if command.Run() == nil {
-		p.Error("a reply that could not be printed is no error")
-	}
+	long := strings.Repeat("more than a pipe holds\n", 50_000) + "The end."
+	testkit.Must(p.inbox.Reply(p.Context(), stream, []byte(long), ""))
+	command := p.command("replies")
+	pager := testkit.Must(command.StdoutPipe())
+	p.check(command.Start())
+	testkit.Must(pager.Read(make([]byte, 1)))
+	p.run("Saved", "send", "meanwhile") // time enough for the inbox to hear of the reply
+	p.check(command.Process.Kill())
+	_ = command.Wait()
 	p.check(p.inbox.DeleteStream(p.Context(), stream, inbox.Newest)) // this spares a reply that is not taken
-	p.run("Thanks", "replies")
+	p.run("The end", "replies")
+	if replies := testkit.Must(p.inbox.Replies(p.Context(), stream, 0, 0)); !replies[0].Taken {
+		p.Error("the inbox was not told that the reply was shown")
+	}
+}
+
+func testFileDown(p *tips) {
+	p.run("Saved", "send", "--to", p.address, "tip")
+	stream, content := p.expect("tip"), testkit.Random(1<<20)
+	reply := func(name string) {
+		testkit.Must(p.inbox.ReplyFile(p.Context(), stream, inbox.Attachment{Name: name, Size: int64(len(content))}, bytes.NewReader(content), ""))
+	}
+	reply("../\x1b[2J form.pdf")
+	p.run(`file, 1.05 MB: \.\./\\x1b.*--all --into`, "replies")
+	p.check(p.inbox.DeleteStream(p.Context(), stream, inbox.Newest)) // this spares a file that is not saved
+	if saved := testkit.Must(filepath.Glob(filepath.Join(p.dir, "*form*"))); saved != nil {
+		p.Errorf("saved without being asked to: %q", saved)
+	}
+	save := []string{"replies", "--all", "--into", "."}
+	p.startStalled(save...)()
+	if saved := testkit.Must(filepath.Glob(filepath.Join(p.dir, "*form.pdf"))); saved != nil {
+		p.Errorf("an unfinished file has its name: %q", saved)
+	}
+	name := p.run(`Saved as \S*/(reply-1-\w{8}-__2J_form.pdf)\n`, save...)[1]
+	if !bytes.Equal(p.read(name), content) || p.read(name+".part") != nil {
+		p.Errorf("%s is not the file, or its part is left", name)
+	}
+
+	reply("withdrawn.pdf")
+	p.check(p.inbox.Withdraw(p.Context(), stream, 2))
+	p.run("Reply 2 has been deleted", "replies", "--into", ".")
 }
 
 func testLinkedConversation(p *tips) {

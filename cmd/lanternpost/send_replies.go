@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -9,7 +10,6 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/inert"
-	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
 
@@ -17,8 +17,9 @@ const checkAgain = "Come back with `lanternpost replies`"
 
 type repliesCommand struct {
 	sourceFlags
-	Wait bool `help:"If there is no new reply, wait for one."`
-	All  bool `help:"Show again the replies that you have seen."`
+	Wait bool   `help:"If there is no new reply, wait for one."`
+	All  bool   `help:"Show again the replies that you have seen."`
+	Into string `type:"existingdir" placeholder:"FOLDER" help:"Save the files among the replies in this folder."`
 }
 
 func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -35,20 +36,20 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.All {
 		from.Taken = message.Position{}
 	}
-	return advise(ctx, source{client, file, c.Timeout}.showReplies(ctx, from, c.Wait), client, checkAgain)
+	return advise(ctx, source{client, file, c.Timeout}.showReplies(ctx, from, c.Wait, c.Into), client, checkAgain)
 }
 
 // showReplies prints the replies that follow state, and if wait is set and there
-// are none, the next to arrive.
-func (s source) showReplies(ctx context.Context, state message.State, wait bool) error {
-	stream, waiting, err := s.ask(ctx, state)
+// are none, the next to arrive. It saves their files in the folder into, unless that is "".
+func (s source) showReplies(ctx context.Context, state message.State, wait bool, into string) error {
+	stream, waiting, err := s.connect(ctx, state)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	if waiting == 0 && !wait {
 		fmt.Fprintln(os.Stderr, "No new replies.")
-		return nil
+		return s.advance(stream) // the inbox may have named a new address
 	} else if waiting == 0 {
 		fmt.Fprintln(os.Stderr, "Waiting for a reply. It is safe to stop, and come back with `lanternpost replies`.")
 	}
@@ -57,48 +58,43 @@ func (s source) showReplies(ctx context.Context, state message.State, wait bool)
 		if err != nil {
 			return err
 		}
-		if err := showReply(reply); err != nil {
+		if err := s.showReply(ctx, stream, reply, into); err != nil {
 			return err
 		}
-		if err := s.file.Update(func(c *conversation.Conversation) { c.Advance(stateOf(stream)) }); err != nil {
+		if err := s.advance(stream); err != nil {
 			return err
 		}
+		stream.Keep(reply.Number)
 	}
-	// The process is about to end, so make sure that the inbox hears what was received.
 	brief, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	if last, _, err := s.ask(brief, stateOf(stream)); err == nil {
-		return last.Close()
-	}
+	_ = stream.Flush(brief) // or else the next command tells the inbox
 	return nil
 }
 
 // showReply returns once the reply is on the screen, or on disk if the output is a file.
-func showReply(reply lanternpost.Reply) error {
-	heading := "Reply %d:\n"
-	if reply.Withdrawn {
-		heading = "Reply %d has been deleted at the inbox.\n"
+func (s source) showReply(ctx context.Context, stream *lanternpost.Stream, reply lanternpost.Reply, into string) error {
+	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, inert.Quote(string(reply.Body)))
+	if reply.File != nil {
+		whereabouts := "To save it, run `lanternpost replies --all --into FOLDER`."
+		if into != "" {
+			path, err := s.download(ctx, stream, reply, into)
+			reply.Withdrawn = errors.Is(err, lanternpost.ErrRemoved)
+			if err != nil && !reply.Withdrawn {
+				return err
+			}
+			whereabouts = "Saved as " + path
+		}
+		text += fmt.Sprintf("%s\n  %s\n", fileLine(reply.File.Name, reply.File.Size), whereabouts)
 	}
-	if _, err := fmt.Printf(heading+"%s\n", reply.Number, inert.Quote(string(reply.Body))); err != nil {
+	if reply.Withdrawn {
+		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.Number)
+	}
+	if _, err := fmt.Println(text); err != nil {
 		return err
 	}
 	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
 		return os.Stdout.Sync()
 	}
 	return nil
-}
-
-// ask opens the stream, and returns how many replies wait.
-func (s source) ask(ctx context.Context, state message.State) (*lanternpost.Stream, int, error) {
-	stream, err := s.resume(state)
-	if err != nil {
-		return nil, 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
-	defer cancel()
-	waiting, err := stream.Waiting(ctx)
-	if err != nil {
-		stream.Close()
-	}
-	return stream, waiting, err
 }

@@ -141,9 +141,46 @@ func TestNewsroom(t *testing.T) {
 	n.run(` 5 `, "inbox", "list")
 	n.run("error.*another inbox", "send", "--to", strings.Repeat("0", 64)+"@localhost:1", "x")
 
+	n.check(os.WriteFile(filepath.Join(n.dir, "form.txt"), []byte("a form"), 0o600))
+	n.run("error.*names a file", "inbox", "reply", stream, "form.txt")
+	for range 2 {
+		n.run(`Reply 2 is saved.*Reply 3 is saved.*form.txt \(6 B\)`, "inbox", "reply", stream, "Fill this in.", "--file", "form.txt", "--key", "k")
+	}
+	n.run("Reply 2 is deleted.*had not confirmed", "inbox", "withdraw", stream, "2")
+	n.run("error.*no reply 9", "inbox", "withdraw", stream, "9")
+	n.run("Reply 2 has been deleted.*Saved as.*form.txt", "replies", "--into", ".")
+	n.run("reply 3, received\n  file, 6 B: form.txt", "inbox", "read", stream)
+	n.run("is banned", "inbox", "ban", stream)
+	n.run("3 of 3 +banned", "inbox", "list")
+	n.run("error.*refuses this stream", "replies")
+	n.run("may write again", "inbox", "ban", stream, "--lift")
+	n.run("No new replies", "replies")
+
 	n.run("error.*would delete 4 messages and 1 file.*--yes", "inbox", "delete", stream[:6])
 	n.run("^Deleted 1 message and 1 file", "inbox", "delete", stream[:6], "--through", cursor)
 	n.run("^Deleted 3 messages and 0 files", "inbox", "delete", stream)
 	n.run("^$", "inbox", "read", stream)
 	n.run(`holds +0 B`, "inbox", "status")
+}
+
+func TestEveryCommandReportsAFileThatTheInboxLost(t *testing.T) {
+	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
+	address := n.run(`\S+@\S+`, "inbox", "init", "--address", n.freeAddress(), "--api", n.freeAddress())[0]
+	n.check(os.WriteFile(filepath.Join(n.dir, "minutes.pdf"), []byte("minutes"), 0o600))
+	sendOnce := func(args ...string) {
+		defer n.start("inbox", "run")()
+		n.awaitBytes(0)
+		n.run("Saved", append([]string{"send", "--to", address}, args...)...)
+	}
+	tips, backup := filepath.Join(n.dir, "tips"), filepath.Join(n.dir, "backup")
+	sendOnce("first")
+	n.check(os.CopyFS(backup, os.DirFS(tips)))
+	sendOnce("--file", "minutes.pdf")
+	n.check(os.RemoveAll(tips))
+	n.check(os.Rename(backup, tips))
+	n.start("inbox", "run")
+	n.awaitBytes(0)
+	for _, args := range [][]string{{"send", "second"}, {"send", "--file", "minutes.pdf"}, {"replies"}} {
+		n.run("error.*has lost.*send them again", args...)
+	}
 }

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lanternpost/inbox"
+)
+
+type inboxBanCommand struct {
+	Stream string `arg:"" help:"The start of the stream's ID."`
+	Lift   bool   `help:"Let it in again."`
+}
+
+func (c *inboxBanCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	remote, id, err := parent.find(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	if err := remote.Ban(ctx, id, !c.Lift); err != nil {
+		return err
+	}
+	if c.Lift {
+		fmt.Printf("Stream %s may write again.\n", shortID(id))
+	} else {
+		fmt.Printf("Stream %s is banned. What it has sent stays until you delete it.\n", shortID(id))
+	}
+	return nil
+}
+
+type inboxEventsCommand struct{}
+
+func (inboxEventsCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	remote, err := parent.connect()
+	if err != nil {
+		return err
+	}
+	for event, err := range remote.Events(ctx) {
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		fmt.Printf("%s  %s\n", showTime(time.Now()), describeEvent(event))
+	}
+	return nil
+}
+
+func describeEvent(event inbox.Event) string {
+	switch event.Kind {
+	case inbox.Connected:
+		return shortID(event.Stream) + " connected"
+	case inbox.Taken:
+		return fmt.Sprintf("%s has its replies up to %d", shortID(event.Stream), event.Number)
+	case inbox.Fetched:
+		return fmt.Sprintf("%s has the file in reply %d", shortID(event.Stream), event.Number)
+	}
+	return "watching; what came before this line may have been missed"
+}
