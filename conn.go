@@ -64,7 +64,8 @@ func (c *Client) streamDialer(state message.State) message.Dial {
 // streamConn is a [message.Circuit].
 type streamConn struct{ *Conn }
 
-func (c streamConn) BlameExit() { c.circuit.BlameExit() }
+func (c streamConn) BlameExit(timedOut bool) { c.circuit.BlameExit(timedOut) }
+func (c streamConn) Expired() bool           { return c.circuit.Expired() }
 
 func (c *Client) dial(ctx context.Context, session *client.Session, address string, options client.DialOptions) (*Conn, error) {
 	if host, _, err := network.SplitAddress(address); err != nil || host == "" {

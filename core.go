@@ -45,7 +45,7 @@ func startCore(cfg Config) (*core, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.circuits = client.New(client.Config{Socket: socket, Directory: c.tracker, Logger: cfg.Logger})
+	c.circuits = client.New(client.Config{Socket: socket, Directory: c.tracker, Logger: cfg.Logger, OnWarning: c.health.announce})
 	if c.user, err = c.circuits.NewUser(c.statePath(entryFile)); err != nil {
 		c.circuits.Close()
 		return nil, err

@@ -66,6 +66,9 @@ func (h *health) waitAsleep(ctx context.Context, want bool) bool {
 	return false
 }
 
+// announce wakes those who watch the Status.
+func (h *health) announce() { h.update(func() {}) }
+
 func (h *health) update(change func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

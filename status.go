@@ -4,6 +4,18 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"lanternpost/internal/circuit/client"
+)
+
+// The values of Status.Warning. Show them to the user.
+var (
+	// ErrEntryLeft is reported for a day after the client has left an entry through
+	// which far more paths failed than broken exits would explain.
+	ErrEntryLeft = client.ErrEntryLeft
+	// ErrEntrySuspect means that the client keeps such an entry, because it has left
+	// one within 60 days or the network has no other.
+	ErrEntrySuspect = client.ErrEntrySuspect
 )
 
 // State is what to tell the user about the client, in a word.
@@ -30,6 +42,8 @@ type Status struct {
 	State State
 	// Problem is the error behind Starting or Failing.
 	Problem error
+	// Warning is nil, ErrEntryLeft or ErrEntrySuspect. Each user has its own.
+	Warning error
 	// Epoch numbers the consensus in force, and Relays counts its relays.
 	Epoch  uint64
 	Relays int
@@ -56,6 +70,7 @@ const (
 func (c *Client) Status() Status {
 	tracker := c.core.tracker
 	status := Status{
+		Warning:    c.user.Warning(),
 		Stale:      tracker.Stale(),
 		Tunnelled:  c.core.tunnel != nil && c.core.tunnel.Tunnelled(),
 		Exposed:    len(c.core.cfg.Entries) == 0,

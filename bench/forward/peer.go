@@ -97,7 +97,7 @@ func (p *peer) create(middle, exit consensus.Relay) error {
 	if err := errors.Join(keyErr, buildErr); err != nil {
 		return err
 	}
-	body, pending, createErr := build.Create(middle.ID, middle.OnionKey, epoch, onion.Join{})
+	body, pending, createErr := build.Create(middle.ID, middle.OnionKey, onion.Terms{Epoch: epoch}, onion.Join{})
 	l, dialErr := p.Dial(middle.Addr, key, peerPolicy)
 	if err := errors.Join(createErr, dialErr); err != nil {
 		return err

@@ -3,7 +3,6 @@ package message
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -15,10 +14,8 @@ const (
 	basePatience = 10 * time.Second
 	slowestRate  = 8 << 10 // bytes a second
 
-	meanRotation = 10 * time.Minute
-	// drainAfter is how long a fresh circuit waits for a lull on the old one,
-	// before new messages are held back to make one.
-	drainAfter = 10 * time.Second
+	// overlap is how long an expired circuit still takes new messages, while its successor is built.
+	overlap = 10 * time.Second
 	// lastWords is how long a refusal may take to arrive after a write has failed.
 	lastWords = 500 * time.Millisecond
 )
@@ -54,8 +51,8 @@ func (c *connection) worked() bool {
 	return c.delivered || c.welcomed && time.Since(c.opened) > settledAfter
 }
 
-// carry moves the stream's traffic until the connection fails, or until it can
-// hand over to the successor that it returns.
+// carry moves the stream's traffic until the connection fails, or has expired and
+// drained. It returns the successor, if one could be made.
 func (c *connection) carry() (successor *connection, err error) {
 	ctx, fail := context.WithCancelCause(c.stream.ctx)
 	var helpers sync.WaitGroup
@@ -82,16 +79,16 @@ func (c *connection) carry() (successor *connection, err error) {
 	return successor, err
 }
 
-// write sends what there is to send. Once the circuit is old, the next message
-// also starts a new one, which takes over when this one has drained. So no
-// message waits for a handshake.
+// write sends what there is to send. Once the circuit has expired, the next message
+// or reply also starts a new one, which takes over when this one has drained. So no
+// message waits for a handshake. If the new one fails, this one ends all the same: an
+// entry could otherwise keep the stream on an exit of its choice.
 func (c *connection) write(ctx context.Context, hello Frame, helpers *sync.WaitGroup) (*connection, error) {
-	rotateAt := c.opened.Add(meanRotation/2 + rand.N(meanRotation))
 	var (
-		dialed    chan *connection
-		successor *connection
-		drain     <-chan time.Time
-		draining  bool
+		dialed             chan *connection
+		successor          *connection
+		drain              <-chan time.Time
+		answered, draining bool
 	)
 	for frames := []Frame{hello}; ; frames = nil {
 		frames, inFlight := c.collect(frames, draining)
@@ -99,28 +96,29 @@ func (c *connection) write(ctx context.Context, hello Frame, helpers *sync.WaitG
 			if err := WriteFrames(c.secure, frames...); err != nil {
 				return successor, err
 			}
+			if dialed == nil && c.expired() {
+				dialed, drain = make(chan *connection), time.After(overlap)
+				helpers.Go(func() { c.stream.offerConnection(ctx, dialed) })
+			}
 		}
-		if inFlight == 0 && successor != nil {
+		if inFlight == 0 && answered {
 			return successor, nil
-		}
-		if inFlight > 0 && dialed == nil && time.Now().After(rotateAt) {
-			dialed = make(chan *connection)
-			helpers.Go(func() { c.stream.offerConnection(ctx, dialed) })
 		}
 		select {
 		case <-c.stream.wake:
 		case successor = <-dialed:
-			if successor == nil {
-				dialed, rotateAt = nil, time.Now().Add(time.Minute)
-			} else {
-				drain = time.After(drainAfter)
-			}
+			answered = true
 		case <-drain:
 			draining = true
 		case <-ctx.Done():
 			return successor, ctx.Err()
 		}
 	}
+}
+
+func (c *connection) expired() bool {
+	circuit, ok := c.raw.(Circuit)
+	return ok && circuit.Expired()
 }
 
 // offerConnection sends a new connection, or nil if none could be made.

@@ -25,38 +25,25 @@ const (
 // run keeps the stream connected until it ends.
 func (s *Stream) run() {
 	defer close(s.stopped)
-	// An inbox that restarts looks like a bad exit for a while, and must not use up the redraws.
-	const exitDoubt = 15 * time.Second
-	var doubtedAt time.Time
 	var conn *connection
 	for failures := 0; s.ctx.Err() == nil; {
 		var err error
-		var last net.Conn
 		if conn == nil {
-			if last, err = s.dial(s.ctx); err == nil {
-				conn, err = s.secure(s.ctx, last, failures)
-			}
+			conn, err = s.connect(s.ctx, failures)
 		}
 		if err == nil {
 			old := conn
-			last = old.raw
-			if conn, err = old.carry(); old.worked() {
+			conn, err = old.carry()
+			blame(s.ctx, old.raw, err)
+			if old.worked() {
 				failures = 0
 			}
 		}
-		if conn != nil || s.ctx.Err() != nil {
+		if conn != nil || err == nil || s.ctx.Err() != nil {
 			continue
 		}
 		failures++
 		s.noteFailure(err, failures)
-		if failures == 1 {
-			doubtedAt = time.Now()
-		}
-		due := time.Since(doubtedAt) > exitDoubt || failures == wrongKeyTries-1 && isFinal(err)
-		if circuit, ok := last.(Circuit); ok && due && mayBeExit(err) {
-			doubtedAt = time.Now()
-			circuit.BlameExit()
-		}
 		s.meetChallenge()
 		select {
 		case <-time.After(backoff(err, failures, rand.Float64())):
@@ -71,8 +58,20 @@ func (s *Stream) run() {
 	s.end(nil, nil)
 }
 
-// Circuit is a connection whose exit can be given up.
-type Circuit interface{ BlameExit() }
+// Circuit is a connection through an exit.
+type Circuit interface {
+	// BlameExit gives the exit up, as far as the rules for redraws allow.
+	BlameExit(timedOut bool)
+	// Expired reports whether new traffic belongs on another circuit.
+	Expired() bool
+}
+
+// blame tells a circuit of a failure that its exit may have caused.
+func blame(ctx context.Context, raw net.Conn, err error) {
+	if circuit, ok := raw.(Circuit); ok && ctx.Err() == nil && mayBeExit(err) {
+		circuit.BlameExit(errors.Is(err, errSilent) || errors.Is(err, context.DeadlineExceeded))
+	}
+}
 
 // mayBeExit reports whether a failure is one that an exit could cause while it keeps
 // its circuit alive. A refusal for load is not, since load must never cause a redraw.
@@ -125,7 +124,9 @@ func (s *Stream) connect(ctx context.Context, failures int) (*connection, error)
 	if err != nil {
 		return nil, err
 	}
-	return s.secure(ctx, raw, failures)
+	conn, err := s.secure(ctx, raw, failures)
+	blame(ctx, raw, err)
+	return conn, err
 }
 
 func (s *Stream) secure(ctx context.Context, raw net.Conn, failures int) (_ *connection, err error) {

@@ -21,7 +21,8 @@ type failing struct {
 
 func (f failing) Read([]byte) (int, error)  { return 0, f.err }
 func (f failing) Write([]byte) (int, error) { return 0, f.err }
-func (f failing) BlameExit()                { *f.blamed++ }
+func (f failing) BlameExit(bool)            { *f.blamed++ }
+func (f failing) Expired() bool             { return false }
 
 func TestOnlyWhatAnExitCouldCauseBlamesIt(t *testing.T) {
 	circuit := func(code reason.Code) error { return &reason.Error{Code: code} }

@@ -51,7 +51,7 @@ func (s *script) open(t *testing.T) *Stream {
 		}
 		near, far := net.Pipe()
 		go s.serve(tls.Server(delay(far), config), len(s.dialed))
-		return near, nil
+		return aging{near, time.Now()}, nil
 	})
 	t.Cleanup(func() {
 		stream.Close()
@@ -59,6 +59,15 @@ func (s *script) open(t *testing.T) *Stream {
 	})
 	return stream
 }
+
+// aging is a Circuit that expires after ten minutes.
+type aging struct {
+	net.Conn
+	dialed time.Time
+}
+
+func (aging) BlameExit(bool)  {}
+func (a aging) Expired() bool { return time.Since(a.dialed) > 10*time.Minute }
 
 func (s *script) serve(conn *tls.Conn, circuit int) {
 	defer conn.NetConn().Close()
@@ -162,6 +171,27 @@ func TestBusyStreamDrainsBeforeItMoves(t *testing.T) {
 		}
 		if err := stream.Flush(t.Context()); err != nil || len(inbox.dialed) < 2 || len(inbox.arrivals) != count {
 			t.Errorf("%d arrivals over %d circuits, %v", len(inbox.arrivals), len(inbox.dialed), err)
+		}
+	})
+}
+
+func TestExpiredCircuitEndsThoughItsSuccessorFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := &script{answer: receipt, refuse: func(circuit int) error {
+			if circuit > 1 {
+				return &reason.Error{Code: reason.PathLost}
+			}
+			return nil
+		}}
+		stream := inbox.open(t)
+		for range 60 {
+			send(t, stream)
+			time.Sleep(time.Minute)
+		}
+		inbox.mu.Lock()
+		defer inbox.mu.Unlock()
+		if len(inbox.arrivals) > 12 {
+			t.Errorf("the first circuit carried %d minutes of messages", len(inbox.arrivals))
 		}
 	})
 }

@@ -49,7 +49,9 @@ func (x *exitCircuit) connect() {
 
 func (x *exitCircuit) connected(conn TCPConn, err error) {
 	r, d := x.relay, &x.destination
-	if d.cancel = nil; err != nil {
+	d.cancel = nil
+	r.stats.Destinations.count(err)
+	if err != nil {
 		why := reason.Unreachable
 		if errors.Is(err, reason.NotAllowed) {
 			why = reason.NotAllowed

@@ -141,9 +141,9 @@ func (l *entryLeg) receive(_ *peer, c *cell.Cell) bool {
 		r.stats.EntryCells++
 		fits = flow.IsFrameSize(c.Len() - 2*onion.LayerSize)
 	case cell.Created:
-		fits = c.Len() == onion.ReplySize
+		fits = onion.IsReplySize(c.Len())
 	case cell.Joined:
-		fits = c.Len() == onion.ReplySize+onion.LayerSize
+		fits = onion.IsReplySize(c.Len() - onion.LayerSize)
 	case cell.Notice:
 		fits = c.Len() == 1+onion.LayerSize
 	}

@@ -14,14 +14,8 @@ import (
 	"lanternpost/internal/transport/pace"
 )
 
-const (
-	// Data that rides with a build is taken only if the build is dated this close
-	// to now, and an exit remembers builds for longer, so that none is replayed.
-	earlyWindow   = 8 * time.Second
-	tombstoneLife = 3 * earlyWindow
-	// clientPatience is how long a circuit waits for legs, or for an answer.
-	clientPatience = 45 * time.Second
-)
+// clientPatience is how long a circuit waits for legs, or for an answer.
+const clientPatience = 45 * time.Second
 
 // tombstone remembers a circuit that has ended, or the reply that refused it.
 type tombstone struct {
@@ -94,21 +88,21 @@ func (r *Relay) startExit(j *onion.Join) bool {
 	if err != nil || !request.Admits(j) {
 		return false
 	}
-	verdict := r.judge(request.Epoch, true)
-	if verdict.Code == reason.None && !r.config.Directory.Current().Allows(request.Destination) {
+	doc := r.config.Directory.Current()
+	verdict := r.judge(onion.ClientEpoch(request.Epoch, doc, r.config.Directory.Now()), true)
+	if verdict.Code == reason.None && !doc.Allows(request.Destination) {
 		r.stats.Refusals.NotAllowed++
 		verdict.Code = reason.NotAllowed
 	}
-	// What this process has not been there to remember counts as a replay.
-	age := r.config.Directory.Now().Sub(request.Time)
+	r.followEpoch()
 	verdict.Uptime = time.Since(r.started)
-	verdict.Early = age.Abs() < earlyWindow && verdict.Uptime-age > earlyWindow
+	verdict.Early = verdict.Code == reason.None && r.early.admit(j.Tag(), request.Epoch, doc.Epoch)
 	reply, keys, err := answer.Seal(verdict)
 	if err != nil {
 		return false
 	}
 	if verdict.Code != reason.None {
-		r.buried[j.Tag()] = tombstone{r.endpoint.Now() + tombstoneLife, reply}
+		r.buried[j.Tag()] = tombstone{r.endpoint.Now() + onion.ExitMemory, reply}
 		return true
 	}
 	x := &exitCircuit{
@@ -118,20 +112,30 @@ func (r *Relay) startExit(j *onion.Join) bool {
 	x.Init(r.endpoint, &r.memory, x)
 	x.fan = split.Fan{Cells: &r.endpoint.Cells, Source: x}
 	r.streams++
-	if r.exits[x.tag] = x; verdict.Early {
+	r.exits[x.tag] = x
+	if verdict.Early {
 		x.early = new(onion.NewOpener(request.EarlyKey()))
 		x.connect()
 	}
 	return true
 }
 
+func (r *Relay) followEpoch() {
+	r.early.follow(r.config.Directory.Current(), r.config.Directory.Now().Add(-time.Since(r.started)))
+}
+
 func (x *exitCircuit) attach(middle *peer, id uint32, j *onion.Join) {
 	slot := int(j.Slot)
-	x.detach(slot, reason.Closed)
+	for other, next := range x.generations {
+		if other == slot || j.Moved && next <= int(j.Generation) {
+			x.detach(other, reason.Closed)
+		}
+	}
 	stranded := !x.fan.Answering()
 	leg := &exitLeg{Leg: split.Leg{Link: middle.Link, Circuit: id, Share: j.Share}, circuit: x, middle: middle, slot: slot}
 	middle.hops[id], x.legs[slot], x.generations[slot] = leg, leg, int(j.Generation)+1
-	if x.Stream.ForgetLeg(slot); stranded {
+	x.Stream.ForgetLeg(slot)
+	if stranded {
 		x.Stream.Rewind()
 	}
 	x.fan.Set(slot, &leg.Leg)
@@ -156,7 +160,10 @@ func (x *exitCircuit) Carry(c *cell.Cell) {
 	if !x.sealer.Seal(c) {
 		r.endpoint.Cells.Free(c)
 		x.Fail(&reason.Error{Code: reason.Expired})
-	} else if r.stats.ExitCells++; !x.fan.Send(c, r.endpoint.Cells.Allowance()) {
+		return
+	}
+	r.stats.ExitCells++
+	if !x.fan.Send(c, r.endpoint.Cells.Allowance()) {
 		r.stats.Drops.QueueFull++
 	}
 }
@@ -175,7 +182,7 @@ func (x *exitCircuit) Stirred(now clock.Time) clock.Time {
 	}
 	x.fan.Clear()
 	delete(r.exits, x.tag)
-	r.buried[x.tag] = tombstone{until: now + tombstoneLife}
+	r.buried[x.tag] = tombstone{until: now + onion.ExitMemory}
 	x.hangUp()
 	return clock.Never
 }

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"time"
-
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/flow"
@@ -22,6 +20,8 @@ type middleLeg struct {
 	forward, back   direction
 	renewedAt       clock.Time
 	warnedAt        clock.Time
+	watching        bool // for the exit's death
+	stuck           bool // it has cells on a silent link
 	answered        bool // by the exit
 }
 
@@ -59,6 +59,10 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 	}
 	from.hops[c.Circuit], m.exitID = m, exit.add(m)
 	exit.send(cell.Join, m.exitID, order.Join...)
+	if order.Watch {
+		m.watching = true
+		r.watch.add(exit)
+	}
 	r.stats.MiddleLegs++
 	return true
 }
@@ -77,7 +81,7 @@ func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
 			return true
 		}
 	case from == m.exit && c.Kind == cell.Data && flow.IsFrameSize(c.Len()-onion.LayerSize),
-		from == m.exit && c.Kind == cell.Joined && c.Len() == onion.ReplySize:
+		from == m.exit && c.Kind == cell.Joined && onion.IsReplySize(c.Len()):
 		inOrder = true
 		if m.sealer.Seal(c) {
 			r.stats.MiddleCells++
@@ -126,17 +130,25 @@ func (m *middleLeg) release() {
 	m.exit.destroy(m.exitID, reason.Closed)
 	r.endpoint.Discard(&m.forward.queue)
 	r.endpoint.Discard(&m.back.queue)
+	if m.watching {
+		m.exit.watchers--
+	}
 	r.stats.MiddleLegs--
 }
 
-// rescue warns of a silent exit. Only a middle can tell that from a slow path.
-func (m *middleLeg) rescue(*cell.Cell) {
-	const after = 700 * time.Millisecond
-	now := m.exit.relay.endpoint.Now()
-	if m.exit.Silence() > after && m.entry.Silence() == 0 && m.warnedAt < now-m.exit.Silence() {
-		m.warnedAt = now
-		m.notify(reason.ExitQuiet)
-	}
+func (m *middleLeg) rescue(*cell.Cell) { m.stuck = true }
+
+// owesWarning reports whether the client has yet to be told of the exit's present
+// silence. Only a middle can tell that from a slow path.
+func (m *middleLeg) owesWarning() bool {
+	waiting := m.stuck || m.watching
+	m.stuck = false
+	return waiting && m.exit.hasVanished() && m.warnedAt <= m.exit.HeardAt()
+}
+
+func (m *middleLeg) warn() {
+	m.warnedAt = m.exit.relay.endpoint.Now()
+	m.notify(reason.ExitSilent)
 }
 
 func (m *middleLeg) sweep(now clock.Time) {

@@ -55,6 +55,11 @@ type peer struct {
 	mirrors    int
 	disownedAt clock.Time
 	echoer     *echoer // a prober's
+
+	// Of an exit: see exitWatch.
+	watchers int
+	watched  bool
+	pingedAt clock.Time
 }
 
 func (r *Relay) addPeer(l *link.Link, role role) *peer {
@@ -214,10 +219,14 @@ func (h *handler) Silent(l *link.Link) {
 			target.rescue(c)
 		}
 	})
-	for _, target := range p.hops {
-		if leg, ok := target.(*entryLeg); ok && leg.stranded {
-			leg.giveUp()
-		}
+	if p.role != downstream {
+		return
+	}
+	for _, leg := range hopsOf(p, func(leg *entryLeg) bool { return leg.stranded }) {
+		leg.giveUp()
+	}
+	for _, leg := range hopsOf(p, (*middleLeg).owesWarning) {
+		leg.warn()
 	}
 }
 
@@ -238,5 +247,6 @@ func (h *handler) Sweep(now clock.Time) {
 			target.sweep(now)
 		}
 	}
+	(*Relay)(h).followEpoch()
 	(*Relay)(h).sweepExits(now)
 }

@@ -65,6 +65,8 @@ type Relay struct {
 	dialled   map[keys.ID]*peer
 	exits     map[onion.Tag]*exitCircuit
 	buried    map[onion.Tag]tombstone
+	early     earlyData
+	watch     exitWatch
 	builds    pace.Bucket
 	streams   int // exit circuits and mirrors, until their goroutines and sockets are gone
 	draining  bool
@@ -78,8 +80,8 @@ func New(config Config) (*Relay, error) {
 	}
 	r := &Relay{
 		config: config, part: memoryPart(config.Memory), probers: map[[32]byte]*link.Ration{}, started: time.Now(),
-		responder: onion.Responder{ID: config.Identity.ID()},
-		peers:     map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
+		responder: onion.Responder{ID: config.Identity.ID()}, early: newEarlyData(config.Memory, config.FirstRun),
+		peers: map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
 		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
 	}
 	if config.Dial == nil {

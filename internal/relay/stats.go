@@ -1,6 +1,11 @@
 package relay
 
 import (
+	"context"
+	"errors"
+	"net"
+
+	"lanternpost/internal/base/reason"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 )
@@ -31,8 +36,28 @@ type Stats struct {
 	PacketsResent uint64 `json:"packets_resent"` // on links
 	CellsResent   uint64 `json:"cells_resent"`   // end to end
 
-	Refusals Refusals `json:"refusals"`
-	Drops    Drops    `json:"drops"`
+	Destinations Destinations `json:"destinations"`
+	Refusals     Refusals     `json:"refusals"`
+	Drops        Drops        `json:"drops"`
+}
+
+// Destinations counts an exit's attempts to connect, by outcome.
+type Destinations struct {
+	Connected    uint64 `json:"connected"`
+	LookupFailed uint64 `json:"lookup_failed"`
+	Unreachable  uint64 `json:"unreachable"`
+}
+
+func (d *Destinations) count(err error) {
+	switch {
+	case err == nil:
+		d.Connected++
+	case errors.Is(err, context.Canceled), errors.Is(err, reason.NotAllowed):
+	case errors.As(err, new(*net.DNSError)):
+		d.LookupFailed++
+	default:
+		d.Unreachable++
+	}
 }
 
 // Refusals counts refused builds by reason.

@@ -27,7 +27,7 @@ const (
 	Protocol
 	Silent
 	Unknown
-	ExitQuiet
+	ExitSilent
 	Version
 )
 
@@ -49,7 +49,7 @@ var texts = [...]string{
 	Silent:      "the peer fell silent",
 	Unknown:     "the relay does not know this circuit",
 	Version:     "the relay speaks another version of the protocol: upgrade the older program",
-	ExitQuiet:   "a middle relay is waiting for the exit",
+	ExitSilent:  "a middle relay is waiting for the exit",
 }
 
 func (c Code) Error() string {

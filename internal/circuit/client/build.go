@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 )
@@ -24,10 +26,12 @@ const (
 type leg struct {
 	state      legState
 	generation uint16
+	moved      bool        // its next Join is the first through an entry that lacks the circuit
 	failures   int         // in a row
 	why        reason.Code // of the last one
 	since      clock.Time
 	retryAt    clock.Time
+	warnedAt   clock.Time // when its middle last said that the exit does not answer it
 	pending    onion.Pending
 	opener     *onion.Opener
 }
@@ -40,33 +44,52 @@ func (c *Client) listed(r *consensus.Relay) *consensus.Relay {
 	return r
 }
 
-// start begins an attempt. All legs are built at once, in one pass.
+// start begins an attempt, on the term's path under the consensus now in force. All
+// legs are built at once, in one pass.
 func (c *Conn) start(now clock.Time) {
-	directory, exit := c.client.directory, c.client.listed(&c.path.Exit)
-	c.attempt = attempt{id: c.guard.nextID(), epoch: directory.Current().Epoch, startedAt: now}
-	build, err := onion.Start(exit.ID, exit.OnionKey, onion.Request{Epoch: c.epoch, Time: directory.Now(), Destination: c.address})
+	doc := c.client.directory.Current()
+	if len(c.address) > onion.MaxDestination {
+		c.fail(reason.NotAllowed)
+		return
+	}
+	if c.session != nil && c.choose(doc) != nil {
+		c.fail(reason.NoPath)
+		return
+	}
+	exit := c.client.listed(&c.path.Exit)
+	named := onion.EpochForExit(doc, c.client.directory.Now(), c.client.random.Float64())
+	build, err := onion.Start(exit.ID, exit.OnionKey, onion.Request{Epoch: named, Destination: c.address})
 	if err != nil || c.guard.connect() != nil {
 		c.fail(reason.NoPath)
 		return
 	}
-	c.build, c.queue, c.pingAt, c.excusedAt = build, &link.Queue{Source: c}, clock.Never, now
-	c.guard.circuits[c.id] = c
-	delete(c.guard.user.waiting, c)
-	c.guard.keepAlive()
+	c.attempt = attempt{epoch: doc.Epoch, startedAt: time.Now(), build: build}
+	c.pingAt, c.excusedAt = clock.Never, now
+	c.user.waiting = without(c.user.waiting, c)
+	c.joinEntry()
 	c.buildLegs(now)
 }
 
-// detach ends the attempt at the entry.
-func (c *Conn) detach() {
-	if c.build == nil {
-		return
-	}
+func (c *Conn) joinEntry() {
+	c.id, c.queue = c.guard.nextID(), &link.Queue{Source: c}
+	c.guard.circuits[c.id] = c
+	c.guard.wakeBy(c.client.endpoint.Now() + failoverPeriod)
+}
+
+func (c *Conn) leaveEntry() {
 	e, g := c.client.endpoint, c.guard
 	e.Discard(c.queue)
-	c.build = nil
 	delete(g.circuits, c.id)
-	if g.keepAlive(); g.link != nil {
+	if g.link != nil {
 		g.link.Send(e.Cells.New(cell.Destroy, c.id).Append(byte(reason.Closed)))
+	}
+}
+
+// detach ends the attempt.
+func (c *Conn) detach() {
+	if c.build != nil {
+		c.build = nil
+		c.leaveEntry()
 	}
 }
 
@@ -84,32 +107,53 @@ func (c *Conn) count(state legState) (n int) {
 	return n
 }
 
+// outdated reports whether the attempt's path and Request are of an epoch that has
+// ended before the exit took them.
+func (c *Conn) outdated() bool { return !c.built() && c.epoch != c.client.directory.Current().Epoch }
+
 // buildLegs asks the entry for the legs that are due.
 func (c *Conn) buildLegs(now clock.Time) {
+	if c.outdated() {
+		return
+	}
 	stranded := !c.hasLeg()
-	for slot, drawn := range slices.Backward(c.path.Legs) {
-		l := &c.legs[slot]
-		if l.state != down || c.wary && c.hasLeg() || now < l.retryAt || c.guard.connect() != nil {
-			continue
+	for slot := range slices.Backward(c.path.Legs) {
+		if l := &c.legs[slot]; l.state == down && now >= l.retryAt && (!c.tentative || !c.hasLeg()) && c.guard.connect() == nil {
+			c.extend(slot, now)
 		}
-		l.generation++
-		middle, name := c.client.listed(&drawn.Middle), onion.Leg{Slot: uint8(slot), Generation: l.generation}
-		request := onion.Extend{Leg: name, Share: drawn.Share, Epoch: c.client.directory.Current().Epoch, Middle: middle.ID}
-		var err error
-		request.Create, l.pending, err = c.build.Create(middle.ID, middle.OnionKey, request.Epoch, onion.Join{Leg: name, Share: drawn.Share, Again: c.built()})
-		if err != nil {
-			c.loseLeg(slot, onion.Verdict{Code: reason.NoPath})
-			continue
-		}
-		l.state, l.since = asked, now
-		c.Stream.ForgetLeg(slot)
-		c.guard.link.Send(c.client.endpoint.Cells.New(cell.Extend, c.id).Append(request.Encode()...))
 	}
 	if stranded && c.hasLeg() {
-		if c.Stream.Rewind(); c.built() {
+		c.Stream.Rewind()
+		if c.built() {
 			c.Stream.Ping()
 		}
 	}
+}
+
+func (c *Conn) extend(slot int, now clock.Time) {
+	doc, l, drawn := c.client.directory.Current(), &c.legs[slot], &c.path.Legs[slot]
+	if drawn.Middle.ID == (keys.ID{}) {
+		l.retryAt = clock.Never
+		return
+	}
+	middle := doc.Lookup(drawn.Middle.ID)
+	if c.session != nil && (middle == nil || middle.MiddleWeight == 0 || middle.Related(&c.guard.relay)) && !c.replaceMiddle(slot, path.Ineligible) {
+		c.loseLeg(slot, onion.Verdict{Code: reason.Unknown})
+		return
+	}
+	l.generation++
+	middle, name := c.client.listed(&drawn.Middle), onion.Leg{Slot: uint8(slot), Generation: l.generation}
+	request := onion.Extend{Leg: name, Share: drawn.Share, Epoch: doc.Epoch, Middle: middle.ID}
+	terms := onion.Terms{Epoch: doc.Epoch, Watch: c.impatient && slot == len(c.path.Legs)-1}
+	var err error
+	request.Create, l.pending, err = c.build.Create(middle.ID, middle.OnionKey, terms, onion.Join{Leg: name, Share: drawn.Share, Again: c.built(), Moved: l.moved})
+	if err != nil {
+		c.loseLeg(slot, onion.Verdict{Code: reason.NoPath})
+		return
+	}
+	l.state, l.since, l.moved = asked, now, false
+	c.Stream.ForgetLeg(slot)
+	c.guard.link.Send(c.client.endpoint.Cells.New(cell.Extend, c.id).Append(request.Encode()...))
 }
 
 // receive takes a cell from the entry.
@@ -117,7 +161,8 @@ func (c *Conn) receive(in *cell.Cell) {
 	cells := &c.client.endpoint.Cells
 	if in.Kind == cell.Destroy || in.Len() == 0 {
 		// Before any answer, it may only mean that a cell overtook the build.
-		if cells.Free(in); c.count(created) > 0 {
+		cells.Free(in)
+		if c.count(created) > 0 {
 			c.loseEntry()
 		}
 		return
@@ -144,21 +189,18 @@ func (c *Conn) receive(in *cell.Cell) {
 func (c *Conn) onSealed(slot int, in *cell.Cell) bool {
 	switch {
 	case in.Kind == cell.Notice && in.Len() == 1:
-		if code := reason.Code(in.Body()[0]); code == reason.ExitQuiet {
-			c.warnedAt = c.client.endpoint.Now()
-		} else {
-			c.loseLeg(slot, onion.Verdict{Code: code})
-		}
+		c.onMiddleVerdict(slot, onion.Verdict{Code: reason.Code(in.Body()[0])})
 	case in.Kind == cell.Joined:
 		c.onJoined(slot, in.Body())
 	case in.Kind == cell.Data && c.built():
 		if authentic, first := c.opener.Open(in); authentic {
 			c.legs[slot].state, c.legs[slot].failures = joined, 0
-			if c.impatient && in.Bulk { // nothing else would show that a download's exit has died
-				c.pingAt = c.client.endpoint.Now() + downloadGap
-				c.reviewBy(c.pingAt)
-			}
+			c.answerable = c.guard
+			unacknowledged := c.Stream.Unacknowledged()
 			c.Receive(in, slot, first)
+			if c.Stream.Unacknowledged() < unacknowledged {
+				c.progressAt = c.client.endpoint.Now()
+			}
 			return true
 		}
 	}
@@ -168,8 +210,12 @@ func (c *Conn) onSealed(slot int, in *cell.Cell) bool {
 func (c *Conn) onLegDown(slot int, body []byte) {
 	verdict, err := onion.ParseVerdict(body)
 	if err == nil && verdict.Code == reason.Draining && c.count(created) == 0 {
-		c.guard.leavingUntil = c.client.endpoint.Now() + downPeriod
-		c.fail(reason.Draining)
+		leaving := c.guard
+		leaving.leavingUntil = c.client.endpoint.Now() + leavingPeriod
+		leaving.failOver()
+		if c.guard == leaving {
+			c.fail(reason.Draining)
+		}
 		return
 	}
 	// An entry cannot speak for the exit.
@@ -184,9 +230,19 @@ func (c *Conn) onCreated(slot int, reply []byte) {
 	switch verdict, keys, err := l.pending.Open(reply); {
 	case err != nil:
 	case verdict.Code != reason.None:
-		c.loseLeg(slot, verdict)
+		c.onMiddleVerdict(slot, verdict)
 	default:
 		l.state, l.opener = created, new(onion.NewOpener(keys.Backward))
+	}
+}
+
+// onMiddleVerdict takes what a middle has sealed about its leg.
+func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
+	if verdict.Code == reason.ExitSilent || verdict.Code == reason.ExitLost {
+		c.doubtExit(slot)
+	}
+	if verdict.Code != reason.ExitSilent {
+		c.loseLeg(slot, verdict)
 	}
 }
 
@@ -198,8 +254,10 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 		if err != nil {
 			return
 		}
-		if !verdict.Early && verdict.Uptime < now-c.startedAt && c.Stream.Unacknowledged() > 0 {
-			c.fail(reason.ExitLost) // it has restarted, and sending again might deliver twice
+		c.answerable, c.refusedAt = c.guard, now
+		c.score(func(t *path.Term, now time.Time, _ *path.Score) { t.Begin(now) })
+		if !verdict.Early && c.sentData && c.age() > min(verdict.Uptime, onion.ExitMemory) {
+			c.fail(reason.ExitLost) // it may have forgotten the data, and sending again might deliver twice
 			return
 		}
 		if verdict.Code != reason.None {
@@ -207,8 +265,10 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 			return
 		}
 		c.build.Inner, c.opener = onion.NewSealer(keys.Forward), onion.NewOpener(keys.Backward)
-		if c.excusedAt = now; !verdict.Early || c.wary {
-			c.wary = false
+		c.excusedAt, c.accepted, c.refusedAt = now, true, 0
+		c.score(func(t *path.Term, now time.Time, score *path.Score) { t.Worked(c.path.Exit.ID, now, score) })
+		if !verdict.Early || c.tentative {
+			c.tentative = false
 			c.Stream.Rewind()
 			c.Stream.Ping()
 			c.reviewBy(now)
@@ -225,16 +285,17 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 	c.detach()
 	c.restarts++
-	c.guard.user.waiting[c] = struct{}{}
+	c.user.waiting = append(c.user.waiting, c)
 	c.refusal, c.restartAt = reason.Error{Code: verdict.Code, RetryAfter: verdict.RetryAfter}, now+c.backoff(c.restarts, verdict)
 	switch verdict.Code {
 	case reason.StaleEpoch:
 		c.client.catchUp(verdict.Header)
 	case reason.Draining:
-		c.blameExit()
+		c.giveUpExit(path.Witnessed)
 	case reason.Overloaded:
-		if c.wary = true; c.session != nil {
-			c.session.waryUntil = now + patience
+		c.tentative = true
+		if c.term != nil {
+			c.term.tentativeUntil = now + patience
 		}
 	default:
 		c.restartAt = clock.Never

@@ -1,12 +1,14 @@
 // Package client builds circuits and keeps them working. A Client is one socket, a
-// User has one entry, a Session has one path, and a Conn is one circuit.
+// User has one entry, a Session has one path at a time, and a Conn is one circuit.
 // Exported methods take the Endpoint's lock, and all else runs under it.
 package client
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +27,11 @@ const (
 	baseMemory, userMemory = 48 << 20, 1 << 20
 	closeLinger            = 2 * time.Second
 	catchUpTimeout         = 30 * time.Second
+
+	// DefaultKeepAlive holds a NAT's mapping open. Entries close a link that is idle for much over MaxKeepAlive.
+	DefaultKeepAlive, MinKeepAlive, MaxKeepAlive = 25 * time.Second, time.Second, 100 * time.Second
+	// A gap this long between the Endpoint's sweeps means that the device was asleep.
+	sleepGap = 4 * link.SweepPeriod
 )
 
 // Config describes a client.
@@ -32,6 +39,10 @@ type Config struct {
 	Socket    udp.Socket
 	Directory *directory.Tracker
 	Logger    *slog.Logger // optional
+	// KeepAlive is how long a link with circuits may go unheard before it is pinged. It has a default.
+	KeepAlive time.Duration
+	// OnWarning, if set, is called under the lock when a User's Warning may have changed.
+	OnWarning func()
 }
 
 // Client serves any number of users from one socket.
@@ -39,6 +50,8 @@ type Client struct {
 	endpoint  *link.Endpoint
 	directory *directory.Tracker
 	logger    *slog.Logger
+	keepAlive time.Duration
+	onWarning func()
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
@@ -49,22 +62,29 @@ type Client struct {
 
 	random     *rand.Rand
 	memory     flow.Memory
-	users      map[*User]struct{}
+	users      []*User
 	lingering  int // circuits that are closed, with bytes yet to deliver
 	catchingUp bool
+	// awakeAt is by the wall clock, which runs on while a device sleeps.
+	awakeAt time.Time
+	wokeAt  clock.Time
 }
 
 // New starts a Client that owns the socket.
 func New(config Config) *Client {
 	c := &Client{
 		directory: config.Directory, logger: config.Logger,
-		random: rand.New(rand.NewChaCha8(crypt.NewSecret())), users: map[*User]struct{}{},
+		random:    rand.New(rand.NewChaCha8(crypt.NewSecret())),
+		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onWarning: config.OnWarning, awakeAt: time.Now().Round(0),
+	}
+	if c.onWarning == nil {
+		c.onWarning = func() {}
 	}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.endpoint = link.NewEndpoint(link.Config{Socket: config.Socket, Handler: handler{}, Memory: baseMemory})
+	c.endpoint = link.NewEndpoint(link.Config{Socket: config.Socket, Handler: handler{c}, Memory: baseMemory})
 	c.memory.Cells = &c.endpoint.Cells
 	c.workers.Go(func() {
 		if err := c.endpoint.Run(); err != nil {
@@ -95,7 +115,8 @@ func (c *Client) Close() {
 func (c *Client) linger(count *int) {
 	for deadline := time.Now().Add(closeLinger); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		done := false
-		if c.locked(func() { done = *count == 0 }); done {
+		c.locked(func() { done = *count == 0 })
+		if done {
 			return
 		}
 	}
@@ -103,7 +124,7 @@ func (c *Client) linger(count *int) {
 
 func (c *Client) closeUsers() {
 	c.cancel()
-	for u := range c.users {
+	for _, u := range slices.Backward(c.users) {
 		u.close()
 	}
 }
@@ -112,10 +133,11 @@ func (c *Client) closeUsers() {
 // seemed down from the old one.
 func (c *Client) NetworkChanged() {
 	c.locked(func() {
-		for u := range c.users {
+		for _, u := range c.users {
 			for _, g := range u.guards {
-				if g.downUntil = 0; g.link != nil {
-					g.link.Ping()
+				g.absence = absence{}
+				if g.link != nil {
+					g.ping()
 				}
 			}
 		}
@@ -138,16 +160,30 @@ func (c *Client) catchUp(header []byte) {
 	})
 }
 
+func (c *Client) noteAwake() {
+	now := time.Now().Round(0)
+	if now.Sub(c.awakeAt) > sleepGap {
+		c.wokeAt = c.endpoint.Now()
+	}
+	c.awakeAt = now
+}
+
+// sleptSince reports whether the process has stood still, so that relays may have given up on it.
+func (c *Client) sleptSince(t clock.Time) bool {
+	c.noteAwake()
+	return c.wokeAt > t
+}
+
 // jitter returns a time between d and one and a half d.
 func (c *Client) jitter(d time.Duration) time.Duration {
 	return d + time.Duration(c.random.Int64N(int64(d/2)+1))
 }
 
 // handler passes a link's events to its guard.
-type handler struct{}
+type handler struct{ client *Client }
 
 func (handler) Accept(*link.Link) bool               { return false }
 func (handler) Silent(l *link.Link)                  { l.Owner.(*guard).linkSilent() }
-func (handler) Sweep(clock.Time)                     {}
+func (h handler) Sweep(clock.Time)                   { h.client.noteAwake() }
 func (handler) Receive(l *link.Link, c *cell.Cell)   { l.Owner.(*guard).receive(c) }
 func (handler) Closed(l *link.Link, why reason.Code) { l.Owner.(*guard).linkClosed(why) }

@@ -11,7 +11,6 @@ import (
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/circuit/pipe"
 	"lanternpost/internal/circuit/split"
-	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
@@ -22,19 +21,22 @@ import (
 type Conn struct {
 	pipe.Pipe
 	client    *Client
+	user      *User
+	session   *Session // nil if the path is fixed, and then so is term
+	term      *term
 	guard     *guard
-	session   *Session // nil if the path is fixed
 	path      path.Path
 	address   string
 	impatient bool
 	dialledAt clock.Time
 	lingering bool
-	// wary says that the exit has lately refused for load. Asking again then takes one
+	// tentative says that the exit has lately refused for load. Asking again then takes one
 	// leg and carries no data, so that refusals do not fill the exit's link.
-	wary bool
+	tentative bool
 
 	attempt
 	refusal   reason.Error // the latest, while the circuit is not built
+	refusedAt clock.Time   // by the exit itself
 	restartAt clock.Time   // when a refused circuit starts again
 	restarts  int
 	reviewAt  clock.Time
@@ -42,33 +44,42 @@ type Conn struct {
 	// excusedAt is when the exit last had an excuse for silence: no way to reach it.
 	excusedAt clock.Time
 	silentAt  clock.Time // when it last owed an answer for long, which is no one leg's fault
-	warnedAt  clock.Time // when a middle last said that the exit does not answer it
+	doubtedAt clock.Time // when it was last pinged because a middle warned of it
+
+	// What the circuit's end is judged by.
+	answerable *guard     // the entry that last brought a word from the exit, or else the first
+	accepted   bool       // by the exit
+	progressAt clock.Time // when the exit last acknowledged a cell
+	closing    closing
+	excused    bool // the user was asleep or offline
 }
 
 // attempt is one handshake with the exit, and the legs that go with it.
 type attempt struct {
 	id        uint32
 	epoch     uint64
-	startedAt clock.Time
+	startedAt time.Time      // with both the monotonic and the wall clock
 	build     *onion.Circuit // nil between attempts
+	sentData  bool
 	opener    onion.Opener
 	legs      [onion.MaxLegs]leg
 	queue     *link.Queue
 }
 
-func (u *User) open(doc *consensus.Document, g *guard, s *Session, p path.Path, address string, options DialOptions) (*Conn, error) {
-	if len(address) > onion.MaxDestination || s != nil && !doc.Allows(address) {
-		return nil, &reason.Error{Code: reason.NotAllowed}
-	}
-	c, e := u.client, u.client.endpoint
-	conn := &Conn{client: c, guard: g, session: s, path: clonePath(p), address: address, impatient: options.Impatient, dialledAt: e.Now()}
-	conn.wary = s != nil && e.Now() < s.waryUntil
-	conn.Init(e, &c.memory, (*carrier)(conn))
-	conn.start(e.Now())
-	if conn.Stir(); conn.Pipe.Err() != nil {
-		return nil, conn.Pipe.Err()
-	}
-	return conn, nil
+// age is the attempt's, by whichever clock has run on: one stands still in sleep, and the other can be set back.
+func (a *attempt) age() time.Duration {
+	return max(time.Since(a.startedAt), time.Since(a.startedAt.Round(0)))
+}
+
+func (c *Conn) open() error {
+	c.client = c.user.client
+	e := c.client.endpoint
+	c.dialledAt, c.progressAt = e.Now(), e.Now()
+	c.tentative = c.term != nil && e.Now() < c.term.tentativeUntil
+	c.Init(e, &c.client.memory, (*carrier)(c))
+	c.start(e.Now())
+	c.Stir()
+	return c.Pipe.Err()
 }
 
 func clonePath(p path.Path) path.Path {
@@ -85,8 +96,9 @@ func (c *Conn) Close() error {
 		if c.Pipe.Err() == nil && !c.lingering {
 			c.lingering = true
 			c.client.lingering++
-			c.guard.user.lingering++
+			c.user.lingering++
 		}
+		c.noteClosing(c.client.endpoint.Now())
 		c.CloseLocked()
 	})
 	return nil
@@ -95,19 +107,10 @@ func (c *Conn) Close() error {
 // Abort closes the circuit at once, and resets the destination's connection.
 func (c *Conn) Abort() {
 	c.client.locked(func() {
+		c.noteClosing(c.client.endpoint.Now())
 		c.Pipe.Abort(reason.Reset)
 		c.CloseLocked()
 	})
-}
-
-// BlameExit tells the session that the exit answers but does not deliver, so that
-// its next circuit draws another if the budget allows.
-func (c *Conn) BlameExit() { c.client.locked(c.blameExit) }
-
-func (c *Conn) blameExit() {
-	if c.session != nil {
-		c.session.blameExit(&c.path)
-	}
 }
 
 // Err returns why the circuit has ended, or nil.
@@ -122,7 +125,7 @@ func (c *Conn) Path() (p path.Path) {
 	return p
 }
 
-// Epoch returns the epoch that the circuit's build named.
+// Epoch returns the epoch from whose weights the circuit was drawn.
 func (c *Conn) Epoch() (epoch uint64) {
 	c.client.locked(func() { epoch = c.epoch })
 	return epoch
@@ -159,7 +162,7 @@ func (c *carrier) Room() bool {
 
 func (c *carrier) Carry(frame *cell.Cell) {
 	cells := &c.client.endpoint.Cells
-	if c.build == nil || c.guard.link == nil || !(*Conn)(c).hasLeg() || c.wary {
+	if c.build == nil || c.guard.link == nil || !(*Conn)(c).hasLeg() || c.tentative {
 		cells.Free(frame) // it is sent again with the next leg
 		return
 	}
@@ -169,17 +172,19 @@ func (c *carrier) Carry(frame *cell.Cell) {
 		return
 	}
 	copy(frame.Prepend(split.RouteSize), frame.Route[:])
-	frame.Circuit = c.id
+	frame.Circuit, c.sentData = c.id, c.sentData || c.Stream.InFlight() > 0
 	c.guard.link.Forward(c.queue, frame)
 }
 
 func (c *carrier) Stirred(now clock.Time) clock.Time {
 	conn := (*Conn)(c)
 	if c.Err() != nil {
-		delete(c.guard.user.waiting, conn)
-		if conn.detach(); c.lingering {
+		c.user.waiting = without(c.user.waiting, conn)
+		conn.detach()
+		conn.judge(now)
+		if c.lingering {
 			c.client.lingering--
-			c.guard.user.lingering--
+			c.user.lingering--
 		}
 		return clock.Never
 	}

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -9,14 +12,6 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
-)
-
-const (
-	// New circuits use a spare entry while the usual one has been silent this long.
-	entrySilence = 4 * time.Second
-	downPeriod   = time.Minute
-	// keepAlive holds a NAT's mapping open while there are circuits. Sweeps add up to 5 s.
-	keepAlive = 22 * time.Second
 )
 
 var entryPolicy = link.Policy{Patience: patience, IdleLimit: 2 * time.Minute, Whole: true}
@@ -30,46 +25,15 @@ type guard struct {
 	circuits map[uint32]*Conn
 	mirrors  map[uint32]*pipe.Direct
 	lastID   uint32
-	// A guard is avoided for a while after its link timed out, or it said that it is leaving.
-	downUntil, leavingUntil clock.Time
-	// A spare first answered at answeredAt, after it was asked to stand in at askedAt.
-	askedAt, answeredAt clock.Time
+	absence  absence
+	// leavingUntil follows the entry's word that it is shutting down.
+	leavingUntil clock.Time
+	pingedAt     clock.Time
+	timer        clock.Timer
 }
 
-func (g *guard) down() bool {
-	now := g.user.client.endpoint.Now()
-	if g.link != nil && g.link.Open() && g.link.Silence() == 0 {
-		g.downUntil = 0
-	}
-	return now < max(g.downUntil, g.leavingUntil) || g.link != nil && g.link.Silence() >= entrySilence
-}
-
-// standsIn reports whether this spare should be used. It must have answered while
-// the usual entry was asked too and did not, or the outage may be the user's own.
-func (g *guard) standsIn(usual *guard) bool {
-	const margin = time.Second // for the usual entry's next probe
-	now := g.user.client.endpoint.Now()
-	if now < usual.leavingUntil {
-		return true
-	}
-	if g.connect() != nil || usual.connect() != nil {
-		return false
-	}
-	if g.askedAt == 0 || g.askedAt < usual.heardAt() {
-		g.askedAt, g.answeredAt = now, 0
-		g.link.Ping()
-	}
-	if g.answeredAt == 0 && g.heardAt() > g.askedAt {
-		g.answeredAt = g.heardAt()
-	}
-	return g.answeredAt != 0 && now-g.answeredAt > margin
-}
-
-func (g *guard) heardAt() clock.Time {
-	if !g.link.Open() {
-		return 0
-	}
-	return g.link.HeardAt()
+func (g *guard) sortedCircuits() []*Conn {
+	return slices.SortedFunc(maps.Values(g.circuits), func(a, b *Conn) int { return cmp.Compare(a.id, b.id) })
 }
 
 func (g *guard) nextID() uint32 {
@@ -97,18 +61,12 @@ func (g *guard) connect() error {
 		g.circuits, g.mirrors = map[uint32]*Conn{}, map[uint32]*pipe.Direct{}
 	}
 	g.link.Owner, g.link.Capacity = g, int64(g.relay.CapacityKbit)*1000
-	g.keepAlive()
 	return nil
-}
-
-func (g *guard) keepAlive() {
-	if g.link != nil {
-		g.link.KeepAlive = keepAlive * time.Duration(min(len(g.circuits), 1))
-	}
 }
 
 // linkSilent turns to the entry's other address when a handshake gets no answer.
 func (g *guard) linkSilent() {
+	g.wakeBy(g.user.client.endpoint.Now())
 	if !g.link.Open() && g.relay.Addr6.IsValid() {
 		other := g.relay.Addr6
 		if g.link.Addr() == other {
@@ -136,15 +94,16 @@ func (g *guard) receive(c *cell.Cell) {
 // linkClosed ends the circuits if the entry is gone. If it has only forgotten the
 // link, they set up their legs again, and carry on with the same exit.
 func (g *guard) linkClosed(why reason.Code) {
-	if g.link, g.askedAt = nil, 0; why == reason.Silent {
-		g.downUntil = g.user.client.endpoint.Now() + downPeriod
+	g.link = nil
+	if why == reason.Silent {
+		g.absence.noticedAt = cmp.Or(g.absence.noticedAt, g.user.client.endpoint.Now())
 	}
-	for _, mirror := range g.mirrors {
-		mirror.Fail(&reason.Error{Code: reason.EntryLost})
+	for _, id := range slices.Sorted(maps.Keys(g.mirrors)) {
+		g.mirrors[id].Fail(&reason.Error{Code: reason.EntryLost})
 	}
-	for _, circuit := range g.circuits {
+	for _, circuit := range g.sortedCircuits() {
 		if why == reason.Silent {
-			circuit.fail(reason.EntryLost)
+			circuit.failForOutage()
 		} else {
 			circuit.loseEntry()
 		}
@@ -152,9 +111,10 @@ func (g *guard) linkClosed(why reason.Code) {
 }
 
 func (g *guard) close() {
-	for _, circuit := range g.circuits {
+	for _, circuit := range g.sortedCircuits() {
 		circuit.Pipe.Abort(reason.Closed)
 	}
+	g.user.client.endpoint.Timers.Stop(&g.timer)
 	if l := g.link; l != nil {
 		g.user.client.endpoint.Transmit()
 		l.Close()

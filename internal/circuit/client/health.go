@@ -6,20 +6,22 @@ import (
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/link"
 )
 
 const (
 	// patience is how long a circuit waits for any answer, and buildPatience for its first.
 	patience, buildPatience = 30 * time.Second, 15 * time.Second
-	// An exit is blamed after these silences, if there was a way to reach it.
-	impatientExit, unwitnessedExit = 1500 * time.Millisecond, 8 * time.Second
+	// An exit is given up after these silences, if there was a way to reach it: the
+	// first counts from a middle's warning, and needs a second middle's too.
+	witnessedExit, unwitnessedExit = 500 * time.Millisecond, 8 * time.Second
+	// A silence this long is not the fault of one leg.
+	longSilence = 1500 * time.Millisecond
 	// A leg may fail to join, or to deliver, for this long while others do.
 	joinPatience, legPatience = 10 * time.Second, 4 * time.Second
 	// renewal is the least time between pings of an idle circuit, which renew its leases.
-	renewal = 2 * time.Minute
-	// An impatient circuit pings when bulk has stopped coming for this long.
-	downloadGap  = 500 * time.Millisecond
+	renewal      = 2 * time.Minute
 	reviewPeriod = 200 * time.Millisecond
 )
 
@@ -29,14 +31,16 @@ func (c *Conn) reviewBy(due clock.Time) { c.reviewAt = min(c.reviewAt, clock.Laz
 func (c *Conn) review(now clock.Time) {
 	c.reviewAt = clock.Never
 	if c.build == nil && now >= c.restartAt {
-		c.restart(now)
+		c.start(now)
+	} else if c.build != nil && c.outdated() && !c.hasLeg() {
+		c.startInNewEpoch(now)
 	}
 	if c.Pipe.Err() != nil || c.build == nil {
 		c.reviewBy(c.restartAt)
 		return
 	}
-	if c.wary && now-c.startedAt > impatientExit { // its one leg may be dead
-		c.wary = false
+	if c.tentative && c.age() > longSilence { // its one leg may be dead
+		c.tentative = false
 		c.Stream.Rewind()
 	}
 	c.checkLegs(now)
@@ -44,13 +48,13 @@ func (c *Conn) review(now clock.Time) {
 	if now >= c.pingAt {
 		c.pingAt = now + c.client.jitter(renewal)
 		c.Stream.Ping()
-		c.rest(now)
+		c.releaseMemory(now)
 	}
 	c.Refill()
 	c.reviewBy(c.pingAt)
 	for slot := range c.path.Legs {
-		if l := &c.legs[slot]; l.state == down && (!c.wary || !c.hasLeg()) {
-			c.reviewBy(l.retryAt)
+		if l := &c.legs[slot]; l.state == down && (!c.tentative || !c.hasLeg()) {
+			c.reviewBy(max(l.retryAt, now+failoverPeriod))
 		}
 	}
 	if c.checkEnds(now) || c.doubtsLeg() {
@@ -68,7 +72,7 @@ func (c *Conn) doubtsLeg() bool {
 	return false
 }
 
-func (c *Conn) rest(now clock.Time) {
+func (c *Conn) releaseMemory(now clock.Time) {
 	c.Stream.Rest(now)
 	for slot := range c.legs {
 		if opener := c.legs[slot].opener; opener != nil {
@@ -77,14 +81,25 @@ func (c *Conn) rest(now clock.Time) {
 	}
 }
 
-// restart makes a new attempt. It keeps the path, unless the exit is leaving.
-func (c *Conn) restart(now clock.Time) {
-	if s := c.session; s != nil && c.refusal.Code == reason.Draining {
-		if g, p, err := s.choose(c.client.directory.Current()); err == nil {
-			c.guard, c.path = g, clonePath(p)
-		}
+// startInNewEpoch makes a new attempt, unless that could deliver data twice: only the
+// exit's own refusal proves that it has not taken the first.
+func (c *Conn) startInNewEpoch(now clock.Time) {
+	if c.sentData {
+		c.fail(reason.StaleEpoch)
+		return
 	}
+	c.detach()
 	c.start(now)
+}
+
+// doubtExit takes a middle's word that the exit does not answer it, and puts the other middles to the test.
+func (c *Conn) doubtExit(slot int) {
+	now := c.client.endpoint.Now()
+	if c.witnesses() == 0 && now-c.doubtedAt > longSilence {
+		c.doubtedAt, c.pingAt = now, now
+	}
+	c.legs[slot].warnedAt = now
+	c.reviewBy(now)
 }
 
 // checkLegs gives up on legs that their middle has swallowed.
@@ -99,56 +114,62 @@ func (c *Conn) checkLegs(now clock.Time) {
 	for slot := range c.path.Legs {
 		l, suspectSince := &c.legs[slot], c.Stream.SuspectSince(slot)
 		switch {
-		case l.state == asked && now-l.since > joinPatience,
-			l.state == created && now-l.since > joinPatience && c.count(joined) > 0,
-			l.state == joined && suspectSince != 0 && answered && now-max(suspectSince, l.since, c.excusedAt, c.silentAt) > legPatience:
+		case l.state == asked && now-l.since > joinPatience:
 			c.loseLeg(slot, onion.Verdict{Code: reason.Silent})
+		case l.state == created && now-l.since > joinPatience && c.count(joined) > 0,
+			l.state == joined && suspectSince != 0 && answered && now-max(suspectSince, l.since, c.excusedAt, c.silentAt) > legPatience:
+			c.loseLeg(slot, onion.Verdict{Code: reason.PathLost})
 		case l.state == joined && suspectSince != 0 && now-suspectSince > legPatience/4:
 			c.pingAt = min(c.pingAt, now+legPatience/4)
 		}
 	}
 }
 
-// checkEnds ends a circuit whose entry or exit is gone, and reports whether it is
-// waiting for either.
+// checkEnds ends a circuit whose exit is gone or cannot be reached, and reports whether
+// it is waiting for the exit. A dead entry is its guard's business.
 func (c *Conn) checkEnds(now clock.Time) bool {
-	silence, limit := c.Stream.Silence(now), patience
-	exitLimit := patience - time.Second
+	silence, limit, exitLimit := c.Stream.Silence(now), patience, patience-time.Second
 	if !c.built() {
 		silence, limit, exitLimit = now-c.dialledAt, buildPatience, unwitnessedExit
-	} else if silence > impatientExit {
+	} else if silence > longSilence {
 		c.silentAt = now
 	}
 	if c.impatient {
-		// Without a middle's word the path may only be slow, and a new circuit would add to its load.
-		if exitLimit = unwitnessedExit; c.warnedAt > now-silence || c.blaming(reason.ExitLost) > 0 {
-			exitLimit = impatientExit
-		}
-		exitLimit = max(exitLimit, c.Stream.Patience())
+		// Without the middles' word the path may only be slow, and a new circuit would add to its load.
+		exitLimit = max(unwitnessedExit, c.Stream.Patience())
 	}
-	var entry time.Duration
-	if c.guard.link != nil {
-		entry = c.guard.link.Silence()
-	}
-	if entry > 0 || c.count(created) == 0 && c.blaming(reason.ExitLost) == 0 {
+	entrySilent := c.guard.link != nil && c.guard.link.Silence() > 0
+	if entrySilent || c.count(created) == 0 && c.witnesses() == 0 {
 		c.excusedAt = now
 	}
+	gone := (c.impatient || !c.built()) && c.witnessed()
 	switch {
-	case entry >= entrySilence && now-c.dialledAt >= entrySilence/2 && (c.impatient || !c.built()):
-		c.fail(reason.EntryLost)
-	case min(silence, now-c.excusedAt) > exitLimit:
-		c.blameExit()
+	case gone && now-c.doubtedAt >= c.pingTime(), min(silence, now-c.excusedAt) > exitLimit:
 		c.fail(reason.ExitLost)
+	case gone:
+		c.reviewBy(c.doubtedAt + c.pingTime())
+		return true
 	case silence <= limit:
 		return silence > 0 || !c.built()
 	case !c.built() && c.refusal.Code != reason.None:
 		c.Fail(&c.refusal)
-	case entry > 0 || c.blaming(reason.EntryLost) > 0:
+	case entrySilent || c.blaming(reason.EntryLost) > 0:
 		c.fail(reason.EntryLost)
 	default:
 		c.fail(reason.PathLost)
 	}
 	return false
+}
+
+// pingTime is how long a live exit takes to answer a ping on its quickest leg, with a margin.
+func (c *Conn) pingTime() time.Duration {
+	var quickest time.Duration
+	for slot := range c.path.Legs {
+		if trip := c.Stream.LegRoundTrip(slot); trip > 0 && (quickest == 0 || trip < quickest) {
+			quickest = trip
+		}
+	}
+	return max(witnessedExit, quickest+witnessedExit/2)
 }
 
 // blaming counts the legs that are not joined, and last failed for a reason.
@@ -165,18 +186,22 @@ func (c *Conn) blaming(why reason.Code) (n int) {
 // that is gone is replaced: a refusal for load or for the epoch never causes a redraw.
 func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 	now, l := c.client.endpoint.Now(), &c.legs[slot]
+	reached := l.state >= created
 	l.state, l.why, l.opener, l.pending = down, verdict.Code, nil, onion.Pending{}
 	l.failures++
 	l.retryAt = now + c.backoff(l.failures, verdict)
 	c.Stream.ForgetLeg(slot)
 
-	gone := false
+	const failuresInARow = 4
+	fault, replace := path.Unreached, false
 	switch verdict.Code {
 	case reason.StaleEpoch, reason.Overloaded:
 		c.client.catchUp(verdict.Header)
-		c.refusal = reason.Error{Code: verdict.Code, RetryAfter: verdict.RetryAfter}
+		c.refusal, c.refusedAt = reason.Error{Code: verdict.Code, RetryAfter: verdict.RetryAfter}, 0
 	case reason.Silent, reason.Draining, reason.NoPath:
-		gone = true
+		replace = true
+	case reason.PathLost: // the middle answers, and its leg carries nothing
+		fault, replace = path.Undelivering, true
 	case reason.Expired: // the exit no longer has the circuit
 		// The exit's reason may still be on its way, on the leg that reached it first.
 		if c.count(joined) == 0 && c.blaming(reason.Expired) > len(c.path.Legs)/2 && (c.built() || !c.hasLeg()) {
@@ -184,10 +209,16 @@ func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 		}
 	case reason.EntryLost:
 	default: // it keeps failing while others work
-		gone = l.failures >= 4 && c.count(joined) > 0
+		replace = l.failures >= failuresInARow && c.count(joined) > 0
+		if reached || verdict.Code == reason.ExitLost {
+			fault = path.Undelivering
+		}
 	}
-	if gone && c.session != nil && c.session.replaceMiddle(&c.path, slot) {
-		l.retryAt, l.failures = now, 0
+	if fault == path.Unreached && c.count(created) <= 1 {
+		fault = path.Stranding
+	}
+	if replace && c.replaceMiddle(slot, fault) {
+		l.retryAt, l.failures, l.warnedAt = now, 0, 0
 	}
 	c.reviewBy(l.retryAt)
 }
@@ -196,8 +227,22 @@ func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 func (c *Conn) loseEntry() {
 	c.client.endpoint.Discard(c.queue)
 	c.queue = &link.Queue{Source: c}
+	before := c.legs
+	c.resetLegs()
 	for slot := range c.path.Legs {
+		c.legs[slot].failures = before[slot].failures
 		c.loseLeg(slot, onion.Verdict{Code: reason.EntryLost})
 	}
 	c.Stir()
+}
+
+// resetLegs makes every leg due, in one generation above all so far.
+func (c *Conn) resetLegs() {
+	var generation uint16
+	for _, l := range c.legs {
+		generation = max(generation, l.generation)
+	}
+	for slot := range c.legs {
+		c.legs[slot] = leg{generation: generation, moved: true}
+	}
 }

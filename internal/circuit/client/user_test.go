@@ -12,7 +12,7 @@ import (
 	"lanternpost/internal/transport/udp"
 )
 
-func TestRestsMoveAUserOnceInAGuardsLife(t *testing.T) {
+func TestEntryWithoutWeightMovesAUserOnceInAGuardsLife(t *testing.T) {
 	file, began := filepath.Join(t.TempDir(), "entry.json"), time.Now()
 	// keeps starts the user again, gives it a new entry, and lists that without weight.
 	keeps := func(side consensus.Side, after time.Duration) (kept bool) {
@@ -21,17 +21,17 @@ func TestRestsMoveAUserOnceInAGuardsLife(t *testing.T) {
 		u, entry := testkit.Must(c.NewUser(file)), consensus.Relay{ID: keys.Generate().ID(), Side: side}
 		c.locked(func() {
 			u.guards = nil
-			u.addGuard(entry, began.Add(after))
-			listed, _ := u.listedGuards(&consensus.Document{Relays: []consensus.Relay{entry}}, began.Add(after))
-			kept = len(listed) > 0
+			doc := &consensus.Document{Start: began.Add(after), Relays: []consensus.Relay{entry}}
+			u.addGuard(entry, doc)
+			kept = len(u.listedGuards(doc)) > 0
 		})
 		return kept
 	}
 	if keeps(consensus.Entry, 0) {
-		t.Error("it stayed through its first rest")
+		t.Error("it stayed with the first entry that had no weight")
 	}
 	if !keeps(consensus.Entry, guardLife-time.Hour) {
-		t.Error("a second rest moved it")
+		t.Error("a second one moved it")
 	}
 	if keeps(consensus.MiddleOnly, guardLife-time.Hour) {
 		t.Error("it kept a relay that is no entry")

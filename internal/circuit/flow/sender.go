@@ -92,6 +92,9 @@ func (s *Stream) CloseWrite() {
 // Unacknowledged returns the number of cells that the peer does not have in order.
 func (s *Stream) Unacknowledged() int { return s.send.segments.Len() }
 
+// InFlight returns how many of those have been sent.
+func (s *Stream) InFlight() int { return s.send.sent }
+
 // Rewind sends again all that is unacknowledged, as if for the first time.
 func (s *Stream) Rewind() {
 	for i := range s.send.sent {

@@ -4,7 +4,6 @@ import (
 	"crypto/subtle"
 	"errors"
 	"slices"
-	"time"
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
@@ -17,12 +16,12 @@ const (
 
 	noiseSize   = crypt.PublicSize + crypt.TagSize
 	tokenSize   = 16
-	requestSize = 8 + 8 + 32 + 1 + MaxDestination
+	requestSize = 8 + 32 + 1 + MaxDestination
 	helloSize   = noiseSize + requestSize
 	// JoinSize is the body of a Join cell.
 	JoinSize = 6 + tokenSize + helloSize
 	// CreateSize is the body of a Create cell.
-	CreateSize = noiseSize + 8 + 32 + 32 + JoinSize
+	CreateSize = noiseSize + 8 + 1 + 32 + 32 + JoinSize
 )
 
 // ErrMalformed is any build message that does not parse or authenticate.
@@ -30,13 +29,12 @@ var ErrMalformed = errors.New("malformed build message")
 
 // The prologue binds a handshake to its role and to the relay's identity.
 func prologue(role string, relay keys.ID) []byte {
-	return append([]byte("lanternpost circuit 1 "+role), relay[:]...)
+	return append([]byte("lanternpost circuit 2 "+role), relay[:]...)
 }
 
-// Request is what only the exit is told.
+// Request is what only the exit is told. Nothing in it differs between users but the destination.
 type Request struct {
-	Epoch       uint64
-	Time        time.Time // whole seconds; limits the replay of early data
+	Epoch       uint64 // see EpochForExit
 	Destination string
 	secret      crypt.Secret
 }
@@ -53,6 +51,8 @@ type Join struct {
 	Share uint16 // per mille
 	// Again says that the exit has answered before, and must not start the circuit anew.
 	Again bool
+	// Moved says that the legs of lower generations lead to an entry that has lost the circuit.
+	Moved bool
 	token [tokenSize]byte
 	hello []byte
 }
@@ -63,12 +63,18 @@ type Tag [crypt.PublicSize]byte
 // Tag returns the name of the circuit to join.
 func (j *Join) Tag() Tag { return Tag(j.hello) }
 
-func (j *Join) head() []byte {
-	again := byte(0)
-	if j.Again {
-		again = 1
+const againFlag, movedFlag = 1, 2
+
+func flag(set bool, bit byte) byte {
+	if set {
+		return bit
 	}
-	return append(be.AppendUint16(be.AppendUint16([]byte{j.Slot}, j.Generation), j.Share), again)
+	return 0
+}
+
+func (j *Join) head() []byte {
+	flags := flag(j.Again, againFlag) | flag(j.Moved, movedFlag)
+	return append(be.AppendUint16(be.AppendUint16([]byte{j.Slot}, j.Generation), j.Share), flags)
 }
 
 func (r *Request) token(j *Join) [tokenSize]byte {
@@ -87,10 +93,14 @@ func (r *Request) EarlyKey() crypt.Secret { return r.secret.Derive("early") }
 
 // ParseJoin reads a Join cell's body, which the result refers to.
 func ParseJoin(body []byte) (Join, error) {
-	if len(body) != JoinSize || body[0] >= MaxLegs {
+	if len(body) != JoinSize || body[0] >= MaxLegs || body[5] > againFlag|movedFlag {
 		return Join{}, ErrMalformed
 	}
-	return Join{Leg{body[0], be.Uint16(body[1:])}, be.Uint16(body[3:]), body[5] != 0, [tokenSize]byte(body[6:]), body[6+tokenSize:]}, nil
+	return Join{
+		Leg: Leg{body[0], be.Uint16(body[1:])}, Share: be.Uint16(body[3:]),
+		Again: body[5]&againFlag != 0, Moved: body[5]&movedFlag != 0,
+		token: [tokenSize]byte(body[6:]), hello: body[6+tokenSize:],
+	}, nil
 }
 
 // Circuit is the client's side of a build.
@@ -113,7 +123,7 @@ func Start(exit keys.ID, onionKey [32]byte, r Request) (*Circuit, error) {
 	r.secret = crypt.NewSecret()
 	c := &Circuit{exit: exit, request: r, forward: crypt.NewSecret(), Inner: newEarlySealer(r.EarlyKey())}
 	c.Outer, c.Exit.handshake = NewSealer(c.forward), crypt.Initiate(prologue("exit", exit), nil, onionKey)
-	payload := be.AppendUint64(be.AppendUint64(make([]byte, 0, requestSize), r.Epoch), uint64(r.Time.Unix()))
+	payload := be.AppendUint64(make([]byte, 0, requestSize), r.Epoch)
 	payload = append(append(append(payload, r.secret[:]...), byte(len(r.Destination))), r.Destination...)
 	var err error
 	c.hello, err = c.Exit.handshake.Write(nil, payload[:requestSize])
@@ -121,16 +131,23 @@ func Start(exit keys.ID, onionKey [32]byte, r Request) (*Circuit, error) {
 }
 
 // Create returns the body of a Create cell, which makes middle send j to the exit.
-func (c *Circuit) Create(middle keys.ID, onionKey [32]byte, epoch uint64, j Join) ([]byte, Pending, error) {
+func (c *Circuit) Create(middle keys.ID, onionKey [32]byte, terms Terms, j Join) ([]byte, Pending, error) {
 	token := c.request.token(&j)
 	handshake := crypt.Initiate(prologue("middle", middle), nil, onionKey)
-	body, err := handshake.Write(nil, slices.Concat(be.AppendUint64(nil, epoch), c.forward[:], c.exit[:], j.head(), token[:], c.hello))
+	body, err := handshake.Write(nil, slices.Concat(be.AppendUint64(nil, terms.Epoch), []byte{flag(terms.Watch, 1)}, c.forward[:], c.exit[:], j.head(), token[:], c.hello))
 	return body, Pending{handshake}, err
+}
+
+// Terms are what a client says to a middle about its leg.
+type Terms struct {
+	Epoch uint64
+	// Watch asks to be told soon of the exit's death, even while the leg is idle.
+	Watch bool
 }
 
 // Order is what a middle is told.
 type Order struct {
-	Epoch   uint64
+	Terms
 	Forward crypt.Secret // shared by all the circuit's middles
 	Exit    keys.ID
 	Join    []byte // the body of the Join cell
@@ -152,7 +169,7 @@ func (r *Responder) OpenCreate(body []byte) (Order, Answer, error) {
 	if err != nil {
 		return Order{}, answer, err
 	}
-	return Order{be.Uint64(text), crypt.Secret(text[8:]), keys.ID(text[40:]), text[72:]}, answer, nil
+	return Order{Terms{be.Uint64(text), text[8] != 0}, crypt.Secret(text[9:]), keys.ID(text[41:]), text[73:]}, answer, nil
 }
 
 // OpenJoin reads the Request in a circuit's first Join.
@@ -161,8 +178,7 @@ func (r *Responder) OpenJoin(j *Join) (Request, Answer, error) {
 	if err != nil {
 		return Request{}, answer, err
 	}
-	at := time.Unix(int64(be.Uint64(text[8:])), 0)
-	return Request{be.Uint64(text), at, string(text[49:][:text[48]]), crypt.Secret(text[16:])}, answer, nil
+	return Request{be.Uint64(text), string(text[41:][:text[40]]), crypt.Secret(text[8:])}, answer, nil
 }
 
 func (r *Responder) open(role string, message []byte) ([]byte, Answer, error) {

@@ -62,6 +62,8 @@ func (s *Sealer) Rest() { s.key.Rest() }
 type Opener struct {
 	key    crypt.Key
 	replay crypt.Replay
+
+	opened, lowest, highest uint32
 }
 
 // NewOpener returns the Opener for a Sealer's secret.
@@ -76,7 +78,19 @@ func (o *Opener) Open(c *cell.Cell) (authentic, first bool) {
 	counter := uint64(be.Uint32(c.Strip(counterSize)))
 	text, ok := o.key.Open(counter, c.Body(), kindOf(c))
 	c.Resize(len(text))
-	return ok, ok && o.replay.Accept(counter)
+	if !ok || !o.replay.Accept(counter) {
+		return ok, false
+	}
+	if o.opened == 0 {
+		o.lowest = uint32(counter)
+	}
+	o.opened, o.lowest, o.highest = o.opened+1, min(o.lowest, uint32(counter)), max(o.highest, uint32(counter))
+	return true, true
+}
+
+// Counts returns how many cells have been opened, and how many their counters show to have been sealed.
+func (o *Opener) Counts() (opened, sealed int) {
+	return int(o.opened), int(min(o.opened, 1) + o.highest - o.lowest)
 }
 
 // Rest frees memory until the next use.

@@ -37,7 +37,7 @@ type build struct {
 func newBuild(t rapid.TB, r Request, j Join) (b build) {
 	var failures [4]error
 	b.Circuit = testkit.Must(Start(exit.ID, exit.Keys[1].Public, r))
-	b.create, b.pending, failures[0] = b.Create(middle.ID, middle.Keys[0].Public, r.Epoch, j)
+	b.create, b.pending, failures[0] = b.Create(middle.ID, middle.Keys[0].Public, Terms{r.Epoch, j.Again}, j)
 	b.order, b.atMiddle, failures[1] = middle.OpenCreate(b.create)
 	b.join, failures[2] = ParseJoin(b.order.Join)
 	b.told, b.last, failures[3] = exit.OpenJoin(&b.join)
@@ -47,23 +47,23 @@ func newBuild(t rapid.TB, r Request, j Join) (b build) {
 	return b
 }
 
-var sample = Request{Epoch: 3, Time: time.Unix(1e9, 0), Destination: "inbox.example:443"}
+var sample = Request{Epoch: 3, Destination: "inbox.example:443"}
 
 func TestBuildTellsEachRelayItsPart(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := Request{
-			Epoch: rapid.Uint64().Draw(t, "epoch"), Time: time.Unix(rapid.Int64Range(0, 1<<40).Draw(t, "time"), 0),
+			Epoch:       rapid.Uint64().Draw(t, "epoch"),
 			Destination: "inbox.example" + rapid.StringN(0, -1, MaxDestination-13).Draw(t, "destination"),
 		}
 		j := Join{
 			Leg:   Leg{rapid.Uint8Range(0, MaxLegs-1).Draw(t, "slot"), rapid.Uint16().Draw(t, "generation")},
-			Share: rapid.Uint16().Draw(t, "share"), Again: rapid.Bool().Draw(t, "again"),
+			Share: rapid.Uint16().Draw(t, "share"), Again: rapid.Bool().Draw(t, "again"), Moved: rapid.Bool().Draw(t, "moved"),
 		}
 		b := newBuild(t, r, j)
-		if b.order.Exit != exit.ID || b.order.Epoch != r.Epoch || b.join.Leg != j.Leg || b.join.Share != j.Share || b.join.Again != j.Again {
+		if b.order.Exit != exit.ID || b.order.Epoch != r.Epoch || b.join.Leg != j.Leg || b.join.Share != j.Share || b.join.Again != j.Again || b.join.Moved != j.Moved || b.order.Watch != j.Again {
 			t.Fatalf("the middle was told %+v", b.join)
 		}
-		if b.told.Destination != r.Destination || b.told.Epoch != r.Epoch || !b.told.Time.Equal(r.Time) || !b.told.Admits(&b.join) {
+		if b.told.Destination != r.Destination || b.told.Epoch != r.Epoch || !b.told.Admits(&b.join) {
 			t.Fatalf("the exit was told %+v", b.told)
 		}
 		if len(b.create) != CreateSize || bytes.Contains(b.create, exit.ID[:]) || bytes.Contains(b.order.Join, []byte("inbox.example")) {
@@ -72,7 +72,7 @@ func TestBuildTellsEachRelayItsPart(t *testing.T) {
 		verdict := Verdict{Code: reason.Code(rapid.Byte().Draw(t, "code")), Header: rapid.SliceOfN(rapid.Byte(), 1, MaxHeader).Draw(t, "header")}
 		for pending, answer := range map[*Pending]Answer{&b.pending: b.atMiddle, &b.Exit: b.last} {
 			reply, sealed, _ := answer.Seal(verdict)
-			if got, opened, err := pending.Open(reply); err != nil || len(reply) != ReplySize || opened != sealed || !reflect.DeepEqual(got, verdict) {
+			if got, opened, err := pending.Open(reply); err != nil || !IsReplySize(len(reply)) || opened != sealed || !reflect.DeepEqual(got, verdict) {
 				t.Fatalf("a reply of %d bytes said %+v, %v", len(reply), got, err)
 			}
 		}

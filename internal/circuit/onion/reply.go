@@ -9,12 +9,18 @@ import (
 
 const (
 	// MaxHeader is the room for a signed consensus header in a Verdict.
-	MaxHeader   = 560
-	verdictSize = 6 + MaxHeader
-	// ReplySize is the body of a Created or Joined cell, before any layer.
-	ReplySize = noiseSize + verdictSize
-	timeUnit  = 100 * time.Millisecond
+	MaxHeader = 560
+	// A verdict has one of two sizes: the long one is only for a header.
+	shortVerdict, longVerdict = 4, 6 + MaxHeader
+	timeUnit                  = 100 * time.Millisecond
 )
+
+// IsReplySize reports whether a Created or Joined cell can have n bytes, before any layer.
+func IsReplySize(n int) bool { return n == noiseSize+shortVerdict || n == noiseSize+longVerdict }
+
+// ExitMemory is how long an exit answers an ended circuit's Joins as such. A client
+// that waits longer for a reply may be shown the answer to a replay.
+const ExitMemory = 24 * time.Second
 
 // Verdict is a relay's answer to a build, or why it ended a leg.
 type Verdict struct {
@@ -28,24 +34,25 @@ type Verdict struct {
 	Header []byte
 }
 
-// Encode returns v in a fixed size.
+// Encode returns v in a size that tells only whether it has a header.
 func (v Verdict) Encode() []byte {
-	b := make([]byte, verdictSize)
-	b[0], b[1] = byte(v.Code), byte(min(v.RetryAfter/timeUnit, 255))
-	if v.Early {
-		b[2] = 1
+	b := []byte{byte(v.Code), byte(min(v.RetryAfter/timeUnit, 255)), flag(v.Early, 1), byte(min(v.Uptime/timeUnit, 255))}
+	if len(v.Header) > 0 {
+		b = append(b, make([]byte, longVerdict-shortVerdict)...)
+		be.PutUint16(b[4:], uint16(copy(b[6:], v.Header)))
 	}
-	b[3] = byte(min(v.Uptime/timeUnit, 255))
-	be.PutUint16(b[4:], uint16(copy(b[6:], v.Header)))
 	return b
 }
 
 // ParseVerdict is the inverse of Encode. The result shares no memory with b.
 func ParseVerdict(b []byte) (Verdict, error) {
-	if len(b) != verdictSize || be.Uint16(b[4:]) > MaxHeader {
+	var header []byte
+	switch {
+	case len(b) == longVerdict && be.Uint16(b[4:]) <= MaxHeader:
+		header = append(header, b[6:][:be.Uint16(b[4:])]...)
+	case len(b) != shortVerdict:
 		return Verdict{}, ErrMalformed
 	}
-	header := append([]byte(nil), b[6:][:be.Uint16(b[4:])]...)
 	return Verdict{reason.Code(b[0]), time.Duration(b[1]) * timeUnit, b[2] != 0, time.Duration(b[3]) * timeUnit, header}, nil
 }
 
@@ -70,7 +77,7 @@ func (p *Pending) Waiting() bool { return p.handshake != nil }
 
 // Open reads the reply. After a forged one it still awaits the real one.
 func (p *Pending) Open(reply []byte) (Verdict, Keys, error) {
-	if !p.Waiting() || len(reply) != ReplySize {
+	if !p.Waiting() || !IsReplySize(len(reply)) {
 		return Verdict{}, Keys{}, ErrMalformed
 	}
 	text, err := p.handshake.Read(reply)

@@ -10,23 +10,29 @@ const (
 
 // Budget limits redraws, so that relays cannot steer a client by refusing or
 // stalling until it draws an accomplice. The zero value is full.
-type Budget struct{ fullAt time.Time }
+type Budget struct {
+	FullAt time.Time `json:"full_at,omitzero"`
+}
 
 // Spend takes one redraw, if there is one.
 func (b *Budget) Spend(now time.Time) bool {
+	// A clock that was ahead must not leave the budget emptier than empty.
+	if empty := now.Add(RedrawBurst * RedrawInterval); b.FullAt.After(empty) {
+		b.FullAt = empty
+	}
 	if b.NextAt(now).After(now) {
 		return false
 	}
-	if b.fullAt.Before(now) {
-		b.fullAt = now
+	if b.FullAt.Before(now) {
+		b.FullAt = now
 	}
-	b.fullAt = b.fullAt.Add(RedrawInterval)
+	b.FullAt = b.FullAt.Add(RedrawInterval)
 	return true
 }
 
 // NextAt returns when Spend will next succeed: now, or later.
 func (b *Budget) NextAt(now time.Time) time.Time {
-	if next := b.fullAt.Add(-(RedrawBurst - 1) * RedrawInterval); next.After(now) {
+	if next := b.FullAt.Add(-(RedrawBurst - 1) * RedrawInterval); next.After(now) {
 		return next
 	}
 	return now

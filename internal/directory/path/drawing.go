@@ -14,12 +14,13 @@ const quickTries = 8
 
 // drawing is a path in the making.
 type drawing struct {
-	relays []consensus.Relay
-	pools  *consensus.Pools
-	rng    *rand.Rand
-	avoid  []keys.ID
-	taken  [2 + MaxLegs]consensus.Seat
-	count  int
+	relays  []consensus.Relay
+	pools   *consensus.Pools
+	rng     *rand.Rand
+	ranking *ranking // if set, it decides between relays, and rng only between tiers
+	avoid   []keys.ID
+	taken   [2 + MaxLegs]consensus.Seat
+	count   int
 }
 
 func newDrawing(doc *consensus.Document, rng *rand.Rand, avoid []keys.ID) drawing {
@@ -49,7 +50,10 @@ func (d *drawing) eligible(s *consensus.Seat) bool {
 }
 
 // from draws one of a pool's eligible relays by weight, or returns nil.
-func (d *drawing) from(pool *consensus.Pool) *consensus.Seat {
+func (d *drawing) from(pool *consensus.Pool, position consensus.Side) *consensus.Seat {
+	if d.ranking != nil {
+		return d.first(pool, position)
+	}
 	if pool.Total() == 0 {
 		return nil
 	}
@@ -62,7 +66,8 @@ func (d *drawing) from(pool *consensus.Pool) *consensus.Seat {
 	var seen uint64
 	for i := range pool.Seats() {
 		if s := &pool.Seats()[i]; d.eligible(s) {
-			if seen += uint64(s.Weight); d.rng.Uint64N(seen) < uint64(s.Weight) {
+			seen += uint64(s.Weight)
+			if d.rng.Uint64N(seen) < uint64(s.Weight) {
 				chosen = s
 			}
 		}
@@ -74,7 +79,7 @@ func (d *drawing) from(pool *consensus.Pool) *consensus.Seat {
 // other tiers equally often, as the growth limit assumes.
 func (d *drawing) fromAnyTier() *consensus.Seat {
 	for _, tier := range d.rng.Perm(consensus.MaxTiers) {
-		if s := d.from(&d.pools.Tiers[tier]); s != nil {
+		if s := d.from(&d.pools.Tiers[tier], consensus.MiddleOnly); s != nil {
 			return s
 		}
 	}
@@ -87,7 +92,7 @@ func (d *drawing) fromAnyTier() *consensus.Seat {
 func (d *drawing) legs(c *Choice) {
 	ends := d.count
 	for tier := MaxLegs - 1; tier >= 0; tier-- {
-		if s := d.from(&d.pools.Tiers[tier]); s != nil {
+		if s := d.from(&d.pools.Tiers[tier], consensus.MiddleOnly); s != nil {
 			d.take(s)
 			c.Middles[tier] = s.Index
 		}

@@ -49,13 +49,20 @@ func (c *Choice) Path(doc *consensus.Document, entry *consensus.Relay) Path {
 
 // DrawEntry draws an entry that is not in avoid.
 func DrawEntry(doc *consensus.Document, rng *rand.Rand, avoid ...keys.ID) (consensus.Relay, error) {
-	d := newDrawing(doc, rng, avoid)
-	return d.found(d.from(&d.pools.Entries))
+	return newDrawing(doc, rng, avoid).entry()
+}
+
+func (d drawing) entry() (consensus.Relay, error) {
+	return d.found(d.from(&d.pools.Entries, consensus.Entry))
 }
 
 // Draw draws an exit and middles, none of them in avoid, to go with entry.
 func Draw(doc *consensus.Document, entry consensus.Relay, rng *rand.Rand, avoid ...keys.ID) (Path, error) {
-	choice, err := Choose(doc, SeatOf(doc, &entry), rng, avoid...)
+	return newDrawing(doc, rng, avoid).path(doc, entry)
+}
+
+func (d drawing) path(doc *consensus.Document, entry consensus.Relay) (Path, error) {
+	choice, err := d.choose(SeatOf(doc, &entry))
 	if err != nil {
 		return Path{}, err
 	}
@@ -73,28 +80,38 @@ func SeatOf(doc *consensus.Document, r *consensus.Relay) consensus.Seat {
 
 // Choose is Draw without the copying.
 func Choose(doc *consensus.Document, entry consensus.Seat, rng *rand.Rand, avoid ...keys.ID) (Choice, error) {
+	return newDrawing(doc, rng, avoid).choose(entry)
+}
+
+func (d drawing) choose(entry consensus.Seat) (Choice, error) {
+	avoid := d.avoid
 	// In a very small network an exit can rule out every middle. Try the others then.
 	for badExits := avoid; ; {
-		d := newDrawing(doc, rng, badExits)
+		d.count, d.avoid = 0, badExits
 		d.take(&entry)
-		exit := d.from(&d.pools.Exits)
+		exit := d.from(&d.pools.Exits, consensus.Exit)
 		if exit == nil {
 			return Choice{}, ErrNoRelay
 		}
 		d.take(exit)
 		d.avoid = avoid
 		choice := Choice{Exit: exit.Index}
-		if d.legs(&choice); choice.Legs > 0 {
+		d.legs(&choice)
+		if choice.Legs > 0 {
 			return choice, nil
 		}
-		badExits = append(slices.Clip(badExits), doc.Relays[exit.Index].ID)
+		badExits = append(slices.Clip(badExits), d.relays[exit.Index].ID)
 	}
 }
 
 // ReplaceMiddle draws another middle for one leg, from the same tier if it can.
 func ReplaceMiddle(doc *consensus.Document, p Path, leg int, rng *rand.Rand, avoid ...keys.ID) (consensus.Relay, error) {
+	return newDrawing(doc, rng, avoid).replacement(doc, p, leg)
+}
+
+func (d drawing) replacement(doc *consensus.Document, p Path, leg int) (consensus.Relay, error) {
 	old := &p.Legs[leg].Middle
-	d := newDrawing(doc, rng, append(slices.Clip(avoid), old.ID))
+	d.avoid = append(slices.Clip(d.avoid), old.ID)
 	staying := []*consensus.Relay{&p.Entry, &p.Exit}
 	for i := range p.Legs {
 		if i != leg {
@@ -105,7 +122,7 @@ func ReplaceMiddle(doc *consensus.Document, p Path, leg int, rng *rand.Rand, avo
 		seat := SeatOf(doc, r)
 		d.take(&seat)
 	}
-	middle := d.from(&d.pools.Tiers[old.Tier])
+	middle := d.from(&d.pools.Tiers[old.Tier], consensus.MiddleOnly)
 	if middle == nil {
 		middle = d.fromAnyTier()
 	}

@@ -17,11 +17,13 @@ import (
 	"lanternpost/internal/transport/link"
 )
 
+const replySize = 52
+
 // bodySizes are the ones that relays look twice at.
 var bodySizes = []int{
 	0, 1, 8, 1 + onion.LayerSize, shortFrame, shortFrame + onion.LayerSize, shortFrame + 2*onion.LayerSize,
 	shortFrame + 2*onion.LayerSize + split.RouteSize, onion.JoinSize, onion.CreateSize, onion.CreateSize + 45,
-	onion.ReplySize, onion.ReplySize + onion.LayerSize, fullFrame, fullFrame + onion.LayerSize, cell.MaxBody,
+	replySize, replySize + onion.LayerSize, fullFrame, fullFrame + onion.LayerSize, cell.MaxBody,
 }
 
 // step is one line of a fuzzer's script: what to do, three arguments, and some text.
@@ -122,7 +124,7 @@ func (c *puppetCircuit) play(s step, target *Node) {
 		p.send(cell.Kind(s.b%16), id, s.padded(bodySizes[int(s.c)%len(bodySizes)])...)
 	case sendBuild:
 		x := onion.Extend{Leg: onion.Leg{Slot: s.b % 5, Generation: uint16(s.c)}, Share: uint16(s.b) << 8, Epoch: epoch - uint64(s.b/200), Middle: middle.Listed.ID}
-		x.Create, _, _ = c.Create(x.Middle, middle.Listed.OnionKey, x.Epoch, onion.Join{Leg: x.Leg, Share: x.Share, Again: s.a > 200})
+		x.Create, _, _ = c.Create(x.Middle, middle.Listed.OnionKey, onion.Terms{Epoch: x.Epoch, Watch: x.Slot == 0}, onion.Join{Leg: x.Leg, Share: x.Share, Again: s.a > 200})
 		order, _, _ := (&onion.Responder{ID: x.Middle, Keys: []crypt.Pair{middle.onion}}).OpenCreate(x.Create)
 		switch target.Side {
 		case consensus.Entry:

@@ -99,11 +99,11 @@ type puppetCircuit struct {
 
 // prepare seals a build through the middles, and sends nothing.
 func (p *puppet) prepare(id uint32, middles []*Node, exit *Node, destination string) *puppetCircuit {
-	request := onion.Request{Epoch: epoch, Time: time.Now(), Destination: destination}
+	request := onion.Request{Epoch: epoch, Destination: destination}
 	c := &puppetCircuit{Circuit: testkit.Must(onion.Start(exit.Listed.ID, exit.Listed.OnionKey, request)), puppet: p, id: id}
 	for slot, middle := range middles {
 		x := onion.Extend{Leg: onion.Leg{Slot: uint8(slot), Generation: 1}, Share: 250, Epoch: epoch, Middle: middle.Listed.ID}
-		x.Create, c.pending[slot], _ = c.Create(x.Middle, middle.Listed.OnionKey, epoch, onion.Join{Leg: x.Leg, Share: x.Share})
+		x.Create, c.pending[slot], _ = c.Create(x.Middle, middle.Listed.OnionKey, onion.Terms{Epoch: epoch}, onion.Join{Leg: x.Leg, Share: x.Share})
 		c.extends = append(c.extends, x.Encode())
 	}
 	p.circuits[id] = c

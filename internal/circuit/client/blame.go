@@ -1,0 +1,140 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/directory/path"
+)
+
+const (
+	// A circuit that is closed after waiting this long has failed, whoever gave up first.
+	stallLimit = 3 * time.Second
+	// This many unacknowledged cells are a transfer, which may just be slow.
+	transferCells = 8
+	// An exit answers a circuit's closing with at most this many frames.
+	closingFrames = 3
+)
+
+// closing is what a circuit looked like when its user closed it.
+type closing struct {
+	done bool
+	// slow says that a transfer was still moving, and behind that other cells were not acknowledged.
+	slow, behind bool
+	opened       int // frames from the exit
+	// doubted says that the user had waited in vain for the destination.
+	doubted bool
+}
+
+func (c *Conn) noteClosing(now clock.Time) {
+	if c.closing.done {
+		return
+	}
+	waited := now - c.progressAt
+	c.closing = closing{done: true, behind: c.Stream.InFlight() > 0}
+	c.closing.slow = c.closing.behind && c.Stream.Unacknowledged() >= transferCells && waited < unwitnessedExit
+	c.closing.opened, _ = c.opener.Counts()
+}
+
+// BlameExit closes the circuit, and tells the session that its exit does not deliver, so
+// that the next circuit takes the standby. timedOut says that nothing came, which may
+// also be the entry's doing.
+func (c *Conn) BlameExit(timedOut bool) {
+	_ = c.Close() // it cannot fail
+	c.client.locked(func() {
+		if !c.accepted || c.closing.slow { // a build judges itself, and slow is not dead
+			return
+		}
+		c.giveUpExit(path.Destination)
+		c.closing.doubted = timedOut
+		if c.Pipe.Err() != nil {
+			c.judgeClosing()
+		}
+	})
+}
+
+// Expired reports whether the circuit's term is over, so that new traffic belongs on another.
+func (c *Conn) Expired() (expired bool) {
+	c.client.locked(func() { expired = c.term != nil && c.term.Over(c.client.directory.Now()) })
+	return expired
+}
+
+// judgeClosing tells a destination that did not answer from an answer that did not
+// arrive. The exit's last frames have counters that show how many it had sent.
+func (c *Conn) judgeClosing() {
+	_, sealed := c.opener.Counts()
+	if c.closing.doubted && !c.excused && (c.closing.behind || sealed-c.closing.opened > closingFrames) {
+		c.giveUpExit(path.Unexplained)
+	}
+}
+
+// score lets change alter the score of the entry that answers for the circuit.
+func (c *Conn) score(change func(t *path.Term, now time.Time, score *path.Score)) {
+	if c.session == nil {
+		return
+	}
+	g := c.answerable
+	before := g.Score
+	change(c.term.Term, c.client.directory.Now(), &g.Score)
+	if g.Score != before {
+		c.user.rescored(g, before)
+	}
+}
+
+func (c *Conn) giveUpExit(evidence path.Evidence) {
+	c.score(func(t *path.Term, now time.Time, score *path.Score) { t.Failed(c.path.Exit.ID, evidence, now, score) })
+}
+
+// witnessed reports whether two middles have said that the exit does not answer them,
+// since it was last heard. An entry cannot forge that, nor can one middle.
+func (c *Conn) witnessed() bool { return c.witnesses() >= min(2, len(c.path.Legs)) }
+
+func (c *Conn) witnesses() (n int) {
+	for slot := range c.path.Legs {
+		if c.legs[slot].warnedAt > c.Stream.HeardAt() {
+			n++
+		}
+	}
+	return n
+}
+
+// failForOutage ends a circuit for which no entry answers. That counts against none: an
+// entry that feigned it would lose the circuit to a spare.
+func (c *Conn) failForOutage() {
+	c.excused = true
+	c.fail(reason.EntryLost)
+}
+
+// judge draws the consequences of a circuit's end for its term and its entry.
+func (c *Conn) judge(now clock.Time) {
+	if c.session == nil {
+		return
+	}
+	defer c.user.release(c.term)
+	if c.guard == nil { // there was no path
+		return
+	}
+	code, _ := errors.AsType[reason.Code](c.Pipe.Err())
+	byExit := c.Stream.ClosedBy() != reason.None || c.refusedAt != 0 && (c.refusedAt == now || code != reason.ExitLost && code != reason.PathLost)
+	c.excused = c.excused || c.client.sleptSince(c.Stream.HeardAt()) || c.guard.silence() >= stallLimit
+	switch {
+	case byExit && code == reason.Draining, !byExit && c.witnessed():
+		c.giveUpExit(path.Witnessed)
+	case byExit && (code == reason.Unreachable || code == reason.NotAllowed || code == reason.Protocol):
+		c.giveUpExit(path.Destination)
+	case byExit && code != reason.Expired:
+	case c.excused:
+		c.term.Excuse(c.client.directory.Now())
+	case code == reason.ExitLost || code == reason.PathLost || code == reason.EntryLost || code == reason.Expired:
+		c.giveUpExit(path.Unexplained)
+	case !c.accepted && c.term.Tried() && now-c.dialledAt > stallLimit,
+		c.accepted && c.Stream.Silence(now) > stallLimit:
+		// It was refused for load, or given up by its user. Nothing moves, but an entry
+		// could choose the terms in which that happens.
+		c.score(func(t *path.Term, _ time.Time, score *path.Score) { t.Charge(c.path.Exit.ID, score) })
+	default:
+		c.judgeClosing()
+	}
+}

@@ -1,0 +1,360 @@
+package circuittest
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+)
+
+type linkEnd struct {
+	link *link.Link
+	id   uint32
+}
+
+// playedCircuit is what a played entry knows of a circuit. It is told the exit, as an
+// accomplice would tell it which circuits are its own.
+type playedCircuit struct {
+	entry  *playedEntry
+	client linkEnd
+	legs   [onion.MaxLegs]linkEnd
+	labels [onion.MaxLegs]byte
+	exit   keys.ID
+	began  time.Time
+	// What the client sent, for replay.
+	extends   [][]byte
+	firstData []byte
+}
+
+// playedEntry is an entry whose conduct a test chooses.
+type playedEntry struct {
+	*puppet
+	// pass says whether a cell goes on.
+	pass     func(circuit *playedCircuit, c *cell.Cell, forward bool) bool
+	circuits []*playedCircuit
+	byEnd    map[linkEnd]*playedCircuit
+	middles  map[keys.ID]*link.Link
+	lastID   uint32
+}
+
+func (n *Network) playEntry(node *Node, pass func(*playedCircuit, *cell.Cell, bool) bool) *playedEntry {
+	e := &playedEntry{
+		puppet: n.newPuppet(n.listen(node.Listed.Addr), node.identity), pass: pass,
+		byEnd: map[linkEnd]*playedCircuit{}, middles: map[keys.ID]*link.Link{},
+	}
+	e.do(func() { e.onCell = e.take })
+	return e
+}
+
+func (e *playedEntry) sendTo(to linkEnd, kind cell.Kind, body ...byte) {
+	if to.link != nil {
+		to.link.Send(e.Cells.New(kind, to.id).Append(body...))
+	}
+}
+
+func (e *playedEntry) take(l *link.Link, c *cell.Cell) {
+	from := linkEnd{l, c.Circuit}
+	switch circuit := e.byEnd[from]; {
+	case c.Kind == cell.Extend:
+		e.extend(from, slices.Clone(c.Body()))
+	case circuit == nil:
+	case from != circuit.client:
+		if slot := slices.Index(circuit.legs[:], from); slot >= 0 && c.Kind != cell.Destroy && e.pass(circuit, c, false) {
+			e.sendTo(circuit.client, c.Kind, append([]byte{circuit.labels[slot]}, c.Body()...)...)
+		}
+	case c.Kind == cell.Destroy:
+		circuit.dropLegs()
+	case e.pass(circuit, c, true):
+		if circuit.firstData == nil {
+			circuit.firstData = slices.Clone(c.Body())
+		}
+		circuit.forward(c.Body())
+	}
+}
+
+func (e *playedEntry) extend(from linkEnd, body []byte) *playedCircuit {
+	x := testkit.Must(onion.ParseExtend(body))
+	middle, circuit := e.network.Node(x.Middle), e.byEnd[from]
+	if circuit == nil {
+		order, _, _ := (&onion.Responder{ID: x.Middle, Keys: []crypt.Pair{middle.onion}}).OpenCreate(x.Create)
+		circuit = &playedCircuit{entry: e, client: from, exit: order.Exit, began: time.Now()}
+		e.byEnd[from], e.circuits = circuit, append(e.circuits, circuit)
+	}
+	if l := e.middles[x.Middle]; l == nil || e.Now()-l.HeardAt() > 9*time.Minute {
+		e.middles[x.Middle] = e.dial(middle)
+	}
+	e.lastID++
+	leg := linkEnd{e.middles[x.Middle], e.lastID}
+	circuit.legs[x.Slot], circuit.labels[x.Slot], circuit.extends = leg, x.Label(), append(circuit.extends, body)
+	e.byEnd[leg] = circuit
+	e.sendTo(leg, cell.Create, x.Create...)
+	return circuit
+}
+
+func (c *playedCircuit) forward(body []byte) {
+	route := split.Route(body)
+	for place := range route.Copies() {
+		c.entry.sendTo(c.legs[route.Rank(place)], cell.Data, body[split.RouteSize:]...)
+	}
+}
+
+func (c *playedCircuit) dropLegs() {
+	for slot, leg := range c.legs {
+		c.entry.sendTo(leg, cell.Destroy, byte(reason.Closed))
+		c.legs[slot] = linkEnd{}
+	}
+}
+
+// sayLegsDown tells the client, unsealed, why it has no leg.
+func (c *playedCircuit) sayLegsDown(why reason.Code) {
+	for _, label := range c.labels {
+		c.entry.sendTo(c.client, cell.LegDown, append([]byte{label}, onion.Verdict{Code: why, RetryAfter: 3 * time.Second}.Encode()...)...)
+	}
+}
+
+// hostInbox runs an inbox that acknowledges every message, unless it hangs.
+func (n *Network) hostInbox(hangs *atomic.Bool) message.Address {
+	identity := keys.Generate()
+	config := testkit.Must(message.ServerTLS(identity))
+	return message.Address{Key: identity.ID(), HostPort: n.Host(func(raw net.Conn) {
+		conn := tls.Server(raw, config)
+		next := func() ([]byte, bool) {
+			_, body, err := message.ReadFrame(conn, func(int) error { return nil })
+			return body, err == nil
+		}
+		body, ok := next()
+		hello, _, _ := message.Decode[message.Hello](body)
+		chain, last := message.NewChain(hello.Secret, hello.Attachment), hello.Saved
+		answer := message.Frame{Kind: message.KindWelcome, Fields: message.Welcome{Held: last}}
+		for ok && (hangs.Load() || message.WriteFrames(conn, answer) == nil) {
+			body, ok = next()
+			last = chain.Next(last, body)
+			answer = message.Frame{Kind: message.KindReceipt, Fields: last}
+		}
+	})}
+}
+
+// source is a user who writes to an inbox, and notes which exit brings each receipt.
+type source struct {
+	network  *Network
+	file     string
+	inbox    message.Address
+	client   *client.Client
+	user     *client.User
+	stream   *message.Stream
+	lastExit atomic.Pointer[keys.ID]
+	dials    atomic.Int32
+}
+
+type notedConn struct {
+	*client.Conn
+	source *source
+}
+
+func (c notedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && n < 200 { // not a handshake
+		c.source.lastExit.Store(new(c.Path().Exit.ID))
+	}
+	return n, err
+}
+
+func (n *Network) newSource(t *testing.T, inbox message.Address) *source {
+	s := &source{network: n, file: filepath.Join(t.TempDir(), "entry"), inbox: inbox}
+	s.start(t)
+	t.Cleanup(s.stop)
+	return s
+}
+
+// start is a new run of the program, which remembers only its file.
+func (s *source) start(t *testing.T) {
+	socket, _ := s.network.Socket(100)
+	s.client = client.New(client.Config{Socket: socket, Directory: s.network.Directory})
+	s.user = testkit.Must(s.client.NewUser(s.file))
+	session := s.user.NewSession()
+	s.stream = message.Open(t.Context(), message.NewState(s.inbox, time.Now()), func(ctx context.Context) (net.Conn, error) {
+		s.dials.Add(1)
+		conn, err := session.Dial(ctx, s.inbox.HostPort, client.DialOptions{Impatient: true})
+		if err != nil {
+			return nil, err
+		}
+		return notedConn{conn, s}, nil
+	})
+}
+
+func (s *source) stop() {
+	_ = s.stream.Close()
+	s.client.Close()
+}
+
+// send reports whether a message was saved within a time.
+func (s *source) send(t *testing.T, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	return testkit.Must(s.stream.Send(ctx, []byte("hello"))).Wait(ctx) == nil
+}
+
+// withPlayedEntry has 20 exits, of which node 1 is the accomplice. Every client draws
+// node 0 as its first entry, and node 6 is an honest one.
+func withPlayedEntry() []Spec {
+	specs := append(Standard(20, 1), Spec{Side: consensus.Entry, Mbit: 20})
+	specs[0].Absent, specs[0].Mbit = true, 2_000_000
+	for range 19 {
+		specs = append(specs, Spec{Side: consensus.Exit, Mbit: 20})
+	}
+	return spread(specs)
+}
+
+// sabotages are ways to fail a circuit. Each says whether a cell goes on.
+var sabotages = map[string]func(circuit *playedCircuit, c *cell.Cell, forward bool) bool{
+	"it drops all that the exit sends": func(_ *playedCircuit, c *cell.Cell, forward bool) bool {
+		return forward || c.Kind == cell.Created
+	},
+	"it passes the build and no data": func(_ *playedCircuit, c *cell.Cell, _ bool) bool { return c.Kind != cell.Data },
+	"it passes only short cells back": func(_ *playedCircuit, c *cell.Cell, forward bool) bool {
+		return forward || c.Kind != cell.Data || c.Len() < 200
+	},
+	"it passes only short cells forward": func(_ *playedCircuit, c *cell.Cell, forward bool) bool { return !forward || c.Len() < 200 },
+	"it says that the middles are silent": func(circuit *playedCircuit, _ *cell.Cell, forward bool) bool {
+		if !forward {
+			circuit.sayLegsDown(reason.Silent)
+		}
+		return false
+	},
+	"it says that the exit is lost": func(circuit *playedCircuit, c *cell.Cell, forward bool) bool {
+		if c.Kind == cell.Joined {
+			circuit.sayLegsDown(reason.ExitLost)
+		}
+		return c.Kind == cell.Created
+	},
+	"it forgets the circuit again and again": func(circuit *playedCircuit, c *cell.Cell, forward bool) bool {
+		if c.Kind == cell.Joined {
+			circuit.entry.sendTo(circuit.client, cell.Destroy, byte(reason.Unknown))
+		}
+		return c.Kind == cell.Created
+	},
+}
+
+func TestEntryThatFailsOtherExitsIsLeft(t *testing.T) {
+	t.Parallel()
+	for name, sabotage := range sabotages {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
+				accomplice := n.Nodes[1].Listed.ID
+				entry := n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, forward bool) bool {
+					return circuit.exit == accomplice || sabotage(circuit, c, forward)
+				})
+				s, began := n.newSource(t, n.hostInbox(new(atomic.Bool))), time.Now()
+				for s.user.Warning() == nil && time.Since(began) < 3*time.Hour {
+					s.send(t, time.Second)
+					time.Sleep(time.Minute)
+				}
+				if err := s.user.Warning(); !errors.Is(err, client.ErrEntryLeft) {
+					t.Fatalf("the warning is %v", err)
+				}
+				if !s.send(t, time.Minute) || n.Nodes[6].Stats().EntryCircuits == 0 {
+					t.Error("the honest entry has not taken over")
+				}
+				if shown := entry.exitsShown(); shown > 9 {
+					t.Errorf("the entry was shown %d exits", shown)
+				}
+				t.Logf("left after %v", time.Since(began).Round(time.Minute))
+			})
+		})
+	}
+}
+
+func (e *playedEntry) exitsShown() int {
+	exits := map[keys.ID]bool{}
+	e.do(func() {
+		for _, circuit := range e.circuits {
+			exits[circuit.exit] = true
+		}
+	})
+	return len(exits)
+}
+
+func TestShortRunsShareTheirCountOfFailures(t *testing.T) {
+	t.Parallel()
+	for name, sabotage := range map[string]func(*playedCircuit, *cell.Cell, bool) bool{
+		"it fails every build":  sabotages["it drops all that the exit sends"],
+		"it passes only builds": sabotages["it passes the build and no data"],
+		"it feigns overload": func(circuit *playedCircuit, _ *cell.Cell, forward bool) bool {
+			if !forward {
+				circuit.sayLegsDown(reason.Overloaded)
+			}
+			return false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
+				entry := n.playEntry(n.Nodes[0], sabotage)
+				s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+				for run := range 24 {
+					s.send(t, time.Duration(2+run%3*5)*time.Second)
+					s.stop()
+					time.Sleep(15 * time.Minute)
+					s.start(t)
+				}
+				shown, left := entry.exitsShown(), errors.Is(s.user.Warning(), client.ErrEntryLeft)
+				if t.Logf("%d exits shown, left %v", shown, left); shown > 1 && !left || shown > 12 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
+
+// Each circuit works at first, and is spoilt while it waits for the next message.
+func TestEntryThatSpoilsIdleCircuitsIsLeft(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
+		n.playEntry(n.Nodes[0], func(circuit *playedCircuit, _ *cell.Cell, _ bool) bool {
+			return time.Since(circuit.began) < 13*time.Minute
+		})
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		time.Sleep(2 * time.Hour)
+		if err := s.user.Warning(); !errors.Is(err, client.ErrEntryLeft) {
+			t.Errorf("the warning is %v", err)
+		}
+	})
+}
+
+func TestHungInboxCostsNobodyTheirEntry(t *testing.T) {
+	t.Parallel()
+	specs := withPlayedEntry()
+	specs[0].Absent, specs[0].Mbit = false, 20
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		var hangs atomic.Bool
+		s := n.newSource(t, n.hostInbox(&hangs))
+		s.send(t, time.Minute)
+		hangs.Store(true)
+		if s.send(t, time.Hour) || s.dials.Load() < 20 {
+			t.Fatalf("the inbox did not hang: %d circuits", s.dials.Load())
+		}
+		hangs.Store(false)
+		if !s.send(t, 2*time.Minute) || s.user.Warning() != nil {
+			t.Errorf("the warning is %v", s.user.Warning())
+		}
+	})
+}

@@ -1,0 +1,63 @@
+package relay
+
+import (
+	"encoding/binary"
+	"time"
+
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/consensus"
+)
+
+// earlyData decides which builds may bring data with them. Anyone on the path can
+// replay a build, so it must be provably the first of its kind. No clock is asked for
+// that: a build names an epoch, and the exit remembers every build of the last two.
+// A no only costs the client a round trip.
+type earlyData struct {
+	// from is the first epoch that no earlier process with these onion keys can have served.
+	from   uint64
+	known  bool
+	bytes  int // of each filter
+	epochs [2]buildFilter
+}
+
+// buildFilter is a Bloom filter of one epoch's builds.
+type buildFilter struct {
+	epoch uint64
+	bits  []byte
+}
+
+func newEarlyData(memory int64, firstRun bool) earlyData {
+	// A filter of the full size errs once in a hundred times after 800,000 builds.
+	e := earlyData{bytes: int(max(min(memory/256, 1<<20), 1))}
+	if firstRun {
+		e.known = true
+	}
+	return e
+}
+
+// follow takes the consensus in force, which an earlier process may have had too, with
+// its successor. That is so for the first one seen, and for one that started before this process.
+func (e *earlyData) follow(doc *consensus.Document, started time.Time) {
+	firstRun := e.known && e.from == 0
+	if doc != nil && !firstRun && (!e.known || doc.Start.Before(started)) {
+		e.from, e.known = max(e.from, doc.Epoch+2), true
+	}
+}
+
+// admit reports whether a build is new, and remembers it.
+func (e *earlyData) admit(tag onion.Tag, epoch, inForce uint64) (fresh bool) {
+	filter := &e.epochs[epoch%2]
+	if !e.known || epoch < max(e.from, filter.epoch) || epoch > inForce {
+		return false
+	}
+	if epoch > filter.epoch || filter.bits == nil {
+		*filter = buildFilter{epoch, make([]byte, e.bytes)}
+	}
+	// The tag is an ephemeral public key, which nobody knows before its client sends it.
+	for word := tag[:20]; len(word) > 0; word = word[4:] {
+		bit := binary.BigEndian.Uint32(word) % uint32(8*e.bytes)
+		fresh = fresh || filter.bits[bit/8]>>(bit%8)&1 == 0
+		filter.bits[bit/8] |= 1 << (bit % 8)
+	}
+	return fresh
+}
