@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"time"
 
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/rig"
@@ -35,6 +36,12 @@ type Config struct {
 	// of entry. If it is empty, nothing touches the disk, but every start draws a
 	// new entry, and each draw is one more chance to meet a hostile one.
 	StateDir string
+
+	// KeepAlive is how long the link to the entry may be idle, while a connection or a
+	// stream is open, before it is tested. An idle stream gets over its entry's death about
+	// 3 s after that. A test is one small packet each way. It is 25 s if zero, and
+	// otherwise from 1 s to 100 s.
+	KeepAlive time.Duration
 
 	// Logger gets no addresses, paths or payloads. The default is silent.
 	Logger *slog.Logger

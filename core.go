@@ -3,6 +3,7 @@ package lanternpost
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -29,6 +30,9 @@ type core struct {
 }
 
 func startCore(cfg Config) (*core, error) {
+	if cfg.KeepAlive != 0 && (cfg.KeepAlive < client.MinKeepAlive || cfg.KeepAlive > client.MaxKeepAlive) {
+		return nil, fmt.Errorf("KeepAlive is %v, and must be from %v to %v", cfg.KeepAlive, client.MinKeepAlive, client.MaxKeepAlive)
+	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Dial == nil {
 		cfg.Dial = new(net.Dialer).DialContext
@@ -45,7 +49,7 @@ func startCore(cfg Config) (*core, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.circuits = client.New(client.Config{Socket: socket, Directory: c.tracker, Logger: cfg.Logger, OnWarning: c.health.announce})
+	c.circuits = client.New(client.Config{Socket: socket, Directory: c.tracker, Logger: cfg.Logger, KeepAlive: cfg.KeepAlive, OnWarning: c.health.announce})
 	if c.user, err = c.circuits.NewUser(c.statePath(entryFile)); err != nil {
 		c.circuits.Close()
 		return nil, err
