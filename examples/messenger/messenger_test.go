@@ -1,0 +1,125 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
+)
+
+// daemon runs until stop is called or the test ends.
+func daemon(t *testing.T, run func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := run(ctx); ctx.Err() == nil {
+			t.Errorf("a daemon ended: %v", err)
+		}
+	}()
+	stop = func() { cancel(); <-done }
+	t.Cleanup(stop)
+	return stop
+}
+
+type person struct {
+	*testing.T
+	dir, address string
+}
+
+func join(t *testing.T, networkFile, inboxAddress string) person {
+	p := person{T: t, dir: t.TempDir()}
+	testkit.Must(0, os.WriteFile(filepath.Join(p.dir, "network.toml"), testkit.Must(os.ReadFile(networkFile)), 0o600))
+	testkit.Must(0, act(testkit.Context(t), p.dir, func(u *user) error {
+		if err := u.join(inboxAddress); err != nil {
+			return err
+		}
+		stream, err := u.client.ResumeStream(u.State)
+		p.address = stream.ID()
+		return errors.Join(err, stream.Close())
+	}))
+	return p
+}
+
+func (p person) write(timeout time.Duration, l letter) error {
+	ctx, cancel := context.WithTimeout(p.Context(), timeout)
+	defer cancel()
+	return act(ctx, p.dir, func(u *user) error { return u.queue(l) })
+}
+
+// writeFile returns the file's content.
+func (p person) writeFile(timeout time.Duration, to person, name string) ([]byte, error) {
+	path, content := filepath.Join(p.dir, name), testkit.Random(300_000)
+	testkit.Must(0, os.WriteFile(path, content, 0o600))
+	return content, p.write(timeout, letter{Peer: to.address, File: path, Key: name})
+}
+
+// expect syncs until the person has had as many letters as want, and returns them.
+func (p person) expect(want ...string) []letter {
+	p.Helper()
+	stored := &user{dir: p.dir}
+	testkit.Eventually(p, fmt.Sprint(want), func() bool {
+		testkit.Must(0, errors.Join(act(testkit.Context(p), p.dir, func(*user) error { return nil }), stored.load()))
+		return len(stored.Received) >= len(want)
+	})
+	var got []string
+	for _, l := range stored.Received {
+		got = append(got, l.Peer+" "+l.Text)
+	}
+	if !slices.Equal(got, want) {
+		p.Fatalf("received %q, want %q", got, want)
+	}
+	return stored.Received
+}
+
+func TestUsersWriteToEachOther(t *testing.T) {
+	network, dir := lanterntest.New(t), t.TempDir()
+	address := testkit.Must(inbox.Init(dir, inbox.InitOptions{Listen: testkit.ServerAddress(), API: testkit.ServerAddress()}))
+	cfg := testkit.Must(inbox.LoadConfig(filepath.Join(dir, inbox.ConfigFile)))
+	runInbox := func(ctx context.Context) error { return inbox.Run(ctx, cfg) }
+	stopInbox := daemon(t, runInbox)
+	ann, bob := join(t, network.NetworkFile, address), join(t, network.NetworkFile, address)
+
+	// While the inbox is down, Ann's letters wait in her outbox.
+	stopInbox()
+	const briefly = 100 * time.Millisecond
+	textErr := ann.write(briefly, letter{Peer: bob.address, Text: "Hello, Bob."})
+	photo, fileErr := ann.writeFile(briefly, bob, "photo.jpg")
+	if textErr == nil || fileErr == nil {
+		t.Fatalf("with the inbox down: %v, and %v", textErr, fileErr)
+	}
+	daemon(t, runInbox)
+
+	// She sends them, crashes before she can store that, and sends them again.
+	file := filepath.Join(ann.dir, "user.json")
+	unsent := testkit.Must(os.ReadFile(file))
+	ann.expect()
+	testkit.Must(0, os.WriteFile(file, unsent, 0o600))
+	ann.expect()
+
+	// The service crashes after it has forwarded the first, and starts again.
+	remote := testkit.Must(inbox.Connect(cfg))
+	defer remote.Close()
+	first := testkit.Must(remote.Read(t.Context(), 0, 1))[0]
+	testkit.Must(0, forward(t.Context(), remote, first, fmt.Sprint(first.Cursor)))
+	daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })
+
+	// Bob was offline all along.
+	got := bob.expect(ann.address+" Hello, Bob.", ann.address+" photo.jpg")
+	scan := testkit.Must(bob.writeFile(testkit.Patience, ann, "scan.pdf"))
+	testkit.Must(0, ann.write(testkit.Patience, letter{Peer: "nobody", Text: "Lost?"}))
+	back := ann.expect(bob.address+" scan.pdf", "service not delivered: "+inbox.ErrNotFound.Error())
+	if !bytes.Equal(testkit.Must(os.ReadFile(got[1].File)), photo) || !bytes.Equal(testkit.Must(os.ReadFile(back[0].File)), scan) {
+		t.Error("a file arrived changed")
+	}
+	testkit.Eventually(t, "the inbox to hold nothing", func() bool { return testkit.Must(remote.Status(t.Context())).Bytes == 0 })
+}
