@@ -69,7 +69,7 @@ func (c *Client) NewUser(name string) (*Client, error) {
 	if c.ctx.Err() != nil {
 		return nil, errClientClosed
 	}
-	file, err := c.core.userFiles.path(name, time.Now())
+	file, err := c.core.userFiles.path(name)
 	if err != nil {
 		return nil, fmt.Errorf("lanternpost: %w", err)
 	}

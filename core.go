@@ -60,6 +60,7 @@ func startCore(cfg Config) (*core, error) {
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(context.Background())
 	c.workers.Go(func() { c.follow(ctx) })
+	c.workers.Go(func() { c.userFiles.keepPruned(ctx, c.tracker) })
 	return c, nil
 }
 

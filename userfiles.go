@@ -1,6 +1,7 @@
 package lanternpost
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -14,13 +15,12 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory"
 )
 
 const (
-	// userFileLife outlasts every entry in a file, which is kept for at most 72 days
-	// and written when it is drawn. So removing an older file causes no extra draw.
-	userFileLife = 90 * 24 * time.Hour
-	pruneEvery   = 24 * time.Hour
+	pruneEvery = 24 * time.Hour
 
 	// saltSuffix makes the name of the folder's salt from the folder's own.
 	saltSuffix = ".salt"
@@ -34,13 +34,12 @@ const (
 type userFiles struct {
 	dir string // empty when they are kept in memory
 
-	mu       sync.Mutex
-	salt     []byte
-	prunedAt time.Time
+	mu   sync.Mutex
+	salt []byte
 }
 
-// path names a user's file. Only new users add files, so this is also where old ones go.
-func (u *userFiles) path(name string, now time.Time) (string, error) {
+// path names a user's file.
+func (u *userFiles) path(name string) (string, error) {
 	if u.dir == "" {
 		return "", nil
 	}
@@ -53,7 +52,6 @@ func (u *userFiles) path(name string, now time.Time) (string, error) {
 		}
 		u.saltOldNames()
 	}
-	u.prune(now)
 	digest := sha256.Sum256([]byte(name))
 	return u.salted(digest[:digestSize]), nil
 }
@@ -89,16 +87,30 @@ func (u *userFiles) saltOldNames() {
 	}
 }
 
-// prune leaves whatever it cannot read or remove for the next time.
-func (u *userFiles) prune(now time.Time) {
-	if now.Sub(u.prunedAt) < pruneEvery {
-		return
+// keepPruned removes expired files once a day, until ctx ends. It goes by the consensus's
+// signed time, since a wrong clock must not cost every user their entry.
+func (u *userFiles) keepPruned(ctx context.Context, tracker *directory.Tracker) {
+	var prunedAt time.Time
+	for u.dir != "" {
+		changed := tracker.Changed()
+		if doc := tracker.Current(); doc != nil && doc.Start.Sub(prunedAt) >= pruneEvery {
+			prunedAt = doc.Start
+			u.prune(ctx, doc.Start)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
 	}
-	u.prunedAt = now
+}
+
+// prune leaves whatever it cannot read or remove for the next time.
+func (u *userFiles) prune(ctx context.Context, now time.Time) {
 	files, _ := os.ReadDir(u.dir)
 	for _, file := range files {
-		if info, err := file.Info(); err == nil && now.Sub(info.ModTime()) > userFileLife {
-			_ = os.Remove(filepath.Join(u.dir, file.Name()))
+		if path := filepath.Join(u.dir, file.Name()); ctx.Err() == nil && userFileName.MatchString(file.Name()) && client.Expired(path, now) {
+			_ = os.Remove(path)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 
 func TestAGatewayKeepsOnlyTheFilesOfLiveEntries(t *testing.T) {
 	dir := t.TempDir()
-	files := func() []string { return testkit.Must(filepath.Glob(filepath.Join(dir, "users", "*"))) }
+	files := func() []string { return testkit.Must(filepath.Glob(filepath.Join(dir, "users", "[^.]*"))) }
 	start := func() *lanternpost.Client { return newClient(t, func(cfg *lanternpost.Config) { cfg.StateDir = dir }) }
 	gateway := start()
 	for _, name := range []string{"ann", "bob"} {
@@ -29,12 +30,56 @@ func TestAGatewayKeepsOnlyTheFilesOfLiveEntries(t *testing.T) {
 	if len(saved) != 2 {
 		t.Fatalf("two users left %v", saved)
 	}
-	for i, days := range []int{72, 91} {
-		testkit.Must(0, os.Chtimes(saved[i], time.Time{}, time.Now().AddDate(0, 0, -days)))
-	}
-	testkit.Must(start().NewUser("eve"))
+	// The first looks old by this machine's clock. The second, which is looked at later, has expired.
+	testkit.Must(0, os.Chtimes(saved[0], time.Time{}, time.Now().AddDate(-1, 0, 0)))
+	writeVersion1(saved[1], keys.Generate().ID(), time.Now().AddDate(0, 0, -1))
+	start()
+	testkit.Eventually(t, "a file to go", func() bool { return len(files()) < 2 })
 	if left := files(); len(left) != 1 || left[0] != saved[0] {
 		t.Errorf("of %v, %v are left", saved, left)
+	}
+}
+
+func writeVersion1(path string, entry keys.ID, until time.Time) {
+	text := fmt.Appendf(nil, `{"version":1,"entries":[{"id":"%s","until":"%s"}]}`, entry, until.Format(time.RFC3339))
+	testkit.Must(0, config.WriteAtomic(path, text, 0o600))
+}
+
+func TestEraseStateLeavesOnlyOtherFiles(t *testing.T) {
+	dir := t.TempDir()
+	testkit.Must(0, os.WriteFile(filepath.Join(dir, "notes"), nil, 0o600))
+	gateway := newClient(t, func(cfg *lanternpost.Config) { cfg.StateDir = dir })
+	dialEcho(t, gateway)
+	dialEcho(t, testkit.Must(gateway.NewUser("ann")))
+	_ = gateway.Close()
+	testkit.Must(0, lanternpost.EraseState(dir))
+	if left := testkit.Must(os.ReadDir(dir)); len(left) != 1 || left[0].Name() != "notes" {
+		t.Errorf("left: %v", left)
+	}
+}
+
+func TestClientsThatFirstStartTogetherDrawOneEntry(t *testing.T) {
+	dir, address := t.TempDir(), testkit.Serve(t, testkit.Echo)
+	var entries sync.Map
+	var clients sync.WaitGroup
+	for range 12 {
+		c := newClient(t, func(cfg *lanternpost.Config) {
+			cfg.StateDir = dir
+			rig.Of(cfg).OnCircuit = func(_ string, c *client.Conn) { entries.Store(c.Path().Entry.ID, nil) }
+		})
+		clients.Go(func() {
+			if _, err := c.DialContext(testkit.Context(t), "tcp", address); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	clients.Wait()
+	drawn := 0
+	for range entries.Range {
+		drawn++
+	}
+	if drawn != 1 {
+		t.Errorf("they drew %d entries", drawn)
 	}
 }
 
@@ -68,8 +113,7 @@ func TestAUserKeepsTheEntryThatWasSavedUnderAnUnsaltedName(t *testing.T) {
 	start("", func(user string, entry keys.ID) {
 		digest := sha256.Sum256([]byte(user))
 		want[user], entries[entry] = entry, filepath.Join(dir, "users", fmt.Sprintf("%x", digest[:16]))
-		testkit.Must(0, config.WriteAtomic(entries[entry], fmt.Appendf(nil, `{"version":1,"entries":[{"id":"%s","until":"%s"}]}`,
-			entry, time.Now().AddDate(0, 0, 30).Format(time.RFC3339)), 0o600))
+		writeVersion1(entries[entry], entry, time.Now().AddDate(0, 0, 30))
 	})
 	start(dir, func(user string, entry keys.ID) {
 		if entry != want[user] {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 
 	"lanternpost"
 )
@@ -15,7 +16,7 @@ type clientFlags struct {
 	MemoryOnly bool   `xor:"state" help:"Keep neither on disk. Each start then draws a new entry, which is less anonymous."`
 }
 
-// open starts a client. stop closes it, and frees its state folder for `forget`.
+// open starts a client. stop shows any warning about its entry, closes it, and frees its state folder for `forget`.
 func (f clientFlags) open(logger *slog.Logger) (client *lanternpost.Client, stop func() error, _ error) {
 	cfg, err := lanternpost.LoadConfig(f.Network)
 	if err != nil {
@@ -36,5 +37,10 @@ func (f clientFlags) open(logger *slog.Logger) (client *lanternpost.Client, stop
 	if client, err = lanternpost.New(cfg); err != nil {
 		return nil, nil, errors.Join(err, release())
 	}
-	return client, func() error { return errors.Join(client.Close(), release()) }, nil
+	return client, func() error {
+		if warning := client.Status().Warning; warning != nil {
+			fmt.Fprintf(os.Stderr, "Warning: %v.\n", warning)
+		}
+		return errors.Join(client.Close(), release())
+	}, nil
 }
