@@ -109,35 +109,37 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 	defer cancel()
 	replies, began := make(chan reply, len(entries)), make(chan struct{}, len(entries))
 	q := query{have: f.epoch, patience: max(f.patience(), 2*stagger), began: func() { began <- struct{}{} }}
-	next := time.NewTimer(0)
+	unasked, next := entries, time.NewTimer(stagger)
 	defer next.Stop()
+	askNext := func() {
+		next.Reset(stagger)
+		if len(unasked) > 0 {
+			from := entrySource{f.Tracker, &unasked[0]}
+			unasked = unasked[1:]
+			queries.Go(func() { replies <- f.query(asking, from, q) })
+		}
+	}
 
 	var failure error
-	for asked, replied := 0, 0; replied < len(entries) && !c.satisfied && c.timely+len(c.unproved) < witnesses; {
+	askNext()
+	for awaited := len(entries); awaited > 0; {
 		select {
 		case <-next.C:
-			if asked == len(entries) {
-				if c.heard {
-					replied = asked // the rest are too slow
-				}
-				continue
+			if len(unasked) == 0 && c.heard {
+				return c // the rest are too slow
 			}
-			from := entrySource{f.Tracker, &entries[asked]}
-			queries.Go(func() { replies <- f.query(asking, from, q) })
-			asked++
-			next.Reset(stagger)
+			askNext()
 		case <-began:
 			next.Reset(downloadStagger)
 		case r := <-replies:
-			replied++
+			awaited--
 			if err := f.tally(ctx, r, &c); err != nil && (failure == nil || r.err == nil) {
-				failure = err
+				failure = err // a refused consensus says more than a silence
 			}
-			if asked < len(entries) {
-				next.Reset(0)
-			} else {
-				next.Reset(stagger)
+			if c.satisfied || c.timely+len(c.unproved) == witnesses {
+				return c
 			}
+			askNext()
 		case <-ctx.Done():
 			return canvassed{err: ctx.Err()}
 		}

@@ -50,6 +50,9 @@ func (t *Tracker) Run(ctx context.Context) error {
 		changed := t.Changed()
 		wait := f.step(ctx)
 		f.save()
+		if wait <= 0 {
+			continue
+		}
 		select {
 		case <-time.After(min(wait, time.Minute)): // timers stand still while a device sleeps
 		case <-changed:

@@ -96,7 +96,7 @@ func (v *view) since(have uint64) [][]byte {
 
 // answer waits up to hold for something newer than have.
 func (t *Tracker) answer(ctx context.Context, have uint64, hold time.Duration) net.Buffers {
-	if v := t.view.Load(); v.newestEpoch() <= have {
+	if v := t.view.Load(); v.newestEpoch() <= have && hold > 0 {
 		select {
 		case <-v.grown:
 		case <-time.After(min(hold, maxHold)):

@@ -88,7 +88,8 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 }
 
 func (w *world) agree() {
-	for sleep(w.ctx, time.Second) == nil {
+	untilVote := func() time.Duration { return time.Until(end(w.newest().Document)) - Lead(epoch) }
+	for sleep(w.ctx, max(untilVote(), time.Second)) == nil {
 		if due := end(w.newest().Document); !w.halted.Load() && time.Until(due) <= Lead(epoch) {
 			w.publish(time.Now().Add(max(time.Until(due), Lead(epoch)/2)))
 		}
