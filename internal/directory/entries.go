@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync"
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/directory/consensus"
@@ -78,16 +77,7 @@ func StartingEntries(doc *consensus.Document, random *rand.Rand) []consensus.Rel
 
 // NetworkFile asks the authorities for the consensus, and returns a network file that names entries from it.
 func NetworkFile(ctx context.Context, authorities []consensus.Authority) (network.File, error) {
-	tracker, err := NewTracker(TrackerConfig{Authorities: authorities})
-	if err != nil {
-		return network.File{}, err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	running.Go(func() { _ = tracker.Run(ctx) }) // it returns nil
-	doc, err := tracker.Wait(ctx)
+	doc, err := FetchOnce(ctx, authorities)
 	if err != nil {
 		return network.File{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"lanternpost/internal/base/crypt"
@@ -64,6 +65,20 @@ func (t *Tracker) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// FetchOnce asks the authorities for the consensus in force.
+func FetchOnce(ctx context.Context, authorities []consensus.Authority) (*consensus.Document, error) {
+	tracker, err := NewTracker(TrackerConfig{Authorities: authorities})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { _ = tracker.Run(ctx) }) // it returns nil
+	return tracker.Wait(ctx)
 }
 
 // step does what is due, and returns how long until more is.
@@ -166,7 +181,8 @@ func (f *follower) askAuthorities(ctx context.Context, hold time.Duration) (err 
 	for range f.cfg.Authorities {
 		address := f.cfg.Authorities[f.authority].Address
 		r := f.query(ctx, authoritySource{f.Tracker, address}, query{have: f.epoch, hold: hold, patience: f.patience()})
-		if err = f.take(ctx, r); errors.Is(err, errUnprovedTime) {
+		err = f.take(ctx, r)
+		if errors.Is(err, errUnprovedTime) {
 			err = f.keep(r.update)
 		}
 		if err == nil {

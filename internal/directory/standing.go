@@ -38,26 +38,42 @@ type Standing struct {
 	FullAt       time.Time // zero unless EpochsToFull is positive
 }
 
-// Explain asks every authority about a relay. The answers are unsigned, and for people only.
-func Explain(ctx context.Context, authorities []consensus.Authority, relay keys.ID) (Standing, error) {
+// askAll gets a JSON page from every authority. Those that fail leave nil.
+func askAll[T any](ctx context.Context, authorities []consensus.Authority, path string) ([]*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, stragglerWait)
 	defer cancel()
 	client := fetch.NewClient(nil)
-	answers, failures := make([]Standing, len(authorities)), make([]error, len(authorities))
+	answers, failures := make([]*T, len(authorities)), make([]error, len(authorities))
 	var asking sync.WaitGroup
 	for i, authority := range authorities {
 		asking.Go(func() {
-			body, err := fetch.Get(ctx, client, authority.Address, "/v1/relay/"+relay.String(), 4096)
+			var answer T
+			body, err := fetch.Get(ctx, client, authority.Address, path, 16<<10)
 			if err == nil {
-				err = json.Unmarshal(body, &answers[i])
+				err = json.Unmarshal(body, &answer)
 			}
-			answers[i].Answered, failures[i] = int(bit(err == nil, 1)), err
+			failures[i] = err
+			if err == nil {
+				answers[i] = &answer
+			}
 		})
 	}
 	asking.Wait()
-	answers = slices.DeleteFunc(answers, func(s Standing) bool { return s.Answered == 0 })
+	return answers, errors.Join(failures...)
+}
+
+// Explain asks every authority about a relay. The answers are unsigned, and for people only.
+func Explain(ctx context.Context, authorities []consensus.Authority, relay keys.ID) (Standing, error) {
+	all, err := askAll[Standing](ctx, authorities, "/v1/relay/"+relay.String())
+	var answers []Standing
+	var faults [][]string
+	for _, answer := range all {
+		if answer != nil {
+			answers, faults = append(answers, *answer), append(faults, answer.Faults)
+		}
+	}
 	if len(answers) == 0 {
-		return Standing{}, fmt.Errorf("no authority answered: %w", errors.Join(failures...))
+		return Standing{}, fmt.Errorf("no authority answered: %w", err)
 	}
 	slices.SortFunc(answers, func(a, b Standing) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Weight, b.Weight)) })
 	result := answers[len(answers)/2]
@@ -67,16 +83,51 @@ func Explain(ctx context.Context, authorities []consensus.Authority, relay keys.
 		result.Reachable += int(bit(s.Reachable > 0, 1))
 		result.Measured += int(bit(s.Measured > 0, 1))
 	}
-	result.HeldBy, result.Faults = printable(result.HeldBy), commonFaults(answers, len(authorities))
+	result.HeldBy, result.Faults = printable(result.HeldBy), commonFaults(faults, len(authorities))
 	return result, nil
+}
+
+// NetworkProblems says what is wrong with a network file's authorities, or with
+// their network, and what to do. Like Explain, it is for people only.
+func NetworkProblems(ctx context.Context, authorities []consensus.Authority) (problems []string) {
+	const advice = "; get the current network file from the network's operators, and restart"
+	statuses, _ := askAll[struct {
+		Key     keys.ID
+		Members []keys.ID
+		NoPath  string
+	}](ctx, authorities, "/v1/status")
+	var faults [][]string
+	for i, status := range statuses {
+		if status == nil {
+			continue
+		}
+		if status.Key != authorities[i].ID {
+			problems = append(problems, "the network file is out of date: the authority at "+printable(authorities[i].Address)+" has another key"+advice)
+		}
+		var found []string
+		for _, member := range status.Members {
+			if !slices.ContainsFunc(authorities, func(a consensus.Authority) bool { return a.ID == member }) {
+				found = append(found, "the network file is out of date: it lacks an authority, which therefore cannot measure this relay"+advice)
+			}
+		}
+		if status.NoPath != "" {
+			found = append(found, "no relay gets traffic, because clients have no path: "+status.NoPath)
+		}
+		faults = append(faults, found)
+	}
+	if len(faults) < consensus.Quorum(len(authorities)) {
+		problems = append(problems, fmt.Sprintf("only %d of the network file's %d authorities answer; check this machine's connection, and whether the file is out of date",
+			len(faults), len(authorities)))
+	}
+	return append(problems, commonFaults(faults, len(authorities))...)
 }
 
 // commonFaults returns the faults that an honest authority must have found, or
 // that all those that answered did.
-func commonFaults(answers []Standing, authorities int) (faults []string) {
+func commonFaults(answers [][]string, authorities int) (faults []string) {
 	needed, found := min(consensus.Faulty(authorities)+1, len(answers)), map[string]int{}
-	for _, s := range answers {
-		for _, fault := range slices.Compact(slices.Sorted(slices.Values(s.Faults))) {
+	for _, answer := range answers {
+		for _, fault := range slices.Compact(slices.Sorted(slices.Values(answer))) {
 			found[fault]++
 			if found[fault] == needed {
 				faults = append(faults, printable(fault))

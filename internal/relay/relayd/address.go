@@ -10,6 +10,7 @@ import (
 
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
+	"lanternpost/internal/relay"
 )
 
 const lookupTimeout = 10 * time.Second
@@ -62,6 +63,30 @@ func sourceFor(ctx context.Context, address string) (netip.Addr, error) {
 	}
 	defer conn.Close()
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(), nil
+}
+
+// behindNAT reports whether a relay would publish an address that it found, and that is not public.
+func behindNAT(cfg Config, address netip.AddrPort) bool {
+	return cfg.Address == "" && !relay.Public(address.Addr()) && !address.Addr().IsLoopback()
+}
+
+// addressProblems says why others may not reach a relay at the addresses that it would publish.
+func addressProblems(cfg Config, address netip.AddrPort) (problems []string) {
+	bound, _ := parseListen(cfg.Listen)
+	switch {
+	case behindNAT(cfg, address):
+		problems = append(problems, "the address is private; behind NAT, set `address` to the router's and forward the port")
+	case address.Addr().IsLoopback():
+	case !relay.Public(address.Addr()):
+		problems = append(problems, "`address` is private, which only a private network lists; set it to the router's public address")
+	case bound.Addr().IsLoopback():
+		problems = append(problems, "`listen` is a loopback address, which nothing from outside reaches; set it to \":port\"")
+	}
+	address6, err := netip.ParseAddrPort(cfg.Address6)
+	if own, _ := relay.OwnAddresses(); err == nil && !slices.Contains(own, address6.Addr()) {
+		problems = append(problems, "`address6` is none of this machine's addresses; correct it, unless a router forwards it")
+	}
+	return problems
 }
 
 // localAddress is where this machine reaches a socket that is bound to bound.

@@ -27,6 +27,7 @@ type daemon struct {
 	log       *slog.Logger
 	tracker   *directory.Tracker
 	publisher *publisher
+	exit      exitWatch
 	bound     netip.AddrPort // where the relay listens, or last did
 	warned    rate.Sometimes
 

@@ -50,7 +50,7 @@ type publisher struct {
 	last announcement // what want was last given; the daemon's goroutine owns it
 
 	mu      sync.Mutex
-	address netip.AddrPort // as last published
+	address netip.AddrPort // as last published, or tried
 	problem error
 }
 
@@ -79,15 +79,16 @@ func (p *publisher) run(ctx context.Context) {
 	}
 	var publishedAt time.Time // zero until current is published
 	var publishedIn *consensus.Document
+	var published netip.AddrPort
 	for {
 		changed, doc := p.tracker.Changed(), p.tracker.Current()
-		published, _ := p.state()
 		address, err := findAddress(ctx, current.address, current.bound, p.authorities)
 		unlisted := doc == nil || doc != publishedIn && doc.Lookup(p.identity.ID()) == nil && !current.leaving
 		if err == nil && (publishedAt.IsZero() || address != published || unlisted && time.Since(publishedAt) >= republishAfter) {
 			publishedAt = time.Time{}
-			if err = p.publish(ctx, current, address); err == nil {
-				publishedAt, publishedIn = time.Now(), doc
+			err = p.publish(ctx, current, address)
+			if err == nil {
+				publishedAt, publishedIn, published = time.Now(), doc, address
 			}
 		}
 		if ctx.Err() == nil {
@@ -123,9 +124,11 @@ func (p *publisher) record(address netip.AddrPort, err error) {
 	defer p.mu.Unlock()
 	switch {
 	case err != nil && p.problem == nil:
-		p.log.Warn("cannot publish the descriptor; still trying", "error", err)
+		p.log.Warn("cannot publish the descriptor; still trying, and `lanternpost status` says what to do", "error", err)
 	case err == nil && (address != p.address || p.problem != nil):
 		p.log.Info("published the descriptor", "address", address)
+	}
+	if address.IsValid() {
 		p.address = address
 	}
 	p.problem = err

@@ -60,18 +60,21 @@ func prepare(cfg Config) (setup, error) {
 		errs[0] = fmt.Errorf("%s is missing; restore it from a backup, or make a new relay with `lanternpost relay init`", IdentityPath(cfg))
 	}
 	if cfg.FamilyKey != "" {
-		if s.family, errs[1] = keys.Load(cfg.FamilyKey); errs[1] != nil {
+		s.family, errs[1] = keys.Load(cfg.FamilyKey)
+		if errs[1] != nil {
 			errs[1] = fmt.Errorf("family_key: %w", errs[1])
 		}
 	}
-	if s.authorities, errs[2] = network.Load(cfg.Network); errs[2] != nil {
+	s.authorities, errs[2] = network.Load(cfg.Network)
+	if errs[2] != nil {
 		errs[2] = fmt.Errorf("network: %w", errs[2])
 	}
 	s.onionKeys, errs[3] = loadOnionKeys(cfg.statePath(onionFile))
 	s.firstRun = len(s.onionKeys) == 0
 	s.ledger, errs[4] = quota.OpenLedger(cfg.statePath(quotaFile))
 	machine, err := thisMachine()
-	if errs[5] = err; err == nil {
+	errs[5] = err
+	if err == nil {
 		s.limits, errs[5] = machine.share(cfg)
 		s.warnings = machine.warnings(cfg)
 	}
@@ -106,7 +109,8 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	d := &daemon{cfg: cfg, hooks: hooks, log: cmp.Or(hooks.Logger, slog.New(slog.DiscardHandler))}
 	d.warned.Interval = time.Minute
 	var err error
-	if d.setup, err = prepare(cfg); err != nil {
+	d.setup, err = prepare(cfg)
+	if err != nil {
 		return err
 	}
 	for _, warning := range d.warnings {
@@ -132,6 +136,9 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { _ = d.tracker.Run(background) })
 	workers.Go(func() { d.publisher.run(background) })
+	if cfg.Exit {
+		workers.Go(func() { d.watchExit(background, cfg.AllowPrivate) })
+	}
 	err = errors.Join(d.loop(ctx), d.stopService())
 	cancel()
 	workers.Wait()

@@ -51,6 +51,7 @@ func TestVolunteers(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, world){
 		"status and metrics": testStatus, "unreachable": testUnreachable, "family": testFamily, "IPv6": testIPv6,
 		"new address": testNewAddress, "drain and restart": testDrainAndRestart, "cap and quota": testCapAndQuota,
+		"exit without allow_private": testExitWithoutAllowPrivate, "outdated network file": testOutdatedNetworkFile,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { test(t, w) }) })
 	}
@@ -213,6 +214,29 @@ func testUnreachable(t *testing.T, w world) {
 	if v.explains("open its UDP port"); v.line() != nil {
 		t.Error("an unreachable relay is listed")
 	}
+}
+
+func (v *volunteer) checkSays(want string) {
+	v.t.Helper()
+	testkit.Eventually(v.t, "check to say "+want, func() bool {
+		return strings.Contains(testkit.Must(relayd.Check(v.t.Context(), v.cfg)), want)
+	})
+}
+
+func testExitWithoutAllowPrivate(t *testing.T, w world) {
+	v := w.join(t, func(cfg *relayd.Config) { cfg.Exit = true })
+	v.explains(`add "127.0.0.1/32" to allow_private`)
+	v.checkSays(`add "127.0.0.1/32" to allow_private`)
+}
+
+func testOutdatedNetworkFile(t *testing.T, w world) {
+	authorities := testkit.Must(network.Load(w.networkFile))
+	authorities[0].ID = keys.Generate().ID()
+	w.networkFile = filepath.Join(t.TempDir(), "network.toml")
+	testkit.Must(0, network.Save(w.networkFile, authorities))
+	v := w.join(t, nil)
+	v.explains("The relay is out of service: the network file is out of date")
+	v.checkSays("it lacks an authority")
 }
 
 func testFamily(t *testing.T, w world) {

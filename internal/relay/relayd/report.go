@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lanternpost/internal/base/config"
@@ -37,10 +40,9 @@ func Check(ctx context.Context, cfg Config) (string, error) {
 		s.warnings = append(s.warnings, fmt.Sprintf("no address to publish yet: %v", err))
 	} else {
 		r.line("address", "%s", strings.TrimSpace(address.String()+" "+cfg.Address6))
-		if address.Addr().IsPrivate() {
-			s.warnings = append(s.warnings, "the address is private; behind NAT, set `address` to the router's and forward the port")
-		}
+		s.warnings = append(s.warnings, addressProblems(cfg, address)...)
 	}
+	s.warnings = append(s.warnings, checkNetwork(ctx, cfg, s)...)
 	r.line("bandwidth", "%v each way, IP headers included", cfg.Bandwidth)
 	if cfg.Quota.Monthly > 0 {
 		now := time.Now()
@@ -61,6 +63,23 @@ func Check(ctx context.Context, cfg Config) (string, error) {
 		r.line("warning", "%s", warning)
 	}
 	return r.String(), nil
+}
+
+// checkNetwork asks the authorities what a relay would learn from them once it runs.
+func checkNetwork(ctx context.Context, cfg Config, s setup) []string {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	warnings := directory.NetworkProblems(ctx, s.authorities)
+	if len(warnings) > 0 || !cfg.Exit {
+		return warnings
+	}
+	fetching, cancel := context.WithTimeout(ctx, 2*time.Second) // there may be none yet
+	defer cancel()
+	doc, err := directory.FetchOnce(fetching, s.authorities)
+	if err != nil {
+		return nil
+	}
+	return sentences(destinationProblems(ctx, doc, s.identity.ID(), cfg.AllowPrivate, net.DefaultResolver.LookupNetIP))
 }
 
 func offers(cfg Config) string {
@@ -94,13 +113,19 @@ func Explain(ctx context.Context, cfg Config) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	f := findings{cfg: cfg, authorities: len(s.authorities)}
-	f.local, f.localErr = ReadStatus(ctx, cfg)
-	f.standing, f.standingErr = directory.Explain(ctx, s.authorities, s.identity.ID())
+	var asking sync.WaitGroup
+	asking.Go(func() { f.local, f.localErr = ReadStatus(ctx, cfg) })
+	asking.Go(func() { f.standing, f.standingErr = directory.Explain(ctx, s.authorities, s.identity.ID()) })
+	asking.Go(func() { f.network = directory.NetworkProblems(ctx, s.authorities) })
+	asking.Wait()
 
 	var r report
 	r.line("relay", "%v", s.identity.ID())
 	f.describeLocal(&r)
 	f.describeStanding(&r)
+	for _, problem := range f.problems() {
+		r.line("problem", "%s", problem)
+	}
 	verdict, serving := f.verdict()
 	fmt.Fprintf(&r, "\n%s\n", verdict)
 	if !serving {
@@ -114,7 +139,23 @@ type findings struct {
 	authorities           int
 	local                 Status
 	standing              directory.Standing
+	network               []string
 	localErr, standingErr error
+}
+
+// problems are what makes the relay less useful than it could be, each with what to do.
+func (f findings) problems() []string {
+	problems := slices.Concat(f.network, f.standing.Faults, f.local.Problems)
+	if f.local.Address.IsValid() && f.standing.Reachable == 0 {
+		problems = append(problems, addressProblems(f.cfg, f.local.Address)...)
+	}
+	if side := f.standing.Side; side == consensus.Entry && f.cfg.Exit && !f.cfg.Entry || side == consensus.Exit && f.cfg.Entry && !f.cfg.Exit {
+		problems = append(problems, fmt.Sprintf("this identity is an %v for life, and no longer offers that; offer it again, or make a new relay for the other side", side))
+	}
+	if f.local.Relay.Overloaded {
+		problems = append(problems, "it is refusing new circuits for load; if this lasts, lower `bandwidth` to what the line and the CPU carry, or raise `memory`")
+	}
+	return problems
 }
 
 func (f findings) describeLocal(r *report) {
@@ -144,9 +185,6 @@ func (f findings) describeStanding(r *report) {
 	s := f.standing
 	kbit := func(n uint32) config.Rate { return config.Rate(n) * 1000 }
 	r.line("reachable", "%s, by %d of %d authorities (%d answered)", choose(s.Reachable > 0, "yes", "no"), s.Reachable, f.authorities, s.Answered)
-	for _, fault := range s.Faults {
-		r.line("problem", "%s", fault)
-	}
 	r.line("measured", "%s, by %d of %d authorities", choose(s.MeasuredKbit > 0, kbit(s.MeasuredKbit).String(), "not yet"), s.Measured, f.authorities)
 	if !s.Listed {
 		r.line("listed", "no")
@@ -170,8 +208,13 @@ func (f findings) verdict() (text string, serving bool) {
 		return "The quota is nearly or wholly spent. The relay comes back by itself at " + formatTime(f.local.QuotaReset) + ".", false
 	case f.standingErr != nil:
 		return "Check this machine's connection, and the authorities' addresses in " + f.cfg.Network + ".", false
+	case s.Reachable == 0 && f.local.Address.IsValid() && behindNAT(f.cfg, f.local.Address):
+		return "Others cannot reach the relay at a private address. Set `address` to your router's public address or dynamic DNS name, " +
+			"forward the port to this machine for UDP and TCP, and reload.", false
 	case f.local.PublishProblem != "":
 		return "The relay cannot publish its descriptor: " + f.local.PublishProblem, false
+	case len(f.network) > 0 && (!s.Listed || f.local.Epoch == 0 || f.local.Stale):
+		return "The relay is out of service: " + f.network[0] + ".", false
 	case s.Known == 0:
 		return "The authorities have not heard from the relay yet. Look again in a minute.", false
 	case s.Reachable == 0:
@@ -179,6 +222,10 @@ func (f findings) verdict() (text string, serving bool) {
 	case !s.Listed:
 		return "The relay is not listed" + choose(s.HeldBy != "", ": "+s.HeldBy, "") +
 			". Listing comes an epoch or two after most authorities have reached and measured it.", false
+	case len(f.problems()) > 0:
+		return "The relay is listed, but " + f.problems()[0] + ".", true
+	case f.local.Stale:
+		return "The relay is listed, but its consensus is overdue. If other relays have a newer one, check this machine's connection to the authorities.", true
 	case s.EpochsToFull > 0:
 		return "Nothing is wrong. A weight grows by a quarter an epoch at most, so traffic starts low and rises.", true
 	case s.HeldBy != "":

@@ -51,7 +51,8 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	for _, a := range setup.authorities {
 		authorities = append(authorities, a.ID)
 	}
-	if socket, err = udp.Tuned(socket); err == nil {
+	socket, err = udp.Tuned(socket)
+	if err == nil {
 		s.relay, err = relay.New(relay.Config{
 			Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
 			Directory: tracker, Authorities: authorities, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,

@@ -26,7 +26,7 @@ type Status struct {
 	ID      keys.ID `json:"id"`
 	// State is "running", "draining" or "paused", which is for the quota.
 	State string `json:"state"`
-	// Address is as last published, and PublishProblem says why that now fails.
+	// Address is as last published or tried, and PublishProblem says why that now fails.
 	Address        netip.AddrPort `json:"address"`
 	PublishProblem string         `json:"publish_problem,omitempty"`
 	// Bandwidth is the cap in force, in bits a second. A quota may lower it.
@@ -46,6 +46,9 @@ type Status struct {
 	EndWeight        int64  `json:"end_weight"`
 	MiddleWeight     int64  `json:"middle_weight"`
 
+	// Problems are what keeps an exit from serving its destinations, each with what to do.
+	Problems []string `json:"problems,omitempty"`
+
 	Relay   relay.Stats  `json:"relay"`
 	Tunnels tunnel.Stats `json:"tunnels"`
 }
@@ -64,11 +67,12 @@ func (d *daemon) status() Status {
 			s.State = "draining"
 		}
 	}
-	var problem error
-	if s.Address, problem = d.publisher.state(); problem != nil {
+	address, problem := d.publisher.state()
+	s.Address, s.Problems = address, sentences(d.exit.problems())
+	if problem != nil {
 		s.PublishProblem = problem.Error()
 	}
-	if problem = d.tracker.LastError(); problem != nil {
+	if problem := d.tracker.LastError(); problem != nil {
 		s.DirectoryProblem = problem.Error()
 	}
 	if doc := d.tracker.Current(); doc != nil {
