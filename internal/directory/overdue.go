@@ -37,8 +37,9 @@ func (t *Tracker) Timely() bool {
 // Overdue reports whether a client must hear from the network before it draws a
 // relay: the consensus that it holds is out of date by its clock, and no entries have
 // lately said that there is no newer one. It never blocks.
-func (t *Tracker) Overdue() bool {
-	doc := t.Current()
+func (t *Tracker) Overdue() bool { return t.overdue(t.Current()) }
+
+func (t *Tracker) overdue(doc *consensus.Document) bool {
 	if doc == nil || t.cfg.Mirror == nil || !t.untimely(doc) {
 		return false
 	}
@@ -53,7 +54,7 @@ func (t *Tracker) InForce(ctx context.Context) (*consensus.Document, error) {
 		changed, last := t.Changed(), t.outcome.Load()
 		doc := t.Current()
 		switch {
-		case doc != nil && !t.Overdue():
+		case doc != nil && !t.overdue(doc) && doc == t.Current():
 			return doc, nil
 		case doc != nil && hurried && last.err != nil && !last.began.Before(called):
 			return nil, last.err
