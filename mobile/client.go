@@ -1,0 +1,125 @@
+// Package mobile is package lanternpost in the types that gomobile binds to Java
+// and Objective-C. Each method does what its namesake there does. Those that take
+// a [Scope] block, so call them off the main thread.
+package mobile
+
+import (
+	"context"
+	"time"
+
+	"lanternpost"
+)
+
+// Scope ends the calls that are given it. Where one is taken, null never ends.
+type Scope struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// NewScope returns a Scope that ends at Cancel, or after timeoutMillis unless that is 0.
+func NewScope(timeoutMillis int64) *Scope {
+	s := new(Scope)
+	if timeoutMillis == 0 {
+		s.ctx, s.cancel = context.WithCancel(context.Background())
+	} else {
+		s.ctx, s.cancel = context.WithTimeout(context.Background(), time.Duration(timeoutMillis)*time.Millisecond)
+	}
+	return s
+}
+
+// Cancel ends the Scope. Any thread may call it.
+func (s *Scope) Cancel() { s.cancel() }
+
+func (s *Scope) context() context.Context {
+	if s == nil {
+		return context.Background()
+	}
+	return s.ctx
+}
+
+// Config describes a Client.
+type Config struct {
+	// NetworkFile is the path of the network file. It is required.
+	NetworkFile string
+	// StateDir is a private folder for the consensus and the choice of entry. Without
+	// one, every start draws a new entry, which is less anonymous.
+	StateDir string
+}
+
+// Client opens message streams.
+type Client struct{ inner *lanternpost.Client }
+
+// Start returns a Client at once, which gets the consensus in the background.
+func Start(config *Config) (*Client, error) {
+	if config == nil {
+		config = new(Config)
+	}
+	cfg, err := lanternpost.LoadConfig(config.NetworkFile)
+	if err != nil {
+		return nil, err
+	}
+	cfg.StateDir = config.StateDir
+	inner, err := lanternpost.New(cfg)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{inner}, nil
+}
+
+// EraseState removes all that closed Clients have kept in a StateDir.
+func EraseState(stateDir string) error { return lanternpost.EraseState(stateDir) }
+
+// NetworkChanged tells the Client that the device has a new address or network.
+func (c *Client) NetworkChanged() { c.inner.NetworkChanged() }
+
+// Sleep stops fetching the consensus, until Wake or the next connection.
+func (c *Client) Sleep() { c.inner.Sleep() }
+
+// Wake undoes Sleep.
+func (c *Client) Wake() { c.inner.Wake() }
+
+// Close closes the Client and its Streams. It may block for two seconds.
+func (c *Client) Close() error { return c.inner.Close() }
+
+// Status is a Client's condition.
+type Status struct {
+	// State is "starting", "idle", "ready", "failing", "asleep" or "closed".
+	State string
+	// Problem says why it is starting or failing, or is empty.
+	Problem string
+	// Warning, unless it is empty, is something about the entry relay to show to the user.
+	Warning string
+	// Stale means that a newer consensus is overdue.
+	Stale bool
+	// Tunnelled means that the entry is reached over TLS.
+	Tunnelled bool
+	// Exposed means that the network file names no entries, so an authority sees the device's address.
+	Exposed bool
+	// ClockErrorSeconds is how far the device's clock is ahead. The Client corrects for it.
+	ClockErrorSeconds int64
+}
+
+func newStatus(s lanternpost.Status) *Status {
+	return &Status{
+		State: string(s.State), Problem: describe(s.Problem), Warning: describe(s.Warning),
+		Stale: s.Stale, Tunnelled: s.Tunnelled, Exposed: s.Exposed, ClockErrorSeconds: int64(s.ClockError / time.Second),
+	}
+}
+
+// Status returns the present condition.
+func (c *Client) Status() *Status { return newStatus(c.inner.Status()) }
+
+// StatusListener is called on a thread of the library's. A slow one skips to the newest Status.
+type StatusListener interface{ OnStatus(status *Status) }
+
+// Watch returns at once. It reports the present Status and each change, until scope
+// ends or the Client closes.
+func (c *Client) Watch(scope *Scope, listener StatusListener) {
+	if listener != nil {
+		go func() {
+			for status := range c.inner.Watch(scope.context()) {
+				listener.OnStatus(newStatus(status))
+			}
+		}()
+	}
+}

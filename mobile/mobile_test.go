@@ -1,0 +1,61 @@
+package mobile_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
+	"lanternpost/mobile"
+)
+
+// echo sends each message and file back, until ctx ends.
+func echo(ctx context.Context, in *inbox.Inbox) error {
+	for after := inbox.Cursor(0); ; {
+		messages, err := in.Wait(ctx, after, 1)
+		if err != nil {
+			return err
+		}
+		m := messages[0]
+		after = m.Cursor
+		if m.Attachment == nil {
+			_, err = in.Reply(ctx, m.Stream, m.Body, "")
+		} else {
+			file := testkit.Must(in.OpenAttachment(ctx, m.Cursor))
+			_, err = in.ReplyFile(ctx, m.Stream, file.Attachment, file, "")
+			err = errors.Join(err, file.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func TestJavaApp(t *testing.T) {
+	built := os.Getenv("LANTERNPOST_TEST_JAVA_APP")
+	if built == "" {
+		t.Skip("check.sh builds the app and runs this test")
+	}
+	network, served := lanterntest.New(t), make(chan error)
+	ctx, stop := context.WithCancel(testkit.Context(t))
+	go func() { served <- echo(ctx, network.Inbox) }()
+	app := exec.CommandContext(ctx, "java", "-cp", built, "-Djava.library.path="+built, "App", network.NetworkFile, network.InboxAddress, t.TempDir())
+	output, err := app.CombinedOutput()
+	stop()
+	if service := <-served; err != nil {
+		t.Fatalf("%v, and the service ended with %v\n%s", err, service, output)
+	}
+}
+
+func TestATimeoutIsNotMistakenForTheLastAttemptsFailure(t *testing.T) {
+	err := fmt.Errorf("%w: %w; the last attempt failed: %w", lanternpost.ErrUnknown, context.DeadlineExceeded, lanternpost.ErrWrongInbox)
+	if cause := mobile.Cause(err); cause != mobile.CauseTimeout || mobile.Refused(err) {
+		t.Errorf("the cause is %s, and refused is %v", cause, mobile.Refused(err))
+	}
+}

@@ -1,0 +1,107 @@
+package mobile
+
+import "lanternpost"
+
+// MaxMessageSize is the most bytes in one message or reply.
+const MaxMessageSize = lanternpost.MaxMessageSize
+
+// Stream is a conversation with an inbox. Any thread may use it.
+type Stream struct{ inner *lanternpost.Stream }
+
+func newStream(inner *lanternpost.Stream, err error) (*Stream, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Stream{inner}, nil
+}
+
+// OpenStream starts a new stream to the inbox at address, KEY@HOST:PORT.
+func (c *Client) OpenStream(address string) (*Stream, error) {
+	return newStream(c.inner.OpenStream(address))
+}
+
+// ResumeStream carries on from the Secret of a stored State. Send again, in order,
+// every message whose number is above that State's Saved.
+func (c *Client) ResumeStream(secret string) (*Stream, error) {
+	var state lanternpost.StreamState
+	if err := state.UnmarshalText([]byte(secret)); err != nil {
+		return nil, err
+	}
+	return newStream(c.inner.ResumeStream(state))
+}
+
+// Name returns the ID by which the service knows the stream.
+func (s *Stream) Name() string { return s.inner.ID() }
+
+// State is the point that a Stream has reached. It has no fields, since Java would print them.
+type State struct{ inner lanternpost.StreamState }
+
+// State returns what the app must store to carry on later. It works after Close too.
+func (s *Stream) State() *State { return &State{s.inner.State()} }
+
+// Secret is the whole State as text. Whoever has it can write as the user and read
+// the replies, so keep it as you would a key.
+func (s *State) Secret() string {
+	text, _ := s.inner.MarshalText() // it cannot fail
+	return string(text)
+}
+
+// Saved is the number of the last message known to be saved.
+func (s *State) Saved() int64 { return int64(s.inner.Saved()) }
+
+// Received is the number of the last reply that Receive returned.
+func (s *State) Received() int64 { return int64(s.inner.Received()) }
+
+// ExpiresMillis is when the inbox stops taking the stream, in milliseconds since 1970.
+func (s *State) ExpiresMillis() int64 { return s.inner.Expires().UnixMilli() }
+
+// Delivery follows one message to its outcome.
+type Delivery struct{ inner *lanternpost.Delivery }
+
+// Send queues a copy of body, and returns without waiting for the receipt.
+func (s *Stream) Send(scope *Scope, body []byte) (*Delivery, error) {
+	delivery, err := s.inner.Send(scope.context(), body)
+	if err != nil {
+		return nil, err
+	}
+	return &Delivery{delivery}, nil
+}
+
+// Number returns the message's place in its stream, from 1.
+func (d *Delivery) Number() int64 { return int64(d.inner.Number()) }
+
+// AwaitReceipt returns once the inbox has the message on disk. If scope ends first,
+// the Stream keeps trying and it may be called again.
+func (d *Delivery) AwaitReceipt(scope *Scope) error { return d.inner.Wait(scope.context()) }
+
+// Flush returns once the inbox has saved every message, and recorded every Keep, from before the call.
+func (s *Stream) Flush(scope *Scope) error { return s.inner.Flush(scope.context()) }
+
+// Reply is a message or a file from the service.
+type Reply struct {
+	Number int64
+	Body   []byte
+	// File is null unless the reply is a file to Download.
+	File *RemoteFile
+	// Withdrawn means that the inbox deleted the reply before it was fetched.
+	Withdrawn bool
+}
+
+// Receive waits for the next reply. Store it together with State, and then call Keep.
+func (s *Stream) Receive(scope *Scope) (*Reply, error) {
+	reply, err := s.inner.Receive(scope.context())
+	if err != nil {
+		return nil, err
+	}
+	return &Reply{int64(reply.Number), reply.Body, newRemoteFile(reply.File), reply.Withdrawn}, nil
+}
+
+// Keep tells the service that the app has stored the replies up to number.
+func (s *Stream) Keep(number int64) { s.inner.Keep(uint64(max(number, 0))) }
+
+// Waiting waits until the inbox has answered, and returns how many of the replies
+// that it then held have yet to be received.
+func (s *Stream) Waiting(scope *Scope) (int, error) { return s.inner.Waiting(scope.context()) }
+
+// Close ends the Stream without waiting for receipts. It fails if a message has none.
+func (s *Stream) Close() error { return s.inner.Close() }

@@ -1,0 +1,93 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import mobile.*;
+
+/** Uses every part of the bindings, against a service that echoes each message and file. */
+public class App {
+    interface Call { void run() throws Exception; }
+
+    static void check(boolean holds, String what) {
+        if (!holds) throw new AssertionError(what);
+    }
+
+    static Exception failure(Call call) {
+        try {
+            call.run();
+        } catch (Exception e) {
+            return e;
+        }
+        throw new AssertionError("the call did not fail");
+    }
+
+    /** Exits by itself, since the library's threads would keep the JVM alive. */
+    public static void main(String[] args) {
+        try {
+            run(args);
+            System.exit(0);
+        } catch (Throwable failure) {
+            failure.printStackTrace();
+            System.exit(1);
+        }
+    }
+
+    static void run(String[] args) throws Exception {
+        Path home = Path.of(args[2]), stateDir = home.resolve("state");
+        Config config = new Config();
+        config.setNetworkFile(args[0]);
+        config.setStateDir(stateDir.toString());
+        Client client = Mobile.start(config);
+        Scope scope = new Scope(60_000);
+
+        Stream first = client.openStream(args[1]);
+        CountDownLatch heard = new CountDownLatch(1), connected = new CountDownLatch(1);
+        client.watch(scope, status -> { if (status.getState().equals("ready")) heard.countDown(); });
+        String text = "caf\u00e9 \ud83c\udfee";
+        first.send(scope, text.getBytes(UTF_8)).awaitReceipt(scope);
+        heard.await();
+
+        Exception tooLarge = failure(() -> first.send(null, new byte[(int) Mobile.MaxMessageSize + 1]));
+        check(Mobile.refused(tooLarge) && Mobile.cause(tooLarge).equals(Mobile.CauseTooLarge), "a refusal keeps its cause");
+        check(Mobile.cause(new Exception("the app's own")).equals(Mobile.CauseOther), "a foreign exception");
+        first.close();
+        client.sleep();
+        client.wake();
+        client.networkChanged();
+
+        Stream stream = client.resumeStream(first.state().secret());
+        check(stream.name().equals(first.name()) && stream.state().saved() == 1, "the same stream resumes");
+        check(!stream.state().toString().contains("lanternpost-stream"), "a State does not print its secret");
+        Reply echo = stream.receive(scope);
+        check(new String(echo.getBody(), UTF_8).equals(text) && echo.getFile() == null, "the text comes back");
+        stream.keep(echo.getNumber());
+        check(Mobile.cause(failure(() -> stream.receive(new Scope(50)))).equals(Mobile.CauseTimeout), "a timeout");
+
+        byte[] photo = new byte[300_000];
+        new Random(1).nextBytes(photo);
+        AtomicLong sent = new AtomicLong();
+        stream.attach(scope, "photo.jpg", new Content() {
+            public long size() { return photo.length; }
+            public byte[] read(long offset, long length) {
+                return Arrays.copyOfRange(photo, (int) offset, (int) Math.min(offset + length, photo.length));
+            }
+        }, "upload-1", sent::set);
+        check(sent.get() == photo.length, "progress reaches the end");
+        Path copy = home.resolve("copy");
+        stream.download(scope, stream.receive(scope).getFile(), copy.toString(), null);
+        check(Arrays.equals(Files.readAllBytes(copy), photo), "the file comes back");
+        stream.attachFile(scope, "again.jpg", copy.toString(), "", null);
+        check(stream.receive(scope).getFile().getSize() == photo.length, "a file goes by its path");
+        stream.flush(scope);
+
+        scope.cancel();
+        check(Mobile.cause(failure(() -> stream.receive(scope))).equals(Mobile.CauseCancelled), "a cancelled call");
+        client.close();
+        Mobile.eraseState(stateDir.toString());
+        check(stateDir.toFile().list().length == 0, "nothing is left");
+    }
+}
