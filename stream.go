@@ -1,10 +1,12 @@
 package lanternpost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -56,6 +58,8 @@ var (
 	ErrStreamClosed = message.ErrClosed
 )
 
+var errEmptyState = errors.New("the stream state is empty")
+
 // Stream is a conversation with an inbox. Its messages are saved exactly once
 // and in order, and its replies arrive likewise, through any number of broken
 // circuits. It is safe for concurrent use.
@@ -82,9 +86,13 @@ func (c *Client) OpenStream(address string) (*Stream, error) {
 // has and acknowledges them without storing them twice, until the stream expires.
 func (c *Client) ResumeStream(state StreamState) (*Stream, error) {
 	if state == (StreamState{}) {
-		return nil, errors.New("the stream state is empty")
+		return nil, errEmptyState
 	}
-	inner := message.Open(context.Background(), state.inner, c.streamDialer(state.inner))
+	inner := message.OpenAt(context.Background(), state.inner, func(ctx context.Context, hostPort string) (net.Conn, error) {
+		moved := state.inner
+		moved.Inbox.HostPort = hostPort
+		return c.streamDialer(moved)(ctx)
+	})
 	release, err := c.adopt(inner)
 	if err != nil {
 		inner.Close()
@@ -171,8 +179,20 @@ func (s StreamState) Saved() uint64 { return s.inner.Saved.Number }
 // Received returns the number of the last reply that Receive returned.
 func (s StreamState) Received() uint64 { return s.inner.Taken.Number }
 
-// Address returns the inbox's address.
+// Address returns the inbox's address. It changes when the inbox hands over to a new
+// key or names a new place.
 func (s StreamState) Address() string { return s.inner.Inbox.String() }
+
+// WithAddress returns the state for an inbox that moved while the source was away. Whoever
+// holds that address's key learns the stream's secret, so trust it as you did the first.
+func (s StreamState) WithAddress(address string) (StreamState, error) {
+	inbox, err := message.ParseAddress(address)
+	if err != nil || s == (StreamState{}) {
+		return s, cmp.Or(err, errEmptyState)
+	}
+	s.inner.Inbox, s.inner.Former = inbox, ""
+	return s, nil
+}
 
 // Expires returns the time from which the inbox refuses the stream. The inbox sets it, so
 // until it has answered this is a guess by the device's clock.

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
@@ -21,7 +22,7 @@ const (
 	minToken = 16
 	maxWait  = 5 * time.Minute
 	// maxBatchBytes bounds the JSON of one request for many replies.
-	maxBatchBytes = 4 * MaxMessageSize
+	maxBatchBytes = postedBytes
 	// nameHeader, not Content-Disposition, carries a file's name, so that no tool saves under it.
 	nameHeader = "Lanternpost-Name"
 )
@@ -77,7 +78,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 	mux := http.NewServeMux()
 	route := func(pattern string, answer func(*request) (any, error)) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			result, err := answer(newRequest(r))
+			result, err := answer(newRequest(w, r))
 			respond(w, result, err)
 		})
 	}
@@ -167,13 +168,28 @@ func (in *Inbox) serveMessages(r *request) (any, error) {
 	})
 }
 
+// withBody reads a request's body, of at most limit bytes, once there is memory for it.
+func (in *Inbox) withBody(r *request, limit int64, call func(context.Context, []byte) (any, error)) (any, error) {
+	return r.unlessBad(func(ctx context.Context) (any, error) {
+		release, err := in.transit.post(ctx, r.ContentLength)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		_ = r.control.SetReadDeadline(time.Now().Add(chunkTimeout)) // the server clears it at the body's end
+		body := bytes.NewBuffer(make([]byte, 0, min(r.ContentLength, limit)+1+bytes.MinRead))
+		if _, err := body.ReadFrom(io.LimitReader(r.Body, limit+1)); err != nil {
+			return nil, fmt.Errorf("%w: %w", errBadRequest, err)
+		} else if int64(body.Len()) > limit {
+			return nil, ErrTooLarge
+		}
+		return call(ctx, body.Bytes())
+	})
+}
+
 func (in *Inbox) serveReply(r *request) (any, error) {
 	stream, key := r.stream("stream"), r.value("key")
-	return r.unlessBad(func(ctx context.Context) (any, error) {
-		body, err := io.ReadAll(io.LimitReader(r.Body, MaxMessageSize+1))
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", errBadRequest, err)
-		}
+	return in.withBody(r, MaxMessageSize, func(ctx context.Context, body []byte) (any, error) {
 		number, err := in.Reply(ctx, stream, body, key)
 		return replyNumber{number}, err
 	})
@@ -191,12 +207,12 @@ func (in *Inbox) serveFile(r *request) (any, error) {
 }
 
 func (in *Inbox) serveReplyAll(r *request) (any, error) {
-	return r.unlessBad(func(ctx context.Context) (any, error) {
+	return in.withBody(r, maxBatchBytes, func(ctx context.Context, body []byte) (any, error) {
 		var replies []Outgoing
-		decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBatchBytes))
+		decoder := json.NewDecoder(bytes.NewReader(body))
 		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(&replies); err != nil {
-			return nil, fmt.Errorf("%w: want a JSON array of at most 16 MiB: %w", errBadRequest, err)
+			return nil, fmt.Errorf("%w: want a JSON array of replies: %w", errBadRequest, err)
 		} else if decoder.More() {
 			return nil, fmt.Errorf("%w: something follows the JSON array", errBadRequest)
 		}

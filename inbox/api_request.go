@@ -11,18 +11,19 @@ import (
 // request reads parameters from the path or the query, and remembers a bad one.
 type request struct {
 	*http.Request
-	unread url.Values
-	bad    error
+	control *http.ResponseController
+	unread  url.Values
+	bad     error
 }
 
-func newRequest(r *http.Request) *request {
+func newRequest(w http.ResponseWriter, r *http.Request) *request {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		err = fmt.Errorf("%w: %w", errBadRequest, err)
 	} else if r.Method == http.MethodDelete && r.ContentLength != 0 {
 		err = fmt.Errorf("%w: DELETE takes no body; put its parameters in the query", errBadRequest)
 	}
-	return &request{r, query, err}
+	return &request{r, http.NewResponseController(w), query, err}
 }
 
 // value returns a parameter, which can be read once.

@@ -19,12 +19,18 @@ import (
 
 const testToken = "0123456789abcdef"
 
-func testAPI(t *testing.T, r *rig) {
+func (r *rig) remote() *Remote {
 	server := httptest.NewServer(r.Handler(testToken))
-	defer server.Close()
 	remote := NewRemote(server.URL, testToken)
-	defer remote.Close()
+	r.t.Cleanup(func() {
+		remote.Close()
+		server.Close()
+	})
+	return remote
+}
 
+func testAPI(t *testing.T, r *rig) {
+	remote := r.remote()
 	followed := make(chan []Message)
 	go func() { followed <- must(remote.Wait(r.ctx, 0, 1)) }()
 	source, name, content := r.source(), "a\r\nb: c/é.html", noise(200_000)
@@ -93,6 +99,10 @@ func TestAPIRefusals(t *testing.T) {
 		{testToken, testToken, "DELETE", stream + " through=1", 400},
 		{testToken, testToken, "POST", stream + "/replies?kee=1", 400},
 		{testToken, testToken, "POST", stream + "/replies", 413},
+		{testToken, testToken, "POST", "/v1/replies", 400},
+		{testToken, testToken, "POST", stream + "/files?name=" + strings.Repeat("n", 256), 400},
+		{testToken, testToken, "DELETE", stream + "/replies/all", 400},
+		{testToken, "", "GET", "/metrics", 401},
 	} {
 		path, body, _ := strings.Cut(test.path, " ")
 		if test.method == http.MethodPost {
@@ -160,6 +170,20 @@ func TestSettingsThatCouldMeanTheOppositeAreRefused(t *testing.T) {
 		check(os.WriteFile(path, []byte(line), 0o600))
 		if _, err := LoadConfig(path); (err == nil) != taken {
 			t.Errorf("%s: %v", line, err)
+		}
+	}
+}
+
+func TestMetrics(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{Quota: 1000})
+	source := r.source()
+	check(r.send(source, "one", "two"))
+	r.wantError(r.send(source, string(noise(1000))), ErrQuota)
+	answer := httptest.NewRecorder()
+	r.metricsHandler().ServeHTTP(answer, httptest.NewRequest("GET", "/metrics", nil))
+	for _, want := range []string{"receipts_total 2\n", `refusals_total{reason="quota"} 1`, "held_bytes 262\n", "store_up 1\n"} {
+		if !strings.Contains(answer.Body.String(), metricPrefix+want) {
+			t.Errorf("no %s in\n%s", want, answer.Body)
 		}
 	}
 }

@@ -27,10 +27,11 @@ import (
 
 // The files in an inbox's folder.
 const (
-	ConfigFile = "inbox.toml"
-	keyFile    = "identity.key"
-	tokenFile  = "api.token"
-	storeDir   = "store"
+	ConfigFile     = "inbox.toml"
+	keyFile        = "identity.key"
+	successionFile = "succession.pem"
+	tokenFile      = "api.token"
+	storeDir       = "store"
 )
 
 const (
@@ -77,7 +78,7 @@ type Config struct {
 	// Reserve is the disk space that the embedded store leaves free. The default is 250 MB.
 	Reserve Size `toml:"reserve"`
 	// Memory bounds all that the inbox holds in memory, and with it the connections. Less
-	// than 128 MiB counts as that. The default is 512 MiB, and 64 KiB for each of Connections.
+	// than 256 MiB counts as that. The default is 512 MiB, and 64 KiB for each of Connections.
 	Memory Size `toml:"memory"`
 	// Connections bounds the open connections. The default is 50,000.
 	Connections int `toml:"connections"`

@@ -127,7 +127,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 	for code := range in.warned {
 		in.warned[code].Interval = warnInterval
 	}
-	in.tls, err = message.ServerTLS(identity)
+	in.tls, err = c.serverTLS(identity)
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}

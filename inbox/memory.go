@@ -17,14 +17,16 @@ const (
 	// frameCost is the memory that a frame takes beside its body.
 	frameCost = 128
 
-	leastMemory = 128 << 20
+	leastMemory = 256 << 20
 	// usualMemory is the default for everything but the connections.
 	usualMemory = 512 << 20
 	// codeMemory is the program itself, and workMemory what commits, compactions and
 	// the service's pages use.
-	codeMemory = 24 << 20
+	codeMemory = 32 << 20
 	workMemory = 32 << 20
-	maxTransit = 128 << 20
+	// postedBytes is the part of that for large requests from the service.
+	postedBytes = 2 * MaxMessageSize
+	maxTransit  = 128 << 20
 	// connectionMemory covers a connection's goroutines, and TLS buffers that have grown to their largest.
 	connectionMemory = 64 << 10
 )
@@ -54,7 +56,7 @@ func (c Config) LimitProcess() error {
 	if err != nil {
 		return err
 	}
-	limit := int64(c.Memory) - codeMemory
+	limit := int64(c.Memory)*7/8 - codeMemory // the collector overshoots its limit a little
 	if embedded.OffHeap {
 		limit -= c.budget().store
 	}
@@ -67,11 +69,21 @@ func (c Config) LimitProcess() error {
 //
 // Nobody waits for a pool while holding memory that only it can free, and nobody needs
 // more than one chunk at once. So every wait ends, in order of arrival.
-type transit struct{ chatIn, bulkIn, chatOut, bulkOut *semaphore.Weighted }
+type transit struct{ chatIn, bulkIn, chatOut, bulkOut, posted *semaphore.Weighted }
 
 func newTransit(size int64) transit {
 	eighths := func(n int64) *semaphore.Weighted { return semaphore.NewWeighted(n * size / 8) }
-	return transit{eighths(2), eighths(3), eighths(1), eighths(2)}
+	return transit{eighths(2), eighths(3), eighths(1), eighths(2), semaphore.NewWeighted(postedBytes)}
+}
+
+// post waits for the memory to read a request's body. Its length is -1 if unknown.
+func (t transit) post(ctx context.Context, length int64) (release func(), err error) {
+	if length >= 0 && length <= smallFrame {
+		return func() {}, nil
+	} else if length < 0 || length > postedBytes {
+		length = postedBytes
+	}
+	return func() { t.posted.Release(length) }, t.posted.Acquire(ctx, length)
 }
 
 // loan is memory that a connection holds for what it has read.

@@ -30,7 +30,7 @@ func (r *rig) wantMemoryBack() {
 
 // The halves alone are more than all the memory for transit.
 func TestHalvesOfLargeMessagesHoldUpNothing(t *testing.T) {
-	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: 128 << 20})
+	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: leastMemory})
 	body := noise(MaxMessageSize)
 	frame := encoded(message.Frame{Kind: message.KindMessage, Payload: body})
 	var halves, done sync.WaitGroup
@@ -63,9 +63,9 @@ func TestHalvesOfLargeMessagesHoldUpNothing(t *testing.T) {
 // Sources that stall inside large messages use up the bulk memory, not chat's, and
 // all of it comes back, as does their space in the store.
 func TestStalledUploadsLeaveRoomForChat(t *testing.T) {
-	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: 128 << 20})
+	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: leastMemory})
 	var stalled []net.Conn
-	for range 70 {
+	for range 130 {
 		conn := r.rawHello(r.newState().Hello)
 		stalled = append(stalled, conn)
 		must(conn.Write(append([]byte{byte(message.KindMessage), 0x40, 0, 0}, make([]byte, message.ChunkSize+10)...)))

@@ -256,6 +256,15 @@ func TestRestoresUnderRunningInboxes(t *testing.T) {
 			}
 		}
 	})
+	t.Run("each event reaches both", func(t *testing.T) {
+		nextOfP, nextOfQ := eventsOf(t, p.Events(p.ctx)), eventsOf(t, q.Events(q.ctx))
+		for range 2 {
+			want := Event{Kind: Connected, Stream: p.source().State().ID()}
+			if first, second := nextOfP(want.Stream), nextOfQ(want.Stream); first != want || second != want {
+				t.Errorf("got %v and %v", first, second)
+			}
+		}
+	})
 	t.Run("a connected source skips no reply", func(t *testing.T) {
 		source, unread := p.source(), p.source()
 		check(errors.Join(p.send(source, "ask"), p.send(unread, "ask")))

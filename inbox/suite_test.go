@@ -42,6 +42,11 @@ var suite = []struct {
 	{"AClockFarAheadDeletesNothing", Config{Retention: Duration(30 * day)}, testAClockFarAheadDeletesNothing},
 	{"RetentionOutlastsAWrongClock", Config{Retention: Duration(30 * day)}, testRetentionOutlastsAWrongClock},
 	{"ADevicesClockDoesNotMatter", Config{}, testADevicesClockDoesNotMatter},
+	{"FileDown", Config{}, testFileDown},
+	{"FileRefusals", Config{Quota: 1 << 20}, testFileRefusals},
+	{"RepliesToManyAndEvents", Config{}, testRepliesToManyAndEvents},
+	{"Ban", Config{}, testBan},
+	{"AFloodStopsNobody", Config{Capacity: 12 << 20}, testAFloodStopsNobody},
 	{"API", Config{}, testAPI},
 	{"BrokenCircuitsAndRestarts", Config{}, func(t *testing.T, r *rig) { crowd(t, r, r.dial, 3, r.restart) }},
 }

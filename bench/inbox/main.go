@@ -25,12 +25,14 @@ import (
 )
 
 type load struct {
-	Dir     string        `required:"" help:"The inbox's folder."`
-	Streams int           `default:"20000" help:"Connections."`
-	Rate    int           `default:"100000" help:"Messages a second, offered whatever the inbox does."`
-	For     time.Duration `default:"30s"`
-	Skew    float64       `default:"2" help:"How uneven the streams are: 1 is even, and at 2 a tenth of them send a third."`
-	Uploads int           `help:"Sources that meanwhile send attachments as fast as they can."`
+	Dir       string        `required:"" help:"The inbox's folder."`
+	Streams   int           `default:"20000" help:"Connections."`
+	Rate      int           `default:"100000" help:"Messages a second, offered whatever the inbox does."`
+	For       time.Duration `default:"30s"`
+	Skew      float64       `default:"2" help:"How uneven the streams are: 1 is even, and at 2 a tenth of them send a third."`
+	Uploads   int           `help:"Sources that meanwhile send attachments as fast as they can."`
+	Large     int           `help:"Sources that first send one large message each, all at once."`
+	LargeSize int           `default:"4000000" help:"Its bytes."`
 }
 
 type source struct {
@@ -75,6 +77,9 @@ func (l load) run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("connected %d streams\n", len(sources))
+	if err := sendLarge(ctx, sources[:l.Large], noise(l.LargeSize)); err != nil {
+		return err
+	}
 
 	uploading, stop := context.WithTimeout(ctx, l.For)
 	defer stop()
@@ -97,7 +102,7 @@ func (l load) run(ctx context.Context) error {
 	for range l.Uploads {
 		fmt.Printf("uploaded %.0f MB/s\n", float64(<-uploaded)/1e6/l.For.Seconds())
 	}
-	return verify(ctx, config, sources)
+	return verify(ctx, config, sources, noise(l.LargeSize))
 }
 
 func (l load) connect(ctx context.Context, config inbox.Config) ([]*source, error) {
@@ -128,6 +133,32 @@ func (l load) connect(ctx context.Context, config inbox.Config) ([]*source, erro
 	return sources, group.Wait()
 }
 
+// noise is the same incompressible bytes at every call.
+func noise(size int) []byte {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return content
+}
+
+func sendLarge(ctx context.Context, sources []*source, large []byte) error {
+	var group errgroup.Group
+	start := time.Now()
+	for _, s := range sources {
+		s.sent++
+		group.Go(func() error {
+			if _, err := s.Send(ctx, large); err != nil {
+				return err
+			}
+			return s.Flush(ctx)
+		})
+	}
+	err := group.Wait()
+	if err == nil && len(sources) > 0 {
+		fmt.Printf("saved %d large messages in %v\n", len(sources), time.Since(start).Round(100*time.Millisecond))
+	}
+	return err
+}
+
 // offer sends each message when it is due. A wait counts from then, however late the send.
 func (l load) offer(ctx context.Context, sources []*source) error {
 	const senders = 8
@@ -144,7 +175,8 @@ func (l load) offer(ctx context.Context, sources []*source) error {
 					return err
 				}
 				s.mu.Lock()
-				if s.pending = append(s.pending, pending{due, delivery}); len(s.pending) == 1 {
+				s.pending = append(s.pending, pending{due, delivery})
+				if len(s.pending) == 1 {
 					group.Go(func() error { return s.await(ctx) })
 				}
 				s.mu.Unlock()
@@ -170,15 +202,14 @@ func (s *source) await(ctx context.Context) (err error) {
 }
 
 func upload(ctx context.Context, s *source) (total int64) {
-	content := make([]byte, 16<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	content := noise(16 << 20)
 	for s.Attach(ctx, message.Attachment{Content: bytes.NewReader(content), Size: int64(len(content))}) == nil {
 		total += int64(len(content))
 	}
 	return total
 }
 
-func verify(ctx context.Context, config inbox.Config, sources []*source) error {
+func verify(ctx context.Context, config inbox.Config, sources []*source, large []byte) error {
 	remote, err := inbox.Connect(config)
 	if err != nil {
 		return err
@@ -196,14 +227,17 @@ func verify(ctx context.Context, config inbox.Config, sources []*source) error {
 			if m.Attachment != nil {
 				continue
 			}
-			if seen[m.Stream]++; m.Number != seen[m.Stream] || !bytes.Equal(m.Body, body(m.Stream, m.Number)) {
+			seen[m.Stream]++
+			intact := bytes.Equal(m.Body, body(m.Stream, m.Number)) || m.Number == 1 && bytes.Equal(m.Body, large)
+			if m.Number != seen[m.Stream] || !intact {
 				return errors.New("a message is repeated, out of order or changed; the inbox must start empty")
 			}
 		}
 	}
 	var total uint64
 	for _, s := range sources {
-		if total += s.sent; seen[s.id] != s.sent {
+		total += s.sent
+		if seen[s.id] != s.sent {
 			return fmt.Errorf("a stream has %d receipts and %d messages", s.sent, seen[s.id])
 		}
 	}

@@ -72,7 +72,7 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 		digest := sha256.Sum256(append(state.Secret[:], a.ResumeKey...))
 		state.Attachment = AttachmentID(digest[:16])
 	}
-	upload := Open(s.ctx, state, s.dial)
+	upload := OpenAt(s.ctx, state, s.dialAt)
 	defer func() { upload.Close() }()
 
 	if a.ResumeKey != "" {
@@ -97,7 +97,7 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 		if welcome.File != 0 {
 			return s.noteFile(state.Attachment, held, welcome)
 		} else if held.Number > 0 {
-			upload = Open(s.ctx, state, s.dial)
+			upload = OpenAt(s.ctx, state, s.dialAt)
 		}
 	}
 	if err := a.send(ctx, upload, state.Saved.Number); err != nil {

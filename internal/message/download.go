@@ -46,7 +46,7 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 	if have, err = to.Seek(int64(state.Taken.Number)*ChunkSize, io.SeekStart); err != nil {
 		return err
 	}
-	download := Open(s.ctx, state, s.dial)
+	download := OpenAt(s.ctx, state, s.dialAt)
 	defer download.Close()
 
 	for number := state.Taken.Number + 1; number <= length; number++ {

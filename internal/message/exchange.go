@@ -103,9 +103,12 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 
 func (c *connection) onWelcome(body []byte) error {
 	s := c.stream
-	welcome, _, err := Decode[Welcome](body)
+	welcome, moveTo, err := Decode[Welcome](body)
 	if err != nil {
 		return err
+	}
+	if !c.welcomed {
+		s.follow(c.secure, string(moveTo))
 	}
 	c.welcomed, c.lastWaiting = true, welcome.Replies
 	s.welcome, s.trouble, s.state.Expires, s.state.Work = &welcome, nil, welcome.Expires, 0

@@ -11,11 +11,14 @@ import (
 // Dial opens a fresh circuit to the inbox. The context covers only the dial.
 type Dial func(context.Context) (net.Conn, error)
 
+// DialAt is a Dial that is told the inbox's HOST:PORT, which may change.
+type DialAt func(ctx context.Context, hostPort string) (net.Conn, error)
+
 // Stream is the source's end of a stream. It outlives its connections, and is
 // safe for concurrent use.
 type Stream struct {
 	// Fixed at construction.
-	dial    Dial
+	dialAt  DialAt
 	ctx     context.Context // ends with the stream, and holds the reason
 	cancel  context.CancelCauseFunc
 	stopped chan struct{} // closed once every goroutine has returned
@@ -32,6 +35,8 @@ type Stream struct {
 	keeping    uint64     // the highest number given to Keep
 	confirming uint64     // the highest that Flush has waited for
 	challenge  *Challenge // what the next hello must answer
+	dialed     string     // the HOST:PORT of the last dial
+	tryFormer  bool       // at the next
 	welcome    *Welcome   // the latest
 	trouble    error      // why the last connection failed; nil once one works
 	unsaved    error      // the outcome of the oldest message that the stream's end left without a receipt
@@ -49,11 +54,16 @@ type Delivery struct {
 	outcome   error
 }
 
-// Open starts connecting, and returns at once. The stream ends with ctx.
+// Open is OpenAt, for a dial that knows where the inbox is.
 func Open(ctx context.Context, state State, dial Dial) *Stream {
+	return OpenAt(ctx, state, func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) })
+}
+
+// OpenAt starts connecting, and returns at once. The stream ends with ctx.
+func OpenAt(ctx context.Context, state State, dial DialAt) *Stream {
 	state.Kept = min(state.Kept, state.Taken.Number)
 	s := &Stream{
-		dial:    dial,
+		dialAt:  dial,
 		stopped: make(chan struct{}),
 		wake:    make(chan struct{}, 1),
 		state:   state,
@@ -154,10 +164,7 @@ func (s *Stream) await(ctx context.Context, ready func() bool) error {
 		if ctx.Err() != nil {
 			return s.explain(ctx.Err())
 		}
-		if s.changed == nil {
-			s.changed = make(chan struct{})
-		}
-		changed := s.changed
+		changed := s.changes()
 		s.mu.Unlock()
 		select {
 		case <-changed:
@@ -175,6 +182,13 @@ func (s *Stream) explain(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w; the last attempt failed: %w", err, s.trouble)
+}
+
+func (s *Stream) changes() <-chan struct{} {
+	if s.changed == nil {
+		s.changed = make(chan struct{})
+	}
+	return s.changed
 }
 
 func (s *Stream) announce() {
@@ -205,6 +219,7 @@ func (s *Stream) settle(outcome error) {
 // still arrive: it never left, or left only by refusedOn, where the inbox refused it.
 func (s *Stream) end(cause error, refusedOn *connection) {
 	s.cancel(cause)
+	s.announce()
 	cause = context.Cause(s.ctx)
 	for len(s.queue) > 0 {
 		outcome := unknown(cause)

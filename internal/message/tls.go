@@ -21,27 +21,60 @@ func baseTLS() *tls.Config {
 	}
 }
 
-// ServerTLS returns an inbox's TLS settings. The certificate only carries the key.
-func ServerTLS(identity *keys.Identity) (*tls.Config, error) {
-	key := identity.Ed25519()
+// Endorse returns a certificate by which an inbox hands over to its next key.
+func Endorse(by *keys.Identity, next keys.ID) ([]byte, error) {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, err
+	return x509.CreateCertificate(rand.Reader, template, template, ed25519.PublicKey(next[:]), by.Ed25519())
+}
+
+// ServerTLS returns an inbox's TLS settings. The certificates only carry keys. succession
+// is what Endorse returned for this key and for those before it, newest first.
+func ServerTLS(identity *keys.Identity, succession ...[]byte) (*tls.Config, error) {
+	if len(succession) == 0 {
+		certificate, err := Endorse(identity, identity.ID())
+		if err != nil {
+			return nil, err
+		}
+		succession = [][]byte{certificate}
 	}
 	config := baseTLS()
-	config.Certificates = []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}
+	config.Certificates = []tls.Certificate{{Certificate: succession, PrivateKey: identity.Ed25519()}}
 	return config, nil
 }
 
-// Handshake secures raw, and checks that the far end holds inbox's key. The
-// client's Finished goes out with the first write, in the same cells.
+// KeyOf returns the key that a certificate carries, or zero if it is of another kind.
+func KeyOf(certificate *x509.Certificate) (id keys.ID) {
+	key, _ := certificate.PublicKey.(ed25519.PublicKey)
+	copy(id[:], key)
+	return id
+}
+
+// succeeds reports whether a chain's first key is the given one, or has been handed over to from it.
+func succeeds(chain []*x509.Certificate, known keys.ID) bool {
+	if KeyOf(chain[0]) == known {
+		return known != keys.ID{}
+	}
+	signed := func(certificate *x509.Certificate, by keys.ID) bool {
+		return KeyOf(certificate) != keys.ID{} && ed25519.Verify(by[:], certificate.RawTBSCertificate, certificate.Signature)
+	}
+	for i, certificate := range chain {
+		if signed(certificate, known) {
+			return true
+		} else if i+1 == len(chain) || !signed(certificate, KeyOf(chain[i+1])) {
+			break
+		}
+	}
+	return false
+}
+
+// Handshake secures raw, and checks that the far end holds inbox's key or its successor.
+// The client's Finished goes out with the first write, in the same cells.
 func Handshake(ctx context.Context, raw net.Conn, inbox keys.ID) (*tls.Conn, error) {
 	corked := &corkedConn{Conn: raw}
 	config := baseTLS()
 	config.InsecureSkipVerify = true // the pinned key below stands in for a certificate chain
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if !ed25519.PublicKey(inbox[:]).Equal(state.PeerCertificates[0].PublicKey) {
+		if !succeeds(state.PeerCertificates, inbox) {
 			return ErrWrongInbox
 		}
 		corked.holding = true

@@ -2,6 +2,7 @@ package message
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"testing"
 
@@ -26,6 +27,27 @@ func TestBothEndsInsistOnTheHybridKeyExchange(t *testing.T) {
 		other := &tls.Config{Certificates: inbox.Certificates, CurvePreferences: []tls.CurveID{curve}}
 		if _, err := Handshake(t.Context(), serve(other), identity.ID()); (err == nil) != allowed {
 			t.Errorf("a source, with an inbox that has only %v: %v", curve, err)
+		}
+	}
+}
+
+func TestOnlyAnUnbrokenSuccessionLeadsToAKey(t *testing.T) {
+	first, second, third, thief := keys.Generate(), keys.Generate(), keys.Generate(), keys.Generate()
+	link := func(by, next *keys.Identity) *x509.Certificate {
+		return testkit.Must(x509.ParseCertificate(testkit.Must(Endorse(by, next.ID()))))
+	}
+	for i, test := range []struct {
+		chain []*x509.Certificate
+		want  bool
+	}{
+		{[]*x509.Certificate{link(second, third), link(first, second)}, true},
+		{[]*x509.Certificate{link(second, third)}, false},
+		{[]*x509.Certificate{link(thief, thief), link(first, second)}, false},
+		{[]*x509.Certificate{link(thief, thief), link(first, first)}, false},
+		{[]*x509.Certificate{link(thief, thief), link(thief, first), link(first, first)}, false},
+	} {
+		if succeeds(test.chain, first.ID()) != test.want {
+			t.Errorf("chain %d", i)
 		}
 	}
 }

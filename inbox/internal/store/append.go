@@ -104,6 +104,8 @@ func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 	if incoming.Size == 0 {
 		t.publish(s, entryRecord{Number: incoming.Number}, incoming.Body)
 		return 0
+	} else if incoming.Offset == 0 {
+		t.openSpool(s, incoming.Of, size)
 	}
 	if refusal := t.spool(s, incoming); refusal != 0 {
 		return refusal

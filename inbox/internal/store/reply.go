@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"lanternpost/internal/message"
 )
@@ -85,11 +86,22 @@ func (s *Store) ReplyFile(ctx context.Context, id message.StreamID, name string,
 	}
 	d := draft{replyRecord{Tag: randomID(), Size: size, File: true}, []byte(name), idempotency}
 	body := BodyID(d.Tag)
-	earlier, err := transact(ctx, s, operation{}, func(t *txn) (message.Position, error) { return t.checkDraft(t.stream(id), d) })
+	defer s.Discard(context.WithoutCancel(ctx), id, body) //nolint:errcheck // else a sweep does
+	earlier, err := transact(ctx, s, operation{}, func(t *txn) (message.Position, error) {
+		stream := t.stream(id)
+		if earlier, err := t.checkDraft(stream, d); earlier.Number != 0 || err != nil {
+			return earlier, err
+		}
+		if refusal := t.fits(stream, min(size, math.MaxInt64/2)+int64(len(name))+entryCost); refusal != 0 {
+			return message.Position{}, refusal
+		}
+		t.charge(stream, size+entryCost)
+		t.openSpool(stream, body, size)
+		return message.Position{}, nil
+	})
 	if earlier.Number != 0 || err != nil {
 		return earlier.Number, err
 	}
-	defer s.Discard(context.WithoutCancel(ctx), id, body) //nolint:errcheck // else a sweep does
 	if err := s.spoolFile(ctx, id, d, content); err != nil {
 		return 0, err
 	}
@@ -115,14 +127,7 @@ func (s *Store) spoolFile(ctx context.Context, id message.StreamID, d draft, con
 			return fmt.Errorf("%w: reading the file: %w", ErrInvalid, err)
 		}
 		if err := s.update(ctx, operation{bytes: len(piece.Body)}, func(t *txn) error {
-			stream := t.stream(id)
-			if piece.Offset == 0 {
-				if refusal := t.fits(stream, min(d.Size, 1<<62)+int64(len(d.tail))+entryCost); refusal != 0 {
-					return refusal
-				}
-				t.charge(stream, d.Size+entryCost)
-			}
-			if refusal := t.spool(stream, piece); refusal != 0 {
+			if refusal := t.spool(t.stream(id), piece); refusal != 0 {
 				return refusal
 			}
 			return nil

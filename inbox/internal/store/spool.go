@@ -20,14 +20,19 @@ func pieceKey(stream message.StreamID, body BodyID, index int64) key {
 	return in(tablePiece).id(stream).id(body).number(uint64(index))
 }
 
-// spool stores a piece. The caller has charged for the whole body with the first.
+// openSpool starts a body. The caller has charged for all of it.
+func (t *txn) openSpool(s *stream, body BodyID, size int64) {
+	t.put(spoolKey(s.id, body), spoolRecord{Size: size, Active: t.now.UnixMilli()}, nil)
+}
+
+// spool stores the next piece.
 func (t *txn) spool(s *stream, piece Incoming) message.Code {
-	record := spoolRecord{Size: piece.Size}
+	record, _ := load[spoolRecord](t, spoolKey(s.id, piece.Of))
+	if record.Active == 0 || record.Received != piece.Offset {
+		return message.ErrBusy // the start was deleted or lost, so it must come again
+	}
 	if piece.Offset > 0 {
-		record, _ = load[spoolRecord](t, spoolKey(s.id, piece.Of))
-		if record.Received != piece.Offset {
-			return message.ErrBusy // the start was deleted or lost, so it must come again
-		} else if !t.hasRoom(int64(len(piece.Body))) {
+		if !t.hasRoom(int64(len(piece.Body))) {
 			return message.ErrFull
 		}
 		t.room -= int64(len(piece.Body))

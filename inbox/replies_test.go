@@ -1,0 +1,151 @@
+package inbox
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"lanternpost/internal/message"
+)
+
+func emptyFile(t *testing.T) *os.File {
+	file := must(os.Create(filepath.Join(t.TempDir(), "download")))
+	t.Cleanup(func() { file.Close() })
+	return file
+}
+
+func testFileDown(t *testing.T, r *rig) {
+	var received atomic.Int64
+	counted := r.via(func(p []byte) error {
+		received.Add(int64(len(p)))
+		return nil
+	}, nil)
+	source, content, remote := r.resumeVia(r.newState(), counted), noise(14<<20+5), r.remote()
+	must(source.Welcome(r.ctx))
+	id, described := source.State().ID(), Attachment{"a b&c.pdf", int64(len(content))}
+	for range 2 {
+		if number := must(remote.ReplyFile(r.ctx, id, described, bytes.NewReader(content), "key")); number != 1 {
+			t.Fatalf("the file got number %d", number)
+		}
+	}
+	must(remote.ReplyFile(r.ctx, id, Attachment{Name: "empty"}, strings.NewReader(""), ""))
+	file, empty := *must(source.Receive(r.ctx)).File, *must(source.Receive(r.ctx)).File
+	source.Keep(2)
+	check(errors.Join(source.Flush(r.ctx), r.DeleteStream(r.ctx, id, Newest)))
+
+	// Chat goes on while the download stands still, and then its process is killed.
+	to := emptyFile(t)
+	interrupted, kill := context.WithCancel(r.ctx)
+	r.wantError(source.Download(interrupted, file, to, func(have int64) {
+		if have == 4<<20+message.ChunkSize {
+			check(r.send(source, "chat"))
+			must(r.Reply(r.ctx, id, []byte("chat"), ""))
+			source.Keep(must(source.Receive(r.ctx)).Number)
+			r.eventually("the service sees progress", func() bool { return must(remote.Replies(r.ctx, id, 0, 1))[0].Fetched == 4<<20 })
+			kill()
+		}
+	}), context.Canceled)
+	if reply := must(remote.Replies(r.ctx, id, 0, 1))[0]; reply.Taken || *reply.Attachment != described {
+		t.Fatalf("half a file is %+v", reply)
+	}
+	check(source.Close())
+	r.restart()
+
+	received.Store(0)
+	source = r.resumeVia(stored(source), counted)
+	check(source.Download(r.ctx, file, to, nil))
+	if !bytes.Equal(must(os.ReadFile(to.Name())), content) || received.Load() > 10<<20+100_000 {
+		t.Errorf("the file has changed, or its end took %d bytes", received.Load())
+	}
+	check(source.Download(r.ctx, empty, emptyFile(t), nil))
+	r.wantError(source.Download(r.ctx, file, emptyFile(t), nil), message.ErrRemoved)
+	check(r.DeleteStream(r.ctx, id, Newest))
+	r.wantEmpty()
+}
+
+func testFileRefusals(t *testing.T, r *rig) {
+	source := r.source()
+	must(source.Welcome(r.ctx))
+	id := source.State().ID()
+	for _, service := range []interface {
+		ReplyFile(context.Context, StreamID, Attachment, io.Reader, string) (uint64, error)
+	}{r, r.remote()} {
+		_, err := service.ReplyFile(r.ctx, id, Attachment{Size: 2 << 20}, bytes.NewReader(noise(2<<20)), "")
+		r.wantError(err, ErrQuota)
+		for _, size := range []int64{-1, 0, 900_001} {
+			if _, err := service.ReplyFile(r.ctx, id, Attachment{Size: size}, bytes.NewReader(noise(900_000)), ""); err == nil {
+				t.Errorf("900,000 bytes passed for %d", size)
+			}
+		}
+		r.eventually("the parts are discarded", func() bool { return must(r.Status(r.ctx)).Bytes == 0 })
+	}
+	must(r.ReplyFile(r.ctx, id, Attachment{Size: 1}, strings.NewReader("x"), "key"))
+	_, err := r.Reply(r.ctx, id, []byte("x"), "key")
+	r.wantError(err, ErrConflict)
+}
+
+// eventsOf returns a function that waits for a stream's next event.
+func eventsOf(t *testing.T, events iter.Seq2[Event, error]) func(StreamID) Event {
+	next, stop := iter.Pull2(events)
+	t.Cleanup(stop)
+	if first, err, _ := next(); first.Kind != Missed {
+		t.Fatalf("the first event is %v, %v", first, err)
+	}
+	return func(id StreamID) Event {
+		for {
+			if event, err, _ := next(); err != nil {
+				t.Fatal(err)
+			} else if event.Stream == id {
+				return event
+			}
+		}
+	}
+}
+
+func testRepliesToManyAndEvents(t *testing.T, r *rig) {
+	remote := r.remote()
+	next := eventsOf(t, remote.Events(r.ctx))
+	silent, other := r.source(), r.source()
+	id := silent.State().ID()
+	if event := next(id); event.Kind != Connected {
+		t.Fatalf("got %v", event)
+	}
+	must(other.Welcome(r.ctx))
+	results := must(remote.ReplyAll(r.ctx, []Outgoing{
+		{id, []byte("first"), "a"}, {StreamID{1}, nil, ""}, {other.State().ID(), []byte("other"), "a"}, {id, []byte("second"), ""}, {id, []byte("first"), "a"},
+	}))
+	if want := []Sent{{1, nil}, {0, ErrNotFound}, {1, nil}, {2, nil}, {1, nil}}; !slices.Equal(results, want) {
+		t.Errorf("got %v", results)
+	}
+	if first, second := must(silent.Receive(r.ctx)), must(silent.Receive(r.ctx)); string(first.Body)+string(second.Body) != "firstsecond" {
+		t.Errorf("got %q and %q", first.Body, second.Body)
+	}
+	silent.Keep(2)
+	if event := next(id); event != (Event{Kind: Taken, Stream: id, Number: 2}) {
+		t.Errorf("got %v", event)
+	}
+}
+
+func TestASlowListenerIsToldWhatItMissed(t *testing.T) {
+	l := listeners{queues: map[chan Event]bool{}}
+	queue, remove := l.add()
+	defer remove()
+	for range 2 * eventBacklog {
+		l.tell(Event{Kind: Taken})
+	}
+	var last Event
+	for len(queue) > 0 {
+		last = <-queue
+	}
+	if last.Kind != Missed {
+		t.Errorf("the last event is %v", last)
+	}
+}

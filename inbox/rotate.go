@@ -1,0 +1,93 @@
+package inbox
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/message"
+)
+
+// succession returns the certificates by which earlier keys have handed over to key, newest first.
+func (c Config) succession(key keys.ID) (chain [][]byte, _ error) {
+	path := filepath.Join(c.Dir, successionFile)
+	text, err := config.ReadText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	damaged := fmt.Errorf("%s is damaged; restore it from a backup, or sources that know an earlier key are shut out", path)
+	block, unread := pem.Decode([]byte(text))
+	if block == nil {
+		return nil, damaged
+	}
+	for ; block != nil; block, unread = pem.Decode(unread) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, damaged
+		}
+		// A rotation that was interrupted leaves a certificate for a key that was never used.
+		if len(chain) > 0 || message.KeyOf(certificate) == key {
+			chain = append(chain, block.Bytes)
+		}
+	}
+	return chain, nil
+}
+
+func (c Config) serverTLS(identity *keys.Identity) (*tls.Config, error) {
+	chain, err := c.succession(identity.ID())
+	if err != nil {
+		return nil, err
+	}
+	return message.ServerTLS(identity, chain...)
+}
+
+// RotateKey gives the inbox in dir a new key, which the old one vouches for, and deletes
+// the old one. It returns the new address. From the inbox's next start, every stream moves
+// to the new key as it connects, and the old address still works.
+func RotateKey(dir string) (address string, _ error) {
+	c, err := LoadConfig(filepath.Join(dir, ConfigFile))
+	if err != nil {
+		return "", err
+	}
+	// The new key's file is also the lock against a second rotation.
+	next, nextPath := keys.Generate(), filepath.Join(dir, keyFile+".next")
+	if err := next.Save(nextPath); errors.Is(err, fs.ErrExist) {
+		return "", fmt.Errorf("another rotation is running, or was interrupted: if so, delete %s", nextPath)
+	} else if err != nil {
+		return "", err
+	}
+	if err := c.handOver(next.ID()); err != nil {
+		return "", errors.Join(err, os.Remove(nextPath))
+	}
+	if err := errors.Join(os.Rename(nextPath, filepath.Join(dir, keyFile)), config.SyncDir(dir)); err != nil {
+		return "", err
+	}
+	return c.SourceAddress()
+}
+
+// handOver records that the present key vouches for the next.
+func (c Config) handOver(next keys.ID) error {
+	old, _, err := c.identity()
+	if err != nil {
+		return err
+	}
+	chain, chainErr := c.succession(old.ID())
+	certificate, err := message.Endorse(old, next)
+	if err := errors.Join(chainErr, err); err != nil {
+		return err
+	}
+	var text []byte
+	for _, certificate := range append([][]byte{certificate}, chain...) {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	return config.WriteAtomic(filepath.Join(c.Dir, successionFile), text, 0o600)
+}

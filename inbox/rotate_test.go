@@ -1,0 +1,78 @@
+package inbox
+
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/message"
+)
+
+func TestStreamsOutliveAChangeOfKey(t *testing.T) {
+	dir := t.TempDir()
+	published := must(message.ParseAddress(must(Init(dir, InitOptions{Address: "inbox.test:1"}))))
+	r := newRig(t, onDisk(vfs.NewMem()), Config{Dir: dir})
+	useKey := func() {
+		r.identity = must(keys.Load(filepath.Join(dir, keyFile)))
+		r.restart()
+	}
+	useKey()
+	thief := newRig(t, onDisk(vfs.NewMem()), Config{})
+	thief.identity = r.identity
+	thief.restart()
+	source, away := r.source(), r.source()
+	check(r.send(away, "away"))
+	check(away.Close())
+
+	var address string
+	for range 2 {
+		check(r.config.handOver(keys.Generate().ID())) // a rotation that was interrupted
+		address = must(RotateKey(dir))
+		useKey()
+		check(r.send(source, "here"))
+	}
+	back := r.resume(stored(away))
+	check(r.send(back, "back"))
+	if got := stored(back).Inbox; got.String() != address || got.Key == published.Key {
+		t.Errorf("the source knows the inbox as %v", got)
+	}
+	r.wantTexts("away", "here", "here", "back")
+
+	// Having moved on, it no longer accepts the first key.
+	_, err := message.Handshake(r.ctx, must(thief.dial(r.ctx)), stored(back).Inbox.Key)
+	r.wantError(err, message.ErrWrongInbox)
+
+	check(os.WriteFile(filepath.Join(dir, successionFile), nil, 0o600))
+	if _, err := Open(r.ctx, Config{Dir: dir}); err == nil {
+		t.Error("an emptied succession was accepted")
+	}
+}
+
+func TestStreamsFollowAChangeOfAddress(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{MoveTo: "New.test:2"})
+	var reachable atomic.Value
+	visit := func(state message.State, place string) message.State {
+		reachable.Store(place)
+		source := message.OpenAt(r.ctx, state, func(ctx context.Context, hostPort string) (net.Conn, error) {
+			if hostPort != reachable.Load() {
+				return nil, errCut
+			}
+			return r.dial(ctx)
+		})
+		defer source.Close()
+		check(r.send(source, place))
+		check(source.Attach(r.ctx, file("a", nil, "")))
+		return stored(source)
+	}
+	// The new place does not work yet at the second visit.
+	state := visit(visit(r.newState(), "inbox.test:1"), "inbox.test:1")
+	if state = visit(state, "new.test:2"); state.Inbox.HostPort != "new.test:2" || state.Former != "" {
+		t.Errorf("the source knows %s and %q", state.Inbox.HostPort, state.Former)
+	}
+}

@@ -1,0 +1,86 @@
+package lanternpost
+
+import (
+	"context"
+	"errors"
+
+	"lanternpost/internal/message"
+)
+
+// Connection says whether a stream is in touch with its inbox.
+type Connection string
+
+// A stream keeps trying by itself until it is Ended.
+const (
+	// Connecting means that the first attempt is under way.
+	Connecting Connection = "connecting"
+	// Connected means that the inbox has answered, and nothing has failed since.
+	Connected Connection = "connected"
+	// PathDown means that the last attempt did not get as far as an exit.
+	PathDown Connection = "path down"
+	// InboxDown means that an exit was reached, and the inbox was away, silent or too busy.
+	InboxDown Connection = "inbox down"
+	// Ended means that the stream was closed or refused.
+	Ended Connection = "ended"
+)
+
+// StreamStatus is a snapshot of a stream's connection.
+type StreamStatus struct {
+	Connection Connection
+	Problem    error // why it is down or has ended
+}
+
+func publicStatus(status message.Status) StreamStatus {
+	public := StreamStatus{InboxDown, status.Problem}
+	failure, ofCircuit := errors.AsType[*Error](status.Problem)
+	switch {
+	case status.Ended:
+		public.Connection = Ended
+	case status.Connected:
+		public.Connection = Connected
+	case status.Problem == nil:
+		public.Connection = Connecting
+	case ofCircuit && !errors.Is(failure, ErrUnreachable) && !errors.Is(failure, ErrReset):
+		public.Connection = PathDown
+	}
+	return public
+}
+
+// Status returns how the stream's connection stands.
+func (s *Stream) Status() StreamStatus {
+	status, _ := s.inner.Status()
+	return publicStatus(status)
+}
+
+// Watch delivers the status, and again whenever its Connection changes. A slow reader
+// skips to the newest. The channel is closed after Ended, or once ctx ends.
+func (s *Stream) Watch(ctx context.Context) <-chan StreamStatus {
+	updates := make(chan StreamStatus, 1)
+	go func() {
+		defer close(updates)
+		for last := Connection(""); ctx.Err() == nil; {
+			inner, changed := s.inner.Status()
+			if status := publicStatus(inner); status.Connection != last {
+				replaceUpdate(updates, status)
+				last = status.Connection
+			}
+			if inner.Ended {
+				return
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return updates
+}
+
+// replaceUpdate puts a value in a channel of size one, in place of any that is unread.
+func replaceUpdate[T any](updates chan T, value T) {
+	select {
+	case <-updates:
+	default:
+	}
+	updates <- value
+}
