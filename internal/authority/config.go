@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/transport/link"
 )
 
 // The files in an authority's folder.
@@ -184,8 +184,8 @@ func (c Charter) validate() error {
 	}
 	if length := c.probeLength(); length < 50*time.Millisecond || length > 9*time.Second {
 		fail("probe_length: want 50ms to 9s")
-	} else if (length+link.ProbeGap).Seconds()*time.Duration(c.Epoch).Seconds() > link.ProbeTime.Seconds()*c.probeInterval().Seconds() {
-		fail("probe_interval: too short for probe_length; a relay lets each authority probe it for %v an epoch", link.ProbeTime)
+	} else if (length+probe.Gap).Seconds()*time.Duration(c.Epoch).Seconds() > probe.Allowed.Seconds()*c.probeInterval().Seconds() {
+		fail("probe_interval: too short for probe_length; a relay lets each authority probe it for %v an epoch", probe.Allowed)
 	}
 	if len(c.Destinations) == 0 || len(c.Destinations) > consensus.MaxDestinations {
 		fail("destinations: want 1 to %d host:port pairs that exits may reach", consensus.MaxDestinations)

@@ -23,7 +23,7 @@ type destination struct {
 	conn      net.Conn // tcp, or what wraps it
 	cancel    context.CancelFunc
 	stopWatch func() bool
-	outside   link.Outside
+	external  link.External
 
 	begun, uploading     bool
 	uploaded, downloaded bool // to the end

@@ -9,7 +9,6 @@ import (
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
-	"lanternpost/internal/transport/pace"
 )
 
 const (
@@ -29,7 +28,6 @@ type entryCircuit struct {
 	legs      [onion.MaxLegs]*entryLeg
 	fan       split.Fan
 	back      direction
-	meter     pace.Meter
 	renewedAt clock.Time
 }
 
@@ -106,7 +104,7 @@ func (e *entryCircuit) receive(_ *peer, c *cell.Cell) bool {
 	r.stats.EntryCells++
 	e.renewedAt, c.Route = now, split.Route(c.Strip(split.RouteSize))
 	size := c.Len() * split.Route(c.Route).Copies()
-	c.Bulk = c.Bulk || !e.meter.Quiet(now, size) || !e.client.meter.Quiet(now, size/quietCircuitsPerClient)
+	c.Bulk = c.Bulk || !e.client.meter.Chat(now, size/quietCircuitsPerClient)
 	if !e.fan.Send(c, cells.Allowance()) {
 		r.stats.Drops.QueueFull++
 	}

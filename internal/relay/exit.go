@@ -11,7 +11,6 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
-	"lanternpost/internal/transport/pace"
 )
 
 // clientPatience is how long a circuit waits for legs, or for an answer.
@@ -33,7 +32,6 @@ type exitCircuit struct {
 	opener  onion.Opener
 	early   *onion.Opener // nil unless early cells may yet come
 	sealer  onion.Sealer
-	meter   pace.Meter
 	fan     split.Fan
 	legs    [onion.MaxLegs]*exitLeg
 	// generations are the least that each slot still takes, so a token works once.
@@ -156,7 +154,6 @@ func (x *exitCircuit) Room() bool { return x.fan.Waiting() == 0 }
 // Carry implements pipe.Carrier.
 func (x *exitCircuit) Carry(c *cell.Cell) {
 	r := x.relay
-	c.Bulk = c.Bulk || !x.meter.Quiet(r.endpoint.Now(), c.Len())
 	if !x.sealer.Seal(c) {
 		r.endpoint.Cells.Free(c)
 		x.Fail(&reason.Error{Code: reason.Expired})

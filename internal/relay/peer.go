@@ -18,7 +18,7 @@ var (
 	dialledPolicy = link.Policy{Patience: 3 * time.Second, IdleLimit: lease + time.Minute}
 	relayPolicy   = link.Policy{Patience: 5 * time.Second, IdleLimit: lease + 2*time.Minute}
 	clientPolicy  = link.Policy{Patience: 30 * time.Second, IdleLimit: 3 * time.Minute, Whole: true}
-	proberPolicy  = link.Policy{Patience: 2 * time.Second, IdleLimit: 20 * time.Second, Probe: true}
+	proberPolicy  = link.Policy{Patience: 2 * time.Second, IdleLimit: 20 * time.Second, Measuring: true}
 )
 
 // role is who is at the other end of a link.
@@ -120,12 +120,11 @@ func (p *peer) destroy(circuit uint32, why reason.Code) {
 // direction is one way through a circuit that has one next hop.
 type direction struct {
 	queue link.Queue
-	meter pace.Meter
 }
 
 // forward sends a cell on, as bulk if it came as bulk or the circuit is too busy to be chat.
 func (d *direction) forward(to *peer, circuit uint32, c *cell.Cell) {
-	c.Circuit, c.Bulk = circuit, c.Bulk || !d.meter.Quiet(to.relay.endpoint.Now(), c.Len())
+	c.Circuit = circuit
 	to.Forward(&d.queue, c)
 }
 
@@ -137,12 +136,8 @@ func (h *handler) Accept(l *link.Link) bool {
 	switch listed := r.config.Directory.LookupLinkKey(l.PeerKey()); {
 	case r.probers[l.PeerKey()] != nil:
 		l.Policy = proberPolicy
-		l.Ration = r.probers[l.PeerKey()]
-		if doc := r.config.Directory.Current(); doc != nil {
-			l.Ration.Epoch = doc.Length
-		}
 		p := r.addPeer(l, prober)
-		p.echoer = &echoer{peer: p}
+		p.echoer = &echoer{peer: p, allowance: r.probers[l.PeerKey()]}
 	case listed != nil && r.stateBytes() < r.part*5/4:
 		r.addPeer(l, upstream).serveAsUpstream(listed)
 	// A little room past the limit lets a full entry refuse with a reason.

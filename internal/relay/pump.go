@@ -9,15 +9,12 @@ import (
 
 	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/transport/cell"
-	"lanternpost/internal/transport/link"
 )
 
 const (
 	largeCells = 24
 	// A download keeps its large buffer for this long at a time.
 	busyPeriod = time.Second
-	// What an upload writes is charged to the outbound link at once, so it writes this much of it.
-	uploadSlice = 5 * time.Millisecond
 	// A download reads this much of its grant at a time.
 	downloadSlice = 10 * time.Millisecond
 )
@@ -84,12 +81,11 @@ func (x *exitCircuit) upload() {
 	buffer.grow()
 	defer buffer.shrink()
 	for x.Readable() && !d.uploaded {
-		if wait := e.ProbeWait(); wait > 0 {
-			x.pause(wait)
-			continue
-		}
-		chunk := buffer.upTo(max(int(e.Bandwidth()*uploadSlice.Seconds())/link.TCPSegment, 3) * link.TCPSegment)
+		chunk := buffer.upTo(max(e.ExternalTurn()/tcpSegment, 3) * tcpSegment)
 		n, err := x.ReadLocked(chunk)
+		if size, acks := withHeaders(n); size > 0 {
+			e.SendExternal(&d.external, size, acks)
+		}
 		e.Unlock()
 		if err == nil {
 			_, err = d.conn.Write(chunk[:n])
@@ -101,9 +97,6 @@ func (x *exitCircuit) upload() {
 		if d.uploaded = err != nil; d.uploaded && !errors.Is(err, io.EOF) {
 			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
 			x.Stir()
-		}
-		if wait := e.SentOutside(n); x.Stream.Readable() > 0 {
-			x.pause(wait)
 		}
 	}
 	if d.uploading = false; !d.broken || x.Err() != nil {
@@ -143,7 +136,8 @@ func (x *exitCircuit) download() {
 			_ = d.conn.SetReadDeadline(time.Now().Add(busyPeriod))
 		}
 		var wait time.Duration
-		grant, wait = e.ReceivedOutside(&d.outside, n)
+		size, acks := withHeaders(n)
+		grant, wait = e.ReceivedExternal(&d.external, size, acks)
 		window.follow(d.tcp, e.Now(), grant)
 		if _, ended := x.WriteLocked(chunk[:n]); ended != nil || err != nil {
 			x.endDownload(err)

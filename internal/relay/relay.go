@@ -53,7 +53,7 @@ type Config struct {
 type Relay struct {
 	config   Config
 	endpoint *link.Endpoint
-	probers  map[[32]byte]*link.Ration // by the authorities' link keys
+	probers  map[[32]byte]*pace.Bucket // by the authorities' link keys
 	part     int64                     // see memoryPart
 	started  time.Time
 	ctx      context.Context // of Run
@@ -79,7 +79,7 @@ func New(config Config) (*Relay, error) {
 		return nil, errors.New("a relay needs a bandwidth and a memory budget")
 	}
 	r := &Relay{
-		config: config, part: memoryPart(config.Memory), probers: map[[32]byte]*link.Ration{}, started: time.Now(),
+		config: config, part: memoryPart(config.Memory), probers: map[[32]byte]*pace.Bucket{}, started: time.Now(),
 		responder: onion.Responder{ID: config.Identity.ID()}, early: newEarlyData(config.Memory, config.FirstRun),
 		peers: map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
 		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
@@ -95,7 +95,7 @@ func New(config Config) (*Relay, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.probers[key] = &link.Ration{Epoch: time.Minute} // until a consensus says
+		r.probers[key] = new(pace.Bucket)
 	}
 	r.endpoint = link.NewEndpoint(link.Config{
 		Socket: config.Socket, Handler: (*handler)(r), Key: new(crypt.NewPair(config.Identity.LinkSecret())),

@@ -21,7 +21,7 @@ type Stats struct {
 	MiddleLegs    int  `json:"middle_legs"`
 	ExitCircuits  int  `json:"exit_circuits"`
 	Overloaded    bool `json:"overloaded"`
-	// BulkShed is the part of the link that is closed to bulk, for want of CPU.
+	// BulkShed is the part of the link that is closed to bulk, because a line beyond it or the CPU carries less.
 	BulkShed float64 `json:"bulk_shed"`
 
 	// Cells are the data cells taken in each position, both ways.
@@ -84,7 +84,7 @@ func (r *Relay) Stats() (s Stats) {
 	r.locked(func() {
 		s, links = r.stats, r.endpoint.Counters
 		s.Links, s.ExitCircuits, s.Overloaded = r.endpoint.Links(), len(r.exits), r.overloaded()
-		s.BulkShed = 1 - r.endpoint.ProcessorShare()
+		s.BulkShed = r.endpoint.Shed()
 		s.CellBytes = r.endpoint.Cells.InUse() * cell.Footprint
 		s.ReorderBytes, s.PeakReorderBytes = r.memory.Reordering*cell.Footprint, r.memory.PeakReordering*cell.Footprint
 		s.CellsResent, s.Drops.ReorderCache = r.memory.Resent, r.memory.Discarded

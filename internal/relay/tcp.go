@@ -11,6 +11,17 @@ import (
 // pacingShare is the part of the access link that one upload may use.
 const pacingShare = 0.9
 
+// tcpSegment is the payload of a full TCP packet on an ordinary network.
+const tcpSegment = 1448
+
+// withHeaders returns what n bytes of TCP take on the wire, and what their
+// acknowledgements take the other way.
+func withHeaders(n int) (size, acks int) {
+	const headers = 52
+	overhead := (n + tcpSegment - 1) / tcpSegment * headers
+	return n + overhead, overhead / 2
+}
+
 // TCPConn is an exit's connection to a destination. It shares the exit's access link
 // with the cells, and left alone it would fill that link's buffer both ways.
 type TCPConn interface {

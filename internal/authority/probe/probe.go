@@ -24,6 +24,8 @@ const (
 	maxRoundTrip = 400 * time.Millisecond
 	echoWireBits = 8 * link.FullPacket
 	maxProven    = 1 << 17
+	// Gap and Allowed are the relays' limits on a probe.
+	Gap, Allowed = 200 * time.Millisecond, 10 * time.Second
 )
 
 // Prober is an authority's end of probes. Its methods are safe for concurrent use.
@@ -105,7 +107,7 @@ func (p *Prober) run(ctx context.Context, id keys.ID, addr netip.AddrPort, d tim
 	secret, e := crypt.NewSecret(), p.endpoint
 	m := &measurement{endpoint: e, length: d, sealer: onion.NewSealer(secret), opener: onion.NewOpener(secret), done: make(chan struct{})}
 	e.Lock()
-	if m.link, err = e.Dial(addr, key, link.Policy{Patience: 2 * time.Second, Probe: true}); err == nil {
+	if m.link, err = e.Dial(addr, key, link.Policy{Patience: 2 * time.Second, Measuring: true}); err == nil {
 		m.link.Owner, m.queue.Source = m, m
 		m.ask()
 	}

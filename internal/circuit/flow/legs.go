@@ -35,12 +35,13 @@ type legs struct {
 	// lostSize is the size of the last chat frame that was lost. While a leg is suspect,
 	// pings and surveys are as large, so that passing only short cells does not clear it.
 	lostSize int
+	tested   bool // such a ping has been sent
 }
 
 type leg struct {
 	floor        clock.Floor
 	queue        time.Duration
-	jammed       bool
+	jammedUntil  clock.Time
 	reportedAt   clock.Time
 	suspectSince clock.Time
 	strikes      int
@@ -93,35 +94,43 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) (doubtful bool) {
 		before := l.queueAt(now)
 		l.queue, l.reportedAt = min(queue, before+(queue-before)/3), now
 		if l.justStruck {
-			l.justStruck, doubtful = false, true
+			l.justStruck, doubtful = !ls.tested, true
 		} else {
 			l.suspectSince = 0
 		}
-		l.jammed = queue > jammedQueue
+		if queue > jammedQueue {
+			l.jammedUntil, ls.lostSize = now+slowMemory+min(queue, slowMemory), 0
+		}
 		queues, trips, slowest, count = queues+queue, trips+trip, max(slowest, trip), count+1
 	}
 	if count > 0 {
 		ls.queue, ls.roundTrip = queues/count, trips/count
-		if ls.queue > jammedQueue && ls.agreeOnJam() {
-			ls.jammedUntil = now + slowMemory + min(ls.queue, slowMemory)
-		}
+		ls.checkJam(now)
 		fade := min(1.0/8, float64(now-ls.reportedAt)/float64(slowMemory))
 		ls.slowest, ls.reportedAt = max(slowest, ls.slowest-time.Duration(fade*float64(ls.slowest-slowest))), now
 	}
 	return doubtful
 }
 
-// agreeOnJam reports whether a jam is more than one middle's word.
-func (ls *legs) agreeOnJam() bool {
-	timed, jammed := 0, 0
+// checkJam believes a jam that is more than one middle's word. What was lately blamed on
+// a leg was then only slow.
+func (ls *legs) checkJam(now clock.Time) {
+	timed, latest, second := 0, clock.Time(0), clock.Time(0)
 	for slot := range ls.each {
 		if l := &ls.each[slot]; l.floor.Known() {
-			if timed++; l.jammed {
-				jammed++
-			}
+			timed++
+			latest, second = max(latest, l.jammedUntil), max(second, min(latest, l.jammedUntil))
 		}
 	}
-	return jammed >= min(timed, 2)
+	ls.jammedUntil = second
+	if timed == 1 {
+		ls.jammedUntil = latest
+	}
+	for slot := range ls.each {
+		if l := &ls.each[slot]; now < min(ls.jammedUntil, l.jammedUntil) {
+			l.strikes, l.penaltyEnds, l.justStruck, l.suspectSince = 0, 0, false, 0
+		}
+	}
 }
 
 // jammed reports whether the path has lately been slow for load, which silence then is too.

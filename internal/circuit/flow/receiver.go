@@ -17,18 +17,18 @@ const (
 )
 
 type receiver struct {
-	ready      cell.FIFO // in order, and not yet read
-	cache      map[uint32]*cell.Cell
-	next       uint32
-	promised   uint32 // the end of the last credit
-	end        uint32 // the cell after the last one, if ending is set
-	ending     bool
-	advancedAt clock.Time
-	ackBy      clock.Time
-	unacked    int
-	timed      uint8
-	delays     [split.Legs]uint16
-	counts     [split.Legs]uint64
+	ready            cell.FIFO // in order, and not yet read
+	cache            map[uint32]*cell.Cell
+	next             uint32
+	promised         uint32 // the end of the last credit
+	end              uint32 // the cell after the last one, if ending is set
+	ending           bool
+	advancedAt       clock.Time
+	ackBy            clock.Time
+	unacked          int
+	timed, timedData uint8 // the slots that have delivered since the last acknowledgement
+	delays           [split.Legs]uint16
+	counts           [split.Legs]uint64
 	// missingSince is when a frame sent on every leg came by others, and not since by this one.
 	missingSince [split.Legs]clock.Time
 }
@@ -68,7 +68,7 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	}
 	fits := ahead < s.credit()
 	if ahead == 0 {
-		fits = fits || int32(r.promised-f.seq) > 0 && m.Cells.InUse() < m.Cells.Limit*3/4
+		fits = fits || int32(r.promised-f.seq) > 0 && m.Cells.InUse() < m.Cells.Limit-m.Cells.ChatLimit()
 	} else {
 		full := len(r.cache) >= max((m.Cells.Limit/4-m.Reordering)/8, cell.Reserve)
 		fits = fits && (!full || ahead < sackCells && s.evictBeyond(ahead))
@@ -151,7 +151,7 @@ func (s *Stream) acknowledge(f *frame) {
 			f.ack.sack[i/8] |= 1 << (i % 8)
 		}
 	}
-	r.promised, r.ackBy, r.unacked, r.timed = r.next+uint32(credit), clock.Never, 0, 0
+	r.promised, r.ackBy, r.unacked, r.timed, r.timedData = r.next+uint32(credit), clock.Never, 0, 0, 0
 }
 
 // Read moves bytes that have arrived in order into p.

@@ -111,8 +111,8 @@ func (s *sender) flushAt() clock.Time {
 	return clock.Lazy(s.wroteAt + flushDelay)
 }
 
-// nextSegment puts a lost or a new segment in f, and says on how many legs it should go.
-func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, copies int) {
+// nextSegment puts a lost or a new segment in f, and says whether it goes as bulk.
+func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, bulk bool) {
 	snd := &s.send
 	i := 0
 	if snd.lost > 0 {
@@ -121,15 +121,14 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, c
 		}
 	} else if i = snd.sent; snd.unsent() == 0 || snd.credit() <= 0 || now < snd.flushAt() ||
 		!snd.window.admits(now, snd.sent-min(int(snd.peer.held), snd.sent)) {
-		return nil, 1
+		return nil, false
 	}
-	seg, copies := snd.segments.At(i), 1
-	seg.bulk = seg.bulk || snd.window.binds(now)
-	// Copies get round a dead leg. On a jammed path they would only keep it jammed.
-	if seg.lost && (i == 0 || !seg.bulk && i < cell.Reserve) && !s.jammed(now) {
-		copies = split.Legs
-	} else if seg.bulk && !room {
-		return nil, 1
+	// The cell that holds up all others goes at once, on the best leg. The rest wait for
+	// room, so that a backlog gathers in full cells.
+	seg := snd.segments.At(i)
+	urgent := seg.lost && i == 0 && !s.jammed(now)
+	if !room && !urgent && (seg.bulk || s.Begun()) {
+		return nil, false
 	}
 	if seg.lost {
 		snd.lost--
@@ -142,7 +141,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, c
 	if seg.last {
 		f.flags |= isLast
 	}
-	return seg, copies
+	return seg, seg.bulk && !urgent
 }
 
 func (s *Stream) onAck(now clock.Time, a *ack) bool {
@@ -164,6 +163,9 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 		snd.progressAt, snd.timeouts = now, 0
 	}
 	arrived := n + int(a.held) - int(snd.peer.held)
+	if arrived > 0 && s.jammed(now) { // the gap is most likely in a queue too
+		snd.progressAt = now
+	}
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
 	snd.window.adjust(min(arrived, maxWindow), snd.sent, s.legs.queue, s.legs.roundTrip)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
@@ -193,7 +195,7 @@ func (s *Stream) firstTimeout() time.Duration {
 
 func (s *Stream) timeout() time.Duration {
 	const most = 4 * time.Second
-	return min(s.firstTimeout()*time.Duration(1+s.send.timeouts), most)
+	return min(s.firstTimeout()<<min(s.send.timeouts, 4), most)
 }
 
 func (s *Stream) timeoutAt() clock.Time {
@@ -213,13 +215,16 @@ func (s *Stream) checkTimeout(now clock.Time) {
 		return
 	}
 	snd := &s.send
-	if s.ping = true; snd.sent > 0 {
+	silent := s.Silence(now) > s.timeout()/2
+	s.ping = s.ping || silent || !s.jammed(now)
+	if snd.sent > 0 {
 		s.blameLegs(now, snd.segments.At(0))
+		snd.window.halve(snd.sent)
 		snd.lostBefore, snd.peer.sack[0] = now-s.timeout()*3/4, snd.peer.sack[0]&^1
 		if s.jammed(now) { // what is younger is still in a queue
 			snd.lostBefore = now - s.firstTimeout()
 		}
-		if snd.window.halve(); s.Silence(now) > s.timeout()/2 {
+		if silent {
 			snd.markLost(cell.Reserve) // one small message; the answer will tell the rest
 		} else {
 			snd.markLost(sackCells)
@@ -231,9 +236,12 @@ func (s *Stream) checkTimeout(now clock.Time) {
 
 // blameLegs follows the loss of a segment.
 func (s *Stream) blameLegs(now clock.Time, lost *segment) {
+	s.legs.lostSize, s.legs.tested = 0, false
+	if s.jammed(now) {
+		return
+	}
 	s.legs.suspect(now, lost.sentAt)
-	s.legs.lostSize = 0
-	if lost.bulk || s.jammed(now) {
+	if lost.bulk {
 		return
 	}
 	s.legs.lostSize = headSize + segmentHead + lost.data.Len()

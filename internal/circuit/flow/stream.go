@@ -13,6 +13,7 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
 )
 
 // Memory is what all of a node's streams share.
@@ -34,6 +35,7 @@ type Stream struct {
 	legs   legs
 
 	ping, survey bool // to be sent
+	pings        pace.Bucket
 	heardAt      clock.Time
 	askedAt      clock.Time // when we first sent something since heardAt that needs an answer
 	newestStamp  uint32
@@ -77,8 +79,14 @@ func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first bool) {
 	} else if age < 0 {
 		s.newestStamp = f.stamp
 	}
-	s.recv.delays[slot] = uint16(s.stamp(now) - f.stamp)
+	// A short cell passes the queue that data waits in, and must not hide it.
+	if f.flags&hasData != 0 || s.recv.timedData>>slot&1 == 0 {
+		s.recv.delays[slot] = uint16(s.stamp(now) - f.stamp)
+	}
 	s.recv.timed |= 1 << slot
+	if f.flags&hasData != 0 {
+		s.recv.timedData |= 1 << slot
+	}
 	s.recv.counts[slot]++
 	if f.flags&(isSurvey|isPing) != 0 {
 		s.recv.ackWithin(now, quietAckDelay)
@@ -118,30 +126,37 @@ func (s *Stream) accept(now clock.Time, f *frame) bool {
 func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	s.checkTimeout(now)
 	f := frame{stamp: s.stamp(now)}
-	segment, copies := s.nextSegment(now, room, &f)
+	segment, bulk := s.nextSegment(now, room, &f)
 	switch {
-	case s.ping:
+	case s.ping && s.mayPing(now):
 		f.flags |= isPing
 	case s.survey:
 		f.flags |= isSurvey
 	}
-	everyLeg, bulk := f.flags&(isPing|isSurvey) != 0, segment != nil && segment.bulk && copies == 1
+	everyLeg, copies := f.flags&(isPing|isSurvey) != 0, 1
 	wanted := everyLeg || s.recv.ackBy != clock.Never || s.recv.timed != 0
 	switch {
-	case bulk || segment != nil && (everyLeg && s.jammed(now) || padded(f.size()+s.recv.ackSize()) > padded(f.size())):
+	case bulk || segment != nil && (everyLeg && s.legs.roundTrip != 0 || padded(f.size()+s.recv.ackSize()) > padded(f.size())):
 		f.flags &^= isPing | isSurvey // they and the acknowledgement follow in a cell of their own
 		everyLeg = false
 	case segment == nil && !everyLeg && now < s.recv.ackBy:
 		return nil
 	case wanted:
 		s.acknowledge(&f)
-		s.ping, s.survey = false, false
+		s.survey = false
+		if f.flags&isPing != 0 {
+			s.ping = false
+			s.pings.Take(s.pingCost(now))
+		}
 	}
 	if s.askedAt == 0 && f.flags&(hasData|isPing) != 0 {
 		s.askedAt = now
 	}
 	if everyLeg {
-		copies, f.leastSize = split.Legs, s.legs.surveySize()
+		copies = split.Legs
+		if s.send.timeouts == 0 && !s.jammed(now) { // the path works, so the doubt is about a leg
+			f.leastSize, s.legs.tested = s.legs.surveySize(), true
+		}
 	}
 	c := s.emit(now, &f, bulk, copies)
 	if segment != nil {
@@ -163,7 +178,23 @@ func (s *Stream) Deadline(now clock.Time) clock.Time {
 	if flush := s.send.flushAt(); flush > now {
 		due = min(due, flush)
 	}
+	if s.ping {
+		due = min(due, clock.Lazy(s.pings.Reaches(0, 1)))
+	}
 	return due
+}
+
+// A ping and its answer cross every leg, so they come from a budget, counted in seconds.
+func (s *Stream) mayPing(now clock.Time) bool {
+	const burst = 5
+	return s.pings.Refill(now, 1, burst) > 0
+}
+
+func (s *Stream) pingCost(now clock.Time) int {
+	if s.jammed(now) {
+		return 5
+	}
+	return 1
 }
 
 // Ping times every leg both ways, and renews the circuit's leases.

@@ -10,7 +10,7 @@ import (
 const (
 	// Links pace every hop, so a stream can start with a typical attachment's worth.
 	initialWindow        = 256 // cells
-	minWindow, maxWindow = 2 * cell.Reserve, 2048
+	minWindow, maxWindow = cell.Reserve, 2048
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
 	// keep the narrowest hop busy.
 	targetQueue = 150 * time.Millisecond
@@ -22,9 +22,9 @@ const (
 // window bounds a stream's cells in flight, over all its legs. It does not set the
 // rate, which the links' grants do, but the backlog that relays hold.
 type window struct {
-	cells              float64
-	usedAt, boundUntil clock.Time
-	full               bool // it has held a cell back since the last adjustment
+	cells  float64
+	usedAt clock.Time
+	full   bool // it has held a cell back since the last adjustment
 }
 
 func (w *window) reset() { w.cells = initialWindow }
@@ -37,13 +37,9 @@ func (w *window) admits(now clock.Time, inFlight int) bool {
 	if float64(inFlight) < w.cells {
 		return true
 	}
-	w.full, w.boundUntil = true, now+windowLife
+	w.full = true
 	return false
 }
-
-// binds reports whether the window has lately held a cell back. Such a stream sends
-// more than its path carries, so it is no chat, however small its writes are.
-func (w *window) binds(now clock.Time) bool { return now < w.boundUntil }
 
 // adjust at most doubles or halves the window's used part in a round trip.
 func (w *window) adjust(arrived, inFlight int, queue, roundTrip time.Duration) {
@@ -61,4 +57,4 @@ func (w *window) adjust(arrived, inFlight int, queue, roundTrip time.Duration) {
 	w.cells, w.full = min(max(w.cells, minWindow), maxWindow), false
 }
 
-func (w *window) halve() { w.cells = max(w.cells/2, minWindow) }
+func (w *window) halve(inFlight int) { w.cells = max(min(w.cells, float64(inFlight))/2, minWindow) }

@@ -1,6 +1,8 @@
 package split
 
 import (
+	"slices"
+
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 )
@@ -8,7 +10,7 @@ import (
 // Bulk is bound to a leg as late as possible, so that a leg that falls behind its
 // share leaves the rest to the others. These are the cells that may wait at a leg
 // whose link is held back, and at one whose link is not.
-const heldDepth, freeDepth = 2, 4
+const heldDepth, freeDepth = 2, 16
 
 // Leg is where one of a circuit's legs leaves this relay.
 type Leg struct {
@@ -79,7 +81,7 @@ func (f *Fan) sendQuiet(c *cell.Cell) bool {
 			n++
 		}
 	}
-	if n == 0 || chosen[0].Link.Demotes(c) {
+	if n == 0 || !chosen[0].Link.TakesAsChat(&chosen[0].queue, c, f.backlogged()) {
 		return false
 	}
 	for i := n - 1; i >= 0; i-- {
@@ -89,9 +91,13 @@ func (f *Fan) sendQuiet(c *cell.Cell) bool {
 			twin.Route = Route{} // only the first copy moves
 		}
 		twin.Circuit = chosen[i].Circuit
-		chosen[i].Link.Send(twin)
+		chosen[i].Link.SendChat(&chosen[i].queue, twin)
 	}
 	return true
+}
+
+func (f *Fan) backlogged() bool {
+	return f.waiting.Len() > 0 || slices.ContainsFunc(f.legs[:], func(leg *Leg) bool { return leg != nil && leg.queue.Len() > 0 })
 }
 
 // Answering reports whether any leg's link answers.

@@ -134,9 +134,14 @@ func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
 				}
 				entry.Lock()
 				for i := range cells {
-					c := entry.Cells.New(cell.Data, 0).Append(byte(i>>8), byte(i)).Append(make([]byte, 1200)...)
+					c := entry.Cells.New(cell.Data, 0).Append(byte(i>>8), byte(i)).Append(make([]byte, 1100)...)
 					c.Route, c.Bulk = test.route, !test.quiet
 					entry.fan.Send(c, cells)
+					if test.quiet { // a circuit's cells are chat only while they are sparse
+						entry.Unlock()
+						time.Sleep(50 * time.Millisecond)
+						entry.Lock()
+					}
 				}
 				entry.Unlock()
 				time.Sleep(time.Minute)

@@ -86,7 +86,7 @@ func TestStreamsOfEverySizeComeBackAndLeaveNothing(t *testing.T) {
 	t.Parallel()
 	n := Start(t, Standard(40, 1))
 	conn, _ := n.dialEcho(t)
-	for _, size := range []int{1, 100, 1290, 1291, 4096, 100_000, 3_000_000, 7} {
+	for _, size := range []int{1, 100, 1130, 1131, 4096, 100_000, 3_000_000, 7} {
 		echo(t, conn, size, nil)
 	}
 	for slot, leg := range conn.Legs() {

@@ -98,7 +98,7 @@ var misdeeds = []func(c *puppetCircuit, round uint32){
 		}
 	},
 	func(c *puppetCircuit, _ uint32) { // it gives credit and never reads, and writes to a destination that does not read
-		c.sendFrame(flagAck|flagData, ack(0, 2048), segment(c.acked, make([]byte, 1200)))
+		c.sendFrame(flagAck|flagData, ack(0, 2048), segment(c.acked, make([]byte, 1100)))
 	},
 	func(c *puppetCircuit, _ uint32) { // it acknowledges past whatever it has missed
 		c.sendFrame(flagAck, ack(c.highest, 65535))

@@ -149,7 +149,7 @@ func (c *puppetCircuit) receive(in *cell.Cell) {
 const (
 	flagData, flagAck, flagSack, flagLast, flagPing, flagClose = 0x01, 0x02, 0x04, 0x08, 0x20, 0x40
 
-	shortFrame, fullFrame, fullSegment = 112, 1301, 1290
+	shortFrame, fullFrame, fullSegment = 112, 1141, 1130
 )
 
 func (c *puppetCircuit) note(frame []byte) {

@@ -8,9 +8,9 @@ const (
 	// HeaderSize covers the circuit, the kind, the class and the length.
 	HeaderSize = 6
 	// MaxBody is the body of a cell that fills a packet.
-	MaxBody = 1344
+	MaxBody = 1184
 	// Footprint is the memory that one cell takes.
-	Footprint = 1408
+	Footprint = 1280
 
 	headroom = 16 // for the counters and the route that go in front of a body
 	tailroom = 16 // for a tag
@@ -57,7 +57,7 @@ type Cell struct {
 	next    *Cell
 	Circuit uint32
 	Kind    Kind
-	// Bulk cells wait behind quiet ones.
+	// Bulk cells wait behind chat.
 	Bulk bool
 	// Losses counts how often the current link has lost the cell.
 	Losses uint8

@@ -58,7 +58,10 @@ const Reserve = 4
 
 // Allowance is how many cells one holder may have now: a fraction of what is
 // free. Greedy holders thus stop short of the limit, and leave room for others.
-func (p *Pool) Allowance() int { return max((p.Limit-p.inUse)/16, Reserve) }
+func (p *Pool) Allowance() int { return max((p.Limit-p.ChatLimit()-p.inUse)/16, Reserve) }
+
+// ChatLimit is the part of the budget that Allowance leaves to the chat on links.
+func (p *Pool) ChatLimit() int { return p.Limit / 4 }
 
 // FIFO is a queue of cells, linked through the cells. The zero value is empty.
 type FIFO struct {

@@ -11,116 +11,138 @@ import (
 const (
 	// InboundShare and outboundShare are how much of its access link a node plans to use.
 	InboundShare, outboundShare = 0.99, 0.99
-	// allowedQueue keeps a saturated inbound link from running dry between bursts.
-	allowedQueue = 6 * time.Millisecond
-	// allowedDebt is how far an exit's uploads may run ahead of its outbound link.
-	allowedDebt = 100 * time.Millisecond
-	// drainTime is how quickly grants remove a queue that has formed all the same.
-	drainTime = 200 * time.Millisecond
-	// fairFloor is the least that a backlogged leg should get: a quarter of 250 kbit/s.
-	fairFloor    = 250e3 / 8 / pace.WholeCircuit
+	// mostChat leaves bulk enough to keep its circuits alive.
+	mostChat = 0.9
+	// sharedQueue is the queue that a node lets stand in a line that all its peers share.
+	sharedQueue = 10 * time.Millisecond
+	// unknownBandwidth is where a node without a setting starts. Its links start slower.
+	unknownBandwidth = 1e9
+	// A node whose packets lie unread for this long is short of CPU even for chat.
+	lateForChat  = 250 * time.Millisecond
 	strainMemory = time.Second
 )
 
-// access is the node's view of its own access link.
+// line is one direction of what all a node's links share: its access link, and whatever lies beyond.
+type line struct {
+	pace.Controller
+	poll pace.Poll
+}
+
+// access is the node's view of its place in the network.
 type access struct {
-	egress, ingress pace.Limiter
-	processor       pace.Governor
-	intakes         [lanes]pace.Intake
-	outsideAcks     pace.Inflow
-	updatedAt       clock.Time
-	leastQueue      time.Duration // of the packets since then; negative if none came
-	probedAt        clock.Time
-	probeEnds       clock.Time
-	strain          float64 // the recent share of the time spent overloaded
+	out, in      line
+	intakes      [classes]pace.Intake
+	externalAcks pace.Inflow
+	bandwidth    float64
+	// unread is the total time that this round's packets lay unread, and lateness the last round's mean.
+	unread, lateness time.Duration
+	packets          int
+	chatCap          float64
+	chatCapUntil     clock.Time
+	updatedAt        clock.Time
+	strain           float64 // the recent share of the time that chat was held back
 }
 
 // SetBandwidth sets the access link's rate in bits a second. Zero means unknown.
 func (e *Endpoint) SetBandwidth(bits int64) {
-	e.access.egress.SetCeiling(float64(bits) / 8)
-	e.access.ingress.SetCeiling(float64(bits) / 8)
-}
-
-// Bandwidth returns the rate that the node now plans to send, in bytes a second.
-func (e *Endpoint) Bandwidth() float64 { return e.access.outRate() }
-
-func (a *access) outRate() float64 { return outboundShare * a.egress.Rate() }
-
-// ProcessorShare returns the part of the link that bulk may use. It is under 1 while
-// the node is short of CPU.
-func (e *Endpoint) ProcessorShare() float64 { return e.access.processor.Share() }
-
-// bulkRate is what the processor lets bulk send.
-func (a *access) bulkRate() float64 { return a.processor.Share() * a.outRate() }
-
-// waited takes how long a packet lay unread. A probe is meant to find the processor's limit too.
-func (a *access) waited(now clock.Time, wait time.Duration) {
-	if a.probing(now) {
-		a.processor = pace.Governor{}
-		return
+	a := &e.access
+	a.bandwidth = float64(bits) / 8
+	if bits == 0 {
+		a.bandwidth = unknownBandwidth / 8
 	}
-	a.processor.Observe(now, wait)
+	a.out.Reset(a.bandwidth, bits > 0, sharedQueue)
+	a.in.Reset(a.bandwidth, bits > 0, sharedQueue)
 }
 
-func (a *access) arrived(now clock.Time, link uint32, size int, queue time.Duration) {
-	a.ingress.Carried(size)
-	a.ingress.Observe(now, link, queue)
-	if a.leastQueue < 0 || queue < a.leastQueue {
-		a.leastQueue = queue
+// Bandwidth returns the access link's rate, in bytes a second.
+func (e *Endpoint) Bandwidth() float64 { return e.access.bandwidth }
+
+// Shed returns the part of the access link that is closed to the bulk that waits for it,
+// because a line beyond it or the node's own CPU carries less.
+func (e *Endpoint) Shed() float64 {
+	a := &e.access
+	rate := a.bandwidth
+	if e.scheduler.ready[Bulk].Len() > 0 {
+		rate = min(rate, a.out.Rate())
 	}
+	if a.intakes[Bulk].Full() {
+		rate = min(rate, a.in.Rate())
+	}
+	return 1 - rate/a.bandwidth
 }
 
-// update gives quiet traffic what it wants of the inbound link, and bulk the rest.
+// LimitChat keeps chat to a rate each way, until then.
+func (e *Endpoint) LimitChat(rate float64, until clock.Time) {
+	if e.now >= e.access.chatCapUntil {
+		e.scheduler.line = pace.Bucket{} // a line full of chat runs up a second of debt
+	}
+	e.access.chatCap, e.access.chatCapUntil = rate, until
+}
+
+func (a *access) chatRate(now clock.Time, l *line) float64 {
+	if now < a.chatCapUntil {
+		return min(mostChat*l.ChatRate(), a.chatCap)
+	}
+	return mostChat * l.ChatRate()
+}
+
+// update ends the rounds that are due, and shares out the inbound line: chat gets what it wants, and bulk the rest.
 func (a *access) update(now clock.Time, s *scheduler) {
 	elapsed := now - a.updatedAt
 	if elapsed < pace.IntakePeriod {
 		return
 	}
-	capacity := InboundShare * a.ingress.Rate()
-	quiet, bulk := &a.intakes[quietLane], &a.intakes[bulkLane]
-	quiet.Update(now, a.quietShare(now)*a.ingress.QuietRate())
-	// An exit's uploads leave at once, so only its grants can hold them to the outbound link.
-	debt := s.link.Reaches(0, a.outRate()) - now
-	drain := capacity * float64(max(a.leastQueue-allowedQueue, debt-allowedDebt, 0)) / float64(drainTime)
-	room := max(capacity-quiet.Demand()-drain, capacity*(1-a.quietShare(now))/2)
-	bulk.Update(now, min(room, a.processor.Share()*capacity))
-	a.updatedAt, a.leastQueue = now, -1
-
-	// Bulk fills any link by nature, so a full link alone is no overload.
-	strained := quiet.Demand() > 0.8*capacity
-	if now-a.probedAt > strainMemory { // a probe fills the link on purpose
-		strained = strained || s.ready[quietClass].Len() > 0 || bulk.Level() < fairFloor || a.bulkRate() < fairFloor*float64(s.bulkWeight())
+	a.updatedAt = now
+	chatWaits := s.ready[Chat].Len() > 0
+	a.out.poll.Held(s.ready[Bulk].Len()+s.ready[Measuring].Len() > 0, chatWaits && a.strain > 0.2)
+	a.in.poll.Held(a.intakes[Bulk].Full(), a.intakes[Chat].Full() && a.strain > 0.2)
+	if round, ended := a.out.poll.Close(now, false); ended {
+		a.out.Update(now, round)
 	}
+	// A late CPU is one more queue, and the node needs nobody's word for it.
+	late := a.unread / time.Duration(max(a.packets, 1))
+	if round, ended := a.in.poll.Close(now, late > sharedQueue); ended {
+		if round.Queue != pace.Unknown || late > sharedQueue {
+			round.Queue = max(round.Queue, 0) + late
+		}
+		a.in.Update(now, round)
+		a.lateness, a.unread, a.packets = late, 0, 0
+	}
+	capacity := InboundShare * a.in.Rate()
+	a.intakes[Chat].Update(now, a.chatRate(now, &a.in))
+	a.intakes[Bulk].Update(now, max(capacity-a.intakes[Chat].Demand(), capacity*(1-mostChat)/2))
+
 	a.strain *= math.Exp(-float64(elapsed) / float64(strainMemory))
-	if strained {
+	if now >= a.chatCapUntil && (chatWaits || a.intakes[Chat].Full()) || a.lateness > lateForChat {
 		a.strain += float64(min(elapsed, 2*pace.IntakePeriod)) / float64(strainMemory)
 	}
 }
 
-// Overloaded reports whether, for some time now, quiet traffic has been waiting
-// or backlogged circuits have been getting less than a floor.
+// Overloaded reports whether chat has been held back for some time. Bulk fills any
+// line by nature, so no amount of it is an overload.
 func (e *Endpoint) Overloaded() bool {
 	return e.access.strain > 0.6 && e.now-e.access.updatedAt < strainMemory
 }
 
-// count books a packet's bytes to the lanes of the inbound link.
-func (l *Link) count(r *report, bytes [lanes]int) {
-	a, now := &l.endpoint.access, l.endpoint.now
-	if bytes[quietLane] > 0 {
-		a.intakes[quietLane].Count(now, &l.in.inflows[quietLane], bytes[quietLane], l.quietWeight(), r.held[quietLane])
-	}
-	if bytes[bulkLane] > 0 {
-		a.intakes[bulkLane].Count(now, &l.in.inflows[bulkLane], bytes[bulkLane], l.weight(r.weight), r.held[bulkLane])
-		if l.Probe {
-			l.probed()
+// votes reports whether the peer has a say in the node's rates. Anyone can open many
+// links, so only listed relays have.
+func (l *Link) votes() bool { return l.Capacity > 0 }
+
+// count books a packet's bytes to the classes of the inbound line.
+func (l *Link) count(r *report, bytes [classes]int) {
+	e := l.endpoint
+	for class, n := range bytes {
+		if n > 0 {
+			e.access.intakes[class].Count(e.now, &l.in.inflows[class], n, l.weight(Class(class), r.weight), r.held[class])
+			e.Counters.In[l.level(Class(class))] += uint64(n)
 		}
 	}
 }
 
-func (l *Link) grants() [lanes]float64 {
+func (l *Link) grants() [classes]float64 {
 	a := &l.endpoint.access
-	return [lanes]float64{
-		a.intakes[quietLane].Grant(&l.in.inflows[quietLane], 1),
-		a.intakes[bulkLane].Grant(&l.in.inflows[bulkLane], l.weight(1)),
+	return [classes]float64{
+		a.intakes[Chat].Grant(&l.in.inflows[Chat], 1),
+		a.intakes[Bulk].Grant(&l.in.inflows[Bulk], l.weight(Bulk, 1)),
 	}
 }

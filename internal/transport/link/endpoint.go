@@ -1,5 +1,5 @@
 // Package link carries cells between neighbours over encrypted UDP. Links repair
-// their own losses, deliver out of order, and keep quiet cells ahead of bulk.
+// their own losses, deliver out of order, and keep chat ahead of bulk.
 //
 // An Endpoint is one node's socket, links, timers and cells under a single lock.
 // Everything above it runs under that lock too: from a Handler, from a timer, or
@@ -59,11 +59,14 @@ type Config struct {
 // Counters are an Endpoint's totals. Bytes include IP headers.
 type Counters struct {
 	BytesIn, BytesOut uint64
-	Resent            uint64 // packets
-	Malformed         uint64 // packets that did not parse or authenticate
-	Dropped           uint64 // cells, for a full queue or repeated loss
-	HandshakesShed    uint64
-	OtherVersions     uint64 // Hellos that were refused for their version
+	// In and Out are the bytes of each Class. Acknowledgements count as Chat.
+	In, Out        [levels]uint64
+	PacketsOut     uint64
+	Resent         uint64 // packets
+	Malformed      uint64 // packets that did not parse or authenticate
+	Dropped        uint64 // cells, for a full queue or repeated loss
+	HandshakesShed uint64
+	OtherVersions  uint64 // Hellos that were refused for their version
 }
 
 // Endpoint is one node's end of all its links.
@@ -74,15 +77,15 @@ type Endpoint struct {
 	ticketSecret crypt.Secret
 	started      time.Time
 
-	mu       sync.Mutex
-	Cells    cell.Pool
-	Timers   clock.Timers
-	Counters Counters
-	now      clock.Time
+	mu        sync.Mutex
+	Cells     cell.Pool
+	chatCells int // held by links
+	Timers    clock.Timers
+	Counters  Counters
+	now       clock.Time
 	// readUntil is when the last packet that was read arrived. Later ones may be waiting.
 	readUntil clock.Time
 	deadline  clock.Time // the socket's
-	fullSince clock.Time // when reads began to fill their batch, or zero
 	reachedAt netip.Addr // by the packet that is being read
 	sweeper   clock.Timer
 	// links are in an order that depends only on what has happened.
@@ -104,12 +107,13 @@ func NewEndpoint(config Config) *Endpoint {
 	e := &Endpoint{
 		socket: config.Socket, handler: config.Handler, key: config.Key,
 		ticketSecret: crypt.NewSecret(),
-		started:      time.Now().Add(-time.Second), // so that zero is long ago
+		started:      time.Now().Add(-pace.RetestPeriod), // so that zero is long ago
 		byID:         map[uint32]*Link{}, spent: map[uint32]clock.Time{},
 		outbox: newBatch()[:0],
 	}
 	if e.key != nil {
 		e.gate = newGate()
+		e.started = e.started.Add(-time.Duration(e.started.UnixNano() % int64(pace.RetestPeriod)))
 	}
 	e.Cells.Limit = int(config.Memory / cell.Footprint)
 	e.SetBandwidth(config.Bandwidth)
@@ -133,7 +137,8 @@ func (e *Endpoint) Run() error {
 		e.receiveAll(batch[:n])
 		e.Unlock()
 		var err error
-		switch n, err = e.socket.Read(batch); {
+		n, err = e.socket.Read(batch)
+		switch {
 		case errors.Is(err, net.ErrClosed):
 			return nil
 		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
@@ -150,6 +155,7 @@ func (e *Endpoint) Close() error {
 	for _, l := range slices.Clone(e.links) {
 		l.Close()
 	}
+	e.scheduler.closed = true // so that no External waits
 	e.Unlock()
 	return e.socket.Close()
 }
@@ -166,7 +172,8 @@ func (e *Endpoint) Unlock() {
 	wake := e.Transmit()
 	e.access.update(e.now, &e.scheduler)
 	e.flush()
-	if wake = min(wake, e.Timers.Next()); wake < e.deadline || e.deadline <= e.now {
+	wake = min(wake, e.Timers.Next())
+	if wake < e.deadline || e.deadline <= e.now {
 		e.deadline = wake
 		_ = e.socket.SetReadDeadline(e.started.Add(wake)) // fails only once closed
 	}
@@ -193,6 +200,7 @@ func (e *Endpoint) answer(to netip.AddrPort, packet []byte) { e.post(e.reachedAt
 func (e *Endpoint) post(local netip.Addr, to netip.AddrPort, packet []byte) {
 	e.outbox = append(e.outbox, udp.Datagram{Addr: to, Local: local, Data: packet})
 	e.spend(wireSize(to, packet))
+	e.Counters.PacketsOut++
 }
 
 func (e *Endpoint) flush() {
@@ -214,7 +222,6 @@ func (s *sweeper) Wake(now clock.Time) {
 	for _, l := range slices.Clone(e.links) {
 		l.sweep(now)
 	}
-	e.access.waited(now, 0)
 	e.handler.Sweep(now)
 	e.Timers.WakeBy(&e.sweeper, s, clock.Lazy(now+SweepPeriod))
 }

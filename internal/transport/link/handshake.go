@@ -91,10 +91,11 @@ func (l *Link) sendOpening() {
 }
 
 func (l *Link) retryHello(now clock.Time) {
-	if l.missRoundTrip(); !l.closed {
+	l.missRoundTrip()
+	if !l.closed {
 		l.sendOpening()
 		gap := helloGap << min(l.repair.probes, 3)
-		if l.Whole || l.Probe { // someone is waiting
+		if l.Whole || l.Measuring { // someone is waiting
 			gap = min(gap, 3*helloGap)
 		}
 		l.wakeBy(now + gap)
@@ -166,12 +167,12 @@ func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
 	l.setKeys(o.handshake.Backward, o.handshake.Forward)
 	l.startAliases(o.handshake.Forward)
 	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
-	l.repair.probes, l.out.quietSince = 0, e.now
+	l.repair.probes = 0
 	open := slices.Concat(appendPrefix(nil, typeOpen, l.aliases.current.id), packet[welcomeSize-ticketSize:], keyProof(o.handshake.Forward))
 	*o = opening{message: open, startedAt: e.now}
 	l.sendOpening()
 	e.Timers.Stop(&l.timer)
-	if l.out.quiet.Len() == 0 {
+	if l.out.front(Chat) == nil {
 		l.Ping()
 	}
 	l.offer()

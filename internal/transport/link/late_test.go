@@ -1,7 +1,6 @@
 package link
 
 import (
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,33 +20,7 @@ func (s *lateSocket) Read(batch []udp.Datagram) (int, error) {
 	return n, err
 }
 
-// smallBuffer is a socket that is never empty, and whose packets are always fresh.
-type smallBuffer struct {
-	udp.Socket
-	until time.Time
-}
-
-func (s smallBuffer) Read(batch []udp.Datagram) (int, error) {
-	if time.Sleep(time.Millisecond); time.Now().After(s.until) {
-		return 0, net.ErrClosed
-	}
-	for i := range batch {
-		batch[i].Addr, batch[i].Arrived = stranger, time.Now()
-	}
-	return len(batch), nil
-}
-
-func TestNodeThatNeverEmptiesItsSocketShedsBulk(t *testing.T) {
-	simulate(t, func(t *testing.T, r *rig) {
-		n := newNode(nil, &serverKey, 20e6)
-		n.Endpoint.socket = smallBuffer{r.wire.Listen(r.wire.NewAddr()), time.Now().Add(time.Second)}
-		if err := n.Run(); err != nil || n.ProcessorShare() > 0.5 {
-			t.Errorf("it gives bulk %.2f of its link, %v", n.ProcessorShare(), err)
-		}
-	})
-}
-
-func TestLateNodeBlamesItsProcessorAndNotItsLink(t *testing.T) {
+func TestLateNodeTakesInLessAndDoesNotBlameThePath(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		_ = r.server.Close()
 		n := newNode(r.wire.Listen(r.server.socket.LocalAddr()), &serverKey, 20e6)
@@ -60,14 +33,14 @@ func TestLateNodeBlamesItsProcessorAndNotItsLink(t *testing.T) {
 		r.connect()
 
 		late.wait.Store(int64(60 * time.Millisecond))
-		for i := range 150 {
+		for i := range 60 {
 			first.send(nil, i, 1, 500)
 			r.client.send(nil, i, 1, 500)
 			time.Sleep(20 * time.Millisecond)
 		}
 		n.do(func() {
-			if rate, share := n.access.ingress.Rate(), n.ProcessorShare(); rate != 20e6/8 || share > 0.5 {
-				t.Errorf("it plans on %.0f bytes a second, and gives bulk %.2f of them", rate, share)
+			if in, out := n.access.in.Rate(), first.link.path.Rate(); in > 10e6/8 || out < unknownPath {
+				t.Errorf("it takes in %.0f bytes a second, and its peer thinks that the path carries %.0f", in, out)
 			}
 		})
 		late.wait.Store(0)

@@ -9,6 +9,7 @@ import (
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
 )
 
 // Policy is how a link is treated. The Handler may change it at any time.
@@ -23,10 +24,8 @@ type Policy struct {
 	Capacity int64
 	// Whole says that the link carries whole circuits, not single legs.
 	Whole bool
-	// Probe puts the link's bulk ahead of all other bulk, both ways.
-	Probe bool
-	// Ration, if set, bounds that.
-	Ration *Ration
+	// Measuring puts the link's bulk ahead of all other bulk, both ways.
+	Measuring bool
 }
 
 // Link is one encrypted association with a peer.
@@ -40,20 +39,21 @@ type Link struct {
 	aliases  aliases
 	addr     netip.AddrPort
 	// local is the address at which the peer opened the link. Its firewall expects no other.
-	local     netip.Addr
-	peerKey   [crypt.PublicSize]byte
-	opening   *opening // until the peer has answered under the link's keys
-	keyed     bool
-	closed    bool
-	move      *move
-	timer     clock.Timer
-	sentAt    clock.Time
-	probeEnds clock.Time
-	heardAt   clock.Time
+	local   netip.Addr
+	peerKey [crypt.PublicSize]byte
+	opening *opening // until the peer has answered under the link's keys
+	keyed   bool
+	closed  bool
+	move    *move
+	timer   clock.Timer
+	sentAt  clock.Time
+	heardAt clock.Time
 
-	in     receiver
-	out    sender
-	repair repair
+	in      receiver
+	out     sender
+	repair  repair
+	path    path
+	traffic Traffic
 }
 
 // move is a peer's new address, which is not used until it has answered there.
@@ -66,7 +66,7 @@ type move struct {
 
 func (e *Endpoint) addLink(id uint32, addr netip.AddrPort, peerKey [crypt.PublicSize]byte) *Link {
 	l := &Link{endpoint: e, place: len(e.links), addr: addr, peerKey: peerKey, heardAt: e.now, sentAt: e.now}
-	l.in.queue, l.in.ackBy = noQueue, clock.Never
+	l.in.queue, l.in.ackBy = pace.Unknown, clock.Never
 	l.aliases.current.id = id
 	for i := range l.aliases.known {
 		l.aliases.known[i].id = id
@@ -131,9 +131,7 @@ func (l *Link) end(why reason.Code) {
 		return
 	}
 	e := l.endpoint
-	if l.closed = true; l.Probe {
-		e.access.probeEnds = 0
-	}
+	l.closed = true
 	e.removeLink(l)
 	e.Timers.Stop(&l.timer)
 	e.handler.Closed(l, why)
@@ -146,7 +144,8 @@ func (l *Link) Wake(now clock.Time) {
 		l.retryHello(now)
 		return
 	}
-	if l.checkFlight(now); l.closed {
+	l.checkFlight(now)
+	if l.closed {
 		return
 	}
 	if now >= l.in.ackBy {
@@ -205,8 +204,7 @@ func (l *Link) control(c *cell.Cell) {
 		return
 	case c.Kind == cell.Response && l.move != nil && string(c.Body()) == string(l.move.challenge[:]):
 		l.addr, l.aliases.current, l.local, l.move = l.move.addr, l.move.alias, l.localForReply(), nil
-		l.in.delay = clock.Floor{} // the path is new
-		l.Ping()                   // its answer shows what the old address swallowed
+		l.PathChanged() // the ping's answer shows what the old address swallowed
 	case c.Kind == cell.Bye:
 		l.end(reason.Reset)
 	}

@@ -77,7 +77,7 @@ func TestKeysChangeAndCountersWrapInMidStream(t *testing.T) {
 	}
 }
 
-func TestQuietCellPassesBulk(t *testing.T) {
+func TestChatPassesBulk(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		r.connect()
 		r.client.send(new(Queue), 1, 4000, cell.MaxBody) // two seconds' worth
@@ -89,7 +89,7 @@ func TestQuietCellPassesBulk(t *testing.T) {
 		if took := r.server.arrivals[0][0] - sentAt; took > 2*onTime[0] {
 			t.Errorf("it took %v", took)
 		}
-		if took := r.server.arrivals[4000][0] - r.server.arrivals[1][0]; took < 4000*1420*8*time.Second/20e6 {
+		if took := r.server.arrivals[4000][0] - r.server.arrivals[1][0]; took < 4000*FullPacket*8*time.Second/20e6 {
 			t.Errorf("the bulk passed the link's bandwidth: it took %v", took)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
 )
 
 // A packet's first byte is the protocol version, 2, and then its type.
@@ -27,7 +28,7 @@ const (
 	clearSize  = prefixSize + 4 // and a sealed packet's counter
 	reportSize = 17
 	sealedSize = clearSize + reportSize + crypt.TagSize
-	// MaxPacket is the largest UDP payload. With IPv4 it makes 1,420 bytes.
+	// MaxPacket is the largest UDP payload. With IPv6 it makes 1,280 bytes, which every path must carry.
 	MaxPacket = sealedSize + cell.HeaderSize + cell.MaxBody
 	// FullPacket is that size on the wire.
 	FullPacket = MaxPacket + 28
@@ -35,11 +36,13 @@ const (
 	// A key seals this many packets, and then gives way to the next in its chain.
 	phaseBits = 23
 	stampUnit = 250 * time.Microsecond
-	noQueue   = math.MaxUint8
 	maxWeight = 63
 )
 
 var be = binary.BigEndian
+
+// IsHello reports whether a packet asks for a new link.
+func IsHello(packet []byte) bool { return len(packet) > 0 && packet[0] == typeHello }
 
 func wireSize(peer netip.AddrPort, packet []byte) int {
 	if peer.Addr().Is4() {
@@ -63,40 +66,46 @@ type report struct {
 	largest  uint32 // the highest counter received
 	earlier  uint32 // bit i: counter largest-1-i was received
 	ackDelay uint8  // milliseconds since largest arrived
-	queue    uint8  // the least queueing delay seen since the last report, in milliseconds
-	grants   [lanes]float64
-	held     [lanes]bool // the sender has more than its grant lets through
-	thrifty  bool        // the sender is short of CPU, and wants its bulk in bursts
-	weight   int         // how many circuits have bulk waiting
+	// queue is the least queueing delay seen since the last report, or pace.Unknown.
+	queue  time.Duration
+	grants [classes]float64
+	held   [classes]bool // the sender has more than its rate lets through
+	weight int           // how many circuits have bulk waiting
 }
+
+// A queue takes one byte: milliseconds up to fineQueue, then steps of coarseStep.
+const fineQueue, coarseStep, noQueue = 128, 16, 255
 
 func (r *report) put(b []byte) {
 	be.PutUint16(b, r.stamp)
 	be.PutUint32(b[2:], r.largest)
 	be.PutUint32(b[6:], r.earlier)
-	b[10], b[11], b[16] = r.ackDelay, r.queue, byte(min(r.weight, maxWeight))
-	for lane := range lanes {
-		be.PutUint16(b[12+2*lane:], uint16(math.Float32bits(float32(r.grants[lane]))>>15))
-		if r.held[lane] {
-			b[16] |= 0x80 >> lane
-		}
+	b[10], b[11], b[16] = r.ackDelay, noQueue, byte(min(r.weight, maxWeight))
+	if ms := r.queue.Milliseconds(); r.queue != pace.Unknown {
+		b[11] = byte(min(ms, fineQueue+(ms-fineQueue)/coarseStep, noQueue-1))
 	}
-	if b[15] &^= 1; r.thrifty {
-		b[15] |= 1
+	for class, grant := range r.grants {
+		be.PutUint16(b[12+2*class:], uint16(math.Float32bits(float32(grant))>>15))
+		if r.held[class] {
+			b[16] |= 0x80 >> class
+		}
 	}
 }
 
 func parseReport(b []byte) report {
 	r := report{
 		stamp: be.Uint16(b), largest: be.Uint32(b[2:]), earlier: be.Uint32(b[6:]),
-		ackDelay: b[10], queue: b[11], weight: max(int(b[16]&maxWeight), 1), thrifty: b[15]&1 != 0,
+		ackDelay: b[10], queue: pace.Unknown, weight: max(int(b[16]&maxWeight), 1),
+	}
+	if steps := time.Duration(b[11]); steps != noQueue {
+		r.queue = max(steps, fineQueue+(steps-fineQueue)*coarseStep) * time.Millisecond
 	}
 	// A grant is a float32 without its sign and its last 15 bits. These are 1 KiB/s and 8 GiB/s.
 	const least, most = 137 << 8, 160 << 8
-	for lane := range lanes {
-		bits := min(max(be.Uint16(b[12+2*lane:]), least), most)
-		r.grants[lane] = float64(math.Float32frombits(uint32(bits) << 15))
-		r.held[lane] = b[16]&(0x80>>lane) != 0
+	for class := range r.grants {
+		bits := min(max(be.Uint16(b[12+2*class:]), least), most)
+		r.grants[class] = float64(math.Float32frombits(uint32(bits) << 15))
+		r.held[class] = b[16]&(0x80>>class) != 0
 	}
 	return r
 }

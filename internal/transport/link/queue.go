@@ -1,25 +1,61 @@
 package link
 
-import "lanternpost/internal/transport/cell"
+import (
+	"time"
 
-// Queue holds one circuit's bulk cells for one link. It must not be copied.
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
+)
+
+const (
+	// A circuit whose chat has waited for a link this long on end has a standing queue.
+	standingChat = 100 * time.Millisecond
+	// shortCell is the most that holds only an acknowledgement or a receipt.
+	shortCell = cell.MaxBody / 4
+)
+
+// Queue holds one circuit's cells for one link, and must never serve another. It must not be copied.
 type Queue struct {
-	// Source, if set, is called whenever a cell has left, or the link becomes held.
-	Source interface{ Refill() }
-	cells  cell.FIFO
-	// A link knows a Queue only while it has cells, so it keeps no ended circuit alive.
-	ring           *ring
-	next, previous *Queue
+	// Source, if set, is called whenever a bulk cell has left, or the link becomes held.
+	Source    interface{ Refill() }
+	flows     [classes]flow
+	chatSince clock.Time
+	meter     pace.Meter
+	link      *Link // set while it may have chat
 }
 
-// Len returns the number of cells waiting.
-func (q *Queue) Len() int { return q.cells.Len() }
+// Len returns the number of bulk cells waiting.
+func (q *Queue) Len() int { return q.flows[Bulk].cells.Len() }
 
-// Cancel empties q and hands back its cells.
-func (q *Queue) Cancel() (cells cell.FIFO) {
-	q.leave()
-	cells, q.cells, q.Source = q.cells, cell.FIFO{}, nil
-	return cells
+// TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its sender marked it
+// as chat, while its circuit is sparse: within a small rate, and with no standing queue here. Bulk that
+// waits elsewhere in the node is backlog too. A short cell passes a queue, since its answer drains one.
+func (l *Link) TakesAsChat(q *Queue, c *cell.Cell, backlog bool) bool {
+	now := l.endpoint.now
+	if q.flows[Chat].cells.Len() == 0 || !l.keyed || l.repair.probes > 0 {
+		q.chatSince = now
+	}
+	backlog = backlog || q.Len() > 0 || now-q.chatSince > standingChat
+	return !c.Bulk && (!backlog || c.Len() <= shortCell) && q.meter.Chat(now, c.Len())
+}
+
+// Cancel empties q and hands back its bulk. Its chat is still sent, since it may say why the circuit has ended.
+func (q *Queue) Cancel() (bulk cell.FIFO) {
+	q.flushChat()
+	bulk = q.flows[Bulk].cells
+	q.flows[Bulk].leave()
+	*q = Queue{meter: q.meter}
+	return bulk
+}
+
+// flushChat hands q's chat to its link.
+func (q *Queue) flushChat() {
+	f := &q.flows[Chat]
+	for f.cells.Len() > 0 {
+		q.link.out.first[Chat].Push(f.cells.Pop())
+	}
+	f.leave()
 }
 
 // Discard empties q.
@@ -31,59 +67,74 @@ func (q *Queue) refill() {
 	}
 }
 
-func (q *Queue) leave() {
-	r := q.ring
+// flow is one class of a Queue. A link knows it only while it has cells, so it keeps no ended circuit alive.
+type flow struct {
+	cells          cell.FIFO
+	queue          *Queue
+	ring           *ring
+	next, previous *flow
+	// idleAt is the turn from which it counts as new.
+	idleAt uint64
+}
+
+func (f *flow) leave() {
+	r := f.ring
 	if r == nil {
 		return
 	}
 	r.size--
-	q.previous.next, q.next.previous = q.next, q.previous
+	f.previous.next, f.next.previous = f.next, f.previous
 	if r.size == 0 {
 		r.first = nil
-	} else if r.first == q {
-		r.first = q.next
+	} else if r.first == f {
+		r.first = f.next
 	}
-	q.ring, q.next, q.previous = nil, nil, nil
+	f.ring, f.next, f.previous = nil, nil, nil
 }
 
-// ring is the queues that take turns on a link.
+// ring is a fair queue: flows send a cell each in turn, and one that has sat out a whole round goes first (RFC 8290).
 type ring struct {
-	first *Queue
+	first *flow
 	size  int
+	turns uint64
 }
 
-func (r *ring) Len() int { return r.size }
-
-// add gives q the last turn, unless it has one.
-func (r *ring) add(q *Queue) {
-	if q.ring != nil {
+func (r *ring) push(q *Queue, class Class, c *cell.Cell) {
+	f := &q.flows[class]
+	f.cells.Push(c)
+	if f.ring != nil {
 		return
 	}
 	if r.first == nil {
-		r.first, q.previous = q, q
+		r.first, f.previous = f, f
 	}
-	q.ring, q.next, q.previous = r, r.first, r.first.previous
-	q.previous.next, q.next.previous = q, q
+	f.queue, f.ring, f.next, f.previous = q, r, r.first, r.first.previous
+	f.previous.next, f.next.previous = f, f
 	r.size++
-}
-
-// advance ends the first queue's turn, and returns that queue.
-func (r *ring) advance() *Queue {
-	q := r.first
-	r.first = q.next
-	if q.Len() == 0 {
-		q.leave()
+	if r.turns >= f.idleAt {
+		r.first = f
 	}
-	return q
 }
 
-// all yields the queues. It stops early if the next one leaves meanwhile.
-func (r *ring) all(yield func(*Queue) bool) {
-	for q, left := r.first, r.size; left > 0 && q.ring == r; left-- {
-		next := q.next
-		if !yield(q) {
+// advance ends the first flow's turn, and returns its Queue.
+func (r *ring) advance() *Queue {
+	f := r.first
+	r.first = f.next
+	r.turns++
+	if f.cells.Len() == 0 {
+		f.idleAt = r.turns + uint64(r.size)
+		f.leave()
+	}
+	return f.queue
+}
+
+// all yields the flows. It stops early if the next one leaves meanwhile.
+func (r *ring) all(yield func(*flow) bool) {
+	for f, left := r.first, r.size; left > 0 && f.ring == r; left-- {
+		next := f.next
+		if !yield(f) {
 			return
 		}
-		q = next
+		f = next
 	}
 }

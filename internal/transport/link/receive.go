@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
@@ -31,11 +30,12 @@ type receiver struct {
 	largestAt clock.Time
 	ackBy     clock.Time
 	unacked   uint8
-	queue     uint8 // for the next report
+	queue     time.Duration // for the next report
 	// lag is the one-way delay in stamp units, plus the unknown difference of clocks.
 	lag     int64
 	delay   clock.Floor
-	inflows [lanes]pace.Inflow
+	inflows [classes]pace.Inflow
+	voter   pace.Voter
 }
 
 // receiveAll takes what a read returned, which is nothing only if nothing is waiting.
@@ -43,29 +43,28 @@ func (e *Endpoint) receiveAll(batch []udp.Datagram) {
 	if len(batch) == 0 {
 		e.readUntil = e.now
 	}
-	// A small socket buffer overflows before its packets have waited long, so a
-	// long run of full reads is lateness too.
-	const longestRun = 100 * time.Millisecond
-	if e.fullSince = cmp.Or(e.fullSince, e.now); len(batch) < batchSize {
-		e.fullSince = 0
-	}
-	behind := e.now - cmp.Or(e.fullSince, e.now) - longestRun
 	for _, d := range batch {
 		arrived := e.now
 		if !d.Arrived.IsZero() {
 			arrived = min(d.Arrived.Sub(e.started), e.now)
 		}
 		e.readUntil, e.reachedAt = max(e.readUntil, arrived), d.Local
-		e.access.waited(e.now, max(e.now-e.readUntil, behind))
+		e.access.unread += e.now - e.readUntil
+		e.access.packets++
 		e.receive(d.Addr, d.Data)
 	}
 }
 
 func (e *Endpoint) receive(from netip.AddrPort, packet []byte) {
-	e.Counters.BytesIn += uint64(wireSize(from, packet))
+	e.arrived(wireSize(from, packet))
 	if len(packet) < prefixSize || !e.dispatch(from, packet) {
 		e.Counters.Malformed++
 	}
+}
+
+func (e *Endpoint) arrived(size int) {
+	e.Counters.BytesIn += uint64(size)
+	e.access.in.poll.Delivered(size)
 }
 
 func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool) {
@@ -108,7 +107,7 @@ func ackWait(easyBulk bool) time.Duration {
 // peer's bidding, to a twentieth of the outbound link.
 func (e *Endpoint) allowAnswer() bool {
 	const size, burst = 100, 50 << 10
-	return e.answers.Allow(e.now, e.access.outRate()/20, burst, size)
+	return e.answers.Allow(e.now, e.access.out.Rate()/20, burst, size)
 }
 
 func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
@@ -125,6 +124,8 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	}
 	r, cells := parseReport(text), text[reportSize:]
 	newest, gap := counter > in.largest, counter != in.largest+1
+	size, bulk := wireSize(from, packet), 0
+	l.observe(counter, size, &r)
 	in.record(counter, e.now)
 	l.opening = nil
 	l.sawAlias(place)
@@ -139,15 +140,14 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	l.onReport(&r, newest)
 	l.heardAt = e.now
 
-	size, bulk := wireSize(from, packet), 0
-	e.access.arrived(e.readUntil, uint32(l.place), size, in.queueing(e.readUntil, r.stamp))
 	if len(cells) > 0 {
 		in.unacked++
-		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells) && !r.held[bulkLane])))
+		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells) && !r.held[Bulk])))
 	}
 	for overhead := size - len(cells); len(cells) > 0 && !l.closed; {
 		var c *cell.Cell
-		if c, cells = e.Cells.Decode(cells); c == nil {
+		c, cells = e.Cells.Decode(cells)
+		if c == nil {
 			return false
 		}
 		if c.Bulk {
@@ -162,7 +162,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	if l.closed {
 		return true
 	}
-	l.count(&r, [lanes]int{size - bulk, bulk})
+	l.count(&r, [classes]int{size - bulk, bulk})
 	if in.unacked >= ackPackets || gap && in.unacked > 0 {
 		l.sendOnce(l.addr, nil)
 	}
@@ -200,10 +200,32 @@ func (in *receiver) record(counter uint64, now clock.Time) {
 	in.largest, in.largestAt = counter, now
 }
 
-// queueing returns how much longer than the quickest ones a packet took.
-func (in *receiver) queueing(now clock.Time, stamp uint16) time.Duration {
-	in.lag += int64(int16(uint16(now/stampUnit) - stamp - uint16(in.lag)))
-	queue := in.delay.Add(now, time.Duration(in.lag)*stampUnit, delaySpan)
-	in.queue = min(in.queue, uint8(min(queue/time.Millisecond, noQueue-1)))
-	return queue
+// observe takes what a packet shows of the way in: how much longer than the quickest
+// ones it took, and whether any before it are missing.
+func (l *Link) observe(counter uint64, size int, r *report) {
+	e, in, t := l.endpoint, &l.in, &l.traffic
+	in.lag += int64(int16(uint16(e.readUntil/stampUnit) - r.stamp - uint16(in.lag)))
+	queue := in.delay.Add(e.readUntil, time.Duration(in.lag)*stampUnit, delaySpan)
+	if in.queue == pace.Unknown || queue < in.queue {
+		in.queue = queue
+	}
+	missing := max(counter, in.largest+1) - in.largest - 1
+	if counter < in.largest {
+		t.Missed--
+	}
+	t.Received, t.Missed, t.Limited = t.Received+1, t.Missed+missing, r.held[Chat] || r.held[Bulk]
+	t.Delivered, t.BytesIn = t.Delivered+uint64(size), t.BytesIn+uint64(size)
+	if !l.votes() {
+		return
+	}
+	poll := &e.access.in.poll
+	poll.Queue(&in.voter, queue)
+	switch outage := missing >= outageProbes && e.now-l.heardAt > outageTime; {
+	case counter < in.largest:
+		poll.Found(&in.voter)
+	case missing > 0 && !outage:
+		poll.Packet(e.now, &in.voter, true)
+	default:
+		poll.Packet(e.now, &in.voter, false)
+	}
 }

@@ -17,16 +17,19 @@ const (
 	maxLosses           = 5 // of one cell, after which the circuit's ends must resend it
 	// A link closes only after this many probes, so that a pause of our own does not close it.
 	minProbes   = 4
-	maxProbeGap = 500 * time.Millisecond
+	maxProbeGap = time.Second
+	// What is lost in an outage says nothing of congestion.
+	outageProbes, outageTime = 3, 300 * time.Millisecond
 )
 
 // repair keeps a link's cells until the peer has them.
 type repair struct {
 	flight              deque.Deque[sentPacket]
-	cells               int        // in flight
-	probed              sentPacket // one whose cells were sent again, and which may yet arrive
+	cells               [classes]int // in flight
+	probed              sentPacket   // one whose cells were sent again, and which may yet arrive
 	largestAcked        uint64
 	lastLost            uint64
+	outageUntil         uint64        // the last packet that was sent into one
 	slack               time.Duration // for a path that has been seen to reorder
 	smoothed, variation time.Duration
 	probes              int // unanswered ones, in a row
@@ -41,6 +44,15 @@ type sentPacket struct {
 	ackDue  clock.Time // plus a round trip
 	size    int
 	echo    [echoSize]byte
+}
+
+// count adds a packet's cells to those in flight, or with a sign of -1 takes them away.
+func (r *repair) count(cells *cell.FIFO, sign int) {
+	class := Chat
+	if cells.Front().Bulk {
+		class = Bulk
+	}
+	r.cells[class] += sign * cells.Len()
 }
 
 // awaits reports whether a packet that ends with echo is in flight.
@@ -65,16 +77,21 @@ func (r *repair) sample(roundTrip time.Duration) {
 func (l *Link) onReport(r *report, newest bool) {
 	e, rep := l.endpoint, &l.repair
 	if newest {
-		l.out.grants, l.out.grantedAt, l.out.bursts = r.grants, e.now, r.thrifty
+		l.out.grants, l.out.grantedAt = r.grants, e.now
 	}
 	largest := expand(r.largest, l.out.counter)
 	if largest > l.out.counter {
 		return
 	}
+	if largest > rep.largestAcked && rep.probes >= outageProbes {
+		rep.outageUntil = l.out.counter
+	}
 	var lateSince clock.Time
 	if p := &rep.probed; p.counter != 0 && p.counter <= largest {
 		if r.acks(p.counter, largest) {
 			lateSince = p.at
+		} else {
+			l.lostUnlessOutage(p.counter)
 		}
 		p.counter = 0
 	}
@@ -88,9 +105,9 @@ func (l *Link) onReport(r *report, newest bool) {
 		} else {
 			lateSince = p.at
 		}
-		e.access.egress.Carried(p.size)
-		rep.cells -= p.cells.Len()
-		e.Cells.FreeAll(&p.cells)
+		l.delivered(p.size)
+		rep.count(&p.cells, -1)
+		l.release(&p.cells)
 	}
 	// Without these, a round trip that has outgrown the probe timer would never be measured.
 	if least := e.now - lateSince - 2*bulkAckDelay; lateSince != 0 && least > rep.smoothed {
@@ -99,14 +116,19 @@ func (l *Link) onReport(r *report, newest bool) {
 	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
 		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
 	}
-	if r.queue != noQueue {
-		e.access.egress.Observe(e.readUntil, uint32(l.place), time.Duration(r.queue)*time.Millisecond)
-	}
 	if largest > rep.largestAcked {
 		rep.largestAcked, rep.probes = largest, 0
 	}
 	l.settle()
+	l.measure(r.queue)
 	l.offer()
+}
+
+func (l *Link) lostUnlessOutage(counter uint64) {
+	l.traffic.Lost++
+	if counter > l.repair.outageUntil {
+		l.lost()
+	}
 }
 
 // settle forgets the oldest packets that have arrived, resends those that later
@@ -125,6 +147,7 @@ func (l *Link) settle() {
 				return
 			}
 			rep.lastLost = p.counter
+			l.lostUnlessOutage(p.counter)
 			l.resend(p)
 		}
 		rep.flight.Pop()
@@ -153,7 +176,7 @@ func (r *repair) probeAt() clock.Time {
 		return clock.Lazy(due + wait)
 	}
 	wait += ackDelay
-	return clock.Lazy(r.probedAt + max(wait, min(wait*time.Duration(r.probes), maxProbeGap)))
+	return clock.Lazy(r.probedAt + max(wait, min((r.probedAt-r.silentSince)/2, maxProbeGap)))
 }
 
 // checkFlight probes a peer that has gone quiet, at first with the oldest packet.
@@ -167,7 +190,8 @@ func (l *Link) checkFlight(now clock.Time) {
 		rep.silentSince = max(rep.flight.At(0).at, l.heardAt-rep.smoothed)
 	}
 	rep.probedAt = now
-	if l.missRoundTrip(); l.closed {
+	l.missRoundTrip()
+	if l.closed {
 		return
 	}
 	l.changeAlias()
@@ -177,6 +201,7 @@ func (l *Link) checkFlight(now clock.Time) {
 	if rep.probes > 1 { // the link may be very slow, so add as little as possible
 		var ping cell.FIFO
 		ping.Push(l.newPing())
+		l.holdChat(1)
 		l.endpoint.sentUnscheduled(l.launch(ping))
 		return
 	}
@@ -184,7 +209,7 @@ func (l *Link) checkFlight(now clock.Time) {
 	if rep.probed.counter == 0 {
 		rep.probed = sentPacket{counter: oldest.counter, at: oldest.at}
 	}
-	rep.cells -= oldest.cells.Len()
+	rep.count(&oldest.cells, -1)
 	l.endpoint.Counters.Resent++
 	l.endpoint.sentUnscheduled(l.launch(oldest.cells))
 }
@@ -193,8 +218,11 @@ func (l *Link) missRoundTrip() {
 	l.repair.probes++
 	l.endpoint.handler.Silent(l)
 	patience := l.Patience
-	if !l.keyed && !l.Probe {
+	if !l.keyed && !l.Measuring {
 		patience = max(patience, openingPatience)
+	}
+	if l.keyed && l.heardAt > l.endpoint.now-patience/2 { // it lives, and our packets may only be in a queue
+		patience *= 3
 	}
 	if l.repair.probes > minProbes && l.Silence() > patience {
 		why := reason.Silent
@@ -205,23 +233,24 @@ func (l *Link) missRoundTrip() {
 	}
 }
 
-// resend puts a lost packet's cells at the front of their lanes.
+// resend puts a lost packet's cells at the front of their classes.
 func (l *Link) resend(p *sentPacket) {
 	e := l.endpoint
 	e.Counters.Resent++
-	l.repair.cells -= p.cells.Len()
-	if l.out.quiet.Len() == 0 {
-		l.out.quietSince = e.now
-	}
+	l.repair.count(&p.cells, -1)
 	for p.cells.Len() > 0 {
 		c := p.cells.Pop()
-		switch c.Losses++; {
+		c.Losses++
+		switch {
 		case c.Losses > maxLosses:
+			if !c.Bulk {
+				l.holdChat(-1)
+			}
 			e.drop(c)
 		case c.Bulk:
-			l.out.lostBulk.Push(c)
+			l.out.first[Bulk].Push(c)
 		default:
-			l.out.quiet.PushFront(c)
+			l.out.first[Chat].PushFront(c)
 		}
 	}
 }
@@ -236,15 +265,16 @@ func (l *Link) Pending(visit func(*cell.Cell)) {
 	})
 }
 
-func (l *Link) discard() { l.eachFIFO(l.endpoint.Cells.FreeAll) }
+func (l *Link) discard() { l.eachFIFO(l.release) }
 
 func (l *Link) eachFIFO(visit func(*cell.FIFO)) {
 	for i := range l.repair.flight.Len() {
 		visit(&l.repair.flight.At(i).cells)
 	}
-	visit(&l.out.quiet)
-	visit(&l.out.lostBulk)
-	for q := range l.out.queues.all {
-		visit(&q.cells)
+	for class := range classes {
+		visit(&l.out.first[class])
+		for f := range l.out.rings[class].all {
+			visit(&f.cells)
+		}
 	}
 }

@@ -63,8 +63,11 @@ func (n *node) send(q *Queue, first, count, size int) {
 	n.do(func() {
 		for i := range count {
 			c := n.Cells.New(cell.Data, uint32(first+i)).Append(make([]byte, size)...)
-			c.Bulk = q != nil
-			n.link.Forward(q, c)
+			if q == nil {
+				n.link.Send(c)
+			} else {
+				n.link.SendBulk(q, c)
+			}
 		}
 	})
 }

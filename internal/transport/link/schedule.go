@@ -11,58 +11,74 @@ import (
 const (
 	// paceGrid lines up pacing deadlines, so that links share a wake-up.
 	paceGrid = 2 * time.Millisecond
-	// quietOverdraft is how far quiet cells may run ahead of the outbound link.
-	quietOverdraft = 10 * time.Millisecond
-	// A node that is short of CPU sends bulk in fewer and longer turns, which cost
-	// fewer wake-ups and acknowledgements.
-	thriftyGrid, thriftyTurns = 20 * time.Millisecond, 8
+	// chatOverdraft is how far chat may run ahead of the outbound line.
+	chatOverdraft = 10 * time.Millisecond
 )
 
 func onGrid(t clock.Time, grid time.Duration) clock.Time { return (t/grid + 1) * grid }
 
-// Classes are served in this order, each only when those before it are empty or have had their share.
+// Class is a kind of traffic. Chat goes first, then the bulk of links that are Measuring, then other bulk.
+type Class int
+
+// Chat and Bulk each have a queue and a grant on every link. Measuring is a level of Bulk.
 const (
-	quietClass = iota
-	probeClass
-	bulkClass
-	classes
+	Chat Class = iota
+	Bulk
+	Measuring
+
+	classes, levels = 2, 3
 )
 
-// scheduler shares the node's outbound link. It paces just under capacity, so
-// that the queue forms here, where quiet cells can pass it.
+// client is a Link or an External, as the scheduler sees it.
+type client interface {
+	// send sends once, and returns how many bytes, or zero if it cannot.
+	send(e *Endpoint, level Class) int
+	// turn is how many bytes it may send in a row.
+	turn(e *Endpoint, level Class) int
+	// endTurn says that it is no longer listed.
+	endTurn(level Class, sent bool)
+}
+
+// scheduler shares the node's outbound line, by weighted round robin at each level. It
+// paces just under the line's rate, so that the queue forms here, where chat can pass it.
 type scheduler struct {
-	// All traffic is charged to link, but quiet traffic waits only for its own bucket.
-	// Bulk waits for the processor's too.
-	link, quiet, processor pace.Bucket
-	ready                  [classes]deque.Deque[*Link]
-	sent                   [classes]int // packets, by the class's first link in its turn
+	// All traffic is charged to line, but chat waits only for its own bucket.
+	line, chat pace.Bucket
+	ready      [levels]deque.Deque[client]
+	sent       [levels]int // bytes, in the turn that is under way
+	closed     bool
 }
 
-// offer lists the link for the lanes on which it has something to send.
+// level is where the scheduler puts one of the link's classes.
+func (l *Link) level(class Class) Class {
+	if class == Bulk && l.Measuring {
+		return Measuring
+	}
+	return class
+}
+
+// offer lists the link for the classes in which it has something to send.
 func (l *Link) offer() {
-	l.offerLane(quietLane)
-	l.offerLane(bulkLane)
+	l.offerClass(Chat)
+	l.offerClass(Bulk)
 }
 
-func (l *Link) offerLane(lane int) {
-	if l.out.listed[lane] || !l.maySend(lane) {
-		return
+func (l *Link) offerClass(class Class) {
+	if !l.out.listed[class] && l.maySend(class) {
+		l.out.listed[class] = true
+		l.endpoint.scheduler.ready[l.level(class)].Push(l)
 	}
-	class := bulkClass
-	if lane == quietLane {
-		class = quietClass
-	} else if l.Probe {
-		class = probeClass
-	}
-	l.out.listed[lane] = true
-	l.endpoint.scheduler.ready[class].Push(l)
 }
 
-// weight is a link's share of bulk: one for each leg that it speaks for.
-func (l *Link) weight(circuits int) int {
-	const mostFromOneUser = 2
+// weight is a link's share of a class, given how many of its circuits have bulk waiting.
+func (l *Link) weight(class Class, circuits int) int {
+	const mostFromOneUser, chatBetweenRelays = 2, 32
 	switch {
-	case l.Probe:
+	case class == Chat && l.Whole:
+		return 1
+	case class == Chat:
+		return chatBetweenRelays
+	case l.Measuring:
 		return 1 << 14
 	case l.Whole:
 		return pace.WholeCircuit * min(max(circuits, 1), mostFromOneUser)
@@ -70,123 +86,105 @@ func (l *Link) weight(circuits int) int {
 	return max(circuits, 1)
 }
 
-// quietWeight is a link's share of chat. One between relays speaks for many users.
-func (l *Link) quietWeight() int {
-	const betweenRelays = 32
-	if l.Whole {
-		return 1
+func (l *Link) send(_ *Endpoint, level Class) int { return l.sendPacket(min(level, Bulk)) }
+
+func (l *Link) turn(e *Endpoint, level Class) int {
+	switch level {
+	case Chat:
+		return l.weight(Chat, 0) * MaxPacket
+	case Measuring:
+		return e.quantum()
 	}
-	return betweenRelays
+	return min(l.weight(Bulk, l.out.rings[Bulk].size), maxWeight) * e.quantum()
 }
 
-// Transmit sends until nothing is ready or the outbound link is full, and
+func (l *Link) endTurn(level Class, sent bool) {
+	class := min(level, Bulk)
+	l.out.listed[class] = false
+	if sent {
+		l.offerClass(class)
+	}
+}
+
+// quantum is the turn of one leg's bulk. A fast node's is longer, so that trains stay whole.
+func (e *Endpoint) quantum() int {
+	const length, mostPackets = time.Millisecond, 8
+	return min(max(int(e.access.out.Rate()*length.Seconds())/MaxPacket, 1), mostPackets) * MaxPacket
+}
+
+// Transmit sends until nothing is ready or the outbound line is full, and
 // returns when it should run again. Unlock calls it.
 func (e *Endpoint) Transmit() clock.Time {
 	for {
-		class, wake := e.nextClass()
+		level, wake := e.nextLevel()
 		if wake > e.now {
 			return wake
 		}
-		e.serve(class)
+		e.serve(level)
 	}
 }
 
-// nextClass returns the class that may send first, and when.
-func (e *Endpoint) nextClass() (class int, at clock.Time) {
+// nextLevel returns the level that may send first, and when.
+func (e *Endpoint) nextLevel() (level Class, at clock.Time) {
 	ready, chatAt := &e.scheduler.ready, clock.Never
-	if ready[quietClass].Len() > 0 {
-		chatAt = e.quietRoomAt()
+	if ready[Chat].Len() > 0 {
+		chatAt = e.chatRoomAt()
 	}
 	switch {
 	case chatAt <= e.now:
-	case ready[probeClass].Len() > 0:
-		return probeClass, min(chatAt, e.linkRoomAt())
-	case ready[bulkClass].Len() > 0:
-		return bulkClass, min(chatAt, max(e.linkRoomAt(), e.processorRoomAt()))
+	case ready[Measuring].Len() > 0:
+		return Measuring, min(chatAt, e.lineRoomAt())
+	case ready[Bulk].Len() > 0:
+		return Bulk, min(chatAt, e.lineRoomAt())
 	}
-	return quietClass, chatAt
+	return Chat, chatAt
 }
 
-// serve lets a class's first link send a packet.
-func (e *Endpoint) serve(class int) {
-	s, lane := &e.scheduler, bulkLane
-	if class == quietClass {
-		lane = quietLane
+// serve lets the first in a level's turn send once.
+func (e *Endpoint) serve(level Class) {
+	s := &e.scheduler
+	first := *s.ready[level].At(0)
+	size := first.send(e, level)
+	e.Counters.Out[level] += uint64(size)
+	if level == Chat {
+		s.chat.Take(size)
 	}
-	l := *s.ready[class].At(0)
-	size := l.sendPacket(lane)
-	switch class {
-	case quietClass:
-		s.quiet.Take(size)
-	case bulkClass:
-		s.processor.Take(size)
-	}
-	if s.sent[class]++; size > 0 && s.sent[class] < l.turn(class) {
-		return
-	}
-	s.sent[class] = 0
-	s.ready[class].Pop()
-	if l.out.listed[lane] = false; size > 0 {
-		l.offerLane(lane)
+	s.sent[level] += size
+	if size == 0 || s.sent[level] >= first.turn(e, level) {
+		s.sent[level] = 0
+		s.ready[level].Pop()
+		first.endTurn(level, size > 0)
 	}
 }
 
-// turn is how many packets of a class the link may send in a row.
-func (l *Link) turn(class int) int {
-	switch class {
-	case quietClass:
-		return l.quietWeight()
-	case probeClass:
-		return 1
-	}
-	packets := min(l.weight(l.out.queues.Len()), maxWeight)
-	if l.endpoint.ProcessorShare() < 1 {
-		return thriftyTurns * packets
-	}
-	return packets
+func (e *Endpoint) lineRoomAt() clock.Time {
+	rate := outboundShare * e.access.out.Rate()
+	return e.roomAt(&e.scheduler.line, rate, MaxPacket+rate*(2*paceGrid).Seconds())
 }
 
-// bulkWeight is the weight of the links whose bulk waits for the node.
-func (s *scheduler) bulkWeight() (total int) {
-	for i := range s.ready[bulkClass].Len() {
-		l := *s.ready[bulkClass].At(i)
-		total += l.weight(l.out.queues.Len())
-	}
-	return total
-}
-
-func (e *Endpoint) linkRoomAt() clock.Time {
-	rate := e.access.outRate()
-	return e.roomAt(&e.scheduler.link, rate, MaxPacket+rate*(2*paceGrid).Seconds(), paceGrid)
-}
-
-func (e *Endpoint) quietRoomAt() clock.Time {
-	rate := outboundShare * e.access.quietShare(e.now) * e.access.egress.QuietRate()
-	return e.roomAt(&e.scheduler.quiet, rate, 4*MaxPacket+rate*quietOverdraft.Seconds(), paceGrid)
-}
-
-func (e *Endpoint) processorRoomAt() clock.Time {
-	rate := e.access.bulkRate()
-	return e.roomAt(&e.scheduler.processor, rate, MaxPacket+rate*(3*thriftyGrid).Seconds(), thriftyGrid)
+func (e *Endpoint) chatRoomAt() clock.Time {
+	rate := e.access.chatRate(e.now, &e.access.out)
+	return e.roomAt(&e.scheduler.chat, rate, 4*MaxPacket+rate*chatOverdraft.Seconds())
 }
 
 // roomAt refills a bucket, and returns when it has tokens: now, or on the grid.
-func (e *Endpoint) roomAt(b *pace.Bucket, rate, depth float64, grid time.Duration) clock.Time {
-	if b.Refill(e.now, rate, depth) > 0 {
+func (e *Endpoint) roomAt(b *pace.Bucket, rate, depth float64) clock.Time {
+	if b.Refill(e.now, rate, depth) > 0 || e.scheduler.closed {
 		return e.now
 	}
-	return onGrid(b.Reaches(0, rate), grid)
+	return onGrid(b.Reaches(0, rate), paceGrid)
 }
 
 func (e *Endpoint) spend(size int) {
-	e.linkRoomAt()
-	e.scheduler.link.Take(size)
+	e.lineRoomAt()
+	e.scheduler.line.Take(size)
 	e.Counters.BytesOut += uint64(size)
 }
 
 // sentUnscheduled books a packet that could not wait for the scheduler. It comes out of
-// chat's part, or a link that is full of chat would overflow with its acknowledgements.
+// chat's part, or a line that is full of chat would overflow with its acknowledgements.
 func (e *Endpoint) sentUnscheduled(size int) {
-	e.quietRoomAt()
-	e.scheduler.quiet.Take(size)
+	e.chatRoomAt()
+	e.scheduler.chat.Take(size)
+	e.Counters.Out[Chat] += uint64(size)
 }

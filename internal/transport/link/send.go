@@ -10,68 +10,100 @@ import (
 	"lanternpost/internal/transport/pace"
 )
 
-// A link has two lanes, each with its own grant from the peer.
 const (
-	quietLane = iota
-	bulkLane
-	lanes
-)
-
-const (
-	maxQuietCells = 4096
-	// quietBurst is what a link may send ahead of its grant, so that a small
-	// message never waits for permission.
-	quietBurst = 48 << 10
-	// A grant that is older gives way to a cautious share of the peer's capacity.
-	grantLife       = 400 * time.Millisecond
-	unknownCapacity = 20e6 // bits a second
-	// A link on which quiet cells have waited for jamAfter on end is jammed for jamMemory.
-	jamAfter, jamMemory = 250 * time.Millisecond, 2 * time.Second
+	// Chat may run chatAhead ahead of its rate, within these bytes, so that a small message never waits.
+	chatAhead                     = 500 * time.Millisecond
+	leastChatBurst, mostChatBurst = 5 << 10, 48 << 10
+	// A grant holds for grantLife. After that a link starts at a cautious part of the peer's
+	// capacity, or at its last grant if that is lower and no older than grantMemory.
+	grantLife, grantMemory = 400 * time.Millisecond, 5 * time.Second
+	cautiousShare          = 1.0 / 8
+	// silentFlight is the most cells that a link sends into a silence.
+	silentFlight = 8
+	// leastChat is the cells of chat that a link may always hold.
+	leastChat = 16
 )
 
 // sender is the outbound half of a link.
 type sender struct {
-	key                     crypt.Key
-	counter                 uint64
-	echo                    [echoSize]byte // of the latest packet
-	quiet                   cell.FIFO
-	lostBulk                cell.FIFO
-	queues                  ring // those that have cells, served in turn
-	grants                  [lanes]float64
-	bursts                  bool // the peer wants them
-	grantedAt               clock.Time
-	buckets                 [lanes]pace.Bucket
-	held                    [lanes]bool // cells are waiting for the grant
-	spent                   [lanes]bool // the bucket has run dry, and has yet to hold a burst
-	listed                  [lanes]bool // with the scheduler
-	quietSince, jammedUntil clock.Time
+	key     crypt.Key
+	counter uint64
+	echo    [echoSize]byte // of the latest packet
+
+	// first has lost cells, and those that belong to no Queue.
+	first     [classes]cell.FIFO
+	rings     [classes]ring
+	chatCells int // waiting or in flight
+
+	grants    [classes]float64
+	grantedAt clock.Time
+	buckets   [classes]pace.Bucket
+	held      [classes]bool // cells are waiting for the link's rate
+	listed    [classes]bool // with the scheduler
+	saving    bool          // for a train
 }
 
-// Send queues a cell ahead of all bulk, and takes ownership of it.
+// Send queues a cell ahead of all others but its own circuit's chat, and takes ownership of it.
 func (l *Link) Send(c *cell.Cell) {
-	e := l.endpoint
-	c.Bulk, c.Losses = false, 0
-	if l.closed || l.out.quiet.Len() >= min(maxQuietCells, 2*e.Cells.Allowance()+cell.Reserve) {
-		e.drop(c)
+	if !l.admitChat(c) {
 		return
 	}
-	if l.out.quiet.Len() == 0 || !l.keyed || l.repair.probes > 0 {
-		l.out.quietSince = e.now
-	} else if e.now-l.out.quietSince > jamAfter {
-		l.out.jammedUntil = e.now + jamMemory
+	for f := range l.out.rings[Chat].all {
+		if f.cells.Front().Circuit == c.Circuit {
+			f.queue.flushChat()
+		}
 	}
-	l.out.quiet.Push(c)
-	l.offerLane(quietLane)
+	l.out.first[Chat].Push(c)
+	l.offerClass(Chat)
 }
 
-// Demotes reports whether a circuit's cell should go as bulk, because chat has jammed the
-// link. Circuits then take turns, and acknowledgements and builds still pass at once.
-func (l *Link) Demotes(c *cell.Cell) bool {
-	return l.endpoint.now < l.out.jammedUntil && c.Kind == cell.Data && c.Len() > cell.MaxBody/4
+// SendChat queues a circuit's cell ahead of all bulk, and takes ownership of it.
+func (l *Link) SendChat(q *Queue, c *cell.Cell) {
+	if l.admitChat(c) {
+		q.link = l
+		l.out.rings[Chat].push(q, Chat, c)
+		l.offerClass(Chat)
+	}
 }
 
-// SendBulk queues a cell in q, which must never serve another link, and takes
-// ownership of it.
+// admitChat counts a cell to chat's own memory, which no amount of bulk uses up, or drops it.
+func (l *Link) admitChat(c *cell.Cell) bool {
+	e := l.endpoint
+	c.Bulk, c.Losses = false, 0
+	if l.closed || l.out.chatCells >= min(max((e.Cells.ChatLimit()-e.chatCells)/4, leastChat), maxFlight) {
+		e.drop(c)
+		return false
+	}
+	l.holdChat(1)
+	return true
+}
+
+func (l *Link) holdChat(cells int) {
+	l.out.chatCells += cells
+	l.endpoint.chatCells += cells
+}
+
+// release frees cells that the link held.
+func (l *Link) release(cells *cell.FIFO) {
+	for c := range cells.All {
+		if !c.Bulk {
+			l.holdChat(-1)
+		}
+	}
+	l.endpoint.Cells.FreeAll(cells)
+}
+
+// Forward sends one of a circuit's cells, and takes ownership of it. It is SendChat if the link
+// TakesAsChat, and otherwise SendBulk.
+func (l *Link) Forward(q *Queue, c *cell.Cell) {
+	if l.TakesAsChat(q, c, false) {
+		l.SendChat(q, c)
+	} else {
+		l.SendBulk(q, c)
+	}
+}
+
+// SendBulk queues a circuit's cell, and takes ownership of it.
 func (l *Link) SendBulk(q *Queue, c *cell.Cell) {
 	e := l.endpoint
 	c.Bulk, c.Losses = true, 0
@@ -79,150 +111,153 @@ func (l *Link) SendBulk(q *Queue, c *cell.Cell) {
 		e.drop(c)
 		return
 	}
-	q.cells.Push(c)
-	l.out.queues.add(q)
-	l.offerLane(bulkLane)
-}
-
-// Forward is SendBulk or Send, as the cell's class and the link's state say.
-func (l *Link) Forward(q *Queue, c *cell.Cell) {
-	if c.Bulk || l.Demotes(c) {
-		l.SendBulk(q, c)
-	} else {
-		l.Send(c)
-	}
+	l.out.rings[Bulk].push(q, Bulk, c)
+	l.offerClass(Bulk)
 }
 
 // Held reports whether bulk must wait for this link, rather than for the node.
-func (l *Link) Held() bool { return !l.keyed || l.repair.probes > 0 || l.out.held[bulkLane] }
+func (l *Link) Held() bool { return !l.keyed || l.repair.probes > 0 || l.out.held[Bulk] }
 
 func (e *Endpoint) drop(c *cell.Cell) {
 	e.Counters.Dropped++
 	e.Cells.Free(c)
 }
 
-// front returns the queue that holds a lane's next cell, or nil.
-func (s *sender) front(lane int) *cell.FIFO {
-	if lane == quietLane {
-		if s.quiet.Len() == 0 {
-			return nil
-		}
-		return &s.quiet
+// front returns the queue that holds a class's next cell, or nil.
+func (s *sender) front(class Class) *cell.FIFO {
+	if s.first[class].Len() > 0 {
+		return &s.first[class]
 	}
-	if s.lostBulk.Len() > 0 {
-		return &s.lostBulk
-	}
-	if s.queues.first != nil {
-		return &s.queues.first.cells
+	if f := s.rings[class].first; f != nil {
+		return &f.cells
 	}
 	return nil
 }
 
-// take removes a packet's worth of cells from a lane.
-func (s *sender) take(lane int) (cells cell.FIFO) {
+// take removes a packet's worth of cells of a class.
+func (s *sender) take(class Class) (cells cell.FIFO) {
 	room := MaxPacket - sealedSize
-	for from := s.front(lane); from != nil && from.Front().WireSize() <= room; from = s.front(lane) {
+	for from := s.front(class); from != nil && from.Front().WireSize() <= room; from = s.front(class) {
 		room -= from.Front().WireSize()
 		cells.Push(from.Pop())
-		if lane == bulkLane && from != &s.lostBulk {
-			s.queues.advance().refill()
+		if from == &s.first[class] {
+			continue
+		}
+		if q := s.rings[class].advance(); class == Bulk {
+			q.refill()
 		}
 	}
 	return cells
 }
 
-// grant returns the rate at which a lane may send.
-func (l *Link) grant(lane int) float64 {
-	age, granted := l.endpoint.now-l.out.grantedAt, l.out.grants[lane]
-	if granted > 0 && (age < grantLife || l.out.held[lane]) {
-		return granted
+// Rate returns the bytes a second at which a class may be sent: the lower of what the
+// peer grants and what the path carries.
+func (l *Link) Rate(class Class) float64 {
+	carried := l.controller().Rate()
+	if class == Chat {
+		carried = l.controller().ChatRate()
 	}
-	cautious := unknownCapacity / 8 / 8
+	age, granted := l.endpoint.now-l.out.grantedAt, l.out.grants[class]
+	if granted > 0 && (age < grantLife || l.out.held[class]) {
+		return min(granted, carried)
+	}
 	if l.Capacity > 0 {
-		cautious = float64(l.Capacity) / 8 / 8
+		carried = min(carried, cautiousShare*float64(l.Capacity)/8)
 	}
-	if granted > 0 && age < 5*grantLife {
-		return min(granted, cautious)
+	if granted > 0 && age < grantMemory {
+		return min(granted, carried)
 	}
-	return cautious
+	return carried
 }
 
-// sendPacket sends a lane's next cells. It returns the packet's size, or zero if it could not.
-func (l *Link) sendPacket(lane int) int {
+// sendPacket sends a class's next cells. It returns the packet's size, or zero if it could not.
+func (l *Link) sendPacket(class Class) int {
 	out := &l.out
-	if !l.maySend(lane) {
+	if !l.maySend(class) {
 		return 0
 	}
-	rate, burst := l.grant(lane), 0.0
+	rate, train, needed := l.Rate(class), 0.0, 0.0
 	depth := MaxPacket + rate*(3*paceGrid).Seconds()
-	if lane == quietLane {
-		depth += quietBurst
-	} else if out.bursts {
-		burst = l.bulkBurst(rate)
-		depth += burst
+	if class == Chat {
+		depth += min(max(rate*chatAhead.Seconds(), leastChatBurst), mostChatBurst)
+	} else {
+		train = l.train(rate)
+		depth += train
+		if out.saving {
+			needed = train
+		}
 	}
-	tokens := out.buckets[lane].Refill(l.endpoint.now, rate, depth)
-	if out.spent[lane] = tokens <= 0 || out.spent[lane] && tokens < burst; out.spent[lane] {
-		out.hold(lane)
-		l.wakeBy(onGrid(out.buckets[lane].Reaches(burst, rate), paceGrid))
+	tokens := out.buckets[class].Refill(l.endpoint.now, rate, depth)
+	if class == Bulk {
+		out.saving = tokens <= needed
+	}
+	if tokens <= needed {
+		out.hold(class)
+		l.path.round.BulkHeld = l.path.round.BulkHeld || class == Bulk && rate == l.path.Rate()
+		// The rate may rise meanwhile, but a report that says so offers the link again.
+		l.wakeBy(onGrid(out.buckets[class].Reaches(train, rate), paceGrid))
 		return 0
 	}
-	cells := out.take(lane)
-	if tokens >= depth || out.front(lane) == nil {
-		out.held[lane] = false
+	cells := out.take(class)
+	if tokens >= depth || out.front(class) == nil {
+		out.held[class] = false
 	}
 	size := l.launch(cells)
-	out.buckets[lane].Take(size)
+	out.buckets[class].Take(size)
+	l.endpoint.outbox[len(l.endpoint.outbox)-1].Train = train >= 2*MaxPacket
 	return size
 }
 
-// bulkBurst is how much of a spent grant is saved up for a peer that is short of CPU. A
-// trickle would cost it a wake-up and an acknowledgement for each packet. A peer that is
-// short of bandwidth gets the trickle, since its chat would queue behind bursts.
-func (l *Link) bulkBurst(grant float64) float64 {
-	const ofPeersLink, longestGap = 4 * time.Millisecond, 300 * time.Millisecond
-	return min(float64(l.Capacity)/8*ofPeersLink.Seconds(), grant*longestGap.Seconds(), ackPackets*MaxPacket)
-}
-
-// hold marks a lane as held, and lets the sources of bulk turn to other links.
-func (s *sender) hold(lane int) {
-	news := !s.held[lane]
-	s.held[lane] = true
-	if news && lane == bulkLane {
-		for q := range s.queues.all {
-			q.refill()
+// hold marks a class as held, and lets the sources of bulk turn to other links.
+func (s *sender) hold(class Class) {
+	news := !s.held[class]
+	s.held[class] = true
+	if news && class == Bulk {
+		for f := range s.rings[Bulk].all {
+			f.queue.refill()
 		}
 	}
 }
 
-func (l *Link) maySend(lane int) bool {
-	return l.Open() && l.out.front(lane) != nil && (lane == quietLane || l.repair.probes == 0) &&
-		l.repair.cells < min(maxFlight, 4*l.endpoint.Cells.Allowance())
+func (l *Link) maySend(class Class) bool {
+	rep := &l.repair
+	switch {
+	case !l.Open() || l.out.front(class) == nil:
+		return false
+	case class == Chat:
+		return rep.probes == 0 || rep.cells[Chat] < silentFlight
+	}
+	return rep.probes == 0 && rep.cells[Bulk] < min(maxFlight, 4*l.endpoint.Cells.Allowance())
 }
 
 // launch sends cells in one packet and keeps them until it is acknowledged.
 func (l *Link) launch(cells cell.FIFO) (size int) {
 	size = l.seal(l.addr, &cells)
-	l.repair.cells += cells.Len()
+	l.repair.count(&cells, 1)
+	l.traffic.Sent++
 	now := l.endpoint.now
-	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + ackWait(cells.Front().Bulk && !l.out.held[bulkLane]), size, l.out.echo})
+	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + ackWait(cells.Front().Bulk && !l.out.held[Bulk]), size, l.out.echo})
 	l.wakeBy(l.repair.probeAt())
 	return size
 }
 
 // sendOnce sends a report now, with c if it is not nil, and never repeats it.
 func (l *Link) sendOnce(to netip.AddrPort, c *cell.Cell) {
+	e := l.endpoint
 	var cells cell.FIFO
 	if c != nil {
 		cells.Push(c)
 	}
-	l.endpoint.sentUnscheduled(l.seal(to, &cells))
-	l.endpoint.Cells.FreeAll(&cells)
+	size := l.seal(to, &cells)
+	e.sentUnscheduled(size)
+	e.access.out.poll.Delivered(size)
+	e.Cells.FreeAll(&cells)
 }
 
 func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 	e, in, out := l.endpoint, &l.in, &l.out
-	if out.counter++; out.counter%(1<<phaseBits) == 0 {
+	out.counter++
+	if out.counter%(1<<phaseBits) == 0 {
 		out.key = out.key.Next()
 	}
 	if e.now-l.sentAt > aliasPause {
@@ -236,7 +271,7 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 	r := report{
 		stamp: uint16(e.now / stampUnit), largest: uint32(in.largest), earlier: in.earlier,
 		ackDelay: uint8(min((e.now-in.largestAt)/time.Millisecond, 255)), queue: in.queue,
-		grants: l.grants(), held: out.held, weight: out.queues.Len(), thrifty: e.ProcessorShare() < 1,
+		grants: l.grants(), held: out.held, weight: out.rings[Bulk].size,
 	}
 	r.put(packet[clearSize:])
 	for c := range cells.All {
@@ -249,6 +284,6 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 	} else {
 		e.post(l.localForReply(), to, packet)
 	}
-	in.ackBy, in.unacked, in.queue, l.sentAt = clock.Never, 0, noQueue, e.now
+	in.ackBy, in.unacked, in.queue, l.sentAt = clock.Never, 0, pace.Unknown, e.now
 	return wireSize(to, packet)
 }

@@ -42,16 +42,13 @@ func (b *Bucket) Reaches(level, rate float64) clock.Time {
 	return b.at + time.Duration((level-b.tokens)/rate*float64(time.Second)) + time.Microsecond
 }
 
-// A circuit is quiet, in one direction, while it stays within this rate and burst.
-const (
-	quietRate  = 40 << 10
-	quietBurst = 48 << 10
-)
+// A circuit is sparse, in one direction, only while it stays within this rate and burst.
+const sparseRate, sparseBurst = 40 << 10, 48 << 10
 
-// Meter tells a circuit's chat from its bulk.
+// Meter tells whether a circuit is sparse enough to go ahead of others.
 type Meter struct{ bucket Bucket }
 
-// Quiet reports whether n more bytes may go ahead of bulk.
-func (m *Meter) Quiet(now clock.Time, n int) bool {
-	return m.bucket.Allow(now, quietRate, quietBurst, n)
+// Chat reports whether n more bytes may go ahead of bulk.
+func (m *Meter) Chat(now clock.Time, n int) bool {
+	return m.bucket.Allow(now, sparseRate, sparseBurst, n)
 }

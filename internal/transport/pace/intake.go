@@ -115,6 +115,5 @@ func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
 // Demand returns the rate of all senders together.
 func (in *Intake) Demand() float64 { return in.demand }
 
-// Level returns the fair rate of one leg, which is infinite while every sender
-// has what it wants.
-func (in *Intake) Level() float64 { return in.level }
+// Full reports whether senders are being held to the capacity.
+func (in *Intake) Full() bool { return in.demand > 0.8*in.capacity && !math.IsInf(in.level, 1) }

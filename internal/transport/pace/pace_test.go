@@ -43,11 +43,11 @@ func TestMeterTellsChatFromBulk(t *testing.T) {
 	var chat, bulk Meter
 	ahead := 0
 	for now := time.Second; now < time.Minute; now += 100 * time.Millisecond {
-		if !chat.Quiet(now, 500) {
+		if !chat.Chat(now, 500) {
 			t.Fatal("chat was demoted")
 		}
 		for range 100 {
-			if bulk.Quiet(now, 1300) {
+			if bulk.Chat(now, 1300) {
 				ahead++
 			}
 		}
@@ -129,49 +129,5 @@ func TestClaimingToBeHeldTakesLittleFromOthers(t *testing.T) {
 	senders := append(slices.Repeat([]sender{{Wants: 200, Weight: 8, liar: true}}, 500), sender{Wants: capacity, Weight: 1})
 	if share(capacity, senders); senders[500].sent < capacity/2 {
 		t.Errorf("beside liars that use 1%% of the link, a sender got %.0f%%", 100*senders[500].sent/capacity)
-	}
-}
-
-// drive runs a backlogged node through an access link that carries actual, and
-// returns what it carried in the last half of the time.
-func drive(l *Limiter, from clock.Time, actual float64, peers uint32) (rate float64, queue time.Duration) {
-	const step, length = 2 * time.Millisecond, 30 * time.Second
-	backlog := 0.0
-	for i := range uint32(length / step) {
-		backlog = min(backlog+l.Rate()*step.Seconds(), actual) // the router buffers a second
-		carried := min(backlog, actual*step.Seconds())
-		backlog -= carried
-		l.Carried(int(carried))
-		waited := time.Duration(backlog / actual * float64(time.Second))
-		l.Observe(from+time.Duration(i)*step, i%peers, waited)
-		if time.Duration(i)*step >= length/2 {
-			rate, queue = rate+carried/(length/2).Seconds(), max(queue, waited)
-		}
-	}
-	return rate, queue
-}
-
-func TestLimiterFollowsAThrottledLinkDownAndUp(t *testing.T) {
-	const setting = 10e6
-	var l Limiter
-	l.SetCeiling(setting)
-	for i, actual := range []float64{setting / 10, setting} {
-		if rate, queue := drive(&l, time.Duration(i)*30*time.Second, actual, 3); rate < 0.7*actual || queue > time.Second/2 {
-			t.Errorf("on a link of %.0f it carried %.0f, behind a queue of %v", actual, rate, queue)
-		}
-	}
-	if l.Rate() > setting {
-		t.Errorf("it passed its setting: %.0f", l.Rate())
-	}
-}
-
-func TestOnePeerCannotSlowARelay(t *testing.T) {
-	var l Limiter
-	l.SetCeiling(10e6)
-	for now := time.Second; now < 10*time.Second; now += 10 * time.Millisecond {
-		l.Observe(now, 1, 200*time.Millisecond)
-	}
-	if l.Rate() != 10e6 {
-		t.Errorf("the rate fell to %.0f", l.Rate())
 	}
 }

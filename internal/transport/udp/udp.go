@@ -16,6 +16,9 @@ type Datagram struct {
 	// Arrived is when a datagram that was read reached the host, or zero if that is
 	// unknown. It tells a late reader from a slow link.
 	Arrived time.Time
+	// Train lets a datagram that is written be handed to the system as one with its neighbours
+	// of the same size and address.
+	Train bool
 }
 
 // Socket is what links run over: a kernel socket, or something that wraps one.

@@ -1,0 +1,74 @@
+package link
+
+import (
+	"sync"
+	"time"
+
+	"lanternpost/internal/transport/pace"
+)
+
+// externalBurst is what an External may receive ahead of its grant: any small message.
+const externalBurst = 16 << 10
+
+// External is traffic that shares the node's access link but is on no Link. It counts
+// as one circuit. Sizes include headers. The zero value is ready.
+type External struct {
+	inflow pace.Inflow
+	bucket pace.Bucket
+	held   bool
+
+	meter   pace.Meter
+	waiting int // bytes, for their turn
+	served  sync.Cond
+}
+
+// ExternalTurn returns how much an External should send at a time.
+func (e *Endpoint) ExternalTurn() int { return pace.WholeCircuit * e.quantum() }
+
+// SendExternal waits until x may send size bytes, which will bring acks bytes back.
+// It releases the lock meanwhile.
+func (e *Endpoint) SendExternal(x *External, size, acks int) {
+	level := Bulk
+	if x.meter.Chat(e.now, size) {
+		level = Chat
+	}
+	x.waiting, x.served.L = size, e
+	e.scheduler.ready[level].Push(x)
+	e.Transmit()
+	for x.waiting > 0 {
+		x.served.Wait()
+	}
+	e.arrived(acks)
+	e.access.intakes[Chat].Count(e.now, &e.access.externalAcks, acks, 1, false)
+}
+
+func (x *External) send(e *Endpoint, _ Class) (size int) {
+	size, x.waiting = x.waiting, 0
+	x.served.Signal()
+	e.spend(size)
+	e.access.out.poll.Delivered(size)
+	return size
+}
+
+func (x *External) turn(*Endpoint, Class) int { return 0 }
+
+func (x *External) endTurn(Class, bool) {}
+
+// ReceivedExternal counts size bytes that x has read, and acks bytes that went back. It
+// returns x's grant in bytes a second, and how long the reader must wait to keep to it.
+func (e *Endpoint) ReceivedExternal(x *External, size, acks int) (grant float64, wait time.Duration) {
+	e.arrived(size)
+	e.spend(acks)
+	e.access.out.poll.Delivered(acks)
+	bulk := &e.access.intakes[Bulk]
+	grant = bulk.Grant(&x.inflow, pace.WholeCircuit)
+	depth := externalBurst + grant*(3*paceGrid).Seconds()
+	wasFull := x.bucket.Refill(e.now, grant, depth) >= depth
+	x.bucket.Take(size)
+	if due := x.bucket.Reaches(0, grant); due > e.now {
+		wait = onGrid(due, paceGrid) - e.now
+	}
+	x.held = wait > 0 || x.held && !wasFull
+	bulk.Count(e.now, &x.inflow, size, pace.WholeCircuit, x.held)
+	return grant, wait
+}

@@ -1,0 +1,129 @@
+package link
+
+import (
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/transport/pace"
+)
+
+const (
+	// pathQueue is the queue that a link lets stand. It is longer than sharedQueue, so that
+	// where many links meet one bottleneck, their node acts first and shares it fairly.
+	pathQueue = 35 * time.Millisecond
+	// unknownPath is where a link starts if either end's capacity is unknown, in bytes a second.
+	unknownPath = 16e6 / 8
+	// A round of fewer packets tells jitter from a queue too poorly.
+	roundPackets, mostJitter = 4, 300 * time.Millisecond
+	// A train takes at most trainTime of the path, and follows the last within trainGap.
+	trainTime, trainGap = 2 * time.Millisecond, 40 * time.Millisecond
+	mostTrain           = 16 // packets
+)
+
+// path is what a link's sender knows of the way to its peer.
+type path struct {
+	pace.Controller
+	capacity int64 // the Policy's, when the Controller started
+	round    pace.Round
+	roundAt  clock.Time
+	voter    pace.Voter
+	// shortened is how many packets a train has lost of its length. Some paths drop trains whole.
+	shortened float32
+}
+
+// Traffic is a link's running totals.
+type Traffic struct {
+	// Sent packets had cells, and Lost ones never arrived. Missed ones are gaps in the peer's count.
+	Sent, Lost, Received, Missed uint64
+	// Delivered is the bytes that the peer has acknowledged, and those received.
+	Delivered, BytesIn uint64
+	// Limited says that cells are waiting for the link's rate, at either end.
+	Limited bool
+}
+
+// Traffic returns the link's totals.
+func (l *Link) Traffic() Traffic {
+	t := l.traffic
+	t.Limited = t.Limited || l.out.held[Bulk] && l.Rate(Bulk) == l.path.Rate()
+	return t
+}
+
+// PathChanged forgets what was measured of the way to the peer, and pings it.
+func (l *Link) PathChanged() {
+	l.path, l.in.delay = path{}, clock.Floor{}
+	l.Ping()
+}
+
+// controller returns the path's, which starts when it is first needed, since the Policy comes late.
+func (l *Link) controller() *pace.Controller {
+	c := &l.path.Controller
+	if c.Rate() == 0 || l.path.capacity != l.Capacity {
+		l.path.capacity = l.Capacity
+		start := unknownPath
+		if l.endpoint.key != nil {
+			start = max(start, float64(l.Capacity)/8)
+		}
+		c.Reset(start, false, pathQueue)
+	}
+	return c
+}
+
+// delivered takes a packet that the peer has acknowledged.
+func (l *Link) delivered(size int) {
+	e, p := l.endpoint, &l.path
+	p.round.Packets++
+	p.round.Delivered += size
+	p.shortened = max(p.shortened-1.0/64, 0)
+	l.traffic.Delivered += uint64(size)
+	e.access.out.poll.Delivered(size)
+	if l.votes() {
+		e.access.out.poll.Packet(e.now, &p.voter, false)
+	}
+}
+
+// lost takes a packet that later ones have overtaken.
+func (l *Link) lost() {
+	e, p := l.endpoint, &l.path
+	p.round.Packets++
+	p.round.Lost++
+	p.shortened = min(p.shortened+1, mostTrain)
+	if l.votes() {
+		e.access.out.poll.Packet(e.now, &p.voter, true)
+	}
+}
+
+// measure takes the queue in a report, and ends the round if it is due.
+func (l *Link) measure(queue time.Duration) {
+	e, p := l.endpoint, &l.path
+	if queue != pace.Unknown {
+		if l.votes() {
+			e.access.out.poll.Queue(&p.voter, queue)
+		}
+		if p.round.Queue == pace.Unknown || queue < p.round.Queue {
+			p.round.Queue = queue
+		}
+	}
+	r := &p.round
+	r.Elapsed, r.RoundTrip = e.now-p.roundAt, l.repair.smoothed
+	if r.Elapsed < pace.RoundLength || r.Elapsed < pace.LongestRound && r.Packets < roundPackets {
+		return
+	}
+	// After a pause, a round has only the first packets of a burst.
+	if r.Queue < mostJitter && (r.Packets < roundPackets || r.Elapsed > 2*pace.LongestRound) {
+		r.Queue = pace.Unknown
+	}
+	r.Flows = float64(min(l.weight(Bulk, l.out.rings[Bulk].size), maxWeight)) / pace.WholeCircuit
+	r.ChatHeld = l.out.held[Chat] && l.Rate(Chat) == l.path.ChatRate()
+	l.controller().Update(e.now, *r)
+	p.round, p.roundAt = pace.Round{Queue: pace.Unknown}, e.now
+}
+
+// train returns how many bytes of bulk to save up and send together. That costs both ends
+// fewer wake-ups and system calls than a trickle does.
+func (l *Link) train(rate float64) float64 {
+	line := min(l.controller().Rate(), l.endpoint.access.out.Rate())
+	if l.Capacity > 0 {
+		line = min(line, float64(l.Capacity)/8)
+	}
+	return min(line*trainTime.Seconds(), rate*trainGap.Seconds(), float64(mostTrain-l.path.shortened)*MaxPacket)
+}
