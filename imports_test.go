@@ -83,3 +83,16 @@ func TestImportsPointDownAndKeepTheLabOut(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The code that decides what a circuit sends is handed its time, and knows no link or socket.
+func TestDecisionsImportNoSockets(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", "./internal/circuit/flow", "./internal/circuit/split").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, banned := range []string{"lanternpost/internal/transport/link", "lanternpost/internal/transport/tunnel", "lanternpost/internal/transport/udp"} {
+		if slices.Contains(strings.Fields(string(output)), banned) {
+			t.Errorf("flow or split imports %s", banned)
+		}
+	}
+}

@@ -73,7 +73,7 @@ func (x *exitCircuit) connected(conn TCPConn, err error) {
 		x.hangUp()
 	} else {
 		x.Stream.Mark()
-		x.Stir()
+		x.Update()
 	}
 	r.workers.Go(x.download)
 	if x.OnReadable = x.startUpload; x.Readable() {

@@ -8,6 +8,7 @@ import (
 	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/relay/fan"
 	"lanternpost/internal/transport/cell"
 )
 
@@ -26,13 +27,13 @@ type entryCircuit struct {
 	client    *peer
 	id        uint32
 	legs      [onion.MaxLegs]*entryLeg
-	fan       split.Fan
+	fan       fan.Fan
 	back      direction
 	renewedAt clock.Time
 }
 
 type entryLeg struct {
-	split.Leg
+	fan.Leg
 	circuit  *entryCircuit
 	middle   *peer
 	name     onion.Leg
@@ -68,7 +69,7 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 		return true
 	}
 	if !known {
-		circuit = &entryCircuit{client: from, id: c.Circuit, fan: split.Fan{Cells: &r.endpoint.Cells}}
+		circuit = &entryCircuit{client: from, id: c.Circuit, fan: fan.Fan{Cells: &r.endpoint.Cells}}
 		from.hops[c.Circuit] = circuit
 		r.stats.EntryCircuits++
 	}

@@ -7,8 +7,8 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/circuit/pipe"
-	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/relay/fan"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 )
@@ -32,7 +32,7 @@ type exitCircuit struct {
 	opener  onion.Opener
 	early   *onion.Opener // nil unless early cells may yet come
 	sealer  onion.Sealer
-	fan     split.Fan
+	fan     fan.Fan
 	legs    [onion.MaxLegs]*exitLeg
 	// generations are the least that each slot still takes, so a token works once.
 	generations [onion.MaxLegs]int
@@ -41,7 +41,7 @@ type exitCircuit struct {
 }
 
 type exitLeg struct {
-	split.Leg
+	fan.Leg
 	circuit *exitCircuit
 	middle  *peer
 	slot    int
@@ -108,7 +108,7 @@ func (r *Relay) startExit(j *onion.Join) bool {
 		opener: onion.NewOpener(keys.Forward), sealer: onion.NewSealer(keys.Backward),
 	}
 	x.Init(r.endpoint, &r.memory, x)
-	x.fan = split.Fan{Cells: &r.endpoint.Cells, Source: x}
+	x.fan = fan.Fan{Cells: &r.endpoint.Cells, Source: x}
 	r.streams++
 	r.exits[x.tag] = x
 	if verdict.Early {
@@ -130,7 +130,7 @@ func (x *exitCircuit) attach(middle *peer, id uint32, j *onion.Join) {
 		}
 	}
 	stranded := !x.fan.Answering()
-	leg := &exitLeg{Leg: split.Leg{Link: middle.Link, Circuit: id, Share: j.Share}, circuit: x, middle: middle, slot: slot}
+	leg := &exitLeg{Leg: fan.Leg{Link: middle.Link, Circuit: id, Share: j.Share}, circuit: x, middle: middle, slot: slot}
 	middle.hops[id], x.legs[slot], x.generations[slot] = leg, leg, int(j.Generation)+1
 	x.Stream.ForgetLeg(slot)
 	if stranded {
@@ -165,8 +165,8 @@ func (x *exitCircuit) Carry(c *cell.Cell) {
 	}
 }
 
-// Stirred implements pipe.Carrier.
-func (x *exitCircuit) Stirred(now clock.Time) clock.Time {
+// OnUpdate implements pipe.Carrier.
+func (x *exitCircuit) OnUpdate(now clock.Time) clock.Time {
 	r := x.relay
 	if x.Err() == nil {
 		if x.destination.broken && x.Stream.Unacknowledged() == 0 {
@@ -191,7 +191,7 @@ func (r *Relay) sweepExits(now clock.Time) {
 		}
 	}
 	for _, x := range r.exits {
-		x.Stream.Rest(now)
+		x.Stream.Shrink(now)
 		idle, limit := now-x.Stream.HeardAt(), lease
 		if !x.destination.begun {
 			limit = clientPatience
@@ -202,8 +202,8 @@ func (r *Relay) sweepExits(now clock.Time) {
 			x.Abort(reason.Expired)
 		case idle > link.SweepPeriod:
 			x.early = nil
-			x.opener.Rest()
-			x.sealer.Rest()
+			x.opener.Shrink()
+			x.sealer.Shrink()
 		}
 	}
 }

@@ -156,7 +156,7 @@ func (m *middleLeg) sweep(now clock.Time) {
 	case idle > lease:
 		m.end(reason.Reset)
 	case idle > link.SweepPeriod:
-		m.opener.Rest()
-		m.sealer.Rest()
+		m.opener.Shrink()
+		m.sealer.Shrink()
 	}
 }

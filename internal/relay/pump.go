@@ -96,7 +96,7 @@ func (x *exitCircuit) upload() {
 		e.Lock()
 		if d.uploaded = err != nil; d.uploaded && !errors.Is(err, io.EOF) {
 			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
-			x.Stir()
+			x.Update()
 		}
 	}
 	if d.uploading = false; !d.broken || x.Err() != nil {
@@ -155,5 +155,5 @@ func (x *exitCircuit) endDownload(err error) {
 	} else {
 		d.broken = true // the reset follows what was read before it
 	}
-	x.Stir()
+	x.Update()
 }

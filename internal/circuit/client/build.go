@@ -182,7 +182,7 @@ func (c *Conn) receive(in *cell.Cell) {
 		}
 	}
 	cells.Free(in)
-	c.Stir()
+	c.Update()
 }
 
 // onSealed handles what a middle has sealed, and reports whether it has kept the cell.

@@ -78,7 +78,7 @@ func (c *Conn) open() error {
 	c.tentative = c.term != nil && e.Now() < c.term.tentativeUntil
 	c.Init(e, &c.client.memory, (*carrier)(c))
 	c.start(e.Now())
-	c.Stir()
+	c.Update()
 	return c.Pipe.Err()
 }
 
@@ -176,7 +176,7 @@ func (c *carrier) Carry(frame *cell.Cell) {
 	c.guard.link.Forward(c.queue, frame)
 }
 
-func (c *carrier) Stirred(now clock.Time) clock.Time {
+func (c *carrier) OnUpdate(now clock.Time) clock.Time {
 	conn := (*Conn)(c)
 	if c.Err() != nil {
 		c.user.waiting = without(c.user.waiting, conn)

@@ -161,5 +161,5 @@ func (c *Conn) moveTo(g *guard) {
 	now := c.client.endpoint.Now()
 	c.excusedAt = now
 	c.review(now)
-	c.Stir()
+	c.Update()
 }

@@ -73,10 +73,10 @@ func (c *Conn) doubtsLeg() bool {
 }
 
 func (c *Conn) releaseMemory(now clock.Time) {
-	c.Stream.Rest(now)
+	c.Stream.Shrink(now)
 	for slot := range c.legs {
 		if opener := c.legs[slot].opener; opener != nil {
-			opener.Rest()
+			opener.Shrink()
 		}
 	}
 }
@@ -233,7 +233,7 @@ func (c *Conn) loseEntry() {
 		c.legs[slot].failures = before[slot].failures
 		c.loseLeg(slot, onion.Verdict{Code: reason.EntryLost})
 	}
-	c.Stir()
+	c.Update()
 }
 
 // resetLegs makes every leg due, in one generation above all so far.

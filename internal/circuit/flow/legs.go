@@ -150,7 +150,7 @@ func (ls *legs) suspect(now, sentAt clock.Time) {
 }
 
 // route ranks the legs by when a cell would arrive. Until one has been timed, a
-// quiet cell takes them all.
+// chat cell takes them all.
 func (ls *legs) route(now clock.Time, copies int) split.Route {
 	const penalty, untimed, suspected = 1 << 59, 1 << 60, 1 << 61
 	var arrival [split.Legs]time.Duration

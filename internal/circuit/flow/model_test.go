@@ -20,7 +20,7 @@ type weather struct {
 	Jitter            time.Duration
 	Loss, Repeats     float64
 	Dead              [split.Legs]bool
-	Stalls, Whims     bool // legs pause for seconds; ends rest, ping, rewind and stop reading
+	Stalls, Whims     bool // legs pause for seconds; ends shrink, ping, rewind and stop reading
 	Sizes, CellLimits [2]int
 }
 
@@ -139,7 +139,7 @@ func (m *model) use(e, peer *end) {
 	if m.Whims && m.now >= e.whimAt && m.chance(0.05) {
 		e.whimAt = m.now + 30*time.Millisecond // or each Rewind's cells would cause more
 		whims := []func(){
-			func() { e.Rest(now + time.Hour) }, e.Ping, e.Rewind,
+			func() { e.Shrink(now + time.Hour) }, e.Ping, e.Rewind,
 			func() { e.ForgetLeg(m.random.IntN(split.Legs)) },
 			func() { e.readsAt = m.now + time.Duration(m.random.Int64N(int64(5*time.Second))) },
 		}

@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// A quiet acknowledgement waits for the answer that it can ride with.
-	quietAckDelay = 220 * time.Millisecond
-	bulkAckDelay  = 60 * time.Millisecond
-	ackCells      = 32
-	maxGapAge     = 20 * time.Second
+	// An acknowledgement of chat waits for the answer that it can ride with.
+	chatAckDelay = 220 * time.Millisecond
+	bulkAckDelay = 60 * time.Millisecond
+	ackCells     = 32
+	maxGapAge    = 20 * time.Second
 )
 
 type receiver struct {
@@ -60,7 +60,7 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	} else if c.Bulk && r.unacked >= ackCells/4 { // a trickle would cost an acknowledgement a cell
 		r.ackWithin(now, bulkAckDelay)
 	} else {
-		r.ackWithin(now, quietAckDelay)
+		r.ackWithin(now, chatAckDelay)
 	}
 	ahead := int(int32(f.seq - r.next))
 	if ahead < 0 || r.cache[f.seq] != nil || r.ending && int32(f.seq-r.end) >= 0 {

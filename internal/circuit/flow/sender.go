@@ -190,7 +190,7 @@ func (s *Stream) firstTimeout() time.Duration {
 	if s.legs.roundTrip == 0 {
 		return unmeasured
 	}
-	return s.legs.slowest*3/2 + quietAckDelay + margin
+	return s.legs.slowest*3/2 + chatAckDelay + margin
 }
 
 func (s *Stream) timeout() time.Duration {

@@ -89,7 +89,7 @@ func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first bool) {
 	}
 	s.recv.counts[slot]++
 	if f.flags&(isSurvey|isPing) != 0 {
-		s.recv.ackWithin(now, quietAckDelay)
+		s.recv.ackWithin(now, chatAckDelay)
 		for other, since := range s.recv.missingSince {
 			if first && since == 0 {
 				s.recv.missingSince[other] = now
@@ -235,9 +235,9 @@ func (s *Stream) LegCells(slot int) (sent, received uint64) {
 	return s.delivered[slot], s.recv.counts[slot]
 }
 
-// Rest gives back the memory of an idle stream, and the cache behind a gap that
+// Shrink gives back the memory of an idle stream, and the cache behind a gap that
 // the sender is not filling.
-func (s *Stream) Rest(now clock.Time) {
+func (s *Stream) Shrink(now clock.Time) {
 	s.send.segments.Rest()
 	if now-s.recv.advancedAt > maxGapAge {
 		s.dropCache()

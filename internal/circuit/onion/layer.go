@@ -55,8 +55,8 @@ func (s *Sealer) Seal(c *cell.Cell) bool {
 	return true
 }
 
-// Rest frees memory until the next use.
-func (s *Sealer) Rest() { s.key.Rest() }
+// Shrink frees memory until the next use.
+func (s *Sealer) Shrink() { s.key.Rest() }
 
 // Opener removes one layer.
 type Opener struct {
@@ -93,8 +93,8 @@ func (o *Opener) Counts() (opened, sealed int) {
 	return int(o.opened), int(min(o.opened, 1) + o.highest - o.lowest)
 }
 
-// Rest frees memory until the next use.
-func (o *Opener) Rest() { o.key.Rest() }
+// Shrink frees memory until the next use.
+func (o *Opener) Shrink() { o.key.Rest() }
 
 // IsEarly reports whether c's outermost layer is sealed with an early key.
 func IsEarly(c *cell.Cell) bool { return c.Len() >= LayerSize && be.Uint32(c.Body())&earlyBit != 0 }

@@ -64,7 +64,7 @@ func (p *Pipe) WriteLocked(b []byte) (n int, err error) {
 			return n, err
 		}
 		n += p.Stream.Write(p.endpoint.Now(), b[n:])
-		p.Stir()
+		p.Update()
 	}
 	return n, nil
 }
@@ -119,7 +119,7 @@ func (p *Pipe) closeWrite() {
 		p.Stream.CloseWrite()
 	}
 	p.writing.Broadcast()
-	p.Stir()
+	p.Update()
 }
 
 // Close implements net.Conn. What has been written is still delivered, while the peer answers.

@@ -40,8 +40,8 @@ func (d *Direct) Carry(c *cell.Cell) {
 	d.link.Forward(&d.queue, c)
 }
 
-// Stirred implements Carrier.
-func (d *Direct) Stirred(now clock.Time) clock.Time {
+// OnUpdate implements Carrier.
+func (d *Direct) OnUpdate(now clock.Time) clock.Time {
 	due := d.Stream.HeardAt() + directPatience
 	switch {
 	case d.err != nil:

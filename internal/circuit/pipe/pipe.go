@@ -23,9 +23,9 @@ type Carrier interface {
 	Room() bool
 	// Carry takes a frame to seal and send.
 	Carry(*cell.Cell)
-	// Stirred is called after the stream's state may have changed. It returns when
+	// OnUpdate is called after the stream's state may have changed. It returns when
 	// it next wants to be called.
-	Stirred(now clock.Time) clock.Time
+	OnUpdate(now clock.Time) clock.Time
 }
 
 // Pipe is one end of a stream. Its net.Conn methods take the Endpoint's lock, and
@@ -81,7 +81,7 @@ func (p *Pipe) Receive(c *cell.Cell, slot int, first bool) {
 	case readable > 0:
 		p.readBy = min(p.readBy, clock.Lazy(now))
 	}
-	p.Stir()
+	p.Update()
 }
 
 func (p *Pipe) wakeReader() {
@@ -116,8 +116,8 @@ func (p *Pipe) Refill() {
 	p.wakeBy(min(p.Stream.Deadline(now), p.readBy))
 }
 
-// Stir sends what is ready, and lets the Carrier look at the stream.
-func (p *Pipe) Stir() {
+// Update sends what is ready, and lets the Carrier look at the stream.
+func (p *Pipe) Update() {
 	const patience, linger = 30 * time.Second, 10 * time.Minute
 	now := p.endpoint.Now()
 	if p.Refill(); p.err != nil {
@@ -131,7 +131,7 @@ func (p *Pipe) Stir() {
 		}
 		p.wakeBy(giveUp)
 	}
-	p.wakeBy(p.carrier.Stirred(now))
+	p.wakeBy(p.carrier.OnUpdate(now))
 }
 
 func (p *Pipe) wakeBy(due clock.Time) {
@@ -152,7 +152,7 @@ func (p *Pipe) Wake(now clock.Time) {
 			p.wakeBy(w.deadline)
 		}
 	}
-	p.Stir()
+	p.Update()
 }
 
 // Abort tells the peer why, and ends the stream.
@@ -176,7 +176,7 @@ func (p *Pipe) Fail(err *reason.Error) {
 	}
 	p.writing.Broadcast()
 	p.wakeReader()
-	p.carrier.Stirred(p.endpoint.Now())
+	p.carrier.OnUpdate(p.endpoint.Now())
 }
 
 // Err returns why the stream has ended, or nil.

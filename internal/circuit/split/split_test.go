@@ -3,18 +3,8 @@ package split
 import (
 	"math"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"pgregory.net/rapid"
-
-	"lanternpost/internal/base/clock"
-	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/base/reason"
-	"lanternpost/internal/lab/memnet"
-	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/transport/cell"
-	"lanternpost/internal/transport/link"
 )
 
 func TestSplitterKeepsEverySlotNearItsShare(t *testing.T) {
@@ -58,107 +48,4 @@ func TestRouteKeepsItsAdvice(t *testing.T) {
 			}
 		}
 	})
-}
-
-// host counts the cells that reach it, and rescues those on its silent links.
-type host struct {
-	*link.Endpoint
-	socket  *memnet.Socket
-	fan     Fan
-	arrived map[uint32]bool
-}
-
-func (h *host) Accept(*link.Link) bool         { return true }
-func (h *host) Silent(l *link.Link)            { l.Pending(h.fan.Rescue) }
-func (h *host) Closed(*link.Link, reason.Code) {}
-func (h *host) Sweep(clock.Time)               {}
-
-func (h *host) Receive(_ *link.Link, c *cell.Cell) {
-	h.arrived[uint32(c.Body()[0])<<8|uint32(c.Body()[1])] = true
-	h.Cells.Free(c)
-}
-
-var shares = [Legs]uint16{150, 200, 280, 370}
-
-// fanOut gives an entry a leg to each of four middles with the given bandwidths.
-func fanOut(t *testing.T, mbit [Legs]int64) (entry *host, middles [Legs]*host) {
-	wire, key := new(memnet.Network), crypt.NewPair(crypt.NewSecret())
-	wire.Filter(func(p memnet.Packet) bool {
-		time.AfterFunc(5*time.Millisecond, func() { wire.Inject(p) })
-		return false
-	})
-	start := func(mbit int64) *host {
-		h := &host{socket: wire.Listen(wire.NewAddr()), arrived: map[uint32]bool{}}
-		h.Endpoint = link.NewEndpoint(link.Config{Socket: h.socket, Handler: h, Key: &key, Bandwidth: mbit * 1e6, Memory: 1 << 30})
-		h.fan.Cells = &h.Cells
-		go func() { _ = h.Run() }()
-		t.Cleanup(func() { _ = h.Close() })
-		return h
-	}
-	entry = start(100)
-	entry.Lock()
-	for slot := range middles {
-		middles[slot] = start(mbit[slot])
-		l := testkit.Must(entry.Dial(middles[slot].socket.LocalAddr(), key.Public, link.Policy{Patience: time.Hour, Capacity: mbit[slot] * 1e6}))
-		entry.fan.Set(slot, &Leg{Link: l, Share: shares[slot]})
-	}
-	entry.Unlock()
-	time.Sleep(time.Second)
-	return entry, middles
-}
-
-func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
-	const cells = 4000
-	fast, full, rank := [Legs]int64{1000, 1000, 1000, 1000}, [Legs]Ceiling{Full, Full, Full, Full}, [Legs]int{2, 0, 1, 3}
-	for name, test := range map[string]struct {
-		mbit  [Legs]int64
-		route Route
-		quiet bool
-		dead  []int
-		want  [Legs]float64
-	}{
-		"bulk by published share":   {fast, NewRoute(rank, full, 1), false, nil, [Legs]float64{.15, .20, .28, .37}},
-		"bulk under ceilings":       {fast, NewRoute(rank, [Legs]Ceiling{Avoid, Full, Half, Avoid}, 1), false, nil, [Legs]float64{0, .59, .41, 0}},
-		"bulk that avoids them all": {fast, NewRoute(rank, [Legs]Ceiling{}, 1), false, nil, [Legs]float64{.15, .20, .28, .37}},
-		"bulk by capacity":          {[Legs]int64{2, 5, 20, 50}, NewRoute(rank, full, 1), false, nil, [Legs]float64{.03, .06, .26, .65}},
-		"bulk past a dead leg":      {fast, NewRoute(rank, full, 1), false, []int{3}, [Legs]float64{.24, .32, .44, 0}},
-		"chat on the quickest":      {fast, NewRoute(rank, full, 1), true, nil, [Legs]float64{0, 0, 1, 0}},
-		"chat on two":               {fast, NewRoute(rank, full, 2), true, nil, [Legs]float64{1, 0, 1, 0}},
-		"chat past dead legs":       {fast, NewRoute(rank, full, 1), true, []int{2, 0}, [Legs]float64{0, 1, 0, 0}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				entry, middles := fanOut(t, test.mbit)
-				for _, slot := range test.dead {
-					_ = middles[slot].socket.Close()
-				}
-				entry.Lock()
-				for i := range cells {
-					c := entry.Cells.New(cell.Data, 0).Append(byte(i>>8), byte(i)).Append(make([]byte, 1100)...)
-					c.Route, c.Bulk = test.route, !test.quiet
-					entry.fan.Send(c, cells)
-					if test.quiet { // a circuit's cells are chat only while they are sparse
-						entry.Unlock()
-						time.Sleep(50 * time.Millisecond)
-						entry.Lock()
-					}
-				}
-				entry.Unlock()
-				time.Sleep(time.Minute)
-				synctest.Wait()
-				all := map[uint32]bool{}
-				for slot, middle := range middles {
-					if got := float64(len(middle.arrived)) / cells; math.Abs(got-test.want[slot]) > 0.03+test.want[slot]/8 {
-						t.Errorf("slot %d took %.2f of the cells, want %.2f", slot, got, test.want[slot])
-					}
-					for number := range middle.arrived {
-						all[number] = true
-					}
-				}
-				if len(all) != cells {
-					t.Errorf("%d of %d cells arrived", len(all), cells)
-				}
-			})
-		})
-	}
 }

@@ -1,5 +1,4 @@
-// Package split spreads a circuit's cells over its legs. The entry uses it for
-// forward cells, and the exit for return cells.
+// Package split decides which of a circuit's legs a cell takes. It does no I/O.
 package split
 
 import "lanternpost/internal/circuit/onion"
@@ -21,13 +20,14 @@ const (
 	Full
 )
 
-var eighths = [...]int{Avoid: 0, Eighth: 1, Half: 4, Full: 8}
+// Eighths returns the part of its share that a leg gets.
+func (c Ceiling) Eighths() int { return [...]int{Avoid: 0, Eighth: 1, Half: 4, Full: 8}[c] }
 
 // Route is what a stream's sender has learnt about the legs, as advice for one cell.
 // Any value is valid.
 type Route [RouteSize]byte
 
-// NewRoute ranks the slots, quickest first. A quiet cell goes on the first
+// NewRoute ranks the slots, quickest first. A chat cell goes on the first
 // copies of them that work.
 func NewRoute(rank [Legs]int, ceilings [Legs]Ceiling, copies int) (r Route) {
 	for i := range Legs {
@@ -44,7 +44,7 @@ func (r Route) Rank(place int) int { return int(r[0] >> (2 * place) & 3) }
 // Ceiling returns a slot's ceiling.
 func (r Route) Ceiling(slot int) Ceiling { return Ceiling(r[1] >> (2 * slot) & 3) }
 
-// Copies returns the number of legs that a quiet cell takes.
+// Copies returns the number of legs that a chat cell takes.
 func (r Route) Copies() int { return min(max(int(r[2]), 1), Legs) }
 
 // Splitter deals cells to slots in proportion to their weights, evenly over time

@@ -1,8 +1,10 @@
-package split
+// Package fan sends a circuit's cells on its legs' links: forward cells at the entry, and return cells at the exit.
+package fan
 
 import (
 	"slices"
 
+	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 )
@@ -25,9 +27,9 @@ type Fan struct {
 	Cells *cell.Pool
 	// Source, if set, is called when the Fan has room for bulk.
 	Source   interface{ Refill() }
-	legs     [Legs]*Leg
+	legs     [split.Legs]*Leg
 	waiting  cell.FIFO
-	splitter Splitter
+	splitter split.Splitter
 }
 
 // Set puts a leg in a slot, or empties the slot if leg is nil. What waited for the
@@ -56,7 +58,7 @@ func (f *Fan) Waiting() int { return f.waiting.Len() }
 // Send takes a cell with a Route, and sends it as its class says. It returns
 // false if it had to drop the cell, because limit cells are waiting already.
 func (f *Fan) Send(c *cell.Cell, limit int) bool {
-	if !c.Bulk && f.sendQuiet(c) {
+	if !c.Bulk && f.sendChat(c) {
 		return true
 	}
 	if f.waiting.Len() >= limit {
@@ -68,13 +70,13 @@ func (f *Fan) Send(c *cell.Cell, limit int) bool {
 	return true
 }
 
-// sendQuiet uses the quickest legs that answer, or if none does, all of them.
+// sendChat uses the quickest legs that answer, or if none does, all of them.
 // It declines a cell that must go as bulk.
-func (f *Fan) sendQuiet(c *cell.Cell) bool {
-	route, answering := Route(c.Route), f.Answering()
-	var chosen [Legs]*Leg
+func (f *Fan) sendChat(c *cell.Cell) bool {
+	route, answering := split.Route(c.Route), f.Answering()
+	var chosen [split.Legs]*Leg
 	n := 0
-	for place := range Legs {
+	for place := range split.Legs {
 		leg := f.legs[route.Rank(place)]
 		if leg != nil && (!answering || n < route.Copies() && leg.Link.Silence() == 0) {
 			chosen[n] = leg
@@ -88,7 +90,7 @@ func (f *Fan) sendQuiet(c *cell.Cell) bool {
 		twin := c
 		if i > 0 {
 			twin = f.Cells.Clone(c)
-			twin.Route = Route{} // only the first copy moves
+			twin.Route = split.Route{} // only the first copy moves
 		}
 		twin.Circuit = chosen[i].Circuit
 		chosen[i].Link.SendChat(&chosen[i].queue, twin)
@@ -112,12 +114,12 @@ func (f *Fan) Answering() bool {
 
 // Rescue copies a cell that is stuck on a silent link to another leg, once.
 func (f *Fan) Rescue(stuck *cell.Cell) {
-	if stuck.Route == (Route{}) || !f.Answering() {
+	if stuck.Route == (split.Route{}) || !f.Answering() {
 		return
 	}
 	c := f.Cells.Clone(stuck)
-	stuck.Route = Route{}
-	if c.Bulk || !f.sendQuiet(c) {
+	stuck.Route = split.Route{}
+	if c.Bulk || !f.sendChat(c) {
 		f.waiting.PushFront(c)
 		f.deal()
 	}
@@ -146,17 +148,17 @@ func (f *Fan) deal() {
 
 // weights gives each leg that has room its share under its ceiling. Only if no leg
 // both answers and is wanted does it fall back on the others.
-func (f *Fan) weights(route Route) (weights [Legs]int) {
+func (f *Fan) weights(route split.Route) (weights [split.Legs]int) {
 	answering, wanted := f.Answering(), false
 	for slot, leg := range f.legs {
 		if leg != nil && (!answering || leg.Link.Silence() == 0) {
 			weights[slot] = max(int(leg.Share), 1)
-			wanted = wanted || route.Ceiling(slot) != Avoid
+			wanted = wanted || route.Ceiling(slot) != split.Avoid
 		}
 	}
 	for slot, leg := range f.legs {
 		if wanted {
-			weights[slot] *= eighths[route.Ceiling(slot)]
+			weights[slot] *= route.Ceiling(slot).Eighths()
 		}
 		if weights[slot] > 0 && leg.Link.Held() && leg.queue.Len() >= heldDepth {
 			weights[slot] = 0
