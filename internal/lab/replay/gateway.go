@@ -36,10 +36,13 @@ func runGateway(ctx context.Context, h *host) {
 	}
 	socket := h.machine.ListenUDP(h.nextPort())
 	*rig.Of(&cfg) = rig.Hooks{Socket: socket, NoTunnel: true, Clock: h.clock}
-	if witness := h.world.witness; witness != nil {
-		var tracker *directory.Tracker
-		rig.Of(&cfg).OnTracker = func(t *directory.Tracker) { tracker = t }
-		rig.Of(&cfg).OnCircuit = func(user string, circuit *client.Conn) { witness.dialled(h, tracker.Current(), user, circuit) }
+	var tracker *directory.Tracker
+	rig.Of(&cfg).OnTracker = func(t *directory.Tracker) { tracker = t }
+	rig.Of(&cfg).OnCircuit = func(user string, circuit *client.Conn) {
+		h.world.meter.notePath(user, circuit.Path())
+		if witness := h.world.witness; witness != nil {
+			witness.dialled(h, tracker.Current(), user, circuit)
+		}
 	}
 	g := &gateway{ctx: ctx, socket: socket, client: testkit.Must(lanternpost.New(cfg)), users: map[string]*lanternpost.Client{}}
 	h.gateway.Store(g)

@@ -17,6 +17,7 @@ import (
 type meter struct {
 	carried        atomic.Int64 // payload bytes read by senders and destinations
 	tcpUp, tcpDown atomic.Int64 // bytes of competing flows
+	paths          sync.Map     // by user
 
 	links    []Link // their names and rates
 	machines []memnet.HostCounters
@@ -129,5 +130,5 @@ func (m *meter) take(h *host) Counts {
 func (m *meter) result(w *world) *Result {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Result{Scenario: w.scenario, Failures: slices.Clone(m.failures), Trace: w.network.Trace(), links: m.links, seconds: m.seconds}
+	return &Result{Scenario: w.scenario, Failures: slices.Clone(m.failures), Distance: w.distance(), Trace: w.network.Trace(), links: m.links, seconds: m.seconds}
 }

@@ -20,6 +20,7 @@ func TestChatOnAnIdleNetworkWaitsOnlyForDistance(t *testing.T) {
 	r := Play(t, Config{Scenario: Small{}.With(Chat(5, 10*time.Second))})
 	within(t, "the median wait", float64(r.Small.P50), 80, 85) // four hops each way
 	within(t, "the longest wait", float64(r.Small.Max), 80, 100)
+	within(t, "the distance", float64(r.Distance.Max), 80, 80)
 	if r.Small.Count < 50 || r.Broken+r.FailedOpens+r.GivenUp+r.Damaged > 0 {
 		t.Error(r)
 	}

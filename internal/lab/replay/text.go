@@ -8,16 +8,15 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/figures"
-	"lanternpost/internal/lab/scenario"
 )
 
 // Summary is the run in one line.
 func (r *Result) Summary() string {
 	return fmt.Sprintf("p50=%v p99=%v p99.9=%v over1s=%.2f%% never=%d cold_p50=%v cold_p99=%v attach_p50=%v attach_p99=%v attach_never=%d "+
-		"goodput=%.1f offered=%.1f broken=%d given_up=%d failed_opens=%d resent=%.2f%% wire=%.2f packets=%.1f",
+		"goodput=%.1f offered=%.1f broken=%d given_up=%d failed_opens=%d resent=%.2f%% wire=%.2f packets=%.1f distance_p99=%v least_band=%.2f",
 		r.Small.P50, r.Small.P99, r.Small.P999, 100*r.Small.OverOneSecond, r.Small.Never, r.ColdFirst.P50, r.ColdFirst.P99,
 		r.Attachments.P50, r.Attachments.P99, r.Attachments.Never, r.Goodput.Total, r.Sending().OfferedMbit,
-		r.Broken, r.GivenUp, r.FailedOpens, 100*r.ResentShare, r.WirePerPayload, r.PacketsPerMessage)
+		r.Broken, r.GivenUp, r.FailedOpens, 100*r.ResentShare, r.WirePerPayload, r.PacketsPerMessage, r.Distance.P99, r.LeastBand())
 }
 
 // String is the run's report.
@@ -28,6 +27,7 @@ func (r *Result) String() string {
 	p.Waits("small", r.Small)
 	p.Waits("cold, first", r.ColdFirst)
 	p.Waits("attachments", r.Attachments)
+	p.Waits("distance", r.Distance)
 	p.Floor(figures.FloorOf(r.Scenario))
 	p.Goodput(r.Goodput)
 	p.Line("while sending (Mbit/s): offered %.1f, carried %.1f; competing TCP %.1f up, %.1f down",
@@ -46,14 +46,8 @@ func (r *Result) String() string {
 		r.Relays.Datagrams, r.PacketsPerMessage, 100*r.ResentShare, r.Relays.CellsResent, r.Relays.CellDrops, r.Relays.SocketDrops)
 	p.Line("wire bytes per payload byte: %.2f", r.WirePerPayload)
 
-	var relays []figures.Host
-	for _, l := range sending.Links {
-		if l.Kind == scenario.Relay {
-			relays = append(relays, figures.NewHost(l.Name, l.Mbit, l.Usage, sending.Period, 0, 0))
-		}
-	}
 	var bands []string
-	for _, b := range figures.SummariseRelays(relays).Bands {
+	for _, b := range r.Bands() {
 		bands = append(bands, fmt.Sprintf("%s %.0f/%.0f/%.2f", b.Name, 100*b.Overall, 100*b.Max, 100*b.BufferDrops))
 	}
 	p.Line("link use by Mbit/s, overall/busiest/dropped (%%): %s", strings.Join(bands, ", "))
