@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/lab/testnet"
@@ -188,24 +187,18 @@ func (c testnetPlan) Run() error {
 }
 
 type testnetPart struct {
-	Plan      string `arg:"" type:"existingdir" help:"The plan's folder."`
-	Index     int    `required:"" help:"This machine's place in the list, from 0."`
-	Hosts     string `required:"" xor:"hosts" placeholder:"LIST" help:"Every machine's name or IPv4 address, apart by commas or spaces."`
-	HostsFile string `required:"" xor:"hosts" type:"existingfile" placeholder:"FILE" help:"A file with that list."`
-	Start     string `required:"" placeholder:"TIME" help:"Time zero, the same on every machine: Unix seconds or RFC 3339."`
-	Dir       string `required:"" type:"path" help:"Folder for this machine's disks, journals and logs."`
-	Out       string `default:"." type:"existingdir" placeholder:"DIR" help:"Where to write the record, INDEX.record.gz."`
-	FirstPort int    `default:"10000" help:"Lowest port that nodes listen on."`
+	Plan      string        `arg:"" type:"existingdir" help:"The plan's folder."`
+	Index     int           `required:"" help:"This machine's place in the list, from 0."`
+	Hosts     string        `required:"" xor:"hosts" placeholder:"LIST" help:"Every machine's name or IPv4 address, apart by commas or spaces."`
+	HostsFile string        `required:"" xor:"hosts" type:"existingfile" placeholder:"FILE" help:"A file with that list."`
+	Start     testnet.Start `required:"" placeholder:"TIME" help:"Time zero, the same on every machine: Unix seconds, RFC 3339, or a delay after the first consensus, such as +90s."`
+	Dir       string        `required:"" type:"path" help:"Folder for this machine's disks, journals and logs."`
+	Out       string        `default:"." type:"existingdir" placeholder:"DIR" help:"Where to write the record, INDEX.record.gz."`
+	FirstPort int           `default:"10000" help:"Lowest port that nodes listen on."`
 	machineFlags
 }
 
-func (c testnetPart) Run(ctx context.Context, logger *slog.Logger) error {
-	zero, err := time.Parse(time.RFC3339, c.Start)
-	if seconds, notNumber := strconv.ParseInt(c.Start, 10, 64); notNumber == nil {
-		zero = time.Unix(seconds, 0)
-	} else if err != nil {
-		return fmt.Errorf("--start: %q is neither Unix seconds nor a time like 2027-01-04T12:00:00Z", c.Start)
-	}
+func (c testnetPart) Run(ctx context.Context, logger *slog.Logger) (err error) {
 	if c.HostsFile != "" {
 		if c.Hosts, err = config.ReadText(c.HostsFile); err != nil {
 			return err
@@ -215,7 +208,7 @@ func (c testnetPart) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	record, err := testnet.Part(ctx, machine.Config{PlanDir: c.Plan, Dir: c.Dir, Addresses: addresses, Index: c.Index, FirstPort: c.FirstPort, Founding: c.Founding, Profile: c.Profile, Logger: logger}, zero)
+	record, err := testnet.Part(ctx, machine.Config{PlanDir: c.Plan, Dir: c.Dir, Addresses: addresses, Index: c.Index, FirstPort: c.FirstPort, Founding: c.Founding, Profile: c.Profile, Logger: logger}, c.Start)
 	if err != nil {
 		return err
 	}

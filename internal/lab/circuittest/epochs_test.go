@@ -136,7 +136,7 @@ func TestExitCannotTellAClientThatWasAwayOrHasAWrongClock(t *testing.T) {
 			p.onCell = func(_ *link.Link, c *cell.Cell) {
 				if j, err := onion.ParseJoin(c.Body()); c.Kind == cell.Join && err == nil {
 					r, _, _ := (&onion.Responder{ID: exit.Listed.ID, Keys: []crypt.Pair{exit.onion}}).OpenJoin(&j)
-					told[j.Tag()] = fmt.Sprint(testkit.Must(json.Marshal(r)), j.Generation)
+					told[j.Tag()] = fmt.Sprint(string(testkit.Must(json.Marshal(r))), j.Generation)
 				}
 			}
 		})

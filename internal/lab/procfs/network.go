@@ -9,6 +9,12 @@ import (
 // Packets counts what one interface has sent and received.
 type Packets struct{ Out, In int64 }
 
+// ReadPackets reads one interface's counters.
+func ReadPackets(name string) Packets { return parseInterfaces(Read).Packets[name] }
+
+// Since returns what was counted after an earlier reading.
+func (p Packets) Since(before Packets) Packets { return Packets{p.Out - before.Out, p.In - before.In} }
+
 // Network is the machine's packet counters.
 type Network struct {
 	Packets map[string]Packets // by interface
@@ -19,7 +25,7 @@ type Network struct {
 // ReadNetwork reads the counters. Drops at UDP sockets on the given ports are also counted apart, as "relay sockets in".
 func ReadNetwork(relayPorts []uint16) Network { return parseNetwork(Read, relayPorts) }
 
-func parseNetwork(read func(string) string, relayPorts []uint16) Network {
+func parseInterfaces(read func(string) string) Network {
 	n := Network{map[string]Packets{}, map[string]int64{}}
 	for line := range strings.Lines(read("/proc/net/dev")) {
 		name, counters, _ := strings.Cut(strings.TrimSpace(line), ":")
@@ -28,6 +34,11 @@ func parseNetwork(read func(string) string, relayPorts []uint16) Network {
 			n.Drops[name+" in"], n.Drops[name+" out"] = number(f[2], 10)+number(f[3], 10), number(f[10], 10)+number(f[11], 10)
 		}
 	}
+	return n
+}
+
+func parseNetwork(read func(string) string, relayPorts []uint16) Network {
+	n := parseInterfaces(read)
 	snmp := read("/proc/net/snmp")
 	n.Drops["sockets in"], n.Drops["sockets out"] = snmpCounter(snmp, "Udp:", "RcvbufErrors"), snmpCounter(snmp, "Udp:", "SndbufErrors")
 	n.Drops["ip in"], n.Drops["ip out"] = snmpCounter(snmp, "Ip:", "InDiscards"), snmpCounter(snmp, "Ip:", "OutDiscards")
@@ -51,7 +62,7 @@ func parseNetwork(read func(string) string, relayPorts []uint16) Network {
 func (n Network) Since(before Network) Network {
 	change := Network{map[string]Packets{}, map[string]int64{}}
 	for name, p := range n.Packets {
-		change.Packets[name] = Packets{p.Out - before.Packets[name].Out, p.In - before.Packets[name].In}
+		change.Packets[name] = p.Since(before.Packets[name])
 	}
 	for place, drops := range n.Drops {
 		if drops > before.Drops[place] {

@@ -59,3 +59,17 @@ func TestFastRelaysArePlacedAloneAndTrunksTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestEventsWaitForTheSteadyStart(t *testing.T) {
+	r := Recipe{Scenario: "peak", Epoch: seconds(60), Duration: seconds(100), Steady: seconds(60), Join: 1, Outage: seconds(5)}
+	p, err := r.Plan(slices.Repeat(Machines{1}, 20), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := map[scenario.Action]int{scenario.Join: 70, scenario.Pause: 80, scenario.Cut: 80, scenario.Kill: 80, scenario.Resume: 85, scenario.Heal: 85}
+	for _, f := range p.Faults {
+		if config.Duration(f.At) != seconds(want[f.Action]) {
+			t.Errorf("%s at %v", f.Action, f.At)
+		}
+	}
+}

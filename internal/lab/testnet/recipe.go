@@ -31,6 +31,7 @@ type Recipe struct {
 	Join               int             `group:"Presets" help:"Let this many idle gigabit relays join after a quarter of the run."`
 	Halve              bool            `group:"Presets" help:"Halve a tenth of the relays' capacity for the third quarter of the run."`
 	Surge              float64         `group:"Presets" help:"Add this much load in the last quarter of the run."`
+	Steady             config.Duration `group:"Presets" help:"Leave this much of the start out of the run's quarters, so that its events come later."`
 
 	Faults     int             `group:"Faults" help:"Add this many random faults."`
 	FaultKinds []string        `group:"Faults" default:"relay,client,destination,authority" enum:"relay,client,destination,authority" help:"Kinds of host that random faults strike."`
@@ -65,7 +66,7 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 		return nil, err
 	}
 	if r.Outage > 0 {
-		p.AddOutage(time.Duration(r.Outage))
+		p.AddOutage((time.Duration(r.Steady)+p.Length())/2, time.Duration(r.Outage))
 	}
 	storm := plan.Storm{Count: r.Faults, InboxDisks: r.InboxDisks}
 	for _, kind := range r.FaultKinds {
@@ -78,7 +79,7 @@ func (r Recipe) scenario(settings *plan.Settings) (*scenario.Scenario, error) {
 	given := generate.Params{
 		Relays: r.Relays, Load: r.Load, Duration: time.Duration(r.Duration), Users: r.Users, Clients: r.Clients,
 		Destinations: r.Inboxes, Authorities: r.Authorities, SmallPerAttachment: r.SmallPerAttachment,
-		MedianMbit: float64(r.Median) / 1e6, Joiners: r.Join, Halve: r.Halve, Surge: r.Surge,
+		MedianMbit: float64(r.Median) / 1e6, Joiners: r.Join, Halve: r.Halve, Surge: r.Surge, Steady: time.Duration(r.Steady),
 	}
 	if info, err := os.Stat(r.Scenario); err == nil && info.IsDir() {
 		if given != (generate.Params{}) {

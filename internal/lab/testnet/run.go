@@ -76,18 +76,23 @@ func setUp(ctx context.Context, m *machine.Machine, deadline time.Time) error {
 // Part plays one machine's part of the plan in cfg.PlanDir. Machines agree on nothing
 // but the plan, the list of hosts and time zero. A part that is started again in the
 // same folder, as after a power cut, carries on from its disks and journals.
-func Part(ctx context.Context, cfg machine.Config, zero time.Time) (_ *report.Record, err error) {
+func Part(ctx context.Context, cfg machine.Config, start Start) (_ *report.Record, err error) {
 	if cfg.Plan, err = plan.Read(cfg.PlanDir); err != nil {
 		return nil, err
 	}
-	if end := zero.Add(cfg.Plan.Length() + time.Duration(cfg.Plan.Drain)); end.Before(time.Now()) {
-		return nil, fmt.Errorf("a run that starts at %v is already over", zero.Format(time.RFC3339))
+	if !start.At.IsZero() && time.Since(start.At) > cfg.Plan.Length()+time.Duration(cfg.Plan.Drain) {
+		return nil, fmt.Errorf("a run that starts at %v is already over", start.At.Format(time.RFC3339))
 	}
 	m, err := machine.Start(cfg)
 	if err != nil {
 		return nil, err
 	}
 	defer m.Stop()
+	zero, err := start.await(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Logger.Info("time zero is set", "unix", zero.Unix())
 	// Others depend on this machine, so it plays on whatever went wrong.
 	if err := setUp(ctx, m, zero.Add(-leadTime)); err != nil && ctx.Err() == nil {
 		m.Warn("not ready at time zero: " + err.Error())

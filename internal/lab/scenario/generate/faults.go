@@ -43,8 +43,8 @@ func addNarrowing(s *scenario.Scenario, p Params) {
 		}
 		if mbit > 0 {
 			s.Faults = append(s.Faults,
-				scenario.Fault{At: p.Duration / 4, Action: scenario.Narrow, Host: first, Value: math.Ceil(0.6 * p.Load * mbit)},
-				scenario.Fault{At: p.Duration * 3 / 4, Action: scenario.Narrow, Host: first, Value: scenario.MaxMbit})
+				scenario.Fault{At: p.AfterQuarters(1), Action: scenario.Narrow, Host: first, Value: math.Ceil(0.6 * p.Load * mbit)},
+				scenario.Fault{At: p.AfterQuarters(3), Action: scenario.Narrow, Host: first, Value: scenario.MaxMbit})
 		}
 	}
 }
@@ -59,8 +59,8 @@ func addHalving(s *scenario.Scenario, rng *rand.Rand, p Params) {
 		if mbit := s.Hosts[host].Mbit; mbit <= left {
 			left -= mbit
 			s.Faults = append(s.Faults,
-				scenario.Fault{At: p.Duration / 2, Action: scenario.Cap, Host: host, Value: mbit / 2},
-				scenario.Fault{At: p.Duration * 3 / 4, Action: scenario.Cap, Host: host, Value: mbit})
+				scenario.Fault{At: p.AfterQuarters(2), Action: scenario.Cap, Host: host, Value: mbit / 2},
+				scenario.Fault{At: p.AfterQuarters(3), Action: scenario.Cap, Host: host, Value: mbit})
 		}
 	}
 }
@@ -70,7 +70,7 @@ func addJoiners(s *scenario.Scenario, p Params) {
 	for i := range p.Joiners {
 		h := s.Hosts[i%p.Relays]
 		h.Name, h.Mbit, h.LossPercent = fmt.Sprint("joiner", i), fastestRelayMbit, 0
-		s.Faults = append(s.Faults, scenario.Fault{At: p.Duration / 4, Action: scenario.Join, Host: len(s.Hosts)})
+		s.Faults = append(s.Faults, scenario.Fault{At: p.AfterQuarters(1), Action: scenario.Join, Host: len(s.Hosts)})
 		s.Hosts = append(s.Hosts, h)
 	}
 }

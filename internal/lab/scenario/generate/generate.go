@@ -33,6 +33,13 @@ type Params struct {
 	Joiners int     `json:"joiners,omitempty"` // idle gigabit relays that join after a quarter of the run
 	Halve   bool    `json:"halve,omitempty"`   // a tenth of the capacity is halved for the third quarter
 	Surge   float64 `json:"surge,omitempty"`   // load that is added in the last quarter
+	// Steady is a time at the start that the quarters and halves above leave out.
+	Steady time.Duration `json:"steady_ns,omitempty"`
+}
+
+// AfterQuarters is the time at which so many quarters of the run's eventful part have passed.
+func (p Params) AfterQuarters(quarters int) time.Duration {
+	return p.Steady + (p.Duration-p.Steady)*time.Duration(quarters)/4
 }
 
 func (p Params) withDefaults() Params {
@@ -81,6 +88,9 @@ func Network(p Params) (*scenario.Scenario, error) {
 	}
 	if !(p.MedianMbit > 0) || p.Joiners < 0 || !(p.Surge >= 0) {
 		return nil, errors.New("a scenario's median rate, joining relays and surge cannot be negative")
+	}
+	if p.Steady < 0 || p.Steady >= p.Duration {
+		return nil, errors.New("a scenario's steady start must be shorter than the scenario")
 	}
 	s := &scenario.Scenario{Delays: delays()}
 	addHosts(s, rand.New(rand.NewPCG(p.Seed, 1)), p)

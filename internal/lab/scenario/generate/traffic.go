@@ -45,7 +45,7 @@ func addTraffic(s *scenario.Scenario, rng *rand.Rand, clients []int, p Params) {
 	t.addUsers(p.Users, clients)
 	perSecond := func(load float64) float64 { return load * s.BottleneckMbit() * 1e6 / 8 }
 	t.fill(p, int(perSecond(p.Load)*p.Duration.Seconds()))
-	t.from = p.Duration * 3 / 4
+	t.from = p.AfterQuarters(3)
 	t.fill(p, t.payload+int(perSecond(p.Surge)*(p.Duration-t.from).Seconds()))
 	slices.SortStableFunc(s.Sends, func(a, b scenario.Send) int { return cmp.Compare(a.At, b.At) })
 }

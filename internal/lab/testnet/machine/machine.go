@@ -68,6 +68,7 @@ type Machine struct {
 
 	mu      sync.Mutex
 	zero    time.Time
+	founded time.Time // the start of epoch 1, if it was seen
 	record  *report.Record
 	live    *live         // nil without Config.Page
 	changed chan struct{} // closed at any notice or problem
@@ -100,6 +101,7 @@ func Start(cfg Config) (_ *Machine, err error) {
 	}
 	m.working.Go(func() { _ = m.Tracker.Run(m.ctx) })
 	m.working.Go(m.observe)
+	m.working.Go(m.pressForConsensus)
 	return m, nil
 }
 
@@ -187,6 +189,16 @@ func (m *Machine) launch(kind scenario.Kind) error {
 	return group.Wait()
 }
 
+// pressForConsensus keeps the tracker from backing off during a long founding.
+func (m *Machine) pressForConsensus() {
+	for m.Tracker.Current() == nil && m.ctx.Err() == nil {
+		brief, cancel := context.WithTimeout(m.ctx, 2*time.Second)
+		_, _ = m.Tracker.InForce(brief) // asking is what counts
+		<-brief.Done()
+		cancel()
+	}
+}
+
 // observe adds each consensus to the history.
 func (m *Machine) observe() {
 	for before := (*consensus.Document)(nil); m.ctx.Err() == nil; {
@@ -201,6 +213,9 @@ func (m *Machine) observe() {
 				m.record.Directory.Observe(before, doc)
 				m.record.Directory.Add(doc.Epoch, history.Epoch{FirstHeld: held})
 				m.record.Census = &census
+				if doc.Epoch == 1 {
+					m.founded = doc.Start
+				}
 			})
 			before = doc
 		}

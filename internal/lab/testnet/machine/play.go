@@ -45,7 +45,10 @@ func (m *Machine) Play(ctx context.Context, zero time.Time) (*report.Record, err
 	for _, h := range m.hosts {
 		faults.Go(func() { m.inflict(whole, h, schedule, zero) })
 	}
+	var steps sync.WaitGroup
+	steps.Go(func() { m.meterSteps(ctx, zero) })
 	m.meter(ctx, zero, last)
+	steps.Wait()
 	if m.Plan.Machines == 1 { // otherwise users elsewhere may still need this machine
 		faults.Wait()
 		_ = m.awaitAll(whole, m.ofKind(scenario.Client), func(h *host) bool { return h.done })
@@ -112,6 +115,20 @@ func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
 			m.record.CPU, m.record.Busy = node.CPUTime()-cpu, (busy-busyBefore)/max(total-totalBefore, 1)
 		})
 		from = now
+	}
+}
+
+// meterSteps notes how hard the machine works in each step of the timeline.
+func (m *Machine) meterSteps(ctx context.Context, zero time.Time) {
+	facing, width := interfaceOf(m.Addresses[m.Index]), m.Plan.Step()
+	traffic.Sleep(ctx, time.Until(zero))
+	for step := int(time.Since(zero) / width); time.Duration(step)*width < m.Plan.Length() && ctx.Err() == nil; step++ {
+		busyBefore, totalBefore := procfs.MachineTicks()
+		before := procfs.ReadPackets(facing)
+		traffic.Sleep(ctx, time.Until(zero.Add(min(time.Duration(step+1)*width, m.Plan.Length()))))
+		busy, total := procfs.MachineTicks()
+		effort := report.Effort{Busy: (busy - busyBefore) / max(total-totalBefore, 1), Packets: procfs.ReadPackets(facing).Since(before)}
+		m.update(func() { m.record.Effort[step] = effort })
 	}
 }
 

@@ -41,6 +41,22 @@ func (m *Machine) AwaitConsensus(ctx context.Context) (census layout.Census, err
 	return census, err
 }
 
+// ErrFoundedEarlier means that the machine never saw the network's first consensus.
+var ErrFoundedEarlier = errors.New("the network was founded before this machine followed it")
+
+// AwaitFounding returns the start of the network's first consensus. A crash here does not
+// end the wait, since the other machines still need this one.
+func (m *Machine) AwaitFounding(ctx context.Context) (founded time.Time, err error) {
+	err = m.await(ctx, func() bool {
+		founded = m.founded
+		return m.record.Census != nil
+	})
+	if err == nil && founded.IsZero() {
+		err = ErrFoundedEarlier
+	}
+	return founded, err
+}
+
 // WarmUp starts the client hosts, and returns once their warm streams are open. It
 // gives up when none has opened for a minute.
 func (m *Machine) WarmUp(ctx context.Context) error {

@@ -80,13 +80,13 @@ func (p *Plan) addEpisode(rng *rand.Rand, e fault.Episode) {
 	}
 }
 
-// AddOutage, in the middle of the run, pauses a quarter of the middle-only relays and
-// cuts off a tenth of the machines, both for length, and kills an authority for good.
+// AddOutage pauses a quarter of the middle-only relays and cuts off a tenth of the
+// machines, both for length, and kills an authority for good.
 // The machines that it cuts off hold no authority.
-func (p *Plan) AddOutage(length time.Duration) {
+func (p *Plan) AddOutage(at, length time.Duration) {
 	rng := rand.New(rand.NewPCG(p.Seed, 5))
 	strike := func(host int, begin, end scenario.Action) {
-		p.addEpisode(rng, fault.Episode{Kind: fault.Kind{Begin: begin, End: end}, Host: host, From: p.Length() / 2, To: p.Length()/2 + length})
+		p.addEpisode(rng, fault.Episode{Kind: fault.Kind{Begin: begin, End: end}, Host: host, From: at, To: at + length})
 	}
 	authorities := p.OfKind(scenario.Authority)
 	machines := slices.DeleteFunc(rng.Perm(p.Machines), func(machine int) bool {

@@ -75,18 +75,23 @@ func (p *Plan) cores(machine int) float64 {
 	return float64(p.Cores[machine])
 }
 
-// costs estimates each host's share of the CPU time. A payload byte passes one
-// client, three relays and one inbox, and an idle process is not free.
+// costs estimates each host's share of the work. A payload byte passes one client, two
+// relays, one exit and one inbox, and an idle process is not free.
 func (p *Plan) costs() []float64 {
-	shareOfKind := map[scenario.Kind]float64{scenario.Client: 1, scenario.Relay: 3, scenario.Destination: 1.2}
-	const idleShare = 1.0
-	capacity := map[scenario.Kind]float64{}
+	type role struct {
+		kind scenario.Kind
+		exit bool
+	}
+	shares := map[role]float64{{scenario.Client, false}: 0.6, {scenario.Relay, false}: 2, {scenario.Relay, true}: 1, {scenario.Destination, false}: 0.8}
+	const idleShare = 0.5
+	capacity := map[role]float64{}
 	for _, h := range p.Hosts {
-		capacity[h.Kind] += h.Mbit
+		capacity[role{h.Kind, h.Exit}] += h.Mbit
 	}
 	costs := make([]float64, len(p.Hosts))
 	for i, h := range p.Hosts {
-		costs[i] = shareOfKind[h.Kind]*h.Mbit/capacity[h.Kind] + idleShare/float64(len(p.Hosts))
+		r := role{h.Kind, h.Exit}
+		costs[i] = shares[r]*h.Mbit/capacity[r] + idleShare/float64(len(p.Hosts))
 		if h.Kind == scenario.Authority {
 			costs[i] = 2 / float64(len(p.OfKind(h.Kind)))
 		}

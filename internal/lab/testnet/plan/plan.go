@@ -84,6 +84,12 @@ func New(s *scenario.Scenario, settings Settings) (*Plan, error) {
 // Length is the time from zero to the last send.
 func (p *Plan) Length() time.Duration { return time.Duration(p.Settings.Duration) }
 
+// Step is the width of one step of a report's timeline.
+func (p *Plan) Step() time.Duration {
+	const steps, narrowest, widest = 24, 2 * time.Second, 5 * time.Second
+	return min(max((p.Length()/steps+time.Second).Truncate(time.Second), narrowest), widest)
+}
+
 // Traffic returns the streams of one client host.
 func (p *Plan) Traffic(client int) []messages.Stream {
 	if p.Crowd != nil {

@@ -11,12 +11,6 @@ import (
 	"lanternpost/internal/lab/traffic/messages"
 )
 
-// slice is the width of one step of the timeline.
-func slice(p *plan.Plan) time.Duration {
-	const steps = 24
-	return max((p.Length()/steps + time.Second).Truncate(time.Second), 2*time.Second)
-}
-
 // AddService folds in a destination's journal.
 func (r *Record) AddService(path string) error {
 	service := messages.NewReadings()
@@ -77,7 +71,7 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 	if at := fate.WaitedUntil(m); at != 0 {
 		wait = max(time.Duration(at-f.zero)-m.At, 0)
 		rate = figures.Mbit(payload, wait)
-		f.Carried[int((m.At+wait)/slice(f.plan))] += payload
+		f.Carried[int((m.At+wait)/f.plan.Step())] += payload
 		f.Answered += payload
 		if m.At+wait <= f.plan.Length() {
 			f.AnsweredInTime += payload
@@ -110,7 +104,7 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 		}
 	}
 	f.addReply(s, m, fate)
-	step := int(m.At / slice(f.plan))
+	step := int(m.At / f.plan.Step())
 	if !s.Cold() {
 		f.Waits.of(Settled).AddWait(wait)
 		f.SettledTimeline.of(step).AddWait(wait)

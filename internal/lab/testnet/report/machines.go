@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/procfs"
 	"lanternpost/internal/lab/testnet/plan"
 )
 
@@ -28,6 +30,35 @@ type Machine struct {
 	Drops map[string]int64 `json:"drops"`
 }
 
+// Effort is what a machine did in one step of the timeline.
+type Effort struct {
+	Busy float64 // the CPUs' busy share
+	procfs.Packets
+}
+
+// MachinesStep is what all machines did in one step of the timeline.
+type MachinesStep struct {
+	MedianBusy float64 `json:"median_busy"`
+	MostBusy   float64 `json:"most_busy"`
+	// These are packets to other machines, a second.
+	MedianOut float64 `json:"median_packets_out_per_second"`
+	MostOut   float64 `json:"most_packets_out_per_second"`
+	Lost      float64 `json:"share_lost_between"`
+}
+
+func machinesStep(records []*Record, step int, length time.Duration) MachinesStep {
+	var busy, rates []float64
+	var out, in float64
+	for _, record := range records {
+		e := record.Effort[step]
+		busy, rates = append(busy, e.Busy), append(rates, figures.Ratio(float64(e.Out), length.Seconds()))
+		out, in = out+float64(e.Out), in+float64(e.In)
+	}
+	slices.Sort(busy)
+	slices.Sort(rates)
+	return MachinesStep{figures.Quantile(busy, 0.5), figures.Quantile(busy, 1), figures.Quantile(rates, 0.5), figures.Quantile(rates, 1), figures.Ratio(max(out-in, 0), out)}
+}
+
 func (r *Report) addMachines(p *plan.Plan, records []*Record) {
 	var out, in float64
 	busy := 0
@@ -48,6 +79,10 @@ func (r *Report) addMachines(p *plan.Plan, records []*Record) {
 		}
 	}
 	slices.SortFunc(r.Machines, func(a, b Machine) int { return a.Index - b.Index })
+	for i, step := range r.Timeline {
+		from := time.Duration(step.FromSecond * float64(time.Second))
+		r.Timeline[i].Machines = machinesStep(records, int(from/p.Step()), min(p.Step(), p.Length()-from))
+	}
 	r.Cost.Packets = r.perGbit(out)
 	if len(records) == p.Machines {
 		r.LostBetween = figures.Ratio(max(out-in, 0), out)

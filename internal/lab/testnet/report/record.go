@@ -18,7 +18,7 @@ import (
 	"lanternpost/internal/lab/traffic/messages"
 )
 
-const recordVersion = 2
+const recordVersion = 3
 
 // Record is one machine's account of a run. Its size follows the number of streams,
 // not of messages.
@@ -33,6 +33,7 @@ type Record struct {
 	// Packets went through the interface that faces the other machines in that time. Drops are the whole machine's.
 	Packets procfs.Packets
 	Drops   map[string]int64
+	Effort  map[int]Effort // by step of the timeline
 
 	Hosts     map[int]*HostRecord
 	Periods   map[int64]time.Duration // how long each epoch overlapped the traffic
@@ -127,7 +128,7 @@ func (h Histograms[K]) merge(other Histograms[K]) {
 func NewRecord(plan string, machine int) *Record {
 	return &Record{
 		Version: recordVersion, Plan: plan, Machine: machine,
-		Hosts: map[int]*HostRecord{}, Periods: map[int64]time.Duration{},
+		Effort: map[int]Effort{}, Hosts: map[int]*HostRecord{}, Periods: map[int64]time.Duration{},
 		Streams: history.NewStreams(), Directory: history.NewDirectory(),
 		Traffic: Traffic{
 			Waits: Histograms[Class]{}, Timeline: Histograms[int]{}, SettledTimeline: Histograms[int]{}, Carried: map[int]float64{},

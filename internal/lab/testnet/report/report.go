@@ -75,6 +75,8 @@ type Report struct {
 	Reorder     Reorder            `json:"reorder_memory"`
 	RelayCounts map[string]float64 `json:"relay_counters"`
 
+	Memory map[scenario.Kind]Memory `json:"peak_memory_mb"`
+
 	ResentShare float64 `json:"resent_share"` // of the relays' datagrams
 	Cost        Cost    `json:"cost_per_gbit"`
 	// LostBetween is the share of the packets that machines sent which no machine received.
@@ -93,6 +95,7 @@ type Step struct {
 	figures.Waits
 	Settled     figures.Waits `json:"open_before"`
 	GoodputMbit float64       `json:"goodput_mbit"` // of all messages answered in the slice
+	Machines    MachinesStep  `json:"machines"`
 }
 
 // Directory says what was seen of the consensus.
@@ -170,8 +173,8 @@ func (r *Report) addTraffic(p *plan.Plan, t Traffic) {
 	}
 	for _, step := range slices.Sorted(maps.Keys(t.Timeline)) {
 		r.Timeline = append(r.Timeline, Step{
-			FromSecond: float64(step) * slice(p).Seconds(), Waits: t.Timeline[step].Waits(),
-			Settled: t.SettledTimeline[step].Waits(), GoodputMbit: figures.Mbit(t.Carried[step], slice(p)),
+			FromSecond: float64(step) * p.Step().Seconds(), Waits: t.Timeline[step].Waits(),
+			Settled: t.SettledTimeline[step].Waits(), GoodputMbit: figures.Mbit(t.Carried[step], p.Step()),
 		})
 	}
 	r.Goodput = figures.Goodput{Total: figures.Mbit(t.AnsweredInTime, p.Length()), AttachmentP10: t.Rates.Quantile(0.1), AttachmentP50: t.Rates.Quantile(0.5)}

@@ -48,7 +48,9 @@ func (r *Report) Text() string {
 	c := r.Cost
 	b.Line("per Gbit/s: %.1f cores (relays %.1f, clients %.1f, inboxes %.1f; with all else on the machines %.1f), %.0f datagrams a second",
 		c.Cores, c.CoresByKind[scenario.Relay], c.CoresByKind[scenario.Client], c.CoresByKind[scenario.Destination], c.AllCores, c.Datagrams)
+	r.memoryLine(&b)
 	r.machineLines(&b)
+	r.timelineTable(&b)
 	r.verdict(&b)
 	return b.String()
 }
@@ -71,6 +73,27 @@ func (r *Report) epochTable(b *figures.Page) {
 	}
 	row("resent (%)", " %5.1f", func(e Epoch) float64 { return 100 * e.ResentShare })
 	b.Line("")
+}
+
+func (r *Report) memoryLine(b *figures.Page) {
+	var kinds []string
+	for _, kind := range slices.Sorted(maps.Keys(r.Memory)) {
+		kinds = append(kinds, fmt.Sprintf("%s %.0f/%.0f", kind, r.Memory[kind].Median, r.Memory[kind].Most))
+	}
+	b.Line("peak memory of a process, median/most (MB): %s", strings.Join(kinds, ", "))
+}
+
+// timelineTable is for runs on several machines, where a step's figures may be the machines' doing.
+func (r *Report) timelineTable(b *figures.Page) {
+	if len(r.Machines) < 2 {
+		return
+	}
+	b.Line("\n%6s %8s %7s %7s %9s %8s %9s %15s %7s", "second", "Mbit/s", "p50", "p99", "open p99", "over 1 s", "busy (%)", "packets out/s", "lost")
+	for _, s := range r.Timeline {
+		m := s.Machines
+		b.Line("%6.0f %8.0f %7v %7v %9v %7.1f%% %5.0f/%3.0f %7.0f/%7.0f %6.2f%%", s.FromSecond, s.GoodputMbit, s.P50, s.P99, s.Settled.P99,
+			100*s.OverOneSecond, 100*m.MedianBusy, 100*m.MostBusy, m.MedianOut, m.MostOut, 100*m.Lost)
+	}
 }
 
 func (r *Report) verdict(b *figures.Page) {

@@ -26,6 +26,12 @@ type Reorder struct {
 	OneRelay int64 `json:"highest_peak_bytes"`
 }
 
+// Memory is the peak resident memory of the processes of one kind, in MB.
+type Memory struct {
+	Median float64 `json:"median"`
+	Most   float64 `json:"most"`
+}
+
 // Cost is what one Gbit/s of goodput takes, up to the last send.
 type Cost struct {
 	Cores       float64                   `json:"cores"` // of relays, clients and inboxes, with their emulated links
@@ -44,6 +50,7 @@ func (r *Report) addUse(p *plan.Plan, all *Record) {
 	var relays []figures.Host
 	var wire float64
 	var relayed Use
+	peaks := map[scenario.Kind][]float64{}
 	byEpoch, sums := map[int64][]figures.Host{}, map[int64]Use{}
 	r.RelayCounts, r.Cost.CoresByKind = map[string]float64{}, map[scenario.Kind]float64{}
 	for i, h := range p.Hosts {
@@ -59,7 +66,7 @@ func (r *Report) addUse(p *plan.Plan, all *Record) {
 		r.Cost.CoresByKind[h.Kind] += r.perGbit(record.CPU.Seconds())
 		r.Cost.Datagrams += r.perGbit(float64(sending.Datagrams))
 		host := figures.NewHost(h.Name, h.Mbit, sending.Usage, p.Length(), record.CPU, record.PeakRSS)
-		r.Hosts = append(r.Hosts, host)
+		r.Hosts, peaks[h.Kind] = append(r.Hosts, host), append(peaks[h.Kind], host.PeakRSSMB)
 		if h.Kind != scenario.Relay {
 			continue
 		}
@@ -70,6 +77,11 @@ func (r *Report) addUse(p *plan.Plan, all *Record) {
 		}
 		addCounts(r.RelayCounts, record.Counts)
 		r.Reorder = Reorder{r.Reorder.Total + record.ReorderPeak, max(r.Reorder.OneRelay, record.ReorderPeak)}
+	}
+	r.Memory = map[scenario.Kind]Memory{}
+	for kind, sizes := range peaks {
+		slices.Sort(sizes)
+		r.Memory[kind] = Memory{figures.Quantile(sizes, 0.5), figures.Quantile(sizes, 1)}
 	}
 	cores := r.Cost.CoresByKind
 	r.Cost.Cores = cores[scenario.Relay] + cores[scenario.Client] + cores[scenario.Destination]
