@@ -9,8 +9,10 @@ import (
 	"slices"
 
 	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
+	"lanternpost/internal/directory/path"
 )
 
 // A restriction is a kind of network that reaches only some entries.
@@ -73,6 +75,30 @@ func byWeight(doc *consensus.Document, random *rand.Rand) []consensus.Relay {
 func StartingEntries(doc *consensus.Document, random *rand.Rand) []consensus.Relay {
 	const count, forEachRestriction = 32, 4
 	return pick(byWeight(doc, random), count, forEachRestriction)
+}
+
+// RestrictedSpares draws, by weight, the entries that a client must add to those that it
+// holds so that every restriction reaches two. What the client can reach has no part in it.
+func RestrictedSpares(doc *consensus.Document, seed path.Seed, held []consensus.Relay, avoid []keys.ID) (drawn []consensus.Relay) {
+	const forEachRestriction = 2
+	for _, r := range slices.Backward(restrictions[:]) { // the narrowest first, whose entries serve others too
+		unfit := slices.Clone(avoid)
+		for _, entry := range doc.Relays {
+			if entry.Side == consensus.Entry && !r.reaches(entry) {
+				unfit = append(unfit, entry.ID)
+			}
+		}
+		reached := slices.DeleteFunc(slices.Concat(held, drawn), func(entry consensus.Relay) bool { return !r.reaches(entry) })
+		for _, entry := range reached {
+			unfit = append(unfit, entry.ID)
+		}
+		for range forEachRestriction - len(reached) {
+			if entry, err := seed.Entry(doc, unfit...); err == nil {
+				drawn, unfit = append(drawn, entry), append(unfit, entry.ID)
+			}
+		}
+	}
+	return drawn
 }
 
 // NetworkFile asks the authorities for the consensus, and returns a network file that names entries from it.

@@ -54,12 +54,14 @@ func (u *User) entry(doc *consensus.Document) (*guard, error) {
 			listed = append(listed, spare)
 		}
 	}
+	listed = append(listed, u.restrictedSpares(doc, listed)...)
 	if len(listed) == 0 { // an entry that was left is better than none
 		listed = slices.DeleteFunc(slices.Clone(u.guards), func(g *guard) bool { return !g.Left || doc.Lookup(g.ID) == nil })
 	}
 	if len(listed) == 0 {
 		return nil, &reason.Error{Code: reason.NoPath}
 	}
+	u.tryTogether(listed)
 	for i, g := range listed {
 		if g.down() {
 			_ = g.connect() // to learn when it is back
@@ -87,13 +89,16 @@ func (u *User) drawSpare(doc *consensus.Document, listed []*guard) *guard {
 }
 
 func (u *User) nextEntry(doc *consensus.Document) (consensus.Relay, error) {
-	var known []keys.ID
+	return u.NextEntry.Entry(doc, u.known(doc)...)
+}
+
+func (u *User) known(doc *consensus.Document) (ids []keys.ID) {
 	for _, g := range u.guards {
 		if g.kept(doc) {
-			known = append(known, g.ID)
+			ids = append(ids, g.ID)
 		}
 	}
-	return u.NextEntry.Entry(doc, known...)
+	return ids
 }
 
 // listedGuards returns the guards that doc offers. It gives up for good one that is no
@@ -102,7 +107,7 @@ func (u *User) nextEntry(doc *consensus.Document) (consensus.Relay, error) {
 func (u *User) listedGuards(doc *consensus.Document) (listed []*guard) {
 	for _, g := range u.guards {
 		switch r := doc.Lookup(g.ID); {
-		case r == nil || g.Left || !g.kept(doc):
+		case r == nil || g.Left || g.Restricted || !g.kept(doc):
 		case r.Side != consensus.Entry:
 			u.giveUp(g)
 		case r.EndWeight == 0 && len(listed) == 0 && doc.Start.Sub(u.MovedAt) > guardLife:
@@ -122,7 +127,7 @@ func (u *User) giveUp(g *guard) {
 
 func (u *User) addGuard(r consensus.Relay, doc *consensus.Document) *guard {
 	c := u.client
-	crowded := len(u.guards) >= maxGuards
+	crowded := len(slices.DeleteFunc(slices.Clone(u.guards), func(g *guard) bool { return g.Restricted })) >= maxGuards
 	u.guards = slices.DeleteFunc(u.guards, func(g *guard) bool {
 		gone := crowded && c.directory.Lookup(g.ID) == nil
 		return g.link == nil && len(g.circuits) == 0 && (gone || !g.kept(doc))

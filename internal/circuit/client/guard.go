@@ -80,6 +80,9 @@ func (g *guard) receive(c *cell.Cell) {
 	circuit, mirror := g.circuits[c.Circuit], g.mirrors[c.Circuit]
 	switch {
 	case circuit != nil:
+		if c.Kind == cell.Created {
+			g.user.noteUse(g)
+		}
 		circuit.receive(c)
 		return
 	case mirror != nil && c.Kind == cell.Mirror:

@@ -37,6 +37,8 @@ type history struct {
 	MovedAt time.Time   `json:"moved_at,omitzero"`
 	LeftAt  time.Time   `json:"left_at,omitzero"`
 	Redraws path.Budget `json:"redraws,omitzero"`
+	// LastUsed is the entry that is likeliest to answer. It has no part in the choice.
+	LastUsed keys.ID `json:"last_used,omitzero"`
 }
 
 type savedGuard struct {
@@ -45,6 +47,8 @@ type savedGuard struct {
 	Score path.Score `json:"score"`
 	// Left says that the entry was left for its score. It is remembered so as not to be drawn again.
 	Left bool `json:"left,omitempty"`
+	// Restricted says that it was drawn from the entries that a restricted network reaches.
+	Restricted bool `json:"restricted,omitempty"`
 }
 
 // parseState reads a user's file, which is nil if there is none.
@@ -88,8 +92,11 @@ func merge(base, ours, theirs savedState) savedState {
 	merged := savedState{Version: stateVersion, history: history{
 		NextEntry: cmp.Or(theirs.NextEntry, ours.NextEntry),
 		MovedAt:   later(ours.MovedAt, theirs.MovedAt), LeftAt: later(ours.LeftAt, theirs.LeftAt),
-		Redraws: theirs.Redraws,
+		Redraws: theirs.Redraws, LastUsed: theirs.LastUsed,
 	}}
+	if ours.LastUsed != base.LastUsed {
+		merged.LastUsed = ours.LastUsed
+	}
 	if theirs.NextEntry == base.NextEntry {
 		merged.NextEntry = ours.NextEntry
 	}

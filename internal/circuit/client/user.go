@@ -20,13 +20,14 @@ type User struct {
 	stateFile string
 
 	history
-	guards     []*guard // in order of preference
-	spareDraws path.Budget
-	untried    []*term // that no circuit is using
-	waiting    []*Conn // refused circuits, until they start again
-	lingering  int
-	saveDue    bool
-	closed     bool
+	guards       []*guard // in order of preference
+	spareDraws   path.Budget
+	restrictedIn uint64  // the last epoch in which spares for restricted networks were drawn
+	untried      []*term // that no circuit is using
+	waiting      []*Conn // refused circuits, until they start again
+	lingering    int
+	saveDue      bool
+	closed       bool
 
 	firstSave sync.Once
 	saving    sync.Mutex // held without the Endpoint's lock
