@@ -47,8 +47,15 @@ type Config struct {
 	Logger *slog.Logger
 
 	// Dial opens the client's own TCP connections: to entries where UDP is
-	// blocked, and to authorities if there are no Entries. The default is a net.Dialer.
+	// blocked, to the Proxy, and to authorities if there are no Entries.
+	// The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+	// Proxy is the URL of an HTTP or SOCKS5 proxy, like "http://user:password@host:3128"
+	// or "socks5://127.0.0.1:1080". Everything then goes through it, over TLS, and nothing
+	// by UDP. If it is empty, the client obeys HTTPS_PROXY, ALL_PROXY or HTTP_PROXY, with
+	// NO_PROXY. "direct" uses none.
+	Proxy string
 
 	hooks rig.Hooks
 }

@@ -24,6 +24,7 @@ type core struct {
 	user      *client.User // the first Client's, whose entry also serves the consensus
 	health    health
 	userFiles userFiles
+	proxy     proxy
 
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -49,7 +50,7 @@ func startCore(cfg Config) (*core, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.circuits = client.New(client.Config{Socket: socket, Directory: c.tracker, Logger: cfg.Logger, KeepAlive: cfg.KeepAlive, OnWarning: c.health.announce})
+	c.circuits = client.New(client.Config{Socket: socket, Routes: c.tunnel, Directory: c.tracker, Logger: cfg.Logger, KeepAlive: cfg.KeepAlive, OnWarning: c.health.announce})
 	if c.user, err = c.circuits.NewUser(c.statePath(entryFile)); err != nil {
 		c.circuits.Close()
 		return nil, err

@@ -49,7 +49,7 @@ type Status struct {
 	Relays int
 	// Stale means that a newer consensus is overdue. The client carries on with the old.
 	Stale bool
-	// Tunnelled means that UDP got no answer, and the entry is reached over TLS.
+	// Tunnelled means that the entry is reached over TLS, because UDP works worse or there is a proxy.
 	Tunnelled bool
 	// Exposed means that Config names no Entries, so the client shows its address to
 	// an authority: at its first start, and when entries do not deliver.
@@ -82,6 +82,7 @@ func (c *Client) Status() Status {
 	} else if status.State != Asleep {
 		status.State, status.Problem = Starting, tracker.LastError()
 	}
+	status.Problem = c.core.proxy.explain(status.Problem)
 	if c.ctx.Err() != nil {
 		status.State, status.Problem = Closed, nil
 	}
@@ -139,7 +140,7 @@ func (c *Client) WaitDirectory(ctx context.Context) error {
 	case c.ctx.Err() != nil:
 		return errClientClosed
 	case err != nil:
-		return &Error{Kind: ErrStaleDirectory, cause: fmt.Errorf("%w: %w", ErrStaleDirectory, err)}
+		return &Error{Kind: ErrStaleDirectory, cause: fmt.Errorf("%w: %w", ErrStaleDirectory, c.core.proxy.explain(err))}
 	}
 	return nil
 }

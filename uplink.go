@@ -3,6 +3,7 @@ package lanternpost
 import (
 	"context"
 	"net"
+	"os"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
@@ -16,9 +17,12 @@ func (c *core) openTracker() error {
 	if err != nil {
 		return err
 	}
+	if err := c.proxy.configure(c.cfg, os.Getenv); err != nil {
+		return err
+	}
 	c.tracker, err = directory.NewTracker(directory.TrackerConfig{
 		Authorities: file.Authorities, Entries: file.Entries, StateDir: c.cfg.StateDir, Logger: c.cfg.Logger,
-		Dial: c.cfg.Dial, Clock: c.cfg.hooks.Clock,
+		Dial: c.proxy.dial, Clock: c.cfg.hooks.Clock,
 		Mirror: c.dialMirror, KeptEntries: func() []keys.ID { return c.user.KeptEntries() },
 	})
 	return err
@@ -46,6 +50,10 @@ func (c *core) openSocket() (udp.Socket, error) {
 	if hooks.NoTunnel {
 		return socket, nil
 	}
-	c.tunnel = tunnel.Wrap(socket, c.cfg.Dial, func() { c.health.update(func() {}) })
+	config := tunnel.Config{Dial: c.proxy.dial, Proxied: c.proxy.covers, Changed: func() { c.health.update(func() {}) }}
+	if hooks.Socket == nil {
+		config.NAT64 = tunnel.FindNAT64
+	}
+	c.tunnel = tunnel.Wrap(socket, config)
 	return c.tunnel, nil
 }

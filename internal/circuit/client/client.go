@@ -19,6 +19,7 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
+	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -36,7 +37,9 @@ const (
 
 // Config describes a client.
 type Config struct {
-	Socket    udp.Socket
+	Socket udp.Socket
+	// Routes, if set, is Socket, which can then choose how to reach each entry.
+	Routes    *tunnel.Socket
 	Directory *directory.Tracker
 	Logger    *slog.Logger // optional
 	// KeepAlive is how long a link with circuits may go unheard before it is pinged. It has a default.
@@ -48,6 +51,7 @@ type Config struct {
 // Client serves any number of users from one socket.
 type Client struct {
 	endpoint  *link.Endpoint
+	routes    *tunnel.Socket
 	directory *directory.Tracker
 	logger    *slog.Logger
 	keepAlive time.Duration
@@ -73,7 +77,7 @@ type Client struct {
 // New starts a Client that owns the socket.
 func New(config Config) *Client {
 	c := &Client{
-		directory: config.Directory, logger: config.Logger,
+		routes: config.Routes, directory: config.Directory, logger: config.Logger,
 		random:    rand.New(rand.NewChaCha8(crypt.NewSecret())),
 		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onWarning: config.OnWarning, awakeAt: time.Now().Round(0),
 	}

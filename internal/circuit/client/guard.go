@@ -25,6 +25,7 @@ type guard struct {
 	circuits map[uint32]*Conn
 	mirrors  map[uint32]*pipe.Direct
 	lastID   uint32
+	route    *routeWatch // nil without a link, or if the socket has one route
 	absence  absence
 	// leavingUntil follows the entry's word that it is shutting down.
 	leavingUntil clock.Time
@@ -61,22 +62,17 @@ func (g *guard) connect() error {
 		g.circuits, g.mirrors = map[uint32]*Conn{}, map[uint32]*pipe.Direct{}
 	}
 	g.link.Owner, g.link.Capacity = g, int64(g.relay.CapacityKbit)*1000
+	g.watchRoute()
 	return nil
 }
 
-// linkSilent turns to the entry's other address when a handshake gets no answer.
 func (g *guard) linkSilent() {
 	g.wakeBy(g.user.client.endpoint.Now())
-	if !g.link.Open() && g.relay.Addr6.IsValid() {
-		other := g.relay.Addr6
-		if g.link.Addr() == other {
-			other = g.relay.Addr
-		}
-		g.link.Redirect(other)
-	}
+	g.route.resume()
 }
 
 func (g *guard) receive(c *cell.Cell) {
+	g.route.resume()
 	circuit, mirror := g.circuits[c.Circuit], g.mirrors[c.Circuit]
 	switch {
 	case circuit != nil:
@@ -97,6 +93,8 @@ func (g *guard) receive(c *cell.Cell) {
 // linkClosed ends the circuits if the entry is gone. If it has only forgotten the
 // link, they set up their legs again, and carry on with the same exit.
 func (g *guard) linkClosed(why reason.Code) {
+	g.route.stop()
+	g.route = nil
 	g.link = nil
 	if why == reason.Silent {
 		g.absence.noticedAt = cmp.Or(g.absence.noticedAt, g.user.client.endpoint.Now())

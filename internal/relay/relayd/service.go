@@ -43,7 +43,8 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 		return nil, err
 	}
 	s := &service{bound: socket.LocalAddr(), bandwidth: bandwidth}
-	s.tunnels = &tunnel.Server{Relay: localAddress(s.bound), Max: setup.limits.tunnels}
+	dialRelay := func() (net.Conn, error) { return net.Dial("udp", localAddress(s.bound).String()) }
+	s.tunnels = &tunnel.Server{DialRelay: dialRelay, Max: setup.limits.tunnels}
 	if hooks.WrapSocket != nil {
 		socket = hooks.WrapSocket(socket)
 	}

@@ -6,7 +6,12 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
+	"time"
 )
+
+// addressStagger is the head start that each of an entry's addresses has on the next (RFC 8305).
+const addressStagger = 250 * time.Millisecond
 
 // DialFunc opens a TCP connection.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -33,4 +38,40 @@ func connect(ctx context.Context, dial DialFunc, addr netip.AddrPort) (*tls.Conn
 		return nil, errors.Join(err, raw.Close())
 	}
 	return conn, nil
+}
+
+// connectAny returns the first tunnel that opens, or the first address's error.
+func connectAny(ctx context.Context, dial DialFunc, addrs []netip.AddrPort) (*tls.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		dialling sync.WaitGroup
+		opened   = make(chan *tls.Conn, 1)
+		errs     = make([]error, len(addrs))
+	)
+	for i, addr := range addrs {
+		dialling.Go(func() {
+			select {
+			case <-time.After(time.Duration(i) * addressStagger):
+			case <-ctx.Done():
+				errs[i] = ctx.Err()
+				return
+			}
+			var conn *tls.Conn
+			if conn, errs[i] = connect(ctx, dial, addr); conn == nil {
+				return
+			}
+			select {
+			case opened <- conn:
+				cancel()
+			default:
+				_ = conn.NetConn().Close()
+			}
+		})
+	}
+	dialling.Wait()
+	if len(opened) == 0 {
+		return nil, errs[0]
+	}
+	return <-opened, nil
 }

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -15,25 +16,37 @@ import (
 	"time"
 
 	"lanternpost/internal/base/accept"
+	"lanternpost/internal/transport/link"
+	"lanternpost/internal/transport/pace"
 )
 
 // maxPerSource bounds the tunnels from one IPv4 address or IPv6 /64. It allows
 // for an office behind one address.
 const maxPerSource = 64
 
+// The relay sees every tunnel come from its own host, so the Hellos of one source are limited here.
+const helloRate, helloBurst = 20, 2 * maxPerSource
+
+// source is one address's tunnels. Its fields are guarded by Server.mu.
+type source struct {
+	open   int
+	hellos pace.Bucket
+}
+
 // Server is an entry's end. It gives each tunnel a local UDP socket of its own,
 // so the relay sees one more client address and needs no second kind of link.
 type Server struct {
-	// Relay is the relay's UDP address on this machine.
-	Relay netip.AddrPort
+	// DialRelay opens a datagram socket to the relay.
+	DialRelay func() (net.Conn, error)
 	// Max bounds the open tunnels. Each takes two descriptors.
 	Max int
 
+	started          time.Time
 	seats            accept.Seats
 	refused, in, out atomic.Uint64
 
 	mu       sync.Mutex
-	bySource map[netip.Prefix]int
+	bySource map[netip.Prefix]*source
 }
 
 // Stats counts a Server's tunnels.
@@ -55,49 +68,59 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	s.bySource, s.started = map[netip.Prefix]*source{}, time.Now().Add(-time.Second) // a Bucket takes zero for never
 	s.seats.Max, s.seats.OnFull = s.Max, func() { s.refused.Add(1) }
 	return s.seats.Serve(ctx, listener, func(conn net.Conn) {
-		source := accept.Source(conn)
-		if !s.admit(source) {
+		prefix := accept.Source(conn)
+		from := s.admit(prefix)
+		if from == nil {
 			s.refused.Add(1)
 			return
 		}
-		defer s.release(source)
-		s.bridge(conn, accept.TLS(conn, config))
+		defer s.release(prefix)
+		s.bridge(conn, accept.TLS(conn, config), from)
 	})
 }
 
-func (s *Server) admit(source netip.Prefix) bool {
+// admit returns nil if prefix has all the tunnels that it may.
+func (s *Server) admit(prefix netip.Prefix) *source {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.bySource[source] >= maxPerSource {
-		return false
+	from := cmp.Or(s.bySource[prefix], &source{})
+	if from.open >= maxPerSource {
+		return nil
 	}
-	if s.bySource == nil {
-		s.bySource = map[netip.Prefix]int{}
-	}
-	s.bySource[source]++
-	return true
+	from.open++
+	s.bySource[prefix] = from
+	return from
 }
 
-func (s *Server) release(source netip.Prefix) {
+func (s *Server) release(prefix netip.Prefix) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.bySource[source]--; s.bySource[source] == 0 {
-		delete(s.bySource, source)
+	from := s.bySource[prefix]
+	from.open--
+	if from.open == 0 {
+		delete(s.bySource, prefix)
 	}
+}
+
+func (s *Server) allowHello(from *source) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return from.hellos.Allow(time.Since(s.started), helloRate, helloBurst, 1)
 }
 
 // bridge keeps a tunnel only while the relay answers it, so bytes that are not
 // a link hold a place for handshakeTimeout at most.
-func (s *Server) bridge(raw, conn net.Conn) {
+func (s *Server) bridge(raw, conn net.Conn, from *source) {
 	firstAnswer, frames := time.Now().Add(handshakeTimeout), newFrameReader(conn)
 	_ = raw.SetDeadline(firstAnswer)
 	if _, err := frames.Peek(1); err != nil {
 		return
 	}
 	_ = raw.SetDeadline(time.Time{})
-	relay, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(s.Relay))
+	relay, err := s.DialRelay()
 	if err != nil {
 		return
 	}
@@ -110,7 +133,9 @@ func (s *Server) bridge(raw, conn net.Conn) {
 				return
 			}
 			s.in.Add(1)
-			_, _ = relay.Write(datagram) // the link repairs a loss
+			if !link.IsHello(datagram) || s.allowHello(from) {
+				_, _ = relay.Write(datagram) // the link repairs a loss
+			}
 		}
 	})
 	defer inbound.Wait()

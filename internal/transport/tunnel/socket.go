@@ -1,58 +1,146 @@
 package tunnel
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"maps"
-	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"lanternpost/internal/transport/udp"
 )
 
-// queueLength bounds the datagrams that wait to enter or leave a tunnel.
-const queueLength = 256
+// Config describes a client's ways to its entries.
+type Config struct {
+	Dial DialFunc
+	// Proxied, if set, reports whether Dial reaches an address through a proxy. Such an entry is sent no UDP.
+	Proxied func(address string) bool
+	// NAT64, if set, finds the network's gateway. It is called when an IPv4 address is silent.
+	NAT64 func(context.Context) netip.Prefix
+	// Changed is called after Tunnelled may have changed.
+	Changed func()
+}
 
-// Socket is a client's udp.Socket. It turns to TLS for an entry that UDP does
-// not reach, and back once UDP does.
+// Socket is a client's udp.Socket. It reaches each entry by UDP at whichever of its
+// addresses works, or by TLS where that is better. Links see one address throughout.
 type Socket struct {
 	udp.Socket
-	dial     DialFunc
-	changed  func()
+	config   Config
 	received chan udp.Datagram // from every tunnel
 	direct   []udp.Datagram    // Write's scratch space
+	ctx      context.Context
+	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 
 	mu       sync.Mutex
-	peers    map[netip.AddrPort]*peer
+	peers    map[netip.AddrPort]*peer // by name
+	byAddr   map[netip.AddrPort]*peer
+	nat64    netip.Prefix
+	lookups  backoff
+	udpFails bool // it did for the last entry, so the next gets a tunnel at once
 	swept    time.Time
 	deadline time.Time // the caller's
 	woken    bool      // the inner deadline is in the past, to make Read look at received
-	closed   bool
 }
 
-type peer struct {
-	route
-	tunnel *clientTunnel // nil unless one is open or opening
-}
-
-type clientTunnel struct {
-	outgoing chan []byte
-	cancel   context.CancelFunc
-	open     bool // guarded by Socket.mu
-}
-
-// Wrap adds the fallback to inner. It calls changed when a tunnel opens or closes.
-func Wrap(inner udp.Socket, dial DialFunc, changed func()) *Socket {
-	return &Socket{
-		Socket: inner, dial: dial, changed: changed,
-		received: make(chan udp.Datagram, queueLength),
-		peers:    map[netip.AddrPort]*peer{},
+// Wrap returns a Socket that owns inner.
+func Wrap(inner udp.Socket, config Config) *Socket {
+	s := &Socket{
+		Socket: inner, config: config, received: make(chan udp.Datagram, queueLength),
+		peers: map[netip.AddrPort]*peer{}, byAddr: map[netip.AddrPort]*peer{},
 	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// peer needs mu.
+func (s *Socket) peer(name netip.AddrPort, now time.Time) *peer {
+	p := s.peers[name]
+	if p == nil {
+		p = &peer{name: name, route: route{udp: name, tunnelled: s.udpFails}, writtenAt: now}
+		s.peers[name] = p
+		s.index(p)
+	}
+	return p
+}
+
+// index works out a peer's addresses again. It needs mu.
+func (s *Socket) index(p *peer) {
+	s.unindex(p)
+	p.addrs = []netip.AddrPort{p.name}
+	if p.addr6.IsValid() && p.addr6 != p.name {
+		p.addrs = append(p.addrs, p.addr6)
+	}
+	p.proxied = slices.ContainsFunc(p.addrs, s.proxied)
+	p.tunnelled = p.tunnelled || p.proxied
+	if !p.proxied && s.nat64.IsValid() && translatable(p.name.Addr()) {
+		p.addrs = append(p.addrs, netip.AddrPortFrom(embed(s.nat64, p.name.Addr()), p.name.Port()))
+	}
+	for _, addr := range p.addrs {
+		if addr == p.name || s.byAddr[addr] == nil { // one entry cannot take another's datagrams
+			s.byAddr[addr] = p
+		}
+	}
+	if !slices.Contains(p.addrs, p.udp) {
+		p.udp = p.name
+	}
+}
+
+func (s *Socket) unindex(p *peer) {
+	for _, addr := range p.addrs {
+		if s.byAddr[addr] == p {
+			delete(s.byAddr, addr)
+		}
+	}
+}
+
+// Introduce tells the socket the second address, if any, of the entry at addr.
+func (s *Socket) Introduce(addr, addr6 netip.AddrPort) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.peer(addr, time.Now())
+	p.addr6 = addr6
+	s.index(p)
+}
+
+// Report takes what a link to the entry at addr has seen. A link reports a few times a
+// second while it is busy or unanswered. The result changes when the route does.
+func (s *Socket) Report(addr netip.AddrPort, report Report) (route int) {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.peer(addr, now)
+	if p.report(now, report) {
+		s.dial(p, now)
+	}
+	if p.silent(now, copySilence) && !p.proxied && translatable(addr.Addr()) {
+		s.findNAT64(now)
+	}
+	if !p.tunnelled && now.Sub(p.switchedAt) > tunnelSilence { // the entry has followed by now
+		p.hangUp()
+	}
+	return p.switches
+}
+
+// findNAT64 needs mu.
+func (s *Socket) findNAT64(now time.Time) {
+	const lookupTimeout = 2 * time.Second
+	if s.config.NAT64 == nil || s.ctx.Err() != nil || !s.lookups.try(now, 2*lookupTimeout, 30*time.Second) {
+		return
+	}
+	s.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
+		defer cancel()
+		prefix := s.config.NAT64(ctx)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.nat64 = prefix
+		for _, p := range s.peers {
+			s.index(p)
+		}
+	})
 }
 
 // Write implements udp.Socket.
@@ -62,32 +150,35 @@ func (s *Socket) Write(batch []udp.Datagram) {
 	s.mu.Lock()
 	s.sweep(now)
 	for _, d := range batch {
-		if s.steer(d, now) {
-			s.direct = append(s.direct, d)
-		}
+		s.send(s.peer(d.Addr, now), d.Data, now)
 	}
 	s.mu.Unlock()
-	s.Socket.Write(s.direct)
+	if len(s.direct) > 0 {
+		s.Socket.Write(s.direct)
+	}
 }
 
-// steer queues d on its peer's tunnel, if any, and reports whether to send it by UDP.
-func (s *Socket) steer(d udp.Datagram, now time.Time) bool {
-	p := s.peers[d.Addr]
-	if p == nil {
-		p = new(peer)
-		s.peers[d.Addr] = p
+// send queues a datagram on the peer's tunnel, or in direct, or both. It needs mu.
+func (s *Socket) send(p *peer, data []byte, now time.Time) {
+	p.writtenAt = now
+	copies := p.copies(now, p.tunnel == nil)
+	if copies {
+		p.unsure = append(p.unsure[:0], data...)
 	}
-	if p.tunnel == nil && p.sentDirect(now) && !s.closed {
-		s.open(p, d.Addr)
+	if p.tunnelled && p.tunnel != nil {
+		p.tunnel.queue(data)
+	} else if p.tunnelled {
+		s.dial(p, now)
 	}
-	if p.tunnel == nil {
-		return true
+	switch {
+	case p.proxied:
+	case copies:
+		for _, addr := range p.addrs {
+			s.direct = append(s.direct, udp.Datagram{Addr: addr, Data: data})
+		}
+	case !p.tunnelled:
+		s.direct = append(s.direct, udp.Datagram{Addr: p.udp, Data: data})
 	}
-	select {
-	case p.tunnel.outgoing <- bytes.Clone(d.Data):
-	default: // dropped, as a full router would
-	}
-	return !p.tunnel.open || p.sentTunnelled(now)
 }
 
 func (s *Socket) sweep(now time.Time) {
@@ -95,9 +186,13 @@ func (s *Socket) sweep(now time.Time) {
 		return
 	}
 	s.swept = now
-	maps.DeleteFunc(s.peers, func(_ netip.AddrPort, p *peer) bool {
-		return p.tunnel == nil && now.Sub(p.written) > idleTimeout
-	})
+	for name, p := range s.peers {
+		if now.Sub(p.writtenAt) > idleTimeout {
+			p.close()
+			s.unindex(p)
+			delete(s.peers, name)
+		}
+	}
 }
 
 // Read implements udp.Socket.
@@ -110,8 +205,13 @@ func (s *Socket) Read(batch []udp.Datagram) (int, error) {
 		if errors.Is(err, os.ErrDeadlineExceeded) && s.rearm() {
 			continue
 		}
-		s.noteAnswers(batch[:n])
-		return n, err
+		kept, leftTLS := s.nameSenders(batch[:n])
+		if leftTLS {
+			s.config.Changed()
+		}
+		if kept > 0 || n == 0 || err != nil {
+			return kept, err
+		}
 	}
 }
 
@@ -125,22 +225,34 @@ func (s *Socket) readTunnelled(batch []udp.Datagram) int {
 	return n
 }
 
-func (s *Socket) noteAnswers(batch []udp.Datagram) {
+// nameSenders gives UDP datagrams the address that links know, and reports whether a route
+// has left TLS. It drops those that came around a proxy, since an answer would tell an entry
+// that it had guessed the client's address. The others move to the front of batch.
+func (s *Socket) nameSenders(batch []udp.Datagram) (kept int, leftTLS bool) {
+	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, d := range batch {
-		if p := s.peers[d.Addr]; p != nil {
-			p.answered()
-			p.hangUp()
+	for i, d := range batch {
+		switch p := s.byAddr[d.Addr]; {
+		case p == nil && s.proxied(d.Addr), p != nil && p.proxied:
+			continue
+		case p != nil:
+			wasTunnelled := p.tunnelled
+			p.heard(now, d.Addr)
+			d.Addr, d.Local = p.name, netip.Addr{}
+			if wasTunnelled && !p.tunnelled {
+				leftTLS, s.udpFails = true, false
+			}
 		}
+		batch[i] = batch[kept]
+		batch[kept] = d
+		kept++
 	}
+	return kept, leftTLS
 }
 
-func (p *peer) hangUp() {
-	if p.tunnel != nil {
-		p.tunnel.cancel()
-		p.tunnel = nil
-	}
+func (s *Socket) proxied(addr netip.AddrPort) bool {
+	return s.config.Proxied != nil && s.config.Proxied(addr.String())
 }
 
 // wake interrupts Read, which thus waits on the kernel and not on a channel.
@@ -173,100 +285,37 @@ func (s *Socket) SetReadDeadline(deadline time.Time) error {
 	return s.Socket.SetReadDeadline(deadline)
 }
 
-// Tunnelled reports whether any entry is being reached over TLS.
+// Tunnelled reports whether any entry is being reached over TLS. One that links
+// have left does not count.
 func (s *Socket) Tunnelled() bool {
+	const inUse = time.Minute // longer than between a link's keep-alives
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range s.peers {
-		if p.tunnel != nil && p.tunnel.open {
+		if p.tunnelled && p.tunnel != nil && time.Since(p.writtenAt) < inUse {
 			return true
 		}
 	}
 	return false
 }
 
-// Reset closes every tunnel and tries UDP afresh, as suits a new network.
+// Reset forgets what was learned of the network, as suits a new one. Where TLS was in
+// use, UDP and a new tunnel are tried together.
 func (s *Socket) Reset() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.lookups = backoff{}
 	for _, p := range s.peers {
-		p.hangUp()
+		p.close()
+		p.route = route{udp: p.udp, tunnelled: p.tunnelled, switches: p.switches + 1}
 	}
-	clear(s.peers)
 }
 
 // Close closes the tunnels and the inner socket.
 func (s *Socket) Close() error {
 	s.mu.Lock()
-	s.closed = true
+	s.cancel()
 	s.mu.Unlock()
-	s.Reset()
 	s.workers.Wait()
 	return s.Socket.Close()
-}
-
-func (s *Socket) open(p *peer, addr netip.AddrPort) {
-	ctx, cancel := context.WithCancel(context.Background())
-	t := &clientTunnel{outgoing: make(chan []byte, queueLength), cancel: cancel}
-	p.tunnel = t
-	s.workers.Go(func() {
-		s.carry(ctx, t, addr)
-		s.mu.Lock()
-		if p.tunnel == t {
-			p.hangUp()
-		}
-		s.mu.Unlock()
-		s.changed()
-	})
-}
-
-// carry runs one tunnel until it fails or ctx ends.
-func (s *Socket) carry(ctx context.Context, t *clientTunnel, addr netip.AddrPort) {
-	conn, err := connect(ctx, s.dial, addr)
-	if err != nil {
-		return
-	}
-	defer conn.NetConn().Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
-	s.mu.Lock()
-	t.open = true
-	s.mu.Unlock()
-	s.changed()
-
-	s.workers.Go(func() {
-		defer t.cancel()
-		t.send(ctx, conn)
-	})
-	frames := newFrameReader(conn)
-	for conn.SetReadDeadline(time.Now().Add(idleTimeout)) == nil {
-		datagram, err := readFrame(frames)
-		if err != nil {
-			return
-		}
-		select {
-		case s.received <- udp.Datagram{Addr: addr, Data: bytes.Clone(datagram)}:
-			s.wake()
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// send writes what is queued, a few datagrams to a TLS record.
-func (t *clientTunnel) send(ctx context.Context, conn net.Conn) {
-	var frames []byte
-	for {
-		select {
-		case datagram := <-t.outgoing:
-			frames = appendFrame(frames[:0], datagram)
-		case <-ctx.Done():
-			return
-		}
-		for range min(len(t.outgoing), 7) {
-			frames = appendFrame(frames, <-t.outgoing)
-		}
-		if writeFrames(conn, frames) != nil {
-			return
-		}
-	}
 }

@@ -1,0 +1,144 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternpost/internal/transport/udp"
+)
+
+// queueLength bounds the datagrams that wait to enter or leave a tunnel.
+const queueLength = 256
+
+// peer is an entry. Its fields are guarded by Socket.mu.
+type peer struct {
+	route
+	name    netip.AddrPort   // as links know it
+	addr6   netip.AddrPort   // optional
+	addrs   []netip.AddrPort // those two, and the first through NAT64
+	proxied bool
+	// tunnel is open. It stays so for a while after the route has left it.
+	tunnel    *clientTunnel
+	stopDial  context.CancelFunc // nil unless one is being opened
+	unsure    []byte             // the last datagram that may have gone nowhere
+	writtenAt time.Time
+}
+
+type clientTunnel struct {
+	outgoing chan []byte
+	cancel   context.CancelFunc
+}
+
+func (t *clientTunnel) queue(datagram []byte) {
+	select {
+	case t.outgoing <- bytes.Clone(datagram):
+	default: // dropped, as a full router would
+	}
+}
+
+func (p *peer) hangUp() {
+	if p.tunnel != nil {
+		p.tunnel.cancel()
+		p.tunnel = nil
+	}
+}
+
+func (p *peer) close() {
+	p.hangUp()
+	if p.stopDial != nil {
+		p.stopDial()
+	}
+}
+
+// dial opens a tunnel in the background, which replaces any that the peer has. It needs mu.
+func (s *Socket) dial(p *peer, now time.Time) {
+	if p.stopDial != nil || s.ctx.Err() != nil || !p.mayDial(now) {
+		return
+	}
+	// An attempt from before a change of network must not hold up the next for long.
+	ctx, cancel := context.WithTimeout(s.ctx, min(4*p.dials.pause, handshakeTimeout))
+	p.stopDial = cancel
+	addrs := slices.Clone(p.addrs)
+	s.workers.Go(func() {
+		conn, err := connectAny(ctx, s.config.Dial, addrs)
+		cancel()
+		s.mu.Lock()
+		p.stopDial = nil
+		if err == nil {
+			s.adopt(p, conn)
+		}
+		s.mu.Unlock()
+		s.config.Changed()
+	})
+}
+
+// adopt needs mu.
+func (s *Socket) adopt(p *peer, conn *tls.Conn) {
+	if s.peers[p.name] != p || !p.opened(time.Now()) {
+		_ = conn.NetConn().Close()
+		return
+	}
+	p.hangUp()
+	ctx, cancel := context.WithCancel(s.ctx)
+	t := &clientTunnel{outgoing: make(chan []byte, queueLength), cancel: cancel}
+	p.tunnel, s.udpFails = t, s.udpFails || !p.trial.running
+	if len(p.unsure) > 0 {
+		t.queue(p.unsure)
+		p.unsure = nil
+	}
+	s.workers.Go(func() {
+		defer conn.NetConn().Close()
+		defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
+		t.send(ctx, conn)
+	})
+	s.workers.Go(func() {
+		s.receive(ctx, conn, p.name)
+		cancel()
+		s.mu.Lock()
+		if p.tunnel == t {
+			p.tunnel = nil
+		}
+		s.mu.Unlock()
+		s.config.Changed()
+	})
+}
+
+func (s *Socket) receive(ctx context.Context, conn net.Conn, from netip.AddrPort) {
+	frames := newFrameReader(conn)
+	for conn.SetReadDeadline(time.Now().Add(idleTimeout)) == nil {
+		datagram, err := readFrame(frames)
+		if err != nil {
+			return
+		}
+		select {
+		case s.received <- udp.Datagram{Addr: from, Data: bytes.Clone(datagram)}:
+			s.wake()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// send writes what is queued, a few datagrams to a TLS record.
+func (t *clientTunnel) send(ctx context.Context, conn net.Conn) {
+	var frames []byte
+	for {
+		select {
+		case datagram := <-t.outgoing:
+			frames = appendFrame(frames[:0], datagram)
+		case <-ctx.Done():
+			return
+		}
+		for range min(len(t.outgoing), 7) {
+			frames = appendFrame(frames, <-t.outgoing)
+		}
+		if writeFrames(conn, frames) != nil {
+			return
+		}
+	}
+}

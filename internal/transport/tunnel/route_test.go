@@ -1,0 +1,111 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/transport/udp"
+)
+
+func TestASilentEntryIsDialledSparingly(t *testing.T) {
+	var r route
+	began, dials := time.Unix(1e9, 0), 0
+	for silence := time.Duration(0); silence < 10*time.Minute; silence += 100 * time.Millisecond {
+		now := began.Add(silence)
+		if r.report(now, Report{Silence: silence}) && r.mayDial(now) {
+			dials++
+			if silence < tunnelSilence {
+				t.Fatalf("dialled after %v", silence)
+			}
+		}
+	}
+	if dials < 60 || dials > 80 {
+		t.Errorf("%d dials in ten silent minutes", dials)
+	}
+}
+
+// Whatever has happened, a route whose UDP works well again ends on it, and stays.
+func TestARouteReturnsToSoundUDP(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		entry, now := netip.MustParseAddrPort("192.0.2.1:443"), time.Unix(1e9, 0)
+		r := route{udp: entry}
+		for _, event := range rapid.SliceOfN(rapid.IntRange(0, 4), 0, 200).Draw(t, "events") {
+			now = now.Add(400 * time.Millisecond)
+			switch event {
+			case 0:
+				r.report(now, Report{Silence: 5 * time.Second})
+			case 1:
+				r.report(now, Report{Traffic: Traffic{Sent: 2, Lost: 1}})
+			case 2:
+				r.opened(now)
+			case 3:
+				r.copies(now, false)
+			case 4:
+				r.heard(now, entry)
+			}
+		}
+		for end := now.Add(longestStay + 2*time.Minute); now.Before(end); now = now.Add(time.Second) {
+			if r.report(now, Report{Traffic: Traffic{Sent: 2, Received: 2}}) && !r.tunnelled && now.Sub(r.switchedAt) > time.Minute {
+				t.Fatal("a sound route wants a tunnel")
+			}
+			if r.copies(now, false) {
+				r.heard(now, entry)
+			}
+		}
+		if r.tunnelled {
+			t.Fatalf("still on TLS: %+v", r)
+		}
+	})
+}
+
+// The examples are those of RFC 6052, section 2.4.
+func TestNAT64Addresses(t *testing.T) {
+	for text, want := range map[string]string{
+		"2001:db8::/32":         "2001:db8:c000:221::",
+		"2001:db8:100::/40":     "2001:db8:1c0:2:21::",
+		"2001:db8:122::/48":     "2001:db8:122:c000:2:2100::",
+		"2001:db8:122:300::/56": "2001:db8:122:3c0:0:221::",
+		"2001:db8:122:344::/64": "2001:db8:122:344:c0:2:2100:0",
+		"2001:db8:122:344::/96": "2001:db8:122:344::c000:221",
+	} {
+		prefix := netip.MustParsePrefix(text)
+		found := prefixOf([]netip.Addr{netip.MustParseAddr("::ffff:192.0.0.170"), embed(prefix, netip.MustParseAddr("192.0.0.171"))})
+		if got := embed(prefix, netip.MustParseAddr("192.0.2.33")); got.String() != want || found != prefix {
+			t.Errorf("%s: made %v, and found %v", text, got, found)
+		}
+	}
+}
+
+func TestAnEntryIsReachedThroughNAT64(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var wire memnet.Network
+		entry := netip.MustParseAddrPort("192.0.2.33:443")
+		gateway := wire.Listen(netip.MustParseAddrPort("[2001:db8:64::c000:221]:443"))
+		defer gateway.Close()
+		go echoDatagrams(gateway)
+		s := Wrap(wire.Listen(wire.NewAddr()), Config{
+			Dial:    func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no TCP") },
+			NAT64:   func(context.Context) netip.Prefix { return netip.MustParsePrefix("2001:db8:64::/96") },
+			Changed: func() {},
+		})
+		defer s.Close()
+		batch := []udp.Datagram{{Data: make([]byte, maxDatagram)}}
+		for began := time.Now(); time.Since(began) < time.Second; {
+			s.Report(entry, Report{Silence: time.Since(began)})
+			s.Write([]udp.Datagram{{Addr: entry, Data: []byte("hello")}})
+			_ = s.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+			if n, _ := s.Read(batch); n == 1 && batch[0].Addr == entry {
+				return
+			}
+		}
+		t.Error("no answer from the entry's own address")
+	})
+}
