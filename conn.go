@@ -6,7 +6,9 @@ import (
 	"net"
 	"time"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/message"
 )
@@ -57,12 +59,19 @@ func (c *Client) streamDialer(state message.State) message.Dial {
 		if err != nil {
 			return nil, err
 		}
-		return streamConn{conn}, nil
+		return streamConn{conn, c.core.tracker}, nil
 	}
 }
 
-// streamConn is a [message.Circuit].
-type streamConn struct{ *Conn }
+// streamConn is a [message.Circuit], and [message.Prekeyed].
+type streamConn struct {
+	*Conn
+	tracker *directory.Tracker
+}
+
+func (c streamConn) Prekey(inbox keys.ID) *message.Prekey {
+	return message.FindPrekey(c.tracker.Current().Prekeys, inbox, c.tracker.Now())
+}
 
 func (c streamConn) BlameExit(timedOut bool) { c.circuit.BlameExit(timedOut) }
 func (c streamConn) Expired() bool           { return c.circuit.Expired() }

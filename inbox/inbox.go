@@ -8,7 +8,6 @@ package inbox
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -38,7 +37,7 @@ const (
 type Inbox struct {
 	// Fixed at construction.
 	key     keys.ID
-	tls     *tls.Config
+	server  *message.Server
 	store   *store.Store
 	logger  *slog.Logger
 	transit transit
@@ -127,7 +126,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 	for code := range in.warned {
 		in.warned[code].Interval = warnInterval
 	}
-	in.tls, err = c.serverTLS(identity)
+	in.server, err = c.server(identity, clocks.Now)
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -143,6 +142,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 		in.stop(ErrClosed)
 		in.mu.Unlock()
 		in.working.Wait()
+		in.server.Close()
 		return in.store.Close()
 	})
 	in.working.Go(in.sweep)

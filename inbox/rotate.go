@@ -1,7 +1,6 @@
 package inbox
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
@@ -42,12 +42,12 @@ func (c Config) succession(key keys.ID) (chain [][]byte, _ error) {
 	return chain, nil
 }
 
-func (c Config) serverTLS(identity *keys.Identity) (*tls.Config, error) {
+func (c Config) server(identity *keys.Identity, now func() time.Time) (*message.Server, error) {
 	chain, err := c.succession(identity.ID())
 	if err != nil {
 		return nil, err
 	}
-	return message.ServerTLS(identity, chain...)
+	return message.NewServer(identity, now, chain...)
 }
 
 // RotateKey gives the inbox in dir a new key, which the old one vouches for, and deletes

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/store"
-	"lanternpost/internal/base/accept"
 	"lanternpost/internal/message"
 )
 
@@ -38,6 +38,7 @@ type session struct {
 
 	// Fixed once the hello is read.
 	secure   net.Conn
+	frames   io.Reader // what secure delivers
 	stream   StreamID
 	side     bool             // it carries an attachment or a download
 	download message.Position // the reply whose file it sends
@@ -106,6 +107,9 @@ func (s *session) finish() {
 	s.greeted = false // so that no sender starts
 	s.mu.Unlock()
 	s.hangUp()
+	if s.secure != nil {
+		s.secure.Close()
+	}
 	s.in.unsubscribe(s)
 	s.helpers.Wait()
 	s.in.transit.repay(s.loan)
@@ -122,10 +126,28 @@ func (s *session) end() {
 	s.progress.Broadcast()
 }
 
-func (s *session) readHello() (message.Hello, error) {
+// readHello also reports whether a whole message came with it.
+func (s *session) readHello() (_ message.Hello, accompanied bool, _ error) {
 	_ = s.SetDeadline(time.Now().Add(helloTimeout))
-	s.secure = accept.TLS(s.Conn, s.in.tls)
-	kind, body, err := message.ReadFrame(s.secure, func(size int) error {
+	secure, err := s.in.server.Accept(s.Conn)
+	if err != nil {
+		return message.Hello{}, false, err
+	}
+	s.secure, s.frames = secure, secure
+	record := make([]byte, smallFrame)
+	n, err := secure.Read(record)
+	if err != nil {
+		return message.Hello{}, false, err
+	}
+	arrived := bytes.NewBuffer(record[:n])
+	s.frames = io.MultiReader(arrived, secure)
+	hello, err := s.parseHello()
+	kind, size, cutShort := message.ReadHeader(bytes.NewReader(arrived.Bytes()))
+	return hello, cutShort == nil && kind == message.KindMessage && message.HeaderSize+size <= arrived.Len(), err
+}
+
+func (s *session) parseHello() (message.Hello, error) {
+	kind, body, err := message.ReadFrame(s.frames, func(size int) error {
 		if size > smallFrame {
 			return message.ErrProtocol
 		}
@@ -135,7 +157,10 @@ func (s *session) readHello() (message.Hello, error) {
 		return message.Hello{}, err
 	}
 	if kind == message.KindProbe {
-		return message.Hello{}, cmp.Or(message.AnswerProbe(s.secure, body), io.EOF)
+		return message.Hello{}, cmp.Or(message.AnswerProbe(struct {
+			io.Reader
+			io.Writer
+		}{s.frames, s.secure}, body), io.EOF)
 	}
 	_ = s.SetDeadline(time.Time{})
 	if kind != message.KindHello || len(body) == 0 {
@@ -151,7 +176,8 @@ func (s *session) readHello() (message.Hello, error) {
 func (s *session) greet() (hello message.Hello, err error) {
 	// The handshake needs a deep stack, which an idle connection should not keep.
 	var greeting sync.WaitGroup
-	greeting.Go(func() { hello, err = s.readHello() })
+	var accompanied bool
+	greeting.Go(func() { hello, accompanied, err = s.readHello() })
 	greeting.Wait()
 	if err == nil {
 		s.stream, s.download = hello.ID(), hello.Download
@@ -167,7 +193,9 @@ func (s *session) greet() (hello message.Hello, err error) {
 			Work: hello.Work, First: true, After: hello.Saved, Marks: hello.Marks,
 		}
 		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true
-		s.save()
+		if !accompanied { // else the welcome shares a sync and a write with the receipt
+			s.save()
+		}
 	}
 	s.startSender() // for a refusal that came before the hello
 	return hello, err
@@ -181,7 +209,7 @@ func (s *session) read() error {
 	}
 	chain, last := message.NewChain(hello.Secret, hello.Attachment), hello.Saved
 	for {
-		kind, size, err := message.ReadHeader(s.secure)
+		kind, size, err := message.ReadHeader(s.frames)
 		switch {
 		case err != nil:
 		case kind == message.KindProgress:
@@ -224,7 +252,7 @@ func (s *session) readMessage(chain *message.Chain, last message.Position, size 
 func (s *session) readPiece(size int) ([]byte, loan, error) {
 	if size <= smallFrame {
 		body := make([]byte, size)
-		if _, err := io.ReadFull(s.secure, body); err != nil {
+		if _, err := io.ReadFull(s.frames, body); err != nil {
 			return nil, loan{}, err
 		}
 		borrowed, err := s.in.transit.borrow(s.ctx, size)
@@ -236,7 +264,7 @@ func (s *session) readPiece(size int) ([]byte, loan, error) {
 	}
 	body := make([]byte, size)
 	_ = s.SetReadDeadline(time.Now().Add(chunkTimeout))
-	if _, err := io.ReadFull(s.secure, body); err != nil {
+	if _, err := io.ReadFull(s.frames, body); err != nil {
 		s.in.transit.repay(borrowed)
 		return nil, loan{}, err
 	}
@@ -265,7 +293,7 @@ func (s *session) onMessage(incoming store.Incoming, borrowed loan) error {
 
 func (s *session) readProgress(size int) error {
 	body := make([]byte, size)
-	if _, err := io.ReadFull(s.secure, body); err != nil {
+	if _, err := io.ReadFull(s.frames, body); err != nil {
 		return err
 	}
 	progress, _, err := message.Decode[message.Progress](body)

@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -109,14 +110,14 @@ func Start(ctx context.Context, options Options) (*Network, error) {
 
 func (n *Network) start(ctx context.Context, options Options) error {
 	relays := entries + exits + options.Middles
+	if err := n.startInbox(ctx, options.Logger); err != nil {
+		return err
+	}
 	if err := n.startAuthority(options, relays); err != nil {
 		return err
 	}
 	for i := range relays {
 		n.startRelay(i, options.Logger)
-	}
-	if err := n.startInbox(ctx, options.Logger); err != nil {
-		return err
 	}
 	watcher, err := lanternpost.New(n.Config)
 	if err != nil {
@@ -159,8 +160,9 @@ func (n *Network) startAuthority(options Options, relays int) error {
 		// It serves on the listener above, so no other test can take its port, and it has no peers.
 		Address: address, PeerAddress: address, Listen: anyPort, PeerListen: "127.0.0.1:00", // the two must differ as text
 	}
+	inboxPort := n.InboxAddress[strings.LastIndex(n.InboxAddress, ":"):] // named, so that its prekey is listed
 	rules := authority.Rules{
-		Epoch: config.Duration(options.Epoch), Destinations: []string{"127.0.0.1:*", "[::1]:*", "localhost:*"},
+		Epoch: config.Duration(options.Epoch), Destinations: []string{"127.0.0.1:*", "[::1]:*", "localhost:*", "localhost" + inboxPort},
 		PrivateNetwork: true, SharedSubnets: true,
 	}
 	probing := authority.Probing{FoundingRelays: relays, ProbeLength: config.Duration(200 * time.Millisecond)}

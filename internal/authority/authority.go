@@ -62,6 +62,7 @@ type authority struct {
 	agreed  watched[agreed]
 	ballot  watched[ownBallot]
 	stalled watched[stall]
+	prekeys watched[[][]byte]
 	// live is set once entries arrive as they are agreed, rather than from a checkpoint at start-up.
 	live atomic.Bool
 	// witnessed is the newest header that this authority lacked when it was shown.
@@ -138,7 +139,8 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
-	for _, loop := range []func(context.Context){a.log.Run, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.measure, a.surveyor.tryCircuits} {
+	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, hooks.Dial) }
+	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.measure, a.surveyor.tryCircuits} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

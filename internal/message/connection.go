@@ -2,6 +2,7 @@ package message
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -22,11 +23,17 @@ const (
 
 var errSilent = errors.New("the inbox did not answer in time")
 
+// secureConn is a connection whose handshake is over once a Read has returned data.
+type secureConn interface {
+	net.Conn
+	ConnectionState() tls.ConnectionState
+}
+
 // connection is a stream's use of one circuit.
 type connection struct {
 	stream   *Stream
 	raw      net.Conn
-	secure   net.Conn
+	secure   secureConn
 	slowness int // multiplies patience, after failures
 	opened   time.Time
 	watchdog *time.Timer
@@ -123,7 +130,7 @@ func (c *connection) expired() bool {
 
 // offerConnection sends a new connection, or nil if none could be made.
 func (s *Stream) offerConnection(ctx context.Context, to chan<- *connection) {
-	conn, _ := s.connect(ctx, 0)
+	conn, _ := s.connect(ctx, 0, false) // nothing waits for it
 	select {
 	case to <- conn:
 	case <-ctx.Done():

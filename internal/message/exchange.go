@@ -151,14 +151,19 @@ func (c *connection) onRefusal(body []byte) error {
 			return fmt.Errorf("%w: a challenge that cannot be met", ErrProtocol)
 		}
 		s.challenge = &challenge
-		for _, delivery := range s.queue {
-			if delivery.firstSent == c {
-				delivery.firstSent = nil // no copy of it is on its way
-			}
-		}
+		c.reassign(nil) // no copy is on its way
 	}
 	if !refusal.Code.Temporary() {
 		s.end(refusal.Code, c)
 	}
 	return refusal.Code
+}
+
+// reassign changes which connection counts as the first to carry what this one was first to.
+func (c *connection) reassign(to *connection) {
+	for _, delivery := range c.stream.queue {
+		if delivery.firstSent == c {
+			delivery.firstSent = to
+		}
+	}
 }

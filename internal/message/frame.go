@@ -47,7 +47,8 @@ const (
 )
 
 const (
-	headerSize   = 4
+	// HeaderSize is that of a frame's kind and length.
+	HeaderSize   = 4
 	positionSize = 8 + len(Hash{})
 	recordSize   = 16 << 10 // the most that one TLS record holds
 )
@@ -65,7 +66,7 @@ func (k Kind) maxSize() int {
 
 // ReadHeader reads the start of a frame, and returns the size of its body.
 func ReadHeader(r io.Reader) (Kind, int, error) {
-	var header [headerSize]byte
+	var header [HeaderSize]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return 0, 0, err
 	}
@@ -119,11 +120,11 @@ func WriteFrames(w io.Writer, frames ...Frame) error {
 	defer buffer.Reset(nil)
 	buffer.Reset(w)
 	for _, frame := range frames {
-		head := append(buffer.AvailableBuffer(), make([]byte, headerSize)...)
+		head := append(buffer.AvailableBuffer(), make([]byte, HeaderSize)...)
 		if frame.Fields != nil {
 			head = Encode(head, frame.Fields)
 		}
-		binary.BigEndian.PutUint32(head, uint32(frame.Kind)<<24|uint32(len(head)-headerSize+len(frame.Payload)+frame.Follows))
+		binary.BigEndian.PutUint32(head, uint32(frame.Kind)<<24|uint32(len(head)-HeaderSize+len(frame.Payload)+frame.Follows))
 		// Flush reports the first error of these two.
 		_, _ = buffer.Write(head)
 		_, _ = buffer.Write(frame.Payload)

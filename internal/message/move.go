@@ -2,7 +2,6 @@ package message
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"strings"
 )
@@ -22,9 +21,9 @@ func (s *Stream) dial(ctx context.Context) (net.Conn, error) {
 
 // follow is called with the lock held, at a connection's first welcome. It takes the
 // inbox's key and place from there. An earlier key is no longer accepted after that.
-func (s *Stream) follow(secure net.Conn, moveTo string) {
-	if conn, ok := secure.(*tls.Conn); ok {
-		s.state.Inbox.Key = KeyOf(conn.ConnectionState().PeerCertificates[0])
+func (s *Stream) follow(secure secureConn, moveTo string) {
+	if secure != nil {
+		s.state.Inbox.Key = KeyOf(secure.ConnectionState().PeerCertificates[0])
 	}
 	s.state.Inbox.HostPort, s.state.Former, s.tryFormer = s.dialed, "", false
 	if moveTo := strings.ToLower(moveTo); moveTo != s.dialed && CheckHostPort(moveTo) == nil {

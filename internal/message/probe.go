@@ -37,7 +37,7 @@ func (p Probe) Send(secure net.Conn) error {
 }
 
 // AnswerProbe takes the body of a KindProbe frame. The connection is to be closed afterwards.
-func AnswerProbe(secure net.Conn, body []byte) error {
+func AnswerProbe(secure io.ReadWriter, body []byte) error {
 	p, _, err := Decode[Probe](body)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 )
 
@@ -29,7 +30,7 @@ func (s *Stream) run() {
 	for failures := 0; s.ctx.Err() == nil; {
 		var err error
 		if conn == nil {
-			conn, err = s.connect(s.ctx, failures)
+			conn, err = s.connect(s.ctx, failures, true)
 		}
 		if err == nil {
 			old := conn
@@ -118,24 +119,42 @@ func backoff(err error, failures int, jitter float64) time.Duration {
 	return pause + time.Duration(jitter*float64(pause))
 }
 
-// connect dials and completes the TLS handshake.
-func (s *Stream) connect(ctx context.Context, failures int) (*connection, error) {
+// Prekeyed is a connection that knows the prekeys of the consensus in force.
+type Prekeyed interface {
+	// Prekey returns an inbox's, or nil.
+	Prekey(inbox keys.ID) *Prekey
+}
+
+// connect dials, and completes the TLS handshake unless it may use early data.
+func (s *Stream) connect(ctx context.Context, failures int, early bool) (*connection, error) {
 	raw, err := s.dial(ctx)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := s.secure(ctx, raw, failures)
-	blame(ctx, raw, err)
-	return conn, err
-}
-
-func (s *Stream) secure(ctx context.Context, raw net.Conn, failures int) (_ *connection, err error) {
 	c := &connection{stream: s, raw: raw, slowness: 1 << min(failures, 3), opened: time.Now()}
-	ctx, cancel := context.WithTimeout(ctx, c.patience(0))
-	defer cancel()
-	if c.secure, err = Handshake(ctx, raw, s.State().Inbox.Key); err != nil {
+	if c.secure, err = c.encrypt(ctx, early); err != nil {
 		raw.Close()
+		blame(ctx, raw, err)
 		return nil, err
 	}
 	return c, nil
+}
+
+func (c *connection) encrypt(ctx context.Context, early bool) (secureConn, error) {
+	inbox := c.stream.State().Inbox.Key
+	if listed, ok := c.raw.(Prekeyed); ok && early {
+		if prekey := listed.Prekey(inbox); prekey != nil {
+			return startEarly(c.raw, inbox, prekey, c.onDeclined)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.patience(0))
+	defer cancel()
+	return Handshake(ctx, c.raw, inbox)
+}
+
+// onDeclined notes that the exit holds a copy of what was sent, which an inbox may yet take.
+func (c *connection) onDeclined() {
+	c.stream.mu.Lock()
+	defer c.stream.mu.Unlock()
+	c.reassign(new(connection))
 }

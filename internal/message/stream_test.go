@@ -3,7 +3,6 @@ package message
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -26,6 +25,8 @@ const roundTrip = 400 * time.Millisecond
 type script struct {
 	answer func(circuit int, position Position) []Frame
 	refuse func(circuit int) error
+	// The source knows a prekey, and if stale, one that the inbox has lost.
+	prekeyed, stale bool
 
 	mu       sync.Mutex
 	dialed   []time.Time
@@ -36,9 +37,11 @@ func receipt(_ int, position Position) []Frame { return []Frame{{Kind: KindRecei
 
 func (s *script) open(t *testing.T) *Stream {
 	identity := keys.Generate()
-	config, err := ServerTLS(identity)
-	if err != nil {
-		t.Fatal(err)
+	server, prekey := newServer(t, identity)
+	if s.stale {
+		server, _ = newServer(t, identity)
+	} else if !s.prekeyed {
+		prekey = nil
 	}
 	stream := Open(t.Context(), NewState(Address{identity.ID(), "inbox.test:1"}, time.Now()), func(context.Context) (net.Conn, error) {
 		s.mu.Lock()
@@ -50,8 +53,8 @@ func (s *script) open(t *testing.T) *Stream {
 			}
 		}
 		near, far := net.Pipe()
-		go s.serve(tls.Server(delay(far), config), len(s.dialed))
-		return aging{near, time.Now()}, nil
+		go s.serve(server, delay(far), len(s.dialed))
+		return aging{near, time.Now(), prekey}, nil
 	})
 	t.Cleanup(func() {
 		stream.Close()
@@ -64,13 +67,20 @@ func (s *script) open(t *testing.T) *Stream {
 type aging struct {
 	net.Conn
 	dialed time.Time
+	prekey *Prekey
 }
+
+func (a aging) Prekey(keys.ID) *Prekey { return a.prekey }
 
 func (aging) BlameExit(bool)  {}
 func (a aging) Expired() bool { return time.Since(a.dialed) > 10*time.Minute }
 
-func (s *script) serve(conn *tls.Conn, circuit int) {
-	defer conn.NetConn().Close()
+func (s *script) serve(server *Server, raw net.Conn, circuit int) {
+	defer raw.Close()
+	conn, err := server.Accept(raw)
+	if err != nil {
+		return
+	}
 	var chain *Chain
 	var last Position
 	for {

@@ -67,46 +67,28 @@ func succeeds(chain []*x509.Certificate, known keys.ID) bool {
 	return false
 }
 
-// Handshake secures raw, and checks that the far end holds inbox's key or its successor.
-// The client's Finished goes out with the first write, in the same cells.
-func Handshake(ctx context.Context, raw net.Conn, inbox keys.ID) (*tls.Conn, error) {
-	corked := &corkedConn{Conn: raw}
+// sourceTLS accepts only inbox's key or its successor. It corks the connection before the
+// source's Finished, so that this goes out with the next write, in the same cells.
+func sourceTLS(inbox keys.ID, wire *corkedConn) *tls.Config {
 	config := baseTLS()
 	config.InsecureSkipVerify = true // the pinned key below stands in for a certificate chain
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if !succeeds(state.PeerCertificates, inbox) {
 			return ErrWrongInbox
 		}
-		corked.holding = true
+		wire.cork()
 		return nil
 	}
-	conn := tls.Client(corked, config)
+	return config
+}
+
+// Handshake secures raw, and checks that the far end holds inbox's key or its successor.
+func Handshake(ctx context.Context, raw net.Conn, inbox keys.ID) (*tls.Conn, error) {
+	wire := &corkedConn{Conn: raw}
+	conn := tls.Client(wire, sourceTLS(inbox, wire))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
-	corked.holding = false
+	wire.prefixNextWrite(wire.uncork())
 	return conn, nil
-}
-
-// corkedConn keeps what is written while holding, and sends it with the next write.
-type corkedConn struct {
-	net.Conn
-	holding bool
-	held    []byte
-}
-
-func (c *corkedConn) Write(p []byte) (int, error) {
-	if !c.holding && c.held == nil {
-		return c.Conn.Write(p)
-	}
-	c.held = append(c.held, p...)
-	if c.holding {
-		return len(p), nil
-	}
-	joined := c.held
-	c.held = nil
-	if _, err := c.Conn.Write(joined); err != nil {
-		return 0, err
-	}
-	return len(p), nil
 }

@@ -1,9 +1,9 @@
 package relay
 
 import (
-	"encoding/binary"
 	"time"
 
+	"lanternpost/internal/base/bloom"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory/consensus"
 )
@@ -23,11 +23,10 @@ type earlyData struct {
 // buildFilter is a Bloom filter of one epoch's builds.
 type buildFilter struct {
 	epoch uint64
-	bits  []byte
+	bits  bloom.Filter
 }
 
 func newEarlyData(memory int64, firstRun bool) earlyData {
-	// A filter of the full size errs once in a hundred times after 800,000 builds.
 	e := earlyData{bytes: int(max(min(memory/256, 1<<20), 1))}
 	if firstRun {
 		e.known = true
@@ -54,10 +53,5 @@ func (e *earlyData) admit(tag onion.Tag, epoch, inForce uint64) (fresh bool) {
 		*filter = buildFilter{epoch, make([]byte, e.bytes)}
 	}
 	// The tag is an ephemeral public key, which nobody knows before its client sends it.
-	for word := tag[:20]; len(word) > 0; word = word[4:] {
-		bit := binary.BigEndian.Uint32(word) % uint32(8*e.bytes)
-		fresh = fresh || filter.bits[bit/8]>>(bit%8)&1 == 0
-		filter.bits[bit/8] |= 1 << (bit % 8)
-	}
-	return fresh
+	return filter.bits.Add([20]byte(tag[:]))
 }

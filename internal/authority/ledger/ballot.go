@@ -44,6 +44,8 @@ type Vote struct {
 	// DeadAddr6 lists the relays whose second address was tried and did not answer.
 	DeadAddr6 []keys.ID
 	Reports   []weights.Report
+	// Prekeys are what the inboxes offered.
+	Prekeys [][]byte
 }
 
 // Vote returns a ballot for a state that is not Signing.
@@ -58,6 +60,7 @@ func (s *State) Vote(author *keys.Identity, v Vote) []byte {
 	addBytes(&b, v.Terms.encode())
 	b.AddUint32(v.Quota)
 	addList(&b, v.Descriptors)
+	addList(&b, v.Prekeys)
 	dead := map[keys.ID]uint8{}
 	for _, id := range v.DeadAddr6 {
 		dead[id] = flagDeadAddr6
@@ -164,7 +167,8 @@ func (s *State) open(signed []byte) (b ballot, err error) {
 func decodeVote(s cryptobyte.String) (v Vote, err error) {
 	var start uint64
 	var terms []byte
-	if !s.ReadUint64(&start) || !readBytes(&s, &terms) || !s.ReadUint32(&v.Quota) || !readList(&s, &v.Descriptors, MaxDescriptors) {
+	if !s.ReadUint64(&start) || !readBytes(&s, &terms) || !s.ReadUint32(&v.Quota) || !readList(&s, &v.Descriptors, MaxDescriptors) ||
+		!readList(&s, &v.Prekeys, consensus.MaxPrekeys) {
 		return v, errMalformed
 	}
 	v.Start = time.UnixMilli(int64(start))

@@ -156,6 +156,7 @@ func (s *State) decide(ballots []ballot) (*State, error) {
 	if next.unsigned, next.Weights, err = weights.Next(params, s.Weights, parent, in); err != nil {
 		return nil, err
 	}
+	next.unsigned.Prekeys = agreedPrekeys(ballots, consensus.Faulty(len(s.Terms.Members)))
 	if parent == nil {
 		err = checkFounding(next.unsigned, median(ballots, func(v Vote) int64 { return int64(v.Quota) }))
 	}

@@ -13,18 +13,19 @@ var errNoData = errors.New("too many TLS bytes without any data")
 
 // TLS is tls.Server, but fails once a peer sends much that yields no data. crypto/tls
 // would gather up to 256 KiB of one handshake message, at any time in a connection's life.
-// The first Read does the handshake, and must return before any Write.
-func TLS(raw net.Conn, config *tls.Config) net.Conn {
-	metered := &meteredConn{Conn: raw}
-	return secureConn{tls.Server(metered, config), metered}
+// Handshake or the first Read must return before any Write.
+func TLS(raw net.Conn, config *tls.Config) *TLSConn {
+	metered := &meteredConn{Conn: raw, left: recordAllowance}
+	return &TLSConn{tls.Server(metered, config), metered}
 }
 
-type secureConn struct {
-	net.Conn
+// TLSConn is what TLS returns.
+type TLSConn struct {
+	*tls.Conn
 	raw *meteredConn
 }
 
-func (c secureConn) Read(p []byte) (int, error) {
+func (c *TLSConn) Read(p []byte) (int, error) {
 	c.raw.left = recordAllowance
 	return c.Conn.Read(p)
 }

@@ -56,7 +56,7 @@ func Diff(base, target *Document) []byte {
 	out := bytes.NewBuffer(append([]byte{formatVersion}, hash[:]...))
 	// Neither a valid level nor writing to memory can fail. Flushing gives each part its own code table.
 	compressor, _ := flate.NewWriter(out, flate.DefaultCompression)
-	for _, part := range [][]byte{target.appendHead(nil), changes, values, append(appendNumber(nil, count), added...)} {
+	for _, part := range [][]byte{target.appendHead(nil), changes, values, target.appendPrekeys(append(appendNumber(nil, count), added...))} {
 		_, _ = compressor.Write(part)
 		_ = compressor.Flush()
 	}

@@ -132,6 +132,7 @@ type Document struct {
 	Destinations []string      // see Allows
 	TierShares   []uint16      // per mille, slowest first; see TierSharesOf
 	Relays       []Relay       // by ascending ID
+	Prekeys      [][]byte      // the inboxes' short-lived keys, each signed by its inbox
 
 	headerOnce sync.Once
 	header     Header

@@ -29,7 +29,7 @@ func (d *Document) Encode() []byte {
 	for i := range d.Relays {
 		b = appendRelay(b, &d.Relays[i])
 	}
-	return b
+	return d.appendPrekeys(b)
 }
 
 // bodyHash is the hash of Encode's bytes, without holding them all.
@@ -39,7 +39,7 @@ func (d *Document) bodyHash() Hash {
 		hash.Write(b)
 		b = appendRelay(b[:0], &d.Relays[i])
 	}
-	hash.Write(b)
+	hash.Write(d.appendPrekeys(b))
 	return Hash(hash.Sum(nil))
 }
 
@@ -59,7 +59,11 @@ func appendNumber[N int | uint16 | uint32](b []byte, n N) []byte {
 }
 
 func (d *Document) appendHead(b []byte) []byte {
+	version := len(b)
 	b = appendPreamble(b, d.Epoch, d.Start, d.Length, d.Parent)
+	if len(d.Prekeys) > 0 {
+		b[version] = prekeysVersion
+	}
 	b = appendNumber(b, len(d.Destinations))
 	for _, destination := range d.Destinations {
 		b = append(appendNumber(b, len(destination)), destination...)
@@ -72,7 +76,7 @@ func (d *Document) appendHead(b []byte) []byte {
 }
 
 func (r *reader) head() *Document {
-	h := r.preamble()
+	h := r.preamble(prekeysVersion)
 	d := &Document{Epoch: h.Epoch, Start: h.Start, Length: h.Length, Parent: h.Parent}
 	for range r.number(MaxDestinations) {
 		d.Destinations = append(d.Destinations, string(r.take(int(r.number(maxDestinationLength)))))
@@ -84,6 +88,7 @@ func (r *reader) head() *Document {
 }
 
 func (r *reader) finish(d *Document) (*Document, error) {
+	d.Prekeys = r.prekeys()
 	if len(r.rest) > 0 {
 		r.fail("trailing bytes")
 	}

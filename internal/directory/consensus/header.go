@@ -137,7 +137,7 @@ func (s SignedHeader) Encode() []byte { return append(s.encode(), s.signatures..
 // DecodeSignedHeader parses a signed header. It does not verify it.
 func DecodeSignedHeader(data []byte) (SignedHeader, error) {
 	r := reader{rest: data}
-	s := SignedHeader{Header: r.preamble()}
+	s := SignedHeader{Header: r.preamble(formatVersion)}
 	s.Body = Hash(r.take(sha256.Size))
 	if r.err == nil && (len(data) > MaxSignedHeaderSize || len(r.rest)%signatureSize != 0) {
 		r.fail("wrong length")

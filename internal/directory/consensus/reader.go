@@ -49,9 +49,9 @@ func (r *reader) number(limit uint32) uint32 {
 	return uint32(value)
 }
 
-func (r *reader) preamble() Header {
-	if version := r.byte(); version != formatVersion {
-		r.fail("format version %d, but this program reads version %d", version, formatVersion)
+func (r *reader) preamble(newest byte) Header {
+	if version := r.byte(); version < formatVersion || version > newest {
+		r.fail("format version %d, but this program reads up to version %d", version, newest)
 	}
 	return Header{
 		Epoch:  binary.BigEndian.Uint64(r.take(8)),

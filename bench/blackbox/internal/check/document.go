@@ -82,7 +82,8 @@ func parseItem(item []byte) (document, error) {
 	d.epoch, d.parent, d.hash = binary.BigEndian.Uint64(d.header[1:]), [32]byte(d.header[21:]), sha256.Sum256(d.header)
 
 	r := reader{unread: body}
-	if !bytes.Equal(r.take(sharedFields), d.header[:sharedFields]) || sha256.Sum256(body) != [32]byte(d.header[sharedFields:]) {
+	version := r.fixed(1)
+	if !bytes.Equal(r.take(sharedFields-1), d.header[1:sharedFields]) || sha256.Sum256(body) != [32]byte(d.header[sharedFields:]) {
 		return document{}, errors.New("the header is another document's")
 	}
 	for destinations := r.number(); destinations > 0 && !r.short; destinations-- {
@@ -95,7 +96,10 @@ func parseItem(item []byte) (document, error) {
 		id := [32]byte(r.take(64))
 		d.relays[id] = parseRelay(&r)
 	}
-	if r.short || len(r.unread) > 0 {
+	for version == 2 && len(r.unread) > 0 && !r.short { // prekeys
+		r.take(r.number())
+	}
+	if r.short || len(r.unread) > 0 || version != 1 && version != 2 {
 		return document{}, errors.New("the document does not follow its format")
 	}
 	return d, nil

@@ -1,0 +1,64 @@
+package message
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"io"
+	"net"
+	"time"
+
+	"lanternpost/internal/base/accept"
+	"lanternpost/internal/base/keys"
+)
+
+// Server is the inbox's side of the encryption.
+type Server struct {
+	plain, early *tls.Config
+	prekeys      prekeyRing
+}
+
+// NewServer takes what ServerTLS does, and the clock by which to date prekeys.
+func NewServer(identity *keys.Identity, now func() time.Time, succession ...[]byte) (*Server, error) {
+	plain, err := ServerTLS(identity, succession...)
+	if err != nil {
+		return nil, err
+	}
+	early := plain.Clone()
+	early.NextProtos = []string{earlyProtocol}
+	return &Server{plain, early, prekeyRing{identity: identity, now: now}}, nil
+}
+
+// Close erases the prekeys.
+func (s *Server) Close() { s.prekeys.erase(func(*heldPrekey) bool { return true }) }
+
+// Prekey returns the one that is on offer, encoded.
+func (s *Server) Prekey() ([]byte, error) { return s.prekeys.offer() }
+
+// Accept secures a connection. The first Read must return before any Write, and Close
+// must follow that of raw. After a request for the prekey, it returns io.EOF.
+func (s *Server) Accept(raw net.Conn) (net.Conn, error) {
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(raw, first); err != nil {
+		return nil, err
+	}
+	switch first[0] {
+	case opensPrekeyRequest:
+		prekey, err := s.Prekey()
+		if err == nil {
+			_, err = raw.Write(prekey)
+		}
+		return nil, cmp.Or(err, io.EOF)
+	case opensEarlyData:
+		return s.acceptEarly(raw)
+	}
+	return accept.TLS(readingFrom{raw, io.MultiReader(bytes.NewReader(first), raw)}, s.plain), nil
+}
+
+// readingFrom is a connection with another reader.
+type readingFrom struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c readingFrom) Read(p []byte) (int, error) { return c.reader.Read(p) }
