@@ -176,11 +176,11 @@ func (a *application) ProcessProposal(_ context.Context, block *abci.RequestProc
 // than the last, so a proposer could stop the log by going to the last that can be encoded.
 // CometBFT's own bound also applies to agreed blocks, which would stop a member whose clock is slow.
 func (l *Log) latestBlockTime() time.Time {
-	from := l.Now()
-	if newest := l.newest(); newest != nil && newest.block.Time.After(from) {
-		from = newest.block.Time
+	times := []time.Time{l.Now(), time.Now()} // CometBFT stamps votes by the machine's own clock
+	if newest := l.newest(); newest != nil {
+		times = append(times, newest.block.Time)
 	}
-	return from.Add(time.Hour)
+	return slices.MaxFunc(times, time.Time.Compare).Add(time.Hour)
 }
 
 func (a *application) FinalizeBlock(_ context.Context, block *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
