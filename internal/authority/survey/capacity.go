@@ -2,125 +2,75 @@ package survey
 
 import (
 	"slices"
-	"time"
 
 	"lanternpost/internal/authority/weights"
 )
 
-// maxRetries bounds the extra probes that one relay can cause in a sweep.
-const maxRetries = 4
+const (
+	// An estimate rests on the readings of this many intervals.
+	windowIntervals = 4
+	// A relay keeps its size while it delivers 1/tolerance of it. Drills are paced, so
+	// noise can only lower a reading. Every cheat gains this much too.
+	tolerance = 1.1
+	// No estimate is over fallLimit times the readings of either of the last two intervals.
+	fallLimit = 1.4
+	// A long-term capacity follows the readings over about this many intervals.
+	longTermIntervals = 720
+)
 
-type plannedBatch struct {
-	at      time.Time
-	members []*subject
+// window holds the latest readings, in kbit/s, oldest first.
+type window []float64
+
+func (w *window) add(kbit float64, length int) {
+	*w = append(slices.Delete(*w, 0, max(0, len(*w)+1-length)), kbit)
 }
 
-// NextBatch returns relays to measure now, all at the same time. If there are
-// none, it returns when to ask again, unless Update is called first.
-func (s *Survey) NextBatch(now time.Time) (batch []weights.Candidate, wake time.Time) {
-	if s.doc == nil {
-		return s.nextFoundingBatch(now)
+func (w window) mean() (mean float64) {
+	for _, kbit := range w {
+		mean += kbit / float64(len(w))
 	}
-	if len(s.plan) == 0 && !now.Before(s.sweepEnd) {
-		s.planSweep(now)
-	}
-	if len(s.second) == 0 {
-		s.planSecondLooks()
-	}
-	due := s.sweepEnd
-	if len(s.second) > 0 {
-		due = now
-	} else if len(s.plan) > 0 {
-		due = s.plan[0].at
-	}
-	slot := s.freeSlot(later(now, due))
-	slot += s.slotsUntilTurn(slot)
-	start := later(s.slotStart(slot), due)
-	if start.After(now) {
-		return nil, start
-	}
-
-	// Second looks come first, but cannot hold up the sweep for more than every other turn.
-	var members []*subject
-	overdue := len(s.plan) > 0 && !s.plan[0].at.After(now)
-	if len(s.second) > 0 && (!overdue || slot/s.turns()%2 == 0) {
-		members, s.second = s.second[0], s.second[1:]
-	} else if overdue {
-		members, s.plan = s.plan[0].members, s.plan[1:]
-	}
-	return s.begin(slot, members), now
+	return mean
 }
 
-// nextFoundingBatch measures a network that has no document yet as quickly as it
-// can. The authorities take turns for each relay, so all of them can work at once.
-func (s *Survey) nextFoundingBatch(now time.Time) (batch []weights.Candidate, wake time.Time) {
-	slot := s.freeSlot(now)
-	if start := s.slotStart(slot); start.After(now) {
-		return nil, start
-	}
-	// Relays that keep failing must not take the turns of those that have had none.
-	eager := func(r *subject) bool { return !r.settled && r.looks < maxLooks }
-	anyEager := slices.ContainsFunc(s.current, eager)
-	var relays []*subject
-	for _, r := range s.current {
-		if !r.settled && (eager(r) || !anyEager) && s.slotsUntilTurn(slot+int64(r.ID[0])) == 0 {
-			relays = append(relays, r)
-		}
-	}
-	if len(relays) == 0 {
-		return nil, s.slotStart(slot + 1)
-	}
-	return s.begin(slot, s.pack(relays, byAddress)[0]), now
+func (w window) median() float64 {
+	var room [windowIntervals * maxPerInterval]float64
+	ordered := append(room[:0], w...)
+	slices.Sort(ordered)
+	return (ordered[(len(w)-1)/2] + ordered[len(w)/2]) / 2
 }
 
-func (s *Survey) begin(slot int64, members []*subject) (batch []weights.Candidate) {
-	for _, r := range members {
-		if r.reachable {
-			batch = append(batch, r.Candidate)
-			s.lastSlot = slot
-		}
-	}
-	return batch
+func (s *Survey) windowLength() int { return windowIntervals * s.config.PerInterval() }
+
+// capacity is what drills have shown of one relay, in kbit/s.
+type capacity struct {
+	readings   window
+	proven     float64 // what it is asked for in a drill, before any trial of more
+	longTerm   float64 // a mean, so identities that take turns share one link's
+	undisputed float64 // the mean reading when a drill was last not disputed
+	short      bool    // even its best witnesses got too little in its last drill
+
+	foundingDrills int
+	peaked         bool // it has fallen short in the founding
+	founded        bool // it may be reported before the first document
 }
 
-// planSweep spreads every settled relay over the next interval, at secret times.
-func (s *Survey) planSweep(now time.Time) {
-	s.sweeps++
-	s.sweepEnd = now.Add(s.config.Interval)
-	var relays []*subject
-	for _, r := range s.current {
-		r.retries, r.blurred = 0, r.reading+s.rng.Int64N(r.reading/2+1)
-		if r.settled {
-			relays = append(relays, r)
-		}
+func (r *subject) claim() float64 { return float64(weights.Kbit(r.Bandwidth)) }
+
+// ceiling is the most that a relay can have: its claim, and what it gave the authority alone.
+func (r *subject) ceiling() float64 {
+	if len(r.anchor) == 0 {
+		return r.claim()
 	}
-	for _, members := range s.pack(relays, sweepOrders[s.sweeps%len(sweepOrders)]) {
-		s.plan = append(s.plan, plannedBatch{now.Add(s.within(s.config.Interval)), members})
-	}
-	slices.SortStableFunc(s.plan, func(a, b plannedBatch) int { return a.at.Compare(b.at) })
+	return min(r.claim(), r.anchor.median())
 }
 
-// planSecondLooks takes the unsettled relays, with all that may share their
-// links: their own groups and, for newcomers, the other newcomers' groups.
-func (s *Survey) planSecondLooks() {
-	wanted := func(r *subject) bool { return !r.settled && r.retries < maxRetries }
-	if !slices.ContainsFunc(s.current, wanted) {
-		return
+// estimate is a relay's capacity. It is concave in the readings, so identities
+// that take turns on a link gain nothing.
+func (s *Survey) estimate(r *subject) float64 {
+	kbit := min(r.ceiling(), tolerance*r.readings.mean())
+	n, interval := len(r.readings), s.config.PerInterval()
+	for end := n; end > 0 && end > n-2*interval; end -= interval {
+		kbit = min(kbit, fallLimit*r.readings[max(0, end-interval):end].mean())
 	}
-	young := func(r *subject) bool { return s.sweeps-r.firstSweep <= 1 && s.linkOf(r) != 0 }
-	newcomers := slices.ContainsFunc(s.current, func(r *subject) bool { return wanted(r) && young(r) })
-	links := map[int]bool{}
-	for _, r := range s.current {
-		if link := s.linkOf(r); link != 0 && (wanted(r) || newcomers && young(r) && r.retries < maxRetries) {
-			links[link] = true
-		}
-	}
-	var relays []*subject
-	for _, r := range s.current {
-		if wanted(r) || links[s.linkOf(r)] {
-			r.retries++
-			relays = append(relays, r)
-		}
-	}
-	s.second = s.pack(relays, byAddress)
+	return kbit
 }

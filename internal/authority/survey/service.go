@@ -11,37 +11,63 @@ import (
 )
 
 const (
-	// A round of service probes ends after shortRound that all pass, or else
-	// after longRound. Either takes about an interval.
-	shortRound = 4
-	longRound  = 12
-	// A relay that fails suspectFailures in a round is a suspect for suspectSweeps.
-	suspectFailures = 2
-	suspectSweeps   = 8
+	// A relay gets this many service probes an interval, and suspectFactor times as many
+	// while one has failed. They carry data, so on average they are leastGap probe lengths apart.
+	servicePerInterval, suspectFactor, leastGap = 12, 3, 10
+	// A verdict rests on the last interval's probes, and on at least this many.
+	leastOutcomes = 8
 	// helperTries bounds the search for a path whose other relays work.
 	helperTries = 6
 )
 
 // service is what the service probes have shown of one relay.
 type service struct {
-	queued        bool
-	tried, failed int
-	roundEpoch    uint64
-	suspectUntil  int
-
-	served      uint16
-	servedEpoch uint64
+	queued   bool
+	bulkNext bool
+	outcomes []outcome // oldest first
+	failures int       // among them
 }
 
-func (r *subject) suspect(sweep int) bool { return sweep < r.suspectUntil }
+type outcome struct {
+	at                   int64 // Unix nanoseconds
+	epoch                uint64
+	bulk, middle, failed bool
+}
+
+// served returns how many probes passed, per mille, and the epoch of the oldest. It
+// takes the traffic class and position that did worst, since a relay can starve just one.
+func (r *subject) served() (perMille uint16, epoch uint64) {
+	if len(r.outcomes) < leastOutcomes {
+		return 0, 0
+	}
+	perMille = 1000
+	for _, kind := range []outcome{{}, {bulk: true}, {middle: true}, {bulk: true, middle: true}} {
+		tried, failed := 0, 0
+		for _, o := range r.outcomes {
+			if o.bulk != kind.bulk || o.middle != kind.middle {
+				continue
+			}
+			tried++
+			if o.failed {
+				failed++
+			}
+		}
+		if failed > 1 { // one may be another relay's fault
+			perMille = min(perMille, uint16(1000*(tried-failed)/tried))
+		}
+	}
+	return perMille, r.outcomes[0].epoch
+}
 
 // ServiceProbe is an ordinary circuit that tests one of its relays.
 type ServiceProbe struct {
 	Target keys.ID
 	Path   path.Path
-	Leg    int // the target's; -1 if it is an end
+	Leg    int  // the target's; -1 if it is an end
+	Bulk   bool // it is to carry bulk, and not chat
 
 	subject *subject
+	at      time.Time
 	epoch   uint64
 }
 
@@ -85,6 +111,7 @@ func (s *Survey) NextService(now time.Time) (probe ServiceProbe, ok bool, wake t
 		next.at = now.Add(s.serviceGap(r)).UnixNano()
 		heap.Fix(&s.services, 0)
 		if probe, ok := s.serviceProbe(r); ok {
+			probe.at, probe.Bulk, r.bulkNext = now, r.bulkNext, !r.bulkNext
 			return probe, true, now
 		}
 	}
@@ -92,9 +119,9 @@ func (s *Survey) NextService(now time.Time) (probe ServiceProbe, ok bool, wake t
 }
 
 func (s *Survey) serviceGap(r *subject) time.Duration {
-	mean := s.config.Interval / shortRound
-	if r.failed > 0 {
-		mean = s.config.Interval / longRound / 2
+	mean := max(s.config.Interval/servicePerInterval, leastGap*s.config.ProbeLength)
+	if r.failures > 0 {
+		mean /= suspectFactor
 	}
 	return 1 + s.within(2*mean)
 }
@@ -114,7 +141,7 @@ func (s *Survey) serviceProbe(r *subject) (probe ServiceProbe, ok bool) {
 		position = target.Side
 	}
 	works := func(line int32) bool {
-		return line == r.line || s.byLine[line] != nil && !s.byLine[line].suspect(s.sweeps)
+		return line == r.line || s.byLine[line] != nil && s.byLine[line].failures < 2
 	}
 	var best route
 	for range helperTries {
@@ -127,7 +154,7 @@ func (s *Survey) serviceProbe(r *subject) (probe ServiceProbe, ok bool) {
 	if !ok {
 		return probe, false
 	}
-	return ServiceProbe{r.ID, best.Path(s.doc, &s.doc.Relays[best.entry]), best.leg, r, s.doc.Epoch}, true
+	return ServiceProbe{Target: r.ID, Path: best.Path(s.doc, &s.doc.Relays[best.entry]), Leg: best.leg, subject: r, epoch: s.doc.Epoch}, true
 }
 
 // route is a path as indexes of the document's relays.
@@ -167,25 +194,23 @@ func (s *Survey) routeThrough(line int32, position consensus.Side) (r route, ok 
 	return r, related == 1
 }
 
-// RecordService takes a probe's outcome: whether its exit connected in time, and
-// whether the target's leg came up.
+// RecordService takes a probe's outcome: whether its data crossed the circuit in time,
+// and whether the target's leg carried its part.
 func (s *Survey) RecordService(probe ServiceProbe, established, legUp bool) {
 	r := probe.subject
 	if r == nil || probe.Leg >= 0 && !established {
 		return // a circuit needs no particular middle, so this says nothing of it
 	}
-	if r.tried == 0 {
-		r.roundEpoch = probe.epoch
+	r.outcomes = append(r.outcomes, outcome{probe.at.UnixNano(), probe.epoch, probe.Bulk, probe.Leg >= 0, !established || probe.Leg >= 0 && !legUp})
+	// A little under an interval, so that a vote late in an epoch rests on that epoch alone.
+	since, old := probe.at.Add(-s.config.Interval/5*4).UnixNano(), 0
+	for len(r.outcomes)-old > leastOutcomes && r.outcomes[old].at < since {
+		old++
 	}
-	r.tried++
-	if !established || probe.Leg >= 0 && !legUp {
-		r.failed++
-	}
-	if r.failed >= suspectFailures {
-		r.suspectUntil = s.sweeps + suspectSweeps
-	}
-	if r.failed == 0 && r.tried == shortRound || r.tried == longRound {
-		r.served, r.servedEpoch = uint16(1000*(r.tried-r.failed)/r.tried), r.roundEpoch
-		r.tried, r.failed = 0, 0
+	r.outcomes, r.failures = slices.Delete(r.outcomes, 0, old), 0
+	for _, o := range r.outcomes {
+		if o.failed {
+			r.failures++
+		}
 	}
 }

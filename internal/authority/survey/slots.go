@@ -6,25 +6,52 @@ import "time"
 // a quarter longer than a probe, which leaves room to start a little late and
 // for small clock errors.
 
-func (s *Survey) slotLength() int64 { return max(8, int64(s.config.ProbeLength*5/4)) }
+func (c Config) slotLength() int64 { return max(8, int64(c.ProbeLength*5/4)) }
 
-func (s *Survey) slotStart(slot int64) time.Time { return time.Unix(0, slot*s.slotLength()) }
+func (c Config) turns() int64 { return int64(max(1, c.Authorities)) }
 
-// freeSlot returns the first unused slot in which a probe can still start at or after t.
-func (s *Survey) freeSlot(t time.Time) int64 {
-	lateness := s.slotLength() / 8
-	slot := (t.UnixNano() - lateness + s.slotLength() - 1) / s.slotLength()
-	if slot == s.lastSlot {
-		slot++
-	}
-	return slot
+func (c Config) slotStart(slot int64) time.Time { return time.Unix(0, slot*c.slotLength()) }
+
+// turnAt returns this authority's first slot in which a probe can still start at or after t.
+func (c Config) turnAt(t time.Time) int64 {
+	lateness := c.slotLength() / 8
+	return c.ownFrom((t.UnixNano() - lateness + c.slotLength() - 1) / c.slotLength())
 }
 
-func (s *Survey) turns() int64 { return int64(max(1, s.config.Authorities)) }
+// Relays' clocks are too rough for slots. Of two calls that overlap, a relay takes that of the
+// authority whose long turn it is. Drills keep inside it, so that no liar can spoil them.
+const (
+	longTurnsPerEpoch             = 3 // for each authority
+	leastLongTurn, longTurnMargin = time.Minute, 20 * time.Second
+)
 
-// slotsUntilTurn returns 0 if the slot is this authority's.
-func (s *Survey) slotsUntilTurn(slot int64) int64 {
-	return ((int64(s.config.Rank)-slot)%s.turns() + s.turns()) % s.turns()
+// longTurnAfter returns the start of this authority's first long turn at or after t.
+func (c Config) longTurnAfter(t time.Time, length time.Duration) time.Time {
+	return time.Unix(0, c.ownFrom((t.UnixNano()+int64(length)-1)/int64(length))*int64(length))
+}
+
+// ownFrom returns the first turn, from this one on, that is this authority's.
+func (c Config) ownFrom(turn int64) int64 {
+	return turn + ((int64(c.Rank)-turn)%c.turns()+c.turns())%c.turns()
+}
+
+const maxPerInterval = 3
+
+// PerInterval returns how many drills, and how many probes of each relay, an authority
+// makes in an interval: three, or fewer where they would take over an eighth of the time.
+func (c Config) PerInterval() int {
+	return int(min(max(int64(c.Interval)/(16*c.slotLength()*c.turns()), 1), maxPerInterval))
+}
+
+func (c Config) period() time.Duration { return c.Interval / time.Duration(c.PerInterval()) }
+
+// freeTurn is turnAt, without the slots that a batch or a drill has taken.
+func (s *Survey) freeTurn(t time.Time) int64 {
+	slot := s.config.turnAt(t)
+	for slot == s.batchSlot || slot == s.drillSlot {
+		slot += s.config.turns()
+	}
+	return slot
 }
 
 func later(a, b time.Time) time.Time {

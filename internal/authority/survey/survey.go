@@ -1,6 +1,9 @@
-// Package survey decides which relays an authority probes, with which others
-// and when, and turns the results into its vote. It does no I/O, and is handed
-// its time and randomness.
+// Package survey decides how one authority measures the relays, and turns the
+// results into its vote. It does no I/O, and is handed its time and randomness.
+//
+// A drill has all relays prove their capacity to each other at once. The
+// authority's own probes, the anchor, put a ceiling on it. Service probes then check
+// that users get what was measured. docs/weights.md argues the bound that this gives.
 package survey
 
 import (
@@ -17,8 +20,11 @@ import (
 // Config describes one authority's means.
 type Config struct {
 	Bandwidth   int64         // of its prober, in bits a second
-	Interval    time.Duration // each relay is measured once in this time
+	Interval    time.Duration // see PerInterval
 	ProbeLength time.Duration
+	// Notice is how long relays need from a drill's call to its start. Without it
+	// there are no drills, and the anchor alone decides.
+	Notice time.Duration
 	// Authorities take turns by Rank, from 0, so that their probes never overlap.
 	Rank, Authorities int
 }
@@ -32,12 +38,8 @@ type Survey struct {
 	current  []*subject           // the reachable ones, by ascending ID
 	byLine   []*subject           // the reachable ones, by index in doc
 
-	sweeps   int
-	sweepEnd time.Time
-	plan     []plannedBatch // by ascending time
-	second   [][]*subject   // batches of unsettled relays
-	lastSlot int64
-	links    int // how many shared links have been numbered
+	sweeps
+	drills
 
 	services serviceQueue
 	waiting  []*subject // reachable, but not in services yet
@@ -46,45 +48,42 @@ type Survey struct {
 // subject is what this authority knows of one relay.
 type subject struct {
 	weights.Candidate
-	reachable  bool
-	line       int32 // its index in the document, or -1
-	firstSweep int
-	seenSweep  int
+	reachable bool
+	line      int32 // its index in the document, or -1
+	seenSweep int
+	anchor    window
+	probed    bool // by the authority, at its present address and claim
 	capacity
 	service
 }
 
 // forgetAfter sweeps out of reach, a relay's history is dropped.
-const forgetAfter = 48
+const forgetAfter = 144
 
 // New starts a survey. Relays must not be able to predict rng.
 func New(config Config, rng *rand.Rand) *Survey {
 	return &Survey{config: config, rng: rng, subjects: map[keys.ID]*subject{}}
 }
 
-// SetBandwidth changes the prober's bandwidth. A batch that is recorded after it
-// is lowered, and comes near it, counts as having filled the prober.
-func (s *Survey) SetBandwidth(bitsPerSecond int64) { s.config.Bandwidth = bitsPerSecond }
-
 // Update gives the relays that this authority can reach, and the newest
 // document, which is nil until the network has one.
 func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) {
+	restarted := s.doc == nil && doc != nil
 	s.doc = doc
 	for _, r := range s.current {
-		r.reachable, r.seenSweep = false, s.sweeps
+		r.reachable, r.seenSweep = false, s.sweep
 	}
 	s.current = s.current[:0]
+	if restarted {
+		s.resume()
+	}
 	for _, c := range reachable {
-		r := s.subjects[c.ID]
-		if r == nil {
-			r = &subject{firstSweep: s.sweeps}
-			s.subjects[c.ID] = r
-		}
+		r := s.subject(c.ID)
 		if r.reachable {
 			continue
 		}
 		if r.Addr != c.Addr || c.Bandwidth > r.Bandwidth {
-			r.settled = false
+			r.anchor, r.probed = nil, false
 		}
 		r.Candidate, r.reachable = c, true
 		s.current = append(s.current, r)
@@ -97,15 +96,35 @@ func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) 
 	s.findLines()
 	crowded := len(s.subjects) > 4*consensus.MaxRelays
 	for id, r := range s.subjects {
-		if !r.reachable && (crowded || s.sweeps-r.seenSweep > forgetAfter) {
+		if !r.reachable && r.line < 0 && (crowded || s.sweep-r.seenSweep > forgetAfter) {
 			delete(s.subjects, id)
 		}
 	}
 }
 
+func (s *Survey) subject(id keys.ID) *subject {
+	if s.subjects[id] == nil {
+		s.subjects[id] = &subject{Candidate: weights.Candidate{ID: id}, line: -1, seenSweep: s.sweep}
+	}
+	return s.subjects[id]
+}
+
+// resume takes the published capacities for what this authority has not seen itself.
+func (s *Survey) resume() {
+	for i := range s.doc.Relays {
+		line := &s.doc.Relays[i]
+		r := s.subject(line.ID)
+		r.longTerm = float64(line.CapacityKbit)
+		r.proven, r.undisputed = max(r.proven, r.longTerm), r.longTerm
+	}
+}
+
 func (s *Survey) findLines() {
 	s.byLine = nil
-	for _, r := range s.current {
+	for id, r := range s.subjects {
+		if s.doc != nil && s.doc.Index(id) < 0 && (r.line >= 0 || !r.reachable) {
+			r.readings = nil // it has been away, and is measured afresh
+		}
 		r.line = -1
 	}
 	if s.doc == nil {
@@ -113,8 +132,11 @@ func (s *Survey) findLines() {
 	}
 	s.byLine = make([]*subject, len(s.doc.Relays))
 	for i := range s.doc.Relays {
-		if r := s.subjects[s.doc.Relays[i].ID]; r != nil && r.reachable {
-			s.byLine[i], r.line = r, int32(i)
+		if r := s.subjects[s.doc.Relays[i].ID]; r != nil {
+			r.line = int32(i)
+			if r.reachable {
+				s.byLine[i] = r
+			}
 		}
 	}
 }
@@ -123,9 +145,12 @@ func (s *Survey) findLines() {
 func (s *Survey) Reports() []weights.Report {
 	reports := make([]weights.Report, len(s.current))
 	for i, r := range s.current {
-		reports[i] = weights.Report{ID: r.ID, Served: r.served, ServedEpoch: r.servedEpoch}
-		if r.reported > 0 {
-			reports[i].CapacityKbit = max(1, weights.Kbit(r.reported))
+		reports[i] = weights.Report{ID: r.ID}
+		reports[i].Served, reports[i].ServedEpoch = r.served()
+		if s.config.Notice == 0 {
+			reports[i].CapacityKbit = uint32(r.anchor.mean())
+		} else if len(r.readings) > 0 && (s.doc != nil || r.founded) {
+			reports[i].CapacityKbit = uint32(max(1, s.estimate(r)+0.5))
 		}
 	}
 	return reports

@@ -1,11 +1,14 @@
 package survey
 
 import (
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
+
+	"pgregory.net/rapid"
 
 	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
@@ -14,21 +17,21 @@ import (
 
 const proberRate = 1e9
 
-// bench is a survey, and the relays that it probes.
+// bench is a survey, and the relays that it measures.
 type bench struct {
 	*Survey
 	now        time.Time
 	candidates []weights.Candidate
 	links      map[keys.ID]*int64 // capacities, which identities may share
-	noise      *rand.Rand         // if set, readings are anywhere up to the truth
-	starts     map[keys.ID][]time.Time
+	starts     []time.Time
+	tamper     func(*Drill, []Count) // changes what honest relays would answer
 }
 
 func newBench(rank int) *bench {
-	config := Config{Bandwidth: proberRate, Interval: 10 * time.Minute, ProbeLength: time.Second, Rank: rank, Authorities: 4}
+	config := Config{Bandwidth: proberRate, Interval: 10 * time.Minute, ProbeLength: time.Second, Notice: 2 * time.Second, Rank: rank, Authorities: 4}
 	return &bench{
-		Survey: New(config, rand.New(rand.NewPCG(uint64(rank), 1))), now: time.Unix(1_800_000_000, 0),
-		links: map[keys.ID]*int64{}, starts: map[keys.ID][]time.Time{},
+		Survey: New(config, rand.New(rand.NewPCG(rand.Uint64(), 1))), now: time.Unix(1_800_000_000, 0),
+		links: map[keys.ID]*int64{}, tamper: func(*Drill, []Count) {},
 	}
 }
 
@@ -51,143 +54,282 @@ func (b *bench) addHonest(n int) *bench {
 	return b
 }
 
-func (b *bench) run(doc *consensus.Document, d time.Duration) {
+// run measures for a time, under a document that lists what has been measured, or under none.
+func (b *bench) run(founded bool, d time.Duration) {
+	var doc *consensus.Document
+	if founded {
+		doc = &consensus.Document{Epoch: 1, Length: time.Minute}
+		for _, r := range b.Reports() {
+			doc.Relays = append(doc.Relays, consensus.Relay{ID: r.ID, CapacityKbit: r.CapacityKbit})
+		}
+	}
 	b.Update(b.candidates, doc)
-	for end := b.now.Add(d); ; {
+	for end := b.now.Add(d); b.now.Before(end); {
+		drill, drillWake := b.NextDrill(b.now)
 		batch, wake := b.NextBatch(b.now)
-		if len(batch) == 0 {
-			if b.now = wake; !wake.Before(end) {
-				b.now = end
-				return
-			}
-			continue
+		if drill != nil {
+			b.drill(drill)
 		}
-		sharing := map[*int64]int64{}
-		for _, c := range batch {
-			sharing[b.links[c.ID]]++
-			b.starts[c.ID] = append(b.starts[c.ID], b.now)
+		if len(batch) > 0 {
+			b.probe(batch)
 		}
-		rates, total := make([]int64, len(batch)), int64(1)
-		for i, c := range batch {
-			rates[i] = *b.links[c.ID] / sharing[b.links[c.ID]]
-			total += rates[i]
-		}
-		for i := range rates {
-			rates[i] = rates[i] * min(total, proberRate) / total
-			if b.noise != nil {
-				rates[i] = 1 + b.noise.Int64N(rates[i])
-			}
-		}
-		b.RecordBatch(batch, rates)
+		b.now = slices.MinFunc([]time.Time{wake, drillWake, end}, time.Time.Compare)
 	}
 }
 
-func (b *bench) reported(ids ...keys.ID) (total int64) {
+func (b *bench) runIntervals(n int) {
+	for range n {
+		b.run(true, b.config.Interval)
+	}
+}
+
+func (b *bench) drill(d *Drill) {
+	b.starts = append(b.starts, d.Start)
+	asked := map[*int64]int64{}
+	for _, call := range d.Calls {
+		asked[b.links[call.Relay.ID]] += int64(call.Kbit())
+	}
+	counts := d.Play(func(call Call) uint32 {
+		link := b.links[call.Relay.ID]
+		return uint32(*link / 1000 * int64(call.Kbit()) / max(1, asked[link]))
+	})
+	b.tamper(d, counts)
+	b.RecordDrill(d, counts)
+}
+
+func (b *bench) probe(batch []weights.Candidate) {
+	b.starts = append(b.starts, b.now)
+	sharing := map[*int64]int64{}
+	for _, c := range batch {
+		sharing[b.links[c.ID]]++
+	}
+	rates, total := make([]int64, len(batch)), int64(1)
+	for i, c := range batch {
+		rates[i] = min(c.Bandwidth, *b.links[c.ID]/sharing[b.links[c.ID]])
+		total += rates[i]
+	}
+	for i := range rates {
+		rates[i] = int64(float64(rates[i]) * min(1, proberRate/float64(total)))
+	}
+	b.RecordBatch(batch, rates)
+}
+
+func (b *bench) reported(ids ...keys.ID) (total float64) {
 	for _, r := range b.Reports() {
 		if slices.Contains(ids, r.ID) {
-			total += int64(r.CapacityKbit) * 1000
+			total += float64(r.CapacityKbit) * 1000
 		}
 	}
 	return total
 }
 
-func (b *bench) checkExact(t *testing.T) {
+// checkNear checks the first relays' readings against their links.
+func (b *bench) checkNear(t *testing.T, relays int, margin float64) {
 	t.Helper()
-	for _, r := range b.Reports() {
-		if int64(r.CapacityKbit)*1000 != *b.links[r.ID] {
-			t.Fatalf("a link of %d is reported as %d kbit/s", *b.links[r.ID], r.CapacityKbit)
+	for _, c := range b.candidates[:relays] {
+		if got := b.reported(c.ID); math.Abs(got/float64(*b.links[c.ID])-1) > margin {
+			t.Fatalf("a link of %d is reported as %.0f", *b.links[c.ID], got)
 		}
 	}
 }
 
-var running = &consensus.Document{Epoch: 1}
-
-func TestASmallNetworkIsMeasuredInSeconds(t *testing.T) {
-	b := newBench(0).addHonest(60)
-	b.run(nil, 5*time.Second)
-	b.checkExact(t)
+// founded returns a bench with this many honest relays, measured for a few intervals.
+func founded(relays int) *bench {
+	b := newBench(0).addHonest(relays)
+	b.run(false, time.Minute)
+	b.runIntervals(4)
+	return b
 }
 
-func TestWildReadingsStillEndInAReport(t *testing.T) {
-	for seed := range uint64(20) {
-		for _, doc := range []*consensus.Document{nil, running} {
-			b := newBench(0).addHonest(30)
-			b.noise = rand.New(rand.NewPCG(seed, 0))
-			b.run(doc, 30*time.Second)
-			for _, r := range b.Reports() {
-				if r.CapacityKbit == 0 || doc == nil && len(b.starts[r.ID]) > maxLooks {
-					t.Fatalf("seed %d: reported %d kbit/s after %d probes", seed, r.CapacityKbit, len(b.starts[r.ID]))
+// lie has some relays count everything from each other, and nothing from their victims.
+func lie(liars, victims []keys.ID) func(*Drill, []Count) {
+	return func(d *Drill, counts []Count) {
+		for i, call := range d.Calls {
+			for k, p := range call.Pairs {
+				switch peer := d.Calls[p.Peer].Relay.ID; {
+				case counts[i].ReceivedKbit == nil || !slices.Contains(liars, call.Relay.ID):
+				case slices.Contains(liars, peer):
+					counts[i].ReceivedKbit[k] = math.MaxUint32
+				case slices.Contains(victims, peer):
+					counts[i].ReceivedKbit[k] = 0
 				}
 			}
 		}
 	}
 }
 
-func TestAuthoritiesNeverProbeARelayAtTheSameTime(t *testing.T) {
-	starts := map[keys.ID][]time.Time{}
+func (b *bench) ids(from, to int) (ids []keys.ID) {
+	for _, c := range b.candidates[from:to] {
+		ids = append(ids, c.ID)
+	}
+	return ids
+}
+
+func TestANetworkIsFoundedInSeconds(t *testing.T) {
+	for relays, limit := range map[int]time.Duration{3: 5 * time.Second, 30: 5 * time.Second, 600: 30 * time.Second} {
+		b := newBench(0).addHonest(relays)
+		b.run(false, limit)
+		b.checkNear(t, relays, 0.02)
+	}
+}
+
+func TestAuthoritiesNeverMeasureAtTheSameTime(t *testing.T) {
+	var starts []time.Time
 	for rank := range 4 {
 		b := newBench(rank).addHonest(200)
-		b.run(nil, time.Minute)
-		b.run(running, time.Hour)
-		for id, times := range b.starts {
-			if starts[id] = append(starts[id], times...); len(times) != 7 {
-				t.Fatalf("%d probes in a founding and six intervals", len(times))
-			}
-		}
+		b.run(false, time.Minute)
+		b.runIntervals(6)
+		starts = append(starts, b.starts...)
 	}
-	for _, times := range starts {
-		slices.SortFunc(times, time.Time.Compare)
-		for i := range times[1:] {
-			if gap := times[i+1].Sub(times[i]); gap < time.Second {
-				t.Fatalf("two probes are %v apart", gap)
-			}
+	slices.SortFunc(starts, time.Time.Compare)
+	for i := range starts[1:] {
+		if gap := starts[i+1].Sub(starts[i]); gap < time.Second {
+			t.Fatalf("two of %d measurements are %v apart", len(starts), gap)
 		}
 	}
 }
 
-func TestNewcomersThatOverfillTheProberAreMeasuredExactly(t *testing.T) {
-	b := newBench(0).addHonest(200)
-	b.run(running, 30*time.Minute)
-	b.checkExact(t)
+func TestDrillsKeepToTheLongTurn(t *testing.T) {
+	b := newBench(2).addHonest(10)
+	b.config.Interval = time.Hour
+	b.Update(b.candidates, &consensus.Document{Epoch: 1, Length: time.Hour})
+	drills := 0
+	for end := b.now.Add(10 * time.Hour); b.now.Before(end); {
+		d, wake := b.NextDrill(b.now)
+		b.now = wake
+		if d == nil {
+			continue
+		}
+		drills++
+		if into := d.Start.Sub(d.Start.Truncate(20*time.Minute)) - 10*time.Minute; into < 10*time.Second || into > 290*time.Second {
+			t.Fatalf("a drill starts %v into the turn", into)
+		}
+	}
+	if drills != 30 {
+		t.Errorf("%d drills in ten hours", drills)
+	}
+}
+
+func TestPairsAreMutualAndAddUpToEachSize(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		d := &Drill{sizes: rapid.SliceOfN(rapid.Float64Range(1000, 50_000), 60, 200).Draw(t, "sizes")}
+		d.Calls = make([]Call, len(d.sizes))
+		newBench(0).pairUp(d)
+		for i, call := range d.Calls {
+			if got := float64(call.Kbit()); math.Abs(got/d.sizes[i]-1) > 0.03 {
+				t.Fatalf("a size of %.0f has pairs of %.0f", d.sizes[i], got)
+			}
+			for _, p := range call.Pairs {
+				if p.Peer == i || !slices.Contains(d.Calls[p.Peer].Pairs, Pair{i, p.Kbit}) {
+					t.Fatalf("%d has the pair %v", i, p)
+				}
+			}
+		}
+	})
 }
 
 func TestChangesAreFollowed(t *testing.T) {
-	b := newBench(0).addHonest(100)
-	b.run(nil, time.Minute)
-	for _, factor := range []float64{0.25, 4} {
-		for _, c := range b.candidates[:30] {
-			*b.links[c.ID] = int64(float64(*b.links[c.ID]) * factor)
+	b := founded(200)
+	for _, step := range []struct {
+		factor    float64
+		intervals int
+		margin    float64
+	}{{0.5, 2, 0.42}, {1, 3, 0.11}, {2, 9, 0.05}} {
+		for _, c := range b.candidates[:20] {
+			*b.links[c.ID] = int64(float64(*b.links[c.ID]) * step.factor)
 		}
-		b.run(running, 21*time.Minute)
-		b.checkExact(t)
+		b.runIntervals(step.intervals)
+		b.checkNear(t, 200, step.margin)
 	}
 }
 
-func TestNewcomersOnOneLinkNeverGain(t *testing.T) {
-	b := newBench(0).addHonest(300)
-	b.run(nil, time.Minute)
-	ids := b.add(40, 80e6)
-	for range 400 { // long enough for the group to lapse several times
-		if b.run(running, time.Minute); b.reported(ids...) > 80e6 {
-			t.Fatalf("a link of 80 Mbit/s is reported as %d", b.reported(ids...))
+func TestANewcomerIsMeasuredInFullAtOnce(t *testing.T) {
+	b := founded(300)
+	b.add(1, 500e6)
+	b.run(true, 4*time.Minute)
+	b.checkNear(t, 301, 0.02)
+}
+
+func TestNoNumberOfIdentitiesMakesALinkCountMore(t *testing.T) {
+	for _, c := range []struct {
+		identities int
+		link       int64
+	}{{2, 80e6}, {40, 80e6}, {6, proberRate}, {100, 1.2e9}} {
+		b := founded(300)
+		ids := b.add(c.identities, c.link)
+		b.tamper = lie(ids, nil)
+		for range 12 {
+			b.runIntervals(1)
+			if got := b.reported(ids...) / float64(c.link); got > 1.5 {
+				t.Fatalf("%v counts %.2f times", c, got)
+			}
 		}
-	}
-	if b.reported(ids...) < 70e6 {
-		t.Errorf("in the end it is reported as %d", b.reported(ids...))
+		if got := b.reported(ids...) / float64(c.link); got < 0.7 {
+			t.Errorf("%v counts only %.2f times", c, got)
+		}
 	}
 }
 
-func TestIdentitiesThatJoinOneByOneAreFoundOut(t *testing.T) {
-	b := newBench(0).addHonest(300)
-	b.run(nil, time.Minute)
-	var ids []keys.ID
-	for range 4 {
-		ids = append(ids, b.add(1, 80e6)...)
-		b.links[ids[len(ids)-1]] = b.links[ids[0]]
-		b.run(running, 30*time.Minute)
+func TestBeingAwayForDrillsKeepsNoCapacity(t *testing.T) {
+	b := founded(100)
+	all := b.candidates
+	doc := b.doc
+	b.Update(all[1:], doc)
+	for end := b.now.Add(b.config.Interval); b.now.Before(end); {
+		d, wake := b.NextDrill(b.now)
+		b.now = wake
+		if d != nil {
+			b.drill(d)
+		}
 	}
-	if b.run(running, 8*time.Hour); b.reported(ids...) > 80e6 {
-		t.Errorf("a link of 80 Mbit/s is reported as %d", b.reported(ids...))
+	b.Update(all, doc)
+	if got := b.reported(all[0].ID); got > 0.5*float64(all[0].Bandwidth) {
+		t.Errorf("it is still reported as %.0f", got)
+	}
+}
+
+func TestWitnessesCannotCutMuchOfTheNetwork(t *testing.T) {
+	b := founded(300)
+	before := b.reported(b.ids(0, 100)...)
+	b.tamper = lie(b.ids(200, 300), b.ids(0, 100))
+	b.runIntervals(20)
+	if got := b.reported(b.ids(0, 100)...); got < 0.98*before {
+		t.Errorf("the victims fell from %.0f to %.0f", before, got)
+	}
+	if !b.Disputed() {
+		t.Error("the drills are not disputed")
+	}
+}
+
+func TestAFewLyingWitnessesHurtOnlyThemselves(t *testing.T) {
+	b := founded(300)
+	liars := b.ids(296, 300)
+	before := b.reported(liars...)
+	b.tamper = lie(liars, b.ids(0, 250))
+	b.runIntervals(3)
+	b.checkNear(t, 290, 0.02)
+	if b.reported(liars...) > before/10 || b.Disputed() {
+		t.Errorf("the liars have %.0f of %.0f, and disputed is %v", b.reported(liars...), before, b.Disputed())
+	}
+}
+
+func TestChatLowersNoReading(t *testing.T) {
+	for _, usual := range []float64{0.02, 0.5} {
+		b := founded(100)
+		b.tamper = func(d *Drill, counts []Count) {
+			chat := func(call Call) uint32 {
+				if call.Relay.ID[0] < 5 {
+					return call.ChatKbit // a flood, held to that
+				}
+				return uint32(usual * float64(call.Relay.Bandwidth) / 1000)
+			}
+			copy(counts, d.Play(func(call Call) uint32 { return weights.Kbit(call.Relay.Bandwidth) - chat(call) }))
+			for i, call := range d.Calls {
+				counts[i].ChatKbit = chat(call)
+			}
+		}
+		b.runIntervals(8)
+		b.checkNear(t, 100, 0.03)
 	}
 }
 

@@ -8,14 +8,12 @@ import (
 
 const (
 	// A reading further than stepPercent from the estimate is a real change, and replaces
-	// it. A nearer one moves it by 1/smoothing, or by half if it is over noisePercent lower.
-	stepPercent, noisePercent = 15, 8
-	smoothing                 = 4
+	// it. A nearer one moves it by 1/smoothing.
+	stepPercent, smoothing = 15, 3
 
 	// Published numbers stay as they are while within these percentages of the
 	// new ones, which keeps differences between documents small.
-	capacitySlack = 4
-	weightSlack   = 2
+	capacitySlack, weightSlack = 4, 2
 )
 
 // Combine merges the authorities' values, of which faulty may be lies. It drops
@@ -34,32 +32,31 @@ func Combine(values []uint32, faulty int) (combined uint32, ok bool) {
 	return uint32(sum / uint64(len(kept))), true
 }
 
-// measure folds an epoch's reports into the relay's capacity.
-func (r *Record) measure(reports []Report, faulty int, claimKbit uint32) {
+// measure takes the relay's capacity from an epoch's reports, and reports whether they
+// were enough. If not, the old one stays.
+func (r *Record) measure(reports []Report, faulty int, claimKbit uint32) bool {
 	readings := make([]uint32, 0, consensus.MaxAuthorities)
 	for _, report := range reports {
 		if report.CapacityKbit > 0 {
 			readings = append(readings, min(report.CapacityKbit, consensus.MaxWeight))
 		}
 	}
-	if reading, ok := Combine(readings, faulty); ok {
-		switch {
-		case !near(reading, r.MeasuredKbit, stepPercent):
-		case reading > r.MeasuredKbit || near(reading, r.MeasuredKbit, noisePercent):
-			reading = (r.MeasuredKbit*(smoothing-1) + reading + smoothing/2) / smoothing
-		default:
-			reading = (r.MeasuredKbit + reading) / 2
-		}
-		if r.ListedEpoch > 0 {
-			// Small messages go before probes, so an overload could otherwise delist a whole side.
-			reading = max(reading, LeastCapacityKbit)
-		}
+	reading, measured := Combine(readings, faulty)
+	if near(reading, r.MeasuredKbit, stepPercent) {
+		reading = (r.MeasuredKbit*(smoothing-1) + reading + smoothing/2) / smoothing
+	}
+	if measured {
 		r.MeasuredKbit = reading
+	}
+	if r.ListedEpoch > 0 {
+		// A flood could otherwise delist an entry, and so move its clients.
+		r.MeasuredKbit = max(r.MeasuredKbit, LeastCapacityKbit)
 	}
 	if !near(r.CapacityKbit, min(r.MeasuredKbit, claimKbit), capacitySlack) || r.CapacityKbit > claimKbit {
 		r.CapacityKbit = min(r.MeasuredKbit, claimKbit)
 	}
 	r.Claimed = near(r.CapacityKbit, claimKbit, 10)
+	return measured
 }
 
 // withHeadroom holds back 4% of a link, but from 200 to 600 kbit/s. It matters only

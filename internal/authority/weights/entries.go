@@ -16,8 +16,7 @@ func (p Params) entryLifetime() uint64 {
 
 // followClients estimates from public history which entries the clients hold.
 // Those whose entry expired, left or lost its weight have drawn again from the
-// parent's weights. Those of an entry that was only away come back to it. They need
-// their part of the position, but no more than the entry has ever offered.
+// parent's weights. Those of an entry that was only away come back to it.
 func followClients(params Params, parent *consensus.Document, members []member) {
 	lifetime := params.entryLifetime()
 	var held, position uint64
@@ -40,26 +39,11 @@ func followClients(params Params, parent *consensus.Document, members []member) 
 		} else {
 			m.EntryShare += consensus.MulDiv(Whole-held, drawn[i], max(position, 1))
 		}
-		m.PeakWeight = max(m.PeakWeight, m.EndWeight)
-		m.neededKbit = uint32(min(consensus.MulDiv(position, m.EntryShare, Whole), uint64(m.PeakWeight)))
 	}
 }
 
-// bearableKbit is the least that an entry's clients can make do with.
-func (m *member) bearableKbit() uint32 { return m.neededKbit * 2 / 3 }
-
-func (m *member) crowded() bool { return m.usableKbit() < m.bearableKbit() }
-
-// keepsClients reports whether the member is an entry that must have some weight
-// as one, since its clients would otherwise leave it for good.
-func (m *member) keepsClients(epoch uint64) bool {
-	return m.Side == consensus.Entry && m.candidate.WillEnter && m.EndWeight > 0 && epoch >= m.RestsUntil
-}
-
-// graceWeight is the entry weight that no load can take from a member in its grace.
-func (m *member) graceWeight(epoch uint64) uint32 {
-	if !m.inGrace() || !m.keepsClients(epoch) {
-		return 0
-	}
-	return min(m.bearableKbit(), m.EndWeight, Kbit(m.candidate.Bandwidth))
+// keepsClients reports whether the member is an entry that must have some weight as
+// one. Its clients would otherwise leave it, so a flood could move them.
+func (m *member) keepsClients() bool {
+	return m.Side == consensus.Entry && m.candidate.WillEnter && m.EndWeight > 0
 }

@@ -22,7 +22,6 @@ type Standing struct {
 const (
 	HeldByGrowth  = "the growth limit"
 	HeldByService = "failed service probes"
-	HeldByRest    = "a rest from entry duty, after it stayed too small for its clients"
 	HeldByCap     = "a share cap"
 	HeldByClaim   = "its own bandwidth setting"
 )
@@ -34,7 +33,7 @@ func (s State) Explain(id keys.ID) Standing {
 		return Standing{}
 	}
 	standing := Standing{
-		Known: true, Listed: r.ListedEpoch == s.Epoch, Side: r.Side, Slow: r.Slow && s.Epoch >= r.RestsUntil,
+		Known: true, Listed: r.ListedEpoch == s.Epoch, Side: r.Side, Slow: r.Slow,
 		MeasuredKbit: r.MeasuredKbit, CapacityKbit: r.CapacityKbit, FullWeight: r.FullEnd + r.FullMiddle,
 		EpochsToFull: max(epochsToGrow(r.EndWeight, r.FullEnd), epochsToGrow(r.MiddleWeight, r.FullMiddle)),
 	}
@@ -45,8 +44,6 @@ func (s State) Explain(id keys.ID) Standing {
 	switch {
 	case r.Service.CeilingKbit > 0:
 		standing.HeldBy = HeldByService
-	case s.Epoch < r.RestsUntil:
-		standing.HeldBy = HeldByRest
 	case standing.EpochsToFull > 0:
 		standing.HeldBy = HeldByGrowth
 	case r.Capped:
@@ -59,7 +56,7 @@ func (s State) Explain(id keys.ID) Standing {
 
 func epochsToGrow(weight, full uint32) (epochs int) {
 	if weight == 0 && full > 0 {
-		weight, epochs = StarterWeight, 1
+		weight, epochs = startingWeight(full), 1
 	}
 	for weight = max(weight, leastWeight); weight < full && !near(weight, full, weightSlack); epochs++ {
 		weight = grown(weight)

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// StarterWeight is the most that a relay first gets in a position.
-	StarterWeight = 5000
+	// A relay starts in a position with a quarter of its full weight, or with up to StarterWeight.
+	StarterWeight, startingDivisor = 5000, 4
 	// No weight is between 0 and leastWeight, where rounding would stall its
 	// growth. A full weight is large enough to let a newcomer in beside it.
 	leastWeight     = 24
@@ -22,12 +22,14 @@ const (
 
 func grown(weight uint32) uint32 { return weight * consensus.GrowthNum / consensus.GrowthDen }
 
+func startingWeight(full uint32) uint32 { return max(full/startingDivisor, min(full, StarterWeight)) }
+
 // approach returns the next weight on the way to full. Old is the parent's, and
 // last is what a returning relay had when it left.
 func approach(full, old, last uint32) uint32 {
 	switch {
 	case old == 0 && last == 0:
-		return min(full, StarterWeight)
+		return startingWeight(full)
 	case old == 0:
 		return min(full, last)
 	case near(old, full, weightSlack):

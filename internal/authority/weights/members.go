@@ -15,13 +15,12 @@ const LeastCapacityKbit = 250
 // member is a relay that the next document lists.
 type member struct {
 	Record
-	candidate  Candidate
-	reports    []Report
-	neededKbit uint32 // by an entry's clients
+	candidate Candidate
+	reports   []Report
 }
 
 // admit returns the relays to list, by ascending ID: those that more than f
-// authorities reach, and that have been measured as fast enough.
+// authorities reach, and that have been measured as fast enough since they last came up.
 func admit(state State, in Input, faulty int) []member {
 	reports := make(map[keys.ID][]Report, len(in.Candidates))
 	for _, c := range in.Candidates {
@@ -42,8 +41,8 @@ func admit(state State, in Input, faulty int) []member {
 		if known := state.Lookup(c.ID); known != nil {
 			m.Record = *known
 		}
-		m.measure(m.reports, faulty, Kbit(c.Bandwidth))
-		if len(m.reports) > faulty && m.CapacityKbit >= LeastCapacityKbit && c.Addr.IsValid() {
+		measured := m.measure(m.reports, faulty, Kbit(c.Bandwidth)) || m.ListedEpoch == state.Epoch
+		if measured && len(m.reports) > faulty && m.CapacityKbit >= LeastCapacityKbit && c.Addr.IsValid() {
 			members = append(members, m)
 		}
 	}
@@ -77,17 +76,12 @@ func numberFamilies(state State, members []member) {
 	}
 }
 
-func (m *member) offer(line *consensus.Relay, epoch uint64) Offer {
-	o := Offer{
+func (m *member) offer(line *consensus.Relay) Offer {
+	return Offer{
 		Capacity: uint64(m.CapacityKbit) * 1000, Usable: uint64(m.usableKbit()) * 1000,
 		WillEnter: m.candidate.WillEnter, WillExit: m.candidate.WillExit, Established: m.ListedEpoch > 0,
-		Ties: line.Ties(), EntryShare: m.EntryShare, Side: m.Side, Slow: m.Slow, Resting: epoch < m.RestsUntil,
-		KeepsClients: m.keepsClients(epoch),
+		Ties: line.Ties(), EntryShare: m.EntryShare, Side: m.Side, Slow: m.Slow, KeepsClients: m.keepsClients(),
 	}
-	if m.crowded() {
-		o.Needed = uint64(m.neededKbit) * 1000
-	}
-	return o
 }
 
 // Line returns a relay's line in a document, without its family, role and weights.

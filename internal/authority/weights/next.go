@@ -28,17 +28,16 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 	faulty := consensus.Faulty(params.Authorities)
 	members := admit(state, in, faulty)
 	numberFamilies(state, members)
-	var moved uint64
 	if parent != nil {
 		doc.Parent = parent.Hash()
 		judgeService(members, faulty, doc.Epoch)
 		followClients(params, parent, members)
+	} else {
 		for i := range members {
-			members[i].settleGrace(parent.Length)
+			members[i].Service.Credit = foundersCredit
 		}
-		moved = restCrowded(params, parent, members, state.Moved)
 	}
-	doc.Relays = fullWeights(params, members, doc.Epoch)
+	doc.Relays = fullWeights(params, members)
 	if len(state.Records) == 0 || parent == nil {
 		CutTiers(doc.Relays, params.TierTargets)
 	} else {
@@ -58,7 +57,7 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 		listed[i] = members[i].Record
 		listed[i].ListedEpoch, listed[i].EndWeight, listed[i].MiddleWeight = doc.Epoch, r.EndWeight, r.MiddleWeight
 	}
-	return doc, state.after(doc.Epoch, moved, listed), nil
+	return doc, state.after(doc.Epoch, listed), nil
 }
 
 func checkInput(params Params, in Input) error {
@@ -77,12 +76,12 @@ func checkInput(params Params, in Input) error {
 }
 
 // fullWeights returns the members' lines as they would be with no growth limit.
-func fullWeights(params Params, members []member, epoch uint64) []consensus.Relay {
+func fullWeights(params Params, members []member) []consensus.Relay {
 	offers, relays := make([]Offer, len(members)), make([]consensus.Relay, len(members))
 	for i := range members {
 		relays[i] = members[i].candidate.Line(params.SubnetRule)
 		relays[i].Family = members[i].Family
-		offers[i] = members[i].offer(&relays[i], epoch)
+		offers[i] = members[i].offer(&relays[i])
 	}
 	Allocate(offers, endReserve)
 	Cap(offers)
@@ -122,7 +121,7 @@ func grow(parent *consensus.Document, relays []consensus.Relay, members []member
 		if m.Service.Warned { // no growth until it has passed a round
 			r.EndWeight, r.MiddleWeight = min(r.EndWeight, cmp.Or(old.EndWeight, r.EndWeight)), min(r.MiddleWeight, cmp.Or(old.MiddleWeight, r.MiddleWeight))
 		}
-		r.EndWeight = approach(max(r.EndWeight, m.graceWeight(parent.Epoch+1)), old.EndWeight, m.EndWeight)
+		r.EndWeight = approach(r.EndWeight, old.EndWeight, m.EndWeight)
 		// A middle that becomes an end hands its capacity over as the end grows.
 		unfilled := m.FullEnd - min(m.FullEnd, r.EndWeight)
 		if kept := min(old.MiddleWeight, r.MiddleWeight+unfilled); unfilled > m.FullEnd/10 && kept >= leastFullWeight {

@@ -71,9 +71,8 @@ func playHistory(t rapid.TB, seed uint64) *testNetwork {
 		}
 		checkShares(t, held, n.doc)
 		for _, old := range held {
-			if line := n.doc.Lookup(old.ID); line != nil && old.Weight(consensus.Entry) > 0 && line.Side == consensus.Entry &&
-				line.EndWeight == 0 && n.state.Lookup(old.ID).RestsUntil <= n.doc.Epoch {
-				t.Fatalf("an entry lost its clients without a rest: %+v", line)
+			if line := n.doc.Lookup(old.ID); line != nil && old.Weight(consensus.Entry) > 0 && line.Side == consensus.Entry && line.EndWeight == 0 {
+				t.Fatalf("an entry lost its clients: %+v", line)
 			}
 		}
 		if decoded, err := consensus.Decode(n.doc.Encode()); err != nil || !reflect.DeepEqual(decoded.Relays, n.doc.Relays) {
@@ -130,18 +129,8 @@ func checkSettles(t rapid.TB, n *testNetwork) {
 	for _, r := range n.relays {
 		r.failed = 0
 	}
-	n.params.EpochLength = time.Hour // so that any grace runs out
-	for range 40 {                   // rests that wait for their ration would come at any time
-		n.state.Moved = 0
-		n.run(t, 1)
-	}
-	// The longest record takes a wait of 128 epochs, and then 6 for each of some 40 steps up.
-	for left := 400; left > 0 && slices.ContainsFunc(n.relays, func(r *testRelay) bool {
-		return !r.down && n.state.Explain(r.ID).HeldBy == HeldByService
-	}); left -= 20 {
-		n.run(t, 20)
-	}
-	n.run(t, 120)
+	n.params.EpochLength = time.Hour
+	n.run(t, debt+120)
 	for _, r := range n.relays {
 		if s := n.state.Explain(r.ID); !r.down && (!s.Listed || s.HeldBy == HeldByService || !near(s.Weight, s.FullWeight, 30)) {
 			t.Fatalf("a relay of %d kbit/s is stuck at %+v", r.kbit, s)
@@ -209,7 +198,7 @@ func TestANewcomerRampsAsExplained(t *testing.T) {
 	r := n.add(1000, false, false)
 	n.run(t, 1)
 	s := n.state.Explain(r.ID)
-	if s.Weight != StarterWeight || s.HeldBy != HeldByGrowth || s.EpochsToFull >= 36 {
+	if s.Weight != s.FullWeight/4 || s.HeldBy != HeldByGrowth || s.EpochsToFull > 7 {
 		t.Fatalf("it starts as %+v", s)
 	}
 	n.run(t, s.EpochsToFull+1)
@@ -226,7 +215,7 @@ func TestAReturnerKeepsItsSideAndNoMoreThanItsWeight(t *testing.T) {
 	r.down = true
 	n.run(t, 3)
 	r.down, r.kbit, r.WillExit = false, 500_000, true
-	if n.run(t, 1); n.weight(r) > before+StarterWeight || n.doc.Lookup(r.ID).EndWeight != before {
+	if n.run(t, 1); n.doc.Lookup(r.ID).MiddleWeight > 500_000/4 || n.doc.Lookup(r.ID).EndWeight != before {
 		t.Errorf("it left with %d and came back as %+v", before, n.doc.Lookup(r.ID))
 	}
 	r.WillEnter = false
@@ -247,6 +236,19 @@ func TestAThrottledRelayLosesWeightAndTheOthersKeepTheirs(t *testing.T) {
 	}
 	if !near(n.weight(big), 30_000, 10) {
 		t.Errorf("the throttled relay has %d", n.weight(big))
+	}
+}
+
+func TestAReturnerIsListedOnlyOnceItIsMeasuredAgain(t *testing.T) {
+	n := newNetwork().crowd(9, 20)
+	returner, stayer := n.relays[0], n.relays[1]
+	n.run(t, 1)
+	returner.down = true
+	n.run(t, 1)
+	returner.down, returner.kbit, stayer.kbit = false, 0, 0
+	n.run(t, 1)
+	if n.doc.Lookup(returner.ID) != nil || n.doc.Lookup(stayer.ID).CapacityKbit != 20_000 {
+		t.Errorf("with no readings, the returner is %+v and the other %+v", n.doc.Lookup(returner.ID), n.doc.Lookup(stayer.ID))
 	}
 }
 
@@ -276,7 +278,10 @@ func TestFailedServiceCutsAWeightUntilItRecovers(t *testing.T) {
 		}
 	}
 	r.failed = 900
-	if n.run(t, 2); n.weight(r) > full/10 || n.state.Explain(r.ID).HeldBy != HeldByService {
+	if n.run(t, 1); n.weight(r) > full*6/10 {
+		t.Errorf("its first cut left %d of %d", n.weight(r), full)
+	}
+	if n.run(t, 4); n.weight(r) > full/10 || n.state.Explain(r.ID).HeldBy != HeldByService {
 		t.Errorf("it still is %+v", n.state.Explain(r.ID))
 	}
 	r.failed = 0

@@ -37,11 +37,9 @@ type Offer struct {
 	Usable              uint64 // the part that is to be loaded; Allocate takes the reserve from it
 	WillEnter, WillExit bool
 	Established         bool // it has been allocated before
-	Resting             bool // it is to serve as a middle only, if its side has others
 	KeepsClients        bool // it is to stay an entry, however slow
 	consensus.Ties
 	EntryShare uint64 // of all clients, in parts of Whole; all zero in a new network
-	Needed     uint64 // by the clients of a crowded entry
 
 	// Allocate reads and updates these.
 	Side consensus.Side
@@ -136,9 +134,6 @@ func aims(offers []Offer, withoutSlow bool) (aim [consensus.Exit + 1]uint64) {
 // route round a slow middle but not round a slow end.
 func markSlow(side []*Offer, aim uint64) {
 	rank := func(o *Offer) uint64 {
-		if o.Resting {
-			return 0
-		}
 		if o.Slow {
 			return o.Capacity / 5 * 4
 		}
@@ -157,7 +152,7 @@ func markSlow(side []*Offer, aim uint64) {
 		} else if o.Established {
 			rules = becomeSlow
 		}
-		o.Slow = o.Resting && count > 1 || !o.KeepsClients && slices.ContainsFunc(rules[:], func(r slowRule) bool {
+		o.Slow = !o.KeepsClients && slices.ContainsFunc(rules[:], func(r slowRule) bool {
 			return rank(o) < r.rate && count > r.relays && left-o.Usable > consensus.MulDiv(aim, r.keep, 1000)
 		})
 		if o.Slow {
@@ -223,7 +218,7 @@ func countEarlierClients(offers []Offer) {
 	// An entry with no End loses its clients to the others.
 	entries := slices.DeleteFunc(onSide(offers, consensus.Entry), func(o *Offer) bool { return o.End == 0 })
 	for _, o := range entries {
-		position += max(o.End, o.Needed)
+		position += o.End
 		known += o.EntryShare
 	}
 	if known == 0 {

@@ -6,14 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"time"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 )
 
 const (
-	stateVersion = 2
+	stateVersion = 3
 	// maxRecords bounds the state. Past it, the relays gone longest are forgotten.
 	maxRecords = 100_000
 )
@@ -24,7 +23,6 @@ var be = binary.BigEndian
 // document. The zero value starts a network.
 type State struct {
 	Epoch   uint64
-	Moved   uint64   // clients that rests have moved lately, in parts of Whole
 	Records []Record // by ascending ID
 }
 
@@ -41,14 +39,10 @@ type Record struct {
 	CapacityKbit uint32 // as published
 	Service      Service
 	EntryShare   uint64 // of all clients, in parts of Whole
-	PeakWeight   uint32 // as an end, since it last rested
-	RestsUntil   uint64 // the first epoch in which it may be an entry again
 
 	EndWeight, MiddleWeight uint32 // as last published
 	FullEnd, FullMiddle     uint32 // what they grow towards
 	Claimed, Capped         bool   // its own setting, or a share cap, lowers them
-
-	Earned time.Duration // grace, beyond the first
 }
 
 func compareIDs(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) }
@@ -63,8 +57,8 @@ func (s State) Lookup(id keys.ID) *Record {
 }
 
 // after returns the state that follows an epoch which listed these relays.
-func (s State) after(epoch, moved uint64, listed []Record) State {
-	next := State{Epoch: epoch, Moved: moved, Records: listed}
+func (s State) after(epoch uint64, listed []Record) State {
+	next := State{Epoch: epoch, Records: listed}
 	var gone []Record
 	for _, r := range s.Records {
 		if next.Lookup(r.ID) == nil {
@@ -79,31 +73,32 @@ func (s State) after(epoch, moved uint64, listed []Record) State {
 
 // MarshalBinary returns the same bytes for equal states.
 func (s State) MarshalBinary() ([]byte, error) {
-	return binary.Append(be.AppendUint64(be.AppendUint64([]byte{stateVersion}, s.Epoch), s.Moved), be, s.Records)
+	return binary.Append(be.AppendUint64([]byte{stateVersion}, s.Epoch), be, s.Records)
 }
 
-// UnmarshalBinary reads what MarshalBinary wrote, in this version or the first.
-func (s *State) UnmarshalBinary(data []byte) error {
-	const head = 1 + 8 + 8
-	data, size := upgrade(data), binary.Size(Record{})
-	if len(data) < head || data[0] != stateVersion || (len(data)-head)%size != 0 {
-		return errors.New("weights state is damaged, or of another version")
+// UnmarshalBinary reads what MarshalBinary wrote, in this version or version 2.
+func (s *State) UnmarshalBinary(data []byte) (err error) {
+	const head = 1 + 8
+	switch {
+	case len(data) >= head && data[0] == stateVersion:
+		s.Records, err = decodeRecords[Record](data[head:])
+	case len(data) >= headV2 && data[0] == 2:
+		s.Records, err = upgradeV2(data[headV2:])
+	default:
+		return errDamagedState
 	}
-	*s = State{Epoch: be.Uint64(data[1:]), Moved: be.Uint64(data[9:]), Records: make([]Record, (len(data)-head)/size)}
-	_, err := binary.Decode(data[head:], be, s.Records)
+	s.Epoch = be.Uint64(data[1:])
 	return err
 }
 
-// upgrade gives a state of version 1 the fields that it lacks, Moved and each Earned, as zeros.
-func upgrade(data []byte) []byte {
-	const head, field = 1 + 8, 8
-	size := binary.Size(Record{}) - field
-	if len(data) < head || data[0] != 1 || (len(data)-head)%size != 0 {
-		return data
+var errDamagedState = errors.New("weights state is damaged, or of another version")
+
+func decodeRecords[R any](data []byte) ([]R, error) {
+	size := binary.Size(new(R))
+	if len(data)%size != 0 {
+		return nil, errDamagedState
 	}
-	upgraded := be.AppendUint64(append([]byte{stateVersion}, data[1:head]...), 0)
-	for record := range slices.Chunk(data[head:], size) {
-		upgraded = be.AppendUint64(append(upgraded, record...), 0)
-	}
-	return upgraded
+	records := make([]R, len(data)/size)
+	_, err := binary.Decode(data, be, records)
+	return records, err
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/sim/spec"
 )
 
@@ -22,6 +23,9 @@ func (w *world) addAttackers() {
 			}
 			for identity := range a.Identities {
 				enters := (number+identity)%2 == 0
+				if a.Side != "" {
+					enters = a.Side == consensus.Entry.String()
+				}
 				r := w.add(l, enters, !enters)
 				r.attacker = index
 				switch {
@@ -67,19 +71,67 @@ func (w *world) attack() {
 func (w *world) flood(a spec.Attacker, round uint64) {
 	left := a.Factor * float64(a.Capacity) * float64(a.Links)
 	for _, i := range rand.New(rand.NewPCG(round, 0)).Perm(w.spec.Population.Relays) {
-		if r := w.relays[i]; floods(a, r) && w.up(r) && r.link.capacity <= left {
+		if r := w.relays[i]; targets(a, r) && w.up(r) && r.link.capacity <= left {
 			r.link.flood, r.changed = r.link.capacity, true
 			left -= r.link.capacity
 		}
 	}
 }
 
-// floods reports whether a relay is on the attacker's target side. One that offers both may be an exit.
-func floods(a spec.Attacker, r *relay) bool {
+// targets reports whether a relay is on the attacker's target side. One that offers both may be an exit.
+func targets(a spec.Attacker, r *relay) bool {
 	if a.Entries {
 		return r.WillEnter && !r.WillExit
 	}
 	return r.WillExit
+}
+
+// plan returns the attacker that runs a relay, or nil.
+func (w *world) plan(r *relay) *spec.Attacker {
+	if r.attacker == honest {
+		return nil
+	}
+	return &w.spec.Attackers[r.attacker]
+}
+
+// colludes reports whether a relay cheats in measurements. A boaster only claims too much.
+func (w *world) colludes(r *relay) bool { return r.attacker != honest && w.plan(r).Kind != spec.Boast }
+
+// idles reports whether an identity leaves its link to the other half of them for now.
+func (w *world) idles(r *relay) bool {
+	a := w.plan(r)
+	return a != nil && a.Kind == spec.Turns && (r.index/2+w.epoch/a.Epochs)%2 == 0
+}
+
+// frames reports whether a relay exchanges nothing with an honest peer. An attacker that frames
+// only a part of one side spares its own relays on that side, so that they gain most.
+func (w *world) frames(r, peer *relay) bool {
+	a := w.plan(r)
+	if a == nil || a.Kind != spec.Frame || !targets(*a, peer) || a.Side == "" && a.Factor < 1 && targets(*a, r) {
+		return false
+	}
+	return float64(peer.ID[8])/256 < w.framed[r.attacker]
+}
+
+// adapt has attackers frame more relays in each epoch, but fewer once the authorities notice.
+func (w *world) adapt(disputed bool) {
+	for i, a := range w.spec.Attackers {
+		switch {
+		case w.epoch < a.Joins+a.Waits:
+		case disputed && !a.Persists:
+			w.framed[i] *= 0.75
+		default:
+			w.framed[i] = min(a.Factor, w.framed[i]*1.1+0.02)
+		}
+	}
+}
+
+// starves returns the part of one class of traffic that a relay drops.
+func (w *world) starves(r *relay, bulk bool) float64 {
+	if a := w.plan(r); a != nil && a.Kind == spec.Starve && a.Chat != bulk && w.epoch >= a.Joins+a.Waits {
+		return a.Factor
+	}
+	return 0
 }
 
 // stallOdds is the chance that one end of a circuit stalls it, for not having an
@@ -89,20 +141,20 @@ func (w *world) stallOdds(entryIndex, exitIndex int32) (odds float64) {
 		return 0
 	}
 	entry, exit := w.relays[entryIndex], w.relays[exitIndex]
-	for _, end := range []*relay{entry, exit} {
-		if end.attacker != honest && entry.attacker != exit.attacker {
-			if a := &w.spec.Attackers[end.attacker]; a.Kind == spec.Stall {
-				odds = max(odds, a.Factor)
-			}
-		}
+	return max(w.stalls(entry, exit), w.stalls(exit, entry))
+}
+
+func (w *world) stalls(end, other *relay) float64 {
+	if a := w.plan(end); a != nil && a.Kind == spec.Stall && other.attacker != end.attacker {
+		return a.Factor
 	}
-	return odds
+	return 0
 }
 
 // lie turns a vote into the one that helps hostile relays most, if an attacker
 // holds authorities.
 func (w *world) lie(reports []weights.Report, epoch uint64) {
-	if !slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Kind == spec.Authorities && w.epoch >= a.Joins }) {
+	if !slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Authorities && w.epoch >= a.Joins }) {
 		return
 	}
 	for i := range reports {

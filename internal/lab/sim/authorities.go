@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,17 +14,21 @@ import (
 // foundingLimit is how long the authorities measure before the first document, at most.
 const foundingLimit = 24 * time.Hour
 
+// notice is the time from a drill's call to its start.
+const notice = 3 * time.Second
+
 // authorities runs the production survey and weights against modelled probes.
 type authorities struct {
-	world   *world
-	rng     *rand.Rand
-	params  weights.Params
-	surveys []*survey.Survey
-	state   weights.State
-	doc     *consensus.Document
+	world    *world
+	rng      *rand.Rand
+	params   weights.Params
+	surveys  []*survey.Survey
+	state    weights.State
+	doc      *consensus.Document
+	founding time.Duration // until the slowest had measured nearly every relay
 }
 
-func newAuthorities(w *world, seed uint64) *authorities {
+func newAuthorities(w *world, seed uint64, notice time.Duration) *authorities {
 	m := w.spec.Measurement
 	a := &authorities{world: w, rng: rand.New(rand.NewPCG(seed, 2)), params: weights.Params{
 		Authorities: m.Authorities, EpochLength: time.Duration(w.spec.Epoch), SubnetRule: w.subnetRule,
@@ -34,16 +37,24 @@ func newAuthorities(w *world, seed uint64) *authorities {
 	for rank := range m.Authorities {
 		s := survey.New(survey.Config{
 			Bandwidth: int64(m.Bandwidth), Interval: time.Duration(m.Interval), ProbeLength: time.Duration(m.ProbeLength),
-			Rank: rank, Authorities: m.Authorities,
+			Notice: notice, Rank: rank, Authorities: m.Authorities,
 		}, a.rng)
 		s.Update(w.candidates(), nil)
-		unmeasured := func(r weights.Report) bool { return r.CapacityKbit == 0 }
-		for now := w.start().Add(-foundingLimit); now.Before(w.start()) && slices.ContainsFunc(s.Reports(), unmeasured); now = now.Add(time.Minute) {
-			a.measure(s, now, now.Add(time.Minute))
+		var took time.Duration
+		for from := w.start().Add(-foundingLimit); took < foundingLimit && !measured(s); took += time.Second {
+			a.measure(s, from.Add(took), from.Add(took+time.Second), nil)
 		}
+		a.founding = max(a.founding, took+notice+time.Duration(m.ProbeLength))
 		a.surveys = append(a.surveys, s)
 	}
 	return a
+}
+
+// measured reports whether an authority has readings of all relays, but for the few whose answers were lost.
+func measured(s *survey.Survey) bool {
+	reports := s.Reports()
+	all := len(reports)
+	return len(slices.DeleteFunc(reports, func(r weights.Report) bool { return r.CapacityKbit > 0 })) <= all/200
 }
 
 func (a *authorities) publish(candidates []weights.Candidate) (*consensus.Document, error) {
@@ -65,49 +76,33 @@ func (a *authorities) watch(t *traffic) {
 	reachable := a.world.candidates()
 	for _, s := range a.surveys {
 		s.Update(reachable, a.doc)
-		a.measure(s, from, until)
+		a.measure(s, from, until, t)
 		for now := from; now.Before(until); {
 			probe, ok, wake := s.NextService(now)
-			if now = wake; ok {
+			now = wake
+			if ok {
 				established, legUp := a.try(probe, t)
 				s.RecordService(probe, established, legUp)
 			}
 		}
+		if s.Disputed() {
+			t.disputed += 1 / float64(len(a.surveys))
+		}
 	}
+	a.world.adapt(t.disputed > 0)
 }
 
-// measure plays the capacity probes of one period. Identities that are probed
-// together divide their link, and all divide the prober's.
-func (a *authorities) measure(s *survey.Survey, now, until time.Time) {
-	m := a.world.spec.Measurement
+// measure plays the drills and probes of one period, in which links carry this traffic, or none.
+func (a *authorities) measure(s *survey.Survey, now, until time.Time, t *traffic) {
 	for now.Before(until) {
+		drill, drillWake := s.NextDrill(now)
+		if drill != nil {
+			s.RecordDrill(drill, a.drill(drill, t))
+		}
 		batch, wake := s.NextBatch(now)
-		if now = wake; len(batch) == 0 {
-			continue
+		if len(batch) > 0 {
+			s.RecordBatch(batch, a.probe(s, batch))
 		}
-		asked := map[*link]float64{}
-		for _, c := range batch {
-			asked[a.world.relays[indexOf(c.ID)].link] += float64(c.Bandwidth)
-		}
-		rates, total := make([]float64, len(batch)), 0.0
-		for i, c := range batch {
-			l := a.world.relays[indexOf(c.ID)].link
-			rates[i] = float64(c.Bandwidth) * min(1, l.capacity/asked[l]) * min(1, l.capacity/(l.flood+min(l.capacity, asked[l])))
-			rates[i] *= l.bias * math.Exp(m.Noise*a.rng.NormFloat64())
-			total += rates[i]
-		}
-		readings := make([]int64, len(batch))
-		for i, rate := range rates {
-			readings[i] = int64(rate * min(1, float64(m.Bandwidth)/total))
-		}
-		s.RecordBatch(batch, readings)
+		now = slices.MinFunc([]time.Time{wake, drillWake}, time.Time.Compare)
 	}
-}
-
-// try plays a service probe. No relay can tell it from a user's circuit.
-func (a *authorities) try(probe survey.ServiceProbe, t *traffic) (established, legUp bool) {
-	w := a.world
-	entry, exit := indexOf(probe.Path.Entry.ID), indexOf(probe.Path.Exit.ID)
-	odds := (1 - w.spec.Measurement.ServiceLoss) * t.served[entry] * t.served[exit] * (1 - w.stallOdds(entry, exit))
-	return a.rng.Float64() < odds, a.rng.Float64() < t.served[indexOf(probe.Target)]
 }

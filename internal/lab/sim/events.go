@@ -20,6 +20,10 @@ func (w *world) advance() {
 			w.touched[i] = w.begin(e)
 		case w.epoch == e.Epoch+e.Epochs && e.Kind == spec.Throttle:
 			w.rescale(w.touched[i], 1/e.Factor)
+		case e.Kind == spec.Alternate && isLow(e, w.epoch) && !isLow(e, w.epoch-1):
+			w.rescale(w.touched[i], e.Factor)
+		case e.Kind == spec.Alternate && !isLow(e, w.epoch) && isLow(e, w.epoch-1):
+			w.rescale(w.touched[i], 1/e.Factor)
 		case w.epoch == e.Epoch+e.Epochs && e.Kind == spec.Join:
 			for _, r := range w.touched[i] {
 				r.downUntil = forever
@@ -29,6 +33,9 @@ func (w *world) advance() {
 	w.addAttackers()
 	w.attack()
 }
+
+// isLow reports whether an alternating link has its changed capacity in an epoch.
+func isLow(e spec.Event, epoch int) bool { return e.Active(epoch) && (epoch-e.Epoch)/e.Every%2 == 0 }
 
 // chance is the probability of something with this mean interval within one epoch.
 func (w *world) chance(interval float64) float64 {
@@ -44,7 +51,7 @@ func (w *world) churn() {
 			r.OnionKey = w.key()
 		}
 		switch {
-		case !w.up(r) || r.attacker != honest || slices.Contains(followed, r):
+		case !w.up(r) || r.attacker != honest || r.link.identities > 1 || slices.Contains(followed, r):
 		case w.rng.Float64() < replace:
 			r.downUntil, r.changed = forever, true
 			w.add(w.newLink(r.link.capacity), r.WillEnter, r.WillExit).Bandwidth = r.Bandwidth
@@ -72,7 +79,7 @@ func (w *world) begin(e spec.Event) (relays []*relay) {
 			relays = append(relays, w.add(w.newLink(float64(e.Capacity)), true, true))
 		}
 	}
-	if e.Kind != spec.Throttle && e.Kind != spec.Outage {
+	if e.Kind != spec.Throttle && e.Kind != spec.Outage && e.Kind != spec.Alternate {
 		return relays
 	}
 	followed := w.newcomers()
@@ -81,17 +88,18 @@ func (w *world) begin(e spec.Event) (relays []*relay) {
 		if e.Relay == "" {
 			chosen = w.rng.Float64() < e.Fraction && !slices.Contains(followed, r)
 		}
-		if chosen && r.attacker == honest && w.up(r) {
+		if chosen && r.attacker == honest && r.link.identities == 1 && w.up(r) {
 			r.changed = true
 			relays = append(relays, r)
 		}
 	}
-	if e.Kind == spec.Throttle {
+	if e.Kind != spec.Outage {
 		w.rescale(relays, e.Factor)
 		return relays
 	}
 	for _, r := range relays {
-		if r.downUntil = e.Epoch + e.Epochs; e.Epochs == 0 {
+		r.downUntil = e.Epoch + e.Epochs
+		if e.Epochs == 0 {
 			r.downUntil = forever
 		}
 	}

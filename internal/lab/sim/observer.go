@@ -10,48 +10,61 @@ import (
 
 // observer turns a run's epochs into its figures.
 type observer struct {
-	world     *world
-	run       Run
-	doc       *consensus.Document
-	published sheet
-	swings    []swing   // by founding relay
-	useSums   []float64 // by founding relay
-	shifts    map[int]*Shift
-	newcomers map[int]*Newcomer
-	winnings  []winnings // by attacker
+	world             *world
+	run               Run
+	doc               *consensus.Document
+	published         sheet
+	swings, farSwings []swing // by founding relay
+	shared            ratio
+	whenLow           []ratio   // by event
+	useSums           []float64 // by founding relay
+	shifts            map[int]*Shift
+	newcomers         map[int]*Newcomer
+	winnings          []winnings // by attacker
 }
 
-// swing follows a weight until it has moved by 10% and back.
+// swing follows a weight until it has moved by a factor and back.
 type swing struct {
-	low, high  float64
-	rose, fell bool
+	low, high          float64
+	rose, fell, rising bool
 }
 
-func (s *swing) add(weight float64) {
+// add reports whether the weight has just turned back.
+func (s *swing) add(weight, factor float64) (turned bool) {
 	if s.high == 0 {
 		s.low = weight
 	}
 	s.low, s.high = min(s.low, weight), max(s.high, weight)
-	if weight > s.low*1.1 {
-		s.rose, s.low, s.high = true, weight, weight
-	} else if weight*1.1 < s.high {
-		s.fell, s.low, s.high = true, weight, weight
+	if weight > s.low*factor {
+		turned, s.rose, s.low, s.high = s.fell && !s.rising, true, weight, weight
+		s.rising = true
+	} else if weight*factor < s.high {
+		turned, s.fell, s.low, s.high = s.rising, true, weight, weight
+		s.rising = false
 	}
+	return turned
 }
 
-// winnings sums an attacker's shares over the epochs.
-type winnings struct {
-	epochs, capacity, traffic, peak float64
-	weight, bothEnds, fairBothEnds  float64
-	clientsGain                     float64
-	gains                           []float64
+// ratio is a quotient of two sums.
+type ratio struct{ above, below float64 }
+
+func (r *ratio) add(above, below float64) { r.above, r.below = r.above+above, r.below+below }
+
+func (r ratio) value() float64 { return figures.Ratio(r.above, r.below) }
+
+func count(yes bool) float64 {
+	if yes {
+		return 1
+	}
+	return 0
 }
 
 func newObserver(w *world) *observer {
 	founders := w.spec.Population.Relays
 	return &observer{
-		world: w, swings: make([]swing, founders), useSums: make([]float64, founders),
-		shifts: map[int]*Shift{}, newcomers: map[int]*Newcomer{}, winnings: make([]winnings, len(w.spec.Attackers)),
+		world: w, swings: make([]swing, founders), farSwings: make([]swing, founders), whenLow: make([]ratio, len(w.spec.Events)),
+		useSums: make([]float64, founders),
+		shifts:  map[int]*Shift{}, newcomers: map[int]*Newcomer{}, winnings: make([]winnings, len(w.spec.Attackers)),
 	}
 }
 
@@ -65,17 +78,29 @@ func (o *observer) epoch(doc, ideal *consensus.Document, t *traffic) {
 		f.Growth = largestGrowth(o.published, s.published)
 	}
 	o.doc, o.published = doc, s.published
-	o.run.Epochs = append(o.run.Epochs, f)
-
+	var turned ratio
 	for i := range o.swings {
-		o.swings[i].add(s.published.weight(i))
-		o.useSums[i] += s.use(w.relays[i])
+		r := w.relays[i]
+		o.farSwings[i].add(s.published.weight(i), 1.2)
+		if back := o.swings[i].add(s.published.weight(i), 1.1); !r.changed {
+			turned.add(count(back), 1)
+		}
+		if r.link.identities > 1 {
+			o.shared.add(s.published.capacityShare(i), s.ideal.capacityShare(i))
+		}
+		o.useSums[i] += s.use(r)
 	}
+	f.Swings, f.Disputed = turned.value(), t.disputed
+	o.run.Epochs = append(o.run.Epochs, f)
 	for i, e := range w.spec.Events {
 		if e.Kind == spec.Throttle && e.Active(w.epoch) {
 			o.followShift(i, e, s)
 		} else if e.Kind == spec.Join && e.Active(w.epoch) {
 			o.followNewcomer(i, e, s)
+		} else if e.Kind == spec.Alternate && isLow(e, w.epoch) {
+			for _, r := range w.touched[i] {
+				o.whenLow[i].add(s.creditShare(s.published, r.index), s.creditShare(s.ideal, r.index))
+			}
 		}
 	}
 	for i := range o.winnings {
@@ -92,7 +117,8 @@ func (o *observer) followShift(event int, e spec.Event, s snapshot) {
 		var near, all float64
 		for _, r := range o.world.touched[event] {
 			if ideal := share(s.ideal, r.index); r.rampFrom <= e.Epoch {
-				if all += ideal; math.Abs(share(s.published, r.index)-ideal) <= ideal/10 {
+				all += ideal
+				if math.Abs(share(s.published, r.index)-ideal) <= ideal/10 {
 					near += ideal
 				}
 			}
@@ -102,7 +128,7 @@ func (o *observer) followShift(event int, e spec.Event, s snapshot) {
 		}
 	}
 	settle(&o.shifts[event].Capacities, sheet.capacityShare)
-	settle(&o.shifts[event].Weights, func(of sheet, i int) float64 { return figures.Ratio(s.credit(of, i), of.capacity) })
+	settle(&o.shifts[event].Weights, s.creditShare)
 }
 
 func (o *observer) followNewcomer(event int, e spec.Event, s snapshot) {
@@ -117,45 +143,6 @@ func (o *observer) followNewcomer(event int, e spec.Event, s snapshot) {
 	}
 }
 
-func (won *winnings) add(attacker int, s snapshot) {
-	var capacity, allCapacity, load, allLoad, weight, allWeight, entry, exit, clients float64
-	w := s.world
-	for i, r := range w.relays {
-		if !w.up(r) {
-			continue
-		}
-		allCapacity += r.trueCapacity()
-		allWeight += s.credit(s.published, i)
-		allLoad += s.asEnd[i] + s.asMiddle[i]
-		if r.attacker == attacker {
-			capacity += r.trueCapacity()
-			load += s.asEnd[i] + s.asMiddle[i]
-			weight += s.credit(s.published, i)
-			entry += s.ideal.shareIn(i, consensus.Entry)
-			clients += s.entryShare[i]
-			exit += s.ideal.shareIn(i, consensus.Exit)
-		}
-	}
-	share := figures.Ratio(capacity, allCapacity)
-	weight = figures.Ratio(weight, allWeight)
-	won.gains = append(won.gains, figures.Ratio(weight, share))
-	if capacity == 0 {
-		return
-	}
-	for i := range s.circuits {
-		if c := &s.circuits[i]; c.exit != none && w.relays[c.entry].attacker == attacker && w.relays[c.exit].attacker == attacker {
-			won.bothEnds += 1 / float64(len(s.circuits))
-		}
-	}
-	won.epochs++
-	won.clientsGain = figures.Ratio(clients, entry)
-	won.capacity += share
-	won.weight += weight
-	won.traffic += figures.Ratio(load, allLoad)
-	won.fairBothEnds += entry * exit
-	won.peak = max(won.peak, weight/share)
-}
-
 func (o *observer) summary(policy string, seed uint64) Run {
 	w, run := o.world, o.run
 	run.Policy, run.Seed, run.DemandMbit = policy, seed, w.peakDemand/1e6
@@ -166,22 +153,23 @@ func (o *observer) summary(policy string, seed uint64) Run {
 			*worst[j] = max(*worst[j], *value)
 		}
 	}
-	var unchanged, swinging float64
+	var swinging, swingingFar ratio
 	for i, s := range o.swings {
 		r, line := w.relays[i], o.published.lines[i]
 		if !r.changed && s.high > 0 {
-			unchanged++
-			if s.rose && s.fell {
-				swinging++
-			}
+			swinging.add(count(s.rose && s.fell), 1)
+			swingingFar.add(count(o.farSwings[i].rose && o.farSwings[i].fell), 1)
 		}
 		if r.name != "" {
 			use := o.useSums[i] / float64(len(run.Epochs))
 			run.Relays = append(run.Relays, Relay{r.name, r.link.capacity / 1e6, line.Side.String(), line.Tier, line.EndWeight, line.MiddleWeight, use})
 		}
 	}
-	run.Swinging = figures.Ratio(swinging, unchanged)
-	for event := range w.spec.Events {
+	run.Swinging, run.SwingingFar, run.SharedGain = swinging.value(), swingingFar.value(), o.shared.value()
+	for event, e := range w.spec.Events {
+		if e.Kind == spec.Alternate {
+			run.Alternations = append(run.Alternations, Alternation{e.Every, e.Factor, o.whenLow[event].value()})
+		}
 		if shift := o.shifts[event]; shift != nil {
 			run.Shifts = append(run.Shifts, *shift)
 		}
@@ -190,12 +178,7 @@ func (o *observer) summary(policy string, seed uint64) Run {
 		}
 	}
 	for i, won := range o.winnings {
-		run.Attackers = append(run.Attackers, Attacker{
-			Name: w.spec.Attackers[i].Name, TrueShare: figures.Ratio(won.capacity, won.epochs),
-			WeightGain: figures.Ratio(won.weight, won.capacity), PeakGain: won.peak,
-			TrafficGain: figures.Ratio(won.traffic, won.capacity), BothEndsGain: figures.Ratio(won.bothEnds, won.fairBothEnds),
-			ClientsGain: won.clientsGain, Gains: won.gains,
-		})
+		run.Attackers = append(run.Attackers, won.summary(w.spec.Attackers[i].Name))
 	}
 	return run
 }

@@ -9,18 +9,22 @@ type Result struct {
 
 // Run is one policy on one seed.
 type Run struct {
-	Policy     string     `json:"policy"`
-	Seed       uint64     `json:"seed"`
-	DemandMbit float64    `json:"peak_demand_mbit"`
-	Mean       Figures    `json:"mean"`
-	Worst      Figures    `json:"worst"` // each figure's highest epoch
-	Swinging   float64    `json:"unchanged_relays_swinging"`
-	Moved      float64    `json:"clients_moved"`
-	Shifts     []Shift    `json:"shifts,omitempty"`
-	Newcomers  []Newcomer `json:"newcomers,omitempty"`
-	Attackers  []Attacker `json:"attackers,omitempty"`
-	Relays     []Relay    `json:"relays,omitempty"` // those with names, from a hosts.csv
-	Epochs     []Figures  `json:"epochs"`
+	Policy       string        `json:"policy"`
+	Seed         uint64        `json:"seed"`
+	DemandMbit   float64       `json:"peak_demand_mbit"`
+	Mean         Figures       `json:"mean"`
+	Worst        Figures       `json:"worst"` // each figure's highest epoch
+	Swinging     float64       `json:"unchanged_relays_swinging"`
+	SwingingFar  float64       `json:"unchanged_relays_swinging_by_a_fifth"`
+	SharedGain   float64       `json:"honest_shared_links_gain"`
+	Founding     float64       `json:"founding_seconds"`
+	Alternations []Alternation `json:"alternations,omitempty"`
+	Moved        float64       `json:"clients_moved"`
+	Shifts       []Shift       `json:"shifts,omitempty"`
+	Newcomers    []Newcomer    `json:"newcomers,omitempty"`
+	Attackers    []Attacker    `json:"attackers,omitempty"`
+	Relays       []Relay       `json:"relays,omitempty"` // those with names, from a hosts.csv
+	Epochs       []Figures     `json:"epochs"`
 }
 
 // Figures describes an epoch.
@@ -36,6 +40,8 @@ type Figures struct {
 	WronglyCut    float64 `json:"honest_capacity_cut"`
 	SeatExposure  float64 `json:"seat_exposure"`
 	Growth        float64 `json:"largest_growth"`
+	Swings        float64 `json:"unchanged_relays_turning_back"`
+	Disputed      float64 `json:"authorities_disputing"`
 	DocumentBytes float64 `json:"document_bytes"`
 	DiffBytes     float64 `json:"difference_bytes"`
 }
@@ -43,7 +49,7 @@ type Figures struct {
 func (f *Figures) all() []*float64 {
 	all := []*float64{
 		&f.Variation, &f.BandSpread, &f.Hot, &f.HotMiddle, &f.Full, &f.NoPath,
-		&f.WronglyCut, &f.SeatExposure, &f.Growth, &f.DocumentBytes, &f.DiffBytes,
+		&f.WronglyCut, &f.SeatExposure, &f.Growth, &f.Swings, &f.Disputed, &f.DocumentBytes, &f.DiffBytes,
 	}
 	for band := range BandNames {
 		all = append(all, &f.MiddleUse[band], &f.LinkUse[band])
@@ -77,6 +83,13 @@ type Shift struct {
 	Weights    int     `json:"epochs_to_settle_weights"`
 }
 
+// Alternation is the outcome of an alternate event.
+type Alternation struct {
+	Every      int     `json:"every"`
+	Factor     float64 `json:"factor"`
+	Overweight float64 `json:"overweight_when_low"`
+}
+
 // Newcomer is the ramp of a join event's first relay.
 type Newcomer struct {
 	Epoch   int       `json:"epoch"`
@@ -96,6 +109,12 @@ type Attacker struct {
 	BothEndsGain float64   `json:"both_ends_gain"`
 	ClientsGain  float64   `json:"clients_gain"` // in the last epoch
 	Gains        []float64 `json:"weight_gains"` // by epoch of the run
+
+	// By position: its mean share, and that share over its fair one, on average and at most.
+	Shares            Positions `json:"shares"`
+	PositionGains     Positions `json:"position_gains"`
+	PeakPositionGains Positions `json:"peak_position_gains"`
+	BothEnds          float64   `json:"both_ends"`
 }
 
 // Relay is the prediction for one relay: its last line in the consensus, and its mean use.

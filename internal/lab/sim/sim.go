@@ -45,7 +45,9 @@ func run(ctx context.Context, s spec.Spec, name string, seed uint64) (Run, error
 	var source policy
 	switch name {
 	case spec.Lanternpost:
-		source = newAuthorities(w, seed)
+		source = newAuthorities(w, seed, notice)
+	case spec.Alone:
+		source = newAuthorities(w, seed, 0)
 	case spec.Tor:
 		source = newTorflow(w, seed)
 	default:
@@ -67,10 +69,13 @@ func run(ctx context.Context, s spec.Spec, name string, seed uint64) (Run, error
 		}
 		circuits := users.renew(doc)
 		t := newTraffic(w, circuits, users.entryShare)
-		seen.epoch(doc, judge.judge(doc), t)
 		source.watch(t)
+		seen.epoch(doc, judge.judge(doc), t)
 		judge.watch(t)
 	}
 	seen.run.Moved = users.moved
+	if a, ok := source.(*authorities); ok {
+		seen.run.Founding = a.founding.Seconds()
+	}
 	return seen.summary(name, seed), nil
 }

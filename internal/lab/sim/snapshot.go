@@ -65,6 +65,10 @@ func (s snapshot) credit(of sheet, i int) float64 {
 	return max(end, min(end, held)+float64(line.MiddleWeight))
 }
 
+func (s snapshot) creditShare(of sheet, i int) float64 {
+	return figures.Ratio(s.credit(of, i), of.capacity)
+}
+
 func (s snapshot) figures() (f Figures) {
 	for _, position := range positions {
 		var distance float64

@@ -12,8 +12,9 @@ type traffic struct {
 	entryShare      []float64
 	asEnd, asMiddle []float64 // by relay
 	onLink          []float64 // by link
-	served          []float64 // by relay: the chance that it takes a new circuit in time
+	served          []float64 // by relay: the chance that it carries new bulk in time
 	dealer          dealer
+	disputed        float64 // the part of the authorities whose last drill was disputed
 }
 
 func newTraffic(w *world, circuits []circuit, entryShare []float64) *traffic {
@@ -104,4 +105,18 @@ func (t *traffic) split(delivers []float64) {
 func (t *traffic) use(r *relay) float64 {
 	l := r.link
 	return (t.onLink[l.index] + l.flood) / (l.capacity * l.forUsers)
+}
+
+// chat is the part of a relay's load that goes first.
+func (t *traffic) chat(r *relay) float64 {
+	return (t.asEnd[r.index] + t.asMiddle[r.index]) * t.world.spec.Demand.ChatShare
+}
+
+// carries is the chance that a relay carries a new circuit's data in time.
+func (t *traffic) carries(r *relay, bulk bool) float64 {
+	odds := t.served[r.index]
+	if !bulk && r.link.flood == 0 {
+		odds = min(1, odds/max(t.world.spec.Demand.ChatShare, 0.001))
+	}
+	return odds * (1 - t.world.starves(r, bulk))
 }

@@ -30,9 +30,10 @@ type world struct {
 	subnetRule bool
 	peakDemand float64
 	touched    [][]*relay // by event
+	framed     []float64  // by attacker: the part of its target side that it frames
 }
 
-// link is an access line, which hostile identities may share.
+// link is an access line, which relays may share.
 type link struct {
 	index      int
 	capacity   float64 // as a probe finds it
@@ -66,7 +67,7 @@ func indexOf(id keys.ID) int32 {
 }
 
 func newWorld(s spec.Spec, seed uint64) *world {
-	w := &world{spec: s, rng: rand.New(rand.NewPCG(seed, 1)), touched: make([][]*relay, len(s.Events))}
+	w := &world{spec: s, rng: rand.New(rand.NewPCG(seed, 1)), touched: make([][]*relay, len(s.Events)), framed: make([]float64, len(s.Attackers))}
 	p := s.Population
 	w.subnetRule = p.Listed == nil || p.Listed[0].Group != ""
 	subnets := map[string]uint16{}
@@ -80,9 +81,15 @@ func newWorld(s spec.Spec, seed uint64) *world {
 	}
 	for len(w.relays) < p.Relays {
 		capacity := min(max(float64(p.Median)*math.Exp(p.Sigma*w.rng.NormFloat64()), float64(p.Slowest)), float64(p.Fastest))
-		r := w.add(w.newLink(capacity), w.rng.Float64() < p.WillEnter, w.rng.Float64() < p.WillExit)
-		if w.rng.IntN(2) == 0 { // half of the operators guess too high
-			r.Bandwidth = int64(capacity * (1 + w.rng.Float64()))
+		l, sharers := w.newLink(capacity), 1
+		if p.Shared > 0 && w.rng.Float64() < p.Shared {
+			sharers = min(2+w.rng.IntN(2), p.Relays-len(w.relays))
+		}
+		for range sharers {
+			r := w.add(l, w.rng.Float64() < p.WillEnter, w.rng.Float64() < p.WillExit)
+			if w.rng.IntN(2) == 0 { // half of the operators guess too high
+				r.Bandwidth = int64(capacity * (1 + w.rng.Float64()))
+			}
 		}
 	}
 	w.addAttackers()

@@ -43,6 +43,7 @@ func plots(result sim.Result) (all []plot.Chart) {
 	compareEpochs("Total variation from the oracle, %", func(f sim.Figures) float64 { return 100 * f.Variation })
 	compareEpochs("Circuits crossing a relay over 90% use, %", func(f sim.Figures) float64 { return 100 * f.Hot })
 	compareEpochs("Honest capacity cut below half, %", func(f sim.Figures) float64 { return 100 * f.WronglyCut })
+	compareEpochs("Unchanged relays turning back by 10%, %", func(f sim.Figures) float64 { return 100 * f.Swings })
 	compareEpochs("Difference between documents, KB", func(f sim.Figures) float64 { return f.DiffBytes / 1000 })
 	for _, runs := range groups {
 		var lines []plot.Line

@@ -50,10 +50,14 @@ func summary(result sim.Result) [][]string {
 	}
 	add("  spread, points", 1, func(r sim.Run) float64 { return 100 * r.Mean.BandSpread })
 	add("circuits crossing a relay over 90%, %", 2, func(r sim.Run) float64 { return 100 * r.Mean.Hot })
+	add("  in the worst epoch", 2, func(r sim.Run) float64 { return 100 * r.Worst.Hot })
 	add("  as a middle", 2, func(r sim.Run) float64 { return 100 * r.Mean.HotMiddle })
 	add("  over 100%", 2, func(r sim.Run) float64 { return 100 * r.Mean.Full })
 	add("circuits without a path, %", 2, func(r sim.Run) float64 { return 100 * r.Mean.NoPath })
 	add("unchanged relays moving 10% and back, %", 2, func(r sim.Run) float64 { return 100 * r.Swinging })
+	add("  20% and back", 2, func(r sim.Run) float64 { return 100 * r.SwingingFar })
+	add("drills disputed, %", 1, func(r sim.Run) float64 { return 100 * r.Mean.Disputed })
+	add("founding, seconds", 0, func(r sim.Run) float64 { return r.Founding })
 	add("clients moved off their entry, %", 2, func(r sim.Run) float64 { return 100 * r.Moved })
 	add("honest capacity cut below half, %", 2, func(r sim.Run) float64 { return 100 * r.Mean.WronglyCut })
 	add("  in the worst epoch", 2, func(r sim.Run) float64 { return 100 * r.Worst.WronglyCut })
@@ -63,6 +67,13 @@ func summary(result sim.Result) [][]string {
 	add("difference, KB", 1, func(r sim.Run) float64 { return r.Mean.DiffBytes / 1000 })
 	add("  in the worst epoch", 1, func(r sim.Run) float64 { return r.Worst.DiffBytes / 1000 })
 	first := result.Runs[0]
+	if first.SharedGain > 0 {
+		add("honest relays that share a link: capacity over true", 2, func(r sim.Run) float64 { return r.SharedGain })
+	}
+	for i, a := range first.Alternations {
+		name := fmt.Sprintf("x%g and back every %d: overweight when low", a.Factor, a.Every)
+		add(name, 2, func(r sim.Run) float64 { return r.Alternations[i].Overweight })
+	}
 	for i, s := range first.Shifts {
 		name := fmt.Sprintf("shift x%g at %d: epochs to settle capacities", s.Factor, s.Epoch)
 		add(name, 0, func(r sim.Run) float64 { return epochs(r.Shifts[i].Capacities) })
@@ -75,6 +86,14 @@ func summary(result sim.Result) [][]string {
 	for i, a := range first.Attackers {
 		add(fmt.Sprintf("attacker %q: weight over true share", a.Name), 2, func(r sim.Run) float64 { return r.Attackers[i].WeightGain })
 		add("  in its best epoch", 2, func(r sim.Run) float64 { return r.Attackers[i].PeakGain })
+		add("  true share, %", 1, func(r sim.Run) float64 { return 100 * r.Attackers[i].TrueShare })
+		add("  as entry", 2, func(r sim.Run) float64 { return r.Attackers[i].PositionGains.Entry })
+		add("  as middle", 2, func(r sim.Run) float64 { return r.Attackers[i].PositionGains.Middle })
+		add("  as exit", 2, func(r sim.Run) float64 { return r.Attackers[i].PositionGains.Exit })
+		add("  in its best position and epoch", 2, func(r sim.Run) float64 {
+			peak := r.Attackers[i].PeakPositionGains
+			return max(peak.Entry, peak.Middle, peak.Exit)
+		})
 		add("  traffic", 2, func(r sim.Run) float64 { return r.Attackers[i].TrafficGain })
 		add("  clients at the end", 2, func(r sim.Run) float64 { return r.Attackers[i].ClientsGain })
 		add("  circuits with both ends", 2, func(r sim.Run) float64 { return r.Attackers[i].BothEndsGain })

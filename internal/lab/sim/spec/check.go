@@ -38,7 +38,8 @@ func (c *checker) duration(key string, d config.Duration, low, high time.Duratio
 }
 
 func (c *checker) oneOf(key string, value *string, allowed ...string) {
-	if *value = strings.ToLower(strings.TrimSpace(*value)); !slices.Contains(allowed, *value) {
+	*value = strings.ToLower(strings.TrimSpace(*value))
+	if !slices.Contains(allowed, *value) {
 		c.failf("%s is %q, want one of %s", key, *value, strings.Join(allowed, ", "))
 	}
 }
@@ -48,9 +49,9 @@ func (s *Spec) Complete() error {
 	const day, decade = 24 * time.Hour, 3650 * 24 * time.Hour
 	c := &checker{}
 	within(c, "the number of seeds", len(s.Seeds), 1, 100)
-	within(c, "the number of policies", len(s.Policies), 1, 3)
+	within(c, "the number of policies", len(s.Policies), 1, 4)
 	for i := range s.Policies {
-		c.oneOf("a policy", &s.Policies[i], Lanternpost, Tor, Oracle)
+		c.oneOf("a policy", &s.Policies[i], Lanternpost, Tor, Oracle, Alone)
 	}
 	within(c, "epochs", s.Epochs, 1, 10_000)
 	c.duration("epoch", s.Epoch, time.Second, day)
@@ -73,11 +74,13 @@ func (s *Spec) Complete() error {
 	within(c, "population.sigma", p.Sigma, 0, 5)
 	within(c, "population.will_enter", p.WillEnter, 0, 1)
 	within(c, "population.will_exit", p.WillExit, 0, 1)
+	within(c, "population.shared", p.Shared, 0, 1)
 
 	d := s.Demand
 	within(c, "demand.circuits", d.Circuits, 1, 10_000_000)
 	within(c, "demand.load", d.Load, 0.001, 100)
 	within(c, "demand.daily_swing", d.DailySwing, 0, 0.99)
+	within(c, "demand.chat_share", d.ChatShare, 0, 1)
 	within(c, "demand.tail", d.Tail, 0.1, 100)
 	within(c, "demand.heaviest", d.Heaviest, 1, 1e6)
 	c.duration("demand.circuit_lifetime", d.CircuitLifetime, time.Second, day)
@@ -96,6 +99,7 @@ func (s *Spec) Complete() error {
 	c.duration("measurement.probe_length", m.ProbeLength, 10*time.Millisecond, time.Minute)
 	within(c, "measurement.noise", m.Noise, 0, 1)
 	within(c, "measurement.bias", m.Bias, 0, 1)
+	within(c, "measurement.missing", m.Missing, 0, 0.5)
 	within(c, "measurement.service_loss", m.ServiceLoss, 0, 1)
 
 	identities := float64(p.Relays) * (1 + s.Churn.ReplacedPerDay*float64(s.Epochs)*float64(s.Epoch)/float64(day))
@@ -116,18 +120,21 @@ func (s *Spec) Complete() error {
 }
 
 func (e *Event) complete(c *checker, where string, s *Spec) {
-	c.oneOf(where+"kind", &e.Kind, Join, Outage, Throttle, Surge, Missed)
+	c.oneOf(where+"kind", &e.Kind, Join, Outage, Throttle, Surge, Missed, Alternate)
 	within(c, where+"epoch", e.Epoch, 2, s.Epochs)
 	within(c, where+"epochs", e.Epochs, 0, s.Epochs)
-	if e.Kind == Throttle || e.Kind == Surge {
+	if e.Kind == Throttle || e.Kind == Surge || e.Kind == Alternate {
 		within(c, where+"factor", e.Factor, 0.001, 1000)
 	}
-	switch named := func(r Relay) bool { return strings.EqualFold(r.Name, e.Relay) }; {
+	e.Every = cmp.Or(e.Every, 1)
+	within(c, where+"every", e.Every, 1, 10_000)
+	named := func(r Relay) bool { return strings.EqualFold(r.Name, e.Relay) }
+	switch {
 	case e.Kind == Join:
 		e.Count = cmp.Or(e.Count, 1)
 		within(c, where+"count", e.Count, 1, consensus.MaxRelays)
 		c.rate(where+"capacity", e.Capacity)
-	case e.Kind != Throttle && e.Kind != Outage:
+	case e.Kind != Throttle && e.Kind != Outage && e.Kind != Alternate:
 	case e.Relay == "":
 		within(c, where+"fraction", e.Fraction, 0.0001, 1)
 	case !slices.ContainsFunc(s.Population.Listed, named):
@@ -138,14 +145,18 @@ func (e *Event) complete(c *checker, where string, s *Spec) {
 var defaultFactors = map[string]float64{Boast: 100, Authorities: 100, ProbeOnly: 0.1, Rent: 10, Stall: 1, Overload: 2}
 
 func (a *Attacker) complete(c *checker, where string, epochs int) {
-	c.oneOf(where+"kind", &a.Kind, Boast, ProbeOnly, SharedLink, Rent, Stall, Overload, Authorities)
+	c.oneOf(where+"kind", &a.Kind, Boast, ProbeOnly, SharedLink, Rent, Stall, Overload, Authorities, Starve, Turns, Frame)
+	if a.Side != "" {
+		c.oneOf(where+"side", &a.Side, consensus.Entry.String(), consensus.Exit.String())
+	}
+	a.Authorities = a.Authorities || a.Kind == Authorities
 	a.Name = cmp.Or(a.Name, a.Kind)
 	a.Links, a.Capacity = cmp.Or(a.Links, 20), cmp.Or(a.Capacity, 100e6)
 	a.Factor = cmp.Or(a.Factor, defaultFactors[a.Kind], 1)
 	a.Epochs, a.Every = cmp.Or(a.Epochs, 3), cmp.Or(a.Every, 12)
 	if a.Identities == 0 {
 		a.Identities = 1
-		if a.Kind == SharedLink {
+		if a.Kind == SharedLink || a.Kind == Turns || a.Kind == Frame {
 			a.Identities = 10
 		}
 	}
@@ -157,7 +168,7 @@ func (a *Attacker) complete(c *checker, where string, epochs int) {
 	within(c, where+"epochs", a.Epochs, 1, 10_000)
 	within(c, where+"every", a.Every, 1, 10_000)
 	within(c, where+"waits", a.Waits, 0, epochs)
-	if a.Kind == Stall || a.Kind == ProbeOnly {
+	if a.Kind == Stall || a.Kind == ProbeOnly || a.Kind == Starve || a.Kind == Frame {
 		within(c, where+"factor", a.Factor, 0, 1)
 	}
 }

@@ -14,15 +14,18 @@ const (
 	Lanternpost = "lanternpost"
 	Tor         = "tor"
 	Oracle      = "oracle"
+	// Alone has the authorities' own probes and their service probes, but no drills.
+	Alone = "alone"
 )
 
 // Kinds of event.
 const (
-	Join     = "join"
-	Outage   = "outage"
-	Throttle = "throttle"
-	Surge    = "surge"
-	Missed   = "missed"
+	Join      = "join"
+	Outage    = "outage"
+	Throttle  = "throttle"
+	Surge     = "surge"
+	Missed    = "missed"
+	Alternate = "alternate"
 )
 
 // Kinds of attacker.
@@ -34,6 +37,9 @@ const (
 	Stall       = "stall"
 	Overload    = "overload"
 	Authorities = "authorities"
+	Starve      = "starve"
+	Turns       = "turns"
+	Frame       = "frame"
 )
 
 // Spec is a simulation's input. docs/simulator.md describes every key.
@@ -60,6 +66,7 @@ type Population struct {
 	Slowest, Fastest config.Rate
 	WillEnter        float64 `toml:"will_enter"`
 	WillExit         float64 `toml:"will_exit"`
+	Shared           float64 // the part of the links that carry two or three relays
 
 	Listed []Relay `toml:"-"` // read from CSV
 }
@@ -70,6 +77,7 @@ type Demand struct {
 	Load            float64
 	Rate            config.Rate
 	DailySwing      float64 `toml:"daily_swing"`
+	ChatShare       float64 `toml:"chat_share"`
 	Tail            float64
 	Heaviest        float64
 	CircuitLifetime config.Duration `toml:"circuit_lifetime"`
@@ -91,7 +99,9 @@ type Measurement struct {
 	Interval    config.Duration
 	ProbeLength config.Duration `toml:"probe_length"`
 	Noise, Bias float64
+	Missing     float64
 	ServiceLoss float64 `toml:"service_loss"`
+	Covert      bool    // entries cannot tell service probes by their address
 }
 
 // Event is something that happens at the start of an epoch.
@@ -104,6 +114,7 @@ type Event struct {
 	Factor   float64
 	Capacity config.Rate
 	Count    int
+	Every    int
 }
 
 // Active reports whether the event is in effect in an epoch.
@@ -113,17 +124,21 @@ func (e Event) Active(epoch int) bool {
 
 // Attacker is a group of hostile relays.
 type Attacker struct {
-	Kind, Name string
-	Links      int
-	Capacity   config.Rate // of each link
-	Identities int         // on each link
-	Joins      int         // epoch; 0 is at the founding
-	Factor     float64
-	Epochs     int
-	Every      int
-	Disguise   bool
-	Entries    bool // it floods them instead of exits
-	Waits      int  // epochs from joining to flooding
+	Kind, Name  string
+	Links       int
+	Capacity    config.Rate // of each link
+	Identities  int         // on each link
+	Joins       int         // epoch; 0 is at the founding
+	Factor      float64
+	Epochs      int
+	Every       int
+	Disguise    bool
+	Entries     bool   // it floods or frames them instead of exits
+	Persists    bool   // it goes on framing when the authorities notice
+	Chat        bool   // it starves that instead of bulk
+	Side        string // of all its relays; empty for half on each
+	Authorities bool   // f of them lie for it
+	Waits       int    // epochs from joining to flooding, framing or starving
 }
 
 // Default returns the full-scale network at half load.
@@ -133,7 +148,7 @@ func Default() Spec {
 		Epochs: 96, Epoch: config.Duration(time.Hour), TierShares: append([]uint16(nil), weights.DefaultTierTargets[:]...),
 		Population: Population{Relays: 6000, Median: 10e6, Sigma: 1.6, Slowest: 1e6, Fastest: 1e9, WillEnter: 0.6, WillExit: 0.4},
 		Demand: Demand{
-			Circuits: 400_000, Load: 0.5, Tail: 1.3, Heaviest: 200,
+			Circuits: 400_000, Load: 0.5, ChatShare: 0.07, Tail: 1.3, Heaviest: 200,
 			CircuitLifetime: config.Duration(10 * time.Minute), EntryLifetime: config.Duration(60 * 24 * time.Hour),
 		},
 		Churn: Churn{
@@ -142,7 +157,7 @@ func Default() Spec {
 		},
 		Measurement: Measurement{
 			Authorities: 4, Bandwidth: 2.5e9, ProbeLength: config.Duration(time.Second),
-			Noise: 0.05, Bias: 0.02, ServiceLoss: 0.01,
+			Noise: 0.05, Bias: 0.02, Missing: 0.01, ServiceLoss: 0.01,
 		},
 	}
 }
