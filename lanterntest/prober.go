@@ -3,12 +3,12 @@ package lanterntest
 import (
 	"context"
 	"errors"
-	"net/netip"
 	"time"
 
 	"lanternpost/internal/authority"
 	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
 )
 
@@ -16,8 +16,8 @@ import (
 // stand. On loopback, a real probe measures only how busy the test machine is.
 type trustingProber struct{ *probe.Prober }
 
-func (p trustingProber) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, _ time.Duration) (int64, error) {
-	if _, err := p.Reach(ctx, id, addr); err != nil {
+func (p trustingProber) Measure(ctx context.Context, relay weights.Candidate, _ uint32, _ time.Time, _ time.Duration) (int64, error) {
+	if _, err := p.Reach(ctx, relay.ID, relay.Addr); err != nil {
 		return 0, err
 	}
 	return endBandwidth, nil

@@ -17,6 +17,7 @@ import (
 	"lanternpost/internal/authority/engine"
 	"lanternpost/internal/authority/health"
 	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
@@ -40,6 +41,8 @@ type Hooks struct {
 	Routes func(*http.ServeMux)
 	// Prober stands in for the real probes.
 	Prober Prober
+	// AmendReports may change the measurements that the authority votes.
+	AmendReports func([]weights.Report)
 
 	// For this package's tests.
 	opened func(*authority)
@@ -129,7 +132,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		defer prober.close()
 		hooks.Prober = prober
 	}
-	a.surveyor = newSurveyor(a, hooks.Prober, int64(cfg.Bandwidth))
+	a.surveyor = newSurveyor(a, hooks, int64(cfg.Bandwidth))
 	a.logger.Info("authority started", "key", identity.ID(), "network", charter.Name, "listen", cfg.Listen,
 		"epoch_length", charter.Epoch, "probe_bandwidth", cfg.Bandwidth, "epoch", a.agreed.value().Weights.Epoch)
 
@@ -140,7 +143,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
 	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, hooks.Dial) }
-	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.measure, a.surveyor.tryCircuits} {
+	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.measure, a.surveyor.drill, a.surveyor.tryCircuits} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/ledger"
-	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
+	"lanternpost/internal/relay/drill"
 )
 
 // The files in an authority's folder.
@@ -36,6 +36,8 @@ type Config struct {
 	Listen      string `toml:"listen"`       // HTTP, for everyone
 	PeerListen  string `toml:"peer_listen"`  // TCP, for the other authorities
 	ProbeListen string `toml:"probe_listen"` // UDP; empty means any port
+	// CircuitListen is the UDP address that service probes come from. Empty means any port of ProbeListen's address.
+	CircuitListen string `toml:"circuit_listen,omitempty"`
 
 	// Bandwidth is the most that probes may use at once, each way.
 	Bandwidth config.Rate `toml:"bandwidth"`
@@ -114,6 +116,9 @@ func (c Config) validate() error {
 	if c.ProbeListen != "" {
 		problems = append(problems, checkListen("probe_listen", c.ProbeListen))
 	}
+	if c.CircuitListen != "" {
+		problems = append(problems, checkListen("circuit_listen", c.CircuitListen))
+	}
 	if c.Listen == c.PeerListen && c.Listen != "" {
 		problems = append(problems, errors.New("listen and peer_listen need a port each"))
 	}
@@ -182,10 +187,11 @@ func (c Charter) validate() error {
 	if epoch := time.Duration(c.Epoch); epoch < minEpoch || epoch > maxEpoch {
 		fail("epoch: want %v to %v", minEpoch, maxEpoch)
 	}
-	if length := c.probeLength(); length < 50*time.Millisecond || length > 9*time.Second {
-		fail("probe_length: want 50ms to 9s")
-	} else if (length+probe.Gap).Seconds()*time.Duration(c.Epoch).Seconds() > probe.Allowed.Seconds()*c.probeInterval().Seconds() {
-		fail("probe_interval: too short for probe_length; a relay lets each authority probe it for %v an epoch", probe.Allowed)
+	// An interval has at least a probe and a drill.
+	if length := c.probeLength(); length < drill.MinLength || length > drill.MaxLength {
+		fail("probe_length: want %v to %v", drill.MinLength, drill.MaxLength)
+	} else if 2*length.Seconds()*time.Duration(c.Epoch).Seconds() > drill.Budget.Seconds()*c.probeInterval().Seconds() {
+		fail("probe_interval: too short for probe_length; a relay lets each authority measure it for %v an epoch", drill.Budget)
 	}
 	if len(c.Destinations) == 0 || len(c.Destinations) > consensus.MaxDestinations {
 		fail("destinations: want 1 to %d host:port pairs that exits may reach", consensus.MaxDestinations)
@@ -239,6 +245,11 @@ func (c Charter) timeout() time.Duration {
 }
 
 func (c Charter) probeLength() time.Duration { return orDefault(c.ProbeLength, time.Second) }
+
+// notice is the time from a drill's call to its start, in which every link for it opens.
+func (c Charter) notice() time.Duration {
+	return min(max(c.probeInterval()/240, time.Duration(c.FoundingRelays)*time.Millisecond, 1500*time.Millisecond), drill.MaxNotice/2)
+}
 
 func (c Charter) foundingLimit() time.Duration { return orDefault(c.FoundingLimit, 30*time.Minute) }
 

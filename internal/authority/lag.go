@@ -51,7 +51,8 @@ func (a *allowance) judge(batch []weights.Candidate, rates []int64, lag float64)
 	lagged = lag > maxLag
 	var total int64
 	for i, relay := range batch {
-		if total += rates[i]; lagged {
+		total += rates[i]
+		if lagged {
 			rates[i] = max(rates[i], a.last[relay.ID]/20*19)
 		}
 		a.last[relay.ID] = rates[i]

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
@@ -327,9 +328,14 @@ func (n *testNetwork) TryPort(_ context.Context, id keys.ID, port Port) error {
 	return n.byID[id].ports[port]
 }
 
-func (n *testNetwork) Measure(ctx context.Context, id keys.ID, _ netip.AddrPort, d time.Duration) (int64, error) {
-	pause(ctx, d, nil)
-	return n.byID[id].capacity.Load(), nil
+func (n *testNetwork) Measure(ctx context.Context, relay weights.Candidate, _ uint32, start time.Time, d time.Duration) (int64, error) {
+	pause(ctx, time.Until(start)+d, nil)
+	return n.byID[relay.ID].capacity.Load(), nil
+}
+
+func (n *testNetwork) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
+	pause(ctx, time.Until(start)+d.Length, nil)
+	return d.Play(func(call survey.Call) uint32 { return weights.Kbit(n.byID[call.Relay.ID].capacity.Load()) })
 }
 
 func (n *testNetwork) TryCircuit(_ context.Context, probe survey.ServiceProbe, _ string) (established, legUp bool, err error) {

@@ -5,14 +5,17 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/relay/drill"
 	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
 )
@@ -22,32 +25,32 @@ import (
 type networkProber struct {
 	*probe.Prober
 	client  *client.Client
-	tracker *directory.Tracker
+	service *probe.Service
 	dial    tunnel.DialFunc
 	local   netip.Addr // that probes come from; invalid for any
 }
 
 func newNetworkProber(cfg Config, identity *keys.Identity, tracker *directory.Tracker, hooks Hooks) (*networkProber, error) {
 	address, _ := netip.ParseAddrPort(cfg.ProbeListen) // empty gives the zero address
-	echoes, err := udp.Listen(address)
+	probes, err := udp.Listen(address)
 	if err != nil {
 		return nil, err
 	}
-	if address.IsValid() {
-		address = netip.AddrPortFrom(address.Addr(), 0)
+	circuitAddress := netip.AddrPortFrom(address.Addr(), 0)
+	if cfg.CircuitListen != "" {
+		circuitAddress = netip.MustParseAddrPort(cfg.CircuitListen)
 	}
-	circuits, err := udp.Listen(address)
+	circuits, err := udp.Listen(circuitAddress)
 	if err != nil {
-		return nil, errors.Join(err, echoes.Close())
+		return nil, errors.Join(err, probes.Close())
 	}
 	if hooks.WrapSocket != nil {
-		echoes, circuits = hooks.WrapSocket(echoes), hooks.WrapSocket(circuits)
+		probes, circuits = hooks.WrapSocket(probes), hooks.WrapSocket(circuits)
 	}
-	return &networkProber{
-		Prober:  probe.New(identity, echoes, int64(cfg.Bandwidth)),
-		client:  client.New(client.Config{Socket: circuits, Directory: tracker}),
-		tracker: tracker, dial: hooks.Dial, local: address.Addr(),
-	}, nil
+	p := &networkProber{Prober: probe.New(identity, probes, int64(cfg.Bandwidth)), dial: hooks.Dial, local: address.Addr()}
+	p.client = client.New(client.Config{Socket: circuits, Directory: tracker})
+	p.service = probe.NewService(p.client, hooks.Dial)
+	return p, nil
 }
 
 func (p *networkProber) close() {
@@ -69,38 +72,56 @@ func (p *networkProber) TryPort(ctx context.Context, id keys.ID, port Port) erro
 	return err
 }
 
-// Measure takes the published capacity as proven, so that a restart forgets nothing.
-func (p *networkProber) Measure(ctx context.Context, id keys.ID, addr netip.AddrPort, d time.Duration) (int64, error) {
-	if listed := p.tracker.Lookup(id); listed != nil {
-		p.Vouch(id, listed.Addr, int64(listed.CapacityKbit)*1000)
-	}
-	return p.Prober.Measure(ctx, id, addr, d)
+func (p *networkProber) Measure(ctx context.Context, relay weights.Candidate, chatKbit uint32, start time.Time, d time.Duration) (int64, error) {
+	return p.Prober.Measure(ctx, probe.Request{
+		ID: relay.ID, Addr: relay.Addr, Kbit: weights.Kbit(relay.Bandwidth), ChatKbit: chatKbit, Start: start, Length: d,
+	})
 }
 
-func (p *networkProber) TryCircuit(ctx context.Context, attempt survey.ServiceProbe, destination string) (established, legUp bool, err error) {
-	user, err := p.client.NewUser("")
-	if err != nil {
-		return false, false, err
+func (p *networkProber) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
+	ctx, cancel := context.WithDeadline(ctx, start.Add(d.Length+handshakeLimit/2))
+	defer cancel()
+	counts, id, began := make([]survey.Count, len(d.Calls)), probe.NewID(), time.Now()
+	linkKeys := make([][32]byte, len(d.Calls))
+	for i, call := range d.Calls {
+		linkKeys[i], _ = call.Relay.ID.LinkKey() // it has completed a handshake under that key
 	}
-	defer user.Close()
-	conn, err := user.DialPath(ctx, attempt.Path, destination)
-	if err != nil {
-		return false, false, err
-	}
-	defer conn.Close()
-	if err := conn.Established(ctx); err != nil {
-		if errors.Is(err, reason.Unreachable) && attempt.Target != attempt.Path.Exit.ID {
-			return false, false, err
+	var calling sync.WaitGroup
+	defer calling.Wait()
+	for i, planned := range d.Calls {
+		call := drill.Call{ID: id, Length: d.Length, ChatKbit: planned.ChatKbit}
+		for _, pair := range planned.Pairs {
+			call.Pairs = append(call.Pairs, drill.Pair{Key: linkKeys[pair.Peer], Kbit: pair.Kbit})
+			if (i < pair.Peer) == ((i+pair.Peer)%2 == 0) { // each dials about half of its peers
+				call.Pairs[len(call.Pairs)-1].Addr = d.Calls[pair.Peer].Relay.Addr
+			}
 		}
+		calling.Go(func() {
+			if count, err := p.Call(ctx, planned.Relay.ID, planned.Relay.Addr, start, call); err == nil {
+				counts[i] = survey.Count{ReceivedKbit: count.ReceivedKbit, ChatKbit: count.ChatKbit}
+			}
+		})
+		// The calls are spread over the first fifth of the notice.
+		pause(ctx, time.Until(began.Add(start.Sub(began)/5*time.Duration(i)/time.Duration(len(d.Calls)))), nil)
+	}
+	return counts
+}
+
+// TryCircuit tries a middle on a circuit of its leg alone. If that fails, the other legs show whether the ends were at fault.
+func (p *networkProber) TryCircuit(ctx context.Context, attempt survey.ServiceProbe, destination string) (carried, byLeg bool, err error) {
+	route, control := attempt.Path, attempt.Path
+	if attempt.Leg >= 0 {
+		route, control = probe.Split(attempt.Path, attempt.Leg)
+	}
+	err = p.service.Try(ctx, route, destination, attempt.Bulk)
+	switch {
+	case err == nil:
+		return true, true, nil
+	case errors.Is(err, reason.Unreachable) && attempt.Target != route.Exit.ID, errors.Is(err, reason.StaleEpoch):
+		return false, false, err
+	case attempt.Leg < 0:
 		return false, false, nil
+	default:
+		return len(control.Legs) > 1 && p.service.Try(ctx, control, destination, attempt.Bulk) == nil, false, nil
 	}
-	for attempt.Leg >= 0 && !conn.Legs()[attempt.Leg].Up {
-		if err := conn.Err(); err != nil {
-			return false, false, err
-		}
-		if !pause(ctx, 50*time.Millisecond, nil) {
-			return true, false, nil
-		}
-	}
-	return true, true, nil
 }

@@ -7,6 +7,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/relay/drill"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 	"lanternpost/internal/transport/pace"
@@ -18,7 +19,6 @@ var (
 	dialledPolicy = link.Policy{Patience: 3 * time.Second, IdleLimit: lease + time.Minute}
 	relayPolicy   = link.Policy{Patience: 5 * time.Second, IdleLimit: lease + 2*time.Minute}
 	clientPolicy  = link.Policy{Patience: 30 * time.Second, IdleLimit: 3 * time.Minute, Whole: true}
-	proberPolicy  = link.Policy{Patience: 2 * time.Second, IdleLimit: 20 * time.Second, Measuring: true}
 )
 
 // role is who is at the other end of a link.
@@ -26,7 +26,7 @@ type role uint8
 
 const (
 	client     role = iota
-	prober          // an authority
+	measuring       // an authority, or a peer in a drill
 	upstream        // a relay that opened the link, and builds through us
 	downstream      // a relay that we opened the link to
 )
@@ -54,7 +54,6 @@ type peer struct {
 	meter      pace.Meter  // a client's
 	mirrors    int
 	disownedAt clock.Time
-	echoer     *echoer // a prober's
 
 	// Of an exit: see exitWatch.
 	watchers int
@@ -134,12 +133,10 @@ type handler Relay
 func (h *handler) Accept(l *link.Link) bool {
 	r := (*Relay)(h)
 	switch listed := r.config.Directory.LookupLinkKey(l.PeerKey()); {
-	case r.probers[l.PeerKey()] != nil:
-		l.Policy = proberPolicy
-		p := r.addPeer(l, prober)
-		p.echoer = &echoer{peer: p, allowance: r.probers[l.PeerKey()]}
 	case listed != nil && r.stateBytes() < r.part*5/4:
 		r.addPeer(l, upstream).serveAsUpstream(listed)
+	case r.drills.Knows(l.PeerKey()):
+		r.addPeer(l, measuring).Policy = drill.AcceptedPolicy
 	// A little room past the limit lets a full entry refuse with a reason.
 	case r.faces(consensus.Entry) && r.stateBytes() < r.part*17/16:
 		l.Policy = clientPolicy
@@ -160,9 +157,8 @@ func (h *handler) Receive(l *link.Link, c *cell.Cell) {
 func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
 	target := p.hops[c.Circuit]
 	switch {
-	case c.Kind == cell.Echo && p.role == prober:
-		p.echoer.receive(c)
-		return true
+	case c.Kind == cell.Echo:
+		return r.measure(p, c)
 	case c.Kind == cell.Mirror && p.role == client && target == nil:
 		return r.openMirror(p, c)
 	case target != nil && c.Kind != cell.Destroy && c.Kind != cell.Extend:
@@ -228,6 +224,7 @@ func (h *handler) Silent(l *link.Link) {
 func (h *handler) Closed(l *link.Link, why reason.Code) {
 	p := l.Owner.(*peer)
 	delete(h.peers, p)
+	h.drills.Closed(l)
 	if p.role == downstream {
 		delete(h.dialled, p.id)
 	}
@@ -237,6 +234,7 @@ func (h *handler) Closed(l *link.Link, why reason.Code) {
 }
 
 func (h *handler) Sweep(now clock.Time) {
+	h.drills.Sweep()
 	for p := range h.peers {
 		for _, target := range p.hops {
 			target.sweep(now)

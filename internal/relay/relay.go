@@ -17,6 +17,7 @@ import (
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/relay/drill"
 	"lanternpost/internal/transport/link"
 	"lanternpost/internal/transport/pace"
 	"lanternpost/internal/transport/udp"
@@ -53,8 +54,8 @@ type Config struct {
 type Relay struct {
 	config   Config
 	endpoint *link.Endpoint
-	probers  map[[32]byte]*pace.Bucket // by the authorities' link keys
-	part     int64                     // see memoryPart
+	drills   *drill.Participant
+	part     int64 // see memoryPart
 	started  time.Time
 	ctx      context.Context // of Run
 	workers  sync.WaitGroup
@@ -79,7 +80,7 @@ func New(config Config) (*Relay, error) {
 		return nil, errors.New("a relay needs a bandwidth and a memory budget")
 	}
 	r := &Relay{
-		config: config, part: memoryPart(config.Memory), probers: map[[32]byte]*pace.Bucket{}, started: time.Now(),
+		config: config, part: memoryPart(config.Memory), started: time.Now(),
 		responder: onion.Responder{ID: config.Identity.ID()}, early: newEarlyData(config.Memory, config.FirstRun),
 		peers: map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
 		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
@@ -90,19 +91,14 @@ func New(config Config) (*Relay, error) {
 	if config.FirstRun {
 		r.started = r.started.Add(-time.Hour)
 	}
-	for _, id := range config.Authorities {
-		key, err := id.LinkKey()
-		if err != nil {
-			return nil, err
-		}
-		r.probers[key] = new(pace.Bucket)
-	}
 	r.endpoint = link.NewEndpoint(link.Config{
 		Socket: config.Socket, Handler: (*handler)(r), Key: new(crypt.NewPair(config.Identity.LinkSecret())),
 		Bandwidth: config.Bandwidth, Memory: r.part,
 	})
 	r.memory.Cells = &r.endpoint.Cells
-	return r, nil
+	var err error
+	r.drills, err = drill.NewParticipant(r.endpoint, config.Directory, config.Authorities, r.dialForDrill)
+	return r, err
 }
 
 // Run serves until ctx ends. It then tells every circuit's client, and closes the socket.

@@ -269,7 +269,7 @@ func TestProbeCountsNoMoreThanTheLinkCarries(t *testing.T) {
 	socket, _ := n.Socket(100)
 	prober := probe.New(n.Authority, socket, 100e6)
 	defer prober.Close()
-	bits, err := prober.Measure(t.Context(), node.Listed.ID, node.Listed.Addr, time.Second)
+	bits, err := prober.Measure(t.Context(), probeOf(node.Listed, 20))
 	if t.Log(bits); err != nil || bits <= 0 || bits > 4.8e6 {
 		t.Errorf("measured %d bit/s on a 4 Mbit/s link, %v", bits, err)
 	}

@@ -38,6 +38,8 @@ type Spec struct {
 	Mbit   float64
 	Delay  time.Duration // of trips to it
 	Memory int64         // 256 MiB if zero
+	// Weightless keeps the relay off every path.
+	Weightless bool
 	// Absent lists the relay but does not run it, so that a test can play it.
 	Absent bool
 	// PublicOnly keeps an exit from connecting to loopback, as is the default.
@@ -100,7 +102,9 @@ func start(t testing.TB, specs []Spec, wire *memnet.Network) *Network {
 			ID: node.identity.ID(), OnionKey: node.onion.Public, Addr: socket.LocalAddr(),
 			Side: spec.Side, Tier: spec.Tier, CapacityKbit: kbit, EndWeight: kbit,
 		}
-		if spec.Side == consensus.MiddleOnly {
+		if spec.Weightless {
+			node.Listed.EndWeight = 0
+		} else if spec.Side == consensus.MiddleOnly {
 			node.Listed.EndWeight, node.Listed.MiddleWeight = 0, kbit
 		}
 		n.delays[node.Listed.Addr] = spec.Delay

@@ -28,7 +28,7 @@ type Recipe struct {
 	Authorities        int             `group:"Presets" help:"Number of authorities (default: 4)."`
 	SmallPerAttachment int             `group:"Presets" help:"Small messages for each attachment (default: 32)."`
 	Median             config.Rate     `group:"Presets" help:"The median relay's link (default: 9Mbit/s)."`
-	Join               int             `group:"Presets" help:"Let this many idle gigabit relays join after a quarter of the run."`
+	Join               int             `group:"Presets" help:"Let this many idle gigabit relays join after a quarter of the run. A lower --median slows them in proportion."`
 	Halve              bool            `group:"Presets" help:"Halve a tenth of the relays' capacity for the third quarter of the run."`
 	Surge              float64         `group:"Presets" help:"Add this much load in the last quarter of the run."`
 	Steady             config.Duration `group:"Presets" help:"Leave this much of the start out of the run's quarters, so that its events come later."`
@@ -41,6 +41,7 @@ type Recipe struct {
 	Epoch         config.Duration `default:"20s" help:"Length of an epoch."`
 	ProbeInterval config.Duration `default:"1h" help:"Time between an authority's probes of one relay."`
 	ProbeRate     config.Rate     `help:"Each authority's link, in place of the scenario's."`
+	SpareWeights  bool            `help:"As a control, weigh relays by the capacity that was spare in the last epoch. It needs one machine."`
 	Turnover      config.Duration `help:"Mean time after which each stream moves to a new circuit."`
 	WarmUp        config.Duration `help:"Time over which the warm streams open (default: up to 8s)."`
 	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
@@ -50,7 +51,7 @@ type Recipe struct {
 func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	settings := plan.Settings{
 		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines, AloneMbit: float64(alone) / 1e6,
-		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover, WarmUp: r.WarmUp,
+		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover, WarmUp: r.WarmUp, SpareWeights: r.SpareWeights,
 	}
 	s, err := r.scenario(&settings)
 	if err != nil {

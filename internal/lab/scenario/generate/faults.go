@@ -66,10 +66,11 @@ func addHalving(s *scenario.Scenario, rng *rand.Rand, p Params) {
 }
 
 // addJoiners gives the newcomers the regions and the positions of the fastest relays.
+// In a network of slower links, theirs are slower in proportion.
 func addJoiners(s *scenario.Scenario, p Params) {
 	for i := range p.Joiners {
 		h := s.Hosts[i%p.Relays]
-		h.Name, h.Mbit, h.LossPercent = fmt.Sprint("joiner", i), fastestRelayMbit, 0
+		h.Name, h.Mbit, h.LossPercent = fmt.Sprint("joiner", i), math.Round(fastestRelayMbit*min(p.MedianMbit/medianRelayMbit, 1)), 0
 		s.Faults = append(s.Faults, scenario.Fault{At: p.AfterQuarters(1), Action: scenario.Join, Host: len(s.Hosts)})
 		s.Hosts = append(s.Hosts, h)
 	}

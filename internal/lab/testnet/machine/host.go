@@ -69,6 +69,9 @@ func (h *host) spawn() (*fault.Process, error) {
 		Plan: m.PlanDir, Journal: h.path("journal"), Watched: m.Page != "",
 		Durable: m.Plan.Suffers(h.index, scenario.Restart, scenario.Restore), KeepAll: m.Plan.LosesDisk(h.index),
 	}
+	if m.Plan.SpareWeights {
+		spec.SparePeriod = time.Duration(m.Plan.Epoch)
+	}
 	m.update(func() {
 		spec.Zero, spec.Link, spec.DisksLost = m.zero, h.condition.Link, h.disksLost
 		h.done, h.sampled = false, node.WarmingUp

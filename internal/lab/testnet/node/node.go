@@ -22,6 +22,7 @@ import (
 
 	"lanternpost/internal/authority"
 	"lanternpost/internal/base/accept"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/lab/procfs"
 	"lanternpost/internal/lab/scenario"
@@ -162,6 +163,13 @@ func (n *node) runRelay(ctx context.Context) error {
 	if err := relayd.TuneRuntime(cfg); err != nil {
 		return err
 	}
+	if n.SparePeriod > 0 {
+		identity, err := keys.Load(relayd.IdentityPath(cfg))
+		if err != nil {
+			return err
+		}
+		go n.noteUse(ctx, identity.ID(), n.SparePeriod)
+	}
 	return relayd.Run(ctx, cfg, relayd.Hooks{
 		Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapDestination: n.link.WrapConn, Dial: n.dial, Started: n.relay.Store,
 	})
@@ -181,9 +189,11 @@ func (n *node) runAuthority(ctx context.Context) error {
 	group.Go(func() error {
 		return accept.Serve(ctx, n.link.WrapListener(front), func(peer net.Conn) { forward(peer, cfg.PeerListen) })
 	})
-	group.Go(func() error {
-		return authority.Run(ctx, cfg, authority.Hooks{Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapListener: n.link.WrapListener, Dial: n.dial})
-	})
+	hooks := authority.Hooks{Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapListener: n.link.WrapListener, Dial: n.dial}
+	if n.SparePeriod > 0 {
+		hooks.AmendReports = n.voteSpareCapacity
+	}
+	group.Go(func() error { return authority.Run(ctx, cfg, hooks) })
 	return group.Wait()
 }
 

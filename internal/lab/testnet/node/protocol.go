@@ -36,6 +36,8 @@ type Spec struct {
 	KeepAll bool
 	// DisksLost counts the host's lost disks. After each, the service reads all again.
 	DisksLost uint64
+	// SparePeriod, if set, makes weights follow the capacity that was spare over such a period.
+	SparePeriod time.Duration
 	// Watched has a client host put its waits in each Sample.
 	Watched bool
 }

@@ -40,6 +40,8 @@ type Settings struct {
 	Drain    config.Duration `json:"drain"`    // how much longer answers count
 	// ProbeInterval is the time between an authority's probes of one relay. Zero is its default.
 	ProbeInterval config.Duration `json:"probe_interval,omitzero"`
+	// SpareWeights has the authorities vote each relay's spare capacity, to show what herding looks like.
+	SpareWeights bool `json:"spare_weights,omitempty"`
 	// Turnover is the mean time after which a stream moves to a new circuit. Zero is never.
 	Turnover config.Duration `json:"turnover,omitzero"`
 	// WarmUp is the time over which each client host opens its warm streams. Zero is a few seconds.

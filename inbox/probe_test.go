@@ -1,0 +1,32 @@
+package inbox
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/internal/message"
+)
+
+func TestAnAuthoritysProbeIsAnsweredWithinItsLimit(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	raw := must(r.dial(r.ctx))
+	defer raw.Close()
+	if key, err := message.Identify(r.ctx, raw); err != nil || key != r.identity.ID() {
+		t.Errorf("identified as %v, %v", key, err)
+	}
+	for _, probe := range []message.Probe{{Up: message.MaxProbeSize, Down: 100}, {Up: 1, Down: message.MaxProbeSize}} {
+		conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
+		if err := probe.Send(conn); err != nil {
+			t.Errorf("%+v: %v", probe, err)
+		}
+		conn.Close()
+	}
+	conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
+	defer conn.Close()
+	check(message.WriteFrames(conn, message.Frame{Kind: message.KindProbe, Fields: message.Probe{Down: message.MaxProbeSize + 1}}))
+	if err := refusalOn(conn); !errors.Is(err, message.ErrTooLarge) {
+		t.Errorf("a probe past the limit: %v", err)
+	}
+}

@@ -1,0 +1,241 @@
+package circuittest
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost/internal/authority/probe"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/relay/drill"
+)
+
+const probedMbit = 10
+
+// chat is many users' small messages, which an echo returns if twoWay is set.
+type chat struct {
+	users, size int
+	gap         time.Duration
+	twoWay      bool
+}
+
+// start keeps it going for five seconds.
+func (c chat) start(t *testing.T, n *Network) {
+	address := n.Host(func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
+	if c.twoWay {
+		address = n.Host(echoStream)
+	}
+	conns := make([]*client.Conn, c.users)
+	for i := range conns {
+		s, _ := n.newSession()
+		conns[i] = dial(t, s, address, client.DialOptions{})
+		if err := conns[i].Established(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i, conn := range conns {
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		go func() {
+			time.Sleep(c.gap * time.Duration(i) / time.Duration(c.users))
+			for range 5 * time.Second / c.gap {
+				_, _ = conn.Write(make([]byte, c.size))
+				time.Sleep(c.gap)
+			}
+		}()
+	}
+}
+
+// callDrill has every node exchange kbit with every other, and returns what each was seen to send, with its chat, in Mbit/s.
+func callDrill(t *testing.T, prober *probe.Prober, nodes []*Node, kbit, chatKbit uint32) []float64 {
+	start, id := time.Now().Add(2*time.Second), probe.NewID()
+	sent, counts := make([]float64, len(nodes)), make([]drill.Count, len(nodes))
+	var calling sync.WaitGroup
+	for i, node := range nodes {
+		call := drill.Call{ID: id, Length: time.Second, ChatKbit: chatKbit}
+		for j, peer := range nodes {
+			pair := drill.Pair{Key: testkit.Must(peer.Listed.ID.LinkKey()), Kbit: kbit}
+			if i < j {
+				pair.Addr = peer.Listed.Addr
+			}
+			if i != j {
+				call.Pairs = append(call.Pairs, pair)
+			}
+		}
+		calling.Go(func() { counts[i], _ = prober.Call(t.Context(), node.Listed.ID, node.Listed.Addr, start, call) })
+	}
+	calling.Wait()
+	for i, count := range counts {
+		sent[i] += float64(count.ChatKbit) / 1000
+		for pair, received := range count.ReceivedKbit {
+			if pair >= i {
+				pair++
+			}
+			sent[pair] += float64(received) / 1000
+		}
+	}
+	return sent
+}
+
+func (n *Network) newProber(t *testing.T) *probe.Prober {
+	socket, _ := n.Socket(100)
+	prober := probe.New(n.Authority, socket, 100e6)
+	t.Cleanup(prober.Close)
+	return prober
+}
+
+// probeOf asks for a second of mbit from now on, a third of which may be chat.
+func probeOf(relay consensus.Relay, mbit uint32) probe.Request {
+	return probe.Request{ID: relay.ID, Addr: relay.Addr, Kbit: 1000 * mbit, ChatKbit: 1000 * mbit / 3, Start: time.Now(), Length: time.Second}
+}
+
+func middles(count int, mbit float64) []Spec {
+	return spread(slices.Repeat([]Spec{{Mbit: mbit}}, count))
+}
+
+func TestADrillFindsEachLink(t *testing.T) {
+	t.Parallel()
+	for _, mbit := range []float64{1, 10, 60} {
+		Simulate(t, middles(9, mbit), func(t *testing.T, n *Network) {
+			sent := callDrill(t, n.newProber(t), n.Nodes, uint32(mbit*1000/8), 0)
+			t.Logf("%.2f", sent)
+			if slices.Min(sent) < 0.9*mbit || slices.Max(sent) > 1.05*mbit {
+				t.Errorf("links of %g Mbit/s read %.2f", mbit, sent)
+			}
+			time.Sleep(2 * time.Second)
+			if links := n.Nodes[0].Stats().Links; links != 0 {
+				t.Errorf("%d links are left", links)
+			}
+		})
+	}
+}
+
+func TestADeadOrSlowPeerCostsOnlyItsOwnPair(t *testing.T) {
+	t.Parallel()
+	Simulate(t, middles(9, probedMbit), func(t *testing.T, n *Network) {
+		n.Nodes[3].Cut()
+		n.Nodes[5].Link.Set(netem.Settings{Mbit: probedMbit / 4.0})
+		sent := callDrill(t, n.newProber(t), n.Nodes, probedMbit*1000/8, 0)
+		t.Logf("%.2f", sent)
+		if dead, slow := sent[3], sent[5]; dead != 0 || slow > probedMbit/4.0*1.05 || slow < probedMbit/8.0 {
+			t.Errorf("the dead relay read %.2f, and the slow one %.2f", dead, slow)
+		}
+		if others := slices.Concat(sent[:3], sent[4:5], sent[6:]); slices.Min(others) < 0.72*probedMbit {
+			t.Errorf("with six whole pairs of eight, relays read %.2f", others)
+		}
+	})
+}
+
+func TestNoPaddingGoesToARelayThatWasNotCalled(t *testing.T) {
+	t.Parallel()
+	Simulate(t, middles(2, probedMbit), func(t *testing.T, n *Network) {
+		called, bystander := n.Nodes[0].Listed, n.Nodes[1]
+		pair := drill.Pair{Key: testkit.Must(bystander.Listed.ID.LinkKey()), Addr: bystander.Listed.Addr, Kbit: 5000}
+		count, err := n.newProber(t).Call(t.Context(), called.ID, called.Addr, time.Now().Add(2*time.Second), drill.Call{Length: time.Second, Pairs: []drill.Pair{pair}})
+		if got := bystander.Stats().BytesIn; err != nil || count.ReceivedKbit[0] != 0 || got == 0 || got > 5000 {
+			t.Errorf("the bystander got %d bytes, and the count is %v, %v", got, count, err)
+		}
+	})
+}
+
+func TestAnAuthorityMeasuresOnlyWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	Simulate(t, middles(1, 1), func(t *testing.T, n *Network) {
+		prober, relay, answered := n.newProber(t), n.Nodes[0].Listed, 0
+		for range 30 {
+			if _, err := prober.Measure(t.Context(), probeOf(relay, 1)); err == nil {
+				answered++
+			}
+		}
+		if answered != 20 {
+			t.Errorf("%d seconds of measuring", answered)
+		}
+	})
+}
+
+// measureEachPosition runs test with an entry, a middle and an exit as the narrowest relay of every path.
+// Its readings are parts of that relay's link: alone with the authority, and in a drill.
+func measureEachPosition(t *testing.T, test func(t *testing.T, n *Network, alone, drilled func() float64)) {
+	for i, side := range []consensus.Side{consensus.Entry, consensus.Exit, consensus.MiddleOnly} {
+		t.Run(side.String(), func(t *testing.T) {
+			t.Parallel()
+			specs := Standard(100, 1)
+			specs[i].Mbit = probedMbit
+			if side == consensus.MiddleOnly {
+				specs = specs[:i+1]
+			}
+			witnesses := len(specs)
+			specs = append(specs, slices.Repeat([]Spec{{Side: consensus.Exit, Mbit: 100, Weightless: true}}, 2)...)
+			Simulate(t, spread(specs), func(t *testing.T, n *Network) {
+				prober, relay := n.newProber(t), n.Nodes[i]
+				alone := func() float64 {
+					began := time.Now()
+					bits, err := prober.Measure(t.Context(), probeOf(relay.Listed, probedMbit))
+					if took := time.Since(began); err != nil || took > 2*time.Second {
+						t.Errorf("the probe took %v: %v", took, err)
+					}
+					return float64(bits) / (probedMbit * 1e6)
+				}
+				test(t, n, alone, func() float64 {
+					return callDrill(t, prober, append([]*Node{relay}, n.Nodes[witnesses:]...), probedMbit*1000/2, probedMbit*1000/4)[0] / probedMbit
+				})
+			})
+		})
+	}
+}
+
+func TestMeasuringFindsMostOfALinkThatChatFills(t *testing.T) {
+	t.Parallel()
+	for _, c := range []chat{
+		{55, 1290, 75 * time.Millisecond, false},
+		{55, 1290, 75 * time.Millisecond, true},
+		{160, 300, 200 * time.Millisecond, true},
+		{100, 100, 25 * time.Millisecond, true},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			measureEachPosition(t, func(t *testing.T, n *Network, alone, drilled func() float64) {
+				idle := alone()
+				c.start(t, n)
+				flooded := []float64{drilled(), alone()}
+				t.Logf("%.2f idle, %.2f flooded", idle, flooded)
+				if idle < 0.97 || idle > 1.02 || slices.Min(flooded) < 0.75 || flooded[0] > 1.05 || flooded[1] > 1 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
+
+func TestLightChatDoesNotWaitForMeasuring(t *testing.T) {
+	t.Parallel()
+	measureEachPosition(t, func(t *testing.T, n *Network, alone, drilled func() float64) {
+		conn := n.dialHosted(t)
+		chat{12, 300, 200 * time.Millisecond, true}.start(t, n) // a tenth of the link
+		slowest := func(trips int) (longest time.Duration) {
+			for range trips {
+				began := time.Now()
+				echo(t, conn, 300, nil)
+				longest = max(longest, time.Since(began))
+				time.Sleep(70 * time.Millisecond)
+			}
+			return longest
+		}
+		usual := slowest(10)
+		var measuring sync.WaitGroup
+		measuring.Go(func() {
+			alone()
+			drilled()
+		})
+		if measured := slowest(40); measured > usual+50*time.Millisecond {
+			t.Errorf("a round trip took %v, and %v without measuring", measured, usual)
+		}
+		measuring.Wait()
+	})
+}

@@ -1,0 +1,237 @@
+package drill
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+)
+
+const (
+	packetOverhead = link.FullPacket - cell.MaxBody
+	// A slow pair gets small cells, about this many, so that one more or less matters little.
+	leastCells = 32
+	// Padding is dealt this often: seldom on a slow link, which has little to deal.
+	shortestTick, longestTick = 5 * time.Millisecond, 10 * time.Millisecond
+	// MaxTrip is the longest one-way trip that is allowed for.
+	MaxTrip = 300 * time.Millisecond
+	// A link that has yet to hear from its peer sends only a part of its Capacity.
+	coldMargin = 8
+	// Padding and chat together are asked to fill this much of the inbound link, and padding at least leastRoom.
+	plannedUse, leastRoom = 0.99, 0.1
+	// mostDisplaced bounds what a peer can be credited with, but has not sent.
+	mostDisplaced = 0.25
+	chatMemory    = 150 * time.Millisecond
+	// pairBacklog is how much of its rate may wait for one peer.
+	pairBacklog = 60 * time.Millisecond
+)
+
+// Exchange is one node's part in a drill: it sends each of its peers padding at a set rate, and
+// counts what each sends. The count leaves out the first quarter, in which the rate rises as bulk
+// makes way. Padding is sent so as to arrive from the start on, and for an eighth more than the
+// length, for peers whose start is a little late.
+//
+// Nothing of a node's own stands in front of its inbound link, where chat would wait behind padding.
+// So each cell of padding says what part of the set rate its sender has room for beside its chat.
+type Exchange struct {
+	endpoint *link.Endpoint
+	start    clock.Time
+	length   time.Duration
+	flows    []flow
+	byLink   map[*link.Link]*flow
+	counted  func(Count)
+	ended    func()
+
+	timer     clock.Timer
+	dealtAt   clock.Time
+	countFrom clock.Time    // zero until the count has begun
+	before    link.Counters // at countFrom
+	chatIn    uint64        // at dealtAt
+	chatRate  float64       // inbound, smoothed
+	hasCount  bool
+	stopped   bool
+}
+
+// flow is the exchange with one peer.
+type flow struct {
+	link      *link.Link // nil until the peer has shown that it holds the same call
+	queue     link.Queue
+	rate      float64 // bytes a second
+	size      int     // of a packet
+	room      float64 // the part of rate that the peer asks for
+	credit    float64 // bytes that are due
+	bytesFrom uint64
+}
+
+// NewExchange calls counted when its length is over, and ended when it has stopped sending.
+func NewExchange(e *link.Endpoint, start clock.Time, length time.Duration, peers int, counted func(Count), ended func()) *Exchange {
+	x := &Exchange{endpoint: e, start: start, length: length, flows: make([]flow, peers), byLink: map[*link.Link]*flow{}, counted: counted, ended: ended}
+	e.Timers.WakeBy(&x.timer, x, start-MaxTrip)
+	return x
+}
+
+// Listen counts what a peer sends on l, and sends it nothing.
+func (x *Exchange) Listen(peer int, l *link.Link, kbit uint32) {
+	f := &x.flows[peer]
+	f.link, f.rate, f.bytesFrom = l, float64(kbit)*1000/8, l.Traffic().BytesIn
+	f.size = int(min(max(f.rate*x.length.Seconds()/leastCells, 2*packetOverhead), link.FullPacket))
+}
+
+// Join exchanges padding with a peer on l.
+func (x *Exchange) Join(peer int, l *link.Link, kbit uint32) {
+	x.Listen(peer, l, kbit)
+	f := &x.flows[peer]
+	x.byLink[l], f.room = f, 1
+	f.credit = float64(f.size * peer / len(x.flows)) // so that slow pairs do not all send at once
+	l.Capacity = coldMargin * 1000 * int64(kbit)
+}
+
+// Trip returns how long a cell takes to cross l.
+func Trip(l *link.Link) time.Duration { return min(l.RoundTrip()/2, MaxTrip) }
+
+// Receive takes any cell of a link, and heeds it if it is this exchange's padding. It does not keep the cell.
+func (x *Exchange) Receive(l *link.Link, c *cell.Cell) {
+	if f := x.byLink[l]; f != nil && c.Circuit == padding && c.Len() > 0 {
+		f.room = float64(c.Body()[0]) / math.MaxUint8
+	}
+}
+
+// startBy brings the start forward. A call can be delayed on its way, but never come early.
+func (x *Exchange) startBy(start clock.Time) {
+	if x.dealtAt == 0 && start < x.start {
+		x.start = start
+		x.endpoint.Timers.WakeBy(&x.timer, x, start-MaxTrip)
+	}
+}
+
+func (x *Exchange) countStart() clock.Time { return x.start + x.length/4 }
+func (x *Exchange) countEnd() clock.Time   { return x.start + x.length }
+
+// Wake implements clock.Waker.
+func (x *Exchange) Wake(now clock.Time) {
+	if now >= x.countStart() && x.countFrom == 0 {
+		x.beginCount(now)
+	}
+	if now >= x.countEnd() && !x.hasCount {
+		x.hasCount = true
+		x.counted(x.count(now))
+	}
+	if now >= x.countEnd()+x.length/8 {
+		x.Stop()
+	}
+	if !x.stopped {
+		x.endpoint.Timers.WakeBy(&x.timer, x, now+x.deal(now))
+	}
+}
+
+// Stop ends the exchange, and leaves its links open. It may be called again.
+func (x *Exchange) Stop() {
+	if x.stopped {
+		return
+	}
+	x.stopped = true
+	x.endpoint.Timers.Stop(&x.timer)
+	for i := range x.flows {
+		if f := &x.flows[i]; f.link != nil {
+			x.endpoint.Discard(&f.queue)
+			f.link.Measuring = false
+		}
+	}
+	x.ended()
+}
+
+// deal queues the padding that has come due, and returns the time until more has. While padding
+// waits for this node's own link no more comes due, so all pairs slow in the same proportion.
+// A peer that holds its own link back loses only its own.
+func (x *Exchange) deal(now clock.Time) (tick time.Duration) {
+	var total, flowing, waiting float64
+	for i := range x.flows {
+		f := &x.flows[i]
+		total += f.rate
+		if f.link != nil && !f.link.Held() {
+			flowing, waiting = flowing+f.rate, waiting+float64(f.queue.Len()*f.size)
+		}
+	}
+	tick = min(max(time.Duration(float64(time.Second)*link.FullPacket/max(total, 1)), shortestTick), longestTick)
+	elapsed := now - cmp.Or(x.dealtAt, now)
+	room := (plannedUse*x.endpoint.Bandwidth() - x.inboundChat(elapsed)) / max(total, 1)
+	x.dealtAt = now
+	if waiting > flowing*2*tick.Seconds()+2*link.FullPacket {
+		return tick
+	}
+	for i := range x.flows {
+		f := &x.flows[i]
+		if f.link == nil || !f.link.Open() {
+			continue
+		}
+		if arrival := now + Trip(f.link) - x.start; arrival > 0 && arrival < x.length+x.length/8 {
+			risen := min(float64(arrival)/float64(x.length/6), 1)
+			x.send(f, risen*elapsed.Seconds(), byte(math.MaxUint8*min(max(room, leastRoom), 1)))
+		}
+	}
+	return tick
+}
+
+// inboundChat returns the recent rate of chat, given the time since the last call.
+func (x *Exchange) inboundChat(elapsed time.Duration) float64 {
+	received := x.endpoint.Counters.In[link.Chat]
+	if x.dealtAt != 0 {
+		x.chatRate += (float64(received-x.chatIn) - x.chatRate*elapsed.Seconds()) / max(chatMemory, elapsed).Seconds()
+	}
+	x.chatIn = received
+	return x.chatRate
+}
+
+func (x *Exchange) send(f *flow, seconds float64, room byte) {
+	size := float64(f.size)
+	f.link.Measuring = true
+	f.credit = min(f.credit+f.room*f.rate*seconds, f.rate*pairBacklog.Seconds()+size)
+	free := min(int(f.rate*pairBacklog.Seconds()/size)+2, x.endpoint.Cells.Allowance()) - f.queue.Len()
+	for range min(int(f.credit/size), free) {
+		c := x.endpoint.Cells.New(cell.Echo, padding)
+		clear(c.Resize(f.size - packetOverhead))
+		c.Body()[0] = room
+		f.link.SendBulk(&f.queue, c)
+		f.credit -= size
+	}
+}
+
+func (x *Exchange) beginCount(now clock.Time) {
+	x.countFrom, x.before = now, x.endpoint.Counters
+	for i := range x.flows {
+		if f := &x.flows[i]; f.link != nil {
+			f.bytesFrom = f.link.Traffic().BytesIn
+		}
+	}
+}
+
+func (x *Exchange) count(now clock.Time) Count {
+	seconds, after := max(now-x.countFrom, x.length/2).Seconds(), x.endpoint.Counters
+	kbit := func(bytes float64) uint32 { return uint32(bytes*8/1000/seconds + 0.5) }
+	received := make([]float64, len(x.flows))
+	asked, others := 0.0, float64(after.BytesIn-x.before.BytesIn)
+	for i := range x.flows {
+		if f := &x.flows[i]; f.link != nil {
+			received[i] = float64(f.link.Traffic().BytesIn - f.bytesFrom)
+			asked, others = asked+f.rate*seconds, others-received[i]
+		}
+	}
+	// Users' traffic cannot all be kept off the inbound link, and the padding that it displaced is no peer's fault.
+	displaced := min(max(asked+others-plannedUse*x.endpoint.Bandwidth()*seconds, 0), others, mostDisplaced*asked)
+	count := Count{ReceivedKbit: make([]uint32, len(x.flows)), ChatKbit: kbit(float64(after.Out[link.Chat] - x.before.Out[link.Chat]))}
+	for i, bytes := range received {
+		f := &x.flows[i]
+		if bytes == 0 {
+			continue
+		}
+		bytes *= asked / (asked - max(displaced, 0))
+		if bytes+float64(f.size) >= f.rate*seconds { // it kept pace
+			bytes = f.rate * seconds
+		}
+		count.ReceivedKbit[i] = kbit(bytes)
+	}
+	return count
+}

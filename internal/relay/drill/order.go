@@ -1,0 +1,128 @@
+package drill
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+)
+
+const (
+	redialGap = 200 * time.Millisecond
+	maxDials  = 3
+)
+
+// order is a call that a relay has taken. It opens the links that its Exchange needs.
+type order struct {
+	*Participant
+	caller   *caller
+	back     *link.Link // to the caller
+	id       uint32
+	chatKbit uint32
+	exchange *Exchange
+	pairs    []*pairing // nil until its part of the call has come
+	byKey    map[[32]byte]*pairing
+	timer    clock.Timer
+}
+
+type pairing struct {
+	Pair
+	index  int
+	link   *link.Link
+	joined bool
+	dials  int
+	dialAt clock.Time
+}
+
+func (p *Participant) newOrder(from *caller, back *link.Link, call Call, pairs int) *order {
+	e := p.endpoint
+	o := &order{Participant: p, caller: from, back: back, id: call.ID, chatKbit: call.ChatKbit, pairs: make([]*pairing, pairs), byKey: map[[32]byte]*pairing{}}
+	answer := func(count Count) {
+		for _, c := range count.cells(&e.Cells, o.id) {
+			back.Send(c)
+		}
+	}
+	o.exchange = NewExchange(e, e.Now()+call.StartsIn, call.Length, pairs, answer, o.end)
+	e.Timers.WakeBy(&o.timer, o, e.Now())
+	return o
+}
+
+func (o *order) hello() []byte { return binary.BigEndian.AppendUint32(o.caller.key[:], o.id) }
+
+func (o *order) addPairs(at span, pairs []Pair) bool {
+	if int(at.total) != len(o.pairs) {
+		return false
+	}
+	now := o.endpoint.Now()
+	for i, pair := range pairs {
+		index := int(at.first) + i
+		if o.pairs[index] != nil || o.byKey[pair.Key] != nil {
+			continue
+		}
+		// Dials wait until the peers have their calls, and are spread so that chat does not wait for them.
+		notice := max(o.exchange.start-now, 0)
+		added := &pairing{Pair: pair, index: index, dialAt: now + notice/4 + notice/3*time.Duration(index)/time.Duration(len(o.pairs))}
+		o.pairs[index], o.byKey[pair.Key] = added, added
+		if pair.Key == o.caller.key {
+			added.joined = true
+			o.exchange.Join(index, o.back, pair.Kbit)
+		}
+		o.endpoint.Timers.WakeBy(&o.timer, o, added.dialAt)
+	}
+	return true
+}
+
+func (o *order) join(pair *pairing, l *link.Link) {
+	if pair.joined {
+		return
+	}
+	if pair.link != l {
+		l.Send(o.endpoint.Cells.New(cell.Echo, hello).Append(o.hello()...))
+	}
+	pair.link, pair.joined = l, true
+	o.exchange.Join(pair.index, l, pair.Kbit)
+}
+
+// Wake implements clock.Waker.
+func (o *order) Wake(now clock.Time) {
+	next := o.exchange.start
+	if now >= next {
+		next = clock.Never
+		o.limitFlood()
+	}
+	for _, pair := range o.pairs {
+		if pair == nil || pair.joined || pair.link != nil || !pair.Addr.IsValid() || pair.dials == maxDials {
+			continue
+		}
+		if now < pair.dialAt {
+			next = min(next, clock.Lazy(pair.dialAt))
+			continue
+		}
+		pair.dials++
+		pair.link = o.dial(pair.Addr, pair.Key)
+		if pair.link != nil {
+			pair.link.Send(o.endpoint.Cells.New(cell.Echo, hello).Append(o.hello()...))
+		}
+	}
+	o.endpoint.Timers.WakeBy(&o.timer, o, next)
+}
+
+// limitFlood holds chat back for the drill if it has lately been a flood. Otherwise chat always goes first.
+func (o *order) limitFlood() {
+	if limit := float64(o.chatKbit) * 1000 / 8; limit > 0 && o.chat.rate(o.endpoint) > limit {
+		o.endpoint.LimitChat(limit, o.exchange.countEnd())
+	}
+}
+
+func (o *order) end() {
+	o.orders = slices.DeleteFunc(o.orders, func(other *order) bool { return other == o })
+	o.endpoint.Timers.Stop(&o.timer)
+	for _, pair := range o.pairs {
+		if pair != nil && pair.link != nil { // the caller closes its own
+			pair.link.Close()
+		}
+	}
+}
