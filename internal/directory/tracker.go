@@ -4,6 +4,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -167,7 +168,8 @@ func (t *Tracker) Lookup(id keys.ID) *consensus.Relay {
 
 // LookupLinkKey is Lookup by the key that a relay's links use.
 func (t *Tracker) LookupLinkKey(key [32]byte) *consensus.Relay {
-	return t.find(func(doc *consensus.Document) *consensus.Relay { return doc.LookupLinkKey(key) })
+	ids := keys.WithLinkKey(key)
+	return t.find(func(doc *consensus.Document) *consensus.Relay { return cmp.Or(doc.Lookup(ids[0]), doc.Lookup(ids[1])) })
 }
 
 func (t *Tracker) find(lookup func(*consensus.Document) *consensus.Relay) *consensus.Relay {

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 )
 
 // ID is an identity's Ed25519 public key. Its text form is hexadecimal.
@@ -50,6 +51,18 @@ func (id ID) LinkKey() ([32]byte, error) {
 		return [32]byte{}, fmt.Errorf("not an Ed25519 public key: %w", err)
 	}
 	return [32]byte(point.BytesMontgomery()), nil
+}
+
+// WithLinkKey returns the only IDs that can have this link key. They differ in the sign of
+// x, which the X25519 form leaves out. The map is that of RFC 7748: y = (u-1)/(u+1).
+func WithLinkKey(key [32]byte) [2]ID {
+	u, _ := new(field.Element).SetBytes(key[:]) // it has the right length
+	one := new(field.Element).One()
+	var y, divisor field.Element
+	y.Multiply(y.Subtract(u, one), divisor.Invert(divisor.Add(u, one)))
+	ids := [2]ID{ID(y.Bytes()), ID(y.Bytes())}
+	ids[1][len(ID{})-1] |= 0x80
+	return ids
 }
 
 // Identity is a private key. It never prints.

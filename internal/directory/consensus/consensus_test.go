@@ -141,11 +141,10 @@ func TestAFullDocumentIsSmallInMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	d.Pools()
-	d.LookupLinkKey([32]byte{})
 	used := heap() - before
 	runtime.KeepAlive(d)
 	runtime.KeepAlive(encoded)
-	if t.Logf("%d bytes with both indexes", used); used > 2<<20 {
+	if t.Logf("%d bytes with its pools", used); used > 2<<20 {
 		t.Error("over 2 MiB")
 	}
 }
@@ -183,12 +182,11 @@ func TestLookups(t *testing.T) {
 	}
 	d := document(relays)
 	for _, r := range relays {
-		key, _ := r.ID.LinkKey()
-		if *d.Lookup(r.ID) != r || *d.LookupLinkKey(key) != r {
+		if *d.Lookup(r.ID) != r {
 			t.Fatalf("found the wrong relay for %v", r.ID)
 		}
 	}
-	if d.Lookup(keys.ID{1}) != nil || d.LookupLinkKey([32]byte{1}) != nil {
+	if d.Lookup(keys.ID{1}) != nil {
 		t.Error("found a relay that is not listed")
 	}
 }

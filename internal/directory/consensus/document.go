@@ -136,8 +136,6 @@ type Document struct {
 
 	headerOnce sync.Once
 	header     Header
-	linkOnce   sync.Once
-	byLinkKey  []linkKeyEntry
 	poolsOnce  sync.Once
 	pools      Pools
 }
@@ -170,31 +168,6 @@ func (d *Document) Index(id keys.ID) int32 {
 		}
 	}
 	return -1
-}
-
-type linkKeyEntry struct {
-	key   [32]byte
-	relay int32
-}
-
-// LookupLinkKey returns the listed relay whose links use this key, or nil.
-// The first call builds an index, at some 10 µs a relay.
-func (d *Document) LookupLinkKey(key [32]byte) *Relay {
-	order := func(a, b linkKeyEntry) int { return bytes.Compare(a.key[:], b.key[:]) }
-	d.linkOnce.Do(func() {
-		d.byLinkKey = make([]linkKeyEntry, 0, len(d.Relays))
-		for i := range d.Relays {
-			if key, err := d.Relays[i].ID.LinkKey(); err == nil {
-				d.byLinkKey = append(d.byLinkKey, linkKeyEntry{key, int32(i)})
-			}
-		}
-		slices.SortFunc(d.byLinkKey, order)
-	})
-	i, found := slices.BinarySearchFunc(d.byLinkKey, linkKeyEntry{key: key}, order)
-	if !found {
-		return nil
-	}
-	return &d.Relays[d.byLinkKey[i].relay]
 }
 
 // Allows reports whether exits may connect to a host:port. An item of
