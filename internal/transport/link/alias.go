@@ -13,7 +13,9 @@ import (
 const (
 	// spareAliases is how far the client may run ahead of the responder.
 	spareAliases = 8
-	aliasPause   = 200 * time.Millisecond
+	// formerAliases are still known, for packets that others have overtaken.
+	formerAliases = 7
+	aliasPause    = 200 * time.Millisecond
 )
 
 // alias is what a link's packets show in the clear for a while.
@@ -23,11 +25,11 @@ type alias struct {
 	offset uint32
 }
 
-// aliases are the ids by which a link is known: the one before the latest that the
-// peer has used, that one, and the spares.
+// aliases are the ids by which a link is known: the former ones, the latest that the
+// peer has used, and the spares.
 type aliases struct {
 	secret  crypt.Secret
-	known   [2 + spareAliases]alias
+	known   [formerAliases + 1 + spareAliases]alias
 	derived uint32 // how many have been
 	current alias  // towards the link's address
 }
@@ -68,7 +70,7 @@ func (l *Link) shiftAliases() {
 
 // sawAlias notes that the peer has used known[i].
 func (l *Link) sawAlias(i int) {
-	for ; i > 1; i-- {
+	for ; i > formerAliases; i-- {
 		l.shiftAliases()
 	}
 }
@@ -76,7 +78,7 @@ func (l *Link) sawAlias(i int) {
 // changeAlias moves a client's link to its next id, if it has one to spare.
 func (l *Link) changeAlias() {
 	if a := &l.aliases; l.endpoint.key == nil && l.opening == nil {
-		a.current = a.known[min(max(a.find(a.current.id), 1)+1, len(a.known)-1)]
+		a.current = a.known[min(max(a.find(a.current.id), formerAliases)+1, len(a.known)-1)]
 	}
 }
 

@@ -18,8 +18,6 @@ type Policy struct {
 	Patience time.Duration
 	// IdleLimit closes a link on which nothing has arrived for this long.
 	IdleLimit time.Duration
-	// KeepAlive, if set, pings a link that has been unused for this long.
-	KeepAlive time.Duration
 	// Capacity is the peer's published capacity in bits a second, if it has one.
 	Capacity int64
 	// Whole says that the link carries whole circuits, not single legs.
@@ -107,10 +105,21 @@ func (l *Link) HeardAt() clock.Time { return l.heardAt }
 // RoundTrip returns the smoothed round trip.
 func (l *Link) RoundTrip() time.Duration { return l.repair.smoothed }
 
-// Ping makes the peer answer, which also shows it a new address.
+// Ping makes the peer answer, which also shows it a new address. It does not wait for a silence to end.
 func (l *Link) Ping() {
 	l.changeAlias()
-	l.Send(l.newPing())
+	if l.Open() && l.repair.probes > 0 {
+		l.launchPing()
+	} else {
+		l.Send(l.newPing())
+	}
+}
+
+func (l *Link) launchPing() {
+	var ping cell.FIFO
+	ping.Push(l.newPing())
+	l.holdChat(1)
+	l.endpoint.sentUnscheduled(l.launch(ping))
 }
 
 func (l *Link) newPing() *cell.Cell {
@@ -162,8 +171,6 @@ func (l *Link) sweep(now clock.Time) {
 	switch {
 	case l.IdleLimit > 0 && now-l.heardAt > l.IdleLimit:
 		l.Close()
-	case l.KeepAlive > 0 && unused >= l.KeepAlive:
-		l.Ping()
 	case unused > SweepPeriod:
 		l.in.key.Rest()
 		l.out.key.Rest()

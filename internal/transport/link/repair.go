@@ -199,10 +199,7 @@ func (l *Link) checkFlight(now clock.Time) {
 		l.sendOpening()
 	}
 	if rep.probes > 1 { // the link may be very slow, so add as little as possible
-		var ping cell.FIFO
-		ping.Push(l.newPing())
-		l.holdChat(1)
-		l.endpoint.sentUnscheduled(l.launch(ping))
+		l.launchPing()
 		return
 	}
 	oldest := rep.flight.Pop()
