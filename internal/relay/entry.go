@@ -16,7 +16,7 @@ const (
 	// maxCircuitsPerClient is a proxy's connections, and some that are closing.
 	maxCircuitsPerClient = 17_000
 	// All of a client's circuits together get the priority of this many.
-	quietCircuitsPerClient = 8
+	chatCircuitsPerClient = 8
 	// When none of a circuit's middles answers, its client is told after this long.
 	allSilentLimit = 600 * time.Millisecond
 )
@@ -105,7 +105,7 @@ func (e *entryCircuit) receive(_ *peer, c *cell.Cell) bool {
 	r.stats.EntryCells++
 	e.renewedAt, c.Route = now, split.Route(c.Strip(split.RouteSize))
 	size := c.Len() * split.Route(c.Route).Copies()
-	c.Bulk = c.Bulk || !e.client.meter.Chat(now, size/quietCircuitsPerClient)
+	c.Bulk = c.Bulk || !e.client.meter.Chat(now, size/chatCircuitsPerClient)
 	if !e.fan.Send(c, cells.Allowance()) {
 		r.stats.Drops.QueueFull++
 	}

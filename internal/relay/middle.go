@@ -20,8 +20,8 @@ type middleLeg struct {
 	forward, back   direction
 	renewedAt       clock.Time
 	warnedAt        clock.Time
+	warning         reason.Code
 	watching        bool // for the exit's death
-	stuck           bool // it has cells on a silent link
 	answered        bool // by the exit
 }
 
@@ -61,8 +61,9 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 	exit.send(cell.Join, m.exitID, order.Join...)
 	if order.Watch {
 		m.watching = true
-		r.watch.add(exit)
+		exit.startWatching()
 	}
+	m.warn()
 	r.stats.MiddleLegs++
 	return true
 }
@@ -78,6 +79,7 @@ func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
 			r.stats.MiddleCells++
 			m.renewedAt = r.endpoint.Now()
 			m.forward.forward(m.exit, m.exitID, c)
+			m.warn()
 			return true
 		}
 	case from == m.exit && c.Kind == cell.Data && flow.IsFrameSize(c.Len()-onion.LayerSize),
@@ -131,24 +133,25 @@ func (m *middleLeg) release() {
 	r.endpoint.Discard(&m.forward.queue)
 	r.endpoint.Discard(&m.back.queue)
 	if m.watching {
-		m.exit.watchers--
+		m.exit.watch.legs--
 	}
 	r.stats.MiddleLegs--
 }
 
-func (m *middleLeg) rescue(*cell.Cell) { m.stuck = true }
+func (m *middleLeg) rescue(*cell.Cell) {}
 
-// owesWarning reports whether the client has yet to be told of the exit's present
-// silence. Only a middle can tell that from a slow path.
-func (m *middleLeg) owesWarning() bool {
-	waiting := m.stuck || m.watching
-	m.stuck = false
-	return waiting && m.exit.hasVanished() && m.warnedAt <= m.exit.HeardAt()
+// waits reports whether the client wants to know of the exit's present silence.
+func (m *middleLeg) waits() bool {
+	return m.watching || m.renewedAt >= m.exit.relay.endpoint.Now()-m.exit.Silence()
 }
 
+// warn tells the client, once each, that the exit is late and that it is silent.
 func (m *middleLeg) warn() {
-	m.warnedAt = m.exit.relay.endpoint.Now()
-	m.notify(reason.ExitSilent)
+	word := m.exit.condition()
+	if word != reason.None && (word != m.warning || m.warnedAt < m.exit.HeardAt()) {
+		m.warning, m.warnedAt = word, m.exit.relay.endpoint.Now()
+		m.notify(word)
+	}
 }
 
 func (m *middleLeg) sweep(now clock.Time) {

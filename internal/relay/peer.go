@@ -54,11 +54,8 @@ type peer struct {
 	meter      pace.Meter  // a client's
 	mirrors    int
 	disownedAt clock.Time
-
-	// Of an exit: see exitWatch.
-	watchers int
-	watched  bool
-	pingedAt clock.Time
+	watch      watch
+	timer      clock.Timer
 }
 
 func (r *Relay) addPeer(l *link.Link, role role) *peer {
@@ -170,6 +167,8 @@ func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
 		if target != nil {
 			target.lose(p, reason.Code(c.Body()[0]))
 		}
+	case c.Kind == cell.Watch || c.Kind == cell.Alarm:
+		return p.receiveWatch(c)
 	case c.Kind == cell.Extend && p.role == client:
 		return r.extend(p, c)
 	case c.Kind == cell.Create || c.Kind == cell.Join:
@@ -216,15 +215,14 @@ func (h *handler) Silent(l *link.Link) {
 	for _, leg := range hopsOf(p, func(leg *entryLeg) bool { return leg.stranded }) {
 		leg.giveUp()
 	}
-	for _, leg := range hopsOf(p, (*middleLeg).owesWarning) {
-		leg.warn()
-	}
+	p.wakeBy(h.endpoint.Now())
 }
 
 func (h *handler) Closed(l *link.Link, why reason.Code) {
 	p := l.Owner.(*peer)
 	delete(h.peers, p)
 	h.drills.Closed(l)
+	h.endpoint.Timers.Stop(&p.timer)
 	if p.role == downstream {
 		delete(h.dialled, p.id)
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
@@ -67,7 +68,8 @@ type Relay struct {
 	exits     map[onion.Tag]*exitCircuit
 	buried    map[onion.Tag]tombstone
 	early     earlyData
-	watch     exitWatch
+	lastTurn  clock.Time // that a watching middle was given
+	alarms    pace.Bucket
 	builds    pace.Bucket
 	streams   int // exit circuits and mirrors, until their goroutines and sockets are gone
 	draining  bool

@@ -1,79 +1,113 @@
 package relay
 
 import (
-	"slices"
+	"encoding/binary"
 	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/transport/cell"
 )
 
+// An idle client cannot afford to test its exit, so its fastest middle watches for it. The
+// middles that watch an exit take turns to ask it, and the one that gets no answer alarms
+// the others, which then ask for themselves. The cost is so by the exit, not by the link.
 const (
-	// A middle pings a watched exit that it has not heard for watchGap.
-	watchGap, watchPeriod = 800 * time.Millisecond, 200 * time.Millisecond
-	// exitSilence is how long an exit must have owed an answer, and sent nothing at
-	// all, before a middle says so.
-	exitSilence = 400 * time.Millisecond
+	// An exit gives out turns this far apart.
+	turnGap = 300 * time.Millisecond
+	// These bound a middle's wait for its next turn.
+	soonestTurn, latestTurn = 2 * turnGap, time.Minute
+	// There is one alarm for an exit in alarmGap, and a middle raises only so many a second.
+	alarmGap              = 3 * time.Second
+	alarmRate, alarmBurst = 2, 10
 )
 
-// exitWatch notices the death of exits that carry idle circuits, whose clients could
-// otherwise learn of it only by spending their own data. One timer serves all links.
-type exitWatch struct {
-	exits []*peer
-	timer clock.Timer
+// watch is a middle's part in watching one exit.
+type watch struct {
+	legs      int // that have asked for it
+	turnAt    clock.Time
+	askedAt   clock.Time
+	alarmedAt clock.Time // by any middle
 }
 
-func (w *exitWatch) add(exit *peer) {
-	exit.watchers++
-	if !exit.watched {
-		exit.watched, w.exits = true, append(w.exits, exit)
+// giveTurn answers a middle that watches this exit. Asking early gets it no second turn.
+func (r *Relay) giveTurn(middle *peer) {
+	now := r.endpoint.Now()
+	if middle.watch.turnAt <= now {
+		r.lastTurn = min(max(r.lastTurn, now)+turnGap, now+latestTurn)
+		middle.watch.turnAt = r.lastTurn
 	}
-	e := exit.relay.endpoint
-	e.Timers.WakeBy(&w.timer, w, clock.Lazy(e.Now()+watchPeriod))
+	wait := uint16((middle.watch.turnAt - now) / time.Millisecond)
+	middle.send(cell.Watch, 0, binary.BigEndian.AppendUint16(nil, wait)...)
 }
 
-// Wake implements clock.Waker.
-func (w *exitWatch) Wake(now clock.Time) {
-	w.exits = slices.DeleteFunc(w.exits, func(exit *peer) bool {
-		exit.watched = exit.watchers > 0
-		return !exit.watched
-	})
-	next := clock.Never
-	for _, exit := range w.exits {
-		due := max(exit.HeardAt(), exit.pingedAt) + watchGap
-		if now >= due {
-			exit.pingedAt, due = now, now+watchGap
-			if exit.Open() && exit.Silence() == 0 { // a silent link probes by itself
-				exit.Ping()
-			}
+func (p *peer) startWatching() {
+	if p.watch.legs == 0 {
+		p.takeTurnIn(soonestTurn)
+	}
+	p.watch.legs++
+}
+
+func (p *peer) takeTurnIn(wait time.Duration) {
+	p.watch.turnAt = p.relay.endpoint.Now() + min(max(wait, soonestTurn), latestTurn)
+	p.wakeBy(p.watch.turnAt)
+}
+
+func (p *peer) ask(now clock.Time) {
+	p.watch.askedAt = now
+	p.takeTurnIn(latestTurn) // until the answer says better
+	p.send(cell.Watch, 0, 0, 0)
+}
+
+// keepWatch asks the exit when it is this middle's turn, and raises the alarm if it does not answer.
+func (p *peer) keepWatch(now clock.Time) {
+	w, r := &p.watch, p.relay
+	if w.legs == 0 {
+		return
+	}
+	if now >= w.turnAt {
+		p.ask(now)
+	}
+	p.wakeBy(w.turnAt)
+	if w.askedAt <= p.HeardAt() || !p.Open() || !p.silentFor(p.lateAfter()*3/4) || now-w.alarmedAt < alarmGap {
+		return
+	}
+	w.alarmedAt = now
+	if !r.alarms.Allow(now, alarmRate, alarmBurst, 1) {
+		return
+	}
+	doc := r.config.Directory.Current()
+	for _, seat := range doc.Pools().Tiers[consensus.MaxTiers-1].Seats() {
+		if other := r.dial(doc.Relays[seat.Index].ID); other != nil && other != p {
+			other.send(cell.Alarm, 0, p.id[:]...)
 		}
-		next = min(next, due)
-	}
-	if len(w.exits) > 0 {
-		w.exits[0].relay.endpoint.Timers.WakeBy(&w.timer, w, (next+watchPeriod-1)/watchPeriod*watchPeriod)
 	}
 }
 
-// hasVanished reports whether a peer is silent, and not only slow or losing some packets.
-func (p *peer) hasVanished() bool {
-	limit := max(exitSilence, 2*p.RoundTrip())
-	if !p.Open() { // its distance is unknown
-		limit = 2 * exitSilence
+// takeAlarm believes nothing, and tests the exit. A false alarm costs its sender as much as anyone.
+func (r *Relay) takeAlarm(id keys.ID) {
+	exit, now := r.dialled[id], r.endpoint.Now()
+	if exit == nil || exit.watch.legs == 0 || now-exit.watch.askedAt < turnGap {
+		return
 	}
-	return p.Silence() > limit && p.relay.endpoint.Now()-p.HeardAt() > limit
+	exit.watch.alarmedAt = now
+	exit.ask(now)
 }
 
-// hopsOf returns a peer's hops of one kind, in an order that does not vary.
-func hopsOf[T hop](p *peer, wanted func(T) bool) []T {
-	var ids []uint32
-	for id, h := range p.hops {
-		if found, ok := h.(T); ok && wanted(found) {
-			ids = append(ids, id)
-		}
+// receiveWatch takes a Watch or an Alarm, and reports whether it was in order.
+func (p *peer) receiveWatch(c *cell.Cell) bool {
+	switch {
+	case c.Kind == cell.Alarm && c.Len() == len(keys.ID{}) && p.role == upstream:
+		p.relay.takeAlarm(keys.ID(c.Body()))
+	case c.Kind == cell.Alarm || c.Len() != 2:
+		return false
+	case p.role == upstream:
+		p.relay.giveTurn(p)
+	case p.role == downstream:
+		p.takeTurnIn(time.Duration(binary.BigEndian.Uint16(c.Body())) * time.Millisecond)
+	default:
+		return false
 	}
-	slices.Sort(ids)
-	hops := make([]T, len(ids))
-	for i, id := range ids {
-		hops[i] = p.hops[id].(T)
-	}
-	return hops
+	return true
 }

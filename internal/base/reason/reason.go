@@ -27,6 +27,7 @@ const (
 	Protocol
 	Silent
 	Unknown
+	ExitLate
 	ExitSilent
 	Version
 )
@@ -49,7 +50,8 @@ var texts = [...]string{
 	Silent:      "the peer fell silent",
 	Unknown:     "the relay does not know this circuit",
 	Version:     "the relay speaks another version of the protocol: upgrade the older program",
-	ExitSilent:  "a middle relay is waiting for the exit",
+	ExitLate:    "a middle relay is waiting for the exit",
+	ExitSilent:  "a middle relay has stopped hearing the exit",
 }
 
 func (c Code) Error() string {

@@ -20,8 +20,8 @@ const (
 
 // closing is what a circuit looked like when its user closed it.
 type closing struct {
-	done bool
-	// slow says that a transfer was still moving, and behind that other cells were not acknowledged.
+	at clock.Time
+	// slow says that a transfer was still moving, and behind that the path had held up other cells.
 	slow, behind bool
 	opened       int // frames from the exit
 	// doubted says that the user had waited in vain for the destination.
@@ -29,13 +29,29 @@ type closing struct {
 }
 
 func (c *Conn) noteClosing(now clock.Time) {
-	if c.closing.done {
+	if c.closing.at != 0 {
 		return
 	}
-	waited := now - c.progressAt
-	c.closing = closing{done: true, behind: c.Stream.InFlight() > 0}
-	c.closing.slow = c.closing.behind && c.Stream.Unacknowledged() >= transferCells && waited < unwitnessedExit
+	c.closing = closing{at: now, behind: c.delay(now) > stallLimit}
+	c.closing.slow = c.Stream.InFlight() > 0 && c.Stream.Unacknowledged() >= transferCells && now-c.progressAt < unwitnessedExit
 	c.closing.opened, _ = c.opener.Counts()
+}
+
+// delay is how long the path has kept the user's bytes from the exit, in waits too long for a
+// round trip. An entry could otherwise spend a destination's time in parts.
+func (c *Conn) delay(now clock.Time) time.Duration {
+	if c.waitingSince == 0 || now-c.waitingSince < longSilence {
+		return c.delayed
+	}
+	return c.delayed + now - c.waitingSince
+}
+
+// noteProgress follows the exit's acknowledgement of more cells.
+func (c *Conn) noteProgress(now clock.Time) {
+	c.delayed, c.progressAt, c.waitingSince = c.delay(now), now, 0
+	if c.Stream.InFlight() > 0 {
+		c.waitingSince = now
+	}
 }
 
 // BlameExit closes the circuit, and tells the session that its exit does not deliver, so
@@ -49,8 +65,14 @@ func (c *Conn) BlameExit(timedOut bool) {
 		}
 		c.giveUpExit(path.Destination)
 		c.closing.doubted = timedOut
-		if c.Pipe.Err() != nil {
+		switch {
+		case c.Pipe.Err() != nil:
 			c.judgeClosing()
+		case timedOut && c.closing.behind:
+			c.fail(reason.PathLost)
+		case timedOut:
+			c.reviewBy(c.closing.at + stallLimit)
+			c.Update()
 		}
 	})
 }
@@ -59,6 +81,15 @@ func (c *Conn) BlameExit(timedOut bool) {
 func (c *Conn) Expired() (expired bool) {
 	c.client.locked(func() { expired = c.term != nil && c.term.Over(c.client.directory.Now()) })
 	return expired
+}
+
+// checkClosing ends a doubted circuit whose closing goes unanswered, before its entry can fail another.
+func (c *Conn) checkClosing(now clock.Time) {
+	if c.closing.doubted && now >= c.closing.at+stallLimit {
+		c.fail(reason.PathLost)
+	} else if c.closing.doubted {
+		c.reviewBy(c.closing.at + stallLimit)
+	}
 }
 
 // judgeClosing tells a destination that did not answer from an answer that did not
@@ -113,6 +144,9 @@ func (c *Conn) judge(now clock.Time) {
 		return
 	}
 	defer c.user.release(c.term)
+	if err := c.Pipe.Err(); !errors.Is(err, reason.Closed) {
+		c.client.logger.Debug("a circuit has failed", "built", c.accepted, "error", err)
+	}
 	if c.guard == nil { // there was no path
 		return
 	}

@@ -144,7 +144,7 @@ func (c *Conn) extend(slot int, now clock.Time) {
 	l.generation++
 	middle, name := c.client.listed(&drawn.Middle), onion.Leg{Slot: uint8(slot), Generation: l.generation}
 	request := onion.Extend{Leg: name, Share: drawn.Share, Epoch: doc.Epoch, Middle: middle.ID}
-	terms := onion.Terms{Epoch: doc.Epoch, Watch: c.impatient && slot == len(c.path.Legs)-1}
+	terms := onion.Terms{Epoch: doc.Epoch, Watch: slot == len(c.path.Legs)-1}
 	var err error
 	request.Create, l.pending, err = c.build.Create(middle.ID, middle.OnionKey, terms, onion.Join{Leg: name, Share: drawn.Share, Again: c.built(), Moved: l.moved})
 	if err != nil {
@@ -195,16 +195,22 @@ func (c *Conn) onSealed(slot int, in *cell.Cell) bool {
 	case in.Kind == cell.Data && c.built():
 		if authentic, first := c.opener.Open(in); authentic {
 			c.legs[slot].state, c.legs[slot].failures = joined, 0
-			c.answerable = c.guard
-			unacknowledged := c.Stream.Unacknowledged()
-			c.Receive(in, slot, first)
-			if c.Stream.Unacknowledged() < unacknowledged {
-				c.progressAt = c.client.endpoint.Now()
-			}
+			c.receiveFrame(in, slot, first)
 			return true
 		}
 	}
 	return false
+}
+
+func (c *Conn) receiveFrame(in *cell.Cell, slot int, first bool) {
+	if c.closing.at == 0 {
+		c.answerable = c.guard
+	}
+	unacknowledged := c.Stream.Unacknowledged()
+	c.Receive(in, slot, first)
+	if c.Stream.Unacknowledged() < unacknowledged {
+		c.noteProgress(c.client.endpoint.Now())
+	}
 }
 
 func (c *Conn) onLegDown(slot int, body []byte) {
@@ -238,10 +244,13 @@ func (c *Conn) onCreated(slot int, reply []byte) {
 
 // onMiddleVerdict takes what a middle has sealed about its leg.
 func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
-	if verdict.Code == reason.ExitSilent || verdict.Code == reason.ExitLost {
-		c.doubtExit(slot)
-	}
-	if verdict.Code != reason.ExitSilent {
+	switch verdict.Code {
+	case reason.ExitLate, reason.ExitSilent:
+		c.doubtExit(slot, verdict.Code)
+	case reason.ExitLost:
+		c.doubtExit(slot, verdict.Code)
+		fallthrough
+	default:
 		c.loseLeg(slot, verdict)
 	}
 }

@@ -42,16 +42,20 @@ type Conn struct {
 	reviewAt  clock.Time
 	pingAt    clock.Time
 	// excusedAt is when the exit last had an excuse for silence: no way to reach it.
-	excusedAt clock.Time
-	silentAt  clock.Time // when it last owed an answer for long, which is no one leg's fault
-	doubtedAt clock.Time // when it was last pinged because a middle warned of it
+	excusedAt   clock.Time
+	silentAt    clock.Time // when it last owed an answer for long, which is no one leg's fault
+	doubtedAt   clock.Time // when it was last pinged because a middle warned of it
+	condemnedAt clock.Time // when a middle last said that it is silent or lost, and not just late
 
 	// What the circuit's end is judged by.
 	answerable *guard     // the entry that last brought a word from the exit, or else the first
 	accepted   bool       // by the exit
 	progressAt clock.Time // when the exit last acknowledged a cell
-	closing    closing
-	excused    bool // the user was asleep or offline
+	// waitingSince is when the present wait for an acknowledgement began, and delayed sums the long ones before it.
+	waitingSince clock.Time
+	delayed      time.Duration
+	closing      closing
+	excused      bool // the user was asleep or offline
 }
 
 // attempt is one handshake with the exit, and the legs that go with it.
@@ -188,9 +192,12 @@ func (c *carrier) OnUpdate(now clock.Time) clock.Time {
 		}
 		return clock.Never
 	}
+	if c.waitingSince == 0 && c.Stream.InFlight() > 0 {
+		c.waitingSince = now
+	}
 	if now >= c.reviewAt {
 		conn.review(now)
-	} else if c.Stream.Silence(now) > 0 || conn.doubtsLeg() {
+	} else if c.Stream.Silence(now) > 0 || c.Stream.InFlight() > 0 || conn.doubtsLeg() {
 		conn.reviewBy(now + 2*reviewPeriod)
 	}
 	return c.reviewAt

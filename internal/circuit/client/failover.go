@@ -154,6 +154,7 @@ func (c *Conn) moveTo(g *guard) {
 	if g.connect() != nil {
 		return
 	}
+	c.client.logger.Debug("a circuit has moved to another entry")
 	c.leaveEntry()
 	c.guard, c.path.Entry = g, g.relay
 	c.joinEntry()

@@ -30,6 +30,7 @@ func (c *Conn) reviewBy(due clock.Time) { c.reviewAt = min(c.reviewAt, clock.Laz
 // review does whatever has come due, and sets the time of the next review.
 func (c *Conn) review(now clock.Time) {
 	c.reviewAt = clock.Never
+	c.checkClosing(now)
 	if c.build == nil && now >= c.restartAt {
 		c.start(now)
 	} else if c.build != nil && c.outdated() && !c.hasLeg() {
@@ -49,6 +50,7 @@ func (c *Conn) review(now clock.Time) {
 		c.pingAt = now + c.client.jitter(renewal)
 		c.Stream.Ping()
 		c.releaseMemory(now)
+		c.reviewBy(now + 2*reviewPeriod)
 	}
 	c.Refill()
 	c.reviewBy(c.pingAt)
@@ -93,12 +95,15 @@ func (c *Conn) startInNewEpoch(now clock.Time) {
 }
 
 // doubtExit takes a middle's word that the exit does not answer it, and puts the other middles to the test.
-func (c *Conn) doubtExit(slot int) {
+func (c *Conn) doubtExit(slot int, word reason.Code) {
 	now := c.client.endpoint.Now()
 	if c.witnesses() == 0 && now-c.doubtedAt > longSilence {
 		c.doubtedAt, c.pingAt = now, now
 	}
 	c.legs[slot].warnedAt = now
+	if word != reason.ExitLate {
+		c.condemnedAt = now
+	}
 	c.reviewBy(now)
 }
 
@@ -142,7 +147,10 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 	if entrySilent || c.count(created) == 0 && c.witnesses() == 0 {
 		c.excusedAt = now
 	}
-	gone := (c.impatient || !c.built()) && c.witnessed()
+	if trip := c.roundTrip(); trip > 0 && silence > trip && now-c.guard.heardAt() > trip/2 {
+		c.guard.askSince(now - trip) // the entry may have died after taking the cell
+	}
+	gone := (c.impatient || !c.built()) && c.witnessed() && c.condemnedAt > c.Stream.HeardAt()
 	switch {
 	case gone && now-c.doubtedAt >= c.pingTime(), min(silence, now-c.excusedAt) > exitLimit:
 		c.fail(reason.ExitLost)
@@ -161,15 +169,19 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 	return false
 }
 
-// pingTime is how long a live exit takes to answer a ping on its quickest leg, with a margin.
+// pingTime is how long a live exit takes to answer a ping, with a margin.
 func (c *Conn) pingTime() time.Duration {
-	var quickest time.Duration
+	return max(witnessedExit, c.Stream.RoundTrip()*5/4+witnessedExit/4)
+}
+
+// roundTrip is that of the quickest leg, or zero if none is timed.
+func (c *Conn) roundTrip() (quickest time.Duration) {
 	for slot := range c.path.Legs {
 		if trip := c.Stream.LegRoundTrip(slot); trip > 0 && (quickest == 0 || trip < quickest) {
 			quickest = trip
 		}
 	}
-	return max(witnessedExit, quickest+witnessedExit/2)
+	return quickest
 }
 
 // blaming counts the legs that are not joined, and last failed for a reason.

@@ -59,7 +59,7 @@ func (s *Session) Dial(ctx context.Context, address string, options DialOptions)
 }
 
 // DialPath is Dial through a given path, whose relays are never replaced. The circuit is
-// Impatient, so that relays cannot tell it from a message stream's. A leg with no middle stays down.
+// Impatient, as a message stream's is. A leg with no middle stays down.
 func (u *User) DialPath(ctx context.Context, p path.Path, address string) (conn *Conn, err error) {
 	err = u.current(ctx, func(*consensus.Document) error {
 		i := slices.IndexFunc(u.guards, func(g *guard) bool { return g.ID == p.Entry.ID })

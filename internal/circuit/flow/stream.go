@@ -259,3 +259,6 @@ func (s *Stream) Release() {
 	s.StopSending()
 	s.memory.Cells.FreeAll(&s.recv.ready)
 }
+
+// RoundTrip returns the mean over the legs in the last report, queues included, or zero.
+func (s *Stream) RoundTrip() time.Duration { return s.legs.roundTrip }

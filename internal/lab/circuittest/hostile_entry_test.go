@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"flag"
 	"net"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,8 @@ import (
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
+	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 	"lanternpost/internal/transport/cell"
@@ -357,4 +360,82 @@ func TestHungInboxCostsNobodyTheirEntry(t *testing.T) {
 			t.Errorf("the warning is %v", s.user.Warning())
 		}
 	})
+}
+
+// The entry falls silent for each circuit that has another exit, and answers again soon.
+func TestEntryThatFeignsDeathMovesNoMessageToAnotherExit(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
+		entry := n.playEntry(n.Nodes[0], func(*playedCircuit, *cell.Cell, bool) bool { return true })
+		s, exits := n.newSource(t, n.hostInbox(new(atomic.Bool))), map[keys.ID]bool{}
+		for range 20 {
+			entry.line.Set(netem.Settings{Mbit: 1000, CutIn: len(exits) > 0, CutOut: len(exits) > 0})
+			if !s.send(t, 10*time.Second) {
+				t.Fatal("the spare did not stand in")
+			}
+			exits[*s.lastExit.Load()] = true
+			entry.line.Set(netem.Settings{Mbit: 1000})
+			time.Sleep(15 * time.Second)
+		}
+		if len(exits) > 1 {
+			t.Errorf("one term's messages crossed %d exits", len(exits))
+		}
+	})
+}
+
+var steeringDays = flag.Int("steering-days", 0, "clients for which TestAccomplicesShareOfADay plays a day")
+
+// The entry keeps the client's score as the client does, and fails a circuit whenever it can afford to.
+func TestAccomplicesShareOfADay(t *testing.T) {
+	if *steeringDays == 0 {
+		t.Skip("a measurement: set -steering-days")
+	}
+	for _, use := range []string{"a stream", "short runs"} {
+		var sent, caught, left atomic.Int32
+		t.Run(use, func(t *testing.T) {
+			for range *steeringDays {
+				t.Run("", func(t *testing.T) {
+					t.Parallel()
+					Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
+						accomplice, score, doomed := n.Nodes[1].Listed.ID, path.FirstScore, map[*playedCircuit]bool{}
+						n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, _ bool) bool {
+							if _, judged := doomed[circuit]; !judged {
+								doomed[circuit] = circuit.exit != accomplice && !(score + 4).StandsOut()
+								score.Add(map[bool]path.Score{true: 4, false: -1}[doomed[circuit]])
+							}
+							return !doomed[circuit] || c.Kind == cell.Created
+						})
+						s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+						for range 24 * 60 / 10 {
+							began := time.Now()
+							for s.send(t, time.Hour) {
+								sent.Add(1)
+								if *s.lastExit.Load() == accomplice {
+									caught.Add(1)
+								}
+								if use == "short runs" || time.Since(began) >= 9*time.Minute {
+									break
+								}
+								time.Sleep(time.Minute)
+							}
+							if use == "short runs" {
+								s.stop()
+								time.Sleep(10*time.Minute - time.Since(began))
+								s.start(t)
+							} else {
+								time.Sleep(time.Minute)
+							}
+						}
+						if s.user.Warning() != nil {
+							left.Add(1)
+						}
+					})
+				})
+			}
+		})
+		gain := 20 * float64(caught.Load()) / float64(sent.Load())
+		if t.Logf("%s: %.2f times its share of %d messages; %d clients left", use, gain, sent.Load(), left.Load()); gain > 1.5 {
+			t.Fail()
+		}
+	}
 }

@@ -148,7 +148,7 @@ func (p *post) answer(l letter) {
 	if p.awaited[l.index] != 0 {
 		return
 	}
-	p.waits[l.index] = p.world.meter.elapsed() - l.At
+	p.waits[l.index] = p.world.meter.elapsed() - l.At - l.ReplyAfter
 	p.unanswered--
 	if p.unanswered == 0 {
 		close(p.answered)

@@ -73,17 +73,27 @@ func (s *service) handle(ctx context.Context, in *inbox.Inbox, m inbox.Message) 
 	if !known {
 		return nil
 	}
-	replies := m.Attachment == nil && l.ReplyBytes > 0
-	if replies {
-		if _, err := in.Reply(ctx, m.Stream, l.content(true), fmt.Sprint(l.number)); err != nil {
+	switch w := s.post.world; {
+	case m.Attachment != nil || l.ReplyBytes == 0:
+	case l.ReplyAfter > 0: // such a reply dies with the host
+		w.running.Go(func() {
+			if w.sleepUntil(l.At + l.ReplyAfter) {
+				_ = s.reply(ctx, in, m.Stream, l)
+			}
+		})
+	default:
+		if err := s.reply(ctx, in, m.Stream, l); err != nil {
 			return err
 		}
 	}
-	s.post.record(l, func(_ *history.ClientView, view *history.ServiceView) {
-		view.Stored.Append(l.number)
-		if replies {
-			view.Replied.Append(l.number)
-		}
-	})
+	s.post.record(l, func(_ *history.ClientView, view *history.ServiceView) { view.Stored.Append(l.number) })
 	return nil
+}
+
+func (s *service) reply(ctx context.Context, in *inbox.Inbox, to inbox.StreamID, l letter) error {
+	_, err := in.Reply(ctx, to, l.content(true), fmt.Sprint(l.number))
+	if err == nil {
+		s.post.record(l, func(_ *history.ClientView, view *history.ServiceView) { view.Replied.Append(l.number) })
+	}
+	return err
 }

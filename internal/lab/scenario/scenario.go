@@ -104,7 +104,7 @@ type Send struct {
 	At                time.Duration
 	Stream            int
 	Bytes, ReplyBytes int
-	// ReplyAfter holds the reply back until this long after At. Only the testnet does so.
+	// ReplyAfter holds the reply back until this long after At. The referee does not do so.
 	ReplyAfter time.Duration
 }
 

@@ -50,6 +50,10 @@ const (
 	Mirror
 	// Echo is returned as it is, to measure a relay.
 	Echo
+	// Watch asks an exit for a sign of life. Its answer says when to ask again.
+	Watch
+	// Alarm names an exit that has not answered, to the middles that may be watching it.
+	Alarm
 )
 
 // Cell is a message on one circuit of one link. It has one owner at a time.

@@ -1,0 +1,183 @@
+package circuittest
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/transport/cell"
+)
+
+// withSpares has three entries and three exits.
+func withSpares() []Spec {
+	specs := Standard(20, 2)
+	for range 2 {
+		specs = append(specs, Spec{Side: consensus.Entry, Mbit: 20}, Spec{Side: consensus.Exit, Mbit: 20})
+	}
+	return spread(specs)
+}
+
+func TestCircuitOutlivesItsEntryOnTheSameMiddlesAndExit(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		conn := n.dialHosted(t)
+		first := conn.Path()
+		for range 2 {
+			dead := n.Node(conn.Path().Entry.ID)
+			echo(t, conn, 500_000, dead.Cut)
+			if p := conn.Path(); p.Entry.ID == dead.Listed.ID || p.Exit.ID != first.Exit.ID || !slices.Equal(p.Legs, first.Legs) {
+				t.Fatal("the circuit should have changed its entry, and nothing else")
+			}
+		}
+	})
+}
+
+func TestUsersOwnOutageMovesNothing(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		s, line := n.newSession()
+		address := n.Host(echoStream)
+		conn := dial(t, s, address, client.DialOptions{})
+		_ = conn.SetDeadline(time.Time{})
+		first := conn.Path()
+		for outage := 300 * time.Millisecond; outage < 25*time.Second; outage += outage / 4 {
+			echo(t, conn, 300, nil)
+			line.Set(netem.Settings{Mbit: 200, CutIn: true, CutOut: true})
+			time.AfterFunc(outage, func() { line.Set(netem.Settings{Mbit: 200}) })
+			echo(t, conn, 300, nil)
+			time.Sleep(3 * time.Second)
+			if conn.Path().Entry.ID != first.Entry.ID || dial(t, s, address, client.DialOptions{}).Path().Entry.ID != first.Entry.ID {
+				t.Fatalf("an outage of %v moved the user to a spare", outage)
+			}
+		}
+	})
+}
+
+func TestIdleCircuitLearnsOfADeath(t *testing.T) {
+	t.Parallel()
+	const keepAlive = 10 * time.Second
+	for name, fault := range map[string]func(*Node){"cut": (*Node).Cut, "restart": (*Node).Restart} {
+		for phase := range 5 {
+			Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+				socket, _ := n.Socket(100)
+				c := client.New(client.Config{Socket: socket, Directory: n.Directory, KeepAlive: keepAlive})
+				t.Cleanup(c.Close)
+				conn := dial(t, n.Session(c), n.Host(echoStream), client.DialOptions{Impatient: true})
+				echo(t, conn, 300, nil)
+				time.Sleep(5*time.Second + time.Duration(phase)*2170*time.Millisecond)
+
+				entry := n.Node(conn.Path().Entry.ID)
+				fault(entry)
+				time.Sleep(keepAlive + 2*time.Second)
+				if now := n.Node(conn.Path().Entry.ID); now.Stats().EntryCircuits != 1 || now == entry && name == "cut" {
+					t.Errorf("%s: the entry was not replaced", name)
+				}
+
+				fault(n.Node(conn.Path().Exit.ID))
+				began := time.Now()
+				if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, reason.ExitLost) || time.Since(began) > 2400*time.Millisecond {
+					t.Errorf("%s: after %v: %v", name, time.Since(began), err)
+				}
+			})
+		}
+	}
+}
+
+func TestDeadExitsCostNobodyTheirEntry(t *testing.T) {
+	t.Parallel()
+	specs := withPlayedEntry()
+	specs[0].Absent, specs[0].Mbit = false, 20
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		for range 15 {
+			if !s.send(t, time.Minute) {
+				t.Fatal("a live exit was not found")
+			}
+			n.Node(*s.lastExit.Load()).Cut()
+			time.Sleep(10 * time.Second)
+		}
+		if err := s.user.Warning(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The exit's links stay up, and its packets wait longer and longer, as behind a deep buffer.
+func TestSlowExitIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		conn := dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
+		_ = conn.SetDeadline(time.Time{})
+		began := time.Now()
+		n.Wire.Filter(func(p memnet.Packet) bool {
+			if p.From == n.Nodes[1].Listed.Addr {
+				time.AfterFunc(min(time.Since(began)/4, 2500*time.Millisecond), func() { n.Wire.Inject(p) })
+			}
+			return p.From != n.Nodes[1].Listed.Addr
+		})
+		chatTrips(t, conn, 10)
+		n.Wire.Filter(nil)
+	})
+}
+
+func TestOneMiddleCannotCondemnAnExit(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
+		var lies atomic.Int32
+		n.playMiddle(n.Nodes[5], func(c *cell.Cell, forward bool) bool {
+			if !forward && c.Kind == cell.Data {
+				c.Kind, c.Resize(1)[0] = cell.Notice, byte(reason.ExitSilent)
+				lies.Add(1)
+			}
+			return true
+		})
+		s, _ := n.newSession()
+		chatTrips(t, dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true}), 10)
+		if lies.Load() == 0 {
+			t.Error("the middle never spoke")
+		}
+	})
+}
+
+func TestExitThatAnswersOneMiddleIsShownOneMore(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 10)), func(t *testing.T, n *Network) {
+		conn := n.dialHosted(t)
+		_ = conn.SetDeadline(time.Time{})
+		exit, kept := n.Nodes[1].Listed.Addr, conn.Path().Legs[3].Middle.Addr
+		n.Wire.Filter(func(p memnet.Packet) bool { return p.From != exit || p.To == kept })
+		shown := map[keys.ID]bool{}
+		for began := time.Now(); time.Since(began) < 7*time.Minute; time.Sleep(2 * time.Second) {
+			for _, leg := range conn.Legs() {
+				shown[leg.Middle] = true
+			}
+			echo(t, conn, 50, nil)
+		}
+		if n.Wire.Filter(nil); len(shown) > 5 {
+			t.Errorf("the exit was shown %d middles", len(shown))
+		}
+	})
+}
+
+func TestExitThatCannotReachTheDestinationIsAvoided(t *testing.T) {
+	t.Parallel()
+	specs := append(Standard(20, 1), Spec{Side: consensus.Exit, Mbit: 20})
+	specs[1].PublicOnly, specs[1].Mbit = true, 2_000_000
+	n := Start(t, specs)
+	s, _ := n.newSession()
+	address := n.Serve(Echo)
+	if _, err := io.ReadAll(dial(t, s, address, client.DialOptions{})); !errors.Is(err, reason.NotAllowed) {
+		t.Fatalf("the first exit said %v", err)
+	}
+	echo(t, dial(t, s, address, client.DialOptions{}), 10, nil)
+}

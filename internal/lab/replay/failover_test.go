@@ -1,0 +1,190 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost/internal/lab/scenario"
+	"lanternpost/internal/lab/scenario/generate"
+	"lanternpost/internal/lab/testkit"
+)
+
+// A message's round trip is 240 ms here, and a third of the users lose their entry or their exit.
+func TestDeadEntryOrExitCostsASenderTwoSeconds(t *testing.T) {
+	t.Parallel()
+	for _, relay := range []string{"entry0", "exit0"} {
+		for _, fault := range []string{"kill", "pause", "cut"} {
+			t.Run(relay+" "+fault, func(t *testing.T) {
+				t.Parallel()
+				users := Flow{Users: 30, Bytes: 300, Gap: time.Second, To: 10 * time.Second}
+				r := PlayMessages(t, Config{
+					Scenario: Small{Entries: 3, Exits: 3, Middles: 8, OneWay: 30 * time.Millisecond}.With(users),
+					Changes:  []string{"5s " + relay + " " + fault},
+				})
+				slowest := slices.Max(r.Waits)
+				t.Logf("the slowest message took %v, and the median %v", slowest, r.Small.P50)
+				if slowest > 2*time.Second || len(r.Violations) > 0 {
+					t.Errorf("violations: %v", r.Violations)
+				}
+			})
+		}
+	}
+}
+
+var peakSeed = flag.Uint64("failover-seed", 0, "the seed on which TestFailoverAtPeak measures")
+
+// circuitLog keeps what a run's log says about circuits.
+type circuitLog struct {
+	slog.Handler
+	mu     sync.Mutex
+	before time.Time
+	paths  map[string][]string // by user: the entry and the exit last dialled before that time
+	events map[string]int
+}
+
+func newCircuitLog(before time.Duration) *circuitLog {
+	return &circuitLog{Handler: slog.DiscardHandler, before: MessagesStart.Add(before), paths: map[string][]string{}, events: map[string]int{}}
+}
+
+func (l *circuitLog) Enabled(context.Context, slog.Level) bool { return true }
+func (l *circuitLog) WithAttrs([]slog.Attr) slog.Handler       { return l }
+
+func (l *circuitLog) Handle(_ context.Context, r slog.Record) error {
+	values := map[string]string{}
+	r.Attrs(func(a slog.Attr) bool {
+		values[a.Key] = a.Value.String()
+		return true
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case r.Message == "dials" && r.Time.Before(l.before):
+		hops := strings.Split(values["path"], " > ")
+		l.paths[values["user"]] = []string{hops[0], hops[2]}
+	case strings.HasPrefix(r.Message, "a circuit has"):
+		l.events[strings.TrimSpace(r.Message+" "+values["built"]+" "+values["error"])]++
+	}
+	return nil
+}
+
+// largestUnder returns the largest of some relays that has at most a share of their capacity.
+func largestUnder(s *scenario.Scenario, share float64, among func(scenario.Host) bool) string {
+	hosts, total := slices.DeleteFunc(slices.Clone(s.Hosts), func(h scenario.Host) bool { return !among(h) }), 0.0
+	for _, h := range hosts {
+		total += h.Mbit
+	}
+	hosts = slices.DeleteFunc(hosts, func(h scenario.Host) bool { return h.Mbit > share*total })
+	return slices.MaxFunc(hosts, func(a, b scenario.Host) int { return cmp.Compare(a.Mbit, b.Mbit) }).Name
+}
+
+// addRecipients adds users who are idle until their replies are posted, in the second from a time.
+func addRecipients(s *scenario.Scenario, users int, from time.Duration) {
+	clients, inboxes := s.OfKind(scenario.Client), s.OfKind(scenario.Destination)
+	for i := range users {
+		after := from + time.Duration(i)*time.Second/time.Duration(users)
+		s.Sends = slices.Insert(s.Sends, 0, scenario.Send{Stream: len(s.Streams), Bytes: 100, ReplyBytes: 300, ReplyAfter: after})
+		s.Streams = append(s.Streams, scenario.Stream{Name: fmt.Sprint("idle", i), Client: clients[i%len(clients)], Destination: inboxes[i%len(inboxes)]})
+	}
+}
+
+func quantiles(waits []time.Duration) string {
+	if len(waits) == 0 {
+		return "none"
+	}
+	slices.Sort(waits)
+	at := func(q float64) float64 { return min(waits[int(q*float64(len(waits)-1)+0.5)], 99*time.Second).Seconds() }
+	return fmt.Sprintf("n=%d p50=%.2f p99=%.2f max=%.2f", len(waits), at(0.5), at(0.99), at(1))
+}
+
+// Senders count from half a second before the fault until five seconds after it.
+func TestFailoverAtPeak(t *testing.T) {
+	if *peakSeed == 0 {
+		t.Skip("a measurement: set -failover-seed")
+	}
+	const faultAt = 6 * time.Second
+	for name, victims := range map[string]func(*scenario.Scenario) []string{
+		"exit": func(s *scenario.Scenario) []string {
+			return []string{largestUnder(s, 0.2, func(h scenario.Host) bool { return h.Exit })}
+		},
+		"entry": func(s *scenario.Scenario) []string {
+			return []string{largestUnder(s, 0.2, func(h scenario.Host) bool { return h.Entry && !h.Exit })}
+		},
+		"tenth": func(s *scenario.Scenario) (names []string) {
+			for i, host := range s.OfKind(scenario.Relay) {
+				if uint64(i)%10 == *peakSeed%10 {
+					names = append(names, s.Hosts[host].Name)
+				}
+			}
+			return names
+		},
+	} {
+		for _, fault := range []string{"kill", "pause", "cut"} {
+			t.Run(name+"/"+fault, func(t *testing.T) {
+				params := generate.Presets["peak"]
+				params.Seed, params.Duration = *peakSeed, faultAt+6*time.Second
+				s := testkit.Must(generate.Scenario(params))
+				addRecipients(s, 400, faultAt)
+				for i := range s.Streams { // so that the log tells a user's streams apart
+					s.Streams[i].User = s.Streams[i].Name
+				}
+				struck, log := victims(s), newCircuitLog(faultAt)
+				r := PlayMessages(t, Config{Scenario: s, Seed: *peakSeed, Log: log, Changes: []string{fmt.Sprint(faultAt, " ", strings.Join(struck, ","), " ", fault)}})
+				var all, senders, recipients []time.Duration
+				for i, send := range s.Sends {
+					hit := slices.ContainsFunc(log.paths[s.Streams[send.Stream].User], func(relay string) bool { return slices.Contains(struck, relay) })
+					switch {
+					case send.ReplyAfter > 0 && hit:
+						recipients = append(recipients, r.Waits[i])
+					case send.Small() && send.At > faultAt-time.Second/2 && send.At < faultAt+5*time.Second:
+						all = append(all, r.Waits[i])
+						if hit {
+							senders = append(senders, r.Waits[i])
+						}
+					}
+				}
+				t.Logf("%s: senders %s; idle recipients %s; all %s; %v", t.Name(), quantiles(senders), quantiles(recipients), quantiles(all), log.events)
+				if len(r.Violations) > 0 {
+					t.Errorf("violations: %v", r.Violations)
+				}
+			})
+		}
+	}
+}
+
+// Nothing dies in these, so no circuit may fail or move.
+func TestCongestionAtFullLoad(t *testing.T) {
+	if *peakSeed == 0 {
+		t.Skip("a measurement: set -failover-seed")
+	}
+	for name, test := range map[string]struct {
+		preset  string
+		load    float64
+		changes []string
+	}{
+		"narrow":      {"narrow", 0.5, nil},
+		"attachments": {"peak", 2, nil},
+		"chat":        {"chat", 1.2, nil},
+		"shrunk":      {"peak", 0.5, []string{"8s-16s relay[0-5] mbit=10 buffer=2s"}},
+		"bloated":     {"peak", 0.3, []string{"relay? buffer=1500ms", "6s-16s relay? tcp=2"}},
+		"policed":     {"peak", 0.5, []string{"8s-16s relay[0-5] mbit=10 policer=32KiB"}},
+		"clients":     {"peak", 0.5, []string{"8s-16s client? mbit=1 buffer=3s"}},
+		"cpu":         {"peak", 0.5, []string{"8s-16s relay[0-5] cpu=400us"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			params := generate.Presets[test.preset]
+			params.Seed, params.Relays, params.Load, params.Duration = *peakSeed, 30, test.load, 24*time.Second
+			log := newCircuitLog(0)
+			r := PlayMessages(t, Config{Scenario: testkit.Must(generate.Scenario(params)), Seed: *peakSeed, Log: log, Changes: test.changes})
+			t.Logf("%s: small p99 %v, %d never; first p99 %v; %.0f of %.0f Mbit/s; %d refusals; %v", t.Name(),
+				r.Small.P99, r.Small.Never, r.ColdFirst.P99, r.Sending().CarriedMbit, r.Sending().OfferedMbit, r.Relays.Refusals, log.events)
+		})
+	}
+}
