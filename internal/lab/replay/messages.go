@@ -22,6 +22,8 @@ const (
 	warmUp = 5 * time.Second
 	// Once a network has had the time for recovery, no message may wait over calmWait.
 	recovery, calmWait = 40 * time.Second, 5 * time.Second
+	// backlogTime is how much longer earlier messages, and attachments, may take.
+	backlogTime = 100 * time.Second
 )
 
 // MessagesStart is the virtual time at which PlayMessages starts its scenario.
@@ -180,7 +182,7 @@ func (r *Result) checkProgress(calmFrom time.Duration) {
 		switch {
 		case wait == figures.Never:
 			r.addViolation(Unanswered, detail+" had no answer")
-		case send.At >= calmFrom && wait > calmWait:
+		case send.At >= calmFrom && wait > calmWait, send.At+wait > calmFrom+backlogTime:
 			r.addViolation(Slow, fmt.Sprintf("%s waited %.1fs", detail, wait.Seconds()))
 		}
 	}

@@ -11,6 +11,9 @@ import (
 	"lanternpost/internal/lab/scenario"
 )
 
+// seedDrain lets an idle circuit, which pings within three minutes, find that its exit is gone.
+const seedDrain = 3 * time.Minute
+
 // Seed returns the network, load and faults that a seed stands for, for PlayMessages.
 // Most have a minute of faults. One in eight has twelve, which outlasts paths and leases.
 func Seed(seed uint64) Config {
@@ -21,7 +24,7 @@ func Seed(seed uint64) Config {
 	d.scenario = d.network(seed)
 	config := Config{
 		Scenario: d.scenario, Seed: seed, Epoch: d.span(20*time.Second, time.Minute).Truncate(time.Second),
-		CalmFrom: d.faultsEnd + recovery, Drain: 90 * time.Second, Echoes: 3,
+		CalmFrom: d.faultsEnd + recovery, Drain: seedDrain, Echoes: 3,
 		Changes: []string{fmt.Sprintf("%s,%s,%s trunk=trunk", d.relay(), d.relay(), d.relay())},
 	}
 	for range d.IntN(3) {
