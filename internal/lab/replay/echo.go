@@ -2,6 +2,7 @@ package replay
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -22,7 +23,8 @@ import (
 
 const (
 	echoPiece     = 3000
-	maxEchoPieces = 40 // about one a second
+	maxEchoPieces = 40
+	maxEchoGap    = 2 * time.Second // between pieces
 )
 
 func (w *world) serveEcho(h *host) {
@@ -76,7 +78,8 @@ func (w *world) tryEcho(ctx context.Context, name string, from, to *host) {
 		return
 	}
 	circuit := w.witness.newestCircuit(name)
-	sent := make([]byte, echoPiece*(1+rand.IntN(maxEchoPieces)))
+	left := w.scenario.Duration() + cmp.Or(w.config.Drain, drain)/2 - w.meter.elapsed() // so that it can end within the drain
+	sent := make([]byte, echoPiece*(1+min(rand.IntN(maxEchoPieces), max(int(left/maxEchoGap), 0))))
 	_, _ = rand.NewChaCha8([32]byte{byte(len(sent))}).Read(sent)
 	binary.BigEndian.PutUint32(sent, uint32(len(sent)))
 	defer context.AfterFunc(ctx, conn.Abort)()
@@ -106,7 +109,7 @@ func trickle(conn *lanternpost.Conn, data []byte) {
 		if _, err := conn.Write(data[:echoPiece]); err != nil {
 			return
 		}
-		time.Sleep(rand.N(2 * time.Second))
+		time.Sleep(rand.N(maxEchoGap))
 	}
 	_ = conn.CloseWrite()
 }
