@@ -5,13 +5,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/transport/tcp"
 	"lanternpost/internal/transport/tunnel"
 )
 
@@ -36,7 +36,7 @@ func startCore(cfg Config) (*core, error) {
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Dial == nil {
-		cfg.Dial = new(net.Dialer).DialContext
+		cfg.Dial = tcp.Dial
 	}
 	if cfg.hooks.Clock == nil {
 		cfg.hooks.Clock = time.Now

@@ -22,6 +22,7 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
+	"lanternpost/internal/transport/tcp"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -97,7 +98,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		hooks.Logger = slog.New(slog.DiscardHandler)
 	}
 	if hooks.Dial == nil {
-		hooks.Dial = new(net.Dialer).DialContext
+		hooks.Dial = tcp.Dial
 	}
 	if hooks.clock == nil {
 		hooks.clock = time.Now

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/transport/tcp"
 )
 
 // pacingShare is the part of the access link that one upload may use.
 const pacingShare = 0.9
 
-// tcpSegment is the payload of a full TCP packet on an ordinary network.
-const tcpSegment = 1448
+// tcpSegment is the payload of a full TCP packet under tcp.Limit.
+const tcpSegment = 1208
 
 // withHeaders returns what n bytes of TCP take on the wire, and what their
 // acknowledgements take the other way.
@@ -39,7 +40,7 @@ type TCPConn interface {
 type kernelConn struct{ *net.TCPConn }
 
 func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error) {
-	dialer := net.Dialer{Control: r.checkAddress(address), KeepAlive: -1}
+	dialer := net.Dialer{Control: tcp.Limit(r.checkAddress(address)), KeepAlive: -1}
 	dialer.SetMultipathTCP(false)
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

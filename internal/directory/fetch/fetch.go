@@ -8,14 +8,19 @@ import (
 	"io"
 	"net"
 	"net/http"
+
+	"lanternpost/internal/transport/tcp"
 )
 
 // Dial opens a TCP connection.
 type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // NewClient returns a client that uses no proxy, follows no redirect and holds
-// no idle connection. A nil dial means the system's.
+// no idle connection. A nil dial means tcp.Dial.
 func NewClient(dial Dial) *http.Client {
+	if dial == nil {
+		dial = tcp.Dial
+	}
 	return &http.Client{
 		Transport:     &http.Transport{DialContext: dial, DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: 8 << 10},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -15,6 +15,7 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/relay/quota"
+	"lanternpost/internal/transport/tcp"
 )
 
 var errNetworkChanged = errors.New("changing the network file needs a restart")
@@ -209,7 +210,7 @@ func (d *daemon) reload(next Config) {
 func (d *daemon) dialAuthority(ctx context.Context, network, address string) (net.Conn, error) {
 	dial := d.hooks.Dial
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = tcp.Dial
 	}
 	conn, err := dial(ctx, network, address)
 	if err != nil {
