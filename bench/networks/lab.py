@@ -11,17 +11,28 @@ def dial(host, port=7500, user=None):
 def echo(s):
     t = time.time(); s.sendall(b'x'); s.recv(1); return time.time() - t
 def download(seconds):  # returns the longest stall in seconds, and Mbit/s over the last five
-    s = dial('203.0.113.50'); s.sendall(b'd'); end = time.time() + seconds; late = stall = 0
+    s = dial('203.0.113.50'); s.sendall(b'd'); return watch(s, seconds, 1)
+def watch(s, seconds, worth):
+    end = time.time() + seconds; late = stall = 0
     try:
         while (t := time.time()) < end:
             s.settimeout(end - t); got = len(s.recv(65536)); stall = max(stall, time.time() - t)
-            late += got * (t > end - 5)
-    except OSError as e: stall = max(stall, time.time() - t); print('download:', e)
+            late += got * worth * (t > end - 5)
+    except OSError as e: stall = max(stall, time.time() - t); print('transfer:', e)
     print('longest stall: %.1f s; at the end: %.1f Mbit/s' % (stall, late * 8 / 5e6))
     return stall, late * 8 / 5e6
-def serve(c):  # echoes, or sends without end after a "d"
+def upload(seconds):  # the same, by what the server says that it has read
+    s = dial('203.0.113.50'); s.sendall(b'u'); s.recv(1)
+    threading.Thread(target=flood, args=(s,), daemon=True).start()
+    return watch(s, seconds, 4096)
+def flood(s):
+    try:
+        while True: s.sendall(bytes(65536))
+    except OSError: pass
+def serve(c):  # echoes; or sends without end after a "d"; or sends a byte for each 4,096 after a "u"
     try:
         while (data := c.recv(99)):
+            while data == b'u': c.sendall(b'.'); data = c.recv(4096, socket.MSG_WAITALL) and data
             while data == b'd': c.sendall(bytes(65536))
             c.sendall(data)
     except OSError: pass

@@ -1,6 +1,9 @@
 # Sourced by each script: a small network of real daemons, in namespaces of its own with no route out.
 # Needs root, iproute2, nftables, python3, and lanternpost on PATH. Everything ends with the script.
-if [ -z "${LAB:-}" ]; then
+# A script that sets CASES first is played once for each, all at once, with the case as its argument.
+if [ -n "${CASES:-}" ] && [ $# = 0 ]; then
+  printf '%s\n' $CASES | xargs -P 0 -n 1 bash -c 'out=$(bash "$0" $1 2>&1) && echo -n "$1: ${out##*$'"'\\n'"'}. " || { echo "$1: $out"; exit 1; }' "$0"; exit
+elif [ -z "${LAB:-}" ]; then
   LAB=$(mktemp -d) && export LAB && trap 'rm -rf "$LAB"' EXIT || exit 2
   unshare -n -m -p -f --mount-proc --kill-child bash "$0" "$@"; exit
 fi
@@ -15,6 +18,7 @@ host() { # NAME NUMBER: a machine behind this namespace, which is the router
   ip netns add $1; ip link add $1 type veth peer name eth0 netns $1
   ip addr add $N.254/32 dev $1; ip addr add fe80::1/64 dev $1 nodad; ip link set $1 up
   ip -n $1 link set lo up; ip -n $1 link set eth0 up
+  [ -z "${ONLY6:-}" ] || { six $1 2001:db8::$2; return; }
   ip -n $1 addr add $N.$2/32 dev eth0; ip -n $1 route add default via $N.254 dev eth0 onlink; ip route add $N.$2 dev $1
 }
 on() { ip netns exec "$@"; }
@@ -46,11 +50,12 @@ send() { # SECONDS ARGS...: a source sends, and gets that long in all; sets RC a
   local limit=$1 t=$(now); shift
   on ${CL:-cl} timeout $limit lanternpost send --to $TO "$@" >send.out 2>&1; RC=$?; TOOK=$(since $t)
 }
-firewall() { nft flush ruleset; nft -f - <<<"table inet t { chain f { type filter hook forward priority 0; $1 }; }"; }
+firewall() { nft -f - <<<"table inet t; delete table inet t; table inet t { chain f { type filter hook forward priority 0; $1 }; }"; }
 crowd() { # COUNT: so many new clients send at once, and all must deliver
   for k in $(seq $1); do (mkdir c$k; cd c$k; send 60 --state-dir s --timeout 45s hello; [ $RC = 0 ] && echo $TOOK >saved) & done; wait
   local n=$(ls c*/saved 2>/dev/null | wc -l); tail -qn 1 c*/send.out | sort | uniq -c
   echo "new clients that delivered within 45 s: $n of $1, the slowest in $(sort -n c*/saved | tail -n 1) s"; [ $n = $1 ]
 }
 with_proxy() { FOUND="--destination $N.50:7500" EPOCH=1h; prepare; start server inbox python3 lab.py; launch; start proxy cl lanternpost proxy; sleep 2; }
+counted_bytes() { nft list ruleset | grep -oP 'counter packets \d+ bytes \K\d+'; }
 counted() { nft list ruleset | grep -oP 'counter packets \K\d+'; }
