@@ -1,6 +1,7 @@
 package figures
 
 import (
+	"encoding/json"
 	"maps"
 	"math"
 	"slices"
@@ -42,6 +43,28 @@ func (h Histogram) Merge(other Histogram) {
 	for key, count := range other {
 		h[key] += count
 	}
+}
+
+// MarshalJSON writes pairs of a key's distance from the one before it and its count, which compress well.
+func (h Histogram) MarshalJSON() ([]byte, error) {
+	pairs, before := make([][2]int64, 0, len(h)), int64(0)
+	for _, key := range slices.Sorted(maps.Keys(h)) {
+		pairs, before = append(pairs, [2]int64{key - before, h[key]}), key
+	}
+	return json.Marshal(pairs)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (h *Histogram) UnmarshalJSON(text []byte) error {
+	var pairs [][2]int64
+	err := json.Unmarshal(text, &pairs)
+	*h = make(Histogram, len(pairs))
+	var key int64
+	for _, pair := range pairs {
+		key += pair[0]
+		(*h)[key] = pair[1]
+	}
+	return err
 }
 
 func (h Histogram) countAbove(key int64) (count int) {

@@ -105,11 +105,12 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 	}
 	f.addReply(s, m, fate)
 	step := int(m.At / f.plan.Step())
-	if !s.Cold() {
+	if s.Cold() {
+		f.LateTimeline.of(step).AddWait(wait)
+	} else {
 		f.Waits.of(Settled).AddWait(wait)
 		f.SettledTimeline.of(step).AddWait(wait)
 	}
-	f.Timeline.of(step).AddWait(wait)
 	f.countEnds(f.plan.Hosts[s.Client].Region, f.plan.Hosts[s.Destination].Region, 1)
 	if fate.Floor > 0 {
 		f.Floors.AddWait(fate.Floor)

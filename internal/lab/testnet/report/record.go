@@ -88,11 +88,11 @@ const (
 
 // Traffic sums up the messages of some client hosts.
 type Traffic struct {
-	Waits    Histograms[Class]
-	Timeline Histograms[int] // of small messages, by the slice of the run in which they were due
-	// SettledTimeline is Timeline for the class Settled, and Carried the payload answered in each slice.
-	SettledTimeline Histograms[int]
-	Carried         map[int]float64
+	Waits Histograms[Class]
+	// These are of small messages, by the step of the timeline in which they were due: those of
+	// the class Settled, and the others. Carried is the payload answered in each step.
+	SettledTimeline, LateTimeline Histograms[int]
+	Carried                       map[int]float64
 	// Floors is each small message's distance floor, Lateness how late it was handed
 	// to the client package, and Rates each attachment's goodput.
 	Floors, Lateness, Rates figures.Histogram
@@ -131,7 +131,7 @@ func NewRecord(plan string, machine int) *Record {
 		Effort: map[int]Effort{}, Hosts: map[int]*HostRecord{}, Periods: map[int64]time.Duration{},
 		Streams: history.NewStreams(), Directory: history.NewDirectory(),
 		Traffic: Traffic{
-			Waits: Histograms[Class]{}, Timeline: Histograms[int]{}, SettledTimeline: Histograms[int]{}, Carried: map[int]float64{},
+			Waits: Histograms[Class]{}, LateTimeline: Histograms[int]{}, SettledTimeline: Histograms[int]{}, Carried: map[int]float64{},
 			Floors: figures.Histogram{}, Lateness: figures.Histogram{}, Rates: figures.Histogram{},
 			Regions: map[string]map[string]float64{}, Circuits: messages.NewCircuits(), Room: Room{Ready: map[int]float64{}},
 		},
@@ -147,7 +147,7 @@ func (t *Traffic) countEnds(from, to string, count float64) {
 
 func (t *Traffic) merge(other Traffic) {
 	t.Waits.merge(other.Waits)
-	t.Timeline.merge(other.Timeline)
+	t.LateTimeline.merge(other.LateTimeline)
 	t.SettledTimeline.merge(other.SettledTimeline)
 	addCounts(t.Carried, other.Carried)
 	t.Floors.Merge(other.Floors)

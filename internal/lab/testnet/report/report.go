@@ -171,9 +171,12 @@ func (r *Report) addTraffic(p *plan.Plan, t Traffic) {
 	for class, waits := range r.classes() {
 		*waits = t.Waits[class].Waits()
 	}
-	for _, step := range slices.Sorted(maps.Keys(t.Timeline)) {
+	timeline := Histograms[int]{}
+	timeline.merge(t.SettledTimeline)
+	timeline.merge(t.LateTimeline)
+	for _, step := range slices.Sorted(maps.Keys(timeline)) {
 		r.Timeline = append(r.Timeline, Step{
-			FromSecond: float64(step) * p.Step().Seconds(), Waits: t.Timeline[step].Waits(),
+			FromSecond: float64(step) * p.Step().Seconds(), Waits: timeline[step].Waits(),
 			Settled: t.SettledTimeline[step].Waits(), GoodputMbit: figures.Mbit(t.Carried[step], p.Step()),
 		})
 	}
