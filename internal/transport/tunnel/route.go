@@ -32,7 +32,7 @@ type Report struct {
 type route struct {
 	udp        netip.AddrPort // in use, or last used
 	tunnelled  bool
-	switches   int
+	switches   int // those after which links should measure the path anew
 	switchedAt time.Time
 
 	workedAt   time.Time // when a link was last answered, or the route switched
@@ -85,6 +85,7 @@ func (r *route) report(now time.Time, report Report) (wantsTunnel bool) {
 		r.stayOnTLS(now, stayAfterTrial)
 	case backToUDP:
 		r.switchTo(now, false)
+		r.switches-- // TLS was no faster, so its rate is a better guess than a new start
 	}
 	return r.silent(now, tunnelSilence)
 }

@@ -106,7 +106,7 @@ func (s *Socket) Introduce(addr, addr6 netip.AddrPort) {
 }
 
 // Report takes what a link to the entry at addr has seen. A link reports a few times a
-// second while it is busy or unanswered. The result changes when the route does.
+// second while it is busy or unanswered. The result changes when the link should measure its path anew.
 func (s *Socket) Report(addr netip.AddrPort, report Report) (route int) {
 	now := time.Now()
 	s.mu.Lock()
