@@ -3,6 +3,7 @@ package inbox
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,12 +17,15 @@ func TestAnAuthoritysProbeIsAnsweredWithinItsLimit(t *testing.T) {
 	if key, err := message.Identify(r.ctx, raw); err != nil || key != r.identity.ID() {
 		t.Errorf("identified as %v, %v", key, err)
 	}
-	for _, probe := range []message.Probe{{Up: message.MaxProbeSize, Down: 100}, {Up: 1, Down: message.MaxProbeSize}} {
-		conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
-		if err := probe.Send(conn); err != nil {
-			t.Errorf("%+v: %v", probe, err)
+	offered := must(message.FetchPrekey(must(r.dial(r.ctx)), time.Now()))
+	for _, prekey := range []*message.Prekey{nil, message.FindPrekey([][]byte{offered}, r.identity.ID(), time.Now())} {
+		for _, probe := range []message.Probe{{Up: message.MaxProbeSize, Down: 100}, {Up: 1, Down: message.MaxProbeSize}, {Up: 300, Down: 100}} {
+			conn := must(r.dial(r.ctx))
+			if err := probe.SendAsSource(r.ctx, conn, r.identity.ID(), prekey); err != nil {
+				t.Errorf("%+v, with a prekey %v: %v", probe, prekey != nil, err)
+			}
+			conn.Close()
 		}
-		conn.Close()
 	}
 	conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
 	defer conn.Close()

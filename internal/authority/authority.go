@@ -126,7 +126,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		return err
 	}
 	if hooks.Prober == nil {
-		prober, err := newNetworkProber(cfg, identity, a.tracker, hooks)
+		prober, err := newNetworkProber(cfg, charter.Rules, identity, a.tracker, hooks)
 		if err != nil {
 			return err
 		}
@@ -143,7 +143,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
-	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, hooks.Dial) }
+	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, charter.destinationDialer(hooks.Dial)) }
 	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.measure, a.surveyor.drill, a.surveyor.tryCircuits} {
 		group.Go(func() error {
 			loop(ctx)

@@ -2,16 +2,14 @@ package authority
 
 import (
 	"context"
-	"net"
-	"net/netip"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/message"
-	"lanternpost/internal/relay"
 )
 
 const (
@@ -19,10 +17,8 @@ const (
 	prekeyFetches = 64 // at once
 )
 
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
-
 // collectPrekeys keeps asking each destination for an inbox's prekey, for the next vote.
-func (a *authority) collectPrekeys(ctx context.Context, dial dialFunc) {
+func (a *authority) collectPrekeys(ctx context.Context, dial fetch.Dial) {
 	destinations := plainDestinations(a.charter.Destinations)
 	for wait := time.Duration(0); pause(ctx, wait, nil); {
 		offered := make([][]byte, len(destinations))
@@ -47,20 +43,14 @@ func (a *authority) collectPrekeys(ctx context.Context, dial dialFunc) {
 	}
 }
 
-func (a *authority) fetchPrekey(ctx context.Context, dial dialFunc, destination string) ([]byte, error) {
+func (a *authority) fetchPrekey(ctx context.Context, dial fetch.Dial, destination string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, prekeyTimeout)
 	defer cancel()
-	host, port, _ := net.SplitHostPort(destination)
-	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	// Whoever controls a destination's name must not point this machine at its own network.
-	addrs = slices.DeleteFunc(addrs, func(addr netip.Addr) bool { return !a.charter.PrivateNetwork && !relay.Public(addr) })
-	for _, addr := range addrs {
-		var conn net.Conn
-		if conn, err = dial(ctx, "tcp", net.JoinHostPort(addr.Unmap().String(), port)); err == nil {
-			defer conn.Close()
-			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			return message.FetchPrekey(conn, a.log.Now())
-		}
+	conn, err := dial(ctx, "tcp", destination)
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	return message.FetchPrekey(conn, a.log.Now())
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"sync"
 	"time"
 
 	"lanternpost/internal/authority/probe"
@@ -15,7 +14,6 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/relay/drill"
 	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
 )
@@ -30,7 +28,7 @@ type networkProber struct {
 	local   netip.Addr // that probes come from; invalid for any
 }
 
-func newNetworkProber(cfg Config, identity *keys.Identity, tracker *directory.Tracker, hooks Hooks) (*networkProber, error) {
+func newNetworkProber(cfg Config, rules Rules, identity *keys.Identity, tracker *directory.Tracker, hooks Hooks) (*networkProber, error) {
 	address, _ := netip.ParseAddrPort(cfg.ProbeListen) // empty gives the zero address
 	probes, err := udp.Listen(address)
 	if err != nil {
@@ -49,7 +47,7 @@ func newNetworkProber(cfg Config, identity *keys.Identity, tracker *directory.Tr
 	}
 	p := &networkProber{Prober: probe.New(identity, probes, int64(cfg.Bandwidth)), dial: hooks.Dial, local: address.Addr()}
 	p.client = client.New(client.Config{Socket: circuits, Directory: tracker})
-	p.service = probe.NewService(p.client, hooks.Dial)
+	p.service = probe.NewService(p.client, tracker, rules.destinationDialer(hooks.Dial))
 	return p, nil
 }
 
@@ -76,35 +74,6 @@ func (p *networkProber) Measure(ctx context.Context, relay weights.Candidate, ch
 	return p.Prober.Measure(ctx, probe.Request{
 		ID: relay.ID, Addr: relay.Addr, Kbit: weights.Kbit(relay.Bandwidth), ChatKbit: chatKbit, Start: start, Length: d,
 	})
-}
-
-func (p *networkProber) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
-	ctx, cancel := context.WithDeadline(ctx, start.Add(d.Length+handshakeLimit/2))
-	defer cancel()
-	counts, id, began := make([]survey.Count, len(d.Calls)), probe.NewID(), time.Now()
-	linkKeys := make([][32]byte, len(d.Calls))
-	for i, call := range d.Calls {
-		linkKeys[i], _ = call.Relay.ID.LinkKey() // it has completed a handshake under that key
-	}
-	var calling sync.WaitGroup
-	defer calling.Wait()
-	for i, planned := range d.Calls {
-		call := drill.Call{ID: id, Length: d.Length, ChatKbit: planned.ChatKbit}
-		for _, pair := range planned.Pairs {
-			call.Pairs = append(call.Pairs, drill.Pair{Key: linkKeys[pair.Peer], Kbit: pair.Kbit})
-			if (i < pair.Peer) == ((i+pair.Peer)%2 == 0) { // each dials about half of its peers
-				call.Pairs[len(call.Pairs)-1].Addr = d.Calls[pair.Peer].Relay.Addr
-			}
-		}
-		calling.Go(func() {
-			if count, err := p.Call(ctx, planned.Relay.ID, planned.Relay.Addr, start, call); err == nil {
-				counts[i] = survey.Count{ReceivedKbit: count.ReceivedKbit, ChatKbit: count.ChatKbit}
-			}
-		})
-		// The calls are spread over the first fifth of the notice.
-		pause(ctx, time.Until(began.Add(start.Sub(began)/5*time.Duration(i)/time.Duration(len(d.Calls)))), nil)
-	}
-	return counts
 }
 
 // TryCircuit tries a middle on a circuit of its leg alone. If that fails, the other legs show whether the ends were at fault.

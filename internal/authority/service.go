@@ -2,15 +2,11 @@ package authority
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/authority/survey"
-	"lanternpost/internal/directory/consensus"
 )
 
 const (
@@ -62,20 +58,4 @@ func (s *surveyor) tryCircuit(ctx context.Context, attempt survey.ServiceProbe, 
 			plan.RecordService(attempt, carried, byLeg)
 		}
 	})
-}
-
-// pickDestination returns one that names a single host and port, or "".
-func pickDestination(doc *consensus.Document) string {
-	if doc == nil {
-		return ""
-	}
-	concrete := plainDestinations(doc.Destinations)
-	if len(concrete) == 0 {
-		return ""
-	}
-	return concrete[rand.IntN(len(concrete))]
-}
-
-func plainDestinations(all []string) []string {
-	return slices.DeleteFunc(slices.Clone(all), func(d string) bool { return strings.ContainsAny(d, "*/") })
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync"
 
 	"lanternpost/internal/base/keys"
 )
@@ -36,7 +37,21 @@ func (p Probe) Send(secure net.Conn) error {
 	return err
 }
 
-// AnswerProbe takes the body of a KindProbe frame. The connection is to be closed afterwards.
+// SendAsSource opens raw as a source does, with early data if prekey is not nil, and sends the probe.
+func (p Probe) SendAsSource(ctx context.Context, raw net.Conn, inbox keys.ID, prekey *Prekey) (err error) {
+	var secure net.Conn
+	if prekey == nil {
+		secure, err = Handshake(ctx, raw, inbox)
+	} else {
+		secure, err = startEarly(raw, inbox, prekey, func() {})
+	}
+	if err != nil {
+		return err
+	}
+	return p.Send(secure)
+}
+
+// AnswerProbe takes the body of a KindProbe frame. The connection must have a deadline, and is to be closed afterwards.
 func AnswerProbe(secure io.ReadWriter, body []byte) error {
 	p, _, err := Decode[Probe](body)
 	if err != nil {
@@ -45,9 +60,18 @@ func AnswerProbe(secure io.ReadWriter, body []byte) error {
 	if max(p.Up, p.Down) > MaxProbeSize {
 		return ErrTooLarge
 	}
+	if p.Up > earlyAllowance/2 && p.Down > 0 { // like the answer to a hello, this ends early data
+		p.Down--
+		if _, err := secure.Write(probePadding[:1]); err != nil {
+			return err
+		}
+	}
 	if _, err := io.CopyN(io.Discard, secure, int64(p.Up)); err != nil {
 		return err
 	}
+	var reading sync.WaitGroup
+	reading.Go(func() { _, _ = secure.Read(make([]byte, 1)) }) // lets the handshake finish, and waits for the prober to close
+	defer reading.Wait()
 	_, err = secure.Write(probePadding[:p.Down])
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/directory/path"
@@ -30,8 +31,9 @@ const (
 
 // Service tests that relays carry data, with circuits like any user's.
 type Service struct {
-	client *client.Client
-	dial   fetch.Dial
+	client    *client.Client
+	directory *directory.Tracker
+	dial      fetch.Dial
 
 	mu      sync.Mutex
 	inboxes map[string]identity // by destination
@@ -44,8 +46,8 @@ type identity struct {
 }
 
 // NewService returns a Service that builds circuits with c, and reaches destinations directly with dial.
-func NewService(c *client.Client, dial fetch.Dial) *Service {
-	return &Service{client: c, dial: dial, inboxes: map[string]identity{}}
+func NewService(c *client.Client, tracker *directory.Tracker, dial fetch.Dial) *Service {
+	return &Service{client: c, directory: tracker, dial: dial, inboxes: map[string]identity{}}
 }
 
 // Try returns nil if the path carried chat, or bulk, to the destination and back in time. A destination
@@ -69,14 +71,11 @@ func (s *Service) Try(ctx context.Context, p path.Path, destination string, bulk
 		return conn.Established(ctx)
 	}
 	defer context.AfterFunc(ctx, conn.Abort)()
-	secure, err := message.Handshake(ctx, conn, inbox)
+	err = request.SendAsSource(ctx, conn, inbox, message.FindPrekey(s.directory.Current().Prekeys, inbox, s.directory.Now()))
 	if errors.Is(err, message.ErrWrongInbox) {
 		s.doubt(destination)
 	}
-	if err != nil {
-		return err
-	}
-	return request.Send(secure)
+	return err
 }
 
 // drawRequest returns the sizes of a message with its receipt, or of an upload or a download, and their time limit.

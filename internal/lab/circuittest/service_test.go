@@ -56,7 +56,7 @@ func TestAServiceProbeFindsAMiddleThatStarvesBulk(t *testing.T) {
 			_, _ = io.Copy(io.Discard, raw)
 		}
 		socket, _ := n.Socket(100)
-		service := probe.NewService(n.Client(socket), func(context.Context, string, string) (net.Conn, error) {
+		service := probe.NewService(n.Client(socket), n.Directory, func(context.Context, string, string) (net.Conn, error) {
 			near, far := net.Pipe()
 			go inbox(far)
 			return near, nil

@@ -41,7 +41,7 @@ type Recipe struct {
 	Epoch         config.Duration `default:"20s" help:"Length of an epoch."`
 	ProbeInterval config.Duration `default:"1h" help:"Time between an authority's probes of one relay."`
 	ProbeRate     config.Rate     `help:"Each authority's link, in place of the scenario's."`
-	SpareWeights  bool            `help:"As a control, weigh relays by the capacity that was spare in the last epoch. It needs one machine."`
+	SpareWeights  bool            `help:"As a control, weigh relays by the capacity that was spare in the last epoch."`
 	Turnover      config.Duration `help:"Mean time after which each stream moves to a new circuit."`
 	WarmUp        config.Duration `help:"Time over which the warm streams open (default: up to 8s)."`
 	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`

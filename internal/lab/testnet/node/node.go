@@ -22,7 +22,6 @@ import (
 
 	"lanternpost/internal/authority"
 	"lanternpost/internal/base/accept"
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/lab/procfs"
 	"lanternpost/internal/lab/scenario"
@@ -164,11 +163,11 @@ func (n *node) runRelay(ctx context.Context) error {
 		return err
 	}
 	if n.SparePeriod > 0 {
-		identity, err := keys.Load(relayd.IdentityPath(cfg))
-		if err != nil {
-			return err
-		}
-		go n.noteUse(ctx, identity.ID(), n.SparePeriod)
+		go func() {
+			if err := n.reportUse(ctx, cfg); err != nil {
+				n.logger.Error("cannot report the relay's use", "error", err)
+			}
+		}()
 	}
 	return relayd.Run(ctx, cfg, relayd.Hooks{
 		Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapDestination: n.link.WrapConn, Dial: n.dial, Started: n.relay.Store,
@@ -191,7 +190,8 @@ func (n *node) runAuthority(ctx context.Context) error {
 	})
 	hooks := authority.Hooks{Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapListener: n.link.WrapListener, Dial: n.dial}
 	if n.SparePeriod > 0 {
-		hooks.AmendReports = n.voteSpareCapacity
+		use := &reportedUse{kbit: map[string]uint32{}}
+		hooks.Routes, hooks.AmendReports = use.routes, use.voteSpareCapacity
 	}
 	group.Go(func() error { return authority.Run(ctx, cfg, hooks) })
 	return group.Wait()

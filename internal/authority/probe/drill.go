@@ -1,0 +1,47 @@
+package probe
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/relay/drill"
+)
+
+// answerLimit is how long after a drill its counts may come.
+const answerLimit = 1500 * time.Millisecond
+
+// Drill calls d for start, and returns the answer to each call.
+func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
+	ctx, cancel := context.WithDeadline(ctx, start.Add(d.Length+answerLimit))
+	defer cancel()
+	counts, id, notice := make([]survey.Count, len(d.Calls)), NewID(), time.Until(start)
+	linkKeys := make([][32]byte, len(d.Calls))
+	for i, call := range d.Calls {
+		linkKeys[i], _ = call.Relay.ID.LinkKey() // it has completed a handshake under that key
+	}
+	var calling sync.WaitGroup
+	defer calling.Wait()
+	for i, planned := range d.Calls {
+		call := drill.Call{ID: id, Length: d.Length, ChatKbit: planned.ChatKbit}
+		for _, pair := range planned.Pairs {
+			peer := drill.Pair{Key: linkKeys[pair.Peer], Kbit: pair.Kbit}
+			if (i < pair.Peer) == ((i+pair.Peer)%2 == 0) { // each dials about half of its peers
+				peer.Addr = d.Calls[pair.Peer].Relay.Addr
+			}
+			call.Pairs = append(call.Pairs, peer)
+		}
+		calling.Go(func() {
+			if count, err := p.Call(ctx, planned.Relay.ID, planned.Relay.Addr, start, call); err == nil {
+				counts[i] = survey.Count{ReceivedKbit: count.ReceivedKbit, ChatKbit: count.ChatKbit}
+			}
+		})
+		// The calls are spread over the first fifth of the notice.
+		select {
+		case <-time.After(time.Until(start) - notice + notice/5*time.Duration(i)/time.Duration(len(d.Calls))):
+		case <-ctx.Done():
+		}
+	}
+	return counts
+}
