@@ -44,6 +44,8 @@ type Config struct {
 	// StateDir is a private folder for the consensus and the choice of entry. Without
 	// one, every start draws a new entry, which is less anonymous.
 	StateDir string
+	// Proxy is the URL of an HTTP or SOCKS5 proxy for all traffic. The system's setting is not read.
+	Proxy string
 }
 
 // Client opens message streams.
@@ -58,7 +60,7 @@ func Start(config *Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.StateDir = config.StateDir
+	cfg.StateDir, cfg.Proxy = config.StateDir, config.Proxy
 	inner, err := lanternpost.New(cfg)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ type clientFlags struct {
 	Network    string `default:"network.toml" env:"LANTERNPOST_NETWORK" type:"path" placeholder:"FILE" help:"The network file."`
 	StateDir   string `xor:"state" type:"path" placeholder:"DIR" help:"Where to keep the consensus and the choice of entry. Default: under your configuration folder."`
 	MemoryOnly bool   `xor:"state" help:"Keep neither on disk. Each start then draws a new entry, which is less anonymous."`
+	Proxy      string `placeholder:"URL" help:"An HTTP or SOCKS5 proxy for all traffic, or \"direct\". Default: HTTPS_PROXY, ALL_PROXY or HTTP_PROXY."`
 }
 
 // open starts a client. stop shows any warning about its entry, closes it, and frees its state folder for `forget`.
@@ -22,7 +23,7 @@ func (f clientFlags) open(logger *slog.Logger) (client *lanternpost.Client, stop
 	if err != nil {
 		return nil, nil, fmt.Errorf("network file: %w", err)
 	}
-	cfg.Logger, cfg.StateDir = logger, f.StateDir
+	cfg.Logger, cfg.StateDir, cfg.Proxy = logger, f.StateDir, f.Proxy
 	release := func() error { return nil }
 	if !f.MemoryOnly {
 		if cfg.StateDir == "" {
