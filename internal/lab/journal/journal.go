@@ -72,6 +72,9 @@ const (
 	Archived Kind = "archived"
 )
 
+// PrekeyRequest stands for the stream of a connection on which a destination is taken for an inbox.
+const PrekeyRequest = "prekey request"
+
 // Unreachable is the fault of a host whose machine does not answer the first one.
 const Unreachable = "machine unreachable"
 

@@ -29,6 +29,9 @@ type terms struct {
 
 func (t terms) name() string { return strconv.FormatUint(t.ID, 16) }
 
+// isTLS reports whether what was read as terms began a TLS handshake.
+func (t terms) isTLS() bool { return t.ID>>40 == 0x160301 }
+
 // Programs are a proxy's users. Each makes one connection after another.
 type Programs struct {
 	Proxy       string
@@ -105,9 +108,15 @@ func Destination(listener *net.TCPListener, log journal.Log) {
 			defer conn.Close()
 			var t terms
 			if binary.Read(conn, binary.BigEndian, &t) != nil {
-				return // An authority's service probe sends nothing.
+				return
 			}
-			log.Add(journal.Event{Kind: journal.Accepted, Stream: t.name(), Peer: conn.RemoteAddr().(*net.TCPAddr).IP.String()})
+			accepted := journal.Event{Kind: journal.Accepted, Stream: t.name(), Peer: conn.RemoteAddr().(*net.TCPAddr).IP.String()}
+			if t.isTLS() {
+				accepted.Stream = journal.PrekeyRequest
+				log.Add(accepted)
+				return
+			}
+			log.Add(accepted)
 			log.Add(t.exchange(conn, journal.ServiceEnd))
 		}()
 	}

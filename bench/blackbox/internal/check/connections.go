@@ -48,7 +48,7 @@ func (o outages) apply(e journal.Event) {
 
 func (v Verdict) connections(events []journal.Event) {
 	faults := outages{map[string]string{}, map[string]bool{}, map[string]bool{}, map[string]time.Time{}}
-	exitAt := map[string]string{}
+	exitAt, authorityAt := map[string]string{}, map[string]bool{}
 	all := map[string]*connection{}
 	for _, e := range events {
 		if e.Kind == journal.Dialled {
@@ -59,8 +59,11 @@ func (v Verdict) connections(events []journal.Event) {
 		switch c := all[e.Stream]; e.Kind {
 		case journal.Joined:
 			faults.roles[e.Host] = e.Text
-			if e.Text == "exit" {
+			switch e.Text {
+			case "exit":
 				exitAt[e.Peer] = e.Host
+			case "authority":
+				authorityAt[e.Peer] = true
 			}
 		case journal.Struck, journal.Mended:
 			faults.apply(e)
@@ -78,6 +81,9 @@ func (v Verdict) connections(events []journal.Event) {
 		case journal.Connected:
 			c.connected = true
 		case journal.Accepted:
+			if e.Stream == journal.PrekeyRequest && authorityAt[e.Peer] {
+				continue
+			}
 			if exitAt[e.Peer] == "" {
 				v.broke(Leak, e, "%s, which is no exit, reached the destination", e.Peer)
 			}
