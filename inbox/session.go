@@ -296,14 +296,18 @@ func (s *session) readProgress(size int) error {
 	if _, err := io.ReadFull(s.frames, body); err != nil {
 		return err
 	}
-	progress, _, err := message.Decode[message.Progress](body)
+	progress, payload, err := message.Decode[message.Progress](body)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	marks := message.Marks{Taken: progress.Taken, Kept: progress.Kept, File: s.batch.File}
+	if len(payload) > 0 {
+		marks.File, _, err = message.Decode[message.Position](payload)
+	}
 	if err != nil || !s.out.acknowledge(progress) {
 		return message.ErrProtocol
 	}
-	changed := progress.Kept != s.batch.Kept || progress.File != s.batch.File
-	s.batch.Marks, s.confirm = progress.Marks, s.confirm || progress.Confirm
+	changed := marks.Kept != s.batch.Kept || marks.File != s.batch.File
+	s.batch.Marks, s.confirm = marks, s.confirm || progress.Confirm
 	if changed || progress.Confirm {
 		s.save()
 	}

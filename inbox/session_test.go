@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 
@@ -89,8 +90,12 @@ func TestFlightsAndRecordSizes(t *testing.T) {
 	close(queued)
 	check(first.Wait(r.ctx))
 	check(r.send(source, string(noise(10_000))))
+	must(r.Reply(r.ctx, source.State().ID(), nil, ""))
+	source.Keep(must(source.Receive(r.ctx)).Number)
+	r.eventually("the reply is taken", func() bool { return r.summary(source.State().ID()).RepliesTaken == 1 })
 	check(source.Close())
-	if len(up) != 3 || up[2] != 10_026 || down[len(down)-1] != 50 {
+	// The first receipt comes with the welcome, and the last record says that the reply is kept.
+	if len(up) != 4 || up[2] != 10_026 || up[3] != 67 || !slices.Equal(down[len(down)-3:], []int{106, 50, 50}) {
 		t.Errorf("wrote %v and read %v", up, down)
 	}
 	t.Logf("wrote %v and read %v", up, down)

@@ -41,12 +41,14 @@ type connection struct {
 	// Under the stream's lock.
 	written     int      // how many of the queue were handed to this connection
 	told        Progress // what the inbox last heard
-	asked       uint64   // the Kept that it was last asked to confirm
+	toldFile    Position
+	asked       uint64 // the Kept that it was last asked to confirm
 	lastReply   uint64
 	replyBytes  uint64 // of all the replies that arrived on this connection
 	lastWaiting uint64 // the last reply that the inbox has announced
 	watching    bool   // the watchdog runs
 	welcomed    bool
+	retiring    bool // it ends at the next lull
 	delivered   bool // a receipt or a reply arrived
 }
 
@@ -98,7 +100,7 @@ func (c *connection) write(ctx context.Context, hello Frame, helpers *sync.WaitG
 		answered, draining bool
 	)
 	for frames := []Frame{hello}; ; frames = nil {
-		frames, inFlight := c.collect(frames, draining)
+		frames, inFlight := c.collect(frames, answered, draining)
 		if len(frames) > 0 {
 			if err := WriteFrames(c.secure, frames...); err != nil {
 				return successor, err

@@ -12,21 +12,28 @@ func (c *connection) greet() Frame {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.replies, s.replyBytes = nil, 0
-	c.told, c.lastReply, c.watching = Progress{Marks: s.state.Marks}, s.state.Taken.Number, true
+	c.told, c.toldFile = Progress{Taken: s.state.Taken, Kept: s.state.Kept}, s.state.File
+	c.lastReply, c.watching, s.carrier = s.state.Taken.Number, true, c
 	return Frame{Kind: KindHello, Fields: s.state.Hello}
 }
 
 // collect appends what is due to frames, and counts the messages in flight.
-func (c *connection) collect(frames []Frame, draining bool) ([]Frame, int) {
+func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, int) {
 	s := c.stream
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if progress, due := c.progress(); due {
+	c.retiring = retiring
+	progress, due := c.progress()
+	if due {
 		c.told = progress
 		if progress.Confirm {
 			c.asked = progress.Kept
 		}
-		frames = append(frames, Frame{Kind: KindProgress, Fields: progress})
+		var file []byte
+		if s.state.File != c.toldFile {
+			c.toldFile, file = s.state.File, Encode(nil, s.state.File)
+		}
+		frames = append(frames, Frame{Kind: KindProgress, Fields: progress, Payload: file})
 	}
 	first := c.written == 0 && len(s.queue) > 0 && !draining
 	if !draining && c.written < len(s.queue) {
@@ -130,8 +137,8 @@ func (c *connection) onReceipt(body []byte) error {
 		s.settle(nil)
 	}
 	c.written -= int(count)
-	if c.written == 0 {
-		s.wakeWriter() // a successor may be waiting for this lull
+	if c.written == 0 && c.retiring {
+		s.wakeWriter() // its successor waits for this lull
 	}
 	return nil
 }

@@ -24,9 +24,11 @@ type Marks struct {
 	File  Position // the last finished attachment: its place among them, and its ID
 }
 
-// Progress moves a connection's marks on.
+// Progress moves a connection's marks on. If the File has changed, that is its payload.
+// Without, it fits the smallest cell.
 type Progress struct {
-	Marks
+	Taken   Position
+	Kept    uint64
 	Bytes   uint64 // of the replies taken on this connection
 	Confirm bool   // asks for a Welcome, once the marks are on disk
 }

@@ -16,6 +16,10 @@ const (
 	maxBackoff   = 10 * time.Second
 	// crowdedBackoff lets those who were waiting have the connection that a stream has lost.
 	crowdedBackoff = 2 * time.Second
+	// While its inbox is down, a stream that is in use pauses for at most one part in
+	// outagePart of the outage so far. It is in use until inUseFor after its last message.
+	outagePart = 10
+	inUseFor   = time.Minute
 	// A connection that was welcomed and lasted this long counts as having worked.
 	settledAfter = 5 * time.Second
 	// One exit can fake a wrong key, so a stream gives up only after this many failures
@@ -27,6 +31,7 @@ const (
 func (s *Stream) run() {
 	defer close(s.stopped)
 	var conn *connection
+	var failingSince time.Time
 	for failures := 0; s.ctx.Err() == nil; {
 		var err error
 		if conn == nil {
@@ -43,13 +48,13 @@ func (s *Stream) run() {
 		if conn != nil || err == nil || s.ctx.Err() != nil {
 			continue
 		}
+		if failures == 0 {
+			failingSince = time.Now()
+		}
 		failures++
 		s.noteFailure(err, failures)
 		s.meetChallenge()
-		select {
-		case <-time.After(backoff(err, failures, rand.Float64())):
-		case <-s.ctx.Done():
-		}
+		s.pause(err, failures, time.Since(failingSince))
 	}
 	if conn != nil {
 		conn.raw.Close()
@@ -101,12 +106,36 @@ func (s *Stream) noteFailure(err error, failures int) {
 	}
 }
 
+// pause waits for the next attempt. A message that is sent meanwhile may bring that forward.
+func (s *Stream) pause(err error, failures int, outage time.Duration) {
+	start, jitter := time.Now(), rand.Float64()
+	for {
+		limit := maxBackoff
+		if s.inUse() && (errors.Is(err, reason.Unreachable) || errors.Is(err, reason.Reset)) {
+			limit = min(max(outage/outagePart, firstBackoff), maxBackoff)
+		}
+		select {
+		case <-time.After(backoff(err, failures, limit, jitter) - time.Since(start)):
+			return
+		case <-s.wake:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Stream) inUse() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.queue) > 0 || time.Since(s.sentAt) < inUseFor
+}
+
 // backoff returns the pause after a run of failures: none after the first,
-// unless the network or the inbox asked for one. jitter is in [0, 1).
-func backoff(err error, failures int, jitter float64) time.Duration {
+// and at most limit, unless the network or the inbox asked for more. jitter is in [0, 1).
+func backoff(err error, failures int, limit time.Duration, jitter float64) time.Duration {
 	var pause time.Duration
 	if failures > 1 {
-		pause = min(firstBackoff<<min(failures-2, 10), maxBackoff) / 2
+		pause = min(firstBackoff<<min(failures-2, 10), limit) / 2
 	}
 	var refusal *reason.Error
 	if errors.As(err, &refusal) {

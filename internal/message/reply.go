@@ -25,7 +25,9 @@ func (s *Stream) Receive(ctx context.Context) (Reply, error) {
 	s.replies = s.replies[1:]
 	s.replyBytes -= len(reply.Body)
 	s.state.Taken = reply.Position
-	s.wakeWriter()
+	if _, due := s.carrier.progress(); due {
+		s.wakeWriter()
+	}
 	return reply, nil
 }
 
@@ -63,10 +65,10 @@ func (s *Stream) confirmed() uint64 {
 // only taken need no word until they fill a quarter of the window.
 func (c *connection) progress() (_ Progress, due bool) {
 	s := c.stream
-	now := Progress{Marks: s.state.Marks, Bytes: c.replyBytes - uint64(s.replyBytes)}
+	now := Progress{Taken: s.state.Taken, Kept: s.state.Kept, Bytes: c.replyBytes - uint64(s.replyBytes)}
 	now.Confirm = s.confirming > max(c.asked, s.confirmed())
 	wide := !WindowOpen(4*int(now.Taken.Number-c.told.Taken.Number), 4*int(now.Bytes-c.told.Bytes))
-	return now, now.Confirm || wide || now.Kept != c.told.Kept || now.File != c.told.File
+	return now, now.Confirm || wide || now.Kept != c.told.Kept || s.state.File != c.toldFile
 }
 
 func (c *connection) onReply(kind Kind, body []byte) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 )
 
 // Dial opens a fresh circuit to the inbox. The context covers only the dial.
@@ -28,6 +29,8 @@ type Stream struct {
 	changed    chan struct{} // closed at any change that a caller may wait for; made on demand
 	state      State
 	chain      *Chain
+	carrier    *connection // the latest
+	sentAt     time.Time   // of the latest message
 	queue      []*Delivery // without a receipt, oldest first
 	queueBytes int
 	replies    []Reply // arrived and not yet taken
@@ -97,6 +100,7 @@ func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
 	delivery := &Delivery{stream: s, position: s.chain.Next(last, body), done: make(chan struct{}), body: body}
 	s.queue = append(s.queue, delivery)
 	s.queueBytes += len(body)
+	s.sentAt = time.Now()
 	s.wakeWriter()
 	return delivery, nil
 }

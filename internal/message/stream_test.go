@@ -325,7 +325,7 @@ func FuzzInboxFrames(f *testing.F) {
 		s.ctx, s.cancel = context.WithCancelCause(t.Context())
 		delivery, _ := s.Send(t.Context(), nil)
 		c := &connection{stream: s, watchdog: time.NewTimer(time.Hour)}
-		c.collect(nil, false)
+		c.collect(nil, false, false)
 		_ = c.read(bytes.NewReader(input))
 		if delivery.settled() && delivery.outcome == nil && !bytes.Contains(input, Encode(nil, saved)) {
 			t.Error("saved without a receipt")
@@ -348,4 +348,25 @@ func FuzzParseState(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAStreamInUseIsBackSoonAfterItsInbox(t *testing.T) {
+	for _, idleFor := range []time.Duration{0, 4 * time.Second, 10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			outage := idleFor + 5*time.Second
+			back := time.Now().Add(outage)
+			inbox := &script{answer: receipt, refuse: func(int) error {
+				if time.Now().Before(back) {
+					return &reason.Error{Code: reason.Unreachable}
+				}
+				return nil
+			}}
+			stream := inbox.open(t)
+			time.Sleep(idleFor)
+			timeToSave(t, stream)
+			if late := time.Since(back) - 2*roundTrip; late > min(outage/outagePart, maxBackoff) || len(inbox.dialed) > 50+int(idleFor/(maxBackoff/2)) {
+				t.Errorf("idle for %v: %v late, after %d dials", idleFor, late, len(inbox.dialed))
+			}
+		})
+	}
 }
