@@ -78,11 +78,14 @@ type Config struct {
 	// Reserve is the disk space that the embedded store leaves free. The default is 250 MB.
 	Reserve Size `toml:"reserve"`
 	// Memory bounds all that the inbox holds in memory, and with it the connections. Less
-	// than 256 MiB counts as that. The default is 512 MiB, and 64 KiB for each of Connections.
+	// than 256 MiB counts as that. The default is 512 MiB, and 64 KiB for each open connection.
 	Memory Size `toml:"memory"`
 	// Connections bounds the open connections. The default is 50,000.
 	Connections int `toml:"connections"`
 
+	// OwnsProcess lets the inbox set Go's garbage collector, to keep the whole process within
+	// Memory. Set it in a process that runs one inbox and little else.
+	OwnsProcess bool `toml:"-"`
 	// Identity, if set, is used instead of the key in Dir.
 	Identity ed25519.PrivateKey `toml:"-"`
 	// Logger is quiet by default. It never gets a message, a stream or an address.
@@ -132,7 +135,7 @@ func (c Config) complete() (Config, error) {
 	c.Listen, c.API = cmp.Or(c.Listen, defaultListen), cmp.Or(c.API, defaultAPI)
 	c.Quota, c.Reserve = cmp.Or(c.Quota, defaultQuota), cmp.Or(c.Reserve, defaultReserve)
 	c.Connections = cmp.Or(c.Connections, defaultConnections)
-	c.Memory = max(leastMemory, cmp.Or(c.Memory, usualMemory+Size(min(c.Connections, math.MaxInt32))*connectionMemory))
+	c.Memory = max(leastMemory, cmp.Or(c.Memory, defaultMemory(c.Connections)))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	for name, address := range map[string]string{"listen": c.Listen, "api": c.API, "address": cmp.Or(c.Address, c.Listen), "metrics": cmp.Or(c.Metrics, c.API)} {
 		if _, _, err := net.SplitHostPort(address); err != nil {

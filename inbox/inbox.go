@@ -146,6 +146,9 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 		return in.store.Close()
 	})
 	in.working.Go(in.sweep)
+	if c.OwnsProcess {
+		in.working.Go(func() { in.limitProcess(c) })
+	}
 	return in, nil
 }
 

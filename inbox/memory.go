@@ -2,7 +2,9 @@ package inbox
 
 import (
 	"context"
+	"math"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,6 +31,11 @@ const (
 	maxTransit  = 128 << 20
 	// connectionMemory covers a connection's goroutines, and TLS buffers that have grown to their largest.
 	connectionMemory = 64 << 10
+
+	// Within its limit, the heap may grow by gcPercent between collections, each of which
+	// scans every connection's stack.
+	gcPercent     = 400
+	limitInterval = 200 * time.Millisecond
 )
 
 // budget divides the process's memory.
@@ -49,19 +56,38 @@ func (c Config) budget() budget {
 	return b
 }
 
-// LimitProcess makes Go's garbage collector keep the process within c.Memory. Call it in
-// a process that runs one inbox and little else.
-func (c Config) LimitProcess() error {
-	c, err := c.complete()
-	if err != nil {
-		return err
+// heapLimit returns the limit for Go's garbage collector that keeps a process within its
+// memory. The default memory counts only the connections that are open.
+func (c Config) heapLimit(open int) int64 {
+	memory := int64(c.Memory)
+	if c.Memory == defaultMemory(c.Connections) {
+		memory = int64(defaultMemory(open))
 	}
-	limit := int64(c.Memory)*7/8 - codeMemory // the collector overshoots its limit a little
+	limit := memory*7/8 - codeMemory // the collector overshoots its limit a little
 	if embedded.OffHeap {
 		limit -= c.budget().store
 	}
-	debug.SetMemoryLimit(limit)
-	return nil
+	return limit
+}
+
+func defaultMemory(connections int) Size {
+	return usualMemory + Size(min(connections, math.MaxInt32))*connectionMemory
+}
+
+// limitProcess keeps the collector's limit in step with the connections.
+func (in *Inbox) limitProcess(c Config) {
+	debug.SetGCPercent(gcPercent)
+	for ticks, last := time.Tick(limitInterval), int64(0); ; {
+		if limit := c.heapLimit(in.seats.taken()); limit != last {
+			debug.SetMemoryLimit(limit)
+			last = limit
+		}
+		select {
+		case <-ticks:
+		case <-in.ctx.Done():
+			return
+		}
+	}
 }
 
 // transit bounds the bytes on their way to and from the store. Its pools are apart so

@@ -24,7 +24,7 @@ func TestTheProcessKeepsToItsMemory(t *testing.T) {
 	if dir := os.Getenv(folderVariable); dir != "" {
 		c := must(LoadConfig(filepath.Join(dir, ConfigFile)))
 		c.Memory = budget
-		check(c.LimitProcess())
+		c.OwnsProcess = true
 		check(Run(testkit.Context(t), c))
 		return
 	}

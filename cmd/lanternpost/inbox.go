@@ -67,9 +67,7 @@ func (inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *inb
 		return err
 	}
 	cfg.Logger = logger
-	if err := cfg.LimitProcess(); err != nil {
-		return err
-	}
+	cfg.OwnsProcess = true
 	return inbox.Run(ctx, cfg)
 }
 

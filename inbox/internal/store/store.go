@@ -21,6 +21,10 @@ const (
 	groupBytes = 1 << 20
 	bulkSize   = 32 << 10
 
+	// While sources write at the same time, they share a commit every gatherFor, unless they
+	// fill a quarter of one. A commit costs far more CPU than a message does.
+	gatherFor = 5 * time.Millisecond
+
 	commitTimeout = 10 * time.Second
 )
 
@@ -56,15 +60,15 @@ type Options struct {
 // Store is safe for concurrent use. Nothing that it returns can be undone by a crash.
 type Store struct {
 	Options
-	db          kv.DB
-	small, bulk chan *operation
-	ctx         context.Context
-	stop        context.CancelFunc
-	running     sync.WaitGroup
-	stopped     chan struct{} // closed when no more operations will finish
-	fresh       bool
-	deleted     atomic.Bool // since the last Reclaim, something was deleted
-	short       atomic.Bool // and something was refused for want of disk
+	db                  kv.DB
+	urgent, small, bulk chan *operation // urgent holds the small ones that are not a source's
+	ctx                 context.Context
+	stop                context.CancelFunc
+	running             sync.WaitGroup
+	stopped             chan struct{} // closed when no more operations will finish
+	fresh               bool
+	deleted             atomic.Bool // since the last Reclaim, something was deleted
+	short               atomic.Bool // and something was refused for want of disk
 
 	reclaiming  sync.Mutex
 	nextReclaim time.Duration // by Uptime
@@ -81,10 +85,11 @@ type Store struct {
 }
 
 type operation struct {
-	expect []key
-	bytes  int
-	apply  func(*txn)
-	done   chan error
+	expect     []key
+	bytes      int
+	fromSource bool
+	apply      func(*txn)
+	done       chan error
 }
 
 // Open starts a store on db, which it closes when it is closed or fails to open.
@@ -92,6 +97,7 @@ func Open(ctx context.Context, db kv.DB, options Options) (*Store, error) {
 	s := &Store{
 		Options: options,
 		db:      db,
+		urgent:  make(chan *operation, maxGroup),
 		small:   make(chan *operation, maxGroup),
 		bulk:    make(chan *operation, maxGroup),
 		stopped: make(chan struct{}),
@@ -125,9 +131,11 @@ func transact[T any](ctx context.Context, s *Store, op operation, apply func(*tx
 	var refusal error
 	op.apply = func(t *txn) { result, refusal = apply(t) }
 	op.done = make(chan error, 1)
-	queue := s.small
+	queue := s.urgent
 	if op.bytes > bulkSize {
 		queue = s.bulk
+	} else if op.fromSource {
+		queue = s.small
 	}
 	for {
 		select {
@@ -152,24 +160,15 @@ func (s *Store) update(ctx context.Context, op operation, apply func(*txn) error
 	return err
 }
 
-// commitLoop commits whatever gathered during the previous commit, so a lone
-// message waits for no timer and a crowd shares one sync.
+// commitLoop lets a crowd share one sync. A lone message waits for no timer.
 func (s *Store) commitLoop() {
 	defer close(s.stopped)
-	for {
+	var gathering <-chan time.Time
+	for s.ctx.Err() == nil {
 		var group []*operation
-		select {
-		case op := <-s.small:
-			group = append(group, op)
-		case op := <-s.bulk:
-			group = append(group, op)
-		case <-s.ctx.Done():
-			return
-		}
-		for _, queue := range []chan *operation{s.small, s.bulk} {
-			for bytes := 0; len(queue) > 0 && bytes < groupBytes && len(group) < maxGroup; bytes += group[len(group)-1].bytes {
-				group = append(group, <-queue)
-			}
+		group, gathering = s.nextGroup(gathering)
+		if len(group) == 0 {
+			continue
 		}
 		applied, err := s.commit(group)
 		for !applied && err == nil {

@@ -29,9 +29,7 @@ func (n *node) runInbox(ctx context.Context) error {
 		return err
 	}
 	cfg.Logger = n.logger
-	if err := cfg.LimitProcess(); err != nil {
-		return err
-	}
+	cfg.OwnsProcess = true
 	if n.Plan == "" {
 		return inbox.Run(ctx, cfg)
 	}
