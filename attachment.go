@@ -1,8 +1,11 @@
 package lanternpost
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"os"
 
 	"lanternpost/internal/message"
 )
@@ -30,4 +33,19 @@ type Attachment struct {
 // file, so that an inbox that loses it says so.
 func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
 	return s.inner.Attach(ctx, message.Attachment(attachment))
+}
+
+// AttachFile is Attach, with the Content and Size of the file at path.
+func (s *Stream) AttachFile(ctx context.Context, path string, attachment Attachment) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return fmt.Errorf("%w: %w", ErrRefused, cmp.Or(err, fmt.Errorf("%s is not a regular file", path)))
+	}
+	attachment.Content, attachment.Size = file, info.Size()
+	return s.Attach(ctx, attachment)
 }

@@ -5,7 +5,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
 )
 
@@ -43,4 +46,22 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 		return errors.New("the file's ID is not one that Receive gave")
 	}
 	return s.inner.Download(ctx, message.File{Reply: reply, Name: file.Name, Size: file.Size}, to, progress)
+}
+
+// DownloadFile is Download to the file at path, which it creates if need be. Use one path
+// for each File. After ErrRemoved it deletes a copy that is not whole.
+func (s *Stream) DownloadFile(ctx context.Context, file File, path string, progress func(have int64)) error {
+	to, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer to.Close() // Download syncs it
+	if err := config.SyncDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	err = s.Download(ctx, file, to, progress)
+	if size, seekErr := to.Seek(0, io.SeekEnd); errors.Is(err, ErrRemoved) && seekErr == nil && size < file.Size {
+		return errors.Join(err, to.Close(), os.Remove(path))
+	}
+	return err
 }

@@ -3,7 +3,6 @@ package mobile
 import (
 	"errors"
 	"io"
-	"os"
 
 	"lanternpost"
 )
@@ -49,16 +48,7 @@ func (s *Stream) Attach(scope *Scope, name string, content Content, resumeKey st
 
 // AttachFile is Attach for the file at path.
 func (s *Stream) AttachFile(scope *Scope, name, path, resumeKey string, progress ProgressListener) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	return s.inner.Attach(scope.context(), lanternpost.Attachment{Name: name, Content: file, Size: info.Size(), ResumeKey: resumeKey, Progress: reporter(progress)})
+	return s.inner.AttachFile(scope.context(), path, lanternpost.Attachment{Name: name, ResumeKey: resumeKey, Progress: reporter(progress)})
 }
 
 // RemoteFile is a file that the service has sent. Store its fields to download it later.
@@ -82,10 +72,5 @@ func (s *Stream) Download(scope *Scope, remote *RemoteFile, path string, progres
 	if remote == nil {
 		return errors.New("the reply is no file")
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	err = s.inner.Download(scope.context(), lanternpost.File{Name: remote.Name, Size: remote.Size, ID: remote.Handle}, file, reporter(progress))
-	return errors.Join(err, file.Close())
+	return s.inner.DownloadFile(scope.context(), lanternpost.File{Name: remote.Name, Size: remote.Size, ID: remote.Handle}, path, reporter(progress))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"lanternpost/inbox"
@@ -26,6 +27,8 @@ type inboxCommand struct {
 	Events   inboxEventsCommand   `cmd:"" help:"Show when sources connect and receive replies."`
 	Ban      inboxBanCommand      `cmd:"" help:"Refuse all that a stream sends."`
 	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, or one message."`
+
+	RotateKey inboxRotateKeyCommand `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
 }
 
 func (c *inboxCommand) load() (inbox.Config, error) {
@@ -55,6 +58,20 @@ func (c *inboxInitCommand) Run(parent *inboxCommand) error {
 	address, err := inbox.Init(parent.Dir, inbox.InitOptions{Listen: c.Listen, Address: c.Address, API: c.API, Postgres: c.Postgres})
 	if err == nil {
 		fmt.Println(address)
+	}
+	return err
+}
+
+type inboxRotateKeyCommand struct{}
+
+func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
+	if _, err := parent.load(); err != nil {
+		return err
+	}
+	address, err := inbox.RotateKey(parent.Dir)
+	if err == nil {
+		fmt.Println(address)
+		fmt.Fprintln(os.Stderr, "Back up identity.key and succession.pem, restart the inbox, and then publish this address. The old one goes on working.")
 	}
 	return err
 }

@@ -18,11 +18,12 @@ const sendAgain = "Run the same command again to carry on; nothing will arrive t
 
 type sendCommand struct {
 	sourceFlags
-	To   string   `placeholder:"KEY@HOST:PORT" help:"The inbox's address. Needed only the first time."`
-	File []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
-	Lock bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
-	Wait bool     `help:"Then wait for a reply."`
-	Text *string  `arg:"" optional:"" help:"The message, or - to read it from standard input (the default without --file)."`
+	To    string   `placeholder:"KEY@HOST:PORT" help:"The inbox's address. Needed only the first time."`
+	Moved bool     `help:"The conversation's inbox has moved to the address in --to. Whoever holds that address can then write as you, and read your replies."`
+	File  []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
+	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
+	Wait  bool     `help:"Then wait for a reply."`
+	Text  *string  `arg:"" optional:"" help:"The message, or - to read it from standard input (the default without --file)."`
 }
 
 func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -67,20 +68,25 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 // openOrPrepare returns the conversation, or if there is none yet, the key for a new one.
 func (c *sendCommand) openOrPrepare(ctx context.Context) (file *conversation.File, key *conversation.Key, _ error) {
 	address, err := message.ParseAddress(c.To)
-	if c.To != "" && err != nil {
+	if c.Moved && c.To == "" {
+		return nil, nil, errors.New("--moved needs the new address in --to")
+	} else if c.To != "" && err != nil {
 		return nil, nil, err
 	}
 	file, err = c.openConversation(ctx)
 	switch _, missing := errors.AsType[noConversation](err); {
-	case missing && c.To != "":
+	case missing && c.To != "" && !c.Moved:
 	case err != nil:
 		return nil, nil, err
+	case c.Moved:
+		if err := file.Update(func(c *conversation.Conversation) { c.State.Inbox, c.State.Former = address, "" }); err != nil {
+			return nil, nil, err
+		}
 	case c.To != "" && address != file.State.Inbox:
-		return nil, nil, fmt.Errorf("%s is a conversation with another inbox: name a new file with --conversation", c.Conversation)
-	case file.Locked():
-		return file, nil, nil
+		return nil, nil, fmt.Errorf("%s is a conversation with another inbox, %s. To go on with it, leave out --to. "+
+			"To start another, name a new file with --conversation. If the same newsroom has published a new address, add --moved", c.Conversation, file.State.Inbox)
 	}
-	if !c.Lock && c.PassphraseFile == "" {
+	if file != nil && file.Locked() || !c.Lock && c.PassphraseFile == "" {
 		return file, nil, nil
 	}
 	key, err = newKey(ctx, c.PassphraseFile)

@@ -184,3 +184,26 @@ func TestEveryCommandReportsAFileThatTheInboxLost(t *testing.T) {
 		n.run("error.*has lost.*send them again", args...)
 	}
 }
+
+func TestAConversationOutlivesItsInboxsKeyAndAddress(t *testing.T) {
+	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
+	first, second := n.freeAddress(), n.freeAddress()
+	original := n.run(`\S+@\S+`, "inbox", "init", "--address", first, "--listen", first, "--api", n.freeAddress())[0]
+	whileOpen := func(want string, args ...string) {
+		defer n.start("inbox", "run")()
+		n.awaitBytes(0)
+		n.run(want, args...)
+	}
+	whileOpen("Saved", "send", "--to", original, "one")
+	rotated := n.run(`\S+@\S+`, "inbox", "rotate-key")[0]
+	whileOpen("Saved", "send", "two")
+	n.run("error.*"+rotated+".*leave out --to", "send", "--to", original, "x")
+
+	// It moves while the source is away.
+	settings := filepath.Join(n.dir, "tips", inbox.ConfigFile)
+	n.check(os.WriteFile(settings, bytes.ReplaceAll(testkit.Must(os.ReadFile(settings)), []byte(first), []byte(second)), 0o600))
+	moved := strings.Replace(rotated, first, second, 1)
+	n.run("error.*--moved", "send", "--to", moved, "x")
+	whileOpen("Saved", "send", "--to", moved, "--moved", "three")
+	whileOpen(`\n[0-9a-f]{16} +\S+ \S+ +3 `, "inbox", "list")
+}

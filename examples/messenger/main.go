@@ -6,6 +6,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log"
 	"os"
 	"path/filepath"
@@ -20,24 +21,29 @@ DIR is a user's folder, which holds network.toml. Every command ends with a sync
 it is done. It is safe to interrupt at any moment.`
 
 func main() {
+	args := os.Args[1:]
+	if len(args) < 2 {
+		log.Fatal(usage)
+	}
 	var err error
-	ctx := context.Background()
-	switch args := os.Args[1:]; {
+	ctx, u := context.Background(), &user{dir: args[1]}
+	switch {
 	case len(args) == 2 && args[0] == "serve":
 		err = serve(ctx, args[1])
 	case len(args) == 3 && args[0] == "join":
-		err = act(ctx, args[1], func(u *user) error { return u.join(args[2]) })
+		err = u.act(ctx, args[2])
 	case len(args) == 4 && args[0] == "send":
-		err = act(ctx, args[1], func(u *user) error { return u.queue(letter{Peer: args[2], Text: args[3]}) })
+		err = u.act(ctx, "", letter{Peer: args[2], Text: args[3]})
 	case len(args) == 4 && args[0] == "file":
 		path, _ := filepath.Abs(args[3])
-		err = act(ctx, args[1], func(u *user) error { return u.queue(letter{Peer: args[2], File: path, Key: rand.Text()}) })
+		err = u.act(ctx, "", letter{Peer: args[2], File: path, Key: rand.Text()})
 	case len(args) == 2 && args[0] == "sync":
-		err = act(ctx, args[1], func(*user) error { return nil })
+		err = u.act(ctx, "")
 	default:
 		log.Fatal(usage)
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
+	fmt.Println("You are", u.Address)
 }

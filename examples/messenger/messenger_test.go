@@ -39,21 +39,16 @@ type person struct {
 func join(t *testing.T, networkFile, inboxAddress string) person {
 	p := person{T: t, dir: t.TempDir()}
 	testkit.Must(0, os.WriteFile(filepath.Join(p.dir, "network.toml"), testkit.Must(os.ReadFile(networkFile)), 0o600))
-	testkit.Must(0, act(testkit.Context(t), p.dir, func(u *user) error {
-		if err := u.join(inboxAddress); err != nil {
-			return err
-		}
-		stream, err := u.client.ResumeStream(u.State)
-		p.address = stream.ID()
-		return errors.Join(err, stream.Close())
-	}))
+	u := &user{dir: p.dir}
+	testkit.Must(0, u.act(testkit.Context(t), inboxAddress))
+	p.address = u.Address
 	return p
 }
 
 func (p person) write(timeout time.Duration, l letter) error {
 	ctx, cancel := context.WithTimeout(p.Context(), timeout)
 	defer cancel()
-	return act(ctx, p.dir, func(u *user) error { return u.queue(l) })
+	return (&user{dir: p.dir}).act(ctx, "", l)
 }
 
 // writeFile returns the file's content.
@@ -68,7 +63,7 @@ func (p person) expect(want ...string) []letter {
 	p.Helper()
 	stored := &user{dir: p.dir}
 	testkit.Eventually(p, fmt.Sprint(want), func() bool {
-		testkit.Must(0, errors.Join(act(testkit.Context(p), p.dir, func(*user) error { return nil }), stored.load()))
+		testkit.Must(0, errors.Join((&user{dir: p.dir}).act(testkit.Context(p), ""), stored.load()))
 		return len(stored.Received) >= len(want)
 	})
 	var got []string

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,50 +27,36 @@ type letter struct {
 type user struct {
 	State            lanternpost.StreamState `json:",omitzero"`
 	Outbox, Received []letter
-
-	dir    string
-	client *lanternpost.Client
+	Address          string
+	dir              string
 }
 
-// act runs a command as the user in dir, and then sends the outbox and fetches what waits.
-func act(ctx context.Context, dir string, command func(*user) error) error {
-	u, lock := &user{dir: dir}, flock.New(filepath.Join(dir, "lock"))
+// act adds letters to the outbox, sends it, and fetches what waits. A new user needs inboxAddress.
+func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) error {
+	lock := flock.New(filepath.Join(u.dir, "lock"))
 	defer lock.Close()
-	cfg, err := lanternpost.LoadConfig(filepath.Join(dir, "network.toml"))
-	cfg.StateDir = filepath.Join(dir, "state")
-	if err := errors.Join(err, lock.Lock(), u.load()); err != nil {
+	cfg, err := lanternpost.LoadConfig(filepath.Join(u.dir, "network.toml"))
+	cfg.StateDir = filepath.Join(u.dir, "state")
+	client, clientErr := lanternpost.New(cfg)
+	if err := cmp.Or(err, clientErr); err != nil {
 		return err
 	}
-	if u.client, err = lanternpost.New(cfg); err != nil {
+	defer client.Close()
+	if err := cmp.Or(lock.Lock(), u.load()); err != nil {
 		return err
 	}
-	defer u.client.Close()
-	if err := command(u); err != nil {
-		return err
+	stream, err := client.ResumeStream(u.State)
+	if u.Address == "" {
+		stream, err = client.OpenStream(inboxAddress)
 	}
-	stream, err := u.client.ResumeStream(u.State)
 	if err != nil {
 		return err
 	}
-	fmt.Println("You are", stream.ID())
+	u.State, u.Address, u.Outbox = stream.State(), stream.ID(), append(u.Outbox, letters...)
+	if err := u.store(); err != nil {
+		return err
+	}
 	return u.sync(ctx, stream)
-}
-
-func (u *user) join(address string) error {
-	if u.State != (lanternpost.StreamState{}) {
-		return errors.New("this user has joined already")
-	}
-	stream, err := u.client.OpenStream(address)
-	if err != nil {
-		return err
-	}
-	u.State = stream.State()
-	return errors.Join(stream.Close(), u.store())
-}
-
-func (u *user) queue(l letter) error {
-	u.Outbox = append(u.Outbox, l)
-	return u.store()
 }
 
 // sync takes a letter out of the outbox only once it is saved. After a crash it goes
@@ -88,25 +73,23 @@ func (u *user) sync(ctx context.Context, stream *lanternpost.Stream) error {
 		err = u.take(ctx, stream)
 	}
 	for i := 0; i < len(u.Received) && err == nil; i++ {
-		if u.Received[i].Due != nil {
-			err = u.download(ctx, stream, &u.Received[i])
+		if l := &u.Received[i]; l.Due != nil {
+			err = stream.DownloadFile(ctx, *l.Due, l.File, nil)
+			if err == nil || errors.Is(err, lanternpost.ErrRemoved) {
+				l.Due = nil
+				err = u.store()
+			}
 		}
 	}
 	return cmp.Or(err, stream.Flush(ctx))
 }
 
 func deliver(ctx context.Context, stream *lanternpost.Stream, l letter) error {
-	if l.File == "" {
-		_, err := stream.Send(ctx, []byte(l.Peer+" "+l.Text))
-		return errors.Join(err, stream.Flush(ctx))
+	if l.File != "" {
+		return stream.AttachFile(ctx, l.File, lanternpost.Attachment{Name: l.Peer + " " + filepath.Base(l.File), ResumeKey: l.Key})
 	}
-	file, err := os.Open(l.File)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	size, _ := file.Seek(0, io.SeekEnd)
-	return stream.Attach(ctx, lanternpost.Attachment{Name: l.Peer + " " + filepath.Base(l.File), Content: file, Size: size, ResumeKey: l.Key})
+	_, err := stream.Send(ctx, []byte(l.Peer+" "+l.Text))
+	return errors.Join(err, stream.Flush(ctx))
 }
 
 // take stores a reply before it lets the service delete it.
@@ -128,22 +111,6 @@ func (u *user) take(ctx context.Context, stream *lanternpost.Stream) error {
 	return err
 }
 
-func (u *user) download(ctx context.Context, stream *lanternpost.Stream, l *letter) error {
-	file, err := os.OpenFile(l.File, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := stream.Download(ctx, *l.Due, file, nil); err != nil && !errors.Is(err, lanternpost.ErrRemoved) {
-		return err
-	}
-	if size, _ := file.Seek(0, io.SeekEnd); size < l.Due.Size {
-		l.File = "" // the service removed it before it was whole
-	}
-	l.Due = nil
-	return u.store()
-}
-
 func (u *user) load() error {
 	data, err := os.ReadFile(filepath.Join(u.dir, "user.json"))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -154,14 +121,12 @@ func (u *user) load() error {
 
 func (u *user) store() error {
 	data, _ := json.Marshal(u) // every field can be encoded
-	next, err := os.CreateTemp(u.dir, "next")
-	if err == nil {
-		_, err = next.Write(data)
-		err = errors.Join(err, next.Sync(), next.Close())
-	}
+	path := filepath.Join(u.dir, "user.json")
+	next, err := os.OpenFile(path+".next", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
 	dir, dirErr := os.Open(u.dir)
-	if err := errors.Join(err, dirErr); err != nil {
+	_, writeErr := next.Write(data)
+	if err := cmp.Or(err, dirErr, writeErr, next.Close()); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(next.Name(), filepath.Join(u.dir, "user.json")), dir.Sync(), dir.Close())
+	return errors.Join(os.Rename(next.Name(), path), dir.Sync(), dir.Close())
 }
