@@ -104,7 +104,8 @@ func printCharterWarnings(charter authority.Charter) {
 }
 
 func printHandOut(dir string) {
-	fmt.Printf("Give %s to every authority, and %s to relays and clients.\n",
+	fmt.Printf("Give %s to every authority, and %s to relays.\n"+
+		"Once there is a consensus, run `lanternpost network-file`, and give sources the file that it writes.\n",
 		filepath.Join(dir, authority.CharterFile), filepath.Join(dir, authority.NetworkFile))
 }
 
