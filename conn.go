@@ -74,6 +74,7 @@ func (c streamConn) Prekey(inbox keys.ID) *message.Prekey {
 }
 
 func (c streamConn) BlameExit(timedOut bool) { c.circuit.BlameExit(timedOut) }
+func (c streamConn) Slow() bool              { return c.circuit.Slow() }
 func (c streamConn) Expired() bool           { return c.circuit.Expired() }
 
 func (c *Client) dial(ctx context.Context, session *client.Session, address string, options client.DialOptions) (*Conn, error) {

@@ -56,6 +56,24 @@ func (c *connection) patience(bytes int) time.Duration {
 	return time.Duration(c.slowness) * (basePatience + time.Duration(bytes)*time.Second/slowestRate)
 }
 
+// startWatchdog fails the connection when patience has run out, unless its path is only slow.
+func (c *connection) startWatchdog(ctx context.Context, fail context.CancelCauseFunc) {
+	c.stream.mu.Lock()
+	defer c.stream.mu.Unlock()
+	c.watching, c.watchdog = true, time.AfterFunc(c.patience(0), func() {
+		circuit, ok := c.raw.(Circuit)
+		if !ok || ctx.Err() != nil || !circuit.Slow() {
+			fail(errSilent)
+			return
+		}
+		c.stream.mu.Lock()
+		defer c.stream.mu.Unlock()
+		if c.watching {
+			c.watchdog.Reset(time.Second)
+		}
+	})
+}
+
 func (c *connection) worked() bool {
 	return c.delivered || c.welcomed && time.Since(c.opened) > settledAfter
 }
@@ -70,7 +88,7 @@ func (c *connection) carry() (successor *connection, err error) {
 	// Closing raw, not secure, never blocks and frees a stuck write.
 	defer c.raw.Close()
 	context.AfterFunc(ctx, func() { c.raw.Close() })
-	c.watchdog = time.AfterFunc(c.patience(0), func() { fail(errSilent) })
+	c.startWatchdog(ctx, fail)
 
 	hello := c.greet()
 	helpers.Go(func() {

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -68,6 +69,8 @@ func (s *Stream) run() {
 type Circuit interface {
 	// BlameExit gives the exit up, as far as the rules for redraws allow.
 	BlameExit(timedOut bool)
+	// Slow reports whether the path, and not the exit or the inbox, may be why an answer is late.
+	Slow() bool
 	// Expired reports whether new traffic belongs on another circuit.
 	Expired() bool
 }
@@ -176,9 +179,15 @@ func (c *connection) encrypt(ctx context.Context, early bool) (secureConn, error
 			return startEarly(c.raw, inbox, prekey, c.onDeclined)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.patience(0))
-	defer cancel()
-	return Handshake(ctx, c.raw, inbox)
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	c.startWatchdog(ctx, fail)
+	defer c.watchdog.Stop()
+	secure, err := Handshake(ctx, c.raw, inbox)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return secure, nil
 }
 
 // onDeclined notes that the exit holds a copy of what was sent, which an inbox may yet take.

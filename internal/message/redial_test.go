@@ -22,6 +22,7 @@ type failing struct {
 func (f failing) Read([]byte) (int, error)  { return 0, f.err }
 func (f failing) Write([]byte) (int, error) { return 0, f.err }
 func (f failing) BlameExit(bool)            { *f.blamed++ }
+func (f failing) Slow() bool                { return false }
 func (f failing) Expired() bool             { return false }
 
 func TestOnlyWhatAnExitCouldCauseBlamesIt(t *testing.T) {

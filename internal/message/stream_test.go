@@ -73,6 +73,7 @@ type aging struct {
 func (a aging) Prekey(keys.ID) *Prekey { return a.prekey }
 
 func (aging) BlameExit(bool)  {}
+func (a aging) Slow() bool    { return false }
 func (a aging) Expired() bool { return time.Since(a.dialed) > 10*time.Minute }
 
 func (s *script) serve(server *Server, raw net.Conn, circuit int) {

@@ -12,6 +12,8 @@ import (
 const (
 	// A circuit that is closed after waiting this long has failed, whoever gave up first.
 	stallLimit = 3 * time.Second
+	// An entry can feign slowness, so only this much of it is excused in a circuit's life.
+	mostDelay = time.Minute
 	// This many unacknowledged cells are a transfer, which may just be slow.
 	transferCells = 8
 	// An exit answers a circuit's closing with at most this many frames.
@@ -48,10 +50,24 @@ func (c *Conn) delay(now clock.Time) time.Duration {
 
 // noteProgress follows the exit's acknowledgement of more cells.
 func (c *Conn) noteProgress(now clock.Time) {
-	c.delayed, c.progressAt, c.waitingSince = c.delay(now), now, 0
+	if delay := c.delay(now); delay > c.delayed || c.Stream.Unacknowledged() >= transferCells {
+		c.delayed, c.slowAt = delay, now
+	}
+	c.progressAt, c.waitingSince = now, 0
 	if c.Stream.InFlight() > 0 {
 		c.waitingSince = now
 	}
+}
+
+// Slow reports whether the path may be why the destination has not answered: it is holding
+// bytes up, or has just moved some. Another circuit would then only add to the load.
+func (c *Conn) Slow() (slow bool) {
+	c.client.locked(func() {
+		now := c.client.endpoint.Now()
+		delay := c.delay(now)
+		slow = (delay > c.delayed || now-c.slowAt < stallLimit) && delay < mostDelay && !c.expired()
+	})
+	return slow
 }
 
 // BlameExit closes the circuit, and tells the session that its exit does not deliver, so
@@ -79,9 +95,11 @@ func (c *Conn) BlameExit(timedOut bool) {
 
 // Expired reports whether the circuit's term is over, so that new traffic belongs on another.
 func (c *Conn) Expired() (expired bool) {
-	c.client.locked(func() { expired = c.term != nil && c.term.Over(c.client.directory.Now()) })
+	c.client.locked(func() { expired = c.expired() })
 	return expired
 }
+
+func (c *Conn) expired() bool { return c.term != nil && c.term.Over(c.client.directory.Now()) }
 
 // checkClosing ends a doubted circuit whose closing goes unanswered, before its entry can fail another.
 func (c *Conn) checkClosing(now clock.Time) {

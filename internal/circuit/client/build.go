@@ -206,10 +206,13 @@ func (c *Conn) receiveFrame(in *cell.Cell, slot int, first bool) {
 	if c.closing.at == 0 {
 		c.answerable = c.guard
 	}
-	unacknowledged := c.Stream.Unacknowledged()
+	now, bulk, unacknowledged := c.client.endpoint.Now(), in.Bulk, c.Stream.Unacknowledged()
 	c.Receive(in, slot, first)
 	if c.Stream.Unacknowledged() < unacknowledged {
-		c.noteProgress(c.client.endpoint.Now())
+		c.noteProgress(now)
+	}
+	if bulk && first {
+		c.slowAt = now
 	}
 }
 

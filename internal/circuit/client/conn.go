@@ -54,6 +54,7 @@ type Conn struct {
 	// waitingSince is when the present wait for an acknowledgement began, and delayed sums the long ones before it.
 	waitingSince clock.Time
 	delayed      time.Duration
+	slowAt       clock.Time // when the last of those ended, or a transfer moved
 	closing      closing
 	excused      bool // the user was asleep or offline
 }

@@ -13,7 +13,7 @@ const (
 	// A handshake may have to find its way past blocked UDP.
 	handshakeSilence = 3500 * time.Millisecond
 	// Circuits that can resume are told when no entry has answered for this long.
-	outageLimit = 4 * time.Second
+	outageLimit = 12 * time.Second
 	// An entry that has said that it is leaving is avoided for this long.
 	leavingPeriod  = time.Minute
 	failoverPeriod = 50 * time.Millisecond

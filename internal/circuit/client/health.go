@@ -139,10 +139,6 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 	} else if silence > longSilence {
 		c.silentAt = now
 	}
-	if c.impatient {
-		// Without the middles' word the path may only be slow, and a new circuit would add to its load.
-		exitLimit = max(unwitnessedExit, c.Stream.Patience())
-	}
 	entrySilent := c.guard.link != nil && c.guard.link.Silence() > 0
 	if entrySilent || c.count(created) == 0 && c.witnesses() == 0 {
 		c.excusedAt = now

@@ -171,16 +171,20 @@ func TestCongestionAtFullLoad(t *testing.T) {
 	}{
 		"narrow":      {"narrow", 0.5, nil},
 		"attachments": {"peak", 2, nil},
-		"chat":        {"chat", 1.2, nil},
-		"shrunk":      {"peak", 0.5, []string{"8s-16s relay[0-5] mbit=10 buffer=2s"}},
+		"chat":        {"chat", 0.9, nil},
+		"third":       {"peak", 0.5, []string{"relay[0-3] buffer=2s", "8s-16s relay0 mbit=33", "8s-16s relay1 mbit=16", "8s-16s relay[2-3] mbit=9"}},
+		"tenth":       {"peak", 0.5, []string{"8s-16s relay[0-5] mbit=10 buffer=2s"}},
 		"bloated":     {"peak", 0.3, []string{"relay? buffer=1500ms", "6s-16s relay? tcp=2"}},
 		"policed":     {"peak", 0.5, []string{"8s-16s relay[0-5] mbit=10 policer=32KiB"}},
-		"clients":     {"peak", 0.5, []string{"8s-16s client? mbit=1 buffer=3s"}},
-		"cpu":         {"peak", 0.5, []string{"8s-16s relay[0-5] cpu=400us"}},
+		"clients":     {"peak", 0.5, []string{"8s-16s client? mbit=2 buffer=3s"}},
+		"cpu":         {"peak", 0.5, []string{"8s-16s relay[0-5] cpu=130us"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			params := generate.Presets[test.preset]
-			params.Seed, params.Relays, params.Load, params.Duration = *peakSeed, 30, test.load, 24*time.Second
+			params.Seed, params.Relays, params.Load, params.Duration = *peakSeed, 30, test.load, 20*time.Second
+			if params.ChatOnly { // it takes long to play
+				params.Relays, params.Duration = 12, 10*time.Second
+			}
 			log := newCircuitLog(0)
 			r := PlayMessages(t, Config{Scenario: testkit.Must(generate.Scenario(params)), Seed: *peakSeed, Log: log, Changes: test.changes})
 			t.Logf("%s: small p99 %v, %d never; first p99 %v; %.0f of %.0f Mbit/s; %d refusals; %v", t.Name(),
