@@ -54,6 +54,9 @@ func (c *core) openSocket() (udp.Socket, error) {
 	if hooks.Socket == nil {
 		config.NAT64 = tunnel.FindNAT64
 	}
+	if hooks.Socket == nil && hooks.WrapSocket == nil && hooks.Listen.Port() == 0 {
+		config.Listen = func() (udp.Socket, error) { return udp.Listen(hooks.Listen) }
+	}
 	c.tunnel = tunnel.Wrap(socket, config)
 	return c.tunnel, nil
 }

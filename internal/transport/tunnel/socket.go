@@ -19,6 +19,8 @@ type Config struct {
 	Proxied func(address string) bool
 	// NAT64, if set, finds the network's gateway. It is called when an IPv4 address is silent.
 	NAT64 func(context.Context) netip.Prefix
+	// Listen, if set, opens a socket to replace the inner one, so that each network sees another port.
+	Listen func() (udp.Socket, error)
 	// Changed is called after Tunnelled may have changed.
 	Changed func()
 }
@@ -28,6 +30,7 @@ type Config struct {
 type Socket struct {
 	udp.Socket
 	config   Config
+	roaming  *roamingSocket    // the inner socket, or nil without Config.Listen
 	received chan udp.Datagram // from every tunnel
 	direct   []udp.Datagram    // Write's scratch space
 	ctx      context.Context
@@ -50,6 +53,10 @@ func Wrap(inner udp.Socket, config Config) *Socket {
 	s := &Socket{
 		Socket: inner, config: config, received: make(chan udp.Datagram, queueLength),
 		peers: map[netip.AddrPort]*peer{}, byAddr: map[netip.AddrPort]*peer{},
+	}
+	if config.Listen != nil {
+		s.roaming = &roamingSocket{socket: inner, listen: config.Listen, sourceTo: sourceTo}
+		s.Socket = s.roaming
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -305,6 +312,9 @@ func (s *Socket) Reset() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lookups = backoff{}
+	if s.roaming != nil {
+		s.roaming.leave()
+	}
 	for _, p := range s.peers {
 		p.close()
 		p.route = route{udp: p.udp, tunnelled: p.tunnelled, switches: p.switches + 1}
