@@ -14,10 +14,28 @@ commonest complaints about messengers that need it.
 The bridge works because a link's id survives a change of address. For the same reason a client can
 move between UDP and TLS in the middle of a transfer, which `TestBlockedUDP` does in both directions.
 
-**When to turn.** After three datagrams over one second get no answer. One alone may be an
-acknowledgement, which gets none. A paused entry looks the same as a block, so a client in a tunnel
-also sends a copy by UDP, 1 s to 60 s apart, and closes the tunnel at the first UDP answer. Without
-that, one stall would leave it behind TCP's head-of-line blocking for good.
+**When to turn.** The first release turned after three datagrams got no answer, and took any datagram that arrived for
+proof that UDP worked. With only outgoing UDP blocked, a download was reset after 30 s. Throttled UDP was never left. Now
+links report whether they are answered, and what they carry. Silence turns at once. UDP that is only poor may be
+throttled, or the whole path may be bad, and nothing but trying TLS tells which.
+
+On a 10 Mbit/s line in virtual time (`routes_test.go` in `internal/lab/circuittest`):
+
+| Rule for keeping TLS | What happened |
+| --- | --- |
+| If it was held back for under three quarters of the trial, or was a quarter faster | With 10% loss on both, TLS was kept and carried 0.50 Mbit/s, where UDP alone has 1.58. A stalled TCP connection leaves its link idle, which looked like spare room. |
+| If held back for under a tenth, or a quarter faster | UDP throttled to 6 Mbit/s was kept in 2 of 20 runs, since TLS is still gathering speed after 3 s. |
+| **If held back for under a tenth, or a tenth faster** | 1.29 against 1.58 Mbit/s in the first minute, which is the price of two trials. The throttle was left in 40 of 40. |
+
+A link starts its rate anew on a new route. Doing so after a lost trial too cost a 2 MB upload behind a policer about 200 kB.
+
+**Wrong guesses.** That a link is worth watching only while cells arrive: a path that drops large packets delivers
+none, only pings with gaps between them. And that 1,280-byte links were enough for an MTU of 1,280: with no ICMP, no file arrived
+until TCP's segments were limited too. That costs an exit a fifth more TCP packets.
+
+**Which entries a restricted network gets.** Drawing again until an entry answers would get through any network, and let
+any network choose the entry. So a client draws a fixed few for each kind of restriction, by weight, and they only stand in.
+A new client on such a network took up to 17 s over its first message, since it waits for its ordinary entries first.
 
 **The client's read path** stays on the kernel socket. A tunnel wakes it by setting a past deadline,
 so a client that never tunnels pays for no goroutine hand-off.
