@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,7 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 
 	for number := state.Taken.Number + 1; number <= length; number++ {
 		chunk, err := download.Receive(ctx)
+		err = cmp.Or(err, ctx.Err()) // Receive returns what has arrived, cancelled or not
 		if err != nil {
 			return err
 		} else if int64(len(chunk.Body)) != min(file.Size-have, ChunkSize) {
