@@ -102,6 +102,7 @@ func (s *Stream) noteFailure(err error, failures int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.trouble = err
+	s.announce()
 	neverReached := s.welcome == nil && s.state.Saved.Number == 0
 	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrTooLarge) ||
 		neverReached && failures >= wrongKeyTries && isFinal(err) {
