@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -58,7 +59,7 @@ func (c *Conn) start(now clock.Time) {
 	}
 	exit := c.client.listed(&c.path.Exit)
 	named := onion.EpochForExit(doc, c.client.directory.Now(), c.client.random.Float64())
-	build, err := onion.Start(exit.ID, exit.OnionKey, onion.Request{Epoch: named, Destination: c.address})
+	build, err := onion.Start(exit.ID, exit.OnionKey, onion.Request{Epoch: named, Destination: c.address, Short: allShort(doc.Destinations)})
 	if err != nil || c.guard.connect() != nil {
 		c.fail(reason.NoPath)
 		return
@@ -68,6 +69,14 @@ func (c *Conn) start(now clock.Time) {
 	c.user.waiting = without(c.user.waiting, c)
 	c.joinEntry()
 	c.buildLegs(now)
+}
+
+// allShort reports whether a network's patterns match only short destinations. An address has at most 47 bytes.
+func allShort(patterns []string) bool {
+	const spelling = len(".65535") // a final dot, and any port
+	return !slices.ContainsFunc(patterns, func(pattern string) bool {
+		return strings.HasPrefix(pattern, "*") || len(pattern)+spelling > onion.ShortDestination
+	})
 }
 
 func (c *Conn) joinEntry() {
@@ -259,7 +268,6 @@ func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
 }
 
 func (c *Conn) onJoined(slot int, reply []byte) {
-	const surveyDelay = 400 * time.Millisecond // for the other legs to join
 	now := c.client.endpoint.Now()
 	if !c.built() {
 		verdict, keys, err := c.build.Exit.Open(reply)
@@ -288,7 +296,8 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 	}
 	l := &c.legs[slot]
 	l.state, l.why = joined, reason.None
-	c.pingAt = min(c.pingAt, now+surveyDelay)
+	c.surveyFrom = now + surveyDelay
+	c.pingAt = min(c.pingAt, now+c.client.jitter(renewal))
 	c.reviewBy(c.pingAt)
 }
 

@@ -35,12 +35,13 @@ type Conn struct {
 	tentative bool
 
 	attempt
-	refusal   reason.Error // the latest, while the circuit is not built
-	refusedAt clock.Time   // by the exit itself
-	restartAt clock.Time   // when a refused circuit starts again
-	restarts  int
-	reviewAt  clock.Time
-	pingAt    clock.Time
+	refusal    reason.Error // the latest, while the circuit is not built
+	refusedAt  clock.Time   // by the exit itself
+	restartAt  clock.Time   // when a refused circuit starts again
+	restarts   int
+	reviewAt   clock.Time
+	pingAt     clock.Time
+	surveyFrom clock.Time // zero unless a leg has joined since the last ping
 	// excusedAt is when the exit last had an excuse for silence: no way to reach it.
 	excusedAt   clock.Time
 	silentAt    clock.Time // when it last owed an answer for long, which is no one leg's fault
@@ -195,6 +196,10 @@ func (c *carrier) OnUpdate(now clock.Time) clock.Time {
 	}
 	if c.waitingSince == 0 && c.Stream.InFlight() > 0 {
 		c.waitingSince = now
+	}
+	if c.surveyFrom != 0 && now >= c.surveyFrom && c.Stream.InFlight() > 0 {
+		c.pingAt = min(c.pingAt, now+surveyDelay)
+		conn.reviewBy(c.pingAt)
 	}
 	if now >= c.reviewAt {
 		conn.review(now)

@@ -21,7 +21,9 @@ const (
 	// A leg may fail to join, or to deliver, for this long while others do.
 	joinPatience, legPatience = 10 * time.Second, 4 * time.Second
 	// renewal is the least time between pings of an idle circuit, which renew its leases.
-	renewal      = 2 * time.Minute
+	renewal = 2 * time.Minute
+	// New legs are timed if the circuit is still in use this long after they joined, and as long after that use.
+	surveyDelay  = time.Second
 	reviewPeriod = 200 * time.Millisecond
 )
 
@@ -47,7 +49,7 @@ func (c *Conn) review(now clock.Time) {
 	c.checkLegs(now)
 	c.buildLegs(now)
 	if now >= c.pingAt {
-		c.pingAt = now + c.client.jitter(renewal)
+		c.pingAt, c.surveyFrom = now+c.client.jitter(renewal), 0
 		c.Stream.Ping()
 		c.releaseMemory(now)
 		c.reviewBy(now + 2*reviewPeriod)
@@ -165,9 +167,14 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 	return false
 }
 
-// pingTime is how long a live exit takes to answer a ping, with a margin.
+// pingTime is how long a live exit takes to answer a ping, with a margin. The watching middle
+// knows best how slow the exit has lately been, so without its word the margin is wider.
 func (c *Conn) pingTime() time.Duration {
-	return max(witnessedExit, c.Stream.RoundTrip()*5/4+witnessedExit/4)
+	wait := max(witnessedExit, c.Stream.RoundTrip()*5/4+witnessedExit/4)
+	if c.legs[len(c.path.Legs)-1].warnedAt <= c.Stream.HeardAt() {
+		wait += 2 * witnessedExit
+	}
+	return wait
 }
 
 // roundTrip is that of the quickest leg, or zero if none is timed.

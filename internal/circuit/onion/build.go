@@ -9,20 +9,25 @@ import (
 	"lanternpost/internal/base/keys"
 )
 
-// Every message of a build has one size, whatever it says.
+// Every message of a build has one size in a network, whatever it says: see Request.Short.
 const (
-	// MaxDestination is the longest "host:port".
-	MaxDestination = 255
+	// MaxDestination is the longest "host:port", and ShortDestination the longest in a short build.
+	MaxDestination, ShortDestination = 255, 63
 
 	noiseSize   = crypt.PublicSize + crypt.TagSize
 	tokenSize   = 16
 	requestSize = 8 + 32 + 1 + MaxDestination
 	helloSize   = noiseSize + requestSize
-	// JoinSize is the body of a Join cell.
+	// JoinSize is the body of a Join cell, unless it is short.
 	JoinSize = 6 + tokenSize + helloSize
-	// CreateSize is the body of a Create cell.
+	// CreateSize is the body of a Create cell, unless it is short.
 	CreateSize = noiseSize + 8 + 1 + 32 + 32 + JoinSize
 )
+
+// hasSize reports whether body is of a full size, or of its short form.
+func hasSize(body []byte, full int) bool {
+	return len(body) == full || len(body) == full-MaxDestination+ShortDestination
+}
 
 // ErrMalformed is any build message that does not parse or authenticate.
 var ErrMalformed = errors.New("malformed build message")
@@ -36,7 +41,9 @@ func prologue(role string, relay keys.ID) []byte {
 type Request struct {
 	Epoch       uint64 // see EpochForExit
 	Destination string
-	secret      crypt.Secret
+	// Short says that the network allows no destination over ShortDestination, so less padding hides it.
+	Short  bool
+	secret crypt.Secret
 }
 
 // Leg names one of a circuit's legs. A replacement has a higher generation.
@@ -93,7 +100,7 @@ func (r *Request) EarlyKey() crypt.Secret { return r.secret.Derive("early") }
 
 // ParseJoin reads a Join cell's body, which the result refers to.
 func ParseJoin(body []byte) (Join, error) {
-	if len(body) != JoinSize || body[0] >= MaxLegs || body[5] > againFlag|movedFlag {
+	if !hasSize(body, JoinSize) || body[0] >= MaxLegs || body[5] > againFlag|movedFlag {
 		return Join{}, ErrMalformed
 	}
 	return Join{
@@ -125,8 +132,12 @@ func Start(exit keys.ID, onionKey [32]byte, r Request) (*Circuit, error) {
 	c.Outer, c.Exit.handshake = NewSealer(c.forward), crypt.Initiate(prologue("exit", exit), nil, onionKey)
 	payload := be.AppendUint64(make([]byte, 0, requestSize), r.Epoch)
 	payload = append(append(append(payload, r.secret[:]...), byte(len(r.Destination))), r.Destination...)
+	payload = payload[:requestSize]
+	if r.Short && len(r.Destination) <= ShortDestination {
+		payload = payload[:requestSize-MaxDestination+ShortDestination]
+	}
 	var err error
-	c.hello, err = c.Exit.handshake.Write(nil, payload[:requestSize])
+	c.hello, err = c.Exit.handshake.Write(nil, payload)
 	return c, err
 }
 
@@ -162,7 +173,7 @@ type Responder struct {
 
 // OpenCreate reads a Create cell's body.
 func (r *Responder) OpenCreate(body []byte) (Order, Answer, error) {
-	if len(body) != CreateSize {
+	if !hasSize(body, CreateSize) {
 		return Order{}, Answer{}, ErrMalformed
 	}
 	text, answer, err := r.open("middle", body)
@@ -178,7 +189,11 @@ func (r *Responder) OpenJoin(j *Join) (Request, Answer, error) {
 	if err != nil {
 		return Request{}, answer, err
 	}
-	return Request{be.Uint64(text), string(text[41:][:text[40]]), crypt.Secret(text[8:])}, answer, nil
+	room := text[41:]
+	if int(text[40]) > len(room) {
+		return Request{}, answer, ErrMalformed
+	}
+	return Request{be.Uint64(text), string(room[:text[40]]), len(room) == ShortDestination, crypt.Secret(text[8:])}, answer, nil
 }
 
 func (r *Responder) open(role string, message []byte) ([]byte, Answer, error) {

@@ -34,7 +34,7 @@ func (x *Extend) Encode() []byte {
 
 // ParseExtend is the inverse of Encode. The result refers to body.
 func ParseExtend(body []byte) (Extend, error) {
-	if len(body) != extendSize || body[0] >= MaxLegs {
+	if !hasSize(body, extendSize) || body[0] >= MaxLegs {
 		return Extend{}, ErrMalformed
 	}
 	return Extend{Leg{body[0], be.Uint16(body[1:])}, be.Uint16(body[3:]), be.Uint64(body[5:]), keys.ID(body[13:]), body[45:]}, nil

@@ -200,3 +200,18 @@ func FuzzSealedBuilds(f *testing.F) {
 		}
 	})
 }
+
+func TestShortBuildsHaveOneSizeAndCarryAnyDestination(t *testing.T) {
+	sizes := map[int]int{}
+	for length := range MaxDestination + 1 {
+		request := Request{Destination: strings.Repeat("a", length), Short: true}
+		b := newBuild(t, request, Join{})
+		if b.told.Destination != request.Destination {
+			t.Fatalf("the exit was told %q", b.told.Destination)
+		}
+		sizes[len(b.create)]++
+	}
+	if len(sizes) != 2 || sizes[CreateSize] != MaxDestination-ShortDestination {
+		t.Errorf("destinations by the size of their build: %v", sizes)
+	}
+}
