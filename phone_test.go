@@ -57,6 +57,8 @@ func (r *radio) Write(batch []udp.Datagram) {
 	}
 }
 
+func (r *radio) Polling() bool { return false }
+
 func (r *radio) SetReadDeadline(t time.Time) error {
 	_ = (*r.socket.Load()).SetReadDeadline(t) // it fails only during a move
 	return nil

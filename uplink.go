@@ -2,6 +2,7 @@ package lanternpost
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 
@@ -35,12 +36,24 @@ func (c *core) dialMirror(ctx context.Context, entry *consensus.Relay) (net.Conn
 	return c.user.DialMirrorAt(*entry)
 }
 
+func (c *core) listen() (udp.Socket, error) {
+	socket, err := udp.Listen(c.cfg.hooks.Listen)
+	if err != nil || !c.cfg.hooks.Dedicated {
+		return socket, err
+	}
+	socket, err = udp.Tuned(socket)
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
+}
+
 func (c *core) openSocket() (udp.Socket, error) {
 	hooks := c.cfg.hooks
 	socket := hooks.Socket
 	if socket == nil {
 		var err error
-		if socket, err = udp.Listen(hooks.Listen); err != nil {
+		if socket, err = c.listen(); err != nil {
 			return nil, err
 		}
 	}
@@ -55,7 +68,7 @@ func (c *core) openSocket() (udp.Socket, error) {
 		config.NAT64 = tunnel.FindNAT64
 	}
 	if hooks.Socket == nil && hooks.WrapSocket == nil && hooks.Listen.Port() == 0 {
-		config.Listen = func() (udp.Socket, error) { return udp.Listen(hooks.Listen) }
+		config.Listen = c.listen
 	}
 	c.tunnel = tunnel.Wrap(socket, config)
 	return c.tunnel, nil

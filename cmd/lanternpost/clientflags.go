@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"lanternpost"
+	"lanternpost/internal/rig"
 )
 
 // clientFlags are those of every command that uses the network as a client.
@@ -24,6 +25,7 @@ func (f clientFlags) open(logger *slog.Logger) (client *lanternpost.Client, stop
 		return nil, nil, fmt.Errorf("network file: %w", err)
 	}
 	cfg.Logger, cfg.StateDir, cfg.Proxy = logger, f.StateDir, f.Proxy
+	rig.Of(&cfg).Dedicated = true
 	release := func() error { return nil }
 	if !f.MemoryOnly {
 		if cfg.StateDir == "" {

@@ -138,7 +138,7 @@ func (x *exitCircuit) download() {
 		var wait time.Duration
 		size, acks := withHeaders(n)
 		grant, wait = e.ReceivedExternal(&d.external, size, acks)
-		window.follow(d.tcp, e.Now(), grant)
+		window.follow(d.tcp, e.Now(), n, grant)
 		if _, ended := x.WriteLocked(chunk[:n]); ended != nil || err != nil {
 			x.endDownload(err)
 			return

@@ -37,27 +37,34 @@ type TCPConn interface {
 	SetReceiveWindow(bytes int)
 }
 
-type kernelConn struct{ *net.TCPConn }
+// keepAlive tells an idle stream that its destination has lost power or been cut off.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 2 * time.Second, Count: 5}
+
+type kernelConn struct{ *tcp.Conn }
 
 func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error) {
-	dialer := net.Dialer{Control: tcp.Limit(r.checkAddress(address)), KeepAlive: -1}
+	dialer := net.Dialer{Control: tcp.Limit(r.checkAddress(address)), KeepAliveConfig: keepAlive}
 	dialer.SetMultipathTCP(false)
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return kernelConn{conn.(*net.TCPConn)}, nil
+	return kernelConn{tcp.Wrap(conn.(*net.TCPConn))}, nil
 }
 
 // receiveWindow holds a destination to its grant of the inbound link.
-type receiveWindow struct{ setAt clock.Time }
+type receiveWindow struct {
+	setAt clock.Time
+	due   int // bytes until it is worth three system calls again
+}
 
-func (w *receiveWindow) follow(conn TCPConn, now clock.Time, rate float64) {
+func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, rate float64) {
 	const period, slack, most = 40 * time.Millisecond, 4 * time.Millisecond, 2 << 20
-	if now-w.setAt < period {
+	w.due -= received
+	if now-w.setAt < period || w.due > 0 {
 		return
 	}
-	w.setAt = now
+	w.setAt, w.due = now, 3*tcpSegment
 	if roundTrip, segment := conn.Path(); segment > 0 {
 		conn.SetReceiveWindow(min(max(int(rate*(roundTrip+slack).Seconds()), 3*segment), most))
 	}

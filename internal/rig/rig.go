@@ -26,6 +26,8 @@ type Hooks struct {
 	// Listen is the client's own UDP address.
 	Listen     netip.AddrPort
 	WrapSocket func(udp.Socket) udp.Socket
+	// Dedicated says that the client has its process to itself. See udp.Tuned.
+	Dedicated bool
 	// NoTunnel keeps the client on UDP, since a tunnel would bypass WrapSocket.
 	NoTunnel bool
 	// Clock stands in for the device's wall clock.

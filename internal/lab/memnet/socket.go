@@ -133,6 +133,9 @@ func (s *Socket) SetReadDeadline(t time.Time) error {
 	return nil
 }
 
+// Polling implements udp.Socket.
+func (s *Socket) Polling() bool { return false }
+
 // LocalAddr implements udp.Socket.
 func (s *Socket) LocalAddr() netip.AddrPort {
 	s.network.mu.Lock()

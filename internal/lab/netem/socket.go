@@ -107,7 +107,7 @@ func (s *socket) flush() {
 		f.held, more = s.takeLeaving(f.held[:0])
 		f.batch = f.batch[:0]
 		for _, p := range f.held {
-			f.batch = append(f.batch, udp.Datagram{Addr: p.addr, Data: p.data()})
+			f.batch = append(f.batch, udp.Datagram{Addr: p.addr, Data: p.data(), Train: p.train})
 		}
 		if more {
 			s.Socket.Write(f.batch)

@@ -21,6 +21,7 @@ const (
 type packet struct {
 	addr   netip.AddrPort
 	size   int
+	train  bool
 	buffer [maxDatagram]byte
 }
 
@@ -28,7 +29,7 @@ var packets = sync.Pool{New: func() any { return new(packet) }}
 
 func newPacket(d udp.Datagram) *packet {
 	p := packets.Get().(*packet)
-	p.addr, p.size = d.Addr, copy(p.buffer[:], d.Data)
+	p.addr, p.train, p.size = d.Addr, d.Train, copy(p.buffer[:], d.Data)
 	return p
 }
 

@@ -45,14 +45,14 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	s := &service{bound: socket.LocalAddr(), bandwidth: bandwidth}
 	dialRelay := func() (net.Conn, error) { return net.Dial("udp", localAddress(s.bound).String()) }
 	s.tunnels = &tunnel.Server{DialRelay: dialRelay, Max: setup.limits.tunnels}
-	if hooks.WrapSocket != nil {
-		socket = hooks.WrapSocket(socket)
-	}
 	var authorities []keys.ID
 	for _, a := range setup.authorities {
 		authorities = append(authorities, a.ID)
 	}
 	socket, err = udp.Tuned(socket)
+	if hooks.WrapSocket != nil {
+		socket = hooks.WrapSocket(socket)
+	}
 	if err == nil {
 		s.relay, err = relay.New(relay.Config{
 			Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,

@@ -135,7 +135,8 @@ func (e *Endpoint) Run() error {
 	for {
 		e.Lock()
 		e.receiveAll(batch[:n])
-		e.Unlock()
+		e.work()
+		e.mu.Unlock()
 		var err error
 		n, err = e.socket.Read(batch)
 		switch {
@@ -156,7 +157,8 @@ func (e *Endpoint) Close() error {
 		l.Close()
 	}
 	e.scheduler.closed = true // so that no External waits
-	e.Unlock()
+	e.work()
+	e.mu.Unlock()
 	return e.socket.Close()
 }
 
@@ -166,18 +168,31 @@ func (e *Endpoint) Lock() {
 	e.now = time.Since(e.started)
 }
 
-// Unlock runs the timers, sends what may be sent, and releases the Endpoint.
+// Unlock runs the timers, sends what may be sent, and releases the Endpoint. A busy
+// one leaves that to Run, so that many goroutines' cells share packets and system calls.
 func (e *Endpoint) Unlock() {
+	if !e.socket.Polling() {
+		e.work()
+	} else if e.deadline > e.now {
+		e.setDeadline(e.now)
+	}
+	e.mu.Unlock()
+}
+
+func (e *Endpoint) work() {
 	e.Timers.Fire(e.now)
 	wake := e.Transmit()
 	e.access.update(e.now, &e.scheduler)
 	e.flush()
 	wake = min(wake, e.Timers.Next())
 	if wake < e.deadline || e.deadline <= e.now {
-		e.deadline = wake
-		_ = e.socket.SetReadDeadline(e.started.Add(wake)) // fails only once closed
+		e.setDeadline(wake)
 	}
-	e.mu.Unlock()
+}
+
+func (e *Endpoint) setDeadline(at clock.Time) {
+	e.deadline = at
+	_ = e.socket.SetReadDeadline(e.started.Add(at)) // fails only once closed
 }
 
 // Now returns the time of the last Lock.

@@ -113,6 +113,9 @@ func (r *roamingSocket) SetReadDeadline(deadline time.Time) error {
 	return r.socket.SetReadDeadline(deadline)
 }
 
+// Polling implements udp.Socket.
+func (r *roamingSocket) Polling() bool { return r.current().Polling() }
+
 // LocalAddr implements udp.Socket.
 func (r *roamingSocket) LocalAddr() netip.AddrPort { return r.current().LocalAddr() }
 

@@ -20,6 +20,9 @@ type batcher struct {
 	ipv4    bool // the socket's family is AF_INET
 	in, out vector
 	readNow func(fd uintptr)
+	// segments says that the kernel takes a train in one message, and cuts it up itself.
+	segments bool
+	trains   *trainReader // nil unless the kernel may hand over a train in one message
 }
 
 // mmsghdr is the kernel's struct of that name.
@@ -52,7 +55,11 @@ func (b *batcher) init(conn *net.UDPConn) (err error) {
 	if b.raw, err = conn.SyscallConn(); err != nil {
 		return err
 	}
-	return b.raw.Control(func(fd uintptr) { askForControl(int(fd), b.ipv4, local.IsUnspecified()) })
+	return b.raw.Control(func(fd uintptr) {
+		askForControl(int(fd), b.ipv4, local.IsUnspecified())
+		_, unknown := unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT)
+		b.segments = unknown == nil
+	})
 }
 
 // syscall skips the runtime's bookkeeping, since the socket never blocks.
@@ -64,57 +71,124 @@ func (v *vector) syscall(number, fd uintptr) syscall.Errno {
 
 func (v *vector) reserve(n int) {
 	if len(v.headers) < n {
-		v.headers, v.buffers, v.addrs, v.notes = make([]mmsghdr, n), make([]unix.Iovec, n), make([]sockaddr, n), make([]control, n)
-		for i := range v.headers {
-			v.headers[i].Name, v.headers[i].Iov, v.headers[i].Iovlen = &v.addrs[i][0], &v.buffers[i], 1
-		}
+		v.headers, v.buffers, v.addrs, v.notes = make([]mmsghdr, n), make([]unix.Iovec, 2*n), make([]sockaddr, n), make([]control, n)
 	}
-	v.todo = v.headers[:n]
 }
 
-func (v *vector) point(i int, data []byte) {
-	v.buffers[i].Base = unsafe.SliceData(data)
-	v.buffers[i].SetLen(len(data))
-	v.headers[i].Namelen = unix.SizeofSockaddrInet6
+func (v *vector) point(buffer int, data []byte) {
+	v.buffers[buffer].Base = unsafe.SliceData(data)
+	v.buffers[buffer].SetLen(len(data))
+}
+
+// message readies a header that covers count buffers from first.
+func (v *vector) message(i, first, count int) *unix.Msghdr {
+	h := &v.headers[i].Msghdr
+	*h = unix.Msghdr{Name: &v.addrs[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &v.buffers[first], Control: v.notes[i].start()}
+	h.SetIovlen(count)
+	return h
 }
 
 func (b *batcher) read(batch []Datagram) (int, error) {
+	if b.trains == nil || len(b.trains.waiting) == 0 {
+		return b.fill(batch, true)
+	}
+	n := b.trains.take(batch)
+	if n < len(batch) { // a batch that is not full says that no more has come
+		more, _ := b.fill(batch[n:], false)
+		n += more
+	}
+	return n, nil
+}
+
+func (b *batcher) fill(batch []Datagram, wait bool) (int, error) {
 	v := &b.in
 	v.reserve(len(batch))
 	for i, d := range batch {
-		v.point(i, d.Data[:cap(d.Data)])
-		v.notes[i].attach(&v.headers[i].Msghdr, int(unsafe.Sizeof(control{})))
+		v.point(2*i, d.Data[:cap(d.Data)])
+		if b.trains != nil {
+			v.point(2*i+1, b.trains.overflow(i, cap(d.Data)))
+		}
+		v.message(i, 2*i, 2).SetControllen(int(unsafe.Sizeof(control{})))
 	}
-	err := b.raw.Read(v.call)
+	v.todo = v.headers[:len(batch)]
+	if err := b.receive(wait); err != nil {
+		return 0, err
+	}
+	now, direct := time.Now(), 0
+	for i := range v.done {
+		d, size := &batch[i], int(v.headers[i].n)
+		*d = Datagram{Addr: v.addrs[i].get(), Data: d.Data[:min(size, cap(d.Data))]}
+		segment := readControl(&v.headers[i].Msghdr, now, d)
+		if segment == 0 && direct == i {
+			direct++
+		} else {
+			b.trains.add(i, *d, size, segment)
+		}
+	}
+	if direct == v.done {
+		return direct, nil
+	}
+	return direct + b.trains.take(batch[direct:]), nil
+}
+
+func (b *batcher) receive(wait bool) error {
+	v, err := &b.in, os.ErrDeadlineExceeded
+	if wait {
+		err = b.raw.Read(v.call)
+	}
 	// Past a deadline the runtime does not look, but a late reader must see what has come.
 	if errors.Is(err, os.ErrDeadlineExceeded) && b.raw.Control(b.readNow) == nil && v.errno != unix.EAGAIN {
 		err = nil
 	}
-	if err != nil {
-		return 0, err
+	if err == nil && v.errno != 0 {
+		return v.errno
 	}
-	if v.errno != 0 {
-		return 0, v.errno
-	}
-	now := time.Now()
-	for i := range v.done {
-		batch[i] = Datagram{Addr: v.addrs[i].get(), Data: batch[i].Data[:v.headers[i].n]}
-		readControl(&v.headers[i].Msghdr, now, &batch[i])
-	}
-	return v.done, nil
+	return err
 }
 
 func (b *batcher) write(batch []Datagram) {
 	v := &b.out
+	for alone := 0; len(batch) > 0; {
+		b.lay(batch, alone)
+		if b.raw.Write(v.call) != nil {
+			return
+		}
+		gone := 0
+		for _, h := range v.todo[:v.done] {
+			gone += int(h.Iovlen)
+		}
+		switch first := int(v.todo[0].Iovlen); {
+		case v.done > 0:
+		case first > 1: // A route may refuse trains, and a device that does always will.
+			alone, b.segments = first, v.errno != unix.EIO
+		default:
+			gone = 1 // a datagram that fails is dropped
+		}
+		batch, alone = batch[gone:], alone-gone
+	}
+}
+
+// lay makes a message of each train, and of each other datagram. The first few go alone.
+func (b *batcher) lay(batch []Datagram, alone int) {
+	v, messages := &b.out, 0
 	v.reserve(len(batch))
 	for i, d := range batch {
 		v.point(i, d.Data)
-		v.addrs[i].set(d.Addr, b.ipv4)
-		v.notes[i].leaveFrom(&v.headers[i].Msghdr, d.Local, b.ipv4)
 	}
-	for len(v.todo) > 0 && b.raw.Write(v.call) == nil {
-		v.todo = v.todo[max(v.done, 1):] // a datagram that fails is dropped
+	for i := 0; i < len(batch); messages++ {
+		d, count := &batch[i], 1
+		if b.segments && i >= alone {
+			count = trainLength(batch[i:])
+		}
+		h := v.message(messages, i, count)
+		v.addrs[messages].set(d.Addr, b.ipv4)
+		leaveFrom(h, d.Local, b.ipv4)
+		if count > 1 {
+			binary.NativeEndian.PutUint16(addControl(h, unix.SOL_UDP, unix.UDP_SEGMENT, 2), uint16(len(d.Data)))
+		}
+		i += count
 	}
+	v.todo = v.headers[:messages]
 }
 
 func (s *sockaddr) get() netip.AddrPort {

@@ -30,3 +30,5 @@ func (b *batcher) write(batch []Datagram) {
 		_, _ = b.conn.WriteToUDPAddrPort(d.Data, d.Addr)
 	}
 }
+
+func (b *batcher) acceptTrains() {}

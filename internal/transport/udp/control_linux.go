@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"time"
 	"unsafe"
@@ -8,10 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// control has room for a datagram's control messages: a stamp and a local address.
+// control has room for a datagram's control messages: a stamp, a local address and a train's segment size.
 type control struct {
-	header unix.Cmsghdr
-	data   [16 + unix.SizeofCmsghdr + unix.SizeofInet6Pktinfo]byte
+	_    [0]unix.Cmsghdr // for its alignment
+	data [3*unix.SizeofCmsghdr + 16 + 24 + 8]byte
 }
 
 // askForControl has the kernel say when each datagram arrived and, at a socket that
@@ -25,19 +26,17 @@ func askForControl(fd int, ipv4, wildcard bool) {
 	}
 }
 
-func (c *control) attach(message *unix.Msghdr, size int) {
-	message.Control = (*byte)(unsafe.Pointer(c))
-	message.SetControllen(size)
-}
+func (c *control) start() *byte { return &c.data[0] }
 
-// readControl puts what a received message's control messages say into d.
-func readControl(message *unix.Msghdr, now time.Time, d *Datagram) {
+// readControl puts what a received message's control messages say into d. If the
+// message is a train, it returns the size of the datagrams.
+func readControl(message *unix.Msghdr, now time.Time, d *Datagram) (segment int) {
 	const longestWait = time.Hour // any more is a clock that has been set
 	for rest := unsafe.Slice(message.Control, message.Controllen); len(rest) >= unix.SizeofCmsghdr; {
 		header, data, next, err := unix.ParseOneSocketControlMessage(rest)
 		switch rest = next; {
 		case err != nil:
-			return
+			return segment
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMPNS && len(data) == int(unsafe.Sizeof(unix.Timespec{})):
 			if waited := time.Duration(now.UnixNano() - (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()); waited >= 0 && waited < longestWait {
 				d.Arrived = now.Add(-waited) // a stamp has no monotonic clock
@@ -46,23 +45,30 @@ func readControl(message *unix.Msghdr, now time.Time, d *Datagram) {
 			d.Local = netip.AddrFrom4([4]byte(data[4:]))
 		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO && len(data) == unix.SizeofInet6Pktinfo:
 			d.Local = netip.AddrFrom16([16]byte(data)).Unmap()
+		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO && len(data) == 4:
+			segment = int(binary.NativeEndian.Uint32(data))
 		}
 	}
+	return segment
 }
 
-func (c *control) leaveFrom(message *unix.Msghdr, local netip.Addr, ipv4 bool) {
-	message.Control, message.Controllen = nil, 0
-	if !local.IsValid() {
-		return
+// addControl appends a control message, and returns its cleared data.
+func addControl(message *unix.Msghdr, level, kind int32, size int) []byte {
+	room := (*control)(unsafe.Pointer(message.Control)).data[message.Controllen:][:unix.CmsgSpace(size)]
+	clear(room)
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&room[0]))
+	header.Level, header.Type = level, kind
+	header.SetLen(unix.CmsgLen(size))
+	message.SetControllen(int(message.Controllen) + len(room))
+	return room[unix.CmsgLen(0):]
+}
+
+func leaveFrom(message *unix.Msghdr, local netip.Addr, ipv4 bool) {
+	switch ip := local.As16(); {
+	case !local.IsValid():
+	case ipv4:
+		copy(addControl(message, unix.IPPROTO_IP, unix.IP_PKTINFO, unix.SizeofInet4Pktinfo)[4:], ip[12:])
+	default:
+		copy(addControl(message, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.SizeofInet6Pktinfo), ip[:])
 	}
-	ip, size := local.As16(), unix.SizeofInet6Pktinfo
-	*c = control{header: unix.Cmsghdr{Level: unix.IPPROTO_IPV6, Type: unix.IPV6_PKTINFO}}
-	if ipv4 {
-		c.header, size = unix.Cmsghdr{Level: unix.IPPROTO_IP, Type: unix.IP_PKTINFO}, unix.SizeofInet4Pktinfo
-		copy(c.data[4:], ip[12:])
-	} else {
-		copy(c.data[:], ip[:])
-	}
-	c.header.SetLen(unix.CmsgLen(size))
-	c.attach(message, unix.CmsgLen(size))
 }

@@ -4,75 +4,183 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const nap = time.Millisecond
+// A nap is long enough to gather napPackets, within these bounds. A fast node, which most
+// messages cross, thus delays them least, and no node sends much in one burst.
+const (
+	shortestNap, longestNap = time.Millisecond, 3 * time.Millisecond
+	napPackets              = 32
+)
+
+var longAgo = time.Unix(1, 0)
 
 // doze returns a socket that, while packets come thick and fast, naps before
 // each read. Waking up costs more than forwarding does, and a nap gathers several
 // packets for one wake-up.
+//
+// It uses neither the runtime's timers nor its ordinary system calls. Each of those also wakes
+// the runtime's monitor thread, which then polls every 20 µs for as long as a nap lasts.
 func doze(s Socket) (Socket, error) {
-	bell, ring, err := os.Pipe()
-	if err != nil {
-		return s, err
+	bell, bellErr := newSignal(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC))
+	alarm, alarmErr := newSignal(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))
+	d := &dozing{Socket: s, bell: bell, alarm: alarm, gap: longestNap}
+	if err := errors.Join(bellErr, alarmErr); err != nil {
+		return d, err
 	}
-	return &dozing{Socket: s, bell: bell, ring: ring}, nil
+	d.ring, d.wind = d.ringBell, d.windAlarm
+	go alarm.onEach(func(uintptr) bool { d.interrupt(); return false })
+	return d, nil
 }
 
 type dozing struct {
 	Socket
-	bell, ring        *os.File // the ends of a pipe, for yield
-	busy              bool
-	readAt, yieldedAt time.Time
-	full              bool // the last read filled its batch
+	bell, alarm signal
+	ring        func(fd uintptr) bool
+	wind        func(fd uintptr)
+	polling     atomic.Bool
+
+	// The reader's.
+	wokeAt     time.Time
+	gathered   int           // packets since then
+	gap        time.Duration // between packets, smoothed
+	full, rung bool
+
+	mu              sync.Mutex
+	deadline, armed time.Time
+	waiting         bool
 }
 
+func (d *dozing) Polling() bool { return d.polling.Load() }
+
 func (d *dozing) Read(batch []Datagram) (int, error) {
-	napped, soon := d.busy, nap/2
-	if napped || d.full && d.readAt.Sub(d.yieldedAt) > nap {
-		d.yield()
-		d.yieldedAt = d.readAt
+	for {
+		napped := d.Polling() && !d.full
+		switch {
+		case napped:
+			d.nap()
+			d.yield()
+		case d.full && time.Since(d.wokeAt) > shortestNap:
+			d.wake()
+			d.yield()
+		}
+		n, err := d.read(batch)
+		d.gathered, d.full = d.gathered+n, n == len(batch)
+		timedOut := errors.Is(err, os.ErrDeadlineExceeded)
+		early := timedOut && !d.expired()
+		switch {
+		case !d.Polling():
+			d.setPolling(d.wake() < longestNap/2 || d.full)
+		case napped && early:
+			d.setPolling(false)
+		}
+		if !early {
+			return n, err
+		}
 	}
-	if napped {
-		// The runtime's own sleep would wake for every packet that its poller sees.
-		length := unix.NsecToTimespec(int64(nap - time.Since(d.readAt)))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0) // fails if it is negative
-		soon = nap * 3 / 2
+}
+
+// read waits only if the socket is not polling.
+func (d *dozing) read(batch []Datagram) (int, error) {
+	if !d.Polling() {
+		d.mu.Lock()
+		d.waiting = true
+		_ = d.Socket.SetReadDeadline(time.Time{})
+		d.arm()
+		d.mu.Unlock()
 	}
-	n, err := d.Socket.Read(batch)
+	return d.Socket.Read(batch)
+}
+
+func (d *dozing) setPolling(polling bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waiting = false
+	d.polling.Store(polling)
+	if polling {
+		d.interrupt()
+	}
+}
+
+// wake notes a wake-up, and returns the time since the last.
+func (d *dozing) wake() time.Duration {
 	now := time.Now()
-	d.full = n == len(batch)
-	d.busy = (n > 0 || napped) && !d.full && now.Sub(d.readAt) < soon
-	d.readAt = now
-	return n, err
+	since := now.Sub(d.wokeAt)
+	d.gap += (min(since/time.Duration(max(d.gathered, 1)), 2*longestNap/napPackets) - d.gap) / 4
+	d.wokeAt, d.gathered = now, 0
+	return since
+}
+
+// nap holds its thread, because the runtime's own sleep would wake for every packet that its poller sees.
+func (d *dozing) nap() {
+	runtime.Gosched() // for those whom the last batch has woken
+	length := min(max(napPackets*d.gap, shortestNap), longestNap) - time.Since(d.wokeAt)
+	if length > 0 {
+		timeout := unix.NsecToTimespec(int64(length))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	}
+	d.wake()
 }
 
 // yield lets the process serve its other sockets: an entry's tunnels, and an exit's
 // destinations. The runtime polls them only when a thread is idle, or every 10 ms,
-// and a busy reader never is. Waiting for a pipe that is already readable makes it poll.
+// and a busy reader never is. Waiting for a bell that has already rung makes it poll.
 func (d *dozing) yield() {
-	raw, err := d.bell.SyscallConn()
-	if err != nil {
-		return
-	}
-	var token [1]byte
-	rung := false
-	_ = raw.Read(func(fd uintptr) (done bool) { // fails only once closed
-		if rung {
-			_, _ = unix.Read(int(fd), token[:])
-			return true
-		}
-		_, err := d.ring.Write(token[:])
-		rung = true
-		return err != nil
-	})
+	d.rung = false
+	d.bell.onEach(d.ring)
 	runtime.Gosched()
 }
 
+func (d *dozing) ringBell(fd uintptr) (done bool) {
+	if d.rung {
+		return true
+	}
+	d.rung = true
+	count := uint64(1)
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
+	return errno != 0
+}
+
+func (d *dozing) SetReadDeadline(t time.Time) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.deadline = t
+	if d.waiting {
+		d.arm()
+	}
+	return nil
+}
+
+func (d *dozing) expired() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.deadline.IsZero() && time.Until(d.deadline) <= 0
+}
+
+// arm makes a read that waits return at the deadline.
+func (d *dozing) arm() {
+	switch {
+	case d.deadline.IsZero():
+	case time.Until(d.deadline) <= 0:
+		d.interrupt()
+	case !d.deadline.Equal(d.armed):
+		d.armed = d.deadline
+		_ = d.alarm.raw.Control(d.wind) // fails only once closed
+	}
+}
+
+func (d *dozing) windAlarm(fd uintptr) {
+	_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(time.Until(d.armed), 1)))}, nil)
+}
+
+func (d *dozing) interrupt() { _ = d.Socket.SetReadDeadline(longAgo) }
+
 func (d *dozing) Close() error {
-	return errors.Join(d.Socket.Close(), d.ring.Close(), d.bell.Close())
+	return errors.Join(d.Socket.Close(), d.bell.file.Close(), d.alarm.file.Close())
 }

@@ -1,10 +1,14 @@
 package udp
 
 import (
+	"errors"
+	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // flood always has something to read, so its reader never waits.
@@ -13,8 +17,9 @@ type flood struct {
 	each int
 }
 
-func (f flood) Read([]Datagram) (int, error) { return f.each, nil }
-func (f flood) Close() error                 { return nil }
+func (f flood) Read([]Datagram) (int, error)    { return f.each, nil }
+func (f flood) SetReadDeadline(time.Time) error { return nil }
+func (f flood) Close() error                    { return nil }
 
 func TestABusyReaderLetsOtherSocketsBeServed(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -44,5 +49,53 @@ func TestABusyReaderLetsOtherSocketsBeServed(t *testing.T) {
 	}
 	if reads > requests*readsEach {
 		t.Errorf("%d requests waited for %d reads", requests, reads)
+	}
+}
+
+func tuned(t *testing.T) Socket {
+	s, err := Tuned(listen(t, loopback))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	return s
+}
+
+func TestATunedReadEndsOnlyAtItsLatestDeadline(t *testing.T) {
+	s, batch := tuned(t), []Datagram{{Data: make([]byte, 10)}}
+	for round := range 200 {
+		if round%2 == 0 {
+			s.Write(slices.Repeat([]Datagram{{Addr: s.LocalAddr()}}, 3))
+			read(t, s, 3, 10)
+		}
+		deadline := time.Now().Add(time.Duration(round%7) * time.Millisecond)
+		if round%3 == 0 { // from another goroutine, during the read
+			_ = s.SetReadDeadline(time.Time{})
+			time.AfterFunc(time.Millisecond, func() { _ = s.SetReadDeadline(deadline) })
+		} else {
+			_ = s.SetReadDeadline(deadline)
+		}
+		if _, err := s.Read(batch); !errors.Is(err, os.ErrDeadlineExceeded) || time.Until(deadline) > 0 {
+			t.Fatalf("round %d: %v, %v before the deadline", round, err, time.Until(deadline))
+		}
+		_ = s.SetReadDeadline(time.Now().Add(time.Minute))
+	}
+}
+
+func TestAReaderStopsPollingWhenNothingComes(t *testing.T) {
+	s := tuned(t)
+	for !s.Polling() {
+		s.Write([]Datagram{{Addr: s.LocalAddr()}})
+		read(t, s, 1, 10)
+	}
+	go func() {
+		for s.Polling() {
+			time.Sleep(time.Millisecond)
+		}
+		_ = s.Close()
+	}()
+	_ = s.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := s.Read([]Datagram{{}}); !errors.Is(err, net.ErrClosed) {
+		t.Error(err)
 	}
 }

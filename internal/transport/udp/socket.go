@@ -31,6 +31,8 @@ func (s *socket) Read(batch []Datagram) (int, error) { return s.read(batch) }
 
 func (s *socket) Write(batch []Datagram) { s.write(batch) }
 
+func (s *socket) Polling() bool { return false }
+
 func (s *socket) LocalAddr() netip.AddrPort {
 	return unmap(s.UDPConn.LocalAddr().(*net.UDPAddr).AddrPort())
 }

@@ -33,6 +33,9 @@ type Socket interface {
 	Write(batch []Datagram)
 	// SetReadDeadline also applies to a Read in progress. Any goroutine may call it.
 	SetReadDeadline(time.Time) error
+	// Polling reports whether the reader is too busy to wait for datagrams, and returns every
+	// few milliseconds anyway. It is a hint to leave work to it. Any goroutine may call it.
+	Polling() bool
 	LocalAddr() netip.AddrPort
 	Close() error
 }

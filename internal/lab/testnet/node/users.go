@@ -112,7 +112,7 @@ func (u *users) connect(ctx context.Context) (*lanternpost.Client, error) {
 	}
 	cfg.Logger, cfg.Dial = u.logger, u.dial
 	*rig.Of(&cfg) = rig.Hooks{
-		Listen: layout.Listen(netip.AddrPortFrom(u.Addr.Addr(), 0)), WrapSocket: u.link.WrapSocket, NoTunnel: true,
+		Listen: layout.Listen(netip.AddrPortFrom(u.Addr.Addr(), 0)), WrapSocket: u.link.WrapSocket, NoTunnel: true, Dedicated: true,
 		OnTracker: func(t *directory.Tracker) { go u.follow(ctx, t) },
 		OnCircuit: func(user string, c *client.Conn) { go u.watch(ctx, u.people[user], c, time.Now()) },
 	}

@@ -1,0 +1,70 @@
+package tcp
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+type transfers struct {
+	raw     syscall.RawConn
+	in, out transfer
+}
+
+// transfer is the argument and the result of one direction's system calls.
+type transfer struct {
+	sync.Mutex
+	rest  []byte
+	errno syscall.Errno
+	try   func(fd uintptr) (done bool) // made once, so that it is not allocated for each call
+}
+
+func (c *Conn) init() {
+	c.raw, _ = c.SyscallConn() // fails only for nil
+	c.in.try = func(fd uintptr) bool { return c.in.move(unix.SYS_RECVFROM, fd) != unix.EAGAIN }
+	c.out.try = func(fd uintptr) bool {
+		for len(c.out.rest) > 0 && c.out.move(unix.SYS_SENDTO, fd) == 0 {
+			continue
+		}
+		return c.out.errno != unix.EAGAIN
+	}
+}
+
+// move uses the socket calls, which skip the file layer's checks.
+func (t *transfer) move(call, fd uintptr) syscall.Errno {
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&t.rest[0])), uintptr(len(t.rest)), unix.MSG_NOSIGNAL, 0, 0)
+	t.rest, t.errno = t.rest[max(int(n), 0):], errno
+	return errno
+}
+
+func (t *transfer) run(op string, wait func(func(uintptr) bool) error, b []byte) (n int, err error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	t.Lock()
+	defer t.Unlock()
+	t.rest = b
+	err = wait(t.try)
+	n, t.rest = len(b)-len(t.rest), nil
+	if err == nil && t.errno != 0 {
+		err = &net.OpError{Op: op, Net: "tcp", Err: os.NewSyscallError(op, t.errno)}
+	}
+	return n, err
+}
+
+// Read implements net.Conn.
+func (c *Conn) Read(b []byte) (int, error) {
+	n, err := c.in.run("read", c.raw.Read, b)
+	if n == 0 && err == nil && len(b) > 0 {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(b []byte) (int, error) { return c.out.run("write", c.raw.Write, b) }

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package tcp
+
+// Other systems keep the connection's own Read and Write.
+type transfers struct{}
+
+func (*Conn) init() {}
