@@ -35,7 +35,7 @@ const (
 // length, for peers whose start is a little late.
 //
 // Nothing of a node's own stands in front of its inbound link, where chat would wait behind padding.
-// So each cell of padding says what part of the set rate its sender has room for beside its chat.
+// So a hello, and then each cell of padding, says what part of the set rate its sender has room for beside its chat.
 type Exchange struct {
 	endpoint *link.Endpoint
 	start    clock.Time
@@ -80,11 +80,11 @@ func (x *Exchange) Listen(peer int, l *link.Link, kbit uint32) {
 	f.size = int(min(max(f.rate*x.length.Seconds()/leastCells, 2*packetOverhead), link.FullPacket))
 }
 
-// Join exchanges padding with a peer on l.
-func (x *Exchange) Join(peer int, l *link.Link, kbit uint32) {
+// Join exchanges padding on l with a peer that has this much room.
+func (x *Exchange) Join(peer int, l *link.Link, kbit uint32, room byte) {
 	x.Listen(peer, l, kbit)
 	f := &x.flows[peer]
-	x.byLink[l], f.room = f, 1
+	x.byLink[l], f.room = f, float64(room)/math.MaxUint8
 	f.credit = float64(f.size * peer / len(x.flows)) // so that slow pairs do not all send at once
 	l.Capacity = coldMargin * 1000 * int64(kbit)
 }
@@ -157,7 +157,7 @@ func (x *Exchange) deal(now clock.Time) (tick time.Duration) {
 	}
 	tick = min(max(time.Duration(float64(time.Second)*link.FullPacket/max(total, 1)), shortestTick), longestTick)
 	elapsed := now - cmp.Or(x.dealtAt, now)
-	room := (plannedUse*x.endpoint.Bandwidth() - x.inboundChat(elapsed)) / max(total, 1)
+	own := room(x.endpoint, x.inboundChat(elapsed), total)
 	x.dealtAt = now
 	if waiting > flowing*2*tick.Seconds()+2*link.FullPacket {
 		return tick
@@ -169,15 +169,22 @@ func (x *Exchange) deal(now clock.Time) (tick time.Duration) {
 		}
 		if arrival := now + Trip(f.link) - x.start; arrival > 0 && arrival < x.length+x.length/8 {
 			risen := min(float64(arrival)/float64(x.length/6), 1)
-			x.send(f, risen*elapsed.Seconds(), byte(math.MaxUint8*min(max(room, leastRoom), 1)))
+			x.send(f, risen*elapsed.Seconds(), own)
 		}
 	}
 	return tick
 }
 
+// room returns the part of the padding that was asked for that fits in beside chat, in 255ths.
+func room(e *link.Endpoint, chat, asked float64) byte {
+	part := (plannedUse*e.Bandwidth() - chat) / max(asked, 1)
+	return byte(math.MaxUint8 * min(max(part, leastRoom), 1))
+}
+
 // inboundChat returns the recent rate of chat, given the time since the last call.
 func (x *Exchange) inboundChat(elapsed time.Duration) float64 {
-	received := x.endpoint.Counters.In[link.Chat]
+	c := &x.endpoint.Counters
+	received := c.BytesIn - c.In[link.Bulk] - c.In[link.Measuring] // with an exit's TCP, which does not make way
 	if x.dealtAt != 0 {
 		x.chatRate += (float64(received-x.chatIn) - x.chatRate*elapsed.Seconds()) / max(chatMemory, elapsed).Seconds()
 	}

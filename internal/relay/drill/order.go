@@ -2,6 +2,7 @@ package drill
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -46,11 +47,24 @@ func (p *Participant) newOrder(from *caller, back *link.Link, call Call, pairs i
 		}
 	}
 	o.exchange = NewExchange(e, e.Now()+call.StartsIn, call.Length, pairs, answer, o.end)
+	o.exchange.chatRate, _ = p.chat.rates(e)
 	e.Timers.WakeBy(&o.timer, o, e.Now())
 	return o
 }
 
-func (o *order) hello() []byte { return binary.BigEndian.AppendUint32(o.caller.key[:], o.id) }
+// name is what a hello begins with.
+func (o *order) name() []byte { return binary.BigEndian.AppendUint32(o.caller.key[:], o.id) }
+
+func (o *order) sayHello(l *link.Link) {
+	var asked float64
+	for _, pair := range o.pairs {
+		if pair != nil {
+			asked += float64(pair.Kbit) * 1000 / 8
+		}
+	}
+	in, _ := o.chat.rates(o.endpoint)
+	l.Send(o.endpoint.Cells.New(cell.Echo, hello).Append(o.name()...).Append(room(o.endpoint, in, asked)))
+}
 
 func (o *order) addPairs(at span, pairs []Pair) bool {
 	if int(at.total) != len(o.pairs) {
@@ -68,22 +82,22 @@ func (o *order) addPairs(at span, pairs []Pair) bool {
 		o.pairs[index], o.byKey[pair.Key] = added, added
 		if pair.Key == o.caller.key {
 			added.joined = true
-			o.exchange.Join(index, o.back, pair.Kbit)
+			o.exchange.Join(index, o.back, pair.Kbit, math.MaxUint8)
 		}
 		o.endpoint.Timers.WakeBy(&o.timer, o, added.dialAt)
 	}
 	return true
 }
 
-func (o *order) join(pair *pairing, l *link.Link) {
+func (o *order) join(pair *pairing, l *link.Link, room byte) {
 	if pair.joined {
 		return
 	}
 	if pair.link != l {
-		l.Send(o.endpoint.Cells.New(cell.Echo, hello).Append(o.hello()...))
+		o.sayHello(l)
 	}
 	pair.link, pair.joined = l, true
-	o.exchange.Join(pair.index, l, pair.Kbit)
+	o.exchange.Join(pair.index, l, pair.Kbit, room)
 }
 
 // Wake implements clock.Waker.
@@ -104,7 +118,7 @@ func (o *order) Wake(now clock.Time) {
 		pair.dials++
 		pair.link = o.dial(pair.Addr, pair.Key)
 		if pair.link != nil {
-			pair.link.Send(o.endpoint.Cells.New(cell.Echo, hello).Append(o.hello()...))
+			o.sayHello(pair.link)
 		}
 	}
 	o.endpoint.Timers.WakeBy(&o.timer, o, next)
@@ -112,7 +126,8 @@ func (o *order) Wake(now clock.Time) {
 
 // limitFlood holds chat back for the drill if it has lately been a flood. Otherwise chat always goes first.
 func (o *order) limitFlood() {
-	if limit := float64(o.chatKbit) * 1000 / 8; limit > 0 && o.chat.rate(o.endpoint) > limit {
+	in, out := o.chat.rates(o.endpoint)
+	if limit := float64(o.chatKbit) * 1000 / 8; limit > 0 && max(in, out) > limit {
 		o.endpoint.LimitChat(limit, o.exchange.countEnd())
 	}
 }

@@ -142,8 +142,9 @@ func (p *Participant) admit(from *caller, start clock.Time, length time.Duration
 // greet joins a link to the drill that its hello names. It closes one that names none, whose dialler then tries again.
 func (p *Participant) greet(l *link.Link, body []byte) {
 	for _, o := range p.orders {
-		if pair := o.byKey[l.PeerKey()]; pair != nil && bytes.Equal(body, o.hello()) {
-			o.join(pair, l)
+		rest, named := bytes.CutPrefix(body, o.name())
+		if pair := o.byKey[l.PeerKey()]; pair != nil && named && len(rest) == 1 {
+			o.join(pair, l, rest[0])
 			return
 		}
 	}
@@ -175,11 +176,12 @@ func sampleChat(e *link.Endpoint) chatSample {
 	return chatSample{e.Now(), e.Counters.In[link.Chat], e.Counters.Out[link.Chat]}
 }
 
-// rate is that of the busier direction, over at least the last second.
-func (h chatHistory) rate(e *link.Endpoint) float64 {
+// rates are in bytes a second, over at least the last second.
+func (h chatHistory) rates(e *link.Endpoint) (in, out float64) {
 	now, from := sampleChat(e), h[1]
 	if now.at-from.at < time.Second {
 		from = h[0]
 	}
-	return float64(max(now.in-from.in, now.out-from.out)) / (now.at - from.at).Seconds()
+	seconds := max(now.at-from.at, time.Second).Seconds()
+	return float64(now.in-from.in) / seconds, float64(now.out-from.out) / seconds
 }

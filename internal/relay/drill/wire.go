@@ -27,7 +27,7 @@ const (
 	Greeting uint32 = iota
 	callPart
 	countPart
-	hello // the caller's link key and the call's ID
+	hello // the caller's link key the call's ID, and the sender's room
 	padding
 )
 
