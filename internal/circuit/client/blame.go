@@ -140,6 +140,17 @@ func (c *Conn) giveUpExit(evidence path.Evidence) {
 // since it was last heard. An entry cannot forge that, nor can one middle.
 func (c *Conn) witnessed() bool { return c.witnesses() >= min(2, len(c.path.Legs)) }
 
+// witnessedIndependently counts only the middles first drawn. An entry can fail legs until its accomplices have two.
+func (c *Conn) witnessedIndependently() bool {
+	n := 0
+	for slot, leg := range c.path.Legs {
+		if !leg.Standby && c.legs[slot].warnedAt > c.Stream.HeardAt() {
+			n++
+		}
+	}
+	return n >= min(2, len(c.path.Legs))
+}
+
 func (c *Conn) witnesses() (n int) {
 	for slot := range c.path.Legs {
 		if c.legs[slot].warnedAt > c.Stream.HeardAt() {
@@ -172,7 +183,7 @@ func (c *Conn) judge(now clock.Time) {
 	byExit := c.Stream.ClosedBy() != reason.None || c.refusedAt != 0 && (c.refusedAt == now || code != reason.ExitLost && code != reason.PathLost)
 	c.excused = c.excused || c.client.sleptSince(c.Stream.HeardAt()) || c.guard.silence() >= stallLimit
 	switch {
-	case byExit && code == reason.Draining, !byExit && c.witnessed():
+	case byExit && code == reason.Draining, !byExit && c.witnessedIndependently():
 		c.giveUpExit(path.Witnessed)
 	case byExit && (code == reason.Unreachable || code == reason.NotAllowed || code == reason.Protocol):
 		c.giveUpExit(path.Destination)

@@ -139,7 +139,8 @@ func (c *Conn) replaceMiddle(slot int, fault path.LegFault) bool {
 	}
 	next, ok := repairs.ReplaceMiddle(directory.Current(), c.path, slot, fault, now, &c.user.Redraws)
 	if ok {
-		c.path.Legs[slot].Middle = next
+		leg := &c.path.Legs[slot]
+		leg.Middle, leg.Standby = next, leg.Standby || fault != path.Ineligible
 		c.user.saveSoon()
 	}
 	return ok

@@ -27,6 +27,8 @@ type Path struct {
 type Leg struct {
 	Middle consensus.Relay
 	Share  uint16 // per mille
+	// Standby says that the middle stands in for one that failed, so the entry has had a say in it.
+	Standby bool
 }
 
 // Choice is the rest of a path from an entry, as indexes of Document.Relays. It
@@ -94,6 +96,9 @@ func (d drawing) choose(entry consensus.Seat) (Choice, error) {
 			return Choice{}, ErrNoRelay
 		}
 		d.take(exit)
+		if d.ranking != nil {
+			d.ranking.exit = d.relays[exit.Index].ID
+		}
 		d.avoid = avoid
 		choice := Choice{Exit: exit.Index}
 		d.legs(&choice)

@@ -51,7 +51,9 @@ func (s Seed) Path(doc *consensus.Document, entry consensus.Relay, avoid ...keys
 
 // Middle returns the first middle, not in avoid, that can replace one of p's.
 func (s Seed) Middle(doc *consensus.Document, p Path, leg int, avoid ...keys.ID) (consensus.Relay, error) {
-	return s.drawing(doc, avoid).replacement(doc, p, leg)
+	d := s.drawing(doc, avoid)
+	d.ranking.exit = p.Exit.ID
+	return d.replacement(doc, p, leg)
 }
 
 func (s Seed) ranking() *ranking {
@@ -71,12 +73,20 @@ const tierOrder, termLength = 0xff, 0xfe
 
 // ranking is a keyed hash of relays.
 type ranking struct {
-	block  cipher.Block
+	block cipher.Block
+	// exit is the path's, once it is drawn. Each standby exit so has middles of its own, and
+	// two that lie about one exit cannot do so about the next.
+	exit   keys.ID
 	buffer [aes.BlockSize]byte
 }
 
 func (r *ranking) hash(id keys.ID, position consensus.Side) uint64 {
 	subtle.XORBytes(r.buffer[:], id[:aes.BlockSize], id[aes.BlockSize:])
+	if position == consensus.MiddleOnly {
+		r.block.Encrypt(r.buffer[:], r.buffer[:])
+		subtle.XORBytes(r.buffer[:], r.buffer[:], r.exit[:])
+		subtle.XORBytes(r.buffer[:], r.buffer[:], r.exit[aes.BlockSize:])
+	}
 	r.buffer[aes.BlockSize-1] = byte(position)
 	r.block.Encrypt(r.buffer[:], r.buffer[:])
 	return binary.BigEndian.Uint64(r.buffer[:])

@@ -26,7 +26,7 @@ const (
 	Unexplained Evidence = iota
 	// Destination means that the exit was reached, and the destination was not.
 	Destination
-	// Witnessed means that the exit is gone, by its own word or that of two middles.
+	// Witnessed means that the exit is gone, by its own word or that of two middles that are no standbys.
 	Witnessed
 )
 
@@ -98,14 +98,27 @@ func (t *Term) Path(doc *consensus.Document, entry consensus.Relay, now time.Tim
 	}
 	// In a small network every candidate may have failed. Those that did so first are tried again.
 	for exits := t.exits; ; exits = exits[1:] {
-		p, err := t.Seed.Path(doc, entry, slices.Concat(exits, t.middles)...)
-		if len(t.middles) > 0 && len(p.Legs) < MaxLegs {
-			p, err = t.Seed.Path(doc, entry, exits...)
-		}
+		p, err := t.pathAvoiding(doc, entry, exits)
 		if err == nil || len(exits) == 0 {
 			return p, err
 		}
 	}
+}
+
+// pathAvoiding also avoids the middles that have failed, unless that would cost a leg.
+func (t *Term) pathAvoiding(doc *consensus.Document, entry consensus.Relay, exits []keys.ID) (Path, error) {
+	first, err := t.Seed.Path(doc, entry, exits...)
+	if err != nil || len(t.middles) == 0 {
+		return first, err
+	}
+	p, _ := t.Seed.Path(doc, entry, slices.Concat(exits, t.middles)...)
+	if len(p.Legs) < MaxLegs {
+		return first, nil
+	}
+	for i, leg := range p.Legs {
+		p.Legs[i].Standby = !slices.ContainsFunc(first.Legs, func(l Leg) bool { return l.Middle.ID == leg.Middle.ID })
+	}
+	return p, nil
 }
 
 func (t *Term) mayMove(now time.Time, redraws *Budget) bool {

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -258,7 +259,7 @@ func TestTermAllowsOneStandbyForEachMiddle(t *testing.T) {
 				replaced++
 			}
 		}
-		if again, _ := term.Path(doc, doc.Relays[0], now, &redraws); replaced != want || again.Legs[0] != p.Legs[0] {
+		if again, _ := term.Path(doc, doc.Relays[0], now, &redraws); replaced != want || again.Legs[0].Middle != p.Legs[0].Middle {
 			t.Errorf("fault %d: %d replacements, and the next circuit has %v", fault, replaced, again.Legs)
 		}
 	}
@@ -274,5 +275,52 @@ func TestNoClockKeepsATermOrABudgetForEver(t *testing.T) {
 	budget.Spend(now.AddDate(1, 0, 0))
 	if budget.Spend(now) || !budget.Spend(now.Add(RedrawInterval)) {
 		t.Error("a redraw made while the clock was ahead emptied the budget for longer than one interval")
+	}
+}
+
+// One middle in 20 is the entry's too, and says of any other exit that it is silent. The
+// entry fails legs to get two such middles, and fails other draws as its score allows.
+func TestLyingMiddlesBuyAnEntryFewDraws(t *testing.T) {
+	t.Parallel()
+	var relays []consensus.Relay
+	for i := range 80 {
+		relays = append(relays, middle(uint8(i%4), 1))
+	}
+	for range 19 {
+		relays = append(relays, consensus.Relay{Side: consensus.Exit, EndWeight: 1})
+	}
+	doc, rng := network(relays...), rand.New(rand.NewPCG(4, 4))
+	doc.Relays[1].EndWeight = 1
+	lies := func(l Leg) bool { return doc.Index(l.Middle.ID) < 2+4 }
+	terms, caught, now, score, redraws := 20_000**scale, 0, time.Unix(1e9, 0), FirstScore, Budget{}
+	for range terms {
+		now = now.Add(TermLife)
+		for term := NewTerm(seedFrom(rng)); ; {
+			p, _ := term.Path(doc, doc.Relays[0], now, &redraws)
+			if p.Exit.ID == doc.Relays[1].ID {
+				caught++
+				term.Worked(p.Exit.ID, now, &score)
+				break
+			}
+			for slot := range p.Legs {
+				if !lies(p.Legs[slot]) {
+					term.ReplaceMiddle(doc, p, slot, Unreached, now, &redraws)
+				}
+			}
+			p, _ = term.Path(doc, doc.Relays[0], now, &redraws)
+			evidence := Unexplained
+			if len(slices.DeleteFunc(p.Legs, func(l Leg) bool { return l.Standby || !lies(l) })) >= 2 {
+				evidence = Witnessed
+			} else if (score + failureCost).StandsOut() {
+				term.Worked(p.Exit.ID, now, &score)
+				break
+			}
+			term.Failed(p.Exit.ID, evidence, now, &score)
+			now = now.Add(time.Second)
+		}
+	}
+	gain := 20 * float64(caught) / float64(terms)
+	if t.Logf("the accomplice had %.2f times its share", gain); gain > 1.5 {
+		t.Fail()
 	}
 }
