@@ -44,9 +44,10 @@ type connection struct {
 	toldFile    Position
 	asked       uint64 // the Kept that it was last asked to confirm
 	lastReply   uint64
-	replyBytes  uint64 // of all the replies that arrived on this connection
-	lastWaiting uint64 // the last reply that the inbox has announced
-	watching    bool   // the watchdog runs
+	replyBytes  uint64    // of all the replies that arrived on this connection
+	lastWaiting uint64    // the last reply that the inbox has announced
+	watching    bool      // the watchdog runs
+	watchedAt   time.Time // since when
 	welcomed    bool
 	retiring    bool // it ends at the next lull
 	delivered   bool // a receipt or a reply arrived
@@ -60,7 +61,8 @@ func (c *connection) patience(bytes int) time.Duration {
 func (c *connection) startWatchdog(ctx context.Context, fail context.CancelCauseFunc) {
 	c.stream.mu.Lock()
 	defer c.stream.mu.Unlock()
-	c.watching, c.watchdog = true, time.AfterFunc(c.patience(0), func() {
+	c.watching, c.watchedAt = true, time.Now()
+	c.watchdog = time.AfterFunc(c.patience(0), func() {
 		circuit, ok := c.raw.(Circuit)
 		if !ok || ctx.Err() != nil || !circuit.Slow() {
 			fail(errSilent)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 )
 
 // greet returns the hello. Replies that are not yet taken will come again.
@@ -54,7 +55,7 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 // watch starts the watchdog afresh if the inbox owes an answer, and else stops it.
 func (c *connection) watch() {
 	s := c.stream
-	c.watching = true
+	c.watching, c.watchedAt = true, time.Now()
 	switch {
 	case c.written > 0 && len(s.queue) > 0:
 		c.watchdog.Reset(c.patience(len(s.queue[0].body)))

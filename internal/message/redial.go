@@ -23,6 +23,8 @@ const (
 	inUseFor   = time.Minute
 	// A connection that was welcomed and lasted this long counts as having worked.
 	settledAfter = 5 * time.Second
+	// leastOverdue is the wait for an answer after which a stream that is closed has waited in vain.
+	leastOverdue = 1500 * time.Millisecond
 	// One exit can fake a wrong key, so a stream gives up only after this many failures
 	// in a row, the last on another exit, and only if it has never reached its inbox.
 	wrongKeyTries = 3
@@ -41,7 +43,7 @@ func (s *Stream) run() {
 		if err == nil {
 			old := conn
 			conn, err = old.carry()
-			blame(s.ctx, old.raw, err)
+			old.blame(s.ctx, err)
 			if old.worked() {
 				failures = 0
 			}
@@ -75,9 +77,17 @@ type Circuit interface {
 	Expired() bool
 }
 
-// blame tells a circuit of a failure that its exit may have caused.
-func blame(ctx context.Context, raw net.Conn, err error) {
-	if circuit, ok := raw.(Circuit); ok && ctx.Err() == nil && mayBeExit(err) {
+// blame tells a circuit of a failure that its exit may have caused. A user who gives up has
+// timed out too: an entry could otherwise stall each run until one draws its accomplice.
+func (c *connection) blame(ctx context.Context, err error) {
+	c.stream.mu.Lock()
+	overdue := c.watching && time.Since(c.watchedAt) > leastOverdue
+	c.stream.mu.Unlock()
+	switch circuit, ok := c.raw.(Circuit); {
+	case !ok:
+	case ctx.Err() != nil && overdue:
+		circuit.BlameExit(true)
+	case ctx.Err() == nil && mayBeExit(err):
 		circuit.BlameExit(errors.Is(err, errSilent) || errors.Is(err, context.DeadlineExceeded))
 	}
 }
@@ -167,7 +177,7 @@ func (s *Stream) connect(ctx context.Context, failures int, early bool) (*connec
 	c := &connection{stream: s, raw: raw, slowness: 1 << min(failures, 3), opened: time.Now()}
 	if c.secure, err = c.encrypt(ctx, early); err != nil {
 		raw.Close()
-		blame(ctx, raw, err)
+		c.blame(ctx, err)
 		return nil, err
 	}
 	return c, nil

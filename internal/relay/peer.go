@@ -167,7 +167,7 @@ func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
 		if target != nil {
 			target.lose(p, reason.Code(c.Body()[0]))
 		}
-	case c.Kind == cell.Watch || c.Kind == cell.Alarm:
+	case c.Kind == cell.Watch:
 		return p.receiveWatch(c)
 	case c.Kind == cell.Extend && p.role == client:
 		return r.extend(p, c)

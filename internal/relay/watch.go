@@ -80,7 +80,7 @@ func (p *peer) keepWatch(now clock.Time) {
 	doc := r.config.Directory.Current()
 	for _, seat := range doc.Pools().Tiers[consensus.MaxTiers-1].Seats() {
 		if other := r.dial(doc.Relays[seat.Index].ID); other != nil && other != p {
-			other.send(cell.Alarm, 0, p.id[:]...)
+			other.send(cell.Watch, 0, p.id[:]...)
 		}
 	}
 }
@@ -95,12 +95,12 @@ func (r *Relay) takeAlarm(id keys.ID) {
 	exit.ask(now)
 }
 
-// receiveWatch takes a Watch or an Alarm, and reports whether it was in order.
+// receiveWatch takes an alarm, a question or an answer, and reports whether it was in order.
 func (p *peer) receiveWatch(c *cell.Cell) bool {
 	switch {
-	case c.Kind == cell.Alarm && c.Len() == len(keys.ID{}) && p.role == upstream:
+	case c.Len() == len(keys.ID{}) && p.role == upstream:
 		p.relay.takeAlarm(keys.ID(c.Body()))
-	case c.Kind == cell.Alarm || c.Len() != 2:
+	case c.Len() != 2:
 		return false
 	case p.role == upstream:
 		p.relay.giveTurn(p)

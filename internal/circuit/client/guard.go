@@ -113,6 +113,7 @@ func (g *guard) linkClosed(why reason.Code) {
 
 func (g *guard) close() {
 	for _, circuit := range g.sortedCircuits() {
+		circuit.closing.behind = true // the user has waited for its closing to be answered
 		circuit.Pipe.Abort(reason.Closed)
 	}
 	g.user.client.endpoint.Timers.Stop(&g.timer)

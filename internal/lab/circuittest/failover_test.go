@@ -181,3 +181,81 @@ func TestExitThatCannotReachTheDestinationIsAvoided(t *testing.T) {
 	}
 	echo(t, dial(t, s, address, client.DialOptions{}), 10, nil)
 }
+
+// Twenty middles watch the exit, so each has its turn only every six seconds.
+func TestWatchingAnExitCostsTheSameForAnyNumberOfMiddles(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 20)), func(t *testing.T, n *Network) {
+		var idle []*client.Conn
+		address, exit := n.Host(echoStream), n.Nodes[1]
+		for range 80 {
+			s, _ := n.newSession()
+			conn := dial(t, s, address, client.DialOptions{Impatient: true})
+			echo(t, conn, 100, nil)
+			_ = conn.SetDeadline(time.Time{})
+			idle = append(idle, conn)
+		}
+		time.Sleep(10 * time.Second)
+		var packets atomic.Int32
+		n.Wire.Filter(func(p memnet.Packet) bool {
+			if p.From == exit.Listed.Addr || p.To == exit.Listed.Addr {
+				packets.Add(1)
+			}
+			return true
+		})
+		time.Sleep(time.Minute)
+		n.Wire.Filter(nil)
+		exit.Cut()
+		began := time.Now()
+		for _, conn := range idle {
+			if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, reason.ExitLost) {
+				t.Fatal(err)
+			}
+		}
+		perSecond, took := packets.Load()/60, time.Since(began)
+		t.Logf("%d packets a second, and the last circuit knew after %v", perSecond, took)
+		if perSecond > 12 || took > 2200*time.Millisecond {
+			t.Fail()
+		}
+	})
+}
+
+func TestFalseAlarmsCostAClientNothing(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		conn := dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
+		echo(t, conn, 100, nil)
+		time.Sleep(time.Second)
+		entry, exit := n.Nodes[0], n.Nodes[1]
+		liar, cells, bytes := n.puppetTo(n.Nodes[5], n.Nodes[2].identity), entry.Stats().EntryCells, exit.Stats().BytesIn
+		for range 1000 {
+			liar.do(func() { liar.send(cell.Watch, 0, exit.Listed.ID[:]...) })
+			time.Sleep(5 * time.Millisecond)
+		}
+		if bad := n.Nodes[5].Stats().Drops.BadCells; bad > 0 || conn.Err() != nil || entry.Stats().EntryCells > cells {
+			t.Errorf("%d alarms were out of order, and the circuit has %v", bad, conn.Err())
+		}
+		if asked := exit.Stats().BytesIn - bytes; asked > 4000 {
+			t.Errorf("the exit was sent %d bytes", asked)
+		}
+	})
+}
+
+// A new circuit would meet the same queue, and add to it.
+func TestStreamKeepsItsCircuitOnASlowPath(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
+		var slowUntil atomic.Pointer[time.Time]
+		slowUntil.Store(new(time.Now()))
+		n.playEntry(n.Nodes[0], func(_ *playedCircuit, c *cell.Cell, _ bool) bool {
+			return c.Kind != cell.Data || time.Now().After(*slowUntil.Load())
+		})
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		slowUntil.Store(new(time.Now().Add(20 * time.Second)))
+		if !s.send(t, time.Minute) || s.dials.Load() != 1 {
+			t.Errorf("the stream took %d circuits", s.dials.Load())
+		}
+	})
+}

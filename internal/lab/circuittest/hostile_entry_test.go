@@ -298,8 +298,10 @@ func (e *playedEntry) exitsShown() int {
 func TestShortRunsShareTheirCountOfFailures(t *testing.T) {
 	t.Parallel()
 	for name, sabotage := range map[string]func(*playedCircuit, *cell.Cell, bool) bool{
-		"it fails every build":  sabotages["it drops all that the exit sends"],
-		"it passes only builds": sabotages["it passes the build and no data"],
+		"it fails every build":            sabotages["it drops all that the exit sends"],
+		"it passes only builds":           sabotages["it passes the build and no data"],
+		"it passes only pings":            sabotages["it passes only short cells forward"],
+		"it passes only acknowledgements": sabotages["it passes only short cells back"],
 		"it feigns overload": func(circuit *playedCircuit, _ *cell.Cell, forward bool) bool {
 			if !forward {
 				circuit.sayLegsDown(reason.Overloaded)
@@ -339,6 +341,26 @@ func TestEntryThatSpoilsIdleCircuitsIsLeft(t *testing.T) {
 		time.Sleep(2 * time.Hour)
 		if err := s.user.Warning(); !errors.Is(err, client.ErrEntryLeft) {
 			t.Errorf("the warning is %v", err)
+		}
+	})
+}
+
+// It holds every cell up for as long as a slow path may.
+func TestEntryThatFeignsAQueueGetsNoDrawsForIt(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
+		entry := n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, _ bool) bool {
+			return c.Kind != cell.Data || time.Since(circuit.began)%(25*time.Second) > 20*time.Second
+		})
+		s, began := n.newSource(t, n.hostInbox(new(atomic.Bool))), time.Now()
+		for s.user.Warning() == nil && time.Since(began) < 6*time.Hour {
+			s.send(t, time.Second)
+			time.Sleep(time.Minute)
+		}
+		terms, circuits := int(time.Since(began)/(path.TermLife*4/5))+1, 0
+		entry.do(func() { circuits = len(entry.circuits) })
+		if t.Logf("%d circuits in at most %d terms, and the warning is %v", circuits, terms, s.user.Warning()); circuits > terms*5/4+9 {
+			t.Fail()
 		}
 	})
 }

@@ -50,10 +50,9 @@ const (
 	Mirror
 	// Echo is returned as it is, to measure a relay.
 	Echo
-	// Watch asks an exit for a sign of life. Its answer says when to ask again.
+	// Watch asks an exit for a sign of life, answers when to ask again, or names an exit that
+	// has not answered. It is the last kind that four bits hold.
 	Watch
-	// Alarm names an exit that has not answered, to the middles that may be watching it.
-	Alarm
 )
 
 // Cell is a message on one circuit of one link. It has one owner at a time.
