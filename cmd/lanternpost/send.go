@@ -165,20 +165,13 @@ func (s source) deliver(ctx context.Context, from message.State, text []byte) (r
 }
 
 func (s source) sendFile(ctx context.Context, file localFile) error {
-	stream, err := s.resume(s.file.State)
+	stream, _, err := s.connect(ctx, s.file.State) // first, so that a loss below is of this file alone
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	err = s.attach(ctx, stream, file)
-	startIsGone := errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost)
-	if err == nil || startIsGone {
-		// The inbox may have lost more than this file's start.
-		if _, err := s.accepted(ctx, stream); err != nil {
-			return err
-		}
-	}
-	if startIsGone {
+	if errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
 		fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
 		if err = s.file.Update(func(c *conversation.Conversation) { c.DropFile(file.Name()) }); err == nil {
 			err = s.attach(ctx, stream, file)

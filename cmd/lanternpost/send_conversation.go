@@ -99,11 +99,18 @@ func (s source) resume(state message.State) (*lanternpost.Stream, error) {
 	return s.client.ResumeStream(public)
 }
 
-// accepted waits until the inbox has accepted a stream's state, and returns how many replies wait.
-func (s source) accepted(ctx context.Context, stream *lanternpost.Stream) (waiting int, _ error) {
+// connect is resume, but waits until the inbox has accepted state. It returns how many replies wait.
+func (s source) connect(ctx context.Context, state message.State) (_ *lanternpost.Stream, waiting int, _ error) {
+	stream, err := s.resume(state)
+	if err != nil {
+		return nil, 0, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	return stream.Waiting(ctx)
+	if waiting, err = stream.Waiting(ctx); err != nil {
+		return nil, 0, errors.Join(err, stream.Close())
+	}
+	return stream, waiting, nil
 }
 
 func stateOf(stream *lanternpost.Stream) message.State {

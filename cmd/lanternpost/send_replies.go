@@ -42,15 +42,11 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 // showReplies prints the replies that follow state, and if wait is set and there
 // are none, the next to arrive. It saves their files in the folder into, unless that is "".
 func (s source) showReplies(ctx context.Context, state message.State, wait bool, into string) error {
-	stream, err := s.resume(state)
+	stream, waiting, err := s.connect(ctx, state)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	waiting, err := s.accepted(ctx, stream)
-	if err != nil {
-		return err
-	}
 	if waiting == 0 && !wait {
 		fmt.Fprintln(os.Stderr, "No new replies.")
 		return s.advance(stream) // the inbox may have named a new address

@@ -123,7 +123,7 @@ func (e *entryCircuit) lose(*peer, reason.Code) {
 	r.stats.EntryCircuits--
 }
 
-func (e *entryCircuit) rescue(*cell.Cell) {}
+func (e *entryCircuit) rescue(*cell.Cell) bool { return false }
 
 func (e *entryCircuit) sweep(now clock.Time) {
 	if now-e.renewedAt > lease {
@@ -171,9 +171,9 @@ func (l *entryLeg) lose(_ *peer, why reason.Code) {
 	l.circuit.client.sendLegDown(l.circuit.id, l.name, verdict)
 }
 
-func (l *entryLeg) rescue(c *cell.Cell) {
-	l.circuit.fan.Rescue(c)
+func (l *entryLeg) rescue(c *cell.Cell) bool {
 	l.stranded = true
+	return l.circuit.fan.Rescue(c)
 }
 
 // giveUp ends a stranded leg early if the circuit has no other to wait on.

@@ -232,6 +232,6 @@ func (l *exitLeg) receive(_ *peer, c *cell.Cell) bool {
 
 func (l *exitLeg) lose(*peer, reason.Code) { l.circuit.detach(l.slot, reason.Closed) }
 
-func (l *exitLeg) rescue(c *cell.Cell) { l.circuit.fan.Rescue(c) }
+func (l *exitLeg) rescue(c *cell.Cell) bool { return l.circuit.fan.Rescue(c) }
 
 func (l *exitLeg) sweep(clock.Time) {}

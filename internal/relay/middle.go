@@ -138,7 +138,7 @@ func (m *middleLeg) release() {
 	r.stats.MiddleLegs--
 }
 
-func (m *middleLeg) rescue(*cell.Cell) {}
+func (m *middleLeg) rescue(*cell.Cell) bool { return false }
 
 // waits reports whether the client wants to know of the exit's present silence.
 func (m *middleLeg) waits() bool {

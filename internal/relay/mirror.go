@@ -46,6 +46,6 @@ func (m mirror) receive(from *peer, c *cell.Cell) bool {
 
 func (m mirror) lose(_ *peer, why reason.Code) { m.Fail(&reason.Error{Code: why}) }
 
-func (m mirror) rescue(*cell.Cell) {}
+func (m mirror) rescue(*cell.Cell) bool { return false }
 
 func (m mirror) sweep(clock.Time) {}

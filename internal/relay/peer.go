@@ -38,7 +38,7 @@ type hop interface {
 	// lose ends the hop's use of a peer that has destroyed it or gone.
 	lose(from *peer, why reason.Code)
 	// rescue is shown a cell that is stuck on the hop's silent link, which it must not send on.
-	rescue(c *cell.Cell)
+	rescue(c *cell.Cell) (copied bool)
 	sweep(now clock.Time)
 }
 
@@ -204,10 +204,9 @@ func (p *peer) serveAsUpstream(listed *consensus.Relay) {
 
 func (h *handler) Silent(l *link.Link) {
 	p := l.Owner.(*peer)
-	l.Pending(func(c *cell.Cell) {
-		if target := p.hops[c.Circuit]; target != nil {
-			target.rescue(c)
-		}
+	l.Rescue(func(c *cell.Cell) bool {
+		target := p.hops[c.Circuit]
+		return target != nil && target.rescue(c)
 	})
 	if p.role != downstream {
 		return

@@ -66,6 +66,15 @@ type ack struct {
 
 func (a *ack) cached(i int) bool { return a.sack[i/8]>>(i%8)&1 != 0 }
 
+// gapsEnd returns the place of the last cell that is cached, or zero.
+func (a *ack) gapsEnd() int {
+	end := sackCells - 1
+	for end > 0 && !a.cached(end) {
+		end--
+	}
+	return end
+}
+
 func (f *frame) size() int {
 	n := headSize
 	if f.flags&isClose != 0 {

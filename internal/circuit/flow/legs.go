@@ -189,7 +189,7 @@ func (ls *legs) route(now clock.Time, copies int) split.Route {
 			ceilings[slot] = split.Full
 		}
 	}
-	if leastQueue == untimed {
+	if ls.roundTrip == 0 {
 		copies = split.Legs
 	}
 	return split.NewRoute(rank, ceilings, copies)

@@ -167,9 +167,9 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 		snd.progressAt = now
 	}
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
-	snd.window.adjust(min(arrived, maxWindow), snd.sent, s.legs.queue, s.legs.roundTrip)
+	snd.window.adjust(now, min(arrived, maxWindow), snd.sent, s.legs.queue, s.legs.roundTrip)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
-		snd.markLost(sackCells)
+		snd.markLost(snd.peer.gapsEnd())
 	}
 	return true
 }
@@ -195,7 +195,7 @@ func (s *Stream) firstTimeout() time.Duration {
 
 func (s *Stream) timeout() time.Duration {
 	const most = 4 * time.Second
-	return min(s.firstTimeout()<<min(s.send.timeouts, 4), most)
+	return min(s.firstTimeout()<<min(s.send.timeouts, 4), max(most, min(2*s.firstTimeout(), 3*most)))
 }
 
 func (s *Stream) timeoutAt() clock.Time {
@@ -215,20 +215,19 @@ func (s *Stream) checkTimeout(now clock.Time) {
 		return
 	}
 	snd := &s.send
-	silent := s.Silence(now) > s.timeout()/2
-	s.ping = s.ping || silent || !s.jammed(now)
+	s.ping = s.ping || snd.timeouts > 0 && !s.jammed(now)
 	if snd.sent > 0 {
-		s.blameLegs(now, snd.segments.At(0))
+		oldest := snd.segments.At(0)
+		// Cells that no later one has passed may only be in a queue, so the oldest goes alone.
+		// If that one got through and the rest still have not, they are lost too.
+		lost := max(snd.peer.gapsEnd(), 1)
+		if oldest.sentAt < snd.lostBefore && !s.jammed(now) {
+			lost = sackCells
+		}
+		s.blameLegs(now, oldest)
 		snd.window.halve(snd.sent)
-		snd.lostBefore, snd.peer.sack[0] = now-s.timeout()*3/4, snd.peer.sack[0]&^1
-		if s.jammed(now) { // what is younger is still in a queue
-			snd.lostBefore = now - s.firstTimeout()
-		}
-		if silent {
-			snd.markLost(cell.Reserve) // one small message; the answer will tell the rest
-		} else {
-			snd.markLost(sackCells)
-		}
+		snd.lostBefore, snd.peer.sack[0] = now-s.firstTimeout()*3/4, snd.peer.sack[0]&^1
+		snd.markLost(lost)
 	}
 	snd.progressAt = now
 	snd.timeouts++

@@ -13,7 +13,6 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
-	"lanternpost/internal/transport/pace"
 )
 
 // Memory is what all of a node's streams share.
@@ -34,8 +33,8 @@ type Stream struct {
 	recv   receiver
 	legs   legs
 
-	ping, survey bool // to be sent
-	pings        pace.Bucket
+	ping, survey bool       // to be sent
+	pingAt       clock.Time // the earliest time for the next
 	heardAt      clock.Time
 	askedAt      clock.Time // when we first sent something since heardAt that needs an answer
 	newestStamp  uint32
@@ -128,7 +127,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	f := frame{stamp: s.stamp(now)}
 	segment, bulk := s.nextSegment(now, room, &f)
 	switch {
-	case s.ping && s.mayPing(now):
+	case s.ping && now >= s.pingAt:
 		f.flags |= isPing
 	case s.survey:
 		f.flags |= isSurvey
@@ -146,7 +145,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 		s.survey = false
 		if f.flags&isPing != 0 {
 			s.ping = false
-			s.pings.Take(s.pingCost(now))
+			s.pingAt = max(s.pingAt, now-2*time.Second) + s.pingCost(now)
 		}
 	}
 	if s.askedAt == 0 && f.flags&(hasData|isPing) != 0 {
@@ -157,6 +156,9 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 		if s.send.timeouts == 0 && !s.jammed(now) { // the path works, so the doubt is about a leg
 			f.leastSize, s.legs.tested = s.legs.surveySize(), true
 		}
+	}
+	if segment != nil && !bulk && s.send.timeouts > 2 { // the ranking of the legs has failed
+		copies = split.Legs
 	}
 	c := s.emit(now, &f, bulk, copies)
 	if segment != nil {
@@ -179,22 +181,19 @@ func (s *Stream) Deadline(now clock.Time) clock.Time {
 		due = min(due, flush)
 	}
 	if s.ping {
-		due = min(due, clock.Lazy(s.pings.Reaches(0, 1)))
+		due = min(due, clock.Lazy(s.pingAt))
 	}
 	return due
 }
 
-// A ping and its answer cross every leg, so they come from a budget, counted in seconds.
-func (s *Stream) mayPing(now clock.Time) bool {
-	const burst = 5
-	return s.pings.Refill(now, 1, burst) > 0
-}
-
-func (s *Stream) pingCost(now clock.Time) int {
+// pingCost is how long a ping puts off the next. It and its answer cross every leg, so
+// they must grow rarer as the path grows slower.
+func (s *Stream) pingCost(now clock.Time) time.Duration {
+	cost := max(time.Second, min(2*s.Silence(now), 8*time.Second), 3*s.legs.slowest-2*time.Second)
 	if s.jammed(now) {
-		return 5
+		return max(cost, 5*time.Second)
 	}
-	return 1
+	return cost
 }
 
 // Ping times every leg both ways, and renews the circuit's leases.

@@ -4,13 +4,13 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
-	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
 )
 
 const (
 	// Links pace every hop, so a stream can start with a typical attachment's worth.
 	initialWindow        = 256 // cells
-	minWindow, maxWindow = cell.Reserve, 2048
+	minWindow, maxWindow = 2, 2048
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
 	// keep the narrowest hop busy.
 	targetQueue = 150 * time.Millisecond
@@ -22,9 +22,10 @@ const (
 // window bounds a stream's cells in flight, over all its legs. It does not set the
 // rate, which the links' grants do, but the backlog that relays hold.
 type window struct {
-	cells  float64
-	usedAt clock.Time
-	full   bool // it has held a cell back since the last adjustment
+	cells    float64
+	usedAt   clock.Time
+	standing pace.StandingQueue
+	full     bool // it has held a cell back since the last adjustment
 }
 
 func (w *window) reset() { w.cells = initialWindow }
@@ -42,10 +43,12 @@ func (w *window) admits(now clock.Time, inFlight int) bool {
 }
 
 // adjust at most doubles or halves the window's used part in a round trip.
-func (w *window) adjust(arrived, inFlight int, queue, roundTrip time.Duration) {
+func (w *window) adjust(now clock.Time, arrived, inFlight int, queue, roundTrip time.Duration) {
 	if arrived <= 0 {
 		return
 	}
+	w.cells = max(w.cells, w.standing.Observe(now, queue, targetQueue, min(w.cells, float64(inFlight+arrived))))
+	queue = max(queue-w.standing.Allowed(now), 0)
 	if queue > jammedQueue { // or chat, which never fills its window, would never slow down
 		w.cells = min(w.cells, float64(inFlight+arrived))
 	}

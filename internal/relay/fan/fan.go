@@ -2,8 +2,6 @@
 package fan
 
 import (
-	"slices"
-
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
@@ -70,7 +68,7 @@ func (f *Fan) Send(c *cell.Cell, limit int) bool {
 	return true
 }
 
-// sendChat uses the quickest legs that answer, or if none does, all of them.
+// sendChat uses the quickest legs, of those that answer if any does.
 // It declines a cell that must go as bulk.
 func (f *Fan) sendChat(c *cell.Cell) bool {
 	route, answering := split.Route(c.Route), f.Answering()
@@ -78,12 +76,12 @@ func (f *Fan) sendChat(c *cell.Cell) bool {
 	n := 0
 	for place := range split.Legs {
 		leg := f.legs[route.Rank(place)]
-		if leg != nil && (!answering || n < route.Copies() && leg.Link.Silence() == 0) {
+		if leg != nil && n < route.Copies() && (!answering || leg.Link.Silence() == 0) {
 			chosen[n] = leg
 			n++
 		}
 	}
-	if n == 0 || !chosen[0].Link.TakesAsChat(&chosen[0].queue, c, f.backlogged()) {
+	if n == 0 || !chosen[0].Link.TakesAsChat(&chosen[0].queue, c) {
 		return false
 	}
 	for i := n - 1; i >= 0; i-- {
@@ -98,10 +96,6 @@ func (f *Fan) sendChat(c *cell.Cell) bool {
 	return true
 }
 
-func (f *Fan) backlogged() bool {
-	return f.waiting.Len() > 0 || slices.ContainsFunc(f.legs[:], func(leg *Leg) bool { return leg != nil && leg.queue.Len() > 0 })
-}
-
 // Answering reports whether any leg's link answers.
 func (f *Fan) Answering() bool {
 	for _, leg := range f.legs {
@@ -113,9 +107,9 @@ func (f *Fan) Answering() bool {
 }
 
 // Rescue copies a cell that is stuck on a silent link to another leg, once.
-func (f *Fan) Rescue(stuck *cell.Cell) {
+func (f *Fan) Rescue(stuck *cell.Cell) (copied bool) {
 	if stuck.Route == (split.Route{}) || !f.Answering() {
-		return
+		return false
 	}
 	c := f.Cells.Clone(stuck)
 	stuck.Route = split.Route{}
@@ -123,6 +117,7 @@ func (f *Fan) Rescue(stuck *cell.Cell) {
 		f.waiting.PushFront(c)
 		f.deal()
 	}
+	return true
 }
 
 // Refill deals waiting cells to the legs that have room.

@@ -25,7 +25,7 @@ type host struct {
 }
 
 func (h *host) Accept(*link.Link) bool         { return true }
-func (h *host) Silent(l *link.Link)            { l.Pending(h.fan.Rescue) }
+func (h *host) Silent(l *link.Link)            { l.Rescue(h.fan.Rescue) }
 func (h *host) Closed(*link.Link, reason.Code) {}
 func (h *host) Sweep(clock.Time)               {}
 

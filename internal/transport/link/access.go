@@ -14,7 +14,7 @@ const (
 	// mostChat leaves bulk enough to keep its circuits alive.
 	mostChat = 0.9
 	// sharedQueue is the queue that a node lets stand in a line that all its peers share.
-	sharedQueue = 10 * time.Millisecond
+	sharedQueue = 15 * time.Millisecond
 	// unknownBandwidth is where a node without a setting starts. Its links start slower.
 	unknownBandwidth = 1e9
 	// A node whose packets lie unread for this long is short of CPU even for chat.
@@ -94,8 +94,9 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	}
 	a.updatedAt = now
 	chatWaits := s.ready[Chat].Len() > 0
-	a.out.poll.Held(s.ready[Bulk].Len()+s.ready[Measuring].Len() > 0, chatWaits && a.strain > 0.2)
-	a.in.poll.Held(a.intakes[Bulk].Full(), a.intakes[Chat].Full() && a.strain > 0.2)
+	a.out.poll.Held(s.ready[Bulk].Len()+s.ready[Measuring].Len() > 0, chatWaits && a.strain > 0.2, float64(s.legs[Bulk])/pace.WholeCircuit)
+	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
+	a.in.poll.Held(bulk.Full() || bulk.Held() && bulk.Demand() > chat.Demand(), chat.Full() && a.strain > 0.2, bulk.Circuits())
 	if round, ended := a.out.poll.Close(now, false); ended {
 		a.out.Update(now, round)
 	}
@@ -109,11 +110,11 @@ func (a *access) update(now clock.Time, s *scheduler) {
 		a.lateness, a.unread, a.packets = late, 0, 0
 	}
 	capacity := InboundShare * a.in.Rate()
-	a.intakes[Chat].Update(now, a.chatRate(now, &a.in))
-	a.intakes[Bulk].Update(now, max(capacity-a.intakes[Chat].Demand(), capacity*(1-mostChat)/2))
+	chat.Update(now, a.chatRate(now, &a.in))
+	bulk.Update(now, max(capacity-chat.Demand(), capacity*(1-mostChat)/2))
 
 	a.strain *= math.Exp(-float64(elapsed) / float64(strainMemory))
-	if now >= a.chatCapUntil && (chatWaits || a.intakes[Chat].Full()) || a.lateness > lateForChat {
+	if now >= a.chatCapUntil && (chatWaits || chat.Full()) || a.lateness > lateForChat {
 		a.strain += float64(min(elapsed, 2*pace.IntakePeriod)) / float64(strainMemory)
 	}
 }

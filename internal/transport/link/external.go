@@ -23,7 +23,7 @@ type External struct {
 }
 
 // ExternalTurn returns how much an External should send at a time.
-func (e *Endpoint) ExternalTurn() int { return pace.WholeCircuit * e.quantum() }
+func (e *Endpoint) ExternalTurn() int { return pace.WholeCircuit * e.quantum(Bulk) }
 
 // SendExternal waits until x may send size bytes, which will bring acks bytes back.
 // It releases the lock meanwhile.
@@ -33,7 +33,7 @@ func (e *Endpoint) SendExternal(x *External, size, acks int) {
 		level = Chat
 	}
 	x.waiting, x.served.L = size, e
-	e.scheduler.ready[level].Push(x)
+	e.scheduler.list(level, x, pace.WholeCircuit)
 	e.Transmit()
 	for x.waiting > 0 {
 		x.served.Wait()
@@ -42,15 +42,13 @@ func (e *Endpoint) SendExternal(x *External, size, acks int) {
 	e.access.intakes[Chat].Count(e.now, &e.access.externalAcks, acks, 1, false)
 }
 
-func (x *External) send(e *Endpoint, _ Class) (size int) {
+func (x *External) send(e *Endpoint, _ Class) (size int, more bool) {
 	size, x.waiting = x.waiting, 0
 	x.served.Signal()
 	e.spend(size)
 	e.access.out.poll.Delivered(size)
-	return size
+	return size, false
 }
-
-func (x *External) turn(*Endpoint, Class) int { return 0 }
 
 func (x *External) endTurn(Class, bool) {}
 

@@ -73,16 +73,16 @@ type report struct {
 	weight int           // how many circuits have bulk waiting
 }
 
-// A queue takes one byte: milliseconds up to fineQueue, then steps of coarseStep.
-const fineQueue, coarseStep, noQueue = 128, 16, 255
+// A queue takes one byte, on a logarithmic scale that reaches 13 s.
+const queueUnit, queueSteps, noQueue = 2 * time.Millisecond, 20, 255
 
 func (r *report) put(b []byte) {
 	be.PutUint16(b, r.stamp)
 	be.PutUint32(b[2:], r.largest)
 	be.PutUint32(b[6:], r.earlier)
 	b[10], b[11], b[16] = r.ackDelay, noQueue, byte(min(r.weight, maxWeight))
-	if ms := r.queue.Milliseconds(); r.queue != pace.Unknown {
-		b[11] = byte(min(ms, fineQueue+(ms-fineQueue)/coarseStep, noQueue-1))
+	if r.queue != pace.Unknown {
+		b[11] = byte(min(math.Round(queueSteps*math.Log2(1+float64(r.queue)/float64(queueUnit))), noQueue-1))
 	}
 	for class, grant := range r.grants {
 		be.PutUint16(b[12+2*class:], uint16(math.Float32bits(float32(grant))>>15))
@@ -97,8 +97,8 @@ func parseReport(b []byte) report {
 		stamp: be.Uint16(b), largest: be.Uint32(b[2:]), earlier: be.Uint32(b[6:]),
 		ackDelay: b[10], queue: pace.Unknown, weight: max(int(b[16]&maxWeight), 1),
 	}
-	if steps := time.Duration(b[11]); steps != noQueue {
-		r.queue = max(steps, fineQueue+(steps-fineQueue)*coarseStep) * time.Millisecond
+	if b[11] != noQueue {
+		r.queue = time.Duration((math.Exp2(float64(b[11])/queueSteps) - 1) * float64(queueUnit))
 	}
 	// A grant is a float32 without its sign and its last 15 bits. These are 1 KiB/s and 8 GiB/s.
 	const least, most = 137 << 8, 160 << 8

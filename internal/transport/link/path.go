@@ -10,14 +10,16 @@ import (
 const (
 	// pathQueue is the queue that a link lets stand. It is longer than sharedQueue, so that
 	// where many links meet one bottleneck, their node acts first and shares it fairly.
-	pathQueue = 35 * time.Millisecond
+	// A client's is longer still, since radio links jitter.
+	pathQueue, clientQueue = 30 * time.Millisecond, 55 * time.Millisecond
 	// unknownPath is where a link starts if either end's capacity is unknown, in bytes a second.
 	unknownPath = 16e6 / 8
 	// A round of fewer packets tells jitter from a queue too poorly.
 	roundPackets, mostJitter = 4, 300 * time.Millisecond
 	// A train takes at most trainTime of the path, and follows the last within trainGap.
-	trainTime, trainGap = 2 * time.Millisecond, 40 * time.Millisecond
-	mostTrain           = 16 // packets
+	trainTime, trainGap     = 2 * time.Millisecond, 40 * time.Millisecond
+	mostTrain               = 16 // packets
+	outageLosses, outageGap = 3, time.Second
 )
 
 // path is what a link's sender knows of the way to its peer.
@@ -28,7 +30,10 @@ type path struct {
 	roundAt  clock.Time
 	voter    pace.Voter
 	// shortened is how many packets a train has lost of its length. Some paths drop trains whole.
-	shortened float32
+	shortened  float32
+	lostInARow int
+	outageAt   clock.Time
+	excused    bool // that outage
 }
 
 // Traffic is a link's running totals.
@@ -63,9 +68,21 @@ func (l *Link) controller() *pace.Controller {
 		if l.endpoint.key != nil {
 			start = max(start, float64(l.Capacity)/8)
 		}
-		c.Reset(start, false, pathQueue)
+		target := pathQueue
+		if l.Whole {
+			target = clientQueue
+		}
+		c.Reset(start, false, target)
 	}
 	return c
+}
+
+// carried returns the bytes a second that the path is thought to carry for a class.
+func (l *Link) carried(class Class) float64 {
+	if class == Chat {
+		return l.controller().ChatRate()
+	}
+	return l.controller().Rate()
 }
 
 // delivered takes a packet that the peer has acknowledged.
@@ -84,6 +101,15 @@ func (l *Link) delivered(size int) {
 // lost takes a packet that later ones have overtaken.
 func (l *Link) lost() {
 	e, p := l.endpoint, &l.path
+	// Many in a row are an outage, which says nothing of congestion unless it is frequent.
+	l.traffic.Lost++
+	p.lostInARow++
+	if p.lostInARow == outageLosses+1 {
+		p.excused, p.outageAt = e.now-p.outageAt > outageGap, e.now
+	}
+	if p.lostInARow > outageLosses && p.excused {
+		return
+	}
 	p.round.Packets++
 	p.round.Lost++
 	p.shortened = min(p.shortened+1, mostTrain)
@@ -104,7 +130,7 @@ func (l *Link) measure(queue time.Duration) {
 		}
 	}
 	r := &p.round
-	r.Elapsed, r.RoundTrip = e.now-p.roundAt, l.repair.smoothed
+	r.Elapsed, r.RoundTrip = e.now-p.roundAt, l.repair.least
 	if r.Elapsed < pace.RoundLength || r.Elapsed < pace.LongestRound && r.Packets < roundPackets {
 		return
 	}
@@ -112,8 +138,7 @@ func (l *Link) measure(queue time.Duration) {
 	if r.Queue < mostJitter && (r.Packets < roundPackets || r.Elapsed > 2*pace.LongestRound) {
 		r.Queue = pace.Unknown
 	}
-	r.Flows = float64(min(l.weight(Bulk, l.out.rings[Bulk].size), maxWeight)) / pace.WholeCircuit
-	r.ChatHeld = l.out.held[Chat] && l.Rate(Chat) == l.path.ChatRate()
+	r.Circuits = float64(min(l.weight(Bulk, l.out.circuits()), maxWeight)) / pace.WholeCircuit
 	l.controller().Update(e.now, *r)
 	p.round, p.roundAt = pace.Round{Queue: pace.Unknown}, e.now
 }

@@ -1,43 +1,26 @@
 package link
 
 import (
-	"time"
-
-	"lanternpost/internal/base/clock"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/pace"
 )
 
-const (
-	// A circuit whose chat has waited for a link this long on end has a standing queue.
-	standingChat = 100 * time.Millisecond
-	// shortCell is the most that holds only an acknowledgement or a receipt.
-	shortCell = cell.MaxBody / 4
-)
-
 // Queue holds one circuit's cells for one link, and must never serve another. It must not be copied.
 type Queue struct {
-	// Source, if set, is called whenever a bulk cell has left, or the link becomes held.
-	Source    interface{ Refill() }
-	flows     [classes]flow
-	chatSince clock.Time
-	meter     pace.Meter
-	link      *Link // set while it may have chat
+	// Source, if set, is called whenever a cell that had to wait has left, or the link becomes held.
+	Source interface{ Refill() }
+	flows  [classes]flow
+	meter  pace.Meter
+	link   *Link // set while it may have chat
 }
 
-// Len returns the number of bulk cells waiting.
-func (q *Queue) Len() int { return q.flows[Bulk].cells.Len() }
+// Len returns the number of cells waiting.
+func (q *Queue) Len() int { return q.flows[Chat].cells.Len() + q.flows[Bulk].cells.Len() }
 
-// TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its sender marked it
-// as chat, while its circuit is sparse: within a small rate, and with no standing queue here. Bulk that
-// waits elsewhere in the node is backlog too. A short cell passes a queue, since its answer drains one.
-func (l *Link) TakesAsChat(q *Queue, c *cell.Cell, backlog bool) bool {
-	now := l.endpoint.now
-	if q.flows[Chat].cells.Len() == 0 || !l.keyed || l.repair.probes > 0 {
-		q.chatSince = now
-	}
-	backlog = backlog || q.Len() > 0 || now-q.chatSince > standingChat
-	return !c.Bulk && (!backlog || c.Len() <= shortCell) && q.meter.Chat(now, c.Len())
+// TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its
+// sender marked it as chat, while its circuit keeps within a small rate.
+func (l *Link) TakesAsChat(q *Queue, c *cell.Cell) bool {
+	return !c.Bulk && q.meter.Chat(l.endpoint.now, c.Len())
 }
 
 // Cancel empties q and hands back its bulk. Its chat is still sent, since it may say why the circuit has ended.

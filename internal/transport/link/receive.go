@@ -16,6 +16,8 @@ const (
 	// Bulk that is within its grant can wait longer, which halves a sparse link's packets.
 	ackDelay, bulkAckDelay = 15 * time.Millisecond, 120 * time.Millisecond
 	ackPackets             = 12
+	// Packets that are missing after this long a silence were lost to an outage.
+	outageSilence = 300 * time.Millisecond
 	// Over delaySpan clocks drift a few milliseconds, and a queue seldom stands throughout.
 	delaySpan = 40 * time.Second
 )
@@ -220,7 +222,7 @@ func (l *Link) observe(counter uint64, size int, r *report) {
 	}
 	poll := &e.access.in.poll
 	poll.Queue(&in.voter, queue)
-	switch outage := missing >= outageProbes && e.now-l.heardAt > outageTime; {
+	switch outage := missing > outageLosses && e.now-l.heardAt > outageSilence; {
 	case counter < in.largest:
 		poll.Found(&in.voter)
 	case missing > 0 && !outage:

@@ -18,20 +18,18 @@ const (
 	// A link closes only after this many probes, so that a pause of our own does not close it.
 	minProbes   = 4
 	maxProbeGap = time.Second
-	// What is lost in an outage says nothing of congestion.
-	outageProbes, outageTime = 3, 300 * time.Millisecond
 )
 
 // repair keeps a link's cells until the peer has them.
 type repair struct {
 	flight              deque.Deque[sentPacket]
-	cells               [classes]int // in flight
+	cells, bytes        [classes]int // in flight
 	probed              sentPacket   // one whose cells were sent again, and which may yet arrive
 	largestAcked        uint64
 	lastLost            uint64
-	outageUntil         uint64        // the last packet that was sent into one
 	slack               time.Duration // for a path that has been seen to reorder
 	smoothed, variation time.Duration
+	least               time.Duration
 	probes              int // unanswered ones, in a row
 	silentSince         clock.Time
 	probedAt            clock.Time
@@ -53,6 +51,9 @@ func (r *repair) count(cells *cell.FIFO, sign int) {
 		class = Bulk
 	}
 	r.cells[class] += sign * cells.Len()
+	for c := range cells.All {
+		r.bytes[class] += sign * c.WireSize()
+	}
 }
 
 // awaits reports whether a packet that ends with echo is in flight.
@@ -66,6 +67,9 @@ func (r *repair) awaits(echo [echoSize]byte) bool {
 }
 
 func (r *repair) sample(roundTrip time.Duration) {
+	if r.least == 0 || roundTrip < r.least {
+		r.least = roundTrip
+	}
 	if r.smoothed == 0 {
 		r.smoothed, r.variation = roundTrip, roundTrip/16
 		return
@@ -83,15 +87,12 @@ func (l *Link) onReport(r *report, newest bool) {
 	if largest > l.out.counter {
 		return
 	}
-	if largest > rep.largestAcked && rep.probes >= outageProbes {
-		rep.outageUntil = l.out.counter
-	}
 	var lateSince clock.Time
 	if p := &rep.probed; p.counter != 0 && p.counter <= largest {
 		if r.acks(p.counter, largest) {
 			lateSince = p.at
 		} else {
-			l.lostUnlessOutage(p.counter)
+			l.lost()
 		}
 		p.counter = 0
 	}
@@ -124,13 +125,6 @@ func (l *Link) onReport(r *report, newest bool) {
 	l.offer()
 }
 
-func (l *Link) lostUnlessOutage(counter uint64) {
-	l.traffic.Lost++
-	if counter > l.repair.outageUntil {
-		l.lost()
-	}
-}
-
 // settle forgets the oldest packets that have arrived, resends those that later
 // ones have overtaken, and sets the timer for the rest.
 func (l *Link) settle() {
@@ -147,8 +141,10 @@ func (l *Link) settle() {
 				return
 			}
 			rep.lastLost = p.counter
-			l.lostUnlessOutage(p.counter)
+			l.lost()
 			l.resend(p)
+		} else {
+			l.path.lostInARow = 0
 		}
 		rep.flight.Pop()
 	}
@@ -239,7 +235,7 @@ func (l *Link) resend(p *sentPacket) {
 		c := p.cells.Pop()
 		c.Losses++
 		switch {
-		case c.Losses > maxLosses:
+		case c.Losses > maxLosses && !l.Whole: // whose circuits have no other way
 			if !c.Bulk {
 				l.holdChat(-1)
 			}
@@ -252,26 +248,44 @@ func (l *Link) resend(p *sentPacket) {
 	}
 }
 
-// Pending visits every cell that the peer may not have yet. The cells stay the
-// link's, and the caller must not send on this link meanwhile.
-func (l *Link) Pending(visit func(*cell.Cell)) {
-	l.eachFIFO(func(q *cell.FIFO) {
-		for c := range q.All {
-			visit(c)
-		}
-	})
-}
-
-func (l *Link) discard() { l.eachFIFO(l.release) }
-
-func (l *Link) eachFIFO(visit func(*cell.FIFO)) {
+// Rescue offers every cell that the peer may not have yet, and rescue reports whether it has sent a
+// copy another way. The link then forgets the cell, unless it is in flight. rescue must not send on this link.
+func (l *Link) Rescue(rescue func(*cell.Cell) bool) {
 	for i := range l.repair.flight.Len() {
-		visit(&l.repair.flight.At(i).cells)
+		for c := range l.repair.flight.At(i).cells.All {
+			rescue(c)
+		}
+	}
+	offer := func(cells *cell.FIFO) {
+		var rescued cell.FIFO
+		for range cells.Len() {
+			if c := cells.Pop(); rescue(c) {
+				rescued.Push(c)
+			} else {
+				cells.Push(c)
+			}
+		}
+		l.release(&rescued)
 	}
 	for class := range classes {
-		visit(&l.out.first[class])
+		offer(&l.out.first[class])
 		for f := range l.out.rings[class].all {
-			visit(&f.cells)
+			offer(&f.cells)
+			if f.cells.Len() == 0 {
+				f.leave()
+			}
+		}
+	}
+}
+
+func (l *Link) discard() {
+	for i := range l.repair.flight.Len() {
+		l.release(&l.repair.flight.At(i).cells)
+	}
+	for class := range classes {
+		l.release(&l.out.first[class])
+		for f := range l.out.rings[class].all {
+			l.release(&f.cells)
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// paceGrid lines up pacing deadlines, so that links share a wake-up.
 	paceGrid = 2 * time.Millisecond
+	// chatPerBulk leaves bulk enough to keep its circuits alive.
+	chatPerBulk = 9
 	// chatOverdraft is how far chat may run ahead of the outbound line.
 	chatOverdraft = 10 * time.Millisecond
 )
@@ -31,12 +33,16 @@ const (
 
 // client is a Link or an External, as the scheduler sees it.
 type client interface {
-	// send sends once, and returns how many bytes, or zero if it cannot.
-	send(e *Endpoint, level Class) int
-	// turn is how many bytes it may send in a row.
-	turn(e *Endpoint, level Class) int
+	// send sends once, and returns how many bytes, and whether it may have more.
+	send(e *Endpoint, level Class) (size int, more bool)
 	// endTurn says that it is no longer listed.
 	endTurn(level Class, sent bool)
+}
+
+// turn is a client's place in a round robin.
+type turn struct {
+	client
+	weight int
 }
 
 // scheduler shares the node's outbound line, by weighted round robin at each level. It
@@ -44,9 +50,17 @@ type client interface {
 type scheduler struct {
 	// All traffic is charged to line, but chat waits only for its own bucket.
 	line, chat pace.Bucket
-	ready      [levels]deque.Deque[client]
+	ready      [levels]deque.Deque[turn]
+	legs       [levels]int // the weights of those that are ready
 	sent       [levels]int // bytes, in the turn that is under way
 	closed     bool
+	// owed is the part of chat's bytes that waiting bulk has yet to get.
+	owed int
+}
+
+func (s *scheduler) list(level Class, c client, weight int) {
+	s.ready[level].Push(turn{c, weight})
+	s.legs[level] += weight
 }
 
 // level is where the scheduler puts one of the link's classes.
@@ -66,19 +80,17 @@ func (l *Link) offer() {
 func (l *Link) offerClass(class Class) {
 	if !l.out.listed[class] && l.maySend(class) {
 		l.out.listed[class] = true
-		l.endpoint.scheduler.ready[l.level(class)].Push(l)
+		l.endpoint.scheduler.list(l.level(class), l, min(l.weight(class, l.out.rings[class].size), maxWeight))
 	}
 }
 
-// weight is a link's share of a class, given how many of its circuits have bulk waiting.
+// weight is a link's share of a class, in legs, given how many of its circuits have cells waiting.
 func (l *Link) weight(class Class, circuits int) int {
-	const mostFromOneUser, chatBetweenRelays = 2, 32
+	const mostFromOneUser = 2
 	switch {
-	case class == Chat && l.Whole:
-		return 1
-	case class == Chat:
-		return chatBetweenRelays
-	case l.Measuring:
+	case class == Chat && !l.Whole: // it takes one leg
+		return pace.WholeCircuit * max(circuits, 1)
+	case class == Bulk && l.Measuring:
 		return 1 << 14
 	case l.Whole:
 		return pace.WholeCircuit * min(max(circuits, 1), mostFromOneUser)
@@ -86,16 +98,9 @@ func (l *Link) weight(class Class, circuits int) int {
 	return max(circuits, 1)
 }
 
-func (l *Link) send(_ *Endpoint, level Class) int { return l.sendPacket(min(level, Bulk)) }
-
-func (l *Link) turn(e *Endpoint, level Class) int {
-	switch level {
-	case Chat:
-		return l.weight(Chat, 0) * MaxPacket
-	case Measuring:
-		return e.quantum()
-	}
-	return min(l.weight(Bulk, l.out.rings[Bulk].size), maxWeight) * e.quantum()
+func (l *Link) send(_ *Endpoint, level Class) (size int, more bool) {
+	size = l.sendPacket(min(level, Bulk))
+	return size, size > 0 && level != Measuring
 }
 
 func (l *Link) endTurn(level Class, sent bool) {
@@ -106,9 +111,12 @@ func (l *Link) endTurn(level Class, sent bool) {
 	}
 }
 
-// quantum is the turn of one leg's bulk. A fast node's is longer, so that trains stay whole.
-func (e *Endpoint) quantum() int {
+// quantum is the turn of one leg. A fast node's is longer for bulk, so that trains stay whole.
+func (e *Endpoint) quantum(level Class) int {
 	const length, mostPackets = time.Millisecond, 8
+	if level == Chat {
+		return MaxPacket / 2
+	}
 	return min(max(int(e.access.out.Rate()*length.Seconds())/MaxPacket, 1), mostPackets) * MaxPacket
 }
 
@@ -131,6 +139,8 @@ func (e *Endpoint) nextLevel() (level Class, at clock.Time) {
 		chatAt = e.chatRoomAt()
 	}
 	switch {
+	case e.scheduler.owed > 0 && ready[Bulk].Len() > 0:
+		return Bulk, e.now
 	case chatAt <= e.now:
 	case ready[Measuring].Len() > 0:
 		return Measuring, min(chatAt, e.lineRoomAt())
@@ -144,14 +154,20 @@ func (e *Endpoint) nextLevel() (level Class, at clock.Time) {
 func (e *Endpoint) serve(level Class) {
 	s := &e.scheduler
 	first := *s.ready[level].At(0)
-	size := first.send(e, level)
+	size, more := first.send(e, level)
 	e.Counters.Out[level] += uint64(size)
 	if level == Chat {
 		s.chat.Take(size)
+		if s.ready[Bulk].Len() > 0 {
+			s.owed += size / chatPerBulk
+		}
+	} else if s.owed > 0 {
+		s.owed = max(s.owed-size, -MaxPacket)
 	}
 	s.sent[level] += size
-	if size == 0 || s.sent[level] >= first.turn(e, level) {
+	if !more || s.sent[level] >= first.weight*e.quantum(level) {
 		s.sent[level] = 0
+		s.legs[level] -= first.weight
 		s.ready[level].Pop()
 		first.endTurn(level, size > 0)
 	}

@@ -96,7 +96,7 @@ func (l *Link) release(cells *cell.FIFO) {
 // Forward sends one of a circuit's cells, and takes ownership of it. It is SendChat if the link
 // TakesAsChat, and otherwise SendBulk.
 func (l *Link) Forward(q *Queue, c *cell.Cell) {
-	if l.TakesAsChat(q, c, false) {
+	if l.TakesAsChat(q, c) {
 		l.SendChat(q, c)
 	} else {
 		l.SendBulk(q, c)
@@ -134,6 +134,9 @@ func (s *sender) front(class Class) *cell.FIFO {
 	return nil
 }
 
+// circuits returns how many have cells waiting.
+func (s *sender) circuits() int { return max(s.rings[Chat].size, s.rings[Bulk].size) }
+
 // take removes a packet's worth of cells of a class.
 func (s *sender) take(class Class) (cells cell.FIFO) {
 	room := MaxPacket - sealedSize
@@ -143,7 +146,8 @@ func (s *sender) take(class Class) (cells cell.FIFO) {
 		if from == &s.first[class] {
 			continue
 		}
-		if q := s.rings[class].advance(); class == Bulk {
+		q := s.rings[class].advance()
+		if class == Bulk || q.Len() > 0 {
 			q.refill()
 		}
 	}
@@ -153,10 +157,7 @@ func (s *sender) take(class Class) (cells cell.FIFO) {
 // Rate returns the bytes a second at which a class may be sent: the lower of what the
 // peer grants and what the path carries.
 func (l *Link) Rate(class Class) float64 {
-	carried := l.controller().Rate()
-	if class == Chat {
-		carried = l.controller().ChatRate()
-	}
+	carried := l.carried(class)
 	age, granted := l.endpoint.now-l.out.grantedAt, l.out.grants[class]
 	if granted > 0 && (age < grantLife || l.out.held[class]) {
 		return min(granted, carried)
@@ -176,6 +177,10 @@ func (l *Link) sendPacket(class Class) int {
 	if !l.maySend(class) {
 		return 0
 	}
+	if l.windowRoom(class) <= 0 {
+		l.hold(class, true)
+		return 0
+	}
 	rate, train, needed := l.Rate(class), 0.0, 0.0
 	depth := MaxPacket + rate*(3*paceGrid).Seconds()
 	if class == Chat {
@@ -192,8 +197,7 @@ func (l *Link) sendPacket(class Class) int {
 		out.saving = tokens <= needed
 	}
 	if tokens <= needed {
-		out.hold(class)
-		l.path.round.BulkHeld = l.path.round.BulkHeld || class == Bulk && rate == l.path.Rate()
+		l.hold(class, rate == l.carried(class))
 		// The rate may rise meanwhile, but a report that says so offers the link again.
 		l.wakeBy(onGrid(out.buckets[class].Reaches(train, rate), paceGrid))
 		return 0
@@ -202,18 +206,32 @@ func (l *Link) sendPacket(class Class) int {
 	if tokens >= depth || out.front(class) == nil {
 		out.held[class] = false
 	}
+	if out.front(class) != nil && l.windowRoom(class) <= MaxPacket { // so that the peer acknowledges soon
+		out.held[class] = true
+	}
 	size := l.launch(cells)
 	out.buckets[class].Take(size)
 	l.endpoint.outbox[len(l.endpoint.outbox)-1].Train = train >= 2*MaxPacket
 	return size
 }
 
-// hold marks a class as held, and lets the sources of bulk turn to other links.
-func (s *sender) hold(class Class) {
-	news := !s.held[class]
-	s.held[class] = true
+// windowRoom returns how many more bytes of a class may be in flight.
+func (l *Link) windowRoom(class Class) float64 {
+	chat, bulk := l.controller().Windows()
+	if class == Chat {
+		return max(chat, leastChatBurst) - float64(l.repair.bytes[Chat])
+	}
+	return max(bulk, 2*MaxPacket) - float64(l.repair.bytes[Bulk])
+}
+
+// hold marks a class as held, by the path or else by a grant, and lets the sources of bulk turn to other links.
+func (l *Link) hold(class Class, byPath bool) {
+	round, news := &l.path.round, !l.out.held[class]
+	round.ChatHeld = round.ChatHeld || byPath && class == Chat
+	round.BulkHeld = round.BulkHeld || byPath && class == Bulk
+	l.out.held[class] = true
 	if news && class == Bulk {
-		for f := range s.rings[Bulk].all {
+		for f := range l.out.rings[Bulk].all {
 			f.queue.refill()
 		}
 	}
@@ -271,7 +289,7 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 	r := report{
 		stamp: uint16(e.now / stampUnit), largest: uint32(in.largest), earlier: in.earlier,
 		ackDelay: uint8(min((e.now-in.largestAt)/time.Millisecond, 255)), queue: in.queue,
-		grants: l.grants(), held: out.held, weight: out.rings[Bulk].size,
+		grants: l.grants(), held: out.held, weight: out.circuits(),
 	}
 	r.put(packet[clearSize:])
 	for c := range cells.All {

@@ -15,6 +15,11 @@ const (
 
 	// Chat gives way only to a queue that is this much longer than bulk's target.
 	chatQueue = 200 * time.Millisecond
+	// A circuit that sends a packet each fairQueue puts up with that much more queue, and a faster
+	// one with less. That makes the shares of a line converge.
+	fairQueue, mostFairQueue = 30 * time.Millisecond, 25 * time.Millisecond
+	// lossMemory is how long a loss says what kind of line this is.
+	lossMemory = 4 * time.Second
 )
 
 // Round is what a line did in about one round trip.
@@ -24,26 +29,33 @@ type Round struct {
 	Packets, Lost int
 	// Queue is how long packets waited on the way, or Unknown.
 	Queue time.Duration
-	// RoundTrip is how long a change of rate takes to show.
+	// RoundTrip is how long a change of rate takes to show, when there is no queue.
 	RoundTrip time.Duration
-	// Flows is how many TCP connections the traffic may count as.
-	Flows float64
+	// Circuits is how many have cells waiting. Each may take as much as a TCP connection.
+	Circuits float64
 	// BulkHeld and ChatHeld say that there was more to send than the Controller allowed.
 	BulkHeld, ChatHeld bool
 }
 
-// Controller finds the rate that a line carries, from what it delivers when it is full.
-// Every link has one, and so has each direction of a node.
+// delay is the round trip with its queue.
+func (r *Round) delay() time.Duration { return max(r.RoundTrip, RoundLength) + max(r.Queue, 0) }
+
+// Controller finds the rate that a line carries, and keeps a short queue in it. Where a line
+// has no queue, or TCP keeps it full, it goes by loss. Every link has one, and so has each
+// direction of a node.
 type Controller struct {
 	target    time.Duration
 	all, chat estimate
+	delivered float64 // a second, over the last round trip
 	loss      lossFilter
-	standing  standingQueue
+	standing  StandingQueue
+	// The line has lately lost packets without a queue, or at the end of one.
+	policedUntil, overflowUntil clock.Time
 }
 
 // Reset starts from a rate, which it may never pass if it is a ceiling, and aims at a queue of target.
 func (c *Controller) Reset(rate float64, ceiling bool, target time.Duration) {
-	start := estimate{start: rate, ceiling: math.Inf(1), capacity: rate, rate: rate, calm: time.Minute}
+	start := estimate{start: rate, ceiling: math.Inf(1), capacity: rate, rate: rate, window: math.Inf(1), calm: time.Minute}
 	if ceiling {
 		start.ceiling = rate
 	}
@@ -56,25 +68,42 @@ func (c *Controller) Rate() float64 { return c.all.rate }
 // ChatRate is what chat may send. It is at least Rate, since bulk gives way first.
 func (c *Controller) ChatRate() float64 { return max(c.chat.rate, c.all.rate) }
 
+// Windows are the bytes of chat and of bulk that may be in flight.
+func (c *Controller) Windows() (chat, bulk float64) {
+	return max(c.chat.window, c.all.window), c.all.window
+}
+
 // Update takes a round that has just ended.
 func (c *Controller) Update(now clock.Time, r Round) {
-	// A slow sender puts up with more, which makes senders' shares converge.
-	target := c.target + min(seconds(2*Packet/c.all.capacity), 4*c.target)
-	s := signal{Round: r, delivered: float64(r.Delivered) / r.Elapsed.Seconds()}
-	if c.standing.observe(now, r.Queue, target, c.all.capacity, s.delivered) {
-		c.all.capacity = c.standing.rateBefore
+	c.delivered += min(float64(r.Elapsed)/float64(r.delay()), 1) * (float64(r.Delivered)/r.Elapsed.Seconds() - c.delivered)
+	s := signal{Round: r, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost)}
+
+	scale := fairQueue.Seconds() * Packet * r.Circuits
+	target := c.target + min(seconds(math.Sqrt(scale/c.all.capacity)), mostFairQueue)
+	if r.Queue > target {
+		s.fair = scale / math.Pow((r.Queue-c.target).Seconds(), 2)
+	} else if s.loss > 0 {
+		c.policedUntil = now + lossMemory
 	}
-	if c.loss.significant(r.Packets, r.Lost) {
-		s.loss = float64(r.Lost) / float64(r.Packets)
+	s.policed = now < c.policedUntil
+
+	proven := c.all.capacity
+	if c.standing.foreign == 0 {
+		proven = min(proven, 1.5*c.delivered)
 	}
-	s.excess, s.held = r.Queue-target-chatQueue-c.standing.foreign, r.ChatHeld
+	c.all.capacity = max(c.all.capacity, c.standing.Observe(now, r.Queue, target, proven))
+
+	s.target, s.held = target+chatQueue+c.standing.foreign, r.ChatHeld
 	c.chat.update(now, s)
 
-	s.excess, s.held = r.Queue-target-c.standing.allowed(now), r.BulkHeld || r.ChatHeld
-	s.competing = c.standing.allowed(now) > 0 && r.Queue > target
-	if s.competing && r.Lost > 0 {
-		s.loss = float64(r.Lost) / float64(r.Packets)
+	// Loss behind a queue is never random. TCP halves for it, and would starve if we did not.
+	queued := r.Queue > target*3/5
+	if queued && r.Lost > 0 {
+		c.overflowUntil, s.loss = now+lossMemory, max(s.loss, 0.01)
 	}
+	foreign := c.standing.Allowed(now)
+	s.competing = foreign > 0 && queued || now < c.overflowUntil && r.Queue > target/5
+	s.target, s.held = target+foreign, r.BulkHeld || r.ChatHeld
 	c.all.update(now, s)
 	c.chat.capacity = max(c.chat.capacity, c.all.capacity)
 }

@@ -8,22 +8,24 @@ import (
 )
 
 const (
-	minRate = 1 << 10
-	// Sending less than is delivered drains a queue in about drainTime.
-	drainTime = 400 * time.Millisecond
+	minRate = 2 << 10
 	// A queue this far over its target, or this much loss, shows that the line is full.
 	fullQueue, fullLoss = 50 * time.Millisecond, 0.2
 	// After a loss an estimate falls to lossCut, or to competingCut beside TCP, as CUBIC's does.
 	lossCut, competingCut = 0.88, 0.7
+	// ackSlack is the window's allowance for the peer's wait before it acknowledges.
+	ackSlack = 30 * time.Millisecond
 )
 
 // signal is a Round as one class of traffic sees it.
 type signal struct {
 	Round
-	delivered float64
-	excess    time.Duration // of the queue over its target
-	loss      float64       // zero unless it is congestion's
+	delivered float64 // a second
+	fair      float64 // the rate whose target the queue would be
+	target    time.Duration
+	loss      float64 // zero unless it is congestion's
 	held      bool
+	policed   bool // so a short queue is no sign of room
 	competing bool // with TCP, which keeps the queue full
 }
 
@@ -32,68 +34,75 @@ type estimate struct {
 	start, ceiling float64
 	// rate is less than capacity while a queue drains.
 	capacity, rate float64
+	// window is the bytes that fill the line and its target queue.
+	window float64
 	// calm is how long it has been used without filling the line, and pressure the opposite.
 	calm, pressure time.Duration
 	cutAt          clock.Time
 }
 
 func (e *estimate) update(now clock.Time, s signal) {
-	full := min(max(float64(s.excess)/float64(fullQueue), s.loss/fullLoss), 1)
+	// excess is the part of the bytes in flight that the queue has too many. Each round trip mends half.
+	excess := float64(max(s.Queue, 0)-s.target) / float64(s.delay())
+	correction := -excess * min(float64(s.Elapsed)/float64(s.delay()), 1) / 2
+	full := min(max(float64(s.Queue-s.target)/float64(fullQueue), s.loss/fullLoss), 1)
 	if full > 0 {
-		e.follow(s, full)
-		e.calm, e.pressure = 0, min(e.pressure+s.Elapsed, 3*time.Second)
+		e.shrink(s, full, min(correction, 0))
 	} else {
-		e.grow(s)
-		e.pressure = max(e.pressure-s.Elapsed/2, 0)
+		e.grow(s, correction)
 	}
-	// Losses that were under way at the last cut call for no other.
-	if s.loss > 0 && s.held && now-e.cutAt > s.RoundTrip {
+	// Losses that were under way at the last cut call for no other, nor do those that the queue has answered.
+	if s.loss > 0 && s.held && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
 		cut := lossCut
 		if s.competing {
-			cut = 1 - (1-competingCut)/max(s.Flows, 1)
+			cut = 1 - (1-competingCut)/max(s.Circuits, 1)
 		}
 		e.capacity, e.cutAt = e.capacity*cut, now
 	}
 	e.capacity = min(max(e.capacity, minRate), e.ceiling)
-	e.rate = e.capacity * min(max(1-float64(s.excess)/float64(drainTime), 0.5), 1)
+	e.rate = max(e.capacity*min(1-0.7*excess, 1), minRate)
+	e.window = e.capacity * (s.RoundTrip + s.target + ackSlack).Seconds()
 }
 
-// follow moves towards what the line delivered, the further the surer it is that the line is full.
-func (e *estimate) follow(s signal, full float64) {
-	const (
-		noise   = 1.5 // within this factor, a round is averaged with those before
-		halving = 500 * time.Millisecond
-	)
-	goal := min(s.delivered, noise*e.capacity)
+// shrink gives up the capacity that it has not used, the more the surer it is that the line is full.
+func (e *estimate) shrink(s signal, full, correction float64) {
+	const halving = 500 * time.Millisecond
+	used := max(1.1*s.delivered, s.fair)
 	if !s.held {
 		// It sent what it had, so others may have filled the line. It keeps room for its bursts unless that goes on.
-		goal = min(s.delivered*(1+2*math.Exp2(-float64(e.pressure)/float64(halving))), e.capacity)
+		used *= 1 + 1.5*math.Exp2(-float64(e.pressure)/float64(halving))
 	}
-	if goal > e.capacity/noise {
-		full /= 2
+	if e.pressure == 0 { // one round may be a hiccup, or have begun with a pause
+		used = max(used, e.capacity/2)
 	}
-	if e.pressure == 0 { // one round may be a hiccup
-		goal = max(goal, e.capacity/2)
-	}
-	e.capacity += full * (goal - e.capacity)
+	e.capacity -= full * max(e.capacity-used, 0)
+	e.capacity = max(e.capacity*(1+correction), min(e.capacity, 0.8*s.delivered))
+	e.calm, e.pressure = 0, min(e.pressure+s.Elapsed, 3*time.Second)
 }
 
-// grow is slow just after the line was full, and doubles each round trip after some seconds.
-func (e *estimate) grow(s signal) {
-	const slowest, acceleration, drift, ofTCP = 0.08, 0.08, 0.05, 0.25 // a second
-	elapsed, roundTrip := s.Elapsed.Seconds(), max(s.RoundTrip, RoundLength).Seconds()
+// grow is slow just after the line was full, and comes to double each round trip. That takes
+// a second where the queue has gone, and some where only loss can tell.
+func (e *estimate) grow(s signal, correction float64) {
+	const slowest, acceleration, drift, step = 0.08, 0.08, 0.05, 2 * Packet // a second
+	elapsed, delay := s.Elapsed.Seconds(), s.delay().Seconds()
+	e.pressure = max(e.pressure-s.Elapsed/4, 0)
 	var next float64
 	switch {
-	case s.competing: // as TCP does: a packet more in flight, each round trip
-		next = e.capacity + s.Flows*Packet*elapsed/math.Pow(s.RoundTrip.Seconds(), 2)
-	case 2*s.delivered < e.capacity:
+	case s.competing: // as CUBIC does: a packet more each round trip, or what regains a cut in time
+		regain := math.Cbrt(0.75 * e.capacity * delay / Packet / s.Circuits)
+		next = e.capacity + elapsed*max(s.Circuits*Packet/(delay*delay), (1-competingCut)*e.capacity/regain*min(s.Circuits, 1))
+	case 2*s.delivered < e.capacity && !s.held:
 		// A rate that is not used proves nothing, but the line may have recovered.
 		e.calm += s.Elapsed / 4
 		e.capacity = max(e.capacity, min(e.capacity*math.Exp(drift*elapsed), e.start))
 	default:
 		e.calm += s.Elapsed
-		growth := min(slowest+acceleration*math.Pow(e.calm.Seconds(), 4), math.Ln2/max(roundTrip, elapsed))
-		next = e.capacity*math.Exp(growth*elapsed) + ofTCP*Packet*elapsed/(roundTrip*roundTrip)
+		growth := (slowest + acceleration*math.Pow(e.calm.Seconds(), 4)) * elapsed
+		if s.Queue != Unknown && !s.policed {
+			empty := max(1-2*float64(s.Queue)/float64(s.target), 0)
+			growth = max(growth, correction*(1+2*empty*e.calm.Seconds()))
+		}
+		next = e.capacity*math.Exp(min(growth, math.Ln2*min(elapsed/delay, 1))) + step*elapsed
 	}
 	e.capacity = max(e.capacity, min(next, 3*s.delivered))
 }

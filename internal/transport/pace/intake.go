@@ -48,6 +48,8 @@ type Intake struct {
 	flows            []*Inflow
 	at               clock.Time
 	capacity, demand float64
+	weights          float64
+	held             float64 // the demand of senders that have more
 	level            float64 // the rate for one unit of weight; infinite if all fit
 }
 
@@ -64,7 +66,7 @@ func (in *Intake) Count(now clock.Time, f *Inflow, n, weight int, held bool) {
 func (in *Intake) Update(now clock.Time, capacity float64) {
 	elapsed := max(now-in.at, time.Millisecond)
 	gain := 1 - math.Exp(-float64(elapsed)/float64(smoothing))
-	in.at, in.capacity, in.demand = now, capacity, 0
+	in.at, in.capacity, in.demand, in.held = now, capacity, 0, 0
 	kept, weights := in.flows[:0], 0.0
 	for _, f := range in.flows {
 		f.rate += float32(gain * (float64(f.bytes)/elapsed.Seconds() - f.Rate()))
@@ -75,10 +77,14 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 		}
 		kept = append(kept, f)
 		in.demand += f.Rate()
+		if f.held {
+			in.held += f.Rate()
+		}
 		weights += float64(f.weight)
 	}
 	clear(in.flows[len(kept):])
 	in.flows = kept
+	in.weights = weights
 	in.level = in.fill(capacity / max(weights, 1))
 }
 
@@ -111,6 +117,12 @@ func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
 	spare := max((in.capacity-in.demand)/6, in.capacity/32)
 	return max(min(in.level*weight, f.wants()+spare*weight, in.capacity), minGrant)
 }
+
+// Circuits returns how many whole circuits the senders speak for.
+func (in *Intake) Circuits() float64 { return in.weights / WholeCircuit }
+
+// Held reports whether most of the traffic is of senders that have more.
+func (in *Intake) Held() bool { return in.held > in.demand/2 }
 
 // Demand returns the rate of all senders together.
 func (in *Intake) Demand() float64 { return in.demand }

@@ -4,29 +4,34 @@ package pace
 // so it is the recent average. Congestion comes on top of it, and stops when we slow down.
 type lossFilter struct {
 	packets, lost float64 // recent totals
-	excess        float64 // losses beyond the expected, since there last were none
+	// beyond is the losses over the expected, among the packets since there last were none.
+	beyond, among float64
 }
 
-// significant takes a round's counts, and reports whether losses have been well over the average.
-func (f *lossFilter) significant(packets, lost int) bool {
+// excess takes a round's counts. It returns by what share of the packets losses have been over the
+// average, or zero until that is more than chance.
+func (f *lossFilter) excess(packets, lost int) (share float64) {
 	const (
 		memory     = 2000 // packets
-		mostRandom = 0.12
+		mostRandom = 0.08
 		threshold  = 3.5 // losses, so more than a few peers' in a round
 		// Until a line is known, it is taken to have lost this many of this many.
 		firstLost, firstPackets = 2, 100
+		// smallSample keeps a few packets from making a large share.
+		smallSample = 20
 	)
 	if f.packets == 0 {
 		f.lost, f.packets = firstLost, firstPackets
 	}
 	n := float64(packets)
-	expected := n * (1.5*min(f.lost/f.packets, mostRandom) + 0.005)
+	expected := n * (min(1.5*f.lost/f.packets, mostRandom) + 0.005)
 	kept := max(1-n/memory, 0.9)
 	f.packets, f.lost = kept*f.packets+n, kept*f.lost+min(float64(lost), expected+1)
-	f.excess = max(f.excess+float64(lost)-expected, 0)
-	if f.excess < threshold+expected/4 {
-		return false
+	f.beyond, f.among = f.beyond+float64(lost)-expected, f.among+n
+	if f.beyond > 0 && f.beyond < threshold+expected/4 {
+		return 0
 	}
-	f.excess = 0
-	return true
+	share = max(f.beyond, 0) / (f.among + smallSample)
+	f.beyond, f.among = 0, 0
+	return share
 }

@@ -38,8 +38,9 @@ type Poll struct {
 // Delivered counts bytes that have crossed the line.
 func (p *Poll) Delivered(n int) { p.current.Delivered += n }
 
-// Held notes that there was more to send than was allowed.
-func (p *Poll) Held(bulk, chat bool) {
+// Held notes that there was more to send than was allowed, and for how many circuits.
+func (p *Poll) Held(bulk, chat bool, circuits float64) {
+	p.current.Circuits = max(p.current.Circuits, circuits)
 	p.current.BulkHeld, p.current.ChatHeld = p.current.BulkHeld || bulk, p.current.ChatHeld || chat
 }
 
@@ -83,7 +84,7 @@ func (p *Poll) Close(now clock.Time, hurry bool) (r Round, ended bool) {
 		return r, false
 	}
 	r = p.current
-	r.Elapsed, r.Queue, r.RoundTrip, r.Flows = elapsed, Unknown, sharedRoundTrip, float64(voters)
+	r.Elapsed, r.Queue, r.RoundTrip, r.Circuits = elapsed, Unknown, sharedRoundTrip, max(r.Circuits, 1)
 	if voters >= quorum {
 		slices.Sort(p.queues)
 		r.Queue = p.queues[(voters-1)/4]
