@@ -62,7 +62,7 @@ func (s *surveyor) logDrill(d *survey.Drill, counts []survey.Count) {
 	}
 	s.logger.Info("drill held", "called", len(d.Calls), "answered", answered, "asked", asked, "received", received, "chat", chat)
 	if s.disputed() {
-		s.logger.Warn("the relays' counts contradict each other widely, so this authority lets no capacity rise")
+		s.logger.Warn("the relays' counts contradict each other widely, so this authority lets the total capacity grow no further")
 	}
 }
 

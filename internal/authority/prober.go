@@ -22,6 +22,7 @@ import (
 // key, and service as an ordinary client on another socket.
 type networkProber struct {
 	*probe.Prober
+	tracker *directory.Tracker
 	client  *client.Client
 	service *probe.Service
 	dial    tunnel.DialFunc
@@ -45,7 +46,7 @@ func newNetworkProber(cfg Config, rules Rules, identity *keys.Identity, tracker 
 	if hooks.WrapSocket != nil {
 		probes, circuits = hooks.WrapSocket(probes), hooks.WrapSocket(circuits)
 	}
-	p := &networkProber{Prober: probe.New(identity, probes, int64(cfg.Bandwidth)), dial: hooks.Dial, local: address.Addr()}
+	p := &networkProber{Prober: probe.New(identity, probes, int64(cfg.Bandwidth)), tracker: tracker, dial: hooks.Dial, local: address.Addr()}
 	p.client = client.New(client.Config{Socket: circuits, Directory: tracker})
 	p.service = probe.NewService(p.client, tracker, rules.destinationDialer(hooks.Dial))
 	return p, nil
@@ -74,6 +75,10 @@ func (p *networkProber) Measure(ctx context.Context, relay weights.Candidate, ch
 	return p.Prober.Measure(ctx, probe.Request{
 		ID: relay.ID, Addr: relay.Addr, Kbit: weights.Kbit(relay.Bandwidth), ChatKbit: chatKbit, Start: start, Length: d,
 	})
+}
+
+func (p *networkProber) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
+	return p.Prober.Drill(ctx, d, start, p.tracker.Current())
 }
 
 // TryCircuit tries a middle on a circuit of its leg alone. If that fails, the other legs show whether the ends were at fault.

@@ -80,7 +80,7 @@ type Status struct {
 	Stalled string
 	// NoPath is why clients can draw no path from the newest consensus.
 	NoPath string
-	// Disputed says that the last drill's counts contradicted each other so widely that it lets no capacity rise.
+	// Disputed says that the last drill's counts contradicted each other so widely that it lets the total capacity grow no further.
 	Disputed bool
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
 	ClockError time.Duration
@@ -154,7 +154,7 @@ func (s Status) Summary() string {
 	case !s.CharterInForce:
 		return "voting; its charter is not the one in force"
 	case s.Disputed:
-		return "voting; relays contradict each other in its drills, so it lets no capacity rise"
+		return "voting; relays contradict each other in its drills, so it lets the total capacity grow no further"
 	case s.ClockError.Abs() > wrongClock:
 		return fmt.Sprint("voting; its clock is wrong by ", s.ClockError.Abs().Round(time.Second))
 	default:

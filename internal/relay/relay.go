@@ -99,7 +99,7 @@ func New(config Config) (*Relay, error) {
 	})
 	r.memory.Cells = &r.endpoint.Cells
 	var err error
-	r.drills, err = drill.NewParticipant(r.endpoint, config.Directory, config.Authorities, r.dialForDrill)
+	r.drills, err = drill.NewParticipant(r.endpoint, config.Directory, config.Identity.ID(), config.Authorities, r.dialForDrill)
 	return r, err
 }
 

@@ -6,20 +6,25 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay/drill"
 )
 
 // answerLimit is how long after a drill its counts may come.
 const answerLimit = 1500 * time.Millisecond
 
-// Drill calls d for start, and returns the answer to each call.
-func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
+// Drill calls d for start, and returns the answer to each call. doc is the consensus in force, or nil.
+func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time, doc *consensus.Document) []survey.Count {
 	ctx, cancel := context.WithDeadline(ctx, start.Add(d.Length+answerLimit))
 	defer cancel()
 	counts, id, notice := make([]survey.Count, len(d.Calls)), NewID(), time.Until(start)
-	linkKeys := make([][32]byte, len(d.Calls))
+	linkKeys, listed := make([][32]byte, len(d.Calls)), make([]bool, len(d.Calls))
 	for i, call := range d.Calls {
 		linkKeys[i], _ = call.Relay.ID.LinkKey() // it has completed a handshake under that key
+		if doc != nil {
+			line := doc.Lookup(call.Relay.ID)
+			listed[i] = line != nil && line.Addr == call.Relay.Addr
+		}
 	}
 	var calling sync.WaitGroup
 	defer calling.Wait()
@@ -27,7 +32,7 @@ func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time) []
 		call := drill.Call{ID: id, Length: d.Length, ChatKbit: planned.ChatKbit}
 		for _, pair := range planned.Pairs {
 			peer := drill.Pair{Key: linkKeys[pair.Peer], Kbit: pair.Kbit}
-			if (i < pair.Peer) == ((i+pair.Peer)%2 == 0) { // each dials about half of its peers
+			if dials(i, pair.Peer, listed) {
 				peer.Addr = d.Calls[pair.Peer].Relay.Addr
 			}
 			call.Pairs = append(call.Pairs, peer)
@@ -44,4 +49,12 @@ func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time) []
 		}
 	}
 	return counts
+}
+
+// dials reports whether one of a pair opens its link. Each opens about half of its own, but a listed relay dials few unlisted ones.
+func dials(one, other int, listed []bool) bool {
+	if listed[one] != listed[other] {
+		return listed[other]
+	}
+	return (one < other) == ((one+other)%2 == 0)
 }

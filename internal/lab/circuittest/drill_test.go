@@ -6,10 +6,12 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternpost/internal/authority/probe"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/netem"
@@ -144,6 +146,21 @@ func TestNoPaddingGoesToARelayThatWasNotCalled(t *testing.T) {
 	})
 }
 
+func TestACallCannotAimARelaysHandshakesAtAHost(t *testing.T) {
+	t.Parallel()
+	Simulate(t, middles(2, probedMbit), func(t *testing.T, n *Network) {
+		called, bystander := n.Nodes[0].Listed, n.Nodes[1]
+		call := drill.Call{Length: time.Second}
+		for range 500 {
+			call.Pairs = append(call.Pairs, drill.Pair{Key: testkit.Must(keys.Generate().ID().LinkKey()), Addr: bystander.Listed.Addr, Kbit: 10})
+		}
+		_, err := n.newProber(t).Call(t.Context(), called.ID, called.Addr, time.Now().Add(drill.MaxNotice), call)
+		if got := bystander.Stats().BytesIn; err != nil || got == 0 || got > 50_000 {
+			t.Errorf("the bystander got %d bytes: %v", got, err)
+		}
+	})
+}
+
 func TestAnAuthorityMeasuresOnlyWithinItsBudget(t *testing.T) {
 	t.Parallel()
 	Simulate(t, middles(1, 1), func(t *testing.T, n *Network) {
@@ -155,6 +172,46 @@ func TestAnAuthorityMeasuresOnlyWithinItsBudget(t *testing.T) {
 		}
 		if answered != 20 {
 			t.Errorf("%d seconds of measuring", answered)
+		}
+	})
+}
+
+func TestAFloodOfCallsIsRefused(t *testing.T) {
+	t.Parallel()
+	Simulate(t, middles(1, probedMbit), func(t *testing.T, n *Network) {
+		relay, start := n.Nodes[0].Listed, time.Now().Add(10*time.Second)
+		socket, _ := n.Socket(100)
+		stranger := probe.New(keys.Generate(), socket, 100e6)
+		defer stranger.Close()
+		for prober, want := range map[*probe.Prober]int32{n.newProber(t): 3, stranger: 0} {
+			var answered atomic.Int32
+			var calling sync.WaitGroup
+			for id := range uint32(200) {
+				calling.Go(func() {
+					if _, err := prober.Call(t.Context(), relay.ID, relay.Addr, start, drill.Call{ID: id, Length: drill.MinLength}); err == nil {
+						answered.Add(1)
+					}
+				})
+			}
+			calling.Wait()
+			if start = start.Add(20 * time.Second); answered.Load() != want {
+				t.Errorf("%d calls at once were taken, not %d", answered.Load(), want)
+			}
+		}
+	})
+}
+
+func TestClaimedChatCountsOnlyUpToItsLimit(t *testing.T) {
+	t.Parallel()
+	specs := Standard(100, 1)
+	specs[0].Mbit = probedMbit
+	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
+		chat{55, 1290, 150 * time.Millisecond, true}.start(t, n) // over half of the link
+		time.Sleep(2 * time.Second)
+		request := probeOf(n.Nodes[0].Listed, probedMbit)
+		request.ChatKbit = 0 // so none is held back either
+		if bits, err := n.newProber(t).Measure(t.Context(), request); err != nil || bits > 0.5*probedMbit*1e6 {
+			t.Errorf("it measured %d bit/s: %v", bits, err)
 		}
 	})
 }

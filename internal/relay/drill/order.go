@@ -3,6 +3,7 @@ package drill
 import (
 	"encoding/binary"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 const (
 	redialGap = 200 * time.Millisecond
 	maxDials  = 3
+	// maxUnlisted bounds the addresses outside the consensus that one call can have a listed
+	// relay dial. Else one authority could aim all relays' handshakes at any host.
+	maxUnlisted = 8
 )
 
 // order is a call that a relay has taken. It opens the links that its Exchange needs.
@@ -26,6 +30,7 @@ type order struct {
 	exchange *Exchange
 	pairs    []*pairing // nil until its part of the call has come
 	byKey    map[[32]byte]*pairing
+	unlisted int // addresses that it dials
 	timer    clock.Timer
 }
 
@@ -76,6 +81,9 @@ func (o *order) addPairs(at span, pairs []Pair) bool {
 		if o.pairs[index] != nil || o.byKey[pair.Key] != nil {
 			continue
 		}
+		if pair.Addr.IsValid() && !o.allowDial(pair) {
+			pair.Addr = netip.AddrPort{}
+		}
 		// Dials wait until the peers have their calls, and are spread so that chat does not wait for them.
 		notice := max(o.exchange.start-now, 0)
 		added := &pairing{Pair: pair, index: index, dialAt: now + notice/4 + notice/3*time.Duration(index)/time.Duration(len(o.pairs))}
@@ -87,6 +95,14 @@ func (o *order) addPairs(at span, pairs []Pair) bool {
 		o.endpoint.Timers.WakeBy(&o.timer, o, added.dialAt)
 	}
 	return true
+}
+
+func (o *order) allowDial(pair Pair) bool {
+	if listed := o.directory.LookupLinkKey(pair.Key); listed != nil && listed.Addr == pair.Addr {
+		return true
+	}
+	o.unlisted++
+	return o.unlisted <= maxUnlisted || o.directory.Lookup(o.self) == nil
 }
 
 func (o *order) join(pair *pairing, l *link.Link, room byte) {

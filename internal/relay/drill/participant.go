@@ -39,7 +39,8 @@ func Turn(at time.Time, epoch time.Duration, authorities int) int {
 type Participant struct {
 	endpoint  *link.Endpoint
 	directory *directory.Tracker
-	dial      func(netip.AddrPort, [32]byte) *link.Link
+	self      keys.ID
+	dial      Dial
 	callers   map[[32]byte]*caller // by link key
 	orders    []*order
 	chat      chatHistory
@@ -52,9 +53,12 @@ type caller struct {
 	budget pace.Bucket // of milliseconds
 }
 
-// NewParticipant returns one that opens its links with dial, which may return nil.
-func NewParticipant(e *link.Endpoint, tracker *directory.Tracker, authorities []keys.ID, dial func(netip.AddrPort, [32]byte) *link.Link) (*Participant, error) {
-	p := &Participant{endpoint: e, directory: tracker, dial: dial, callers: map[[32]byte]*caller{}}
+// Dial opens a link to a peer, or returns nil.
+type Dial func(addr netip.AddrPort, key [32]byte) *link.Link
+
+// NewParticipant returns one that takes calls from authorities.
+func NewParticipant(e *link.Endpoint, tracker *directory.Tracker, self keys.ID, authorities []keys.ID, dial Dial) (*Participant, error) {
+	p := &Participant{endpoint: e, directory: tracker, self: self, dial: dial, callers: map[[32]byte]*caller{}}
 	for rank, id := range slices.SortedFunc(slices.Values(authorities), func(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) }) {
 		key, err := id.LinkKey()
 		if err != nil {

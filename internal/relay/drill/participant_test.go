@@ -23,7 +23,7 @@ func TestOfTwoDrillsThatOverlapTheOneInTurnStays(t *testing.T) {
 	}{{true, 500 * time.Millisecond, 1}, {false, 500 * time.Millisecond, 1}, {true, 800 * time.Millisecond, 2}, {false, 800 * time.Millisecond, 2}} {
 		e := link.NewEndpoint(link.Config{Memory: 1 << 20})
 		e.Lock() // for good, since it has no socket
-		p, _ := NewParticipant(e, tracker, []keys.ID{keys.Generate().ID(), keys.Generate().ID()}, nil)
+		p, _ := NewParticipant(e, tracker, keys.ID{}, []keys.ID{keys.Generate().ID(), keys.Generate().ID()}, nil)
 		callers := map[bool]*caller{}
 		for _, c := range p.callers {
 			callers[c.rank == Turn(now, Budget, 2)] = c
