@@ -11,7 +11,7 @@ import (
 
 const (
 	// What each thing costs when in use, with the cells that it may always hold.
-	linkCost      = 4 << 10
+	linkCost      = 5 << 10
 	hopCost       = 3 << 10
 	exitCost      = 12<<10 + cell.Reserve*cell.Footprint
 	tombstoneCost = 1 << 10

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 )
 
 // TagSize is what sealing adds to a text.
@@ -55,8 +56,11 @@ func (k *Key) Open(counter uint64, sealed, header []byte) (text []byte, ok bool)
 	return text, err == nil
 }
 
-// Next returns the key that follows k in a one-way chain.
-func (k *Key) Next() Key { return NewKey(k.secret.Derive("lanternpost next key")) }
+// Next returns the key that follows k in a one-way chain. It is Noise's REKEY,
+// which takes the highest counter.
+func (k *Key) Next() Key {
+	return NewKey(Secret(k.Seal(math.MaxUint64, make([]byte, len(Secret{})), nil)))
+}
 
 // Rest frees the expanded key, which is ten times the size of the rest, until
 // its next use.

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"lanternpost/internal/base/crypt"
@@ -11,8 +12,9 @@ import (
 // nothing in common. Both ends derive the ids, and the responder uses the latest
 // that it has seen.
 const (
-	// spareAliases is how far the client may run ahead of the responder.
-	spareAliases = 8
+	// spareAliases is how far the client may run ahead of the responder. They last the probes of
+	// a 30 s silence, which is when a device turns from a dead network to another.
+	spareAliases = 48
 	// formerAliases are still known, for packets that others have overtaken.
 	formerAliases = 7
 	aliasPause    = 200 * time.Millisecond
@@ -21,31 +23,37 @@ const (
 // alias is what a link's packets show in the clear for a while.
 type alias struct {
 	id uint32
-	// offset is added to the counter.
-	offset uint32
+	// The client adds up to its counter, and the responder down to its own. With one
+	// offset for both, the counters' difference would be the same under every alias.
+	up, down uint32
 }
 
 // aliases are the ids by which a link is known: the former ones, the latest that the
-// peer has used, and the spares.
+// peer has used, and the spares. A link between relays has only the id of its handshake.
 type aliases struct {
 	secret  crypt.Secret
-	known   [formerAliases + 1 + spareAliases]alias
+	known   []alias
 	derived uint32 // how many have been
 	current alias  // towards the link's address
+	shown   bool   // a packet has had current
+}
+
+// offsets returns what is added to the counters that a node sends and receives.
+func (e *Endpoint) offsets(a alias) (out, in uint32) {
+	if e.key == nil {
+		return a.up, a.down
+	}
+	return a.down, a.up
 }
 
 // find returns where an id is in known, or -1.
 func (a *aliases) find(id uint32) int {
-	for i := len(a.known) - 1; i >= 0; i-- {
-		if a.known[i].id == id {
-			return i
-		}
-	}
-	return -1
+	return slices.IndexFunc(a.known, func(known alias) bool { return known.id == id })
 }
 
 // startAliases follows the id of the handshake with the derived ones.
 func (l *Link) startAliases(forward crypt.Secret) {
+	l.aliases.known = slices.Repeat(l.aliases.known, formerAliases+1+spareAliases)
 	l.aliases.secret = forward.Derive("lanternpost link ids")
 	for range spareAliases {
 		l.shiftAliases()
@@ -60,8 +68,8 @@ func (l *Link) shiftAliases() {
 	}
 	a.derived++
 	bits := a.secret.Derive(string(be.AppendUint32(nil, a.derived)))
-	next := alias{be.Uint32(bits[:]), be.Uint32(bits[4:])}
-	copy(a.known[:], a.known[1:])
+	next := alias{be.Uint32(bits[:]), be.Uint32(bits[4:]), be.Uint32(bits[8:])}
+	copy(a.known, a.known[1:])
 	a.known[len(a.known)-1] = next
 	if byID[next.id] == nil { // otherwise its packets are lost, and the link moves on
 		byID[next.id] = l
@@ -77,8 +85,8 @@ func (l *Link) sawAlias(i int) {
 
 // changeAlias moves a client's link to its next id, if it has one to spare.
 func (l *Link) changeAlias() {
-	if a := &l.aliases; l.endpoint.key == nil && l.opening == nil {
-		a.current = a.known[min(max(a.find(a.current.id), formerAliases)+1, len(a.known)-1)]
+	if a := &l.aliases; l.endpoint.key == nil && l.opening == nil && a.shown {
+		a.current, a.shown = a.known[min(max(a.find(a.current.id), formerAliases)+1, len(a.known)-1)], false
 	}
 }
 

@@ -18,11 +18,34 @@ func (r *rig) shown(addr netip.AddrPort) (ids map[uint32]bool, counters []uint32
 	return ids, counters
 }
 
+// leads returns how far the counter from addr is ahead, at each answer under the same id.
+func (r *rig) leads(addr netip.AddrPort) (leads []uint32) {
+	sent := map[uint32]uint32{}
+	for _, p := range r.packets(func(p memnet.Packet) bool { return p.Data[0] == typeSealed }) {
+		id, counter := be.Uint32(p.Data[1:]), be.Uint32(p.Data[prefixSize:])
+		if own, ok := sent[id]; ok && p.To == addr {
+			leads = append(leads, own-counter)
+		} else if p.From == addr {
+			sent[id] = counter
+		}
+	}
+	return leads
+}
+
 func TestNothingInTheClearLinksAClientsTwoAddresses(t *testing.T) {
 	for name, move := range map[string]func(*rig){
 		"after a pause": func(r *rig) {
 			r.pass(time.Second)
 			r.client.socket.Move(r.wire.NewAddr())
+		},
+		"from a dead network": func(r *rig) {
+			r.client.do(func() { r.client.link.Patience = 30 * time.Second })
+			r.setFate(func(memnet.Packet) []time.Duration { return nil })
+			r.client.send(nil, 0, 1, 100)
+			r.pass(28 * time.Second)
+			r.client.socket.Move(r.wire.NewAddr())
+			r.setFate(func(memnet.Packet) []time.Duration { return onTime })
+			r.pass(2 * time.Second)
 		},
 		"when told": func(r *rig) {
 			r.client.do(func() {
@@ -49,6 +72,11 @@ func TestNothingInTheClearLinksAClientsTwoAddresses(t *testing.T) {
 						t.Errorf("both networks saw the id %x", id)
 					}
 				}
+				for _, before := range r.leads(home) {
+					if lead := r.leads(r.client.socket.LocalAddr())[0]; lead-before+128 < 256 {
+						t.Fatalf("the client's counter was %d ahead of the responder's, and then %d", before, lead)
+					}
+				}
 				for _, before := range homeCounters {
 					if counters[0]-before < 256 {
 						t.Errorf("the counter went on from %d to %d", before, counters[0])
@@ -64,7 +92,10 @@ func TestLinkOutlastsAnOutageThatUsesUpItsIDs(t *testing.T) {
 		r.connect()
 		r.setFate(func(memnet.Packet) []time.Duration { return nil })
 		r.client.send(new(Queue), 0, 10, cell.MaxBody)
-		r.pass(testPolicy.Patience / 2)
+		for range 2 * spareAliases {
+			r.pass(testPolicy.Patience / (4 * spareAliases))
+			r.client.do(r.client.link.Ping)
+		}
 		r.setFate(func(memnet.Packet) []time.Duration { return onTime })
 		r.checkCarries(100)
 		r.client.do(r.client.link.Close)

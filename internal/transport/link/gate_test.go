@@ -40,6 +40,24 @@ func TestFloodOfHellosCostsADialOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestARepeatedHelloIsNotReflectedWithoutLimit(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.connect()
+		hello := r.first(typeHello)
+		r.client.do(r.client.link.Close)
+		r.pass(time.Second)
+		hello.From = stranger
+		const repeats = 20_000 // in two seconds, which is all that the line carries
+		for range repeats {
+			r.wire.Inject(memnet.Packet{From: hello.From, To: hello.To, Data: slices.Clone(hello.Data)})
+			time.Sleep(100 * time.Microsecond)
+		}
+		if sent := r.bytesTo(stranger); sent == 0 || sent > repeats*len(hello.Data)/5 {
+			t.Errorf("%d bytes of Hellos earned %d", repeats*len(hello.Data), sent)
+		}
+	})
+}
+
 func TestOtherVersionsAreRefusedByName(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		released := append(appendPrefix(nil, 0x10, 7), make([]byte, 216)...)

@@ -9,7 +9,6 @@ import (
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
-	"lanternpost/internal/base/reason"
 	"lanternpost/internal/transport/cell"
 )
 
@@ -43,7 +42,6 @@ type opening struct {
 	// so, so it only names the reason if the link never opens.
 	refused bool
 	cookies int
-	before  netip.AddrPort // the address before the last Redirect
 }
 
 // welcome is a recent answer, in a table of fixed size. A node that is short of CPU
@@ -83,9 +81,6 @@ func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, pol
 	return l, nil
 }
 
-// Redirect sends the next Hello of a link that is not yet open to another address.
-func (l *Link) Redirect(addr netip.AddrPort) { l.opening.before, l.addr = l.addr, addr }
-
 func (l *Link) sendOpening() {
 	l.endpoint.post(l.local, l.addr, append(l.endpoint.packet(), l.opening.message...))
 }
@@ -111,7 +106,9 @@ func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 	}
 	recent, ephemeral := &e.welcomes[id%recentWelcomes], [crypt.PublicSize]byte(packet[prefixSize:])
 	if recent.to == from && recent.answers == ephemeral && be.Uint32(recent.packet[1:]) == id && e.now-recent.at < ticketLife/2 {
-		e.answer(from, append(e.packet(), recent.packet[:]...))
+		if e.allowAnswer() {
+			e.answer(from, append(e.packet(), recent.packet[:]...))
+		}
 		return true
 	}
 	if ok, cookie := e.gate.admit(e.now, from, packet[welcomeSize-cookieSize:]); !ok {
@@ -153,7 +150,7 @@ func keyProof(forward crypt.Secret) []byte {
 	return proof[:proofSize]
 }
 
-func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
+func (l *Link) onWelcome(packet []byte) bool {
 	if l.keyed || len(packet) != welcomeSize {
 		return l.keyed
 	}
@@ -161,11 +158,10 @@ func (l *Link) onWelcome(from netip.AddrPort, packet []byte) bool {
 	if _, err := o.handshake.Read(packet[prefixSize : welcomeSize-ticketSize]); err != nil {
 		return false
 	}
-	if from == o.before {
-		l.addr = from
-	}
 	l.setKeys(o.handshake.Backward, o.handshake.Forward)
-	l.startAliases(o.handshake.Forward)
+	if e.key == nil {
+		l.startAliases(o.handshake.Forward)
+	}
 	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
 	l.repair.probes = 0
 	open := slices.Concat(appendPrefix(nil, typeOpen, l.aliases.current.id), packet[welcomeSize-ticketSize:], keyProof(o.handshake.Forward))
@@ -199,17 +195,20 @@ func (e *Endpoint) onOpen(from netip.AddrPort, id uint32, packet []byte) bool {
 	l := e.addLink(id, from, [32]byte(ticket[64:]))
 	l.local = e.reachedAt
 	l.setKeys(crypt.Secret(ticket), crypt.Secret(ticket[32:]))
-	l.startAliases(crypt.Secret(ticket))
 	l.repair.sample(min(e.now-issued, 2*helloGap))
 	if !e.handler.Accept(l) {
 		l.sendOnce(from, e.Cells.New(cell.Bye, 0))
 		e.removeLink(l)
+	} else if l.Capacity == 0 { // it is no listed relay, and may be a client
+		l.startAliases(crypt.Secret(ticket))
 	}
 	return true
 }
 
+// setKeys takes the handshake's secrets, from which the proof and the aliases are derived too.
 func (l *Link) setKeys(in, out crypt.Secret) {
-	l.in.key, l.out.key, l.keyed = crypt.NewKey(in), crypt.NewKey(out), true
+	const label = "lanternpost link key"
+	l.in.key, l.out.key, l.keyed = crypt.NewKey(in.Derive(label)), crypt.NewKey(out.Derive(label)), true
 	l.heardAt = l.endpoint.now
 }
 
@@ -241,14 +240,21 @@ func (e *Endpoint) onOtherVersion(from netip.AddrPort, id uint32, kind byte) boo
 	return true
 }
 
-// onReset ends a link that the peer has forgotten. Only someone on the path knows the echo.
-func (l *Link) onReset(id uint32, echo []byte) bool {
-	if len(echo) != echoSize || id != l.aliases.current.id || !l.repair.awaits([echoSize]byte(echo)) {
+// onReset notes the peer's word that it has forgotten the link. Anyone who sees the
+// packet that it echoes could forge it, so it counts only if the peer is not heard again.
+func (l *Link) onReset(echo []byte) bool {
+	if len(echo) != echoSize || !l.repair.awaits([echoSize]byte(echo)) {
 		return false
 	}
-	// A cell can overtake its link's ticket, which is sent again with each probe.
-	if l.opening == nil || l.repair.probes > 2 {
-		l.end(reason.Reset)
-	}
+	l.resetAt = l.endpoint.now
 	return true
+}
+
+// forgotten reports whether a Reset has been borne out by missed round trips.
+func (l *Link) forgotten() bool {
+	least := 2
+	if l.opening != nil { // a cell can overtake its link's ticket, which is sent again with each probe
+		least = 4
+	}
+	return l.resetAt > l.heardAt && l.repair.probes >= least
 }

@@ -46,6 +46,7 @@ type Link struct {
 	timer   clock.Timer
 	sentAt  clock.Time
 	heardAt clock.Time
+	resetAt clock.Time // when the peer last seemed to say that it has forgotten the link
 
 	in      receiver
 	out     sender
@@ -65,10 +66,7 @@ type move struct {
 func (e *Endpoint) addLink(id uint32, addr netip.AddrPort, peerKey [crypt.PublicSize]byte) *Link {
 	l := &Link{endpoint: e, place: len(e.links), addr: addr, peerKey: peerKey, heardAt: e.now, sentAt: e.now}
 	l.in.queue, l.in.ackBy = pace.Unknown, clock.Never
-	l.aliases.current.id = id
-	for i := range l.aliases.known {
-		l.aliases.known[i].id = id
-	}
+	l.aliases = aliases{known: []alias{{id: id}}, current: alias{id: id}}
 	e.links, e.byID[id] = append(e.links, l), l
 	return l
 }

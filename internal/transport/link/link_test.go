@@ -141,8 +141,25 @@ func TestRestartedPeerResetsTheLink(t *testing.T) {
 		_ = r.server.socket.Close()
 		r.start(r.server.socket.LocalAddr(), &serverKey)
 		r.client.send(nil, 0, 1, 10)
-		if r.pass(3 * onTime[0]); !slices.Equal(r.client.closed, []reason.Code{reason.Reset}) || r.client.Cells.InUse() != 0 {
-			t.Errorf("after a round trip the link has closed with %v", r.client.closed)
+		if r.pass(300 * time.Millisecond); !slices.Equal(r.client.closed, []reason.Code{reason.Reset}) || r.client.Cells.InUse() != 0 {
+			t.Errorf("after two missed round trips the link has closed with %v", r.client.closed)
+		}
+	})
+}
+
+func TestAnObserverCannotResetALink(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.connect()
+		r.setFate(func(p memnet.Packet) []time.Duration {
+			if p.Data[0] == typeSealed { // it answers each packet before the peer can
+				reset := slices.Concat([]byte{typeReset}, p.Data[1:prefixSize], p.Data[len(p.Data)-echoSize:])
+				time.AfterFunc(time.Millisecond, func() { r.wire.Inject(memnet.Packet{From: p.To, To: p.From, Data: reset}) })
+			}
+			return onTime
+		})
+		r.checkCarries(200)
+		if closed := slices.Concat(r.client.closed, r.server.closed); len(closed) > 0 {
+			t.Errorf("closed with %v", closed)
 		}
 	})
 }

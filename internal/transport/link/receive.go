@@ -89,9 +89,9 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 	case kind == typeOpen:
 		return e.onOpen(from, id, packet)
 	case kind == typeWelcome:
-		return l == nil || l.onWelcome(from, packet)
+		return l == nil || l.onWelcome(packet)
 	case kind == typeReset:
-		return l == nil || l.onReset(id, packet[prefixSize:])
+		return l == nil || l.onReset(packet[prefixSize:])
 	case kind == typeCookie:
 		return l == nil || l.onCookie(packet)
 	}
@@ -116,7 +116,8 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	e, in := l.endpoint, &l.in
 	place := l.aliases.find(id)
 	shown := l.aliases.known[place]
-	counter := expand(be.Uint32(packet[prefixSize:])-shown.offset, in.largest)
+	_, offset := e.offsets(shown)
+	counter := expand(be.Uint32(packet[prefixSize:])-offset, in.largest)
 	text, ok := in.open(counter, packet)
 	if !ok {
 		return false

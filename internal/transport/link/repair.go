@@ -209,6 +209,10 @@ func (l *Link) checkFlight(now clock.Time) {
 
 func (l *Link) missRoundTrip() {
 	l.repair.probes++
+	if l.forgotten() {
+		l.end(reason.Reset)
+		return
+	}
 	l.endpoint.handler.Silent(l)
 	patience := l.Patience
 	if !l.keyed && !l.Measuring {

@@ -285,7 +285,9 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 	if to != l.addr && e.key != nil {
 		shown = l.move.alias
 	}
-	packet := be.AppendUint32(appendPrefix(e.packet(), typeSealed, shown.id), uint32(out.counter)+shown.offset)[:clearSize+reportSize]
+	offset, _ := e.offsets(shown)
+	l.aliases.shown = true
+	packet := be.AppendUint32(appendPrefix(e.packet(), typeSealed, shown.id), uint32(out.counter)+offset)[:clearSize+reportSize]
 	r := report{
 		stamp: uint16(e.now / stampUnit), largest: uint32(in.largest), earlier: in.earlier,
 		ackDelay: uint8(min((e.now-in.largestAt)/time.Millisecond, 255)), queue: in.queue,

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
@@ -30,8 +32,8 @@ func TestVectors(t *testing.T) {
 		v.Note("Open, before the ticket", open[:prefixSize])
 		v.Note("Open, after the ticket", open[prefixSize+ticketSize:])
 		forward, backward := plainNoise(t, hello, welcome)
-		v.Note("forward key", forward[:])
-		v.Note("backward key", backward[:])
+		v.Note("forward secret", forward[:])
+		v.Note("backward secret", backward[:])
 
 		// What a live link reports depends on its tuning, so this packet is made by hand. The responder must take it.
 		const circuit, counter = 7, 0x0102
@@ -43,9 +45,10 @@ func TestVectors(t *testing.T) {
 		}).put(text)
 		v.Note("report: stamp 0x1234, largest 1, earlier 1, delay 15 ms, queue 160 ms, grants 50,000 and 2,500,000, bulk held, weight 3", text)
 		v.Note("cell: Data on circuit 7, \"lantern\"", c.Encode(nil))
-		spares := r.client.link.aliases.known[len(aliases{}.known)-spareAliases:]
+		spares := r.client.link.aliases.known[formerAliases+1:]
 		for i, spare := range spares[:2] {
-			header := be.AppendUint32(appendPrefix(nil, typeSealed, spare.id), counter+uint32(i)+spare.offset)
+			v.Note(fmt.Sprintf("alias %d: id, forward offset, backward offset", i+1), be.AppendUint32(be.AppendUint32(be.AppendUint32(nil, spare.id), spare.up), spare.down))
+			header := be.AppendUint32(appendPrefix(nil, typeSealed, spare.id), counter+uint32(i)+spare.up)
 			packet := append(header, r.client.link.out.key.Seal(counter+uint64(i), c.Encode(slices.Clone(text)), header)...)
 			v.Note(fmt.Sprintf("that report and cell, sealed forward under alias %d and counter %#x", i+1, counter+i), packet)
 			r.wire.Inject(memnet.Packet{From: r.client.socket.LocalAddr(), To: r.server.socket.LocalAddr(), Data: bytes.Clone(packet)})
@@ -82,8 +85,9 @@ func plainNoise(t *testing.T, hello, welcome []byte) (forward, backward [32]byte
 	return out.UnsafeKey(), in.UnsafeKey()
 }
 
-func opensPlainly(key [32]byte, counter uint64, packet []byte) bool {
-	gcm := testkit.Must(cipher.NewGCM(testkit.Must(aes.NewCipher(key[:]))))
+func opensPlainly(secret [32]byte, counter uint64, packet []byte) bool {
+	key := testkit.Must(hkdf.Expand(sha256.New, secret[:], "lanternpost link key", 32))
+	gcm := testkit.Must(cipher.NewGCM(testkit.Must(aes.NewCipher(key))))
 	_, err := gcm.Open(nil, be.AppendUint64(make([]byte, 4), counter), packet[clearSize:], packet[:clearSize])
 	return err == nil
 }
