@@ -248,9 +248,6 @@ func TestUDPThatHalfWorksGivesWayToTLS(t *testing.T) {
 					_, pause := x.watch(8 * time.Second)
 					after, _ := x.watch(2 * time.Second)
 					t.Logf("%.2f Mbit/s, a pause of %v, then %.2f", before, pause, after)
-					if (name == "lossy" || name == "tiny") && h.routes.Tunnelled() && pause > 5*time.Second {
-						t.Skip("a stream is slow to resend a cell that its link dropped")
-					}
 					if !h.routes.Tunnelled() || pause > 5*time.Second || after < before*0.7 {
 						t.Errorf("tunnelled: %v", h.routes.Tunnelled())
 					}
