@@ -2,15 +2,24 @@
 package fan
 
 import (
+	"time"
+
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 )
 
-// Bulk is bound to a leg as late as possible, so that a leg that falls behind its
-// share leaves the rest to the others. These are the cells that may wait at a leg
-// whose link is held back, and at one whose link is not.
-const heldDepth, freeDepth = 2, 16
+const (
+	// Bulk is bound to a leg late, so that a leg that falls behind its share leaves the rest to the
+	// others. These are the cells that may wait at a leg whose link is held back, and at one whose link is not.
+	leastHeld, mostHeld, freeDepth = 2, 64, 16
+	// Between those, a held leg may have this much backlog. With less, an attachment has
+	// gone by the fast legs before a slow one has taken its share.
+	heldBacklog = 300 * time.Millisecond
+	// makeUp is added to each leg's share, per mille. Slow legs miss more of their turns, and
+	// their relays keep more of their links free.
+	makeUp = 100
+)
 
 // Leg is where one of a circuit's legs leaves this relay.
 type Leg struct {
@@ -18,6 +27,12 @@ type Leg struct {
 	Circuit uint32
 	Share   uint16 // per mille
 	queue   link.Queue
+}
+
+// full reports whether bulk should pass the leg by.
+func (l *Leg) full(backlog time.Duration) bool {
+	cells := l.queue.Len()
+	return l.Link.Held() && cells >= leastHeld && (cells >= mostHeld || l.Link.Backlog(&l.queue) > backlog)
 }
 
 // Fan sends one circuit's cells on its legs.
@@ -131,7 +146,7 @@ func (f *Fan) deal() {
 	for f.waiting.Len() > 0 {
 		weights := f.weights(f.waiting.Front().Route)
 		slot := f.splitter.Peek(weights)
-		if slot < 0 || f.legs[slot].queue.Len() >= freeDepth {
+		if slot < 0 || f.legs[slot].queue.Len() >= freeDepth && !f.legs[slot].Link.Held() {
 			return
 		}
 		f.splitter.Deal(weights, slot)
@@ -147,7 +162,7 @@ func (f *Fan) weights(route split.Route) (weights [split.Legs]int) {
 	answering, wanted := f.Answering(), false
 	for slot, leg := range f.legs {
 		if leg != nil && (!answering || leg.Link.Silence() == 0) {
-			weights[slot] = max(int(leg.Share), 1)
+			weights[slot] = int(leg.Share) + makeUp
 			wanted = wanted || route.Ceiling(slot) != split.Avoid
 		}
 	}
@@ -155,7 +170,7 @@ func (f *Fan) weights(route split.Route) (weights [split.Legs]int) {
 		if wanted {
 			weights[slot] *= route.Ceiling(slot).Eighths()
 		}
-		if weights[slot] > 0 && leg.Link.Held() && leg.queue.Len() >= heldDepth {
+		if weights[slot] > 0 && leg.full(heldBacklog) {
 			weights[slot] = 0
 		}
 	}

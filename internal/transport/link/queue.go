@@ -1,6 +1,9 @@
 package link
 
 import (
+	"time"
+
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/pace"
 )
@@ -16,6 +19,19 @@ type Queue struct {
 
 // Len returns the number of cells waiting.
 func (q *Queue) Len() int { return q.flows[Chat].cells.Len() + q.flows[Bulk].cells.Len() }
+
+// Backlog returns how long the link will take over q's bulk. A link that has no grant yet
+// counts on half of the peer's capacity, since its cautious start lasts only a round trip.
+func (l *Link) Backlog(q *Queue) time.Duration {
+	if !l.keyed || l.repair.probes > 0 {
+		return clock.Never
+	}
+	rate := l.Rate(Bulk)
+	if l.endpoint.now-l.out.grantedAt > grantLife {
+		rate = max(rate, float64(l.Capacity)/8/2)
+	}
+	return time.Duration(float64(q.Len()*l.out.circuits()*MaxPacket) / rate * float64(time.Second))
+}
 
 // TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its
 // sender marked it as chat, while its circuit keeps within a small rate.
