@@ -10,12 +10,12 @@ import (
 )
 
 // A frame is padded to one of three sizes. With every layer on, a full one fills
-// a packet and two half ones do. A short one holds an acknowledgement and a receipt.
+// a packet and two half ones do. A short one holds an acknowledgement and a receipt, or a line of text.
 const (
 	wrapping   = split.RouteSize + 2*onion.LayerSize
 	fullFrame  = cell.MaxBody - wrapping
 	halfFrame  = (cell.MaxBody-cell.HeaderSize)/2 - wrapping
-	shortFrame = 112
+	shortFrame = 128
 
 	headSize    = 5
 	ackSize     = 9 + 3*split.Legs

@@ -14,20 +14,15 @@ const (
 	forgiveness = 2 * time.Second
 	// The slowest round trip is remembered for this long, however many quick ones follow.
 	slowMemory = 3 * time.Second
-	// A leg this far behind the best one gets half its share, and at thrice that an eighth.
-	lagging = 200 * time.Millisecond
 	// A leg that has lost a chat cell ranks last for this long, and twice as long each further time.
 	firstPenalty, maxStrikes = 30 * time.Second, 6
 )
 
-// handicap favours the faster tiers where legs are about as near: a small relay
-// takes longer over a message, and loses more packets.
-var handicap = [split.Legs]time.Duration{12 * time.Millisecond, 5 * time.Millisecond, 2 * time.Millisecond, 0}
-
 // legs is what a sender knows of its legs, from the receiver's reports. A middle
 // can acknowledge on its link and deliver nothing, so only these count.
 type legs struct {
-	each [split.Legs]leg
+	each     [split.Legs]leg
+	splitter split.Splitter // of chat
 	// lag unwraps the reported delays, which include the difference of the two clocks.
 	lag                       int64
 	queue, roundTrip, slowest time.Duration
@@ -77,8 +72,9 @@ func (l *leg) queueAt(now clock.Time) time.Duration {
 
 // report takes the delays in an acknowledgement, which itself took back. It returns
 // whether a leg should be timed again.
-func (ls *legs) report(now clock.Time, a *ack, back uint16) (doubtful bool) {
+func (ls *legs) report(now clock.Time, a *ack, cells [split.Legs]int, back uint16) (doubtful bool) {
 	var queues, trips, slowest, count time.Duration
+	weights := 0
 	for slot := range ls.each {
 		if a.timed>>slot&1 == 0 {
 			continue
@@ -101,10 +97,12 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) (doubtful bool) {
 		if queue > jammedQueue {
 			l.jammedUntil, ls.lostSize = now+slowMemory+min(queue, slowMemory), 0
 		}
-		queues, trips, slowest, count = queues+queue, trips+trip, max(slowest, trip), count+1
+		weight := max(cells[slot], 1) // a slow leg's backlog says little of the stream's
+		queues, weights = queues+time.Duration(weight)*queue, weights+weight
+		trips, slowest, count = trips+trip, max(slowest, trip), count+1
 	}
 	if count > 0 {
-		ls.queue, ls.roundTrip = queues/count, trips/count
+		ls.queue, ls.roundTrip = queues/time.Duration(weights), trips/count
 		ls.checkJam(now)
 		fade := min(1.0/8, float64(now-ls.reportedAt)/float64(slowMemory))
 		ls.slowest, ls.reportedAt = max(slowest, ls.slowest-time.Duration(fade*float64(ls.slowest-slowest))), now
@@ -147,52 +145,6 @@ func (ls *legs) suspect(now, sentAt clock.Time) {
 			l.suspectSince = now
 		}
 	}
-}
-
-// route ranks the legs by when a cell would arrive. Until one has been timed, a
-// chat cell takes them all.
-func (ls *legs) route(now clock.Time, copies int) split.Route {
-	const penalty, untimed, suspected = 1 << 59, 1 << 60, 1 << 61
-	var arrival [split.Legs]time.Duration
-	leastQueue := time.Duration(untimed)
-	for slot := range ls.each {
-		switch l := &ls.each[slot]; {
-		case l.suspectSince != 0:
-			arrival[slot] = suspected
-		case !l.floor.Known():
-			arrival[slot] = untimed
-		default:
-			arrival[slot] = l.floor.Value() + l.queueAt(now)
-			leastQueue = min(leastQueue, l.queueAt(now))
-		}
-		arrival[slot] += handicap[slot]
-		if now < ls.each[slot].penaltyEnds {
-			arrival[slot] += penalty
-		}
-	}
-	var rank [split.Legs]int
-	var ceilings [split.Legs]split.Ceiling
-	for slot := range ls.each {
-		place := slot
-		for ; place > 0 && arrival[rank[place-1]] > arrival[slot]; place-- {
-			rank[place] = rank[place-1]
-		}
-		rank[place] = slot
-		switch behind := ls.each[slot].queueAt(now) - leastQueue; {
-		case arrival[slot] >= suspected:
-			ceilings[slot] = split.Avoid
-		case behind > 3*lagging:
-			ceilings[slot] = split.Eighth
-		case behind > lagging:
-			ceilings[slot] = split.Half
-		default:
-			ceilings[slot] = split.Full
-		}
-	}
-	if ls.roundTrip == 0 {
-		copies = split.Legs
-	}
-	return split.NewRoute(rank, ceilings, copies)
 }
 
 // ForgetLeg starts a slot afresh, for a new leg.

@@ -14,7 +14,9 @@ const (
 	// A stream is chat while its writes stay within this rate and burst. Both are
 	// under the limits that relays enforce, which also cover copies and padding.
 	chatRate, chatBurst = 32 << 10, 16 << 10
-	maxUnsent           = 64 // cells
+	// Beyond that it is bulk, but within these it is a busy conversation and no transfer.
+	conversationRate, conversationBurst = 400 << 10, 32 << 10
+	maxUnsent                           = 64 // cells
 	// A bulk cell that is not full waits this long for more.
 	flushDelay = 4 * time.Millisecond
 )
@@ -28,16 +30,17 @@ type segment struct {
 }
 
 type sender struct {
-	segments deque.Deque[segment] // from first on: sent ones, then unsent ones
-	first    uint32
-	sent     int
-	lost     int    // segments marked for resending
-	limit    uint32 // the end of the peer's credit
-	peer     ack    // the newest
-	window   window
-	chat     pace.Bucket
-	wroteAt  clock.Time
-	closed   bool
+	segments           deque.Deque[segment] // from first on: sent ones, then unsent ones
+	first              uint32
+	sent               int
+	lost               int    // segments marked for resending
+	limit              uint32 // the end of the peer's credit
+	peer               ack    // the newest
+	window             window
+	chat, conversation pace.Bucket
+	conversing         bool
+	wroteAt            clock.Time
+	closed             bool
 
 	progressAt clock.Time // when first moved, or the timer last ran out
 	lostBefore clock.Time // what was sent earlier and has not arrived is lost
@@ -61,7 +64,9 @@ func (s *Stream) Write(now clock.Time, p []byte) int {
 	snd := &s.send
 	tokens := snd.chat.Refill(now, chatRate, chatBurst)
 	bulk := float64(len(p)) > tokens
+	snd.conversing = float64(len(p)) <= snd.conversation.Refill(now, conversationRate, conversationBurst)
 	p = p[:min(len(p), s.Writable())]
+	snd.conversation.Take(len(p))
 	snd.chat.Take(min(len(p), int(tokens)+chatBurst/2))
 	snd.wroteAt = now
 	for rest := p; len(rest) > 0; {
@@ -244,7 +249,7 @@ func (s *Stream) blameLegs(now clock.Time, lost *segment) {
 		return
 	}
 	s.legs.lostSize = headSize + segmentHead + lost.data.Len()
-	if lost.route.Copies() == 1 {
+	if lost.route.Ranked() && lost.route.Copies() == 1 {
 		s.legs.each[lost.route.Rank(0)].strike(now)
 	}
 }

@@ -107,15 +107,19 @@ func (s *Stream) accept(now clock.Time, f *frame) bool {
 	if f.flags&hasAck == 0 {
 		return true
 	}
-	if s.legs.report(now, &f.ack, uint16(s.stamp(now)-f.stamp)) {
+	var cells [split.Legs]int // delivered since the last acknowledgement
+	for slot, count := range f.ack.counts {
+		cells[slot] = int(max(int8(count-uint8(s.delivered[slot])), 0))
+	}
+	if s.legs.report(now, &f.ack, cells, uint16(s.stamp(now)-f.stamp)) {
 		s.Ping()
 	}
 	if int32(f.stamp-s.ackStamp) < 0 {
 		return true // overtaken by a newer one
 	}
 	s.ackStamp = f.stamp
-	for slot, count := range f.ack.counts {
-		s.delivered[slot] += uint64(max(int8(count-uint8(s.delivered[slot])), 0))
+	for slot, n := range cells {
+		s.delivered[slot] += uint64(n)
 	}
 	return s.onAck(now, &f.ack)
 }
@@ -169,7 +173,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 
 func (s *Stream) emit(now clock.Time, f *frame, bulk bool, copies int) *cell.Cell {
 	c := s.memory.Cells.New(cell.Data, 0)
-	c.Bulk, c.Route = bulk, s.legs.route(now, copies)
+	c.Bulk, c.Route = bulk, s.route(now, bulk, copies)
 	f.encode(c)
 	return c
 }

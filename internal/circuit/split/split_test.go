@@ -3,6 +3,7 @@ package split
 import (
 	"math"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -40,10 +41,12 @@ func TestRouteKeepsItsAdvice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rank := [Legs]int(rapid.Permutation([]int{0, 1, 2, 3}).Draw(t, "rank"))
 		ceilings := [Legs]Ceiling(rapid.SliceOfN(rapid.SampledFrom([]Ceiling{Avoid, Eighth, Half, Full}), Legs, Legs).Draw(t, "ceilings"))
-		copies := rapid.IntRange(1, Legs).Draw(t, "copies")
-		route := NewRoute(rank, ceilings, copies)
+		copies := rapid.IntRange(0, Legs).Draw(t, "copies")
+		preferred := rapid.IntRange(1, Legs).Draw(t, "preferred")
+		backlog := backlogStep * time.Duration(rapid.IntRange(0, maxBacklogSteps).Draw(t, "backlog"))
+		route := Advice{rank, ceilings, copies, preferred, backlog}.Route()
 		for i := range Legs {
-			if route.Rank(i) != rank[i] || route.Ceiling(i) != ceilings[i] || route.Copies() != copies {
+			if route.Rank(i) != rank[i] || route.Ceiling(i) != ceilings[i] || route.Copies() != max(copies, 1) || route.Ranked() != (copies > 0) || route.Preferred() != preferred || route.Backlog() != backlog {
 				t.Fatalf("place %d differs", i)
 			}
 		}

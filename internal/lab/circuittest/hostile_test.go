@@ -90,7 +90,7 @@ func TestRouteToAnEmptySlotQueuesLittle(t *testing.T) {
 		p.do(func() { c = p.build(1, n.Nodes[2:3], n.Nodes[1], n.Host(echoStream)) })
 		p.repeat(10*time.Millisecond, 40*time.Second, func() {
 			for range 2 {
-				c.sendRouted(split.NewRoute([4]int{3, 3, 3, 3}, [4]split.Ceiling{}, 1), nil)
+				c.sendRouted(split.Advice{Rank: [4]int{3, 3, 3, 3}, Copies: 1}.Route(), nil)
 			}
 		})
 		if held := entry.Stats().CellBytes; held > smallMemory/16 {

@@ -149,7 +149,7 @@ func (c *puppetCircuit) receive(in *cell.Cell) {
 const (
 	flagData, flagAck, flagSack, flagLast, flagPing, flagClose = 0x01, 0x02, 0x04, 0x08, 0x20, 0x40
 
-	shortFrame, fullFrame, fullSegment = 112, 1141, 1130
+	shortFrame, fullFrame, fullSegment = 128, 1141, 1130
 )
 
 func (c *puppetCircuit) note(frame []byte) {
@@ -168,7 +168,7 @@ func (c *puppetCircuit) note(frame []byte) {
 	}
 }
 
-var everyLeg = split.NewRoute([4]int{0, 1, 2, 3}, [4]split.Ceiling{split.Full, split.Full, split.Full, split.Full}, 1)
+var everyLeg = split.Advice{Rank: [4]int{0, 1, 2, 3}, Ceilings: [4]split.Ceiling{split.Full, split.Full, split.Full, split.Full}, Copies: 1}.Route()
 
 // seal pads a frame and puts both layers on it.
 func (c *puppetCircuit) seal(frame []byte) *cell.Cell {

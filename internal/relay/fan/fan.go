@@ -2,8 +2,11 @@
 package fan
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
@@ -13,12 +16,9 @@ const (
 	// Bulk is bound to a leg late, so that a leg that falls behind its share leaves the rest to the
 	// others. These are the cells that may wait at a leg whose link is held back, and at one whose link is not.
 	leastHeld, mostHeld, freeDepth = 2, 64, 16
-	// Between those, a held leg may have this much backlog. With less, an attachment has
-	// gone by the fast legs before a slow one has taken its share.
-	heldBacklog = 300 * time.Millisecond
 	// makeUp is added to each leg's share, per mille. Slow legs miss more of their turns, and
 	// their relays keep more of their links free.
-	makeUp = 100
+	makeUp = 200
 )
 
 // Leg is where one of a circuit's legs leaves this relay.
@@ -89,8 +89,8 @@ func (f *Fan) sendChat(c *cell.Cell) bool {
 	route, answering := split.Route(c.Route), f.Answering()
 	var chosen [split.Legs]*Leg
 	n := 0
-	for place := range split.Legs {
-		leg := f.legs[route.Rank(place)]
+	for _, slot := range f.rank(route) {
+		leg := f.legs[slot]
 		if leg != nil && n < route.Copies() && (!answering || leg.Link.Silence() == 0) {
 			chosen[n] = leg
 			n++
@@ -109,6 +109,23 @@ func (f *Fan) sendChat(c *cell.Cell) bool {
 		chosen[i].Link.SendChat(&chosen[i].queue, twin)
 	}
 	return true
+}
+
+// rank is the sender's, or else by nearness to this relay: a middle close to either end adds little to a path.
+func (f *Fan) rank(route split.Route) (slots [split.Legs]int) {
+	for place := range slots {
+		slots[place] = route.Rank(place)
+	}
+	distance := func(slot int) time.Duration {
+		if leg := f.legs[slot]; leg != nil && leg.Link.Open() && leg.Link.RoundTrip() > 0 && route.Ceiling(slot) != split.Avoid {
+			return leg.Link.RoundTrip()
+		}
+		return clock.Never
+	}
+	if !route.Ranked() {
+		slices.SortStableFunc(slots[:], func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
+	}
+	return slots
 }
 
 // Answering reports whether any leg's link answers.
@@ -156,9 +173,10 @@ func (f *Fan) deal() {
 	}
 }
 
-// weights gives each leg that has room its share under its ceiling. Only if no leg
-// both answers and is wanted does it fall back on the others.
-func (f *Fan) weights(route split.Route) (weights [split.Legs]int) {
+// weights gives each preferred leg that has room its share under its ceiling, or if there is none,
+// the next in rank. Only if no leg both answers and is wanted does it fall back on the others.
+func (f *Fan) weights(route split.Route) (open [split.Legs]int) {
+	var weights [split.Legs]int
 	answering, wanted := f.Answering(), false
 	for slot, leg := range f.legs {
 		if leg != nil && (!answering || leg.Link.Silence() == 0) {
@@ -166,13 +184,17 @@ func (f *Fan) weights(route split.Route) (weights [split.Legs]int) {
 			wanted = wanted || route.Ceiling(slot) != split.Avoid
 		}
 	}
-	for slot, leg := range f.legs {
+	found := false
+	for place := range split.Legs {
+		slot := route.Rank(place)
+		if weights[slot] == 0 || found && place >= route.Preferred() || f.legs[slot].full(route.Backlog()) {
+			continue
+		}
+		open[slot] = weights[slot]
 		if wanted {
-			weights[slot] *= route.Ceiling(slot).Eighths()
+			open[slot] *= route.Ceiling(slot).Eighths()
 		}
-		if weights[slot] > 0 && leg.full(heldBacklog) {
-			weights[slot] = 0
-		}
+		found = found || open[slot] > 0
 	}
-	return weights
+	return open
 }

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// An acknowledgement waits this long for a ride, or for this many packets.
-	// Bulk that is within its grant can wait longer, which halves a sparse link's packets.
-	ackDelay, bulkAckDelay = 15 * time.Millisecond, 120 * time.Millisecond
-	ackPackets             = 12
+	// An acknowledgement waits for a ride, or for ackPackets. It waits less if the sender needs a new
+	// grant, or if one of the last cleanPackets was lost, since another loss is then likely.
+	ackDelay, longAckDelay   = 15 * time.Millisecond, 120 * time.Millisecond
+	ackPackets, cleanPackets = 12, 64
 	// Packets that are missing after this long a silence were lost to an outage.
 	outageSilence = 300 * time.Millisecond
 	// Over delaySpan clocks drift a few milliseconds, and a queue seldom stands throughout.
@@ -29,6 +29,7 @@ type receiver struct {
 	replay    crypt.Replay
 	largest   uint64
 	earlier   uint32
+	gapAt     uint64 // the last counter that came after a gap
 	largestAt clock.Time
 	ackBy     clock.Time
 	unacked   uint8
@@ -98,11 +99,12 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 	return false
 }
 
-func ackWait(easyBulk bool) time.Duration {
-	if easyBulk {
-		return bulkAckDelay
+// ackWait is worked out by both ends, for a packet that starts with a cell of the given class.
+func ackWait(bulk bool, held [classes]bool, sinceLoss uint64) time.Duration {
+	if bulk && held[Bulk] || !bulk && (held[Chat] || sinceLoss < cleanPackets) {
+		return ackDelay
 	}
-	return ackDelay
+	return longAckDelay
 }
 
 // allowAnswer limits the packets that are sent at once, outside the scheduler, at a
@@ -145,7 +147,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 
 	if len(cells) > 0 {
 		in.unacked++
-		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells) && !r.held[Bulk])))
+		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells), r.held, in.largest-in.gapAt)))
 	}
 	for overhead := size - len(cells); len(cells) > 0 && !l.closed; {
 		var c *cell.Cell
@@ -196,6 +198,9 @@ func (in *receiver) record(counter uint64, now clock.Time) {
 	if counter < in.largest {
 		in.earlier |= 1 << (in.largest - counter - 1)
 		return
+	}
+	if counter > in.largest+1 {
+		in.gapAt = counter
 	}
 	if ahead := counter - in.largest; ahead > 0 {
 		in.earlier = in.earlier<<ahead | 1<<(ahead-1)

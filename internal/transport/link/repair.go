@@ -27,6 +27,7 @@ type repair struct {
 	probed              sentPacket   // one whose cells were sent again, and which may yet arrive
 	largestAcked        uint64
 	lastLost            uint64
+	newestLost          uint64        // like lastLost, but kept if it proves only late
 	slack               time.Duration // for a path that has been seen to reorder
 	smoothed, variation time.Duration
 	least               time.Duration
@@ -111,7 +112,7 @@ func (l *Link) onReport(r *report, newest bool) {
 		l.release(&p.cells)
 	}
 	// Without these, a round trip that has outgrown the probe timer would never be measured.
-	if least := e.now - lateSince - 2*bulkAckDelay; lateSince != 0 && least > rep.smoothed {
+	if least := e.now - lateSince - 2*longAckDelay; lateSince != 0 && least > rep.smoothed {
 		rep.sample(min(least, 4*rep.smoothed))
 	}
 	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
@@ -140,7 +141,7 @@ func (l *Link) settle() {
 			if (rep.largestAcked-p.counter < reorderLimit || rep.slack > 0) && !l.missed(clock.Lazy(overdue)) {
 				return
 			}
-			rep.lastLost = p.counter
+			rep.lastLost, rep.newestLost = p.counter, p.counter
 			l.lost()
 			l.resend(p)
 		} else {

@@ -37,6 +37,7 @@ type sender struct {
 
 	grants    [classes]float64
 	grantedAt clock.Time
+	heldAt    clock.Time // when bulk last began to wait
 	buckets   [classes]pace.Bucket
 	held      [classes]bool // cells are waiting for the link's rate
 	listed    [classes]bool // with the scheduler
@@ -231,6 +232,7 @@ func (l *Link) hold(class Class, byPath bool) {
 	round.BulkHeld = round.BulkHeld || byPath && class == Bulk
 	l.out.held[class] = true
 	if news && class == Bulk {
+		l.out.heldAt = l.endpoint.now
 		for f := range l.out.rings[Bulk].all {
 			f.queue.refill()
 		}
@@ -254,7 +256,8 @@ func (l *Link) launch(cells cell.FIFO) (size int) {
 	l.repair.count(&cells, 1)
 	l.traffic.Sent++
 	now := l.endpoint.now
-	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + ackWait(cells.Front().Bulk && !l.out.held[Bulk]), size, l.out.echo})
+	wait := ackWait(cells.Front().Bulk, l.out.held, l.out.counter-l.repair.newestLost)
+	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + wait, size, l.out.echo})
 	l.wakeBy(l.repair.probeAt())
 	return size
 }
