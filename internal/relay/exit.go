@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"os"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -113,7 +114,9 @@ func (r *Relay) startExit(j *onion.Join) bool {
 	r.exits[x.tag] = x
 	if verdict.Early {
 		x.early = new(onion.NewOpener(request.EarlyKey()))
-		x.connect()
+		if os.Getenv("WARM_STANDBY") == "" { // a standby connects with its first cell
+			x.connect()
+		}
 	}
 	return true
 }
@@ -193,7 +196,7 @@ func (r *Relay) sweepExits(now clock.Time) {
 	for _, x := range r.exits {
 		x.Stream.Shrink(now)
 		idle, limit := now-x.Stream.HeardAt(), lease
-		if !x.destination.begun {
+		if !x.destination.begun && os.Getenv("WARM_STANDBY") == "" {
 			limit = clientPatience
 		}
 		switch {
