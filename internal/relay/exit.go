@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"os"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -114,9 +113,7 @@ func (r *Relay) startExit(j *onion.Join) bool {
 	r.exits[x.tag] = x
 	if verdict.Early {
 		x.early = new(onion.NewOpener(request.EarlyKey()))
-		if os.Getenv("WARM_STANDBY") == "" { // a standby connects with its first cell
-			x.connect()
-		}
+		x.connect()
 	}
 	return true
 }
@@ -196,7 +193,7 @@ func (r *Relay) sweepExits(now clock.Time) {
 	for _, x := range r.exits {
 		x.Stream.Shrink(now)
 		idle, limit := now-x.Stream.HeardAt(), lease
-		if !x.destination.begun && os.Getenv("WARM_STANDBY") == "" {
+		if !x.destination.begun {
 			limit = clientPatience
 		}
 		switch {

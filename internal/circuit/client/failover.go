@@ -110,7 +110,7 @@ func (g *guard) wakeBy(due clock.Time) {
 // Wake implements clock.Waker. It keeps the link alive, and moves the circuits of an
 // entry that is gone.
 func (g *guard) Wake(now clock.Time) {
-	if len(g.circuits) == 0 && (!warmStandby || g.user.closed) {
+	if len(g.circuits) == 0 {
 		return
 	}
 	if g.down() || g.Left {

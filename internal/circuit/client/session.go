@@ -21,7 +21,6 @@ type Session struct {
 	term *term // nil until the first circuit
 	// repairs replaces the middles of circuits that have outlasted their term.
 	repairs *path.Term
-	standby *Conn
 }
 
 // term is a path.Term, and what the client knows of its use.
@@ -51,9 +50,6 @@ func (s *Session) Dial(ctx context.Context, address string, options DialOptions)
 			return &reason.Error{Code: reason.NotAllowed}
 		}
 		conn = &Conn{user: s.user, session: s, term: s.currentTerm(), address: address, impatient: options.Impatient}
-		if warmStandby && options.Impatient {
-			return s.openWarm(&conn, doc)
-		}
 		return conn.open()
 	})
 	if err != nil {
