@@ -36,7 +36,8 @@ func (c *Conn) noteClosing(now clock.Time) {
 	}
 	c.closing = closing{at: now, behind: c.delay(now) > stallLimit}
 	c.closing.slow = c.Stream.InFlight() > 0 && c.Stream.Unacknowledged() >= transferCells && now-c.progressAt < unwitnessedExit
-	c.closing.opened, _ = c.opener.Counts()
+	opened, sealed := c.opener.Counts()
+	c.closing.opened, c.closing.behind = opened, c.closing.behind || sealed-opened > closingFrames
 }
 
 // delay is how long the path has kept the user's bytes from the exit, in waits too long for a

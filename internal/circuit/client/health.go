@@ -206,6 +206,9 @@ func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 	l.failures++
 	l.retryAt = now + c.backoff(l.failures, verdict)
 	c.Stream.ForgetLeg(slot)
+	if c.Stream.RoundTrip() == 0 && c.hasLeg() { // the entry chose the first cells' leg, which may be this one
+		c.Stream.Rewind()
+	}
 
 	const failuresInARow = 4
 	fault, replace := path.Unreached, false

@@ -3,9 +3,11 @@ package circuittest
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"flag"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -407,7 +409,16 @@ func TestEntryThatFeignsDeathMovesNoMessageToAnotherExit(t *testing.T) {
 
 var steeringDays = flag.Int("steering-days", 0, "clients for which TestAccomplicesShareOfADay plays a day")
 
-// The entry keeps the client's score as the client does, and fails a circuit whenever it can afford to.
+// score reads what a source's file holds against its first entry.
+func (s *source) score() path.Score {
+	var state struct{ Entries []struct{ Score path.Score } }
+	if text, err := os.ReadFile(s.file); err != nil || json.Unmarshal(text, &state) != nil || len(state.Entries) == 0 {
+		return path.FirstScore
+	}
+	return state.Entries[0].Score
+}
+
+// The entry knows the client's score, and fails a circuit whenever it can afford to.
 func TestAccomplicesShareOfADay(t *testing.T) {
 	if *steeringDays == 0 {
 		t.Skip("a measurement: set -steering-days")
@@ -419,15 +430,16 @@ func TestAccomplicesShareOfADay(t *testing.T) {
 				t.Run("", func(t *testing.T) {
 					t.Parallel()
 					Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
-						accomplice, score, doomed := n.Nodes[1].Listed.ID, path.FirstScore, map[*playedCircuit]bool{}
+						accomplice, doomed := n.Nodes[1].Listed.ID, map[*playedCircuit]bool{}
+						var victim atomic.Pointer[source]
 						n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, _ bool) bool {
 							if _, judged := doomed[circuit]; !judged {
-								doomed[circuit] = circuit.exit != accomplice && !(score + 4).StandsOut()
-								score.Add(map[bool]path.Score{true: 4, false: -1}[doomed[circuit]])
+								doomed[circuit] = circuit.exit != accomplice && !(victim.Load().score() + 4).StandsOut()
 							}
 							return !doomed[circuit] || c.Kind == cell.Created
 						})
 						s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+						victim.Store(s)
 						for range 24 * 60 / 10 {
 							began := time.Now()
 							for s.send(t, time.Hour) {
