@@ -23,6 +23,16 @@ func TestLightLoadComesThroughUnchanged(t *testing.T) {
 	}
 }
 
+func TestAnExitCarriesMessagesBothWays(t *testing.T) {
+	for _, size := range []int{600, 50_000} {
+		var report strings.Builder
+		err := run(options{Exit: true, Links: 4, Circuits: 10, Message: size, Rate: 4e6, Bandwidth: 1e9, Length: time.Second}, &report)
+		if err != nil || !strings.Contains(report.String(), " 0 lost") {
+			t.Errorf("%v\n%s", err, &report)
+		}
+	}
+}
+
 func TestCheckTellsWrongAndRepeatedCells(t *testing.T) {
 	p := &peer{number: 4}
 	for _, sender := range []uint32{5, 5, 7} {

@@ -2,13 +2,13 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/transport/cell"
@@ -21,7 +21,7 @@ const peerBits = 1e9
 var peerPolicy = link.Policy{Patience: time.Minute, Capacity: peerBits}
 
 // peer is an entry or an exit with one leg through the relay. An entry also does the
-// client's part of the leg's cryptography.
+// client's part of the leg's cryptography. Before an exit, it is a middle and its streams' clients.
 type peer struct {
 	*link.Endpoint
 	listed consensus.Relay
@@ -35,27 +35,28 @@ type peer struct {
 	pending onion.Pending
 	opener  onion.Opener
 
+	responder onion.Responder
+	memory    flow.Memory
+	streams   []*stream
+
 	seen crypt.Replay
 	tally
 }
 
-type leg struct{ entry, exit *peer }
-
-func newLegs(n int) (legs []leg, listed []consensus.Relay, err error) {
-	for i := range uint32(n) {
-		entry, entryErr := newPeer(2*i, consensus.Entry)
-		exit, exitErr := newPeer(2*i+1, consensus.Exit)
-		if err := errors.Join(entryErr, exitErr); err != nil {
-			return legs, nil, err
+func newPeers(n int, side func(int) consensus.Side) (peers []*peer, listed []consensus.Relay, err error) {
+	for i := range n {
+		p, err := newPeer(uint32(i), side(i))
+		if err != nil {
+			return peers, nil, err
 		}
-		legs, listed = append(legs, leg{entry, exit}), append(listed, entry.listed, exit.listed)
+		peers, listed = append(peers, p), append(listed, p.listed)
 	}
-	return legs, listed, nil
+	return peers, listed, nil
 }
 
-func closeLegs(legs []leg) {
-	for _, l := range legs {
-		_, _ = l.entry.Close(), l.exit.Close()
+func closePeers(peers []*peer) {
+	for _, p := range peers {
+		_ = p.Close()
 	}
 }
 
@@ -69,24 +70,33 @@ func newPeer(number uint32, side consensus.Side) (*peer, error) {
 	p := &peer{number: number, ready: make(chan struct{})}
 	p.listed = consensus.Relay{ID: identity.ID(), OnionKey: key.Public, Addr: socket.LocalAddr(), Side: side, CapacityKbit: peerBits / 1000}
 	p.Endpoint = link.NewEndpoint(link.Config{Socket: socket, Handler: p, Key: &key, Bandwidth: peerBits, Memory: 16 << 20})
+	p.responder, p.memory.Cells = onion.Responder{ID: identity.ID(), Keys: []crypt.Pair{key}}, &p.Cells
 	go func() { exitOn(p.Run()) }()
 	return p, nil
 }
 
-func buildLegs(legs []leg, middle consensus.Relay) error {
-	for i, l := range legs {
-		if err := l.entry.create(middle, l.exit.listed); err != nil {
-			return err
+func buildLegs(peers []*peer, middle consensus.Relay, _ options) (*workload, error) {
+	w := &workload{peers: peers, unit: "cell", unitBits: cellBits}
+	for i := 1; i < len(peers); i += 2 {
+		entry, exit := peers[i-1], peers[i]
+		if err := entry.create(middle, exit.listed); err != nil {
+			return nil, err
 		}
-		for _, p := range []*peer{l.entry, l.exit} {
-			select {
-			case <-p.ready:
-			case <-time.After(30 * time.Second):
-				return fmt.Errorf("leg %d was not built", i)
-			}
+		if err := errors.Join(await(entry.ready), await(exit.ready)); err != nil {
+			return nil, err
 		}
+		w.circuits = append(w.circuits, []func(){entry.send, exit.send})
 	}
-	return nil
+	return w, nil
+}
+
+func await(ready <-chan struct{}) error {
+	select {
+	case <-ready:
+		return nil
+	case <-time.After(30 * time.Second):
+		return errors.New("a circuit was not built")
+	}
 }
 
 func (p *peer) create(middle, exit consensus.Relay) error {
@@ -113,6 +123,10 @@ func (p *peer) Closed(*link.Link, reason.Code) {}
 func (p *peer) Sweep(clock.Time)               {}
 
 func (p *peer) Receive(l *link.Link, c *cell.Cell) {
+	if int(c.Circuit) < len(p.streams) {
+		p.streams[c.Circuit].receive(c)
+		return
+	}
 	defer p.Cells.Free(c)
 	switch {
 	case c.Kind == cell.Join && p.link == nil:

@@ -32,6 +32,7 @@ var loopback = netip.MustParseAddrPort("127.0.0.1:0")
 type order struct {
 	Relays    []consensus.Relay
 	Bandwidth int64
+	Exit      bool
 	Profile   string
 }
 
@@ -54,18 +55,24 @@ func serveRelay(in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	consensus.SortRelays(o.Relays)
 	identity, onionKey := keys.Generate(), crypt.NewPair(crypt.NewSecret())
+	listed := consensus.Relay{ID: identity.ID(), OnionKey: onionKey.Public, Addr: socket.LocalAddr(), CapacityKbit: uint32(o.Bandwidth / 1000)}
+	if o.Exit {
+		listed.Side = consensus.Exit
+	}
+	o.Relays = append(o.Relays, listed)
+	consensus.SortRelays(o.Relays)
 	r, err := relay.New(relay.Config{
-		Identity: identity, Socket: socket, Bandwidth: o.Bandwidth, Memory: 1 << 30,
-		Directory: directory.Fixed(&consensus.Document{Epoch: epoch, Relays: o.Relays}),
+		Identity: identity, Socket: socket, Bandwidth: o.Bandwidth, Memory: 2 << 30,
+		MayExit: o.Exit, AllowPrivate: []netip.Prefix{netip.PrefixFrom(loopback.Addr(), 32)},
+		Directory: directory.Fixed(&consensus.Document{Epoch: epoch, Relays: o.Relays, Destinations: []string{"127.0.0.1:*"}}),
 	})
 	if err != nil {
 		return err
 	}
 	r.SetOnionKeys(onionKey.Secret)
 	go func() { exitOn(r.Run(context.Background())) }()
-	err = answers.Encode(consensus.Relay{ID: identity.ID(), OnionKey: onionKey.Public, Addr: socket.LocalAddr(), CapacityKbit: uint32(o.Bandwidth / 1000)})
+	err = answers.Encode(listed)
 
 	// The profile runs from the first sample to the second.
 	for first := true; err == nil && requests.Decode(new(any)) == nil; first = false {
@@ -105,7 +112,7 @@ func startRelay(o options, peers []consensus.Relay) (*relayProcess, error) {
 		return nil, err
 	}
 	p := &relayProcess{command: command, in: in, answers: json.NewDecoder(out)}
-	if err := p.ask(order{peers, int64(o.Bandwidth), o.Profile}, &p.listed); err != nil {
+	if err := p.ask(order{peers, int64(o.Bandwidth), o.Exit, o.Profile}, &p.listed); err != nil {
 		p.stop()
 		return nil, err
 	}

@@ -29,7 +29,7 @@ var (
 	be      = binary.BigEndian
 	started = time.Now()
 	noise   = func() []byte {
-		b := make([]byte, 1<<16+textSize)
+		b := make([]byte, 1<<16+maxMessage)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(b)
 		return b
 	}()
@@ -69,27 +69,27 @@ func (p *peer) check(text []byte) {
 	}
 }
 
-func count(legs []leg) (t tally) {
-	for _, l := range legs {
-		for _, p := range []*peer{l.entry, l.exit} {
-			p.Lock()
-			t = tally{t.sent + p.sent, t.arrived + p.arrived, t.repeated + p.repeated, t.wrong + p.wrong, append(t.delays, p.delays...)}
-			p.delays = p.delays[:0]
-			p.Unlock()
-		}
+func (w *workload) count() (t tally) {
+	for _, p := range w.peers {
+		p.Lock()
+		t = tally{t.sent + p.sent, t.arrived + p.arrived, t.repeated + p.repeated, t.wrong + p.wrong, append(t.delays, p.delays...)}
+		p.delays = p.delays[:0]
+		p.Unlock()
 	}
 	return t
 }
 
-// offer sends single cells from peers drawn at random, whether or not the relay keeps up.
-func offer(legs []leg, o options) (stop func()) {
+// offer sends single units on circuits drawn at random, whether or not the relay keeps up.
+func (w *workload) offer(o options) (stop func()) {
 	random, total := rand.New(rand.NewPCG(o.Seed, 0)), 0.0
-	var peers []*peer
+	var sends []func()
 	var bounds []float64
-	for _, l := range legs {
+	for _, ends := range w.circuits {
 		weight := math.Exp(o.Skew * random.NormFloat64())
-		peers, bounds = append(peers, l.entry, l.exit), append(bounds, total+weight, total+2*weight)
-		total += 2 * weight
+		for _, send := range ends {
+			total += weight
+			sends, bounds = append(sends, send), append(bounds, total)
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var senders sync.WaitGroup
@@ -98,9 +98,9 @@ func offer(legs []leg, o options) (stop func()) {
 		senders.Go(func() {
 			random, began := rand.New(rand.NewPCG(o.Seed, worker+1)), time.Now()
 			for sent := 0.0; ctx.Err() == nil; sent++ {
-				time.Sleep(time.Until(began.Add(time.Duration(sent * float64(workers) * cellBits / float64(o.Rate) * 1e9))))
+				time.Sleep(time.Until(began.Add(time.Duration(sent * float64(workers) * w.unitBits / float64(o.Rate) * 1e9))))
 				i, _ := slices.BinarySearch(bounds, random.Float64()*bounds[len(bounds)-1])
-				peers[i].send()
+				sends[i]()
 			}
 		})
 	}
