@@ -42,7 +42,7 @@ func (w *window) admits(now clock.Time, inFlight int) bool {
 	return false
 }
 
-// adjust at most doubles or halves the window's used part in a round trip.
+// adjust at most triples or halves the window's used part in a round trip.
 func (w *window) adjust(now clock.Time, arrived, inFlight int, queue, roundTrip time.Duration) {
 	if arrived <= 0 {
 		return
@@ -55,7 +55,8 @@ func (w *window) adjust(now clock.Time, arrived, inFlight int, queue, roundTrip 
 	if queue > targetQueue {
 		w.cells -= float64(arrived) * min(0.5, float64(queue-targetQueue)/float64(max(roundTrip, queue)))
 	} else if w.full {
-		w.cells += float64(arrived) * float64(targetQueue-queue) / float64(targetQueue)
+		room := float64(targetQueue-queue) / float64(targetQueue)
+		w.cells += float64(arrived) * room * (1 + room*room)
 	}
 	w.cells, w.full = min(max(w.cells, minWindow), maxWindow), false
 }

@@ -97,17 +97,12 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	a.out.poll.Held(s.ready[Bulk].Len()+s.ready[Measuring].Len() > 0, chatWaits && a.strain > 0.2, float64(s.legs[Bulk])/pace.WholeCircuit)
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
 	a.in.poll.Held(bulk.Full() || bulk.Held() && bulk.Demand() > chat.Demand(), chat.Full() && a.strain > 0.2, bulk.Circuits())
-	if round, ended := a.out.poll.Close(now, false); ended {
+	if round, ended := a.out.poll.Close(now); ended {
 		a.out.Update(now, round)
 	}
-	// A late CPU is one more queue, and the node needs nobody's word for it.
-	late := a.unread / time.Duration(max(a.packets, 1))
-	if round, ended := a.in.poll.Close(now, late > sharedQueue); ended {
-		if round.Queue != pace.Unknown || late > sharedQueue {
-			round.Queue = max(round.Queue, 0) + late
-		}
+	if round, ended := a.in.poll.Close(now); ended {
 		a.in.Update(now, round)
-		a.lateness, a.unread, a.packets = late, 0, 0
+		a.lateness, a.unread, a.packets = a.unread/time.Duration(max(a.packets, 1)), 0, 0
 	}
 	capacity := InboundShare * a.in.Rate()
 	chat.Update(now, a.chatRate(now, &a.in))

@@ -33,7 +33,6 @@ type path struct {
 	shortened  float32
 	lostInARow int
 	outageAt   clock.Time
-	excused    bool // that outage
 }
 
 // Traffic is a link's running totals.
@@ -98,22 +97,24 @@ func (l *Link) delivered(size int) {
 	}
 }
 
-// lost takes a packet that later ones have overtaken.
-func (l *Link) lost() {
+// endLosses takes the packets that have just been lost in a row. Many are an outage, which
+// says nothing of congestion unless it is frequent.
+func (l *Link) endLosses() {
 	e, p := l.endpoint, &l.path
-	// Many in a row are an outage, which says nothing of congestion unless it is frequent.
-	l.traffic.Lost++
-	p.lostInARow++
-	if p.lostInARow == outageLosses+1 {
-		p.excused, p.outageAt = e.now-p.outageAt > outageGap, e.now
+	lost := p.lostInARow
+	p.lostInARow = 0
+	l.traffic.Lost += uint64(lost)
+	if lost > outageLosses {
+		rare := e.now-p.outageAt > outageGap
+		p.outageAt = e.now
+		if rare {
+			return
+		}
 	}
-	if p.lostInARow > outageLosses && p.excused {
-		return
-	}
-	p.round.Packets++
-	p.round.Lost++
-	p.shortened = min(p.shortened+1, mostTrain)
-	if l.votes() {
+	p.round.Packets += lost
+	p.round.Lost += lost
+	p.shortened = min(p.shortened+float32(lost), mostTrain)
+	if lost > 0 && l.votes() {
 		e.access.out.poll.Packet(e.now, &p.voter, true)
 	}
 }
@@ -129,18 +130,32 @@ func (l *Link) measure(queue time.Duration) {
 			p.round.Queue = queue
 		}
 	}
-	r := &p.round
-	r.Elapsed, r.RoundTrip = e.now-p.roundAt, l.repair.least
-	if r.Elapsed < pace.RoundLength || r.Elapsed < pace.LongestRound && r.Packets < roundPackets {
+	elapsed := e.now - p.roundAt
+	if elapsed >= pace.LongestRound || elapsed >= pace.RoundLength && p.round.Packets >= roundPackets {
+		l.endRound()
+	}
+}
+
+// resume begins a round with the first packet after a pause, which would dilute what the path delivers.
+func (l *Link) resume() {
+	if l.repair.flight.Len() > 0 || l.endpoint.now-l.path.roundAt < pace.LongestRound/2 {
 		return
 	}
-	// After a pause, a round has only the first packets of a burst.
-	if r.Queue < mostJitter && (r.Packets < roundPackets || r.Elapsed > 2*pace.LongestRound) {
+	if l.endpoint.now-l.heardAt > pace.LongestRound {
+		l.path.round.Queue = pace.Unknown
+	}
+	l.endRound()
+}
+
+func (l *Link) endRound() {
+	now, r := l.endpoint.now, l.path.round
+	r.Elapsed, r.RoundTrip = now-l.path.roundAt, l.repair.least
+	r.Circuits = float64(min(l.weight(Bulk, l.out.circuits()), maxWeight)) / pace.WholeCircuit
+	if r.Queue < mostJitter && r.Packets < roundPackets {
 		r.Queue = pace.Unknown
 	}
-	r.Circuits = float64(min(l.weight(Bulk, l.out.circuits()), maxWeight)) / pace.WholeCircuit
-	l.controller().Update(e.now, *r)
-	p.round, p.roundAt = pace.Round{Queue: pace.Unknown}, e.now
+	l.controller().Update(now, r)
+	l.path.round, l.path.roundAt = pace.Round{Queue: pace.Unknown}, now
 }
 
 // train returns how many bytes of bulk to save up and send together. That costs both ends

@@ -212,8 +212,8 @@ func (in *receiver) record(counter uint64, now clock.Time) {
 // ones it took, and whether any before it are missing.
 func (l *Link) observe(counter uint64, size int, r *report) {
 	e, in, t := l.endpoint, &l.in, &l.traffic
-	in.lag += int64(int16(uint16(e.readUntil/stampUnit) - r.stamp - uint16(in.lag)))
-	queue := in.delay.Add(e.readUntil, time.Duration(in.lag)*stampUnit, delaySpan)
+	in.lag += int64(int16(uint16(e.now/stampUnit) - r.stamp - uint16(in.lag)))
+	queue := in.delay.Add(e.now, time.Duration(in.lag)*stampUnit, delaySpan)
 	if in.queue == pace.Unknown || queue < in.queue {
 		in.queue = queue
 	}

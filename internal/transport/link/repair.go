@@ -93,7 +93,7 @@ func (l *Link) onReport(r *report, newest bool) {
 		if r.acks(p.counter, largest) {
 			lateSince = p.at
 		} else {
-			l.lost()
+			l.path.lostInARow++
 		}
 		p.counter = 0
 	}
@@ -117,6 +117,7 @@ func (l *Link) onReport(r *report, newest bool) {
 	}
 	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
 		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
+		l.path.round.Lost = 0 // the path reorders, so they may all be only late
 	}
 	if largest > rep.largestAcked {
 		rep.largestAcked, rep.probes = largest, 0
@@ -130,6 +131,7 @@ func (l *Link) onReport(r *report, newest bool) {
 // ones have overtaken, and sets the timer for the rest.
 func (l *Link) settle() {
 	rep := &l.repair
+	defer l.endLosses()
 	for rep.flight.Len() > 0 {
 		p := rep.flight.At(0)
 		if p.cells.Len() > 0 {
@@ -142,10 +144,10 @@ func (l *Link) settle() {
 				return
 			}
 			rep.lastLost, rep.newestLost = p.counter, p.counter
-			l.lost()
+			l.path.lostInARow++
 			l.resend(p)
 		} else {
-			l.path.lostInARow = 0
+			l.endLosses()
 		}
 		rep.flight.Pop()
 	}

@@ -115,7 +115,7 @@ func (l *Link) endTurn(level Class, sent bool) {
 func (e *Endpoint) quantum(level Class) int {
 	const length, mostPackets = time.Millisecond, 8
 	if level == Chat {
-		return MaxPacket / 2
+		return MaxPacket / 16
 	}
 	return min(max(int(e.access.out.Rate()*length.Seconds())/MaxPacket, 1), mostPackets) * MaxPacket
 }

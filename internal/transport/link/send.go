@@ -252,6 +252,7 @@ func (l *Link) maySend(class Class) bool {
 
 // launch sends cells in one packet and keeps them until it is acknowledged.
 func (l *Link) launch(cells cell.FIFO) (size int) {
+	l.resume()
 	size = l.seal(l.addr, &cells)
 	l.repair.count(&cells, 1)
 	l.traffic.Sent++

@@ -83,7 +83,7 @@ func (e *estimate) shrink(s signal, full, correction float64) {
 // grow is slow just after the line was full, and comes to double each round trip. That takes
 // a second where the queue has gone, and some where only loss can tell.
 func (e *estimate) grow(s signal, correction float64) {
-	const slowest, acceleration, drift, step = 0.08, 0.08, 0.05, 2 * Packet // a second
+	const slowest, acceleration, drift, step = 0.08, 0.08, 0.05, Packet // a second
 	elapsed, delay := s.Elapsed.Seconds(), s.delay().Seconds()
 	e.pressure = max(e.pressure-s.Elapsed/4, 0)
 	var next float64
@@ -96,7 +96,9 @@ func (e *estimate) grow(s signal, correction float64) {
 		e.calm += s.Elapsed / 4
 		e.capacity = max(e.capacity, min(e.capacity*math.Exp(drift*elapsed), e.start))
 	default:
-		e.calm += s.Elapsed
+		if !s.policed || s.Lost == 0 {
+			e.calm += s.Elapsed
+		}
 		growth := (slowest + acceleration*math.Pow(e.calm.Seconds(), 4)) * elapsed
 		if s.Queue != Unknown && !s.policed {
 			empty := max(1-2*float64(s.Queue)/float64(s.target), 0)

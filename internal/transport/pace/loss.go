@@ -9,12 +9,11 @@ type lossFilter struct {
 }
 
 // excess takes a round's counts. It returns by what share of the packets losses have been over the
-// average, or zero until that is more than chance.
-func (f *lossFilter) excess(packets, lost int) (share float64) {
+// average, or zero until that is more than chance, which takes less if congestion is likely.
+func (f *lossFilter) excess(packets, lost int, likely bool) (share float64) {
 	const (
 		memory     = 2000 // packets
 		mostRandom = 0.08
-		threshold  = 3.5 // losses, so more than a few peers' in a round
 		// Until a line is known, it is taken to have lost this many of this many.
 		firstLost, firstPackets = 2, 100
 		// smallSample keeps a few packets from making a large share.
@@ -23,7 +22,10 @@ func (f *lossFilter) excess(packets, lost int) (share float64) {
 	if f.packets == 0 {
 		f.lost, f.packets = firstLost, firstPackets
 	}
-	n := float64(packets)
+	n, threshold := float64(packets), 3.5 // losses, so more than a few peers' in a round
+	if likely {
+		threshold = 1.5
+	}
 	expected := n * (min(1.5*f.lost/f.packets, mostRandom) + 0.005)
 	kept := max(1-n/memory, 0.9)
 	f.packets, f.lost = kept*f.packets+n, kept*f.lost+min(float64(lost), expected+1)

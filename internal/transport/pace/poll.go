@@ -78,9 +78,9 @@ func (p *Poll) Found(v *Voter) {
 }
 
 // Close ends the round if it is due. Its queue is one that three quarters of the peers met.
-func (p *Poll) Close(now clock.Time, hurry bool) (r Round, ended bool) {
+func (p *Poll) Close(now clock.Time) (r Round, ended bool) {
 	elapsed, voters := now-p.since, len(p.queues)
-	if elapsed < RoundLength || elapsed < LongestRound && voters < quorum && !hurry {
+	if elapsed < RoundLength || elapsed < LongestRound && voters < quorum {
 		return r, false
 	}
 	r = p.current
