@@ -34,6 +34,7 @@ type Service struct {
 	client    *client.Client
 	directory *directory.Tracker
 	dial      fetch.Dial
+	bulkTimes recentTimes
 
 	mu      sync.Mutex
 	inboxes map[string]identity // by destination
@@ -55,6 +56,10 @@ func NewService(c *client.Client, tracker *directory.Tracker, dial fetch.Dial) *
 func (s *Service) Try(ctx context.Context, p path.Path, destination string, bulk bool) error {
 	inbox := s.inboxAt(ctx, destination)
 	request, limit := drawRequest(p, bulk)
+	if bulk {
+		limit = max(limit, s.bulkTimes.limit())
+		defer s.bulkTimes.note(time.Now())
+	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	user, err := s.client.NewUser("")
