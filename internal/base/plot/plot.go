@@ -22,6 +22,9 @@ const width, height = 400, 190
 // colours stay apart for colour-blind readers, on light and dark pages.
 var colours = []string{"#1f83c6", "#d55e00", "#009e73", "#cc79a7"}
 
+// Colour returns that of a chart's line.
+func Colour(line int) string { return colours[line%len(colours)] }
+
 // Chart is a set of lines over one horizontal axis. The vertical axis starts at 0.
 type Chart struct {
 	Title  string
@@ -54,7 +57,7 @@ func (c Chart) HTML() (template.HTML, error) {
 	x, y := c.axes()
 	var strokes []stroke
 	for i, line := range c.Lines {
-		strokes = append(strokes, stroke{line.Name, colours[i%len(colours)], c.path(line, x, y)})
+		strokes = append(strokes, stroke{line.Name, Colour(i), c.path(line, x, y)})
 	}
 	var out strings.Builder
 	err := figure.Execute(&out, map[string]any{"Title": c.Title, "XLabel": c.XLabel, "X": x.ticks(), "Y": y.ticks(), "Strokes": strokes})

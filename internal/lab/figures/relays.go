@@ -58,6 +58,15 @@ var bands = []struct {
 	from, to float64
 }{{"1-5", 0, 5}, {"5-20", 5, 20}, {"20-100", 20, 100}, {"100+", 100, math.Inf(1)}, {"all", 0, math.Inf(1)}}
 
+// BandOf names the band of a link.
+func BandOf(mbit float64) string {
+	i := 0
+	for mbit >= bands[i].to {
+		i++
+	}
+	return bands[i].name
+}
+
 // SummariseRelays describes the hosts, all of which are relays.
 func SummariseRelays(all []Host) Relays {
 	var rss []float64

@@ -1,0 +1,151 @@
+// Herding compares testnet runs epoch by epoch, and with the simulator's prediction. See docs/herding.md.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math"
+	"os"
+	"slices"
+
+	"lanternpost/internal/base/plot"
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/sim"
+)
+
+// mostSwinging is the part of the unchanged relays whose share of the weight may move by a fifth and back in a run without herding.
+const mostSwinging = 0.25
+
+func main() {
+	log.SetFlags(0)
+	simulated := flag.String("sim", "", "the JSON result of `lanternpost sim run` for the same network")
+	picture := flag.String("svg", "", "write the plots to this file")
+	flag.Parse()
+	if err := compare(flag.Args(), *simulated, *picture); err != nil {
+		log.Fatal("herding: ", err)
+	}
+}
+
+func compare(dirs []string, simulated, picture string) error {
+	if len(dirs) == 0 {
+		return errors.New("usage: herding [-sim FILE] [-svg FILE] RUN...")
+	}
+	var charts []plot.Chart
+	for _, dir := range dirs {
+		r, err := readRun(dir)
+		if err != nil {
+			return err
+		}
+		use := r.chart("link use (%)", func(e relayEpoch) float64 { return e.carriedMbit })
+		charts = append(charts, use, r.chart("share of weight over link (%)", func(e relayEpoch) float64 { return e.weight }))
+		swinging, verdict := r.swinging(1.2), "no herding"
+		if swinging > mostSwinging {
+			verdict = "HERDING"
+		}
+		fmt.Printf("%s: %s. Of the unchanged relays, %.1f%% moved by a fifth and back, and %.1f%% by a half. Their use varies by %.1f points.\n",
+			r.name, verdict, 100*swinging, 100*r.swinging(1.5), 100*r.deviation())
+		printQuarters(use)
+	}
+	if simulated != "" {
+		predictions, err := readPredictions(simulated)
+		if err != nil {
+			return err
+		}
+		charts = append(charts, predictions...)
+	}
+	if picture == "" {
+		return nil
+	}
+	return writePicture(picture, charts)
+}
+
+// chart plots a figure over the links' rates, for each band.
+func (r *run) chart(title string, mbit func(relayEpoch) float64) plot.Chart {
+	c := plot.Chart{Title: r.name + ": " + title, XLabel: "epoch", X: plot.Count(1, r.epochs)}
+	for _, name := range sim.BandNames {
+		line := plot.Line{Name: name + " Mbit/s"}
+		for epoch := range r.epochs {
+			var sum, links float64
+			for _, relay := range r.relays {
+				if figures.BandOf(relay.mbit) == name {
+					sum, links = sum+mbit(relay.epochs[epoch]), links+relay.epochs[epoch].mbit
+				}
+			}
+			line.Values = append(line.Values, 100*sum/links)
+		}
+		c.Lines = append(c.Lines, line)
+	}
+	return c
+}
+
+// swinging returns the part of the unchanged relays whose share of the weight both rose and fell by a factor.
+func (r *run) swinging(factor float64) float64 {
+	var swung, all float64
+	for _, relay := range r.steady() {
+		low, high, rose, fell := math.Inf(1), 0.0, false, false
+		for _, e := range relay.epochs {
+			low, high = min(low, e.weight), max(high, e.weight)
+			rose, fell = rose || e.weight > factor*low, fell || factor*e.weight < high
+		}
+		all++
+		if rose && fell {
+			swung++
+		}
+	}
+	return figures.Ratio(swung, all)
+}
+
+// deviation returns the standard deviation of an unchanged relay's use over the epochs, averaged by capacity.
+func (r *run) deviation() float64 {
+	var sum, links float64
+	for _, relay := range r.steady() {
+		var uses, squares []float64
+		for _, e := range relay.epochs {
+			uses, squares = append(uses, e.use()), append(squares, e.use()*e.use())
+		}
+		sum, links = sum+relay.mbit*math.Sqrt(max(mean(squares)-mean(uses)*mean(uses), 0)), links+relay.mbit
+	}
+	return figures.Ratio(sum, links)
+}
+
+func (r *run) steady() []relay {
+	return slices.DeleteFunc(slices.Clone(r.relays), func(one relay) bool { return !one.steady })
+}
+
+func readPredictions(path string) (charts []plot.Chart, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var result sim.Result
+	if err := json.Unmarshal(data, &result); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, r := range result.Runs {
+		c := plot.Chart{Title: "simulated " + r.Policy + ": link use (%)", XLabel: "epoch", X: plot.Count(1, len(r.Epochs))}
+		for band, name := range sim.BandNames {
+			line := plot.Line{Name: name + " Mbit/s"}
+			for _, e := range r.Epochs {
+				line.Values = append(line.Values, 100*e.LinkUse[band])
+			}
+			c.Lines = append(c.Lines, line)
+		}
+		fmt.Printf("simulated %s: of the unchanged relays, %.1f%% moved by a fifth and back.\n", r.Policy, 100*r.SwingingFar)
+		printQuarters(c)
+		charts = append(charts, c)
+	}
+	return charts, nil
+}
+
+func printQuarters(c plot.Chart) {
+	for _, line := range c.Lines {
+		fmt.Printf("  %-14s use by quarter (%%):", line.Name)
+		for quarter, n := 0, len(line.Values); quarter < 4; quarter++ {
+			fmt.Printf(" %3.0f", mean(line.Values[quarter*n/4:(quarter+1)*n/4]))
+		}
+		fmt.Println()
+	}
+}
