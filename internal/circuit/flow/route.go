@@ -66,7 +66,7 @@ func (s *Stream) route(now clock.Time, bulk bool, copies int) split.Route {
 	if !s.send.conversing {
 		advice.Preferred, advice.Backlog = split.Legs, s.transferBacklog()
 	}
-	if leastQueue == untimed && copies == 1 {
+	if ls.roundTrip == 0 && copies == 1 {
 		// There is nothing to rank by, so the relay chooses. If that has failed, the cell takes every leg.
 		advice.Copies = min(s.send.timeouts, 1) * split.Legs
 	}

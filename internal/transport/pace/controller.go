@@ -49,8 +49,8 @@ type Controller struct {
 	delivered float64 // a second, over the last round trip
 	loss      lossFilter
 	standing  StandingQueue
-	// The line has lately lost packets without a queue, or at the end of one.
-	policedUntil, overflowUntil clock.Time
+	// overflowUntil follows a loss at the end of a queue.
+	overflowUntil clock.Time
 }
 
 // Reset starts from a rate, which it may never pass if it is a ceiling, and aims at a queue of target.
@@ -76,17 +76,13 @@ func (c *Controller) Windows() (chat, bulk float64) {
 // Update takes a round that has just ended.
 func (c *Controller) Update(now clock.Time, r Round) {
 	c.delivered += min(float64(r.Elapsed)/float64(r.delay()), 1) * (float64(r.Delivered)/r.Elapsed.Seconds() - c.delivered)
-	s := signal{Round: r, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.policedUntil)}
+	s := signal{Round: r, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil)}
 
 	scale := fairQueue.Seconds() * Packet * r.Circuits
 	target := c.target + min(seconds(math.Sqrt(scale/c.all.capacity)), mostFairQueue)
 	if r.Queue > target {
 		s.fair = scale / math.Pow((r.Queue-c.target).Seconds(), 2)
-		c.policedUntil = 0
-	} else if s.loss > 0 {
-		c.policedUntil = now + lossMemory
 	}
-	s.policed = now < c.policedUntil
 
 	proven := c.all.capacity
 	if c.standing.foreign == 0 {

@@ -25,7 +25,6 @@ type signal struct {
 	target    time.Duration
 	loss      float64 // zero unless it is congestion's
 	held      bool
-	policed   bool // so a short queue is no sign of room
 	competing bool // with TCP, which keeps the queue full
 }
 
@@ -39,17 +38,24 @@ type estimate struct {
 	// calm is how long it has been used without filling the line, and pressure the opposite.
 	calm, pressure time.Duration
 	cutAt          clock.Time
+	// policedUntil follows a loss under the target queue, so that a short queue is no sign of room.
+	policedUntil clock.Time
 }
 
 func (e *estimate) update(now clock.Time, s signal) {
 	// excess is the part of the bytes in flight that the queue has too many. Each round trip mends half.
-	excess := float64(max(s.Queue, 0)-s.target) / float64(s.delay())
+	excess := float64(max(max(s.Queue, 0)-s.target, -fullQueue)) / float64(s.delay())
 	correction := -excess * min(float64(s.Elapsed)/float64(s.delay()), 1) / 2
 	full := min(max(float64(s.Queue-s.target)/float64(fullQueue), s.loss/fullLoss), 1)
+	if s.Queue > s.target {
+		e.policedUntil = 0
+	} else if s.loss > 0 {
+		e.policedUntil = now + lossMemory
+	}
 	if full > 0 {
 		e.shrink(s, full, min(correction, 0))
 	} else {
-		e.grow(s, correction)
+		e.grow(s, correction, now < e.policedUntil)
 	}
 	// Losses that were under way at the last cut call for no other, nor do those that the queue has answered.
 	if s.loss > 0 && s.held && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
@@ -82,7 +88,7 @@ func (e *estimate) shrink(s signal, full, correction float64) {
 
 // grow is slow just after the line was full, and comes to double each round trip. That takes
 // a second where the queue has gone, and some where only loss can tell.
-func (e *estimate) grow(s signal, correction float64) {
+func (e *estimate) grow(s signal, correction float64, policed bool) {
 	const slowest, acceleration, drift, step = 0.08, 0.08, 0.05, Packet // a second
 	elapsed, delay := s.Elapsed.Seconds(), s.delay().Seconds()
 	e.pressure = max(e.pressure-s.Elapsed/4, 0)
@@ -96,12 +102,12 @@ func (e *estimate) grow(s signal, correction float64) {
 		e.calm += s.Elapsed / 4
 		e.capacity = max(e.capacity, min(e.capacity*math.Exp(drift*elapsed), e.start))
 	default:
-		if !s.policed || s.Lost == 0 {
+		if !policed || s.Lost == 0 {
 			e.calm += s.Elapsed
 		}
 		growth := (slowest + acceleration*math.Pow(e.calm.Seconds(), 4)) * elapsed
-		if s.Queue != Unknown && !s.policed {
-			empty := max(1-2*float64(s.Queue)/float64(s.target), 0)
+		if s.Queue != Unknown && !policed {
+			empty := max(1-2*float64(s.Queue)/float64(min(s.target, fullQueue)), 0)
 			growth = max(growth, correction*(1+2*empty*e.calm.Seconds()))
 		}
 		next = e.capacity*math.Exp(min(growth, math.Ln2*min(elapsed/delay, 1))) + step*elapsed
