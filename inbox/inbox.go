@@ -130,6 +130,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	in.server.Alone = c.Postgres == ""
 	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, OnReply: in.onReply, OnEvent: in.listeners.tell}
 	options.Burst = in.seats.max / 2
 	in.store, err = store.Open(ctx, db, options)

@@ -32,6 +32,8 @@ type rig struct {
 	passed   atomic.Int64 // time that has really gone by, beside the test's own
 	wrongBy  atomic.Int64 // the error of the machine's clock
 	address  atomic.Value
+	// prekey is what sources know, if anything. It is stale after a restart.
+	prekey *message.Prekey
 }
 
 func must[T any](value T, err error) T {
@@ -113,8 +115,24 @@ func (r *rig) newState() message.State {
 	return message.NewState(message.Address{Key: r.identity.ID(), HostPort: "inbox.test:1"}, time.Now())
 }
 
+type prekeyed struct {
+	net.Conn
+	prekey *message.Prekey
+}
+
+func (p prekeyed) Prekey(keys.ID) *message.Prekey { return p.prekey }
+
+func (r *rig) publishPrekey() {
+	conn := must(r.dial(r.ctx))
+	defer conn.Close()
+	r.prekey = message.FindPrekey([][]byte{must(message.FetchPrekey(conn, time.Now()))}, r.identity.ID(), time.Now())
+}
+
 func (r *rig) resumeVia(state message.State, dial message.Dial) *message.Stream {
-	stream := message.Open(r.ctx, state, dial)
+	stream := message.Open(r.ctx, state, func(ctx context.Context) (net.Conn, error) {
+		conn, err := dial(ctx)
+		return prekeyed{conn, r.prekey}, err
+	})
 	r.t.Cleanup(func() { stream.Close() })
 	return stream
 }

@@ -57,6 +57,16 @@ func runSuite(t *testing.T, fresh func() func() (kv.DB, error)) {
 	}
 }
 
+func TestEarlyData(t *testing.T) {
+	for _, test := range suite {
+		t.Run(test.name, func(t *testing.T) {
+			r := newRig(t, onDisk(vfs.NewMem()), test.config)
+			r.publishPrekey()
+			test.run(t, r)
+		})
+	}
+}
+
 func TestEmbedded(t *testing.T) {
 	runSuite(t, func() func() (kv.DB, error) { return onDisk(vfs.NewMem()) })
 }

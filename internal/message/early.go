@@ -38,6 +38,9 @@ const (
 
 var errBadEarlyData = errors.New("the early data is damaged")
 
+// goneProtocol is the name by which ALPN says that nobody can ever take early data for a prekey.
+func goneProtocol(id prekeyID) string { return string(id[:]) }
+
 // opening precedes a ClientHello that early data follows.
 type opening struct {
 	Kind      uint8

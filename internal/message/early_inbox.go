@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/hpke"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"net"
@@ -35,10 +36,16 @@ func (s *Server) acceptEarly(raw net.Conn) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	recipient, text := s.prekeys.open(&head, clientHello, sealed)
+	decline := func(config *tls.Config) net.Conn {
+		return accept.TLS(readingFrom{raw, io.MultiReader(bytes.NewReader(clientHello), &skipper{data}, raw)}, config)
+	}
+	held := s.prekeys.find(head.Prekey)
+	if held == nil && s.Alone {
+		return decline(s.announcing(goneProtocol(head.Prekey))), nil
+	}
+	recipient, text := s.prekeys.open(held, head.Encap[:], clientHello, sealed)
 	if len(text) == 0 {
-		skipping := &skipper{earlyReader: data}
-		return accept.TLS(readingFrom{raw, io.MultiReader(bytes.NewReader(clientHello), skipping, raw)}, s.plain), nil
+		return decline(s.plain), nil
 	}
 	data.open, data.unread = recipient.Open, text
 	c, salt := &earlyInbox{data: data, shaken: make(chan struct{})}, make([]byte, saltSize)
@@ -48,7 +55,7 @@ func (s *Server) acceptEarly(raw net.Conn) (net.Conn, error) {
 	}
 	c.wire = &inboxWire{corkedConn: corkedConn{Conn: raw, corked: true}, clientHello: clientHello, paused: make(chan struct{}), resume: make(chan struct{})}
 	c.resume = sync.OnceFunc(func() { close(c.wire.resume) })
-	c.TLSConn = accept.TLS(c.wire, s.early)
+	c.TLSConn = accept.TLS(c.wire, s.announcing(earlyProtocol))
 	go func() {
 		defer close(c.shaken)
 		defer time.AfterFunc(earlyTimeout, func() { _ = c.Close() }).Stop()
@@ -63,13 +70,18 @@ func (s *Server) acceptEarly(raw net.Conn) (net.Conn, error) {
 	}
 }
 
+func (s *Server) announcing(protocol string) *tls.Config {
+	config := s.plain.Clone()
+	config.NextProtos = []string{protocol}
+	return config
+}
+
 // open returns the text of a connection's first record, or nothing if it has to be declined.
-func (r *prekeyRing) open(head *opening, clientHello, sealed []byte) (*hpke.Recipient, []byte) {
-	held := r.find(head.Prekey)
+func (r *prekeyRing) open(held *heldPrekey, encap, clientHello, sealed []byte) (*hpke.Recipient, []byte) {
 	if held == nil {
 		return nil, nil
 	}
-	recipient, err := hpke.NewRecipient(head.Encap[:], held.private, earlyKDF, earlyAEAD, earlyInfo(clientHello))
+	recipient, err := hpke.NewRecipient(encap, held.private, earlyKDF, earlyAEAD, earlyInfo(clientHello))
 	if err != nil {
 		return nil, nil
 	}

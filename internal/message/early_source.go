@@ -17,7 +17,8 @@ type earlySource struct {
 	wire   *sourceWire
 	prekey hpke.PublicKey
 	id     prekeyID
-	// onDeclined is called before anything is read, and after the last early write.
+	// onDeclined hears that the inbox has declined early data that it, or another of its processes,
+	// might take later. That is before anything is read, and after the last early write.
 	onDeclined func()
 
 	opened  chan struct{} // closed once the opening is made
@@ -48,7 +49,7 @@ func startEarly(raw net.Conn, inbox keys.ID, prekey *Prekey, onDeclined func()) 
 	c := &earlySource{prekey: public, id: prekey.id(), onDeclined: onDeclined, opened: make(chan struct{}), shaken: make(chan struct{})}
 	c.wire = &sourceWire{corkedConn: corkedConn{Conn: raw}, open: c.open, byRecords: true}
 	config := sourceTLS(inbox, &c.wire.corkedConn)
-	config.NextProtos = []string{earlyProtocol}
+	config.NextProtos = []string{earlyProtocol, goneProtocol(c.id)}
 	c.Conn = tls.Client(c.wire, config)
 	go c.shakeHands()
 	return c, nil
@@ -69,7 +70,7 @@ func (c *earlySource) open(clientHello []byte) error {
 func (c *earlySource) shakeHands() {
 	defer close(c.shaken)
 	if c.failure = c.Handshake(); c.failure == nil {
-		c.failure = c.endEarlyData(c.ConnectionState().NegotiatedProtocol == earlyProtocol)
+		c.failure = c.endEarlyData(c.ConnectionState().NegotiatedProtocol)
 	}
 }
 
@@ -79,7 +80,7 @@ func (c *earlySource) awaitHandshake() error {
 }
 
 // endEarlyData sends the end and the Finished, and repeats what the inbox has declined.
-func (c *earlySource) endEarlyData(taken bool) (err error) {
+func (c *earlySource) endEarlyData(verdict string) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	sender, sent := c.sender, c.sent
@@ -89,8 +90,10 @@ func (c *earlySource) endEarlyData(taken bool) (err error) {
 		return err
 	}
 	c.wire.prefixNextWrite(append(end, c.wire.uncork()...))
-	if !taken {
+	if verdict == "" {
 		c.onDeclined()
+	}
+	if verdict != earlyProtocol {
 		_, err = c.Conn.Write(sent)
 		return err
 	}

@@ -38,9 +38,9 @@ func TestAPrekeySavesARoundTripAndAStaleOneCostsNone(t *testing.T) {
 	}
 }
 
-// The exit may have spoilt the early data, and kept a good copy for later.
-func TestAMessageIsRefusedOnlyIfItsEarlyCopyWasTaken(t *testing.T) {
-	for inbox, want := range map[*script]error{{prekeyed: true}: ErrRefused, {stale: true}: ErrUnknown} {
+// The exit may keep a copy, for the process that holds the prekey.
+func TestAMessageIsRefusedOnlyIfItsEarlyCopyIsSpent(t *testing.T) {
+	for inbox, want := range map[*script]error{{prekeyed: true}: ErrRefused, {stale: true}: ErrUnknown, {stale: true, alone: true}: ErrRefused} {
 		synctest.Test(t, func(t *testing.T) {
 			inbox.answer = func(int, Position) []Frame { return []Frame{{Kind: KindRefusal, Fields: Refusal{Code: ErrFull}}} }
 			if err := send(t, inbox.open(t)).Wait(t.Context()); !errors.Is(err, want) || !errors.Is(err, ErrFull) {
@@ -212,6 +212,26 @@ func TestAnExitCannotCutARecordOutOfEarlyData(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnExitCannotPassALivePrekeyOffAsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		identity := keys.Generate()
+		server, prekey := newServer(t, identity)
+		server.Alone = true
+		source, inbox, closeBoth := sockets()
+		defer closeBoth()
+		source.edit = func(_ int, p []byte) []byte {
+			p[1]++ // the prekey's ID
+			return p
+		}
+		echo(server, inbox)
+		conn := testkit.Must(startEarly(source, identity.ID(), prekey, nil))
+		testkit.Must(conn.Write([]byte("a")))
+		if conn.awaitHandshake() == nil {
+			t.Error("the handshake succeeded")
+		}
+	})
 }
 
 func TestEarlyDataDoesNotStandInForTheHandshake(t *testing.T) {

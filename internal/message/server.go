@@ -14,8 +14,11 @@ import (
 
 // Server is the inbox's side of the encryption.
 type Server struct {
-	plain, early *tls.Config
-	prekeys      prekeyRing
+	// Alone says that no other process serves the inbox, and so none holds a prekey of it.
+	Alone bool
+
+	plain   *tls.Config
+	prekeys prekeyRing
 }
 
 // NewServer takes what ServerTLS does, and the clock by which to date prekeys.
@@ -24,9 +27,7 @@ func NewServer(identity *keys.Identity, now func() time.Time, succession ...[]by
 	if err != nil {
 		return nil, err
 	}
-	early := plain.Clone()
-	early.NextProtos = []string{earlyProtocol}
-	return &Server{plain, early, prekeyRing{identity: identity, now: now}}, nil
+	return &Server{plain: plain, prekeys: prekeyRing{identity: identity, now: now}}, nil
 }
 
 // Close erases the prekeys.

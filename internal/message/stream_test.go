@@ -26,7 +26,7 @@ type script struct {
 	answer func(circuit int, position Position) []Frame
 	refuse func(circuit int) error
 	// The source knows a prekey, and if stale, one that the inbox has lost.
-	prekeyed, stale bool
+	prekeyed, stale, alone bool
 
 	mu       sync.Mutex
 	dialed   []time.Time
@@ -40,6 +40,7 @@ func (s *script) open(t *testing.T) *Stream {
 	server, prekey := newServer(t, identity)
 	if s.stale {
 		server, _ = newServer(t, identity)
+		server.Alone = s.alone
 	} else if !s.prekeyed {
 		prekey = nil
 	}
