@@ -12,6 +12,7 @@ import (
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
+	"lanternpost/internal/transport/tcp"
 )
 
 const (
@@ -68,6 +69,9 @@ func (l seating) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
+	}
+	if direct, ok := conn.(*net.TCPConn); ok {
+		conn = tcp.Wrap(direct)
 	}
 	s := &session{Conn: conn, in: l.in}
 	s.ctx, s.cancel = context.WithCancel(l.ctx)
