@@ -46,6 +46,9 @@ type Config struct {
 	StateDir string
 	// Proxy is the URL of an HTTP or SOCKS5 proxy for all traffic. The system's setting is not read.
 	Proxy string
+	// KeepAliveMillis is how long the link to the entry may be idle before it is tested: from
+	// 1,000 to 100,000, or 0 for 25,000.
+	KeepAliveMillis int64
 }
 
 // Client opens message streams.
@@ -61,6 +64,7 @@ func Start(config *Config) (*Client, error) {
 		return nil, err
 	}
 	cfg.StateDir, cfg.Proxy = config.StateDir, config.Proxy
+	cfg.KeepAlive = time.Duration(config.KeepAliveMillis) * time.Millisecond
 	inner, err := lanternpost.New(cfg)
 	if err != nil {
 		return nil, err
