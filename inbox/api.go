@@ -71,7 +71,7 @@ type sentBody struct {
 	Error  string `json:"error,omitzero"`
 }
 
-// Handler returns the HTTP API, which docs/inbox.md describes. It refuses every
+// Handler returns the HTTP API, which docs/api.md describes. It refuses every
 // request that lacks the token, and every request at all if the token is shorter
 // than 16 characters.
 func (in *Inbox) Handler(token string) http.Handler {
