@@ -32,7 +32,7 @@ type line struct {
 type access struct {
 	out, in      line
 	intakes      [classes]pace.Intake
-	externalAcks pace.Inflow
+	externalChat pace.Inflow
 	bandwidth    float64
 	// unread is the total time that this round's packets lay unread, and lateness the last round's mean.
 	unread, lateness time.Duration

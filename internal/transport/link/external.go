@@ -13,9 +13,10 @@ const externalBurst = 16 << 10
 // External is traffic that shares the node's access link but is on no Link. It counts
 // as one circuit. Sizes include headers. The zero value is ready.
 type External struct {
-	inflow pace.Inflow
-	bucket pace.Bucket
-	held   bool
+	inflow  pace.Inflow
+	bucket  pace.Bucket
+	held    bool
+	inMeter pace.Meter
 
 	meter   pace.Meter
 	waiting int // bytes, for their turn
@@ -39,7 +40,14 @@ func (e *Endpoint) SendExternal(x *External, size, acks int) {
 		x.served.Wait()
 	}
 	e.arrived(acks)
-	e.access.intakes[Chat].Count(e.now, &e.access.externalAcks, acks, 1, false)
+	e.countExternalChat(acks)
+}
+
+// countExternalChat books bytes that no grant can hold back. Their weight gives them
+// all that they take, so that links are granted only the rest of the line.
+func (e *Endpoint) countExternalChat(size int) {
+	const weight = 1 << 12
+	e.access.intakes[Chat].Count(e.now, &e.access.externalChat, size, weight, false)
 }
 
 func (x *External) send(e *Endpoint, _ Class) (size int, more bool) {
@@ -67,6 +75,10 @@ func (e *Endpoint) ReceivedExternal(x *External, size, acks int) (grant float64,
 		wait = onGrid(due, paceGrid) - e.now
 	}
 	x.held = wait > 0 || x.held && !wasFull
-	bulk.Count(e.now, &x.inflow, size, pace.WholeCircuit, x.held)
+	if !x.held && x.inflow.Rate() == 0 && x.inMeter.Chat(e.now, size) {
+		e.countExternalChat(size)
+	} else {
+		bulk.Count(e.now, &x.inflow, size, pace.WholeCircuit, x.held)
+	}
 	return grant, wait
 }
