@@ -77,7 +77,8 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 	circuit.dropLeg(request.Slot)
 	leg := &entryLeg{circuit: circuit, middle: middle, name: request.Leg}
 	leg.Link, leg.Circuit, leg.Share = middle.Link, middle.add(leg), request.Share
-	middle.send(cell.Create, leg.Circuit, request.Create...)
+	leg.Shared = &middle.newcomers
+	middle.sendBuild(cell.Create, leg.Circuit, request.Create)
 	circuit.legs[request.Slot] = leg
 	circuit.fan.Set(int(request.Slot), &leg.Leg)
 	return true
@@ -142,7 +143,7 @@ func (l *entryLeg) receive(_ *peer, c *cell.Cell) bool {
 	case cell.Created:
 		fits = onion.IsReplySize(c.Len())
 	case cell.Joined:
-		fits = onion.IsReplySize(c.Len() - onion.LayerSize)
+		fits, l.Shared = onion.IsReplySize(c.Len()-onion.LayerSize), nil
 	case cell.Notice:
 		fits = c.Len() == 1+onion.LayerSize
 	}

@@ -37,6 +37,7 @@ type exitCircuit struct {
 	// generations are the least that each slot still takes, so a token works once.
 	generations [onion.MaxLegs]int
 	changedAt   clock.Time // when a leg last came or went
+	confirmed   bool       // the client has shown that it has the reply
 	destination destination
 }
 
@@ -131,12 +132,24 @@ func (x *exitCircuit) attach(middle *peer, id uint32, j *onion.Join) {
 	}
 	stranded := !x.fan.Answering()
 	leg := &exitLeg{Leg: fan.Leg{Link: middle.Link, Circuit: id, Share: j.Share}, circuit: x, middle: middle, slot: slot}
+	if !x.confirmed {
+		leg.Shared = &middle.newcomers
+	}
 	middle.hops[id], x.legs[slot], x.generations[slot] = leg, leg, int(j.Generation)+1
 	x.Stream.ForgetLeg(slot)
 	if stranded {
 		x.Stream.Rewind()
 	}
 	x.fan.Set(slot, &leg.Leg)
+}
+
+func (x *exitCircuit) confirm() {
+	x.confirmed = true
+	for _, leg := range x.legs {
+		if leg != nil {
+			leg.Shared = nil
+		}
+	}
 }
 
 func (x *exitCircuit) detach(slot int, why reason.Code) {
@@ -223,6 +236,9 @@ func (l *exitLeg) receive(_ *peer, c *cell.Cell) bool {
 	if !authentic {
 		x.relay.endpoint.Cells.Free(c)
 		return false
+	}
+	if !x.confirmed && opener == &x.opener {
+		x.confirm()
 	}
 	x.relay.stats.ExitCells++
 	x.connect()

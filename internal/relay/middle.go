@@ -58,7 +58,7 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 		opener: onion.NewOpener(order.Forward), sealer: onion.NewSealer(keys.Backward),
 	}
 	from.hops[c.Circuit], m.exitID = m, exit.add(m)
-	exit.send(cell.Join, m.exitID, order.Join...)
+	exit.sendBuild(cell.Join, m.exitID, order.Join)
 	if order.Watch {
 		m.watching = true
 		exit.startWatching()
@@ -78,7 +78,7 @@ func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
 		if first {
 			r.stats.MiddleCells++
 			m.renewedAt = r.endpoint.Now()
-			m.forward.forward(m.exit, m.exitID, c)
+			m.sendOn(c)
 			m.warn()
 			return true
 		}
@@ -95,6 +95,18 @@ func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
 	}
 	r.endpoint.Cells.Free(c)
 	return inOrder
+}
+
+func (m *middleLeg) sendOn(c *cell.Cell) {
+	c.Circuit = m.exitID
+	switch own := &m.forward.queue; {
+	case m.answered:
+		m.exit.Forward(own, c)
+	case m.exit.TakesAsChat(own, c):
+		m.exit.SendChat(&m.exit.newcomers, c)
+	default:
+		m.exit.SendBulk(own, c)
+	}
 }
 
 func (m *middleLeg) lose(from *peer, why reason.Code) {

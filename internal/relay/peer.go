@@ -54,8 +54,11 @@ type peer struct {
 	meter      pace.Meter  // a client's
 	mirrors    int
 	disownedAt clock.Time
-	watch      watch
-	timer      clock.Timer
+	// newcomers is where the chat of all legs waits until their builds are answered. It has the
+	// turn of one circuit, so a crowd goes ahead of bulk, and holds up nobody who was there.
+	newcomers link.Queue
+	watch     watch
+	timer     clock.Timer
 }
 
 func (r *Relay) addPeer(l *link.Link, role role) *peer {
@@ -95,6 +98,10 @@ func (p *peer) add(h hop) uint32 {
 
 func (p *peer) send(kind cell.Kind, circuit uint32, body ...byte) {
 	p.Send(p.relay.endpoint.Cells.New(kind, circuit).Append(body...))
+}
+
+func (p *peer) sendBuild(kind cell.Kind, circuit uint32, body []byte) {
+	p.SendChat(&p.newcomers, p.relay.endpoint.Cells.New(kind, circuit).Append(body...))
 }
 
 // disown answers a cell of an unknown circuit, at most once for each batch of packets.

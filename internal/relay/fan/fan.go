@@ -26,7 +26,9 @@ type Leg struct {
 	Link    *link.Link
 	Circuit uint32
 	Share   uint16 // per mille
-	queue   link.Queue
+	// Shared, if set, is a queue of the link in which the leg's chat waits with that of others.
+	Shared *link.Queue
+	queue  link.Queue
 }
 
 // full reports whether bulk should pass the leg by.
@@ -106,7 +108,7 @@ func (f *Fan) sendChat(c *cell.Cell) bool {
 			twin.Route = split.Route{} // only the first copy moves
 		}
 		twin.Circuit = chosen[i].Circuit
-		chosen[i].Link.SendChat(&chosen[i].queue, twin)
+		chosen[i].Link.SendChat(cmp.Or(chosen[i].Shared, &chosen[i].queue), twin)
 	}
 	return true
 }
