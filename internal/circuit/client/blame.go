@@ -51,7 +51,10 @@ func (c *Conn) delay(now clock.Time) time.Duration {
 
 // noteProgress follows the exit's acknowledgement of more cells.
 func (c *Conn) noteProgress(now clock.Time) {
-	if delay := c.delay(now); delay > c.delayed || c.Stream.Unacknowledged() >= transferCells {
+	switch delay := c.delay(now); {
+	case c.Stream.Unacknowledged() >= transferCells:
+		c.slowAt = now
+	case delay > c.delayed:
 		c.delayed, c.slowAt = delay, now
 	}
 	c.progressAt, c.waitingSince = now, 0

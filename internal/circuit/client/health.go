@@ -117,14 +117,17 @@ func (c *Conn) checkLegs(now clock.Time) {
 		}
 		return
 	}
-	answered := now-c.Stream.HeardAt() < legPatience/2
+	answered, limit := now-c.Stream.HeardAt() < legPatience/2, legPatience
+	if now-c.slowAt < patience { // a loaded path has few pings to clear a leg with
+		limit = patience
+	}
 	for slot := range c.path.Legs {
 		l, suspectSince := &c.legs[slot], c.Stream.SuspectSince(slot)
 		switch {
 		case l.state == asked && now-l.since > joinPatience:
 			c.loseLeg(slot, onion.Verdict{Code: reason.Silent})
 		case l.state == created && now-l.since > joinPatience && c.count(joined) > 0,
-			l.state == joined && suspectSince != 0 && answered && now-max(suspectSince, l.since, c.excusedAt, c.silentAt) > legPatience:
+			l.state == joined && suspectSince != 0 && answered && now-max(suspectSince, l.since, c.excusedAt, c.silentAt) > limit:
 			c.loseLeg(slot, onion.Verdict{Code: reason.PathLost})
 		case l.state == joined && suspectSince != 0 && now-suspectSince > legPatience/4:
 			c.pingAt = min(c.pingAt, now+legPatience/4)
