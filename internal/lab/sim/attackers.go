@@ -16,10 +16,16 @@ func (w *world) addAttackers() {
 		if a.Joins != w.epoch {
 			continue
 		}
+		if a.Persists && a.Waits == 0 {
+			w.framed[index] = a.Factor
+		}
 		for number := range a.Links {
 			l := w.newLink(float64(a.Capacity))
 			if a.Kind == spec.ProbeOnly {
 				l.forUsers = a.Factor
+			}
+			if a.Noiseless {
+				l.noise = 0
 			}
 			for identity := range a.Identities {
 				enters := (number+identity)%2 == 0
@@ -59,10 +65,30 @@ func (w *world) attack() {
 					r.link.capacity = capacity
 				}
 			}
+		case spec.Frame:
+			if w.epoch == max(a.Joins+a.Waits, 1) {
+				w.regroup(index, a)
+			}
 		case spec.Overload:
 			if flooded := w.epoch - a.Joins - a.Waits; flooded >= 0 {
 				w.flood(a, uint64(index)<<32|uint64(flooded/a.Epochs))
 			}
+		}
+	}
+}
+
+// regroup has an attacker that is about to frame give up capacity, or put fresh identities on its links.
+func (w *world) regroup(index int, a spec.Attacker) {
+	done := map[*link]bool{}
+	for _, r := range w.relays {
+		if r.attacker != index || done[r.link] {
+			continue
+		}
+		done[r.link] = true
+		r.link.capacity *= a.Keeps
+		for range a.Reinforces {
+			fresh := w.add(r.link, a.Entries, !a.Entries)
+			fresh.attacker, fresh.fresh = index, true
 		}
 	}
 }
@@ -103,22 +129,25 @@ func (w *world) idles(r *relay) bool {
 	return a != nil && a.Kind == spec.Turns && (r.index/2+w.epoch/a.Epochs)%2 == 0
 }
 
-// frames reports whether a relay exchanges nothing with an honest peer. An attacker that frames
-// only a part of one side spares its own relays on that side, so that they gain most.
+// frames reports whether a relay exchanges nothing with an honest peer. That costs both alike,
+// so an attacker with relays on both sides leaves it to those on the other.
 func (w *world) frames(r, peer *relay) bool {
 	a := w.plan(r)
-	if a == nil || a.Kind != spec.Frame || !targets(*a, peer) || a.Side == "" && a.Factor < 1 && targets(*a, r) {
+	if a == nil || a.Kind != spec.Frame || r.fresh {
 		return false
 	}
-	return float64(peer.ID[8])/256 < w.framed[r.attacker]
+	spared := a.Side == "" && a.Reinforces == 0 && targets(*a, r)
+	return (a.Anyone || targets(*a, peer) && !spared) && float64(peer.ID[8])/256 < w.framed[r.attacker]
 }
 
 // adapt has attackers frame more relays in each epoch, but fewer once the authorities notice.
 func (w *world) adapt(disputed bool) {
 	for i, a := range w.spec.Attackers {
 		switch {
-		case w.epoch < a.Joins+a.Waits:
-		case disputed && !a.Persists:
+		case w.epoch+1 < a.Joins+a.Waits:
+		case a.Persists:
+			w.framed[i] = a.Factor
+		case disputed:
 			w.framed[i] *= 0.75
 		default:
 			w.framed[i] = min(a.Factor, w.framed[i]*1.1+0.02)

@@ -10,7 +10,7 @@ import (
 
 // momentary returns what a link can carry in one measurement, beside a flood.
 func (a *authorities) momentary(l *link) float64 {
-	noise := math.Exp(a.world.spec.Measurement.Noise * a.rng.NormFloat64())
+	noise := math.Exp(l.noise * a.rng.NormFloat64())
 	return l.capacity * l.bias * noise * l.capacity / (l.capacity + l.flood)
 }
 

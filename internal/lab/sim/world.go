@@ -40,6 +40,7 @@ type link struct {
 	forUsers   float64 // the part of it that circuits get
 	flood      float64 // an attacker's traffic in this epoch
 	bias       float64 // lasting error of its measurements, as a factor
+	noise      float64 // of each measurement, as a standard deviation
 	identities int
 }
 
@@ -50,6 +51,7 @@ type relay struct {
 	link      *link
 	attacker  int // an index of spec.Attackers, or honest
 	downUntil int
+	fresh     bool // it reinforces an attacker, and frames nobody
 	changed   bool // by an event, churn or a flood
 	rampFrom  int  // the epoch in which it last joined or grew; 0 for a founder
 }
@@ -105,7 +107,8 @@ func newWorld(s spec.Spec, seed uint64) *world {
 }
 
 func (w *world) newLink(capacity float64) *link {
-	l := &link{index: len(w.links), capacity: capacity, forUsers: 1, bias: math.Exp(w.spec.Measurement.Bias * w.rng.NormFloat64())}
+	m := w.spec.Measurement
+	l := &link{index: len(w.links), capacity: capacity, forUsers: 1, bias: math.Exp(m.Bias * w.rng.NormFloat64()), noise: m.Noise}
 	w.links = append(w.links, l)
 	return l
 }

@@ -111,7 +111,7 @@ func (s *Spec) Complete() error {
 	for i := range s.Attackers {
 		a := &s.Attackers[i]
 		a.complete(c, fmt.Sprintf("attacker %d: ", i+1), s.Epochs)
-		identities += float64(a.Links) * float64(a.Identities)
+		identities += float64(a.Links) * float64(a.Identities+a.Reinforces)
 	}
 	if identities > maxIdentities {
 		c.failf("the run would see about %.0f relays, with churn, events and attackers; the most is %d", identities, maxIdentities)
@@ -168,6 +168,9 @@ func (a *Attacker) complete(c *checker, where string, epochs int) {
 	within(c, where+"epochs", a.Epochs, 1, 10_000)
 	within(c, where+"every", a.Every, 1, 10_000)
 	within(c, where+"waits", a.Waits, 0, epochs)
+	a.Keeps = cmp.Or(a.Keeps, 1)
+	within(c, where+"keeps", a.Keeps, 0.001, 1)
+	within(c, where+"reinforces", a.Reinforces, 0, consensus.MaxRelays)
 	if a.Kind == Stall || a.Kind == ProbeOnly || a.Kind == Starve || a.Kind == Frame {
 		within(c, where+"factor", a.Factor, 0, 1)
 	}

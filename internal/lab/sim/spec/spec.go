@@ -133,12 +133,16 @@ type Attacker struct {
 	Epochs      int
 	Every       int
 	Disguise    bool
-	Entries     bool   // it floods or frames them instead of exits
-	Persists    bool   // it goes on framing when the authorities notice
-	Chat        bool   // it starves that instead of bulk
-	Side        string // of all its relays; empty for half on each
-	Authorities bool   // f of them lie for it
-	Waits       int    // epochs from joining to flooding, framing or starving
+	Entries     bool    // it floods or frames them instead of exits
+	Anyone      bool    // it frames relays of every side
+	Persists    bool    // it frames from the start, and goes on when the authorities notice
+	Keeps       float64 // this part of its links, once it frames
+	Reinforces  int     // fresh identities on each link, once it frames
+	Noiseless   bool    // its links always read true
+	Chat        bool    // it starves that instead of bulk
+	Side        string  // of all its relays; empty for half on each
+	Authorities bool    // f of them lie for it
+	Waits       int     // epochs from joining to flooding, framing or starving
 }
 
 // Default returns the full-scale network at half load.
