@@ -66,16 +66,6 @@ func (s *Survey) NextBatch(now time.Time) (batch []weights.Candidate, wake time.
 	return batch, now
 }
 
-// foundsAlone reports whether a new network is so small that one batch holds it
-// all. That is a drill too, with the authority as its only witness.
-func (s *Survey) foundsAlone() bool {
-	var total float64
-	for _, r := range s.current {
-		total += r.claim()
-	}
-	return len(s.current) <= MaxBatch && total <= s.batchKbit() && slices.ContainsFunc(s.current, func(r *subject) bool { return !r.founded })
-}
-
 func (s *Survey) batchKbit() float64 { return batchFill * float64(s.config.Bandwidth) / 1000 }
 
 // planSweep spreads the relays over the next period, at secret times.
@@ -91,7 +81,7 @@ func (s *Survey) planSweep(now time.Time) {
 // probeKbit is the most that a probe asks of a relay, so that none can crowd out the rest of its batch.
 func (s *Survey) probeKbit(r *subject) float64 {
 	kbit := min(r.claim(), float64(s.config.Bandwidth)/1000)
-	if known := max(r.anchor.mean(), r.proven); r.probed && known > 0 && s.doc != nil {
+	if known := max(r.anchor.mean(), r.asked); r.probed && known > 0 && s.doc != nil {
 		return min(kbit, roomToGrow*known)
 	}
 	return kbit
@@ -126,11 +116,13 @@ func (s *Survey) RecordBatch(batch []weights.Candidate, bitsPerSecond []int64) {
 	for i, c := range batch {
 		r, kbit := s.subjects[c.ID], float64(bitsPerSecond[i])/1000
 		switch {
-		case r == nil || full && kbit < r.proven || s.doc == nil && kbit == 0:
+		case r == nil || full && kbit < r.asked || s.doc == nil && kbit == 0:
 		case s.doc == nil:
-			r.anchor, r.readings, r.proven, r.founded = window{kbit}, window{kbit}, kbit, true
+			r.forget()
+			r.add(finding{enough: kbit, best: kbit}, kbit, s.windowLength())
+			r.anchor, r.asked, r.longTerm, r.peaked, r.founded = window{kbit}, kbit, kbit, true, true
 		case len(r.anchor) == 0 && s.config.Notice > 0:
-			r.anchor = window{max(kbit, r.proven), kbit} // so that one poor probe does not set the ceiling
+			r.anchor = window{max(kbit, s.estimate(r)), kbit} // so that one poor probe does not set the ceiling
 		default:
 			r.anchor.add(kbit, s.windowLength())
 		}

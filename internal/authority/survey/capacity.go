@@ -9,12 +9,12 @@ import (
 const (
 	// An estimate rests on the readings of this many intervals.
 	windowIntervals = 4
-	// A relay keeps its size while it delivers 1/tolerance of it. Drills are paced, so
-	// noise can only lower a reading. Every cheat gains this much too.
-	tolerance = 1.1
-	// No estimate is over fallLimit times the readings of either of the last two intervals.
-	fallLimit = 1.4
-	// A long-term capacity follows the readings over about this many intervals.
+	// A relay is asked for margin times what it has proved. Drills are paced, so
+	// noise can only lower a reading, and without it sizes would shrink for ever.
+	margin = 1.1
+	// If the newer half of them is under this part of the older, the older are dropped.
+	fallenPart = 0.7
+	// A long-term size follows the readings over about this many intervals.
 	longTermIntervals = 720
 )
 
@@ -23,14 +23,12 @@ type window []float64
 
 func (w *window) add(kbit float64, length int) {
 	*w = append(slices.Delete(*w, 0, max(0, len(*w)+1-length)), kbit)
+	if older := len(*w) - length/2; older >= length/4 && (*w)[older:].median() < fallenPart*(*w)[:older].median() {
+		*w = slices.Delete(*w, 0, older)
+	}
 }
 
-func (w window) mean() (mean float64) {
-	for _, kbit := range w {
-		mean += kbit / float64(len(w))
-	}
-	return mean
-}
+func (w window) mean() float64 { return sum(w) / float64(max(1, len(w))) }
 
 func (w window) median() float64 {
 	var room [windowIntervals * maxPerInterval]float64
@@ -39,38 +37,103 @@ func (w window) median() float64 {
 	return (ordered[(len(w)-1)/2] + ordered[len(w)/2]) / 2
 }
 
+// level is the mean, with no reading counted above the median. Identities that take turns on a link cannot
+// raise it, it follows a fall sooner than a rise, and it does not depend on how much too much was asked.
+func (w window) level() (kbit float64) {
+	if len(w) == 0 {
+		return 0
+	}
+	median := w.median()
+	for _, reading := range w {
+		kbit += min(reading, median) / float64(len(w))
+	}
+	return kbit
+}
+
 func (s *Survey) windowLength() int { return windowIntervals * s.config.PerInterval() }
 
 // capacity is what drills have shown of one relay, in kbit/s.
 type capacity struct {
-	readings   window
-	proven     float64 // what it is asked for in a drill, before any trial of more
-	longTerm   float64 // a mean, so identities that take turns share one link's
-	undisputed float64 // the mean reading when a drill was last not disputed
-	short      bool    // even its best witnesses got too little in its last drill
+	readings     window  // what its capacity is taken from
+	enough, best window  // as in a finding
+	asked        float64 // its last size
+	longTerm     float64 // a mean of the sizes that it proved, so identities that take turns share one link's
+	calls        int     // since it came or returned
+	short        bool    // it did not prove its last size
+	peaked       bool    // it has met its limit, so its readings are of its link and not of its size
+	returned     bool    // it has been away
+}
 
-	foundingDrills int
-	peaked         bool // it has fallen short in the founding
-	founded        bool // it may be reported before the first document
+func (c *capacity) add(f finding, reading float64, length int) {
+	c.readings.add(reading, length)
+	c.enough.add(f.enough, length)
+	c.best.add(f.best, length)
+}
+
+func (c *capacity) forget() { c.readings, c.enough, c.best = nil, nil, nil }
+
+// note takes a finding on a relay that was asked for size, of which base was no trial.
+func (s *Survey) note(r *subject, f finding, size, base float64) {
+	r.short = margin*f.enough < size
+	if !r.peaked {
+		r.forget()
+		r.peaked = r.short || size >= r.ceiling()
+	} else if r.short { // a trial that fails counts for nothing
+		size, f.strict, f.enough, f.best, f.mean = base, min(f.strict, base), min(f.enough, base), min(f.best, base), min(f.mean, base)
+	}
+	r.asked = size
+	if s.doc == nil {
+		r.add(f, f.strict, s.windowLength())
+		r.longTerm = min(r.ceiling(), margin*r.readings.mean())
+		return
+	}
+	// What a relay has long proved, its witnesses can cut only by what they withhold.
+	r.add(f, max(f.strict, min(s.held(r)/margin, margin*f.mean, f.best)), s.windowLength())
+	r.longTerm += (min(size, margin*f.strict) - r.longTerm) / float64(longTermIntervals*s.config.PerInterval())
 }
 
 func (r *subject) claim() float64 { return float64(weights.Kbit(r.Bandwidth)) }
 
-// ceiling is the most that a relay can have: its claim, and what it gave the authority alone.
+// ceiling is the most that a relay can have, by its claim and by what it gave the authority alone.
 func (r *subject) ceiling() float64 {
 	if len(r.anchor) == 0 {
 		return r.claim()
 	}
-	return min(r.claim(), r.anchor.median())
+	return min(r.claim(), margin*r.anchor.median())
 }
 
-// estimate is a relay's capacity. It is concave in the readings, so identities
-// that take turns on a link gain nothing.
+// estimate is a relay's capacity.
 func (s *Survey) estimate(r *subject) float64 {
-	kbit := min(r.ceiling(), tolerance*r.readings.mean())
-	n, interval := len(r.readings), s.config.PerInterval()
-	for end := n; end > 0 && end > n-2*interval; end -= interval {
-		kbit = min(kbit, fallLimit*r.readings[max(0, end-interval):end].mean())
+	return min(r.ceiling(), r.readings.level())
+}
+
+// measured reports whether a relay has readings enough for a vote. One that has been away gets its
+// weight back at once, so it needs a whole epoch's, or it could borrow a link for a single drill.
+func (s *Survey) measured(r *subject) bool {
+	switch {
+	case len(r.readings) == 0:
+		return false
+	case s.doc == nil:
+		return r.founded
+	default:
+		return !r.returned || r.line >= 0 || len(r.readings) >= min(s.config.PerInterval(), int(s.doc.Length/s.config.period()))
 	}
-	return kbit
+}
+
+// proved is the size that a relay has earned lately.
+func (s *Survey) proved(r *subject) float64 {
+	return min(r.ceiling(), margin*r.enough.mean())
+}
+
+// held is the part of its long-term size that a relay's best witnesses still confirm.
+// It is asked for that whatever the others say, so their lies do not compound.
+func (s *Survey) held(r *subject) float64 {
+	switch {
+	case s.doc == nil:
+		return 0
+	case len(r.best) == 0:
+		return min(r.ceiling(), r.longTerm)
+	default:
+		return min(r.ceiling(), r.longTerm, margin*r.best.mean())
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/weights"
-	"lanternpost/internal/base/keys"
 )
 
 const (
@@ -14,18 +13,8 @@ const (
 	MaxPairs = 2048
 	// Pairs are drawn in this many rounds. One too slow to count is left out.
 	rounds, leastPairKbit = 12, 4
-
-	// A relay may try for trialStep times what it has proved, and a newcomer for all that it
-	// claims. Trials are unproved witnesses, so they add at most trialShare to a drill, or
-	// smallTrialShare while that is under the authority's own bandwidth.
-	trialStep                   = 2
-	trialShare, smallTrialShare = 1.0 / 32, 1.0 / 4
-	// A founding ends when its sizes stand still, or after this many drills.
-	maxFoundingDrills = 18
-
-	// A relay is credited with chat of up to chatMargin times the usual share of its size.
-	// A flood beyond that, by more than the tolerance, is held back for the drill.
-	chatMargin, maxChatShare = 1.5, 0.75
+	// Where epochs are short, a newcomer brings this many early drills at most.
+	maxEarlyDrills = 2
 )
 
 // Drill is a moment in which all relays exchange padding, each with its own peers.
@@ -36,6 +25,7 @@ type Drill struct {
 
 	relays []*subject // by call
 	sizes  []float64  // by call: the kbit/s that it is to prove
+	bases  []float64  // by call: the part of that which is no trial
 	spared float64    // the part of each size that is left free for chat
 }
 
@@ -65,6 +55,9 @@ type drills struct {
 	drillSlot                      int64
 	usualChat                      float64 // as a part of a relay's size
 	foundingKbit                   float64 // all that the last drill of the founding proved
+	stillDrills                    int     // in a row, in the founding, that proved little more
+	mostKbit                       float64 // the bound on a drill's sizes, which no disputed drill raises
+	claimsRefuted                  bool
 	drilled, disputed              bool
 }
 
@@ -84,30 +77,15 @@ func (s *Survey) NextDrill(now time.Time) (d *Drill, wake time.Time) {
 		s.drillDue = time.Time{}
 	}
 	s.drillSlot, s.lastDrill = slot, start
-	d = &Drill{Start: start, Length: s.config.ProbeLength, relays: slices.Clone(s.current), sizes: s.sizes(), spared: s.usualChat}
+	d = &Drill{Start: start, Length: s.config.ProbeLength, relays: slices.Clone(s.current), spared: s.usualChat}
+	d.sizes, d.bases = s.sizes()
 	d.Calls = make([]Call, len(d.relays))
 	for i, r := range d.relays {
-		d.Calls[i] = Call{Relay: r.Candidate, ChatKbit: s.chatKbit(r, d.sizes[i])}
+		d.Calls[i] = Call{Relay: r.Candidate, ChatKbit: uint32(s.chatLimit() * max(d.sizes[i], s.published(r)))}
+		r.calls++
 	}
 	s.pairUp(d)
 	return d, now
-}
-
-// ChatKbit is Call.ChatKbit for the authority's own probe of a relay.
-func (s *Survey) ChatKbit(id keys.ID) uint32 {
-	r := s.subjects[id]
-	if r == nil {
-		return 0
-	}
-	return s.chatKbit(r, r.proven)
-}
-
-func (s *Survey) chatKbit(r *subject, size float64) uint32 {
-	share := 1.0 // until it is known what is usual
-	if s.drilled {
-		share = chatMargin*s.usualChat + tolerance - 1
-	}
-	return uint32(share * max(size, s.published(r)))
 }
 
 // nextDrillTime picks a secret time in each period. Where epochs are short, newcomers bring one sooner.
@@ -116,7 +94,7 @@ func (s *Survey) nextDrillTime(now time.Time) (due time.Time, wanted bool) {
 		return now, false
 	}
 	if s.doc == nil {
-		return now, !s.foundsAlone() && slices.ContainsFunc(s.current, func(r *subject) bool { return !r.founded })
+		return now, !s.foundsAlone() && s.founding()
 	}
 	period, turn := s.config.period(), s.doc.Length/time.Duration(longTurnsPerEpoch*s.config.turns())
 	if s.drillDue.IsZero() {
@@ -128,7 +106,7 @@ func (s *Survey) nextDrillTime(now time.Time) (due time.Time, wanted bool) {
 		}
 	}
 	early := s.lastDrill.Add(min(period/2, 2*s.doc.Length))
-	unmeasured := func(r *subject) bool { return len(r.readings) == 0 }
+	unmeasured := func(r *subject) bool { return len(r.readings) == 0 && r.calls < maxEarlyDrills }
 	if turn < leastLongTurn && early.Before(s.drillDue) && slices.ContainsFunc(s.current, unmeasured) {
 		return early, true
 	}
@@ -140,80 +118,6 @@ func (s *Survey) published(r *subject) float64 {
 		return 0
 	}
 	return float64(s.doc.Relays[r.line].CapacityKbit)
-}
-
-// sizes returns what each reachable relay is to prove next.
-func (s *Survey) sizes() []float64 {
-	var sizes []float64
-	if s.doc == nil {
-		sizes = s.foundingSizes()
-	} else {
-		sizes = s.runningSizes()
-	}
-	// No relay can show more than all the others can take.
-	largest := slices.Index(sizes, slices.Max(sizes))
-	sizes[largest] = min(sizes[largest], sum(sizes)-sizes[largest])
-	return sizes
-}
-
-// foundingSizes starts all relays alike, since nothing is known of them, and steps each up until it falls short.
-func (s *Survey) foundingSizes() []float64 {
-	sizes := make([]float64, len(s.current))
-	for i, r := range s.current {
-		sizes[i] = r.claim()
-	}
-	median := slices.Sorted(slices.Values(sizes))[len(sizes)/2]
-	more := make([]float64, len(sizes))
-	for i, r := range s.current {
-		if len(r.readings) == 0 {
-			sizes[i] = min(sizes[i], median)
-			continue
-		}
-		sizes[i] = min(sizes[i], r.proven)
-		if !r.short {
-			more[i] = min(r.claim(), trialStep*sizes[i]) - sizes[i]
-		}
-	}
-	grant(sizes, more, smallTrialShare*sum(sizes))
-	return sizes
-}
-
-func (s *Survey) runningSizes() []float64 {
-	n := len(s.current)
-	sizes, first, more := make([]float64, n), make([]float64, n), make([]float64, n)
-	for i, r := range s.current {
-		sizes[i] = min(r.ceiling(), max(r.proven, s.published(r)))
-		switch {
-		case len(r.readings) == 0:
-			first[i] = r.ceiling() - sizes[i]
-		case !r.short || sizes[i] < weights.LeastCapacityKbit:
-			more[i] = min(r.ceiling(), trialStep*max(sizes[i], weights.LeastCapacityKbit)) - sizes[i]
-		}
-	}
-	total := sum(sizes)
-	room := max(trialShare*total, min(smallTrialShare*total, s.batchKbit()))
-	room -= grant(sizes, first, max(room/2, room-sum(more)))
-	grant(sizes, more, room)
-	return sizes
-}
-
-// grant adds the same part of each wish to its size, up to a total, and returns what it added.
-func grant(sizes, wishes []float64, most float64) float64 {
-	wished := sum(wishes)
-	if wished == 0 {
-		return 0
-	}
-	for i, wish := range wishes {
-		sizes[i] += wish * min(1, most/wished)
-	}
-	return min(most, wished)
-}
-
-func sum(values []float64) (total float64) {
-	for _, v := range values {
-		total += v
-	}
-	return total
 }
 
 // pairUp lays the relays round a circle at random, each on an arc of its size. Arcs that face

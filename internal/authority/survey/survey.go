@@ -54,6 +54,7 @@ type subject struct {
 	anchor    window
 	probed    bool // by the authority, at its present address and claim
 	capacity
+	founder
 	service
 }
 
@@ -114,8 +115,9 @@ func (s *Survey) resume() {
 	for i := range s.doc.Relays {
 		line := &s.doc.Relays[i]
 		r := s.subject(line.ID)
-		r.longTerm = float64(line.CapacityKbit)
-		r.proven, r.undisputed = max(r.proven, r.longTerm), r.longTerm
+		if len(r.readings) == 0 {
+			r.longTerm, r.asked = float64(line.CapacityKbit), float64(line.CapacityKbit)
+		}
 	}
 }
 
@@ -123,7 +125,7 @@ func (s *Survey) findLines() {
 	s.byLine = nil
 	for id, r := range s.subjects {
 		if s.doc != nil && s.doc.Index(id) < 0 && (r.line >= 0 || !r.reachable) {
-			r.readings = nil // it has been away, and is measured afresh
+			r.capacity = capacity{asked: r.asked, longTerm: r.longTerm, returned: r.returned || r.line >= 0} // it is measured afresh
 		}
 		r.line = -1
 	}
@@ -149,7 +151,7 @@ func (s *Survey) Reports() []weights.Report {
 		reports[i].Served, reports[i].ServedEpoch = r.served()
 		if s.config.Notice == 0 {
 			reports[i].CapacityKbit = uint32(r.anchor.mean())
-		} else if len(r.readings) > 0 && (s.doc != nil || r.founded) {
+		} else if s.measured(r) {
 			reports[i].CapacityKbit = uint32(max(1, s.estimate(r)+0.5))
 		}
 	}

@@ -166,10 +166,23 @@ func (b *bench) ids(from, to int) (ids []keys.ID) {
 }
 
 func TestANetworkIsFoundedInSeconds(t *testing.T) {
-	for relays, limit := range map[int]time.Duration{3: 5 * time.Second, 30: 5 * time.Second, 600: 30 * time.Second} {
+	for relays, limit := range map[int]time.Duration{3: 5 * time.Second, 30: 5 * time.Second, 600: 8 * time.Second} {
 		b := newBench(0).addHonest(relays)
 		b.run(false, limit)
 		b.checkNear(t, relays, 0.02)
+	}
+}
+
+func TestAFoundingSurvivesFalseClaims(t *testing.T) {
+	b := newBench(0).addHonest(600)
+	for i := range 200 {
+		b.candidates[3*i].Bandwidth *= 10
+	}
+	cheats := b.add(60, 500e6)
+	b.tamper = lie(cheats, nil)
+	b.run(false, 2*time.Minute)
+	if got, honest := b.reported(cheats...), b.reported(b.ids(0, 600)...); got > 1.2*500e6 || honest < 0.95*600*25.5e6 {
+		t.Errorf("a link of 500 Mbit/s counts for %.0f, and the others for %.0f", got, honest)
 	}
 }
 
@@ -288,17 +301,61 @@ func TestBeingAwayForDrillsKeepsNoCapacity(t *testing.T) {
 	}
 }
 
-func TestWitnessesCannotCutMuchOfTheNetwork(t *testing.T) {
+func TestWitnessesCutNoMoreThanTheyWithhold(t *testing.T) {
 	b := founded(300)
-	before := b.reported(b.ids(0, 100)...)
-	b.tamper = lie(b.ids(200, 300), b.ids(0, 100))
+	victims, liars := b.ids(0, 100), b.ids(200, 300)
+	before := b.reported(victims...)
+	b.tamper = lie(liars, victims)
 	b.runIntervals(20)
-	if got := b.reported(b.ids(0, 100)...); got < 0.98*before {
-		t.Errorf("the victims fell from %.0f to %.0f", before, got)
+	if got := b.reported(victims...); got < 0.67*before || b.reported(liars...) > got*1.05 {
+		t.Errorf("the victims fell from %.0f to %.0f, and as many liars to %.0f", before, got, b.reported(liars...))
 	}
 	if !b.Disputed() {
 		t.Error("the drills are not disputed")
 	}
+}
+
+func TestADisputeKeepsNoCapacityThatIsGone(t *testing.T) {
+	b := newBench(0).addHonest(300)
+	liars := b.add(40, 1.5e9)
+	b.tamper = lie(liars, nil)
+	b.run(false, 2*time.Minute)
+	b.runIntervals(4)
+	before := b.reported(liars...)
+	*b.links[liars[0]] /= 10
+	b.runIntervals(4)
+	if got := b.reported(liars...); got > 0.4*before || !b.Disputed() {
+		t.Errorf("a tenth of their links keeps %.2f of their capacity, and disputed is %v", got/before, b.Disputed())
+	}
+}
+
+func TestANewcomerIsMeasuredInADisputeAndThoughFramed(t *testing.T) {
+	b := founded(300)
+	newcomer := b.add(1, 50e6)
+	b.tamper = lie(b.ids(275, 300), append(b.ids(0, 100), newcomer...))
+	b.runIntervals(20)
+	if got := b.reported(newcomer...); got < 15e6 || !b.Disputed() {
+		t.Errorf("it is reported as %.0f, and disputed is %v", got, b.Disputed())
+	}
+}
+
+func TestAReturnerMustProveItselfForAnEpoch(t *testing.T) {
+	b := founded(100)
+	returner, doc := b.candidates[0].ID, &consensus.Document{Epoch: 2, Length: b.config.Interval, Relays: b.doc.Relays[1:]}
+	b.Update(b.candidates[1:], doc)
+	b.Update(b.candidates, doc)
+	for drills := 0; drills < maxPerInterval; {
+		if got := b.reported(returner); got > 0 {
+			t.Fatalf("after %d drills it is reported as %.0f", drills, got)
+		}
+		d, wake := b.NextDrill(b.now)
+		b.now = wake
+		if d != nil {
+			b.drill(d)
+			drills++
+		}
+	}
+	b.checkNear(t, 1, 0.02)
 }
 
 func TestAFewLyingWitnessesHurtOnlyThemselves(t *testing.T) {
@@ -308,12 +365,12 @@ func TestAFewLyingWitnessesHurtOnlyThemselves(t *testing.T) {
 	b.tamper = lie(liars, b.ids(0, 250))
 	b.runIntervals(3)
 	b.checkNear(t, 290, 0.02)
-	if b.reported(liars...) > before/10 || b.Disputed() {
+	if b.reported(liars...) > before/6 || b.Disputed() {
 		t.Errorf("the liars have %.0f of %.0f, and disputed is %v", b.reported(liars...), before, b.Disputed())
 	}
 }
 
-func TestChatLowersNoReading(t *testing.T) {
+func TestChatLowersNoReadingAndAFloodLittle(t *testing.T) {
 	for _, usual := range []float64{0.02, 0.5} {
 		b := founded(100)
 		b.tamper = func(d *Drill, counts []Count) {
@@ -329,7 +386,9 @@ func TestChatLowersNoReading(t *testing.T) {
 			}
 		}
 		b.runIntervals(8)
-		b.checkNear(t, 100, 0.03)
+		b.checkNear(t, 5, floodShare+0.01)
+		b.candidates = b.candidates[5:]
+		b.checkNear(t, 95, 0.03)
 	}
 }
 

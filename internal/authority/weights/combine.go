@@ -1,15 +1,16 @@
 package weights
 
 import (
+	"cmp"
 	"slices"
 
 	"lanternpost/internal/directory/consensus"
 )
 
 const (
-	// A reading further than stepPercent from the estimate is a real change, and replaces
-	// it. A nearer one moves it by 1/smoothing.
-	stepPercent, smoothing = 15, 3
+	// Readings within stepPercent of each other differ by noise, and a near one moves the
+	// estimate by 1/smoothing. One further off replaces it, and for settlingEpochs it then moves by half.
+	stepPercent, smoothing, settlingEpochs = 15, 5, 5
 
 	// Published numbers stay as they are while within these percentages of the
 	// new ones, which keeps differences between documents small.
@@ -32,37 +33,67 @@ func Combine(values []uint32, faulty int) (combined uint32, ok bool) {
 	return uint32(sum / uint64(len(kept))), true
 }
 
-// measure takes the relay's capacity from an epoch's reports, and reports whether they
-// were enough. If not, the old one stays.
-func (r *Record) measure(reports []Report, faulty int, claimKbit uint32) bool {
-	readings := make([]uint32, 0, consensus.MaxAuthorities)
-	for _, report := range reports {
-		if report.CapacityKbit > 0 {
-			readings = append(readings, min(report.CapacityKbit, consensus.MaxWeight))
+// middleKbit combines the capacities that were reported.
+func (m *member) middleKbit(faulty int) (kbit uint32, ok bool) {
+	return Combine(slices.DeleteFunc(slices.Clone(m.capacities), func(kbit uint32) bool { return kbit == 0 }), faulty)
+}
+
+// outliers marks the votes, as many as may be lies, that fall furthest short of the others over all relays.
+func outliers(members []member, votes, faulty int) []bool {
+	shortfalls, order := make([]uint64, votes), make([]int, votes)
+	for i := range members {
+		middle, _ := members[i].middleKbit(faulty)
+		for vote, kbit := range members[i].capacities {
+			least := middle / 100 * (100 - stepPercent)
+			shortfalls[vote] += uint64(least - min(least, kbit))
 		}
 	}
-	reading, measured := Combine(readings, faulty)
-	if near(reading, r.MeasuredKbit, stepPercent) {
-		reading = (r.MeasuredKbit*(smoothing-1) + reading + smoothing/2) / smoothing
+	for vote := range order {
+		order[vote] = vote
 	}
-	if measured {
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(shortfalls[b], shortfalls[a]) })
+	marked := make([]bool, votes)
+	for _, vote := range order[:faulty] {
+		marked[vote] = true
+	}
+	return marked
+}
+
+// reading is the mean of the votes that are no outliers, none counting for more than the middle. The
+// middle alone forgives each relay its f lowest, so identities could share out the authorities among them.
+func (m *member) reading(outliers []bool, faulty int, founding bool) (kbit uint32, ok bool) {
+	middle, ok := m.middleKbit(faulty)
+	var sum, votes uint64
+	for vote, kbit := range m.capacities {
+		if !outliers[vote] && (kbit > 0 || !founding) {
+			sum, votes = sum+uint64(min(kbit, middle)), votes+1
+		}
+	}
+	return uint32(sum / max(votes, 1)), ok
+}
+
+// measure takes an epoch's reading, if there is one, into the relay's capacity.
+func (r *Record) measure(reading uint32, measured bool, claimKbit uint32) {
+	slack := uint64(capacitySlack)
+	switch {
+	case !measured:
+	case r.ListedEpoch == 0:
 		r.MeasuredKbit = reading
+	case !near(reading, r.MeasuredKbit, stepPercent):
+		r.MeasuredKbit, r.Settling = reading, settlingEpochs
+	case r.Settling > 0:
+		r.MeasuredKbit, r.Settling, slack = (r.MeasuredKbit+reading)/2, r.Settling-1, 0
+	default:
+		r.MeasuredKbit = (r.MeasuredKbit*(smoothing-1) + reading + smoothing/2) / smoothing
 	}
 	if r.ListedEpoch > 0 {
 		// A flood could otherwise delist an entry, and so move its clients.
 		r.MeasuredKbit = max(r.MeasuredKbit, LeastCapacityKbit)
 	}
-	if !near(r.CapacityKbit, min(r.MeasuredKbit, claimKbit), capacitySlack) || r.CapacityKbit > claimKbit {
+	if !near(r.CapacityKbit, min(r.MeasuredKbit, claimKbit), slack) || r.CapacityKbit > claimKbit {
 		r.CapacityKbit = min(r.MeasuredKbit, claimKbit)
 	}
 	r.Claimed = near(r.CapacityKbit, claimKbit, 10)
-	return measured
-}
-
-// withHeadroom holds back 4% of a link, but from 200 to 600 kbit/s. It matters only
-// on slow links, which a few busy circuits can fill.
-func withHeadroom(capacityKbit uint32) uint32 {
-	return capacityKbit - min(max(capacityKbit/25, 200), 600, capacityKbit/3)
 }
 
 // near reports whether value is within percent of reference.

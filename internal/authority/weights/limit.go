@@ -43,7 +43,12 @@ func approach(full, old, last uint32) uint32 {
 // pass consensus.CheckGrowth.
 func limitGrowth(steps []consensus.Step) {
 	if !slices.ContainsFunc(steps, consensus.Step.Stays) {
-		copy(steps, partWay(steps, 0)) // until arrivals have weight to take over with
+		// Those that are to go stay until arrivals can take over, with weight enough to let one in.
+		for i := range steps {
+			if s := &steps[i]; s.Remains() {
+				s.New, s.NewTier = max(s.Old, min(grown(s.Old), leastFullWeight)), s.OldTier
+			}
+		}
 	}
 	attempt := slices.Clone(steps)
 	// Holding up a relay for the position can keep its tier in use, so the tiers come second.

@@ -15,34 +15,21 @@ const LeastCapacityKbit = 250
 // member is a relay that the next document lists.
 type member struct {
 	Record
-	candidate Candidate
-	reports   []Report
+	candidate  Candidate
+	reports    []Report
+	capacities []uint32 // by vote; 0 where it has none
 }
 
 // admit returns the relays to list, by ascending ID: those that more than f
 // authorities reach, and that have been measured as fast enough since they last came up.
 func admit(state State, in Input, faulty int) []member {
-	reports := make(map[keys.ID][]Report, len(in.Candidates))
-	for _, c := range in.Candidates {
-		reports[c.ID] = make([]Report, 0, len(in.Votes))
-	}
-	for _, vote := range in.Votes {
-		counted := make(map[keys.ID]bool, len(vote.Reports))
-		for _, report := range vote.Reports {
-			if earlier, wanted := reports[report.ID]; wanted && !counted[report.ID] {
-				reports[report.ID], counted[report.ID] = append(earlier, report), true
-			}
-		}
-	}
-	members := make([]member, 0, len(in.Candidates))
-	for _, c := range in.Candidates {
-		m := member{Record: Record{ID: c.ID}, candidate: c, reports: reports[c.ID]}
-		delete(reports, c.ID)
-		if known := state.Lookup(c.ID); known != nil {
-			m.Record = *known
-		}
-		measured := m.measure(m.reports, faulty, Kbit(c.Bandwidth)) || m.ListedEpoch == state.Epoch
-		if measured && len(m.reports) > faulty && m.CapacityKbit >= LeastCapacityKbit && c.Addr.IsValid() {
+	all := gather(state, in)
+	low, members := outliers(all, len(in.Votes), faulty), all[:0]
+	for _, m := range all {
+		reading, measured := m.reading(low, faulty, state.Epoch == 0)
+		m.measure(reading, measured, Kbit(m.candidate.Bandwidth))
+		current := measured || m.ListedEpoch == state.Epoch
+		if current && len(m.reports) > faulty && m.CapacityKbit >= LeastCapacityKbit && m.candidate.Addr.IsValid() {
 			members = append(members, m)
 		}
 	}
@@ -55,6 +42,32 @@ func admit(state State, in Input, faulty int) []member {
 	}
 	slices.SortFunc(members, func(a, b member) int { return compareIDs(a.ID, b.ID) })
 	return members
+}
+
+// gather returns each candidate with its history, and with its first report from each vote, by ascending authority.
+func gather(state State, in Input) []member {
+	all, places := make([]member, 0, len(in.Candidates)), make(map[keys.ID]int, len(in.Candidates))
+	for _, c := range in.Candidates {
+		if _, repeated := places[c.ID]; repeated {
+			continue
+		}
+		m := member{Record: Record{ID: c.ID}, candidate: c, reports: make([]Report, 0, len(in.Votes)), capacities: make([]uint32, len(in.Votes))}
+		if known := state.Lookup(c.ID); known != nil {
+			m.Record = *known
+		}
+		places[c.ID], all = len(all), append(all, m)
+	}
+	votes := slices.SortedFunc(slices.Values(in.Votes), func(a, b Vote) int { return compareIDs(a.Authority, b.Authority) })
+	for v, vote := range votes {
+		counted := make([]bool, len(all))
+		for _, report := range vote.Reports {
+			if i, wanted := places[report.ID]; wanted && !counted[i] {
+				counted[i], all[i].reports = true, append(all[i].reports, report)
+				all[i].capacities[v] = min(report.CapacityKbit, consensus.MaxWeight)
+			}
+		}
+	}
+	return all
 }
 
 // numberFamilies gives each family key a small number that lasts.

@@ -31,6 +31,12 @@ func TestAMiddleDoesNotShuttleBetweenTiers(t *testing.T) {
 	}
 }
 
+func TestARelayOnItsWayOutDoesNotBlockArrivals(t *testing.T) {
+	for _, seed := range []uint64{13955339615157042467, 276137323972799349, 4876881318782509227} {
+		checkSettles(t, playHistory(t, seed))
+	}
+}
+
 func playHistory(t rapid.TB, seed uint64) *testNetwork {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	n := newNetwork()
@@ -159,6 +165,44 @@ func TestLiarsStayWithinTheHonestRange(t *testing.T) {
 		got, ok := Combine(values, faulty)
 		if ok != (len(values) > 2*faulty) || ok && (got < slices.Min(honest) || got > slices.Max(honest)) {
 			t.Fatalf("got %d, %v", got, ok)
+		}
+	})
+}
+
+// Each honest authority finds one link's worth among three identities, and the fourth vouches for all.
+func TestIdentitiesGainLittleBySharingOutTheAuthorities(t *testing.T) {
+	n := newNetwork().crowd(60, 50)
+	n.run(t, 1)
+	for range 10 {
+		in := n.input()
+		for identity := range 3 {
+			in.Votes[0].Reports[identity].CapacityKbit = math.MaxUint32
+			in.Votes[1+identity].Reports[identity].CapacityKbit = 1
+		}
+		n.apply(t, in)
+	}
+	var total uint32
+	for _, r := range n.relays[:3] {
+		total += n.doc.Lookup(r.ID).CapacityKbit
+	}
+	if total > 120_000 {
+		t.Errorf("a link of 100,000 kbit/s counts for %d", total)
+	}
+}
+
+func TestALoneLiarCutsNobody(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		n := newNetwork().crowd(12, 50)
+		n.run(t, 1)
+		in := n.input()
+		for i, liar := 0, in.Votes[rapid.IntRange(0, 3).Draw(t, "liar")]; i < len(liar.Reports); i++ {
+			liar.Reports[i].CapacityKbit = rapid.Uint32Range(0, 100_000).Draw(t, "lie")
+		}
+		n.apply(t, in)
+		for _, r := range n.doc.Relays {
+			if r.CapacityKbit != 50_000 {
+				t.Fatalf("got %+v", r)
+			}
 		}
 	})
 }

@@ -10,9 +10,8 @@ import (
 // Whole is all of something, in fixed point.
 const Whole = 1 << 50
 
-// A slow end keeps endReserve bits a second free. A position gives up at most
-// fullReserves of them or, if that is more, 0.5% of its capacity, so that shares in
-// a large network stay near capacities; and never over mostReservedPercent.
+// A slow end keeps endReserve bits a second free. A position gives up at most fullReserves of
+// them, so that shares in a large network stay near capacities, and never over mostReservedPercent.
 const endReserve, fullReserves, mostReservedPercent = 4_000_000, 10, 13
 
 // slowRule keeps relays under a rate out of their side, slowest first, for as long
@@ -204,7 +203,7 @@ func keepReserve(ends []*Offer, reserve uint64) {
 	for _, o := range ends {
 		total, all = total+o.End, all+wanted(o)
 	}
-	allowed := min(all, total/100*mostReservedPercent, max(fullReserves*reserve, total/200))
+	allowed := min(all, total/100*mostReservedPercent, fullReserves*reserve)
 	for _, o := range ends {
 		kept := consensus.MulDiv(wanted(o), allowed, max(all, 1))
 		o.End, o.Usable = o.End-kept, o.Usable-kept

@@ -175,7 +175,7 @@ func TestSlowEndsKeepAReserve(t *testing.T) {
 	n.add(1000, true, false)
 	n.add(1000, false, false)
 	want := map[*testRelay]uint32{}
-	for mbit, weight := range map[float64]uint32{8: 3680, 12: 7520, 18: 15_400, 170: 169_400} {
+	for mbit, weight := range map[float64]uint32{8: 4000, 12: 8000, 18: 16_000, 170: 170_000} {
 		want[n.add(mbit, false, true)] = weight
 	}
 	n.run(t, 1)

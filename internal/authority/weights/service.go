@@ -108,9 +108,5 @@ func (s *Service) passRound() {
 
 // usableKbit is the capacity that weights are made from.
 func (r *Record) usableKbit() uint32 {
-	usable := withHeadroom(r.CapacityKbit)
-	if r.Service.CeilingKbit == 0 {
-		return usable
-	}
-	return min(usable, r.Service.CeilingKbit)
+	return min(r.CapacityKbit, cmp.Or(r.Service.CeilingKbit, r.CapacityKbit))
 }

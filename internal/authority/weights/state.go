@@ -36,6 +36,7 @@ type Record struct {
 	Family      uint32
 
 	MeasuredKbit uint32 // smoothed
+	Settling     uint8  // epochs left in which it is smoothed less
 	CapacityKbit uint32 // as published
 	Service      Service
 	EntryShare   uint64 // of all clients, in parts of Whole

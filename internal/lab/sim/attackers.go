@@ -29,6 +29,9 @@ func (w *world) addAttackers() {
 			}
 			for identity := range a.Identities {
 				enters := (number+identity)%2 == 0
+				if a.Kind == spec.Frame && a.Links > 1 { // or a link would pass from the framers to the other side, which is no gain
+					enters = number%2 == 0
+				}
 				if a.Side != "" {
 					enters = a.Side == consensus.Entry.String()
 				}
@@ -87,7 +90,7 @@ func (w *world) regroup(index int, a spec.Attacker) {
 		done[r.link] = true
 		r.link.capacity *= a.Keeps
 		for range a.Reinforces {
-			fresh := w.add(r.link, a.Entries, !a.Entries)
+			fresh := w.add(r.link, r.WillEnter, r.WillExit)
 			fresh.attacker, fresh.fresh = index, true
 		}
 	}
@@ -123,17 +126,26 @@ func (w *world) plan(r *relay) *spec.Attacker {
 // colludes reports whether a relay cheats in measurements. A boaster only claims too much.
 func (w *world) colludes(r *relay) bool { return r.attacker != honest && w.plan(r).Kind != spec.Boast }
 
-// idles reports whether an identity leaves its link to the other half of them for now.
-func (w *world) idles(r *relay) bool {
+// idles reports whether an identity leaves its link to the others in one authority's drill. By
+// authority, it lets as many honest ones down as the combining of votes would forgive.
+func (w *world) idles(r *relay, rank int) bool {
 	a := w.plan(r)
-	return a != nil && a.Kind == spec.Turns && (r.index/2+w.epoch/a.Epochs)%2 == 0
+	if a == nil || a.Kind != spec.Turns {
+		return false
+	}
+	if a.ByAuthority {
+		n := w.spec.Measurement.Authorities
+		faulty := consensus.Faulty(n)
+		return (r.index/2+rank)%(n-faulty) < faulty
+	}
+	return (r.index/2+w.epoch/a.Epochs)%2 == 0
 }
 
 // frames reports whether a relay exchanges nothing with an honest peer. That costs both alike,
 // so an attacker with relays on both sides leaves it to those on the other.
 func (w *world) frames(r, peer *relay) bool {
 	a := w.plan(r)
-	if a == nil || a.Kind != spec.Frame || r.fresh {
+	if a == nil || a.Kind != spec.Frame || r.fresh || a.Newcomers && peer.index < w.spec.Population.Relays {
 		return false
 	}
 	spared := a.Side == "" && a.Reinforces == 0 && targets(*a, r)
@@ -180,17 +192,19 @@ func (w *world) stalls(end, other *relay) float64 {
 	return 0
 }
 
-// lie turns a vote into the one that helps hostile relays most, if an attacker
-// holds authorities.
+// lie turns a vote into the one that helps hostile relays most, if an attacker holds
+// authorities. One that takes turns by authority gains more if its own do not stand out.
 func (w *world) lie(reports []weights.Report, epoch uint64) {
-	if !slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Authorities && w.epoch >= a.Joins }) {
+	holder := slices.IndexFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Authorities && w.epoch >= a.Joins })
+	if holder < 0 {
 		return
 	}
 	for i := range reports {
 		r := &reports[i]
-		*r = weights.Report{ID: r.ID, CapacityKbit: 1, ServedEpoch: epoch}
 		if w.relays[indexOf(r.ID)].attacker != honest {
-			r.CapacityKbit, r.Served = 1<<32-1, 1000
+			*r = weights.Report{ID: r.ID, CapacityKbit: 1<<32 - 1, Served: 1000, ServedEpoch: epoch}
+		} else if !w.spec.Attackers[holder].ByAuthority {
+			*r = weights.Report{ID: r.ID, CapacityKbit: 1, ServedEpoch: epoch}
 		}
 	}
 }

@@ -42,7 +42,7 @@ func newAuthorities(w *world, seed uint64, notice time.Duration) *authorities {
 		s.Update(w.candidates(), nil)
 		var took time.Duration
 		for from := w.start().Add(-foundingLimit); took < foundingLimit && !measured(s); took += time.Second {
-			a.measure(s, from.Add(took), from.Add(took+time.Second), nil)
+			a.measure(s, rank, from.Add(took), from.Add(took+time.Second), nil)
 		}
 		a.founding = max(a.founding, took+notice+time.Duration(m.ProbeLength))
 		a.surveys = append(a.surveys, s)
@@ -74,9 +74,9 @@ func (a *authorities) publish(candidates []weights.Candidate) (*consensus.Docume
 func (a *authorities) watch(t *traffic) {
 	from, until := a.world.start(), a.world.start().Add(a.params.EpochLength)
 	reachable := a.world.candidates()
-	for _, s := range a.surveys {
+	for rank, s := range a.surveys {
 		s.Update(reachable, a.doc)
-		a.measure(s, from, until, t)
+		a.measure(s, rank, from, until, t)
 		for now := from; now.Before(until); {
 			probe, ok, wake := s.NextService(now)
 			now = wake
@@ -93,11 +93,11 @@ func (a *authorities) watch(t *traffic) {
 }
 
 // measure plays the drills and probes of one period, in which links carry this traffic, or none.
-func (a *authorities) measure(s *survey.Survey, now, until time.Time, t *traffic) {
+func (a *authorities) measure(s *survey.Survey, rank int, now, until time.Time, t *traffic) {
 	for now.Before(until) {
 		drill, drillWake := s.NextDrill(now)
 		if drill != nil {
-			s.RecordDrill(drill, a.drill(drill, t))
+			s.RecordDrill(drill, a.drill(drill, rank, t))
 		}
 		batch, wake := s.NextBatch(now)
 		if len(batch) > 0 {

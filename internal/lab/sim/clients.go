@@ -13,16 +13,19 @@ import (
 	"lanternpost/internal/lab/sim/spec"
 )
 
-const none = -1
+const none, mostDraws = -1, 12
 
 // circuit is one client's traffic. Relays are named by index.
 type circuit struct {
-	home        int32 // the entry that it returns to after an outage
-	entry, exit int32 // exit is none while it has no working path
-	middles     [path.MaxLegs]int32
-	shares      [path.MaxLegs]uint16
-	legs        uint8
-	rate        float32
+	home           int32 // the entry that it returns to after an outage
+	entry, exit    int32 // exit is none while it has no working path
+	middles        [path.MaxLegs]int32
+	shares         [path.MaxLegs]uint16
+	legs           uint8
+	floor          uint32     // of its home
+	score          path.Score // of its home
+	shrunk, failed bool       // it has left a home for that, which it does once in a lifetime
+	rate           float32
 }
 
 // clients draws paths with the production code, as the real client does.
@@ -38,7 +41,7 @@ type clients struct {
 	doc     *consensus.Document
 	seats   []consensus.Seat // by relay; Index is none unless it is listed and running
 	relayAt []int32          // by index in doc; none if it is not running
-	hostile bool             // an attacker stalls or floods
+	hostile bool             // an attacker stalls
 }
 
 func newClients(w *world, seed uint64) *clients {
@@ -47,7 +50,7 @@ func newClients(w *world, seed uint64) *clients {
 	for i := range c.circuits {
 		c.circuits[i] = circuit{home: none, entry: none, exit: none}
 	}
-	c.hostile = slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Kind == spec.Stall || a.Kind == spec.Overload })
+	c.hostile = slices.ContainsFunc(w.spec.Attackers, func(a spec.Attacker) bool { return a.Kind == spec.Stall })
 	var mean float32
 	for i := range c.rates {
 		c.rates[i] = float32(min(math.Pow((float64(i)+0.5)/float64(len(c.rates)), -1/d.Tail), d.Heaviest))
@@ -66,6 +69,10 @@ func (c *clients) renew(doc *consensus.Document) []circuit {
 	entryExpires, pathExpires := w.chance(float64(w.spec.Demand.EntryLifetime)), w.chance(float64(w.spec.Demand.CircuitLifetime))
 	c.expectEntries(entryExpires)
 	open, rate := w.demand()
+	draws := 1
+	if c.hostile { // every draw of the epoch counts for the entry's score
+		draws = min(max(int(w.spec.Epoch/w.spec.Demand.CircuitLifetime), 1), mostDraws)
+	}
 	for i := range c.circuits {
 		circuit := &c.circuits[i]
 		c.keepEntry(circuit, c.rng.Float64() < entryExpires)
@@ -74,7 +81,9 @@ func (c *clients) renew(doc *consensus.Document) []circuit {
 			continue
 		}
 		if c.rng.Float64() < pathExpires || !c.works(circuit) {
-			c.drawPath(circuit)
+			for range draws {
+				c.drawPath(circuit)
+			}
 		}
 		circuit.rate = float32(rate) * c.rates[c.rng.IntN(len(c.rates))]
 	}
@@ -104,13 +113,19 @@ func (c *clients) works(circuit *circuit) bool {
 	return c.usable(circuit.exit)
 }
 
-// keepEntry gives up an entry only when it expires or is listed without weight.
+// keepEntry gives up an entry when it expires, has no weight or falls under the client's floor, or when its score stands out.
 func (c *clients) keepEntry(circuit *circuit, expired bool) {
 	entry := circuit.entry
+	if expired {
+		circuit.shrunk, circuit.failed = false, false
+	}
 	switch home := circuit.home; {
-	case home == none || expired || c.usable(home) && c.seats[home].Weight == 0:
+	case home == none || expired || c.usable(home) && (c.seats[home].Weight == 0 || c.leaves(circuit)):
 		entry = c.drawEntry()
-		circuit.home = entry
+		circuit.home, circuit.score = entry, path.FirstScore
+		if entry != none {
+			circuit.floor = path.DrawFloor(c.capacity(entry), c.rng)
+		}
 	case c.usable(home):
 		entry = home
 	case !c.usable(entry) || c.seats[entry].Weight == 0:
@@ -119,6 +134,25 @@ func (c *clients) keepEntry(circuit *circuit, expired bool) {
 	if entry != circuit.entry {
 		circuit.entry, circuit.exit = entry, none
 	}
+}
+
+func (c *clients) capacity(relay int32) uint32 {
+	return c.doc.Relays[c.seats[relay].Index].CapacityKbit
+}
+
+// leaves reports whether a client leaves a home that has weight, and counts it if so.
+func (c *clients) leaves(circuit *circuit) bool {
+	switch {
+	case !circuit.shrunk && c.capacity(circuit.home) < circuit.floor:
+		circuit.shrunk = true
+	case !circuit.failed && circuit.score.StandsOut():
+		circuit.failed = true
+	default:
+		return false
+	}
+	each := 1 / float64(len(c.circuits))
+	c.moved, c.homeShare[circuit.home] = c.moved+each, max(0, c.homeShare[circuit.home]-each)
+	return true
 }
 
 // expectEntries follows each entry's expected part of the clients: those at home
@@ -171,25 +205,24 @@ func (c *clients) drawPath(circuit *circuit) {
 		if err != nil {
 			return
 		}
-		if exit := c.relayAt[choice.Exit]; c.accepts(circuit.entry, exit) {
-			if c.useMiddles(circuit, &choice); circuit.legs > 0 {
+		exit, id := c.relayAt[choice.Exit], c.doc.Relays[choice.Exit].ID
+		refused := exit == none || c.world.relays[exit].link.flood > 0 // which its middles bear witness to
+		if !refused && (!c.hostile || c.rng.Float64() >= c.world.stallOdds(circuit.entry, exit)) {
+			circuit.score.Add(-1)
+			c.useMiddles(circuit, &choice)
+			if circuit.legs > 0 {
 				circuit.exit = exit
 			}
 			return
 		}
-		failed = append(failed, c.doc.Relays[choice.Exit].ID)
-		if now = budget.NextAt(now); now.Sub(c.doc.Start) >= time.Duration(c.world.spec.Demand.CircuitLifetime) {
+		if !refused && circuit.entry == circuit.home {
+			path.NewTerm(path.Seed{}).Charge(id, &circuit.score)
+		}
+		failed, now = append(failed, id), budget.NextAt(now)
+		if now.Sub(c.doc.Start) >= time.Duration(c.world.spec.Demand.CircuitLifetime) {
 			return
 		}
 	}
-}
-
-func (c *clients) accepts(entry, exit int32) bool {
-	if exit == none || !c.hostile {
-		return exit != none
-	}
-	w := c.world
-	return w.relays[exit].link.flood == 0 && c.rng.Float64() >= w.stallOdds(entry, exit)
 }
 
 // useMiddles keeps the exit, and replaces the middles that are down.

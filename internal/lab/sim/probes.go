@@ -46,7 +46,7 @@ func (a *authorities) probe(s *survey.Survey, batch []weights.Candidate) []int64
 
 // drill plays a drill. A link gives chat its part first, and slows all its pairs alike. Cheats send
 // each other nothing and count it in full, hold back their chat, and say that they sent much.
-func (a *authorities) drill(d *survey.Drill, t *traffic) []survey.Count {
+func (a *authorities) drill(d *survey.Drill, rank int, t *traffic) []survey.Count {
 	w := a.world
 	relays, counts := make([]*relay, len(d.Calls)), make([]survey.Count, len(d.Calls))
 	for i, call := range d.Calls {
@@ -55,7 +55,7 @@ func (a *authorities) drill(d *survey.Drill, t *traffic) []survey.Count {
 		}
 	}
 	feigned := func(r, peer *relay) bool { return w.colludes(r) && r.attacker == peer.attacker }
-	refused := func(r, peer *relay) bool { return w.idles(r) || peer.attacker == honest && w.frames(r, peer) }
+	refused := func(r, peer *relay) bool { return w.idles(r, rank) || peer.attacker == honest && w.frames(r, peer) }
 	exchanges := func(r, peer *relay) bool {
 		return peer != nil && (r.attacker == honest && peer.attacker == honest || !feigned(r, peer) && !refused(r, peer) && !refused(peer, r))
 	}
@@ -87,7 +87,8 @@ func (a *authorities) drill(d *survey.Drill, t *traffic) []survey.Count {
 		counts[i].ReceivedKbit = make([]uint32, len(d.Calls[i].Pairs))
 		for k, p := range d.Calls[i].Pairs {
 			if peer := relays[p.Peer]; exchanges(r, peer) {
-				counts[i].ReceivedKbit[k] = uint32(float64(p.Kbit)*min(pace[r.link.index], pace[peer.link.index]) + 0.5)
+				path := math.Exp(-math.Abs(w.spec.Measurement.PairNoise * a.rng.NormFloat64()))
+				counts[i].ReceivedKbit[k] = uint32(float64(p.Kbit)*min(pace[r.link.index], pace[peer.link.index])*path + 0.5)
 			} else if peer != nil && feigned(r, peer) {
 				counts[i].ReceivedKbit[k] = p.Kbit
 			}

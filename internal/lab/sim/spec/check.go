@@ -99,6 +99,7 @@ func (s *Spec) Complete() error {
 	c.duration("measurement.probe_length", m.ProbeLength, 10*time.Millisecond, time.Minute)
 	within(c, "measurement.noise", m.Noise, 0, 1)
 	within(c, "measurement.bias", m.Bias, 0, 1)
+	within(c, "measurement.pair_noise", m.PairNoise, 0, 1)
 	within(c, "measurement.missing", m.Missing, 0, 0.5)
 	within(c, "measurement.service_loss", m.ServiceLoss, 0, 1)
 

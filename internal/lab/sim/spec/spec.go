@@ -99,6 +99,7 @@ type Measurement struct {
 	Interval    config.Duration
 	ProbeLength config.Duration `toml:"probe_length"`
 	Noise, Bias float64
+	PairNoise   float64 `toml:"pair_noise"`
 	Missing     float64
 	ServiceLoss float64 `toml:"service_loss"`
 	Covert      bool    // entries cannot tell service probes by their address
@@ -138,6 +139,8 @@ type Attacker struct {
 	Persists    bool    // it frames from the start, and goes on when the authorities notice
 	Keeps       float64 // this part of its links, once it frames
 	Reinforces  int     // fresh identities on each link, once it frames
+	ByAuthority bool    `toml:"by_authority"` // its identities take turns by who calls the drill, and not by time
+	Newcomers   bool    // it frames only relays that came after the founding
 	Noiseless   bool    // its links always read true
 	Chat        bool    // it starves that instead of bulk
 	Side        string  // of all its relays; empty for half on each
@@ -161,7 +164,7 @@ func Default() Spec {
 		},
 		Measurement: Measurement{
 			Authorities: 4, Bandwidth: 2.5e9, ProbeLength: config.Duration(time.Second),
-			Noise: 0.05, Bias: 0.02, Missing: 0.01, ServiceLoss: 0.01,
+			Noise: 0.05, Bias: 0.02, PairNoise: 0.02, Missing: 0.01, ServiceLoss: 0.01,
 		},
 	}
 }
