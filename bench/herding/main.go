@@ -31,7 +31,7 @@ func main() {
 
 func compare(dirs []string, simulated, picture string) error {
 	if len(dirs) == 0 {
-		return errors.New("usage: herding [-sim FILE] [-svg FILE] RUN...")
+		return errors.New("usage: herding [-sim FILE] [-svg FILE] FOLDERS")
 	}
 	var charts []plot.Chart
 	for _, dir := range dirs {
