@@ -246,9 +246,14 @@ func (c Charter) timeout() time.Duration {
 
 func (c Charter) probeLength() time.Duration { return orDefault(c.ProbeLength, time.Second) }
 
-// notice is the time from a drill's call to its start, in which every link for it opens.
-func (c Charter) notice() time.Duration {
-	return min(max(c.probeInterval()/240, time.Duration(c.FoundingRelays)*time.Millisecond, 1500*time.Millisecond), drill.MaxNotice/2)
+// notice is the time from a drill's call to its start, in which every link for it opens. It grows
+// with the relays to call. Where drills are seldom it is longer, which spreads the handshakes thinner.
+func (c Charter) notice(relays int, founding bool) time.Duration {
+	notice := max(time.Duration(relays)*time.Millisecond, 1500*time.Millisecond)
+	if !founding {
+		notice = max(notice, c.probeInterval()/240)
+	}
+	return min(notice, drill.MaxNotice/2)
 }
 
 func (c Charter) foundingLimit() time.Duration { return orDefault(c.FoundingLimit, 30*time.Minute) }

@@ -66,7 +66,7 @@ func newSurveyor(a *authority, hooks Hooks, bandwidth int64) *surveyor {
 	_, s.overNetwork = hooks.Prober.(*networkProber)
 	s.driller, _ = hooks.Prober.(Driller)
 	if s.driller != nil {
-		settings.Notice, s.lead = a.charter.notice(), probeLead
+		settings.Notice, s.lead = a.charter.notice(0, true), probeLead
 	}
 	s.survey = survey.New(settings, rand.New(rand.NewChaCha8(secret)))
 	return s
@@ -80,7 +80,11 @@ func (s *surveyor) with(use func(*survey.Survey)) {
 	if s.stale == nil || closed(s.stale) || doc != s.doc {
 		_, s.stale = s.registry.changes.watch()
 		s.doc = doc
-		s.survey.Update(s.registry.reachable(), doc)
+		reachable := s.registry.reachable()
+		s.survey.Update(reachable, doc)
+		if s.driller != nil {
+			s.survey.SetNotice(s.charter.notice(len(reachable), doc == nil))
+		}
 	}
 	use(s.survey)
 }

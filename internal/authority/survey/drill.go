@@ -61,6 +61,9 @@ type drills struct {
 	drilled, disputed              bool
 }
 
+// SetNotice changes Config.Notice.
+func (s *Survey) SetNotice(notice time.Duration) { s.config.Notice = notice }
+
 // NextDrill returns a drill to call now, which must be recorded before the next. If there
 // is none, it returns when to ask again, unless Update is called first.
 func (s *Survey) NextDrill(now time.Time) (d *Drill, wake time.Time) {
