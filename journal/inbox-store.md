@@ -4,7 +4,7 @@
 the same exactly-once rules must hold on an embedded store and on PostgreSQL.
 
 **Shape.** The rules are written once, over an ordered map with transactions (`internal/base/kv`). One
-loop commits whatever gathered during the last commit, so there is no batching timer. The price is
+loop commits whatever gathered during the last commit. The price is
 that PostgreSQL holds opaque rows, which a service cannot query with SQL, and that its writers take
 turns on one row. The turn is also what makes cursor order equal commit order.
 
@@ -49,3 +49,25 @@ broken: the power-loss test fails with `NoSync`, and the standby test with `sync
 **Cursors.** With a plain counter, an inbox restored from a backup would reissue cursors, and a reader
 would skip new messages without a word. Each process's first cursor jumps to the clock instead, and the
 jump is recorded, so a cursor inside a gap proves a loss.
+
+## Sharing commits
+
+**Problem.** Inboxes took a quarter of the cores of a testnet. Their profile at 600 messages a second was flat, and mostly what
+each commit costs: the sync (13%), waking goroutines and threads (20%), and a read for the service after each.
+
+**Options.** After a commit that two or more sources shared, the next waits. A lone source, the service and a fast upload never do.
+`testnet run peak --relays 12 --median 30Mbit/s --users 1000 --inboxes 1 --authorities 1 --load 0.4 --duration 30s --seed 13`, one run each, side by side.
+The cores include the testnet's service and its emulated link. Paths differ between runs, which moves p50 by more than the wait does.
+
+| wait | inbox cores per Gbit/s | small p50, p99 (ms) |
+| --- | --- | --- |
+| none (the loop before `e19bbee`) | 7.5 | 231, 510 |
+| 5 ms (kept) | 6.4 | 246, 515 |
+| 10 ms | 5.5 | 245, 518 |
+
+With `bench/inbox` at 1,000 a second for 12 s, the first release took 8.0 s of CPU and gave receipts in 1.7 ms (p50) and 6.1 (p99). With the 5 ms wait and a
+lazier collector it took 5.6 s, for 5.0 and 10.2 ms. Socket calls that do not wake the runtime's monitor brought it to 4.8 s.
+At 100,000 a second nothing changed. The wait of messages comes before CPU, so 10 ms lost. What is left is system calls (44%) and scheduling.
+
+**Memory.** 500 senders of 4 MB each took the process to 681 MiB on a budget of 512, but only when it was built with cgo. Pebble's cache is then
+in C's heap, and glibc keeps an arena for each thread. One arena gives 463 to 493 MiB. Fixing the threshold for `mmap`, our first guess, gave 621.

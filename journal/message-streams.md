@@ -29,3 +29,8 @@ have. Only a resumable attachment waits to hear what the inbox holds.
 **Wrong guess.** Attachments began with the stream's 4 MiB window and a new buffer for each chunk. That
 took a phone-sized client from 23 MB to as much as 25.6 MB, and a circuit's own window is smaller anyway.
 They now reuse 2 MiB.
+
+**Pausing while the inbox is down.** Pauses that double made a 5 s restart cost 11.3 s (`bench/scenarios inbox-restarts`), since the pause
+is as long as the outage so far. Since `7e702c3` it is a tenth of that, and the longest wait of a small message was 6.4, 6.6 and 6.7 s on three seeds.
+A stream then dials about eleven times in those 5 s. So only streams in use do it, and only when an exit has answered that
+the inbox is away: an inbox's idle streams outnumber the others, and a failing path may be a congested one.
