@@ -118,7 +118,7 @@ func (c *Conn) checkLegs(now clock.Time) {
 		return
 	}
 	answered, limit := now-c.Stream.HeardAt() < legPatience/2, legPatience
-	if now-c.slowAt < patience { // a loaded path has few pings to clear a leg with
+	if c.slowAt != 0 && now-c.slowAt < patience { // a loaded path has few pings to clear a leg with
 		limit = patience
 	}
 	for slot := range c.path.Legs {
