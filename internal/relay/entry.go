@@ -60,7 +60,8 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 	}
 	var middle *peer
 	if verdict.Code == reason.None {
-		if middle = r.dial(request.Middle); middle == nil {
+		middle = r.dial(request.Middle)
+		if middle == nil {
 			verdict.Code = reason.NoPath
 		}
 	}

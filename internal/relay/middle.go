@@ -131,7 +131,8 @@ func (m *middleLeg) end(why reason.Code) {
 // notify tells the client, where the entry cannot read it.
 func (m *middleLeg) notify(why reason.Code) {
 	cells := &m.entry.relay.endpoint.Cells
-	if notice := cells.New(cell.Notice, m.entryID).Append(byte(why)); m.sealer.Seal(notice) {
+	notice := cells.New(cell.Notice, m.entryID).Append(byte(why))
+	if m.sealer.Seal(notice) {
 		m.entry.Send(notice)
 	} else {
 		cells.Free(notice)

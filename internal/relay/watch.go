@@ -12,7 +12,7 @@ import (
 
 // An idle client cannot afford to test its exit, so its fastest middle watches for it. The
 // middles that watch an exit take turns to ask it, and the one that gets no answer alarms
-// the others, which then ask for themselves. The cost is so by the exit, not by the link.
+// the others, which then ask for themselves. So the cost is for each exit, not each link.
 const (
 	// An exit gives out turns this far apart.
 	turnGap = 300 * time.Millisecond
@@ -79,7 +79,8 @@ func (p *peer) keepWatch(now clock.Time) {
 	}
 	doc := r.config.Directory.Current()
 	for _, seat := range doc.Pools().Tiers[consensus.MaxTiers-1].Seats() {
-		if other := r.dial(doc.Relays[seat.Index].ID); other != nil && other != p {
+		other := r.dial(doc.Relays[seat.Index].ID)
+		if other != nil && other != p {
 			other.send(cell.Watch, 0, p.id[:]...)
 		}
 	}

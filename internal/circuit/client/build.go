@@ -186,7 +186,8 @@ func (c *Conn) receive(in *cell.Cell) {
 	case in.Kind == cell.Created:
 		c.onCreated(slot, in.Body())
 	case l.state >= created:
-		if _, first := l.opener.Open(in); first && c.onSealed(slot, in) {
+		_, first := l.opener.Open(in)
+		if first && c.onSealed(slot, in) {
 			return
 		}
 	}
@@ -202,7 +203,8 @@ func (c *Conn) onSealed(slot int, in *cell.Cell) bool {
 	case in.Kind == cell.Joined:
 		c.onJoined(slot, in.Body())
 	case in.Kind == cell.Data && c.built():
-		if authentic, first := c.opener.Open(in); authentic {
+		authentic, first := c.opener.Open(in)
+		if authentic {
 			c.legs[slot].state, c.legs[slot].failures = joined, 0
 			c.receiveFrame(in, slot, first)
 			return true

@@ -13,8 +13,8 @@ import (
 const (
 	// patience is how long a circuit waits for any answer, and buildPatience for its first.
 	patience, buildPatience = 30 * time.Second, 15 * time.Second
-	// An exit is given up after these silences, if there was a way to reach it: the
-	// first counts from a middle's warning, and needs a second middle's too.
+	// An exit is given up after these silences, if there was a way to reach it. The first counts
+	// from a middle's warning, and needs a second middle's too. The second is for a build.
 	witnessedExit, unwitnessedExit = 500 * time.Millisecond, 8 * time.Second
 	// A silence this long is not the fault of one leg.
 	longSilence = 1500 * time.Millisecond

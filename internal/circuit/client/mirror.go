@@ -43,7 +43,8 @@ func (u *User) DialMirrorAt(entry consensus.Relay) (conn net.Conn, err error) {
 			return
 		}
 		g := &guard{savedGuard: savedGuard{ID: entry.ID}, user: u, relay: entry}
-		if conn, err = g.openMirror(); err == nil {
+		conn, err = g.openMirror()
+		if err == nil {
 			conn = passingMirror{conn, g}
 		}
 	})

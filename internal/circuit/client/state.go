@@ -151,7 +151,8 @@ func findEntry(entries []savedGuard, id keys.ID) (savedGuard, bool) {
 // load runs before the user is shared.
 func (u *User) load() (err error) {
 	if u.stateFile != "" {
-		if u.stored, err = readState(u.stateFile); err != nil {
+		u.stored, err = readState(u.stateFile)
+		if err != nil {
 			return err
 		}
 	}

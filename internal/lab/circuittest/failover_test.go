@@ -259,3 +259,21 @@ func TestStreamKeepsItsCircuitOnASlowPath(t *testing.T) {
 		}
 	})
 }
+
+// There is no standby here, so the stream must say that it is down.
+func TestIdleStreamNeverBelievesInADeadPath(t *testing.T) {
+	t.Parallel()
+	for node, limit := range []time.Duration{client.DefaultKeepAlive + 13*time.Second, 2 * time.Second} {
+		Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+			s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+			s.send(t, time.Minute)
+			time.Sleep(time.Minute)
+			before, _ := s.stream.Status()
+			n.Nodes[node].Cut()
+			time.Sleep(limit)
+			if after, _ := s.stream.Status(); !before.Connected || after.Connected || after.Problem == nil {
+				t.Errorf("node %d: %+v before, and %+v after", node, before, after)
+			}
+		})
+	}
+}
