@@ -177,6 +177,9 @@ func (c *Conn) pingTime() time.Duration {
 	if c.legs[len(c.path.Legs)-1].warnedAt <= c.Stream.HeardAt() {
 		wait += 2 * witnessedExit
 	}
+	if c.built() && c.Stream.Unacknowledged() == 0 { // those with a message waiting rebuild first
+		wait += witnessedExit
+	}
 	return wait
 }
 
