@@ -2,7 +2,6 @@ package lanternpost
 
 import (
 	"context"
-	"errors"
 	"net"
 	"os"
 
@@ -37,15 +36,10 @@ func (c *core) dialMirror(ctx context.Context, entry *consensus.Relay) (net.Conn
 }
 
 func (c *core) listen() (udp.Socket, error) {
-	socket, err := udp.Listen(c.cfg.hooks.Listen)
-	if err != nil || !c.cfg.hooks.Dedicated {
-		return socket, err
+	if c.cfg.hooks.Dedicated {
+		return udp.ListenDedicated(c.cfg.hooks.Listen)
 	}
-	socket, err = udp.Tuned(socket)
-	if err != nil {
-		return nil, errors.Join(err, socket.Close())
-	}
-	return socket, nil
+	return udp.Listen(c.cfg.hooks.Listen)
 }
 
 func (c *core) openSocket() (udp.Socket, error) {

@@ -48,10 +48,7 @@ func serveRelay(in io.Reader, out io.Writer) error {
 	if err := requests.Decode(&o); err != nil {
 		return err
 	}
-	socket, err := udp.Listen(loopback)
-	if err == nil {
-		socket, err = udp.Tuned(socket)
-	}
+	socket, err := udp.ListenDedicated(loopback)
 	if err != nil {
 		return err
 	}

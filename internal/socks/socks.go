@@ -14,6 +14,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/accept"
+	"lanternpost/internal/transport/tcp"
 )
 
 const (
@@ -102,11 +103,12 @@ func (s *Server) identify(req request, now time.Time) (_ *lanternpost.Client, re
 // splice copies both ways. Only a stream that ended cleanly both ways is closed
 // in order: either end sees anything else as a reset.
 func splice(connecting context.Context, local *net.TCPConn, circuit *lanternpost.Conn) error {
+	program := tcp.Wrap(local)
 	// Uploading starts before the reply, so that early data rides with the build.
 	var upload sync.WaitGroup
 	var uploadErr error
 	upload.Go(func() {
-		readErr, writeErr := pump(circuit, local)
+		readErr, writeErr := pump(circuit, program)
 		if readErr != nil {
 			circuit.Abort()
 		}
@@ -124,7 +126,7 @@ func splice(connecting context.Context, local *net.TCPConn, circuit *lanternpost
 	}
 	_ = local.SetLinger(0)      // from here, even this process's death is a reset
 	_ = reply(local, succeeded) // a failure shows again in the copy
-	if readErr, writeErr := pump(local, circuit); readErr != nil || writeErr != nil {
+	if readErr, writeErr := pump(program, circuit); readErr != nil || writeErr != nil {
 		stopUpload()
 		if errors.Is(readErr, lanternpost.ErrClosed) || errors.Is(readErr, lanternpost.ErrReset) {
 			return nil // one of the two programs hung up

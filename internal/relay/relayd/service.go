@@ -49,17 +49,14 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	for _, a := range setup.authorities {
 		authorities = append(authorities, a.ID)
 	}
-	socket, err = udp.Tuned(socket)
 	if hooks.WrapSocket != nil {
 		socket = hooks.WrapSocket(socket)
 	}
-	if err == nil {
-		s.relay, err = relay.New(relay.Config{
-			Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
-			Directory: tracker, Authorities: authorities, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
-			FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination,
-		})
-	}
+	s.relay, err = relay.New(relay.Config{
+		Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
+		Directory: tracker, Authorities: authorities, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
+		FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination,
+	})
 	if err != nil {
 		if listener != nil {
 			_ = listener.Close()
@@ -91,7 +88,7 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 func listen(cfg Config) (udp.Socket, net.Listener, error) {
 	addr, _ := parseListen(cfg.Listen)
 	for tries := 1; ; tries++ {
-		socket, err := udp.Listen(addr)
+		socket, err := udp.ListenDedicated(addr)
 		if err != nil || !cfg.Entry {
 			return socket, nil, err
 		}

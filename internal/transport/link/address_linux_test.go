@@ -30,11 +30,11 @@ func (f *firewall) Read(batch []udp.Datagram) (int, error) {
 }
 
 func TestHostWithManyAddressesAnswersFromTheOneThatWasDialled(t *testing.T) {
-	wildcard := testkit.Must(udp.Listen(netip.AddrPort{}))
+	wildcard := testkit.Must(udp.ListenDedicated(netip.AddrPort{}))
 	second := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), wildcard.LocalAddr().Port())
 	guarded := &firewall{Socket: testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))), expected: second}
 	client, server := newNode(nil, nil, 20e6), newNode(nil, &serverKey, 20e6)
-	client.Endpoint.socket, server.Endpoint.socket = guarded, testkit.Must(udp.Tuned(wildcard))
+	client.Endpoint.socket, server.Endpoint.socket = guarded, wildcard
 	for _, n := range []*node{client, server} {
 		go func() { _ = n.Run() }()
 		defer n.Close()

@@ -88,9 +88,10 @@ func (v *vector) message(i, first, count int) *unix.Msghdr {
 	return h
 }
 
-func (b *batcher) read(batch []Datagram) (int, error) {
+// read with nothing to return and no leave to wait returns os.ErrDeadlineExceeded.
+func (b *batcher) read(batch []Datagram, wait bool) (int, error) {
 	if b.trains == nil || len(b.trains.waiting) == 0 {
-		return b.fill(batch, true)
+		return b.fill(batch, wait)
 	}
 	n := b.trains.take(batch)
 	if n < len(batch) { // a batch that is not full says that no more has come
@@ -137,8 +138,11 @@ func (b *batcher) receive(wait bool) error {
 		err = b.raw.Read(v.call)
 	}
 	// Past a deadline the runtime does not look, but a late reader must see what has come.
-	if errors.Is(err, os.ErrDeadlineExceeded) && b.raw.Control(b.readNow) == nil && v.errno != unix.EAGAIN {
-		err = nil
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = b.raw.Control(b.readNow)
+	}
+	if err == nil && v.errno == unix.EAGAIN {
+		return os.ErrDeadlineExceeded
 	}
 	if err == nil && v.errno != 0 {
 		return v.errno

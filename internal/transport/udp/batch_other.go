@@ -12,7 +12,7 @@ func (b *batcher) init(conn *net.UDPConn) error {
 	return nil
 }
 
-func (b *batcher) read(batch []Datagram) (int, error) {
+func (b *batcher) read(batch []Datagram, _ bool) (int, error) {
 	data := batch[0].Data[:cap(batch[0].Data)]
 	n, addr, err := b.conn.ReadFromUDPAddrPort(data)
 	if n > 0 && err != nil {
@@ -30,5 +30,3 @@ func (b *batcher) write(batch []Datagram) {
 		_, _ = b.conn.WriteToUDPAddrPort(d.Data, d.Addr)
 	}
 }
-
-func (b *batcher) acceptTrains() {}

@@ -21,16 +21,17 @@ const (
 
 var longAgo = time.Unix(1, 0)
 
-// doze returns a socket that, while packets come thick and fast, naps before
+// dedicate returns a socket that, while packets come thick and fast, naps before
 // each read. Waking up costs more than forwarding does, and a nap gathers several
 // packets for one wake-up.
 //
 // It uses neither the runtime's timers nor its ordinary system calls. Each of those also wakes
 // the runtime's monitor thread, which then polls every 20 µs for as long as a nap lasts.
-func doze(s Socket) (Socket, error) {
+func dedicate(s *socket) (Socket, error) {
+	s.acceptTrains()
 	bell, bellErr := newSignal(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC))
 	alarm, alarmErr := newSignal(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))
-	d := &dozing{Socket: s, bell: bell, alarm: alarm, gap: longestNap}
+	d := &dozing{socket: s, bell: bell, alarm: alarm, gap: longestNap}
 	if err := errors.Join(bellErr, alarmErr); err != nil {
 		return d, err
 	}
@@ -40,7 +41,7 @@ func doze(s Socket) (Socket, error) {
 }
 
 type dozing struct {
-	Socket
+	*socket
 	bell, alarm signal
 	ring        func(fd uintptr) bool
 	wind        func(fd uintptr)
@@ -70,15 +71,14 @@ func (d *dozing) Read(batch []Datagram) (int, error) {
 			d.wake()
 			d.yield()
 		}
-		n, err := d.read(batch)
+		n, err := d.receive(batch)
 		d.gathered, d.full = d.gathered+n, n == len(batch)
-		timedOut := errors.Is(err, os.ErrDeadlineExceeded)
-		early := timedOut && !d.expired()
+		early := err != nil && errors.Is(err, os.ErrDeadlineExceeded) && !d.expired()
 		switch {
 		case !d.Polling():
-			d.setPolling(d.wake() < longestNap/2 || d.full)
+			d.polling.Store(d.wake() < longestNap/2 || d.full)
 		case napped && early:
-			d.setPolling(false)
+			d.polling.Store(false)
 		}
 		if !early {
 			return n, err
@@ -86,25 +86,22 @@ func (d *dozing) Read(batch []Datagram) (int, error) {
 	}
 }
 
-// read waits only if the socket is not polling.
-func (d *dozing) read(batch []Datagram) (int, error) {
-	if !d.Polling() {
-		d.mu.Lock()
-		d.waiting = true
-		_ = d.Socket.SetReadDeadline(time.Time{})
-		d.arm()
-		d.mu.Unlock()
+func (d *dozing) receive(batch []Datagram) (int, error) {
+	if d.Polling() {
+		return d.read(batch, false)
 	}
-	return d.Socket.Read(batch)
+	d.setWaiting(true)
+	defer d.setWaiting(false)
+	return d.read(batch, true)
 }
 
-func (d *dozing) setPolling(polling bool) {
+func (d *dozing) setWaiting(waiting bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.waiting = false
-	d.polling.Store(polling)
-	if polling {
-		d.interrupt()
+	d.waiting = waiting
+	if waiting {
+		_ = d.socket.SetReadDeadline(time.Time{})
+		d.arm()
 	}
 }
 
@@ -179,8 +176,8 @@ func (d *dozing) windAlarm(fd uintptr) {
 	_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(time.Until(d.armed), 1)))}, nil)
 }
 
-func (d *dozing) interrupt() { _ = d.Socket.SetReadDeadline(longAgo) }
+func (d *dozing) interrupt() { _ = d.socket.SetReadDeadline(longAgo) }
 
 func (d *dozing) Close() error {
-	return errors.Join(d.Socket.Close(), d.bell.file.Close(), d.alarm.file.Close())
+	return errors.Join(d.socket.Close(), d.bell.file.Close(), d.alarm.file.Close())
 }

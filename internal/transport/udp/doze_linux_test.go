@@ -11,24 +11,13 @@ import (
 	"time"
 )
 
-// flood always has something to read, so its reader never waits.
-type flood struct {
-	Socket
-	each int
-}
-
-func (f flood) Read([]Datagram) (int, error)    { return f.each, nil }
-func (f flood) SetReadDeadline(time.Time) error { return nil }
-func (f flood) Close() error                    { return nil }
-
 func TestABusyReaderLetsOtherSocketsBeServed(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	socket, err := Tuned(flood{each: 1})
-	near, far, pipeErr := os.Pipe()
-	if err != nil || pipeErr != nil {
-		t.Fatal(err, pipeErr)
+	socket := dedicated(t)
+	near, far, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
 	}
-	defer socket.Close()
 	defer near.Close()
 	defer far.Close()
 	var served atomic.Int64
@@ -44,6 +33,7 @@ func TestABusyReaderLetsOtherSocketsBeServed(t *testing.T) {
 			t.Fatal(err)
 		}
 		for ; served.Load() <= request; reads++ {
+			socket.Write([]Datagram{{Addr: socket.LocalAddr()}}) // so that the reader never waits
 			_, _ = socket.Read(batch)
 		}
 	}
@@ -52,8 +42,8 @@ func TestABusyReaderLetsOtherSocketsBeServed(t *testing.T) {
 	}
 }
 
-func tuned(t *testing.T) Socket {
-	s, err := Tuned(listen(t, loopback))
+func dedicated(t *testing.T) Socket {
+	s, err := ListenDedicated(loopback)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,8 +51,8 @@ func tuned(t *testing.T) Socket {
 	return s
 }
 
-func TestATunedReadEndsOnlyAtItsLatestDeadline(t *testing.T) {
-	s, batch := tuned(t), []Datagram{{Data: make([]byte, 10)}}
+func TestADedicatedReadEndsOnlyAtItsLatestDeadline(t *testing.T) {
+	s, batch := dedicated(t), []Datagram{{Data: make([]byte, 10)}}
 	for round := range 200 {
 		if round%2 == 0 {
 			s.Write(slices.Repeat([]Datagram{{Addr: s.LocalAddr()}}, 3))
@@ -83,7 +73,7 @@ func TestATunedReadEndsOnlyAtItsLatestDeadline(t *testing.T) {
 }
 
 func TestAReaderStopsPollingWhenNothingComes(t *testing.T) {
-	s := tuned(t)
+	s := dedicated(t)
 	for !s.Polling() {
 		s.Write([]Datagram{{Addr: s.LocalAddr()}})
 		read(t, s, 1, 10)

@@ -2,5 +2,5 @@
 
 package udp
 
-// doze changes nothing here: without batched reads, a nap would gather nothing.
-func doze(s Socket) (Socket, error) { return s, nil }
+// dedicate changes nothing here: without batched reads, a nap would gather nothing.
+func dedicate(s *socket) (Socket, error) { return s, nil }

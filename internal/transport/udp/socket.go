@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
 )
 
 // bufferBytes is what a socket asks of the kernel, which may grant less.
@@ -16,6 +17,31 @@ type socket struct {
 
 // Listen opens a kernel socket. The zero address means any port of any interface.
 func Listen(addr netip.AddrPort) (Socket, error) {
+	s, err := open(addr)
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// ListenDedicated is Listen for a node that has its process to itself. When busy, the
+// socket holds a thread, and delays packets by a few milliseconds to save CPU.
+func ListenDedicated(addr netip.AddrPort) (Socket, error) {
+	kernel, err := open(addr)
+	if err != nil {
+		return nil, err
+	}
+	s, err := dedicate(kernel)
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	if runtime.GOMAXPROCS(0) > 1 {
+		s = pipeline(s)
+	}
+	return s, nil
+}
+
+func open(addr netip.AddrPort) (*socket, error) {
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
 	if err != nil {
 		return nil, err
@@ -27,7 +53,7 @@ func Listen(addr netip.AddrPort) (Socket, error) {
 	return s, nil
 }
 
-func (s *socket) Read(batch []Datagram) (int, error) { return s.read(batch) }
+func (s *socket) Read(batch []Datagram) (int, error) { return s.read(batch, true) }
 
 func (s *socket) Write(batch []Datagram) { s.write(batch) }
 
