@@ -16,10 +16,11 @@ import (
 // batcher calls recvmmsg and sendmmsg itself, because x/net's wrappers allocate
 // an address for every datagram.
 type batcher struct {
-	raw     syscall.RawConn
-	ipv4    bool // the socket's family is AF_INET
-	in, out vector
-	readNow func(fd uintptr)
+	raw      syscall.RawConn
+	ipv4     bool // the socket's family is AF_INET
+	in, out  vector
+	readNow  func(fd uintptr)
+	lastRead int // datagrams
 	// segments says that the kernel takes a train in one message, and cuts it up itself.
 	segments bool
 	trains   *trainReader // nil unless the kernel may hand over a train in one message
@@ -88,17 +89,28 @@ func (v *vector) message(i, first, count int) *unix.Msghdr {
 	return h
 }
 
-// read with nothing to return and no leave to wait returns os.ErrDeadlineExceeded.
-func (b *batcher) read(batch []Datagram, wait bool) (int, error) {
-	if b.trains == nil || len(b.trains.waiting) == 0 {
-		return b.fill(batch, wait)
+// read fills batch with all that has come. With nothing to return and no leave to wait, it
+// returns os.ErrDeadlineExceeded.
+func (b *batcher) read(batch []Datagram, wait bool) (n int, err error) {
+	// Readying a message costs cache misses, so the first call asks for few more than came last time.
+	for ask := 2*b.lastRead + 4; n < len(batch) && err == nil; ask = len(batch) {
+		if b.trains != nil && len(b.trains.waiting) > 0 {
+			n += b.trains.take(batch[n:])
+			continue
+		}
+		var got int
+		ask = min(ask, len(batch)-n)
+		got, err = b.fill(batch[n:n+ask], wait && n == 0)
+		n += got
+		if got < ask {
+			break
+		}
 	}
-	n := b.trains.take(batch)
-	if n < len(batch) { // a batch that is not full says that no more has come
-		more, _ := b.fill(batch[n:], false)
-		n += more
+	b.lastRead = n
+	if n > 0 {
+		return n, nil
 	}
-	return n, nil
+	return 0, err
 }
 
 func (b *batcher) fill(batch []Datagram, wait bool) (int, error) {
