@@ -6,7 +6,6 @@ import (
 	"net"
 	"time"
 
-	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/transport/link"
 )
@@ -25,8 +24,6 @@ type destination struct {
 	cancel    context.CancelFunc
 	stopWatch func() bool
 	external  link.External
-	timer     clock.Timer
-	unwritten []byte // taken from the stream by the loop
 
 	begun, uploading     bool
 	uploaded, downloaded bool // to the end

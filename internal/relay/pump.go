@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/base/clock"
 	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/transport/cell"
 )
@@ -69,34 +68,8 @@ func (x *exitCircuit) pause(wait time.Duration) {
 func (x *exitCircuit) startUpload() {
 	if d := &x.destination; !d.uploading && !d.uploaded {
 		d.uploading = true
-		x.relay.endpoint.Timers.WakeBy(&d.timer, (*uploader)(x), x.relay.endpoint.Now())
+		x.relay.workers.Go(x.upload)
 	}
-}
-
-// uploader writes a short upload from the loop, and leaves any other to a goroutine.
-type uploader exitCircuit
-
-func (u *uploader) Wake(clock.Time) {
-	const mostCells = 4
-	x := (*exitCircuit)(u)
-	d := &x.destination
-	conn, ok := d.conn.(interface{ TryWrite([]byte) int })
-	if cells := x.Stream.Readable(); ok && cells > 0 && cells <= mostCells && x.Err() == nil {
-		buffer := largeBuffers.Get().(*largeBuffer)
-		n, _ := x.ReadLocked(buffer[:])
-		rest := buffer[:n]
-		size, acks := withHeaders(n)
-		if n > 0 && x.relay.endpoint.TrySendExternal(&d.external, size, acks) {
-			rest = rest[conn.TryWrite(rest):]
-		}
-		d.unwritten = append([]byte(nil), rest...)
-		largeBuffers.Put(buffer)
-		if len(rest) == 0 && !x.Readable() {
-			d.uploading = false
-			return
-		}
-	}
-	x.relay.workers.Go(x.upload)
 }
 
 // upload writes what has arrived to the destination. It takes the lock.
@@ -107,14 +80,9 @@ func (x *exitCircuit) upload() {
 	defer e.Unlock()
 	buffer.grow()
 	defer buffer.shrink()
-	for (len(d.unwritten) > 0 || x.Readable()) && !d.uploaded {
+	for x.Readable() && !d.uploaded {
 		chunk := buffer.upTo(max(e.ExternalTurn()/tcpSegment, 3) * tcpSegment)
-		var err error
-		n := copy(chunk, d.unwritten)
-		d.unwritten = d.unwritten[n:]
-		if n == 0 {
-			n, err = x.ReadLocked(chunk)
-		}
+		n, err := x.ReadLocked(chunk)
 		if size, acks := withHeaders(n); size > 0 {
 			e.SendExternal(&d.external, size, acks)
 		}

@@ -50,19 +50,6 @@ func (e *Endpoint) countExternalChat(size int) {
 	e.access.intakes[Chat].Count(e.now, &e.access.externalChat, size, weight, false)
 }
 
-// TrySendExternal is SendExternal for chat that need not wait, and reports whether it was.
-func (e *Endpoint) TrySendExternal(x *External, size, acks int) bool {
-	if e.chatRoomAt() > e.now || !x.meter.Chat(e.now, size) {
-		return false
-	}
-	e.spend(size)
-	e.sentUnscheduled(size)
-	e.access.out.poll.Delivered(size)
-	e.arrived(acks)
-	e.access.intakes[Chat].Count(e.now, &e.access.externalAcks, acks, 1, false)
-	return true
-}
-
 func (x *External) send(e *Endpoint, _ Class) (size int, more bool) {
 	size, x.waiting = x.waiting, 0
 	x.served.Signal()

@@ -21,14 +21,12 @@ type transfer struct {
 	sync.Mutex
 	rest  []byte
 	errno syscall.Errno
-	once  func(fd uintptr) bool
 	try   func(fd uintptr) (done bool) // made once, so that it is not allocated for each call
 }
 
 func (c *Conn) init() {
 	c.raw, _ = c.SyscallConn() // fails only for nil
 	c.in.try = func(fd uintptr) bool { return c.in.move(unix.SYS_RECVFROM, fd) != unix.EAGAIN }
-	c.out.once = func(fd uintptr) bool { _ = c.out.move(unix.SYS_SENDTO, fd); c.out.errno = 0; return true }
 	c.out.try = func(fd uintptr) bool {
 		for len(c.out.rest) > 0 && c.out.move(unix.SYS_SENDTO, fd) == 0 {
 			continue
@@ -44,14 +42,14 @@ func (t *transfer) move(call, fd uintptr) syscall.Errno {
 	return errno
 }
 
-func (t *transfer) run(op string, wait func(func(uintptr) bool) error, try func(uintptr) bool, b []byte) (n int, err error) {
+func (t *transfer) run(op string, wait func(func(uintptr) bool) error, b []byte) (n int, err error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
 	t.Lock()
 	defer t.Unlock()
 	t.rest = b
-	err = wait(try)
+	err = wait(t.try)
 	n, t.rest = len(b)-len(t.rest), nil
 	if err == nil && t.errno != 0 {
 		err = &net.OpError{Op: op, Net: "tcp", Err: os.NewSyscallError(op, t.errno)}
@@ -61,18 +59,12 @@ func (t *transfer) run(op string, wait func(func(uintptr) bool) error, try func(
 
 // Read implements net.Conn.
 func (c *Conn) Read(b []byte) (int, error) {
-	n, err := c.in.run("read", c.raw.Read, c.in.try, b)
+	n, err := c.in.run("read", c.raw.Read, b)
 	if n == 0 && err == nil && len(b) > 0 {
 		return 0, io.EOF
 	}
 	return n, err
 }
 
-// TryWrite writes what the kernel takes at once. An error shows in the next Write.
-func (c *Conn) TryWrite(b []byte) int {
-	n, _ := c.out.run("write", c.raw.Write, c.out.once, b)
-	return n
-}
-
 // Write implements net.Conn.
-func (c *Conn) Write(b []byte) (int, error) { return c.out.run("write", c.raw.Write, c.out.try, b) }
+func (c *Conn) Write(b []byte) (int, error) { return c.out.run("write", c.raw.Write, b) }
