@@ -24,9 +24,10 @@ func TestAnIdleStreamsWatcherHearsThatItsInboxIsDown(t *testing.T) {
 	await := func(want lanternpost.Connection) lanternpost.StreamStatus {
 		t.Helper()
 		for status := range updates {
-			if status.Connection == want {
+			switch status.Connection {
+			case want:
 				return status
-			} else if status.Connection == lanternpost.PathDown {
+			case lanternpost.PathDown:
 				t.Errorf("the path was blamed: %v", status.Problem)
 			}
 		}

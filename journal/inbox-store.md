@@ -67,7 +67,8 @@ The cores include the testnet's service and its emulated link. Paths differ betw
 
 With `bench/inbox` at 1,000 a second for 12 s, the first release took 8.0 s of CPU and gave receipts in 1.7 ms (p50) and 6.1 (p99). With the 5 ms wait and a
 lazier collector it took 5.6 s, for 5.0 and 10.2 ms. Socket calls that do not wake the runtime's monitor brought it to 4.8 s.
-At 100,000 a second nothing changed. The wait of messages comes before CPU, so 10 ms lost. What is left is system calls (44%) and scheduling.
+At 500 a second sources seldom meet in one commit, so two that write within 10 ms of each other now count as a crowd: 5.4 s of CPU in 15 became 4.1,
+and the median receipt went from 2.6 to 5.0 ms. At 100,000 a second nothing changed. The wait of messages comes before CPU, so 10 ms lost. What is left is system calls (44%) and scheduling.
 
 **Memory.** 500 senders of 4 MB each took the process to 681 MiB on a budget of 512, but only when it was built with cgo. Pebble's cache is then
 in C's heap, and glibc keeps an arena for each thread. One arena gives 463 to 493 MiB. Fixing the threshold for `mmap`, our first guess, gave 621.

@@ -46,7 +46,7 @@ type Outcome struct {
 // Append saves the messages of a batch that the store lacks, together with the
 // stream's position. After an error, any of them may or may not be saved.
 func (s *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
-	op := operation{fromSource: true, expect: []key{in(tableStream).id(batch.Stream)}}
+	op := operation{source: batch.Stream, expect: []key{in(tableStream).id(batch.Stream)}}
 	for _, incoming := range batch.Messages {
 		op.bytes += len(incoming.Body)
 	}

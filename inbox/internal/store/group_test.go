@@ -4,35 +4,34 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unicode"
 )
 
 func TestOnlyACrowdOfSourcesWaitsForCompany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &Store{ctx: t.Context(), urgent: make(chan *operation, 9), small: make(chan *operation, 9), bulk: make(chan *operation, 9)}
-		var gathering <-chan time.Time
+		g := newGrouper()
 		for i, step := range []struct {
-			urgent, small, bulk int // arrive
-			taken               int
-			wait                time.Duration
+			arrive string // a letter is a source, a capital its large write, and a dot the service
+			taken  int
+			wait   time.Duration
 		}{
-			{0, 1, 0, 1, 0}, {0, 1, 0, 1, 0}, // a lone source
-			{0, 2, 0, 2, 0}, {1, 3, 0, 1, 0}, {0, 0, 0, 3, gatherFor}, // a crowd, which the service passes
-			{0, 1, 0, 1, gatherFor}, {0, 1, 0, 1, 0}, // and which then leaves
-			{0, 1, 1, 2, 0}, {0, 1, 1, 2, 0}, // a fast upload
+			{"a", 1, 0}, {"a", 1, 0}, {"a", 1, 0}, // a lone source
+			{"b", 1, 0}, {".abc", 1, 0}, {"", 3, gatherFor}, // a crowd, which the service passes
+			{"c", 1, gatherFor}, {"c", 1, 0}, // and which then leaves
+			{"aB", 2, 0}, {"aB", 2, 0}, // a fast upload
 		} {
-			for range step.urgent {
-				s.urgent <- &operation{}
+			for _, who := range step.arrive {
+				op := &operation{}
+				if unicode.IsLetter(who) {
+					op.source[0] = byte(who)
+				}
+				if unicode.IsUpper(who) {
+					op.bytes = groupBytes / 2
+				}
+				g.queueFor(op) <- op
 			}
-			for range step.small {
-				s.small <- &operation{}
-			}
-			for range step.bulk {
-				s.bulk <- &operation{bytes: groupBytes / 2}
-			}
-			var group []*operation
 			start := time.Now()
-			group, gathering = s.nextGroup(gathering)
-			if len(group) != step.taken || time.Since(start) != step.wait {
+			if group := g.next(nil); len(group) != step.taken || time.Since(start) != step.wait {
 				t.Errorf("step %d took %d after %v", i, len(group), time.Since(start))
 			}
 		}

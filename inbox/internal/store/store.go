@@ -60,15 +60,15 @@ type Options struct {
 // Store is safe for concurrent use. Nothing that it returns can be undone by a crash.
 type Store struct {
 	Options
-	db                  kv.DB
-	urgent, small, bulk chan *operation // urgent holds the small ones that are not a source's
-	ctx                 context.Context
-	stop                context.CancelFunc
-	running             sync.WaitGroup
-	stopped             chan struct{} // closed when no more operations will finish
-	fresh               bool
-	deleted             atomic.Bool // since the last Reclaim, something was deleted
-	short               atomic.Bool // and something was refused for want of disk
+	db      kv.DB
+	groups  grouper
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	stopped chan struct{} // closed when no more operations will finish
+	fresh   bool
+	deleted atomic.Bool // since the last Reclaim, something was deleted
+	short   atomic.Bool // and something was refused for want of disk
 
 	reclaiming  sync.Mutex
 	nextReclaim time.Duration // by Uptime
@@ -85,11 +85,11 @@ type Store struct {
 }
 
 type operation struct {
-	expect     []key
-	bytes      int
-	fromSource bool
-	apply      func(*txn)
-	done       chan error
+	expect []key
+	bytes  int
+	source message.StreamID // zero for the service
+	apply  func(*txn)
+	done   chan error
 }
 
 // Open starts a store on db, which it closes when it is closed or fails to open.
@@ -97,9 +97,7 @@ func Open(ctx context.Context, db kv.DB, options Options) (*Store, error) {
 	s := &Store{
 		Options: options,
 		db:      db,
-		urgent:  make(chan *operation, maxGroup),
-		small:   make(chan *operation, maxGroup),
-		bulk:    make(chan *operation, maxGroup),
+		groups:  newGrouper(),
 		stopped: make(chan struct{}),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -131,12 +129,7 @@ func transact[T any](ctx context.Context, s *Store, op operation, apply func(*tx
 	var refusal error
 	op.apply = func(t *txn) { result, refusal = apply(t) }
 	op.done = make(chan error, 1)
-	queue := s.urgent
-	if op.bytes > bulkSize {
-		queue = s.bulk
-	} else if op.fromSource {
-		queue = s.small
-	}
+	queue := s.groups.queueFor(&op)
 	for {
 		select {
 		case queue <- &op:
@@ -163,10 +156,8 @@ func (s *Store) update(ctx context.Context, op operation, apply func(*txn) error
 // commitLoop lets a crowd share one sync. A lone message waits for no timer.
 func (s *Store) commitLoop() {
 	defer close(s.stopped)
-	var gathering <-chan time.Time
 	for s.ctx.Err() == nil {
-		var group []*operation
-		group, gathering = s.nextGroup(gathering)
+		group := s.groups.next(s.ctx.Done())
 		if len(group) == 0 {
 			continue
 		}

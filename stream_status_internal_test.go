@@ -1,0 +1,22 @@
+package lanternpost
+
+import (
+	"io"
+	"testing"
+
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/message"
+)
+
+func TestAStreamTellsItsPathFromItsInbox(t *testing.T) {
+	for want, problems := range map[Connection][]error{
+		PathDown:  {reason.EntryLost, reason.ExitLost, reason.PathLost, reason.NoPath, reason.Overloaded, reason.StaleEpoch},
+		InboxDown: {reason.Unreachable, reason.Reset, io.EOF, message.ErrBusy, message.ErrCrowded},
+	} {
+		for _, problem := range problems {
+			if got := publicStatus(message.Status{Problem: publicError(problem)}).Connection; got != want {
+				t.Errorf("after %v it is %s", problem, got)
+			}
+		}
+	}
+}
