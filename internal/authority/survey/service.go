@@ -12,7 +12,7 @@ import (
 
 const (
 	// A relay gets this many service probes an interval, and suspectFactor times as many
-	// while one has failed. They carry data, so on average they are leastGap probe lengths apart.
+	// while one has failed or its weight is growing. They carry data, so on average they are leastGap probe lengths apart.
 	servicePerInterval, suspectFactor, leastGap = 12, 3, 10
 	// A verdict rests on the last interval's probes, and on at least this many.
 	leastOutcomes = 8
@@ -120,10 +120,19 @@ func (s *Survey) NextService(now time.Time) (probe ServiceProbe, ok bool, wake t
 
 func (s *Survey) serviceGap(r *subject) time.Duration {
 	mean := max(s.config.Interval/servicePerInterval, leastGap*s.config.ProbeLength)
-	if r.failures > 0 {
+	if r.failures > 0 || s.growing(r) {
 		mean /= suspectFactor
 	}
 	return 1 + s.within(2*mean)
+}
+
+// growing reports whether a relay is new to the document, or has a weight well under its capacity.
+func (s *Survey) growing(r *subject) bool {
+	if r.line < 0 {
+		return s.doc != nil
+	}
+	line := &s.doc.Relays[r.line]
+	return max(line.EndWeight, line.MiddleWeight) < line.CapacityKbit/2 && line.EndWeight+line.MiddleWeight < line.CapacityKbit/4*3
 }
 
 // serviceProbe draws a path as a client would, and puts the target in one of its

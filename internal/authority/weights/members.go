@@ -17,6 +17,7 @@ type member struct {
 	Record
 	candidate  Candidate
 	reports    []Report
+	doubted    bool     // its service in this epoch allows no growth
 	capacities []uint32 // by vote; 0 where it has none
 }
 

@@ -118,7 +118,7 @@ func grow(parent *consensus.Document, relays []consensus.Relay, members []member
 		if listed := parent.Lookup(r.ID); listed != nil {
 			old = *listed
 		}
-		if m.Service.Warned { // no growth until it has passed a round
+		if m.Service.Warned || m.doubted { // no growth until it has passed a round
 			r.EndWeight, r.MiddleWeight = min(r.EndWeight, cmp.Or(old.EndWeight, r.EndWeight)), min(r.MiddleWeight, cmp.Or(old.MiddleWeight, r.MiddleWeight))
 		}
 		r.EndWeight = approach(r.EndWeight, old.EndWeight, m.EndWeight)

@@ -11,6 +11,8 @@ const (
 	// A relay fails a round if it serves this much less, per mille, than is usual on its
 	// side. Comparing with its peers forgives a general overload.
 	passMargin = 200
+	// Its weight does not grow in an epoch in which it serves this much less.
+	growthMargin = 50
 	// Where less than this is usual, a round's outcome is mostly chance.
 	leastUsual = 500
 
@@ -74,7 +76,7 @@ func judgeService(members []member, faulty int, epoch uint64) {
 		if !ok {
 			continue
 		}
-		m.Service.Since = epoch
+		m.Service.Since, m.doubted = epoch, usual[m.Side] >= leastUsual && served+growthMargin < usual[m.Side]
 		if usual[m.Side] >= leastUsual && served+passMargin < usual[m.Side] {
 			m.failRound(served * 1000 / usual[m.Side])
 		} else {

@@ -58,6 +58,10 @@ func measured(s *survey.Survey) bool {
 }
 
 func (a *authorities) publish(candidates []weights.Candidate) (*consensus.Document, error) {
+	return a.decide(a.votes(candidates))
+}
+
+func (a *authorities) votes(candidates []weights.Candidate) weights.Input {
 	in := weights.Input{Start: a.world.start(), Candidates: candidates}
 	for rank, s := range a.surveys {
 		vote := weights.Vote{Authority: keys.ID{byte(rank)}, Reports: s.Reports()}
@@ -66,6 +70,10 @@ func (a *authorities) publish(candidates []weights.Candidate) (*consensus.Docume
 		}
 		in.Votes = append(in.Votes, vote)
 	}
+	return in
+}
+
+func (a *authorities) decide(in weights.Input) (*consensus.Document, error) {
 	var err error
 	a.doc, a.state, err = weights.Next(a.params, a.state, a.doc, in)
 	return a.doc, err

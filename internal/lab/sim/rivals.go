@@ -75,6 +75,30 @@ func (o *oracle) judge(doc *consensus.Document) *consensus.Document {
 	return ideal
 }
 
+// spare is the authorities, voting what the last epoch's traffic left free.
+type spare struct {
+	*authorities
+	last *traffic
+}
+
+func (s *spare) publish(candidates []weights.Candidate) (*consensus.Document, error) {
+	in := s.votes(candidates)
+	for _, vote := range in.Votes {
+		for i := range vote.Reports {
+			if r := &vote.Reports[i]; s.last != nil {
+				relay := indexOf(r.ID)
+				r.CapacityKbit -= min(uint32((s.last.asEnd[relay]+s.last.asMiddle[relay])/1000), r.CapacityKbit-r.CapacityKbit/50)
+			}
+		}
+	}
+	return s.decide(in)
+}
+
+func (s *spare) watch(t *traffic) {
+	s.authorities.watch(t)
+	s.last = t
+}
+
 const (
 	// A scanner's stream is also limited by its other hop, to about this rate.
 	torStreamRate = 3e6

@@ -1,5 +1,5 @@
 // Package sim runs the production probe planning, weighting and path selection
-// over a flow model of a whole network, beside two rival sources of weights.
+// over a flow model of a whole network, beside rival sources of weights.
 package sim
 
 import (
@@ -48,6 +48,8 @@ func run(ctx context.Context, s spec.Spec, name string, seed uint64) (Run, error
 		source = newAuthorities(w, seed, notice)
 	case spec.Alone:
 		source = newAuthorities(w, seed, 0)
+	case spec.Spare:
+		source = &spare{authorities: newAuthorities(w, seed, notice)}
 	case spec.Tor:
 		source = newTorflow(w, seed)
 	default:

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -76,18 +77,26 @@ func TestEventsTakeEffectAndRunsRepeat(t *testing.T) {
 	}
 }
 
+// fresh gives a spec a seed that no run has had.
+func fresh(t *testing.T, s spec.Spec) spec.Spec {
+	s.Seeds = []uint64{rand.Uint64()}
+	t.Logf("seed %d", s.Seeds[0])
+	return s
+}
+
 func TestAttackersWinLittle(t *testing.T) {
 	for kind, bound := range map[string]float64{
 		spec.Boast: 1.1, spec.Authorities: 1.5, spec.ProbeOnly: 1.5, spec.SharedLink: 1.5, spec.Rent: 1.5, spec.Stall: 2, spec.Overload: 2,
+		spec.Turns: 1.5, spec.Frame: 1.5,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			s := small(spec.Lanternpost)
+			s := fresh(t, small(spec.Lanternpost))
 			s.Population.WillEnter, s.Population.WillExit = 0.8, 0.8 // so that every position is at half load
 			if kind == spec.ProbeOnly {
 				s.Epochs = 96 // it overshoots until it is caught, so the bound is on the mean of a full run
 			}
-			s.Attackers = []spec.Attacker{{Kind: kind, Links: 4, Capacity: 50e6, Joins: 2}}
+			s.Attackers = []spec.Attacker{{Kind: kind, Links: 4, Capacity: 50e6, Joins: 2, ByAuthority: kind == spec.Turns}}
 			won := simulate(t, s)[0].Attackers[0]
 			if won.WeightGain > bound || won.TrafficGain > bound || won.PeakGain == 0 {
 				t.Errorf("won %+v", won)
@@ -97,6 +106,40 @@ func TestAttackersWinLittle(t *testing.T) {
 				t.Errorf("overshot: %.2f", won.Gains)
 			}
 		})
+	}
+}
+
+func TestOnlyDrillsCountAFastLinkOnce(t *testing.T) {
+	t.Parallel()
+	s := fresh(t, small(spec.Lanternpost, spec.Alone))
+	s.Epochs, s.Measurement.Noise, s.Measurement.Bandwidth = 20, 0.2, 200e6
+	s.Attackers = []spec.Attacker{{Kind: spec.SharedLink, Links: 1, Identities: 20, Capacity: 300e6, Joins: 2, Authorities: true}}
+	runs := simulate(t, s)
+	if drills, alone := runs[0].Attackers[0].PeakGain, runs[1].Attackers[0].PeakGain; drills > 1.5 || alone < 2 {
+		t.Errorf("it counts %.2f times with drills, and %.2f times without", drills, alone)
+	}
+}
+
+func TestStarvingUsersLosesWeight(t *testing.T) {
+	t.Parallel()
+	s := fresh(t, small(spec.Lanternpost))
+	s.Epochs, s.Measurement.Covert = 16, true
+	starver := spec.Attacker{Kind: spec.Starve, Links: 4, Capacity: 50e6, Waits: 4}
+	s.Attackers = []spec.Attacker{starver, starver}
+	s.Attackers[1].Chat = true
+	for _, won := range simulate(t, s)[0].Attackers {
+		if won.Gains[2] < 0.8 || won.Gains[15] > 0.2 {
+			t.Errorf("its weight went %.2f", won.Gains)
+		}
+	}
+}
+
+func TestWeightsFromSpareCapacitySwing(t *testing.T) {
+	t.Parallel()
+	s := fresh(t, small(spec.Lanternpost, spec.Spare))
+	s.Epochs, s.Demand.Load = 20, 0.7
+	if runs := simulate(t, s); runs[0].SwingingFar > 0.1 || runs[1].SwingingFar < 0.5 {
+		t.Errorf("%.2f of our relays swing, and %.2f by spare capacity", runs[0].SwingingFar, runs[1].SwingingFar)
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	Oracle      = "oracle"
 	// Alone has the authorities' own probes and their service probes, but no drills.
 	Alone = "alone"
+	// Spare takes each relay's traffic off its readings. It is the control for tests of herding.
+	Spare = "spare"
 )
 
 // Kinds of event.
