@@ -102,22 +102,31 @@ func (u *User) known(doc *consensus.Document) (ids []keys.ID) {
 }
 
 // listedGuards returns the guards that doc offers. It gives up for good one that is no
-// entry any more. It leaves its usual entry for having no weight only once in a
-// guard's life, since a long flood can bring that about.
+// entry any more. It leaves its usual entry for having no weight, or for falling under
+// its floor, only once in a guard's life, since a long flood can bring those about.
 func (u *User) listedGuards(doc *consensus.Document) (listed []*guard) {
 	for _, g := range u.guards {
 		switch r := doc.Lookup(g.ID); {
 		case r == nil || g.Left || g.Restricted || !g.kept(doc):
 		case r.Side != consensus.Entry:
 			u.giveUp(g)
-		case r.EndWeight == 0 && len(listed) == 0 && doc.Start.Sub(u.MovedAt) > guardLife:
+		case (r.EndWeight == 0 || r.CapacityKbit < g.FloorKbit) && len(listed) == 0 && doc.Start.Sub(u.MovedAt) > guardLife:
 			u.MovedAt = doc.Start
 			u.giveUp(g)
 		default:
+			u.drawFloor(g, r.CapacityKbit)
 			g.relay, listed = *r, append(listed, g)
 		}
 	}
 	return listed
+}
+
+// drawFloor gives a guard its floor, if it has none.
+func (u *User) drawFloor(g *guard, capacityKbit uint32) {
+	if g.FloorKbit == 0 && capacityKbit > 0 {
+		g.FloorKbit = path.DrawFloor(capacityKbit, u.client.random)
+		u.saveSoon()
+	}
 }
 
 func (u *User) giveUp(g *guard) {
@@ -135,6 +144,7 @@ func (u *User) addGuard(r consensus.Relay, doc *consensus.Document) *guard {
 	g := &guard{user: u, relay: r}
 	g.savedGuard = savedGuard{ID: r.ID, Until: doc.Start.Add(c.jitter(guardLife * 4 / 5)), Score: path.FirstScore}
 	u.guards = append(u.guards, g)
+	u.drawFloor(g, r.CapacityKbit)
 	u.saveSoon()
 	return g
 }

@@ -45,6 +45,8 @@ type savedGuard struct {
 	ID    keys.ID    `json:"id"`
 	Until time.Time  `json:"until"` // zero once it is given up
 	Score path.Score `json:"score"`
+	// FloorKbit is the published capacity under which the user leaves it.
+	FloorKbit uint32 `json:"floor_kbit,omitempty"`
 	// Left says that the entry was left for its score. It is remembered so as not to be drawn again.
 	Left bool `json:"left,omitempty"`
 	// Restricted says that it was drawn from the entries that a restricted network reaches.
@@ -117,7 +119,7 @@ func merge(base, ours, theirs savedState) savedState {
 		own, held := findEntry(ours.Entries, g.ID)
 		if _, shared := findEntry(theirs.Entries, g.ID); held && shared {
 			g.Score.Add(own.Score - before.Score)
-			g.Left = g.Left || own.Left
+			g.Left, g.FloorKbit = g.Left || own.Left, cmp.Or(g.FloorKbit, own.FloorKbit)
 		}
 	}
 	return merged

@@ -40,3 +40,38 @@ func TestEntryWithoutWeightMovesAUserOnceInAGuardsLife(t *testing.T) {
 		t.Error("it never moved again")
 	}
 }
+
+func TestAnEntryThatShrinksLosesOnlyThePartOfItsUsersThatItCannotCarry(t *testing.T) {
+	c := New(Config{Socket: testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0")))})
+	defer c.Close()
+	const users = 1000
+	for percent, want := range map[uint32][2]int{61: {users, users}, 50: {760, 900}, 6: {50, 160}} {
+		kept := 0
+		for range users {
+			u, entry := testkit.Must(c.NewUser("")), consensus.Relay{ID: keys.ID{1}, Side: consensus.Entry, CapacityKbit: 10_000, EndWeight: 1}
+			c.locked(func() {
+				doc := &consensus.Document{Start: time.Now(), Relays: []consensus.Relay{entry}}
+				u.addGuard(entry, doc)
+				doc.Relays[0].CapacityKbit = 100 * percent
+				for range 3 { // asking again is no new draw
+					u.listedGuards(doc)
+				}
+				kept += len(u.listedGuards(doc))
+			})
+		}
+		if kept < want[0] || kept > want[1] {
+			t.Errorf("at %d%% of its capacity it keeps %d of %d users", percent, kept, users)
+		}
+	}
+}
+
+func TestAFloorIsDrawnOnceForProcessesThatShareAFile(t *testing.T) {
+	state := func(floor uint32) savedState {
+		return savedState{Entries: []savedGuard{{ID: keys.ID{1}, FloorKbit: floor}}}
+	}
+	for theirs, want := range map[uint32]uint32{0: 7, 9: 9} {
+		if got := merge(state(0), state(7), state(theirs)).Entries[0].FloorKbit; got != want {
+			t.Errorf("with theirs at %d, the floor is %d", theirs, got)
+		}
+	}
+}
