@@ -12,7 +12,7 @@ const (
 	// the readings are noisy. Clients keep the entries that they draw from its result.
 	noisyFoundingDrills = 4
 	// Otherwise it ends once both of these have passed.
-	foundingLimit, leastFoundingDrills = 90 * time.Second, 12
+	foundingLimit, leastFoundingDrills = 80 * time.Second, 10
 )
 
 // founder is a relay's progress before the first document.

@@ -14,8 +14,12 @@ import (
 // foundingLimit is how long the authorities measure before the first document, at most.
 const foundingLimit = 24 * time.Hour
 
-// notice is the time from a drill's call to its start.
-const notice = 3 * time.Second
+// A drill is called a millisecond ahead for each relay, and at least leastNotice. Its answers take answerTime.
+const leastNotice, answerTime = 1500 * time.Millisecond, time.Second
+
+func (w *world) notice() time.Duration {
+	return max(leastNotice, time.Duration(len(w.relays))*time.Millisecond)
+}
 
 // authorities runs the production survey and weights against modelled probes.
 type authorities struct {
@@ -40,11 +44,12 @@ func newAuthorities(w *world, seed uint64, notice time.Duration) *authorities {
 			Notice: notice, Rank: rank, Authorities: m.Authorities,
 		}, a.rng)
 		s.Update(w.candidates(), nil)
-		var took time.Duration
-		for from := w.start().Add(-foundingLimit); took < foundingLimit && !measured(s); took += time.Second {
-			a.measure(s, rank, from.Add(took), from.Add(took+time.Second), nil)
+		from := w.start().Add(-foundingLimit)
+		now := from
+		for now.Before(w.start()) && !measured(s) {
+			now = a.measure(s, rank, now, now.Add(time.Second), nil)
 		}
-		a.founding = max(a.founding, took+notice+time.Duration(m.ProbeLength))
+		a.founding = max(a.founding, now.Sub(from))
 		a.surveys = append(a.surveys, s)
 	}
 	return a
@@ -100,12 +105,18 @@ func (a *authorities) watch(t *traffic) {
 	a.world.adapt(t.disputed > 0)
 }
 
-// measure plays the drills and probes of one period, in which links carry this traffic, or none.
-func (a *authorities) measure(s *survey.Survey, rank int, now, until time.Time, t *traffic) {
+// measure plays the drills and probes of one period, in which links carry this
+// traffic, or none. It returns when the last of them has been answered.
+func (a *authorities) measure(s *survey.Survey, rank int, now, until time.Time, t *traffic) time.Time {
+	answered := until
 	for now.Before(until) {
 		drill, drillWake := s.NextDrill(now)
 		if drill != nil {
 			s.RecordDrill(drill, a.drill(drill, rank, t))
+			answered = slices.MaxFunc([]time.Time{until, drill.Start.Add(drill.Length + answerTime)}, time.Time.Compare)
+			if t == nil {
+				break // in a founding the next depends on it
+			}
 		}
 		batch, wake := s.NextBatch(now)
 		if len(batch) > 0 {
@@ -113,4 +124,5 @@ func (a *authorities) measure(s *survey.Survey, rank int, now, until time.Time, 
 		}
 		now = slices.MinFunc([]time.Time{wake, drillWake}, time.Time.Compare)
 	}
+	return answered
 }

@@ -45,11 +45,11 @@ func run(ctx context.Context, s spec.Spec, name string, seed uint64) (Run, error
 	var source policy
 	switch name {
 	case spec.Lanternpost:
-		source = newAuthorities(w, seed, notice)
+		source = newAuthorities(w, seed, w.notice())
 	case spec.Alone:
 		source = newAuthorities(w, seed, 0)
 	case spec.Spare:
-		source = &spare{authorities: newAuthorities(w, seed, notice)}
+		source = &spare{authorities: newAuthorities(w, seed, w.notice())}
 	case spec.Tor:
 		source = newTorflow(w, seed)
 	default:
