@@ -137,6 +137,7 @@ func (x *exitCircuit) attach(middle *peer, id uint32, j *onion.Join) {
 	}
 	middle.hops[id], x.legs[slot], x.generations[slot] = leg, leg, int(j.Generation)+1
 	x.Stream.ForgetLeg(slot)
+	x.Stream.Joined(slot)
 	if stranded {
 		x.Stream.Rewind()
 	}

@@ -298,6 +298,7 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 	}
 	l := &c.legs[slot]
 	l.state, l.why = joined, reason.None
+	c.Stream.Joined(slot)
 	c.surveyFrom = now + surveyDelay
 	c.pingAt = min(c.pingAt, now+c.client.jitter(renewal))
 	c.reviewBy(c.pingAt)

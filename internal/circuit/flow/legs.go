@@ -23,6 +23,7 @@ const (
 type legs struct {
 	each     [split.Legs]leg
 	splitter split.Splitter // of chat
+	joined   bool           // by any leg
 	// lag unwraps the reported delays, which include the difference of the two clocks.
 	lag                       int64
 	queue, roundTrip, slowest time.Duration
@@ -40,6 +41,7 @@ type leg struct {
 	reportedAt   clock.Time
 	suspectSince clock.Time
 	strikes      int
+	joinedFirst  bool
 	penaltyEnds  clock.Time
 	// justStruck says that the next report may be of a cell from before the loss, and clears no suspicion.
 	justStruck bool
@@ -149,6 +151,11 @@ func (ls *legs) suspect(now, sentAt clock.Time) {
 
 // ForgetLeg starts a slot afresh, for a new leg.
 func (s *Stream) ForgetLeg(slot int) { s.legs.each[slot], s.recv.missingSince[slot] = leg{}, 0 }
+
+// Joined notes that a leg is ready. Legs are built at once, so the first is likely the quickest.
+func (s *Stream) Joined(slot int) {
+	s.legs.each[slot].joinedFirst, s.legs.joined = !s.legs.joined, true
+}
 
 // SuspectSince returns when the leg in slot stopped delivering, either way, or zero.
 func (s *Stream) SuspectSince(slot int) clock.Time {

@@ -11,9 +11,7 @@ import (
 
 const (
 	// Legs this close to the quickest count as equally near.
-	nearby = 10 * time.Millisecond
-	// A conversation turns to its next leg rather than wait this long for a near one.
-	conversationBacklog = 50 * time.Millisecond
+	nearby = 12 * time.Millisecond
 	// A leg this far behind the best one gets half its share, and at thrice that an eighth.
 	lagging = 200 * time.Millisecond
 	// These rank a leg behind any real delay.
@@ -21,7 +19,7 @@ const (
 )
 
 // chatShares divide chat among the near legs. They follow the tiers' capacity, and lean to the slow ones.
-var chatShares = [split.Legs]int{4, 5, 6, 7}
+var chatShares = [split.Legs]int{5, 5, 6, 7}
 
 // arrivals returns when a cell would arrive by each leg, and the shortest queue of a usable one.
 func (ls *legs) arrivals(now clock.Time) (arrival [split.Legs]time.Duration, leastQueue time.Duration) {
@@ -31,6 +29,8 @@ func (ls *legs) arrivals(now clock.Time) (arrival [split.Legs]time.Duration, lea
 		switch {
 		case l.suspectSince != 0:
 			arrival[slot] = suspected
+		case !l.floor.Known() && l.joinedFirst:
+			arrival[slot] = -untimed
 		case !l.floor.Known():
 			arrival[slot] = untimed
 		default:
@@ -49,7 +49,7 @@ func (ls *legs) arrivals(now clock.Time) (arrival [split.Legs]time.Duration, lea
 func (s *Stream) route(now clock.Time, bulk bool, copies int) split.Route {
 	ls := &s.legs
 	arrival, leastQueue := ls.arrivals(now)
-	quickest, advice := slices.Min(arrival[:]), split.Advice{Copies: copies, Backlog: conversationBacklog}
+	quickest, advice := slices.Min(arrival[:]), split.Advice{Copies: copies}
 	var shares [split.Legs]int
 	for slot := range ls.each {
 		advice.Rank[slot], advice.Ceilings[slot] = slot, ceiling(arrival[slot], ls.each[slot].queueAt(now)-leastQueue)
@@ -66,7 +66,7 @@ func (s *Stream) route(now clock.Time, bulk bool, copies int) split.Route {
 	if !s.send.conversing {
 		advice.Preferred, advice.Backlog = split.Legs, s.transferBacklog()
 	}
-	if ls.roundTrip == 0 && copies == 1 {
+	if ls.roundTrip == 0 && copies == 1 && (quickest >= untimed || s.send.timeouts > 0) {
 		// There is nothing to rank by, so the relay chooses. If that has failed, the cell takes every leg.
 		advice.Copies = min(s.send.timeouts, 1) * split.Legs
 	}

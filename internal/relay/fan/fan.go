@@ -12,14 +12,9 @@ import (
 	"lanternpost/internal/transport/link"
 )
 
-const (
-	// Bulk is bound to a leg late, so that a leg that falls behind its share leaves the rest to the
-	// others. These are the cells that may wait at a leg whose link is held back, and at one whose link is not.
-	leastHeld, mostHeld, freeDepth = 2, 64, 16
-	// makeUp is added to each leg's share, per mille. Slow legs miss more of their turns, and
-	// their relays keep more of their links free.
-	makeUp = 200
-)
+// Bulk is bound to a leg late, so that a leg that falls behind its share leaves the rest to the
+// others. These are the cells that may wait at a leg whose link is held back, and at one whose link is not.
+const leastHeld, mostHeld, freeDepth = 2, 64, 16
 
 // Leg is where one of a circuit's legs leaves this relay.
 type Leg struct {
@@ -29,6 +24,13 @@ type Leg struct {
 	// Shared, if set, is a queue of the link in which the leg's chat waits with that of others.
 	Shared *link.Queue
 	queue  link.Queue
+}
+
+// weight is the leg's part of the turns while it has room. A slow relay is often full, so it
+// is offered more than its share, to carry that share in the end.
+func (l *Leg) weight() int {
+	const doubledAt, most = 8e6, 4 // bits a second, and a factor
+	return int(float64(max(l.Share, 1)) * min(1+doubledAt/float64(max(l.Link.Capacity, 1)), most))
 }
 
 // full reports whether bulk should pass the leg by.
@@ -182,7 +184,7 @@ func (f *Fan) weights(route split.Route) (open [split.Legs]int) {
 	answering, wanted := f.Answering(), false
 	for slot, leg := range f.legs {
 		if leg != nil && (!answering || leg.Link.Silence() == 0) {
-			weights[slot] = int(leg.Share) + makeUp
+			weights[slot] = leg.weight()
 			wanted = wanted || route.Ceiling(slot) != split.Avoid
 		}
 	}

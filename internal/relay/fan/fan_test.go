@@ -73,12 +73,12 @@ func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
 		dead  []int
 		want  [split.Legs]float64
 	}{
-		"bulk by published share":   {fast, route(rank, full, 1), false, nil, [split.Legs]float64{.19, .22, .27, .32}},
-		"bulk under ceilings":       {fast, route(rank, [split.Legs]split.Ceiling{split.Avoid, split.Full, split.Half, split.Avoid}, 1), false, nil, [split.Legs]float64{0, .62, .38, 0}},
-		"bulk that avoids them all": {fast, route(rank, [split.Legs]split.Ceiling{}, 1), false, nil, [split.Legs]float64{.19, .22, .27, .32}},
+		"bulk by published share":   {fast, route(rank, full, 1), false, nil, [split.Legs]float64{.15, .20, .28, .37}},
+		"bulk under ceilings":       {fast, route(rank, [split.Legs]split.Ceiling{split.Avoid, split.Full, split.Half, split.Avoid}, 1), false, nil, [split.Legs]float64{0, .59, .41, 0}},
+		"bulk that avoids them all": {fast, route(rank, [split.Legs]split.Ceiling{}, 1), false, nil, [split.Legs]float64{.15, .20, .28, .37}},
 		"bulk by capacity":          {[split.Legs]int64{2, 5, 20, 50}, route(rank, full, 1), false, nil, [split.Legs]float64{.03, .06, .26, .65}},
-		"bulk past a dead leg":      {fast, route(rank, full, 1), false, []int{3}, [split.Legs]float64{.28, .33, .39, 0}},
-		"bulk on preferred legs":    {fast, split.Advice{Rank: rank, Ceilings: full, Preferred: 2, Backlog: time.Second}.Route(), false, nil, [split.Legs]float64{.42, 0, .58, 0}},
+		"bulk past a dead leg":      {fast, route(rank, full, 1), false, []int{3}, [split.Legs]float64{.24, .32, .44, 0}},
+		"bulk on preferred legs":    {fast, split.Advice{Rank: rank, Ceilings: full, Preferred: 2, Backlog: time.Second}.Route(), false, nil, [split.Legs]float64{.35, 0, .65, 0}},
 		"bulk past a preferred leg": {[split.Legs]int64{1000, 1000, 2, 1000}, split.Advice{Rank: rank, Ceilings: full, Preferred: 1}.Route(), false, nil, [split.Legs]float64{1, 0, 0, 0}},
 		"chat on the quickest":      {fast, route(rank, full, 1), true, nil, [split.Legs]float64{0, 0, 1, 0}},
 		"chat on two":               {fast, route(rank, full, 2), true, nil, [split.Legs]float64{1, 0, 1, 0}},

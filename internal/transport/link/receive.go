@@ -13,9 +13,9 @@ import (
 
 const (
 	// An acknowledgement waits for a ride, or for ackPackets. It waits less if the sender needs a new
-	// grant, or if one of the last cleanPackets was lost, since another loss is then likely.
-	ackDelay, longAckDelay   = 15 * time.Millisecond, 120 * time.Millisecond
-	ackPackets, cleanPackets = 12, 64
+	// grant, or if a loss is likely: the link is new, or has lost one of its last cleanPackets.
+	ackDelay, longAckDelay               = 15 * time.Millisecond, 120 * time.Millisecond
+	ackPackets, newPackets, cleanPackets = 12, 32, 1024
 	// Packets that are missing after this long a silence were lost to an outage.
 	outageSilence = 300 * time.Millisecond
 	// Over delaySpan clocks drift a few milliseconds, and a queue seldom stands throughout.
@@ -100,8 +100,9 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 }
 
 // ackWait is worked out by both ends, for a packet that starts with a cell of the given class.
-func ackWait(bulk bool, held [classes]bool, sinceLoss uint64) time.Duration {
-	if bulk && held[Bulk] || !bulk && (held[Chat] || sinceLoss < cleanPackets) {
+func ackWait(bulk bool, held [classes]bool, counter, lastLost uint64) time.Duration {
+	lossy := counter < newPackets || lastLost != 0 && counter-lastLost < cleanPackets
+	if bulk && held[Bulk] || !bulk && (held[Chat] || lossy) {
 		return ackDelay
 	}
 	return longAckDelay
@@ -147,7 +148,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 
 	if len(cells) > 0 {
 		in.unacked++
-		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells), r.held, in.largest-in.gapAt)))
+		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells), r.held, in.largest, in.gapAt)))
 	}
 	for overhead := size - len(cells); len(cells) > 0 && !l.closed; {
 		var c *cell.Cell

@@ -257,7 +257,7 @@ func (l *Link) launch(cells cell.FIFO) (size int) {
 	l.repair.count(&cells, 1)
 	l.traffic.Sent++
 	now := l.endpoint.now
-	wait := ackWait(cells.Front().Bulk, l.out.held, l.out.counter-l.repair.newestLost)
+	wait := ackWait(cells.Front().Bulk, l.out.held, l.out.counter, l.repair.newestLost)
 	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + wait, size, l.out.echo})
 	l.wakeBy(l.repair.probeAt())
 	return size
