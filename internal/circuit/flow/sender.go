@@ -25,6 +25,7 @@ type segment struct {
 	data             *cell.Cell
 	sentAt           clock.Time
 	bulk, lost, last bool
+	continues        bool // a write that filled the segment before
 	tries            uint8
 	route            split.Route // of its last sending
 }
@@ -72,6 +73,7 @@ func (s *Stream) Write(now clock.Time, p []byte) int {
 	for rest := p; len(rest) > 0; {
 		if snd.unsent() == 0 || snd.back().data.Len() == MaxSegment || snd.back().tries > 0 {
 			s.Mark()
+			snd.back().continues = len(rest) < len(p)
 		}
 		back := snd.back()
 		n := min(len(rest), MaxSegment-back.data.Len())
@@ -143,6 +145,9 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 	}
 	seg.lost, seg.sentAt, seg.tries = false, now, min(seg.tries, 254)+1
 	f.flags, f.seq, f.data = hasData, snd.first+uint32(i), seg.data.Body()
+	if seg.continues { // a short frame would tell the write's length too closely
+		f.leastSize = halfFrame
+	}
 	if seg.last {
 		f.flags |= isLast
 	}

@@ -158,7 +158,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	if everyLeg {
 		copies = split.Legs
 		if s.send.timeouts == 0 && !s.jammed(now) { // the path works, so the doubt is about a leg
-			f.leastSize, s.legs.tested = s.legs.surveySize(), true
+			f.leastSize, s.legs.tested = max(f.leastSize, s.legs.surveySize()), true
 		}
 	}
 	if segment != nil && !bulk && s.send.timeouts > 2 { // the ranking of the legs has failed

@@ -92,7 +92,7 @@ func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
 				}
 				entry.Lock()
 				for i := range cells {
-					c := entry.Cells.New(cell.Data, 0).Append(byte(i>>8), byte(i)).Append(make([]byte, 1100)...)
+					c := entry.numbered(i)
 					c.Route, c.Bulk = test.route, !test.chat
 					entry.fan.Send(c, cells)
 					if test.chat { // a circuit's cells are chat only while they are sparse
@@ -123,4 +123,30 @@ func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
 
 func route(rank [split.Legs]int, ceilings [split.Legs]split.Ceiling, copies int) split.Route {
 	return split.Advice{Rank: rank, Ceilings: ceilings, Copies: copies}.Route()
+}
+
+// The fast legs would take all of a burst before the slow one had sent its first cells.
+func TestSlowLegTakesItsShareOfABurstIfTheSenderCanWait(t *testing.T) {
+	const cells = 256
+	for backlog, want := range map[time.Duration][2]float64{0: {0, 0.1}, 300 * time.Millisecond: {0.16, 0.3}} {
+		synctest.Test(t, func(t *testing.T) {
+			entry, middles := fanOut(t, [split.Legs]int64{4, 100, 100, 100})
+			entry.Lock()
+			for i := range cells {
+				c := entry.numbered(i)
+				c.Route, c.Bulk = split.Advice{Rank: [split.Legs]int{0, 1, 2, 3}, Backlog: backlog}.Route(), true
+				entry.fan.Send(c, cells)
+			}
+			entry.Unlock()
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			if got := float64(len(middles[0].arrived)) / cells; got < want[0] || got > want[1] {
+				t.Errorf("with a backlog of %v the slow leg took %.2f", backlog, got)
+			}
+		})
+	}
+}
+
+func (h *host) numbered(i int) *cell.Cell {
+	return h.Cells.New(cell.Data, 0).Append(byte(i>>8), byte(i)).Append(make([]byte, 1100)...)
 }

@@ -1,0 +1,61 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/transport/cell"
+)
+
+// framesOf returns the cells in which a new stream sends one write.
+func framesOf(size int, joins ...int) (cells []*cell.Cell) {
+	var s Stream
+	s.Init(&Memory{Cells: &cell.Pool{Limit: 10_000}}, time.Second)
+	for _, slot := range joins {
+		s.Joined(slot)
+	}
+	s.Write(time.Second, make([]byte, size))
+	for c := s.Next(time.Second, true); c != nil; c = s.Next(time.Second, true) {
+		cells = append(cells, c)
+	}
+	return cells
+}
+
+func TestUntimedChatTakesOneLeg(t *testing.T) {
+	if route := split.Route(framesOf(100)[0].Route); route.Ranked() || route.Copies() != 1 {
+		t.Errorf("before any join, the route is %08b", route)
+	}
+	if route := split.Route(framesOf(100, 2, 0, 3)[0].Route); !route.Ranked() || route.Copies() != 1 || route.Rank(0) != 2 {
+		t.Errorf("after slot 2 joined first, the route is %08b", route)
+	}
+}
+
+func TestChatTakesTheNearLegsInTurn(t *testing.T) {
+	var s Stream
+	for slot, ms := range [split.Legs]int{30, 20, 90, 25} {
+		s.legs.each[slot].floor.Add(time.Second, time.Duration(ms)*time.Millisecond, legSpan)
+	}
+	var turns [split.Legs]int
+	for range 170 {
+		turns[s.route(time.Second, false, 1).Rank(0)]++
+	}
+	if turns != [split.Legs]int{50, 50, 0, 70} {
+		t.Errorf("the legs had %v turns", turns)
+	}
+}
+
+func TestOnlyAShortWriteTakesAShortFrame(t *testing.T) {
+	for size, want := range map[int][]int{
+		117: {shortFrame}, 118: {halfFrame}, MaxSegment: {fullFrame}, MaxSegment + 1: {fullFrame, halfFrame},
+	} {
+		var got []int
+		for _, c := range framesOf(size) {
+			got = append(got, c.Len())
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%d bytes went in frames of %v", size, got)
+		}
+	}
+}
