@@ -17,6 +17,7 @@ const (
 	// Beyond that it is bulk, but within these it is a busy conversation and no transfer.
 	conversationRate, conversationBurst = 400 << 10, 32 << 10
 	maxUnsent                           = 64 // cells
+	transferPause                       = 2 * time.Second
 	// A bulk cell that is not full waits this long for more.
 	flushDelay = 4 * time.Millisecond
 )
@@ -40,6 +41,7 @@ type sender struct {
 	window             window
 	chat, conversation pace.Bucket
 	conversing         bool
+	run                int // bytes
 	wroteAt            clock.Time
 	closed             bool
 
@@ -64,7 +66,12 @@ func (s *Stream) Writable() int {
 func (s *Stream) Write(now clock.Time, p []byte) int {
 	snd := &s.send
 	tokens := snd.chat.Refill(now, chatRate, chatBurst)
-	bulk := float64(len(p)) > tokens
+	// A run of writes that each fill a cell is a transfer, however slowly it has to go.
+	snd.run += len(p)
+	if len(p) < MaxSegment || now-snd.wroteAt > transferPause {
+		snd.run = len(p)
+	}
+	bulk := float64(len(p)) > tokens || snd.run > chatBurst
 	snd.conversing = float64(len(p)) <= snd.conversation.Refill(now, conversationRate, conversationBurst)
 	p = p[:min(len(p), s.Writable())]
 	snd.conversation.Take(len(p))
@@ -235,7 +242,9 @@ func (s *Stream) checkTimeout(now clock.Time) {
 			lost = sackCells
 		}
 		s.blameLegs(now, oldest)
-		snd.window.halve(snd.sent)
+		if snd.window.standing.Allowed() == 0 || snd.timeouts > 0 {
+			snd.window.halve(snd.sent)
+		}
 		snd.lostBefore, snd.peer.sack[0] = now-s.firstTimeout()*3/4, snd.peer.sack[0]&^1
 		snd.markLost(lost)
 	}

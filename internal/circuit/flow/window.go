@@ -11,6 +11,8 @@ const (
 	// Links pace every hop, so a stream can start with a typical attachment's worth.
 	initialWindow        = 256 // cells
 	minWindow, maxWindow = 2, 2048
+	// leastCalmWindow lets a conversation send again without waiting, once a queue has gone.
+	leastCalmWindow = 8
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
 	// keep the narrowest hop busy.
 	targetQueue = 150 * time.Millisecond
@@ -47,14 +49,22 @@ func (w *window) adjust(now clock.Time, arrived, inFlight int, queue, roundTrip 
 	if arrived <= 0 {
 		return
 	}
-	w.cells = max(w.cells, w.standing.Observe(now, queue, targetQueue, min(w.cells, float64(inFlight+arrived))))
-	queue = max(queue-w.standing.Allowed(now), 0)
+	// A queue that a transfer cannot drain is TCP's. A few cells that wait as long are in a crowd of circuits.
+	const transfer = 32 // cells
+	known := w.standing.Allowed() > 0
+	before := w.standing.Observe(now, queue, targetQueue, min(w.cells, float64(inFlight+arrived)))
+	if before > 0 && before < transfer && !known {
+		w.standing = pace.StandingQueue{}
+	} else {
+		w.cells = max(w.cells, before)
+	}
+	queue = max(queue-w.standing.Allowed(), 0)
 	if queue > jammedQueue { // or chat, which never fills its window, would never slow down
 		w.cells = min(w.cells, float64(inFlight+arrived))
 	}
 	if queue > targetQueue {
 		w.cells -= float64(arrived) * min(0.5, float64(queue-targetQueue)/float64(max(roundTrip, queue)))
-	} else if w.full {
+	} else if w.full || w.cells < leastCalmWindow {
 		room := float64(targetQueue-queue) / float64(targetQueue)
 		w.cells += float64(arrived) * room * (1 + room*room)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -20,7 +21,7 @@ func (s *lateSocket) Read(batch []udp.Datagram) (int, error) {
 	return n, err
 }
 
-func TestLateNodeTakesInLessAndDoesNotBlameThePath(t *testing.T) {
+func TestLateNodeIsSentLessUntilItCatchesUp(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		_ = r.server.Close()
 		n := newNode(r.wire.Listen(r.server.socket.LocalAddr()), &serverKey, 20e6)
@@ -28,22 +29,32 @@ func TestLateNodeTakesInLessAndDoesNotBlameThePath(t *testing.T) {
 		n.Endpoint.socket, r.server = late, n
 		go func() { _ = n.Run() }()
 		r.connect()
-		first := r.client
-		r.client = r.start(r.wire.NewAddr(), nil)
-		r.connect()
-
-		late.wait.Store(int64(60 * time.Millisecond))
-		for i := range 60 {
-			first.send(nil, i, 1, 500)
-			r.client.send(nil, i, 1, 500)
-			time.Sleep(20 * time.Millisecond)
-		}
-		n.do(func() {
-			if in, out := n.access.in.Rate(), first.link.path.Rate(); in > 10e6/8 || out < unknownPath {
-				t.Errorf("it takes in %.0f bytes a second, and its peer thinks that the path carries %.0f", in, out)
+		sender, queue := r.client, new(Queue)
+		sentInTwoSeconds := func() (bytes uint64) {
+			sender.do(func() { bytes = sender.Counters.BytesOut })
+			for range 100 {
+				var waiting int
+				sender.do(func() { waiting = queue.Len() })
+				sender.send(queue, 0, 100-waiting, cell.MaxBody)
+				time.Sleep(20 * time.Millisecond)
 			}
-		})
+			sender.do(func() { bytes = sender.Counters.BytesOut - bytes })
+			return bytes
+		}
+		before := sentInTwoSeconds()
+
+		late.wait.Store(int64(60 * time.Millisecond)) // a quarter of the link's rate
+		sentInTwoSeconds()
+		during := sentInTwoSeconds()
+		var unread time.Duration
+		n.do(func() { unread = n.access.lateness })
+
 		late.wait.Store(0)
+		sentInTwoSeconds()
+		after := sentInTwoSeconds()
+		if during > before/2 || unread > 200*time.Millisecond || after < before*9/10 {
+			t.Errorf("it was sent %d bytes, then %d that lay unread for %v, then %d", before, during, unread, after)
+		}
 		_ = n.Close()
 		time.Sleep(time.Second)
 	})

@@ -16,10 +16,12 @@ const (
 	unknownPath = 16e6 / 8
 	// A round of fewer packets tells jitter from a queue too poorly.
 	roundPackets, mostJitter = 4, 300 * time.Millisecond
+	// A round that has lost this many has shown enough.
+	mostRoundLosses = 32
 	// A train takes at most trainTime of the path, and follows the last within trainGap.
 	trainTime, trainGap     = 2 * time.Millisecond, 40 * time.Millisecond
 	mostTrain               = 16 // packets
-	outageLosses, outageGap = 3, time.Second
+	outageLosses, outageGap = 3, 200 * time.Millisecond
 )
 
 // path is what a link's sender knows of the way to its peer.
@@ -131,7 +133,7 @@ func (l *Link) measure(queue time.Duration) {
 		}
 	}
 	elapsed := e.now - p.roundAt
-	if elapsed >= pace.LongestRound || elapsed >= pace.RoundLength && p.round.Packets >= roundPackets {
+	if elapsed >= pace.LongestRound || elapsed >= pace.RoundLength && p.round.Packets >= roundPackets || p.round.Lost >= mostRoundLosses {
 		l.endRound()
 	}
 }
@@ -149,7 +151,7 @@ func (l *Link) resume() {
 
 func (l *Link) endRound() {
 	now, r := l.endpoint.now, l.path.round
-	r.Elapsed, r.RoundTrip = now-l.path.roundAt, l.repair.least
+	r.Elapsed, r.RoundTrip = max(now-l.path.roundAt, stampUnit), l.repair.least
 	r.Circuits = float64(min(l.weight(Bulk, l.out.circuits()), maxWeight)) / pace.WholeCircuit
 	if r.Queue < mostJitter && r.Packets < roundPackets {
 		r.Queue = pace.Unknown

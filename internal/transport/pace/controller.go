@@ -48,7 +48,6 @@ type Controller struct {
 	all, chat estimate
 	delivered float64 // a second, over the last round trip
 	loss      lossFilter
-	standing  StandingQueue
 	// overflowUntil follows a loss at the end of a queue.
 	overflowUntil clock.Time
 }
@@ -76,7 +75,9 @@ func (c *Controller) Windows() (chat, bulk float64) {
 // Update takes a round that has just ended.
 func (c *Controller) Update(now clock.Time, r Round) {
 	c.delivered += min(float64(r.Elapsed)/float64(r.delay()), 1) * (float64(r.Delivered)/r.Elapsed.Seconds() - c.delivered)
-	s := signal{Round: r, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil)}
+	sinceCut := now - c.all.cutAt - r.delay()
+	light := !r.BulkHeld && !r.ChatHeld || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
+	s := signal{Round: r, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil, light)}
 
 	scale := fairQueue.Seconds() * Packet * r.Circuits
 	target := c.target + min(seconds(math.Sqrt(scale/c.all.capacity)), mostFairQueue)
@@ -84,13 +85,7 @@ func (c *Controller) Update(now clock.Time, r Round) {
 		s.fair = scale / math.Pow((r.Queue-c.target).Seconds(), 2)
 	}
 
-	proven := c.all.capacity
-	if c.standing.foreign == 0 {
-		proven = min(proven, 1.5*c.delivered)
-	}
-	c.all.capacity = max(c.all.capacity, c.standing.Observe(now, r.Queue, target, proven))
-
-	s.target, s.held = target+chatQueue+c.standing.foreign, r.ChatHeld
+	s.target, s.held = target+chatQueue, r.ChatHeld
 	c.chat.update(now, s)
 
 	// Loss behind a queue is never random. TCP halves for it, and would starve if we did not.
@@ -98,9 +93,11 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	if queued && r.Lost > 0 {
 		c.overflowUntil, s.loss = now+lossMemory, max(s.loss, 0.01)
 	}
-	foreign := c.standing.Allowed(now)
-	s.competing = foreign > 0 && queued || now < c.overflowUntil && r.Queue > target/5
-	s.target, s.held = target+foreign, r.BulkHeld || r.ChatHeld
+	s.competing = c.all.standing.Allowed() > 0 && queued || now < c.overflowUntil && r.Queue > target/5
+	s.target, s.held = target, r.BulkHeld || r.ChatHeld
+	if r.ChatHeld { // the queue is chat's
+		c.all.standing = StandingQueue{}
+	}
 	c.all.update(now, s)
 	c.chat.capacity = max(c.chat.capacity, c.all.capacity)
 }

@@ -11,7 +11,7 @@ const (
 	minRate = 2 << 10
 	// A queue this far over its target, or this much loss, shows that the line is full.
 	fullQueue, fullLoss = 50 * time.Millisecond, 0.2
-	// After a loss an estimate falls to lossCut, or to competingCut beside TCP, as CUBIC's does.
+	// After a loss an estimate falls to lossCut, or beside TCP and after many to competingCut, as CUBIC's does.
 	lossCut, competingCut = 0.88, 0.7
 	// ackSlack is the window's allowance for the peer's wait before it acknowledges.
 	ackSlack = 30 * time.Millisecond
@@ -40,9 +40,11 @@ type estimate struct {
 	cutAt          clock.Time
 	// policedUntil follows a loss under the target queue, so that a short queue is no sign of room.
 	policedUntil clock.Time
+	standing     StandingQueue
 }
 
 func (e *estimate) update(now clock.Time, s signal) {
+	e.allowForOthers(now, &s)
 	// excess is the part of the bytes in flight that the queue has too many. Each round trip mends half.
 	excess := float64(max(max(s.Queue, 0)-s.target, -fullQueue)) / float64(s.delay())
 	correction := -excess * min(float64(s.Elapsed)/float64(s.delay()), 1) / 2
@@ -62,12 +64,30 @@ func (e *estimate) update(now clock.Time, s signal) {
 		cut := lossCut
 		if s.competing {
 			cut = 1 - (1-competingCut)/max(s.Circuits, 1)
+		} else if float64(s.Lost) > fullLoss*float64(s.Packets)+1 {
+			cut = competingCut
 		}
 		e.capacity, e.cutAt = e.capacity*cut, now
 	}
 	e.capacity = min(max(e.capacity, minRate), e.ceiling)
 	e.rate = max(e.capacity*min(1-0.7*excess, 1), minRate)
 	e.window = e.capacity * (s.RoundTrip + s.target + ackSlack).Seconds()
+	if q := &e.standing; q.retesting { // enough to drain a queue of our own, and not so much that circuits stall
+		e.rate = max(q.before/2, minRate)
+		e.window = e.rate * s.delay().Seconds()
+	}
+}
+
+// allowForOthers adds a queue that is someone else's to the target.
+func (e *estimate) allowForOthers(now clock.Time, s *signal) {
+	q, proven := &e.standing, e.capacity
+	if q.foreign == 0 {
+		proven = min(proven, 1.5*s.delivered)
+	} else if now/RetestPeriod != (now-s.Elapsed)/RetestPeriod {
+		q.retesting = true
+	}
+	e.capacity = max(e.capacity, q.Observe(now, s.Queue, s.target, proven))
+	s.target += q.Allowed()
 }
 
 // shrink gives up the capacity that it has not used, the more the surer it is that the line is full.
@@ -78,7 +98,7 @@ func (e *estimate) shrink(s signal, full, correction float64) {
 		// It sent what it had, so others may have filled the line. It keeps room for its bursts unless that goes on.
 		used *= 1 + 1.5*math.Exp2(-float64(e.pressure)/float64(halving))
 	}
-	if e.pressure == 0 { // one round may be a hiccup, or have begun with a pause
+	if e.pressure == 0 && s.loss < 2*fullLoss { // one round may be a hiccup, or have begun with a pause
 		used = max(used, e.capacity/2)
 	}
 	e.capacity -= full * max(e.capacity-used, 0)
@@ -89,14 +109,13 @@ func (e *estimate) shrink(s signal, full, correction float64) {
 // grow is slow just after the line was full, and comes to double each round trip. That takes
 // a second where the queue has gone, and some where only loss can tell.
 func (e *estimate) grow(s signal, correction float64, policed bool) {
-	const slowest, acceleration, drift, step = 0.08, 0.08, 0.05, Packet // a second
+	const slowest, acceleration, drift, regain, step = 0.08, 0.08, 0.05, 0.18, Packet // a second
 	elapsed, delay := s.Elapsed.Seconds(), s.delay().Seconds()
 	e.pressure = max(e.pressure-s.Elapsed/4, 0)
 	var next float64
 	switch {
-	case s.competing: // as CUBIC does: a packet more each round trip, or what regains a cut in time
-		regain := math.Cbrt(0.75 * e.capacity * delay / Packet / s.Circuits)
-		next = e.capacity + elapsed*max(s.Circuits*Packet/(delay*delay), (1-competingCut)*e.capacity/regain*min(s.Circuits, 1))
+	case s.competing: // as TCP does, a packet more each round trip, or what soon regains a cut
+		next = e.capacity + elapsed*max(s.Circuits*Packet/(delay*delay), regain*e.capacity*min(s.Circuits+delay, 1))
 	case 2*s.delivered < e.capacity && !s.held:
 		// A rate that is not used proves nothing, but the line may have recovered.
 		e.calm += s.Elapsed / 4

@@ -1,7 +1,7 @@
 package pace
 
-// lossFilter tells congestion from a line's random loss. Random loss goes on at any rate,
-// so it is the recent average. Congestion comes on top of it, and stops when we slow down.
+// lossFilter tells congestion from a line's random loss. Random loss goes on at any rate, so it
+// is the average while we are not filling the line. Congestion comes on top of it.
 type lossFilter struct {
 	packets, lost float64 // recent totals
 	// beyond is the losses over the expected, among the packets since there last were none.
@@ -10,9 +10,9 @@ type lossFilter struct {
 
 // excess takes a round's counts. It returns by what share of the packets losses have been over the
 // average, or zero until that is more than chance, which takes less if congestion is likely.
-func (f *lossFilter) excess(packets, lost int, likely bool) (share float64) {
+func (f *lossFilter) excess(packets, lost int, likely, light bool) (share float64) {
 	const (
-		memory     = 2000 // packets
+		memory     = 1000 // packets
 		mostRandom = 0.08
 		// Until a line is known, it is taken to have lost this many of this many.
 		firstLost, firstPackets = 2, 100
@@ -27,8 +27,10 @@ func (f *lossFilter) excess(packets, lost int, likely bool) (share float64) {
 		threshold = 1.5
 	}
 	expected := n * (min(1.5*f.lost/f.packets, mostRandom) + 0.005)
-	kept := max(1-n/memory, 0.9)
-	f.packets, f.lost = kept*f.packets+n, kept*f.lost+min(float64(lost), expected+1)
+	if light {
+		kept := max(1-n/memory, 0.9)
+		f.packets, f.lost = kept*f.packets+n, kept*f.lost+min(float64(lost), expected+2)
+	}
 	f.beyond, f.among = f.beyond+float64(lost)-expected, f.among+n
 	if f.beyond > 0 && f.beyond < threshold+expected/4 {
 		return 0

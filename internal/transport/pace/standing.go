@@ -17,11 +17,13 @@ const (
 // StandingQueue tells a queue of our own making from one that TCP keeps full. Giving way
 // to the second would only starve us. The zero value is ready.
 type StandingQueue struct {
-	since    clock.Time // when the queue grew long or last fell, or zero
-	longest  time.Duration
-	before   float64       // the sender's size then
-	foreign  time.Duration // what backing off did not drain, with a margin
-	retestAt clock.Time
+	since   clock.Time // when the queue grew long or last fell, or zero
+	longest time.Duration
+	before  float64 // the sender's size then
+	// foreign is what backing off did not drain, with a margin.
+	foreign time.Duration
+	// retesting says that the sender is backing off again, to see whether that still holds.
+	retesting bool
 }
 
 // Observe takes a queue, and the sender's size in any unit. When the queue has just proved to be
@@ -31,11 +33,11 @@ func (s *StandingQueue) Observe(now clock.Time, queue, target time.Duration, siz
 	switch {
 	case queue == Unknown:
 		return 0
-	case queue < target+margin+s.Allowed(now):
-		s.since = 0
-		if now >= s.retestAt {
+	case queue < target+margin+s.Allowed():
+		if s.retesting || queue < target/2 {
 			s.foreign = 0
 		}
+		s.since, s.retesting = 0, false
 		return 0
 	case s.since == 0 || queue < s.longest*3/5: // TCP's falls by less
 		s.since, s.longest, s.before = now, 0, size
@@ -44,14 +46,14 @@ func (s *StandingQueue) Observe(now clock.Time, queue, target time.Duration, siz
 	if now-s.since < patience+2*s.longest {
 		return 0
 	}
-	s.since, s.foreign, s.retestAt = 0, 3*s.longest, (now/RetestPeriod+1)*RetestPeriod
+	s.since, s.foreign, s.retesting = 0, 3*s.longest, false
 	return s.before
 }
 
-// Allowed returns how much of a queue to take for someone else's.
-func (s *StandingQueue) Allowed(now clock.Time) time.Duration {
-	if now < s.retestAt {
-		return s.foreign
+// Allowed returns how much of a queue to put up with now.
+func (s *StandingQueue) Allowed() time.Duration {
+	if s.retesting {
+		return 0
 	}
-	return 0
+	return s.foreign
 }

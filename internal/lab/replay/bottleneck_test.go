@@ -1,0 +1,110 @@
+package replay
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var everyBottleneck = flag.Bool("every-bottleneck", false, "try each place, line and load together")
+
+// A bottleneck carries narrowMbit from narrowFrom until narrowTo, and no program is told.
+const (
+	narrowMbit           = 4
+	narrowFrom, narrowTo = 5 * time.Second, 85 * time.Second
+	lightUsers           = 5
+)
+
+// places are formats for the period and the line's settings.
+var places = map[string]string{
+	"exit":    "%s exit0 mbit=4 %s",
+	"entry":   "%s entry0 mbit=4 %s",
+	"client":  "%s client0 mbit=4 %s",
+	"middles": "%s middle* mbit=0.5 %s",
+	"trunk":   "middle* trunk=shared;%s shared mbit=4 %s",
+	"carrier": "client* trunk=shared;%s shared mbit=4 %s",
+}
+
+var lines = map[string]string{"queue": "", "deep": "buffer=3s", "policer": "policer=32KiB"}
+
+// loads offer about what the bottleneck carries, times a factor.
+var loads = map[string]func(times float64) Flow{
+	"uploads":   func(times float64) Flow { return Uploads(40, 0.85*narrowMbit*times, narrowTo) },
+	"downloads": func(times float64) Flow { return Downloads(40, 0.85*narrowMbit*times, narrowTo) },
+	"chat": func(times float64) Flow {
+		const users, size = 150, 500
+		gap := users * size * 8 / (0.6 * narrowMbit * times) * float64(time.Microsecond)
+		return Flow{Users: users, Bytes: size, ReplyBytes: 16, Gap: time.Duration(gap), To: narrowTo}
+	},
+}
+
+func playBottleneck(t *testing.T, place, line string, load Flow) *Result {
+	network := Small{Middles: 8, Mbit: 40, OneWay: 20 * time.Millisecond, Seed: rand.Uint64()}
+	if place == "carrier" {
+		network.Clients = 20
+	}
+	return Play(t, Config{
+		Scenario: network.With(Chat(lightUsers, narrowTo+90*time.Second), load), Patience: time.Hour, Seed: network.Seed,
+		Changes: strings.Split(fmt.Sprintf(places[place], fmt.Sprint(narrowFrom, "-", narrowTo), lines[line]), ";"),
+	})
+}
+
+// lightWaits returns the sorted waits of the light users' messages in a period.
+func lightWaits(r *Result, from, to time.Duration) (waits []time.Duration) {
+	for i, send := range r.Scenario.Sends {
+		if send.Stream < lightUsers && send.At >= from && send.At < to {
+			waits = append(waits, r.Waits[i])
+		}
+	}
+	slices.Sort(waits)
+	return waits
+}
+
+// backlogEnd returns when the last of the load's messages was answered.
+func backlogEnd(r *Result) (end time.Duration) {
+	for i, send := range r.Scenario.Sends {
+		if send.Stream >= lightUsers {
+			end = max(end, send.At+min(r.Waits[i], time.Hour))
+		}
+	}
+	return end
+}
+
+func TestThreeTimesABottlenecksLoadCausesNoCollapse(t *testing.T) {
+	t.Parallel()
+	cases := []string{"entry-deep-uploads", "carrier-deep-downloads", "trunk-policer-downloads", "client-policer-chat", "trunk-queue-chat"}
+	if *everyBottleneck {
+		cases = nil
+		for place := range places {
+			for line := range lines {
+				for load := range loads {
+					cases = append(cases, place+"-"+line+"-"+load)
+				}
+			}
+		}
+	}
+	for _, name := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			parts := strings.Split(name, "-")
+			const settled = narrowFrom + 5*time.Second
+			full := playBottleneck(t, parts[0], parts[1], loads[parts[2]](1)).Between(settled, narrowTo)
+			r := playBottleneck(t, parts[0], parts[1], loads[parts[2]](3))
+			over, during := r.Between(settled, narrowTo), lightWaits(r, settled, narrowTo)
+			after := lightWaits(r, max(narrowTo, backlogEnd(r))+5*time.Second, time.Hour)
+			t.Logf("%s: carried %.2f Mbit/s, and %.2f at full load; resent %.1f%%; light users' median %v",
+				name, over.CarriedMbit, full.CarriedMbit, 100*over.ResentShare, during[len(during)/2].Round(time.Millisecond))
+			within(t, "goodput over that at full load", over.CarriedMbit/full.CarriedMbit, 0.85, 2)
+			within(t, "goodput over the line's rate", over.CarriedMbit/narrowMbit, 0.4, 1)
+			within(t, "the share of resends", over.ResentShare, 0, 0.1)
+			within(t, "the longest wait in ms once the backlog has gone", float64(slices.Max(append(after, 0)).Milliseconds()), 0, 400)
+			if r.Broken+r.FailedOpens+r.GivenUp+r.Damaged > 0 {
+				t.Error(r)
+			}
+		})
+	}
+}

@@ -1,0 +1,79 @@
+package replay
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+)
+
+// playLine plays a load beside the light users, on relays of 20 Mbit/s, and returns the figures after a start.
+func playLine(t *testing.T, changes string, length time.Duration, load Flow) Figures {
+	t.Helper()
+	network := Small{Middles: 8, OneWay: 30 * time.Millisecond, Seed: rand.Uint64()}
+	r := Play(t, Config{
+		Scenario: network.With(Chat(lightUsers, length), load), Changes: strings.Split(changes, ";"),
+		Patience: time.Hour, Drain: 5 * time.Second, Seed: network.Seed,
+	})
+	if r.Broken+r.FailedOpens+r.Damaged > 0 {
+		t.Error(r)
+	}
+	return r.Between(5*time.Second, length)
+}
+
+func TestNeitherSideStarvesBesideTCP(t *testing.T) {
+	t.Parallel()
+	const length = 100 * time.Second
+	for changes, test := range map[string]struct{ circuits, flows int }{
+		"client0/up mbit=6 tcp=1":                 {1, 1},
+		"client0/up mbit=6 tcp=4":                 {1, 4},
+		"client0/up mbit=6 tcp=1 buffer=1s":       {1, 1},
+		"client0/up mbit=6 tcp=2 buffer=20ms":     {1, 2},
+		"client0/up mbit=6 tcp=2 policer=64KiB":   {1, 2},
+		"middle* trunk=line;line/up mbit=6 tcp=4": {4, 4},
+	} {
+		t.Run(changes, func(t *testing.T) {
+			t.Parallel()
+			f := playLine(t, changes, length, Flow{Users: test.circuits, Bytes: 60 << 20})
+			fair := (f.CarriedMbit + f.TCPUpMbit) / float64(test.circuits+test.flows)
+			t.Logf("%s: we carried %.1f Mbit/s, and TCP %.1f", changes, f.CarriedMbit, f.TCPUpMbit)
+			within(t, "a circuit's part of a fair share", f.CarriedMbit/float64(test.circuits)/fair, 1.0/3, 5)
+			within(t, "a TCP flow's", f.TCPUpMbit/float64(test.flows)/fair, 1.0/3, 5)
+			within(t, "the line's use", (f.CarriedMbit+f.TCPUpMbit)/6, 0.8, 1)
+		})
+	}
+}
+
+func TestABadLineIsNotTakenForAFullOne(t *testing.T) {
+	t.Parallel()
+	for _, changes := range []string{
+		"client0 loss=5", "client0 loss=2 jitter=30ms", "client0 loss=3 burst=100ms",
+		"entry*,middle* loss=1", "entry*,middle* jitter=15ms", "entry*,middle* reorder=5", "* mtu=1280",
+	} {
+		t.Run(changes, func(t *testing.T) {
+			t.Parallel()
+			f := playLine(t, changes, 20*time.Second, Flow{Bytes: 60 << 20})
+			t.Logf("%s: carried %.1f Mbit/s", changes, f.CarriedMbit)
+			within(t, "the part of the entry's 20 Mbit/s that one transfer gets", f.CarriedMbit/20, 0.5, 1)
+		})
+	}
+}
+
+func TestChatStaysQuickAtARelayShortOfCPUOrMemory(t *testing.T) {
+	t.Parallel()
+	const length = 25 * time.Second
+	for changes, load := range map[string]Flow{
+		"exit0 cpu=1ms":       Uploads(40, 20, length),
+		"entry0 cpu=500us":    Uploads(40, 20, length),
+		"entry0 memory=24MiB": Uploads(150, 60, length),
+		"exit0 memory=24MiB":  Downloads(150, 60, length),
+	} {
+		t.Run(changes, func(t *testing.T) {
+			t.Parallel()
+			f := playLine(t, changes, length, load)
+			t.Logf("%s: carried %.1f Mbit/s, small p99 %v ms", changes, f.CarriedMbit, f.Small.P99)
+			within(t, "the small messages' p99 in ms", float64(f.Small.P99), 0, 1500)
+			within(t, "the goodput in Mbit/s", f.CarriedMbit, 2.5, 20)
+		})
+	}
+}
