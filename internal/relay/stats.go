@@ -90,7 +90,8 @@ func (r *Relay) Stats() (s Stats) {
 		s.CellsResent, s.Drops.ReorderCache = r.memory.Resent, r.memory.Discarded
 	})
 	s.BytesIn, s.BytesOut, s.PacketsResent = links.BytesIn, links.BytesOut, links.Resent
-	s.Drops.MalformedPackets, s.Drops.Handshakes = links.Malformed, links.HandshakesShed
+	s.Drops.MalformedPackets = links.Malformed
+	s.Drops.Handshakes += links.HandshakesShed
 	s.Drops.QueueFull += links.Dropped
 	return s
 }
