@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -146,7 +147,8 @@ func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame
 		if f.ReplyAt > 0 && !traffic.Sleep(s.finish, time.Until(s.zero().Add(f.ReplyAt))) {
 			return nil
 		}
-		if _, err := s.inbox.Reply(ctx, to, f.Answer(time.Since(s.zero())), strconv.Itoa(int(f.Number))); err != nil {
+		_, err := s.inbox.Reply(ctx, to, f.Answer(time.Since(s.zero())), strconv.Itoa(int(f.Number)))
+		if err != nil && !errors.Is(err, inbox.ErrConflict) { // an earlier life's answer holds another time
 			return err
 		}
 		s.journal.Add(journal.Event{Kind: journal.Posted, Tag: f.Tag})
