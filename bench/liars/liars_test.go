@@ -44,7 +44,8 @@ func startTestnet(t *testing.T, running *sync.WaitGroup, ended func()) string {
 	run.Stdout, run.Stderr = os.Stdout, os.Stderr
 	running.Go(func() {
 		defer ended()
-		if err := run.Run(); err != nil {
+		const unanswered = 3 // no promise is broken, and some users are bound to meet the starvers
+		if err := run.Run(); err != nil && run.ProcessState.ExitCode() != unanswered {
 			t.Errorf("the testnet: %v", err)
 		}
 	})
