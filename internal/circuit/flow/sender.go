@@ -66,12 +66,12 @@ func (s *Stream) Writable() int {
 func (s *Stream) Write(now clock.Time, p []byte) int {
 	snd := &s.send
 	tokens := snd.chat.Refill(now, chatRate, chatBurst)
-	// A run of writes that each fill a cell is a transfer, however slowly it has to go.
+	// A backlog, or a run of writes that each fill a cell, is a transfer however slowly it has to go.
 	snd.run += len(p)
 	if len(p) < MaxSegment || now-snd.wroteAt > transferPause {
 		snd.run = len(p)
 	}
-	bulk := float64(len(p)) > tokens || snd.run > chatBurst
+	bulk := float64(len(p)) > tokens || max(snd.run, snd.unsent()*MaxSegment) > chatBurst
 	snd.conversing = float64(len(p)) <= snd.conversation.Refill(now, conversationRate, conversationBurst)
 	p = p[:min(len(p), s.Writable())]
 	snd.conversation.Take(len(p))
