@@ -28,6 +28,7 @@ On a 10 Mbit/s line in virtual time (`routes_test.go` in `internal/lab/circuitte
 | **If held back for under a tenth, or a tenth faster** | 1.29 against 1.58 Mbit/s in the first minute, which is the price of two trials. The throttle was left in 40 of 40. |
 
 A link starts its rate anew on a new route. Doing so after a lost trial too cost a 2 MB upload behind a policer about 200 kB.
+A wasted trial still costs that upload 300 kB. Discarding the tunnel's unsent bytes at its end saved nothing.
 
 **Wrong guesses.** That a link is worth watching only while cells arrive: a path that drops large packets delivers
 none, only pings with gaps between them. And that 1,280-byte links were enough for an MTU of 1,280: with no ICMP, no file arrived
