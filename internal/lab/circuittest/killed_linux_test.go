@@ -20,7 +20,7 @@ func TestKilledExitResetsItsDestinations(t *testing.T) {
 	})
 	s, _ := n.newSession()
 	t.Run("while the exit lives", func(living *testing.T) { // its end kills the process
-		startExit(living, n.Nodes[1])
+		startProcess(living, n.Nodes[1])
 		var conn *client.Conn
 		eventually(living, "a circuit is up", func() bool {
 			conn = dial(t, s, address, client.DialOptions{})

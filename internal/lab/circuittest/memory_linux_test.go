@@ -27,10 +27,10 @@ import (
 	"lanternpost/internal/transport/udp"
 )
 
-const exitVariable = "LANTERNPOST_TEST_EXIT"
+const relayVariable = "LANTERNPOST_TEST_RELAY"
 
-// exitOrder makes the test binary run as an exit.
-type exitOrder struct {
+// relayOrder makes the test binary run as a relay.
+type relayOrder struct {
 	Seed, OnionKey [32]byte
 	Addr           netip.AddrPort
 	Spec           struct{ Bandwidth, Memory int64 }
@@ -38,20 +38,20 @@ type exitOrder struct {
 }
 
 func TestMain(m *testing.M) {
-	if order := os.Getenv(exitVariable); order != "" {
-		runExit(order)
+	if order := os.Getenv(relayVariable); order != "" {
+		runRelay(order)
 		return
 	}
 	m.Run()
 }
 
-// runExit prints its Stats for each byte of input, until that ends.
-func runExit(text string) {
-	var order exitOrder
+// runRelay prints its Stats for each byte of input, until that ends.
+func runRelay(text string) {
+	var order relayOrder
 	testkit.Must(0, json.Unmarshal([]byte(text), &order))
 	debug.SetMemoryLimit(relay.RuntimeMemory(order.Spec.Memory))
 	r := testkit.Must(relay.New(relay.Config{
-		Identity: keys.FromSeed(order.Seed), Socket: testkit.Must(udp.Listen(order.Addr)),
+		Identity: keys.FromSeed(order.Seed), Socket: testkit.Must(udp.ListenDedicated(order.Addr)),
 		Bandwidth: order.Spec.Bandwidth, Memory: order.Spec.Memory, Directory: directory.Fixed(testkit.Must(consensus.Decode(order.Consensus))),
 		FirstRun: true, MayExit: true, AllowPrivate: []netip.Prefix{netip.PrefixFrom(loopback.Addr(), 32)},
 	}))
@@ -62,16 +62,16 @@ func runExit(text string) {
 	}
 }
 
-// startExit runs an absent exit as a process. look returns its Stats, and its peak
+// startProcess runs an absent relay as a process. look returns its Stats, and its peak
 // resident memory.
-func startExit(t *testing.T, node *Node) (look func() (relay.Stats, int64)) {
-	order := exitOrder{
+func startProcess(t *testing.T, node *Node) (look func() (relay.Stats, int64)) {
+	order := relayOrder{
 		Seed: [32]byte(node.identity.Ed25519().Seed()), OnionKey: node.onion.Secret, Addr: node.Listed.Addr,
 		Consensus: node.network.Directory.Current().Encode(),
 	}
 	order.Spec.Bandwidth, order.Spec.Memory = int64(node.Mbit*1e6), node.Memory
 	command := exec.CommandContext(t.Context(), os.Args[0])
-	command.Env, command.Stderr = append(os.Environ(), exitVariable+"="+string(testkit.Must(json.Marshal(order)))), os.Stderr
+	command.Env, command.Stderr = append(os.Environ(), relayVariable+"="+string(testkit.Must(json.Marshal(order)))), os.Stderr
 	in, out := testkit.Must(command.StdinPipe()), json.NewDecoder(testkit.Must(command.StdoutPipe()))
 	testkit.Must(0, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
@@ -113,7 +113,7 @@ func TestExitProcessKeepsToItsMemoryUnderHostileClients(t *testing.T) {
 	specs := Standard(100, 1)
 	specs[1].Absent, specs[1].Memory, specs[1].Mbit = true, memory, 50
 	n := Start(t, specs)
-	look := startExit(t, n.Nodes[1])
+	look := startProcess(t, n.Nodes[1])
 	flood := n.Serve(func(c *net.TCPConn) {
 		_, _ = c.SetReadBuffer(4096), c.SetWriteBuffer(16<<10)
 		for chunk := make([]byte, 8<<10); ; {
