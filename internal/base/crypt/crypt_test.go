@@ -36,7 +36,7 @@ func TestKeyOpensOnlyWhatItSealed(t *testing.T) {
 		text, counter := rapid.SliceOf(rapid.Byte()).Draw(t, "text"), rapid.Uint64().Draw(t, "counter")
 		key, header := NewKey(NewSecret()), []byte("header")
 		sealed := key.Seal(counter, bytes.Clone(text), header)
-		key.Rest()
+		key.Shrink()
 		if got, ok := key.Open(counter, bytes.Clone(sealed), header); !ok || !bytes.Equal(got, text) {
 			t.Fatal("it did not open")
 		}

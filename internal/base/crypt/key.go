@@ -39,7 +39,7 @@ func (Secret) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[secret]")
 type Key struct {
 	secret Secret
 	nonce  [12]byte    // here, so that it is not allocated for each text
-	aead   cipher.AEAD // nil while the key rests
+	aead   cipher.AEAD // nil until its next use, after Shrink
 }
 
 // NewKey returns the key for secret.
@@ -47,12 +47,12 @@ func NewKey(secret Secret) Key { return Key{secret: secret} }
 
 // Seal encrypts text and appends the tag, for which text should have capacity.
 func (k *Key) Seal(counter uint64, text, header []byte) []byte {
-	return k.wake(counter).Seal(text[:0], k.nonce[:], text, header)
+	return k.ready(counter).Seal(text[:0], k.nonce[:], text, header)
 }
 
 // Open is the inverse of Seal. A failure destroys sealed.
 func (k *Key) Open(counter uint64, sealed, header []byte) (text []byte, ok bool) {
-	text, err := k.wake(counter).Open(sealed[:0], k.nonce[:], sealed, header)
+	text, err := k.ready(counter).Open(sealed[:0], k.nonce[:], sealed, header)
 	return text, err == nil
 }
 
@@ -62,11 +62,11 @@ func (k *Key) Next() Key {
 	return NewKey(Secret(k.Seal(math.MaxUint64, make([]byte, len(Secret{})), nil)))
 }
 
-// Rest frees the expanded key, which is ten times the size of the rest, until
+// Shrink frees the expanded key, which is ten times the size of the rest, until
 // its next use.
-func (k *Key) Rest() { k.aead = nil }
+func (k *Key) Shrink() { k.aead = nil }
 
-func (k *Key) wake(counter uint64) cipher.AEAD {
+func (k *Key) ready(counter uint64) cipher.AEAD {
 	if k.aead == nil {
 		k.aead = must(cipher.NewGCM(must(aes.NewCipher(k.secret[:]))))
 	}

@@ -33,8 +33,8 @@ func (d *Deque[T]) Pop() (item T) {
 	return item
 }
 
-// Rest frees the memory of an empty deque.
-func (d *Deque[T]) Rest() {
+// Shrink frees the memory of an empty deque.
+func (d *Deque[T]) Shrink() {
 	if d.size == 0 {
 		*d = Deque[T]{}
 	}

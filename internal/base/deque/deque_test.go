@@ -16,7 +16,7 @@ func TestDequeMatchesASlice(t *testing.T) {
 				d.Push(i)
 				model = append(model, i)
 			case op == 3:
-				d.Rest()
+				d.Shrink()
 			case len(model) > 0:
 				if got := d.Pop(); got != model[0] {
 					t.Fatalf("popped %d, want %d", got, model[0])

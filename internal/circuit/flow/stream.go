@@ -241,7 +241,7 @@ func (s *Stream) LegCells(slot int) (sent, received uint64) {
 // Shrink gives back the memory of an idle stream, and the cache behind a gap that
 // the sender is not filling.
 func (s *Stream) Shrink(now clock.Time) {
-	s.send.segments.Rest()
+	s.send.segments.Shrink()
 	if now-s.recv.advancedAt > maxGapAge {
 		s.dropCache()
 	}

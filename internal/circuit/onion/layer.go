@@ -56,7 +56,7 @@ func (s *Sealer) Seal(c *cell.Cell) bool {
 }
 
 // Shrink frees memory until the next use.
-func (s *Sealer) Shrink() { s.key.Rest() }
+func (s *Sealer) Shrink() { s.key.Shrink() }
 
 // Opener removes one layer.
 type Opener struct {
@@ -94,7 +94,7 @@ func (o *Opener) Counts() (opened, sealed int) {
 }
 
 // Shrink frees memory until the next use.
-func (o *Opener) Shrink() { o.key.Rest() }
+func (o *Opener) Shrink() { o.key.Shrink() }
 
 // IsEarly reports whether c's outermost layer is sealed with an early key.
 func IsEarly(c *cell.Cell) bool { return c.Len() >= LayerSize && be.Uint32(c.Body())&earlyBit != 0 }

@@ -170,10 +170,10 @@ func (l *Link) sweep(now clock.Time) {
 	case l.IdleLimit > 0 && now-l.heardAt > l.IdleLimit:
 		l.Close()
 	case unused > SweepPeriod:
-		l.in.key.Rest()
-		l.out.key.Rest()
+		l.in.key.Shrink()
+		l.out.key.Shrink()
 		l.in.previous = nil
-		l.repair.flight.Rest()
+		l.repair.flight.Shrink()
 	}
 }
 
