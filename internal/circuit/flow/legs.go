@@ -74,9 +74,8 @@ func (l *leg) queueAt(now clock.Time) time.Duration {
 
 // report takes the delays in an acknowledgement, which itself took back. It returns
 // whether a leg should be timed again.
-func (ls *legs) report(now clock.Time, a *ack, cells [split.Legs]int, back uint16) (doubtful bool) {
+func (ls *legs) report(now clock.Time, a *ack, back uint16) (doubtful bool) {
 	var queues, trips, slowest, count time.Duration
-	weights := 0
 	for slot := range ls.each {
 		if a.timed>>slot&1 == 0 {
 			continue
@@ -99,12 +98,10 @@ func (ls *legs) report(now clock.Time, a *ack, cells [split.Legs]int, back uint1
 		if queue > jammedQueue {
 			l.jammedUntil, ls.lostSize = now+slowMemory+min(queue, slowMemory), 0
 		}
-		weight := max(cells[slot], 1) // a slow leg's backlog says little of the stream's
-		queues, weights = queues+time.Duration(weight)*queue, weights+weight
-		trips, slowest, count = trips+trip, max(slowest, trip), count+1
+		queues, trips, slowest, count = queues+queue, trips+trip, max(slowest, trip), count+1
 	}
 	if count > 0 {
-		ls.queue, ls.roundTrip = queues/time.Duration(weights), trips/count
+		ls.queue, ls.roundTrip = queues/count, trips/count
 		ls.checkJam(now)
 		fade := min(1.0/8, float64(now-ls.reportedAt)/float64(slowMemory))
 		ls.slowest, ls.reportedAt = max(slowest, ls.slowest-time.Duration(fade*float64(ls.slowest-slowest))), now

@@ -107,19 +107,15 @@ func (s *Stream) accept(now clock.Time, f *frame) bool {
 	if f.flags&hasAck == 0 {
 		return true
 	}
-	var cells [split.Legs]int // delivered since the last acknowledgement
-	for slot, count := range f.ack.counts {
-		cells[slot] = int(max(int8(count-uint8(s.delivered[slot])), 0))
-	}
-	if s.legs.report(now, &f.ack, cells, uint16(s.stamp(now)-f.stamp)) {
+	if s.legs.report(now, &f.ack, uint16(s.stamp(now)-f.stamp)) {
 		s.Ping()
 	}
 	if int32(f.stamp-s.ackStamp) < 0 {
 		return true // overtaken by a newer one
 	}
 	s.ackStamp = f.stamp
-	for slot, n := range cells {
-		s.delivered[slot] += uint64(n)
+	for slot, count := range f.ack.counts {
+		s.delivered[slot] += uint64(max(int8(count-uint8(s.delivered[slot])), 0))
 	}
 	return s.onAck(now, &f.ack)
 }
