@@ -119,7 +119,7 @@ func (c *Conn) checkLegs(now clock.Time) {
 	}
 	answered, limit := now-c.Stream.HeardAt() < legPatience/2, legPatience
 	if c.slowAt != 0 && now-c.slowAt < patience { // a loaded path has few pings to clear a leg with
-		limit = patience
+		limit = min(max(limit, 10*c.Stream.Patience()-legPatience), patience)
 	}
 	for slot := range c.path.Legs {
 		l, suspectSince := &c.legs[slot], c.Stream.SuspectSince(slot)
