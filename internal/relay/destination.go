@@ -38,13 +38,29 @@ func (x *exitCircuit) connect() {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, connectTimeout)
 	d.begun, d.cancel = true, cancel
-	address := x.request.Destination
+	address, persist := x.request.Destination, x.request.Persist
 	x.request.Destination = ""
 	r.workers.Go(func() {
 		defer cancel()
-		conn, err := r.config.Dial(ctx, address)
+		conn, err := r.dialDestination(ctx, address, persist)
 		r.locked(func() { x.connected(conn, err) })
 	})
+}
+
+// dialDestination runs without the lock.
+func (r *Relay) dialDestination(ctx context.Context, address string, persist bool) (TCPConn, error) {
+	const leastGap, limit = 200 * time.Millisecond, 5 * time.Second
+	for began := time.Now(); ; {
+		conn, err := r.config.Dial(ctx, address)
+		if err == nil || !persist || time.Since(began) > limit || errors.Is(err, reason.NotAllowed) || errors.As(err, new(*net.DNSError)) {
+			return conn, err
+		}
+		select {
+		case <-time.After(max(leastGap, time.Since(began)/8)):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
 }
 
 func (x *exitCircuit) connected(conn TCPConn, err error) {

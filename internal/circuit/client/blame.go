@@ -16,6 +16,8 @@ const (
 	mostDelay = time.Minute
 	// This many unacknowledged cells are a transfer, which may just be slow.
 	transferCells = 8
+	// A connection that breaks after this long is no word against its exit: inboxes restart.
+	servedLong = 5 * time.Second
 	// An exit answers a circuit's closing with at most this many frames.
 	closingFrames = 3
 )
@@ -80,7 +82,8 @@ func (c *Conn) Slow() (slow bool) {
 func (c *Conn) BlameExit(timedOut bool) {
 	_ = c.Close() // it cannot fail
 	c.client.locked(func() {
-		if !c.accepted || c.closing.slow { // a build judges itself, and slow is not dead
+		restarted := !timedOut && c.Stream.Begun() && c.age() > servedLong
+		if !c.accepted || c.closing.slow || restarted { // a build judges itself, and slow is not dead
 			return
 		}
 		c.giveUpExit(path.Destination)

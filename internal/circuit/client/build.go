@@ -59,7 +59,9 @@ func (c *Conn) start(now clock.Time) {
 	}
 	exit := c.client.listed(&c.path.Exit)
 	named := onion.EpochForExit(doc, c.client.directory.Now(), c.client.random.Float64())
-	build, err := onion.Start(exit.ID, exit.OnionKey, onion.Request{Epoch: named, Destination: c.address, Short: allShort(doc.Destinations)})
+	request := onion.Request{Epoch: named, Destination: c.address, Short: allShort(doc.Destinations)}
+	request.Persist = c.impatient && c.term != nil && c.term.Retries(exit.ID) // one build then outlasts an inbox's restart
+	build, err := onion.Start(exit.ID, exit.OnionKey, request)
 	if err != nil || c.guard.connect() != nil {
 		c.fail(reason.NoPath)
 		return
@@ -218,7 +220,11 @@ func (c *Conn) receiveFrame(in *cell.Cell, slot int, first bool) {
 		c.answerable = c.guard
 	}
 	now, bulk, unacknowledged := c.client.endpoint.Now(), in.Bulk, c.Stream.Unacknowledged()
+	begun := c.Stream.Begun()
 	c.Receive(in, slot, first)
+	if c.term != nil && !begun && c.Stream.Begun() {
+		c.term.Reached(c.path.Exit.ID)
+	}
 	if c.Stream.Unacknowledged() < unacknowledged {
 		c.noteProgress(now)
 	}
@@ -320,6 +326,7 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 		c.tentative = true
 		if c.term != nil {
 			c.term.tentativeUntil = now + patience
+			c.term.Overloaded(c.client.directory.Now())
 		}
 	default:
 		c.restartAt = clock.Never

@@ -16,7 +16,7 @@ const (
 
 	noiseSize   = crypt.PublicSize + crypt.TagSize
 	tokenSize   = 16
-	requestSize = 8 + 32 + 1 + MaxDestination
+	requestSize = 8 + 32 + 1 + 1 + MaxDestination
 	helloSize   = noiseSize + requestSize
 	// JoinSize is the body of a Join cell, unless it is short.
 	JoinSize = 6 + tokenSize + helloSize
@@ -37,13 +37,15 @@ func prologue(role string, relay keys.ID) []byte {
 	return append([]byte("lanternpost circuit 2 "+role), relay[:]...)
 }
 
-// Request is what only the exit is told. Nothing in it differs between users but the destination.
+// Request is what only the exit is told. Nothing in it tells one user from another.
 type Request struct {
 	Epoch       uint64 // see EpochForExit
 	Destination string
 	// Short says that the network allows no destination over ShortDestination, so less padding hides it.
-	Short  bool
-	secret crypt.Secret
+	Short bool
+	// Persist asks the exit to keep trying a destination that does not take the connection.
+	Persist bool
+	secret  crypt.Secret
 }
 
 // Leg names one of a circuit's legs. A replacement has a higher generation.
@@ -131,7 +133,7 @@ func Start(exit keys.ID, onionKey [32]byte, r Request) (*Circuit, error) {
 	c := &Circuit{exit: exit, request: r, forward: crypt.NewSecret(), Inner: newEarlySealer(r.EarlyKey())}
 	c.Outer, c.Exit.handshake = NewSealer(c.forward), crypt.Initiate(prologue("exit", exit), nil, onionKey)
 	payload := be.AppendUint64(make([]byte, 0, requestSize), r.Epoch)
-	payload = append(append(append(payload, r.secret[:]...), byte(len(r.Destination))), r.Destination...)
+	payload = append(append(append(payload, r.secret[:]...), flag(r.Persist, 1), byte(len(r.Destination))), r.Destination...)
 	payload = payload[:requestSize]
 	if r.Short && len(r.Destination) <= ShortDestination {
 		payload = payload[:requestSize-MaxDestination+ShortDestination]
@@ -189,11 +191,11 @@ func (r *Responder) OpenJoin(j *Join) (Request, Answer, error) {
 	if err != nil {
 		return Request{}, answer, err
 	}
-	room := text[41:]
-	if int(text[40]) > len(room) {
+	room := text[42:]
+	if int(text[41]) > len(room) {
 		return Request{}, answer, ErrMalformed
 	}
-	return Request{be.Uint64(text), string(room[:text[40]]), len(room) == ShortDestination, crypt.Secret(text[8:])}, answer, nil
+	return Request{be.Uint64(text), string(room[:text[41]]), len(room) == ShortDestination, text[40] != 0, crypt.Secret(text[8:])}, answer, nil
 }
 
 func (r *Responder) open(role string, message []byte) ([]byte, Answer, error) {

@@ -1,6 +1,7 @@
 package path
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	TermLife = 10 * time.Minute
 	// A destination that is down costs a redraw at most this often.
 	destinationGap = 4 * time.Second
+	// An exit that was gone is tried again at most this often.
+	absenceGap = 15 * time.Second
 	// Attempts that are further apart than this are not one wait.
 	attemptGap = 2 * time.Minute
 	maxAvoided = 16
@@ -46,7 +49,9 @@ type Term struct {
 
 	credited, charged []keys.ID // exits
 	exits, middles    []keys.ID // given up, oldest first
+	gone              []keys.ID // those of the exits that had witnesses
 	failing           *failure  // of the present exit, until a redraw is allowed
+	home              keys.ID   // the first exit that could not reach the destination
 	movedAt           time.Time
 
 	exitStandbyUsed, deliveryStandbyUsed bool
@@ -93,8 +98,8 @@ func (t *Term) Path(doc *consensus.Document, entry consensus.Relay, now time.Tim
 		t.waitingSince = now
 	}
 	t.attemptedAt = now
-	if t.failing != nil && t.mayMove(now, redraws) {
-		t.exits, t.failing, t.movedAt = avoiding(t.exits, t.failing.exit), nil, now
+	if t.failing != nil {
+		t.move(now, redraws)
 	}
 	// In a small network every candidate may have failed. Those that did so first are tried again.
 	for exits := t.exits; ; exits = exits[1:] {
@@ -120,6 +125,50 @@ func (t *Term) pathAvoiding(doc *consensus.Document, entry consensus.Relay, exit
 	}
 	return p, nil
 }
+
+// move leaves the failing exit for the next, or else for the first that could not reach the
+// destination. When that is only down, its users so stay spread over the exits by weight.
+func (t *Term) move(now time.Time, redraws *Budget) {
+	failed := *t.failing
+	switch {
+	case failed.evidence == Destination:
+		t.home = cmp.Or(t.home, failed.exit)
+	case failed.exit == t.home:
+		t.home = keys.ID{}
+	}
+	if failed.evidence == Witnessed {
+		t.gone = avoiding(t.gone, failed.exit)
+	}
+	switch {
+	case t.mayMove(now, redraws):
+		t.exits, t.failing, t.movedAt = avoiding(t.exits, failed.exit), nil, now
+	case failed.evidence == Destination && failed.exit != t.home:
+		others := slices.DeleteFunc(t.exits, func(exit keys.ID) bool { return exit == t.home })
+		t.exits, t.failing = avoiding(others, failed.exit), nil
+	}
+}
+
+// Reached notes that an exit has connected to the destination after all.
+func (t *Term) Reached(exit keys.ID) {
+	if t.failing != nil && *t.failing == (failure{exit, Destination}) {
+		t.failing = nil
+	}
+	if exit == t.home {
+		t.home = keys.ID{}
+	}
+}
+
+// Overloaded notes that a standby has refused for load. The exits that were gone may be
+// back by now, and trying them again is no new draw.
+func (t *Term) Overloaded(now time.Time) {
+	if len(t.gone) > 0 && now.Sub(t.movedAt).Abs() > absenceGap {
+		t.exits = slices.DeleteFunc(t.exits, func(exit keys.ID) bool { return slices.Contains(t.gone, exit) })
+		t.gone = nil
+	}
+}
+
+// Retries reports whether an exit is being asked again for a destination that it could not reach.
+func (t *Term) Retries(exit keys.ID) bool { return exit == t.home }
 
 func (t *Term) mayMove(now time.Time, redraws *Budget) bool {
 	switch {

@@ -324,3 +324,25 @@ func TestLyingMiddlesBuyAnEntryFewDraws(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestTermGoesBackToAnExitThatWasGoneWhenItsStandbyIsFull(t *testing.T) {
+	doc, now, term := twentyExits(), time.Unix(1e9, 0), NewTerm(Seed{})
+	exitAfter := func(wait time.Duration) keys.ID {
+		now = now.Add(wait)
+		term.Overloaded(now)
+		p, _ := term.Path(doc, doc.Relays[0], now, new(Budget))
+		return p.Exit.ID
+	}
+	first := exitAfter(0)
+	if exitAfter(time.Minute) != first {
+		t.Fatal("load caused a draw")
+	}
+	term.Failed(first, Witnessed, now, new(Score))
+	standby := exitAfter(0)
+	if standby == first || exitAfter(time.Second) != standby || exitAfter(absenceGap) != first {
+		t.Fatal("the first exit was not tried again in time")
+	}
+	if term.Failed(first, Witnessed, now, new(Score)); exitAfter(0) != standby {
+		t.Error("going back caused a draw")
+	}
+}

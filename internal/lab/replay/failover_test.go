@@ -192,3 +192,21 @@ func TestCongestionAtFullLoad(t *testing.T) {
 		})
 	}
 }
+
+// Every stream's first exit fails to reach the inbox, and the small one is most streams' standby.
+func TestInboxRestartNeitherMovesNorMultipliesCircuits(t *testing.T) {
+	t.Parallel()
+	const users, end = 60, 16 * time.Second
+	s := Small{Exits: 2, Mbit: 40}.With(Flow{Users: users, Bytes: 1000, Gap: time.Second / 2, To: end})
+	s.Hosts[2].Mbit = 2 // the second exit
+	log := newCircuitLog(0)
+	r := PlayMessages(t, Config{Scenario: s, Log: log, Changes: []string{"3s-8s destination0 kill"}})
+	failed, after := 0, r.Between(12*time.Second, end)
+	for _, count := range log.events {
+		failed += count
+	}
+	t.Logf("the longest wait was %v ms, after %d circuits; the small exit then sent %.2f Mbit/s", r.Small.Max, failed, after.Link("exit1").UpMbit)
+	if r.Small.Max > 7000 || failed > 4*users || after.Link("exit1").UpMbit > after.Link("exit0").UpMbit/3 || len(r.Violations) > 0 {
+		t.Errorf("violations: %v", r.Violations)
+	}
+}
