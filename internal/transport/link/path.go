@@ -33,6 +33,7 @@ type path struct {
 	voter    pace.Voter
 	// shortened is how many packets a train has lost of its length. Some paths drop trains whole.
 	shortened  float32
+	offload    offload
 	lostInARow int
 	outageAt   clock.Time
 }

@@ -43,6 +43,7 @@ type sentPacket struct {
 	ackDue  clock.Time // plus a round trip
 	size    int
 	echo    [echoSize]byte
+	inTrain bool
 }
 
 // count adds a packet's cells to those in flight, or with a sign of -1 takes them away.
@@ -108,6 +109,7 @@ func (l *Link) onReport(r *report, newest bool) {
 			lateSince = p.at
 		}
 		l.delivered(p.size)
+		l.path.offload.delivered(p.inTrain)
 		rep.count(&p.cells, -1)
 		l.release(&p.cells)
 	}
@@ -145,6 +147,7 @@ func (l *Link) settle() {
 			}
 			rep.lastLost, rep.newestLost = p.counter, p.counter
 			l.path.lostInARow++
+			l.path.offload.lost(p.inTrain)
 			l.resend(p)
 		} else {
 			l.endLosses()

@@ -212,7 +212,10 @@ func (l *Link) sendPacket(class Class) int {
 	}
 	size := l.launch(cells)
 	out.buckets[class].Take(size)
-	l.endpoint.outbox[len(l.endpoint.outbox)-1].Train = train >= 2*MaxPacket
+	if train >= 2*MaxPacket && l.path.offload.take() {
+		l.endpoint.outbox[len(l.endpoint.outbox)-1].Train = true
+		l.repair.flight.At(l.repair.flight.Len() - 1).inTrain = true
+	}
 	return size
 }
 
@@ -258,7 +261,7 @@ func (l *Link) launch(cells cell.FIFO) (size int) {
 	l.traffic.Sent++
 	now := l.endpoint.now
 	wait := ackWait(cells.Front().Bulk, l.out.held, l.out.counter, l.repair.newestLost)
-	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + wait, size, l.out.echo})
+	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + wait, size, l.out.echo, false})
 	l.wakeBy(l.repair.probeAt())
 	return size
 }

@@ -157,7 +157,7 @@ func (s *Socket) Write(batch []udp.Datagram) {
 	s.mu.Lock()
 	s.sweep(now)
 	for _, d := range batch {
-		s.send(s.peer(d.Addr, now), d.Data, now)
+		s.send(s.peer(d.Addr, now), d.Data, d.Train, now)
 	}
 	s.mu.Unlock()
 	if len(s.direct) > 0 {
@@ -166,7 +166,7 @@ func (s *Socket) Write(batch []udp.Datagram) {
 }
 
 // send queues a datagram on the peer's tunnel, or in direct, or both. It needs mu.
-func (s *Socket) send(p *peer, data []byte, now time.Time) {
+func (s *Socket) send(p *peer, data []byte, train bool, now time.Time) {
 	p.writtenAt = now
 	copies := p.copies(now, p.tunnel == nil)
 	if copies {
@@ -184,7 +184,7 @@ func (s *Socket) send(p *peer, data []byte, now time.Time) {
 			s.direct = append(s.direct, udp.Datagram{Addr: addr, Data: data})
 		}
 	case !p.tunnelled:
-		s.direct = append(s.direct, udp.Datagram{Addr: p.udp, Data: data})
+		s.direct = append(s.direct, udp.Datagram{Addr: p.udp, Data: data, Train: train})
 	}
 }
 
