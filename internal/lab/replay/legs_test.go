@@ -57,7 +57,7 @@ func TestFirstFlightTakesTheNearestMiddleAlone(t *testing.T) {
 
 // A message and its receipt take five packets from relays.
 func TestAcknowledgementsRideWithChat(t *testing.T) {
-	r := Play(t, Config{Scenario: Small{}.With(Flow{Bytes: 300, Gap: 100 * time.Millisecond, To: 2 * time.Minute})})
+	r := Play(t, Config{Scenario: Small{}.With(Flow{Bytes: 300, Gap: 100 * time.Millisecond, To: 10 * time.Minute})})
 	within(t, "the relays' packets for a message", r.PacketsPerMessage, 5, 8.6)
 }
 

@@ -15,7 +15,7 @@ const (
 	// An acknowledgement waits for a ride, or for ackPackets. It waits less if the sender needs a new
 	// grant, or if a loss is likely: the link is new, or has lost one of its last cleanPackets.
 	ackDelay, longAckDelay               = 15 * time.Millisecond, 120 * time.Millisecond
-	ackPackets, newPackets, cleanPackets = 12, 32, 1024
+	ackPackets, newPackets, cleanPackets = 12, 256, 1024
 	// Packets that are missing after this long a silence were lost to an outage.
 	outageSilence = 300 * time.Millisecond
 	// Over delaySpan clocks drift a few milliseconds, and a queue seldom stands throughout.
