@@ -16,6 +16,8 @@ type clientFlags struct {
 	StateDir   string `xor:"state" type:"path" placeholder:"DIR" help:"Where to keep the consensus and the choice of entry. Default: under your configuration folder."`
 	MemoryOnly bool   `xor:"state" help:"Keep neither on disk. Each start then draws a new entry, which is less anonymous."`
 	Proxy      string `placeholder:"URL" help:"An HTTP or SOCKS5 proxy for all traffic, or \"direct\". Default: HTTPS_PROXY, ALL_PROXY or HTTP_PROXY."`
+
+	crowded bool // it serves so many users that saving CPU is worth a few milliseconds
 }
 
 // open starts a client. stop shows any warning about its entry, closes it, and frees its state folder for `forget`.
@@ -25,7 +27,7 @@ func (f clientFlags) open(logger *slog.Logger) (client *lanternpost.Client, stop
 		return nil, nil, fmt.Errorf("network file: %w", err)
 	}
 	cfg.Logger, cfg.StateDir, cfg.Proxy = logger, f.StateDir, f.Proxy
-	rig.Of(&cfg).Dedicated = true
+	rig.Of(&cfg).Dedicated = f.crowded
 	release := func() error { return nil }
 	if !f.MemoryOnly {
 		if cfg.StateDir == "" {

@@ -30,6 +30,7 @@ func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	defer listener.Close()
 	runtime.GOMAXPROCS(1) // all circuits share one loop, so more threads only spin
+	c.crowded = c.Gateway
 	client, stop, err := c.open(logger)
 	if err != nil {
 		return err
