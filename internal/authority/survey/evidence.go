@@ -9,8 +9,8 @@ const (
 	// A finding's strict reading is the mean of this part of a relay's pairs, from the
 	// worst up. Its best reading is that of the last pair in bestPart.
 	strictPart, bestPart = 0.4, 0.9
-	// A pair is the peer's fault if blameRatio times as many of the peer's pairs did no better,
-	// give or take sameFill. A founding has no history to fall back on, and goes by majority.
+	// A pair is the peer's fault if the part of the peer's pairs that did no better, give or take sameFill,
+	// is blameRatio times the relay's own and strictPart. A founding has no history to fall back on, and goes by majority.
 	blameRatio, foundingBlameRatio, sameFill = 1.5, 1.1, 0.04
 	// A drill is disputed if this part of the network is confirmed by best readings but not by strict ones.
 	disputedShare = 1.0 / 32
@@ -116,7 +116,7 @@ func (d *Drill) judge(counts []Count, chatShare, blame float64) []finding {
 		_, best := list.lowest(bestPart)
 		// A pair that is far more usual for the peer shows the peer's limit. It counts as the next better one.
 		for k := len(list) - 2; k >= 0; k-- {
-			if f := fills[i][k]; ranks[f.pair][1-f.side] >= blame*ranks[f.pair][f.side] {
+			if f := fills[i][k]; ranks[f.pair][1-f.side] >= blame*max(ranks[f.pair][f.side], strictPart) {
 				list[k].value = list[k+1].value
 			}
 		}
