@@ -18,8 +18,6 @@ const (
 	// maxUnlisted bounds the addresses outside the consensus that one call can have a listed
 	// relay dial. Else one authority could aim all relays' handshakes at any host.
 	maxUnlisted = 8
-	// Chat is a flood at floodFactor times the call's limit, but within these parts of the link.
-	floodFactor, leastFlood, fullOfChat = 3, 0.5, 0.85
 )
 
 // order is a call that a relay has taken. It opens the links that its Exchange needs.
@@ -142,17 +140,10 @@ func (o *order) Wake(now clock.Time) {
 	o.endpoint.Timers.WakeBy(&o.timer, o, next)
 }
 
-// limitFlood holds chat to the call's limit if it has lately been a flood. Otherwise chat goes first,
-// even at some cost to the reading, since users would wait for most of the drill.
+// limitFlood holds chat back for the drill if it has lately been a flood. Otherwise chat always goes first.
 func (o *order) limitFlood() {
-	limit, line := float64(o.chatKbit)*1000/8, o.endpoint.Bandwidth()
-	flood := min(max(floodFactor*limit, leastFlood*line), fullOfChat*line)
-	if o.endpoint.Now() < o.floodedUntil { // the last hold has lowered the recent rates
-		flood = limit
-	}
 	in, out := o.chat.rates(o.endpoint)
-	if limit > 0 && max(in, out) > max(flood, limit) {
-		o.floodedUntil = o.exchange.countEnd() + link.SweepPeriod
+	if limit := float64(o.chatKbit) * 1000 / 8; limit > 0 && max(in, out) > limit {
 		o.endpoint.LimitChat(limit, o.exchange.countEnd())
 	}
 }

@@ -37,14 +37,13 @@ func Turn(at time.Time, epoch time.Duration, authorities int) int {
 
 // Participant is a relay's side of drills.
 type Participant struct {
-	endpoint     *link.Endpoint
-	directory    *directory.Tracker
-	self         keys.ID
-	dial         Dial
-	callers      map[[32]byte]*caller // by link key
-	orders       []*order
-	chat         chatHistory
-	floodedUntil clock.Time
+	endpoint  *link.Endpoint
+	directory *directory.Tracker
+	self      keys.ID
+	dial      Dial
+	callers   map[[32]byte]*caller // by link key
+	orders    []*order
+	chat      chatHistory
 }
 
 // caller is an authority.
