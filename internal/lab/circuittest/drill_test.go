@@ -206,7 +206,7 @@ func TestClaimedChatCountsOnlyUpToItsLimit(t *testing.T) {
 	specs := Standard(100, 1)
 	specs[0].Mbit = probedMbit
 	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
-		chat{55, 1290, 150 * time.Millisecond, true}.start(t, n) // over half of the link
+		chat{55, 1290, 120 * time.Millisecond, true}.start(t, n) // over half of the link
 		time.Sleep(2 * time.Second)
 		request := probeOf(n.Nodes[0].Listed, probedMbit)
 		request.ChatKbit = 0 // so none is held back either
