@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"math"
 	"slices"
 
 	"lanternpost/internal/authority/weights"
@@ -12,8 +13,8 @@ const (
 	// A relay is asked for margin times what it has proved. Drills are paced, so
 	// noise can only lower a reading, and without it sizes would shrink for ever.
 	margin = 1.1
-	// If the newer half of them is under this part of the older, the older are dropped.
-	fallenPart = 0.7
+	// If nearly all the newer half of them is under this part of the older, the older are dropped.
+	fallenPart = 0.75
 	// A long-term size follows the readings over about this many intervals.
 	longTermIntervals = 720
 )
@@ -23,18 +24,21 @@ type window []float64
 
 func (w *window) add(kbit float64, length int) {
 	*w = append(slices.Delete(*w, 0, max(0, len(*w)+1-length)), kbit)
-	if older := len(*w) - length/2; older >= length/4 && (*w)[older:].median() < fallenPart*(*w)[:older].median() {
+	if older := len(*w) - length/2; older >= length/4 && (*w)[older:].quantile(0.8) < fallenPart*(*w)[:older].median() {
 		*w = slices.Delete(*w, 0, older)
 	}
 }
 
 func (w window) mean() float64 { return sum(w) / float64(max(1, len(w))) }
 
-func (w window) median() float64 {
+func (w window) median() float64 { return w.quantile(0.5) }
+
+func (w window) quantile(part float64) float64 {
 	var room [windowIntervals * maxPerInterval]float64
 	ordered := append(room[:0], w...)
 	slices.Sort(ordered)
-	return (ordered[(len(w)-1)/2] + ordered[len(w)/2]) / 2
+	at, between := math.Modf(part * float64(len(w)-1))
+	return ordered[int(at)]*(1-between) + ordered[min(int(at)+1, len(w)-1)]*between
 }
 
 // level is the mean, with no reading counted above the median. Identities that take turns on a link cannot

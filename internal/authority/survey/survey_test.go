@@ -287,17 +287,20 @@ func TestBeingAwayForDrillsKeepsNoCapacity(t *testing.T) {
 	b := founded(100)
 	all := b.candidates
 	doc := b.doc
-	b.Update(all[1:], doc)
-	for end := b.now.Add(b.config.Interval); b.now.Before(end); {
-		d, wake := b.NextDrill(b.now)
-		b.now = wake
-		if d != nil {
-			b.drill(d)
+	for _, most := range []float64{0.76, 0.01} { // its part of the drills, and then a clear fall
+		b.Update(all[1:], doc)
+		for drills := 0; drills < maxPerInterval; {
+			d, wake := b.NextDrill(b.now)
+			b.now = wake
+			if d != nil {
+				b.drill(d)
+				drills++
+			}
 		}
-	}
-	b.Update(all, doc)
-	if got := b.reported(all[0].ID); got > 0.5*float64(all[0].Bandwidth) {
-		t.Errorf("it is still reported as %.0f", got)
+		b.Update(all, doc)
+		if got := b.reported(all[0].ID); got > most*float64(all[0].Bandwidth) {
+			t.Errorf("it is still reported as %.0f", got)
+		}
 	}
 }
 
