@@ -6,7 +6,7 @@ import "lanternpost/internal/base/keys"
 const (
 	// The credit is at most chatMargin times the usual share of a relay's size. Chat beyond
 	// that and floodShare is held back for the drill.
-	chatMargin, floodShare = 1.5, 0.1
+	chatMargin, floodShare, heldPart = 1.5, 0.1, 0.8
 	// A cheat can drop its chat for a drill and keep the credit. But holding everyone's
 	// chat to much less than this would set the network's 99th percentile of waits.
 	mostChat = 0.75
@@ -14,10 +14,16 @@ const (
 
 // chatLimit is the share of a relay's size beyond which its chat is a flood.
 func (s *Survey) chatLimit() float64 {
-	if !s.drilled {
+	if !s.chatKnown {
 		return 1 // until it is known what is usual
 	}
 	return chatMargin*s.usualChat + floodShare
+}
+
+// noteChat takes a drill's usual share of chat. One near the limit shows only that most relays were held back.
+func (s *Survey) noteChat(usual float64) {
+	s.chatKnown = usual < heldPart*s.chatLimit()
+	s.usualChat = min(usual, mostChat)
 }
 
 // ChatKbit is Call.ChatKbit for the authority's own probe of a relay.

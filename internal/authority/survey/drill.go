@@ -58,7 +58,7 @@ type drills struct {
 	stillDrills                    int     // in a row, in the founding, that proved little more
 	mostKbit                       float64 // the bound on a drill's sizes, which no disputed drill raises
 	claimsRefuted                  bool
-	drilled, disputed              bool
+	chatKnown, disputed            bool
 }
 
 // SetNotice changes Config.Notice.

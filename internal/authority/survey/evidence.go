@@ -136,7 +136,8 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 	}
 	blame := foundingBlameRatio
 	if s.doc != nil {
-		blame, s.usualChat, s.drilled = blameRatio, min(d.usualChat(counts), mostChat), true
+		blame = blameRatio
+		s.noteChat(d.usualChat(counts))
 	}
 	findings := d.judge(counts, min(chatMargin*s.usualChat, mostChat), blame)
 	if s.doc == nil && s.refuteClaims(d, counts, findings) {

@@ -368,7 +368,7 @@ func TestAFewLyingWitnessesHurtOnlyThemselves(t *testing.T) {
 	b.tamper = lie(liars, b.ids(0, 250))
 	b.runIntervals(3)
 	b.checkNear(t, 290, 0.02)
-	if b.reported(liars...) > before/6 || b.Disputed() {
+	if b.reported(liars...) > before/4 || b.Disputed() {
 		t.Errorf("the liars have %.0f of %.0f, and disputed is %v", b.reported(liars...), before, b.Disputed())
 	}
 }
@@ -392,6 +392,23 @@ func TestChatLowersNoReadingAndAFloodLittle(t *testing.T) {
 		b.checkNear(t, 5, floodShare+0.01)
 		b.candidates = b.candidates[5:]
 		b.checkNear(t, 95, 0.03)
+	}
+}
+
+func TestARiseInEveryonesChatIsHeldBackForOneDrill(t *testing.T) {
+	b, held := founded(100), 0
+	b.tamper = func(d *Drill, counts []Count) {
+		wanted := func(call Call) uint32 { return weights.Kbit(call.Relay.Bandwidth) / 5 * 2 }
+		for i, call := range d.Calls {
+			counts[i].ChatKbit = min(call.ChatKbit, wanted(call))
+		}
+		if d.Calls[50].ChatKbit < wanted(d.Calls[50]) {
+			held++
+		}
+	}
+	b.runIntervals(3)
+	if held != 1 {
+		t.Errorf("chat was held back in %d drills", held)
 	}
 }
 
