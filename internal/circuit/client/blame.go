@@ -12,6 +12,8 @@ import (
 const (
 	// A circuit that is closed after waiting this long has failed, whoever gave up first.
 	stallLimit = 3 * time.Second
+	// The way back is seen less well, so a path counts as slow for this long after it was.
+	slowMemory = 10 * time.Second
 	// An entry can feign slowness, so only this much of it is excused in a circuit's life.
 	mostDelay = time.Minute
 	// This many unacknowledged cells are a transfer, which may just be slow.
@@ -71,7 +73,7 @@ func (c *Conn) Slow() (slow bool) {
 	c.client.locked(func() {
 		now := c.client.endpoint.Now()
 		delay := c.delay(now)
-		slow = (delay > c.delayed || now-c.slowAt < stallLimit) && delay < mostDelay && !c.expired()
+		slow = (delay > c.delayed || c.slowAt != 0 && now-c.slowAt < slowMemory) && delay < mostDelay && !c.expired()
 	})
 	return slow
 }

@@ -77,6 +77,8 @@ func (g *guard) standsIn(preferred []*guard) bool {
 		case now-test.challengedAt > usual.answerTime():
 			test.confirmed = true
 			continue
+		default: // one ping may be lost on a full line
+			usual.askSince(now - failoverPeriod/2)
 		}
 		all = false
 	}

@@ -69,7 +69,7 @@ func (l *circuitLog) Handle(_ context.Context, r slog.Record) error {
 	case r.Message == "dials" && r.Time.Before(l.before):
 		hops := strings.Split(values["path"], " > ")
 		l.paths[values["user"]] = []string{hops[0], hops[2]}
-	case strings.HasPrefix(r.Message, "a circuit has"):
+	case strings.HasPrefix(r.Message, "a circuit has") && r.Time.Before(MessagesStart.Add(45*time.Second)): // not by the run's end
 		l.events[strings.TrimSpace(r.Message+" "+values["built"]+" "+values["error"])]++
 	}
 	return nil
