@@ -1,5 +1,7 @@
 # Congestion control
 
+This is the choice of grants and a window. [bottlenecks.md](bottlenecks.md) has the controllers that replaced the estimates described last.
+
 ## The problem
 
 No scheduler of ours sits in front of a relay's inbound link, which buffers 100 ms. A small message

@@ -1,0 +1,108 @@
+# Bottlenecks that nobody announces
+
+## The problem
+
+The first release lowered no rate for loss, or for a queue that only some peers met. On the referee's `narrow` its
+p99 was 8 to 17 s where Tor's was 2 to 3. With 750 relays on machines that dropped 4% of packets, it resent
+17 million packets and carried under half of the load. [congestion-control.md](congestion-control.md) has the
+grants and the stream's window, which stayed.
+
+Designs were compared in the [replay](../docs/replay.md), on a matrix: a 4 Mbit/s bottleneck at the exit, the entry, the client,
+each middle, a trunk or the clients' carrier; with a queue of 100 ms, one of 3 s, or a policer; under three times its
+load of uploads, downloads or chat. `TestThreeTimesABottlenecksLoadCausesNoCollapse` is what became of it. *Carried* is
+payload over the line's rate. Headers and acknowledgements cap it near 0.88 for a few transfers, and near 0.65 for chat at a relay.
+Each figure is one run.
+
+## A rate, or a window on each link
+
+Both run one controller for each link and one for each direction of a node, since a thousand links with one packet in flight
+cannot slow down alone.
+
+- **Rate from measured delivery** is commit `65faa8b`.
+- **The same with a window** is commit `6f6a424`. A link also stops at the bytes that fill the path and its target queue.
+
+| | rate | window |
+| --- | --- | --- |
+| matrix, with only the window switched: mean carried | 0.648 | 0.664 |
+| the same: light users' p99, geometric mean | 1,759 ms | 1,528 ms |
+| uploads through an entry's 3 s buffer: carried, and light users' p99 | 0.56, 5.9 s | 0.74, 0.7 s |
+| the same at the middles | 0.57, 27 s | 0.60, 2.2 s |
+| through a trunk's 3 s buffer | 0.55, 38 s | 0.65, 38 s |
+
+The window won, in deep buffers: there a rate goes on filling the queue for as long as the queue delays the news.
+Elsewhere the two were level. I expected the window to be the cure for overload, and it was a small part.
+
+## What collapsed was not the controller
+
+With either design, chat at three times a line's capacity carried 0.04 to 0.5 of it, while the line stayed full. Counting
+bytes by kind showed that two thirds were our own copies and pings.
+
+| cause | what was seen | mend |
+| --- | --- | --- |
+| A link that missed one round trip had its whole queue copied to other legs, and the copies were copied again. | An entry held 23,000 cells for 150 circuits. | Cells that have not left are moved, not copied. |
+| A stream whose legs were all suspect sent each cell on all four. | 17,000 cells within 4 s. It came back once, in a rewrite of the routing. | Only a cell that has timed out three times takes every leg. |
+| Pings came every second, however slow the path. | 45% of a full line | Their gap grows with the round trip and the silence. |
+| A timeout resent all that was old, though it was only queued. | A quarter of a download was repeats. | Only gaps and the oldest cell go, until that one is seen to pass the rest. |
+| Chat's own queue was taken for TCP's, which raised chat's target, and so the queue. | Light users' median 4 to 12 s | Each class judges a standing queue against its own target. |
+
+After these, all 18 chat cases carried 0.54 to 0.79.
+
+## Who is chat
+
+- **Demote a circuit whose chat has stood in a queue** (`65faa8b`). When a line narrowed, everyone's did. A light user then
+  had a thousandth of the line and never cleared its backlog. Light users' p99 was 13 s as a geometric mean, and medians reached 40 s.
+- **Queue chat fairly by circuit, and demote nobody** gave 5.8 s, with the same goodput. But 150 downloads that were each held to
+  14 kB/s then passed for chat, and chat's p99 went from 0.7 to 2.3 s.
+- **Kept:** fair queues, and the sender alone calls a backlog or a run of full writes bulk. Relays only cap chat's rate.
+
+## Beside TCP
+
+| line of 10 Mbit/s | first release: ours, TCP's | now |
+| --- | --- | --- |
+| a client and one flow, 100 ms of buffer | 2.6, 6.9 | 2.3, 7.1 |
+| the same with 1 s | 0.1, 9.5 | 3.8, 5.5 |
+| a trunk, four circuits and four flows, 100 ms | 0.9, 9.3 | 3.6, 5.7 |
+| the same with 1 s | 0.1, 9.3 | 1.8, 7.6 |
+| the same with 20 ms | 8.6, 0.1 | 7.6, 1.4 |
+
+The last row is the weakest. Those four circuits are eight links, and by links TCP's fair part is 3.1. A queue under
+20 ms with some loss looks like a lossy line with jitter, and treating it as congestion cut a transfer over such a line from 16 to 5 Mbit/s.
+
+- A target queue that grew to 120 ms for slow senders never found TCP's queue foreign, and we got 0.5 of 10.
+- Ignoring loss under 8% as random starved TCP outright. Loss behind a queue now always counts.
+- Learning the random loss from all traffic let a policer ratchet it up to that 8%. It is learnt only while we are not filling the line.
+  Learning it only after halving the rate was worse: TCP got 0.2 of 10.
+- The stream's window yielded to TCP's queue even when the link no longer did, so it needed the same test.
+
+## One packet size, or each path's own
+
+The first release's packets did not fit an MTU of 1,400. Now all fit 1,280. On `peak`, relays send 51.4 packets a message where they
+sent 45.6, and 4.60 wire bytes a payload byte for 4.58. That 11% of packets is the most that discovery could win back, so it was
+measured as the first release's sizes, and not built. A cell is sealed end to end and may cross any of nine links, so a circuit
+would have to probe all of them, again after each new leg, and its cell size would then tell a middle and an exit about the client's line.
+
+## Against Tor on `narrow`
+
+The referee on an idle 32-core machine, alternately, commit `58cb1ee`.
+
+| seed | p99, ours and Tor's | goodput | senders that gave up |
+| --- | --- | --- | --- |
+| 9141 | 890, 8,817 | 170.7, 175.8 | 0, 53 |
+| 9142 | 663, 2,946 | 172.4, 178.1 | 5, 35 |
+| 9143 | 682, 5,304 | 166.6, 179.7 | 4, 53 |
+
+Goodput is 3 to 7% under Tor's. In the replay the trunks run about 95% full, where a loss-based sender keeps them at 100%, and
+each Tor sender that gives up draws a new path. The rate-only design did no better: 178 against the first release's 167 on seed 773, where the window gave 169 to 185.
+
+## Wrong guesses
+
+- That the low goodput of many transfers was the controller's. It was the measure: 35 s was too short for 40 reorder caches to stop filling.
+- That a node's rate could follow a fixed part of what it delivered. The cuts compounded, and light senders stayed pinned.
+- That a late CPU must be kept apart from the path's queue. Counting it in was simpler, and took chat's p99 at a starved entry from 3.5 to 1.0 s.
+  A pause of a second costs a halving, which is regained in about as long.
+- That slow regrowth was the price of safety. A queue that has gone is proof of room, so only a policer still needs it.
+
+## Left
+
+A line that swings between 20 and 4 Mbit/s every 3 s carries 6.3 of about 10, and with a 3 s buffer 4.4. The first release carried 5.6 and 2.4.
+With three tenths of `peak`'s relays behind a trunk that flaps so, p99 is 1.8 s where it was 6.6, but goodput is 131 Mbit/s where it was 157.
