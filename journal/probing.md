@@ -1,7 +1,55 @@
 # Probing on real processes
 
 **Problem.** Authorities must measure within a tenth under load, without disturbing users or each
-other, and found a network in seconds. docs/directory.md has the current figures and their commands.
+other, and found a network in seconds. docs/measuring.md has the current figures and their commands, and measurement.md why there are drills.
+
+## A probe proves only the outbound link
+
+Echoes and filler went with commit 59c1af2: a probe is now a drill with one pair. At first padding went both ways, and the reading was the lower
+direction. With chat filling the relay's link, that gave as little as 0.65, in about one run of 60, always from the inbound side. That side was only the
+relay's word, so it stopped no cheat. Without it the same workloads read 0.92 to 1.00 in 120 runs. Drills still test both directions.
+
+## Chat during a drill
+
+We wanted under 5% on chat's p99, and no wait over 1 s. We missed both. These figures are from the replay with one real prober and survey added:
+24 relays with only chat at load 0.4, and a drill of 0.5 s every 7.5 s. Paths differ between runs, so each compares
+all messages with those of the same run that were sent over 1.5 s from a drill. Two seeds each.
+
+First, chat queued behind padding on inbound links. Peers sent at the full rate until word of the relay's room reached them, and the room left out
+an exit's TCP. Mending both (fb74c13) took a message's median extra wait in a drill from 210 to 90 ms, on one seed with chat never held.
+Leaving chat a fifth more room took it to 27 ms, but made the drill disputed.
+
+The rest comes from holding chat to the call's limit, which the fastest middles pass.
+
+| a relay holds its chat | p99 rises by | longest wait | lowest tenth of the readings | a flood of chat leaves a probe |
+| --- | --- | --- | --- | --- |
+| whenever it has passed the limit, which we kept | 38%, 40% | 2.0, 1.4 s | 0.76, 0.85 | 0.92 to 1.00 |
+| only at three times the limit, and 50 to 85% of the link (b56ae44) | 35%, 38% | 1.7, 1.5 s | 0.65, 0.80 | as little as 0.39 |
+| only at 88% of the link (not committed) | 14%, 2% | 1.6, 1.0 s | 0.67, 0.79 | not run |
+
+The last row comes nearest, but then anyone who fills 85% of a link with chat takes most of its weight, and load enters the slow loop.
+Giving bulk 6% of the line during a drill, for heavy chatters that count as bulk, showed no clear gain.
+
+The usual share of chat was measured under the hold, so after an idle drill the limit crept up over four more, and each held
+everyone. Only a run at the hourly rate showed it: p99 rose by 41 and 47%. With the usual share known, it rose by 7 and 1%.
+
+## The time limit on bulk probes
+
+The first herding run (docs/herding.md) cut 11 of 168 honest relays. With the limit lifted, on 50 real relays at load 0.7, 26% of 757 bulk probes
+took longer than it: the median was 3.2 s, and 3.4% took over 12 s. A fixed 15 s would let a relay throttle every circuit
+to 35 kbit/s on an idle network. So the limit is five times the recent median (67b74fc).
+
+## What a lying authority can order
+
+A call names addresses to dial, so one authority could aim 2,048 handshakes from every relay at any host. Newcomers are not
+in the consensus, so we could not just require listed addresses. They open their own links instead, and a listed relay dials only eight unlisted addresses a call.
+
+## A drill measures a shared CPU too
+
+We expected 200 slow relays to fit on one machine, since they average 8 to 11 cores. But all fill their links in the same half second, with small packets.
+On 32 cores that other work kept busy, the median reading was 0.67. On 17 machines it was 0.96.
+
+## Before drills
 
 **Collisions.** Two authorities on one relay each read half. With four authorities, a 1 s probe and
 one probe a minute at random, about a tenth would overlap (by arithmetic; we did not run it).
@@ -48,7 +96,7 @@ it gives link use of 35-38, 40-43, 44-45 and 42-44% for relays of 1-5, 5-20, 20-
 Two real runs gave 18, 35, 46 and 46% (both at 2aada4a). Published weights were close to the true shares
 in the 100-relay runs (total variation under 2.5%), so we suspect the split, which in the model never prefers a faster leg. That is not confirmed.
 
-## Chat that fills a link
+### Chat that filled a link
 
 A probe held chat to a quarter of the link, so we expected readings of 75%. Over 27 workloads on a 10 Mbit/s link in
 memory, a middle gave that, but entries and exits gave as little as 0. Counting the relay's bytes by kind showed why:
