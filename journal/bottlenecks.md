@@ -104,5 +104,6 @@ each Tor sender that gives up draws a new path. The rate-only design did no bett
 
 ## Left
 
-A line that swings between 20 and 4 Mbit/s every 3 s carries 6.3 of about 10, and with a 3 s buffer 4.4. The first release carried 5.6 and 2.4.
-With three tenths of `peak`'s relays behind a trunk that flaps so, p99 is 1.8 s where it was 6.6, but goodput is 131 Mbit/s where it was 157.
+A line that swings between 20 and 4 Mbit/s every 3 s carries 7.8 of about 10, and with a 3 s buffer 6.0. The first release carried 5.6 and 2.4.
+Regrowth into an empty queue was first an eighth as eager, and carried 6.3 and 4.8. Each rise still costs half a second.
+With three tenths of `peak`'s relays behind a trunk that flaps so, p99 is 1.8 s where it was 6.6, but goodput is 127 Mbit/s where it was 157.

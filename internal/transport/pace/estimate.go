@@ -107,7 +107,7 @@ func (e *estimate) shrink(s signal, full, correction float64) {
 }
 
 // grow is slow just after the line was full, and comes to double each round trip. That takes
-// a second where the queue has gone, and some where only loss can tell.
+// half a second where the queue has gone, and some where only loss can tell.
 func (e *estimate) grow(s signal, correction float64, policed bool) {
 	const slowest, acceleration, drift, regain, step = 0.08, 0.08, 0.05, 0.18, Packet // a second
 	elapsed, delay := s.Elapsed.Seconds(), s.delay().Seconds()
@@ -127,9 +127,9 @@ func (e *estimate) grow(s signal, correction float64, policed bool) {
 		growth := (slowest + acceleration*math.Pow(e.calm.Seconds(), 4)) * elapsed
 		if s.Queue != Unknown && !policed {
 			empty := max(1-2*float64(s.Queue)/float64(min(s.target, fullQueue)), 0)
-			growth = max(growth, correction*(1+2*empty*e.calm.Seconds()))
+			growth = max(growth, correction*(1+16*empty*e.calm.Seconds()))
 		}
 		next = e.capacity*math.Exp(min(growth, math.Ln2*min(elapsed/delay, 1))) + step*elapsed
 	}
-	e.capacity = max(e.capacity, min(next, 3*s.delivered))
+	e.capacity = max(e.capacity, min(next, 4*s.delivered))
 }
