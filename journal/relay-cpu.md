@@ -6,10 +6,10 @@ The first relay used 67 CPU seconds per GB on the referee, against Tor's 46 on t
 A profile showed cryptography at a tenth. Most of the rest was waking up: a typical relay sees 2,000
 packets a second, one at a time, and pays for two polls, two reads and cold caches on each.
 
-## Options
+## First round: one thread and a fixed nap
 
-Commit `e471599` has the naps behind a switch. The scenario is `peak`, seed 2, 30 s.
-All runs are the referee on a quiet 32-core machine, one run a row, and valid unless marked. Paths are drawn anew in each run, which alone moves p50 and p99 by 10 to 30 ms.
+Commit `e471599` has the naps behind a switch. The scenario is `peak`, seed 2, 30 s, on a quiet 32-core machine,
+one run a row. Paths are drawn anew in each run, which alone moves p50 and p99 by 10 to 30 ms.
 
 | option | CPU s per GB | median wait over distance (ms) |
 | --- | --- | --- |
@@ -20,15 +20,12 @@ All runs are the referee on a quiet 32-core machine, one run a row, and valid un
 | and a 2 ms nap | 26 | 25 |
 | Tor `-nodelay` | 39 | |
 
-## The choice
-
-One thread for each 400 Mbit/s, and the 1 ms nap. It costs about 4 ms of a 240 ms wait, and no change
-in p99 could be seen. The nap is a raw `nanosleep`, because the runtime's sleep wakes for every packet
-that its poller sees.
+We took one thread for each 400 Mbit/s, and the 1 ms nap. The nap is a raw `nanosleep`, because the runtime's sleep
+wakes for every packet that its poller sees.
 
 A reader that only naps and reads is never idle, so the runtime polls other sockets only every 10 ms. The first remedy,
-for exits alone, was to nap every second time; it failed once the second read found packets too. Now each nap follows
-a wait for a pipe that is already readable, which makes the runtime poll. A stand-alone echo server on one thread, on a
+for exits alone, was to nap every second time; it failed once the second read found packets too. So with each nap the reader
+waits for a descriptor that is already readable, which makes the runtime poll. A stand-alone echo server on one thread, on a
 busy machine, gave these medians for a TCP echo, one 3 s run each:
 
 | UDP packets a second | always napping | every second time | polling first |
@@ -36,15 +33,78 @@ busy machine, gave these medians for a TCP echo, one 3 s run each:
 | 3,000 | 17 ms | 0.9 ms | 0.3 ms |
 | 20,000 | 17 ms | 17 ms | 0.3 ms |
 | 35,000 | 17 ms | 17 ms | 1.0 ms |
-| CPU seconds at 20,000 | 0.53 | 0.51 | 0.48 |
 
 Not built: a second socket for bulk, steered by a class bit, would let only bulk wait. It would
 reorder each link's packets, and show the class to anyone on the wire.
+
+## Second round: the runtime's own wake-ups
+
+With 1,280-byte packets, relays cost as much as Tor again. We expected system calls to be the cause, and offload the cure.
+`perf` showed something that `pprof` cannot: 22% of the time went to the runtime's monitor thread. Every timer wakes it, and so
+does every ordinary system call, after which it polls each 20 µs until the process is idle. Our own nap made such a
+call, and then kept the process from being idle for a millisecond. Commit `a424d54` changed five things together:
+
+- The loop and an exit's TCP make only raw system calls, and the loop's deadline is a `timerfd`. The monitor fell to 2%.
+- A nap lasts as long as 32 packets take to come, from 1 to 3 ms. A fast relay, which most messages cross, delays them least.
+- While the loop naps, other goroutines leave sending to it, so circuits share packets and system calls.
+- An exit sets a destination's window once in three segments, not for each small message.
+- Trains go to and from the kernel as one message.
+
+The referee, seed 2, 15 s, on a quiet 32-core AMD EPYC guest, with only that commit added to `9f68553`. One run a cell; waits are in ms.
+
+| option | `peak`: CPU s per GB | p50 / p99 | `chat`: CPU s per GB | p50 / p99 |
+| --- | --- | --- | --- | --- |
+| before | 40.0 | 245 / 536 | 57.5 | 261 / 579 |
+| naps of up to 2 ms | 22.2 | 243 / 522 | | |
+| up to 3 ms (chosen) | 19.7 | 253 / 505 | 30.7 | 277 / 622 |
+| up to 4 ms, for 64 packets, and begun more readily | 20.8 | 256 / 545 | | |
+| Tor `-nodelay` | 39.5 | 288 / 721 | 64.9 | 261 / 1,014 |
+
+Past 3 ms nothing is gained: a slow relay's packets come too far apart to gather.
+
+TRADE
+
+A gateway naps too, which took the referee's client hosts from 68 to 23 CPU seconds on `chat`. One user's client does not:
+`send` of 30 MB between namespaces took 1.66 s with naps and 1.15 s without, for the same CPU, in three runs each.
+
+## Offload
+
+The referee's devices have no offload, so there the kernel cuts a train up itself, and only the route lookups are saved. A real train can stay
+one message as far as the virtual machine's host, and a policer there may drop every one. `bench/networks/offload.sh` uploads 10 MB
+at 20 Mbit/s through such a path:
+
+| trains go as one message | seconds |
+| --- | --- |
+| never | 3.5, 3.6 |
+| always, and each loss shortens them | 31, 36 |
+| on credit, which arrivals earn and a loss takes away (`2c8f7fa`) | 3.6, 4.6, 5.3 |
+
+Shortening failed because trains grow again, and each lost one cut the link's rate.
 
 ## Many sparse links
 
 On 4,000 links every cell was acknowledged alone, so it cost two packets each way, and one core did
 everything. `bench/forward` gave 257 Mbit/s on two cores of a busy machine. Letting bulk that is within
 its grant wait 120 ms for its acknowledgement, and sending from a second goroutine, gave 678.
-Half of what remains is the kernel's, and much of the rest is cache misses. With deadlines kept inside
-the timer heap, and on a quiet machine, it forwards the whole 1 Gbit/s on 1.4 cores.
+With deadlines kept inside the timer heap, and on a quiet machine, it forwarded the whole 1 Gbit/s.
+
+At a tenth to two fifths of a gigabit, a second thread costs 7 to 25% more CPU than one. That is too little to change their number with the load.
+
+## An exit's small messages
+
+A gigabit of 600-byte messages leaves two cores 9.6 µs for each. `bench/forward --exit` takes about 40, with 10,000 circuits on 4,000 links.
+Nearly half is the kernel's: a TCP write, two reads, and a datagram or more each way, which on loopback includes the neighbours' side. The rest is spread
+thinly over cache misses, since each message finds its link, circuit, keys and socket cold. Three runs of each, offered 250 Mbit/s:
+
+| an upload is written by | Mbit/s carried | µs a message |
+| --- | --- | --- |
+| a goroutine (kept) | 164, 164, 180 | 39 to 44 |
+| the loop itself (`77f66c0`) | 154, 162, 169 | 40 to 43 |
+
+Only several messages in each system call would do much better, and a circuit's messages come 50 ms apart.
+
+## Handshakes
+
+They still run under the node's lock. Each takes about 100 µs, far less than a nap, and their rate is capped, so most relays, which have one thread,
+would gain nothing from moving them. Under 20 Mbit/s of junk Hellos a real entry process served 40 new users of 40, the slowest in 17 ms, and
+an old user's slowest echo took 7 ms.
