@@ -16,7 +16,7 @@ import (
 // messages cross, thus delays them least, and no node sends much in one burst.
 const (
 	shortestNap, longestNap = time.Millisecond, 3 * time.Millisecond
-	napPackets              = 32
+	napPackets              = 12
 )
 
 var longAgo = time.Unix(1, 0)

@@ -42,6 +42,7 @@ type users struct {
 	*node
 	senders *messages.Host
 	people  map[string]*person
+	crowded bool // a real user's client never naps, but a crowd's must, for its machine to keep up
 
 	mu       sync.Mutex
 	circuits []circuit
@@ -67,6 +68,8 @@ func (n *node) runUsers(ctx context.Context) error {
 		return err
 	}
 	streams, u := p.Traffic(n.Index), &users{node: n, people: map[string]*person{}}
+	const crowdStreams = 400
+	u.crowded = len(streams) > crowdStreams
 	cfg := messages.Config{
 		Index: n.Index, Streams: streams, Journal: log, Turnover: time.Duration(p.Turnover), Zero: n.zero, Route: u.route, Logger: n.logger,
 		Client: func(user string) (*lanternpost.Client, error) { return u.people[user].client() },
@@ -112,7 +115,7 @@ func (u *users) connect(ctx context.Context) (*lanternpost.Client, error) {
 	}
 	cfg.Logger, cfg.Dial = u.logger, u.dial
 	*rig.Of(&cfg) = rig.Hooks{
-		Listen: layout.Listen(netip.AddrPortFrom(u.Addr.Addr(), 0)), WrapSocket: u.link.WrapSocket, NoTunnel: true, Dedicated: true,
+		Listen: layout.Listen(netip.AddrPortFrom(u.Addr.Addr(), 0)), WrapSocket: u.link.WrapSocket, NoTunnel: true, Dedicated: u.crowded,
 		OnTracker: func(t *directory.Tracker) { go u.follow(ctx, t) },
 		OnCircuit: func(user string, c *client.Conn) { go u.watch(ctx, u.people[user], c, time.Now()) },
 	}
