@@ -82,7 +82,7 @@ func (p *Plan) costs() []float64 {
 		kind scenario.Kind
 		exit bool
 	}
-	shares := map[role]float64{{scenario.Client, false}: 0.6, {scenario.Relay, false}: 2, {scenario.Relay, true}: 1, {scenario.Destination, false}: 0.8}
+	shares := map[role]float64{{scenario.Client, false}: 1, {scenario.Relay, false}: 1.8, {scenario.Relay, true}: 1, {scenario.Destination, false}: 1.8}
 	const idleShare = 0.5
 	capacity := map[role]float64{}
 	for _, h := range p.Hosts {
