@@ -45,6 +45,13 @@ func observe(plan *lab.Plan, log journal.Log) (*observer, error) {
 	for _, h := range lab.With(plan.Hosts, lab.Inbox) {
 		service := actor.Service{Address: h.SecondAddress(), Token: h.Token, Log: log.For(h.Name)}
 		o.tasks.Go(func() error { return service.Run(o.ctx) })
+		if plan.Meddle {
+			front, err := net.Listen("tcp", h.Front())
+			if err != nil {
+				return nil, err
+			}
+			go actor.Meddler{Inbox: h.Address(), Until: o.began.Add(warmUp + plan.For), Log: log.For("meddler")}.Serve(front)
+		}
 	}
 	return o, nil
 }

@@ -20,14 +20,14 @@ import (
 
 type runCommand struct {
 	planFlags
-	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store."`
-	Inside   bool   `hidden:""`
+	lab.Conditions
+	Inside bool `hidden:""`
 }
 
 // Run starts itself again in new namespaces, so that no packet leaves and no process outlives it.
 func (c runCommand) Run() error {
 	plan := c.plan()
-	plan.Postgres = c.Postgres
+	plan.Conditions = c.Conditions
 	if c.Inside {
 		return playAlone(plan)
 	}

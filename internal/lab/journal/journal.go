@@ -28,6 +28,7 @@ const (
 	Joined   Kind = "joined" // Peer is the host's address
 	Struck   Kind = "struck"
 	Mended   Kind = "mended"
+	Burdened Kind = "burdened"  // a fault that excuses no broken connection
 	DiskLost Kind = "disk-lost" // Number is how many so far, if known
 	Crashed  Kind = "crashed"
 	Rebooted Kind = "rebooted" // its machine is back from a power cut

@@ -51,7 +51,7 @@ type message struct {
 func (s Service) insist(ctx context.Context, method, path string, body []byte) (int, []byte) {
 	for {
 		status, answer, err := call(ctx, method, "http://"+s.Address+"/v1/"+path, s.Token, body)
-		if err == nil && status != http.StatusServiceUnavailable {
+		if err == nil && status != http.StatusServiceUnavailable && status != http.StatusInsufficientStorage {
 			return status, answer
 		}
 		if !pause(ctx, 100*time.Millisecond) {

@@ -65,7 +65,7 @@ func Record(events []journal.Event) Verdict {
 		case journal.Rebooted:
 			v.Counts["faults"]++
 			v.Counts["faults: power cut"]++
-		case journal.Struck:
+		case journal.Struck, journal.Burdened:
 			v.Counts["faults"]++
 			v.Counts["faults: "+e.Text]++
 		case journal.Crashed:

@@ -49,6 +49,12 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 			return time.Duration(rng.Float64() * float64(5*time.Second))
 		},
 	}
+	if p.Harsh {
+		storm.Kinds = append(storm.Kinds, powerCut, powerCut, fullDisk, starve, narrow, swallow, garble)
+	}
+	if p.Clocks {
+		storm.Kinds = append(storm.Kinds, wrongClock, wrongClock)
+	}
 	for _, role := range []Role{Entry, Middle, Middle, Exit, Authority, Inbox, Source, Proxy, Database} {
 		if hosts := deck(role); hosts != nil {
 			storm.Decks = append(storm.Decks, hosts)
@@ -65,6 +71,10 @@ func (p *Plan) allows(e fault.Episode) bool {
 	switch h := p.Hosts[e.Host]; {
 	case e.Kind == cut && !p.Alone():
 		return false
+	case hardships[e.Kind].strikes != nil && !hardships[e.Kind].strikes(h):
+		return false
+	case hardships[e.Kind].bearable:
+		return true
 	case h.Role == Entry || h.Role == Exit || h.Role == Proxy:
 		return e.From >= p.For/3
 	case h.Role == Inbox && e.LosesDisk():
@@ -120,6 +130,9 @@ func (h *Host) struck(name string) func() {
 }
 
 func (h *Host) suffer(kind fault.Kind, until time.Time) error {
+	if hardship, known := hardships[kind]; known {
+		return hardship.play(h, string(kind.Begin), until)
+	}
 	defer h.struck(faultNames[kind])()
 	err := h.do(kind.Begin)
 	switch {

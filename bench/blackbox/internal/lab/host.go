@@ -29,10 +29,20 @@ type Host struct {
 	Log        journal.Log     `json:"-"`
 	Command    func() []string `json:"-"`
 	plan       *Plan
+	volume     volume // only in a harsh run
+	clockSteps int
 }
 
 // Address is where the host serves everyone.
 func (h *Host) Address() string { return netip.AddrPortFrom(h.IP, h.Port).String() }
+
+// Front is where exits reach an inbox.
+func (h *Host) Front() string {
+	if h.plan.Meddle {
+		return netip.AddrPortFrom(bridgeAddress, h.Port).String()
+	}
+	return h.Address()
+}
 
 // SecondAddress is an authority's peer port, or an inbox's API.
 func (h *Host) SecondAddress() string { return netip.AddrPortFrom(h.IP, h.Port+1).String() }
@@ -53,6 +63,7 @@ func (h *Host) logPath() string { return h.plan.path(h.Name + ".log") }
 func (h *Host) Launch(command []string, ended func(crash error)) (*fault.Process, error) {
 	command = h.inside(command...)
 	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Env = append(cmd.Environ(), "BLACKBOX_CLOCK="+h.clockPath())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return fault.Spawn(cmd, h.logPath(), ended)
 }

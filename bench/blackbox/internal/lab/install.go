@@ -51,7 +51,7 @@ func (p *Plan) found() error {
 		"--relays", strconv.Itoa(len(With(p.Hosts, Entry, Middle, Exit))), "--destination", p.Destination().String(),
 	}
 	for _, h := range With(p.Hosts, Inbox) {
-		found = append(found, "--destination", h.Address())
+		found = append(found, "--destination", h.Front())
 	}
 	for _, h := range With(p.Hosts, Authority) {
 		_, err := fault.Run(p.Program, "authority", "init", "--dir", p.path(h.Name), "--address", h.Address(), "--peer-address", h.SecondAddress(), "--bandwidth", h.rate())
@@ -98,9 +98,13 @@ func (p *Plan) configure(h *Host, dir string) error {
 			}
 		}
 		_, err := fault.Run(command...)
-		return errors.Join(err, prepend(config, `drain = "2s"`))
+		settings := []string{`drain = "2s"`}
+		if p.Memory != "" {
+			settings = append(settings, fmt.Sprintf("memory = %q", p.Memory))
+		}
+		return errors.Join(err, prepend(config, settings...))
 	case Inbox:
-		address, err := fault.Run(p.Program, "inbox", "--dir", dir, "init", "--address", h.Address(), "--api", h.SecondAddress())
+		address, err := fault.Run(p.Program, "inbox", "--dir", dir, "init", "--address", h.Front(), "--listen", h.Address(), "--api", h.SecondAddress())
 		if err == nil && p.Postgres != "" {
 			err = rewrite(filepath.Join(dir, "inbox.toml"), `postgres = ""`, fmt.Sprintf("postgres = %q", p.databaseURL(h)))
 		}
@@ -119,14 +123,29 @@ func (p *Plan) Prepare(machine int, disks string, log journal.Log) error {
 	if err := os.MkdirAll(disks, 0o711); err != nil {
 		return err
 	}
+	if p.Harsh {
+		if err := shareMounts(disks); err != nil {
+			return err
+		}
+	}
 	for _, h := range p.On(machine) {
 		dir := filepath.Join(disks, h.Name)
+		if p.Harsh {
+			h.volume = volume(dir)
+			dir = filepath.Join(dir, "host")
+			if err := h.volume.format(); err != nil {
+				return err
+			}
+		}
 		h.plan, h.Log, h.Disk = p, log.For(h.Name), filepath.Join(dir, h.diskName())
 		h.Spawn, h.Link, h.Backup, h.Empty = h.spawn, h.setLink, p.path(h.Name+oldDisk), p.path(h.Name+emptyDisk)
 		if _, err := os.Stat(dir); err != nil {
 			if err := fault.Replace(dir, p.path(h.Name)); err != nil {
 				return err
 			}
+		}
+		if err := h.setClock(0); err != nil {
+			return err
 		}
 		var args []string
 		switch h.Role {

@@ -58,13 +58,22 @@ type Options struct {
 	Bulk  int           `default:"3" help:"How many of those sources upload, and how many more programs transfer in bulk."`
 }
 
+// Conditions make a run on one machine harder. They are also its flags.
+type Conditions struct {
+	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store."`
+	Harsh    bool   `help:"Add power cuts, full disks, starved processors, narrow lines and hostile relays."`
+	Clocks   bool   `help:"Add steps of the clock. The program must come from build-with-clock.sh."`
+	Meddle   bool   `help:"Replay, hold, garble and cut what sources send to inboxes, as a hostile exit could."`
+	Trunk    int    `placeholder:"MBIT" help:"Put all clients behind one line of this rate."`
+	Memory   string `placeholder:"SIZE" help:"Every relay's memory setting."`
+}
+
 // Plan is all that the machines share. Its folder also holds every host's files as new.
 type Plan struct {
 	Options
+	Conditions
 	// Machines is empty for a run on one machine, where each host has a network namespace.
 	Machines []netip.Addr
-	// Postgres is the folder of PostgreSQL's programs, if the inboxes use it.
-	Postgres string
 	Hosts    []*Host
 
 	Dir     string `json:"-"`
