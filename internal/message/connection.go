@@ -49,6 +49,7 @@ type connection struct {
 	watching    bool      // the watchdog runs
 	watchedAt   time.Time // since when
 	welcomed    bool
+	repeats     bool // it sends again what it sent as early data
 	retiring    bool // it ends at the next lull
 	delivered   bool // a receipt or a reply arrived
 }

@@ -17,9 +17,9 @@ type earlySource struct {
 	wire   *sourceWire
 	prekey hpke.PublicKey
 	id     prekeyID
-	// onDeclined hears that the inbox has declined early data that it, or another of its processes,
-	// might take later. That is before anything is read, and after the last early write.
-	onDeclined func()
+	// onDeclined hears that the inbox has declined early data, and whether nobody can take it later.
+	// That is before anything is read, and after the last early write.
+	onDeclined func(spent bool)
 
 	opened  chan struct{} // closed once the opening is made
 	shaken  chan struct{} // closed once the handshake is over
@@ -41,7 +41,7 @@ type sourceWire struct {
 	left      int                            // of the record
 }
 
-func startEarly(raw net.Conn, inbox keys.ID, prekey *Prekey, onDeclined func()) (*earlySource, error) {
+func startEarly(raw net.Conn, inbox keys.ID, prekey *Prekey, onDeclined func(spent bool)) (*earlySource, error) {
 	public, err := kem.NewPublicKey(prekey.Public[:])
 	if err != nil {
 		return nil, err
@@ -90,10 +90,8 @@ func (c *earlySource) endEarlyData(verdict string) (err error) {
 		return err
 	}
 	c.wire.prefixNextWrite(append(end, c.wire.uncork()...))
-	if verdict == "" {
-		c.onDeclined()
-	}
 	if verdict != earlyProtocol {
+		c.onDeclined(verdict != "")
 		_, err = c.Conn.Write(sent)
 		return err
 	}

@@ -42,11 +42,25 @@ func TestAPrekeySavesARoundTripAndAStaleOneCostsNone(t *testing.T) {
 func TestAMessageIsRefusedOnlyIfItsEarlyCopyIsSpent(t *testing.T) {
 	for inbox, want := range map[*script]error{{prekeyed: true}: ErrRefused, {stale: true}: ErrUnknown, {stale: true, alone: true}: ErrRefused} {
 		synctest.Test(t, func(t *testing.T) {
-			inbox.answer = func(int, Position) []Frame { return []Frame{{Kind: KindRefusal, Fields: Refusal{Code: ErrFull}}} }
-			if err := send(t, inbox.open(t)).Wait(t.Context()); !errors.Is(err, want) || !errors.Is(err, ErrFull) {
+			inbox.answer = func(int, Position) []Frame { return []Frame{{Kind: KindRefusal, Fields: Refusal{Code: ErrQuota}}} }
+			if err := send(t, inbox.open(t)).Wait(t.Context()); !errors.Is(err, want) || !errors.Is(err, ErrQuota) {
 				t.Errorf("stale %v: %v", inbox.stale, err)
 			}
 		})
+	}
+}
+
+// The exit may have had the message saved before the restart, and the service may have banned the stream for it.
+func TestARefusalAfterARestartDoesNotDenyAnEarlyCopy(t *testing.T) {
+	for _, code := range []Code{ErrBanned, ErrFull, ErrExpired, ErrLost} {
+		for inbox, want := range map[*script]error{{prekeyed: true}: ErrRefused, {stale: true, alone: true}: ErrUnknown} {
+			synctest.Test(t, func(t *testing.T) {
+				inbox.answer = func(int, Position) []Frame { return []Frame{{Kind: KindRefusal, Fields: Refusal{Code: code}}} }
+				if err := send(t, inbox.open(t)).Wait(t.Context()); !errors.Is(err, want) || !errors.Is(err, code) {
+					t.Errorf("stale %v: %v", inbox.stale, err)
+				}
+			})
+		}
 	}
 }
 
@@ -137,7 +151,7 @@ func TestBytesArriveWholeAcrossTheEndOfEarlyData(t *testing.T) {
 			defer closeBoth()
 			echo(server, inbox)
 			var declined atomic.Bool
-			conn, sent := testkit.Must(startEarly(source, identity.ID(), prekey, func() { declined.Store(true) })), []byte{}
+			conn, sent := testkit.Must(startEarly(source, identity.ID(), prekey, func(bool) { declined.Store(true) })), []byte{}
 			for _, size := range sizes {
 				sent = append(sent, testkit.Random(size)...)
 				testkit.Must(conn.Write(sent[len(sent)-size:]))

@@ -161,6 +161,11 @@ func (c *connection) onRefusal(body []byte) error {
 		s.challenge = &challenge
 		c.reassign(nil) // no copy is on its way
 	}
+	// The exit may have shown the early copy to the inbox before a restart. Only
+	// these two refusals say that the store looked for the message and lacked it.
+	if c.repeats && refusal.Code != ErrQuota && refusal.Code != ErrForked {
+		c.reassign(new(connection))
+	}
 	if !refusal.Code.Temporary() {
 		s.end(refusal.Code, c)
 	}

@@ -43,7 +43,7 @@ func (p Probe) SendAsSource(ctx context.Context, raw net.Conn, inbox keys.ID, pr
 	if prekey == nil {
 		secure, err = Handshake(ctx, raw, inbox)
 	} else {
-		secure, err = startEarly(raw, inbox, prekey, func() {})
+		secure, err = startEarly(raw, inbox, prekey, func(bool) {})
 	}
 	if err != nil {
 		return err

@@ -201,9 +201,12 @@ func (c *connection) encrypt(ctx context.Context, early bool) (secureConn, error
 	return secure, nil
 }
 
-// onDeclined notes that the exit holds a copy of what was sent, which an inbox may yet take.
-func (c *connection) onDeclined() {
+// onDeclined notes that the exit holds a copy of what was sent. Unless that is spent, an inbox may yet take it.
+func (c *connection) onDeclined(spent bool) {
 	c.stream.mu.Lock()
 	defer c.stream.mu.Unlock()
-	c.reassign(new(connection))
+	c.repeats = true
+	if !spent {
+		c.reassign(new(connection))
+	}
 }
