@@ -15,7 +15,6 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-// The entry and the exit may each wait a little over their link's round trip, which is half of the circuit's.
 func TestAMiddleThatFailsCostsAMessageAboutOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	for slot := range 4 {
@@ -39,8 +38,8 @@ func TestAMiddleThatFailsCostsAMessageAboutOneRoundTrip(t *testing.T) {
 				roundTrip := slowestEcho()
 				n.Node(conn.Path().Legs[slot].Middle.ID).Cut()
 				after := slowestEcho()
-				if t.Logf("%v before, and %v after", roundTrip, after); after-roundTrip > roundTrip*5/4 {
-					t.Error("that is well over one more round trip")
+				if t.Logf("%v before, and %v after", roundTrip, after); after-roundTrip > roundTrip {
+					t.Error("that is over one more round trip")
 				}
 			})
 		})
@@ -76,10 +75,9 @@ func (n *Network) upload(t *testing.T, s *client.Session) (upload, error) {
 	return upload{conn, arrived}, nil
 }
 
-// checkFlowing fails unless every upload delivers something before a silent circuit would give up.
-func checkFlowing(t *testing.T, uploads []upload) {
+// checkFlowing fails unless every upload delivers something within a time.
+func checkFlowing(t *testing.T, uploads []upload, within time.Duration) {
 	t.Helper()
-	const within = 30 * time.Second
 	var before []int64
 	for _, u := range uploads {
 		before = append(before, u.arrived.Load())
@@ -110,8 +108,10 @@ func TestAStalledMiddleKeepsAnExitWithinItsLimit(t *testing.T) {
 		}
 		time.Sleep(3 * time.Second)
 		n.Nodes[5].Cut()
-		time.Sleep(6 * time.Second)
-		checkFlowing(t, uploads)
+		time.Sleep(time.Second) // for what had passed the middle
+		for range 7 {
+			checkFlowing(t, uploads, 5*time.Second)
+		}
 		peak := n.Nodes[1].Stats().PeakReorderBytes
 		if t.Logf("%d KB out of order at the peak", peak>>10); peak == 0 || peak > memory/16 {
 			t.Errorf("want some, and at most %d KB", memory/16>>10)
@@ -141,7 +141,7 @@ func TestExitShortOfBandwidthRefusesWithoutDropsOrRedraws(t *testing.T) {
 			t.Fatalf("after %d circuits: %v", len(uploads), refusal)
 		}
 		t.Logf("refused after %d circuits", len(uploads))
-		checkFlowing(t, uploads)
+		checkFlowing(t, uploads, 30*time.Second) // when a silent circuit would give up
 
 		first, next := uploads[0].Path(), dial(t, s, n.Host(echoStream), client.DialOptions{}).Path()
 		if next.Entry.ID != first.Entry.ID || next.Exit.ID != first.Exit.ID || !slices.Equal(next.Legs, first.Legs) {
