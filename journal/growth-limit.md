@@ -21,9 +21,15 @@ weight of 3 can never grow, since 3 × 1.25 rounds to 3. No weight is now under 
 **Odds with fewer than four tiers** are counted as a share of the tier over the number of tiers in use. Counted within the
 tier alone, a network could never go from three tiers to four, which is a rise of a third.
 
-**The starting weight.** At 1 Mbit/s a 1 Gbit/s newcomer took 31 epochs, and newcomers on their ramps were the largest
-error against the oracle: 3.0% with 2% of relays replaced a day, against 1.8% with no churn. At 5 Mbit/s it takes 24. A
-flood does not gain by that, since no weight exceeds what was measured.
+**Histories that never settled.** Fresh seeds found two more, each a few times in ten thousand. A middle could go round between tiers for ever,
+losing most of its weight at each move (mended in 544742f). And a slow exit on its way out, held at a weight under 96, left no room for an
+arrival's least weight of 24, so the fast exits never came in (4 of 4,000 histories; mended in 857a7b7). It now grows until one fits.
+
+**Shares.** The limit first counted only relays with weight in both epochs. One that fell to none handed over its share at once, and took
+another exit from 8.7% to 80%. Now only departures can force growth past 1.25.
+
+**The starting weight.** At 1 Mbit/s a 1 Gbit/s newcomer took 31 epochs, and at 5 Mbit/s 24. Since a drill counts a link once, it can start at a
+quarter of what it proved, and takes 7 or 8. The price is that one which serves only probes holds about three times its share until it is caught.
 
 **Sizes.** With every weight recomputed each epoch, the oracle's differences are 10 KB on average and the Tor model's
 21 KB. Leaving small changes unpublished gives 6 KB, in spite of noise.

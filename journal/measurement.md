@@ -1,48 +1,81 @@
-# Combining measurements, and finding shared links
+# Measuring capacity
 
-## Combining
+**Problem.** Authorities probed in turn, so one link faster than a prober could pass for any capacity. Six unmodified relays on one
+link won six times their share on real processes. The simulator had hidden it: its attackers never adapted, its shared links were
+slow, and its service probes could not be recognised. We corrected it first. Figures are weight over true share at 20% noise, and
+[simulator.md](../docs/simulator.md#results) has the current ones.
 
-With four authorities and 5% noise on each reading, over 200,000 draws:
+## Drills against authorities alone
 
-| Rule | Bias | Noise | Shift that one liar can cause |
-| --- | --- | --- | --- |
-| Lower median | -1.5% | 3.0% | -2.7 to +1.5 points |
-| Mean without the f highest and f lowest | 0 | 2.7% | -2.1 to +2.1 points |
+Both designs are in 7aec9a2. The loser, with service probes that carry data and cannot be recognised, stays in the simulator as the
+policy `alone`. On `fat-link`, two seeds:
 
-Both stay in the honest range. We took the trimmed mean. Its cost is that three of four authorities must find a shared
-link before it counts in full, where the lower median needs two.
+| | Drills | Authorities alone |
+| --- | --- | --- |
+| 3 Gbit/s behind 100 identities: mean, best epoch | 0.8-1.0, 1.1 | 1.4-2.4, 7.5 |
+| 1 Gbit/s behind 100 identities | 1.0, 1.15 | 1.0-1.1, 8.1 |
+| Circuits over 90% use in the worst epoch | 2% | 50% |
+| Unchanged relays moving by a fifth and back | under 0.5% | 26-28% |
+| Founding | 112 s | 11 minutes |
 
-Treating only changes over 25% as real took 7 epochs to follow a fall of a fifth. At 15% it took 3 to 5 on the same seed,
-and 2 to 8 on five others, against a target of 6. Such a fall tends to arrive in two steps, each under 15%. Moving by half
-for readings 8 to 15% lower met the target on those five seeds. Doing so for rises too took a cheat to 2.05 in a test whose
-bound is 2. That bound is thin: 3 or 4 of 16 seeds exceed it under each of these rules. On real processes under load, readings erred only downwards, so a vote has the better of the last two.
+Service probes catch a cheat only once users suffer, so alone they bound it at about one over the load, and late. Drills won.
 
-## Shared links
+## A freeze against a bound on growth
 
-Identities on one link, measured in turn, each show all of it. An authority can probe about 1% of the network at once, so
-the question is whom to put together. The figures are weight over true share, for 20 links of 100 Mbit/s in 6,000 relays.
+Witnesses can lie, and from outside a liar and its victim look alike. The first drill (7aec9a2) answered a wide dispute by freezing
+all weights. It seemed to hold to a third only because no simulated attacker used the freeze. Commit a355d85 has that rule with
+attackers that do. One seed each, with one lying authority; 1,500 relays and 40 epochs for the freeze, 1,000 and 96 for the other:
+
+| Attacker | Freeze weights | Stop the total from growing (857a7b7) |
+| --- | --- | --- |
+| A twentieth, on shared links | 1.48 | 1.20 |
+| A twentieth that denies most relays: an honest newcomer's weight | 0 | 1.0 |
+| The same, after giving up three quarters of its links | 2.5 | 0.01 |
+| A fifth, from the founding | 2.4 | 1.6 |
+| A third, from the founding | 2.35 | 2.3 |
+
+So the freeze let a twentieth of the network shut out all newcomers and keep capacity that it no longer had. Now only the sum of
+the sizes stops, and weights go on following the evidence.
+
+**What remains rests on history.** Say a rule forgives each relay a part *d* of its witnesses. An attacker with a part *x* of a drill can then
+skip *d* of its pairs, and can frame anyone once *x* passes *d*. The best *d* fails at about a seventh of the true capacity. We get past that only
+by holding honest relays at their long-term sizes. A founding has none, and churn wears them away: in `months` an eighth of the capacity passes
+twice its share after about two weeks. A freeze wears away just as fast. We know of no rule that does better without an operator.
+
+**The floor.** Pairs among accomplices cost nothing, and no pairing can avoid them unseen. That alone is 1.25 at a fifth. The margin of 1.1,
+the chat credit, a lying authority and noise make it 1.4 to 1.6, against an aim of 1.3. A margin of 1.05 bought about 0.05, and we judged it too
+tight for real links.
+
+## What failed on the way
 
 | Try | Result |
 | --- | --- |
-| Group everyone who reads short, and merge groups that meet | Honest relays that claim too much joined in, one group outgrew a batch, and each split gave part of the link back. A flood of 1,000 newcomers reached 5.4. Ten identities on a link stuck near 5 times their capacity. |
-| Divide the readings of a group that must be split | No help. The parts never became one group, and 3,000 identities on a link reached 39. |
-| Group only those that fell in this batch, and merge only while that leaves room | Ten on a link come down to 1.3 within 20 epochs. |
-| Try all newcomers at once, whatever they claim | The flood stays under 1 from its first epoch. 3,000 on a link get 2.3. |
-| Let groups lapse, and regroup when one does better apart | Honest relays leave their groups, and sharers gain nothing by it. |
+| Publish 1.1 times the reading | Honest relays are capped by their settings, so only cheats got the tenth. |
+| Hold any recent size that the best pairs confirm | An attacker's overshoot stayed for good: 1.95 at a fifth, not 1.8. |
+| Size by the worst pairs alone | A twentieth kept every newcomer at 1% of its weight, for nothing. It is now 92%. |
+| Excuse a pair whenever it is more usual for the peer | A third denied small groups free: 2.18 in its best epoch, not 1.91. |
+| Drop old readings when three of six are low | Chance cut one relay in a hundred within four days. It takes five of six. |
+| No smoothing of votes | 3% of unchanged relays moved by a fifth and back in a day. |
 
-The last rule livelocked a real founding on busy processors: low readings made a group that spanned the authorities'
-turns, so it was never probed whole. Founding now skips that test, and four looks are the most.
+## Combining votes
+
+The mean without each relay's f highest and f lowest votes stays in the honest range, and we thought that enough. But it forgives every identity
+f honest authorities, so a link can serve different identities for different callers: 1.5 times with four authorities and one liar. Chance alone
+did part of that, and took a late attacker with a fifth from about 1.45 to 1.7. Dropping the same f votes for all relays leaves 1.17. The price is that a liar
+who is not among them can cut a few relays by up to 40%.
+
+## Chat in a drill
+
+A cheat can drop its chat for the second and keep the credit. With chat at 7% of the bytes that is a few percent. With all chat it gains 2.1, and
+3.4 as an entry. Crediting at most a quarter would end that, but everyone's chat must then be held to it: in the replay, messages in a drill waited
+0.8 s longer and up to 3 s, which would set such a network's p99. We kept the waits. Timing service probes into drills might catch the cheat, and is not built.
 
 ## Service probes
 
-Cutting a weight after one failed round made 4.4% of unchanged relays swing, because slow relays are overloaded by chance.
-A warning first brought that under 1%. It also let a ramping cheat overshoot to 6 times its share, so a warning now stops
-growth (3.5 to 4 times), and a severe failure needs none.
+Cutting a weight after one failed round made 4.4% of unchanged relays swing, because slow relays are overloaded by chance. So a first mild failure only
+stops growth. The mark is relative to the side's usual rate, since in a real overload a fifth of all probes succeeded and a round was mostly luck.
 
-The mark was first four fifths of the usual rate. In a real overload a fifth of all probes succeeded, a round of twelve
-was mostly luck, and two entries of three lost half their weight. The mark is now 20 points under the usual rate, and
-there is none where that is under a half.
+A newcomer that served only probes passed 3.5 times its share on 2 of 10 fresh seeds, by growing through a round that it passed by chance. Growing
+relays now get three times the probes, and a shortfall of five points pauses them: none of 100 seeds did.
 
-Our first model let a relay's service be judged after senders had routed around it. A probe-only middle then passed at
-ten times its share. The model now judges what is asked of a relay. The first model is the truth for a relay that accepts
-every circuit and starves only bulk, and probes that carry bulk are the known answer that is not built.
+An entry knows the authorities' addresses. One that gives users a tenth of its link keeps all its weight, unless probes come from elsewhere.

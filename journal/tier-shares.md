@@ -35,6 +35,17 @@ Headroom trades one target against another: the bands must stay within 5 points.
 simplest and did best on both, with 4% for links of 5 to 15 Mbit/s. What remains is mostly the demand's tail. With the
 heaviest circuit at 50 times the lightest instead of 200, 0.03% of circuits cross a hot relay.
 
+**We have since removed the headroom** (857a7b7), because slow relays must also do their share. With a perfect split on `peak`, and on one
+seed of 20 epochs at 6,000 relays and 20% noise:
+
+| | Use at 1-5 Mbit/s, over the network's | Circuits over 90% | At a middle | Over 100% |
+| --- | --- | --- | --- | --- |
+| Headroom and reserve | 0.82 | 1.18% | 0.75% | 0.21% |
+| Headroom alone | 0.82 | 1.32% | 0.77% | 0.30% |
+| Neither | 0.91 | 2.06% | 1.37% | 0.37% |
+
+0.82 left a real split no margin over the required 0.8. Most of the added heat is at middles, which a circuit can route round.
+
 ## A reserve on slow ends
 
 On 60 real relays, the slowest attachments were those whose exit was under 8 Mbit/s.
@@ -46,8 +57,8 @@ On 60 real relays, the slowest attachments were those whose exit was under 8 Mbi
 | Fading out from 12 to 24 Mbit/s | 100% | 4.0-5.6% | up to 1.7% |
 | and at most 1% of a large position | 100% | 3.7-4.0% | 0.08% |
 
-The last left the bands 5.0 points apart on one seed, so the bound is 0.5%. A large network with scarce exits therefore
-gets little of this relief.
+It is now at most 40 Mbit/s a position, so that it matters only in small networks. There it still pays: in the replay of `peak` at half load,
+attachments' p99 was 5.8 and 4.0 s with it, and 18.3 and 5.9 s without. It costs the band of 5-20 Mbit/s about a tenth of its use.
 
 ## Small networks
 
