@@ -296,3 +296,26 @@ func TestLightChatDoesNotWaitForMeasuring(t *testing.T) {
 		measuring.Wait()
 	})
 }
+
+// Silence would move the relay's circuits to their standbys, and show an observer which users it has.
+func TestALyingAuthorityCannotSilenceARelay(t *testing.T) {
+	t.Parallel()
+	for i, side := range []string{"entry", "exit"} {
+		t.Run(side, func(t *testing.T) {
+			t.Parallel()
+			Simulate(t, spread(Standard(probedMbit, 1)), func(t *testing.T, n *Network) {
+				conn, request := n.dialHosted(t), probeOf(n.Nodes[i].Listed, probedMbit)
+				_ = conn.SetDeadline(time.Now().Add(time.Minute))
+				chat{4, 300, 200 * time.Millisecond, true}.start(t, n) // a thirtieth of the link
+				usual := slices.Max(lightTrips(t, conn, 2*time.Second))
+				request.ChatKbit, request.Start, request.Length = 1, time.Now(), drill.MaxLength
+				var measuring sync.WaitGroup
+				defer measuring.Wait()
+				measuring.Go(func() { _, _ = n.newProber(t).Measure(t.Context(), request) })
+				if slowest := slices.Max(lightTrips(t, conn, drill.MaxLength)); slowest > usual+50*time.Millisecond {
+					t.Errorf("a round trip took %v, and %v before", slowest, usual)
+				}
+			})
+		})
+	}
+}

@@ -143,7 +143,11 @@ func (o *order) Wake(now clock.Time) {
 // limitFlood holds chat back for the drill if it has lately been a flood. Otherwise chat always goes first.
 func (o *order) limitFlood() {
 	in, out := o.chat.rates(o.endpoint)
-	if limit := float64(o.chatKbit) * 1000 / 8; limit > 0 && max(in, out) > limit {
+	limit, listed := float64(o.chatKbit)*1000/8, o.directory.Lookup(o.self)
+	if listed != nil { // or one lying authority could silence the relay
+		limit = max(limit, leastChat*float64(listed.CapacityKbit)*1000/8)
+	}
+	if o.chatKbit > 0 && max(in, out) > limit {
 		o.endpoint.LimitChat(limit, o.exchange.countEnd())
 	}
 }

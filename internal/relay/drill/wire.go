@@ -19,6 +19,8 @@ const (
 	MaxNotice = 30 * time.Second
 	MinLength = 50 * time.Millisecond
 	MaxLength = 9 * time.Second
+	// leastChat is the part of a relay's listed capacity that its chat keeps, whatever a call says.
+	leastChat = 0.1
 )
 
 // What an Echo cell holds is told by its circuit number.
