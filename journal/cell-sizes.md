@@ -21,5 +21,21 @@ acknowledgement and receipt costs half a packet. The exits' links would then fil
 ## The choice
 
 Three sizes. A full cell says no more about a length than two half ones. A short cell does tell a
-relay that it holds at most 101 bytes, most likely an acknowledgement or a receipt, which its timing
+relay that it holds at most 117 bytes, most likely an acknowledgement or a receipt, which its timing
 already suggests. The [threat model](../docs/threat-model.md) covers what sizes reveal.
+
+## The short size, and packing
+
+A request of 100 bytes missed the short frame of 112, and took 546. Wire bytes are the replay's `chat`, in runs of 10 to 30 s. *Bits* is the entropy of the
+frames that a message shows, calculated for sizes spread evenly on a log scale: 100 to 4,096 bytes, and texts of 1 to 1,000.
+
+| rule | wire bytes per payload byte | bits | bits, texts |
+| --- | --- | --- | --- |
+| 112, 626 and 1,301, in packets of 1,500 | 6.29 on the referee | 2.30 | 1.26 |
+| 112, 546 and 1,141, in packets of 1,280 | 6.12-6.18 | 2.50 | 1.30 |
+| a short frame of 128, and later link reports (`a7212be`) | 5.88 | 2.61 | 1.26 |
+| and a long write's last cell is never short (kept) | 5.93; 5.81 at load 0.55 | 2.45 | 1.26 |
+| and a busy stream waits 20 ms to fill a cell, not 4 | 5.83; 5.69 at load 0.55 | 2.45 | 1.26 |
+
+The last row is one constant, `flushDelay`. It adds 20 ms to the median wait of the busiest users, and carried no more load, so
+the aim of 5.8 is missed by 2%. A fourth size would meet it, and tell more.

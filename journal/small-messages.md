@@ -33,6 +33,84 @@ The quickest leg, once, of four.
   p99 falls from 620 to about 500. They also let an attachment avoid a slow middle. They cost under
   1% of bytes, and four relays that see the entry and the exit.
 
-A message does take every leg while none has been timed, and when it is resent. Tiers get a handicap
-of 12, 5, 2 and 0 ms, slowest first, so that a tie goes to the larger relay. One effect is that the
-slowest relays carry about half of the load that their weight predicts, since chat mostly avoids them.
+That rule gave slow tiers a handicap of up to 12 ms, and left their relays half idle. The next part replaces it.
+
+## Every relay does its share
+
+### The problem
+
+With the quickest leg and its handicap, relays of 1-5 Mbit/s ran at 0.35 to 0.5 of the network's use. The aim is 0.8 for
+every band, with the warm p99 within a tenth of distance. Even an exact split gives the slowest band only 0.91, since its
+relays are middles and the exits are scarcer.
+
+All figures here are `go run ./bench/replay`, one run a seed. *Band* is the least used band over the network's use.
+*Ratio* is the p99 over the p99 of distance. Distance comes in steps of up to 100 ms, and the ratio jumps when a step lies
+near the 99th percentile, so it varies by about 0.05 between runs of one seed.
+
+### Options
+
+| rule | commit | `chat`: band | ratio | `peak`: band | ratio |
+| --- | --- | --- | --- | --- | --- |
+| the quickest leg | `6f6a424` | 0.47, 0.35, 0.36 | 1.11, 1.12, 1.13 | 0.49, 0.48, 0.48 | 1.05, 1.02, 1.07 |
+| bulk makes up for chat | `55b3e6e` | 0.34, 0.45 | 1.08, 1.10 | 0.77, 0.80 | 1.03, 1.06 |
+| that, and chat shared among near legs (kept) | `a51c421` | 0.96, 0.90, 0.94 | 1.04, 1.07, 1.04 | 0.84, 0.89, 0.80 | 1.05, 1.09, 1.04 |
+
+The first two rows are runs of 15 to 40 s. Sharing chat alone left `peak` at 0.55 to 0.67. So neither design serves both
+loads, and both are kept. The cost on `peak` is in the wait beyond distance: 9, 29 and 71 ms before (p50, p90, p99), and 12, 37 and 95 now.
+The median attachment takes about 7% longer.
+
+- **Chat** takes turns among the legs within 12 ms of the quickest. At 6 ms the band fell to 0.75.
+- **The busiest users** write too much to be chat, so their cells were striped and waited for the slowest leg. They send
+  29% of `chat`'s messages. Keeping them to the near legs took their median excess from 97 to 30 ms.
+- **Bulk** left in a burst, and had gone by the fast legs before a slow one had sent two cells. A slow leg may now keep
+  a backlog, and is offered more turns. A fixed 300 ms overflowed the receiver's cache on a short path, and a transfer fell
+  from 62 to 9 Mbit/s. So the sender, which knows its round trip and window, sets it.
+
+### Every run of the kept rule
+
+Seeds 21-24 are at `3cca031`, and the others at `a51c421`.
+
+| scenario | seeds | band | ratio |
+| --- | --- | --- | --- |
+| `peak` | 21-24, 41-43 | 0.83 0.87 0.91 0.89 0.84 0.89 0.80 | 1.06 1.07 1.11 1.12 1.05 1.09 1.04 |
+| `peak`, load 0.8 | same | 0.86 0.90 0.89 0.82 0.89 0.88 0.93 | 1.09 1.05 1.13 1.10 1.06 1.11 1.07 |
+| `chat` | same | 0.85 0.94 0.91 0.92 0.96 0.90 0.94 | 1.06 1.07 1.03 1.08 1.04 1.07 1.04 |
+| 240 relays: `peak`, 20 s; load 0.8, 15 s | 21 | 0.85; 0.86 | 1.07; 1.24 |
+| 240 relays: `chat`, 8 s | 21, 41 | 0.97 0.98 | 1.34 1.12 |
+| 24 relays of median 6 Mbit/s, only chat | 1 | 0.69 | 1.03 |
+
+With 240 relays the tail is a few of the busiest users at small exits that they fill, which no choice of leg mends. The
+quickest leg had 1.05 and 1.11 on seed 21, with other paths. Shorter runs while tuning had bands down to 0.75, and ratios up to 1.26.
+At load 0.55, `chat`'s p99 was 508 to 801 ms on nine seeds, and that of users with under 20 messages a second at most 751 ms.
+
+### What failed
+
+- Counting a leg's queue twice shortened the busiest users' tail on `chat`, and lengthened everyone's on `peak` at load 0.8,
+  where the queue is the exit's and only the legs in use show it.
+- Remembering a leg's usual or worst queue lowered the band to 0.62-0.67 on some seeds, and shortened no tail.
+- Keeping far users on fast relays changed nothing. Nor did answering on the leg that the message came by.
+- Wrong guess: that the split made attachments slow at load 0.8. Their median was 1.69 s with and without the backlog. It was
+  1.47 s without the reserve on slow ends, whose traffic goes to exits that are already full, but their p99 then rose from 16 to 27 s.
+
+## A circuit's first cells
+
+They took all four legs, which was 42 of the 64 kB that relays sent for one cold message. Now the entry picks the middle nearest to
+it, which by the triangle inequality is seldom much worse than the best. Once legs join, both ends use the first. A cold 200-byte
+message then cost relays 26 kB and 64 packets, with a p50 of 339 ms and a p99 of 868 (`testnet run`, 600 users, 24 relays, a busy machine,
+at `3cca031`). With four copies these waits were 323 and 799 ms. [cold-message.md](cold-message.md) has why 25 kB is out of reach of the handshake.
+
+## When a link acknowledges
+
+On `chat`, one relay packet in seven was a bare report. A longer wait lets it ride, but a lost last packet is repaired later.
+
+| wait for chat | relay packets a message on `chat` | p99 with 1% loss, ms |
+| --- | --- | --- |
+| 15 ms | 7.1 | 340 |
+| 120 ms, or 15 for a link's first 32 packets and 1,024 after a loss (`23cf6ad`) | 6.5 | 402 |
+| the same, for its first 256 (kept) | 6.7 | 343 |
+
+Waits come first, so the aim of 6 packets is missed. The cells alone take about 6.1, and with 24 slow relays the total is 8.4.
+The kept rule has a price where chat overloads a line threefold: links are new for longer, and their reports took 12% off what it carried.
+
+For bulk, reports after 16 packets or 40 ms and end-to-end ones after 64 cells saved 3% of packets, and were not kept. `peak` takes 590,000
+packets for each Gbit of payload. Full cells on three hops and TCP's segments on the fourth are 420,000 before any acknowledgement.
