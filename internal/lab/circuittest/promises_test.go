@@ -15,7 +15,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-func TestAMiddleThatFailsCostsAMessageAboutOneRoundTrip(t *testing.T) {
+func TestAMiddleThatFailsCostsAMessageAtMostOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	for slot := range 4 {
 		t.Run(fmt.Sprint("slot ", slot), func(t *testing.T) {
