@@ -136,7 +136,8 @@ func Read(path string, parse func(*Row)) error {
 		if len(fields) > len(header) && strings.Join(fields[len(header):], "") != "" {
 			r.Failf("%d fields under a header of %d: %q", len(fields), len(header), strings.Join(header, ","))
 		}
-		if parse(&r); r.err != nil {
+		parse(&r)
+		if r.err != nil {
 			line, _ := table.FieldPos(0)
 			return fmt.Errorf("%s:%d: %w", path, line, r.err)
 		}
