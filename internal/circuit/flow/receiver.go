@@ -55,7 +55,8 @@ func (s *Stream) credit() int {
 // store reports whether it has kept c.
 func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	r, m := &s.recv, s.memory
-	if r.unacked++; r.unacked >= ackCells || f.flags&isLast != 0 {
+	r.unacked++
+	if r.unacked >= ackCells || f.flags&isLast != 0 {
 		r.ackWithin(now, 0)
 	} else if c.Bulk && r.unacked >= ackCells/4 { // a trickle would cost an acknowledgement a cell
 		r.ackWithin(now, bulkAckDelay)
@@ -117,12 +118,14 @@ func (s *Stream) evictBeyond(ahead int) bool {
 func (s *Stream) advance(now clock.Time, c *cell.Cell) {
 	r := &s.recv
 	for r.advancedAt = now; ; s.memory.Reordering-- {
-		if r.next++; c.Len() > 0 {
+		r.next++
+		if c.Len() > 0 {
 			r.ready.Push(c)
 		} else {
 			s.memory.Cells.Free(c)
 		}
-		if c = r.cache[r.next]; c == nil || s.Arrived() {
+		c = r.cache[r.next]
+		if c == nil || s.Arrived() {
 			return
 		}
 		delete(r.cache, r.next)

@@ -172,7 +172,8 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	}
 	for range n {
 		seg := snd.segments.Pop()
-		if s.memory.Cells.Free(seg.data); seg.lost {
+		s.memory.Cells.Free(seg.data)
+		if seg.lost {
 			snd.lost--
 		}
 	}

@@ -115,7 +115,8 @@ func (p *Pipe) CloseWrite() error {
 }
 
 func (p *Pipe) closeWrite() {
-	if p.writeClosed = true; p.err == nil {
+	p.writeClosed = true
+	if p.err == nil {
 		p.Stream.CloseWrite()
 	}
 	p.writing.Broadcast()
@@ -137,7 +138,8 @@ func (p *Pipe) CloseLocked() {
 	}
 	p.closedAt = p.endpoint.Now()
 	p.reading.Broadcast()
-	if p.closeWrite(); p.err != nil {
+	p.closeWrite()
+	if p.err != nil {
 		p.Stream.Release()
 	}
 }
@@ -156,7 +158,8 @@ func (p *Pipe) setDeadline(t time.Time, directions ...*waiters) error {
 	p.endpoint.Lock()
 	defer p.endpoint.Unlock()
 	for _, w := range directions {
-		if w.deadline = clock.Never; !t.IsZero() {
+		w.deadline = clock.Never
+		if !t.IsZero() {
 			w.deadline = p.endpoint.Now() + min(max(time.Until(t), 0), century)
 		}
 		p.wakeBy(w.deadline)

@@ -86,7 +86,8 @@ func (p *Pipe) Receive(c *cell.Cell, slot int, first bool) {
 
 func (p *Pipe) wakeReader() {
 	p.readBy = clock.Never
-	if p.reading.Broadcast(); p.OnReadable != nil && p.Readable() {
+	p.reading.Broadcast()
+	if p.OnReadable != nil && p.Readable() {
 		p.OnReadable()
 	}
 }
@@ -120,7 +121,8 @@ func (p *Pipe) Refill() {
 func (p *Pipe) Update() {
 	const patience, linger = 30 * time.Second, 10 * time.Minute
 	now := p.endpoint.Now()
-	if p.Refill(); p.err != nil {
+	p.Refill()
+	if p.err != nil {
 		return
 	}
 	if p.closedAt != 0 {
@@ -171,7 +173,8 @@ func (p *Pipe) Fail(err *reason.Error) {
 	}
 	p.err = err
 	p.endpoint.Timers.Stop(&p.timer)
-	if p.Stream.StopSending(); p.closedAt != 0 {
+	p.Stream.StopSending()
+	if p.closedAt != 0 {
 		p.Stream.Release()
 	}
 	p.writing.Broadcast()

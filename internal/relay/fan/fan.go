@@ -57,7 +57,8 @@ func (f *Fan) Set(slot int, leg *Leg) {
 			f.waiting.PushFront(rescued.Pop())
 		}
 	}
-	if f.legs[slot] = leg; leg != nil {
+	f.legs[slot] = leg
+	if leg != nil {
 		leg.queue.Source = f
 	}
 	f.Refill()
@@ -158,7 +159,8 @@ func (f *Fan) Rescue(stuck *cell.Cell) (copied bool) {
 
 // Refill deals waiting cells to the legs that have room.
 func (f *Fan) Refill() {
-	if f.deal(); f.waiting.Len() == 0 && f.Source != nil {
+	f.deal()
+	if f.waiting.Len() == 0 && f.Source != nil {
 		f.Source.Refill()
 	}
 }
