@@ -112,7 +112,7 @@ func (e *estimate) grow(s signal, correction float64, policed bool) {
 	const slowest, acceleration, drift, regain, step = 0.08, 0.08, 0.05, 0.18, Packet // a second
 	elapsed, delay := s.Elapsed.Seconds(), s.delay().Seconds()
 	e.pressure = max(e.pressure-s.Elapsed/4, 0)
-	var next float64
+	next, headroom := 0.0, 4.0
 	switch {
 	case s.competing: // as TCP does, a packet more each round trip, or what soon regains a cut
 		next = e.capacity + elapsed*max(s.Circuits*Packet/(delay*delay), regain*e.capacity*min(s.Circuits+delay, 1))
@@ -125,11 +125,15 @@ func (e *estimate) grow(s signal, correction float64, policed bool) {
 			e.calm += s.Elapsed
 		}
 		growth := (slowest + acceleration*math.Pow(e.calm.Seconds(), 4)) * elapsed
-		if s.Queue != Unknown && !policed {
+		if policed { // a policer's burst hides for a while that we are too fast
+			headroom = 1.3
+		} else if s.Queue != Unknown {
 			empty := max(1-2*float64(s.Queue)/float64(min(s.target, fullQueue)), 0)
 			growth = max(growth, correction*(1+16*empty*e.calm.Seconds()))
+			// A queue shows late, so going far past what the line delivers would overfill it again and again.
+			headroom = min(1.1+3*empty*math.Pow(e.calm.Seconds(), 2), headroom)
 		}
 		next = e.capacity*math.Exp(min(growth, math.Ln2*min(elapsed/delay, 1))) + step*elapsed
 	}
-	e.capacity = max(e.capacity, min(next, 4*s.delivered))
+	e.capacity = max(e.capacity, min(next, headroom*s.delivered))
 }

@@ -29,17 +29,21 @@ type StandingQueue struct {
 // Observe takes a queue, and the sender's size in any unit. When the queue has just proved to be
 // someone else's, it returns the size from which the sender backed off, and otherwise zero.
 func (s *StandingQueue) Observe(now clock.Time, queue, target time.Duration, size float64) float64 {
-	const margin = 10 * time.Millisecond
+	// TCP's queue dips after each loss, so it takes less to stay long than to become so.
+	long := target + s.foreign
+	if s.since == 0 {
+		long += 10 * time.Millisecond
+	}
 	switch {
 	case queue == Unknown:
 		return 0
-	case queue < target+margin+s.Allowed():
-		if s.retesting || queue < target/2 {
-			s.foreign = 0
-		}
-		s.since, s.retesting = 0, false
+	case queue < target/2:
+		*s = StandingQueue{}
 		return 0
-	case s.since == 0 || queue < s.longest*3/5: // TCP's falls by less
+	case queue < long && !s.retesting:
+		s.since = 0
+		return 0
+	case s.since == 0 || queue < s.longest*3/5: // it is draining: TCP's falls by less
 		s.since, s.longest, s.before = now, 0, size
 	}
 	s.longest = max(s.longest, queue)
