@@ -181,9 +181,6 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 		snd.progressAt, snd.timeouts = now, 0
 	}
 	arrived := n + int(a.held) - int(snd.peer.held)
-	if arrived > 0 && s.jammed(now) { // the gap is most likely in a queue too
-		snd.progressAt = now
-	}
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
 	snd.window.adjust(now, min(arrived, maxWindow), snd.sent, s.legs.queue, s.legs.roundTrip)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
@@ -243,9 +240,7 @@ func (s *Stream) checkTimeout(now clock.Time) {
 			lost = sackCells
 		}
 		s.blameLegs(now, oldest)
-		if snd.window.standing.Allowed() == 0 || snd.timeouts > 0 {
-			snd.window.halve(snd.sent)
-		}
+		snd.window.halve(snd.sent)
 		snd.lostBefore, snd.peer.sack[0] = now-s.firstTimeout()*3/4, snd.peer.sack[0]&^1
 		snd.markLost(lost)
 	}

@@ -153,7 +153,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	}
 	if everyLeg {
 		copies = split.Legs
-		if s.send.timeouts == 0 && !s.jammed(now) { // the path works, so the doubt is about a leg
+		if s.send.timeouts == 0 { // the path works, so the doubt is about a leg
 			f.leastSize, s.legs.tested = max(f.leastSize, s.legs.surveySize()), true
 		}
 	}

@@ -94,9 +94,9 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	}
 	a.updatedAt = now
 	chatWaits := s.ready[Chat].Len() > 0
-	a.out.poll.Held(s.ready[Bulk].Len()+s.ready[Measuring].Len() > 0, chatWaits && a.strain > 0.2, float64(s.legs[Bulk])/pace.WholeCircuit)
+	a.out.poll.Held(s.ready[Bulk].Len()+s.ready[Measuring].Len() > 0, chatWaits, float64(s.legs[Bulk])/pace.WholeCircuit)
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
-	a.in.poll.Held(bulk.Full() || bulk.Held() && bulk.Demand() > chat.Demand(), chat.Full() && a.strain > 0.2, bulk.Circuits())
+	a.in.poll.Held(bulk.Held() && bulk.Demand() > chat.Demand(), chat.Full(), bulk.Circuits())
 	if round, ended := a.out.poll.Close(now); ended {
 		a.out.Update(now, round)
 	}

@@ -139,17 +139,6 @@ func (l *Link) measure(queue time.Duration) {
 	}
 }
 
-// resume begins a round with the first packet after a pause, which would dilute what the path delivers.
-func (l *Link) resume() {
-	if l.repair.flight.Len() > 0 || l.endpoint.now-l.path.roundAt < pace.LongestRound/2 {
-		return
-	}
-	if l.endpoint.now-l.heardAt > pace.LongestRound {
-		l.path.round.Queue = pace.Unknown
-	}
-	l.endRound()
-}
-
 func (l *Link) endRound() {
 	now, r := l.endpoint.now, l.path.round
 	r.Elapsed, r.RoundTrip = max(now-l.path.roundAt, stampUnit), l.repair.least

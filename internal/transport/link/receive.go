@@ -224,10 +224,11 @@ func (l *Link) observe(counter uint64, size int, r *report) {
 	}
 	t.Received, t.Missed, t.Limited = t.Received+1, t.Missed+missing, r.held[Chat] || r.held[Bulk]
 	t.Delivered, t.BytesIn = t.Delivered+uint64(size), t.BytesIn+uint64(size)
+	poll := &e.access.in.poll
+	poll.Waited(size, queue)
 	if !l.votes() {
 		return
 	}
-	poll := &e.access.in.poll
 	poll.Queue(&in.voter, queue)
 	switch outage := missing > outageLosses && e.now-l.heardAt > outageSilence; {
 	case counter < in.largest:

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -11,8 +12,7 @@ import (
 
 const (
 	maxFlight = 1 << 14 // cells
-	// A packet is lost once one that is this many later has arrived.
-	reorderLimit        = 3
+	// A packet is lost once a later one has arrived and it is overdue. Each that proves only late adds slack.
 	slackStep, maxSlack = 5 * time.Millisecond, 40 * time.Millisecond
 	maxLosses           = 5 // of one cell, after which the circuit's ends must resend it
 	// A link closes only after this many probes, so that a pause of our own does not close it.
@@ -24,7 +24,7 @@ const (
 type repair struct {
 	flight              deque.Deque[sentPacket]
 	cells, bytes        [classes]int // in flight
-	probed              sentPacket   // one whose cells were sent again, and which may yet arrive
+	probed              uint64       // a packet whose cells were sent again, and which may yet arrive
 	largestAcked        uint64
 	lastLost            uint64
 	newestLost          uint64        // like lastLost, but kept if it proves only late
@@ -89,14 +89,11 @@ func (l *Link) onReport(r *report, newest bool) {
 	if largest > l.out.counter {
 		return
 	}
-	var lateSince clock.Time
-	if p := &rep.probed; p.counter != 0 && p.counter <= largest {
-		if r.acks(p.counter, largest) {
-			lateSince = p.at
-		} else {
+	if rep.probed != 0 && rep.probed <= largest {
+		if !r.acks(rep.probed, largest) {
 			l.path.lostInARow++
 		}
-		p.counter = 0
+		rep.probed = 0
 	}
 	for i := 0; i < rep.flight.Len() && rep.flight.At(i).counter <= largest; i++ {
 		p := rep.flight.At(i)
@@ -105,21 +102,14 @@ func (l *Link) onReport(r *report, newest bool) {
 		}
 		if p.counter == largest {
 			rep.sample(max(e.now-p.at-time.Duration(r.ackDelay)*time.Millisecond, stampUnit))
-		} else {
-			lateSince = p.at
 		}
 		l.delivered(p.size)
 		l.path.offload.delivered(p.inTrain)
 		rep.count(&p.cells, -1)
 		l.release(&p.cells)
 	}
-	// Without these, a round trip that has outgrown the probe timer would never be measured.
-	if least := e.now - lateSince - 2*longAckDelay; lateSince != 0 && least > rep.smoothed {
-		rep.sample(min(least, 4*rep.smoothed))
-	}
 	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
 		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
-		l.path.round.Lost = 0 // the path reorders, so they may all be only late
 	}
 	if largest > rep.largestAcked {
 		rep.largestAcked, rep.probes = largest, 0
@@ -142,7 +132,7 @@ func (l *Link) settle() {
 				return
 			}
 			overdue := p.at + rep.smoothed*9/8 + rep.slack
-			if (rep.largestAcked-p.counter < reorderLimit || rep.slack > 0) && !l.missed(clock.Lazy(overdue)) {
+			if !l.missed(clock.Lazy(overdue)) {
 				return
 			}
 			rep.lastLost, rep.newestLost = p.counter, p.counter
@@ -181,7 +171,7 @@ func (r *repair) probeAt() clock.Time {
 	return clock.Lazy(r.probedAt + max(wait, min((r.probedAt-r.silentSince)/2, maxProbeGap)))
 }
 
-// checkFlight probes a peer that has gone quiet, at first with the oldest packet.
+// checkFlight probes a peer that has not answered, at first with the oldest packet.
 func (l *Link) checkFlight(now clock.Time) {
 	rep := &l.repair
 	l.settle()
@@ -205,9 +195,7 @@ func (l *Link) checkFlight(now clock.Time) {
 		return
 	}
 	oldest := rep.flight.Pop()
-	if rep.probed.counter == 0 {
-		rep.probed = sentPacket{counter: oldest.counter, at: oldest.at}
-	}
+	rep.probed = cmp.Or(rep.probed, oldest.counter)
 	rep.count(&oldest.cells, -1)
 	l.endpoint.Counters.Resent++
 	l.endpoint.sentUnscheduled(l.launch(oldest.cells))

@@ -160,7 +160,7 @@ func (s *sender) take(class Class) (cells cell.FIFO) {
 func (l *Link) Rate(class Class) float64 {
 	carried := l.carried(class)
 	age, granted := l.endpoint.now-l.out.grantedAt, l.out.grants[class]
-	if granted > 0 && (age < grantLife || l.out.held[class]) {
+	if granted > 0 && age < grantLife {
 		return min(granted, carried)
 	}
 	if l.Capacity > 0 {
@@ -178,8 +178,8 @@ func (l *Link) sendPacket(class Class) int {
 	if !l.maySend(class) {
 		return 0
 	}
-	if l.windowRoom(class) <= 0 {
-		l.hold(class, true)
+	if l.windowFull(class) {
+		l.hold(class)
 		return 0
 	}
 	rate, train, needed := l.Rate(class), 0.0, 0.0
@@ -198,7 +198,7 @@ func (l *Link) sendPacket(class Class) int {
 		out.saving = tokens <= needed
 	}
 	if tokens <= needed {
-		l.hold(class, rate == l.carried(class))
+		l.hold(class)
 		// The rate may rise meanwhile, but a report that says so offers the link again.
 		l.wakeBy(onGrid(out.buckets[class].Reaches(train, rate), paceGrid))
 		return 0
@@ -206,9 +206,6 @@ func (l *Link) sendPacket(class Class) int {
 	cells := out.take(class)
 	if tokens >= depth || out.front(class) == nil {
 		out.held[class] = false
-	}
-	if out.front(class) != nil && l.windowRoom(class) <= MaxPacket { // so that the peer acknowledges soon
-		out.held[class] = true
 	}
 	size := l.launch(cells)
 	out.buckets[class].Take(size)
@@ -219,20 +216,20 @@ func (l *Link) sendPacket(class Class) int {
 	return size
 }
 
-// windowRoom returns how many more bytes of a class may be in flight.
-func (l *Link) windowRoom(class Class) float64 {
+// windowFull reports whether a class has as many bytes in flight as it may.
+func (l *Link) windowFull(class Class) bool {
 	chat, bulk := l.controller().Windows()
 	if class == Chat {
-		return max(chat, leastChatBurst) - float64(l.repair.bytes[Chat])
+		return float64(l.repair.bytes[Chat]) >= max(chat, leastChatBurst)
 	}
-	return max(bulk, 2*MaxPacket) - float64(l.repair.bytes[Bulk])
+	return float64(l.repair.bytes[Bulk]) >= max(bulk, 2*MaxPacket)
 }
 
-// hold marks a class as held, by the path or else by a grant, and lets the sources of bulk turn to other links.
-func (l *Link) hold(class Class, byPath bool) {
+// hold marks a class as held, and lets the sources of bulk turn to other links.
+func (l *Link) hold(class Class) {
 	round, news := &l.path.round, !l.out.held[class]
-	round.ChatHeld = round.ChatHeld || byPath && class == Chat
-	round.BulkHeld = round.BulkHeld || byPath && class == Bulk
+	round.ChatHeld = round.ChatHeld || class == Chat
+	round.BulkHeld = round.BulkHeld || class == Bulk
 	l.out.held[class] = true
 	if news && class == Bulk {
 		l.out.heldAt = l.endpoint.now
@@ -255,7 +252,6 @@ func (l *Link) maySend(class Class) bool {
 
 // launch sends cells in one packet and keeps them until it is acknowledged.
 func (l *Link) launch(cells cell.FIFO) (size int) {
-	l.resume()
 	size = l.seal(l.addr, &cells)
 	l.repair.count(&cells, 1)
 	l.traffic.Sent++

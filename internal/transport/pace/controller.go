@@ -75,16 +75,13 @@ func (c *Controller) Windows() (chat, bulk float64) {
 // Update takes a round that has just ended.
 func (c *Controller) Update(now clock.Time, r Round) {
 	c.delivered += min(float64(r.Elapsed)/float64(r.delay()), 1) * (float64(r.Delivered)/r.Elapsed.Seconds() - c.delivered)
+	// Loss is the line's own while we are not filling it: with little to send, or just after a cut.
 	sinceCut := now - c.all.cutAt - r.delay()
-	light := !r.BulkHeld && !r.ChatHeld || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
-	s := signal{Round: r, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil, light)}
+	unfilled := !r.BulkHeld && !r.ChatHeld || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
+	s := signal{Round: r, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil, unfilled)}
 
-	scale := fairQueue.Seconds() * Packet * r.Circuits
-	target := c.target + min(seconds(math.Sqrt(scale/c.all.capacity)), mostFairQueue)
-	if r.Queue > target {
-		s.fair = scale / math.Pow((r.Queue-c.target).Seconds(), 2)
-	}
-
+	packetGap := Packet * r.Circuits / c.all.capacity
+	target := c.target + min(seconds(math.Sqrt(fairQueue.Seconds()*packetGap)), mostFairQueue)
 	s.target, s.held = target+chatQueue, r.ChatHeld
 	c.chat.update(now, s)
 
@@ -95,11 +92,10 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	}
 	s.competing = c.all.standing.Allowed() > 0 && queued || now < c.overflowUntil && r.Queue > target/5
 	s.target, s.held = target, r.BulkHeld || r.ChatHeld
-	if r.ChatHeld { // the queue is chat's
+	if r.ChatHeld { // the queue is our own chat's, which bulk cannot drain
 		c.all.standing = StandingQueue{}
 	}
 	c.all.update(now, s)
-	c.chat.capacity = max(c.chat.capacity, c.all.capacity)
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

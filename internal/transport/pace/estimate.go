@@ -21,11 +21,10 @@ const (
 type signal struct {
 	Round
 	delivered float64 // a second
-	fair      float64 // the rate whose target the queue would be
 	target    time.Duration
 	loss      float64 // zero unless it is congestion's
-	held      bool
-	competing bool // with TCP, which keeps the queue full
+	held      bool    // it had more to send
+	competing bool    // with TCP, which keeps the queue full
 }
 
 // estimate is what a line is thought to carry.
@@ -48,6 +47,7 @@ func (e *estimate) update(now clock.Time, s signal) {
 	// excess is the part of the bytes in flight that the queue has too many. Each round trip mends half.
 	excess := float64(max(max(s.Queue, 0)-s.target, -fullQueue)) / float64(s.delay())
 	correction := -excess * min(float64(s.Elapsed)/float64(s.delay()), 1) / 2
+	// full runs from 0, for a line with room, to 1 for one that is surely full.
 	full := min(max(float64(s.Queue-s.target)/float64(fullQueue), s.loss/fullLoss), 1)
 	if s.Queue > s.target {
 		e.policedUntil = 0
@@ -59,8 +59,9 @@ func (e *estimate) update(now clock.Time, s signal) {
 	} else {
 		e.grow(s, correction, now < e.policedUntil)
 	}
-	// Losses that were under way at the last cut call for no other, nor do those that the queue has answered.
-	if s.loss > 0 && s.held && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
+	// Losses that were under way at the last cut call for no other, nor do those behind a
+	// queue over its target, for which it has just shrunk.
+	if s.loss > 0 && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
 		cut := lossCut
 		if s.competing {
 			cut = 1 - (1-competingCut)/max(s.Circuits, 1)
@@ -80,7 +81,7 @@ func (e *estimate) update(now clock.Time, s signal) {
 
 // allowForOthers adds a queue that is someone else's to the target.
 func (e *estimate) allowForOthers(now clock.Time, s *signal) {
-	q, proven := &e.standing, e.capacity
+	q, proven := &e.standing, e.capacity // proven is what it gets back if backing off was in vain
 	if q.foreign == 0 {
 		proven = min(proven, 1.5*s.delivered)
 	} else if now/RetestPeriod != (now-s.Elapsed)/RetestPeriod {
@@ -93,7 +94,7 @@ func (e *estimate) allowForOthers(now clock.Time, s *signal) {
 // shrink gives up the capacity that it has not used, the more the surer it is that the line is full.
 func (e *estimate) shrink(s signal, full, correction float64) {
 	const halving = 500 * time.Millisecond
-	used := max(1.1*s.delivered, s.fair)
+	used := 1.1 * s.delivered
 	if !s.held {
 		// It sent what it had, so others may have filled the line. It keeps room for its bursts unless that goes on.
 		used *= 1 + 1.5*math.Exp2(-float64(e.pressure)/float64(halving))
@@ -131,7 +132,7 @@ func (e *estimate) grow(s signal, correction float64, policed bool) {
 			empty := max(1-2*float64(s.Queue)/float64(min(s.target, fullQueue)), 0)
 			growth = max(growth, correction*(1+16*empty*e.calm.Seconds()))
 			// A queue shows late, so going far past what the line delivers would overfill it again and again.
-			headroom = min(1.1+3*empty*math.Pow(e.calm.Seconds(), 2), headroom)
+			headroom = min(1.1+0.2*empty*math.Pow(e.calm.Seconds(), 2)/delay, headroom)
 		}
 		next = e.capacity*math.Exp(min(growth, math.Ln2*min(elapsed/delay, 1))) + step*elapsed
 	}

@@ -10,7 +10,8 @@ type lossFilter struct {
 
 // excess takes a round's counts. It returns by what share of the packets losses have been over the
 // average, or zero until that is more than chance, which takes less if congestion is likely.
-func (f *lossFilter) excess(packets, lost int, likely, light bool) (share float64) {
+// Only rounds that left the line unfilled go into the average.
+func (f *lossFilter) excess(packets, lost int, likely, unfilled bool) (share float64) {
 	const (
 		memory     = 1000 // packets
 		mostRandom = 0.08
@@ -27,7 +28,7 @@ func (f *lossFilter) excess(packets, lost int, likely, light bool) (share float6
 		threshold = 1.5
 	}
 	expected := n * (min(1.5*f.lost/f.packets, mostRandom) + 0.005)
-	if light {
+	if unfilled {
 		kept := max(1-n/memory, 0.9)
 		f.packets, f.lost = kept*f.packets+n, kept*f.lost+min(float64(lost), expected+2)
 	}

@@ -30,6 +30,8 @@ type Poll struct {
 	since   clock.Time
 	queues  []time.Duration
 	current Round
+	// waited is the sum of the waits of so many bytes, from anyone.
+	waited, bytes float64
 	// losers counts the peers that have lost a packet since losersAt, and those up to pardonedAt are heard again.
 	losers               int
 	losersAt, pardonedAt clock.Time
@@ -53,6 +55,12 @@ func (p *Poll) Queue(v *Voter, queue time.Duration) {
 		v.round, v.place = p.round+1, uint32(len(p.queues))
 		p.queues = append(p.queues, queue)
 	}
+}
+
+// Waited takes how long n bytes from any peer waited. That can only acquit the line: a queue
+// that the voters meet and most of the traffic does not is no reason to slow that traffic.
+func (p *Poll) Waited(n int, queue time.Duration) {
+	p.waited, p.bytes = p.waited+float64(n)*queue.Seconds(), p.bytes+float64(n)
 }
 
 // Packet takes the fate of one of a peer's packets. After a loss, the peer's packets are
@@ -88,6 +96,9 @@ func (p *Poll) Close(now clock.Time) (r Round, ended bool) {
 	if voters >= quorum {
 		slices.Sort(p.queues)
 		r.Queue = p.queues[(voters-1)/4]
+		if p.bytes > 0 {
+			r.Queue = min(r.Queue, seconds(p.waited/p.bytes))
+		}
 	} else {
 		r.Packets, r.Lost = 0, 0
 	}
@@ -97,5 +108,6 @@ func (p *Poll) Close(now clock.Time) (r Round, ended bool) {
 		p.losers, p.losersAt, p.pardonedAt = 0, now, now
 	}
 	p.round, p.since, p.queues, p.current = p.round+1, now, p.queues[:0], Round{}
+	p.waited, p.bytes = 0, 0
 	return r, true
 }

@@ -30,9 +30,9 @@ type StandingQueue struct {
 // someone else's, it returns the size from which the sender backed off, and otherwise zero.
 func (s *StandingQueue) Observe(now clock.Time, queue, target time.Duration, size float64) float64 {
 	// TCP's queue dips after each loss, so it takes less to stay long than to become so.
-	long := target + s.foreign
+	long := target + s.foreign - 5*time.Millisecond
 	if s.since == 0 {
-		long += 10 * time.Millisecond
+		long += 15 * time.Millisecond
 	}
 	switch {
 	case queue == Unknown:
