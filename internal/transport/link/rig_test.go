@@ -2,6 +2,8 @@ package link
 
 import (
 	"net/netip"
+	"slices"
+	"sort"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -78,11 +80,26 @@ type rig struct {
 	wire           memnet.Network
 	client, server *node
 	nodes          []*node
+	circuits       uint32 // the last number that flood or burst gave out
 
-	mu   sync.Mutex
-	sent []memnet.Packet
+	mu     sync.Mutex
+	sent   []memnet.Packet
+	flying []flying // in the order of arrival
 	// fate returns the delay of each copy of a packet that arrives.
 	fate func(memnet.Packet) []time.Duration
+}
+
+type flying struct {
+	memnet.Packet
+	at time.Time
+}
+
+// deliver keeps the order of packets that arrive at one instant, which their timers would not.
+func (r *rig) deliver() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wire.Inject(r.flying[0].Packet)
+	r.flying = r.flying[1:]
 }
 
 var onTime = []time.Duration{10 * time.Millisecond}
@@ -95,7 +112,10 @@ func simulate(t *testing.T, test func(*testing.T, *rig)) {
 			defer r.mu.Unlock()
 			r.sent = append(r.sent, p)
 			for _, delay := range r.fate(p) {
-				time.AfterFunc(delay, func() { r.wire.Inject(p) })
+				at := time.Now().Add(delay)
+				place := sort.Search(len(r.flying), func(i int) bool { return r.flying[i].at.After(at) })
+				r.flying = slices.Insert(r.flying, place, flying{p, at})
+				time.AfterFunc(delay, r.deliver)
 			}
 			return false
 		})

@@ -131,3 +131,20 @@ func TestClaimingToBeHeldTakesLittleFromOthers(t *testing.T) {
 		t.Errorf("beside liars that use 1%% of the link, a sender got %.0f%%", 100*senders[500].sent/capacity)
 	}
 }
+
+func TestANewSenderGetsOnlyPartOfTheRoomAndAHeldOneSoonAllOfIt(t *testing.T) {
+	const capacity = 12.5e6
+	var intake Intake
+	var flow Inflow
+	now := time.Second
+	intake.Update(now, capacity)
+	within(t, "the first grant", intake.Grant(&flow, 1)/capacity, 0.05, 0.25)
+	for range 4 {
+		intake.Count(now, &flow, int(intake.Grant(&flow, 1)*IntakePeriod.Seconds()), 1, true)
+		now += IntakePeriod
+		intake.Update(now, capacity)
+	}
+	within(t, "the grant after four updates", intake.Grant(&flow, 1)/capacity, 0.9, 1)
+	intake.Update(now+time.Second, capacity)
+	within(t, "the circuits that are remembered after a pause", intake.Circuits(), 0, 0)
+}

@@ -1,0 +1,334 @@
+package flow
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/circuit/split"
+	"lanternpost/internal/transport/cell"
+)
+
+// sending is a frame that the sender of a path has sent.
+type sending struct {
+	frame
+	at          clock.Time
+	bulk, again bool
+	size        int
+	slots       []int
+}
+
+// path carries one stream one way, and its acknowledgements back. A test scripts what becomes of the frames.
+type path struct {
+	from, to Stream
+	now      clock.Time
+	// queues are what each leg adds to 20 ms, and cellTime what a bottleneck takes over each frame.
+	queues           [split.Legs]time.Duration
+	cellTime, freeAt time.Duration
+	lose             func(sending) bool
+	noRoom           bool // for bulk
+	unwritten        int  // cells
+	sent             []sending
+	seen             map[uint32]bool
+	flying           []func() bool
+}
+
+// newPath returns one whose legs have been timed.
+func newPath() *path {
+	p := &path{now: time.Second, seen: map[uint32]bool{}}
+	for _, s := range []*Stream{&p.from, &p.to} {
+		s.Init(&Memory{Cells: &cell.Pool{Limit: 1 << 20}}, p.now)
+	}
+	p.from.Ping()
+	p.run(time.Second)
+	return p
+}
+
+func (p *path) fly(c *cell.Cell, to *Stream, slots []int, wait func(slot int) time.Duration) {
+	body, bulk, first := bytes.Clone(c.Body()), c.Bulk, true
+	for _, slot := range slots {
+		at := p.now + 20*ms + wait(slot)
+		p.flying = append(p.flying, func() bool {
+			if p.now >= at {
+				arrived := to.memory.Cells.New(cell.Data, 0).Append(body...)
+				arrived.Bulk = bulk
+				to.Receive(p.now, arrived, slot, first)
+				first = false
+			}
+			return p.now >= at
+		})
+	}
+}
+
+func (p *path) slots(c *cell.Cell) (slots []int) {
+	if c.Bulk {
+		return []int{len(p.sent) % split.Legs}
+	}
+	for i := range max(split.Route(c.Route).Copies(), 1) {
+		slots = append(slots, split.Route(c.Route).Rank(i))
+	}
+	return slots
+}
+
+func (p *path) send(c *cell.Cell) {
+	s := sending{at: p.now, bulk: c.Bulk, size: c.Len(), slots: p.slots(c)}
+	if s.decode(p.from.memory.Cells.Clone(c)); s.flags&hasData != 0 {
+		s.again, p.seen[s.seq] = p.seen[s.seq], true
+	}
+	p.sent = append(p.sent, s)
+	if p.lose == nil || !p.lose(s) {
+		p.freeAt = max(p.freeAt, p.now) + p.cellTime
+		p.fly(c, &p.to, s.slots, func(slot int) time.Duration { return p.freeAt - p.now + p.queues[slot] })
+	}
+	p.from.memory.Cells.Free(c)
+}
+
+// run lets time pass, and returns what was sent in it.
+func (p *path) run(length time.Duration) sendings {
+	first, buffer := len(p.sent), make([]byte, 64*MaxSegment)
+	for end := p.now + length; p.now < end; p.now += 10 * ms {
+		p.flying = slices.DeleteFunc(p.flying, func(arrive func() bool) bool { return arrive() })
+		for p.to.Read(p.now, buffer) > 0 {
+		}
+		for c := p.to.Next(p.now, true); c != nil; c = p.to.Next(p.now, true) {
+			p.fly(c, &p.from, p.slots(c), func(int) time.Duration { return 0 })
+		}
+		for {
+			if p.unwritten > 0 && p.from.Writable() > 0 {
+				p.unwritten -= p.from.Write(p.now, buffer[:min(p.unwritten, 64)*MaxSegment]) / MaxSegment
+			}
+			c := p.from.Next(p.now, !p.noRoom)
+			if c == nil {
+				break
+			}
+			p.send(c)
+		}
+	}
+	return p.sent[first:]
+}
+
+func (p *path) say() { p.from.Write(p.now, make([]byte, 300)) }
+
+// jam gives the first legs a queue of a second, and lets the sender learn of it.
+func (p *path) jam(legs int) {
+	for slot := range legs {
+		p.queues[slot] = time.Second
+	}
+	p.from.Ping()
+	p.run(1400 * ms)
+}
+
+type sendings []sending
+
+func (all sendings) count(match func(sending) bool) (n int) {
+	for _, s := range all {
+		if match(s) {
+			n++
+		}
+	}
+	return n
+}
+
+func resent(s sending) bool  { return s.again }
+func fresh(s sending) bool   { return s.flags&hasData != 0 && !s.again }
+func ping(s sending) bool    { return s.flags&isPing != 0 }
+func anything(sending) bool  { return true }
+func (p *path) arrived() int { return int(p.to.recv.next) }
+
+func (p *path) suspects() (n int) {
+	for slot := range split.Legs {
+		if p.from.legs.each[slot].suspectSince != 0 {
+			n++
+		}
+	}
+	return n
+}
+
+func TestTransferKeepsTheNarrowestHopBusyWithAShortBacklog(t *testing.T) {
+	p := newPath()
+	p.cellTime, p.unwritten = 5*ms, 10_000
+	p.run(5 * time.Second)
+	within(t, "the cells sent in 5 s", p.run(5*time.Second).count(fresh), 900, 1100)
+	within(t, "the backlog in ms", int((p.freeAt - p.now).Milliseconds()), 0, 400)
+}
+
+func TestAllGapsAreResentAfterOneTimeoutAndNothingElse(t *testing.T) {
+	p := newPath()
+	p.unwritten = 1500
+	p.run(time.Second) // which opens the window
+	p.unwritten, p.lose = 600, func(s sending) bool { return fresh(s) && s.seq%20 == 0 }
+	sent := p.run(1200 * ms)
+	first := sent[slices.IndexFunc(sent, resent)].at
+	within(t, "the cells resent at the timeout", sent.count(func(s sending) bool { return s.again && s.at == first }), 10, 30)
+	within(t, "the cells resent in all", sent.count(resent), 30, 30)
+	within(t, "the cells that have arrived", p.arrived(), 2100, 2100)
+}
+
+func TestCellsThatNoneHasPassedAreNotResent(t *testing.T) {
+	p := newPath()
+	p.unwritten = 200
+	p.lose = func(s sending) bool {
+		if clear(p.queues[:]); fresh(s) && s.seq >= 50 {
+			p.queues[s.slots[0]] = 800 * ms
+		}
+		return fresh(s) && s.seq == 10
+	}
+	within(t, "the cells resent", p.run(750*ms).count(resent), 1, 1)
+}
+
+func TestALostTailIsResentWhole(t *testing.T) {
+	p := newPath()
+	p.unwritten, p.lose = 100, func(s sending) bool { return fresh(s) && s.seq >= 50 }
+	p.run(2 * time.Second)
+	within(t, "the cells that have arrived", p.arrived(), 100, 100)
+}
+
+func TestAGapDoesNotStopTheCellsBehindIt(t *testing.T) {
+	p := newPath()
+	p.unwritten, p.lose = 1000, func(s sending) bool { return fresh(s) && s.seq == 0 }
+	p.from.send.window.cells = 40
+	p.queues = [split.Legs]time.Duration{150 * ms, 150 * ms, 150 * ms, 150 * ms} // at which the window stays as it is
+	within(t, "the cells sent before the timeout", p.run(420*ms).count(fresh), 65, 130)
+}
+
+func TestTheCellThatHoldsUpAllOthersPassesBulk(t *testing.T) {
+	for legs, want := range map[int]int{0: 1, split.Legs: 0} { // but it does not add to a jam
+		p := newPath()
+		p.jam(legs)
+		p.unwritten, p.lose = 100, func(s sending) bool { return fresh(s) && s.seq == 0 }
+		p.run(10 * ms)
+		p.noRoom = true
+		within(t, "the cells resent", p.run(3*time.Second).count(func(s sending) bool { return s.again && !s.bulk }), want, want)
+	}
+}
+
+func TestATimeoutHalvesTheWindow(t *testing.T) {
+	p := newPath()
+	p.unwritten, p.lose = 10_000, anything
+	p.run(600 * ms)
+	within(t, "the window", int(p.from.send.window.cells), 100, 128)
+}
+
+func TestChatIntoASilenceBacksOffAndThenTakesEveryLeg(t *testing.T) {
+	p := newPath()
+	p.lose = anything
+	p.say()
+	sent := p.run(time.Minute)
+	within(t, "the times that it was resent", sent.count(resent), 5, 20)
+	within(t, "the pings", sent.count(ping), 3, 12)
+	within(t, "those on one leg", sent.count(func(s sending) bool { return s.again && len(s.slots) == 1 }), 1, 2)
+}
+
+func TestPingsGrowRarerAsThePathGrowsSlower(t *testing.T) {
+	for queue, most := range map[time.Duration]int{0: 33, time.Second: 9, 5 * time.Second: 5} {
+		p, pings := newPath(), 0
+		for slot := range p.queues {
+			p.queues[slot] = queue
+		}
+		for second := range 40 {
+			for range 10 {
+				p.from.Ping()
+				p.to.Ping()
+				if sent := p.run(100 * ms); second >= 10 {
+					pings += sent.count(ping)
+				}
+			}
+		}
+		within(t, "the pings in 30 s", pings, most/2, most)
+	}
+}
+
+func TestSilenceInAJamIsNoLegsFaultAtFirst(t *testing.T) {
+	for legs, excused := range map[int]bool{split.Legs: true, 1: false} { // one middle's word is not enough
+		p := newPath()
+		p.jam(legs)
+		p.lose = anything
+		p.say()
+		if p.run(2500 * ms); (p.suspects() == 0) != excused {
+			t.Errorf("with %d legs jammed, %d are suspect", legs, p.suspects())
+		}
+	}
+}
+
+func TestTimeoutsInAJamAddLittleToIt(t *testing.T) {
+	p := newPath()
+	p.jam(split.Legs)
+	p.unwritten, p.lose = 100, anything
+	p.from.legs.jammedUntil += time.Minute
+	for slot := range split.Legs {
+		p.from.legs.each[slot].jammedUntil += time.Minute
+	}
+	sent := p.run(8 * time.Second)
+	within(t, "the cells resent", sent.count(resent), 2, 2)
+	within(t, "the pings", sent.count(ping), 0, 0)
+	p.lose = nil // the oldest gets through, and the rest may still be in the queue
+	p.from.send.timeouts = 0
+	within(t, "the cells resent later", p.run(6*time.Second).count(resent), 1, 6)
+}
+
+func TestMiddlesCannotFeignAJamForLong(t *testing.T) {
+	p := newPath()
+	p.jam(split.Legs)
+	p.lose = func(s sending) bool { return s.flags&hasData != 0 }
+	p.say()
+	for range 30 {
+		p.to.Ping() // whose answers keep reporting the jam
+		p.run(time.Second)
+	}
+	if p.from.jammed(p.now) {
+		t.Error("chat has been lost for 30 s, and load is still blamed")
+	}
+}
+
+func TestALoneLegsJamIsBelieved(t *testing.T) {
+	var ls legs
+	for _, delay := range []uint16{20, 1020} {
+		ls.report(time.Second, &ack{timed: 1, delays: [split.Legs]uint16{delay}}, 20)
+	}
+	if ls.jammedUntil <= time.Second {
+		t.Error("no other leg can confirm it")
+	}
+}
+
+func TestALegThatWasOnlySlowIsPardoned(t *testing.T) {
+	p := newPath()
+	p.queues = [split.Legs]time.Duration{time.Second, time.Second, time.Second, time.Second}
+	p.say()
+	p.run(5 * time.Second)
+	if slices.ContainsFunc(p.from.legs.each[:], func(l leg) bool { return l.penaltyEnds > p.now }) {
+		t.Error("chat still avoids it")
+	}
+}
+
+func TestAQuickLegDoesNotHideASlowOneFromTheTimeout(t *testing.T) {
+	p := newPath()
+	p.queues[0] = 400 * ms
+	p.from.Ping()
+	p.run(800 * ms)
+	p.say() // which takes a quick leg
+	p.run(400 * ms)
+	within(t, "the timeout in ms", int(p.from.timeout().Milliseconds()), 850, 1200)
+}
+
+func TestASlowTransferIsBulk(t *testing.T) {
+	isBulk := func(s sending) bool { return s.bulk }
+	p := newPath()
+	for range 60 {
+		p.from.Write(p.now, make([]byte, MaxSegment))
+		p.run(200 * ms)
+	}
+	within(t, "of a run of full writes, the cells that went as bulk", sendings(p.sent).count(isBulk), 40, 50)
+
+	p = newPath()
+	p.to.Mark()
+	p.run(100 * ms)
+	p.noRoom = true
+	for range 150 {
+		p.say()
+		p.run(20 * ms)
+	}
+	p.noRoom = false
+	within(t, "of a backlog of short writes", p.run(10*ms).count(isBulk), 20, 30)
+}

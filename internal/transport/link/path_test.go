@@ -1,0 +1,145 @@
+package link
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"lanternpost/internal/lab/memnet"
+)
+
+func (w way) carriedMbit() (mbit float64) {
+	w.from.do(func() { mbit = w.carried(Bulk) * 8 / 1e6 })
+	return mbit
+}
+
+func TestALinkSlowsForALineOfItsOwn(t *testing.T) {
+	for name, buffer := range map[string]time.Duration{"deep": 3 * time.Second, "shallow": 10 * ms} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, r *rig) {
+				s, own := r.star(1, relayPolicy)[0], &bottleneck{mbit: 2, buffer: buffer}
+				r.from(r.server, own.carry)
+				bulk := r.flood(s.out, Bulk, 1)
+				r.pass(3 * time.Second)
+				queue, dropped := r.measure(own, 6*time.Second)
+				within(t, "the queue", queue, 0, 100)
+				within(t, "the share dropped", dropped, 0, 0.06)
+				within(t, "the Mbit/s carried", bulk.mbit(6*time.Second), 1.7, 2.1)
+			})
+		})
+	}
+}
+
+func TestALinkWhoseAnswersAreLateSendsNoMoreThanAWindow(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s, own := r.star(1, relayPolicy)[0], &bottleneck{mbit: 8, buffer: time.Minute}
+		r.from(r.server, own.carry)
+		r.flood(s.out, Bulk, 1)
+		r.pass(3 * time.Second)
+		r.mu.Lock()
+		own.mbit = 1
+		r.mu.Unlock()
+		within(t, "the packets sent in a second", r.sentIn(time.Second, r.server, MaxPacket), 0, 200)
+	})
+}
+
+func TestAUsersLinkAllowsForMoreDelay(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, userPolicy)[0]
+		r.server.setMbit(4)
+		bulk := r.flood(s.in, Bulk, 1)
+		r.pass(time.Second)
+		r.to(r.server, delay(onTime[0]+60*ms)) // as a radio's scheduler may add
+		r.pass(1500 * ms)
+		within(t, "the Mbit/s carried", bulk.mbit(time.Second), 3.7, 4.1)
+		within(t, "the estimate", s.in.carriedMbit(), 12, 100)
+	})
+}
+
+// drop loses the last packets of every period of them.
+func drop(last, period int) func(memnet.Packet) []time.Duration {
+	count := 0
+	return func(memnet.Packet) []time.Duration {
+		if count++; count%period >= period-last {
+			return nil
+		}
+		return onTime
+	}
+}
+
+func TestOnlyRareOutagesAreExcused(t *testing.T) {
+	for name, test := range map[string]struct {
+		lost, of    int
+		least, most float64
+	}{"rare": {30, 400, 15, 100}, "frequent": {8, 20, 0, 3}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, r *rig) {
+				s := r.star(1, relayPolicy)[0]
+				s.out.to.setMbit(4)
+				r.from(r.server, drop(test.lost, test.of))
+				r.flood(s.out, Bulk, 1)
+				r.pass(10 * time.Second)
+				within(t, "the estimate", s.out.carriedMbit(), test.least, test.most)
+			})
+		})
+	}
+}
+
+func TestJitterOnASparseLinkIsNoQueue(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s, random := r.star(1, relayPolicy)[0], rand.New(rand.NewPCG(1, 1))
+		r.from(r.server, func(memnet.Packet) []time.Duration {
+			return []time.Duration{onTime[0] + time.Duration(random.Int64N(int64(120*ms)))}
+		})
+		for range 40 {
+			r.burst(s.out, Chat, 1, 600*ms)
+		}
+		within(t, "the estimate", s.out.carriedMbit(), 15, 100)
+	})
+}
+
+func TestALongQueueCountsEvenOnASparseLink(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		for range 3 {
+			r.pass(time.Second)
+			r.server.do(func() { s.out.measure(time.Second) })
+		}
+		within(t, "the estimate", s.out.carriedMbit(), 0, 10)
+	})
+}
+
+func TestALinkWithFewPacketsStillSeesItsQueue(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s, own := r.star(1, relayPolicy)[0], &bottleneck{mbit: 0.25, buffer: 3 * time.Second}
+		r.from(r.server, own.carry)
+		r.flood(s.out, Bulk, 1)
+		r.pass(10 * time.Second)
+		queue, _ := r.measure(own, 20*time.Second)
+		within(t, "the queue", queue, 0, 130)
+	})
+}
+
+func TestAFastLinkThatMeetsAPolicerStopsAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.server.setMbit(200)
+		s := r.star(1, Policy{Patience: time.Minute, Capacity: 200e6})[0]
+		s.out.to.setMbit(200)
+		r.from(r.server, (&bottleneck{mbit: 40, buffer: 5 * ms, policer: true}).carry)
+		r.flood(s.out, Bulk, 1)
+		r.pass(time.Second)
+		within(t, "the packets sent again", float64(r.server.counters().Resent), 0, 450)
+	})
+}
+
+// Most links of a large network have one packet in flight, and their node must hear of its loss.
+func TestTheLossOfALonePacketIsCounted(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		r.from(r.server, lose)
+		r.burst(s.out, Chat, 1, ms)
+		r.setFate(delay(onTime[0]))
+		r.pass(time.Second)
+		within(t, "the packets lost", float64(s.out.Traffic().Lost), 1, 1)
+	})
+}

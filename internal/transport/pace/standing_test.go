@@ -1,0 +1,45 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+// watch shows a StandingQueue some queues in turn, a round each, for a while.
+func watch(s *StandingQueue, now *time.Duration, length time.Duration, queues ...time.Duration) {
+	for i := range int(length / RoundLength) {
+		*now += RoundLength
+		s.Observe(*now, queues[i%len(queues)], 50*ms, 1)
+	}
+}
+
+func TestOnlyAQueueThatBackingOffDoesNotDrainIsAnothers(t *testing.T) {
+	for name, test := range map[string]struct {
+		queues  []time.Duration
+		length  time.Duration
+		foreign bool
+	}{
+		"long":              {[]time.Duration{200 * ms}, 3 * second, true},
+		"seldom measured":   {[]time.Duration{200 * ms, Unknown}, 3 * second, true},
+		"dipping":           {[]time.Duration{70 * ms, 60 * ms, 50 * ms}, 3 * second, true},
+		"about the target":  {[]time.Duration{55 * ms}, time.Minute, false},
+		"falling by half":   {[]time.Duration{400 * ms, 200 * ms}, time.Minute, false},
+		"too deep to drain": {[]time.Duration{2 * second}, 4 * second, false},
+	} {
+		s, now := new(StandingQueue), second
+		if watch(s, &now, test.length, test.queues...); (s.Allowed() > 0) != test.foreign {
+			t.Errorf("%s: it allows %v", name, s.Allowed())
+		}
+	}
+}
+
+func TestAnothersQueueIsPutUpWithUntilItHasGone(t *testing.T) {
+	s, now := new(StandingQueue), second
+	watch(s, &now, 3*second, 100*ms)
+	within(t, "the ms allowed, with room for TCP to add to it", s.Allowed().Seconds()*1000, 200, 400)
+	s.retesting = true
+	watch(s, &now, 3*second, 45*ms, 60*ms)
+	within(t, "after a retest in which it only dipped", s.Allowed().Seconds()*1000, 100, 400)
+	watch(s, &now, RoundLength, 0)
+	within(t, "once it has gone", s.Allowed().Seconds(), 0, 0)
+}
