@@ -52,7 +52,26 @@ On 20 machines the commits before and after it behave alike, and neither collaps
   It took 2.3 s times that ratio. Probes averaged 200 of the authorities' 700 Mbit/s.
 - That 20 machines holding 0.26 of capacity on the later commit showed the fix at work. The earlier commit held it too.
 
+## An eighth, on the second transport
+
+Two runs on the same 69 machines, offered an eighth of 40 Gbit/s. Between them the placement, the inboxes' disk and the surge all changed, so
+they do not say which mattered.
+
+| | `66e25e4`, as first placed | `6c4cf4e` |
+| --- | --- | --- |
+| most inboxes on a machine | 3 | 2 |
+| steady p99 by 5 s step: median, worst | 0.81, 2.3 s | 0.83, 2.7 s |
+| p99 in the outage, ends intact | 5.5 s | 1.7 s |
+| surge: offered, carried | 8.3, 4.6 Gbit/s | 7.5, 5.2 Gbit/s |
+| small messages over 1 s in it | 13 to 27% | 2.5 to 6.6% |
+
+- Placement took an inbox for 0.8 of the exits' work. A fit of the machines' CPU gave 1.7 to 2.5.
+- We expected the uplinks to set the limit, at 65,000 packets a second as before. Bare forwarding passed 94,000 on each with 0.01% loss.
+  A machine was 41% busy at 31,000 and only 56% at 139,000, so wake-ups cost more than packets.
+- Drills for joining relays come from all seven authorities within seconds, and each fills every link. On machines that a dozen relays share, that
+  took 70% of the goodput for 5 s.
+- A fixed time zero had to allow for the slowest founding. It now counts from the first consensus.
+
 ## Not done
 
-The full size has not been run since. Starting and founding it alone takes about 200 hours of processor time.
-The one-machine step does fit on 32 cores.
+The full size has not been run on this transport.

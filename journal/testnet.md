@@ -58,3 +58,6 @@ last two share one journal and one player of message streams. The guess was that
 the copies were small, and each shared part needs the hooks that its users differ by. Nearly all of the rest of the black-box check is
 what makes it one: real commands, namespaces, the HTTP API, SOCKS5 and its own parser of the consensus. Running its checker on the
 testnet's nodes would have saved about 1,300 lines by estimate, and given up those, so it was not built.
+
+Without tests, the rigging went from 17,150 lines to 25,000. The replay, its network in memory and two small tools are 5,100 of the
+difference. Most of the rest is trunks, the report's new figures, and the simulator's drills and attackers.
