@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -24,7 +23,7 @@ const (
 type repair struct {
 	flight              deque.Deque[sentPacket]
 	cells, bytes        [classes]int // in flight
-	probed              uint64       // a packet whose cells were sent again, and which may yet arrive
+	probed              sentPacket   // one whose cells were sent again, and which may yet arrive
 	largestAcked        uint64
 	lastLost            uint64
 	newestLost          uint64        // like lastLost, but kept if it proves only late
@@ -89,11 +88,14 @@ func (l *Link) onReport(r *report, newest bool) {
 	if largest > l.out.counter {
 		return
 	}
-	if rep.probed != 0 && rep.probed <= largest {
-		if !r.acks(rep.probed, largest) {
+	var lateSince clock.Time
+	if p := &rep.probed; p.counter != 0 && p.counter <= largest {
+		if r.acks(p.counter, largest) {
+			lateSince = p.at
+		} else {
 			l.path.lostInARow++
 		}
-		rep.probed = 0
+		p.counter = 0
 	}
 	for i := 0; i < rep.flight.Len() && rep.flight.At(i).counter <= largest; i++ {
 		p := rep.flight.At(i)
@@ -102,11 +104,17 @@ func (l *Link) onReport(r *report, newest bool) {
 		}
 		if p.counter == largest {
 			rep.sample(max(e.now-p.at-time.Duration(r.ackDelay)*time.Millisecond, stampUnit))
+		} else {
+			lateSince = p.at
 		}
 		l.delivered(p.size)
 		l.path.offload.delivered(p.inTrain)
 		rep.count(&p.cells, -1)
 		l.release(&p.cells)
+	}
+	// On a very slow line every packet is probed before its answer comes, so only these late ones time it.
+	if least := e.now - lateSince - 2*longAckDelay; lateSince != 0 && least > rep.smoothed {
+		rep.sample(min(least, 4*rep.smoothed))
 	}
 	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
 		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
@@ -195,7 +203,9 @@ func (l *Link) checkFlight(now clock.Time) {
 		return
 	}
 	oldest := rep.flight.Pop()
-	rep.probed = cmp.Or(rep.probed, oldest.counter)
+	if rep.probed.counter == 0 {
+		rep.probed = sentPacket{counter: oldest.counter, at: oldest.at}
+	}
 	rep.count(&oldest.cells, -1)
 	l.endpoint.Counters.Resent++
 	l.endpoint.sentUnscheduled(l.launch(oldest.cells))
