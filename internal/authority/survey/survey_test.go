@@ -273,11 +273,11 @@ func TestNoNumberOfIdentitiesMakesALinkCountMore(t *testing.T) {
 		b.tamper = lie(ids, nil)
 		for range 12 {
 			b.runIntervals(1)
-			if got := b.reported(ids...) / float64(c.link); got > 1.5 {
+			if got := b.reported(ids...) / float64(c.link); got > 1 {
 				t.Fatalf("%v counts %.2f times", c, got)
 			}
 		}
-		if got := b.reported(ids...) / float64(c.link); got < 0.7 {
+		if got := b.reported(ids...) / float64(c.link); got < 0.875 {
 			t.Errorf("%v counts only %.2f times", c, got)
 		}
 	}
@@ -439,6 +439,25 @@ func TestServiceProbesBlameTheRightRelays(t *testing.T) {
 	for _, r := range b.Reports() {
 		if r.ServedEpoch != 5 || broken(r.ID) && r.Served != 0 || !broken(r.ID) && r.Served < 900 {
 			t.Errorf("relay %d served %d in epoch %d", r.ID[0], r.Served, r.ServedEpoch)
+		}
+	}
+}
+
+func TestWildCountsStillEndInAReport(t *testing.T) {
+	for seed := range uint64(20) {
+		b, noise := newBench(0).addHonest(30), rand.New(rand.NewPCG(seed, 0))
+		b.tamper = func(_ *Drill, counts []Count) {
+			for _, count := range counts {
+				for i, kbit := range count.ReceivedKbit {
+					count.ReceivedKbit[i] = uint32(float64(kbit) * (0.2 + 0.8*noise.Float64()))
+				}
+			}
+		}
+		b.run(false, 30*time.Second)
+		for i, id := range b.ids(0, 30) {
+			if b.reported(id) == 0 {
+				t.Fatalf("seed %d: relay %d has no report after %d drills and probes", seed, i, len(b.starts))
+			}
 		}
 	}
 }
