@@ -216,3 +216,16 @@ func TestAFolderOfTheFirstReleaseOpensWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestTheEngineDoesNotStartWithoutRoomOnItsDisk(t *testing.T) {
+	n := startNetwork(t, 4)
+	m := n.members[0]
+	room := filepath.Join(m.stateDir(), "log", "room")
+	m.stop()
+	check(t, os.MkdirAll(filepath.Join(room, "taken"), 0o700)) // which fails the write, even for root
+	n.start(m)
+	n.says(m, "is a directory")
+	check(t, os.RemoveAll(room))
+	n.advance(2)
+	n.says(m, "voting")
+}

@@ -54,6 +54,9 @@ func (l *Log) startNode() (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := l.checkRoom(); err != nil {
+		return nil, err
+	}
 	if err := l.markWAL(state.LastBlockHeight); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -63,6 +64,14 @@ func (l *Log) signer() (durableSigner, error) {
 }
 
 func (l *Log) walPath() string { return filepath.Join(l.cfg.Dir, "wal", "wal") }
+
+// checkRoom fails on a full disk. CometBFT panics if a write fails, and does not
+// recover from that while it starts and replays its write-ahead log.
+func (l *Log) checkRoom() error {
+	const room = 1 << 20
+	path := filepath.Join(l.cfg.Dir, "room")
+	return cmp.Or(os.WriteFile(path, make([]byte, room), 0o600), os.Remove(path))
+}
 
 // markWAL makes sure that the write-ahead log has the end of height in it. Without
 // that mark, a crash in the next height would forget the block that it locked.
