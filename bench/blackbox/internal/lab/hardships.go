@@ -67,7 +67,7 @@ func (h *Host) cutPower(until time.Time) error {
 func (h *Host) fillDisk(until time.Time) error {
 	err := h.volume.fill()
 	time.Sleep(time.Until(until))
-	return errors.Join(err, os.Remove(h.volume.filler()))
+	return errors.Join(err, h.volume.free())
 }
 
 func (h *Host) starve(until time.Time) (err error) {

@@ -70,3 +70,10 @@ func (v volume) fill() error {
 	}
 	return err
 }
+
+// free undoes fill, so that no power cut brings it back.
+func (v volume) free() error {
+	err := os.Remove(v.filler())
+	_, syncErr := fault.Run("sync", string(v))
+	return errors.Join(err, syncErr)
+}
