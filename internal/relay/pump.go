@@ -104,6 +104,14 @@ func (x *exitCircuit) upload() {
 	}
 }
 
+// downloadCells is how much to read at a time. Under a small grant it is one cell, since a pause
+// lasts a second at most, and hundreds of downloads would otherwise overrun the line.
+func downloadCells(grant float64) int {
+	const usual, mostTime = 4, time.Second / 8
+	cells := func(d time.Duration) int { return int(grant*d.Seconds()) / flow.MaxSegment }
+	return max(cells(downloadSlice), min(cells(mostTime), usual), 1)
+}
+
 // download reads only what the stream has room for. It takes the lock.
 func (x *exitCircuit) download() {
 	e, d := x.relay.endpoint, &x.destination
@@ -124,7 +132,7 @@ func (x *exitCircuit) download() {
 		if busy {
 			buffer.grow()
 		}
-		chunk := buffer.upTo(min(room, max(int(grant*downloadSlice.Seconds())/flow.MaxSegment, 4)*flow.MaxSegment))
+		chunk := buffer.upTo(min(room, downloadCells(grant)*flow.MaxSegment))
 		e.Unlock()
 		n, err := d.conn.Read(chunk)
 		e.Lock()
