@@ -107,6 +107,11 @@ first ping saved 8 kB, and one copy of the first flights the rest. Building two 
 An exit booked its destinations' small answers as bulk, which it could not slow, and so granted its links too much. Full of chat, it lost 4% of its
 packets. With that mended and the shared turn, the median wait after the 63% loss fell from 2.5 s to 0.6 s in the replay.
 
+Admitting everyone also means hundreds of backlogged downloads at an exit. Each read four cells a second whatever its grant, and in the
+`overload` scenario existing users' p99 climbed to 3 s. Reading one cell (`a8567f1`) holds it at 0.8 s. In `exit-falls` it still climbs to 4 to 7 s
+after twenty seconds, where the first release stayed under 1.2 s. There the exit's estimate of its inbound line drifts back to the 50 Mbit/s
+that it is configured with, while 12.5 arrive.
+
 ## Steering
 
 One exit in 20 is the entry's accomplice. The gain is its share of a day's messages over its fair share, among clients that stay.
