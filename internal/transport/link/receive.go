@@ -18,6 +18,8 @@ const (
 	ackPackets, newPackets, cleanPackets = 12, 256, 1024
 	// Packets that are missing after this long a silence were lost to an outage.
 	outageSilence = 300 * time.Millisecond
+	// A node whose packets lie unread for longer is behind.
+	mostUnread = 10 * time.Millisecond
 	// Over delaySpan clocks drift a few milliseconds, and a queue seldom stands throughout.
 	delaySpan = 40 * time.Second
 )
@@ -56,6 +58,7 @@ func (e *Endpoint) receiveAll(batch []udp.Datagram) {
 		e.access.packets++
 		e.receive(d.Addr, d.Data)
 	}
+	e.scheduler.behind = e.now-e.readUntil > mostUnread
 }
 
 func (e *Endpoint) receive(from netip.AddrPort, packet []byte) {
