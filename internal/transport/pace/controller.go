@@ -50,6 +50,8 @@ type Controller struct {
 	loss      lossFilter
 	// overflowUntil follows a loss at the end of a queue.
 	overflowUntil clock.Time
+	// aloneUntil follows a round in which we filled a line whose rate is known.
+	aloneUntil clock.Time
 }
 
 // Reset starts from a rate, which it may never pass if it is a ceiling, and aims at a queue of target.
@@ -92,9 +94,13 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	}
 	s.competing = c.all.standing.Allowed() > 0 && queued || now < c.overflowUntil && r.Queue > target/5
 	s.target, s.held = target, r.BulkHeld || r.ChatHeld
-	if r.ChatHeld { // the queue is our own chat's, which bulk cannot drain
+	if c.delivered > 0.85*c.all.ceiling { // which leaves TCP no room
+		c.aloneUntil = now + RetestPeriod
+	}
+	if r.ChatHeld || now < c.aloneUntil { // the queue is chat's, or our own
 		c.all.standing = StandingQueue{}
 	}
+	s.competing = s.competing && now >= c.aloneUntil
 	c.all.update(now, s)
 }
 
