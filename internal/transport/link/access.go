@@ -98,6 +98,10 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
 	a.in.poll.Held(bulk.Held() && bulk.Demand() > chat.Demand(), chat.Full(), bulk.Circuits())
 	if round, ended := a.out.poll.Close(now); ended {
+		// Peers see a late CPU only in what they send. But what the node sends of its own takes that CPU too.
+		if a.lateness > mostUnread {
+			round.Queue = max(round.Queue, 0) + a.lateness
+		}
 		a.out.Update(now, round)
 	}
 	if round, ended := a.in.poll.Close(now); ended {
