@@ -15,7 +15,7 @@ const (
 	segmentBytes = 1448
 	tcpOverhead  = 52
 	// A connection takes turns of streamTurn on a line. Like well-paced TCP, it waits
-	// while more than streamBacklog is queued, unless it has only a burst to send.
+	// while more than streamBacklog is queued. A short burst joins the queue unless that is full.
 	burstBytes    = 4 * segmentBytes
 	streamTurn    = 5 * time.Millisecond
 	streamBacklog = 2 * streamTurn
@@ -34,7 +34,7 @@ func (l *Line) reserve(at time.Duration, size int) (taken int, when time.Duratio
 	}
 	limit := streamBacklog
 	if size <= burstBytes {
-		limit = bufferTime / 2
+		limit = bufferTime
 	}
 	if l.idleAt-at > limit {
 		return 0, l.idleAt - limit/2
