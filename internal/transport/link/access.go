@@ -34,6 +34,7 @@ type access struct {
 	intakes      [classes]pace.Intake
 	externalChat pace.Inflow
 	bandwidth    float64
+	originates   bool // it sends more than it was sent
 	// unread is the total time that this round's packets lay unread, and lateness the last round's mean.
 	unread, lateness time.Duration
 	packets          int
@@ -98,8 +99,8 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
 	a.in.poll.Held(bulk.Held() && bulk.Demand() > chat.Demand(), chat.Full(), bulk.Circuits())
 	if round, ended := a.out.poll.Close(now); ended {
-		// Peers see a late CPU only in what they send. But what the node sends of its own takes that CPU too.
-		if a.lateness > mostUnread {
+		// Peers see a late CPU only in what they send. That is all of a relay's work, but not of a client's.
+		if a.originates && a.lateness > mostUnread {
 			round.Queue = max(round.Queue, 0) + a.lateness
 		}
 		a.out.Update(now, round)

@@ -117,6 +117,7 @@ func NewEndpoint(config Config) *Endpoint {
 	}
 	e.Cells.Limit = int(config.Memory / cell.Footprint)
 	e.SetBandwidth(config.Bandwidth)
+	e.access.originates = e.key == nil
 	e.Timers.WakeBy(&e.sweeper, (*sweeper)(e), 0)
 	return e
 }
