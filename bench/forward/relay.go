@@ -73,7 +73,8 @@ func serveRelay(in io.Reader, out io.Writer) error {
 
 	// The profile runs from the first sample to the second.
 	for first := true; err == nil && requests.Decode(new(any)) == nil; first = false {
-		if pprof.StopCPUProfile(); first && o.Profile != "" {
+		pprof.StopCPUProfile()
+		if first && o.Profile != "" {
 			file, err := os.Create(o.Profile)
 			if err != nil {
 				return err

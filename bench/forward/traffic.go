@@ -51,7 +51,8 @@ func (p *peer) send() {
 	p.sent++
 	c := p.Cells.New(cell.Data, p.circuit)
 	be.AppendUint64(be.AppendUint32(c.Resize(headSize)[:0], uint32(p.sent)), uint64(time.Since(started)))
-	if c.Append(filling(p.number, uint32(p.sent))...); p.build != nil {
+	c.Append(filling(p.number, uint32(p.sent))...)
+	if p.build != nil {
 		p.build.Outer.Seal(c)
 	}
 	p.link.SendBulk(&p.queue, c)

@@ -78,7 +78,8 @@ func (q *FIFO) Front() *Cell { return q.head }
 // Push adds a cell at the back.
 func (q *FIFO) Push(c *Cell) {
 	c.next = nil
-	if q.size++; q.head == nil {
+	q.size++
+	if q.head == nil {
 		q.head = c
 	} else {
 		q.tail.next = c
@@ -88,7 +89,8 @@ func (q *FIFO) Push(c *Cell) {
 
 // PushFront adds a cell at the front.
 func (q *FIFO) PushFront(c *Cell) {
-	if q.size++; q.head == nil {
+	q.size++
+	if q.head == nil {
 		q.tail = c
 	}
 	c.next, q.head = q.head, c
@@ -97,7 +99,8 @@ func (q *FIFO) PushFront(c *Cell) {
 // Pop removes the first cell, which must exist.
 func (q *FIFO) Pop() *Cell {
 	c := q.head
-	if q.size--; q.size == 0 {
+	q.size--
+	if q.size == 0 {
 		q.tail = nil
 	}
 	q.head, c.next = c.next, nil
