@@ -56,13 +56,24 @@ The referee, seed 2, 15 s, on a quiet 32-core AMD EPYC guest, with only that com
 | --- | --- | --- | --- | --- |
 | before | 40.0 | 245 / 536 | 57.5 | 261 / 579 |
 | naps of up to 2 ms | 22.2 | 243 / 522 | | |
-| up to 3 ms (chosen) | 19.7 | 253 / 505 | 30.7 | 277 / 622 |
+| up to 3 ms | 19.7 | 253 / 505 | 30.7 | 277 / 622 |
 | up to 4 ms, for 64 packets, and begun more readily | 20.8 | 256 / 545 | | |
 | Tor `-nodelay` | 39.5 | 288 / 721 | 64.9 | 261 / 1,014 |
 
-Past 3 ms nothing is gained: a slow relay's packets come too far apart to gather.
+Past 3 ms nothing was gained.
 
-TRADE
+### What naps cost in delay
+
+The referee does not know each message's path, so the testnet measured this: seed 2, 12 to 15 s, the same kind of machine. Distance is about 500 ms at p99, and
+the aim is to stay within a tenth of it. The testnet overstates both sides, since its emulator runs in the relay's process and its timers are late during a nap.
+
+| naps | `peak`: CPU s per GB | warm p99 / distance | `chat`: CPU s per GB | warm p99 / distance |
+| --- | --- | --- | --- | --- |
+| none | 54, 58 | 527/494, 533/504 | 88, 89 | 580/504, 3,860/494 |
+| 1 ms | 38, 44 | 535/504, 524/504 | 56, 61 | 571/504, 527/494 |
+| 32 packets, up to 3 ms | 28, 31 | 544/494, 554/558 | 44, 46 | 546/494, 548/494 |
+| 12 packets, up to 3 ms, and none in clients (`be7f440`) | 28, 28, 28 | 547/456, 537/494, 556/504 | 45, 48, 52 | 537/494, 554/504, 561/504 |
+
 
 A gateway naps too, which took the referee's client hosts from 68 to 23 CPU seconds on `chat`. One user's client does not:
 `send` of 30 MB between namespaces took 1.66 s with naps and 1.15 s without, for the same CPU, in three runs each.
