@@ -83,6 +83,16 @@ With 240 relays the tail is a few of the busiest users at small exits that they 
 quickest leg had 1.05 and 1.11 on seed 21, with other paths. Shorter runs while tuning had bands down to 0.75, and ratios up to 1.26.
 At load 0.55, `chat`'s p99 was 508 to 801 ms on nine seeds, and that of users with under 20 messages a second at most 751 ms.
 
+The referee agrees, in runs of 12 s on a quiet machine (seeds 911-913, `be7f440`). Its p99 on `peak` is 7 to 56 ms above the release's.
+In three testnet runs the ratio was 1.20, 1.09 and 1.10 on `peak`, and 1.09, 1.10 and 1.11 on `chat`.
+
+| scenario | system | use of 1-5 Mbit/s links / of all, % | small p99, ms | wire bytes per payload byte |
+| --- | --- | --- | --- | --- |
+| `peak` | `8b727a2` | 19/41, 20/40, 21/42 | 609, 704, 543 | 4.61 |
+| | now | 39/40, 43/40, 37/42 | 665, 711, 585 | 4.65 |
+| `chat` | `8b727a2` | 21/49, 24/49, 19/49 | 632, 726, 603 | 6.33 |
+| | now | 44/45, 50/45, 50/45 | 666, 715, 587 | 5.96 |
+
 ### What failed
 
 - Counting a leg's queue twice shortened the busiest users' tail on `chat`, and lengthened everyone's on `peak` at load 0.8,

@@ -79,7 +79,7 @@ func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
 		"bulk by capacity":          {[split.Legs]int64{2, 5, 20, 50}, route(rank, full, 1), false, nil, [split.Legs]float64{.03, .06, .26, .65}},
 		"bulk past a dead leg":      {fast, route(rank, full, 1), false, []int{3}, [split.Legs]float64{.24, .32, .44, 0}},
 		"bulk on preferred legs":    {fast, split.Advice{Rank: rank, Ceilings: full, Preferred: 2, Backlog: time.Second}.Route(), false, nil, [split.Legs]float64{.35, 0, .65, 0}},
-		"bulk past a preferred leg": {[split.Legs]int64{1000, 1000, 2, 1000}, split.Advice{Rank: rank, Ceilings: full, Preferred: 1}.Route(), false, nil, [split.Legs]float64{1, 0, 0, 0}},
+		"bulk past a preferred leg": {[split.Legs]int64{1000, 1000, 2, 1000}, split.Advice{Rank: rank, Ceilings: full, Preferred: 1}.Route(), false, nil, [split.Legs]float64{.97, 0, .03, 0}},
 		"chat on the quickest":      {fast, route(rank, full, 1), true, nil, [split.Legs]float64{0, 0, 1, 0}},
 		"chat on two":               {fast, route(rank, full, 2), true, nil, [split.Legs]float64{1, 0, 1, 0}},
 		"chat past dead legs":       {fast, route(rank, full, 1), true, []int{2, 0}, [split.Legs]float64{0, 1, 0, 0}},
