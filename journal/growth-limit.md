@@ -21,7 +21,7 @@ weight of 3 can never grow, since 3 × 1.25 rounds to 3. No weight is now under 
 **Odds with fewer than four tiers** are counted as a share of the tier over the number of tiers in use. Counted within the
 tier alone, a network could never go from three tiers to four, which is a rise of a third.
 
-**Histories that never settled.** Fresh seeds found two more, each a few times in ten thousand. A middle could go round between tiers for ever,
+**Histories that never settled.** Fresh seeds found two rare ones. A middle could go round between tiers for ever,
 losing most of its weight at each move (mended in 544742f). And a slow exit on its way out, held at a weight under 96, left no room for an
 arrival's least weight of 24, so the fast exits never came in (4 of 4,000 histories; mended in 857a7b7). It now grows until one fits.
 

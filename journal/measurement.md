@@ -12,10 +12,10 @@ policy `alone`. On `fat-link`, two seeds:
 
 | | Drills | Authorities alone |
 | --- | --- | --- |
-| 3 Gbit/s behind 100 identities: mean, best epoch | 0.8-1.0, 1.1 | 1.4-2.4, 7.5 |
-| 1 Gbit/s behind 100 identities | 1.0, 1.15 | 1.0-1.1, 8.1 |
+| 3 Gbit/s behind 100 identities: mean, best epoch | 0.9-1.0, 1.2 | 2.2-2.4, 7.5 |
+| 1 Gbit/s behind 100 identities | 1.0, 1.1 | 1.0-1.1, 7.9 |
 | Circuits over 90% use in the worst epoch | 2% | 50% |
-| Unchanged relays moving by a fifth and back | under 0.5% | 26-28% |
+| Unchanged relays moving by a fifth and back | 0.5-0.6% | 26-29% |
 | Founding | 112 s | 11 minutes |
 
 Service probes catch a cheat only once users suffer, so alone they bound it at about one over the load, and late. Drills won.
@@ -26,7 +26,7 @@ Witnesses can lie, and from outside a liar and its victim look alike. The first 
 all weights. It seemed to hold to a third only because no simulated attacker used the freeze. Commit a355d85 has that rule with
 attackers that do. One seed each, with one lying authority; 1,500 relays and 40 epochs for the freeze, 1,000 and 96 for the other:
 
-| Attacker | Freeze weights | Stop the total from growing (857a7b7) |
+| Attacker | Freeze weights | Stop the total from growing (a draft of 857a7b7) |
 | --- | --- | --- |
 | A twentieth, on shared links | 1.48 | 1.20 |
 | A twentieth that denies most relays: an honest newcomer's weight | 0 | 1.0 |
@@ -40,7 +40,7 @@ the sizes stops, and weights go on following the evidence.
 **What remains rests on history.** Say a rule forgives each relay a part *d* of its witnesses. An attacker with a part *x* of a drill can then
 skip *d* of its pairs, and can frame anyone once *x* passes *d*. The best *d* fails at about a seventh of the true capacity. We get past that only
 by holding honest relays at their long-term sizes. A founding has none, and churn wears them away: in `months` an eighth of the capacity passes
-twice its share after about two weeks. A freeze wears away just as fast. We know of no rule that does better without an operator.
+twice its share after about two weeks. The same argument applies to a freeze. We know of no rule that does better without an operator.
 
 **The floor.** Pairs among accomplices cost nothing, and no pairing can avoid them unseen. That alone is 1.25 at a fifth. The margin of 1.1,
 the chat credit, a lying authority and noise make it 1.4 to 1.6, against an aim of 1.3. A margin of 1.05 bought about 0.05, and we judged it too
@@ -55,6 +55,7 @@ tight for real links.
 | Size by the worst pairs alone | A twentieth kept every newcomer at 1% of its weight, for nothing. It is now 92%. |
 | Excuse a pair whenever it is more usual for the peer | A third denied small groups free: 2.18 in its best epoch, not 1.91. |
 | Drop old readings when three of six are low | Chance cut one relay in a hundred within four days. It takes five of six. |
+| Smooth fully again five epochs after a step | A halving took 8 to 16 epochs to settle. With twelve it takes 8 to 12, against an aim of 6. |
 | No smoothing of votes | 3% of unchanged relays moved by a fifth and back in a day. |
 
 ## Combining votes
