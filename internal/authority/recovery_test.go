@@ -113,6 +113,10 @@ func TestAgreementResumesAfterDisksFail(t *testing.T) {
 	// A file in a folder's place fails every write, as a full disk does, even for root.
 	var folders []string
 	for _, m := range n.members[:2] {
+		testkit.Eventually(t, "it to save an epoch", func() bool {
+			_, err := os.Stat(filepath.Join(m.stateDir(), "epochs"))
+			return err == nil
+		})
 		folders = append(folders, filepath.Join(m.stateDir(), "log", "wal"), filepath.Join(m.stateDir(), "epochs"))
 	}
 	for _, folder := range folders {

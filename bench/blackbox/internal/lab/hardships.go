@@ -65,6 +65,7 @@ func (h *Host) cutPower(until time.Time) error {
 }
 
 func (h *Host) fillDisk(until time.Time) error {
+	time.Sleep(time.Second) // it may have just been started, and a start on a full disk is refused by name
 	err := h.volume.fill()
 	time.Sleep(time.Until(until))
 	return errors.Join(err, h.volume.free())
