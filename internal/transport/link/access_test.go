@@ -98,17 +98,25 @@ func TestANodeSlowsForALineThatAllItsRelaysShare(t *testing.T) {
 	}
 }
 
-func TestANodeWhoseSendersHaveMoreGrantsNoMoreThanArrives(t *testing.T) {
-	simulate(t, func(t *testing.T, r *rig) {
-		r.server.setMbit(8)
-		for _, s := range r.star(8, relayPolicy) {
-			r.flood(s.in, Bulk, 1)
-		}
-		r.pass(time.Second)
-		r.to(r.server, (&bottleneck{mbit: 2, buffer: 3 * time.Second}).carry)
-		r.pass(600 * ms)
-		r.server.do(func() { within(t, "the Mbit/s granted", r.server.access.in.Rate()*8/1e6, 0, 3) })
-	})
+func TestANodeWhoseSendersHaveMoreKeepsNoRoomInItsGrants(t *testing.T) {
+	for class, test := range map[Class]struct {
+		after time.Duration
+		most  float64
+	}{Bulk: {600 * ms, 3}, Chat: {1500 * ms, 1.7}} { // chat gives way later, and has a long queue to drain
+		simulate(t, func(t *testing.T, r *rig) {
+			r.server.setMbit(8)
+			for _, s := range r.star(8, relayPolicy) {
+				r.flood(s.in, class, 1)
+			}
+			r.pass(time.Second)
+			r.to(r.server, (&bottleneck{mbit: 2, buffer: 3 * time.Second}).carry)
+			r.pass(test.after)
+			r.server.do(func() {
+				in := &r.server.access.in
+				within(t, "the Mbit/s granted", [classes]float64{in.ChatRate(), in.Rate()}[class]*8/1e6, 0, test.most)
+			})
+		})
+	}
 }
 
 func TestUsersCannotSlowANode(t *testing.T) {

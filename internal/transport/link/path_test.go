@@ -71,7 +71,7 @@ func TestOnlyRareOutagesAreExcused(t *testing.T) {
 	for name, test := range map[string]struct {
 		lost, of    int
 		least, most float64
-	}{"rare": {30, 400, 15, 100}, "frequent": {8, 20, 0, 3}} {
+	}{"rare": {30, 400, 19, 100}, "frequent": {8, 20, 0, 3}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, r *rig) {
 				s := r.star(1, relayPolicy)[0]

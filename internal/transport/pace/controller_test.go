@@ -156,6 +156,18 @@ func TestAQueueAndItsOverflowCostOneCutAndNotTwo(t *testing.T) {
 	within(t, "the rate with a loss over that without", rates[1]/rates[0], 0.95, 1)
 }
 
+func TestALossCutsOnlyASenderThatUsesItsRate(t *testing.T) {
+	for held, want := range map[bool][2]float64{false: {7.5, 8}, true: {5, 6}} {
+		var c Controller
+		c.Reset(8*mbit, true, linkTarget)
+		c.Update(second, Round{
+			Elapsed: RoundLength, RoundTrip: 60 * ms, Circuits: 1, BulkHeld: held,
+			Delivered: 40 * Packet, Packets: 40, Lost: 1, Queue: 35 * ms,
+		})
+		within(t, "the Mbit/s allowed", c.Rate()/mbit, want[0], want[1])
+	}
+}
+
 func TestSendersComeToShareALineByTheirCircuits(t *testing.T) {
 	for name, test := range map[string]struct {
 		add                   adder

@@ -61,7 +61,7 @@ func (e *estimate) update(now clock.Time, s signal) {
 	}
 	// Losses that were under way at the last cut call for no other, nor do those behind a
 	// queue over its target, for which it has just shrunk.
-	if s.loss > 0 && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
+	if s.loss > 0 && s.held && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
 		cut := lossCut
 		if s.competing {
 			cut = 1 - (1-competingCut)/max(s.Circuits, 1)
@@ -99,7 +99,7 @@ func (e *estimate) shrink(s signal, full, correction float64) {
 		// It sent what it had, so others may have filled the line. It keeps room for its bursts unless that goes on.
 		used *= 1 + 1.5*math.Exp2(-float64(e.pressure)/float64(halving))
 	}
-	if e.pressure == 0 && s.loss < 2*fullLoss { // one round may be a hiccup, or have begun with a pause
+	if e.pressure == 0 && s.loss < 2*fullLoss { // one round may be a hiccup, or include a pause
 		used = max(used, e.capacity/2)
 	}
 	e.capacity -= full * max(e.capacity-used, 0)
