@@ -77,6 +77,7 @@ Cutting a weight after one failed round made 4.4% of unchanged relays swing, bec
 stops growth. The mark is relative to the side's usual rate, since in a real overload a fifth of all probes succeeded and a round was mostly luck.
 
 A newcomer that served only probes passed 3.5 times its share on 2 of 10 fresh seeds, by growing through a round that it passed by chance. Growing
-relays now get three times the probes, and a shortfall of five points pauses them: none of 100 seeds did.
+relays now get three times the probes, and a shortfall of five points pauses them: none of 100 seeds did. One seed in 140 then showed that a new
+entry was cut by its entry weight too, which had brought it no load, and so kept twice too much.
 
 An entry knows the authorities' addresses. One that gives users a tenth of its link keeps all its weight, unless probes come from elsewhere.

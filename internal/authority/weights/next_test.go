@@ -340,6 +340,19 @@ func TestFailedServiceCutsAWeightUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestANewEntryIsCutByTheWeightThatLoadedIt(t *testing.T) {
+	n := newNetwork().crowd(90, 50)
+	n.run(t, 1)
+	r := n.add(50, true, false)
+	n.run(t, 2)
+	middle := n.doc.Lookup(r.ID).MiddleWeight
+	r.failed = 600
+	n.run(t, 1)
+	if ceiling := n.state.Lookup(r.ID).Service.CeilingKbit; !near(ceiling, middle/5, 5) {
+		t.Errorf("it served 40%% at a middle weight of %d, and was cut to %d", middle, ceiling)
+	}
+}
+
 func TestChanceCutsNobodyInAGeneralOverload(t *testing.T) {
 	n, rng := newNetwork().crowd(30, 50), rand.New(rand.NewPCG(1, 1))
 	n.run(t, 1)

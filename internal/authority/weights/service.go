@@ -70,6 +70,12 @@ func judgeService(members []member, faulty int, epoch uint64) {
 	for side := range usual {
 		usual[side] = usualService(members, consensus.Side(side), faulty)
 	}
+	var entries uint64
+	for i := range members {
+		if members[i].Side == consensus.Entry {
+			entries += uint64(members[i].EndWeight)
+		}
+	}
 	for i := range members {
 		m := &members[i]
 		served, ok := verdict(m.reports, faulty, m.Service.Since)
@@ -78,15 +84,24 @@ func judgeService(members []member, faulty int, epoch uint64) {
 		}
 		m.Service.Since, m.doubted = epoch, usual[m.Side] >= leastUsual && served+growthMargin < usual[m.Side]
 		if usual[m.Side] >= leastUsual && served+passMargin < usual[m.Side] {
-			m.failRound(served * 1000 / usual[m.Side])
+			m.failRound(served*1000/usual[m.Side], entries)
 		} else {
 			m.Service.passRound()
 		}
 	}
 }
 
+// loadedWeight is the part of a relay's weight that brings it traffic. A new entry has few clients
+// yet, whatever its part of all entries' weight.
+func (r *Record) loadedWeight(entries uint64) uint32 {
+	if r.Side != consensus.Entry {
+		return r.EndWeight + r.MiddleWeight
+	}
+	return uint32(min(uint64(r.EndWeight), consensus.MulDiv(entries, r.EntryShare, Whole))) + r.MiddleWeight
+}
+
 // failRound cuts a relay that served this much of the usual, per mille, unless that may have been chance.
-func (r *Record) failRound(served uint32) {
+func (r *Record) failRound(served uint32, entries uint64) {
 	s := &r.Service
 	mayBeChance := !s.Warned && served >= leastUsual
 	s.Warned = true
@@ -96,7 +111,7 @@ func (r *Record) failRound(served uint32) {
 		s.Credit, s.CeilingKbit = s.Credit-cutCost, r.CapacityKbit/5*2
 	default:
 		// It is full at what it did serve, and the network is built for half load.
-		weight := min(r.EndWeight+r.MiddleWeight, r.usableKbit())
+		weight := min(r.loadedWeight(entries), r.usableKbit())
 		s.Credit, s.CeilingKbit = -debt, max(uint32(uint64(weight)*uint64(served)/2000), 2*leastFullWeight)
 	}
 }
