@@ -58,7 +58,6 @@ func (e *Endpoint) receiveAll(batch []udp.Datagram) {
 		e.access.packets++
 		e.receive(d.Addr, d.Data)
 	}
-	e.scheduler.behind = e.now-e.readUntil > mostUnread
 }
 
 func (e *Endpoint) receive(from netip.AddrPort, packet []byte) {

@@ -53,9 +53,7 @@ type scheduler struct {
 	ready      [levels]deque.Deque[turn]
 	legs       [levels]int // the weights of those that are ready
 	sent       [levels]int // bytes, in the turn that is under way
-	// behind says that packets lie unread. Bulk then waits, so that it takes only the CPU that is spare.
-	behind bool
-	closed bool
+	closed     bool
 	// owed is the part of chat's bytes that waiting bulk has yet to get.
 	owed int
 }
@@ -144,11 +142,12 @@ func (e *Endpoint) nextLevel() (level Class, at clock.Time) {
 	case e.scheduler.owed > 0 && ready[Bulk].Len() > 0:
 		return Bulk, e.now
 	case chatAt <= e.now:
-	case e.scheduler.behind && !e.scheduler.closed:
-		return Chat, min(chatAt, onGrid(e.now, paceGrid))
+	case ready[Measuring].Len()+ready[Bulk].Len() == 0:
+	case e.now-e.readUntil > mostUnread && !e.scheduler.closed: // reading comes first, so bulk takes only spare CPU
+		return Chat, e.now + time.Microsecond
 	case ready[Measuring].Len() > 0:
 		return Measuring, min(chatAt, e.lineRoomAt())
-	case ready[Bulk].Len() > 0:
+	default:
 		return Bulk, min(chatAt, e.lineRoomAt())
 	}
 	return Chat, chatAt
