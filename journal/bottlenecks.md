@@ -81,6 +81,18 @@ sent 45.6, and 4.60 wire bytes a payload byte for 4.58. That 11% of packets is t
 measured as the first release's sizes, and not built. A cell is sealed end to end and may cross any of nine links, so a circuit
 would have to probe all of them, again after each new leg, and its cell size would then tell a middle and an exit about the client's line.
 
+## What an eighth of the full size added
+
+Past its machines' limit, a quarter of all small messages waited over a second. I first suspected the inboxes, but one that
+was starved of CPU under 30 uploads still gave receipts in 0.2 s. The replay then showed two faults of the transport.
+
+- **A client with hundreds of links and too little CPU** collapsed. Its peers slowed what they sent it, but nothing slowed its uploads, which
+  kept it from reading its acknowledgements. With 800 users and 10,000 packets a second of CPU, chat's median was 7 s or more, and up to 128 circuits broke.
+  Holding bulk while the socket is unread gave 2.5 s, and counting the node's own lateness against what it sends, as well, gave 0.27 s.
+  At relays that second rule cost a third of the goodput, since all their work is what they were sent.
+- **An exit took its own connections to destinations for competing TCP**, and kept its inbound buffer full against them. A node that
+  fills a line of known rate now knows that it is alone.
+
 ## Against Tor on `narrow`
 
 The referee on an idle 32-core machine, alternately, commit `58cb1ee`.
@@ -107,3 +119,6 @@ each Tor sender that gives up draws a new path. The rate-only design did no bett
 A line that swings between 20 and 4 Mbit/s every 3 s carries 7.8 of about 10, and with a 3 s buffer 6.0. The first release carried 5.6 and 2.4.
 Regrowth into an empty queue was first an eighth as eager, and carried 6.3 and 4.8. Each rise still costs half a second.
 With three tenths of `peak`'s relays behind a trunk that flaps so, p99 is 1.8 s where it was 6.6, but goodput is 127 Mbit/s where it was 157.
+
+Three times a line's load of chat that starts on 150 fresh links at once, into an entry's 3 s buffer, carries 0.3 to 0.5 of 2.1 Mbit/s for
+20 s before it recovers. Each link's least window and its first probes are outside every controller.
