@@ -19,7 +19,7 @@ for target; do
 	CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.release=$version" -o "$stage/$name/" ./cmd/lanternpost
 	packaging/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES.txt"
 	# The docs, and all that they link to or run.
-	tar -cf - CHANGELOG.md docs journal examples bench/referee/*.md bench/scenarios/*/ | tar -C "$stage/$name" -xf -
+	tar -cf - CHANGELOG.md docs journal examples bench/referee/*.md bench/herding/*.toml bench/scenarios/*/ | tar -C "$stage/$name" -xf -
 	cp packaging/archive-readme.md "$stage/$name/README.md"
 	cp packaging/lanternpost-relay.service "$stage/$name"
 	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
