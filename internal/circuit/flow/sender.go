@@ -236,7 +236,9 @@ func (s *Stream) checkTimeout(now clock.Time) {
 		// Cells that no later one has passed may only be in a queue, so the oldest goes alone.
 		// If that one got through and the rest still have not, they are lost too.
 		lost := max(snd.peer.gapsEnd(), 1)
-		if oldest.sentAt < snd.lostBefore && !s.jammed(now) {
+		if snd.timeouts > 0 { // nothing gets through, and the peer may be gone
+			lost = 1
+		} else if oldest.sentAt < snd.lostBefore && !s.jammed(now) {
 			lost = sackCells
 		}
 		s.blameLegs(now, oldest)

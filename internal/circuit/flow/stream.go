@@ -157,7 +157,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 			f.leastSize, s.legs.tested = max(f.leastSize, s.legs.surveySize()), true
 		}
 	}
-	if segment != nil && !bulk && s.send.timeouts > 2 { // the ranking of the legs has failed
+	if segment != nil && !bulk && f.seq == s.send.first && s.send.timeouts > 2 { // the ranking of the legs has failed
 		copies = split.Legs
 	}
 	c := s.emit(now, &f, bulk, copies)
