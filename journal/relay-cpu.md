@@ -45,7 +45,7 @@ does every ordinary system call, after which it polls each 20 µs until the proc
 call, and then kept the process from being idle for a millisecond. Commit `a424d54` changed five things together:
 
 - The loop and an exit's TCP make only raw system calls, and the loop's deadline is a `timerfd`. The monitor fell to 2%.
-- A nap lasts as long as 32 packets take to come, from 1 to 3 ms. A fast relay, which most messages cross, delays them least.
+- A nap lasts as long as 32 packets (later 12) take to come, from 1 to 3 ms. A fast relay, which most messages cross, delays them least.
 - While the loop naps, other goroutines leave sending to it, so circuits share packets and system calls.
 - An exit sets a destination's window once in three segments, not for each small message.
 - Trains go to and from the kernel as one message.
@@ -73,6 +73,24 @@ the aim is to stay within a tenth of it. The testnet overstates both sides, sinc
 | 1 ms | 38, 44 | 535/504, 524/504 | 56, 61 | 571/504, 527/494 |
 | 32 packets, up to 3 ms | 28, 31 | 544/494, 554/558 | 44, 46 | 546/494, 548/494 |
 | 12 packets, up to 3 ms, and none in clients (`be7f440`) | 28, 28, 28 | 547/456, 537/494, 556/504 | 45, 48, 52 | 537/494, 554/504, 561/504 |
+| the same, on a second machine | 35, 28, 31 | 535/484, 547/504, 519/494 | 54, 51, 49 | 541/504, 533/494, 542/504 |
+| the same with `longestNap` at 2 ms, alternating with those | 33, 37, 36 | 532/504, 550/504, 543/480 | 51, 56, 60 | 526/494, 536/480, 547/494 |
+
+We kept `be7f440`. Its warm p99 is 5 to 20% over distance, with a median of 9%, and four runs of twelve are over a tenth. A limit of 2 ms
+cost more CPU and gained nothing that these runs could show: three of six were over.
+
+### Against Tor
+
+The referee, seeds 911 to 913, 12 s each, alternately on one quiet machine. Two of Tor's `chat` runs were invalid.
+
+| CPU s per GB | `peak` | `chat` |
+| --- | --- | --- |
+| Tor `-nodelay` | 42.5, 39.9, 41.7 | 67.5, 71.5, 67.1 |
+| released (`8b727a2`) | 34.1, 31.5, 31.0 | 46.1, 45.0, 44.5 |
+| `be7f440` | 23.3, 23.5, 21.7 | 32.8, 34.0, 35.9 |
+| its share of Tor's, where the aims were 0.5 and 0.4 | 0.52 to 0.59 | 0.48 to 0.54 |
+
+The longer naps reached 0.50 and 0.47 in one run each, and we gave that up for delay. What remains is flat: system calls are under half, and most of the rest is cache misses.
 
 
 A gateway naps too, which took the referee's client hosts from 68 to 23 CPU seconds on `chat`. One user's client does not:
