@@ -41,13 +41,16 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 
 | fault | cause | mend | before | after |
 | --- | --- | --- | --- | --- |
-| Four circuits starved beside four TCP flows on a trunk | A dip in TCP's queue restarted the wait for a standing queue, and passed a retest. The entry also took the queue in its middles' acknowledgements for its own line's | Hysteresis; a retest must empty the queue; the mean wait of all inbound bytes bounds the voters' | 0.6 to 3.9 Mbit/s; 5 of 14 runs under a third of a fair share | 2.5 to 3.1 in 12 runs |
+| Four circuits starved beside four TCP flows on a trunk | A dip in TCP's queue restarted the wait for a standing queue, and passed a retest. The entry also took the queue in its middles' acknowledgements for its own line's | Hysteresis; a retest must empty the queue; the mean wait of all inbound bytes bounds the voters' | 0.6 to 3.9 Mbit/s; 5 of 14 runs under a third of a fair share | 2.2 to 2.9 in 20 runs |
 | A lone link's queue swung from nothing to 190 ms every 1.2 s | It had doubled its rate before the queue showed | Just after a full line it stays near what is delivered | p90 of 189 ms in the model | 92 ms |
 | 24 senders into one policed line lost a fifth of their packets | The policer's burst hid a rate of 2.5 times the line's | At most 1.3 times what is delivered, after a loss without a queue | 16 to 27% | 7 to 16% |
 
 ## Still weak
 
-- The last row is over the tenth that the replays hold to. Grants act later than a node's own pacing.
+- Beside one TCP flow in a 1 s buffer, 1 to 3 replays in 100 give a circuit under a third of a fair share. In those, TCP's first
+  ramp leaves the link at its least rate as a retest begins, and it takes 40 s to regrow. Keeping the rate from before a restarted wait did not help (8 in 300).
+- Uploads through an exit's policer carry 0.83 to 0.99 of what they do at full load, where the bound is 0.85.
+- The last fault's loss is over the tenth that the replays hold to. Grants act later than a node's own pacing.
 - In the model, a link on a 50 kbit/s line with a 3 s buffer can take its own two packets for TCP's queue, and fill the buffer.
 - In the model, one circuit beside four TCP flows gets a quarter of a fair share in a 1 s buffer, and 3.5 times one in a 20 ms buffer.
 
@@ -120,8 +123,7 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 | More patience for a peer that is heard | `TestAPeerThatIsHeardGetsLongerToAnswer` |
 | Least number of probes | `TestALinkOutlastsAFewProbesHoweverShortItsPatience` |
 | Rescue takes queued cells away | `TestRescuedCellsLeaveTheirQueue` |
-| Chat before other links' bulk | `TestChatPassesOtherLinksBulk` |
-| Bulk's owed share | `TestChatLeavesBulkEnoughToLiveOn` |
+| Chat before bulk; bulk's owed share | `TestChatLeavesBulkEnoughToLiveOn` |
 | Pacing the line; weights of legs, users, chat and measuring | `TestLinksShareTheirNodesLineByCircuits` |
 | Pacing chat, acknowledgements included | `TestAcknowledgementsComeOutOfChatsPartOfTheLine` |
 | Chat's burst | `TestASmallMessageDoesNotWaitForASmallGrant` |
