@@ -43,7 +43,8 @@ func BenchmarkIdleLink(b *testing.B) {
 		entry := n.Nodes[0]
 		p := n.puppetTo(entry, nil)
 		for count := 2; count <= links; count++ {
-			if p.do(func() { p.dial(entry) }); count%20 == 0 {
+			p.do(func() { p.dial(entry) })
+			if count%20 == 0 {
 				testkit.Eventually(b, "the links to open", func() bool { return entry.Stats().Links == count })
 			}
 		}

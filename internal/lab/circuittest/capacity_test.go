@@ -29,7 +29,8 @@ func TestOneTransferOutrunsTheFastestMiddle(t *testing.T) {
 			t.Fatal(err)
 		}
 		mbit := size * 8 / 1e6 / time.Since(began).Seconds()
-		if t.Logf("%.1f Mbit/s", mbit); mbit <= 50 {
+		t.Logf("%.1f Mbit/s", mbit)
+		if mbit <= 50 {
 			t.Errorf("%.1f Mbit/s is no faster than the fastest middle", mbit)
 		}
 		total := 0.0

@@ -270,7 +270,8 @@ func TestProbeCountsNoMoreThanTheLinkCarries(t *testing.T) {
 	prober := probe.New(n.Authority, socket, 100e6)
 	defer prober.Close()
 	bits, err := prober.Measure(t.Context(), probeOf(node.Listed, 20))
-	if t.Log(bits); err != nil || bits <= 0 || bits > 4.8e6 {
+	t.Log(bits)
+	if err != nil || bits <= 0 || bits > 4.8e6 {
 		t.Errorf("measured %d bit/s on a 4 Mbit/s link, %v", bits, err)
 	}
 	node.Cut()

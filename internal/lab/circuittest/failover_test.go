@@ -163,7 +163,8 @@ func TestExitThatAnswersOneMiddleIsShownOneMore(t *testing.T) {
 			}
 			echo(t, conn, 50, nil)
 		}
-		if n.Wire.Filter(nil); len(shown) > 5 {
+		n.Wire.Filter(nil)
+		if len(shown) > 5 {
 			t.Errorf("the exit was shown %d middles", len(shown))
 		}
 	})

@@ -103,7 +103,8 @@ func attackRelay(t *testing.T, position uint8, script []byte, wait time.Duration
 		var c *puppetCircuit
 		p.do(func() { c = p.prepare(1<<31, nil, exit, n.Host(echoStream)) })
 		for _, s := range parseSteps(script) {
-			if p.do(func() { c.play(s, target) }); s.action%actions == pause {
+			p.do(func() { c.play(s, target) })
+			if s.action%actions == pause {
 				time.Sleep(time.Duration(s.a) * time.Duration(s.a) * 100 * time.Microsecond)
 			}
 		}
@@ -136,7 +137,8 @@ func (c *puppetCircuit) play(s step, target *Node) {
 		}
 	case sendFrame:
 		out := p.Cells.New(cell.Data, id).Append(s.padded([]int{shortFrame, fullFrame, 20}[s.a/8%3])...)
-		if c.Inner.Seal(out); target.Side != consensus.Exit {
+		c.Inner.Seal(out)
+		if target.Side != consensus.Exit {
 			c.Outer.Seal(out)
 		}
 		if target.Side == consensus.Entry {

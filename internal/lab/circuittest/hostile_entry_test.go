@@ -323,7 +323,8 @@ func TestShortRunsShareTheirCountOfFailures(t *testing.T) {
 					s.start(t)
 				}
 				shown, left := entry.exitsShown(), errors.Is(s.user.Warning(), client.ErrEntryLeft)
-				if t.Logf("%d exits shown, left %v", shown, left); shown > 1 && !left || shown > 12 {
+				t.Logf("%d exits shown, left %v", shown, left)
+				if shown > 1 && !left || shown > 12 {
 					t.Fail()
 				}
 			})
@@ -361,7 +362,8 @@ func TestEntryThatFeignsAQueueGetsNoDrawsForIt(t *testing.T) {
 		}
 		terms, circuits := int(time.Since(began)/(path.TermLife*4/5))+1, 0
 		entry.do(func() { circuits = len(entry.circuits) })
-		if t.Logf("%d circuits in at most %d terms, and the warning is %v", circuits, terms, s.user.Warning()); circuits > terms*5/4+9 {
+		t.Logf("%d circuits in at most %d terms, and the warning is %v", circuits, terms, s.user.Warning())
+		if circuits > terms*5/4+9 {
 			t.Fail()
 		}
 	})

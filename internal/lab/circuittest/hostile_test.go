@@ -151,7 +151,8 @@ func TestHoardersLeaveAnExitToOthers(t *testing.T) {
 	deaf := func(t *testing.T) func(net.Conn) { return func(net.Conn) { <-t.Context().Done() } }
 	for name, hoard := range map[string]func(c *puppetCircuit, step uint32){
 		"gaps on purpose": func(c *puppetCircuit, step uint32) {
-			if c.sendFrame(flagData, segment(100+step%400, nil)); step%100 == 0 {
+			c.sendFrame(flagData, segment(100+step%400, nil))
+			if step%100 == 0 {
 				c.sendFrame(flagData, segment(step/100, nil)) // progress keeps the cache alive
 			}
 		},
@@ -187,7 +188,8 @@ func TestHoardersLeaveAnExitToOthers(t *testing.T) {
 					t.Errorf("the exit has %+v", stats)
 				}
 				beside := n.timeEcho(t, 500_000)
-				if t.Logf("%v alone, %v beside hoarders of %d KB", alone, beside, stats.CellBytes>>10); beside > 5*alone {
+				t.Logf("%v alone, %v beside hoarders of %d KB", alone, beside, stats.CellBytes>>10)
+				if beside > 5*alone {
 					t.Error("the hoarders took another user's service")
 				}
 			})
@@ -254,7 +256,8 @@ func TestOnlyEntriesTakeClientsAndOnlyEntriesBuild(t *testing.T) {
 		for i, node := range n.Nodes {
 			p := n.puppetTo(node, nil)
 			time.Sleep(2 * time.Second)
-			if p.Lock(); p.link.Open() != (i == 0) {
+			p.Lock()
+			if p.link.Open() != (i == 0) {
 				t.Errorf("a client's link to relay %d is open: %v", i, p.link.Open())
 			}
 			p.Unlock()

@@ -69,7 +69,8 @@ func TestChatPastALinksCapacityKeepsItUseful(t *testing.T) {
 				trips := lightTrips(t, light, length)
 				mbit := 8e-6 * float64(returned.Load()) / time.Since(began).Seconds()
 				for returned.Load() < int64(users*size*(length/gap)) {
-					if time.Sleep(100 * time.Millisecond); time.Since(began) > 4*length {
+					time.Sleep(100 * time.Millisecond)
+					if time.Since(began) > 4*length {
 						t.Fatalf("only %d bytes came back", returned.Load())
 					}
 				}

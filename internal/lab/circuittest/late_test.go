@@ -60,7 +60,8 @@ func TestRelayShortOfCPUShedsBulkAndKeepsChatQuick(t *testing.T) {
 					t.Fail()
 				}
 				time.Sleep(15 * time.Second)
-				if echo(t, light, 300, nil); n.Nodes[i].Stats().BulkShed != 0 {
+				echo(t, light, 300, nil)
+				if n.Nodes[i].Stats().BulkShed != 0 {
 					t.Errorf("at rest it still sheds %.2f", n.Nodes[i].Stats().BulkShed)
 				}
 			})

@@ -93,7 +93,8 @@ func startProcess(t *testing.T, node *Node) (look func() (relay.Stats, int64)) {
 // misdeeds are what a hostile client does on a circuit, again and again.
 var misdeeds = []func(c *puppetCircuit, round uint32){
 	func(c *puppetCircuit, round uint32) { // it leaves gaps
-		if c.sendFrame(flagData, segment(c.acked+2+round%50, []byte{1})); round%20 == 0 {
+		c.sendFrame(flagData, segment(c.acked+2+round%50, []byte{1}))
+		if round%20 == 0 {
 			c.sendFrame(flagData, segment(c.acked, nil))
 		}
 	},

@@ -38,7 +38,8 @@ func TestAMiddleThatFailsCostsAMessageAtMostOneRoundTrip(t *testing.T) {
 				roundTrip := slowestEcho()
 				n.Node(conn.Path().Legs[slot].Middle.ID).Cut()
 				after := slowestEcho()
-				if t.Logf("%v before, and %v after", roundTrip, after); after-roundTrip > roundTrip {
+				t.Logf("%v before, and %v after", roundTrip, after)
+				if after-roundTrip > roundTrip {
 					t.Error("that is over one more round trip")
 				}
 			})
@@ -57,7 +58,8 @@ func (n *Network) upload(t *testing.T, s *client.Session) (upload, error) {
 	conn := dial(t, s, n.Host(func(c net.Conn) {
 		for {
 			size, err := io.CopyN(io.Discard, c, 1000)
-			if arrived.Add(size); err != nil {
+			arrived.Add(size)
+			if err != nil {
 				return
 			}
 		}
@@ -113,7 +115,8 @@ func TestAStalledMiddleKeepsAnExitWithinItsLimit(t *testing.T) {
 			checkFlowing(t, uploads, 5*time.Second)
 		}
 		peak := n.Nodes[1].Stats().PeakReorderBytes
-		if t.Logf("%d KB out of order at the peak", peak>>10); peak == 0 || peak > memory/16 {
+		t.Logf("%d KB out of order at the peak", peak>>10)
+		if peak == 0 || peak > memory/16 {
 			t.Errorf("want some, and at most %d KB", memory/16>>10)
 		}
 	})
