@@ -84,7 +84,7 @@ func (x *exitCircuit) upload() {
 		chunk := buffer.upTo(max(e.ExternalTurn()/tcpSegment, 3) * tcpSegment)
 		n, err := x.ReadLocked(chunk)
 		if size, acks := withHeaders(n); size > 0 {
-			e.SendExternal(&d.external, size, acks)
+			e.SendExternal(&d.external, size, acks, x.Stream.ReadsBulk())
 		}
 		e.Unlock()
 		if err == nil {

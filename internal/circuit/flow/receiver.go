@@ -23,6 +23,7 @@ type receiver struct {
 	promised         uint32 // the end of the last credit
 	end              uint32 // the cell after the last one, if ending is set
 	ending           bool
+	bulk             bool // the class of the last cell that came in order
 	advancedAt       clock.Time
 	ackBy            clock.Time
 	unacked          int
@@ -117,6 +118,7 @@ func (s *Stream) evictBeyond(ahead int) bool {
 // advance takes the next cell, and those in the cache that follow it.
 func (s *Stream) advance(now clock.Time, c *cell.Cell) {
 	r := &s.recv
+	r.bulk = c.Bulk
 	for r.advancedAt = now; ; s.memory.Reordering-- {
 		r.next++
 		if c.Len() > 0 {
@@ -176,6 +178,9 @@ func (s *Stream) Read(now clock.Time, p []byte) (n int) {
 
 // Readable returns the number of cells that wait for Read.
 func (s *Stream) Readable() int { return s.recv.ready.Len() }
+
+// ReadsBulk reports whether what has last arrived was sent as bulk.
+func (s *Stream) ReadsBulk() bool { return s.recv.bulk }
 
 // Begun reports whether the peer's first cell has arrived.
 func (s *Stream) Begun() bool { return s.recv.next != 0 }

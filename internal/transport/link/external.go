@@ -28,9 +28,9 @@ func (e *Endpoint) ExternalTurn() int { return pace.WholeCircuit * e.quantum(Bul
 
 // SendExternal waits until x may send size bytes, which will bring acks bytes back.
 // It releases the lock meanwhile.
-func (e *Endpoint) SendExternal(x *External, size, acks int) {
+func (e *Endpoint) SendExternal(x *External, size, acks int, bulk bool) {
 	level := Bulk
-	if x.meter.Chat(e.now, size) {
+	if !bulk && x.meter.Chat(e.now, size) {
 		level = Chat
 	}
 	x.waiting, x.served.L = size, e
