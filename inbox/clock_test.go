@@ -31,7 +31,7 @@ func testAClockFarAheadDeletesNothing(t *testing.T, r *rig) {
 	r.wrongBy.Store(int64(1000 * day))
 	r.pass(8 * day)
 	r.wrongBy.Store(0)
-	r.prekey = nil // it expired days ago
+	r.prekey.Store(nil) // it expired days ago
 	r.wantError(r.send(r.resume(start), "deleted"), message.ErrRefused, message.ErrExpired)
 }
 

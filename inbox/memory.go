@@ -63,7 +63,7 @@ func (c Config) heapLimit(open int) int64 {
 	if c.Memory == defaultMemory(c.Connections) {
 		memory = int64(defaultMemory(open))
 	}
-	limit := memory*7/8 - codeMemory // the collector overshoots its limit a little
+	limit := memory*3/4 - codeMemory // the collector overshoots its limit, the more on a busy machine
 	if embedded.OffHeap {
 		limit -= c.budget().store
 	}

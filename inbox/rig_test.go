@@ -33,7 +33,7 @@ type rig struct {
 	wrongBy  atomic.Int64 // the error of the machine's clock
 	address  atomic.Value
 	// prekey is what sources know, if anything. It is stale after a restart.
-	prekey *message.Prekey
+	prekey atomic.Pointer[message.Prekey]
 }
 
 func must[T any](value T, err error) T {
@@ -125,13 +125,13 @@ func (p prekeyed) Prekey(keys.ID) *message.Prekey { return p.prekey }
 func (r *rig) publishPrekey() {
 	conn := must(r.dial(r.ctx))
 	defer conn.Close()
-	r.prekey = message.FindPrekey([][]byte{must(message.FetchPrekey(conn, time.Now()))}, r.identity.ID(), time.Now())
+	r.prekey.Store(message.FindPrekey([][]byte{must(message.FetchPrekey(conn, time.Now()))}, r.identity.ID(), time.Now()))
 }
 
 func (r *rig) resumeVia(state message.State, dial message.Dial) *message.Stream {
 	stream := message.Open(r.ctx, state, func(ctx context.Context) (net.Conn, error) {
 		conn, err := dial(ctx)
-		return prekeyed{conn, r.prekey}, err
+		return prekeyed{conn, r.prekey.Load()}, err
 	})
 	r.t.Cleanup(func() { stream.Close() })
 	return stream

@@ -129,8 +129,7 @@ func TestALinkSaysWhenItHoldsBulkBackAndForHowLong(t *testing.T) {
 		s, told := r.star(1, relayPolicy)[0], new(refills)
 		q := &Queue{Source: told}
 		r.server.do(func() {
-			r.server.readUntil = r.server.now // as when the loop sends
-			for range 100 {                   // 50 ms at the peer's capacity
+			for range 100 { // 50 ms at the peer's capacity
 				s.out.SendBulk(q, r.server.full(1))
 			}
 			r.server.Transmit()

@@ -143,7 +143,7 @@ func (e *Endpoint) nextLevel() (level Class, at clock.Time) {
 		return Bulk, e.now
 	case chatAt <= e.now:
 	case ready[Measuring].Len()+ready[Bulk].Len() == 0:
-	case e.now-e.readUntil > mostUnread && !e.scheduler.closed: // reading comes first, so bulk takes only spare CPU
+	case e.access.originates && e.now-e.readUntil > mostUnread && !e.scheduler.closed: // uploads take only the CPU that reading leaves
 		return Chat, e.now + time.Microsecond
 	case ready[Measuring].Len() > 0:
 		return Measuring, min(chatAt, e.lineRoomAt())

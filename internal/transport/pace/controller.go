@@ -88,7 +88,7 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	c.chat.update(now, s)
 
 	// Loss behind a queue is never random. TCP halves for it, and would starve if we did not.
-	queued := r.Queue > target*3/5
+	queued := r.Queue > target*7/10
 	if queued && r.Lost > 0 {
 		c.overflowUntil, s.loss = now+lossMemory, max(s.loss, 0.01)
 	}
