@@ -89,9 +89,13 @@ was starved of CPU under 30 uploads still gave receipts in 0.2 s. The replay the
 - **A client with hundreds of links and too little CPU** collapsed. Its peers slowed what they sent it, but nothing slowed its uploads, which
   kept it from reading its acknowledgements. With 800 users and 10,000 packets a second of CPU, chat's median was 7 s or more, and up to 128 circuits broke.
   Holding bulk while the socket is unread gave 2.5 s, and counting the node's own lateness against what it sends, as well, gave 0.27 s.
-  At relays that second rule cost a third of the goodput, since all their work is what they were sent.
+  Both rules are for clients only. At relays the second cost a third of the goodput, and the first starved an exit's destinations.
 - **An exit took its own connections to destinations for competing TCP**, and kept its inbound buffer full against them. A node that
   fills a line of known rate now knows that it is alone.
+
+When 800 uploaders vanished at once, the others' chat waited 8 s. I blamed the inbox's memory, then the exit's pings, then its resends
+to dead circuits, which were a fault but not this one. Counting the exit's bytes by class showed slow uploads leaving for their
+destinations as chat. They now keep the class in which they arrived, and p99 stays at 0.7 s.
 
 ## Against Tor on `narrow`
 
