@@ -310,7 +310,7 @@ func TestRestoresUnderRunningInboxes(t *testing.T) {
 	t.Run("an empty database is used again", func(t *testing.T) {
 		source := p.source()
 		check(p.send(source, "one"))
-		server.SQL("drop table lanternpost_data, lanternpost_turn")
+		server.SQL("drop table lanternpost_turn, lanternpost_data") // in the order that inboxes lock them
 		check(p.send(p.source(), "afresh"))
 		_, err := source.Receive(p.ctx)
 		p.wantError(err, message.ErrLost)

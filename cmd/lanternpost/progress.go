@@ -52,7 +52,8 @@ func (p *progress) show(saved int64, now time.Time) {
 	} else if rate := float64(saved-p.atStart) / now.Sub(p.start).Seconds(); rate > 0 {
 		line += fmt.Sprintf(", %s/s, %v left", showSize(int64(rate)), time.Duration(float64(p.size-saved)/rate)*time.Second)
 	}
-	if p.clear(); !p.terminal {
+	p.clear()
+	if !p.terminal {
 		line += "\n"
 	}
 	fmt.Fprint(os.Stderr, line)

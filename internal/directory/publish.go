@@ -38,11 +38,15 @@ func Publish(ctx context.Context, authorities []consensus.Authority, identity *k
 	var failures []error
 	accepted, quorum := 0, consensus.Quorum(len(authorities))
 	for range authorities {
-		if err := <-results; err != nil {
-			if failures = append(failures, err); len(failures) > len(authorities)-quorum {
-				cancel()
-			}
-		} else if accepted++; accepted == quorum {
+		err := <-results
+		if err != nil {
+			failures = append(failures, err)
+		} else {
+			accepted++
+		}
+		if len(failures) > len(authorities)-quorum {
+			cancel()
+		} else if err == nil && accepted == quorum {
 			defer time.AfterFunc(stragglerWait, cancel).Stop()
 		}
 	}

@@ -133,7 +133,8 @@ func splice(connecting context.Context, local *net.TCPConn, circuit *lanternpost
 		}
 		return readErr
 	}
-	if upload.Wait(); uploadErr != nil {
+	upload.Wait()
+	if uploadErr != nil {
 		circuit.Abort()
 		return nil
 	}
