@@ -72,7 +72,8 @@ func (c mergeCommand) Run() error {
 		if err := errors.Join(err, json.Unmarshal(text, &steps)); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		if machines = append(machines, steps); len(steps) != len(machines[0]) {
+		machines = append(machines, steps)
+		if len(steps) != len(machines[0]) {
 			return fmt.Errorf("%s has other steps than %s", path, c.Files[0])
 		}
 	}

@@ -54,7 +54,8 @@ func play(own []netip.AddrPort, others peers, start time.Time, length time.Durat
 		if err != nil {
 			return nil, err
 		}
-		if sockets = append(sockets, socket); i > 0 {
+		sockets = append(sockets, socket)
+		if i > 0 {
 			forwarders.Go(func() { forward(socket, others, steps) })
 		}
 	}
@@ -88,7 +89,8 @@ func originate(socket udp.Socket, others peers, number byte, perSecond float64, 
 			due[i].Addr, due[i].Data[stepByte], due[i].Data[tripsLeftByte] = others.draw(), number, trips-1
 		}
 		socket.Write(due)
-		if sent += int64(len(due)); len(due) < batchSize {
+		sent += int64(len(due))
+		if len(due) < batchSize {
 			time.Sleep(time.Millisecond)
 		}
 	}

@@ -95,7 +95,8 @@ func readRun(dir string) (*run, error) {
 				return nil, fmt.Errorf("%s lacks epoch %d or the record of %s", dir, epoch, p.Hosts[host].Name)
 			}
 			seconds := capacities[host][at/time.Second : min(int((at+period)/time.Second)+1, len(capacities[host]))]
-			if at += period; period < time.Duration(p.Epoch)/2 {
+			at += period
+			if period < time.Duration(p.Epoch)/2 {
 				continue
 			}
 			usage := g.hosts[host].Sending[epoch].Usage

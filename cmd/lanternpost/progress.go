@@ -47,7 +47,8 @@ func (p *progress) show(saved int64, now time.Time) {
 		return
 	}
 	line := fmt.Sprintf("%.20s: %d%%, %s of %s", p.name, 100*saved/max(p.size, 1), showSize(saved), showSize(p.size))
-	if p.shown = now; p.start.IsZero() || saved < p.atStart {
+	p.shown = now
+	if p.start.IsZero() || saved < p.atStart {
 		p.start, p.atStart = now, saved
 	} else if rate := float64(saved-p.atStart) / now.Sub(p.start).Seconds(); rate > 0 {
 		line += fmt.Sprintf(", %s/s, %v left", showSize(int64(rate)), time.Duration(float64(p.size-saved)/rate)*time.Second)

@@ -100,7 +100,8 @@ func (r *earlyReader) readSealed() ([]byte, error) {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint16(head[:]))
-	if r.total += size; r.total > earlyAllowance {
+	r.total += size
+	if r.total > earlyAllowance {
 		return nil, errBadEarlyData
 	}
 	sealed := make([]byte, size+tagSize)
@@ -123,7 +124,8 @@ func (r *earlyReader) read(p []byte) (int, error) {
 		}
 	}
 	n := copy(p, r.unread)
-	if r.unread = r.unread[n:]; len(r.unread) == 0 {
+	r.unread = r.unread[n:]
+	if len(r.unread) == 0 {
 		r.unread = nil
 	}
 	return n, nil

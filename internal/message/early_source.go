@@ -69,7 +69,8 @@ func (c *earlySource) open(clientHello []byte) error {
 
 func (c *earlySource) shakeHands() {
 	defer close(c.shaken)
-	if c.failure = c.Handshake(); c.failure == nil {
+	c.failure = c.Handshake()
+	if c.failure == nil {
 		c.failure = c.endEarlyData(c.ConnectionState().NegotiatedProtocol)
 	}
 }

@@ -92,7 +92,8 @@ func (x *exitCircuit) connected(conn TCPConn, err error) {
 		x.Update()
 	}
 	r.workers.Go(x.download)
-	if x.OnReadable = x.startUpload; x.Readable() {
+	x.OnReadable = x.startUpload
+	if x.Readable() {
 		x.startUpload()
 	}
 }
@@ -118,7 +119,8 @@ func (x *exitCircuit) disconnect() {
 	if d.released {
 		return
 	}
-	if d.released = true; d.conn != nil {
+	d.released = true
+	if d.conn != nil {
 		x.relay.workers.Go(func() { _ = d.conn.Close() }) // it waits for reads and writes
 	}
 	if d.stopWatch != nil {

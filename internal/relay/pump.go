@@ -99,7 +99,8 @@ func (x *exitCircuit) upload() {
 			x.Update()
 		}
 	}
-	if d.uploading = false; !d.broken || x.Err() != nil {
+	d.uploading = false
+	if !d.broken || x.Err() != nil {
 		x.finish()
 	}
 }

@@ -188,7 +188,8 @@ func (s *Survey) routeThrough(line int32, position consensus.Side) (r route, ok 
 	case consensus.Exit:
 		r.Exit = line
 	case consensus.MiddleOnly:
-		if r.leg = slices.Index(r.Middles[:r.Legs], line); r.leg < 0 {
+		r.leg = slices.Index(r.Middles[:r.Legs], line)
+		if r.leg < 0 {
 			r.leg = min(int(target.Tier), r.Legs-1)
 		}
 		r.Middles[r.leg] = line

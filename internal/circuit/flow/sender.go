@@ -128,12 +128,13 @@ func (s *sender) flushAt() clock.Time {
 // nextSegment puts a lost or a new segment in f, and says whether it goes as bulk.
 func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, bulk bool) {
 	snd := &s.send
-	i := 0
+	i := snd.sent
 	if snd.lost > 0 {
+		i = 0
 		for !snd.segments.At(i).lost {
 			i++
 		}
-	} else if i = snd.sent; snd.unsent() == 0 || snd.credit() <= 0 || now < snd.flushAt() ||
+	} else if snd.unsent() == 0 || snd.credit() <= 0 || now < snd.flushAt() ||
 		!snd.window.admits(now, snd.sent-min(int(snd.peer.held), snd.sent)) {
 		return nil, false
 	}

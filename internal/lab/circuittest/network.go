@@ -160,7 +160,8 @@ func (n *Network) link(mbit float64, listed bool) *netem.Link {
 func (node *Node) run(socket udp.Socket) {
 	n := node.network
 	node.Link = n.link(node.Mbit, true)
-	if socket = node.Link.WrapSocket(socket); node.Wrap != nil {
+	socket = node.Link.WrapSocket(socket)
+	if node.Wrap != nil {
 		socket = node.Wrap(socket)
 	}
 	var private []netip.Prefix

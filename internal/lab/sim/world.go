@@ -100,7 +100,8 @@ func newWorld(s spec.Spec, seed uint64) *world {
 	for _, r := range w.relays {
 		network.Hosts = append(network.Hosts, scenario.Host{Kind: scenario.Relay, Mbit: r.trueCapacity() / 1e6, Entry: r.WillEnter, Exit: r.WillExit})
 	}
-	if w.peakDemand = float64(s.Demand.Rate); w.peakDemand == 0 {
+	w.peakDemand = float64(s.Demand.Rate)
+	if w.peakDemand == 0 {
 		w.peakDemand = s.Demand.Load * network.BottleneckMbit() * 1e6
 	}
 	return w

@@ -24,7 +24,8 @@ var proxyPorts = map[string]string{"http": "80", "https": "443", "socks5": "1080
 
 // ParseProxy reads a proxy's URL. One without a scheme is HTTP, as in curl.
 func ParseProxy(text string) (*url.URL, error) {
-	if text = strings.TrimSpace(text); !strings.Contains(text, "://") {
+	text = strings.TrimSpace(text)
+	if !strings.Contains(text, "://") {
 		text = "http://" + text
 	}
 	u, err := url.Parse(text)

@@ -148,7 +148,8 @@ func (s *Server) bridge(raw, conn net.Conn, from *source) {
 			return
 		}
 		s.out.Add(1)
-		if frame = appendFrame(frame[:0], datagram[:n]); writeFrames(conn, frame) != nil {
+		frame = appendFrame(frame[:0], datagram[:n])
+		if writeFrames(conn, frame) != nil {
 			return
 		}
 	}

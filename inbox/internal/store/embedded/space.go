@@ -94,7 +94,8 @@ func (d *database) Free() (int64, error) {
 		topEnded := false
 		levels := d.db.Metrics().Levels
 		for i, level := range levels {
-			if total += level.TablesSize; !topEnded && i < len(levels)-1 {
+			total += level.TablesSize
+			if !topEnded && i < len(levels)-1 {
 				top, topEnded = total, i > 0 && level.TablesSize > 0
 			}
 		}
