@@ -94,7 +94,8 @@ func (x *exitCircuit) upload() {
 			_ = d.conn.(interface{ CloseWrite() error }).CloseWrite()
 		}
 		e.Lock()
-		if d.uploaded = err != nil; d.uploaded && !errors.Is(err, io.EOF) {
+		d.uploaded = err != nil
+		if d.uploaded && !errors.Is(err, io.EOF) {
 			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
 			x.Update()
 		}

@@ -78,7 +78,7 @@ func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first bool) {
 	} else if age < 0 {
 		s.newestStamp = f.stamp
 	}
-	// A short cell passes the queue that data waits in, and must not hide it.
+	// A cell without data can be quicker than data, and must not hide its delay.
 	if f.flags&hasData != 0 || s.recv.timedData>>slot&1 == 0 {
 		s.recv.delays[slot] = uint16(s.stamp(now) - f.stamp)
 	}

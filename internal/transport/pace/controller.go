@@ -92,7 +92,7 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	if queued && r.Lost > 0 {
 		c.overflowUntil, s.loss = now+lossMemory, max(s.loss, 0.01)
 	}
-	s.competing = c.all.standing.Allowed() > 0 && queued || now < c.overflowUntil && r.Queue > target/5
+	contested := c.all.standing.Allowed() > 0 && queued || now < c.overflowUntil && r.Queue > target/5
 	s.target, s.held = target, r.BulkHeld || r.ChatHeld
 	if c.delivered > 0.85*c.all.ceiling { // which leaves TCP no room
 		c.aloneUntil = now + RetestPeriod
@@ -100,7 +100,7 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	if r.ChatHeld || now < c.aloneUntil { // the queue is chat's, or our own
 		c.all.standing = StandingQueue{}
 	}
-	s.competing = s.competing && now >= c.aloneUntil
+	s.competing = contested && now >= c.aloneUntil
 	c.all.update(now, s)
 }
 
