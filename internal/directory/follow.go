@@ -42,7 +42,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	}
-	f := follower{Tracker: t, random: rand.New(rand.NewChaCha8(crypt.NewSecret())), saved: t.state()}
+	f := follower{Tracker: t, random: rand.New(rand.NewChaCha8(crypt.NewSecret())), saved: t.state(t.view.Load())}
 	f.authority = f.random.IntN(len(t.cfg.Authorities))
 	if t.cfg.Mirror == nil && t.Current() != nil { // nothing has vouched for the clock since it was saved
 		t.doubtsClock.Store(true)

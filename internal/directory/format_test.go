@@ -86,7 +86,11 @@ func FuzzUpdate(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = DecodeSigned(data)
 		tracker := newTracker(TrackerConfig{Authorities: w.authorities, Clock: func() time.Time { return now }})
+		last := lastHeader(bytes.NewReader(data))
 		if u, err := decodeUpdate(data); err == nil {
+			if n := len(u.items); n > 0 && !bytes.Equal(last, u.items[n-1].header) {
+				t.Fatal("the two readers disagree on the last header")
+			}
 			_ = tracker.apply(u.items, fetched)
 		}
 		if doc := tracker.Current(); doc != nil && doc.Hash() != genuine.Document.Hash() {

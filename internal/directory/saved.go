@@ -3,10 +3,10 @@ package directory
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"lanternpost/internal/base/config"
@@ -18,13 +18,12 @@ const savedFile = "consensus"
 
 // savedState is what the file is written from.
 type savedState struct {
-	current, next *edition
+	current, next uint64 // epochs, since editions would stay in memory
 	offset        int64
 }
 
-func (t *Tracker) state() savedState {
-	v := t.view.Load()
-	return savedState{v.current, v.next, t.offset.Load()}
+func (t *Tracker) state(v *view) savedState {
+	return savedState{v.current.epoch(), v.next.epoch(), t.offset.Load()}
 }
 
 func (t *Tracker) load() error {
@@ -46,34 +45,47 @@ func (t *Tracker) load() error {
 }
 
 func (f *follower) save() {
-	v, state := f.view.Load(), f.state()
+	v := f.view.Load()
+	state := f.state(v)
 	if f.cfg.StateDir == "" || v.current == nil || state == f.saved {
 		return
 	}
-	f.saved = savedState{v.current, v.next, state.offset}
-	path := filepath.Join(f.cfg.StateDir, savedFile)
-	err := config.Update(path, 0o600, func(old []byte) ([]byte, error) {
-		if f.newestIn(old) > v.newestEpoch() { // another process shares the folder, and is ahead
-			return nil, nil
-		}
-		// Not whole(), which would stay in memory; and in one buffer, since phones count garbage too.
-		current := item{v.current.header, false, v.current.Document.Encode()}
-		next := bytes.Join(v.since(v.current.Document.Epoch), nil)
-		data := slices.Grow(append(old[:0], encodeUpdate(time.Unix(0, state.offset), nil)[0]...), 1024+len(current.body)+len(next))
-		return append(current.appendTo(data), next...), nil
+	f.saved = state
+	content := savedUpdate{v, time.Unix(0, state.offset)}
+	err := config.UpdateLarge(filepath.Join(f.cfg.StateDir, savedFile), 0o600, content, func(old io.Reader) bool {
+		return f.newestIn(old) <= v.newestEpoch() // another process may share the folder, and be ahead
 	})
 	if err != nil {
 		f.cfg.Logger.Warn("cannot save the consensus", "error", err)
 	}
 }
 
-// newestIn returns the newest epoch of this network that a saved file holds, or 0.
-func (t *Tracker) newestIn(data []byte) uint64 {
-	saved, err := decodeUpdate(data)
-	if err != nil || len(saved.items) == 0 {
-		return 0
+// savedUpdate writes a view without encoding it in memory: a buffer that is live during
+// a collection raises a phone's peak by twice its size.
+type savedUpdate struct {
+	*view
+	clock time.Time
+}
+
+func (s savedUpdate) WriteTo(w io.Writer) (int64, error) {
+	doc := s.current.Document
+	size, _ := doc.WriteTo(io.Discard) // which cannot fail
+	before := encodeUpdate(s.clock, [][]byte{item{header: s.current.header}.head(int(size))})
+	after := bytes.NewReader(bytes.Join(s.since(doc.Epoch), nil))
+	var written int64
+	for _, part := range []io.WriterTo{&before, doc, after} {
+		n, err := part.WriteTo(w)
+		written += n
+		if err != nil {
+			return written, err
+		}
 	}
-	header, err := consensus.DecodeSignedHeader(saved.items[len(saved.items)-1].header)
+	return written, nil
+}
+
+// newestIn returns the newest epoch of this network that a saved file holds, or 0.
+func (t *Tracker) newestIn(file io.Reader) uint64 {
+	header, err := consensus.DecodeSignedHeader(lastHeader(file))
 	if err != nil || header.Verify(t.cfg.Authorities) != nil {
 		return 0
 	}

@@ -36,6 +36,24 @@ func TestClientsFollowTheirEntryByDifferences(t *testing.T) {
 	})
 }
 
+func TestAClientHoldsTwoConsensusesAtMost(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		client := w.ready(w.follow("", 0, w.ready(w.follow("", 0, nil)).ServeMirror))
+		sawNext := false
+		for range 500 {
+			time.Sleep(epoch / 100)
+			v := client.view.Load()
+			if v.previous != nil && v.next != nil {
+				t.Fatal("it holds three")
+			}
+			sawNext = sawNext || v.next != nil
+		}
+		if !sawNext {
+			t.Error("it never held the next")
+		}
+	})
+}
+
 func TestChangedClosesAtTheBoundary(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		relay := w.ready(w.follow("", 0, nil))

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"time"
@@ -34,13 +35,14 @@ type item struct {
 	body         []byte
 }
 
-func (i item) encode() []byte { return i.appendTo(nil) }
+func (i item) encode() []byte { return slices.Concat(i.head(len(i.body)), i.body) }
 
-func (i item) appendTo(out []byte) []byte {
-	b := cryptobyte.NewBuilder(slices.Grow(out, 6+len(i.header)+len(i.body)))
+// head is what comes before a body of this size.
+func (i item) head(size int) []byte {
+	var b cryptobyte.Builder
 	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(i.header) })
 	b.AddUint8(bit(i.isDifference, 1))
-	b.AddUint24LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(i.body) })
+	b.AddUint24(uint32(size))
 	return b.BytesOrPanic()
 }
 
@@ -78,6 +80,32 @@ func decodeUpdate(data []byte) (update, error) {
 	return u, nil
 }
 
+// lastHeader returns the header of an update's last item, without holding any body.
+// It returns nil if the update is damaged.
+func lastHeader(update io.Reader) (header []byte) {
+	var start struct {
+		Version uint8
+		Clock   uint64
+	}
+	if binary.Read(update, binary.BigEndian, &start) != nil || start.Version != formatVersion {
+		return nil
+	}
+	for {
+		var headerSize uint16
+		var kindAndSize uint32
+		if err := binary.Read(update, binary.BigEndian, &headerSize); errors.Is(err, io.EOF) {
+			return header
+		}
+		header = make([]byte, headerSize)
+		_, headerErr := io.ReadFull(update, header)
+		sizeErr := binary.Read(update, binary.BigEndian, &kindAndSize)
+		_, bodyErr := io.CopyN(io.Discard, update, int64(kindAndSize&(1<<24-1)))
+		if errors.Join(headerErr, sizeErr, bodyErr) != nil {
+			return nil
+		}
+	}
+}
+
 // since returns the items that take a follower from epoch have to the newest.
 func (v *view) since(have uint64) [][]byte {
 	newest := v.newestEpoch()
@@ -113,21 +141,24 @@ func (t *Tracker) apply(items []item, from origin) error {
 		if err != nil {
 			return err
 		}
-		v := t.view.Load()
-		if header.Epoch <= v.newestEpoch() {
+		base := t.view.Load().newest()
+		if header.Epoch <= base.epoch() {
 			continue
 		}
 		if err := header.Verify(t.cfg.Authorities); err != nil {
 			return err
 		}
+		if t.cfg.Mirror != nil {
+			t.forgetPrevious()
+		}
 		signed, difference := Signed{Header: header}, []byte(nil)
 		switch {
 		case !next.isDifference:
 			signed.Document, err = consensus.Decode(next.body)
-		case v.newest() == nil:
+		case base == nil:
 			err = consensus.ErrWrongBase
 		default:
-			signed.Document, err = consensus.ApplyDiff(v.newest().Document, next.body)
+			signed.Document, err = consensus.ApplyDiff(base.Document, next.body)
 			difference = next.body
 		}
 		if err == nil {

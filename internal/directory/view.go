@@ -37,6 +37,13 @@ func (e *edition) document() *consensus.Document {
 	return e.Document
 }
 
+func (e *edition) epoch() uint64 {
+	if e == nil {
+		return 0
+	}
+	return e.Document.Epoch
+}
+
 // view is what a tracker holds at one moment. It is replaced, never changed.
 type view struct {
 	previous, current, next *edition
@@ -53,12 +60,7 @@ func (v *view) newest() *edition {
 	return v.current
 }
 
-func (v *view) newestEpoch() uint64 {
-	if newest := v.newest(); newest != nil {
-		return newest.Document.Epoch
-	}
-	return 0
-}
+func (v *view) newestEpoch() uint64 { return v.newest().epoch() }
 
 func (v *view) holding(epoch uint64) *edition {
 	for _, held := range [...]*edition{v.previous, v.current, v.next} {
@@ -152,6 +154,16 @@ func (t *Tracker) demote() {
 		v.previous, v.current, v.next = nil, old.previous, old.current
 		t.replace(old, v)
 	}
+}
+
+// forgetPrevious makes room for a client's next consensus, so that it holds two and not three.
+// A client keeps the previous one for demote, which is moot once a successor is signed.
+func (t *Tracker) forgetPrevious() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	v := *t.view.Load()
+	v.previous = nil
+	t.view.Store(&v)
 }
 
 // replace needs mu.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -27,7 +28,7 @@ func WriteNew(path string, data []byte, perm fs.FileMode) error {
 
 // CopyNew is WriteNew for content of any size. The name appears only once all is on disk.
 func CopyNew(path string, content io.Reader, perm fs.FileMode) error {
-	return place(path, content, perm, func(temporary, path string) error {
+	return place(path, bufio.NewReader(content), perm, func(temporary, path string) error {
 		if os.Link(temporary, path) == nil {
 			return os.Remove(temporary)
 		}
@@ -41,7 +42,7 @@ func CopyNew(path string, content io.Reader, perm fs.FileMode) error {
 	})
 }
 
-func place(path string, content io.Reader, perm fs.FileMode, move func(temporary, path string) error) error {
+func place(path string, content io.WriterTo, perm fs.FileMode, move func(temporary, path string) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -52,7 +53,7 @@ func place(path string, content io.Reader, perm fs.FileMode, move func(temporary
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = io.Copy(file, content)
+	_, err = content.WriteTo(file)
 	if err := errors.Join(err, file.Chmod(perm), file.Sync(), file.Close()); err != nil {
 		return err
 	}

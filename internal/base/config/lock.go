@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -71,6 +72,28 @@ func Update(path string, perm fs.FileMode, change func(old []byte) ([]byte, erro
 		return err
 	}
 	return WriteAtomic(path, data, perm)
+}
+
+// UpdateLarge is Update for a file too large to hold in memory. It writes content
+// if there is no file, or if replaces says so of the one there is.
+func UpdateLarge(path string, perm fs.FileMode, content io.WriterTo, replaces func(old io.Reader) bool) error {
+	unlock, err := lockForUpdate(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	old, err := os.Open(path)
+	if err == nil {
+		replace := replaces(old)
+		err = old.Close()
+		if !replace {
+			return err
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return place(path, content, perm, os.Rename)
 }
 
 func lockForUpdate(path string) (unlock func(), err error) {

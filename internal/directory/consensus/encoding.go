@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"io"
 	"math"
 	"net"
 	"net/netip"
@@ -24,22 +25,33 @@ const (
 
 // Encode returns the document's one encoding.
 func (d *Document) Encode() []byte {
-	b := d.appendHead(make([]byte, 0, 256+96*len(d.Relays)))
-	b = appendNumber(b, len(d.Relays))
-	for i := range d.Relays {
-		b = appendRelay(b, &d.Relays[i])
-	}
-	return d.appendPrekeys(b)
+	out := bytes.NewBuffer(make([]byte, 0, 256+96*len(d.Relays)))
+	_, _ = d.WriteTo(out) // writing to memory cannot fail
+	return out.Bytes()
 }
 
-// bodyHash is the hash of Encode's bytes, without holding them all.
-func (d *Document) bodyHash() Hash {
-	hash, b := sha256.New(), appendNumber(d.appendHead(nil), len(d.Relays))
+// WriteTo writes what Encode returns, a few kilobytes at a time.
+func (d *Document) WriteTo(w io.Writer) (written int64, err error) {
+	const chunk = 4 << 10
+	b := appendNumber(d.appendHead(make([]byte, 0, chunk+256)), len(d.Relays))
 	for i := range d.Relays {
-		hash.Write(b)
-		b = appendRelay(b[:0], &d.Relays[i])
+		if len(b) >= chunk {
+			n, err := w.Write(b)
+			written += int64(n)
+			if err != nil {
+				return written, err
+			}
+			b = b[:0]
+		}
+		b = appendRelay(b, &d.Relays[i])
 	}
-	hash.Write(d.appendPrekeys(b))
+	n, err := w.Write(d.appendPrekeys(b))
+	return written + int64(n), err
+}
+
+func (d *Document) bodyHash() Hash {
+	hash := sha256.New()
+	_, _ = d.WriteTo(hash) // hashing cannot fail
 	return Hash(hash.Sum(nil))
 }
 
