@@ -14,6 +14,9 @@ import (
 // trades a phone's memory against speed: 2 MiB is 40 Mbit/s at a round trip of 400 ms.
 const uploadWindow = 1 + 2<<20/ChunkSize
 
+// readAhead is how many chunks may wait for the connection. So a slow path does not fill the window.
+const readAhead = 2
+
 // Attachment is a file to send. It travels as a sequence of its own: first its
 // size and name, then its chunks.
 type Attachment struct {
@@ -157,26 +160,40 @@ func (a Attachment) verify(ctx context.Context, hello Hello, held Position) erro
 
 func (a Attachment) send(ctx context.Context, upload *Stream, saved uint64) error {
 	var pending []*Delivery
-	var buffers [uploadWindow][]byte // message n uses number n mod uploadWindow
+	var busy, spare [][]byte // the bodies of pending, and of messages that are saved
 	for next := saved; saved < a.messages(); {
 		if len(pending) > 0 && (next == a.messages() || len(pending) == uploadWindow || pending[0].settled()) {
 			if err := pending[0].Wait(ctx); err != nil {
 				return err
 			}
-			pending, saved = pending[1:], saved+1
+			pending, busy, spare, saved = pending[1:], busy[1:], append(spare, busy[0]), saved+1
 			a.report(saved)
 			continue
 		}
-		body, err := a.after(next, buffers[next%uploadWindow])
+		var body []byte
+		if last := len(spare) - 1; last >= 0 {
+			body, spare = spare[last], spare[:last]
+		}
+		body, err := a.after(next, body)
 		if err != nil {
 			return refused(err)
 		}
-		buffers[next%uploadWindow] = body
 		delivery, err := upload.send(ctx, body)
 		if err != nil {
 			return err
 		}
-		pending, next = append(pending, delivery), next+1
+		pending, busy, next = append(pending, delivery), append(busy, body), next+1
+		if len(pending) >= readAhead {
+			upload.awaitDeparture(ctx, pending[len(pending)-readAhead])
+		}
 	}
 	return nil
+}
+
+// awaitDeparture returns once a connection has taken d, or there is an outcome to look at.
+func (s *Stream) awaitDeparture(ctx context.Context, d *Delivery) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	saved := s.state.Saved
+	_ = s.await(ctx, func() bool { return d.firstSent != nil || d.settled() || s.state.Saved != saved }) // the next send or Wait reports it
 }

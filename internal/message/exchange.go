@@ -45,6 +45,7 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 			frames = append(frames, Frame{Kind: KindMessage, Payload: delivery.body})
 		}
 		c.written = len(s.queue)
+		s.announce()
 	}
 	if first || !c.watching {
 		c.watch()
