@@ -69,7 +69,7 @@ func (l *Log) startNode() (*node, error) {
 	machine := cmtconsensus.NewState(l.timing(), state, l.replica.executor, l.replica, notifier(l.available), sm.EmptyEvidencePool{})
 	machine.SetLogger(logger)
 	machine.SetPrivValidator(signer)
-	reactor := cmtconsensus.NewReactor(machine, false)
+	reactor := reactor{cmtconsensus.NewReactor(machine, false), machine}
 	reactor.SetLogger(logger)
 	reactor.SetEventBus(n.events)
 	n.peers.AddReactor("consensus", reactor)

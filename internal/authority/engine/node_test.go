@@ -1,10 +1,14 @@
 package engine
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
+	"runtime/pprof"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -73,4 +77,36 @@ func TestAnUnreadableWriteAheadLogIsKept(t *testing.T) {
 	if _, gone := os.Stat(older); err == nil || gone != nil {
 		t.Errorf("marking gave %v, and the file with the mark %v", err, gone)
 	}
+}
+
+// The engine fails at a write, and then again each time that it replays its log up to there.
+func TestADiskThatFailsWhileTheEngineStartsCostsOnlyTime(t *testing.T) {
+	l := testkit.Must(openLog(t.TempDir(), "test"))
+	l.cfg.Timeout = 50 * time.Millisecond
+	testkit.Must(0, os.Mkdir(l.checkpointPath(), 0o700))
+	l.Attend(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { l.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	testkit.Eventually(t, "a failed start", func() bool { return errors.Is(l.Trouble(), errReplay) })
+	testkit.Must(0, os.Remove(l.checkpointPath()))
+	testkit.Eventually(t, "the first block", func() bool { return l.Height() > 0 })
+	testkit.Must(0, l.Propose([]byte("a")))
+	testkit.Eventually(t, "an entry", func() bool { return l.current() == text("a") })
+}
+
+func TestAFailedStartLeavesNothingRunning(t *testing.T) {
+	l := testkit.Must(openLog(t.TempDir(), "test"))
+	testkit.Must(0, os.Mkdir(l.checkpointPath(), 0o700))
+	first := testkit.Must(l.startNode())
+	t.Log(<-first.failures())
+	first.stop()
+	if _, err := l.startNode(); !errors.Is(err, errReplay) {
+		t.Fatalf("the second start gave %v", err)
+	}
+	testkit.Eventually(t, "the engine's goroutines to end", func() bool {
+		var stacks strings.Builder
+		testkit.Must(0, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
+		return !regexp.MustCompile(`cometbft/(consensus|libs/autofile\.\(\*Group)`).MatchString(stacks.String())
+	})
 }

@@ -109,6 +109,9 @@ func (r *runner) takePart(seen survey, wanted bool) error {
 	if errors.Is(err, syscall.EADDRINUSE) { // between votes, any outgoing connection may have taken it
 		return fmt.Errorf("the peer port is not free: %w", err)
 	}
+	if errors.Is(err, errReplay) {
+		r.failure, r.failedAt = err, time.Now()
+	}
 	if err == nil && !r.joined {
 		r.joined = true
 		r.markChecked()

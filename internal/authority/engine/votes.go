@@ -65,8 +65,8 @@ func (l *Log) signer() (durableSigner, error) {
 
 func (l *Log) walPath() string { return filepath.Join(l.cfg.Dir, "wal", "wal") }
 
-// checkRoom fails on a full disk. CometBFT panics if a write fails, and does not
-// recover from that while it starts and replays its write-ahead log.
+// checkRoom fails on a full disk. CometBFT repairs a torn write-ahead log in place
+// as it starts, and without room that would lose the block that it locked.
 func (l *Log) checkRoom() error {
 	const room = 1 << 20
 	path := filepath.Join(l.cfg.Dir, "room")
