@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -19,15 +20,15 @@ const (
 	maxScrapers = 8
 )
 
-// openPatiently is Open, but waits for a database that is down. It returns nothing if ctx ends first.
+// openPatiently is Open, but waits for a database that is down or a disk that is full. It returns nothing if ctx ends first.
 func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
 	warnings := rate.Sometimes{Interval: warnInterval}
 	for {
 		in, err := Open(ctx, c)
-		if !errors.Is(err, kv.ErrUnavailable) {
+		if !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrFull) && !errors.Is(err, syscall.ENOSPC) {
 			return in, err
 		}
-		warnings.Do(func() { c.Logger.Warn("waiting for the database", "error", err) })
+		warnings.Do(func() { c.Logger.Warn("waiting for the store", "error", err) })
 		select {
 		case <-time.After(openPause):
 		case <-ctx.Done():
@@ -37,7 +38,7 @@ func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
 }
 
 // Run is the inbox daemon: it serves sources on c.Listen and the HTTP API on
-// c.API until ctx ends. Unlike Open, it waits for a database that is down.
+// c.API until ctx ends. Unlike Open, it waits for a database that is down, or for room on its disk.
 func Run(ctx context.Context, c Config) (err error) {
 	c, err = c.complete()
 	if err != nil {

@@ -32,6 +32,10 @@ type daemon struct {
 	bound     netip.AddrPort // where the relay listens, or last did
 	warned    rate.Sometimes
 
+	// What the disk has yet to take: the address that ReadStatus looks for, and the first onion key.
+	unsavedMetrics string
+	unsavedKey     bool
+
 	// directory counts the traffic with authorities.
 	directory traffic
 	// booked is the traffic already in the ledger: the directory's, and the current service's.
@@ -80,10 +84,10 @@ func (d *daemon) step(stopping bool) error {
 		d.warn("cannot record the quota's use", err)
 	}
 	if err := d.rotateOnionKeys(); err != nil {
-		if len(d.onionKeys) == 0 {
-			return err
-		}
-		d.warn("cannot rotate the onion key", err)
+		d.warn("cannot save a new onion key", err)
+	}
+	if err := d.saveMetricsAddress(); err != nil {
+		d.warn("cannot tell `lanternpost status` where to ask", err)
 	}
 
 	var err error
@@ -140,13 +144,27 @@ func (d *daemon) replan() {
 
 func (d *daemon) rotateOnionKeys() error {
 	next := d.onionKeys.next(d.tracker.Current(), d.identity.ID(), d.tracker.Now(), freshSecret())
-	if slices.Equal(next, d.onionKeys) {
+	if len(d.onionKeys) == 0 { // a key that a restart would lose is better than none
+		d.onionKeys, d.unsavedKey = next, true
+	}
+	if slices.Equal(next, d.onionKeys) && !d.unsavedKey {
 		return nil
 	}
 	if err := next.save(d.cfg.statePath(onionFile)); err != nil {
 		return err
 	}
-	d.onionKeys = next
+	d.onionKeys, d.unsavedKey = next, false
+	return nil
+}
+
+func (d *daemon) saveMetricsAddress() error {
+	if d.unsavedMetrics == "" {
+		return nil
+	}
+	if err := config.WriteAtomic(d.cfg.statePath(metricsFile), []byte(d.unsavedMetrics+"\n"), 0o644); err != nil {
+		return err
+	}
+	d.unsavedMetrics = ""
 	return nil
 }
 

@@ -12,19 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"lanternpost/internal/base/config"
 )
 
-// serveMetrics serves /metrics and /status, and leaves their address where ReadStatus looks.
-func serveMetrics(cfg Config, status func() Status) (stop func(), err error) {
+// serveMetrics serves /metrics and /status. stop removes the file that names their address.
+func serveMetrics(cfg Config, status func() Status) (address string, stop func(), err error) {
 	listener, err := net.Listen("tcp", cfg.Metrics)
 	if err != nil {
-		return nil, fmt.Errorf("metrics: %w", err)
-	}
-	if err := config.WriteAtomic(cfg.statePath(metricsFile), []byte(listener.Addr().String()+"\n"), 0o644); err != nil {
-		_ = listener.Close()
-		return nil, err
+		return "", nil, fmt.Errorf("metrics: %w", err)
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector(status), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -36,7 +30,7 @@ func serveMetrics(cfg Config, status func() Status) (stop func(), err error) {
 	})
 	server := &http.Server{Handler: loopbackNamesOnly(routes), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 8 << 10}
 	go func() { _ = server.Serve(listener) }()
-	return func() {
+	return listener.Addr().String(), func() {
 		_ = server.Close()
 		_ = os.Remove(cfg.statePath(metricsFile))
 	}, nil

@@ -124,11 +124,12 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	}
 	d.publisher = newPublisher(d.identity, d.authorities, d.tracker, d.dialAuthority, d.log)
 	if cfg.Metrics != "" {
-		stop, err := serveMetrics(cfg, d.status)
+		address, stop, err := serveMetrics(cfg, d.status)
 		if err != nil {
 			return err
 		}
 		defer stop()
+		d.unsavedMetrics = address
 	}
 
 	// These outlive ctx, since a draining relay still needs the consensus.
