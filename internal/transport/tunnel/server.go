@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -9,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"hash/maphash"
 	"net"
 	"net/netip"
 	"sync"
@@ -24,14 +24,9 @@ import (
 // for an office behind one address.
 const maxPerSource = 64
 
-// The relay sees every tunnel come from its own host, so the Hellos of one source are limited here.
-const helloRate, helloBurst = 20, 2 * maxPerSource
-
-// source is one address's tunnels. Its fields are guarded by Server.mu.
-type source struct {
-	open   int
-	hellos pace.Bucket
-}
+// The relay sees every tunnel come from its own host, so the Hellos of one IPv4 address or IPv6 /48
+// are limited here. The budgets are in a fixed table, so that they outlast the tunnels.
+const helloRate, helloBurst, helloBudgets = 20, 2 * maxPerSource, 4096
 
 // Server is an entry's end. It gives each tunnel a local UDP socket of its own,
 // so the relay sees one more client address and needs no second kind of link.
@@ -46,7 +41,9 @@ type Server struct {
 	refused, in, out atomic.Uint64
 
 	mu       sync.Mutex
-	bySource map[netip.Prefix]*source
+	bySource map[netip.Prefix]int // open tunnels
+	seed     maphash.Seed
+	hellos   [helloBudgets]pace.Bucket
 }
 
 // Stats counts a Server's tunnels.
@@ -68,52 +65,50 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	s.bySource, s.started = map[netip.Prefix]*source{}, time.Now().Add(-time.Second) // a Bucket takes zero for never
+	s.bySource, s.seed = map[netip.Prefix]int{}, maphash.MakeSeed()
+	s.started = time.Now().Add(-time.Second) // a Bucket takes zero for never
 	s.seats.Max, s.seats.OnFull = s.Max, func() { s.refused.Add(1) }
 	return s.seats.Serve(ctx, listener, func(conn net.Conn) {
-		prefix := accept.Source(conn)
-		from := s.admit(prefix)
-		if from == nil {
+		from := accept.Source(conn)
+		if !s.admit(from) {
 			s.refused.Add(1)
 			return
 		}
-		defer s.release(prefix)
+		defer s.release(from)
 		s.bridge(conn, accept.TLS(conn, config), from)
 	})
 }
 
-// admit returns nil if prefix has all the tunnels that it may.
-func (s *Server) admit(prefix netip.Prefix) *source {
+// admit counts a tunnel, unless its source has all that it may.
+func (s *Server) admit(from netip.Prefix) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	from := cmp.Or(s.bySource[prefix], &source{})
-	if from.open >= maxPerSource {
-		return nil
+	if s.bySource[from] >= maxPerSource {
+		return false
 	}
-	from.open++
-	s.bySource[prefix] = from
-	return from
+	s.bySource[from]++
+	return true
 }
 
-func (s *Server) release(prefix netip.Prefix) {
+func (s *Server) release(from netip.Prefix) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	from := s.bySource[prefix]
-	from.open--
-	if from.open == 0 {
-		delete(s.bySource, prefix)
+	s.bySource[from]--
+	if s.bySource[from] == 0 {
+		delete(s.bySource, from)
 	}
 }
 
-func (s *Server) allowHello(from *source) bool {
+func (s *Server) allowHello(from netip.Prefix) bool {
+	site := netip.PrefixFrom(from.Addr(), min(from.Bits(), 48)).Masked()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return from.hellos.Allow(time.Since(s.started), helloRate, helloBurst, 1)
+	return s.hellos[maphash.Comparable(s.seed, site)%helloBudgets].Allow(time.Since(s.started), helloRate, helloBurst, 1)
 }
 
 // bridge keeps a tunnel only while the relay answers it, so bytes that are not
 // a link hold a place for handshakeTimeout at most.
-func (s *Server) bridge(raw, conn net.Conn, from *source) {
+func (s *Server) bridge(raw, conn net.Conn, from netip.Prefix) {
 	firstAnswer, frames := time.Now().Add(handshakeTimeout), newFrameReader(conn)
 	_ = raw.SetDeadline(firstAnswer)
 	if _, err := frames.Peek(1); err != nil {

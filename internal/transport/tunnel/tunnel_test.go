@@ -67,7 +67,12 @@ func TestServerIsBounded(t *testing.T) {
 }
 
 func TestOneSourceCannotSpendARelaysHandshakes(t *testing.T) {
-	_, addr := startEntry(t, maxPerSource)
+	t.Run("tunnels at once", func(t *testing.T) { testHellosOfOneSource(t, false) })
+	t.Run("one after another", func(t *testing.T) { testHellosOfOneSource(t, true) })
+}
+
+func testHellosOfOneSource(t *testing.T, closeEach bool) {
+	server, addr := startEntry(t, maxPerSource)
 	const tunnels, each = 8, 100
 	hello, answered, began := []byte{0x20}, 0, time.Now()
 	for range tunnels {
@@ -76,6 +81,10 @@ func TestOneSourceCannotSpendARelaysHandshakes(t *testing.T) {
 		must(conn.Write(appendFrame(bytes.Repeat(appendFrame(nil, hello), each), []byte("last"))))
 		for frames := newFrameReader(conn); link.IsHello(must(readFrame(frames))); {
 			answered++
+		}
+		for closeEach && server.Stats().Open > 0 {
+			conn.Close()
+			time.Sleep(time.Millisecond)
 		}
 	}
 	if most := helloBurst + helloRate*time.Since(began).Seconds(); answered < helloBurst || float64(answered) > most {
