@@ -1,6 +1,7 @@
 package link
 
 import (
+	"crypto/aes"
 	"slices"
 	"time"
 
@@ -55,31 +56,38 @@ func (a *aliases) find(id uint32) int {
 func (l *Link) startAliases(forward crypt.Secret) {
 	l.aliases.known = slices.Repeat(l.aliases.known, formerAliases+1+spareAliases)
 	l.aliases.secret = forward.Derive("lanternpost link ids")
-	for range spareAliases {
-		l.shiftAliases()
-	}
+	l.shiftAliases(spareAliases)
 }
 
-// shiftAliases forgets the oldest id, and derives another.
-func (l *Link) shiftAliases() {
+// shiftAliases forgets the n oldest ids, and derives as many. One small packet can ask
+// for all the spares, so each costs only one block of AES.
+func (l *Link) shiftAliases(n int) {
 	a, byID := &l.aliases, l.endpoint.byID
-	if oldest := a.known[0].id; oldest != a.known[1].id && byID[oldest] == l {
-		delete(byID, oldest)
+	for i, old := range a.known[:n] {
+		if old.id != a.known[i+1].id && byID[old.id] == l {
+			delete(byID, old.id)
+		}
 	}
-	a.derived++
-	bits := a.secret.Derive(string(be.AppendUint32(nil, a.derived)))
-	next := alias{be.Uint32(bits[:]), be.Uint32(bits[4:]), be.Uint32(bits[8:])}
-	copy(a.known, a.known[1:])
-	a.known[len(a.known)-1] = next
-	if byID[next.id] == nil { // otherwise its packets are lost, and the link moves on
-		byID[next.id] = l
+	a.known = append(a.known[:0], a.known[n:]...)
+	cipher, _ := aes.NewCipher(a.secret[:]) // the key has a valid size
+	bits := make([]byte, aes.BlockSize)
+	for range n {
+		a.derived++
+		clear(bits)
+		be.PutUint32(bits, a.derived)
+		cipher.Encrypt(bits, bits)
+		next := alias{be.Uint32(bits), be.Uint32(bits[4:]), be.Uint32(bits[8:])}
+		a.known = append(a.known, next)
+		if byID[next.id] == nil { // otherwise its packets are lost, and the link moves on
+			byID[next.id] = l
+		}
 	}
 }
 
 // sawAlias notes that the peer has used known[i].
 func (l *Link) sawAlias(i int) {
-	for ; i > formerAliases; i-- {
-		l.shiftAliases()
+	if i > formerAliases {
+		l.shiftAliases(i - formerAliases)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/cell"
 )
@@ -104,4 +105,17 @@ func TestLinkOutlastsAnOutageThatUsesUpItsIDs(t *testing.T) {
 			t.Errorf("%d links left %d ids", r.server.accepted, left)
 		}
 	})
+}
+
+// Deriving is the costly part, and shows in what it allocates.
+func TestAClientThatSkipsEverySpareIDCostsLittleMoreThanOneThatTakesTheNext(t *testing.T) {
+	e := &Endpoint{byID: map[uint32]*Link{}}
+	l := e.addLink(1, netip.AddrPort{}, [32]byte{})
+	l.startAliases(crypt.NewSecret())
+	cost := func(ahead int) float64 {
+		return testing.AllocsPerRun(1000, func() { l.sawAlias(formerAliases + ahead) })
+	}
+	if next, last := cost(1), cost(spareAliases); last > next+1 || len(e.byID) > len(l.aliases.known) {
+		t.Errorf("the next id costs %v allocations and the last %v, and %d ids are listed", next, last, len(e.byID))
+	}
 }
