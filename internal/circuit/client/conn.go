@@ -96,6 +96,9 @@ func clonePath(p path.Path) path.Path {
 // Established returns once the exit has connected to the destination.
 func (c *Conn) Established(ctx context.Context) error { return c.AwaitBegun(ctx) }
 
+// Destination is the address that was dialled.
+func (c *Conn) Destination() string { return c.address }
+
 // Close implements net.Conn. What has been written is still delivered.
 func (c *Conn) Close() error {
 	c.client.locked(func() {

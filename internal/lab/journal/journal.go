@@ -105,7 +105,7 @@ type Event struct {
 	Item   []byte    `json:"item,omitempty"`
 
 	Tag    Tag           `json:"tag,omitzero"`
-	Ends   [2]uint16     `json:"ends,omitzero"` // in Sent, the hosts of its entry and exit
+	Ends   [2]uint16     `json:"ends,omitzero"` // in Sent and Closed, the hosts of the entry and exit
 	Span   time.Duration `json:"span,omitzero"`
 	Began  time.Time     `json:"began,omitzero"`
 	Cursor uint64        `json:"cursor,omitzero"`

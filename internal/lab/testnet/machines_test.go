@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -71,5 +72,37 @@ func TestEventsWaitForTheSteadyStart(t *testing.T) {
 		if config.Duration(f.At) != seconds(want[f.Action]) {
 			t.Errorf("%s at %v", f.Action, f.At)
 		}
+	}
+}
+
+func TestPhasesFollowTheEvents(t *testing.T) {
+	r := Recipe{
+		Scenario: "peak", Epoch: seconds(60), Duration: seconds(100), Steady: seconds(60),
+		ChatFirst: seconds(20), ChatLoad: 0.01, Join: 1, Outage: seconds(5), Surge: 0.1,
+	}
+	p, err := r.Plan(slices.Repeat(Machines{1}, 20), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The surge begins before the recovery is over.
+	if got, want := fmt.Sprint(p.Phases), "[{chat only 0s} {steady 20s} {joins 1m10s} {outage 1m19s} {recovery 1m25s} {surge 1m30s}]"; got != want {
+		t.Errorf("got %s", got)
+	}
+	var chat float64
+	for _, client := range p.OfKind(scenario.Client) {
+		for _, stream := range p.Traffic(client) {
+			for _, m := range stream.Messages {
+				if p.PhaseAt(m.At) > 0 {
+					break
+				}
+				if !m.Small {
+					t.Fatalf("an attachment is due at %v", m.At)
+				}
+				chat += float64(m.Payload)
+			}
+		}
+	}
+	if load := chat * 8 / 1e6 / 20 / p.BottleneckMbit(); load < 0.0095 || load > 0.0105 {
+		t.Errorf("the first phase has load %.4f", load)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,8 @@ type Recipe struct {
 	Halve              bool            `group:"Presets" help:"Halve a tenth of the relays' capacity for the third quarter of the run."`
 	Surge              float64         `group:"Presets" help:"Add this much load in the last quarter of the run."`
 	Steady             config.Duration `group:"Presets" help:"Leave this much of the start out of the run's quarters, so that its events come later."`
+	ChatFirst          config.Duration `group:"Presets" help:"Send only small messages for this much of the steady start."`
+	ChatLoad           float64         `group:"Presets" help:"The load in that time."`
 
 	Faults     int             `group:"Faults" help:"Add this many random faults."`
 	FaultKinds []string        `group:"Faults" default:"relay,client,destination,authority" enum:"relay,client,destination,authority" help:"Kinds of host that random faults strike."`
@@ -66,9 +69,11 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	times := generate.Params{Steady: time.Duration(r.Steady), Duration: p.Length()}
 	if r.Outage > 0 {
-		p.AddOutage((time.Duration(r.Steady)+p.Length())/2, time.Duration(r.Outage))
+		p.AddOutage(times.AfterQuarters(2), time.Duration(r.Outage))
 	}
+	p.Phases = r.phases(times)
 	storm := plan.Storm{Count: r.Faults, InboxDisks: r.InboxDisks}
 	for _, kind := range r.FaultKinds {
 		storm.Kinds = append(storm.Kinds, scenario.Kind(kind))
@@ -76,11 +81,41 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	return p, p.AddStorm(storm)
 }
 
+// phases names the parts of a run that has more than one.
+func (r Recipe) phases(times generate.Params) (phases []plan.Phase) {
+	const recovery = 10 * time.Second
+	begin := func(name string, from time.Duration) {
+		phases = slices.DeleteFunc(phases, func(earlier plan.Phase) bool { return time.Duration(earlier.From) >= from })
+		if from < times.Duration {
+			phases = append(phases, plan.Phase{Name: name, From: config.Duration(from)})
+		}
+	}
+	begin("chat only", 0)
+	begin("steady", time.Duration(r.ChatFirst))
+	if r.Join > 0 {
+		begin("joins", times.AfterQuarters(1))
+	}
+	if r.Outage > 0 {
+		end := times.AfterQuarters(2) + time.Duration(r.Outage)
+		begin("outage", max(times.AfterQuarters(2)-plan.FaultLead, 0))
+		begin("recovery", end)
+		begin("recovered", end+recovery)
+	}
+	if r.Surge > 0 {
+		begin("surge", times.AfterQuarters(3))
+	}
+	if len(phases) < 2 {
+		return nil
+	}
+	return phases
+}
+
 func (r Recipe) scenario(settings *plan.Settings) (*scenario.Scenario, error) {
 	given := generate.Params{
 		Relays: r.Relays, Load: r.Load, Duration: time.Duration(r.Duration), Users: r.Users, Clients: r.Clients,
 		Destinations: r.Inboxes, Authorities: r.Authorities, SmallPerAttachment: r.SmallPerAttachment,
 		MedianMbit: float64(r.Median) / 1e6, Joiners: r.Join, Halve: r.Halve, Surge: r.Surge, Steady: time.Duration(r.Steady),
+		ChatFirst: time.Duration(r.ChatFirst), ChatLoad: r.ChatLoad,
 	}
 	if info, err := os.Stat(r.Scenario); err == nil && info.IsDir() {
 		if given != (generate.Params{}) {

@@ -35,6 +35,9 @@ type Params struct {
 	Surge   float64 `json:"surge,omitempty"`   // load that is added in the last quarter
 	// Steady is a time at the start that the quarters and halves above leave out.
 	Steady time.Duration `json:"steady_ns,omitempty"`
+	// ChatFirst is a part of that start which has only small messages, at ChatLoad.
+	ChatFirst time.Duration `json:"chat_first_ns,omitempty"`
+	ChatLoad  float64       `json:"chat_load,omitempty"`
 }
 
 // AfterQuarters is the time at which so many quarters of the run's eventful part have passed.
@@ -92,6 +95,9 @@ func Network(p Params) (*scenario.Scenario, error) {
 	if p.Steady < 0 || p.Steady >= p.Duration {
 		return nil, errors.New("a scenario's steady start must be shorter than the scenario")
 	}
+	if p.ChatFirst < 0 || p.ChatFirst > p.Steady || !(p.ChatLoad >= 0) || (p.ChatFirst > 0) != (p.ChatLoad > 0) {
+		return nil, errors.New("a start with only small messages needs both a length and a load, and must fit in the steady start")
+	}
 	s := &scenario.Scenario{Delays: delays()}
 	addHosts(s, rand.New(rand.NewPCG(p.Seed, 1)), p)
 	if p.Stall {
@@ -112,7 +118,8 @@ func Network(p Params) (*scenario.Scenario, error) {
 func Share(network *scenario.Scenario, p Params, client int) *scenario.Scenario {
 	p = p.withDefaults()
 	clients := network.OfKind(scenario.Client)
-	p.Load, p.Surge = p.Load/float64(len(clients)), p.Surge/float64(len(clients))
+	parts := float64(len(clients))
+	p.Load, p.Surge, p.ChatLoad = p.Load/parts, p.Surge/parts, p.ChatLoad/parts
 	p.Users = (p.Users + len(clients) - 1 - slices.Index(clients, client)) / len(clients)
 	s := &scenario.Scenario{Hosts: network.Hosts, Delays: network.Delays, Faults: network.Faults, Trunks: network.Trunks}
 	addTraffic(s, rand.New(rand.NewPCG(p.Seed, 1<<32+uint64(client))), []int{client}, p)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lanternpost/internal/lab/fault"
@@ -18,6 +19,13 @@ import (
 	"lanternpost/internal/lab/testnet/node"
 	"lanternpost/internal/lab/testnet/plan"
 	"lanternpost/internal/lab/testnet/report"
+)
+
+// People have a processor each. So a client host with more than crowdUsers gets a thread for every
+// so many, and goes before the machine's other processes.
+const (
+	crowdUsers    = 500
+	crowdNiceness = -10
 )
 
 // host is one local host, through all of its lives.
@@ -36,6 +44,7 @@ type host struct {
 	sampled     node.Period
 	record      *report.HostRecord
 	counts      map[string]float64 // of this life
+	step        hostStep
 }
 
 func newHost(m *Machine, index int) *host {
@@ -66,7 +75,7 @@ func (h *host) spawn() (*fault.Process, error) {
 	}
 	spec := node.Spec{
 		Index: h.index, Host: h.node.Host, Addr: h.node.Addr, Disk: h.Disk, Atlas: filepath.Join(m.Dir, atlasFile),
-		Plan: m.PlanDir, Journal: h.path("journal"), Watched: m.Page != "",
+		Plan: m.PlanDir, Journal: h.path("journal"), Watched: m.Page != "" || m.Plan.Machines > 1,
 		Durable: m.Plan.Suffers(h.index, scenario.Restart, scenario.Restore), KeepAll: m.Plan.LosesDisk(h.index),
 	}
 	if m.Plan.SpareWeights {
@@ -86,22 +95,28 @@ func (h *host) spawn() (*fault.Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", h.node.Name, err)
 	}
+	if h.users() > crowdUsers {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.PID, crowdNiceness) // only root may
+	}
 	h.latest.Store(p)
 	return p.Process, nil
 }
 
+// users is how many people a client host draws for itself, or 0.
+func (h *host) users() int {
+	if crowd := h.machine.Plan.Crowd; h.node.Kind == scenario.Client && crowd != nil && crowd.Clients > 0 {
+		return crowd.Users / crowd.Clients
+	}
+	return 0
+}
+
 // threads is how many a node runs at once. Spare ones spin, and a machine has dozens of nodes.
 func (h *host) threads() int {
-	const usersPerThread, forServers = 1000, 4
-	switch h.node.Kind {
-	case scenario.Client: // as the proxy does, unless it has a crowd to serve
-		if crowd := h.machine.Plan.Crowd; crowd != nil && crowd.Clients > 0 {
-			return min(1+crowd.Users/crowd.Clients/usersPerThread, runtime.NumCPU())
-		}
-		return 1
-	default:
-		return min(forServers, runtime.NumCPU())
+	const forServers = 4
+	if h.node.Kind == scenario.Client { // one, as the proxy has, unless it has a crowd to serve
+		return min(1+h.users()/crowdUsers, runtime.NumCPU())
 	}
+	return min(forServers, runtime.NumCPU())
 }
 
 func (h *host) tell(order node.Order) {
@@ -151,6 +166,7 @@ func (h *host) hear(notice node.Notice) {
 		}
 		if notice.Sample != nil {
 			h.count(notice.Sample)
+			h.step.add(notice.Sample)
 			h.machine.live.add(h.node.Host, notice.Sample, time.Now())
 		}
 	})

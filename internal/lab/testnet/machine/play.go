@@ -118,20 +118,6 @@ func (m *Machine) meter(ctx context.Context, zero, last time.Time) {
 	}
 }
 
-// meterSteps notes how hard the machine works in each step of the timeline.
-func (m *Machine) meterSteps(ctx context.Context, zero time.Time) {
-	facing, width := interfaceOf(m.Addresses[m.Index]), m.Plan.Step()
-	traffic.Sleep(ctx, time.Until(zero))
-	for step := int(time.Since(zero) / width); time.Duration(step)*width < m.Plan.Length() && ctx.Err() == nil; step++ {
-		busyBefore, totalBefore := procfs.MachineTicks()
-		before := procfs.ReadPackets(facing)
-		traffic.Sleep(ctx, time.Until(zero.Add(min(time.Duration(step+1)*width, m.Plan.Length()))))
-		busy, total := procfs.MachineTicks()
-		effort := report.Effort{Busy: (busy - busyBefore) / max(total-totalBefore, 1), Packets: procfs.ReadPackets(facing).Since(before)}
-		m.update(func() { m.record.Effort[step] = effort })
-	}
-}
-
 // meterNetwork counts the machine's own packets and drops, until the function that it returns is called.
 func (m *Machine) meterNetwork() func() {
 	var ports []uint16

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/lab/scenario"
@@ -77,17 +78,22 @@ func (a *Atlas) Geography(host int, kind scenario.Kind) netem.Geography {
 	}}
 }
 
+// destination returns the inbox that a simulated user's circuit leads to.
+func (a *Atlas) destination(c *client.Conn) int {
+	return int(a.Hosts[netip.MustParseAddrPort(c.Destination())])
+}
+
 // route is a path as the emulated network sees it.
 type route struct {
 	entry, exit uint16
 	toExit      time.Duration // one way, over the shortest leg
 }
 
-func (a *Atlas) route(client int, p path.Path) route {
+func (a *Atlas) route(from int, p path.Path) route {
 	r := route{entry: a.Hosts[p.Entry.Addr], exit: a.Hosts[p.Exit.Addr]}
 	for i, leg := range p.Legs {
 		middle := int(a.Hosts[leg.Middle.Addr])
-		if d := a.delay(client, int(r.entry)) + a.delay(int(r.entry), middle) + a.delay(middle, int(r.exit)); i == 0 || d < r.toExit {
+		if d := a.delay(from, int(r.entry)) + a.delay(int(r.entry), middle) + a.delay(middle, int(r.exit)); i == 0 || d < r.toExit {
 			r.toExit = d
 		}
 	}

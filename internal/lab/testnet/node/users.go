@@ -55,7 +55,8 @@ type circuit struct {
 
 type person struct {
 	client func() (*lanternpost.Client, error) // made on first use, so that a late joiner starts cold
-	route  atomic.Pointer[route]               // of the latest circuit
+	// routes holds that of the latest circuit to each of the person's destinations. Its keys are fixed.
+	routes map[int]*atomic.Pointer[route]
 }
 
 func (n *node) runUsers(ctx context.Context) error {
@@ -90,8 +91,12 @@ func (n *node) runUsers(ctx context.Context) error {
 	}
 	for _, s := range streams {
 		if u.people[s.User] == nil {
-			u.people[s.User] = &person{client: sync.OnceValues(func() (*lanternpost.Client, error) { return gateway.NewUser(s.User) })}
+			u.people[s.User] = &person{
+				client: sync.OnceValues(func() (*lanternpost.Client, error) { return gateway.NewUser(s.User) }),
+				routes: map[int]*atomic.Pointer[route]{},
+			}
 		}
+		u.people[s.User].routes[s.Destination] = new(atomic.Pointer[route])
 	}
 	if err := gateway.WaitDirectory(ctx); err != nil {
 		return err
@@ -172,9 +177,9 @@ func (u *users) reportWarming(ctx context.Context, unopened *atomic.Int64) {
 // noHost stands for an entry or an exit that is not known yet.
 const noHost = 1<<16 - 1
 
-// route describes the latest circuit of a stream's user.
+// route describes the latest circuit from a stream's user to its destination.
 func (u *users) route(s messages.Stream) (ends [2]uint16, floor time.Duration) {
-	r := u.people[s.User].route.Load()
+	r := u.people[s.User].routes[s.Destination].Load()
 	if r == nil {
 		return [2]uint16{noHost, noHost}, 0
 	}
@@ -199,7 +204,7 @@ func (u *users) follow(ctx context.Context, t *directory.Tracker) {
 func (u *users) watch(ctx context.Context, p *person, c *client.Conn, dialled time.Time) {
 	built := c.Established(ctx) == nil
 	if built && p != nil {
-		p.route.Store(new(u.atlas.route(u.Index, c.Path())))
+		p.routes[u.atlas.destination(c)].Store(new(u.atlas.route(u.Index, c.Path())))
 		u.senders.Note(journal.Event{Kind: journal.Built, Number: c.Epoch(), Began: dialled})
 	}
 	u.mu.Lock()
@@ -217,7 +222,8 @@ func (u *users) sweep(ctx context.Context) {
 				code, _ := errors.AsType[reason.Code](err)
 				e := journal.Event{Kind: journal.NotBuilt, Text: code.Error()}
 				if c.built {
-					e.Kind = journal.Closed
+					r := u.atlas.route(u.Index, c.Path())
+					e.Kind, e.Ends, e.Number = journal.Closed, [2]uint16{r.entry, r.exit}, uint64(u.atlas.destination(c.Conn))
 				}
 				ended = append(ended, e)
 			}

@@ -68,8 +68,12 @@ func (p *Plan) Suffers(host int, actions ...scenario.Action) bool {
 // LosesDisk reports whether a host ever comes back with an old or empty disk.
 func (p *Plan) LosesDisk(host int) bool { return p.Suffers(host, scenario.Restore, scenario.Wipe) }
 
-// recovery is how long after a fault's end a host still counts as troubled.
-const recovery = 5 * time.Second
+const (
+	// FaultLead is how long before a fault a message may be due and still count as meeting it.
+	FaultLead = time.Second
+	// recovery is how long after a fault's end a host still counts as troubled.
+	recovery = 5 * time.Second
+)
 
 type span struct{ from, to time.Duration }
 
@@ -114,8 +118,13 @@ func (p *Plan) Troubles() Troubles {
 
 // Touch reports whether any of the hosts is troubled in the second that follows at.
 func (t Troubles) Touch(at time.Duration, hosts ...int) bool {
+	return t.Between(at, at+FaultLead, hosts...)
+}
+
+// Between reports whether any of the hosts is troubled at some time between two others.
+func (t Troubles) Between(from, to time.Duration, hosts ...int) bool {
 	return slices.ContainsFunc(hosts, func(host int) bool {
-		return slices.ContainsFunc(t[host], func(s span) bool { return s.from <= at+time.Second && at <= s.to })
+		return slices.ContainsFunc(t[host], func(s span) bool { return s.from <= to && from <= s.to })
 	})
 }
 

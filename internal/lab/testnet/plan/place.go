@@ -82,8 +82,8 @@ func (p *Plan) costs() []float64 {
 		kind scenario.Kind
 		exit bool
 	}
-	shares := map[role]float64{{scenario.Client, false}: 1, {scenario.Relay, false}: 1.8, {scenario.Relay, true}: 1, {scenario.Destination, false}: 1.8}
-	const idleShare = 0.5
+	shares := map[role]float64{{scenario.Client, false}: 1, {scenario.Relay, false}: 1.6, {scenario.Relay, true}: 0.9, {scenario.Destination, false}: 1.8}
+	const idleShare, joinersUse = 0.8, 0.2 // a newcomer's weight grows slowly
 	capacity := map[role]float64{}
 	for _, h := range p.Hosts {
 		capacity[role{h.Kind, h.Exit}] += h.Mbit
@@ -91,7 +91,11 @@ func (p *Plan) costs() []float64 {
 	costs := make([]float64, len(p.Hosts))
 	for i, h := range p.Hosts {
 		r := role{h.Kind, h.Exit}
-		costs[i] = shares[r]*h.Mbit/capacity[r] + idleShare/float64(len(p.Hosts))
+		busy := shares[r] * h.Mbit / capacity[r]
+		if p.Joins(i) {
+			busy *= joinersUse
+		}
+		costs[i] = busy + idleShare/float64(len(p.Hosts))
 		if h.Kind == scenario.Authority {
 			costs[i] = 2 / float64(len(p.OfKind(h.Kind)))
 		}

@@ -50,11 +50,19 @@ type Settings struct {
 	Allow []string `json:"allow,omitempty"`
 	// Crowd, if set, gives the traffic in place of streams.csv and sends.csv.
 	Crowd *generate.Params `json:"crowd,omitempty"`
+	// Phases are the parts of the run that the report sums up apart, in order. Without any there is one.
+	Phases []Phase `json:"phases,omitempty"`
 
 	Machines  int     `json:"machines"`
 	Cores     []int   `json:"-"`         // each machine's, for placing; nil if they are alike
 	AloneMbit float64 `json:"-"`         // for placing: relays this fast get a machine each
 	Placement []int   `json:"placement"` // each host's machine
+}
+
+// Phase lasts until the next one, or the last send.
+type Phase struct {
+	Name string          `json:"name"`
+	From config.Duration `json:"from"`
 }
 
 // Plan is a scenario and its settings.
@@ -90,6 +98,15 @@ func (p *Plan) Length() time.Duration { return time.Duration(p.Settings.Duration
 func (p *Plan) Step() time.Duration {
 	const steps, narrowest, widest = 24, 2 * time.Second, 5 * time.Second
 	return min(max((p.Length()/steps+time.Second).Truncate(time.Second), narrowest), widest)
+}
+
+// PhaseAt returns the place in Phases of the last one that has begun at a time, or 0.
+func (p *Plan) PhaseAt(at time.Duration) int {
+	phase := len(p.Phases) - 1
+	for phase > 0 && at < time.Duration(p.Phases[phase].From) {
+		phase--
+	}
+	return max(phase, 0)
 }
 
 // Traffic returns the streams of one client host.

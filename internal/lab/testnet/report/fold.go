@@ -55,6 +55,9 @@ func (r *Record) AddClient(p *plan.Plan, host int, path string) error {
 		}
 	}
 	r.Traffic.Users += len(users)
+	for _, e := range c.Breaks {
+		f.addBreak(host, e)
+	}
 	return nil
 }
 
@@ -67,7 +70,10 @@ type folder struct {
 
 func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, cold bool) {
 	payload, wait, rate := float64(m.Payload), figures.Never, 0.0
+	phase, step := f.Phases.of(f.plan.PhaseAt(m.At)), int(m.At/f.plan.Step())
 	f.Offered += payload
+	f.Due[step] += payload
+	phase.Offered += payload
 	if at := fate.WaitedUntil(m); at != 0 {
 		wait = max(time.Duration(at-f.zero)-m.At, 0)
 		rate = figures.Mbit(payload, wait)
@@ -75,6 +81,7 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 		f.Answered += payload
 		if m.At+wait <= f.plan.Length() {
 			f.AnsweredInTime += payload
+			f.Phases.of(f.plan.PhaseAt(m.At + wait)).Carried += payload
 		}
 	} else if fate.Abandoned && m.Small {
 		f.Abandoned++
@@ -82,6 +89,7 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 	if !m.Small {
 		f.Waits.of(Attachments).AddWait(wait)
 		f.Rates.Add(rate)
+		phase.addAttachment(payload, wait)
 		return
 	}
 
@@ -104,16 +112,21 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 		}
 	}
 	f.addReply(s, m, fate)
-	step := int(m.At / f.plan.Step())
+	phase.Waits.of(warmth).AddWait(wait)
+	if trouble != Struck {
+		phase.addIntact(wait, s.Client, int(fate.Entry), int(fate.Exit), s.Destination)
+	}
 	if s.Cold() {
 		f.LateTimeline.of(step).AddWait(wait)
 	} else {
 		f.Waits.of(Settled).AddWait(wait)
 		f.SettledTimeline.of(step).AddWait(wait)
+		phase.Waits.of(Settled).AddWait(wait)
 	}
 	f.countEnds(f.plan.Hosts[s.Client].Region, f.plan.Hosts[s.Destination].Region, 1)
 	if fate.Floor > 0 {
 		f.Floors.AddWait(fate.Floor)
+		phase.Floors.AddWait(fate.Floor)
 	}
 	if fate.SentAt != 0 && trouble != Struck {
 		f.Lateness.AddWait(max(time.Duration(fate.SentAt-f.zero)-m.At, 0))

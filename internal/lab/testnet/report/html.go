@@ -23,7 +23,7 @@ pre { white-space: pre-wrap }
 </html>
 `))
 
-// WriteHTML saves the report as a page, with plots of link use by epoch and of waits and goodput over time.
+// WriteHTML saves the report as a page, with plots of link use by epoch and of waits, goodput, CPU and memory over time.
 func (r *Report) WriteHTML(path string) error {
 	epochs := series(r.Epochs, func(e Epoch) float64 { return float64(e.Epoch) })
 	use := plot.Chart{Title: "Link use by band of Mbit/s (%)", XLabel: "epoch", X: epochs}
@@ -38,10 +38,18 @@ func (r *Report) WriteHTML(path string) error {
 		{Name: "p99", Values: series(r.Timeline, func(s Step) float64 { return float64(s.P99) })},
 	}}
 	goodput := plot.Chart{Title: "Goodput (Mbit/s)", XLabel: "second", X: seconds, Lines: []plot.Line{
+		{Name: "offered", Values: series(r.Timeline, func(s Step) float64 { return s.OfferedMbit })},
 		{Name: "answered", Values: series(r.Timeline, func(s Step) float64 { return s.GoodputMbit })},
 	}}
+	busy := plot.Chart{Title: "The machines' CPU use (%)", XLabel: "second", X: seconds, Lines: []plot.Line{
+		{Name: "median", Values: series(r.Timeline, func(s Step) float64 { return 100 * s.Machines.MedianBusy })},
+		{Name: "most", Values: series(r.Timeline, func(s Step) float64 { return 100 * s.Machines.MostBusy })},
+	}}
+	reorder := plot.Chart{Title: "Reorder memory of all relays (MB)", XLabel: "second", X: seconds, Lines: []plot.Line{
+		{Name: "sampled", Values: series(r.Timeline, func(s Step) float64 { return float64(s.Machines.Reorder) / 1e6 })},
+	}}
 	var text bytes.Buffer
-	if err := page.Execute(&text, map[string]any{"Report": r, "Plots": []plot.Chart{use, balance, waits, goodput}}); err != nil {
+	if err := page.Execute(&text, map[string]any{"Report": r, "Plots": []plot.Chart{use, balance, waits, goodput, busy, reorder}}); err != nil {
 		return err
 	}
 	return os.WriteFile(path, text.Bytes(), 0o644)

@@ -34,6 +34,10 @@ type Machine struct {
 type Effort struct {
 	Busy float64 // the CPUs' busy share
 	procfs.Packets
+	Dropped int64 `json:",omitempty"` // by its system
+	// Reorder adds up the most that each relay held out of order when it was sampled, and ReorderPeaks their own peaks since they started.
+	Reorder, ReorderPeaks int64 `json:",omitempty"`
+	Shedding              int   `json:",omitempty"` // relays that closed a good part of their links to bulk
 }
 
 // MachinesStep is what all machines did in one step of the timeline.
@@ -44,19 +48,28 @@ type MachinesStep struct {
 	MedianOut float64 `json:"median_packets_out_per_second"`
 	MostOut   float64 `json:"most_packets_out_per_second"`
 	Lost      float64 `json:"share_lost_between"`
+	// These are sums of each machine's Effort.
+	Dropped      int64 `json:"dropped_by_systems"`
+	Reorder      int64 `json:"reorder_bytes"`
+	ReorderPeaks int64 `json:"reorder_sum_of_peaks_bytes"`
+	Shedding     int   `json:"relays_shedding"`
 }
 
-func machinesStep(records []*Record, step int, length time.Duration) MachinesStep {
+func machinesStep(records []*Record, step int, length time.Duration) (s MachinesStep) {
 	var busy, rates []float64
 	var out, in float64
 	for _, record := range records {
 		e := record.Effort[step]
 		busy, rates = append(busy, e.Busy), append(rates, figures.Ratio(float64(e.Out), length.Seconds()))
 		out, in = out+float64(e.Out), in+float64(e.In)
+		s.Dropped, s.Shedding = s.Dropped+e.Dropped, s.Shedding+e.Shedding
+		s.Reorder, s.ReorderPeaks = s.Reorder+e.Reorder, s.ReorderPeaks+e.ReorderPeaks
 	}
 	slices.Sort(busy)
 	slices.Sort(rates)
-	return MachinesStep{figures.Quantile(busy, 0.5), figures.Quantile(busy, 1), figures.Quantile(rates, 0.5), figures.Quantile(rates, 1), figures.Ratio(max(out-in, 0), out)}
+	s.MedianBusy, s.MostBusy = figures.Quantile(busy, 0.5), figures.Quantile(busy, 1)
+	s.MedianOut, s.MostOut, s.Lost = figures.Quantile(rates, 0.5), figures.Quantile(rates, 1), figures.Ratio(max(out-in, 0), out)
+	return s
 }
 
 func (r *Report) addMachines(p *plan.Plan, records []*Record) {

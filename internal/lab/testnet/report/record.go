@@ -18,7 +18,7 @@ import (
 	"lanternpost/internal/lab/traffic/messages"
 )
 
-const recordVersion = 3
+const recordVersion = 4
 
 // Record is one machine's account of a run. Its size follows the number of streams,
 // not of messages.
@@ -93,6 +93,10 @@ type Traffic struct {
 	// the class Settled, and the others. Carried is the payload answered in each step.
 	SettledTimeline, LateTimeline Histograms[int]
 	Carried                       map[int]float64
+	Due                           map[int]float64 // the payload offered in each step
+	Phases                        phasesTraffic
+	// Breaks are the first of the circuits that broke although their ends had no fault.
+	Breaks []Break
 	// Floors is each small message's distance floor, Lateness how late it was handed
 	// to the client package, and Rates each attachment's goodput.
 	Floors, Lateness, Rates figures.Histogram
@@ -132,6 +136,7 @@ func NewRecord(plan string, machine int) *Record {
 		Streams: history.NewStreams(), Directory: history.NewDirectory(),
 		Traffic: Traffic{
 			Waits: Histograms[Class]{}, LateTimeline: Histograms[int]{}, SettledTimeline: Histograms[int]{}, Carried: map[int]float64{},
+			Due: map[int]float64{}, Phases: phasesTraffic{},
 			Floors: figures.Histogram{}, Lateness: figures.Histogram{}, Rates: figures.Histogram{},
 			Regions: map[string]map[string]float64{}, Circuits: messages.NewCircuits(), Room: Room{Ready: map[int]float64{}},
 		},
@@ -150,6 +155,11 @@ func (t *Traffic) merge(other Traffic) {
 	t.LateTimeline.merge(other.LateTimeline)
 	t.SettledTimeline.merge(other.SettledTimeline)
 	addCounts(t.Carried, other.Carried)
+	addCounts(t.Due, other.Due)
+	for phase, traffic := range other.Phases {
+		t.Phases.of(phase).merge(traffic)
+	}
+	t.Breaks = append(t.Breaks, other.Breaks...)
 	t.Floors.Merge(other.Floors)
 	t.Lateness.Merge(other.Lateness)
 	t.Rates.Merge(other.Rates)

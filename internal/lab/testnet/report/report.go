@@ -53,6 +53,7 @@ type Report struct {
 	ToIdleSource    figures.Waits `json:"to_idle_source"`
 	ToSourceHostsUp figures.Waits `json:"to_source_own_hosts_up"`
 	Timeline        []Step        `json:"timeline"`
+	Phases          []Phase       `json:"phases"`
 
 	Goodput       figures.Goodput `json:"goodput"`
 	BytesAnswered float64         `json:"share_of_bytes_answered"`
@@ -94,6 +95,7 @@ type Step struct {
 	FromSecond float64 `json:"from_second"`
 	figures.Waits
 	Settled     figures.Waits `json:"open_before"`
+	OfferedMbit float64       `json:"offered_mbit"`
 	GoodputMbit float64       `json:"goodput_mbit"` // of all messages answered in the slice
 	Machines    MachinesStep  `json:"machines"`
 }
@@ -109,6 +111,9 @@ type Directory struct {
 type Circuits struct {
 	messages.Circuits
 	MostOpen int `json:"most_open_at_an_epochs_end"`
+	// BrokenIntact counts those of Broken whose client, entry, exit and inbox had no fault, and FirstBreaks lists some.
+	BrokenIntact map[string]int `json:"broken_with_ends_intact"`
+	FirstBreaks  []Break        `json:"first_breaks_with_ends_intact"`
 }
 
 // New checks a run's records against each other, and computes its figures.
@@ -125,6 +130,7 @@ func New(p *plan.Plan, records []*Record) (*Report, error) {
 	r.addChecks(p, all)
 	r.addUse(p, all)
 	r.addMachines(p, records)
+	r.addPhases(p, all.Traffic)
 	return r, nil
 }
 
@@ -177,7 +183,7 @@ func (r *Report) addTraffic(p *plan.Plan, t Traffic) {
 	for _, step := range slices.Sorted(maps.Keys(timeline)) {
 		r.Timeline = append(r.Timeline, Step{
 			FromSecond: float64(step) * p.Step().Seconds(), Waits: timeline[step].Waits(),
-			Settled: t.SettledTimeline[step].Waits(), GoodputMbit: figures.Mbit(t.Carried[step], p.Step()),
+			Settled: t.SettledTimeline[step].Waits(), OfferedMbit: figures.Mbit(t.Due[step], p.Step()), GoodputMbit: figures.Mbit(t.Carried[step], p.Step()),
 		})
 	}
 	r.Goodput = figures.Goodput{Total: figures.Mbit(t.AnsweredInTime, p.Length()), AttachmentP10: t.Rates.Quantile(0.1), AttachmentP50: t.Rates.Quantile(0.5)}

@@ -31,12 +31,15 @@ func play(t *testing.T, sends []scenario.Send, faults []scenario.Fault, answer f
 		Streams: []scenario.Stream{{Client: client, Destination: inbox}}, Sends: sends, Faults: faults,
 	}
 	p := testkit.Must(plan.New(s, plan.Settings{Name: "<b>", Machines: 1, Epoch: config.Duration(time.Hour), Drain: config.Duration(20 * time.Second)}))
+	p.Phases = []plan.Phase{{Name: "early"}, {Name: "late", From: config.Duration(10 * time.Second)}}
 	path, id := filepath.Join(t.TempDir(), "journal"), history.NewStreamID(client, 0, 1)
 	w, record := testkit.Must(journal.Open(path)), NewRecord(p.Fingerprint(), 0)
 	service := &history.ServiceView{}
 	for i, send := range sends {
 		for _, e := range append([]journal.Event{{Kind: journal.Sent, Ends: [2]uint16{entry, exit}}}, answer(i+1, zero.Add(send.At))...) {
-			e.Tag.Stream, e.Tag.Number = id, uint32(i+1)
+			if e.Kind != journal.Closed {
+				e.Tag.Stream, e.Tag.Number = id, uint32(i+1)
+			}
 			w.Add(e)
 			switch e.Kind {
 			case journal.Saved:
@@ -102,5 +105,29 @@ func TestAReplysWaitCountsFromItsPosting(t *testing.T) {
 	}
 	if text := string(testkit.Must(os.ReadFile(path))); !strings.Contains(text, "<svg") || strings.Contains(text, "<b>") {
 		t.Error(text)
+	}
+}
+
+func TestPhasesKeepTheirWaitsAndBreaksApart(t *testing.T) {
+	sends := []scenario.Send{
+		{At: time.Second, Bytes: 100}, {At: 2 * time.Second, Bytes: 1e6},
+		{At: 15 * time.Second, Bytes: 100}, {At: 20 * time.Second, Bytes: 1e6},
+	}
+	r := play(t, sends, []scenario.Fault{{At: 12 * time.Second, Action: scenario.Kill, Host: exit}}, func(number int, due time.Time) []journal.Event {
+		events := []journal.Event{{Kind: journal.Closed, Time: due, Text: "lost", Ends: [2]uint16{entry, exit}, Number: inbox}}
+		if number < 4 {
+			events = append(events, journal.Event{Kind: journal.Saved, Time: due.Add(time.Duration(number+1) * time.Second)})
+		}
+		return events
+	})
+	early, late := r.Phases[0], r.Phases[1]
+	if early.Warm.Max != 2000 || early.Intact.Count != 1 || early.BulkAnswered != 1 || early.BrokenIntact["lost"] != 2 || len(early.Slowest) != 4 || early.Slowest[0].Share != 1 {
+		t.Errorf("%+v", early)
+	}
+	if late.Warm.Max != 4000 || late.Intact.Count != 0 || late.BulkAnswered != 0 || late.Broken != 2 || len(late.BrokenIntact) != 0 || late.GoodputMbit >= early.GoodputMbit {
+		t.Errorf("%+v", late)
+	}
+	if len(r.Circuits.FirstBreaks) != 2 || r.Circuits.BrokenIntact["lost"] != 2 {
+		t.Errorf("%+v", r.Circuits)
 	}
 }

@@ -41,6 +41,7 @@ func (r *Report) Text() string {
 	b.Line("\nreorder memory: at most %.2f MB in all, %.2f MB at one relay", float64(r.Reorder.Total)/1e6, float64(r.Reorder.OneRelay)/1e6)
 	b.Line("circuits: %d built, %d open at once; closed: %s", r.Circuits.Built, r.Circuits.MostOpen, list(r.Circuits.Closed))
 	b.Line("from time zero: %d rebuilt; broken: %s; not built: %s", r.Circuits.Rebuilt, list(r.Circuits.Broken), list(r.Circuits.NotBuilt))
+	b.Line("broken with their ends intact: %s", list(r.Circuits.BrokenIntact))
 	b.Line("resent by relays: %.2f%% of their packets", 100*r.ResentShare)
 	b.Line("refused by relays: %s", list(r.counters("refusals")))
 	b.Line("dropped by relays: %s", list(r.counters("drops")))
@@ -50,6 +51,7 @@ func (r *Report) Text() string {
 		c.Cores, c.CoresByKind[scenario.Relay], c.CoresByKind[scenario.Client], c.CoresByKind[scenario.Destination], c.AllCores, c.Datagrams)
 	r.memoryLine(&b)
 	r.machineLines(&b)
+	r.phaseTable(&b)
 	r.timelineTable(&b)
 	r.verdict(&b)
 	return b.String()
@@ -88,11 +90,11 @@ func (r *Report) timelineTable(b *figures.Page) {
 	if len(r.Machines) < 2 {
 		return
 	}
-	b.Line("\n%6s %8s %7s %7s %9s %8s %9s %15s %7s", "second", "Mbit/s", "p50", "p99", "open p99", "over 1 s", "busy (%)", "packets out/s", "lost")
+	b.Line("\n%6s %8s %7s %7s %9s %8s %9s %15s %7s %8s %8s %10s", "second", "Mbit/s", "p50", "p99", "open p99", "over 1 s", "busy (%)", "packets out/s", "lost", "dropped", "shedding", "reorder MB")
 	for _, s := range r.Timeline {
 		m := s.Machines
-		b.Line("%6.0f %8.0f %7v %7v %9v %7.1f%% %5.0f/%3.0f %7.0f/%7.0f %6.2f%%", s.FromSecond, s.GoodputMbit, s.P50, s.P99, s.Settled.P99,
-			100*s.OverOneSecond, 100*m.MedianBusy, 100*m.MostBusy, m.MedianOut, m.MostOut, 100*m.Lost)
+		b.Line("%6.0f %8.0f %7v %7v %9v %7.1f%% %5.0f/%3.0f %7.0f/%7.0f %6.2f%% %8d %8d %10.0f", s.FromSecond, s.GoodputMbit, s.P50, s.P99, s.Settled.P99,
+			100*s.OverOneSecond, 100*m.MedianBusy, 100*m.MostBusy, m.MedianOut, m.MostOut, 100*m.Lost, m.Dropped, m.Shedding, float64(m.Reorder)/1e6)
 	}
 }
 

@@ -65,6 +65,7 @@ type Ledger struct {
 	Views     map[history.StreamID]*history.ClientView
 	Directory *history.Directory
 	Circuits  Circuits
+	Breaks    []journal.Event // those that Circuits.Broken counts
 	// Zero is time zero, for what Circuits counts only from then.
 	Zero time.Time
 
@@ -124,6 +125,7 @@ func (c *Ledger) countCircuits(e journal.Event) {
 		counts.NotBuilt[e.Text]++
 	case e.Kind == journal.Closed && e.Text != reason.Closed.Error():
 		counts.Broken[e.Text]++
+		c.Breaks = append(c.Breaks, e)
 	}
 }
 
