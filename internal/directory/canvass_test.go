@@ -101,7 +101,11 @@ func TestAClientCarriesOnWhenEntriesHaveNothingNewer(t *testing.T) {
 		time.Sleep(3 * epoch)
 		client := w.follow("", 0, relay.ServeMirror)
 		w.drawsFromTheTruth(client, time.Second)
-		if asked := client.others.Load(); asked != witnesses {
+		time.Sleep(epoch / 4) // it keeps asking for a newer consensus, but no further entries
+		w.mu.Lock()
+		asked := len(client.asked)
+		w.mu.Unlock()
+		if asked != witnesses {
 			t.Errorf("the client asked %d entries", asked)
 		}
 

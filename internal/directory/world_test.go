@@ -158,9 +158,10 @@ type node struct {
 	stop    func()
 	asleep  atomic.Bool
 	skew    atomic.Int64
-	dials   atomic.Int64 // to authorities
-	fetched atomic.Int64 // bytes
-	others  atomic.Int64 // streams to entries that are not its own
+	dials   atomic.Int64     // to authorities
+	fetched atomic.Int64     // bytes
+	others  atomic.Int64     // streams to entries that are not its own
+	asked   map[keys.ID]bool // those entries; under the world's lock
 }
 
 type countedConn struct {
@@ -176,7 +177,7 @@ func (c countedConn) Read(p []byte) (int, error) {
 
 // follow starts a tracker. With an entry, it is a client's.
 func (w *world) follow(stateDir string, skew time.Duration, entry func(net.Conn)) *node {
-	n := &node{}
+	n := &node{asked: map[keys.ID]bool{}}
 	n.skew.Store(int64(skew))
 	connect := func(serve func(net.Conn)) (net.Conn, error) {
 		if n.asleep.Load() {
@@ -213,6 +214,7 @@ func (w *world) follow(stateDir string, skew time.Duration, entry func(net.Conn)
 			n.others.Add(1)
 			w.mu.Lock()
 			defer w.mu.Unlock()
+			n.asked[to.ID] = true
 			if serve := w.entries[to.ID]; serve != nil {
 				return connect(serve)
 			}
