@@ -34,7 +34,7 @@ type planCommand struct {
 func (c planCommand) Run() error {
 	plan := c.plan()
 	plan.Machines = c.Machines
-	if err := os.Mkdir(c.Dir, 0o700); err != nil {
+	if err := os.Mkdir(c.Dir, 0o711); err != nil {
 		return err
 	}
 	if err := plan.Write(); err != nil {

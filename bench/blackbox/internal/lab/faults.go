@@ -50,7 +50,7 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 		},
 	}
 	if p.Harsh {
-		storm.Kinds = append(storm.Kinds, powerCut, powerCut, fullDisk, starve, narrow, swallow, garble)
+		storm.Kinds = append(storm.Kinds, powerCut, powerCut, fullDisk, startOnFullDisk, starve, narrow, swallow, garble)
 	}
 	if p.Clocks {
 		storm.Kinds = append(storm.Kinds, wrongClock, wrongClock)
@@ -102,11 +102,11 @@ func (p *Plan) Storm(machine int, start time.Time) error {
 	time.Sleep(time.Until(start))
 	var hosts errgroup.Group
 	for _, h := range p.On(machine) {
-		if h.Role != Database || h == p.databases().lone {
+		if !p.Alone() || h.Role != Database || h == p.databases().lone {
 			hosts.Go(func() error { return errors.Join(h.backUpOnce(), play(h, 0, p.For)) })
 		}
 	}
-	if p.Postgres != "" {
+	if p.Alone() && p.Postgres != "" {
 		hosts.Go(func() error { return p.databases().storm(start, p.For, play) })
 	}
 	time.Sleep(time.Until(start.Add(p.For)))
@@ -142,7 +142,7 @@ func (h *Host) suffer(kind fault.Kind, until time.Time) error {
 	case kind == kill:
 		err = h.do(scenario.Backup)
 	case kind.LosesDisk() && h.Role == Database:
-		With(h.plan.Hosts, Inbox)[1].Log.Add(journal.Event{Kind: journal.DiskLost})
+		h.Log.For(With(h.plan.Hosts, Inbox)[1].Name).Add(journal.Event{Kind: journal.DiskLost})
 	case kind.LosesDisk():
 		h.Log.Add(journal.Event{Kind: journal.DiskLost})
 	}

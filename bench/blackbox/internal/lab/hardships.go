@@ -15,13 +15,14 @@ import (
 )
 
 var (
-	powerCut   = fault.Kind{Begin: "power cut"}
-	fullDisk   = fault.Kind{Begin: "full disk"}
-	starve     = fault.Kind{Begin: "a tenth of the time on the CPU"}
-	narrow     = fault.Kind{Begin: "a line of 1 Mbit/s"}
-	swallow    = fault.Kind{Begin: "swallows long packets"}
-	garble     = fault.Kind{Begin: "garbles and repeats packets"}
-	wrongClock = fault.Kind{Begin: "wrong clock"}
+	powerCut        = fault.Kind{Begin: "power cut"}
+	fullDisk        = fault.Kind{Begin: "full disk"}
+	startOnFullDisk = fault.Kind{Begin: "a start on a full disk"}
+	starve          = fault.Kind{Begin: "a tenth of the time on the CPU"}
+	narrow          = fault.Kind{Begin: "a line of 1 Mbit/s"}
+	swallow         = fault.Kind{Begin: "swallows long packets"}
+	garble          = fault.Kind{Begin: "garbles and repeats packets"}
+	wrongClock      = fault.Kind{Begin: "wrong clock"}
 )
 
 // hardship is a fault that only a run on one machine has.
@@ -32,11 +33,12 @@ type hardship struct {
 }
 
 var hardships = map[fault.Kind]hardship{
-	powerCut: {inflict: (*Host).cutPower},
-	fullDisk: {having(Authority, Entry, Middle, Exit, Inbox, Proxy), true, (*Host).fillDisk},
-	starve:   {having(Authority, Entry, Middle, Exit, Inbox, Source, Proxy), true, (*Host).starve},
-	narrow:   {nil, true, (*Host).narrow},
-	swallow:  {having(Entry, Middle, Exit), false, tamper("meta length > 300 drop")},
+	powerCut:        {inflict: (*Host).cutPower},
+	fullDisk:        {having(Authority, Entry, Middle, Exit, Inbox, Proxy), true, (*Host).fillDisk},
+	startOnFullDisk: {having(Authority, Entry, Middle, Exit, Inbox, Proxy, Database), false, (*Host).startOnFullDisk},
+	starve:          {having(Authority, Entry, Middle, Exit, Inbox, Source, Proxy), true, (*Host).starve},
+	narrow:          {nil, true, (*Host).narrow},
+	swallow:         {having(Entry, Middle, Exit), false, tamper("meta length > 300 drop")},
 	garble: {having(Entry, Middle, Exit), false, tamper(
 		"numgen random mod 4 == 0 @th,320,8 set 85", "numgen random mod 4 == 0 dup to ip daddr device eth0")},
 	wrongClock: {func(h *Host) bool { // at most f authorities
@@ -65,10 +67,21 @@ func (h *Host) cutPower(until time.Time) error {
 }
 
 func (h *Host) fillDisk(until time.Time) error {
-	time.Sleep(time.Second) // it may have just been started, and a start on a full disk is refused by name
 	err := h.volume.fill()
 	time.Sleep(time.Until(until))
 	return errors.Join(err, h.volume.free())
+}
+
+func (h *Host) startOnFullDisk(until time.Time) error {
+	err := h.volume.fill()
+	time.Sleep(time.Until(until) / 2)
+	err = errors.Join(err, h.do(scenario.Restart))
+	time.Sleep(time.Until(until))
+	err = errors.Join(err, h.volume.free())
+	if h.Role == Database { // PostgreSQL ends when its log has no room
+		err = errors.Join(err, h.do(scenario.Restart))
+	}
+	return err
 }
 
 func (h *Host) starve(until time.Time) (err error) {

@@ -71,7 +71,7 @@ func (h *Host) Launch(command []string, ended func(crash error)) (*fault.Process
 // spawn runs the host's Command, and records it if that ends by itself.
 func (h *Host) spawn() (*fault.Process, error) {
 	return h.Launch(h.Command(), func(crash error) {
-		if crash != nil {
+		if crash != nil && h.Role != Database { // one that stays down shows as stuck
 			h.Log.Add(journal.Event{Kind: journal.Crashed, Text: fmt.Sprint("it ended by itself: ", crash)})
 		}
 	})

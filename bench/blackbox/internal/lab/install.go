@@ -137,7 +137,7 @@ func (p *Plan) Prepare(machine int, disks string, log journal.Log) error {
 				return err
 			}
 		}
-		h.plan, h.Log, h.Disk = p, log.For(h.Name), filepath.Join(dir, h.diskName())
+		h.Log, h.Disk = log.For(h.Name), filepath.Join(dir, h.diskName())
 		h.Spawn, h.Link, h.Backup, h.Empty = h.spawn, h.setLink, p.path(h.Name+oldDisk), p.path(h.Name+emptyDisk)
 		if _, err := os.Stat(dir); err != nil {
 			if err := fault.Replace(dir, p.path(h.Name)); err != nil {

@@ -56,16 +56,17 @@ type Options struct {
 	Drain time.Duration `default:"90s" help:"How long the last answers may take."`
 	Users int           `default:"15" help:"Sources of each inbox on each client host, and chatting programs at each proxy."`
 	Bulk  int           `default:"3" help:"How many of those sources upload, and how many more programs transfer in bulk."`
+
+	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store."`
 }
 
 // Conditions make a run on one machine harder. They are also its flags.
 type Conditions struct {
-	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store."`
-	Harsh    bool   `help:"Add power cuts, full disks, starved processors, narrow lines and hostile relays."`
-	Clocks   bool   `help:"Add steps of the clock. The program must come from build-with-clock.sh."`
-	Meddle   bool   `help:"Replay, hold, garble and cut what sources send to inboxes, as a hostile exit could."`
-	Trunk    int    `placeholder:"MBIT" help:"Put all clients behind one line of this rate."`
-	Memory   string `placeholder:"SIZE" help:"Every relay's memory setting."`
+	Harsh  bool   `help:"Add power cuts, full disks, starved processors, narrow lines and hostile relays."`
+	Clocks bool   `help:"Add steps of the clock. The program must come from build-with-clock.sh."`
+	Meddle bool   `help:"Replay, hold, garble and cut what sources send to inboxes, as a hostile exit could."`
+	Trunk  int    `placeholder:"MBIT" help:"Put all clients behind one line of this rate."`
+	Memory string `placeholder:"SIZE" help:"Every relay's memory setting."`
 }
 
 // Plan is all that the machines share. Its folder also holds every host's files as new.
@@ -130,7 +131,7 @@ func (p *Plan) layOut() {
 	}
 	if !p.Alone() {
 		p.deal(clientMachines, inboxMachines, Source, Proxy)
-		p.deal(inboxMachines, relayMachines, Inbox)
+		p.deal(inboxMachines, relayMachines, Inbox, Database)
 		p.deal(relayMachines, len(p.Machines), Authority, Entry, Middle, Exit)
 	}
 }
@@ -176,5 +177,9 @@ func Load(program, dir string) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, json.Unmarshal(text, p)
+	err = json.Unmarshal(text, p)
+	for _, h := range p.Hosts {
+		h.plan = p
+	}
+	return p, err
 }

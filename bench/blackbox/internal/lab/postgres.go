@@ -7,13 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/postgres"
 	"lanternpost/internal/lab/scenario"
 )
@@ -61,11 +59,12 @@ func (h *Host) databaseCommand() []string {
 	return h.server().Command(d.primary.server())
 }
 
-// signalBackends reaches a server's other processes, each of which has a session of its own.
+// signalBackends reaches a server's other processes. Each has a session of its own, and works in the data folder.
 func (h *Host) signalBackends(signal syscall.Signal) {
-	pids, _ := fault.Run("ip", "netns", "pids", h.Name) // without them, the next start fails and is recorded
-	for text := range strings.FieldsSeq(pids) {
-		if pid, err := strconv.Atoi(text); err == nil {
+	links, _ := filepath.Glob("/proc/[0-9]*/cwd") // the pattern is sound
+	for _, link := range links {
+		folder, _ := os.Readlink(link)
+		if pid, err := strconv.Atoi(filepath.Base(filepath.Dir(link))); err == nil && folder == h.Disk {
 			_ = syscall.Kill(pid, signal) // it may have ended
 		}
 	}
