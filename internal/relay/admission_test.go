@@ -1,0 +1,32 @@
+package relay
+
+import (
+	"testing"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestStatsCountShedBuildsWithShedHellos(t *testing.T) {
+	var network memnet.Network
+	r := testkit.Must(New(Config{
+		Identity: keys.Generate(), Socket: network.Listen(network.NewAddr()), Bandwidth: 1e6, Memory: 64 << 20,
+		Directory: directory.Fixed(&consensus.Document{}),
+	}))
+	defer r.endpoint.Close()
+	const builds, hellos = 5, 2
+	r.locked(func() { // which stops the relay's clock
+		for range buildBurst + builds {
+			r.mayHandshake()
+		}
+		r.endpoint.Counters.HandshakesShed = hellos
+	})
+	for range 2 {
+		if got := r.Stats().Drops.Handshakes; got != builds+hellos {
+			t.Errorf("%d were counted, of %d builds and %d Hellos", got, builds, hellos)
+		}
+	}
+}
