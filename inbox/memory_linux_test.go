@@ -31,7 +31,7 @@ func TestTheProcessKeepsToItsMemory(t *testing.T) {
 	dir, listen := t.TempDir(), testkit.ServerAddress()
 	must(Init(dir, InitOptions{Address: listen, Listen: listen, API: testkit.ServerAddress()}))
 	process := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
-	process.Env = append(os.Environ(), folderVariable+"="+dir)
+	process.Env = append(os.Environ(), folderVariable+"="+dir, "MALLOC_ARENA_MAX=1") // as OwnsProcess asks, and the command sees to
 	check(process.Start())
 	t.Cleanup(func() { _ = process.Wait() })
 
