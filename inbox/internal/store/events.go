@@ -1,7 +1,9 @@
 package store
 
 import (
-	"fmt"
+	"errors"
+	"strconv"
+	"strings"
 
 	"lanternpost/internal/message"
 )
@@ -38,15 +40,15 @@ type Event struct {
 }
 
 func (t *txn) announce(kind EventKind, s *stream, number uint64) {
-	t.topics = append(t.topics, fmt.Sprint(kind, " ", s.id, " ", number))
+	t.topics = append(t.topics, string(kind)+" "+s.id.String()+" "+strconv.FormatUint(number, 10))
 }
 
 func parseEvent(topic string) (event Event, err error) {
-	var stream string
-	if _, err := fmt.Sscan(topic, &event.Kind, &stream, &event.Number); err != nil {
-		return event, err
-	}
-	return event, event.Stream.UnmarshalText([]byte(stream))
+	kind, rest, _ := strings.Cut(topic, " ")
+	stream, number, _ := strings.Cut(rest, " ")
+	event.Kind = EventKind(kind)
+	event.Number, err = strconv.ParseUint(number, 10, 64)
+	return event, errors.Join(err, event.Stream.UnmarshalText([]byte(stream)))
 }
 
 func (s *Store) heard(topic string) {

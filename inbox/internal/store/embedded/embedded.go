@@ -37,12 +37,13 @@ type database struct {
 	disk      disk
 	reshaped  atomic.Bool // since workspace was worked out
 	workspace atomic.Int64
+	records   recordCache // Update's
 }
 
 // Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
 // Its cache and memtables take about memory bytes.
 func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, error) {
-	d := &database{disk: disk{files, dir}}
+	d := &database{disk: disk{files, dir}, records: recordCache{}}
 	d.reshaped.Store(true)
 	options := &pebble.Options{
 		FS:                          d.disk,
@@ -78,7 +79,15 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 }
 
 func (d *database) Update(_ context.Context, _ [][]byte, change func(kv.Tx) error) error {
-	tx := &transaction{db: d.db, batch: d.db.NewBatch(pebble.WithMaxRetainedSizeBytes(8 << 20))}
+	err := d.commit(change)
+	if err != nil {
+		clear(d.records) // it has seen writes that did not happen
+	}
+	return err
+}
+
+func (d *database) commit(change func(kv.Tx) error) error {
+	tx := &transaction{db: d.db, records: d.records, batch: d.db.NewBatch(pebble.WithMaxRetainedSizeBytes(8 << 20))}
 	defer func() { tx.batch.Close() }()
 	if err := change(tx); err != nil || tx.batch.Empty() {
 		return err

@@ -55,38 +55,6 @@ func (d disk) needFlush() error {
 	return d.need(size)
 }
 
-// Create implements vfs.FS.
-func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := d.FS.Create(name, category)
-	if err != nil {
-		return nil, err
-	}
-	return sparingFile{file, d, strings.HasSuffix(name, ".sst")}, nil
-}
-
-// sparingFile keeps to tableFloor.
-type sparingFile struct {
-	vfs.File
-	disk    disk
-	isTable bool
-}
-
-func (f sparingFile) Write(p []byte) (int, error) {
-	if f.isTable {
-		if err := f.disk.need(tableFloor + int64(len(p))); err != nil {
-			return 0, err
-		}
-	}
-	return f.File.Write(p)
-}
-
-func (f sparingFile) Preallocate(offset, length int64) error {
-	if err := f.disk.need(flushSpace + length); err != nil {
-		return err // Pebble carries on without
-	}
-	return f.File.Preallocate(offset, length)
-}
-
 // Free leaves out the space that Pebble needs to work in.
 func (d *database) Free() (int64, error) {
 	if d.reshaped.Swap(false) {

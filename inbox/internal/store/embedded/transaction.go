@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +15,7 @@ import (
 type transaction struct {
 	db      *pebble.DB
 	batch   *pebble.Batch
+	records recordCache
 	written [256]bool // by table
 }
 
@@ -31,7 +33,12 @@ func (t *transaction) reader(table byte) reader {
 }
 
 func (t *transaction) Get(ctx context.Context, key []byte) ([]byte, error) {
-	return t.reader(key[0]).Get(ctx, key)
+	if value, held := t.records[string(key)]; held {
+		return bytes.Clone(value), nil
+	}
+	value, err := t.reader(key[0]).Get(ctx, key)
+	t.records.add(key, value)
+	return value, err
 }
 
 func (t *transaction) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
@@ -40,16 +47,19 @@ func (t *transaction) Scan(ctx context.Context, from, to []byte, limit int) ([]k
 
 func (t *transaction) Put(key, value []byte) {
 	t.written[key[0]] = true
+	t.records.update(key, value)
 	_ = t.batch.Set(key, value, nil)
 }
 
 func (t *transaction) Delete(key []byte) {
 	t.written[key[0]] = true
+	delete(t.records, string(key))
 	_ = t.batch.Delete(key, nil)
 }
 
 func (t *transaction) DeleteRange(_ context.Context, from, to []byte) error {
 	t.written[from[0]] = true
+	clear(t.records)
 	return t.batch.DeleteRange(from, to, nil)
 }
 
