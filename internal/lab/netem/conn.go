@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lanternpost/internal/transport/tcp"
 )
 
 const (
@@ -174,10 +176,10 @@ func (c *conn) deliver(next piece) {
 		if next.then != nil {
 			err = next.then()
 		} else {
-			var due net.Buffers
-			due, size = c.dueData()
-			pieces = len(due)
-			_, err = due.WriteTo(c.Conn)
+			var due []byte
+			due, pieces = c.dueData()
+			size = len(due)
+			_, err = c.Conn.Write(due)
 		}
 		c.mu.Lock()
 		c.held -= size
@@ -196,7 +198,7 @@ func (c *conn) deliver(next piece) {
 }
 
 // dueData returns the first piece's bytes, and those of the next that are nearly due, for one system call.
-func (c *conn) dueData() (due net.Buffers, size int) {
+func (c *conn) dueData() (due []byte, pieces int) {
 	limit := c.link.now() + timerSlack
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -204,9 +206,14 @@ func (c *conn) dueData() (due net.Buffers, size int) {
 		if p.then != nil || p.due > limit {
 			break
 		}
-		due, size = append(due, p.data), size+len(p.data)
+		pieces++
+		if pieces == 1 {
+			due = p.data
+		} else {
+			due = append(due, p.data...)
+		}
 	}
-	return due, size
+	return due, pieces
 }
 
 // CloseWrite ends this direction once what was written has arrived.
@@ -263,6 +270,9 @@ func (l listener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
+	}
+	if direct, ok := c.(*net.TCPConn); ok {
+		c = tcp.Wrap(direct) // as a server would, if it could see through the link
 	}
 	return l.link.WrapConn(c), nil
 }

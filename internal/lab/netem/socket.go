@@ -126,7 +126,7 @@ func (s *socket) takeLeaving(due []*packet) (_ []*packet, more bool) {
 		due = append(due, w.leaving.take())
 	}
 	w.sending = len(due) > 0
-	if !w.sending && len(w.leaving) > 0 {
+	if !w.sending && len(w.leaving.held) > 0 {
 		w.timer.Reset(w.leaving.next() - now)
 	}
 	return due, w.sending
@@ -193,10 +193,10 @@ func (s *socket) wakeForNextDue() error {
 	r.Lock()
 	defer r.Unlock()
 	switch {
-	case len(s.arriving) > 0:
+	case len(s.arriving.held) > 0:
 		r.nextDue = s.link.started.Add(s.arriving.next())
-	case len(s.travelling) > 0:
-		first := s.travelling[0]
+	case len(s.travelling.held) > 0:
+		first := s.travelling.held[0]
 		r.nextDue = s.link.started.Add(first.due + s.link.down.duration(first.size+udpOverhead))
 	default:
 		r.nextDue = time.Time{}
@@ -234,7 +234,7 @@ func (s *socket) pastDeadline() bool {
 func (s *socket) Close() error {
 	s.write.Lock()
 	defer s.write.Unlock()
-	s.write.closed, s.write.leaving = true, nil
+	s.write.closed, s.write.leaving = true, timeline{}
 	s.write.timer.Stop()
 	return s.Socket.Close()
 }

@@ -36,7 +36,10 @@ func newPacket(d udp.Datagram) *packet {
 func (p *packet) data() []byte { return p.buffer[:p.size] }
 
 // timeline holds packets in the order that they are due, and equals in the order that they came.
-type timeline []held
+type timeline struct {
+	held []held
+	room []held // the whole array, whose front has been taken
+}
 
 type held struct {
 	due time.Duration
@@ -44,25 +47,30 @@ type held struct {
 }
 
 func (t *timeline) put(due time.Duration, p *packet) {
-	place := sort.Search(len(*t), func(i int) bool { return (*t)[i].due > due })
-	*t = slices.Insert(*t, place, held{due, p})
+	if len(t.held) == cap(t.held) {
+		if len(t.room) <= 2*len(t.held) {
+			t.room = make([]held, 2*len(t.held)+8)
+		}
+		t.held = t.room[:copy(t.room, t.held)]
+		clear(t.room[len(t.held):])
+	}
+	place := len(t.held)
+	if place > 0 && t.held[place-1].due > due {
+		place = sort.Search(place, func(i int) bool { return t.held[i].due > due })
+	}
+	t.held = slices.Insert(t.held, place, held{due, p})
 }
 
 // next returns when the first packet is due.
-func (t timeline) next() time.Duration {
-	if len(t) == 0 {
+func (t *timeline) next() time.Duration {
+	if len(t.held) == 0 {
 		return math.MaxInt64
 	}
-	return t[0].due
+	return t.held[0].due
 }
 
 func (t *timeline) take() *packet {
-	p := (*t)[0].packet
-	(*t)[0] = held{}
-	if len(*t) == 1 {
-		*t = (*t)[:0] // which keeps its room
-	} else {
-		*t = (*t)[1:]
-	}
+	p := t.held[0].packet
+	t.held[0], t.held = held{}, t.held[1:]
 	return p
 }

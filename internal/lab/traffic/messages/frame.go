@@ -2,8 +2,9 @@ package messages
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
-	"math/rand/v2"
 	"time"
 
 	"lanternpost/internal/lab/history"
@@ -29,7 +30,8 @@ func (f Frame) body(size int) []byte {
 	}
 	body := make([]byte, FrameBytes+size)
 	copy(body, seed[:FrameBytes])
-	_, _ = rand.NewChaCha8(seed).Read(body[FrameBytes:])
+	key, _ := aes.NewCipher(seed[:]) // fails only for a key of another size
+	cipher.NewCTR(key, make([]byte, aes.BlockSize)).XORKeyStream(body[FrameBytes:], body[FrameBytes:])
 	return body
 }
 
