@@ -84,8 +84,8 @@ type Config struct {
 	Connections int `toml:"connections"`
 
 	// OwnsProcess lets the inbox set Go's garbage collector, to keep the whole process within
-	// Memory. Set it in a process that runs one inbox and little else. With cgo on glibc,
-	// also set MALLOC_ARENA_MAX=1 in its environment.
+	// Memory, and GOMAXPROCS, to follow its load. Set it in a process that runs one inbox and
+	// little else. With cgo on glibc, also set MALLOC_ARENA_MAX=1 in its environment.
 	OwnsProcess bool `toml:"-"`
 	// Identity, if set, is used instead of the key in Dir.
 	Identity ed25519.PrivateKey `toml:"-"`

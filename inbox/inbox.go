@@ -149,6 +149,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 	in.working.Go(in.sweep)
 	if c.OwnsProcess {
 		in.working.Go(func() { in.limitProcess(c) })
+		in.working.Go(in.limitThreads)
 	}
 	return in, nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/threads"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay"
@@ -48,7 +49,8 @@ func serveRelay(in io.Reader, out io.Writer) error {
 	if err := requests.Decode(&o); err != nil {
 		return err
 	}
-	socket, err := udp.ListenDedicated(loopback)
+	threads.Allow(runtime.GOMAXPROCS(0))
+	socket, err := udp.ListenDedicated(loopback, func() bool { return o.Exit })
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func runRelay(text string) {
 	testkit.Must(0, json.Unmarshal([]byte(text), &order))
 	debug.SetMemoryLimit(relay.RuntimeMemory(order.Spec.Memory))
 	r := testkit.Must(relay.New(relay.Config{
-		Identity: keys.FromSeed(order.Seed), Socket: testkit.Must(udp.ListenDedicated(order.Addr)),
+		Identity: keys.FromSeed(order.Seed), Socket: testkit.Must(udp.ListenDedicated(order.Addr, nil)),
 		Bandwidth: order.Spec.Bandwidth, Memory: order.Spec.Memory, Directory: directory.Fixed(testkit.Must(consensus.Decode(order.Consensus))),
 		FirstRun: true, MayExit: true, AllowPrivate: []netip.Prefix{netip.PrefixFrom(loopback.Addr(), 32)},
 	}))

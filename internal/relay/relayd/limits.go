@@ -9,6 +9,7 @@ import (
 
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/threads"
 	"lanternpost/internal/relay"
 )
 
@@ -89,6 +90,6 @@ func TuneRuntime(cfg Config) error {
 	// Forwarding is one loop. More threads only spin, until there is enough garbage
 	// collection and TCP to keep one busy.
 	const bitsPerThread = 400e6
-	runtime.GOMAXPROCS(min(1+int(cfg.Bandwidth/bitsPerThread), runtime.GOMAXPROCS(0)))
+	threads.Allow(min(1+int(cfg.Bandwidth/bitsPerThread), runtime.GOMAXPROCS(0)))
 	return nil
 }

@@ -38,13 +38,14 @@ type service struct {
 }
 
 func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Tracker, bandwidth int64) (*service, error) {
-	socket, listener, err := listen(cfg)
+	s := &service{bandwidth: bandwidth}
+	dialRelay := func() (net.Conn, error) { return net.Dial("udp", localAddress(s.bound).String()) }
+	s.tunnels = &tunnel.Server{DialRelay: dialRelay, Max: setup.limits.tunnels}
+	socket, listener, err := listen(cfg, func() bool { return cfg.Exit || s.tunnels.Stats().Open > 0 })
 	if err != nil {
 		return nil, err
 	}
-	s := &service{bound: socket.LocalAddr(), bandwidth: bandwidth}
-	dialRelay := func() (net.Conn, error) { return net.Dial("udp", localAddress(s.bound).String()) }
-	s.tunnels = &tunnel.Server{DialRelay: dialRelay, Max: setup.limits.tunnels}
+	s.bound = socket.LocalAddr()
 	var authorities []keys.ID
 	for _, a := range setup.authorities {
 		authorities = append(authorities, a.ID)
@@ -85,10 +86,10 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 }
 
 // listen opens the UDP port and, for an entry, the TCP port of the same number.
-func listen(cfg Config) (udp.Socket, net.Listener, error) {
+func listen(cfg Config, hasStreams func() bool) (udp.Socket, net.Listener, error) {
 	addr, _ := parseListen(cfg.Listen)
 	for tries := 1; ; tries++ {
-		socket, err := udp.ListenDedicated(addr)
+		socket, err := udp.ListenDedicated(addr, hasStreams)
 		if err != nil || !cfg.Entry {
 			return socket, nil, err
 		}

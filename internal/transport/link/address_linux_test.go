@@ -30,7 +30,7 @@ func (f *firewall) Read(batch []udp.Datagram) (int, error) {
 }
 
 func TestHostWithManyAddressesAnswersFromTheOneThatWasDialled(t *testing.T) {
-	wildcard := testkit.Must(udp.ListenDedicated(netip.AddrPort{}))
+	wildcard := testkit.Must(udp.ListenDedicated(netip.AddrPort{}, nil))
 	second := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), wildcard.LocalAddr().Port())
 	guarded := &firewall{Socket: testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))), expected: second}
 	client, server := newNode(nil, nil, 20e6), newNode(nil, &serverKey, 20e6)

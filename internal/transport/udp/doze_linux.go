@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lanternpost/internal/base/threads"
 )
 
 // A nap is long enough to gather napPackets, within these bounds. A fast node, which most
@@ -27,11 +29,11 @@ var longAgo = time.Unix(1, 0)
 //
 // It uses neither the runtime's timers nor its ordinary system calls. Each of those also wakes
 // the runtime's monitor thread, which then polls every 20 µs for as long as a nap lasts.
-func dedicate(s *socket) (Socket, error) {
+func dedicate(s *socket, hasStreams func() bool) (Socket, error) {
 	s.acceptTrains()
 	bell, bellErr := newSignal(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC))
 	alarm, alarmErr := newSignal(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))
-	d := &dozing{socket: s, bell: bell, alarm: alarm, gap: longestNap}
+	d := &dozing{socket: s, bell: bell, alarm: alarm, hasStreams: hasStreams, gap: longestNap}
 	if err := errors.Join(bellErr, alarmErr); err != nil {
 		return d, err
 	}
@@ -45,6 +47,7 @@ type dozing struct {
 	bell, alarm signal
 	ring        func(fd uintptr) bool
 	wind        func(fd uintptr)
+	hasStreams  func() bool
 	polling     atomic.Bool
 
 	// The reader's.
@@ -52,6 +55,8 @@ type dozing struct {
 	gathered   int           // packets since then
 	gap        time.Duration // between packets, smoothed
 	full, rung bool
+	spare      time.Duration // since wokeAt
+	load       load
 
 	mu              sync.Mutex
 	deadline, armed time.Time
@@ -92,6 +97,8 @@ func (d *dozing) receive(batch []Datagram) (int, error) {
 	}
 	d.setWaiting(true)
 	defer d.setWaiting(false)
+	began := time.Now()
+	defer func() { d.spare += time.Since(began) }()
 	return d.read(batch, true)
 }
 
@@ -110,7 +117,10 @@ func (d *dozing) wake() time.Duration {
 	now := time.Now()
 	since := now.Sub(d.wokeAt)
 	d.gap += (min(since/time.Duration(max(d.gathered, 1)), 2*longestNap/napPackets) - d.gap) / 4
-	d.wokeAt, d.gathered = now, 0
+	if d.load.add(now, d.spare) {
+		threads.Reduce(d.load.light)
+	}
+	d.wokeAt, d.gathered, d.spare = now, 0, 0
 	return since
 }
 
@@ -119,6 +129,7 @@ func (d *dozing) nap() {
 	runtime.Gosched() // for those whom the last batch has woken
 	length := min(max(napPackets*d.gap, shortestNap), longestNap) - time.Since(d.wokeAt)
 	if length > 0 {
+		d.spare += length
 		timeout := unix.NsecToTimespec(int64(length))
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
 	}
@@ -129,6 +140,9 @@ func (d *dozing) nap() {
 // destinations. The runtime polls them only when a thread is idle, or every 10 ms,
 // and a busy reader never is. Waiting for a bell that has already rung makes it poll.
 func (d *dozing) yield() {
+	if !d.hasStreams() {
+		return
+	}
 	d.rung = false
 	d.bell.onEach(d.ring)
 	runtime.Gosched()

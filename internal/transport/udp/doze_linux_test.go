@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"lanternpost/internal/base/threads"
 )
 
 func TestABusyReaderLetsOtherSocketsBeServed(t *testing.T) {
@@ -43,7 +45,7 @@ func TestABusyReaderLetsOtherSocketsBeServed(t *testing.T) {
 }
 
 func dedicated(t *testing.T) Socket {
-	s, err := ListenDedicated(loopback)
+	s, err := ListenDedicated(loopback, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -88,4 +90,22 @@ func TestAReaderStopsPollingWhenNothingComes(t *testing.T) {
 	if _, err := s.Read([]Datagram{{}}); !errors.Is(err, net.ErrClosed) {
 		t.Error(err)
 	}
+}
+
+func TestThreadsFollowTheReadersLoad(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	defer threads.Allow(1) // so that later readers change nothing
+	s, batch := dedicated(t), make([]Datagram, 1)
+	threads.Allow(2)
+	readUntil := func(reduced bool, before func()) {
+		for limit := time.Now().Add(time.Minute); threads.Reduced() != reduced; {
+			if time.Now().After(limit) {
+				t.Fatalf("Reduced is still %v", !reduced)
+			}
+			before()
+			_, _ = s.Read(batch)
+		}
+	}
+	readUntil(true, func() { _ = s.SetReadDeadline(time.Now().Add(loadPeriod)) })
+	readUntil(false, func() { s.Write([]Datagram{{Addr: s.LocalAddr()}}) })
 }

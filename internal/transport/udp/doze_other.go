@@ -3,4 +3,4 @@
 package udp
 
 // dedicate changes nothing here: without batched reads, a nap would gather nothing.
-func dedicate(s *socket) (Socket, error) { return s, nil }
+func dedicate(s *socket, _ func() bool) (Socket, error) { return s, nil }

@@ -3,6 +3,8 @@ package udp
 import (
 	"slices"
 	"sync"
+
+	"lanternpost/internal/base/threads"
 )
 
 const (
@@ -31,7 +33,7 @@ type pipelined struct {
 func (p *pipelined) Write(batch []Datagram) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(batch) < handOverBatch && !p.sending && len(p.pending) == 0 {
+	if (len(batch) < handOverBatch || threads.Reduced()) && !p.sending && len(p.pending) == 0 {
 		p.Socket.Write(batch)
 		return
 	}

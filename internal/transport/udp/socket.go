@@ -26,12 +26,18 @@ func Listen(addr netip.AddrPort) (Socket, error) {
 
 // ListenDedicated is Listen for a node that has its process to itself. When busy, the
 // socket holds a thread, and delays packets by a few milliseconds to save CPU.
-func ListenDedicated(addr netip.AddrPort) (Socket, error) {
+//
+// While hasStreams returns false, the process's other sockets may wait 10 ms for their turn.
+// If it is nil, they never do.
+func ListenDedicated(addr netip.AddrPort, hasStreams func() bool) (Socket, error) {
 	kernel, err := open(addr)
 	if err != nil {
 		return nil, err
 	}
-	s, err := dedicate(kernel)
+	if hasStreams == nil {
+		hasStreams = func() bool { return true }
+	}
+	s, err := dedicate(kernel, hasStreams)
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
