@@ -63,3 +63,19 @@ from an entry whose clock is unexplained (`TestEntriesCannotChooseTheWeightsThat
 **Still open.** A starting entry sees an address just before its first message, as the client's own entry does always. If it
 colludes with the exit or the inbox, that is the end-to-end attack, against which there is no defence. An authority learns that
 some client of a given entry has a wrong clock, and when.
+
+## A phone's memory
+
+**Problem.** `TestPeakMemoryWith6000Relays` reached its limit of 25 MB. The first release peaked at 21 to 23 MB. The program had
+grown by 0.8 MB, and every save had begun to read the old file. Code is 9.5 MB of the peak. The rest follows what is live during a
+collection, which Go doubles to set the next heap goal, and a library cannot change that setting for its app.
+
+| Step, each on top of the last | Peak, MB | Runs |
+| --- | --- | --- |
+| Before (b782d0a) | 21.9 to 25.0 | 4 |
+| The saved file is read and written as a stream | 21.2 to 23.5 | 18 |
+| A client drops the previous consensus once a successor is signed (71607f5) | 20.2 to 22.4 | 17 |
+| An upload reads two chunks ahead of its connection, not its whole window (eba6fcb) | 19.4 to 21.8 | 84 |
+
+A smaller upload window would have cost speed over distance, and was not built. Reading less ahead cost none that could be
+measured: 280 and 296 MB/s into an inbox over loopback, against 252 and 302 (`bench/inbox --uploads 1`).
