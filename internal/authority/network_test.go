@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,7 @@ type testMember struct {
 	seat    Seat
 	running atomic.Pointer[authority]
 	stop    func()
+	prober  Prober        // nil for the network's
 	skew    atomic.Int64  // of its clock
 	frozen  watched[bool] // while true, nothing that it sends or is sent moves
 }
@@ -165,7 +167,7 @@ func (n *testNetwork) start(members ...*testMember) {
 		cfg, opened := testkit.Must(Load(filepath.Join(m.seat.Dir, ConfigFile))), make(chan struct{})
 		hooks := Hooks{
 			Logger: slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", m.seat.Address),
-			Prober: n, Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return n.dial(ctx, m, address) },
+			Prober: cmp.Or(m.prober, Prober(n)), Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return n.dial(ctx, m, address) },
 			WrapListener: func(l net.Listener) net.Listener { return frozenListener{l, m} },
 			clock:        func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
 			opened: func(a *authority) {

@@ -3,6 +3,7 @@
 package authority
 
 import (
+	"context"
 	"flag"
 	"math"
 	"math/rand/v2"
@@ -13,35 +14,103 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/authority/probe"
+	"lanternpost/internal/authority/survey"
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/relay/drill"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
+	"lanternpost/internal/transport/udp"
 )
 
 var probeMbit = flag.Int64("probe-mbit", 400, "each authority's bandwidth")
 
-// TestSixThousandRelays runs seven real authorities in one process. The relays are
-// only descriptors, whose probes take their real time and return their capacity.
+// standIn is a relay that takes calls on a real socket, but dials no peer.
+type standIn struct {
+	endpoint *link.Endpoint
+	*drill.Participant
+}
+
+func (s *standIn) Accept(l *link.Link) bool {
+	l.Policy = drill.AcceptedPolicy
+	return true
+}
+
+func (s *standIn) Receive(l *link.Link, c *cell.Cell) {
+	s.Participant.Receive(l, c)
+	s.endpoint.Cells.Free(c)
+}
+
+func (*standIn) Silent(*link.Link)              {}
+func (*standIn) Closed(*link.Link, reason.Code) {}
+func (*standIn) Sweep(clock.Time)               {}
+
+func (n *testNetwork) listenAs(r *testRelay, tracker *directory.Tracker) netip.AddrPort {
+	socket, s := testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))), new(standIn)
+	s.endpoint = link.NewEndpoint(link.Config{Socket: socket, Handler: s, Key: new(crypt.NewPair(r.identity.LinkSecret())), Memory: 1 << 20})
+	noDial := func(netip.AddrPort, [32]byte) *link.Link { return nil }
+	s.Participant = testkit.Must(drill.NewParticipant(s.endpoint, tracker, r.identity.ID(), n.charter.memberKeys(), noDial))
+	go func() { _ = s.endpoint.Run() }()
+	n.t.Cleanup(func() { s.endpoint.Close() })
+	return socket.LocalAddr()
+}
+
+// caller greets and calls stand-ins for real, and makes up the counts of those that answer.
+type caller struct {
+	*testNetwork
+	real *probe.Prober
+}
+
+func (c caller) Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) ([]byte, error) {
+	return c.real.Reach(ctx, id, addr)
+}
+
+func (c caller) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
+	notice, answers, silent := time.Until(start), c.real.Drill(ctx, d, start, nil), 0
+	late := time.Since(start) - d.Length
+	counts := d.Play(func(call survey.Call) uint32 { return weights.Kbit(c.byID[call.Relay.ID].capacity.Load()) })
+	for i, answer := range answers {
+		if answer.ReceivedKbit == nil {
+			counts[i], silent = answer, silent+1
+		}
+	}
+	c.t.Logf("called %d relays %.1f s ahead; %d were silent; over %.1f s after the end", len(counts), notice.Seconds(), silent, late.Seconds())
+	return counts
+}
+
+// TestSixThousandRelays runs seven real authorities in one process, which needs 19,000 open files.
+// Each relay is a stand-in, and follows the consensus.
 func TestSixThousandRelays(t *testing.T) {
-	const relays, epoch = 6000, 20 * time.Second
+	const relays, epoch = 6000, time.Minute
 	n := newNetwork(t, 7)
 	n.charter.Epoch = config.Duration(epoch)
-	n.charter.Probing = Probing{FoundingRelays: relays, ProbeLength: config.Duration(500 * time.Millisecond)}
+	n.charter.Probing = Probing{FoundingRelays: relays, ProbeInterval: config.Duration(time.Hour), ProbeLength: config.Duration(500 * time.Millisecond)}
 	for _, m := range n.members {
 		path := m.seat.Dir + "/" + ConfigFile
 		cfg := testkit.Must(Load(path))
 		cfg.Bandwidth = config.Rate(*probeMbit * 1e6)
 		check(t, config.Write(path, cfg))
 		check(t, n.charter.Save(m.seat.Dir))
+		prober := probe.New(m.seat.Identity, testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))), int64(cfg.Bandwidth))
+		t.Cleanup(prober.Close)
+		m.prober = caller{n, prober}
 	}
 	var total int64
+	trackers := make([]*directory.Tracker, relays)
 	for n.relays = nil; len(n.relays) < relays; {
 		r, i := &testRelay{identity: keys.Generate()}, len(n.relays)
 		r.capacity.Store(min(int64(1e6*(1+8*math.Exp(1.4*rand.NormFloat64()))), 1e9))
+		trackers[i] = testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: n.charter.Authorities()}))
 		r.descriptor = directory.Descriptor{
-			Addr:      netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(1+i)),
+			Addr:      n.listenAs(r, trackers[i]),
 			Bandwidth: r.capacity.Load(), WillEnter: i%2 == 0, WillExit: i%4 == 1,
 		}
 		n.add(r)
@@ -59,11 +128,20 @@ func TestSixThousandRelays(t *testing.T) {
 	}
 	publishing.Wait()
 	t.Logf("%v of capacity published after %v", config.Rate(total), time.Since(began))
+	var stops []func()
+	for _, tracker := range trackers {
+		stops = append(stops, n.background(tracker.Run))
+	}
 	n.tracker = n.follow()
 	doc := testkit.Must(n.tracker.Wait(t.Context()))
 	t.Logf("founded after %v with %d relays; %d bytes", time.Since(began), len(doc.Relays), len(doc.Encode()))
+	for i, tracker := range trackers {
+		testkit.Must(tracker.Wait(t.Context()))
+		stops[i]()
+	}
+	t.Logf("all relays hold it after %v", time.Since(began))
 
-	for range 5 {
+	for range 4 {
 		if doc.Epoch == 3 {
 			n.members[0].stop()
 			check(t, os.RemoveAll(n.members[0].stateDir()))

@@ -42,7 +42,7 @@ func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time, do
 				counts[i] = survey.Count{ReceivedKbit: count.ReceivedKbit, ChatKbit: count.ChatKbit}
 			}
 		})
-		// The calls are spread over the first fifth of the notice.
+		// The calls are spread over the first fifth of the notice. On a slow machine they may take nearly half.
 		select {
 		case <-time.After(time.Until(start) - notice + notice/5*time.Duration(i)/time.Duration(len(d.Calls))):
 		case <-ctx.Done():

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"net/netip"
+	"sync"
 	"time"
 
 	"lanternpost/internal/base/crypt"
@@ -26,6 +27,8 @@ type Prober struct {
 	key       [32]byte
 	bandwidth int64
 	stopped   chan struct{}
+	// turnstile lets one caller at a time wait for the endpoint. Behind thousands, its reader would miss every answer.
+	turnstile sync.Mutex
 }
 
 // New starts a Prober that owns the socket. bandwidth is in bits a second.
@@ -47,6 +50,8 @@ func (p *Prober) Close() {
 }
 
 func (p *Prober) locked(work func()) {
+	p.turnstile.Lock()
+	defer p.turnstile.Unlock()
 	p.endpoint.Lock()
 	defer p.endpoint.Unlock()
 	work()

@@ -15,6 +15,8 @@ import (
 const (
 	redialGap = 200 * time.Millisecond
 	maxDials  = 3
+	// dialRoom is what the first dials leave of the notice, beyond a half.
+	dialRoom = 400 * time.Millisecond
 	// maxUnlisted bounds the addresses outside the consensus that one call can have a listed
 	// relay dial. Else one authority could aim all relays' handshakes at any host.
 	maxUnlisted = 8
@@ -86,7 +88,7 @@ func (o *order) addPairs(at span, pairs []Pair) bool {
 		}
 		// Dials wait until the peers have their calls, and are spread so that chat does not wait for them.
 		notice := max(o.exchange.start-now, 0)
-		added := &pairing{Pair: pair, index: index, dialAt: now + notice/4 + notice/3*time.Duration(index)/time.Duration(len(o.pairs))}
+		added := &pairing{Pair: pair, index: index, dialAt: now + max(notice/2-dialRoom, 0) + notice/3*time.Duration(index)/time.Duration(len(o.pairs))}
 		o.pairs[index], o.byKey[pair.Key] = added, added
 		if pair.Key == o.caller.key {
 			added.joined = true

@@ -159,7 +159,8 @@ func (p *Participant) greet(l *link.Link, body []byte) {
 func (p *Participant) Closed(l *link.Link) {
 	for _, o := range p.orders {
 		if pair := o.byKey[l.PeerKey()]; pair != nil && pair.link == l && !pair.joined {
-			pair.link, pair.dialAt = nil, p.endpoint.Now()+redialGap
+			now := p.endpoint.Now()
+			pair.link, pair.dialAt = nil, now+max((o.exchange.start-now)/2, redialGap) // the peer's call may be late
 			p.endpoint.Timers.WakeBy(&o.timer, o, pair.dialAt)
 		}
 	}
