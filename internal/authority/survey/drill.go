@@ -52,6 +52,7 @@ type Count struct {
 // drills is the plan of an authority's drills.
 type drills struct {
 	drillDue, periodEnd, lastDrill time.Time
+	earlyDue                       time.Time // zero unless a newcomer waits
 	drillSlot                      int64
 	usualChat                      float64 // as a part of a relay's size
 	foundingKbit                   float64 // all that the last drill of the founding proved
@@ -79,7 +80,7 @@ func (s *Survey) NextDrill(now time.Time) (d *Drill, wake time.Time) {
 	if !start.Before(s.drillDue.Add(-s.config.ProbeLength)) {
 		s.drillDue = time.Time{}
 	}
-	s.drillSlot, s.lastDrill = slot, start
+	s.drillSlot, s.lastDrill, s.earlyDue = slot, start, time.Time{}
 	d = &Drill{Start: start, Length: s.config.ProbeLength, relays: slices.Clone(s.current), spared: s.usualChat}
 	d.sizes, d.bases = s.sizes()
 	d.Calls = make([]Call, len(d.relays))
@@ -108,10 +109,12 @@ func (s *Survey) nextDrillTime(now time.Time) (due time.Time, wanted bool) {
 			s.drillDue, s.periodEnd = from.Add(longTurnMargin+s.within(turn-2*longTurnMargin)), from.Add(period)
 		}
 	}
-	early := s.lastDrill.Add(min(period/2, 2*s.doc.Length))
 	unmeasured := func(r *subject) bool { return len(r.readings) == 0 && r.calls < maxEarlyDrills }
-	if turn < leastLongTurn && early.Before(s.drillDue) && slices.ContainsFunc(s.current, unmeasured) {
-		return early, true
+	if turn < leastLongTurn && s.earlyDue.IsZero() && slices.ContainsFunc(s.current, unmeasured) {
+		s.earlyDue = s.earlyTurn(now)
+	}
+	if !s.earlyDue.IsZero() && s.earlyDue.Before(s.drillDue) {
+		return s.earlyDue, true
 	}
 	return s.drillDue, true
 }

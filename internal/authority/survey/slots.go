@@ -30,6 +30,14 @@ func (c Config) longTurnAfter(t time.Time, length time.Duration) time.Time {
 	return time.Unix(0, c.ownFrom((t.UnixNano()+int64(length)-1)/int64(length))*int64(length))
 }
 
+// earlyTurn returns when to drill for a newcomer. All authorities see it at once, and spread
+// their drills over half an epoch, since drills in a row would add up their queues and pauses.
+func (s *Survey) earlyTurn(now time.Time) time.Time {
+	gap := min(s.config.period()/2, 2*s.doc.Length)
+	turn := max(min(gap, s.doc.Length/2)/time.Duration(s.config.turns()), 1)
+	return s.config.longTurnAfter(later(now.Add(s.config.Notice), s.lastDrill.Add(gap)), turn)
+}
+
 // ownFrom returns the first turn, from this one on, that is this authority's.
 func (c Config) ownFrom(turn int64) int64 {
 	return turn + ((int64(c.Rank)-turn)%c.turns()+c.turns())%c.turns()
