@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// An estimate rests on the readings of this many intervals.
-	windowIntervals = 4
+	// An estimate rests on the readings of this many intervals, or on leastWindow if that is more.
+	windowIntervals, leastWindow = 4, 8
 	// A relay is asked for margin times what it has proved. Drills are paced, so
 	// noise can only lower a reading, and without it sizes would shrink for ever.
 	margin = 1.1
@@ -54,7 +54,7 @@ func (w window) level() (kbit float64) {
 	return kbit
 }
 
-func (s *Survey) windowLength() int { return windowIntervals * s.config.PerInterval() }
+func (s *Survey) windowLength() int { return max(windowIntervals*s.drillsPerInterval(), leastWindow) }
 
 // capacity is what drills have shown of one relay, in kbit/s.
 type capacity struct {
@@ -93,7 +93,7 @@ func (s *Survey) note(r *subject, f finding, size, base float64) {
 	}
 	// What a relay has long proved, its witnesses can cut only by what they withhold.
 	r.add(f, max(f.strict, min(s.held(r)/margin, margin*f.mean, f.best)), s.windowLength())
-	r.longTerm += (min(size, margin*f.strict) - r.longTerm) / float64(longTermIntervals*s.config.PerInterval())
+	r.longTerm += (min(size, margin*f.strict) - r.longTerm) / float64(longTermIntervals*s.drillsPerInterval())
 }
 
 func (r *subject) claim() float64 { return float64(weights.Kbit(r.Bandwidth)) }
@@ -120,7 +120,7 @@ func (s *Survey) measured(r *subject) bool {
 	case s.doc == nil:
 		return r.founded
 	default:
-		return !r.returned || r.line >= 0 || len(r.readings) >= min(s.config.PerInterval(), int(s.doc.Length/s.config.period()))
+		return !r.returned || r.line >= 0 || len(r.readings) >= min(s.drillsPerInterval(), int(s.doc.Length/s.drillPeriod()))
 	}
 }
 

@@ -92,6 +92,10 @@ func (s *Survey) NextDrill(now time.Time) (d *Drill, wake time.Time) {
 	return d, now
 }
 
+func (s *Survey) drillPeriod() time.Duration {
+	return s.config.Interval / time.Duration(s.drillsPerInterval())
+}
+
 // nextDrillTime picks a secret time in each period. Where epochs are short, newcomers bring one sooner.
 func (s *Survey) nextDrillTime(now time.Time) (due time.Time, wanted bool) {
 	if s.config.Notice == 0 {
@@ -100,7 +104,7 @@ func (s *Survey) nextDrillTime(now time.Time) (due time.Time, wanted bool) {
 	if s.doc == nil {
 		return now, !s.foundsAlone() && s.founding()
 	}
-	period, turn := s.config.period(), s.doc.Length/time.Duration(longTurnsPerEpoch*s.config.turns())
+	period, turn := s.drillPeriod(), s.doc.Length/time.Duration(longTurnsPerEpoch*s.config.turns())
 	if s.drillDue.IsZero() {
 		from := later(s.periodEnd, now)
 		s.drillDue, s.periodEnd = from.Add(s.within(period)), from.Add(period)

@@ -139,7 +139,7 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 		blame = blameRatio
 		s.noteChat(d.usualChat(counts))
 	}
-	findings := d.judge(counts, min(chatMargin*s.usualChat, mostChat), blame)
+	findings := d.judge(counts, s.chatCredit(), blame)
 	if s.doc == nil && s.refuteClaims(d, counts, findings) {
 		return
 	}

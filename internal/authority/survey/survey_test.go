@@ -381,7 +381,7 @@ func TestChatLowersNoReadingAndAFloodLittle(t *testing.T) {
 				if call.Relay.ID[0] < 5 {
 					return call.ChatKbit // a flood, held to that
 				}
-				return uint32(usual * float64(call.Relay.Bandwidth) / 1000)
+				return min(call.ChatKbit, uint32(usual*float64(call.Relay.Bandwidth)/1000))
 			}
 			copy(counts, d.Play(func(call Call) uint32 { return weights.Kbit(call.Relay.Bandwidth) - chat(call) }))
 			for i, call := range d.Calls {
@@ -398,7 +398,7 @@ func TestChatLowersNoReadingAndAFloodLittle(t *testing.T) {
 func TestARiseInEveryonesChatIsHeldBackForOneDrill(t *testing.T) {
 	b, held := founded(100), 0
 	b.tamper = func(d *Drill, counts []Count) {
-		wanted := func(call Call) uint32 { return weights.Kbit(call.Relay.Bandwidth) / 5 * 2 }
+		wanted := func(call Call) uint32 { return weights.Kbit(call.Relay.Bandwidth) / 8 }
 		for i, call := range d.Calls {
 			counts[i].ChatKbit = min(call.ChatKbit, wanted(call))
 		}
@@ -409,6 +409,47 @@ func TestARiseInEveryonesChatIsHeldBackForOneDrill(t *testing.T) {
 	b.runIntervals(3)
 	if held != 1 {
 		t.Errorf("chat was held back in %d drills", held)
+	}
+}
+
+// carryChat has all relays but the cheats fill half of their links with chat, as far as their calls allow.
+// The cheats send none, and say that they sent much.
+func (b *bench) carryChat(cheats []keys.ID) {
+	b.tamper = func(d *Drill, counts []Count) {
+		plain := slices.Clone(counts)
+		chat := func(call Call) uint32 { return min(call.ChatKbit, weights.Kbit(call.Relay.Bandwidth)/2) }
+		copy(counts, d.Play(func(call Call) uint32 { return weights.Kbit(call.Relay.Bandwidth) - chat(call) }))
+		for i, call := range d.Calls {
+			counts[i].ChatKbit = chat(call)
+			if slices.Contains(cheats, call.Relay.ID) {
+				counts[i] = Count{plain[i].ReceivedKbit, math.MaxUint32}
+			}
+		}
+	}
+}
+
+func TestClaimedChatAddsAtMostAFifthToALink(t *testing.T) {
+	b := founded(100)
+	cheats := b.add(10, 50e6)
+	b.carryChat(cheats)
+	b.runIntervals(30)
+	b.checkNear(t, 100, 0.03)
+	if got := b.reported(cheats...) / 50e6; got < 1 || got > 1.25 {
+		t.Errorf("it counts %.2f times", got)
+	}
+}
+
+func TestChatThatMustWaitForDrillsMeetsFewOfThem(t *testing.T) {
+	b := founded(100)
+	b.carryChat(nil)
+	b.runIntervals(2)
+	before := b.current[0].calls
+	b.runIntervals(12)
+	if drills := b.current[0].calls - before; drills > 13 {
+		t.Errorf("%d drills in 12 intervals", drills)
+	}
+	if c := b.candidates[0]; b.ChatKbit(c.ID) < weights.Kbit(c.Bandwidth)/10*9 {
+		t.Errorf("a probe holds chat to %d kbit/s", b.ChatKbit(c.ID))
 	}
 }
 
