@@ -38,22 +38,26 @@ func (m *member) middleKbit(faulty int) (kbit uint32, ok bool) {
 	return Combine(slices.DeleteFunc(slices.Clone(m.capacities), func(kbit uint32) bool { return kbit == 0 }), faulty)
 }
 
-// outliers marks the votes, as many as may be lies, that fall furthest short of the others over all relays.
+// outliers marks the votes that have measured nothing yet. Of the rest it marks those, as
+// many as may be lies, that fall furthest short of the others over all relays.
 func outliers(members []member, votes, faulty int) []bool {
-	shortfalls, order := make([]uint64, votes), make([]int, votes)
+	shortfalls, marked := make([]uint64, votes), slices.Repeat([]bool{true}, votes)
 	for i := range members {
 		middle, _ := members[i].middleKbit(faulty)
 		for vote, kbit := range members[i].capacities {
 			least := middle / 100 * (100 - stepPercent)
 			shortfalls[vote] += uint64(least - min(least, kbit))
+			marked[vote] = marked[vote] && kbit == 0
 		}
 	}
-	for vote := range order {
-		order[vote] = vote
+	var order []int
+	for vote, empty := range marked {
+		if !empty {
+			order = append(order, vote)
+		}
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(shortfalls[b], shortfalls[a]) })
-	marked := make([]bool, votes)
-	for _, vote := range order[:faulty] {
+	for _, vote := range order[:min(faulty, len(order))] {
 		marked[vote] = true
 	}
 	return marked

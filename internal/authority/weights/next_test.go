@@ -207,6 +207,20 @@ func TestALoneLiarCutsNobody(t *testing.T) {
 	})
 }
 
+func TestAnAuthorityThatHasMeasuredNothingShieldsNoLiar(t *testing.T) {
+	n := newNetwork().crowd(12, 50)
+	for range 3 {
+		in := n.input()
+		for i := range n.relays {
+			in.Votes[0].Reports[i].CapacityKbit, in.Votes[1].Reports[i].CapacityKbit = 0, 1
+		}
+		n.apply(t, in)
+		if got := n.doc.Relays[0].CapacityKbit; got != 50_000 {
+			t.Fatalf("epoch %d has a capacity of %d", n.doc.Epoch, got)
+		}
+	}
+}
+
 func TestOneAuthorityCanNeitherListNorDelist(t *testing.T) {
 	n := newNetwork().crowd(6, 50)
 	n.run(t, 1)
