@@ -121,7 +121,7 @@ func (m *Machine) describe() error {
 			n.Probing.FoundingRelays--
 		}
 	}
-	n.Probing.FoundingRelays -= n.Probing.FoundingRelays / 100 // one lost machine must not hold up the others
+	n.Probing.FoundingRelays -= n.Probing.FoundingRelays / 10 // a few lost or starved machines must not hold up the others
 	n.Forwarded, n.Rules.SharedSubnets = true, true
 	n.Probing.ProbeLength, n.Probing.ProbeInterval = config.Duration(probeLength), p.ProbeInterval
 	for _, destination := range p.OfKind(scenario.Destination) {
