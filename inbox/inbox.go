@@ -107,7 +107,7 @@ func (c Config) allowedConnections() int {
 	if byDescriptors < byMemory {
 		c.Logger.Warn("the limit on open files allows fewer connections; raise it with ulimit -n or LimitNOFILE", "connections", byDescriptors)
 	} else if byMemory < c.Connections {
-		c.Logger.Warn("the memory setting allows fewer connections; each takes 64 KiB of it", "connections", byMemory)
+		c.Logger.Warn("the memory setting allows fewer connections; each may take 192 KiB of it", "connections", byMemory)
 	}
 	return min(byMemory, byDescriptors)
 }

@@ -4,17 +4,18 @@ import (
 	"context"
 	"math"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/internal/message"
 )
 
 const (
-	// smallFrame is the largest frame that counts as chat. A connection reads one with
-	// memory of its own, so stalling inside it holds up nobody else.
+	// smallFrame is the largest frame that counts as chat.
 	smallFrame = store.InlineSize
 	// frameCost is the memory that a frame takes beside its body.
 	frameCost = 128
@@ -31,6 +32,8 @@ const (
 	maxTransit  = 128 << 20
 	// connectionMemory covers a connection's goroutines, and TLS buffers that have grown to their largest.
 	connectionMemory = 64 << 10
+	// busyMemory is that of a connection that is reading one piece, and writing another.
+	busyMemory = connectionMemory + 2*message.ChunkSize
 
 	// Within its limit, the heap may grow by gcPercent between collections, each of which
 	// scans every connection's stack.
@@ -52,16 +55,16 @@ func (c Config) budget() budget {
 		b.store = min(memory/6, embedded.MaxMemory)
 	}
 	// What is in transit counts twice, since it becomes garbage as fast as it arrives.
-	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-2*b.transit)/connectionMemory))
+	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-2*b.transit)/busyMemory))
 	return b
 }
 
 // heapLimit returns the limit for Go's garbage collector that keeps a process within its
-// memory. The default memory counts only the connections that are open.
-func (c Config) heapLimit(open int) int64 {
+// memory. The default memory counts only what the open connections hold.
+func (c Config) heapLimit(held int64) int64 {
 	memory := int64(c.Memory)
 	if c.Memory == defaultMemory(c.Connections) {
-		memory = int64(defaultMemory(open))
+		memory = usualMemory + held
 	}
 	limit := memory*3/4 - codeMemory // the collector overshoots its limit, the more on a busy machine
 	if embedded.OffHeap {
@@ -71,14 +74,14 @@ func (c Config) heapLimit(open int) int64 {
 }
 
 func defaultMemory(connections int) Size {
-	return usualMemory + Size(min(connections, math.MaxInt32))*connectionMemory
+	return usualMemory + Size(min(connections, math.MaxInt32))*busyMemory
 }
 
 // limitProcess keeps the collector's limit in step with the connections.
 func (in *Inbox) limitProcess(c Config) {
 	debug.SetGCPercent(gcPercent)
 	for ticks, last := time.Tick(limitInterval), int64(0); ; {
-		if limit := c.heapLimit(in.seats.taken()); limit != last {
+		if limit := c.heapLimit(int64(in.seats.taken())*connectionMemory + in.transit.own.Load()); limit != last {
 			debug.SetMemoryLimit(limit)
 			last = limit
 		}
@@ -93,13 +96,23 @@ func (in *Inbox) limitProcess(c Config) {
 // transit bounds the bytes on their way to and from the store. Its pools are apart so
 // that bulk cannot crowd out chat, nor one direction the other.
 //
-// Nobody waits for a pool while holding memory that only it can free, and nobody needs
-// more than one chunk at once. So every wait ends, in order of arrival.
-type transit struct{ chatIn, bulkIn, chatOut, bulkOut, posted *semaphore.Weighted }
+// A pool's memory waits only for the store. What waits for a source is its connection's own,
+// so one that stalls holds up nobody, and every wait ends, in order of arrival.
+type transit struct {
+	chatIn, bulkIn, chatOut, bulkOut, posted *semaphore.Weighted
+
+	own *atomic.Int64 // of all connections
+}
+
+// hold counts a connection's own memory, until release is called.
+func (t transit) hold(size int64) (release func()) {
+	t.own.Add(size)
+	return func() { t.own.Add(-size) }
+}
 
 func newTransit(size int64) transit {
 	eighths := func(n int64) *semaphore.Weighted { return semaphore.NewWeighted(n * size / 8) }
-	return transit{eighths(2), eighths(3), eighths(1), eighths(2), semaphore.NewWeighted(postedBytes)}
+	return transit{eighths(2), eighths(3), eighths(1), eighths(2), semaphore.NewWeighted(postedBytes), new(atomic.Int64)}
 }
 
 // post waits for the memory to read a request's body. Its length is -1 if unknown.

@@ -1,7 +1,6 @@
 package inbox
 
 import (
-	"errors"
 	"net"
 	"sync"
 	"testing"
@@ -24,7 +23,8 @@ func (r *rig) wantMemoryBack() {
 	eighth := must(r.config.complete()).budget().transit / 8
 	r.eventually("all memory is back", func() bool {
 		pools := r.transit
-		return has(pools.chatIn, 2*eighth) && has(pools.bulkIn, 3*eighth) && has(pools.chatOut, eighth) && has(pools.bulkOut, 2*eighth)
+		return has(pools.chatIn, 2*eighth) && has(pools.bulkIn, 3*eighth) && has(pools.chatOut, eighth) && has(pools.bulkOut, 2*eighth) &&
+			pools.own.Load() == 0
 	})
 }
 
@@ -60,9 +60,9 @@ func TestHalvesOfLargeMessagesHoldUpNothing(t *testing.T) {
 	r.wantMemoryBack()
 }
 
-// Sources that stall inside large messages use up the bulk memory, not chat's, and
-// all of it comes back, as does their space in the store.
-func TestStalledUploadsLeaveRoomForChat(t *testing.T) {
+// The pieces that these sources stall in are more than the memory for bulk. All of it
+// comes back, as does their space in the store.
+func TestStalledUploadsHoldUpNobody(t *testing.T) {
 	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: leastMemory})
 	var stalled []net.Conn
 	for range 130 {
@@ -70,20 +70,61 @@ func TestStalledUploadsLeaveRoomForChat(t *testing.T) {
 		stalled = append(stalled, conn)
 		must(conn.Write(append([]byte{byte(message.KindMessage), 0x40, 0, 0}, make([]byte, message.ChunkSize+10)...)))
 	}
-	r.eventually("the bulk memory is taken", func() bool { return !has(r.transit.bulkIn, message.ChunkSize) })
+	r.eventually("they have stalled", func() bool { return r.transit.own.Load() == 130*message.ChunkSize })
 	chat := r.source()
 	check(r.send(chat, "chat"))
 	must(r.Reply(r.ctx, chat.State().ID(), noise(100_000), ""))
 	chat.Keep(must(chat.Receive(r.ctx)).Number)
 	check(chat.Flush(r.ctx))
 
-	delivery := must(chat.Send(r.ctx, noise(2<<20)))
+	check(r.send(chat, string(noise(2<<20))))
 	for _, conn := range stalled {
 		conn.Close()
 	}
-	check(errors.Join(delivery.Wait(r.ctx), chat.Close()))
+	check(chat.Close())
 	r.wantMemoryBack()
 	r.eventually("the sessions end", func() bool { return r.seats.taken() == 0 })
 	check(r.DeleteStream(r.ctx, chat.State().ID(), Newest))
 	r.wantEmpty()
+}
+
+// pipes is a listener whose connections have no buffers, so a write lasts until it is read.
+type pipes chan net.Conn
+
+func (pipes) Addr() net.Addr { return nil }
+func (pipes) Close() error   { return nil }
+
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, open := <-p; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+// What these sources do not read is more than the memory for replies.
+func TestSourcesThatDoNotReadHoldUpNobodysReplies(t *testing.T) {
+	for name, size := range map[string]int{"small": smallFrame, "large": 2 * message.ChunkSize} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: leastMemory})
+			listener := make(pipes)
+			defer close(listener)
+			go func() { _ = r.Serve(listener) }()
+			source := r.source()
+			check(r.send(source, "hello"))
+			check(source.Close())
+			for range repliesAtOnce {
+				must(r.Reply(r.ctx, source.State().ID(), noise(size), ""))
+			}
+			for range 100 {
+				near, far := net.Pipe()
+				defer near.Close()
+				listener <- far
+				deaf := must(message.Handshake(r.ctx, near, r.identity.ID()))
+				check(message.WriteFrames(deaf, message.Frame{Kind: message.KindHello, Fields: source.State().Hello}))
+				must(deaf.Read(make([]byte, 1))) // the welcome
+			}
+			r.eventually("they have stalled", func() bool { return r.transit.own.Load() >= 100*message.ChunkSize })
+			must(r.resume(source.State()).Receive(r.ctx))
+		})
+	}
 }

@@ -208,9 +208,10 @@ func (s *session) sendReplies() error {
 	s.mu.Lock()
 	frames, large, size := s.takeReplies(replies)
 	s.mu.Unlock()
-	pool.Release(pageMemory - size)
+	pool.Release(pageMemory)
+	release := s.in.transit.hold(size)
 	s.write(frames...)
-	pool.Release(size)
+	release()
 	if large != nil {
 		s.sendLarge(*large)
 	}
@@ -282,9 +283,10 @@ func (s *session) withPiece(reply message.Position, index int64, use func([]byte
 	if err := pool.Acquire(s.ctx, message.ChunkSize); err != nil {
 		return err
 	}
-	defer pool.Release(message.ChunkSize)
 	piece, err := s.in.store.Piece(s.ctx, s.stream, store.BodyID(reply.Hash), index)
+	pool.Release(message.ChunkSize)
 	if err == nil {
+		defer s.in.transit.hold(int64(len(piece)))()
 		use(piece)
 	}
 	return err

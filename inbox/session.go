@@ -254,26 +254,17 @@ func (s *session) readMessage(chain *message.Chain, last message.Position, size 
 }
 
 func (s *session) readPiece(size int) ([]byte, loan, error) {
-	if size <= smallFrame {
-		body := make([]byte, size)
-		if _, err := io.ReadFull(s.frames, body); err != nil {
-			return nil, loan{}, err
-		}
-		borrowed, err := s.in.transit.borrow(s.ctx, size)
-		return body, borrowed, err
-	}
-	borrowed, err := s.in.transit.borrow(s.ctx, size)
-	if err != nil {
-		return nil, loan{}, err
+	defer s.in.transit.hold(int64(size))()
+	if size > smallFrame {
+		_ = s.SetReadDeadline(time.Now().Add(chunkTimeout))
+		defer func() { _ = s.SetReadDeadline(time.Time{}) }()
 	}
 	body := make([]byte, size)
-	_ = s.SetReadDeadline(time.Now().Add(chunkTimeout))
 	if _, err := io.ReadFull(s.frames, body); err != nil {
-		s.in.transit.repay(borrowed)
 		return nil, loan{}, err
 	}
-	_ = s.SetReadDeadline(time.Time{})
-	return body, borrowed, nil
+	borrowed, err := s.in.transit.borrow(s.ctx, size)
+	return body, borrowed, err
 }
 
 func (s *session) onMessage(incoming store.Incoming, borrowed loan) error {

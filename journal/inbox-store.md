@@ -72,3 +72,7 @@ and the median receipt went from 2.6 to 5.0 ms. At 100,000 a second nothing chan
 
 **Memory.** 500 senders of 4 MB each took the process to 681 MiB on a budget of 512, but only when it was built with cgo. Pebble's cache is then
 in C's heap, and glibc keeps an arena for each thread. One arena gives 463 to 493 MiB. Fixing the threshold for `mmap`, our first guess, gave 621.
+
+A piece first took its memory from a shared pool before it was read, and a reply until it was written. Then 768 connections that stalled
+stopped every attachment, and about 250 that did not read stopped every reply. A piece that waits for its source is now the connection's own,
+which costs a fixed `memory` two thirds of its connections.
