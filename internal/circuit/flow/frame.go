@@ -56,7 +56,7 @@ type ack struct {
 	next   uint32 // every cell before it has arrived
 	credit uint16 // cells from next on that may be sent
 	held   uint16 // cells cached out of order, which the receiver may yet discard
-	timed  uint8  // the slots that delays has news of
+	timed  uint8  // the slots that delays has news of, and in its high bits those where that is of chat amid bulk
 	// delays are each leg's latest arrival time less its stamp, in milliseconds.
 	delays [split.Legs]uint16
 	// counts are the cells that each leg has delivered, modulo 256.

@@ -28,6 +28,8 @@ type legs struct {
 	lag                       int64
 	queue, roundTrip, slowest time.Duration
 	reportedAt, jammedUntil   clock.Time
+	// inLines is the part of queue that chat meets too, as where TCP keeps a line full.
+	inLines time.Duration
 	// lostSize is the size of the last chat frame that was lost. While a leg is suspect,
 	// pings and surveys are as large, so that passing only short cells does not clear it.
 	lostSize int
@@ -87,6 +89,9 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) (doubtful bool) {
 		if queue > trip { // one of the clocks stood still, as in sleep
 			*ls = legs{}
 			return false
+		}
+		if a.timed>>(split.Legs+slot)&1 != 0 {
+			ls.inLines = queue
 		}
 		before := l.queueAt(now)
 		l.queue, l.reportedAt = min(queue, before+(queue-before)/3), now

@@ -24,7 +24,7 @@ type sending struct {
 type path struct {
 	from, to Stream
 	now      clock.Time
-	// queues are what each leg adds to 20 ms, and cellTime what a bottleneck takes over each frame.
+	// queues are what each leg adds to 20 ms, and cellTime what a relay takes over each frame. Chat passes its backlog.
 	queues           [split.Legs]time.Duration
 	cellTime, freeAt time.Duration
 	lose             func(sending) bool
@@ -80,7 +80,11 @@ func (p *path) send(c *cell.Cell) {
 	p.sent = append(p.sent, s)
 	if p.lose == nil || !p.lose(s) {
 		p.freeAt = max(p.freeAt, p.now) + p.cellTime
-		p.fly(c, &p.to, s.slots, func(slot int) time.Duration { return p.freeAt - p.now + p.queues[slot] })
+		backlog := p.cellTime
+		if c.Bulk {
+			backlog = p.freeAt - p.now
+		}
+		p.fly(c, &p.to, s.slots, func(slot int) time.Duration { return backlog + p.queues[slot] })
 	}
 	p.from.memory.Cells.Free(c)
 }
@@ -152,6 +156,20 @@ func TestTransferKeepsTheNarrowestHopBusyWithAShortBacklog(t *testing.T) {
 	p.run(5 * time.Second)
 	within(t, "the cells sent in 5 s", p.run(5*time.Second).count(fresh), 900, 1100)
 	within(t, "the backlog in ms", int((p.freeAt - p.now).Milliseconds()), 0, 400)
+}
+
+func TestTransferPutsUpWithAQueueThatChatMeetsToo(t *testing.T) {
+	p := newPath()
+	p.queues = [split.Legs]time.Duration{700 * ms, 700 * ms, 700 * ms, 700 * ms}
+	p.from.Ping()
+	p.run(2 * time.Second)
+	p.cellTime, p.unwritten = 5*ms, 10_000
+	p.run(10 * time.Second)
+	within(t, "the cells sent in 5 s", p.run(5*time.Second).count(fresh), 900, 1100)
+	within(t, "the backlog in ms", int((p.freeAt - p.now).Milliseconds()), 0, 800)
+	p.queues = [split.Legs]time.Duration{}
+	p.run(3 * time.Second)
+	within(t, "the backlog once that queue has gone", int((p.freeAt - p.now).Milliseconds()), 0, 400)
 }
 
 func TestAllGapsAreResentAfterOneTimeoutAndNothingElse(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 	transferPause                       = 2 * time.Second
 	// A bulk cell that is not full waits this long for more.
 	flushDelay = 4 * time.Millisecond
+	// While bulk is queued, one cell in scoutGap goes as chat, to time the lines without the relays' backlog.
+	scoutGap = 32
 )
 
 type segment struct {
@@ -159,7 +161,8 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 	if seg.last {
 		f.flags |= isLast
 	}
-	return seg, seg.bulk && !urgent
+	scout := f.seq%scoutGap == 0 && s.legs.queue > targetQueue
+	return seg, seg.bulk && !urgent && !scout
 }
 
 func (s *Stream) onAck(now clock.Time, a *ack) bool {
@@ -183,7 +186,7 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	}
 	arrived := n + int(a.held) - int(snd.peer.held)
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
-	snd.window.adjust(now, min(arrived, maxWindow), snd.sent, s.legs.queue, s.legs.roundTrip)
+	snd.window.adjust(now, min(arrived, maxWindow), snd.sent, max(s.legs.queue-s.legs.inLines, 0), s.legs.roundTrip)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
 		snd.markLost(snd.peer.gapsEnd())
 	}

@@ -58,7 +58,7 @@ func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) boo
 	var f frame
 	ok := f.decode(c)
 	if ok {
-		s.timeLeg(now, &f, slot, first)
+		s.timeLeg(now, &f, slot, first, s.recv.bulk && !c.Bulk)
 	}
 	if ok && first {
 		ok = s.accept(now, &f)
@@ -70,7 +70,7 @@ func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) boo
 	return ok
 }
 
-func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first bool) {
+func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first, passedBulk bool) {
 	// Delays are reported modulo 65 s, so a cell that a middle has sat on could look quick.
 	const tooOld = 30_000
 	if age := int32(s.newestStamp - f.stamp); age > tooOld {
@@ -79,10 +79,14 @@ func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first bool) {
 		s.newestStamp = f.stamp
 	}
 	// A cell without data can be quicker than data, and must not hide its delay.
-	if f.flags&hasData != 0 || s.recv.timedData>>slot&1 == 0 {
+	scouted := uint8(1) << (split.Legs + slot)
+	if s.recv.timed&scouted == 0 && (f.flags&hasData != 0 || s.recv.timedData>>slot&1 == 0) {
 		s.recv.delays[slot] = uint16(s.stamp(now) - f.stamp)
 	}
 	s.recv.timed |= 1 << slot
+	if passedBulk && f.flags&hasData != 0 {
+		s.recv.timed |= scouted
+	}
 	if f.flags&hasData != 0 {
 		s.recv.timedData |= 1 << slot
 	}

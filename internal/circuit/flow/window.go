@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
-	"lanternpost/internal/transport/pace"
 )
 
 const (
@@ -24,10 +23,9 @@ const (
 // window bounds a stream's cells in flight, over all its legs. It does not set the
 // rate, which the links' grants do, but the backlog that relays hold.
 type window struct {
-	cells    float64
-	usedAt   clock.Time
-	standing pace.StandingQueue
-	full     bool // it has held a cell back since the last adjustment
+	cells  float64
+	usedAt clock.Time
+	full   bool // it has held a cell back since the last adjustment
 }
 
 func (w *window) reset() { w.cells = initialWindow }
@@ -49,16 +47,6 @@ func (w *window) adjust(now clock.Time, arrived, inFlight int, queue, roundTrip 
 	if arrived <= 0 {
 		return
 	}
-	// A queue that a transfer cannot drain is TCP's. A few cells that wait as long are in a crowd of circuits.
-	const transfer = 32 // cells
-	known := w.standing.Allowed() > 0
-	before := w.standing.Observe(now, queue, targetQueue, min(w.cells, float64(inFlight+arrived)))
-	if before > 0 && before < transfer && !known {
-		w.standing = pace.StandingQueue{}
-	} else {
-		w.cells = max(w.cells, before)
-	}
-	queue = max(queue-w.standing.Allowed(), 0)
 	if queue > jammedQueue { // or chat, which never fills its window, would never slow down
 		w.cells = min(w.cells, float64(inFlight+arrived))
 	}

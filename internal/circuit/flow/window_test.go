@@ -58,7 +58,7 @@ func TestWindowGrowsOnlyByWhatItProves(t *testing.T) {
 func TestWindowOfAConversationClosesInAJamAndOpensAfterIt(t *testing.T) {
 	r := newRounds()
 	within(t, "in the jam", r.play(5*time.Second, 10, 2*time.Second), 1, 5)
-	r.play(time.Minute, 10, 2*time.Second) // it cannot drain the queue, and is too small to take it for TCP's
+	r.play(time.Minute, 10, 2*time.Second)
 	within(t, "later in the jam", r.play(10*time.Second, 100, 2*time.Second), 1, 3)
 	r.play(2*time.Second, 1, 0)
 	within(t, "after it", r.probe(), 8, 16)
@@ -69,12 +69,4 @@ func TestWindowStartsAfreshAfterAPause(t *testing.T) {
 	r.play(3*time.Second, 10, time.Second)
 	r.now += 5 * time.Second
 	within(t, "the window", r.probe(), initialWindow, initialWindow)
-}
-
-func TestTransferPutsUpWithAQueueThatItCannotDrain(t *testing.T) {
-	r := newRounds()
-	within(t, "while it tries", r.play(3*time.Second, 200, 700*ms), 1, 100)
-	within(t, "as soon as it has given up", r.play(time.Second, 200, 700*ms), 200, 200)
-	r.play(time.Minute, 20, 3*time.Second) // the queue grows while it has little to send
-	within(t, "later", r.play(20*time.Second, 200, 3*time.Second), 200, 200)
 }

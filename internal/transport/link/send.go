@@ -20,6 +20,8 @@ const (
 	cautiousShare          = 1.0 / 8
 	// silentFlight is the most cells that a link sends into a silence.
 	silentFlight = 8
+	// clientWindow is the packets that a client's link may have in flight before it has proved more.
+	clientWindow = 80
 	// leastChat is the cells of chat that a link may always hold.
 	leastChat = 16
 )
@@ -221,6 +223,9 @@ func (l *Link) windowFull(class Class) bool {
 	chat, bulk := l.controller().Windows()
 	if class == Chat {
 		return float64(l.repair.bytes[Chat]) >= max(chat, leastChatBurst)
+	}
+	if l.Whole { // no node slows down for clients, so a crowd of them must each start slowly
+		bulk = min(bulk, clientWindow*MaxPacket+2*(l.path.Proven()+float64(l.path.round.Delivered)))
 	}
 	return float64(l.repair.bytes[Bulk]) >= max(bulk, 2*MaxPacket)
 }

@@ -47,7 +47,9 @@ type Controller struct {
 	target    time.Duration
 	all, chat estimate
 	delivered float64 // a second, over the last round trip
+	proven    float64 // bytes in a round trip
 	loss      lossFilter
+	standing  standingQueue
 	// overflowUntil follows a loss at the end of a queue.
 	overflowUntil clock.Time
 	// aloneUntil follows a round in which we filled a line whose rate is known.
@@ -74,9 +76,13 @@ func (c *Controller) Windows() (chat, bulk float64) {
 	return max(c.chat.window, c.all.window), c.all.window
 }
 
+// Proven is the bytes that the line has lately delivered in one round trip.
+func (c *Controller) Proven() float64 { return c.proven }
+
 // Update takes a round that has just ended.
 func (c *Controller) Update(now clock.Time, r Round) {
 	c.delivered += min(float64(r.Elapsed)/float64(r.delay()), 1) * (float64(r.Delivered)/r.Elapsed.Seconds() - c.delivered)
+	c.proven = c.delivered * r.delay().Seconds()
 	// Loss is the line's own while we are not filling it: with little to send, or just after a cut.
 	sinceCut := now - c.all.cutAt - r.delay()
 	unfilled := !r.BulkHeld && !r.ChatHeld || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
@@ -84,7 +90,19 @@ func (c *Controller) Update(now clock.Time, r Round) {
 
 	packetGap := Packet * r.Circuits / c.all.capacity
 	target := c.target + min(seconds(math.Sqrt(fairQueue.Seconds()*packetGap)), mostFairQueue)
-	s.target, s.held = target+chatQueue, r.ChatHeld
+	if c.delivered > 0.85*c.all.ceiling { // which leaves TCP no room
+		c.aloneUntil = now + RetestPeriod
+	}
+	switch {
+	case now < c.aloneUntil:
+		c.standing = standingQueue{}
+	case r.ChatHeld: // chat itself keeps the queue this long
+		s.turn = c.standing.observe(now, r, target+chatQueue)
+	default:
+		s.turn = c.standing.observe(now, r, target)
+	}
+	foreign := c.standing.foreign
+	s.target, s.held, s.competing, s.retesting = target+foreign+chatQueue, r.ChatHeld, foreign > 0, c.standing.retesting
 	c.chat.update(now, s)
 
 	// Loss behind a queue is never random. TCP halves for it, and would starve if we did not.
@@ -92,15 +110,8 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	if queued && r.Lost > 0 {
 		c.overflowUntil, s.loss = now+lossMemory, max(s.loss, 0.01)
 	}
-	contested := c.all.standing.Allowed() > 0 && queued || now < c.overflowUntil && r.Queue > target/5
-	s.target, s.held = target, r.BulkHeld || r.ChatHeld
-	if c.delivered > 0.85*c.all.ceiling { // which leaves TCP no room
-		c.aloneUntil = now + RetestPeriod
-	}
-	if r.ChatHeld || now < c.aloneUntil { // the queue is chat's, or our own
-		c.all.standing = StandingQueue{}
-	}
-	s.competing = contested && now >= c.aloneUntil
+	contested := foreign > 0 && queued || now < c.overflowUntil && r.Queue > target/5
+	s.target, s.held, s.competing = target+foreign, r.BulkHeld || r.ChatHeld, contested && now >= c.aloneUntil
 	c.all.update(now, s)
 }
 

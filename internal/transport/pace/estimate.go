@@ -13,6 +13,7 @@ const (
 	fullQueue, fullLoss = 50 * time.Millisecond, 0.2
 	// After a loss an estimate falls to lossCut, or beside TCP and after many to competingCut, as CUBIC's does.
 	lossCut, competingCut = 0.88, 0.7
+	cubicScale            = 0.4 // RFC 9438's C
 	// ackSlack is the window's allowance for the peer's wait before it acknowledges.
 	ackSlack = 30 * time.Millisecond
 )
@@ -25,6 +26,8 @@ type signal struct {
 	loss      float64 // zero unless it is congestion's
 	held      bool    // it had more to send
 	competing bool    // with TCP, which keeps the queue full
+	turn      turn
+	retesting bool
 }
 
 // estimate is what a line is thought to carry.
@@ -39,11 +42,29 @@ type estimate struct {
 	cutAt          clock.Time
 	// policedUntil follows a loss under the target queue, so that a short queue is no sign of room.
 	policedUntil clock.Time
-	standing     StandingQueue
+	// before is the capacity that it gets back if backing off proves in vain.
+	before float64
+	// plateauAt is when CUBIC would have regained its last cut.
+	plateauAt clock.Time
 }
 
 func (e *estimate) update(now clock.Time, s signal) {
-	e.allowForOthers(now, &s)
+	switch {
+	case s.turn == backingOff && (s.held || !s.retesting):
+		e.before = min(e.capacity, 1.5*s.delivered)
+	case s.turn == backingOff:
+		e.before = e.capacity
+	case s.turn == inVain:
+		e.capacity = max(e.capacity, e.before)
+	}
+	if s.retesting { // enough to drain a queue of our own, and not so much that circuits stall
+		e.rate = max(e.before/2, minRate)
+		e.window = e.rate * s.delay().Seconds()
+		return
+	}
+	if !s.competing {
+		e.plateauAt = now
+	}
 	// excess is the part of the bytes in flight that the queue has too many. Each round trip mends half.
 	excess := float64(max(max(s.Queue, 0)-s.target, -fullQueue)) / float64(s.delay())
 	correction := -excess * min(float64(s.Elapsed)/float64(s.delay()), 1) / 2
@@ -57,7 +78,7 @@ func (e *estimate) update(now clock.Time, s signal) {
 	if full > 0 {
 		e.shrink(s, full, min(correction, 0))
 	} else {
-		e.grow(s, correction, now < e.policedUntil)
+		e.grow(now, s, correction, now < e.policedUntil)
 	}
 	// Losses that were under way at the last cut call for no other, nor do those behind a
 	// queue over its target, for which it has just shrunk.
@@ -68,27 +89,13 @@ func (e *estimate) update(now clock.Time, s signal) {
 		} else if float64(s.Lost) > fullLoss*float64(s.Packets)+1 {
 			cut = competingCut
 		}
+		inFlight := e.capacity * s.delay().Seconds() / (Packet * max(s.Circuits, 1.0/WholeCircuit))
+		e.plateauAt = now + seconds(math.Cbrt(inFlight*(1-competingCut)/cubicScale))
 		e.capacity, e.cutAt = e.capacity*cut, now
 	}
 	e.capacity = min(max(e.capacity, minRate), e.ceiling)
 	e.rate = max(e.capacity*min(1-0.7*excess, 1), minRate)
 	e.window = e.capacity * (s.RoundTrip + s.target + ackSlack).Seconds()
-	if q := &e.standing; q.retesting { // enough to drain a queue of our own, and not so much that circuits stall
-		e.rate = max(q.before/2, minRate)
-		e.window = e.rate * s.delay().Seconds()
-	}
-}
-
-// allowForOthers adds a queue that is someone else's to the target.
-func (e *estimate) allowForOthers(now clock.Time, s *signal) {
-	q, proven := &e.standing, e.capacity // proven is what it gets back if backing off was in vain
-	if q.foreign == 0 {
-		proven = min(proven, 1.5*s.delivered)
-	} else if now/RetestPeriod != (now-s.Elapsed)/RetestPeriod {
-		q.retesting = true
-	}
-	e.capacity = max(e.capacity, q.Observe(now, s.Queue, s.target, proven))
-	s.target += q.Allowed()
 }
 
 // shrink gives up the capacity that it has not used, the more the surer it is that the line is full.
@@ -109,14 +116,16 @@ func (e *estimate) shrink(s signal, full, correction float64) {
 
 // grow is slow just after the line was full, and comes to double each round trip. That takes
 // half a second where the queue has gone, and some where only loss can tell.
-func (e *estimate) grow(s signal, correction float64, policed bool) {
+func (e *estimate) grow(now clock.Time, s signal, correction float64, policed bool) {
 	const slowest, acceleration, drift, regain, step = 0.08, 0.08, 0.05, 0.18, Packet // a second
 	elapsed, delay := s.Elapsed.Seconds(), s.delay().Seconds()
 	e.pressure = max(e.pressure-s.Elapsed/4, 0)
 	next, headroom := 0.0, 4.0
 	switch {
-	case s.competing: // as TCP does, a packet more each round trip, or what soon regains a cut
-		next = e.capacity + elapsed*max(s.Circuits*Packet/(delay*delay), regain*e.capacity*min(s.Circuits+delay, 1))
+	case s.competing: // as CUBIC does, or what soon regains a cut
+		packets := max(1/delay, 3*cubicScale*math.Pow((now-e.plateauAt).Seconds(), 2)) // more in flight, a second
+		next = e.capacity + elapsed*max(s.Circuits*Packet*packets/delay, regain*e.capacity*min(delay, 1))
+		next = min(next, e.capacity*math.Exp2(elapsed/delay))
 	case 2*s.delivered < e.capacity && !s.held:
 		// A rate that is not used proves nothing, but the line may have recovered.
 		e.calm += s.Elapsed / 4

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -30,8 +31,9 @@ type Poll struct {
 	since   clock.Time
 	queues  []time.Duration
 	current Round
-	// waited is the sum of the waits of so many bytes, from anyone.
-	waited, bytes float64
+	// waited counts anyone's bytes by the power of two, in milliseconds, that their wait was under.
+	waited [16]int
+	bytes  int
 	// losers counts the peers that have lost a packet since losersAt, and those up to pardonedAt are heard again.
 	losers               int
 	losersAt, pardonedAt clock.Time
@@ -58,9 +60,10 @@ func (p *Poll) Queue(v *Voter, queue time.Duration) {
 }
 
 // Waited takes how long n bytes from any peer waited. That can only acquit the line: a queue
-// that the voters meet and most of the traffic does not is no reason to slow that traffic.
+// that the voters meet and a third of the traffic does not is no reason to slow that traffic.
 func (p *Poll) Waited(n int, queue time.Duration) {
-	p.waited, p.bytes = p.waited+float64(n)*queue.Seconds(), p.bytes+float64(n)
+	p.waited[min(bits.Len64(uint64(queue.Milliseconds())), len(p.waited)-1)] += n
+	p.bytes += n
 }
 
 // Packet takes the fate of one of a peer's packets. After a loss, the peer's packets are
@@ -96,8 +99,11 @@ func (p *Poll) Close(now clock.Time) (r Round, ended bool) {
 	if voters >= quorum {
 		slices.Sort(p.queues)
 		r.Queue = p.queues[(voters-1)/4]
-		if p.bytes > 0 {
-			r.Queue = min(r.Queue, seconds(p.waited/p.bytes))
+		spared := 0
+		for power, n := range p.waited {
+			if spared += n; spared > p.bytes/3 {
+				r.Queue = min(r.Queue, time.Millisecond<<power)
+			}
 		}
 	} else {
 		r.Packets, r.Lost = 0, 0
@@ -108,6 +114,6 @@ func (p *Poll) Close(now clock.Time) (r Round, ended bool) {
 		p.losers, p.losersAt, p.pardonedAt = 0, now, now
 	}
 	p.round, p.since, p.queues, p.current = p.round+1, now, p.queues[:0], Round{}
-	p.waited, p.bytes = 0, 0
+	p.waited, p.bytes = [len(p.waited)]int{}, 0
 	return r, true
 }

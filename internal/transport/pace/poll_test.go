@@ -81,10 +81,10 @@ func TestAPeersShortestWaitIsItsVote(t *testing.T) {
 }
 
 func TestAQueueThatLittleOfTheTrafficMeetsIsNotTheNodes(t *testing.T) {
-	for others, want := range map[time.Duration]float64{0: 10, second: 100} { // others cannot make it longer
+	for others, want := range map[time.Duration]float64{0: 1, 10 * ms: 16, second: 100} { // others cannot make it longer
 		p := newPolled(20)
-		p.Waited(1000, 100*ms)
-		p.Waited(9000, others)
+		p.Waited(6000, 100*ms)
+		p.Waited(4000, others)
 		r, _ := p.round(100*ms, 0)
 		within(t, "the queue in ms", r.Queue.Seconds()*1000, want-1, want+1)
 	}

@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-// watch shows a StandingQueue some queues in turn, a round each, for a while.
-func watch(s *StandingQueue, now *time.Duration, length time.Duration, queues ...time.Duration) {
+// watch shows a standingQueue some queues in turn, a round each, for a while.
+func watch(s *standingQueue, now *time.Duration, length time.Duration, queues ...time.Duration) {
 	for i := range int(length / RoundLength) {
 		*now += RoundLength
-		s.Observe(*now, queues[i%len(queues)], 50*ms, 1)
+		s.observe(*now, Round{Elapsed: RoundLength, Queue: queues[i%len(queues)]}, 50*ms)
 	}
 }
 
@@ -26,20 +26,20 @@ func TestOnlyAQueueThatBackingOffDoesNotDrainIsAnothers(t *testing.T) {
 		"falling by half":   {[]time.Duration{400 * ms, 200 * ms}, time.Minute, false},
 		"too deep to drain": {[]time.Duration{2 * second}, 4 * second, false},
 	} {
-		s, now := new(StandingQueue), second
-		if watch(s, &now, test.length, test.queues...); (s.Allowed() > 0) != test.foreign {
-			t.Errorf("%s: it allows %v", name, s.Allowed())
+		s, now := new(standingQueue), second
+		if watch(s, &now, test.length, test.queues...); (s.foreign > 0) != test.foreign {
+			t.Errorf("%s: it allows %v", name, s.foreign)
 		}
 	}
 }
 
 func TestAnothersQueueIsPutUpWithUntilItHasGone(t *testing.T) {
-	s, now := new(StandingQueue), second
+	s, now := new(standingQueue), second
 	watch(s, &now, 3*second, 100*ms)
-	within(t, "the ms allowed, with room for TCP to add to it", s.Allowed().Seconds()*1000, 200, 400)
+	within(t, "the ms allowed, with room for TCP to add to it", s.foreign.Seconds()*1000, 200, 400)
 	s.retesting = true
 	watch(s, &now, 3*second, 45*ms, 60*ms)
-	within(t, "after a retest in which it only dipped", s.Allowed().Seconds()*1000, 100, 400)
+	within(t, "after a retest in which it only dipped", s.foreign.Seconds()*1000, 100, 400)
 	watch(s, &now, RoundLength, 0)
-	within(t, "once it has gone", s.Allowed().Seconds(), 0, 0)
+	within(t, "once it has gone", s.foreign.Seconds(), 0, 0)
 }
