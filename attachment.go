@@ -18,8 +18,8 @@ type Attachment struct {
 
 	// ResumeKey, if set, names the upload within its stream. Attach with the same
 	// key, even from another process, sends only what the inbox lacks, and the
-	// service gets the file once. It costs one round trip. If the content has
-	// changed since, Attach fails with ErrForked.
+	// service gets the file once. That costs one round trip, so a file of up to 64 KiB
+	// is sent whole instead. If the content has changed since, Attach fails with ErrForked.
 	ResumeKey string
 
 	// Progress, if set, is told how many bytes are saved so far.

@@ -31,6 +31,7 @@ var suite = []struct {
 	{"SourceRestoredFromBackup", Config{}, testSourceRestoredFromBackup},
 	{"RepliesBeyondTheWindow", Config{}, testRepliesBeyondTheWindow},
 	{"AttachmentResumes", Config{}, testAttachmentResumes},
+	{"ASmallAttachmentIsSentAgainWithoutAsking", Config{}, testASmallAttachmentIsSentAgainWithoutAsking},
 	{"DeletionDuringAnUpload", Config{}, testDeletionDuringAnUpload},
 	{"Quota", Config{Quota: 100_000, Capacity: 150_000}, testQuota},
 	{"Retention", Config{Retention: Duration(30 * day)}, testRetention},
@@ -245,6 +246,28 @@ func testAttachmentResumes(t *testing.T, r *rig) {
 	r.interrupt(source, file("c.pdf", content, "deleted"))
 	check(r.DeleteStream(r.ctx, source.State().ID(), Newest))
 	r.wantEmpty()
+}
+
+func testASmallAttachmentIsSentAgainWithoutAsking(t *testing.T, r *rig) {
+	source, content := r.source(), noise(message.ChunkSize)
+	check(source.Attach(r.ctx, file("a.pdf", content, "key")))
+
+	var sent atomic.Int64
+	again := r.resumeVia(source.State(), r.via(nil, func(p []byte) error {
+		sent.Add(int64(len(p)))
+		return nil
+	}))
+	check(again.Attach(r.ctx, file("a.pdf", content, "key")))
+	if sent.Load() < int64(len(content)) {
+		t.Errorf("only %d bytes were sent, so the source waited to hear what the inbox holds", sent.Load())
+	}
+	for _, changed := range [][]byte{append([]byte{^content[0]}, content[1:]...), content[1:], nil} {
+		r.wantError(again.Attach(r.ctx, file("a.pdf", changed, "key")), message.ErrRefused, message.ErrForked)
+	}
+	messages := r.all()
+	if len(messages) != 1 || !bytes.Equal(must(io.ReadAll(must(r.OpenAttachment(r.ctx, messages[0].Cursor)))), content) {
+		t.Errorf("the inbox holds %+v", messages)
+	}
 }
 
 // Chunks that are still on their way must not bring a deleted upload back.

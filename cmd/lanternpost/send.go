@@ -116,6 +116,7 @@ func (c *sendCommand) start(ctx context.Context, key *conversation.Key) (_ *conv
 // once all are reported saved. So a second run of an interrupted command sends what
 // the inbox recognises, whatever was sent in between.
 func (s source) send(ctx context.Context, text []byte, files []localFile) error {
+	accepted := false // the inbox has just accepted the conversation's state
 	if text != nil {
 		// Without turns, two commands with one text would each take the other for an interrupted run.
 		done, err := s.takeTurn(ctx, "send")
@@ -130,15 +131,15 @@ func (s source) send(ctx context.Context, text []byte, files []localFile) error 
 			fmt.Fprintln(os.Stderr, "An earlier run had delivered this text, so it was not delivered again.")
 		}
 		fmt.Println("Saved: your message.")
+		accepted = !earlier
 		if len(files) > 0 {
 			done() // other texts need not wait for an upload
 		}
 	}
-	for _, file := range files {
-		if err := s.sendFile(ctx, file); err != nil {
+	if len(files) > 0 {
+		if err := s.sendFiles(ctx, files, accepted); err != nil {
 			return err
 		}
-		fmt.Printf("Saved: %s.\n", showFile(file.name(), file.info.Size()))
 	}
 	return s.file.Update(func(c *conversation.Conversation) {
 		c.DropText(text)
@@ -164,13 +165,29 @@ func (s source) deliver(ctx context.Context, from message.State, text []byte) (r
 	return stateOf(stream), err
 }
 
-func (s source) sendFile(ctx context.Context, file localFile) error {
-	stream, _, err := s.connect(ctx, s.file.State) // first, so that a loss below is of this file alone
+// sendFiles first has the conversation's state accepted, so that a loss later is of one file alone.
+func (s source) sendFiles(ctx context.Context, files []localFile, accepted bool) (err error) {
+	var stream *lanternpost.Stream
+	if accepted {
+		stream, err = s.resume(s.file.State)
+	} else {
+		stream, _, err = s.connect(ctx, s.file.State)
+	}
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	err = s.attach(ctx, stream, file)
+	for _, file := range files {
+		if err := s.sendFile(ctx, stream, file); err != nil {
+			return err
+		}
+		fmt.Printf("Saved: %s.\n", showFile(file.name(), file.info.Size()))
+	}
+	return nil
+}
+
+func (s source) sendFile(ctx context.Context, stream *lanternpost.Stream, file localFile) error {
+	err := s.attach(ctx, stream, file)
 	if errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
 		fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
 		if err = s.file.Update(func(c *conversation.Conversation) { c.DropFile(file.Name()) }); err == nil {

@@ -17,6 +17,10 @@ const uploadWindow = 1 + 2<<20/ChunkSize
 // readAhead is how many chunks may wait for the connection. So a slow path does not fill the window.
 const readAhead = 2
 
+// resendBytes is the largest file that is sent again whole, which the inbox recognises. Asking
+// first what it holds would take as long.
+const resendBytes = ChunkSize
+
 // Attachment is a file to send. It travels as a sequence of its own: first its
 // size and name, then its chunks.
 type Attachment struct {
@@ -78,7 +82,7 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 	upload := OpenAt(s.ctx, state, s.dialAt)
 	defer func() { upload.Close() }()
 
-	if a.ResumeKey != "" {
+	if a.ResumeKey != "" && a.Size > resendBytes {
 		welcome, err := upload.Welcome(ctx)
 		if errors.As(err, new(Code)) {
 			return refused(err)
