@@ -59,7 +59,7 @@ func compare(dirs []string, simulated, picture string) error {
 	if picture == "" {
 		return nil
 	}
-	return writePicture(picture, charts)
+	return plot.WriteSVG(picture, charts)
 }
 
 // chart plots a figure over the links' rates, for each band.

@@ -93,13 +93,15 @@ func (c testnetDown) Run(ctx context.Context, logger *slog.Logger) error {
 type reportFlags struct {
 	JSON string `type:"path" placeholder:"FILE" help:"Also write the report here, as JSON."`
 	HTML string `type:"path" placeholder:"FILE" help:"Also write it here as a page, with plots."`
+	SVG  string `type:"path" placeholder:"FILE" help:"Also write the plots here, as one picture."`
 }
 
 // Validate keeps a long run from ending in a report that has nowhere to go.
 func (f reportFlags) Validate() error {
 	_, jsonErr := os.Stat(filepath.Dir(f.JSON))
 	_, htmlErr := os.Stat(filepath.Dir(f.HTML))
-	return errors.Join(jsonErr, htmlErr)
+	_, svgErr := os.Stat(filepath.Dir(f.SVG))
+	return errors.Join(jsonErr, htmlErr, svgErr)
 }
 
 type unansweredError struct{ error }
@@ -116,6 +118,9 @@ func (f reportFlags) deliver(r *report.Report, err error) error {
 	}
 	if f.HTML != "" {
 		err = errors.Join(err, r.WriteHTML(f.HTML))
+	}
+	if f.SVG != "" {
+		err = errors.Join(err, r.WriteSVG(f.SVG))
 	}
 	err = cmp.Or(err, r.Err())
 	if errors.Is(err, report.ErrUnanswered) {

@@ -23,19 +23,32 @@ pre { white-space: pre-wrap }
 </html>
 `))
 
-// WriteHTML saves the report as a page, with plots of link use by epoch and of waits, goodput, CPU and memory over time.
+// WriteHTML saves the report as a page, with its plots.
 func (r *Report) WriteHTML(path string) error {
+	var text bytes.Buffer
+	if err := page.Execute(&text, map[string]any{"Report": r, "Plots": r.plots()}); err != nil {
+		return err
+	}
+	return os.WriteFile(path, text.Bytes(), 0o644)
+}
+
+// WriteSVG saves the plots as one picture.
+func (r *Report) WriteSVG(path string) error { return plot.WriteSVG(path, r.plots()) }
+
+// plots draws link use by epoch, and waits, goodput, CPU and memory over time.
+func (r *Report) plots() []plot.Chart {
+	const longestWaitMs = 3000 // a few struck users' would flatten the rest
 	epochs := series(r.Epochs, func(e Epoch) float64 { return float64(e.Epoch) })
 	use := plot.Chart{Title: "Link use by band of Mbit/s (%)", XLabel: "epoch", X: epochs}
 	balance := plot.Chart{Title: "Each band's use over the network's", XLabel: "epoch", X: epochs}
-	for _, band := range r.Relays.Bands {
+	for _, band := range r.Relays.Bands[:len(r.Relays.Bands)-1] { // the last is all of them
 		use.Lines = append(use.Lines, plot.Line{Name: band.Name, Values: series(r.Epochs, func(e Epoch) float64 { return 100 * e.band(band.Name).Overall })})
 		balance.Lines = append(balance.Lines, plot.Line{Name: band.Name, Values: series(r.Epochs, func(e Epoch) float64 { return e.band(band.Name).OverNetwork })})
 	}
 	seconds := series(r.Timeline, func(s Step) float64 { return s.FromSecond })
-	waits := plot.Chart{Title: "Small messages' waits (ms)", XLabel: "second", X: seconds, Lines: []plot.Line{
-		{Name: "p50", Values: series(r.Timeline, func(s Step) float64 { return float64(s.P50) })},
-		{Name: "p99", Values: series(r.Timeline, func(s Step) float64 { return float64(s.P99) })},
+	waits := plot.Chart{Title: "Small messages' waits (ms, cut off at 3 s)", XLabel: "second", X: seconds, Lines: []plot.Line{
+		{Name: "p50", Values: series(r.Timeline, func(s Step) float64 { return min(float64(s.P50), longestWaitMs) })},
+		{Name: "p99", Values: series(r.Timeline, func(s Step) float64 { return min(float64(s.P99), longestWaitMs) })},
 	}}
 	goodput := plot.Chart{Title: "Goodput (Mbit/s)", XLabel: "second", X: seconds, Lines: []plot.Line{
 		{Name: "offered", Values: series(r.Timeline, func(s Step) float64 { return s.OfferedMbit })},
@@ -48,11 +61,7 @@ func (r *Report) WriteHTML(path string) error {
 	reorder := plot.Chart{Title: "Reorder memory of all relays (MB)", XLabel: "second", X: seconds, Lines: []plot.Line{
 		{Name: "sampled", Values: series(r.Timeline, func(s Step) float64 { return float64(s.Machines.Reorder) / 1e6 })},
 	}}
-	var text bytes.Buffer
-	if err := page.Execute(&text, map[string]any{"Report": r, "Plots": []plot.Chart{use, balance, waits, goodput, busy, reorder}}); err != nil {
-		return err
-	}
-	return os.WriteFile(path, text.Bytes(), 0o644)
+	return []plot.Chart{goodput, waits, use, balance, busy, reorder}
 }
 
 func series[T any](items []T, value func(T) float64) (values []float64) {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"encoding/xml"
 	"errors"
 	"os"
 	"path/filepath"
@@ -105,6 +106,10 @@ func TestAReplysWaitCountsFromItsPosting(t *testing.T) {
 	}
 	if text := string(testkit.Must(os.ReadFile(path))); !strings.Contains(text, "<svg") || strings.Contains(text, "<b>") {
 		t.Error(text)
+	}
+	testkit.Must(0, r.WriteSVG(path))
+	if err := xml.Unmarshal(testkit.Must(os.ReadFile(path)), new(struct{})); err != nil {
+		t.Error(err)
 	}
 }
 
