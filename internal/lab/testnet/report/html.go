@@ -41,7 +41,7 @@ func (r *Report) plots() []plot.Chart {
 	epochs := series(r.Epochs, func(e Epoch) float64 { return float64(e.Epoch) })
 	use := plot.Chart{Title: "Link use by band of Mbit/s (%)", XLabel: "epoch", X: epochs}
 	balance := plot.Chart{Title: "Each band's use over the network's", XLabel: "epoch", X: epochs}
-	for _, band := range r.Relays.Bands[:len(r.Relays.Bands)-1] { // the last is all of them
+	for _, band := range r.Relays.Bands[:max(len(r.Relays.Bands)-1, 0)] { // the last is all of them
 		use.Lines = append(use.Lines, plot.Line{Name: band.Name, Values: series(r.Epochs, func(e Epoch) float64 { return 100 * e.band(band.Name).Overall })})
 		balance.Lines = append(balance.Lines, plot.Line{Name: band.Name, Values: series(r.Epochs, func(e Epoch) float64 { return e.band(band.Name).OverNetwork })})
 	}
