@@ -40,9 +40,10 @@ func (s *surveyor) drill(ctx context.Context) {
 			s.sleep(ctx, wake, changed)
 			continue
 		}
+		founding := s.tracker.Current() == nil
 		counts := s.driller.Drill(ctx, d, time.Now().Add(d.Start.Sub(s.log.Now())))
-		if ctx.Err() != nil {
-			return
+		if ctx.Err() != nil || founding && s.tracker.Current() != nil { // its answers met every relay's first download
+			continue
 		}
 		s.with(func(plan *survey.Survey) { plan.RecordDrill(d, counts) })
 		s.logDrill(d, counts)

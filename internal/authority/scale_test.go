@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -87,7 +88,7 @@ func (c caller) Drill(ctx context.Context, d *survey.Drill, start time.Time) []s
 }
 
 // TestSixThousandRelays runs seven real authorities in one process, which needs 19,000 open files.
-// Each relay is a stand-in, and follows the consensus.
+// Each relay is a stand-in, and follows the consensus. Only one authority calls them, since each drill costs them 15 s of CPU.
 func TestSixThousandRelays(t *testing.T) {
 	const relays, epoch = 6000, time.Minute
 	n := newNetwork(t, 7)
@@ -99,10 +100,11 @@ func TestSixThousandRelays(t *testing.T) {
 		cfg.Bandwidth = config.Rate(*probeMbit * 1e6)
 		check(t, config.Write(path, cfg))
 		check(t, n.charter.Save(m.seat.Dir))
-		prober := probe.New(m.seat.Identity, testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))), int64(cfg.Bandwidth))
-		t.Cleanup(prober.Close)
-		m.prober = caller{n, prober}
 	}
+	last := n.members[len(n.members)-1]
+	prober := probe.New(last.seat.Identity, testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))), *probeMbit*1e6)
+	t.Cleanup(prober.Close)
+	last.prober = caller{n, prober}
 	var total int64
 	trackers := make([]*directory.Tracker, relays)
 	for n.relays = nil; len(n.relays) < relays; {
@@ -135,11 +137,13 @@ func TestSixThousandRelays(t *testing.T) {
 	n.tracker = n.follow()
 	doc := testkit.Must(n.tracker.Wait(t.Context()))
 	t.Logf("founded after %v with %d relays; %d bytes", time.Since(began), len(doc.Relays), len(doc.Encode()))
-	for i, tracker := range trackers {
-		testkit.Must(tracker.Wait(t.Context()))
-		stops[i]()
+	for lacking := trackers; len(lacking) > 0; time.Sleep(3 * time.Second) {
+		lacking = slices.DeleteFunc(lacking, func(tracker *directory.Tracker) bool { return tracker.Current() != nil })
+		t.Logf("%d relays lack it after %v", len(lacking), time.Since(began))
 	}
-	t.Logf("all relays hold it after %v", time.Since(began))
+	for _, stop := range stops {
+		stop()
+	}
 
 	for range 4 {
 		if doc.Epoch == 3 {

@@ -59,7 +59,7 @@ func newSurveyor(a *authority, hooks Hooks, bandwidth int64) *surveyor {
 	members := slices.SortedFunc(slices.Values(a.charter.memberKeys()), func(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) })
 	settings := survey.Config{
 		Bandwidth: bandwidth, Interval: a.charter.probeInterval(), ProbeLength: a.charter.probeLength(),
-		Rank: slices.Index(members, a.identity.ID()), Authorities: len(members),
+		Rank: slices.Index(members, a.identity.ID()), Authorities: len(members), FoundingRelays: a.charter.FoundingRelays,
 	}
 	s := &surveyor{authority: a, prober: hooks.Prober, amend: hooks.AmendReports}
 	s.allowance = allowance{setting: bandwidth, bandwidth: bandwidth, last: map[keys.ID]int64{}}

@@ -38,7 +38,10 @@ func (p *Prober) visit(ctx context.Context, id keys.ID, addr netip.AddrPort) (*v
 	}
 	v := &visit{prober: p, opened: make(chan struct{}), greeted: make(chan struct{}), answered: make(chan struct{}), ended: make(chan struct{})}
 	p.locked(func() {
-		v.link, err = p.endpoint.Dial(addr, key, drill.DialledPolicy)
+		err = context.Cause(ctx) // it may have waited long for the lock
+		if err == nil {
+			v.link, err = p.endpoint.Dial(addr, key, drill.DialledPolicy)
+		}
 		if err == nil {
 			v.link.Owner = v
 			v.Wake(p.endpoint.Now())

@@ -140,7 +140,7 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 		s.noteChat(d.usualChat(counts))
 	}
 	findings := d.judge(counts, s.chatCredit(), blame)
-	if s.doc == nil && s.refuteClaims(d, counts, findings) {
+	if s.doc == nil && (s.refuteClaims(d, counts, findings) || s.setAside(d, findings)) {
 		return
 	}
 	var contested float64

@@ -3,6 +3,8 @@ package survey
 import (
 	"slices"
 	"time"
+
+	"lanternpost/internal/authority/weights"
 )
 
 const (
@@ -13,6 +15,9 @@ const (
 	noisyFoundingDrills = 4
 	// Otherwise it ends once both of these have passed.
 	foundingLimit, leastFoundingDrills = 80 * time.Second, 10
+	// Sizes fall much faster than they grow, so a founding is forgiven this many spoiled drills,
+	// and measures relays that it could not list this many times more.
+	maxSpoiled, maxRetries = 2, 3
 )
 
 // founder is a relay's progress before the first document.
@@ -20,6 +25,9 @@ type founder struct {
 	firstDrill time.Time
 	founded    bool // it may be reported
 }
+
+// secondTries counts those that a founding has used.
+type secondTries struct{ spoiled, retries int }
 
 // startingSize is the most that a founder is first asked for. That is all it claims, unless claims have
 // proved false. Then it is the median, and sizes grow from there, so that no boaster is most of a drill.
@@ -72,6 +80,37 @@ func (s *Survey) refuteClaims(d *Drill, counts []Count, findings []finding) bool
 	return true
 }
 
+// setAside reports whether to ignore a drill, because most relays proved under half of their sizes.
+func (s *Survey) setAside(d *Drill, findings []finding) bool {
+	failed := 0
+	for i, f := range findings {
+		if f.strict < d.sizes[i]/2 {
+			failed++
+		}
+	}
+	if failed <= len(findings)/2 || s.spoiled == maxSpoiled {
+		return false
+	}
+	s.spoiled++
+	for _, r := range d.relays {
+		r.calls--
+	}
+	return true
+}
+
+// retryUnlisted starts again with the relays that have proved too little, if the first document needs them.
+func (s *Survey) retryUnlisted() {
+	unlisted := slices.DeleteFunc(slices.Clone(s.current), func(r *subject) bool { return s.estimate(r) >= weights.LeastCapacityKbit })
+	missing := s.config.FoundingRelays - (len(s.current) - len(unlisted))
+	if s.founding() || missing <= 0 || missing > len(unlisted) || s.retries == maxRetries {
+		return
+	}
+	s.retries++
+	for _, r := range unlisted {
+		r.capacity, r.founder = capacity{}, founder{}
+	}
+}
+
 // settleFounding lets the relays of a drill be reported, once another would be much the same.
 func (s *Survey) settleFounding(d *Drill) {
 	asked, growing := sum(d.sizes), false
@@ -99,4 +138,5 @@ func (s *Survey) settleFounding(d *Drill) {
 		late := r.calls >= leastFoundingDrills && d.Start.Sub(r.firstDrill) >= foundingLimit
 		r.founded = r.founded || still && len(r.readings) > 0 || late
 	}
+	s.retryUnlisted()
 }

@@ -27,6 +27,8 @@ type Config struct {
 	Notice time.Duration
 	// Authorities take turns by Rank, from 0, so that their probes never overlap.
 	Rank, Authorities int
+	// FoundingRelays is how many the first document needs.
+	FoundingRelays int
 }
 
 // Survey is one authority's probing. It is not safe for concurrent use.
@@ -40,6 +42,7 @@ type Survey struct {
 
 	sweeps
 	drills
+	secondTries
 
 	services serviceQueue
 	waiting  []*subject // reachable, but not in services yet
