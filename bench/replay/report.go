@@ -75,6 +75,10 @@ func (o *options) print(r *replay.Result) {
 	if o.hosts {
 		fmt.Print(r.Hosts())
 	}
+	for _, d := range r.Drills {
+		n := len(d.Readings)
+		fmt.Printf("drill at %v: votes over links: least %.2f, a tenth under %.2f, median %.2f\n", d.Start, d.Readings[0], d.Readings[n/10], d.Readings[n/2])
+	}
 	if !o.brief {
 		fmt.Print(r)
 	}

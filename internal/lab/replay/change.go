@@ -22,7 +22,8 @@ Lines:    mbit=2.5 buffer=2s policer=32KiB loss=1 (percent) burst=200ms (of each
           jitter=20ms reorder=5 (percent) mtu=1280 cut
 Machines: cpu=50us (a packet) sockbuf=200 (packets) memory=32MiB (from its next start)
           clock=-10m kill pause drain (a relay leaves in order) rebind (a client's port changes)
-Others:   tcp=4 (CUBIC flows through the line, each way) trunk=NAME (puts hosts behind one)`
+Others:   tcp=4 (CUBIC flows through the line, each way) trunk=NAME (puts hosts behind one)
+          drill=1s (an authority calls one, to start 3 s later)`
 
 // change is a parsed change.
 type change struct {

@@ -24,6 +24,7 @@ type council struct {
 	world       *world
 	members     []*host
 	authorities []consensus.Authority
+	keys        []keys.ID           // the members'
 	entries     []lanternpost.Entry // for a network file
 	params      weights.Params
 	state       weights.State
@@ -36,7 +37,7 @@ func newCouncil(w *world) *council {
 	for _, h := range w.hosts {
 		switch h.Kind {
 		case scenario.Authority:
-			c.members = append(c.members, h)
+			c.members, c.keys = append(c.members, h), append(c.keys, h.identity.ID())
 			c.authorities = append(c.authorities, consensus.Authority{ID: h.identity.ID(), Address: h.addr().String()})
 		case scenario.Destination:
 			c.params.Destinations = append(c.params.Destinations, h.machine.Addr().String()+":*")
@@ -76,12 +77,10 @@ func (c *council) publish(start time.Time, reachable func(*host) bool) error {
 		if h.Kind != scenario.Relay {
 			continue
 		}
-		bandwidth := int64(h.Mbit * 1e6)
-		in.Candidates = append(in.Candidates, weights.Candidate{
-			ID: h.identity.ID(), OnionKey: h.onion.Public, Addr: h.addr(), Bandwidth: bandwidth, WillEnter: h.Entry, WillExit: h.Exit,
-		})
+		relay := h.candidate()
+		in.Candidates = append(in.Candidates, relay)
 		if reachable(h) {
-			reports = append(reports, weights.Report{ID: h.identity.ID(), CapacityKbit: weights.Kbit(bandwidth)})
+			reports = append(reports, weights.Report{ID: relay.ID, CapacityKbit: weights.Kbit(relay.Bandwidth)})
 		}
 	}
 	for _, a := range c.authorities {
@@ -104,6 +103,10 @@ func (c *council) publish(start time.Time, reachable func(*host) bool) error {
 	}
 	c.newest, c.state = doc, state
 	return c.tracker.Offer(directory.Signed{Header: signed, Document: doc})
+}
+
+func (h *host) candidate() weights.Candidate {
+	return weights.Candidate{ID: h.identity.ID(), OnionKey: h.onion.Public, Addr: h.addr(), Bandwidth: int64(h.Mbit * 1e6), WillEnter: h.Entry, WillExit: h.Exit}
 }
 
 // serve is an authority's program.

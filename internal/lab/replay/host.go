@@ -36,8 +36,9 @@ type host struct {
 
 	ports atomic.Int32 // that a client has used
 
-	relay   atomic.Pointer[relayProcess]
-	gateway atomic.Pointer[gateway]
+	relay    atomic.Pointer[relayProcess]
+	gateway  atomic.Pointer[gateway]
+	surveyor *surveyor // once an authority has called a drill
 
 	mu               sync.Mutex
 	stop             context.CancelFunc // nil while it is dead

@@ -26,6 +26,7 @@ type meter struct {
 	mu       sync.Mutex
 	zero     time.Time
 	failures []Failure
+	drills   []Drill
 }
 
 // second is what happened in one second.
@@ -130,5 +131,5 @@ func (m *meter) take(h *host) Counts {
 func (m *meter) result(w *world) *Result {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Result{Scenario: w.scenario, Failures: slices.Clone(m.failures), Distance: w.distance(), Trace: w.network.Trace(), links: m.links, seconds: m.seconds}
+	return &Result{Scenario: w.scenario, Failures: slices.Clone(m.failures), Drills: slices.Clone(m.drills), Distance: w.distance(), Trace: w.network.Trace(), links: m.links, seconds: m.seconds}
 }

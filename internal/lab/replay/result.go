@@ -16,6 +16,7 @@ type Result struct {
 	Figures
 	Waits    []time.Duration // by send, or figures.Never
 	Failures []Failure
+	Drills   []Drill
 	// Distance is what propagation alone would make small messages wait, on their shortest legs.
 	Distance figures.Waits
 	// Goodput counts the messages that were answered by the time of the last send.

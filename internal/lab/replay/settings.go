@@ -42,6 +42,7 @@ var machineSettings = map[string]settingParser{
 		h.kill()
 		return h.start
 	}),
+	"drill": onHost(parseSpan, (*host).callDrill),
 	"drain": onHost(parseFlag, func(h *host, _ bool) func() { return h.drain() }),
 	"rebind": onHost(parseFlag, func(h *host, _ bool) func() {
 		h.rebind()
