@@ -319,3 +319,20 @@ func TestALyingAuthorityCannotSilenceARelay(t *testing.T) {
 		})
 	}
 }
+
+// Else bulk would take the part of a shared uplink that padding gives up, and a reading would be of spare capacity.
+func TestBulkPausesForMeasuringThoughTheLinkHasRoom(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(probedMbit, 1)), func(t *testing.T, n *Network) {
+		conn, request := n.dialHosted(t), probeOf(n.Nodes[0].Listed, probedMbit/10)
+		request.Length = 2 * time.Second
+		var measuring sync.WaitGroup
+		defer measuring.Wait()
+		measuring.Go(func() { _, _ = n.newProber(t).Measure(t.Context(), request) })
+		began := time.Now()
+		echo(t, conn, 300_000, nil)
+		if took := time.Since(began); took < request.Length || took > request.Length+1500*time.Millisecond {
+			t.Errorf("a quarter of a second of bulk took %v", took)
+		}
+	})
+}

@@ -27,15 +27,20 @@ const (
 	chatMemory    = 150 * time.Millisecond
 	// pairBacklog is how much of its rate may wait for one peer.
 	pairBacklog = 60 * time.Millisecond
+	// Bulk pauses this long before the start, so that padding finds its queues empty.
+	bulkLead = 100 * time.Millisecond
+	// A pair slows once its padding meets a queue of harmlessQueue, and is at leastPace by longestQueue.
+	harmlessQueue, longestQueue, leastPace = 15 * time.Millisecond, 80 * time.Millisecond, 0.2
 )
 
 // Exchange is one node's part in a drill: it sends each of its peers padding at a set rate, and
-// counts what each sends. The count leaves out the first quarter, in which the rate rises as bulk
-// makes way. Padding is sent so as to arrive from the start on, and for an eighth more than the
+// counts what each sends. Bulk pauses. The count leaves out the first quarter, in which
+// the rate rises. Padding is sent so as to arrive from the start on, and for an eighth more than the
 // length, for peers whose start is a little late.
 //
 // Nothing of a node's own stands in front of its inbound link, where chat would wait behind padding.
 // So a hello, and then each cell of padding, says what part of the set rate its sender has room for beside its chat.
+// Other queues, in a shared uplink or before a busy processor, show only as delay, for which each pair slows.
 type Exchange struct {
 	endpoint *link.Endpoint
 	start    clock.Time
@@ -44,6 +49,7 @@ type Exchange struct {
 	byLink   map[*link.Link]*flow
 	counted  func(Count)
 	ended    func()
+	hasUsers bool // it is a relay of a network that has been founded
 
 	timer     clock.Timer
 	dealtAt   clock.Time
@@ -112,6 +118,9 @@ func (x *Exchange) countEnd() clock.Time   { return x.start + x.length }
 
 // Wake implements clock.Waker.
 func (x *Exchange) Wake(now clock.Time) {
+	if now >= x.start-bulkLead && x.hasUsers {
+		x.endpoint.PauseBulk(x.countEnd())
+	}
 	if now >= x.countStart() && x.countFrom == 0 {
 		x.beginCount(now)
 	}
@@ -168,11 +177,20 @@ func (x *Exchange) deal(now clock.Time) (tick time.Duration) {
 			continue
 		}
 		if arrival := now + Trip(f.link) - x.start; arrival > 0 && arrival < x.length+x.length/8 {
-			risen := min(float64(arrival)/float64(x.length/6), 1)
-			x.send(f, risen*elapsed.Seconds(), own)
+			pace := min(float64(arrival)/float64(x.length/6), 1)
+			if x.hasUsers {
+				pace = min(pace, paceBehind(f.link.Traffic().Queue))
+			}
+			x.send(f, pace*elapsed.Seconds(), own)
 		}
 	}
 	return tick
+}
+
+// paceBehind returns the part of its rate at which a pair sends into a queue.
+func paceBehind(queue time.Duration) float64 {
+	excess := float64(queue-harmlessQueue) / float64(longestQueue-harmlessQueue)
+	return 1 - (1-leastPace)*min(max(excess, 0), 1)
 }
 
 // room returns the part of the padding that was asked for that fits in beside chat, in 255ths.

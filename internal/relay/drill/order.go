@@ -55,6 +55,7 @@ func (p *Participant) newOrder(from *caller, back *link.Link, call Call, pairs i
 	}
 	o.exchange = NewExchange(e, e.Now()+call.StartsIn, call.Length, pairs, answer, o.end)
 	o.exchange.chatRate, _ = p.chat.rates(e)
+	o.exchange.hasUsers = p.directory.Current() != nil
 	e.Timers.WakeBy(&o.timer, o, e.Now())
 	return o
 }

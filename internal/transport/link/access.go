@@ -20,6 +20,7 @@ const (
 	// A node whose packets lie unread for this long is short of CPU even for chat.
 	lateForChat  = 250 * time.Millisecond
 	strainMemory = time.Second
+	pausedGrant  = 2 << 10 // bytes a second
 )
 
 // line is one direction of what all a node's links share: its access link, and whatever lies beyond.
@@ -40,6 +41,7 @@ type access struct {
 	packets          int
 	chatCap          float64
 	chatCapUntil     clock.Time
+	bulkPausedUntil  clock.Time
 	updatedAt        clock.Time
 	strain           float64 // the recent share of the time that chat was held back
 }
@@ -78,6 +80,11 @@ func (e *Endpoint) LimitChat(rate float64, until clock.Time) {
 		e.scheduler.line = pace.Bucket{} // a line full of chat runs up a second of debt
 	}
 	e.access.chatCap, e.access.chatCapUntil = rate, until
+}
+
+// PauseBulk leaves all bulk but that of Measuring links a trickle, each way, until then.
+func (e *Endpoint) PauseBulk(until clock.Time) {
+	e.access.bulkPausedUntil = max(e.access.bulkPausedUntil, until)
 }
 
 func (a *access) chatRate(now clock.Time, l *line) float64 {
@@ -142,8 +149,9 @@ func (l *Link) count(r *report, bytes [classes]int) {
 
 func (l *Link) grants() [classes]float64 {
 	a := &l.endpoint.access
-	return [classes]float64{
-		a.intakes[Chat].Grant(&l.in.inflows[Chat], 1),
-		a.intakes[Bulk].Grant(&l.in.inflows[Bulk], l.weight(Bulk, 1)),
+	bulk := a.intakes[Bulk].Grant(&l.in.inflows[Bulk], l.weight(Bulk, 1))
+	if l.endpoint.now < a.bulkPausedUntil && !l.Measuring {
+		bulk = pausedGrant
 	}
+	return [classes]float64{a.intakes[Chat].Grant(&l.in.inflows[Chat], 1), bulk}
 }

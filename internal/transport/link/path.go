@@ -44,6 +44,8 @@ type Traffic struct {
 	Sent, Lost, Received, Missed uint64
 	// Delivered is the bytes that the peer has acknowledged, and those received.
 	Delivered, BytesIn uint64
+	// Queue is how long packets last waited on their way to the peer.
+	Queue time.Duration
 	// Limited says that cells are waiting for the link's rate, at either end.
 	Limited bool
 }
@@ -126,6 +128,7 @@ func (l *Link) endLosses() {
 func (l *Link) measure(queue time.Duration) {
 	e, p := l.endpoint, &l.path
 	if queue != pace.Unknown {
+		l.traffic.Queue = queue
 		if l.votes() {
 			e.access.out.poll.Queue(&p.voter, queue)
 		}

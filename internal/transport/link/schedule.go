@@ -147,6 +147,8 @@ func (e *Endpoint) nextLevel() (level Class, at clock.Time) {
 		return Chat, e.now + time.Microsecond
 	case ready[Measuring].Len() > 0:
 		return Measuring, min(chatAt, e.lineRoomAt())
+	case e.now < e.access.bulkPausedUntil && !e.scheduler.closed:
+		return Bulk, min(chatAt, e.access.bulkPausedUntil)
 	default:
 		return Bulk, min(chatAt, e.lineRoomAt())
 	}
