@@ -36,6 +36,7 @@ type path struct {
 	offload    offload
 	lostInARow int
 	outageAt   clock.Time
+	after      uint64 // the last packet sent the old way, which says nothing of this one (RFC 9000, section 9.4)
 }
 
 // Traffic is a link's running totals.
@@ -59,7 +60,7 @@ func (l *Link) Traffic() Traffic {
 
 // PathChanged forgets what was measured of the way to the peer, and pings it.
 func (l *Link) PathChanged() {
-	l.path, l.in.delay = path{}, clock.Floor{}
+	l.path, l.in.delay = path{after: l.out.counter}, clock.Floor{}
 	l.Ping()
 }
 
@@ -99,6 +100,13 @@ func (l *Link) delivered(size int) {
 	e.access.out.poll.Delivered(size)
 	if l.votes() {
 		e.access.out.poll.Packet(e.now, &p.voter, false)
+	}
+}
+
+// lost takes a packet that never arrived.
+func (p *path) lost(counter uint64) {
+	if counter > p.after {
+		p.lostInARow++
 	}
 }
 

@@ -143,3 +143,15 @@ func TestTheLossOfALonePacketIsCounted(t *testing.T) {
 		within(t, "the packets lost", float64(s.out.Traffic().Lost), 1, 1)
 	})
 }
+
+func TestLossesOnTheOldPathDoNotCountAgainstTheNew(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		r.from(r.server, lose)
+		r.burst(s.out, Chat, 1, ms)
+		r.setFate(delay(onTime[0]))
+		r.server.do(s.out.PathChanged)
+		r.pass(time.Second)
+		within(t, "the packets lost", float64(s.out.Traffic().Lost), 0, 0)
+	})
+}

@@ -93,7 +93,7 @@ func (l *Link) onReport(r *report, newest bool) {
 		if r.acks(p.counter, largest) {
 			lateSince = p.at
 		} else {
-			l.path.lostInARow++
+			l.path.lost(p.counter)
 		}
 		p.counter = 0
 	}
@@ -144,7 +144,7 @@ func (l *Link) settle() {
 				return
 			}
 			rep.lastLost, rep.newestLost = p.counter, p.counter
-			l.path.lostInARow++
+			l.path.lost(p.counter)
 			l.path.offload.lost(p.inTrain)
 			l.resend(p)
 		} else {
