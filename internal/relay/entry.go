@@ -70,7 +70,7 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 		return true
 	}
 	if !known {
-		circuit = &entryCircuit{client: from, id: c.Circuit, fan: fan.Fan{Cells: &r.endpoint.Cells}}
+		circuit = &entryCircuit{client: from, id: c.Circuit, fan: fan.Fan{Endpoint: r.endpoint}}
 		from.hops[c.Circuit] = circuit
 		r.stats.EntryCircuits++
 	}
@@ -107,7 +107,7 @@ func (e *entryCircuit) receive(_ *peer, c *cell.Cell) bool {
 	r.stats.EntryCells++
 	e.renewedAt, c.Route = now, split.Route(c.Strip(split.RouteSize))
 	size := c.Len() * split.Route(c.Route).Copies()
-	c.Bulk = c.Bulk || !e.client.meter.Chat(now, size/chatCircuitsPerClient)
+	c.Bulk = c.Bulk || !e.client.meter.Chat(now, r.endpoint.Bandwidth()/chatCircuitsPerClient, size/chatCircuitsPerClient)
 	if !e.fan.Send(c, cells.Allowance()) {
 		r.stats.Drops.QueueFull++
 	}

@@ -109,7 +109,8 @@ func (r *Relay) startExit(j *onion.Join) bool {
 		opener: onion.NewOpener(keys.Forward), sealer: onion.NewSealer(keys.Backward),
 	}
 	x.Init(r.endpoint, &r.memory, x)
-	x.fan = fan.Fan{Cells: &r.endpoint.Cells, Source: x}
+	x.Stream.Answers = true
+	x.fan = fan.Fan{Endpoint: r.endpoint, Source: x}
 	r.streams++
 	r.exits[x.tag] = x
 	if verdict.Early {

@@ -200,7 +200,7 @@ func (c *carrier) OnUpdate(now clock.Time) clock.Time {
 	if c.waitingSince == 0 && c.Stream.InFlight() > 0 {
 		c.waitingSince = now
 	}
-	if c.surveyFrom != 0 && now >= c.surveyFrom && c.Stream.InFlight() > 0 {
+	if c.surveyFrom != 0 && (now >= c.surveyFrom && c.Stream.InFlight() > 0 || c.Stream.Far()) {
 		c.pingAt = min(c.pingAt, now+surveyDelay)
 		conn.reviewBy(c.pingAt)
 	}

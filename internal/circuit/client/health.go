@@ -23,6 +23,7 @@ const (
 	// renewal is the least time between pings of an idle circuit, which renew its leases.
 	renewal = 2 * time.Minute
 	// New legs are timed if the circuit is still in use this long after they joined, and as long after that use.
+	// A far circuit does not wait for use.
 	surveyDelay  = time.Second
 	reviewPeriod = 200 * time.Millisecond
 )

@@ -56,7 +56,7 @@ func (l *leg) strike(now clock.Time) {
 		l.strikes = 0
 	}
 	l.penaltyEnds, l.justStruck = now+firstPenalty<<l.strikes, true
-	l.strikes = min(l.strikes+1, maxStrikes)
+	l.strikes, l.suspectSince = min(l.strikes+1, maxStrikes), cmp.Or(l.suspectSince, now)
 }
 
 // surveySize returns the least size of a frame that times every leg.

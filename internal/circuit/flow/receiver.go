@@ -24,6 +24,7 @@ type receiver struct {
 	end              uint32 // the cell after the last one, if ending is set
 	ending           bool
 	bulk             bool // the class of the last cell that came in order
+	slot             int  // of the last frame
 	advancedAt       clock.Time
 	ackBy            clock.Time
 	unacked          int

@@ -10,16 +10,20 @@ import (
 )
 
 const (
-	// Legs this close to the quickest count as equally near.
-	nearby = 12 * time.Millisecond
+	// Legs this close to the quickest count as equally near. A stream whose round trip
+	// is over farTrip has the network's longest waits, so it allows less.
+	nearby, nearbyIfFar, farTrip = 12 * time.Millisecond, 4 * time.Millisecond, 300 * time.Millisecond
 	// A leg this far behind the best one gets half its share, and at thrice that an eighth.
 	lagging = 200 * time.Millisecond
 	// These rank a leg behind any real delay.
 	penalised, untimed, suspected = 1 << 59, 1 << 60, 1 << 61
 )
 
-// chatShares divide chat among the near legs. They follow the tiers' capacity, and lean to the slow ones.
-var chatShares = [split.Legs]int{5, 5, 6, 7}
+// chatShares divide chat among the near legs. They lean to the slow tiers, which far and busy streams leave alone.
+var chatShares = [split.Legs]int{8, 5, 4, 4}
+
+// Far reports whether the stream's messages are among the slowest for their distance alone.
+func (s *Stream) Far() bool { return s.legs.roundTrip-s.legs.queue > farTrip }
 
 // arrivals returns when a cell would arrive by each leg, and the shortest queue of a usable one.
 func (ls *legs) arrivals(now clock.Time) (arrival [split.Legs]time.Duration, leastQueue time.Duration) {
@@ -44,34 +48,60 @@ func (ls *legs) arrivals(now clock.Time) (arrival [split.Legs]time.Duration, lea
 	return arrival, leastQueue
 }
 
-// route ranks the legs by when a cell would arrive. Chat takes the near ones in turn, and a
-// busy conversation's bulk keeps to them, since a stream waits for the slowest leg that it uses.
-func (s *Stream) route(now clock.Time, bulk bool, copies int) split.Route {
+// route ranks the legs by when a cell would arrive, and chat takes one of the near ones.
+func (s *Stream) route(now clock.Time, bulk, everyLeg bool) split.Route {
 	ls := &s.legs
 	arrival, leastQueue := ls.arrivals(now)
-	quickest, advice := slices.Min(arrival[:]), split.Advice{Copies: copies}
-	var shares [split.Legs]int
+	advice := split.Advice{Copies: 1}
 	for slot := range ls.each {
 		advice.Rank[slot], advice.Ceilings[slot] = slot, ceiling(arrival[slot], ls.each[slot].queueAt(now)-leastQueue)
-		if arrival[slot] <= quickest+nearby {
-			shares[slot] = chatShares[slot]
-			advice.Preferred++
+		if !bulk && now < ls.each[slot].penaltyEnds { // so that the relay does not turn to it either
+			advice.Ceilings[slot] = min(advice.Ceilings[slot], split.Half)
 		}
 	}
-	if !bulk {
-		turn := ls.splitter.Peek(shares)
-		ls.splitter.Deal(shares, turn)
-		arrival[turn] = quickest - 1
-	}
-	if !s.send.conversing {
-		advice.Preferred, advice.Backlog = split.Legs, s.transferBacklog()
-	}
-	if ls.roundTrip == 0 && copies == 1 && (quickest >= untimed || s.send.timeouts > 0) {
-		// There is nothing to rank by, so the relay chooses. If that has failed, the cell takes every leg.
-		advice.Copies = min(s.send.timeouts, 1) * split.Legs
+	switch quickest := slices.Min(arrival[:]); {
+	case everyLeg:
+		advice.Copies = split.Legs
+	case bulk && !s.send.modest:
+		advice.Backlog = s.transferBacklog()
+	case bulk: // a stream waits for the slowest leg that it uses
+		for _, at := range arrival {
+			if at <= quickest+nearby {
+				advice.Preferred++
+			}
+		}
+	default:
+		arrival[s.chatLeg(arrival, quickest)] = quickest - 1
+		if ls.roundTrip == 0 && quickest >= untimed { // there is nothing to rank by, so the relay chooses
+			advice.Copies = 0
+		}
 	}
 	slices.SortStableFunc(advice.Rank[:], func(a, b int) int { return cmp.Compare(arrival[a], arrival[b]) })
 	return advice.Route()
+}
+
+// chatLeg takes the near legs in turn. But slow middles queue and lose more, which a far stream
+// cannot afford and which holds up many of a busy one's messages, so those take the fastest tier's.
+func (s *Stream) chatLeg(arrival [split.Legs]time.Duration, quickest time.Duration) (turn int) {
+	ls, slack := &s.legs, nearby
+	if s.Far() {
+		slack = nearbyIfFar
+	}
+	var shares [split.Legs]int
+	for slot := range shares {
+		if arrival[slot] <= quickest+slack {
+			shares[slot], turn = chatShares[slot], slot
+		}
+	}
+	switch {
+	case s.send.busy || quickest >= untimed:
+	case s.Answers && shares[s.recv.slot] > 0:
+		turn = s.recv.slot
+	case !s.Far():
+		turn = ls.splitter.Peek(shares)
+		ls.splitter.Deal(shares, turn)
+	}
+	return turn
 }
 
 // transferBacklog is how long a transfer's cells may wait at a slow leg. A window leaves in a burst, and

@@ -32,17 +32,28 @@ func TestUntimedChatTakesOneLeg(t *testing.T) {
 	}
 }
 
-func TestChatTakesTheNearLegsInTurn(t *testing.T) {
-	var s Stream
-	for slot, ms := range [split.Legs]int{30, 20, 90, 25} {
-		s.legs.each[slot].floor.Add(time.Second, time.Duration(ms)*time.Millisecond, legSpan)
-	}
-	var turns [split.Legs]int
-	for range 170 {
-		turns[s.route(time.Second, false, 1).Rank(0)]++
-	}
-	if turns != [split.Legs]int{50, 50, 0, 70} {
-		t.Errorf("the legs had %v turns", turns)
+func TestChatTakesTheNearLegs(t *testing.T) {
+	for name, test := range map[string]struct {
+		roundTrip     time.Duration
+		busy, answers bool
+		want          [split.Legs]int
+	}{
+		"in turn":               {100 * time.Millisecond, false, false, [split.Legs]int{80, 50, 0, 40}},
+		"the fastest tier's":    {100 * time.Millisecond, true, false, [split.Legs]int{0, 0, 0, 170}},
+		"the peer's":            {100 * time.Millisecond, false, true, [split.Legs]int{170, 0, 0, 0}},
+		"only the very nearest": {500 * time.Millisecond, false, false, [split.Legs]int{0, 170, 0, 0}},
+	} {
+		s := Stream{Answers: test.answers, legs: legs{roundTrip: test.roundTrip}, send: sender{busy: test.busy}}
+		for slot, ms := range [split.Legs]int{22, 20, 90, 30} {
+			s.legs.each[slot].floor.Add(time.Second, time.Duration(ms)*time.Millisecond, legSpan)
+		}
+		var turns [split.Legs]int
+		for range 170 {
+			turns[s.route(time.Second, false, false).Rank(0)]++
+		}
+		if turns != test.want {
+			t.Errorf("%s: the legs had %v turns", name, turns)
+		}
 	}
 }
 

@@ -11,14 +11,13 @@ import (
 )
 
 const (
-	// A stream is chat while its writes stay within this rate and burst. Both are
-	// under the limits that relays enforce, which also cover copies and padding.
-	chatRate, chatBurst = 32 << 10, 16 << 10
-	// Beyond that it is bulk, but within these it is a busy conversation and no transfer.
-	conversationRate, conversationBurst = 400 << 10, 32 << 10
-	maxUnsent                           = 64 // cells
-	transferPause                       = 2 * time.Second
-	// A bulk cell that is not full waits this long for more.
+	// A stream is chat while its writes stay within this rate and burst, though a slow relay allows less.
+	chatRate, chatBurst = 640 << 10, 32 << 10
+	// It is busy beyond this rate, and a transfer once it has written this much in a run.
+	busyRate, transferRun = 32 << 10, 16 << 10
+	maxUnsent             = 64 // cells
+	transferPause         = 2 * time.Second
+	// A busy stream's cell that is not full waits this long for more.
 	flushDelay = 4 * time.Millisecond
 	// While bulk is queued, one cell in scoutGap goes as chat, to time the lines without the relays' backlog.
 	scoutGap = 32
@@ -34,18 +33,19 @@ type segment struct {
 }
 
 type sender struct {
-	segments           deque.Deque[segment] // from first on: sent ones, then unsent ones
-	first              uint32
-	sent               int
-	lost               int    // segments marked for resending
-	limit              uint32 // the end of the peer's credit
-	peer               ack    // the newest
-	window             window
-	chat, conversation pace.Bucket
-	conversing         bool
-	run                int // bytes
-	wroteAt            clock.Time
-	closed             bool
+	segments    deque.Deque[segment] // from first on: sent ones, then unsent ones
+	first       uint32
+	sent        int
+	lost        int    // segments marked for resending
+	limit       uint32 // the end of the peer's credit
+	peer        ack    // the newest
+	window      window
+	chat, light pace.Bucket
+	modest      bool // within the rate of chat
+	busy        bool
+	run         int // bytes
+	wroteAt     clock.Time
+	closed      bool
 
 	progressAt clock.Time // when first moved, or the timer last ran out
 	lostBefore clock.Time // what was sent earlier and has not arrived is lost
@@ -67,17 +67,18 @@ func (s *Stream) Writable() int {
 // Write takes what it has room for, and returns how much.
 func (s *Stream) Write(now clock.Time, p []byte) int {
 	snd := &s.send
-	tokens := snd.chat.Refill(now, chatRate, chatBurst)
 	// A backlog, or a run of writes that each fill a cell, is a transfer however slowly it has to go.
 	snd.run += len(p)
 	if len(p) < MaxSegment || now-snd.wroteAt > transferPause {
 		snd.run = len(p)
 	}
-	bulk := float64(len(p)) > tokens || max(snd.run, snd.unsent()*MaxSegment) > chatBurst
-	snd.conversing = float64(len(p)) <= snd.conversation.Refill(now, conversationRate, conversationBurst)
+	snd.modest = float64(len(p)) <= snd.chat.Refill(now, chatRate, chatBurst)
+	bulk := !snd.modest || max(snd.run, snd.unsent()*MaxSegment) > transferRun
 	p = p[:min(len(p), s.Writable())]
-	snd.conversation.Take(len(p))
-	snd.chat.Take(min(len(p), int(tokens)+chatBurst/2))
+	snd.chat.Take(len(p))
+	tokens := snd.light.Refill(now, busyRate, transferRun)
+	snd.busy = bulk || float64(len(p)) > tokens || snd.busy && tokens < transferRun/2
+	snd.light.Take(min(len(p), int(tokens)+transferRun/2))
 	snd.wroteAt = now
 	for rest := p; len(rest) > 0; {
 		if snd.unsent() == 0 || snd.back().data.Len() == MaxSegment || snd.back().tries > 0 {
@@ -119,9 +120,9 @@ func (s *Stream) Rewind() {
 	s.send.sent, s.send.lost, s.send.timeouts = 0, 0, 0
 }
 
-// flushAt is when a last bulk cell that is not full stops waiting for more.
+// flushAt is when a busy stream's last cell that is not full stops waiting for more.
 func (s *sender) flushAt() clock.Time {
-	if s.unsent() != 1 || !s.back().bulk || s.back().data.Len() == MaxSegment {
+	if s.unsent() != 1 || !s.busy || s.back().last || s.back().data.Len() == MaxSegment {
 		return 0
 	}
 	return clock.Lazy(s.wroteAt + flushDelay)
@@ -245,6 +246,7 @@ func (s *Stream) checkTimeout(now clock.Time) {
 		} else if oldest.sentAt < snd.lostBefore && !s.jammed(now) {
 			lost = sackCells
 		}
+		s.survey = s.survey || snd.timeouts > 1 && !s.jammed(now) || s.legs.roundTrip == 0 // the ranking has failed, or there is none
 		s.blameLegs(now, oldest)
 		snd.window.halve(snd.sent)
 		snd.lostBefore, snd.peer.sack[0] = now-s.firstTimeout()*3/4, snd.peer.sack[0]&^1

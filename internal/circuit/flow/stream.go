@@ -27,6 +27,9 @@ type Memory struct {
 
 // Stream is one end of a circuit's byte stream.
 type Stream struct {
+	// Answers is set at one end. Its chat returns by the leg that has just worked, on whose links it carries the acknowledgements.
+	Answers bool
+
 	memory *Memory
 	began  clock.Time
 	send   sender
@@ -61,7 +64,7 @@ func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) boo
 		s.timeLeg(now, &f, slot, first, s.recv.bulk && !c.Bulk)
 	}
 	if ok && first {
-		ok = s.accept(now, &f)
+		ok, s.recv.slot = s.accept(now, &f), slot
 		if ok && f.flags&hasData != 0 && s.store(now, &f, c) {
 			return true
 		}
@@ -130,50 +133,45 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	s.checkTimeout(now)
 	f := frame{stamp: s.stamp(now)}
 	segment, bulk := s.nextSegment(now, room, &f)
-	switch {
-	case s.ping && now >= s.pingAt:
-		f.flags |= isPing
-	case s.survey:
-		f.flags |= isSurvey
-	}
-	everyLeg, copies := f.flags&(isPing|isSurvey) != 0, 1
-	wanted := everyLeg || s.recv.ackBy != clock.Never || s.recv.timed != 0
-	switch {
-	case bulk || segment != nil && (everyLeg && s.legs.roundTrip != 0 || padded(f.size()+s.recv.ackSize()) > padded(f.size())):
-		f.flags &^= isPing | isSurvey // they and the acknowledgement follow in a cell of their own
-		everyLeg = false
-	case segment == nil && !everyLeg && now < s.recv.ackBy:
+	everyLeg := (segment == nil || !bulk && s.survey) && s.addSurvey(now, &f)
+	if segment == nil && !everyLeg && now < s.recv.ackBy {
 		return nil
-	case wanted:
+	}
+	wanted := everyLeg || s.recv.ackBy != clock.Never || s.recv.timed != 0
+	if wanted && !bulk && padded(f.size()+s.recv.ackSize()) == padded(f.size()) {
 		s.acknowledge(&f)
-		s.survey = false
-		if f.flags&isPing != 0 {
-			s.ping = false
-			s.pingAt = max(s.pingAt, now-2*time.Second) + s.pingCost(now)
-		}
 	}
 	if s.askedAt == 0 && f.flags&(hasData|isPing) != 0 {
 		s.askedAt = now
 	}
-	if everyLeg {
-		copies = split.Legs
-		if s.send.timeouts == 0 { // the path works, so the doubt is about a leg
-			f.leastSize, s.legs.tested = max(f.leastSize, s.legs.surveySize()), true
-		}
-	}
-	if segment != nil && !bulk && f.seq == s.send.first && s.send.timeouts > 2 { // the ranking of the legs has failed
-		copies = split.Legs
-	}
-	c := s.emit(now, &f, bulk, copies)
+	c := s.emit(now, &f, bulk, everyLeg)
 	if segment != nil {
 		segment.route = c.Route
 	}
 	return c
 }
 
-func (s *Stream) emit(now clock.Time, f *frame, bulk bool, copies int) *cell.Cell {
+// addSurvey makes f a ping or a survey if one is due. Only such a frame takes every leg.
+func (s *Stream) addSurvey(now clock.Time, f *frame) bool {
+	switch {
+	case s.ping && now >= s.pingAt:
+		f.flags |= isPing
+		s.ping, s.pingAt = false, max(s.pingAt, now-2*time.Second)+s.pingCost(now)
+	case s.survey:
+		f.flags |= isSurvey
+	default:
+		return false
+	}
+	s.survey = false
+	if s.send.timeouts == 0 { // the path works, so the doubt is about a leg
+		f.leastSize, s.legs.tested = max(f.leastSize, s.legs.surveySize()), true
+	}
+	return true
+}
+
+func (s *Stream) emit(now clock.Time, f *frame, bulk, everyLeg bool) *cell.Cell {
 	c := s.memory.Cells.New(cell.Data, 0)
-	c.Bulk, c.Route = bulk, s.route(now, bulk, copies)
+	c.Bulk, c.Route = bulk, s.route(now, bulk, everyLeg)
 	f.encode(c)
 	return c
 }
@@ -207,7 +205,7 @@ func (s *Stream) Ping() { s.ping = true }
 func (s *Stream) Farewell(now clock.Time, why reason.Code) *cell.Cell {
 	f := frame{flags: isClose, stamp: s.stamp(now), code: why}
 	s.acknowledge(&f)
-	return s.emit(now, &f, false, split.Legs)
+	return s.emit(now, &f, false, true)
 }
 
 // ClosedBy returns the reason in the peer's Farewell, or None.

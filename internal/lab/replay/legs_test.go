@@ -36,11 +36,17 @@ func TestChatSharesTheNearLegs(t *testing.T) {
 	within(t, "the p99 over distance", float64(r.Small.P99/r.Distance.P99), 1, 1.1)
 }
 
-// It writes too much to count as chat.
 func TestBusyConversationKeepsToTheNearLegs(t *testing.T) {
 	busy := Flow{Bytes: 1000, Gap: 10 * time.Millisecond, To: 30 * time.Second}
 	r := Play(t, Config{Scenario: withFarMiddles(Small{}.With(busy), "middle2", "middle3")})
 	within(t, "the p90 beyond distance", float64(r.Small.P90-r.Distance.P90), 0, 50)
+}
+
+func TestBusyConversationGoesAheadOfTransfers(t *testing.T) {
+	const end = 10 * time.Second
+	busy := Flow{Bytes: 1000, Gap: 5 * time.Millisecond, To: end}
+	r := Play(t, Config{Scenario: Small{}.With(busy, Uploads(20, 20, end)), Drain: 2 * time.Second})
+	within(t, "the p90 beyond distance", float64(r.Small.P90-r.Distance.P90), 0, 250)
 }
 
 func TestFirstFlightTakesTheNearestMiddleAlone(t *testing.T) {

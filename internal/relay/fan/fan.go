@@ -10,6 +10,7 @@ import (
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
+	"lanternpost/internal/transport/pace"
 )
 
 // Bulk is bound to a leg late, so that a leg that falls behind its share leaves the rest to the
@@ -24,6 +25,7 @@ type Leg struct {
 	// Shared, if set, is a queue of the link in which the leg's chat waits with that of others.
 	Shared *link.Queue
 	queue  link.Queue
+	chat   pace.Bucket
 }
 
 // weight is the leg's part of the turns while it has room. A slow relay is often full, so it
@@ -39,9 +41,17 @@ func (l *Leg) full(backlog time.Duration) bool {
 	return l.Link.Held() && cells >= leastHeld && (cells >= mostHeld || l.Link.Backlog(&l.queue) > backlog)
 }
 
+// crowded reports whether chat should pass the leg by. A slow middle has few circuits, so one
+// could fill it long before the sender heard of that.
+func (l *Leg) crowded(now clock.Time) bool {
+	const part, burst = 1.0 / 8, 20 * time.Millisecond // of the middle's line
+	line := float64(l.Link.Capacity) / 8
+	return l.chat.Refill(now, part*line, line*burst.Seconds()) <= 0 || l.Link.HoldsChat()
+}
+
 // Fan sends one circuit's cells on its legs.
 type Fan struct {
-	Cells *cell.Pool
+	Endpoint *link.Endpoint
 	// Source, if set, is called when the Fan has room for bulk.
 	Source   interface{ Refill() }
 	legs     [split.Legs]*Leg
@@ -67,7 +77,7 @@ func (f *Fan) Set(slot int, leg *Leg) {
 // Clear discards the waiting cells and forgets the Source.
 func (f *Fan) Clear() {
 	f.Source = nil
-	f.Cells.FreeAll(&f.waiting)
+	f.Endpoint.Cells.FreeAll(&f.waiting)
 }
 
 // Waiting returns the number of bulk cells that have no leg yet.
@@ -80,7 +90,7 @@ func (f *Fan) Send(c *cell.Cell, limit int) bool {
 		return true
 	}
 	if f.waiting.Len() >= limit {
-		f.Cells.Free(c)
+		f.Endpoint.Cells.Free(c)
 		return false
 	}
 	f.waiting.Push(c)
@@ -88,7 +98,7 @@ func (f *Fan) Send(c *cell.Cell, limit int) bool {
 	return true
 }
 
-// sendChat uses the quickest legs, of those that answer if any does.
+// sendChat uses the first legs in rank, of those that answer if any does.
 // It declines a cell that must go as bulk.
 func (f *Fan) sendChat(c *cell.Cell) bool {
 	route, answering := split.Route(c.Route), f.Answering()
@@ -107,16 +117,18 @@ func (f *Fan) sendChat(c *cell.Cell) bool {
 	for i := n - 1; i >= 0; i-- {
 		twin := c
 		if i > 0 {
-			twin = f.Cells.Clone(c)
+			twin = f.Endpoint.Cells.Clone(c)
 			twin.Route = split.Route{} // only the first copy moves
 		}
+		chosen[i].chat.Take(twin.WireSize())
 		twin.Circuit = chosen[i].Circuit
 		chosen[i].Link.SendChat(cmp.Or(chosen[i].Shared, &chosen[i].queue), twin)
 	}
 	return true
 }
 
-// rank is the sender's, or else by nearness to this relay: a middle close to either end adds little to a path.
+// rank is the sender's, but a crowded leg yields the first place to one that is in good order.
+// Without a rank it goes by nearness to this relay: a middle close to either end adds little to a path.
 func (f *Fan) rank(route split.Route) (slots [split.Legs]int) {
 	for place := range slots {
 		slots[place] = route.Rank(place)
@@ -129,6 +141,14 @@ func (f *Fan) rank(route split.Route) (slots [split.Legs]int) {
 	}
 	if !route.Ranked() {
 		slices.SortStableFunc(slots[:], func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
+		return slots
+	}
+	for place, slot := range slots {
+		leg := f.legs[slot]
+		if leg != nil && leg.Link.Silence() == 0 && route.Ceiling(slot) == split.Full && !leg.crowded(f.Endpoint.Now()) {
+			slots[0], slots[place] = slot, slots[0]
+			break
+		}
 	}
 	return slots
 }
@@ -148,7 +168,7 @@ func (f *Fan) Rescue(stuck *cell.Cell) (copied bool) {
 	if stuck.Route == (split.Route{}) || !f.Answering() {
 		return false
 	}
-	c := f.Cells.Clone(stuck)
+	c := f.Endpoint.Cells.Clone(stuck)
 	stuck.Route = split.Route{}
 	if c.Bulk || !f.sendChat(c) {
 		f.waiting.PushFront(c)

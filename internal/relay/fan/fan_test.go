@@ -46,7 +46,7 @@ func fanOut(t *testing.T, mbit [split.Legs]int64) (entry *host, middles [split.L
 	start := func(mbit int64) *host {
 		h := &host{socket: wire.Listen(wire.NewAddr()), arrived: map[uint32]bool{}}
 		h.Endpoint = link.NewEndpoint(link.Config{Socket: h.socket, Handler: h, Key: &key, Bandwidth: mbit * 1e6, Memory: 1 << 30})
-		h.fan.Cells = &h.Cells
+		h.fan.Endpoint = h.Endpoint
 		go func() { _ = h.Run() }()
 		t.Cleanup(func() { _ = h.Close() })
 		return h
@@ -81,8 +81,10 @@ func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
 		"bulk on preferred legs":    {fast, split.Advice{Rank: rank, Ceilings: full, Preferred: 2, Backlog: time.Second}.Route(), false, nil, [split.Legs]float64{.35, 0, .65, 0}},
 		"bulk past a preferred leg": {[split.Legs]int64{1000, 1000, 2, 1000}, split.Advice{Rank: rank, Ceilings: full, Preferred: 1}.Route(), false, nil, [split.Legs]float64{.97, 0, .03, 0}},
 		"chat on the quickest":      {fast, route(rank, full, 1), true, nil, [split.Legs]float64{0, 0, 1, 0}},
-		"chat on two":               {fast, route(rank, full, 2), true, nil, [split.Legs]float64{1, 0, 1, 0}},
-		"chat past dead legs":       {fast, route(rank, full, 1), true, []int{2, 0}, [split.Legs]float64{0, 1, 0, 0}},
+		// An eighth of 1 Mbit/s is 0.7 of these cells.
+		"chat past a crowded leg": {[split.Legs]int64{1000, 1000, 1, 1000}, route(rank, full, 1), true, nil, [split.Legs]float64{.3, 0, .7, 0}},
+		"chat on two":             {fast, route(rank, full, 2), true, nil, [split.Legs]float64{1, 0, 1, 0}},
+		"chat past dead legs":     {fast, route(rank, full, 1), true, []int{2, 0}, [split.Legs]float64{0, 1, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -30,7 +30,7 @@ func (e *Endpoint) ExternalTurn() int { return pace.WholeCircuit * e.quantum(Bul
 // It releases the lock meanwhile.
 func (e *Endpoint) SendExternal(x *External, size, acks int, bulk bool) {
 	level := Bulk
-	if !bulk && x.meter.Chat(e.now, size) {
+	if !bulk && x.meter.Chat(e.now, e.Bandwidth(), size) {
 		level = Chat
 	}
 	x.waiting, x.served.L = size, e
@@ -75,7 +75,7 @@ func (e *Endpoint) ReceivedExternal(x *External, size, acks int) (grant float64,
 		wait = onGrid(due, paceGrid) - e.now
 	}
 	x.held = wait > 0 || x.held && !wasFull
-	if !x.held && x.inflow.Rate() == 0 && x.inMeter.Chat(e.now, size) {
+	if !x.held && x.inflow.Rate() == 0 && x.inMeter.Chat(e.now, 0, size) {
 		e.countExternalChat(size)
 	} else {
 		bulk.Count(e.now, &x.inflow, size, pace.WholeCircuit, x.held)

@@ -35,10 +35,17 @@ func (l *Link) Backlog(q *Queue) time.Duration {
 }
 
 // TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its
-// sender marked it as chat, while its circuit keeps within a small rate.
+// sender marked it as chat, while its circuit keeps within a part of what the path carries.
 func (l *Link) TakesAsChat(q *Queue, c *cell.Cell) bool {
-	return !c.Bulk && q.meter.Chat(l.endpoint.now, c.Len())
+	line := min(l.endpoint.Bandwidth(), l.carried(Chat))
+	if l.Capacity > 0 {
+		line = min(line, float64(l.Capacity)/8)
+	}
+	return !c.Bulk && q.meter.Chat(l.endpoint.now, line, c.Len())
 }
+
+// HoldsChat reports whether chat must wait for this link, rather than for the node.
+func (l *Link) HoldsChat() bool { return l.out.held[Chat] && l.out.front(Chat) != nil }
 
 // Cancel empties q and hands back its bulk. Its chat is still sent, since it may say why the circuit has ended.
 func (q *Queue) Cancel() (bulk cell.FIFO) {

@@ -42,13 +42,13 @@ func (b *Bucket) Reaches(level, rate float64) clock.Time {
 	return b.at + time.Duration((level-b.tokens)/rate*float64(time.Second)) + time.Microsecond
 }
 
-// A circuit is sparse, in one direction, only while it stays within this rate and burst.
-const sparseRate, sparseBurst = 40 << 10, 48 << 10
+// A circuit is sparse, in one direction, only while it stays within this rate and burst, or this part of its line.
+const sparseRate, sparseBurst, sparsePart = 40 << 10, 48 << 10, 0.25
 
 // Meter tells whether a circuit is sparse enough to go ahead of others.
 type Meter struct{ bucket Bucket }
 
-// Chat reports whether n more bytes may go ahead of bulk.
-func (m *Meter) Chat(now clock.Time, n int) bool {
-	return m.bucket.Allow(now, sparseRate, sparseBurst, n)
+// Chat reports whether n more bytes may go ahead of bulk, on a line of the given rate.
+func (m *Meter) Chat(now clock.Time, line float64, n int) bool {
+	return m.bucket.Allow(now, max(sparseRate, sparsePart*line), sparseBurst, n)
 }

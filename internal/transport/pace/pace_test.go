@@ -43,17 +43,31 @@ func TestMeterTellsChatFromBulk(t *testing.T) {
 	var chat, bulk Meter
 	ahead := 0
 	for now := time.Second; now < time.Minute; now += 100 * time.Millisecond {
-		if !chat.Chat(now, 500) {
+		if !chat.Chat(now, 0, 500) {
 			t.Fatal("chat was demoted")
 		}
 		for range 100 {
-			if bulk.Chat(now, 1300) {
+			if bulk.Chat(now, 0, 1300) {
 				ahead++
 			}
 		}
 	}
 	if ahead > 590*100/10 {
 		t.Errorf("%d cells of a 10 Mbit/s transfer went ahead", ahead)
+	}
+}
+
+func TestMeterAllowsAQuarterOfAFastLine(t *testing.T) {
+	const line, length = 10e6, 10 * time.Second
+	var m Meter
+	ahead := 0.0
+	for now := time.Second; now < time.Second+length; now += time.Millisecond {
+		for m.Chat(now, line, 1000) {
+			ahead += 1000
+		}
+	}
+	if part := ahead / line / length.Seconds(); part < 0.24 || part > 0.26 {
+		t.Errorf("%.2f of the line went ahead", part)
 	}
 }
 
