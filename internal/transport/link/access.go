@@ -13,10 +13,6 @@ const (
 	InboundShare, outboundShare = 0.99, 0.99
 	// mostChat leaves bulk enough to keep its circuits alive.
 	mostChat = 0.9
-	// sharedQueue is the queue that a node lets stand in a line that all its peers share.
-	sharedQueue = 15 * time.Millisecond
-	// unknownBandwidth is where a node without a setting starts. Its links start slower.
-	unknownBandwidth = 1e9
 	// A node whose packets lie unread for this long is short of CPU even for chat.
 	lateForChat  = 250 * time.Millisecond
 	strainMemory = time.Second
@@ -49,12 +45,10 @@ type access struct {
 // SetBandwidth sets the access link's rate in bits a second. Zero means unknown.
 func (e *Endpoint) SetBandwidth(bits int64) {
 	a := &e.access
-	a.bandwidth = float64(bits) / 8
-	if bits == 0 {
-		a.bandwidth = unknownBandwidth / 8
-	}
-	a.out.Reset(a.bandwidth, bits > 0, sharedQueue)
-	a.in.Reset(a.bandwidth, bits > 0, sharedQueue)
+	limits := pace.NodeLimits(float64(bits) / 8)
+	a.bandwidth = limits.Start
+	a.out.Reset(limits)
+	a.in.Reset(limits)
 }
 
 // Bandwidth returns the access link's rate, in bytes a second.

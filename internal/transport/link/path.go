@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// pathQueue is the queue that a link lets stand. It is longer than sharedQueue, so that
+	// pathQueue is the queue that a link lets stand. It is longer than a node's, so that
 	// where many links meet one bottleneck, their node acts first and shares it fairly.
 	// A client's is longer still, since radio links jitter.
 	pathQueue, clientQueue = 30 * time.Millisecond, 55 * time.Millisecond
@@ -77,7 +77,7 @@ func (l *Link) controller() *pace.Controller {
 		if l.Whole {
 			target = clientQueue
 		}
-		c.Reset(start, false, target)
+		c.Reset(pace.LinkLimits(start, target))
 	}
 	return c
 }

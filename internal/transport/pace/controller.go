@@ -44,7 +44,7 @@ func (r *Round) delay() time.Duration { return max(r.RoundTrip, RoundLength) + m
 // has no queue, or TCP keeps it full, it goes by loss. Every link has one, and so has each
 // direction of a node.
 type Controller struct {
-	target    time.Duration
+	limits    Limits
 	all, chat estimate
 	delivered float64 // a second, over the last round trip
 	proven    float64 // bytes in a round trip
@@ -56,13 +56,32 @@ type Controller struct {
 	aloneUntil clock.Time
 }
 
-// Reset starts from a rate, which it may never pass if it is a ceiling, and aims at a queue of target.
-func (c *Controller) Reset(rate float64, ceiling bool, target time.Duration) {
-	start := estimate{start: rate, ceiling: math.Inf(1), capacity: rate, rate: rate, window: math.Inf(1), calm: time.Minute}
-	if ceiling {
-		start.ceiling = rate
+// Limits are where a Controller starts, and what it keeps within.
+type Limits struct {
+	Floor, Start, Ceiling float64
+	// Queue is what it lets stand.
+	Queue time.Duration
+}
+
+// LinkLimits are those of one link.
+func LinkLimits(start float64, queue time.Duration) Limits {
+	return Limits{Floor: minRate, Start: start, Ceiling: math.Inf(1), Queue: queue}
+}
+
+// NodeLimits are those of a node's line, given its rate or zero. The floor is the least that a
+// relay may have, and leaves room for the acknowledgements that no rate holds back.
+func NodeLimits(rate float64) Limits {
+	const floor, unknown, queue = 32 << 10, 1e9 / 8, 15 * time.Millisecond
+	if rate == 0 {
+		return Limits{Floor: floor, Start: unknown, Ceiling: math.Inf(1), Queue: queue}
 	}
-	*c = Controller{target: target, all: start, chat: start}
+	return Limits{Floor: min(floor, rate), Start: rate, Ceiling: rate, Queue: queue}
+}
+
+// Reset forgets what was measured.
+func (c *Controller) Reset(limits Limits) {
+	start := estimate{capacity: limits.Start, rate: limits.Start, window: math.Inf(1), calm: time.Minute}
+	*c = Controller{limits: limits, all: start, chat: start}
 }
 
 // Rate is what chat and bulk may send together.
@@ -86,11 +105,11 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	// Loss is the line's own while we are not filling it: with little to send, or just after a cut.
 	sinceCut := now - c.all.cutAt - r.delay()
 	unfilled := !r.BulkHeld && !r.ChatHeld || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
-	s := signal{Round: r, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil, unfilled)}
+	s := signal{Round: r, limits: &c.limits, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil, unfilled)}
 
 	packetGap := Packet * r.Circuits / c.all.capacity
-	target := c.target + min(seconds(math.Sqrt(fairQueue.Seconds()*packetGap)), mostFairQueue)
-	if c.delivered > 0.85*c.all.ceiling { // which leaves TCP no room
+	target := c.limits.Queue + min(seconds(math.Sqrt(fairQueue.Seconds()*packetGap)), mostFairQueue)
+	if c.delivered > 0.85*c.limits.Ceiling { // which leaves TCP no room
 		c.aloneUntil = now + RetestPeriod
 	}
 	switch {

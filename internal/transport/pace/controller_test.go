@@ -137,7 +137,7 @@ func TestAHiccupCostsLittle(t *testing.T) {
 
 func TestOneBadRoundTakesAtMostHalf(t *testing.T) {
 	var c Controller
-	c.Reset(100*mbit, true, nodeTarget)
+	c.Reset(NodeLimits(100 * mbit))
 	c.Update(second, Round{Elapsed: RoundLength, RoundTrip: 250 * ms, Circuits: 1, Delivered: Packet, Queue: 80 * ms})
 	within(t, "the Mbit/s allowed", c.Rate()/mbit, 35, 50)
 }
@@ -146,7 +146,7 @@ func TestAQueueAndItsOverflowCostOneCutAndNotTwo(t *testing.T) {
 	var rates [2]float64
 	for lost := range rates {
 		var c Controller
-		c.Reset(8*mbit, true, linkTarget)
+		c.Reset(Limits{Floor: minRate, Start: 8 * mbit, Ceiling: 8 * mbit, Queue: linkTarget})
 		c.Update(second, Round{
 			Elapsed: RoundLength, RoundTrip: 60 * ms, Circuits: 1, BulkHeld: true,
 			Delivered: 80 * Packet, Packets: 80, Lost: lost, Queue: 100 * ms,
@@ -159,7 +159,7 @@ func TestAQueueAndItsOverflowCostOneCutAndNotTwo(t *testing.T) {
 func TestALossCutsOnlyASenderThatUsesItsRate(t *testing.T) {
 	for held, want := range map[bool][2]float64{false: {7.5, 8}, true: {5, 6}} {
 		var c Controller
-		c.Reset(8*mbit, true, linkTarget)
+		c.Reset(Limits{Floor: minRate, Start: 8 * mbit, Ceiling: 8 * mbit, Queue: linkTarget})
 		c.Update(second, Round{
 			Elapsed: RoundLength, RoundTrip: 60 * ms, Circuits: 1, BulkHeld: held,
 			Delivered: 40 * Packet, Packets: 40, Lost: 1, Queue: 35 * ms,
@@ -306,9 +306,10 @@ func TestRatesStayWithinBoundsWhateverPeersReport(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var c Controller
 		start, capped, now := rapid.Float64Range(minRate, 1e9).Draw(t, "start"), rapid.Bool().Draw(t, "capped"), RetestPeriod
-		c.Reset(start, capped, linkTarget)
+		c.Reset(LinkLimits(start, linkTarget))
 		ceiling := 1e18
 		if capped {
+			c.Reset(NodeLimits(start))
 			ceiling = start
 		}
 		for _, r := range rounds.Draw(t, "rounds") {

@@ -21,6 +21,7 @@ const (
 // signal is a Round as one class of traffic sees it.
 type signal struct {
 	Round
+	limits    *Limits
 	delivered float64 // a second
 	target    time.Duration
 	loss      float64 // zero unless it is congestion's
@@ -32,7 +33,6 @@ type signal struct {
 
 // estimate is what a line is thought to carry.
 type estimate struct {
-	start, ceiling float64
 	// rate is less than capacity while a queue drains.
 	capacity, rate float64
 	// window is the bytes that fill the line and its target queue.
@@ -58,7 +58,7 @@ func (e *estimate) update(now clock.Time, s signal) {
 		e.capacity = max(e.capacity, e.before)
 	}
 	if s.retesting { // enough to drain a queue of our own, and not so much that circuits stall
-		e.rate = max(e.before/2, minRate)
+		e.rate = max(e.before/2, e.capacity/8, s.limits.Floor)
 		e.window = e.rate * s.delay().Seconds()
 		return
 	}
@@ -93,8 +93,8 @@ func (e *estimate) update(now clock.Time, s signal) {
 		e.plateauAt = now + seconds(math.Cbrt(inFlight*(1-competingCut)/cubicScale))
 		e.capacity, e.cutAt = e.capacity*cut, now
 	}
-	e.capacity = min(max(e.capacity, minRate), e.ceiling)
-	e.rate = max(e.capacity*min(1-0.7*excess, 1), minRate)
+	e.capacity = min(max(e.capacity, s.limits.Floor), s.limits.Ceiling)
+	e.rate = max(e.capacity*min(1-0.7*excess, 1), s.limits.Floor)
 	e.window = e.capacity * (s.RoundTrip + s.target + ackSlack).Seconds()
 }
 
@@ -129,7 +129,7 @@ func (e *estimate) grow(now clock.Time, s signal, correction float64, policed bo
 	case 2*s.delivered < e.capacity && !s.held:
 		// A rate that is not used proves nothing, but the line may have recovered.
 		e.calm += s.Elapsed / 4
-		e.capacity = max(e.capacity, min(e.capacity*math.Exp(drift*elapsed), e.start))
+		e.capacity = max(e.capacity, min(e.capacity*math.Exp(drift*elapsed), s.limits.Start))
 	default:
 		if !policed || s.Lost == 0 {
 			e.calm += s.Elapsed

@@ -16,8 +16,7 @@ const (
 	ms, second = time.Millisecond, time.Second
 	mbit       = 1e6 / 8
 	unlimited  = 1e12
-	// The queues that links and nodes aim at.
-	linkTarget, nodeTarget = 30 * ms, 15 * ms
+	linkTarget = 30 * ms
 )
 
 // line is a bottleneck and those who share it, in steps of a millisecond. A test may change it between runs.
@@ -137,7 +136,7 @@ type controlled struct {
 
 func (l *line) addLink(bulk, chat float64) *controlled {
 	c := &controlled{bulk: bulk, chat: chat, circuits: 1, roundAt: l.now, round: Round{Queue: Unknown}}
-	c.Reset(16*mbit, false, linkTarget)
+	c.Reset(LinkLimits(16*mbit, linkTarget))
 	l.sources = append(l.sources, c)
 	return c
 }
@@ -145,7 +144,7 @@ func (l *line) addLink(bulk, chat float64) *controlled {
 func (l *line) addNode(bulk, chat float64) *controlled {
 	c := l.addLink(bulk, chat)
 	c.peers, c.circuits = make([]Voter, 30), 10
-	c.Reset(40*mbit, true, nodeTarget)
+	c.Reset(NodeLimits(40 * mbit))
 	return c
 }
 

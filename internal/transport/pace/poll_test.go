@@ -12,7 +12,7 @@ func TestAFewLyingPeersCannotSlowANode(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var c Controller
 		var poll Poll
-		c.Reset(100*mbit, true, nodeTarget)
+		c.Reset(NodeLimits(100 * mbit))
 		honest, liars := make([]Voter, rapid.IntRange(12, 400).Draw(t, "honest")), make([]Voter, rapid.IntRange(1, 3).Draw(t, "liars"))
 		lie, lies := time.Duration(rapid.IntRange(0, 30_000).Draw(t, "queue"))*ms, rapid.IntRange(1, 200).Draw(t, "lies")
 		random, losses := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), rapid.Float64Range(0, 1).Draw(t, "losses")
