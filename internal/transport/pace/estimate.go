@@ -11,7 +11,7 @@ const (
 	minRate = 2 << 10
 	// A queue this far over its target, or this much loss, shows that the line is full.
 	fullQueue, fullLoss = 50 * time.Millisecond, 0.2
-	// After a loss an estimate falls to lossCut, or beside TCP and after many to competingCut, as CUBIC's does.
+	// After a loss an estimate falls to lossCut, or beside TCP to competingCut, as CUBIC's does.
 	lossCut, competingCut = 0.88, 0.7
 	cubicScale            = 0.4 // RFC 9438's C
 	// ackSlack is the window's allowance for the peer's wait before it acknowledges.
@@ -42,6 +42,8 @@ type estimate struct {
 	cutAt          clock.Time
 	// policedUntil follows a loss under the target queue, so that a short queue is no sign of room.
 	policedUntil clock.Time
+	// policer is a rate that such a line would not carry for long.
+	policer float64
 	// before is the capacity that it gets back if backing off proves in vain.
 	before float64
 	// plateauAt is when CUBIC would have regained its last cut.
@@ -70,10 +72,13 @@ func (e *estimate) update(now clock.Time, s signal) {
 	correction := -excess * min(float64(s.Elapsed)/float64(s.delay()), 1) / 2
 	// full runs from 0, for a line with room, to 1 for one that is surely full.
 	full := min(max(float64(s.Queue-s.target)/float64(fullQueue), s.loss/fullLoss), 1)
-	if s.Queue > s.target {
+	switch {
+	case s.Queue > s.target:
 		e.policedUntil = 0
-	} else if s.loss > 0 {
-		e.policedUntil = now + lossMemory
+	case s.loss > 0:
+		e.policedUntil, e.policer = now+lossMemory, 1.1*s.delivered
+	case now < e.policedUntil && s.held && e.capacity < e.policer:
+		e.policedUntil += s.Elapsed
 	}
 	if full > 0 {
 		e.shrink(s, full, min(correction, 0))
@@ -86,8 +91,6 @@ func (e *estimate) update(now clock.Time, s signal) {
 		cut := lossCut
 		if s.competing {
 			cut = 1 - (1-competingCut)/max(s.Circuits, 1)
-		} else if float64(s.Lost) > fullLoss*float64(s.Packets)+1 {
-			cut = competingCut
 		}
 		inFlight := e.capacity * s.delay().Seconds() / (Packet * max(s.Circuits, 1.0/WholeCircuit))
 		e.plateauAt = now + seconds(math.Cbrt(inFlight*(1-competingCut)/cubicScale))
@@ -117,7 +120,7 @@ func (e *estimate) shrink(s signal, full, correction float64) {
 // grow is slow just after the line was full, and comes to double each round trip. That takes
 // half a second where the queue has gone, and some where only loss can tell.
 func (e *estimate) grow(now clock.Time, s signal, correction float64, policed bool) {
-	const slowest, acceleration, drift, regain, step = 0.08, 0.08, 0.05, 0.18, Packet // a second
+	const slowest, acceleration, drift, regain, step = 0.08, 0.12, 0.05, 0.18, Packet // a second
 	elapsed, delay := s.Elapsed.Seconds(), s.delay().Seconds()
 	e.pressure = max(e.pressure-s.Elapsed/4, 0)
 	next, headroom := 0.0, 4.0
@@ -131,7 +134,7 @@ func (e *estimate) grow(now clock.Time, s signal, correction float64, policed bo
 		e.calm += s.Elapsed / 4
 		e.capacity = max(e.capacity, min(e.capacity*math.Exp(drift*elapsed), s.limits.Start))
 	default:
-		if !policed || s.Lost == 0 {
+		if !policed || s.Lost == 0 && e.capacity >= e.policer {
 			e.calm += s.Elapsed
 		}
 		growth := (slowest + acceleration*math.Pow(e.calm.Seconds(), 4)) * elapsed

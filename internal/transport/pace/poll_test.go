@@ -120,7 +120,7 @@ func TestAFewPeersCannotSlowANode(t *testing.T) {
 	}{{1, 0, false}, {1, 3, false}, {1, 20, false}, {3, 20, false}, {20, 0, true}} {
 		var node Controller
 		var poll Poll
-		node.Reset(setting, true, 15*time.Millisecond)
+		node.Reset(NodeLimits(setting))
 		voters, lowest := make([]Voter, test.liars+test.honest), setting
 		const step = 10 * time.Millisecond
 		for now := time.Second; now < time.Minute; now += step {
