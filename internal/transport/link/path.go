@@ -95,6 +95,7 @@ func (l *Link) delivered(size int) {
 	e, p := l.endpoint, &l.path
 	p.round.Packets++
 	p.round.Delivered += size
+	l.sized(size, false)
 	p.shortened = max(p.shortened-1.0/64, 0)
 	l.traffic.Delivered += uint64(size)
 	e.access.out.poll.Delivered(size)
@@ -107,6 +108,17 @@ func (l *Link) delivered(size int) {
 func (p *path) lost(counter uint64) {
 	if counter > p.after {
 		p.lostInARow++
+	}
+}
+
+// sized tells the controllers the fate of a packet, if it is a small one.
+func (l *Link) sized(size int, lost bool) {
+	if size > MaxPacket/5 {
+		return
+	}
+	l.path.Small(lost)
+	if l.votes() {
+		l.endpoint.access.out.Small(lost)
 	}
 }
 
@@ -126,6 +138,9 @@ func (l *Link) endLosses() {
 	}
 	p.round.Packets += lost
 	p.round.Lost += lost
+	if lost > 0 && l.out.front(Bulk) != nil { // to see whether small packets are lost too
+		l.Send(l.newPing())
+	}
 	p.shortened = min(p.shortened+float32(lost), mostTrain)
 	if lost > 0 && l.votes() {
 		e.access.out.poll.Packet(e.now, &p.voter, true)

@@ -146,6 +146,7 @@ func (l *Link) settle() {
 			rep.lastLost, rep.newestLost = p.counter, p.counter
 			l.path.lost(p.counter)
 			l.path.offload.lost(p.inTrain)
+			l.sized(p.size, true)
 			l.resend(p)
 		} else {
 			l.endLosses()

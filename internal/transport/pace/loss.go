@@ -6,6 +6,18 @@ type lossFilter struct {
 	packets, lost float64 // recent totals
 	// beyond is the losses over the expected, among the packets since there last were none.
 	beyond, among float64
+	// A full policer or buffer still passes most small packets, and random loss spares none.
+	small, smallLost float64
+}
+
+// Small takes the fate of a packet that is a small part of a full one.
+func (c *Controller) Small(lost bool) {
+	const kept = 1 - 1.0/300
+	f := &c.loss
+	f.small, f.smallLost = kept*f.small+1, kept*f.smallLost
+	if lost {
+		f.smallLost++
+	}
 }
 
 // excess takes a round's counts. It returns by what share of the packets losses have been over the
@@ -27,7 +39,7 @@ func (f *lossFilter) excess(packets, lost int, likely, unfilled bool) (share flo
 	if likely {
 		threshold = 1.5
 	}
-	expected := n * (min(1.5*f.lost/f.packets, mostRandom) + 0.005)
+	expected := n * (min(1.5*f.lost/f.packets, 2*(f.smallLost+1)/(f.small+1), mostRandom) + 0.005)
 	if unfilled {
 		kept := max(1-n/memory, 0.9)
 		f.packets, f.lost = kept*f.packets+n, kept*f.lost+min(float64(lost), expected+2)
