@@ -15,16 +15,22 @@ func TestCrowdOfNewcomersDoesNotHoldUpThoseWhoWereThere(t *testing.T) {
 		Flow{Users: 180, Bytes: 300, From: time.Second, Cold: true},
 	)
 	s.Hosts[0].Mbit = 100 // the entry
-	r := PlayMessages(t, Config{Scenario: s})
 	var old []time.Duration
-	for i, send := range r.Scenario.Sends {
-		if !r.Scenario.Streams[send.Stream].Cold() {
-			old = append(old, r.Waits[i])
+	for range 3 { // one run's median varies by a third with the paths drawn
+		r := PlayMessages(t, Config{Scenario: s})
+		for i, send := range r.Scenario.Sends {
+			if !r.Scenario.Streams[send.Stream].Cold() {
+				old = append(old, r.Waits[i])
+			}
+		}
+		t.Logf("newcomers' median %v ms", r.ColdFirst.P50)
+		if r.Small.Never > 0 {
+			t.Error(r)
 		}
 	}
 	slices.Sort(old)
-	t.Logf("those who were there: %s; newcomers' median %v ms", quantiles(old), r.ColdFirst.P50)
-	if old[len(old)/2] > 700*time.Millisecond || r.Small.Never > 0 {
+	t.Logf("those who were there: %s", quantiles(old))
+	if old[len(old)/2] > 700*time.Millisecond {
 		t.Fail()
 	}
 }
