@@ -50,7 +50,7 @@ func startCore(cfg Config) (*core, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.circuits = client.New(client.Config{Socket: socket, Routes: c.tunnel, Directory: c.tracker, Logger: cfg.Logger, KeepAlive: cfg.KeepAlive, OnWarning: c.health.announce})
+	c.circuits = client.New(client.Config{Socket: socket, Routes: c.tunnel, Directory: c.tracker, Logger: cfg.Logger, KeepAlive: cfg.KeepAlive, OnChange: c.health.announce})
 	if c.user, err = c.circuits.NewUser(c.statePath(entryFile)); err != nil {
 		c.circuits.Close()
 		return nil, err

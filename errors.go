@@ -53,7 +53,10 @@ func (e *Error) Retryable() bool {
 	return !errors.Is(e.Kind, ErrNotAllowed) && !errors.Is(e.Kind, ErrClosed)
 }
 
-var errClientClosed = publicError(&reason.Error{Code: reason.Closed})
+var (
+	errClientClosed = publicError(&reason.Error{Code: reason.Closed})
+	errOffline      = publicError(&reason.Error{Code: reason.EntryLost})
+)
 
 // publicError gives a circuit's error its Kind. Others, such as io.EOF, pass unchanged.
 func publicError(err error) error {

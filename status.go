@@ -29,7 +29,7 @@ const (
 	Idle State = "idle"
 	// Ready heard from an exit within the last two minutes.
 	Ready State = "ready"
-	// Failing lost or was refused its last path. Status.Problem says why.
+	// Failing lost or was refused its last path, or no entry answers. Status.Problem says why.
 	Failing State = "failing"
 	// Asleep follows a call of Sleep.
 	Asleep State = "asleep"
@@ -37,7 +37,7 @@ const (
 	Closed State = "closed"
 )
 
-// Status is a snapshot. Clients made by Isolate and NewUser share their parent's.
+// Status is a snapshot. Clients made by Isolate and NewUser share their parent's, but for what concerns their entry.
 type Status struct {
 	State State
 	// Problem is the error behind Starting or Failing.
@@ -77,6 +77,9 @@ func (c *Client) Status() Status {
 		ClockError: c.core.cfg.hooks.Clock().Round(0).Sub(tracker.Now()).Round(time.Minute),
 	}
 	status.State, status.Problem = c.core.health.state()
+	if status.State != Asleep && c.user.Offline() {
+		status.State, status.Problem = Failing, errOffline
+	}
 	if doc := tracker.Current(); doc != nil {
 		status.Epoch, status.Relays = doc.Epoch, len(doc.Relays)
 	} else if status.State != Asleep {

@@ -65,6 +65,7 @@ var errEmptyState = errors.New("the stream state is empty")
 // circuits. It is safe for concurrent use.
 type Stream struct {
 	inner   *message.Stream
+	client  *Client
 	release func()
 }
 
@@ -98,7 +99,7 @@ func (c *Client) ResumeStream(state StreamState) (*Stream, error) {
 		inner.Close()
 		return nil, err
 	}
-	return &Stream{inner, sync.OnceFunc(release)}, nil
+	return &Stream{inner, c, sync.OnceFunc(release)}, nil
 }
 
 // ID returns the name by which the service knows the stream.

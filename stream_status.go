@@ -16,7 +16,7 @@ const (
 	Connecting Connection = "connecting"
 	// Connected means that the inbox has answered, and nothing has failed since.
 	Connected Connection = "connected"
-	// PathDown means that the last attempt did not get as far as an exit.
+	// PathDown means that no entry answers, or that the last attempt did not get as far as an exit.
 	PathDown Connection = "path down"
 	// InboxDown means that an exit was reached, and the inbox was away, silent or too busy.
 	InboxDown Connection = "inbox down"
@@ -48,8 +48,17 @@ func publicStatus(status message.Status) StreamStatus {
 
 // Status returns how the stream's connection stands.
 func (s *Stream) Status() StreamStatus {
-	status, _ := s.inner.Status()
+	status, _ := s.status()
 	return publicStatus(status)
+}
+
+// status adds what the stream cannot see: its circuit outlasts a short outage of the user's own network.
+func (s *Stream) status() (_ message.Status, changed <-chan struct{}) {
+	status, changed := s.inner.Status()
+	if !status.Ended && s.client.user.Offline() {
+		status = message.Status{Problem: errOffline}
+	}
+	return status, changed
 }
 
 // Watch delivers the status, and again whenever its Connection changes. A slow reader
@@ -59,7 +68,8 @@ func (s *Stream) Watch(ctx context.Context) <-chan StreamStatus {
 	go func() {
 		defer close(updates)
 		for last := Connection(""); ctx.Err() == nil; {
-			inner, changed := s.inner.Status()
+			healthChanged := s.client.core.health.changes()
+			inner, changed := s.status()
 			if status := publicStatus(inner); status.Connection != last {
 				replaceUpdate(updates, status)
 				last = status.Connection
@@ -69,6 +79,7 @@ func (s *Stream) Watch(ctx context.Context) <-chan StreamStatus {
 			}
 			select {
 			case <-changed:
+			case <-healthChanged:
 			case <-ctx.Done():
 			}
 		}

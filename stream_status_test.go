@@ -10,6 +10,37 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
+func TestWatchersHearOfAnOutageThatTheCircuitOutlasts(t *testing.T) {
+	t.Parallel()
+	var r radio
+	c, ctx := newClient(t, r.attach), testkit.Context(t)
+	stream := testkit.Must(c.OpenStream(sharedNetwork(t).InboxAddress))
+	defer stream.Close()
+	updates := stream.Watch(ctx)
+	await := func(want lanternpost.Connection) {
+		t.Helper()
+		for status := range updates {
+			if status.Connection == want {
+				return
+			}
+		}
+		t.Fatalf("never %s: %+v", want, stream.Status())
+	}
+	await(lanternpost.Connected)
+	r.noTCP.Store(true)
+	r.noUDP.Store(true)
+	delivery := testkit.Must(stream.Send(ctx, []byte("hello")))
+	await(lanternpost.PathDown)
+	if status := c.Status(); status.State != lanternpost.Failing || !errors.Is(status.Problem, lanternpost.ErrPathLost) {
+		t.Errorf("the client's status is %+v", status)
+	}
+	r.noUDP.Store(false)
+	await(lanternpost.Connected)
+	if err := delivery.Wait(ctx); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnIdleStreamsWatcherHearsThatItsInboxIsDown(t *testing.T) {
 	config, place := inbox.Config{Dir: t.TempDir()}, testkit.ServerAddress()
 	start := func() *inbox.Inbox {

@@ -55,19 +55,40 @@ func (r *Relay) mayHandshake() bool {
 	return ok
 }
 
-// judge decides on a build that names epoch. Only new circuits are refused for
-// load: no circuit is ever ended to make room.
-func (r *Relay) judge(epoch uint64, isNew bool) onion.Verdict {
+// standing is what a build is for.
+type standing uint8
+
+const (
+	newcomer standing = iota
+	// repair is a leg of a circuit that is open at its exit. That is only its client's word, but
+	// an exit starts no circuit for such a leg.
+	repair
+	held // a leg of a circuit that this relay already holds
+)
+
+func standingOf(isHeld, again bool) standing {
+	switch {
+	case isHeld:
+		return held
+	case again:
+		return repair
+	}
+	return newcomer
+}
+
+// judge decides on a build that names epoch. Only new circuits are refused for load, so none
+// ends for want of a leg. Repairs have some memory beyond what fills the relay for newcomers.
+func (r *Relay) judge(epoch uint64, build standing) onion.Verdict {
 	refusals := &r.stats.Refusals
 	if header, ok := r.config.Directory.Admit(epoch); !ok {
 		refusals.StaleEpoch++
 		return onion.Verdict{Code: reason.StaleEpoch, Header: header}
 	}
 	switch {
-	case isNew && r.draining:
+	case build != held && r.draining:
 		refusals.Draining++
 		return onion.Verdict{Code: reason.Draining}
-	case isNew && r.overloaded():
+	case build == newcomer && r.overloaded(), build == repair && r.stateBytes() >= r.part*17/16:
 		refusals.Overloaded++
 		return onion.Verdict{Code: reason.Overloaded, RetryAfter: retryAfter}
 	}

@@ -51,7 +51,7 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 	if known && circuit.legs[request.Slot] != nil && int16(request.Generation-circuit.legs[request.Slot].name.Generation) <= 0 {
 		return true // a repeat
 	}
-	verdict := r.judge(request.Epoch, !known)
+	verdict := r.judge(request.Epoch, standingOf(known, request.Again))
 	// Otherwise one client could use up a middle's handshakes at no cost to itself.
 	const legRate, legBurst = 200, 4096
 	if verdict.Code == reason.None && (!known && len(from.hops) >= maxCircuitsPerClient || !from.builds.Allow(r.endpoint.Now(), legRate, legBurst, 1)) {
@@ -181,7 +181,7 @@ func (l *entryLeg) rescue(c *cell.Cell) bool {
 // giveUp ends a stranded leg early if the circuit has no other to wait on.
 func (l *entryLeg) giveUp() {
 	l.stranded = false
-	if !l.circuit.fan.Answering() && l.middle.Open() && l.middle.Silence() > allSilentLimit {
+	if !l.circuit.fan.Answering() && l.middle.Open() && l.middle.Silence() > allSilentLimit+l.middle.Leeway() {
 		l.lose(nil, reason.Silent)
 	}
 }

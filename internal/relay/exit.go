@@ -88,7 +88,7 @@ func (r *Relay) startExit(j *onion.Join) bool {
 		return false
 	}
 	doc := r.config.Directory.Current()
-	verdict := r.judge(onion.ClientEpoch(request.Epoch, doc, r.config.Directory.Now()), true)
+	verdict := r.judge(onion.ClientEpoch(request.Epoch, doc, r.config.Directory.Now()), newcomer)
 	if verdict.Code == reason.None && !doc.Allows(request.Destination) {
 		r.stats.Refusals.NotAllowed++
 		verdict.Code = reason.NotAllowed

@@ -35,7 +35,8 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 		from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
 		return false
 	}
-	verdict := r.judge(order.Epoch, true)
+	join, _ := onion.ParseJoin(order.Join) // the exit refuses one that is malformed
+	verdict := r.judge(order.Epoch, standingOf(false, join.Again))
 	var exit *peer
 	if verdict.Code == reason.None {
 		if listed := r.config.Directory.Lookup(order.Exit); listed != nil && listed.Side == consensus.Exit {
@@ -158,9 +159,12 @@ func (m *middleLeg) waits() bool {
 	return m.watching || m.renewedAt >= m.exit.relay.endpoint.Now()-m.exit.Silence()
 }
 
-// warn tells the client, once each, that the exit is late and that it is silent.
+// warn tells the client, once each, that the exit is slow, late or silent.
 func (m *middleLeg) warn() {
 	word := m.exit.condition()
+	if word == reason.ExitSlow && m.exit.relay.endpoint.Now()-m.renewedAt > link.MostLeeway { // an idle client has no need to know
+		return
+	}
 	if word != reason.None && (word != m.warning || m.warnedAt < m.exit.HeardAt()) {
 		m.warning, m.warnedAt = word, m.exit.relay.endpoint.Now()
 		m.notify(word)

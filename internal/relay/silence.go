@@ -15,9 +15,9 @@ const leastLateness, silentMargin = 400 * time.Millisecond, 500 * time.Milliseco
 
 func (p *peer) lateAfter() time.Duration {
 	if !p.Open() { // its distance is unknown
-		return 2 * leastLateness
+		return 2*leastLateness + p.Leeway()
 	}
-	return max(leastLateness, 2*p.RoundTrip())
+	return max(leastLateness, 2*p.RoundTrip()) + p.Leeway()
 }
 
 // silentFor reports whether a silence has lasted so long, and if not wakes the peer when it will have.
@@ -30,10 +30,13 @@ func (p *peer) silentFor(limit time.Duration) bool {
 	return silence >= limit
 }
 
-// condition returns None, ExitLate or ExitSilent.
+// condition returns None, ExitSlow, ExitLate or ExitSilent. A middle that has seen the exit lag
+// says so, because one with a sparser link may have seen nothing, and take it for dead.
 func (p *peer) condition() reason.Code {
-	switch {
-	case !p.silentFor(p.lateAfter()):
+	switch late := p.silentFor(p.lateAfter()); {
+	case !late && p.Silence() > 0 && p.PeerLeeway() > 0:
+		return reason.ExitSlow
+	case !late:
 		return reason.None
 	case !p.silentFor(p.lateAfter() + silentMargin):
 		return reason.ExitLate

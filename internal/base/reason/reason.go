@@ -30,6 +30,7 @@ const (
 	ExitLate
 	ExitSilent
 	Version
+	ExitSlow
 )
 
 var texts = [...]string{
@@ -50,6 +51,7 @@ var texts = [...]string{
 	Silent:      "the peer fell silent",
 	Unknown:     "the relay does not know this circuit",
 	Version:     "the relay speaks another version of the protocol: upgrade the older program",
+	ExitSlow:    "a middle relay has seen that the exit is slow",
 	ExitLate:    "a middle relay is waiting for the exit",
 	ExitSilent:  "a middle relay has stopped hearing the exit",
 }

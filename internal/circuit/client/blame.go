@@ -68,12 +68,18 @@ func (c *Conn) noteProgress(now clock.Time) {
 }
 
 // Slow reports whether the path may be why the destination has not answered: it is holding
-// bytes up, or has just moved some. Another circuit would then only add to the load.
+// bytes up, has just moved some, or has yet to show that it still reaches the exit, which Slow
+// then tests. Another circuit would only add to the load.
 func (c *Conn) Slow() (slow bool) {
 	c.client.locked(func() {
 		now := c.client.endpoint.Now()
 		delay := c.delay(now)
-		slow = (delay > c.delayed || c.slowAt != 0 && now-c.slowAt < slowMemory) && delay < mostDelay && !c.expired()
+		movedAt, untested := max(c.slowAt, c.receivedAt), c.built() && now-c.Stream.HeardAt() > longSilence
+		slow = (delay > c.delayed || movedAt != 0 && now-movedAt < slowMemory || untested) && delay < mostDelay && !c.expired()
+		if slow && untested && c.Stream.Silence(now) == 0 {
+			c.Stream.Ping()
+			c.Update()
+		}
 	})
 	return slow
 }

@@ -33,6 +33,7 @@ type leg struct {
 	since      clock.Time
 	retryAt    clock.Time
 	warnedAt   clock.Time // when its middle last said that the exit does not answer it
+	vouchedAt  clock.Time // when it last said instead that the exit is only slow
 	pending    onion.Pending
 	opener     *onion.Opener
 }
@@ -154,7 +155,7 @@ func (c *Conn) extend(slot int, now clock.Time) {
 	}
 	l.generation++
 	middle, name := c.client.listed(&drawn.Middle), onion.Leg{Slot: uint8(slot), Generation: l.generation}
-	request := onion.Extend{Leg: name, Share: drawn.Share, Epoch: doc.Epoch, Middle: middle.ID}
+	request := onion.Extend{Leg: name, Share: drawn.Share, Again: c.built(), Epoch: doc.Epoch, Middle: middle.ID}
 	terms := onion.Terms{Epoch: doc.Epoch, Watch: slot == len(c.path.Legs)-1}
 	var err error
 	request.Create, l.pending, err = c.build.Create(middle.ID, middle.OnionKey, terms, onion.Join{Leg: name, Share: drawn.Share, Again: c.built(), Moved: l.moved})
@@ -220,13 +221,16 @@ func (c *Conn) receiveFrame(in *cell.Cell, slot int, first bool) {
 		c.answerable = c.guard
 	}
 	now, bulk, unacknowledged := c.client.endpoint.Now(), in.Bulk, c.Stream.Unacknowledged()
-	begun := c.Stream.Begun()
+	begun, readable := c.Stream.Begun(), c.Stream.Readable()
 	c.Receive(in, slot, first)
 	if c.term != nil && !begun && c.Stream.Begun() {
 		c.term.Reached(c.path.Exit.ID)
 	}
 	if c.Stream.Unacknowledged() < unacknowledged {
 		c.noteProgress(now)
+	}
+	if c.Stream.Readable() > readable {
+		c.receivedAt = now
 	}
 	if bulk && first {
 		c.slowAt = now
@@ -265,6 +269,8 @@ func (c *Conn) onCreated(slot int, reply []byte) {
 // onMiddleVerdict takes what a middle has sealed about its leg.
 func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
 	switch verdict.Code {
+	case reason.ExitSlow:
+		c.legs[slot].vouchedAt = c.client.endpoint.Now()
 	case reason.ExitLate, reason.ExitSilent:
 		c.doubtExit(slot, verdict.Code)
 	case reason.ExitLost:

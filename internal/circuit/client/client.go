@@ -44,8 +44,8 @@ type Config struct {
 	Logger    *slog.Logger // optional
 	// KeepAlive is how long a link with circuits may go unheard before it is pinged. It has a default.
 	KeepAlive time.Duration
-	// OnWarning, if set, is called under the lock when a User's Warning may have changed.
-	OnWarning func()
+	// OnChange, if set, is called under the lock when a User's Warning or Offline may have changed.
+	OnChange func()
 }
 
 // Client serves any number of users from one socket.
@@ -55,7 +55,7 @@ type Client struct {
 	directory *directory.Tracker
 	logger    *slog.Logger
 	keepAlive time.Duration
-	onWarning func()
+	onChange  func()
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
@@ -79,10 +79,10 @@ func New(config Config) *Client {
 	c := &Client{
 		routes: config.Routes, directory: config.Directory, logger: config.Logger,
 		random:    rand.New(rand.NewChaCha8(crypt.NewSecret())),
-		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onWarning: config.OnWarning, awakeAt: time.Now().Round(0),
+		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange, awakeAt: time.Now().Round(0),
 	}
-	if c.onWarning == nil {
-		c.onWarning = func() {}
+	if c.onChange == nil {
+		c.onChange = func() {}
 	}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)

@@ -56,6 +56,7 @@ type Conn struct {
 	waitingSince clock.Time
 	delayed      time.Duration
 	slowAt       clock.Time // when the last of those ended, or a transfer moved
+	receivedAt   clock.Time // when bytes last arrived in order
 	closing      closing
 	excused      bool // the user was asleep or offline
 }

@@ -155,7 +155,7 @@ func (u *User) rescored(g *guard, before path.Score) {
 	c, doc := u.client, u.client.directory.Current()
 	u.saveSoon()
 	if g.Score.StandsOut() != before.StandsOut() {
-		defer c.onWarning()
+		defer c.onChange()
 	}
 	if !g.Score.StandsOut() || g.Left || !g.kept(doc) {
 		return

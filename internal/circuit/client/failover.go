@@ -12,8 +12,8 @@ const (
 	entrySilence = 600 * time.Millisecond
 	// A handshake may have to find its way past blocked UDP.
 	handshakeSilence = 3500 * time.Millisecond
-	// Circuits that can resume are told when no entry has answered for this long.
-	outageLimit = 12 * time.Second
+	// The user is told when no entry has answered for this long. Its circuits wait.
+	offlineAfter = 4 * time.Second
 	// An entry that has said that it is leaving is avoided for this long.
 	leavingPeriod  = time.Minute
 	failoverPeriod = 50 * time.Millisecond
@@ -34,6 +34,14 @@ func (g *guard) silence() time.Duration {
 	return min(g.link.Silence(), g.user.client.endpoint.Now()-g.link.HeardAt())
 }
 
+// Offline reports whether the user's circuits are waiting for an entry, and none answers.
+func (u *User) Offline() (offline bool) {
+	u.client.locked(func() { offline = slices.ContainsFunc(u.guards, (*guard).strandsCircuits) })
+	return offline
+}
+
+func (g *guard) strandsCircuits() bool { return len(g.circuits) > 0 && g.silence() >= offlineAfter }
+
 func (g *guard) heardAt() clock.Time {
 	if g.link == nil || !g.link.Open() {
 		return 0
@@ -48,7 +56,7 @@ func (g *guard) down() bool {
 		g.absence = absence{}
 	}
 	if g.heardAt() != 0 {
-		limit = max(entrySilence, 2*g.link.RoundTrip())
+		limit = max(entrySilence, 2*g.link.RoundTrip()) + g.link.Leeway()
 	}
 	if g.absence.noticedAt == 0 && g.silence() > limit {
 		g.absence.noticedAt = now
@@ -78,7 +86,7 @@ func (g *guard) standsIn(preferred []*guard) bool {
 			test.confirmed = true
 			continue
 		default: // one ping may be lost on a full line
-			usual.askSince(now - failoverPeriod/2)
+			usual.askSince(now - max(failoverPeriod/2, (now-test.challengedAt)/4))
 		}
 		all = false
 	}
@@ -102,7 +110,9 @@ func (g *guard) answerTime() time.Duration {
 	if g.heardAt() == 0 {
 		return time.Second // until its handshake is repeated
 	}
-	return g.link.RoundTrip()*5/4 + 100*time.Millisecond
+	// If the spare too was long unheard, the user's network has just returned, and its backlog slows the first answers.
+	outage := min(max(g.absence.challengedAt-g.absence.noticedAt-time.Second, 0), 2*time.Second)
+	return g.link.RoundTrip()*5/4 + 100*time.Millisecond + g.link.Leeway() + outage
 }
 
 func (g *guard) wakeBy(due clock.Time) {
@@ -112,6 +122,10 @@ func (g *guard) wakeBy(due clock.Time) {
 // Wake implements clock.Waker. It keeps the link alive, and moves the circuits of an
 // entry that is gone.
 func (g *guard) Wake(now clock.Time) {
+	if offline := g.strandsCircuits(); offline != g.toldOffline {
+		g.toldOffline = offline
+		g.user.client.onChange()
+	}
 	if len(g.circuits) == 0 {
 		return
 	}
@@ -143,8 +157,7 @@ func (g *guard) failOver() {
 		switch {
 		case movable && !next.relay.Related(&conn.path.Exit):
 			conn.moveTo(next)
-		case movable && conn.impatient,
-			g.silence() >= outageLimit && c.endpoint.Now()-conn.dialledAt >= outageLimit/2 && (conn.impatient || !conn.built()):
+		case movable && conn.impatient:
 			conn.failForOutage()
 		}
 	}

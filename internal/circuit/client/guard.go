@@ -30,6 +30,7 @@ type guard struct {
 	// leavingUntil follows the entry's word that it is shutting down.
 	leavingUntil clock.Time
 	pingedAt     clock.Time
+	toldOffline  bool
 	timer        clock.Timer
 }
 

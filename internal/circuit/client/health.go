@@ -103,7 +103,7 @@ func (c *Conn) doubtExit(slot int, word reason.Code) {
 	if c.witnesses() == 0 && now-c.doubtedAt > longSilence {
 		c.doubtedAt, c.pingAt = now, now
 	}
-	c.legs[slot].warnedAt = now
+	c.legs[slot].warnedAt, c.legs[slot].vouchedAt = now, 0
 	if word != reason.ExitLate {
 		c.condemnedAt = now
 	}
@@ -149,7 +149,10 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 	if entrySilent || c.count(created) == 0 && c.witnesses() == 0 {
 		c.excusedAt = now
 	}
-	if trip := c.roundTrip(); trip > 0 && silence > trip && now-c.guard.heardAt() > trip/2 {
+	if entrySilent { // the link repairs its own losses, and resends would only pile up in it
+		c.Stream.Postpone(now)
+	}
+	if trip := c.roundTrip(); trip > 0 && !entrySilent && silence > trip && now-c.guard.heardAt() > trip/2 {
 		c.guard.askSince(now - trip) // the entry may have died after taking the cell
 	}
 	gone := (c.impatient || !c.built()) && c.witnessed() && c.condemnedAt > c.Stream.HeardAt()
@@ -172,7 +175,8 @@ func (c *Conn) checkEnds(now clock.Time) bool {
 }
 
 // pingTime is how long a live exit takes to answer a ping, with a margin. The watching middle
-// knows best how slow the exit has lately been, so without its word the margin is wider.
+// knows best how slow the exit has lately been, so without its word the margin is wider. It is
+// widest while a middle vouches for the exit.
 func (c *Conn) pingTime() time.Duration {
 	wait := max(witnessedExit, c.Stream.RoundTrip()*5/4+witnessedExit/4)
 	if c.legs[len(c.path.Legs)-1].warnedAt <= c.Stream.HeardAt() {
@@ -180,6 +184,11 @@ func (c *Conn) pingTime() time.Duration {
 	}
 	if c.built() && c.Stream.Unacknowledged() == 0 { // those with a message waiting rebuild first
 		wait += witnessedExit
+	}
+	for slot := range c.path.Legs {
+		if c.legs[slot].vouchedAt > max(c.Stream.HeardAt(), c.doubtedAt-link.MostLeeway) {
+			return wait + link.MostLeeway
+		}
 	}
 	return wait
 }

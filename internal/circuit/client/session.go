@@ -34,8 +34,8 @@ type term struct {
 
 // DialOptions are a circuit's settings.
 type DialOptions struct {
-	// Impatient ends the circuit within seconds of its exit falling silent, or of all
-	// entries doing so. It is for callers that can resume on another.
+	// Impatient ends the circuit within seconds of its exit falling silent.
+	// It is for callers that can resume on another.
 	Impatient bool
 }
 

@@ -120,6 +120,9 @@ func (s *Stream) Rewind() {
 	s.send.sent, s.send.lost, s.send.timeouts = 0, 0, 0
 }
 
+// Postpone restarts the wait for an acknowledgement, while the first hop is known to hold everything up.
+func (s *Stream) Postpone(now clock.Time) { s.send.progressAt = now }
+
 // flushAt is when a busy stream's last cell that is not full stops waiting for more.
 func (s *sender) flushAt() clock.Time {
 	if s.unsent() != 1 || !s.busy || s.back().last || s.back().data.Len() == MaxSegment {

@@ -62,6 +62,54 @@ func TestUsersOwnOutageMovesNothing(t *testing.T) {
 	})
 }
 
+func TestStreamKeepsItsCircuitThroughTheUsersOutage(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		s.line.Set(netem.Settings{Mbit: 100, CutIn: true, CutOut: true})
+		if s.send(t, 25*time.Second) || !s.user.Offline() {
+			t.Fatal("the user is not offline")
+		}
+		s.line.Set(netem.Settings{Mbit: 100})
+		if !s.send(t, 1500*time.Millisecond) || s.user.Offline() || s.dials.Load() != 1 {
+			t.Errorf("offline %v, after %d circuits", s.user.Offline(), s.dials.Load())
+		}
+	})
+}
+
+// The relay's line carries a third of what comes, until its buffer of three seconds is full.
+func TestRelayBehindASuddenQueueIsNotTakenForDead(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{"entry", "exit"} {
+		Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+			s, _ := n.newSession()
+			address := n.Host(echoStream)
+			conn := dial(t, s, address, client.DialOptions{Impatient: true})
+			echo(t, conn, 300, nil)
+			first := conn.Path()
+			slow := n.Node(map[string]keys.ID{"entry": first.Entry.ID, "exit": first.Exit.ID}[end])
+			other, began := n.puppetTo(slow, n.Node(first.Legs[0].Middle.ID).identity), time.Now()
+			time.Sleep(time.Second)
+			n.Wire.Filter(func(p memnet.Packet) bool {
+				if p.To == slow.Listed.Addr {
+					time.AfterFunc(min(2*(time.Since(began)-time.Second), 3*time.Second), func() { n.Wire.Inject(p) })
+				}
+				return p.To != slow.Listed.Addr
+			})
+			for range 200 {
+				other.do(func() { other.send(cell.Watch, 0, 0, 0) })
+				time.Sleep(5 * time.Millisecond)
+			}
+			echo(t, conn, 300, nil)
+			n.Wire.Filter(nil)
+			if conn.Path().Entry.ID != first.Entry.ID {
+				t.Errorf("a slow %s moved the circuit", end)
+			}
+		})
+	}
+}
+
 func TestIdleCircuitLearnsOfADeath(t *testing.T) {
 	t.Parallel()
 	const keepAlive = 10 * time.Second
@@ -145,6 +193,27 @@ func TestOneMiddleCannotCondemnAnExit(t *testing.T) {
 		chatTrips(t, dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true}), 10)
 		if lies.Load() == 0 {
 			t.Error("the middle never spoke")
+		}
+	})
+}
+
+func TestOneMiddleCannotKeepADeadExitAlive(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
+		n.playMiddle(n.Nodes[5], func(c *cell.Cell, forward bool) bool {
+			if !forward && c.Kind == cell.Data {
+				c.Kind, c.Resize(1)[0] = cell.Notice, byte(reason.ExitSlow)
+			}
+			return true
+		})
+		s, _ := n.newSession()
+		conn := dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
+		chatTrips(t, conn, 3)
+		n.Nodes[1].Cut()
+		began := time.Now()
+		_, _ = io.WriteString(conn, "hello")
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, reason.ExitLost) || time.Since(began) > 9*time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
 }
@@ -264,16 +333,23 @@ func TestStreamKeepsItsCircuitOnASlowPath(t *testing.T) {
 // There is no standby here, so the stream must say that it is down.
 func TestIdleStreamNeverBelievesInADeadPath(t *testing.T) {
 	t.Parallel()
-	for node, limit := range []time.Duration{client.DefaultKeepAlive + 13*time.Second, 2 * time.Second} {
+	for node, limit := range []time.Duration{client.DefaultKeepAlive + 5*time.Second, 2 * time.Second} {
 		Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
 			s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
 			s.send(t, time.Minute)
 			time.Sleep(time.Minute)
-			before, _ := s.stream.Status()
+			connected := func() bool {
+				status, _ := s.stream.Status()
+				return status.Connected && !s.user.Offline()
+			}
+			before := connected()
 			n.Nodes[node].Cut()
 			time.Sleep(limit)
-			if after, _ := s.stream.Status(); !before.Connected || after.Connected || after.Problem == nil {
-				t.Errorf("node %d: %+v before, and %+v after", node, before, after)
+			for range 100 {
+				if !before || connected() {
+					t.Fatalf("node %d: connected %v before, and %v after", node, before, connected())
+				}
+				time.Sleep(time.Second)
 			}
 		})
 	}

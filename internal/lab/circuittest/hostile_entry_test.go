@@ -161,6 +161,7 @@ type source struct {
 	network  *Network
 	file     string
 	inbox    message.Address
+	line     *netem.Link
 	client   *client.Client
 	user     *client.User
 	stream   *message.Stream
@@ -190,7 +191,8 @@ func (n *Network) newSource(t *testing.T, inbox message.Address) *source {
 
 // start is a new run of the program, which remembers only its file.
 func (s *source) start(t *testing.T) {
-	socket, _ := s.network.Socket(100)
+	socket, line := s.network.Socket(100)
+	s.line = line
 	s.client = client.New(client.Config{Socket: socket, Directory: s.network.Directory})
 	s.user = testkit.Must(s.client.NewUser(s.file))
 	session := s.user.NewSession()

@@ -39,6 +39,19 @@ func TestDeadEntryOrExitCostsASenderTwoSeconds(t *testing.T) {
 	}
 }
 
+// The circuits need new legs at a spare entry, which their chat soon overloads.
+func TestOverloadedRelaysStillRepairOpenCircuits(t *testing.T) {
+	t.Parallel()
+	const death, newcomers, end = 6 * time.Second, 14 * time.Second, 20 * time.Second
+	r := Play(t, Config{
+		Scenario: Small{Entries: 2, Mbit: 1}.With(Flow{Users: 60, Bytes: 1000, Gap: time.Second / 8, To: end}, Flow{Users: 5, Bytes: 100, From: newcomers, Cold: true}),
+		Changes:  []string{fmt.Sprint(death, " entry0 kill")}, Patience: time.Hour, Drain: time.Second,
+	})
+	if r.Between(0, newcomers).Relays.Refusals > 0 || r.Relays.Refusals == 0 || r.Broken > 0 {
+		t.Error(r)
+	}
+}
+
 var peakSeed = flag.Uint64("failover-seed", 0, "the seed on which TestFailoverAtPeak measures")
 
 // circuitLog keeps what a run's log says about circuits.

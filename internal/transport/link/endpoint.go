@@ -98,6 +98,7 @@ type Endpoint struct {
 	gate      *gate
 	answers   pace.Bucket
 	access    access
+	lag       lag
 	scheduler scheduler
 	outbox    []udp.Datagram
 }

@@ -53,6 +53,7 @@ type Link struct {
 	repair  repair
 	path    path
 	traffic Traffic
+	lag     peerLag
 }
 
 // move is a peer's new address, which is not used until it has answered there.
@@ -210,6 +211,8 @@ func (l *Link) control(c *cell.Cell) {
 	case c.Kind == cell.Response && l.move != nil && string(c.Body()) == string(l.move.challenge[:]):
 		l.addr, l.aliases.current, l.local, l.move = l.move.addr, l.move.alias, l.localForReply(), nil
 		l.PathChanged() // the ping's answer shows what the old address swallowed
+	case c.Kind == cell.Ping && c.Len() == 0:
+		l.lag.receivedAt = l.endpoint.now
 	case c.Kind == cell.Bye:
 		l.end(reason.Reset)
 	}

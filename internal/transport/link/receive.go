@@ -217,6 +217,7 @@ func (l *Link) observe(counter uint64, size int, r *report) {
 	e, in, t := l.endpoint, &l.in, &l.traffic
 	in.lag += int64(int16(uint16(e.now/stampUnit) - r.stamp - uint16(in.lag)))
 	queue := in.delay.Add(e.now, time.Duration(in.lag)*stampUnit, delaySpan)
+	l.observeLag(queue, r.queue)
 	if in.queue == pace.Unknown || queue < in.queue {
 		in.queue = queue
 	}

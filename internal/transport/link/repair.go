@@ -226,7 +226,7 @@ func (l *Link) missRoundTrip() {
 	if l.keyed && l.heardAt > l.endpoint.now-patience/2 { // it lives, and our packets may only be in a queue
 		patience *= 3
 	}
-	if l.repair.probes > minProbes && l.Silence() > patience {
+	if l.repair.probes > minProbes && l.Silence() > patience+l.Leeway() {
 		why := reason.Silent
 		if !l.keyed && l.opening.refused {
 			why = reason.Version
