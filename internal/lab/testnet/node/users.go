@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/base/threads"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/lab/history"
@@ -71,6 +73,7 @@ func (n *node) runUsers(ctx context.Context) error {
 	streams, u := p.Traffic(n.Index), &users{node: n, people: map[string]*person{}}
 	const crowdStreams = 400
 	u.crowded = len(streams) > crowdStreams
+	threads.Allow(runtime.GOMAXPROCS(0))
 	cfg := messages.Config{
 		Index: n.Index, Streams: streams, Journal: log, Turnover: time.Duration(p.Turnover), Zero: n.zero, Route: u.route, Logger: n.logger,
 		Client: func(user string) (*lanternpost.Client, error) { return u.people[user].client() },
