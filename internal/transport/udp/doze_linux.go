@@ -71,7 +71,9 @@ func (d *dozing) Read(batch []Datagram) (int, error) {
 		switch {
 		case napped:
 			d.nap()
-			d.yield()
+			if d.hasStreams() {
+				d.yield()
+			}
 		case d.full && time.Since(d.wokeAt) > shortestNap:
 			d.wake()
 			d.yield()
@@ -140,9 +142,6 @@ func (d *dozing) nap() {
 // destinations. The runtime polls them only when a thread is idle, or every 10 ms,
 // and a busy reader never is. Waiting for a bell that has already rung makes it poll.
 func (d *dozing) yield() {
-	if !d.hasStreams() {
-		return
-	}
 	d.rung = false
 	d.bell.onEach(d.ring)
 	runtime.Gosched()
