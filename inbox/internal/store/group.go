@@ -1,14 +1,10 @@
 package store
 
 import (
-	"os"
-	"strings"
 	"time"
 
 	"lanternpost/internal/message"
 )
-
-var share = strings.Contains(os.Getenv("X"), "share")
 
 // drain adds to group what waits in queue, up to a commit's share of it.
 func drain(group []*operation, queue chan *operation) []*operation {
@@ -35,7 +31,7 @@ func newGrouper() grouper {
 func (g *grouper) queueFor(op *operation) chan *operation {
 	if op.bytes > bulkSize {
 		return g.bulk
-	} else if op.source != (message.StreamID{}) || share && op.bytes > 0 {
+	} else if op.source != (message.StreamID{}) {
 		return g.small
 	}
 	return g.urgent

@@ -12,8 +12,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-
-	"lanternpost/internal/base/prefetch"
 )
 
 // TagSize is what sealing adds to a text.
@@ -63,9 +61,6 @@ func (k *Key) Open(counter uint64, sealed, header []byte) (text []byte, ok bool)
 func (k *Key) Next() Key {
 	return NewKey(Secret(k.Seal(math.MaxUint64, make([]byte, len(Secret{})), nil)))
 }
-
-// Prefetch asks the processor for the expanded key.
-func (k *Key) Prefetch() { prefetch.Dynamic(&k.aead, 768) }
 
 // Shrink frees the expanded key, which is ten times the size of the rest, until
 // its next use.

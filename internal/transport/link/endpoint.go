@@ -136,9 +136,6 @@ func (e *Endpoint) Run() error {
 	batch, n := newBatch(), 0
 	for {
 		e.Lock()
-		if prefetching {
-			e.prefetch(batch[:n])
-		}
 		e.receiveAll(batch[:n])
 		e.work()
 		e.mu.Unlock()

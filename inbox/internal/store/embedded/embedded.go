@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -68,17 +66,6 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 	// down the levels without being rewritten.
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
-	}
-	if strings.Contains(os.Getenv("X"), "vs") {
-		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-			return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 4 << 10, MaxBlobReferenceDepth: 64, TargetGarbageRatio: 0.01}
-		}
-	}
-	if strings.Contains(os.Getenv("X"), "l0") {
-		options.L0CompactionThreshold = 32
-		options.BytesPerSync = 4 << 20
-		options.FlushSplitBytes = 64 << 20
-		options.TargetFileSizes[0] = tableBytes
 	}
 	err := d.disk.needFlush()
 	if err != nil {
