@@ -15,7 +15,7 @@ func TestVolunteer(t *testing.T) {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("error.*relay init", "status")
 	n.run("error.*not a rate", "relay", "init", "--network", n.network, "--bandwidth", "20")
-	n.run("Back up state/identity.key", "relay", "init", "--network", n.network, "--bandwidth", "20Mbit/s", "--listen", n.freeAddress(),
+	n.run("Back up state/identity.key", "relay", "init", "--network", n.network, "--bandwidth", "20Mbit/s", "--listen", testkit.ServerAddress(),
 		"--allow-private", "127.0.0.1/32,10.0.0.0/8")
 	n.run(`bandwidth +20 Mbit/s.*127.0.0.1/32 10.0.0.0/8`, "relay", "check")
 	n.run("error.*not in service", "relay", "status")

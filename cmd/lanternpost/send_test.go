@@ -71,8 +71,6 @@ func (n newsroom) run(want string, args ...string) []string {
 	return match
 }
 
-func (newsroom) freeAddress() string { return testkit.ServerAddress() }
-
 func (n newsroom) awaitBytes(least int64) {
 	cfg, err := inbox.LoadConfig(filepath.Join(n.dir, "tips", inbox.ConfigFile))
 	n.check(err)
@@ -92,7 +90,7 @@ func TestNewsroom(t *testing.T) {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("error.*holds no inbox", "inbox", "list")
 	n.run("error.*no conversation", "replies")
-	address := n.run(`\S+@\S+`, "inbox", "init", "--address", n.freeAddress(), "--api", n.freeAddress())[0]
+	address := n.run(`\S+@\S+`, "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())[0]
 	n.run("error.*is it running", "inbox", "list")
 	killInbox := n.start("inbox", "run")
 	n.awaitBytes(0)
@@ -165,7 +163,7 @@ func TestNewsroom(t *testing.T) {
 
 func TestEveryCommandReportsAFileThatTheInboxLost(t *testing.T) {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
-	address := n.run(`\S+@\S+`, "inbox", "init", "--address", n.freeAddress(), "--api", n.freeAddress())[0]
+	address := n.run(`\S+@\S+`, "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())[0]
 	n.check(os.WriteFile(filepath.Join(n.dir, "minutes.pdf"), []byte("minutes"), 0o600))
 	sendOnce := func(args ...string) {
 		defer n.start("inbox", "run")()
@@ -187,8 +185,8 @@ func TestEveryCommandReportsAFileThatTheInboxLost(t *testing.T) {
 
 func TestAConversationOutlivesItsInboxsKeyAndAddress(t *testing.T) {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
-	first, second := n.freeAddress(), n.freeAddress()
-	original := n.run(`\S+@\S+`, "inbox", "init", "--address", first, "--listen", first, "--api", n.freeAddress())[0]
+	first, second := testkit.ServerAddress(), testkit.ServerAddress()
+	original := n.run(`\S+@\S+`, "inbox", "init", "--address", first, "--listen", first, "--api", testkit.ServerAddress())[0]
 	whileOpen := func(want string, args ...string) {
 		defer n.start("inbox", "run")()
 		n.awaitBytes(0)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -64,23 +63,8 @@ type testRelay struct {
 	refuses    atomic.Bool // fails every circuit
 }
 
-var lastPort atomic.Int32
-
-// freeAddress keeps out of the range that the kernel gives to outgoing connections,
-// so that the port is still free after a restart.
-func freeAddress() string {
-	lastPort.CompareAndSwap(0, 20000+rand.Int32N(10000))
-	for {
-		address := fmt.Sprint("127.0.0.1:", lastPort.Add(1))
-		if listener, err := net.Listen("tcp", address); err == nil {
-			listener.Close()
-			return address
-		}
-	}
-}
-
 func newSeat(t *testing.T) Seat {
-	return Seat{Dir: t.TempDir(), Identity: keys.Generate(), Address: freeAddress(), PeerAddress: freeAddress()}
+	return Seat{Dir: t.TempDir(), Identity: keys.Generate(), Address: testkit.ServerAddress(), PeerAddress: testkit.ServerAddress()}
 }
 
 // newNetwork founds a network, and starts nothing.

@@ -159,7 +159,7 @@ func TestASecondProcessLeavesTheFolderAlone(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.start(n.members...)
 	cfg := testkit.Must(Load(filepath.Join(n.members[0].seat.Dir, ConfigFile)))
-	cfg.Listen, cfg.PeerListen = freeAddress(), freeAddress()
+	cfg.Listen, cfg.PeerListen = testkit.ServerAddress(), testkit.ServerAddress()
 	if err := Run(testkit.Context(t), cfg, Hooks{Prober: n}); err == nil || !strings.Contains(err.Error(), "another authority is running") {
 		t.Errorf("on other ports: %v", err)
 	}
@@ -191,12 +191,12 @@ func TestAFolderOfTheFirstReleaseOpensWhole(t *testing.T) {
 	for _, stopped := range []string{"after-vote", "after-signatures"} {
 		t.Run(stopped, func(t *testing.T) {
 			t.Parallel()
-			m := &testMember{seat: Seat{Dir: t.TempDir(), Address: freeAddress()}}
+			m := &testMember{seat: Seat{Dir: t.TempDir(), Address: testkit.ServerAddress()}}
 			check(t, os.CopyFS(m.seat.Dir, os.DirFS("testdata/release-1")))
 			check(t, os.Chmod(filepath.Join(m.seat.Dir, keyFile), 0o600))
 			check(t, os.Rename(filepath.Join(m.seat.Dir, stopped), m.stateDir()))
 			path := filepath.Join(m.seat.Dir, ConfigFile)
-			ports := strings.NewReplacer("127.0.0.1:19030", m.seat.Address, "127.0.0.1:19031", freeAddress())
+			ports := strings.NewReplacer("127.0.0.1:19030", m.seat.Address, "127.0.0.1:19031", testkit.ServerAddress())
 			check(t, os.WriteFile(path, []byte(ports.Replace(string(testkit.Must(os.ReadFile(path))))), 0o600))
 
 			last := testkit.Must(testkit.Must(Load(path)).Archived(3)).Document

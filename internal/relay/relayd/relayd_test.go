@@ -257,7 +257,7 @@ func testIPv6(t *testing.T, w world) {
 		t.Skip("no IPv6 loopback address")
 	}
 	_ = probe.Close()
-	address := netip.MustParseAddrPort(probe.LocalAddr().String())
+	address := netip.AddrPortFrom(netip.IPv6Loopback(), netip.MustParseAddrPort(testkit.ServerAddress()).Port())
 	v := w.join(t, func(cfg *relayd.Config) {
 		cfg.Listen, cfg.Address6 = strings.TrimPrefix(address.String(), "[::1]"), address.String()
 	})
