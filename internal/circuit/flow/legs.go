@@ -47,15 +47,17 @@ type leg struct {
 	penaltyEnds  clock.Time
 	// justStruck says that the next report may be of a cell from before the loss, and clears no suspicion.
 	justStruck bool
+	// A report of a round trip as long as timedOut shows that the cell was only late.
+	timedOut time.Duration
 }
 
 // strike keeps chat off a leg that has lost some. A ping cannot undo that, since
 // a middle can pass whatever follows a loss.
-func (l *leg) strike(now clock.Time) {
+func (l *leg) strike(now clock.Time, timedOut time.Duration) {
 	if now-l.penaltyEnds > firstPenalty<<maxStrikes {
 		l.strikes = 0
 	}
-	l.penaltyEnds, l.justStruck = now+firstPenalty<<l.strikes, true
+	l.penaltyEnds, l.justStruck, l.timedOut = now+firstPenalty<<l.strikes, true, timedOut
 	l.strikes, l.suspectSince = min(l.strikes+1, maxStrikes), cmp.Or(l.suspectSince, now)
 }
 
@@ -95,10 +97,10 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) (doubtful bool) {
 		}
 		before := l.queueAt(now)
 		l.queue, l.reportedAt = min(queue, before+(queue-before)/3), now
-		if l.justStruck {
+		if l.justStruck && trip < l.timedOut {
 			l.justStruck, doubtful = !ls.tested, true
 		} else {
-			l.suspectSince = 0
+			l.suspectSince, l.justStruck = 0, false
 		}
 		if queue > jammedQueue {
 			l.jammedUntil, ls.lostSize = now+slowMemory+min(queue, slowMemory), 0

@@ -271,7 +271,7 @@ func (s *Stream) blameLegs(now clock.Time, lost *segment) {
 	}
 	s.legs.lostSize = headSize + segmentHead + lost.data.Len()
 	if lost.route.Ranked() && lost.route.Copies() == 1 {
-		s.legs.each[lost.route.Rank(0)].strike(now)
+		s.legs.each[lost.route.Rank(0)].strike(now, s.firstTimeout()-chatAckDelay)
 	}
 }
 

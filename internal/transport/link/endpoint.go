@@ -93,14 +93,16 @@ type Endpoint struct {
 	byID  map[uint32]*Link // under each of their aliases
 	// spent holds the ids of accepted links until their tickets expire, because
 	// a replayed ticket would bring back the same keys with fresh counters.
-	spent     map[uint32]clock.Time
-	welcomes  *[recentWelcomes]welcome
-	gate      *gate
-	answers   pace.Bucket
-	access    access
-	lag       lag
-	scheduler scheduler
-	outbox    []udp.Datagram
+	spent    map[uint32]clock.Time
+	welcomes *[recentWelcomes]welcome
+	gate     *gate
+	answers  pace.Bucket
+	// guessesPaidAt is the count of packets sent that pays for all early resends so far.
+	guessesPaidAt uint64
+	access        access
+	lag           lag
+	scheduler     scheduler
+	outbox        []udp.Datagram
 }
 
 // NewEndpoint returns an Endpoint that owns the socket. Call Run.

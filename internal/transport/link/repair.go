@@ -199,7 +199,7 @@ func (l *Link) checkFlight(now clock.Time) {
 	if l.opening != nil {
 		l.sendOpening()
 	}
-	if rep.probes > 1 { // the link may be very slow, so add as little as possible
+	if rep.probes > 1 || !l.mayGuessLoss() { // the packet may only be in a queue, so add as little as possible
 		l.launchPing()
 		return
 	}
@@ -210,6 +210,21 @@ func (l *Link) checkFlight(now clock.Time) {
 	rep.count(&oldest.cells, -1)
 	l.endpoint.Counters.Resent++
 	l.endpoint.sentUnscheduled(l.launch(oldest.cells))
+}
+
+// mayGuessLoss reports whether a late packet may be sent again at once. Unless the link has lately lost one,
+// that spends the node's budget, since a sudden queue makes all its links late together.
+func (l *Link) mayGuessLoss() bool {
+	const recent, gap, burst = 64, 50, 4 // packets
+	e, in, lost := l.endpoint, &l.in, l.repair.newestLost
+	if lost != 0 && l.out.counter-lost < recent || in.gapAt != 0 && in.largest-in.gapAt < recent {
+		return true
+	}
+	if e.guessesPaidAt > e.Counters.PacketsOut+(burst-1)*gap {
+		return false
+	}
+	e.guessesPaidAt = max(e.guessesPaidAt, e.Counters.PacketsOut) + gap
+	return true
 }
 
 func (l *Link) missRoundTrip() {
