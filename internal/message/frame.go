@@ -113,13 +113,17 @@ type Frame struct {
 
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
 
-// WriteFrames writes frames in as few TLS records as they fit.
+// WriteFrames writes frames in as few TLS records as they fit, but small ones apart from a large one that follows.
 func WriteFrames(w io.Writer, frames ...Frame) error {
 	buffer := writers.Get().(*bufio.Writer)
 	defer writers.Put(buffer)
 	defer buffer.Reset(nil)
 	buffer.Reset(w)
+	small := true
 	for _, frame := range frames {
+		if small && len(frame.Payload) > buffer.Size() { // which will go as bulk
+			small, _ = false, buffer.Flush()
+		}
 		head := append(buffer.AvailableBuffer(), make([]byte, HeaderSize)...)
 		if frame.Fields != nil {
 			head = Encode(head, frame.Fields)
