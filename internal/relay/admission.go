@@ -76,11 +76,11 @@ func standingOf(isHeld, again bool) standing {
 	return newcomer
 }
 
-// judge decides on a build that names epoch. Only new circuits are refused for load, so none
-// ends for want of a leg. Repairs have some memory beyond what fills the relay for newcomers.
+// judge decides on a build that names epoch. Only new circuits are refused for load or for their
+// epoch, so none ends for want of a leg. Repairs have some memory beyond what fills the relay for newcomers.
 func (r *Relay) judge(epoch uint64, build standing) onion.Verdict {
 	refusals := &r.stats.Refusals
-	if header, ok := r.config.Directory.Admit(epoch); !ok {
+	if header, ok := r.config.Directory.Admit(epoch); !ok && build == newcomer {
 		refusals.StaleEpoch++
 		return onion.Verdict{Code: reason.StaleEpoch, Header: header}
 	}

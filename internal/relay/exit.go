@@ -13,8 +13,9 @@ import (
 	"lanternpost/internal/transport/link"
 )
 
-// clientPatience is how long a circuit waits for legs, or for an answer.
-const clientPatience = 45 * time.Second
+// clientPatience is how long a circuit waits for legs, or for an answer. An exit that has been
+// overloaded meanwhile waits as long as a client does for such a path.
+const clientPatience, loadedPatience = 45 * time.Second, 100 * time.Second
 
 // tombstone remembers a circuit that has ended, or the reply that refused it.
 type tombstone struct {
@@ -205,15 +206,22 @@ func (r *Relay) sweepExits(now clock.Time) {
 			delete(r.buried, tag)
 		}
 	}
+	if r.endpoint.Overloaded() {
+		r.loadedUntil = now + loadedPatience
+	}
+	patience := clientPatience
+	if now < r.loadedUntil {
+		patience = loadedPatience
+	}
 	for _, x := range r.exits {
 		x.Stream.Shrink(now)
 		idle, limit := now-x.Stream.HeardAt(), lease
 		if !x.destination.begun {
-			limit = clientPatience
+			limit = patience
 		}
 		switch {
-		case idle > limit, x.Stream.Silence(now) > clientPatience,
-			x.legs == [onion.MaxLegs]*exitLeg{} && now-x.changedAt > clientPatience:
+		case idle > limit, x.Stream.Silence(now) > patience,
+			x.legs == [onion.MaxLegs]*exitLeg{} && now-x.changedAt > patience:
 			x.Abort(reason.Expired)
 		case idle > link.SweepPeriod:
 			x.early = nil

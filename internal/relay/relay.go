@@ -61,19 +61,20 @@ type Relay struct {
 	ctx      context.Context // of Run
 	workers  sync.WaitGroup
 
-	responder onion.Responder
-	memory    flow.Memory
-	peers     map[*peer]struct{}
-	dialled   map[keys.ID]*peer
-	exits     map[onion.Tag]*exitCircuit
-	buried    map[onion.Tag]tombstone
-	early     earlyData
-	lastTurn  clock.Time // that a watching middle was given
-	alarms    pace.Bucket
-	builds    pace.Bucket
-	streams   int // exit circuits and mirrors, until their goroutines and sockets are gone
-	draining  bool
-	stats     Stats
+	responder   onion.Responder
+	memory      flow.Memory
+	peers       map[*peer]struct{}
+	dialled     map[keys.ID]*peer
+	exits       map[onion.Tag]*exitCircuit
+	buried      map[onion.Tag]tombstone
+	early       earlyData
+	lastTurn    clock.Time // that a watching middle was given
+	loadedUntil clock.Time // follows an overload
+	alarms      pace.Bucket
+	builds      pace.Bucket
+	streams     int // exit circuits and mirrors, until their goroutines and sockets are gone
+	draining    bool
+	stats       Stats
 }
 
 // New returns a relay that owns the socket. Call SetOnionKeys and Run.

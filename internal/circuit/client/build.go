@@ -270,7 +270,8 @@ func (c *Conn) onCreated(slot int, reply []byte) {
 func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
 	switch verdict.Code {
 	case reason.ExitSlow:
-		c.legs[slot].vouchedAt = c.client.endpoint.Now()
+		c.loadedAt = c.client.endpoint.Now()
+		c.legs[slot].vouchedAt = c.loadedAt
 	case reason.ExitLate, reason.ExitSilent:
 		c.doubtExit(slot, verdict.Code)
 	case reason.ExitLost:

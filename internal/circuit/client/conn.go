@@ -44,7 +44,8 @@ type Conn struct {
 	surveyFrom clock.Time // zero unless a leg has joined since the last ping
 	// excusedAt is when the exit last had an excuse for silence: no way to reach it.
 	excusedAt   clock.Time
-	silentAt    clock.Time // when it last owed an answer for long, which is no one leg's fault
+	silentAt    clock.Time // when it last owed an answer for long, or could not be pinged, which is no one leg's fault
+	loadedAt    clock.Time // when a relay on the path last said that it, or the exit, is short of room
 	doubtedAt   clock.Time // when it was last pinged because a middle warned of it
 	condemnedAt clock.Time // when a middle last said that it is silent or lost, and not just late
 

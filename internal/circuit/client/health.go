@@ -13,6 +13,8 @@ import (
 const (
 	// patience is how long a circuit waits for any answer, and buildPatience for its first.
 	patience, buildPatience = 30 * time.Second, 15 * time.Second
+	// loadedPatience replaces patience on a path that has shown since its last answer that it is overloaded.
+	loadedPatience = 90 * time.Second
 	// An exit is given up after these silences, if there was a way to reach it. The first counts
 	// from a middle's warning, and needs a second middle's too. The second is for a build.
 	witnessedExit, unwitnessedExit = 500 * time.Millisecond, 8 * time.Second
@@ -118,6 +120,9 @@ func (c *Conn) checkLegs(now clock.Time) {
 		}
 		return
 	}
+	if c.Stream.NextPing() > now+legPatience { // nothing could clear a leg meanwhile
+		c.silentAt = now
+	}
 	answered, limit := now-c.Stream.HeardAt() < legPatience/2, legPatience
 	if c.slowAt != 0 && now-c.slowAt < patience { // a loaded path has few pings to clear a leg with
 		limit = min(max(limit, 10*c.Stream.Patience()-legPatience), patience)
@@ -127,7 +132,7 @@ func (c *Conn) checkLegs(now clock.Time) {
 		switch {
 		case l.state == asked && now-l.since > joinPatience:
 			c.loseLeg(slot, onion.Verdict{Code: reason.Silent})
-		case l.state == created && now-l.since > joinPatience && c.count(joined) > 0,
+		case l.state == created && now-l.since > max(joinPatience, limit) && c.count(joined) > 0,
 			l.state == joined && suspectSince != 0 && answered && now-max(suspectSince, l.since, c.excusedAt, c.silentAt) > limit:
 			c.loseLeg(slot, onion.Verdict{Code: reason.PathLost})
 		case l.state == joined && suspectSince != 0 && now-suspectSince > legPatience/4:
@@ -140,10 +145,16 @@ func (c *Conn) checkLegs(now clock.Time) {
 // it is waiting for the exit. A dead entry is its guard's business.
 func (c *Conn) checkEnds(now clock.Time) bool {
 	silence, limit, exitLimit := c.Stream.Silence(now), patience, patience-time.Second
+	if c.guard.link != nil && c.guard.link.PeerLeeway() > 0 {
+		c.loadedAt = now
+	}
 	if !c.built() {
 		silence, limit, exitLimit = now-c.dialledAt, buildPatience, unwitnessedExit
 	} else if silence > longSilence {
 		c.silentAt = now
+		if c.loadedAt > now-silence {
+			limit, exitLimit = loadedPatience, loadedPatience-time.Second
+		}
 	}
 	entrySilent := c.guard.link != nil && c.guard.link.Silence() > 0
 	if entrySilent || c.count(created) == 0 && c.witnesses() == 0 {
@@ -231,6 +242,7 @@ func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 	switch verdict.Code {
 	case reason.StaleEpoch, reason.Overloaded:
 		c.client.catchUp(verdict.Header)
+		c.loadedAt = now
 		c.refusal, c.refusedAt = reason.Error{Code: verdict.Code, RetryAfter: verdict.RetryAfter}, 0
 	case reason.Silent, reason.Draining, reason.NoPath:
 		replace = true

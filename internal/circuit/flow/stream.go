@@ -201,6 +201,9 @@ func (s *Stream) pingCost(now clock.Time) time.Duration {
 // Ping times every leg both ways, and renews the circuit's leases.
 func (s *Stream) Ping() { s.ping = true }
 
+// NextPing returns the earliest time at which a Ping can leave.
+func (s *Stream) NextPing() clock.Time { return s.pingAt }
+
 // Farewell returns the frame that tells the peer why the stream has ended.
 func (s *Stream) Farewell(now clock.Time, why reason.Code) *cell.Cell {
 	f := frame{flags: isClose, stamp: s.stamp(now), code: why}

@@ -96,6 +96,18 @@ func withoutWeight(node *Node) func(*consensus.Relay) {
 	}
 }
 
+func TestOpenCircuitGetsLegsThoughItsClientIsEpochsBehind(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		s, _ := n.ownSession(t, n.Directory.Current(), 0)
+		conn := dial(t, s, n.Host(echoStream), client.DialOptions{})
+		echo(t, conn, 100, nil)
+		n.handTo(n.Directory, n.edited(3, time.Now(), func(*consensus.Relay) {}))
+		n.Nodes[0].Restart()
+		echo(t, conn, 100, nil)
+	})
+}
+
 func TestEveryBuildIsDrawnFromTheConsensusInForce(t *testing.T) {
 	t.Parallel()
 	Simulate(t, spread(append(Standard(20, 2), Spec{Side: consensus.Exit, Mbit: 20})), func(t *testing.T, n *Network) {

@@ -330,6 +330,26 @@ func TestStreamKeepsItsCircuitOnASlowPath(t *testing.T) {
 	})
 }
 
+// The entry's answers take a second, and it forwards nothing.
+func TestCircuitOutlastsItsPatienceAtAnOverloadedEntry(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		conn := n.dialHosted(t)
+		_ = conn.SetDeadline(time.Time{})
+		time.Sleep(time.Second)
+		entry := n.Nodes[0].Listed.Addr
+		n.Wire.Filter(func(p memnet.Packet) bool {
+			toMiddle := slices.ContainsFunc(n.Nodes[2:], func(m *Node) bool { return m.Listed.Addr == p.To })
+			if p.From == entry && !toMiddle {
+				time.AfterFunc(time.Second, func() { n.Wire.Inject(p) })
+			}
+			return p.From != entry
+		})
+		time.AfterFunc(40*time.Second, func() { n.Wire.Filter(nil) })
+		echo(t, conn, 300, nil)
+	})
+}
+
 // There is no standby here, so the stream must say that it is down.
 func TestIdleStreamNeverBelievesInADeadPath(t *testing.T) {
 	t.Parallel()

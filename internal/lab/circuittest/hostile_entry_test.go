@@ -251,6 +251,10 @@ var sabotages = map[string]func(circuit *playedCircuit, c *cell.Cell, forward bo
 		}
 		return c.Kind == cell.Created
 	},
+	"it warns that it lags, and passes only the build": func(circuit *playedCircuit, c *cell.Cell, _ bool) bool {
+		circuit.entry.sendTo(linkEnd{link: circuit.client.link}, cell.Ping)
+		return c.Kind != cell.Data
+	},
 	"it forgets the circuit again and again": func(circuit *playedCircuit, c *cell.Cell, forward bool) bool {
 		if c.Kind == cell.Joined {
 			circuit.entry.sendTo(circuit.client, cell.Destroy, byte(reason.Unknown))
@@ -304,6 +308,7 @@ func TestShortRunsShareTheirCountOfFailures(t *testing.T) {
 	for name, sabotage := range map[string]func(*playedCircuit, *cell.Cell, bool) bool{
 		"it fails every build":            sabotages["it drops all that the exit sends"],
 		"it passes only builds":           sabotages["it passes the build and no data"],
+		"it feigns lag":                   sabotages["it warns that it lags, and passes only the build"],
 		"it passes only pings":            sabotages["it passes only short cells forward"],
 		"it passes only acknowledgements": sabotages["it passes only short cells back"],
 		"it feigns overload": func(circuit *playedCircuit, _ *cell.Cell, forward bool) bool {
@@ -411,7 +416,10 @@ func TestEntryThatFeignsDeathMovesNoMessageToAnotherExit(t *testing.T) {
 	})
 }
 
-var steeringDays = flag.Int("steering-days", 0, "clients for which TestAccomplicesShareOfADay plays a day")
+var (
+	steeringDays     = flag.Int("steering-days", 0, "clients for which TestAccomplicesShareOfADay plays a day")
+	steeringSabotage = flag.String("steering-sabotage", "", "how its entry fails a circuit, if not by dropping all but Created")
+)
 
 // score reads what a source's file holds against its first entry.
 func (s *source) score() path.Score {
@@ -436,9 +444,12 @@ func TestAccomplicesShareOfADay(t *testing.T) {
 					Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
 						accomplice, doomed := n.Nodes[1].Listed.ID, map[*playedCircuit]bool{}
 						var victim atomic.Pointer[source]
-						n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, _ bool) bool {
+						n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, forward bool) bool {
 							if _, judged := doomed[circuit]; !judged {
 								doomed[circuit] = circuit.exit != accomplice && !(victim.Load().score() + 4).StandsOut()
+							}
+							if doomed[circuit] && *steeringSabotage != "" {
+								return sabotages[*steeringSabotage](circuit, c, forward)
 							}
 							return !doomed[circuit] || c.Kind == cell.Created
 						})
