@@ -64,12 +64,8 @@ func (s *Stream) route(now clock.Time, bulk, everyLeg bool) split.Route {
 		advice.Copies = split.Legs
 	case bulk && !s.send.modest:
 		advice.Backlog = s.transferBacklog()
-	case bulk: // a stream waits for the slowest leg that it uses
-		for _, at := range arrival {
-			if at <= quickest+nearby {
-				advice.Preferred++
-			}
-		}
+	case bulk:
+		advice.Preferred = s.legsForSlowTransfer(arrival, quickest)
 	default:
 		arrival[s.chatLeg(arrival, quickest)] = quickest - 1
 		if ls.roundTrip == 0 && quickest >= untimed { // there is nothing to rank by, so the relay chooses
@@ -102,6 +98,17 @@ func (s *Stream) chatLeg(arrival [split.Legs]time.Duration, quickest time.Durati
 		ls.splitter.Deal(shares, turn)
 	}
 	return turn
+}
+
+// legsForSlowTransfer leaves out the legs that lag. Once a queue has cut the window it
+// keeps to the near ones, since it would only wait for the slowest.
+func (s *Stream) legsForSlowTransfer(arrival [split.Legs]time.Duration, quickest time.Duration) (n int) {
+	for _, at := range arrival {
+		if at <= quickest+nearby || at <= quickest+lagging && s.send.window.cells >= initialWindow {
+			n++
+		}
+	}
+	return n
 }
 
 // transferBacklog is how long a transfer's cells may wait at a slow leg. A window leaves in a burst, and

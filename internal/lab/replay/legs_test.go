@@ -49,6 +49,15 @@ func TestBusyConversationGoesAheadOfTransfers(t *testing.T) {
 	within(t, "the p90 beyond distance", float64(r.Small.P90-r.Distance.P90), 0, 250)
 }
 
+// Transfers that start together leave a queue in the exit's inbound line.
+func TestChatMeetsLittleQueueAtAFullExit(t *testing.T) {
+	const end = 30 * time.Second
+	s := Small{Mbit: 100, OneWay: 30 * time.Millisecond}.With(Chat(20, end), Uploads(40, 8, end))
+	s.Hosts[1].Mbit = 10 // the exit
+	r := Play(t, Config{Scenario: s})
+	within(t, "the p90 beyond distance", float64(r.Small.P90-r.Distance.P90), 0, 70)
+}
+
 func TestFirstFlightTakesTheNearestMiddleAlone(t *testing.T) {
 	warm := Flow{Bytes: 100, From: time.Second} // so that the relays' links are open
 	cold := Flow{Users: 1, Bytes: 4000, From: 10 * time.Second, Cold: true}

@@ -31,7 +31,7 @@ type Leg struct {
 // weight is the leg's part of the turns while it has room. A slow relay is often full, so it
 // is offered more than its share, to carry that share in the end.
 func (l *Leg) weight() int {
-	const doubledAt, most = 8e6, 4 // bits a second, and a factor
+	const doubledAt, most = 12e6, 6 // bits a second, and a factor
 	return int(float64(max(l.Share, 1)) * min(1+doubledAt/float64(max(l.Link.Capacity, 1)), most))
 }
 

@@ -35,6 +35,8 @@ type access struct {
 	// unread is the total time that this round's packets lay unread, and lateness the last round's mean.
 	unread, lateness time.Duration
 	packets          int
+	leastQueue       time.Duration // of the packets that have come since the last update
+	voted            bool          // a listed relay sent one of them
 	chatCap          float64
 	chatCapUntil     clock.Time
 	bulkPausedUntil  clock.Time
@@ -110,7 +112,8 @@ func (a *access) update(now clock.Time, s *scheduler) {
 		a.in.Update(now, round)
 		a.lateness, a.unread, a.packets = a.unread/time.Duration(max(a.packets, 1)), 0, 0
 	}
-	capacity := InboundShare * a.in.Rate()
+	capacity := InboundShare * a.in.Rate() * a.draining()
+	a.leastQueue, a.voted = clock.Never, false
 	chat.Update(now, a.chatRate(now, &a.in))
 	bulk.Update(now, max(capacity-chat.Demand(), capacity*(1-mostChat)/2))
 
@@ -118,6 +121,18 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	if now >= a.chatCapUntil && (chatWaits || chat.Full()) || a.lateness > lateForChat {
 		a.strain += float64(min(elapsed, 2*pace.IntakePeriod)) / float64(strainMemory)
 	}
+}
+
+// draining returns the part of the inbound line to grant, so that a queue in it is gone in drainTime. Senders
+// that start together leave one, and chat waits in it. It is surely ours only while the line is full of our
+// packets, and grants can end it only while each circuit has a packet or more in that time.
+func (a *access) draining() float64 {
+	const drainTime, full, least = 100 * time.Millisecond, 0.85, 0.5
+	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
+	if !a.voted || chat.Demand()+bulk.Demand() < full*a.bandwidth || bulk.Circuits()*MaxPacket > a.bandwidth*drainTime.Seconds() {
+		return 1
+	}
+	return max(1-float64(a.leastQueue)/float64(drainTime), least)
 }
 
 // Overloaded reports whether chat has been held back for some time. Bulk fills any

@@ -229,6 +229,7 @@ func (l *Link) observe(counter uint64, size int, r *report) {
 	t.Delivered, t.BytesIn = t.Delivered+uint64(size), t.BytesIn+uint64(size)
 	poll := &e.access.in.poll
 	poll.Waited(size, queue)
+	e.access.leastQueue, e.access.voted = min(e.access.leastQueue, queue), e.access.voted || l.votes()
 	if !l.votes() {
 		return
 	}
