@@ -129,8 +129,9 @@ func TestEveryBuildIsDrawnFromTheConsensusInForce(t *testing.T) {
 		n.Nodes[0].Restart() // so that the old circuit builds its legs again
 		for _, conn := range []*client.Conn{returning, dial(t, s, address, client.DialOptions{})} {
 			echo(t, conn, 100, nil)
-			if legs := conn.Legs(); legs[2].Middle == middle.Listed.ID {
-				t.Error("a leg was built through a middle without weight")
+			time.Sleep(time.Second) // the echo needs only one leg
+			if leg := conn.Legs()[2]; !leg.Up || leg.Middle == middle.Listed.ID {
+				t.Errorf("a leg is down, or was built through a middle without weight: %+v", leg)
 			}
 		}
 	})
