@@ -58,6 +58,10 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 	end := func(size uint64, how Ending) Event {
 		return Event{Kind: UserEnd, Stream: "c", Number: 10, Size: size, Ending: how}
 	}
+	at := func(millisecond int64, e Event) Event {
+		e.Time = time.UnixMilli(1e6 + millisecond)
+		return e
+	}
 
 	for name, test := range map[string]struct {
 		then []Event
@@ -66,6 +70,8 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"nothing":                       {[]Event{next, dialled, accepted, end(10, Clean)}, nil},
 		"a receipt for nothing":         {[]Event{message(Saved, 2, "b")}, []Rule{Lost}},
 		"a receipt on a lost disk":      {[]Event{message(Saved, 2, "b"), diskLost}, nil},
+		"a receipt just before that":    {[]Event{at(0, diskLost), at(40, message(Sent, 4, "d")), at(45, message(Saved, 4, "d"))}, nil},
+		"a loss on the next disk":       {[]Event{at(0, diskLost), at(60, message(Sent, 4, "d")), at(65, message(Saved, 4, "d"))}, []Rule{Lost}},
 		"a repeat":                      {[]Event{message(Read, 1, "a")}, []Rule{Duplicate}},
 		"a repeat after a lost disk":    {[]Event{diskLost, message(Read, 1, "a")}, []Rule{Duplicate}},
 		"a repeat that was announced":   {[]Event{diskLost, rewound, message(Read, 1, "a")}, nil},

@@ -7,6 +7,9 @@ import (
 	"lanternpost/internal/lab/journal"
 )
 
+// clockError is how far the machines' clocks may be apart.
+const clockError = 50 * time.Millisecond
+
 // place is a message's number or an attachment's name.
 type place struct {
 	number uint64
@@ -46,6 +49,9 @@ type inbox struct {
 	rewinds  int
 }
 
+// keptDiskSince reports whether the inbox surely kept its disk since a time on another machine's clock.
+func (b inbox) keptDiskSince(t time.Time) bool { return b.diskLost.Before(t.Add(-clockError)) }
+
 type conversations struct {
 	Verdict
 	streams map[string]*stream
@@ -77,7 +83,7 @@ func (v Verdict) messages(events []journal.Event) {
 }
 
 // intact reports whether the stream's inbox has kept its disk since the stream began.
-func (c conversations) intact(s *stream) bool { return c.inboxes[s.inbox].diskLost.Before(s.opened) }
+func (c conversations) intact(s *stream) bool { return c.inboxes[s.inbox].keptDiskSince(s.opened) }
 
 // declare collects the streams and what was sent on them.
 func (c conversations) declare(e journal.Event) {
@@ -209,7 +215,7 @@ func (c conversations) settleMessages(s *stream) {
 		case f.receipt == nil:
 		case f.reading != nil:
 			c.Counts[what+" saved and read"]++
-		case c.inboxes[s.inbox].diskLost.After(f.firstSent):
+		case !c.inboxes[s.inbox].keptDiskSince(f.firstSent):
 			c.Counts[what+" saved on a disk that was then lost"]++
 		case s.readIn[content.place] > 0:
 			c.broke(FalseReceipt, *f.receipt, "%v was stored with other content", content)
