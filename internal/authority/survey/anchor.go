@@ -119,7 +119,7 @@ func (s *Survey) RecordBatch(batch []weights.Candidate, bitsPerSecond []int64) {
 		case r == nil || full && kbit < r.asked || s.doc == nil && kbit == 0:
 		case s.doc == nil:
 			r.forget()
-			r.add(finding{enough: kbit, best: kbit}, kbit, s.windowLength())
+			r.add(finding{strict: kbit, enough: kbit, best: kbit}, kbit, s.windowLength())
 			r.anchor, r.asked, r.longTerm, r.peaked, r.founded = window{kbit}, kbit, kbit, true, true
 		case len(r.anchor) == 0 && s.config.Notice > 0:
 			r.anchor = window{max(kbit, s.estimate(r)), kbit} // so that one poor probe does not set the ceiling

@@ -58,23 +58,24 @@ func (s *Survey) windowLength() int { return max(windowIntervals*s.drillsPerInte
 
 // capacity is what drills have shown of one relay, in kbit/s.
 type capacity struct {
-	readings     window  // what its capacity is taken from
-	enough, best window  // as in a finding
-	asked        float64 // its last size
-	longTerm     float64 // a mean of the sizes that it proved, so identities that take turns share one link's
-	calls        int     // since it came or returned
-	short        bool    // it did not prove its last size
-	peaked       bool    // it has met its limit, so its readings are of its link and not of its size
-	returned     bool    // it has been away
+	readings             window  // what its capacity is taken from
+	strict, enough, best window  // as in a finding
+	asked                float64 // its last size
+	longTerm             float64 // a mean of the sizes that it proved, so identities that take turns share one link's
+	calls                int     // since it came or returned
+	short                bool    // it did not prove its last size
+	peaked               bool    // it has met its limit, so its readings are of its link and not of its size
+	returned             bool    // it has been away
 }
 
 func (c *capacity) add(f finding, reading float64, length int) {
 	c.readings.add(reading, length)
+	c.strict.add(f.strict, length)
 	c.enough.add(f.enough, length)
 	c.best.add(f.best, length)
 }
 
-func (c *capacity) forget() { c.readings, c.enough, c.best = nil, nil, nil }
+func (c *capacity) forget() { c.readings, c.strict, c.enough, c.best = nil, nil, nil, nil }
 
 // note takes a finding on a relay that was asked for size, of which base was no trial.
 func (s *Survey) note(r *subject, f finding, size, base float64) {
@@ -86,13 +87,12 @@ func (s *Survey) note(r *subject, f finding, size, base float64) {
 		size, f.strict, f.enough, f.best, f.mean = base, min(f.strict, base), min(f.enough, base), min(f.best, base), min(f.mean, base)
 	}
 	r.asked = size
-	if s.doc == nil {
-		r.add(f, f.strict, s.windowLength())
-		r.longTerm = min(r.ceiling(), margin*r.readings.mean())
-		return
-	}
 	// What a relay has long proved, its witnesses can cut only by what they withhold.
 	r.add(f, max(f.strict, min(s.held(r)/margin, margin*f.mean, f.best)), s.windowLength())
+	if s.doc == nil { // the most that it proved, before a cheat's growth can have slowed it
+		r.longTerm = max(r.longTerm, min(r.ceiling(), margin*r.strict.mean()))
+		return
+	}
 	r.longTerm += (min(size, margin*f.strict) - r.longTerm) / float64(longTermIntervals*s.drillsPerInterval())
 }
 
@@ -132,12 +132,8 @@ func (s *Survey) proved(r *subject) float64 {
 // held is the part of its long-term size that a relay's best witnesses still confirm.
 // It is asked for that whatever the others say, so their lies do not compound.
 func (s *Survey) held(r *subject) float64 {
-	switch {
-	case s.doc == nil:
-		return 0
-	case len(r.best) == 0:
+	if len(r.best) == 0 {
 		return min(r.ceiling(), r.longTerm)
-	default:
-		return min(r.ceiling(), r.longTerm, margin*r.best.mean())
 	}
+	return min(r.ceiling(), r.longTerm, margin*r.best.mean())
 }

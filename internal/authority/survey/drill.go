@@ -23,10 +23,11 @@ type Drill struct {
 	Length time.Duration
 	Calls  []Call
 
-	relays []*subject // by call
-	sizes  []float64  // by call: the kbit/s that it is to prove
-	bases  []float64  // by call: the part of that which is no trial
-	spared float64    // the part of each size that is left free for chat
+	relays  []*subject // by call
+	sizes   []float64  // by call: the kbit/s that it is to prove
+	bases   []float64  // by call: the part of that which is no trial
+	doubted []bool     // by call
+	spared  float64    // the part of each size that is left free for chat
 }
 
 // Call is one relay's part in a drill.
@@ -57,9 +58,10 @@ type drills struct {
 	usualChat                      float64 // as a part of a relay's size
 	foundingKbit                   float64 // all that the last drill of the founding proved
 	stillDrills                    int     // in a row, in the founding, that proved little more
-	mostKbit                       float64 // the bound on a drill's sizes, which no disputed drill raises
+	mostKbit                       float64 // the bound on a drill's sizes, which is not raised in a dispute
+	contested                      window  // as a part of each drill
 	claimsRefuted                  bool
-	chatKnown, disputed            bool
+	chatKnown                      bool
 }
 
 // SetNotice changes Config.Notice.
@@ -83,7 +85,7 @@ func (s *Survey) NextDrill(now time.Time) (d *Drill, wake time.Time) {
 	s.drillSlot, s.lastDrill, s.earlyDue = slot, start, time.Time{}
 	d = &Drill{Start: start, Length: s.config.ProbeLength, relays: slices.Clone(s.current), spared: s.usualChat}
 	d.sizes, d.bases = s.sizes()
-	d.Calls = make([]Call, len(d.relays))
+	d.doubted, d.Calls = d.mostDoubted(), make([]Call, len(d.relays))
 	for i, r := range d.relays {
 		d.Calls[i] = Call{Relay: r.Candidate, ChatKbit: uint32(s.chatLimit() * max(d.sizes[i], s.published(r)))}
 		r.calls++
@@ -131,7 +133,8 @@ func (s *Survey) published(r *subject) float64 {
 }
 
 // pairUp lays the relays round a circle at random, each on an arc of its size. Arcs that face
-// each other are pairs. So every relay meets the others in proportion to their sizes.
+// each other are pairs. So every relay meets the others in proportion to their sizes,
+// but for the doubted, which lie side by side and so face only the rest.
 func (s *Survey) pairUp(d *Drill) {
 	type overlap struct {
 		low, high int
@@ -139,8 +142,16 @@ func (s *Survey) pairUp(d *Drill) {
 	}
 	n, half := len(d.sizes), sum(d.sizes)/2
 	overlaps, ends := make([]overlap, 0, rounds*(n+1)), make([]float64, n)
+	var doubted, trusted []int
+	for i := range n {
+		if d.doubted[i] {
+			doubted = append(doubted, i)
+		} else {
+			trusted = append(trusted, i)
+		}
+	}
 	for range rounds {
-		order, end := s.rng.Perm(n), 0.0
+		order, end := slices.Concat(s.shuffled(doubted), s.shuffled(trusted)), 0.0
 		for i, relay := range order {
 			end += d.sizes[relay]
 			ends[i] = end
@@ -174,6 +185,11 @@ func (s *Survey) pairUp(d *Drill) {
 	}
 }
 
+func (s *Survey) shuffled(list []int) []int {
+	s.rng.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	return list
+}
+
 // Kbit returns the sum of the call's pairs.
 func (c *Call) Kbit() (kbit uint32) {
 	for _, p := range c.Pairs {
@@ -195,7 +211,7 @@ func (d *Drill) Play(roomKbit func(Call) uint32) []Count {
 		}
 		counts[i].ReceivedKbit = make([]uint32, len(call.Pairs))
 		for k, p := range call.Pairs {
-			counts[i].ReceivedKbit[k] = uint32(float64(p.Kbit)*min(parts[i], parts[p.Peer]) + 0.5)
+			counts[i].ReceivedKbit[k] = uint32(float64(p.Kbit) * min(parts[i], parts[p.Peer]))
 		}
 	}
 	return counts

@@ -9,10 +9,13 @@ const (
 	// A finding's strict reading is the mean of this part of a relay's pairs, from the
 	// worst up. Its best reading is that of the last pair in bestPart.
 	strictPart, bestPart = 0.4, 0.9
+	// A relay's size stands though this part of its pairs fails. A doubted one has few accomplices
+	// among its witnesses, and may be the victim of many, so it is forgiven more.
+	forgivenPart, forgivenIfDoubted = 1.0 / 3, 0.5
 	// A pair is the peer's fault if the part of the peer's pairs that did no better, give or take sameFill,
 	// is blameRatio times the relay's own and strictPart. A founding has no history to fall back on, and goes by majority.
 	blameRatio, foundingBlameRatio, sameFill = 1.5, 1.1, 0.04
-	// A drill is disputed if this part of the network is confirmed by best readings but not by strict ones.
+	// There is a dispute if this part of the network was lately confirmed by best readings but not by strict ones.
 	disputedShare = 1.0 / 32
 )
 
@@ -45,7 +48,7 @@ func (list samples) lowest(part float64) (mean, highest float64) {
 type finding struct {
 	judged bool
 	strict float64 // by its worse pairs, so its accomplices add nothing
-	enough float64 // by the best of those, so a few enemies cannot shrink its size drill after drill
+	enough float64 // by all but those that are forgiven, so enemies cannot shrink its size drill after drill
 	best   float64 // by its best pairs, so its enemies take nothing
 	mean   float64 // by all of them, so a pair that is denied costs both sides alike
 }
@@ -99,7 +102,11 @@ func ranks(fills [][]fill, pairs int) [][2]float64 {
 }
 
 // judge reads the counts. A relay is credited with chat of up to this share of its size.
-func (d *Drill) judge(counts []Count, chatShare, blame float64) []finding {
+func (d *Drill) judge(counts []Count, chatShare float64, founding bool) []finding {
+	blame := blameRatio
+	if founding {
+		blame = foundingBlameRatio
+	}
 	fills, pairs := d.fills(counts)
 	ranks, findings := ranks(fills, pairs), make([]finding, len(d.Calls))
 	var list samples
@@ -120,11 +127,16 @@ func (d *Drill) judge(counts []Count, chatShare, blame float64) []finding {
 				list[k].value = list[k+1].value
 			}
 		}
-		strict, typical := list.lowest(strictPart)
+		forgiven := forgivenPart
+		if d.doubted[i] && !founding {
+			forgiven = forgivenIfDoubted
+		}
+		strict, _ := list.lowest(strictPart)
+		_, enough := list.lowest(forgiven)
 		size := d.sizes[i]
 		chat := max(d.spared*size, min(float64(counts[i].ChatKbit), chatShare*size))
 		kbit := func(fill float64) float64 { return min(size, fill*(1-d.spared)*size+chat) }
-		findings[i] = finding{true, kbit(strict), kbit(min(typical, strict/strictPart)), kbit(max(best, typical)), kbit(mean)}
+		findings[i] = finding{true, kbit(strict), kbit(enough), kbit(max(best, enough)), kbit(mean)}
 	}
 	return findings
 }
@@ -134,20 +146,13 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 	if !slices.ContainsFunc(counts, func(c Count) bool { return len(c.ReceivedKbit) > 0 }) {
 		return // it is this authority that is cut off
 	}
-	blame := foundingBlameRatio
 	if s.doc != nil {
-		blame = blameRatio
 		s.noteChat(d.usualChat(counts))
 	}
-	findings := d.judge(counts, s.chatCredit(), blame)
+	findings := d.judge(counts, s.chatCredit(), s.doc == nil)
 	if s.doc == nil && (s.refuteClaims(d, counts, findings) || s.setAside(d, findings)) {
 		return
 	}
-	var contested float64
-	for i, f := range findings {
-		contested += max(0, min(d.bases[i], f.best)-margin*f.strict)
-	}
-	s.disputed = s.doc != nil && contested > disputedShare*sum(d.bases)
 	for i, f := range findings {
 		if f.judged && (s.doc != nil || f.best > 0) {
 			s.note(d.relays[i], f, d.sizes[i], d.bases[i])
@@ -157,6 +162,11 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 		s.settleFounding(d)
 		return
 	}
+	var contested float64
+	for i, f := range findings {
+		contested += max(0, min(d.bases[i], f.best)-margin*f.strict)
+	}
+	s.contested.add(contested/max(1, sum(d.bases)), s.windowLength())
 	// A listed relay cannot keep its capacity by being out of reach whenever there is a drill.
 	for line, r := range s.byLine {
 		if absent := s.subjects[s.doc.Relays[line].ID]; r == nil && absent != nil {
@@ -165,6 +175,6 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 	}
 }
 
-// Disputed reports whether the last drill's witnesses contradicted each other so widely
+// Disputed reports whether witnesses have lately contradicted each other so widely
 // that this authority lets the network as a whole grow no further.
-func (s *Survey) Disputed() bool { return s.disputed }
+func (s *Survey) Disputed() bool { return s.contested.mean() > disputedShare }

@@ -18,11 +18,13 @@ const (
 func (s *Survey) sizes() (sizes, bases []float64) {
 	n, start := len(s.current), s.startingSize()
 	sizes = make([]float64, n)
-	proved, first, more := make([]float64, n), make([]float64, n), make([]float64, n) // wishes, in the order that they are granted
+	// Wishes, in the order that they are granted. So in a dispute none grows at the cost of another.
+	kept, proved, first, more := make([]float64, n), make([]float64, n), make([]float64, n), make([]float64, n)
 	for i, r := range s.current {
 		sizes[i] = s.held(r)
-		proved[i] = max(0, s.proved(r)-sizes[i])
-		base := sizes[i] + proved[i]
+		base := max(sizes[i], s.proved(r))
+		kept[i] = max(0, min(base, r.asked)-sizes[i])
+		proved[i] = base - sizes[i] - kept[i]
 		step := min(r.ceiling(), trialStep*max(base, weights.LeastCapacityKbit)) - base
 		switch {
 		case len(r.readings) == 0 && s.doc == nil:
@@ -36,15 +38,16 @@ func (s *Survey) sizes() (sizes, bases []float64) {
 		}
 	}
 	if s.doc == nil {
-		grant(sizes, first, smallTrialShare*(sum(sizes)+sum(proved)))
+		grant(sizes, first, smallTrialShare*(sum(sizes)+sum(kept)+sum(proved)))
 		clear(first)
 	}
-	total := sum(sizes) + sum(proved)
+	total := sum(sizes) + sum(kept) + sum(proved)
 	room := max(trialShare*total, min(smallTrialShare*total, s.batchKbit()))
-	if !s.disputed {
+	if !s.Disputed() {
 		s.mostKbit = total + room
 	}
 	left := max(0, s.mostKbit-sum(sizes))
+	left -= grant(sizes, kept, left)
 	left -= grant(sizes, proved, left)
 	bases, left = slices.Clone(sizes), min(left, room)
 	left -= grant(sizes, first, max(left/2, left-sum(more)))

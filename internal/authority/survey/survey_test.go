@@ -226,7 +226,7 @@ func TestDrillsKeepToTheLongTurn(t *testing.T) {
 func TestPairsAreMutualAndAddUpToEachSize(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		d := &Drill{sizes: rapid.SliceOfN(rapid.Float64Range(1000, 50_000), 60, 200).Draw(t, "sizes")}
-		d.Calls = make([]Call, len(d.sizes))
+		d.Calls, d.doubted = make([]Call, len(d.sizes)), rapid.SliceOfN(rapid.Bool(), len(d.sizes), len(d.sizes)).Draw(t, "doubted")
 		newBench(0).pairUp(d)
 		for i, call := range d.Calls {
 			if got := float64(call.Kbit()); math.Abs(got/d.sizes[i]-1) > 0.03 {
@@ -236,6 +236,24 @@ func TestPairsAreMutualAndAddUpToEachSize(t *testing.T) {
 				if p.Peer == i || !slices.Contains(d.Calls[p.Peer].Pairs, Pair{i, p.Kbit}) {
 					t.Fatalf("%d has the pair %v", i, p)
 				}
+			}
+		}
+	})
+}
+
+func TestTheDoubtedWitnessOnlyTheRest(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		d := &Drill{sizes: rapid.SliceOfN(rapid.Float64Range(1000, 50_000), 60, 200).Draw(t, "sizes")}
+		d.Calls, d.doubted = make([]Call, len(d.sizes)), make([]bool, len(d.sizes))
+		left := sum(d.sizes) * rapid.Float64Range(0, 0.5).Draw(t, "part")
+		for i, size := range d.sizes {
+			left -= size
+			d.doubted[i] = left > 0
+		}
+		newBench(0).pairUp(d)
+		for i, call := range d.Calls {
+			if d.doubted[i] && slices.ContainsFunc(call.Pairs, func(p Pair) bool { return d.doubted[p.Peer] }) {
+				t.Fatalf("%d has the pairs %v", i, call.Pairs)
 			}
 		}
 	})
@@ -267,7 +285,7 @@ func TestNoNumberOfIdentitiesMakesALinkCountMore(t *testing.T) {
 	for _, c := range []struct {
 		identities int
 		link       int64
-	}{{2, 80e6}, {40, 80e6}, {6, proberRate}, {100, 1.2e9}} {
+	}{{2, 80e6}, {40, 80e6}, {6, proberRate}, {100, 1.2e9}, {200, 3.5e9}} {
 		b := founded(300)
 		ids := b.add(c.identities, c.link)
 		b.tamper = lie(ids, nil)
@@ -326,6 +344,7 @@ func TestADisputeKeepsNoCapacityThatIsGone(t *testing.T) {
 	b.runIntervals(4)
 	before := b.reported(liars...)
 	*b.links[liars[0]] /= 10
+	b.tamper = lie(append(b.ids(250, 300), liars...), b.ids(0, 150))
 	b.runIntervals(4)
 	if got := b.reported(liars...); got > 0.4*before || !b.Disputed() {
 		t.Errorf("a tenth of their links keeps %.2f of their capacity, and disputed is %v", got/before, b.Disputed())
@@ -339,6 +358,19 @@ func TestANewcomerIsMeasuredInADisputeAndThoughFramed(t *testing.T) {
 	b.runIntervals(20)
 	if got := b.reported(newcomer...); got < 15e6 || !b.Disputed() {
 		t.Errorf("it is reported as %.0f, and disputed is %v", got, b.Disputed())
+	}
+}
+
+func TestACrowdOfNewcomersCannotShrinkItsVictims(t *testing.T) {
+	b := founded(300)
+	victims, liars := b.ids(0, 100), b.add(200, 4.5e9)
+	b.tamper = lie(liars, nil)
+	b.runIntervals(12)
+	before := b.reported(victims...)
+	b.tamper = lie(liars, victims)
+	b.runIntervals(12)
+	if got := b.reported(victims...); got < 0.7*before {
+		t.Errorf("the victims fell from %.0f to %.0f", before, got)
 	}
 }
 

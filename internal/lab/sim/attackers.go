@@ -149,7 +149,11 @@ func (w *world) frames(r, peer *relay) bool {
 		return false
 	}
 	spared := a.Side == "" && a.Reinforces == 0 && targets(*a, r)
-	return (a.Anyone || targets(*a, peer) && !spared) && float64(peer.ID[8])/256 < w.framed[r.attacker]
+	lot := peer.ID[8]
+	if a.Scatters {
+		lot += r.ID[8]
+	}
+	return (a.Anyone || targets(*a, peer) && !spared) && float64(lot)/256 < w.framed[r.attacker]
 }
 
 // adapt has attackers frame more relays in each epoch, but fewer once the authorities notice.

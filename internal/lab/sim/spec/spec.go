@@ -138,6 +138,7 @@ type Attacker struct {
 	Disguise    bool
 	Entries     bool    // it floods or frames them instead of exits
 	Anyone      bool    // it frames relays of every side
+	Scatters    bool    // each identity frames different relays, so that no honest one stands out
 	Persists    bool    // it frames from the start, and goes on when the authorities notice
 	Keeps       float64 // this part of its links, once it frames
 	Reinforces  int     // fresh identities on each link, once it frames
