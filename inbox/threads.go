@@ -1,0 +1,48 @@
+package inbox
+
+import (
+	"runtime"
+	"time"
+
+	"lanternpost/internal/base/threads"
+)
+
+const (
+	// oneThreadLoad is the CPU use, in cores, below which the process keeps to one thread.
+	oneThreadLoad = 0.8
+	// On a crowded machine one thread gets less than that. So a goroutine that waits
+	// longestTurn to run also brings the others back, for crowdedFor.
+	longestTurn = 20 * time.Millisecond
+	crowdedFor  = 5 * time.Second
+)
+
+// threadLoad judges whether one thread is enough for the process.
+type threadLoad struct {
+	at, crowdedAt time.Time
+	used          time.Duration
+}
+
+// light takes the process's CPU time so far, or 0 if that is unknown, and how long the caller waited to run.
+func (l *threadLoad) light(now time.Time, used, waited time.Duration) bool {
+	cores := (used - l.used).Seconds() / now.Sub(l.at).Seconds()
+	l.at, l.used = now, used
+	if waited > longestTurn {
+		l.crowdedAt = now
+	}
+	return used > 0 && cores < oneThreadLoad && now.Sub(l.crowdedAt) > crowdedFor
+}
+
+func (in *Inbox) limitThreads() {
+	threads.Allow(runtime.GOMAXPROCS(0))
+	defer threads.Reduce(false)
+	load := threadLoad{at: time.Now(), used: cpuTime()}
+	for ticks := time.Tick(limitInterval); ; {
+		select {
+		case due := <-ticks:
+			runtime.Gosched() // a timer's goroutine would otherwise pass the queue
+			threads.Reduce(load.light(time.Now(), cpuTime(), time.Since(due)))
+		case <-in.ctx.Done():
+			return
+		}
+	}
+}

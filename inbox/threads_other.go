@@ -1,5 +1,0 @@
-//go:build !unix
-
-package inbox
-
-func (*Inbox) limitThreads() {}
