@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// writeBytes is how much a file gathers for one system call. Pebble itself writes 4 KiB at a time.
+// writeBytes is how much of a table is gathered for one system call. Pebble itself writes 4 KiB at a time.
 const writeBytes = 256 << 10
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
@@ -21,6 +21,9 @@ func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 		return nil, err
 	}
 	sparing := sparingFile{file, d, strings.HasSuffix(name, ".sst")}
+	if !sparing.isTable {
+		return sparing, nil
+	}
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	buffer.Reset(sparing)
 	return &bufferedFile{sparing, buffer}, nil
