@@ -110,6 +110,8 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) (doubtful bool) {
 	if count > 0 {
 		ls.queue, ls.roundTrip = queues/count, trips/count
 		ls.checkJam(now)
+		// A queue builds up while reports come. Frames that sat out an outage come at once, and say nothing of the next.
+		slowest = min(slowest, max(time.Second, ls.slowest+2*min(now-ls.reportedAt, time.Second)))
 		fade := min(1.0/8, float64(now-ls.reportedAt)/float64(slowMemory))
 		ls.slowest, ls.reportedAt = max(slowest, ls.slowest-time.Duration(fade*float64(ls.slowest-slowest))), now
 	}

@@ -36,3 +36,23 @@ func TestAPeerThatHasVanishedIsSentOneCellATimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestFramesThatSatOutAnOutageDoNotLengthenTimeouts(t *testing.T) {
+	var ls legs
+	report := func(now, trip time.Duration) {
+		ls.report(now, &ack{timed: 1, delays: [split.Legs]uint16{50}}, uint16(trip.Milliseconds())-50)
+	}
+	report(time.Second, 100*time.Millisecond)
+	for waited := 20 * time.Second; waited > 0; waited -= 4 * time.Second {
+		report(22*time.Second, waited)
+	}
+	if ls.slowest > 2500*time.Millisecond {
+		t.Errorf("after an outage the slowest round trip is %v", ls.slowest)
+	}
+	for second := range time.Duration(10) {
+		report((23+second)*time.Second, (1+second)*time.Second)
+	}
+	if ls.slowest != 10*time.Second {
+		t.Errorf("behind a queue that grew to 10 s it is %v", ls.slowest)
+	}
+}
