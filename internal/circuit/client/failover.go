@@ -10,8 +10,8 @@ import (
 const (
 	// An entry is down when nothing has come from it for this long, and for two round trips.
 	entrySilence = 600 * time.Millisecond
-	// A handshake may have to find its way past blocked UDP.
-	handshakeSilence = 3500 * time.Millisecond
+	// A handshake may have to find its way past blocked UDP, unless another entry has answered meanwhile.
+	handshakeSilence, passedHandshake = 3500 * time.Millisecond, time.Second
 	// The user is told when no entry has answered for this long. Its circuits wait.
 	offlineAfter = 4 * time.Second
 	// An entry that has said that it is leaving is avoided for this long.
@@ -57,6 +57,8 @@ func (g *guard) down() bool {
 	}
 	if g.heardAt() != 0 {
 		limit = max(entrySilence, 2*g.link.RoundTrip()) + g.link.Leeway()
+	} else if slices.ContainsFunc(g.user.guards, func(other *guard) bool { return other.heardAt() > now-g.silence() }) {
+		limit = passedHandshake
 	}
 	if g.absence.noticedAt == 0 && g.silence() > limit {
 		g.absence.noticedAt = now

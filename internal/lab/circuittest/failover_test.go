@@ -41,6 +41,23 @@ func TestCircuitOutlivesItsEntryOnTheSameMiddlesAndExit(t *testing.T) {
 	})
 }
 
+func TestProgramThatStartsWithADeadEntryWaitsLongOnlyOnce(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		entry := n.Node(s.user.KeptEntries()[0])
+		for run, limit := range []time.Duration{6 * time.Second, 3 * time.Second, 3 * time.Second} {
+			s.stop()
+			entry.Cut()
+			s.start(t)
+			if !s.send(t, limit) {
+				t.Fatalf("run %d had no receipt in %v", run, limit)
+			}
+		}
+	})
+}
+
 func TestUsersOwnOutageMovesNothing(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
