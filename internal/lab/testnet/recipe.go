@@ -32,6 +32,7 @@ type Recipe struct {
 	Join               int             `group:"Presets" help:"Let this many idle gigabit relays join after a quarter of the run. A lower --median slows them in proportion."`
 	Halve              bool            `group:"Presets" help:"Halve a tenth of the relays' capacity for the third quarter of the run."`
 	Surge              float64         `group:"Presets" help:"Add this much load in the last quarter of the run."`
+	Stairs             int             `group:"Presets" help:"Add the surge in this many equal stairs instead, from the steady start's end on, to find the most that is carried."`
 	Steady             config.Duration `group:"Presets" help:"Leave this much of the start out of the run's quarters, so that its events come later."`
 	ChatFirst          config.Duration `group:"Presets" help:"Send only small messages for this much of the steady start."`
 	ChatLoad           float64         `group:"Presets" help:"The load in that time."`
@@ -69,7 +70,7 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	times := generate.Params{Steady: time.Duration(r.Steady), Duration: p.Length()}
+	times := generate.Params{Steady: time.Duration(r.Steady), Duration: p.Length(), Stairs: r.Stairs}
 	if r.Outage > 0 {
 		p.AddOutage(times.AfterQuarters(2), time.Duration(r.Outage))
 	}
@@ -101,8 +102,12 @@ func (r Recipe) phases(times generate.Params) (phases []plan.Phase) {
 		begin("recovery", end)
 		begin("recovered", end+recovery)
 	}
-	if r.Surge > 0 {
-		begin("surge", times.AfterQuarters(3))
+	for stair, from := range times.SurgeTimes() {
+		if r.Stairs > 0 {
+			begin(fmt.Sprint("stair ", stair+1), from)
+		} else if r.Surge > 0 {
+			begin("surge", from)
+		}
 	}
 	if len(phases) < 2 {
 		return nil
@@ -114,7 +119,7 @@ func (r Recipe) scenario(settings *plan.Settings) (*scenario.Scenario, error) {
 	given := generate.Params{
 		Relays: r.Relays, Load: r.Load, Duration: time.Duration(r.Duration), Users: r.Users, Clients: r.Clients,
 		Destinations: r.Inboxes, Authorities: r.Authorities, SmallPerAttachment: r.SmallPerAttachment,
-		MedianMbit: float64(r.Median) / 1e6, Joiners: r.Join, Halve: r.Halve, Surge: r.Surge, Steady: time.Duration(r.Steady),
+		MedianMbit: float64(r.Median) / 1e6, Joiners: r.Join, Halve: r.Halve, Surge: r.Surge, Stairs: r.Stairs, Steady: time.Duration(r.Steady),
 		ChatFirst: time.Duration(r.ChatFirst), ChatLoad: r.ChatLoad,
 	}
 	if info, err := os.Stat(r.Scenario); err == nil && info.IsDir() {

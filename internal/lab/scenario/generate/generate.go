@@ -4,6 +4,7 @@ package generate
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -33,6 +34,8 @@ type Params struct {
 	Joiners int     `json:"joiners,omitempty"` // idle gigabit relays that join after a quarter of the run
 	Halve   bool    `json:"halve,omitempty"`   // a tenth of the capacity is halved for the third quarter
 	Surge   float64 `json:"surge,omitempty"`   // load that is added in the last quarter
+	// Stairs, if set, adds the surge in so many equal parts instead, evenly from the steady start's end on.
+	Stairs int `json:"stairs,omitempty"`
 	// Steady is a time at the start that the quarters and halves above leave out.
 	Steady time.Duration `json:"steady_ns,omitempty"`
 	// ChatFirst is a part of that start which has only small messages, at ChatLoad.
@@ -43,6 +46,17 @@ type Params struct {
 // AfterQuarters is the time at which so many quarters of the run's eventful part have passed.
 func (p Params) AfterQuarters(quarters int) time.Duration {
 	return p.Steady + (p.Duration-p.Steady)*time.Duration(quarters)/4
+}
+
+// SurgeTimes returns when each part of the surge begins.
+func (p Params) SurgeTimes() (times []time.Duration) {
+	if p.Stairs == 0 {
+		return []time.Duration{p.AfterQuarters(3)}
+	}
+	for stair := range p.Stairs {
+		times = append(times, p.Steady+(p.Duration-p.Steady)*time.Duration(stair)/time.Duration(p.Stairs))
+	}
+	return times
 }
 
 func (p Params) withDefaults() Params {
@@ -67,6 +81,7 @@ var Presets = map[string]Params{
 const (
 	usersPerRelay  = 25
 	usersPerClient = 75
+	maxStairs      = 20
 )
 
 // Scenario makes the scenario that p describes. The network and the users depend
@@ -91,6 +106,9 @@ func Network(p Params) (*scenario.Scenario, error) {
 	}
 	if !(p.MedianMbit > 0) || p.Joiners < 0 || !(p.Surge >= 0) {
 		return nil, errors.New("a scenario's median rate, joining relays and surge cannot be negative")
+	}
+	if p.Stairs < 0 || p.Stairs > maxStairs {
+		return nil, fmt.Errorf("a surge has at most %d stairs", maxStairs)
 	}
 	if p.Steady < 0 || p.Steady >= p.Duration {
 		return nil, errors.New("a scenario's steady start must be shorter than the scenario")

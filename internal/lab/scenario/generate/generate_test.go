@@ -124,3 +124,18 @@ func TestJoinersHalvingAndSurgeLeaveTheBaseLoadAlone(t *testing.T) {
 		t.Errorf("loads %.2f and %.2f, with %.3f of the capacity halved", early/perLoad, late/perLoad, halved/all)
 	}
 }
+
+func TestASurgeClimbsItsStairs(t *testing.T) {
+	p := Presets["chat"]
+	p.Load, p.Surge, p.Stairs, p.Steady = 0.02, 0.04, 2, p.Duration/3
+	s := testkit.Must(Scenario(p))
+	var loads [3]float64
+	for _, send := range s.Sends {
+		loads[send.At/p.Steady] += float64(send.Payload()) * 8 / 1e6 / p.Steady.Seconds() / s.BottleneckMbit()
+	}
+	for i, load := range loads {
+		if want := 0.02 * float64(i+1); math.Abs(load/want-1) > 0.05 {
+			t.Errorf("loads %.3f", loads)
+		}
+	}
+}

@@ -46,8 +46,10 @@ func addTraffic(s *scenario.Scenario, rng *rand.Rand, clients []int, p Params) {
 	perSecond := func(load float64) float64 { return load * s.BottleneckMbit() * 1e6 / 8 }
 	t.from = p.ChatFirst
 	t.fill(p, int(perSecond(p.Load)*(p.Duration-t.from).Seconds()))
-	t.from = p.AfterQuarters(3)
-	t.fill(p, t.payload+int(perSecond(p.Surge)*(p.Duration-t.from).Seconds()))
+	parts := p.SurgeTimes()
+	for _, t.from = range parts {
+		t.fill(p, t.payload+int(perSecond(p.Surge/float64(len(parts)))*(p.Duration-t.from).Seconds()))
+	}
 	t.from, t.duration, p.ChatOnly = 0, p.ChatFirst, true
 	t.fill(p, t.payload+int(perSecond(p.ChatLoad)*p.ChatFirst.Seconds()))
 	slices.SortStableFunc(s.Sends, func(a, b scenario.Send) int { return cmp.Compare(a.At, b.At) })
