@@ -21,8 +21,8 @@ import (
 	"lanternpost/internal/lab/testnet/report"
 )
 
-// People have a processor each. So a client host with more than crowdUsers gets a thread for every
-// so many, and goes before the machine's other processes.
+// People have a processor each, and an inbox has a machine. So a client host with more than crowdUsers
+// gets a thread for every so many, and then it and the inboxes go before the machine's relays.
 const (
 	crowdUsers    = 500
 	crowdNiceness = -10
@@ -95,16 +95,16 @@ func (h *host) spawn() (*fault.Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", h.node.Name, err)
 	}
-	if h.users() > crowdUsers {
+	if h.machine.usersPerClient() > crowdUsers && (h.node.Kind == scenario.Client || h.node.Kind == scenario.Destination) {
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.PID, crowdNiceness) // only root may
 	}
 	h.latest.Store(p)
 	return p.Process, nil
 }
 
-// users is how many people a client host draws for itself, or 0.
-func (h *host) users() int {
-	if crowd := h.machine.Plan.Crowd; h.node.Kind == scenario.Client && crowd != nil && crowd.Clients > 0 {
+// usersPerClient is how many people a client host draws for itself, or 0.
+func (m *Machine) usersPerClient() int {
+	if crowd := m.Plan.Crowd; crowd != nil && crowd.Clients > 0 {
 		return crowd.Users / crowd.Clients
 	}
 	return 0
@@ -114,7 +114,7 @@ func (h *host) users() int {
 func (h *host) threads() int {
 	const forServers = 4
 	if h.node.Kind == scenario.Client { // one, as the proxy has, unless it has a crowd to serve
-		return min(1+h.users()/crowdUsers, runtime.NumCPU())
+		return min(1+h.machine.usersPerClient()/crowdUsers, runtime.NumCPU())
 	}
 	return min(forServers, runtime.NumCPU())
 }

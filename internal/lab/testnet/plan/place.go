@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -76,22 +77,23 @@ func (p *Plan) cores(machine int) float64 {
 }
 
 // costs estimates each host's share of the work. A payload byte passes one client, two
-// relays, one exit and one inbox, and an idle process is not free.
+// relays, one exit and one inbox. An idle process is not free, and a busy one has larger batches.
 func (p *Plan) costs() []float64 {
 	type role struct {
 		kind scenario.Kind
 		exit bool
 	}
-	shares := map[role]float64{{scenario.Client, false}: 1, {scenario.Relay, false}: 1.6, {scenario.Relay, true}: 0.9, {scenario.Destination, false}: 1.8}
-	const idleShare, joinersUse = 0.8, 0.2 // a newcomer's weight grows slowly
+	shares := map[role]float64{{scenario.Client, false}: 1.25, {scenario.Relay, false}: 2.1, {scenario.Relay, true}: 1.1, {scenario.Destination, false}: 1.6}
+	size := func(h scenario.Host) float64 { return math.Pow(h.Mbit, 0.8) }
+	const idleShare, joinersUse = 0.3, 0.2 // a newcomer's weight grows slowly
 	capacity := map[role]float64{}
 	for _, h := range p.Hosts {
-		capacity[role{h.Kind, h.Exit}] += h.Mbit
+		capacity[role{h.Kind, h.Exit}] += size(h)
 	}
 	costs := make([]float64, len(p.Hosts))
 	for i, h := range p.Hosts {
 		r := role{h.Kind, h.Exit}
-		busy := shares[r] * h.Mbit / capacity[r]
+		busy := shares[r] * size(h) / capacity[r]
 		if p.Joins(i) {
 			busy *= joinersUse
 		}
