@@ -66,3 +66,17 @@ and large 5 MB (6 or 10). SOCKS5 fetches a file with curl, and has no message la
 | library: cold, warm, large | 432, 183, 1,488 | 249, 184, 1,553 |
 | `send`, `replies`, `send --file` | 590, 585, 1,883 | 430, 414, 1,656 |
 | SOCKS5: small, large | 262, 1,308 | 263, 1,340 |
+
+Timed again on a busy machine (9 tries, or 5 with files), the worst gap was `send` with several files. Each took three round trips on new circuits: one to check the conversation,
+one to ask what the inbox held, and then the upload. Since `37f5982` the conversation is checked once, and a file of one chunk is sent without asking.
+Here SOCKS5 uploads to a plain server, which is 60 ms nearer than the inbox.
+
+| | before | after |
+| --- | --- | --- |
+| library: cold, warm, large | 250, 183, 1,623 | 249, 184, 1,618 |
+| library: start a client, send, close | 380 | 382 |
+| `send`: small, large | 436, 2,050 | 425, 2,006 |
+| `send` with a text and three files of 20 kB | 2,594 | 2,025 |
+| SOCKS5: cold, warm, large | 252, 126, 1,742 | 254, 122, 1,366 |
+
+SOCKS5 did not change, and its large uploads took 1.3 to 2.4 s both times. Files still go one after another, so that the service sees them in order.

@@ -76,3 +76,33 @@ in C's heap, and glibc keeps an arena for each thread. One arena gives 463 to 49
 A piece first took its memory from a shared pool before it was read, and a reply until it was written. Then 768 connections that stalled
 stopped every attachment, and about 250 that did not read stopped every reply. A piece that waits for its source is now the connection's own,
 which costs a fixed `memory` two thirds of its connections.
+
+## What a lightly loaded inbox costs
+
+**Problem.** On 750 relays, 62 inboxes took 4.9 cores per Gbit/s. Each saves only 600 messages and 10 MB a second. We suspected copies, hashing and write
+amplification. The profile gave copies and hashing 7%, and tables a fifth, much of it in writes of 4 KiB that each checked the disk's space first. Waking threads took a sixth.
+
+**Kept.** Tables are written 256 KiB at a time. Transactions find the header and the streams' records in a map. The process keeps to one thread while it uses
+under 0.8 cores and no goroutine waits 20 ms. Together they save [a fifth to a quarter](relay-cpu.md#third-round-threads). The store's format and its syncs are unchanged.
+
+| `bench/inbox` on 4 quiet cores, one run each | before (`b782d0a`) | after (`15b3ca3`) |
+| --- | --- | --- |
+| 1,000 a second for 12 s: CPU; receipt p50, p99 | 3.6 s; 4.7, 8.2 ms | 3.2 s; 5.1, 8.2 ms |
+| 100,000 a second for 6 s | 30.5 s; 101, 221 ms | 27.8 s; 49, 101 ms |
+| Each of two uploads | 101 MB/s | 94 MB/s |
+
+The uploads lost because the log was buffered too, so it no longer is.
+
+**Lost.** `559efd0` has these behind a switch. The testnets ran side by side, on seeds 19 and 20.
+
+| option | inbox cores per Gbit/s | why not |
+| --- | --- | --- |
+| before | 9.6, 8.7 | |
+| the kept design | 7.9, 6.6 | |
+| and replies wait for the sources' next commit | 7.3, 6.0 | Each reply waits up to 5 ms, and a service that posts one at a time gets 200 a second. |
+| and Pebble keeps large values in files of their own | 7.3, 6.0 | Those files are rewritten at Pebble's leisure, so a deleted attachment could stay on the disk. |
+| and level 0 is compacted later | 7.8, 6.3 | Too little gain for slower reads. |
+
+**What remains** is paid for each commit and not for each byte. Nothing but the sync (13%) and the runtime's monitor thread is over a twentieth. Every sync wakes that
+thread, which then polls 3,000 times a second. Giving it 1 ms of timer slack from outside saved another fifth in one run, but a process cannot do that for itself without privileges.
+An inbox with more to do costs far less for each message: 46 µs at 100,000 a second, against 270 at 1,000.

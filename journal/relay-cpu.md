@@ -96,6 +96,41 @@ The longer naps reached 0.50 and 0.47 in one run each, and we gave that up for d
 A gateway naps too, which took the referee's client hosts from 68 to 23 CPU seconds on `chat`. One user's client does not:
 `send` of 30 MB between namespaces took 1.66 s with naps and 1.15 s without, for the same CPU, in three runs each.
 
+## Third round: threads
+
+On 750 relays a gigabit of payload took 15 cores, where the aim is 10: 7.5 in relays, 2.6 in clients and 4.9 in inboxes. The one relay of a small
+testnet that had several threads spent a quarter of its time on waking them. Each nap also ended with a poll of the process's other sockets, which only an exit, or an entry
+with tunnels, has any hurry for. `55c35fe` changed both. A process keeps one thread until its reader is busy for 80% of 20 ms, and returns to one after 200 ms under 40%.
+That goes by the clock and not by CPU time, so that a relay on a crowded machine gets its threads too.
+
+We had rejected this after the second round, for a gain of 7 to 25%. But the fastest relays carry most of the bytes, and the same switch serves
+[inboxes](inbox-store.md#what-a-lightly-loaded-inbox-costs) and the testnet's client hosts, where a second thread had cost 6.3 cores per Gbit/s against 3.5.
+
+The table has two of that run's machines' worth, with the three builds side by side on a quiet 32-core guest, on seeds 31 and 32. The emulator, whose CPU counts too, also became cheaper (`4ef09be`).
+
+    lanternpost testnet run peak --relays 24 --median 20Mbit/s --users 1600 --clients 2 --inboxes 2 --authorities 1 \
+        --probe-rate 1000Mbit/s --probe-interval 24h --epoch 1m --load 0.46 --duration 30s --drain 4s --seed 31
+
+| cores per Gbit/s | relays | clients | inboxes | all | warm p99 / distance, ms |
+| --- | --- | --- | --- | --- | --- |
+| before (`b782d0a`) | 11.1, 11.7 | 3.8, 3.9 | 9.5, 9.1 | 24.4, 24.7 | 511/504, 538/504 |
+| after (`15b3ca3`) | 9.7, 9.9 | 3.9, 3.8 | 7.6, 6.8 | 21.1, 20.4 | 517/490, 534/504 |
+| and built with `-pgo`, from the 750 relays' profiles | 9.5, 9.5 | 3.7, 3.6 | 7.5, 6.7 | 20.7, 19.8 | 516/490, 533/504 |
+
+The same savings would bring the 15 cores to about 13, so the aim is missed. No delay was added.
+
+**What lost.** A fifth of a relay's samples fall on first loads of a link, a key or a map, so we expected much from hiding those misses.
+
+| option | result |
+| --- | --- |
+| Prefetch the links, keys and flights of a whole batch (`559efd0`) | 0 to 3% on the testnet and the referee, in six pairs of runs. |
+| Profile-guided optimisation | 1 to 4%, for a second build of every dependency. |
+| Huge pages for the heap | 2% or less, in one run. |
+
+**What remains is the cost of waking.** A relay of any speed wakes about 400 times a second. In a guest, each sleep gives the core back to the host, and code, caches and
+branch predictions are cold afterwards: even the first `time.Now` takes 1% of a relay. The same network costs more on an idle guest than on a busy one. Only longer naps would
+change that, and they are paid for in delay.
+
 ## Offload
 
 The referee's devices have no offload, so there the kernel cuts a train up itself, and only the route lookups are saved. A real train can stay
@@ -117,7 +152,7 @@ everything. `bench/forward` gave 257 Mbit/s on two cores of a busy machine. Lett
 its grant wait 120 ms for its acknowledgement, and sending from a second goroutine, gave 678.
 With deadlines kept inside the timer heap, and on a quiet machine, it forwarded the whole 1 Gbit/s.
 
-At a tenth to two fifths of a gigabit, a second thread costs 7 to 25% more CPU than one. That is too little to change their number with the load.
+At a tenth to two fifths of a gigabit, a second thread costs 7 to 25% more CPU than one.
 
 ## An exit's small messages
 
@@ -130,6 +165,7 @@ thinly over cache misses, since each message finds its link, circuit, keys and s
 | a goroutine (kept) | 164, 164, 180 | 39 to 44 |
 | the loop itself (`77f66c0`) | 154, 162, 169 | 40 to 43 |
 
+After the third round, one run carried 200 Mbit/s at 35 µs. The kernel's part alone, about 16 µs, is over the budget.
 Only several messages in each system call would do much better, and a circuit's messages come 50 ms apart.
 
 ## Handshakes
