@@ -38,9 +38,9 @@ type estimate struct {
 	// window is the bytes that fill the line and its target queue.
 	window float64
 	// calm is how long it has been used without filling the line, and pressure the opposite.
-	calm, pressure time.Duration
-	cutAt          clock.Time
-	// policedUntil follows a loss under the target queue, so that a short queue is no sign of room.
+	calm, pressure  time.Duration
+	cutAt, queuedAt clock.Time
+	// policedUntil follows a loss with no long queue before it, so that a short queue is no sign of room.
 	policedUntil clock.Time
 	// policer is a rate that such a line would not carry for long.
 	policer float64
@@ -74,8 +74,8 @@ func (e *estimate) update(now clock.Time, s signal) {
 	full := min(max(float64(s.Queue-s.target)/float64(fullQueue), s.loss/fullLoss), 1)
 	switch {
 	case s.Queue > s.target:
-		e.policedUntil = 0
-	case s.loss > 0:
+		e.policedUntil, e.queuedAt = 0, now
+	case s.loss > 0 && now-e.queuedAt > lossMemory/2:
 		e.policedUntil, e.policer = now+lossMemory, 1.1*s.delivered
 	case now < e.policedUntil && s.held && e.capacity < e.policer:
 		e.policedUntil += s.Elapsed
