@@ -49,10 +49,16 @@ func (r *receiver) ackSize() int {
 	return ackSize
 }
 
-// credit is how many more cells the stream's part of the memory has room for.
-func (s *Stream) credit() int {
+// room is how many more cells the stream's part of the memory holds.
+func (s *Stream) room() int {
 	return max(min(s.memory.Cells.Allowance(), maxWindow)-s.recv.ready.Len(), 0)
 }
+
+// credit asks for little more than could be cached, or a full cache would waste the line on cells that it discards.
+func (s *Stream) credit() int { return min(s.room(), s.memory.cacheShare()*3/2) }
+
+// cacheShare is how many cells one stream may hold out of order.
+func (m *Memory) cacheShare() int { return max((m.Cells.Limit/4-m.Reordering)/8, cell.Reserve) }
 
 // store reports whether it has kept c.
 func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
@@ -69,11 +75,11 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	if ahead < 0 || r.cache[f.seq] != nil || r.ending && int32(f.seq-r.end) >= 0 {
 		return false
 	}
-	fits := ahead < s.credit()
+	fits := ahead < s.room()
 	if ahead == 0 {
 		fits = fits || int32(r.promised-f.seq) > 0 && m.Cells.InUse() < m.Cells.Limit-m.Cells.ChatLimit()
 	} else {
-		full := len(r.cache) >= max((m.Cells.Limit/4-m.Reordering)/8, cell.Reserve)
+		full := len(r.cache) >= m.cacheShare()
 		fits = fits && (!full || ahead < sackCells && s.evictBeyond(ahead))
 	}
 	if !fits {
