@@ -19,6 +19,10 @@ import (
 // mostSwinging is the part of the unchanged relays whose share of the weight may move by a fifth and back in a run without herding.
 const mostSwinging = 0.25
 
+const fifth = 1.2
+
+var explain = flag.Bool("explain", false, "print the capacity and weight, by epoch, of each relay that swung")
+
 func main() {
 	log.SetFlags(0)
 	simulated := flag.String("sim", "", "the JSON result of `lanternpost sim run` for the same network")
@@ -31,7 +35,7 @@ func main() {
 
 func compare(dirs []string, simulated, picture string) error {
 	if len(dirs) == 0 {
-		return errors.New("usage: herding [-sim FILE] [-svg FILE] FOLDERS")
+		return errors.New("usage: herding [-explain] [-sim FILE] [-svg FILE] FOLDERS")
 	}
 	var charts []plot.Chart
 	for _, dir := range dirs {
@@ -41,13 +45,16 @@ func compare(dirs []string, simulated, picture string) error {
 		}
 		use := r.chart("link use (%)", func(e relayEpoch) float64 { return e.carriedMbit })
 		charts = append(charts, use, r.chart("share of weight over link (%)", func(e relayEpoch) float64 { return e.weight }))
-		swinging, verdict := r.swinging(1.2), "no herding"
+		swinging, verdict := r.swinging(fifth), "no herding"
 		if swinging > mostSwinging {
 			verdict = "HERDING"
 		}
 		fmt.Printf("%s: %s. Of the unchanged relays, %.1f%% moved by a fifth and back, and %.1f%% by a half. Their use varies by %.1f points.\n",
 			r.name, verdict, 100*swinging, 100*r.swinging(1.5), 100*r.deviation())
 		printQuarters(use)
+		if *explain {
+			r.printSwings()
+		}
 	}
 	if simulated != "" {
 		predictions, err := readPredictions(simulated)
@@ -83,19 +90,33 @@ func (r *run) chart(title string, mbit func(relayEpoch) float64) plot.Chart {
 
 // swinging returns the part of the unchanged relays whose share of the weight both rose and fell by a factor.
 func (r *run) swinging(factor float64) float64 {
-	var swung, all float64
-	for _, relay := range r.steady() {
-		low, high, rose, fell := math.Inf(1), 0.0, false, false
-		for _, e := range relay.epochs {
-			low, high = min(low, e.weight), max(high, e.weight)
-			rose, fell = rose || e.weight > factor*low, fell || factor*e.weight < high
-		}
-		all++
-		if rose && fell {
-			swung++
-		}
+	steady := r.steady()
+	swung := slices.DeleteFunc(slices.Clone(steady), func(one relay) bool { return !one.swings(factor) })
+	return figures.Ratio(float64(len(swung)), float64(len(steady)))
+}
+
+func (r relay) swings(factor float64) bool {
+	low, high, rose, fell := math.Inf(1), 0.0, false, false
+	for _, e := range r.epochs {
+		low, high = min(low, e.weight), max(high, e.weight)
+		rose, fell = rose || e.weight > factor*low, fell || factor*e.weight < high
 	}
-	return figures.Ratio(swung, all)
+	return rose && fell
+}
+
+// printSwings shows whether each swing came from a relay's measured capacity, or from what was made of that.
+func (r *run) printSwings() {
+	for _, one := range r.steady() {
+		if !one.swings(fifth) {
+			continue
+		}
+		var capacities, weights []int
+		for _, e := range one.epochs {
+			capacities = append(capacities, int(float64(e.line.CapacityKbit)/10/one.mbit))
+			weights = append(weights, int(100*float64(e.line.EndWeight+e.line.MiddleWeight)/float64(max(e.line.CapacityKbit, 1))))
+		}
+		fmt.Printf("  %s, %s, %.1f Mbit/s\n    capacity over link (%%): %d\n    weight over capacity (%%): %d\n", one.name, one.epochs[0].line.Side, one.mbit, capacities, weights)
+	}
 }
 
 // deviation returns the standard deviation of an unchanged relay's use over the epochs, averaged by capacity.

@@ -28,6 +28,7 @@ type run struct {
 }
 
 type relay struct {
+	name    string
 	mbit    float64
 	founder bool
 	steady  bool // no fault changed its link
@@ -39,6 +40,7 @@ type relayEpoch struct {
 	carriedMbit float64 // in the busier direction
 	// weight is scaled so that all relays' add up to the founders' links, which leaves out moves that all make together.
 	weight float64
+	line   consensus.Relay // zero if it is not listed
 }
 
 func (e relayEpoch) use() float64 { return figures.Ratio(e.carriedMbit, e.mbit) }
@@ -87,7 +89,7 @@ func readRun(dir string) (*run, error) {
 	r, network, capacities := &run{name: filepath.Base(dir)}, layout.Network{Seed: p.Seed}, p.Capacities()
 	for _, host := range p.OfKind(scenario.Relay) {
 		id := network.Identity(layout.Node{Host: p.Hosts[host]}).ID()
-		one := relay{mbit: p.Hosts[host].Mbit, founder: !p.Joins(host), steady: !p.Suffers(host, scenario.Cap, scenario.Join)}
+		one := relay{name: p.Hosts[host].Name, mbit: p.Hosts[host].Mbit, founder: !p.Joins(host), steady: !p.Suffers(host, scenario.Cap, scenario.Join)}
 		var at time.Duration
 		for _, epoch := range slices.Sorted(maps.Keys(g.periods)) {
 			period, doc := g.periods[epoch], g.documents[epoch]
@@ -102,7 +104,7 @@ func readRun(dir string) (*run, error) {
 			usage := g.hosts[host].Sending[epoch].Usage
 			e := relayEpoch{mbit: mean(seconds), carriedMbit: figures.Mbit(float64(max(usage.Up.Bytes, usage.Down.Bytes)), period)}
 			if line := doc.Lookup(id); line != nil {
-				e.weight = float64(line.EndWeight + line.MiddleWeight)
+				e.line, e.weight = *line, float64(line.EndWeight+line.MiddleWeight)
 			}
 			one.epochs = append(one.epochs, e)
 		}
