@@ -202,7 +202,7 @@ func room(e *link.Endpoint, chat, asked float64) byte {
 // inboundChat returns the recent rate of chat, given the time since the last call.
 func (x *Exchange) inboundChat(elapsed time.Duration) float64 {
 	c := &x.endpoint.Counters
-	received := c.BytesIn - c.In[link.Bulk] - c.In[link.Measuring] // with an exit's TCP, which does not make way
+	received := c.BytesIn - c.In[link.Bulk] - c.In[link.Measuring] // with the chat in an exit's TCP
 	if x.dealtAt != 0 {
 		x.chatRate += (float64(received-x.chatIn) - x.chatRate*elapsed.Seconds()) / max(chatMemory, elapsed).Seconds()
 	}

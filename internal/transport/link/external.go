@@ -80,6 +80,8 @@ func (e *Endpoint) ReceivedExternal(x *External, size, acks int) (grant float64,
 		e.countExternalChat(size)
 	} else {
 		bulk.Count(e.now, &x.inflow, size, pace.WholeCircuit, x.held)
+		e.Counters.In[Bulk] += uint64(size)
+		wait = max(wait, e.access.bulkPausedUntil-e.now)
 	}
 	return grant, wait
 }
