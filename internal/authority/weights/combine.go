@@ -69,7 +69,8 @@ func (m *member) reading(outliers []bool, faulty int, founding bool) (kbit uint3
 	middle, ok := m.middleKbit(faulty)
 	var sum, votes uint64
 	for vote, kbit := range m.capacities {
-		if !outliers[vote] && (kbit > 0 || !founding) {
+		unmeasured := kbit == 0 && (founding || m.reached[vote]) // the next drill ends that
+		if !outliers[vote] && !unmeasured {
 			sum, votes = sum+uint64(min(kbit, middle)), votes+1
 		}
 	}

@@ -19,6 +19,7 @@ type member struct {
 	reports    []Report
 	doubted    bool     // its service in this epoch allows no growth
 	capacities []uint32 // by vote; 0 where it has none
+	reached    []bool   // by vote
 }
 
 // admit returns the relays to list, by ascending ID: those that more than f
@@ -52,7 +53,10 @@ func gather(state State, in Input) []member {
 		if _, repeated := places[c.ID]; repeated {
 			continue
 		}
-		m := member{Record: Record{ID: c.ID}, candidate: c, reports: make([]Report, 0, len(in.Votes)), capacities: make([]uint32, len(in.Votes))}
+		m := member{
+			Record: Record{ID: c.ID}, candidate: c,
+			reports: make([]Report, 0, len(in.Votes)), capacities: make([]uint32, len(in.Votes)), reached: make([]bool, len(in.Votes)),
+		}
 		if known := state.Lookup(c.ID); known != nil {
 			m.Record = *known
 		}
@@ -60,10 +64,9 @@ func gather(state State, in Input) []member {
 	}
 	votes := slices.SortedFunc(slices.Values(in.Votes), func(a, b Vote) int { return compareIDs(a.Authority, b.Authority) })
 	for v, vote := range votes {
-		counted := make([]bool, len(all))
 		for _, report := range vote.Reports {
-			if i, wanted := places[report.ID]; wanted && !counted[i] {
-				counted[i], all[i].reports = true, append(all[i].reports, report)
+			if i, wanted := places[report.ID]; wanted && !all[i].reached[v] {
+				all[i].reached[v], all[i].reports = true, append(all[i].reports, report)
 				all[i].capacities[v] = min(report.CapacityKbit, consensus.MaxWeight)
 			}
 		}

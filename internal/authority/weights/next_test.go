@@ -221,6 +221,18 @@ func TestAnAuthorityThatHasMeasuredNothingShieldsNoLiar(t *testing.T) {
 	}
 }
 
+func TestAnAuthorityThatHasYetToMeasureARelayDoesNotCutIt(t *testing.T) {
+	n := newNetwork().crowd(12, 50)
+	for range 3 {
+		in := n.input()
+		in.Votes[0].Reports[0].CapacityKbit, in.Votes[1].Reports = 0, in.Votes[1].Reports[:1]
+		n.apply(t, in)
+		if got := n.doc.Relays[0].CapacityKbit; got != 50_000 {
+			t.Fatalf("epoch %d has a capacity of %d", n.doc.Epoch, got)
+		}
+	}
+}
+
 func TestOneAuthorityCanNeitherListNorDelist(t *testing.T) {
 	n := newNetwork().crowd(6, 50)
 	n.run(t, 1)
