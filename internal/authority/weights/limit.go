@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// A relay starts in a position with a quarter of its full weight, or with up to StarterWeight.
-	StarterWeight, startingDivisor = 5000, 4
+	// A relay starts in a position with this part of its full weight, or with up to StarterWeight.
+	// It is about the least that seven epochs' growth makes whole, though the first readings were low.
+	StarterWeight, startingPercent = 5000, 23
 	// No weight is between 0 and leastWeight, where rounding would stall its
 	// growth. A full weight is large enough to let a newcomer in beside it.
 	leastWeight     = 24
@@ -22,7 +23,9 @@ const (
 
 func grown(weight uint32) uint32 { return weight * consensus.GrowthNum / consensus.GrowthDen }
 
-func startingWeight(full uint32) uint32 { return max(full/startingDivisor, min(full, StarterWeight)) }
+func startingWeight(full uint32) uint32 {
+	return max(full/100*startingPercent, min(full, StarterWeight))
+}
 
 // approach returns the next weight on the way to full. Old is the parent's, and
 // last is what a returning relay had when it left.
