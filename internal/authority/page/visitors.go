@@ -17,7 +17,7 @@ const (
 )
 
 // visitors rations views in fixed memory, and keeps no address. Visitors whose
-// addresses hash alike share a ration.
+// addresses hash alike share an allowance.
 type visitors struct {
 	seed  maphash.Seed
 	since time.Time
