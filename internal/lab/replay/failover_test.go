@@ -52,6 +52,17 @@ func TestOverloadedRelaysStillRepairOpenCircuits(t *testing.T) {
 	}
 }
 
+// Their peers forget the links meanwhile, and the middles read the last answers 20 s late.
+func TestMiddlesCarryAgainSoonAfterAPause(t *testing.T) {
+	t.Parallel()
+	const resumed, end = 22 * time.Second, 32 * time.Second
+	s := Small{OneWay: 30 * time.Millisecond}.With(Chat(40, end), Flow{Users: 10, Bytes: 300, From: resumed + 2*time.Second, To: end, Gap: time.Second / 4, Cold: true})
+	r := Play(t, Config{Scenario: s, Changes: []string{fmt.Sprint("2s-", resumed, " middle* pause")}, Patience: time.Hour})
+	if after := r.Between(resumed+6*time.Second, end); after.Small.Max > 1000 || r.Broken > 0 {
+		t.Error(r, r.Timeline(2*time.Second))
+	}
+}
+
 var peakSeed = flag.Uint64("failover-seed", 0, "the seed on which TestFailoverAtPeak measures")
 
 // circuitLog keeps what a run's log says about circuits.

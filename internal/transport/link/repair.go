@@ -79,6 +79,14 @@ func (r *repair) sample(roundTrip time.Duration) {
 	r.smoothed += (roundTrip - r.smoothed) / 8
 }
 
+// timeAnswer keeps pauses out of the round trip. One of 20 s would put the next probe off for as
+// long, just when the peer has forgotten the link.
+func (l *Link) timeAnswer(roundTrip time.Duration) {
+	if !l.endpoint.behind() {
+		l.repair.sample(min(roundTrip, 4*l.repair.smoothed+time.Second))
+	}
+}
+
 func (l *Link) onReport(r *report, newest bool) {
 	e, rep := l.endpoint, &l.repair
 	if newest {
@@ -103,7 +111,7 @@ func (l *Link) onReport(r *report, newest bool) {
 			continue
 		}
 		if p.counter == largest {
-			rep.sample(max(e.now-p.at-time.Duration(r.ackDelay)*time.Millisecond, stampUnit))
+			l.timeAnswer(max(e.now-p.at-time.Duration(r.ackDelay)*time.Millisecond, stampUnit))
 		} else {
 			lateSince = p.at
 		}
@@ -114,7 +122,7 @@ func (l *Link) onReport(r *report, newest bool) {
 	}
 	// On a very slow line every packet is probed before its answer comes, so only these late ones time it.
 	if least := e.now - lateSince - 2*longAckDelay; lateSince != 0 && least > rep.smoothed {
-		rep.sample(min(least, 4*rep.smoothed))
+		l.timeAnswer(min(least, 4*rep.smoothed))
 	}
 	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
 		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
