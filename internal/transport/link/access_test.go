@@ -119,6 +119,24 @@ func TestANodeWhoseSendersHaveMoreKeepsNoRoomInItsGrants(t *testing.T) {
 	}
 }
 
+// Each link has lost one packet, as if to congestion, and the last of them only just now.
+func TestANodeThatWasCutOffKeepsItsRate(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		spokes := r.star(24, relayPolicy)
+		r.from(r.server, lose)
+		r.burst(spokes[0].out, Chat, 1, ms)
+		r.pass(4 * time.Second)
+		for _, s := range spokes[1:] {
+			r.burst(s.out, Chat, 1, ms)
+		}
+		r.setFate(delay(onTime[0]))
+		r.pass(2 * time.Second)
+		r.server.do(func() {
+			within(t, "its rate over its bandwidth", r.server.access.out.Rate()/r.server.Bandwidth(), 1, 1)
+		})
+	})
+}
+
 func TestUsersCannotSlowANode(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		users := r.star(16, userPolicy)

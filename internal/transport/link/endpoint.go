@@ -85,9 +85,11 @@ type Endpoint struct {
 	now       clock.Time
 	// readUntil is when the last packet that was read arrived. Later ones may be waiting.
 	readUntil clock.Time
-	deadline  clock.Time // the socket's
-	reachedAt netip.Addr // by the packet that is being read
-	sweeper   clock.Timer
+	// heardAt is the latest of all links'.
+	heardAt, cutOffUntil clock.Time
+	deadline             clock.Time // the socket's
+	reachedAt            netip.Addr // by the packet that is being read
+	sweeper              clock.Timer
 	// links are in an order that depends only on what has happened.
 	links []*Link
 	byID  map[uint32]*Link // under each of their aliases

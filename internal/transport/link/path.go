@@ -22,6 +22,8 @@ const (
 	trainTime, trainGap     = 2 * time.Millisecond, 40 * time.Millisecond
 	mostTrain               = 16 // packets
 	outageLosses, outageGap = 3, 200 * time.Millisecond
+	// A node that nobody answers for this long is cut off. Its links take as long to count what they lost.
+	longOutage = 3 * time.Second
 )
 
 // path is what a link's sender knows of the way to its peer.
@@ -122,6 +124,13 @@ func (l *Link) sized(size int, lost bool) {
 	}
 }
 
+// noteOutage follows a missed round trip. What a node loses while it is cut off says nothing of congestion.
+func (l *Link) noteOutage() {
+	if e := l.endpoint; min(l.Silence(), e.now-e.heardAt) > longOutage {
+		e.cutOffUntil = e.now + longOutage
+	}
+}
+
 // endLosses takes the packets that have just been lost in a row. Many are an outage, which
 // says nothing of congestion unless it is frequent.
 func (l *Link) endLosses() {
@@ -129,6 +138,9 @@ func (l *Link) endLosses() {
 	lost := p.lostInARow
 	p.lostInARow = 0
 	l.traffic.Lost += uint64(lost)
+	if e.now < e.cutOffUntil {
+		return
+	}
 	if lost > outageLosses {
 		rare := e.now-p.outageAt > outageGap
 		p.outageAt = e.now

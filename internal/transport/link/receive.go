@@ -146,7 +146,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 		l.challenge(from, shown, len(packet))
 	}
 	l.onReport(&r, newest)
-	l.heardAt = e.now
+	l.heardAt, e.heardAt = e.now, e.now
 
 	if len(cells) > 0 {
 		in.unacked++
@@ -234,7 +234,7 @@ func (l *Link) observe(counter uint64, size int, r *report) {
 		return
 	}
 	poll.Queue(&in.voter, queue)
-	switch outage := missing > outageLosses && e.now-l.heardAt > outageSilence; {
+	switch outage := missing > outageLosses && e.now-l.heardAt > outageSilence || e.now < e.cutOffUntil; {
 	case counter < in.largest:
 		poll.Found(&in.voter)
 	case missing > 0 && !outage:

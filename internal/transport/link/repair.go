@@ -241,6 +241,7 @@ func (l *Link) missRoundTrip() {
 		l.end(reason.Reset)
 		return
 	}
+	l.noteOutage()
 	l.endpoint.handler.Silent(l)
 	patience := l.Patience
 	if !l.keyed && !l.Measuring {
