@@ -49,8 +49,8 @@ func TestFramesThatSatOutAnOutageDoNotLengthenTimeouts(t *testing.T) {
 	if ls.slowest > 2500*time.Millisecond {
 		t.Errorf("after an outage the slowest round trip is %v", ls.slowest)
 	}
-	for second := range time.Duration(10) {
-		report((23+second)*time.Second, (1+second)*time.Second)
+	for queue := time.Second; queue <= 10*time.Second; queue += time.Second {
+		report(22*time.Second+queue, queue)
 	}
 	if ls.slowest != 10*time.Second {
 		t.Errorf("behind a queue that grew to 10 s it is %v", ls.slowest)
