@@ -16,7 +16,7 @@ import (
 	"lanternpost/internal/lab/sim"
 )
 
-// mostSwinging is the part of the unchanged relays whose share of the weight may move by a fifth and back in a run without herding.
+// mostSwinging is the part of the unchanged relays whose share of the circuits may move by a fifth and back in a run without herding.
 const mostSwinging = 0.25
 
 const fifth = 1.2
@@ -44,13 +44,14 @@ func compare(dirs []string, simulated, picture string) error {
 			return err
 		}
 		use := r.chart("link use (%)", func(e relayEpoch) float64 { return e.carriedMbit })
-		charts = append(charts, use, r.chart("share of weight over link (%)", func(e relayEpoch) float64 { return e.weight }))
-		swinging, verdict := r.swinging(fifth), "no herding"
+		charts = append(charts, use, r.chart("share of weight over link (%)", weight))
+		swinging, verdict := r.swinging(share, fifth), "no herding"
 		if swinging > mostSwinging {
 			verdict = "HERDING"
 		}
 		fmt.Printf("%s: %s. Of the unchanged relays, %.1f%% moved by a fifth and back, and %.1f%% by a half. Their use varies by %.1f points.\n",
-			r.name, verdict, 100*swinging, 100*r.swinging(1.5), 100*r.deviation())
+			r.name, verdict, 100*swinging, 100*r.swinging(share, 1.5), 100*r.deviation())
+		fmt.Printf("  By the sum of their weights, as the simulator counts, %.1f%% moved by a fifth and back.\n", 100*r.swinging(weight, fifth))
 		printQuarters(use)
 		if *explain {
 			r.printSwings()
@@ -88,18 +89,22 @@ func (r *run) chart(title string, mbit func(relayEpoch) float64) plot.Chart {
 	return c
 }
 
-// swinging returns the part of the unchanged relays whose share of the weight both rose and fell by a factor.
-func (r *run) swinging(factor float64) float64 {
+func share(e relayEpoch) float64  { return e.share }
+func weight(e relayEpoch) float64 { return e.weight }
+
+// swinging returns the part of the unchanged relays whose figure both rose and fell by a factor.
+func (r *run) swinging(figure func(relayEpoch) float64, factor float64) float64 {
 	steady := r.steady()
-	swung := slices.DeleteFunc(slices.Clone(steady), func(one relay) bool { return !one.swings(factor) })
+	swung := slices.DeleteFunc(slices.Clone(steady), func(one relay) bool { return !one.swings(figure, factor) })
 	return figures.Ratio(float64(len(swung)), float64(len(steady)))
 }
 
-func (r relay) swings(factor float64) bool {
+func (r relay) swings(figure func(relayEpoch) float64, factor float64) bool {
 	low, high, rose, fell := math.Inf(1), 0.0, false, false
 	for _, e := range r.epochs {
-		low, high = min(low, e.weight), max(high, e.weight)
-		rose, fell = rose || e.weight > factor*low, fell || factor*e.weight < high
+		value := figure(e)
+		low, high = min(low, value), max(high, value)
+		rose, fell = rose || value > factor*low, fell || factor*value < high
 	}
 	return rose && fell
 }
@@ -107,15 +112,17 @@ func (r relay) swings(factor float64) bool {
 // printSwings shows whether each swing came from a relay's measured capacity, or from what was made of that.
 func (r *run) printSwings() {
 	for _, one := range r.steady() {
-		if !one.swings(fifth) {
+		if !one.swings(share, fifth) {
 			continue
 		}
-		var capacities, weights []int
+		var shares, capacities, weights []int
 		for _, e := range one.epochs {
+			shares = append(shares, int(100*figures.Ratio(e.share, one.epochs[0].share)))
 			capacities = append(capacities, int(float64(e.line.CapacityKbit)/10/one.mbit))
 			weights = append(weights, int(100*float64(e.line.EndWeight+e.line.MiddleWeight)/float64(max(e.line.CapacityKbit, 1))))
 		}
-		fmt.Printf("  %s, %s, %.1f Mbit/s\n    capacity over link (%%): %d\n    weight over capacity (%%): %d\n", one.name, one.epochs[0].line.Side, one.mbit, capacities, weights)
+		fmt.Printf("  %s, %s, %.1f Mbit/s\n", one.name, one.epochs[0].line.Side, one.mbit)
+		fmt.Printf("    share over its first (%%): %d\n    capacity over link (%%): %d\n    weight over capacity (%%): %d\n", shares, capacities, weights)
 	}
 }
 

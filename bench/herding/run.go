@@ -40,7 +40,9 @@ type relayEpoch struct {
 	carriedMbit float64 // in the busier direction
 	// weight is scaled so that all relays' add up to the founders' links, which leaves out moves that all make together.
 	weight float64
-	line   consensus.Relay // zero if it is not listed
+	// share is the part of all circuits' hops that it is drawn for. Scaling a whole position's weights leaves it alone.
+	share float64
+	line  consensus.Relay // zero if it is not listed
 }
 
 func (e relayEpoch) use() float64 { return figures.Ratio(e.carriedMbit, e.mbit) }
@@ -105,6 +107,7 @@ func readRun(dir string) (*run, error) {
 			e := relayEpoch{mbit: mean(seconds), carriedMbit: figures.Mbit(float64(max(usage.Up.Bytes, usage.Down.Bytes)), period)}
 			if line := doc.Lookup(id); line != nil {
 				e.line, e.weight = *line, float64(line.EndWeight+line.MiddleWeight)
+				e.share = shareOfHops(doc, line)
 			}
 			one.epochs = append(one.epochs, e)
 		}
@@ -112,6 +115,17 @@ func readRun(dir string) (*run, error) {
 	}
 	r.scaleWeights()
 	return r, nil
+}
+
+func shareOfHops(doc *consensus.Document, line *consensus.Relay) float64 {
+	var ends, middles float64
+	for _, other := range doc.Relays {
+		middles += float64(other.MiddleWeight)
+		if other.Side == line.Side {
+			ends += float64(other.EndWeight)
+		}
+	}
+	return (figures.Ratio(float64(line.EndWeight), ends) + figures.Ratio(float64(line.MiddleWeight), middles)) / 3
 }
 
 func (r *run) scaleWeights() {
