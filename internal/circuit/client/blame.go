@@ -73,15 +73,24 @@ func (c *Conn) noteProgress(now clock.Time) {
 func (c *Conn) Slow() (slow bool) {
 	c.client.locked(func() {
 		now := c.client.endpoint.Now()
-		delay := c.delay(now)
-		movedAt, untested := max(c.slowAt, c.receivedAt), c.built() && now-c.Stream.HeardAt() > longSilence
-		slow = (delay > c.delayed || movedAt != 0 && now-movedAt < slowMemory || untested) && delay < mostDelay && !c.expired()
+		delay, untested := c.delay(now), c.built() && now-c.Stream.HeardAt() > longSilence
+		slow = (delay > c.delayed || c.mayStillDeliver(now) || untested) && delay < mostDelay && !c.expired()
 		if slow && untested && c.Stream.Silence(now) == 0 {
 			c.Stream.Ping()
 			c.Update()
 		}
 	})
 	return slow
+}
+
+// mayStillDeliver reports whether the path has moved bytes lately. If it has lost some of the
+// exit's frames, the answer may be waiting there for a resend.
+func (c *Conn) mayStillDeliver(now clock.Time) bool {
+	movedAt, memory := max(c.slowAt, c.receivedAt), slowMemory
+	if opened, sealed := c.opener.Counts(); sealed > opened {
+		movedAt, memory = max(movedAt, c.progressAt), patience
+	}
+	return movedAt != 0 && now-movedAt < memory
 }
 
 // BlameExit closes the circuit, and tells the session that its exit does not deliver, so

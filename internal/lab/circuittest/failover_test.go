@@ -347,6 +347,23 @@ func TestStreamKeepsItsCircuitOnASlowPath(t *testing.T) {
 	})
 }
 
+// Pings get through, so only their counters show that the answer is on its way.
+func TestStreamKeepsItsCircuitWhileTheAnswerIsLostAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
+		var lossy atomic.Bool
+		n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, forward bool) bool {
+			return !lossy.Load() || sabotages["it passes only short cells back"](circuit, c, forward)
+		})
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		lossy.Store(true)
+		time.AfterFunc(18*time.Second, func() { lossy.Store(false) })
+		if !s.send(t, time.Minute) || s.dials.Load() != 1 {
+			t.Errorf("the stream took %d circuits", s.dials.Load())
+		}
+	})
+}
+
 // The entry's answers take a second, and it forwards nothing.
 func TestCircuitOutlastsItsPatienceAtAnOverloadedEntry(t *testing.T) {
 	t.Parallel()
