@@ -86,8 +86,8 @@ func (b *bench) runIntervals(n int) {
 func (b *bench) drill(d *Drill) {
 	b.starts = append(b.starts, d.Start)
 	asked := map[*int64]int64{}
-	for _, call := range d.Calls {
-		asked[b.links[call.Relay.ID]] += int64(call.Kbit())
+	for i, call := range d.Calls {
+		asked[b.links[call.Relay.ID]] += min(int64(call.Kbit()), int64(math.Ceil(d.sizes[i]))) // pairs are rounded, and may add up to a little more
 	}
 	counts := d.Play(func(call Call) uint32 {
 		link := b.links[call.Relay.ID]
@@ -399,7 +399,12 @@ func TestAFewLyingWitnessesHurtOnlyThemselves(t *testing.T) {
 	before := b.reported(liars...)
 	b.tamper = lie(liars, b.ids(0, 250))
 	b.runIntervals(3)
-	b.checkNear(t, 290, 0.02)
+	// By chance the liars can be half of one slow relay's witnesses in one drill.
+	b.checkNear(t, 290, 0.06)
+	harmed := slices.DeleteFunc(b.ids(0, 290), func(id keys.ID) bool { return b.reported(id) >= 0.98*float64(*b.links[id]) })
+	if len(harmed) > 1 {
+		t.Errorf("%d relays lost over 2%%", len(harmed))
+	}
 	if b.reported(liars...) > before/4 || b.Disputed() {
 		t.Errorf("the liars have %.0f of %.0f, and disputed is %v", b.reported(liars...), before, b.Disputed())
 	}
