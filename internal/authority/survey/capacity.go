@@ -9,7 +9,7 @@ import (
 
 const (
 	// An estimate rests on the readings of this many intervals, or on leastWindow if that is more.
-	windowIntervals, leastWindow = 8, 8
+	windowIntervals, leastWindow = 4, 8
 	// A relay is asked for margin times what it has proved. Drills are paced, so
 	// noise can only lower a reading, and without it sizes would shrink for ever.
 	margin = 1.1

@@ -10,7 +10,7 @@ import (
 const (
 	// Readings within stepPercent of each other differ by noise, and a near one moves the
 	// estimate by 1/smoothing. One further off replaces it, and for settlingEpochs it then moves by half.
-	stepPercent, smoothing, settlingEpochs = 30, 12, 12
+	stepPercent, smoothing, settlingEpochs = 15, 5, 12
 
 	// Published numbers stay as they are while within these percentages of the
 	// new ones, which keeps differences between documents small.
