@@ -3,7 +3,7 @@ package path
 import "math/rand/v2"
 
 // floorPercent of its capacity is what an entry must keep for none of its clients to leave.
-const floorPercent = 57
+const floorPercent = 60
 
 // DrawFloor returns the published capacity under which a client leaves an entry that has this
 // one now. Floors are spread evenly, so an entry that shrinks loses only the clients
