@@ -67,6 +67,7 @@ func (s *Stream) route(now clock.Time, bulk, everyLeg bool) split.Route {
 	case bulk:
 		advice.Preferred = s.legsForSlowTransfer(arrival, quickest)
 	default:
+		advice.Preferred = 1 // in case the relay sends it as bulk
 		arrival[s.chatLeg(arrival, quickest)] = quickest - 1
 		if ls.roundTrip == 0 && quickest >= untimed { // there is nothing to rank by, so the relay chooses
 			advice.Copies = 0

@@ -49,6 +49,15 @@ func TestBusyConversationGoesAheadOfTransfers(t *testing.T) {
 	within(t, "the p90 beyond distance", float64(r.Small.P90-r.Distance.P90), 0, 250)
 }
 
+func TestBusyConversationsThatFillAnExitLetNewcomersIn(t *testing.T) {
+	const end = 8 * time.Second
+	busy := Flow{Users: 8, Bytes: 1000, Gap: 5 * time.Millisecond, To: end}
+	s := Small{Mbit: 100}.With(busy, Flow{Users: 10, Bytes: 300, From: 4 * time.Second, Cold: true})
+	s.Hosts[1].Mbit = 14 // the exit
+	r := Play(t, Config{Scenario: s, Drain: time.Second})
+	within(t, "a newcomer's longest wait", float64(r.ColdFirst.Max), 0, 1500)
+}
+
 // Transfers that start together leave a queue in the exit's inbound line.
 func TestChatMeetsLittleQueueAtAFullExit(t *testing.T) {
 	const end = 30 * time.Second

@@ -135,6 +135,15 @@ func (a *access) draining() float64 {
 	return max(1-float64(a.leastQueue)/float64(drainTime), least)
 }
 
+// lineForChat returns the rate of which a busy circuit may send a part as chat: none, long before that is an overload.
+func (e *Endpoint) lineForChat() float64 {
+	const strained = 0.1
+	if e.access.strain > strained {
+		return 0
+	}
+	return e.access.bandwidth
+}
+
 // Overloaded reports whether chat has been held back for some time. Bulk fills any
 // line by nature, so no amount of it is an overload.
 func (e *Endpoint) Overloaded() bool {

@@ -30,7 +30,7 @@ func (e *Endpoint) ExternalTurn() int { return pace.WholeCircuit * e.quantum(Bul
 // It releases the lock meanwhile.
 func (e *Endpoint) SendExternal(x *External, size, acks int, bulk bool) {
 	level := Bulk
-	if !bulk && x.meter.Chat(e.now, e.Bandwidth(), size) {
+	if !bulk && x.meter.Chat(e.now, e.lineForChat(), size) {
 		level = Chat
 	}
 	x.waiting, x.served.L = size, e

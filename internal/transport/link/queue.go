@@ -34,13 +34,12 @@ func (l *Link) Backlog(q *Queue) time.Duration {
 	return time.Duration(float64(q.Len()*l.out.circuits()*MaxPacket) / rate * float64(time.Second))
 }
 
-// TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its
-// sender marked it as chat, while its circuit keeps within a part of what the path carries.
+// TakesAsChat reports whether c may go ahead of bulk, and if so counts it. It may if its sender marked it
+// as chat, while its circuit is sparse or takes little more than the link could send as bulk. So on a
+// full line, at either end, the busiest give way.
 func (l *Link) TakesAsChat(q *Queue, c *cell.Cell) bool {
-	line := min(l.endpoint.Bandwidth(), l.carried(Chat))
-	if l.Capacity > 0 {
-		line = min(line, float64(l.Capacity)/8)
-	}
+	const bulkShares = 6 // in a line, of which the Meter allows a quarter
+	line := min(l.endpoint.lineForChat(), l.carried(Chat), bulkShares*l.Rate(Bulk))
 	return !c.Bulk && q.meter.Chat(l.endpoint.now, line, c.Len())
 }
 
