@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	stallLimit = 3 * time.Second
 	// The way back is seen less well, so a path counts as slow for this long after it was.
 	slowMemory = 10 * time.Second
+	// An answer that may only be held up gets this much longer than its caller would wait.
+	mostOverdue = 20 * time.Second
 	// An entry can feign slowness, so only this much of it is excused in a circuit's life.
 	mostDelay = time.Minute
 	// This many unacknowledged cells are a transfer, which may just be slow.
@@ -67,12 +70,13 @@ func (c *Conn) noteProgress(now clock.Time) {
 	}
 }
 
-// Slow reports whether the path may be why the destination has not answered: it is holding
-// bytes up, has just moved some, or has yet to show that it still reaches the exit, which Slow
-// then tests. Another circuit would only add to the load.
+// Slow is asked while the destination's answer is overdue, and reports whether load may be why: the
+// path is holding bytes up, may still deliver, or has yet to show that it reaches the exit, which
+// Slow then tests. Another circuit would only add to the load.
 func (c *Conn) Slow() (slow bool) {
 	c.client.locked(func() {
 		now := c.client.endpoint.Now()
+		c.overdueAt = cmp.Or(c.overdueAt, now)
 		delay, untested := c.delay(now), c.built() && now-c.Stream.HeardAt() > longSilence
 		slow = (delay > c.delayed || c.mayStillDeliver(now) || untested) && delay < mostDelay && !c.expired()
 		if slow && untested && c.Stream.Silence(now) == 0 {
@@ -83,14 +87,11 @@ func (c *Conn) Slow() (slow bool) {
 	return slow
 }
 
-// mayStillDeliver reports whether the path has moved bytes lately. If it has lost some of the
-// exit's frames, the answer may be waiting there for a resend.
+// mayStillDeliver reports whether an overdue answer is worth waiting for: the destination has
+// been heard on this circuit and may be overloaded, or the exit has lost frames to resend.
 func (c *Conn) mayStillDeliver(now clock.Time) bool {
-	movedAt, memory := max(c.slowAt, c.receivedAt), slowMemory
-	if opened, sealed := c.opener.Counts(); sealed > opened {
-		movedAt, memory = max(movedAt, c.progressAt), patience
-	}
-	return movedAt != 0 && now-movedAt < memory
+	opened, sealed := c.opener.Counts()
+	return c.slowAt != 0 && now-c.slowAt < slowMemory || (c.received || sealed > opened) && now-c.overdueAt < mostOverdue
 }
 
 // BlameExit closes the circuit, and tells the session that its exit does not deliver, so

@@ -230,7 +230,7 @@ func (c *Conn) receiveFrame(in *cell.Cell, slot int, first bool) {
 		c.noteProgress(now)
 	}
 	if c.Stream.Readable() > readable {
-		c.receivedAt = now
+		c.received, c.overdueAt = true, 0
 	}
 	if bulk && first {
 		c.slowAt = now

@@ -57,7 +57,8 @@ type Conn struct {
 	waitingSince clock.Time
 	delayed      time.Duration
 	slowAt       clock.Time // when the last of those ended, or a transfer moved
-	receivedAt   clock.Time // when bytes last arrived in order
+	received     bool       // any bytes
+	overdueAt    clock.Time // when Slow was first asked since the last of them
 	closing      closing
 	excused      bool // the user was asleep or offline
 }

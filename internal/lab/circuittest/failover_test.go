@@ -364,6 +364,31 @@ func TestStreamKeepsItsCircuitWhileTheAnswerIsLostAgainAndAgain(t *testing.T) {
 	})
 }
 
+func TestStreamWaitsForAnOverloadedInboxButNotForEver(t *testing.T) {
+	t.Parallel()
+	for delay, circuits := range map[time.Duration]int32{25 * time.Second: 1, time.Hour: 2} {
+		Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+			var answers atomic.Int32
+			s := n.newSource(t, n.hostInboxThat(func() bool {
+				if answers.Add(1) == 3 { // after the welcome and a receipt
+					select {
+					case <-time.After(delay):
+					case <-t.Context().Done():
+					}
+				}
+				return true
+			}))
+			s.send(t, time.Minute)
+			for range 7 { // each is acknowledged by the exit
+				s.send(t, 5*time.Second)
+			}
+			if s.dials.Load() != circuits || !s.send(t, time.Second) {
+				t.Errorf("an answer that took %v cost %d circuits", delay, s.dials.Load())
+			}
+		})
+	}
+}
+
 // The entry's answers take a second, and it forwards nothing.
 func TestCircuitOutlastsItsPatienceAtAnOverloadedEntry(t *testing.T) {
 	t.Parallel()

@@ -136,6 +136,10 @@ func (c *playedCircuit) sayLegsDown(why reason.Code) {
 
 // hostInbox runs an inbox that acknowledges every message, unless it hangs.
 func (n *Network) hostInbox(hangs *atomic.Bool) message.Address {
+	return n.hostInboxThat(func() bool { return !hangs.Load() })
+}
+
+func (n *Network) hostInboxThat(answers func() bool) message.Address {
 	identity := keys.Generate()
 	config := testkit.Must(message.ServerTLS(identity))
 	return message.Address{Key: identity.ID(), HostPort: n.Host(func(raw net.Conn) {
@@ -148,7 +152,7 @@ func (n *Network) hostInbox(hangs *atomic.Bool) message.Address {
 		hello, _, _ := message.Decode[message.Hello](body)
 		chain, last := message.NewChain(hello.Secret, hello.Attachment), hello.Saved
 		answer := message.Frame{Kind: message.KindWelcome, Fields: message.Welcome{Held: last}}
-		for ok && (hangs.Load() || message.WriteFrames(conn, answer) == nil) {
+		for ok && (!answers() || message.WriteFrames(conn, answer) == nil) {
 			body, ok = next()
 			last = chain.Next(last, body)
 			answer = message.Frame{Kind: message.KindReceipt, Fields: last}
