@@ -119,6 +119,9 @@ The table has two of that run's machines' worth, with the three builds side by s
 
 The same savings would bring the 15 cores to about 13, so the aim is missed. No delay was added.
 
+The referee has no emulator in the relays, and they gain little there: 2 to 8% beside the old build, in four runs in which the rig fell behind. At `3b82855`, `peak` at loads 0.8, 0.8 and 0.9
+(seeds 311, 313 and 312) took 23.1, 21.9 and 21.1 s per GB against Tor's 38.8, 39.2 and 39.3. That is 0.54 to 0.60, so the aim of 0.5 is missed too.
+
 **What lost.** A fifth of a relay's samples fall on first loads of a link, a key or a map, so we expected much from hiding those misses.
 
 | option | result |
