@@ -16,7 +16,7 @@ const (
 	totalRate, totalBurst     = 20, 100
 )
 
-// visitors rations views in fixed memory, and keeps no address. Visitors whose
+// visitors limits views in fixed memory, and keeps no address. Visitors whose
 // addresses hash alike share an allowance.
 type visitors struct {
 	seed  maphash.Seed
