@@ -397,13 +397,19 @@ func TestAFewLyingWitnessesHurtOnlyThemselves(t *testing.T) {
 	b := founded(300)
 	liars := b.ids(296, 300)
 	before := b.reported(liars...)
-	b.tamper = lie(liars, b.ids(0, 250))
+	outnumbered := map[keys.ID]bool{} // by chance the liars can be many of a slow relay's witnesses in one drill
+	b.tamper = func(d *Drill, counts []Count) {
+		lie(liars, b.ids(0, 250))(d, counts)
+		for _, call := range d.Calls {
+			lying := Call{Pairs: slices.DeleteFunc(slices.Clone(call.Pairs), func(p Pair) bool { return !slices.Contains(liars, d.Calls[p.Peer].Relay.ID) })}
+			outnumbered[call.Relay.ID] = outnumbered[call.Relay.ID] || lying.Kbit() > call.Kbit()/3
+		}
+	}
 	b.runIntervals(3)
-	// By chance the liars can be half of one slow relay's witnesses in one drill.
 	b.checkNear(t, 290, 0.06)
-	harmed := slices.DeleteFunc(b.ids(0, 290), func(id keys.ID) bool { return b.reported(id) >= 0.98*float64(*b.links[id]) })
-	if len(harmed) > 1 {
-		t.Errorf("%d relays lost over 2%%", len(harmed))
+	harmed := slices.DeleteFunc(b.ids(0, 290), func(id keys.ID) bool { return math.Abs(b.reported(id)/float64(*b.links[id])-1) <= 0.02 })
+	if len(harmed) > 1 || len(harmed) == 1 && !outnumbered[harmed[0]] {
+		t.Errorf("%d relays are off by over 2%%", len(harmed))
 	}
 	if b.reported(liars...) > before/4 || b.Disputed() {
 		t.Errorf("the liars have %.0f of %.0f, and disputed is %v", b.reported(liars...), before, b.Disputed())
