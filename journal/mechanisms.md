@@ -133,6 +133,7 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 | Bound on cells in flight | `TestALongPathHoldsOnlyPartOfTheMemory` |
 | Round robin, new flows first | `TestCircuitsTakeTurnsAndOneThatHasSatOutGoesFirst` |
 | Chat's meter | `TestACircuitThatFloodsAsChatGoesAsBulk` |
+| A busy circuit's chat gets part of a line; not of a full one | `TestBusyConversationGoesAheadOfTransfers`; `TestBusyConversationsThatFillAnExitLetNewcomersIn`, in `internal/lab/replay` |
 | Order of a circuit's last cell | `TestALinksOwnCellFollowsItsCircuitsChat` |
 | Timing a round trip by late packets | `TestCloseDeliversOverASlowLink`, in `internal/lab/circuittest` |
 
