@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -214,6 +215,42 @@ func TestCongestionAtFullLoad(t *testing.T) {
 			t.Logf("%s: small p99 %v, %d never; first p99 %v; %.0f of %.0f Mbit/s; %d refusals; %v", t.Name(),
 				r.Small.P99, r.Small.Never, r.ColdFirst.P99, r.Sending().CarriedMbit, r.Sending().OfferedMbit, r.Relays.Refusals, log.events)
 		})
+	}
+}
+
+// Lines fall at once from 40 Mbit/s to a third of what is offered to them.
+func TestSuddenBottlenecksEndAndMoveNoCircuit(t *testing.T) {
+	if *peakSeed == 0 {
+		t.Skip("a measurement: set -failover-seed")
+	}
+	const end = 25 * time.Second
+	formats := maps.Clone(places)
+	formats["exit"], formats["exits"] = "%s exit0 mbit=1.34 %s", "%s exit* mbit=1.34 %s"
+	formats["entry"], formats["entries"] = "%s entry0 mbit=1.34 %s", "%s entry* mbit=1.34 %s"
+	formats["host"] = "entry0,exit0,middle[0-2] trunk=shared;%s shared mbit=4 %s"
+	for place, format := range formats {
+		for line, setting := range lines {
+			for load, flow := range map[string]Flow{
+				"uploads": Uploads(40, 10, end), "downloads": Downloads(40, 10, end),
+				"chat": {Users: 150, Bytes: 1500, Gap: time.Second / 4, To: end},
+			} {
+				t.Run(place+"-"+line+"-"+load, func(t *testing.T) {
+					t.Parallel()
+					network := Small{Entries: 3, Exits: 3, Middles: 8, Mbit: 40, OneWay: 30 * time.Millisecond, Seed: *peakSeed}
+					if place == "carrier" {
+						network.Clients = 20
+					}
+					log := newCircuitLog(0)
+					PlayMessages(t, Config{
+						Scenario: network.With(Flow{Users: 60, Bytes: 300, Gap: 3 * time.Second, To: end + 10*time.Second}, flow), Seed: *peakSeed, Log: log,
+						Changes: strings.Split(fmt.Sprintf(format, fmt.Sprint(narrowFrom, "-", end), setting), ";"),
+					})
+					if len(log.events) > 0 {
+						t.Error(log.events)
+					}
+				})
+			}
+		}
 	}
 }
 
