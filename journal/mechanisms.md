@@ -107,6 +107,11 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 | Start at the peer's capacity | `TestAFastRelaysLinkStartsFast` |
 | Client's longer target | `TestAUsersLinkAllowsForMoreDelay` |
 | Outage excuse | `TestOnlyRareOutagesAreExcused` |
+| No losses count while the node is cut off | `TestANodeThatWasCutOffKeepsItsRate` |
+| A pause is no round trip | `TestMiddlesCarryAgainSoonAfterAPause`, in the replay |
+| Warnings of lag, either way; their rate and their end | `TestANodeBehindAQueueWarnsEvenItsIdlePeers` |
+| One vote on lag for each peer; leeway for a late packet | `TestOnePeersQueueEarnsOnlyThatPeerLeeway` |
+| Lag behind an exit's TCP, and from reading late | `TestANodeWarnsWhenOtherTrafficCrowdsOutItsPackets`, `TestANodeThatReadsLateWarnsAndExcusesItsPeers` |
 | Early end of a round; frequent outages count | `TestAFastLinkThatMeetsAPolicerStopsAtOnce` |
 | Rounds wait for four packets | `TestALinkWithFewPacketsStillSeesItsQueue` |
 | Fewer show no queue | `TestJitterOnASparseLinkIsNoQueue` |

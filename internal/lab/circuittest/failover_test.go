@@ -214,6 +214,32 @@ func TestOneMiddleCannotCondemnAnExit(t *testing.T) {
 	})
 }
 
+// One middle sees the exit's packets come late. The others, and the client, hear nothing for three seconds.
+func TestOneMiddleThatHasSeenAQueueOutweighsThoseThatHaveNot(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		conn := dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
+		echo(t, conn, 300, nil)
+		time.Sleep(5 * time.Second)
+		exit, watcher := n.Nodes[1].Listed.Addr, conn.Path().Legs[3].Middle.Addr
+		queue := func(wait time.Duration) {
+			n.Wire.Filter(func(p memnet.Packet) bool {
+				if p.From == exit && (p.To == watcher || wait > time.Second) {
+					time.AfterFunc(wait, func() { n.Wire.Inject(p) })
+				}
+				return p.From != exit
+			})
+		}
+		queue(300 * time.Millisecond)
+		time.Sleep(5 * time.Second)
+		queue(3 * time.Second)
+		time.Sleep(400 * time.Millisecond)
+		echo(t, conn, 300, nil)
+		n.Wire.Filter(nil)
+	})
+}
+
 func TestOneMiddleCannotKeepADeadExitAlive(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
