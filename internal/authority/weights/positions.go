@@ -12,7 +12,7 @@ const Whole = 1 << 50
 
 // A slow end keeps endReserve bits a second free. A position gives up at most fullReserves of
 // them, so that shares in a large network stay near capacities, and never over mostReservedPercent.
-const endReserve, fullReserves, mostReservedPercent = 8_000_000, 1000, 13
+const endReserve, fullReserves, mostReservedPercent = 4_000_000, 10, 13
 
 // slowRule keeps relays under a rate out of their side, slowest first, for as long
 // as the side keeps this many relays, and this part of its aim, per mille.
