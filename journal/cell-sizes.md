@@ -39,3 +39,5 @@ frames that a message shows, calculated for sizes spread evenly on a log scale: 
 
 The last row is one constant, `flushDelay`. It adds 20 ms to the median wait of the busiest users, and carried no more load, so
 the aim of 5.8 is missed by 2%. A fourth size would meet it, and tell more.
+Since busy users became chat, it is 5.96 in runs of 10 s, 5.90 with 240 relays and 5.83 at load 0.55. Waiting 20 ms only on short paths then saved 0.05,
+and lengthened the tail.

@@ -102,6 +102,78 @@ In three testnet runs the ratio was 1.20, 1.09 and 1.10 on `peak`, and 1.09, 1.1
 - Wrong guess: that the split made attachments slow at load 0.8. Their median was 1.69 s with and without the backlog. It was
   1.47 s without the reserve on slow ends, whose traffic goes to exits that are already full, but their p99 then rose from 16 to 27 s.
 
+## The slowest 2%, hop by hop
+
+### The problem
+
+The rule above kept the bands and missed the p99. A temporary build stamped every cell at each queue, sending and arrival,
+and drew keys and paths from the seed, so that two rules met the same paths. Its *ratio* leaves out each cold stream's first message,
+which the replay's summary includes. Runs last 20 s for `peak`, 15 at load 0.8 and 10 for `chat`; with 240 relays, 12, 10 and 6.
+
+| cause | its mean in the slowest 2% | remedy |
+| --- | --- | --- |
+| A busy user's cells were bulk, and waited at slow middles | 100 to 170 ms on `chat` with 240 relays | They are chat, and the relay passes a middle that they would crowd (`7fbe1e1`). |
+| One loss on a home line holds up all of a busy stream | 25 to 35 ms there | Busy streams take the fastest tier among the near legs. |
+| Far users took detours, or legs that were not yet timed | 3 to 10 ms | They allow 4 ms and are timed before use. The others lean to the slow tiers. |
+| A queue under the controller's target stood in full exits' lines | 40 ms on `peak` at load 0.8 | Grants drain it (`3b82855`), which leaves 25 to 35 ms and costs 1% of goodput. |
+| A user writes more than a slow exit has left | 0.1 to 3 s | None was kept: see below. |
+
+The wait for a fuller cell and the scheduler's turns cost under 2 ms. Naps were not changed.
+
+### Every run
+
+The replay's seeds 201-206 are at `3b82855`, and 401-406 and the last of its rows at `7a0056e`. The first two commits were tuned on other seeds.
+
+| scenario | seeds | band | ratio |
+| --- | --- | --- | --- |
+| `peak` | 201-206, 401-406 | 0.85-0.98 | 1.01 1.03 1.03 1.05 1.07 1.03 1.04 1.06 **1.103** 1.04 1.04 1.03 |
+| `peak`, load 0.8 | same | 0.87-0.97 | 1.04 1.04 1.04 1.05 1.08 1.07 1.05 1.08 1.098 1.08 1.05 1.08 |
+| `chat` | same | 0.82-0.95 | 1.02 1.04 1.04 1.04 1.05 1.03 1.04 1.04 **1.20** 1.01 1.03 1.06 |
+| 240 relays: `peak` | 201-203, 401, 402 | 0.88-0.95 | 1.04 1.04 1.08 1.02 1.01 |
+| 240 relays: `peak`, load 0.8 | same | 0.89-0.95 | 1.05 1.04 1.08 1.06 1.05 |
+| 240 relays: `chat` | 201-206 | 0.91-0.99 | **1.15 6.4 1.14 1.13 1.15 1.26** |
+| `testnet run`, 20 s, a quiet machine, `3b82855`: `peak` | 301, 304 | 0.94, 0.86 | 1.04 1.05 |
+| the same at load 0.8 | 303, 306 | 0.92, 0.96 | 1.07 1.08 |
+| the same, `chat` | 302, 305 | 0.89, 0.99 | 1.04 1.08 |
+
+On seed 403 only 0.3% of messages were delayed past 1.07 of distance's p99, mostly by loss or a full exit. That is enough
+where nearly 1% are further away than that.
+
+### Exits that their users fill
+
+With 240 relays the busiest user writes about 4.5 Mbit/s, and in every run of `chat` one of the busiest drew an exit of 5 to 16 Mbit/s.
+Load may not pick a relay, so only the weights can make that rarer.
+
+| rule | ratio on seeds 201-206 | band | goodput of `peak` at load 0.8, seeds 401 and 402 |
+| --- | --- | --- | --- |
+| busy users as bulk (`b782d0a`) | 1.13 4.2 1.15 1.21 1.23 1.31 | 0.91-0.98 | |
+| as chat (kept) | 1.15 6.4 1.14 1.13 1.15 1.26 | 0.91-0.99 | 888, 892 |
+| and a reserve of 8 Mbit/s on slow ends, up to 13% of a position (`05d9bc1`) | 1.03 1.09 1.04 1.05 1.04 1.13 | 0.83-0.90 | 843, 844 |
+
+The reserve nearly meets the aim. But it costs 5% of goodput, which is now level with Tor's, and the simulator has not judged it.
+
+The same limits `chat` at load 0.55, with 60 relays. Seven seeds of twelve have a p99 of 0.55 to 0.96 s. In five an exit is full, and p99 is 2.4 to 4.9 s.
+With busy users as bulk, three of those five had 1.2 to 1.8 s, so the kept rule is worse for the users who fill an exit.
+Users with under 20 messages a second have at most 0.68 s on all twelve.
+
+### What failed
+
+- Letting busy users be chat whatever the load (`7fbe1e1`). They filled an exit, which refused newcomers, and light users' p99 was 3.6 s.
+- Leaning busy users to the slow tiers too: the wait beyond distance rose from 144 to 240 ms at p99.
+- Timing far users' legs again, draining the outbound line, slower TCP pacing and a more cautious first grant gained nothing.
+- Sending a first message on every leg as its ping. It gained no more than timing far circuits ahead, for more bytes.
+- Striping slow transfers over all legs. The band rose to 1.0, but an overloaded exit met twice the resends and refused circuits too late.
+
+### Attachments against Tor
+
+The referee's `peak`, 25 s, alternately on a quiet machine, at `3b82855`. Each cell has ours, and then Tor's with `-nodelay`.
+
+| load, seed | attachment p50, ms | goodput, Mbit/s | small p99, ms |
+| --- | --- | --- | --- |
+| 0.8, 311 | 1,587; 1,710 | 246; 249 | 562; 1,058 |
+| 0.8, 313 | 1,732; 1,953 | 252; 246 | 620; 1,284 |
+| 0.9, 312 | 2,011; 2,123 | 254; 253 | 596; 1,435 |
+
 ## A circuit's first cells
 
 They took all four legs, which was 42 of the 64 kB that relays sent for one cold message. Now the entry picks the middle nearest to
