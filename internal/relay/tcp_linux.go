@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lanternpost/internal/transport/tcp"
 )
 
 // These settings are only for speed, so their errors are ignored.
@@ -18,7 +20,7 @@ func (c kernelConn) control(work func(fd int)) {
 func (c kernelConn) SetPacingRate(rate float64) {
 	c.control(func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(rate, math.MaxInt32)))
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 16<<10)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, tcp.Unsent(rate))
 	})
 }
 

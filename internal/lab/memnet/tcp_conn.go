@@ -8,11 +8,13 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"lanternpost/internal/transport/tcp"
 )
 
 const (
 	// A writer waits while this much is unsent, or pacedUnsent on a paced connection.
-	defaultUnsent, pacedUnsent = 256 << 10, 16 << 10
+	defaultUnsent = 256 << 10
 	// A reader's buffer is as Linux tunes it, unless a window is set.
 	defaultWindow, leastBuffer = 4 << 20, 64 << 10
 )
@@ -119,7 +121,7 @@ func (c *Conn) Write(b []byte) (n int, err error) {
 
 func (c *Conn) room() int {
 	if c.pacingRate > 0 {
-		return pacedUnsent - (c.written - c.next)
+		return tcp.Unsent(c.pacingRate) - (c.written - c.next)
 	}
 	return defaultUnsent - (c.written - c.next)
 }

@@ -21,6 +21,7 @@ type External struct {
 	meter   pace.Meter
 	waiting int // bytes, for their turn
 	served  sync.Cond
+	earned  int // by its turns so far
 }
 
 // ExternalTurn returns how much an External should send at a time.
@@ -50,7 +51,13 @@ func (e *Endpoint) countExternalChat(size int) {
 	e.access.intakes[Chat].Count(e.now, &e.access.externalChat, size, weight, false)
 }
 
-func (x *External) send(e *Endpoint, _ Class) (size int, more bool) {
+// send takes as many turns as the write is worth, since it cannot be split.
+func (x *External) send(e *Endpoint, level Class) (size int, more bool) {
+	if x.earned += pace.WholeCircuit * e.quantum(level); x.earned < x.waiting && e.scheduler.ready[level].Len() > 1 {
+		e.scheduler.list(level, x, pace.WholeCircuit)
+		return 0, false
+	}
+	x.earned = 0
 	size, x.waiting = x.waiting, 0
 	x.served.Signal()
 	e.spend(size)

@@ -86,10 +86,15 @@ func (l *Link) controller() *pace.Controller {
 
 // carried returns the bytes a second that the path is thought to carry for a class.
 func (l *Link) carried(class Class) float64 {
-	if class == Chat {
-		return l.controller().ChatRate()
+	out := &l.endpoint.access.out
+	switch {
+	case class == Bulk:
+		return l.controller().Rate()
+	case out.Full() && l.votes():
+		// The node slows for a line that all its links share. If they slowed too, an exit's TCP would take it all.
+		return max(l.controller().ChatRate(), out.ChatRate()/float64(l.endpoint.Links()))
 	}
-	return l.controller().Rate()
+	return l.controller().ChatRate()
 }
 
 // delivered takes a packet that the peer has acknowledged.

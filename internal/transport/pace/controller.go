@@ -95,6 +95,9 @@ func (c *Controller) Windows() (chat, bulk float64) {
 	return max(c.chat.window, c.all.window), c.all.window
 }
 
+// Full reports whether the line has just been full.
+func (c *Controller) Full() bool { return c.all.pressure > 0 }
+
 // Proven is the bytes that the line has lately delivered in one round trip.
 func (c *Controller) Proven() float64 { return c.proven }
 
