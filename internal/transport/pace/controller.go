@@ -48,6 +48,7 @@ type Controller struct {
 	all, chat estimate
 	delivered float64 // a second, over the last round trip
 	proven    float64 // bytes in a round trip
+	held      bool    // in the last round
 	loss      lossFilter
 	standing  standingQueue
 	// overflowUntil follows a loss at the end of a queue.
@@ -95,8 +96,8 @@ func (c *Controller) Windows() (chat, bulk float64) {
 	return max(c.chat.window, c.all.window), c.all.window
 }
 
-// Full reports whether the line has just been full.
-func (c *Controller) Full() bool { return c.all.pressure > 0 }
+// Full reports whether it holds traffic back for a line that has just been full.
+func (c *Controller) Full() bool { return c.held && c.all.pressure > 0 }
 
 // Proven is the bytes that the line has lately delivered in one round trip.
 func (c *Controller) Proven() float64 { return c.proven }
@@ -104,10 +105,10 @@ func (c *Controller) Proven() float64 { return c.proven }
 // Update takes a round that has just ended.
 func (c *Controller) Update(now clock.Time, r Round) {
 	c.delivered += min(float64(r.Elapsed)/float64(r.delay()), 1) * (float64(r.Delivered)/r.Elapsed.Seconds() - c.delivered)
-	c.proven = c.delivered * r.delay().Seconds()
+	c.proven, c.held = c.delivered*r.delay().Seconds(), r.BulkHeld || r.ChatHeld
 	// Loss is the line's own while we are not filling it: with little to send, or just after a cut.
 	sinceCut := now - c.all.cutAt - r.delay()
-	unfilled := !r.BulkHeld && !r.ChatHeld || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
+	unfilled := !c.held || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
 	s := signal{Round: r, limits: &c.limits, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil, unfilled)}
 
 	packetGap := Packet * r.Circuits / c.all.capacity
@@ -125,6 +126,9 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	}
 	foreign := c.standing.foreign
 	s.target, s.held, s.competing, s.retesting = target+foreign+chatQueue, r.ChatHeld, foreign > 0, c.standing.retesting
+	if r.ChatHeld && r.Lost > 0 && r.Queue > target { // the buffer is shorter than chat's target
+		s.loss, s.competing = max(s.loss, 0.01), false
+	}
 	c.chat.update(now, s)
 
 	// Loss behind a queue is never random. TCP halves for it, and would starve if we did not.
@@ -133,7 +137,7 @@ func (c *Controller) Update(now clock.Time, r Round) {
 		c.overflowUntil, s.loss = now+lossMemory, max(s.loss, 0.01)
 	}
 	contested := foreign > 0 && queued || now < c.overflowUntil && r.Queue > target/5
-	s.target, s.held, s.competing = target+foreign, r.BulkHeld || r.ChatHeld, contested && now >= c.aloneUntil
+	s.target, s.held, s.competing = target+foreign, c.held, contested && now >= c.aloneUntil
 	c.all.update(now, s)
 }
 
