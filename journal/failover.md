@@ -8,41 +8,48 @@ In the first release a dead entry cost its senders 8 s, an idle source learnt of
 could fail rotations until 97% of a day's messages crossed its accomplice. The two pull against each other: whatever makes a
 client move quickly, an attacker can feign and a queue can mimic.
 
-Replay figures come from `go test ./internal/lab/replay -v -run 'TestFailoverAtPeak|TestCongestionAtFullLoad' -failover-seed N`. The
-replay has no prekeys, so a rebuild there takes one round trip more than in a real network. Real figures are from `lanternpost testnet run`,
-one run each, on a shared 32-core machine that was 50 to 99% busy.
+Replay figures come from `go test ./internal/lab/replay -v -run 'TestFailoverAtPeak|TestCongestionAtFullLoad|TestSuddenBottlenecks' -failover-seed N`. The
+replay has no prekeys, so a rebuild there takes one round trip more than in a real network. Real figures are from `lanternpost testnet run` at `7e3f761`,
+three seeds each, with six or seven networks at a time on a 32-core EPYC guest. The first release had one seed, on a busier machine.
 
 ## Results
 
 Real processes: 40 relays, 1,000 users, load 0.5, and one of the largest entries or exits struck. The waits are of the small messages
-whose own entry or exit was struck, in seconds.
+whose own entry or exit was struck, in seconds, as the range of the seeds.
 
-| p99, for a kill, a pause and a cut | first release | now | aim |
-| --- | --- | --- | --- |
-| senders whose entry fails | 7.8, 8.3, 7.6 | 2.03, 2.23, 2.13 | 2 |
-| senders whose exit fails | 3.1, 3.2, 3.6 | 2.24, 1.84, 2.05 | 2 |
-| 200 idle recipients, a third of whom lose their exit in the second before the reply | not measured | 2.1, 2.2, 2.5; at most 4.4 | 3 |
-| the same for an entry, with a keep-alive of 25 s | not measured | at most 20.3 | 28 |
+| p99 | first release: kill, pause, cut | kill | pause | cut | aim |
+| --- | --- | --- | --- | --- | --- |
+| senders whose entry fails | 7.8, 8.3, 7.6 | 1.98 to 2.27 | 1.59 to 1.99 | 1.91 to 2.10 | 2 |
+| senders whose exit fails | 3.1, 3.2, 3.6 | 1.85 to 3.58 | 2.22 to 2.36 | 2.13 to 2.30 | 2 |
+| 200 idle recipients, a third of whom lose their exit in the second before the reply | not measured | 2.27 to 2.44 | 2.12 to 2.55 | 2.27 to 3.64 | 3 |
+| the same for an entry, with a keep-alive of 25 s | not measured | at most 20.3 | at most 20.1 | at most 20.0 | 28 |
 
-In the replay of `peak` (seeds 11 and 12), struck users' messages in the five seconds after the fault had a p99 of 1.7 to 1.9 s for
-an entry and 1.95 to 2.4 s for an exit. Idle recipients whose exit failed had 2.5 to 3.0 s. Those streams' keep-alives were about 5 s old,
-so the worst for an entry is about 27 s. An idle stream moves 1.47 MB a day, against 1.5 before.
+The slowest idle recipient who lost an exit waited 4.9 s. The keep-alives were about 5 s old, so the worst for an entry is about 27 s.
+An idle stream moves 1.47 MB a day, against 1.5 before.
 
-Noticing takes 0.9 to 1.5 s, and the rest is round trips of up to 0.65 s. Noticing sooner would take more queues for deaths.
+Senders miss their aim by about 0.2 s. Noticing takes 0.9 to 1.5 s, and the rest is round trips of up to 0.65 s. Noticing sooner would take more
+queues for deaths, and a warm standby (below) saved nothing.
 
 | real processes | first release | now |
 | --- | --- | --- |
-| a tenth of the relays and client hosts cut for 20 s: p99 of users whose own host is up | not reported | 1.1 s; 2.3 and 2.4 s in the replay |
+| a tenth of the relays and client hosts cut for 20 s: p99 of users whose own host is up | not reported | 0.92 to 0.94 s; 2.1 to 2.9 s for those whose entry or exit was cut |
+| twice the capacity offered in attachments: newcomers' first message, p99 | 27.3 s | 0.84 to 0.95 s |
+| an inbox restarts for 5 s: the longest wait | 11.9 s | 6.8 to 7.0 s |
+| an exit with 63% of the capacity is killed, paused or cut, with 16 Mbit/s offered, 93% of it attachments: the part carried; time until p99 is under 2 s | not measured | 86 to 97%, over 90% in six runs of nine; 4 to 6 s |
+| it is killed with 19 Mbit/s offered, half of it chat: goodput; time until p99 is under 2 s | 17.0; 20 s | 13.1 to 14.5; 22 to 28 s. One run left messages unanswered after a drain of 8 s. |
+
+The last is a miss, and no better than the first release, which refused the displaced where this one admits them. The remaining exits have 35 Mbit/s, but
+slow ends keep a reserve, so the published weights send 70% of the circuits to one of 18 Mbit/s. Chat alone takes about two thirds of that line, and
+the rest must carry 840 rebuilds and their backlog. Drawing standbys by anything but those weights would let load pick relays.
+
+These are single runs from before `a149a97`, on a shared machine:
+
+| real processes | first release | then |
+| --- | --- | --- |
 | an entry and an exit die at load 0.35, half of it chat: p99 of the struck | 10.5 s | 2.3 s |
-| twice the capacity offered in attachments: newcomers' first message, p99 | 27.3 s | 1.7 s; 1.2 to 4.2 s in the replay |
 | 1,000 cold users in 2 s: p99 of those who were there | 2.23 s | 0.78 s; 1.29 s on a machine with three times too much to do |
 | the same: newcomers' p50 and p99 | 3.5, 7.1 s | 1.6, 7.5 s |
-| an inbox restarts for 5 s: the longest wait | 11.9 s | 6.6 s |
-| 63% of exit capacity and the largest entry die, with 29 Mbit/s offered to the 35 that are left: goodput; never answered; p99 of the struck | 15.7; 29; 53 s | 17.6; 0; 41 s |
-| that exit alone, with 19 Mbit/s offered: goodput; time until p99 is under 2 s | 17.0; 20 s | 14.6; 18 s |
-
-The last two are misses. Half of those bytes are chat, which alone fills about 85% of the remaining exits' lines in the first. With the
-two relays absent from the start, the replay carries 15 Mbit/s too. Then 1,180 rebuilds, or 780 in the second, must pass through what is left, with their backlog.
+| the exit with 63% and the largest entry die, with 29 Mbit/s offered, half of it chat: goodput; never answered; p99 of the struck | 15.7; 29; 53 s | 17.6; 0; 41 s |
 
 ## A warm standby, or one on demand
 
@@ -74,21 +81,47 @@ An alarm costs about a thousand packets at that size, and an exit causes at most
 
 ## Slow is not dead
 
-Circuits that failed or moved when no relay died, of about 1,000, on seeds 11 and 12:
+Circuits that were closed, or moved to the spare entry, though no relay died. Each cell is for one seed.
 
-| bottleneck | failed | moved to the spare |
+| replay | before `a149a97` | now |
 | --- | --- | --- |
-| `narrow`; chat at load 0.9; TCP in 1.5 s buffers; clients' lines at a fifth of their load | 0, 0 | 0, 0 |
-| attachments at load 2 | 0, 0 | 0, 0 |
-| six relays short of CPU | 0, 0 | 2, 0 |
-| four relays at a third of their load, behind 2 s buffers | 4, 0 | 0, 2 |
-| six relays policed, the largest to a tenth of its load | 2, 1 | 0, 0 |
-| the same behind 2 s buffers | 36, 0 | 342, 238 |
+| `narrow`; TCP in 1.5 s buffers; clients' lines at a fifth of their load; attachments at load 2 | none | none |
+| six relays short of CPU | 2 moved; none | none; none |
+| four relays at a third of their load, behind 2 s buffers | 4 closed; 2 moved | none; none |
+| six relays policed, the largest to a tenth of its load | 2 closed; 1 closed | none; none |
+| the same behind 2 s buffers | 36 closed and 342 moved; 238 moved | none; none |
+| 54 sudden bottlenecks at three times their uploads or downloads, with 100 circuits each | 34 closed and 74 moved | none; none; none; 2 closed and 10 moved |
+| 27 at three times their chat, with 210 circuits each | not comparable | 13 moved; 16 moved |
 
-On other seeds `narrow` once moved one circuit, and attachments two. So this does not hold without exception: a relay that delivers nothing for a second
-looks paused, and a pause must cost two seconds. A moved circuit is not closed, and keeps its exit.
+All that remain are at the onset of a 3 s buffer on a line that falls to a thirtieth at once. The relay's warning is then itself 0.6 s or more back in
+its outbound queue, and a peer that it was not sending to has no other sign. A moved circuit is not closed, and keeps its exit.
 
-Before `fd5404e`, a stream's 10 s timeout, the 8 s limit for an exit and the 4 s limit for an outage closed up to 148 circuits in one such run.
+| cause | how it showed | remedy |
+| --- | --- | --- |
+| A queue grows faster than a round trip is measured. | All the moves above, and most closures | Warnings of lag, and a middle's word for a slow exit |
+| Entries and middles took an open circuit's new legs for newcomers, and checked their epoch. | 14 relays starved of CPU for 40 s reset 41 of 941 connections. | Repairs are admitted, which left 11. With their epoch unchecked and 90 s of patience, none in two runs. |
+| A stream gave its inbox 10 s. | With everything on three cores at three times their load, 638 circuits closed. | 30 s: none in a run like it, and one in a longer run |
+| An inbox resets a connection that takes over a minute for 64 KiB. | 10 attachments in that longer run, in which the median small message waited 13 s | None. The limit keeps a slow sender from holding its memory. |
+
+Three ways to tell a node's own lag were tried before a vote of its peers, and none was committed. Acquitting the node if any packet was prompt missed
+a shared trunk, since neighbours do not cross it. Waiting for a missed round trip missed a queue that grew steadily. A share of the last few packets
+would let one peer's burst speak for all.
+
+Before `fd5404e`, a stream's 10 s timeout, the 8 s limit for an exit and the 4 s limit for an outage closed up to 148 circuits in one run.
+
+## After an outage
+
+On 750 relays, waits stayed high for over 25 s after a tenth of the machines returned. The machines' own records showed that only the three client
+hosts that had been cut were slow. One host of 800 users, cut for 20 s, reproduced it. The replay showed the last three causes, with middles paused too.
+
+| cause | effect | remedy |
+| --- | --- | --- |
+| After 12 s a client closed its streams' circuits, only to tell the app. | 1,364 rebuilds at once, whose handshakes kept the socket unread for 1.5 s. The backlog took 12 s or more. | The status says so, and circuits wait: no rebuild, and 4 s. |
+| Frames that had waited 20 s counted as the path's round trip. | Resends came after 12 s, and the last message 49 s after the outage. | The estimate grows by at most 2 s a report. |
+| A paused middle timed its last packet at 20 s. | It probed a link that its peer had forgotten only that long afterwards. 120 to 200 legs were swallowed. | No timing while behind: 1 to 27. |
+| Each of a host's links had lost a packet or two. | Its rate fell from 1 Gbit/s to as little as 1.6 Mbit/s, for 20 s. | Losses do not count while a node is cut off. |
+
+In six replays the cut hosts' messages from 1 to 5 s after the outage then had a p99 of 0.6 to 2.3 s.
 
 ## Newcomers
 
@@ -108,9 +141,10 @@ An exit booked its destinations' small answers as bulk, which it could not slow,
 packets. With that mended and the shared turn, the median wait after the 63% loss fell from 2.5 s to 0.6 s in the replay.
 
 Admitting everyone also means hundreds of backlogged downloads at an exit. Each read four cells a second whatever its grant, and in the
-`overload` scenario existing users' p99 climbed to 3 s. Reading one cell (`a8567f1`) holds it at 0.8 s. In `exit-falls` it still climbs to 4 to 7 s
-after twenty seconds, where the first release stayed under 1.2 s. There the exit's estimate of its inbound line drifts back to the 50 Mbit/s
-that it is configured with, while 12.5 arrive.
+`overload` scenario existing users' p99 climbed to 3 s. Reading one cell (`a8567f1`) holds it at 0.8 s.
+
+In that scenario each newcomer sends a small message and then a large one. The two shared a TLS record, which went as bulk, so the first waited over 8 s at
+p90 on real processes. Written apart (`2c0eeaa`), its p99 is 1.2 s. The replay sends attachments on circuits of their own, and never showed it.
 
 ## Steering
 
