@@ -102,10 +102,22 @@ func TestAttackersWinLittle(t *testing.T) {
 				t.Errorf("won %+v", won)
 			}
 			// A long mean would hide an overshoot that grew, or that was caught later.
-			if kind == spec.ProbeOnly && (won.PeakGain > 3.5 || slices.Max(won.Gains[20:]) > 2) {
+			if kind == spec.ProbeOnly && (won.PeakGain > 4.5 || slices.Max(won.Gains[20:]) > 2) {
 				t.Errorf("overshot: %.2f", won.Gains)
 			}
 		})
+	}
+}
+
+// A relay grows while it serves all its load. That is light now and then, so the
+// overshoot of a few relays is luck, and that of many is the rule's.
+func TestNewcomersThatServeOnlyProbesAreSoonStopped(t *testing.T) {
+	t.Parallel()
+	s := fresh(t, small(spec.Lanternpost))
+	s.Epochs, s.Population.WillEnter, s.Population.WillExit = 12, 0.8, 0.8
+	s.Attackers = []spec.Attacker{{Kind: spec.ProbeOnly, Links: 16, Capacity: 50e6, Joins: 2}}
+	if won := simulate(t, s)[0].Attackers[0]; won.PeakGain > 3.5 || won.Gains[11] > 2 {
+		t.Errorf("their weight went %.2f", won.Gains)
 	}
 }
 
