@@ -14,7 +14,7 @@ type traffic struct {
 	onLink          []float64 // by link
 	served          []float64 // by relay: the chance that it carries new bulk in time
 	dealer          dealer
-	disputed        float64 // the part of the authorities whose last drill was disputed
+	disputed        float64 // the part of the authorities that see a dispute
 }
 
 func newTraffic(w *world, circuits []circuit, entryShare []float64) *traffic {
