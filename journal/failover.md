@@ -152,7 +152,10 @@ One exit in 20 is the entry's accomplice. The gain is its share of a day's messa
 
 | entry | a stream | 144 short runs |
 | --- | --- | --- |
-| reads the client's score, and fails all that it can afford: real client, relays and streams, 40 clients | 1.31 | 1.30 |
+| reads the client's score, and fails all that it can afford: real client, relays and streams, 160 clients | 1.37 | 1.34 |
+| the same with 40 clients, which vary by about 0.1 | 1.44 | 1.35 |
+| and it warns of lag meanwhile: 40 clients, twice | 1.35, 1.27 | 1.36, 1.21 |
+| or it loses the exit's long frames: 40 clients | 1.12 | 1.36 |
 | the same, on the policy alone, 1,000 clients | 1.33 | 1.32 |
 | also lets messages pile up for 9 minutes first | 1.45 | 1.33 |
 | for half an hour | 1.08 | 1.07 |
@@ -163,7 +166,7 @@ One exit in 20 is the entry's accomplice. The gain is its share of a day's messa
 
 With a tenth of the exits broken so that every failure counts, 3 of 2,020 clients left an honest entry in a month.
 The commands are `go test ./internal/directory/path -v -run 'Hostile|FewLeave|Lying' -scale 20` and
-`go test ./internal/lab/circuittest -v -run TestAccomplicesShare -steering-days 40`.
+`go test ./internal/lab/circuittest -v -run TestAccomplicesShare -steering-days 160`, with `-steering-sabotage` for the way to fail.
 
 ## What failed
 
@@ -177,4 +180,5 @@ The commands are `go test ./internal/directory/path -v -run 'Hostile|FewLeave|Ly
 ## Wrong guesses
 
 - That the alarms worked, because small networks failed over in time. Their kind did not fit a cell's four bits, and each middle's own turn came soon enough to hide it.
+- That the first message's 8 s in overload, or the slow recovery from an outage, lay only in the relays. Most of both was in the client.
 - That 35 Mbit/s of exits have room for 29 of payload.
