@@ -181,6 +181,9 @@ it, which by the triangle inequality is seldom much worse than the best. Once le
 message then cost relays 26 kB and 64 packets, with a p50 of 339 ms and a p99 of 868 (`testnet run`, 600 users, 24 relays, a busy machine,
 at `3cca031`). With four copies these waits were 323 and 799 ms. [cold-message.md](cold-message.md) has why 25 kB is out of reach of the handshake.
 
+Timing far circuits before use (`7fbe1e1`) moves further from that aim. In the replay, with 600 cold users on 24 relays whose links are new, relays send
+32.7 kB a message where they sent 27.4. It was kept because waits come first.
+
 ## When a link acknowledges
 
 On `chat`, one relay packet in seven was a bare report. A longer wait lets it ride, but a lost last packet is repaired later.
