@@ -7,7 +7,7 @@ import "time"
 const (
 	period = time.Second
 	// A period is poor if either direction loses a fifth of its packets, or if the path
-	// held the links back for most of it: to under slowRate, or for longHeld in a row.
+	// held the links back for half of it: to under slowRate, or for longHeld in a row.
 	poorLoss = 0.2
 	slowRate = 4e6 / 8 // bytes a second
 	longHeld = 10 * time.Second
@@ -43,7 +43,7 @@ type span struct {
 }
 
 func (s span) rate() float64 { return float64(s.Delivered) / s.length.Seconds() }
-func (s span) limited() bool { return s.Limited >= s.length*3/4 }
+func (s span) limited() bool { return s.Limited >= s.length/2 }
 
 func (s span) lossy() bool {
 	lossy := func(lost, all uint64) bool { return lost > 0 && float64(lost) >= poorLoss*float64(all) }
@@ -100,16 +100,14 @@ func (t *trial) add(now time.Time, report Report, tunnelled bool) verdict {
 	} else if !tunnelled && last.lossy() && last.Lost+last.Missed >= sureLosses {
 		t.count++
 	}
-	if t.count < periods {
+	// Until a trial may start, UDP's run goes on. So a bad few seconds do not decide for TLS.
+	if t.count < periods || !tunnelled && !t.pauses.try(now, firstPause, longestPause) {
 		return carryOn
 	}
 	run := t.run
 	t.count, t.run = 0, span{}
 	if tunnelled {
 		return t.judge(run)
-	}
-	if !t.pauses.try(now, firstPause, longestPause) {
-		return carryOn
 	}
 	t.rival, t.wantAt = run, now
 	return tryTLS
