@@ -27,6 +27,10 @@ On a 10 Mbit/s line in virtual time (`routes_test.go` in `internal/lab/circuitte
 | If held back for under a tenth, or a quarter faster | UDP throttled to 6 Mbit/s was kept in 2 of 20 runs, since TLS is still gathering speed after 3 s. |
 | **If held back for under a tenth, or a tenth faster** | 1.29 against 1.58 Mbit/s in the first minute, which is the price of two trials. The throttle was left in 40 of 40. |
 
+Those figures are from an earlier congestion control. UDP alone now carries 0.5 to 0.9 Mbit/s on the lossy line, and swings between 0.2 and 1.8
+within a run. Judged by UDP's last two seconds, TLS won for good in 4 runs of 30. So its rival is now all of UDP's poor run. And a second counts
+as held back from a half, not three quarters: a slow link dips below that, which put off the trial by 5 s or more in about one run of 100.
+
 A link starts its rate anew on a new route. Doing so after a lost trial too cost a 2 MB upload behind a policer about 200 kB.
 A wasted trial still costs that upload 300 kB. Discarding the tunnel's unsent bytes at its end saved nothing.
 

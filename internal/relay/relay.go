@@ -117,9 +117,11 @@ func (r *Relay) Run(ctx context.Context) error {
 		})
 		_ = r.endpoint.Close() // Run reports a socket that has failed
 	})
-	defer r.workers.Wait()
-	defer cancel()
-	return r.endpoint.Run()
+	// Not deferred: after a panic under the lock, the workers would wait for ever, and the process hang.
+	err := r.endpoint.Run()
+	cancel()
+	r.workers.Wait()
+	return err
 }
 
 func (r *Relay) locked(work func()) {

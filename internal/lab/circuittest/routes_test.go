@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -288,13 +289,15 @@ func TestTryingTLSCostsLittleWhereTheWholePathIsBad(t *testing.T) {
 		"lossy": func(c *netem.Conditions) { c.Mbit, c.LossPercent = 2, 10 },
 	} {
 		rate := map[bool]float64{}
-		for _, noTCP := range []bool{false, true} {
+		const runs = 5 // since under loss, one run's rate varies by a quarter
+		for _, noTCP := range slices.Repeat([]bool{false, true}, runs) {
 			inHotspot(t, false, func(t *testing.T, h *hotspot, s *client.Session) {
 				for _, line := range []*netem.Line{h.udp.Up, h.udp.Down, h.tcpLines[0].Up, h.tcpLines[0].Down} {
 					line.Change(path)
 				}
 				h.tcpLines[0].Up.SetCut(noTCP)
-				rate[noTCP], _ = h.start(t, s, "upload").watch(time.Minute)
+				mbit, _ := h.start(t, s, "upload").watch(time.Minute)
+				rate[noTCP] += mbit / runs
 			})
 		}
 		t.Logf("%s: %.2f Mbit/s, and %.2f with UDP alone", name, rate[false], rate[true])

@@ -84,10 +84,10 @@ type visit struct {
 }
 
 // private reports whether a type is part of the data plane. That leaves out the
-// consensus, which names every relay to everyone.
+// consensus, which names every relay to everyone, and TCP sockets, which change without the lock.
 func private(t reflect.Type) bool {
 	name, ours := strings.CutPrefix(t.PkgPath(), "lanternpost/internal/")
-	return t.PkgPath() == "" || ours && name != "directory" && name != "lab/circuittest"
+	return t.PkgPath() == "" || ours && name != "directory" && name != "transport/tcp" && name != "lab/circuittest"
 }
 
 // servesConsensus reports whether v is part of a stream that hands on the consensus.

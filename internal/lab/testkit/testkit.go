@@ -53,11 +53,7 @@ func Serve(t testing.TB, handle func(*net.TCPConn)) string {
 func Echo(conn *net.TCPConn) { _, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}) }
 
 // UnusedAddress is a loopback address on which nothing listens.
-func UnusedAddress() string {
-	listener := Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	return listener.Addr().String()
-}
+func UnusedAddress() string { return ServerAddress() }
 
 // Random returns fresh bytes.
 func Random(size int) []byte {
