@@ -350,3 +350,24 @@ func TestASlowTransferIsBulk(t *testing.T) {
 	p.noRoom = false
 	within(t, "of a backlog of short writes", p.run(10*ms).count(isBulk), 20, 30)
 }
+
+func TestALegThatWasOnlyLateIsNotTested(t *testing.T) {
+	p := newPath()
+	p.queues = [split.Legs]time.Duration{420 * ms, 420 * ms, 420 * ms, 420 * ms}
+	p.say()
+	sent := p.run(3 * time.Second)
+	within(t, "the copies of the message", len(sent)-sent.count(fresh)-sent.count(ping), 1, 2)
+	within(t, "the pings", sent.count(ping), 0, 0)
+}
+
+func TestAStreamIsReadInTheClassThatItCameIn(t *testing.T) {
+	p := newPath()
+	p.unwritten = 100
+	p.run(3 * time.Second)
+	bulk := p.to.ReadsBulk()
+	p.say()
+	p.run(time.Second)
+	if !bulk || p.to.ReadsBulk() {
+		t.Errorf("a transfer is bulk: %v; a message: %v", bulk, p.to.ReadsBulk())
+	}
+}

@@ -22,6 +22,7 @@ const (
 // places are formats for the period and the line's settings.
 var places = map[string]string{
 	"exit":    "%s exit0 mbit=4 %s",
+	"uplink":  "%s exit0/up mbit=4 %s",
 	"entry":   "%s entry0 mbit=4 %s",
 	"client":  "%s client0 mbit=4 %s",
 	"middles": "%s middle* mbit=0.5 %s",

@@ -66,6 +66,20 @@ func TestAnExitShortOfMemoryDoesNotFillItsLineWithCellsThatItDiscards(t *testing
 	within(t, "the part of its 20 Mbit/s that is goodput", f.CarriedMbit/20, 0.68, 1)
 }
 
+func TestAnExitsOwnTCPDoesNotStarveItsCells(t *testing.T) {
+	t.Parallel()
+	const length = 40 * time.Second
+	network := Small{Middles: 8, Mbit: 40, OneWay: 20 * time.Millisecond, Seed: rand.Uint64()}
+	chat := Flow{Users: 150, Bytes: 500, ReplyBytes: 16, Gap: 80 * time.Millisecond, To: length}
+	r := Play(t, Config{
+		Scenario: network.With(Chat(lightUsers, length), chat), Changes: []string{"5s-99s exit0/up mbit=4"},
+		Patience: time.Hour, Drain: time.Second, Seed: network.Seed,
+	})
+	waits := lightWaits(r, 20*time.Second, 30*time.Second)
+	within(t, "the light users' median wait in s", waits[len(waits)/2].Seconds(), 0, 8)
+	within(t, "the circuits broken", float64(r.Broken), 0, 0)
+}
+
 func TestChatStaysQuickAtARelayShortOfCPUOrMemory(t *testing.T) {
 	t.Parallel()
 	const length = 25 * time.Second

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/transport/pace"
 )
 
 func (w way) carriedMbit() (mbit float64) {
@@ -153,5 +154,41 @@ func TestLossesOnTheOldPathDoNotCountAgainstTheNew(t *testing.T) {
 		r.server.do(s.out.PathChanged)
 		r.pass(time.Second)
 		within(t, "the packets lost", float64(s.out.Traffic().Lost), 0, 0)
+	})
+}
+
+func TestLossThatSparesSmallPacketsIsNotRandom(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		r.from(r.server, every(33, lose)) // as a policer does that others keep empty
+		r.flood(s.out, Bulk, 1)
+		r.pass(15 * time.Second)
+		within(t, "the estimate", s.out.carriedMbit(), 0, 4)
+	})
+}
+
+func TestAUsersLinkSendsLittleBeforeItsFirstAnswer(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, userPolicy)[0]
+		r.setFate(lose)
+		r.flood(s.out, Bulk, 1)
+		within(t, "the packets sent", r.sentIn(time.Second, r.server, MaxPacket), 40, 85)
+	})
+}
+
+func TestChatKeepsItsPartOfALineThatTheNodeSlowsFor(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		spokes := r.star(6, relayPolicy)
+		r.from(r.server, (&bottleneck{mbit: 2, buffer: time.Second}).carry)
+		for _, s := range spokes {
+			r.flood(s.out, Bulk, 1)
+		}
+		r.pass(300 * ms)
+		r.server.do(func() {
+			l, out := spokes[0].out.Link, &r.server.access.out
+			l.controller().Reset(pace.LinkLimits(2000, pathQueue))
+			out.Update(r.server.now, pace.Round{Elapsed: 100 * ms, Queue: 100 * ms, Circuits: 1, Delivered: 25_000, BulkHeld: true})
+			within(t, "a link's part of the node's chat", l.carried(Chat)/out.ChatRate(), 0.1, 0.2)
+		})
 	})
 }

@@ -133,3 +133,27 @@ func TestAnswersThatLieUnreadAreNotTakenForLost(t *testing.T) {
 		}
 	})
 }
+
+func TestASuddenQueueCostsFewResends(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		spokes := r.star(24, relayPolicy)
+		r.from(r.server, delay(400*ms))
+		for _, s := range spokes {
+			r.burst(s.out, Chat, 1, 0)
+		}
+		r.pass(time.Second)
+		within(t, "the packets sent again", float64(r.server.counters().Resent), 1, 8)
+	})
+}
+
+func TestALossyLinkResendsALonePacketAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		r.from(r.server, every(2, lose))
+		r.burst(s.out, Chat, 3, time.Second) // which shows that it loses packets
+		r.server.do(func() { r.server.guessesPaidAt = 1 << 30 })
+		r.setFate(lose)
+		r.burst(s.out, Chat, 1, ms)
+		within(t, "the copies sent", r.sentIn(200*ms, r.server, MaxPacket), 1, 1)
+	})
+}

@@ -125,9 +125,9 @@ func (c *Controller) Update(now clock.Time, r Round) {
 		s.turn = c.standing.observe(now, r, target)
 	}
 	foreign := c.standing.foreign
-	s.target, s.held, s.competing, s.retesting = target+foreign+chatQueue, r.ChatHeld, foreign > 0, c.standing.retesting
+	s.target, s.held, s.retesting = target+foreign+chatQueue, r.ChatHeld, c.standing.retesting
 	if r.ChatHeld && r.Lost > 0 && r.Queue > target { // the buffer is shorter than chat's target
-		s.loss, s.competing = max(s.loss, 0.01), false
+		s.loss = max(s.loss, 0.01)
 	}
 	c.chat.update(now, s)
 

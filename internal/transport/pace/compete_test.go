@@ -1,0 +1,101 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+// scripted shows a Controller a line that carries what it allows, up to what is offered, whatever the queue.
+type scripted struct {
+	Controller
+	now time.Duration
+}
+
+// besideTCP returns one that has just learnt that a queue of 400 ms is not its own, 9 s before its first retest.
+func besideTCP(limits Limits, offered, circuits float64) *scripted {
+	s := &scripted{now: RetestPeriod}
+	s.Reset(limits)
+	s.play(500*ms, offered, Round{Circuits: circuits})
+	s.play(2500*ms, offered, Round{Circuits: circuits, Queue: 400 * ms})
+	return s
+}
+
+func (s *scripted) play(length time.Duration, offered float64, r Round) {
+	for end := s.now + length; s.now < end; {
+		s.now += RoundLength
+		r.Elapsed, r.RoundTrip, r.Circuits = RoundLength, 60*ms, max(r.Circuits, 1)
+		r.BulkHeld, r.Delivered = offered > s.Rate(), int(min(offered, s.Rate())*RoundLength.Seconds())
+		r.Packets = max(r.Delivered/Packet, r.Lost)
+		s.Update(s.now, r)
+	}
+}
+
+// change returns the rate after some rounds over that before them.
+func (s *scripted) change(length time.Duration, offered float64, r Round) float64 {
+	before := s.Rate()
+	s.play(length, offered, r)
+	return s.Rate() / before
+}
+
+func TestARetestHalvesWhatWasSentButStallsNobody(t *testing.T) {
+	for name, test := range map[string]struct {
+		offered     float64
+		r           Round
+		least, most float64
+	}{
+		"not held, so not the cause": {mbit / 10, Round{}, 0.45, 0.55},
+		"held by its window":         {4 * mbit, Round{ChatHeld: true}, 0.15, 0.25},
+		"held by another's retest":   {mbit / 100, Round{ChatHeld: true}, 0.12, 0.13},
+	} {
+		s := besideTCP(NodeLimits(16*mbit), 12*mbit, 1)
+		test.r.Queue = 400 * ms
+		s.play(8900*ms, test.offered, test.r)
+		within(t, name, s.change(500*ms, test.offered, test.r), test.least, test.most)
+	}
+}
+
+func TestAQueueThatFallsInARetestWasOurOwn(t *testing.T) {
+	s := besideTCP(LinkLimits(4*mbit, linkTarget), 4*mbit, 1)
+	s.play(9500*ms, 4*mbit, Round{Queue: 400 * ms})
+	s.play(300*ms, 4*mbit, Round{Queue: 150 * ms})
+	if q := s.standing; q.foreign > 0 || q.retesting {
+		t.Errorf("it is %+v", q)
+	}
+}
+
+func TestBesideTCPACutIsSoonRegained(t *testing.T) {
+	s := besideTCP(LinkLimits(40*mbit, linkTarget), unlimited, 1)
+	within(t, "the cut", s.change(RoundLength, unlimited, Round{Queue: 400 * ms, Lost: 1}), 0.65, 0.75)
+	within(t, "the growth in 3 s", s.change(3*second, unlimited, Round{Queue: 400 * ms}), 1.22, 1.6)
+}
+
+func TestANodeOfManyCircuitsBacksOffAsTheirConnectionsWould(t *testing.T) {
+	s := besideTCP(NodeLimits(40*mbit), 2*mbit, 200)
+	within(t, "the growth in a round trip", s.change(500*ms, unlimited, Round{Queue: 400 * ms, Circuits: 200}), 1, 1.4)
+	within(t, "the cut for many losses", s.change(RoundLength, unlimited, Round{Queue: 400 * ms, Circuits: 200, Lost: 3}), 0.6, 0.88)
+}
+
+func TestChatSlowsForABufferShorterThanItsTarget(t *testing.T) {
+	s := &scripted{now: RetestPeriod}
+	s.Reset(NodeLimits(8 * mbit))
+	for range 5 {
+		s.play(900*ms, 6*mbit, Round{Queue: 100 * ms, ChatHeld: true})
+		s.play(RoundLength, 6*mbit, Round{Queue: 100 * ms, ChatHeld: true, Lost: 1})
+	}
+	within(t, "chat's Mbit/s", s.ChatRate()/mbit, 0, 6)
+}
+
+func TestANodeKeepsRoomForItsAcknowledgements(t *testing.T) {
+	s := &scripted{now: RetestPeriod}
+	s.Reset(NodeLimits(20 * mbit))
+	s.play(2*second, 1000, Round{Queue: second})
+	within(t, "the kbit/s", s.Rate()*8/1000, 250, 300)
+}
+
+func TestTheLastLossesOfAnOverflowAreNoPolicers(t *testing.T) {
+	s := &scripted{now: RetestPeriod}
+	s.Reset(LinkLimits(4*mbit, linkTarget))
+	s.play(300*ms, unlimited, Round{Queue: 100 * ms})
+	s.play(RoundLength, unlimited, Round{Lost: 8})
+	within(t, "the growth once the line is wide again", s.change(1500*ms, unlimited, Round{}), 3, unlimited)
+}
