@@ -192,3 +192,17 @@ func TestChatKeepsItsPartOfALineThatTheNodeSlowsFor(t *testing.T) {
 		})
 	})
 }
+
+func TestAnOutageThatIsFoundBitByBitIsStillOne(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		r.flood(s.out, Bulk, 1)
+		r.pass(2 * time.Second)
+		r.server.do(func() { s.out.repair.slack = maxSlack }) // so that the next packet's answer comes before any is overdue
+		r.from(r.server, lose)
+		r.pass(15 * ms)
+		r.from(r.server, delay(onTime[0]))
+		r.pass(400 * ms)
+		within(t, "the estimate", s.out.carriedMbit(), 25, 1000)
+	})
+}

@@ -139,17 +139,16 @@ func (l *Link) onReport(r *report, newest bool) {
 // ones have overtaken, and sets the timer for the rest.
 func (l *Link) settle() {
 	rep := &l.repair
-	defer l.endLosses()
 	for rep.flight.Len() > 0 {
 		p := rep.flight.At(0)
 		if p.cells.Len() > 0 {
 			if p.counter > rep.largestAcked {
 				l.wakeBy(max(rep.probeAt(), onGrid(l.endpoint.now, paceGrid)))
-				return
+				break
 			}
 			overdue := p.at + rep.smoothed*9/8 + rep.slack
 			if !l.missed(clock.Lazy(overdue)) {
-				return
+				return // and a run of losses may go on
 			}
 			rep.lastLost, rep.newestLost = p.counter, p.counter
 			l.path.lost(p.counter)
@@ -161,6 +160,7 @@ func (l *Link) settle() {
 		}
 		rep.flight.Pop()
 	}
+	l.endLosses()
 }
 
 // missed reports whether all that came by due has been read, and otherwise sets the
