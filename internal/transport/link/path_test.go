@@ -198,11 +198,12 @@ func TestAnOutageThatIsFoundBitByBitIsStillOne(t *testing.T) {
 		s := r.star(1, relayPolicy)[0]
 		r.flood(s.out, Bulk, 1)
 		r.pass(2 * time.Second)
-		r.server.do(func() { s.out.repair.slack = maxSlack }) // so that the next packet's answer comes before any is overdue
+		r.server.do(func() { s.out.repair.slack = maxSlack }) // so that each loss is overdue at its own time
+		before := s.out.carriedMbit()
 		r.from(r.server, lose)
-		r.pass(15 * ms)
+		r.pass(25 * ms)
 		r.from(r.server, delay(onTime[0]))
-		r.pass(400 * ms)
-		within(t, "the estimate", s.out.carriedMbit(), 25, 1000)
+		r.pass(300 * ms)
+		within(t, "the estimate over that before", s.out.carriedMbit()/before, 1, 2)
 	})
 }

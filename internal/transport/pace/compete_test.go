@@ -92,6 +92,13 @@ func TestANodeKeepsRoomForItsAcknowledgements(t *testing.T) {
 	within(t, "the kbit/s", s.Rate()*8/1000, 250, 300)
 }
 
+func TestLossBesideTCPIsNoPolicers(t *testing.T) {
+	s := besideTCP(LinkLimits(4*mbit, linkTarget), unlimited, 1)
+	s.play(3*second, unlimited, Round{Queue: 400 * ms})
+	s.play(RoundLength, unlimited, Round{Queue: 400 * ms, Lost: 1})
+	within(t, "the growth once TCP has gone", s.change(1500*ms, unlimited, Round{}), 3, unlimited)
+}
+
 func TestTheLastLossesOfAnOverflowAreNoPolicers(t *testing.T) {
 	s := &scripted{now: RetestPeriod}
 	s.Reset(LinkLimits(4*mbit, linkTarget))

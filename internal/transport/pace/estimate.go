@@ -82,7 +82,7 @@ func (e *estimate) update(now clock.Time, s signal) {
 	// full runs from 0, for a line with room, to 1 for one that is surely full.
 	full := min(max(float64(s.Queue-s.target)/float64(fullQueue), s.loss/fullLoss), 1)
 	switch {
-	case s.Queue > s.target:
+	case s.Queue > s.target || s.competing:
 		e.policedUntil, e.queuedAt = 0, now
 	case s.loss > 0 && now-e.queuedAt > lossMemory/2:
 		e.policedUntil, e.policer = now+lossMemory, 1.1*s.delivered
