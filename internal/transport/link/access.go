@@ -100,7 +100,7 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	chatWaits := s.ready[Chat].Len() > 0
 	a.out.poll.Held(s.ready[Bulk].Len()+s.ready[Measuring].Len() > 0, chatWaits, float64(s.legs[Bulk])/pace.WholeCircuit)
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
-	a.in.poll.Held(bulk.Held() && bulk.Demand() > chat.Demand(), chat.Full(), bulk.Circuits())
+	a.in.poll.Held(bulk.Held() && bulk.Demand() > chat.Demand(), chat.Full() || chat.Held(), bulk.Circuits())
 	if round, ended := a.out.poll.Close(now); ended {
 		// Peers see a late CPU only in what they send. That is all of a relay's work, but not of a client's.
 		if a.originates && a.lateness > mostUnread {
