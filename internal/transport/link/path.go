@@ -22,6 +22,8 @@ const (
 	trainTime, trainGap     = 2 * time.Millisecond, 40 * time.Millisecond
 	mostTrain               = 16 // packets
 	outageLosses, outageGap = 3, 200 * time.Millisecond
+	// A line that goes out loses packets and answers, which show as separate outages.
+	rareOutages = 3
 	// A node that nobody answers for this long is cut off. Its links take as long to count what they lost.
 	longOutage = 3 * time.Second
 )
@@ -37,6 +39,7 @@ type path struct {
 	shortened  float32
 	offload    offload
 	lostInARow int
+	outages    int // in a row, the last at outageAt
 	outageAt   clock.Time
 	after      uint64 // the last packet sent the old way, which says nothing of this one (RFC 9000, section 9.4)
 }
@@ -147,9 +150,11 @@ func (l *Link) endLosses() {
 		return
 	}
 	if lost > outageLosses {
-		rare := e.now-p.outageAt > outageGap
-		p.outageAt = e.now
-		if rare {
+		if e.now-p.outageAt > outageGap {
+			p.outages = 0
+		}
+		p.outageAt, p.outages = e.now, p.outages+1
+		if p.outages <= rareOutages {
 			return
 		}
 	}

@@ -201,9 +201,26 @@ func TestAnOutageThatIsFoundBitByBitIsStillOne(t *testing.T) {
 		r.server.do(func() { s.out.repair.slack = maxSlack }) // so that each loss is overdue at its own time
 		before := s.out.carriedMbit()
 		r.from(r.server, lose)
-		r.pass(25 * ms)
+		r.pass(38 * ms)
 		r.from(r.server, delay(onTime[0]))
 		r.pass(300 * ms)
+		within(t, "the estimate over that before", s.out.carriedMbit()/before, 1, 2)
+	})
+}
+
+func TestTwoOutagesTogetherAreStillRare(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		r.flood(s.out, Bulk, 1)
+		r.pass(2 * time.Second)
+		before := s.out.carriedMbit()
+		for range 2 {
+			r.from(r.server, lose)
+			r.pass(20 * ms)
+			r.from(r.server, delay(onTime[0]))
+			r.pass(100 * ms)
+		}
+		r.pass(200 * ms)
 		within(t, "the estimate over that before", s.out.carriedMbit()/before, 1, 2)
 	})
 }
