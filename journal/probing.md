@@ -9,9 +9,43 @@ Echoes and filler went with commit 59c1af2: a probe is now a drill with one pair
 direction. With chat filling the relay's link, that gave as little as 0.65, in about one run of 60, always from the inbound side. That side was only the
 relay's word, so it stopped no cheat. Without it the same workloads read 0.92 to 1.00 in 120 runs. Drills still test both directions.
 
-## Chat during a drill
+## Padding below chat in queues that are not ours
 
-We wanted under 5% on chat's p99, and no wait over 1 s. We missed both. These figures are from the replay with one real prober and survey added:
+With 750 relays on busy machines, three joiners made seven authorities drill in a row. Goodput fell from 4.9 to 1.4 Gbit/s for 5 s, and
+chat's p99 was 4.7 s. The drills are now spread over half an epoch (95489e2). We did not drill only the joiners, because a link
+would then count once for its old identities and again for its new ones.
+
+Even one drill delayed chat, though padding ranked below it in every scheduler. Bulk and padding together held each hop at the congestion
+control's target queue. In the replay, with 30 relays at load 0.46 and drills of 1 s, this is the median extra wait of a message sent in a drill's first half second.
+In the second column, half of the relays are behind uplinks of 65% of their sum. In the third, four fast relays have CPU for 80% of theirs.
+
+| design | free links | shared uplinks | short CPU | median vote behind uplinks |
+| --- | --- | --- | --- | --- |
+| Padding outranks bulk, and no more (bb5e751) | 110-150 ms | 490-570 ms | 390-460 ms | 0.79-0.84 |
+| Bulk pauses | 20-90 ms | 450-550 ms | 225-330 ms | 0.82-0.84 |
+| and a pair slows to a fifth by a queue of 135 ms | 30-45 ms | 320-350 ms | 200-280 ms | 0.81-0.86 |
+| and by 80 ms, which we kept (f275ee3) | 20 ms | 180-240 ms | 170-240 ms | 0.81 |
+| and by 135 ms, with an integral term | 25-45 ms | 210-220 ms | 150-260 ms | 0.77-0.78 |
+
+Only the first and the kept row were committed. Each has two or three runs, of an authority's first drill, whose sizes are too large. A ramp of 0.7 s gave
+little for its cost. Where a line carries under half of the size, no variant helped much: word of a queue must itself cross that queue.
+
+Bulk must pause outright. If it only ranked lower, it would take what padding gives up in a shared line, and a reading would be of spare capacity.
+We first forgot an exit's downloads, which took up to half of its inbound link. At load 0.7 the lowest vote sank to 0.69, and
+honest drills were disputed. With 6a92e56 it was 0.93. Relays of a founding neither pause nor slow, since they have no users.
+
+## Calling 6,000 relays
+
+Stand-ins without a network had founded in 27 s. On real sockets an authority lost every answer: thousands of callers queued for the
+endpoint's lock ahead of its reader, and the links then timed out. Letting one caller wait at a time (7880a02) brought all 6,000 answers.
+The calls take 2.7 s of a notice of 6 s, so peers now dial later, and retry until the start.
+
+Real relays on overloaded machines showed two more faults (f506229). One spoiled drill shrank every size for good, and an authority that
+lacked a few relays stopped drilling. One remains: a fast relay that falls short once while its size doubles can be founded at a twentieth of its link.
+
+## A network that carries only chat
+
+We wanted under 5% on chat's p99, and no wait over 1 s. Where chat fills much of each link we missed both. These figures are from the replay with one real prober and survey added:
 24 relays with only chat at load 0.4, and a drill of 0.5 s every 7.5 s. Paths differ between runs, so each compares
 all messages with those of the same run that were sent over 1.5 s from a drill. Two seeds each.
 
@@ -23,7 +57,7 @@ The rest comes from holding chat to the call's limit, which the fastest middles 
 
 | a relay holds its chat | p99 rises by | longest wait | lowest tenth of the readings | a flood of chat leaves a probe |
 | --- | --- | --- | --- | --- |
-| whenever it has passed the limit, which we kept | 38%, 40% | 2.0, 1.4 s | 0.76, 0.85 | 0.92 to 1.00 |
+| whenever it has passed 1.5 times the usual share (until a83df56) | 38%, 40% | 2.0, 1.4 s | 0.76, 0.85 | 0.92 to 1.00 |
 | only at three times the limit, and 50 to 85% of the link (b56ae44) | 35%, 38% | 1.7, 1.5 s | 0.65, 0.80 | as little as 0.39 |
 | only at 88% of the link (not committed) | 14%, 2% | 1.6, 1.0 s | 0.67, 0.79 | not run |
 
@@ -32,6 +66,15 @@ Giving bulk 6% of the line during a drill, for heavy chatters that count as bulk
 
 The usual share of chat was measured under the hold, so after an idle drill the limit crept up over four more, and each held
 everyone. Only a run at the hourly rate showed it: p99 rose by 41 and 47%. With the usual share known, it rose by 7 and 1%.
+
+But a cheat got that credit too, and so counted over twice. The bound of 1.5 comes first, so credit and hold are now at most a sixth of a size (a83df56).
+In the replay that took the p99 of messages sent around a drill from 0.9 s to 1.7-2.4 s, and such a network is drilled a third as often.
+
+## Entries that recognise probes
+
+An entry sees where a circuit comes from, and every address of an authority or a relay is public. We found no probe that is hidden by default.
+Middles could report how much each entry sends them, but a cheat can send cover traffic. Larger probes would catch a relay that serves only each
+circuit's start, but honest attachments run as slow as 0.3 Mbit/s, so they would also cut honest relays. We built neither.
 
 ## The time limit on bulk probes
 
