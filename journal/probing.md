@@ -76,9 +76,17 @@ An entry sees where a circuit comes from, and every address of an authority or a
 Middles could report how much each entry sends them, but a cheat can send cover traffic. Larger probes would catch a relay that serves only each
 circuit's start, but honest attachments run as slow as 0.3 Mbit/s, so they would also cut honest relays. We built neither.
 
+## Why unchanged relays swung
+
+On real processes 8.9% of them first moved by a fifth and back. Most were cut for timed-out bulk probes (below). Then load made readings
+drift down, through exits' downloads (above). With both mended it is under 1% by share of the circuits, though in shorter epochs with fewer drills.
+
+A very large joining entry still moves everyone, because the others stop lending to the middle before it can replace them. Sharing its
+shortfall between the two positions gave 10 to 14% in the simulator against 10 to 22%, on six seeds, so we did not commit it.
+
 ## The time limit on bulk probes
 
-The first herding run (docs/herding.md) cut 11 of 168 honest relays. With the limit lifted, on 50 real relays at load 0.7, 26% of 757 bulk probes
+The first herding run cut 11 of 168 honest relays. With the limit lifted, on 50 real relays at load 0.7, 26% of 757 bulk probes
 took longer than it: the median was 3.2 s, and 3.4% took over 12 s. A fixed 15 s would let a relay throttle every circuit
 to 35 kbit/s on an idle network. So the limit is five times the recent median (67b74fc).
 
