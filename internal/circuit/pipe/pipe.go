@@ -119,14 +119,14 @@ func (p *Pipe) Refill() {
 
 // Update sends what is ready, and lets the Carrier look at the stream.
 func (p *Pipe) Update() {
-	const patience, linger = 30 * time.Second, 10 * time.Minute
+	const linger = 10 * time.Minute // the Carrier ends it sooner if the peer is silent, as it would an open stream
 	now := p.endpoint.Now()
 	p.Refill()
 	if p.err != nil {
 		return
 	}
 	if p.closedAt != 0 {
-		giveUp := min(max(p.closedAt, p.Stream.HeardAt())+patience, p.closedAt+linger)
+		giveUp := p.closedAt + linger
 		if p.Stream.Unacknowledged() == 0 || now >= giveUp {
 			p.Abort(reason.Closed)
 			return

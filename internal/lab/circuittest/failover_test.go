@@ -3,6 +3,7 @@ package circuittest
 import (
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -415,23 +416,47 @@ func TestStreamWaitsForAnOverloadedInboxButNotForEver(t *testing.T) {
 	}
 }
 
-// The entry's answers take a second, and it forwards nothing.
+// jamEntry makes the entry's answers take a second, and has it forward nothing for 40 s.
+func (n *Network) jamEntry() {
+	entry := n.Nodes[0].Listed.Addr
+	n.Wire.Filter(func(p memnet.Packet) bool {
+		toMiddle := slices.ContainsFunc(n.Nodes[2:], func(m *Node) bool { return m.Listed.Addr == p.To })
+		if p.From == entry && !toMiddle {
+			time.AfterFunc(time.Second, func() { n.Wire.Inject(p) })
+		}
+		return p.From != entry
+	})
+	time.AfterFunc(40*time.Second, func() { n.Wire.Filter(nil) })
+}
+
 func TestCircuitOutlastsItsPatienceAtAnOverloadedEntry(t *testing.T) {
 	t.Parallel()
 	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
 		conn := n.dialHosted(t)
 		_ = conn.SetDeadline(time.Time{})
 		time.Sleep(time.Second)
-		entry := n.Nodes[0].Listed.Addr
-		n.Wire.Filter(func(p memnet.Packet) bool {
-			toMiddle := slices.ContainsFunc(n.Nodes[2:], func(m *Node) bool { return m.Listed.Addr == p.To })
-			if p.From == entry && !toMiddle {
-				time.AfterFunc(time.Second, func() { n.Wire.Inject(p) })
-			}
-			return p.From != entry
-		})
-		time.AfterFunc(40*time.Second, func() { n.Wire.Filter(nil) })
+		n.jamEntry()
 		echo(t, conn, 300, nil)
+	})
+}
+
+func TestClosedCircuitWaitsAsLongToDeliverItsLastBytes(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		got := make(chan string, 1)
+		s, _ := n.newSession()
+		conn := dial(t, s, n.Host(func(c net.Conn) {
+			text, _ := io.ReadAll(c)
+			got <- string(text)
+		}), client.DialOptions{})
+		_, _ = io.WriteString(conn, "first ")
+		time.Sleep(2 * time.Second)
+		n.jamEntry()
+		_, _ = io.WriteString(conn, "last")
+		_ = conn.Close()
+		if text := <-got; text != "first last" {
+			t.Errorf("the destination read %q", text)
+		}
 	})
 }
 
