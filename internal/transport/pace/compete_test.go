@@ -69,12 +69,6 @@ func TestBesideTCPACutIsSoonRegained(t *testing.T) {
 	within(t, "the growth in 3 s", s.change(3*second, unlimited, Round{Queue: 400 * ms}), 1.22, 1.6)
 }
 
-func TestANodeOfManyCircuitsBacksOffAsTheirConnectionsWould(t *testing.T) {
-	s := besideTCP(NodeLimits(40*mbit), 2*mbit, 200)
-	within(t, "the growth in a round trip", s.change(500*ms, unlimited, Round{Queue: 400 * ms, Circuits: 200}), 1, 1.4)
-	within(t, "the cut for many losses", s.change(RoundLength, unlimited, Round{Queue: 400 * ms, Circuits: 200, Lost: 3}), 0.6, 0.88)
-}
-
 func TestChatSlowsForABufferShorterThanItsTarget(t *testing.T) {
 	s := &scripted{now: RetestPeriod}
 	s.Reset(NodeLimits(8 * mbit))

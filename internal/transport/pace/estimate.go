@@ -14,8 +14,6 @@ const (
 	// After a loss an estimate falls to lossCut, or beside TCP to competingCut, as CUBIC's does.
 	lossCut, competingCut = 0.88, 0.7
 	cubicScale            = 0.4 // RFC 9438's C
-	// A TCP connection with fewer packets in flight than leastWindow would be waiting for timeouts.
-	leastWindow = 8
 	// ackSlack is the window's allowance for the peer's wait before it acknowledges.
 	ackSlack = 30 * time.Millisecond
 )
@@ -50,13 +48,6 @@ type estimate struct {
 	before float64
 	// plateauAt is when CUBIC would have regained its last cut.
 	plateauAt clock.Time
-}
-
-// flows returns how many TCP connections it may act as, and the packets that each has in flight.
-func (e *estimate) flows(s signal) (flows, window float64) {
-	inFlight := e.capacity * s.delay().Seconds() / Packet
-	flows = max(min(s.Circuits, max(inFlight/leastWindow, 1)), 1.0/WholeCircuit)
-	return flows, inFlight / flows
 }
 
 func (e *estimate) update(now clock.Time, s signal) {
@@ -98,11 +89,11 @@ func (e *estimate) update(now clock.Time, s signal) {
 	// queue over its target, for which it has just shrunk.
 	if s.loss > 0 && s.held && now-e.cutAt > s.delay() && (!s.competing || excess < 0) {
 		cut := lossCut
-		flows, window := e.flows(s)
-		if s.competing { // only those that have lost a packet would slow down
-			cut = 1 - (1-competingCut)*min(1/flows+leastWindow*float64(max(s.Lost-1, 0))/float64(s.Packets+1), 1)
+		if s.competing { // only one of the circuits would slow down
+			cut = 1 - (1-competingCut)/max(s.Circuits, 1)
 		}
-		e.plateauAt = now + seconds(math.Cbrt(window*(1-competingCut)/cubicScale))
+		inFlight := e.capacity * s.delay().Seconds() / (Packet * max(s.Circuits, 1.0/WholeCircuit))
+		e.plateauAt = now + seconds(math.Cbrt(inFlight*(1-competingCut)/cubicScale))
 		e.capacity, e.cutAt = e.capacity*cut, now
 	}
 	e.capacity = min(max(e.capacity, s.limits.Floor), s.limits.Ceiling)
@@ -136,8 +127,7 @@ func (e *estimate) grow(now clock.Time, s signal, correction float64, policed bo
 	switch {
 	case s.competing: // as CUBIC does, or what soon regains a cut
 		packets := max(1/delay, 3*cubicScale*math.Pow((now-e.plateauAt).Seconds(), 2)) // more in flight, a second
-		flows, _ := e.flows(s)
-		next = e.capacity + elapsed*max(flows*Packet*packets/delay, regain*e.capacity*min(delay, 1))
+		next = e.capacity + elapsed*max(s.Circuits*Packet*packets/delay, regain*e.capacity*min(delay, 1))
 		next = min(next, e.capacity*math.Exp2(elapsed/delay))
 	case 2*s.delivered < e.capacity && !s.held:
 		// A rate that is not used proves nothing, but the line may have recovered.
