@@ -22,8 +22,6 @@ const (
 	trainTime, trainGap     = 2 * time.Millisecond, 40 * time.Millisecond
 	mostTrain               = 16 // packets
 	outageLosses, outageGap = 3, 200 * time.Millisecond
-	// A line that goes out loses packets and answers, which show as separate outages.
-	rareOutages = 3
 	// A node that nobody answers for this long is cut off. Its links take as long to count what they lost.
 	longOutage = 3 * time.Second
 )
@@ -154,8 +152,11 @@ func (l *Link) endLosses() {
 			p.outages = 0
 		}
 		p.outageAt, p.outages = e.now, p.outages+1
-		if p.outages <= rareOutages {
+		switch p.outages {
+		case 1:
 			return
+		case 2: // an outage loses packets and answers, and so may show as two
+			lost = outageLosses
 		}
 	}
 	p.round.Packets += lost

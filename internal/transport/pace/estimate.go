@@ -120,7 +120,7 @@ func (e *estimate) shrink(s signal, full, correction float64) {
 // grow is slow just after the line was full, and comes to double each round trip. That takes
 // half a second where the queue has gone, and some where only loss can tell.
 func (e *estimate) grow(now clock.Time, s signal, correction float64, policed bool) {
-	const slowest, acceleration, drift, regain, step = 0.08, 0.12, 0.05, 0.18, Packet // a second
+	const slowest, acceleration, drift, regain, step = 0.08, 0.12, 0.05, 0.25, Packet // a second
 	elapsed, delay := s.Elapsed.Seconds(), s.delay().Seconds()
 	e.pressure = max(e.pressure-s.Elapsed/4, 0)
 	next, headroom := 0.0, 4.0
