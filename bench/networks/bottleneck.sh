@@ -1,7 +1,7 @@
 #!/bin/bash
-# Each exit, or each entry, is cut to 2 Mbit/s without being told, by a queue or a policer. The kernel's own TCP
-# carries the exits' side. Three times the load must carry 85% of what the line's own load does, and break no connection.
-CASES='exit-queue-uploads exit-policer-uploads exit-queue-chat exit-policer-chat entry-queue-uploads entry-policer-chat'
+# Each exit, or each entry, is cut to 2 Mbit/s without being told, by a queue, a policer, or a queue on its uplink alone.
+# The kernel's own TCP carries the exits' side. Three times the load must carry 85% of what the line's own load does, and break no connection.
+CASES=$(echo exit-{queue,policer,uplink}-{uploads,chat} entry-queue-uploads entry-policer-chat)
 . "$(dirname "$0")/lab.sh"
 
 IFS=- read -r place line load <<<"$1"
@@ -13,7 +13,7 @@ done
 for h in ${hosts[$place]}; do
   limit='limit rate over 250 kbytes/second burst 32 kbytes drop;'
   [ $line = policer ] && rules+="iifname $h $limit oifname $h $limit " && continue
-  tc qdisc add dev $h root tbf rate 2mbit burst 3000 latency 100ms
+  [ $line = uplink ] || tc qdisc add dev $h root tbf rate 2mbit burst 3000 latency 100ms
   tc -n $h qdisc add dev eth0 root tbf rate 2mbit burst 3000 latency 100ms
 done
 firewall "${rules:-}"

@@ -72,15 +72,20 @@ func TestOnlyRareOutagesAreExcused(t *testing.T) {
 	for name, test := range map[string]struct {
 		lost, of    int
 		least, most float64
-	}{"rare": {30, 400, 19, 100}, "frequent": {8, 20, 0, 3}} {
+	}{"rare": {30, 400, 19, 100}, "frequent": {8, 20, 0, 2}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, r *rig) {
 				s := r.star(1, relayPolicy)[0]
 				s.out.to.setMbit(4)
 				r.from(r.server, drop(test.lost, test.of))
 				r.flood(s.out, Bulk, 1)
-				r.pass(10 * time.Second)
-				within(t, "the estimate", s.out.carriedMbit(), test.least, test.most)
+				r.pass(5 * time.Second)
+				mean := 0.0 // since it saws between the rates at which outages are rare and frequent
+				for range 50 {
+					r.pass(100 * ms)
+					mean += s.out.carriedMbit() / 50
+				}
+				within(t, "the estimate", mean, test.least, test.most)
 			})
 		})
 	}
