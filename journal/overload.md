@@ -68,3 +68,22 @@ The audit's overload now saves every message. A least window of 2 or 4 cells, an
   where the new carries 33 to 37. It took many processes that share cores.
 - That 48 machines holding the 10 Gbit/s run's load showed the cure. The old code held it too, on those machines.
 - That `hiccup` showed it. The old code had taken 18 s to recover on a Xeon, but on the EPYC that ran the new code both take 6 s.
+
+## Starving in a deep jam
+
+With 78 uploads through an exit of 1 Mbit/s, one of the newest delivered nothing for 30 s in 7 runs of 90
+(`TestExitShortOfBandwidthRefusesWithoutDropsOrRedraws`). Middles held hundreds of cells for each leg, and a leg moved as few as three in that time.
+Older circuits had stopped seeing the jam, and advanced by resending as chat. The newest saw it, and so waited.
+
+| Change | Runs with a starved circuit |
+| --- | --- |
+| The fair queue counts no turn that jumped the round | 1 of 24 |
+| Resends bounded by the window | 5 of 20, and a lost tail is not resent whole |
+| The first cell goes as chat from the second timeout | 2 of 232 |
+| From the first timeout | 0 of 100, but that adds to every short jam |
+| **From the second, or after 4 s** | 0 of 100 |
+
+The losers were a line or two each, and were not committed.
+
+**Still open.** In that jam the clients send over twenty times what the exit takes, into the middles' queues, and the newest circuits
+get a tenth of the mean. Nothing is lost, but a stream's window does not follow a queue of minutes.

@@ -222,6 +222,20 @@ func TestTheCellThatHoldsUpAllOthersPassesBulk(t *testing.T) {
 	}
 }
 
+func TestAStreamDoesNotStarveInAJam(t *testing.T) {
+	p := newPath()
+	p.jam(split.Legs)
+	p.unwritten, p.lose = 100, func(s sending) bool { return fresh(s) && s.seq == 0 }
+	p.run(10 * ms)
+	p.noRoom = true
+	resent := 0
+	for range 6 {
+		p.from.legs.jammedUntil = time.Hour
+		resent += p.run(time.Second).count(func(s sending) bool { return s.again && !s.bulk })
+	}
+	within(t, "the cells resent as chat", resent, 1, 1)
+}
+
 func TestATimeoutHalvesTheWindow(t *testing.T) {
 	p := newPath()
 	p.unwritten, p.lose = 10_000, anything

@@ -21,6 +21,8 @@ const (
 	flushDelay = 4 * time.Millisecond
 	// While bulk is queued, one cell in scoutGap goes as chat, to time the lines without the relays' backlog.
 	scoutGap = 32
+	// A cell that holds up all others waits this long in a jam before it is sent again as chat.
+	longestJam = 4 * time.Second
 )
 
 type segment struct {
@@ -144,10 +146,11 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 		!snd.window.admits(now, snd.sent-min(int(snd.peer.held), snd.sent)) {
 		return nil, false
 	}
-	// The cell that holds up all others goes at once, on the best leg. The rest wait for
-	// room, so that a backlog gathers in full cells.
+	// The cell that holds up all others goes at once, on the best leg; in a jam, only if the stream
+	// is starving. The rest wait for room, so that a backlog gathers in full cells.
 	seg := snd.segments.At(i)
-	urgent := seg.lost && i == 0 && !s.jammed(now)
+	starving := snd.timeouts > 1 || snd.timeouts > 0 && now-seg.sentAt > longestJam
+	urgent := seg.lost && i == 0 && (!s.jammed(now) || starving)
 	if !room && !urgent && (seg.bulk || s.Begun()) {
 		return nil, false
 	}
