@@ -72,6 +72,70 @@ they do not say which mattered.
   took 70% of the goodput for 5 s.
 - A fixed time zero had to allow for the slowest founding. It now counts from the first consensus.
 
+The second carried 4.9 Gbit/s with the median machine 61% busy, and 125,000 small messages a second with a p99 of 0.66 s.
+Its figure for intact ends is too high: a message was booked to its user's latest circuit, which was often the other stream's (`38cd503`).
+
+## Whose waits they were
+
+Taken apart by machine, that run's slow steps were two client hosts, on machines where the same work cost 1.6 to 1.9 times as much.
+The report now names the hosts that slow messages share. Each cure moved the tail to the next process on the busiest machines.
+
+| who goes first on a machine | commit | most slow messages had in common | p99 in the surge |
+| --- | --- | --- | --- |
+| nobody | `6c4cf4e` | a client host | 1.3 to 3.7 s, on faster machines |
+| client hosts | `cb7d562` | an inbox: up to 93% of its messages | 4.7 s |
+| client hosts and inboxes | `046edfc` | an exit | 6.4 s |
+
+We kept the last, since people and inboxes have processors of their own, and relays are what is tested. It shows an open problem: an exit
+that its neighbours starve sheds its own bulk, and that does not free the machine.
+
+A second of loopback system calls did not pick out the machines that were busiest later, and the full run was placed without it.
+
+## Faster and slower machines
+
+At 5 Gbit/s, `cb7d562` was overloaded on a new set of 70 machines. That looked like a regression, but `6c4cf4e` on the same ones carried 2.9 Gbit/s
+at 84% busy, where it had carried 4.9 at 61%. Over about 80% busy, 10 to 14% of their time was stolen. `--stairs` exists to find the load on the day.
+
+## The narrow uplinks, twice
+
+| | `fa25083`, faster machines | `046edfc`, slower ones |
+| --- | --- | --- |
+| load 0.8: goodput, Gbit/s | 2.15, rising to 2.4 | 1.65, falling to 1.25 |
+| small p99; median CPU | 1.19 s; 65% | 1.1 rising to 9 s; 75 rising to 88% |
+| load 0.5: goodput; p99 before the outage | 2.35; 0.76 to 0.92 s | 2.2; 1.0 s |
+
+No run had both commits on one set of machines, so code and machines are not told apart. In the second, CPU use rose while packets fell, and
+resends stayed at 1.3%. So work grows with the backlog somewhere other than in resending. We have no profile of it.
+
+## The full size, on the second transport
+
+Three foundings of 6,000 relays on 25 to 30 machines, with 200 or more on each, never gave a consensus. The machines could not carry the drills, so readings fell under
+the least capacity, and the authorities then stopped drilling and waited half an hour. `f506229` measures such relays again, and the testnet's quota
+is now nine tenths. On 512 machines, `046edfc` was founded in 100 s. One drill of one authority still got no answers at all.
+
+Starting the machines took over five minutes of the 17 that we could pay for, so the stairs were dropped and the load guessed. The guess of
+17.4 Gbit/s, after a burst of small messages, was too high. We stopped it after 110 s, and the rest paid for three minutes at 10.4. docs/scale.md has both.
+
+- Near the limit, a backlog of chat does not clear. A quarter of a million messages were still overdue 90 s after the burst.
+- We expected the outage to go as at an eighth, where goodput fell by a quarter. It fell by three fifths, and by five sixths at worst. The machines dropped three million packets in one step of 5 s.
+- The plan put the joins 36 s before the outage, which is just when their drills come. They should be two epochs apart.
+- Drills on starved machines lower the weights. The founding's last asked for 148 Gbit/s, and those after the first run's overload for 117.
+
+### Six flagged messages
+
+The checker found five duplicates and one invented message, on five streams, all among a stream's first two. A message is named by its client host, stream and number,
+and those names repeat in each plan. The stop reached the machines over four seconds.
+
+| evidence | |
+| --- | --- |
+| When the first run had those messages due | 106.4 to 109.1 s |
+| When the five inboxes that read them were started afresh | 109 s |
+| When the five client hosts were | 112 s |
+| The invented message's stream | exists only in the first plan |
+| One duplicate | was read at the first plan's inbox, and the second plan's message at another |
+
+On the four streams that the second plan has, what remains is exactly what its clients sent. The messages' contents were not kept, so this is an inference.
+
 ## Not done
 
-The full size has not been run on this transport.
+Five steady epochs at the full size, its highest load with prompt chat, its rate of small messages alone, and a run with the caps scaled down to the brief's share of load.

@@ -45,21 +45,25 @@ func (r *Report) plots() []plot.Chart {
 		use.Lines = append(use.Lines, plot.Line{Name: band.Name, Values: series(r.Epochs, func(e Epoch) float64 { return 100 * e.band(band.Name).Overall })})
 		balance.Lines = append(balance.Lines, plot.Line{Name: band.Name, Values: series(r.Epochs, func(e Epoch) float64 { return e.band(band.Name).OverNetwork })})
 	}
-	seconds := series(r.Timeline, func(s Step) float64 { return s.FromSecond })
+	steps := r.Timeline
+	if last := len(steps) - 1; last > 0 && 2*steps[last].FromSecond-steps[last-1].FromSecond > r.Seconds {
+		steps = steps[:last] // it is cut short, so its rates would mislead
+	}
+	seconds := series(steps, func(s Step) float64 { return s.FromSecond })
 	waits := plot.Chart{Title: "Small messages' waits (ms, cut off at 3 s)", XLabel: "second", X: seconds, Lines: []plot.Line{
-		{Name: "p50", Values: series(r.Timeline, func(s Step) float64 { return min(float64(s.P50), longestWaitMs) })},
-		{Name: "p99", Values: series(r.Timeline, func(s Step) float64 { return min(float64(s.P99), longestWaitMs) })},
+		{Name: "p50", Values: series(steps, func(s Step) float64 { return min(float64(s.P50), longestWaitMs) })},
+		{Name: "p99", Values: series(steps, func(s Step) float64 { return min(float64(s.P99), longestWaitMs) })},
 	}}
 	goodput := plot.Chart{Title: "Goodput (Mbit/s)", XLabel: "second", X: seconds, Lines: []plot.Line{
-		{Name: "offered", Values: series(r.Timeline, func(s Step) float64 { return s.OfferedMbit })},
-		{Name: "answered", Values: series(r.Timeline, func(s Step) float64 { return s.GoodputMbit })},
+		{Name: "offered", Values: series(steps, func(s Step) float64 { return s.OfferedMbit })},
+		{Name: "answered", Values: series(steps, func(s Step) float64 { return s.GoodputMbit })},
 	}}
 	busy := plot.Chart{Title: "The machines' CPU use (%)", XLabel: "second", X: seconds, Lines: []plot.Line{
-		{Name: "median", Values: series(r.Timeline, func(s Step) float64 { return 100 * s.Machines.MedianBusy })},
-		{Name: "most", Values: series(r.Timeline, func(s Step) float64 { return 100 * s.Machines.MostBusy })},
+		{Name: "median", Values: series(steps, func(s Step) float64 { return 100 * s.Machines.MedianBusy })},
+		{Name: "most", Values: series(steps, func(s Step) float64 { return 100 * s.Machines.MostBusy })},
 	}}
 	reorder := plot.Chart{Title: "Reorder memory of all relays (MB)", XLabel: "second", X: seconds, Lines: []plot.Line{
-		{Name: "sampled", Values: series(r.Timeline, func(s Step) float64 { return float64(s.Machines.Reorder) / 1e6 })},
+		{Name: "sampled", Values: series(steps, func(s Step) float64 { return float64(s.Machines.Reorder) / 1e6 })},
 	}}
 	return []plot.Chart{goodput, waits, use, balance, busy, reorder}
 }
