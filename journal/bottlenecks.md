@@ -97,6 +97,43 @@ When 800 uploaders vanished at once, the others' chat waited 8 s. I blamed the i
 to dead circuits, which were a fault but not this one. Counting the exit's bytes by class showed slow uploads leaving for their
 destinations as chat. They now keep the class in which they arrived, and p99 stays at 0.7 s.
 
+## A second pass, with more kinds of line
+
+Each of these was found by widening a matrix, and none by the cases that the design had been tuned on.
+
+**Beside TCP, in 75 cases** of five places, five buffers and three mixes, 13 gave one side under a third of a fair share. In a 1 s buffer we got 0.02.
+
+- The stream's window had its own guess at whose a queue was, and once small it could never prove it. Taking the queue at the
+  least window as others' failed, since the window hovered above that. Now one cell in 32 goes as chat and times the lines directly.
+- An entry throttled its clients to 2 kB/s for a queue that only its middles' acknowledgements met. The mean over bytes was too noisy to acquit the line; a third of the bytes does.
+- Behind a policer, four links each learnt the others' 6% loss as random, and TCP got 0.06. Learning only well below the peak rate did not help, and
+  cut a lossy line's transfer from 15 to 7 Mbit/s. A policer spares small packets and random loss does not, so those now bound it.
+- Requiring a sender to have yielded two thirds before a verdict calmed crowds, but starved us beside TCP (0.04). So did deeper retests.
+
+Three cases are left, in which TCP gets 0.14 to 0.20.
+
+**A hiccup fed on itself.** A 300 ms pause of an entry at two thirds of its line made chat wait 4 s, for 9 s. The measure is the sum over seconds
+of p90's excess, averaged over eight kinds of hiccup.
+
+| | seconds |
+| --- | --- |
+| before | 15 |
+| no rescue onto other legs, or a longer target for chat | 15 to 16 |
+| no ping for a leg that proved only late | 4.7 |
+| and a link stops resending early after one wrong guess | 2.0, but p99 at 1% loss rose from 343 to 401 ms |
+| **and early resends from a budget of the node's instead** | 1.5, with 343 ms |
+
+**An exit's uplink alone.** Every case had narrowed both directions. With the kernel's TCP and only the uplink narrow, three times the load carried 0.2
+to 0.9 Mbit/s of 3, and circuits broke. A write to a destination took one turn whatever its size, so TCP had 93% of chat's share, and the
+links backed off from the loss that it caused. With both mended it carries 2.5 to 3.4. Two more designs failed:
+
+- Counting TCP's retransmissions as the node's losses carried 0.12 of the line, and broke hundreds of circuits. It was never committed.
+- Capping how many flows a node acts for by its rate (`046edfc`) had nothing to restore a rate that had fallen. Uploads collapsed in 7 of 108 runs.
+
+**An exit short of memory** gave credit that its reorder cache could not serve, and discarded two fifths of its line: 22 Mbit/s of 33. Credit now follows the cache.
+
+**A late node never competing as TCP does** was meant for machines short of CPU. In one pair of runs on three cores it was worse, and it was dropped.
+
 ## Against Tor on `narrow`
 
 The referee on an idle 32-core machine, alternately, commit `58cb1ee`.
@@ -120,9 +157,13 @@ each Tor sender that gives up draws a new path. The rate-only design did no bett
 
 ## Left
 
-A line that swings between 20 and 4 Mbit/s every 3 s carries 7.8 of about 10, and with a 3 s buffer 6.0. The first release carried 5.6 and 2.4.
-Regrowth into an empty queue was first an eighth as eager, and carried 6.3 and 4.8. Each rise still costs half a second.
-With three tenths of `peak`'s relays behind a trunk that flaps so, p99 is 1.8 s where it was 6.6, but goodput is 127 Mbit/s where it was 157.
+[The figures](../docs/performance.md#bottlenecks) are in the docs.
 
-Three times a line's load of chat that starts on 150 fresh links at once, into an entry's 3 s buffer, carries 0.3 to 0.5 of 2.1 Mbit/s for
-20 s before it recovers. Each link's least window and its first probes are outside every controller.
+- Chat at three times an exit's line carries 0.77 of the best in the replay, where its TCP retransmits a quarter of the line. The kernel's TCP does
+  better, but gives up a connection whose packets a shaper on its own machine drops 15 times in a row.
+- An exit slows its uploads for a queue that only its links meet. It cannot yet tell that the way to a destination is clear.
+- Where a whole network shares three cores, 1.5 times their load gives a p99 of 2 s, and three times carries an eighth of the best.
+- Random loss costs one transfer up to a third, where the first release lost nothing.
+- A flapping line carries four fifths of the best. Each rise costs half a second.
+- Newcomers behind a deep buffer look like TCP to each other until the next retest.
+- The transport and flow packages have 4,900 lines, against the first release's 3,500. Each fault above added a rule.

@@ -11,7 +11,9 @@ Each was switched off through a build overlay. `pace` was played against a seede
 policer, random loss, jitter, CUBIC flows). Those that mattered little there, and doubtful ones of `link` and `flow`, were replayed on 28 small
 networks, and in groups also on six of 16 relays. Paths differ from run to run, so a replay does not show an effect under about a tenth.
 
-Now 203 remain, and each fails a test. The tests add about 3 s.
+203 remained, and each failed a test. The tests add about 3 s. Those added later were switched off in the same way, and one that
+changed nothing, chat's growing as TCP does, was deleted. Three have no test: how much an exit's kernel may hold unsent, small packets'
+losses counting for the node as well as the link, and chat's being held on its senders' word, which only halves the worst loss of a test that passes without it.
 
 ## Deleted
 
@@ -47,12 +49,7 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 
 ## Still weak
 
-- Beside one TCP flow in a 1 s buffer, 1 to 3 replays in 100 give a circuit under a third of a fair share. In those, TCP's first
-  ramp leaves the link at its least rate as a retest begins, and it takes 40 s to regrow. Keeping the rate from before a restarted wait did not help (8 in 300).
-- Uploads through an exit's policer carry 0.83 to 0.99 of what they do at full load, where the bound is 0.85.
-- The last fault's loss is over the tenth that the replays hold to. Grants act later than a node's own pacing.
-- In the model, a link on a 50 kbit/s line with a 3 s buffer can take its own two packets for TCP's queue, and fill the buffer.
-- In the model, one circuit beside four TCP flows gets a quarter of a fair share in a 1 s buffer, and 3.5 times one in a 20 ms buffer.
+[bottlenecks.md](bottlenecks.md#left) has the list.
 
 ## Each mechanism's test
 
@@ -72,7 +69,7 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 | Competing after an overflow; no cut where the queue has answered | `TestAQueueAndItsOverflowCostOneCutAndNotTwo` |
 | One cut a round trip; additive step; lower threshold when policed; learning loss only on an unfilled line | `TestSendersComeToShareALineByTheirCircuits` |
 | Learning loss while unheld and after a cut; cut shared among circuits; least growth; threshold that scales | `TestRandomLossAndJitterAreNoCongestion` |
-| Allowing for a standing queue; getting the rate back; retest, at half the rate and window; both of TCP's growth rules; deep cut for heavy loss | `TestNeitherSideStarvesBesideTCP` |
+| Allowing for a standing queue; getting the rate back; retest, at half the rate and window; CUBIC's growth | `TestNeitherSideStarvesBesideTCP` |
 | Only a delivered rate is given back; no guard under heavy loss; growth while competing; losses stop acceleration | `TestACrowdDoesNotTakeItsOwnQueueForTCPs` |
 | Chat's own target, rate and window; chat's queue is not TCP's; no shrinking far below delivery | `TestBulkGivesWayBeforeChat` |
 | Loss filter: prior, average, margin, threshold | `TestSteadyRandomLossSeldomPassesForCongestion` |
@@ -80,6 +77,13 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 | Loss filter: small samples | `TestAFewPacketsShowOnlyALittleLoss` |
 | Standing queue: unmeasured rounds, margin, hysteresis, restart on a fall, patience by length | `TestOnlyAQueueThatBackingOffDoesNotDrainIsAnothers` |
 | Standing queue: allowance, dips in a retest, its end | `TestAnothersQueueIsPutUpWithUntilItHasGone` |
+| A retest's rate: from what was sent, and its least | `TestARetestHalvesWhatWasSentButStallsNobody` |
+| A queue that falls ends a retest | `TestAQueueThatFallsInARetestWasOurOwn` |
+| Regaining a cut in a deep buffer | `TestBesideTCPACutIsSoonRegained` |
+| An overflow slows chat that is held | `TestChatSlowsForABufferShorterThanItsTarget` |
+| A node's floor | `TestANodeKeepsRoomForItsAcknowledgements` |
+| No policer after a queue, or beside TCP | `TestTheLastLossesOfAnOverflowAreNoPolicers`, `TestLossBesideTCPIsNoPolicers` |
+| A policer's remembered rate | `TestSendersComeToShareALineByTheirCircuits`, `TestACrowdDoesNotTakeItsOwnQueueForTCPs` |
 | Poll: lower quartile | `TestAFewLyingPeersCannotSlowANode` |
 | Poll: one vote each, the shortest, from a bounded number | `TestAPeersShortestWaitIsItsVote` |
 | Poll: quorum | `TestTooFewPeersHaveNoSay` |
@@ -106,7 +110,12 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 | Link's window | `TestALinkWhoseAnswersAreLateSendsNoMoreThanAWindow` |
 | Start at the peer's capacity | `TestAFastRelaysLinkStartsFast` |
 | Client's longer target | `TestAUsersLinkAllowsForMoreDelay` |
-| Outage excuse | `TestOnlyRareOutagesAreExcused` |
+| Outage excuse; one run of losses; a second outage | `TestOnlyRareOutagesAreExcused`; `TestAnOutageThatIsFoundBitByBitIsStillOne`; `TestTwoOutagesTogetherAreStillRare` |
+| Small packets bound random loss, and a ping after each loss | `TestLossThatSparesSmallPacketsIsNotRandom` |
+| A client link's first window | `TestAUsersLinkSendsLittleBeforeItsFirstAnswer` |
+| Budget of early resends; none for a lossy link | `TestASuddenQueueCostsFewResends`; `TestALossyLinkResendsALonePacketAtOnce` |
+| Chat's part of a full node's rate | `TestChatKeepsItsPartOfALineThatTheNodeSlowsFor` |
+| A write to a destination takes the turns that it is worth | `TestAnExitsOwnTCPDoesNotStarveItsCells`, in the replay |
 | No losses count while the node is cut off | `TestANodeThatWasCutOffKeepsItsRate` |
 | A pause is no round trip | `TestMiddlesCarryAgainSoonAfterAPause`, in the replay |
 | Warnings of lag, either way; their rate and their end | `TestANodeBehindAQueueWarnsEvenItsIdlePeers` |
@@ -149,8 +158,11 @@ Three more showed nothing when switched off alone, were deleted, and came back.
 | --- | --- |
 | Window, and its shrinking | `TestTransferKeepsTheNarrowestHopBusyWithAShortBacklog` |
 | Growth, only when full | `TestWindowGrowsOnlyByWhatItProves` |
-| Closing in a jam; a crowd is not TCP; reopening | `TestWindowOfAConversationClosesInAJamAndOpensAfterIt` |
-| Standing queue, kept once known, with the window given back | `TestTransferPutsUpWithAQueueThatItCannotDrain` |
+| Closing in a jam; reopening | `TestWindowOfAConversationClosesInAJamAndOpensAfterIt` |
+| Timing the lines with a chat cell | `TestTransferPutsUpWithAQueueThatChatMeetsToo` |
+| No ping for a leg that was only late | `TestALegThatWasOnlyLateIsNotTested` |
+| Credit within the cache's share | `TestAnExitShortOfMemoryDoesNotFillItsLineWithCellsThatItDiscards`, in the replay |
+| An upload keeps its class at the exit | `TestAStreamIsReadInTheClassThatItCameIn` |
 | Reset after a pause | `TestWindowStartsAfreshAfterAPause` |
 | Halving at a timeout | `TestATimeoutHalvesTheWindow` |
 | Cached cells are not in flight | `TestAGapDoesNotStopTheCellsBehindIt` |
