@@ -9,9 +9,6 @@ import (
 // Packets counts what one interface has sent and received.
 type Packets struct{ Out, In int64 }
 
-// ReadPackets reads one interface's counters.
-func ReadPackets(name string) Packets { return parseInterfaces(Read).Packets[name] }
-
 // Since returns what was counted after an earlier reading.
 func (p Packets) Since(before Packets) Packets { return Packets{p.Out - before.Out, p.In - before.In} }
 
