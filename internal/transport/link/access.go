@@ -16,7 +16,6 @@ const (
 	// A node whose packets lie unread for this long is short of CPU even for chat.
 	lateForChat  = 250 * time.Millisecond
 	strainMemory = time.Second
-	pausedGrant  = 2 << 10 // bytes a second
 )
 
 // line is one direction of what all a node's links share: its access link, and whatever lies beyond.
@@ -169,7 +168,7 @@ func (l *Link) grants() [classes]float64 {
 	a := &l.endpoint.access
 	bulk := a.intakes[Bulk].Grant(&l.in.inflows[Bulk], l.weight(Bulk, 1))
 	if l.endpoint.now < a.bulkPausedUntil && !l.Measuring {
-		bulk = pausedGrant
+		bulk = pace.LeastGrant
 	}
 	return [classes]float64{a.intakes[Chat].Grant(&l.in.inflows[Chat], 1), bulk}
 }

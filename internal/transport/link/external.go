@@ -53,7 +53,8 @@ func (e *Endpoint) countExternalChat(size int) {
 
 // send takes as many turns as the write is worth, since it cannot be split.
 func (x *External) send(e *Endpoint, level Class) (size int, more bool) {
-	if x.earned += pace.WholeCircuit * e.quantum(level); x.earned < x.waiting && e.scheduler.ready[level].Len() > 1 {
+	x.earned += pace.WholeCircuit * e.quantum(level)
+	if x.earned < x.waiting && e.scheduler.ready[level].Len() > 1 {
 		e.scheduler.list(level, x, pace.WholeCircuit)
 		return 0, false
 	}

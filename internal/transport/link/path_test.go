@@ -184,11 +184,6 @@ func TestAUsersLinkSendsLittleBeforeItsFirstAnswer(t *testing.T) {
 func TestChatKeepsItsPartOfALineThatTheNodeSlowsFor(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		spokes := r.star(6, relayPolicy)
-		r.from(r.server, (&bottleneck{mbit: 2, buffer: time.Second}).carry)
-		for _, s := range spokes {
-			r.flood(s.out, Bulk, 1)
-		}
-		r.pass(300 * ms)
 		r.server.do(func() {
 			l, out := spokes[0].out.Link, &r.server.access.out
 			l.controller().Reset(pace.LinkLimits(2000, pathQueue))

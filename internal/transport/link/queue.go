@@ -39,8 +39,11 @@ func (l *Link) Backlog(q *Queue) time.Duration {
 // full line, at either end, the busiest give way.
 func (l *Link) TakesAsChat(q *Queue, c *cell.Cell) bool {
 	const bulkShares = 6 // in a line, of which the Meter allows a quarter
+	if c.Bulk {
+		return false
+	}
 	line := min(l.endpoint.lineForChat(), l.carried(Chat), bulkShares*l.Rate(Bulk))
-	return !c.Bulk && q.meter.Chat(l.endpoint.now, line, c.Len())
+	return q.meter.Chat(l.endpoint.now, line, c.Len())
 }
 
 // HoldsChat reports whether chat must wait for this link, rather than for the node.

@@ -18,6 +18,8 @@ const (
 	// A circuit that sends a packet each fairQueue puts up with that much more queue, and a faster
 	// one with less. That makes the shares of a line converge.
 	fairQueue, mostFairQueue = 30 * time.Millisecond, 25 * time.Millisecond
+	// overflowLoss is the least share for which a loss behind a queue counts.
+	overflowLoss = 0.01
 	// lossMemory is how long a loss says what kind of line this is.
 	lossMemory = 4 * time.Second
 )
@@ -127,14 +129,14 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	foreign := c.standing.foreign
 	s.target, s.held, s.retesting = target+foreign+chatQueue, r.ChatHeld, c.standing.retesting
 	if r.ChatHeld && r.Lost > 0 && r.Queue > target { // the buffer is shorter than chat's target
-		s.loss = max(s.loss, 0.01)
+		s.loss = max(s.loss, overflowLoss)
 	}
 	c.chat.update(now, s)
 
 	// Loss behind a queue is never random. TCP halves for it, and would starve if we did not.
 	queued := r.Queue > target*7/10
 	if queued && r.Lost > 0 {
-		c.overflowUntil, s.loss = now+lossMemory, max(s.loss, 0.01)
+		c.overflowUntil, s.loss = now+lossMemory, max(s.loss, overflowLoss)
 	}
 	contested := foreign > 0 && queued || now < c.overflowUntil && r.Queue > target/5
 	s.target, s.held, s.competing = target+foreign, c.held, contested && now >= c.aloneUntil

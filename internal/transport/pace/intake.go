@@ -12,10 +12,11 @@ const (
 	IntakePeriod = 20 * time.Millisecond
 	// WholeCircuit is the weight of a circuit, where one of its legs weighs 1.
 	WholeCircuit = 4
+	// LeastGrant keeps a sender's circuits alive.
+	LeastGrant = 2 << 10
 
 	smoothing = 60 * time.Millisecond
 	forgetAge = 500 * time.Millisecond
-	minGrant  = 2 << 10
 )
 
 // Inflow is one sender's traffic into a node. The zero value is ready.
@@ -115,7 +116,7 @@ func (in *Intake) fill(level float64) float64 {
 func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
 	weight := float64(max(int(f.weight), leastWeight))
 	spare := max((in.capacity-in.demand)/6, in.capacity/32)
-	return max(min(in.level*weight, f.wants()+spare*weight, in.capacity), minGrant)
+	return max(min(in.level*weight, f.wants()+spare*weight, in.capacity), LeastGrant)
 }
 
 // Circuits returns how many whole circuits the senders speak for.

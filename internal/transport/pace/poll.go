@@ -88,6 +88,18 @@ func (p *Poll) Found(v *Voter) {
 	}
 }
 
+// waitOfAThird returns a wait that over a third of the bytes stayed under.
+func (p *Poll) waitOfAThird() time.Duration {
+	spared := 0
+	for power, n := range p.waited {
+		spared += n
+		if spared > p.bytes/3 {
+			return time.Millisecond << power
+		}
+	}
+	return clock.Never
+}
+
 // Close ends the round if it is due. Its queue is one that three quarters of the peers met.
 func (p *Poll) Close(now clock.Time) (r Round, ended bool) {
 	elapsed, voters := now-p.since, len(p.queues)
@@ -99,12 +111,7 @@ func (p *Poll) Close(now clock.Time) (r Round, ended bool) {
 	if voters >= quorum {
 		slices.Sort(p.queues)
 		r.Queue = p.queues[(voters-1)/4]
-		spared := 0
-		for power, n := range p.waited {
-			if spared += n; spared > p.bytes/3 {
-				r.Queue = min(r.Queue, time.Millisecond<<power)
-			}
-		}
+		r.Queue = min(r.Queue, p.waitOfAThird())
 	} else {
 		r.Packets, r.Lost = 0, 0
 	}
