@@ -58,6 +58,11 @@ func parseFlags() (*options, []string) {
 	flags.IntVar(&o.params.Users, "users", 0, "number of users (default: 25 for each relay)")
 	flags.Float64Var(&o.params.Load, "load", 0, "payload as a share of the scarcest position's capacity (default: the preset's)")
 	flags.DurationVar(&o.params.Duration, "duration", 0, "length of the run (default: the preset's)")
+	flags.Float64Var(&o.params.Surge, "surge", 0, "load that is added in the last quarter of the run")
+	flags.DurationVar(&o.params.SurgeFor, "surge-for", 0, "begin the surge at the steady start's end instead, and end it after this long")
+	flags.BoolVar(&o.params.SurgeChat, "surge-chat", false, "make the surge of small messages only")
+	flags.DurationVar(&o.params.Steady, "steady", 0, "length of the steady start")
+	flags.IntVar(&o.Lanes, "lanes", 0, "spread the legs between two relays over this many links, as in a network so many times larger")
 	flags.DurationVar(&o.Epoch, "epoch", time.Hour, "length of a scenario's epochs")
 	flags.BoolVar(&o.messages, "messages", false, "play a scenario on message streams to inboxes, and check the promises")
 	flags.BoolVar(&o.exact, "exact", false, "play a scenario so that it repeats exactly, as seeds always do")
@@ -121,6 +126,7 @@ func (o *options) load(name string) (err error) {
 	}
 	p.Seed, p.Users, p.Relays = o.Seed, o.params.Users, cmp.Or(o.params.Relays, p.Relays)
 	p.Load, p.Duration = cmp.Or(o.params.Load, p.Load), cmp.Or(o.params.Duration, p.Duration)
+	p.Surge, p.SurgeFor, p.SurgeChat, p.Steady = o.params.Surge, o.params.SurgeFor, o.params.SurgeChat, o.params.Steady
 	o.Scenario, err = generate.Scenario(p)
 	return err
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -47,7 +48,7 @@ type peer struct {
 	*link.Link
 	relay      *Relay
 	role       role
-	id         keys.ID // of a downstream relay
+	lane       lane // of a downstream relay
 	hops       map[uint32]hop
 	lastID     uint32
 	builds     pace.Bucket // a client's
@@ -67,9 +68,16 @@ func (r *Relay) addPeer(l *link.Link, role role) *peer {
 	return p
 }
 
-// dial returns the link to a relay of the consensus, or nil if there is no such relay.
+// lane names a link that we opened. Outside test networks its number is 0: see Config.Lanes.
+type lane struct {
+	id     keys.ID
+	number int
+}
+
+// dial returns a link to a relay of the consensus, or nil if there is no such relay.
 func (r *Relay) dial(id keys.ID) *peer {
-	if p := r.dialled[id]; p != nil {
+	lane := lane{id, rand.IntN(max(r.config.Lanes, 1))}
+	if p := r.dialled[lane]; p != nil {
 		return p
 	}
 	listed := r.config.Directory.Lookup(id)
@@ -83,7 +91,7 @@ func (r *Relay) dial(id keys.ID) *peer {
 	}
 	l.Capacity = int64(listed.CapacityKbit) * 1000
 	p := r.addPeer(l, downstream)
-	p.id, r.dialled[id] = id, p
+	p.lane, r.dialled[lane] = lane, p
 	return p
 }
 
@@ -230,7 +238,7 @@ func (h *handler) Closed(l *link.Link, why reason.Code) {
 	h.drills.Closed(l)
 	h.endpoint.Timers.Stop(&p.timer)
 	if p.role == downstream {
-		delete(h.dialled, p.id)
+		delete(h.dialled, p.lane)
 	}
 	for _, target := range p.hops {
 		target.lose(p, why)

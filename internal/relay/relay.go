@@ -49,6 +49,9 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (TCPConn, error)
 	// WrapDestination, if set, wraps each connection to a destination.
 	WrapDestination func(net.Conn) net.Conn
+	// Lanes is for test networks. Each leg takes one of this many links to its next relay, at
+	// random, so that links are as sparse as in a network that is so many times larger.
+	Lanes int
 }
 
 // Relay is one relay.
@@ -64,7 +67,7 @@ type Relay struct {
 	responder   onion.Responder
 	memory      flow.Memory
 	peers       map[*peer]struct{}
-	dialled     map[keys.ID]*peer
+	dialled     map[lane]*peer
 	exits       map[onion.Tag]*exitCircuit
 	buried      map[onion.Tag]tombstone
 	early       earlyData
@@ -85,7 +88,7 @@ func New(config Config) (*Relay, error) {
 	r := &Relay{
 		config: config, part: memoryPart(config.Memory), started: time.Now(),
 		responder: onion.Responder{ID: config.Identity.ID()}, early: newEarlyData(config.Memory, config.FirstRun),
-		peers: map[*peer]struct{}{}, dialled: map[keys.ID]*peer{},
+		peers: map[*peer]struct{}{}, dialled: map[lane]*peer{},
 		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
 	}
 	if config.Dial == nil {

@@ -81,14 +81,14 @@ func (p *peer) keepWatch(now clock.Time) {
 	for _, seat := range doc.Pools().Tiers[consensus.MaxTiers-1].Seats() {
 		other := r.dial(doc.Relays[seat.Index].ID)
 		if other != nil && other != p {
-			other.send(cell.Watch, 0, p.id[:]...)
+			other.send(cell.Watch, 0, p.lane.id[:]...)
 		}
 	}
 }
 
 // takeAlarm believes nothing, and tests the exit. A false alarm costs its sender as much as anyone.
 func (r *Relay) takeAlarm(id keys.ID) {
-	exit, now := r.dialled[id], r.endpoint.Now()
+	exit, now := r.dialled[lane{id: id}], r.endpoint.Now()
 	if exit == nil || exit.watch.legs == 0 || now-exit.watch.askedAt < turnGap {
 		return
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	// CalmFrom, if set, makes PlayMessages require an answer to every message, and one within
 	// 5 s to those sent from this time on.
 	CalmFrom time.Duration
+	// Lanes spreads the legs between two relays over this many links, as sparse as in a network so many times larger.
+	Lanes int
 	// Log, if set, gets what the programs log and each change, with the host's name.
 	Log slog.Handler
 }

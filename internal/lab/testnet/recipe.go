@@ -32,6 +32,8 @@ type Recipe struct {
 	Join               int             `group:"Presets" help:"Let this many idle gigabit relays join after a quarter of the run. A lower --median slows them in proportion."`
 	Halve              bool            `group:"Presets" help:"Halve a tenth of the relays' capacity for the third quarter of the run."`
 	Surge              float64         `group:"Presets" help:"Add this much load in the last quarter of the run."`
+	SurgeFor           config.Duration `group:"Presets" help:"Begin the surge at the steady start's end instead, and end it after this long."`
+	SurgeChat          bool            `group:"Presets" help:"Make the surge of small messages only."`
 	Stairs             int             `group:"Presets" help:"Add the surge in this many equal stairs instead, from the steady start's end on, to find the most that is carried."`
 	Steady             config.Duration `group:"Presets" help:"Leave this much of the start out of the run's quarters, so that its events come later."`
 	ChatFirst          config.Duration `group:"Presets" help:"Send only small messages for this much of the steady start."`
@@ -46,6 +48,7 @@ type Recipe struct {
 	ProbeInterval config.Duration `default:"1h" help:"Time between an authority's probes of one relay."`
 	ProbeRate     config.Rate     `help:"Each authority's link, in place of the scenario's."`
 	SpareWeights  bool            `help:"As a control, weigh relays by the capacity that was spare in the last epoch."`
+	Lanes         int             `help:"Spread the legs between two relays over this many links, as sparse as in a network so many times larger."`
 	Turnover      config.Duration `help:"Mean time after which each stream moves to a new circuit."`
 	WarmUp        config.Duration `help:"Time over which the warm streams open (default: up to 8s)."`
 	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
@@ -55,7 +58,7 @@ type Recipe struct {
 func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	settings := plan.Settings{
 		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines, AloneMbit: float64(alone) / 1e6,
-		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover, WarmUp: r.WarmUp, SpareWeights: r.SpareWeights,
+		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover, WarmUp: r.WarmUp, SpareWeights: r.SpareWeights, Lanes: r.Lanes,
 	}
 	s, err := r.scenario(&settings)
 	if err != nil {
@@ -70,7 +73,7 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	times := generate.Params{Steady: time.Duration(r.Steady), Duration: p.Length(), Stairs: r.Stairs}
+	times := generate.Params{Steady: time.Duration(r.Steady), Duration: p.Length(), Stairs: r.Stairs, SurgeFor: time.Duration(r.SurgeFor)}
 	if r.Outage > 0 {
 		p.AddOutage(times.AfterQuarters(2), time.Duration(r.Outage))
 	}
@@ -91,23 +94,28 @@ func (r Recipe) phases(times generate.Params) (phases []plan.Phase) {
 			phases = append(phases, plan.Phase{Name: name, From: config.Duration(from)})
 		}
 	}
+	recoverFrom := func(end time.Duration) {
+		begin("recovery", end)
+		begin("recovered", end+recovery)
+	}
 	begin("chat only", 0)
 	begin("steady", time.Duration(r.ChatFirst))
 	if r.Join > 0 {
 		begin("joins", times.AfterQuarters(1))
 	}
 	if r.Outage > 0 {
-		end := times.AfterQuarters(2) + time.Duration(r.Outage)
 		begin("outage", max(times.AfterQuarters(2)-plan.FaultLead, 0))
-		begin("recovery", end)
-		begin("recovered", end+recovery)
+		recoverFrom(times.AfterQuarters(2) + time.Duration(r.Outage))
 	}
 	for stair, from := range times.SurgeTimes() {
 		if r.Stairs > 0 {
-			begin(fmt.Sprint("stair ", stair+1), from)
+			begin(fmt.Sprint(plan.Stair, stair+1), from)
 		} else if r.Surge > 0 {
 			begin("surge", from)
 		}
+	}
+	if r.SurgeFor > 0 {
+		recoverFrom(times.SurgeEnd())
 	}
 	if len(phases) < 2 {
 		return nil
@@ -120,7 +128,7 @@ func (r Recipe) scenario(settings *plan.Settings) (*scenario.Scenario, error) {
 		Relays: r.Relays, Load: r.Load, Duration: time.Duration(r.Duration), Users: r.Users, Clients: r.Clients,
 		Destinations: r.Inboxes, Authorities: r.Authorities, SmallPerAttachment: r.SmallPerAttachment,
 		MedianMbit: float64(r.Median) / 1e6, Joiners: r.Join, Halve: r.Halve, Surge: r.Surge, Stairs: r.Stairs, Steady: time.Duration(r.Steady),
-		ChatFirst: time.Duration(r.ChatFirst), ChatLoad: r.ChatLoad,
+		ChatFirst: time.Duration(r.ChatFirst), ChatLoad: r.ChatLoad, SurgeFor: time.Duration(r.SurgeFor), SurgeChat: r.SurgeChat,
 	}
 	if info, err := os.Stat(r.Scenario); err == nil && info.IsDir() {
 		if given != (generate.Params{}) {

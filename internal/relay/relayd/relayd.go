@@ -35,6 +35,8 @@ type Hooks struct {
 	WrapSocket      func(udp.Socket) udp.Socket
 	WrapDestination func(net.Conn) net.Conn
 	Dial            func(ctx context.Context, network, address string) (net.Conn, error)
+	// Lanes is relay.Config.Lanes, which no setting of a relay can change.
+	Lanes int
 	// Started is called at start, and again after a pause for the quota.
 	Started func(*relay.Relay)
 }

@@ -36,6 +36,9 @@ type Params struct {
 	Surge   float64 `json:"surge,omitempty"`   // load that is added in the last quarter
 	// Stairs, if set, adds the surge in so many equal parts instead, evenly from the steady start's end on.
 	Stairs int `json:"stairs,omitempty"`
+	// SurgeFor, if set, begins the surge at the steady start's end, and ends it after this long.
+	SurgeFor  time.Duration `json:"surge_for_ns,omitempty"`
+	SurgeChat bool          `json:"surge_chat,omitempty"` // the surge has no attachments
 	// Steady is a time at the start that the quarters and halves above leave out.
 	Steady time.Duration `json:"steady_ns,omitempty"`
 	// ChatFirst is a part of that start which has only small messages, at ChatLoad.
@@ -50,13 +53,22 @@ func (p Params) AfterQuarters(quarters int) time.Duration {
 
 // SurgeTimes returns when each part of the surge begins.
 func (p Params) SurgeTimes() (times []time.Duration) {
-	if p.Stairs == 0 {
+	if p.Stairs == 0 && p.SurgeFor == 0 {
 		return []time.Duration{p.AfterQuarters(3)}
 	}
-	for stair := range p.Stairs {
-		times = append(times, p.Steady+(p.Duration-p.Steady)*time.Duration(stair)/time.Duration(p.Stairs))
+	parts := max(p.Stairs, 1)
+	for part := range parts {
+		times = append(times, p.Steady+(p.SurgeEnd()-p.Steady)*time.Duration(part)/time.Duration(parts))
 	}
 	return times
+}
+
+// SurgeEnd returns when the whole surge ends.
+func (p Params) SurgeEnd() time.Duration {
+	if p.SurgeFor == 0 {
+		return p.Duration
+	}
+	return p.Steady + p.SurgeFor
 }
 
 func (p Params) withDefaults() Params {
@@ -112,6 +124,9 @@ func Network(p Params) (*scenario.Scenario, error) {
 	}
 	if p.Steady < 0 || p.Steady >= p.Duration {
 		return nil, errors.New("a scenario's steady start must be shorter than the scenario")
+	}
+	if p.SurgeFor < 0 || p.SurgeEnd() > p.Duration || p.Surge == 0 && (p.SurgeFor > 0 || p.SurgeChat) {
+		return nil, errors.New("a surge needs a load, and must end within the scenario")
 	}
 	if p.ChatFirst < 0 || p.ChatFirst > p.Steady || !(p.ChatLoad >= 0) || (p.ChatFirst > 0) != (p.ChatLoad > 0) {
 		return nil, errors.New("a start with only small messages needs both a length and a load, and must fit in the steady start")

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testkit"
@@ -137,5 +138,32 @@ func TestASurgeClimbsItsStairs(t *testing.T) {
 		if want := 0.02 * float64(i+1); math.Abs(load/want-1) > 0.05 {
 			t.Errorf("loads %.3f", loads)
 		}
+	}
+}
+
+func TestASurgeOfChatEndsAndAddsNoAttachments(t *testing.T) {
+	calm := Params{Seed: 3, Relays: 12, Load: 0.1, Duration: 30 * time.Second, Steady: 10 * time.Second}
+	surging := calm
+	surging.Surge, surging.SurgeFor, surging.SurgeChat = 0.2, 5*time.Second, true
+	count := func(p Params) (during, outside, attachments int) {
+		s, err := Scenario(p)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, send := range s.Sends {
+			switch {
+			case max(send.Bytes, send.ReplyBytes) > scenario.SmallLimit:
+				attachments++
+			case send.At >= 10*time.Second && send.At < 15*time.Second:
+				during++
+			default:
+				outside++
+			}
+		}
+		return during, outside, attachments
+	}
+	during, outside, attachments := count(calm)
+	if d, o, a := count(surging); d < 10*during || o != outside || a != attachments {
+		t.Errorf("small messages during and outside the surge, and attachments: %d, %d and %d, from %d, %d and %d", d, o, a, during, outside, attachments)
 	}
 }

@@ -47,8 +47,9 @@ func addTraffic(s *scenario.Scenario, rng *rand.Rand, clients []int, p Params) {
 	t.from = p.ChatFirst
 	t.fill(p, int(perSecond(p.Load)*(p.Duration-t.from).Seconds()))
 	parts := p.SurgeTimes()
+	t.duration, p.ChatOnly = p.SurgeEnd(), p.ChatOnly || p.SurgeChat
 	for _, t.from = range parts {
-		t.fill(p, t.payload+int(perSecond(p.Surge/float64(len(parts)))*(p.Duration-t.from).Seconds()))
+		t.fill(p, t.payload+int(perSecond(p.Surge/float64(len(parts)))*(t.duration-t.from).Seconds()))
 	}
 	t.from, t.duration, p.ChatOnly = 0, p.ChatFirst, true
 	t.fill(p, t.payload+int(perSecond(p.ChatLoad)*p.ChatFirst.Seconds()))

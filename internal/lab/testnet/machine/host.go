@@ -75,7 +75,7 @@ func (h *host) spawn() (*fault.Process, error) {
 	}
 	spec := node.Spec{
 		Index: h.index, Host: h.node.Host, Addr: h.node.Addr, Disk: h.Disk, Atlas: filepath.Join(m.Dir, atlasFile),
-		Plan: m.PlanDir, Journal: h.path("journal"), Watched: m.Page != "" || m.Plan.Machines > 1,
+		Plan: m.PlanDir, Journal: h.path("journal"), Watched: m.Page != "" || m.Plan.Machines > 1, Lanes: m.Plan.Lanes,
 		Durable: m.Plan.Suffers(h.index, scenario.Restart, scenario.Restore), KeepAll: m.Plan.LosesDisk(h.index),
 	}
 	if m.Plan.SpareWeights {

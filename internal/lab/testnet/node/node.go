@@ -170,7 +170,7 @@ func (n *node) runRelay(ctx context.Context) error {
 		}()
 	}
 	return relayd.Run(ctx, cfg, relayd.Hooks{
-		Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapDestination: n.link.WrapConn, Dial: n.dial, Started: n.relay.Store,
+		Logger: n.logger, WrapSocket: n.link.WrapSocket, WrapDestination: n.link.WrapConn, Dial: n.dial, Started: n.relay.Store, Lanes: n.Lanes,
 	})
 }
 

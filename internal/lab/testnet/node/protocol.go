@@ -38,6 +38,8 @@ type Spec struct {
 	DisksLost uint64
 	// SparePeriod, if set, makes weights follow the capacity that was spare over such a period.
 	SparePeriod time.Duration
+	// Lanes is the plan's.
+	Lanes int
 	// Watched has a client host put its waits in each Sample.
 	Watched bool
 }

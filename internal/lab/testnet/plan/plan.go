@@ -42,6 +42,8 @@ type Settings struct {
 	ProbeInterval config.Duration `json:"probe_interval,omitzero"`
 	// SpareWeights has the authorities vote each relay's spare capacity, to show what herding looks like.
 	SpareWeights bool `json:"spare_weights,omitempty"`
+	// Lanes spreads each pair of relays' legs over this many links, as sparse as in a network so many times larger.
+	Lanes int `json:"lanes,omitempty"`
 	// Turnover is the mean time after which a stream moves to a new circuit. Zero is never.
 	Turnover config.Duration `json:"turnover,omitzero"`
 	// WarmUp is the time over which each client host opens its warm streams. Zero is a few seconds.
@@ -58,6 +60,9 @@ type Settings struct {
 	AloneMbit float64 `json:"-"`         // for placing: relays this fast get a machine each
 	Placement []int   `json:"placement"` // each host's machine
 }
+
+// Stair begins the name of each phase in which the load has risen by a step.
+const Stair = "stair "
 
 // Phase lasts until the next one, or the last send.
 type Phase struct {
@@ -130,6 +135,8 @@ func (p *Plan) check() error {
 		return errors.New("a network needs a destination")
 	case len(p.Hosts) > maxHosts:
 		return fmt.Errorf("a network has at most %d hosts", maxHosts)
+	case p.Lanes < 0:
+		return errors.New("the number of lanes cannot be negative")
 	case time.Duration(p.Epoch) < time.Second:
 		return errors.New("an epoch lasts a second or more")
 	case len(p.Placement) != len(p.Hosts) || slices.Min(p.Placement) < 0 || slices.Max(p.Placement) >= p.Machines:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternpost/internal/lab/figures"
@@ -40,6 +41,31 @@ type Phase struct {
 	BrokenIntact map[string]int `json:"broken_with_ends_intact"`
 	Reorder      int64          `json:"most_reorder_bytes"`
 	Slowest      []SlowHost     `json:"slowest_hosts"`
+}
+
+// carried reports whether the warm p99 was under a second, and 99% of the attachments' bytes arrived.
+func (p Phase) carried() bool {
+	return p.Warm.P99 < 1000 && (p.Attachments.Count == 0 || p.BulkAnswered >= 0.99)
+}
+
+// mostCarried climbs the phases up to the last stair, and stops before the first that was not carried.
+func mostCarried(phases []Phase) (most *Phase) {
+	for i := range phases[:lastStair(phases)+1] {
+		if !phases[i].carried() {
+			break
+		}
+		most = &phases[i]
+	}
+	return most
+}
+
+// lastStair returns -1 for a run without stairs.
+func lastStair(phases []Phase) int {
+	last := len(phases) - 1
+	for last >= 0 && !strings.HasPrefix(phases[last].Name, plan.Stair) {
+		last--
+	}
+	return last
 }
 
 // SlowHost is a client, entry, exit or inbox, with its share of the small messages that waited over a second although their ends were intact.
@@ -142,6 +168,7 @@ func (r *Report) addPhases(p *plan.Plan, t Traffic) {
 		phase := &r.Phases[p.PhaseAt(time.Duration(step.FromSecond*float64(time.Second)))]
 		phase.Reorder = max(phase.Reorder, step.Machines.Reorder)
 	}
+	r.MostCarried = mostCarried(r.Phases)
 }
 
 func (t *phaseTraffic) sum(p *plan.Plan, phase plan.Phase, length time.Duration) Phase {
@@ -190,6 +217,11 @@ func (r *Report) phaseTable(b *figures.Page) {
 	row("with their ends intact", "d", func(p Phase) any { return total(p.BrokenIntact) })
 	row("reorder memory (MB)", ".0f", func(p Phase) any { return float64(p.Reorder) / 1e6 })
 	b.Line("")
+	if most := r.MostCarried; most != nil {
+		b.Line("highest load carried: %.0f Mbit/s offered in %s, with %.0f of goodput", most.OfferedMbit, most.Name, most.GoodputMbit)
+	} else if lastStair(r.Phases) >= 0 {
+		b.Line("highest load carried: none")
+	}
 }
 
 func total(counts map[string]int) (sum int) {

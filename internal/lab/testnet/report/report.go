@@ -54,6 +54,8 @@ type Report struct {
 	ToSourceHostsUp figures.Waits `json:"to_source_own_hosts_up"`
 	Timeline        []Step        `json:"timeline"`
 	Phases          []Phase       `json:"phases"`
+	// MostCarried is the last phase before the first that was not carried, in a run with stairs.
+	MostCarried *Phase `json:"most_carried,omitempty"`
 
 	Goodput       figures.Goodput `json:"goodput"`
 	BytesAnswered float64         `json:"share_of_bytes_answered"`
