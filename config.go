@@ -37,6 +37,15 @@ type Config struct {
 	// new entry, and each draw is one more chance to meet a hostile one.
 	StateDir string
 
+	// MemoryOnly keeps nothing on disk, unless StateDir is set. Every start then draws a
+	// new entry, and each draw is one more chance to meet a hostile one.
+	MemoryOnly bool
+
+	// NoEarlyData makes a stream finish its handshake with the inbox before it sends anything.
+	// Its first message then takes one more round trip. Otherwise that message travels with the
+	// circuit's build, and lacks forward secrecy until the inbox erases its prekey, within three hours.
+	NoEarlyData bool
+
 	// KeepAlive is how long the link to the entry may be idle, while a connection or a
 	// stream is open, before it is tested. An idle stream gets over its entry's death about
 	// 3 s after that. A test is one small packet each way. It is 25 s if zero, and

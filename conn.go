@@ -6,11 +6,8 @@ import (
 	"net"
 	"time"
 
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
-	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
-	"lanternpost/internal/message"
 )
 
 // Conn is one byte stream to a destination, on a circuit of its own. Its bytes
@@ -50,32 +47,6 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 func (c *Client) DialEarly(ctx context.Context, address string) (*Conn, error) {
 	return c.dial(ctx, c.session, address, client.DialOptions{})
 }
-
-// streamDialer opens the circuits of a stream and of its attachments.
-func (c *Client) streamDialer(state message.State) message.Dial {
-	return func(ctx context.Context) (net.Conn, error) {
-		session := c.streams.get(c.user, state.ID(), time.Now())
-		conn, err := c.dial(ctx, session, state.Inbox.HostPort, client.DialOptions{Impatient: true})
-		if err != nil {
-			return nil, err
-		}
-		return streamConn{conn, c.core.tracker}, nil
-	}
-}
-
-// streamConn is a [message.Circuit], and [message.Prekeyed].
-type streamConn struct {
-	*Conn
-	tracker *directory.Tracker
-}
-
-func (c streamConn) Prekey(inbox keys.ID) *message.Prekey {
-	return message.FindPrekey(c.tracker.Current().Prekeys, inbox, c.tracker.Now())
-}
-
-func (c streamConn) BlameExit(timedOut bool) { c.circuit.BlameExit(timedOut) }
-func (c streamConn) Slow() bool              { return c.circuit.Slow() }
-func (c streamConn) Expired() bool           { return c.circuit.Expired() }
 
 func (c *Client) dial(ctx context.Context, session *client.Session, address string, options client.DialOptions) (*Conn, error) {
 	if host, _, err := network.SplitAddress(address); err != nil || host == "" {
