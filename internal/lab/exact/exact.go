@@ -22,6 +22,10 @@ const seedVariable = "EXACT_SEED"
 
 // Build compiles a main package of the current module, and returns the program's path in dir.
 func Build(ctx context.Context, dir, pkg string) (string, error) {
+	return compile(ctx, dir, pkg, "build", "-ldflags=-X=testing.testBinary=1") // which cryptotest asks for
+}
+
+func compile(ctx context.Context, dir, pkg string, verb ...string) (string, error) {
 	root, err := linkGoRoot(ctx)
 	if err != nil {
 		return "", err
@@ -31,8 +35,7 @@ func Build(ctx context.Context, dir, pkg string) (string, error) {
 		return "", err
 	}
 	program := filepath.Join(dir, "exact")
-	build := exec.CommandContext(ctx, filepath.Join(root, "bin", "go"), "build", "-overlay", overlay, "-o", program,
-		"-ldflags=-X=testing.testBinary=1", pkg) // which cryptotest asks for
+	build := exec.CommandContext(ctx, filepath.Join(root, "bin", "go"), append(verb, "-overlay", overlay, "-o", program, pkg)...)
 	build.Env = append(os.Environ(), "GOROOT="+root, "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s: %w\n%s", pkg, err, output)
@@ -67,13 +70,17 @@ func Command(ctx context.Context, program string, seed uint64, args ...string) *
 // Running reports whether this process was started by Command.
 func Running() bool { return os.Getenv(seedVariable) != "" }
 
+func seedCrypto(t *testing.T) {
+	if seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64); err == nil {
+		cryptotest.SetGlobalRandom(t, seed)
+	}
+}
+
 // Main runs test, from a main function, and exits. Virtual time is only to be had inside a test.
 func Main(test func(*testing.T)) {
 	os.Args = os.Args[:1]
 	testing.Main(func(string, string) (bool, error) { return true, nil }, []testing.InternalTest{{Name: "replay", F: func(t *testing.T) {
-		if seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64); err == nil {
-			cryptotest.SetGlobalRandom(t, seed)
-		}
+		seedCrypto(t)
 		test(t)
 		if !t.Failed() {
 			os.Exit(0) // without the word PASS

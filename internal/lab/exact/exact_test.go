@@ -11,7 +11,7 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-// Compiling the runtime again is too slow for this suite. .ci/run does it, and compares traces.
+// This names a patch that no longer fits, without compiling anything. .ci/run compares traces.
 func TestThePatchesFitThisGo(t *testing.T) {
 	root := strings.TrimSpace(string(testkit.Must(exec.Command("go", "env", "GOROOT").Output())))
 	changed, err := patchedSource(filepath.Join(root, "src"))

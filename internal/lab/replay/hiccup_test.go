@@ -1,10 +1,11 @@
 package replay
 
 import (
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
+
+	"lanternpost/internal/lab/exact"
 )
 
 // Chat takes about two thirds of the entry's line, so resends and pings for what is only late would overfill it.
@@ -19,7 +20,7 @@ func TestAHiccupAtABusyRelayDoesNotFeedOnItself(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const length = 16 * time.Second
-			network := Small{Middles: 8, Mbit: 10, Seed: rand.Uint64()}
+			network := Small{Middles: 8, Mbit: 10, Seed: exact.Seed(t)}
 			r := Play(t, Config{Scenario: network.With(Chat(60, length)), Changes: strings.Split(changes, ";"), Seed: network.Seed})
 			within(t, "the median wait in ms, from 3 s after it", float64(r.Between(11*time.Second, 13*time.Second).Small.P50), 0, 600)
 		})

@@ -1,16 +1,17 @@
 package replay
 
 import (
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
+
+	"lanternpost/internal/lab/exact"
 )
 
 // playLine plays a load beside the light users, on relays of 20 Mbit/s, and returns the figures after a start.
 func playLine(t *testing.T, changes string, length time.Duration, load Flow) Figures {
 	t.Helper()
-	network := Small{Middles: 8, OneWay: 30 * time.Millisecond, Seed: rand.Uint64()}
+	network := Small{Middles: 8, OneWay: 30 * time.Millisecond, Seed: exact.Seed(t)}
 	r := Play(t, Config{
 		Scenario: network.With(Chat(lightUsers, length), load), Changes: strings.Split(changes, ";"),
 		Patience: time.Hour, Drain: 5 * time.Second, Seed: network.Seed,
@@ -69,7 +70,7 @@ func TestAnExitShortOfMemoryDoesNotFillItsLineWithCellsThatItDiscards(t *testing
 func TestAnExitsOwnTCPDoesNotStarveItsCells(t *testing.T) {
 	t.Parallel()
 	const length = 40 * time.Second
-	network := Small{Middles: 8, Mbit: 40, OneWay: 20 * time.Millisecond, Seed: rand.Uint64()}
+	network := Small{Middles: 8, Mbit: 40, OneWay: 20 * time.Millisecond, Seed: exact.Seed(t)}
 	chat := Flow{Users: 150, Bytes: 500, ReplyBytes: 16, Gap: 80 * time.Millisecond, To: length}
 	r := Play(t, Config{
 		Scenario: network.With(Chat(lightUsers, length), chat), Changes: []string{"5s-99s exit0/up mbit=4"},
