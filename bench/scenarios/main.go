@@ -1,4 +1,4 @@
-// Command scenarios writes the fault scenarios of docs/faults.md, which are too large to keep as files.
+// Command scenarios writes the fault scenarios of docs/testing.md, which are too large to keep as files.
 package main
 
 import (
@@ -29,13 +29,16 @@ var recipes = map[string]func(*builder){
 	"idle-entry-dies": idleEntryDies,
 	"idle-exit-dies":  idleExitDies,
 	"surge-leaves":    surgeLeaves,
+	"crowded-inbox":   crowdedInbox,
+	"exit-pauses":     exitPauses,
+	"gateway":         gateway,
 }
 
 type command struct {
 	Name  string `arg:"" enum:"${names}" help:"One of ${names}."`
 	Dir   string `arg:"" help:"The folder to write."`
 	Seed  uint64 `default:"1" help:"Seed of the traffic."`
-	Users int    `help:"Number of users in storm (default: 300), and in unstalled, stalled and hiccup (default: 1200)."`
+	Users int    `help:"Number of users in storm (default: 300), in unstalled, stalled and hiccup (default: 1200), in crowded-inbox and exit-pauses (default: 9000), and of streams in gateway (default: 5000)."`
 }
 
 func (c command) Run() error {
