@@ -77,7 +77,7 @@ func (c shareCap) apply(offers []Offer, position consensus.Side) (cut bool) {
 		amount, held := offers[i].in(position), groups[c.group(i, &offers[i])]
 		if amount != nil && held > limit {
 			*amount = consensus.MulDiv(*amount, limit, held)
-			offers[i].Capped, cut = true, true
+			cut = true
 		}
 	}
 	return cut

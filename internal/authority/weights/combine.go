@@ -98,7 +98,6 @@ func (r *Record) measure(reading uint32, measured bool, claimKbit uint32) {
 	if !near(r.CapacityKbit, min(r.MeasuredKbit, claimKbit), slack) || r.CapacityKbit > claimKbit {
 		r.CapacityKbit = min(r.MeasuredKbit, claimKbit)
 	}
-	r.Claimed = near(r.CapacityKbit, claimKbit, 10)
 }
 
 // near reports whether value is within percent of reference.

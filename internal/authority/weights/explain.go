@@ -9,7 +9,8 @@ import (
 type Standing struct {
 	Known, Listed bool
 	Side          consensus.Side
-	Slow          bool // serves as a middle only, for its low capacity
+	Slow          bool   // serves as a middle only, for its low capacity
+	MiddleOnly    string // why it serves as a middle only: one of the MiddleOnly constants, or empty
 	MeasuredKbit  uint32
 	CapacityKbit  uint32
 	Weight        uint32 // in all positions
@@ -24,7 +25,53 @@ const (
 	HeldByService = "failed service probes"
 	HeldByCap     = "a share cap"
 	HeldByClaim   = "its own bandwidth setting"
+	HeldByReserve = "the room that a slow entry or exit keeps free"
+	HeldByClients = "the clients that it already has as an entry"
 )
+
+// Why a relay can be a middle only.
+const (
+	MiddleOnlyByChoice = "it offers to be neither an entry nor an exit"
+	MiddleOnlyBySide   = "it no longer offers the side that it has for life"
+	MiddleOnlyBySpeed  = "it is slow, and its side has enough faster relays"
+)
+
+// Limit is what keeps a relay's full weight under what its link could carry. Its values are stored.
+type Limit uint8
+
+const (
+	noLimit Limit = iota
+	byClaim
+	byService
+	byReserve
+	byClients
+	byCap
+)
+
+var limitNames = map[Limit]string{byClaim: HeldByClaim, byService: HeldByService, byReserve: HeldByReserve, byClients: HeldByClients, byCap: HeldByCap}
+
+// tightestLimit follows a capacity through the steps that make it a full weight, and returns the one that took the most.
+// If none took anything to speak of, it is the relay's own setting, provided that its link filled that.
+func (m *member) tightestLimit(allocated, capped *Offer) Limit {
+	limit, most := noLimit, allocated.Capacity*capacitySlack/100
+	if claim := Kbit(m.candidate.Bandwidth); m.CapacityKbit >= claim-claim*capacitySlack/100 {
+		limit = byClaim
+	}
+	left := allocated.Capacity
+	for _, step := range []struct {
+		limit  Limit
+		leaves uint64
+	}{
+		{byService, uint64(m.usableKbit()) * 1000}, {byReserve, allocated.Usable},
+		{byClients, allocated.End + allocated.Middle}, {byCap, capped.End + capped.Middle},
+	} {
+		if step.leaves+most < left {
+			limit, most = step.limit, left-step.leaves
+		}
+		left = step.leaves
+	}
+	return limit
+}
 
 // Explain returns a relay's standing in the state's epoch.
 func (s State) Explain(id keys.ID) Standing {
@@ -42,14 +89,21 @@ func (s State) Explain(id keys.ID) Standing {
 	}
 	standing.Weight = r.EndWeight + r.MiddleWeight
 	switch {
-	case r.Service.CeilingKbit > 0:
+	case standing.EpochsToFull == 0 || r.Limit == byService:
+		standing.HeldBy = limitNames[r.Limit]
+	case r.Service.Warned:
 		standing.HeldBy = HeldByService
-	case standing.EpochsToFull > 0:
+	default:
 		standing.HeldBy = HeldByGrowth
-	case r.Capped:
-		standing.HeldBy = HeldByCap
-	case r.Claimed:
-		standing.HeldBy = HeldByClaim
+	}
+	switch {
+	case r.FullEnd > 0:
+	case r.Side == consensus.MiddleOnly:
+		standing.MiddleOnly = MiddleOnlyByChoice
+	case r.Slow:
+		standing.MiddleOnly = MiddleOnlyBySpeed
+	default:
+		standing.MiddleOnly = MiddleOnlyBySide
 	}
 	return standing
 }

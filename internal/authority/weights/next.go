@@ -34,7 +34,7 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 		followClients(params, parent, members)
 	} else {
 		for i := range members {
-			members[i].Service.Credit = foundersCredit
+			members[i].Service.Credit, members[i].Age = foundersCredit, seniorAge
 		}
 	}
 	doc.Relays = fullWeights(params, members)
@@ -55,6 +55,7 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 	listed := make([]Record, len(members))
 	for i, r := range doc.Relays {
 		listed[i] = members[i].Record
+		listed[i].Age++
 		listed[i].ListedEpoch, listed[i].EndWeight, listed[i].MiddleWeight = doc.Epoch, r.EndWeight, r.MiddleWeight
 	}
 	return doc, state.after(doc.Epoch, listed), nil
@@ -84,11 +85,12 @@ func fullWeights(params Params, members []member) []consensus.Relay {
 		offers[i] = members[i].offer(&relays[i])
 	}
 	Allocate(offers, endReserve)
+	allocated := slices.Clone(offers)
 	Cap(offers)
 	for i := range members {
 		m, o := &members[i], &offers[i]
 		m.Side, m.Slow = o.Side, o.Slow && o.Serves() != consensus.MiddleOnly
-		m.Capped = o.Capped
+		m.Limit = m.tightestLimit(&allocated[i], o)
 		m.FullEnd, m.FullMiddle = fullWeight(o.End), fullWeight(o.Middle)
 		if o.KeepsClients {
 			m.FullEnd = max(m.FullEnd, leastFullWeight)

@@ -45,7 +45,6 @@ type Offer struct {
 	Slow bool
 
 	End, Middle uint64 // the result
-	Capped      bool   // Cap lowered it
 }
 
 // Serves returns the relay's side if it is willing to serve there, or MiddleOnly.

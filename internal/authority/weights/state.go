@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	stateVersion = 3
+	stateVersion = 4
+	// seniorAge is three weeks of hourly epochs.
+	seniorAge = 504
 	// maxRecords bounds the state. Past it, the relays gone longest are forgotten.
 	maxRecords = 100_000
 )
@@ -43,7 +45,10 @@ type Record struct {
 
 	EndWeight, MiddleWeight uint32 // as last published
 	FullEnd, FullMiddle     uint32 // what they grow towards
-	Claimed, Capped         bool   // its own setting, or a share cap, lowers them
+	Limit                   Limit  // what lowers those the most
+
+	Age        uint32 // the epochs that have listed it; a founder starts with seniorAge
+	EarnedKbit uint32 // what the next drill may ask of it; 0 if no drill has shown that
 }
 
 func compareIDs(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) }
@@ -77,14 +82,16 @@ func (s State) MarshalBinary() ([]byte, error) {
 	return binary.Append(be.AppendUint64([]byte{stateVersion}, s.Epoch), be, s.Records)
 }
 
-// UnmarshalBinary reads what MarshalBinary wrote, in this version or version 2.
+// UnmarshalBinary reads what MarshalBinary wrote, in this version or versions 2 and 3.
 func (s *State) UnmarshalBinary(data []byte) (err error) {
 	const head = 1 + 8
 	switch {
 	case len(data) >= head && data[0] == stateVersion:
 		s.Records, err = decodeRecords[Record](data[head:])
+	case len(data) >= head && data[0] == 3:
+		s.Records, err = upgrade[recordV3](data[head:])
 	case len(data) >= headV2 && data[0] == 2:
-		s.Records, err = upgradeV2(data[headV2:])
+		s.Records, err = upgrade[recordV2](data[headV2:])
 	default:
 		return errDamagedState
 	}

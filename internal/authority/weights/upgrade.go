@@ -24,22 +24,52 @@ type recordV2 struct {
 	_                          [12]byte
 	EndWeight, MiddleWeight    uint32
 	FullEnd, FullMiddle        uint32
-	Claimed, Capped            bool
-	_                          [8]byte
+	_                          [10]byte
 }
 
-// upgradeV2 gives every relay a founder's credit.
-func upgradeV2(data []byte) ([]Record, error) {
-	old, err := decodeRecords[recordV2](data)
+// upgraded gives the relay a founder's credit.
+func (r recordV2) upgraded() Record {
+	return Record{
+		ID: r.ID, ListedEpoch: r.ListedEpoch, Side: r.Side, Slow: r.Slow, FamilyKey: r.FamilyKey, Family: r.Family,
+		MeasuredKbit: r.MeasuredKbit, CapacityKbit: r.CapacityKbit, EntryShare: r.EntryShare,
+		Service:   Service{CeilingKbit: r.CeilingKbit, Warned: r.Warned, Credit: foundersCredit, Since: r.Since},
+		EndWeight: r.EndWeight, MiddleWeight: r.MiddleWeight, FullEnd: r.FullEnd, FullMiddle: r.FullMiddle,
+	}
+}
+
+// recordV3 is a Record of version 3.
+type recordV3 struct {
+	ID                      keys.ID
+	ListedEpoch             uint64
+	Side                    consensus.Side
+	Slow                    bool
+	FamilyKey               keys.ID
+	Family                  uint32
+	MeasuredKbit            uint32
+	Settling                uint8
+	CapacityKbit            uint32
+	Service                 Service
+	EntryShare              uint64
+	EndWeight, MiddleWeight uint32
+	FullEnd, FullMiddle     uint32
+	_                       [2]byte
+}
+
+func (r recordV3) upgraded() Record {
+	return Record{
+		ID: r.ID, ListedEpoch: r.ListedEpoch, Side: r.Side, Slow: r.Slow, FamilyKey: r.FamilyKey, Family: r.Family,
+		MeasuredKbit: r.MeasuredKbit, Settling: r.Settling, CapacityKbit: r.CapacityKbit, Service: r.Service, EntryShare: r.EntryShare,
+		EndWeight: r.EndWeight, MiddleWeight: r.MiddleWeight, FullEnd: r.FullEnd, FullMiddle: r.FullMiddle,
+	}
+}
+
+// upgrade reads records of an earlier version. Those kept no ages, so every relay counts as a founder.
+func upgrade[R interface{ upgraded() Record }](data []byte) ([]Record, error) {
+	old, err := decodeRecords[R](data)
 	records := make([]Record, len(old))
 	for i, r := range old {
-		records[i] = Record{
-			ID: r.ID, ListedEpoch: r.ListedEpoch, Side: r.Side, Slow: r.Slow, FamilyKey: r.FamilyKey, Family: r.Family,
-			MeasuredKbit: r.MeasuredKbit, CapacityKbit: r.CapacityKbit, EntryShare: r.EntryShare,
-			Service:   Service{CeilingKbit: r.CeilingKbit, Warned: r.Warned, Credit: foundersCredit, Since: r.Since},
-			EndWeight: r.EndWeight, MiddleWeight: r.MiddleWeight, FullEnd: r.FullEnd, FullMiddle: r.FullMiddle,
-			Claimed: r.Claimed, Capped: r.Capped,
-		}
+		records[i] = r.upgraded()
+		records[i].Age = seniorAge
 	}
 	return records, err
 }

@@ -46,6 +46,7 @@ type Report struct {
 	CapacityKbit uint32 // 0 if not measured yet
 	Served       uint16 // per mille of the last round of service probes
 	ServedEpoch  uint64 // the epoch in which that round began; 0 if there was none
+	EarnedKbit   uint32 // what the next drill may ask of it; 0 if no drill has shown that
 }
 
 // Input is what the authorities agreed on for one epoch. Order does not matter.
