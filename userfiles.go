@@ -110,7 +110,7 @@ func (u *userFiles) prune(ctx context.Context, now time.Time) {
 	files, _ := os.ReadDir(u.dir)
 	for _, file := range files {
 		if path := filepath.Join(u.dir, file.Name()); ctx.Err() == nil && userFileName.MatchString(file.Name()) && client.Expired(path, now) {
-			_ = os.Remove(path)
+			_ = config.Erase(path)
 		}
 	}
 }

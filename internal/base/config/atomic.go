@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,6 +20,42 @@ const unfinished = ".unfinished"
 // contents or the new. It creates missing folders, private to their owner.
 func WriteAtomic(path string, data []byte, perm fs.FileMode) error {
 	return place(path, bytes.NewReader(data), perm, os.Rename)
+}
+
+// WriteSecret is WriteAtomic for a file that its owner alone may read. It then overwrites the
+// version before, whose blocks the disk would otherwise keep. Read such a file with ReadFile or ReadText.
+func WriteSecret(path string, data []byte) error {
+	defer holdEarlier(path)()
+	return WriteAtomic(path, data, 0o600)
+}
+
+// MoveSecret renames a file over the secret at path, and overwrites that as WriteSecret does.
+func MoveSecret(from, path string) error {
+	defer holdEarlier(path)()
+	if err := os.Rename(from, path); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// ReadFile is os.ReadFile for a file that WriteSecret may be replacing.
+func ReadFile(path string) ([]byte, error) { return readCurrent(path, math.MaxInt64) }
+
+// readCurrent reads again if the file was replaced meanwhile, since it may have been overwritten too.
+func readCurrent(path string, limit int64) ([]byte, error) {
+	for {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		data, err := io.ReadAll(io.LimitReader(file, limit))
+		read, statErr := file.Stat()
+		named, namedErr := os.Stat(path)
+		_ = file.Close() // it was only read
+		if err != nil || statErr != nil || !read.Mode().IsRegular() || namedErr == nil && os.SameFile(read, named) {
+			return data, err
+		}
+	}
 }
 
 // WriteNew is WriteAtomic, but fails with fs.ErrExist if the file exists.
@@ -52,7 +89,7 @@ func place(path string, content io.WriterTo, perm fs.FileMode, move func(tempora
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
+	defer wipeLeftover(file.Name(), path) //nolint:errcheck // after a move there is none
 	_, err = content.WriteTo(file)
 	if err := errors.Join(err, file.Chmod(perm), file.Sync(), file.Close()); err != nil {
 		return err
@@ -68,7 +105,7 @@ func place(path string, content io.WriterTo, perm fs.FileMode, move func(tempora
 func removeUnfinished(path string) {
 	for _, leftover := range hiddenFiles(path, unfinished) {
 		if info, err := os.Stat(leftover); err == nil && time.Since(info.ModTime()) > time.Minute {
-			_ = os.Remove(leftover)
+			_ = wipeLeftover(leftover, path)
 		}
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -84,12 +82,7 @@ func checkSpellings(keys []toml.Key) error {
 
 // ReadText returns a small UTF-8 file, without its byte-order mark.
 func ReadText(path string) (string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	data, err := readCurrent(path, maxFileBytes+1)
 	switch {
 	case err != nil:
 		return "", err
@@ -107,7 +100,7 @@ func Write(path string, v any) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return WriteAtomic(path, text, 0o600)
+	return WriteSecret(path, text)
 }
 
 // Encode returns v as TOML.

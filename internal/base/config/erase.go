@@ -12,22 +12,39 @@ import (
 // left of earlier writes. A missing file is no error. Flash memory and journalling
 // file systems can still keep old blocks.
 func Erase(path string) error {
+	_, err := EraseIf(path, func() bool { return true })
+	return err
+}
+
+// EraseIf is Erase if wanted says so. No Update comes between its answer and the erasing.
+func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
 	if _, err := os.Stat(filepath.Dir(path)); errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return false, nil
 	}
-	return errors.Join(wipeBetweenUpdates(path, path), wipeAll(hiddenFiles(path, "."+lockSuffix)), SyncDir(filepath.Dir(path)))
+	unlock, err := lockForUpdate(path)
+	if err != nil {
+		return false, err
+	}
+	defer unlock()
+	if !wanted() {
+		return false, nil
+	}
+	err = wipeAll(append(hiddenFiles(path, unfinished), path))
+	unlock()
+	return true, errors.Join(err, wipeAll(hiddenFiles(path, "."+lockSuffix)), SyncDir(filepath.Dir(path)))
 }
 
 // EraseUnfinished erases only what crashes left of earlier Updates of the file at path.
-func EraseUnfinished(path string) error { return wipeBetweenUpdates(path) }
-
-func wipeBetweenUpdates(path string, also ...string) error {
+func EraseUnfinished(path string) error {
 	unlock, err := lockForUpdate(path)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	return wipeAll(append(also, hiddenFiles(path, unfinished)...))
+	for _, leftover := range hiddenFiles(path, unfinished) {
+		err = errors.Join(err, wipeLeftover(leftover, path))
+	}
+	return err
 }
 
 func wipeAll(paths []string) (err error) {
@@ -37,18 +54,38 @@ func wipeAll(paths []string) (err error) {
 	return err
 }
 
+// wipeLeftover wipes what a write of the file at path left behind. That may be a second name of the file itself.
+func wipeLeftover(leftover, path string) error {
+	left, leftErr := os.Stat(leftover)
+	if current, err := os.Stat(path); leftErr == nil && err == nil && os.SameFile(left, current) {
+		return os.Remove(leftover)
+	}
+	return wipe(leftover)
+}
+
 // wipe removes a file even if it cannot overwrite it, as on a full disk.
 func wipe(path string) error {
 	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-			_, _ = file.Write(make([]byte, info.Size()))
-			_, _ = file.Sync(), file.Close()
+			overwrite(file, info.Size())
+			_ = file.Close()
 		}
 	}
 	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
+}
+
+// overwrite puts zeros on the disk in place of a file's contents, as far as it can.
+func overwrite(file *os.File, size int64) {
+	zeros := make([]byte, min(size, 1<<20))
+	for ; size > 0; size -= int64(len(zeros)) {
+		if _, err := file.Write(zeros[:min(size, int64(len(zeros)))]); err != nil {
+			break
+		}
+	}
+	_ = file.Sync()
 }
 
 // hiddenPrefix starts the names of the files that serve the one at path.

@@ -58,6 +58,15 @@ func release(lock *flock.Flock) {
 // Updates out meanwhile. old is nil if there is no file. If change returns nil,
 // nothing is written.
 func Update(path string, perm fs.FileMode, change func(old []byte) ([]byte, error)) error {
+	return update(path, change, func(data []byte) error { return WriteAtomic(path, data, perm) })
+}
+
+// UpdateSecret is Update, with the writing done by WriteSecret.
+func UpdateSecret(path string, change func(old []byte) ([]byte, error)) error {
+	return update(path, change, func(data []byte) error { return WriteSecret(path, data) })
+}
+
+func update(path string, change func(old []byte) ([]byte, error), write func([]byte) error) error {
 	unlock, err := lockForUpdate(path)
 	if err != nil {
 		return err
@@ -71,7 +80,7 @@ func Update(path string, perm fs.FileMode, change func(old []byte) ([]byte, erro
 	if err != nil || data == nil {
 		return err
 	}
-	return WriteAtomic(path, data, perm)
+	return write(data)
 }
 
 // UpdateLarge is Update for a file too large to hold in memory. It writes content

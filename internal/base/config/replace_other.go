@@ -1,0 +1,17 @@
+//go:build !unix
+
+package config
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+)
+
+// holdEarlier keeps hold of the file at path, which is about to be replaced, and release
+// overwrites it. Windows cannot replace an open file, so it is held by a second name.
+func holdEarlier(path string) (release func()) {
+	earlier := filepath.Join(filepath.Dir(path), hiddenPrefix(path)+rand.Text()+unfinished)
+	_ = os.Link(path, earlier)
+	return func() { _ = wipeLeftover(earlier, path) }
+}
