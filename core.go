@@ -18,6 +18,7 @@ import (
 // core is what a Client shares with those made from it.
 type core struct {
 	cfg       Config
+	keepAlive time.Duration // with its default filled in
 	tracker   *directory.Tracker
 	tunnel    *tunnel.Socket // nil under rig.Hooks.NoTunnel
 	circuits  *client.Client
@@ -41,7 +42,7 @@ func startCore(cfg Config) (*core, error) {
 	if cfg.hooks.Clock == nil {
 		cfg.hooks.Clock = time.Now
 	}
-	c := &core{cfg: cfg}
+	c := &core{cfg: cfg, keepAlive: cmp.Or(cfg.KeepAlive, client.DefaultKeepAlive)}
 	c.userFiles.dir = c.statePath(usersFolder)
 	if err := c.openTracker(); err != nil {
 		return nil, err
@@ -50,7 +51,7 @@ func startCore(cfg Config) (*core, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.circuits = client.New(client.Config{Socket: socket, Routes: c.tunnel, Directory: c.tracker, Logger: cfg.Logger, KeepAlive: cfg.KeepAlive, OnChange: c.health.announce})
+	c.circuits = client.New(client.Config{Socket: socket, Routes: c.tunnel, Directory: c.tracker, Logger: cfg.Logger, KeepAlive: c.keepAlive, OnChange: c.health.announce})
 	if c.user, err = c.circuits.NewUser(c.statePath(entryFile)); err != nil {
 		c.circuits.Close()
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/transport/tunnel"
 )
 
 // The kinds of [Error]. Test for them with errors.Is.
@@ -24,8 +25,19 @@ var (
 	ErrPathLost = errors.New("the path was lost")
 	// ErrReset means that the destination reset the connection.
 	ErrReset = errors.New("the connection was reset")
+	// ErrVersion means that the network's relays or its consensus are of another version
+	// than this program. The older of the two must be upgraded.
+	ErrVersion = errors.New("the network is of another version")
 	// ErrClosed means that the Client or Conn was closed. It is net.ErrClosed.
 	ErrClosed = net.ErrClosed
+)
+
+// Causes that an [Error] or Status.Problem may wrap beside its kind.
+var (
+	// ErrProxy means that the proxy could not be reached, or gave no connection.
+	ErrProxy = tunnel.ErrProxy
+	// ErrCrowdedAddress means that the entry takes no more TLS tunnels from the client's address for now.
+	ErrCrowdedAddress = tunnel.ErrCrowded
 )
 
 // Error is a failure to open or keep a connection. It never holds an address.
@@ -50,7 +62,7 @@ func (e *Error) Unwrap() []error {
 
 // Retryable reports whether a later dial could succeed.
 func (e *Error) Retryable() bool {
-	return !errors.Is(e.Kind, ErrNotAllowed) && !errors.Is(e.Kind, ErrClosed)
+	return !errors.Is(e.Kind, ErrNotAllowed) && !errors.Is(e.Kind, ErrClosed) && !errors.Is(e.Kind, ErrVersion)
 }
 
 var (
@@ -85,6 +97,8 @@ func kindOf(code reason.Code) error {
 		return ErrNoPath
 	case reason.Reset:
 		return ErrReset
+	case reason.Version:
+		return ErrVersion
 	case reason.Closed:
 		return ErrClosed
 	default:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
@@ -43,7 +42,8 @@ func (p *proxy) configure(cfg Config, getenv func(string) string) error {
 	}
 	p.through, p.covers = tunnel.Through(via, cfg.Dial), func(string) bool { return true }
 	if cfg.Proxy == "" { // the environment's, which spares loopback addresses too
-		choose := (&httpproxy.Config{HTTPSProxy: via.Host, NoProxy: variable("NO_PROXY")}).ProxyFunc()
+		// That package only matches NO_PROXY here. It would take a proxy that it cannot parse for none.
+		choose := (&httpproxy.Config{HTTPSProxy: "proxy.invalid", NoProxy: variable("NO_PROXY")}).ProxyFunc()
 		p.covers = func(address string) bool {
 			chosen, err := choose(&url.URL{Scheme: "https", Host: address})
 			return chosen != nil || err != nil
@@ -77,8 +77,8 @@ func (p *proxy) note(err error) {
 func (p *proxy) explain(err error) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err == nil || p.problem == nil || errors.Is(err, tunnel.ErrProxy) {
+	if errors.Is(err, tunnel.ErrProxy) {
 		return err
 	}
-	return fmt.Errorf("%w; %w", err, p.problem)
+	return withCause(err, p.problem)
 }

@@ -19,6 +19,8 @@ func TestTheEnvironmentsProxyIsObeyed(t *testing.T) {
 		{"", "http_proxy=gate.test:80", "authority.test:9030", true, ""},
 		{"", "HTTPS_PROXY=gate.test", local, false, ""},
 		{"", "HTTPS_PROXY=gate.test no_proxy=.test,192.0.2.0/24", entry, false, ""},
+		{"", "HTTPS_PROXY=http://[fe80::1%25eth0]:3128", entry, true, ""},
+		{"", "HTTPS_PROXY=http://u:x@hidden/9@gate.test", entry, false, "percent-encode"},
 		{"direct", "HTTPS_PROXY=gate.test", entry, false, ""},
 		{" socks5://gate.test\r\n", "NO_PROXY=*", local, true, ""},
 		{"", "ALL_PROXY=socks4://u:hidden@gate.test", entry, false, `the scheme "socks4"`},

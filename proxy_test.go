@@ -105,9 +105,9 @@ func TestNothingGoesAroundAProxy(t *testing.T) {
 func TestAProxyThatFailsIsNamedAndNotPassedBy(t *testing.T) {
 	t.Parallel()
 	for want, address := range map[string]string{
-		"wants a user name and a password": testkit.Serve(t, httpProxy),
-		"the proxy cannot be reached":      testkit.UnusedAddress(),
-		"begin its URL with socks5://":     testkit.Serve(t, socksProxy),
+		"refused the user name and password": testkit.Serve(t, httpProxy),
+		"the proxy cannot be reached":        testkit.UnusedAddress(),
+		"begin its URL with socks5://":       testkit.Serve(t, socksProxy),
 	} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,8 @@ package lanternpost
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"os"
 
@@ -57,7 +59,10 @@ func (c *core) openSocket() (udp.Socket, error) {
 	if hooks.NoTunnel {
 		return socket, nil
 	}
-	config := tunnel.Config{Dial: c.proxy.dial, Proxied: c.proxy.covers, Changed: func() { c.health.update(func() {}) }}
+	config := tunnel.Config{
+		Dial: c.proxy.dial, Proxied: c.proxy.covers, KeepAlive: c.keepAlive,
+		Changed: c.health.announce, Moved: func() { c.circuits.NetworkChanged() },
+	}
 	if hooks.Socket == nil {
 		config.NAT64 = tunnel.FindNAT64
 	}
@@ -66,4 +71,19 @@ func (c *core) openSocket() (udp.Socket, error) {
 	}
 	c.tunnel = tunnel.Wrap(socket, config)
 	return c.tunnel, nil
+}
+
+// explain adds to a failure what the way to the entry knows of its cause.
+func (c *core) explain(err error) error {
+	if c.tunnel != nil {
+		err = withCause(err, c.tunnel.Problem())
+	}
+	return c.proxy.explain(err)
+}
+
+func withCause(err, cause error) error {
+	if err == nil || cause == nil || errors.Is(err, cause) {
+		return err
+	}
+	return fmt.Errorf("%w; %w", err, cause)
 }

@@ -13,6 +13,20 @@ import (
 // addressStagger is the head start that each of an entry's addresses has on the next (RFC 8305).
 const addressStagger = 250 * time.Millisecond
 
+// ErrCrowded means that the entry refused a tunnel because of its source address.
+var ErrCrowded = errors.New("the entry relay has too many TLS connections from this address, which many people share")
+
+// crowdedAlert is a TLS record with the fatal alert access_denied. It tells a client why it
+// is refused, and costs the entry no handshake.
+var crowdedAlert = []byte{21, 3, 3, 0, 2, 2, accessDenied}
+
+const accessDenied = 49
+
+func isCrowdedAlert(err error) bool {
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error" && alert.Err.Error() == tls.AlertError(accessDenied).Error()
+}
+
 // DialFunc opens a TCP connection.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -35,6 +49,9 @@ func connect(ctx context.Context, dial DialFunc, addr netip.AddrPort) (*tls.Conn
 	// See the package comment for why the certificate goes unchecked.
 	conn := tls.Client(raw, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
 	if err := conn.HandshakeContext(ctx); err != nil {
+		if isCrowdedAlert(err) {
+			err = ErrCrowded
+		}
 		return nil, errors.Join(err, raw.Close())
 	}
 	return conn, nil
@@ -71,6 +88,9 @@ func connectAny(ctx context.Context, dial DialFunc, addrs []netip.AddrPort) (*tl
 	}
 	dialling.Wait()
 	if len(opened) == 0 {
+		if errors.Is(errors.Join(errs...), ErrCrowded) {
+			return nil, ErrCrowded
+		}
 		return nil, errs[0]
 	}
 	return <-opened, nil

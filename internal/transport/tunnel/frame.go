@@ -15,11 +15,13 @@ import (
 	"time"
 )
 
-// A frame is a version byte, a two-byte length and one datagram.
+// A frame is a byte for its kind, a two-byte length and a body. A reader skips frames of kinds
+// that it does not know, up to lastKind, so that later versions can add some. Higher bytes are
+// refused, which ends a connection that speaks a text protocol.
 const (
-	version     = 1
-	headerBytes = 3
-	maxDatagram = 1500
+	kindDatagram, lastKind = 1, 15
+	headerBytes            = 3
+	maxDatagram            = 1500
 )
 
 const (
@@ -34,7 +36,7 @@ const (
 var errBadFrame = errors.New("tunnel: bad frame")
 
 func appendFrame(frames, datagram []byte) []byte {
-	frames = binary.BigEndian.AppendUint16(append(frames, version), uint16(len(datagram)))
+	frames = binary.BigEndian.AppendUint16(append(frames, kindDatagram), uint16(len(datagram)))
 	return append(frames, datagram...)
 }
 
@@ -44,20 +46,23 @@ func newFrameReader(r io.Reader) *bufio.Reader {
 
 // readFrame returns a datagram that is valid until r's next use.
 func readFrame(r *bufio.Reader) ([]byte, error) {
-	header, err := r.Peek(headerBytes)
-	if err != nil {
-		return nil, err
+	for {
+		header, err := r.Peek(headerBytes)
+		if err != nil {
+			return nil, err
+		}
+		kind, size := header[0], int(binary.BigEndian.Uint16(header[1:]))
+		if kind < kindDatagram || kind > lastKind || size == 0 || size > maxDatagram {
+			return nil, errBadFrame
+		}
+		frame, err := r.Peek(headerBytes + size)
+		if err != nil {
+			return nil, err
+		}
+		if _, err = r.Discard(len(frame)); kind == kindDatagram {
+			return frame[headerBytes:], err
+		}
 	}
-	size := int(binary.BigEndian.Uint16(header[1:]))
-	if header[0] != version || size == 0 || size > maxDatagram {
-		return nil, errBadFrame
-	}
-	frame, err := r.Peek(headerBytes + size)
-	if err != nil {
-		return nil, err
-	}
-	_, err = r.Discard(len(frame))
-	return frame[headerBytes:], err
 }
 
 func writeFrames(conn net.Conn, frames []byte) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -25,6 +26,7 @@ type peer struct {
 	// tunnel is open. It stays so for a while after the route has left it.
 	tunnel    *clientTunnel
 	stopDial  context.CancelFunc // nil unless one is being opened
+	crowded   bool               // the last one was refused with ErrCrowded
 	unsure    []byte             // the last datagram that may have gone nowhere
 	writtenAt time.Time
 }
@@ -52,6 +54,7 @@ func (p *peer) close() {
 	p.hangUp()
 	if p.stopDial != nil {
 		p.stopDial()
+		p.stopDial = nil
 	}
 }
 
@@ -63,14 +66,16 @@ func (s *Socket) dial(p *peer, now time.Time) {
 	// An attempt from before a change of network must not hold up the next for long.
 	ctx, cancel := context.WithTimeout(s.ctx, min(4*p.dials.pause, handshakeTimeout))
 	p.stopDial = cancel
-	addrs := slices.Clone(p.addrs)
+	addrs, visit := slices.Clone(p.addrs), s.visit
 	s.workers.Go(func() {
 		conn, err := connectAny(ctx, s.config.Dial, addrs)
 		cancel()
 		s.mu.Lock()
-		p.stopDial = nil
+		if visit == s.visit {
+			p.stopDial, p.crowded = nil, errors.Is(err, ErrCrowded)
+		}
 		if err == nil {
-			s.adopt(p, conn)
+			s.adopt(p, conn, visit)
 		}
 		s.mu.Unlock()
 		s.config.Changed()
@@ -78,15 +83,15 @@ func (s *Socket) dial(p *peer, now time.Time) {
 }
 
 // adopt needs mu.
-func (s *Socket) adopt(p *peer, conn *tls.Conn) {
-	if s.peers[p.name] != p || !p.opened(time.Now()) {
+func (s *Socket) adopt(p *peer, conn *tls.Conn, visit *visit) {
+	if visit != s.visit || s.peers[p.name] != p || !p.opened(time.Now()) {
 		_ = conn.NetConn().Close()
 		return
 	}
 	p.hangUp()
 	ctx, cancel := context.WithCancel(s.ctx)
 	t := &clientTunnel{outgoing: make(chan []byte, queueLength), cancel: cancel}
-	p.tunnel, s.udpFails = t, s.udpFails || !p.trial.running
+	p.tunnel, s.visit.udpFails = t, s.visit.udpFails || !p.trial.running
 	if len(p.unsure) > 0 {
 		t.queue(p.unsure)
 		p.unsure = nil

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"golang.org/x/net/proxy"
@@ -22,42 +23,75 @@ var ErrProxy = errors.New("the proxy")
 
 var proxyPorts = map[string]string{"http": "80", "https": "443", "socks5": "1080", "socks5h": "1080"}
 
-// ParseProxy reads a proxy's URL. One without a scheme is HTTP, as in curl.
+var schemePrefix = regexp.MustCompile(`^[a-zA-Z0-9]+://`)
+
+const encodeAdvice = "in a user name or password, percent-encode / as %2F, ? as %3F, # as %23 and % as %25"
+
+// ParseProxy reads a proxy's URL. One without a scheme is HTTP, as in curl. It refuses any in
+// which part of a password could pass for the host.
 func ParseProxy(text string) (*url.URL, error) {
 	text = strings.TrimSpace(text)
-	if !strings.Contains(text, "://") {
+	if !schemePrefix.MatchString(text) {
 		text = "http://" + text
 	}
-	u, err := url.Parse(text)
-	if err != nil || u.Hostname() == "" {
-		return nil, fmt.Errorf(`%w is not a URL like "http://proxy.example:3128" or "socks5://127.0.0.1:1080"`, ErrProxy)
+	scheme, rest, _ := strings.Cut(text, "://")
+	at := strings.LastIndex(rest, "@")
+	account, host := rest[:max(at, 0)], strings.TrimSuffix(rest[at+1:], "/")
+	u, err := url.Parse(scheme + "://" + host)
+	if err != nil || u.Hostname() == "" || strings.ContainsAny(host, "/?#") {
+		return nil, fmt.Errorf(`%w is not a URL like "http://user:password@proxy.example:3128" or "socks5://127.0.0.1:1080"; %s`, ErrProxy, encodeAdvice)
 	}
 	if proxyPorts[u.Scheme] == "" {
 		return nil, fmt.Errorf("%w has the scheme %q, and only http, https, socks5 and socks5h are known", ErrProxy, u.Scheme)
 	}
 	u.Host = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), proxyPorts[u.Scheme]))
+	if account == "" {
+		return u, nil
+	}
+	rawName, rawPassword, _ := strings.Cut(account, ":")
+	name, nameErr := url.PathUnescape(rawName)
+	password, passwordErr := url.PathUnescape(rawPassword)
+	if nameErr != nil || passwordErr != nil || strings.ContainsAny(account, "/?#") {
+		return nil, fmt.Errorf("%w has a URL that can be read in two ways; %s", ErrProxy, encodeAdvice)
+	}
+	u.User = url.UserPassword(name, password)
 	return u, nil
 }
 
 // Through returns a DialFunc that goes through a proxy, which it reaches with dial.
 // The proxy resolves names.
 func Through(via *url.URL, dial DialFunc) DialFunc {
-	return func(ctx context.Context, _, address string) (net.Conn, error) {
-		conn, err := dial(ctx, "tcp", via.Host)
-		if err != nil {
-			return nil, fmt.Errorf("%w cannot be reached: %w", ErrProxy, withoutAddresses(err))
+	logins := newLogins()
+	return func(ctx context.Context, _, address string) (through net.Conn, err error) {
+		if via.User == nil {
+			return openThrough(ctx, via, dial, address)
 		}
-		interrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
-		through, err := askProxy(ctx, conn, via, address)
-		if !interrupt() {
-			err = ctx.Err()
-		}
-		if err != nil {
-			_ = conn.Close()
-			return nil, fmt.Errorf("%w gave no connection: %w", ErrProxy, withoutAddresses(err))
-		}
+		err = logins.try(ctx, func() (err error) {
+			through, err = openThrough(ctx, via, dial, address)
+			return err
+		})
+		return through, err
+	}
+}
+
+func openThrough(ctx context.Context, via *url.URL, dial DialFunc, address string) (net.Conn, error) {
+	conn, err := dial(ctx, "tcp", via.Host)
+	if err != nil {
+		return nil, fmt.Errorf("%w cannot be reached: %w", ErrProxy, withoutAddresses(err))
+	}
+	interrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	through, err := askProxy(ctx, conn, via, address)
+	if !interrupt() {
+		err = ctx.Err()
+	}
+	if err == nil {
 		return through, nil
 	}
+	_ = conn.Close()
+	if !errors.Is(err, ErrProxy) {
+		err = fmt.Errorf("%w gave no connection: %w", ErrProxy, withoutAddresses(err))
+	}
+	return nil, err
 }
 
 func withoutAddresses(err error) error {
@@ -79,7 +113,10 @@ func askProxy(ctx context.Context, conn net.Conn, via *url.URL, address string) 
 	switch via.Scheme {
 	case "https":
 		secure := tls.Client(conn, &tls.Config{ServerName: via.Hostname()})
-		return secure, cmp.Or(secure.HandshakeContext(ctx), httpConnect(secure, via.User, address))
+		if err := secure.HandshakeContext(ctx); err != nil {
+			return nil, err
+		}
+		return secure, httpConnect(secure, via.User, address)
 	case "http":
 		return conn, httpConnect(conn, via.User, address)
 	}
@@ -87,7 +124,18 @@ func askProxy(ctx context.Context, conn net.Conn, via *url.URL, address string) 
 	if err != nil {
 		return nil, err
 	}
-	return socks.Dial("tcp", address)
+	through, err := socks.Dial("tcp", address)
+	if err != nil && strings.Contains(err.Error(), "authentication") { // the package has no values for these errors
+		return nil, loginError(via.User)
+	}
+	return through, err
+}
+
+func loginError(user *url.Userinfo) error {
+	if user == nil {
+		return fmt.Errorf("%w wants a user name and a password; put them in its URL", ErrProxy)
+	}
+	return errLoginRefused
 }
 
 // httpConnect reads no further than the answer's head, since the client speaks first after it.
@@ -101,14 +149,21 @@ func httpConnect(conn net.Conn, user *url.Userinfo, address string) error {
 	if err := request.Write(conn); err != nil {
 		return err
 	}
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxHead)), request) //nolint:bodyclose // the body is the tunnel
-	switch {
-	case err != nil:
-		return errors.New("its answer is not HTTP; if it is a SOCKS proxy, begin its URL with socks5://")
-	case response.StatusCode == http.StatusProxyAuthRequired:
-		return errors.New("it wants a user name and a password; put them in its URL")
-	case response.StatusCode/100 != 2:
-		return fmt.Errorf("HTTP status %d; many proxies allow only entries on port 443", response.StatusCode)
+	for answers := bufio.NewReader(io.LimitReader(conn, maxHead)); ; {
+		response, err := http.ReadResponse(answers, request) //nolint:bodyclose // the body is the tunnel
+		switch {
+		case err != nil:
+			return errors.New("its answer is not HTTP; if it is a SOCKS proxy, begin its URL with socks5://")
+		case response.StatusCode/100 == 1: // the final answer follows (RFC 9110, section 15.2)
+			continue
+		case response.StatusCode == http.StatusProxyAuthRequired:
+			if ways := strings.Join(response.Header.Values("Proxy-Authenticate"), ","); ways != "" && !strings.Contains(strings.ToLower(ways), "basic") {
+				return fmt.Errorf("%w; it does not offer basic authentication, the only kind that this program has", loginError(user))
+			}
+			return loginError(user)
+		case response.StatusCode/100 != 2:
+			return fmt.Errorf("HTTP status %d; many proxies allow only entries on port 443", response.StatusCode)
+		}
+		return nil
 	}
-	return nil
 }

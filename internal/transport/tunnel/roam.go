@@ -13,23 +13,24 @@ import (
 const (
 	// sourceLife is how long the host's own address is taken to hold.
 	sourceLife = 100 * time.Millisecond
-	// After a pause this long the device may have slept, and woken on a network that gives it the same address.
-	portLife = time.Minute
+	// After a pause this long, beyond the keep-alive, the device may have slept and woken on a
+	// network that gives it the same address.
+	sleepPause = 30 * time.Second
 )
 
-// roamingSocket takes a new port on each network. Most NATs keep a port's number, which
-// would tell an observer of two networks that one client had been on both.
-type roamingSocket struct {
-	listen   func() (udp.Socket, error)
-	sourceTo func(netip.AddrPort) netip.Addr
+// networkWatch notices that the device may be on another network, without being told.
+type networkWatch struct {
+	sourceTo     func(netip.AddrPort) netip.Addr
+	longestPause time.Duration
 
-	mu        sync.Mutex
-	socket    udp.Socket
-	deadline  time.Time
-	closed    bool
-	witness   netip.AddrPort // a destination, by whose route the network is known
-	source    netip.Addr
-	checkedAt time.Time // by the wall clock, which runs while a device sleeps
+	witnesses [2]witness // for IPv4 and IPv6
+	checkedAt time.Time  // by the wall clock, which runs while a device sleeps
+}
+
+// witness is a destination, and the host's own address on the route to it.
+type witness struct {
+	to     netip.AddrPort
+	source netip.Addr
 }
 
 // sourceTo asks the system which of its addresses leads to a host, if any. It sends nothing.
@@ -42,6 +43,42 @@ func sourceTo(to netip.AddrPort) netip.Addr {
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
 }
 
+// watch is told of each address that is used, and keeps the first of each family.
+func (w *networkWatch) watch(to netip.AddrPort) {
+	family := &w.witnesses[0]
+	if to.Addr().Is6() {
+		family = &w.witnesses[1]
+	}
+	if !family.to.IsValid() {
+		*family = witness{to, w.sourceTo(to)}
+	}
+}
+
+// changed reports whether the network may have changed since the last call.
+func (w *networkWatch) changed(now time.Time) (changed bool) {
+	now = now.Round(0)
+	pause := now.Sub(w.checkedAt).Abs()
+	if pause < sourceLife {
+		return false
+	}
+	w.checkedAt = now
+	for _, witness := range w.witnesses {
+		changed = changed || witness.to.IsValid() && (pause > w.longestPause || w.sourceTo(witness.to) != witness.source)
+	}
+	return changed
+}
+
+// roamingSocket can move to a new port. Most NATs keep a port's number, which would tell
+// an observer of two networks that one client had been on both.
+type roamingSocket struct {
+	listen func() (udp.Socket, error)
+
+	mu       sync.Mutex
+	socket   udp.Socket
+	deadline time.Time
+	closed   bool
+}
+
 func (r *roamingSocket) current() udp.Socket {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -49,39 +86,12 @@ func (r *roamingSocket) current() udp.Socket {
 }
 
 // Write implements udp.Socket.
-func (r *roamingSocket) Write(batch []udp.Datagram) {
-	if len(batch) > 0 {
-		r.follow(batch[0].Addr, time.Now().Round(0))
-		r.current().Write(batch)
-	}
-}
+func (r *roamingSocket) Write(batch []udp.Datagram) { r.current().Write(batch) }
 
-// follow takes a new port if the network may have changed since the last datagram.
-func (r *roamingSocket) follow(to netip.AddrPort, now time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	age := now.Sub(r.checkedAt).Abs()
-	if age < sourceLife {
-		return
-	}
-	if r.witness.IsValid() && (age > portLife || r.sourceTo(r.witness) != r.source) {
-		r.changePort()
-	}
-	if !r.source.IsValid() {
-		r.witness, r.source = to, r.sourceTo(to)
-	}
-	r.checkedAt = now
-}
-
-// leave is told that the network has changed.
-func (r *roamingSocket) leave() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.checkedAt = time.Time{}
-}
-
-// changePort keeps the old one if there is no other to be had. It needs mu.
+// changePort keeps the old one if there is no other to be had.
 func (r *roamingSocket) changePort() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.closed {
 		return
 	}
@@ -91,7 +101,7 @@ func (r *roamingSocket) changePort() {
 	}
 	_ = fresh.SetReadDeadline(r.deadline) // fails only once closed
 	_ = r.socket.Close()                  // which sends Read on to the new one
-	r.socket, r.source = fresh, netip.Addr{}
+	r.socket = fresh
 }
 
 // Read implements udp.Socket.

@@ -17,10 +17,10 @@ func TestNoTwoNetworksSeeOnePort(t *testing.T) {
 		defer entry.Close()
 		go echoDatagrams(entry)
 		listen := func() (udp.Socket, error) { return wire.Listen(wire.NewAddr()), nil }
-		s := Wrap(must(listen()), Config{Listen: listen, Changed: func() {}})
+		s := Wrap(must(listen()), Config{Listen: listen, KeepAlive: 25 * time.Second, Changed: func() {}})
 		defer s.Close()
 		source := netip.MustParseAddr("192.168.1.5")
-		s.roaming.sourceTo = func(netip.AddrPort) netip.Addr { return source }
+		s.network.sourceTo = func(netip.AddrPort) netip.Addr { return source }
 		echoes := make(chan struct{})
 		go func() {
 			batch := []udp.Datagram{{Data: make([]byte, maxDatagram)}}

@@ -14,6 +14,9 @@ const (
 	// While TLS is in use, a few datagrams are copied to UDP now and then. An answer
 	// within probeLife shows that UDP works both ways.
 	probeCopies, probeLife = 3, 3 * time.Second
+	// A router can lose one port while others work. So once UDP has been in doubt for portSilence,
+	// the client tries a new port, and again after pauses that grow to longestPortPause.
+	portSilence, longestPortPause = 5 * time.Second, 30 * time.Second
 
 	// A route stays on TLS for a while before it probes. The stay grows each time that UDP soon fails again.
 	stayAfterSilence, stayAfterTrial, longestStay = time.Second, 30 * time.Second, 10 * time.Minute
@@ -39,6 +42,9 @@ type route struct {
 	silence    time.Duration
 	reportedAt time.Time
 	heardSince bool // a datagram has come from udp since that report
+
+	doubtedAt time.Time // since when UDP has not worked, or zero
+	ports     backoff
 
 	dials    backoff
 	stay     time.Duration
@@ -73,6 +79,9 @@ func (r *route) silent(now time.Time, least time.Duration) bool {
 func (r *route) report(now time.Time, report Report) (wantsTunnel bool) {
 	if report.Silence == 0 {
 		r.workedAt = now
+		if !r.tunnelled {
+			r.doubtedAt, r.ports = time.Time{}, backoff{}
+		}
 		if now.Sub(r.switchedAt) > tunnelSilence {
 			r.dials = backoff{}
 		}
@@ -92,6 +101,14 @@ func (r *route) report(now time.Time, report Report) (wantsTunnel bool) {
 
 // mayDial limits how often tunnels are opened while none works.
 func (r *route) mayDial(now time.Time) bool { return r.dials.try(now, time.Second, 8*time.Second) }
+
+// wantsNewPort is asked while UDP is in doubt. udpAt is when it last worked for any entry.
+func (r *route) wantsNewPort(now, udpAt time.Time) bool {
+	if r.doubtedAt.IsZero() {
+		r.doubtedAt = now
+	}
+	return min(now.Sub(r.doubtedAt), now.Sub(udpAt)) >= portSilence && r.ports.try(now, 2*portSilence, longestPortPause)
+}
 
 // opened is told of a new tunnel, and reports whether the route now uses it.
 func (r *route) opened(now time.Time) bool {

@@ -20,8 +20,8 @@ import (
 	"lanternpost/internal/transport/pace"
 )
 
-// maxPerSource bounds the tunnels from one IPv4 address or IPv6 /64. It allows
-// for an office behind one address.
+// maxPerSource is how many tunnels one IPv4 address or IPv6 /64 may always have. A crowd
+// behind a carrier's NAT may have more, while half of the server's places stay free for others.
 const maxPerSource = 64
 
 // The relay sees every tunnel come from its own host, so the Hellos of one IPv4 address or IPv6 /48
@@ -36,9 +36,9 @@ type Server struct {
 	// Max bounds the open tunnels. Each takes two descriptors.
 	Max int
 
-	started          time.Time
-	seats            accept.Seats
-	refused, in, out atomic.Uint64
+	started                   time.Time
+	seats                     accept.Seats
+	refused, crowded, in, out atomic.Uint64
 
 	mu       sync.Mutex
 	bySource map[netip.Prefix]int // open tunnels
@@ -48,15 +48,16 @@ type Server struct {
 
 // Stats counts a Server's tunnels.
 type Stats struct {
-	Open         int    `json:"open"`
-	Refused      uint64 `json:"refused"`
-	DatagramsIn  uint64 `json:"datagrams_in"`
-	DatagramsOut uint64 `json:"datagrams_out"`
+	Open           int    `json:"open"`
+	Refused        uint64 `json:"refused"`
+	RefusedCrowded uint64 `json:"refused_crowded"` // because their address had too many; not among Refused
+	DatagramsIn    uint64 `json:"datagrams_in"`
+	DatagramsOut   uint64 `json:"datagrams_out"`
 }
 
 // Stats may be called at any time.
 func (s *Server) Stats() Stats {
-	return Stats{Open: s.seats.Taken(), Refused: s.refused.Load(), DatagramsIn: s.in.Load(), DatagramsOut: s.out.Load()}
+	return Stats{Open: s.seats.Taken(), Refused: s.refused.Load(), RefusedCrowded: s.crowded.Load(), DatagramsIn: s.in.Load(), DatagramsOut: s.out.Load()}
 }
 
 // Serve bridges tunnels until ctx ends, and then closes them and the listener.
@@ -71,7 +72,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	return s.seats.Serve(ctx, listener, func(conn net.Conn) {
 		from := accept.Source(conn)
 		if !s.admit(from) {
-			s.refused.Add(1)
+			s.crowded.Add(1)
+			_, _ = conn.Write(crowdedAlert) // it fits any socket's buffer
 			return
 		}
 		defer s.release(from)
@@ -83,7 +85,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) admit(from netip.Prefix) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.bySource[from] >= maxPerSource {
+	if s.bySource[from] >= maxPerSource && s.seats.Taken() > s.Max/2 {
 		return false
 	}
 	s.bySource[from]++

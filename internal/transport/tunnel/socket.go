@@ -21,8 +21,13 @@ type Config struct {
 	NAT64 func(context.Context) netip.Prefix
 	// Listen, if set, opens a socket to replace the inner one, so that each network sees another port.
 	Listen func() (udp.Socket, error)
-	// Changed is called after Tunnelled may have changed.
+	// KeepAlive is the longest that an open link stays quiet.
+	KeepAlive time.Duration
+	// Changed is called after Tunnelled or Problem may have changed.
 	Changed func()
+	// Moved, if set, is called after the socket has changed its port or its routes unasked.
+	// Entries go on sending the old way until their links next speak.
+	Moved func()
 }
 
 // Socket is a client's udp.Socket. It reaches each entry by UDP at whichever of its
@@ -40,22 +45,30 @@ type Socket struct {
 	mu       sync.Mutex
 	peers    map[netip.AddrPort]*peer // by name
 	byAddr   map[netip.AddrPort]*peer
-	nat64    netip.Prefix
-	lookups  backoff
-	udpFails bool // it did for the last entry, so the next gets a tunnel at once
+	visit    *visit
+	network  *networkWatch // nil without Config.Listen
 	swept    time.Time
 	deadline time.Time // the caller's
 	woken    bool      // the inner deadline is in the past, to make Read look at received
+}
+
+// visit is what the socket has learned during its stay on one network, beside each peer's route.
+type visit struct {
+	nat64    netip.Prefix
+	lookups  backoff
+	udpFails bool      // it did for the last entry, so the next gets a tunnel at once
+	udpAt    time.Time // when UDP last worked for any entry, or the port was new
 }
 
 // Wrap returns a Socket that owns inner.
 func Wrap(inner udp.Socket, config Config) *Socket {
 	s := &Socket{
 		Socket: inner, config: config, received: make(chan udp.Datagram, queueLength),
-		peers: map[netip.AddrPort]*peer{}, byAddr: map[netip.AddrPort]*peer{},
+		peers: map[netip.AddrPort]*peer{}, byAddr: map[netip.AddrPort]*peer{}, visit: new(visit),
 	}
 	if config.Listen != nil {
-		s.roaming = &roamingSocket{socket: inner, listen: config.Listen, sourceTo: sourceTo}
+		s.roaming = &roamingSocket{socket: inner, listen: config.Listen}
+		s.network = &networkWatch{sourceTo: sourceTo, longestPause: config.KeepAlive + sleepPause}
 		s.Socket = s.roaming
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -66,7 +79,7 @@ func Wrap(inner udp.Socket, config Config) *Socket {
 func (s *Socket) peer(name netip.AddrPort, now time.Time) *peer {
 	p := s.peers[name]
 	if p == nil {
-		p = &peer{name: name, route: route{udp: name, tunnelled: s.udpFails}, writtenAt: now}
+		p = &peer{name: name, route: route{udp: name, tunnelled: s.visit.udpFails}, writtenAt: now}
 		s.peers[name] = p
 		s.index(p)
 	}
@@ -82,10 +95,13 @@ func (s *Socket) index(p *peer) {
 	}
 	p.proxied = slices.ContainsFunc(p.addrs, s.proxied)
 	p.tunnelled = p.tunnelled || p.proxied
-	if !p.proxied && s.nat64.IsValid() && translatable(p.name.Addr()) {
-		p.addrs = append(p.addrs, netip.AddrPortFrom(embed(s.nat64, p.name.Addr()), p.name.Port()))
+	if !p.proxied && s.visit.nat64.IsValid() && translatable(p.name.Addr()) {
+		p.addrs = append(p.addrs, netip.AddrPortFrom(embed(s.visit.nat64, p.name.Addr()), p.name.Port()))
 	}
 	for _, addr := range p.addrs {
+		if s.network != nil {
+			s.network.watch(addr)
+		}
 		if addr == p.name || s.byAddr[addr] == nil { // one entry cannot take another's datagrams
 			s.byAddr[addr] = p
 		}
@@ -107,6 +123,7 @@ func (s *Socket) unindex(p *peer) {
 func (s *Socket) Introduce(addr, addr6 netip.AddrPort) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.followNetwork(time.Now())
 	p := s.peer(addr, time.Now())
 	p.addr6 = addr6
 	s.index(p)
@@ -118,7 +135,11 @@ func (s *Socket) Report(addr netip.AddrPort, report Report) (route int) {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.followNetwork(now)
 	p := s.peer(addr, now)
+	if report.Silence == 0 && !p.tunnelled {
+		s.visit.udpAt, p.crowded = now, false
+	}
 	if p.report(now, report) {
 		s.dial(p, now)
 	}
@@ -134,16 +155,20 @@ func (s *Socket) Report(addr netip.AddrPort, report Report) (route int) {
 // findNAT64 needs mu.
 func (s *Socket) findNAT64(now time.Time) {
 	const lookupTimeout = 2 * time.Second
-	if s.config.NAT64 == nil || s.ctx.Err() != nil || !s.lookups.try(now, 2*lookupTimeout, 30*time.Second) {
+	if s.config.NAT64 == nil || s.ctx.Err() != nil || !s.visit.lookups.try(now, 2*lookupTimeout, 30*time.Second) {
 		return
 	}
+	if s.network != nil { // so that a move before the answer is noticed
+		s.network.watch(netip.AddrPortFrom(wellKnownPrefix.Addr(), 1))
+	}
+	asked := s.visit
 	s.workers.Go(func() {
 		ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
 		defer cancel()
 		prefix := s.config.NAT64(ctx)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.nat64 = prefix
+		asked.nat64 = prefix
 		for _, p := range s.peers {
 			s.index(p)
 		}
@@ -155,6 +180,7 @@ func (s *Socket) Write(batch []udp.Datagram) {
 	now := time.Now()
 	s.direct = s.direct[:0]
 	s.mu.Lock()
+	s.followNetwork(now)
 	s.sweep(now)
 	for _, d := range batch {
 		s.send(s.peer(d.Addr, now), d.Data, d.Train, now)
@@ -171,6 +197,9 @@ func (s *Socket) send(p *peer, data []byte, train bool, now time.Time) {
 	copies := p.copies(now, p.tunnel == nil)
 	if copies {
 		p.unsure = append(p.unsure[:0], data...)
+		if s.roaming != nil && !p.proxied && p.wantsNewPort(now, s.visit.udpAt) {
+			s.changePort(now)
+		}
 	}
 	if p.tunnelled && p.tunnel != nil {
 		p.tunnel.queue(data)
@@ -248,7 +277,7 @@ func (s *Socket) nameSenders(batch []udp.Datagram) (kept int, leftTLS bool) {
 			p.heard(now, d.Addr)
 			d.Addr, d.Local = p.name, netip.Addr{}
 			if wasTunnelled && !p.tunnelled {
-				leftTLS, s.udpFails = true, false
+				leftTLS, s.visit.udpFails = true, false
 			}
 		}
 		batch[i] = batch[kept]
@@ -295,30 +324,26 @@ func (s *Socket) SetReadDeadline(deadline time.Time) error {
 // Tunnelled reports whether any entry is being reached over TLS. One that links
 // have left does not count.
 func (s *Socket) Tunnelled() bool {
-	const inUse = time.Minute // longer than between a link's keep-alives
+	return s.anyInUse(func(p *peer) bool { return p.tunnelled && p.tunnel != nil })
+}
+
+// Problem returns ErrCrowded while that keeps the client from an entry, and otherwise nil.
+func (s *Socket) Problem() error {
+	if s.anyInUse(func(p *peer) bool { return p.crowded }) {
+		return ErrCrowded
+	}
+	return nil
+}
+
+func (s *Socket) anyInUse(matches func(*peer) bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range s.peers {
-		if p.tunnelled && p.tunnel != nil && time.Since(p.writtenAt) < inUse {
+		if matches(p) && time.Since(p.writtenAt) < s.config.KeepAlive+sleepPause {
 			return true
 		}
 	}
 	return false
-}
-
-// Reset forgets what was learned of the network, as suits a new one. Where TLS was in
-// use, UDP and a new tunnel are tried together.
-func (s *Socket) Reset() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.lookups = backoff{}
-	if s.roaming != nil {
-		s.roaming.leave()
-	}
-	for _, p := range s.peers {
-		p.close()
-		p.route = route{udp: p.udp, tunnelled: p.tunnelled, switches: p.switches + 1}
-	}
 }
 
 // Close closes the tunnels and the inner socket.

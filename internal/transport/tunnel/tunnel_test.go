@@ -110,15 +110,18 @@ func TestUDPFromAroundAProxyIsNotRead(t *testing.T) {
 
 func FuzzFrames(f *testing.F) {
 	f.Add(appendFrame(appendFrame(nil, []byte("one")), make([]byte, maxDatagram)))
-	f.Add([]byte{version, 0xff, 0xff, 1})
+	f.Add([]byte{kindDatagram, 0xff, 0xff, 1})
+	f.Add(appendFrame([]byte{lastKind, 0, 1, 'x'}, []byte("one")))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		var again []byte
-		frames := newFrameReader(bytes.NewReader(input))
+		frames, rest := newFrameReader(bytes.NewReader(input)), input
 		for datagram, err := readFrame(frames); err == nil; datagram, err = readFrame(frames) {
-			again = appendFrame(again, datagram)
-		}
-		if !bytes.HasPrefix(input, again) {
-			t.Errorf("%x was read as %x", input, again)
+			for rest[0] != kindDatagram {
+				rest = rest[headerBytes+int(rest[1])<<8+int(rest[2]):]
+			}
+			var found bool
+			if rest, found = bytes.CutPrefix(rest, appendFrame(nil, datagram)); !found {
+				t.Fatalf("%x was read from %x", datagram, input)
+			}
 		}
 	})
 }
