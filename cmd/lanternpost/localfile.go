@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,7 +10,10 @@ import (
 
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
 )
+
+var errFileChanged = errors.New("changed while it was being sent")
 
 // localFile is a file to send. Reading fails once it has changed, so that neither
 // a mix of two versions nor the start of a growing file is ever called saved.
@@ -24,7 +28,7 @@ func (f localFile) name() string { return filepath.Base(f.Name()) }
 func (f localFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
 	if now, statErr := f.Stat(); statErr == nil && (now.Size() != f.info.Size() || !now.ModTime().Equal(f.info.ModTime())) {
-		return 0, fmt.Errorf("%s changed while it was being sent", inert.Line(f.name()))
+		return 0, fmt.Errorf("%s %w", inert.Line(f.name()), errFileChanged)
 	}
 	return n, err
 }
@@ -54,6 +58,8 @@ func openFile(path string) (localFile, error) {
 		return localFile{}, err
 	} else if !info.Mode().IsRegular() {
 		return localFile{}, fmt.Errorf("%s is not an ordinary file", path)
+	} else if len(filepath.Base(path)) > message.MaxNameSize {
+		return localFile{}, fmt.Errorf("the name of %s is longer than %d bytes: give it a shorter one", path, message.MaxNameSize)
 	}
 	file, err := os.Open(path)
 	return localFile{file, info}, err

@@ -37,12 +37,12 @@ func main() {
 		os.Args = append(os.Args, "--help")
 	}
 	var cli commands
-	parsed := kong.Parse(&cli,
+	parsed := kong.Parse(&cli, append(exactArguments,
 		kong.Name("lanternpost"),
 		kong.Description("An anonymity relay network for secure messaging."),
 		kong.Vars{"version": version()},
 		kong.ShortUsageOnError(),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))...)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // so that a second signal ends the process at once

@@ -23,7 +23,7 @@ type sendCommand struct {
 	File  []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
 	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
 	Wait  bool     `help:"Then wait for a reply."`
-	Text  *string  `arg:"" optional:"" help:"The message, or - to read it from standard input (the default without --file)."`
+	Text  *string  `arg:"" optional:"" type:"bytes" help:"The message, or - to read it from standard input (the default without --file)."`
 }
 
 func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
@@ -54,15 +54,23 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 	s := source{client, file, c.Timeout}
 	err = s.send(ctx, text, files)
-	if started && isWrongAddress(err) && file.Reload() == nil && file.Unused() {
-		// Nothing reached any inbox, and the file would only refuse the right address.
-		_, eraseErr := conversation.Erase(c.Conversation)
-		err = errors.Join(err, eraseErr)
+	if started && isWrongAddress(err) && !file.Answered() {
+		return c.wrongAddress(s.advise(ctx, err, sendAgain), file)
 	}
 	if err != nil || !c.Wait {
-		return advise(ctx, err, client, sendAgain)
+		return s.advise(ctx, err, sendAgain)
 	}
-	return advise(ctx, s.showReplies(ctx, file.State, true, ""), client, "All was saved. "+checkAgain)
+	return s.advise(ctx, s.showReplies(ctx, file.State, true, ""), "Come back with `lanternpost replies`; all that you sent was saved")
+}
+
+// wrongAddress erases a new conversation, which would only refuse the right address. But one
+// exit's word proves nothing, so the file stays if a copy of the message may have reached the inbox.
+func (c *sendCommand) wrongAddress(cause error, file *conversation.File) error {
+	if erased, err := file.EraseIfUnused(); erased || err != nil {
+		return errors.Join(cause, err)
+	}
+	return fmt.Errorf("%w. The message may have arrived all the same, so %s is kept. If the address is right, run the same command again. "+
+		"If its key is wrong, run `lanternpost forget --keep-entry` first", cause, c.Conversation)
 }
 
 // openOrPrepare returns the conversation, or if there is none yet, the key for a new one.
@@ -78,11 +86,11 @@ func (c *sendCommand) openOrPrepare(ctx context.Context) (file *conversation.Fil
 	case missing && c.To != "" && !c.Moved:
 	case err != nil:
 		return nil, nil, err
-	case c.Moved:
+	case c.Moved, address.Key == file.State.Inbox.Key && !file.Answered(): // a mistyped host is put right
 		if err := file.Update(func(c *conversation.Conversation) { c.State.Inbox, c.State.Former = address, "" }); err != nil {
 			return nil, nil, err
 		}
-	case c.To != "" && address != file.State.Inbox:
+	case c.To != "" && !file.Knows(address):
 		return nil, nil, fmt.Errorf("%s is a conversation with another inbox, %s. To go on with it, leave out --to. "+
 			"To start another, name a new file with --conversation. If the same newsroom has published a new address, add --moved", c.Conversation, file.State.Inbox)
 	}

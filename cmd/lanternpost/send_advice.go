@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"strings"
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
 )
 
 func isWrongAddress(err error) bool {
@@ -15,10 +18,10 @@ func isWrongAddress(err error) bool {
 }
 
 // plainWords rewords the library's errors for someone who is no programmer.
-var plainWords = strings.NewReplacer("lanternpost: ", "", context.DeadlineExceeded.Error(), "no answer in time", context.Canceled.Error(), "gave up")
+var plainWords = strings.NewReplacer("lanternpost: ", "", context.DeadlineExceeded.Error(), "no answer in time", context.Canceled.Error(), "gave up", "\n", "; ")
 
-// advise adds to a source's error what to do about it. again is the advice when a retry may help.
-func advise(ctx context.Context, err error, client *lanternpost.Client, again string) error {
+// advise adds to a source's error what to do about it. again says how to carry on, for when that may help.
+func (s source) advise(ctx context.Context, err error, again string) error {
 	switch {
 	case err == nil:
 		return nil
@@ -26,18 +29,52 @@ func advise(ctx context.Context, err error, client *lanternpost.Client, again st
 		return errors.New("interrupted. " + again)
 	case errors.Is(err, conversation.ErrGone), errors.Is(err, lanternpost.ErrBanned):
 		return err
-	case errors.Is(err, lanternpost.ErrInboxLost):
-		return fmt.Errorf("%w. Texts and files that were shown as saved may be gone: send them again in a new conversation, "+
-			"with --to and a new --conversation file", err)
-	case errors.Is(err, lanternpost.ErrStreamExpired):
-		return fmt.Errorf("%w. Start a new conversation, with --to and a new --conversation file", err)
-	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
-		return fmt.Errorf("%w. Send less, or try again once the newsroom has made room", err)
-	case isWrongAddress(err):
-		return fmt.Errorf("%s. Check the inbox's address", plainWords.Replace(err.Error()))
 	}
-	if trouble := client.Status().Problem; trouble != nil && !errors.Is(err, trouble) {
+	trouble := s.client.Status().Problem
+	if trouble != nil && !errors.Is(err, trouble) && !strings.Contains(err.Error(), plainWords.Replace(trouble.Error())) && !isLocal(err) {
 		err = fmt.Errorf("%w (network: %w)", err, trouble)
 	}
-	return fmt.Errorf("%s. %s", plainWords.Replace(err.Error()), again)
+	return fmt.Errorf("%s. %s", plainWords.Replace(err.Error()), adviceFor(err, s.file.Answered(), again))
+}
+
+// isLocal reports whether err is about a file on this machine.
+func isLocal(err error) bool {
+	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, errFileChanged)
+}
+
+// adviceFor says what to do about err. answered is whether the conversation has ever reached its inbox.
+func adviceFor(err error, answered bool, again string) string {
+	then := "Then " + strings.ToLower(again[:1]) + again[1:]
+	switch {
+	case errors.Is(err, lanternpost.ErrInboxLost):
+		return "Texts and files that were shown as saved may be gone: send them again in a new conversation, with --to and a new --conversation file"
+	case errors.Is(err, lanternpost.ErrStreamExpired):
+		return "Start a new conversation, with --to and a new --conversation file"
+	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
+		return "Send less, or try again once the newsroom has made room"
+	case errors.Is(err, message.ErrVersion):
+		return "This program and the inbox are of different versions, so trying again will not help. " +
+			"Use the release of lanternpost that the newsroom publishes, or wait until it has upgraded its inbox"
+	case errors.Is(err, lanternpost.ErrVersion):
+		return "This program and the network are of different versions, so trying again will not help. " +
+			"Use the release of lanternpost and the network file that the newsroom publishes, or wait until the network has upgraded"
+	case errors.Is(err, message.ErrProtocol):
+		return "The inbox and this program do not understand each other. Use the release of lanternpost that the newsroom publishes"
+	case errors.Is(err, errFileChanged):
+		return "Wait until nothing is writing to it. " + then
+	case isLocal(err):
+		return "The trouble is with that file or its disk, and not with the network: put that right. " + then
+	case errors.Is(err, lanternpost.ErrProxy):
+		return "Check the proxy that --proxy, HTTPS_PROXY, ALL_PROXY or HTTP_PROXY names. " + then
+	case errors.Is(err, lanternpost.ErrCrowdedAddress):
+		return "Your connection and your network file are fine. Wait a while, or move to another network or one that passes UDP. " + then
+	case isWrongAddress(err) && !answered:
+		return "Check the inbox's address"
+	case isWrongAddress(err), errors.Is(err, lanternpost.ErrUnreachable) && answered:
+		return "The inbox may be down, or have moved. If the newsroom has published a new address, use `lanternpost send --to ADDRESS --moved`. " +
+			"If not, wait a while. " + then
+	case errors.Is(err, lanternpost.ErrUnreachable):
+		return "Check the inbox's address, and if it is right, wait until the inbox is back. " + then
+	}
+	return again
 }

@@ -9,22 +9,24 @@ import (
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/message"
 )
-
-const checkAgain = "Come back with `lanternpost replies`"
 
 type repliesCommand struct {
 	sourceFlags
 	Wait bool   `help:"If there is no new reply, wait for one."`
 	All  bool   `help:"Show again the replies that you have seen."`
-	Into string `type:"existingdir" placeholder:"FOLDER" help:"Save the files among the replies in this folder."`
+	Into string `type:"path" placeholder:"FOLDER" help:"Save the files among the replies in this folder, which is made if need be."`
 }
 
 func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	file, err := c.openConversation(ctx)
 	if err != nil {
+		return err
+	}
+	if err := makeFolder(c.Into); err != nil {
 		return err
 	}
 	client, stop, err := c.open(logger)
@@ -36,7 +38,18 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.All {
 		from.Taken = message.Position{}
 	}
-	return advise(ctx, source{client, file, c.Timeout}.showReplies(ctx, from, c.Wait, c.Into), client, checkAgain)
+	s := source{client, file, c.Timeout}
+	return s.advise(ctx, s.showReplies(ctx, from, c.Wait, c.Into), "Run the same command again to carry on")
+}
+
+// makeFolder makes sure of the folder that --into names, if it names one.
+func makeFolder(path string) error {
+	if path == "" {
+		return nil
+	} else if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		return fmt.Errorf("--into: %s is a file, not a folder", path)
+	}
+	return config.MakeDir(path)
 }
 
 // showReplies prints the replies that follow state, and if wait is set and there
@@ -72,23 +85,38 @@ func (s source) showReplies(ctx context.Context, state message.State, wait bool,
 	return nil
 }
 
-// showReply returns once the reply is on the screen, or on disk if the output is a file.
-func (s source) showReply(ctx context.Context, stream *lanternpost.Stream, reply lanternpost.Reply, into string) error {
-	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, inert.Quote(string(reply.Body)))
-	if reply.File != nil {
-		whereabouts := "To save it, run `lanternpost replies --all --into FOLDER`."
-		if into != "" {
-			path, err := s.download(ctx, stream, reply, into)
-			reply.Withdrawn = errors.Is(err, lanternpost.ErrRemoved)
-			if err != nil && !reply.Withdrawn {
-				return err
-			}
-			whereabouts = "Saved as " + path
+// showReply saves the reply that stream has just received, if it is a file and into names a folder, and prints it.
+func (s source) showReply(ctx context.Context, stream *lanternpost.Stream, reply lanternpost.Reply, into string) (err error) {
+	prefix, path := savedPrefix(stateOf(stream).Taken), ""
+	if into != "" && (reply.File != nil || reply.Withdrawn) {
+		var done func()
+		if done, err = s.takeTurn(ctx, "download"); err != nil {
+			return err
 		}
-		text += fmt.Sprintf("%s\n  %s\n", fileLine(reply.File.Name, reply.File.Size), whereabouts)
+		defer done()
+		if reply.Withdrawn {
+			path = earlierCopy(prefix, into)
+		} else if path, err = s.download(ctx, stream, *reply.File, prefix, into); path == "" && err != nil {
+			return err
+		}
+		reply.Withdrawn = reply.Withdrawn || path == ""
 	}
+	return errors.Join(printForSource(reply, path), err)
+}
+
+// printForSource returns once the reply is on the screen, or on disk if the output is a file.
+// path is where its file is saved, or "".
+func printForSource(reply lanternpost.Reply, path string) error {
+	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, inert.Quote(string(reply.Body)))
 	if reply.Withdrawn {
 		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.Number)
+	} else if reply.File != nil {
+		text += fileLine(reply.File.Name, reply.File.Size) + "\n"
+	}
+	if path != "" {
+		text += "  Saved as " + path + "\n"
+	} else if reply.File != nil && !reply.Withdrawn {
+		text += "  To save it, run `lanternpost replies --all --into FOLDER`.\n"
 	}
 	if _, err := fmt.Println(text); err != nil {
 		return err

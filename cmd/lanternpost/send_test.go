@@ -195,7 +195,7 @@ func TestAConversationOutlivesItsInboxsKeyAndAddress(t *testing.T) {
 	whileOpen("Saved", "send", "--to", original, "one")
 	rotated := n.run(`\S+@\S+`, "inbox", "rotate-key")[0]
 	whileOpen("Saved", "send", "two")
-	n.run("error.*"+rotated+".*leave out --to", "send", "--to", original, "x")
+	whileOpen("Saved", "send", "--to", original, "two again")
 
 	// It moves while the source is away.
 	settings := filepath.Join(n.dir, "tips", inbox.ConfigFile)
@@ -203,5 +203,5 @@ func TestAConversationOutlivesItsInboxsKeyAndAddress(t *testing.T) {
 	moved := strings.Replace(rotated, first, second, 1)
 	n.run("error.*--moved", "send", "--to", moved, "x")
 	whileOpen("Saved", "send", "--to", moved, "--moved", "three")
-	whileOpen(`\n[0-9a-f]{16} +\S+ \S+ +3 `, "inbox", "list")
+	whileOpen(`\n[0-9a-f]{16} +\S+ \S+ +4 `, "inbox", "list")
 }

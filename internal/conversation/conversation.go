@@ -16,6 +16,8 @@ const (
 	MaxFiles = 1000
 	// maxUnfinished keeps the file small enough to read. Past it, the oldest are forgotten.
 	maxUnfinished = 2 * MaxFiles
+	// maxFormer bounds the earlier addresses that are remembered. The first always is.
+	maxFormer = 16
 )
 
 // Conversation is what the file holds.
@@ -23,6 +25,8 @@ type Conversation struct {
 	State message.State
 	// unfinished has the parts of every send that has yet to report all of them saved, oldest first.
 	unfinished []part
+	// former has digests of the addresses that its inbox had before, oldest first.
+	former []string
 }
 
 // part is a text or a file of a send. Sent again in the same way, it is one that the inbox recognises.
@@ -47,6 +51,10 @@ func (c *Conversation) begin(fresh part) part {
 	}
 	c.unfinished = append(c.unfinished[max(0, len(c.unfinished)+1-maxUnfinished):], fresh)
 	return fresh
+}
+
+func (c *Conversation) begun(name string) bool {
+	return slices.ContainsFunc(c.unfinished, func(p part) bool { return p.Name == name })
 }
 
 func (c *Conversation) drop(name string) {
@@ -78,8 +86,30 @@ func (c *Conversation) BeginFile(path string) string {
 // DropFile makes the next BeginFile of this path a new upload.
 func (c *Conversation) DropFile(path string) { c.drop(c.fileName(path)) }
 
-// Unused reports whether at most one text or file has ever been begun, and none saved.
-func (c *Conversation) Unused() bool { return c.State.Saved.Number == 0 && len(c.unfinished) <= 1 }
+// Answered reports whether the inbox is known to have had anything of the conversation.
+func (c *Conversation) Answered() bool {
+	return c.State.Saved.Number > 0 || c.State.Taken.Number > 0 || c.State.File.Number > 0
+}
+
+// Knows reports whether address is the inbox's, or was before the conversation followed it to another.
+func (c *Conversation) Knows(address message.Address) bool {
+	return address == c.State.Inbox || slices.Contains(c.former, c.addressName(address))
+}
+
+func (c *Conversation) addressName(address message.Address) string {
+	return c.fileName(address.String())
+}
+
+// remember keeps an address that the conversation may just have left.
+func (c *Conversation) remember(address message.Address) {
+	if c.Knows(address) {
+		return
+	}
+	if len(c.former) >= maxFormer {
+		c.former = slices.Delete(c.former, 1, 2)
+	}
+	c.former = append(c.former, c.addressName(address))
+}
 
 // Advance takes from reached what is further on. Another command may have got further still.
 func (c *Conversation) Advance(reached message.State) {

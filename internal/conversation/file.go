@@ -36,7 +36,7 @@ func resolve(path string) string {
 // fs.ErrExist if there is one.
 func Create(path string, state message.State, key *Key) (*File, error) {
 	f := &File{Conversation{State: state}, path, key}
-	return f, config.Update(path, 0o600, func(old []byte) ([]byte, error) {
+	return f, config.UpdateSecret(path, func(old []byte) ([]byte, error) {
 		if old != nil {
 			return nil, fs.ErrExist
 		}
@@ -123,11 +123,13 @@ func (f *File) Locked() bool { return f.key != nil }
 func (f *File) Update(change func(*Conversation)) error { return f.rewrite(f.key, change) }
 
 func (f *File) rewrite(key *Key, change func(*Conversation)) error {
-	return config.Update(f.path, 0o600, func([]byte) ([]byte, error) {
+	return config.UpdateSecret(f.path, func([]byte) ([]byte, error) {
 		if err := f.Reload(); err != nil {
 			return nil, err
 		}
+		address := f.State.Inbox
 		change(&f.Conversation)
+		f.remember(address)
 		return f.encode(key)
 	})
 }
@@ -138,13 +140,17 @@ func (f *File) rewrite(key *Key, change func(*Conversation)) error {
 func (f *File) SendText(text []byte, deliver func(from message.State) (reached message.State, _ error)) (earlier bool, _ error) {
 	for {
 		var from message.State
-		if err := f.Update(func(c *Conversation) { from = c.beginText(text) }); err != nil {
+		var first bool // no earlier call can have sent it
+		if err := f.Update(func(c *Conversation) { first, from = !c.begun(c.textName(text)), c.beginText(text) }); err != nil {
 			return false, err
 		}
 		earlier = from.Saved != f.State.Saved
 		reached, err := deliver(from)
 		forked := errors.Is(err, message.ErrForked)
 		if err != nil && !forked {
+			if first && errors.Is(err, message.ErrRefused) {
+				err = errors.Join(err, f.Update(func(c *Conversation) { c.DropText(text) }))
+			}
 			return false, err
 		}
 		err = f.Update(func(c *Conversation) {
@@ -174,6 +180,11 @@ func (f *File) SetKey(key *Key) error {
 // TakeTurn waits until no other command is doing that job on the file.
 func (f *File) TakeTurn(ctx context.Context, job string) (done func(), err error) {
 	return config.Lock(ctx, f.path, job)
+}
+
+// EraseIfUnused erases the file if it is certain that no inbox has any of its texts or files.
+func (f *File) EraseIfUnused() (erased bool, _ error) {
+	return config.EraseIf(f.path, func() bool { return f.Reload() == nil && !f.Answered() && len(f.unfinished) == 0 })
 }
 
 // Erase removes the file at path, locked or not, and a link to it. It refuses any

@@ -11,7 +11,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-const version = 2
+const version = 3
 
 // document is the file's TOML. A locked one has only Version, Salt and Sealed,
 // which opens to an unlocked document.
@@ -20,6 +20,7 @@ type document struct {
 	Salt       string            `toml:"salt,omitempty"`
 	Sealed     string            `toml:"sealed,omitempty"`
 	Stream     string            `toml:"stream,omitempty"`
+	Former     []string          `toml:"former_addresses,omitempty"`
 	Unfinished []savedPart       `toml:"unfinished,omitempty"`
 	Uploads    map[string]string `toml:"uploads,omitempty"` // version 1's resume keys, by name
 }
@@ -45,6 +46,7 @@ func (d document) conversation() (c Conversation, err error) {
 	if c.State, err = message.ParseState(d.Stream); err != nil {
 		return c, err
 	}
+	c.former = d.Former
 	for _, name := range slices.Sorted(maps.Keys(d.Uploads)) {
 		c.unfinished = append(c.unfinished, part{Name: name, ResumeKey: d.Uploads[name]})
 	}
@@ -62,7 +64,7 @@ func (d document) conversation() (c Conversation, err error) {
 }
 
 func (c *Conversation) encode() ([]byte, error) {
-	d := document{Version: version, Stream: c.State.Text()}
+	d := document{Version: version, Stream: c.State.Text(), Former: c.former}
 	for _, p := range c.unfinished {
 		saved := savedPart{Name: p.Name, ResumeKey: p.ResumeKey}
 		if p.ResumeKey == "" {

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/inbox"
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+	"lanternpost/lanterntest"
+)
+
+func TestSourceIsToldTheTruth(t *testing.T) {
+	network := lanterntest.New(t)
+	for name, test := range map[string]func(*tips){
+		"texts and paths are used as given":          testExactArguments,
+		"a file that is on disk counts as received":  testSavedFileIsTaken,
+		"a message that may be saved keeps its file": testUnknownOutcomeKeepsTheConversation,
+	} {
+		t.Run(name, func(t *testing.T) { test(newTips(t, network)) })
+	}
+}
+
+func testExactArguments(p *tips) {
+	if runtime.GOOS != "linux" {
+		p.Skip("other systems have no names that are not UTF-8")
+	}
+	const word = "\xee\xf2\xf7\xe5\xf2" // Windows-1251
+	p.check(os.MkdirAll(filepath.Join(p.dir, "far", "inner"), 0o700))
+	p.check(os.Symlink("far/inner", filepath.Join(p.dir, "link")))
+	p.write("far/"+word+".txt", []byte("the right one"))
+	p.write(word+".txt", []byte("another"))
+	p.run(`Saved.*\(13 B\)`, "send", "--to", p.address, "--conversation", word+".toml", "--file", "link/../"+word+".txt", word)
+	p.expect(word, word+".txt")
+	if p.read(word+".toml") == nil {
+		p.Errorf("the conversation is not under its name: %q", p.files())
+	}
+	p.run("error.*--proxy.*not UTF-8", "send", "--to", p.address, "--proxy", "desk:"+word+"@127.0.0.1:1", "x")
+}
+
+func testSavedFileIsTaken(p *tips) {
+	p.run("Saved", "send", "--to", p.address, "tip")
+	stream, content := p.expect("tip"), testkit.Random(100_000)
+	for range 2 {
+		testkit.Must(p.inbox.ReplyFile(p.Context(), stream, inbox.Attachment{Name: "form", Size: int64(len(content))}, bytes.NewReader(content), ""))
+	}
+	// This is what a run leaves that is stopped as the file gets its name.
+	p.run("Reply 2", "replies")
+	second := "new/folder/" + savedPrefix(testkit.Must(conversation.Open(filepath.Join(p.dir, "conversation.toml"), nil)).State.Taken) + "-form"
+	p.check(os.MkdirAll(filepath.Join(p.dir, "new", "folder"), 0o700))
+	p.write(second, []byte("the source has since filled it in"))
+
+	p.run("Saved as.*Saved as", "replies", "--all", "--into", "new/folder")
+	if replies := testkit.Must(p.inbox.Replies(p.Context(), stream, 0, 0)); !replies[0].Taken || !replies[1].Taken {
+		p.Errorf("the inbox still waits for the source: %+v", replies)
+	}
+	if string(p.read(second)) != "the source has since filled it in" {
+		p.Error("the source's copy was changed")
+	}
+	p.run("Saved as .*/other/new/reply-1", "replies", "--all", "--into", "other/new")
+	p.run("error.*is a file, not a folder", "replies", "--into", second)
+	p.check(p.inbox.Withdraw(p.Context(), stream, 2))
+	p.run("Reply 2 has been deleted at the inbox.\n  Saved as .*"+second, "replies", "--all", "--into", "new/folder")
+}
+
+// One exit can pass on early data and then fake a wrong key, so only a refusal lets the file go.
+func testUnknownOutcomeKeepsTheConversation(p *tips) {
+	address := testkit.Must(message.ParseAddress(p.address))
+	address.HostPort = "mistyped.test:1"
+	for _, outcome := range []error{message.ErrRefused, message.ErrUnknown} {
+		file := testkit.Must(conversation.Create(filepath.Join(p.dir, "conversation.toml"), message.NewState(address, testkit.Must(os.Stat(p.dir)).ModTime()), nil))
+		_, err := file.SendText([]byte("minutes"), func(from message.State) (message.State, error) {
+			return from, fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox)
+		})
+		err = new(sendCommand).wrongAddress(err, file)
+		if kept := p.read("conversation.toml") != nil; kept != errors.Is(outcome, message.ErrUnknown) || kept != strings.Contains(err.Error(), "may have arrived") {
+			p.Errorf("the file is kept: %v, after %v", kept, err)
+		}
+	}
+	p.run("Saved", "send", "--to", p.address, "minutes") // the same key at its right host
+	p.expect("minutes")
+}
+
+func TestNobodyIsToldToRunACommandAgainInVain(t *testing.T) {
+	for want, err := range map[string]error{
+		"the inbox are of different versions":   message.ErrVersion,
+		"the network are of different versions": lanternpost.ErrVersion,
+		"release of lanternpost":                message.ErrProtocol,
+		"not with the network":                  &fs.PathError{Op: "write", Path: "form.part", Err: syscall.ENOSPC},
+		"Check the proxy":                       lanternpost.ErrProxy,
+		"your network file are fine":            lanternpost.ErrCrowdedAddress,
+		"--moved":                               lanternpost.ErrUnreachable,
+	} {
+		if advice := adviceFor(fmt.Errorf("%w: %w", lanternpost.ErrUnknown, err), true, sendAgain); !strings.Contains(advice, want) || strings.Contains(advice, sendAgain) {
+			t.Errorf("for %q the advice is %q", err, advice)
+		}
+	}
+}
