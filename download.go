@@ -38,7 +38,8 @@ type Destination interface {
 // start, it goes on from there. progress, if set, is told how many bytes to holds.
 //
 // It returns nil once to is whole and synced. Only then does the service see the file as
-// taken, whatever Keep was told. It returns ErrRemoved if the service has deleted it.
+// taken, whatever Keep was told. It returns ErrRemoved if the service has deleted the file
+// and to is not whole. After any other error, call it again, even if to is whole.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
 	raw, _ := hex.DecodeString(file.ID)
 	reply, extra, err := message.Decode[message.Position](raw)
@@ -49,7 +50,7 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 }
 
 // DownloadFile is Download to the file at path, which it creates if need be. Use one path
-// for each File. After ErrRemoved it deletes a copy that is not whole.
+// for each File. After ErrRemoved it deletes the part that it had.
 func (s *Stream) DownloadFile(ctx context.Context, file File, path string, progress func(have int64)) error {
 	to, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
@@ -60,7 +61,7 @@ func (s *Stream) DownloadFile(ctx context.Context, file File, path string, progr
 		return err
 	}
 	err = s.Download(ctx, file, to, progress)
-	if size, seekErr := to.Seek(0, io.SeekEnd); errors.Is(err, ErrRemoved) && seekErr == nil && size < file.Size {
+	if errors.Is(err, ErrRemoved) {
 		return errors.Join(err, to.Close(), os.Remove(path))
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/message"
 )
 
@@ -89,17 +90,32 @@ func (c *Client) ResumeStream(state StreamState) (*Stream, error) {
 	if state == (StreamState{}) {
 		return nil, errEmptyState
 	}
-	inner := message.OpenAt(context.Background(), state.inner, func(ctx context.Context, hostPort string) (net.Conn, error) {
-		moved := state.inner
-		moved.Inbox.HostPort = hostPort
-		return c.streamDialer(moved)(ctx)
-	})
+	inner := message.OpenAt(context.Background(), state.inner, c.route(state.inner))
 	release, err := c.adopt(inner)
 	if err != nil {
 		inner.Close()
 		return nil, err
 	}
 	return &Stream{inner, c, sync.OnceFunc(release)}, nil
+}
+
+func (c *Client) route(state message.State) message.Route {
+	return message.Route{
+		Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
+			moved := state
+			moved.Inbox.HostPort = hostPort
+			return c.streamDialer(moved)(ctx)
+		},
+		Listed: func(ctx context.Context) ([][]byte, time.Time, error) {
+			c.core.health.setAsleep(false)
+			if err := c.WaitDirectory(ctx); err != nil {
+				return nil, time.Time{}, err
+			}
+			return c.core.tracker.Current().Prekeys, c.now(), nil
+		},
+		NoEarlyData: c.core.cfg.NoEarlyData,
+		KeepAlive:   cmp.Or(c.core.cfg.KeepAlive, client.DefaultKeepAlive),
+	}
 }
 
 // ID returns the name by which the service knows the stream.
@@ -178,7 +194,7 @@ type StreamState struct{ inner message.State }
 func (s StreamState) Saved() uint64 { return s.inner.Saved.Number }
 
 // Received returns the number of the last reply that Receive returned.
-func (s StreamState) Received() uint64 { return s.inner.Taken.Number }
+func (s StreamState) Received() uint64 { return s.inner.Received() }
 
 // Address returns the inbox's address. It changes when the inbox hands over to a new
 // key or names a new place.

@@ -38,7 +38,7 @@ func publicStatus(status message.Status) StreamStatus {
 		public.Connection = Ended
 	case status.Connected:
 		public.Connection = Connected
-	case status.Problem == nil:
+	case status.Problem == nil, errors.Is(status.Problem, message.ErrMoved):
 		public.Connection = Connecting
 	case ofCircuit && !errors.Is(failure, ErrUnreachable) && !errors.Is(failure, ErrReset):
 		public.Connection = PathDown

@@ -58,7 +58,7 @@ func TestNewStreamsPayInAFloodAndOthersDoNot(t *testing.T) {
 	// A flood that does no work gets no further than the free burst.
 	var refusal error
 	for refusal == nil {
-		conn := r.rawHello(r.newState().Hello)
+		conn := r.rawHello(r.newState())
 		if kind, body, _ := message.ReadFrame(conn, func(int) error { return nil }); kind == message.KindRefusal {
 			refusal = message.Code(body[0])
 		}
@@ -78,7 +78,7 @@ func TestNewStreamsPayInAFloodAndOthersDoNot(t *testing.T) {
 		}
 		cancel()
 	}
-	again := r.rawHello(established.State().Hello)
+	again := r.rawHello(established.State())
 	defer again.Close()
 	if kind, _, err := message.ReadFrame(again, func(int) error { return nil }); kind != message.KindWelcome {
 		t.Errorf("an established stream got frame %d, %v", kind, err)
@@ -132,11 +132,11 @@ func TestAnInboxFullOfSilentConnectionsLetsANewcomerIn(t *testing.T) {
 	check(r.send(known, "before"))
 	first := r.session(known)
 	for range 29 {
-		conn := r.rawHello(r.newState().Hello)
+		conn := r.rawHello(r.newState())
 		defer conn.Close()
 	}
 	r.eventually("the seats are taken", func() bool { return r.seats.taken() == 30 })
-	r.wantError(refusalOn(r.rawHello(r.newState().Hello)), message.ErrCrowded)
+	r.wantError(refusalOn(r.rawHello(r.newState())), message.ErrCrowded)
 
 	r.seats.mu.Lock()
 	for e := r.seats.strangers.Front(); e != nil; e = e.Next() {

@@ -23,7 +23,7 @@ func TestSourcesLeaveTheStoreItsDescriptors(t *testing.T) {
 	for range 2 * spare {
 		defer must(r.dial(r.ctx)).Close()
 	}
-	r.wantError(refusalOn(r.rawHello(r.newState().Hello)), message.ErrCrowded)
+	r.wantError(refusalOn(r.rawHello(r.newState())), message.ErrCrowded)
 	if open := r.seats.taken(); open >= spare {
 		t.Errorf("%d connections are open", open)
 	}

@@ -11,18 +11,14 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
-	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/accept"
-	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -50,7 +46,7 @@ type Inbox struct {
 
 	// working counts everything that may touch the store.
 	working   sync.WaitGroup
-	warned    [message.ErrBanned + 1]rate.Sometimes // by code
+	warned    [message.LastCode + 1]rate.Sometimes // by code
 	listeners listeners
 
 	mu       sync.Mutex
@@ -69,7 +65,7 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	db, err := openDatabase(ctx, c)
+	db, err := openDatabase(ctx, c, identity)
 	if err != nil {
 		return nil, err
 	}
@@ -78,17 +74,6 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 		c.Logger.Warn("the store is empty but the key is not new: if this inbox has run before, what it held is lost, and sources with receipts will be told so")
 	}
 	return in, err
-}
-
-func openDatabase(ctx context.Context, c Config) (kv.DB, error) {
-	if c.Postgres != "" {
-		return postgres.Open(ctx, c.Postgres)
-	}
-	dir := filepath.Join(c.Dir, storeDir)
-	if err := config.MakeDir(dir); err != nil {
-		return nil, err
-	}
-	return embedded.Open(vfs.Default, dir, c.budget().store, c.Logger)
 }
 
 // shareDescriptors returns how many connections leave the store its files, without

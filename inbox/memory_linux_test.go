@@ -47,7 +47,7 @@ func TestTheProcessKeepsToItsMemory(t *testing.T) {
 			check(r.send(source, string(body)))
 			check(source.Close())
 			must(remote.Reply(r.ctx, source.State().ID(), body, ""))
-			deaf := r.rawHello(source.State().Hello)
+			deaf := r.rawHello(source.State())
 			t.Cleanup(func() { deaf.NetConn().Close() })
 		})
 	}

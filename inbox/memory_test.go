@@ -32,12 +32,12 @@ func (r *rig) wantMemoryBack() {
 func TestHalvesOfLargeMessagesHoldUpNothing(t *testing.T) {
 	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: leastMemory})
 	body := noise(MaxMessageSize)
-	frame := encoded(message.Frame{Kind: message.KindMessage, Payload: body})
+	frame := encoded(messageFrame(body))
 	var halves, done sync.WaitGroup
 	halves.Add(12)
 	for range 12 {
 		done.Go(func() {
-			conn := r.rawHello(r.newState().Hello)
+			conn := r.rawHello(r.newState())
 			defer conn.Close()
 			must(conn.Write(frame[:len(frame)/2]))
 			halves.Done()
@@ -66,7 +66,7 @@ func TestStalledUploadsHoldUpNobody(t *testing.T) {
 	r := newRig(t, onDisk(vfs.NewMem()), Config{Memory: leastMemory})
 	var stalled []net.Conn
 	for range 130 {
-		conn := r.rawHello(r.newState().Hello)
+		conn := r.rawHello(r.newState())
 		stalled = append(stalled, conn)
 		must(conn.Write(append([]byte{byte(message.KindMessage), 0x40, 0, 0}, make([]byte, message.ChunkSize+10)...)))
 	}
@@ -120,7 +120,7 @@ func TestSourcesThatDoNotReadHoldUpNobodysReplies(t *testing.T) {
 				defer near.Close()
 				listener <- far
 				deaf := must(message.Handshake(r.ctx, near, r.identity.ID()))
-				check(message.WriteFrames(deaf, message.Frame{Kind: message.KindHello, Fields: source.State().Hello}))
+				check(message.WriteFrames(deaf, source.State().HelloFrame(deaf)))
 				must(deaf.Read(make([]byte, 1))) // the welcome
 			}
 			r.eventually("they have stalled", func() bool { return r.transit.own.Load() >= 100*message.ChunkSize })

@@ -35,7 +35,7 @@ func newMetrics() metrics {
 		refusals:   prometheus.NewCounterVec(counter("refusals_total", "Connections refused."), []string{"reason"}),
 		clockError: prometheus.NewGauge(prometheus.GaugeOpts(counter("clock_error_seconds", "How far the machine's clock is from the store's, if over an hour."))),
 	}
-	for code := message.ErrBusy; code <= message.ErrBanned; code++ {
+	for code := message.ErrBusy; code <= message.LastCode; code++ {
 		m.refusals.WithLabelValues(code.Name())
 	}
 	return m

@@ -33,7 +33,7 @@ type rig struct {
 	wrongBy  atomic.Int64 // the error of the machine's clock
 	address  atomic.Value
 	// prekey is what sources know, if anything. It is stale after a restart.
-	prekey atomic.Pointer[message.Prekey]
+	prekey atomic.Pointer[[]byte]
 }
 
 func must[T any](value T, err error) T {
@@ -115,23 +115,21 @@ func (r *rig) newState() message.State {
 	return message.NewState(message.Address{Key: r.identity.ID(), HostPort: "inbox.test:1"}, time.Now())
 }
 
-type prekeyed struct {
-	net.Conn
-	prekey *message.Prekey
-}
-
-func (p prekeyed) Prekey(keys.ID) *message.Prekey { return p.prekey }
-
 func (r *rig) publishPrekey() {
 	conn := must(r.dial(r.ctx))
 	defer conn.Close()
-	r.prekey.Store(message.FindPrekey([][]byte{must(message.FetchPrekey(conn, time.Now()))}, r.identity.ID(), time.Now()))
+	r.prekey.Store(new(must(message.FetchPrekey(conn, time.Now()))))
 }
 
 func (r *rig) resumeVia(state message.State, dial message.Dial) *message.Stream {
-	stream := message.Open(r.ctx, state, func(ctx context.Context) (net.Conn, error) {
-		conn, err := dial(ctx)
-		return prekeyed{conn, r.prekey.Load()}, err
+	stream := message.OpenAt(r.ctx, state, message.Route{
+		Dial: func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) },
+		Listed: func(context.Context) (listed [][]byte, _ time.Time, _ error) {
+			if prekey := r.prekey.Load(); prekey != nil {
+				listed = append(listed, *prekey)
+			}
+			return listed, time.Now(), nil
+		},
 	})
 	r.t.Cleanup(func() { stream.Close() })
 	return stream

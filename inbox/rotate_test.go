@@ -59,12 +59,12 @@ func TestStreamsFollowAChangeOfAddress(t *testing.T) {
 	var reachable atomic.Value
 	visit := func(state message.State, place string) message.State {
 		reachable.Store(place)
-		source := message.OpenAt(r.ctx, state, func(ctx context.Context, hostPort string) (net.Conn, error) {
+		source := message.OpenAt(r.ctx, state, message.Route{Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
 			if hostPort != reachable.Load() {
 				return nil, errCut
 			}
 			return r.dial(ctx)
-		})
+		}})
 		defer source.Close()
 		check(r.send(source, place))
 		check(source.Attach(r.ctx, file("a", nil, "")))

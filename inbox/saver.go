@@ -52,6 +52,7 @@ func (s *session) takeBatch() (_ store.Batch, _ loan, confirm bool) {
 		}
 	}
 	s.batch.Messages, s.batch.First, s.loan, s.due, s.confirm = nil, false, loan{}, false, false
+	s.checkedAt = time.Now()
 	s.progress.Broadcast()
 	return batch, borrowed, confirm
 }
@@ -73,10 +74,10 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 		s.in.metrics.receipts.Add(float64(outcome.Saved.Number - batch.After.Number))
 	}
 	if outcome.Refusal != 0 {
-		var challenge []byte
+		var additions message.Additions
 		if outcome.Refusal == message.ErrWork {
-			challenge = message.Encode(nil, outcome.Challenge)
+			additions = additions.With(message.TagChallenge, message.Encode(nil, outcome.Challenge))
 		}
-		s.refuse(message.Refusal{Code: outcome.Refusal, Held: outcome.Held}, challenge)
+		s.refuse(message.Refusal{Code: outcome.Refusal, Held: outcome.Held}, additions)
 	}
 }

@@ -20,6 +20,7 @@ type outbox struct {
 	welcome *message.Welcome
 	receipt message.Position // or zero
 	refusal *message.Frame
+	pong    bool
 	running bool // the sender
 
 	// Replies, which in a download are the file's chunks.
@@ -103,13 +104,13 @@ func (s *session) wake(recheck bool) {
 }
 
 // refuse is called with the lock held. The first refusal ends the session.
-func (s *session) refuse(refusal message.Refusal, payload []byte) {
+func (s *session) refuse(refusal message.Refusal, additions message.Additions) {
 	if s.ended {
 		return
 	}
 	s.end()
 	s.in.noteRefusal(refusal.Code)
-	s.out.refusal = &message.Frame{Kind: message.KindRefusal, Fields: refusal, Payload: payload}
+	s.out.refusal = &message.Frame{Kind: message.KindRefusal, Fields: refusal, Payload: additions}
 	s.startSender()
 }
 
@@ -118,7 +119,7 @@ func (s *session) mayReply() bool {
 }
 
 func (s *session) hasAnswer() bool {
-	return s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil
+	return s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.pong
 }
 
 // claimSender is called with the lock held. If it returns true, the caller must run send.
@@ -167,13 +168,21 @@ func (s *session) send() {
 // takeAnswer is called with the lock held.
 func (s *session) takeAnswer() (frames []message.Frame) {
 	if s.out.welcome != nil {
-		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: s.out.welcome, Payload: s.in.moveTo})
+		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: s.out.welcome, Payload: s.in.directions()})
 	}
 	if s.out.receipt.Number != 0 {
 		frames = append(frames, message.Frame{Kind: message.KindReceipt, Fields: s.out.receipt})
 	}
-	s.out.welcome, s.out.receipt = nil, message.Position{}
+	if s.out.pong && len(frames) == 0 {
+		frames = append(frames, message.Frame{Kind: message.KindPong})
+	}
+	s.out.welcome, s.out.receipt, s.out.pong = nil, message.Position{}, false
 	return frames
+}
+
+// directions returns what a welcome says of the inbox's other places.
+func (in *Inbox) directions() message.Additions {
+	return message.Additions(nil).With(message.TagMoveTo, in.moveTo)
 }
 
 func (s *session) sendAnswer() error {
@@ -283,7 +292,7 @@ func (s *session) withPiece(reply message.Position, index int64, use func([]byte
 	if err := pool.Acquire(s.ctx, message.ChunkSize); err != nil {
 		return err
 	}
-	piece, err := s.in.store.Piece(s.ctx, s.stream, store.BodyID(reply.Hash), index)
+	piece, err := s.in.piece(s.ctx, s.stream, reply, index)
 	pool.Release(message.ChunkSize)
 	if err == nil {
 		defer s.in.transit.hold(int64(len(piece)))()

@@ -24,6 +24,8 @@ const (
 	refusalLinger = 10 * time.Second
 	// readAhead is how much a connection reads while its last batch is being saved.
 	readAhead = 512 << 10
+	// recheckInterval is how often the store hears of a connection that only pings, which keeps its stream from expiring.
+	recheckInterval = 24 * time.Hour
 )
 
 // session is one connection from a source. While idle it has one goroutine, the
@@ -44,17 +46,18 @@ type session struct {
 	side     bool             // it carries an attachment or a download
 	download message.Position // the reply whose file it sends
 
-	mu       sync.Mutex
-	progress sync.Cond   // the saver took the batch or stopped, or the session ended
-	batch    store.Batch // what the saver takes next
-	loan     loan        // the batch's
-	due      bool        // the batch has something to save
-	confirm  bool        // the source waits for a welcome after it
-	spools   []store.BodyID
-	greeted  bool // the handshake is over, so frames can be written
-	saving   bool
-	ended    bool // nothing more is saved
-	out      outbox
+	mu        sync.Mutex
+	progress  sync.Cond   // the saver took the batch or stopped, or the session ended
+	batch     store.Batch // what the saver takes next
+	loan      loan        // the batch's
+	due       bool        // the batch has something to save
+	confirm   bool        // the source waits for a welcome after it
+	spools    []store.BodyID
+	checkedAt time.Time // when the store last saw a batch
+	greeted   bool      // the handshake is over, so frames can be written
+	saving    bool
+	ended     bool // nothing more is saved
+	out       outbox
 }
 
 // seating is a listener whose connections are sessions. It seats each before it accepts
@@ -131,17 +134,17 @@ func (s *session) end() {
 }
 
 // readHello also reports whether a whole message came with it.
-func (s *session) readHello() (_ message.Hello, accompanied bool, _ error) {
+func (s *session) readHello() (_ message.Greeting, accompanied bool, _ error) {
 	_ = s.SetDeadline(time.Now().Add(helloTimeout))
 	secure, err := s.in.server.Accept(s.Conn)
 	if err != nil {
-		return message.Hello{}, false, err
+		return message.Greeting{}, false, err
 	}
 	s.secure, s.frames = secure, secure
 	record := make([]byte, smallFrame)
 	n, err := secure.Read(record)
 	if err != nil {
-		return message.Hello{}, false, err
+		return message.Greeting{}, false, err
 	}
 	arrived := bytes.NewBuffer(record[:n])
 	s.frames = io.MultiReader(arrived, secure)
@@ -150,7 +153,7 @@ func (s *session) readHello() (_ message.Hello, accompanied bool, _ error) {
 	return hello, cutShort == nil && kind == message.KindMessage && message.HeaderSize+size <= arrived.Len(), err
 }
 
-func (s *session) parseHello() (message.Hello, error) {
+func (s *session) parseHello() (message.Greeting, error) {
 	kind, body, err := message.ReadFrame(s.frames, func(size int) error {
 		if size > smallFrame {
 			return message.ErrProtocol
@@ -158,34 +161,30 @@ func (s *session) parseHello() (message.Hello, error) {
 		return nil
 	})
 	if err != nil {
-		return message.Hello{}, err
+		return message.Greeting{}, err
 	}
 	if kind == message.KindProbe {
-		return message.Hello{}, cmp.Or(message.AnswerProbe(struct {
+		return message.Greeting{}, cmp.Or(message.AnswerProbe(struct {
 			io.Reader
 			io.Writer
 		}{s.frames, s.secure}, body), io.EOF)
 	}
 	_ = s.SetDeadline(time.Time{})
-	if kind != message.KindHello || len(body) == 0 {
-		return message.Hello{}, message.ErrProtocol
-	} else if body[0] != message.Version {
-		return message.Hello{}, message.ErrVersion
+	if kind != message.KindHello {
+		return message.Greeting{}, message.ErrProtocol
 	}
-	hello, _, err := message.Decode[message.Hello](body)
-	return hello, err
+	return message.ParseHello(s.secure, body)
 }
 
 // greet reads the hello, and starts on the welcome.
-func (s *session) greet() (hello message.Hello, err error) {
+func (s *session) greet() (hello message.Greeting, err error) {
 	// The handshake needs a deep stack, which an idle connection should not keep.
 	var greeting sync.WaitGroup
 	var accompanied bool
 	greeting.Go(func() { hello, accompanied, err = s.readHello() })
 	greeting.Wait()
 	if err == nil {
-		s.stream, s.download = hello.ID(), hello.Download
-		s.side = hello.Attachment != message.AttachmentID{} || hello.Download.Number != 0
+		s.stream, s.download, s.side = hello.Stream, hello.Download, hello.Side()
 		s.in.subscribe(s)
 	}
 	s.mu.Lock()
@@ -211,17 +210,19 @@ func (s *session) read() error {
 	if err != nil {
 		return err
 	}
-	chain, last := message.NewChain(hello.Secret, hello.Attachment), hello.Saved
-	for {
+	for number := hello.Saved.Number + 1; ; {
 		kind, size, err := message.ReadHeader(s.frames)
 		switch {
 		case err != nil:
 		case kind == message.KindProgress:
 			err = s.readProgress(size)
-		case kind != message.KindMessage, s.side && size > message.ChunkSize:
+		case kind == message.KindPing || !kind.Known():
+			err = s.skip(kind, size)
+		case kind != message.KindMessage, size < message.HashSize, s.side && size > message.HashSize+message.ChunkSize:
 			err = message.ErrProtocol
 		default:
-			last, err = s.readMessage(chain, last, size)
+			err = s.readMessage(number, size-message.HashSize)
+			number++
 		}
 		if err != nil {
 			return err
@@ -229,25 +230,41 @@ func (s *session) read() error {
 	}
 }
 
-// readMessage passes on a message that follows last, a large one piece by piece.
-func (s *session) readMessage(chain *message.Chain, last message.Position, size int) (message.Position, error) {
-	incoming := store.Incoming{Position: message.Position{Number: last.Number + 1}}
+// skip passes over a frame's body, and answers a ping.
+func (s *session) skip(kind message.Kind, size int) error {
+	if size > 0 {
+		if _, err := io.ReadFull(s.frames, make([]byte, size)); err != nil {
+			return err
+		}
+	}
+	if kind == message.KindPing {
+		s.onPing()
+	}
+	return nil
+}
+
+// readMessage passes on a message, a large one piece by piece. Its hash is the source's
+// own affair, since a wrong one confuses only that source.
+func (s *session) readMessage(number uint64, size int) error {
+	var hash message.Hash
+	if _, err := io.ReadFull(s.frames, hash[:]); err != nil {
+		return err
+	}
+	incoming := store.Incoming{Position: message.Position{Number: number}}
 	if size > message.ChunkSize {
 		incoming.Of, incoming.Size = store.NewBodyID(), int64(size)
 	}
-	chain.Begin(last)
 	for {
 		body, borrowed, err := s.readPiece(min(size-int(incoming.Offset), message.ChunkSize))
 		if err != nil {
-			return last, err
+			return err
 		}
-		chain.Add(body)
 		incoming.Body = body
 		if incoming.Ends() {
-			incoming.Hash = chain.Sum()
+			incoming.Hash = hash
 		}
 		if err := s.onMessage(incoming, borrowed); err != nil || incoming.Ends() {
-			return incoming.Position, err
+			return err
 		}
 		incoming.Offset += int64(len(body))
 	}
@@ -291,12 +308,12 @@ func (s *session) readProgress(size int) error {
 	if _, err := io.ReadFull(s.frames, body); err != nil {
 		return err
 	}
-	progress, payload, err := message.Decode[message.Progress](body)
+	progress, additions, err := message.DecodeWithAdditions[message.Progress](body)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	marks := message.Marks{Taken: progress.Taken, Kept: progress.Kept, File: s.batch.File}
-	if len(payload) > 0 {
-		marks.File, _, err = message.Decode[message.Position](payload)
+	if file := additions.Get(message.TagFile); file != nil {
+		marks.File, _, err = message.Decode[message.Position](file)
 	}
 	if err != nil || !s.out.acknowledge(progress) {
 		return message.ErrProtocol
@@ -308,4 +325,14 @@ func (s *session) readProgress(size int) error {
 	}
 	s.startSender()
 	return nil
+}
+
+func (s *session) onPing() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.checkedAt) > recheckInterval {
+		s.save()
+	}
+	s.out.pong = true
+	s.startSender()
 }

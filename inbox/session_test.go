@@ -14,9 +14,9 @@ import (
 	"lanternpost/internal/message"
 )
 
-func (r *rig) rawHello(hello message.Hello) *tls.Conn {
+func (r *rig) rawHello(state message.State) *tls.Conn {
 	conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
-	check(message.WriteFrames(conn, message.Frame{Kind: message.KindHello, Fields: hello}))
+	check(message.WriteFrames(conn, state.HelloFrame(conn)))
 	return conn
 }
 
@@ -39,28 +39,34 @@ func encoded(frames ...message.Frame) []byte {
 }
 
 func attachmentStart(size int64) message.Frame {
-	return message.Frame{Kind: message.KindMessage, Fields: size, Payload: []byte("name")}
+	return messageFrame(append(message.Encode(nil, size), "name"...))
+}
+
+func messageFrame(body []byte) message.Frame {
+	return message.Frame{Kind: message.KindMessage, Fields: message.Hash{1}, Payload: body}
 }
 
 func TestBadInputIsRefusedByName(t *testing.T) {
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
-	chunk := message.Frame{Kind: message.KindMessage, Payload: []byte("12345")}
+	chunk := messageFrame([]byte("12345"))
 	for _, test := range []struct {
 		version, attachment uint8
 		input               []byte
 		want                message.Code
 	}{
 		{1, 0, nil, message.ErrVersion},
-		{3, 0, nil, message.ErrVersion},
-		{2, 0, []byte{byte(message.KindMessage), 0x40, 0, 1}, message.ErrTooLarge},
-		{2, 0, []byte{99, 0, 0, 0}, message.ErrProtocol},
-		{2, 0, encoded(message.Frame{Kind: message.KindProgress, Fields: message.Progress{Bytes: 1}}), message.ErrProtocol},
-		{2, 1, []byte{byte(message.KindMessage), 1, 0, 1}, message.ErrProtocol},
-		{2, 1, encoded(attachmentStart(-1)), message.ErrProtocol},
-		{2, 1, encoded(attachmentStart(math.MaxInt64)), message.ErrQuota},
-		{2, 1, encoded(attachmentStart(4), chunk), message.ErrProtocol},
+		{2, 0, nil, message.ErrVersion},
+		{4, 0, nil, message.ErrVersion},
+		{3, 0, []byte{byte(message.KindMessage), 0x40, 0, 17}, message.ErrTooLarge},
+		{3, 0, []byte{byte(message.KindMessage), 0, 0, 15}, message.ErrProtocol},
+		{3, 0, []byte{byte(message.KindReceipt), 0, 0, 0}, message.ErrProtocol},
+		{3, 0, encoded(message.Frame{Kind: message.KindProgress, Fields: message.Progress{Bytes: 1}}), message.ErrProtocol},
+		{3, 1, []byte{byte(message.KindMessage), 1, 0, 17}, message.ErrProtocol},
+		{3, 1, encoded(attachmentStart(-1)), message.ErrProtocol},
+		{3, 1, encoded(attachmentStart(math.MaxInt64)), message.ErrQuota},
+		{3, 1, encoded(attachmentStart(4), chunk), message.ErrProtocol},
 	} {
-		hello := r.newState().Hello
+		hello := r.newState()
 		hello.Version, hello.Attachment[0] = test.version, test.attachment
 		conn := r.rawHello(hello)
 		must(conn.Write(test.input))
@@ -95,7 +101,7 @@ func TestFlightsAndRecordSizes(t *testing.T) {
 	r.eventually("the reply is taken", func() bool { return r.summary(source.State().ID()).RepliesTaken == 1 })
 	check(source.Close())
 	// The first receipt comes with the welcome, and the last record says that the reply is kept.
-	if len(up) != 4 || up[2] != 10_026 || up[3] != 67 || !slices.Equal(down[len(down)-3:], []int{106, 50, 50}) {
+	if len(up) != 4 || up[2] != 10_042 || up[3] != 67 || !slices.Equal(down[len(down)-3:], []int{106, 50, 50}) {
 		t.Errorf("wrote %v and read %v", up, down)
 	}
 	t.Logf("wrote %v and read %v", up, down)
@@ -103,12 +109,12 @@ func TestFlightsAndRecordSizes(t *testing.T) {
 
 // Whatever follows a hello, the inbox survives, and deleting the stream frees all that it took.
 func FuzzSession(f *testing.F) {
-	f.Add(false, encoded(message.Frame{Kind: message.KindMessage, Payload: []byte("x")}, message.Frame{Kind: message.KindProgress, Fields: message.Progress{Confirm: true}}))
-	f.Add(true, encoded(attachmentStart(1), message.Frame{Kind: message.KindMessage, Payload: []byte("x")}))
+	f.Add(false, encoded(messageFrame([]byte("x")), message.Frame{Kind: message.KindProgress, Fields: message.Progress{Confirm: true}}))
+	f.Add(true, encoded(attachmentStart(1), messageFrame([]byte("x"))))
 	r := newRig(f, onDisk(vfs.NewMem()), Config{})
 	f.Fuzz(func(t *testing.T, attachment bool, input []byte) {
 		r.t, r.ctx = t, t.Context()
-		hello := r.newState().Hello
+		hello := r.newState()
 		if attachment {
 			hello.Attachment[0] = 1
 		}

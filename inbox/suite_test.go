@@ -225,7 +225,7 @@ func testAttachmentResumes(t *testing.T, r *rig) {
 	for range 2 {
 		check(again.Attach(r.ctx, file("a.pdf", content, "key")))
 	}
-	if rest := int64(len(content)) - saved; sent.Load() > rest+rest/200+10_000 {
+	if rest := int64(len(content)) - saved; sent.Load() > rest+rest/200+10_000+int64(message.HashSize)*message.Chunks(rest) {
 		t.Errorf("sent %d bytes for the last %d", sent.Load(), rest)
 	}
 	check(again.Attach(r.ctx, file("", nil, "")))
@@ -325,7 +325,7 @@ func testRetention(t *testing.T, r *rig) {
 
 func testExpiry(t *testing.T, r *rig) {
 	past := r.newState() // as version 1 began them
-	past.Expiry = message.DayOf(time.Now())
+	past.Name, past.Expiry = StreamID{}, message.DayOf(time.Now())
 	r.wantError(r.send(r.resume(past), "x"), message.ErrExpired)
 
 	start := r.newState()

@@ -79,7 +79,7 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 		digest := sha256.Sum256(append(state.Secret[:], a.ResumeKey...))
 		state.Attachment = AttachmentID(digest[:16])
 	}
-	upload := OpenAt(s.ctx, state, s.dialAt)
+	upload := s.openSide(state)
 	defer func() { upload.Close() }()
 
 	if a.ResumeKey != "" && a.Size > resendBytes {
@@ -95,7 +95,7 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 		}
 		if held.Number > 0 {
 			upload.Close()
-			if err := a.verify(ctx, state.Hello, held); err != nil {
+			if err := a.verify(ctx, NewChain(state.Secret, state.Attachment), held); err != nil {
 				return err
 			}
 			a.report(held.Number)
@@ -104,7 +104,7 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 		if welcome.File != 0 {
 			return s.noteFile(state.Attachment, held, welcome)
 		} else if held.Number > 0 {
-			upload = OpenAt(s.ctx, state, s.dialAt)
+			upload = s.openSide(state)
 		}
 	}
 	if err := a.send(ctx, upload, state.Saved.Number); err != nil {
@@ -120,9 +120,23 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 // sideState is the state of a sequence that runs beside the stream's own.
 func (s *Stream) sideState() State {
 	state := s.State()
-	state.Saved, state.Marks = Position{}, Marks{File: state.File}
+	state.Saved, state.Marks, state.Rejoin, state.History = Position{}, Marks{File: state.File}, 0, History{}
 	return state
 }
+
+// openSide starts such a sequence, at the process that the stream itself uses.
+func (s *Stream) openSide(state State) *Stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := places{spares: s.places.spares}
+	if s.places.works && s.trouble == nil {
+		known.current, known.works = s.places.current, true
+	}
+	return open(s.ctx, state, s.route, known)
+}
+
+// Side reports whether the hello is that of an attachment or a download.
+func (h Hello) Side() bool { return h.Attachment != AttachmentID{} || h.Download.Number != 0 }
 
 // noteFile adds a finished attachment to the state, so that the inbox is asked for
 // it at every later connection. last is the position of its last message.
@@ -144,8 +158,7 @@ func (s *Stream) noteFile(id AttachmentID, last Position, welcome Welcome) error
 }
 
 // verify checks that what the inbox holds is the start of this very file.
-func (a Attachment) verify(ctx context.Context, hello Hello, held Position) error {
-	chain := NewChain(hello.Secret, hello.Attachment)
+func (a Attachment) verify(ctx context.Context, chain *Chain, held Position) error {
 	var position Position
 	var body []byte
 	for position.Number < min(held.Number, a.messages()) {

@@ -14,6 +14,7 @@ const (
 	// basePatience, plus the time that the awaited bytes take at slowestRate.
 	basePatience = 10 * time.Second
 	slowestRate  = 8 << 10 // bytes a second
+	pingPatience = 5 * time.Second
 
 	// overlap is how long an expired circuit still takes new messages, while its successor is built.
 	overlap = 10 * time.Second
@@ -32,6 +33,7 @@ type secureConn interface {
 // connection is a stream's use of one circuit.
 type connection struct {
 	stream   *Stream
+	place    place
 	raw      net.Conn
 	secure   secureConn
 	slowness int // multiplies patience, after failures
@@ -39,7 +41,8 @@ type connection struct {
 	watchdog *time.Timer
 
 	// Under the stream's lock.
-	written     int      // how many of the queue were handed to this connection
+	written     int // how many of the queue were handed to this connection
+	beat        heartbeat
 	told        Progress // what the inbox last heard
 	toldFile    Position
 	asked       uint64 // the Kept that it was last asked to confirm
@@ -75,6 +78,20 @@ func (c *connection) startWatchdog(ctx context.Context, fail context.CancelCause
 			c.watchdog.Reset(time.Second)
 		}
 	})
+}
+
+// watch starts the watchdog afresh if the inbox owes an answer, and else stops it.
+func (c *connection) watch() {
+	bytes, owed := c.owed()
+	c.watching, c.watchedAt = owed, time.Now()
+	switch {
+	case !owed:
+		c.watchdog.Stop()
+	case c.beat.pinged && bytes == 0:
+		c.watchdog.Reset(pingPatience)
+	default:
+		c.watchdog.Reset(c.patience(bytes))
+	}
 }
 
 func (c *connection) worked() bool {
@@ -126,7 +143,7 @@ func (c *connection) write(ctx context.Context, hello Frame, helpers *sync.WaitG
 			if err := WriteFrames(c.secure, frames...); err != nil {
 				return successor, err
 			}
-			if dialed == nil && c.expired() {
+			if dialed == nil && frames[0].Kind != KindPing && c.expired() { // a lone ping is no reason for a new circuit
 				dialed, drain = make(chan *connection), time.After(overlap)
 				helpers.Go(func() { c.stream.offerConnection(ctx, dialed) })
 			}

@@ -31,8 +31,8 @@ type Destination interface {
 	Sync() error
 }
 
-// Download fetches what to lacks of file, on a circuit of its own. It returns nil
-// once all is synced, and the inbox has recorded that.
+// Download fetches what to lacks of file, on a circuit of its own. It returns nil once all is
+// synced, and the inbox has recorded that or no longer has the file.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
 	have, err := to.Seek(0, io.SeekEnd)
 	if err != nil {
@@ -41,17 +41,35 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 		return errors.New("the destination already holds more than the file")
 	}
 	// What followed the last sync comes again, since a power cut may have spoilt it.
-	length := DownloadLength(file.Size)
 	state := s.sideState()
 	state.Download, state.Taken.Number = file.Reply, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks)
-	if have, err = to.Seek(int64(state.Taken.Number)*ChunkSize, io.SeekStart); err != nil {
-		return err
-	}
-	download := OpenAt(s.ctx, state, s.dialAt)
+	download := s.openSide(state)
 	defer download.Close()
 
-	for number := state.Taken.Number + 1; number <= length; number++ {
-		chunk, err := download.Receive(ctx)
+	err = download.copyChunks(ctx, file, state.Taken.Number, to, progress)
+	copied := err == nil
+	if copied {
+		err = download.Flush(ctx)
+	}
+	// An inbox may delete a file the moment that it is taken. If word of that was lost or
+	// repeated, in this call or an earlier one, the answer is that the file is gone.
+	switch gone := errors.Is(err, ErrRemoved) || errors.Is(err, ErrLost); {
+	case gone && copied:
+		return nil
+	case gone && have == file.Size:
+		return to.Sync()
+	}
+	return err
+}
+
+// copyChunks writes the chunks that follow the first few, and syncs the last.
+func (s *Stream) copyChunks(ctx context.Context, file File, skipped uint64, to Destination, progress func(have int64)) error {
+	have, err := to.Seek(int64(skipped)*ChunkSize, io.SeekStart)
+	if err != nil {
+		return err
+	}
+	for number, length := skipped+1, DownloadLength(file.Size); number <= length; number++ {
+		chunk, err := s.Receive(ctx)
 		err = cmp.Or(err, ctx.Err()) // Receive returns what has arrived, cancelled or not
 		if err != nil {
 			return err
@@ -65,12 +83,12 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 			if err := to.Sync(); err != nil {
 				return err
 			}
-			download.Keep(number)
+			s.Keep(number)
 		}
 		have += int64(len(chunk.Body))
 		if progress != nil {
 			progress(have)
 		}
 	}
-	return download.Flush(ctx)
+	return nil
 }

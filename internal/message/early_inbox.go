@@ -36,8 +36,9 @@ func (s *Server) acceptEarly(raw net.Conn) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	digest := digestOpening(&head, clientHello)
 	decline := func(config *tls.Config) net.Conn {
-		return accept.TLS(readingFrom{raw, io.MultiReader(bytes.NewReader(clientHello), &skipper{data}, raw)}, config)
+		return &declined{accept.TLS(readingFrom{raw, io.MultiReader(bytes.NewReader(clientHello), &skipper{data}, raw)}, config), digest}
 	}
 	held := s.prekeys.find(head.Prekey)
 	if held == nil && s.Alone {
@@ -48,7 +49,7 @@ func (s *Server) acceptEarly(raw net.Conn) (net.Conn, error) {
 		return decline(s.plain), nil
 	}
 	data.open, data.unread = recipient.Open, text
-	c, salt := &earlyInbox{data: data, shaken: make(chan struct{})}, make([]byte, saltSize)
+	c, salt := &earlyInbox{openingDigest: digest, data: data, shaken: make(chan struct{})}, make([]byte, saltSize)
 	rand.Read(salt)
 	if c.seal, _, err = answerCipher(recipient.Export, salt); err != nil {
 		return nil, err
@@ -96,6 +97,12 @@ func (r *prekeyRing) open(held *heldPrekey, encap, clientHello, sealed []byte) (
 	return recipient, text
 }
 
+// declined is a TLS connection from a source whose early data is not taken.
+type declined struct {
+	*accept.TLSConn
+	openingDigest
+}
+
 // skipper discards declined early data, and then reports the end of its input.
 type skipper struct{ earlyReader }
 
@@ -113,6 +120,7 @@ func (s *skipper) Read([]byte) (int, error) {
 // earlyInbox is a TLS connection from a source whose early data is taken. It must be closed.
 type earlyInbox struct {
 	*accept.TLSConn
+	openingDigest
 	wire    *inboxWire
 	data    earlyReader
 	resume  func()        // lets the handshake read the source's Finished

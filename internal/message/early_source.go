@@ -25,6 +25,7 @@ type earlySource struct {
 	shaken  chan struct{} // closed once the handshake is over
 	failure error         // of the handshake
 	answers earlyReader
+	digest  openingDigest // set with the opening
 
 	mu     sync.Mutex // held while writing early data
 	sender *hpke.Sender
@@ -42,7 +43,7 @@ type sourceWire struct {
 }
 
 func startEarly(raw net.Conn, inbox keys.ID, prekey *Prekey, onDeclined func(spent bool)) (*earlySource, error) {
-	public, err := kem.NewPublicKey(prekey.Public[:])
+	public, err := kem.NewPublicKey(prekey.Public)
 	if err != nil {
 		return nil, err
 	}
@@ -63,8 +64,21 @@ func (c *earlySource) open(clientHello []byte) error {
 	head := opening{Kind: opensEarlyData, Prekey: c.id, HelloSize: uint16(len(clientHello))}
 	copy(head.Encap[:], encap)
 	c.sender, c.first = sender, append(Encode(nil, &head), clientHello...)
+	c.digest = digestOpening(&head, clientHello)
 	close(c.opened)
 	return nil
+}
+
+func (c *earlySource) awaitOpening() {
+	select {
+	case <-c.opened:
+	case <-c.shaken:
+	}
+}
+
+func (c *earlySource) earlyBinding() []byte {
+	c.awaitOpening()
+	return c.digest[:]
 }
 
 func (c *earlySource) shakeHands() {
@@ -119,10 +133,7 @@ func (c *earlySource) Read(p []byte) (int, error) {
 }
 
 func (c *earlySource) Write(p []byte) (int, error) {
-	select {
-	case <-c.opened:
-	case <-c.shaken:
-	}
+	c.awaitOpening()
 	early, err := c.writeEarly(p)
 	if err != nil || early == len(p) {
 		return early, err

@@ -21,7 +21,7 @@ import (
 func newServer(t testing.TB, identity *keys.Identity) (*Server, *Prekey) {
 	server := testkit.Must(NewServer(identity, time.Now))
 	t.Cleanup(server.Close)
-	return server, FindPrekey([][]byte{testkit.Must(server.Prekey())}, identity.ID(), time.Now())
+	return server, PrekeyFor([][]byte{testkit.Must(server.Prekey())}, identity.ID(), "", time.Now())
 }
 
 func TestAPrekeySavesARoundTripAndAStaleOneCostsNone(t *testing.T) {
@@ -73,15 +73,15 @@ func TestOnlyAnInboxsOwnLivePrekeyIsUsed(t *testing.T) {
 		time.Sleep(prekeyOffered)
 		second, id := testkit.Must(server.Prekey()), identity.ID()
 		forged := slices.Concat(foreign[:1], id[:], foreign[1+len(id):])
-		if found := FindPrekey([][]byte{nil, forged, second[:100], second, first, foreign}, id, time.Now()); !bytes.Equal(Encode(nil, found), second) {
+		if found := PrekeyFor([][]byte{nil, forged, second[:100], second, first, foreign}, id, "", time.Now()); !bytes.Equal(found.encoded, second) {
 			t.Error("the newest was not chosen")
 		}
-		if FindPrekey([][]byte{forged, foreign}, id, time.Now()) != nil || FindPrekey([][]byte{second}, id, time.Now().Add(-2*prekeySkew)) != nil {
+		if PrekeyFor([][]byte{forged, foreign}, id, "", time.Now()) != nil || PrekeyFor([][]byte{second}, id, "", time.Now().Add(-2*prekeySkew)) != nil {
 			t.Error("a forged or postdated prekey was chosen")
 		}
 		time.Sleep(PrekeyLifetime - prekeyOffered)
 		synctest.Wait()
-		if FindPrekey([][]byte{first}, id, time.Now()) != nil || len(server.prekeys.held) != 1 {
+		if PrekeyFor([][]byte{first}, id, "", time.Now()) != nil || len(server.prekeys.held) != 1 {
 			t.Error("a prekey outlived its lifetime")
 		}
 	})
@@ -143,7 +143,7 @@ func TestBytesArriveWholeAcrossTheEndOfEarlyData(t *testing.T) {
 		rapid.SyncTest(r, func(r *rapid.T) {
 			server := testkit.Must(NewServer(identity, time.Now))
 			defer server.Close()
-			prekey := FindPrekey([][]byte{testkit.Must(server.Prekey())}, identity.ID(), time.Now())
+			prekey := PrekeyFor([][]byte{testkit.Must(server.Prekey())}, identity.ID(), "", time.Now())
 			if stale {
 				server.Close()
 			}

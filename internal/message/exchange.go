@@ -4,18 +4,18 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 )
 
 // greet returns the hello. Replies that are not yet taken will come again.
 func (c *connection) greet() Frame {
 	s := c.stream
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.replies, s.replyBytes = nil, 0
 	c.told, c.toldFile = Progress{Taken: s.state.Taken, Kept: s.state.Kept}, s.state.File
 	c.lastReply, c.watching, s.carrier = s.state.Taken.Number, true, c
-	return Frame{Kind: KindHello, Fields: s.state.Hello}
+	state := s.state
+	s.mu.Unlock()
+	return state.HelloFrame(c.secure)
 }
 
 // collect appends what is due to frames, and counts the messages in flight.
@@ -30,9 +30,9 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 		if progress.Confirm {
 			c.asked = progress.Kept
 		}
-		var file []byte
+		var file Additions
 		if s.state.File != c.toldFile {
-			c.toldFile, file = s.state.File, Encode(nil, s.state.File)
+			c.toldFile, file = s.state.File, file.With(TagFile, Encode(nil, s.state.File))
 		}
 		frames = append(frames, Frame{Kind: KindProgress, Fields: progress, Payload: file})
 	}
@@ -42,10 +42,14 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 			if delivery.firstSent == nil {
 				delivery.firstSent = c
 			}
-			frames = append(frames, Frame{Kind: KindMessage, Payload: delivery.body})
+			frames = append(frames, Frame{Kind: KindMessage, Fields: &delivery.position.Hash, Payload: delivery.body})
 		}
 		c.written = len(s.queue)
 		s.announce()
+	}
+	if c.beat.due {
+		c.beat.due, c.beat.pinged = false, true
+		frames = append(frames, Frame{Kind: KindPing})
 	}
 	if first || !c.watching {
 		c.watch()
@@ -53,22 +57,17 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 	return frames, c.written
 }
 
-// watch starts the watchdog afresh if the inbox owes an answer, and else stops it.
-func (c *connection) watch() {
+// owed reports whether the inbox owes an answer, and how many bytes must reach it first.
+func (c *connection) owed() (bytes int, _ bool) {
 	s := c.stream
-	c.watching, c.watchedAt = true, time.Now()
-	switch {
-	case c.written > 0 && len(s.queue) > 0:
-		c.watchdog.Reset(c.patience(len(s.queue[0].body)))
-	case !c.welcomed, c.asked > s.confirmed(), c.lastReply < c.lastWaiting && len(s.replies) == 0:
-		c.watchdog.Reset(c.patience(0))
-	default:
-		c.watching = false
-		c.watchdog.Stop()
+	if c.written > 0 && len(s.queue) > 0 {
+		return len(s.queue[0].body), true
 	}
+	return 0, !c.welcomed || c.beat.pinged || c.asked > s.confirmed() || c.lastReply < c.lastWaiting && len(s.replies) == 0
 }
 
 func (c *connection) read(from io.Reader) error {
+	defer c.stopHeartbeat()
 	for {
 		kind, body, err := ReadFrame(from, func(size int) error {
 			c.stream.mu.Lock()
@@ -102,9 +101,13 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 		err = c.onReply(kind, body)
 	case KindRefusal:
 		return c.onRefusal(body)
+	case KindPong:
 	default:
-		return fmt.Errorf("%w: frame of kind %d", ErrProtocol, kind)
+		if kind.Known() {
+			return fmt.Errorf("%w: frame of kind %d", ErrProtocol, kind)
+		}
 	}
+	c.heard()
 	c.watch()
 	s.announce()
 	return err
@@ -112,15 +115,15 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 
 func (c *connection) onWelcome(body []byte) error {
 	s := c.stream
-	welcome, moveTo, err := Decode[Welcome](body)
+	welcome, additions, err := DecodeWithAdditions[Welcome](body)
 	if err != nil {
 		return err
 	}
 	if !c.welcomed {
-		s.follow(c.secure, string(moveTo))
+		c.follow(additions)
 	}
 	c.welcomed, c.lastWaiting = true, welcome.Replies
-	s.welcome, s.trouble, s.state.Expires, s.state.Work = &welcome, nil, welcome.Expires, 0
+	s.welcome, s.trouble, s.state.Expires, s.state.Work, s.state.Rejoin = &welcome, nil, welcome.Expires, 0, 0
 	return nil
 }
 
@@ -147,15 +150,32 @@ func (c *connection) onReceipt(body []byte) error {
 
 func (c *connection) onRefusal(body []byte) error {
 	s := c.stream
-	refusal, payload, err := Decode[Refusal](body)
+	refusal, additions, err := DecodeWithAdditions[Refusal](body)
 	if err != nil {
 		return err
 	}
+	var cause error = refusal.Code
 	switch refusal.Code {
+	case ErrLost:
+		remains, _, err := Decode[Remains](additions.Get(TagRemains))
+		if err == nil && c.welcomed {
+			return ErrBusy // the state may have moved since the inbox looked, so the next hello asks again
+		} else if err == nil {
+			cause = s.state.rejoin(remains)
+		}
+	case ErrMoved:
+		if named := hostPorts(additions.Get(TagPlaces)); len(named) > 0 {
+			s.places.sentTo = named[0]
+		}
+	case ErrForgotten:
+		s.state.Saved = refusal.Held
+		for _, delivery := range s.queue {
+			delivery.firstSent = new(connection) // an earlier run may have had it saved
+		}
 	case ErrForked:
 		s.state.Saved = refusal.Held
 	case ErrWork:
-		challenge, _, err := Decode[Challenge](payload)
+		challenge, _, err := Decode[Challenge](additions.Get(TagChallenge))
 		if err != nil || challenge.Bits > MaxWorkBits {
 			return fmt.Errorf("%w: a challenge that cannot be met", ErrProtocol)
 		}
@@ -168,7 +188,7 @@ func (c *connection) onRefusal(body []byte) error {
 		c.reassign(new(connection))
 	}
 	if !refusal.Code.Temporary() {
-		s.end(refusal.Code, c)
+		s.end(cause, c)
 	}
 	return refusal.Code
 }

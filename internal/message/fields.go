@@ -1,20 +1,18 @@
 package message
 
 // Hello opens a connection. The messages that follow it are numbered from Saved,
-// and the replies from Taken.
+// and the replies from Taken. Its additions prove whose stream it is.
 type Hello struct {
 	Version    uint8
-	Secret     Secret
-	Expiry     Day // zero, unless version 1 began the stream
 	Attachment AttachmentID
 	Download   Position // a reply whose file this connection fetches, as a sequence of replies
 	Saved      Position // the last message that the source has a receipt for
 	Marks
 	Work uint64 // the answer to a Challenge, if there was one
+	// Rejoin is zero, or the number of the first message that the source has been told is
+	// lost. It lets the inbox skip from there to Saved.
+	Rejoin uint64
 }
-
-// ID returns the stream's name at the inbox.
-func (h Hello) ID() StreamID { return IDOf(h.Secret, h.Expiry) }
 
 // Marks are what a source has had from the inbox, beside its receipts. An inbox
 // that lacks any of it has lost data.
@@ -24,7 +22,7 @@ type Marks struct {
 	File  Position // the last finished attachment: its place among them, and its ID
 }
 
-// Progress moves a connection's marks on. If the File has changed, that is its payload.
+// Progress moves a connection's marks on. If the File has changed, that is an addition.
 // Without, it fits the smallest cell.
 type Progress struct {
 	Taken   Position
@@ -35,7 +33,7 @@ type Progress struct {
 
 // Welcome says what the inbox holds. It answers a Hello and a Progress that asks for
 // it, and precedes an attachment's last receipt. It is no receipt itself. Its
-// payload is the HOST:PORT that the inbox is moving to, if any.
+// additions say where else the inbox is.
 type Welcome struct {
 	Held    Position // of a finished attachment, only the hash
 	Replies uint64
@@ -45,9 +43,25 @@ type Welcome struct {
 }
 
 // Refusal is the inbox's last frame. Nothing that followed the last receipt on
-// this connection was saved by it, unless Code is ErrBusy or ErrCrowded. With
-// ErrWork, its payload is a Challenge.
+// this connection was saved by it, unless Code is temporary.
 type Refusal struct {
 	Code Code
 	Held Position // with ErrForked, the inbox's last message
 }
+
+// The tags of additions, which follow a frame's fixed fields. A reader skips those that it does not know.
+const (
+	tagSignature = 1 // in a hello: the stream's public key, and its signature
+	tagSecret    = 2 // in the hello of a stream that an earlier version began: its secret and expiry
+	// TagFile is a progress's Position of the last finished attachment.
+	TagFile = 3
+	// TagMoveTo is a welcome's HOST:PORT that is to be the inbox's address from now on.
+	TagMoveTo = 4
+	// TagPlaces holds the HOST:PORT of some of the inbox's processes, with spaces between. A welcome
+	// names spares, ErrMoved the one to go to, and a prekey the one that holds it.
+	TagPlaces = 5
+	// TagChallenge is the Challenge of ErrWork.
+	TagChallenge = 6
+	// TagRemains is the Remains of ErrLost.
+	TagRemains = 7
+)

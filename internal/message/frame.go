@@ -11,7 +11,7 @@ import (
 
 // Protocol values, which both ends must agree on.
 const (
-	Version = 2
+	Version = 3
 
 	// MaxSize is the most bytes in one message or reply.
 	MaxSize = 4 << 20
@@ -44,23 +44,33 @@ const (
 	KindWithdrawn
 	KindRefusal
 	KindFile
+
+	// KindPing asks the inbox for a sign of life, which KindPong is. Both are empty.
+	KindPing
+	KindPong
 )
+
+// Known reports whether this version has the kind. A reader skips any other frame.
+func (k Kind) Known() bool { return k >= KindHello && k <= KindPong || k == KindProbe }
 
 const (
 	// HeaderSize is that of a frame's kind and length.
-	HeaderSize   = 4
-	positionSize = 8 + len(Hash{})
+	HeaderSize = 4
+	// HashSize is that of the hash that precedes a message's text.
+	HashSize     = len(Hash{})
+	positionSize = 8 + HashSize
+	maxOtherSize = 4 << 10  // of a frame that is neither a message nor a reply
 	recordSize   = 16 << 10 // the most that one TLS record holds
 )
 
 func (k Kind) maxSize() int {
 	switch k {
 	case KindMessage:
-		return MaxSize
+		return HashSize + MaxSize
 	case KindReply:
 		return positionSize + MaxSize
 	default:
-		return 512 // leaves room to tell a later version's hello from garbage
+		return maxOtherSize
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"io"
 	"log/slog"
 	"time"
+
+	"lanternpost/internal/base/keys"
 )
 
 // Secret is a stream's identity. Whoever holds it can write to the stream and
@@ -39,7 +41,19 @@ func (d Day) Start() time.Time { return time.Unix(int64(d)*secondsADay, 0).UTC()
 // StreamID is the name by which an inbox knows a stream.
 type StreamID [16]byte
 
-// IDOf derives a stream's name. expiry is zero, except for a stream that version 1 began.
+// signingKey returns the key that signs a stream's hellos.
+func (s Secret) signingKey() *keys.Identity {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write([]byte("lanternpost signing key 3")) // shorter than any input of a Chain
+	return keys.FromSeed([32]byte(mac.Sum(nil)))
+}
+
+func idOfKey(key keys.ID) StreamID {
+	digest := sha256.Sum256(append([]byte("lanternpost stream 3"), key[:]...))
+	return StreamID(digest[:16])
+}
+
+// IDOf derives the name of a stream that version 1 or 2 began. expiry is zero for version 2.
 func IDOf(secret Secret, expiry Day) StreamID {
 	input := append([]byte("lanternpost stream 1"), secret[:]...)
 	digest := sha256.Sum256(binary.BigEndian.AppendUint32(input, uint32(expiry)))
@@ -73,9 +87,8 @@ type Position struct {
 	Hash   Hash
 }
 
-// Chain computes positions. It is keyed with the secret, which an inbox never
-// stores, so the hashes that outlast a deleted message confirm no guess at its
-// text. It is not safe for concurrent use.
+// Chain computes positions. It is keyed with the secret, so the hashes that an inbox
+// stores confirm no guess at a deleted text. It is not safe for concurrent use.
 type Chain struct {
 	mac        hash.Hash
 	attachment AttachmentID
@@ -89,19 +102,8 @@ func NewChain(secret Secret, attachment AttachmentID) *Chain {
 
 // Next returns the position of body when it follows last.
 func (c *Chain) Next(last Position, body []byte) Position {
-	c.Begin(last)
-	c.Add(body)
-	return Position{last.Number + 1, c.Sum()}
-}
-
-// Begin starts on the message that follows last, for a body that comes in parts.
-func (c *Chain) Begin(last Position) {
 	c.mac.Reset()
 	c.mac.Write(append(append(c.scratch[:0], c.attachment[:]...), last.Hash[:]...))
+	c.mac.Write(body)
+	return Position{last.Number + 1, Hash(c.mac.Sum(c.scratch[:0]))}
 }
-
-// Add takes the next part of the body.
-func (c *Chain) Add(part []byte) { c.mac.Write(part) }
-
-// Sum returns the hash of the message that Begin started.
-func (c *Chain) Sum() Hash { return Hash(c.mac.Sum(c.scratch[:0])) }

@@ -1,10 +1,12 @@
 package message
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"crypto/mlkem"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -24,8 +26,8 @@ const (
 	// prekeySkew is how far an inbox's clock may be ahead, for sources still to use its prekeys.
 	prekeySkew = time.Hour
 
-	prekeyVersion = 1
-	prekeyPurpose = "lanternpost prekey 1"
+	prekeyVersion = 3
+	prekeyPurpose = "lanternpost prekey 3"
 	// filterBytes lets a prekey take 1.6 million connections before one in a hundred is declined.
 	filterBytes = 2 << 20
 )
@@ -36,45 +38,96 @@ var (
 	errNoPrekey = errors.New("not an inbox's prekey")
 )
 
-// Prekey is a short-lived HPKE key that an inbox has signed. A source that has one need
-// not wait for the TLS handshake.
+// Prekey is a short-lived HPKE key that one process of an inbox has signed. A source that has
+// one need not wait for the TLS handshake, and learns from it where that process is.
 type Prekey struct {
-	Version   uint8
-	Inbox     keys.ID
-	Expires   int64 // Unix seconds
-	Public    [mlkem.EncapsulationKeySize768 + 32]byte
-	Signature [ed25519.SignatureSize]byte
+	Inbox   keys.ID
+	Expires int64 // Unix seconds
+	Public  []byte
+	Place   string // the process's HOST:PORT, or "" if it has only the inbox's address
+
+	encoded []byte
+	checked bool // the signature is good
 }
+
+// A prekey is its version, Inbox, Expires, Public, additions and the signature.
+const (
+	prekeyPublicSize = mlkem.EncapsulationKeySize768 + 32
+	prekeyExpiresAt  = 1 + len(keys.ID{})
+	prekeyPublicAt   = prekeyExpiresAt + 8
+	prekeyFixedSize  = prekeyPublicAt + prekeyPublicSize
+	maxPrekeySize    = 2048
+)
 
 type prekeyID [4]byte
 
 func (p *Prekey) id() prekeyID {
-	digest := sha256.Sum256(p.Public[:])
+	digest := sha256.Sum256(p.Public)
 	return prekeyID(digest[:])
 }
 
-func (p *Prekey) signed() []byte {
-	encoded := Encode(nil, p)
-	return encoded[:len(encoded)-len(p.Signature)]
+func signPrekey(identity *keys.Identity, expires time.Time, public []byte, place string) []byte {
+	inbox := identity.ID()
+	signed := binary.BigEndian.AppendUint64(append([]byte{prekeyVersion}, inbox[:]...), uint64(expires.Unix()))
+	signed = slices.Concat(signed, public, Additions(nil).With(TagPlaces, []byte(place)))
+	return append(signed, identity.Sign(prekeyPurpose, signed)...)
+}
+
+// parsePrekey returns nil for anything else. It does not check the signature.
+func parsePrekey(encoded []byte) *Prekey {
+	if len(encoded) < prekeyFixedSize+ed25519.SignatureSize || encoded[0] != prekeyVersion {
+		return nil
+	}
+	p := &Prekey{
+		Inbox: keys.ID(encoded[1:]), Expires: int64(binary.BigEndian.Uint64(encoded[prekeyExpiresAt:])),
+		Public: encoded[prekeyPublicAt:prekeyFixedSize], encoded: encoded,
+	}
+	if places := hostPorts(Additions(encoded[prekeyFixedSize : len(encoded)-ed25519.SignatureSize]).Get(TagPlaces)); len(places) > 0 {
+		p.Place = places[0]
+	}
+	return p
 }
 
 func (p *Prekey) valid(now time.Time) bool {
-	return p.Version == prekeyVersion && p.Expires > now.Unix() && p.Expires <= now.Add(PrekeyLifetime+prekeySkew).Unix() &&
-		p.Inbox.Verify(prekeyPurpose, p.signed(), p.Signature[:])
+	if p.Expires <= now.Unix() || p.Expires > now.Add(PrekeyLifetime+prekeySkew).Unix() {
+		return false
+	}
+	end := len(p.encoded) - ed25519.SignatureSize
+	p.checked = p.checked || p.Inbox.Verify(prekeyPurpose, p.encoded[:end], p.encoded[end:])
+	return p.checked
 }
 
-// FindPrekey returns an inbox's newest valid prekey among those of a consensus, or nil.
-func FindPrekey(listed [][]byte, inbox keys.ID, now time.Time) (newest *Prekey) {
+// prekeysOf returns those of a consensus that claim to be an inbox's, newest first.
+func prekeysOf(listed [][]byte, inbox keys.ID) (prekeys []*Prekey) {
 	for _, encoded := range listed {
-		if len(encoded) <= len(inbox) || keys.ID(encoded[1:]) != inbox {
-			continue
-		}
-		prekey, _, err := Decode[Prekey](encoded)
-		if err == nil && (newest == nil || prekey.Expires > newest.Expires) && prekey.valid(now) {
-			newest = &prekey
+		if len(encoded) > len(inbox) && keys.ID(encoded[1:]) == inbox {
+			if prekey := parsePrekey(encoded); prekey != nil {
+				prekeys = append(prekeys, prekey)
+			}
 		}
 	}
-	return newest
+	slices.SortStableFunc(prekeys, func(a, b *Prekey) int { return cmp.Compare(b.Expires, a.Expires) })
+	return prekeys
+}
+
+// newestFor returns the valid prekey of the process at a place, or else one that names no place, or nil.
+func newestFor(prekeys []*Prekey, hostPort string, now time.Time) *Prekey {
+	for _, place := range []string{hostPort, ""} {
+		if i := slices.IndexFunc(prekeys, func(p *Prekey) bool { return p.Place == place && p.valid(now) }); i >= 0 {
+			return prekeys[i]
+		}
+	}
+	return nil
+}
+
+// FindPrekey is PrekeyFor, for an inbox whose processes name no place.
+func FindPrekey(listed [][]byte, inbox keys.ID, now time.Time) *Prekey {
+	return PrekeyFor(listed, inbox, "", now)
+}
+
+// PrekeyFor returns the prekey among those of a consensus that a source would use for an inbox at hostPort, or nil.
+func PrekeyFor(listed [][]byte, inbox keys.ID, hostPort string, now time.Time) *Prekey {
+	return newestFor(prekeysOf(listed, inbox), hostPort, now)
 }
 
 // FetchPrekey asks the inbox at the far end of raw for its prekey, and returns it encoded.
@@ -82,12 +135,9 @@ func FetchPrekey(raw net.Conn, now time.Time) ([]byte, error) {
 	if _, err := raw.Write([]byte{opensPrekeyRequest}); err != nil {
 		return nil, err
 	}
-	encoded := Encode(nil, Prekey{})
-	if _, err := io.ReadFull(raw, encoded); err != nil {
-		return nil, err
-	}
-	if prekey, _, _ := Decode[Prekey](encoded); !prekey.valid(now) {
-		return nil, errNoPrekey
+	encoded, err := io.ReadAll(io.LimitReader(raw, maxPrekeySize)) // the inbox closes the connection
+	if prekey := parsePrekey(encoded); prekey == nil || !prekey.valid(now) {
+		return nil, cmp.Or(err, errNoPrekey)
 	}
 	return encoded, nil
 }
@@ -112,7 +162,7 @@ type heldPrekey struct {
 }
 
 // offer returns the prekey to publish.
-func (r *prekeyRing) offer() ([]byte, error) {
+func (r *prekeyRing) offer(place string) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.held) > 0 && time.Since(r.held[len(r.held)-1].made) < prekeyOffered {
@@ -122,10 +172,8 @@ func (r *prekeyRing) offer() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	prekey := &Prekey{Version: prekeyVersion, Inbox: r.identity.ID(), Expires: r.now().Add(PrekeyLifetime).Unix()}
-	copy(prekey.Public[:], private.PublicKey().Bytes())
-	copy(prekey.Signature[:], r.identity.Sign(prekeyPurpose, prekey.signed()))
-	held := &heldPrekey{id: prekey.id(), encoded: Encode(nil, prekey), private: private, made: time.Now()}
+	encoded := signPrekey(r.identity, r.now().Add(PrekeyLifetime), private.PublicKey().Bytes(), place)
+	held := &heldPrekey{id: parsePrekey(encoded).id(), encoded: encoded, private: private, made: time.Now()}
 	held.eraser = time.AfterFunc(PrekeyLifetime, func() { r.erase(func(other *heldPrekey) bool { return other == held }) })
 	r.held = append(r.held, held)
 	return held.encoded, nil

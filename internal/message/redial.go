@@ -8,7 +8,6 @@ import (
 	"net"
 	"time"
 
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 )
 
@@ -25,9 +24,6 @@ const (
 	settledAfter = 5 * time.Second
 	// leastOverdue is the wait for an answer after which a stream that is closed has waited in vain.
 	leastOverdue = 1500 * time.Millisecond
-	// One exit can fake a wrong key, so a stream gives up only after this many failures
-	// in a row, the last on another exit, and only if it has never reached its inbox.
-	wrongKeyTries = 3
 )
 
 // run keeps the stream connected until it ends.
@@ -35,6 +31,7 @@ func (s *Stream) run() {
 	defer close(s.stopped)
 	var conn *connection
 	var failingSince time.Time
+	var denied denials
 	for failures := 0; s.ctx.Err() == nil; {
 		var err error
 		if conn == nil {
@@ -44,6 +41,7 @@ func (s *Stream) run() {
 			old := conn
 			conn, err = old.carry()
 			old.blame(s.ctx, err)
+			err = old.attribute(err)
 			if old.worked() {
 				failures = 0
 			}
@@ -55,7 +53,7 @@ func (s *Stream) run() {
 			failingSince = time.Now()
 		}
 		failures++
-		s.noteFailure(err, failures)
+		s.noteFailure(err, denied.conclusive(err))
 		s.meetChallenge()
 		s.pause(err, failures, time.Since(failingSince))
 	}
@@ -102,20 +100,14 @@ func mayBeExit(err error) bool {
 	return err != nil && !errors.As(err, new(Code)) && !errors.Is(err, net.ErrClosed)
 }
 
-// isFinal reports whether a failure, unless an exit faked it, will never pass.
-func isFinal(err error) bool {
-	return errors.Is(err, ErrWrongInbox) || errors.Is(err, reason.NotAllowed)
-}
-
 // noteFailure records why a connection failed, and ends the stream if no other can do better.
-func (s *Stream) noteFailure(err error, failures int) {
+func (s *Stream) noteFailure(err error, denied bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.trouble = err
 	s.announce()
 	neverReached := s.welcome == nil && s.state.Saved.Number == 0
-	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrTooLarge) ||
-		neverReached && failures >= wrongKeyTries && isFinal(err) {
+	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrTooLarge) || neverReached && denied {
 		s.end(err, nil)
 	}
 }
@@ -162,33 +154,25 @@ func backoff(err error, failures int, limit time.Duration, jitter float64) time.
 	return pause + time.Duration(jitter*float64(pause))
 }
 
-// Prekeyed is a connection that knows the prekeys of the consensus in force.
-type Prekeyed interface {
-	// Prekey returns an inbox's, or nil.
-	Prekey(inbox keys.ID) *Prekey
-}
-
 // connect dials, and completes the TLS handshake unless it may use early data.
 func (s *Stream) connect(ctx context.Context, failures int, early bool) (*connection, error) {
-	raw, err := s.dial(ctx)
+	raw, place, err := s.dial(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{stream: s, raw: raw, slowness: 1 << min(failures, 3), opened: time.Now()}
+	c := &connection{stream: s, place: place, raw: raw, slowness: 1 << min(failures, 3), opened: time.Now()}
 	if c.secure, err = c.encrypt(ctx, early); err != nil {
 		raw.Close()
 		c.blame(ctx, err)
-		return nil, err
+		return nil, c.attribute(err)
 	}
 	return c, nil
 }
 
 func (c *connection) encrypt(ctx context.Context, early bool) (secureConn, error) {
 	inbox := c.stream.State().Inbox.Key
-	if listed, ok := c.raw.(Prekeyed); ok && early {
-		if prekey := listed.Prekey(inbox); prekey != nil {
-			return startEarly(c.raw, inbox, prekey, c.onDeclined)
-		}
+	if early && c.place.prekey != nil {
+		return startEarly(c.raw, inbox, c.place.prekey, c.onDeclined)
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

@@ -13,7 +13,7 @@ type Reply struct {
 	Withdrawn bool  // deleted at the inbox before it was fetched
 }
 
-// Receive waits for the next reply.
+// Receive waits for the next reply, and gives it the application's number.
 func (s *Stream) Receive(ctx context.Context) (Reply, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -24,7 +24,8 @@ func (s *Stream) Receive(ctx context.Context) (Reply, error) {
 	s.replies[0] = Reply{}
 	s.replies = s.replies[1:]
 	s.replyBytes -= len(reply.Body)
-	s.state.Taken = reply.Position
+	s.state.take(reply.Position)
+	reply.Number = s.state.Received()
 	if _, due := s.carrier.progress(); due {
 		s.wakeWriter()
 	}
@@ -36,7 +37,8 @@ func (s *Stream) Receive(ctx context.Context) (Reply, error) {
 func (s *Stream) Keep(number uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.keeping = max(s.keeping, min(number, s.state.Taken.Number))
+	unkept := s.state.Received() - min(number, s.state.Received())
+	s.keeping = max(s.keeping, s.state.Taken.Number-min(unkept, s.state.Taken.Number))
 	s.state.Kept = max(s.state.Kept, s.keeping)
 	s.wakeWriter()
 }

@@ -15,7 +15,7 @@ import (
 	"lanternpost/internal/base/keys"
 )
 
-// Lifetime is the least time that a stream lasts, from its first connection.
+// Lifetime is the least time that a stream lasts, from its latest connection.
 const Lifetime = 365 * 24 * time.Hour
 
 const maxHost = 255
@@ -54,6 +54,10 @@ func (a Address) String() string { return a.Key.String() + "@" + a.HostPort }
 // State is all that a source needs to carry on a stream. It holds no message text.
 type State struct {
 	Hello
+	History
+	Secret  Secret
+	Name    StreamID // the hash of its signing key; zero if version 1 or 2 began the stream
+	Expiry  Day      // zero, unless version 1 began the stream
 	Inbox   Address
 	Former  string // the HOST:PORT that the inbox is moving from, until the new one has answered
 	Expires Day    // as the inbox last said, or a guess until it has answered
@@ -63,16 +67,36 @@ type State struct {
 func NewState(inbox Address, now time.Time) State {
 	state := State{Hello: Hello{Version: Version}, Inbox: inbox, Expires: DayOf(now.Add(Lifetime))}
 	rand.Read(state.Secret[:])
+	state.Name = idOfKey(state.Secret.signingKey().ID())
 	// A chain that starts at random lets no later state confirm a guess at the first text.
 	rand.Read(state.Saved.Hash[:])
 	return state
 }
 
+// Signs reports whether the stream proves itself by a signature, and not by showing its secret.
+func (s State) Signs() bool { return s.Name != StreamID{} }
+
+// ID returns the stream's name at the inbox.
+func (s State) ID() StreamID {
+	if s.Signs() {
+		return s.Name
+	}
+	return IDOf(s.Secret, s.Expiry)
+}
+
 // Merge returns other, a later copy of the same stream's state, with the furthest
 // positions of the two.
 func (s State) Merge(other State) State {
-	other.Saved, other.Taken, other.File = furthest(other.Saved, s.Saved), furthest(other.Taken, s.Taken), furthest(other.File, s.File)
-	other.Kept = max(other.Kept, s.Kept)
+	other.Saved = furthest(other.Saved, s.Saved)
+	switch {
+	case s.Losses > other.Losses: // positions from before a loss mean nothing after it
+		other.Marks, other.History, other.Rejoin = s.Marks, s.History, s.Rejoin
+	case s.Losses == other.Losses:
+		if s.Taken.Number > other.Taken.Number {
+			other.Taken, other.History = s.Taken, s.History
+		}
+		other.File, other.Kept = furthest(other.File, s.File), max(other.Kept, s.Kept)
+	}
 	return other
 }
 
@@ -84,15 +108,23 @@ func furthest(a, b Position) Position {
 }
 
 const (
-	statePrefix   = "lanternpost-stream-v2:"
+	statePrefix   = "lanternpost-stream-v3:"
+	statePrefixV2 = "lanternpost-stream-v2:"
 	statePrefixV1 = "lanternpost-stream-v1:"
 )
 
-var errDamagedState = errors.New("not a stream state of version 1 or 2, or damaged")
+var errDamagedState = errors.New("not a stream state of version 1, 2 or 3, or damaged")
 
 // storedState is the start of a state's text. The inbox's address follows it, and
 // then a space and the former HOST:PORT if there is one.
 type storedState struct {
+	V2     storedStateV2
+	Name   StreamID
+	Rejoin uint64
+	History
+}
+
+type storedStateV2 struct {
 	Secret             Secret
 	Expiry, Expires    Day
 	Saved, Taken, File Position
@@ -108,13 +140,13 @@ type storedStateV1 struct {
 
 // Text returns the state as one line, secret included.
 func (s State) Text() string {
-	raw := Encode(nil, storedState{s.Secret, s.Expiry, s.Expires, s.Saved, s.Taken, s.File})
+	raw := Encode(nil, storedState{storedStateV2{s.Secret, s.Expiry, s.Expires, s.Saved, s.Taken, s.File}, s.Name, s.Rejoin, s.History})
 	raw = append(raw, strings.TrimSpace(s.Inbox.String()+" "+s.Former)...)
 	raw = binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw))
 	return statePrefix + base64.RawURLEncoding.EncodeToString(raw)
 }
 
-// ParseState reads what Text wrote, now or in version 1. An application that stored
+// ParseState reads what Text wrote, now or in an earlier version. An application that stored
 // the state has kept the replies that it had taken by then.
 func ParseState(text string) (State, error) {
 	stored, addresses, err := decodeState(strings.Trim(text, "\ufeff \t\r\n"))
@@ -125,10 +157,11 @@ func ParseState(text string) (State, error) {
 	inbox, err := ParseAddress(address)
 	return State{
 		Hello: Hello{
-			Version: Version, Secret: stored.Secret, Expiry: stored.Expiry, Saved: stored.Saved,
-			Marks: Marks{Taken: stored.Taken, Kept: stored.Taken.Number, File: stored.File},
+			Version: Version, Saved: stored.V2.Saved, Rejoin: stored.Rejoin,
+			Marks: Marks{Taken: stored.V2.Taken, Kept: stored.V2.Taken.Number, File: stored.V2.File},
 		},
-		Inbox: inbox, Former: strings.TrimSpace(former), Expires: stored.Expires,
+		History: stored.History, Secret: stored.V2.Secret, Name: stored.Name, Expiry: stored.V2.Expiry,
+		Inbox: inbox, Former: strings.TrimSpace(former), Expires: stored.V2.Expires,
 	}, err
 }
 
@@ -142,9 +175,12 @@ func decodeState(text string) (_ storedState, addresses []byte, _ error) {
 	switch tag + ":" {
 	case statePrefix:
 		return Decode[storedState](raw[:end])
+	case statePrefixV2:
+		old, addresses, err := Decode[storedStateV2](raw[:end])
+		return storedState{V2: old}, addresses, err
 	case statePrefixV1:
 		old, address, err := Decode[storedStateV1](raw[:end])
-		return storedState{Secret: old.Secret, Expiry: old.Expiry, Expires: old.Expiry, Saved: old.Saved, Taken: old.Taken}, address, err
+		return storedState{V2: storedStateV2{Secret: old.Secret, Expiry: old.Expiry, Expires: old.Expiry, Saved: old.Saved, Taken: old.Taken}}, address, err
 	}
 	return storedState{}, nil, errDamagedState
 }

@@ -19,7 +19,7 @@ type DialAt func(ctx context.Context, hostPort string) (net.Conn, error)
 // safe for concurrent use.
 type Stream struct {
 	// Fixed at construction.
-	dialAt  DialAt
+	route   Route
 	ctx     context.Context // ends with the stream, and holds the reason
 	cancel  context.CancelCauseFunc
 	stopped chan struct{} // closed once every goroutine has returned
@@ -38,11 +38,10 @@ type Stream struct {
 	keeping    uint64     // the highest number given to Keep
 	confirming uint64     // the highest that Flush has waited for
 	challenge  *Challenge // what the next hello must answer
-	dialed     string     // the HOST:PORT of the last dial
-	tryFormer  bool       // at the next
-	welcome    *Welcome   // the latest
-	trouble    error      // why the last connection failed; nil once one works
-	unsaved    error      // the outcome of the oldest message that the stream's end left without a receipt
+	places     places
+	welcome    *Welcome // the latest
+	trouble    error    // why the last connection failed; nil once one works
+	unsaved    error    // the outcome of the oldest message that the stream's end left without a receipt
 }
 
 // Delivery follows one message to its outcome.
@@ -59,14 +58,19 @@ type Delivery struct {
 
 // Open is OpenAt, for a dial that knows where the inbox is.
 func Open(ctx context.Context, state State, dial Dial) *Stream {
-	return OpenAt(ctx, state, func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) })
+	return OpenAt(ctx, state, Route{Dial: func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) }})
 }
 
 // OpenAt starts connecting, and returns at once. The stream ends with ctx.
-func OpenAt(ctx context.Context, state State, dial DialAt) *Stream {
+func OpenAt(ctx context.Context, state State, route Route) *Stream {
+	return open(ctx, state, route, places{})
+}
+
+func open(ctx context.Context, state State, route Route, known places) *Stream {
 	state.Kept = min(state.Kept, state.Taken.Number)
 	s := &Stream{
-		dialAt:  dial,
+		route:   route,
+		places:  known,
 		stopped: make(chan struct{}),
 		wake:    make(chan struct{}, 1),
 		state:   state,

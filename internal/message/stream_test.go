@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,10 +28,13 @@ type script struct {
 	refuse func(circuit int) error
 	// The source knows a prekey, and if stale, one that the inbox has lost.
 	prekeyed, stale, alone bool
+	keepAlive              time.Duration
+	hung                   atomic.Bool // it answers no ping
 
 	mu       sync.Mutex
 	dialed   []time.Time
 	arrivals []uint64
+	pings    int
 }
 
 func receipt(_ int, position Position) []Frame { return []Frame{{Kind: KindReceipt, Fields: position}} }
@@ -44,7 +48,8 @@ func (s *script) open(t *testing.T) *Stream {
 	} else if !s.prekeyed {
 		prekey = nil
 	}
-	stream := Open(t.Context(), NewState(Address{identity.ID(), "inbox.test:1"}, time.Now()), func(context.Context) (net.Conn, error) {
+	route := Route{KeepAlive: s.keepAlive, Listed: listing(prekey)}
+	route.Dial = func(context.Context, string) (net.Conn, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.dialed = append(s.dialed, time.Now())
@@ -55,8 +60,9 @@ func (s *script) open(t *testing.T) *Stream {
 		}
 		near, far := net.Pipe()
 		go s.serve(server, delay(far), len(s.dialed))
-		return aging{near, time.Now(), prekey}, nil
-	})
+		return aging{near, time.Now()}, nil
+	}
+	stream := OpenAt(t.Context(), NewState(Address{identity.ID(), "inbox.test:1"}, time.Now()), route)
 	t.Cleanup(func() {
 		stream.Close()
 		time.Sleep(time.Minute) // for the writes in flight
@@ -64,14 +70,21 @@ func (s *script) open(t *testing.T) *Stream {
 	return stream
 }
 
+// listing returns a consensus with a prekey, unless that is nil.
+func listing(prekey *Prekey) func(context.Context) ([][]byte, time.Time, error) {
+	return func(context.Context) (listed [][]byte, _ time.Time, _ error) {
+		if prekey != nil {
+			listed = append(listed, prekey.encoded)
+		}
+		return listed, time.Now(), nil
+	}
+}
+
 // aging is a Circuit that expires after ten minutes.
 type aging struct {
 	net.Conn
 	dialed time.Time
-	prekey *Prekey
 }
-
-func (a aging) Prekey(keys.ID) *Prekey { return a.prekey }
 
 func (aging) BlameExit(bool)  {}
 func (a aging) Slow() bool    { return false }
@@ -83,7 +96,6 @@ func (s *script) serve(server *Server, raw net.Conn, circuit int) {
 	if err != nil {
 		return
 	}
-	var chain *Chain
 	var last Position
 	for {
 		kind, body, err := ReadFrame(conn, func(int) error { return nil })
@@ -91,12 +103,23 @@ func (s *script) serve(server *Server, raw net.Conn, circuit int) {
 			return
 		}
 		if kind == KindHello {
-			hello, _, _ := Decode[Hello](body)
-			chain, last = NewChain(hello.Secret, hello.Attachment), hello.Saved
+			hello, err := ParseHello(conn, body)
+			if err != nil {
+				return
+			}
+			last = hello.Saved
 			_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{}})
 			continue
+		} else if kind == KindPing {
+			s.mu.Lock()
+			s.pings++
+			s.mu.Unlock()
+			if !s.hung.Load() {
+				_ = WriteFrames(conn, Frame{Kind: KindPong})
+			}
+			continue
 		}
-		last = chain.Next(last, body)
+		last = Position{last.Number + 1, Hash(body)}
 		s.mu.Lock()
 		s.arrivals = append(s.arrivals, last.Number)
 		s.mu.Unlock()
@@ -317,10 +340,10 @@ func TestFramesSurviveTheWire(t *testing.T) {
 func FuzzInboxFrames(f *testing.F) {
 	saved := NewChain(Secret{}, AttachmentID{}).Next(Position{}, nil)
 	var seed bytes.Buffer
-	_ = WriteFrames(&seed, Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: []byte("new.test:1")},
+	_ = WriteFrames(&seed, Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: Additions(nil).With(TagMoveTo, []byte("new.test:1"))},
 		Frame{Kind: KindReply, Fields: Position{Number: 1}, Payload: []byte("x")},
 		Frame{Kind: KindFile, Fields: Position{Number: 2}, Payload: append(Encode(nil, int64(5)), "name"...)},
-		Frame{Kind: KindReceipt, Fields: saved}, Frame{Kind: KindRefusal, Fields: Refusal{Code: ErrWork}, Payload: Encode(nil, Challenge{})})
+		Frame{Kind: KindReceipt, Fields: saved}, Frame{Kind: KindRefusal, Fields: Refusal{Code: ErrWork}, Payload: Additions(nil).With(TagChallenge, Encode(nil, Challenge{}))})
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		s := &Stream{chain: NewChain(Secret{}, AttachmentID{})}

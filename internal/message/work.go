@@ -1,14 +1,21 @@
 package message
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
+	"time"
 )
 
 // MaxWorkBits is the hardest challenge: some seconds of one core.
 const MaxWorkBits = 26
+
+// workRate is the hashes a second of a slow phone. A faster device waits as long as that
+// one would have worked, so that the time of its answer does not tell it apart.
+const workRate = 1 << 21
 
 // Challenge is a flooded inbox's price for a new stream, in the manner of Hashcash.
 type Challenge struct {
@@ -36,19 +43,27 @@ func (c Challenge) Solve(ctx context.Context, stream StreamID, nonce uint64) (ui
 	return nonce, nil
 }
 
-// meetChallenge does the work that the inbox last asked for, if any. It counts on
-// from the last answer, which will often do for a higher price too.
+// meetChallenge does the work that the inbox last asked for, if any. It counts on from the last
+// answer, which will often do for a higher price too. The first count starts at random, so
+// that a nonce does not say how many were tried.
 func (s *Stream) meetChallenge() {
 	s.mu.Lock()
-	challenge, hello := s.challenge, s.state.Hello
+	challenge, state := s.challenge, s.state
 	s.challenge = nil
 	s.mu.Unlock()
 	if challenge == nil {
 		return
 	}
-	if nonce, err := challenge.Solve(s.ctx, hello.ID(), hello.Work); err == nil {
-		s.mu.Lock()
-		s.state.Work = nonce
-		s.mu.Unlock()
+	first, began := cmp.Or(state.Work, rand.Uint64()), time.Now()
+	nonce, err := challenge.Solve(s.ctx, state.ID(), first)
+	if err != nil {
+		return
 	}
+	select {
+	case <-time.After(time.Duration(nonce-first)*time.Second/workRate - time.Since(began)):
+	case <-s.ctx.Done():
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state.Work = nonce
 }

@@ -144,18 +144,22 @@ func (n *Network) hostInboxThat(answers func() bool) message.Address {
 	config := testkit.Must(message.ServerTLS(identity))
 	return message.Address{Key: identity.ID(), HostPort: n.Host(func(raw net.Conn) {
 		conn := tls.Server(raw, config)
-		next := func() ([]byte, bool) {
-			_, body, err := message.ReadFrame(conn, func(int) error { return nil })
-			return body, err == nil
-		}
-		body, ok := next()
-		hello, _, _ := message.Decode[message.Hello](body)
-		chain, last := message.NewChain(hello.Secret, hello.Attachment), hello.Saved
-		answer := message.Frame{Kind: message.KindWelcome, Fields: message.Welcome{Held: last}}
-		for ok && (!answers() || message.WriteFrames(conn, answer) == nil) {
-			body, ok = next()
-			last = chain.Next(last, body)
-			answer = message.Frame{Kind: message.KindReceipt, Fields: last}
+		for last := (message.Position{}); ; {
+			kind, body, err := message.ReadFrame(conn, func(int) error { return nil })
+			if err != nil {
+				return
+			}
+			answer := message.Frame{Kind: message.KindWelcome, Fields: message.Welcome{}}
+			if kind == message.KindHello {
+				hello, _, _ := message.Decode[message.Hello](body)
+				last = hello.Saved
+			} else {
+				last = message.Position{Number: last.Number + 1, Hash: message.Hash(body)}
+				answer = message.Frame{Kind: message.KindReceipt, Fields: last}
+			}
+			if answers() && message.WriteFrames(conn, answer) != nil {
+				return
+			}
 		}
 	})}
 }

@@ -72,7 +72,7 @@ func useEverything(t *testing.T, n *Network, restartEntry func()) (s secrets) {
 		return session.Dial(ctx, listener.Addr().String(), client.DialOptions{})
 	})
 	defer stream.Close()
-	id := message.IDOf(state.Secret, state.Expiry)
+	id := state.ID()
 	s.destination, s.stream = append(s.destination, []byte(listener.Addr().String())), [][]byte{state.Secret[:], id[:]}
 
 	lost := conn.Path().Legs[3].Middle.ID

@@ -1,0 +1,94 @@
+package message
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+
+	"lanternpost/internal/base/keys"
+)
+
+// A hello proves that the source owns its stream by signing a binding, which stands for this
+// one connection. So whoever reads a hello, now or later, cannot pass for the source.
+const (
+	helloPurpose = "lanternpost hello 3"
+	bindingLabel = "EXPORTER-lanternpost-hello"
+)
+
+type signatureProof struct {
+	Key       keys.ID
+	Signature [ed25519.SignatureSize]byte
+}
+
+// secretProof is how a stream that version 1 or 2 began proves itself, since its ID is a hash of its secret.
+type secretProof struct {
+	Secret Secret
+	Expiry Day
+}
+
+// HelloFrame returns the hello for a connection that Handshake has secured, or that may use early data.
+func (s State) HelloFrame(secure net.Conn) Frame {
+	var proof Additions
+	if s.Signs() {
+		key := s.Secret.signingKey()
+		signature := [ed25519.SignatureSize]byte(key.Sign(helloPurpose, binding(secure)))
+		proof = proof.With(tagSignature, Encode(nil, signatureProof{key.ID(), signature}))
+	} else {
+		proof = proof.With(tagSecret, Encode(nil, secretProof{s.Secret, s.Expiry}))
+	}
+	return Frame{Kind: KindHello, Fields: s.Hello, Payload: proof}
+}
+
+// Greeting is a hello whose proof has been checked.
+type Greeting struct {
+	Hello
+	Stream StreamID
+	Expiry Day // zero, unless version 1 began the stream
+}
+
+// ParseHello reads the body of a hello that arrived on secure, which Server.Accept returned.
+func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
+	if len(body) > 0 && body[0] != Version {
+		return Greeting{}, ErrVersion
+	}
+	hello, additions, err := DecodeWithAdditions[Hello](body)
+	if err != nil {
+		return Greeting{}, err
+	}
+	if old, _, err := Decode[secretProof](additions.Get(tagSecret)); err == nil {
+		return Greeting{hello, IDOf(old.Secret, old.Expiry), old.Expiry}, nil
+	}
+	proof, _, err := Decode[signatureProof](additions.Get(tagSignature))
+	if bound := binding(secure); err != nil || bound == nil || !proof.Key.Verify(helloPurpose, bound, proof.Signature[:]) {
+		return Greeting{}, fmt.Errorf("%w: the hello is not signed for this connection", ErrProtocol)
+	}
+	return Greeting{Hello: hello, Stream: idOfKey(proof.Key)}, nil
+}
+
+// binding returns what both ends of a connection know, and nobody can bring to another. It is
+// nil if the handshake has failed.
+func binding(secure net.Conn) []byte {
+	switch secure := secure.(type) {
+	case interface{ earlyBinding() []byte }:
+		return secure.earlyBinding()
+	case interface{ ConnectionState() tls.ConnectionState }:
+		if state := secure.ConnectionState(); state.HandshakeComplete {
+			exported, _ := state.ExportKeyingMaterial(bindingLabel, nil, sha256.Size)
+			return exported
+		}
+	}
+	return nil
+}
+
+// openingDigest is the binding of a connection that began with early data, taken or declined. It
+// covers the source's fresh keys for HPKE and for TLS, so it is needed before the handshake ends.
+type openingDigest [sha256.Size]byte
+
+func digestOpening(head *opening, clientHello []byte) openingDigest {
+	return sha256.Sum256(slices.Concat(head.Encap[:], clientHello))
+}
+
+func (d *openingDigest) earlyBinding() []byte { return d[:] }

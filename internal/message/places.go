@@ -1,0 +1,124 @@
+package message
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"time"
+)
+
+// MaxSpares is how many of its other processes an inbox names in a welcome.
+const MaxSpares = 3
+
+// Route is how a stream reaches its inbox. Only Dial is required.
+type Route struct {
+	Dial DialAt
+	// Listed waits for a consensus, and returns its prekeys and the network's time.
+	Listed func(context.Context) (prekeys [][]byte, now time.Time, err error)
+	// NoEarlyData makes every connection wait for its handshake.
+	NoEarlyData bool
+	// KeepAlive is how long the inbox may be quiet before it is pinged. Zero is never.
+	KeepAlive time.Duration
+}
+
+// place is where a connection goes: the inbox's address, or one of its processes.
+type place struct {
+	hostPort string
+	prekey   *Prekey // for early data, or nil
+}
+
+// places chooses among an inbox's processes, which are all alike. A stream stays with one
+// that works, and otherwise tries each in turn.
+type places struct {
+	current string   // the last that was dialled
+	works   bool     // it has sent a welcome
+	sentTo  string   // where the inbox asked the stream to go
+	spares  []string // as the last welcome named them
+	tried   []string // since that welcome
+}
+
+// next returns where to dial. listed yields a process that the consensus lists and that is wanted, or "".
+func (p *places) next(state *State, failed bool, listed func(wanted func(string) bool) string) string {
+	if failed || !p.works {
+		p.tried = append(p.tried, p.current)
+	}
+	untried := func(hostPort string) bool { return hostPort != "" && !slices.Contains(p.tried, hostPort) }
+	choose := func() string {
+		preferred := []string{p.sentTo, "", p.current}
+		if state.Former != "" {
+			preferred[1] = state.Inbox.HostPort // the inbox is moving there
+		}
+		preferred = append(preferred, p.spares...)
+		if i := slices.IndexFunc(preferred, untried); i >= 0 {
+			return preferred[i]
+		} else if process := listed(untried); process != "" {
+			return process
+		}
+		addresses := []string{state.Inbox.HostPort, state.Former, ""}
+		return addresses[slices.IndexFunc(addresses, func(hostPort string) bool { return hostPort == "" || untried(hostPort) })]
+	}
+	choice := choose()
+	if choice == "" {
+		p.tried, p.current = nil, ""
+		choice = choose()
+	}
+	p.current, p.works, p.sentTo = choice, false, ""
+	return choice
+}
+
+// dial opens a circuit to one of the inbox's places.
+func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
+	var encoded [][]byte
+	var now time.Time
+	if s.route.Listed != nil {
+		if encoded, now, err = s.route.Listed(ctx); err != nil {
+			return nil, to, err
+		}
+	}
+	s.mu.Lock()
+	prekeys := prekeysOf(encoded, s.state.Inbox.Key)
+	to.hostPort = s.places.next(&s.state, s.trouble != nil, func(wanted func(string) bool) string {
+		for _, i := range rand.Perm(len(prekeys)) {
+			if wanted(prekeys[i].Place) && prekeys[i].valid(now) {
+				return prekeys[i].Place
+			}
+		}
+		return ""
+	})
+	// The hello of an older stream holds its secret, which early data would not protect for good.
+	early := !s.route.NoEarlyData && s.state.Signs()
+	s.mu.Unlock()
+	if early {
+		to.prekey = newestFor(prekeys, to.hostPort, now)
+	}
+	raw, err := s.route.Dial(ctx, to.hostPort)
+	return raw, to, err
+}
+
+// follow is called with the lock held, at a connection's first welcome. It takes the
+// inbox's key and places from there. An earlier key is no longer accepted after that.
+func (c *connection) follow(additions Additions) {
+	state, reached := &c.stream.state, c.place.hostPort
+	if c.secure != nil {
+		state.Inbox.Key = KeyOf(c.secure.ConnectionState().PeerCertificates[0])
+	}
+	c.stream.places = places{current: reached, works: true, spares: hostPorts(additions.Get(TagPlaces))}
+	if reached == state.Inbox.HostPort || reached == state.Former {
+		state.Inbox.HostPort, state.Former = reached, ""
+	}
+	if moveTo := hostPorts(additions.Get(TagMoveTo)); len(moveTo) > 0 && moveTo[0] != state.Inbox.HostPort {
+		state.Inbox.HostPort, state.Former = moveTo[0], state.Inbox.HostPort
+	}
+}
+
+// hostPorts returns the first few that are well formed.
+func hostPorts(list []byte) (valid []string) {
+	for hostPort := range strings.FieldsSeq(strings.ToLower(string(list))) {
+		if len(valid) < MaxSpares && CheckHostPort(hostPort) == nil {
+			valid = append(valid, hostPort)
+		}
+	}
+	return valid
+}
