@@ -3,7 +3,7 @@
 #
 #   bench/authorities.sh full-disk [TRIES]    two disks are full for 7 s
 #   bench/authorities.sh old-disks            three start on old disks while the fourth is down
-#   bench/authorities.sh upgrade OLD-PROGRAM  a network that OLD-PROGRAM founded carries on
+#   bench/authorities.sh upgrade OLD-PROGRAM  a network that OLD-PROGRAM founded carries on, from an epoch in which a relay left
 #
 # It runs the lanternpost on PATH, and exits 0 only if that behaves.
 set -euo pipefail
@@ -99,7 +99,15 @@ old_disks() {
 }
 
 upgrade() {
+	stop r8
+	unset 'relays[7]'
+	local deadline=$((SECONDS + 90))
+	until [ "$(listed 1)" = ${#relays[@]} ]; do
+		[ $SECONDS -lt $deadline ] || fail "the relay that left is still listed"
+		sleep 0.1
+	done
 	newest=$(epoch 1) program=lanternpost
+	await_epoch "$newest"
 	stop a1 a2 a3 a4
 	for r in "${relays[@]}"; do
 		stop "r$r"
@@ -112,6 +120,7 @@ upgrade() {
 	await_epoch $((newest + 12))
 	grep -o 'consensus published" epoch=[0-9]* relays=[0-9]*' a1.log | cut -d' ' -f3,4 | paste -sd' '
 	[ "$(listed 1)" = ${#relays[@]} ] || fail "only $(listed 1) relays are listed"
+	! grep -E 'cannot serve|ignoring the saved' ./*.log || fail "what the old program signed was refused"
 	"$program" authority status --dir a1
 }
 

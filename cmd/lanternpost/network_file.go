@@ -17,13 +17,13 @@ type networkFileCommand struct {
 }
 
 func (c *networkFileCommand) Run(ctx context.Context) error {
-	authorities, err := network.Load(c.Network)
+	old, err := network.Read(c.Network)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	file, err := directory.NetworkFile(ctx, authorities)
+	file, err := directory.Renew(ctx, old)
 	if err != nil {
 		return err
 	}

@@ -146,7 +146,7 @@ func (a *authority) cast(state agreed) []byte {
 		return state.Sign(a.identity)
 	}
 	vote := ledger.Vote{Start: a.log.Now(), Terms: a.charter.terms(), Quota: uint32(a.quota()), Reports: a.surveyor.reports()}
-	vote.Prekeys = a.prekeys.value()
+	vote.Prekeys, vote.Authorities, vote.Abilities = a.prekeys.value(), a.charter.Authorities(), ledger.OwnAbilities()
 	vote.Descriptors, vote.DeadAddr6 = a.registry.newerThan(state.Relays), a.registry.deadAddr6()
 	if parent := state.Latest(); parent != nil {
 		vote.Start = later(a.earliestStart(state), vote.Start.Add(directory.Lead(parent.Length)/2))

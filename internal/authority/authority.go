@@ -217,8 +217,6 @@ func (a *authority) publish(state *ledger.State) {
 // logState is a ledger as the engine sees it.
 type logState struct{ *ledger.State }
 
-func (s logState) Members() []keys.ID { return s.Terms.Members }
-
 func (s logState) Next(entry []byte) (engine.State, error) {
 	next, err := s.State.Next(entry)
 	return logState{next}, err

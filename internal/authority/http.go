@@ -18,6 +18,8 @@ import (
 // ballotHold is how long a request waits for this authority to cast its ballot.
 const ballotHold = 10 * time.Second
 
+var errOutdatedRelay = errors.New("the relay runs an older release than the network; upgrade it")
+
 func (a *authority) serve(ctx context.Context, listener net.Listener, extra func(*http.ServeMux)) error {
 	open, err := newConnections(accept.Descriptors())
 	if err != nil {
@@ -69,6 +71,9 @@ func (a *authority) takeDescriptor(w http.ResponseWriter, r *http.Request) {
 	var d directory.Descriptor
 	if err == nil {
 		d, err = directory.OpenDescriptor(signed)
+	}
+	if err == nil && d.Outdated {
+		err = errOutdatedRelay
 	}
 	if err == nil {
 		err = a.charter.terms().Admit(d)

@@ -274,8 +274,8 @@ func FuzzSignedTimes(f *testing.F) {
 	f.Add(append([]byte{1}, make([]byte, len(nonce{})+binary.Size(signedTime{}))...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		answers := 0
-		readTimes(bytes.NewReader(data), nonce{}, 4, func(string, signedTime) bool { answers++; return true })
-		if answers > min(4, len(data)/binary.Size(signedTime{})) {
+		readTimes(bytes.NewReader(data), nonce{}, func(string, signedTime) bool { answers++; return true })
+		if answers > min(consensus.MaxAuthorities, len(data)/binary.Size(signedTime{})) {
 			t.Errorf("%d answers in %d bytes", answers, len(data))
 		}
 	})

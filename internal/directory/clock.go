@@ -58,7 +58,8 @@ func (f *follower) proveTime(ctx context.Context, via source) bool {
 		return true
 	}
 	f.watchSteps()
-	readings, faulty := f.readClocks(ctx, via), consensus.Faulty(len(f.cfg.Authorities))
+	authorities := f.Authorities()
+	readings, faulty := f.readClocks(ctx, via, authorities), consensus.Faulty(len(authorities))
 	if len(readings) <= faulty {
 		return false
 	}
@@ -75,12 +76,12 @@ func (f *follower) proveTime(ctx context.Context, via source) bool {
 }
 
 // readClocks returns at most one reading for each authority, and stops at a quorum.
-func (f *follower) readClocks(ctx context.Context, via source) (readings []reading) {
+func (f *follower) readClocks(ctx context.Context, via source, authorities []consensus.Authority) (readings []reading) {
 	ctx, cancel := context.WithTimeout(ctx, f.patience())
 	defer cancel()
 	var own nonce
 	rand.Read(own[:])
-	sent, unheard := f.Now(), slices.Clone(f.cfg.Authorities)
+	sent, unheard := f.Now(), slices.Clone(authorities)
 	for challenge, signed := range via.times(ctx, own) {
 		i := slices.IndexFunc(unheard, func(a consensus.Authority) bool { return a.ID == signed.Authority })
 		if i < 0 || !signed.answers(challenge) {
@@ -89,7 +90,7 @@ func (f *follower) readClocks(ctx context.Context, via source) (readings []readi
 		unheard = slices.Delete(unheard, i, i+1)
 		clock := time.Unix(0, signed.UnixNano)
 		readings = append(readings, reading{clock.Sub(f.Now()), clock.Sub(sent)})
-		if len(readings) == consensus.Quorum(len(f.cfg.Authorities)) {
+		if len(readings) == consensus.Quorum(len(authorities)) {
 			break
 		}
 	}

@@ -8,12 +8,17 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"lanternpost/internal/base/fields"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 )
 
 const (
 	// MaxDescriptorBytes bounds a signed descriptor.
-	MaxDescriptorBytes = 320
+	MaxDescriptorBytes = 384
+	// Version is that of the descriptors that this program writes, and of the network that it can be part of.
+	// Authorities may still have stored descriptors of version 1.
+	Version = 3
 
 	descriptorPurpose = "lanternpost descriptor 1"
 	familyPurpose     = "lanternpost family 1"
@@ -42,6 +47,13 @@ type Descriptor struct {
 	Family      keys.ID
 	FamilyProof [ed25519.SignatureSize]byte
 
+	// Features are what the relay can do. Publish sets them.
+	Features consensus.Features
+	// Additions are what later programs have added, in at most consensus.MaxRelayAdditions bytes.
+	Additions fields.List
+	// Outdated says that a release before Version wrote it, whose relays cannot take part.
+	Outdated bool
+
 	// Revision orders one relay's descriptors. Publish sets it.
 	Revision uint64
 }
@@ -59,7 +71,7 @@ func (d Descriptor) Sign(identity *keys.Identity) []byte {
 
 func (d Descriptor) encode() []byte {
 	var b cryptobyte.Builder
-	b.AddUint8(formatVersion)
+	b.AddUint8(Version)
 	b.AddBytes(d.ID[:])
 	b.AddUint64(d.Revision)
 	b.AddBytes(d.OnionKey[:])
@@ -74,6 +86,8 @@ func (d Descriptor) encode() []byte {
 		b.AddBytes(d.Family[:])
 		b.AddBytes(d.FamilyProof[:])
 	}
+	b.AddUint32(uint32(d.Features))
+	b.AddBytes([]byte(d.Additions))
 	return b.BytesOrPanic()
 }
 
@@ -101,13 +115,17 @@ func ParseDescriptor(signed []byte) (Descriptor, error) {
 		bandwidth      uint64
 	)
 	s := cryptobyte.String(signed)
-	ok := s.ReadUint8(&version) && version == formatVersion && s.CopyBytes(d.ID[:]) && s.ReadUint64(&d.Revision) &&
+	ok := s.ReadUint8(&version) && (version == Version || version == 1) && s.CopyBytes(d.ID[:]) && s.ReadUint64(&d.Revision) &&
 		s.CopyBytes(d.OnionKey[:]) && s.ReadUint64(&bandwidth) && readAddr(&s, &d.Addr) && readAddr(&s, &d.Addr6) && s.ReadUint8(&flags) &&
-		(flags&flagFamily == 0 || s.CopyBytes(d.Family[:]) && s.CopyBytes(d.FamilyProof[:])) && len(s) == ed25519.SignatureSize
+		(flags&flagFamily == 0 || s.CopyBytes(d.Family[:]) && s.CopyBytes(d.FamilyProof[:])) &&
+		(version < Version || s.ReadUint32((*uint32)(&d.Features))) && len(s) >= ed25519.SignatureSize
+	if ok {
+		d.Additions, d.Outdated = fields.List(s[:len(s)-ed25519.SignatureSize]), version < Version
+	}
 	d.Bandwidth, d.WillEnter, d.WillExit, d.Leaving = int64(bandwidth), flags&flagEnter != 0, flags&flagExit != 0, flags&flagLeaving != 0
 	switch {
-	case !ok:
-		return d, fmt.Errorf("%w: not a descriptor of version %d", errMalformed, formatVersion)
+	case !ok || len(d.Additions) > consensus.MaxRelayAdditions:
+		return d, fmt.Errorf("%w: not a descriptor of version %d", errMalformed, Version)
 	case d.Bandwidth <= 0:
 		return d, errors.New("the descriptor has no bandwidth")
 	case !dialable(d.Addr):

@@ -103,7 +103,12 @@ func RestrictedSpares(doc *consensus.Document, seed path.Seed, held []consensus.
 
 // NetworkFile asks the authorities for the consensus, and returns a network file that names entries from it.
 func NetworkFile(ctx context.Context, authorities []consensus.Authority) (network.File, error) {
-	doc, err := FetchOnce(ctx, authorities)
+	return Renew(ctx, network.File{Authorities: authorities})
+}
+
+// Renew returns a network file with the authorities of the consensus in force, and with entries from it.
+func Renew(ctx context.Context, old network.File) (network.File, error) {
+	tracker, doc, err := Ask(ctx, TrackerConfig{Authorities: old.Authorities, Epoch: old.Epoch})
 	if err != nil {
 		return network.File{}, err
 	}
@@ -111,5 +116,6 @@ func NetworkFile(ctx context.Context, authorities []consensus.Authority) (networ
 	if len(entries) == 0 {
 		return network.File{}, errors.New("the consensus lists no entry; `lanternpost authority status` says why")
 	}
-	return network.File{Authorities: authorities, Entries: entries}, nil
+	roster := tracker.roster.Load()
+	return network.File{Authorities: roster.authorities, Epoch: max(roster.Epoch, doc.Epoch), Entries: entries}, nil
 }

@@ -21,7 +21,7 @@ var (
 type follower struct {
 	*Tracker
 	random    *rand.Rand
-	authority int               // the one to ask first
+	authority int               // the one to ask first, modulo their number
 	others    []consensus.Relay // the entries to ask after the client's own, in order
 	epoch     uint64            // the newest held, which due and since are for
 	due       time.Time         // network time
@@ -43,7 +43,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 		return nil
 	}
 	f := follower{Tracker: t, random: rand.New(rand.NewChaCha8(crypt.NewSecret())), saved: t.state(t.view.Load())}
-	f.authority = f.random.IntN(len(t.cfg.Authorities))
+	f.authority = f.random.Int()
 	if t.cfg.Mirror == nil && t.Current() != nil { // nothing has vouched for the clock since it was saved
 		t.doubtsClock.Store(true)
 	}
@@ -69,16 +69,23 @@ func (t *Tracker) Run(ctx context.Context) error {
 
 // FetchOnce asks the authorities for the consensus in force.
 func FetchOnce(ctx context.Context, authorities []consensus.Authority) (*consensus.Document, error) {
-	tracker, err := NewTracker(TrackerConfig{Authorities: authorities})
+	_, doc, err := Ask(ctx, TrackerConfig{Authorities: authorities})
+	return doc, err
+}
+
+// Ask runs a new tracker until it has a consensus. The tracker is nil only if cfg is wrong.
+func Ask(ctx context.Context, cfg TrackerConfig) (*Tracker, *consensus.Document, error) {
+	tracker, err := NewTracker(cfg)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() { _ = tracker.Run(ctx) }) // it returns nil
-	return tracker.Wait(ctx)
+	doc, err := tracker.Wait(ctx)
+	return tracker, doc, err
 }
 
 // step does what is due, and returns how long until more is.
@@ -178,8 +185,10 @@ func (f *follower) fetch(ctx context.Context) error {
 }
 
 func (f *follower) askAuthorities(ctx context.Context, hold time.Duration) (err error) {
-	for range f.cfg.Authorities {
-		address := f.cfg.Authorities[f.authority].Address
+	authorities := f.Authorities()
+	for range authorities {
+		f.authority %= len(authorities)
+		address := authorities[f.authority].Address
 		r := f.query(ctx, authoritySource{f.Tracker, address}, query{have: f.epoch, hold: hold, patience: f.patience()})
 		err = f.take(ctx, r)
 		if errors.Is(err, errUnprovedTime) {
@@ -188,7 +197,7 @@ func (f *follower) askAuthorities(ctx context.Context, hold time.Duration) (err 
 		if err == nil {
 			return nil
 		}
-		f.authority = (f.authority + 1) % len(f.cfg.Authorities)
+		f.authority++
 		if errors.Is(err, errNothingNewer) && f.wanted.Load().Epoch <= f.epoch {
 			return err
 		}

@@ -25,7 +25,7 @@ var ErrRefused = errors.New("the authorities refused the descriptor")
 // Publish hands d to every authority, and keeps trying until a quorum has it.
 // Call it when d changes, and now and then while the relay is not listed. dial may be nil.
 func Publish(ctx context.Context, authorities []consensus.Authority, identity *keys.Identity, d Descriptor, dial fetch.Dial) error {
-	d.ID, d.Revision = identity.ID(), uint64(max(1, time.Now().UnixMilli()))
+	d.ID, d.Features, d.Revision = identity.ID(), consensus.Supported, uint64(max(1, time.Now().UnixMilli()))
 	if _, err := OpenDescriptor(d.Sign(identity)); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}

@@ -86,7 +86,7 @@ func (s savedUpdate) WriteTo(w io.Writer) (int64, error) {
 // newestIn returns the newest epoch of this network that a saved file holds, or 0.
 func (t *Tracker) newestIn(file io.Reader) uint64 {
 	header, err := consensus.DecodeSignedHeader(lastHeader(file))
-	if err != nil || header.Verify(t.cfg.Authorities) != nil {
+	if err != nil || header.Verify(t.Authorities()) != nil {
 		return 0
 	}
 	return header.Epoch

@@ -14,11 +14,13 @@ import (
 
 const (
 	maxMirrorStreams = 4096
+	// maxRequestAdditions is how many bytes a later program may put after its request for an update.
+	maxRequestAdditions = 1 << 10
 	// transferLimit bounds one fetch, on both sides.
 	transferLimit = 2 * time.Minute
 )
 
-// The first byte of what a client writes to an entry. A changed format needs a new one.
+// The first byte of what a client writes to an entry. The entry closes a stream of a kind that it does not know.
 const (
 	wantUpdate uint8 = 1 // an updateRequest follows; the answer is the length of an update, and the update
 	wantTime   uint8 = 2 // a nonce follows; see serveTime
@@ -58,7 +60,7 @@ func (t *Tracker) serveUpdate(conn net.Conn, request updateRequest) {
 	parts := t.answer(context.Background(), request.Have, time.Duration(request.HoldMillis)*time.Millisecond)
 	parts[0] = append(binary.BigEndian.AppendUint32(nil, uint32(size(parts))), parts[0]...)
 	if _, err := parts.WriteTo(conn); err == nil {
-		_, _ = io.CopyN(io.Discard, conn, 1) // the client closes first, so that nothing in flight is lost
+		_, _ = io.CopyN(io.Discard, conn, maxRequestAdditions+1) // the client closes first, so that nothing in flight is lost
 	}
 }
 

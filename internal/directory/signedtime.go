@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 )
 
@@ -62,18 +63,19 @@ func (t *Tracker) askTimes(ctx context.Context, batch ...nonce) signedTimes {
 		var asking sync.WaitGroup
 		defer asking.Wait()
 		defer cancel()
-		challenge, answers := challengeFor(batch), make(chan *signedTime, len(t.cfg.Authorities))
-		for _, authority := range t.cfg.Authorities {
+		authorities := t.Authorities()
+		challenge, answers := challengeFor(batch), make(chan *signedTime, len(authorities))
+		for _, authority := range authorities {
 			asking.Go(func() {
 				body, err := fetch.Get(ctx, t.client, authority.Address, "/v1/time?nonce="+challenge, 1024)
-				if err != nil || len(body) != 8+ed25519.SignatureSize {
+				if err != nil || len(body) < 8+ed25519.SignatureSize {
 					answers <- nil
 					return
 				}
 				answers <- &signedTime{authority.ID, int64(binary.BigEndian.Uint64(body)), [ed25519.SignatureSize]byte(body[8:])}
 			})
 		}
-		for range t.cfg.Authorities {
+		for range authorities {
 			if answer := <-answers; answer != nil && !yield(challenge, *answer) {
 				return
 			}
@@ -126,7 +128,7 @@ func (t *Tracker) joinBatch(own nonce) (*timeBatch, <-chan signedTime) {
 	if len(b.open.nonces) == maxBatch {
 		return nil, nil
 	}
-	answers := make(chan signedTime, len(t.cfg.Authorities))
+	answers := make(chan signedTime, consensus.MaxAuthorities)
 	b.open.nonces, b.open.clients = append(b.open.nonces, own), append(b.open.clients, answers)
 	return b.open, answers
 }
@@ -151,7 +153,7 @@ func (t *Tracker) sendBatch() {
 }
 
 // readTimes reads what serveTime wrote. A batch without the own nonce may be a replay, and yields nothing.
-func readTimes(r io.Reader, own nonce, most int, yield func(string, signedTime) bool) {
+func readTimes(r io.Reader, own nonce, yield func(string, signedTime) bool) {
 	var count uint8
 	if binary.Read(r, binary.BigEndian, &count) != nil {
 		return
@@ -161,7 +163,7 @@ func readTimes(r io.Reader, own nonce, most int, yield func(string, signedTime) 
 		return
 	}
 	challenge := challengeFor(batch)
-	for range most {
+	for range consensus.MaxAuthorities {
 		var answer signedTime
 		if binary.Read(r, binary.BigEndian, &answer) != nil || !yield(challenge, answer) {
 			return

@@ -88,7 +88,7 @@ func (s entrySource) open(ctx context.Context, q query) (io.ReadCloser, int64, e
 func (s entrySource) times(ctx context.Context, own nonce) signedTimes {
 	return func(yield func(string, signedTime) bool) {
 		if conn, err := s.request(ctx, wantTime, own); err == nil {
-			readTimes(conn, own, len(s.tracker.cfg.Authorities), yield)
+			readTimes(conn, own, yield)
 		}
 	}
 }

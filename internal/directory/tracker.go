@@ -26,8 +26,10 @@ var ErrExpired = errors.New("the consensus has expired")
 // TrackerConfig describes a Tracker. Only Authorities is required.
 type TrackerConfig struct {
 	Authorities []consensus.Authority
-	StateDir    string // "" keeps everything in memory
-	Logger      *slog.Logger
+	// Epoch is one in which those were the authorities, if that is known. Only later changes are followed.
+	Epoch    uint64
+	StateDir string // "" keeps everything in memory
+	Logger   *slog.Logger
 	// Dial connects to an authority.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Mirror makes this a client's tracker. It opens a stream to an entry, or for nil to
@@ -47,6 +49,7 @@ type Tracker struct {
 	client *http.Client
 	fixed  bool
 
+	roster    atomic.Pointer[roster]
 	view      atomic.Pointer[view]
 	offset    atomic.Int64 // network time less local time
 	lastError atomic.Pointer[error]
@@ -99,6 +102,7 @@ func newTracker(cfg TrackerConfig) *Tracker {
 		cfg.KeptEntries = func() []keys.ID { return nil }
 	}
 	t := &Tracker{cfg: cfg, client: fetch.NewClient(cfg.Dial), asked: make(chan struct{}, 1)}
+	t.roster.Store(&roster{consensus.RosterOf(cfg.Epoch, cfg.Authorities), cfg.Authorities})
 	t.wanted.Store(new(consensus.Header))
 	t.announce(outcome{})
 	t.view.Store(&view{changed: make(chan struct{}), grown: make(chan struct{})})
@@ -225,7 +229,7 @@ func (t *Tracker) CatchUp(ctx context.Context, signedHeader []byte) error {
 		return err
 	}
 	if held := t.view.Load().holding(header.Epoch); held == nil || held.Header.Hash() != header.Hash() {
-		if err := header.Verify(t.cfg.Authorities); err != nil {
+		if err := header.Verify(t.Authorities()); err != nil {
 			return err
 		}
 	}

@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	formatVersion  = 1
+	formatVersion = 1
+	// An item's kind is 0 for a document, and this for a difference. A reader passes over later kinds.
+	differenceKind = 1
 	maxUpdateBytes = 2 * consensus.MaxEncodedSize
 	maxHold        = 10 * time.Second
 )
@@ -41,7 +43,7 @@ func (i item) encode() []byte { return slices.Concat(i.head(len(i.body)), i.body
 func (i item) head(size int) []byte {
 	var b cryptobyte.Builder
 	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(i.header) })
-	b.AddUint8(bit(i.isDifference, 1))
+	b.AddUint8(bit(i.isDifference, differenceKind))
 	b.AddUint24(uint32(size))
 	return b.BytesOrPanic()
 }
@@ -64,23 +66,27 @@ func decodeUpdate(data []byte) (update, error) {
 		clock   uint64
 	)
 	s := cryptobyte.String(data)
-	if !s.ReadUint8(&version) || !s.ReadUint64(&clock) || version != formatVersion {
-		return u, fmt.Errorf("%w: not an update of version %d", errMalformed, formatVersion)
+	if !s.ReadUint8(&version) || !s.ReadUint64(&clock) {
+		return u, errMalformed
+	}
+	if version != formatVersion {
+		return u, fmt.Errorf("%w (an update of version %d)", consensus.ErrVersion, version)
 	}
 	u.clock = time.UnixMilli(int64(clock))
 	for !s.Empty() {
 		var header, body cryptobyte.String
 		var kind uint8
-		if !s.ReadUint16LengthPrefixed(&header) || !s.ReadUint8(&kind) || !s.ReadUint24LengthPrefixed(&body) ||
-			kind > 1 || len(u.items) == keptDifferences {
+		if !s.ReadUint16LengthPrefixed(&header) || !s.ReadUint8(&kind) || !s.ReadUint24LengthPrefixed(&body) {
 			return u, errMalformed
 		}
-		u.items = append(u.items, item{header, kind == 1, body})
+		if kind <= differenceKind && len(u.items) < keptDifferences {
+			u.items = append(u.items, item{header, kind == differenceKind, body})
+		}
 	}
 	return u, nil
 }
 
-// lastHeader returns the header of an update's last item, without holding any body.
+// lastHeader returns the header of the last item of an update that this program saved, without holding any body.
 // It returns nil if the update is damaged.
 func lastHeader(update io.Reader) (header []byte) {
 	var start struct {
@@ -145,10 +151,7 @@ func (t *Tracker) apply(items []item, from origin) error {
 		if header.Epoch <= base.epoch() {
 			continue
 		}
-		if err := header.Verify(t.cfg.Authorities); err != nil {
-			return err
-		}
-		if t.cfg.Mirror != nil {
+		if t.cfg.Mirror != nil && header.Verify(t.Authorities()) == nil {
 			t.forgetPrevious()
 		}
 		signed, difference := Signed{Header: header}, []byte(nil)
@@ -160,6 +163,9 @@ func (t *Tracker) apply(items []item, from origin) error {
 		default:
 			signed.Document, err = consensus.ApplyDiff(base.Document, next.body)
 			difference = next.body
+		}
+		if err == nil {
+			err = signed.Document.Verify(header, t.signers(base))
 		}
 		if err == nil {
 			err = t.add(signed, difference, from)

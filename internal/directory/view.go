@@ -95,6 +95,7 @@ func (t *Tracker) add(s Signed, difference []byte, from origin) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.learnRoster(doc) // even if it is refused for the time, which only its authorities can prove
 	old, now := t.view.Load(), t.Now()
 	if held := old.holding(doc.Epoch); held != nil && held.Document.Hash() != doc.Hash() {
 		return fmt.Errorf("%w: the authorities signed two documents for epoch %d", consensus.ErrBrokenChain, doc.Epoch)

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// formatVersion is that of the state, and of ballots that sign a document.
-	formatVersion = 1
-	voteVersion   = 2
+	// Ballots of later programs keep these versions, and put what they add among a vote's additions, or after the signatures.
+	signingVersion, voteVersion = 1, 3
+
 	ballotPurpose = "lanternpost ballot 1"
 
 	flagDeadAddr6 = 1
@@ -25,12 +25,12 @@ const (
 	// MaxBallotBytes bounds a signed ballot.
 	MaxBallotBytes = 4608 << 10
 	// MaxDescriptors bounds those in one vote. The rest wait for the next.
-	MaxDescriptors = 8000
+	MaxDescriptors = 6400
 )
 
 var (
 	errMalformed = errors.New("malformed ballot")
-	errOldVote   = errors.New("the vote is of an earlier release")
+	errOldVote   = errors.New("the vote is of an earlier release, so that authority must be upgraded")
 )
 
 // Vote is one authority's part in making the next document.
@@ -46,6 +46,9 @@ type Vote struct {
 	Reports   []weights.Report
 	// Prekeys are what the inboxes offered.
 	Prekeys [][]byte
+	// Authorities are the members that the author wants, with their addresses.
+	Authorities []consensus.Authority
+	Abilities
 }
 
 // Vote returns a ballot for a state that is not Signing.
@@ -61,6 +64,8 @@ func (s *State) Vote(author *keys.Identity, v Vote) []byte {
 	b.AddUint32(v.Quota)
 	addList(&b, v.Descriptors)
 	addList(&b, v.Prekeys)
+	addBytes(&b, consensus.RosterOf(0, v.Authorities).Encode())
+	v.Abilities.add(&b)
 	dead := map[keys.ID]uint8{}
 	for _, id := range v.DeadAddr6 {
 		dead[id] = flagDeadAddr6
@@ -69,6 +74,7 @@ func (s *State) Vote(author *keys.Identity, v Vote) []byte {
 		b.AddBytes(report.ID[:])
 		b.AddUint8(dead[report.ID])
 		b.AddUint32(report.CapacityKbit)
+		b.AddUint32(report.EarnedKbit)
 		b.AddUint16(report.Served)
 		b.AddUint64(report.ServedEpoch)
 	}
@@ -93,7 +99,11 @@ func listedFirst[T any](s *State, items []T, limit int, relay func(T) keys.ID) [
 
 // Sign returns a ballot for a state that is Signing.
 func (s *State) Sign(author *keys.Identity) []byte {
-	return s.seal(author, s.unsigned.Header().Sign(author))
+	signatures := s.unsigned.Header().Sign(author)
+	if s.handover != nil {
+		signatures = append(signatures, s.handover.Sign(author)...)
+	}
+	return s.seal(author, signatures)
 }
 
 // Check returns a ballot's author, if the ballot counts in this state.
@@ -117,7 +127,7 @@ func (s *State) seal(author *keys.Identity, content []byte) []byte {
 
 func (s *State) ballotVersion() byte {
 	if s.Signing() {
-		return formatVersion
+		return signingVersion
 	}
 	return voteVersion
 }
@@ -133,9 +143,12 @@ func (s *State) digest(body []byte) []byte {
 }
 
 type ballot struct {
-	author    keys.ID
-	signature []byte // of the document, when Signing
-	vote      Vote   // otherwise
+	author keys.ID
+	// When Signing, it has the signatures of the document and of any handover.
+	signature, consent []byte
+	// Otherwise it has a vote, whose terms are not read unless a quorum names the same.
+	vote  Vote
+	terms []byte
 }
 
 func (s *State) open(signed []byte) (b ballot, err error) {
@@ -154,38 +167,43 @@ func (s *State) open(signed []byte) (b ballot, err error) {
 		return b, errors.New("the ballot is of a later release")
 	}
 	if !s.Signing() {
-		b.vote, err = decodeVote(signed[head:end])
+		b.vote, b.terms, err = decodeVote(signed[head:end])
 		return b, err
 	}
-	b.signature = signed[head:end]
-	if !s.unsigned.Header().SignedBy(b.author, b.signature) {
+	content := cryptobyte.String(signed[head:end])
+	if !content.ReadBytes(&b.signature, ed25519.SignatureSize) || !s.unsigned.Header().SignedBy(b.author, b.signature) {
 		return b, errors.New("the ballot signs another document")
+	}
+	if s.handover != nil && (!content.ReadBytes(&b.consent, ed25519.SignatureSize) || !s.handover.SignedBy(b.author, b.consent)) {
+		return b, errors.New("the ballot does not sign the change of authorities")
 	}
 	return b, nil
 }
 
-func decodeVote(s cryptobyte.String) (v Vote, err error) {
+func decodeVote(s cryptobyte.String) (v Vote, terms []byte, err error) {
 	var start uint64
-	var terms []byte
+	var authorities []byte
 	if !s.ReadUint64(&start) || !readBytes(&s, &terms) || !s.ReadUint32(&v.Quota) || !readList(&s, &v.Descriptors, MaxDescriptors) ||
-		!readList(&s, &v.Prekeys, consensus.MaxPrekeys) {
-		return v, errMalformed
+		!readList(&s, &v.Prekeys, consensus.MaxPrekeys) || !readBytes(&s, &authorities) || !v.Abilities.read(&s) {
+		return v, nil, errMalformed
+	}
+	if roster, err := consensus.DecodeRoster(authorities); err == nil {
+		v.Authorities = roster.Authorities()
 	}
 	v.Start = time.UnixMilli(int64(start))
 	for !s.Empty() {
 		var r weights.Report
 		var flags uint8
-		if !s.CopyBytes(r.ID[:]) || !s.ReadUint8(&flags) || !s.ReadUint32(&r.CapacityKbit) || !s.ReadUint16(&r.Served) || !s.ReadUint64(&r.ServedEpoch) ||
-			len(v.Reports) == consensus.MaxRelays {
-			return v, errMalformed
+		if !s.CopyBytes(r.ID[:]) || !s.ReadUint8(&flags) || !s.ReadUint32(&r.CapacityKbit) || !s.ReadUint32(&r.EarnedKbit) ||
+			!s.ReadUint16(&r.Served) || !s.ReadUint64(&r.ServedEpoch) || len(v.Reports) == consensus.MaxRelays {
+			return v, nil, errMalformed
 		}
 		v.Reports = append(v.Reports, r)
 		if flags&flagDeadAddr6 != 0 {
 			v.DeadAddr6 = append(v.DeadAddr6, r.ID)
 		}
 	}
-	v.Terms, err = decodeTerms(terms)
-	return v, err
+	return v, terms, nil
 }
 
 func addBytes(b *cryptobyte.Builder, data []byte) {

@@ -12,48 +12,60 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
+// stateVersion is the one that is written. Version 1 ends after the published documents.
+const stateVersion = 3
+
 // maxRelays is the most that can have more than f of a bundle's reports.
 const maxRelays = 3 * consensus.MaxRelays
 
 // Encode returns the same bytes for equal states.
 func (s *State) Encode() []byte {
-	var descriptors, published [][]byte
+	var descriptors, published, outgoing [][]byte
 	for _, id := range slices.SortedFunc(maps.Keys(s.Relays), compareIDs) {
 		descriptors = append(descriptors, s.Relays[id].Signed)
 	}
 	for _, signed := range s.Published {
 		published = append(published, signed.Encode())
 	}
-	var unsigned []byte
+	for _, id := range s.outgoing {
+		outgoing = append(outgoing, id[:])
+	}
+	var unsigned, handover []byte
+	if s.handover != nil {
+		handover = s.handover.Encode()
+	}
 	if s.Signing() {
 		unsigned = s.unsigned.Encode()
 	}
 	history, _ := s.Weights.MarshalBinary() // of fixed-size fields, so it cannot fail
 
 	var b cryptobyte.Builder
-	b.AddUint8(formatVersion)
-	for _, part := range [][]byte{[]byte(s.name), s.Terms.encode(), history, unsigned} {
+	b.AddUint8(stateVersion)
+	for _, part := range [][]byte{[]byte(s.name), s.terms, history, unsigned} {
 		addBytes(&b, part)
 	}
 	addList(&b, descriptors)
 	addList(&b, published)
+	addBytes(&b, handover)
+	addList(&b, outgoing)
 	return b.BytesOrPanic()
 }
 
 // Decode reads what Encode wrote. It checks no signature.
 func Decode(data []byte) (*State, error) {
 	var (
-		version                        uint8
-		name, terms, history, unsigned []byte
-		descriptors, published         [][]byte
+		version                                  uint8
+		name, terms, history, unsigned, handover []byte
+		descriptors, published, outgoing         [][]byte
 	)
 	in := cryptobyte.String(data)
-	if !in.ReadUint8(&version) || version != formatVersion ||
+	if !in.ReadUint8(&version) || version != stateVersion && version != 1 ||
 		!readBytes(&in, &name) || !readBytes(&in, &terms) || !readBytes(&in, &history) || !readBytes(&in, &unsigned) ||
-		!readList(&in, &descriptors, maxRelays) || !readList(&in, &published, 2) || !in.Empty() {
+		!readList(&in, &descriptors, maxRelays) || !readList(&in, &published, 2) ||
+		version == stateVersion && (!readBytes(&in, &handover) || !readList(&in, &outgoing, consensus.MaxAuthorities)) || !in.Empty() {
 		return nil, errors.New("the agreed state is damaged, or of another version")
 	}
-	s := &State{name: string(name), Relays: map[keys.ID]Relay{}}
+	s := &State{name: string(name), terms: slices.Clone(terms), Relays: map[keys.ID]Relay{}}
 	var err error
 	if s.Terms, err = decodeTerms(terms); err != nil {
 		return nil, err
@@ -65,6 +77,18 @@ func Decode(data []byte) (*State, error) {
 		if s.unsigned, err = consensus.Decode(unsigned); err != nil {
 			return nil, err
 		}
+	}
+	if len(handover) > 0 {
+		s.handover = new(consensus.Handover)
+		if *s.handover, err = consensus.DecodeHandover(handover); err != nil {
+			return nil, err
+		}
+	}
+	for _, id := range outgoing {
+		if len(id) != len(keys.ID{}) {
+			return nil, errors.New("the agreed state names an authority by a damaged key")
+		}
+		s.outgoing = append(s.outgoing, keys.ID(id))
 	}
 	for _, signed := range descriptors {
 		d, err := directory.ParseDescriptor(signed)

@@ -4,6 +4,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -42,13 +43,21 @@ type State struct {
 	// Published holds the last two signed documents, oldest first.
 	Published []directory.Signed
 
-	name     string
+	name string
+	// terms is the encoding of Terms, with whatever a later program has added to them.
+	terms    []byte
 	unsigned *consensus.Document
+	// handover is the change of authorities that is signed along with the newest document, if there is one.
+	// The next document carries it.
+	handover *consensus.Handover
+	// outgoing are the members that sign a handover, for as long as they are signing.
+	outgoing []keys.ID
 }
 
 // Genesis returns the state of a network that has agreed on nothing but its members.
 func Genesis(name string, members []keys.ID) *State {
-	return &State{name: name, Terms: Terms{Members: slices.SortedFunc(slices.Values(members), compareIDs)}}
+	terms := Terms{Members: slices.SortedFunc(slices.Values(members), compareIDs)}
+	return &State{name: name, Terms: terms, terms: terms.encode()}
 }
 
 // Signing reports whether a document waits for its signatures.
@@ -70,11 +79,19 @@ func (s *State) Latest() *consensus.Document {
 	return s.Published[len(s.Published)-1].Document
 }
 
+// Members returns those whose ballots count. New members take over once the old ones have signed the change.
+func (s *State) Members() []keys.ID {
+	if len(s.outgoing) > 0 {
+		return s.outgoing
+	}
+	return s.Terms.Members
+}
+
 // IsMember reports whether an authority's ballots count.
-func (s *State) IsMember(id keys.ID) bool { return slices.Contains(s.Terms.Members, id) }
+func (s *State) IsMember(id keys.ID) bool { return slices.Contains(s.Members(), id) }
 
 // Quorum returns how many ballots a bundle needs.
-func (s *State) Quorum() int { return consensus.Quorum(len(s.Terms.Members)) }
+func (s *State) Quorum() int { return consensus.Quorum(len(s.Members())) }
 
 // Next returns the state after a bundle.
 func (s *State) Next(bundle []byte) (*State, error) {
@@ -109,24 +126,31 @@ func (s *State) Next(bundle []byte) (*State, error) {
 }
 
 func (s *State) publish(ballots []ballot) (*State, error) {
-	signatures := map[keys.ID][]byte{}
+	signatures, consents := map[keys.ID][]byte{}, map[keys.ID][]byte{}
 	for _, b := range ballots {
-		signatures[b.author] = b.signature
+		signatures[b.author], consents[b.author] = b.signature, b.consent
 	}
-	header, err := consensus.Assemble(s.unsigned.Header(), s.Terms.authorities(), signatures)
+	next, signers := *s, authoritiesOf(s.Members())
+	header, err := consensus.Assemble(s.unsigned.Header(), signers, signatures)
+	if err == nil && s.handover != nil {
+		next.handover = new(consensus.Handover)
+		*next.handover, err = consensus.HandOver(s.handover.Roster, signers, consents)
+	}
 	if err != nil {
 		return nil, err
 	}
-	next := *s
 	next.Published = append(slices.Clone(s.Published[max(0, len(s.Published)-1):]), directory.Signed{Header: header, Document: s.unsigned})
-	next.unsigned = nil
+	next.unsigned, next.outgoing = nil, nil
 	return &next, nil
 }
 
 func (s *State) decide(ballots []ballot) (*State, error) {
+	if err := s.checkRules(ballots); err != nil {
+		return nil, err
+	}
 	next, parent := *s, s.Latest()
-	if terms, ok := s.agreedTerms(ballots); ok {
-		next.Terms = terms
+	if terms, encoded := s.agreedTerms(ballots); encoded != nil {
+		next.Terms, next.terms = terms, encoded
 	} else if parent == nil {
 		return nil, errors.New("no quorum of the authorities has the same charter")
 	}
@@ -157,6 +181,12 @@ func (s *State) decide(ballots []ballot) (*State, error) {
 		return nil, err
 	}
 	next.unsigned.Prekeys = agreedPrekeys(ballots, consensus.Faulty(len(s.Terms.Members)))
+	s.carryAdditions(next.unsigned, next.Relays, ballots)
+	next.unsigned.Handovers = s.handovers()
+	next.handover = s.nextHandover(next.unsigned, next.Terms.Members, ballots)
+	if next.handover != nil {
+		next.outgoing = s.Terms.Members
+	}
 	if parent == nil {
 		err = checkFounding(next.unsigned, median(ballots, func(v Vote) int64 { return int64(v.Quota) }))
 	}
@@ -185,17 +215,26 @@ func median(ballots []ballot, value func(Vote) int64) int64 {
 	return values[len(values)/2]
 }
 
-func (s *State) agreedTerms(ballots []ballot) (Terms, bool) {
-	backers := map[string]int{}
-	for _, b := range ballots {
-		encoded := b.vote.Terms.encode()
-		backers[string(encoded)]++
-		if backers[string(encoded)] == s.Quorum() {
-			terms, err := decodeTerms(encoded)
-			return terms, err == nil
+// agreedTerms returns the terms that a quorum names, and their encoding, which is nil if there are none.
+func (s *State) agreedTerms(ballots []ballot) (Terms, []byte) {
+	for _, encoded := range backed(ballots, s.Quorum(), func(b ballot) []string { return []string{string(b.terms)} }) {
+		if terms, err := decodeTerms([]byte(encoded)); err == nil {
+			return terms, []byte(encoded)
 		}
 	}
-	return Terms{}, false
+	return Terms{}, nil
+}
+
+// backed returns, in order, the values that at least so many ballots name.
+func backed[V cmp.Ordered](ballots []ballot, least int, named func(ballot) []V) []V {
+	backers := map[V]int{}
+	for _, b := range ballots {
+		for _, value := range slices.Compact(slices.Sorted(slices.Values(named(b)))) {
+			backers[value]++
+		}
+	}
+	maps.DeleteFunc(backers, func(_ V, count int) bool { return count < least })
+	return slices.Sorted(maps.Keys(backers))
 }
 
 // countVoters returns how many ballots name each relay.

@@ -10,17 +10,18 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/directory/consensus"
 )
 
 // Terms are the network's settings. Every vote names the terms that its author
-// wants, and those that a quorum names come into force.
+// wants, and those that a quorum names come into force. A new field must be left out of
+// the encoding while it is not set, or older programs would never name the same terms.
 type Terms struct {
 	Members        []keys.ID
 	Epoch          time.Duration
 	Destinations   []string
 	PrivateNetwork bool
 	SharedSubnets  bool
+	Witnesses      []keys.ID `json:",omitempty"`
 }
 
 func compareIDs(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) }
@@ -28,6 +29,7 @@ func compareIDs(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) }
 // encode is the same for terms that differ only in order.
 func (t Terms) encode() []byte {
 	t.Members = slices.SortedFunc(slices.Values(t.Members), compareIDs)
+	t.Witnesses = slices.SortedFunc(slices.Values(t.Witnesses), compareIDs)
 	t.Destinations = slices.Sorted(slices.Values(t.Destinations))
 	data, _ := json.Marshal(t)
 	return data
@@ -48,12 +50,4 @@ func (t Terms) Admit(d directory.Descriptor) error {
 		return errors.New("this network lists no private or loopback addresses")
 	}
 	return nil
-}
-
-func (t Terms) authorities() []consensus.Authority {
-	list := make([]consensus.Authority, len(t.Members))
-	for i, id := range t.Members {
-		list[i].ID = id
-	}
-	return list
 }

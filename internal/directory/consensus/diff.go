@@ -53,10 +53,10 @@ func Diff(base, target *Document) []byte {
 	}
 
 	hash := base.Hash()
-	out := bytes.NewBuffer(append([]byte{formatVersion}, hash[:]...))
+	out := bytes.NewBuffer(append([]byte{frameVersion}, hash[:]...))
 	// Neither a valid level nor writing to memory can fail. Flushing gives each part its own code table.
 	compressor, _ := flate.NewWriter(out, flate.DefaultCompression)
-	for _, part := range [][]byte{target.appendHead(nil), changes, values, target.appendPrekeys(append(appendNumber(nil, count), added...))} {
+	for _, part := range [][]byte{target.appendHead(nil), changes, values, target.appendTail(append(appendNumber(nil, count), added...), base.Handovers)} {
 		_, _ = compressor.Write(part)
 		_ = compressor.Flush()
 	}
@@ -68,9 +68,10 @@ func Diff(base, target *Document) []byte {
 // does not check signatures.
 func ApplyDiff(base *Document, diff []byte) (*Document, error) {
 	r := reader{rest: diff}
-	version, hash := r.byte(), Hash(r.take(len(Hash{})))
-	if r.err != nil || version != formatVersion {
-		return nil, malformed("not a difference of version %d", formatVersion)
+	r.version(frameVersion)
+	hash := Hash(r.take(len(Hash{})))
+	if r.err != nil {
+		return nil, r.err
 	}
 	if hash != base.Hash() {
 		return nil, ErrWrongBase
@@ -91,7 +92,7 @@ func ApplyDiff(base *Document, diff []byte) (*Document, error) {
 	}
 	d.Relays = append(kept, r.relays()...)
 	SortRelays(d.Relays)
-	return r.finish(d)
+	return r.finish(d, base.Handovers)
 }
 
 func (r *reader) change(relay *Relay, change byte) {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/base/fields"
 	"lanternpost/internal/base/keys"
 )
 
@@ -71,6 +72,9 @@ type Relay struct {
 	CapacityKbit uint32
 	EndWeight    uint32 // as its Side; 0 if it gets no new circuits there
 	MiddleWeight uint32
+
+	Features  Features    // what it can do
+	Additions fields.List // those of its descriptor's that the authorities pass on
 }
 
 // Related reports whether two relays may not share a path.
@@ -133,6 +137,11 @@ type Document struct {
 	TierShares   []uint16      // per mille, slowest first; see TierSharesOf
 	Relays       []Relay       // by ascending ID
 	Prekeys      [][]byte      // the inboxes' short-lived keys, each signed by its inbox
+	Handovers    []Handover    // the changes of authorities so far, oldest first
+	Features     Features      // those that are switched on
+	Additions    fields.List   // what later programs have added
+
+	oldVersion byte // 1 or 2 if an earlier release signed it, and otherwise 0
 
 	headerOnce sync.Once
 	header     Header

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"lanternpost/internal/base/fields"
 )
 
 // A relay's line starts with two bytes: its role, and which fields follow.
@@ -21,6 +24,8 @@ const (
 	hasFamily
 	subnetFromAddr
 	hasSubnet
+	hasFeatures
+	hasAdditions
 )
 
 // Encode returns the document's one encoding.
@@ -45,7 +50,7 @@ func (d *Document) WriteTo(w io.Writer) (written int64, err error) {
 		}
 		b = appendRelay(b, &d.Relays[i])
 	}
-	n, err := w.Write(d.appendPrekeys(b))
+	n, err := w.Write(d.appendTail(b, nil))
 	return written + int64(n), err
 }
 
@@ -63,22 +68,22 @@ func Decode(data []byte) (*Document, error) {
 	r := reader{rest: data}
 	d := r.head()
 	d.Relays = r.relays()
-	return r.finish(d)
+	return r.finish(d, nil)
 }
 
 func appendNumber[N int | uint16 | uint32](b []byte, n N) []byte {
 	return binary.AppendUvarint(b, uint64(n))
 }
 
+func appendBytes[B ~string | ~[]byte](b []byte, data B) []byte {
+	return append(appendNumber(b, len(data)), data...)
+}
+
 func (d *Document) appendHead(b []byte) []byte {
-	version := len(b)
-	b = appendPreamble(b, d.Epoch, d.Start, d.Length, d.Parent)
-	if len(d.Prekeys) > 0 {
-		b[version] = prekeysVersion
-	}
+	b = appendPreamble(b, cmp.Or(d.oldVersion, documentVersion), d.Epoch, d.Start, d.Length, d.Parent)
 	b = appendNumber(b, len(d.Destinations))
 	for _, destination := range d.Destinations {
-		b = append(appendNumber(b, len(destination)), destination...)
+		b = appendBytes(b, destination)
 	}
 	b = appendNumber(b, len(d.TierShares))
 	for _, share := range d.TierShares {
@@ -88,10 +93,13 @@ func (d *Document) appendHead(b []byte) []byte {
 }
 
 func (r *reader) head() *Document {
-	h := r.preamble(prekeysVersion)
+	version, h := r.version(documentVersion), r.preamble()
 	d := &Document{Epoch: h.Epoch, Start: h.Start, Length: h.Length, Parent: h.Parent}
+	if version < documentVersion {
+		d.oldVersion = version
+	}
 	for range r.number(MaxDestinations) {
-		d.Destinations = append(d.Destinations, string(r.take(int(r.number(maxDestinationLength)))))
+		d.Destinations = append(d.Destinations, string(r.bytes(maxDestinationLength)))
 	}
 	for range r.number(MaxTiers) {
 		d.TierShares = append(d.TierShares, uint16(r.number(1000)))
@@ -99,13 +107,10 @@ func (r *reader) head() *Document {
 	return d
 }
 
-func (r *reader) finish(d *Document) (*Document, error) {
-	d.Prekeys = r.prekeys()
-	if len(r.rest) > 0 {
-		r.fail("trailing bytes")
-	}
-	if r.err != nil {
-		return nil, r.err
+func (r *reader) finish(d *Document, base []Handover) (*Document, error) {
+	r.tail(d, base)
+	if err := r.end(); err != nil {
+		return nil, err
 	}
 	if err := d.Validate(); err != nil {
 		return nil, err
@@ -141,7 +146,7 @@ func (r *reader) relays() []Relay {
 	return relays
 }
 
-// appendPlace encodes a relay's role, addresses, family and subnet.
+// appendPlace encodes a relay's role, addresses, family, subnet, features and additions.
 func appendPlace(b []byte, relay *Relay) []byte {
 	b = append(b, byte(relay.Side)<<4|relay.Tier, 0)
 	flags := len(b) - 1
@@ -168,6 +173,14 @@ func appendPlace(b []byte, relay *Relay) []byte {
 		b[flags] |= hasSubnet
 		b = appendNumber(b, relay.Subnet)
 	}
+	if relay.Features != 0 {
+		b[flags] |= hasFeatures
+		b = appendNumber(b, uint32(relay.Features))
+	}
+	if relay.Additions != "" {
+		b[flags] |= hasAdditions
+		b = appendBytes(b, relay.Additions)
+	}
 	return b
 }
 
@@ -181,7 +194,7 @@ func (r *reader) place(relay *Relay) {
 	addr, _ := netip.AddrFromSlice(r.take(size))
 	port := binary.BigEndian.Uint16(r.take(2))
 	relay.Addr = netip.AddrPortFrom(addr, port)
-	relay.Addr6, relay.Family, relay.Subnet = netip.AddrPort{}, 0, 0
+	relay.Addr6, relay.Family, relay.Subnet, relay.Features, relay.Additions = netip.AddrPort{}, 0, 0, 0, ""
 	if flags&hasAddr6 != 0 {
 		addr6 := netip.AddrFrom16([16]byte(r.take(net.IPv6len)))
 		if flags&ownPort6 != 0 {
@@ -196,6 +209,12 @@ func (r *reader) place(relay *Relay) {
 		relay.Subnet = SubnetOf(addr)
 	} else if flags&hasSubnet != 0 {
 		relay.Subnet = r.number(math.MaxUint32)
+	}
+	if flags&hasFeatures != 0 {
+		relay.Features = Features(r.number(math.MaxUint32))
+	}
+	if flags&hasAdditions != 0 {
+		relay.Additions = fields.List(r.bytes(MaxRelayAdditions))
 	}
 }
 

@@ -20,9 +20,15 @@ var (
 
 // CheckSuccessor checks that child is the next link of the chain, starts a full
 // epoch later or more, moves no relay to the other side, and keeps the growth limit.
+//
+// A document is held to the rules of its own version. Those of version 3 must never
+// be tightened, since readers of all ages check the documents of authorities of all ages.
 func CheckSuccessor(parent, child *Document) error {
 	if child.Epoch != parent.Epoch+1 || child.Parent != parent.Hash() {
 		return fmt.Errorf("%w: epoch %d is not the child of epoch %d", ErrBrokenChain, child.Epoch, parent.Epoch)
+	}
+	if child.oldVersion != 0 && parent.oldVersion == 0 {
+		return fmt.Errorf("%w: epoch %d is of an older version than its parent", ErrBrokenChain, child.Epoch)
 	}
 	if child.Start.Before(parent.Start.Add(parent.Length)) {
 		return fmt.Errorf("%w: epoch %d starts early", ErrBrokenChain, child.Epoch)
@@ -33,8 +39,12 @@ func CheckSuccessor(parent, child *Document) error {
 			return fmt.Errorf("%w: relay %v changed sides", ErrBrokenChain, now.ID)
 		}
 	}
+	check := CheckGrowth
+	if child.oldVersion != 0 {
+		check = checkWeights
+	}
 	for _, position := range []Side{Entry, MiddleOnly, Exit} {
-		if err := CheckGrowth(Steps(parent, child.Relays, position)); err != nil {
+		if err := check(Steps(parent, child.Relays, position)); err != nil {
 			return fmt.Errorf("%v position: %w", position, err)
 		}
 	}
@@ -172,6 +182,16 @@ func CheckGrowth(steps []Step) error {
 	}
 	if tooMany {
 		return fmt.Errorf("%w: new and returning relays have too much weight", ErrGrowth)
+	}
+	return nil
+}
+
+// checkWeights is the part of the growth limit that every release has kept.
+func checkWeights(steps []Step) error {
+	for _, s := range steps {
+		if s.Stays() && uint64(s.New) > uint64(s.Old)*GrowthNum/GrowthDen {
+			return fmt.Errorf("%w: a weight of %d became %d", ErrGrowth, s.Old, s.New)
+		}
 	}
 	return nil
 }

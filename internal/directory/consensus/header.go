@@ -2,26 +2,27 @@ package consensus
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"lanternpost/internal/base/keys"
 )
 
 const (
-	formatVersion    = 1
+	// frameVersion is that of headers and differences, which never change: additions go into documents.
+	frameVersion = 1
+	// documentVersion is the one that is written. Documents of versions 1 and 2 may still be in force, or stored.
+	documentVersion = 3
+
 	signaturePurpose = "lanternpost consensus 1"
 	headerSize       = 1 + 8 + 8 + 4 + 2*sha256.Size
-	signatureSize    = 1 + ed25519.SignatureSize
 
 	// MaxSignedHeaderSize bounds an encoded SignedHeader.
-	MaxSignedHeaderSize = headerSize + (2*MaxAuthorities/3+1)*signatureSize
+	MaxSignedHeaderSize = headerSize + maxSignatures*signatureSize
 )
 
 // ErrUnsigned means that a quorum of the authorities did not sign a header.
@@ -31,12 +32,6 @@ var ErrUnsigned = errors.New("consensus is not signed by a quorum of the authori
 type Hash [sha256.Size]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
-
-// Quorum returns how many of n authorities must sign: 2f+1 of 3f+1.
-func Quorum(n int) int { return 2*n/3 + 1 }
-
-// Faulty returns f, how many of n authorities may lie.
-func Faulty(n int) int { return (n - 1) / 3 }
 
 // Header is what authorities sign. It proves an epoch without the document.
 type Header struct {
@@ -61,22 +56,22 @@ func (d *Document) Hash() Hash { return d.Header().Hash() }
 // Hash identifies the header and, through it, the document.
 func (h Header) Hash() Hash { return sha256.Sum256(h.encode()) }
 
+func (h Header) statement() statement { return statement{signaturePurpose, h.encode()} }
+
 // Sign returns one authority's signature.
-func (h Header) Sign(authority *keys.Identity) []byte {
-	return authority.Sign(signaturePurpose, h.encode())
-}
+func (h Header) Sign(authority *keys.Identity) []byte { return h.statement().sign(authority) }
 
 // SignedBy reports whether signature is that authority's, over this header.
 func (h Header) SignedBy(authority keys.ID, signature []byte) bool {
-	return authority.Verify(signaturePurpose, h.encode(), signature)
+	return h.statement().signedBy(authority, signature)
 }
 
 func (h Header) encode() []byte {
-	return append(appendPreamble(make([]byte, 0, headerSize), h.Epoch, h.Start, h.Length, h.Parent), h.Body[:]...)
+	return append(appendPreamble(make([]byte, 0, headerSize), frameVersion, h.Epoch, h.Start, h.Length, h.Parent), h.Body[:]...)
 }
 
-func appendPreamble(b []byte, epoch uint64, start time.Time, length time.Duration, parent Hash) []byte {
-	b = append(b, formatVersion)
+func appendPreamble(b []byte, version byte, epoch uint64, start time.Time, length time.Duration, parent Hash) []byte {
+	b = append(b, version)
 	b = binary.BigEndian.AppendUint64(b, epoch)
 	b = binary.BigEndian.AppendUint64(b, uint64(start.UnixMilli()))
 	b = binary.BigEndian.AppendUint32(b, uint32(length.Milliseconds()))
@@ -86,49 +81,23 @@ func appendPreamble(b []byte, epoch uint64, start time.Time, length time.Duratio
 // SignedHeader is a header with the signatures of a quorum or more.
 type SignedHeader struct {
 	Header
-	signatures []byte // each the first byte of its signer's ID, then the signature
+	signatures []byte
 }
 
 // Assemble gathers as many valid signatures as fit, or returns ErrUnsigned.
 func Assemble(h Header, authorities []Authority, signatures map[keys.ID][]byte) (SignedHeader, error) {
-	signed := SignedHeader{Header: h}
-	for _, id := range distinctIDs(authorities) {
-		if headerSize+len(signed.signatures) < MaxSignedHeaderSize && h.SignedBy(id, signatures[id]) {
-			signed.signatures = append(append(signed.signatures, id[0]), signatures[id]...)
-		}
+	joined, err := h.statement().gather(authorities, signatures)
+	if err != nil {
+		return SignedHeader{}, err
 	}
-	if len(signed.signatures) < Quorum(len(authorities))*signatureSize {
-		return SignedHeader{}, ErrUnsigned
-	}
-	return signed, nil
+	return SignedHeader{h, joined}, nil
 }
 
 // Verify checks that a quorum of the authorities signed the header. It ignores
 // other signatures, so that a list with one replaced authority still works.
 // A document is genuine if its Hash equals a verified header's.
 func (s SignedHeader) Verify(authorities []Authority) error {
-	missing := Quorum(len(authorities))
-	for _, id := range distinctIDs(authorities) {
-		for item := range slices.Chunk(s.signatures, signatureSize) {
-			if item[0] == id[0] && s.SignedBy(id, item[1:]) {
-				missing--
-				break
-			}
-		}
-		if missing == 0 {
-			return nil
-		}
-	}
-	return ErrUnsigned
-}
-
-func distinctIDs(authorities []Authority) []keys.ID {
-	ids := make([]keys.ID, len(authorities))
-	for i, a := range authorities {
-		ids[i] = a.ID
-	}
-	slices.SortFunc(ids, func(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) })
-	return slices.Compact(ids)
+	return s.statement().verify(authorities, s.signatures)
 }
 
 // Encode returns at most MaxSignedHeaderSize bytes.
@@ -137,7 +106,8 @@ func (s SignedHeader) Encode() []byte { return append(s.encode(), s.signatures..
 // DecodeSignedHeader parses a signed header. It does not verify it.
 func DecodeSignedHeader(data []byte) (SignedHeader, error) {
 	r := reader{rest: data}
-	s := SignedHeader{Header: r.preamble(formatVersion)}
+	r.version(frameVersion)
+	s := SignedHeader{Header: r.preamble()}
 	s.Body = Hash(r.take(sha256.Size))
 	if r.err == nil && (len(data) > MaxSignedHeaderSize || len(r.rest)%signatureSize != 0) {
 		r.fail("wrong length")

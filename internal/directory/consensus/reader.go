@@ -10,6 +10,9 @@ import (
 // ErrMalformed means that bytes or a document break the format's rules.
 var ErrMalformed = errors.New("malformed consensus")
 
+// ErrVersion means that a release which cannot work with this one wrote a consensus, or the update that held it.
+var ErrVersion = errors.New("the network runs another version of the protocol; upgrade the older program")
+
 func malformed(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
 }
@@ -49,10 +52,29 @@ func (r *reader) number(limit uint32) uint32 {
 	return uint32(value)
 }
 
-func (r *reader) preamble(newest byte) Header {
-	if version := r.byte(); version < formatVersion || version > newest {
-		r.fail("format version %d, but this program reads up to version %d", version, newest)
+// bytes reads what appendBytes wrote.
+func (r *reader) bytes(limit uint32) []byte { return r.take(int(r.number(limit))) }
+
+// end returns the first failure, and counts what is left over as one.
+func (r *reader) end() error {
+	if len(r.rest) > 0 {
+		r.fail("trailing bytes")
 	}
+	return r.err
+}
+
+func (r *reader) version(newest byte) byte {
+	version := r.byte()
+	switch {
+	case version == 0:
+		r.fail("no version")
+	case version > newest:
+		r.rest, r.err = nil, fmt.Errorf("%w (format version %d, and this program reads up to %d)", ErrVersion, version, newest)
+	}
+	return version
+}
+
+func (r *reader) preamble() Header {
 	return Header{
 		Epoch:  binary.BigEndian.Uint64(r.take(8)),
 		Start:  time.UnixMilli(int64(binary.BigEndian.Uint64(r.take(8)))).UTC(),

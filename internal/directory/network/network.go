@@ -10,14 +10,17 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/BurntSushi/toml"
+
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 )
 
 const (
-	// Version 2 adds entries. A file without any is written as version 1.
-	oldestVersion, newestVersion = 1, 2
+	// Version 2 adds entries, and version 3 the epoch. Later versions may only add keys, which
+	// this program passes over. In a file of a version that it knows, an unknown key is a mistake.
+	oldestVersion, newestVersion = 1, 3
 
 	maxEntries = 256
 )
@@ -38,24 +41,30 @@ type Entry struct {
 // File is what a network file says. Of an entry it has the identity and the addresses.
 type File struct {
 	Authorities []consensus.Authority
-	Entries     []consensus.Relay
+	// Epoch is one in which those were the authorities, or 0 for the network's founders.
+	Epoch   uint64
+	Entries []consensus.Relay
 }
 
 // Read reads and checks a network file.
 func Read(path string) (File, error) {
 	text := struct {
 		Version     int         `toml:"version"`
+		Epoch       uint64      `toml:"epoch"`
 		Authorities []Authority `toml:"authority"`
 		Entries     []Entry     `toml:"entry"`
 	}{Version: oldestVersion}
 	err := config.Read(path, &text)
-	if text.Version < oldestVersion || text.Version > newestVersion {
-		return File{}, fmt.Errorf("%s has version %d, and this program reads versions %d to %d", path, text.Version, oldestVersion, newestVersion)
+	if text.Version < oldestVersion {
+		return File{}, fmt.Errorf("%s has version %d, and the first is %d", path, text.Version, oldestVersion)
+	}
+	if text.Version > newestVersion {
+		err = readLater(path, &text)
 	}
 	if err != nil {
 		return File{}, err
 	}
-	var f File
+	f := File{Epoch: text.Epoch}
 	if f.Authorities, err = Parse(text.Authorities); err == nil {
 		f.Entries, err = ParseEntries(text.Entries)
 	}
@@ -63,6 +72,18 @@ func Read(path string) (File, error) {
 		return File{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return f, nil
+}
+
+// readLater reads the keys that this program knows from a later program's file.
+func readLater(path string, into any) error {
+	text, err := config.ReadText(path)
+	if err == nil {
+		_, err = toml.Decode(text, into)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 // Load is Read for those who need only the authorities.
@@ -157,12 +178,11 @@ func EntryText(entry consensus.Relay) Entry {
 
 // Save writes a network file that anyone may read.
 func (f File) Save(path string) error {
-	version := oldestVersion
-	if len(f.Entries) > 0 {
-		version = newestVersion
-	}
 	text := fmt.Appendf(nil, "# The authorities of a Lanternpost network. Whoever can change this file\n"+
-		"# chooses your relays, so get it from a source that you trust.\nversion = %d\n", version)
+		"# chooses your relays, so get it from a source that you trust.\nversion = %d\n", newestVersion)
+	if f.Epoch > 0 {
+		text = fmt.Appendf(text, "# Changes of authorities after this epoch are followed, if a quorum signs them.\nepoch = %d\n", f.Epoch)
+	}
 	for _, a := range f.Authorities {
 		text = fmt.Appendf(text, "\n[[authority]]\nkey = %q\naddress = %q\n", a.ID, a.Address)
 	}

@@ -21,7 +21,10 @@ func TestNetworkFile(t *testing.T) {
 	for _, test := range []struct{ from, to, problem string }{
 		{"\n", "\r\n", ""},
 		{id.String(), " " + strings.ToUpper(id.String()), ""},
-		{"version = 1", "version = 3\nnovelty = 1", "has version 3"},
+		{"version = 3", "version = 1", ""},
+		{"version = 3", "version = 0", "has version 0"},
+		{"version = 3", "version = 3\nnovelty = 1", "unknown key"},
+		{clean, strings.Replace(clean, "version = 3", "version = 4\nnovelty = 1", 1) + "pin = 'a'\n[[bridge]]\nkey = 1\n", ""},
 		{id.String(), id.String()[1:], "authority 1: "},
 		{want[1].ID.String(), id.String(), "same key"},
 		{"one.test:9030", "http://one.test:9030", "not host:port"},

@@ -1,0 +1,40 @@
+package directory
+
+import "lanternpost/internal/directory/consensus"
+
+// roster is the newest authorities that a tracker knows of.
+type roster struct {
+	consensus.Roster
+	authorities []consensus.Authority // with the addresses to use
+}
+
+// Authorities returns the network's authorities: those that the tracker was given, or
+// those that they have handed over to since. The caller must not change them. It never blocks.
+func (t *Tracker) Authorities() []consensus.Authority { return t.roster.Load().authorities }
+
+// signers returns the authorities whose word counts for what follows held, which may be nil.
+func (t *Tracker) signers(held *edition) consensus.Roster {
+	given := consensus.RosterOf(t.cfg.Epoch, t.cfg.Authorities)
+	if held == nil {
+		return given
+	}
+	return held.Document.Roster(given)
+}
+
+// learnRoster follows the handovers of a genuine document. It needs mu.
+func (t *Tracker) learnRoster(doc *consensus.Document) {
+	known := t.roster.Load()
+	next := roster{Roster: doc.Roster(known.Roster)}
+	if next.Epoch == known.Epoch {
+		return
+	}
+	// A network file may know a better way to an authority than the other authorities do, until it moves.
+	given := t.signers(nil)
+	for _, member := range next.Members {
+		if address := given.Lookup(member.ID).Address; address != "" && member.Moved <= given.Epoch {
+			member.Address = address
+		}
+		next.authorities = append(next.authorities, member.Authority)
+	}
+	t.roster.Store(&next)
+}
