@@ -61,7 +61,8 @@ func (c *authorityInitCommand) Run() error {
 type authorityFoundCommand struct {
 	Members        []string        `arg:"" name:"member-file" help:"Each authority's member.toml."`
 	Dir            string          `default:"." help:"The folder to write to."`
-	Destination    []string        `required:"" placeholder:"HOST:PORT" help:"A destination that exits may reach. Repeat it for more."`
+	Destination    []string        `required:"" placeholder:"HOST:PORT" help:"A destination that exits may reach, or an inbox's address. Repeat it for more."`
+	Witness        []keys.ID       `placeholder:"KEY" help:"A relay that the authorities trust to measure others. Repeat it for more."`
 	Epoch          config.Duration `default:"1h" help:"How long each consensus lasts."`
 	Relays         int             `required:"" placeholder:"N" help:"How many measured relays the first consensus waits for."`
 	WaitLimit      config.Duration `default:"30m" help:"How long it waits for them before it goes on with fewer."`
@@ -77,7 +78,7 @@ func (c *authorityFoundCommand) Run(ctx context.Context) error {
 		}
 	}
 	charter, err := authority.NewCharter(members,
-		authority.Rules{Epoch: c.Epoch, Destinations: c.Destination, PrivateNetwork: c.PrivateNetwork, SharedSubnets: c.SharedSubnets},
+		authority.Rules{Epoch: c.Epoch, Destinations: c.Destination, PrivateNetwork: c.PrivateNetwork, SharedSubnets: c.SharedSubnets, Witnesses: c.Witness},
 		authority.Probing{FoundingRelays: c.Relays, FoundingLimit: c.WaitLimit})
 	if err != nil {
 		return err

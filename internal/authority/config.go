@@ -62,6 +62,8 @@ type Rules struct {
 	PrivateNetwork bool `toml:"private_network"`
 	// SharedSubnets lets a path cross one /16 twice.
 	SharedSubnets bool `toml:"shared_subnets"`
+	// Witnesses are the relays whose counts the authorities trust in drills.
+	Witnesses []keys.ID `toml:"witnesses,omitempty"`
 }
 
 // Probing is how authorities take turns at measuring. Zero means the default.
@@ -89,6 +91,7 @@ const (
 	maxEpoch       = 24 * time.Hour
 	maxNameLength  = 50
 	minBandwidth   = 1e6
+	maxWitnesses   = 1024 // so that a vote has room for them
 )
 
 // Defaults returns the settings that a configuration file may leave out.
@@ -166,6 +169,7 @@ func LoadCharter(path string) (Charter, error) {
 	if err := config.Read(path, &charter); err != nil {
 		return charter, err
 	}
+	charter.Destinations = hostPorts(charter.Destinations)
 	if err := charter.validate(); err != nil {
 		return charter, fmt.Errorf("%s: %w", filepath.Clean(path), err)
 	}
@@ -187,11 +191,11 @@ func (c Charter) validate() error {
 	if epoch := time.Duration(c.Epoch); epoch < minEpoch || epoch > maxEpoch {
 		fail("epoch: want %v to %v", minEpoch, maxEpoch)
 	}
-	// An interval has at least a probe and a drill.
+	if len(c.Witnesses) > maxWitnesses {
+		fail("witnesses: want at most %d", maxWitnesses)
+	}
 	if length := c.probeLength(); length < drill.MinLength || length > drill.MaxLength {
 		fail("probe_length: want %v to %v", drill.MinLength, drill.MaxLength)
-	} else if 2*length.Seconds()*time.Duration(c.Epoch).Seconds() > drill.Budget.Seconds()*c.probeInterval().Seconds() {
-		fail("probe_interval: too short for probe_length; a relay lets each authority measure it for %v an epoch", drill.Budget)
 	}
 	if len(c.Destinations) == 0 || len(c.Destinations) > consensus.MaxDestinations {
 		fail("destinations: want 1 to %d host:port pairs that exits may reach", consensus.MaxDestinations)
@@ -235,7 +239,7 @@ func (c Charter) memberKeys() []keys.ID {
 func (c Charter) terms() ledger.Terms {
 	return ledger.Terms{
 		Members: c.memberKeys(), Epoch: time.Duration(c.Epoch), Destinations: c.Destinations,
-		PrivateNetwork: c.PrivateNetwork, SharedSubnets: c.SharedSubnets,
+		PrivateNetwork: c.PrivateNetwork, SharedSubnets: c.SharedSubnets, Witnesses: c.Witnesses,
 	}
 }
 
@@ -277,7 +281,7 @@ func checkListen(name, address string) error {
 }
 
 func checkAddress(name, address string) error {
-	if host, port, err := network.SplitAddress(address); err != nil || host == "" || port == 0 {
+	if host, port, err := network.SplitAddress(address); err != nil || host == "" || port == 0 || len(address) > consensus.MaxAddressLength {
 		return fmt.Errorf(`%s: %q is not a host and a port, such as "one.example.org:9030"`, name, address)
 	}
 	return nil

@@ -3,13 +3,17 @@ package authority
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
+	"lanternpost/internal/message"
 	"lanternpost/internal/relay"
 )
 
@@ -29,6 +33,36 @@ func pickDestination(doc *consensus.Document) string {
 
 func plainDestinations(all []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(d string) bool { return strings.ContainsAny(d, "*/") })
+}
+
+// hostPorts returns what exits must connect to. Of an inbox's address, KEY@HOST:PORT, that leaves out the key.
+func hostPorts(destinations []string) (list []string) {
+	for _, destination := range destinations {
+		destination = strings.TrimSpace(destination)
+		if inbox, err := message.ParseAddress(destination); err == nil {
+			destination = inbox.HostPort
+		}
+		if !slices.Contains(list, destination) {
+			list = append(list, destination)
+		}
+	}
+	return list
+}
+
+var hostName = regexp.MustCompile(`^(\*|[\pL\pN_.-]+)$`)
+
+// checkHosts finds a destination that can match nothing which an exit is asked for.
+// It is no part of validate, since an authority must still start with a charter that has one.
+func (r Rules) checkHosts() error {
+	for _, destination := range r.Destinations {
+		host, _, splitErr := net.SplitHostPort(destination)
+		_, addrErr := netip.ParseAddr(host)
+		_, prefixErr := netip.ParsePrefix(host)
+		if splitErr == nil && addrErr != nil && prefixErr != nil && !hostName.MatchString(host) {
+			return fmt.Errorf("destination %q can match nothing; its host must be a name, an IP address, a prefix or * alone", destination)
+		}
+	}
+	return nil
 }
 
 // destinationDialer keeps whoever controls a destination's name from pointing this machine at its own network.

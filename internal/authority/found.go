@@ -89,6 +89,7 @@ func listenFor(address string) string {
 
 // NewCharter returns a new network's charter. The same input gives the same charter.
 func NewCharter(members []Member, rules Rules, probing Probing) (Charter, error) {
+	rules.Destinations = hostPorts(rules.Destinations)
 	digest := sha256.New()
 	for _, member := range members {
 		digest.Write(member.Key[:])
@@ -97,7 +98,7 @@ func NewCharter(members []Member, rules Rules, probing Probing) (Charter, error)
 		Version: charterVersion, Name: fmt.Sprintf("lanternpost-%.8x", digest.Sum(nil)),
 		Rules: rules, Probing: probing, Members: members,
 	}
-	return charter, charter.validate()
+	return charter, errors.Join(charter.validate(), charter.checkHosts())
 }
 
 // Warnings returns what is likely to leave the network without relays or paths, and what to do.
@@ -115,6 +116,9 @@ func (c Charter) Warnings() (list []string) {
 		if isPrivate(destination) {
 			list = append(list, "destination "+destination+" is a private address, which an exit reaches only with allow_private (relay init --allow-private)")
 		}
+	}
+	if err := c.checkHosts(); err != nil {
+		list = append(list, err.Error())
 	}
 	if len(plainDestinations(c.Destinations)) == 0 {
 		list = append(list, "no destination is a plain host:port, so nothing can test that relays carry circuits")

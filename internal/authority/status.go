@@ -80,8 +80,6 @@ type Status struct {
 	Stalled string
 	// NoPath is why clients can draw no path from the newest consensus.
 	NoPath string
-	// Disputed says that the last drill's counts contradicted each other so widely that it lets the total capacity grow no further.
-	Disputed bool
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
 	ClockError time.Duration
 	Members    []keys.ID // as agreed
@@ -101,7 +99,7 @@ func (a *authority) serveStatus(w http.ResponseWriter, _ *http.Request) {
 		Members: state.Terms.Members, CharterInForce: state.Terms.Equal(a.charter.terms()),
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
 	}
-	status.NoPath, status.Disputed = state.noPath, a.surveyor.disputed()
+	status.NoPath = state.noPath
 	if stalled := a.stalled.value(); stalled.step == state.Step() && stalled.cause != nil {
 		status.Stalled = stalled.cause.Error()
 	}
@@ -153,8 +151,6 @@ func (s Status) Summary() string {
 		return "measuring the founding relays"
 	case !s.CharterInForce:
 		return "voting; its charter is not the one in force"
-	case s.Disputed:
-		return "voting; relays contradict each other in its drills, so it lets the total capacity grow no further"
 	case s.ClockError.Abs() > wrongClock:
 		return fmt.Sprint("voting; its clock is wrong by ", s.ClockError.Abs().Round(time.Second))
 	default:
