@@ -15,9 +15,22 @@ import (
 const seedDrain = 3 * time.Minute
 
 // Seed returns the network, load and faults that a seed stands for, for PlayMessages.
-// Most have a minute of faults. One in eight has twelve, which outlasts paths and leases.
+// Every fifth is a crowd that runs short of CPU. Half of all have sparse links.
 func Seed(seed uint64) Config {
-	d := draw{Rand: rand.New(rand.NewPCG(seed, 0)), faultsEnd: time.Minute}
+	d, kind := draw{Rand: rand.New(rand.NewPCG(seed, 0)), faultsEnd: time.Minute}, draw.storm
+	if seed%5 == 0 {
+		kind = draw.crowd
+	}
+	config := kind(d, seed)
+	if d.IntN(2) == 0 {
+		config.Lanes = int(d.between(2, 200))
+	}
+	return config
+}
+
+// storm returns a few users, and faults of every kind. Most storms last a minute. One in
+// eight lasts twelve, which outlasts paths and leases.
+func (d draw) storm(seed uint64) Config {
 	if d.IntN(8) == 0 {
 		d.faultsEnd = 12 * time.Minute
 	}
