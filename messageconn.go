@@ -38,3 +38,4 @@ func (c streamConn) Prekey(inbox keys.ID) *message.Prekey {
 func (c streamConn) BlameExit(timedOut bool) { c.circuit.BlameExit(timedOut) }
 func (c streamConn) Slow() bool              { return c.circuit.Slow() }
 func (c streamConn) Expired() bool           { return c.circuit.Expired() }
+func (c streamConn) Exit() (keys.ID, bool)   { return c.circuit.Exit() }

@@ -137,6 +137,15 @@ func (c *Conn) Path() (p path.Path) {
 	return p
 }
 
+// Exit names the circuit's exit, and says whether the consensus offers its user no other.
+func (c *Conn) Exit() (id keys.ID, only bool) {
+	c.client.locked(func() {
+		_, err := path.Draw(c.client.directory.Current(), c.path.Entry, c.client.random, c.path.Exit.ID)
+		id, only = c.path.Exit.ID, err != nil
+	})
+	return id, only
+}
+
 // Epoch returns the epoch from whose weights the circuit was drawn.
 func (c *Conn) Epoch() (epoch uint64) {
 	c.client.locked(func() { epoch = c.epoch })
