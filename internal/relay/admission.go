@@ -15,9 +15,7 @@ const (
 	hopCost       = 3 << 10
 	exitCost      = 12<<10 + cell.Reserve*cell.Footprint
 	tombstoneCost = 1 << 10
-
-	// A build takes about 100 µs, between other circuits' cells.
-	buildRate, buildBurst = 2000, 2000
+	unsentLegCost = 1 << 10
 
 	retryAfter = 3 * time.Second
 )
@@ -34,25 +32,23 @@ func memoryPart(budget int64) int64 { return min(budget/4, RuntimeMemory(budget)
 
 func (r *Relay) stateBytes() int64 {
 	s := &r.stats
-	return int64(len(r.peers)*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + r.streams*exitCost + len(r.buried)*tombstoneCost)
+	return int64(len(r.peers)*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + r.streams*exitCost + len(r.buried)*tombstoneCost + r.unsentLegs*unsentLegCost)
 }
 
-func (r *Relay) full() bool {
-	return r.stateBytes() >= r.part || r.config.Sockets > 0 && r.streams >= r.config.Sockets && r.faces(consensus.Exit)
+// roomFor returns how many more circuits of a given cost the memory and an exit's sockets allow.
+func (r *Relay) roomFor(cost int) int {
+	room := int(max(r.part-r.stateBytes()+int64(cost)-1, 0) / int64(cost))
+	if r.config.Sockets > 0 && r.faces(consensus.Exit) {
+		room = min(room, max(r.config.Sockets-r.streams, 0))
+	}
+	return room
 }
+
+func (r *Relay) full() bool { return r.roomFor(hopCost) == 0 }
 
 func (r *Relay) overloaded() bool {
 	cells := &r.endpoint.Cells // what streams may always hold is part of their cost
 	return r.endpoint.Overloaded() || r.full() || cells.InUse() > cells.Limit+r.streams*cell.Reserve
-}
-
-// mayHandshake limits the work and the memory that even refused builds take.
-func (r *Relay) mayHandshake() bool {
-	ok := r.stateBytes() < r.part*9/8 && r.builds.Allow(r.endpoint.Now(), buildRate, buildBurst, 1)
-	if !ok {
-		r.stats.Drops.Handshakes++
-	}
-	return ok
 }
 
 // standing is what a build is for.
@@ -89,8 +85,12 @@ func (r *Relay) judge(epoch uint64, build standing) onion.Verdict {
 		refusals.Draining++
 		return onion.Verdict{Code: reason.Draining}
 	case build == newcomer && r.overloaded(), build == repair && r.stateBytes() >= r.part*17/16:
-		refusals.Overloaded++
-		return onion.Verdict{Code: reason.Overloaded, RetryAfter: retryAfter}
+		return r.refuseForLoad()
 	}
 	return onion.Verdict{}
+}
+
+func (r *Relay) refuseForLoad() onion.Verdict {
+	r.stats.Refusals.Overloaded++
+	return onion.Verdict{Code: reason.Overloaded, RetryAfter: retryAfter}
 }

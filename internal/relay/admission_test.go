@@ -19,8 +19,9 @@ func TestStatsCountShedBuildsWithShedHellos(t *testing.T) {
 	defer r.endpoint.Close()
 	const builds, hellos = 5, 2
 	r.locked(func() { // which stops the relay's clock
-		for range buildBurst + builds {
-			r.mayHandshake()
+		var sender account
+		for range ownBuildBurst + sharedBuildBurst + builds {
+			r.mayHandshake(&sender)
 		}
 		r.endpoint.Counters.HandshakesShed = hellos
 	})

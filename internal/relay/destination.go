@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	connectTimeout = 10 * time.Second
+	connectTimeout = 20 * time.Second
 	// flushTimeout is how long a destination gets to take the last of a closed circuit's bytes.
 	flushTimeout = 30 * time.Second
 )
@@ -45,22 +45,6 @@ func (x *exitCircuit) connect() {
 		conn, err := r.dialDestination(ctx, address, persist)
 		r.locked(func() { x.connected(conn, err) })
 	})
-}
-
-// dialDestination runs without the lock.
-func (r *Relay) dialDestination(ctx context.Context, address string, persist bool) (TCPConn, error) {
-	const leastGap, limit = 200 * time.Millisecond, 5 * time.Second
-	for began := time.Now(); ; {
-		conn, err := r.config.Dial(ctx, address)
-		if err == nil || !persist || time.Since(began) > limit || errors.Is(err, reason.NotAllowed) || errors.As(err, new(*net.DNSError)) {
-			return conn, err
-		}
-		select {
-		case <-time.After(max(leastGap, time.Since(began)/8)):
-		case <-ctx.Done():
-			return nil, err
-		}
-	}
 }
 
 func (x *exitCircuit) connected(conn TCPConn, err error) {

@@ -1,9 +1,11 @@
 package relay
 
 import (
-	"time"
+	"bytes"
+	"cmp"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/deque"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/circuit/onion"
@@ -17,13 +19,14 @@ const (
 	maxCircuitsPerClient = 17_000
 	// All of a client's circuits together get the priority of this many.
 	chatCircuitsPerClient = 8
-	// When none of a circuit's middles answers, its client is told after this long.
-	allSilentLimit = 600 * time.Millisecond
+	// A client's legs are passed on at this rate, or it could use up a middle's handshakes at no cost to itself.
+	legRate, legBurst = 500, 2000
 )
 
 // entryCircuit splits a client's cells over its legs, and gathers what comes back.
 // It holds no key, so a client can set it up again after the entry restarts.
 type entryCircuit struct {
+	plainHop
 	client    *peer
 	id        uint32
 	legs      [onion.MaxLegs]*entryLeg
@@ -33,12 +36,21 @@ type entryCircuit struct {
 }
 
 type entryLeg struct {
+	plainHop
 	fan.Leg
 	circuit  *entryCircuit
 	middle   *peer
 	name     onion.Leg
+	create   []byte // until it is sent
 	answered bool
-	stranded bool // it has cells on a silent link
+	lost     reason.Code // why its link ended, until the client is told
+}
+
+// unsentLegs are those of a client's legs that wait for its rate. Repairs are delayed, never refused.
+type unsentLegs struct {
+	client *peer
+	legs   deque.Deque[*entryLeg]
+	timer  clock.Timer
 }
 
 // extend adds a leg to a circuit, which begins with its first.
@@ -48,16 +60,10 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 	if err != nil || !known && from.hops[c.Circuit] != nil {
 		return false
 	}
-	if known && circuit.legs[request.Slot] != nil && int16(request.Generation-circuit.legs[request.Slot].name.Generation) <= 0 {
+	if known && circuit.legs[request.Slot] != nil && !request.Replaces(circuit.legs[request.Slot].name.Generation) {
 		return true // a repeat
 	}
-	verdict := r.judge(request.Epoch, standingOf(known, request.Again))
-	// Otherwise one client could use up a middle's handshakes at no cost to itself.
-	const legRate, legBurst = 200, 4096
-	if verdict.Code == reason.None && (!known && len(from.hops) >= maxCircuitsPerClient || !from.builds.Allow(r.endpoint.Now(), legRate, legBurst, 1)) {
-		r.stats.Refusals.Overloaded++
-		verdict = onion.Verdict{Code: reason.Overloaded, RetryAfter: retryAfter}
-	}
+	verdict := r.judgeExtend(from, request.Epoch, standingOf(known, request.Again))
 	var middle *peer
 	if verdict.Code == reason.None {
 		middle = r.dial(request.Middle)
@@ -72,17 +78,66 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 	if !known {
 		circuit = &entryCircuit{client: from, id: c.Circuit, fan: fan.Fan{Endpoint: r.endpoint}}
 		from.hops[c.Circuit] = circuit
+		from.account.circuits++
 		r.stats.EntryCircuits++
 	}
 	circuit.renewedAt = r.endpoint.Now()
 	circuit.dropLeg(request.Slot)
-	leg := &entryLeg{circuit: circuit, middle: middle, name: request.Leg}
-	leg.Link, leg.Circuit, leg.Share = middle.Link, middle.add(leg), request.Share
-	leg.Shared = &middle.newcomers
-	middle.sendBuild(cell.Create, leg.Circuit, request.Create)
+	leg := &entryLeg{circuit: circuit, middle: middle, name: request.Leg, create: request.Create}
+	leg.Link, leg.Circuit, leg.Share, leg.Shared = middle.Link, middle.add(leg), request.Share, &middle.newcomers
 	circuit.legs[request.Slot] = leg
-	circuit.fan.Set(int(request.Slot), &leg.Leg)
+	from.sendInTurn(leg)
 	return true
+}
+
+// judgeExtend adds one client's own limits to the relay's.
+func (r *Relay) judgeExtend(from *peer, epoch uint64, build standing) onion.Verdict {
+	verdict, a, behind := r.judge(epoch, build), from.account, from.unsent != nil
+	tooMany := build != held && a.circuits >= maxCircuitsPerClient
+	greedy := build == newcomer && (behind || r.hoards(a, hopCost))
+	flooding := behind && from.unsent.legs.Len() > mostOfFree*r.roomFor(unsentLegCost)
+	if verdict.Code == reason.None && (tooMany || greedy || flooding) {
+		return r.refuseForLoad()
+	}
+	return verdict
+}
+
+func (p *peer) sendInTurn(leg *entryLeg) {
+	r := p.relay
+	if p.unsent == nil && p.account.builds.Allow(r.endpoint.Now(), legRate, legBurst, 1) {
+		leg.sendCreate()
+		return
+	}
+	if p.unsent == nil {
+		p.unsent = &unsentLegs{client: p}
+	}
+	leg.create = bytes.Clone(leg.create)
+	r.unsentLegs++
+	p.unsent.legs.Push(leg)
+	p.unsent.Wake(r.endpoint.Now())
+}
+
+// Wake implements clock.Waker.
+func (u *unsentLegs) Wake(now clock.Time) {
+	r, turns := u.client.relay, &u.client.account.builds
+	for ; u.legs.Len() > 0; r.unsentLegs-- {
+		if leg := *u.legs.At(0); leg.create != nil {
+			if !turns.Allow(now, legRate, legBurst, 1) {
+				r.endpoint.Timers.WakeBy(&u.timer, u, clock.Lazy(turns.Reaches(1, legRate)))
+				return
+			}
+			leg.sendCreate()
+		}
+		u.legs.Pop()
+	}
+	r.endpoint.Timers.Stop(&u.timer)
+	u.client.unsent = nil
+}
+
+func (l *entryLeg) sendCreate() {
+	l.middle.sendBuild(cell.Create, l.Circuit, l.create)
+	l.create = nil
+	l.circuit.fan.Set(int(l.name.Slot), &l.Leg)
 }
 
 func (p *peer) sendLegDown(circuit uint32, leg onion.Leg, verdict onion.Verdict) {
@@ -91,7 +146,7 @@ func (p *peer) sendLegDown(circuit uint32, leg onion.Leg, verdict onion.Verdict)
 
 func (e *entryCircuit) dropLeg(slot uint8) {
 	if leg := e.legs[slot]; leg != nil {
-		e.legs[slot] = nil
+		e.legs[slot], leg.create = nil, nil
 		e.fan.Set(int(slot), nil)
 		leg.middle.destroy(leg.Circuit, reason.Closed)
 	}
@@ -111,6 +166,11 @@ func (e *entryCircuit) receive(_ *peer, c *cell.Cell) bool {
 	if !e.fan.Send(c, cells.Allowance()) {
 		r.stats.Drops.QueueFull++
 	}
+	for _, leg := range e.legs {
+		if leg != nil {
+			leg.checkSilence()
+		}
+	}
 	return true
 }
 
@@ -122,13 +182,12 @@ func (e *entryCircuit) lose(*peer, reason.Code) {
 	e.fan.Clear()
 	r.endpoint.Discard(&e.back.queue)
 	delete(e.client.hops, e.id)
+	e.client.account.circuits--
 	r.stats.EntryCircuits--
 }
 
-func (e *entryCircuit) rescue(*cell.Cell) bool { return false }
-
 func (e *entryCircuit) sweep(now clock.Time) {
-	if now-e.renewedAt > lease {
+	if now-e.renewedAt > onion.Hold {
 		e.client.destroy(e.id, reason.Expired)
 		e.lose(nil, reason.Expired)
 	}
@@ -161,7 +220,17 @@ func (l *entryLeg) lose(_ *peer, why reason.Code) {
 	if why == reason.Unknown && !l.answered {
 		return // a cell overtook the Create
 	}
-	// The client must tell load from failure. Nothing else that the middle says goes further unsealed.
+	e := l.circuit
+	delete(l.middle.hops, l.Circuit)
+	e.fan.Set(int(l.name.Slot), nil)
+	l.lost = cmp.Or(why, reason.Reset)
+	if !l.middle.gone || !l.answered || l.middle.usedLately(e.renewedAt) || !e.fan.Answering() {
+		l.end(l.lost)
+	}
+}
+
+// end tells the client load from failure. Nothing else that the middle says goes further unsealed.
+func (l *entryLeg) end(why reason.Code) {
 	verdict := onion.Verdict{Code: reason.Reset}
 	switch why {
 	case reason.Silent:
@@ -173,17 +242,14 @@ func (l *entryLeg) lose(_ *peer, why reason.Code) {
 	l.circuit.client.sendLegDown(l.circuit.id, l.name, verdict)
 }
 
-func (l *entryLeg) rescue(c *cell.Cell) bool {
-	l.stranded = true
-	return l.circuit.fan.Rescue(c)
-}
+func (l *entryLeg) rescue(c *cell.Cell) bool { return l.circuit.fan.Rescue(c) }
 
-// giveUp ends a stranded leg early if the circuit has no other to wait on.
-func (l *entryLeg) giveUp() {
-	l.stranded = false
-	if !l.circuit.fan.Answering() && l.middle.Open() && l.middle.Silence() > allSilentLimit+l.middle.Leeway() {
-		l.lose(nil, reason.Silent)
+func (l *entryLeg) checkSilence() {
+	switch {
+	case l.circuit.legs[l.name.Slot] != l:
+	case l.lost != reason.None:
+		l.end(l.lost)
+	case l.middle.silentFor(middleSilence):
+		l.end(reason.Silent)
 	}
 }
-
-func (l *entryLeg) sweep(clock.Time) {}

@@ -13,10 +13,6 @@ import (
 	"lanternpost/internal/transport/link"
 )
 
-// clientPatience is how long a circuit waits for legs, or for an answer. An exit that has been
-// overloaded meanwhile waits as long as a client does for such a path.
-const clientPatience, loadedPatience = 45 * time.Second, 100 * time.Second
-
 // tombstone remembers a circuit that has ended, or the reply that refused it.
 type tombstone struct {
 	until   clock.Time
@@ -35,14 +31,16 @@ type exitCircuit struct {
 	sealer  onion.Sealer
 	fan     fan.Fan
 	legs    [onion.MaxLegs]*exitLeg
-	// generations are the least that each slot still takes, so a token works once.
-	generations [onion.MaxLegs]int
-	changedAt   clock.Time // when a leg last came or went
-	confirmed   bool       // the client has shown that it has the reply
+	// generations are each slot's latest, so that a token works once.
+	generations [onion.MaxLegs]uint16
+	used        [onion.MaxLegs]bool
+	starter     *account // of the middle whose Join came first
+	confirmed   bool     // the client has shown that it has the reply
 	destination destination
 }
 
 type exitLeg struct {
+	plainHop
 	fan.Leg
 	circuit *exitCircuit
 	middle  *peer
@@ -57,11 +55,11 @@ func (r *Relay) join(from *peer, c *cell.Cell) bool {
 	}
 	tag := j.Tag()
 	if _, dead := r.buried[tag]; r.exits[tag] == nil && !dead && !j.Again {
-		if !r.mayHandshake() {
-			from.send(cell.Destroy, c.Circuit, byte(reason.Overloaded))
+		if r.hoards(from.account, exitCost) || !r.mayHandshake(from.account) {
+			from.send(cell.Destroy, c.Circuit, byte(r.refuseForLoad().Code))
 			return true
 		}
-		if !r.startExit(&j) {
+		if !r.startExit(&j, from.account) {
 			from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
 			return false
 		}
@@ -72,18 +70,20 @@ func (r *Relay) join(from *peer, c *cell.Cell) bool {
 		from.send(cell.Joined, c.Circuit, refusal...)
 	case x == nil:
 		from.send(cell.Destroy, c.Circuit, byte(reason.Expired))
-	case !x.request.Admits(&j) || int(j.Generation) < x.generations[j.Slot]:
+	case !x.request.Admits(&j) || !j.Test && x.used[j.Slot] && !j.Replaces(x.generations[j.Slot]):
 		from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
 		return false
 	default:
 		from.send(cell.Joined, c.Circuit, x.reply...)
-		x.attach(from, c.Circuit, &j)
+		if !j.Test {
+			x.attach(from, c.Circuit, &j)
+		}
 	}
 	return true
 }
 
 // startExit makes the circuit that j asks for, or buries its refusal.
-func (r *Relay) startExit(j *onion.Join) bool {
+func (r *Relay) startExit(j *onion.Join, starter *account) bool {
 	request, answer, err := r.responder.OpenJoin(j)
 	if err != nil || !request.Admits(j) {
 		return false
@@ -106,13 +106,14 @@ func (r *Relay) startExit(j *onion.Join) bool {
 		return true
 	}
 	x := &exitCircuit{
-		relay: r, tag: j.Tag(), request: request, reply: reply,
+		relay: r, tag: j.Tag(), request: request, reply: reply, starter: starter,
 		opener: onion.NewOpener(keys.Forward), sealer: onion.NewSealer(keys.Backward),
 	}
 	x.Init(r.endpoint, &r.memory, x)
 	x.Stream.Answers = true
 	x.fan = fan.Fan{Endpoint: r.endpoint, Source: x}
 	r.streams++
+	starter.circuits++
 	r.exits[x.tag] = x
 	if verdict.Early {
 		x.early = new(onion.NewOpener(request.EarlyKey()))
@@ -127,8 +128,8 @@ func (r *Relay) followEpoch() {
 
 func (x *exitCircuit) attach(middle *peer, id uint32, j *onion.Join) {
 	slot := int(j.Slot)
-	for other, next := range x.generations {
-		if other == slot || j.Moved && next <= int(j.Generation) {
+	for other, generation := range x.generations {
+		if other == slot || j.Moved && j.Replaces(generation) {
 			x.detach(other, reason.Closed)
 		}
 	}
@@ -137,10 +138,11 @@ func (x *exitCircuit) attach(middle *peer, id uint32, j *onion.Join) {
 	if !x.confirmed {
 		leg.Shared = &middle.newcomers
 	}
-	middle.hops[id], x.legs[slot], x.generations[slot] = leg, leg, int(j.Generation)+1
+	middle.hops[id], x.legs[slot], x.generations[slot], x.used[slot] = leg, leg, j.Generation, true
 	x.Stream.ForgetLeg(slot)
 	x.Stream.Joined(slot)
 	if stranded {
+		x.fan.Discard()
 		x.Stream.Rewind()
 	}
 	x.fan.Set(slot, &leg.Leg)
@@ -156,7 +158,6 @@ func (x *exitCircuit) confirm() {
 }
 
 func (x *exitCircuit) detach(slot int, why reason.Code) {
-	x.changedAt = x.relay.endpoint.Now()
 	if leg := x.legs[slot]; leg != nil {
 		x.legs[slot] = nil
 		x.fan.Set(slot, nil)
@@ -165,11 +166,15 @@ func (x *exitCircuit) detach(slot int, why reason.Code) {
 }
 
 // Room implements pipe.Carrier.
-func (x *exitCircuit) Room() bool { return x.fan.Waiting() == 0 }
+func (x *exitCircuit) Room() bool { return x.fan.Waiting() == 0 && x.legs != [onion.MaxLegs]*exitLeg{} }
 
 // Carry implements pipe.Carrier.
 func (x *exitCircuit) Carry(c *cell.Cell) {
 	r := x.relay
+	if x.legs == [onion.MaxLegs]*exitLeg{} { // the next leg to join has everything sent again
+		r.endpoint.Cells.Free(c)
+		return
+	}
 	if !x.sealer.Seal(c) {
 		r.endpoint.Cells.Free(c)
 		x.Fail(&reason.Error{Code: reason.Expired})
@@ -190,10 +195,15 @@ func (x *exitCircuit) OnUpdate(now clock.Time) clock.Time {
 		}
 		return clock.Never
 	}
-	for slot := range x.legs {
+	for slot, leg := range x.legs {
+		if leg != nil && x.Stream.ClosedBy() != reason.None {
+			leg.middle.hops[leg.Circuit], x.legs[slot] = &closedLeg{middle: leg.middle, id: leg.Circuit, at: now}, nil
+			x.fan.Set(slot, nil)
+		}
 		x.detach(slot, reason.Expired)
 	}
 	x.fan.Clear()
+	x.starter.circuits--
 	delete(r.exits, x.tag)
 	r.buried[x.tag] = tombstone{until: now + onion.ExitMemory}
 	x.hangUp()
@@ -206,22 +216,10 @@ func (r *Relay) sweepExits(now clock.Time) {
 			delete(r.buried, tag)
 		}
 	}
-	if r.endpoint.Overloaded() {
-		r.loadedUntil = now + loadedPatience
-	}
-	patience := clientPatience
-	if now < r.loadedUntil {
-		patience = loadedPatience
-	}
 	for _, x := range r.exits {
 		x.Stream.Shrink(now)
-		idle, limit := now-x.Stream.HeardAt(), lease
-		if !x.destination.begun {
-			limit = patience
-		}
-		switch {
-		case idle > limit, x.Stream.Silence(now) > patience,
-			x.legs == [onion.MaxLegs]*exitLeg{} && now-x.changedAt > patience:
+		switch idle := now - x.Stream.HeardAt(); {
+		case idle > onion.Hold:
 			x.Abort(reason.Expired)
 		case idle > link.SweepPeriod:
 			x.early = nil
@@ -256,8 +254,31 @@ func (l *exitLeg) receive(_ *peer, c *cell.Cell) bool {
 	return true
 }
 
-func (l *exitLeg) lose(*peer, reason.Code) { l.circuit.detach(l.slot, reason.Closed) }
+func (l *exitLeg) lose(*peer, reason.Code) {
+	delete(l.middle.hops, l.Circuit)
+	l.circuit.detach(l.slot, reason.Closed)
+}
 
 func (l *exitLeg) rescue(c *cell.Cell) bool { return l.circuit.fan.Rescue(c) }
 
-func (l *exitLeg) sweep(clock.Time) {}
+// closedLeg stands in for a leg of a circuit that its client has closed. The client destroys
+// the leg too, so answering its last cells would only double the packets.
+type closedLeg struct {
+	plainHop
+	middle *peer
+	id     uint32
+	at     clock.Time
+}
+
+func (l *closedLeg) receive(_ *peer, c *cell.Cell) bool {
+	l.middle.relay.endpoint.Cells.Free(c)
+	return true
+}
+
+func (l *closedLeg) lose(*peer, reason.Code) { delete(l.middle.hops, l.id) }
+
+func (l *closedLeg) sweep(now clock.Time) {
+	if now-l.at > link.SweepPeriod {
+		l.middle.destroy(l.id, reason.Expired)
+	}
+}

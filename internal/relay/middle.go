@@ -13,6 +13,7 @@ import (
 // middleLeg removes a layer from forward cells and adds one to return cells.
 // It is a hop on both its links.
 type middleLeg struct {
+	plainHop
 	entry, exit     *peer
 	entryID, exitID uint32
 	opener          onion.Opener
@@ -20,14 +21,14 @@ type middleLeg struct {
 	forward, back   direction
 	renewedAt       clock.Time
 	warnedAt        clock.Time
-	warning         reason.Code
-	watching        bool // for the exit's death
-	answered        bool // by the exit
+	lost            reason.Code // what the client has yet to hear of the end of the exit's link
+	answered        bool        // by the exit
 }
 
 func (r *Relay) create(from *peer, c *cell.Cell) bool {
-	if !r.mayHandshake() {
-		from.send(cell.Destroy, c.Circuit, byte(reason.Overloaded))
+	// These refusals take no cryptography. The word that a leg is a repair is checked again under the seal.
+	if !onion.IsRepair(c.Body()) && (r.overloaded() || r.hoards(from.account, hopCost)) || !r.mayHandshake(from.account) {
+		from.send(cell.Destroy, c.Circuit, byte(r.refuseForLoad().Code))
 		return true
 	}
 	order, answer, err := r.responder.OpenCreate(c.Body())
@@ -60,11 +61,8 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 	}
 	from.hops[c.Circuit], m.exitID = m, exit.add(m)
 	exit.sendBuild(cell.Join, m.exitID, order.Join)
-	if order.Watch {
-		m.watching = true
-		exit.startWatching()
-	}
-	m.warn()
+	m.checkSilence()
+	from.account.circuits++
 	r.stats.MiddleLegs++
 	return true
 }
@@ -76,11 +74,13 @@ func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
 	case from == m.entry && c.Kind == cell.Data && flow.IsFrameSize(c.Len()-2*onion.LayerSize):
 		var first bool
 		inOrder, first = m.opener.Open(c)
-		if first {
+		if first && m.lost != reason.None {
+			m.end(m.lost)
+		} else if first {
 			r.stats.MiddleCells++
 			m.renewedAt = r.endpoint.Now()
 			m.sendOn(c)
-			m.warn()
+			m.checkSilence()
 			return true
 		}
 	case from == m.exit && c.Kind == cell.Data && flow.IsFrameSize(c.Len()-onion.LayerSize),
@@ -92,7 +92,7 @@ func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
 			m.back.forward(m.entry, m.entryID, c)
 			return true
 		}
-		m.end(reason.Expired)
+		m.end(reason.Reset)
 	}
 	r.endpoint.Cells.Free(c)
 	return inOrder
@@ -113,14 +113,21 @@ func (m *middleLeg) sendOn(c *cell.Cell) {
 func (m *middleLeg) lose(from *peer, why reason.Code) {
 	switch {
 	case from == m.entry:
+		delete(from.hops, m.entryID)
 		m.release()
+		return
 	case why == reason.Unknown && !m.answered: // a cell overtook the Join
+		return
 	case why == reason.Expired || why == reason.Overloaded:
-		m.end(why)
-	case why == reason.Silent || why == reason.Reset: // the link has ended
-		m.end(reason.ExitLost)
-	default: // an entry can bring these about, as by repeating a Create, so they are no word against the exit
-		m.end(reason.Reset)
+		m.lost = why
+	case why == reason.Silent && from.gone:
+		m.lost = reason.ExitLost
+	default: // an entry can bring these about, and a restart may keep the exit alive, so they are no word against it
+		m.lost = reason.Reset
+	}
+	delete(from.hops, m.exitID)
+	if !from.gone || !m.answered || from.usedLately(m.renewedAt) {
+		m.end(m.lost)
 	}
 }
 
@@ -146,34 +153,21 @@ func (m *middleLeg) release() {
 	m.exit.destroy(m.exitID, reason.Closed)
 	r.endpoint.Discard(&m.forward.queue)
 	r.endpoint.Discard(&m.back.queue)
-	if m.watching {
-		m.exit.watch.legs--
-	}
+	m.entry.account.circuits--
 	r.stats.MiddleLegs--
 }
 
-func (m *middleLeg) rescue(*cell.Cell) bool { return false }
-
-// waits reports whether the client wants to know of the exit's present silence.
-func (m *middleLeg) waits() bool {
-	return m.watching || m.renewedAt >= m.exit.relay.endpoint.Now()-m.exit.Silence()
-}
-
-// warn tells the client, once each, that the exit is slow, late or silent.
-func (m *middleLeg) warn() {
-	word := m.exit.condition()
-	if word == reason.ExitSlow && m.exit.relay.endpoint.Now()-m.renewedAt > link.MostLeeway { // an idle client has no need to know
-		return
-	}
-	if word != reason.None && (word != m.warning || m.warnedAt < m.exit.HeardAt()) {
-		m.warning, m.warnedAt = word, m.exit.relay.endpoint.Now()
-		m.notify(word)
+// checkSilence tells a client that has sent a cell into the exit's silence, once for each silence.
+func (m *middleLeg) checkSilence() {
+	if heardAt := m.exit.HeardAt(); m.warnedAt <= heardAt && m.exit.silentFor(exitSilence) {
+		m.warnedAt = m.exit.relay.endpoint.Now()
+		m.notify(reason.ExitSilent)
 	}
 }
 
 func (m *middleLeg) sweep(now clock.Time) {
 	switch idle := now - m.renewedAt; {
-	case idle > lease:
+	case idle > legLife:
 		m.end(reason.Reset)
 	case idle > link.SweepPeriod:
 		m.opener.Shrink()

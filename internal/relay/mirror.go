@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/pipe"
 	"lanternpost/internal/transport/cell"
@@ -10,7 +9,10 @@ import (
 const maxMirrorsPerClient = 4
 
 // mirror is a client's stream for fetching the consensus from its entry.
-type mirror struct{ *pipe.Direct }
+type mirror struct {
+	plainHop
+	*pipe.Direct
+}
 
 // openMirror starts a stream with its first cell. A client numbers them upwards,
 // so a late cell cannot bring one back.
@@ -21,7 +23,7 @@ func (r *Relay) openMirror(from *peer, c *cell.Cell) bool {
 		from.disown(id)
 		return true
 	}
-	m := mirror{pipe.NewDirect(r.endpoint, &r.memory, from.Link, id, func() { delete(from.hops, id) })}
+	m := mirror{Direct: pipe.NewDirect(r.endpoint, &r.memory, from.Link, id, func() { delete(from.hops, id) })}
 	from.hops[id], from.lastID = m, id
 	from.mirrors++
 	r.streams++
@@ -45,7 +47,3 @@ func (m mirror) receive(from *peer, c *cell.Cell) bool {
 }
 
 func (m mirror) lose(_ *peer, why reason.Code) { m.Fail(&reason.Error{Code: why}) }
-
-func (m mirror) rescue(*cell.Cell) bool { return false }
-
-func (m mirror) sweep(clock.Time) {}

@@ -2,11 +2,13 @@ package relay
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay/drill"
 	"lanternpost/internal/transport/cell"
@@ -14,12 +16,18 @@ import (
 	"lanternpost/internal/transport/pace"
 )
 
-// A leg can be replaced, so relays give up on each other soon. A client may be
-// passing through a tunnel.
+const (
+	// legLife is how long a middle keeps a leg that nobody uses. Both ends of a circuit destroy
+	// its legs, so this only clears up after a word that was lost.
+	legLife = 30 * time.Minute
+	// linkPatience outlasts a slow or paused neighbour. The circuits of a link that ends get new legs.
+	linkPatience = 30 * time.Second
+)
+
 var (
-	dialledPolicy = link.Policy{Patience: 3 * time.Second, IdleLimit: lease + time.Minute}
-	relayPolicy   = link.Policy{Patience: 5 * time.Second, IdleLimit: lease + 2*time.Minute}
-	clientPolicy  = link.Policy{Patience: 30 * time.Second, IdleLimit: 3 * time.Minute, Whole: true}
+	dialledPolicy = link.Policy{Patience: linkPatience, IdleLimit: legLife + time.Minute}
+	relayPolicy   = link.Policy{Patience: linkPatience, IdleLimit: legLife + 2*time.Minute}
+	clientPolicy  = link.Policy{Patience: linkPatience, IdleLimit: onion.Hold, Whole: true}
 )
 
 // role is who is at the other end of a link.
@@ -40,8 +48,17 @@ type hop interface {
 	lose(from *peer, why reason.Code)
 	// rescue is shown a cell that is stuck on the hop's silent link, which it must not send on.
 	rescue(c *cell.Cell) (copied bool)
+	// checkSilence follows rescue, and may tell the client.
+	checkSilence()
 	sweep(now clock.Time)
 }
+
+// plainHop has the methods that most hops leave empty.
+type plainHop struct{}
+
+func (plainHop) rescue(*cell.Cell) bool { return false }
+func (plainHop) checkSilence()          {}
+func (plainHop) sweep(clock.Time)       {}
 
 // peer is a link and the circuits on it. Whoever opened the link numbers them.
 type peer struct {
@@ -51,19 +68,21 @@ type peer struct {
 	lane       lane // of a downstream relay
 	hops       map[uint32]hop
 	lastID     uint32
-	builds     pace.Bucket // a client's
+	account    *account
+	unsent     *unsentLegs // a client's, while it has any
+	served     bool        // it has sent a cell
+	gone       bool        // the link has ended
 	meter      pace.Meter  // a client's
 	mirrors    int
 	disownedAt clock.Time
 	// newcomers is where the chat of all legs waits until their builds are answered. It has the
 	// turn of one circuit, so a crowd goes ahead of bulk, and holds up nobody who was there.
 	newcomers link.Queue
-	watch     watch
 	timer     clock.Timer
 }
 
 func (r *Relay) addPeer(l *link.Link, role role) *peer {
-	p := &peer{Link: l, relay: r, role: role, hops: map[uint32]hop{}}
+	p := &peer{Link: l, relay: r, role: role, hops: map[uint32]hop{}, account: &account{}}
 	l.Owner, r.peers[p] = p, struct{}{}
 	return p
 }
@@ -71,18 +90,22 @@ func (r *Relay) addPeer(l *link.Link, role role) *peer {
 // lane names a link that we opened. Outside test networks its number is 0: see Config.Lanes.
 type lane struct {
 	id     keys.ID
+	addr   netip.AddrPort // so that new legs follow a relay that has moved
 	number int
 }
 
 // dial returns a link to a relay of the consensus, or nil if there is no such relay.
 func (r *Relay) dial(id keys.ID) *peer {
-	lane := lane{id, rand.IntN(max(r.config.Lanes, 1))}
+	listed := r.config.Directory.Lookup(id)
+	if listed == nil || id == r.responder.ID {
+		return nil
+	}
+	lane := lane{id, listed.Addr, rand.IntN(max(r.config.Lanes, 1))}
 	if p := r.dialled[lane]; p != nil {
 		return p
 	}
-	listed := r.config.Directory.Lookup(id)
 	key, err := id.LinkKey()
-	if listed == nil || err != nil || id == r.responder.ID {
+	if err != nil {
 		return nil
 	}
 	l, err := r.endpoint.Dial(listed.Addr, key, dialledPolicy)
@@ -161,6 +184,7 @@ func (h *handler) Accept(l *link.Link) bool {
 
 func (h *handler) Receive(l *link.Link, c *cell.Cell) {
 	r, p := (*Relay)(h), l.Owner.(*peer)
+	p.served = true
 	if !r.dispatch(p, c) {
 		r.stats.Drops.BadCells++
 	}
@@ -178,12 +202,10 @@ func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
 	}
 	defer r.endpoint.Cells.Free(c)
 	switch {
-	case c.Kind == cell.Destroy && c.Len() == 1:
+	case c.Kind == cell.Destroy && c.Len() > 0:
 		if target != nil {
 			target.lose(p, reason.Code(c.Body()[0]))
 		}
-	case c.Kind == cell.Watch:
-		return p.receiveWatch(c)
 	case c.Kind == cell.Extend && p.role == client:
 		return r.extend(p, c)
 	case c.Kind == cell.Create || c.Kind == cell.Join:
@@ -215,43 +237,51 @@ func (r *Relay) buildFor(p *peer, c *cell.Cell) bool {
 func (p *peer) serveAsUpstream(listed *consensus.Relay) {
 	p.role, p.Policy = upstream, relayPolicy
 	p.Capacity = int64(listed.CapacityKbit) * 1000
+	p.relay.enrol(p)
 }
 
-func (h *handler) Silent(l *link.Link) {
-	p := l.Owner.(*peer)
-	l.Rescue(func(c *cell.Cell) bool {
-		target := p.hops[c.Circuit]
-		return target != nil && target.rescue(c)
-	})
-	if p.role != downstream {
-		return
-	}
-	for _, leg := range hopsOf(p, func(leg *entryLeg) bool { return leg.stranded }) {
-		leg.giveUp()
-	}
-	p.wakeBy(h.endpoint.Now())
-}
+func (h *handler) Silent(l *link.Link) { l.Owner.(*peer).Wake(h.endpoint.Now()) }
 
 func (h *handler) Closed(l *link.Link, why reason.Code) {
 	p := l.Owner.(*peer)
+	p.gone = true
 	delete(h.peers, p)
+	p.account.leave(p)
 	h.drills.Closed(l)
 	h.endpoint.Timers.Stop(&p.timer)
 	if p.role == downstream {
 		delete(h.dialled, p.lane)
+	}
+	if why == reason.Reset && !p.served { // only a relay that has no room says goodbye before anything else
+		why = reason.Overloaded
 	}
 	for _, target := range p.hops {
 		target.lose(p, why)
 	}
 }
 
+// sweepDialled follows the peer's published capacity, and closes a link that no leg has needed for long.
+func (p *peer) sweepDialled(now clock.Time) {
+	if listed := p.relay.config.Directory.Lookup(p.lane.id); listed != nil {
+		p.Capacity = int64(listed.CapacityKbit) * 1000
+	}
+	if len(p.hops) == 0 && now-p.HeardAt() > onion.Hold {
+		p.Close()
+	}
+}
+
 func (h *handler) Sweep(now clock.Time) {
+	r := (*Relay)(h)
 	h.drills.Sweep()
 	for p := range h.peers {
 		for _, target := range p.hops {
 			target.sweep(now)
 		}
+		if p.role == downstream {
+			p.sweepDialled(now)
+		}
 	}
-	(*Relay)(h).followEpoch()
-	(*Relay)(h).sweepExits(now)
+	r.followEpoch()
+	r.sweepExits(now)
+	r.sweepAccounts(now)
 }

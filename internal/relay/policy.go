@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -55,6 +56,21 @@ func OwnAddresses(published ...netip.AddrPort) ([]netip.Addr, error) {
 	return own, err
 }
 
+// isLocal reports whether addr may be this machine's. An address that cannot be bound is not, and
+// finding that out needs no netlink, which sandboxes often forbid. Some machines can bind any address,
+// so the list of interfaces has the last word if it can be had.
+func isLocal(addr netip.Addr, list func(...netip.AddrPort) ([]netip.Addr, error)) bool {
+	probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, 0)))
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return false
+	}
+	if err == nil {
+		_ = probe.Close()
+	}
+	own, err := list()
+	return err != nil || slices.Contains(own, addr)
+}
+
 // checkAddress returns the check of each address that a destination resolves to. It runs without the lock.
 func (r *Relay) checkAddress(destination string) func(_, address string, _ syscall.RawConn) error {
 	return func(_, address string, _ syscall.RawConn) error {
@@ -65,12 +81,11 @@ func (r *Relay) checkAddress(destination string) func(_, address string, _ sysca
 		var own []netip.Addr
 		// A service that the consensus names by IP address and port may share the exit's machine.
 		if doc := r.config.Directory.Current(); doc == nil || address != destination || !slices.Contains(doc.Destinations, address) {
-			var published []netip.AddrPort
 			if self := r.config.Directory.Lookup(r.responder.ID); self != nil {
-				published = []netip.AddrPort{self.Addr, self.Addr6}
+				own = []netip.Addr{self.Addr.Addr().Unmap(), self.Addr6.Addr()}
 			}
-			if own, err = OwnAddresses(published...); err != nil {
-				return err
+			if addr := to.Addr().Unmap(); Public(addr) && isLocal(addr, OwnAddresses) {
+				own = append(own, addr)
 			}
 		}
 		if !MayConnect(to.Addr(), own, r.config.AllowPrivate) {

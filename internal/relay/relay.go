@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
@@ -23,9 +22,6 @@ import (
 	"lanternpost/internal/transport/pace"
 	"lanternpost/internal/transport/udp"
 )
-
-// lease is how long a circuit lasts without a cell from its client.
-const lease = 8 * time.Minute
 
 // Config describes a relay.
 type Config struct {
@@ -64,20 +60,20 @@ type Relay struct {
 	ctx      context.Context // of Run
 	workers  sync.WaitGroup
 
-	responder   onion.Responder
-	memory      flow.Memory
-	peers       map[*peer]struct{}
-	dialled     map[lane]*peer
-	exits       map[onion.Tag]*exitCircuit
-	buried      map[onion.Tag]tombstone
-	early       earlyData
-	lastTurn    clock.Time // that a watching middle was given
-	loadedUntil clock.Time // follows an overload
-	alarms      pace.Bucket
-	builds      pace.Bucket
-	streams     int // exit circuits and mirrors, until their goroutines and sockets are gone
-	draining    bool
-	stats       Stats
+	responder  onion.Responder
+	memory     flow.Memory
+	peers      map[*peer]struct{}
+	dialled    map[lane]*peer
+	accounts   map[[32]byte]*account // of listed relays, by link key
+	exits      map[onion.Tag]*exitCircuit
+	buried     map[onion.Tag]tombstone
+	outages    map[string]*outage // by destination
+	early      earlyData
+	builds     pace.Bucket // what all accounts share
+	unsentLegs int         // that wait for their client's turn
+	streams    int         // exit circuits and mirrors, until their goroutines and sockets are gone
+	draining   bool
+	stats      Stats
 }
 
 // New returns a relay that owns the socket. Call SetOnionKeys and Run.
@@ -88,8 +84,8 @@ func New(config Config) (*Relay, error) {
 	r := &Relay{
 		config: config, part: memoryPart(config.Memory), started: time.Now(),
 		responder: onion.Responder{ID: config.Identity.ID()}, early: newEarlyData(config.Memory, config.FirstRun),
-		peers: map[*peer]struct{}{}, dialled: map[lane]*peer{},
-		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{},
+		peers: map[*peer]struct{}{}, dialled: map[lane]*peer{}, accounts: map[[32]byte]*account{},
+		exits: map[onion.Tag]*exitCircuit{}, buried: map[onion.Tag]tombstone{}, outages: map[string]*outage{},
 	}
 	if config.Dial == nil {
 		r.config.Dial = r.dialKernel

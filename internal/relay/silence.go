@@ -1,73 +1,64 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"lanternpost/internal/base/clock"
-	"lanternpost/internal/base/reason"
+	"lanternpost/internal/transport/cell"
 )
 
-// An exit that owes a middle an answer, and sends nothing at all, is late after leastLateness
-// and silent after silentMargin more. A queue can make it late. Only a middle can tell
-// that from a slow path, so it tells its clients.
-const leastLateness, silentMargin = 400 * time.Millisecond, 500 * time.Millisecond
+// A relay speaks of its next hop's silence only to the circuits whose cells are stuck in it,
+// so circuits that merely wait cost nothing, however many there are.
+const (
+	// exitSilence is the least time after which a middle says that an exit does not answer it.
+	exitSilence = 500 * time.Millisecond
+	// middleSilence is when an entry gives up a leg. Its cells have long since taken the others.
+	middleSilence = 4 * time.Second
+	// A circuit that sent a cell this shortly before its link fell silent or ended may have lost it with the link.
+	recentUse = 2 * time.Second
+)
 
-func (p *peer) lateAfter() time.Duration {
+// silentFor reports whether the peer has owed an answer, and sent nothing at all, for at least so
+// long. If it only will have, the peer's timer is set for then.
+func (p *peer) silentFor(least time.Duration) bool {
+	if p.Silence() == 0 {
+		return false
+	}
+	limit := max(least, 2*p.RoundTrip()+exitSilence/2)
 	if !p.Open() { // its distance is unknown
-		return 2*leastLateness + p.Leeway()
+		limit = max(least, 2*exitSilence)
 	}
-	return max(leastLateness, 2*p.RoundTrip()) + p.Leeway()
-}
-
-// silentFor reports whether a silence has lasted so long, and if not wakes the peer when it will have.
-func (p *peer) silentFor(limit time.Duration) bool {
 	now := p.relay.endpoint.Now()
-	silence := min(p.Silence(), now-p.HeardAt())
-	if p.Silence() > 0 && silence < limit {
-		p.wakeBy(now + limit - silence)
+	left := limit - min(p.Silence(), now-p.HeardAt())
+	if left > 0 {
+		p.relay.endpoint.Timers.WakeBy(&p.timer, p, clock.Lazy(now+left))
 	}
-	return silence >= limit
+	return left <= 0
 }
 
-// condition returns None, ExitSlow, ExitLate or ExitSilent. A middle that has seen the exit lag
-// says so, because one with a sparser link may have seen nothing, and take it for dead.
-func (p *peer) condition() reason.Code {
-	switch late := p.silentFor(p.lateAfter()); {
-	case !late && p.Silence() > 0 && p.PeerLeeway() > 0:
-		return reason.ExitSlow
-	case !late:
-		return reason.None
-	case !p.silentFor(p.lateAfter() + silentMargin):
-		return reason.ExitLate
+// Wake implements clock.Waker. It shows each cell that is stuck on a silent link to its hop.
+func (p *peer) Wake(clock.Time) {
+	if p.Silence() == 0 {
+		return
 	}
-	return reason.ExitSilent
-}
-
-func (p *peer) wakeBy(due clock.Time) { p.relay.endpoint.Timers.WakeBy(&p.timer, p, clock.Lazy(due)) }
-
-// Wake implements clock.Waker, for a downstream peer that is watched or silent.
-func (p *peer) Wake(now clock.Time) {
-	p.keepWatch(now)
-	if p.condition() != reason.None {
-		for _, leg := range hopsOf(p, (*middleLeg).waits) {
-			leg.warn()
+	var stuck []hop
+	p.Rescue(func(c *cell.Cell) bool {
+		target := p.hops[c.Circuit]
+		if target == nil {
+			return false
 		}
+		if len(stuck) == 0 || stuck[len(stuck)-1] != target {
+			stuck = append(stuck, target)
+		}
+		return target.rescue(c)
+	})
+	for _, target := range stuck {
+		target.checkSilence()
 	}
 }
 
-// hopsOf returns a peer's hops of one kind, in an order that does not vary.
-func hopsOf[T hop](p *peer, wanted func(T) bool) []T {
-	var ids []uint32
-	for id, h := range p.hops {
-		if found, ok := h.(T); ok && wanted(found) {
-			ids = append(ids, id)
-		}
-	}
-	slices.Sort(ids)
-	hops := make([]T, len(ids))
-	for i, id := range ids {
-		hops[i] = p.hops[id].(T)
-	}
-	return hops
+// usedLately reports whether a circuit whose last cell came at a time should hear at once that
+// this link has ended. The others hear when they next send, so they do not all rebuild together.
+func (p *peer) usedLately(at clock.Time) bool {
+	return at > p.relay.endpoint.Now()-p.Silence()-recentUse
 }

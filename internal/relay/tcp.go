@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/transport/tcp"
 )
 
@@ -37,8 +38,8 @@ type TCPConn interface {
 	SetReceiveWindow(bytes int)
 }
 
-// keepAlive tells an idle stream that its destination has lost power or been cut off.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 2 * time.Second, Count: 5}
+// keepAlive finds a destination that has vanished, and outlasts any outage that the circuit would.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: onion.Renewal, Interval: onion.Lease / 10, Count: 11}
 
 type kernelConn struct{ *tcp.Conn }
 

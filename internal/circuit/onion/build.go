@@ -16,25 +16,24 @@ const (
 
 	noiseSize   = crypt.PublicSize + crypt.TagSize
 	tokenSize   = 16
-	requestSize = 8 + 32 + 1 + 1 + MaxDestination
+	requestSize = 8 + 32 + 1 + additionsSize + 1 + MaxDestination
 	helloSize   = noiseSize + requestSize
 	// JoinSize is the body of a Join cell, unless it is short.
-	JoinSize = 6 + tokenSize + helloSize
+	JoinSize = legHeadSize + additionsSize + tokenSize + helloSize
 	// CreateSize is the body of a Create cell, unless it is short.
-	CreateSize = noiseSize + 8 + 1 + 32 + 32 + JoinSize
-)
+	CreateSize = 1 + noiseSize + 8 + 32 + 32 + additionsSize + JoinSize
 
-// hasSize reports whether body is of a full size, or of its short form.
-func hasSize(body []byte, full int) bool {
-	return len(body) == full || len(body) == full-MaxDestination+ShortDestination
-}
+	legHeadSize = 6
+	// shortBy is what a short build saves.
+	shortBy = MaxDestination - ShortDestination
+)
 
 // ErrMalformed is any build message that does not parse or authenticate.
 var ErrMalformed = errors.New("malformed build message")
 
 // The prologue binds a handshake to its role and to the relay's identity.
 func prologue(role string, relay keys.ID) []byte {
-	return append([]byte("lanternpost circuit 2 "+role), relay[:]...)
+	return append([]byte("lanternpost circuit 3 "+role), relay[:]...)
 }
 
 // Request is what only the exit is told. Nothing in it tells one user from another.
@@ -54,6 +53,13 @@ type Leg struct {
 	Generation uint16
 }
 
+// Replaces reports whether the leg is newer than a generation. They wrap around.
+func (l Leg) Replaces(generation uint16) bool { return int16(l.Generation-generation) > 0 }
+
+func (l Leg) head(share uint16, flags byte) []byte {
+	return append(be.AppendUint16(be.AppendUint16([]byte{l.Slot}, l.Generation), share), flags)
+}
+
 // Join is what a middle passes on to the exit.
 type Join struct {
 	Leg
@@ -62,6 +68,9 @@ type Join struct {
 	Again bool
 	// Moved says that the legs of lower generations lead to an entry that has lost the circuit.
 	Moved bool
+	// Test asks only for the exit's answer. The circuit's legs stay as they are.
+	Test  bool
+	head  []byte // all that comes before the token
 	token [tokenSize]byte
 	hello []byte
 }
@@ -72,7 +81,7 @@ type Tag [crypt.PublicSize]byte
 // Tag returns the name of the circuit to join.
 func (j *Join) Tag() Tag { return Tag(j.hello) }
 
-const againFlag, movedFlag = 1, 2
+const againFlag, movedFlag, testFlag, persistFlag = 1, 2, 4, 1
 
 func flag(set bool, bit byte) byte {
 	if set {
@@ -81,13 +90,8 @@ func flag(set bool, bit byte) byte {
 	return 0
 }
 
-func (j *Join) head() []byte {
-	flags := flag(j.Again, againFlag) | flag(j.Moved, movedFlag)
-	return append(be.AppendUint16(be.AppendUint16([]byte{j.Slot}, j.Generation), j.Share), flags)
-}
-
 func (r *Request) token(j *Join) [tokenSize]byte {
-	token := r.secret.Derive("join " + string(j.head()))
+	token := r.secret.Derive("join " + string(j.head))
 	return [tokenSize]byte(token[:])
 }
 
@@ -102,13 +106,14 @@ func (r *Request) EarlyKey() crypt.Secret { return r.secret.Derive("early") }
 
 // ParseJoin reads a Join cell's body, which the result refers to.
 func ParseJoin(body []byte) (Join, error) {
-	if !hasSize(body, JoinSize) || body[0] >= MaxLegs || body[5] > againFlag|movedFlag {
+	rest, ok := skipAdditions(body, legHeadSize, tokenSize+helloSize-shortBy)
+	if !ok || body[0] >= MaxLegs {
 		return Join{}, ErrMalformed
 	}
 	return Join{
 		Leg: Leg{body[0], be.Uint16(body[1:])}, Share: be.Uint16(body[3:]),
-		Again: body[5]&againFlag != 0, Moved: body[5]&movedFlag != 0,
-		token: [tokenSize]byte(body[6:]), hello: body[6+tokenSize:],
+		Again: body[5]&againFlag != 0, Moved: body[5]&movedFlag != 0, Test: body[5]&testFlag != 0,
+		head: body[:len(body)-len(rest)], token: [tokenSize]byte(rest), hello: rest[tokenSize:],
 	}, nil
 }
 
@@ -133,10 +138,11 @@ func Start(exit keys.ID, onionKey [32]byte, r Request) (*Circuit, error) {
 	c := &Circuit{exit: exit, request: r, forward: crypt.NewSecret(), Inner: newEarlySealer(r.EarlyKey())}
 	c.Outer, c.Exit.handshake = NewSealer(c.forward), crypt.Initiate(prologue("exit", exit), nil, onionKey)
 	payload := be.AppendUint64(make([]byte, 0, requestSize), r.Epoch)
-	payload = append(append(append(payload, r.secret[:]...), flag(r.Persist, 1), byte(len(r.Destination))), r.Destination...)
-	payload = payload[:requestSize]
+	payload = appendAdditions(append(append(payload, r.secret[:]...), flag(r.Persist, persistFlag)))
+	payload = append(append(payload, byte(len(r.Destination))), r.Destination...)
+	payload = append(payload, make([]byte, MaxDestination-len(r.Destination))...)
 	if r.Short && len(r.Destination) <= ShortDestination {
-		payload = payload[:requestSize-MaxDestination+ShortDestination]
+		payload = payload[:len(payload)-shortBy]
 	}
 	var err error
 	c.hello, err = c.Exit.handshake.Write(nil, payload)
@@ -145,16 +151,23 @@ func Start(exit keys.ID, onionKey [32]byte, r Request) (*Circuit, error) {
 
 // Create returns the body of a Create cell, which makes middle send j to the exit.
 func (c *Circuit) Create(middle keys.ID, onionKey [32]byte, terms Terms, j Join) ([]byte, Pending, error) {
+	again := flag(j.Again, againFlag)
+	j.head = appendAdditions(j.Leg.head(j.Share, again|flag(j.Moved, movedFlag)|flag(j.Test, testFlag)))
 	token := c.request.token(&j)
+	order := appendAdditions(slices.Concat(be.AppendUint64(nil, terms.Epoch), c.forward[:], c.exit[:]))
 	handshake := crypt.Initiate(prologue("middle", middle), nil, onionKey)
-	body, err := handshake.Write(nil, slices.Concat(be.AppendUint64(nil, terms.Epoch), []byte{flag(terms.Watch, 1)}, c.forward[:], c.exit[:], j.head(), token[:], c.hello))
+	body, err := handshake.Write([]byte{again}, slices.Concat(order, j.head, token[:], c.hello))
 	return body, Pending{handshake}, err
 }
+
+// IsRepair reports whether a Create says, outside its seal, that its circuit is open at the exit.
+// A middle can so refuse a newcomer without a handshake.
+func IsRepair(create []byte) bool { return len(create) > 0 && create[0]&againFlag != 0 }
 
 // Terms are what a client says to a middle about its leg.
 type Terms struct {
 	Epoch uint64
-	// Watch asks to be told soon of the exit's death, even while the leg is idle.
+	// Watch is not sent.
 	Watch bool
 }
 
@@ -175,27 +188,28 @@ type Responder struct {
 
 // OpenCreate reads a Create cell's body.
 func (r *Responder) OpenCreate(body []byte) (Order, Answer, error) {
-	if !hasSize(body, CreateSize) {
+	if len(body) < CreateSize-shortBy {
 		return Order{}, Answer{}, ErrMalformed
 	}
-	text, answer, err := r.open("middle", body)
-	if err != nil {
-		return Order{}, answer, err
+	text, answer, err := r.open("middle", body[1:])
+	join, ok := skipAdditions(text, 72, JoinSize-shortBy)
+	if err != nil || !ok {
+		return Order{}, answer, ErrMalformed
 	}
-	return Order{Terms{be.Uint64(text), text[8] != 0}, crypt.Secret(text[9:]), keys.ID(text[41:]), text[73:]}, answer, nil
+	return Order{Terms{Epoch: be.Uint64(text)}, crypt.Secret(text[8:]), keys.ID(text[40:]), join}, answer, nil
 }
 
 // OpenJoin reads the Request in a circuit's first Join.
 func (r *Responder) OpenJoin(j *Join) (Request, Answer, error) {
 	text, answer, err := r.open("exit", j.hello)
-	if err != nil {
-		return Request{}, answer, err
-	}
-	room := text[42:]
-	if int(text[41]) > len(room) {
+	rest, ok := skipAdditions(text, 41, 1+ShortDestination)
+	if err != nil || !ok || int(rest[0]) > len(rest[1:]) {
 		return Request{}, answer, ErrMalformed
 	}
-	return Request{be.Uint64(text), string(room[:text[41]]), len(room) == ShortDestination, text[40] != 0, crypt.Secret(text[8:])}, answer, nil
+	return Request{
+		Epoch: be.Uint64(text), Destination: string(rest[1:][:rest[0]]), Short: len(rest[1:]) == ShortDestination,
+		Persist: text[40]&persistFlag != 0, secret: crypt.Secret(text[8:]),
+	}, answer, nil
 }
 
 func (r *Responder) open(role string, message []byte) ([]byte, Answer, error) {

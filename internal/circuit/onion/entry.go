@@ -1,10 +1,6 @@
 package onion
 
-import (
-	"slices"
-
-	"lanternpost/internal/base/keys"
-)
+import "lanternpost/internal/base/keys"
 
 // MaxLegs is the most middles that a circuit has at a time.
 const MaxLegs = 4
@@ -26,18 +22,18 @@ type Extend struct {
 	Create []byte
 }
 
-const extendSize = 6 + 8 + 32 + CreateSize
-
 // Encode returns the body of an Extend cell.
 func (x *Extend) Encode() []byte {
-	head := append(be.AppendUint16(be.AppendUint16([]byte{x.Slot}, x.Generation), x.Share), flag(x.Again, againFlag))
-	return slices.Concat(be.AppendUint64(head, x.Epoch), x.Middle[:], x.Create)
+	head := be.AppendUint64(x.head(x.Share, flag(x.Again, againFlag)), x.Epoch)
+	return append(appendAdditions(append(head, x.Middle[:]...)), x.Create...)
 }
 
 // ParseExtend is the inverse of Encode. The result refers to body.
 func ParseExtend(body []byte) (Extend, error) {
-	if !hasSize(body, extendSize) || body[0] >= MaxLegs || body[5] > againFlag {
+	create, ok := skipAdditions(body, legHeadSize+8+32, CreateSize-shortBy)
+	if !ok || body[0] >= MaxLegs {
 		return Extend{}, ErrMalformed
 	}
-	return Extend{Leg{body[0], be.Uint16(body[1:])}, be.Uint16(body[3:]), body[5] != 0, be.Uint64(body[6:]), keys.ID(body[14:]), body[46:]}, nil
+	leg := Leg{body[0], be.Uint16(body[1:])}
+	return Extend{leg, be.Uint16(body[3:]), body[5]&againFlag != 0, be.Uint64(body[6:]), keys.ID(body[14:]), create}, nil
 }

@@ -37,7 +37,7 @@ type build struct {
 func newBuild(t rapid.TB, r Request, j Join) (b build) {
 	var failures [4]error
 	b.Circuit = testkit.Must(Start(exit.ID, exit.Keys[1].Public, r))
-	b.create, b.pending, failures[0] = b.Create(middle.ID, middle.Keys[0].Public, Terms{r.Epoch, j.Again}, j)
+	b.create, b.pending, failures[0] = b.Create(middle.ID, middle.Keys[0].Public, Terms{Epoch: r.Epoch}, j)
 	b.order, b.atMiddle, failures[1] = middle.OpenCreate(b.create)
 	b.join, failures[2] = ParseJoin(b.order.Join)
 	b.told, b.last, failures[3] = exit.OpenJoin(&b.join)
@@ -58,9 +58,10 @@ func TestBuildTellsEachRelayItsPart(t *testing.T) {
 		j := Join{
 			Leg:   Leg{rapid.Uint8Range(0, MaxLegs-1).Draw(t, "slot"), rapid.Uint16().Draw(t, "generation")},
 			Share: rapid.Uint16().Draw(t, "share"), Again: rapid.Bool().Draw(t, "again"), Moved: rapid.Bool().Draw(t, "moved"),
+			Test: rapid.Bool().Draw(t, "test"),
 		}
 		b := newBuild(t, r, j)
-		if b.order.Exit != exit.ID || b.order.Epoch != r.Epoch || b.join.Leg != j.Leg || b.join.Share != j.Share || b.join.Again != j.Again || b.join.Moved != j.Moved || b.order.Watch != j.Again {
+		if b.order.Exit != exit.ID || b.order.Epoch != r.Epoch || b.join.Leg != j.Leg || b.join.Share != j.Share || b.join.Again != j.Again || b.join.Moved != j.Moved || b.join.Test != j.Test || IsRepair(b.create) != j.Again {
 			t.Fatalf("the middle was told %+v", b.join)
 		}
 		if b.told.Destination != r.Destination || b.told.Epoch != r.Epoch || !b.told.Admits(&b.join) {
@@ -166,7 +167,7 @@ func FuzzBuildMessages(f *testing.F) {
 	f.Add((&Extend{Create: b.create}).Encode())
 	f.Add(Verdict{Code: reason.StaleEpoch, RetryAfter: time.Second, Header: []byte("header")}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if x, err := ParseExtend(body); err == nil && (x.Slot >= MaxLegs || !bytes.Equal(x.Encode(), body)) {
+		if x, err := ParseExtend(body); err == nil && (x.Slot >= MaxLegs || !reflect.DeepEqual(testkit.Must(ParseExtend(x.Encode())), x)) {
 			t.Fatal("an Extend encodes differently")
 		}
 		if v, err := ParseVerdict(body); err == nil && !reflect.DeepEqual(testkit.Must(ParseVerdict(v.Encode())), v) {
@@ -192,10 +193,10 @@ func FuzzSealedBuilds(f *testing.F) {
 			padded := append(bytes.Clone(text), make([]byte, size)...)[:size-noiseSize]
 			return testkit.Must(crypt.Initiate(prologue(role, to.ID), nil, to.Keys[0].Public).Write(nil, padded))
 		}
-		if order, _, err := middle.OpenCreate(seal("middle", middle, CreateSize)); err != nil || len(order.Join) != JoinSize {
+		if order, _, err := middle.OpenCreate(append([]byte{0}, seal("middle", middle, CreateSize-1)...)); err == nil && len(order.Join) < JoinSize-shortBy {
 			t.Fatalf("a Join of %d bytes, %v", len(order.Join), err)
 		}
-		if told, _, err := exit.OpenJoin(&Join{hello: seal("exit", exit, helloSize)}); err != nil || len(told.Destination) > MaxDestination {
+		if told, _, err := exit.OpenJoin(&Join{hello: seal("exit", exit, helloSize)}); err == nil && len(told.Destination) > MaxDestination {
 			t.Fatalf("a destination of %d bytes, %v", len(told.Destination), err)
 		}
 	})

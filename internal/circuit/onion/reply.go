@@ -10,9 +10,12 @@ import (
 const (
 	// MaxHeader is the room for a signed consensus header in a Verdict.
 	MaxHeader = 560
-	// A verdict has one of two sizes: the long one is only for a header.
-	shortVerdict, longVerdict = 4, 6 + MaxHeader
-	timeUnit                  = 100 * time.Millisecond
+	// A verdict has one of two sizes: the long one is only for a header. Entries check the
+	// sizes, so that they carry no signal. Its spare bytes are zeros, which a later release may use.
+	spareBytes   = 8
+	shortVerdict = 4 + spareBytes
+	longVerdict  = shortVerdict + 2 + MaxHeader
+	timeUnit     = 100 * time.Millisecond
 )
 
 // IsReplySize reports whether a Created or Joined cell can have n bytes, before any layer.
@@ -37,9 +40,10 @@ type Verdict struct {
 // Encode returns v in a size that tells only whether it has a header.
 func (v Verdict) Encode() []byte {
 	b := []byte{byte(v.Code), byte(min(v.RetryAfter/timeUnit, 255)), flag(v.Early, 1), byte(min(v.Uptime/timeUnit, 255))}
+	b = append(b, make([]byte, spareBytes)...)
 	if len(v.Header) > 0 {
 		b = append(b, make([]byte, longVerdict-shortVerdict)...)
-		be.PutUint16(b[4:], uint16(copy(b[6:], v.Header)))
+		be.PutUint16(b[shortVerdict:], uint16(copy(b[shortVerdict+2:], v.Header)))
 	}
 	return b
 }
@@ -48,12 +52,12 @@ func (v Verdict) Encode() []byte {
 func ParseVerdict(b []byte) (Verdict, error) {
 	var header []byte
 	switch {
-	case len(b) == longVerdict && be.Uint16(b[4:]) <= MaxHeader:
-		header = append(header, b[6:][:be.Uint16(b[4:])]...)
+	case len(b) == longVerdict && be.Uint16(b[shortVerdict:]) <= MaxHeader:
+		header = append(header, b[shortVerdict+2:][:be.Uint16(b[shortVerdict:])]...)
 	case len(b) != shortVerdict:
 		return Verdict{}, ErrMalformed
 	}
-	return Verdict{reason.Code(b[0]), time.Duration(b[1]) * timeUnit, b[2] != 0, time.Duration(b[3]) * timeUnit, header}, nil
+	return Verdict{reason.Code(b[0]), time.Duration(b[1]) * timeUnit, b[2]&1 != 0, time.Duration(b[3]) * timeUnit, header}, nil
 }
 
 // Keys are what a finished handshake yields. They depend on the relay's fresh

@@ -16,7 +16,7 @@ import (
 
 func TestVectors(t *testing.T) {
 	v := testkit.NewVectors(t, "testdata/vectors.txt",
-		"A leg to inbox.example:443 in epoch 3: slot 2, generation 1, share 250. See docs/protocol.md. Values are hexadecimal.")
+		"A leg to inbox.example:443 in epoch 3: slot 2, generation 1, share 250. See docs/circuits.md. Values are hexadecimal.")
 	v.Note("middle's identity", middle.ID[:])
 	v.Note("middle's private onion key", middle.Keys[0].Secret[:])
 	v.Note("exit's identity", exit.ID[:])
@@ -29,7 +29,7 @@ func TestVectors(t *testing.T) {
 	v.Note("Extend, which ends with the Create", extend.Encode())
 	v.Note("Join", b.order.Join)
 	v.Note("leg's label", []byte{leg.Label()})
-	checkPlainNoise(t, "middle", middle, 0, b.create, b.order.Join)
+	checkPlainNoise(t, "middle", middle, 0, b.create[1:], b.order.Join)
 	checkPlainNoise(t, "exit", exit, 1, b.join.hello, []byte(sample.Destination))
 
 	reply := func(role string, answer Answer, pending *Pending, verdict Verdict) Keys {
@@ -75,7 +75,7 @@ func TestVectors(t *testing.T) {
 func checkPlainNoise(t *testing.T, role string, to *Responder, key int, message, holds []byte) {
 	state := testkit.Must(noise.NewHandshakeState(noise.Config{
 		CipherSuite: noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256), Pattern: noise.HandshakeNK,
-		Prologue:      slices.Concat([]byte("lanternpost circuit 2 "+role), to.ID[:]),
+		Prologue:      slices.Concat([]byte("lanternpost circuit 3 "+role), to.ID[:]),
 		StaticKeypair: testkit.Must(noise.DH25519.GenerateKeypair(bytes.NewReader(to.Keys[key].Secret[:]))),
 	}))
 	if text, _, _, err := state.ReadMessage(nil, message); err != nil || !bytes.Contains(text, holds) {

@@ -17,7 +17,7 @@ import (
 	"lanternpost/internal/transport/link"
 )
 
-const replySize = 52
+const replySize = 60
 
 // bodySizes are the ones that relays look twice at.
 var bodySizes = []int{
@@ -73,7 +73,7 @@ func addScripts(f interface{ Add(...any) }) {
 func FuzzRelay(f *testing.F) {
 	addScripts(f)
 	f.Fuzz(func(t *testing.T, position uint8, script []byte) {
-		attackRelay(t, position, script, 10*time.Minute) // a goodbye can be lost, and then it takes a lease
+		attackRelay(t, position, script, 31*time.Minute) // a goodbye can be lost, and then it takes a leg's life
 	})
 }
 
@@ -82,7 +82,7 @@ type scriptsNow func(position uint8, script []byte)
 
 func (run scriptsNow) Add(args ...any) { run(args[0].(uint8), args[1].([]byte)) }
 
-func TestAGoodbyeFreesAHostilePeersCircuitsBeforeTheirLease(t *testing.T) {
+func TestAGoodbyeFreesAHostilePeersLegsAtOnce(t *testing.T) {
 	addScripts(scriptsNow(func(position uint8, script []byte) { attackRelay(t, position, script, 0) }))
 }
 
@@ -113,6 +113,8 @@ func attackRelay(t *testing.T, position uint8, script []byte, wait time.Duration
 		echo(t, bystander, 3000, nil)
 		_, _ = bystander.Close(), p.Close()
 		time.Sleep(wait)
+		eventually(t, "no leg is left", func() bool { return entry.Stats().EntryCircuits+middle.Stats().MiddleLegs == 0 })
+		time.Sleep(onion.Hold) // an exit cannot tell a lost entry from a goodbye
 		n.awaitEmpty(t)
 	})
 }
@@ -125,7 +127,7 @@ func (c *puppetCircuit) play(s step, target *Node) {
 		p.send(cell.Kind(s.b%16), id, s.padded(bodySizes[int(s.c)%len(bodySizes)])...)
 	case sendBuild:
 		x := onion.Extend{Leg: onion.Leg{Slot: s.b % 5, Generation: uint16(s.c)}, Share: uint16(s.b) << 8, Epoch: epoch - uint64(s.b/200), Middle: middle.Listed.ID}
-		x.Create, _, _ = c.Create(x.Middle, middle.Listed.OnionKey, onion.Terms{Epoch: x.Epoch, Watch: x.Slot == 0}, onion.Join{Leg: x.Leg, Share: x.Share, Again: s.a > 200})
+		x.Create, _, _ = c.Create(x.Middle, middle.Listed.OnionKey, onion.Terms{Epoch: x.Epoch}, onion.Join{Leg: x.Leg, Share: x.Share, Again: s.a > 200})
 		order, _, _ := (&onion.Responder{ID: x.Middle, Keys: []crypt.Pair{middle.onion}}).OpenCreate(x.Create)
 		switch target.Side {
 		case consensus.Entry:

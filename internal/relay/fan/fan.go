@@ -77,8 +77,11 @@ func (f *Fan) Set(slot int, leg *Leg) {
 // Clear discards the waiting cells and forgets the Source.
 func (f *Fan) Clear() {
 	f.Source = nil
-	f.Endpoint.Cells.FreeAll(&f.waiting)
+	f.Discard()
 }
+
+// Discard drops the cells that have no leg yet.
+func (f *Fan) Discard() { f.Endpoint.Cells.FreeAll(&f.waiting) }
 
 // Waiting returns the number of bulk cells that have no leg yet.
 func (f *Fan) Waiting() int { return f.waiting.Len() }
