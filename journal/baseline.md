@@ -19,5 +19,5 @@ All 88,082 messages were stored once and in order. Goodput was 190.6 of 193.4 Mb
 wire bytes per payload byte. Link use was 22, 38, 49 and 43% for relays of 1-5, 5-20, 20-100 and
 100+ Mbit/s. Relays refused 133 builds as overloaded, and six circuits gave up on an exit that was alive.
 
-[docs/performance.md](../docs/performance.md) has this commit's figures on the referee, from a quiet
+[the second release's figures](second-release.md) has this commit's figures on the referee, from a quiet
 machine, beside the current ones.

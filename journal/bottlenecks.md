@@ -7,7 +7,7 @@ p99 was 8 to 17 s where Tor's was 2 to 3. With 750 relays on machines that dropp
 17 million packets and carried under half of the load. [congestion-control.md](congestion-control.md) has the
 grants and the stream's window, which stayed.
 
-Designs were compared in the [replay](../docs/replay.md), on a matrix: a 4 Mbit/s bottleneck at the exit, the entry, the client,
+Designs were compared in the [replay](../docs/testing.md), on a matrix: a 4 Mbit/s bottleneck at the exit, the entry, the client,
 each middle, a trunk or the clients' carrier; with a queue of 100 ms, one of 3 s, or a policer; under three times its
 load of uploads, downloads or chat. `TestThreeTimesABottlenecksLoadCausesNoCollapse` is what became of it. *Carried* is
 payload over the line's rate. Headers and acknowledgements cap it near 0.88 for a few transfers, and near 0.65 for chat at a relay.
@@ -157,7 +157,7 @@ each Tor sender that gives up draws a new path. The rate-only design did no bett
 
 ## Left
 
-[The figures](../docs/performance.md#bottlenecks) are in the docs.
+[The figures](second-release.md#bottlenecks) are in the docs.
 
 - Chat at three times an exit's line carries 0.77 of the best in the replay, where its TCP retransmits a quarter of the line. The kernel's TCP does
   better, but gives up a connection whose packets a shaper on its own machine drops 15 times in a row.

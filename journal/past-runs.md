@@ -1,7 +1,7 @@
 # Past runs
 
 These runs led up to the first release, commit 8b727a2, and each names the commit that it measured. The current figures are in
-[performance](../docs/performance.md), [faults](../docs/faults.md), [scale](../docs/scale.md) and [the black-box check](../docs/blackbox.md).
+[results](../docs/results.md).
 
 ## Beside Tor
 
@@ -157,7 +157,7 @@ Through middles of 2, 5, 20 and 50 Mbit/s (`lanternpost testnet run bench/scenar
 gets 55 Mbit/s, and the legs carry 2.7, 6.7, 25.9 and 64.7% of it.
 On loopback a warm message waits 2.3 ms (p50) and 6.9 ms (p99) longer than an echo through SOCKS5 (measured before `b01239b`).
 
-[Faults](../docs/faults.md) has the waits under loss, throttling and crashes, [scale](../docs/scale.md) those of 6,000 relays,
+[Faults](second-release.md) has the waits under loss, throttling and crashes, [scale](second-release.md) those of 6,000 relays,
 and the [inbox](../docs/inbox.md#speed) page its own rate.
 
 ## Faults and overload
@@ -269,7 +269,7 @@ tell each other of a dead exit, since that would link them.
   --duration 2m --faults 80 --turnover 1m`, on commit c943a72.
 - An exit whose cache of out-of-order cells is full stalls bulk. With 40 uploads in simulated time and 8 to 16 MiB of memory, circuits stood
   for up to 12 s and goodput fell by 13 to 48%. With 32 MiB it did not happen. This is commit 3cfb2ab.
-- A killed process keeps what it had written, so these runs do not test a power cut. The [black-box check](../docs/blackbox.md) does.
+- A killed process keeps what it had written, so these runs do not test a power cut. The [black-box check](second-release.md) does.
 
 ## Scale
 

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command blackbox checks a network's promises from outside. See docs/blackbox.md.
+// Command blackbox checks a network's promises from outside. See docs/testing.md.
 package main
 
 import (

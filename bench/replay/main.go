@@ -1,4 +1,4 @@
-// Replay plays a scenario on the real client, relay and inbox code, in virtual time. See docs/replay.md.
+// Replay plays a scenario on the real client, relay and inbox code, in virtual time. See docs/testing.md.
 package main
 
 import (

@@ -1,4 +1,4 @@
-// Command scenarios writes the fault scenarios of docs/testing.md, which are too large to keep as files.
+// Command scenarios writes the fault scenarios of docs/testnet.md, which are too large to keep as files.
 package main
 
 import (

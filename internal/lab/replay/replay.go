@@ -1,5 +1,5 @@
 // Package replay plays a scenario on the real client and relay code, in one process
-// and in virtual time. docs/replay.md describes it.
+// and in virtual time. docs/testing.md describes it.
 package replay
 
 import (

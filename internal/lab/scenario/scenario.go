@@ -1,4 +1,4 @@
-// Package scenario reads and writes the folder format described in docs/scenarios.md.
+// Package scenario reads and writes the folder format described in docs/testnet.md.
 package scenario
 
 import (
