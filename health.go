@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lanternpost/internal/message"
 )
 
 // recent is how long a working path counts as evidence.
@@ -16,6 +18,9 @@ type health struct {
 	// workedAt is in Unix seconds of the wall clock, which runs on while a device
 	// sleeps. It is zero after a failure. It changes under mu.
 	workedAt atomic.Int64
+
+	switching sync.Mutex // keeps streams and asleep in step
+	streams   message.Sleep
 
 	mu      sync.Mutex
 	problem error
@@ -49,7 +54,12 @@ func (h *health) observe(err error) {
 	}
 }
 
-func (h *health) setAsleep(asleep bool) { h.update(func() { h.asleep = asleep }) }
+func (h *health) setAsleep(asleep bool) {
+	h.switching.Lock()
+	defer h.switching.Unlock()
+	h.update(func() { h.asleep = asleep })
+	h.streams.Set(asleep)
+}
 
 // waitAsleep waits until the client's being asleep equals want. It returns false if ctx ends first.
 func (h *health) waitAsleep(ctx context.Context, want bool) bool {

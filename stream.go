@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/message"
 )
 
@@ -42,9 +41,11 @@ var (
 	// from it and send again.
 	ErrForked error = message.ErrForked
 	// ErrInboxLost means that the inbox no longer has something that it
-	// acknowledged, as after a restore from a backup. Open a new stream.
+	// acknowledged, as after a restore from a backup. When it ends a Stream, it is a
+	// [*LossError], which says what. The Stream's State has moved past the loss, so store
+	// it, tell the user and resume from it. The stream keeps its ID.
 	ErrInboxLost error = message.ErrLost
-	// ErrStreamExpired means that the stream's year is over. Open a new stream.
+	// ErrStreamExpired means that the stream has not connected for a year. Open a new stream.
 	ErrStreamExpired error = message.ErrExpired
 	// ErrRemoved means that the inbox deleted an unfinished attachment, which can be sent
 	// under a new ResumeKey, or a file that was to be downloaded.
@@ -58,6 +59,11 @@ var (
 	// ErrStreamClosed means that Close was called.
 	ErrStreamClosed = message.ErrClosed
 )
+
+// LossError is an [ErrInboxLost] that says what is lost. Its fields are FirstMessage and
+// LastMessage (the numbers of the lost messages, or zero), Files (how many of the last
+// attachments) and RepliesMayRepeat.
+type LossError = message.LossError
 
 var errEmptyState = errors.New("the stream state is empty")
 
@@ -114,7 +120,8 @@ func (c *Client) route(state message.State) message.Route {
 			return c.core.tracker.Current().Prekeys, c.now(), nil
 		},
 		NoEarlyData: c.core.cfg.NoEarlyData,
-		KeepAlive:   cmp.Or(c.core.cfg.KeepAlive, client.DefaultKeepAlive),
+		KeepAlive:   c.core.keepAlive,
+		Sleep:       &c.core.health.streams,
 	}
 }
 
@@ -201,7 +208,7 @@ func (s StreamState) Received() uint64 { return s.inner.Received() }
 func (s StreamState) Address() string { return s.inner.Inbox.String() }
 
 // WithAddress returns the state for an inbox that moved while the source was away. Whoever
-// holds that address's key learns the stream's secret, so trust it as you did the first.
+// holds that address's key reads what is sent from then on, so trust it as you did the first.
 func (s StreamState) WithAddress(address string) (StreamState, error) {
 	inbox, err := message.ParseAddress(address)
 	if err != nil || s == (StreamState{}) {
@@ -211,8 +218,8 @@ func (s StreamState) WithAddress(address string) (StreamState, error) {
 	return s, nil
 }
 
-// Expires returns the time from which the inbox refuses the stream. The inbox sets it, so
-// until it has answered this is a guess by the device's clock.
+// Expires returns the time from which the inbox refuses the stream. Each connection puts it at
+// least a year ahead. Until the inbox has answered, it is a guess by the device's clock.
 func (s StreamState) Expires() time.Time { return s.inner.Expires.Start() }
 
 // Format implements fmt.Formatter, and hides the state.

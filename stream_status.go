@@ -12,14 +12,16 @@ type Connection string
 
 // A stream keeps trying by itself until it is Ended.
 const (
-	// Connecting means that the first attempt is under way.
+	// Connecting means that an attempt is under way, and none has failed.
 	Connecting Connection = "connecting"
-	// Connected means that the inbox has answered, and nothing has failed since.
+	// Connected means that the inbox has answered within the keep-alive, and nothing has failed since.
 	Connected Connection = "connected"
 	// PathDown means that no entry answers, or that the last attempt did not get as far as an exit.
 	PathDown Connection = "path down"
 	// InboxDown means that an exit was reached, and the inbox was away, silent or too busy.
 	InboxDown Connection = "inbox down"
+	// Sleeping means that the stream has given up its connection after [Client.Sleep].
+	Sleeping Connection = "sleeping"
 	// Ended means that the stream was closed or refused.
 	Ended Connection = "ended"
 )
@@ -36,9 +38,11 @@ func publicStatus(status message.Status) StreamStatus {
 	switch {
 	case status.Ended:
 		public.Connection = Ended
+	case status.Asleep:
+		public.Connection = Sleeping
 	case status.Connected:
 		public.Connection = Connected
-	case status.Problem == nil, errors.Is(status.Problem, message.ErrMoved):
+	case status.Problem == nil:
 		public.Connection = Connecting
 	case ofCircuit && !errors.Is(failure, ErrUnreachable) && !errors.Is(failure, ErrReset):
 		public.Connection = PathDown
@@ -55,7 +59,7 @@ func (s *Stream) Status() StreamStatus {
 // status adds what the stream cannot see: its circuit outlasts a short outage of the user's own network.
 func (s *Stream) status() (_ message.Status, changed <-chan struct{}) {
 	status, changed := s.inner.Status()
-	if !status.Ended && s.client.user.Offline() {
+	if !status.Ended && !status.Asleep && s.client.user.Offline() {
 		status = message.Status{Problem: errOffline}
 	}
 	return status, changed

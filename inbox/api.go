@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"lanternpost/inbox/internal/store"
 )
@@ -29,6 +30,7 @@ const (
 
 var (
 	errBadRequest   = store.ErrInvalid
+	errNotUTF8      = fmt.Errorf("%w: the keys and names in a batch of replies must be UTF-8", errBadRequest)
 	errUnauthorized = errors.New("this API needs the header Authorization: Bearer TOKEN, with the token in the inbox's " + tokenFile)
 )
 
@@ -71,7 +73,7 @@ type sentBody struct {
 	Error  string `json:"error,omitzero"`
 }
 
-// Handler returns the HTTP API, which docs/api.md describes. It refuses every
+// Handler returns the HTTP API, which docs/inbox.md describes. It refuses every
 // request that lacks the token, and every request at all if the token is shorter
 // than 16 characters.
 func (in *Inbox) Handler(token string) http.Handler {
@@ -208,6 +210,9 @@ func (in *Inbox) serveFile(r *request) (any, error) {
 
 func (in *Inbox) serveReplyAll(r *request) (any, error) {
 	return in.withBody(r, maxBatchBytes, func(ctx context.Context, body []byte) (any, error) {
+		if !utf8.Valid(body) {
+			return nil, errNotUTF8
+		}
 		var replies []Outgoing
 		decoder := json.NewDecoder(bytes.NewReader(body))
 		decoder.DisallowUnknownFields()

@@ -50,7 +50,7 @@ type Inbox struct {
 	listeners listeners
 
 	mu       sync.Mutex
-	sessions map[StreamID][]*session // those that replies go to
+	sessions map[StreamID][]*session
 }
 
 // Open opens the inbox in c.Dir, and creates it if the folder is new. If the disk

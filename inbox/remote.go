@@ -10,9 +10,11 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // Remote reaches a running inbox through its HTTP API. Its methods are those of [Inbox].
@@ -165,6 +167,9 @@ func (r *Remote) ReplyFile(ctx context.Context, stream StreamID, file Attachment
 
 // ReplyAll is [Inbox.ReplyAll].
 func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, error) {
+	if slices.ContainsFunc(replies, func(reply Outgoing) bool { return !utf8.ValidString(reply.Key) }) {
+		return nil, errNotUTF8
+	}
 	body, err := json.Marshal(replies)
 	if err != nil {
 		return nil, err

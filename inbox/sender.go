@@ -52,9 +52,7 @@ func (o *outbox) acknowledge(progress message.Progress) bool {
 func (in *Inbox) subscribe(s *session) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if !s.side {
-		in.sessions[s.stream] = append(in.sessions[s.stream], s)
-	}
+	in.sessions[s.stream] = append(in.sessions[s.stream], s)
 }
 
 func (in *Inbox) unsubscribe(s *session) {
@@ -66,13 +64,20 @@ func (in *Inbox) unsubscribe(s *session) {
 	}
 }
 
-// leads reports whether a session is one of its stream's first two. Only those keep a
+// leads reports whether a session is one of its stream's first two, transfers aside. Only those keep a
 // known stream's seat, so that one stream cannot hold many.
 func (in *Inbox) leads(s *session) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	sessions := in.sessions[s.stream]
-	return slices.Contains(sessions[:min(len(sessions), 2)], s)
+	ahead := 0
+	for _, other := range in.sessions[s.stream] {
+		if other == s || ahead == 2 {
+			break
+		} else if !other.side {
+			ahead++
+		}
+	}
+	return ahead < 2
 }
 
 // onReply wakes a stream's sessions. For the zero ID it wakes all, and has each check
@@ -96,8 +101,9 @@ func (in *Inbox) onReply(stream StreamID) {
 func (s *session) wake(recheck bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.out.due = true
-	if recheck && s.greeted {
+	s.out.due = s.out.due || !s.side
+	// A sender that is in the middle of a file or a large reply would not notice a ban.
+	if (recheck || s.side || s.out.running) && s.greeted {
 		s.save()
 	}
 	s.startSender()

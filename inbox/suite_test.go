@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -203,7 +204,8 @@ func (r *rig) interrupt(source *message.Stream, a message.Attachment) (saved int
 	r.eventually("the inbox has read the last of the upload", func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return r.seats.taken() == len(r.sessions[source.State().ID()])
+		sessions := r.sessions[source.State().ID()]
+		return r.seats.taken() == len(sessions) && !slices.ContainsFunc(sessions, func(s *session) bool { return s.side })
 	})
 	return saved
 }

@@ -31,7 +31,7 @@ type user struct {
 	dir              string
 }
 
-// act adds letters to the outbox, sends it, and fetches what waits. A new user needs inboxAddress.
+// act adds letters to the outbox, fetches what waits, and sends the outbox. A new user needs inboxAddress.
 func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) error {
 	lock := flock.New(filepath.Join(u.dir, "lock"))
 	defer lock.Close()
@@ -56,19 +56,40 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 	if err := u.store(); err != nil {
 		return err
 	}
-	return u.sync(ctx, stream)
+	err = u.sync(ctx, stream)
+	// An inbox that is back from a backup says what it lacks, and the user goes on under the same address.
+	if loss, lost := errors.AsType[*lanternpost.LossError](err); lost {
+		fmt.Println("warning:", loss)
+		u.State = stream.State()
+		if stream, err = client.ResumeStream(u.State); err == nil {
+			err = cmp.Or(u.store(), u.sync(ctx, stream))
+		}
+	}
+	return err
 }
 
-// sync takes a letter out of the outbox only once it is saved. After a crash it goes
-// again from the same state, or under the same key, so the inbox knows it for a repeat.
+// sync fetches first, so that a letter which cannot be sent keeps none from arriving.
 func (u *user) sync(ctx context.Context, stream *lanternpost.Stream) error {
-	waiting, err := stream.Waiting(ctx)
+	if err := u.fetch(ctx, stream); err != nil {
+		return err
+	}
+	return u.sendOutbox(ctx, stream)
+}
+
+// sendOutbox takes a letter out of the outbox only once it is saved. After a crash it goes
+// again from the same state, or under the same key, so the inbox knows it for a repeat.
+func (u *user) sendOutbox(ctx context.Context, stream *lanternpost.Stream) (err error) {
 	for len(u.Outbox) > 0 && err == nil {
 		if err = deliver(ctx, stream, u.Outbox[0]); err == nil {
 			u.State, u.Outbox = stream.State(), u.Outbox[1:]
 			err = u.store()
 		}
 	}
+	return err
+}
+
+func (u *user) fetch(ctx context.Context, stream *lanternpost.Stream) error {
+	waiting, err := stream.Waiting(ctx)
 	for ; waiting > 0 && err == nil; waiting-- {
 		err = u.take(ctx, stream)
 	}

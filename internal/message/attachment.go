@@ -132,7 +132,9 @@ func (s *Stream) openSide(state State) *Stream {
 	if s.places.works && s.trouble == nil {
 		known.current, known.works = s.places.current, true
 	}
-	return open(s.ctx, state, s.route, known)
+	route := s.route
+	route.Sleep = nil // a transfer goes on to its end
+	return open(s.ctx, state, route, known)
 }
 
 // Side reports whether the hello is that of an attachment or a download.

@@ -109,6 +109,7 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 	}
 	c.heard()
 	c.watch()
+	s.doze()
 	s.announce()
 	return err
 }

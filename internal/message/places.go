@@ -21,6 +21,7 @@ type Route struct {
 	NoEarlyData bool
 	// KeepAlive is how long the inbox may be quiet before it is pinged. Zero is never.
 	KeepAlive time.Duration
+	Sleep     *Sleep
 }
 
 // place is where a connection goes: the inbox's address, or one of its processes.
@@ -70,6 +71,9 @@ func (p *places) next(state *State, failed bool, listed func(wanted func(string)
 
 // dial opens a circuit to one of the inbox's places.
 func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
+	if err := s.awaitWaking(ctx); err != nil {
+		return nil, to, err
+	}
 	var encoded [][]byte
 	var now time.Time
 	if s.route.Listed != nil {

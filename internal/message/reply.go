@@ -48,6 +48,7 @@ func (s *Stream) flushKept(ctx context.Context) error {
 	defer s.mu.Unlock()
 	kept := s.keeping
 	s.confirming = kept
+	s.announce() // for a stream that sleeps
 	s.wakeWriter()
 	if err := s.await(ctx, func() bool { return s.confirmed() >= kept }); err != nil {
 		return unknown(err)

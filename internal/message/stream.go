@@ -77,6 +77,9 @@ func open(ctx context.Context, state State, route Route, known places) *Stream {
 		chain:   NewChain(state.Secret, state.Attachment),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	if route.Sleep != nil {
+		route.Sleep.add(s)
+	}
 	go s.run()
 	return s
 }
@@ -105,6 +108,9 @@ func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
 	s.queue = append(s.queue, delivery)
 	s.queueBytes += len(body)
 	s.sentAt = time.Now()
+	if s.route.Sleep != nil && s.route.Sleep.asleep.Load() {
+		s.announce()
+	}
 	s.wakeWriter()
 	return delivery, nil
 }

@@ -29,6 +29,7 @@ type script struct {
 	// The source knows a prekey, and if stale, one that the inbox has lost.
 	prekeyed, stale, alone bool
 	keepAlive              time.Duration
+	sleep                  *Sleep
 	hung                   atomic.Bool // it answers no ping
 
 	mu       sync.Mutex
@@ -48,7 +49,7 @@ func (s *script) open(t *testing.T) *Stream {
 	} else if !s.prekeyed {
 		prekey = nil
 	}
-	route := Route{KeepAlive: s.keepAlive, Listed: listing(prekey)}
+	route := Route{KeepAlive: s.keepAlive, Sleep: s.sleep, Listed: listing(prekey)}
 	route.Dial = func(context.Context, string) (net.Conn, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -1,0 +1,84 @@
+package message
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const testKeepAlive = 45 * time.Second
+
+func (s *script) counts() (dials, pings int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.dialed), s.pings
+}
+
+func connected(stream *Stream) bool {
+	status, _ := stream.Status()
+	return status.Connected
+}
+
+func TestAnIdleStreamCostsOnePingForEachKeepAlive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := &script{answer: receipt, keepAlive: testKeepAlive}
+		stream := inbox.open(t)
+		time.Sleep(time.Hour)
+		most := int(time.Hour / (testKeepAlive - testKeepAlive/jitterPart))
+		if dials, pings := inbox.counts(); dials != 1 || pings < int(time.Hour/(testKeepAlive+roundTrip))-1 || pings > most {
+			t.Errorf("an idle hour took %d dials and %d pings", dials, pings)
+		}
+		_, before := inbox.counts()
+		for range 12 {
+			timeToSave(t, stream)
+			time.Sleep(testKeepAlive / 2)
+		}
+		if _, pings := inbox.counts(); pings > before+1 {
+			t.Errorf("a stream in use sent %d pings", pings-before)
+		}
+	})
+}
+
+func TestAHungInboxIsNoticedWithinTheKeepAliveAndFiveSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := &script{answer: receipt, keepAlive: testKeepAlive}
+		timeToSave(t, inbox.open(t))
+		inbox.hung.Store(true)
+		time.Sleep(testKeepAlive + 5*time.Second + time.Millisecond)
+		if dials, _ := inbox.counts(); dials < 2 {
+			t.Error("the stream has not looked for another connection")
+		}
+	})
+}
+
+func TestASleepingStreamSendsNothingUntilItIsNeeded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := &script{answer: receipt, keepAlive: testKeepAlive, sleep: new(Sleep)}
+		stream := inbox.open(t)
+		unsaved := send(t, stream)
+		inbox.sleep.Set(true)
+		if err := unsaved.Wait(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		rest := func(wantDials int) {
+			t.Helper()
+			time.Sleep(time.Hour)
+			status, _ := stream.Status()
+			if dials, pings := inbox.counts(); dials != wantDials || pings != 0 || !status.Asleep {
+				t.Fatalf("%d dials and %d pings, with the status %+v", dials, pings, status)
+			}
+		}
+		rest(1)
+		if took := timeToSave(t, stream); took != 2*roundTrip {
+			t.Errorf("a message from a sleeping stream took %v", took)
+		}
+		rest(2)
+		inbox.sleep.Set(false)
+		if connected(stream) {
+			t.Error("the stream claims a connection that it gave up")
+		}
+		if time.Sleep(3 * roundTrip); !connected(stream) {
+			t.Error("the stream did not come back")
+		}
+	})
+}

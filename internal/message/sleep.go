@@ -1,0 +1,76 @@
+package message
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// errSlept is why a stream that has just woken is not connected.
+var errSlept = errors.New("the stream gave up its connection to sleep")
+
+// Sleep lets a device's radio rest. While it is set, a stream with nothing to send gives up its
+// connection, and makes no other. The zero value is awake.
+type Sleep struct {
+	asleep atomic.Bool
+
+	mu      sync.Mutex
+	streams map[*Stream]bool
+}
+
+// Set puts the streams to sleep, or wakes them.
+func (z *Sleep) Set(asleep bool) {
+	if z.asleep.Swap(asleep) == asleep {
+		return
+	}
+	z.mu.Lock()
+	streams := slices.Collect(maps.Keys(z.streams))
+	z.mu.Unlock()
+	for _, s := range streams {
+		s.mu.Lock()
+		s.doze()
+		s.announce()
+		s.wakeWriter()
+		s.mu.Unlock()
+	}
+}
+
+func (z *Sleep) add(s *Stream) {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	if z.streams == nil {
+		z.streams = map[*Stream]bool{}
+	}
+	z.streams[s] = true
+	context.AfterFunc(s.ctx, func() {
+		z.mu.Lock()
+		defer z.mu.Unlock()
+		delete(z.streams, s)
+	})
+}
+
+// sleepy is called with the lock held. It reports whether the stream should do without a connection.
+func (s *Stream) sleepy() bool {
+	return s.route.Sleep != nil && s.route.Sleep.asleep.Load() &&
+		s.places.current != "" && len(s.queue) == 0 && s.confirming <= s.confirmed()
+}
+
+// doze is called with the lock held. It closes a connection that sleep makes needless.
+func (s *Stream) doze() {
+	if s.sleepy() && s.carrier != nil {
+		go s.carrier.raw.Close() // outside the lock, since it may wait for a write
+	}
+}
+
+// awaitWaking returns once the stream needs a connection.
+func (s *Stream) awaitWaking(ctx context.Context) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sleepy() {
+		s.trouble = errSlept
+	}
+	return s.await(ctx, func() bool { return !s.sleepy() })
+}
