@@ -145,7 +145,7 @@ func TestBadConfigIsRefused(t *testing.T) {
 		"host:port":     {{Key: key, Address: "localhost"}},
 		"same key":      {{Key: key, Address: "localhost:1"}, {Key: strings.ToUpper(key), Address: "localhost:2"}},
 	} {
-		if _, err := lanternpost.New(lanternpost.Config{Authorities: authorities}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := lanternpost.New(lanternpost.Config{Authorities: authorities, MemoryOnly: true}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
@@ -153,6 +153,7 @@ func TestBadConfigIsRefused(t *testing.T) {
 
 func TestSlowStartGivesAReason(t *testing.T) {
 	c := testkit.Must(lanternpost.New(lanternpost.Config{
+		MemoryOnly:  true,
 		Authorities: []lanternpost.Authority{{Key: keys.Generate().ID().String(), Address: testkit.UnusedAddress()}},
 	}))
 	defer c.Close()

@@ -33,8 +33,8 @@ type Config struct {
 	Entries []Entry
 
 	// StateDir is a folder in which the client keeps the consensus and its choice
-	// of entry. If it is empty, nothing touches the disk, but every start draws a
-	// new entry, and each draw is one more chance to meet a hostile one.
+	// of entry. The default is one for each network, under "lanternpost" in
+	// [os.UserConfigDir], which the lanternpost command uses too.
 	StateDir string
 
 	// MemoryOnly keeps nothing on disk, unless StateDir is set. Every start then draws a

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -27,11 +28,12 @@ type core struct {
 	userFiles userFiles
 	proxy     proxy
 
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	releaseState func() error
+	cancel       context.CancelFunc
+	workers      sync.WaitGroup
 }
 
-func startCore(cfg Config) (*core, error) {
+func startCore(cfg Config) (_ *core, err error) {
 	if cfg.KeepAlive != 0 && (cfg.KeepAlive < client.MinKeepAlive || cfg.KeepAlive > client.MaxKeepAlive) {
 		return nil, fmt.Errorf("KeepAlive is %v, and must be from %v to %v", cfg.KeepAlive, client.MinKeepAlive, client.MaxKeepAlive)
 	}
@@ -43,8 +45,23 @@ func startCore(cfg Config) (*core, error) {
 		cfg.hooks.Clock = time.Now
 	}
 	c := &core{cfg: cfg, keepAlive: cmp.Or(cfg.KeepAlive, client.DefaultKeepAlive)}
+	file, err := cfg.network()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.proxy.configure(cfg, os.Getenv); err != nil {
+		return nil, err
+	}
+	if c.releaseState, err = c.cfg.openStateDir(file.Authorities); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			_ = c.releaseState()
+		}
+	}()
 	c.userFiles.dir = c.statePath(usersFolder)
-	if err := c.openTracker(); err != nil {
+	if err := c.openTracker(file); err != nil {
 		return nil, err
 	}
 	socket, err := c.openSocket()
@@ -90,4 +107,5 @@ func (c *core) stop() {
 	c.cancel()
 	c.circuits.Close()
 	c.workers.Wait()
+	_ = c.releaseState() // the process's end would do it too
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/message"
 	"lanternpost/internal/transport/tunnel"
 )
 
@@ -39,6 +40,9 @@ var (
 	// ErrCrowdedAddress means that the entry takes no more TLS tunnels from the client's address for now.
 	ErrCrowdedAddress = tunnel.ErrCrowded
 )
+
+// ErrInboxVersion ends a Stream whose inbox is of another version than this program.
+var ErrInboxVersion error = message.ErrVersion
 
 // Error is a failure to open or keep a connection. It never holds an address.
 type Error struct {

@@ -5,23 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
 	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
 )
 
-func (c *core) openTracker() error {
-	file, err := c.cfg.network()
-	if err != nil {
-		return err
-	}
-	if err := c.proxy.configure(c.cfg, os.Getenv); err != nil {
-		return err
-	}
+func (c *core) openTracker(file network.File) (err error) {
 	c.tracker, err = directory.NewTracker(directory.TrackerConfig{
 		Authorities: file.Authorities, Entries: file.Entries, StateDir: c.cfg.StateDir, Logger: c.cfg.Logger,
 		Dial: c.proxy.dial, Clock: c.cfg.hooks.Clock,

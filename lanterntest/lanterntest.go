@@ -47,7 +47,7 @@ type Options struct {
 
 // Network is a running network.
 type Network struct {
-	// Config makes clients of this network.
+	// Config makes clients of this network. They keep nothing on disk, unless StateDir is set.
 	Config lanternpost.Config
 	// NetworkFile holds the same, for the lanternpost command.
 	NetworkFile string
@@ -143,8 +143,14 @@ func (n *Network) nameEntries(ctx context.Context) error {
 		err = file.Save(n.NetworkFile)
 	}
 	if err == nil {
-		n.Config, err = lanternpost.LoadConfig(n.NetworkFile)
+		err = n.loadConfig()
 	}
+	return err
+}
+
+func (n *Network) loadConfig() (err error) {
+	n.Config, err = lanternpost.LoadConfig(n.NetworkFile)
+	n.Config.MemoryOnly = true
 	return err
 }
 
@@ -186,8 +192,7 @@ func (n *Network) startAuthority(options Options, relays int) error {
 		})
 	})
 	n.NetworkFile = filepath.Join(seat.Dir, authority.NetworkFile)
-	n.Config, err = lanternpost.LoadConfig(n.NetworkFile)
-	return err
+	return n.loadConfig()
 }
 
 func (n *Network) startInbox(ctx context.Context, logger *slog.Logger) (err error) {

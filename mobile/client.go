@@ -5,6 +5,8 @@ package mobile
 
 import (
 	"context"
+	"path/filepath"
+	"runtime"
 	"time"
 
 	"lanternpost"
@@ -41,9 +43,13 @@ func (s *Scope) context() context.Context {
 type Config struct {
 	// NetworkFile is the path of the network file. It is required.
 	NetworkFile string
-	// StateDir is a private folder for the consensus and the choice of entry. Without
-	// one, every start draws a new entry, which is less anonymous.
+	// StateDir is a private folder for the consensus and the choice of entry. The default
+	// is "lanternpost-state" beside the network file on Android, and elsewhere the library's.
 	StateDir string
+	// MemoryOnly keeps nothing on disk, unless StateDir is set. Every start then draws a new entry, which is less anonymous.
+	MemoryOnly bool
+	// NoEarlyData gives a stream's first message forward secrecy at once, for one more round trip.
+	NoEarlyData bool
 	// Proxy is the URL of an HTTP or SOCKS5 proxy for all traffic. The system's setting is not read.
 	Proxy string
 	// KeepAliveMillis is how long the link to the entry may be idle before it is tested: from
@@ -63,7 +69,10 @@ func Start(config *Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.StateDir, cfg.Proxy = config.StateDir, config.Proxy
+	cfg.StateDir, cfg.MemoryOnly, cfg.NoEarlyData, cfg.Proxy = config.StateDir, config.MemoryOnly, config.NoEarlyData, config.Proxy
+	if runtime.GOOS == "android" && cfg.StateDir == "" && !cfg.MemoryOnly { // an app there has no home folder
+		cfg.StateDir = filepath.Join(filepath.Dir(config.NetworkFile), "lanternpost-state")
+	}
 	cfg.KeepAlive = time.Duration(config.KeepAliveMillis) * time.Millisecond
 	inner, err := lanternpost.New(cfg)
 	if err != nil {

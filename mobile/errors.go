@@ -19,6 +19,7 @@ const (
 	CauseTooLarge   = "too_large"
 	CauseWrongInbox = "wrong_inbox"
 	CauseNotAllowed = "not_allowed"
+	CauseVersion    = "version"
 	CauseTimeout    = "timeout"
 	CauseCancelled  = "cancelled"
 	CauseClosed     = "closed"
@@ -42,6 +43,8 @@ var causes = []struct {
 	{lanternpost.ErrTooLarge, CauseTooLarge},
 	{lanternpost.ErrWrongInbox, CauseWrongInbox},
 	{lanternpost.ErrNotAllowed, CauseNotAllowed},
+	{lanternpost.ErrVersion, CauseVersion},
+	{lanternpost.ErrInboxVersion, CauseVersion},
 	{lanternpost.ErrStreamClosed, CauseClosed},
 	{lanternpost.ErrClosed, CauseClosed},
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"lanternpost"
+	"lanternpost/internal/base/statedir"
 	"lanternpost/internal/rig"
 )
 
@@ -26,16 +27,20 @@ func (f clientFlags) open(logger *slog.Logger) (client *lanternpost.Client, stop
 	if err != nil {
 		return nil, nil, fmt.Errorf("network file: %w", err)
 	}
-	cfg.Logger, cfg.StateDir, cfg.Proxy = logger, f.StateDir, f.Proxy
+	cfg.Logger, cfg.StateDir, cfg.MemoryOnly, cfg.Proxy = logger, f.StateDir, f.MemoryOnly, f.Proxy
 	rig.Of(&cfg).Dedicated = f.crowded
 	release := func() error { return nil }
 	if !f.MemoryOnly {
 		if cfg.StateDir == "" {
-			if cfg.StateDir, err = defaultStateDir(cfg.Authorities, f.Network); err != nil {
+			var keys []string
+			for _, authority := range cfg.Authorities {
+				keys = append(keys, authority.Key)
+			}
+			if cfg.StateDir, err = statedir.Default(keys, f.Network); err != nil {
 				return nil, nil, fmt.Errorf("%w; use --state-dir", err)
 			}
 		}
-		if release, err = markInUse(cfg.StateDir); err != nil {
+		if release, err = statedir.MarkInUse(cfg.StateDir); err != nil {
 			return nil, nil, fmt.Errorf("%w; name another folder with --state-dir", err)
 		}
 	}

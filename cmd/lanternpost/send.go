@@ -53,6 +53,7 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 
 	s := source{client, file, c.Timeout}
+	defer s.reportTrouble(ctx)()
 	err = s.send(ctx, text, files)
 	if started && isWrongAddress(err) && !file.Answered() {
 		return c.wrongAddress(s.advise(ctx, err, sendAgain), file)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
@@ -37,6 +38,27 @@ func (s source) advise(ctx context.Context, err error, again string) error {
 	return fmt.Errorf("%s. %s", plainWords.Replace(err.Error()), adviceFor(err, s.file.Answered(), again))
 }
 
+// reportTrouble says why a command is slow, once for each cause, until stop is called.
+func (s source) reportTrouble(ctx context.Context) (stop func()) {
+	const patience = 10 * time.Second
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		said := map[string]bool{}
+		for {
+			select {
+			case <-time.After(patience):
+			case <-ctx.Done():
+				return
+			}
+			if trouble := s.client.Status().Problem; trouble != nil && !said[trouble.Error()] {
+				said[trouble.Error()] = true
+				fmt.Fprintf(os.Stderr, "Still trying: %s.\n", plainWords.Replace(trouble.Error()))
+			}
+		}
+	}()
+	return stop
+}
+
 // isLocal reports whether err is about a file on this machine.
 func isLocal(err error) bool {
 	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, errFileChanged)
@@ -52,7 +74,7 @@ func adviceFor(err error, answered bool, again string) string {
 		return "Start a new conversation, with --to and a new --conversation file"
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):
 		return "Send less, or try again once the newsroom has made room"
-	case errors.Is(err, message.ErrVersion):
+	case errors.Is(err, lanternpost.ErrInboxVersion):
 		return "This program and the inbox are of different versions, so trying again will not help. " +
 			"Use the release of lanternpost that the newsroom publishes, or wait until it has upgraded its inbox"
 	case errors.Is(err, lanternpost.ErrVersion):

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 
+	"lanternpost"
+	"lanternpost/internal/base/statedir"
 	"lanternpost/internal/conversation"
 )
 
@@ -61,9 +63,11 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	if c.StateDir != "" {
-		err = eraseStateDir(c.StateDir)
+		if err = statedir.Erase(c.StateDir, lanternpost.EraseState); err == nil && exists(c.StateDir) {
+			fmt.Fprintf(os.Stderr, "Left %s, which holds other files.\n", c.StateDir)
+		}
 	}
-	if err := errors.Join(err, eraseDefaultStateDirs()); err != nil {
+	if err := errors.Join(err, lanternpost.EraseState("")); err != nil {
 		return err
 	}
 	fmt.Println("Erased the choice of entry and the list of relays.\n" +

@@ -39,6 +39,7 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		from.Taken = message.Position{}
 	}
 	s := source{client, file, c.Timeout}
+	defer s.reportTrouble(ctx)()
 	return s.advise(ctx, s.showReplies(ctx, from, c.Wait, c.Into), "Run the same command again to carry on")
 }
 

@@ -169,6 +169,7 @@ func testLimit(t *testing.T, network *lanterntest.Network) {
 
 func offlineServer(t *testing.T) *Server {
 	root := testkit.Must(lanternpost.New(lanternpost.Config{
+		MemoryOnly:  true,
 		Authorities: []lanternpost.Authority{{Key: keys.Generate().ID().String(), Address: testkit.UnusedAddress()}},
 	}))
 	t.Cleanup(func() { _ = root.Close() })

@@ -1,4 +1,5 @@
-package main
+// Package statedir finds, marks and erases the folders in which clients keep their state.
+package statedir
 
 import (
 	"crypto/sha256"
@@ -12,29 +13,28 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"lanternpost"
 	"lanternpost/internal/base/config"
 )
 
 const (
-	stateDirPrefix = "client-"
-	// inUseFile is locked, shared, by every command that has the folder open.
+	prefix = "client-"
+	// inUseFile is locked, shared, by every client that has the folder open.
 	inUseFile = "in-use"
 	// authoritiesFile lists the keys of a default folder's network.
 	authoritiesFile = "authorities"
 )
 
-// stateRoot holds the default state folders.
-func stateRoot() (string, error) {
+// defaultRoot holds the default state folders.
+func defaultRoot() (string, error) {
 	home, err := os.UserConfigDir()
 	return filepath.Join(home, "lanternpost"), err
 }
 
-// defaultStateDirs lists those that exist.
-func defaultStateDirs(root string) (dirs []string, _ error) {
+// listDefaults lists those that exist.
+func listDefaults(root string) (dirs []string, _ error) {
 	entries, err := os.ReadDir(root)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), stateDirPrefix) {
+		if strings.HasPrefix(entry.Name(), prefix) {
 			dirs = append(dirs, filepath.Join(root, entry.Name()))
 		}
 	}
@@ -44,25 +44,21 @@ func defaultStateDirs(root string) (dirs []string, _ error) {
 	return dirs, err
 }
 
-// defaultStateDir has one folder for each network, so that every copy and every
+// Default has one folder for each network, so that every copy and every
 // edition of its file leads to the same entry. It takes over a folder that was named
 // after networkFile's path.
-func defaultStateDir(authorities []lanternpost.Authority, networkFile string) (string, error) {
-	root, err := stateRoot()
+func Default(authorityKeys []string, networkFile string) (string, error) {
+	root, err := defaultRoot()
 	if err != nil {
 		return "", err
 	}
-	var keys []string
-	for _, authority := range authorities {
-		keys = append(keys, authority.Key)
-	}
-	slices.Sort(keys)
+	keys := slices.Sorted(slices.Values(authorityKeys))
 	list := strings.Join(keys, "\n") + "\n"
 	named := func(input string, size int) string {
 		digest := sha256.Sum256([]byte(input))
-		return filepath.Join(root, fmt.Sprintf("%s%x", stateDirPrefix, digest[:size]))
+		return filepath.Join(root, fmt.Sprintf("%s%x", prefix, digest[:size]))
 	}
-	dirs, err := defaultStateDirs(root)
+	dirs, err := listDefaults(root)
 	if err != nil {
 		return "", err
 	}
@@ -87,7 +83,8 @@ func servesNetwork(dir string, keys []string) bool {
 	return 2*shared > max(len(known), len(keys))
 }
 
-func markInUse(dir string) (release func() error, _ error) {
+// MarkInUse makes a folder, and keeps Erase from it until release.
+func MarkInUse(dir string) (release func() error, _ error) {
 	if err := config.MakeDir(dir); err != nil {
 		return nil, err
 	}
@@ -95,9 +92,9 @@ func markInUse(dir string) (release func() error, _ error) {
 	return lock.Unlock, lock.RLock()
 }
 
-// eraseStateDir removes a state folder, unless it holds files of someone else's.
+// Erase has eraseState empty a state folder, and removes it unless it holds files of someone else's.
 // A running client would only write it again, so that is an error.
-func eraseStateDir(dir string, also ...string) error {
+func Erase(dir string, eraseState func(dir string) error) error {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -105,30 +102,26 @@ func eraseStateDir(dir string, also ...string) error {
 	if free, err := lock.TryLock(); err != nil {
 		return err
 	} else if !free {
-		return fmt.Errorf("another lanternpost command is using %s: stop it, and run this again", dir)
+		return fmt.Errorf("another lanternpost command or app is using %s: stop it, and run this again", dir)
 	}
-	err := lanternpost.EraseState(dir)
-	for _, name := range also {
-		err = errors.Join(err, config.Erase(filepath.Join(dir, name)))
-	}
-	if err := errors.Join(err, lock.Unlock(), os.Remove(lock.Path())); err != nil {
+	if err := errors.Join(eraseState(dir), lock.Unlock(), os.Remove(lock.Path())); err != nil {
 		return err
 	}
-	if err := os.Remove(dir); err != nil {
-		fmt.Fprintf(os.Stderr, "Left %s, which holds other files.\n", dir)
-	}
+	_ = os.Remove(dir) // it fails while anything is left inside
 	return nil
 }
 
-// eraseDefaultStateDirs takes those of every network, since each shows that Lanternpost was used.
-func eraseDefaultStateDirs() error {
-	root, err := stateRoot()
+// EraseDefaults takes those of every network, since each shows that Lanternpost was used.
+func EraseDefaults(eraseState func(dir string) error) error {
+	root, err := defaultRoot()
 	if err != nil {
-		return nil // then no command could have made one
+		return nil // then no client could have made one
 	}
-	dirs, err := defaultStateDirs(root)
+	dirs, err := listDefaults(root)
 	for _, dir := range dirs {
-		err = errors.Join(err, eraseStateDir(dir, authoritiesFile))
+		err = errors.Join(err, Erase(dir, func(dir string) error {
+			return errors.Join(eraseState(dir), config.Erase(filepath.Join(dir, authoritiesFile)))
+		}))
 	}
 	_ = os.Remove(root) // it fails while anything is left inside
 	return err

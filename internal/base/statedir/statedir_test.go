@@ -1,9 +1,9 @@
-package main
+package statedir
 
 import (
+	"strings"
 	"testing"
 
-	"lanternpost"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -12,11 +12,7 @@ func TestANetworkKeepsItsStateFolderAsAuthoritiesAreReplaced(t *testing.T) {
 	t.Setenv("HOME", home)
 	t.Setenv("XDG_CONFIG_HOME", home)
 	dirOf := func(keys string) string {
-		var authorities []lanternpost.Authority
-		for _, key := range keys {
-			authorities = append(authorities, lanternpost.Authority{Key: string(key)})
-		}
-		return testkit.Must(defaultStateDir(authorities, "network.toml"))
+		return testkit.Must(Default(strings.Split(keys, ""), "network.toml"))
 	}
 	first := dirOf("abcd")
 	for _, keys := range []string{"dcba", "abce", "abef", "aefg", "efgh"} {

@@ -27,7 +27,7 @@ type gateway struct {
 }
 
 func runGateway(ctx context.Context, h *host) {
-	cfg := lanternpost.Config{Dial: h.dial, Logger: h.logger}
+	cfg := lanternpost.Config{Dial: h.dial, Logger: h.logger, MemoryOnly: true}
 	for _, a := range h.world.council.authorities {
 		cfg.Authorities = append(cfg.Authorities, lanternpost.Authority{Key: a.ID.String(), Address: a.Address})
 	}

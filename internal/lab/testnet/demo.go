@@ -106,6 +106,7 @@ func (d *demo) connect() (*lanternpost.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg.MemoryOnly = true
 	link := netem.NewLink(d.Plan.Healthy(demoClient).Link, d.Atlas.Geography(demoClient, scenario.Client))
 	*rig.Of(&cfg) = rig.Hooks{Listen: netip.AddrPortFrom(loopback, 0), WrapSocket: link.WrapSocket, NoTunnel: true, OnCircuit: func(_ string, c *client.Conn) {
 		d.mu.Lock()

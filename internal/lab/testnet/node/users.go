@@ -121,7 +121,7 @@ func (u *users) connect(ctx context.Context) (*lanternpost.Client, error) {
 	if u.Durable {
 		cfg.StateDir = filepath.Join(u.Disk, "state")
 	}
-	cfg.Logger, cfg.Dial = u.logger, u.dial
+	cfg.Logger, cfg.Dial, cfg.MemoryOnly = u.logger, u.dial, !u.Durable
 	*rig.Of(&cfg) = rig.Hooks{
 		Listen: layout.Listen(netip.AddrPortFrom(u.Addr.Addr(), 0)), WrapSocket: u.link.WrapSocket, NoTunnel: true, Dedicated: u.crowded,
 		OnTracker: func(t *directory.Tracker) { go u.follow(ctx, t) },
