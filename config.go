@@ -27,6 +27,10 @@ type Entry struct {
 type Config struct {
 	Authorities []Authority
 
+	// AuthoritiesEpoch is an epoch in which those were the authorities, or 0 if they founded
+	// the network. The client follows the signed changes of authorities that come after it.
+	AuthoritiesEpoch uint64
+
 	// Entries are where the client gets its first consensus. With any, it never
 	// contacts an authority. Without, it shows one its address, and Status.Exposed
 	// says so. They have no part in the choice of the entry that carries its circuits.
@@ -74,7 +78,7 @@ func init() { rig.Of = func(cfg any) *rig.Hooks { return &cfg.(*Config).hooks } 
 // LoadConfig reads the authorities and the entries from a network file.
 func LoadConfig(path string) (Config, error) {
 	file, err := network.Read(path)
-	var cfg Config
+	cfg := Config{AuthoritiesEpoch: file.Epoch}
 	for _, a := range file.Authorities {
 		cfg.Authorities = append(cfg.Authorities, Authority{Key: a.ID.String(), Address: a.Address})
 	}
@@ -93,6 +97,7 @@ func (cfg Config) network() (file network.File, err error) {
 	for i, entry := range cfg.Entries {
 		entries[i] = network.Entry(entry)
 	}
+	file.Epoch = cfg.AuthoritiesEpoch
 	if file.Authorities, err = network.Parse(authorities); err == nil {
 		file.Entries, err = network.ParseEntries(entries)
 	}

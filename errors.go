@@ -66,7 +66,7 @@ func (e *Error) Unwrap() []error {
 
 // Retryable reports whether a later dial could succeed.
 func (e *Error) Retryable() bool {
-	return !errors.Is(e.Kind, ErrNotAllowed) && !errors.Is(e.Kind, ErrClosed) && !errors.Is(e.Kind, ErrVersion)
+	return !errors.Is(e.Kind, ErrNotAllowed) && !errors.Is(e.Kind, ErrClosed) && !errors.Is(e, ErrVersion)
 }
 
 var (

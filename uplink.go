@@ -7,6 +7,7 @@ import (
 	"net"
 
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
@@ -16,7 +17,7 @@ import (
 
 func (c *core) openTracker(file network.File) (err error) {
 	c.tracker, err = directory.NewTracker(directory.TrackerConfig{
-		Authorities: file.Authorities, Entries: file.Entries, StateDir: c.cfg.StateDir, Logger: c.cfg.Logger,
+		Authorities: file.Authorities, Epoch: file.Epoch, Entries: file.Entries, StateDir: c.cfg.StateDir, Logger: c.cfg.Logger,
 		Dial: c.proxy.dial, Clock: c.cfg.hooks.Clock,
 		Mirror: c.dialMirror, KeptEntries: func() []keys.ID { return c.user.KeptEntries() },
 	})
@@ -68,6 +69,9 @@ func (c *core) openSocket() (udp.Socket, error) {
 
 // explain adds to a failure what the way to the entry knows of its cause.
 func (c *core) explain(err error) error {
+	if !errors.Is(err, ErrVersion) && (errors.Is(err, reason.Version) || errors.Is(err, consensus.ErrVersion)) {
+		return &Error{Kind: ErrVersion, cause: err}
+	}
 	if c.tunnel != nil {
 		err = withCause(err, c.tunnel.Problem())
 	}

@@ -171,7 +171,7 @@ func (s source) deliver(ctx context.Context, from message.State, text []byte) (r
 	if err == nil {
 		err = delivery.Wait(ctx)
 	}
-	return stateOf(stream), err
+	return stateOf(stream), s.acceptLoss(stream, err)
 }
 
 // sendFiles first has the conversation's state accepted, so that a loss later is of one file alone.

@@ -68,6 +68,10 @@ func isLocal(err error) bool {
 func adviceFor(err error, answered bool, again string) string {
 	then := "Then " + strings.ToLower(again[:1]) + again[1:]
 	switch {
+	case errors.As(err, new(*message.LossError)):
+		return "If you need what is gone to arrive, send it again. The conversation itself goes on, but this command stopped short. " + then
+	case errors.Is(err, message.ErrForgotten):
+		return "An earlier run has probably delivered this text. The same command would now send it as a new message"
 	case errors.Is(err, lanternpost.ErrInboxLost):
 		return "Texts and files that were shown as saved may be gone: send them again in a new conversation, with --to and a new --conversation file"
 	case errors.Is(err, lanternpost.ErrStreamExpired):

@@ -108,7 +108,7 @@ func (s source) connect(ctx context.Context, state message.State) (_ *lanternpos
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	if waiting, err = stream.Waiting(ctx); err != nil {
-		return nil, 0, errors.Join(err, stream.Close())
+		return nil, 0, errors.Join(s.acceptLoss(stream, err), stream.Close())
 	}
 	return stream, waiting, nil
 }
@@ -123,6 +123,17 @@ func stateOf(stream *lanternpost.Stream) message.State {
 // advance stores how far stream has got.
 func (s source) advance(stream *lanternpost.Stream) error {
 	return s.file.Update(func(c *conversation.Conversation) { c.Advance(stateOf(stream)) })
+}
+
+// acceptLoss lets the conversation go on, if err says that the inbox has lost some of it.
+// No later command will tell of that loss, so the source hears of it first. It returns err.
+func (s source) acceptLoss(stream *lanternpost.Stream, err error) error {
+	loss, ok := errors.AsType[*message.LossError](err)
+	if !ok {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Warning: %v.\n", loss)
+	return errors.Join(err, s.advance(stream))
 }
 
 // takeTurn waits for other commands to finish a job, and says so if that takes long.

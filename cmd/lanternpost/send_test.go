@@ -178,8 +178,11 @@ func TestEveryCommandReportsAFileThatTheInboxLost(t *testing.T) {
 	n.check(os.Rename(backup, tips))
 	n.start("inbox", "run")
 	n.awaitBytes(0)
-	for _, args := range [][]string{{"send", "second"}, {"send", "--file", "minutes.pdf"}, {"replies"}} {
-		n.run("error.*has lost.*send them again", args...)
+	path := filepath.Join(n.dir, "conversation.toml")
+	unaware := testkit.Must(os.ReadFile(path))
+	for _, args := range [][]string{{"replies"}, {"send", "second"}, {"send", "--file", "minutes.pdf"}} {
+		n.check(os.WriteFile(path, unaware, 0o600))
+		n.run("error.*has lost.*send (it|them) again", args...)
 	}
 }
 

@@ -146,7 +146,7 @@ func (f *File) SendText(text []byte, deliver func(from message.State) (reached m
 		}
 		earlier = from.Saved != f.State.Saved
 		reached, err := deliver(from)
-		forked := errors.Is(err, message.ErrForked)
+		forked, unsure := errors.Is(err, message.ErrForked), errors.Is(err, message.ErrForgotten)
 		if err != nil && !forked {
 			if first && errors.Is(err, message.ErrRefused) {
 				err = errors.Join(err, f.Update(func(c *Conversation) { c.DropText(text) }))
@@ -163,6 +163,8 @@ func (f *File) SendText(text []byte, deliver func(from message.State) (reached m
 		})
 		if err != nil || !forked {
 			return earlier, err
+		} else if !first && unsure {
+			return false, message.ErrForgotten
 		}
 	}
 }
