@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -15,7 +15,9 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
 )
 
 type authorityCommand struct {
@@ -93,7 +95,9 @@ func (c *authorityFoundCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Network %s has %d authorities, and works with %d of them down or lying.\n", charter.Name, len(members), consensus.Faulty(len(members)))
-	printHandOut(c.Dir)
+	fmt.Printf("Give %s to every authority, and %s to relays.\n"+
+		"Once there is a consensus, run `lanternpost network-file`, and give sources the file that it writes.\n",
+		filepath.Join(c.Dir, authority.CharterFile), filepath.Join(c.Dir, authority.NetworkFile))
 	printCharterWarnings(charter)
 	return nil
 }
@@ -102,12 +106,6 @@ func printCharterWarnings(charter authority.Charter) {
 	for _, warning := range charter.Warnings() {
 		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)
 	}
-}
-
-func printHandOut(dir string) {
-	fmt.Printf("Give %s to every authority, and %s to relays.\n"+
-		"Once there is a consensus, run `lanternpost network-file`, and give sources the file that it writes.\n",
-		filepath.Join(dir, authority.CharterFile), filepath.Join(dir, authority.NetworkFile))
 }
 
 type authorityReplaceCommand struct {
@@ -121,6 +119,7 @@ func (c *authorityReplaceCommand) Run(ctx context.Context) error {
 	if err := config.Read(c.New, &successor); err != nil {
 		return err
 	}
+	var outgoing []consensus.Authority
 	err := authority.ChangeCharter(ctx, c.Dir, func(charter *authority.Charter) (authority.Charter, error) {
 		if charter == nil {
 			return authority.Charter{}, fmt.Errorf("%s has no %s", c.Dir, authority.CharterFile)
@@ -129,13 +128,33 @@ func (c *authorityReplaceCommand) Run(ctx context.Context) error {
 		if seat < 0 {
 			return *charter, fmt.Errorf("the charter does not list %s", c.Old)
 		}
+		outgoing = charter.Authorities()
 		charter.Members[seat] = successor
 		return *charter, nil
 	})
-	if err == nil {
-		printHandOut(c.Dir)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("Give %s to every authority. Relays and sources follow the change by themselves.\n", filepath.Join(c.Dir, authority.CharterFile))
+	return renewEntries(ctx, filepath.Join(c.Dir, authority.NetworkFile), outgoing)
+}
+
+// renewEntries gives a network file entries from the consensus that signers serve.
+func renewEntries(ctx context.Context, path string, signers []consensus.Authority) error {
+	file, err := network.Read(path)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if renewed, err := directory.NetworkFile(ctx, signers); err == nil {
+		file.Entries, file.Epoch = renewed.Entries, renewed.Epoch
+	} else if len(file.Entries) == 0 {
+		fmt.Fprintf(os.Stderr, "Warning: %s names no entries, so give it to no source until `lanternpost network-file` has added some: %v.\n", path, err)
+		return nil
+	}
+	fmt.Printf("%s names the new authority and %d entries, for those who join from now on.\n", path, len(file.Entries))
+	return file.Save(path)
 }
 
 type authorityCheckCommand struct{ authorityConfigFlag }
@@ -168,34 +187,24 @@ func (c *authorityStatusCommand) Run(ctx context.Context) error {
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "AUTHORITY\tADDRESS\tEPOCH\tSTART\tLISTED\tREACHABLE\tMEASURED\tSTATE")
-	voting, noPath := 0, map[string]int{}
-	for _, member := range charter.Members {
-		fmt.Fprintf(table, "%.8s\t%s\t", member.Key, member.Address)
-		status, err := authority.ReadStatus(ctx, member)
-		if err != nil {
-			fmt.Fprintf(table, "\t\t\t\t\t%v\n", err)
+	roll := charter.CallRoll(ctx)
+	for _, answer := range roll {
+		fmt.Fprintf(table, "%.8s\t%s\t", answer.Key, answer.Address)
+		if answer.Err != nil {
+			fmt.Fprintf(table, "\t\t\t\t\t%s\n", inert.Line(answer.Err.Error()))
 			continue
 		}
-		start := "-"
+		status, start := answer.Status, "-"
 		if status.Epoch > 0 {
 			start = status.Start.UTC().Format(time.RFC3339)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%s\n", status.Epoch, start, status.Listed, status.Reachable, status.Measured, status.Summary())
-		if status.Voting() {
-			voting++
-		}
-		noPath[status.NoPath]++
 	}
-	if err := table.Flush(); err != nil {
+	if err := cmp.Or(table.Flush(), roll.Problem()); err != nil {
 		return err
 	}
-	if voting < consensus.Quorum(len(charter.Members)) {
-		return errors.New("too few authorities are voting for a new consensus to be agreed")
-	}
-	for cause, authorities := range noPath {
-		if cause != "" && authorities > consensus.Faulty(len(charter.Members)) {
-			return fmt.Errorf("clients have no path: %s", inert.Line(cause))
-		}
+	if absent := len(roll.Absent()); absent > 0 && len(roll)-absent == consensus.Quorum(len(roll)) {
+		fmt.Fprintln(os.Stderr, "Warning: if one more authority fails, no new consensus can be agreed.")
 	}
 	return nil
 }

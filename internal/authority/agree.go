@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"lanternpost/internal/authority/ledger"
@@ -165,12 +166,12 @@ func (a *authority) gather(ctx context.Context, state *ledger.State, own []byte,
 	defer cancel()
 	arrivals := make(chan fetched, len(a.charter.Members)+1)
 	arrivals <- fetched{a.identity.ID(), own}
-	expected := 1
+	expected, failures := 1, new(sync.Map)
 	for _, member := range a.charter.Members {
 		if member.Key != a.identity.ID() && state.IsMember(member.Key) {
 			expected++
 			go func() {
-				if signed := a.fetchBallot(fetching, state, member); signed != nil {
+				if signed := a.fetchBallot(fetching, state, member, failures); signed != nil {
 					arrivals <- fetched{member.Key, signed}
 				}
 			}()
@@ -189,7 +190,7 @@ func (a *authority) gather(ctx context.Context, state *ledger.State, own []byte,
 		select {
 		case got := <-arrivals:
 			ballots[got.author] = got.signed
-			outcome = fmt.Errorf("%d ballots of the %d needed", len(ballots), state.Quorum())
+			failures.Delete(got.author)
 			if len(ballots) >= state.Quorum() && len(ballots) == expected {
 				propose = time.After(0)
 			} else if len(ballots) >= state.Quorum() && propose == nil {
@@ -199,6 +200,9 @@ func (a *authority) gather(ctx context.Context, state *ledger.State, own []byte,
 			propose, over = nil, time.After(round)
 			outcome = cmp.Or(a.log.Propose(ledger.Bundle(slices.Collect(maps.Values(ballots)))), errUndecided)
 		case <-over:
+			if len(ballots) < state.Quorum() {
+				outcome = fmt.Errorf("%d ballots of the %d needed%s", len(ballots), state.Quorum(), a.describeFailures(failures))
+			}
 			return outcome
 		case <-ctx.Done():
 			return nil
@@ -206,8 +210,19 @@ func (a *authority) gather(ctx context.Context, state *ledger.State, own []byte,
 	}
 }
 
-// fetchBallot returns nil only when ctx ends.
-func (a *authority) fetchBallot(ctx context.Context, state *ledger.State, from Member) []byte {
+// describeFailures says why each member's ballot is missing.
+func (a *authority) describeFailures(failures *sync.Map) (text string) {
+	for _, member := range a.charter.Members {
+		if cause, failed := failures.Load(member.Key); failed {
+			text += fmt.Sprintf("; %s: %v", member.Address, cause)
+		}
+	}
+	return text
+}
+
+// fetchBallot returns nil only when ctx ends. Until then it keeps the last failure under the member's key.
+func (a *authority) fetchBallot(ctx context.Context, state *ledger.State, from Member, failures *sync.Map) []byte {
+	failures.Store(from.Key, "no answer")
 	for {
 		signed, err := fetch.Get(ctx, a.client, from.Address, fmt.Sprint("/v1/ballot/", state.Step()), ledger.MaxBallotBytes)
 		if err == nil {
@@ -216,7 +231,9 @@ func (a *authority) fetchBallot(ctx context.Context, state *ledger.State, from M
 			if err == nil && author == from.Key {
 				return signed
 			}
-			a.logger.Debug("refused a ballot", "authority", from.Key, "error", err)
+			failures.Store(from.Key, cmp.Or(err, errors.New("the ballot is another member's")))
+		} else if errors.As(err, new(*fetch.Refusal)) {
+			failures.Store(from.Key, "it answers, but has cast no ballot")
 		}
 		if !pause(ctx, a.charter.timeout()/2, nil) {
 			return nil

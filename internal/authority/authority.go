@@ -73,8 +73,8 @@ type authority struct {
 	witnessed atomic.Pointer[consensus.Header]
 	// confirmed is set once others have shown that the disk was not an old one, or it has caught up.
 	confirmed atomic.Bool
-	// unpublished says that the newest documents could not be archived or served.
-	unpublished atomic.Bool
+	// unpublished is why the newest documents could not be archived or served.
+	unpublished watched[error]
 
 	warnOfClock, warnOfServing rate.Sometimes
 }
@@ -191,7 +191,7 @@ func (a *authority) until(t time.Time) time.Duration {
 // upkeep makes good what a full disk or a wrong clock kept publish from doing.
 func (a *authority) upkeep(ctx context.Context) {
 	for pause(ctx, 2*a.charter.timeout(), nil) {
-		if a.unpublished.Load() {
+		if a.unpublished.value() != nil {
 			a.publish(a.agreed.value().State)
 		}
 		if wrong := a.log.ClockError(); wrong.Abs() > wrongClock {
@@ -208,7 +208,7 @@ func (a *authority) publish(state *ledger.State) {
 	for _, signed := range state.Published {
 		failures = errors.Join(failures, a.archive.put(signed), a.tracker.Offer(signed))
 	}
-	a.unpublished.Store(failures != nil)
+	a.unpublished.set(failures)
 	if failures != nil {
 		a.warnOfServing.Do(func() { a.logger.Warn("cannot serve a consensus", "error", failures) })
 	}

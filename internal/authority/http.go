@@ -3,6 +3,7 @@ package authority
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -15,16 +16,22 @@ import (
 	"lanternpost/internal/directory"
 )
 
-// ballotHold is how long a request waits for this authority to cast its ballot.
-const ballotHold = 10 * time.Second
+const (
+	// ballotHold is how long a request waits for this authority to cast its ballot.
+	ballotHold     = 10 * time.Second
+	maxConnections = 12_000
+	// spareDescriptors are for the engine's peers and files. It ends the process if it finds none.
+	spareDescriptors = 512
+)
 
 var errOutdatedRelay = errors.New("the relay runs an older release than the network; upgrade it")
 
 func (a *authority) serve(ctx context.Context, listener net.Listener, extra func(*http.ServeMux)) error {
-	open, err := newConnections(accept.Descriptors())
-	if err != nil {
-		return err
+	descriptors := accept.Descriptors()
+	if descriptors < spareDescriptors*3/2 {
+		return fmt.Errorf("only %d files may be open; raise the limit with ulimit -n or LimitNOFILE", descriptors)
 	}
+	open := accept.NewCrowd(min(maxConnections, (descriptors-spareDescriptors)/2)) // each may be reading the archive
 	public := http.NewServeMux()
 	a.tracker.Routes(public, a.identity)
 	public.HandleFunc("GET /v1/consensus/{epoch}", a.serveConsensus)
@@ -36,18 +43,24 @@ func (a *authority) serve(ctx context.Context, listener net.Listener, extra func
 	a.log.Routes(mux)
 	mux.HandleFunc("GET /v1/ballot/{step}", a.serveBallot)
 	mux.HandleFunc("POST /v1/descriptor", a.takeDescriptor)
-	mux.HandleFunc("GET /v1/status", a.serveStatus)
+	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, a.status()) })
+	mux.Handle("GET /metrics", a.metrics())
 	// An old disk must not speak for the network. But a relay that cannot be reached must hear so.
 	mux.Handle("GET /v1/relay/{key}", once(func() bool { return !a.knownBehind() }, http.HandlerFunc(a.serveStanding)))
 	mux.Handle("/", once(a.upToDate, public))
 
 	server := &http.Server{
-		Handler: mux, MaxHeaderBytes: 8 << 10, ConnState: open.track,
+		Handler: mux, MaxHeaderBytes: 8 << 10,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				open.Leave(conn)
+			}
+		},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, WriteTimeout: 3 * time.Minute, IdleTimeout: 10 * time.Second,
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // its lines name clients' addresses
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); ctx.Err() == nil {
+	if err := server.Serve(open.Listener(listener)); ctx.Err() == nil {
 		return err
 	}
 	return nil

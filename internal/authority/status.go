@@ -3,73 +3,24 @@ package authority
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
-	"lanternpost/internal/authority/weights"
-	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 )
 
-func (a *authority) serveStanding(w http.ResponseWriter, r *http.Request) {
-	id, err := keys.ParseID(r.PathValue("key"))
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	writeJSON(w, a.standing(id))
-}
-
-func (a *authority) standing(id keys.ID) directory.Standing {
-	state := a.agreed.value()
-	agreed := state.Weights.Explain(id)
-	standing := directory.Standing{
-		Answered: 1, Epoch: state.Weights.Epoch, Listed: agreed.Listed, Side: agreed.Side,
-		MeasuredKbit: agreed.MeasuredKbit, CapacityKbit: agreed.CapacityKbit, Weight: agreed.Weight, FullWeight: agreed.FullWeight,
-		HeldBy: agreed.HeldBy, EpochsToFull: agreed.EpochsToFull,
-	}
-	if doc := state.Latest(); doc != nil && agreed.Listed && agreed.EpochsToFull > 0 {
-		standing.FullAt = doc.Start.Add(time.Duration(agreed.EpochsToFull) * doc.Length)
-	}
-	held, known := a.registry.lookup(id)
-	reading := a.surveyor.reading(id)
-	standing.Known, standing.Reachable = count(known), count(held.reachable && held.failingSince.IsZero())
-	standing.Measured = count(reading > 0)
-	for _, port := range held.closedPorts {
-		standing.Faults = append(standing.Faults, port.advice())
-	}
-	switch {
-	case agreed.Listed:
-	case !known:
-		standing.HeldBy = "the authorities have no descriptor from it"
-	case held.Leaving:
-		standing.HeldBy = "its descriptor says that it is leaving"
-	case !held.reachable:
-		standing.HeldBy = "the authorities cannot reach it over UDP at " + held.Addr.String()
-	case reading == 0:
-		standing.HeldBy = "it has not been measured yet"
-	case min(reading, weights.Kbit(held.Bandwidth)) < weights.LeastCapacityKbit:
-		standing.HeldBy = "its capacity is under " + config.Rate(weights.LeastCapacityKbit*1000).String()
-	default:
-		standing.HeldBy = "the wait for the next consensus"
-	}
-	return standing
-}
-
-func count(yes bool) int {
-	if yes {
-		return 1
-	}
-	return 0
-}
-
 // Status is what GET /v1/status answers.
 type Status struct {
+	// Version is directory.Version. Earlier releases leave it out.
+	Version int
 	Network string
 	Key     keys.ID
 	// CaughtUp says that a quorum has answered since the start, and the authority votes.
@@ -78,8 +29,12 @@ type Status struct {
 	Trouble string
 	// Stalled is why the last round ended without agreement, if the step is still open.
 	Stalled string
+	// Unpublished is why it cannot store or serve the newest consensus.
+	Unpublished string
 	// NoPath is why clients can draw no path from the newest consensus.
 	NoPath string
+	// Absent are those of its charter's members that were silent, or not voting, when it last asked.
+	Absent []keys.ID
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
 	ClockError time.Duration
 	Members    []keys.ID // as agreed
@@ -87,29 +42,44 @@ type Status struct {
 	CharterInForce bool
 	Height         int64
 	// Epoch is the newest published, and Start is when it starts.
-	Epoch                       uint64
-	Start                       time.Time
+	Epoch uint64
+	Start time.Time
+	// Late is how long that epoch has run over, once it is plain that the next was not agreed in time.
+	Late                        time.Duration
 	Listed, Reachable, Measured int
 }
 
-func (a *authority) serveStatus(w http.ResponseWriter, _ *http.Request) {
+func (a *authority) status() Status {
 	state, reports := a.agreed.value(), a.surveyor.reports()
 	status := Status{
-		Network: a.charter.Name, Key: a.identity.ID(), CaughtUp: closed(a.log.CaughtUp()), Height: a.log.Height(),
-		Members: state.Terms.Members, CharterInForce: state.Terms.Equal(a.charter.terms()),
+		Version: directory.Version, Network: a.charter.Name, Key: a.identity.ID(), CaughtUp: closed(a.log.CaughtUp()), Height: a.log.Height(),
+		Members: state.Terms.Members, CharterInForce: state.Terms.Equal(a.charter.terms()), Absent: a.log.Absent(),
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
-	}
-	status.NoPath = state.noPath
-	if stalled := a.stalled.value(); stalled.step == state.Step() && stalled.cause != nil {
-		status.Stalled = stalled.cause.Error()
-	}
-	if trouble := a.log.Trouble(); trouble != nil {
-		status.Trouble = trouble.Error()
+		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
 	}
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)
+		status.Late = directory.Late(doc, a.log.Now())
 	}
-	writeJSON(w, status)
+	return status
+}
+
+// stall returns why the open step has not been agreed, or "".
+func (a *authority) stall() string {
+	if behind := a.log.Behind(); behind != nil {
+		return behind.Error()
+	}
+	if stalled := a.stalled.value(); stalled.step == a.agreed.value().Step() {
+		return text(stalled.cause)
+	}
+	return ""
+}
+
+func text(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
 }
 
 func writeJSON(w http.ResponseWriter, v any) {
@@ -133,12 +103,14 @@ func ReadStatus(ctx context.Context, member Member) (status Status, err error) {
 
 // Voting reports whether the authority counts towards a quorum.
 func (s Status) Voting() bool {
-	return s.CaughtUp && s.Trouble == "" && slices.Contains(s.Members, s.Key)
+	return s.Version >= directory.Version && s.CaughtUp && s.Trouble == "" && slices.Contains(s.Members, s.Key)
 }
 
 // Summary says in a few words what the authority is doing.
 func (s Status) Summary() string {
 	switch {
+	case s.Version < directory.Version:
+		return "it runs an older release than this program; upgrade it"
 	case s.Trouble != "":
 		return "not voting: " + inert.Line(s.Trouble)
 	case !s.CaughtUp:
@@ -147,6 +119,10 @@ func (s Status) Summary() string {
 		return "waiting for the members to take it in"
 	case s.Stalled != "":
 		return "voting, but not agreed: " + inert.Line(s.Stalled)
+	case s.Unpublished != "":
+		return "voting, but it cannot serve the consensus: " + inert.Line(s.Unpublished)
+	case s.Epoch == 0 && s.Reachable == 0:
+		return "waiting for the founding relays; it has reached none"
 	case s.Epoch == 0:
 		return "measuring the founding relays"
 	case !s.CharterInForce:
@@ -156,4 +132,71 @@ func (s Status) Summary() string {
 	default:
 		return "voting"
 	}
+}
+
+// Answer is what came of asking one member for its status.
+type Answer struct {
+	Member
+	Status Status // zero if Err is set
+	Err    error
+}
+
+// RollCall is the answers of all of a charter's members.
+type RollCall []Answer
+
+// CallRoll asks all members at once.
+func (c Charter) CallRoll(ctx context.Context) RollCall {
+	answers := make(RollCall, len(c.Members))
+	var asking sync.WaitGroup
+	for i, member := range c.Members {
+		asking.Go(func() {
+			answers[i].Member = member
+			if status, err := ReadStatus(ctx, member); err != nil {
+				answers[i].Err = err
+			} else {
+				answers[i].Status = status
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+// Absent returns the members that do not count towards a quorum.
+func (r RollCall) Absent() (absent []keys.ID) {
+	for _, answer := range r {
+		if !answer.Status.Voting() {
+			absent = append(absent, answer.Key)
+		}
+	}
+	return absent
+}
+
+// Problem returns why the network does not work, on the word of more than f members, or nil.
+func (r RollCall) Problem() error {
+	vouched := func(says func(Status) bool) (last Status, enough bool) {
+		witnesses := 0
+		for _, answer := range r {
+			if answer.Err == nil && says(answer.Status) {
+				last, witnesses = answer.Status, witnesses+1
+			}
+		}
+		return last, witnesses > consensus.Faulty(len(r))
+	}
+	if _, yes := vouched(func(s Status) bool { return s.Version < directory.Version }); yes {
+		return errors.New("authorities run an older release than this program; upgrade them all")
+	}
+	if len(r)-len(r.Absent()) < consensus.Quorum(len(r)) {
+		return errors.New("too few authorities are voting for a new consensus to be agreed")
+	}
+	if s, yes := vouched(func(s Status) bool { return s.Epoch == 0 }); yes {
+		return fmt.Errorf("there is no consensus yet (%s)", s.Summary())
+	}
+	if s, yes := vouched(func(s Status) bool { return s.Late > 0 }); yes {
+		return fmt.Errorf("the next consensus is %v late (%s)", s.Late.Round(time.Second), s.Summary())
+	}
+	if s, yes := vouched(func(s Status) bool { return s.NoPath != "" }); yes {
+		return fmt.Errorf("clients have no path: %s", inert.Line(s.NoPath))
+	}
+	return nil
 }

@@ -18,6 +18,14 @@ func clockTolerance(epoch time.Duration) time.Duration { return Grace(epoch) / 4
 // Lead is how long before an epoch ends the authorities vote on the next.
 func Lead(epoch time.Duration) time.Duration { return max(epoch/4, min(epoch, 4*time.Second)) }
 
+// Late returns how long doc has outlasted its epoch, or 0 while its successor may merely be a little slow.
+func Late(doc *consensus.Document, now time.Time) time.Duration {
+	if over := now.Sub(end(doc)); over > Lead(doc.Length) {
+		return over
+	}
+	return 0
+}
+
 // fetchTime returns when to ask for the successor of doc, for a draw in [0,1).
 // Those who ask a mirror go after those who ask the authorities, as mirrors do.
 func fetchTime(doc *consensus.Document, mirrored bool, draw float64) time.Time {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -34,6 +35,7 @@ type Standing struct {
 	Weight       uint32
 	FullWeight   uint32
 	HeldBy       string // what keeps Weight under FullWeight, or the relay unlisted
+	MiddleOnly   string // why it is neither an entry nor an exit, if it is listed
 	EpochsToFull int
 	FullAt       time.Time // zero unless EpochsToFull is positive
 }
@@ -62,6 +64,9 @@ func askAll[T any](ctx context.Context, authorities []consensus.Authority, path 
 	return answers, errors.Join(failures...)
 }
 
+// ErrCatchingUp means that the authorities which answer are not yet sure of the newest consensus.
+var ErrCatchingUp = errors.New("the authorities are catching up after a restart")
+
 // Explain asks every authority about a relay. The answers are unsigned, and for people only.
 func Explain(ctx context.Context, authorities []consensus.Authority, relay keys.ID) (Standing, error) {
 	all, err := askAll[Standing](ctx, authorities, "/v1/relay/"+relay.String())
@@ -72,7 +77,9 @@ func Explain(ctx context.Context, authorities []consensus.Authority, relay keys.
 			answers, faults = append(answers, *answer), append(faults, answer.Faults)
 		}
 	}
-	if len(answers) == 0 {
+	if refusal, ok := errors.AsType[*fetch.Refusal](err); ok && len(answers) == 0 && refusal.Status == http.StatusServiceUnavailable {
+		return Standing{}, ErrCatchingUp
+	} else if len(answers) == 0 {
 		return Standing{}, fmt.Errorf("no authority answered: %w", err)
 	}
 	slices.SortFunc(answers, func(a, b Standing) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Weight, b.Weight)) })
@@ -83,43 +90,48 @@ func Explain(ctx context.Context, authorities []consensus.Authority, relay keys.
 		result.Reachable += int(bit(s.Reachable > 0, 1))
 		result.Measured += int(bit(s.Measured > 0, 1))
 	}
-	result.HeldBy, result.Faults = printable(result.HeldBy), commonFaults(faults, len(authorities))
+	result.HeldBy, result.MiddleOnly, result.Faults = printable(result.HeldBy), printable(result.MiddleOnly), commonFaults(faults, len(authorities))
 	return result, nil
 }
 
-// NetworkProblems says what is wrong with a network file's authorities, or with
+// OutdatedNetwork is the problem of authorities that run a release before Version.
+const OutdatedNetwork = "the network's authorities run an older release than this program; run theirs until they upgrade"
+
+// NetworkProblems says what is wrong with the authorities that a relay follows, or with
 // their network, and what to do. Like Explain, it is for people only.
-func NetworkProblems(ctx context.Context, authorities []consensus.Authority) (problems []string) {
-	const advice = "; get the current network file from the network's operators, and restart"
+func NetworkProblems(ctx context.Context, authorities []consensus.Authority) []string {
 	statuses, _ := askAll[struct {
-		Key     keys.ID
+		Version int
 		Members []keys.ID
 		NoPath  string
 	}](ctx, authorities, "/v1/status")
 	var faults [][]string
-	for i, status := range statuses {
+	for _, status := range statuses {
 		if status == nil {
 			continue
 		}
-		if status.Key != authorities[i].ID {
-			problems = append(problems, "the network file is out of date: the authority at "+printable(authorities[i].Address)+" has another key"+advice)
-		}
 		var found []string
-		for _, member := range status.Members {
-			if !slices.ContainsFunc(authorities, func(a consensus.Authority) bool { return a.ID == member }) {
-				found = append(found, "the network file is out of date: it lacks an authority, which therefore cannot measure this relay"+advice)
-			}
+		if status.Version < Version {
+			found = append(found, OutdatedNetwork)
+		}
+		known := slices.DeleteFunc(slices.Clone(authorities), func(a consensus.Authority) bool { return !slices.Contains(status.Members, a.ID) })
+		if len(known) < consensus.Quorum(len(authorities)) {
+			found = append(found, "the network file is out of date, or another network's: too few of its keys are the authorities'; "+
+				"get the current one from the network's operators, and restart")
 		}
 		if status.NoPath != "" {
 			found = append(found, "no relay gets traffic, because clients have no path: "+status.NoPath)
 		}
 		faults = append(faults, found)
 	}
-	if len(faults) < consensus.Quorum(len(authorities)) {
-		problems = append(problems, fmt.Sprintf("only %d of the network file's %d authorities answer; check this machine's connection, and whether the file is out of date",
-			len(faults), len(authorities)))
+	problems := commonFaults(faults, len(authorities))
+	switch {
+	case len(faults) == 0:
+		problems = append(problems, "no authority answers; check this machine's connection, and whether the network file is out of date")
+	case len(faults) < consensus.Quorum(len(authorities)):
+		problems = append(problems, fmt.Sprintf("only %d of the %d authorities answer; the others are down, or cut off from this machine", len(faults), len(authorities)))
 	}
-	return append(problems, commonFaults(faults, len(authorities))...)
+	return problems
 }
 
 // commonFaults returns the faults that an honest authority must have found, or

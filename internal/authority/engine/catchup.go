@@ -83,6 +83,7 @@ type survey struct {
 	height  int64           // the highest that f liars could not have made up
 	holders map[mark][]Peer // who keeps each checkpoint
 	voting  int             // how many of them know their own state to be the newest
+	absent  []keys.ID       // the rest
 	clocks  []clockReading
 	own     []signature // what they have seen this member sign
 }
@@ -114,7 +115,7 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 			}()
 		}
 	}
-	seen, needed := survey{holders: map[mark][]Peer{}}, consensus.Quorum(len(l.cfg.Peers))-1
+	seen, needed := survey{holders: map[mark][]Peer{}, absent: l.others()}, consensus.Quorum(len(l.cfg.Peers))-1
 	var claims []int64
 	for range len(l.cfg.Peers) - 1 {
 		got := <-answers
@@ -123,6 +124,7 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 		}
 		if got.status.Voting {
 			seen.voting++
+			seen.absent = slices.DeleteFunc(seen.absent, func(id keys.ID) bool { return id == got.peer.ID })
 		}
 		if !got.status.Clock.IsZero() {
 			seen.clocks = append(seen.clocks, got.clock)

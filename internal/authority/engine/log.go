@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,6 +91,8 @@ type Log struct {
 	machine   atomic.Pointer[cmtconsensus.State] // the reactor's, even after it has stopped
 	clock     atomic.Pointer[clockSetting]
 	trouble   atomic.Pointer[error]
+	behind    atomic.Pointer[error]
+	absent    atomic.Pointer[[]keys.ID]
 	signed    signedRecord
 
 	replica *replica // Run's alone
@@ -110,6 +113,8 @@ func Open(cfg Config) (*Log, error) {
 	}
 	l.kept.Store(new([]*checkpoint))
 	l.trouble.Store(new(error))
+	l.behind.Store(new(error))
+	l.absent.Store(new(l.others()))
 	l.setClock(0)
 	if err := config.MakeDir(cfg.Dir); err != nil {
 		return nil, err
@@ -145,6 +150,27 @@ func (l *Log) CaughtUp() <-chan struct{} { return l.caughtUp }
 
 // Trouble returns what keeps this member from voting, other than a missing quorum.
 func (l *Log) Trouble() error { return *l.trouble.Load() }
+
+// Behind returns why this member has failed to catch up with others that are ahead, if it has.
+func (l *Log) Behind() error { return *l.behind.Load() }
+
+// Absent returns the members that were silent, or not voting, when they were last asked. It may include this one.
+func (l *Log) Absent() []keys.ID {
+	absent := slices.Clone(*l.absent.Load())
+	if !l.voting() {
+		absent = append(absent, l.cfg.Identity.ID())
+	}
+	return absent
+}
+
+func (l *Log) others() (others []keys.ID) {
+	for _, peer := range l.cfg.Peers {
+		if peer.ID != l.cfg.Identity.ID() {
+			others = append(others, peer.ID)
+		}
+	}
+	return others
+}
 
 func (l *Log) voting() bool {
 	select {

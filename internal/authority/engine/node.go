@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -20,10 +19,7 @@ import (
 	"lanternpost/internal/base/keys"
 )
 
-const (
-	peerBytesPerSecond = 100 << 20
-	maxPeerConnections = 256
-)
+const peerBytesPerSecond = 100 << 20
 
 // node is the running reactor and its connections. A nil node is a stopped one.
 type node struct {
@@ -31,7 +27,8 @@ type node struct {
 	peers     *p2p.Switch
 	events    *types.EventBus
 	cancel    context.CancelFunc
-	dialers   sync.WaitGroup
+	inner     string         // the loopback address behind the gate
+	workers   sync.WaitGroup // the gate and the dialers
 	done      chan struct{}
 	failed    chan error
 }
@@ -57,16 +54,22 @@ func (l *Log) startNode() (*node, error) {
 	if err := l.checkRoom(); err != nil {
 		return nil, err
 	}
-	if err := l.markWAL(state.LastBlockHeight); err != nil {
+	port, err := net.Listen("tcp", l.cfg.Listen)
+	if err != nil {
 		return nil, err
+	}
+	wal, err := l.openWAL(state.LastBlockHeight)
+	if err != nil {
+		return nil, errors.Join(err, port.Close())
 	}
 	n := &node{events: types.NewEventBus(), done: make(chan struct{}), failed: make(chan error, 1)}
 	logger := cometLogger{l.cfg.Logger, n.failed}
 	if err := n.listen(l.cfg, key); err != nil {
-		return nil, err
+		return nil, errors.Join(err, port.Close(), wal.Stop())
 	}
 
 	machine := cmtconsensus.NewState(l.timing(), state, l.replica.executor, l.replica, notifier(l.available), sm.EmptyEvidencePool{})
+	wal.install(machine)
 	machine.SetLogger(logger)
 	machine.SetPrivValidator(signer)
 	reactor := reactor{cmtconsensus.NewReactor(machine, false), machine}
@@ -74,7 +77,8 @@ func (l *Log) startNode() (*node, error) {
 	reactor.SetEventBus(n.events)
 	n.peers.AddReactor("consensus", reactor)
 	if err := errors.Join(n.events.Start(), n.peers.Start()); err != nil {
-		return nil, errors.Join(err, n.transport.Close(), n.events.Stop())
+		_ = wal.Stop() // unless the machine has
+		return nil, errors.Join(err, port.Close(), n.transport.Close(), n.events.Stop())
 	}
 	l.machine.Store(machine)
 	go func() {
@@ -84,9 +88,10 @@ func (l *Log) startNode() (*node, error) {
 
 	var ctx context.Context
 	ctx, n.cancel = context.WithCancel(context.Background())
+	n.workers.Go(func() { serveGate(ctx, port, l.cfg, n.inner) })
 	for _, peer := range l.cfg.Peers {
 		if nodeID(peer.ID) > key.ID() { // one of each pair dials
-			n.dialers.Go(func() { n.keepConnected(ctx, l.cfg, peer) })
+			n.workers.Go(func() { n.keepConnected(ctx, l.cfg, peer) })
 		}
 	}
 	l.mu.Lock()
@@ -99,7 +104,6 @@ func (l *Log) startNode() (*node, error) {
 
 func (l *Log) timing() *cmtconfig.ConsensusConfig {
 	c, timeout := cmtconfig.DefaultConsensusConfig(), l.cfg.Timeout
-	c.SetWalFile(l.walPath())
 	c.CreateEmptyBlocks = false
 	c.TimeoutPropose, c.TimeoutProposeDelta = timeout, timeout
 	c.TimeoutPrevote, c.TimeoutPrevoteDelta = timeout/8, timeout/4
@@ -123,7 +127,6 @@ func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
 		Channels: []byte{cmtconsensus.StateChannel, cmtconsensus.DataChannel, cmtconsensus.VoteChannel, cmtconsensus.VoteSetBitsChannel},
 	}
 	n.transport = p2p.NewMultiplexTransport(info, *key, connection)
-	p2p.MultiplexTransportMaxIncomingConnections(maxPeerConnections)(n.transport)
 	n.peers = p2p.NewSwitch(settings, n.transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, peer p2p.Peer) error {
 		if !slices.ContainsFunc(cfg.Peers, func(member Peer) bool { return nodeID(member.ID) == peer.ID() }) {
 			return errors.New("not a member")
@@ -134,11 +137,13 @@ func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
 	n.peers.SetAddrBook(noAddressBook{})
 	n.peers.SetNodeInfo(info)
 	n.peers.SetNodeKey(key)
-	address, err := p2p.NewNetAddressString(p2p.IDAddressString(key.ID(), cfg.Listen))
+	// CometBFT would not tell which port it was given, so a free one is found for it.
+	free, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
-	return n.transport.Listen(*address)
+	n.inner = free.Addr().String()
+	return errors.Join(free.Close(), n.transport.Listen(*p2p.NewNetAddress(key.ID(), free.Addr())))
 }
 
 // keepConnected takes the place of CometBFT's own redialling, which waits 5 s
@@ -168,21 +173,19 @@ func (n *node) connect(ctx context.Context, cfg Config, peer Peer) error {
 	}
 	defer remote.Close()
 	defer context.AfterFunc(ctx, func() { remote.Close() })()
+	if !knock(remote, cfg.Identity, peer.ID) {
+		return errors.New("no challenge came from its peer port")
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	ended := make(chan struct{}, 2)
-	pipe := func(to, from net.Conn) {
-		_, _ = io.Copy(to, from)
-		_, _ = to.Close(), from.Close()
-		ended <- struct{}{}
-	}
+	ended := make(chan struct{})
 	go func() {
+		defer close(ended)
 		if local, err := listener.Accept(); err == nil {
-			go pipe(local, remote)
-			pipe(remote, local)
+			splice(local, remote)
 		}
 	}()
 	if err := n.peers.DialPeerWithAddress(p2p.NewNetAddress(nodeID(peer.ID), listener.Addr())); err != nil {
@@ -197,7 +200,7 @@ func (n *node) stop() {
 		return
 	}
 	n.cancel()
-	n.dialers.Wait()
+	n.workers.Wait()
 	_ = n.transport.Close()
 	_ = n.peers.Stop()
 	<-n.done
@@ -215,7 +218,7 @@ func (n *node) failures() <-chan error {
 func nodeID(id keys.ID) p2p.ID { return p2p.PubKeyToID(publicKey(id)) }
 
 // noAddressBook stands where CometBFT's switch assumes one: it crashes without, when a
-// member greets itself. Anyone can cause that, by joining two connections to the peer port.
+// member greets itself. Another member can cause that, by joining two connections to it.
 type noAddressBook struct{}
 
 func (noAddressBook) AddAddress(_, _ *p2p.NetAddress) error { return nil }

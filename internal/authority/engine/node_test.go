@@ -38,12 +38,12 @@ func TestATakenPeerPortCostsOnlyTime(t *testing.T) {
 	testkit.Eventually(t, "the first block", func() bool { return l.Height() > 0 })
 }
 
-// Two connections that are joined to each other make a member greet itself, which takes no key.
+// Two connections that are joined to each other make a member greet itself.
 func TestAMemberOutlivesMeetingItself(t *testing.T) {
-	address := testkit.ServerAddress()
-	l := runAt(t, address)
-	<-l.CaughtUp()
-	one, other := testkit.Must(net.Dial("tcp", address)), testkit.Must(net.Dial("tcp", address))
+	l := testkit.Must(openLog(t.TempDir(), "test"))
+	n := testkit.Must(l.startNode())
+	defer n.stop()
+	one, other := testkit.Must(net.Dial("tcp", n.inner)), testkit.Must(net.Dial("tcp", n.inner))
 	defer one.Close()
 	defer other.Close()
 	go func() { _, _ = io.Copy(one, other) }()
@@ -56,7 +56,6 @@ func TestARestartedSignerRefusesAnotherVote(t *testing.T) {
 	dir := t.TempDir()
 	sign := func(block byte) error {
 		l := testkit.Must(openLog(dir, "test"))
-		testkit.Must(0, l.markWAL(0))
 		hash := append(make([]byte, 31), block)
 		id := cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}
 		signer := testkit.Must(l.signer())
@@ -69,11 +68,11 @@ func TestARestartedSignerRefusesAnotherVote(t *testing.T) {
 
 func TestAnUnreadableWriteAheadLogIsKept(t *testing.T) {
 	l := testkit.Must(openLog(t.TempDir(), "test"))
-	testkit.Must(0, l.markWAL(0))
+	testkit.Must(0, testkit.Must(l.openWAL(0)).Stop())
 	older := l.walPath() + ".000"
 	testkit.Must(0, os.Rename(l.walPath(), older))
 	testkit.Must(0, os.Symlink(filepath.Base(l.walPath())+".001", l.walPath()+".001")) // a loop, which cannot be opened
-	err := l.markWAL(0)
+	_, err := l.openWAL(0)
 	if _, gone := os.Stat(older); err == nil || gone != nil {
 		t.Errorf("marking gave %v, and the file with the mark %v", err, gone)
 	}
@@ -107,6 +106,6 @@ func TestAFailedStartLeavesNothingRunning(t *testing.T) {
 	testkit.Eventually(t, "the engine's goroutines to end", func() bool {
 		var stacks strings.Builder
 		testkit.Must(0, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
-		return !regexp.MustCompile(`cometbft/(consensus|libs/autofile\.\(\*Group)`).MatchString(stacks.String())
+		return !regexp.MustCompile(`cometbft/(consensus|libs/autofile)`).MatchString(stacks.String())
 	})
 }

@@ -3,8 +3,6 @@ package engine
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -110,22 +108,13 @@ func (l *Log) checkpointAfter(block *types.Block, commit *types.Commit) (*checkp
 	return newCheckpoint(engine, l.current().Encode(), block, commit)
 }
 
-// save writes the checkpoint, and drops the write-ahead files that it makes needless.
+// save writes the checkpoint.
 func (l *Log) save(c *checkpoint) error {
 	data, err := c.encoded()
 	if err != nil {
 		return err
 	}
-	if err := config.WriteAtomic(l.checkpointPath(), data, 0o600); err != nil {
-		return err
-	}
-	files, _ := os.ReadDir(filepath.Dir(l.walPath()))
-	for _, file := range files {
-		if file.Name() != filepath.Base(l.walPath()) {
-			_ = os.Remove(filepath.Join(filepath.Dir(l.walPath()), file.Name()))
-		}
-	}
-	return nil
+	return config.WriteAtomic(l.checkpointPath(), data, 0o600)
 }
 
 func (l *Log) keep(c *checkpoint) {

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"lanternpost/internal/base/config"
 )
 
 // runner is the state of Run.
@@ -63,6 +61,7 @@ func (r *runner) stop() {
 
 // follow acts on what the other members said.
 func (r *runner) follow(ctx context.Context, seen survey) {
+	r.absent.Store(&seen.absent)
 	if seen.quorate {
 		r.setClock(clockOffset(seen.clocks))
 	}
@@ -75,6 +74,7 @@ func (r *runner) follow(ctx context.Context, seen survey) {
 		if err == nil {
 			r.cfg.Logger.Info("caught up from another authority", "height", r.Height())
 		} else if ctx.Err() == nil {
+			r.behind.Store(new(fmt.Errorf("it is behind the other authorities, and cannot catch up: %w", err)))
 			r.warnOfLag.Do(func() {
 				r.cfg.Logger.Warn("behind the other authorities", "height", r.Height(), "theirs", seen.height, "error", err)
 			})
@@ -84,6 +84,7 @@ func (r *runner) follow(ctx context.Context, seen survey) {
 	if seen.height > r.Height() {
 		r.stuckAt = r.Height()
 	} else {
+		r.behind.Store(new(error))
 		r.markChecked()
 	}
 }
@@ -153,11 +154,7 @@ func (l *Log) reload() error {
 	if newest == nil {
 		return l.begin()
 	}
-	data, err := newest.encoded()
-	if err == nil {
-		err = config.WriteAtomic(l.checkpointPath(), data, 0o600)
-	}
-	if err != nil {
+	if err := l.save(newest); err != nil {
 		return err
 	}
 	return l.restore(newest)

@@ -26,7 +26,7 @@ func vote(kind cmtproto.SignedMsgType, round int32, block byte) *cmtproto.Vote {
 }
 
 func newSigner(l *Log) durableSigner {
-	testkit.Must(0, l.markWAL(0))
+	testkit.Must(0, testkit.Must(l.openWAL(0)).Stop())
 	return testkit.Must(l.signer())
 }
 

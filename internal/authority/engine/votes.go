@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -39,8 +38,7 @@ func (s durableSigner) sign(next signature, sign func() error) error {
 		return err
 	}
 	s.log.signed.add(next)
-	// CometBFT syncs the contents of the last vote and the write-ahead log, but not their names.
-	return errors.Join(config.SyncDir(filepath.Dir(s.log.walPath())), config.SyncDir(s.log.cfg.Dir))
+	return config.SyncDir(s.log.cfg.Dir) // CometBFT syncs the contents of the last vote, but not its name
 }
 
 func (s durableSigner) onDisk() signature {
@@ -63,36 +61,9 @@ func (l *Log) signer() (durableSigner, error) {
 	return signer, nil
 }
 
-func (l *Log) walPath() string { return filepath.Join(l.cfg.Dir, "wal", "wal") }
-
-// checkRoom fails on a full disk. CometBFT repairs a torn write-ahead log in place
-// as it starts, and without room that would lose the block that it locked.
+// checkRoom fails on a full disk, so that the member says so before it is relied on to vote.
 func (l *Log) checkRoom() error {
 	const room = 1 << 20
 	path := filepath.Join(l.cfg.Dir, "room")
 	return cmp.Or(os.WriteFile(path, make([]byte, room), 0o600), os.Remove(path))
-}
-
-// markWAL makes sure that the write-ahead log has the end of height in it. Without
-// that mark, a crash in the next height would forget the block that it locked.
-func (l *Log) markWAL(height int64) error {
-	wal, err := cmtconsensus.NewWAL(l.walPath())
-	if err != nil {
-		return err
-	}
-	rest, found, err := wal.SearchForEndHeight(height, &cmtconsensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
-	wal.Group().Close()
-	if err != nil { // the mark may well be there, and the lock with it
-		return fmt.Errorf("reading the write-ahead log: %w", err)
-	} else if found {
-		return rest.Close()
-	}
-	if err := os.RemoveAll(filepath.Dir(l.walPath())); err != nil {
-		return err
-	}
-	if wal, err = cmtconsensus.NewWAL(l.walPath()); err != nil {
-		return err
-	}
-	defer wal.Group().Close()
-	return wal.WriteSync(cmtconsensus.EndHeightMessage{Height: height})
 }

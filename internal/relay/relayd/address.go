@@ -83,7 +83,7 @@ func addressProblems(cfg Config, address netip.AddrPort) (problems []string) {
 		problems = append(problems, "`listen` is a loopback address, which nothing from outside reaches; set it to \":port\"")
 	}
 	address6, err := netip.ParseAddrPort(cfg.Address6)
-	if own, _ := relay.OwnAddresses(); err == nil && !slices.Contains(own, address6.Addr()) {
+	if own, listErr := relay.OwnAddresses(); err == nil && listErr == nil && !slices.Contains(own, address6.Addr()) {
 		problems = append(problems, "`address6` is none of this machine's addresses; correct it, unless a router forwards it")
 	}
 	return problems

@@ -29,6 +29,7 @@ type daemon struct {
 	tracker   *directory.Tracker
 	publisher *publisher
 	exit      exitWatch
+	troubles  troubles
 	bound     netip.AddrPort // where the relay listens, or last did
 	warned    rate.Sometimes
 
@@ -79,6 +80,7 @@ func (d *daemon) loop(ctx context.Context) error {
 
 func (d *daemon) step(stopping bool) error {
 	d.replan()
+	d.status() // which notes when work is turned away
 	// A relay whose disk is full carries on with what it holds.
 	if err := d.ledger.Reserve(d.cfg.Quota); err != nil {
 		d.warn("cannot record the quota's use", err)
@@ -111,6 +113,7 @@ func (d *daemon) step(stopping bool) error {
 
 // warn logs a lasting problem once a minute at most.
 func (d *daemon) warn(message string, err error) {
+	d.troubles.note("it has failed to write to `state_dir`; free some space there, and see the log", time.Now())
 	d.warned.Do(func() { d.log.Warn(message, "error", err) })
 }
 
@@ -214,7 +217,7 @@ func (d *daemon) reload(next Config) {
 	if err == nil {
 		prepared, err = prepare(next)
 	}
-	if err == nil && !slices.Equal(prepared.authorities, d.authorities) {
+	if err == nil && !slices.Equal(prepared.network.Authorities, d.network.Authorities) {
 		err = errNetworkChanged
 	}
 	if err != nil {

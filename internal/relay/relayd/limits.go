@@ -2,6 +2,7 @@ package relayd
 
 import (
 	"fmt"
+	"math/bits"
 	"runtime"
 	"runtime/debug"
 
@@ -15,6 +16,8 @@ import (
 
 const (
 	maxDefaultMemory = 4 << 30
+	// narrowMemory is the largest budget that fits, with the program, in a 32-bit process's 2 GiB of addresses.
+	narrowMemory = 3 << 29
 	// spareDescriptors are kept for files, authorities and metrics.
 	spareDescriptors = 64
 	// circuitsPerMbit is twice what an exit holds at the network's planned peak.
@@ -24,7 +27,10 @@ const (
 )
 
 // machine is what the process may use.
-type machine struct{ memory, descriptors int64 }
+type machine struct {
+	memory, descriptors int64
+	narrow              bool // its addresses have 32 bits
+}
 
 // limits are a relay's shares of a machine.
 type limits struct {
@@ -38,7 +44,7 @@ func thisMachine() (machine, error) {
 	if container, err := memlimit.FromCgroup(); err == nil {
 		memory = min(memory, container)
 	}
-	return machine{int64(memory), int64(accept.Descriptors())}, err
+	return machine{int64(memory), int64(accept.Descriptors()), bits.UintSize == 32}, err
 }
 
 // share sizes a relay.
@@ -50,6 +56,9 @@ func (m machine) share(cfg Config) (limits, error) {
 	if l.memory > m.memory {
 		return limits{}, fmt.Errorf("memory: %v is over the %v that this machine or container allows",
 			cfg.Memory, config.Size(m.memory))
+	}
+	if m.narrow {
+		l.memory = min(l.memory, narrowMemory)
 	}
 	if m.descriptors < 4*spareDescriptors {
 		return limits{}, fmt.Errorf("only %d files may be open; raise the limit with ulimit -n or LimitNOFILE", m.descriptors)
@@ -68,12 +77,15 @@ func (m machine) share(cfg Config) (limits, error) {
 }
 
 // warnings are what will hold a relay back without stopping it.
-func (m machine) warnings(cfg Config) []string {
-	if want := spareDescriptors + circuitsPerMbit*int64(cfg.Bandwidth)/1e6; cfg.Exit && m.descriptors < want {
-		return []string{fmt.Sprintf("only %d files may be open, and an exit of %v wants %d; raise the limit with ulimit -n or LimitNOFILE",
-			m.descriptors, cfg.Bandwidth, want)}
+func (m machine) warnings(cfg Config) (list []string) {
+	if m.narrow && cfg.Memory > narrowMemory {
+		list = append(list, fmt.Sprintf("`memory` is more than a 32-bit program can use, so the budget is %v; run the 64-bit one for more", config.Size(narrowMemory)))
 	}
-	return nil
+	if want := spareDescriptors + circuitsPerMbit*int64(cfg.Bandwidth)/1e6; cfg.Exit && m.descriptors < want {
+		list = append(list, fmt.Sprintf("only %d files may be open, and an exit of %v wants %d; raise the limit with ulimit -n or LimitNOFILE",
+			m.descriptors, cfg.Bandwidth, want))
+	}
+	return list
 }
 
 // TuneRuntime sizes the Go runtime, for a process that runs this relay and nothing else.

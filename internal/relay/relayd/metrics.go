@@ -9,9 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"lanternpost/internal/base/metrics"
 )
 
 // serveMetrics serves /metrics and /status. stop removes the file that names their address.
@@ -20,10 +18,8 @@ func serveMetrics(cfg Config, status func() Status) (address string, stop func()
 	if err != nil {
 		return "", nil, fmt.Errorf("metrics: %w", err)
 	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector(status), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
+	routes.Handle("GET /metrics", metrics.Handler("lanternpost_relay_", true, func(gauge, counter metrics.Emit) { status().emit(gauge, counter) }))
 	routes.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(status())
@@ -48,26 +44,11 @@ func loopbackNamesOnly(next http.Handler) http.Handler {
 	})
 }
 
-// collector turns a Status into metrics at each scrape, so an idle relay pays nothing for them.
-type collector func() Status
-
-func (collector) Describe(chan<- *prometheus.Desc) {}
-
-func (c collector) Collect(out chan<- prometheus.Metric) {
-	emitter := func(kind prometheus.ValueType) func(name, help string, value float64, label ...string) {
-		return func(name, help string, value float64, label ...string) { // label is empty, or a name and a value
-			desc := prometheus.NewDesc("lanternpost_relay_"+name, help, label[:len(label)/2], nil)
-			out <- prometheus.MustNewConstMetric(desc, kind, value, label[len(label)/2:]...)
-		}
-	}
-	gauge, counter := emitter(prometheus.GaugeValue), emitter(prometheus.CounterValue)
-	flag := map[bool]float64{true: 1}
-	s := c()
-
-	gauge("running", "1 unless draining or paused for the quota.", flag[s.State == "running"])
-	gauge("listed", "1 if the consensus in force lists the relay.", flag[s.Listed])
+func (s Status) emit(gauge, counter metrics.Emit) {
+	gauge("running", "1 unless draining or paused for the quota.", metrics.Flag(s.State == "running"))
+	gauge("listed", "1 if the consensus in force lists the relay.", metrics.Flag(s.Listed))
 	gauge("epoch", "The consensus in force.", float64(s.Epoch))
-	gauge("consensus_stale", "1 if a newer consensus is overdue.", flag[s.Stale])
+	gauge("consensus_stale", "1 if a newer consensus is overdue.", metrics.Flag(s.Stale))
 	gauge("bandwidth_bits_per_second", "The cap in force on each direction.", float64(s.Bandwidth))
 	gauge("capacity_bits_per_second", "The published capacity.", float64(s.Capacity))
 	gauge("weight_bits_per_second", "The published weight.", float64(s.EndWeight), "position", "end")
@@ -75,13 +56,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("quota_used_bytes", "Traffic billed in this period.", float64(s.QuotaUsed))
 	gauge("memory_budget_bytes", "The memory budget.", float64(s.Memory))
 	gauge("tunnels", "Clients connected over TLS.", float64(s.Tunnels.Open))
-	counter("tunnels_refused_total", "TLS connections refused for the limits.", float64(s.Tunnels.Refused))
+	counter("tunnels_refused_total", "TLS connections refused for the limits.", float64(s.Tunnels.Refused+s.Tunnels.RefusedCrowded))
 	counter("bytes_total", "Traffic, IP headers included.", float64(s.Relay.BytesIn), "direction", "in")
 	counter("bytes_total", "Traffic, IP headers included.", float64(s.Relay.BytesOut), "direction", "out")
 	counter("packets_resent_total", "Packets that links sent again.", float64(s.Relay.PacketsResent))
 	gauge("links", "Open links.", float64(s.Relay.Links))
 	gauge("bulk_shed_ratio", "The part of the link that is closed to bulk, for want of CPU.", s.Relay.BulkShed)
-	gauge("overloaded", "1 while new circuits are refused for load.", flag[s.Relay.Overloaded])
+	gauge("overloaded", "1 while new circuits are refused for load.", metrics.Flag(s.Relay.Overloaded))
 	gauge("cell_bytes", "Memory that holds cells.", float64(s.Relay.CellBytes))
 	gauge("reorder_bytes", "Memory that holds out-of-order cells.", float64(s.Relay.ReorderBytes))
 	for position, n := range map[string]int{"entry": s.Relay.EntryCircuits, "middle": s.Relay.MiddleLegs, "exit": s.Relay.ExitCircuits} {

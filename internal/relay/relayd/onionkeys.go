@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"time"
 
@@ -87,7 +86,7 @@ func freshSecret() (secret [32]byte) {
 }
 
 func loadOnionKeys(path string) (onionKeys, error) {
-	data, err := os.ReadFile(path)
+	data, err := config.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -115,14 +114,5 @@ func parseOnionKeys(data []byte) onionKeys {
 // erases dropped keys as far as the file system lets a program.
 func (held onionKeys) save(path string) error {
 	data, _ := binary.Append([]byte(onionFileTag), binary.BigEndian, held) // the type is of fixed size
-	old, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return config.WriteAtomic(path, data, 0o600)
-	}
-	defer old.Close()
-	if err := config.WriteAtomic(path, data, 0o600); err != nil {
-		return err
-	}
-	_, err = old.Write(make([]byte, len(onionFileTag)+maxOnionKeys*binary.Size(onionKey{})))
-	return errors.Join(err, old.Sync())
+	return config.WriteSecret(path, data)
 }

@@ -40,12 +40,11 @@ func (a announcement) like(old announcement) bool {
 
 // publisher keeps the authorities' copy of the descriptor current.
 type publisher struct {
-	identity    *keys.Identity
-	authorities []consensus.Authority
-	tracker     *directory.Tracker
-	dial        fetch.Dial
-	log         *slog.Logger
-	wanted      chan announcement // holds the newest alone
+	identity *keys.Identity
+	tracker  *directory.Tracker
+	dial     fetch.Dial
+	log      *slog.Logger
+	wanted   chan announcement // holds the newest alone
 
 	last announcement // what want was last given; the daemon's goroutine owns it
 
@@ -54,8 +53,8 @@ type publisher struct {
 	problem error
 }
 
-func newPublisher(identity *keys.Identity, authorities []consensus.Authority, tracker *directory.Tracker, dial fetch.Dial, log *slog.Logger) *publisher {
-	return &publisher{identity: identity, authorities: authorities, tracker: tracker, dial: dial, log: log, wanted: make(chan announcement, 1)}
+func newPublisher(identity *keys.Identity, tracker *directory.Tracker, dial fetch.Dial, log *slog.Logger) *publisher {
+	return &publisher{identity: identity, tracker: tracker, dial: dial, log: log, wanted: make(chan announcement, 1)}
 }
 
 func (p *publisher) want(a announcement) {
@@ -82,7 +81,7 @@ func (p *publisher) run(ctx context.Context) {
 	var published netip.AddrPort
 	for {
 		changed, doc := p.tracker.Changed(), p.tracker.Current()
-		address, err := findAddress(ctx, current.address, current.bound, p.authorities)
+		address, err := findAddress(ctx, current.address, current.bound, p.tracker.Authorities())
 		unlisted := doc == nil || doc != publishedIn && doc.Lookup(p.identity.ID()) == nil && !current.leaving
 		if err == nil && (publishedAt.IsZero() || address != published || unlisted && time.Since(publishedAt) >= republishAfter) {
 			publishedAt = time.Time{}
@@ -116,7 +115,7 @@ func (p *publisher) publish(ctx context.Context, a announcement, address netip.A
 	if a.family != nil {
 		descriptor.JoinFamily(a.family)
 	}
-	return directory.Publish(ctx, p.authorities, p.identity, descriptor, p.dial)
+	return directory.Publish(ctx, p.tracker.Authorities(), p.identity, descriptor, p.dial)
 }
 
 func (p *publisher) record(address netip.AddrPort, err error) {

@@ -18,7 +18,6 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/relay"
 	"lanternpost/internal/relay/quota"
@@ -43,14 +42,14 @@ type Hooks struct {
 
 // setup is what a configuration's files and the machine provide.
 type setup struct {
-	identity    *keys.Identity
-	family      *keys.Identity // may be nil
-	authorities []consensus.Authority
-	onionKeys   onionKeys
-	firstRun    bool // no relay has held onionKeys yet
-	ledger      *quota.Ledger
-	limits      limits
-	warnings    []string
+	identity  *keys.Identity
+	family    *keys.Identity // may be nil
+	network   network.File
+	onionKeys onionKeys
+	firstRun  bool // no relay has held onionKeys yet
+	ledger    *quota.Ledger
+	limits    limits
+	warnings  []string
 }
 
 // prepare reads all that cfg names, changes nothing, and reports every problem.
@@ -67,7 +66,7 @@ func prepare(cfg Config) (setup, error) {
 			errs[1] = fmt.Errorf("family_key: %w", errs[1])
 		}
 	}
-	s.authorities, errs[2] = network.Load(cfg.Network)
+	s.network, errs[2] = network.Read(cfg.Network)
 	if errs[2] != nil {
 		errs[2] = fmt.Errorf("network: %w", errs[2])
 	}
@@ -119,12 +118,12 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		d.log.Warn(warning)
 	}
 	d.tracker, err = directory.NewTracker(directory.TrackerConfig{
-		Authorities: d.authorities, StateDir: cfg.StateDir, Logger: d.log, Dial: d.dialAuthority,
+		Authorities: d.network.Authorities, Epoch: d.network.Epoch, StateDir: cfg.StateDir, Logger: d.log, Dial: d.dialAuthority,
 	})
 	if err != nil {
 		return err
 	}
-	d.publisher = newPublisher(d.identity, d.authorities, d.tracker, d.dialAuthority, d.log)
+	d.publisher = newPublisher(d.identity, d.tracker, d.dialAuthority, d.log)
 	if cfg.Metrics != "" {
 		address, stop, err := serveMetrics(cfg, d.status)
 		if err != nil {

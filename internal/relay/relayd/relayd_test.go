@@ -236,7 +236,7 @@ func testOutdatedNetworkFile(t *testing.T, w world) {
 	testkit.Must(0, network.Save(w.networkFile, authorities))
 	v := w.join(t, nil)
 	v.explains("The relay is out of service: the network file is out of date")
-	v.checkSays("it lacks an authority")
+	v.checkSays("too few of its keys")
 }
 
 func testFamily(t *testing.T, w world) {

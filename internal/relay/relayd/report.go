@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay/quota"
@@ -30,19 +31,20 @@ func Check(ctx context.Context, cfg Config) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	authorities, doc := s.follow(ctx, cfg)
 	var r report
 	r.line("relay", "%v", s.identity.ID())
-	r.line("network", "%d authorities", len(s.authorities))
+	r.line("network", "%d authorities", len(authorities))
 	r.line("offers", "%s", offers(cfg))
 	r.line("listen", "%s, UDP%s", cfg.Listen, choose(cfg.Entry, " and TCP", ""))
 	bound, _ := parseListen(cfg.Listen)
-	if address, err := findAddress(ctx, cfg.Address, bound, s.authorities); err != nil {
+	if address, err := findAddress(ctx, cfg.Address, bound, authorities); err != nil {
 		s.warnings = append(s.warnings, fmt.Sprintf("no address to publish yet: %v", err))
 	} else {
 		r.line("address", "%s", strings.TrimSpace(address.String()+" "+cfg.Address6))
 		s.warnings = append(s.warnings, addressProblems(cfg, address)...)
 	}
-	s.warnings = append(s.warnings, checkNetwork(ctx, cfg, s)...)
+	s.warnings = append(s.warnings, checkNetwork(ctx, cfg, s.identity.ID(), authorities, doc)...)
 	r.line("bandwidth", "%v each way, IP headers included", cfg.Bandwidth)
 	if cfg.Quota.Monthly > 0 {
 		now := time.Now()
@@ -65,21 +67,30 @@ func Check(ctx context.Context, cfg Config) (string, error) {
 	return r.String(), nil
 }
 
+// follow returns the authorities that a running relay would follow, and their consensus, which may be nil. It saves nothing.
+func (s setup) follow(ctx context.Context, cfg Config) ([]consensus.Authority, *consensus.Document) {
+	from := directory.TrackerConfig{Authorities: s.network.Authorities, Epoch: s.network.Epoch, StateDir: cfg.StateDir}
+	if saved, err := directory.NewTracker(from); err == nil && saved.Current() != nil {
+		from.Authorities, from.Epoch = saved.Authorities(), saved.Current().Epoch
+	}
+	from.StateDir = ""
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // there may be no consensus yet
+	defer cancel()
+	if asked, doc, err := directory.Ask(ctx, from); err == nil {
+		return asked.Authorities(), doc
+	}
+	return from.Authorities, nil
+}
+
 // checkNetwork asks the authorities what a relay would learn from them once it runs.
-func checkNetwork(ctx context.Context, cfg Config, s setup) []string {
+func checkNetwork(ctx context.Context, cfg Config, id keys.ID, authorities []consensus.Authority, doc *consensus.Document) []string {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	warnings := directory.NetworkProblems(ctx, s.authorities)
-	if len(warnings) > 0 || !cfg.Exit {
-		return warnings
+	warnings := directory.NetworkProblems(ctx, authorities)
+	if cfg.Exit && doc != nil {
+		warnings = append(warnings, sentences(destinationProblems(ctx, doc, id, cfg.AllowPrivate, net.DefaultResolver.LookupNetIP))...)
 	}
-	fetching, cancel := context.WithTimeout(ctx, 2*time.Second) // there may be none yet
-	defer cancel()
-	doc, err := directory.FetchOnce(fetching, s.authorities)
-	if err != nil {
-		return nil
-	}
-	return sentences(destinationProblems(ctx, doc, s.identity.ID(), cfg.AllowPrivate, net.DefaultResolver.LookupNetIP))
+	return warnings
 }
 
 func offers(cfg Config) string {
@@ -112,11 +123,12 @@ func Explain(ctx context.Context, cfg Config) (string, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	f := findings{cfg: cfg, authorities: len(s.authorities)}
+	authorities, _ := s.follow(ctx, cfg)
+	f := findings{cfg: cfg, authorities: len(authorities)}
 	var asking sync.WaitGroup
 	asking.Go(func() { f.local, f.localErr = ReadStatus(ctx, cfg) })
-	asking.Go(func() { f.standing, f.standingErr = directory.Explain(ctx, s.authorities, s.identity.ID()) })
-	asking.Go(func() { f.network = directory.NetworkProblems(ctx, s.authorities) })
+	asking.Go(func() { f.standing, f.standingErr = directory.Explain(ctx, authorities, s.identity.ID()) })
+	asking.Go(func() { f.network = directory.NetworkProblems(ctx, authorities) })
 	asking.Wait()
 
 	var r report
@@ -151,6 +163,9 @@ func (f findings) problems() []string {
 	}
 	if side := f.standing.Side; side == consensus.Entry && f.cfg.Exit && !f.cfg.Entry || side == consensus.Exit && f.cfg.Entry && !f.cfg.Exit {
 		problems = append(problems, fmt.Sprintf("this identity is an %v for life, and no longer offers that; offer it again, or make a new relay for the other side", side))
+	}
+	if s := f.standing; s.Reachable > 0 && s.Reachable <= consensus.Faulty(f.authorities) && s.Answered >= consensus.Quorum(f.authorities) {
+		problems = append(problems, fmt.Sprintf("only %d of the %d authorities reach it; open its UDP port to every address", s.Reachable, f.authorities))
 	}
 	if f.local.Relay.Overloaded {
 		problems = append(problems, "it is refusing new circuits for load; if this lasts, lower `bandwidth` to what the line and the CPU carry, or raise `memory`")
@@ -190,7 +205,10 @@ func (f findings) describeStanding(r *report) {
 		r.line("listed", "no")
 		return
 	}
-	r.line("listed", "yes, in epoch %d, as %s", s.Epoch, choose(s.Side == consensus.MiddleOnly, "middle", s.Side.String()+" and middle"))
+	r.line("listed", "yes, in epoch %d, as %s", s.Epoch, choose(s.Side == consensus.MiddleOnly || s.MiddleOnly != "", "middle", s.Side.String()+" and middle"))
+	if s.MiddleOnly != "" {
+		r.line("middle only", "%s", s.MiddleOnly)
+	}
 	r.line("weight", "%v, of a full %v", kbit(s.Weight), kbit(s.FullWeight))
 	r.line("held by", "%s", cmp.Or(s.HeldBy, "nothing"))
 	if s.EpochsToFull > 0 {
@@ -204,8 +222,16 @@ func (f findings) verdict() (text string, serving bool) {
 	switch {
 	case errors.Is(f.localErr, ErrNotRunning):
 		return "Start the relay with `lanternpost relay run`.", false
+	case slices.Contains(f.network, directory.OutdatedNetwork):
+		return "The relay is out of service: " + directory.OutdatedNetwork + ".", false
+	case f.localErr == nil && f.local.Version < directory.Version:
+		return "The running relay is of an older release, which the network no longer takes. Restart it with this program to upgrade it.", false
 	case f.localErr == nil && f.local.QuotaPhase != quota.Open.String():
 		return "The quota is nearly or wholly spent. The relay comes back by itself at " + formatTime(f.local.QuotaReset) + ".", false
+	case f.local.State == "draining":
+		return "The relay is shutting down, and takes no new circuits.", false
+	case errors.Is(f.standingErr, directory.ErrCatchingUp):
+		return "The authorities are catching up after a restart. Look again in a minute.", false
 	case f.standingErr != nil:
 		return "Check this machine's connection, and the authorities' addresses in " + f.cfg.Network + ".", false
 	case s.Reachable == 0 && f.local.Address.IsValid() && behindNAT(f.cfg, f.local.Address):
@@ -213,19 +239,27 @@ func (f findings) verdict() (text string, serving bool) {
 			"forward the port to this machine for UDP and TCP, and reload.", false
 	case f.local.PublishProblem != "":
 		return "The relay cannot publish its descriptor: " + f.local.PublishProblem, false
-	case len(f.network) > 0 && (!s.Listed || f.local.Epoch == 0 || f.local.Stale):
+	case len(f.network) > 0 && (!s.Listed || f.local.Epoch == 0):
 		return "The relay is out of service: " + f.network[0] + ".", false
 	case s.Known == 0:
 		return "The authorities have not heard from the relay yet. Look again in a minute.", false
 	case s.Reachable == 0:
 		return "No authority has reached the relay. If this lasts, open its UDP port; behind NAT, forward the port and set `address`.", false
+	case s.Epoch == 0:
+		return "The network has no consensus yet. The authorities are waiting for its founding relays.", false
+	case !s.Listed && len(f.problems()) > 0:
+		return "The relay is not listed, and " + f.problems()[0] + ".", false
 	case !s.Listed:
 		return "The relay is not listed" + choose(s.HeldBy != "", ": "+s.HeldBy, "") +
 			". Listing comes an epoch or two after most authorities have reached and measured it.", false
+	case f.localErr == nil && f.local.Epoch == 0:
+		return "The relay is listed, but cannot serve until it has a consensus: " + cmp.Or(f.local.DirectoryProblem, "it is still asking") + ".", false
 	case len(f.problems()) > 0:
 		return "The relay is listed, but " + f.problems()[0] + ".", true
+	case f.local.Stale && s.Epoch <= f.local.Epoch:
+		return "The relay is listed, but the authorities are late with the next consensus. It carries on with the last, and there is nothing to mend here.", true
 	case f.local.Stale:
-		return "The relay is listed, but its consensus is overdue. If other relays have a newer one, check this machine's connection to the authorities.", true
+		return "The relay is listed, but its consensus is overdue, and the authorities have a newer one: " + cmp.Or(f.local.DirectoryProblem, "it is still asking") + ".", true
 	case s.EpochsToFull > 0:
 		return "Nothing is wrong. A weight grows by a quarter an epoch at most, so traffic starts low and rises.", true
 	case s.HeldBy != "":

@@ -47,7 +47,7 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	}
 	s.bound = socket.LocalAddr()
 	var authorities []keys.ID
-	for _, a := range setup.authorities {
+	for _, a := range tracker.Authorities() {
 		authorities = append(authorities, a.ID)
 	}
 	if hooks.WrapSocket != nil {

@@ -9,19 +9,20 @@ import (
 	"io/fs"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/relay"
 	"lanternpost/internal/transport/tunnel"
 )
 
-const statusVersion = 1
-
 // Status is what a running relay knows of itself.
 type Status struct {
+	// Version is directory.Version, or 1 in earlier releases.
 	Version int     `json:"version"`
 	ID      keys.ID `json:"id"`
 	// State is "running", "draining" or "paused", which is for the quota.
@@ -46,7 +47,7 @@ type Status struct {
 	EndWeight        int64  `json:"end_weight"`
 	MiddleWeight     int64  `json:"middle_weight"`
 
-	// Problems are what keeps an exit from serving its destinations, each with what to do.
+	// Problems are what makes the relay turn work away, or keeps an exit from its destinations, each with what to do.
 	Problems []string `json:"problems,omitempty"`
 
 	Relay   relay.Stats  `json:"relay"`
@@ -58,7 +59,7 @@ func (d *daemon) status() Status {
 	service, plan := d.service, d.plan
 	d.mu.Unlock()
 	s := Status{
-		Version: statusVersion, ID: d.identity.ID(), State: "paused", Bandwidth: plan.Rate, Memory: d.limits.memory,
+		Version: directory.Version, ID: d.identity.ID(), State: "paused", Bandwidth: plan.Rate, Memory: d.limits.memory,
 		QuotaPhase: plan.Phase.String(), QuotaUsed: plan.Used, QuotaReset: plan.ResetAt, Stale: d.tracker.Stale(),
 	}
 	if service != nil {
@@ -68,7 +69,8 @@ func (d *daemon) status() Status {
 		}
 	}
 	address, problem := d.publisher.state()
-	s.Address, s.Problems = address, sentences(d.exit.problems())
+	d.troubles.count(s, time.Now())
+	s.Address, s.Problems = address, slices.Concat(sentences(d.exit.problems()), d.troubles.recent(time.Now()), d.warnings)
 	if problem != nil {
 		s.PublishProblem = problem.Error()
 	}

@@ -21,7 +21,7 @@ func openFirstRelease(t *testing.T) Config {
 
 func trackerAt(cfg Config, s setup, now time.Time) *directory.Tracker {
 	return testkit.Must(directory.NewTracker(directory.TrackerConfig{
-		Authorities: s.authorities, StateDir: cfg.StateDir, Clock: func() time.Time { return now },
+		Authorities: s.network.Authorities, StateDir: cfg.StateDir, Clock: func() time.Time { return now },
 	}))
 }
 

@@ -1,11 +1,8 @@
-package authority
+package accept
 
 import (
 	"net"
-	"net/http"
 	"testing"
-
-	"lanternpost/internal/lab/testkit"
 )
 
 type visitor struct {
@@ -22,12 +19,12 @@ func (v *visitor) Close() error {
 }
 
 func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
-	const descriptors = 1024
-	c := testkit.Must(newConnections(descriptors))
+	const limit = 256
+	c := NewCrowd(limit)
 	var all []*visitor
 	arrive := func(host byte) *visitor {
 		all = append(all, &visitor{host: host})
-		c.track(all[len(all)-1], http.StateNew)
+		c.join(all[len(all)-1])
 		return all[len(all)-1]
 	}
 	var members []*visitor
@@ -43,11 +40,11 @@ func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
 	}
 	open := 0
 	for _, v := range all {
-		if c.track(v, http.StateClosed); !v.closed {
+		if c.Leave(v); !v.closed {
 			open++
 		}
 	}
-	if 2*open+spareDescriptors != descriptors || len(c.open)+len(c.bySource) > 0 {
+	if open != limit || len(c.open)+len(c.bySource) > 0 {
 		t.Errorf("%d were open, and %d connections and %d sources are still held", open, len(c.open), len(c.bySource))
 	}
 }

@@ -1,0 +1,72 @@
+package authority
+
+import (
+	"net/http"
+	"time"
+
+	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
+)
+
+func (a *authority) serveStanding(w http.ResponseWriter, r *http.Request) {
+	id, err := keys.ParseID(r.PathValue("key"))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	writeJSON(w, a.standing(id))
+}
+
+func (a *authority) standing(id keys.ID) directory.Standing {
+	state := a.agreed.value()
+	agreed := state.Weights.Explain(id)
+	standing := directory.Standing{
+		Answered: 1, Epoch: state.Weights.Epoch, Listed: agreed.Listed, Side: agreed.Side,
+		MeasuredKbit: agreed.MeasuredKbit, CapacityKbit: agreed.CapacityKbit, Weight: agreed.Weight, FullWeight: agreed.FullWeight,
+		HeldBy: agreed.HeldBy, EpochsToFull: agreed.EpochsToFull, MiddleOnly: agreed.MiddleOnly,
+	}
+	if doc := state.Latest(); doc != nil && agreed.Listed && agreed.EpochsToFull > 0 {
+		standing.FullAt = doc.Start.Add(time.Duration(agreed.EpochsToFull) * doc.Length)
+	}
+	held, known := a.registry.lookup(id)
+	reading := a.surveyor.reading(id)
+	standing.Known, standing.Reachable = count(known), count(held.answered && held.failingSince.IsZero())
+	standing.Measured = count(reading > 0)
+	for _, port := range held.closedPorts {
+		standing.Faults = append(standing.Faults, port.advice())
+	}
+	if held.Outdated {
+		standing.Faults = []string{errOutdatedRelay.Error()}
+	}
+	switch {
+	case held.Outdated:
+		standing.HeldBy = "the older release that it runs, which must be upgraded"
+	case agreed.Listed && !held.failingSince.IsZero():
+		standing.HeldBy, standing.EpochsToFull, standing.FullAt = "its silence at "+held.Addr.String()+", for which it will be left out", 0, time.Time{}
+	case agreed.Listed:
+	case !known:
+		standing.HeldBy = "the authorities have no descriptor from it"
+	case held.Leaving:
+		standing.HeldBy = "its descriptor says that it is leaving"
+	case !held.answered && held.failingSince.IsZero():
+		standing.HeldBy = "it has not been tried yet"
+	case !held.reachable:
+		standing.HeldBy = "the authorities cannot reach it over UDP at " + held.Addr.String()
+	case reading == 0:
+		standing.HeldBy = "it has not been measured yet"
+	case min(reading, weights.Kbit(held.Bandwidth)) < weights.LeastCapacityKbit:
+		standing.HeldBy = "its capacity is under " + config.Rate(weights.LeastCapacityKbit*1000).String()
+	default:
+		standing.HeldBy = "the wait for the next consensus"
+	}
+	return standing
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}

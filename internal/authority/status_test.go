@@ -1,0 +1,77 @@
+package authority
+
+import (
+	"crypto/ed25519"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/directory/fetch"
+	"lanternpost/internal/lab/testkit"
+)
+
+func (n *testNetwork) problem(want string) {
+	n.t.Helper()
+	testkit.Eventually(n.t, "the problem to be "+want, func() bool {
+		got := text(n.charter.CallRoll(testkit.Context(n.t)).Problem())
+		return strings.Contains(got, want) && (got == "") == (want == "")
+	})
+}
+
+func (n *testNetwork) reports(m *testMember, figures ...string) {
+	n.t.Helper()
+	testkit.Eventually(n.t, "the metrics "+strings.Join(figures, ", "), func() bool {
+		page, _ := get(n.t, m.seat.Address, "/metrics")
+		return !slices.ContainsFunc(figures, func(figure string) bool { return !strings.Contains(string(page), "lanternpost_authority_"+figure+"\n") })
+	})
+}
+
+func TestStatusAndMetricsShowOnlyAWorkingNetworkAsWorking(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.start(n.members...)
+	if err := n.charter.CallRoll(testkit.Context(t)).Problem(); err == nil {
+		t.Error("a network without a consensus has no problem")
+	}
+	n.found()
+	n.problem("")
+	n.reports(n.members[0], "voting 1", "spare_authorities 1", `relays{state="listed"} 12`, "clients_have_path 1")
+
+	n.members[3].stop()
+	n.reports(n.members[0], "spare_authorities 0", `member_voting{member="`+n.members[3].seat.Identity.ID().String()+`"} 0`)
+	n.problem("")
+
+	// All that are left answer and vote, but cannot reach one another's peer ports.
+	for _, from := range n.members {
+		for _, to := range n.members {
+			n.detours.Store(from.seat.Address+" "+to.seat.PeerAddress, n.members[3].seat.PeerAddress)
+		}
+	}
+	n.members[2].stop()
+	n.problem("too few")
+	n.says(n.members[0], n.members[3].seat.Address+": no answer")
+	n.start(n.members[2])
+	n.problem("late")
+	n.reports(n.members[0], "stalled 1")
+}
+
+func TestARelayOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.start(n.members...)
+	r := n.relays[0]
+	signed := r.descriptor.Sign(r.identity)
+	const featureBytes = 4
+	old := append([]byte{1}, signed[1:len(signed)-ed25519.SignatureSize-featureBytes]...)
+	old = append(old, r.identity.Sign("lanternpost descriptor 1", old)...)
+	_, err := fetch.Do(testkit.Context(t), fetch.NewClient(nil), http.MethodPost, n.members[0].seat.Address, "/v1/descriptor", old, 1024)
+	if err == nil || !strings.Contains(err.Error(), "upgrade") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAuthoritiesOfAnEarlierReleaseAreToldToUpgrade(t *testing.T) {
+	old := Status{CaughtUp: true, Epoch: 9}
+	if err := (RollCall{{Status: old}}).Problem(); !strings.Contains(text(err), "upgrade") || !strings.Contains(old.Summary(), "upgrade") {
+		t.Errorf("%s: %v", old.Summary(), err)
+	}
+}

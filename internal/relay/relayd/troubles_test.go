@@ -1,0 +1,40 @@
+package relayd
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestWorkThatIsTurnedAwayIsAProblemForAnHour(t *testing.T) {
+	for want, refuse := range map[string]func(*Status){
+		"from one address": func(s *Status) { s.Tunnels.RefusedCrowded++ },
+		"all its places":   func(s *Status) { s.Tunnels.Refused++ },
+		"for load":         func(s *Status) { s.Relay.Refusals.Overloaded++ },
+	} {
+		var seen troubles
+		var status Status
+		now := time.Now()
+		after := func(d time.Duration) string {
+			now = now.Add(d)
+			seen.count(status, now)
+			return strings.Join(seen.recent(now), "\n")
+		}
+		before := after(0)
+		refuse(&status)
+		if at, soon, late := after(0), after(time.Minute), after(time.Hour); before != "" || !strings.Contains(at, want) || soon != at || late != "" {
+			t.Errorf("before: %q; at once: %q; soon: %q; after an hour: %q", before, at, soon, late)
+		}
+	}
+}
+
+func TestTheBudgetFitsA32BitAddressSpace(t *testing.T) {
+	cfg, narrow := Defaults(), machine{memory: 16 << 30, descriptors: 1 << 16, narrow: true}
+	byDefault := testkit.Must(narrow.share(cfg)).memory
+	cfg.Memory = 3 << 30
+	if set := testkit.Must(narrow.share(cfg)).memory; max(byDefault, set) >= 2<<30 || len(narrow.warnings(cfg)) != 1 {
+		t.Errorf("%d bytes by default and %d when set higher, with the warnings %q", byDefault, set, narrow.warnings(cfg))
+	}
+}
