@@ -193,7 +193,7 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	}
 	arrived := n + int(a.held) - int(snd.peer.held)
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
-	snd.window.adjust(now, min(arrived, maxWindow), snd.sent, max(s.legs.queue-s.legs.inLines, 0), s.legs.roundTrip)
+	snd.window.adjust(now, min(arrived, maxWindow), snd.sent, snd.window.standing(now, s.legs.queue, s.legs.inLines), s.legs.roundTrip)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
 		snd.markLost(snd.peer.gapsEnd())
 	}

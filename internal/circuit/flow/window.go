@@ -18,6 +18,8 @@ const (
 	// A path whose queue is longer than jammedQueue is slow for load, not for a fault.
 	jammedQueue = 3 * targetQueue
 	windowLife  = 2 * time.Second
+	// Past longTrip the news of a queue comes so late that the window grows more gently.
+	longTrip = 8 * targetQueue
 )
 
 // window bounds a stream's cells in flight, over all its legs. It does not set the
@@ -25,6 +27,7 @@ const (
 type window struct {
 	cells  float64
 	usedAt clock.Time
+	lowest clock.Floor
 	full   bool // it has held a cell back since the last adjustment
 }
 
@@ -42,6 +45,16 @@ func (w *window) admits(now clock.Time, inFlight int) bool {
 	return false
 }
 
+// standing returns the part of the relays' queue that counts. Behind a deep queue in the lines, a
+// window leaves as one burst whose own queue is gone long before the next, so only the lowest does.
+func (w *window) standing(now clock.Time, queue, inLines time.Duration) time.Duration {
+	queue = max(queue-inLines, 0)
+	if inLines <= longTrip {
+		return queue
+	}
+	return queue - w.lowest.Add(now, queue, inLines/3)
+}
+
 // adjust at most triples or halves the window's used part in a round trip.
 func (w *window) adjust(now clock.Time, arrived, inFlight int, queue, roundTrip time.Duration) {
 	if arrived <= 0 {
@@ -54,7 +67,7 @@ func (w *window) adjust(now clock.Time, arrived, inFlight int, queue, roundTrip 
 		w.cells -= float64(arrived) * min(0.5, float64(queue-targetQueue)/float64(max(roundTrip, queue)))
 	} else if w.full || w.cells < leastCalmWindow {
 		room := float64(targetQueue-queue) / float64(targetQueue)
-		w.cells += float64(arrived) * room * (1 + room*room)
+		w.cells += float64(arrived) * room * (1 + room*room) * min(float64(longTrip)/float64(max(roundTrip, 1)), 1)
 	}
 	w.cells, w.full = min(max(w.cells, minWindow), maxWindow), false
 }

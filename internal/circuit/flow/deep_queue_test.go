@@ -1,0 +1,30 @@
+package flow
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost/internal/circuit/split"
+)
+
+// The queue is in the lines, as when TCP fills a deep buffer, so no smaller window would drain it.
+func TestTransferPutsUpWithAQueueOfThreeSeconds(t *testing.T) {
+	const queue = 3 * time.Second
+	for name, light := range map[string]int{"from its start": 0, "after a minute with little to send": 60} {
+		p := newPath()
+		p.cellTime, p.queues = 5*ms, [split.Legs]time.Duration{queue, queue, queue, queue}
+		p.from.Ping()
+		p.run(5 * time.Second)
+		for range light {
+			p.unwritten += 20
+			p.run(time.Second)
+		}
+		p.unwritten = 100_000
+		p.run(20 * time.Second)
+		for range 6 {
+			before := p.arrived()
+			p.run(5 * time.Second)
+			within(t, name+": the cells that arrive in 5 s", p.arrived()-before, 900, 1100)
+		}
+	}
+}
