@@ -3,11 +3,13 @@ package replay
 import (
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"lanternpost/internal/lab/exact"
+	"lanternpost/internal/lab/figures"
 )
 
 var everyBottleneck = flag.Bool("every-bottleneck", false, "try each place, line and load together")
@@ -44,7 +46,7 @@ var loads = map[string]func(times float64) Flow{
 }
 
 func playBottleneck(t *testing.T, place, line string, load Flow) *Result {
-	network := Small{Middles: 8, Mbit: 40, OneWay: 20 * time.Millisecond, Seed: rand.Uint64()}
+	network := Small{Middles: 8, Mbit: 40, OneWay: 20 * time.Millisecond, Seed: exact.Seed(t)}
 	if place == "carrier" {
 		network.Clients = 20
 	}
@@ -54,11 +56,21 @@ func playBottleneck(t *testing.T, place, line string, load Flow) *Result {
 	})
 }
 
+// forever is the wait of a message that was never answered.
+const forever = 24 * time.Hour
+
+func waitOf(r *Result, send int) time.Duration {
+	if r.Waits[send] == figures.Never {
+		return forever
+	}
+	return r.Waits[send]
+}
+
 // lightWaits returns the sorted waits of the light users' messages in a period.
 func lightWaits(r *Result, from, to time.Duration) (waits []time.Duration) {
 	for i, send := range r.Scenario.Sends {
 		if send.Stream < lightUsers && send.At >= from && send.At < to {
-			waits = append(waits, r.Waits[i])
+			waits = append(waits, waitOf(r, i))
 		}
 	}
 	slices.Sort(waits)
@@ -69,7 +81,7 @@ func lightWaits(r *Result, from, to time.Duration) (waits []time.Duration) {
 func backlogEnd(r *Result) (end time.Duration) {
 	for i, send := range r.Scenario.Sends {
 		if send.Stream >= lightUsers {
-			end = max(end, send.At+min(r.Waits[i], time.Hour))
+			end = max(end, send.At+waitOf(r, i))
 		}
 	}
 	return end
@@ -101,6 +113,8 @@ func TestThreeTimesABottlenecksLoadCausesNoCollapse(t *testing.T) {
 				name, over.CarriedMbit, full.CarriedMbit, 100*over.ResentShare, during[len(during)/2].Round(time.Millisecond))
 			within(t, "goodput over that at full load", over.CarriedMbit/full.CarriedMbit, 0.85, 2)
 			within(t, "goodput over the line's rate", over.CarriedMbit/narrowMbit, 0.4, 1)
+			within(t, "the light users' longest wait in s", slices.Max(lightWaits(r, 0, forever)).Seconds(), 0, (narrowTo - narrowFrom).Seconds())
+			within(t, "the backlog's end in s", backlogEnd(r).Seconds(), 0, (narrowTo + 80*time.Second).Seconds())
 			within(t, "the share of resends", over.ResentShare, 0, 0.1)
 			within(t, "the longest wait in ms once the backlog has gone", float64(slices.Max(append(after, 0)).Milliseconds()), 0, 400)
 			if r.Broken+r.FailedOpens+r.GivenUp+r.Damaged > 0 {

@@ -16,6 +16,8 @@ const (
 	// A node whose packets lie unread for this long is short of CPU even for chat.
 	lateForChat  = 250 * time.Millisecond
 	strainMemory = time.Second
+	// Senders that back off together leave a lull, which is not the end of an overload.
+	mostStrain, overloadLull = 0.6, 5 * time.Second
 )
 
 // line is one direction of what all a node's links share: its access link, and whatever lies beyond.
@@ -41,6 +43,7 @@ type access struct {
 	bulkPausedUntil  clock.Time
 	updatedAt        clock.Time
 	strain           float64 // the recent share of the time that chat was held back
+	overloadedUntil  clock.Time
 }
 
 // SetBandwidth sets the access link's rate in bits a second. Zero means unknown.
@@ -73,6 +76,7 @@ func (e *Endpoint) Shed() float64 {
 func (e *Endpoint) LimitChat(rate float64, until clock.Time) {
 	if e.now >= e.access.chatCapUntil {
 		e.scheduler.line = pace.Bucket{} // a line full of chat runs up a second of debt
+		e.access.strain, e.access.overloadedUntil = 0, 0
 	}
 	e.access.chatCap, e.access.chatCapUntil = rate, until
 }
@@ -120,6 +124,9 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	if now >= a.chatCapUntil && (chatWaits || chat.Full()) || a.lateness > lateForChat {
 		a.strain += float64(min(elapsed, 2*pace.IntakePeriod)) / float64(strainMemory)
 	}
+	if a.strain > mostStrain {
+		a.overloadedUntil = now + overloadLull
+	}
 }
 
 // draining returns the part of the inbound line to grant, so that a queue in it is gone in drainTime. Senders
@@ -145,9 +152,7 @@ func (e *Endpoint) lineForChat() float64 {
 
 // Overloaded reports whether chat has been held back for some time. Bulk fills any
 // line by nature, so no amount of it is an overload.
-func (e *Endpoint) Overloaded() bool {
-	return e.access.strain > 0.6 && e.now-e.access.updatedAt < strainMemory
-}
+func (e *Endpoint) Overloaded() bool { return e.now < e.access.overloadedUntil }
 
 // votes reports whether the peer has a say in the node's rates. Anyone can open many
 // links, so only listed relays have.
