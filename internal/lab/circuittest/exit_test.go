@@ -99,7 +99,7 @@ func TestExitsOwnReasonBeatsLateLegs(t *testing.T) {
 	Simulate(t, specs, func(t *testing.T, n *Network) {
 		// The first leg to reach the exit is the last to come back.
 		n.Wire.Filter(func(p memnet.Packet) bool {
-			if p.From == n.Nodes[2].Listed.Addr && p.To == n.Nodes[0].Listed.Addr && p.Data[0] == 0x23 {
+			if p.From == n.Nodes[2].Listed.Addr && p.To == n.Nodes[0].Listed.Addr && p.Data[0]&0xf == 3 {
 				time.AfterFunc(100*time.Millisecond, func() { n.Wire.Inject(p) })
 				return false
 			}

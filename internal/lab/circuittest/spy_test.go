@@ -15,6 +15,7 @@ import (
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/relay"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -55,7 +56,7 @@ func (s *spy) wrap(socket udp.Socket) udp.Socket { return &spiedSocket{Socket: s
 
 // Read looks at the last batch, which the link has by now decrypted in place.
 func (s *spiedSocket) Read(batch []udp.Datagram) (int, error) {
-	const sealed, beforeCells = 0x23, 26
+	const sealed, beforeCells = link.Version<<4 | 3, 25
 	s.spy.mu.Lock()
 	for _, d := range s.read {
 		s.spy.texts[d.Addr.String()], s.spy.texts[string(d.Data)] = true, true

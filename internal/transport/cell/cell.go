@@ -6,7 +6,7 @@ import "encoding/binary"
 
 const (
 	// HeaderSize covers the circuit, the kind, the class and the length.
-	HeaderSize = 6
+	HeaderSize = 7
 	// MaxBody is the body of a cell that fills a packet.
 	MaxBody = 1184
 	// Footprint is the memory that one cell takes.
@@ -50,10 +50,23 @@ const (
 	Mirror
 	// Echo is returned as it is, to measure a relay.
 	Echo
-	// Watch asks an exit for a sign of life, answers when to ask again, or names an exit that
-	// has not answered. It is the last kind that four bits hold.
+	// Watch is no longer sent.
 	Watch
+
+	endOfKinds
 )
+
+// These kinds concern only a link, as do those up to Bye.
+const (
+	// Padding only takes up room.
+	Padding Kind = 0x80 + iota
+	// Ranges continues its packet's report.
+	Ranges
+)
+
+// ForCircuits reports whether a link hands on cells of this kind. It keeps its own, and skips
+// those that a later release has added.
+func (k Kind) ForCircuits() bool { return k > Bye && k < endOfKinds }
 
 // Cell is a message on one circuit of one link. It has one owner at a time.
 type Cell struct {
@@ -106,37 +119,53 @@ func (c *Cell) Strip(n int) []byte {
 func (c *Cell) WireSize() int { return HeaderSize + c.Len() }
 
 const (
-	kindShift  = 12
-	bulkBit    = 1 << 11
-	lengthMask = bulkBit - 1
+	bulkBit = 1 << 15
+	// The bits between these two are sent as zeros, and ignored.
+	lengthMask = 1<<11 - 1
 )
+
+// Header is what precedes a cell's body in a packet.
+type Header struct {
+	Circuit uint32
+	Kind    Kind
+	Bulk    bool
+}
+
+// Append appends the header of a body of the given length to a packet.
+func (h Header) Append(packet []byte, length int) []byte {
+	bits := uint16(length)
+	if h.Bulk {
+		bits |= bulkBit
+	}
+	packet = append(binary.BigEndian.AppendUint32(packet, h.Circuit), byte(h.Kind))
+	return binary.BigEndian.AppendUint16(packet, bits)
+}
 
 // Encode appends the cell to a packet.
 func (c *Cell) Encode(packet []byte) []byte {
-	bits := uint16(c.Kind)<<kindShift | uint16(c.Len())
-	if c.Bulk {
-		bits |= bulkBit
-	}
-	packet = binary.BigEndian.AppendUint32(packet, c.Circuit)
-	return append(binary.BigEndian.AppendUint16(packet, bits), c.Body()...)
+	return append(Header{c.Circuit, c.Kind, c.Bulk}.Append(packet, c.Len()), c.Body()...)
 }
 
-// FirstIsBulk reports whether packet starts with a bulk cell.
-func FirstIsBulk(packet []byte) bool {
-	return len(packet) >= HeaderSize && binary.BigEndian.Uint16(packet[4:])&bulkBit != 0
+// Cut finds the first cell of packet. The body is nil if that is malformed.
+func Cut(packet []byte) (h Header, body, rest []byte) {
+	if len(packet) < HeaderSize {
+		return h, nil, nil
+	}
+	bits := binary.BigEndian.Uint16(packet[5:])
+	end := HeaderSize + int(bits&lengthMask)
+	if end > len(packet) || end > HeaderSize+MaxBody {
+		return h, nil, nil
+	}
+	return Header{binary.BigEndian.Uint32(packet), Kind(packet[4]), bits&bulkBit != 0}, packet[HeaderSize:end], packet[end:]
 }
 
 // Decode takes the first cell of packet. It returns nil if that is malformed.
 func (p *Pool) Decode(packet []byte) (c *Cell, rest []byte) {
-	if len(packet) < HeaderSize {
+	h, body, rest := Cut(packet)
+	if body == nil {
 		return nil, nil
 	}
-	bits := binary.BigEndian.Uint16(packet[4:])
-	end := HeaderSize + int(bits&lengthMask)
-	if end > len(packet) || end > HeaderSize+MaxBody {
-		return nil, nil
-	}
-	c = p.New(Kind(bits>>kindShift), binary.BigEndian.Uint32(packet))
-	c.Bulk = bits&bulkBit != 0
-	return c.Append(packet[HeaderSize:end]...), packet[end:]
+	c = p.New(h.Kind, h.Circuit)
+	c.Bulk = h.Bulk
+	return c.Append(body...), rest
 }

@@ -13,7 +13,7 @@ func FuzzDecode(f *testing.F) {
 	var pool Pool
 	f.Add(pool.New(Data, 7).Append(1, 2, 3).Encode(pool.New(Ping, 0).Encode(nil)))
 	f.Add(pool.New(Echo, 1).Append(make([]byte, MaxBody)...).Encode(nil))
-	f.Add(append([]byte{0, 0, 0, 1, 0xff, 0xff}, make([]byte, 2047)...))
+	f.Add(append([]byte{0, 0, 0, 1, 0xff, 0xff, 0xff}, make([]byte, 2047)...))
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		var pool Pool
 		var again []byte
@@ -21,6 +21,8 @@ func FuzzDecode(f *testing.F) {
 			if again = c.Encode(again); c.Len() > MaxBody || len(again)+len(rest) != len(packet) {
 				t.Fatalf("a cell of %d bytes left %d", c.Len(), len(rest))
 			}
+			ignored := len(again) - c.WireSize() + 5
+			again[ignored] |= packet[ignored] & 0x78
 			pool.Free(c)
 		}
 		if !bytes.HasPrefix(packet, again) || pool.InUse() != 0 {

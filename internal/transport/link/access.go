@@ -33,9 +33,10 @@ type access struct {
 	externalChat pace.Inflow
 	bandwidth    float64
 	originates   bool // it sends more than it was sent
-	// unread is the total time that this round's packets lay unread, and lateness the last round's mean.
+	// unread is the total time that packets have lain unread since the last update, and lateness the recent mean.
 	unread, lateness time.Duration
 	packets          int
+	packetRate       float64       // read, a second
 	leastQueue       time.Duration // of the packets that have come since the last update
 	voted            bool          // a listed relay sent one of them
 	chatCap          float64
@@ -100,6 +101,10 @@ func (a *access) update(now clock.Time, s *scheduler) {
 		return
 	}
 	a.updatedAt = now
+	gain := 1 - math.Exp(-float64(elapsed)/float64(pace.RoundLength))
+	a.lateness += time.Duration(gain * float64(a.unread/time.Duration(max(a.packets, 1))-a.lateness))
+	a.packetRate += gain * (float64(a.packets)/elapsed.Seconds() - a.packetRate)
+	a.unread, a.packets = 0, 0
 	chatWaits := s.ready[Chat].Len() > 0
 	a.out.poll.Held(s.ready[Bulk].Len()+s.ready[Measuring].Len() > 0, chatWaits, float64(s.legs[Bulk])/pace.WholeCircuit)
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
@@ -113,7 +118,6 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	}
 	if round, ended := a.in.poll.Close(now); ended {
 		a.in.Update(now, round)
-		a.lateness, a.unread, a.packets = a.unread/time.Duration(max(a.packets, 1)), 0, 0
 	}
 	capacity := InboundShare * a.in.Rate() * a.draining()
 	a.leastQueue, a.voted = clock.Never, false
@@ -154,15 +158,14 @@ func (e *Endpoint) lineForChat() float64 {
 // line by nature, so no amount of it is an overload.
 func (e *Endpoint) Overloaded() bool { return e.now < e.access.overloadedUntil }
 
-// votes reports whether the peer has a say in the node's rates. Anyone can open many
-// links, so only listed relays have.
-func (l *Link) votes() bool { return l.Capacity > 0 }
-
 // count books a packet's bytes to the classes of the inbound line.
 func (l *Link) count(r *report, bytes [classes]int) {
 	e := l.endpoint
 	for class, n := range bytes {
 		if n > 0 {
+			if id := l.identity(); id != nil && !l.Measuring {
+				l.in.inflows[class].Claim = &id.claims[class]
+			}
 			e.access.intakes[class].Count(e.now, &l.in.inflows[class], n, l.weight(Class(class), r.weight), r.held[class])
 			e.Counters.In[l.level(Class(class))] += uint64(n)
 		}

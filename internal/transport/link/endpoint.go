@@ -66,7 +66,8 @@ type Counters struct {
 	Malformed      uint64 // packets that did not parse or authenticate
 	Dropped        uint64 // cells, for a full queue or repeated loss
 	HandshakesShed uint64
-	OtherVersions  uint64 // Hellos that were refused for their version
+	// These Hellos were refused for their version.
+	OlderHellos, NewerHellos uint64
 }
 
 // Endpoint is one node's end of all its links.
@@ -85,14 +86,18 @@ type Endpoint struct {
 	now       clock.Time
 	// readUntil is when the last packet that was read arrived. Later ones may be waiting.
 	readUntil clock.Time
+	// backlogged says that many are. Timers then fire in order with the packets, and so never ahead
+	// of the answer that they wait for. The later the node, the less often they fire.
+	backlogged bool
 	// heardAt is the latest of all links'.
 	heardAt, cutOffUntil clock.Time
 	deadline             clock.Time // the socket's
 	reachedAt            netip.Addr // by the packet that is being read
 	sweeper              clock.Timer
 	// links are in an order that depends only on what has happened.
-	links []*Link
-	byID  map[uint32]*Link // under each of their aliases
+	links      []*Link
+	byID       map[uint32]*Link // under each of their aliases
+	identities map[[crypt.PublicSize]byte]*identity
 	// spent holds the ids of accepted links until their tickets expire, because
 	// a replayed ticket would bring back the same keys with fresh counters.
 	spent    map[uint32]clock.Time
@@ -101,10 +106,12 @@ type Endpoint struct {
 	answers  pace.Bucket
 	// guessesPaidAt is the count of packets sent that pays for all early resends so far.
 	guessesPaidAt uint64
+	upkeep        upkeep
 	access        access
 	lag           lag
 	scheduler     scheduler
 	outbox        []udp.Datagram
+	ranges        [maxRanges * rangeSize]byte // of the report that is being sealed
 }
 
 // NewEndpoint returns an Endpoint that owns the socket. Call Run.
@@ -113,7 +120,7 @@ func NewEndpoint(config Config) *Endpoint {
 		socket: config.Socket, handler: config.Handler, key: config.Key,
 		ticketSecret: crypt.NewSecret(),
 		started:      time.Now().Add(-pace.RetestPeriod), // so that zero is long ago
-		byID:         map[uint32]*Link{}, spent: map[uint32]clock.Time{},
+		byID:         map[uint32]*Link{}, spent: map[uint32]clock.Time{}, identities: map[[crypt.PublicSize]byte]*identity{},
 		outbox: newBatch()[:0],
 	}
 	if e.key != nil {
@@ -186,7 +193,11 @@ func (e *Endpoint) Unlock() {
 }
 
 func (e *Endpoint) work() {
-	e.Timers.Fire(e.now)
+	due := e.now
+	if e.backlogged {
+		due = e.readUntil
+	}
+	e.Timers.FireUpTo(due, e.now)
 	wake := e.Transmit()
 	e.access.update(e.now, &e.scheduler)
 	e.flush()
@@ -236,13 +247,14 @@ type sweeper Endpoint
 func (s *sweeper) Wake(now clock.Time) {
 	e := (*Endpoint)(s)
 	for id, until := range e.spent {
-		if now > until {
+		if e.readUntil > until {
 			delete(e.spent, id)
 		}
 	}
 	for _, l := range slices.Clone(e.links) {
 		l.sweep(now)
 	}
+	e.sweepIdentities()
 	e.handler.Sweep(now)
 	e.Timers.WakeBy(&e.sweeper, s, clock.Lazy(now+SweepPeriod))
 }

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -54,10 +55,12 @@ func FuzzPacketFromAStranger(f *testing.F) {
 func FuzzReport(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, reportSize))
 	f.Add([]byte{})
+	f.Add((&report{ranges: []byte{0, 1, 0, 2}}).append(nil))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		r, again := parseReport(append(slices.Clip(text), make([]byte, reportSize)...)), make([]byte, reportSize)
-		if r.put(again); parseReport(again) != r || !(min(r.grants[0], r.grants[1]) > 0 && max(r.grants[0], r.grants[1]) < 1e12) {
-			t.Fatalf("%+v came back as %+v", r, parseReport(again))
+		r, _ := parseReport(append(slices.Clip(text), make([]byte, reportSize)...))
+		r.acks(uint64(len(text)) << 8)
+		if again, _ := parseReport(r.append(nil)); !reflect.DeepEqual(again, r) || !(min(r.grants[0], r.grants[1]) > 0 && max(r.grants[0], r.grants[1]) < 1e12) {
+			t.Fatalf("%+v came back as %+v", r, again)
 		}
 	})
 }
@@ -67,7 +70,7 @@ func FuzzReport(f *testing.F) {
 func FuzzSealedPackets(f *testing.F) {
 	var pool cell.Pool
 	for kind := range cell.Data + 1 {
-		text := pool.New(kind, 0).Append(make([]byte, 8)...).Encode([]byte{0, 0, 0, 0, 0, 3, 0, 0, 0, 5, 1, 2, 150, 0, 150, 0, 0xc1})
+		text := pool.New(kind, 0).Append(make([]byte, 8)...).Encode([]byte{0, 0, 0, 0, 0, 3, 0, 2, 1, 60, 2, 150, 0, 150, 0, 0xc1})
 		f.Add(bytes.Repeat(append([]byte{1, 30, byte(len(text))}, text...), 4))
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {

@@ -60,10 +60,10 @@ func TestARepeatedHelloIsNotReflectedWithoutLimit(t *testing.T) {
 
 func TestOtherVersionsAreRefusedByName(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
-		released := append(appendPrefix(nil, 0x10, 7), make([]byte, 216)...)
+		released := append(appendPrefix(nil, 0x20, 7), make([]byte, 184)...)
 		r.wire.Inject(memnet.Packet{From: stranger, To: r.server.socket.LocalAddr(), Data: released})
 		r.pass(time.Second)
-		if answer := r.first(typeVersion); answer.To != stranger || be.Uint32(answer.Data[1:]) != 7 || r.server.Counters.OtherVersions != 1 {
+		if answer := r.first(typeVersion); answer.To != stranger || be.Uint32(answer.Data[1:]) != 7 || r.server.Counters.OlderHellos != 1 {
 			t.Errorf("the answer was %x", answer.Data)
 		}
 
@@ -72,8 +72,8 @@ func TestOtherVersionsAreRefusedByName(t *testing.T) {
 			return nil
 		})
 		r.dial()
-		r.pass(time.Minute)
-		if !slices.Equal(r.client.closed, []reason.Code{reason.Version}) {
+		r.pass(5 * time.Second)
+		if !slices.Equal(r.client.closed, []reason.Code{reason.Version}) || r.client.link.PeerVersion() != Version+1 {
 			t.Errorf("a link to a later version closed with %v", r.client.closed)
 		}
 	})

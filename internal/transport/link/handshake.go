@@ -16,6 +16,8 @@ import (
 // that it has not proved: the Welcome holds the keys in a ticket that only the
 // responder can open, and the initiator returns it ahead of its first cells, with
 // proof that it has the keys too, since anyone can replay a Hello.
+//
+// A later release may add to either Noise payload, and to the end of an Open. This one skips all that.
 const (
 	proofSize  = 16
 	saltSize   = 16
@@ -30,6 +32,8 @@ const (
 	helloGap = 300 * time.Millisecond
 	// Giving up on a busy relay sooner would only bring it, or another, more handshakes.
 	openingPatience = 8 * time.Second
+	// A peer that has named another version gets only this long.
+	refusedPatience = 2 * time.Second
 	recentWelcomes  = 1024
 )
 
@@ -38,10 +42,10 @@ type opening struct {
 	handshake *crypt.Handshake
 	message   []byte // the Hello, and later the Open
 	startedAt clock.Time
-	// refused says that the peer seems to speak another version. Anyone on the path could say
-	// so, so it only names the reason if the link never opens.
-	refused bool
-	cookies int
+	// peerVersion is another that the peer seems to speak. Anyone on the path could say so,
+	// so it only names the reason if the link does not open.
+	peerVersion int
+	cookies     int
 }
 
 // welcome is a recent answer, in a table of fixed size. A node that is short of CPU
@@ -53,7 +57,7 @@ type welcome struct {
 	packet  [welcomeSize]byte
 }
 
-func prologue(id uint32) []byte { return be.AppendUint32([]byte("lanternpost link 2"), id) }
+func prologue(id uint32) []byte { return be.AppendUint32([]byte("lanternpost link 3"), id) }
 
 // Dial opens a link to the holder of peerKey. Cells may be sent on it at once.
 func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, policy Policy) (*Link, error) {
@@ -86,6 +90,9 @@ func (l *Link) sendOpening() {
 }
 
 func (l *Link) retryHello(now clock.Time) {
+	if !l.hasTurn() {
+		return
+	}
 	l.missRoundTrip()
 	if !l.closed {
 		l.sendOpening()
@@ -98,7 +105,7 @@ func (l *Link) retryHello(now clock.Time) {
 }
 
 func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
-	if e.key == nil || len(packet) != welcomeSize || e.byID[id] != nil {
+	if e.key == nil || len(packet) < welcomeSize || e.byID[id] != nil {
 		return false
 	}
 	if e.welcomes == nil {
@@ -111,7 +118,8 @@ func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 		}
 		return true
 	}
-	if ok, cookie := e.gate.admit(e.now, from, packet[welcomeSize-cookieSize:]); !ok {
+	message, shown := packet[prefixSize:len(packet)-cookieSize], packet[len(packet)-cookieSize:]
+	if ok, cookie := e.gate.admit(e.now, from, shown); !ok {
 		e.Counters.HandshakesShed++
 		if cookie != nil {
 			e.answer(from, append(appendPrefix(e.packet(), typeCookie, id), cookie...))
@@ -119,7 +127,7 @@ func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 		return true
 	}
 	handshake := crypt.Respond(prologue(id), e.key, true)
-	if _, err := handshake.Read(packet[prefixSize : welcomeSize-cookieSize]); err != nil {
+	if _, err := handshake.Read(message); err != nil {
 		return false
 	}
 	// The keys exist only once the Noise message is written, so the ticket follows it.
@@ -151,11 +159,12 @@ func keyProof(forward crypt.Secret) []byte {
 }
 
 func (l *Link) onWelcome(packet []byte) bool {
-	if l.keyed || len(packet) != welcomeSize {
+	if l.keyed || len(packet) < welcomeSize {
 		return l.keyed
 	}
 	e, o := l.endpoint, l.opening
-	if _, err := o.handshake.Read(packet[prefixSize : welcomeSize-ticketSize]); err != nil {
+	message, ticket := packet[prefixSize:len(packet)-ticketSize], packet[len(packet)-ticketSize:]
+	if _, err := o.handshake.Read(message); err != nil {
 		return false
 	}
 	l.setKeys(o.handshake.Backward, o.handshake.Forward)
@@ -163,8 +172,8 @@ func (l *Link) onWelcome(packet []byte) bool {
 		l.startAliases(o.handshake.Forward)
 	}
 	l.repair.sample(min(e.now-o.startedAt, 2*helloGap))
-	l.repair.probes = 0
-	open := slices.Concat(appendPrefix(nil, typeOpen, l.aliases.current.id), packet[welcomeSize-ticketSize:], keyProof(o.handshake.Forward))
+	l.repair.probes, l.repair.turnAt = 0, 0
+	open := slices.Concat(appendPrefix(nil, typeOpen, l.aliases.current.id), ticket, keyProof(o.handshake.Forward))
 	*o = opening{message: open, startedAt: e.now}
 	l.sendOpening()
 	e.Timers.Stop(&l.timer)
@@ -179,16 +188,16 @@ func (e *Endpoint) onOpen(from netip.AddrPort, id uint32, packet []byte) bool {
 	if _, spent := e.spent[id]; spent || e.byID[id] != nil {
 		return true
 	}
-	if len(packet) != prefixSize+ticketSize+proofSize {
+	if len(packet) < prefixSize+ticketSize+proofSize {
 		return false
 	}
 	salt, sealed := packet[prefixSize:][:saltSize], packet[prefixSize+saltSize:prefixSize+ticketSize]
 	ticket, ok := e.ticketKey(salt).Open(0, sealed, ticketHeader(id, from))
-	if !ok || subtle.ConstantTimeCompare(packet[prefixSize+ticketSize:], keyProof(crypt.Secret(ticket))) != 1 {
+	if !ok || subtle.ConstantTimeCompare(packet[prefixSize+ticketSize:][:proofSize], keyProof(crypt.Secret(ticket))) != 1 {
 		return false
 	}
 	issued := clock.Time(be.Uint64(ticket[96:]))
-	if e.now-issued > ticketLife {
+	if e.readUntil-issued > ticketLife {
 		return false
 	}
 	e.spent[id] = e.now + ticketLife
@@ -214,11 +223,11 @@ func (l *Link) setKeys(in, out crypt.Secret) {
 
 // onCookie repeats the Hello with the cookie: at once the first time, and later on its timer.
 func (l *Link) onCookie(packet []byte) bool {
-	if l.keyed || len(packet) != prefixSize+cookieSize {
+	if l.keyed || len(packet) < prefixSize+cookieSize {
 		return l.keyed
 	}
 	o := l.opening
-	copy(o.message[welcomeSize-cookieSize:], packet[prefixSize:])
+	copy(o.message[len(o.message)-cookieSize:], packet[prefixSize:])
 	o.cookies++
 	if o.cookies == 1 {
 		l.sendOpening()
@@ -230,9 +239,13 @@ func (l *Link) onCookie(packet []byte) bool {
 func (e *Endpoint) onOtherVersion(from netip.AddrPort, id uint32, kind byte) bool {
 	switch l := e.byID[id]; {
 	case kind&0xf == typeVersion&0xf && l != nil && !l.keyed:
-		l.opening.refused = true
-	case kind&0xf == typeHello&0xf && kind != 0 && e.key != nil && e.allowAnswer():
-		e.Counters.OtherVersions++
+		l.opening.peerVersion = int(kind >> 4)
+	case IsHello([]byte{kind}) && e.key != nil && e.allowAnswer():
+		if kind < typeHello {
+			e.Counters.OlderHellos++
+		} else {
+			e.Counters.NewerHellos++
+		}
 		e.answer(from, appendPrefix(e.packet(), typeVersion, id))
 	default:
 		return false
@@ -243,7 +256,7 @@ func (e *Endpoint) onOtherVersion(from netip.AddrPort, id uint32, kind byte) boo
 // onReset notes the peer's word that it has forgotten the link. Anyone who sees the
 // packet that it echoes could forge it, so it counts only if the peer is not heard again.
 func (l *Link) onReset(echo []byte) bool {
-	if len(echo) != echoSize || !l.repair.awaits([echoSize]byte(echo)) {
+	if len(echo) < echoSize || !l.repair.awaits([echoSize]byte(echo)) {
 		return false
 	}
 	l.resetAt = l.endpoint.now

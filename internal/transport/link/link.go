@@ -37,16 +37,18 @@ type Link struct {
 	aliases  aliases
 	addr     netip.AddrPort
 	// local is the address at which the peer opened the link. Its firewall expects no other.
-	local   netip.Addr
-	peerKey [crypt.PublicSize]byte
-	opening *opening // until the peer has answered under the link's keys
-	keyed   bool
-	closed  bool
-	move    *move
-	timer   clock.Timer
-	sentAt  clock.Time
-	heardAt clock.Time
-	resetAt clock.Time // when the peer last seemed to say that it has forgotten the link
+	local       netip.Addr
+	peerKey     [crypt.PublicSize]byte
+	listed      *identity
+	opening     *opening // until the peer has answered under the link's keys
+	keyed       bool
+	closed      bool
+	move        *move
+	timer       clock.Timer
+	sentAt      clock.Time
+	heardAt     clock.Time
+	respondedAt clock.Time // to a Challenge
+	resetAt     clock.Time // when the peer last seemed to say that it has forgotten the link
 
 	in      receiver
 	out     sender
@@ -56,11 +58,14 @@ type Link struct {
 	lag     peerLag
 }
 
+// A Challenge is no larger than the packet that earns it, so every packet of a client has a cell of this size.
+const challengeSize, challengeGap = 8, 100 * time.Millisecond
+
 // move is a peer's new address, which is not used until it has answered there.
 type move struct {
 	addr      netip.AddrPort
 	alias     alias // never shown to the old address
-	challenge [8]byte
+	challenge [challengeSize]byte
 	askedAt   clock.Time
 }
 
@@ -78,10 +83,21 @@ func (e *Endpoint) removeLink(l *Link) {
 	e.links[l.place], last.place = last, l.place
 	e.links[end], e.links = nil, e.links[:end]
 	l.forgetAliases()
+	if l.listed != nil {
+		l.listed.links--
+	}
 }
 
 // PeerKey returns the peer's link key.
 func (l *Link) PeerKey() [crypt.PublicSize]byte { return l.peerKey }
+
+// PeerVersion returns the version of the link format that the peer has named in refusing the link, or zero.
+func (l *Link) PeerVersion() int {
+	if l.keyed {
+		return 0
+	}
+	return l.opening.peerVersion
+}
 
 // Addr returns the peer's address.
 func (l *Link) Addr() netip.AddrPort { return l.addr }
@@ -122,7 +138,7 @@ func (l *Link) launchPing() {
 }
 
 func (l *Link) newPing() *cell.Cell {
-	var padding [8]byte // so that a Challenge is no larger
+	var padding [challengeSize]byte
 	return l.endpoint.Cells.New(cell.Ping, 0).Append(padding[:]...)
 }
 
@@ -180,9 +196,8 @@ func (l *Link) sweep(now clock.Time) {
 
 // challenge asks the peer to prove that it receives at addr.
 func (l *Link) challenge(addr netip.AddrPort, shown alias, requestSize int) {
-	const gap = 100 * time.Millisecond
 	now := l.endpoint.now
-	if requestSize < sealedSize+cell.HeaderSize+len(move{}.challenge) || l.move != nil && now-l.move.askedAt < gap {
+	if requestSize < sealedSize+cell.HeaderSize+challengeSize || l.move != nil && now-l.move.askedAt < challengeGap {
 		return
 	}
 	if l.move == nil || l.move.addr != addr {
@@ -201,12 +216,15 @@ func (l *Link) localForReply() netip.Addr {
 	return l.endpoint.reachedAt
 }
 
-// control handles the cells that concern the link itself.
+// control handles the cells that concern the link itself, and skips those of unknown kinds.
 func (l *Link) control(c *cell.Cell) {
 	switch {
-	case c.Kind == cell.Challenge && c.Len() == len(move{}.challenge) && l.endpoint.allowAnswer():
-		c.Kind = cell.Response
+	case c.Kind == cell.Challenge && c.Len() == challengeSize && l.endpoint.now-l.respondedAt >= challengeGap/2:
+		c.Kind, l.respondedAt = cell.Response, l.endpoint.now
 		l.sendOnce(l.addr, c)
+		if l.repair.flight.Len() == 0 { // The peer cannot reach us until it has a Response, so we ask until it answers.
+			l.Send(l.newPing())
+		}
 		return
 	case c.Kind == cell.Response && l.move != nil && string(c.Body()) == string(l.move.challenge[:]):
 		l.addr, l.aliases.current, l.local, l.move = l.move.addr, l.move.alias, l.localForReply(), nil

@@ -64,7 +64,7 @@ func TestKeysChangeAndCountersWrapInMidStream(t *testing.T) {
 			r.connect()
 			for from, to := range map[*node]*node{r.client: r.server, r.server: r.client} {
 				from.do(func() { from.link.out.counter, from.link.repair.largestAcked = boundary-100, boundary-100 })
-				to.do(func() { to.link.in.largest = boundary - 100 })
+				to.do(func() { to.link.in.newest.last = boundary - 100 })
 			}
 			before := r.client.link.out.key
 			r.setFate(rough(boundary, 0.02))

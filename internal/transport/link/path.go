@@ -29,10 +29,9 @@ const (
 // path is what a link's sender knows of the way to its peer.
 type path struct {
 	pace.Controller
-	capacity int64 // the Policy's, when the Controller started
+	capacity int64 // the Policy's, when the Controller's limits were set
 	round    pace.Round
 	roundAt  clock.Time
-	voter    pace.Voter
 	// shortened is how many packets a train has lost of its length. Some paths drop trains whole.
 	shortened  float32
 	offload    offload
@@ -80,7 +79,7 @@ func (l *Link) controller() *pace.Controller {
 		if l.Whole {
 			target = clientQueue
 		}
-		c.Reset(pace.LinkLimits(start, target))
+		c.SetLimits(pace.LinkLimits(start, target))
 	}
 	return c
 }
@@ -91,9 +90,9 @@ func (l *Link) carried(class Class) float64 {
 	switch {
 	case class == Bulk:
 		return l.controller().Rate()
-	case out.Full() && l.votes():
+	case out.Full() && l.identity() != nil:
 		// The node slows for a line that all its links share. If they slowed too, an exit's TCP would take it all.
-		return max(l.controller().ChatRate(), out.ChatRate()/float64(l.endpoint.Links()))
+		return max(l.controller().ChatRate(), out.ChatRate()/float64(len(l.endpoint.identities)*l.listed.links))
 	}
 	return l.controller().ChatRate()
 }
@@ -107,8 +106,8 @@ func (l *Link) delivered(size int) {
 	p.shortened = max(p.shortened-1.0/64, 0)
 	l.traffic.Delivered += uint64(size)
 	e.access.out.poll.Delivered(size)
-	if l.votes() {
-		e.access.out.poll.Packet(e.now, &p.voter, false)
+	if id := l.identity(); id != nil {
+		e.access.out.poll.Packet(e.now, &id.out, false)
 	}
 }
 
@@ -125,7 +124,7 @@ func (l *Link) sized(size int, lost bool) {
 		return
 	}
 	l.path.Small(lost)
-	if l.votes() {
+	if l.identity() != nil {
 		l.endpoint.access.out.Small(lost)
 	}
 }
@@ -165,8 +164,8 @@ func (l *Link) endLosses() {
 		l.Send(l.newPing())
 	}
 	p.shortened = min(p.shortened+float32(lost), mostTrain)
-	if lost > 0 && l.votes() {
-		e.access.out.poll.Packet(e.now, &p.voter, true)
+	if id := l.identity(); lost > 0 && id != nil {
+		e.access.out.poll.Packet(e.now, &id.out, true)
 	}
 }
 
@@ -175,8 +174,8 @@ func (l *Link) measure(queue time.Duration) {
 	e, p := l.endpoint, &l.path
 	if queue != pace.Unknown {
 		l.traffic.Queue = queue
-		if l.votes() {
-			e.access.out.poll.Queue(&p.voter, queue)
+		if id := l.identity(); id != nil {
+			e.access.out.poll.Queue(&id.out, queue)
 		}
 		if p.round.Queue == pace.Unknown || queue < p.round.Queue {
 			p.round.Queue = queue

@@ -184,6 +184,9 @@ func TestAUsersLinkSendsLittleBeforeItsFirstAnswer(t *testing.T) {
 func TestChatKeepsItsPartOfALineThatTheNodeSlowsFor(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		spokes := r.star(6, relayPolicy)
+		for _, s := range spokes {
+			r.burst(s.in, Chat, 1, 20*ms)
+		}
 		r.server.do(func() {
 			l, out := spokes[0].out.Link, &r.server.access.out
 			l.controller().Reset(pace.LinkLimits(2000, pathQueue))

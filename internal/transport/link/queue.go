@@ -82,8 +82,27 @@ type flow struct {
 	queue          *Queue
 	ring           *ring
 	next, previous *flow
+	// shared says that it has cells of several circuits.
+	shared bool
 	// idleAt is the turn from which it counts as new.
 	idleAt uint64
+}
+
+// promote moves one circuit's cells to the back of another queue.
+func (f *flow) promote(circuit uint32, to *cell.FIFO) {
+	if !f.shared && f.cells.Front().Circuit != circuit {
+		return
+	}
+	for range f.cells.Len() {
+		if c := f.cells.Pop(); c.Circuit == circuit {
+			to.Push(c)
+		} else {
+			f.cells.Push(c)
+		}
+	}
+	if f.cells.Len() == 0 {
+		f.leave()
+	}
 }
 
 func (f *flow) leave() {
@@ -110,6 +129,7 @@ type ring struct {
 
 func (r *ring) push(q *Queue, class Class, c *cell.Cell) {
 	f := &q.flows[class]
+	f.shared = f.cells.Len() > 0 && (f.shared || f.cells.Front().Circuit != c.Circuit)
 	f.cells.Push(c)
 	if f.ring != nil {
 		return

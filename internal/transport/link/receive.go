@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// An acknowledgement waits for a ride, or for ackPackets. It waits less if the sender needs a new
-	// grant, or if a loss is likely: the link is new, or has lost one of its last cleanPackets.
+	// A report waits for a ride, for as long as the sender allows, or for ackPackets. A loss is likely
+	// on a link that has yet to send newPackets, or has lost one of its last cleanPackets.
 	ackDelay, longAckDelay               = 15 * time.Millisecond, 120 * time.Millisecond
 	ackPackets, newPackets, cleanPackets = 12, 256, 1024
 	// Packets that are missing after this long a silence were lost to an outage.
@@ -26,11 +26,10 @@ const (
 
 // receiver is the inbound half of a link.
 type receiver struct {
-	key       crypt.Key
-	previous  *crypt.Key // of the phase before largest's
-	replay    crypt.Replay
-	largest   uint64
-	earlier   uint32
+	key      crypt.Key
+	previous *crypt.Key // of the phase before the newest packet's
+	replay   crypt.Replay
+	arrivals
 	gapAt     uint64 // the last counter that came after a gap
 	largestAt clock.Time
 	ackBy     clock.Time
@@ -40,7 +39,6 @@ type receiver struct {
 	lag     int64
 	delay   clock.Floor
 	inflows [classes]pace.Inflow
-	voter   pace.Voter
 }
 
 // receiveAll takes what a read returned, which is nothing only if nothing is waiting.
@@ -58,6 +56,7 @@ func (e *Endpoint) receiveAll(batch []udp.Datagram) {
 		e.access.packets++
 		e.receive(d.Addr, d.Data)
 	}
+	e.backlogged = len(batch) == batchSize && e.now-e.readUntil > mostUnread
 }
 
 func (e *Endpoint) receive(from netip.AddrPort, packet []byte) {
@@ -101,15 +100,6 @@ func (e *Endpoint) dispatch(from netip.AddrPort, packet []byte) (wellFormed bool
 	return false
 }
 
-// ackWait is worked out by both ends, for a packet that starts with a cell of the given class.
-func ackWait(bulk bool, held [classes]bool, counter, lastLost uint64) time.Duration {
-	lossy := counter < newPackets || lastLost != 0 && counter-lastLost < cleanPackets
-	if bulk && held[Bulk] || !bulk && (held[Chat] || lossy) {
-		return ackDelay
-	}
-	return longAckDelay
-}
-
 // allowAnswer limits the packets that are sent at once, outside the scheduler, at a
 // peer's bidding, to a twentieth of the outbound link.
 func (e *Endpoint) allowAnswer() bool {
@@ -122,7 +112,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	place := l.aliases.find(id)
 	shown := l.aliases.known[place]
 	_, offset := e.offsets(shown)
-	counter := expand(be.Uint32(packet[prefixSize:])-offset, in.largest)
+	counter := expand(be.Uint32(packet[prefixSize:])-offset, in.newest.last)
 	text, ok := in.open(counter, packet)
 	if !ok {
 		return false
@@ -130,8 +120,8 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	if !in.replay.Accept(counter) {
 		return true
 	}
-	r, cells := parseReport(text), text[reportSize:]
-	newest, gap := counter > in.largest, counter != in.largest+1
+	r, cells := parseReport(text)
+	newest, gap := counter > in.newest.last, counter != in.newest.last+1
 	size, bulk := wireSize(from, packet), 0
 	l.observe(counter, size, &r)
 	in.record(counter, e.now)
@@ -142,15 +132,15 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 		if e.key != nil {
 			l.aliases.current = shown
 		}
-	} else if newest {
+	} else if newest && e.key != nil { // A client that followed its entry could be led to a network's own server (RFC 9000, section 9).
 		l.challenge(from, shown, len(packet))
 	}
 	l.onReport(&r, newest)
 	l.heardAt, e.heardAt = e.now, e.now
 
-	if len(cells) > 0 {
+	if r.wait != noAnswer {
 		in.unacked++
-		in.ackBy = min(in.ackBy, clock.Lazy(e.now+ackWait(cell.FirstIsBulk(cells), r.held, in.largest, in.gapAt)))
+		in.ackBy = min(in.ackBy, clock.Lazy(e.now+r.wait))
 	}
 	for overhead := size - len(cells); len(cells) > 0 && !l.closed; {
 		var c *cell.Cell
@@ -161,10 +151,10 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 		if c.Bulk {
 			bulk, overhead = bulk+c.WireSize()+overhead, 0
 		}
-		if c.Kind <= cell.Bye {
-			l.control(c)
-		} else {
+		if c.Kind.ForCircuits() {
 			e.handler.Receive(l, c)
+		} else {
+			l.control(c)
 		}
 	}
 	if l.closed {
@@ -181,7 +171,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 // open decrypts with the key of the counter's phase.
 func (in *receiver) open(counter uint64, packet []byte) ([]byte, bool) {
 	header, sealed := packet[:clearSize], packet[clearSize:]
-	switch phase, current := counter>>phaseBits, in.largest>>phaseBits; {
+	switch phase, current := counter>>phaseBits, in.newest.last>>phaseBits; {
 	case phase == current:
 		return in.key.Open(counter, sealed, header)
 	case phase+1 == current && in.previous != nil:
@@ -198,17 +188,13 @@ func (in *receiver) open(counter uint64, packet []byte) ([]byte, bool) {
 }
 
 func (in *receiver) record(counter uint64, now clock.Time) {
-	if counter < in.largest {
-		in.earlier |= 1 << (in.largest - counter - 1)
-		return
-	}
-	if counter > in.largest+1 {
+	if counter > in.newest.last+1 {
 		in.gapAt = counter
 	}
-	if ahead := counter - in.largest; ahead > 0 {
-		in.earlier = in.earlier<<ahead | 1<<(ahead-1)
+	if counter > in.newest.last {
+		in.largestAt = now
 	}
-	in.largest, in.largestAt = counter, now
+	in.add(counter)
 }
 
 // observe takes what a packet shows of the way in: how much longer than the quickest
@@ -221,25 +207,26 @@ func (l *Link) observe(counter uint64, size int, r *report) {
 	if in.queue == pace.Unknown || queue < in.queue {
 		in.queue = queue
 	}
-	missing := max(counter, in.largest+1) - in.largest - 1
-	if counter < in.largest {
+	missing := max(counter, in.newest.last+1) - in.newest.last - 1
+	if counter < in.newest.last {
 		t.Missed--
 	}
 	t.Received, t.Missed, t.Limited = t.Received+1, t.Missed+missing, r.held[Chat] || r.held[Bulk]
 	t.Delivered, t.BytesIn = t.Delivered+uint64(size), t.BytesIn+uint64(size)
 	poll := &e.access.in.poll
 	poll.Waited(size, queue)
-	e.access.leastQueue, e.access.voted = min(e.access.leastQueue, queue), e.access.voted || l.votes()
-	if !l.votes() {
+	id := l.identity()
+	e.access.leastQueue, e.access.voted = min(e.access.leastQueue, queue), e.access.voted || id != nil
+	if id == nil {
 		return
 	}
-	poll.Queue(&in.voter, queue)
+	poll.Queue(&id.in, queue)
 	switch outage := missing > outageLosses && e.now-l.heardAt > outageSilence || e.now < e.cutOffUntil; {
-	case counter < in.largest:
-		poll.Found(&in.voter)
+	case counter < in.newest.last:
+		poll.Found(&id.in)
 	case missing > 0 && !outage:
-		poll.Packet(e.now, &in.voter, true)
+		poll.Packet(e.now, &id.in, true)
 	default:
-		poll.Packet(e.now, &in.voter, false)
+		poll.Packet(e.now, &id.in, false)
 	}
 }

@@ -15,8 +15,9 @@ const (
 	slackStep, maxSlack = 5 * time.Millisecond, 40 * time.Millisecond
 	maxLosses           = 5 // of one cell, after which the circuit's ends must resend it
 	// A link closes only after this many probes, so that a pause of our own does not close it.
-	minProbes   = 4
-	maxProbeGap = time.Second
+	minProbes = 4
+	// Probes grow rarer up to these gaps. A user waits for a client's link, and has no other.
+	longestProbeGap, clientProbeGap = 4 * time.Second, time.Second
 )
 
 // repair keeps a link's cells until the peer has them.
@@ -24,7 +25,8 @@ type repair struct {
 	flight              deque.Deque[sentPacket]
 	cells, bytes        [classes]int // in flight
 	probed              sentPacket   // one whose cells were sent again, and which may yet arrive
-	largestAcked        uint64
+	largestAcked        uint64       // by a whole report
+	partlyAckedAt       clock.Time   // when a partial one last brought news
 	lastLost            uint64
 	newestLost          uint64        // like lastLost, but kept if it proves only late
 	slack               time.Duration // for a path that has been seen to reorder
@@ -33,6 +35,7 @@ type repair struct {
 	probes              int // unanswered ones, in a row
 	silentSince         clock.Time
 	probedAt            clock.Time
+	turnAt              clock.Time // of the next probe, once it is booked
 }
 
 type sentPacket struct {
@@ -82,9 +85,7 @@ func (r *repair) sample(roundTrip time.Duration) {
 // timeAnswer keeps pauses out of the round trip. One of 20 s would put the next probe off for as
 // long, just when the peer has forgotten the link.
 func (l *Link) timeAnswer(roundTrip time.Duration) {
-	if !l.endpoint.behind() {
-		l.repair.sample(min(roundTrip, 4*l.repair.smoothed+time.Second))
-	}
+	l.repair.sample(min(roundTrip, 4*l.repair.smoothed+time.Second))
 }
 
 func (l *Link) onReport(r *report, newest bool) {
@@ -96,24 +97,28 @@ func (l *Link) onReport(r *report, newest bool) {
 	if largest > l.out.counter {
 		return
 	}
-	var lateSince clock.Time
-	if p := &rep.probed; p.counter != 0 && p.counter <= largest {
-		if r.acks(p.counter, largest) {
-			lateSince = p.at
+	l.in.confirm(r, largest)
+	var lateSince clock.Time // when the newest packet that another report should have covered was due to be
+	if p := &rep.probed; p.counter != 0 && p.counter <= largest && !r.partial {
+		if r.acks(largest - p.counter) {
+			lateSince = p.ackDue
 		} else {
-			l.path.lost(p.counter)
+			l.lose(p)
 		}
 		p.counter = 0
 	}
 	for i := 0; i < rep.flight.Len() && rep.flight.At(i).counter <= largest; i++ {
 		p := rep.flight.At(i)
-		if p.cells.Len() == 0 || !r.acks(p.counter, largest) {
+		if p.cells.Len() == 0 || !r.acks(largest-p.counter) {
 			continue
 		}
 		if p.counter == largest {
-			l.timeAnswer(max(e.now-p.at-time.Duration(r.ackDelay)*time.Millisecond, stampUnit))
+			l.timeAnswer(max(e.readUntil-p.at-r.ackDelay, stampUnit))
 		} else {
-			lateSince = p.at
+			lateSince = p.ackDue
+		}
+		if r.partial {
+			rep.partlyAckedAt, rep.probes = e.now, 0
 		}
 		l.delivered(p.size)
 		l.path.offload.delivered(p.inTrain)
@@ -121,14 +126,14 @@ func (l *Link) onReport(r *report, newest bool) {
 		l.release(&p.cells)
 	}
 	// On a very slow line every packet is probed before its answer comes, so only these late ones time it.
-	if least := e.now - lateSince - 2*longAckDelay; lateSince != 0 && least > rep.smoothed {
+	if least := e.readUntil - lateSince - longAckDelay; lateSince != 0 && least > rep.smoothed {
 		l.timeAnswer(min(least, 4*rep.smoothed))
 	}
-	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(rep.lastLost, largest) {
+	if rep.lastLost != 0 && rep.lastLost <= largest && r.acks(largest-rep.lastLost) {
 		rep.lastLost, rep.slack = 0, min(rep.slack+slackStep, maxSlack)
 	}
-	if largest > rep.largestAcked {
-		rep.largestAcked, rep.probes = largest, 0
+	if largest > rep.largestAcked && !r.partial {
+		rep.largestAcked, rep.probes, rep.turnAt = largest, 0, 0
 	}
 	l.settle()
 	l.measure(r.queue)
@@ -143,7 +148,7 @@ func (l *Link) settle() {
 		p := rep.flight.At(0)
 		if p.cells.Len() > 0 {
 			if p.counter > rep.largestAcked {
-				l.wakeBy(max(rep.probeAt(), onGrid(l.endpoint.now, paceGrid)))
+				l.wakeBy(max(l.probeAt(), onGrid(l.endpoint.now, paceGrid)))
 				break
 			}
 			overdue := p.at + rep.smoothed*9/8 + rep.slack
@@ -151,9 +156,7 @@ func (l *Link) settle() {
 				return // and a run of losses may go on
 			}
 			rep.lastLost, rep.newestLost = p.counter, p.counter
-			l.path.lost(p.counter)
-			l.path.offload.lost(p.inTrain)
-			l.sized(p.size, true)
+			l.lose(p)
 			l.resend(p)
 		} else {
 			l.endLosses()
@@ -161,6 +164,13 @@ func (l *Link) settle() {
 		rep.flight.Pop()
 	}
 	l.endLosses()
+}
+
+// lose books a packet that never arrived, whether a later one or a probe has shown that.
+func (l *Link) lose(p *sentPacket) {
+	l.path.lost(p.counter)
+	l.path.offload.lost(p.inTrain)
+	l.sized(p.size, true)
 }
 
 // missed reports whether all that came by due has been read, and otherwise sets the
@@ -174,7 +184,8 @@ func (l *Link) missed(due clock.Time) bool {
 }
 
 // probeAt is when the oldest packet in flight has missed its round trip.
-func (r *repair) probeAt() clock.Time {
+func (l *Link) probeAt() clock.Time {
+	r := &l.repair
 	wait := r.smoothed + max(4*r.variation, 5*time.Millisecond) + 10*time.Millisecond
 	if r.probes == 0 {
 		const lookAhead = 8 // a busier link is acknowledged for its count of packets
@@ -182,17 +193,20 @@ func (r *repair) probeAt() clock.Time {
 		for i := range min(r.flight.Len(), lookAhead) {
 			due = min(due, r.flight.At(i).ackDue)
 		}
-		return clock.Lazy(due + wait)
+		return clock.Lazy(max(due, r.partlyAckedAt) + wait)
 	}
-	wait += ackDelay
-	return clock.Lazy(r.probedAt + max(wait, min((r.probedAt-r.silentSince)/2, maxProbeGap)))
+	gap := longestProbeGap
+	if l.Whole || l.endpoint.key == nil || l.heardAt > r.silentSince+r.smoothed {
+		gap = clientProbeGap
+	}
+	return clock.Lazy(r.probedAt + max(wait+l.ackWait(false), min((r.probedAt-r.silentSince)/2, gap)))
 }
 
 // checkFlight probes a peer that has not answered, at first with the oldest packet.
 func (l *Link) checkFlight(now clock.Time) {
 	rep := &l.repair
 	l.settle()
-	if rep.flight.Len() == 0 || rep.flight.At(0).counter <= rep.largestAcked || !l.missed(rep.probeAt()) {
+	if rep.flight.Len() == 0 || rep.flight.At(0).counter <= rep.largestAcked || !l.missed(l.probeAt()) || !l.hasTurn() {
 		return
 	}
 	if rep.probes == 0 {
@@ -213,7 +227,8 @@ func (l *Link) checkFlight(now clock.Time) {
 	}
 	oldest := rep.flight.Pop()
 	if rep.probed.counter == 0 {
-		rep.probed = sentPacket{counter: oldest.counter, at: oldest.at}
+		rep.probed = oldest
+		rep.probed.cells = cell.FIFO{}
 	}
 	rep.count(&oldest.cells, -1)
 	l.endpoint.Counters.Resent++
@@ -225,7 +240,7 @@ func (l *Link) checkFlight(now clock.Time) {
 func (l *Link) mayGuessLoss() bool {
 	const recent, gap, burst = 64, 50, 4 // packets
 	e, in, lost := l.endpoint, &l.in, l.repair.newestLost
-	if lost != 0 && l.out.counter-lost < recent || in.gapAt != 0 && in.largest-in.gapAt < recent {
+	if lost != 0 && l.out.counter-lost < recent || in.gapAt != 0 && in.newest.last-in.gapAt < recent {
 		return true
 	}
 	if e.guessesPaidAt > e.Counters.PacketsOut+(burst-1)*gap {
@@ -250,12 +265,11 @@ func (l *Link) missRoundTrip() {
 	if l.keyed && l.heardAt > l.endpoint.now-patience/2 { // it lives, and our packets may only be in a queue
 		patience *= 3
 	}
-	if l.repair.probes > minProbes && l.Silence() > patience+l.Leeway() {
-		why := reason.Silent
-		if !l.keyed && l.opening.refused {
-			why = reason.Version
-		}
-		l.end(why)
+	switch {
+	case l.PeerVersion() != 0 && l.Silence() > min(patience, refusedPatience):
+		l.end(reason.Version)
+	case l.repair.probes > minProbes && l.Silence() > patience+l.Leeway():
+		l.end(reason.Silent)
 	}
 }
 
@@ -268,6 +282,9 @@ func (l *Link) resend(p *sentPacket) {
 		c := p.cells.Pop()
 		c.Losses++
 		switch {
+		case c.Kind == cell.Ping: // a later packet has been answered
+			l.holdChat(-1)
+			e.Cells.Free(c)
 		case c.Losses > maxLosses && !l.Whole: // whose circuits have no other way
 			if !c.Bulk {
 				l.holdChat(-1)

@@ -50,7 +50,7 @@ func TestASilentPeerIsSentLittleAndEverLessOften(t *testing.T) {
 		r.burst(s.out, Bulk, 100, 0)
 		r.burst(s.out, Chat, 100, 20*time.Second)
 		after := r.server.counters()
-		within(t, "the packets", float64(after.PacketsOut-before.PacketsOut), 10, 40)
+		within(t, "the packets", float64(after.PacketsOut-before.PacketsOut), 6, 20)
 		within(t, "the bytes, in full packets", float64(after.BytesOut-before.BytesOut)/FullPacket, 0, 10)
 	})
 }

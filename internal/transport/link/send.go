@@ -51,9 +51,9 @@ func (l *Link) Send(c *cell.Cell) {
 	if !l.admitChat(c) {
 		return
 	}
-	for f := range l.out.rings[Chat].all {
-		if f.cells.Front().Circuit == c.Circuit {
-			f.queue.flushChat()
+	if c.Kind.ForCircuits() {
+		for f := range l.out.rings[Chat].all {
+			f.promote(c.Circuit, &l.out.first[Chat])
 		}
 	}
 	l.out.first[Chat].Push(c)
@@ -257,13 +257,13 @@ func (l *Link) maySend(class Class) bool {
 
 // launch sends cells in one packet and keeps them until it is acknowledged.
 func (l *Link) launch(cells cell.FIFO) (size int) {
-	size = l.seal(l.addr, &cells)
+	wait := l.ackWait(cells.Front().Bulk)
+	size = l.seal(l.addr, &cells, wait)
 	l.repair.count(&cells, 1)
 	l.traffic.Sent++
 	now := l.endpoint.now
-	wait := ackWait(cells.Front().Bulk, l.out.held, l.out.counter, l.repair.newestLost)
 	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + wait, size, l.out.echo, false})
-	l.wakeBy(l.repair.probeAt())
+	l.wakeBy(l.probeAt())
 	return size
 }
 
@@ -274,13 +274,14 @@ func (l *Link) sendOnce(to netip.AddrPort, c *cell.Cell) {
 	if c != nil {
 		cells.Push(c)
 	}
-	size := l.seal(to, &cells)
+	size := l.seal(to, &cells, noAnswer)
 	e.sentUnscheduled(size)
 	e.access.out.poll.Delivered(size)
 	e.Cells.FreeAll(&cells)
 }
 
-func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
+// seal sends cells, and asks for a report on them within wait.
+func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO, wait time.Duration) (size int) {
 	e, in, out := l.endpoint, &l.in, &l.out
 	out.counter++
 	if out.counter%(1<<phaseBits) == 0 {
@@ -295,15 +296,24 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 	}
 	offset, _ := e.offsets(shown)
 	l.aliases.shown = true
-	packet := be.AppendUint32(appendPrefix(e.packet(), typeSealed, shown.id), uint32(out.counter)+offset)[:clearSize+reportSize]
 	r := report{
-		stamp: uint16(e.now / stampUnit), largest: uint32(in.largest), earlier: in.earlier,
-		ackDelay: uint8(min((e.now-in.largestAt)/time.Millisecond, 255)), queue: in.queue,
+		stamp: uint16(e.now / stampUnit), ackDelay: e.now - in.largestAt, wait: wait, queue: in.queue,
 		grants: l.grants(), held: out.held, weight: out.circuits(),
 	}
-	r.put(packet[clearSize:])
+	room := MaxPacket - sealedSize
+	for c := range cells.All {
+		room -= c.WireSize()
+	}
+	if to != l.addr { // an unproven address is sent no more than it must be
+		room = 0
+	}
+	in.describe(&r, out.counter, room, e.ranges[:])
+	packet := r.append(be.AppendUint32(appendPrefix(e.packet(), typeSealed, shown.id), uint32(out.counter)+offset))
 	for c := range cells.All {
 		packet = c.Encode(packet)
+	}
+	if e.key == nil && len(packet) < clearSize+reportSize+cell.HeaderSize+challengeSize { // it may have a new address
+		packet = append(cell.Header{Kind: cell.Padding}.Append(packet, challengeSize), make([]byte, challengeSize)...)
 	}
 	packet = packet[:clearSize+len(out.key.Seal(out.counter, packet[clearSize:], packet[:clearSize]))]
 	out.echo = [echoSize]byte(packet[len(packet)-echoSize:])
@@ -312,6 +322,9 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO) (size int) {
 	} else {
 		e.post(l.localForReply(), to, packet)
 	}
-	in.ackBy, in.unacked, in.queue, l.sentAt = clock.Never, 0, pace.Unknown, e.now
+	if !r.partial {
+		in.ackBy, in.unacked = clock.Never, 0
+	}
+	in.queue, l.sentAt = pace.Unknown, e.now
 	return wireSize(to, packet)
 }

@@ -21,7 +21,7 @@ import (
 // The ticket and the cookie are left out: only the responder that made them reads them.
 func TestVectors(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
-		v := testkit.NewVectors(t, "testdata/vectors.txt", "A client's link, as docs/protocol.md specifies it. Values are hexadecimal.")
+		v := testkit.NewVectors(t, "testdata/vectors.txt", "A client's link, as docs/links.md specifies it. Values are hexadecimal.")
 		v.Note("responder's private key", serverKey.Secret[:])
 		v.Draw("link id", "initiator's private key", "initiator's ephemeral key", "responder's ephemeral key")
 		r.connect()
@@ -38,12 +38,11 @@ func TestVectors(t *testing.T) {
 		// What a live link reports depends on its tuning, so this packet is made by hand. The responder must take it.
 		const circuit, counter = 7, 0x0102
 		c := r.client.Cells.New(cell.Data, circuit).Append([]byte("lantern")...)
-		text := make([]byte, reportSize)
-		(&report{
-			stamp: 0x1234, largest: 1, earlier: 1, ackDelay: 15, queue: 160 * time.Millisecond,
+		text := (&report{
+			stamp: 0x1234, largest: 1, run: 1, ranges: []byte{0, 2, 0, 5}, ackDelay: 15 * ms, wait: 120 * ms, queue: 160 * ms,
 			grants: [classes]float64{50_000, 2_500_000}, held: [classes]bool{false, true}, weight: 3,
-		}).put(text)
-		v.Note("report: stamp 0x1234, largest 1, earlier 1, delay 15 ms, queue 160 ms, grants 50,000 and 2,500,000, bulk held, weight 3", text)
+		}).append(nil)
+		v.Note("report: stamp 0x1234, largest 1, run 1, then a gap of 2 and a run of 5, delay 15 ms, wait 120 ms, queue 160 ms, grants 50,000 and 2,500,000, bulk held, weight 3", text)
 		v.Note("cell: Data on circuit 7, \"lantern\"", c.Encode(nil))
 		spares := r.client.link.aliases.known[formerAliases+1:]
 		for i, spare := range spares[:2] {
@@ -74,7 +73,7 @@ func plainNoise(t *testing.T, hello, welcome []byte) (forward, backward [32]byte
 	static, ephemeral := testkit.Drawn("initiator's private key"), testkit.Drawn("initiator's ephemeral key")
 	state := testkit.Must(noise.NewHandshakeState(noise.Config{
 		CipherSuite: noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256), Pattern: noise.HandshakeIK,
-		Initiator: true, Prologue: append([]byte("lanternpost link 2"), hello[1:prefixSize]...), Random: bytes.NewReader(ephemeral[:]),
+		Initiator: true, Prologue: append([]byte("lanternpost link 3"), hello[1:prefixSize]...), Random: bytes.NewReader(ephemeral[:]),
 		StaticKeypair: testkit.Must(noise.DH25519.GenerateKeypair(bytes.NewReader(static[:]))), PeerStatic: serverKey.Public[:],
 	}))
 	first, _, _, _ := state.WriteMessage(nil, make([]byte, helloRoom))

@@ -51,6 +51,7 @@ type Controller struct {
 	delivered float64 // a second, over the last round trip
 	proven    float64 // bytes in a round trip
 	held      bool    // in the last round
+	measured  bool    // a round has found the line full, or had more to send
 	loss      lossFilter
 	standing  standingQueue
 	// overflowUntil follows a loss at the end of a queue.
@@ -85,6 +86,15 @@ func NodeLimits(rate float64) Limits {
 func (c *Controller) Reset(limits Limits) {
 	start := estimate{capacity: limits.Start, rate: limits.Start, window: math.Inf(1), calm: time.Minute}
 	*c = Controller{limits: limits, all: start, chat: start}
+}
+
+// SetLimits keeps what was measured, if anything was.
+func (c *Controller) SetLimits(limits Limits) {
+	if c.measured {
+		c.limits = limits
+	} else {
+		c.Reset(limits)
+	}
 }
 
 // Rate is what chat and bulk may send together.
@@ -141,6 +151,7 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	contested := foreign > 0 && queued || now < c.overflowUntil && r.Queue > target/5
 	s.target, s.held, s.competing = target+foreign, c.held, contested && now >= c.aloneUntil
 	c.all.update(now, s)
+	c.measured = c.measured || c.held || c.all.pressure > 0
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -21,12 +21,29 @@ const (
 
 // Inflow is one sender's traffic into a node. The zero value is ready.
 type Inflow struct {
+	// Claim, if set, is shared with the sender's other Inflows.
+	Claim  *Claim
 	last   clock.Time
 	rate   float32
 	bytes  int32
-	weight uint16
-	held   bool // the sender has more than its grant lets through
+	asked  uint16 // its weight, before the Claim's limit
+	held   bool   // the sender has more than its grant lets through
 	listed bool
+}
+
+// Claim limits the weight of one sender, however many Inflows it has.
+type Claim struct {
+	Most  float64
+	asked float64
+}
+
+// weight is what the Inflow asks for, but no less than least, within its Claim.
+func (f *Inflow) weight(least int) float64 {
+	weight := float64(max(int(f.asked), least))
+	if c := f.Claim; c != nil && c.asked > c.Most {
+		return weight * c.Most / c.asked
+	}
+	return weight
 }
 
 // Rate returns the sender's recent rate.
@@ -59,7 +76,7 @@ func (in *Intake) Count(now clock.Time, f *Inflow, n, weight int, held bool) {
 	if !f.listed {
 		in.flows = append(in.flows, f)
 	}
-	f.last, f.listed, f.weight, f.held = now, true, uint16(weight), held
+	f.last, f.listed, f.asked, f.held = now, true, uint16(weight), held
 	f.bytes += int32(n)
 }
 
@@ -68,8 +85,11 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 	elapsed := max(now-in.at, time.Millisecond)
 	gain := 1 - math.Exp(-float64(elapsed)/float64(smoothing))
 	in.at, in.capacity, in.demand, in.held = now, capacity, 0, 0
-	kept, weights := in.flows[:0], 0.0
+	kept := in.flows[:0]
 	for _, f := range in.flows {
+		if f.Claim != nil {
+			f.Claim.asked = 0
+		}
 		f.rate += float32(gain * (float64(f.bytes)/elapsed.Seconds() - f.Rate()))
 		f.bytes = 0
 		if now-f.last > forgetAge {
@@ -81,12 +101,18 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 		if f.held {
 			in.held += f.Rate()
 		}
-		weights += float64(f.weight)
 	}
 	clear(in.flows[len(kept):])
-	in.flows = kept
-	in.weights = weights
-	in.level = in.fill(capacity / max(weights, 1))
+	in.flows, in.weights = kept, 0
+	for _, f := range kept {
+		if f.Claim != nil {
+			f.Claim.asked += float64(f.asked)
+		}
+	}
+	for _, f := range kept {
+		in.weights += f.weight(0)
+	}
+	in.level = in.fill(capacity / max(in.weights, 1))
 }
 
 // fill raises an equal share by what the senders below it leave unused.
@@ -94,8 +120,8 @@ func (in *Intake) fill(level float64) float64 {
 	for range 6 {
 		left, wanting := in.capacity, 0.0
 		for _, f := range in.flows {
-			if f.wants() > level*float64(f.weight) {
-				wanting += float64(f.weight)
+			if weight := f.weight(0); f.wants() > level*weight {
+				wanting += weight
 			} else {
 				left -= f.wants()
 			}
@@ -114,7 +140,7 @@ func (in *Intake) fill(level float64) float64 {
 // Grant returns the rate at which f's sender may send. Beyond what it wants, it
 // gets only part of the spare capacity, because others may start when it does.
 func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
-	weight := float64(max(int(f.weight), leastWeight))
+	weight := f.weight(leastWeight)
 	spare := max((in.capacity-in.demand)/6, in.capacity/32)
 	return max(min(in.level*weight, f.wants()+spare*weight, in.capacity), LeastGrant)
 }

@@ -20,6 +20,11 @@ func (c *Controller) Small(lost bool) {
 	}
 }
 
+// SmallLoss returns the recent share of small packets that were lost.
+func (c *Controller) SmallLoss() float64 { return c.loss.smallLoss() }
+
+func (f *lossFilter) smallLoss() float64 { return (f.smallLost + 1) / (f.small + 1) }
+
 // excess takes a round's counts. It returns by what share of the packets losses have been over the
 // average, or zero until that is more than chance, which takes less if congestion is likely.
 // Only rounds that left the line unfilled go into the average.
@@ -39,7 +44,7 @@ func (f *lossFilter) excess(packets, lost int, likely, unfilled bool) (share flo
 	if likely {
 		threshold = 1.5
 	}
-	expected := n * (min(1.5*f.lost/f.packets, 2*(f.smallLost+1)/(f.small+1), mostRandom) + 0.005)
+	expected := n * (min(1.5*f.lost/f.packets, 2*f.smallLoss(), mostRandom) + 0.005)
 	if unfilled {
 		kept := max(1-n/memory, 0.9)
 		f.packets, f.lost = kept*f.packets+n, kept*f.lost+min(float64(lost), expected+2)
