@@ -62,7 +62,9 @@ func (s *spiedSocket) Read(batch []udp.Datagram) (int, error) {
 		s.spy.texts[d.Addr.String()], s.spy.texts[string(d.Data)] = true, true
 		if d.Data[0] == sealed {
 			for c, rest := s.spy.pool.Decode(d.Data[beforeCells : len(d.Data)-crypt.TagSize]); c != nil; c, rest = s.spy.pool.Decode(rest) {
-				s.spy.cells = append(s.spy.cells, c)
+				if c.Kind.ForCircuits() {
+					s.spy.cells = append(s.spy.cells, c)
+				}
 			}
 		}
 	}

@@ -17,6 +17,7 @@ const (
 	lateForChat  = 250 * time.Millisecond
 	strainMemory = time.Second
 	// Senders that back off together leave a lull, which is not the end of an overload.
+	// So one outlasts the strain by as long as it has lasted past strainMemory, up to overloadLull.
 	mostStrain, overloadLull = 0.6, 5 * time.Second
 )
 
@@ -34,17 +35,17 @@ type access struct {
 	bandwidth    float64
 	originates   bool // it sends more than it was sent
 	// unread is the total time that packets have lain unread since the last update, and lateness the recent mean.
-	unread, lateness time.Duration
-	packets          int
-	packetRate       float64       // read, a second
-	leastQueue       time.Duration // of the packets that have come since the last update
-	voted            bool          // a listed relay sent one of them
-	chatCap          float64
-	chatCapUntil     clock.Time
-	bulkPausedUntil  clock.Time
-	updatedAt        clock.Time
-	strain           float64 // the recent share of the time that chat was held back
-	overloadedUntil  clock.Time
+	unread, lateness                 time.Duration
+	packets                          int
+	packetRate                       float64       // read, a second
+	leastQueue                       time.Duration // of the packets that have come since the last update
+	voted                            bool          // a listed relay sent one of them
+	chatCap                          float64
+	chatCapUntil                     clock.Time
+	bulkPausedUntil                  clock.Time
+	updatedAt                        clock.Time
+	strain                           float64 // the recent share of the time that chat was held back
+	overloadedSince, overloadedUntil clock.Time
 }
 
 // SetBandwidth sets the access link's rate in bits a second. Zero means unknown.
@@ -129,7 +130,10 @@ func (a *access) update(now clock.Time, s *scheduler) {
 		a.strain += float64(min(elapsed, 2*pace.IntakePeriod)) / float64(strainMemory)
 	}
 	if a.strain > mostStrain {
-		a.overloadedUntil = now + overloadLull
+		if now >= a.overloadedUntil {
+			a.overloadedSince = now
+		}
+		a.overloadedUntil = now + min(max(now-a.overloadedSince-strainMemory, pace.RoundLength), overloadLull)
 	}
 }
 

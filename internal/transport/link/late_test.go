@@ -30,12 +30,15 @@ func TestLateNodeIsSentLessUntilItCatchesUp(t *testing.T) {
 		go func() { _ = n.Run() }()
 		r.connect()
 		sender, queue := r.client, new(Queue)
+		var unread time.Duration // the mean
 		sentInTwoSeconds := func() (bytes uint64) {
+			unread = 0
 			sender.do(func() { bytes = sender.Counters.BytesOut })
 			for range 100 {
 				var waiting int
 				sender.do(func() { waiting = queue.Len() })
 				sender.send(queue, 0, 100-waiting, cell.MaxBody)
+				n.do(func() { unread += n.access.lateness / 100 })
 				time.Sleep(20 * time.Millisecond)
 			}
 			sender.do(func() { bytes = sender.Counters.BytesOut - bytes })
@@ -46,14 +49,13 @@ func TestLateNodeIsSentLessUntilItCatchesUp(t *testing.T) {
 		late.wait.Store(int64(60 * time.Millisecond)) // a quarter of the link's rate
 		sentInTwoSeconds()
 		during := sentInTwoSeconds()
-		var unread time.Duration
-		n.do(func() { unread = n.access.lateness })
+		lateness := unread
 
 		late.wait.Store(0)
 		sentInTwoSeconds()
 		after := sentInTwoSeconds()
-		if during > before/2 || unread > 200*time.Millisecond || after < before*9/10 {
-			t.Errorf("it was sent %d bytes, then %d that lay unread for %v, then %d", before, during, unread, after)
+		if during > before/2 || lateness > 200*time.Millisecond || after < before*9/10 {
+			t.Errorf("it was sent %d bytes, then %d that lay unread for %v, then %d", before, during, lateness, after)
 		}
 		_ = n.Close()
 		time.Sleep(time.Second)
