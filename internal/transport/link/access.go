@@ -83,7 +83,8 @@ func (e *Endpoint) LimitChat(rate float64, until clock.Time) {
 	e.access.chatCap, e.access.chatCapUntil = rate, until
 }
 
-// PauseBulk leaves all bulk but that of Measuring links a trickle, each way, until then.
+// PauseBulk leaves all bulk but that of Measuring links a trickle, each way, until then. Meanwhile the node
+// plans for its whole access link and learns nothing, so that a drill and ordinary load do not shape each other.
 func (e *Endpoint) PauseBulk(until clock.Time) {
 	e.access.bulkPausedUntil = max(e.access.bulkPausedUntil, until)
 }
@@ -106,21 +107,24 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	a.lateness += time.Duration(gain * float64(a.unread/time.Duration(max(a.packets, 1))-a.lateness))
 	a.packetRate += gain * (float64(a.packets)/elapsed.Seconds() - a.packetRate)
 	a.unread, a.packets = 0, 0
-	chatWaits := s.ready[Chat].Len() > 0
+	chatWaits, measuring := s.ready[Chat].Len() > 0, now < a.bulkPausedUntil
 	a.out.poll.Held(s.ready[Bulk].Len()+s.ready[Measuring].Len() > 0, chatWaits, float64(s.legs[Bulk])/pace.WholeCircuit)
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
 	a.in.poll.Held(bulk.Held() && bulk.Demand() > chat.Demand(), chat.Full() || chat.Held(), bulk.Circuits())
-	if round, ended := a.out.poll.Close(now); ended {
+	if round, ended := a.out.poll.Close(now); ended && !measuring {
 		// Peers see a late CPU only in what they send. That is all of a relay's work, but not of a client's.
 		if a.originates && a.lateness > mostUnread {
 			round.Queue = max(round.Queue, 0) + a.lateness
 		}
 		a.out.Update(now, round)
 	}
-	if round, ended := a.in.poll.Close(now); ended {
+	if round, ended := a.in.poll.Close(now); ended && !measuring {
 		a.in.Update(now, round)
 	}
 	capacity := InboundShare * a.in.Rate() * a.draining()
+	if measuring {
+		capacity = InboundShare * a.bandwidth
+	}
 	a.leastQueue, a.voted = clock.Never, false
 	chat.Update(now, a.chatRate(now, &a.in))
 	bulk.Update(now, max(capacity-chat.Demand(), capacity*(1-mostChat)/2))

@@ -180,6 +180,9 @@ func (e *Endpoint) serve(level Class) {
 
 func (e *Endpoint) lineRoomAt() clock.Time {
 	rate := outboundShare * e.access.out.Rate()
+	if e.now < e.access.bulkPausedUntil {
+		rate = outboundShare * e.access.bandwidth
+	}
 	return e.roomAt(&e.scheduler.line, rate, MaxPacket+rate*(2*paceGrid).Seconds())
 }
 
