@@ -12,7 +12,24 @@ import (
 	"lanternpost/internal/lab/figures"
 )
 
-var everyBottleneck = flag.Bool("every-bottleneck", false, "try each place, line and load together")
+// This file is the table of cases by which a rule of congestion control is judged. The tests play a few of them.
+var everyBottleneck = flag.Bool("every-bottleneck", false, "play the whole table: 63 overloaded bottlenecks, and 100 lines shared with TCP")
+
+// casesOf returns the usual cases, or with -every-bottleneck each place, line and load together.
+func casesOf[Load any](places, lines map[string]string, loads map[string]Load, usual ...string) (cases []string) {
+	if !*everyBottleneck {
+		return usual
+	}
+	for place := range places {
+		for line := range lines {
+			for load := range loads {
+				cases = append(cases, place+"-"+line+"-"+load)
+			}
+		}
+	}
+	slices.Sort(cases)
+	return cases
+}
 
 // A bottleneck carries narrowMbit from narrowFrom until narrowTo, and no program is told.
 const (
@@ -89,18 +106,8 @@ func backlogEnd(r *Result) (end time.Duration) {
 
 func TestThreeTimesABottlenecksLoadCausesNoCollapse(t *testing.T) {
 	t.Parallel()
-	cases := []string{"entry-deep-uploads", "carrier-deep-downloads", "trunk-policer-downloads", "client-policer-chat", "trunk-queue-chat"}
-	if *everyBottleneck {
-		cases = nil
-		for place := range places {
-			for line := range lines {
-				for load := range loads {
-					cases = append(cases, place+"-"+line+"-"+load)
-				}
-			}
-		}
-	}
-	for _, name := range cases {
+	for _, name := range casesOf(places, lines, loads,
+		"entry-deep-uploads", "carrier-deep-downloads", "trunk-policer-downloads", "client-policer-chat", "trunk-queue-chat") {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			parts := strings.Split(name, "-")
@@ -120,6 +127,43 @@ func TestThreeTimesABottlenecksLoadCausesNoCollapse(t *testing.T) {
 			if r.Broken+r.FailedOpens+r.GivenUp+r.Damaged > 0 {
 				t.Error(r)
 			}
+		})
+	}
+}
+
+// These lines carry 6 Mbit/s, and have long TCP flows. A format takes their number, and the line's settings.
+var (
+	sharedPlaces = map[string]string{
+		"upload":   "client0/up mbit=6 tcp=%d %s",
+		"download": "client0/down mbit=6 tcp=%d %s",
+		"entry":    "entry0/up mbit=6 tcp=%d %s",
+		"exit":     "exit0/down mbit=6 tcp=%d %s",
+		"trunk":    "middle* trunk=line;line/up mbit=6 tcp=%d %s",
+	}
+	sharedLines = map[string]string{"20ms": "buffer=20ms", "100ms": "", "300ms": "buffer=300ms", "1s": "buffer=1s", "policer": "policer=64KiB"}
+	mixes       = map[string]struct{ circuits, flows int }{"1:1": {1, 1}, "1:2": {1, 2}, "1:4": {1, 4}, "4:4": {4, 4}}
+)
+
+func TestNeitherSideStarvesBesideTCP(t *testing.T) {
+	t.Parallel()
+	for _, name := range casesOf(sharedPlaces, sharedLines, mixes,
+		"upload-100ms-1:1", "upload-100ms-1:4", "upload-1s-1:1", "upload-20ms-1:2", "upload-policer-1:2", "trunk-100ms-4:4") {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			parts := strings.Split(name, "-")
+			mix := mixes[parts[2]]
+			load := Flow{Users: mix.circuits, Bytes: 60 << 20}
+			if parts[0] == "download" {
+				load.Bytes, load.ReplyBytes = 100, load.Bytes
+			}
+			f := playLine(t, fmt.Sprintf(sharedPlaces[parts[0]], mix.flows, sharedLines[parts[1]]), 100*time.Second, load)
+			tcp := f.TCPUpMbit + f.TCPDownMbit
+			fair := (f.CarriedMbit + tcp) / float64(mix.circuits+mix.flows)
+			ours, theirs := f.CarriedMbit/float64(mix.circuits)/fair, tcp/float64(mix.flows)/fair
+			t.Logf("%s: a circuit had %.2f of a fair share, and a TCP flow %.2f", name, ours, theirs)
+			within(t, "a circuit's part of a fair share", ours, 1.0/3, 5)
+			within(t, "a TCP flow's", theirs, 1.0/3, 5)
+			within(t, "the line's use", (f.CarriedMbit+tcp)/6, 0.8, 1)
 		})
 	}
 }

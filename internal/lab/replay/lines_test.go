@@ -22,29 +22,6 @@ func playLine(t *testing.T, changes string, length time.Duration, load Flow) Fig
 	return r.Between(5*time.Second, length)
 }
 
-func TestNeitherSideStarvesBesideTCP(t *testing.T) {
-	t.Parallel()
-	const length = 100 * time.Second
-	for changes, test := range map[string]struct{ circuits, flows int }{
-		"client0/up mbit=6 tcp=1":                 {1, 1},
-		"client0/up mbit=6 tcp=4":                 {1, 4},
-		"client0/up mbit=6 tcp=1 buffer=1s":       {1, 1},
-		"client0/up mbit=6 tcp=2 buffer=20ms":     {1, 2},
-		"client0/up mbit=6 tcp=2 policer=64KiB":   {1, 2},
-		"middle* trunk=line;line/up mbit=6 tcp=4": {4, 4},
-	} {
-		t.Run(changes, func(t *testing.T) {
-			t.Parallel()
-			f := playLine(t, changes, length, Flow{Users: test.circuits, Bytes: 60 << 20})
-			fair := (f.CarriedMbit + f.TCPUpMbit) / float64(test.circuits+test.flows)
-			t.Logf("%s: we carried %.1f Mbit/s, and TCP %.1f", changes, f.CarriedMbit, f.TCPUpMbit)
-			within(t, "a circuit's part of a fair share", f.CarriedMbit/float64(test.circuits)/fair, 1.0/3, 5)
-			within(t, "a TCP flow's", f.TCPUpMbit/float64(test.flows)/fair, 1.0/3, 5)
-			within(t, "the line's use", (f.CarriedMbit+f.TCPUpMbit)/6, 0.8, 1)
-		})
-	}
-}
-
 func TestABadLineIsNotTakenForAFullOne(t *testing.T) {
 	t.Parallel()
 	for _, changes := range []string{
