@@ -142,8 +142,9 @@ func (c *Client) NetworkChanged() {
 	c.core.tracker.Refresh()
 }
 
-// Sleep stops fetching the consensus, until Wake or the next dial. Open
-// connections stay open.
+// Sleep lets the device's radio rest. The client stops fetching the consensus, and each stream
+// gives up its connection once its messages are saved. Replies wait at the inbox. Wake, a dial
+// or a message to send ends it. A [Conn] stays open, and is still tested at each KeepAlive.
 func (c *Client) Sleep() { c.core.health.setAsleep(true) }
 
 // Wake undoes Sleep, and assumes that the network may have changed meanwhile.

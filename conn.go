@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"lanternpost/internal/circuit/client"
@@ -70,7 +71,11 @@ func (c *Client) dial(ctx context.Context, session *client.Session, address stri
 		_ = circuit.Close()
 		return nil, err
 	}
-	return &Conn{circuit, &c.core.health, release}, nil
+	c.core.openCircuits.Add(1)
+	return &Conn{circuit, &c.core.health, sync.OnceFunc(func() {
+		release()
+		c.core.openCircuits.Add(-1)
+	})}, nil
 }
 
 // Established waits until the exit has reached the destination.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/circuit/client"
@@ -27,6 +28,8 @@ type core struct {
 	health    health
 	userFiles userFiles
 	proxy     proxy
+	// openCircuits counts those of all Clients, for streams and for connections.
+	openCircuits atomic.Int64
 
 	releaseState func() error
 	cancel       context.CancelFunc
@@ -90,9 +93,29 @@ func (c *core) follow(ctx context.Context) {
 		c.workers.Go(func() {
 			c.health.waitAsleep(ctx, true)
 			fallAsleep()
+			c.restTunnels(ctx)
 		})
 		_ = c.tracker.Run(awake) // it returns nil
 	}
+}
+
+// restTunnels closes the TLS tunnels of a client that has fallen asleep, once its circuits have said their goodbyes.
+func (c *core) restTunnels(ctx context.Context) {
+	const goodbyes = 2 * time.Second
+	if c.tunnel == nil {
+		return
+	}
+	for rested := false; !rested; {
+		idle := c.openCircuits.Load() == 0
+		brief, cancel := context.WithTimeout(ctx, goodbyes)
+		woke := c.health.waitAsleep(brief, false)
+		cancel()
+		if woke || ctx.Err() != nil {
+			return
+		}
+		rested = idle && c.openCircuits.Load() == 0
+	}
+	c.tunnel.HangUp()
 }
 
 // statePath is empty when the client keeps its state in memory.

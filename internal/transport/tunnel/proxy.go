@@ -79,6 +79,7 @@ func openThrough(ctx context.Context, via *url.URL, dial DialFunc, address strin
 	if err != nil {
 		return nil, fmt.Errorf("%w cannot be reached: %w", ErrProxy, withoutAddresses(err))
 	}
+	stopTCPKeepAlives(conn)
 	interrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	through, err := askProxy(ctx, conn, via, address)
 	if !interrupt() {

@@ -77,6 +77,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			return
 		}
 		defer s.release(from)
+		stopTCPKeepAlives(conn)
 		s.bridge(conn, accept.TLS(conn, config), from)
 	})
 }

@@ -346,6 +346,15 @@ func (s *Socket) anyInUse(matches func(*peer) bool) bool {
 	return false
 }
 
+// HangUp closes the tunnels, whose later end would otherwise wake the radio. The next datagram opens another.
+func (s *Socket) HangUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.peers {
+		p.hangUp()
+	}
+}
+
 // Close closes the tunnels and the inner socket.
 func (s *Socket) Close() error {
 	s.mu.Lock()

@@ -1,0 +1,154 @@
+package lanternpost_test
+
+import (
+	"context"
+	"flag"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/rig"
+	"lanternpost/internal/transport/udp"
+	"lanternpost/lanterntest"
+)
+
+var listenFor = flag.Duration("listen", 0, "how long TestWakeUpsAnHour watches each phone")
+
+// radioTail is how long a phone's radio stays up after a packet.
+const radioTail = 5 * time.Second
+
+// antenna notes when a client sends or receives anything, by UDP or TCP.
+type antenna struct {
+	udp.Socket
+	blocksUDP bool
+
+	mu            sync.Mutex
+	last          time.Time
+	wakeUps, uses int
+	tunnels       int
+}
+
+func (a *antenna) attach(cfg *lanternpost.Config) {
+	rig.Of(cfg).WrapSocket = func(socket udp.Socket) udp.Socket { a.Socket = socket; return a }
+	cfg.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		a.use(1)
+		return antennaConn{conn, a, sync.OnceFunc(func() { a.use(-1) })}, nil
+	}
+}
+
+func (a *antenna) use(tunnels int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.last) > radioTail {
+		a.wakeUps++
+	}
+	a.last, a.uses, a.tunnels = time.Now(), a.uses+1, a.tunnels+tunnels
+}
+
+// take returns the counts since its last call, and how many TCP connections are open.
+func (a *antenna) take() (wakeUps, uses, tunnels int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	wakeUps, uses, a.wakeUps, a.uses = a.wakeUps, a.uses, 0, 0
+	return wakeUps, uses, a.tunnels
+}
+
+func (a *antenna) Write(batch []udp.Datagram) {
+	if a.use(0); !a.blocksUDP {
+		a.Socket.Write(batch)
+	}
+}
+
+func (a *antenna) Read(batch []udp.Datagram) (int, error) {
+	n, err := a.Socket.Read(batch)
+	if n > 0 {
+		a.use(0)
+	}
+	return n, err
+}
+
+type antennaConn struct {
+	net.Conn
+	antenna *antenna
+	closed  func()
+}
+
+func (c antennaConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.antenna.use(0)
+	return n, err
+}
+
+func (c antennaConn) Write(p []byte) (int, error) { c.antenna.use(0); return c.Conn.Write(p) }
+func (c antennaConn) Close() error                { c.closed(); return c.Conn.Close() }
+
+// startChat returns a phone whose stream has just had a message saved.
+func startChat(t *testing.T, network *lanterntest.Network, a *antenna, keepAlive time.Duration) (*lanternpost.Client, func()) {
+	cfg := network.Config
+	cfg.KeepAlive = keepAlive
+	a.attach(&cfg)
+	c := testkit.Must(lanternpost.New(cfg))
+	t.Cleanup(func() { _ = c.Close() })
+	stream := testkit.Must(c.OpenStream(network.InboxAddress))
+	send := func() {
+		ctx := testkit.Context(t)
+		testkit.Must(0, testkit.Must(stream.Send(ctx, []byte("hello"))).Wait(ctx))
+	}
+	send()
+	return c, send
+}
+
+func TestASleepingPhoneIsSilentUntilItSends(t *testing.T) {
+	t.Parallel()
+	for name, blocksUDP := range map[string]bool{"UDP": false, "TLS": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := &antenna{blocksUDP: blocksUDP}
+			c, send := startChat(t, sharedNetwork(t), a, time.Second)
+			c.Sleep()
+			testkit.Eventually(t, "three keep-alives' worth of silence, with no tunnel left", func() bool {
+				time.Sleep(3 * time.Second)
+				_, uses, tunnels := a.take()
+				return uses == 0 && tunnels == 0
+			})
+			send()
+		})
+	}
+}
+
+func TestWakeUpsAnHour(t *testing.T) {
+	if *listenFor == 0 {
+		t.Skip("a measurement; run it with -listen 20m")
+	}
+	network := testkit.Must(lanterntest.Start(testkit.Context(t), lanterntest.Options{Epoch: time.Hour}))
+	t.Cleanup(func() { _ = network.Close() })
+	for name, phone := range map[string]struct {
+		keepAlive   time.Duration
+		tls, sleeps bool
+	}{
+		"idle": {}, "idle at 100 s": {keepAlive: 100 * time.Second}, "idle at 100 s on TLS": {keepAlive: 100 * time.Second, tls: true},
+		"asleep": {sleeps: true}, "asleep on TLS": {sleeps: true, tls: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := &antenna{blocksUDP: phone.tls}
+			if c, _ := startChat(t, network, a, phone.keepAlive); phone.sleeps {
+				c.Sleep()
+			}
+			a.take()
+			time.Sleep(*listenFor)
+			wakeUps, uses, _ := a.take()
+			t.Logf("%d wake-ups and %d reads and writes in %v: %.0f wake-ups an hour", wakeUps, uses, *listenFor, float64(wakeUps)/listenFor.Hours())
+			if phone.sleeps && wakeUps > 0 {
+				t.Error("a sleeping phone was woken")
+			}
+		})
+	}
+}
