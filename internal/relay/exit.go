@@ -160,6 +160,7 @@ func (x *exitCircuit) confirm() {
 func (x *exitCircuit) detach(slot int, why reason.Code) {
 	if leg := x.legs[slot]; leg != nil {
 		x.legs[slot] = nil
+		x.Stream.ForgetLeg(slot)
 		x.fan.Set(slot, nil)
 		leg.middle.destroy(leg.Circuit, why)
 	}

@@ -36,10 +36,12 @@ const (
 	isSurvey // sent on every leg, to time them
 	isPing   // asks for a survey
 	isClose
+	isQuestion // asks for an acknowledgement, on one leg
 )
 
 var be = binary.BigEndian
 
+// frame ends with zeros. A reader ignores them, so a later release can add to a frame there.
 type frame struct {
 	flags uint8
 	stamp uint32 // milliseconds since the sender's stream began

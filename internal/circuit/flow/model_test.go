@@ -84,7 +84,10 @@ func newModel(t rapid.TB, w weather) *model {
 		_, _ = rand.NewChaCha8([32]byte{byte(i), byte(w.Seed)}).Read(e.wrote)
 		e.unwritten, e.memory.Cells = e.wrote, &cell.Pool{Limit: w.CellLimits[i]}
 		e.Init(&e.memory, m.now+e.offset)
-		m.ends[i] = e
+		for slot := range split.Legs {
+			e.Joined(slot)
+		}
+		e.Answers, m.ends[i] = i == 1, e
 	}
 	return m
 }
@@ -139,7 +142,7 @@ func (m *model) use(e, peer *end) {
 	if m.Whims && m.now >= e.whimAt && m.chance(0.05) {
 		e.whimAt = m.now + 30*time.Millisecond // or each Rewind's cells would cause more
 		whims := []func(){
-			func() { e.Shrink(now + time.Hour) }, e.Ping, e.Rewind,
+			func() { e.Shrink(now + time.Hour) }, e.Ping, e.Renew, e.Rewind,
 			func() { e.ForgetLeg(m.random.IntN(split.Legs)) },
 			func() { e.readsAt = m.now + time.Duration(m.random.Int64N(int64(5*time.Second))) },
 		}
@@ -175,7 +178,10 @@ func (m *model) carry(c *cell.Cell, from, to *end) {
 	}
 	route, slots, weights := split.Route(c.Route), []int{}, [split.Legs]int{}
 	for i := range split.Legs {
-		if weights[i] = int(route.Ceiling(i)); i < route.Copies() {
+		if !route.Avoids(i) {
+			weights[i] = 1
+		}
+		if i < route.Copies() {
 			slots = append(slots, route.Rank(i))
 		}
 	}

@@ -17,22 +17,22 @@ const (
 )
 
 type receiver struct {
-	ready            cell.FIFO // in order, and not yet read
-	cache            map[uint32]*cell.Cell
-	next             uint32
-	promised         uint32 // the end of the last credit
-	end              uint32 // the cell after the last one, if ending is set
-	ending           bool
-	bulk             bool // the class of the last cell that came in order
-	slot             int  // of the last frame
+	ready    cell.FIFO // in order, and not yet read
+	cache    map[uint32]*cell.Cell
+	next     uint32
+	promised uint32 // the end of the last credit
+	end      uint32 // the cell after the last one, if ending is set
+	ending   bool
+	bulk     bool // the class of the last cell that came in order
+	slot     int  // of the last frame
+	// awaited says that the peer has asked, or sent a cell again. Our last answer may be lost, so the next takes its leg.
+	awaited          bool
 	advancedAt       clock.Time
 	ackBy            clock.Time
 	unacked          int
 	timed, timedData uint8 // the slots that have delivered since the last acknowledgement
 	delays           [split.Legs]uint16
 	counts           [split.Legs]uint64
-	// missingSince is when a frame sent on every leg came by others, and not since by this one.
-	missingSince [split.Legs]clock.Time
 }
 
 func (r *receiver) ackWithin(now clock.Time, delay time.Duration) {
@@ -69,10 +69,11 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	} else if c.Bulk && r.unacked >= ackCells/4 { // a trickle would cost an acknowledgement a cell
 		r.ackWithin(now, bulkAckDelay)
 	} else {
-		r.ackWithin(now, chatAckDelay)
+		r.ackWithin(now, chatAckDelay+min(s.legs.queue/4, time.Second)) // behind a queue, the answer is late too
 	}
 	ahead := int(int32(f.seq - r.next))
 	if ahead < 0 || r.cache[f.seq] != nil || r.ending && int32(f.seq-r.end) >= 0 {
+		r.awaited = true
 		return false
 	}
 	fits := ahead < s.room()

@@ -40,7 +40,11 @@ func newPath() *path {
 	p := &path{now: time.Second, seen: map[uint32]bool{}}
 	for _, s := range []*Stream{&p.from, &p.to} {
 		s.Init(&Memory{Cells: &cell.Pool{Limit: 1 << 20}}, p.now)
+		for slot := range split.Legs {
+			s.Joined(slot)
+		}
 	}
+	p.to.Answers = true
 	p.from.Ping()
 	p.run(time.Second)
 	return p
@@ -143,7 +147,7 @@ func (p *path) arrived() int { return int(p.to.recv.next) }
 
 func (p *path) suspects() (n int) {
 	for slot := range split.Legs {
-		if p.from.legs.each[slot].suspectSince != 0 {
+		if p.from.SuspectSince(slot) != 0 {
 			n++
 		}
 	}
@@ -212,28 +216,14 @@ func TestAGapDoesNotStopTheCellsBehindIt(t *testing.T) {
 }
 
 func TestTheCellThatHoldsUpAllOthersPassesBulk(t *testing.T) {
-	for legs, want := range map[int]int{0: 1, split.Legs: 0} { // but it does not add to a jam
+	for _, jammed := range []int{0, split.Legs} {
 		p := newPath()
-		p.jam(legs)
+		p.jam(jammed)
 		p.unwritten, p.lose = 100, func(s sending) bool { return fresh(s) && s.seq == 0 }
 		p.run(10 * ms)
 		p.noRoom = true
-		within(t, "the cells resent", p.run(3*time.Second).count(func(s sending) bool { return s.again && !s.bulk }), want, want)
+		within(t, "the cells resent as chat", p.run(6*time.Second).count(func(s sending) bool { return s.again && !s.bulk }), 1, 1)
 	}
-}
-
-func TestAStreamDoesNotStarveInAJam(t *testing.T) {
-	p := newPath()
-	p.jam(split.Legs)
-	p.unwritten, p.lose = 100, func(s sending) bool { return fresh(s) && s.seq == 0 }
-	p.run(10 * ms)
-	p.noRoom = true
-	resent := 0
-	for range 6 {
-		p.from.legs.jammedUntil = time.Hour
-		resent += p.run(time.Second).count(func(s sending) bool { return s.again && !s.bulk })
-	}
-	within(t, "the cells resent as chat", resent, 1, 1)
 }
 
 func TestATimeoutHalvesTheWindow(t *testing.T) {
@@ -243,14 +233,24 @@ func TestATimeoutHalvesTheWindow(t *testing.T) {
 	within(t, "the window", int(p.from.send.window.cells), 100, 128)
 }
 
-func TestChatIntoASilenceBacksOffAndThenTakesEveryLeg(t *testing.T) {
-	p := newPath()
-	p.lose = anything
-	p.say()
-	sent := p.run(time.Minute)
-	within(t, "the times that it was resent", sent.count(resent), 5, 20)
-	within(t, "the pings", sent.count(ping), 3, 12)
-	within(t, "those on one leg", sent.count(func(s sending) bool { return s.again && len(s.slots) == 1 }), 1, 2)
+func TestChatIntoASilenceBacksOffAndTriesTheLegsInTurn(t *testing.T) {
+	for name, send := range map[string]func(*path){"a message": (*path).say, "a renewal": func(p *path) { p.from.Renew() }} {
+		p := newPath()
+		p.lose = anything
+		send(p)
+		sent := p.run(time.Minute)
+		within(t, name+": all frames", len(sent), 8, 12)
+		within(t, name+": those on several legs", sent.count(func(s sending) bool { return len(s.slots) > 1 }), 0, 0)
+		tried := map[int]bool{}
+		for _, s := range sent[:split.Legs] {
+			tried[s.slots[0]] = true
+		}
+		within(t, name+": the legs of the first four", len(tried), split.Legs, split.Legs)
+		within(t, name+": the suspects", p.suspects(), 0, 0)
+		p.lose = nil
+		p.run(10 * time.Second)
+		within(t, name+": the silence afterwards", int(p.from.Silence(p.now)), 0, 0)
+	}
 }
 
 func TestPingsGrowRarerAsThePathGrowsSlower(t *testing.T) {
@@ -272,55 +272,66 @@ func TestPingsGrowRarerAsThePathGrowsSlower(t *testing.T) {
 	}
 }
 
-func TestSilenceInAJamIsNoLegsFaultAtFirst(t *testing.T) {
-	for legs, excused := range map[int]bool{split.Legs: true, 1: false} { // one middle's word is not enough
+func TestASuddenQueueCostsOneCellATimeoutAndBlamesNoLeg(t *testing.T) {
+	for _, cells := range []int{1, 100} {
 		p := newPath()
-		p.jam(legs)
-		p.lose = anything
-		p.say()
-		if p.run(2500 * ms); (p.suspects() == 0) != excused {
-			t.Errorf("with %d legs jammed, %d are suspect", legs, p.suspects())
+		p.queues = [split.Legs]time.Duration{3 * time.Second, 3 * time.Second, 3 * time.Second, 3 * time.Second}
+		p.unwritten = cells
+		sent := p.run(20 * time.Second)
+		within(t, "the cells resent", sent.count(resent), 1, 3)
+		within(t, "the pings", sent.count(ping), 0, 0)
+		within(t, "the suspects", p.suspects(), 0, 0)
+	}
+}
+
+func TestANodeWhoseStreamsAreAllLateGuessesLittle(t *testing.T) {
+	const streams = 1000
+	memory := Memory{Cells: &cell.Pool{Limit: 1 << 20}}
+	all := make([]Stream, streams)
+	runAt := func(now clock.Time) {
+		for i := range all {
+			for c := all[i].Next(now, true); c != nil; c = all[i].Next(now, true) {
+				memory.Cells.Free(c)
+			}
 		}
 	}
-}
-
-func TestTimeoutsInAJamAddLittleToIt(t *testing.T) {
-	p := newPath()
-	p.jam(split.Legs)
-	p.unwritten, p.lose = 100, anything
-	p.from.legs.jammedUntil += time.Minute
-	for slot := range split.Legs {
-		p.from.legs.each[slot].jammedUntil += time.Minute
+	for i := range all {
+		all[i].Init(&memory, time.Second)
+		all[i].Write(time.Second, make([]byte, 300))
 	}
-	sent := p.run(8 * time.Second)
-	within(t, "the cells resent", sent.count(resent), 2, 2)
-	within(t, "the pings", sent.count(ping), 0, 0)
-	p.lose = nil // the oldest gets through, and the rest may still be in the queue
-	p.from.send.timeouts = 0
-	within(t, "the cells resent later", p.run(6*time.Second).count(resent), 1, 6)
+	for now := time.Second; now < 20*time.Second; now += 100 * ms {
+		if runAt(now); now == 6*time.Second {
+			within(t, "the cells resent within 5 s", int(memory.Resent), 1, streams/5)
+		}
+	}
+	within(t, "those within 19 s", int(memory.Resent), streams, 3*streams)
 }
 
-func TestMiddlesCannotFeignAJamForLong(t *testing.T) {
-	p := newPath()
-	p.jam(split.Legs)
-	p.lose = func(s sending) bool { return s.flags&hasData != 0 }
+func TestALegThatLosesAMessageIsTestedAFewTimes(t *testing.T) {
+	p, dead := newPath(), -1
 	p.say()
-	for range 30 {
-		p.to.Ping() // whose answers keep reporting the jam
-		p.run(time.Second)
+	p.lose = func(s sending) bool {
+		if dead < 0 {
+			dead = s.slots[0]
+			p.queues[dead] = time.Hour
+		}
+		return false
 	}
-	if p.from.jammed(p.now) {
-		t.Error("chat has been lost for 30 s, and load is still blamed")
+	sent := p.run(5 * time.Minute)
+	within(t, "the tests", sent.count(func(s sending) bool { return ping(s) && s.size > shortFrame }), maxTests, maxTests)
+	if p.suspects() != 1 || p.from.SuspectSince(dead) == 0 {
+		t.Errorf("%d legs are suspect", p.suspects())
 	}
 }
 
-func TestALoneLegsJamIsBelieved(t *testing.T) {
-	var ls legs
-	for _, delay := range []uint16{20, 1020} {
-		ls.report(time.Second, &ack{timed: 1, delays: [split.Legs]uint16{delay}}, 20)
-	}
-	if ls.jammedUntil <= time.Second {
-		t.Error("no other leg can confirm it")
+func TestAFrameTakesAdditionsInItsPadding(t *testing.T) {
+	p := newPath()
+	p.from.Write(p.now, []byte("hello"))
+	c := p.from.Next(p.now, true)
+	copy(c.Body()[c.Len()-9:], "something")
+	got := make([]byte, 100)
+	if !p.to.Receive(p.now, c, 0, true) || string(got[:p.to.Read(p.now, got)]) != "hello" {
+		t.Errorf("the stream read %q", got)
 	}
 }
 

@@ -21,8 +21,6 @@ const (
 	flushDelay = 4 * time.Millisecond
 	// While bulk is queued, one cell in scoutGap goes as chat, to time the lines without the relays' backlog.
 	scoutGap = 32
-	// A cell that holds up all others waits this long in a jam before it is sent again as chat.
-	longestJam = 4 * time.Second
 )
 
 type segment struct {
@@ -43,7 +41,6 @@ type sender struct {
 	peer        ack    // the newest
 	window      window
 	chat, light pace.Bucket
-	modest      bool // within the rate of chat
 	busy        bool
 	run         int // bytes
 	wroteAt     clock.Time
@@ -52,6 +49,7 @@ type sender struct {
 	progressAt clock.Time // when first moved, or the timer last ran out
 	lostBefore clock.Time // what was sent earlier and has not arrived is lost
 	timeouts   int        // in a row
+	tail       int        // how many cells the next timeout sends again, if only repeats have arrived until then
 }
 
 func (s *sender) unsent() int { return s.segments.Len() - s.sent }
@@ -74,8 +72,8 @@ func (s *Stream) Write(now clock.Time, p []byte) int {
 	if len(p) < MaxSegment || now-snd.wroteAt > transferPause {
 		snd.run = len(p)
 	}
-	snd.modest = float64(len(p)) <= snd.chat.Refill(now, chatRate, chatBurst)
-	bulk := !snd.modest || max(snd.run, snd.unsent()*MaxSegment) > transferRun
+	modest := float64(len(p)) <= snd.chat.Refill(now, chatRate, chatBurst)
+	bulk := !modest || max(snd.run, snd.unsent()*MaxSegment) > transferRun
 	p = p[:min(len(p), s.Writable())]
 	snd.chat.Take(len(p))
 	tokens := snd.light.Refill(now, busyRate, transferRun)
@@ -119,7 +117,7 @@ func (s *Stream) Rewind() {
 	for i := range s.send.sent {
 		s.send.segments.At(i).lost = false
 	}
-	s.send.sent, s.send.lost, s.send.timeouts = 0, 0, 0
+	s.send.sent, s.send.lost, s.send.timeouts, s.send.tail = 0, 0, 0, 0
 }
 
 // Postpone restarts the wait for an acknowledgement, while the first hop is known to hold everything up.
@@ -146,11 +144,10 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 		!snd.window.admits(now, snd.sent-min(int(snd.peer.held), snd.sent)) {
 		return nil, false
 	}
-	// The cell that holds up all others goes at once, on the best leg; in a jam, only if the stream
-	// is starving. The rest wait for room, so that a backlog gathers in full cells.
+	// The cell that holds up all others goes at once, on the best leg.
+	// The rest wait for room, so that a backlog gathers in full cells.
 	seg := snd.segments.At(i)
-	starving := snd.timeouts > 1 || snd.timeouts > 0 && now-seg.sentAt > longestJam
-	urgent := seg.lost && i == 0 && (!s.jammed(now) || starving)
+	urgent := seg.lost && i == 0
 	if !room && !urgent && (seg.bulk || s.Begun()) {
 		return nil, false
 	}
@@ -159,6 +156,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 		s.memory.Resent++
 	} else {
 		snd.sent++
+		s.memory.fresh++
 	}
 	seg.lost, seg.sentAt, seg.tries = false, now, min(seg.tries, 254)+1
 	f.flags, f.seq, f.data = hasData, snd.first+uint32(i), seg.data.Body()
@@ -187,8 +185,14 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 		if seg.lost {
 			snd.lost--
 		}
+		if seg.tries == 1 {
+			snd.tail = 0
+		}
 	}
-	if n > 0 {
+	if snd.segments.Len() == 0 {
+		snd.tail = 0
+	}
+	if n > 0 || snd.segments.Len() == 0 {
 		snd.progressAt, snd.timeouts = now, 0
 	}
 	arrived := n + int(a.held) - int(snd.peer.held)
@@ -198,84 +202,6 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 		snd.markLost(snd.peer.gapsEnd())
 	}
 	return true
-}
-
-// markLost marks, among the first cells, those from before lostBefore that the peer lacks.
-func (s *sender) markLost(first int) {
-	for i := range min(s.sent, first) {
-		if seg := s.segments.At(i); !seg.lost && seg.sentAt < s.lostBefore && !s.peer.cached(i) {
-			seg.lost = true
-			s.lost++
-		}
-	}
-}
-
-// firstTimeout allows for the slowest leg, a repair on a link, and the peer's delay.
-func (s *Stream) firstTimeout() time.Duration {
-	const unmeasured, margin = 1400 * time.Millisecond, 150 * time.Millisecond
-	if s.legs.roundTrip == 0 {
-		return unmeasured
-	}
-	return s.legs.slowest*3/2 + chatAckDelay + margin
-}
-
-func (s *Stream) timeout() time.Duration {
-	const most = 4 * time.Second
-	return min(s.firstTimeout()<<min(s.send.timeouts, 4), max(most, min(2*s.firstTimeout(), 3*most)))
-}
-
-func (s *Stream) timeoutAt() clock.Time {
-	switch snd := &s.send; {
-	case snd.sent > 0:
-		return clock.Lazy(max(snd.segments.At(0).sentAt, snd.progressAt) + s.timeout())
-	case snd.unsent() > 0 && snd.credit() <= 0: // the news of more credit may be lost
-		return clock.Lazy(snd.progressAt + s.timeout())
-	}
-	return clock.Never
-}
-
-// checkTimeout resends a gap. Links repair their own losses, so there is one only
-// when a relay has dropped a cell or failed with it.
-func (s *Stream) checkTimeout(now clock.Time) {
-	if now < s.timeoutAt() {
-		return
-	}
-	snd := &s.send
-	s.ping = s.ping || snd.timeouts > 0 && !s.jammed(now)
-	if snd.sent > 0 {
-		oldest := snd.segments.At(0)
-		// Cells that no later one has passed may only be in a queue, so the oldest goes alone.
-		// If that one got through and the rest still have not, they are lost too.
-		lost := max(snd.peer.gapsEnd(), 1)
-		if snd.timeouts > 0 { // nothing gets through, and the peer may be gone
-			lost = 1
-		} else if oldest.sentAt < snd.lostBefore && !s.jammed(now) {
-			lost = sackCells
-		}
-		s.survey = s.survey || snd.timeouts > 1 && !s.jammed(now) || s.legs.roundTrip == 0 // the ranking has failed, or there is none
-		s.blameLegs(now, oldest)
-		snd.window.halve(snd.sent)
-		snd.lostBefore, snd.peer.sack[0] = now-s.firstTimeout()*3/4, snd.peer.sack[0]&^1
-		snd.markLost(lost)
-	}
-	snd.progressAt = now
-	snd.timeouts++
-}
-
-// blameLegs follows the loss of a segment.
-func (s *Stream) blameLegs(now clock.Time, lost *segment) {
-	s.legs.lostSize, s.legs.tested = 0, false
-	if s.jammed(now) {
-		return
-	}
-	s.legs.suspect(now, lost.sentAt)
-	if lost.bulk {
-		return
-	}
-	s.legs.lostSize = headSize + segmentHead + lost.data.Len()
-	if lost.route.Ranked() && lost.route.Copies() == 1 {
-		s.legs.each[lost.route.Rank(0)].strike(now, s.firstTimeout()-chatAckDelay)
-	}
 }
 
 // Drained reports whether at most one cell has yet to be sent.

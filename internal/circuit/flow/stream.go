@@ -13,6 +13,7 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
 )
 
 // Memory is what all of a node's streams share.
@@ -23,6 +24,9 @@ type Memory struct {
 	// Resent counts the cells sent again end to end, and Discarded those that
 	// arrived and were not kept.
 	Resent, Discarded uint64
+
+	guesses pace.Bucket
+	fresh   int // cells sent for the first time, that have not yet paid for a guess
 }
 
 // Stream is one end of a circuit's byte stream.
@@ -36,14 +40,15 @@ type Stream struct {
 	recv   receiver
 	legs   legs
 
-	ping, survey bool       // to be sent
-	pingAt       clock.Time // the earliest time for the next
-	heardAt      clock.Time
-	askedAt      clock.Time // when we first sent something since heardAt that needs an answer
-	newestStamp  uint32
-	ackStamp     uint32
-	closedBy     reason.Code
-	delivered    [split.Legs]uint64
+	ping, survey, ask bool       // to be sent
+	pingAt            clock.Time // the earliest time for the next
+	heardAt           clock.Time
+	askedAt           clock.Time  // when we first sent something since heardAt that needs an answer
+	askedBy           split.Route // of the last question
+	newestStamp       uint32
+	ackStamp          uint32
+	closedBy          reason.Code
+	delivered         [split.Legs]uint64
 }
 
 // Init readies a Stream, which must not be copied afterwards.
@@ -96,13 +101,11 @@ func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first, passedBulk b
 	s.recv.counts[slot]++
 	if f.flags&(isSurvey|isPing) != 0 {
 		s.recv.ackWithin(now, chatAckDelay)
-		for other, since := range s.recv.missingSince {
-			if first && since == 0 {
-				s.recv.missingSince[other] = now
-			}
+		if first && !s.Answers { // only the client can replace a leg
+			s.legs.awaitCopies(now)
 		}
 	}
-	s.recv.missingSince[slot] = 0
+	s.legs.each[slot].missingSince = 0
 }
 
 func (s *Stream) accept(now clock.Time, f *frame) bool {
@@ -111,12 +114,14 @@ func (s *Stream) accept(now clock.Time, f *frame) bool {
 		s.closedBy = cmp.Or(f.code, reason.Protocol)
 	}
 	s.survey = s.survey || f.flags&isPing != 0
+	if f.flags&isQuestion != 0 {
+		s.recv.ackWithin(now, 0)
+		s.recv.awaited = true
+	}
 	if f.flags&hasAck == 0 {
 		return true
 	}
-	if s.legs.report(now, &f.ack, uint16(s.stamp(now)-f.stamp)) {
-		s.Ping()
-	}
+	s.legs.report(now, &f.ack, uint16(s.stamp(now)-f.stamp))
 	if int32(f.stamp-s.ackStamp) < 0 {
 		return true // overtaken by a newer one
 	}
@@ -134,25 +139,37 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	f := frame{stamp: s.stamp(now)}
 	segment, bulk := s.nextSegment(now, room, &f)
 	everyLeg := (segment == nil || !bulk && s.survey) && s.addSurvey(now, &f)
-	if segment == nil && !everyLeg && now < s.recv.ackBy {
+	if segment == nil && s.ask {
+		f.flags |= isQuestion
+	}
+	s.ask = false
+	if f.flags == 0 && now < s.recv.ackBy {
 		return nil
 	}
-	wanted := everyLeg || s.recv.ackBy != clock.Never || s.recv.timed != 0
+	wanted := segment == nil || everyLeg || s.recv.ackBy != clock.Never || s.recv.timed != 0
 	if wanted && !bulk && padded(f.size()+s.recv.ackSize()) == padded(f.size()) {
 		s.acknowledge(&f)
 	}
-	if s.askedAt == 0 && f.flags&(hasData|isPing) != 0 {
+	if s.askedAt == 0 && f.flags&(hasData|isPing|isQuestion) != 0 {
 		s.askedAt = now
 	}
+	s.recv.awaited = s.recv.awaited && (s.send.timeouts == 0 || f.flags&(hasData|isQuestion) == 0) // a repeat must try another leg
 	c := s.emit(now, &f, bulk, everyLeg)
+	s.recv.awaited = s.recv.awaited && f.flags&hasAck == 0
 	if segment != nil {
 		segment.route = c.Route
+	} else if f.flags&(isPing|isQuestion) != 0 {
+		s.askedBy = c.Route
 	}
 	return c
 }
 
 // addSurvey makes f a ping or a survey if one is due. Only such a frame takes every leg.
 func (s *Stream) addSurvey(now clock.Time, f *frame) bool {
+	if now >= s.testAt() {
+		s.legs.tests, s.legs.testedAt = s.legs.tests+1, now
+		s.ping, s.survey = s.ping || !s.Answers, s.survey || s.Answers
+	}
 	switch {
 	case s.ping && now >= s.pingAt:
 		f.flags |= isPing
@@ -163,9 +180,7 @@ func (s *Stream) addSurvey(now clock.Time, f *frame) bool {
 		return false
 	}
 	s.survey = false
-	if s.send.timeouts == 0 { // the path works, so the doubt is about a leg
-		f.leastSize, s.legs.tested = max(f.leastSize, s.legs.surveySize()), true
-	}
+	f.leastSize = max(f.leastSize, s.legs.testSize())
 	return true
 }
 
@@ -178,7 +193,7 @@ func (s *Stream) emit(now clock.Time, f *frame, bulk, everyLeg bool) *cell.Cell 
 
 // Deadline returns when Next will have something to do without further input.
 func (s *Stream) Deadline(now clock.Time) clock.Time {
-	due := min(s.recv.ackBy, s.timeoutAt())
+	due := min(s.recv.ackBy, s.timeoutAt(), s.testAt())
 	if flush := s.send.flushAt(); flush > now {
 		due = min(due, flush)
 	}
@@ -191,15 +206,14 @@ func (s *Stream) Deadline(now clock.Time) clock.Time {
 // pingCost is how long a ping puts off the next. It and its answer cross every leg, so
 // they must grow rarer as the path grows slower.
 func (s *Stream) pingCost(now clock.Time) time.Duration {
-	cost := max(time.Second, min(2*s.Silence(now), 8*time.Second), 3*s.legs.slowest-2*time.Second)
-	if s.jammed(now) {
-		return max(cost, 5*time.Second)
-	}
-	return cost
+	return min(max(time.Second, 2*s.Silence(now), 4*s.legs.queue), 16*time.Second)
 }
 
-// Ping times every leg both ways, and renews the circuit's leases.
+// Ping times every leg both ways.
 func (s *Stream) Ping() { s.ping = true }
+
+// Renew asks the peer for an answer, with one short frame on one leg. It is repeated until any frame comes.
+func (s *Stream) Renew() { s.ask = true }
 
 // NextPing returns the earliest time at which a Ping can leave.
 func (s *Stream) NextPing() clock.Time { return s.pingAt }

@@ -15,7 +15,7 @@ const (
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
 	// keep the narrowest hop busy.
 	targetQueue = 150 * time.Millisecond
-	// A path whose queue is longer than jammedQueue is slow for load, not for a fault.
+	// Behind a queue longer than jammedQueue, even chat gathers in fewer cells.
 	jammedQueue = 3 * targetQueue
 	windowLife  = 2 * time.Second
 	// Past longTrip the news of a queue comes so late that the window grows more gently.

@@ -3,7 +3,6 @@ package split
 import (
 	"math"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 )
@@ -40,13 +39,12 @@ func TestSplitterKeepsEverySlotNearItsShare(t *testing.T) {
 func TestRouteKeepsItsAdvice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rank := [Legs]int(rapid.Permutation([]int{0, 1, 2, 3}).Draw(t, "rank"))
-		ceilings := [Legs]Ceiling(rapid.SliceOfN(rapid.SampledFrom([]Ceiling{Avoid, Eighth, Half, Full}), Legs, Legs).Draw(t, "ceilings"))
+		avoid := [Legs]bool(rapid.SliceOfN(rapid.Bool(), Legs, Legs).Draw(t, "avoid"))
 		copies := rapid.IntRange(0, Legs).Draw(t, "copies")
-		preferred := rapid.IntRange(1, Legs).Draw(t, "preferred")
-		backlog := backlogStep * time.Duration(rapid.IntRange(0, maxBacklogSteps).Draw(t, "backlog"))
-		route := Advice{rank, ceilings, copies, preferred, backlog}.Route()
+		route := Advice{rank, avoid, copies}.Route()
+		route[1], route[2] = route[1]|0x80, rapid.Byte().Draw(t, "addition")
 		for i := range Legs {
-			if route.Rank(i) != rank[i] || route.Ceiling(i) != ceilings[i] || route.Copies() != max(copies, 1) || route.Ranked() != (copies > 0) || route.Preferred() != preferred || route.Backlog() != backlog {
+			if route.Rank(i) != rank[i] || route.Avoids(i) != avoid[i] || route.Copies() != max(copies, 1) || route.Ranked() != (copies > 0) {
 				t.Fatalf("place %d differs", i)
 			}
 		}

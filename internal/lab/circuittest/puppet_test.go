@@ -168,7 +168,7 @@ func (c *puppetCircuit) note(frame []byte) {
 	}
 }
 
-var everyLeg = split.Advice{Rank: [4]int{0, 1, 2, 3}, Ceilings: [4]split.Ceiling{split.Full, split.Full, split.Full, split.Full}, Copies: 1}.Route()
+var everyLeg = split.Advice{Rank: [4]int{0, 1, 2, 3}, Copies: 1}.Route()
 
 // seal pads a frame and puts both layers on it.
 func (c *puppetCircuit) seal(frame []byte) *cell.Cell {

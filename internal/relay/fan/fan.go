@@ -10,12 +10,14 @@ import (
 	"lanternpost/internal/circuit/split"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
-	"lanternpost/internal/transport/pace"
 )
 
 // Bulk is bound to a leg late, so that a leg that falls behind its share leaves the rest to the
 // others. These are the cells that may wait at a leg whose link is held back, and at one whose link is not.
 const leastHeld, mostHeld, freeDepth = 2, 64, 16
+
+// backlog is how long bulk may wait at a leg whose link is held back.
+const backlog = 150 * time.Millisecond
 
 // Leg is where one of a circuit's legs leaves this relay.
 type Leg struct {
@@ -25,7 +27,6 @@ type Leg struct {
 	// Shared, if set, is a queue of the link in which the leg's chat waits with that of others.
 	Shared *link.Queue
 	queue  link.Queue
-	chat   pace.Bucket
 }
 
 // weight is the leg's part of the turns while it has room. A slow relay is often full, so it
@@ -36,17 +37,9 @@ func (l *Leg) weight() int {
 }
 
 // full reports whether bulk should pass the leg by.
-func (l *Leg) full(backlog time.Duration) bool {
+func (l *Leg) full() bool {
 	cells := l.queue.Len()
 	return l.Link.Held() && cells >= leastHeld && (cells >= mostHeld || l.Link.Backlog(&l.queue) > backlog)
-}
-
-// crowded reports whether chat should pass the leg by. A slow middle has few circuits, so one
-// could fill it long before the sender heard of that.
-func (l *Leg) crowded(now clock.Time) bool {
-	const part, burst = 1.0 / 8, 20 * time.Millisecond // of the middle's line
-	line := float64(l.Link.Capacity) / 8
-	return l.chat.Refill(now, part*line, line*burst.Seconds()) <= 0 || l.Link.HoldsChat()
 }
 
 // Fan sends one circuit's cells on its legs.
@@ -123,35 +116,26 @@ func (f *Fan) sendChat(c *cell.Cell) bool {
 			twin = f.Endpoint.Cells.Clone(c)
 			twin.Route = split.Route{} // only the first copy moves
 		}
-		chosen[i].chat.Take(twin.WireSize())
 		twin.Circuit = chosen[i].Circuit
 		chosen[i].Link.SendChat(cmp.Or(chosen[i].Shared, &chosen[i].queue), twin)
 	}
 	return true
 }
 
-// rank is the sender's, but a crowded leg yields the first place to one that is in good order.
-// Without a rank it goes by nearness to this relay: a middle close to either end adds little to a path.
+// rank is the sender's. If that has none, it goes by
+// nearness to this relay: a middle close to either end adds little to a path.
 func (f *Fan) rank(route split.Route) (slots [split.Legs]int) {
 	for place := range slots {
 		slots[place] = route.Rank(place)
 	}
 	distance := func(slot int) time.Duration {
-		if leg := f.legs[slot]; leg != nil && leg.Link.Open() && leg.Link.RoundTrip() > 0 && route.Ceiling(slot) != split.Avoid {
+		if leg := f.legs[slot]; leg != nil && leg.Link.Open() && leg.Link.RoundTrip() > 0 && !route.Avoids(slot) {
 			return leg.Link.RoundTrip()
 		}
 		return clock.Never
 	}
 	if !route.Ranked() {
 		slices.SortStableFunc(slots[:], func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
-		return slots
-	}
-	for place, slot := range slots {
-		leg := f.legs[slot]
-		if leg != nil && leg.Link.Silence() == 0 && route.Ceiling(slot) == split.Full && !leg.crowded(f.Endpoint.Now()) {
-			slots[0], slots[place] = slot, slots[0]
-			break
-		}
 	}
 	return slots
 }
@@ -202,28 +186,22 @@ func (f *Fan) deal() {
 	}
 }
 
-// weights gives each preferred leg that has room its share under its ceiling, or if there is none,
-// the next in rank. Only if no leg both answers and is wanted does it fall back on the others.
+// weights gives a weight to each leg that answers, is wanted and has room. Chat that has become bulk
+// keeps to the first of them in rank. Only if no leg both answers and is wanted do the others count.
 func (f *Fan) weights(route split.Route) (open [split.Legs]int) {
-	var weights [split.Legs]int
+	var usable [split.Legs]bool
 	answering, wanted := f.Answering(), false
 	for slot, leg := range f.legs {
-		if leg != nil && (!answering || leg.Link.Silence() == 0) {
-			weights[slot] = leg.weight()
-			wanted = wanted || route.Ceiling(slot) != split.Avoid
-		}
+		usable[slot] = leg != nil && (!answering || leg.Link.Silence() == 0)
+		wanted = wanted || usable[slot] && !route.Avoids(slot)
 	}
-	found := false
 	for place := range split.Legs {
-		slot := route.Rank(place)
-		if weights[slot] == 0 || found && place >= route.Preferred() || f.legs[slot].full(route.Backlog()) {
-			continue
+		if slot := route.Rank(place); usable[slot] && (!wanted || !route.Avoids(slot)) && !f.legs[slot].full() {
+			open[slot] = f.legs[slot].weight()
+			if route.Ranked() {
+				break
+			}
 		}
-		open[slot] = weights[slot]
-		if wanted {
-			open[slot] *= route.Ceiling(slot).Eighths()
-		}
-		found = found || open[slot] > 0
 	}
 	return open
 }

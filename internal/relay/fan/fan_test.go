@@ -65,7 +65,11 @@ func fanOut(t *testing.T, mbit [split.Legs]int64) (entry *host, middles [split.L
 
 func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
 	const cells = 4000
-	fast, full, rank := [split.Legs]int64{1000, 1000, 1000, 1000}, [split.Legs]split.Ceiling{split.Full, split.Full, split.Full, split.Full}, [split.Legs]int{2, 0, 1, 3}
+	fast, rank := [split.Legs]int64{1000, 1000, 1000, 1000}, [split.Legs]int{2, 0, 1, 3}
+	bulk, chat := split.Advice{Rank: rank}.Route(), split.Advice{Rank: rank, Copies: 1}.Route()
+	avoiding := func(slots ...bool) split.Route {
+		return split.Advice{Rank: rank, Avoid: [split.Legs]bool(slots)}.Route()
+	}
 	for name, test := range map[string]struct {
 		mbit  [split.Legs]int64
 		route split.Route
@@ -73,18 +77,15 @@ func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
 		dead  []int
 		want  [split.Legs]float64
 	}{
-		"bulk by published share":   {fast, route(rank, full, 1), false, nil, [split.Legs]float64{.15, .20, .28, .37}},
-		"bulk under ceilings":       {fast, route(rank, [split.Legs]split.Ceiling{split.Avoid, split.Full, split.Half, split.Avoid}, 1), false, nil, [split.Legs]float64{0, .59, .41, 0}},
-		"bulk that avoids them all": {fast, route(rank, [split.Legs]split.Ceiling{}, 1), false, nil, [split.Legs]float64{.15, .20, .28, .37}},
-		"bulk by capacity":          {[split.Legs]int64{2, 5, 20, 50}, route(rank, full, 1), false, nil, [split.Legs]float64{.03, .06, .26, .65}},
-		"bulk past a dead leg":      {fast, route(rank, full, 1), false, []int{3}, [split.Legs]float64{.24, .32, .44, 0}},
-		"bulk on preferred legs":    {fast, split.Advice{Rank: rank, Ceilings: full, Preferred: 2, Backlog: time.Second}.Route(), false, nil, [split.Legs]float64{.35, 0, .65, 0}},
-		"bulk past a preferred leg": {[split.Legs]int64{1000, 1000, 2, 1000}, split.Advice{Rank: rank, Ceilings: full, Preferred: 1}.Route(), false, nil, [split.Legs]float64{.97, 0, .03, 0}},
-		"chat on the quickest":      {fast, route(rank, full, 1), true, nil, [split.Legs]float64{0, 0, 1, 0}},
-		// An eighth of 1 Mbit/s is 0.7 of these cells.
-		"chat past a crowded leg": {[split.Legs]int64{1000, 1000, 1, 1000}, route(rank, full, 1), true, nil, [split.Legs]float64{.3, 0, .7, 0}},
-		"chat on two":             {fast, route(rank, full, 2), true, nil, [split.Legs]float64{1, 0, 1, 0}},
-		"chat past dead legs":     {fast, route(rank, full, 1), true, []int{2, 0}, [split.Legs]float64{0, 1, 0, 0}},
+		"bulk by published share":   {fast, bulk, false, nil, [split.Legs]float64{.15, .20, .28, .37}},
+		"bulk that avoids two":      {fast, avoiding(true, false, false, true), false, nil, [split.Legs]float64{0, .42, .58, 0}},
+		"bulk that avoids them all": {fast, avoiding(true, true, true, true), false, nil, [split.Legs]float64{.15, .20, .28, .37}},
+		"bulk by capacity":          {[split.Legs]int64{2, 5, 20, 50}, bulk, false, nil, [split.Legs]float64{.03, .06, .26, .65}},
+		"bulk past a dead leg":      {fast, bulk, false, []int{3}, [split.Legs]float64{.24, .32, .44, 0}},
+		"chat that has become bulk": {[split.Legs]int64{1000, 1000, 2, 1000}, chat, false, nil, [split.Legs]float64{.97, 0, .03, 0}},
+		"chat on the quickest":      {fast, chat, true, nil, [split.Legs]float64{0, 0, 1, 0}},
+		"chat on two":               {fast, split.Advice{Rank: rank, Copies: 2}.Route(), true, nil, [split.Legs]float64{1, 0, 1, 0}},
+		"chat past dead legs":       {fast, chat, true, []int{2, 0}, [split.Legs]float64{0, 1, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -123,30 +124,24 @@ func TestFanSplitsByWhatEachLegCanTake(t *testing.T) {
 	}
 }
 
-func route(rank [split.Legs]int, ceilings [split.Legs]split.Ceiling, copies int) split.Route {
-	return split.Advice{Rank: rank, Ceilings: ceilings, Copies: copies}.Route()
-}
-
 // The fast legs would take all of a burst before the slow one had sent its first cells.
-func TestSlowLegTakesItsShareOfABurstIfTheSenderCanWait(t *testing.T) {
+func TestSlowLegTakesItsShareOfABurst(t *testing.T) {
 	const cells = 256
-	for backlog, want := range map[time.Duration][2]float64{0: {0, 0.1}, 300 * time.Millisecond: {0.16, 0.3}} {
-		synctest.Test(t, func(t *testing.T) {
-			entry, middles := fanOut(t, [split.Legs]int64{4, 100, 100, 100})
-			entry.Lock()
-			for i := range cells {
-				c := entry.numbered(i)
-				c.Route, c.Bulk = split.Advice{Rank: [split.Legs]int{0, 1, 2, 3}, Backlog: backlog}.Route(), true
-				entry.fan.Send(c, cells)
-			}
-			entry.Unlock()
-			time.Sleep(time.Minute)
-			synctest.Wait()
-			if got := float64(len(middles[0].arrived)) / cells; got < want[0] || got > want[1] {
-				t.Errorf("with a backlog of %v the slow leg took %.2f", backlog, got)
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		entry, middles := fanOut(t, [split.Legs]int64{4, 100, 100, 100})
+		entry.Lock()
+		for i := range cells {
+			c := entry.numbered(i)
+			c.Route, c.Bulk = split.Advice{Rank: [split.Legs]int{0, 1, 2, 3}}.Route(), true
+			entry.fan.Send(c, cells)
+		}
+		entry.Unlock()
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		if got := float64(len(middles[0].arrived)) / cells; got < 0.1 || got > 0.3 {
+			t.Errorf("the slow leg took %.2f", got)
+		}
+	})
 }
 
 func (h *host) numbered(i int) *cell.Cell {
