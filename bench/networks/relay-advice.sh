@@ -14,7 +14,7 @@ nat)
 outdated)
   lanternpost authority init --dir old --address $N.1:9030 --peer-address $N.1:9031 --bandwidth 200Mbit/s >/dev/null
   (cd old; lanternpost authority found member.toml --destination $N.50:7400 --relays 8 >/dev/null); file=old/network.toml
-  advice='get the current network file';;
+  advice='network file is out of date.*get the current one';;
 private) role='--no-entry --exit' advice='"10.0.0.5/32" to allow_private';;
 esac
 lanternpost relay init -c home/relay.toml --network $file --bandwidth 20Mbit/s $role >/dev/null
