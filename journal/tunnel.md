@@ -48,3 +48,37 @@ so a client that never tunnels pays for no goroutine hand-off.
 **The certificate is not checked.** The link inside is authenticated against the entry's identity.
 A pinned certificate would add nothing, and would fail behind the intercepting proxies that such
 networks often have.
+
+## Leaving a network
+
+**Problem.** A review found that `Reset` kept the NAT64 prefix: after a move, 36,004 of 36,007 datagrams went to the old network's gateway.
+Listing the fields to clear had missed one, and would again. A move was also noticed only by the IPv4 route, and only while UDP was in use.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Clear the prefix, and keep whether TLS was in use | A new tunnel opens at once after a move | A network can still leave a mark that the next one reads, and each new field is another chance to forget |
+| **Start as a new client would** | One rule. What a network told the socket is one value, which is replaced whole, so a late look-up or dial writes to the old one | A client on TLS waits 1 s for UDP after each move or `Wake` |
+
+Only the second was built. With it, `new-address.sh` stalls for 1.2 s at most, against 1.3 s before. Its test found one more case: a move between the
+look-up and its answer, on a network without IPv4, went unnoticed until the IPv6 route was watched from the look-up's start.
+
+**A port that stays silent.** A client whose one port a router had lost never connected again, where a new process took 0.2 s. It now changes port after 5 s in which
+no entry has answered by UDP, and `stuck-udp-flow.sh` connects after 8.2 s. Changing whenever one entry is silent would have made a gateway's every link prove its address again.
+
+**A crowded address.** 70 sources behind one address delivered 64 messages, and the other six were told to check their connection. A higher fixed limit would let fewer addresses fill an entry.
+An address may now exceed 64 while half the places are free, and all 70 deliver. The refusal is a bare TLS alert, since a frame inside TLS would cost the entry a handshake.
+
+## Figures from the second release
+
+From `bench/networks/run` on a busy 32-core AMD EPYC machine, with relays of 20 Mbit/s and no added delay.
+
+| Case | Result |
+| --- | --- |
+| UDP is blocked, throttled to 500 kbit/s or loses 40%, one way, in mid-transfer | A stall of 0.1 to 1.5 s, then the full rate |
+| The client changes address, by UDP and by TLS | A stall of up to 1.3 s |
+| A new client's first message through NAT64 | 1.9 s |
+| The same with only IPv6 or port 443, where one entry in four or five can be reached | Up to 17 s |
+| 2 MB through a policer of 1 Mbit/s on UDP alone, or with TCP blocked | 2.7 to 2.8 MB sent |
+| The same with TCP policed too, so that a trial of TLS is wasted | 3.0 to 3.2 MB |
+
+`policed-uplink.sh` allows 2.8 MB, so it failed on the last case, and at times on the one before. Two cases of `bottleneck.sh` failed too.
