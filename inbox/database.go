@@ -2,11 +2,14 @@ package inbox
 
 import (
 	"context"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"errors"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/config"
@@ -15,9 +18,44 @@ import (
 	"lanternpost/internal/message"
 )
 
-func openDatabase(ctx context.Context, c Config, _ *keys.Identity) (kv.DB, error) {
+// storeKeyFile keeps the key that seals a PostgreSQL store, once the identity that it came from is gone.
+const storeKeyFile = "store.key"
+
+// storeKey returns the key that seals a PostgreSQL store. It comes from the inbox's first
+// identity, so that every process has it without its ever passing through the database.
+func (c Config) storeKey(identity *keys.Identity) ([32]byte, error) {
+	kept, err := keys.Load(filepath.Join(c.Dir, storeKeyFile))
+	if err == nil {
+		return [32]byte(kept.Ed25519().Seed()), nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return [32]byte{}, err
+	}
+	key, err := hkdf.Key(sha256.New, identity.Ed25519().Seed(), nil, "lanternpost store key 1", 32)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return [32]byte(key), nil
+}
+
+// keepStoreKey saves the store's key, unless it is saved already.
+func (c Config) keepStoreKey(identity *keys.Identity) error {
+	key, err := c.storeKey(identity)
+	if err == nil {
+		err = keys.FromSeed(key).Save(filepath.Join(c.Dir, storeKeyFile))
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+func openDatabase(ctx context.Context, c Config, identity *keys.Identity) (kv.DB, error) {
 	if c.Postgres != "" {
-		return postgres.Open(ctx, c.Postgres)
+		key, err := c.storeKey(identity)
+		if err != nil {
+			return nil, err
+		}
+		return postgres.Open(ctx, c.Postgres, key)
 	}
 	dir := filepath.Join(c.Dir, storeDir)
 	if err := config.MakeDir(dir); err != nil {
@@ -28,5 +66,5 @@ func openDatabase(ctx context.Context, c Config, _ *keys.Identity) (kv.DB, error
 
 // piece reads a part of a file or of a large reply.
 func (in *Inbox) piece(ctx context.Context, stream StreamID, reply message.Position, index int64) ([]byte, error) {
-	return in.store.Piece(ctx, stream, store.BodyID(reply.Hash), index)
+	return in.store.Piece(ctx, stream, reply, index)
 }

@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
@@ -54,7 +59,7 @@ func testRepliesCountAgainstTheLimits(t *testing.T, r *rig) {
 	r.wantError(err, ErrQuota)
 	more, err := fill(second)
 	r.wantError(err, ErrFull)
-	if count != 3 || more != 2 {
+	if count != 3 || more != 1 { // a second would take the space that is kept for chat
 		t.Errorf("%d and %d replies fitted", count, more)
 	}
 	check(r.Withdraw(r.ctx, first.State().ID(), 1))
@@ -151,6 +156,49 @@ func wantNoTrace(t *testing.T, row kv.Pair, saved time.Time, size int) {
 		number := int64(binary.BigEndian.Uint64(content))
 		if number == int64(size) || time.UnixMilli(number).Sub(saved).Abs() < time.Hour {
 			t.Errorf("a row of table %c holds %d", row.Key[0], number)
+		}
+	}
+}
+
+// Pebble's manifest lists the first and last key of every table that it has written, with its time and size.
+func TestNoFileOfTheStoreDatesOrSizesWhatWasDeleted(t *testing.T) {
+	dir := t.TempDir()
+	r := newRig(t, func() (kv.DB, error) {
+		return embedded.Open(roomy{vfs.Default, 1 << 40}, dir, embedded.MaxMemory, must(Config{Dir: "."}.complete()).Logger)
+	}, Config{})
+	source := r.source()
+	id := source.State().ID()
+	const size = 53*message.ChunkSize - 1000
+	check(source.Attach(r.ctx, file("minutes.pdf", noise(size), "")))
+	must(r.Reply(r.ctx, id, []byte("thank you"), ""))
+	source.Keep(must(source.Receive(r.ctx)).Number)
+	check(errors.Join(source.Flush(r.ctx), source.Close()))
+	check(r.db.Reclaim(r.ctx)) // so that there are tables to list
+	saved, gone := r.all()[0].Time, map[string]bool{}
+	for _, row := range r.rows() {
+		gone[string(row.Key)] = true
+		wantNoTrace(t, kv.Pair{Key: row.Key}, saved, size)
+		if bytes.Contains(row.Key, id[:]) && len(row.Key) != 1+len(id) {
+			t.Errorf("a key of table %c names the stream", row.Key[0])
+		}
+	}
+	check(r.DeleteStream(r.ctx, id, Newest))
+	r.pass(day)
+	r.wantEmpty()
+	for _, row := range r.rows() {
+		delete(gone, string(row.Key))
+	}
+	check(r.Close())
+
+	if len(gone) < 53 {
+		t.Fatalf("only %d rows were deleted", len(gone))
+	}
+	for _, entry := range must(os.ReadDir(dir)) {
+		content := must(os.ReadFile(filepath.Join(dir, entry.Name())))
+		for key := range gone {
+			if bytes.Contains(content, []byte(key)) {
+				t.Errorf("%s holds a deleted key of table %c", entry.Name(), key[0])
+			}
 		}
 	}
 }

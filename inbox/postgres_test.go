@@ -24,7 +24,7 @@ import (
 )
 
 func inPostgres(address string) func() (kv.DB, error) {
-	return func() (kv.DB, error) { return postgres.Open(context.Background(), address) }
+	return func() (kv.DB, error) { return postgres.Open(context.Background(), address, [32]byte{1}) }
 }
 
 // alone lets a URL's server do without a standby.
@@ -87,10 +87,10 @@ func TestSilentDatabaseAndPausedWriter(t *testing.T) {
 	paused, locked := must(inPostgres(direct)()), make(chan struct{})
 	t.Cleanup(func() { paused.Close() })
 	go func() {
-		_ = paused.Update(t.Context(), nil, func(kv.Tx) error {
+		_ = paused.Update(t.Context(), kv.Turn{All: true}, nil, func(kv.Tx) (kv.Changes, error) {
 			close(locked)
 			<-t.Context().Done()
-			return nil
+			return kv.Changes{}, nil
 		})
 	}()
 	<-locked
@@ -114,7 +114,7 @@ func TestNoReceiptWithoutTheStandby(t *testing.T) {
 		return primary.SQL("select count(*) from pg_stat_activity where wait_event = 'SyncRep'") != "0"
 	}
 	unreplicated := func() bool {
-		return primary.SQL(`select count(*) from lanternpost_data where position('unreplicated'::bytea in value) > 0`) == "1"
+		return primary.SQL(`select count(*) from lanternpost_data where get_byte(key, 0) = ascii('d')`) == "2" // entries of the log
 	}
 
 	standby.Stop()
@@ -138,6 +138,10 @@ func TestNoReceiptWithoutTheStandby(t *testing.T) {
 	r.wantTexts("one", "unreplicated")
 }
 
+func commitNothing(t *testing.T, db kv.DB) error {
+	return db.Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{}, nil })
+}
+
 // PostgreSQL answers a cancelled wait for the standby with success, and only a warning.
 func TestACancelledWaitForTheStandbyIsNoCommit(t *testing.T) {
 	t.Parallel()
@@ -147,7 +151,7 @@ func TestACancelledWaitForTheStandbyIsNoCommit(t *testing.T) {
 	defer db.Close()
 	standby.Stop()
 	saved := make(chan error, 1)
-	go func() { saved <- db.Update(t.Context(), nil, func(kv.Tx) error { return nil }) }()
+	go func() { saved <- commitNothing(t, db) }()
 	testkit.Eventually(t, "a commit to wait for the standby", func() bool {
 		return server.SQL("select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'") != ""
 	})
@@ -231,7 +235,7 @@ func TestAServerWithoutAStandbyIsRefused(t *testing.T) {
 func backUp(server *pgtest.Server) (restore func()) {
 	server.SQL("drop table if exists backup; create table backup as select * from lanternpost_data")
 	return func() {
-		server.SQL("update lanternpost_turn set turn = turn; delete from lanternpost_data; insert into lanternpost_data select * from backup")
+		server.SQL("lock table lanternpost_data; delete from lanternpost_data; insert into lanternpost_data select * from backup")
 	}
 }
 
@@ -310,7 +314,7 @@ func TestRestoresUnderRunningInboxes(t *testing.T) {
 	t.Run("an empty database is used again", func(t *testing.T) {
 		source := p.source()
 		check(p.send(source, "one"))
-		server.SQL("drop table lanternpost_turn, lanternpost_data") // in the order that inboxes lock them
+		server.SQL("drop table lanternpost_data")
 		check(p.send(p.source(), "afresh"))
 		_, err := source.Receive(p.ctx)
 		p.wantError(err, message.ErrLost)
@@ -325,4 +329,47 @@ func TestAPostgresStoreOfFormat1OpensWhole(t *testing.T) {
 	must(conn.Exec(t.Context(), string(must(fs.ReadFile(format1(t), "postgres.sql")))))
 	check(conn.Close(t.Context()))
 	checkFormat1(t, "postgres.txt", inPostgres(pgtest.URL("postgres", server)+alone))
+}
+
+// When synchronous_standby_names is emptied, PostgreSQL releases every commit that waits for a
+// standby, with success and no warning. Failover tools empty it when they lose the standby.
+func TestAWaitThatEndsWithTheSettingIsNoCommit(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	standby := server.Standby()
+	db := must(inPostgres(pgtest.URL("postgres", server))())
+	defer db.Close()
+	check(commitNothing(t, db))
+	standby.Stop()
+	saved := make(chan error, 1)
+	go func() { saved <- commitNothing(t, db) }()
+	testkit.Eventually(t, "a commit to wait for the standby", func() bool {
+		return server.SQL("select count(*) from pg_stat_activity where wait_event = 'SyncRep'") != "0"
+	})
+	server.SQL("alter system set synchronous_standby_names = ''")
+	server.SQL("select pg_reload_conf()")
+	if <-saved == nil {
+		t.Error("a commit that no standby has counted as durable")
+	}
+}
+
+func TestTheSettingsThatCountAreThoseAtTheCommit(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db := must(inPostgres(pgtest.URL("postgres", server) + alone)())
+	defer db.Close()
+	commitAfter := func(name, value string) error {
+		return db.Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) {
+			server.SQL("alter system set " + name + " = " + value)
+			server.SQL("select pg_reload_conf()")
+			testkit.Eventually(t, "the setting to change", func() bool { return server.SQL("show "+name) == value })
+			return kv.Changes{}, nil
+		})
+	}
+	if err := commitAfter("log_checkpoints", "off"); err != nil {
+		t.Errorf("a harmless change gave %v", err)
+	}
+	if err := commitAfter("fsync", "off"); err == nil || errors.Is(err, kv.ErrUnavailable) {
+		t.Errorf("turning fsync off gave %v", err)
+	}
 }

@@ -85,7 +85,7 @@ func testFileRefusals(t *testing.T, r *rig) {
 				t.Errorf("900,000 bytes passed for %d", size)
 			}
 		}
-		r.eventually("the parts are discarded", func() bool { return must(r.Status(r.ctx)).Bytes == 0 })
+		r.eventually("the parts are discarded", func() bool { return r.summary(id).Bytes == 0 })
 	}
 	must(r.ReplyFile(r.ctx, id, Attachment{Size: 1}, strings.NewReader("x"), "key"))
 	_, err := r.Reply(r.ctx, id, []byte("x"), "key")

@@ -180,7 +180,7 @@ func (r *rig) session(source *message.Stream) (latest *session) {
 
 // rows returns all that the database holds.
 func (r *rig) rows() (rows []kv.Pair) {
-	for table := byte('A'); table <= 'Z'; table++ {
+	for table := byte('A'); table <= 'z'; table++ {
 		for from := []byte{table}; ; from = append(slices.Clone(rows[len(rows)-1].Key), 0) {
 			page := must(r.db.Scan(r.ctx, from, []byte{table + 1}, 1000))
 			if len(page) == 0 {
@@ -215,8 +215,8 @@ func (r *rig) wantError(got error, want ...error) {
 func (r *rig) wantEmpty() {
 	r.t.Helper()
 	r.wantTexts()
-	if status := must(r.Status(r.ctx)); status.Bytes != 0 {
-		r.t.Fatalf("an empty inbox counts %d bytes", status.Bytes)
+	if status := must(r.Status(r.ctx)); status.Bytes != status.Remembered {
+		r.t.Fatalf("an empty inbox counts %d bytes, beside what it remembers", status.Bytes-status.Remembered)
 	}
 }
 

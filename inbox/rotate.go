@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -66,9 +65,9 @@ func RotateKey(dir string) (address string, _ error) {
 		return "", err
 	}
 	if err := c.handOver(next.ID()); err != nil {
-		return "", errors.Join(err, os.Remove(nextPath))
+		return "", errors.Join(err, config.Erase(nextPath))
 	}
-	if err := errors.Join(os.Rename(nextPath, filepath.Join(dir, keyFile)), config.SyncDir(dir)); err != nil {
+	if err := config.MoveSecret(nextPath, filepath.Join(dir, keyFile)); err != nil {
 		return "", err
 	}
 	return c.SourceAddress()
@@ -82,7 +81,7 @@ func (c Config) handOver(next keys.ID) error {
 	}
 	chain, chainErr := c.succession(old.ID())
 	certificate, err := message.Endorse(old, next)
-	if err := errors.Join(chainErr, err); err != nil {
+	if err := errors.Join(chainErr, err, c.keepStoreKey(old)); err != nil {
 		return err
 	}
 	var text []byte

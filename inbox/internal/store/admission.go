@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
 	"time"
 
 	"lanternpost/internal/message"
@@ -27,24 +26,27 @@ const (
 type admission struct {
 	recent float64 // streams admitted, less those earned back
 	at     time.Duration
-	seeded time.Duration
 }
 
 // price returns the bits of work that the next stream must show.
-func (a *admission) price(burst int64, uptime time.Duration) uint8 {
+// pending is how many a transaction has admitted that is yet to commit.
+func (a *admission) price(burst int64, pending int, uptime time.Duration) uint8 {
 	size := float64(burst)
 	dearest := size * (1 + priceStep*(message.MaxWorkBits-leastWorkBits))
 	a.recent = max(0, min(a.recent, dearest+1)-size*float64(uptime-a.at)/float64(burstRefill))
 	a.at = uptime
-	if a.recent < size {
+	recent := a.recent + float64(pending)
+	if recent < size {
 		return 0
 	}
-	return uint8(min(message.MaxWorkBits, leastWorkBits+(a.recent/size-1)/priceStep))
+	return uint8(min(message.MaxWorkBits, leastWorkBits+(recent/size-1)/priceStep))
 }
 
 // price returns what a new stream costs now.
 func (s *Store) price(t *txn) uint8 {
-	return s.admission.price(max(leastBurst, min(t.free()/burstBytes, int64(s.Burst))), s.Uptime())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.admission.price(max(leastBurst, min(t.free()/burstBytes, int64(s.Burst))), t.admitted, s.Uptime())
 }
 
 // admit lets a batch's stream in, and creates it if it is new. Otherwise it says why not.
@@ -55,10 +57,10 @@ func (s *Store) admit(t *txn, stream *stream, batch Batch) (message.Code, messag
 	switch {
 	case batch.Expiry != 0 && !t.earliest.Before(batch.Expiry.Start()):
 		return message.ErrExpired, message.Challenge{}
-	case max(batch.After.Number, batch.Taken.Number, batch.File.Number, batch.Download.Number) > 0:
+	case batch.Rejoin == nil && max(batch.After.Number, batch.Taken.Number, batch.File.Number, batch.Download.Number) > 0:
 		t.LossClaims++
 		return message.ErrLost, message.Challenge{}
-	case !t.hasRoom(entryCost):
+	case !t.hasRoom(streamCost) || streamCost > t.free():
 		return message.ErrFull, message.Challenge{}
 	}
 	bits := s.price(t)
@@ -66,7 +68,7 @@ func (s *Store) admit(t *txn, stream *stream, batch Batch) (message.Code, messag
 	if !challenge.Met(stream.id, batch.Work) && !previous.Met(stream.id, batch.Work) {
 		return message.ErrWork, challenge
 	}
-	s.admission.recent++
+	t.admitted++
 	t.create(stream)
 	return 0, message.Challenge{}
 }
@@ -82,48 +84,39 @@ func (t *txn) standing(s *stream) message.Code {
 	return 0
 }
 
-func (t *txn) ended(id message.StreamID) bool {
-	value, err := t.tx.Get(t.ctx, in(tableEnded).id(id))
-	t.note(err)
-	return value != nil
-}
+// ended reports whether a stream that has no record once had one.
+func (t *txn) ended(id message.StreamID) bool { return t.get(rosterKey(id)) != nil }
 
 func (t *txn) create(s *stream) {
 	s.Late = t.spaceIsShort()
-	t.setExpiry(s, message.DayOf(t.now.Add(message.Lifetime))+1)
+	s.lastUntil(message.DayOf(t.now.Add(message.Lifetime)) + 1)
+	t.enrol(s)
 }
 
-func (t *txn) setExpiry(s *stream, least message.Day) {
-	s.Expiry = (least + expiryPeriod - 1) / expiryPeriod * expiryPeriod
-	t.tx.Put(in(timerExpiry).time(s.Expiry.Start().UnixMilli()).id(s.id), nil)
+func (t *txn) enrol(s *stream) {
+	t.save(rosterKey(s.id), &rosterRecord{})
+	t.remember(streamCost)
+}
+
+// lastUntil puts off a stream's expiry to the end of the period that a day is in.
+func (s *stream) lastUntil(day message.Day) {
+	s.Expiry = max(s.Expiry, (day+expiryPeriod-1)/expiryPeriod*expiryPeriod)
 }
 
 // established reports whether the service has answered a stream that did not come with a flood.
-func (s *stream) established() bool { return !s.Late && s.LastReply.Number > 0 }
-
-// renewSeed retires old challenges, so that work cannot be done far in advance.
-func (s *Store) renewSeed(t *txn) {
-	if uptime := s.Uptime(); uptime-s.admission.seeded > seedLifetime {
-		s.admission.seeded, t.Seeds = uptime, [2][16]byte{randomID(), t.Seeds[0]}
-	}
-}
-
-func randomID() (id [16]byte) {
-	rand.Read(id[:])
-	return id
-}
+func (s *stream) established() bool { return !s.Late && s.Replies.Count > 0 }
 
 // Ban makes the inbox refuse a stream, even one that has yet to connect, or lifts that.
 func (s *Store) Ban(ctx context.Context, id message.StreamID, banned bool) error {
-	return s.update(ctx, operation{}, func(t *txn) error {
-		stream := t.stream(id)
+	return s.update(ctx, id, operation{}, func(t *txn, stream *stream) error {
 		if !stream.exists() && (!banned || id == message.StreamID{} || t.ended(id)) {
 			return ErrNotFound
 		} else if !stream.exists() {
 			t.create(stream)
 		}
 		stream.Banned = banned
-		t.announce(replied, stream, 0) // which makes its sessions look
+		t.announce(noticeReply, stream, 0)
+		t.announce(noticeChange, stream, 0)
 		return nil
 	})
 }

@@ -8,6 +8,9 @@ import (
 	"lanternpost/internal/message"
 )
 
+// maxRejoin bounds the number that a stream may go on from after a loss, so that none overflows.
+const maxRejoin = 1 << 48
+
 // Batch is what a connection has received since its last one. It may hold no messages.
 type Batch struct {
 	Stream     message.StreamID
@@ -17,6 +20,9 @@ type Batch struct {
 	Work       uint64
 	First      bool             // of its connection
 	After      message.Position // what the messages follow
+	// Rejoin, if set, is the number of the last message that the source was told the store still
+	// has. If that is still so, the stream goes on from After, and skips the numbers between.
+	Rejoin *uint64
 	message.Marks
 	Messages []Incoming
 }
@@ -40,30 +46,26 @@ type Outcome struct {
 	Saved     message.Position // how far the batch is saved, now or earlier
 	Refusal   message.Code     // why no further, or 0
 	Challenge message.Challenge
-	Known     bool // the stream has exchanged something, and did not come with a flood
+	Remains   message.Remains // with ErrLost
+	Known     bool            // the stream has exchanged something, and did not come with a flood
 }
 
 // Append saves the messages of a batch that the store lacks, together with the
 // stream's position. After an error, any of them may or may not be saved.
+// The messages' bodies may be reused only if it returns no error.
 func (s *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
-	op := operation{source: batch.Stream, expect: []key{in(tableStream).id(batch.Stream)}}
+	op := operation{fromSource: true, expect: s.expectedBy(batch)}
 	for _, incoming := range batch.Messages {
 		op.bytes += len(incoming.Body)
 	}
-	if batch.Attachment != (message.AttachmentID{}) {
-		op.expect = append(op.expect, uploadKey(batch.Stream, batch.Attachment))
-	}
-	if batch.First {
-		op.expect = append(op.expect, in(tableEnded).id(batch.Stream))
-	}
-	outcome, err := transact(ctx, s, op, func(t *txn) (Outcome, error) {
-		stream := t.stream(batch.Stream)
+	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
 		if refusal, challenge := s.admit(t, stream, batch); refusal != 0 {
 			return Outcome{Saved: batch.After, Refusal: refusal, Challenge: challenge}, nil
 		}
 		stream.Late = stream.Late && t.spaceIsShort()
+		stream.lastUntil(message.DayOf(t.earliest.Add(message.Lifetime)) + 1)
 		outcome := t.append(stream, batch)
-		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && stream.Last.Number+stream.LastReply.Number > 0
+		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && stream.Messages.Count+stream.Replies.Count > 0
 		return outcome, nil
 	})
 	if errors.Is(err, kv.ErrFull) {
@@ -72,70 +74,110 @@ func (s *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 	return outcome, err
 }
 
+func (s *Store) expectedBy(batch Batch) (expect []key) {
+	if !s.db.Shared() {
+		return nil
+	}
+	a := s.alias(batch.Stream)
+	switch {
+	case batch.Attachment != message.AttachmentID{}:
+		expect = append(expect, uploadKey(a, batch.Attachment), closedKey(a, batch.Attachment))
+	case batch.Download.Number != 0:
+		expect = append(expect, replyKey(a, batch.Download.Number))
+	case batch.First:
+		expect = append(expect, rosterKey(batch.Stream))
+	case len(batch.Messages) == 0:
+		expect = append(expect, replyKey(a, batch.Kept))
+	}
+	return expect
+}
+
+func (t *txn) messages(s *stream) openTrail {
+	return openTrail{trail: &s.Messages, trailKind: messageTrail, t: t, owner: s.alias}
+}
+
 func (t *txn) append(s *stream, batch Batch) Outcome {
 	switch {
 	case !t.holdsFile(s, batch.File):
-		return t.lost(batch)
+		return t.lost(s, batch)
 	case batch.Download.Number != 0:
 		return t.noteDownload(s, batch)
 	case batch.Attachment != message.AttachmentID{}:
 		return t.appendChunks(s, batch)
 	case !t.holdsReply(s, batch.Taken):
-		return t.lost(batch)
+		return t.lost(s, batch)
+	}
+	messages := t.messages(s)
+	if batch.Rejoin != nil && *batch.Rejoin == messages.Count && messages.Count < batch.After.Number && batch.After.Number < maxRejoin {
+		s.Lost += batch.After.Number - messages.Count
+		messages.skipTo(batch.After)
+	}
+	if !messages.holds(batch.After) {
+		return t.lost(s, batch)
 	}
 	if batch.First {
-		t.announce(Connected, s, 0)
+		t.announce(noticeConnected, s, 0)
 	}
 	t.keep(s, min(batch.Kept, batch.Taken.Number))
-	outcome := t.extend(s, &s.Last, batch, func(incoming Incoming) message.Code { return t.saveMessage(s, incoming) })
-	outcome.Replies, outcome.Kept = s.LastReply.Number, s.Kept
+	outcome := t.extend(s, messages, batch, func(incoming Incoming) message.Code { return t.saveMessage(s, incoming) })
+	outcome.Replies, outcome.Kept = s.Replies.Count, s.Kept
 	return outcome
+}
+
+// holds reports whether a position that a source has a receipt for agrees with the trail.
+// One that is too old to check is no sign of a loss, since the store has more than that.
+func (o openTrail) holds(position message.Position) bool {
+	return position.Number <= o.forgotten() || position.Number <= o.Count && o.position(position.Number) == position
+}
+
+// skipTo ends a trail of hashes with a later position. Those between match nothing.
+func (o openTrail) skipTo(position message.Position) {
+	if position.Number-o.Count > remembered {
+		o.restart(position.Number - 1)
+	}
+	for o.Count < position.Number-1 {
+		o.add(make([]byte, o.size))
+	}
+	o.add(position.Hash[:])
 }
 
 func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 	size := max(incoming.Size, int64(len(incoming.Body)))
 	if incoming.Offset == 0 {
 		// A large message is charged whole, so that many halves cannot fill the store.
-		if refusal := t.fitsFromSource(s, size+entryCost); refusal != 0 {
+		if refusal := t.fits(s, &s.Sent, size+entryCost); refusal != 0 {
 			return refusal
 		}
-		t.chargeSource(s, size+entryCost)
+		t.charge(s, &s.Sent, size+entryCost)
 	}
 	if incoming.Size == 0 {
-		t.publish(s, entryRecord{Number: incoming.Number}, incoming.Body)
+		t.publish(s, entryRecord{Number: incoming.Number, Tail: incoming.Body})
 		return 0
 	} else if incoming.Offset == 0 {
-		t.openSpool(s, incoming.Of, size)
+		t.openSpool(s, incoming.Of, spoolRecord{Size: size})
 	}
 	if refusal := t.spool(s, incoming); refusal != 0 {
 		return refusal
 	}
 	if incoming.Ends() {
-		t.tx.Delete(spoolKey(s.id, incoming.Of))
-		t.publish(s, entryRecord{Number: incoming.Number, Parts: incoming.Of, Size: size}, nil)
+		t.delete(spoolKey(s.alias, incoming.Of))
+		t.publish(s, entryRecord{Number: incoming.Number, content: content{Body: incoming.Of, Size: size}})
 	}
 	return 0
 }
 
-// extend is the exactly-once rule. A message at or before last must be the one
+// extend is the exactly-once rule. A message that the trail has reached must be the one
 // that is there already. The next after it goes to save.
-func (t *txn) extend(s *stream, last *message.Position, batch Batch, save func(Incoming) message.Code) Outcome {
-	holds := func(position message.Position) bool {
-		if position.Number == 0 || position.Number >= last.Number {
-			return position == *last || position.Number == 0
-		}
-		hash, _ := load[message.Hash](t, hashKey(s.id, batch.Attachment, position.Number))
-		return hash == position.Hash
-	}
-	if !holds(batch.After) {
-		return t.lost(batch)
-	}
+func (t *txn) extend(s *stream, hashes openTrail, batch Batch, save func(Incoming) message.Code) Outcome {
 	outcome := Outcome{Saved: batch.After}
 	for _, incoming := range batch.Messages {
-		isNew := incoming.Number > last.Number
-		if isNew {
+		isNew := incoming.Number > hashes.Count
+		switch {
+		case isNew:
 			outcome.Refusal = save(incoming)
-		} else if incoming.Ends() && !holds(incoming.Position) {
+		case !hashes.knows(incoming.Number):
+			outcome.Refusal = message.ErrForgotten
+		case incoming.Ends() && !hashes.holds(incoming.Position):
 			outcome.Refusal = message.ErrForked
 		}
 		if outcome.Refusal != 0 {
@@ -144,22 +186,25 @@ func (t *txn) extend(s *stream, last *message.Position, batch Batch, save func(I
 			continue
 		}
 		if isNew {
-			*last = incoming.Position
-			t.tx.Put(hashKey(s.id, batch.Attachment, incoming.Number), last.Hash[:])
+			hashes.add(incoming.Hash[:])
 		} else if incoming.Size != 0 {
 			t.discard(s, incoming.Of) // another connection finished it first
 		}
 		outcome.Saved = incoming.Position
 	}
-	outcome.Held = *last
+	outcome.Held = hashes.last()
 	return outcome
 }
 
-func (t *txn) lost(batch Batch) Outcome {
+// lost refuses a batch that shows something which the store lacks, and says what it has instead.
+func (t *txn) lost(s *stream, batch Batch) Outcome {
 	t.LossClaims++
-	return Outcome{Saved: batch.After, Refusal: message.ErrLost}
-}
-
-func hashKey(stream message.StreamID, attachment message.AttachmentID, number uint64) key {
-	return in(tableHash).id(stream).id(attachment).number(number)
+	remains := message.Remains{
+		HasSaved: t.messages(s).holds(batch.After), HasFile: t.holdsFile(s, batch.File),
+		Saved: t.messages(s).last(), File: s.LastFile, Kept: t.replyPosition(s, s.Kept),
+	}
+	for i := range min(batch.Taken.Number, message.RecentReplies) {
+		remains.Recent[i] = t.replyPosition(s, batch.Taken.Number-i).Hash
+	}
+	return Outcome{Saved: batch.After, Refusal: message.ErrLost, Remains: remains}
 }

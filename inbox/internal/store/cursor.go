@@ -10,7 +10,7 @@ import (
 // Cursor is a place in the order in which messages were saved. Cursors only grow,
 // with gaps, and stay below 2^53. Zero is before everything.
 //
-// They count up by one within a term. A term ends whenever the store could have been
+// They grow in small steps within a term. A term ends whenever the store could have been
 // restored, and the next starts far ahead, so that no lost cursor is issued again.
 type Cursor uint64
 
@@ -23,13 +23,12 @@ const (
 	sameTerm = 1 << 12
 )
 
-// termRecord describes the term that the head is in.
+// termRecord describes a term.
 type termRecord struct {
-	Next      Cursor // once the term has ended, where the next will start
-	NextBlind bool
-	Blind     bool   // it did not start at the clock
-	Vouched   bool   // it started at the clock, and has been read since
-	Safe      Cursor // the end of the last term before it that was vouched for
+	Start   Cursor
+	Blind   bool   // it did not start at the clock
+	Vouched bool   // it started at the clock, and has been read since
+	Safe    Cursor // the end of the last term before it that was vouched for
 }
 
 // gapRecord describes the cursors that were skipped before a term.
@@ -37,6 +36,11 @@ type gapRecord struct {
 	Before Cursor // the end of the term before
 	Unsure Cursor // how far before that the last vouched term ended
 }
+
+func (r *gapRecord) fields(c *codec) { numbers(c, &r.Before, &r.Unsure) }
+
+// span is the cursors from one to another, both included.
+type span struct{ from, to Cursor }
 
 // LostError means that the store does not know a reader's cursor. Either it has
 // lost messages that the reader has seen, or the cursor is from somewhere else.
@@ -50,46 +54,72 @@ func (e *LostError) Error() string {
 	return fmt.Sprintf("the inbox does not know this cursor, and may have come back with an old or empty disk; read on from cursor %d", e.Resume)
 }
 
+// term returns the term that the head is in.
+func (t *txn) term() *termRecord {
+	if t.Head < t.Term.Start {
+		return &t.Former
+	}
+	return &t.Term
+}
+
 // endTerm chooses the next term's start now, so that it dates no message.
 func (t *txn) endTerm(wall time.Time) {
-	t.Term.Next = Cursor(max(wall.UnixMicro(), 0))
-	t.Term.NextBlind = t.Term.Next <= t.Head || t.Term.Next > maxCursor/2
-	if t.Term.NextBlind {
-		t.Term.Next = t.Head + blindJump + rand.N[Cursor](blindJump)
+	if t.Head < t.Term.Start {
+		t.delete(in(tableGap).cursor(t.Term.Start)) // that term stayed empty
 	}
+	t.Former, t.Term = *t.term(), termRecord{Start: Cursor(max(wall.UnixMicro(), 0))}
+	if t.Term.Start <= t.Head || t.Term.Start > maxCursor/2 {
+		t.Term = termRecord{Start: t.Head + blindJump + rand.N[Cursor](blindJump), Blind: true}
+	}
+	t.recordGap()
+}
+
+// recordGap describes the cursors before a term that is still empty.
+func (t *txn) recordGap() {
+	gap := t.openGap()
+	t.Term.Safe = gap.Before - gap.Unsure
+	t.save(in(tableGap).cursor(t.Term.Start), &gap)
 }
 
 // openGap describes the cursors after the head.
 func (t *txn) openGap() gapRecord {
-	if t.Term.Vouched {
+	if t.term().Vouched {
 		return gapRecord{Before: t.Head}
 	}
-	return gapRecord{t.Head, t.Head - t.Term.Safe}
+	return gapRecord{t.Head, t.Head - t.term().Safe}
 }
 
-// publish adds an entry to the log.
-func (t *txn) publish(s *stream, entry entryRecord, tail []byte) {
-	if next := t.Term.Next; next != 0 {
-		gap := t.openGap()
-		t.put(in(tableGap).cursor(next), gap, nil)
-		t.Head, t.Term = next-1, termRecord{Blind: t.Term.NextBlind, Safe: gap.Before - gap.Unsure}
+// vouch notes that the term has a reader.
+func (t *txn) vouch() {
+	if term := t.term(); !term.Blind && !term.Vouched && t.room > 0 {
+		t.needAllLanes()
+		if term.Vouched = true; term == &t.Former {
+			t.recordGap()
+		}
 	}
-	t.Head++
-	entry.Stream, entry.Time = s.id, t.now.UnixMilli()
-	s.Entries, s.Active = s.Entries+1, entry.Time
-	t.put(in(tableLog).cursor(t.Head), &entry, tail)
-	t.tx.Put(in(tableIndex).id(s.id).cursor(t.Head), nil)
 }
 
-// checkCursor returns a LostError unless the store issued the cursor.
+// nextCursor returns a cursor after all that any lane has committed, and that no other lane can issue.
+func (t *txn) nextCursor() Cursor {
+	lanes, least := Cursor(t.lanes), max(t.Head+1, t.Term.Start)
+	t.Head = least + (Cursor(t.turn.Lane)+lanes-least%lanes)%lanes
+	return t.Head
+}
+
+// checkCursor returns a LostError unless the cursor is within a term that the store has.
 func (t *txn) checkCursor(cursor Cursor) error {
 	gap := t.openGap()
 	if cursor <= t.Head {
-		next := t.scan(in(tableGap).cursor(cursor+1), in(tableGap).end(), 1)
+		if cursor == 0 || cursor >= t.term().Start {
+			return nil
+		}
+		next := t.scan(in(tableGap).cursor(cursor+1), in(tableGap).cursor(t.Head+1), 1)
 		if len(next) == 0 {
 			return nil
 		}
-		gap = decodeGrown[gapRecord](next[0].Value)
+		var err error
+		gap, err = decode[gapRecord](next[0].Value)
+		t.note(err)
 	}
 	switch {
 	case cursor <= gap.Before:
@@ -103,14 +133,29 @@ func (t *txn) checkCursor(cursor Cursor) error {
 	return &LostError{gap.Before - gap.Unsure}
 }
 
-// durableHead returns the newest cursor that a crash cannot take back, having
-// checked that after was really issued. A reader of the log vouches for the term.
-func (s *Store) durableHead(ctx context.Context, after Cursor, vouch bool) (Cursor, error) {
-	return transact(ctx, s, operation{}, func(t *txn) (Cursor, error) {
-		err := t.checkCursor(after)
-		if err == nil && vouch && !t.Term.Blind && t.room > 0 {
-			t.Term.Vouched = true
-		}
-		return t.Head, err
+// settled returns the newest term's start, and the cursor up to which the log is durable and
+// will gain no entry. That covers all that was saved before the call. It also checks that
+// after was really issued. A reader of the log vouches for the term.
+//
+// In its turn, a lane has committed all that it has issued, and will only issue cursors after
+// the head that it sees. So the log is settled up to the oldest head that any lane sees.
+func (s *Store) settled(ctx context.Context, after Cursor, vouch bool) (span, error) {
+	seen := make([]span, len(s.lanes))
+	err := together(len(s.lanes), func(i int) (err error) {
+		seen[i], err = transact(ctx, s.lanes[i], operation{looks: true}, func(t *txn) (span, error) {
+			if i == 0 {
+				if err := t.checkCursor(after); err != nil {
+					return span{}, err
+				} else if vouch {
+					t.vouch()
+				}
+			}
+			return span{t.Term.Start, t.Head}, nil
+		})
+		return err
 	})
+	for _, other := range seen[1:] {
+		seen[0].to = min(seen[0].to, other.to)
+	}
+	return seen[0], err
 }

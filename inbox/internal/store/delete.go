@@ -2,22 +2,36 @@ package store
 
 import (
 	"context"
+	"math"
+	"slices"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
-// deleteStep bounds one transaction's deletions, so that receipts keep flowing.
-const deleteStep = 256
+// deleteStep bounds one transaction's deletions, so that receipts keep flowing. It is more than
+// a page, so that deleting what one call has read is one step.
+const deleteStep = 1024
 
 // Delete deletes the entry at a cursor. A retry of it is still recognised.
 func (s *Store) Delete(ctx context.Context, cursor Cursor) error {
-	return s.update(ctx, operation{}, func(t *txn) error {
-		entry, found := t.entry(cursor)
-		if !found {
+	entry, err := fetch[entryRecord](ctx, s, logKey(cursor))
+	if err == ErrNotFound { //nolint:errorlint // it is not wrapped
+		// An earlier deletion, whose outcome is unknown, must be durable before it is reported.
+		entry, err = transact(ctx, s.lanes[0], operation{}, func(t *txn) (entryRecord, error) {
+			if entry, found := load[entryRecord](t, logKey(cursor)); found {
+				return entry, nil
+			}
+			return entryRecord{}, ErrNotFound
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return s.update(ctx, entry.Stream, operation{expect: []key{logKey(cursor)}}, func(t *txn, _ *stream) error {
+		if !t.remove(cursor) {
 			return ErrNotFound
 		}
-		t.remove(entry)
 		return nil
 	})
 }
@@ -25,120 +39,177 @@ func (s *Store) Delete(ctx context.Context, cursor Cursor) error {
 // Trim deletes every entry up to and including a cursor, and dismisses the replies that
 // were made before any later entry.
 func (s *Store) Trim(ctx context.Context, through Cursor) error {
-	if _, err := s.durableHead(ctx, through, false); err != nil {
-		return err // a cursor from before a restore must not delete what came after it
-	}
-	if err := s.each(ctx, in(tableLog), in(tableLog).cursor(through+1), func(t *txn, pair kv.Pair) bool {
-		t.remove(t.decodeEntry(pair))
-		return true
-	}); err != nil {
+	settled, err := s.settled(ctx, through, false)
+	if err != nil {
 		return err
 	}
-	return s.each(ctx, in(tableUntrimmed), in(tableUntrimmed).cursor(through+1), func(t *txn, pair kv.Pair) bool {
-		t.dismiss(t.stream(message.StreamID(pair.Key[9:25])), key(pair.Key).lastNumber())
-		return true
-	})
+	// A scan is slow over rows that were deleted a moment ago, so it starts after the last trim.
+	s.mu.Lock()
+	from := s.trimmed.to
+	if s.trimmed.from != settled.from {
+		from = 0
+	}
+	s.mu.Unlock()
+	// A cursor from before a restore must not delete what came after it, so each commit checks it again.
+	check := func(t *txn) error { return t.checkCursor(through) }
+	sweeps := []func() error{
+		func() error {
+			return s.each(ctx, logKey(from+1), logKey(through+1), check, func(pair kv.Pair) (task, error) {
+				entry, err := decode[entryRecord](pair.Value)
+				return s.entryTask(pair.Key, entry, func(t *txn, cursor Cursor) { t.remove(cursor) }), err
+			})
+		},
+		func() error { return s.each(ctx, untrimmedFrom(from), untrimmedFrom(through+1), check, s.dismissal) },
+	}
+	if err := together(len(sweeps), func(i int) error { return sweeps[i]() }); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.trimmed = span{settled.from, max(from, min(through, settled.to))}
+	s.mu.Unlock()
+	return nil
+}
+
+// dismissal returns the task that dismisses a list of replies.
+func (s *Store) dismissal(pair kv.Pair) (task, error) {
+	id := listID(pair.Key[1:])
+	list, err := decode[replyList](pair.Value)
+	work := task{lane: s.lanes[id.lane()], size: len(list), expect: []key{pair.Key}, apply: func(t *txn) {
+		for reply := range t.list(id) {
+			t.dismiss(t.stream(reply.stream), reply.number)
+		}
+	}}
+	for reply := range list {
+		a := s.alias(reply.stream)
+		work.expect = append(work.expect, streamKey(a), replyKey(a, reply.number))
+	}
+	return work, err
 }
 
 // DeleteStream deletes a stream's entries up to and including a cursor, and its
 // unfinished attachments. It dismisses its replies.
 func (s *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) error {
-	stream, err := transact(ctx, s, operation{}, func(t *txn) (streamRecord, error) {
-		stream := t.stream(id)
+	// What comes during the call is spared, so that it ends.
+	last, err := onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (last struct {
+		cursor Cursor
+		reply  uint64
+	}, _ error,
+	) {
+		last.cursor, last.reply = min(through, t.Head), stream.Replies.Count
 		if !stream.exists() {
-			return streamRecord{}, ErrNotFound
+			return last, ErrNotFound
 		} else if through > maxCursor {
-			return stream.streamRecord, nil
+			return last, nil
 		}
-		return stream.streamRecord, t.checkCursor(through)
+		return last, t.checkCursor(through)
 	})
 	if err != nil {
 		return err
 	}
-	index, uploads := func() key { return in(tableIndex).id(id) }, in(tableUpload).id(id)
-	if err := s.each(ctx, index(), index().cursor(min(through, maxCursor)+1), func(t *txn, pair kv.Pair) bool {
-		if entry, found := t.entry(Cursor(key(pair.Key).lastNumber())); found {
-			t.remove(entry)
+	check := func(t *txn) error { return t.checkCursor(last.cursor) }
+	for more := true; more; {
+		cursors, err := s.cursorsOf(ctx, id, 0, last.cursor, deleteStep)
+		if err != nil {
+			return err
 		}
-		return true
-	}); err != nil {
-		return err
-	}
-	if err := s.each(ctx, replyKey(id, stream.Withdrawn+1), replyKey(id, stream.LastReply.Number+1), func(t *txn, pair kv.Pair) bool {
-		stream, number := t.stream(id), key(pair.Key).lastNumber()
-		gone := t.dismiss(stream, number)
-		if gone && number == stream.Withdrawn+1 {
-			stream.Withdrawn++
+		if more, err = onStream(ctx, s, id, operation{bytes: groupBytes / 4}, func(t *txn, stream *stream) (bool, error) {
+			if err := check(t); err != nil {
+				return false, err
+			}
+			for _, cursor := range cursors {
+				t.remove(cursor)
+			}
+			through := min(last.reply, stream.Replies.Count)
+			t.dismiss(stream, min(through, stream.Dismissed+deleteStep))
+			return len(cursors) == deleteStep || stream.Dismissed < through, nil
+		}); err != nil {
+			return err
 		}
-		return true
-	}); err != nil {
-		return err
 	}
-	return s.each(ctx, uploads, uploads.end(), func(t *txn, pair kv.Pair) bool {
-		t.abandon(t.stream(id), message.AttachmentID(pair.Key[len(uploads):]), t.now)
-		return true
+	uploads := in(tableUpload).id(s.alias(id))
+	return s.each(ctx, uploads, uploads.end(), check, func(pair kv.Pair) (task, error) {
+		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.abandon(stream, [16]byte(pair.Key[17:]), math.MaxInt64) }), nil
 	})
 }
 
-// each visits the pairs in [from, to), a few to a transaction, until visit returns false.
-func (s *Store) each(ctx context.Context, from, to key, visit func(*txn, kv.Pair) bool) (err error) {
-	for from != nil && err == nil {
-		start := from
-		from, err = transact(ctx, s, operation{bytes: groupBytes / 4}, func(t *txn) (next key, _ error) {
-			for _, pair := range t.scan(start, to, deleteStep) {
-				if !visit(t, pair) {
-					return nil, nil
+// A task is work on a row that was found outside any transaction, so it must read the row again.
+type task struct {
+	lane   *lane // nil if there is nothing to do
+	size   int   // how many things it deletes, if more than one
+	expect []key
+	apply  func(*txn)
+}
+
+// streamTask returns a task for a row whose key has an alias after the table's byte.
+func (s *Store) streamTask(k key, apply func(*txn, *stream)) task {
+	id := s.names.Load().streamOf(k)
+	return task{lane: s.laneOf(id), expect: []key{k, streamKey(alias(k[1:]))}, apply: func(t *txn) { apply(t, t.stream(id)) }}
+}
+
+// entryTask returns a task for a row of the log.
+func (s *Store) entryTask(k key, entry entryRecord, apply func(*txn, Cursor)) task {
+	expect := []key{k, streamKey(s.alias(entry.Stream))}
+	return task{lane: s.laneOf(entry.Stream), expect: expect, apply: func(t *txn) { apply(t, Cursor(lastNumber(k))) }}
+}
+
+// each performs the tasks for all the rows in [from, to), a page at a time. check may be nil.
+func (s *Store) each(ctx context.Context, from, to key, check func(*txn) error, taskOf func(kv.Pair) (task, error)) error {
+	for from != nil {
+		next, _, err := s.onePage(ctx, from, to, deleteStep*len(s.lanes), check, taskOf)
+		if err != nil {
+			return err
+		}
+		from = next
+	}
+	return nil
+}
+
+// onePage performs the tasks for the first rows in [from, to). It returns where the rest begin,
+// or nil, and how many tasks there were.
+func (s *Store) onePage(ctx context.Context, from, to key, limit int, check func(*txn) error, taskOf func(kv.Pair) (task, error)) (next key, count int, _ error) {
+	pairs, err := s.db.Scan(ctx, from, to, limit)
+	if len(pairs) == 0 {
+		return nil, 0, err
+	}
+	tasks, size := make([]task, len(pairs)), 0
+	for i, pair := range pairs {
+		if tasks[i], err = taskOf(pair); err != nil {
+			return nil, 0, err
+		}
+		size += len(pair.Value)
+	}
+	if len(pairs) == limit || size >= kv.ScanBytes/2 { // a database may count sizes with its own overhead
+		next = after(pairs[len(pairs)-1].Key)
+	}
+	tasks = slices.DeleteFunc(tasks, func(work task) bool { return work.lane == nil })
+	return next, len(tasks), inLanes(s, tasks, func(work task) *lane { return work.lane }, func(l *lane, tasks []task) error {
+		return l.perform(ctx, tasks, check)
+	})
+}
+
+// perform commits tasks in order, a deleteStep at a time.
+func (l *lane) perform(ctx context.Context, tasks []task, check func(*txn) error) error {
+	for len(tasks) > 0 {
+		var op operation
+		count, size := 0, 0
+		for ; count < len(tasks) && size < deleteStep; count++ {
+			op.expect, size = append(op.expect, tasks[count].expect...), size+max(tasks[count].size, 1)
+		}
+		step := tasks[:count]
+		op.bytes, tasks = size*groupBytes/4/deleteStep, tasks[count:]
+		if _, err := transact(ctx, l, op, func(t *txn) (any, error) {
+			if check != nil {
+				if err := check(t); err != nil {
+					return nil, err
 				}
-				next = append(pair.Key, 0)
 			}
-			return next, nil
-		})
-	}
-	return err
-}
-
-func (t *txn) decodeEntry(pair kv.Pair) Entry {
-	entry, err := decodeEntry(pair)
-	t.note(err)
-	return entry
-}
-
-func (t *txn) entry(cursor Cursor) (_ Entry, found bool) {
-	k := in(tableLog).cursor(cursor)
-	value, err := t.tx.Get(t.ctx, k)
-	t.note(err)
-	return t.decodeEntry(kv.Pair{Key: k, Value: value}), value != nil
-}
-
-func (t *txn) remove(entry Entry) {
-	s := t.stream(entry.Stream)
-	s.Entries--
-	s.redate = s.redate || s.Entries == 0 || entry.Time.UnixMilli() >= s.Active
-	t.tx.Delete(in(tableLog).cursor(entry.Cursor))
-	t.tx.Delete(in(tableIndex).id(s.id).cursor(entry.Cursor))
-	if entry.Number == 0 {
-		t.removeChunks(s, entry.parts, entry.Size, entry.Body)
-		return
-	}
-	if entry.Size != 0 {
-		t.removePieces(s, entry.parts, entry.Size)
-	}
-	t.refund(s, entry.Size+int64(len(entry.Body))+entryCost)
-}
-
-// newestTime returns when the newest entry that a stream still holds was saved, or 0.
-func (t *txn) newestTime(s *stream) int64 {
-	var newest Cursor
-	for more := s.Entries > 0; more; {
-		pairs := t.scan(in(tableIndex).id(s.id).cursor(newest+1), in(tableIndex).id(s.id).end(), maxGroup)
-		more = len(pairs) > 0
-		if more {
-			newest = Cursor(key(pairs[len(pairs)-1].Key).lastNumber())
+			for _, work := range step {
+				work.apply(t)
+			}
+			return nil, nil
+		}); err != nil {
+			return err
 		}
 	}
-	if newest == 0 {
-		return 0
-	}
-	record, _ := load[entryRecord](t, in(tableLog).cursor(newest))
-	return record.Time
+	return nil
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -15,90 +14,72 @@ type Reply struct {
 	Time      time.Time // zero once it is withdrawn
 	Body      []byte    // for a file, its name
 	Size      int64
-	InPieces  bool // the content is not in Body, but under BodyID(Hash)
+	InPieces  bool // the content is not in Body, and Piece returns it
 	File      bool
 	Fetched   int64 // bytes of a file that the source has stored
 	Taken     bool
 	Withdrawn bool
+
+	content content
 }
 
 // Pending returns the next replies after one that a connection has sent. It returns
 // message.ErrLost if the store no longer holds that one.
 func (s *Store) Pending(ctx context.Context, id message.StreamID, sent message.Position, limit int) ([]Reply, error) {
-	stream, err := s.streamRecord(ctx, id)
-	switch {
-	case err != nil:
-		return nil, err
-	case stream.Banned:
-		return nil, message.ErrBanned
-	case sent.Number == 0:
-		return s.scanReplies(ctx, id, stream, 1, limit)
-	case sent == stream.LastReply:
-		return nil, nil
-	}
-	// One scan reads both, so no restore can come between the check and what follows it.
-	replies, err := s.scanReplies(ctx, id, stream, sent.Number, limit+1)
-	if err != nil {
-		return nil, err
-	} else if len(replies) == 0 || replies[0].Position != sent {
-		return nil, message.ErrLost
-	}
-	return replies[1:], nil
+	op := operation{looks: true, expect: []key{replyKey(s.alias(id), sent.Number+1)}}
+	return onStream(ctx, s, id, op, func(t *txn, stream *stream) ([]Reply, error) {
+		if stream.Banned {
+			return nil, message.ErrBanned
+		} else if !t.holdsReply(stream, sent) {
+			return nil, message.ErrLost
+		}
+		return t.repliesAfter(stream, sent.Number, limit), nil
+	})
 }
 
 // Replies returns the next replies after the one numbered after, with their bodies: at
 // most limit, and about 4 MiB.
 func (s *Store) Replies(ctx context.Context, id message.StreamID, after uint64, limit int) ([]Reply, error) {
-	stream, err := s.streamRecord(ctx, id)
-	if err != nil || after >= stream.LastReply.Number {
+	replies, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) ([]Reply, error) {
+		return t.repliesAfter(stream, after, limit), nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	replies, err := s.scanReplies(ctx, id, stream, after+1, limit)
-	for i, size := 0, 0; err == nil && i < len(replies); i++ {
-		if size >= kv.ScanBytes {
-			return replies[:i], nil
+	var large []*Reply
+	var bodies []content
+	for i, size := 0, int64(0); i < len(replies); i++ {
+		if reply := &replies[i]; size >= kv.ScanBytes {
+			replies = replies[:i]
+		} else if !reply.File {
+			if size += reply.Size; reply.InPieces {
+				large, bodies = append(large, reply), append(bodies, reply.content)
+			}
 		}
-		reply := &replies[i]
-		if reply.InPieces && !reply.File {
-			reply.Body, err = s.join(ctx, id, BodyID(reply.Hash), reply.Size)
+	}
+	joined, err := s.join(ctx, bodies)
+	for i, body := range joined {
+		if large[i].Body = body; body == nil {
+			*large[i] = Reply{Position: large[i].Position, Taken: large[i].Taken, Withdrawn: true}
 		}
-		if errors.Is(err, ErrNotFound) {
-			*reply, err = Reply{Position: reply.Position, Taken: reply.Taken, Withdrawn: true}, nil
-		}
-		size += len(reply.Body)
 	}
 	return replies, err
 }
 
-func (s *Store) streamRecord(ctx context.Context, id message.StreamID) (streamRecord, error) {
-	return transact(ctx, s, operation{expect: []key{in(tableStream).id(id)}}, func(t *txn) (streamRecord, error) {
-		return t.stream(id).streamRecord, nil
-	})
-}
-
-func (s *Store) scanReplies(ctx context.Context, id message.StreamID, stream streamRecord, from uint64, limit int) ([]Reply, error) {
-	if from > stream.LastReply.Number {
-		return nil, nil
-	}
-	pairs, err := s.db.Scan(ctx, replyKey(id, from), replyKey(id, stream.LastReply.Number+1), limit)
-	if err != nil {
-		return nil, err
-	}
-	replies := make([]Reply, len(pairs))
-	for i, pair := range pairs {
-		record, tail, err := decode[replyRecord](pair.Value)
-		if err != nil {
-			return nil, err
+func (t *txn) repliesAfter(s *stream, after uint64, limit int) (replies []Reply) {
+	for number := min(after, s.Replies.Count) + 1; number <= s.Replies.Count && len(replies) < limit; number++ {
+		record, held := t.reply(s, number)
+		if !held {
+			record.Tag = t.replies(s).position(number).Hash
 		}
-		number := key(pair.Key).lastNumber()
-		replies[i] = Reply{
+		replies = append(replies, Reply{
 			Position: message.Position{Number: number, Hash: record.Tag}, Time: timeOf(record.Time),
-			Body: tail, Size: record.Size, InPieces: record.inPieces(), File: record.File,
+			Body: record.Tail, Size: record.Size, InPieces: record.inPieces(), File: record.File,
 			Fetched: min(record.Size, int64(record.Fetched)*message.ChunkSize),
-			Taken:   record.taken(number, stream.Kept), Withdrawn: record.Withdrawn,
-		}
+			Taken:   record.taken(number, s.Kept), Withdrawn: !held, content: record.content,
+		})
 	}
-	return replies, nil
+	return replies
 }
 
 // taken reports whether the source has stored the reply, or for a file its content.
@@ -109,12 +90,19 @@ func (r replyRecord) taken(number, kept uint64) bool {
 	return number <= kept
 }
 
-func (t *txn) holdsReply(s *stream, position message.Position) bool {
-	if position.Number == 0 || position.Number >= s.LastReply.Number {
-		return position.Number == 0 || position == s.LastReply
+// replyPosition returns a reply's number and tag. The tag is zero if the store does not know it.
+func (t *txn) replyPosition(s *stream, number uint64) message.Position {
+	if number == 0 || number > s.Replies.forgotten() {
+		return t.replies(s).position(number)
 	}
-	record, _ := load[replyRecord](t, replyKey(s.id, position.Number))
-	return record.Tag == position.Hash
+	record, _ := t.reply(s, number)
+	return message.Position{Number: number, Hash: record.Tag}
+}
+
+// holdsReply reports whether a reply that a source has been sent agrees with the store, as far as that can tell.
+func (t *txn) holdsReply(s *stream, position message.Position) bool {
+	own := t.replyPosition(s, position.Number)
+	return position.Number <= s.Replies.Count && (own == position || own.Hash == message.Hash{})
 }
 
 // keep notes that the source has stored the replies up to a number.
@@ -122,83 +110,80 @@ func (t *txn) keep(s *stream, kept uint64) {
 	if kept <= s.Kept {
 		return
 	}
-	number := s.Kept + 1
-	s.Kept = kept
-	for ; number <= kept && s.Unwanted > 0; number++ {
-		if record, _ := load[replyRecord](t, replyKey(s.id, number)); record.Unwanted {
-			t.dismiss(s, number)
+	for number := s.Kept + 1; number <= min(kept, s.Dismissed) && s.Received.Bytes > 0; number++ {
+		if record, held := t.reply(s, number); held && !record.File {
+			t.withdraw(s, number)
 		}
 	}
-	t.announce(Taken, s, kept)
+	s.Kept = kept
+	t.announce(noticeTaken, s, kept)
 }
 
 // noteDownload records how much of a file the source has stored. The outcome's
 // Replies is how many chunks there are.
 func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 	number := batch.Download.Number
-	record, name := load[replyRecord](t, replyKey(s.id, number))
+	record, held := t.reply(s, number)
 	length := message.DownloadLength(record.Size)
 	switch {
-	case record.Tag != batch.Download.Hash:
-		return t.lost(batch)
-	case record.Withdrawn:
+	case !t.holdsReply(s, batch.Download):
+		return t.lost(s, batch)
+	case !held:
 		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
 	case !record.File || batch.Kept > length || len(batch.Messages) > 0:
 		return Outcome{Saved: batch.After, Refusal: message.ErrProtocol}
 	}
 	if batch.Kept > record.Fetched {
 		record.Fetched = batch.Kept
-		t.put(replyKey(s.id, number), record, name)
+		t.save(replyKey(s.alias, number), &record)
 		if record.Fetched == length {
-			t.announce(Fetched, s, number)
+			t.announce(noticeFetched, s, number)
 		}
-		if record.Unwanted {
-			t.dismiss(s, number)
+		if record.Fetched == length && number <= s.Dismissed {
+			t.withdraw(s, number)
 		}
 	}
 	return Outcome{Welcome: message.Welcome{Replies: length, Kept: batch.Kept}, Saved: batch.After}
 }
 
-// dismiss deletes a reply if it is taken, and otherwise marks it to be deleted then.
-// It reports whether the reply is gone.
-func (t *txn) dismiss(s *stream, number uint64) (gone bool) {
-	record, tail := load[replyRecord](t, replyKey(s.id, number))
-	if record.Withdrawn || record.taken(number, s.Kept) {
-		t.withdraw(s, number)
-		return true
+// dismiss deletes the replies up to a number that are taken, and the rest as soon as they are.
+func (t *txn) dismiss(s *stream, through uint64) {
+	for number := s.Dismissed + 1; number <= through && s.Received.Bytes > 0; number++ {
+		if record, held := t.reply(s, number); held && record.taken(number, s.Kept) {
+			t.withdraw(s, number)
+		} else if held {
+			delete(t.list(record.List), listed{s.id, number})
+		}
 	}
-	if !record.Unwanted {
-		record.Unwanted = true
-		s.Unwanted++
-		t.tx.Delete(record.untrimmed(s.id, number))
-		t.put(replyKey(s.id, number), record, tail)
-	}
-	return false
+	s.Dismissed = max(s.Dismissed, through)
 }
 
-// withdraw deletes all of a reply but its position.
+// withdraw deletes a reply, if it is held. Its tag and key stay for as long as it is in the trail.
 func (t *txn) withdraw(s *stream, number uint64) {
-	record, tail := load[replyRecord](t, replyKey(s.id, number))
-	if record.Withdrawn || number > s.LastReply.Number {
+	record, held := t.reply(s, number)
+	if !held {
 		return
 	}
 	if record.inPieces() {
-		t.removePieces(s, BodyID(record.Tag), record.Size)
+		t.release(record.content)
+		if !record.taken(number, s.Kept) {
+			t.announce(noticeChange, s, 0)
+		}
 	}
-	if record.Unwanted {
-		s.Unwanted--
+	if number > s.Dismissed {
+		delete(t.list(record.List), listed{s.id, number})
 	}
-	t.refund(s, record.cost(tail))
-	t.tx.Delete(record.timer(s.id, number))
-	t.tx.Delete(record.untrimmed(s.id, number))
-	t.put(replyKey(s.id, number), replyRecord{Tag: record.Tag, Withdrawn: true}, nil)
+	if number <= s.Replies.forgotten() {
+		t.dropKey(record.Key)
+	}
+	t.refund(&s.Received, record.cost())
+	t.delete(replyKey(s.alias, number))
 }
 
 // Withdraw deletes a reply, whether or not the source has it.
 func (s *Store) Withdraw(ctx context.Context, id message.StreamID, number uint64) error {
-	return s.update(ctx, operation{}, func(t *txn) error {
-		stream := t.stream(id)
-		if number == 0 || number > stream.LastReply.Number {
+	return s.update(ctx, id, operation{expect: []key{replyKey(s.alias(id), number)}}, func(t *txn, stream *stream) error {
+		if number == 0 || number > stream.Replies.Count {
 			return ErrNotFound
 		}
 		t.withdraw(stream, number)

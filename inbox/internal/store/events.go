@@ -1,18 +1,19 @@
 package store
 
 import (
-	"errors"
-	"strconv"
-	"strings"
+	"bytes"
+	"context"
+	"fmt"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
-// A topic tells every process of a commit. Those not listed here are an Event, or a
-// reply in the same form.
 const (
-	topicUnknown = "" // anything may have happened
-	topicLog     = "log"
+	// MaxAnnouncement is the most bytes that Announce takes.
+	MaxAnnouncement = 300
+	// maxOwed is the most notices that are kept for commits whose outcome is unknown.
+	maxOwed = 4 * maxGroup
 )
 
 // EventKind says what an Event reports.
@@ -28,8 +29,6 @@ const (
 	Fetched EventKind = "fetched"
 	// Missed means that events may have gone unreported.
 	Missed EventKind = "missed"
-
-	replied EventKind = "replied"
 )
 
 // Event is something that a source has just done. Events are never stored.
@@ -39,34 +38,135 @@ type Event struct {
 	Number uint64           `json:"number,omitzero"`
 }
 
-func (t *txn) announce(kind EventKind, s *stream, number uint64) {
-	t.topics = append(t.topics, string(kind)+" "+s.id.String()+" "+strconv.FormatUint(number, 10))
+// A notice tells every process of a commit. A process skips the kinds that it does not know.
+type notice struct {
+	kind   uint8
+	stream message.StreamID
+	number uint64
+	text   []byte
 }
 
-func parseEvent(topic string) (event Event, err error) {
-	kind, rest, _ := strings.Cut(topic, " ")
-	stream, number, _ := strings.Cut(rest, " ")
-	event.Kind = EventKind(kind)
-	event.Number, err = strconv.ParseUint(number, 10, 64)
-	return event, errors.Join(err, event.Stream.UnmarshalText([]byte(stream)))
+const (
+	noticeUnknown = iota // anything may have happened
+	noticeLog
+	noticeReply
+	noticeChange
+	noticeText
+	noticeMissed
+	noticeConnected
+	noticeTaken
+	noticeFetched
+)
+
+var eventKinds = map[uint8]EventKind{noticeMissed: Missed, noticeConnected: Connected, noticeTaken: Taken, noticeFetched: Fetched}
+
+func (n *notice) fields(c *codec) {
+	c.byte(&n.kind)
+	c.array(n.stream[:])
+	size := uint64(len(n.text))
+	numbers(c, &n.number, &size)
+	c.slice(&n.text, int(min(size, kv.MaxNews)))
 }
 
-func (s *Store) heard(topic string) {
-	switch topic {
-	case topicUnknown:
-		s.OnReply(message.StreamID{})
-		s.OnEvent(Event{Kind: Missed})
-		s.wakeReaders()
-	case topicLog:
-		s.wakeReaders()
-	default:
-		event, err := parseEvent(topic)
-		if err == nil && event.Kind == replied {
-			s.OnReply(event.Stream)
-		} else if err == nil {
-			s.OnEvent(event)
+func (t *txn) announce(kind uint8, s *stream, number uint64) {
+	t.notices = append(t.notices, notice{kind: kind, stream: s.id, number: number})
+}
+
+// Announce passes a text to OnAnnounce in every process, and stores nothing. In a shared
+// database, this process too hears it only by way of the database.
+func (s *Store) Announce(ctx context.Context, text string) error {
+	if len(text) > MaxAnnouncement {
+		return fmt.Errorf("%w: an announcement has at most %d bytes", ErrInvalid, MaxAnnouncement)
+	}
+	return s.lanes[0].change(ctx, operation{}, func(t *txn) {
+		t.notices = append(t.notices, notice{kind: noticeText, text: []byte(text)})
+	})
+}
+
+// inDoubt returns what is safe to say of commits that may or may not have taken effect.
+func inDoubt(notices []notice) (safe []notice) {
+	if len(notices) > maxOwed {
+		return []notice{{kind: noticeUnknown}}
+	}
+	missed := false
+	for _, n := range notices {
+		if eventKinds[n.kind] != "" {
+			missed = true
+		} else if n.kind != noticeText {
+			safe = append(safe, n)
 		}
 	}
+	if missed {
+		safe = append(safe, notice{kind: noticeMissed})
+	}
+	return safe
+}
+
+// news packs notices for a shared database. Each item starts with this process's origin.
+func (s *Store) news(notices []notice) (items [][]byte) {
+	if !s.db.Shared() {
+		return nil
+	}
+	for _, n := range notices {
+		if len(items) == 0 || len(items[len(items)-1]) > kv.MaxNews-2*MaxAnnouncement {
+			items = append(items, bytes.Clone(s.origin[:]))
+		}
+		c := codec{data: items[len(items)-1]}
+		n.fields(&c)
+		items[len(items)-1] = c.data
+	}
+	return items
+}
+
+func (s *Store) heardNews(item []byte) {
+	if len(item) < len(s.origin) {
+		s.heard(notice{kind: noticeUnknown})
+		return
+	}
+	own := bytes.HasPrefix(item, s.origin[:])
+	for c := (codec{data: item[len(s.origin):], reading: true}); len(c.data) > 0; {
+		var n notice
+		if n.fields(&c); c.damaged {
+			return
+		} else if !own || n.kind == noticeText {
+			s.heard(n)
+		}
+	}
+}
+
+func tell[T any](listener func(T), news T) {
+	if listener != nil {
+		listener(news)
+	}
+}
+
+func (s *Store) heard(n notice) {
+	switch n.kind {
+	case noticeUnknown:
+		tell(s.OnReply, message.StreamID{})
+		tell(s.OnEvent, Event{Kind: Missed})
+		s.wakeReaders()
+	case noticeLog:
+		s.wakeReaders()
+	case noticeReply:
+		tell(s.OnReply, n.stream)
+	case noticeChange:
+		tell(s.OnChange, n.stream)
+	case noticeText:
+		tell(s.OnAnnounce, string(n.text))
+	case noticeMissed, noticeConnected, noticeTaken, noticeFetched:
+		tell(s.OnEvent, Event{eventKinds[n.kind], n.stream, n.number})
+	}
+}
+
+// Grown returns a channel that is closed when there may be more to read.
+func (s *Store) Grown() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.grown == nil {
+		s.grown = make(chan struct{})
+	}
+	return s.grown
 }
 
 func (s *Store) wakeReaders() {

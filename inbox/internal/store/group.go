@@ -1,79 +1,50 @@
 package store
 
-import (
-	"time"
-
-	"lanternpost/internal/message"
+const (
+	maxGroup = 4096 // operations in one commit
+	// A commit takes about groupBytes of the service's small operations, as much of the sources',
+	// and as much of those over bulkSize, since all wait for the one sync.
+	groupBytes = 1 << 20
+	bulkSize   = 32 << 10
 )
 
-// drain adds to group what waits in queue, up to a commit's share of it.
-func drain(group []*operation, queue chan *operation) []*operation {
-	for bytes := 0; len(queue) > 0 && bytes < groupBytes && len(group) < maxGroup; bytes += group[len(group)-1].bytes {
-		group = append(group, <-queue)
-	}
-	return group
-}
-
-// grouper decides which operations share a commit. It belongs to the commit loop.
-type grouper struct {
-	urgent, small, bulk chan *operation // urgent holds the small ones that are not a source's
-
-	gathering  <-chan time.Time // until it fires, only urgent operations are taken
-	lastSource message.StreamID
-	lastAt     time.Time
-}
+// grouper decides which operations share a commit. Each kind has a queue of its own, so that a
+// backlog of one holds up no other.
+type grouper struct{ service, sources, bulk chan *operation }
 
 func newGrouper() grouper {
 	queue := func() chan *operation { return make(chan *operation, maxGroup) }
-	return grouper{urgent: queue(), small: queue(), bulk: queue()}
+	return grouper{service: queue(), sources: queue(), bulk: queue()}
 }
 
-func (g *grouper) queueFor(op *operation) chan *operation {
+func (g grouper) queueFor(op *operation) chan *operation {
 	if op.bytes > bulkSize {
 		return g.bulk
-	} else if op.source != (message.StreamID{}) {
-		return g.small
+	} else if op.fromSource {
+		return g.sources
 	}
-	return g.urgent
+	return g.service
 }
 
-// next waits for a group, which may be empty.
-func (g *grouper) next(stop <-chan struct{}) (group []*operation) {
-	small, bulk := g.small, g.bulk
-	if g.gathering != nil {
-		small, bulk = nil, nil
-	}
+// next waits for an operation, calls gather if it is not nil, and returns all that then waits,
+// up to a commit's share of each kind. It returns nothing once stop is closed.
+func (g grouper) next(stop <-chan struct{}, gather func()) (group []*operation) {
+	var first *operation
 	select {
-	case op := <-g.urgent:
-		group = append(group, op)
-	case op := <-small:
-		group = append(group, op)
-	case op := <-bulk:
-		group = append(group, op)
-	case <-g.gathering:
-		g.gathering = nil
+	case first = <-g.service:
+	case first = <-g.sources:
+	case first = <-g.bulk:
 	case <-stop:
 		return nil
 	}
-	group = drain(group, g.urgent)
-	if g.gathering == nil {
-		group = drain(drain(group, g.small), g.bulk)
-		g.plan(group, time.Now())
+	if gather != nil {
+		gather()
 	}
-	return group
-}
-
-// plan makes the next group wait if several sources are writing, and this one is small.
-func (g *grouper) plan(group []*operation, now time.Time) {
-	crowd, bytes := false, 0
-	for _, op := range group {
-		bytes += op.bytes
-		if op.source != (message.StreamID{}) {
-			crowd = crowd || op.source != g.lastSource && now.Sub(g.lastAt) < 2*gatherFor
-			g.lastSource, g.lastAt = op.source, now
+	group = append(group, first)
+	for _, queue := range []chan *operation{g.service, g.bulk, g.sources} {
+		for bytes, most := 0, len(group)+maxGroup; len(queue) > 0 && bytes < groupBytes && len(group) < most; bytes += group[len(group)-1].bytes {
+			group = append(group, <-queue)
 		}
 	}
-	if crowd && bytes < groupBytes/4 {
-		g.gathering = time.After(gatherFor)
-	}
+	return group
 }

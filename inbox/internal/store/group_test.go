@@ -1,39 +1,29 @@
 package store
 
 import (
+	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
-	"unicode"
 )
 
-func TestOnlyACrowdOfSourcesWaitsForCompany(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newGrouper()
-		for i, step := range []struct {
-			arrive string // a letter is a source, a capital its large write, and a dot the service
-			taken  int
-			wait   time.Duration
-		}{
-			{"a", 1, 0}, {"a", 1, 0}, {"a", 1, 0}, // a lone source
-			{"b", 1, 0}, {".abc", 1, 0}, {"", 3, gatherFor}, // a crowd, which the service passes
-			{"c", 1, gatherFor}, {"c", 1, 0}, // and which then leaves
-			{"aB", 2, 0}, {"aB", 2, 0}, // a fast upload
-		} {
-			for _, who := range step.arrive {
-				op := &operation{}
-				if unicode.IsLetter(who) {
-					op.source[0] = byte(who)
-				}
-				if unicode.IsUpper(who) {
-					op.bytes = groupBytes / 2
-				}
-				g.queueFor(op) <- op
-			}
-			start := time.Now()
-			if group := g.next(nil); len(group) != step.taken || time.Since(start) != step.wait {
-				t.Errorf("step %d took %d after %v", i, len(group), time.Since(start))
-			}
-		}
-	})
+func TestABacklogOfOneKindHoldsUpNoOther(t *testing.T) {
+	g := newGrouper()
+	add := func(op operation) *operation {
+		g.queueFor(&op) <- &op
+		return &op
+	}
+	for range 20 {
+		add(operation{fromSource: true, bytes: groupBytes / 2})
+	}
+	for range 200 {
+		add(operation{bytes: bulkSize})
+	}
+	var chat *operation
+	group := g.next(nil, func() { chat = add(operation{fromSource: true, bytes: 100}) })
+	bytes := 0
+	for _, op := range group {
+		bytes += op.bytes
+	}
+	if !slices.Contains(group, chat) || bytes > 3*groupBytes {
+		t.Errorf("a group of %d bytes has the small message: %v", bytes, slices.Contains(group, chat))
+	}
 }

@@ -1,120 +1,120 @@
 package store
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
 
 	"lanternpost/internal/message"
 )
 
-// formatVersion covers every key and record in this file. upgrade.go reads version 1.
-const formatVersion = 2
+// formatVersion covers every key in this file and every record in records.go. upgrade.go
+// reads versions 1 and 2.
+const formatVersion = 3
 
-// A key is a table's byte and then the fields shown. Times are Unix milliseconds.
+// A key is a table's byte and then the fields shown. A database cannot hide keys, and copies
+// them into files of its own, so none holds a time or a size, and only the roster names a stream.
+// Elsewhere a stream goes by its alias, and a body by a random ID that is deleted with it.
 const (
 	tableHeader    = 'A' // → header
 	tableGap       = 'B' // the first cursor of a term → gapRecord
-	tableHash      = 'E' // stream, attachment, number → hash
-	tableIndex     = 'F' // stream, cursor → nothing
-	tableKey       = 'G' // stream, digest of an idempotency key → reply number
-	tableChunk     = 'I' // stream, attachment, number → content
-	tableLog       = 'J' // cursor → entryRecord, then the body or the attachment's name
-	tableStream    = 'N' // stream → streamRecord
-	tableUpload    = 'O' // stream, attachment → uploadRecord, name
-	tableReply     = 'P' // stream, number → replyRecord, then a small body or the file's name
-	tablePiece     = 'Q' // stream, body, number → part of a large message or reply
-	tableSpool     = 'R' // stream, body → spoolRecord, while its pieces arrive
-	tableUntrimmed = 'S' // the head when a reply was made, stream, number → nothing
-	tableEnded     = 'T' // stream → nothing, once it is forgotten
-
-	// Timers: time, stream, and the rest of the key of what is due → nothing.
-	timerExpiry = 'U'
-	timerUpload = 'V'
-	timerReply  = 'W'
-	timerEnded  = 'X'
+	tableLane      = 'a' // lane → laneRecord
+	tableRoster    = 'b' // stream ID → rosterRecord
+	tableStream    = 'c' // alias → streamRecord
+	tableLog       = 'd' // cursor → entryRecord
+	tableIndex     = 'e' // alias, cursor → indexRecord, unless the stream's record lists it
+	tableReply     = 'f' // alias, number → replyRecord, until the reply is deleted
+	tableKey       = 'g' // keyed digest of a stream and an idempotency key → keyRecord
+	tableUntrimmed = 'h' // the head when they were made, lane, salt → a list of replies
+	tableUpload    = 'i' // alias, attachment → uploadRecord, while it is unfinished
+	tableClosed    = 'j' // alias, attachment → closedRecord, afterwards
+	tableSpool     = 'k' // alias, body → spoolRecord, while its pieces arrive
+	tablePiece     = 'l' // body, number → part of a file, or of a large message or reply
+	tableShare     = 'm' // body → shareRecord, if several replies or entries have held it
+	tableTrail     = 'n' // alias or body, kind, page → part of a trail
 )
 
-// entryCost is what a message, a reply, a chunk or an attachment counts for beside its content.
-const entryCost = 128
+type key = []byte
 
-type header struct {
-	Version    uint8
-	Head       Cursor
-	Bytes      int64
-	LossClaims uint64
-	Upgrading  bool
-	Clock      clockRecord
-	Term       termRecord
-	Seeds      [2][16]byte // of the challenges in force, newest first
-}
+// keyBuilder puts a key together, field by field.
+type keyBuilder []byte
 
-type streamRecord struct {
-	Expiry    message.Day // the end of a period, so that it does not date the stream
-	Last      message.Position
-	LastReply message.Position
-	LastFile  message.Position // the last finished attachment: its place, and its ID
-	Kept      uint64           // replies that the source's application has stored
-	Withdrawn uint64           // no reply up to this one has a body
-	Unwanted  int64            // replies that are to be deleted once they are taken
-	Entries   int64
-	Bytes     int64 // against the quota
-	Borrowed  int64 // of those, from the shared reserve
-	Active    int64 // the time of the newest entry that is still held, or 0
-	Late      bool  // it began while space was short
-	Banned    bool
-}
+func in(table byte) keyBuilder { return append(make(keyBuilder, 0, 33), table) }
 
-// uploadRecord shrinks, once the upload ends, to what recognises a retry: Removed, or
-// else Place and the last hash.
-type uploadRecord struct {
-	Last     message.Position
-	Size     int64
-	Received int64
-	Active   int64
-	Timer    int64  // the time in its key in timerUpload
-	Place    uint64 // among the stream's finished attachments, from 1
-	Removed  bool   // deleted before it was finished
-}
-
-type entryRecord struct {
-	Stream message.StreamID
-	Parts  [16]byte // an attachment's ID, or a large message's BodyID
-	Number uint64   // 0 for an attachment
-	Size   int64    // of what is in parts
-	Time   int64
-}
-
-// replyRecord shrinks to Tag and Withdrawn once its body is deleted.
-type replyRecord struct {
-	Tag       message.Hash // random, so that a restored inbox cannot repeat a position; also its BodyID
-	Time      int64
-	Head      Cursor
-	Size      int64
-	Fetched   uint64 // the chunks of a file that the source has stored
-	File      bool
-	Unwanted  bool
-	Withdrawn bool
-}
-
-type spoolRecord struct{ Size, Received, Active int64 }
-
-type key []byte
-
-func in(table byte) key { return append(make(key, 0, 41), table) }
-
-func (k key) id(id [16]byte) key  { return append(k, id[:]...) }
-func (k key) number(n uint64) key { return binary.BigEndian.AppendUint64(k, n) }
-func (k key) cursor(c Cursor) key { return k.number(uint64(c)) }
-func (k key) time(t int64) key    { return k.number(uint64(max(t, 0))) }
-
-// lastNumber returns the number that ends k.
-func (k key) lastNumber() uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }
+func (k keyBuilder) id(id [16]byte) keyBuilder  { return append(k, id[:]...) }
+func (k keyBuilder) byte(b byte) keyBuilder     { return append(k, b) }
+func (k keyBuilder) number(n uint64) keyBuilder { return binary.BigEndian.AppendUint64(k, n) }
+func (k keyBuilder) cursor(c Cursor) keyBuilder { return k.number(uint64(c)) }
 
 // end returns the first key after all those that start with k.
-func (k key) end() key {
+func (k keyBuilder) end() key {
 	end := append(key{}, k...)
 	for end[len(end)-1] == 0xff {
 		end = end[:len(end)-1]
 	}
 	end[len(end)-1]++
 	return end
+}
+
+// after returns the first key after k.
+func after(k key) key { return append(k[:len(k):len(k)], 0) }
+
+// lastNumber returns the number that ends k.
+func lastNumber(k key) uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }
+
+func logKey(cursor Cursor) key              { return in(tableLog).cursor(cursor) }
+func replyKey(a alias, number uint64) key   { return in(tableReply).id(a).number(number) }
+func pieceKey(body BodyID, index int64) key { return in(tablePiece).id(body).number(uint64(index)) }
+func indexKey(a alias, cursor Cursor) key   { return in(tableIndex).id(a).cursor(cursor) }
+func spoolKey(a alias, body BodyID) key     { return in(tableSpool).id(a).id(body) }
+func rosterKey(stream message.StreamID) key { return in(tableRoster).id(stream) }
+func idempotencyKey(digest [16]byte) key    { return in(tableKey).id(digest) }
+func uploadKey(a alias, id [16]byte) key    { return in(tableUpload).id(a).id(id) }
+func closedKey(a alias, id [16]byte) key    { return in(tableClosed).id(a).id(id) }
+func shareKey(body BodyID) key              { return in(tableShare).id(body) }
+func streamKey(a alias) key                 { return in(tableStream).id(a) }
+func laneKey(lane int) key                  { return in(tableLane).byte(byte(lane)) }
+func untrimmedFrom(head Cursor) keyBuilder  { return in(tableUntrimmed).cursor(head) }
+
+// alias is a stream's ID, enciphered under the store's secret.
+type alias [16]byte
+
+// names makes the parts of keys that only a holder of the store's secret can interpret.
+type names struct {
+	secret [32]byte // a key for aliases, and then one for digests
+	block  cipher.Block
+}
+
+func newNames(secret [32]byte) *names {
+	block, _ := aes.NewCipher(secret[:16]) // the length is right
+	return &names{secret, block}
+}
+
+func (n *names) alias(stream message.StreamID) (a alias) {
+	n.block.Encrypt(a[:], stream[:])
+	return a
+}
+
+// streamOf returns the stream whose alias follows the table's byte in k.
+func (n *names) streamOf(k key) (stream message.StreamID) {
+	n.block.Decrypt(stream[:], k[1:17])
+	return stream
+}
+
+// digest returns a keyed digest of something that belongs to a stream.
+func (n *names) digest(table byte, stream message.StreamID, of [16]byte) [16]byte {
+	mac := hmac.New(sha256.New, n.secret[16:])
+	mac.Write(in(table).id(stream).id(of))
+	return [16]byte(mac.Sum(nil))
+}
+
+// idempotency returns what stands for a reply's key, or zero for none.
+func (n *names) idempotency(stream message.StreamID, text string) [16]byte {
+	if text == "" {
+		return [16]byte{}
+	}
+	plain := sha256.Sum256([]byte(text)) // which is all that earlier formats kept
+	return n.digest(tableKey, stream, [16]byte(plain[:]))
 }

@@ -2,8 +2,8 @@ package store
 
 import (
 	"context"
-	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -18,7 +18,7 @@ type Entry struct {
 	Number uint64 // 0 for an attachment
 	Body   []byte // for an attachment, its name
 	Size   int64  // of an attachment, or of a message that is stored in pieces
-	parts  [16]byte
+	parts  BodyID
 }
 
 // timeOf turns a stored time into a time.Time, and 0 into the zero Time.
@@ -29,71 +29,122 @@ func timeOf(stored int64) time.Time {
 	return time.UnixMilli(stored).UTC()
 }
 
-func decodeEntry(pair kv.Pair) (Entry, error) {
-	record, body, err := decode[entryRecord](pair.Value)
-	return Entry{Cursor(key(pair.Key).lastNumber()), record.Stream, timeOf(record.Time), record.Number, body, record.Size, record.Parts}, err
+func (r entryRecord) at(cursor Cursor) Entry {
+	return Entry{cursor, r.Stream, timeOf(r.Time), r.Number, r.Tail, r.Size, r.Body}
 }
 
 // Read returns the next entries after a cursor: at most limit, and about 4 MiB.
 func (s *Store) Read(ctx context.Context, after Cursor, limit int) ([]Entry, error) {
-	head, err := s.durableHead(ctx, after, true)
+	read := func(to Cursor) ([]Entry, error) {
+		return s.page(ctx, after, func(after Cursor) ([]kv.Pair, error) {
+			return s.db.Scan(ctx, logKey(after+1), logKey(to+1), limit)
+		})
+	}
+	// A reader that is a page behind what is known to be settled need not wait for the lanes.
+	s.mu.Lock()
+	known := s.readable
+	s.mu.Unlock()
+	if after >= known.from && after < known.to && known.to-after >= Cursor(limit) {
+		if entries, err := read(known.to); len(entries) == limit || err != nil {
+			return entries, err
+		}
+	}
+	settled, err := s.settled(ctx, after, true)
 	if err != nil {
 		return nil, err
 	}
-	return s.page(ctx, in(tableLog).cursor(after+1), in(tableLog).cursor(head+1), limit, decodeEntry)
+	s.mu.Lock()
+	s.readable = settled
+	s.mu.Unlock()
+	return read(settled.to)
 }
 
 // ReadStream is Read for one stream.
 func (s *Store) ReadStream(ctx context.Context, id message.StreamID, after Cursor, limit int) ([]Entry, error) {
-	head, err := s.durableHead(ctx, after, false)
-	if err != nil {
-		return nil, err
-	}
-	from, to := in(tableIndex).id(id).cursor(after+1), in(tableIndex).id(id).cursor(head+1)
-	return s.page(ctx, from, to, limit, func(pair kv.Pair) (Entry, error) {
-		return s.entry(ctx, Cursor(key(pair.Key).lastNumber()))
+	return s.page(ctx, after, func(after Cursor) (pairs []kv.Pair, _ error) {
+		cursors, err := s.cursorsOf(ctx, id, after, maxCursor, limit)
+		for size := 0; err == nil && len(pairs) < len(cursors) && size < kv.ScanBytes; {
+			var keys []key
+			for _, cursor := range cursors[len(pairs):min(len(cursors), len(pairs)+entriesAtOnce)] {
+				keys = append(keys, logKey(cursor))
+			}
+			var values [][]byte
+			values, err = s.db.Get(ctx, keys...)
+			for i, value := range values {
+				pairs, size = append(pairs, kv.Pair{Key: keys[i], Value: value}), size+len(value)
+			}
+		}
+		return pairs, err
 	})
 }
 
-// page returns the entries that the first pairs of a range stand for, with their bodies.
-func (s *Store) page(ctx context.Context, from, to key, limit int, entryOf func(kv.Pair) (Entry, error)) (entries []Entry, _ error) {
-	for size := 0; len(entries) == 0; { // again if all that it found was deleted meanwhile
-		pairs, err := s.db.Scan(ctx, from, to, limit)
-		if len(pairs) == 0 {
+// entriesAtOnce bounds the memory of ReadStream, since each entry may be as large as a chunk.
+const entriesAtOnce = 4 * kv.ScanBytes / message.ChunkSize
+
+// cursorsOf returns the first cursors of a stream's entries that are after one and up to
+// another, having checked the first.
+func (s *Store) cursorsOf(ctx context.Context, id message.StreamID, after, through Cursor, limit int) ([]Cursor, error) {
+	return onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (cursors []Cursor, _ error) {
+		if err := t.checkCursor(after); err != nil {
 			return nil, err
 		}
-		for i := 0; i < len(pairs) && size < kv.ScanBytes; i++ {
-			entry, err := entryOf(pairs[i])
-			if err == nil && entry.Number != 0 && entry.Size != 0 {
-				entry.Body, err = s.join(ctx, entry.Stream, entry.parts, entry.Size)
-			}
-			if err == nil {
-				entries, size = append(entries, entry), size+len(entry.Body)
-			} else if !errors.Is(err, ErrNotFound) {
-				return nil, err
+		stored, _ := decode[streamRecord](stream.stored) // as a scan sees it, without this commit's changes
+		if stored.Entries > int64(len(stored.Newest)) {
+			for _, pair := range t.scan(indexKey(stream.alias, after+1), indexKey(stream.alias, through+1), limit) {
+				cursors = append(cursors, Cursor(lastNumber(pair.Key)))
 			}
 		}
-		from = append(pairs[len(pairs)-1].Key, 0)
+		for _, entry := range stored.Newest {
+			if entry.Cursor > after && entry.Cursor <= through && len(cursors) < limit {
+				cursors = append(cursors, entry.Cursor)
+			}
+		}
+		return cursors, nil
+	})
+}
+
+// page returns the first entries that next finds in the log after a cursor, with their bodies.
+func (s *Store) page(ctx context.Context, after Cursor, next func(after Cursor) ([]kv.Pair, error)) (entries []Entry, _ error) {
+	for len(entries) == 0 { // again if all that it found was deleted meanwhile
+		pairs, err := next(after)
+		if len(pairs) == 0 || err != nil {
+			return nil, err
+		}
+		var large []int
+		var bodies []content
+		for i, size := 0, 0; i < len(pairs) && size < kv.ScanBytes; i++ {
+			after = Cursor(lastNumber(pairs[i].Key))
+			record, err := decode[entryRecord](pairs[i].Value)
+			if err != nil {
+				return nil, err
+			} else if pairs[i].Value == nil {
+				continue
+			}
+			if record.Number != 0 && record.Size != 0 {
+				large, bodies, size = append(large, len(entries)), append(bodies, record.content), size+int(record.Size)
+			}
+			entries, size = append(entries, record.at(after)), size+len(record.Tail)
+		}
+		joined, err := s.join(ctx, bodies)
+		if err != nil {
+			return nil, err
+		}
+		for i, body := range slices.Backward(joined) {
+			if entries[large[i]].Body = body; body == nil {
+				entries = slices.Delete(entries, large[i], large[i]+1)
+			}
+		}
 	}
 	return entries, nil
 }
 
-func (s *Store) entry(ctx context.Context, cursor Cursor) (Entry, error) {
-	k := in(tableLog).cursor(cursor)
-	value, err := s.need(ctx, k)
-	if err != nil {
-		return Entry{}, err
-	}
-	return decodeEntry(kv.Pair{Key: k, Value: value})
-}
-
 // Attachment returns the attachment at a cursor.
 func (s *Store) Attachment(ctx context.Context, cursor Cursor) (Entry, error) {
-	entry, err := s.entry(ctx, cursor)
-	if err == nil && entry.Number != 0 {
+	record, err := fetch[entryRecord](ctx, s, logKey(cursor))
+	if err == nil && record.Number != 0 {
 		err = ErrNotFound
 	}
-	return entry, err
+	return record.at(cursor), err
 }
 
 // Chunk returns one piece of an attachment's content, or io.EOF after the last.
@@ -101,41 +152,62 @@ func (s *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([]byt
 	if index >= message.Chunks(attachment.Size) {
 		return nil, io.EOF
 	}
-	return s.need(ctx, chunkKey(attachment.Stream, attachment.parts, index))
+	return s.need(ctx, pieceKey(attachment.parts, index))
 }
 
 // Summary describes a stream.
 type Summary struct {
 	ID           message.StreamID `json:"id"`
 	Messages     int64            `json:"messages"`      // held now, attachments included
-	Bytes        int64            `json:"bytes"`         // counted against the quota
+	Bytes        int64            `json:"bytes"`         // of its messages and replies
+	ReplyBytes   int64            `json:"reply_bytes"`   // of those, the replies', which have a quota of their own
 	Replies      uint64           `json:"replies"`       // ever made
 	RepliesTaken uint64           `json:"replies_taken"` // that the source's application has stored
+	Lost         uint64           `json:"lost"`          // messages that a restore took, and that the source went on after
 	Active       time.Time        `json:"active"`        // of the newest message held, or zero
 	Expires      time.Time        `json:"expires"`
 	Banned       bool             `json:"banned"`
 }
 
 // Streams returns the next streams in the order of their IDs.
-func (s *Store) Streams(ctx context.Context, after message.StreamID, limit int) ([]Summary, error) {
-	return transact(ctx, s, operation{}, func(t *txn) (summaries []Summary, _ error) {
-		for _, pair := range t.scan(in(tableStream).id(after).end(), in(tableStream).end(), limit) {
-			r, _, err := decode[streamRecord](pair.Value)
-			t.note(err)
-			summaries = append(summaries, Summary{
-				message.StreamID(pair.Key[1:]), r.Entries, r.Bytes, r.LastReply.Number, r.Kept,
-				timeOf(r.Active), r.Expiry.Start(), r.Banned,
-			})
+func (s *Store) Streams(ctx context.Context, last message.StreamID, limit int) (summaries []Summary, _ error) {
+	for from := after(rosterKey(last)); len(summaries) < limit; {
+		roster, err := s.db.Scan(ctx, from, in(tableRoster).end(), max(limit, deleteStep))
+		if len(roster) == 0 {
+			return summaries, err
 		}
-		return summaries, nil
-	})
+		from = after(roster[len(roster)-1].Key)
+		op := operation{looks: true}
+		for _, pair := range roster {
+			op.expect = append(op.expect, streamKey(s.alias(message.StreamID(pair.Key[1:]))))
+		}
+		page, err := transact(ctx, s.lanes[0], op, func(t *txn) (page []Summary, _ error) {
+			for _, pair := range roster {
+				if r := t.stream(message.StreamID(pair.Key[1:])); r.exists() {
+					page = append(page, Summary{
+						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, r.Lost,
+						timeOf(r.active()), r.Expiry.Start(), r.Banned,
+					})
+				}
+			}
+			return page, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, page...)
+	}
+	return summaries[:limit], nil
 }
 
 // Status describes the whole store.
 type Status struct {
 	Head  Cursor `json:"head"`  // the newest cursor
-	Bytes int64  `json:"bytes"` // counted against the capacity
-	Room  int64  `json:"room"`  // bytes that it will still accept
+	Bytes int64  `json:"bytes"` // all that is stored, which counts against the capacity
+	// Remembered is the part of Bytes that deleting does not free: the streams' own records, and
+	// what recognises the retries of their last messages, replies and files.
+	Remembered int64 `json:"remembered"`
+	Room       int64 `json:"room"` // bytes that it will still accept
 	// LossClaims counts connections that showed a receipt for something that the
 	// store does not have. Anyone can claim one falsely.
 	LossClaims uint64 `json:"loss_claims"`
@@ -145,7 +217,11 @@ type Status struct {
 
 // Status returns the store's totals.
 func (s *Store) Status(ctx context.Context) (Status, error) {
-	return transact(ctx, s, operation{}, func(t *txn) (Status, error) {
-		return Status{t.Head, t.Bytes, t.free(), t.LossClaims, s.price(t)}, nil
+	settled, err := s.settled(ctx, 0, false)
+	if err != nil {
+		return Status{}, err
+	}
+	return transact(ctx, s.lanes[0], operation{looks: true}, func(t *txn) (Status, error) {
+		return Status{settled.to, t.Bytes, t.Remembered, t.free(), t.LossClaims, s.price(t)}, nil
 	})
 }

@@ -2,12 +2,21 @@ package store
 
 import "lanternpost/internal/message"
 
+const (
+	// entryCost is what a message, a reply, a chunk or an attachment counts for beside its content.
+	entryCost = 128
+	// rowCost is about what a database needs for a small row and its index, and streamCost for
+	// a stream's record and its place in the roster.
+	rowCost    = 128
+	streamCost = 3 * rowCost
+)
+
 // The last sixth of the space, up to maxShared, is a shared reserve. Whoever has filled
 // the rest, every stream can still borrow enough of it to chat.
 const (
 	sharedPart = 6
 	maxShared  = 4 << 30
-	// The most that a stream may borrow, and one that began while space was short.
+	// The most that each side of a stream may borrow, and of one that began while space was short.
 	earlyLoan = 64 << 10
 	lateLoan  = 8 << 10
 	// loanPart keeps a loan to a part of what is free, in a small store.
@@ -21,38 +30,35 @@ func (t *txn) shared() int64 { return min((t.Bytes+t.free())/sharedPart, maxShar
 
 func (t *txn) spaceIsShort() bool { return t.free() < 2*t.shared() }
 
-// fits reports why a stream may not grow by size, or 0.
-func (t *txn) fits(s *stream, size int64) message.Code {
-	switch {
-	case size > t.limits.Quota-s.Bytes:
+// fits reports why one of a stream's accounts may not grow by size, or 0. Each has a quota and a
+// loan of its own, so that what others send to a source never stops it from sending.
+func (t *txn) fits(s *stream, a *account, size int64) message.Code {
+	if size > t.limits.Quota-a.Bytes {
 		return message.ErrQuota
-	case !t.hasRoom(size) || size > t.free():
-		return message.ErrFull
 	}
-	return 0
+	return t.fitsStore(s, a, size)
 }
 
-// fitsFromSource is fits, but also guards the shared reserve.
-func (t *txn) fitsFromSource(s *stream, size int64) message.Code {
-	if refusal := t.fits(s, size); refusal != 0 {
-		return refusal
+func (t *txn) fitsStore(s *stream, a *account, size int64) message.Code {
+	if !t.hasRoom(size) || size > t.free() {
+		return message.ErrFull
 	}
 	left, shared := t.free()-size, t.shared()
 	loan, floor := int64(earlyLoan), int64(0)
 	if s.Late {
 		loan, floor = lateLoan, shared/4
 	}
-	if left >= t.withoutLoan(s) || left >= floor && s.Borrowed+size <= min(loan, t.free()/loanPart) {
+	if left >= t.withoutLoan(s, a) || left >= floor && a.Borrowed+size <= min(loan, t.free()/loanPart) {
 		return 0
 	}
 	t.hasRoom(size + shared) // so that deleted space is reclaimed soon, if the disk is the limit
 	return message.ErrFull
 }
 
-// withoutLoan returns how much must stay free for a stream to write without borrowing.
-// One that the service has answered may use half of the reserve.
-func (t *txn) withoutLoan(s *stream) int64 {
-	if s.established() {
+// withoutLoan returns how much must stay free for an account to grow without borrowing.
+// The service, and a stream that it has answered, may use half of the reserve.
+func (t *txn) withoutLoan(s *stream, a *account) int64 {
+	if a == &s.Received || s.established() {
 		return t.shared() / 2
 	}
 	return t.shared()
@@ -63,27 +69,33 @@ func (t *txn) hasRoom(size int64) bool {
 	return size <= t.room
 }
 
-// charge counts size against the limits.
-func (t *txn) charge(s *stream, size int64) {
-	s.Bytes += size
+// charge counts against the limits what fits has allowed.
+func (t *txn) charge(s *stream, a *account, size int64) {
+	t.count(a, size)
+	if t.free() >= t.withoutLoan(s, a) {
+		a.Borrowed = 0
+	} else {
+		a.Borrowed += size
+	}
+}
+
+func (t *txn) count(a *account, size int64) {
+	a.Bytes += size
 	t.Bytes += size
 	t.room -= size
 }
 
-// chargeSource is charge, for what fitsFromSource has allowed.
-func (t *txn) chargeSource(s *stream, size int64) {
-	t.charge(s, size)
-	if t.free() >= t.withoutLoan(s) {
-		s.Borrowed = 0
-	} else {
-		s.Borrowed += size
-	}
-}
-
 // refund gives back what was charged for something that is now deleted.
-func (t *txn) refund(s *stream, size int64) {
-	s.Bytes -= size
-	s.Borrowed = max(0, s.Borrowed-size)
+func (t *txn) refund(a *account, size int64) {
+	a.Bytes -= size
+	a.Borrowed = max(0, a.Borrowed-size)
 	t.Bytes -= size
 	t.deleted = true
+}
+
+// remember counts what recognises a stream and its retries. That is bounded for each stream, and
+// the service cannot delete it, so it counts against the capacity and against no quota.
+func (t *txn) remember(size int64) {
+	t.Bytes += size
+	t.Remembered += size
 }

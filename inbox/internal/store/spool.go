@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -14,21 +15,16 @@ type BodyID [16]byte
 // NewBodyID returns a BodyID of its own.
 func NewBodyID() BodyID { return randomID() }
 
-func spoolKey(stream message.StreamID, body BodyID) key { return in(tableSpool).id(stream).id(body) }
-
-func pieceKey(stream message.StreamID, body BodyID, index int64) key {
-	return in(tablePiece).id(stream).id(body).number(uint64(index))
-}
-
 // openSpool starts a body. The caller has charged for all of it.
-func (t *txn) openSpool(s *stream, body BodyID, size int64) {
-	t.put(spoolKey(s.id, body), spoolRecord{Size: size, Active: t.now.UnixMilli()}, nil)
+func (t *txn) openSpool(s *stream, body BodyID, record spoolRecord) {
+	record.Active = t.now.UnixMilli()
+	t.save(spoolKey(s.alias, body), &record)
 }
 
 // spool stores the next piece.
 func (t *txn) spool(s *stream, piece Incoming) message.Code {
-	record, _ := load[spoolRecord](t, spoolKey(s.id, piece.Of))
-	if record.Active == 0 || record.Received != piece.Offset {
+	record, found := load[spoolRecord](t, spoolKey(s.alias, piece.Of))
+	if !found || record.Received != piece.Offset {
 		return message.ErrBusy // the start was deleted or lost, so it must come again
 	}
 	if piece.Offset > 0 {
@@ -37,68 +33,132 @@ func (t *txn) spool(s *stream, piece Incoming) message.Code {
 		}
 		t.room -= int64(len(piece.Body))
 	}
-	t.putPieces(s, piece.Of, piece.Offset, piece.Body)
+	t.putPieces(piece.Of, piece.Offset, piece.Body)
 	record.Received, record.Active = piece.Offset+int64(len(piece.Body)), t.now.UnixMilli()
-	t.put(spoolKey(s.id, piece.Of), record, nil)
+	t.save(spoolKey(s.alias, piece.Of), &record)
 	return 0
 }
 
-func (t *txn) putPieces(s *stream, body BodyID, offset int64, content []byte) {
+func (t *txn) putPieces(body BodyID, offset int64, content []byte) {
 	index := offset / message.ChunkSize
-	if len(content) == 0 {
-		t.tx.Put(pieceKey(s.id, body, 0), nil) // an empty file is downloaded as one empty piece
-	}
 	for piece := range slices.Chunk(content, message.ChunkSize) {
-		t.tx.Put(pieceKey(s.id, body, index), piece)
+		t.put(pieceKey(body, index), piece)
 		index++
 	}
 }
 
-func (t *txn) removePieces(s *stream, body BodyID, size int64) {
-	for index := range int64(message.DownloadLength(size)) {
-		t.tx.Delete(pieceKey(s.id, body, index))
+// share adds a holder to a body. Its caller refunds nothing: the store counts the body once,
+// and every holder's account counts it in full.
+func (t *txn) share(c *content) {
+	t.needAllLanes()
+	record := shareRecord{Holders: 1}
+	if c.Shared {
+		record, _ = load[shareRecord](t, shareKey(c.Body))
+	}
+	c.Shared, record.Holders = true, record.Holders+1
+	t.save(shareKey(c.Body), &record)
+	t.Bytes, t.room = t.Bytes-c.Size, t.room+c.Size // which the new holder is about to be charged
+}
+
+// release deletes a body's pieces, unless another holder is left. The caller refunds its size either way.
+func (t *txn) release(c content) {
+	if c.Shared {
+		t.needAllLanes()
+		record, _ := load[shareRecord](t, shareKey(c.Body))
+		if record.Holders--; record.Holders > 0 {
+			t.save(shareKey(c.Body), &record)
+			t.Bytes += c.Size
+			return
+		}
+		t.delete(shareKey(c.Body))
+	}
+	for index := range message.Chunks(c.Size) {
+		t.delete(pieceKey(c.Body, index))
 	}
 }
 
 // discard deletes a spool, if it is there.
 func (t *txn) discard(s *stream, body BodyID) {
-	if record, _ := load[spoolRecord](t, spoolKey(s.id, body)); record.Active != 0 {
-		t.removePieces(s, body, record.Received)
-		t.tx.Delete(spoolKey(s.id, body))
-		t.refund(s, record.Size+entryCost)
+	if record, found := load[spoolRecord](t, spoolKey(s.alias, body)); found {
+		t.release(content{Body: body, Size: record.Received})
+		t.delete(spoolKey(s.alias, body))
+		if record.Reply {
+			t.refund(&s.Received, record.Size+entryCost)
+		} else {
+			t.refund(&s.Sent, record.Size+entryCost)
+		}
 	}
 }
 
 // Discard deletes a body that will not be finished. If it fails, a sweep does so later.
-func (s *Store) Discard(ctx context.Context, stream message.StreamID, body BodyID) error {
-	return s.update(ctx, operation{}, func(t *txn) error {
-		t.discard(t.stream(stream), body)
+func (s *Store) Discard(ctx context.Context, id message.StreamID, body BodyID) error {
+	return s.update(ctx, id, operation{expect: []key{spoolKey(s.alias(id), body)}}, func(t *txn, stream *stream) error {
+		t.discard(stream, body)
 		return nil
 	})
 }
 
-// Piece returns one piece of a body, or ErrNotFound once that is deleted.
-func (s *Store) Piece(ctx context.Context, stream message.StreamID, body BodyID, index int64) ([]byte, error) {
-	return s.need(ctx, pieceKey(stream, body, index))
+// Piece returns one piece of a reply, or ErrNotFound once that is deleted. An empty file has one empty piece.
+func (s *Store) Piece(ctx context.Context, id message.StreamID, reply message.Position, index int64) ([]byte, error) {
+	record, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), reply.Number))
+	switch {
+	case err != nil:
+		return nil, err
+	case record.Tag != reply.Hash:
+		return nil, ErrNotFound
+	case record.Size == 0 && index == 0:
+		return []byte{}, nil
+	}
+	return s.need(ctx, pieceKey(record.Body, index))
 }
 
+// need reads a value outside any transaction, or returns ErrNotFound.
 func (s *Store) need(ctx context.Context, k key) ([]byte, error) {
-	value, err := s.db.Get(ctx, k)
-	if value == nil && err == nil {
-		err = ErrNotFound
+	values, err := s.db.Get(ctx, k)
+	if err != nil {
+		return nil, err
+	} else if values[0] == nil {
+		return nil, ErrNotFound
 	}
-	return value, err
+	return values[0], nil
 }
 
-// join returns a whole body, or ErrNotFound once it is deleted.
-func (s *Store) join(ctx context.Context, stream message.StreamID, body BodyID, size int64) ([]byte, error) {
-	pieces, err := s.db.Scan(ctx, pieceKey(stream, body, 0), pieceKey(stream, body, message.Chunks(size)), int(message.Chunks(size)))
-	content := make([]byte, 0, size)
-	for _, piece := range pieces {
-		content = append(content, piece.Value...)
+// fetch is need, for a record.
+func fetch[R any, P recordOf[R]](ctx context.Context, s *Store, k key) (none R, _ error) {
+	value, err := s.need(ctx, k)
+	if err != nil {
+		return none, err
 	}
-	if err == nil && int64(len(content)) != size {
-		err = ErrNotFound
+	return decode[R, P](value)
+}
+
+func (c content) keys() (keys []key) {
+	for index := range message.Chunks(c.Size) {
+		keys = append(keys, pieceKey(c.Body, index))
 	}
-	return content, err
+	return keys
+}
+
+// join reads whole bodies in one round trip. One that has been deleted is nil.
+func (s *Store) join(ctx context.Context, bodies []content) ([][]byte, error) {
+	var keys []key
+	for _, body := range bodies {
+		keys = append(keys, body.keys()...)
+	}
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	pieces, err := s.db.Get(ctx, keys...)
+	if err != nil {
+		return nil, err
+	}
+	joined := make([][]byte, len(bodies))
+	for i, body := range bodies {
+		count := message.Chunks(body.Size)
+		if whole := bytes.Join(pieces[:count], nil); int64(len(whole)) == body.Size {
+			joined[i] = whole
+		}
+		pieces = pieces[count:]
+	}
+	return joined, nil
 }

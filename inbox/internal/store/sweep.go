@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -17,132 +18,217 @@ const (
 	// endedLifetime, so that a late retry is refused rather than saved again.
 	forgetAfter   = 7 * 24 * time.Hour
 	endedLifetime = 10 * message.Lifetime
+
+	// No key holds a time, so a sweep finds what is due by walking on through each table. It looks at
+	// walkStep rows, and at more for as long as one in busyWalk is due.
+	walkStep = 2048
+	busyWalk = 64
 )
+
+// sweeper is what a sweep leaves for the next.
+type sweeper struct {
+	places      map[byte]key  // where the walk of each table goes on
+	seeded      time.Duration // by Uptime, as is nextReclaim
+	nextReclaim time.Duration
+}
 
 // Sweep applies the retention, forgets expired streams, and frees the space of
 // what was deleted. It returns how far the machine's clock is from the store's.
 func (s *Store) Sweep(ctx context.Context) (clockError time.Duration, _ error) {
-	now, err := transact(ctx, s, operation{}, func(t *txn) ([2]time.Time, error) {
+	s.sweeping.Lock()
+	defer s.sweeping.Unlock()
+	// Old challenges are retired, so that work cannot be done far in advance.
+	reseed := s.Uptime()-s.sweeper.seeded > seedLifetime
+	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) ([2]time.Time, error) {
 		if t.hasRoom(0) {
-			t.Clock = s.clock.record()
-			s.renewSeed(t)
+			if t.Clock = s.clockRecord(); reseed {
+				t.Seeds = [2][16]byte{randomID(), t.Seeds[0]}
+			}
 		}
 		return [2]time.Time{t.earliest, t.now}, nil
 	})
 	if err != nil {
 		return 0, err
+	} else if reseed {
+		s.sweeper.seeded = s.Uptime()
 	}
 	earliest, latest := now[0], now[1]
 	if latest.Sub(earliest) >= clockTolerance {
 		clockError = latest.Sub(earliest)
 	}
-	// What is dated after misdated was saved under a clock that was ahead.
-	kept, misdated := earliest.Add(-s.Retention), latest.Add(clockTolerance)
-	if err := s.sweepLog(ctx, kept, misdated); err != nil {
+	due := deadlines{s, earliest, earliest.Add(-s.Retention).UnixMilli(), latest.Add(clockTolerance).UnixMilli()}
+	if err := due.sweepLog(ctx); err != nil {
 		return clockError, err
 	}
-	if err := s.sweepTimers(ctx, earliest, misdated); err != nil {
-		return clockError, err
-	}
-	if err := s.each(ctx, in(tableSpool), in(tableSpool).end(), func(t *txn, pair kv.Pair) bool {
-		record, _, err := decode[spoolRecord](pair.Value)
-		t.note(err)
-		if active := time.UnixMilli(record.Active); active.Before(earliest.Add(-maxSpoolPause)) || active.After(misdated) {
-			t.discard(t.stream(message.StreamID(pair.Key[1:17])), BodyID(pair.Key[17:]))
+	if s.Retention != math.MaxInt64 {
+		if err := s.walk(ctx, tableReply, due.reply); err != nil {
+			return clockError, err
 		}
-		return true
-	}); err != nil {
-		return clockError, err
+	}
+	for _, table := range []struct {
+		letter byte
+		taskOf func(kv.Pair) (task, error)
+	}{{tableUpload, due.upload}, {tableSpool, due.spool}, {tableStream, due.stream(ctx)}, {tableRoster, due.ended}} {
+		if err := s.walk(ctx, table.letter, table.taskOf); err != nil {
+			return clockError, err
+		}
 	}
 	return clockError, s.reclaim(ctx)
 }
 
-func (s *Store) sweepLog(ctx context.Context, kept, misdated time.Time) error {
-	return s.each(ctx, in(tableLog), in(tableLog).end(), func(t *txn, pair kv.Pair) bool {
-		entry := t.decodeEntry(pair)
-		switch {
-		case entry.Time.Before(kept):
-			t.remove(entry)
-		case entry.Time.After(misdated):
-			t.put(pair.Key, entryRecord{entry.Stream, entry.parts, entry.Number, entry.Size, t.now.UnixMilli()}, entry.Body)
-			stream := t.stream(entry.Stream)
-			stream.Active = min(stream.Active, t.now.UnixMilli())
-		default:
-			return false
-		}
-		return true
-	})
-}
-
-func (s *Store) sweepTimers(ctx context.Context, now, misdated time.Time) error {
-	idle := now.Add(-min(s.Retention, maxUploadPause))
-	before := func(table byte, cutoff time.Time) [2]key {
-		return [2]key{in(table), in(table).time(cutoff.UnixMilli())}
+// walk goes on through a table from where it last stopped, or at first from a random place, so
+// that restarts leave no part out. It stops before it has gone round.
+func (s *Store) walk(ctx context.Context, table byte, taskOf func(kv.Pair) (task, error)) error {
+	if s.sweeper.places == nil {
+		s.sweeper.places = map[byte]key{}
 	}
-	ahead := func(table byte) [2]key { return [2]key{in(table).time(misdated.UnixMilli()), in(table).end()} }
-	abandon := func(t *txn, s *stream, tail key) { t.abandon(s, message.AttachmentID(tail), idle) }
-	for _, timer := range []struct {
-		due  [2]key
-		fire func(t *txn, s *stream, tail key)
-	}{
-		{before(timerReply, now.Add(-s.Retention)), func(t *txn, s *stream, tail key) { t.withdraw(s, tail.lastNumber()) }},
-		{ahead(timerReply), func(t *txn, s *stream, tail key) { t.redateReply(s, tail.lastNumber()) }},
-		{before(timerUpload, idle), abandon},
-		{ahead(timerUpload), abandon},
-		{before(timerExpiry, now.Add(-forgetAfter)), func(t *txn, s *stream, _ key) { t.forget(s) }},
-		{before(timerEnded, now.Add(-endedLifetime)), func(t *txn, s *stream, _ key) { t.tx.Delete(in(tableEnded).id(s.id)) }},
-	} {
-		if err := s.each(ctx, timer.due[0], timer.due[1], func(t *txn, pair kv.Pair) bool {
-			t.tx.Delete(pair.Key)
-			timer.fire(t, t.stream(message.StreamID(pair.Key[9:25])), pair.Key[25:])
-			return true
-		}); err != nil {
-			return err
+	start := s.sweeper.places[table]
+	if start == nil {
+		start = in(table).id(randomID())
+	}
+	for _, part := range [][2]key{{start, in(table).end()}, {in(table), start}} {
+		for from := part[0]; from != nil; {
+			next, count, err := s.onePage(ctx, from, part[1], walkStep, nil, taskOf)
+			if err != nil {
+				return err
+			}
+			if from = next; next != nil && count < walkStep/busyWalk {
+				s.sweeper.places[table] = next
+				return nil
+			}
 		}
 	}
 	return nil
 }
 
-func (t *txn) redateReply(s *stream, number uint64) {
-	record, tail := load[replyRecord](t, replyKey(s.id, number))
-	record.Time = t.now.UnixMilli()
-	t.put(replyKey(s.id, number), record, tail)
-	t.tx.Put(record.timer(s.id, number), nil)
+// deadlines says which rows a sweep has to act on.
+type deadlines struct {
+	*Store
+	now  time.Time
+	kept int64 // what is dated before this has passed the retention
+	// misdated is a time after which something can only have been saved under a clock that was ahead.
+	misdated int64
 }
 
-// forget removes all of an expired stream but its ID, or tries again later if the
-// service has yet to delete its messages.
+// sweepLog works through the log's oldest entries, for as long as they are due.
+func (d deadlines) sweepLog(ctx context.Context) (err error) {
+	reached := false
+	for from, limit := key(in(tableLog)), 1; from != nil && !reached && err == nil; limit = min(8*limit, walkStep) {
+		from, _, err = d.onePage(ctx, from, in(tableLog).end(), limit, nil, func(pair kv.Pair) (task, error) {
+			entry, err := decode[entryRecord](pair.Value)
+			switch reached = reached || entry.Time >= d.kept && entry.Time <= d.misdated; {
+			case reached:
+				return task{}, err
+			case entry.Time < d.kept:
+				return d.entryTask(pair.Key, entry, func(t *txn, cursor Cursor) { t.remove(cursor) }), err
+			}
+			return d.entryTask(pair.Key, entry, (*txn).redate), err
+		})
+	}
+	return err
+}
+
+func (d deadlines) reply(pair kv.Pair) (task, error) {
+	if record, err := decode[replyRecord](pair.Value); err != nil || record.Time >= d.kept && record.Time <= d.misdated {
+		return task{}, err
+	}
+	return d.streamTask(pair.Key, func(t *txn, s *stream) {
+		if record, held := t.reply(s, lastNumber(pair.Key)); held && record.Time < d.kept {
+			t.withdraw(s, lastNumber(pair.Key))
+		} else if held && record.Time > d.misdated {
+			record.Time = t.now.UnixMilli()
+			t.save(pair.Key, &record)
+		}
+	}), nil
+}
+
+func (d deadlines) upload(pair kv.Pair) (task, error) {
+	idle := max(d.kept, d.now.Add(-maxUploadPause).UnixMilli())
+	if record, err := decode[uploadRecord](pair.Value); err != nil || record.Active > idle && record.Active <= d.misdated {
+		return task{}, err
+	}
+	return d.streamTask(pair.Key, func(t *txn, s *stream) { t.abandon(s, [16]byte(pair.Key[17:]), idle) }), nil
+}
+
+func (d deadlines) spool(pair kv.Pair) (task, error) {
+	stale := func(r spoolRecord) bool {
+		return r.Active < d.now.Add(-maxSpoolPause).UnixMilli() || r.Active > d.misdated
+	}
+	if record, err := decode[spoolRecord](pair.Value); err != nil || !stale(record) {
+		return task{}, err
+	}
+	return d.streamTask(pair.Key, func(t *txn, s *stream) {
+		if record, _ := load[spoolRecord](t, pair.Key); stale(record) {
+			t.discard(s, BodyID(pair.Key[17:]))
+		}
+	}), nil
+}
+
+// stream forgets an expired stream, once the service has deleted its messages.
+func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
+	over := func(r *streamRecord) bool {
+		return r.Expiry != 0 && r.Expiry.Start().Before(d.now.Add(-forgetAfter)) && r.Sent.Bytes == 0
+	}
+	return func(pair kv.Pair) (task, error) {
+		record, err := decode[streamRecord](pair.Value)
+		if err != nil || !over(&record) {
+			return task{}, err
+		}
+		if replies := in(tableReply).id(alias(pair.Key[1:])); record.Received.Bytes > 0 {
+			err = d.each(ctx, replies, replies.end(), nil, func(reply kv.Pair) (task, error) {
+				return d.streamTask(reply.Key, func(t *txn, s *stream) {
+					if over(&s.streamRecord) {
+						t.withdraw(s, lastNumber(reply.Key))
+					}
+				}), nil
+			})
+		}
+		work := d.streamTask(pair.Key, func(t *txn, s *stream) {
+			if over(&s.streamRecord) && s.Received.Bytes == 0 {
+				t.forget(s)
+			}
+		})
+		work.size = int(min(record.Messages.Count+record.Replies.Count+record.Files.Count, deleteStep))
+		return work, err
+	}
+}
+
+// forget removes all of a stream that holds nothing, but its place in the roster.
 func (t *txn) forget(s *stream) {
-	if s.Entries > 0 {
-		t.tx.Put(in(timerExpiry).time(t.earliest.UnixMilli()).id(s.id), nil)
-		return
+	for _, trail := range []openTrail{t.messages(s), t.replies(s), t.files(s)} {
+		trail.restart(0)
 	}
-	for number := s.Withdrawn + 1; number <= s.LastReply.Number && s.Bytes > 0; number++ {
-		t.withdraw(s, number)
+	t.save(rosterKey(s.id), &rosterRecord{Ended: s.Expiry})
+	t.remember(rowCost - streamCost)
+	t.announce(noticeChange, s, 0)
+	s.streamRecord, t.deleted = streamRecord{}, true
+}
+
+func (d deadlines) ended(pair kv.Pair) (task, error) {
+	over := func(r rosterRecord) bool { return r.Ended != 0 && r.Ended.Start().Before(d.now.Add(-endedLifetime)) }
+	if record, err := decode[rosterRecord](pair.Value); err != nil || !over(record) {
+		return task{}, err
 	}
-	for _, table := range []byte{tableUpload, tableHash, tableKey, tableReply, tableChunk, tablePiece, tableSpool} {
-		t.note(t.tx.DeleteRange(t.ctx, in(table).id(s.id), in(table).id(s.id).end()))
-	}
-	t.refund(s, s.Bytes)
-	t.tx.Put(in(tableEnded).id(s.id), nil)
-	t.tx.Put(in(timerEnded).time(s.Expiry.Start().UnixMilli()).id(s.id), nil)
-	s.streamRecord, s.redate = streamRecord{}, false
+	return task{lane: d.laneOf(message.StreamID(pair.Key[1:])), expect: []key{pair.Key}, apply: func(t *txn) {
+		if record, _ := load[rosterRecord](t, pair.Key); over(record) {
+			t.delete(pair.Key)
+			t.remember(-rowCost)
+		}
+	}}, nil
 }
 
 // reclaim takes what was deleted out of the database's files. Unless the disk is
 // short, it spends at most a twentieth of the time on that.
 func (s *Store) reclaim(ctx context.Context) error {
-	s.reclaiming.Lock()
-	defer s.reclaiming.Unlock()
 	start := s.Uptime()
-	if start < s.nextReclaim && !s.short.Load() || !s.deleted.Load() {
+	if start < s.sweeper.nextReclaim && !s.short.Load() || !s.deleted.Load() {
 		return nil
 	}
 	s.deleted.Store(false)
 	s.short.Store(false)
 	began := time.Now()
 	err := s.db.Reclaim(ctx)
-	s.nextReclaim = start + 20*time.Since(began)
+	s.sweeper.nextReclaim = start + 20*time.Since(began)
 	if err != nil {
 		s.deleted.Store(true)
 	}

@@ -1,9 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -12,120 +13,207 @@ import (
 	"lanternpost/internal/message"
 )
 
-var errDamaged = errors.New("the store holds a damaged record")
+// errAllLanes ends a transaction that has to begin again with every lane's turn.
+var errAllLanes = errors.New("the transaction needs every lane")
 
-// txn is one group commit. The first failure of the database sticks and undoes
+// snapshot is what a transaction has read from the database.
+//
+// A round trip to a shared database is dear, so a key that has not been read counts as absent,
+// and is noted. The whole group is then run again, once all such keys have been read together.
+// So the rules ask for one key at a time, and yet a batch takes only as many round trips as its
+// longest chain of reads that depend on each other. The rules must change nothing but the txn.
+type snapshot struct {
+	ctx     context.Context
+	from    kv.Reader
+	shared  bool
+	values  map[string][]byte
+	missing []key
+}
+
+func (s *snapshot) add(keys []key, values [][]byte) {
+	for i, value := range values {
+		s.values[string(keys[i])] = value
+	}
+}
+
+// fetch reads the keys that are missing.
+func (s *snapshot) fetch() error {
+	values, err := s.from.Get(s.ctx, s.missing...)
+	s.add(s.missing, values)
+	s.missing = nil
+	return err
+}
+
+func (s *snapshot) get(k key) (value []byte, err error) {
+	value, read := s.values[string(k)]
+	if !read {
+		s.missing, s.values[string(k)] = append(s.missing, k), nil
+		if !s.shared {
+			err = s.fetch()
+			value = s.values[string(k)]
+		}
+	}
+	return value, err
+}
+
+// txn is one run of a group's operations. The first failure of the database sticks and undoes
 // the whole group, so the rules need not check for it at each step.
 type txn struct {
 	header
-	before header
-	ctx    context.Context
-	tx     kv.Tx
-	limits Limits
+	laneRecord // the sum of all lanes, with the newest head
+	snapshot   *snapshot
+	turn       kv.Turn
+	lanes      int
+	names      *names
+	limits     Limits
 	// The clocks may disagree. What is saved is dated by the later, and what is
 	// deleted or refused for its age is judged by the earlier.
 	now, earliest time.Time
 	room          int64 // bytes that the disk can still take
-	streams       map[message.StreamID]*stream
-	topics        []string
-	scratch       []byte
-	deleted       bool
-	short         bool
-	err           error
+
+	// As the transaction found them.
+	headerBefore      header
+	sumBefore, ownRow laneRecord
+
+	streams   map[message.StreamID]*stream
+	lists     map[listID]replyList
+	salt      [8]byte
+	writes    []kv.Pair
+	written   map[string]int // where a key is in writes
+	notices   []notice
+	admitted  int // new streams
+	lastMoved key // by an upgrade
+	deleted   bool
+	short     bool
+	err       error
 }
 
 // stream is a record that the transaction writes back if it has changed.
 type stream struct {
 	streamRecord
-	before streamRecord
+	stored []byte
 	id     message.StreamID
-	redate bool // its newest entry was deleted
+	alias  alias
 }
 
 func (s *stream) exists() bool { return s.Expiry != 0 }
 
-func begin(ctx context.Context, tx kv.Tx, limits Limits, free int64) *txn {
-	t := &txn{ctx: ctx, tx: tx, limits: limits, room: free - limits.Reserve, streams: map[message.StreamID]*stream{}}
-	value, err := tx.Get(ctx, in(tableHeader))
-	t.note(err)
-	t.before = decodeGrown[header](value)
-	t.header = t.before
-	if t.Version > formatVersion {
-		t.note(fmt.Errorf("the store has format %d, and this program knows only format %d", t.Version, formatVersion))
+// begin reads the header and the totals.
+func (t *txn) begin() {
+	rand.Read(t.salt[:])
+	t.streams, t.lists, t.written = map[message.StreamID]*stream{}, map[listID]replyList{}, map[string]int{}
+	for lane := range t.lanes {
+		row, _ := load[laneRecord](t, laneKey(lane))
+		t.laneRecord = laneRecord{max(t.Head, row.Head), t.Bytes + row.Bytes, t.Remembered + row.Remembered, t.LossClaims + row.LossClaims}
+		if lane == t.turn.Lane {
+			t.ownRow = row
+		}
 	}
-	t.Upgrading = t.Upgrading || t.Version == 1
-	t.Version = formatVersion
-	return t
+	t.sumBefore = t.laneRecord
+	switch value := t.get(in(tableHeader)); {
+	case len(value) == 0:
+	case value[0] > formatVersion:
+		t.note(fmt.Errorf("the store has format %d, and this program knows only format %d", value[0], formatVersion))
+	case value[0] < formatVersion:
+		t.upgradeHeader(value)
+	default:
+		t.header, _ = load[header](t, in(tableHeader))
+		t.headerBefore = t.header
+	}
+	if t.headerBefore.Version == 0 {
+		t.Version, t.Secret = formatVersion, t.names.secret
+	} else if t.Secret != t.names.secret {
+		t.names = newNames(t.Secret)
+	}
 }
 
-func (t *txn) finish() error {
-	for id, s := range t.streams {
-		if s.redate {
-			s.Active = t.newestTime(s)
-		}
-		if !s.exists() && s.before.Expiry != 0 {
-			t.tx.Delete(in(tableStream).id(id))
-		} else if s.streamRecord != s.before {
-			t.put(in(tableStream).id(id), &s.streamRecord, nil)
+// finish returns what the transaction has to write.
+func (t *txn) finish() []kv.Pair {
+	for _, s := range t.streams {
+		if !s.exists() && s.stored != nil {
+			t.delete(streamKey(s.alias))
+		} else if value := encode(&s.streamRecord); s.exists() && !bytes.Equal(value, s.stored) {
+			t.put(streamKey(s.alias), value)
 		}
 	}
-	if t.header != t.before {
-		t.put(in(tableHeader), &t.header, nil)
+	t.saveLists()
+	if t.header != t.headerBefore {
+		if t.turn.Lane != 0 {
+			t.needAllLanes()
+		}
+		t.save(in(tableHeader), &t.header)
 	}
-	if t.Head != t.before.Head {
-		t.topics = append(t.topics, topicLog)
+	grown := t.Bytes - t.sumBefore.Bytes
+	if grown > 0 && grown*int64(t.lanes) > t.limits.Capacity-t.sumBefore.Bytes {
+		t.needAllLanes() // or the lanes together could pass the capacity
 	}
-	for _, topic := range t.topics {
-		t.tx.Announce(topic)
+	if t.laneRecord != t.sumBefore {
+		t.save(laneKey(t.turn.Lane), &laneRecord{
+			t.Head, t.ownRow.Bytes + grown, t.ownRow.Remembered + t.Remembered - t.sumBefore.Remembered,
+			t.ownRow.LossClaims + t.LossClaims - t.sumBefore.LossClaims,
+		})
 	}
-	return t.err
+	if t.Head != t.sumBefore.Head {
+		t.notices = append(t.notices, notice{kind: noticeLog})
+	}
+	return t.writes
 }
 
 func (t *txn) note(err error) { t.err = cmp.Or(t.err, err) }
 
-// decode splits a value into its record and what follows. An absent value is the zero record.
-func decode[Record any](value []byte) (record Record, tail []byte, err error) {
-	if value == nil {
-		return record, nil, nil
+// needAllLanes is called before a change to anything that is not one lane's own.
+func (t *txn) needAllLanes() {
+	if !t.turn.All {
+		t.note(errAllLanes)
 	}
-	if record, tail, err = message.Decode[Record](value); err != nil {
-		err = errDamaged
+}
+
+// get returns nil if the key is absent. The caller must not change the value.
+func (t *txn) get(k key) []byte {
+	if at, found := t.written[string(k)]; found {
+		return t.writes[at].Value
 	}
-	return record, tail, err
-}
-
-// decodeGrown reads a record that may have been written before its last fields were added.
-func decodeGrown[Record any](value []byte) (record Record) {
-	padded := make([]byte, binary.Size(record))
-	copy(padded, value)
-	record, _, _ = message.Decode[Record](padded)
-	return record
-}
-
-func load[Record any](t *txn, k key) (Record, []byte) {
-	value, err := t.tx.Get(t.ctx, k)
+	value, err := t.snapshot.get(k)
 	t.note(err)
-	record, tail, err := decode[Record](value)
+	return value
+}
+
+// put keeps its arguments, which must not change afterwards.
+func (t *txn) put(k key, value []byte) {
+	if at, found := t.written[string(k)]; found {
+		t.writes[at].Value = value
+		return
+	}
+	t.written[string(k)], t.writes = len(t.writes), append(t.writes, kv.Pair{Key: k, Value: value})
+}
+
+func (t *txn) delete(k key) { t.put(k, nil) }
+
+func (t *txn) save(k key, r record) { t.put(k, encode(r)) }
+
+func load[R any, P recordOf[R]](t *txn, k key) (_ R, found bool) {
+	value := t.get(k)
+	r, err := decode[R, P](value)
 	t.note(err)
-	return record, tail
+	return r, value != nil
 }
 
-func (t *txn) put(k key, record any, tail []byte) {
-	t.scratch = append(message.Encode(t.scratch[:0], record), tail...)
-	t.tx.Put(k, t.scratch)
-}
-
+// scan costs a round trip of its own, and does not see the transaction's writes.
 func (t *txn) scan(from, to key, limit int) []kv.Pair {
-	pairs, err := t.tx.Scan(t.ctx, from, to, limit)
+	pairs, err := t.snapshot.from.Scan(t.snapshot.ctx, from, to, limit)
 	t.note(err)
 	return pairs
 }
 
+// stream returns a stream's record. Only the stream's own lane may change it.
 func (t *txn) stream(id message.StreamID) *stream {
 	s := t.streams[id]
 	if s == nil {
-		record, _ := load[streamRecord](t, in(tableStream).id(id))
-		s = &stream{streamRecord: record, before: record, id: id}
+		s = &stream{id: id, alias: t.names.alias(id)}
+		var err error
+		s.stored = t.get(streamKey(s.alias))
+		s.streamRecord, err = decode[streamRecord](s.stored)
+		t.note(err)
 		t.streams[id] = s
 	}
 	return s

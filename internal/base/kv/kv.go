@@ -8,8 +8,14 @@ import (
 	"errors"
 )
 
-// ScanBytes ends a scan early, once its values add up to this much.
-const ScanBytes = 4 << 20
+const (
+	// ScanBytes ends a scan early, once its values add up to this much.
+	ScanBytes = 4 << 20
+	// MaxNews is the most bytes in one item of news.
+	MaxNews = 5000
+	// Lanes is how many transactions a shared database runs at once.
+	Lanes = 8
+)
 
 // ErrFull means that a transaction failed, and changed nothing, for lack of space.
 var ErrFull = errors.New("the database is out of space")
@@ -21,39 +27,54 @@ var ErrUnavailable = errors.New("the database is unavailable")
 // Pair is a key and its value.
 type Pair struct{ Key, Value []byte }
 
-// Reader reads. What it returns belongs to the caller.
+// Reader reads. Each call is one round trip. The caller must not change what it returns.
 type Reader interface {
-	// Get returns nil if the key is absent.
-	Get(ctx context.Context, key []byte) ([]byte, error)
+	// Get returns the keys' values, with nil for one that is absent.
+	Get(ctx context.Context, keys ...[]byte) ([][]byte, error)
 	// Scan returns the first pairs in [from, to): at most limit, and none only if
 	// the range is empty.
 	Scan(ctx context.Context, from, to []byte, limit int) ([]Pair, error)
 }
 
-// Tx is a transaction. It reads its own writes.
-type Tx interface {
+// Turn says which other transactions must wait for this one, among all processes: those
+// of its own lane, or else all.
+type Turn struct {
+	Lane int
+	All  bool
+}
+
+// Tx is a transaction that has its turn. It also sees what other lanes commit meanwhile.
+type Tx struct {
 	Reader
-	// Put copies key and value.
-	Put(key, value []byte)
-	Delete(key []byte)
-	DeleteRange(ctx context.Context, from, to []byte) error
-	// Announce reaches Listen in other processes if the transaction commits.
-	Announce(topic string)
-	// Interrupted reports whether the database could have been replaced, by an old copy
-	// or an empty one, since this process's last transaction.
-	Interrupted() bool
+	// Expected are the values of the keys that Update was told to expect.
+	Expected [][]byte
+	// Interrupted means that this process has lost sight of the database since its last
+	// commit in this lane, so it could have been replaced by an old copy or an empty one.
+	Interrupted bool
+	// Instance changes when the database is known to have been restarted or loaded anew.
+	Instance string
+}
+
+// Changes are what a transaction commits.
+type Changes struct {
+	// Writes hold each key at most once. A nil value deletes.
+	Writes []Pair
+	// News reaches Listen in every process of a shared database, after the commit.
+	News [][]byte
 }
 
 // DB is a database. Its own Reader may see writes that are not yet durable.
 type DB interface {
 	Reader
-	// Update runs change alone among all processes. It returns nil only once all
-	// that change wrote, and all that it read, is durable. Keys that it is likely
-	// to read are given in expect. Calls within one process must not overlap.
-	Update(ctx context.Context, expect [][]byte, change func(Tx) error) error
-	// Listen passes on other processes' announcements until ctx ends, and ""
-	// whenever it may have missed some.
-	Listen(ctx context.Context, heard func(topic string))
+	// Shared reports whether the database is a server, which other processes may use too.
+	// One that is not shared has only lane 0, and reads from it cost little.
+	Shared() bool
+	// Update runs change in its turn, and commits what that returns. It returns nil only once
+	// those changes, and all that change read, are durable. Within one process, calls for
+	// the same lane must not overlap.
+	Update(ctx context.Context, turn Turn, expect [][]byte, change func(Tx) (Changes, error)) error
+	// Listen passes on news until ctx ends, and nil whenever it may have missed some.
+	Listen(ctx context.Context, heard func(news []byte))
 	// Free returns the bytes that its disk can still take, or the largest int64 if it cannot tell.
 	Free() (int64, error)
 	// Reclaim takes deleted values out of the database's files.

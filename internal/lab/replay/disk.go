@@ -67,11 +67,14 @@ func (d *disk) open() kv.DB {
 // transaction needs the disk's lock.
 type transaction struct{ *disk }
 
-func (t transaction) Get(_ context.Context, key []byte) ([]byte, error) {
-	if i, found := t.pairs.find(key); found {
-		return bytes.Clone(t.pairs[i].Value), nil
+func (t transaction) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		if at, found := t.pairs.find(key); found {
+			values[i] = bytes.Clone(t.pairs[at].Value)
+		}
 	}
-	return nil, nil
+	return values, nil
 }
 
 func (t transaction) between(from, to []byte) table {
@@ -91,23 +94,6 @@ func (t transaction) Scan(_ context.Context, from, to []byte, limit int) (found 
 	return found, nil
 }
 
-func (t transaction) write(key, value []byte) {
-	key = bytes.Clone(key)
-	t.unsynced = append(t.unsynced, kv.Pair{Key: key, Value: t.pairs.set(key, value)})
-}
-
-func (t transaction) Put(key, value []byte) { t.write(key, append([]byte{}, value...)) }
-func (t transaction) Delete(key []byte)     { t.write(key, nil) }
-func (transaction) Interrupted() bool       { return false }
-func (transaction) Announce(string)         {}
-
-func (t transaction) DeleteRange(_ context.Context, from, to []byte) error {
-	for _, p := range slices.Clone(t.between(from, to)) {
-		t.Delete(p.Key)
-	}
-	return nil
-}
-
 // database is one process's use of a disk.
 type database struct{ disk *disk }
 
@@ -120,9 +106,9 @@ func (db *database) use(work func(transaction) error) error {
 	return work(transaction{db.disk})
 }
 
-func (db *database) Get(ctx context.Context, key []byte) (value []byte, err error) {
-	err = db.use(func(t transaction) error { value, err = t.Get(ctx, key); return err })
-	return value, err
+func (db *database) Get(ctx context.Context, keys ...[]byte) (values [][]byte, err error) {
+	err = db.use(func(t transaction) error { values, err = t.Get(ctx, keys...); return err })
+	return values, err
 }
 
 func (db *database) Scan(ctx context.Context, from, to []byte, limit int) (found []kv.Pair, err error) {
@@ -130,12 +116,13 @@ func (db *database) Scan(ctx context.Context, from, to []byte, limit int) (found
 	return found, err
 }
 
-func (db *database) Update(ctx context.Context, _ [][]byte, change func(kv.Tx) error) error {
+func (db *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
 	wrote := false
 	err := db.use(func(t transaction) error {
-		err := change(t)
-		if err != nil {
-			t.rollBack()
+		expected, _ := t.Get(ctx, expect...)
+		changes, err := change(kv.Tx{Reader: t, Expected: expected})
+		for _, p := range changes.Writes {
+			t.unsynced = append(t.unsynced, kv.Pair{Key: p.Key, Value: t.pairs.set(p.Key, bytes.Clone(p.Value))})
 		}
 		wrote = len(t.unsynced) > 0
 		return err
@@ -151,7 +138,8 @@ func (db *database) Update(ctx context.Context, _ [][]byte, change func(kv.Tx) e
 	}
 }
 
-func (*database) Listen(context.Context, func(string)) {}
+func (*database) Shared() bool                         { return false }
+func (*database) Listen(context.Context, func([]byte)) {}
 func (*database) Free() (int64, error)                 { return math.MaxInt64, nil }
 func (*database) Reclaim(context.Context) error        { return nil }
 func (*database) Close() error                         { return nil }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,12 +33,15 @@ const (
 )
 
 type database struct {
-	reader
-	db        *pebble.DB
+	options   *pebble.Options
 	disk      disk
 	reshaped  atomic.Bool // since workspace was worked out
 	workspace atomic.Int64
 	records   recordCache // Update's
+
+	mu     sync.RWMutex // held for writing to replace db
+	db     *pebble.DB
+	closed bool
 }
 
 // Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
@@ -67,73 +71,148 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
 	}
-	err := d.disk.needFlush()
-	if err != nil {
-		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
+	err := files.MkdirAll(dir, 0o700)
+	if err == nil {
+		options.Lock, err = pebble.LockDirectory(dir, files) // held while Reclaim has the database closed, too
 	}
-	if d.db, err = pebble.Open(dir, options); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("opening the store in %s (is another inbox using it?): %w", dir, err)
 	}
-	d.reader = reader{d.db}
+	d.options = options
+	if err := d.reopen(); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), d.Close())
+	}
 	return d, nil
 }
 
-func (d *database) Update(_ context.Context, _ [][]byte, change func(kv.Tx) error) error {
-	err := d.commit(change)
+// Shared is false: one process owns the folder.
+func (*database) Shared() bool { return false }
+
+func (*database) Listen(context.Context, func([]byte)) {}
+
+// Update never reports an interruption, since nothing can replace a folder that is open.
+func (d *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+	from := cachedReader{d, d.records}
+	expected, err := from.Get(ctx, expect...)
 	if err != nil {
-		clear(d.records) // it has seen writes that did not happen
-	}
-	return err
-}
-
-func (d *database) commit(change func(kv.Tx) error) error {
-	tx := &transaction{db: d.db, records: d.records, batch: d.db.NewBatch(pebble.WithMaxRetainedSizeBytes(8 << 20))}
-	defer func() { tx.batch.Close() }()
-	if err := change(tx); err != nil || tx.batch.Empty() {
 		return err
 	}
-	if err := d.disk.need(logFloor + int64(tx.batch.Len())); err != nil {
+	changes, err := change(kv.Tx{Reader: from, Expected: expected})
+	if err != nil || len(changes.Writes) == 0 {
 		return err
 	}
-	return tx.batch.Commit(pebble.Sync)
-}
-
-// Listen has nothing to pass on: one process owns the folder.
-func (*database) Listen(context.Context, func(string)) {}
-
-func (d *database) Close() error { return d.db.Close() }
-
-type reader struct{ from pebble.Reader }
-
-func (r reader) Get(_ context.Context, key []byte) ([]byte, error) {
-	value, closer, err := r.from.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	if err := d.use(func(db *pebble.DB) error { return d.commit(db, changes.Writes) }); err != nil {
+		return err
 	}
-	defer closer.Close()
-	return append([]byte{}, value...), nil
+	for _, pair := range changes.Writes {
+		d.records.update(pair.Key, pair.Value)
+	}
+	return nil
 }
 
-func (r reader) Scan(_ context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
+func (d *database) commit(db *pebble.DB, writes []kv.Pair) error {
+	batch := db.NewBatch(pebble.WithMaxRetainedSizeBytes(8 << 20))
+	defer batch.Close()
+	for _, pair := range writes { // a batch without an index refuses nothing
+		if pair.Value == nil {
+			_ = batch.Delete(pair.Key, nil)
+		} else {
+			_ = batch.Set(pair.Key, pair.Value, nil)
+		}
+	}
+	if err := d.disk.need(logFloor + int64(batch.Len())); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+// use runs work on the open database. If Reclaim could not open it again, it tries that first.
+func (d *database) use(work func(*pebble.DB) error) error {
+	for {
+		d.mu.RLock()
+		if d.db != nil {
+			defer d.mu.RUnlock()
+			return work(d.db)
+		}
+		d.mu.RUnlock()
+		if err := d.reopen(); err != nil {
+			return err
+		}
+	}
+}
+
+// reopen closes the database, if it is open, and opens it.
+func (d *database) reopen() (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		return pebble.ErrClosed
+	}
+	if err := d.disk.needFlush(); err != nil {
+		return err
+	}
+	if d.db != nil {
+		err, d.db = d.db.Close(), nil
+	}
+	if err == nil {
+		d.db, err = pebble.Open(d.disk.dir, d.options)
+	}
+	if err != nil {
+		return err
+	}
+	return d.removeOldManifests()
+}
+
+func (d *database) Close() (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.db != nil {
+		err = d.db.Close()
+	}
+	d.db, d.closed = nil, true
+	return errors.Join(err, d.options.Lock.Close())
+}
+
+func (d *database) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	return values, d.use(func(db *pebble.DB) error {
+		for i, key := range keys {
+			value, closer, err := db.Get(key)
+			if errors.Is(err, pebble.ErrNotFound) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			values[i] = append([]byte{}, value...)
+			closer.Close()
+		}
+		return nil
+	})
+}
+
+func (d *database) Scan(_ context.Context, from, to []byte, limit int) (pairs []kv.Pair, err error) {
 	if bytes.Compare(from, to) >= 0 {
 		return nil, nil
 	}
-	iterator, err := r.from.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	err = d.use(func(db *pebble.DB) error {
+		iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		if err != nil {
+			return err
+		}
+		for size, more := 0, iterator.First(); more; more = len(pairs) < limit && size < kv.ScanBytes && iterator.Next() {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return errors.Join(err, iterator.Close())
+			}
+			pairs = append(pairs, kv.Pair{Key: bytes.Clone(iterator.Key()), Value: append([]byte{}, value...)})
+			size += len(value)
+		}
+		return iterator.Close()
+	})
 	if err != nil {
 		return nil, err
 	}
-	var pairs []kv.Pair
-	for size, more := 0, iterator.First(); more && len(pairs) < limit && size < kv.ScanBytes; more = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if err != nil {
-			return nil, errors.Join(err, iterator.Close())
-		}
-		pairs = append(pairs, kv.Pair{Key: bytes.Clone(iterator.Key()), Value: bytes.Clone(value)})
-		size += len(value)
-	}
-	return pairs, iterator.Close()
+	return pairs, nil
 }
 
 // noRecycling deletes old files. Pebble would otherwise keep old write-ahead logs

@@ -81,18 +81,15 @@ func blobKey(blob int, chunk byte) []byte {
 
 // change puts or deletes a blob, along with keys at both ends of the database.
 func change(t *testing.T, db kv.DB, blob int, keep bool) error {
-	return db.Update(t.Context(), nil, func(tx kv.Tx) error {
-		tx.Put([]byte{'A'}, nil)
-		tx.Put([]byte{'Z'}, nil)
-		for chunk := range byte(16) {
-			if keep {
-				tx.Put(blobKey(blob, chunk), blobContent)
-			} else {
-				tx.Delete(blobKey(blob, chunk))
-			}
+	writes := []kv.Pair{{Key: []byte{'A'}, Value: []byte{}}, {Key: []byte{'Z'}, Value: []byte{}}}
+	for chunk := range byte(16) {
+		pair := kv.Pair{Key: blobKey(blob, chunk)}
+		if keep {
+			pair.Value = blobContent
 		}
-		return nil
-	})
+		writes = append(writes, pair)
+	}
+	return db.Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil })
 }
 
 func TestAFullStoreGetsItsSpaceBack(t *testing.T) {
@@ -134,7 +131,7 @@ func TestADiskThatOthersFillRefusesAndRecovers(t *testing.T) {
 	if err := db.Reclaim(testkit.Context(t)); !errors.Is(err, kv.ErrFull) {
 		t.Errorf("reclaiming gave %v", err)
 	}
-	if !bytes.Equal(testkit.Must(db.Get(t.Context(), blobKey(7, 0))), blobContent) {
+	if !bytes.Equal(testkit.Must(db.Get(t.Context(), blobKey(7, 0)))[0], blobContent) {
 		t.Error("a full disk cannot be read")
 	}
 	testkit.Must(0, db.Close())
@@ -145,7 +142,7 @@ func TestADiskThatOthersFillRefusesAndRecovers(t *testing.T) {
 	disk.size.Store(1 << 30)
 	db = testkit.Must(disk.open())
 	defer db.Close()
-	if !bytes.Equal(testkit.Must(db.Get(t.Context(), blobKey(7, 0))), blobContent) || change(t, db, 8, true) != nil {
+	if !bytes.Equal(testkit.Must(db.Get(t.Context(), blobKey(7, 0)))[0], blobContent) || change(t, db, 8, true) != nil {
 		t.Error("the store did not recover")
 	}
 }
@@ -165,7 +162,7 @@ func TestADamagedBlockCostsOnlyWhatItHolds(t *testing.T) {
 	if _, err := db.Get(t.Context(), blobKey(0, 0)); err == nil {
 		t.Error("the damage went unnoticed")
 	}
-	if !bytes.Equal(testkit.Must(db.Get(t.Context(), blobKey(0, 15))), blobContent) || change(t, db, 1, true) != nil {
+	if !bytes.Equal(testkit.Must(db.Get(t.Context(), blobKey(0, 15)))[0], blobContent) || change(t, db, 1, true) != nil {
 		t.Error("the rest is out of reach")
 	}
 	testkit.Must(0, db.Close())

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -14,32 +17,65 @@ import (
 // compaction's input only at its end, so one over all keys would need the disk half empty.
 const reclaimStep = 32 << 20
 
-// Reclaim brings every table down to the last level, where a deletion meets what it
-// deleted. It carries on past a step that fails.
+// Reclaim rewrites the tables, and then the manifest. That lists the time, the size and the first
+// and last key of every table that there has been since it was begun, and the only way to make
+// Pebble begin another is to open the database anew.
 func (d *database) Reclaim(ctx context.Context) error {
-	if err := d.flush(ctx); err != nil {
+	if err := d.use(func(db *pebble.DB) error { return d.compact(ctx, db) }); err != nil {
+		return err
+	}
+	// Commits wait while it is closed, so little should be left to recover from the log.
+	if err := d.use(func(db *pebble.DB) error { return d.flush(ctx, db) }); err != nil {
+		return err
+	}
+	return d.reopen()
+}
+
+// removeOldManifests deletes the manifests before the newest, of which Pebble would keep one.
+func (d *database) removeOldManifests() error {
+	current, err := pebble.Peek(d.disk.dir, d.disk)
+	if err != nil {
+		return err
+	}
+	names, err := d.disk.List(d.disk.dir)
+	newest := d.disk.PathBase(current.ManifestFilename)
+	for _, name := range names {
+		// Their numbers are padded to six digits, and a later one may be in the making.
+		if strings.HasPrefix(name, "MANIFEST-") && cmp.Or(len(name)-len(newest), strings.Compare(name, newest)) < 0 {
+			if failure := d.disk.Remove(d.disk.PathJoin(d.disk.dir, name)); !errors.Is(failure, fs.ErrNotExist) {
+				err = cmp.Or(err, failure)
+			}
+		}
+	}
+	return err
+}
+
+// compact brings every table down to the last level, where a deletion meets what it
+// deleted. It carries on past a step that fails.
+func (d *database) compact(ctx context.Context, db *pebble.DB) error {
+	if err := d.flush(ctx, db); err != nil {
 		return err
 	}
 	var failure error
 	for from := []byte{0}; ctx.Err() == nil; {
-		levels, err := d.db.SSTables()
+		levels, err := db.SSTables()
 		first, last := nextStep(levels, from)
 		if first == nil {
 			return cmp.Or(failure, err)
 		}
 		from = append(bytes.Clone(last), 0)
-		if err := d.db.Compact(ctx, first, from, false); err != nil {
+		if err := db.Compact(ctx, first, from, false); err != nil {
 			failure = fmt.Errorf("rewriting the store's files: %w", err)
 		}
 	}
 	return ctx.Err()
 }
 
-func (d *database) flush(ctx context.Context) error {
+func (d *database) flush(ctx context.Context, db *pebble.DB) error {
 	if err := d.disk.needFlush(); err != nil {
 		return err
 	}
-	flushed, err := d.db.AsyncFlush()
+	flushed, err := db.AsyncFlush()
 	if err != nil {
 		return err
 	}

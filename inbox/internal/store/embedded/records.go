@@ -1,8 +1,14 @@
 package embedded
 
+import (
+	"context"
+
+	"lanternpost/internal/base/kv"
+)
+
 const (
 	maxRecords     = 1 << 13
-	maxRecordBytes = 256
+	maxRecordBytes = 640
 )
 
 // recordCache holds the small values that transactions have read, as the last one left them.
@@ -16,15 +22,34 @@ func (c recordCache) add(key, value []byte) {
 	if len(c) == maxRecords {
 		clear(c)
 	}
-	c[string(key)] = append([]byte{}, value...)
+	c[string(key)] = value
 }
 
 func (c recordCache) update(key, value []byte) {
-	switch old, held := c[string(key)]; {
-	case !held:
-	case len(old) == len(value):
-		copy(old, value)
-	default:
+	if _, held := c[string(key)]; held {
 		delete(c, string(key))
+		c.add(key, value)
 	}
+}
+
+// cachedReader is how a transaction reads.
+type cachedReader struct {
+	kv.Reader
+	records recordCache
+}
+
+func (r cachedReader) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		if values[i] = r.records[string(key)]; values[i] != nil {
+			continue
+		}
+		read, err := r.Reader.Get(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		values[i] = read[0]
+		r.records.add(key, read[0])
+	}
+	return values, nil
 }

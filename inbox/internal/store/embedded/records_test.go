@@ -3,7 +3,6 @@ package embedded
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -16,37 +15,30 @@ func TestATransactionReadsWhatWasLastWritten(t *testing.T) {
 	defer db.Close()
 	random, saved, errAbandoned := rand.New(rand.NewPCG(1, 2)), map[byte][]byte{}, errors.New("abandoned")
 	for range 2000 {
-		model := maps.Clone(saved)
-		err := db.Update(t.Context(), nil, func(tx kv.Tx) error {
-			for range 6 {
-				name := byte(random.IntN(4))
+		var writes []kv.Pair
+		err := db.Update(t.Context(), kv.Turn{}, nil, func(tx kv.Tx) (kv.Changes, error) {
+			for name := range byte(4) {
 				key := []byte{'A', name}
-				switch random.IntN(12) {
+				if value := testkit.Must(tx.Get(t.Context(), key))[0]; !bytes.Equal(value, saved[name]) || (value == nil) != (saved[name] == nil) {
+					t.Fatalf("read %#v, not %#v", value, saved[name])
+				}
+				switch random.IntN(4) {
 				case 0:
-					tx.Delete(key)
-					delete(model, name)
-				case 1:
-					testkit.Must(0, tx.DeleteRange(t.Context(), key, []byte{'A', name + 2}))
-					delete(model, name)
-					delete(model, name+1)
-				case 2, 3, 4:
-					model[name] = bytes.Repeat([]byte{byte(random.IntN(256))}, []int{0, 8, 8, maxRecordBytes + 1}[random.IntN(4)])
-					tx.Put(key, model[name])
-				default:
-					value := testkit.Must(tx.Get(t.Context(), key))
-					if !bytes.Equal(value, model[name]) || (value == nil) != (model[name] == nil) {
-						t.Fatalf("read %#v, not %#v", value, model[name])
-					}
-					clear(value) // it is the caller's
+					writes = append(writes, kv.Pair{Key: key})
+				case 1, 2:
+					size := []int{0, 8, 8, maxRecordBytes + 1}[random.IntN(4)]
+					writes = append(writes, kv.Pair{Key: key, Value: bytes.Repeat([]byte{byte(random.IntN(256))}, size)})
 				}
 			}
 			if random.IntN(5) == 0 {
-				return errAbandoned
+				return kv.Changes{Writes: writes}, errAbandoned
 			}
-			return nil
+			return kv.Changes{Writes: writes}, nil
 		})
-		if err == nil {
-			saved = model
+		for _, pair := range writes {
+			if err == nil {
+				saved[pair.Key[1]] = pair.Value
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/base/kv"
@@ -60,7 +61,12 @@ func (d *database) Free() (int64, error) {
 	if d.reshaped.Swap(false) {
 		var top, total int64 // top is level 0, and the first below it unless that is the last
 		topEnded := false
-		levels := d.db.Metrics().Levels
+		var metrics *pebble.Metrics
+		if err := d.use(func(db *pebble.DB) error { metrics = db.Metrics(); return nil }); err != nil {
+			d.reshaped.Store(true)
+			return 0, err
+		}
+		levels := metrics.Levels
 		for i, level := range levels {
 			total += level.TablesSize
 			if !topEnded && i < len(levels)-1 {

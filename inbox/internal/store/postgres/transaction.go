@@ -1,92 +1,260 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"lanternpost/internal/base/kv"
 )
 
-// transaction gathers its writes, so that a whole group commit takes a few round trips.
-type transaction struct {
-	conn        *pgx.Conn
-	origin      string // starts each notification, so that its own process can skip it
-	interrupted bool
-	known       map[string][]byte // nil for a key known to be absent
-	dirty       map[string]bool
-	topics      []string
+// A transaction takes two round trips, and one more for each read that it did not expect.
+// The first takes the turn and reads, and the last writes, commits and checks the commit.
+//
+// Turns are advisory locks, whose waiters are served in order. A lane's own turn also holds a
+// share of the turn of all lanes.
+const (
+	lockSpace = "hashtext('lanternpost turns')"
+	takeAll   = "select pg_advisory_xact_lock(" + lockSpace + ", -1)"
+	takeLane  = "select pg_advisory_xact_lock_shared(" + lockSpace + ", -1), pg_advisory_xact_lock(" + lockSpace + ", $1)"
+
+	// turnPatience is how long a turn may wait for a process that says nothing. The server cannot
+	// be left to end such a session, since its timeouts do not cover one that stops in mid-message.
+	turnPatience = "1s"
+	evictSilent  = `select pg_terminate_backend(pid) from pg_locks join pg_stat_activity using (pid)
+		where locktype = 'advisory' and granted and classid = ` + lockSpace + `::oid and datname = current_database()
+		and wait_event_type = 'Client' and state_change < clock_timestamp() - interval '` + turnPatience + `'`
+
+	// beginTurn names the server's run and its copy of the table. The row with the key 0 is
+	// never changed, so its xmin changes only when the table is loaded from a dump.
+	beginTurn = `select pg_postmaster_start_time() || ' ' || xmin, pg_conf_load_time() from lanternpost_data where key = '\x00'`
+	markTable = `set local synchronous_commit = off; insert into lanternpost_data values ('\x00', '') on conflict (key) do nothing`
+
+	writeRows = `with deleted as (delete from lanternpost_data where key = any($3))
+		insert into lanternpost_data select * from unnest($1::bytea[], $2::bytea[])
+		on conflict (key) do update set value = excluded.value`
+
+	// checkSettings is asked after a commit, since the settings that count are those in force
+	// while it waited for the disks.
+	checkSettings = `select current_setting('fsync')::bool, current_setting('synchronous_standby_names') <> '',
+		exists (select from pg_stat_get_wal_senders()), pg_conf_load_time()`
+
+	// News follows the commit, in a transaction of its own, because those that notify commit one at a
+	// time. It is sent along with the commit, so the server passes it on even if this process dies.
+	tellNews = "select pg_notify('" + channel + "', item) from unnest($1::text[]) item"
+)
+
+var (
+	errNoSync    = errors.New("the server runs with fsync off, so a power cut would lose acknowledged messages")
+	errNoStandby = errors.New("the server has no synchronous standby, so the loss of its disk would lose acknowledged messages: " +
+		"set synchronous_standby_names on it, or accept that by adding standby=none to the URL")
+	errStandbyGone = errors.New("no standby is connected to the server")
+	errUnmarked    = errors.New("the table is being emptied")
+)
+
+// writer is one lane's connection.
+type writer struct {
+	*database
+	mu      sync.Mutex
+	conn    *pgx.Conn
+	proven  bool      // this connection has committed
+	missing time.Time // since when the table is gone
+	born    uint64    // the count of failures when it connected
 }
 
-func (t *transaction) Interrupted() bool { return t.interrupted }
-
-// prefetch reads in one round trip the keys that the transaction expects to need.
-func (t *transaction) prefetch(ctx context.Context, expect [][]byte) error {
-	pairs, err := reader{t.conn}.pairs(ctx, "select key, value from lanternpost_data where key = any($1)", expect)
-	for _, key := range expect {
-		t.known[string(key)] = nil
+// Update gives up every idle connection after a failure. A machine that vanishes
+// closes none of them, and each would otherwise cost a timeout of its own.
+func (d *database) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+	w := &d.writers[turn.Lane]
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.born != d.failures.Load() {
+		w.drop()
 	}
-	for _, pair := range pairs {
-		t.known[string(pair.Key)] = pair.Value
+	reused := w.conn != nil
+	tx, loaded, err := w.begin(ctx, turn, expect)
+	if err != nil && reused && w.conn.IsClosed() && ctx.Err() == nil {
+		w.drop() // it broke while it was idle, and nothing has been written
+		tx, loaded, err = w.begin(ctx, turn, expect)
 	}
-	return err
-}
-
-func (t *transaction) Get(ctx context.Context, key []byte) ([]byte, error) {
-	if value, ok := t.known[string(key)]; ok {
-		return value, nil
-	}
-	return reader{t.conn}.Get(ctx, key)
-}
-
-func (t *transaction) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
-	if err := t.flush(ctx); err != nil {
-		return nil, err
-	}
-	return reader{t.conn}.Scan(ctx, from, to, limit)
-}
-
-func (t *transaction) Put(key, value []byte) {
-	t.known[string(key)], t.dirty[string(key)] = append([]byte{}, value...), true
-}
-
-func (t *transaction) Delete(key []byte) { t.known[string(key)], t.dirty[string(key)] = nil, true }
-
-func (t *transaction) DeleteRange(ctx context.Context, from, to []byte) error {
-	if err := t.flush(ctx); err != nil {
-		return err
-	}
-	clear(t.known)
-	_, err := t.conn.Exec(ctx, "delete from lanternpost_data where key >= $1 and key < $2", from, to)
-	return err
-}
-
-func (t *transaction) Announce(topic string) { t.topics = append(t.topics, t.origin+topic) }
-
-func (t *transaction) flush(ctx context.Context) error {
-	var keys, values, deleted [][]byte
-	for key := range t.dirty {
-		if value := t.known[key]; value == nil {
-			deleted = append(deleted, []byte(key))
-		} else {
-			keys, values = append(keys, []byte(key)), append(values, value)
+	if err == nil {
+		changes, refusal := change(tx)
+		if refusal == nil {
+			err = w.commit(ctx, turn.Lane, changes, loaded)
+		} else if _, err = w.conn.Exec(ctx, "rollback"); err == nil {
+			return refusal
 		}
 	}
-	var batch pgx.Batch
-	if len(keys) > 0 {
-		batch.Queue(`insert into lanternpost_data select * from unnest($1::bytea[], $2::bytea[])
-			on conflict (key) do update set value = excluded.value`, keys, values)
-	}
-	if len(deleted) > 0 {
-		batch.Queue("delete from lanternpost_data where key = any($1)", deleted)
-	}
-	if len(t.topics) > 0 {
-		batch.Queue("select pg_notify($1, topic) from unnest($2::text[]) topic", channel, t.topics)
-	}
-	clear(t.dirty)
-	t.topics = nil
-	if batch.Len() == 0 {
+	if err == nil {
+		w.proven = true
 		return nil
 	}
-	return t.conn.SendBatch(ctx, &batch).Close()
+	w.drop()
+	d.failures.Add(1)
+	d.pool.Reset()
+	select {
+	case d.failed <- struct{}{}:
+	default:
+	}
+	return classify(err)
+}
+
+func (w *writer) drop() {
+	if w.conn != nil {
+		_ = w.conn.PgConn().Conn().Close()
+	}
+	w.conn, w.proven = nil, false
+}
+
+// begin takes a turn. It also returns when the session last read the server's settings.
+func (w *writer) begin(ctx context.Context, turn kv.Turn, expect [][]byte) (tx kv.Tx, loaded time.Time, err error) {
+	if w.conn == nil {
+		w.born = w.failures.Load()
+		if w.conn, err = w.connectWriter(ctx); err != nil {
+			return tx, loaded, err
+		}
+	}
+	if !w.missing.IsZero() && time.Since(w.missing) > recreateAfter {
+		if err := prepareTable(ctx, w.conn, w.seals); err != nil {
+			return tx, loaded, err
+		}
+	}
+	for {
+		tx, loaded, err = w.tryTurn(ctx, turn, expect)
+		var remedy string
+		switch {
+		case hasCode(err, lockTimeout):
+			remedy = evictSilent
+		case errors.Is(err, errUnmarked):
+			remedy = markTable
+		case !hasCode(err, undefinedTable):
+			w.missing = time.Time{}
+		case w.missing.IsZero():
+			w.missing = time.Now()
+		}
+		if remedy == "" {
+			return tx, loaded, err
+		}
+		if w.conn.PgConn().TxStatus() != 'I' {
+			if _, err := w.conn.Exec(ctx, "rollback"); err != nil {
+				return tx, loaded, err
+			}
+		}
+		if _, err := w.conn.Exec(ctx, remedy); err != nil {
+			return tx, loaded, err
+		}
+	}
+}
+
+func (w *writer) tryTurn(ctx context.Context, turn kv.Turn, expect [][]byte) (tx kv.Tx, loaded time.Time, _ error) {
+	from := reader{w.seals, w.conn}
+	tx.Reader = from
+	var batch pgx.Batch
+	batch.Queue("begin isolation level read committed")
+	if turn.All {
+		batch.Queue(takeAll)
+	} else {
+		batch.Queue(takeLane, turn.Lane)
+	}
+	batch.Queue(beginTurn).QueryRow(func(row pgx.Row) error {
+		err := row.Scan(&tx.Instance, &loaded)
+		if errors.Is(err, pgx.ErrNoRows) {
+			return nil
+		}
+		return err
+	})
+	batch.Queue(getRows, expect).Query(func(rows pgx.Rows) error {
+		pairs, err := from.pairs(rows, nil)
+		tx.Expected = valuesOf(expect, pairs)
+		return err
+	})
+	err := w.conn.SendBatch(ctx, &batch).Close()
+	if err == nil && tx.Instance == "" {
+		err = errUnmarked
+	}
+	tx.Interrupted = !w.proven
+	return tx, loaded, err
+}
+
+// commit returns nil only if the changes, and all before them, are on every disk that counts.
+//
+// It always writes the lane's own row, so that it waits for the standby even if it has only read.
+// After a cancelled wait or a restart, a primary shows rows that no standby has yet.
+func (w *writer) commit(ctx context.Context, lane int, changes kv.Changes, loaded time.Time) error {
+	for {
+		keys, values, deleted := [][]byte{{0, byte(lane)}}, [][]byte{{}}, [][]byte(nil)
+		slices.SortFunc(changes.Writes, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
+		for _, pair := range changes.Writes {
+			if pair.Value == nil {
+				deleted = append(deleted, pair.Key)
+			} else {
+				keys, values = append(keys, pair.Key), append(values, w.seals.seal(pair.Key, pair.Value))
+			}
+		}
+		var batch pgx.Batch
+		if w.conn.PgConn().TxStatus() == 'I' {
+			batch.Queue("begin isolation level read committed")
+		}
+		batch.Queue(writeRows, keys, values, deleted)
+		batch.Queue("commit")
+		var now settings
+		batch.Queue(checkSettings).QueryRow(now.scan)
+		if len(changes.News) > 0 {
+			batch.Queue(tellNews, w.sealNews(changes.News))
+		}
+		notes := w.conn.PgConn().CustomData()
+		delete(notes, lastWarning)
+		switch err := w.conn.SendBatch(ctx, &batch).Close(); {
+		case err != nil && hasCode(err, diskFull) && w.conn.PgConn().TxStatus() == 'E':
+			return fmt.Errorf("%w: %w", kv.ErrFull, err) // the write failed, before the commit
+		case err != nil:
+			return err
+		case notes[lastWarning] != nil: // which is all that shows of a wait that someone cancelled
+			return fmt.Errorf("the commit may not be durable: %s", notes[lastWarning])
+		case now.refusal(w.alone) != nil:
+			return now.refusal(w.alone)
+		case !now.standbyConnected && !w.alone:
+			return errStandbyGone
+		case now.loaded.Equal(loaded):
+			return nil
+		}
+		// The settings were read anew, and may have been different for a moment, which ends every wait
+		// with success. Another commit waits for this one too.
+		changes, loaded = kv.Changes{}, now.loaded
+	}
+}
+
+// settings are what makes a server's commits durable.
+type settings struct {
+	fsync, standbyNamed, standbyConnected bool
+	loaded                                time.Time
+}
+
+func (s *settings) scan(row pgx.Row) error {
+	return row.Scan(&s.fsync, &s.standbyNamed, &s.standbyConnected, &s.loaded)
+}
+
+// refusal returns what the operator has to change, if anything.
+func (s *settings) refusal(alone bool) error {
+	switch {
+	case !s.fsync:
+		return errNoSync
+	case !s.standbyNamed && !alone:
+		return errNoStandby
+	}
+	return nil
+}
+
+func (d *database) sealNews(news [][]byte) (items []string) {
+	for _, item := range news {
+		items = append(items, base64.StdEncoding.EncodeToString(d.seals.seal([]byte(channel), item)))
+	}
+	return items
 }

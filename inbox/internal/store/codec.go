@@ -1,0 +1,106 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"lanternpost/internal/message"
+)
+
+var errDamaged = errors.New("the store holds a damaged record")
+
+// A record lists its fields once, to a codec that either writes or reads them.
+// Numbers are big-endian, and times are Unix milliseconds.
+type record interface{ fields(*codec) }
+
+// recordOf is a pointer to the record R.
+type recordOf[R any] interface {
+	*R
+	record
+}
+
+type codec struct {
+	data    []byte
+	reading bool
+	damaged bool
+}
+
+func encode(r record) []byte {
+	c := codec{data: make([]byte, 0, 384)}
+	r.fields(&c)
+	return c.data
+}
+
+// decode reads a value, parts of which the record then shares. An absent value is the zero record.
+func decode[R any, P recordOf[R]](value []byte) (r R, _ error) {
+	if value == nil {
+		return r, nil
+	}
+	c := codec{data: value, reading: true}
+	if P(&r).fields(&c); c.damaged || len(c.data) > 0 {
+		return *new(R), errDamaged
+	}
+	return r, nil
+}
+
+// slice handles size bytes. What it reads has no spare capacity, so appending copies it.
+func (c *codec) slice(field *[]byte, size int) {
+	switch {
+	case !c.reading:
+		c.data = append(c.data, *field...)
+	case size > len(c.data):
+		*field, c.damaged = make([]byte, size), true
+	default:
+		*field, c.data = c.data[:size:size], c.data[size:]
+	}
+}
+
+// rest handles a last field of any length.
+func (c *codec) rest(field *[]byte) { c.slice(field, len(c.data)) }
+
+func (c *codec) array(field []byte) {
+	read := field
+	c.slice(&read, len(field))
+	if c.reading {
+		copy(field, read)
+	}
+}
+
+func (c *codec) byte(field *uint8) {
+	one := [1]byte{*field}
+	c.array(one[:])
+	*field = one[0]
+}
+
+func (c *codec) flags(fields ...*bool) {
+	var bits uint8
+	for i, field := range fields {
+		if *field {
+			bits |= 1 << i
+		}
+	}
+	c.byte(&bits)
+	for i, field := range fields {
+		*field = bits>>i&1 != 0
+	}
+}
+
+func numbers[N ~uint64 | ~int64 | ~uint32](c *codec, fields ...*N) {
+	for _, field := range fields {
+		switch {
+		case !c.reading:
+			c.data = binary.BigEndian.AppendUint64(c.data, uint64(*field))
+		case len(c.data) < 8:
+			c.damaged = true
+		default:
+			*field, c.data = N(binary.BigEndian.Uint64(c.data)), c.data[8:]
+		}
+	}
+}
+
+func (c *codec) positions(fields ...*message.Position) {
+	for _, field := range fields {
+		numbers(c, &field.Number)
+		c.array(field.Hash[:])
+	}
+}

@@ -1,0 +1,275 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lanternpost/internal/base/kv"
+)
+
+const commitTimeout = 10 * time.Second
+
+// operation is one caller's part of a commit.
+type operation struct {
+	expect     []key // keys that it will probably read, which saves a round trip
+	bytes      int
+	fromSource bool
+	looks      bool // it will hardly ever write
+	apply      func(*txn)
+	done       chan error
+}
+
+// lane commits the operations on a fixed part of the streams. In a shared database the lanes
+// commit at the same time, and within each the processes take turns.
+type lane struct {
+	*Store
+	number  int
+	groups  grouper
+	stopped chan struct{} // closed when no more operations will finish
+
+	turn     chan struct{} // holds a token during a commit, which owns the rest
+	unbroken bool          // the store cannot have been restored since the last commit
+	failed   bool
+	owed     []notice // for commits that failed, and may yet have taken effect
+	upgraded key      // where the upgrade goes on
+}
+
+// sight is what a transaction has seen of the database.
+type sight struct {
+	instance string
+	head     Cursor
+}
+
+// replaces reports whether the database shows signs of having been restored since an earlier sight.
+func (s sight) replaces(earlier sight) bool {
+	return s.head < earlier.head || earlier.instance != "" && s.instance != earlier.instance
+}
+
+// transact runs apply in a lane's next commit, and returns once that is durable. An
+// error from apply does not undo its writes. It may be run more than once: see snapshot.
+func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn) (T, error)) (none T, _ error) {
+	var result T
+	var refusal error
+	op.apply = func(t *txn) { result, refusal = apply(t) }
+	if err := l.submit(ctx, &op); err != nil {
+		return none, err
+	}
+	return result, refusal
+}
+
+// submit returns once an operation has been committed. In a database of this process's own, one
+// that only looks needs no sync. So it waits for no group, only for a commit that is under way.
+func (l *lane) submit(ctx context.Context, op *operation) error {
+	queue, turn := l.groups.queueFor(op), l.turn
+	if op.looks && !l.db.Shared() {
+		queue = nil
+	} else {
+		op.done, turn = make(chan error, 1), nil
+	}
+	for {
+		select {
+		case turn <- struct{}{}:
+			return l.commit([]*operation{op})
+		case queue <- op:
+			queue = nil
+		case err := <-op.done:
+			return err
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-l.stopped:
+			return ErrClosed
+		}
+	}
+}
+
+// change is transact, for a change that can only fail with its whole commit.
+func (l *lane) change(ctx context.Context, op operation, apply func(*txn)) error {
+	_, err := transact(ctx, l, op, func(t *txn) (any, error) {
+		apply(t)
+		return nil, nil
+	})
+	return err
+}
+
+// commitLoop lets all that came during one commit share the next.
+func (l *lane) commitLoop() {
+	defer close(l.stopped)
+	for l.ctx.Err() == nil {
+		if group := l.groups.next(l.ctx.Done(), l.Gather); len(group) > 0 {
+			l.turn <- struct{}{}
+			err := l.commit(group)
+			for _, op := range group {
+				op.done <- err
+			}
+		}
+	}
+}
+
+// report logs when the first lane fails, and when the last recovers.
+func (l *lane) report(err error) {
+	if l.failed == (err != nil) || l.ctx.Err() != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.failed = err != nil; l.failed {
+		if l.failing++; l.failing == 1 {
+			l.Logger.Error("the store failed; nothing is acknowledged until it recovers", "error", err)
+		}
+	} else if l.failing--; l.failing == 0 {
+		l.Logger.Info("the store has recovered")
+	}
+}
+
+// commit applies a group in one transaction, and gives back the token. If the store is of an
+// older format, it upgrades that first.
+func (l *lane) commit(group []*operation) error {
+	defer func() { <-l.turn }()
+	turn := kv.Turn{Lane: l.number, All: len(l.lanes) == 1}
+	for {
+		switch upgrading, err := l.attempt(turn, group); {
+		case errors.Is(err, errAllLanes):
+			turn.All = true
+		case err != nil || !upgrading:
+			l.report(err)
+			return err
+		}
+	}
+}
+
+// attempt makes one transaction, which is either the group's or a step of an upgrade.
+func (l *lane) attempt(turn kv.Turn, group []*operation) (upgrading bool, _ error) {
+	free, err := l.db.Free()
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, commitTimeout)
+	defer cancel()
+	var t *txn
+	l.mu.Lock()
+	before := l.seen
+	l.mu.Unlock()
+	var now sight
+	expect := l.expectedBy(group)
+	err = l.db.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+		read := &snapshot{ctx: ctx, from: tx, shared: l.db.Shared(), values: make(map[string][]byte, len(expect))}
+		read.add(expect, tx.Expected)
+		now.instance, l.unbroken = tx.Instance, l.unbroken && !tx.Interrupted
+		for {
+			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), names: l.names.Load(), limits: l.Limits, room: free - l.Reserve}
+			t.begin()
+			now.head = t.Head
+			upgrading = l.run(t, now.replaces(before), group)
+			writes := t.finish()
+			if len(read.missing) > 0 {
+				if err := read.fetch(); err != nil {
+					return kv.Changes{}, err
+				}
+			} else if t.err != nil {
+				return kv.Changes{}, t.err
+			} else {
+				l.owed = append(l.owed, t.notices...)
+				return kv.Changes{Writes: writes, News: l.news(l.owed)}, nil
+			}
+		}
+	})
+	if err != nil {
+		l.owed = inDoubt(l.owed)
+		return false, err
+	}
+	if upgrading {
+		return true, l.afterUpgradeStep(t)
+	}
+	l.committed(t, before, now)
+	return false, nil
+}
+
+// expectedBy returns the keys to read as a transaction begins.
+func (l *lane) expectedBy(group []*operation) (expect []key) {
+	if !l.db.Shared() {
+		return nil
+	}
+	expect = append(expect, in(tableHeader))
+	for lane := range l.lanes {
+		expect = append(expect, laneKey(lane))
+	}
+	for _, op := range group {
+		expect = append(expect, op.expect...)
+	}
+	return expect
+}
+
+// run applies the group, or else a step of an upgrade.
+func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
+	if t.err != nil {
+		return false
+	}
+	if t.Upgrading {
+		t.needAllLanes()
+		t.upgrade(l.upgraded, l.Now())
+		return true
+	}
+	l.mu.Lock()
+	t.earliest, t.now = l.clock.read(t.Clock, l.Now(), l.Uptime())
+	l.mu.Unlock()
+	if !l.unbroken || replaced || t.Term.Start == 0 {
+		l.restart(t, replaced)
+	}
+	for _, op := range group {
+		if t.err == nil {
+			op.apply(t)
+		}
+	}
+	return false
+}
+
+// restart begins the first transaction since a moment at which the store could have
+// been replaced by an old copy, or by an empty one.
+func (l *lane) restart(t *txn, replaced bool) {
+	t.needAllLanes()
+	t.endTerm(l.Now())
+	if t.Clock.Time == 0 {
+		t.Clock = l.clockRecord()
+		t.Seeds = [2][16]byte{randomID(), randomID()}
+	}
+	if replaced {
+		t.notices = append(t.notices, notice{kind: noticeUnknown})
+	}
+}
+
+func (s *Store) clockRecord() clockRecord {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.clock.record()
+}
+
+// committed takes in what a durable transaction has seen and done.
+func (l *lane) committed(t *txn, before, now sight) {
+	if now.head < before.head {
+		l.Logger.Error("the store has gone back in time, and has lost messages that were acknowledged")
+	}
+	l.unbroken = true
+	l.names.Store(t.names)
+	if t.deleted {
+		l.deleted.Store(true)
+	}
+	if t.short {
+		l.short.Store(true)
+	}
+	l.mu.Lock()
+	if now.replaces(before) || t.Head >= l.seen.head {
+		l.seen = sight{now.instance, t.Head}
+	}
+	l.admission.recent += float64(t.admitted)
+	if l.readable.from != t.Term.Start {
+		l.readable = span{}
+	}
+	l.mu.Unlock()
+	for _, n := range l.owed {
+		if n.kind != noticeText || !l.db.Shared() {
+			l.heard(n)
+		}
+	}
+	l.owed = l.owed[:0]
+}

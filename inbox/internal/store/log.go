@@ -1,0 +1,111 @@
+package store
+
+import (
+	"slices"
+)
+
+// inRecord is how many of a stream's newest entries its own record lists. A service that
+// deletes what it has read then leaves most streams without a row in the index.
+const inRecord = 4
+
+// publish adds an entry to the log.
+func (t *txn) publish(s *stream, entry entryRecord) {
+	entry.Stream, entry.Time = s.id, t.now.UnixMilli()
+	t.enter(s, t.nextCursor(), entry)
+}
+
+// enter stores an entry that is newer than all of its stream's.
+func (t *txn) enter(s *stream, cursor Cursor, entry entryRecord) {
+	t.save(logKey(cursor), &entry)
+	s.Entries, s.Newest = s.Entries+1, append(s.Newest, indexed{cursor, indexRecord{entry.Time}})
+	if len(s.Newest) > inRecord {
+		t.save(indexKey(s.alias, s.Newest[0].Cursor), &s.Newest[0].indexRecord)
+		s.Newest = s.Newest[1:]
+	}
+}
+
+func (s *stream) placeInRecord(cursor Cursor) int {
+	return slices.IndexFunc(s.Newest, func(entry indexed) bool { return entry.Cursor == cursor })
+}
+
+// active returns when the newest entry that a stream still holds was saved, or 0.
+func (r *streamRecord) active() int64 {
+	if len(r.Newest) == 0 {
+		return 0
+	}
+	return r.Newest[len(r.Newest)-1].Time
+}
+
+// remove deletes an entry, and reports whether it was there.
+func (t *txn) remove(cursor Cursor) bool {
+	entry, found := load[entryRecord](t, logKey(cursor))
+	if !found {
+		return false
+	}
+	s := t.stream(entry.Stream)
+	s.Entries--
+	t.delete(logKey(cursor))
+	if place := s.placeInRecord(cursor); place < 0 {
+		t.delete(indexKey(s.alias, cursor))
+	} else if s.Newest = slices.Delete(s.Newest, place, place+1); len(s.Newest) == 0 && s.Entries > 0 {
+		t.refillNewest(s)
+	}
+	if entry.Body != (BodyID{}) {
+		t.release(entry.content)
+	}
+	t.refund(&s.Sent, entry.cost())
+	return true
+}
+
+func (r entryRecord) cost() int64 {
+	if r.Number == 0 {
+		return attachmentCost(r.Size, r.Tail)
+	}
+	return r.Size + int64(len(r.Tail)) + entryCost
+}
+
+// refillNewest moves a stream's newest entry from the index to its record. Only deleting
+// single entries out of their order makes that necessary.
+func (t *txn) refillNewest(s *stream) {
+	var newest key
+	consider := func(k key) {
+		at, written := t.written[string(k)]
+		if (!written || t.writes[at].Value != nil) && slices.Compare(k, newest) > 0 {
+			newest = k
+		}
+	}
+	prefix := in(tableIndex).id(s.alias)
+	for page := t.scan(prefix, prefix.end(), maxGroup); len(page) > 0; page = t.scan(after(page[len(page)-1].Key), prefix.end(), maxGroup) {
+		for _, pair := range page {
+			consider(pair.Key)
+		}
+	}
+	for _, pair := range t.writes {
+		if len(pair.Key) > len(prefix) && slices.Equal(pair.Key[:len(prefix)], prefix) {
+			consider(pair.Key)
+		}
+	}
+	if newest == nil {
+		t.note(errDamaged)
+		return
+	}
+	record, _ := load[indexRecord](t, newest)
+	s.Newest = []indexed{{Cursor(lastNumber(newest)), record}}
+	t.delete(newest)
+}
+
+// redate gives an entry the present time.
+func (t *txn) redate(cursor Cursor) {
+	entry, found := load[entryRecord](t, logKey(cursor))
+	if !found {
+		return
+	}
+	entry.Time = t.now.UnixMilli()
+	t.save(logKey(cursor), &entry)
+	s := t.stream(entry.Stream)
+	if place := s.placeInRecord(cursor); place >= 0 {
+		s.Newest[place].Time = entry.Time
+	} else {
+		t.save(indexKey(s.alias, cursor), &indexRecord{entry.Time})
+	}
+}

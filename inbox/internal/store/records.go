@@ -1,0 +1,198 @@
+package store
+
+import (
+	"lanternpost/internal/message"
+)
+
+// header is written only in lane 0's turn. Its first byte is the version in every format.
+type header struct {
+	Version   uint8
+	Upgrading bool
+	Secret    [32]byte
+	Clock     clockRecord
+	// Term is the newest term. Until that has an entry, the head is still in Former.
+	Term, Former termRecord
+	Seeds        [2][16]byte // of the challenges in force, newest first
+}
+
+func (h *header) fields(c *codec) {
+	c.byte(&h.Version)
+	c.flags(&h.Upgrading, &h.Term.Blind, &h.Term.Vouched, &h.Former.Blind, &h.Former.Vouched)
+	c.array(h.Secret[:])
+	numbers(c, &h.Clock.Time)
+	numbers(c, &h.Clock.Disagreement)
+	numbers(c, &h.Term.Start, &h.Term.Safe, &h.Former.Start, &h.Former.Safe)
+	c.array(h.Seeds[0][:])
+	c.array(h.Seeds[1][:])
+}
+
+// laneRecord is what one lane has added to the store's totals.
+type laneRecord struct {
+	Head       Cursor // the last that it issued
+	Bytes      int64
+	Remembered int64 // of those, what deleting does not free
+	LossClaims uint64
+}
+
+func (r *laneRecord) fields(c *codec) {
+	numbers(c, &r.Head)
+	numbers(c, &r.Bytes, &r.Remembered)
+	numbers(c, &r.LossClaims)
+}
+
+// rosterRecord lists a stream, and stays for a while after the rest of it is forgotten.
+type rosterRecord struct {
+	Ended message.Day // its expiry, once it is forgotten
+}
+
+func (r *rosterRecord) fields(c *codec) { numbers(c, &r.Ended) }
+
+// account is what one side of a conversation holds.
+type account struct {
+	Bytes    int64 // against the quota
+	Borrowed int64 // of those, from the shared reserve
+}
+
+type streamRecord struct {
+	Expiry       message.Day // the end of a period, so that it does not date the stream
+	Late, Banned bool        // Late means that it began while space was short
+	Lost         uint64      // messages that a restore took, and that the source has gone on after
+
+	Sent, Received account // from the source, and for it
+	Entries        int64
+	Newest         []indexed // the last of its entries, which are not in tableIndex
+
+	Kept      uint64           // replies that the source's application has stored
+	Dismissed uint64           // replies up to this one are deleted as soon as they are taken
+	LastFile  message.Position // the last finished attachment: its place, and its ID
+
+	Messages trail // their hashes
+	Replies  trail // their tags, each with the digest of its key
+	Files    trail // the IDs of the uploads that have ended
+}
+
+// indexed is an entry as its stream knows it.
+type indexed struct {
+	Cursor Cursor
+	indexRecord
+}
+
+type indexRecord struct{ Time int64 }
+
+func (r *indexRecord) fields(c *codec) { numbers(c, &r.Time) }
+
+func (r *streamRecord) fields(c *codec) {
+	numbers(c, &r.Expiry)
+	c.flags(&r.Late, &r.Banned)
+	numbers(c, &r.Sent.Bytes, &r.Sent.Borrowed, &r.Received.Bytes, &r.Received.Borrowed, &r.Entries)
+	numbers(c, &r.Lost, &r.Kept, &r.Dismissed)
+	c.positions(&r.LastFile)
+	r.Messages.fields(c, messageTrail)
+	r.Replies.fields(c, replyTrail)
+	r.Files.fields(c, fileTrail)
+	count := uint8(len(r.Newest))
+	if c.byte(&count); c.reading {
+		r.Newest = make([]indexed, count)
+	}
+	for i := range r.Newest {
+		numbers(c, &r.Newest[i].Cursor)
+		r.Newest[i].fields(c)
+	}
+}
+
+// content says where the pieces of a body are.
+type content struct {
+	Body   BodyID
+	Size   int64
+	Shared bool // others may hold it too, and tableShare counts them
+}
+
+func (r *content) fields(c *codec) {
+	c.array(r.Body[:])
+	numbers(c, &r.Size)
+	c.flags(&r.Shared)
+}
+
+type shareRecord struct{ Holders int64 }
+
+func (r *shareRecord) fields(c *codec) { numbers(c, &r.Holders) }
+
+type entryRecord struct {
+	Stream  message.StreamID
+	Number  uint64 // 0 for an attachment
+	Time    int64
+	content        // zero for a message that is not in pieces
+	Tail    []byte // such a message, or an attachment's name
+}
+
+func (r *entryRecord) fields(c *codec) {
+	c.array(r.Stream[:])
+	numbers(c, &r.Number)
+	numbers(c, &r.Time)
+	r.content.fields(c)
+	c.rest(&r.Tail)
+}
+
+type replyRecord struct {
+	Tag     message.Hash // random, so that a restored inbox cannot repeat a position
+	Key     [16]byte     // the digest of its idempotency key, or zero
+	Time    int64
+	List    listID // where it is until it is dismissed
+	Fetched uint64 // the chunks of a file that the source has stored
+	File    bool
+	content        // only its Size, for a reply that is not in pieces
+	Tail    []byte // such a reply, or a file's name
+}
+
+func (r *replyRecord) fields(c *codec) {
+	c.array(r.Tag[:])
+	c.array(r.Key[:])
+	numbers(c, &r.Time)
+	c.array(r.List[:])
+	numbers(c, &r.Fetched)
+	c.flags(&r.File)
+	r.content.fields(c)
+	c.rest(&r.Tail)
+}
+
+type keyRecord struct{ Number uint64 }
+
+func (r *keyRecord) fields(c *codec) { numbers(c, &r.Number) }
+
+type uploadRecord struct {
+	content
+	Received int64
+	Active   int64
+	Chunks   trail // their hashes
+	Name     []byte
+}
+
+func (r *uploadRecord) fields(c *codec) {
+	r.content.fields(c)
+	numbers(c, &r.Received, &r.Active)
+	r.Chunks.fields(c, chunkTrail)
+	c.rest(&r.Name)
+}
+
+// closedRecord is what recognises the retry of an upload that has ended.
+type closedRecord struct {
+	Place   uint64 // among the stream's finished attachments, from 1
+	Hash    message.Hash
+	Removed bool // it was deleted before it was finished
+}
+
+func (r *closedRecord) fields(c *codec) {
+	numbers(c, &r.Place)
+	c.array(r.Hash[:])
+	c.flags(&r.Removed)
+}
+
+type spoolRecord struct {
+	Size, Received, Active int64
+	Reply                  bool // it is charged to what the stream receives
+}
+
+func (r *spoolRecord) fields(c *codec) {
+	numbers(c, &r.Size, &r.Received, &r.Active)
+	c.flags(&r.Reply)
+}

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+const (
+	// remembered is how many of a stream's last messages, replies and files are sure to be
+	// recognised if they come again. A source never has more than this without a receipt.
+	remembered = message.WindowCount
+	// trailPage is how many items of a trail share a row.
+	trailPage = 8
+)
+
+// trailKind says what a trail's items are.
+type trailKind struct {
+	letter byte // in the keys of its pages
+	size   int  // of an item
+}
+
+var (
+	messageTrail = trailKind{'m', 16}
+	replyTrail   = trailKind{'r', 32}
+	fileTrail    = trailKind{'f', 16}
+	chunkTrail   = trailKind{'c', 16}
+)
+
+// trail is the end of a list that only grows, whose items are numbered from 1. The last
+// few are in the record that holds the trail, so most additions write no row of their own.
+// Those before are in pages, and the oldest page goes as a new one is filled.
+type trail struct {
+	Count uint64
+	Tail  []byte // the items of the last page, which may be full
+}
+
+func (r *trail) fields(c *codec, kind trailKind) {
+	numbers(c, &r.Count)
+	c.slice(&r.Tail, int(r.Count-r.paged())*kind.size)
+}
+
+// paged returns how many items come before the tail.
+func (r *trail) paged() uint64 { return (max(r.Count, 1) - 1) / trailPage * trailPage }
+
+// forgotten returns how many of the first items are gone.
+func (r *trail) forgotten() uint64 { return max(r.paged(), remembered) - remembered }
+
+// openTrail is a trail within a transaction.
+type openTrail struct {
+	*trail
+	trailKind
+	t     *txn
+	owner [16]byte
+	// forget, if set, is told of each item that goes.
+	forget func(number uint64, item []byte)
+}
+
+func (o openTrail) pageKey(number uint64) key {
+	return in(tableTrail).id(o.owner).byte(o.letter).number((number - 1) / trailPage)
+}
+
+// page returns the items that are stored with number. A page that was never written is all zeros.
+func (o openTrail) page(number uint64) []byte {
+	if number > o.paged() {
+		return o.Tail
+	}
+	page := o.t.get(o.pageKey(number))
+	if len(page) != trailPage*o.size {
+		if page != nil {
+			o.t.note(errDamaged)
+		}
+		return make([]byte, trailPage*o.size)
+	}
+	return page
+}
+
+func (o openTrail) within(page []byte, number uint64) []byte {
+	return page[int((number-1)%trailPage)*o.size:][:o.size]
+}
+
+func (o openTrail) knows(number uint64) bool { return number > o.forgotten() && number <= o.Count }
+
+// position returns a number with the start of its item, which is zero unless it is known.
+func (o openTrail) position(number uint64) message.Position {
+	position := message.Position{Number: number}
+	if o.knows(number) {
+		copy(position.Hash[:], o.within(o.page(number), number))
+	}
+	return position
+}
+
+func (o openTrail) last() message.Position { return o.position(o.Count) }
+
+// set changes part of an item, if it is known.
+func (o openTrail) set(number uint64, offset int, part [16]byte) {
+	if !o.knows(number) {
+		return
+	}
+	page := slices.Clone(o.page(number))
+	copy(o.within(page, number)[offset:], part[:])
+	if number > o.paged() {
+		o.Tail = page
+	} else {
+		o.t.put(o.pageKey(number), page)
+	}
+}
+
+func (o openTrail) add(item []byte) {
+	if len(o.Tail) == trailPage*o.size {
+		o.t.put(o.pageKey(o.Count), o.Tail)
+		if o.Count > remembered {
+			o.dropPage(o.forgotten() + 1)
+		}
+		o.Tail = nil
+	}
+	o.Count, o.Tail = o.Count+1, append(o.Tail, item...)
+	o.t.remember(o.itemCost())
+}
+
+func (o openTrail) itemCost() int64 { return int64(o.size) + rowCost/trailPage }
+
+// dropPage deletes the page that starts at first.
+func (o openTrail) dropPage(first uint64) {
+	count := min(trailPage, o.Count+1-first)
+	if o.forget != nil {
+		page := o.page(first)
+		for number := first; number < first+count; number++ {
+			o.forget(number, o.within(page, number))
+		}
+	}
+	if first <= o.paged() {
+		o.t.delete(o.pageKey(first))
+	}
+	o.t.remember(-int64(count) * o.itemCost())
+}
+
+// restart forgets every item, and goes on from count items of zeros.
+func (o openTrail) restart(count uint64) {
+	for first := o.forgotten() + 1; first <= o.Count; first += trailPage {
+		o.dropPage(first)
+	}
+	o.Count = count
+	o.Tail = make([]byte, int(count-o.paged())*o.size)
+	o.t.remember(int64(count-o.forgotten()) * o.itemCost())
+}
