@@ -41,10 +41,11 @@ func (a *authority) standing(id keys.ID) directory.Standing {
 		standing.Faults = []string{errOutdatedRelay.Error()}
 	}
 	switch {
-	case held.Outdated:
-		standing.HeldBy = "the older release that it runs, which must be upgraded"
+	case held.Outdated && !agreed.Listed:
+		standing.HeldBy = "it runs an older release, and must be upgraded"
 	case agreed.Listed && !held.failingSince.IsZero():
-		standing.HeldBy, standing.EpochsToFull, standing.FullAt = "its silence at "+held.Addr.String()+", for which it will be left out", 0, time.Time{}
+		standing.HeldBy = "its silence at " + held.Addr.String() + "; if that lasts, it will be left out"
+		standing.EpochsToFull, standing.FullAt = 0, time.Time{}
 	case agreed.Listed:
 	case !known:
 		standing.HeldBy = "the authorities have no descriptor from it"
@@ -59,7 +60,7 @@ func (a *authority) standing(id keys.ID) directory.Standing {
 	case min(reading, weights.Kbit(held.Bandwidth)) < weights.LeastCapacityKbit:
 		standing.HeldBy = "its capacity is under " + config.Rate(weights.LeastCapacityKbit*1000).String()
 	default:
-		standing.HeldBy = "the wait for the next consensus"
+		standing.HeldBy = "it has to wait for the next consensus"
 	}
 	return standing
 }

@@ -3,6 +3,7 @@ package page
 import (
 	"bytes"
 	"math"
+	"net/netip"
 	"slices"
 	"unique"
 
@@ -22,8 +23,9 @@ type epoch struct {
 	listings []listing
 
 	// By position, where MiddleOnly names the middle.
-	weight  [positions]uint64
-	serving [positions]int
+	weight   [positions]uint64
+	serving  [positions]int
+	capacity [positions]uint64 // of the relays that serve
 	// By tier.
 	tierWeight [consensus.MaxTiers]uint64
 }
@@ -32,10 +34,24 @@ const positions = 3
 
 // listing is a relay's line in 24 bytes, since there are Epochs of them for each relay.
 type listing struct {
-	id                    unique.Handle[keys.ID]
+	who                   unique.Handle[identity]
 	capacity, end, middle uint32
 	side                  consensus.Side
 	tier                  uint8
+}
+
+// identity is what a relay can be searched by.
+type identity struct {
+	id          keys.ID
+	addr, addr6 netip.AddrPort
+}
+
+// relay returns the line, without its key and groups.
+func (l listing) relay() *consensus.Relay {
+	who := l.who.Value()
+	return &consensus.Relay{
+		ID: who.id, Addr: who.addr, Addr6: who.addr6, Side: l.side, Tier: l.tier, CapacityKbit: l.capacity, EndWeight: l.end, MiddleWeight: l.middle,
+	}
 }
 
 // advance returns the history that ends at doc. It reads only the epochs that h lacks.
@@ -71,12 +87,13 @@ func condense(doc *consensus.Document) *epoch {
 	e := &epoch{number: doc.Epoch, listings: make([]listing, len(doc.Relays))}
 	for i := range doc.Relays {
 		r := &doc.Relays[i]
-		e.listings[i] = listing{unique.Make(r.ID), r.CapacityKbit, r.EndWeight, r.MiddleWeight, r.Side, r.Tier}
+		e.listings[i] = listing{unique.Make(identity{r.ID, r.Addr, r.Addr6}), r.CapacityKbit, r.EndWeight, r.MiddleWeight, r.Side, r.Tier}
 		e.tierWeight[r.Tier] += uint64(r.MiddleWeight)
 		for position := range consensus.Side(positions) {
 			if weight := r.Weight(position); weight > 0 {
 				e.weight[position] += uint64(weight)
 				e.serving[position]++
+				e.capacity[position] += uint64(r.CapacityKbit)
 			}
 		}
 	}
@@ -89,13 +106,36 @@ func (e *epoch) lookup(id keys.ID) *listing {
 		return nil
 	}
 	i, found := slices.BinarySearchFunc(e.listings, id, func(l listing, id keys.ID) int {
-		listed := l.id.Value()
+		listed := l.who.Value().id
 		return bytes.Compare(listed[:], id[:])
 	})
 	if !found {
 		return nil
 	}
 	return &e.listings[i]
+}
+
+// departed returns the relays that earlier epochs list and the current one does not, the latest to leave first.
+func (h history) departed(cfg Config) (rows []*row) {
+	seen := make(map[unique.Handle[identity]]bool, len(h.current().listings))
+	shown := map[keys.ID]bool{}
+	for _, e := range slices.Backward(h) {
+		if e == nil {
+			continue
+		}
+		for _, l := range e.listings {
+			if seen[l.who] {
+				continue
+			}
+			seen[l.who] = true
+			if id := l.who.Value().id; !shown[id] && e != h.current() {
+				rows = append(rows, newRow(cfg, l.relay()))
+				rows[len(rows)-1].LastListed = e.number
+			}
+			shown[l.who.Value().id] = true
+		}
+	}
+	return rows
 }
 
 func (h history) current() *epoch { return h[len(h)-1] }

@@ -21,6 +21,7 @@ type filter struct {
 	Text, Position string
 	Tier           int
 	Family         uint32
+	Gone           bool // pick from the relays that have left, in place of those that are listed
 }
 
 func (f filter) matches(r *row, text string) bool {
@@ -33,12 +34,25 @@ func (f filter) matches(r *row, text string) bool {
 	return strings.HasPrefix(strings.TrimPrefix(r.Address, "["), text) || strings.HasPrefix(strings.TrimPrefix(r.Address6, "["), text)
 }
 
+func (f filter) pick(rows []*row) (found []*row) {
+	text := strings.TrimPrefix(strings.ToLower(f.Text), "[")
+	for _, r := range rows {
+		if f.matches(r, text) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
 func (f filter) link(page int) string {
 	query := url.Values{"page": {strconv.Itoa(page)}}
 	for name, value := range map[string]any{"q": f.Text, "side": f.Position, "tier": f.Tier, "family": f.Family} {
 		if text := fmt.Sprint(value); text != "" && (text != "0" || name == "q") {
 			query.Set(name, text)
 		}
+	}
+	if f.Gone {
+		query.Set("gone", "1")
 	}
 	return "/relays?" + query.Encode()
 }
@@ -47,7 +61,8 @@ type list struct {
 	filter
 	Epoch                uint64
 	Rows                 []*row
-	First, Last, Matches int // First and Last count from 1
+	AlsoGone             []*row // relays that have left and match a search
+	First, Last, Matches int    // First and Last count from 1
 	Previous, Next       string
 	Sides                []string
 	Tiers                int
@@ -55,7 +70,7 @@ type list struct {
 
 func (p *Page) list(s *snapshot, r *http.Request) view {
 	query := r.URL.Query()
-	f := filter{Text: strings.TrimSpace(query.Get("q")), Position: query.Get("side")}
+	f := filter{Text: strings.TrimSpace(query.Get("q")), Position: query.Get("side"), Gone: query.Has("gone")}
 	if len(f.Text)+len(f.Position) > maxSearch {
 		return notice(http.StatusBadRequest, "That search is too long", fmt.Sprintf("A search has at most %d bytes. Give a relay's key or address, or the start of one.", maxSearch))
 	}
@@ -67,18 +82,18 @@ func (p *Page) list(s *snapshot, r *http.Request) view {
 	f.Tier, _ = strconv.Atoi(query.Get("tier"))
 	page, _ := strconv.Atoi(query.Get("page"))
 
-	var found []*row
-	text := strings.TrimPrefix(strings.ToLower(f.Text), "[")
-	for _, r := range s.ranked {
-		if f.matches(r, text) {
-			found = append(found, r)
-		}
+	var found, alsoGone []*row
+	if f.Gone {
+		found = f.pick(s.gone())
+	} else if found = f.pick(s.ranked); f.Text != "" {
+		alsoGone = f.pick(s.gone())
 	}
 	pages := max(1, (len(found)+rowsPerPage-1)/rowsPerPage)
 	page = min(max(page, 1), pages)
 	from, to := (page-1)*rowsPerPage, min(page*rowsPerPage, len(found))
 	l := list{
-		filter: f, Epoch: s.Epoch, Rows: found[from:to], First: from + 1, Last: to, Matches: len(found), Tiers: len(s.TierShares),
+		filter: f, Epoch: s.Epoch, Rows: found[from:to], AlsoGone: alsoGone[:min(len(alsoGone), rowsPerPage)],
+		First: from + 1, Last: to, Matches: len(found), Tiers: len(s.TierShares),
 		Sides: []string{consensus.Entry.String(), consensus.Exit.String(), consensus.MiddleOnly.String()},
 	}
 	if page > 1 {

@@ -15,49 +15,57 @@ import (
 // How many relays and destinations the overview lists.
 const shownRelays, shownDestinations = 10, 20
 
+var pathOrder = []consensus.Side{consensus.Entry, consensus.MiddleOnly, consensus.Exit}
+
 type overview struct {
 	*snapshot
-	Summary        func() (template.HTML, error)
-	Entries, Exits int
-	Signed, Quorum int // Signed is 0 if the header was not to be had
-	Authorities    int
-	Left, Overdue  time.Duration // until the epoch's end, or since
-	Live           *live
-	Warnings       func() (template.HTML, error)
-	Still          bool
+	Summary, NoPath, Holders func() (template.HTML, error)
+	Entries, Exits           int
+	Signed                   int // 0 if the header was not to be had
+	Council                  council
+	Left, Overdue            time.Duration // until the epoch's end, or since
+	Live                     *live
+	Still                    bool
 }
 
 func (p *Page) overview(s *snapshot, r *http.Request) view {
 	o := overview{
-		snapshot: s, Summary: s.summary, Warnings: s.warnings, Entries: s.Serving(consensus.Entry), Exits: s.Serving(consensus.Exit),
-		Authorities: len(p.cfg.Authorities), Quorum: consensus.Quorum(len(p.cfg.Authorities)), Still: r.URL.Query().Has("still"),
+		snapshot: s, Summary: s.summary, NoPath: s.noPath, Holders: s.holders,
+		Entries: s.Serving(consensus.Entry), Exits: s.Serving(consensus.Exit),
+		Council: p.council(), Still: r.URL.Query().Has("still"),
 	}
 	for _, signed := range s.history.current().signers {
 		if signed {
 			o.Signed++
 		}
 	}
-	left := s.Start.Add(s.Length).Sub(p.cfg.Directory.Now()).Round(time.Second)
-	o.Left = max(left, 0)
-	if -left > directory.Lead(s.Length) {
-		o.Overdue = -left
-	}
+	now := p.cfg.Directory.Now()
+	o.Left, o.Overdue = max(s.Start.Add(s.Length).Sub(now).Round(time.Second), 0), directory.Late(s.Document, now).Round(time.Second)
 	if p.cfg.Live != nil {
 		o.Live = newLive(p.cfg.Live())
 	}
-	return view{title: "Overview", template: "overview", data: o, reload: o.Live != nil && !o.Still}
+	return view{title: "Overview", template: "overview", data: o, follows: o.Live != nil && !o.Still}
 }
 
 type summary struct {
 	*snapshot
-	Charts   []plot.Chart
-	Tiers    []tier
-	Signers  []signer
-	Heaviest []*row
-	Span     int // epochs in the history
+	Charts    []plot.Chart
+	Tiers     []tier
+	Signers   []signer
+	Positions []position
+	Heaviest  []*row
+	Gone      []*row // the latest to leave
+	AllGone   int
+	Span      int // epochs in the history
 
 	Allowed     []string
 	MoreAllowed int
+}
+
+type position struct {
+	Side             consensus.Side
+	Relays           int
+	Capacity, Weight uint64 // kbit/s
 }
 
 type tier struct {
@@ -76,6 +84,11 @@ type signer struct {
 
 func (s *snapshot) summarise(cfg Config) summary {
 	out := summary{snapshot: s, Charts: s.charts(), Tiers: s.tiers(), Heaviest: s.ranked[:min(len(s.ranked), shownRelays)], Span: len(s.history)}
+	out.AllGone, out.Gone = len(s.gone()), s.gone()[:min(len(s.gone()), shownRelays)]
+	for _, side := range pathOrder {
+		e := s.history.current()
+		out.Positions = append(out.Positions, position{side, e.serving[side], e.capacity[side], e.weight[side]})
+	}
 	out.Allowed = s.Destinations[:min(len(s.Destinations), shownDestinations)]
 	out.MoreAllowed = len(s.Destinations) - len(out.Allowed)
 	for i, a := range cfg.Authorities {
@@ -105,7 +118,7 @@ func (s *snapshot) summarise(cfg Config) summary {
 func (s *snapshot) charts() []plot.Chart {
 	h := s.history
 	var weights, counts, tiers []plot.Line
-	for _, position := range []consensus.Side{consensus.Entry, consensus.MiddleOnly, consensus.Exit} {
+	for _, position := range pathOrder {
 		weights = append(weights, h.line(position.String(), func(e *epoch) float64 { return mbit(e.weight[position]) }))
 		counts = append(counts, h.line(position.String(), func(e *epoch) float64 { return float64(e.serving[position]) }))
 	}

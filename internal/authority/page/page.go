@@ -1,5 +1,5 @@
 // Package page serves the network page: relays, weights, tiers and signatures, from
-// public data alone. It has no script, and each view is one response.
+// public data alone. Each view is one response, and only one that keeps itself current has a script.
 package page
 
 import (
@@ -33,8 +33,10 @@ type Config struct {
 
 	// The rest is optional.
 
-	// Explain gives an authority's own word on a relay.
+	// Explain gives the authorities' own word on a relay.
 	Explain func(keys.ID) directory.Standing
+	// Agreement says which authorities are missing, and what holds up the next consensus.
+	Agreement func() Agreement
 	// Names are a testnet's names for its relays and authorities.
 	Names map[keys.ID]string
 	// Live returns a testnet's recent traffic, oldest first.
@@ -67,13 +69,15 @@ func (p *Page) handle(show func(*snapshot, *http.Request) view) http.HandlerFunc
 		protect(w.Header())
 		if !p.visitors.admit(r.RemoteAddr) {
 			w.Header().Set("Retry-After", "1")
-			http.Error(w, "too many requests for the network page; try again in a second", http.StatusTooManyRequests)
+			w.Header().Set("Refresh", "3")
+			http.Error(w, "too many requests for the network page; it will try again in a moment", http.StatusTooManyRequests)
 			return
 		}
-		v := notice(http.StatusServiceUnavailable, "No consensus yet", "The authorities are measuring the founding relays. This page reloads by itself.")
-		v.reload = true
+		var v view
 		if s := p.snapshot(); s != nil {
 			v = show(s, r)
+		} else {
+			v = view{status: http.StatusServiceUnavailable, title: "No consensus yet", template: "founding", data: p.council(), follows: true}
 		}
 		if err := p.write(w, v); err != nil {
 			http.Error(w, fmt.Sprint("cannot draw the page: ", err), http.StatusInternalServerError)

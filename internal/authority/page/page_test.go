@@ -20,7 +20,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-var markup = regexp.MustCompile(`(?s)<style>.*</style>|<[^>]*>`)
+var markup = regexp.MustCompile(`(?s)<style>.*</style>|<script>.*</script>|<[^>]*>`)
 
 // expect visits target, and checks its status and its text, in which tags count as spaces.
 func (n *network) expect(t *testing.T, target string, status int, wants ...string) {
@@ -46,11 +46,12 @@ func TestOverviewShowsTiersAndWhoSigned(t *testing.T) {
 	who := func(i int) string { return n.authorities[i].ID.String()[:12] + " authority.example:7300 " }
 	n.expect(t, "/", http.StatusOK,
 		"Epoch 3 1h0m0s left", "Relays 12 4 serve as entries, 4 as exits", "Capacity 78 Mbit/s", "Signatures 3 of 4 3 are needed",
+		"entry 4 26 Mbit/s 13 Mbit/s", "middle 12 78 Mbit/s 39 Mbit/s", "exit 4 30 Mbit/s 15 Mbit/s",
 		"Tier 1 3 1.00 – 3.00 3 Mbit/s 7.7%", "Tier 4 3 10.00 – 12.00 16.5 Mbit/s 42.3%",
 		who(0)+"signed 2/3", who(1)+"signed 3/3", who(2)+"absent 2/3",
 		n.Current().Hash().String(), "inbox.example:7400", "NOT late", "NOT Live traffic")
-	if refresh := n.visit("/").Header().Get("Refresh"); refresh != "" {
-		t.Errorf("an authority's page reloads every %s s", refresh)
+	if strings.Contains(n.visit("/").Body.String(), "<script>") {
+		t.Error("an authority's overview has a script")
 	}
 	n.late = 3 * time.Hour
 	n.expect(t, "/", http.StatusOK, "The next consensus is 2h0m0s late")
@@ -73,7 +74,7 @@ func TestARelayIsFollowedThroughItsChanges(t *testing.T) {
 	all, path := n.relays, "/relay/"+strings.ToUpper(n.relays[11].ID.String())
 	n.publish()
 	n.publish()
-	n.expect(t, path, http.StatusOK, "Capacity 12 Mbit/s", "rank 1 of 12", "As exit 40.0%", "As middle 15.4% of all middle weight, in tier 4", "198.18.0.11:9001")
+	n.expect(t, path, http.StatusOK, "Capacity 12 Mbit/s", "Rank 1 of 12", "Weight as exit 6 Mbit/s 40.0%", "Weight as middle 6 Mbit/s 15.4% of all middle weight, in tier 4", "198.18.0.11:9001")
 	n.relays = all[:11]
 	n.publish()
 	n.expect(t, path, http.StatusOK, "It was last listed in epoch 2", "2 of the 3 epochs")
@@ -87,10 +88,12 @@ func TestARelayIsFollowedThroughItsChanges(t *testing.T) {
 
 func TestAnAuthorityExplainsARelayThatWasNeverListed(t *testing.T) {
 	n := newNetwork(12, func(_ *network, cfg *Config) {
-		cfg.Explain = func(keys.ID) directory.Standing { return directory.Standing{Known: 1, HeldBy: "a firewall"} }
+		cfg.Explain = func(keys.ID) directory.Standing {
+			return directory.Standing{Answered: 1, Known: 1, HeldBy: "a firewall"}
+		}
 	})
 	n.publish()
-	n.expect(t, "/relay/"+keys.ID{}.String(), http.StatusOK, "not listed", "Reachable no", "Held back by a firewall")
+	n.expect(t, "/relay/"+keys.ID{}.String(), http.StatusOK, "not listed", "Reachable no", "Left out because a firewall")
 }
 
 func TestSearchAndPaging(t *testing.T) {
@@ -194,8 +197,8 @@ func TestATestnetShowsItsTraffic(t *testing.T) {
 	n.expect(t, "/", http.StatusOK, "420 ms of 40; 2 pending over 1 s", "1-5 3 25.0% 50.0%", "Wait of small messages")
 	moments[1].Waits, moments[1].Overdue = Waits{}, 0
 	n.expect(t, "/", http.StatusOK, "Waits appear when simulated users send", "NOT Wait of small messages")
-	if n.visit("/").Header().Get("Refresh") == "" || n.visit("/?still").Header().Get("Refresh") != "" {
-		t.Error("the overview should reload unless it is paused")
+	if !strings.Contains(n.visit("/").Body.String(), "<script>") || strings.Contains(n.visit("/?still").Body.String(), "<script>") {
+		t.Error("the overview should keep itself current unless it is paused")
 	}
 }
 

@@ -14,17 +14,22 @@ import (
 const maxChanges = 12
 
 type relay struct {
-	Key, Label string
-	Epoch      uint64
-	Row        *row // nil if it is not listed now
-	Relays     int
-	Standing   *directory.Standing
+	Key, Label  string
+	Epoch       uint64
+	Row         *row // nil if it is not listed now
+	Relays      int
+	Last        *row // its last listing, if it is gone
+	Standing    *directory.Standing
+	Authorities []authority
 
 	Listed, Known int    // epochs of the history
 	LastListed    uint64 // 0 if never
 	Charts        []plot.Chart
 	Changes       []change // newest first
 }
+
+// authority is a link to an authority's own page.
+type authority struct{ Name, Address string }
 
 // change is a run of epochs in which a relay's listing was the same.
 type change struct {
@@ -45,6 +50,9 @@ func (p *Page) relay(s *snapshot, r *http.Request) view {
 	if p.cfg.Explain != nil {
 		out.Standing = new(p.cfg.Explain(id))
 	}
+	for _, a := range p.cfg.Authorities {
+		out.Authorities = append(out.Authorities, authority{p.cfg.nameOf(a), a.Address})
+	}
 	listings := map[*epoch]*listing{}
 	var side consensus.Side
 	for _, e := range s.history {
@@ -55,6 +63,9 @@ func (p *Page) relay(s *snapshot, r *http.Request) view {
 		if l := e.lookup(id); l != nil {
 			listings[e], side = l, max(side, l.side)
 			out.Listed, out.LastListed = out.Listed+1, e.number
+			if out.Row == nil {
+				out.Last = newRow(p.cfg, l.relay())
+			}
 		}
 	}
 	v := view{title: "Relay " + out.Label, template: "relay", data: &out}
@@ -94,7 +105,7 @@ func changes(h history, listings map[*epoch]*listing) (runs []change) {
 		c := change{From: e.number, To: e.number}
 		if l := listings[e]; l != nil {
 			c.listing = *l
-			c.Row = &row{Relay: &consensus.Relay{Side: l.side, Tier: l.tier, CapacityKbit: l.capacity, EndWeight: l.end, MiddleWeight: l.middle}}
+			c.Row = &row{Relay: l.relay()}
 		}
 		switch last := len(runs) - 1; {
 		case last >= 0 && runs[last].listing == c.listing && runs[last].From == e.number+1:

@@ -16,13 +16,13 @@ import (
 	"lanternpost/internal/base/inert"
 )
 
-const reloadSeconds = "3"
-
 var (
 	//go:embed web/*.html
 	files embed.FS
 	//go:embed web/style.css
 	style string
+	//go:embed web/follow.js
+	follow string
 
 	templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"text":    inert.Line, // for what others wrote: escaping alone would let it reorder its line
@@ -34,7 +34,8 @@ var (
 		"inc":     func(n int) int { return n + 1 },
 	}).ParseFS(files, "web/*.html"))
 
-	policy = "default-src 'none'; style-src 'sha256-" + digest(style) + "'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+	policy = "default-src 'none'; style-src 'sha256-" + digest(style) + "'; script-src 'sha256-" + digest(follow) + "'; connect-src 'self'; " +
+		"img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 )
 
 func digest(text string) string {
@@ -61,7 +62,7 @@ type view struct {
 	title, template string
 	data            any
 	search          string // for the search box
-	reload          bool
+	follows         bool   // it keeps itself current
 }
 
 func notice(status int, title, text string) view {
@@ -94,12 +95,10 @@ func (p *Page) write(w http.ResponseWriter, v view) error {
 	}
 	whole, err := render("layout", map[string]any{
 		"Network": p.cfg.Network, "Title": v.title, "View": v.template, "Search": v.search, "Style": template.CSS(style), "Content": content,
+		"Follows": v.follows, "Follow": template.JS(follow),
 	})
 	if err != nil {
 		return err
-	}
-	if v.reload {
-		w.Header().Set("Refresh", reloadSeconds)
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Length", strconv.Itoa(len(whole)))

@@ -16,15 +16,18 @@ type snapshot struct {
 	history history
 	rows    []*row // in the document's order
 	ranked  []*row // by falling weight
+	// gone returns the relays of the history that are no longer listed.
+	gone func() []*row
 	// These parts of the overview depend on the epoch alone.
-	summary, warnings func() (template.HTML, error)
+	summary, noPath, holders func() (template.HTML, error)
 }
 
-// row is a listed relay, ready for showing and searching.
+// row is a relay, ready for showing and searching.
 type row struct {
 	*consensus.Relay
 	Key, Name, Address, Address6 string
-	Rank                         int // from 1
+	Rank                         int    // from 1
+	LastListed                   uint64 // the epoch, for a relay that is gone
 	// EndShare and MiddleShare are its parts of all the weight in its two positions.
 	EndShare, MiddleShare float64
 }
@@ -45,27 +48,33 @@ func (r *row) TierNumber() int {
 
 func label(name, key string) string { return cmp.Or(name, key[:12]) }
 
+// Overweight reports whether its weights add up to more than its capacity.
+func (r *row) Overweight() bool { return r.Total() > r.CapacityKbit }
+
+func newRow(cfg Config, r *consensus.Relay) *row {
+	out := &row{Relay: r, Key: r.ID.String(), Name: cfg.Names[r.ID], Address: r.Addr.String()}
+	if r.Addr6.IsValid() {
+		out.Address6 = r.Addr6.String()
+	}
+	return out
+}
+
 func newSnapshot(cfg Config, doc *consensus.Document, h history) *snapshot {
 	s := &snapshot{Document: doc, history: h, rows: make([]*row, len(doc.Relays))}
 	totals := h.current().weight
 	for i := range doc.Relays {
 		r := &doc.Relays[i]
-		s.rows[i] = &row{
-			Relay: r, Key: r.ID.String(), Name: cfg.Names[r.ID], Address: r.Addr.String(),
-			EndShare: share(r.EndWeight, totals[r.Side]), MiddleShare: share(r.MiddleWeight, totals[consensus.MiddleOnly]),
-		}
-		if r.Addr6.IsValid() {
-			s.rows[i].Address6 = r.Addr6.String()
-		}
+		s.rows[i] = newRow(cfg, r)
+		s.rows[i].EndShare, s.rows[i].MiddleShare = share(r.EndWeight, totals[r.Side]), share(r.MiddleWeight, totals[consensus.MiddleOnly])
 	}
 	s.ranked = slices.SortedStableFunc(slices.Values(s.rows), func(a, b *row) int { return cmp.Compare(b.Total(), a.Total()) })
 	for i, r := range s.ranked {
 		r.Rank = i + 1
 	}
 	s.summary = sync.OnceValues(func() (template.HTML, error) { return render("summary", s.summarise(cfg)) })
-	s.warnings = sync.OnceValues(func() (template.HTML, error) {
-		return render("warnings", map[string]any{"NoPath": health.NoPath(doc), "Concentrations": health.Concentrations(doc)})
-	})
+	s.gone = sync.OnceValue(func() []*row { return h.departed(cfg) })
+	s.noPath = sync.OnceValues(func() (template.HTML, error) { return render("no path", health.NoPath(doc)) })
+	s.holders = sync.OnceValues(func() (template.HTML, error) { return render("holders", health.Concentrations(doc)) })
 	return s
 }
 

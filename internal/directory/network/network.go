@@ -178,8 +178,14 @@ func EntryText(entry consensus.Relay) Entry {
 
 // Save writes a network file that anyone may read.
 func (f File) Save(path string) error {
+	version := oldestVersion // the lowest that has all its keys
+	if f.Epoch > 0 {
+		version = 3
+	} else if len(f.Entries) > 0 {
+		version = 2
+	}
 	text := fmt.Appendf(nil, "# The authorities of a Lanternpost network. Whoever can change this file\n"+
-		"# chooses your relays, so get it from a source that you trust.\nversion = %d\n", newestVersion)
+		"# chooses your relays, so get it from a source that you trust.\nversion = %d\n", version)
 	if f.Epoch > 0 {
 		text = fmt.Appendf(text, "# Changes of authorities after this epoch are followed, if a quorum signs them.\nepoch = %d\n", f.Epoch)
 	}

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -18,6 +19,9 @@ import (
 	"lanternpost/internal/lab/testnet/node"
 	"lanternpost/internal/lab/traffic"
 )
+
+// pagePatience is how long a view waits for an authority, which may be paused or cut off.
+const pagePatience = time.Second
 
 // servePage serves the network page until the machine stops, if Config.Page asks for it.
 func (m *Machine) servePage() error {
@@ -41,6 +45,22 @@ func (m *Machine) servePage() error {
 	}
 	page.New(page.Config{
 		Network: "testnet", Authorities: charter.Authorities(), Directory: m.Tracker, Archive: m.archived, Names: names,
+		Explain: func(id keys.ID) directory.Standing {
+			ctx, cancel := context.WithTimeout(m.ctx, pagePatience)
+			defer cancel()
+			standing, _ := directory.Explain(ctx, charter.Authorities(), id) // which the page shows as no answer
+			return standing
+		},
+		Agreement: func() page.Agreement {
+			ctx, cancel := context.WithTimeout(m.ctx, pagePatience)
+			defer cancel()
+			roll := charter.CallRoll(ctx)
+			agreement := page.Agreement{Absent: roll.Absent()}
+			for _, answer := range roll {
+				agreement.Stalled = cmp.Or(agreement.Stalled, answer.Status.Stalled)
+			}
+			return agreement
+		},
 		Live: func() []page.Moment {
 			m.mu.Lock()
 			defer m.mu.Unlock()
