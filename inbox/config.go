@@ -58,6 +58,9 @@ type Config struct {
 	Listen string `toml:"listen"`
 	// Address is the HOST:PORT by which exits reach it. The default is Listen.
 	Address string `toml:"address"`
+	// OwnAddress is the HOST:PORT by which exits reach this process, when several share a
+	// database. Sources learn it from the consensus and from the other processes. The default is Address.
+	OwnAddress string `toml:"own_address"`
 	// API is where Run serves the HTTP API. The default is "127.0.0.1:7401".
 	API string `toml:"api"`
 	// Metrics, if set, is where Run serves Prometheus metrics without asking for the token.
@@ -150,10 +153,22 @@ func (c Config) complete() (Config, error) {
 		return c, errors.New("retention, quota, capacity, reserve and connections cannot be negative")
 	case c.MoveTo != "" && message.CheckHostPort(c.MoveTo) != nil:
 		return c, fmt.Errorf("move_to = %q: want HOST:PORT", c.MoveTo)
+	case c.OwnAddress != "" && message.CheckHostPort(c.OwnAddress) != nil:
+		return c, fmt.Errorf("own_address = %q: want HOST:PORT", c.OwnAddress)
+	case c.OwnAddress != "" && c.Postgres == "":
+		return c, errors.New("own_address is for an inbox of several processes, which needs postgres")
 	case c.Identity != nil && len(c.Identity) != ed25519.PrivateKeySize:
 		return c, errors.New("the identity is not an Ed25519 private key")
 	}
 	return c, nil
+}
+
+// place returns where exits reach this process, or "" if it does not know.
+func (c Config) place() string {
+	if place := cmp.Or(c.OwnAddress, c.Address); message.CheckHostPort(place) == nil {
+		return strings.ToLower(place)
+	}
+	return ""
 }
 
 func (c Config) limits() store.Limits {

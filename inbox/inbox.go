@@ -38,6 +38,7 @@ type Inbox struct {
 	logger  *slog.Logger
 	transit transit
 	seats   *seats
+	peers   *peers
 	metrics metrics
 	moveTo  []byte
 	ctx     context.Context
@@ -103,6 +104,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 		logger:   c.Logger,
 		transit:  newTransit(c.budget().transit),
 		seats:    newSeats(c.allowedConnections()),
+		peers:    newPeers(c.place()),
 		metrics:  newMetrics(),
 		moveTo:   []byte(c.MoveTo),
 		sessions: map[StreamID][]*session{},
@@ -115,8 +117,9 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	in.server.Alone = c.Postgres == ""
+	in.server.Alone, in.server.Place = c.Postgres == "", c.OwnAddress
 	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, OnReply: in.onReply, OnEvent: in.listeners.tell}
+	options.OnChange, options.OnAnnounce = in.onChange, in.onAnnounce
 	options.Burst = in.seats.max / 2
 	in.store, err = store.Open(ctx, db, options)
 	if err != nil {
@@ -124,6 +127,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 	}
 	in.ctx, in.stop = context.WithCancelCause(context.Background())
 	in.close = sync.OnceValue(func() error {
+		in.drain()
 		in.mu.Lock()
 		in.stop(ErrClosed)
 		in.mu.Unlock()
@@ -132,6 +136,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 		return in.store.Close()
 	})
 	in.working.Go(in.sweep)
+	in.working.Go(in.keepInTouch)
 	if c.OwnsProcess {
 		in.working.Go(func() { in.limitProcess(c) })
 		in.working.Go(in.limitThreads)
@@ -142,7 +147,8 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 // Key returns the public key. Sources address the inbox as Key()+"@HOST:PORT".
 func (in *Inbox) Key() string { return in.key.String() }
 
-// Close ends every connection and call, and closes the store. It may be called again.
+// Close ends every connection and call, and closes the store. If the inbox has other processes,
+// it first hands its sources over to them, about 5,000 a second. It may be called again.
 func (in *Inbox) Close() error { return in.close() }
 
 // using runs call with a context that Close ends, and makes Close wait for it.
@@ -172,6 +178,8 @@ func (in *Inbox) do(ctx context.Context, call func(context.Context) error) error
 func (in *Inbox) Serve(listener net.Listener) error {
 	defer listener.Close()
 	return in.do(context.Background(), func(ctx context.Context) error {
+		in.peers.listeners.Add(1)
+		defer in.peers.listeners.Add(-1)
 		return accept.Serve(ctx, seating{listener, in, ctx}, func(conn net.Conn) { conn.(*session).converse() })
 	})
 }
@@ -201,6 +209,8 @@ func (in *Inbox) sweep() {
 func (in *Inbox) noteRefusal(code message.Code) {
 	if in.ctx.Err() == nil {
 		in.metrics.refusals.WithLabelValues(code.Name()).Inc()
+	}
+	if in.ctx.Err() == nil && code != message.ErrMoved {
 		in.warned[code].Do(func() { in.logger.Warn("refused a source", "reason", code.Error()) })
 	}
 }

@@ -58,6 +58,7 @@ func (in *Inbox) collectGauges(out chan<- prometheus.Metric) {
 	}
 	gauge("connections", "Open connections.", float64(in.seats.taken()))
 	gauge("connections_max", "The most that the settings, memory and descriptors allow.", float64(in.seats.max))
+	gauge("processes", "Processes of the inbox that take sources, as this one hears them.", float64(in.peers.count()))
 	status, err := in.Status(ctx)
 	gauge("store_up", "1 if the store answers.", map[bool]float64{true: 1}[err == nil])
 	if err == nil {

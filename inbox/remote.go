@@ -167,7 +167,9 @@ func (r *Remote) ReplyFile(ctx context.Context, stream StreamID, file Attachment
 
 // ReplyAll is [Inbox.ReplyAll].
 func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, error) {
-	if slices.ContainsFunc(replies, func(reply Outgoing) bool { return !utf8.ValidString(reply.Key) }) {
+	if slices.ContainsFunc(replies, func(reply Outgoing) bool {
+		return !utf8.ValidString(reply.Key) || reply.File != nil && !utf8.ValidString(reply.File.Name)
+	}) {
 		return nil, errNotUTF8
 	}
 	body, err := json.Marshal(replies)

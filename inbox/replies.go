@@ -4,8 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"sync"
 	"time"
+
+	"lanternpost/inbox/internal/store"
 )
 
 // Reply is a reply that the service has made.
@@ -21,9 +22,20 @@ type Reply struct {
 
 // Outgoing is one reply for [Inbox.ReplyAll].
 type Outgoing struct {
-	Stream StreamID `json:"stream"`
-	Body   []byte   `json:"body"`
-	Key    string   `json:"key,omitzero"`
+	Stream StreamID    `json:"stream"`
+	Body   []byte      `json:"body"`
+	Key    string      `json:"key,omitzero"`
+	File   *StoredFile `json:"file,omitzero"` // in place of Body
+}
+
+// StoredFile is a file that the inbox holds already, to be sent on under Name. It is a source's
+// attachment at Cursor, or else the file in reply Number to Stream. However many streams are
+// sent it, it is stored once, until the last of them has no more need of it.
+type StoredFile struct {
+	Name   string   `json:"name"`
+	Cursor Cursor   `json:"cursor,omitzero"`
+	Stream StreamID `json:"stream,omitzero"`
+	Number uint64   `json:"number,omitzero"`
 }
 
 // Sent is what [Inbox.Reply] would have returned for an Outgoing.
@@ -61,21 +73,22 @@ func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 	if len(replies) > MaxPage {
 		return nil, fmt.Errorf("%w: more than %d replies at once", errBadRequest, MaxPage)
 	}
-	byStream := map[StreamID][]int{}
+	drafts := make([]store.Draft, len(replies))
 	for i, reply := range replies {
-		byStream[reply.Stream] = append(byStream[reply.Stream], i)
+		drafts[i] = store.Draft{Stream: reply.Stream, Body: reply.Body, Key: reply.Key, File: (*store.FileRef)(reply.File)}
+		if file := reply.File; file != nil && (len(reply.Body) > 0 || (file.Cursor == 0) == (file.Number == 0)) {
+			return nil, fmt.Errorf("%w: reply %d of the batch has a file, so it needs no body, and either a cursor or a stream and a number", errBadRequest, i+1)
+		}
 	}
-	results := make([]Sent, len(replies))
-	var streams sync.WaitGroup
-	for _, indexes := range byStream {
-		streams.Go(func() {
-			for _, i := range indexes {
-				results[i].Number, results[i].Err = in.Reply(ctx, replies[i].Stream, replies[i].Body, replies[i].Key)
+	return using(ctx, in, func(ctx context.Context) ([]Sent, error) {
+		results := make([]Sent, len(replies))
+		for i, result := range in.store.ReplyAll(ctx, drafts) {
+			if results[i] = Sent(result); result.Err == nil {
+				in.metrics.replies.Inc()
 			}
-		})
-	}
-	streams.Wait()
-	return results, nil
+		}
+		return results, nil
+	})
 }
 
 // Replies returns a stream's replies that follow the one numbered after.

@@ -120,7 +120,8 @@ func testRepliesToManyAndEvents(t *testing.T, r *rig) {
 	}
 	must(other.Welcome(r.ctx))
 	results := must(remote.ReplyAll(r.ctx, []Outgoing{
-		{id, []byte("first"), "a"}, {StreamID{1}, nil, ""}, {other.State().ID(), []byte("other"), "a"}, {id, []byte("second"), ""}, {id, []byte("first"), "a"},
+		{id, []byte("first"), "a", nil}, {StreamID{1}, nil, "", nil}, {other.State().ID(), []byte("other"), "a", nil},
+		{id, []byte("second"), "", nil}, {id, []byte("first"), "a", nil},
 	}))
 	if want := []Sent{{1, nil}, {0, ErrNotFound}, {1, nil}, {2, nil}, {1, nil}}; !slices.Equal(results, want) {
 		t.Errorf("got %v", results)

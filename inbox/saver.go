@@ -51,7 +51,7 @@ func (s *session) takeBatch() (_ store.Batch, _ loan, confirm bool) {
 			s.batch.After = incoming.Position
 		}
 	}
-	s.batch.Messages, s.batch.First, s.loan, s.due, s.confirm = nil, false, loan{}, false, false
+	s.batch.Messages, s.batch.First, s.batch.Rejoin, s.loan, s.due, s.confirm = nil, false, nil, loan{}, false, false
 	s.checkedAt = time.Now()
 	s.progress.Broadcast()
 	return batch, borrowed, confirm
@@ -77,6 +77,8 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 		var additions message.Additions
 		if outcome.Refusal == message.ErrWork {
 			additions = additions.With(message.TagChallenge, message.Encode(nil, outcome.Challenge))
+		} else if outcome.Refusal == message.ErrLost && !s.side {
+			additions = additions.With(message.TagRemains, message.Encode(nil, outcome.Remains))
 		}
 		s.refuse(message.Refusal{Code: outcome.Refusal, Held: outcome.Held}, additions)
 	}

@@ -21,7 +21,8 @@ type outbox struct {
 	receipt message.Position // or zero
 	refusal *message.Frame
 	pong    bool
-	running bool // the sender
+	edition uint32 // of the peers, when the source last heard of them
+	running bool   // the sender
 
 	// Replies, which in a download are the file's chunks.
 	welcomed              bool
@@ -80,30 +81,36 @@ func (in *Inbox) leads(s *session) bool {
 	return ahead < 2
 }
 
-// onReply wakes a stream's sessions. For the zero ID it wakes all, and has each check
-// that the store has lost nothing.
+// onReply wakes a stream's sessions. The zero ID means that anything may have changed.
 func (in *Inbox) onReply(stream StreamID) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if stream != (StreamID{}) {
-		for _, s := range in.sessions[stream] {
-			s.wake(false)
-		}
+	if stream == (StreamID{}) {
+		in.eachSession(func(s *session) bool { s.recheck(); return true })
 		return
 	}
-	for _, sessions := range in.sessions {
-		for _, s := range sessions {
-			s.wake(true)
-		}
+	in.sessionsOf(stream, func(s *session) {
+		s.out.due = s.out.due || !s.side
+		s.startSender()
+	})
+}
+
+// onChange hears of a ban, a withdrawal or an expiry, which must also stop what is under way.
+func (in *Inbox) onChange(stream StreamID) { in.sessionsOf(stream, (*session).recheck) }
+
+// sessionsOf calls visit with the lock of each of a stream's sessions held.
+func (in *Inbox) sessionsOf(stream StreamID, visit func(*session)) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, s := range in.sessions[stream] {
+		s.mu.Lock()
+		visit(s)
+		s.mu.Unlock()
 	}
 }
 
-func (s *session) wake(recheck bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// recheck is called with the lock held. It asks the store whether the session may go on.
+func (s *session) recheck() {
 	s.out.due = s.out.due || !s.side
-	// A sender that is in the middle of a file or a large reply would not notice a ban.
-	if (recheck || s.side || s.out.running) && s.greeted {
+	if s.greeted {
 		s.save()
 	}
 	s.startSender()
@@ -125,7 +132,7 @@ func (s *session) mayReply() bool {
 }
 
 func (s *session) hasAnswer() bool {
-	return s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.pong
+	return s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.pong && s.in.peers.storeAnswers()
 }
 
 // claimSender is called with the lock held. If it returns true, the caller must run send.
@@ -173,22 +180,22 @@ func (s *session) send() {
 
 // takeAnswer is called with the lock held.
 func (s *session) takeAnswer() (frames []message.Frame) {
+	var spares message.Additions
+	if edition := s.in.peers.edition.Load(); edition != s.out.edition && s.out.welcomed {
+		s.out.edition, spares = edition, s.in.peers.spares(message.MaxSpares)
+	}
 	if s.out.welcome != nil {
-		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: s.out.welcome, Payload: s.in.directions()})
+		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: s.out.welcome, Payload: spares.With(message.TagMoveTo, s.in.moveTo)})
+		spares = nil
 	}
 	if s.out.receipt.Number != 0 {
 		frames = append(frames, message.Frame{Kind: message.KindReceipt, Fields: s.out.receipt})
 	}
-	if s.out.pong && len(frames) == 0 {
-		frames = append(frames, message.Frame{Kind: message.KindPong})
+	if s.out.pong && len(frames) == 0 || spares != nil {
+		frames = append(frames, message.Frame{Kind: message.KindPong, Payload: spares})
 	}
 	s.out.welcome, s.out.receipt, s.out.pong = nil, message.Position{}, false
 	return frames
-}
-
-// directions returns what a welcome says of the inbox's other places.
-func (in *Inbox) directions() message.Additions {
-	return message.Additions(nil).With(message.TagMoveTo, in.moveTo)
 }
 
 func (s *session) sendAnswer() error {

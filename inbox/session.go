@@ -195,8 +195,13 @@ func (s *session) greet() (hello message.Greeting, err error) {
 			Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, Download: hello.Download,
 			Work: hello.Work, First: true, After: hello.Saved, Marks: hello.Marks,
 		}
+		if hello.Rejoin != 0 {
+			s.batch.Rejoin = new(hello.Rejoin - 1)
+		}
 		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true
-		if !accompanied { // else the welcome shares a sync and a write with the receipt
+		if s.in.peers.draining.Load() {
+			s.refuse(message.Refusal{Code: message.ErrMoved}, s.in.peers.spares(1))
+		} else if !accompanied { // else the welcome shares a sync and a write with the receipt
 			s.save()
 		}
 	}

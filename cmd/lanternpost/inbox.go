@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -76,13 +78,22 @@ func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
 	return err
 }
 
-type inboxRunCommand struct{}
+type inboxRunCommand struct {
+	OwnAddress string `placeholder:"HOST:PORT" help:"Where exits reach this process, if the inbox has several. It listens on that port."`
+	Listen     string `placeholder:"HOST:PORT" help:"Where to listen, in place of the setting."`
+	API        string `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API, in place of the setting."`
+}
 
-func (inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) error {
+func (c *inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *inboxCommand) error {
 	cfg, err := parent.load()
 	if err != nil {
 		return err
 	}
+	if _, port, err := net.SplitHostPort(c.OwnAddress); err == nil {
+		host, _, _ := net.SplitHostPort(cfg.Listen) // load has checked it
+		cfg.Listen = net.JoinHostPort(host, port)
+	}
+	cfg.OwnAddress, cfg.Listen, cfg.API = cmp.Or(c.OwnAddress, cfg.OwnAddress), cmp.Or(c.Listen, cfg.Listen), cmp.Or(c.API, cfg.API)
 	cfg.Logger = logger
 	cfg.OwnsProcess = true
 	return inbox.Run(ctx, cfg)
@@ -112,7 +123,8 @@ func (inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("holds      %s\n", showSize(status.Bytes))
+	fmt.Printf("holds      %s\n", showSize(status.Bytes-status.Remembered))
+	fmt.Printf("remembers  %s, to recognise streams and retries\n", showSize(status.Remembered))
 	if cfg.Postgres == "" || cfg.Capacity > 0 {
 		fmt.Printf("room for   %s\n", showSize(status.Room))
 	}

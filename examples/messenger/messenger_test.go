@@ -105,7 +105,7 @@ func TestUsersWriteToEachOther(t *testing.T) {
 	remote := testkit.Must(inbox.Connect(cfg))
 	defer remote.Close()
 	first := testkit.Must(remote.Read(t.Context(), 0, 1))[0]
-	testkit.Must(0, forward(t.Context(), remote, first, fmt.Sprint(first.Cursor)))
+	testkit.Must(0, testkit.Must(remote.ReplyAll(t.Context(), []inbox.Outgoing{readdress(first)}))[0].Err)
 	daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })
 
 	// Bob was offline all along.
@@ -116,5 +116,8 @@ func TestUsersWriteToEachOther(t *testing.T) {
 	if !bytes.Equal(testkit.Must(os.ReadFile(got[1].File)), photo) || !bytes.Equal(testkit.Must(os.ReadFile(back[0].File)), scan) {
 		t.Error("a file arrived changed")
 	}
-	testkit.Eventually(t, "the inbox to hold nothing", func() bool { return testkit.Must(remote.Status(t.Context())).Bytes == 0 })
+	testkit.Eventually(t, "the inbox to hold nothing", func() bool {
+		status := testkit.Must(remote.Status(t.Context()))
+		return status.Bytes == status.Remembered
+	})
 }

@@ -45,7 +45,7 @@ const (
 	KindRefusal
 	KindFile
 
-	// KindPing asks the inbox for a sign of life, which KindPong is. Both are empty.
+	// KindPing asks the inbox for a sign of life, which KindPong is.
 	KindPing
 	KindPong
 )

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -85,14 +86,17 @@ func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
 	prekeys := prekeysOf(encoded, s.state.Inbox.Key)
 	to.hostPort = s.places.next(&s.state, s.trouble != nil, func(wanted func(string) bool) string {
 		for _, i := range rand.Perm(len(prekeys)) {
-			if wanted(prekeys[i].Place) && prekeys[i].valid(now) {
-				return prekeys[i].Place
+			if place := cmp.Or(prekeys[i].Place, s.state.Inbox.HostPort); wanted(place) && prekeys[i].valid(now) {
+				return place
 			}
 		}
 		return ""
 	})
 	// The hello of an older stream holds its secret, which early data would not protect for good.
 	early := !s.route.NoEarlyData && s.state.Signs()
+	if to.hostPort != s.state.Inbox.HostPort && to.hostPort != s.state.Former {
+		prekeys = slices.DeleteFunc(prekeys, func(p *Prekey) bool { return p.Place == "" }) // those are the address's
+	}
 	s.mu.Unlock()
 	if early {
 		to.prekey = newestFor(prekeys, to.hostPort, now)
@@ -114,6 +118,13 @@ func (c *connection) follow(additions Additions) {
 	}
 	if moveTo := hostPorts(additions.Get(TagMoveTo)); len(moveTo) > 0 && moveTo[0] != state.Inbox.HostPort {
 		state.Inbox.HostPort, state.Former = moveTo[0], state.Inbox.HostPort
+	}
+}
+
+// noteSpares is called with the lock held. It takes the inbox's word that its processes have changed.
+func (s *Stream) noteSpares(additions Additions) {
+	if spares := hostPorts(additions.Get(TagPlaces)); len(spares) > 0 {
+		s.places.spares = spares
 	}
 }
 

@@ -1,0 +1,233 @@
+package inbox
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	mathrand "math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lanternpost/internal/message"
+)
+
+const (
+	// Each round, a process announces itself through the store. After missedRounds it counts as gone.
+	round        = 2 * time.Second
+	missedRounds = 3
+	// A process that has been sent this many streams, and still has none, gets no more for a while.
+	unreachedAfter = 4 * firstGift
+	unreachedPause = time.Minute
+
+	// A process that closes hands over drainBatch connections each drainStep.
+	drainBatch = 250
+	drainStep  = 50 * time.Millisecond
+	// drainLinger lets the last sources read where to go.
+	drainLinger = time.Second
+)
+
+// peers is what a process knows of the inbox's other processes.
+type peers struct {
+	name, place string
+	listeners   atomic.Int32 // running calls of Serve
+	draining    atomic.Bool
+	echoedAt    atomic.Pointer[time.Time] // when its own announcement last came back
+	edition     atomic.Uint32             // changes with the set of others
+
+	mu     sync.Mutex
+	others map[string]*peer // by name; only those that take streams at a place of their own
+}
+
+type peer struct {
+	presence
+	heardAt  time.Time
+	inVain   int // streams sent to it while it had none
+	pausedAt time.Time
+}
+
+func newPeers(place string) *peers {
+	p := &peers{name: rand.Text()[:10], place: place, others: map[string]*peer{}}
+	p.echoedAt.Store(new(time.Now()))
+	return p
+}
+
+// storeAnswers reports whether this process can commit, and hears of the others' commits. If
+// not, it answers no ping, and its sources go elsewhere.
+func (p *peers) storeAnswers() bool { return time.Since(*p.echoedAt.Load()) < missedRounds*round }
+
+// onAnnounce hears every process, this one too.
+func (in *Inbox) onAnnounce(text string) {
+	p := in.peers
+	heard, ok := parsePresence(text)
+	if !ok {
+		return
+	} else if heard.name == p.name {
+		recovered := !p.storeAnswers()
+		if p.echoedAt.Store(new(time.Now())); recovered {
+			in.eachSession(func(s *session) bool { s.startSender(); return true })
+		}
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	known := p.others[heard.name]
+	if wanted := heard.room > 0 && heard.place != "" && heard.place != p.place; !wanted && known != nil {
+		delete(p.others, heard.name)
+		p.edition.Add(1)
+	} else if wanted && known == nil {
+		p.others[heard.name] = &peer{presence: heard, heardAt: time.Now()}
+		p.edition.Add(1)
+	} else if wanted {
+		known.presence, known.heardAt = heard, time.Now()
+	}
+}
+
+// living is called with the lock held. It returns the others, in random order.
+func (p *peers) living() []*peer {
+	before := len(p.others)
+	maps.DeleteFunc(p.others, func(_ string, other *peer) bool { return time.Since(other.heardAt) > missedRounds*round })
+	if len(p.others) != before {
+		p.edition.Add(1)
+	}
+	others := slices.Collect(maps.Values(p.others))
+	mathrand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others
+}
+
+// spares returns a few of the others' places, as an addition.
+func (p *peers) spares(most int) message.Additions {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var places []string
+	for _, other := range p.living() {
+		if len(places) < most {
+			places = append(places, other.place)
+		}
+	}
+	return placesAddition(strings.Join(places, " "))
+}
+
+func placesAddition(places string) message.Additions {
+	return message.Additions(nil).With(message.TagPlaces, []byte(places))
+}
+
+// plan returns a place for each stream that is to leave in this round, and one that seems out of reach, if any.
+func (p *peers) plan(own presence) (moves []string, unreached string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	others := slices.DeleteFunc(p.living(), func(other *peer) bool { return other.load == 0 && time.Since(other.pausedAt) < unreachedPause })
+	presences := make([]presence, len(others))
+	for i, other := range others {
+		presences[i] = other.presence
+	}
+	for i, count := range gifts(own, presences) {
+		other := others[i]
+		moves = append(moves, slices.Repeat([]string{other.place}, count)...)
+		if other.inVain += count; other.load > 0 {
+			other.inVain = 0
+		} else if other.inVain >= unreachedAfter {
+			other.inVain, other.pausedAt, unreached = 0, time.Now(), other.place
+		}
+	}
+	return moves, unreached
+}
+
+func (p *peers) count() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return 1 + len(p.living())
+}
+
+func (in *Inbox) presence() presence {
+	own := presence{name: in.peers.name, place: in.peers.place, load: in.seats.taken(), room: in.seats.max}
+	if in.peers.draining.Load() || in.peers.listeners.Load() == 0 {
+		own.room = 0
+	}
+	return own
+}
+
+func (in *Inbox) announce() {
+	ctx, cancel := context.WithTimeout(in.ctx, round)
+	defer cancel()
+	_ = in.store.Announce(ctx, in.presence().String()) // a failure shows as an echo that does not come
+}
+
+// keepInTouch announces this process, and sends idle streams to those that have fewer.
+func (in *Inbox) keepInTouch() {
+	warnings := rate.Sometimes{Interval: time.Hour}
+	for ticks := time.Tick(round); ; {
+		in.announce()
+		select {
+		case <-ticks:
+		case <-in.ctx.Done():
+			return
+		}
+		if own := in.presence(); own.room > 0 {
+			moves, unreached := in.peers.plan(own)
+			in.spread(moves)
+			if unreached != "" {
+				warnings.Do(func() {
+					in.logger.Warn("sources do not arrive at another process; check that the consensus allows its own_address, and that exits can reach it", "own_address", unreached)
+				})
+			}
+		}
+	}
+}
+
+// spread sends one idle stream to each of the places.
+func (in *Inbox) spread(places []string) {
+	if len(places) == 0 {
+		return
+	}
+	in.eachSession(func(s *session) bool {
+		if !s.side && !s.ended && !s.saving && !s.out.running && s.out.welcomed {
+			s.refuse(message.Refusal{Code: message.ErrMoved}, placesAddition(places[0]))
+			places = places[1:]
+		}
+		return len(places) > 0
+	})
+}
+
+// drain hands every connection to the other processes, a batch at a time so that they can take them.
+func (in *Inbox) drain() {
+	if in.peers.count() == 1 || in.seats.taken() == 0 {
+		return
+	}
+	in.peers.draining.Store(true)
+	in.announce()
+	for range in.seats.taken()/drainBatch + 1 {
+		moved := 0
+		in.eachSession(func(s *session) bool {
+			if !s.ended {
+				s.refuse(message.Refusal{Code: message.ErrMoved}, in.peers.spares(1))
+				moved++
+			}
+			return moved < drainBatch
+		})
+		time.Sleep(drainStep)
+	}
+	for end := time.Now().Add(drainLinger); in.seats.taken() > 0 && time.Now().Before(end); {
+		time.Sleep(drainStep)
+	}
+}
+
+// eachSession calls visit with a session's lock held, in no order, while it returns true.
+func (in *Inbox) eachSession(visit func(*session) bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, sessions := range in.sessions {
+		for _, s := range sessions {
+			s.mu.Lock()
+			more := visit(s)
+			s.mu.Unlock()
+			if !more {
+				return
+			}
+		}
+	}
+}
