@@ -14,28 +14,25 @@ import (
 func (c *Client) streamDialer(state message.State) message.Dial {
 	return func(ctx context.Context) (net.Conn, error) {
 		session := c.streams.get(c.user, state.ID(), time.Now())
-		conn, err := c.dial(ctx, session, state.Inbox.HostPort, client.DialOptions{Impatient: true})
+		conn, err := c.dial(ctx, session, state.Inbox.HostPort, client.DialOptions{Resumable: true})
 		if err != nil {
 			return nil, err
 		}
-		return streamConn{conn, c.core}, nil
+		return streamConn{conn, conn.circuit}, nil
 	}
 }
 
-// streamConn is a [message.Circuit], and [message.Prekeyed].
+// streamCircuit is what a stream asks of its circuit besides its bytes.
+type streamCircuit interface {
+	message.Circuit
+	Expired() bool
+	Exit() (id keys.ID, only bool)
+}
+
+// streamConn is a Conn whose stream decides when it has worked or failed.
 type streamConn struct {
 	*Conn
-	core *core
+	streamCircuit
 }
 
-func (c streamConn) Prekey(inbox keys.ID) *message.Prekey {
-	if c.core.cfg.NoEarlyData {
-		return nil
-	}
-	return message.FindPrekey(c.core.tracker.Current().Prekeys, inbox, c.core.tracker.Now())
-}
-
-func (c streamConn) BlameExit(timedOut bool) { c.circuit.BlameExit(timedOut) }
-func (c streamConn) Slow() bool              { return c.circuit.Slow() }
-func (c streamConn) Expired() bool           { return c.circuit.Expired() }
-func (c streamConn) Exit() (keys.ID, bool)   { return c.circuit.Exit() }
+func (c streamConn) Problem() error { return publicError(c.streamCircuit.Problem()) }

@@ -2,20 +2,17 @@ package lanternpost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
-
-	"lanternpost/internal/circuit/client"
 )
 
-// The values of Status.Warning. Show them to the user.
+// The values that Status.Warning had in the last release.
+//
+// Deprecated: no failure makes a client leave or suspect an entry any more, so neither is reported.
 var (
-	// ErrEntryLeft is reported for a day after the client has left an entry through
-	// which far more paths failed than broken exits would explain.
-	ErrEntryLeft = client.ErrEntryLeft
-	// ErrEntrySuspect means that the client keeps such an entry, because it has left
-	// one within 60 days or the network has no other.
-	ErrEntrySuspect = client.ErrEntrySuspect
+	ErrEntryLeft    = errors.New("too many paths failed through the entry relay, so the client has left it")
+	ErrEntrySuspect = errors.New("too many paths fail through the entry relay")
 )
 
 // State is what to tell the user about the client, in a word.
@@ -42,7 +39,7 @@ type Status struct {
 	State State
 	// Problem is the error behind Starting or Failing.
 	Problem error
-	// Warning is nil, ErrEntryLeft or ErrEntrySuspect. Each user has its own.
+	// Warning is nil. An entry that fails paths is passed over, which needs nothing from the user.
 	Warning error
 	// Epoch numbers the consensus in force, and Relays counts its relays.
 	Epoch  uint64
@@ -70,22 +67,21 @@ const (
 func (c *Client) Status() Status {
 	tracker := c.core.tracker
 	status := Status{
-		Warning:    c.user.Warning(),
 		Stale:      tracker.Stale(),
 		Tunnelled:  c.core.tunnel != nil && c.core.tunnel.Tunnelled(),
 		Exposed:    len(c.core.cfg.Entries) == 0,
 		ClockError: c.core.cfg.hooks.Clock().Round(0).Sub(tracker.Now()).Round(time.Minute),
 	}
 	status.State, status.Problem = c.core.health.state()
-	if status.State != Asleep && c.user.Offline() {
-		status.State, status.Problem = Failing, errOffline
+	if problem := c.user.Problem(); status.State != Asleep && problem != nil {
+		status.State, status.Problem = Failing, publicError(problem)
 	}
 	if doc := tracker.Current(); doc != nil {
 		status.Epoch, status.Relays = doc.Epoch, len(doc.Relays)
 	} else if status.State != Asleep {
 		status.State, status.Problem = Starting, tracker.LastError()
 	}
-	status.Problem = c.core.proxy.explain(status.Problem)
+	status.Problem = c.core.explain(status.Problem)
 	if c.ctx.Err() != nil {
 		status.State, status.Problem = Closed, nil
 	}
@@ -143,7 +139,7 @@ func (c *Client) WaitDirectory(ctx context.Context) error {
 	case c.ctx.Err() != nil:
 		return errClientClosed
 	case err != nil:
-		return &Error{Kind: ErrStaleDirectory, cause: fmt.Errorf("%w: %w", ErrStaleDirectory, c.core.proxy.explain(err))}
+		return &Error{Kind: ErrStaleDirectory, cause: fmt.Errorf("%w: %w", ErrStaleDirectory, c.core.explain(err))}
 	}
 	return nil
 }

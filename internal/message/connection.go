@@ -1,28 +1,21 @@
 package message
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// A circuit can be alive and still deliver nothing, so an answer is due after
-	// basePatience, plus the time that the awaited bytes take at slowestRate.
-	basePatience = 10 * time.Second
-	slowestRate  = 8 << 10 // bytes a second
-	pingPatience = 5 * time.Second
-
 	// overlap is how long an expired circuit still takes new messages, while its successor is built.
 	overlap = 10 * time.Second
 	// lastWords is how long a refusal may take to arrive after a write has failed.
 	lastWords = 500 * time.Millisecond
 )
-
-var errSilent = errors.New("the inbox did not answer in time")
 
 // secureConn is a connection whose handshake is over once a Read has returned data.
 type secureConn interface {
@@ -32,13 +25,15 @@ type secureConn interface {
 
 // connection is a stream's use of one circuit.
 type connection struct {
-	stream   *Stream
-	place    place
-	raw      net.Conn
-	secure   secureConn
-	slowness int // multiplies patience, after failures
-	opened   time.Time
-	watchdog *time.Timer
+	stream  *Stream
+	place   place
+	raw     net.Conn
+	circuit Circuit    // raw, if that is one
+	secure  secureConn // nil until encrypt has returned
+	opened  time.Time
+	ctx     context.Context // ends with the connection, and holds the reason
+	fail    context.CancelCauseFunc
+	helpers sync.WaitGroup
 
 	// Under the stream's lock.
 	written     int // how many of the queue were handed to this connection
@@ -47,79 +42,65 @@ type connection struct {
 	toldFile    Position
 	asked       uint64 // the Kept that it was last asked to confirm
 	lastReply   uint64
-	replyBytes  uint64    // of all the replies that arrived on this connection
-	lastWaiting uint64    // the last reply that the inbox has announced
-	watching    bool      // the watchdog runs
-	watchedAt   time.Time // since when
+	replyBytes  uint64 // of all the replies that arrived on this connection
+	lastWaiting uint64 // the last reply that the inbox has announced
 	welcomed    bool
 	repeats     bool // it sends again what it sent as early data
 	retiring    bool // it ends at the next lull
 	delivered   bool // a receipt or a reply arrived
+	watchdog    watchdog
+	challenger  bool               // another connection still carries the stream
+	seeking     context.CancelFunc // ends the search for a successor, if there is one
+	successor   *connection        // that has won a race against this one
+	proven      bool               // its circuit has been told that it worked
+	reported    bool               // or that it failed
 }
 
-func (c *connection) patience(bytes int) time.Duration {
-	return time.Duration(c.slowness) * (basePatience + time.Duration(bytes)*time.Second/slowestRate)
+// close ends the connection at once. Closing raw, not secure, never blocks and frees a stuck write.
+func (c *connection) close() {
+	c.fail(net.ErrClosed)
+	c.raw.Close()
 }
 
-// startWatchdog fails the connection when patience has run out, unless its path is only slow.
-func (c *connection) startWatchdog(ctx context.Context, fail context.CancelCauseFunc) {
-	c.stream.mu.Lock()
-	defer c.stream.mu.Unlock()
-	c.watching, c.watchedAt = true, time.Now()
-	c.watchdog = time.AfterFunc(c.patience(0), func() {
-		circuit, ok := c.raw.(Circuit)
-		if !ok || ctx.Err() != nil || !circuit.Slow() {
-			fail(errSilent)
-			return
-		}
-		c.stream.mu.Lock()
-		defer c.stream.mu.Unlock()
-		if c.watching {
-			c.watchdog.Reset(time.Second)
-		}
-	})
-}
-
-// watch starts the watchdog afresh if the inbox owes an answer, and else stops it.
-func (c *connection) watch() {
-	bytes, owed := c.owed()
-	c.watching, c.watchedAt = owed, time.Now()
-	switch {
-	case !owed:
-		c.watchdog.Stop()
-	case c.beat.pinged && bytes == 0:
-		c.watchdog.Reset(pingPatience)
-	default:
-		c.watchdog.Reset(c.patience(bytes))
+// serve carries the stream until the connection fails, loses a race, or has expired and
+// drained. It returns the successor, if there is one.
+func (c *connection) serve() (successor *connection, err error) {
+	s := c.stream
+	s.mu.Lock()
+	c.challenger = false
+	c.setWatch(true)
+	s.mu.Unlock()
+	if c.secure == nil {
+		err = c.encrypt()
 	}
+	if err == nil {
+		successor, err = c.carry()
+	}
+	c.judge(err)
+	s.mu.Lock()
+	c.close() // under the lock, so that no helper starts later
+	s.mu.Unlock()
+	c.helpers.Wait()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.setWatch(false)
+	if err != nil && successor != nil { // a failure must not hasten the next draw
+		successor.close()
+		successor = nil
+	}
+	return cmp.Or(c.successor, successor), err
 }
 
-func (c *connection) worked() bool {
-	return c.delivered || c.welcomed && time.Since(c.opened) > settledAfter
-}
-
-// carry moves the stream's traffic until the connection fails, or has expired and
-// drained. It returns the successor, if one could be made.
+// carry moves the stream's traffic.
 func (c *connection) carry() (successor *connection, err error) {
-	ctx, fail := context.WithCancelCause(c.stream.ctx)
-	var helpers sync.WaitGroup
-	defer helpers.Wait()
-	defer fail(nil)
-	// Closing raw, not secure, never blocks and frees a stuck write.
-	defer c.raw.Close()
-	context.AfterFunc(ctx, func() { c.raw.Close() })
-	c.startWatchdog(ctx, fail)
-
 	hello := c.greet()
-	helpers.Go(func() {
-		fail(c.read(c.secure))
-		c.watchdog.Stop()
-	})
-	successor, err = c.write(ctx, hello, &helpers)
+	c.helpers.Go(func() { c.fail(c.read(c.secure)) })
+	successor, err = c.write(hello)
 	if err != nil {
 		select {
-		case <-ctx.Done():
-			err = context.Cause(ctx)
+		case <-c.ctx.Done():
+			err = context.Cause(c.ctx)
 		case <-time.After(lastWords):
 		}
 	}
@@ -130,7 +111,7 @@ func (c *connection) carry() (successor *connection, err error) {
 // or reply also starts a new one, which takes over when this one has drained. So no
 // message waits for a handshake. If the new one fails, this one ends all the same: an
 // entry could otherwise keep the stream on an exit of its choice.
-func (c *connection) write(ctx context.Context, hello Frame, helpers *sync.WaitGroup) (*connection, error) {
+func (c *connection) write(hello Frame) (*connection, error) {
 	var (
 		dialed             chan *connection
 		successor          *connection
@@ -143,9 +124,9 @@ func (c *connection) write(ctx context.Context, hello Frame, helpers *sync.WaitG
 			if err := WriteFrames(c.secure, frames...); err != nil {
 				return successor, err
 			}
-			if dialed == nil && frames[0].Kind != KindPing && c.expired() { // a lone ping is no reason for a new circuit
+			if dialed == nil && slices.ContainsFunc(frames, isTraffic) && c.expired() {
 				dialed, drain = make(chan *connection), time.After(overlap)
-				helpers.Go(func() { c.stream.offerConnection(ctx, dialed) })
+				c.helpers.Go(func() { c.stream.offerConnection(c.ctx, dialed) })
 			}
 		}
 		if inFlight == 0 && answered {
@@ -157,25 +138,29 @@ func (c *connection) write(ctx context.Context, hello Frame, helpers *sync.WaitG
 			answered = true
 		case <-drain:
 			draining = true
-		case <-ctx.Done():
-			return successor, ctx.Err()
+		case <-c.ctx.Done():
+			return successor, c.ctx.Err()
 		}
 	}
 }
 
+// isTraffic reports whether a frame is the user's doing. A relay can bring about a hello, so that must start no new draw.
+func isTraffic(f Frame) bool { return f.Kind != KindHello && f.Kind != KindPing }
+
+// expired reports whether new traffic belongs on another circuit.
 func (c *connection) expired() bool {
-	circuit, ok := c.raw.(Circuit)
+	circuit, ok := c.raw.(interface{ Expired() bool })
 	return ok && circuit.Expired()
 }
 
 // offerConnection sends a new connection, or nil if none could be made.
 func (s *Stream) offerConnection(ctx context.Context, to chan<- *connection) {
-	conn, _ := s.connect(ctx, 0, false) // nothing waits for it
+	conn, _ := s.prepare(ctx, 0)
 	select {
 	case to <- conn:
 	case <-ctx.Done():
 		if conn != nil {
-			conn.raw.Close()
+			conn.close()
 		}
 	}
 }

@@ -12,7 +12,7 @@ func (c *connection) greet() Frame {
 	s.mu.Lock()
 	s.replies, s.replyBytes = nil, 0
 	c.told, c.toldFile = Progress{Taken: s.state.Taken, Kept: s.state.Kept}, s.state.File
-	c.lastReply, c.watching, s.carrier = s.state.Taken.Number, true, c
+	c.lastReply, s.carrier = s.state.Taken.Number, c
 	state := s.state
 	s.mu.Unlock()
 	return state.HelloFrame(c.secure)
@@ -51,7 +51,7 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 		c.beat.due, c.beat.pinged = false, true
 		frames = append(frames, Frame{Kind: KindPing})
 	}
-	if first || !c.watching {
+	if first || !c.watchdog.running {
 		c.watch()
 	}
 	return frames, c.written
@@ -69,11 +69,10 @@ func (c *connection) owed() (bytes int, _ bool) {
 func (c *connection) read(from io.Reader) error {
 	defer c.stopHeartbeat()
 	for {
-		kind, body, err := ReadFrame(from, func(size int) error {
+		kind, body, err := ReadFrame(from, func(int) error {
 			c.stream.mu.Lock()
 			defer c.stream.mu.Unlock()
-			c.watching = true
-			c.watchdog.Reset(c.patience(size))
+			c.setWatch(true)
 			return nil
 		})
 		if err == nil {

@@ -42,9 +42,13 @@ func TestAnIdleStreamCostsOnePingForEachKeepAlive(t *testing.T) {
 func TestAHungInboxIsNoticedWithinTheKeepAliveAndFiveSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inbox := &script{answer: receipt, keepAlive: testKeepAlive}
-		timeToSave(t, inbox.open(t))
+		stream := inbox.open(t)
+		timeToSave(t, stream)
 		inbox.hung.Store(true)
-		time.Sleep(testKeepAlive + 5*time.Second + time.Millisecond)
+		if time.Sleep(testKeepAlive + 5*time.Second); connected(stream) {
+			t.Error("the stream claims to be connected")
+		}
+		time.Sleep(longPatience)
 		if dials, _ := inbox.counts(); dials < 2 {
 			t.Error("the stream has not looked for another connection")
 		}

@@ -22,27 +22,34 @@ const (
 	inUseFor   = time.Minute
 	// A connection that was welcomed and lasted this long counts as having worked.
 	settledAfter = 5 * time.Second
-	// leastOverdue is the wait for an answer after which a stream that is closed has waited in vain.
-	leastOverdue = 1500 * time.Millisecond
+	// An idle stream whose connection is ended waits for up to as long as it has been idle, and at
+	// most longestSpread. So an inbox's streams come back one by one, behind those that have something to send.
+	longestSpread = 25 * time.Second
 )
 
 // run keeps the stream connected until it ends.
 func (s *Stream) run() {
 	defer close(s.stopped)
-	var conn *connection
-	var failingSince time.Time
-	var denied denials
-	for failures := 0; s.ctx.Err() == nil; {
+	var (
+		conn         *connection
+		failed       Circuit = direct{} // whose successor the next circuit is
+		failingSince time.Time
+		denied       denials
+	)
+	for failures, began := 0, time.Now(); s.ctx.Err() == nil; {
 		var err error
+		var spread time.Duration
 		if conn == nil {
-			conn, err = s.connect(s.ctx, failures, true)
+			conn, err = s.connect(failed.Succession(s.ctx), failures, false)
 		}
 		if err == nil {
 			old := conn
-			conn, err = old.carry()
-			old.blame(s.ctx, err)
-			err = old.attribute(err)
-			if old.worked() {
+			if conn, err = old.serve(); err != nil {
+				failed, spread, err = old.circuit, old.spread(began, err), old.attribute(err)
+			} else {
+				failed = direct{}
+			}
+			if old.delivered || old.welcomed && time.Since(old.opened) > settledAfter {
 				failures = 0
 			}
 		}
@@ -55,49 +62,26 @@ func (s *Stream) run() {
 		failures++
 		s.noteFailure(err, denied.conclusive(err))
 		s.meetChallenge()
-		s.pause(err, failures, time.Since(failingSince))
+		s.pause(err, failures, time.Since(failingSince), spread)
 	}
 	if conn != nil {
-		conn.raw.Close()
+		conn.close()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.end(nil, nil)
 }
 
-// Circuit is a connection through an exit.
-type Circuit interface {
-	// BlameExit gives the exit up, as far as the rules for redraws allow.
-	BlameExit(timedOut bool)
-	// Slow reports whether the path, and not the exit or the inbox, may be why an answer is late.
-	Slow() bool
-	// Expired reports whether new traffic belongs on another circuit.
-	Expired() bool
-}
-
-// blame tells a circuit of a failure that its exit may have caused. A user who gives up has
-// timed out too: an entry could otherwise stall each run until one draws its accomplice.
-func (c *connection) blame(ctx context.Context, err error) {
-	c.stream.mu.Lock()
-	overdue := c.watching && time.Since(c.watchedAt) > leastOverdue
-	c.stream.mu.Unlock()
-	switch circuit, ok := c.raw.(Circuit); {
-	case !ok:
-	case ctx.Err() != nil && overdue:
-		circuit.BlameExit(true)
-	case ctx.Err() == nil && mayBeExit(err):
-		circuit.BlameExit(errors.Is(err, errSilent) || errors.Is(err, context.DeadlineExceeded))
+// spread returns the time over which to spread the next dial, if the stream is idle. A failure that
+// the stream's own heartbeat has found is spread already, and the inbox paces its own refusals.
+func (c *connection) spread(streamBegan time.Time, err error) time.Duration {
+	s := c.stream
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.circuit == (direct{}) || c.beat.pinged || errors.As(err, new(Code)) || errors.Is(err, net.ErrClosed) {
+		return 0
 	}
-}
-
-// mayBeExit reports whether a failure is one that an exit could cause while it keeps
-// its circuit alive. A refusal for load is not, since load must never cause a redraw.
-func mayBeExit(err error) bool {
-	if code, ok := errors.AsType[reason.Code](err); ok {
-		return code == reason.Unreachable || code == reason.Reset || code == reason.NotAllowed
-	}
-	// The inbox's own refusals come inside TLS. Silence, a wrong key and garbled bytes do not.
-	return err != nil && !errors.As(err, new(Code)) && !errors.Is(err, net.ErrClosed)
+	return min(time.Since(streamBegan), time.Since(s.sentAt), longestSpread)
 }
 
 // noteFailure records why a connection failed, and ends the stream if no other can do better.
@@ -113,15 +97,20 @@ func (s *Stream) noteFailure(err error, denied bool) {
 }
 
 // pause waits for the next attempt. A message that is sent meanwhile may bring that forward.
-func (s *Stream) pause(err error, failures int, outage time.Duration) {
+func (s *Stream) pause(err error, failures int, outage, spread time.Duration) {
 	start, jitter := time.Now(), rand.Float64()
 	for {
 		limit := maxBackoff
-		if s.inUse() && (errors.Is(err, reason.Unreachable) || errors.Is(err, reason.Reset)) {
+		waiting, inUse := s.activity()
+		if inUse && (errors.Is(err, reason.Unreachable) || errors.Is(err, reason.Reset)) {
 			limit = min(max(outage/outagePart, firstBackoff), maxBackoff)
 		}
+		pause := backoff(err, failures, limit, jitter)
+		if !waiting {
+			pause = max(pause, time.Duration(jitter*float64(spread)))
+		}
 		select {
-		case <-time.After(backoff(err, failures, limit, jitter) - time.Since(start)):
+		case <-time.After(pause - time.Since(start)):
 			return
 		case <-s.wake:
 		case <-s.ctx.Done():
@@ -130,10 +119,12 @@ func (s *Stream) pause(err error, failures int, outage time.Duration) {
 	}
 }
 
-func (s *Stream) inUse() bool {
+// activity reports whether the stream's user is waiting for the inbox, and whether it is or lately was.
+func (s *Stream) activity() (waiting, inUse bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.queue) > 0 || time.Since(s.sentAt) < inUseFor
+	waiting = len(s.queue) > 0 || s.confirming > s.confirmed() || s.welcome == nil || s.welcome.Replies > s.state.Taken.Number
+	return waiting, len(s.queue) > 0 || time.Since(s.sentAt) < inUseFor
 }
 
 // backoff returns the pause after a run of failures: none after the first,
@@ -154,35 +145,36 @@ func backoff(err error, failures int, limit time.Duration, jitter float64) time.
 	return pause + time.Duration(jitter*float64(pause))
 }
 
-// connect dials, and completes the TLS handshake unless it may use early data.
-func (s *Stream) connect(ctx context.Context, failures int, early bool) (*connection, error) {
+// connect dials a circuit. A challenger is one that has to prove itself before it gets the stream.
+func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*connection, error) {
 	raw, place, err := s.dial(ctx)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{stream: s, place: place, raw: raw, slowness: 1 << min(failures, 3), opened: time.Now()}
-	if c.secure, err = c.encrypt(ctx, early); err != nil {
-		raw.Close()
-		c.blame(ctx, err)
-		return nil, c.attribute(err)
+	c := &connection{stream: s, place: place, raw: raw, circuit: direct{}, opened: time.Now(), challenger: challenger}
+	if circuit, ok := raw.(Circuit); ok {
+		c.circuit = circuit
 	}
+	c.watchdog.slowness = 1 << min(failures/2, 2) // an exit is tried through both entries with the same patience
+	c.ctx, c.fail = context.WithCancelCause(s.ctx)
+	context.AfterFunc(c.ctx, func() { raw.Close() })
+	c.circuit.OnDeserted(func() { go c.onDeserted() })
 	return c, nil
 }
 
-func (c *connection) encrypt(ctx context.Context, early bool) (secureConn, error) {
+// encrypt completes the TLS handshake, unless the connection may use early data. A challenger may not.
+func (c *connection) encrypt() (err error) {
 	inbox := c.stream.State().Inbox.Key
-	if early && c.place.prekey != nil {
-		return startEarly(c.raw, inbox, c.place.prekey, c.onDeclined)
+	if !c.challenger && c.place.prekey != nil {
+		c.secure, err = startEarly(c.raw, inbox, c.place.prekey, c.onDeclined)
+		return err
 	}
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	c.startWatchdog(ctx, fail)
-	defer c.watchdog.Stop()
-	secure, err := Handshake(ctx, c.raw, inbox)
+	secure, err := Handshake(c.ctx, c.raw, inbox)
 	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return cmp.Or(context.Cause(c.ctx), err)
 	}
-	return secure, nil
+	c.secure = secure
+	return nil
 }
 
 // onDeclined notes that the exit holds a copy of what was sent. Unless that is spent, an inbox may yet take it.

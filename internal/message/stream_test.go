@@ -81,14 +81,12 @@ func listing(prekey *Prekey) func(context.Context) ([][]byte, time.Time, error) 
 	}
 }
 
-// aging is a Circuit that expires after ten minutes.
+// aging is a connection that expires after ten minutes.
 type aging struct {
 	net.Conn
 	dialed time.Time
 }
 
-func (aging) BlameExit(bool)  {}
-func (a aging) Slow() bool    { return false }
 func (a aging) Expired() bool { return time.Since(a.dialed) > 10*time.Minute }
 
 func (s *script) serve(server *Server, raw net.Conn, circuit int) {
@@ -237,7 +235,7 @@ func TestSilentCircuitIsReplaced(t *testing.T) {
 		inbox := &script{answer: func(circuit int, position Position) []Frame {
 			return receipt(circuit, position)[:min(circuit-1, 1)]
 		}}
-		if took := timeToSave(t, inbox.open(t)); took > basePatience+5*roundTrip || !slices.Equal(inbox.arrivals, []uint64{1, 1}) {
+		if took := timeToSave(t, inbox.open(t)); took > longPatience+5*roundTrip || !slices.Equal(inbox.arrivals, []uint64{1, 1}) {
 			t.Errorf("took %v, with arrivals %v", took, inbox.arrivals)
 		}
 	})
@@ -350,7 +348,8 @@ func FuzzInboxFrames(f *testing.F) {
 		s := &Stream{chain: NewChain(Secret{}, AttachmentID{})}
 		s.ctx, s.cancel = context.WithCancelCause(t.Context())
 		delivery, _ := s.Send(t.Context(), nil)
-		c := &connection{stream: s, watchdog: time.NewTimer(time.Hour)}
+		c := &connection{stream: s, circuit: direct{}, ctx: s.ctx}
+		defer s.cancel(nil)
 		c.collect(nil, false, false)
 		_ = c.read(bytes.NewReader(input))
 		if delivery.settled() && delivery.outcome == nil && !bytes.Contains(input, Encode(nil, saved)) {

@@ -6,37 +6,14 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 )
-
-type legState uint8
-
-const (
-	down    legState = iota // until retryAt
-	asked                   // of the entry
-	created                 // at the middle
-	joined                  // to the exit
-)
-
-type leg struct {
-	state      legState
-	generation uint16
-	moved      bool        // its next Join is the first through an entry that lacks the circuit
-	failures   int         // in a row
-	why        reason.Code // of the last one
-	since      clock.Time
-	retryAt    clock.Time
-	warnedAt   clock.Time // when its middle last said that the exit does not answer it
-	vouchedAt  clock.Time // when it last said instead that the exit is only slow
-	pending    onion.Pending
-	opener     *onion.Opener
-}
 
 // listed returns a relay as the newest consensus has it, whose keys may have changed.
 func (c *Client) listed(r *consensus.Relay) *consensus.Relay {
@@ -61,14 +38,13 @@ func (c *Conn) start(now clock.Time) {
 	exit := c.client.listed(&c.path.Exit)
 	named := onion.EpochForExit(doc, c.client.directory.Now(), c.client.random.Float64())
 	request := onion.Request{Epoch: named, Destination: c.address, Short: allShort(doc.Destinations)}
-	request.Persist = c.impatient && c.term != nil && c.term.Retries(exit.ID) // one build then outlasts an inbox's restart
+	request.Persist = c.persists
 	build, err := onion.Start(exit.ID, exit.OnionKey, request)
 	if err != nil || c.guard.connect() != nil {
 		c.fail(reason.NoPath)
 		return
 	}
 	c.attempt = attempt{epoch: doc.Epoch, startedAt: time.Now(), build: build}
-	c.pingAt, c.excusedAt = clock.Never, now
 	c.user.waiting = without(c.user.waiting, c)
 	c.joinEntry()
 	c.buildLegs(now)
@@ -85,87 +61,45 @@ func allShort(patterns []string) bool {
 func (c *Conn) joinEntry() {
 	c.id, c.queue = c.guard.nextID(), &link.Queue{Source: c}
 	c.guard.circuits[c.id] = c
-	c.guard.wakeBy(c.client.endpoint.Now() + failoverPeriod)
+	c.guard.wakeBy(c.client.endpoint.Now() + entryPoll)
 }
 
 func (c *Conn) leaveEntry() {
-	e, g := c.client.endpoint, c.guard
-	e.Discard(c.queue)
+	g := c.guard
+	c.client.endpoint.Discard(c.queue)
 	delete(g.circuits, c.id)
-	if g.link != nil {
-		g.link.Send(e.Cells.New(cell.Destroy, c.id).Append(byte(reason.Closed)))
+	g.destroy(c.id)
+	for slot := range c.legs {
+		c.legs[slot].state = down
 	}
+	c.queued = notQueued
+	g.countAsked(c)
 }
 
 // detach ends the attempt.
 func (c *Conn) detach() {
 	if c.build != nil {
 		c.build = nil
+		c.dropTest()
 		c.leaveEntry()
 	}
 }
 
 func (c *Conn) built() bool { return c.build != nil && !c.build.Exit.Waiting() }
 
-func (c *Conn) hasLeg() bool { return c.count(asked) > 0 }
-
-// count returns how many legs have come at least as far as state.
-func (c *Conn) count(state legState) (n int) {
-	for slot := range c.path.Legs {
-		if c.legs[slot].state >= state {
-			n++
-		}
-	}
-	return n
-}
-
 // outdated reports whether the attempt's path and Request are of an epoch that has
 // ended before the exit took them.
 func (c *Conn) outdated() bool { return !c.built() && c.epoch != c.client.directory.Current().Epoch }
 
-// buildLegs asks the entry for the legs that are due.
-func (c *Conn) buildLegs(now clock.Time) {
-	if c.outdated() {
+// startInNewEpoch makes a new attempt, unless that could deliver data twice: only the
+// exit's own refusal proves that it has not taken the first.
+func (c *Conn) startInNewEpoch(now clock.Time) {
+	if c.sentData {
+		c.fail(reason.StaleEpoch)
 		return
 	}
-	stranded := !c.hasLeg()
-	for slot := range slices.Backward(c.path.Legs) {
-		if l := &c.legs[slot]; l.state == down && now >= l.retryAt && (!c.tentative || !c.hasLeg()) && c.guard.connect() == nil {
-			c.extend(slot, now)
-		}
-	}
-	if stranded && c.hasLeg() {
-		c.Stream.Rewind()
-		if c.built() {
-			c.Stream.Ping()
-		}
-	}
-}
-
-func (c *Conn) extend(slot int, now clock.Time) {
-	doc, l, drawn := c.client.directory.Current(), &c.legs[slot], &c.path.Legs[slot]
-	if drawn.Middle.ID == (keys.ID{}) {
-		l.retryAt = clock.Never
-		return
-	}
-	middle := doc.Lookup(drawn.Middle.ID)
-	if c.session != nil && (middle == nil || middle.MiddleWeight == 0 || middle.Related(&c.guard.relay)) && !c.replaceMiddle(slot, path.Ineligible) {
-		c.loseLeg(slot, onion.Verdict{Code: reason.Unknown})
-		return
-	}
-	l.generation++
-	middle, name := c.client.listed(&drawn.Middle), onion.Leg{Slot: uint8(slot), Generation: l.generation}
-	request := onion.Extend{Leg: name, Share: drawn.Share, Again: c.built(), Epoch: doc.Epoch, Middle: middle.ID}
-	terms := onion.Terms{Epoch: doc.Epoch, Watch: slot == len(c.path.Legs)-1}
-	var err error
-	request.Create, l.pending, err = c.build.Create(middle.ID, middle.OnionKey, terms, onion.Join{Leg: name, Share: drawn.Share, Again: c.built(), Moved: l.moved})
-	if err != nil {
-		c.loseLeg(slot, onion.Verdict{Code: reason.NoPath})
-		return
-	}
-	l.state, l.since, l.moved = asked, now, false
-	c.Stream.ForgetLeg(slot)
-	c.guard.link.Send(c.client.endpoint.Cells.New(cell.Extend, c.id).Append(request.Encode()...))
+	c.detach()
+	c.start(now)
 }
 
 // receive takes a cell from the entry.
@@ -217,24 +151,22 @@ func (c *Conn) onSealed(slot int, in *cell.Cell) bool {
 }
 
 func (c *Conn) receiveFrame(in *cell.Cell, slot int, first bool) {
-	if c.closing.at == 0 {
-		c.answerable = c.guard
-	}
-	now, bulk, unacknowledged := c.client.endpoint.Now(), in.Bulk, c.Stream.Unacknowledged()
+	now, unacknowledged := c.client.endpoint.Now(), c.Stream.Unacknowledged()
 	begun, readable := c.Stream.Begun(), c.Stream.Readable()
+	c.receiving = true
 	c.Receive(in, slot, first)
-	if c.term != nil && !begun && c.Stream.Begun() {
-		c.term.Reached(c.path.Exit.ID)
-	}
-	if c.Stream.Unacknowledged() < unacknowledged {
-		c.noteProgress(now)
+	c.receiving = false
+	if !begun && c.Stream.Begun() && !c.resumable {
+		c.worked()
 	}
 	if c.Stream.Readable() > readable {
-		c.received, c.overdueAt = true, 0
+		c.missingBefore = c.missingFrames()
 	}
-	if bulk && first {
-		c.slowAt = now
+	if acknowledged := unacknowledged - c.Stream.Unacknowledged(); acknowledged > 0 && c.Pipe.Err() == nil {
+		c.carried.Add(uint64(acknowledged * flow.MaxSegment))
+		c.answered(now)
 	}
+	c.Update()
 }
 
 func (c *Conn) onLegDown(slot int, body []byte) {
@@ -243,14 +175,18 @@ func (c *Conn) onLegDown(slot int, body []byte) {
 		leaving := c.guard
 		leaving.leavingUntil = c.client.endpoint.Now() + leavingPeriod
 		leaving.failOver()
-		if c.guard == leaving {
+		if c.guard != leaving {
+			return
+		} else if !c.built() {
 			c.fail(reason.Draining)
+			return
 		}
-		return
 	}
-	// An entry cannot speak for the exit.
-	if err != nil || verdict.Code == reason.ExitLost || verdict.Code == reason.Expired || verdict.Code == reason.Draining {
-		verdict = onion.Verdict{Code: reason.Reset}
+	switch {
+	case err == nil && verdict.Code == reason.NoPath: // it cannot dial the middle
+		verdict.Code = reason.Silent
+	case err != nil || verdict.Code != reason.Silent && verdict.Code != reason.Overloaded && verdict.Code != reason.StaleEpoch:
+		verdict = onion.Verdict{Code: reason.Reset} // an entry cannot speak for the exit
 	}
 	c.loseLeg(slot, verdict)
 }
@@ -268,53 +204,53 @@ func (c *Conn) onCreated(slot int, reply []byte) {
 
 // onMiddleVerdict takes what a middle has sealed about its leg.
 func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
-	switch verdict.Code {
-	case reason.ExitSlow:
-		c.loadedAt = c.client.endpoint.Now()
-		c.legs[slot].vouchedAt = c.loadedAt
-	case reason.ExitLate, reason.ExitSilent:
-		c.doubtExit(slot, verdict.Code)
-	case reason.ExitLost:
-		c.doubtExit(slot, verdict.Code)
-		fallthrough
-	default:
+	if (verdict.Code == reason.ExitSilent || verdict.Code == reason.ExitLost) && !c.path.Legs[slot].Standby {
+		c.monitor.testify(slot) // an entry can fail legs until its accomplices are the standbys
+		c.reviewBy(c.client.endpoint.Now())
+	}
+	if verdict.Code != reason.ExitSilent {
 		c.loseLeg(slot, verdict)
 	}
 }
 
 func (c *Conn) onJoined(slot int, reply []byte) {
-	now := c.client.endpoint.Now()
-	if !c.built() {
-		verdict, keys, err := c.build.Exit.Open(reply)
-		if err != nil {
-			return
-		}
-		c.answerable, c.refusedAt = c.guard, now
-		c.score(func(t *path.Term, now time.Time, _ *path.Score) { t.Begin(now) })
-		if !verdict.Early && c.sentData && c.age() > min(verdict.Uptime, onion.ExitMemory) {
-			c.fail(reason.ExitLost) // it may have forgotten the data, and sending again might deliver twice
-			return
-		}
-		if verdict.Code != reason.None {
-			c.refused(now, verdict)
-			return
-		}
-		c.build.Inner, c.opener = onion.NewSealer(keys.Forward), onion.NewOpener(keys.Backward)
-		c.excusedAt, c.accepted, c.refusedAt = now, true, 0
-		c.score(func(t *path.Term, now time.Time, score *path.Score) { t.Worked(c.path.Exit.ID, now, score) })
-		if !verdict.Early || c.tentative {
-			c.tentative = false
-			c.Stream.Rewind()
-			c.Stream.Ping()
-			c.reviewBy(now)
-		}
+	if !c.built() && !c.openReply(reply) {
+		return
 	}
 	l := &c.legs[slot]
 	l.state, l.why = joined, reason.None
 	c.Stream.Joined(slot)
-	c.surveyFrom = now + surveyDelay
-	c.pingAt = min(c.pingAt, now+c.client.jitter(renewal))
-	c.reviewBy(c.pingAt)
+	c.surveyFrom = c.client.endpoint.Now() + surveyDelay
+}
+
+// openReply takes the exit's answer to the build, and reports whether it has accepted.
+func (c *Conn) openReply(reply []byte) bool {
+	now := c.client.endpoint.Now()
+	verdict, keys, err := c.build.Exit.Open(reply)
+	if err != nil {
+		return false
+	}
+	c.answered(now)
+	if !verdict.Early && c.sentData && c.age() > min(verdict.Uptime, onion.ExitMemory) {
+		c.fail(reason.ExitLost) // it may have forgotten the data, and sending again might deliver twice
+		return false
+	}
+	if verdict.Code != reason.None {
+		c.refused(now, verdict)
+		return false
+	}
+	c.build.Inner, c.opener = onion.NewSealer(keys.Forward), onion.NewOpener(keys.Backward)
+	c.accepted = true
+	if !verdict.Early || c.tentative {
+		c.tentative = false
+		c.Stream.Rewind()
+		c.Stream.Renew()
+		for slot := range c.legs {
+			c.legs[slot].retryAt, c.legs[slot].failures = 0, 0
+		}
+	}
+	c.reviewBy(now)
+	return true
 }
 
 // refused handles the exit's own refusal. Nothing has reached the destination, so
@@ -330,18 +266,27 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 	case reason.Draining:
 		c.giveUpExit(path.Witnessed)
 	case reason.Overloaded:
-		c.tentative = true
+		c.beTentative(now)
 		if c.term != nil {
-			c.term.tentativeUntil = now + patience
 			c.term.Overloaded(c.client.directory.Now())
 		}
 	default:
+		c.giveUpExit(path.Destination)
 		c.restartAt = clock.Never
 	}
 	if c.restartAt > c.dialledAt+buildPatience {
 		c.Fail(&c.refusal)
 	}
 	c.reviewBy(c.restartAt)
+}
+
+// beTentative follows a refusal for load, and holds for the term's next circuits too.
+func (c *Conn) beTentative(now clock.Time) {
+	const period = 30 * time.Second
+	c.tentative = true
+	if c.term != nil {
+		c.term.tentativeUntil = now + period
+	}
 }
 
 // backoff is the wait after a number of failures in a row.

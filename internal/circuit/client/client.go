@@ -1,5 +1,5 @@
 // Package client builds circuits and keeps them working. A Client is one socket, a
-// User has one entry, a Session has one path at a time, and a Conn is one circuit.
+// User has two entries, a Session has one path at a time, and a Conn is one circuit.
 // Exported methods take the Endpoint's lock, and all else runs under it.
 package client
 
@@ -25,14 +25,13 @@ import (
 
 const (
 	// Each user adds userMemory to a client's budget for cells.
-	baseMemory, userMemory = 48 << 20, 1 << 20
-	closeLinger            = 2 * time.Second
-	catchUpTimeout         = 30 * time.Second
+	baseMemory, userMemory           = 48 << 20, 1 << 20
+	closeLinger                      = 2 * time.Second
+	firstReadPause, longestReadPause = 10 * time.Millisecond, time.Second
+	catchUpTimeout                   = 30 * time.Second
 
 	// DefaultKeepAlive holds a NAT's mapping open. Entries close a link that is idle for much over MaxKeepAlive.
 	DefaultKeepAlive, MinKeepAlive, MaxKeepAlive = 25 * time.Second, time.Second, 100 * time.Second
-	// A gap this long between the Endpoint's sweeps means that the device was asleep.
-	sleepGap = 4 * link.SweepPeriod
 )
 
 // Config describes a client.
@@ -44,7 +43,7 @@ type Config struct {
 	Logger    *slog.Logger // optional
 	// KeepAlive is how long a link with circuits may go unheard before it is pinged. It has a default.
 	KeepAlive time.Duration
-	// OnChange, if set, is called under the lock when a User's Warning or Offline may have changed.
+	// OnChange, if set, is called under the lock when a User's Problem may have changed.
 	OnChange func()
 }
 
@@ -69,9 +68,6 @@ type Client struct {
 	users      []*User
 	lingering  int // circuits that are closed, with bytes yet to deliver
 	catchingUp bool
-	// awakeAt is by the wall clock, which runs on while a device sleeps.
-	awakeAt time.Time
-	wokeAt  clock.Time
 }
 
 // New starts a Client that owns the socket.
@@ -79,7 +75,7 @@ func New(config Config) *Client {
 	c := &Client{
 		routes: config.Routes, directory: config.Directory, logger: config.Logger,
 		random:    rand.New(rand.NewChaCha8(crypt.NewSecret())),
-		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange, awakeAt: time.Now().Round(0),
+		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange,
 	}
 	if c.onChange == nil {
 		c.onChange = func() {}
@@ -88,12 +84,22 @@ func New(config Config) *Client {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.endpoint = link.NewEndpoint(link.Config{Socket: config.Socket, Handler: handler{c}, Memory: baseMemory})
+	c.endpoint = link.NewEndpoint(link.Config{Socket: config.Socket, Handler: handler{}, Memory: baseMemory})
 	c.memory.Cells = &c.endpoint.Cells
 	c.workers.Go(func() {
-		if err := c.endpoint.Run(); err != nil {
-			c.logger.Error("the socket has failed", "error", err)
-			c.locked(c.closeUsers)
+		// A read fails when a phone's network goes or memory is short, and works again later.
+		for pause := firstReadPause; ; pause = min(2*pause, longestReadPause) {
+			began, err := time.Now(), c.endpoint.Run()
+			if err == nil || c.ctx.Err() != nil {
+				return
+			}
+			if time.Since(began) > longestReadPause {
+				pause = firstReadPause
+			}
+			if pause == firstReadPause {
+				c.logger.Warn("the socket could not be read, and is tried again", "error", err)
+			}
+			time.Sleep(pause)
 		}
 	})
 	return c
@@ -138,10 +144,12 @@ func (c *Client) closeUsers() {
 func (c *Client) NetworkChanged() {
 	c.locked(func() {
 		for _, u := range c.users {
+			u.closeBeacons()
+			u.beaconsAt, u.restricted = 0, false
 			for _, g := range u.guards {
-				g.absence = absence{}
-				if g.link != nil {
-					g.ping()
+				g.endSilence(c.endpoint.Now())
+				if g.link != nil && g.link.Open() && len(g.circuits)+len(g.mirrors) > 0 {
+					g.link.PathChanged()
 				}
 			}
 		}
@@ -164,30 +172,16 @@ func (c *Client) catchUp(header []byte) {
 	})
 }
 
-func (c *Client) noteAwake() {
-	now := time.Now().Round(0)
-	if now.Sub(c.awakeAt) > sleepGap {
-		c.wokeAt = c.endpoint.Now()
-	}
-	c.awakeAt = now
-}
-
-// sleptSince reports whether the process has stood still, so that relays may have given up on it.
-func (c *Client) sleptSince(t clock.Time) bool {
-	c.noteAwake()
-	return c.wokeAt > t
-}
-
 // jitter returns a time between d and one and a half d.
 func (c *Client) jitter(d time.Duration) time.Duration {
 	return d + time.Duration(c.random.Int64N(int64(d/2)+1))
 }
 
 // handler passes a link's events to its guard.
-type handler struct{ client *Client }
+type handler struct{}
 
 func (handler) Accept(*link.Link) bool               { return false }
 func (handler) Silent(l *link.Link)                  { l.Owner.(*guard).linkSilent() }
-func (h handler) Sweep(clock.Time)                   { h.client.noteAwake() }
+func (handler) Sweep(clock.Time)                     {}
 func (handler) Receive(l *link.Link, c *cell.Cell)   { l.Owner.(*guard).receive(c) }
 func (handler) Closed(l *link.Link, why reason.Code) { l.Owner.(*guard).linkClosed(why) }

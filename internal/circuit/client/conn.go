@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/base/clock"
@@ -27,40 +28,39 @@ type Conn struct {
 	guard     *guard
 	path      path.Path
 	address   string
-	impatient bool
+	resumable bool
+	persists  bool // the exit is asked to keep trying the destination
 	dialledAt clock.Time
 	lingering bool
-	// tentative says that the exit has lately refused for load. Asking again then takes one
-	// leg and carries no data, so that refusals do not fill the exit's link.
+	// tentative says that a relay has lately refused for load. Asking again then takes one
+	// leg and carries no data, so that refusals do not fill that relay's line.
 	tentative bool
 
 	attempt
-	refusal    reason.Error // the latest, while the circuit is not built
-	refusedAt  clock.Time   // by the exit itself
-	restartAt  clock.Time   // when a refused circuit starts again
-	restarts   int
-	reviewAt   clock.Time
-	pingAt     clock.Time
-	surveyFrom clock.Time // zero unless a leg has joined since the last ping
-	// excusedAt is when the exit last had an excuse for silence: no way to reach it.
-	excusedAt   clock.Time
-	silentAt    clock.Time // when it last owed an answer for long, or could not be pinged, which is no one leg's fault
-	loadedAt    clock.Time // when a relay on the path last said that it, or the exit, is short of room
-	doubtedAt   clock.Time // when it was last pinged because a middle warned of it
-	condemnedAt clock.Time // when a middle last said that it is silent or lost, and not just late
+	accepted  bool         // by the exit
+	refusal   reason.Error // the latest, while the circuit is not built
+	restartAt clock.Time   // when a refused circuit starts again
+	restarts  int
 
-	// What the circuit's end is judged by.
-	answerable *guard     // the entry that last brought a word from the exit, or else the first
-	accepted   bool       // by the exit
-	progressAt clock.Time // when the exit last acknowledged a cell
-	// waitingSince is when the present wait for an acknowledgement began, and delayed sums the long ones before it.
-	waitingSince clock.Time
-	delayed      time.Duration
-	slowAt       clock.Time // when the last of those ended, or a transfer moved
-	received     bool       // any bytes
-	overdueAt    clock.Time // when Slow was first asked since the last of them
-	closing      closing
-	excused      bool // the user was asleep or offline
+	monitor       monitor
+	test          *test
+	tests, moves  int
+	firstGuard    *guard
+	formerMiddles []keys.ID
+	// pinned keeps the circuit on its entry until it has worked, so that a failure says which entry it came through.
+	pinned            bool
+	missingBefore     int // missingFrames, when data last came
+	carried           atomic.Uint64
+	onDeserted        func()
+	replaced, aborted bool
+
+	queued     place
+	askedLegs  int // as its entry last counted them
+	receiving  bool
+	reviewAt   clock.Time
+	renewAt    clock.Time
+	surveyFrom clock.Time // zero unless a leg has joined since the last ping
+	surveyAt   clock.Time
 }
 
 // attempt is one handshake with the exit, and the legs that go with it.
@@ -83,7 +83,7 @@ func (a *attempt) age() time.Duration {
 func (c *Conn) open() error {
 	c.client = c.user.client
 	e := c.client.endpoint
-	c.dialledAt, c.progressAt = e.Now(), e.Now()
+	c.dialledAt = e.Now()
 	c.tentative = c.term != nil && e.Now() < c.term.tentativeUntil
 	c.Init(e, &c.client.memory, (*carrier)(c))
 	c.start(e.Now())
@@ -99,18 +99,25 @@ func clonePath(p path.Path) path.Path {
 // Established returns once the exit has connected to the destination.
 func (c *Conn) Established(ctx context.Context) error { return c.AwaitBegun(ctx) }
 
+// Read implements net.Conn.
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.Pipe.Read(p)
+	c.carried.Add(uint64(n))
+	return n, err
+}
+
 // Destination is the address that was dialled.
 func (c *Conn) Destination() string { return c.address }
 
 // Close implements net.Conn. What has been written is still delivered.
 func (c *Conn) Close() error {
 	c.client.locked(func() {
+		c.noteClosing()
 		if c.Pipe.Err() == nil && !c.lingering {
 			c.lingering = true
 			c.client.lingering++
 			c.user.lingering++
 		}
-		c.noteClosing(c.client.endpoint.Now())
 		c.CloseLocked()
 	})
 	return nil
@@ -119,7 +126,8 @@ func (c *Conn) Close() error {
 // Abort closes the circuit at once, and resets the destination's connection.
 func (c *Conn) Abort() {
 	c.client.locked(func() {
-		c.noteClosing(c.client.endpoint.Now())
+		c.noteClosing()
+		c.aborted = c.aborted || c.Pipe.Err() == nil
 		c.Pipe.Abort(reason.Reset)
 		c.CloseLocked()
 	})
@@ -135,15 +143,6 @@ func (c *Conn) Err() (err error) {
 func (c *Conn) Path() (p path.Path) {
 	c.client.locked(func() { p = clonePath(c.path) })
 	return p
-}
-
-// Exit names the circuit's exit, and says whether the consensus offers its user no other.
-func (c *Conn) Exit() (id keys.ID, only bool) {
-	c.client.locked(func() {
-		_, err := path.Draw(c.client.directory.Current(), c.path.Entry, c.client.random, c.path.Exit.ID)
-		id, only = c.path.Exit.ID, err != nil
-	})
-	return id, only
 }
 
 // Epoch returns the epoch from whose weights the circuit was drawn.
@@ -199,27 +198,12 @@ func (c *carrier) Carry(frame *cell.Cell) {
 
 func (c *carrier) OnUpdate(now clock.Time) clock.Time {
 	conn := (*Conn)(c)
-	if c.Err() != nil {
-		c.user.waiting = without(c.user.waiting, conn)
-		conn.detach()
-		conn.judge(now)
-		if c.lingering {
-			c.client.lingering--
-			c.user.lingering--
-		}
+	switch {
+	case c.Err() != nil:
+		conn.finish()
+		return clock.Never
+	case c.receiving: // receiveFrame has yet to see what the frame has changed
 		return clock.Never
 	}
-	if c.waitingSince == 0 && c.Stream.InFlight() > 0 {
-		c.waitingSince = now
-	}
-	if c.surveyFrom != 0 && (now >= c.surveyFrom && c.Stream.InFlight() > 0 || c.Stream.Far()) {
-		c.pingAt = min(c.pingAt, now+surveyDelay)
-		conn.reviewBy(c.pingAt)
-	}
-	if now >= c.reviewAt {
-		conn.review(now)
-	} else if c.Stream.Silence(now) > 0 || c.Stream.InFlight() > 0 || conn.doubtsLeg() {
-		conn.reviewBy(now + 2*reviewPeriod)
-	}
-	return c.reviewAt
+	return conn.update(now)
 }

@@ -1,12 +1,12 @@
 package client
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 )
@@ -14,82 +14,110 @@ import (
 const (
 	// Lifetimes are counted in the consensus's signed time, which no device's clock can move.
 	guardLife = 60 * 24 * time.Hour
-	// A user tries this many listed entries, in order, and remembers a few that have left.
-	maxListedGuards, maxGuards = 3, 8
-	// The app is told for this long that an entry was left.
-	warningLife = 24 * time.Hour
+	// A user has two entries, and draws a third if both are absent. It remembers a few that are no longer listed.
+	usualGuards, maxListedGuards, maxGuards = 2, 3, 8
+	// After its first entry has failed a circuit, this many of a user's terms begin at the second. An
+	// entry that stalls users until they give up and start again so gets a second draw for one term in nine.
+	detours = 8
 )
-
-// What a user should be told about its entry.
-var (
-	ErrEntryLeft    = errors.New("too many paths failed through the entry relay, which may have been steering them, so the client has left it")
-	ErrEntrySuspect = errors.New("too many paths fail through the entry relay, which may be steering them, and the client may not change it again yet")
-)
-
-// Warning returns ErrEntrySuspect, ErrEntryLeft or nil.
-func (u *User) Warning() (warning error) {
-	u.client.locked(func() {
-		doc := u.client.directory.Current()
-		switch {
-		case doc == nil:
-		case slices.ContainsFunc(u.guards, func(g *guard) bool { return g.kept(doc) && !g.Left && g.Score.StandsOut() }):
-			warning = ErrEntrySuspect
-		case !u.LeftAt.IsZero() && doc.Start.Sub(u.LeftAt) < warningLife:
-			warning = ErrEntryLeft
-		}
-	})
-	return warning
-}
 
 func (g *guard) kept(doc *consensus.Document) bool {
 	return !g.Until.IsZero() && g.Until.After(doc.Start)
 }
 
-// entry returns the first entry that is listed and answers. Load is no reason to
-// leave one, or an attacker could drive users to its own.
-func (u *User) entry(doc *consensus.Document) (*guard, error) {
+// entry returns the first entry that is not absent, and passedOver only if there is no other.
+func (u *User) entry(doc *consensus.Document, passedOver keys.ID) (*guard, error) {
 	listed := u.listedGuards(doc)
-	if !slices.ContainsFunc(listed, func(g *guard) bool { return !g.down() }) {
-		if spare := u.drawSpare(doc, listed); spare != nil {
-			listed = append(listed, spare)
+	usable := func(g *guard) bool { return !g.absent() && g.ID != passedOver }
+	if !slices.ContainsFunc(listed, usable) {
+		for _, g := range listed {
+			if g.link == nil && len(g.circuits) == 0 { // it may be back unseen, and comes before any new entry
+				g.absence = absence{}
+			}
 		}
 	}
-	listed = append(listed, u.restrictedSpares(doc, listed)...)
-	if len(listed) == 0 { // an entry that was left is better than none
+	// Two entries are seldom absent together unless the user's network reaches only some.
+	restricted := len(listed) > 0 && listed[0].gone() && (u.restricted || listed[min(len(listed), usualGuards)-1].gone())
+	inTheWay := func(g *guard) bool { return g.ID == passedOver && !g.absent() || g.gone() }
+	for len(listed) < usualGuards || len(listed) < maxListedGuards && (restricted || all(listed, inTheWay)) {
+		g := u.drawEntry(doc, len(listed) > 0)
+		if g == nil {
+			break
+		}
+		listed = append(listed, g)
+	}
+	listed = append(listed, u.restrictedSpares(doc, listed, restricted)...)
+	if len(listed) == 0 { // an entry that an earlier release left is better than none
 		listed = slices.DeleteFunc(slices.Clone(u.guards), func(g *guard) bool { return !g.Left || doc.Lookup(g.ID) == nil })
 	}
 	if len(listed) == 0 {
 		return nil, &reason.Error{Code: reason.NoPath}
 	}
-	u.tryTogether(listed)
-	for i, g := range listed {
-		if g.down() {
-			_ = g.connect() // to learn when it is back
-		} else if g.standsIn(listed[:i]) {
-			return g, nil
-		} else {
-			break
+	chosen := slices.IndexFunc(listed, usable)
+	if chosen < 0 {
+		chosen = max(slices.IndexFunc(listed, func(g *guard) bool { return !g.absent() }), 0)
+	}
+	for i, g := range listed { // to learn when one is back, and not to wait for each to fail in turn
+		if i < chosen && g.absent() || listed[chosen].heardAt() == 0 && (restricted || chosen > 0 && listed[0].opening() && listed[1].silent()) {
+			_ = g.connect() // one that fails stays silent
 		}
 	}
-	return listed[max(slices.IndexFunc(listed, func(g *guard) bool { return !g.replaced() }), 0)], nil
+	return listed[chosen], nil
 }
 
-// drawSpare adds an entry when none of those listed answers, if the user may have another.
-func (u *User) drawSpare(doc *consensus.Document, listed []*guard) *guard {
+func all(guards []*guard, holds func(*guard) bool) bool {
+	return !slices.ContainsFunc(guards, func(g *guard) bool { return !holds(g) })
+}
+
+// pair returns the user's two entries, which every path must suit.
+func (u *User) pair(doc *consensus.Document) (relays []consensus.Relay) {
+	listed := u.listedGuards(doc)
+	for _, g := range listed[:min(len(listed), usualGuards)] {
+		relays = append(relays, g.relay)
+	}
+	return relays
+}
+
+// drawEntry adds an entry, if the user may have another.
+func (u *User) drawEntry(doc *consensus.Document, spare bool) *guard {
 	c := u.client
-	if c.directory.Overdue() || len(listed) >= maxListedGuards {
+	if c.directory.Overdue() {
 		return nil
 	}
-	r, err := u.nextEntry(doc)
-	if err != nil || len(listed) > 0 && !u.spareDraws.Spend(c.directory.Now()) {
+	r, err := u.NextEntry.Entry(doc, u.known(doc)...)
+	if err != nil || spare && !u.spareDraws.Spend(c.directory.Now()) {
 		return nil
 	}
 	u.NextEntry = u.NextEntry.Next()
 	return u.addGuard(r, doc)
 }
 
-func (u *User) nextEntry(doc *consensus.Document) (consensus.Relay, error) {
-	return u.NextEntry.Entry(doc, u.known(doc)...)
+// restrictedSpares returns the entries for networks that have only IPv6 or only port 443, and
+// draws them if asked to. They come after all others and never become the usual one, so a
+// network that blocks entries chooses only among these few, and only while the user is on it.
+func (u *User) restrictedSpares(doc *consensus.Document, ordinary []*guard, draw bool) (spares []*guard) {
+	for _, g := range u.guards {
+		if r := doc.Lookup(g.ID); g.Restricted && !g.Left && g.kept(doc) && r != nil && r.Side == consensus.Entry {
+			g.relay, spares = *r, append(spares, g)
+		}
+	}
+	if !draw || u.restrictedIn == doc.Epoch || u.client.directory.Overdue() {
+		return spares
+	}
+	u.restrictedIn = doc.Epoch
+	var held []consensus.Relay
+	for _, g := range slices.Concat(ordinary, spares) {
+		held = append(held, g.relay)
+	}
+	drawn := directory.RestrictedSpares(doc, u.NextEntry, held, u.known(doc))
+	if len(drawn) > 0 {
+		u.NextEntry = u.NextEntry.Next()
+	}
+	for _, r := range drawn {
+		g := u.addGuard(r, doc)
+		g.Restricted, spares = true, append(spares, g)
+	}
+	return spares
 }
 
 func (u *User) known(doc *consensus.Document) (ids []keys.ID) {
@@ -131,6 +159,7 @@ func (u *User) drawFloor(g *guard, capacityKbit uint32) {
 
 func (u *User) giveUp(g *guard) {
 	g.Until = time.Time{}
+	u.entriesLeft++
 	u.saveSoon()
 }
 
@@ -142,31 +171,16 @@ func (u *User) addGuard(r consensus.Relay, doc *consensus.Document) *guard {
 		return g.link == nil && len(g.circuits) == 0 && (gone || !g.kept(doc))
 	})
 	g := &guard{user: u, relay: r}
-	g.savedGuard = savedGuard{ID: r.ID, Until: doc.Start.Add(c.jitter(guardLife * 4 / 5)), Score: path.FirstScore}
+	g.savedGuard = savedGuard{ID: r.ID, Until: doc.Start.Add(c.jitter(guardLife * 4 / 5))}
 	u.guards = append(u.guards, g)
 	u.drawFloor(g, r.CapacityKbit)
 	u.saveSoon()
 	return g
 }
 
-// rescored leaves an entry whose score stands out. Failures that are none of its doing
-// can raise a score, so that too happens at most once in a guard's life.
-func (u *User) rescored(g *guard, before path.Score) {
-	c, doc := u.client, u.client.directory.Current()
-	u.saveSoon()
-	if g.Score.StandsOut() != before.StandsOut() {
-		defer c.onChange()
-	}
-	if !g.Score.StandsOut() || g.Left || !g.kept(doc) {
-		return
-	}
-	_, err := u.nextEntry(doc)
-	hasOther := err == nil || len(u.listedGuards(doc)) > 1
-	if hasOther && (u.LeftAt.IsZero() || doc.Start.Sub(u.LeftAt) > guardLife) {
-		g.Left, u.LeftAt = true, doc.Start
-		c.logger.Warn(ErrEntryLeft.Error())
-		g.wakeBy(c.endpoint.Now())
-	} else if !before.StandsOut() {
-		c.logger.Warn(ErrEntrySuspect.Error())
+func (u *User) setDetours(n int) {
+	if u.Detours != n {
+		u.Detours = n
+		u.saveSoon()
 	}
 }

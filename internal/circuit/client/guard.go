@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/deque"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/pipe"
 	"lanternpost/internal/directory/consensus"
@@ -14,7 +16,11 @@ import (
 	"lanternpost/internal/transport/link"
 )
 
-var entryPolicy = link.Policy{Patience: patience, IdleLimit: 2 * time.Minute, Whole: true}
+// A link that stays silent is opened afresh. Its circuits outlast it.
+var entryPolicy = link.Policy{Patience: time.Minute, IdleLimit: 2 * time.Minute, Whole: true}
+
+// keepAliveGrace lets a stream's own heartbeat go first, which makes the link's needless.
+const keepAliveGrace = 500 * time.Millisecond
 
 // guard is one of a user's entries, with the link to it and the circuits on that.
 type guard struct {
@@ -23,15 +29,28 @@ type guard struct {
 	relay    consensus.Relay
 	link     *link.Link // nil until needed
 	circuits map[uint32]*Conn
+	tests    map[uint32]*Conn // by the ID of each one's test
 	mirrors  map[uint32]*pipe.Direct
+	beacon   bool
 	lastID   uint32
 	route    *routeWatch // nil without a link, or if the socket has one route
-	absence  absence
-	// leavingUntil follows the entry's word that it is shutting down.
-	leavingUntil clock.Time
+	timer    clock.Timer
+
+	absence      absence
+	slow         slowness    // its silences that ended
+	closedFor    reason.Code // why the last link ended
+	leavingUntil clock.Time  // follows the entry's word that it is shutting down
 	pingedAt     clock.Time
 	toldOffline  bool
-	timer        clock.Timer
+
+	askedLegs int
+	turns     [queuedIdle + 1]deque.Deque[*Conn]
+	serving   *Conn // whose turn it is
+}
+
+// passingGuard returns a guard that is not kept, so that no session uses it.
+func (u *User) passingGuard(r consensus.Relay) *guard {
+	return &guard{savedGuard: savedGuard{ID: r.ID}, user: u, relay: r}
 }
 
 func (g *guard) sortedCircuits() []*Conn {
@@ -53,18 +72,96 @@ func (g *guard) connect() error {
 		g.relay = *listed
 	}
 	key, err := g.ID.LinkKey()
+	policy := entryPolicy
+	policy.Whole = !g.beacon // which backs off further, since nobody waits for it alone
 	if err == nil {
-		g.link, err = c.endpoint.Dial(g.relay.Addr, key, entryPolicy)
+		g.link, err = c.endpoint.Dial(g.relay.Addr, key, policy)
 	}
 	if err != nil {
 		return &reason.Error{Code: reason.EntryLost}
 	}
 	if g.circuits == nil {
-		g.circuits, g.mirrors = map[uint32]*Conn{}, map[uint32]*pipe.Direct{}
+		g.circuits, g.tests, g.mirrors = map[uint32]*Conn{}, map[uint32]*Conn{}, map[uint32]*pipe.Direct{}
 	}
 	g.link.Owner, g.link.Capacity = g, int64(g.relay.CapacityKbit)*1000
 	g.watchRoute()
 	return nil
+}
+
+// destroy tells the entry to forget a circuit.
+func (g *guard) destroy(id uint32) {
+	if g.link != nil {
+		g.link.Send(g.user.client.endpoint.Cells.New(cell.Destroy, id).Append(byte(reason.Closed)))
+	}
+}
+
+// askSince makes the entry owe an answer to something sent no earlier than a given time.
+func (g *guard) askSince(since clock.Time) {
+	if g.connect() == nil && g.link.Open() && g.pingedAt < since {
+		g.ping()
+	}
+}
+
+func (g *guard) ping() {
+	g.pingedAt = g.user.client.endpoint.Now()
+	g.link.Ping()
+}
+
+func (g *guard) wakeBy(due clock.Time) {
+	g.user.client.endpoint.Timers.WakeBy(&g.timer, g, clock.Lazy(due))
+}
+
+// Wake implements clock.Waker. It keeps the link alive, gives queued circuits their turns, and
+// moves the circuits of an entry that is absent.
+func (g *guard) Wake(now clock.Time) {
+	u := g.user
+	if !slices.Contains(u.guards, g) { // a beacon or a mirror
+		return
+	}
+	g.checkAbsence(now)
+	if offline := g.strandsCircuits(); offline != g.toldOffline {
+		g.toldOffline = offline
+		u.client.onChange()
+	}
+	if g.absent() {
+		g.failOver()
+	} else if g.silent() && g.opening() && len(g.circuits) > 0 && u.circuits > 0 {
+		_, _ = u.entry(u.client.directory.Current(), keys.ID{}) // which may open links to the spares
+	}
+	g.serveTurns()
+	owes := g.link == nil || g.link.Silence() > 0 || !g.link.Open() || g.silent()
+	switch quiet := max(g.heardAt(), g.pingedAt) + u.client.keepAlive + keepAliveGrace; {
+	case len(g.circuits) == 0 && (u.circuits == 0 || !owes || g.link == nil || g.absent()):
+	case owes && g.silent():
+		g.wakeBy(now + min(max((now-g.absence.since)/40, entryPoll), slowestEntryPoll))
+	case owes:
+		g.wakeBy(now + entryPoll)
+	case now >= quiet:
+		g.ping()
+		g.wakeBy(now + u.client.keepAlive)
+	default:
+		g.wakeBy(quiet)
+	}
+}
+
+// failOver gives each circuit of an absent entry to the one that stands in, with its middles and its exit.
+func (g *guard) failOver() {
+	if g.user.circuits == 0 || len(g.circuits) == 0 {
+		return
+	}
+	next, err := g.user.entry(g.user.client.directory.Current(), g.ID)
+	if err != nil || next.absent() {
+		return
+	}
+	for _, c := range g.sortedCircuits() {
+		switch {
+		case c.session == nil:
+		case c.mayEnter(next):
+			c.moveTo(next)
+		default:
+			c.desert()
+		}
+	}
 }
 
 func (g *guard) linkSilent() {
@@ -74,13 +171,16 @@ func (g *guard) linkSilent() {
 
 func (g *guard) receive(c *cell.Cell) {
 	g.route.resume()
-	circuit, mirror := g.circuits[c.Circuit], g.mirrors[c.Circuit]
+	if g.absence.noticedAt != 0 {
+		g.endSilence(g.user.client.endpoint.Now())
+	}
+	circuit, tested, mirror := g.circuits[c.Circuit], g.tests[c.Circuit], g.mirrors[c.Circuit]
 	switch {
 	case circuit != nil:
-		if c.Kind == cell.Created {
-			g.user.noteUse(g)
-		}
 		circuit.receive(c)
+		return
+	case tested != nil:
+		tested.receiveTest(c)
 		return
 	case mirror != nil && c.Kind == cell.Mirror:
 		mirror.Receive(c, 0, true)
@@ -91,35 +191,37 @@ func (g *guard) receive(c *cell.Cell) {
 	g.user.client.endpoint.Cells.Free(c)
 }
 
-// linkClosed ends the circuits if the entry is gone. If it has only forgotten the
-// link, they set up their legs again, and carry on with the same exit.
+// linkClosed has the circuits set up their legs again, on a new link.
 func (g *guard) linkClosed(why reason.Code) {
+	now := g.user.client.endpoint.Now()
 	g.route.stop()
-	g.route = nil
-	g.link = nil
-	if why == reason.Silent {
-		g.absence.noticedAt = cmp.Or(g.absence.noticedAt, g.user.client.endpoint.Now())
+	g.route, g.link, g.closedFor = nil, nil, why
+	if why != reason.Silent && why != reason.Version {
+		g.absence = absence{}
+	} else if g.absence.noticedAt == 0 {
+		g.absence = absence{since: now, noticedAt: now}
 	}
 	for _, id := range slices.Sorted(maps.Keys(g.mirrors)) {
-		g.mirrors[id].Fail(&reason.Error{Code: reason.EntryLost})
+		g.mirrors[id].Fail(&reason.Error{Code: g.problem()})
 	}
 	for _, circuit := range g.sortedCircuits() {
-		if why == reason.Silent {
-			circuit.failForOutage()
-		} else {
-			circuit.loseEntry()
-		}
+		circuit.loseEntry()
+	}
+	if len(g.circuits) > 0 {
+		g.wakeBy(now)
 	}
 }
 
 func (g *guard) close() {
 	for _, circuit := range g.sortedCircuits() {
-		circuit.closing.behind = true // the user has waited for its closing to be answered
+		circuit.noteClosing()
 		circuit.Pipe.Abort(reason.Closed)
 	}
 	g.user.client.endpoint.Timers.Stop(&g.timer)
 	if l := g.link; l != nil {
-		g.user.client.endpoint.Transmit()
+		if l.Open() && g.lastID > 0 {
+			g.user.client.endpoint.Transmit()
+		}
 		l.Close()
 	}
 }

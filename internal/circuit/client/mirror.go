@@ -10,20 +10,20 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-// KeptEntries lists the entries that the user has drawn and not given up, those that answer first.
+// KeptEntries lists the entry that the user would use now, and then those before it, which are
+// absent. The others stay hidden until they are needed.
 func (u *User) KeptEntries() (ids []keys.ID) {
 	u.client.locked(func() {
-		var down []keys.ID
 		for _, g := range u.guards {
 			switch {
-			case g.Until.IsZero():
-			case g.down():
-				down = append(down, g.ID)
-			default:
+			case g.Until.IsZero() || g.Left:
+			case g.absent():
 				ids = append(ids, g.ID)
+			default:
+				ids = slices.Insert(ids, 0, g.ID)
+				return
 			}
 		}
-		ids = append(ids, down...)
 	})
 	return ids
 }
@@ -42,7 +42,7 @@ func (u *User) DialMirrorAt(entry consensus.Relay) (conn net.Conn, err error) {
 			conn, err = u.guards[kept].openMirror()
 			return
 		}
-		g := &guard{savedGuard: savedGuard{ID: entry.ID}, user: u, relay: entry}
+		g := u.passingGuard(entry)
 		conn, err = g.openMirror()
 		if err == nil {
 			conn = passingMirror{conn, g}

@@ -6,13 +6,11 @@ import (
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 )
-
-// maxUntried bounds the draws that a user keeps for later.
-const maxUntried = 64
 
 // Session is one identity's circuits. They share a term, so that more streams do
 // not mean more draws.
@@ -26,17 +24,19 @@ type Session struct {
 // term is a path.Term, and what the client knows of its use.
 type term struct {
 	*path.Term
-	session  *Session
-	circuits int
-	// tentativeUntil follows the exit's refusal for load. See Conn.tentative.
+	// passedOver is an entry that has failed one of the term's circuits, or that the term spares.
+	passedOver keys.ID
+	// onTrial says that a circuit has failed, and none has worked since.
+	onTrial bool
+	// tentativeUntil follows a refusal for load. See Conn.tentative.
 	tentativeUntil clock.Time
 }
 
 // DialOptions are a circuit's settings.
 type DialOptions struct {
-	// Impatient ends the circuit within seconds of its exit falling silent.
-	// It is for callers that can resume on another.
-	Impatient bool
+	// Resumable says that the caller can carry on over another circuit. It then decides when this
+	// one has worked or failed, and the build has no time limit of its own.
+	Resumable bool
 }
 
 // NewSession returns a session whose circuits cannot be linked to another's beyond the entry.
@@ -49,7 +49,13 @@ func (s *Session) Dial(ctx context.Context, address string, options DialOptions)
 		if !doc.Allows(address) {
 			return &reason.Error{Code: reason.NotAllowed}
 		}
-		conn = &Conn{user: s.user, session: s, term: s.currentTerm(), address: address, impatient: options.Impatient}
+		conn = &Conn{user: s.user, session: s, address: address, resumable: options.Resumable}
+		if before, ok := ctx.Value(predecessorKey{}).(*Conn); ok && before.session != nil && before.passesTermOn() {
+			conn.term, conn.persists = before.term, before.address == address
+		} else {
+			conn.term = s.currentTerm(doc)
+		}
+		s.user.circuits++
 		return conn.open()
 	})
 	if err != nil {
@@ -58,15 +64,14 @@ func (s *Session) Dial(ctx context.Context, address string, options DialOptions)
 	return conn, nil
 }
 
-// DialPath is Dial through a given path, whose relays are never replaced. The circuit is
-// Impatient, as a message stream's is. A leg with no middle stays down.
+// DialPath is Dial through a given path, whose relays are never replaced. A leg with no middle stays down.
 func (u *User) DialPath(ctx context.Context, p path.Path, address string) (conn *Conn, err error) {
 	err = u.current(ctx, func(*consensus.Document) error {
 		i := slices.IndexFunc(u.guards, func(g *guard) bool { return g.ID == p.Entry.ID })
-		if i < 0 { // it is not kept, so no session will use it
-			i, u.guards = len(u.guards), append(u.guards, &guard{savedGuard: savedGuard{ID: p.Entry.ID}, user: u, relay: p.Entry})
+		if i < 0 {
+			i, u.guards = len(u.guards), append(u.guards, u.passingGuard(p.Entry))
 		}
-		conn = &Conn{user: u, guard: u.guards[i], path: clonePath(p), address: address, impatient: true}
+		conn = &Conn{user: u, guard: u.guards[i], path: clonePath(p), address: address}
 		return conn.open()
 	})
 	if err != nil {
@@ -75,51 +80,41 @@ func (u *User) DialPath(ctx context.Context, p path.Path, address string) (conn 
 	return conn, nil
 }
 
-// currentTerm returns the term for a new circuit, and counts that circuit.
-func (s *Session) currentTerm() *term {
-	u := s.user
-	switch {
-	case s.term != nil && s.term.session == s && !s.term.Over(u.client.directory.Now()):
-	case len(u.untried) > 0:
-		s.term = u.untried[0]
-	default:
-		s.term = &term{Term: path.NewTerm(path.NewSeed(crypt.NewSecret()))}
-	}
-	if slices.Contains(u.untried, s.term) {
-		u.untried = without(u.untried, s.term)
-		u.saveSoon()
-	}
-	s.term.session, s.repairs = s, s.term.Term
-	s.term.circuits++
-	return s.term
+// passesTermOn reports whether a successor keeps the circuit's term. An exit that refuses for load cannot hold it for ever.
+func (c *Conn) passesTermOn() bool {
+	return c.accepted || c.restarts == 0 || !c.term.Over(c.client.directory.Now())
 }
 
-// release follows a circuit's end. A draw that has not been tried goes to whichever
-// session dials next.
-func (u *User) release(t *term) {
-	t.circuits--
-	if t.circuits == 0 && !t.Tried() && len(u.untried) < maxUntried {
-		u.untried = append(u.untried, t)
-		u.saveSoon()
+// currentTerm returns the term for new traffic. No draw is ever handed to another session.
+func (s *Session) currentTerm(doc *consensus.Document) *term {
+	u := s.user
+	if now := u.client.directory.Now(); s.term == nil || s.term.Over(now) {
+		s.term = &term{Term: path.NewTerm(path.NewSeed(crypt.NewSecret()), now)}
+		s.repairs = s.term.Term
+		if listed := u.listedGuards(doc); u.Detours > 0 && len(listed) > 0 {
+			s.term.passedOver = listed[0].ID
+			u.setDetours(u.Detours - 1)
+		}
 	}
+	return s.term
 }
 
 // choose gives a session's circuit its entry and its path, for one attempt.
 func (c *Conn) choose(doc *consensus.Document) error {
 	u := c.user
-	g, err := u.entry(doc)
+	g, err := u.entry(doc, c.term.passedOver)
 	if err != nil {
 		return err
 	}
 	redraws := u.Redraws
-	p, err := c.term.Path(doc, g.relay, c.client.directory.Now(), &u.Redraws)
+	p, err := c.term.Path(doc, g.relay, u.pair(doc), c.client.directory.Now(), &u.Redraws)
 	if redraws != u.Redraws {
 		u.saveSoon()
 	}
 	if err != nil {
 		return &reason.Error{Code: reason.NoPath}
 	}
-	c.guard, c.answerable, c.path = g, g, p
+	c.guard, c.firstGuard, c.path, c.pinned = g, g, p, c.term.onTrial
 	return nil
 }
 
@@ -131,15 +126,16 @@ func (c *Conn) replaceMiddle(slot int, fault path.LegFault) bool {
 	}
 	now, repairs := directory.Now(), c.term.Term
 	if repairs.Over(now) {
-		if s.repairs.Over(now) {
-			s.repairs = path.NewTerm(path.NewSeed(crypt.NewSecret()))
-			s.repairs.Begin(now)
+		if s.repairs == nil || s.repairs.Over(now) {
+			s.repairs = path.NewTerm(path.NewSeed(crypt.NewSecret()), now)
 		}
 		repairs = s.repairs
 	}
-	next, ok := repairs.ReplaceMiddle(directory.Current(), c.path, slot, fault, now, &c.user.Redraws)
+	doc := directory.Current()
+	next, ok := repairs.ReplaceMiddle(doc, c.path, c.user.pair(doc), slot, fault, now, &c.user.Redraws)
 	if ok {
 		leg := &c.path.Legs[slot]
+		c.formerMiddles = append(without(c.formerMiddles, leg.Middle.ID), leg.Middle.ID)
 		leg.Middle, leg.Standby = next, leg.Standby || fault != path.Ineligible
 		c.user.saveSoon()
 	}

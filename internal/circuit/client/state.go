@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"time"
 
@@ -16,38 +15,34 @@ import (
 	"lanternpost/internal/directory/path"
 )
 
-// Version 1 had only Entries, without scores, and MovedAt.
-const stateVersion = 2
+// Version 1 had only Entries and MovedAt. Version 2 also had scores and untried draws, which
+// are dropped, and no Detours. A user of either who has one entry draws its second at its next dial.
+const stateVersion = 3
 
 // savedState is a user's file. It names no exit, middle or destination.
 type savedState struct {
 	Version int          `json:"version"`
 	Entries []savedGuard `json:"entries"`
 	history
-	// Untried are draws that no exit has answered. Otherwise a program that gives up and
-	// starts again would show a stalling entry a new path each time.
-	Untried []path.Seed `json:"untried,omitempty"`
 }
 
 // history is what limits a user's draws.
 type history struct {
 	// NextEntry is drawn in advance, so that processes that share the file agree on it.
 	NextEntry path.Seed `json:"next_entry,omitzero"`
-	// MovedAt is when the user last left an entry for its weight, and LeftAt for its score.
+	// MovedAt is when the user last left an entry for its weight.
 	MovedAt time.Time   `json:"moved_at,omitzero"`
-	LeftAt  time.Time   `json:"left_at,omitzero"`
 	Redraws path.Budget `json:"redraws,omitzero"`
-	// LastUsed is the entry that is likeliest to answer. It has no part in the choice.
-	LastUsed keys.ID `json:"last_used,omitzero"`
+	// Detours is how many more terms begin at the second entry.
+	Detours int `json:"detours,omitempty"`
 }
 
 type savedGuard struct {
-	ID    keys.ID    `json:"id"`
-	Until time.Time  `json:"until"` // zero once it is given up
-	Score path.Score `json:"score"`
+	ID    keys.ID   `json:"id"`
+	Until time.Time `json:"until"` // zero once it is given up
 	// FloorKbit is the published capacity under which the user leaves it.
 	FloorKbit uint32 `json:"floor_kbit,omitempty"`
-	// Left says that the entry was left for its score. It is remembered so as not to be drawn again.
+	// Left says that the release that wrote version 2 left the entry for failing paths. It is remembered so as not to be drawn again.
 	Left bool `json:"left,omitempty"`
 	// Restricted says that it was drawn from the entries that a restricted network reaches.
 	Restricted bool `json:"restricted,omitempty"`
@@ -68,7 +63,7 @@ func parseState(text []byte) (state savedState, err error) {
 }
 
 func readState(file string) (savedState, error) {
-	text, err := os.ReadFile(file)
+	text, err := config.ReadFile(file)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return savedState{}, err
 	}
@@ -78,7 +73,7 @@ func readState(file string) (savedState, error) {
 // Expired reports whether a user's file holds nothing that still matters at now.
 func Expired(stateFile string, now time.Time) bool {
 	state, err := readState(stateFile)
-	return err == nil && now.Sub(later(state.MovedAt, state.LeftAt)) > guardLife &&
+	return err == nil && now.Sub(state.MovedAt) > guardLife &&
 		!slices.ContainsFunc(state.Entries, func(g savedGuard) bool { return g.Until.After(now) })
 }
 
@@ -93,11 +88,11 @@ func later(a, b time.Time) time.Time {
 func merge(base, ours, theirs savedState) savedState {
 	merged := savedState{Version: stateVersion, history: history{
 		NextEntry: cmp.Or(theirs.NextEntry, ours.NextEntry),
-		MovedAt:   later(ours.MovedAt, theirs.MovedAt), LeftAt: later(ours.LeftAt, theirs.LeftAt),
-		Redraws: theirs.Redraws, LastUsed: theirs.LastUsed,
+		MovedAt:   later(ours.MovedAt, theirs.MovedAt),
+		Redraws:   theirs.Redraws, Detours: theirs.Detours,
 	}}
-	if ours.LastUsed != base.LastUsed {
-		merged.LastUsed = ours.LastUsed
+	if ours.Detours != base.Detours {
+		merged.Detours = ours.Detours
 	}
 	if theirs.NextEntry == base.NextEntry {
 		merged.NextEntry = ours.NextEntry
@@ -108,36 +103,29 @@ func merge(base, ours, theirs savedState) savedState {
 			merged.Redraws.FullAt = later(ours.Redraws.FullAt, theirs.Redraws.FullAt)
 		}
 	}
-	merged.Untried = mergeLists(base.Untried, ours.Untried, theirs.Untried, func(s path.Seed) path.Seed { return s })
-	merged.Entries = mergeLists(base.Entries, ours.Entries, theirs.Entries, func(g savedGuard) keys.ID { return g.ID })
+	merged.Entries = mergeLists(base.Entries, ours.Entries, theirs.Entries)
 	for i := range merged.Entries {
 		g := &merged.Entries[i]
-		before, known := findEntry(base.Entries, g.ID)
-		if !known {
-			before.Score = path.FirstScore
-		}
-		own, held := findEntry(ours.Entries, g.ID)
-		if _, shared := findEntry(theirs.Entries, g.ID); held && shared {
-			g.Score.Add(own.Score - before.Score)
-			g.Left, g.FloorKbit = g.Left || own.Left, cmp.Or(g.FloorKbit, own.FloorKbit)
-		}
+		own, _ := findEntry(ours.Entries, g.ID)
+		g.FloorKbit = cmp.Or(g.FloorKbit, own.FloorKbit)
 	}
 	return merged
 }
 
 // mergeLists returns theirs, less what ours has dropped from base, and then what it has added.
-func mergeLists[T any, K comparable](base, ours, theirs []T, key func(T) K) (merged []T) {
-	has := func(list []T, item T) bool {
-		return slices.ContainsFunc(list, func(other T) bool { return key(other) == key(item) })
+func mergeLists(base, ours, theirs []savedGuard) (merged []savedGuard) {
+	has := func(list []savedGuard, g savedGuard) bool {
+		_, found := findEntry(list, g.ID)
+		return found
 	}
-	for _, item := range theirs {
-		if has(ours, item) || !has(base, item) {
-			merged = append(merged, item)
+	for _, g := range theirs {
+		if has(ours, g) || !has(base, g) {
+			merged = append(merged, g)
 		}
 	}
-	for _, item := range ours {
-		if !has(base, item) && !has(theirs, item) {
-			merged = append(merged, item)
+	for _, g := range ours {
+		if !has(base, g) && !has(theirs, g) {
+			merged = append(merged, g)
 		}
 	}
 	return merged
@@ -172,9 +160,6 @@ func (u *User) snapshot() savedState {
 			state.Entries = append(state.Entries, g.savedGuard)
 		}
 	}
-	for _, t := range u.untried {
-		state.Untried = append(state.Untried, t.Seed)
-	}
 	return state
 }
 
@@ -193,16 +178,6 @@ func (u *User) adopt(state savedState) {
 		g.Until, guards = time.Time{}, append(guards, g)
 	}
 	u.guards = guards
-
-	held := u.untried
-	u.untried = nil
-	for _, seed := range state.Untried {
-		t := &term{Term: path.NewTerm(seed)}
-		if i := slices.IndexFunc(held, func(t *term) bool { return t.Seed == seed }); i >= 0 {
-			t = held[i]
-		}
-		u.untried = append(u.untried, t)
-	}
 }
 
 // saveSoon writes the state, if it has changed, in the background.
@@ -225,7 +200,7 @@ func (u *User) save() {
 	if sameState(ours, u.stored) {
 		return
 	}
-	err := config.Update(u.stateFile, 0o600, func(old []byte) ([]byte, error) {
+	err := config.UpdateSecret(u.stateFile, func(old []byte) ([]byte, error) {
 		theirs, err := parseState(old)
 		if err != nil {
 			return nil, err
@@ -245,5 +220,5 @@ func (u *User) save() {
 }
 
 func sameState(a, b savedState) bool {
-	return a.history == b.history && slices.Equal(a.Entries, b.Entries) && slices.Equal(a.Untried, b.Untried)
+	return a.history == b.history && slices.Equal(a.Entries, b.Entries)
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -40,7 +39,7 @@ func startProcess(t *testing.T, doc *consensus.Document, file string) process {
 // withEntry calls work with the user's entry, and saves.
 func (p process) withEntry(t *testing.T, work func(*guard)) (saved savedGuard) {
 	testkit.Must(0, p.current(t.Context(), func(doc *consensus.Document) error {
-		g := testkit.Must(p.entry(doc))
+		g := testkit.Must(p.entry(doc, keys.ID{}))
 		work(g)
 		saved = g.savedGuard
 		return nil
@@ -49,18 +48,17 @@ func (p process) withEntry(t *testing.T, work func(*guard)) (saved savedGuard) {
 	return saved
 }
 
-func TestProcessesThatShareAFileShareOneEntryAndOneCount(t *testing.T) {
+func TestProcessesThatShareAFileShareTwoEntries(t *testing.T) {
 	doc, file := manyEntries(time.Now()), filepath.Join(t.TempDir(), "entry")
 	var running sync.WaitGroup
 	for range 4 {
 		p := startProcess(t, doc, file)
 		running.Go(func() {
 			p.withEntry(t, func(*guard) {})
-			p.withEntry(t, func(g *guard) { g.Score.Add(5) })
 		})
 	}
 	running.Wait()
-	if state := testkit.Must(readState(file)); len(state.Entries) != 1 || state.Entries[0].Score != path.FirstScore+20 {
+	if state := testkit.Must(readState(file)); len(state.Entries) != usualGuards {
 		t.Errorf("the file has %+v", state.Entries)
 	}
 }
@@ -80,30 +78,6 @@ func TestRedrawsStaySpentAcrossRuns(t *testing.T) {
 	}
 }
 
-func TestEntryIsLeftForItsScoreOnceInAGuardsLife(t *testing.T) {
-	doc, file := manyEntries(time.Now()), filepath.Join(t.TempDir(), "entry")
-	// condemn raises the entry's score in one run, and reports what the next run finds.
-	condemn := func(after time.Duration) (moved bool, warning error) {
-		later := &consensus.Document{Start: doc.Start.Add(after), Length: doc.Length, Relays: doc.Relays}
-		p := startProcess(t, later, file)
-		old := p.withEntry(t, func(g *guard) {
-			g.Score = path.ScoreLimit
-			p.rescored(g, 0)
-		})
-		p = startProcess(t, later, file)
-		return p.withEntry(t, func(*guard) {}).ID != old.ID, p.Warning()
-	}
-	for _, step := range []struct {
-		after   time.Duration
-		moved   bool
-		warning error
-	}{{0, true, ErrEntryLeft}, {guardLife / 2, false, ErrEntrySuspect}, {guardLife + time.Hour, true, ErrEntryLeft}} {
-		if moved, warning := condemn(step.after); moved != step.moved || !errors.Is(warning, step.warning) {
-			t.Errorf("after %v: moved %v, %v", step.after, moved, warning)
-		}
-	}
-}
-
 func TestFileOfTheFirstVersionKeepsItsEntries(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "entry")
 	testkit.Must(0, os.WriteFile(file, testkit.Must(os.ReadFile("testdata/entry-v1")), 0o600))
@@ -116,7 +90,24 @@ func TestFileOfTheFirstVersionKeepsItsEntries(t *testing.T) {
 			t.Errorf("the entry is %+v, and was %+v", got, kept)
 		}
 	}
-	if Expired(file, doc.Start) || !Expired(file, kept.Until.Add(time.Hour)) {
-		t.Error("the file should matter for as long as its entry does")
+	if Expired(file, doc.Start) || !Expired(file, kept.Until.Add(2*guardLife)) {
+		t.Error("the file should matter for as long as its entries do")
+	}
+}
+
+// The file has an entry that was left for its score, the one that replaced it, and an untried draw.
+func TestFileOfTheSecondVersionKeepsItsEntryAndShunsTheOneThatItLeft(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "entry")
+	testkit.Must(0, os.WriteFile(file, testkit.Must(os.ReadFile("testdata/entry-v2")), 0o600))
+	old := testkit.Must(readState(file))
+	left, kept := old.Entries[0], old.Entries[1]
+	doc := manyEntries(kept.Until.Add(-30 * 24 * time.Hour))
+	doc.Relays[0].ID, doc.Relays[0].EndWeight, doc.Relays[1].ID = left.ID, 1_000_000, kept.ID
+	doc.Relays[1].CapacityKbit = kept.FloorKbit
+	consensus.SortRelays(doc.Relays)
+	got := startProcess(t, doc, file).withEntry(t, func(*guard) {})
+	now := testkit.Must(readState(file))
+	if got != kept || now.Version != stateVersion || len(now.Entries) != 3 || now.Entries[0] != left || now.Redraws != old.Redraws {
+		t.Errorf("the entry is %+v, and the file has %+v", got, now)
 	}
 }

@@ -7,14 +7,16 @@ import (
 	"slices"
 	"sync"
 
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/cell"
 )
 
-// User is one person's place in the network: an entry that is kept for months, spares
-// for when it is down, and the count of its draws.
+// User is one person's place in the network: two entries that are kept for months,
+// spares for when both are absent, and the count of its draws.
 type User struct {
 	client    *Client
 	stateFile string
@@ -22,12 +24,17 @@ type User struct {
 	history
 	guards       []*guard // in order of preference
 	spareDraws   path.Budget
-	restrictedIn uint64  // the last epoch in which spares for restricted networks were drawn
-	untried      []*term // that no circuit is using
-	waiting      []*Conn // refused circuits, until they start again
-	lingering    int
-	saveDue      bool
-	closed       bool
+	restrictedIn uint64 // the last epoch in which spares for restricted networks were drawn
+	// restricted says that the last absence was found on a network that reaches few entries.
+	restricted  bool
+	beacons     []*guard
+	beaconsAt   clock.Time
+	entriesLeft int
+	circuits    int     // of its sessions
+	waiting     []*Conn // refused circuits, until they start again
+	lingering   int
+	saveDue     bool
+	closed      bool
 
 	firstSave sync.Once
 	saving    sync.Mutex // held without the Endpoint's lock
@@ -70,7 +77,7 @@ func (u *User) current(ctx context.Context, work func(*consensus.Document) error
 // DialMirror opens a stream to the user's entry, which hands on the consensus.
 func (u *User) DialMirror(ctx context.Context) (conn net.Conn, err error) {
 	err = u.current(ctx, func(doc *consensus.Document) error {
-		g, err := u.entry(doc)
+		g, err := u.entry(doc, keys.ID{})
 		if err == nil {
 			conn, err = g.openMirror()
 		}
@@ -103,7 +110,7 @@ func (u *User) close() {
 	for _, conn := range slices.Clone(u.waiting) {
 		conn.fail(reason.Closed)
 	}
-	for _, g := range u.guards {
+	for _, g := range slices.Concat(u.guards, u.beacons) {
 		g.close()
 	}
 }

@@ -19,8 +19,10 @@ type drawing struct {
 	rng     *rand.Rand
 	ranking *ranking // if set, it decides between relays, and rng only between tiers
 	avoid   []keys.ID
-	taken   [2 + MaxLegs]consensus.Seat
-	count   int
+	// apart are entries that the path may move to, which none of its relays may be related to.
+	apart []consensus.Seat
+	taken [2 + MaxLegs]consensus.Seat
+	count int
 }
 
 func newDrawing(doc *consensus.Document, rng *rand.Rand, avoid []keys.ID) drawing {
@@ -40,13 +42,19 @@ func (d *drawing) found(s *consensus.Seat) (consensus.Relay, error) {
 }
 
 func (d *drawing) eligible(s *consensus.Seat) bool {
-	for i := range d.count {
-		t := &d.taken[i]
-		if s.Index == t.Index || s.Shared(t.Ties) {
-			return false
-		}
+	if related(s, d.taken[:d.count]) || related(s, d.apart) {
+		return false
 	}
 	return len(d.avoid) == 0 || !slices.Contains(d.avoid, d.relays[s.Index].ID)
+}
+
+func related(s *consensus.Seat, others []consensus.Seat) bool {
+	for i := range others {
+		if s.Index == others[i].Index || s.Shared(others[i].Ties) {
+			return true
+		}
+	}
+	return false
 }
 
 // from draws one of a pool's eligible relays by weight, or returns nil.

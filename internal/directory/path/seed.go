@@ -49,13 +49,6 @@ func (s Seed) Path(doc *consensus.Document, entry consensus.Relay, avoid ...keys
 	return s.drawing(doc, avoid).path(doc, entry)
 }
 
-// Middle returns the first middle, not in avoid, that can replace one of p's.
-func (s Seed) Middle(doc *consensus.Document, p Path, leg int, avoid ...keys.ID) (consensus.Relay, error) {
-	d := s.drawing(doc, avoid)
-	d.ranking.exit = p.Exit.ID
-	return d.replacement(doc, p, leg)
-}
-
 func (s Seed) ranking() *ranking {
 	block, _ := aes.NewCipher(s.secret[:]) // the key has a valid size
 	return &ranking{block: block}

@@ -16,18 +16,16 @@ const (
 	destinationGap = 4 * time.Second
 	// An exit that was gone is tried again at most this often.
 	absenceGap = 15 * time.Second
-	// Attempts that are further apart than this are not one wait.
-	attemptGap = 2 * time.Minute
 	maxAvoided = 16
 )
 
-// Evidence is what is known of why a path failed.
+// Evidence is a reason to give up an exit. No entry can produce any of them alone.
 type Evidence uint8
 
 const (
-	// Unexplained failures may be the entry's doing, so they count against it.
-	Unexplained Evidence = iota
-	// Destination means that the exit was reached, and the destination was not.
+	// BothEntries means that the exit has failed through two entries in turn.
+	BothEntries Evidence = iota
+	// Destination means that the exit has said under its seal that it cannot reach the destination.
 	Destination
 	// Witnessed means that the exit is gone, by its own word or that of two middles that are no standbys.
 	Witnessed
@@ -35,89 +33,74 @@ const (
 
 // Term is one draw in use: a path, and the standbys behind each of its relays. It is
 // the whole policy for leaving a path, and docs/failover.md gives the reasons.
-//
-// Its life begins when its exit first answers or is given up. An entry that only
-// stalls therefore never gets another draw.
 type Term struct {
-	Seed Seed
+	seed        Seed
+	began, ends time.Time
 
-	waitingSince, attemptedAt time.Time
-	ends                      time.Time // zero until it is tried
-	life                      time.Duration
-	// stake is how many terms' messages a redraw would move.
-	stake Score
-
-	credited, charged []keys.ID // exits
-	exits, middles    []keys.ID // given up, oldest first
-	gone              []keys.ID // those of the exits that had witnesses
-	failing           *failure  // of the present exit, until a redraw is allowed
-	home              keys.ID   // the first exit that could not reach the destination
-	movedAt           time.Time
+	exits, middles []keys.ID // given up, oldest first
+	gone           []keys.ID // those of the exits that had witnesses
+	suspect        suspicion // of the present exit, which has failed through one entry
+	failing        *failure  // of the present exit, until a redraw is allowed
+	home           keys.ID   // the first exit that could not reach the destination
+	movedAt        time.Time
 
 	exitStandbyUsed, deliveryStandbyUsed bool
 	middleStandbyUsed                    [MaxLegs]bool
 }
+
+type suspicion struct{ exit, entry keys.ID }
 
 type failure struct {
 	exit     keys.ID
 	evidence Evidence
 }
 
-// NewTerm returns a term that has not been tried. Its life depends on the seed.
-func NewTerm(seed Seed) *Term {
+// NewTerm returns a term that begins now. Its length depends on the seed.
+func NewTerm(seed Seed, now time.Time) *Term {
 	const spread = TermLife * 2 / 5
 	extra := time.Duration(seed.ranking().hash(keys.ID{}, termLength) % uint64(spread))
-	return &Term{Seed: seed, life: TermLife - spread/2 + extra, stake: 1}
+	return &Term{seed: seed, began: now, ends: now.Add(TermLife - spread/2 + extra)}
 }
 
-// Tried reports whether the term's life has begun.
-func (t *Term) Tried() bool { return !t.ends.IsZero() }
-
-// Over reports whether new circuits need another term. A clock that is set back ends it too.
+// Over reports whether new traffic needs another term. A clock that is set back ends it too.
 func (t *Term) Over(now time.Time) bool {
-	return t.Tried() && (now.After(t.ends) || now.Before(t.ends.Add(-t.life-time.Minute)))
+	return now.After(t.ends) || now.Before(t.began.Add(-time.Minute))
 }
 
-// Begin starts the term's life, if it has not begun.
-func (t *Term) Begin(now time.Time) {
-	if t.Tried() {
-		return
-	}
-	t.ends = now.Add(t.life)
-	if now.Sub(t.attemptedAt) < attemptGap {
-		t.stake += Score(max(now.Sub(t.waitingSince), 0) / TermLife)
-	}
-}
-
-// Excuse says that the wait so far was not the entry's doing.
-func (t *Term) Excuse(now time.Time) { t.waitingSince = now }
-
-// Path returns the path for a new circuit, under the consensus in force.
-func (t *Term) Path(doc *consensus.Document, entry consensus.Relay, now time.Time, redraws *Budget) (Path, error) {
-	if now.Sub(t.attemptedAt) > attemptGap {
-		t.waitingSince = now
-	}
-	t.attemptedAt = now
+// Path returns the path for a new circuit through entry, under the consensus in force. Where the
+// network is large enough, the path suits all of entries, and is the same through each of them.
+func (t *Term) Path(doc *consensus.Document, entry consensus.Relay, entries []consensus.Relay, now time.Time, redraws *Budget) (Path, error) {
 	if t.failing != nil {
 		t.move(now, redraws)
 	}
 	// In a small network every candidate may have failed. Those that did so first are tried again.
 	for exits := t.exits; ; exits = exits[1:] {
-		p, err := t.pathAvoiding(doc, entry, exits)
+		p, err := t.pathAvoiding(doc, entry, entries, exits)
+		if err != nil {
+			p, err = t.pathAvoiding(doc, entry, nil, exits)
+		}
 		if err == nil || len(exits) == 0 {
 			return p, err
 		}
 	}
 }
 
+func (t *Term) drawing(doc *consensus.Document, entries []consensus.Relay, avoid []keys.ID) drawing {
+	d := t.seed.drawing(doc, avoid)
+	for i := range entries {
+		d.apart = append(d.apart, SeatOf(doc, &entries[i]))
+	}
+	return d
+}
+
 // pathAvoiding also avoids the middles that have failed, unless that would cost a leg.
-func (t *Term) pathAvoiding(doc *consensus.Document, entry consensus.Relay, exits []keys.ID) (Path, error) {
-	first, err := t.Seed.Path(doc, entry, exits...)
+func (t *Term) pathAvoiding(doc *consensus.Document, entry consensus.Relay, entries []consensus.Relay, exits []keys.ID) (Path, error) {
+	first, err := t.drawing(doc, entries, exits).path(doc, entry)
 	if err != nil || len(t.middles) == 0 {
 		return first, err
 	}
-	p, _ := t.Seed.Path(doc, entry, slices.Concat(exits, t.middles)...)
-	if len(p.Legs) < MaxLegs {
+	p, _ := t.drawing(doc, entries, slices.Concat(exits, t.middles)).path(doc, entry)
+	if len(p.Legs) < MaxLegs || p.Exit.ID != first.Exit.ID {
 		return first, nil
 	}
 	for i, leg := range p.Legs {
@@ -143,32 +126,9 @@ func (t *Term) move(now time.Time, redraws *Budget) {
 	case t.mayMove(now, redraws):
 		t.exits, t.failing, t.movedAt = avoiding(t.exits, failed.exit), nil, now
 	case failed.evidence == Destination && failed.exit != t.home:
-		others := slices.DeleteFunc(t.exits, func(exit keys.ID) bool { return exit == t.home })
-		t.exits, t.failing = avoiding(others, failed.exit), nil
+		t.exits, t.failing = avoiding(without(t.exits, t.home), failed.exit), nil
 	}
 }
-
-// Reached notes that an exit has connected to the destination after all.
-func (t *Term) Reached(exit keys.ID) {
-	if t.failing != nil && *t.failing == (failure{exit, Destination}) {
-		t.failing = nil
-	}
-	if exit == t.home {
-		t.home = keys.ID{}
-	}
-}
-
-// Overloaded notes that a standby has refused for load. The exits that were gone may be
-// back by now, and trying them again is no new draw.
-func (t *Term) Overloaded(now time.Time) {
-	if len(t.gone) > 0 && now.Sub(t.movedAt).Abs() > absenceGap {
-		t.exits = slices.DeleteFunc(t.exits, func(exit keys.ID) bool { return slices.Contains(t.gone, exit) })
-		t.gone = nil
-	}
-}
-
-// Retries reports whether an exit is being asked again for a destination that it could not reach.
-func (t *Term) Retries(exit keys.ID) bool { return exit == t.home }
 
 func (t *Term) mayMove(now time.Time, redraws *Budget) bool {
 	switch {
@@ -183,36 +143,53 @@ func (t *Term) mayMove(now time.Time, redraws *Budget) bool {
 	return redraws.Spend(now)
 }
 
-// Worked notes that an exit has taken a circuit through the entry that has this score.
-func (t *Term) Worked(exit keys.ID, now time.Time, score *Score) {
-	t.Begin(now)
-	if !slices.Contains(t.credited, exit) && !slices.Contains(t.charged, exit) {
-		t.credited = avoiding(t.credited, exit)
-		score.Add(-1)
-	}
-}
-
-// Failed gives up an exit, as soon as a redraw is allowed.
-func (t *Term) Failed(exit keys.ID, evidence Evidence, now time.Time, score *Score) {
-	t.Begin(now)
-	if evidence == Unexplained {
-		t.Charge(exit, score)
-	}
+// GiveUp leaves an exit, as soon as a redraw is allowed.
+func (t *Term) GiveUp(exit keys.ID, evidence Evidence) {
+	t.suspect = suspicion{}
 	if last := len(t.exits) - 1; last < 0 || t.exits[last] != exit {
 		t.failing = &failure{exit, evidence}
 	}
 }
 
-// Charge counts a draw against an entry, once.
-func (t *Term) Charge(exit keys.ID, score *Score) {
-	if slices.Contains(t.charged, exit) {
-		return
+// FailedThrough notes that a circuit to exit has failed, which used no entry but this one. That
+// may be the entry's doing, so the exit is given up only when it has failed through another too.
+// A user for whom the network has no other entry passes onlyEntry, and then a second failure counts.
+func (t *Term) FailedThrough(exit, entry keys.ID, onlyEntry bool) {
+	if t.suspect.exit == exit && (t.suspect.entry != entry || onlyEntry) {
+		t.GiveUp(exit, BothEntries)
+	} else {
+		t.suspect = suspicion{exit, entry}
 	}
-	t.charged = avoiding(t.charged, exit)
-	if slices.Contains(t.credited, exit) {
-		score.Add(1)
+}
+
+// Worked notes that the destination has answered through an exit, which clears it of all suspicion.
+func (t *Term) Worked(exit keys.ID) {
+	if t.suspect.exit == exit {
+		t.suspect = suspicion{}
 	}
-	score.Add(failureCost * t.stake)
+	if t.failing != nil && t.failing.exit == exit {
+		t.failing = nil
+	}
+	if exit == t.home {
+		t.home = keys.ID{}
+	}
+}
+
+// Heard notes that an exit which seemed gone has answered. Going back to it is no new draw.
+func (t *Term) Heard(exit keys.ID) {
+	if t.failing != nil && *t.failing == (failure{exit, Witnessed}) {
+		t.failing = nil
+	}
+	if slices.Contains(t.gone, exit) {
+		t.exits, t.gone = without(t.exits, exit), without(t.gone, exit)
+	}
+}
+
+// Overloaded notes that a standby has refused for load. The exits that were gone may be back by now.
+func (t *Term) Overloaded(now time.Time) {
+	for len(t.gone) > 0 && now.Sub(t.movedAt).Abs() > absenceGap {
+		t.Heard(t.gone[0])
+	}
 }
 
 // LegFault is why a middle is to be replaced.
@@ -230,10 +207,12 @@ const (
 )
 
 // ReplaceMiddle returns the standby for one of p's middles, if the term allows that.
-// One replacement serves all the circuits that had that middle.
-func (t *Term) ReplaceMiddle(doc *consensus.Document, p Path, slot int, fault LegFault, now time.Time, redraws *Budget) (consensus.Relay, bool) {
+// It is unrelated to the user's entries, and serves all the circuits that had that middle.
+func (t *Term) ReplaceMiddle(doc *consensus.Document, p Path, entries []consensus.Relay, slot int, fault LegFault, now time.Time, redraws *Budget) (consensus.Relay, bool) {
 	old := p.Legs[slot].Middle.ID
-	next, err := t.Seed.Middle(doc, p, slot, slices.Concat(t.exits, t.middles)...)
+	d := t.drawing(doc, entries, slices.Concat(t.exits, t.middles))
+	d.ranking.exit = p.Exit.ID
+	next, err := d.replacement(doc, p, slot)
 	switch {
 	case err != nil:
 		return next, false
@@ -252,6 +231,10 @@ func (t *Term) ReplaceMiddle(doc *consensus.Document, p Path, slot int, fault Le
 
 // avoiding makes id the newest of a bounded list.
 func avoiding(ids []keys.ID, id keys.ID) []keys.ID {
-	ids = slices.DeleteFunc(ids, func(other keys.ID) bool { return other == id })
+	ids = without(ids, id)
 	return append(ids[max(len(ids)-maxAvoided+1, 0):], id)
+}
+
+func without(ids []keys.ID, id keys.ID) []keys.ID {
+	return slices.DeleteFunc(ids, func(other keys.ID) bool { return other == id })
 }

@@ -207,16 +207,6 @@ func TestEveryEndingHasItsReason(t *testing.T) {
 			echo(t, conn, 10, n.Nodes[1].Restart)
 			return wait(conn)
 		}},
-		"the exit dies": {reason.ExitLost, func(t *testing.T, n *Network, s *client.Session) error {
-			conn := dial(t, s, n.Serve(Echo), client.DialOptions{Impatient: true})
-			echo(t, conn, 10, n.Nodes[1].Cut)
-			return wait(conn)
-		}},
-		"the entry dies": {reason.EntryLost, func(t *testing.T, n *Network, s *client.Session) error {
-			conn := dial(t, s, n.Serve(Echo), client.DialOptions{Impatient: true})
-			echo(t, conn, 10, n.Nodes[0].Cut)
-			return wait(conn)
-		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/lab/netem"
 )
 
@@ -31,7 +32,7 @@ func (n *Network) dialHosted(t *testing.T) *client.Conn {
 	return conn
 }
 
-func TestPatientCircuitIsToldWhenItsPathIsGone(t *testing.T) {
+func TestCircuitIsToldAtTheLeaseThatItsPathIsGone(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		dead func(*Network) []*Node
@@ -49,9 +50,9 @@ func TestPatientCircuitIsToldWhenItsPathIsGone(t *testing.T) {
 					for _, node := range test.dead(n) {
 						node.Cut()
 					}
-					limit := time.Minute
+					limit := onion.Lease + time.Second
 					if pending == "" {
-						limit = 5 * time.Minute // an idle circuit finds out when it renews its leases
+						limit += onion.Renewal // an idle circuit finds out when it renews its lease
 					}
 					_ = conn.SetDeadline(time.Now().Add(limit))
 					_, _ = io.WriteString(conn, pending)

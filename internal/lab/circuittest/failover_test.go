@@ -12,7 +12,9 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
 	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/transport/cell"
@@ -42,23 +44,6 @@ func TestCircuitOutlivesItsEntryOnTheSameMiddlesAndExit(t *testing.T) {
 	})
 }
 
-func TestProgramThatStartsWithADeadEntryWaitsLongOnlyOnce(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
-		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
-		s.send(t, time.Minute)
-		entry := n.Node(s.user.KeptEntries()[0])
-		for run, limit := range []time.Duration{6 * time.Second, 3 * time.Second, 3 * time.Second} {
-			s.stop()
-			entry.Cut()
-			s.start(t)
-			if !s.send(t, limit) {
-				t.Fatalf("run %d had no receipt in %v", run, limit)
-			}
-		}
-	})
-}
-
 func TestUsersOwnOutageMovesNothing(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
@@ -80,111 +65,12 @@ func TestUsersOwnOutageMovesNothing(t *testing.T) {
 	})
 }
 
-func TestStreamKeepsItsCircuitThroughTheUsersOutage(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
-		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
-		s.send(t, time.Minute)
-		s.line.Set(netem.Settings{Mbit: 100, CutIn: true, CutOut: true})
-		if s.send(t, 25*time.Second) || !s.user.Offline() {
-			t.Fatal("the user is not offline")
-		}
-		s.line.Set(netem.Settings{Mbit: 100})
-		if !s.send(t, 1500*time.Millisecond) || s.user.Offline() || s.dials.Load() != 1 {
-			t.Errorf("offline %v, after %d circuits", s.user.Offline(), s.dials.Load())
-		}
-	})
-}
-
-// The relay's line carries a third of what comes, until its buffer of three seconds is full.
-func TestRelayBehindASuddenQueueIsNotTakenForDead(t *testing.T) {
-	t.Skip("the client still expects middles to watch its exit and to vouch for it")
-	t.Parallel()
-	for _, end := range []string{"entry", "exit"} {
-		Simulate(t, withSpares(), func(t *testing.T, n *Network) {
-			s, _ := n.newSession()
-			address := n.Host(echoStream)
-			conn := dial(t, s, address, client.DialOptions{Impatient: true})
-			echo(t, conn, 300, nil)
-			first := conn.Path()
-			slow := n.Node(map[string]keys.ID{"entry": first.Entry.ID, "exit": first.Exit.ID}[end])
-			other, began := n.puppetTo(slow, n.Node(first.Legs[0].Middle.ID).identity), time.Now()
-			time.Sleep(time.Second)
-			n.Wire.Filter(func(p memnet.Packet) bool {
-				if p.To == slow.Listed.Addr {
-					time.AfterFunc(min(2*(time.Since(began)-time.Second), 3*time.Second), func() { n.Wire.Inject(p) })
-				}
-				return p.To != slow.Listed.Addr
-			})
-			for range 200 {
-				other.do(func() { other.send(cell.Watch, 0, 0, 0) })
-				time.Sleep(5 * time.Millisecond)
-			}
-			echo(t, conn, 300, nil)
-			n.Wire.Filter(nil)
-			if conn.Path().Entry.ID != first.Entry.ID {
-				t.Errorf("a slow %s moved the circuit", end)
-			}
-		})
-	}
-}
-
-func TestIdleCircuitLearnsOfADeath(t *testing.T) {
-	t.Skip("the client still expects middles to watch its exit and to vouch for it")
-	t.Parallel()
-	const keepAlive = 10 * time.Second
-	for name, fault := range map[string]func(*Node){"cut": (*Node).Cut, "restart": (*Node).Restart} {
-		for phase := range 5 {
-			Simulate(t, withSpares(), func(t *testing.T, n *Network) {
-				socket, _ := n.Socket(100)
-				c := client.New(client.Config{Socket: socket, Directory: n.Directory, KeepAlive: keepAlive})
-				t.Cleanup(c.Close)
-				conn := dial(t, n.Session(c), n.Host(echoStream), client.DialOptions{Impatient: true})
-				echo(t, conn, 300, nil)
-				time.Sleep(5*time.Second + time.Duration(phase)*2170*time.Millisecond)
-
-				entry := n.Node(conn.Path().Entry.ID)
-				fault(entry)
-				time.Sleep(keepAlive + 2*time.Second)
-				if now := n.Node(conn.Path().Entry.ID); now.Stats().EntryCircuits != 1 || now == entry && name == "cut" {
-					t.Errorf("%s: the entry was not replaced", name)
-				}
-
-				fault(n.Node(conn.Path().Exit.ID))
-				began := time.Now()
-				if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, reason.ExitLost) || time.Since(began) > 2400*time.Millisecond {
-					t.Errorf("%s: after %v: %v", name, time.Since(began), err)
-				}
-			})
-		}
-	}
-}
-
-func TestDeadExitsCostNobodyTheirEntry(t *testing.T) {
-	t.Parallel()
-	specs := withPlayedEntry()
-	specs[0].Absent, specs[0].Mbit = false, 20
-	Simulate(t, specs, func(t *testing.T, n *Network) {
-		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
-		for range 15 {
-			if !s.send(t, time.Minute) {
-				t.Fatal("a live exit was not found")
-			}
-			n.Node(*s.lastExit.Load()).Cut()
-			time.Sleep(10 * time.Second)
-		}
-		if err := s.user.Warning(); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
 // The exit's links stay up, and its packets wait longer and longer, as behind a deep buffer.
 func TestSlowExitIsNotGivenUp(t *testing.T) {
 	t.Parallel()
 	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
 		s, _ := n.newSession()
-		conn := dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
+		conn := dial(t, s, n.Host(echoStream), client.DialOptions{Resumable: true})
 		_ = conn.SetDeadline(time.Time{})
 		began := time.Now()
 		n.Wire.Filter(func(p memnet.Packet) bool {
@@ -195,46 +81,6 @@ func TestSlowExitIsNotGivenUp(t *testing.T) {
 		})
 		chatTrips(t, conn, 10)
 		n.Wire.Filter(nil)
-	})
-}
-
-func TestOneMiddleCannotCondemnAnExit(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
-		var lies atomic.Int32
-		n.playMiddle(n.Nodes[5], func(c *cell.Cell, forward bool) bool {
-			if !forward && c.Kind == cell.Data {
-				c.Kind, c.Resize(1)[0] = cell.Notice, byte(reason.ExitSilent)
-				lies.Add(1)
-			}
-			return true
-		})
-		s, _ := n.newSession()
-		chatTrips(t, dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true}), 10)
-		if lies.Load() == 0 {
-			t.Error("the middle never spoke")
-		}
-	})
-}
-
-func TestOneMiddleCannotKeepADeadExitAlive(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withPuppetMiddle(), func(t *testing.T, n *Network) {
-		n.playMiddle(n.Nodes[5], func(c *cell.Cell, forward bool) bool {
-			if !forward && c.Kind == cell.Data {
-				c.Kind, c.Resize(1)[0] = cell.Notice, byte(reason.ExitSlow)
-			}
-			return true
-		})
-		s, _ := n.newSession()
-		conn := dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
-		chatTrips(t, conn, 3)
-		n.Nodes[1].Cut()
-		began := time.Now()
-		_, _ = io.WriteString(conn, "hello")
-		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, reason.ExitLost) || time.Since(began) > 9*time.Second {
-			t.Errorf("after %v: %v", time.Since(began), err)
-		}
 	})
 }
 
@@ -272,24 +118,6 @@ func TestExitThatCannotReachTheDestinationIsAvoided(t *testing.T) {
 	echo(t, dial(t, s, address, client.DialOptions{}), 10, nil)
 }
 
-// A new circuit would meet the same queue, and add to it.
-func TestStreamKeepsItsCircuitOnASlowPath(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
-		var slowUntil atomic.Pointer[time.Time]
-		slowUntil.Store(new(time.Now()))
-		n.playEntry(n.Nodes[0], func(_ *playedCircuit, c *cell.Cell, _ bool) bool {
-			return c.Kind != cell.Data || time.Now().After(*slowUntil.Load())
-		})
-		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
-		s.send(t, time.Minute)
-		slowUntil.Store(new(time.Now().Add(20 * time.Second)))
-		if !s.send(t, time.Minute) || s.dials.Load() != 1 {
-			t.Errorf("the stream took %d circuits", s.dials.Load())
-		}
-	})
-}
-
 // Pings get through, so only their counters show that the answer is on its way.
 func TestStreamKeepsItsCircuitWhileTheAnswerIsLostAgainAndAgain(t *testing.T) {
 	t.Parallel()
@@ -301,35 +129,10 @@ func TestStreamKeepsItsCircuitWhileTheAnswerIsLostAgainAndAgain(t *testing.T) {
 		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
 		lossy.Store(true)
 		time.AfterFunc(18*time.Second, func() { lossy.Store(false) })
-		if !s.send(t, time.Minute) || s.dials.Load() != 1 {
-			t.Errorf("the stream took %d circuits", s.dials.Load())
+		if !s.send(t, time.Minute) || !s.keptFirstCircuit() {
+			t.Errorf("the stream took %d circuits", len(s.circuits()))
 		}
 	})
-}
-
-func TestStreamWaitsForAnOverloadedInboxButNotForEver(t *testing.T) {
-	t.Parallel()
-	for delay, circuits := range map[time.Duration]int32{25 * time.Second: 1, time.Hour: 2} {
-		Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
-			var answers atomic.Int32
-			s := n.newSource(t, n.hostInboxThat(func() bool {
-				if answers.Add(1) == 3 { // after the welcome and a receipt
-					select {
-					case <-time.After(delay):
-					case <-t.Context().Done():
-					}
-				}
-				return true
-			}))
-			s.send(t, time.Minute)
-			for range 7 { // each is acknowledged by the exit
-				s.send(t, 5*time.Second)
-			}
-			if s.dials.Load() != circuits || !s.send(t, time.Second) {
-				t.Errorf("an answer that took %v cost %d circuits", delay, s.dials.Load())
-			}
-		})
-	}
 }
 
 // jamEntry makes the entry's answers take a second, and has it forward nothing for 40 s.
@@ -376,28 +179,273 @@ func TestClosedCircuitWaitsAsLongToDeliverItsLastBytes(t *testing.T) {
 	})
 }
 
+func TestProgramThatStartsWithADeadEntryHasAReceiptInThreeSeconds(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		n.Node(s.user.KeptEntries()[0]).Cut()
+		for run := range 3 {
+			s.stop()
+			s.start(t)
+			if !s.send(t, 3*time.Second) {
+				t.Fatalf("run %d had no receipt", run)
+			}
+		}
+	})
+}
+
+func TestACircuitOutlivesAnyNumberOfItsEntriesFailures(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		conn := n.dialHosted(t)
+		_ = conn.SetDeadline(time.Time{})
+		used := map[keys.ID]bool{}
+		for round := range 12 {
+			entry, began := n.Node(conn.Path().Entry.ID), time.Now()
+			used[entry.Listed.ID] = true
+			entry.Cut()
+			if echo(t, conn, 300, nil); time.Since(began) > 2500*time.Millisecond {
+				t.Errorf("failure %d cost %v", round, time.Since(began))
+			}
+			time.Sleep(time.Duration(round%3) * 40 * time.Second)
+			if round%2 == 0 {
+				entry.Heal()
+			} else {
+				entry.Restart()
+			}
+			time.Sleep(20 * time.Second)
+		}
+		if len(used) != 2 || conn.EntriesLeft() != 0 {
+			t.Errorf("the circuit used %d entries", len(used))
+		}
+	})
+}
+
+func TestNoSilenceShorterThanTheLeaseEndsACircuit(t *testing.T) {
+	t.Parallel()
+	for name, silent := range map[string]func(*Network) []*Node{
+		"the entry":    func(n *Network) []*Node { return n.Nodes[:1] },
+		"the exit":     func(n *Network) []*Node { return n.Nodes[1:2] },
+		"every middle": func(n *Network) []*Node { return n.Nodes[2:] },
+		"every relay":  func(n *Network) []*Node { return n.Nodes },
+	} {
+		for _, length := range []time.Duration{2 * time.Second, 20 * time.Second, onion.Lease - 40*time.Second} {
+			t.Run(name+" for "+length.String(), func(t *testing.T) {
+				Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+					plain, s := n.dialHosted(t), n.newSource(t, n.hostInbox(new(atomic.Bool)))
+					_ = plain.SetDeadline(time.Time{})
+					s.send(t, time.Minute)
+					time.Sleep(2 * time.Second)
+					for _, node := range silent(n) {
+						node.Cut()
+						time.AfterFunc(length, node.Heal)
+					}
+					began, saved := time.Now(), make(chan bool)
+					go func() { saved <- s.send(t, onion.Lease) }()
+					echo(t, plain, 300, nil)
+					if !<-saved || s.circuits()[0].Fate() == client.Broken || length < time.Minute && !s.keptFirstCircuit() {
+						t.Errorf("the stream's first circuit is %v", s.circuits()[0].Fate())
+					}
+					if late := time.Since(began) - length; late > min(length/2+time.Second, 30*time.Second) {
+						t.Errorf("the answers came %v after the silence", late)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestStreamKeepsItsCircuitThroughTheUsersOutage(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		s.line.Set(netem.Settings{Mbit: 100, CutIn: true, CutOut: true})
+		if s.send(t, 25*time.Second) || !s.user.Offline() {
+			t.Fatal("the user is not offline")
+		}
+		s.line.Set(netem.Settings{Mbit: 100})
+		if !s.send(t, 1500*time.Millisecond) || !s.connected() || len(s.circuits()) != 1 {
+			t.Errorf("connected %v, after %d circuits", s.connected(), len(s.circuits()))
+		}
+	})
+}
+
+// The relay's line carries a third of what comes, until its buffer of three seconds is full.
+func TestARelayBehindASuddenQueueEndsNoCircuit(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{"entry", "exit"} {
+		Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+			conn := n.dialHosted(t)
+			first, began := conn.Path(), time.Now()
+			slow := n.Node(map[string]keys.ID{"entry": first.Entry.ID, "exit": first.Exit.ID}[end])
+			n.Wire.Filter(func(p memnet.Packet) bool {
+				if p.To == slow.Listed.Addr {
+					time.AfterFunc(min(2*time.Since(began), 3*time.Second), func() { n.Wire.Inject(p) })
+				}
+				return p.To != slow.Listed.Addr
+			})
+			for range 5 {
+				echo(t, conn, 300, nil)
+				time.Sleep(300 * time.Millisecond)
+			}
+			n.Wire.Filter(nil)
+			if conn.EntriesLeft() > 0 || end == "exit" && conn.Moves() > 0 {
+				t.Errorf("a slow %s moved the circuit %d times", end, conn.Moves())
+			}
+		})
+	}
+}
+
+func TestADeadExitCostsAMessageLittleAndNobodyTheirEntry(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withManyExits(), func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		entry := s.circuits()[0].Path().Entry.ID
+		for round := range 15 {
+			time.Sleep(10 * time.Second)
+			if exit := n.Node(*s.lastExit.Load()); round%3 == 0 {
+				exit.Restart()
+			} else {
+				exit.Cut()
+			}
+			if !s.send(t, 2500*time.Millisecond) {
+				t.Fatalf("round %d: a live exit was not found in time", round)
+			}
+		}
+		for _, conn := range s.circuits() {
+			if conn.Path().Entry.ID != entry {
+				t.Fatal("a dead exit moved the user to its second entry")
+			}
+		}
+	})
+}
+
+func TestAnIdleStreamGetsOverADeathByItself(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*Node){"cut": (*Node).Cut, "restart": (*Node).Restart} {
+		for phase := range 5 {
+			Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+				s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+				s.send(t, time.Minute)
+				for _, end := range []string{"entry", "exit"} {
+					time.Sleep(5*time.Second + time.Duration(phase)*5170*time.Millisecond)
+					p := s.circuits()[len(s.circuits())-1].Path()
+					fault(n.Node(map[string]keys.ID{"entry": p.Entry.ID, "exit": p.Exit.ID}[end]))
+					time.Sleep(client.DefaultKeepAlive + 3*time.Second)
+					if !s.connected() || !s.send(t, 400*time.Millisecond) {
+						t.Errorf("%s of the %s: the stream has not recovered", name, end)
+					}
+				}
+			})
+		}
+	}
+}
+
 // There is no standby here, so the stream must say that it is down.
 func TestIdleStreamNeverBelievesInADeadPath(t *testing.T) {
-	t.Skip("the client still expects middles to watch its exit and to vouch for it")
 	t.Parallel()
-	for node, limit := range []time.Duration{client.DefaultKeepAlive + 5*time.Second, 2 * time.Second} {
+	for name, dead := range map[string][]int{"the entry": {0}, "the exit": {1}, "every middle": {2, 3, 4, 5}, "the inbox": nil} {
 		Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
-			s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+			var hangs atomic.Bool
+			s := n.newSource(t, n.hostInbox(&hangs))
 			s.send(t, time.Minute)
 			time.Sleep(time.Minute)
-			connected := func() bool {
-				status, _ := s.stream.Status()
-				return status.Connected && !s.user.Offline()
+			before := s.send(t, time.Second) && s.connected()
+			hangs.Store(dead == nil)
+			for _, node := range dead {
+				n.Nodes[node].Cut()
 			}
-			before := connected()
-			n.Nodes[node].Cut()
-			time.Sleep(limit)
-			for range 100 {
-				if !before || connected() {
-					t.Fatalf("node %d: connected %v before, and %v after", node, before, connected())
+			time.Sleep(client.DefaultKeepAlive + 5*time.Second)
+			for range 400 {
+				if !before || s.connected() {
+					t.Fatalf("%s: connected %v before, and %v after", name, before, s.connected())
 				}
 				time.Sleep(time.Second)
 			}
 		})
 	}
+}
+
+// The middle puts its word that the exit is gone in place of every cell that comes back.
+func TestOneMiddleCannotCondemnAnExit(t *testing.T) {
+	t.Parallel()
+	Simulate(t, append(withPuppetMiddle(), Spec{Side: consensus.Exit, Mbit: 20}), func(t *testing.T, n *Network) {
+		var lies atomic.Int32
+		n.playMiddle(n.Nodes[5], func(c *cell.Cell, forward bool) bool {
+			if !forward && c.Kind == cell.Data {
+				c.Kind, c.Resize(1)[0] = cell.Notice, byte(reason.ExitSilent)
+				lies.Add(1)
+			}
+			return true
+		})
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		for range 10 {
+			s.send(t, time.Minute)
+			time.Sleep(5 * time.Second)
+		}
+		if lies.Load() == 0 || len(s.circuits()) > 1 {
+			t.Errorf("%d lies cost %d circuits", lies.Load(), len(s.circuits()))
+		}
+	})
+}
+
+func TestStreamWaitsForAnOverloadedInboxButNotForEver(t *testing.T) {
+	t.Parallel()
+	for delay, circuits := range map[time.Duration]int{25 * time.Second: 1, time.Hour: 2} {
+		Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+			var answers atomic.Int32
+			s := n.newSource(t, n.hostInboxThat(func() bool {
+				if answers.Add(1) == 3 { // after the welcome and a receipt
+					select {
+					case <-time.After(delay):
+					case <-t.Context().Done():
+					}
+				}
+				return true
+			}))
+			s.send(t, time.Minute)
+			for range 7 { // each is acknowledged by the exit
+				s.send(t, 5*time.Second)
+			}
+			if len(s.circuits()) != circuits || !s.send(t, time.Second) {
+				t.Errorf("an answer that took %v cost %d circuits", delay, len(s.circuits()))
+			}
+		})
+	}
+}
+
+// Ends lend the middle what they can spare, so a user's other entries are middles too, and likely ones here.
+func TestNoRelayIsEverInTwoPlacesOfACircuit(t *testing.T) {
+	t.Parallel()
+	specs := spread(append(Standard(20, 1), Spec{Side: consensus.Entry, Tier: 3, Mbit: 20}, Spec{Side: consensus.Entry, Tier: 2, Mbit: 20}))
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		n.handTo(n.Directory, n.edited(2, time.Now(), func(r *consensus.Relay) {
+			if r.Side == consensus.Entry {
+				r.MiddleWeight = 2_000_000_000
+			}
+		}))
+		s, middles := n.newSource(t, n.hostInbox(new(atomic.Bool))), map[*client.Conn][]keys.ID{}
+		for round := range 3 {
+			if !s.send(t, time.Minute) {
+				t.Fatalf("no receipt after %d entries had died", round)
+			}
+			var p path.Path
+			for _, conn := range s.circuits() {
+				p = conn.Path()
+				for _, leg := range p.Legs {
+					middles[conn] = append(middles[conn], leg.Middle.ID)
+				}
+				if slices.Contains(middles[conn], p.Entry.ID) {
+					t.Fatal("one relay was told a circuit's exit as a middle, and has its client's address as the entry")
+				}
+			}
+			if round == 1 && len(s.circuits()) > 1 {
+				t.Error("the circuit could not move to the second entry")
+			}
+			n.Node(p.Entry.ID).Cut()
+		}
+	})
 }

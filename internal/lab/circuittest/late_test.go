@@ -4,13 +4,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"testing"
 	"time"
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
-	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -67,34 +65,6 @@ func TestRelayShortOfCPUShedsBulkAndKeepsChatQuick(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestImpatientCircuitTellsASlowPathFromADeadExit(t *testing.T) {
-	t.Skip("the client still expects middles to watch its exit and to vouch for it")
-	t.Parallel()
-	Simulate(t, spread(Standard(100, 1)), func(t *testing.T, n *Network) {
-		s, _ := n.newSession()
-		conn := dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
-		echo(t, conn, 300, nil)
-		time.Sleep(5 * time.Second)
-		entry, exit := n.Nodes[0].Listed.Addr, n.Nodes[1].Listed.Addr
-		n.Wire.Filter(func(p memnet.Packet) bool { // links answer at once, but cells take 2.4 s to return
-			toMiddle := slices.ContainsFunc(n.Nodes[2:], func(m *Node) bool { return m.Listed.Addr == p.To })
-			slow := len(p.Data) > 100 && (p.From == exit || p.From == entry && !toMiddle)
-			if slow {
-				time.AfterFunc(1200*time.Millisecond, func() { n.Wire.Inject(p) })
-			}
-			return !slow
-		})
-		echo(t, conn, 300, nil)
-
-		n.Wire.Filter(func(p memnet.Packet) bool { return p.From != exit })
-		conn = dial(t, s, n.Host(echoStream), client.DialOptions{Impatient: true})
-		began := time.Now()
-		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, reason.ExitLost) || time.Since(began) > 3500*time.Millisecond {
-			t.Errorf("after %v: %v", time.Since(began), err)
-		}
-	})
 }
 
 func TestExitRefusesCircuitsThatItHasNoDescriptorFor(t *testing.T) {

@@ -81,8 +81,8 @@ func TestRestrictedNetworksAreGotThroughAndCannotSteer(t *testing.T) {
 			for range 3 {
 				v.visit(t, func(*consensus.Relay) bool { return false })
 			}
-			if len(v.contacted) > 3+2 {
-				t.Errorf("blocking made the user contact %d entries", len(v.contacted))
+			if kept := entriesIn(v.file); len(kept) > 3+2 {
+				t.Errorf("blocking made the user draw %d entries", len(kept))
 			}
 			if entry, _ := v.visit(t, anywhere); entry != usual {
 				t.Error("restricted networks changed the user's entry")

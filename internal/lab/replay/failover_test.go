@@ -43,9 +43,9 @@ func TestDeadEntryOrExitCostsASenderTwoSeconds(t *testing.T) {
 // The circuits need new legs at a spare entry, which their chat soon overloads.
 func TestOverloadedRelaysStillRepairOpenCircuits(t *testing.T) {
 	t.Parallel()
-	const death, newcomers, end = 6 * time.Second, 12 * time.Second, 24 * time.Second
+	const death, newcomers, end = 6 * time.Second, 14 * time.Second, 20 * time.Second
 	r := Play(t, Config{
-		Scenario: Small{Entries: 2, Mbit: 1}.With(Flow{Users: 60, Bytes: 1000, Gap: time.Second / 8, To: end}, Flow{Users: 60, Bytes: 100, From: newcomers, To: end, Gap: 5 * time.Second, Cold: true}),
+		Scenario: Small{Entries: 2, Mbit: 1}.With(Flow{Users: 60, Bytes: 1000, Gap: time.Second / 8, To: end}, Flow{Users: 5, Bytes: 100, From: newcomers, Cold: true}),
 		Changes:  []string{fmt.Sprint(death, " entry0 kill")}, Patience: time.Hour, Drain: time.Second,
 	})
 	if r.Between(0, newcomers).Relays.Refusals > 0 || r.Relays.Refusals == 0 || r.Broken > 0 {

@@ -74,11 +74,11 @@ func TestMessagesOutliveTheirExitTheirInboxAndTheirOwnHost(t *testing.T) {
 
 func TestBrokenPromisesAreFound(t *testing.T) {
 	for change, want := range map[string]history.Kind{
-		"5s exit0 cut":           Unanswered,
-		"18s-26s entry0 pause":   Slow,
-		"5s-55s entry0 loss=100": Dropped, // no excuse, unlike a cut
+		"5s exit0 cut":            Unanswered,
+		"18s-26s entry0 pause":    Slow,
+		"5s-330s entry0 loss=100": Dropped, // past the lease, and no excuse, unlike a cut
 	} {
-		r := PlayMessages(t, Config{Scenario: Small{}.With(Chat(1, 20*time.Second)), Changes: []string{change}, Echoes: 8, CalmFrom: 15 * time.Second, Drain: time.Minute})
+		r := PlayMessages(t, Config{Scenario: Small{}.With(Chat(1, 20*time.Second)), Changes: []string{change}, Echoes: 8, CalmFrom: 15 * time.Second, Drain: 6 * time.Minute})
 		if !slices.ContainsFunc(r.Violations, func(v history.Violation) bool { return v.Kind == want }) {
 			t.Errorf("%s: found %v, want %q", change, r.Violations, want)
 		}

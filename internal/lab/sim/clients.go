@@ -13,19 +13,18 @@ import (
 	"lanternpost/internal/lab/sim/spec"
 )
 
-const none, mostDraws = -1, 12
+const none = -1
 
 // circuit is one client's traffic. Relays are named by index.
 type circuit struct {
-	home           int32 // the entry that it returns to after an outage
-	entry, exit    int32 // exit is none while it has no working path
-	middles        [path.MaxLegs]int32
-	shares         [path.MaxLegs]uint16
-	legs           uint8
-	floor          uint32     // of its home
-	score          path.Score // of its home
-	shrunk, failed bool       // it has left a home for that, which it does once in a lifetime
-	rate           float32
+	home        int32 // the entry that it returns to after an outage
+	entry, exit int32 // exit is none while it has no working path
+	middles     [path.MaxLegs]int32
+	shares      [path.MaxLegs]uint16
+	legs        uint8
+	floor       uint32 // of its home
+	shrunk      bool   // it has left a home for that, which it does once in a lifetime
+	rate        float32
 }
 
 // clients draws paths with the production code, as the real client does.
@@ -69,10 +68,6 @@ func (c *clients) renew(doc *consensus.Document) []circuit {
 	entryExpires, pathExpires := w.chance(float64(w.spec.Demand.EntryLifetime)), w.chance(float64(w.spec.Demand.CircuitLifetime))
 	c.expectEntries(entryExpires)
 	open, rate := w.demand()
-	draws := 1
-	if c.hostile { // every draw of the epoch counts for the entry's score
-		draws = min(max(int(w.spec.Epoch/w.spec.Demand.CircuitLifetime), 1), mostDraws)
-	}
 	for i := range c.circuits {
 		circuit := &c.circuits[i]
 		c.keepEntry(circuit, c.rng.Float64() < entryExpires)
@@ -81,9 +76,7 @@ func (c *clients) renew(doc *consensus.Document) []circuit {
 			continue
 		}
 		if c.rng.Float64() < pathExpires || !c.works(circuit) {
-			for range draws {
-				c.drawPath(circuit)
-			}
+			c.drawPath(circuit)
 		}
 		circuit.rate = float32(rate) * c.rates[c.rng.IntN(len(c.rates))]
 	}
@@ -113,16 +106,16 @@ func (c *clients) works(circuit *circuit) bool {
 	return c.usable(circuit.exit)
 }
 
-// keepEntry gives up an entry when it expires, has no weight or falls under the client's floor, or when its score stands out.
+// keepEntry gives up an entry when it expires, has no weight or falls under the client's floor.
 func (c *clients) keepEntry(circuit *circuit, expired bool) {
 	entry := circuit.entry
 	if expired {
-		circuit.shrunk, circuit.failed = false, false
+		circuit.shrunk = false
 	}
 	switch home := circuit.home; {
 	case home == none || expired || c.usable(home) && (c.seats[home].Weight == 0 || c.leaves(circuit)):
 		entry = c.drawEntry()
-		circuit.home, circuit.score = entry, path.FirstScore
+		circuit.home = entry
 		if entry != none {
 			circuit.floor = path.DrawFloor(c.capacity(entry), c.rng)
 		}
@@ -142,14 +135,10 @@ func (c *clients) capacity(relay int32) uint32 {
 
 // leaves reports whether a client leaves a home that has weight, and counts it if so.
 func (c *clients) leaves(circuit *circuit) bool {
-	switch {
-	case !circuit.shrunk && c.capacity(circuit.home) < circuit.floor:
-		circuit.shrunk = true
-	case !circuit.failed && circuit.score.StandsOut():
-		circuit.failed = true
-	default:
+	if circuit.shrunk || c.capacity(circuit.home) >= circuit.floor {
 		return false
 	}
+	circuit.shrunk = true
 	each := 1 / float64(len(c.circuits))
 	c.moved, c.homeShare[circuit.home] = c.moved+each, max(0, c.homeShare[circuit.home]-each)
 	return true
@@ -207,16 +196,20 @@ func (c *clients) drawPath(circuit *circuit) {
 		}
 		exit, id := c.relayAt[choice.Exit], c.doc.Relays[choice.Exit].ID
 		refused := exit == none || c.world.relays[exit].link.flood > 0 // which its middles bear witness to
-		if !refused && (!c.hostile || c.rng.Float64() >= c.world.stallOdds(circuit.entry, exit)) {
-			circuit.score.Add(-1)
+		stalls := !refused && c.hostile && c.rng.Float64() < c.world.stallOdds(circuit.entry, exit)
+		if stalls && c.world.stalls(c.world.relays[circuit.entry], c.world.relays[exit]) > 0 {
+			// The entry's stall only moves the circuit to the user's second entry, with the same exit.
+			if second := c.drawEntry(); second != none && second != exit {
+				circuit.entry = second
+				stalls = c.rng.Float64() < c.world.stallOdds(second, exit)
+			}
+		}
+		if !refused && !stalls {
 			c.useMiddles(circuit, &choice)
 			if circuit.legs > 0 {
 				circuit.exit = exit
 			}
 			return
-		}
-		if !refused && circuit.entry == circuit.home {
-			path.NewTerm(path.Seed{}).Charge(id, &circuit.score)
 		}
 		failed, now = append(failed, id), budget.NextAt(now)
 		if now.Sub(c.doc.Start) >= time.Duration(c.world.spec.Demand.CircuitLifetime) {

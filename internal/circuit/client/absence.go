@@ -1,0 +1,221 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/crypt"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
+)
+
+const (
+	// An entry is silent when nothing has come from it for this long, and for two round trips.
+	// A handshake has openingSilence, unless another relay has just answered.
+	entrySilence, openingSilence = 600 * time.Millisecond, time.Second
+	// The user is told when no entry has answered for this long. Its circuits wait.
+	offlineAfter = 3500 * time.Millisecond
+	// An entry that has said that it is leaving is avoided for this long.
+	leavingPeriod = time.Minute
+	// An entry that owes an answer is looked at this often at first, and then less and less.
+	entryPoll, slowestEntryPoll = 50 * time.Millisecond, 500 * time.Millisecond
+)
+
+// absence is how far an entry's silence has been put to the test. The silence may be the user's
+// own, so some other relay must answer, and the entry must then miss another ping.
+type absence struct {
+	since, noticedAt, challengedAt clock.Time
+	confirmed                      bool
+}
+
+func (g *guard) heardAt() clock.Time {
+	if g.link == nil || !g.link.Open() {
+		return 0
+	}
+	return g.link.HeardAt()
+}
+
+func (g *guard) opening() bool { return g.link != nil && !g.link.Open() }
+
+// silent reports whether the entry has owed an answer for long, and has not been heard since.
+func (g *guard) silent() bool { return g.absence.noticedAt != 0 && g.heardAt() <= g.absence.since }
+
+// absent reports whether another entry should have this one's circuits.
+func (g *guard) absent() bool {
+	return g.silent() && g.absence.confirmed || g.user.client.endpoint.Now() < g.leavingUntil
+}
+
+// gone reports whether the entry has been absent for longer than any queue explains, or is out of
+// this network's reach. Only that makes a user draw another.
+func (g *guard) gone() bool {
+	limit := slowestAnswer
+	if g.opening() {
+		limit = 4 * openingSilence
+	}
+	return g.absent() && (g.user.restricted || g.user.client.endpoint.Now()-g.absence.since > limit)
+}
+
+// problem says why a silent entry is of no use.
+func (g *guard) problem() reason.Code {
+	if g.closedFor == reason.Version {
+		return reason.Version
+	}
+	return reason.EntryLost
+}
+
+// Problem says why no entry serves the user's circuits, or returns nil.
+func (u *User) Problem() (problem error) {
+	u.client.locked(func() {
+		if i := slices.IndexFunc(u.guards, (*guard).strandsCircuits); i >= 0 {
+			problem = &reason.Error{Code: u.guards[i].problem()}
+		}
+	})
+	return problem
+}
+
+// Offline reports whether the user's circuits are waiting for an entry, and none answers.
+func (u *User) Offline() bool { return u.Problem() != nil }
+
+func (g *guard) strandsCircuits() bool {
+	return len(g.circuits) > 0 && g.silent() && g.user.client.endpoint.Now()-g.absence.since >= offlineAfter
+}
+
+// checkAbsence notices that the entry has fallen silent or come back, and tests a silence.
+func (g *guard) checkAbsence(now clock.Time) {
+	a, u := &g.absence, g.user
+	if a.noticedAt != 0 && !g.silent() {
+		g.endSilence(now)
+	}
+	if a.noticedAt == 0 && g.link != nil {
+		limit, silence := openingSilence, min(g.link.Silence(), now-g.link.HeardAt())
+		if g.link.Open() {
+			limit = max(entrySilence, 2*g.link.RoundTrip(), 2*g.slow.recent(now))
+		} else if u.heardAt() > now-openingSilence {
+			limit = entrySilence
+		}
+		if silence > limit {
+			*a = absence{since: now - silence, noticedAt: now}
+			for _, c := range g.sortedCircuits() { // the link repairs its own losses, and resends would only pile up in it
+				c.Stream.Postpone(now + onion.Lease)
+			}
+		}
+	}
+	switch {
+	case !g.untested() || u.circuits == 0:
+	case u.heardAt() <= a.noticedAt:
+		u.askOthers(g, now)
+	case a.challengedAt == 0:
+		a.challengedAt = now
+		g.askSince(now)
+	case now-a.challengedAt > g.answerTime():
+		a.confirmed = true
+		u.restricted = u.restricted || g.opening() && len(u.beacons) > 0 && u.beacons[0].opening()
+	default: // one ping may be lost on a full line
+		g.askSince(now - g.answerTime()/2)
+	}
+	u.settleBeacons()
+}
+
+func (g *guard) endSilence(now clock.Time) {
+	silence := now - g.absence.since
+	if g.absence.noticedAt == 0 {
+		return
+	} else if !g.absence.confirmed {
+		g.slow.note(now, silence)
+	}
+	g.absence, g.closedFor = absence{}, reason.None
+	for _, c := range g.sortedCircuits() {
+		c.Stream.Postpone(now)
+		c.excuseLegs(now)
+		c.monitor.heldUp(now, silence)
+		c.Update()
+	}
+}
+
+// answerTime is how long an entry that is up takes to show it. If the others were slow to answer
+// too, then all are short of time, or the user's network has just returned with a backlog.
+func (g *guard) answerTime() time.Duration {
+	const prompt = 500 * time.Millisecond
+	others := min(3*max(g.absence.challengedAt-g.absence.noticedAt-prompt, 0), slowestAnswer)
+	if g.heardAt() == 0 {
+		return max(time.Second, others) // until its handshake is repeated
+	}
+	return g.link.RoundTrip()*5/4 + 100*time.Millisecond + others
+}
+
+// heardAt returns when any relay last showed that the user's own network works.
+func (u *User) heardAt() (at clock.Time) {
+	for _, g := range slices.Concat(u.guards, u.beacons) {
+		at = max(at, g.heardAt())
+	}
+	return at
+}
+
+// askOthers finds out whether the user's own network works, from the links that are open and
+// from beacons. A beacon is an entry that is drawn for this alone, and is sent only a handshake.
+// The user's other entries stay hidden, since a network could recognise the user by them.
+func (u *User) askOthers(silent *guard, now clock.Time) {
+	since, asked := silent.absence.noticedAt, false
+	for _, g := range u.guards {
+		if g != silent && g.heardAt() != 0 && !g.silent() {
+			g.askSince(since)
+			asked = true
+		}
+	}
+	// An entry that has never answered on this network may be out of its reach, and then so may most.
+	waited := now-since > 3*openingSilence || silent.heardAt() == 0 && now-since > openingSilence/2
+	if asked && !waited {
+		return
+	}
+	if u.beaconsAt == 0 || now-u.beaconsAt > path.TermLife {
+		u.drawBeacons(silent, now)
+	}
+	for i, g := range u.beacons {
+		if i == 0 || waited {
+			g.askSince(since)
+		}
+	}
+}
+
+// drawBeacons draws two by weight, and more for networks that have only IPv6 or only port 443.
+func (u *User) drawBeacons(silent *guard, now clock.Time) {
+	u.closeBeacons()
+	doc, seed := u.client.directory.Current(), path.NewSeed(crypt.NewSecret())
+	u.beacons, u.beaconsAt = nil, now
+	first, err := seed.Entry(doc, u.known(doc)...)
+	if err != nil {
+		first, err = seed.Entry(doc, silent.ID)
+	}
+	if err != nil {
+		return
+	}
+	drawn, avoid := []consensus.Relay{first}, append(u.known(doc), first.ID)
+	if second, err := seed.Entry(doc, avoid...); err == nil {
+		drawn = append(drawn, second)
+	}
+	for _, r := range append(drawn, directory.RestrictedSpares(doc, seed.Next(), drawn, []keys.ID{silent.ID})...) {
+		g := u.passingGuard(r)
+		g.beacon, u.beacons = true, append(u.beacons, g)
+	}
+}
+
+func (u *User) closeBeacons() {
+	for _, g := range u.beacons {
+		g.close()
+	}
+}
+
+// settleBeacons closes the beacons once no silence is being tested.
+func (u *User) settleBeacons() {
+	if u.circuits == 0 || !slices.ContainsFunc(u.guards, (*guard).untested) {
+		u.closeBeacons()
+	}
+}
+
+// untested reports whether the entry is silent, and the user's own network may be why.
+func (g *guard) untested() bool { return g.silent() && !g.absence.confirmed }

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"math/bits"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/circuit/onion"
+)
+
+// condition is the answer to "is this path working?".
+type condition uint8
+
+// A wait for the exit passes through these in order, and any answer leads back to working.
+const (
+	// working owes no answer, or has not owed one for longer than answers have lately taken.
+	working condition = iota
+	// late has waited longer than that. The entry is pinged, in case it has died.
+	late
+	// doubted has waited so long that the same exit is tried through the user's other entry.
+	doubted
+	// deserted is late or doubted, and two middles say that the exit is gone.
+	deserted
+	// lapsed has waited for the whole lease, so the exit has forgotten the circuit.
+	lapsed
+)
+
+// step is something that a monitor asks its circuit to do.
+type step uint8
+
+const (
+	rest step = iota
+	pingEntry
+	askMiddles
+	tryOtherEntry
+	seekOtherExit
+	end
+)
+
+const (
+	// A path is late after leastLate and doubted after leastDoubt, or later if its answers are slow.
+	leastLate, leastDoubt = 400 * time.Millisecond, 1200 * time.Millisecond
+	// Tests of the other entry are this far apart at most, and each gap is testBackoff times the last.
+	longestTestGap, testBackoff = time.Minute, 3
+	// A slow answer raises the next limits for this long, and counts as slowestAnswer at most.
+	slowMemory, slowestAnswer = 30 * time.Second, 10 * time.Second
+	// An untimed path is expected to answer in this time.
+	untimedRoundTrip = 500 * time.Millisecond
+)
+
+// monitor is the state machine that judges one path. It is pure, and its zero value is working.
+// Nothing that it asks for harms the circuit, short of the lease, so it need never tell slow from dead.
+type monitor struct {
+	condition condition
+	waiting   bool
+	since     clock.Time    // when the wait began
+	expected  time.Duration // for this wait
+	testAt    clock.Time    // when the other entry is next tried
+	witnesses uint8         // a bit for each slot whose middle has said in this wait that the exit is gone
+	asked     bool          // the other middles
+	moved     bool          // to another entry, in this wait
+	excused   bool          // for its entry's silence, in this wait
+	// cutOff is set by the circuit while its entry is silent. The user's own network may be why, so no test is made.
+	cutOff bool
+
+	slow slowness // of the exit's answers
+}
+
+// wait notes that the exit owes an answer, on a path with a round trip that is zero if untimed.
+// A transfer yields to all chat, a test included, so it is doubted only after the slowest answer.
+func (m *monitor) wait(now clock.Time, roundTrip time.Duration, transfer bool) {
+	if m.waiting {
+		return
+	}
+	if roundTrip == 0 {
+		roundTrip = untimedRoundTrip
+	}
+	m.waiting, m.since, m.expected = true, now, min(max(roundTrip, m.slow.recent(now)), slowestAnswer)
+	m.testAt = now + m.doubtAfter()
+	if transfer {
+		m.testAt += slowestAnswer
+	}
+}
+
+// answered ends the wait.
+func (m *monitor) answered(now clock.Time) {
+	if m.waiting {
+		m.slow.note(now, now-m.since)
+	}
+	*m = monitor{slow: m.slow, cutOff: m.cutOff}
+}
+
+// heldUp notes that the entry has answered after a silence. An answer from the exit has such a
+// queue to pass several times, so the path is given longer, though never more than for the slowest answer.
+func (m *monitor) heldUp(now clock.Time, silence time.Duration) {
+	if !m.waiting {
+		return
+	}
+	m.expected = min(max(m.expected, 3*silence), slowestAnswer)
+	m.testAt = max(m.testAt, m.since+m.doubtAfter())
+	if !m.excused { // only once, since an entry can feign silence
+		m.excused, m.testAt = true, max(m.testAt, now+m.expected)
+	}
+}
+
+// move gives the legs at another entry time to answer.
+func (m *monitor) move(now clock.Time) {
+	m.moved, m.testAt = m.waiting, max(m.testAt, now+m.doubtAfter())
+}
+
+// testify takes the sealed word of one of the middles first drawn that the exit is gone.
+func (m *monitor) testify(slot int) {
+	if m.waiting {
+		m.witnesses |= 1 << slot
+	}
+}
+
+// next returns the next step that has come due, or rest. quorum is how many witnesses are enough.
+func (m *monitor) next(now clock.Time, quorum int) step {
+	switch {
+	case !m.waiting || m.condition == lapsed || now < m.since+m.lateAfter():
+		return rest
+	case now >= m.since+onion.Lease:
+		m.condition = lapsed
+		return end
+	case m.condition == working:
+		m.condition = late
+		return pingEntry
+	case m.condition != deserted && m.witnessed(quorum):
+		m.condition = deserted
+		m.testAt = max(m.testAt, now+testBackoff*m.doubtAfter())
+		return seekOtherExit
+	case m.condition != deserted && m.witnesses != 0 && !m.asked:
+		m.asked = true
+		m.testAt = max(m.testAt, now+m.doubtAfter())
+		return askMiddles
+	case now >= m.testAt && !m.cutOff:
+		m.condition = max(m.condition, doubted)
+		m.testAt = now + min((testBackoff-1)*(now-m.since), longestTestGap)
+		return tryOtherEntry
+	}
+	return rest
+}
+
+// due returns when next will have a step without further news.
+func (m *monitor) due() clock.Time {
+	switch {
+	case !m.waiting || m.condition == lapsed:
+		return clock.Never
+	case m.condition == working:
+		return m.since + m.lateAfter()
+	case m.cutOff:
+		return m.since + onion.Lease
+	}
+	return min(m.testAt, m.since+onion.Lease)
+}
+
+func (m *monitor) witnessed(quorum int) bool { return bits.OnesCount8(m.witnesses) >= quorum }
+
+func (m *monitor) lateAfter() time.Duration  { return max(leastLate, m.expected*5/4) }
+func (m *monitor) doubtAfter() time.Duration { return max(leastDoubt, 3*m.expected) }
+
+// slowness is about the longest of some recent waits.
+type slowness struct {
+	wait  time.Duration
+	until clock.Time
+}
+
+func (s *slowness) note(now clock.Time, wait time.Duration) {
+	s.wait, s.until = min(max(wait, s.recent(now)/2), slowestAnswer), now+slowMemory
+}
+
+func (s *slowness) recent(now clock.Time) time.Duration {
+	if now >= s.until {
+		return 0
+	}
+	return s.wait
+}

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/circuit/onion"
+)
+
+// runUntil takes every step that comes due up to a time, waking only when the monitor asks.
+func (m *monitor) runUntil(t *testing.T, now, until clock.Time, took func(clock.Time, step)) {
+	for ; now <= until; now = m.due() {
+		for s := m.next(now, 2); s != rest; s = m.next(now, 2) {
+			took(now, s)
+		}
+		if m.due() <= now {
+			t.Fatalf("at %v the monitor rests, and asks to be woken at %v", now, m.due())
+		}
+	}
+}
+
+func TestASilentPathCostsAFewTestsAndEndsAtTheLease(t *testing.T) {
+	var m monitor
+	m.wait(0, 100*time.Millisecond, false)
+	var steps []step
+	var last clock.Time
+	m.runUntil(t, 0, time.Hour, func(now clock.Time, s step) { steps, last = append(steps, s), now })
+	if n := len(steps); steps[0] != pingEntry || steps[1] != tryOtherEntry || n > 12 || steps[n-1] != end || last != onion.Lease {
+		t.Errorf("the steps were %v, the last at %v", steps, last)
+	}
+}
+
+func TestSlowAnswersPutOffDoubtForAWhile(t *testing.T) {
+	var m monitor
+	m.wait(0, 100*time.Millisecond, false)
+	m.answered(3 * time.Second)
+	m.wait(4*time.Second, 100*time.Millisecond, false)
+	m.runUntil(t, 4*time.Second, 7*time.Second, func(now clock.Time, s step) { t.Errorf("step %d at %v", s, now) })
+	m.answered(7 * time.Second)
+	if m.wait(time.Minute, 100*time.Millisecond, false); m.due() != time.Minute+leastLate {
+		t.Errorf("a minute later the path is late at %v", m.due())
+	}
+}
+
+func TestMonitorKeepsItsPromisesWhateverHappens(t *testing.T) {
+	for seed := range uint64(2000) {
+		var m monitor
+		var now, waitingSince clock.Time
+		rng, witnesses := rand.New(rand.NewPCG(seed, 1)), map[int]bool{}
+		for range 40 {
+			switch rng.IntN(5) {
+			case 0:
+				m.answered(now)
+				clear(witnesses)
+				if m.condition != working || m.due() != clock.Never {
+					t.Fatalf("seed %d: an answer left the monitor at %+v", seed, m)
+				}
+			case 1:
+				slot := rng.IntN(onion.MaxLegs)
+				if m.testify(slot); m.waiting {
+					witnesses[slot] = true
+				}
+			case 2:
+				m.move(now)
+				m.heldUp(now, time.Duration(rng.IntN(9000))*time.Millisecond)
+				m.cutOff = rng.IntN(3) == 0
+			default:
+				if !m.waiting {
+					waitingSince = now
+				}
+				m.wait(now, time.Duration(rng.IntN(2000))*time.Millisecond, false)
+			}
+			until := now + time.Duration(rng.Int64N(int64(time.Second)<<rng.IntN(10)))
+			m.runUntil(t, now, until, func(at clock.Time, s step) {
+				if at-waitingSince < leastLate || s == end && at-waitingSince < onion.Lease || s == seekOtherExit && len(witnesses) < 2 {
+					t.Fatalf("seed %d: step %d after %v, with %d witnesses", seed, s, at-waitingSince, len(witnesses))
+				}
+			})
+			if now = until; m.waiting && now-waitingSince >= onion.Lease && m.condition != lapsed {
+				t.Fatalf("seed %d: the circuit has outlived its lease", seed)
+			}
+		}
+	}
+}

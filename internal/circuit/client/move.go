@@ -1,0 +1,121 @@
+package client
+
+import (
+	"slices"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/transport/cell"
+)
+
+// test is one leg to a silent circuit's exit, through the user's other entry. The exit answers it
+// and sends nothing else on it. It races the circuit's own legs, which were there first, so it wins
+// only if the delay lies at their entry.
+type test struct {
+	leg
+	guard *guard
+	id    uint32
+	slot  int
+}
+
+// startTest replaces the last test, with the next middle. Without another entry that it may use,
+// it goes through the circuit's own, which mends a build that was lost on the way.
+func (c *Conn) startTest(now clock.Time) {
+	c.dropTest()
+	if c.session == nil {
+		return
+	}
+	g, err := c.user.entry(c.client.directory.Current(), c.guard.ID)
+	if err != nil || c.pinned || !c.mayEnter(g) {
+		g = c.guard
+	}
+	if g == c.guard && c.count(joined) > 0 {
+		return
+	}
+	c.tests++
+	t := &test{guard: g, id: g.nextID(), slot: len(c.path.Legs) - 1 - (c.tests-1)%len(c.path.Legs)}
+	t.generation, t.since = c.newestGeneration()+1, now
+	if len(g.tests) < urgentLegs && c.sendExtend(g, t.id, &t.leg, t.slot, true) {
+		c.test, g.tests[t.id] = t, c
+		g.wakeBy(now + entryPoll)
+	}
+}
+
+func (c *Conn) dropTest() {
+	if t := c.test; t != nil {
+		c.test = nil
+		delete(t.guard.tests, t.id)
+		t.guard.destroy(t.id)
+	}
+}
+
+// receiveTest takes a cell of the circuit's test.
+func (c *Conn) receiveTest(in *cell.Cell) {
+	defer c.Update()
+	defer c.client.endpoint.Cells.Free(in)
+	t := c.test
+	if in.Kind == cell.Destroy || in.Kind == cell.LegDown || in.Len() == 0 {
+		c.dropTest()
+		return
+	}
+	in.Strip(1)
+	if in.Kind == cell.Created {
+		if verdict, secrets, err := t.pending.Open(in.Body()); err == nil && verdict.Code == reason.None {
+			t.opener = new(onion.NewOpener(secrets.Backward))
+		}
+		return
+	}
+	if t.opener == nil {
+		return
+	}
+	_, sealed := t.opener.Open(in)
+	forgotten := in.Kind == cell.Notice && in.Len() == 1 && reason.Code(in.Body()[0]) == reason.Expired
+	if !sealed || in.Kind != cell.Joined && !forgotten {
+		return
+	}
+	// The exit can be reached this way, and the circuit's own legs have had their chance.
+	if t.guard != c.guard {
+		c.passOver(c.guard)
+	}
+	c.monitor.move(c.client.endpoint.Now())
+	if forgotten || c.built() || c.openReply(in.Body()) {
+		c.moveTo(t.guard)
+	}
+}
+
+// mayEnter reports whether an entry is unrelated to the exit, and to every relay that was ever one of the middles.
+func (c *Conn) mayEnter(g *guard) bool {
+	related := func(id keys.ID) bool {
+		r := c.client.directory.Lookup(id)
+		return id == g.ID || r != nil && r.Related(&g.relay)
+	}
+	for _, l := range c.path.Legs {
+		if related(l.Middle.ID) {
+			return false
+		}
+	}
+	return !related(c.path.Exit.ID) && !slices.ContainsFunc(c.formerMiddles, related)
+}
+
+// moveTo sets up the circuit's legs afresh at an entry. Entries hold no circuit key, so the
+// stream carries on. Nothing is drawn, so an entry gains nothing by making a circuit move.
+func (c *Conn) moveTo(g *guard) {
+	if g.connect() != nil {
+		return
+	}
+	now := c.client.endpoint.Now()
+	if g != c.guard {
+		c.client.logger.Debug("a circuit has moved to another entry")
+		c.moves++
+	}
+	c.dropTest()
+	c.leaveEntry()
+	c.guard, c.path.Entry = g, g.relay
+	c.joinEntry()
+	c.resetLegs(now)
+	c.monitor.move(now)
+	c.buildLegs(now)
+	c.Update()
+}

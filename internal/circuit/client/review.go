@@ -1,0 +1,179 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/path"
+)
+
+const (
+	// A dial is refused if it has not reached its exit in this time, unless its caller races circuits itself.
+	buildPatience = 15 * time.Second
+	// This many frames from the exit that went missing, with no data since, are data that is being held up.
+	heldFrames = 3
+	// This many unacknowledged cells are a transfer.
+	transferCells = 8
+	// New legs are timed if the circuit is still in use this long after they joined, and as long after that use.
+	// A far circuit does not wait for use.
+	surveyDelay = time.Second
+)
+
+func (c *Conn) reviewBy(due clock.Time) { c.reviewAt = min(c.reviewAt, clock.Lazy(due)) }
+
+// owed reports whether the circuit is waiting for its exit.
+func (c *Conn) owed(now clock.Time) bool {
+	switch {
+	case c.build == nil: // it was refused, and waits to ask again
+		return false
+	case c.count(joined) == 0:
+		return c.hasLeg() || c.urgent() || c.queued == notQueued
+	}
+	return c.Stream.InFlight() > 0 || c.Stream.Silence(now) > 0 || c.missingFrames()-c.missingBefore >= heldFrames
+}
+
+func (c *Conn) wait(now clock.Time) {
+	c.monitor.wait(now, max(c.Stream.RoundTrip(), 3*c.guard.slow.recent(now)), c.built() && c.Stream.Unacknowledged() >= transferCells)
+}
+
+// urgent reports whether someone is waiting for the circuit.
+func (c *Conn) urgent() bool { return !c.built() || c.Stream.Unacknowledged() > 0 }
+
+// missingFrames counts the exit's frames that its counters show and that have not come.
+func (c *Conn) missingFrames() int {
+	opened, sealed := c.opener.Counts()
+	return sealed - opened
+}
+
+// answered follows progress: the exit has accepted the circuit or acknowledged a cell, or owes nothing.
+func (c *Conn) answered(now clock.Time) {
+	if c.monitor.condition == deserted && c.term != nil && c.build != nil {
+		c.term.Heard(c.path.Exit.ID)
+	}
+	if c.monitor.condition >= doubted {
+		c.excuseLegs(now)
+	}
+	c.monitor.answered(now)
+	c.dropTest()
+}
+
+// update keeps the monitor and the timer in step with the stream. It runs after every event.
+func (c *Conn) update(now clock.Time) clock.Time {
+	c.monitor.cutOff = c.guard.silent()
+	if c.owed(now) {
+		c.wait(now)
+	} else if c.monitor.waiting {
+		c.answered(now)
+	}
+	if c.surveyFrom != 0 && (now >= c.surveyFrom && c.Stream.InFlight() > 0 || c.Stream.Far()) {
+		c.surveyFrom, c.surveyAt = 0, now+surveyDelay
+	}
+	if now >= min(c.reviewAt, c.monitor.due()) || c.queued == queuedIdle && c.urgent() {
+		c.review(now)
+	}
+	if c.Pipe.Err() != nil {
+		return clock.Never
+	}
+	c.reviewBy(min(c.legsDue(now), cmp.Or(c.surveyAt, clock.Never)))
+	c.guard.countAsked(c)
+	return min(c.reviewAt, clock.Lazy(c.monitor.due()))
+}
+
+// review does whatever has come due, and sets the time of the next review.
+func (c *Conn) review(now clock.Time) {
+	c.reviewAt = clock.Never
+	if c.build == nil && now >= c.restartAt {
+		c.start(now)
+	} else if c.build != nil && c.outdated() && !c.hasLeg() {
+		c.startInNewEpoch(now)
+	}
+	if c.Pipe.Err() != nil || c.build == nil {
+		c.reviewBy(c.restartAt)
+		return
+	}
+	if limit := c.dialledAt + buildPatience; !c.built() && !c.resumable {
+		if now >= limit {
+			c.failed()
+			c.Fail(cmp.Or(c.problem(), &reason.Error{Code: reason.PathLost}))
+			return
+		}
+		c.reviewBy(limit)
+	}
+	c.checkLegs(now)
+	c.buildLegs(now)
+	for c.Pipe.Err() == nil && c.take(c.monitor.next(now, c.quorum()), now) {
+	}
+	if c.surveyAt != 0 && now >= c.surveyAt {
+		c.surveyAt = 0
+		c.Stream.Ping()
+	}
+	c.renew(now)
+	c.Refill()
+	if c.owed(now) {
+		c.wait(now)
+	}
+}
+
+// quorum is how many middles must say that the exit is gone. Only a tiny network has paths with one.
+func (c *Conn) quorum() int { return min(2, len(c.path.Legs)) }
+
+// take carries out one of the monitor's steps, and reports whether there was one.
+func (c *Conn) take(s step, now clock.Time) bool {
+	switch s {
+	case rest:
+		return false
+	case pingEntry: // it may have died after taking the cell
+		if since := now - c.monitor.lateAfter()/2; c.guard.heardAt() < since && c.guard.link != nil && c.guard.link.Silence() == 0 {
+			c.guard.askSince(since)
+		}
+	case askMiddles:
+		c.Stream.Ping()
+	case tryOtherEntry:
+		c.startTest(now)
+	case seekOtherExit:
+		c.giveUpExit(path.Witnessed)
+		if !c.built() && !c.resumable && (c.session == nil || c.hasOtherExit()) {
+			c.fail(reason.ExitLost)
+		} else if c.hasOtherExit() {
+			c.desert()
+		}
+	case end:
+		c.fail(cmp.Or(c.problem(), &reason.Error{Code: reason.PathLost}).Code)
+	}
+	return true
+}
+
+// renew keeps an idle circuit's lease, and gives back its memory.
+func (c *Conn) renew(now clock.Time) {
+	if now >= c.renewAt {
+		if c.renewAt != 0 && now-c.Stream.HeardAt() > onion.Renewal/3 && !c.monitor.waiting {
+			c.Stream.Renew()
+		}
+		c.renewAt = now + c.client.jitter(onion.Renewal*2/5)
+		c.Stream.Shrink(now)
+		for slot := range c.legs {
+			if opener := c.legs[slot].opener; opener != nil {
+				opener.Shrink()
+			}
+		}
+	}
+	c.reviewBy(c.renewAt)
+}
+
+// problem names what the circuit is waiting for, or returns nil if its path is not at fault.
+func (c *Conn) problem() *reason.Error {
+	switch {
+	case c.guard.strandsCircuits():
+		return &reason.Error{Code: c.guard.problem()}
+	case c.monitor.witnessed(c.quorum()):
+		return &reason.Error{Code: reason.ExitLost}
+	case !c.built() && c.refusal.Code != reason.None:
+		return new(c.refusal)
+	case c.monitor.condition >= doubted:
+		return &reason.Error{Code: reason.PathLost}
+	}
+	return nil
+}

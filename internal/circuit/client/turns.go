@@ -1,0 +1,61 @@
+package client
+
+// An entry link has at most this many legs that were asked for and are unanswered, of circuits that
+// someone waits for and of idle ones. So a gateway's thousands of circuits are rebuilt as fast as
+// the entry answers and no faster, and those with something to send go first.
+const urgentLegs, idleLegs = 128, 64
+
+// place says in which of its entry's queues a circuit waits for its turn to build legs.
+type place uint8
+
+const (
+	notQueued place = iota
+	queuedUrgent
+	queuedIdle
+)
+
+func (g *guard) hasRoom(p place) bool {
+	return g.askedLegs < idleLegs || p == queuedUrgent && g.askedLegs < urgentLegs
+}
+
+// admit reports whether a circuit may ask for legs now, and otherwise queues it.
+func (g *guard) admit(c *Conn) bool {
+	p := queuedIdle
+	if c.urgent() && c.count(joined) == 0 {
+		p = queuedUrgent
+	}
+	if g.hasRoom(p) && (g.turns[p].Len() == 0 || g.serving == c) {
+		c.queued = notQueued
+		return true
+	}
+	if c.queued != p {
+		c.queued = p
+		g.turns[p].Push(c)
+	}
+	return false
+}
+
+// countAsked brings the entry's count of unanswered legs up to date with one circuit's.
+func (g *guard) countAsked(c *Conn) {
+	n := c.count(asked) - c.count(created)
+	g.askedLegs, c.askedLegs = g.askedLegs+n-c.askedLegs, n
+	for _, p := range [...]place{queuedUrgent, queuedIdle} {
+		if g.turns[p].Len() > 0 && g.hasRoom(p) {
+			g.wakeBy(g.user.client.endpoint.Now())
+		}
+	}
+}
+
+// serveTurns lets queued circuits build while there is room.
+func (g *guard) serveTurns() {
+	for _, p := range [...]place{queuedUrgent, queuedIdle} {
+		for g.turns[p].Len() > 0 && g.hasRoom(p) {
+			if c := g.turns[p].Pop(); c.guard == g && c.queued == p {
+				g.serving, c.queued, c.reviewAt = c, notQueued, 0
+				c.Update()
+			}
+		}
+		g.turns[p].Shrink()
+	}
+	g.serving = nil
+}

@@ -1,0 +1,98 @@
+package circuittest
+
+import (
+	"io"
+	"maps"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/lab/testkit"
+)
+
+// One identity gives up before the exit's answer is back, though its bytes have arrived.
+func TestTwoIdentitiesNeverShareADraw(t *testing.T) {
+	t.Parallel()
+	specs := append(Standard(20, 8), slices.Repeat([]Spec{{Side: consensus.Exit, Mbit: 20}}, 19)...)
+	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
+		arrived := make(chan struct{})
+		sink, echoes := n.Host(func(conn net.Conn) {
+			if _, err := io.ReadFull(conn, make([]byte, 5)); err == nil {
+				arrived <- struct{}{}
+			}
+		}), n.Host(echoStream)
+		socket, _ := n.Socket(100)
+		user, shared := testkit.Must(n.Client(socket).NewUser("")), 0
+		for range 10 {
+			first := dial(t, user.NewSession(), sink, client.DialOptions{})
+			_, _ = first.Write([]byte("first"))
+			<-arrived
+			first.Abort()
+			time.Sleep(time.Minute)
+			second := dial(t, user.NewSession(), echoes, client.DialOptions{})
+			echo(t, second, 100, nil)
+			if a, b := first.Path(), second.Path(); a.Exit.ID == b.Exit.ID && slices.Equal(a.Legs, b.Legs) {
+				shared++
+			}
+		}
+		if shared > 1 {
+			t.Errorf("in %d of 10 pairs, both identities reached one exit by the same four middles", shared)
+		}
+	})
+}
+
+// A captive portal, or any network that drops everything for a while, sees whom the client tries.
+// What two such networks both see is the one entry that any working network sees too.
+func TestAnOutageShowsOnlyOneOfAUsersEntries(t *testing.T) {
+	t.Parallel()
+	specs := append(Standard(100, 1), slices.Repeat([]Spec{{Side: consensus.Entry, Mbit: 100}}, 59)...)
+	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
+		address := n.Host(echoStream)
+		portal := func(file string, worksFirst bool) []netip.AddrPort {
+			socket, _ := n.Socket(100)
+			var mu sync.Mutex
+			seen, blocked := map[netip.AddrPort]bool{}, !worksFirst
+			n.Wire.Filter(func(p memnet.Packet) bool {
+				mu.Lock()
+				defer mu.Unlock()
+				seen[p.To] = seen[p.To] || p.From == socket.LocalAddr()
+				return !blocked || p.From != socket.LocalAddr()
+			})
+			block := func(on bool) {
+				mu.Lock()
+				defer mu.Unlock()
+				blocked = on
+			}
+			c := n.Client(socket)
+			conn := dial(t, testkit.Must(c.NewUser(file)).NewSession(), address, client.DialOptions{Resumable: true})
+			time.Sleep(time.Second)
+			block(true)
+			_, _ = conn.Write([]byte("hello"))
+			time.Sleep(20 * time.Second)
+			block(false)
+			testkit.Must(io.ReadFull(conn, make([]byte, 5)))
+			c.Close()
+			n.Wire.Filter(nil)
+			mu.Lock()
+			defer mu.Unlock()
+			maps.DeleteFunc(seen, func(_ netip.AddrPort, fromUser bool) bool { return !fromUser })
+			return slices.Collect(maps.Keys(seen))
+		}
+		for user := range 12 {
+			file := filepath.Join(t.TempDir(), "entry")
+			seen := slices.Concat(portal(file, user%2 == 0), portal(file, user%3 == 0))
+			for place, id := range entriesIn(file) {
+				if shown := slices.Contains(seen, n.Node(id).Listed.Addr); shown != (place == 0) {
+					t.Fatalf("entry %d of user %d: shown is %v", place+1, user, shown)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,157 @@
+package circuittest
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory/path"
+	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// shortestTerm is a time within which a stream makes one draw, with a minute to spare.
+const shortestTerm = path.TermLife*4/5 - time.Minute
+
+// hostInbox runs an inbox that acknowledges every message, unless it hangs.
+func (n *Network) hostInbox(hangs *atomic.Bool) message.Address {
+	return n.hostInboxThat(func() bool { return !hangs.Load() })
+}
+
+func (n *Network) hostInboxThat(answers func() bool) message.Address {
+	identity := keys.Generate()
+	config := testkit.Must(message.ServerTLS(identity))
+	return message.Address{Key: identity.ID(), HostPort: n.Host(func(raw net.Conn) {
+		conn := tls.Server(raw, config)
+		for last := (message.Position{}); ; {
+			kind, body, err := message.ReadFrame(conn, func(int) error { return nil })
+			if err != nil {
+				return
+			}
+			answer := message.Frame{Kind: message.KindPong}
+			switch kind {
+			case message.KindHello:
+				hello, _, _ := message.Decode[message.Hello](body)
+				last, answer = hello.Saved, message.Frame{Kind: message.KindWelcome, Fields: message.Welcome{}}
+			case message.KindMessage:
+				last = message.Position{Number: last.Number + 1, Hash: message.Hash(body)}
+				answer = message.Frame{Kind: message.KindReceipt, Fields: last}
+			}
+			if answers() && message.WriteFrames(conn, answer) != nil {
+				return
+			}
+		}
+	})}
+}
+
+// source is a user who writes to an inbox, and notes its circuits and which exit brings each receipt.
+type source struct {
+	network  *Network
+	file     string
+	inbox    message.Address
+	line     *netem.Link
+	client   *client.Client
+	user     *client.User
+	stream   *message.Stream
+	lastExit atomic.Pointer[keys.ID]
+
+	mu      sync.Mutex
+	dialled []*client.Conn
+}
+
+type notedConn struct {
+	*client.Conn
+	source *source
+}
+
+func (c notedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && n < 200 { // not a handshake
+		c.source.lastExit.Store(new(c.Path().Exit.ID))
+	}
+	return n, err
+}
+
+func (n *Network) newSource(t *testing.T, inbox message.Address) *source {
+	s := &source{network: n, file: filepath.Join(t.TempDir(), "entry"), inbox: inbox}
+	s.start(t)
+	t.Cleanup(s.stop)
+	return s
+}
+
+// start is a new run of the program, which remembers only its file.
+func (s *source) start(t *testing.T) {
+	socket, line := s.network.Socket(100)
+	s.line = line
+	s.client = client.New(client.Config{Socket: socket, Directory: s.network.Directory})
+	s.user = testkit.Must(s.client.NewUser(s.file))
+	session := s.user.NewSession()
+	dial := func(ctx context.Context, hostPort string) (net.Conn, error) {
+		conn, err := session.Dial(ctx, hostPort, client.DialOptions{Resumable: true})
+		if err != nil {
+			return nil, err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.dialled = append(s.dialled, conn)
+		return notedConn{conn, s}, nil
+	}
+	s.stream = message.OpenAt(t.Context(), message.NewState(s.inbox, time.Now()), message.Route{Dial: dial, KeepAlive: client.DefaultKeepAlive})
+}
+
+func (s *source) stop() {
+	_ = s.stream.Close()
+	s.client.Close()
+}
+
+// send reports whether a message was saved within a time.
+func (s *source) send(t *testing.T, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	delivery, err := s.stream.Send(ctx, []byte("hello"))
+	return err == nil && delivery.Wait(ctx) == nil
+}
+
+func (s *source) connected() bool {
+	status, _ := s.stream.Status()
+	return status.Connected && !s.user.Offline()
+}
+
+// circuits returns all that the source has dialled, oldest first.
+func (s *source) circuits() []*client.Conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.dialled)
+}
+
+func (s *source) exitsShown() int {
+	exits := map[keys.ID]bool{}
+	for _, conn := range s.circuits() {
+		exits[conn.Path().Exit.ID] = true
+	}
+	return len(exits)
+}
+
+// keptFirstCircuit reports whether the stream is still on the circuit that it began with.
+func (s *source) keptFirstCircuit() bool { return s.circuits()[0].Fate() == client.Open }
+
+// entriesIn reads the entries that a user's file holds, in order.
+func entriesIn(file string) (ids []keys.ID) {
+	var state struct{ Entries []struct{ ID keys.ID } }
+	testkit.Must(0, json.Unmarshal(testkit.Must(os.ReadFile(file)), &state))
+	for _, entry := range state.Entries {
+		ids = append(ids, entry.ID)
+	}
+	return ids
+}

@@ -1,0 +1,158 @@
+package message
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"lanternpost/internal/base/reason"
+)
+
+// Circuit is a connection through an exit. Its methods may be called with the stream's lock held.
+type Circuit interface {
+	// Carried counts the bytes that have reached the exit or come from it.
+	Carried() uint64
+	// Problem says what the circuit is waiting for, or is nil if its path works.
+	Problem() error
+	// OnDeserted has notify called when the exit seems to be gone. notify must not block.
+	OnDeserted(notify func())
+	// Worked says that the inbox has answered through the circuit.
+	Worked()
+	// Failed says that it has not, or wrongly. That decides the successor's entry and exit.
+	Failed()
+	// Succession returns the context in which to dial a successor.
+	Succession(context.Context) context.Context
+	// Replaced says that a successor has worked first.
+	Replaced()
+}
+
+// direct stands for the Circuit of a connection that has none.
+type direct struct{}
+
+func (direct) Carried() uint64                                { return 0 }
+func (direct) Problem() error                                 { return nil }
+func (direct) OnDeserted(func())                              {}
+func (direct) Worked()                                        {}
+func (direct) Failed()                                        {}
+func (direct) Succession(ctx context.Context) context.Context { return ctx }
+func (direct) Replaced()                                      {}
+
+var errReplaced = errors.New("another circuit has reached the inbox first")
+
+func (c *connection) onDeserted() {
+	c.stream.mu.Lock()
+	defer c.stream.mu.Unlock()
+	if problem := c.circuit.Problem(); problem != nil && c.ctx.Err() == nil {
+		c.noteTrouble(problem)
+		c.doubt(problem)
+	}
+}
+
+// doubt is called with the lock held. It starts a race between the connection and a successor,
+// which this one wins with any word from the inbox. A stream has two circuits at most, so a
+// challenger that is doubted in its turn gives way to the next.
+func (c *connection) doubt(cause error) {
+	switch {
+	case c.challenger:
+		c.fail(cause)
+	case c.seeking == nil && c.ctx.Err() == nil:
+		var ctx context.Context
+		ctx, c.seeking = context.WithCancel(c.ctx)
+		c.helpers.Go(func() { c.seekSuccessor(ctx) })
+	}
+}
+
+func (c *connection) stopSeeking() {
+	if c.seeking != nil {
+		c.seeking()
+		c.seeking = nil
+	}
+	c.reported = false
+}
+
+// seekSuccessor dials until a connection completes its handshake, and then ends this one in its
+// favour. No message is sent again before that, so a race adds little to a network that is only slow.
+func (c *connection) seekSuccessor(ctx context.Context) {
+	s := c.stream
+	for failures := 0; ctx.Err() == nil; failures++ {
+		next, err := s.prepare(c.circuit.Succession(ctx), failures)
+		if err == nil {
+			c.giveWayTo(ctx, next)
+			return
+		}
+		select {
+		case <-time.After(backoff(err, failures+1, maxBackoff, rand.Float64())):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *connection) giveWayTo(race context.Context, next *connection) {
+	c.stream.mu.Lock()
+	defer c.stream.mu.Unlock()
+	if race.Err() != nil {
+		next.close()
+		return
+	}
+	c.successor = next
+	c.circuit.Replaced()
+	c.fail(errReplaced)
+}
+
+// prepare returns a challenger whose handshake is done, and that has sent nothing else.
+func (s *Stream) prepare(ctx context.Context, failures int) (*connection, error) {
+	c, err := s.connect(ctx, failures, true)
+	if err != nil {
+		return nil, err
+	}
+	watch := func(on bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		c.setWatch(on)
+	}
+	watch(true)
+	defer watch(false)
+	stop := context.AfterFunc(ctx, func() { c.fail(net.ErrClosed) })
+	err = c.encrypt()
+	if !stop() && err == nil {
+		err = net.ErrClosed
+	}
+	if err != nil {
+		c.judge(err)
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// judge tells the circuit of a failure that its entry or its exit may have caused. A connection that
+// breaks after it has worked is no word against them, since inboxes restart. A user who gives up
+// has waited in vain too: an entry could otherwise stall each run until one draws its accomplice.
+func (c *connection) judge(err error) {
+	s := c.stream
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	closed := s.ctx.Err() != nil
+	if closed && c.watchdog.running && time.Since(c.watchdog.since) > leastOverdue || !closed && !c.proven && mayBeRelay(err) {
+		c.reportFailure()
+	}
+}
+
+func (c *connection) reportFailure() {
+	if !c.reported {
+		c.reported = true
+		c.circuit.Failed()
+	}
+}
+
+// mayBeRelay reports whether a failure is one that a relay could cause without saying so. A refusal
+// for load is not, since load must never cause a redraw, and a circuit judges its exit's own refusals.
+func mayBeRelay(err error) bool {
+	if code, ok := errors.AsType[reason.Code](err); ok {
+		return code == reason.Reset || code == reason.ExitLost || code == reason.PathLost || code == reason.Expired
+	}
+	// The inbox's own refusals come inside TLS. A wrong key and garbled bytes do not.
+	return err != nil && !errors.As(err, new(Code)) && !errors.Is(err, net.ErrClosed) && !errors.Is(err, errReplaced)
+}

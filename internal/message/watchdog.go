@@ -1,0 +1,112 @@
+package message
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"lanternpost/internal/base/reason"
+)
+
+const (
+	// While the inbox owes an answer, its connection is looked at this often. The first look
+	// that finds nothing moving puts the trouble in the stream's status.
+	watchPeriod = 4 * time.Second
+	// A successor is sought after longPatience, or sooner as patience says. Failures in a row lengthen each.
+	shortPatience, longPatience = 3 * watchPeriod, 7 * watchPeriod
+	// A transfer is only slow while it moves this many bytes within the patience.
+	leastProgress = 8 << 10
+	// A user who closes a stream after waiting this long for an answer has waited in vain.
+	leastOverdue = 1500 * time.Millisecond
+)
+
+var errSilent = errors.New("the inbox did not answer in time")
+
+// watchdog notices that the inbox's answer is overdue. It never ends a connection that carries
+// the stream. It is under the stream's lock.
+type watchdog struct {
+	timer    *time.Timer
+	slowness int // multiplies the patience
+	running  bool
+	since    time.Time
+	// The bytes that the circuit had carried at since, and at the last look.
+	carried, seen uint64
+	troubledAt    time.Time // zero unless it has reported trouble, and nothing has come since
+}
+
+// watch is called with the lock held. It starts the watchdog afresh if the inbox owes an answer, and else stops it.
+func (c *connection) watch() {
+	_, owed := c.owed()
+	c.setWatch(owed)
+	if at := c.watchdog.troubledAt; !at.IsZero() && !c.beat.heardAt.Before(at) {
+		c.watchdog.troubledAt, c.stream.trouble = time.Time{}, nil
+		c.stopSeeking()
+	}
+	if !c.proven && (c.delivered || !owed && time.Since(c.opened) > settledAfter) {
+		c.proven = true
+		c.circuit.Worked()
+	}
+}
+
+func (c *connection) setWatch(on bool) {
+	w := &c.watchdog
+	w.running, w.since, w.carried = on, time.Now(), c.circuit.Carried()
+	w.seen = w.carried
+	switch {
+	case on && w.timer == nil:
+		w.timer = time.AfterFunc(watchPeriod, c.onSilence)
+	case on:
+		w.timer.Reset(watchPeriod)
+	case w.timer != nil:
+		w.timer.Stop()
+	}
+}
+
+// onSilence looks at a connection whose answer is late.
+func (c *connection) onSilence() {
+	s, w := c.stream, &c.watchdog
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !w.running || c.ctx.Err() != nil || time.Since(w.since) < watchPeriod {
+		return
+	}
+	carried, problem := c.circuit.Carried(), c.circuit.Problem()
+	// Only an inbox that has sent its welcome has a reason to take long over many bytes.
+	moving := c.welcomed && carried-w.seen >= leastProgress/4
+	if w.seen = carried; !moving {
+		c.noteTrouble(problem)
+	}
+	offline := errors.Is(problem, reason.EntryLost) // which no other circuit would mend
+	switch {
+	case offline || c.welcomed && carried-w.carried >= leastProgress && !c.expired():
+		c.setWatch(true)
+	case time.Since(w.since) < c.patience(problem == nil):
+		w.timer.Reset(watchPeriod)
+	default:
+		c.noteTrouble(problem)
+		c.reportFailure()
+		c.doubt(cmp.Or(problem, errSilent))
+	}
+}
+
+// patience is shorter where a successor is likelier to do better: for a connection that has never
+// been welcomed, and where the path works and the inbox has other processes.
+func (c *connection) patience(pathWorks bool) time.Duration {
+	s, patience := c.stream, longPatience
+	elsewhere := pathWorks && (len(s.places.spares) > 0 || c.place.hostPort != s.state.Inbox.HostPort)
+	switch {
+	case !c.welcomed && elsewhere:
+		patience = watchPeriod
+	case !c.welcomed || elsewhere:
+		patience = shortPatience
+	}
+	return time.Duration(c.watchdog.slowness) * patience
+}
+
+// noteTrouble shows a silence in the stream's status, until the inbox is heard. problem is the circuit's, if it has one.
+func (c *connection) noteTrouble(problem error) {
+	if s := c.stream; !c.challenger {
+		s.trouble, c.watchdog.troubledAt = cmp.Or(problem, s.trouble, errSilent), time.Now()
+		s.announce()
+	}
+}
