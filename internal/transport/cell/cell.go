@@ -50,8 +50,6 @@ const (
 	Mirror
 	// Echo is returned as it is, to measure a relay.
 	Echo
-	// Watch is no longer sent.
-	Watch
 
 	endOfKinds
 )

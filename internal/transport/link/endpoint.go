@@ -108,7 +108,6 @@ type Endpoint struct {
 	guessesPaidAt uint64
 	upkeep        upkeep
 	access        access
-	lag           lag
 	scheduler     scheduler
 	outbox        []udp.Datagram
 	ranges        [maxRanges * rangeSize]byte // of the report that is being sealed

@@ -72,7 +72,6 @@ func (x *External) endTurn(Class, bool) {}
 // returns x's grant in bytes a second, and how long the reader must wait to keep to it.
 func (e *Endpoint) ReceivedExternal(x *External, size, acks int) (grant float64, wait time.Duration) {
 	e.arrived(size)
-	e.observeExternalLag()
 	e.spend(acks)
 	e.access.out.poll.Delivered(acks)
 	bulk := &e.access.intakes[Bulk]

@@ -55,7 +55,6 @@ type Link struct {
 	repair  repair
 	path    path
 	traffic Traffic
-	lag     peerLag
 }
 
 // A Challenge is no larger than the packet that earns it, so every packet of a client has a cell of this size.
@@ -138,7 +137,7 @@ func (l *Link) launchPing() {
 }
 
 func (l *Link) newPing() *cell.Cell {
-	var padding [challengeSize]byte
+	var padding [challengeSize]byte // so that it earns a Challenge
 	return l.endpoint.Cells.New(cell.Ping, 0).Append(padding[:]...)
 }
 
@@ -229,8 +228,6 @@ func (l *Link) control(c *cell.Cell) {
 	case c.Kind == cell.Response && l.move != nil && string(c.Body()) == string(l.move.challenge[:]):
 		l.addr, l.aliases.current, l.local, l.move = l.move.addr, l.move.alias, l.localForReply(), nil
 		l.PathChanged() // the ping's answer shows what the old address swallowed
-	case c.Kind == cell.Ping && c.Len() == 0:
-		l.lag.receivedAt = l.endpoint.now
 	case c.Kind == cell.Bye:
 		l.end(reason.Reset)
 	}

@@ -35,8 +35,8 @@ type receiver struct {
 	ackBy     clock.Time
 	unacked   uint8
 	queue     time.Duration // for the next report
-	// lag is the one-way delay in stamp units, plus the unknown difference of clocks.
-	lag     int64
+	// offset is the one-way delay in stamp units, plus the unknown difference of clocks.
+	offset  int64
 	delay   clock.Floor
 	inflows [classes]pace.Inflow
 }
@@ -201,9 +201,8 @@ func (in *receiver) record(counter uint64, now clock.Time) {
 // ones it took, and whether any before it are missing.
 func (l *Link) observe(counter uint64, size int, r *report) {
 	e, in, t := l.endpoint, &l.in, &l.traffic
-	in.lag += int64(int16(uint16(e.now/stampUnit) - r.stamp - uint16(in.lag)))
-	queue := in.delay.Add(e.now, time.Duration(in.lag)*stampUnit, delaySpan)
-	l.observeLag(queue, r.queue)
+	in.offset += int64(int16(uint16(e.now/stampUnit) - r.stamp - uint16(in.offset)))
+	queue := in.delay.Add(e.now, time.Duration(in.offset)*stampUnit, delaySpan)
 	if in.queue == pace.Unknown || queue < in.queue {
 		in.queue = queue
 	}

@@ -268,7 +268,7 @@ func (l *Link) missRoundTrip() {
 	switch {
 	case l.PeerVersion() != 0 && l.Silence() > min(patience, refusedPatience):
 		l.end(reason.Version)
-	case l.repair.probes > minProbes && l.Silence() > patience+l.Leeway():
+	case l.repair.probes > minProbes && l.Silence() > patience:
 		l.end(reason.Silent)
 	}
 }
