@@ -18,7 +18,7 @@ func TestAnAuthoritysProbeIsAnsweredWithinItsLimit(t *testing.T) {
 		t.Errorf("identified as %v, %v", key, err)
 	}
 	offered := must(message.FetchPrekey(must(r.dial(r.ctx)), time.Now()))
-	for _, prekey := range []*message.Prekey{nil, message.FindPrekey([][]byte{offered}, r.identity.ID(), time.Now())} {
+	for _, prekey := range []*message.Prekey{nil, message.PrekeyFor([][]byte{offered}, r.identity.ID(), "", time.Now())} {
 		for _, probe := range []message.Probe{{Up: message.MaxProbeSize, Down: 100}, {Up: 1, Down: message.MaxProbeSize}, {Up: 300, Down: 100}} {
 			conn := must(r.dial(r.ctx))
 			if err := probe.SendAsSource(r.ctx, conn, r.identity.ID(), prekey); err != nil {

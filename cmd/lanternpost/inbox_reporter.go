@@ -135,6 +135,9 @@ func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		if s.Banned {
 			note = "\tbanned"
 		}
+		if s.Lost > 0 {
+			note += fmt.Sprintf("\t%d lost in a restore", s.Lost)
+		}
 		if s.Bytes > 0 || s.Banned || c.All {
 			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d of %d%s\n",
 				shortID(s.ID), showTime(s.Active), s.Messages, showSize(s.Bytes), s.RepliesTaken, s.Replies, note)

@@ -101,6 +101,7 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 	case KindRefusal:
 		return c.onRefusal(body)
 	case KindPong:
+		s.noteSpares(body)
 	default:
 		if kind.Known() {
 			return fmt.Errorf("%w: frame of kind %d", ErrProtocol, kind)
