@@ -4,10 +4,12 @@ package inbox
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"lanternpost/inbox/internal/store/postgres"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/pgtest"
 	"lanternpost/internal/lab/testkit"
@@ -322,13 +325,66 @@ func TestRestoresUnderRunningInboxes(t *testing.T) {
 	})
 }
 
-func TestAPostgresStoreOfFormat1OpensWhole(t *testing.T) {
-	t.Parallel()
+func oldPostgresStore(t *testing.T, format int) *pgtest.Server {
 	server := pgtest.Start(t)
 	conn := must(pgx.Connect(t.Context(), pgtest.URL("postgres", server)))
-	must(conn.Exec(t.Context(), string(must(fs.ReadFile(format1(t), "postgres.sql")))))
+	must(conn.Exec(t.Context(), string(must(fs.ReadFile(oldStores(t, format), "postgres.sql")))))
 	check(conn.Close(t.Context()))
-	checkFormat1(t, "postgres.txt", inPostgres(pgtest.URL("postgres", server)+alone))
+	return server
+}
+
+func TestAPostgresStoreOfFormat1OpensWhole(t *testing.T) {
+	t.Parallel()
+	checkFormat1(t, "postgres.txt", inPostgres(pgtest.URL("postgres", oldPostgresStore(t, 1))+alone))
+}
+
+func TestAPostgresStoreOfFormat2OpensWhole(t *testing.T) {
+	t.Parallel()
+	server := oldPostgresStore(t, 2)
+	open := inPostgres(pgtest.URL("postgres", server) + alone)
+	check(must(open()).Close())
+	server.SQL("checkpoint")
+	if files := server.FilesWith("base", []byte("plain to see")); len(files) > 0 {
+		t.Errorf("the old text is still in %v", files)
+	}
+	checkFormat2(t, "postgres.json", open)
+}
+
+func TestTheDatabaseHoldsNoTextAndNoKey(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t)
+	standby := primary.Standby()
+	dir, url := t.TempDir(), pgtest.URL("postgres", primary)
+	must(Init(dir, InitOptions{Address: "127.0.0.1:7400", Postgres: url}))
+	c := must(LoadConfig(filepath.Join(dir, ConfigFile)))
+	asConfigured := func() (kv.DB, error) {
+		identity, _, err := c.identity()
+		check(err)
+		return openDatabase(t.Context(), c, identity)
+	}
+	r := newRig(t, asConfigured, Config{})
+	source, secret := r.source(), "the minutes of the meeting"
+	check(errors.Join(r.send(source, secret), source.Attach(r.ctx, file(secret, []byte(secret), ""))))
+	must(r.Reply(r.ctx, source.State().ID(), []byte(secret), secret))
+	primary.SQL("create table control as select 'in the clear'; checkpoint")
+	key, digest := must(c.storeKey(must(keys.Load(filepath.Join(dir, keyFile))))), sha256.Sum256([]byte(secret))
+	for _, server := range []*pgtest.Server{primary, standby} {
+		if len(server.FilesWith("", []byte("in the clear"))) == 0 {
+			t.Fatal("the search finds nothing at all")
+		}
+		if files := server.FilesWith("", []byte(secret), key[:], digest[:16]); len(files) > 0 {
+			t.Errorf("the text, its digest or the key is in %v", files)
+		}
+	}
+
+	for range 2 {
+		must(RotateKey(dir))
+		r.restart()
+		r.wantTexts(secret, "")
+	}
+	if _, err := Open(t.Context(), Config{Dir: t.TempDir(), Postgres: url}); err == nil || errors.Is(err, kv.ErrUnavailable) || !strings.Contains(err.Error(), "store.key") {
+		t.Errorf("another inbox's key gave %v", err)
+	}
 }
 
 // When synchronous_standby_names is emptied, PostgreSQL releases every commit that waits for a

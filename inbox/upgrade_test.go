@@ -4,6 +4,8 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -21,20 +23,38 @@ import (
 	"lanternpost/internal/message"
 )
 
-// format1 is what commit 8b727a2 wrote: an embedded store, a dump of a PostgreSQL store, and
-// for each the time, a service's cursor and three sources' states.
-func format1(t *testing.T) fs.FS {
-	archive := must(zip.OpenReader("testdata/format-1.zip"))
+// oldStores are what a release wrote: an embedded store, a dump of a PostgreSQL store, and notes on
+// each. Format 1 is commit 8b727a2's, and format 2 is faa8cd6's.
+func oldStores(t *testing.T, format int) fs.FS {
+	archive := must(zip.OpenReader(fmt.Sprintf("testdata/format-%d.zip", format)))
 	t.Cleanup(func() { archive.Close() })
 	return archive
 }
 
-func TestAnEmbeddedStoreOfFormat1OpensWhole(t *testing.T) {
+func oldEmbeddedStore(t *testing.T, format int) func() (kv.DB, error) {
 	dir := t.TempDir()
-	check(os.CopyFS(dir, format1(t)))
-	checkFormat1(t, "embedded.txt", func() (kv.DB, error) {
+	check(os.CopyFS(dir, oldStores(t, format)))
+	return func() (kv.DB, error) {
 		return embedded.Open(roomy{vfs.Default, 1 << 40}, filepath.Join(dir, storeDir), embedded.MaxMemory, must(Config{Dir: "."}.complete()).Logger)
-	})
+	}
+}
+
+func TestAnEmbeddedStoreOfFormat1OpensWhole(t *testing.T) {
+	checkFormat1(t, "embedded.txt", oldEmbeddedStore(t, 1))
+}
+
+func TestAnEmbeddedStoreOfFormat2OpensWhole(t *testing.T) {
+	checkFormat2(t, "embedded.json", oldEmbeddedStore(t, 2))
+}
+
+// interruptUpgrade starts processes that are each killed after one step.
+func interruptUpgrade(t *testing.T, open func() (kv.DB, error), steps int) {
+	for range steps {
+		options := store.Options{Clocks: store.SystemClocks(), Logger: must(Config{Dir: "."}.complete()).Logger}
+		if _, err := store.Open(t.Context(), &oneCommit{DB: must(open())}, options); err == nil {
+			t.Fatal("the upgrade was not interrupted")
+		}
+	}
 }
 
 // oneCommit is a database whose process is killed after one commit.
@@ -55,14 +75,8 @@ func checkFormat1(t *testing.T, notes string, open func() (kv.DB, error)) {
 	var written int64
 	var cursor Cursor
 	var first, last, emptied string
-	must(fmt.Sscan(string(must(fs.ReadFile(format1(t), notes))), &written, &cursor, &first, &last, &emptied))
-	for range 2 {
-		options := store.Options{Clocks: store.SystemClocks(), Logger: must(Config{Dir: "."}.complete()).Logger}
-		options.OnReply, options.OnEvent = func(StreamID) {}, func(Event) {}
-		if _, err := store.Open(t.Context(), &oneCommit{DB: must(open())}, options); err == nil {
-			t.Fatal("the upgrade was not interrupted")
-		}
-	}
+	must(fmt.Sscan(string(must(fs.ReadFile(oldStores(t, 1), notes))), &written, &cursor, &first, &last, &emptied))
+	interruptUpgrade(t, open, 2)
 	r := newRigAt(t, open, Config{}, time.Until(time.Unix(written, 0).Add(time.Hour)))
 	resume := func(text string) *message.Stream { return r.resume(must(message.ParseState(text))) }
 	id := must(message.ParseState(last)).ID()
@@ -103,6 +117,81 @@ func checkFormat1(t *testing.T, notes string, open func() (kv.DB, error)) {
 	}
 	source.Keep(2)
 	check(source.Flush(r.ctx))
+	check(r.Trim(r.ctx, must(r.Status(r.ctx)).Head))
+	r.wantEmpty()
+}
+
+func checkFormat2(t *testing.T, name string, open func() (kv.DB, error)) {
+	var old struct { // as that release answered
+		Written  time.Time
+		Cursor   Cursor
+		Bytes    int64
+		States   map[string]string
+		Messages []Message
+		Streams  []Stream
+		Replies  []Reply
+	}
+	check(json.Unmarshal(must(fs.ReadFile(oldStores(t, 2), name)), &old))
+	interruptUpgrade(t, open, 9)
+	r := newRigAt(t, open, Config{}, time.Until(old.Written))
+	resume := func(name string) *message.Stream { return r.resume(must(message.ParseState(old.States[name]))) }
+	id := must(message.ParseState(old.States["last"])).ID()
+
+	streams, status := must(r.Streams(r.ctx, StreamID{}, 0)), must(r.Status(r.ctx))
+	for i := range streams {
+		streams[i].ReplyBytes = 0
+	}
+	for what, both := range map[string][2]any{
+		"messages": {must(r.Read(r.ctx, old.Cursor, 0)), old.Messages}, "the stream's messages": {must(r.ReadStream(r.ctx, id, 0, 0)), old.Messages},
+		"streams": {streams, old.Streams}, "replies": {must(r.Replies(r.ctx, id, 0, 0)), old.Replies}, "bytes": {status.Bytes - status.Remembered, old.Bytes},
+	} {
+		if got, want := must(json.Marshal(both[0])), must(json.Marshal(both[1])); !bytes.Equal(got, want) {
+			t.Errorf("the %s are %.600s, and were %.600s", what, got, want)
+		}
+	}
+	for _, row := range r.rows() {
+		if row.Key[0] > 'B' && row.Key[0] <= 'Z' {
+			t.Fatalf("a row is left in table %c", row.Key[0])
+		}
+	}
+
+	// Retries are recognised, and all carries on.
+	r.wantError(r.send(resume("ended"), "long ago"), ErrExpired)
+	r.wantError(r.send(resume("banned"), "x"), ErrBanned)
+	behind := resume("behind")
+	check(errors.Join(r.send(behind, "1050", "1051"), behind.Close()))
+	source := resume("last")
+	contents := map[string][]byte{"gone": bytes.Repeat([]byte("g"), 54321), "whole": bytes.Repeat([]byte("w"), 70_000), "half": bytes.Repeat([]byte("h"), 2500_000)}
+	for key, content := range contents {
+		check(source.Attach(r.ctx, file(key+".txt", content, key)))
+	}
+	if all := r.all(); len(all) != len(old.Messages)+1 {
+		t.Errorf("there are %d messages after the retries, and were %d", len(all), len(old.Messages))
+	}
+	for _, m := range r.all() {
+		if m.Attachment != nil && !bytes.Equal(must(io.ReadAll(must(r.OpenAttachment(r.ctx, m.Cursor)))), contents[strings.TrimSuffix(m.Attachment.Name, ".txt")]) {
+			t.Errorf("%s has changed", m.Attachment.Name)
+		}
+	}
+	large := bytes.Repeat([]byte("reply "), 20_000)
+	if must(r.Reply(r.ctx, id, []byte("deleted"), "deleted")) != 1 || must(r.Reply(r.ctx, id, large, "large")) != 3 {
+		t.Error("a reply's key was forgotten")
+	}
+	if dismissed, second := must(source.Receive(r.ctx)), must(source.Receive(r.ctx)); string(dismissed.Body) != "dismissed" || !bytes.Equal(second.Body, large) {
+		t.Errorf("got replies %d and %d", dismissed.Number, second.Number)
+	}
+	for _, want := range [][]byte{bytes.Repeat([]byte("f"), 70_000), {}} {
+		to := emptyFile(t)
+		check(source.Download(r.ctx, *must(source.Receive(r.ctx)).File, to, nil))
+		if !bytes.Equal(must(os.ReadFile(to.Name())), want) {
+			t.Errorf("a file of %d bytes has changed", len(want))
+		}
+	}
+	source.Keep(5)
+	check(source.Flush(r.ctx))
+	if replies := must(r.Replies(r.ctx, id, 1, 2)); !replies[0].Withdrawn || replies[1].Withdrawn {
+		t.Error("only the reply that a trim had passed is to go once it is taken")
+	}
 	check(r.Trim(r.ctx, must(r.Status(r.ctx)).Head))
 	r.wantEmpty()
 }

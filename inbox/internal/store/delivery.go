@@ -60,7 +60,7 @@ func (s *Store) Replies(ctx context.Context, id message.StreamID, after uint64, 
 	joined, err := s.join(ctx, bodies)
 	for i, body := range joined {
 		if large[i].Body = body; body == nil {
-			*large[i] = Reply{Position: large[i].Position, Taken: large[i].Taken, Withdrawn: true}
+			*large[i] = Reply{Position: large[i].Position, Body: []byte{}, Taken: large[i].Taken, Withdrawn: true}
 		}
 	}
 	return replies, err
@@ -70,7 +70,7 @@ func (t *txn) repliesAfter(s *stream, after uint64, limit int) (replies []Reply)
 	for number := min(after, s.Replies.Count) + 1; number <= s.Replies.Count && len(replies) < limit; number++ {
 		record, held := t.reply(s, number)
 		if !held {
-			record.Tag = t.replies(s).position(number).Hash
+			record.Tag, record.Tail = t.replies(s).position(number).Hash, []byte{}
 		}
 		replies = append(replies, Reply{
 			Position: message.Position{Number: number, Hash: record.Tag}, Time: timeOf(record.Time),

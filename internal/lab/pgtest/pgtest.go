@@ -4,9 +4,12 @@
 package pgtest
 
 import (
+	"bytes"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -74,6 +77,18 @@ func (s *Server) SQL(statement string) string {
 	output, err := s.self.SQL(statement)
 	s.check(err)
 	return output
+}
+
+// FilesWith returns the files under a folder of the server's data that hold any of the texts.
+func (s *Server) FilesWith(folder string, texts ...[]byte) (paths []string) {
+	s.check(filepath.WalkDir(filepath.Join(s.self.Data, folder), func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path) // it may be a folder, or have gone meanwhile
+		if slices.ContainsFunc(texts, func(text []byte) bool { return bytes.Contains(content, text) }) {
+			paths = append(paths, path)
+		}
+		return nil
+	}))
+	return paths
 }
 
 // Resume starts a stopped server.

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// Two processes do all kinds of things to a few streams. The service and the sources must see what a
+// plain list would show them, and once all is deleted and forgotten, only the streams' IDs may be left.
+func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
+	rapid.Check(test, func(t *rapid.T) {
+		db, ctx := newMemory(), test.Context()
+		both := []process{start(test, db, roomy), start(test, db, roomy)}
+		defer func() { _ = errors.Join(both[0].Close(), both[1].Close()) }()
+		sources := []*source{newSource(0), newSource(1), newSource(8)} // two share a lane
+		type held struct {
+			stream  message.StreamID
+			content []byte
+		}
+		var log []held
+		replies, count := map[message.StreamID][][]byte{}, 0
+		for _, s := range sources {
+			both[0].send(s)
+		}
+		text := func() []byte {
+			count++
+			return bytes.Repeat(fmt.Append(nil, count, " "), rapid.SampledFrom([]int{1, 1, InlineSize}).Draw(t, "size"))
+		}
+		anyProcess := func() process { return both[rapid.IntRange(0, 1).Draw(t, "process")] }
+		anySource := func() *source { return sources[rapid.IntRange(0, 2).Draw(t, "source")] }
+		anyEntry := func() (int, Entry) {
+			if len(log) == 0 {
+				t.Skip()
+			}
+			i := rapid.IntRange(0, len(log)-1).Draw(t, "entry")
+			return i, testkit.Must(anyProcess().Read(ctx, 0, i+1))[i]
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"send": func(t *rapid.T) {
+				s, bodies := anySource(), [][]byte{text(), text(), text()}
+				retry := *s
+				if first, second := anyProcess().send(s, bodies...), anyProcess().send(&retry, bodies...); first.Refusal != 0 || second.Saved != first.Saved {
+					t.Fatalf("got %+v, and then %+v", first, second)
+				}
+				log = append(log, held{s.id, bodies[0]}, held{s.id, bodies[1]}, held{s.id, bodies[2]})
+			},
+			"attach": func(*rapid.T) {
+				s, content := anySource(), text()
+				anyProcess().attach(s, randomID(), content)
+				log = append(log, held{s.id, content})
+			},
+			"reply": func(t *rapid.T) {
+				s, body := anySource(), text()
+				replies[s.id] = append(replies[s.id], body)
+				for range 2 {
+					if number := testkit.Must(anyProcess().Reply(ctx, s.id, body, string(body))); number != uint64(len(replies[s.id])) {
+						t.Fatalf("a reply got number %d", number)
+					}
+				}
+			},
+			"forward": func(t *rapid.T) {
+				i, entry := anyEntry()
+				s := anySource()
+				result := anyProcess().ReplyAll(ctx, []Draft{{Stream: s.id, File: &FileRef{Cursor: entry.Cursor}}})[0]
+				if (result.Err == nil) != (entry.Number == 0) {
+					t.Fatalf("forwarding number %d gave %v", entry.Number, result.Err)
+				} else if result.Err == nil {
+					replies[s.id] = append(replies[s.id], log[i].content)
+				}
+			},
+			"take": func(t *rapid.T) {
+				s := anySource()
+				for _, reply := range anyProcess().take(s) {
+					if !bytes.Equal(reply.Body, replies[s.id][reply.Number-1]) {
+						t.Fatalf("reply %d is %.20q", reply.Number, reply.Body)
+					}
+				}
+			},
+			"withdraw": func(t *rapid.T) {
+				if s := anySource(); len(replies[s.id]) > 0 {
+					i := rapid.IntRange(0, len(replies[s.id])-1).Draw(t, "reply")
+					replies[s.id][i] = nil
+					testkit.Must(0, anyProcess().Withdraw(ctx, s.id, uint64(i+1)))
+				}
+			},
+			"delete": func(*rapid.T) {
+				i, entry := anyEntry()
+				log = slices.Delete(log, i, i+1)
+				testkit.Must(0, anyProcess().Delete(ctx, entry.Cursor))
+			},
+			"trim": func(*rapid.T) {
+				i, entry := anyEntry()
+				log = log[i+1:]
+				testkit.Must(0, anyProcess().Trim(ctx, entry.Cursor))
+			},
+			"delete a stream": func(*rapid.T) {
+				s := anySource()
+				log = slices.DeleteFunc(log, func(h held) bool { return h.stream == s.id })
+				testkit.Must(0, anyProcess().DeleteStream(ctx, s.id, maxCursor+1))
+			},
+			"": func(t *rapid.T) {
+				p, s := anyProcess(), anySource()
+				entries := testkit.Must(p.Read(ctx, 0, 1000))
+				if !slices.EqualFunc(entries, log, func(entry Entry, want held) bool {
+					if entry.Number == 0 {
+						entry.Body = testkit.Must(p.Chunk(ctx, entry, 0))
+					}
+					return entry.Stream == want.stream && bytes.Equal(entry.Body, want.content)
+				}) {
+					t.Fatalf("the log has %d entries, and should have %d others", len(entries), len(log))
+				}
+				entries = slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Stream != s.id })
+				if own := testkit.Must(p.ReadStream(ctx, s.id, 0, 1000)); !slices.EqualFunc(own, entries, func(a, b Entry) bool { return a.Cursor == b.Cursor }) {
+					t.Fatalf("a stream has %d entries of the log's %d", len(own), len(entries))
+				}
+			},
+		})
+
+		p := both[0]
+		p.take(sources[0])
+		p.trimAll()
+		p.pass(2 * message.Lifetime)
+		rows, _ := db.size()
+		fixed, _ := db.size(tableHeader, tableGap, tableLane)
+		if status := p.status(); rows-fixed != len(sources) || status.Bytes != int64(len(sources))*rowCost || status.Remembered != status.Bytes {
+			t.Fatalf("%d rows are left, and the status is %+v", rows-fixed, status)
+		}
+		p.pass(endedLifetime + time.Hour)
+		if status := p.status(); status.Bytes != 0 {
+			t.Fatalf("in the end the status is %+v", status)
+		}
+	})
+}
+
+func FuzzRecords(f *testing.F) {
+	f.Add(encode(&streamRecord{Expiry: 1}))
+	f.Add(encode(&uploadRecord{Name: []byte("name")}))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if record, err := decode[streamRecord](value); err == nil && len(value) > 0 && len(encode(&record)) != len(value) {
+			t.Error("a record changed its length")
+		}
+		_, _ = decode[uploadRecord](value)
+		_, _ = decode[replyRecord](value)
+		_, _ = decode[entryRecord](value)
+		_, _ = decode[replyList](value)
+		new(Store).heardNews(value)
+	})
+}

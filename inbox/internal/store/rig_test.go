@@ -1,0 +1,181 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// memory is a shared database, whose lanes commit at the same time.
+type memory struct {
+	all   sync.RWMutex
+	lanes [kv.Lanes]sync.Mutex
+	// beforeCommit, if set, is called with a transaction's turn held.
+	beforeCommit atomic.Pointer[func(kv.Changes)]
+
+	mu   sync.Mutex
+	rows map[string][]byte
+}
+
+func newMemory() *memory { return &memory{rows: map[string][]byte{}} }
+
+func (m *memory) Get(_ context.Context, keys ...[]byte) (values [][]byte, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, k := range keys {
+		values = append(values, m.rows[string(k)])
+	}
+	return values, nil
+}
+
+func (m *memory) Scan(_ context.Context, from, to []byte, limit int) (pairs []kv.Pair, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for k, value := range m.rows {
+		if k >= string(from) && k < string(to) {
+			pairs = append(pairs, kv.Pair{Key: []byte(k), Value: value})
+		}
+	}
+	slices.SortFunc(pairs, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
+	return pairs[:min(len(pairs), limit)], nil
+}
+
+func (m *memory) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+	if turn.All {
+		m.all.Lock()
+		defer m.all.Unlock()
+	} else {
+		m.all.RLock()
+		defer m.all.RUnlock()
+		m.lanes[turn.Lane].Lock()
+		defer m.lanes[turn.Lane].Unlock()
+	}
+	changes, err := change(kv.Tx{Reader: m, Expected: testkit.Must(m.Get(ctx, expect...))})
+	if hook := m.beforeCommit.Load(); hook != nil {
+		(*hook)(changes)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, pair := range changes.Writes {
+		if m.rows[string(pair.Key)] = bytes.Clone(pair.Value); pair.Value == nil {
+			delete(m.rows, string(pair.Key))
+		}
+	}
+	return err
+}
+
+func (*memory) Shared() bool                         { return true }
+func (*memory) Listen(context.Context, func([]byte)) {}
+func (*memory) Free() (int64, error)                 { return math.MaxInt64, nil }
+func (*memory) Reclaim(context.Context) error        { return nil }
+func (*memory) Close() error                         { return nil }
+
+func (m *memory) copy() map[string][]byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.rows)
+}
+
+// size returns the rows, and their bytes, in the given tables, or else in all.
+func (m *memory) size(tables ...byte) (rows int, size int64) {
+	for k, value := range m.copy() {
+		if len(tables) == 0 || slices.Contains(tables, k[0]) {
+			rows, size = rows+1, size+int64(len(k)+len(value))
+		}
+	}
+	return rows, size
+}
+
+// process is a store whose clock a test can move.
+type process struct {
+	*Store
+	t      testing.TB
+	passed *atomic.Int64
+}
+
+var roomy = Limits{Quota: 1 << 40, Capacity: math.MaxInt64, Retention: math.MaxInt64, Burst: 1 << 20}
+
+func start(t testing.TB, db kv.DB, limits Limits) process {
+	p, system := process{t: t, passed: new(atomic.Int64)}, SystemClocks()
+	p.Store = testkit.Must(Open(t.Context(), db, Options{Limits: limits, Logger: slog.New(slog.DiscardHandler), Clocks: Clocks{
+		Now:    func() time.Time { return system.Now().Add(time.Duration(p.passed.Load())) },
+		Uptime: func() time.Duration { return system.Uptime() + time.Duration(p.passed.Load()) },
+	}}))
+	t.Cleanup(func() { p.Close() })
+	return p
+}
+
+func (p process) pass(d time.Duration) {
+	p.passed.Add(int64(d))
+	testkit.Must(p.Sweep(p.t.Context()))
+}
+
+func (p process) status() Status { return testkit.Must(p.Status(p.t.Context())) }
+
+func (p process) trimAll() { testkit.Must(0, p.Trim(p.t.Context(), p.status().Head)) }
+
+// source is what a stream's own end knows.
+type source struct {
+	id    message.StreamID
+	saved message.Position
+	message.Marks
+}
+
+func newSource(number int) *source {
+	return &source{id: message.StreamID{0: 1, 14: byte(number >> 8), 15: byte(number)}}
+}
+
+func chained(last message.Position, bodies ...[]byte) (messages []Incoming) {
+	for _, body := range bodies {
+		sum := sha256.Sum256(append(last.Hash[:], body...))
+		last = message.Position{Number: last.Number + 1, Hash: message.Hash(sum[:])}
+		messages = append(messages, Incoming{Position: last, Body: body})
+	}
+	return messages
+}
+
+func (s *source) batch(bodies ...[]byte) Batch {
+	return Batch{Stream: s.id, After: s.saved, Marks: s.Marks, Messages: chained(s.saved, bodies...)}
+}
+
+func (p process) send(s *source, bodies ...[]byte) Outcome {
+	outcome := testkit.Must(p.Append(p.t.Context(), s.batch(bodies...)))
+	s.saved = outcome.Saved
+	return outcome
+}
+
+// attach uploads a file of at most one chunk, which is not empty.
+func (p process) attach(s *source, id message.AttachmentID, content []byte) Outcome {
+	batch := Batch{Stream: s.id, Attachment: id, Messages: chained(message.Position{}, message.Encode(nil, int64(len(content))), content)}
+	return testkit.Must(p.Append(p.t.Context(), batch))
+}
+
+// take fetches and keeps all of a source's replies, with their files.
+func (p process) take(s *source) []Reply {
+	replies := testkit.Must(p.Pending(p.t.Context(), s.id, s.Taken, math.MaxInt))
+	for i, reply := range replies {
+		s.Taken, s.Kept = reply.Position, reply.Number
+		if reply.InPieces {
+			replies[i].Body = testkit.Must(p.Piece(p.t.Context(), s.id, reply.Position, 0))
+		}
+		if reply.File {
+			testkit.Must(p.Append(p.t.Context(), Batch{Stream: s.id, Download: reply.Position, Marks: message.Marks{Kept: 1}}))
+		}
+	}
+	p.send(s)
+	return replies
+}
+
+func repeated(count int, body string) [][]byte { return slices.Repeat([][]byte{[]byte(body)}, count) }

@@ -1,0 +1,221 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+const day = 24 * time.Hour
+
+func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
+	db := newMemory()
+	p, s := start(t, db, roomy), newSource(1)
+	first, count := *s, 0
+	var rows [3]int
+	var sizes [3]int64
+	for round := range rows {
+		const each = remembered + 2*trailPage
+		p.send(s, repeated(each, "hello")...)
+		var drafts []Draft
+		for range each {
+			count++
+			drafts = append(drafts, Draft{Stream: s.id, Key: fmt.Sprint(count)})
+			p.attach(s, randomID(), []byte("x"))
+		}
+		p.ReplyAll(t.Context(), drafts)
+		p.take(s)
+		p.trimAll()
+		rows[round], sizes[round] = db.size()
+	}
+	status := p.status()
+	if rows[2] != rows[1] || sizes[2] != sizes[1] || status.Bytes != status.Remembered || status.Bytes < sizes[2] {
+		t.Errorf("rounds left %v rows of %v bytes, and the status is %+v", rows, sizes, status)
+	}
+
+	if number := testkit.Must(p.Reply(t.Context(), s.id, nil, fmt.Sprint(count-remembered+1))); number != uint64(count-remembered+1) {
+		t.Errorf("a key among the last %d gave reply %d", remembered, number)
+	}
+	if outcome := p.send(&first, []byte("hello")); outcome.Refusal != message.ErrForgotten || outcome.Held != s.saved {
+		t.Errorf("a retry that is too old to judge gave %+v", outcome)
+	}
+}
+
+func TestAKeyIsRecognisedForAsLongAsItsReplyIsHeld(t *testing.T) {
+	p, s := start(t, newMemory(), roomy), newSource(1)
+	p.send(s)
+	drafts := make([]Draft, 3*remembered)
+	for i := range drafts {
+		drafts[i] = Draft{Stream: s.id, Key: fmt.Sprint(i)}
+	}
+	for range 2 {
+		for i, result := range p.ReplyAll(t.Context(), drafts) {
+			if result != (Result{Number: uint64(i + 1)}) {
+				t.Fatalf("reply %d gave %+v", i+1, result)
+			}
+		}
+		p.take(s)
+	}
+}
+
+func TestAReaderSkipsNothingThatASlowLaneCommits(t *testing.T) {
+	db := newMemory()
+	p, q, slow, quick := start(t, db, roomy), start(t, db, roomy), newSource(1), newSource(2)
+	p.send(quick, []byte("first"))
+	after := testkit.Must(q.Read(t.Context(), 0, 10))[0].Cursor
+	stalled, resume := make(chan struct{}), make(chan struct{})
+	db.beforeCommit.Store(new(func(kv.Changes) {
+		db.beforeCommit.Store(nil)
+		close(stalled)
+		<-resume
+	}))
+	var calls sync.WaitGroup
+	calls.Go(func() { p.send(slow, []byte("slow")) })
+	<-stalled
+	p.send(quick, []byte("a"), []byte("b")) // which the slow lane does not hold up, and which gets later cursors
+	time.AfterFunc(20*time.Millisecond, func() { close(resume) })
+	if entries := testkit.Must(q.Read(t.Context(), after, 10)); len(entries) != 3 {
+		t.Errorf("read %d entries of 3", len(entries))
+	}
+	calls.Wait()
+}
+
+func TestLanesTogetherKeepToTheCapacity(t *testing.T) {
+	limits := roomy
+	limits.Capacity = 1 << 20
+	p := start(t, newMemory(), limits)
+	var senders sync.WaitGroup
+	for i := range 4 * kv.Lanes {
+		senders.Go(func() { p.send(newSource(i), make([]byte, 60_000), make([]byte, 60_000)) })
+	}
+	senders.Wait()
+	if status := p.status(); status.Bytes > limits.Capacity || status.Bytes < limits.Capacity/2 {
+		t.Errorf("the status is %+v", status)
+	}
+}
+
+func TestAFileForManyStreamsIsStoredOnce(t *testing.T) {
+	db := newMemory()
+	p, content := start(t, db, roomy), testkit.Random(message.ChunkSize)
+	p.attach(newSource(100), randomID(), content)
+	var group []*source
+	var drafts []Draft
+	for i := range 50 {
+		group = append(group, newSource(i))
+		p.send(group[i])
+		drafts = append(drafts, Draft{Stream: group[i].id, Key: "photo", File: &FileRef{Name: "photo.jpg", Cursor: p.status().Head}})
+	}
+	for range 2 { // the second time, the original is gone
+		for _, result := range p.ReplyAll(t.Context(), drafts) {
+			if result != (Result{Number: 1}) {
+				t.Fatalf("got %+v", result)
+			}
+		}
+		p.trimAll()
+	}
+	if pieces, _ := db.size(tablePiece); pieces != 1 || p.status().Bytes > 2*message.ChunkSize {
+		t.Errorf("there are %d pieces, and the status is %+v", pieces, p.status())
+	}
+	withdrawn := testkit.Must(p.Pending(t.Context(), group[0].id, message.Position{}, 1))[0]
+	testkit.Must(0, p.Withdraw(t.Context(), group[0].id, 1))
+	if _, err := p.Piece(t.Context(), group[0].id, withdrawn.Position, 0); !errors.Is(err, ErrNotFound) {
+		t.Errorf("a piece of a withdrawn file gave %v", err)
+	}
+	for _, s := range group[1:] {
+		if got := p.take(s)[0].Body; string(got) != string(content) {
+			t.Fatalf("a member got %d other bytes", len(got))
+		}
+	}
+	if left, _ := db.size(tablePiece, tableShare); left != 0 || p.status().Bytes != p.status().Remembered {
+		t.Errorf("%d rows are left, and the status is %+v", left, p.status())
+	}
+}
+
+func TestRepliesDoNotStopTheirStreamFromSending(t *testing.T) {
+	for _, limits := range []Limits{{Quota: 200_000, Capacity: 1 << 30}, {Quota: 1 << 30, Capacity: 2 << 20}} {
+		limits.Retention = roomy.Retention
+		p, s := start(t, newMemory(), limits), newSource(1)
+		p.send(s)
+		for _, size := range []int{60_000, 1000, 0} {
+			for err := error(nil); err == nil; {
+				_, err = p.Reply(t.Context(), s.id, make([]byte, size), "")
+			}
+		}
+		if outcome := p.send(s, make([]byte, 5000)); outcome.Refusal != 0 {
+			t.Errorf("with %+v, sending gave %v", limits, outcome.Refusal)
+		}
+	}
+}
+
+func TestAStreamInUseDoesNotExpire(t *testing.T) {
+	p, used, unused := start(t, newMemory(), roomy), newSource(1), newSource(2)
+	p.send(unused)
+	for range 5 {
+		if outcome := p.send(used); outcome.Refusal != 0 {
+			t.Fatal(outcome.Refusal)
+		}
+		p.pass(360 * day)
+	}
+	if outcome := p.send(unused); outcome.Refusal != message.ErrExpired {
+		t.Errorf("an unused stream gave %v", outcome.Refusal)
+	}
+}
+
+func TestAStreamGoesOnAfterARestore(t *testing.T) {
+	for _, lost := range []int{3, 2 * remembered} {
+		db := newMemory()
+		p, s := start(t, db, roomy), newSource(1)
+		kept := p.send(s, []byte("kept")).Saved
+		backup := db.copy()
+		p.send(s, repeated(lost, "lost")...)
+		db.mu.Lock()
+		db.rows = backup
+		db.mu.Unlock()
+
+		outcome := p.send(s, []byte("next"))
+		if outcome.Refusal != message.ErrLost || outcome.Remains.Saved != kept || outcome.Remains.HasSaved {
+			t.Fatalf("got %+v", outcome)
+		}
+		batch := s.batch([]byte("next"))
+		batch.Rejoin = &kept.Number
+		for range 2 {
+			if outcome := testkit.Must(p.Append(t.Context(), batch)); outcome.Refusal != 0 {
+				t.Fatal(outcome.Refusal)
+			}
+		}
+		entries, summary := testkit.Must(p.Read(t.Context(), 0, 10)), testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1))[0]
+		if len(entries) != 2 || entries[1].Number != uint64(lost+2) || summary.Lost != uint64(lost) {
+			t.Errorf("the log has %d entries, and the stream is %+v", len(entries), summary)
+		}
+	}
+}
+
+func TestASweepReachesEveryPartOfALargeTable(t *testing.T) {
+	limits := roomy
+	limits.Retention = 10 * day
+	p, s := start(t, newMemory(), limits), newSource(1)
+	p.send(s)
+	reply := func(count int) {
+		drafts := make([]Draft, count)
+		for i := range drafts {
+			drafts[i].Stream = s.id
+		}
+		p.ReplyAll(t.Context(), drafts)
+	}
+	reply(5)
+	p.pass(5 * day)
+	reply(3 * walkStep)
+	p.pass(6 * day)
+	for range 4 {
+		p.pass(0)
+	}
+	if held := p.status().Bytes - p.status().Remembered; held != 3*walkStep*entryCost {
+		t.Errorf("%d replies are held", held/entryCost)
+	}
+}
