@@ -1,5 +1,6 @@
 // Command inbox loads a running inbox over plain TCP at a fixed rate, reports how
-// long receipts took, and then checks every message that the inbox holds.
+// long receipts took, and checks every message. By default it only saves messages. Its
+// users and forward commands are a whole messenger, which can span several machines.
 package main
 
 import (
@@ -51,9 +52,13 @@ type pending struct {
 }
 
 func main() {
-	var l load
-	parsed := kong.Parse(&l)
-	parsed.FatalIfErrorf(l.run(context.Background()))
+	var commands struct {
+		Save    load    `cmd:"" default:"withargs" help:"Save messages, and then read them back."`
+		Users   users   `cmd:"" help:"Be users who write to each other."`
+		Forward forward `cmd:"" help:"Be the service that forwards and deletes their messages."`
+	}
+	parsed := kong.Parse(&commands, kong.BindTo(context.Background(), (*context.Context)(nil)))
+	parsed.FatalIfErrorf(parsed.Run())
 }
 
 // body is a stream's message: incompressible, and log-normal in size around 300 bytes.
@@ -67,7 +72,7 @@ func body(id inbox.StreamID, number uint64) []byte {
 	return content[:size]
 }
 
-func (l load) run(ctx context.Context) error {
+func (l load) Run(ctx context.Context) error {
 	config, err := inbox.LoadConfig(filepath.Join(l.Dir, inbox.ConfigFile))
 	if err != nil {
 		return err

@@ -1,0 +1,211 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/message"
+)
+
+// users write to each other through the forward command, and check all that they get.
+type users struct {
+	Inbox     string        `required:"" help:"The inbox's address."`
+	Processes []string      `help:"The HOST:PORT of each inbox process. The default is the address's."`
+	Count     int           `default:"2000" help:"Users, each with a connection."`
+	Arrivals  float64       `default:"1000" help:"Users that connect in a second."`
+	Rate      []float64     `default:"1000" help:"Messages a second, offered whatever the inbox does. Several are offered in turn."`
+	For       time.Duration `default:"20s" help:"How long each rate is offered."`
+	Busy      float64       `default:"0.1" help:"The share of messages that five users send, and the share that five others get."`
+	StartAt   int64         `help:"The Unix time at which to start sending, for a run on several machines."`
+	Drain     time.Duration `default:"1m" help:"How long to wait for the last messages."`
+}
+
+const (
+	busyUsers = 5
+	// A letter is its recipient's ID, its sender's place among the users, its number among the
+	// sender's, when it was due, the step of the run that it belongs to, and noise.
+	letterHeader = 16 + 4*8
+)
+
+type user struct {
+	*message.Stream
+	id   inbox.StreamID
+	sent uint64
+	last map[uint64]uint64 // the number of the last letter from each sender
+}
+
+// step is the part of a run that has one rate.
+type step struct {
+	offered, arrived atomic.Int64
+	receipts, trips  figures.Meter
+	lastArrival      atomic.Int64
+}
+
+type crowd struct {
+	users
+	all   []*user
+	steps []step
+	start time.Time
+}
+
+func (u users) Run(ctx context.Context) error {
+	c := &crowd{users: u, all: make([]*user, u.Count), steps: make([]step, len(u.Rate))}
+	if u.Count < 8*busyUsers {
+		return fmt.Errorf("there must be at least %d users", 8*busyUsers)
+	}
+	began := time.Now()
+	if err := c.connect(ctx); err != nil {
+		return err
+	}
+	fmt.Printf("connected %d users in %v\n", u.Count, time.Since(began).Round(time.Second))
+	time.Sleep(time.Until(time.Unix(u.StartAt, 0)))
+	c.start = time.Now()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for _, recipient := range c.all {
+		go func() { fail(c.receive(ctx, recipient)) }()
+	}
+	err := c.offer(ctx)
+	for deadline := time.Now().Add(u.Drain); err == nil && c.awaited() > 0; time.Sleep(100 * time.Millisecond) {
+		if err = context.Cause(ctx); err == nil && time.Now().After(deadline) {
+			err = fmt.Errorf("%d messages never arrived", c.awaited())
+		}
+	}
+	c.report()
+	if err != nil {
+		return err
+	}
+	var flushing errgroup.Group
+	flushing.SetLimit(512)
+	for _, u := range c.all {
+		flushing.Go(func() error { return u.Flush(ctx) })
+	}
+	if err := errors.Join(flushing.Wait(), context.Cause(ctx)); err != nil {
+		return err
+	}
+	fmt.Println("every message arrived once, whole and in its sender's order")
+	return nil
+}
+
+func (c *crowd) connect(ctx context.Context) error {
+	address, err := message.ParseAddress(c.Inbox)
+	if err != nil {
+		return err
+	}
+	if len(c.Processes) == 0 {
+		c.Processes = []string{address.HostPort}
+	}
+	arrivals := rate.NewLimiter(rate.Limit(c.Arrivals), 64)
+	var group errgroup.Group
+	group.SetLimit(1024)
+	for i := range c.all {
+		address.HostPort = c.Processes[i%len(c.Processes)]
+		state := message.NewState(address, time.Now())
+		if err := arrivals.Wait(ctx); err != nil {
+			return err
+		}
+		group.Go(func() error {
+			stream := message.OpenAt(ctx, state, message.Route{KeepAlive: 30 * time.Second, Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
+				return new(net.Dialer).DialContext(ctx, "tcp", hostPort)
+			}})
+			c.all[i] = &user{Stream: stream, id: state.ID(), last: map[uint64]uint64{}}
+			patient, cancel := context.WithTimeout(ctx, time.Minute)
+			defer cancel()
+			_, err := stream.Welcome(patient)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// pick draws a user: one of a few with the chance Busy, and otherwise so that a tenth get a third.
+func (c *crowd) pick(firstBusy int) int {
+	if rand.Float64() < c.Busy {
+		return firstBusy + rand.IntN(busyUsers)
+	}
+	return int(math.Pow(rand.Float64(), 2) * float64(len(c.all)))
+}
+
+func letter(to, from inbox.StreamID, fields [4]uint64) []byte {
+	text := append(make([]byte, 0, 512), to[:]...)
+	for _, field := range fields {
+		text = binary.BigEndian.AppendUint64(text, field)
+	}
+	return append(text, body(from, fields[1])...)
+}
+
+// offer sends each message when it is due. A wait counts from then, however late the send.
+func (c *crowd) offer(ctx context.Context) error {
+	var group errgroup.Group
+	for due := time.Duration(0); due < c.For*time.Duration(len(c.steps)) && ctx.Err() == nil; {
+		time.Sleep(due - time.Since(c.start))
+		number, from, to := int(due/c.For), c.pick(0), c.all[c.pick(busyUsers)]
+		step, sender, sentAt := &c.steps[number], c.all[from], due
+		sender.sent++
+		step.offered.Add(1)
+		delivery, err := sender.Send(ctx, letter(to.id, sender.id, [4]uint64{uint64(from), sender.sent, uint64(due), uint64(number)}))
+		if err != nil {
+			return err
+		}
+		group.Go(func() error {
+			defer func() { step.receipts.Add(time.Since(c.start) - sentAt) }()
+			return delivery.Wait(ctx)
+		})
+		due += time.Duration(rand.ExpFloat64() / c.Rate[number] * float64(time.Second))
+	}
+	return group.Wait()
+}
+
+func (c *crowd) receive(ctx context.Context, u *user) error {
+	for {
+		reply, err := u.Receive(ctx)
+		if err != nil {
+			return err
+		}
+		var fields [4]uint64
+		if len(reply.Body) >= letterHeader {
+			_, _ = binary.Decode(reply.Body[len(u.id):], binary.BigEndian, fields[:])
+		}
+		from, number, due := fields[0], fields[1], time.Duration(fields[2])
+		if from >= uint64(len(c.all)) || !bytes.Equal(reply.Body, letter(u.id, c.all[from].id, fields)) || number <= u.last[from] {
+			return errors.New("a message is repeated, out of order or changed")
+		}
+		u.last[from] = number
+		u.Keep(reply.Number)
+		step, now := &c.steps[fields[3]], time.Since(c.start)
+		step.trips.Add(now - due)
+		step.lastArrival.Store(int64(now))
+		step.arrived.Add(1)
+	}
+}
+
+func (c *crowd) awaited() (count int64) {
+	for i := range c.steps {
+		count += c.steps[i].offered.Load() - c.steps[i].arrived.Load()
+	}
+	return count
+}
+
+func (c *crowd) report() {
+	for i := range c.steps {
+		step := &c.steps[i]
+		receipts, trips := step.receipts.Take(), step.trips.Take()
+		took := max(c.For, time.Duration(step.lastArrival.Load())-time.Duration(i)*c.For)
+		fmt.Printf("offered %.0f a second, carried %.0f; in ms: receipt p50 %.0f, p99 %.0f, most %.0f; to the recipient p50 %.0f, p99 %.0f, most %.0f\n",
+			c.Rate[i], float64(step.arrived.Load())/took.Seconds(),
+			receipts.Quantile(0.5), receipts.Quantile(0.99), receipts.Quantile(1), trips.Quantile(0.5), trips.Quantile(0.99), trips.Quantile(1))
+	}
+}
