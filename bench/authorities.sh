@@ -4,6 +4,7 @@
 #   bench/authorities.sh full-disk [TRIES]    two disks are full for 7 s
 #   bench/authorities.sh old-disks            three start on old disks while the fourth is down
 #   bench/authorities.sh upgrade OLD-PROGRAM  a network that OLD-PROGRAM founded carries on, from an epoch in which a relay left
+#   bench/authorities.sh replace              all four are replaced, and nobody gets a new network file
 #
 # It runs the lanternpost on PATH, and exits 0 only if that behaves.
 set -euo pipefail
@@ -124,11 +125,41 @@ upgrade() {
 	"$program" authority status --dir a1
 }
 
+replace() {
+	local inbox
+	inbox=$("$program" inbox --dir tips init --address 127.0.0.1:7400 --listen 127.0.0.1:7400)
+	"$program" inbox --dir tips run >>inbox.log 2>&1 &
+	"$program" network-file --out shipped.toml >/dev/null
+	send() { "$program" send --network shipped.toml --state-dir "$1" --conversation "$1.toml" --to "$inbox" --timeout 60s hello; }
+	send returning
+	for old in 1 2 3 4; do
+		new=$((old + 4))
+		"$program" authority init --dir "a$new" --address "127.0.0.1:90${new}0" --peer-address "127.0.0.1:90${new}1" >/dev/null
+		"$program" authority replace "$(sed -n 's/^key = "\(.*\)"/\1/p' "a$old/member.toml")" "a$new/member.toml" >/dev/null
+		stop "a$old"
+		authorities=($(seq $((old + 1)) "$new"))
+		for a in "${authorities[@]}"; do
+			[ "$a" = "$new" ] || stop "a$a"
+			cp charter.toml "a$a"
+			start_authority "$a"
+		done
+		await_epoch $(($(epoch $((old + 1))) + 4))
+		echo "authority $new has taken the place of $old by epoch $(epoch "$new")"
+	done
+	await_epoch $(($(epoch 8) + 8))
+	send returning
+	send newcomer
+	for r in "${relays[@]}"; do "$program" status -c "r$r/relay.toml" | grep 'reachable  *yes, by 4 of 4' >/dev/null || fail "relay $r has not followed"; done
+	"$program" authority status
+	"$program" authority status | awk 'NR > 1 && $7 != 8 { exit 1 }' || fail "the new authorities have not measured every relay"
+}
+
 case ${1:-} in
 full-disk) found; full_disk "${2:-}" ;;
+replace) found; replace ;;
 old-disks) found; old_disks ;;
 upgrade) program=$2; found; upgrade ;;
-*) sed -n '2,8s/^# \?//p' "$0"; exit 2 ;;
+*) sed -n '2,9s/^# \?//p' "$0"; exit 2 ;;
 esac
 check_one_history
 echo PASSED

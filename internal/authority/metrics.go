@@ -42,6 +42,7 @@ func (a *authority) collect(gauge, counter metrics.Emit) {
 		gauge("member_voting", "1 if that authority was voting when last asked.", metrics.Flag(!slices.Contains(s.Absent, member.Key)), "member", member.Key.String())
 	}
 	if doc := a.agreed.value().Latest(); doc != nil {
+		gauge("features", "The sum of the bits of the features that are switched on.", float64(doc.Features))
 		for _, position := range []consensus.Side{consensus.Entry, consensus.MiddleOnly, consensus.Exit} {
 			var kbit float64
 			for i := range doc.Relays {

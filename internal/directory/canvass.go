@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/base/reason"
 	"lanternpost/internal/directory/consensus"
 )
 
@@ -133,8 +134,8 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 			next.Reset(downloadStagger)
 		case r := <-replies:
 			awaited--
-			if err := f.tally(ctx, r, &c); err != nil && (failure == nil || r.err == nil) {
-				failure = err // a refused consensus says more than a silence
+			if err := f.tally(ctx, r, &c); err != nil && (failure == nil || r.err == nil || errors.Is(err, reason.Version)) {
+				failure = err // a refused consensus or another version says more than a silence
 			}
 			if c.satisfied || c.timely+len(c.unproved) == witnesses {
 				return c
@@ -145,7 +146,7 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 		}
 	}
 	if !c.heard {
-		c.err = fmt.Errorf("no entry gave a consensus (check the connection, or get a newer network file): %w", cmp.Or(failure, errStalled))
+		c.err = fmt.Errorf("no entry gave a consensus: %w", cmp.Or(failure, errStalled))
 	}
 	return c
 }

@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// The formats here are those of docs/consensus-format.md and docs/directory.md.
+// The formats here are those of docs/directory.md.
 const (
 	headerSize    = 85
 	sharedFields  = 53 // the start of both the header and the document
@@ -99,20 +99,44 @@ func parseItem(item []byte) (document, error) {
 	for version == 2 && len(r.unread) > 0 && !r.short { // prekeys
 		r.take(r.number())
 	}
-	if r.short || len(r.unread) > 0 || version != 1 && version != 2 {
+	if version == 3 {
+		skipTail(&r)
+	}
+	if r.short || len(r.unread) > 0 || version < 1 || version > 3 {
 		return document{}, errors.New("the document does not follow its format")
 	}
 	return d, nil
+}
+
+// skipTail passes over the prekeys, handovers, features and additions.
+func skipTail(r *reader) {
+	for prekeys := r.number(); prekeys > 0 && !r.short; prekeys-- {
+		r.take(r.number())
+	}
+	r.number() // the handovers that a difference keeps
+	for handovers := r.number(); handovers > 0 && !r.short; handovers-- {
+		r.take(8)
+		for members := r.number(); members > 0 && !r.short; members-- {
+			r.take(32 + 8)
+			r.take(r.number())
+		}
+		r.take(r.number() * signatureSize)
+	}
+	r.number()
+	r.take(r.number())
 }
 
 func parseRelay(r *reader) relay {
 	listed := relay{side: position(min(r.fixed(1)/16, uint64(exit)))}
 	flags := r.fixed(1)
 	r.take(4 + 2 + 12*(flags&1) + 16*(flags>>1&1) + 2*(flags>>2&1))
-	for _, optional := range []uint64{8, 32} { // family, subnet
+	for _, optional := range []uint64{8, 32, 64} { // family, subnet, features
 		if flags&optional != 0 {
 			r.number()
 		}
+	}
+	if flags&128 != 0 { // additions
+		r.take(r.number())
 	}
 	listed.capacity = r.number()
 	listed.weight[listed.side] = r.number()
