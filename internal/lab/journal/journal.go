@@ -88,6 +88,9 @@ const (
 	Garbled Ending = "garbled"
 )
 
+// GivenUp is the Text of a Closed event whose circuit a stream left for a successor that worked first.
+const GivenUp = "given up for a successor"
+
 // Event is one line of the record.
 type Event struct {
 	Time   time.Time `json:"time"`

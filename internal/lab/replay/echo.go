@@ -68,7 +68,7 @@ func (w *world) runEchoes(ctx context.Context) {
 }
 
 func (w *world) tryEcho(ctx context.Context, name string, from, to *host) {
-	g, dialled := from.gateway.Load(), time.Now()
+	g := from.gateway.Load()
 	user, err := g.user(name)
 	if err != nil {
 		return
@@ -95,9 +95,7 @@ func (w *world) tryEcho(ctx context.Context, name string, from, to *host) {
 	case err == nil, g.ctx.Err() != nil:
 	case ctx.Err() != nil:
 		w.witness.violate(Stuck, "%s had %d of %d bytes, and no error; %s", name, len(got), len(sent), w.witness.describe(circuit))
-	case len(got) > 0:
-		w.witness.checkBreak(name, circuit, dialled, err, from, to)
-	default:
+	case len(got) == 0: // the witness judges the ending of one that was established
 		if _, reasoned := errors.AsType[*lanternpost.Error](err); !reasoned {
 			w.witness.violate(Dropped, "%s was refused without a reason: %v", name, err)
 		}

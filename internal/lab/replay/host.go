@@ -44,8 +44,8 @@ type host struct {
 	stop             context.CancelFunc // nil while it is dead
 	paused, draining bool
 	starts           int
-	// The last times that it was out of order, and that its clock was moved.
-	failedAt, steppedAt time.Time
+	// The last times that it was dead, that it was out of order in any way, and that its clock was moved.
+	diedAt, failedAt, steppedAt time.Time
 }
 
 func newHost(w *world, index int, spec scenario.Host, logger *slog.Logger) *host {
@@ -100,6 +100,7 @@ func (h *host) kill() {
 		h.stop()
 	}
 	h.stop, h.paused, h.draining, h.failedAt = nil, false, false, time.Now()
+	h.diedAt = h.failedAt
 }
 
 func (h *host) setPaused(paused bool) {
@@ -135,13 +136,13 @@ func (h *host) stepClock(step time.Duration) {
 	h.steppedAt = time.Now()
 }
 
-func (h *host) failedSince(t time.Time) bool {
+func (h *host) diedSince(t time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return !h.failedAt.Before(t)
+	return h.stop == nil || h.draining || !h.diedAt.Before(t)
 }
 
-// troubledSince is failedSince, but also counts a step of the clock.
+// troubledSince reports whether the host has been out of order, or had its clock moved.
 func (h *host) troubledSince(t time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -162,6 +162,7 @@ func (p *post) conclude(r *Result) {
 	p.mu.Lock()
 	r.setWaits(slices.Clone(p.waits))
 	p.mu.Unlock()
+	r.GivenUp = int(p.world.witness.replaced.Load())
 	for _, i := range p.world.scenario.OfKind(scenario.Destination) {
 		p.world.hosts[i].start()
 	}

@@ -21,7 +21,7 @@ type Result struct {
 	Distance figures.Waits
 	// Goodput counts the messages that were answered by the time of the last send.
 	Goodput figures.Goodput
-	// GivenUp counts connections that a sender dropped for lack of progress.
+	// GivenUp counts connections that a sender dropped for lack of progress, or a stream for a successor.
 	GivenUp int
 	// Damaged counts messages that arrived corrupt or out of order.
 	Damaged int

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/base/keys"
@@ -29,7 +30,8 @@ const (
 	WrongBytes history.Kind = "wrong bytes" // on a plain connection
 	SilentEnd  history.Kind = "silent end"  // a connection that was cut short looked whole
 	Stuck      history.Kind = "stuck"       // neither an answer nor an error
-	Dropped    history.Kind = "dropped"     // a circuit broke while its ends and a middle worked
+	Dropped    history.Kind = "dropped"     // a circuit was ended while its ends were alive
+	LeftEntry  history.Kind = "left entry"  // a user gave up an entry that the consensus had kept
 	WrongPath  history.Kind = "wrong path"  // a relay that the client's consensus did not offer
 	BothSides  history.Kind = "both sides"  // a relay saw clients and destinations
 	Failed     history.Kind = "failed"      // a stream or a service ended with an error
@@ -39,14 +41,16 @@ const (
 
 // witness checks the promises about circuits and the consensus.
 type witness struct {
-	world *world
-	byID  map[keys.ID]*host
+	world    *world
+	byID     map[keys.ID]*host
+	replaced atomic.Int64 // circuits that a stream gave up for a successor
 
 	mu         sync.Mutex
 	violations []history.Violation
 	directory  *history.Directory
 	documents  []*consensus.Document
 	circuits   map[string]*client.Conn // each user's newest
+	open       []*followed
 	// The addresses that clients have sent to, and those that destinations were dialled from.
 	facesClients, facesDestinations map[netip.Addr]bool
 }
@@ -80,9 +84,13 @@ func (x *witness) violate(kind history.Kind, format string, args ...any) {
 	x.locked(func() { x.violations = append(x.violations, history.Violation{Kind: kind, Count: 1, Detail: detail}) })
 }
 
-// watch notes when each host was last out of order.
+// watch notes when each host was last out of order, and how circuits end.
 func (x *witness) watch() {
-	for traffic.Sleep(x.world.ctx, 100*time.Millisecond) {
+	const tick, ticksPerLook = 100 * time.Millisecond, 10
+	for i := 1; traffic.Sleep(x.world.ctx, tick); i++ {
+		if i%ticksPerLook == 0 {
+			x.followEndings(ticksPerLook * tick)
+		}
 		for _, h := range x.world.hosts {
 			if !h.reachable() {
 				h.noteOutage()
@@ -107,7 +115,7 @@ func (x *witness) newestCircuit(user string) (circuit *client.Conn) {
 	return circuit
 }
 
-// dialled takes a new circuit, and follows it until it is built.
+// dialled takes a new circuit, and follows it.
 func (x *witness) dialled(from *host, held *consensus.Document, user string, circuit *client.Conn) {
 	now := time.Now()
 	x.locked(func() {
@@ -122,6 +130,14 @@ func (x *witness) dialled(from *host, held *consensus.Document, user string, cir
 			x.world.meter.failure(user, false, err)
 		}
 		from.logger.Debug("dialled", "user", user, "since", now, "error", err)
+		if err == nil {
+			to := slices.IndexFunc(x.world.hosts, func(h *host) bool {
+				return h.machine.Addr() == netip.MustParseAddrPort(circuit.Destination()).Addr()
+			})
+			x.locked(func() {
+				x.open = append(x.open, &followed{Conn: circuit, user: user, from: from, to: x.world.hosts[to], dialled: now})
+			})
+		}
 		// A relay that was cut off, or had its clock moved, may lag an epoch through no fault of its own.
 		if err == nil && !x.byID[circuit.Path().Exit.ID].troubledSince(now.Add(-held.Length)) {
 			epoch := circuit.Epoch()
@@ -149,17 +165,6 @@ func (x *witness) checkPath(user string, held *consensus.Document, p path.Path) 
 	}
 	if held.Lookup(p.Exit.ID) == nil {
 		x.violate(WrongPath, "%s used the exit %s, which epoch %d does not list", user, x.byID[p.Exit.ID].Name, held.Epoch)
-	}
-}
-
-// checkBreak takes an established circuit that ended with an error.
-func (x *witness) checkBreak(user string, circuit *client.Conn, dialled time.Time, err error, from, to *host) {
-	x.world.meter.failure(user, true, err)
-	p := circuit.Path()
-	failed := func(h *host) bool { return h.failedSince(dialled) }
-	middleWorked := slices.ContainsFunc(p.Legs, func(l path.Leg) bool { return !failed(x.byID[l.Middle.ID]) })
-	if middleWorked && !slices.ContainsFunc([]*host{from, to, x.byID[p.Entry.ID], x.byID[p.Exit.ID]}, failed) {
-		x.violate(Dropped, "%s, %.1fs old: %v; %s", user, time.Since(dialled).Seconds(), err, x.describe(circuit))
 	}
 }
 

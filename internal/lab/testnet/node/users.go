@@ -226,6 +226,9 @@ func (u *users) sweep(ctx context.Context) {
 				e := journal.Event{Kind: journal.NotBuilt, Text: code.Error()}
 				if c.built {
 					r := u.atlas.route(u.Index, c.Path())
+					if c.Fate() == client.Replaced {
+						e.Text = journal.GivenUp
+					}
 					e.Kind, e.Ends, e.Number = journal.Closed, [2]uint16{r.entry, r.exit}, uint64(u.atlas.destination(c.Conn))
 				}
 				ended = append(ended, e)

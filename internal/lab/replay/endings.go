@@ -1,0 +1,73 @@
+package replay
+
+import (
+	"slices"
+	"time"
+
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
+)
+
+// followed is an established circuit whose ending the witness awaits.
+type followed struct {
+	*client.Conn
+	user     string
+	from, to *host
+	dialled  time.Time
+	severed  time.Duration // for how long in all it has lacked an end, or every middle
+}
+
+// followEndings looks at each open circuit, one period after the last time.
+func (x *witness) followEndings(period time.Duration) {
+	var open []*followed
+	x.locked(func() { open, x.open = x.open, nil })
+	open = slices.DeleteFunc(open, func(c *followed) bool {
+		fate := c.Fate()
+		if fate != client.Open {
+			x.checkEnding(c, fate)
+			return true
+		}
+		p := c.Path()
+		middleWorks := slices.ContainsFunc(p.Legs, func(l path.Leg) bool { return x.byID[l.Middle.ID].reachable() })
+		if !middleWorks || !c.from.reachable() || !c.to.reachable() || !x.byID[p.Entry.ID].reachable() || !x.byID[p.Exit.ID].reachable() {
+			c.severed += period
+		}
+		return false
+	})
+	x.locked(func() { x.open = append(open, x.open...) })
+}
+
+// checkEnding excuses the loss of a circuit only if one of its ends has died, or it has been cut
+// for much of a lease. A circuit that its stream gave up for a successor is counted, and is no loss.
+func (x *witness) checkEnding(c *followed, fate client.Fate) {
+	if c.EntriesLeft() > 0 && x.everyEntryStayed() {
+		x.violate(LeftEntry, "%s left an entry that was still listed", c.user)
+	}
+	if fate == client.Replaced {
+		x.replaced.Add(1)
+	}
+	if fate != client.Broken && fate != client.Reset {
+		return
+	}
+	x.world.meter.failure(c.user, true, c.Err())
+	died := func(h *host) bool { return h.diedSince(c.dialled) }
+	if c.severed < onion.Lease/2 && !slices.ContainsFunc([]*host{c.from, c.to, x.byID[c.Path().Exit.ID]}, died) {
+		x.violate(Dropped, "%s, %.1fs old, was %v: %v; %s", c.user, time.Since(c.dialled).Seconds(), fate, c.Err(), x.describe(c.Conn))
+	}
+}
+
+// everyEntryStayed reports whether no consensus has taken any weight from an entry.
+func (x *witness) everyEntryStayed() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i, next := range x.documents[1:] {
+		for _, was := range x.documents[i].Relays {
+			if now := next.Lookup(was.ID); was.Weight(consensus.Entry) > 0 && (now == nil || now.Weight(consensus.Entry) < was.Weight(consensus.Entry)) {
+				return false
+			}
+		}
+	}
+	return true
+}
