@@ -8,11 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/lab/scenario"
 )
 
-// seedDrain lets an idle circuit, which pings within three minutes, find that its exit is gone.
-const seedDrain = 3 * time.Minute
+// seedDrain lets a plain connection whose exit has gone silent come to the end of its lease.
+const seedDrain = onion.Lease + time.Minute
 
 // Seed returns the network, load and faults that a seed stands for, for PlayMessages.
 // Every fifth is a crowd that runs short of CPU. Half of all have sparse links.
