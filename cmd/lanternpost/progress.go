@@ -9,17 +9,19 @@ import (
 	"lanternpost/internal/base/inert"
 )
 
-// transfer moves a file, shows how far it has got, and gives up once it has stood still for timeout.
-func transfer(ctx context.Context, name string, size int64, timeout time.Duration, move func(ctx context.Context, report func(done int64)) error) error {
+// transfer moves a file, and gives up once it has stood still for timeout. If shown is set, it shows how far it has got.
+func transfer(ctx context.Context, name string, size int64, timeout time.Duration, shown bool, move func(ctx context.Context, report func(done int64)) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(timeout, cancel)
 	defer stalled.Stop()
-	meter := progress{name: inert.Line(name), size: size, terminal: isTerminal(os.Stderr)}
+	meter := progress{name: inert.Line(name), size: size, terminal: shown && isTerminal(os.Stderr)}
 	defer meter.clear()
 	err := move(ctx, func(done int64) {
 		stalled.Reset(timeout)
-		meter.show(done, time.Now())
+		if shown {
+			meter.show(done, time.Now())
+		}
 	})
 	if err != nil && ctx.Err() != nil {
 		return fmt.Errorf("no progress for %v: %w", timeout, err)

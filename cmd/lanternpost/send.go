@@ -186,36 +186,45 @@ func (s source) sendFiles(ctx context.Context, files []localFile, accepted bool)
 		return err
 	}
 	defer stream.Close()
-	for _, file := range files {
-		if err := s.sendFile(ctx, stream, file); err != nil {
-			return err
+	jobs := make([]job, len(files))
+	err = s.file.Update(func(c *conversation.Conversation) {
+		for i, file := range files {
+			alone := len(files) <= orderedFiles || file.info.Size() > smallFile
+			jobs[i] = s.upload(ctx, stream, file, c.BeginFile(file.Name()), alone)
 		}
-		fmt.Printf("Saved: %s.\n", showFile(file.name(), file.info.Size()))
-	}
-	return nil
-}
-
-func (s source) sendFile(ctx context.Context, stream *lanternpost.Stream, file localFile) error {
-	err := s.attach(ctx, stream, file)
-	if errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
-		fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
-		if err = s.file.Update(func(c *conversation.Conversation) { c.DropFile(file.Name()) }); err == nil {
-			err = s.attach(ctx, stream, file)
-		}
-	}
+	})
 	if err != nil {
 		return err
 	}
-	return s.advance(stream)
+	return runJobs(ctx, jobs)
 }
 
-func (s source) attach(ctx context.Context, stream *lanternpost.Stream, file localFile) error {
-	attachment := lanternpost.Attachment{Name: file.name(), Content: file, Size: file.info.Size()}
-	if err := s.file.Update(func(c *conversation.Conversation) { attachment.ResumeKey = c.BeginFile(file.Name()) }); err != nil {
-		return err
+// upload sends a file, and calls it saved once the conversation's file shows it.
+func (s source) upload(ctx context.Context, stream *lanternpost.Stream, file localFile, resumeKey string, alone bool) job {
+	var reached message.State
+	move := func(ctx context.Context) error {
+		defer func() { reached = stateOf(stream) }()
+		return transfer(ctx, file.name(), file.info.Size(), s.timeout, alone, func(ctx context.Context, report func(int64)) error {
+			return stream.Attach(ctx, lanternpost.Attachment{Name: file.name(), Content: file, Size: file.info.Size(), ResumeKey: resumeKey, Progress: report})
+		})
 	}
-	return transfer(ctx, attachment.Name, attachment.Size, s.timeout, func(ctx context.Context, report func(int64)) error {
-		attachment.Progress = report
-		return stream.Attach(ctx, attachment)
-	})
+	return job{alone, move, func(err error) error {
+		if errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
+			fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
+			err = s.file.Update(func(c *conversation.Conversation) {
+				c.DropFile(file.Name())
+				resumeKey = c.BeginFile(file.Name())
+			})
+			if err == nil {
+				err = move(ctx)
+			}
+		}
+		if err == nil && reached.File.Number > s.file.State.File.Number { // one write often covers many files
+			err = s.advance(stream)
+		}
+		if err == nil {
+			fmt.Printf("Saved: %s.\n", showFile(file.name(), file.info.Size()))
+		}
+		return err
+	}}
 }

@@ -41,7 +41,7 @@ func (s source) download(ctx context.Context, stream *lanternpost.Stream, file l
 		}
 		to, closePart = partialFile{part, path, file.Size}, part.Close
 	}
-	err := transfer(ctx, file.Name, file.Size, s.timeout, func(ctx context.Context, report func(int64)) error {
+	err := transfer(ctx, file.Name, file.Size, s.timeout, file.Size > smallFile, func(ctx context.Context, report func(int64)) error {
 		return stream.Download(ctx, file, to, report)
 	})
 	_ = closePart() // a finished one is closed already

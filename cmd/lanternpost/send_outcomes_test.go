@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -23,9 +24,10 @@ import (
 func TestSourceIsToldTheTruth(t *testing.T) {
 	network := lanterntest.New(t)
 	for name, test := range map[string]func(*tips){
-		"texts and paths are used as given":          testExactArguments,
-		"a file that is on disk counts as received":  testSavedFileIsTaken,
-		"a message that may be saved keeps its file": testUnknownOutcomeKeepsTheConversation,
+		"texts and paths are used as given":            testExactArguments,
+		"a file that is on disk counts as received":    testSavedFileIsTaken,
+		"many files travel at once, each of them once": testManyFiles,
+		"a message that may be saved keeps its file":   testUnknownOutcomeKeepsTheConversation,
 	} {
 		t.Run(name, func(t *testing.T) { test(newTips(t, network)) })
 	}
@@ -105,4 +107,31 @@ func TestNobodyIsToldToRunACommandAgainInVain(t *testing.T) {
 			t.Errorf("for %q the advice is %q", err, advice)
 		}
 	}
+}
+
+func testManyFiles(p *tips) {
+	send, want := []string{"send", "--to", p.address}, []string{}
+	for i := range 2*filesAtOnce + 1 {
+		want = append(want, fmt.Sprintf("page%02d", i))
+		p.write(want[i], testkit.Random(1+i))
+		send = append(send, "--file", want[i])
+	}
+	p.write(want[filesAtOnce], testkit.Random(smallFile+1))
+	p.startStalled(send...)()
+	p.run("Saved: "+strings.Join(want, ".*Saved: "), send...)
+	got, streams := p.arrived()
+	if slices.Sort(got); !slices.Equal(got, want) {
+		p.Fatalf("the inbox has %q", got)
+	}
+	for _, name := range want {
+		content := p.read(name)
+		testkit.Must(p.inbox.ReplyFile(p.Context(), streams[0], inbox.Attachment{Name: name, Size: int64(len(content))}, bytes.NewReader(content), ""))
+	}
+	paths := p.run(`Saved as \S*/(saved/\S*`+strings.Join(want, `)\n.*Saved as \S*/(saved/\S*`)+")", "replies", "--into", "saved")[1:]
+	for i, reply := range testkit.Must(p.inbox.Replies(p.Context(), streams[0], 0, 0)) {
+		if !reply.Taken || !bytes.Equal(p.read(paths[i]), p.read(want[i])) {
+			p.Errorf("%s is not the file, or is not taken: %v", paths[i], reply.Taken)
+		}
+	}
+	p.run("No new replies", "replies")
 }

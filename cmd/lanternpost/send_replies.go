@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
 
@@ -67,18 +69,12 @@ func (s source) showReplies(ctx context.Context, state message.State, wait bool,
 	} else if waiting == 0 {
 		fmt.Fprintln(os.Stderr, "Waiting for a reply. It is safe to stop, and come back with `lanternpost replies`.")
 	}
-	for range max(waiting, 1) {
-		reply, err := stream.Receive(ctx)
-		if err != nil {
+	for left := max(waiting, 1); left > 0; {
+		replies, err := receiveSome(ctx, stream, left)
+		if err := errors.Join(s.showBatch(ctx, stream, replies, into), err); err != nil {
 			return err
 		}
-		if err := s.showReply(ctx, stream, reply, into); err != nil {
-			return err
-		}
-		if err := s.advance(stream); err != nil {
-			return err
-		}
-		stream.Keep(reply.Number)
+		left -= len(replies)
 	}
 	brief, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
@@ -86,27 +82,70 @@ func (s source) showReplies(ctx context.Context, state message.State, wait bool,
 	return nil
 }
 
-// showReply saves the reply that stream has just received, if it is a file and into names a folder, and prints it.
-func (s source) showReply(ctx context.Context, stream *lanternpost.Stream, reply lanternpost.Reply, into string) (err error) {
-	prefix, path := savedPrefix(stateOf(stream).Taken), ""
-	if into != "" && (reply.File != nil || reply.Withdrawn) {
-		var done func()
-		if done, err = s.takeTurn(ctx, "download"); err != nil {
+// received is a reply, with the stream's state just after it.
+type received struct {
+	lanternpost.Reply
+	state message.State
+}
+
+// receiveSome takes up to most replies, and ends with the first text, so that it holds little and keeps no text waiting.
+func receiveSome(ctx context.Context, stream *lanternpost.Stream, most int) (replies []received, _ error) {
+	for range min(most, conversation.MaxFiles) {
+		reply, err := stream.Receive(ctx)
+		if err != nil {
+			return replies, err
+		}
+		if replies = append(replies, received{reply, stateOf(stream)}); reply.File == nil {
+			break
+		}
+	}
+	return replies, nil
+}
+
+// showBatch saves the replies' files if into names a folder, prints the replies in order, and then records those as shown.
+func (s source) showBatch(ctx context.Context, stream *lanternpost.Stream, replies []received, into string) error {
+	if into != "" && slices.ContainsFunc(replies, func(r received) bool { return r.File != nil || r.Withdrawn }) {
+		done, err := s.takeTurn(ctx, "download")
+		if err != nil {
 			return err
 		}
 		defer done()
-		if reply.Withdrawn {
-			path = earlierCopy(prefix, into)
-		} else if path, err = s.download(ctx, stream, *reply.File, prefix, into); path == "" && err != nil {
+	}
+	var jobs []job
+	var shown *received
+	for _, reply := range replies {
+		prefix, path := savedPrefix(reply.state.Taken), ""
+		move := func(ctx context.Context) (err error) {
+			if into != "" && reply.Withdrawn {
+				path = earlierCopy(prefix, into)
+			} else if into != "" && reply.File != nil {
+				path, err = s.download(ctx, stream, *reply.File, prefix, into)
+				reply.Withdrawn = path == "" && err == nil
+			}
 			return err
 		}
-		reply.Withdrawn = reply.Withdrawn || path == ""
+		jobs = append(jobs, job{reply.File != nil && reply.File.Size > smallFile, move, func(err error) error {
+			if err == nil || path != "" {
+				err = errors.Join(err, printForSource(reply.Reply, path))
+			}
+			if err == nil {
+				shown = &reply
+			}
+			return err
+		}})
 	}
-	return errors.Join(printForSource(reply, path), err)
+	err := runJobs(ctx, jobs)
+	if shown == nil {
+		return err
+	}
+	if recordErr := s.record(shown.state); recordErr != nil {
+		return errors.Join(err, recordErr)
+	}
+	stream.Keep(shown.Number)
+	return err
 }
 
-// printForSource returns once the reply is on the screen, or on disk if the output is a file.
-// path is where its file is saved, or "".
+// printForSource prints a reply. path is where its file is saved, or "".
 func printForSource(reply lanternpost.Reply, path string) error {
 	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, inert.Quote(string(reply.Body)))
 	if reply.Withdrawn {
@@ -119,11 +158,16 @@ func printForSource(reply lanternpost.Reply, path string) error {
 	} else if reply.File != nil && !reply.Withdrawn {
 		text += "  To save it, run `lanternpost replies --all --into FOLDER`.\n"
 	}
-	if _, err := fmt.Println(text); err != nil {
-		return err
-	}
+	_, err := fmt.Println(text)
+	return err
+}
+
+// record stores that the replies up to state were shown, once they are on disk if the output is a file.
+func (s source) record(state message.State) error {
 	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
-		return os.Stdout.Sync()
+		if err := os.Stdout.Sync(); err != nil {
+			return err
+		}
 	}
-	return nil
+	return s.file.Update(func(c *conversation.Conversation) { c.Advance(state) })
 }
