@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"time"
 
+	"lanternpost"
 	"lanternpost/internal/socks"
 )
 
@@ -40,7 +41,7 @@ func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		var last []any
 		for status := range client.Watch(ctx) {
 			line := []any{"state", status.State, "stale", status.Stale, "tunnelled", status.Tunnelled}
-			if status.Problem != nil && status.Epoch == 0 {
+			if status.Problem != nil && (status.Epoch == 0 || needsUser(status.Problem)) {
 				line = append(line, "problem", status.Problem)
 			}
 			if status.Warning != nil {
@@ -55,4 +56,9 @@ func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}()
 	server := &socks.Server{Client: client, Gateway: c.Gateway, MaxConnections: int(c.MaxConnections), Logger: logger}
 	return errors.Join(server.Serve(ctx, listener), stop())
+}
+
+// needsUser reports whether a problem is one that the proxy's user can do something about.
+func needsUser(problem error) bool {
+	return errors.Is(problem, lanternpost.ErrProxy) || errors.Is(problem, lanternpost.ErrVersion) || errors.Is(problem, lanternpost.ErrCrowdedAddress)
 }

@@ -31,8 +31,12 @@ func (s source) advise(ctx context.Context, err error, again string) error {
 	case errors.Is(err, conversation.ErrGone), errors.Is(err, lanternpost.ErrBanned):
 		return err
 	}
-	trouble := s.client.Status().Problem
-	if trouble != nil && !errors.Is(err, trouble) && !strings.Contains(err.Error(), plainWords.Replace(trouble.Error())) && !isLocal(err) {
+	status := s.client.Status()
+	trouble := status.Problem
+	if status.State == lanternpost.Starting && trouble != nil && !errors.Is(trouble, lanternpost.ErrVersion) {
+		trouble = fmt.Errorf("%w: %w", lanternpost.ErrStaleDirectory, trouble)
+	}
+	if trouble != nil && !errors.Is(err, trouble) && !isLocal(err) {
 		err = fmt.Errorf("%w (network: %w)", err, trouble)
 	}
 	return fmt.Errorf("%s. %s", plainWords.Replace(err.Error()), adviceFor(err, s.file.Answered(), again))
@@ -61,7 +65,7 @@ func (s source) reportTrouble(ctx context.Context) (stop func()) {
 
 // isLocal reports whether err is about a file on this machine.
 func isLocal(err error) bool {
-	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, errFileChanged)
+	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, errFileChanged) || errors.Is(err, errBusyConversation)
 }
 
 // adviceFor says what to do about err. answered is whether the conversation has ever reached its inbox.
@@ -86,6 +90,8 @@ func adviceFor(err error, answered bool, again string) string {
 			"Use the release of lanternpost and the network file that the newsroom publishes, or wait until the network has upgraded"
 	case errors.Is(err, message.ErrProtocol):
 		return "The inbox and this program do not understand each other. Use the release of lanternpost that the newsroom publishes"
+	case errors.Is(err, errBusyConversation):
+		return "Let it finish, or stop it. " + then
 	case errors.Is(err, errFileChanged):
 		return "Wait until nothing is writing to it. " + then
 	case isLocal(err):
@@ -101,6 +107,8 @@ func adviceFor(err error, answered bool, again string) string {
 			"If not, wait a while. " + then
 	case errors.Is(err, lanternpost.ErrUnreachable):
 		return "Check the inbox's address, and if it is right, wait until the inbox is back. " + then
+	case errors.Is(err, lanternpost.ErrStaleDirectory):
+		return "Check your connection, and if it works, get a newer network file from the newsroom. " + then
 	}
 	return again
 }

@@ -136,11 +136,17 @@ func (s source) acceptLoss(stream *lanternpost.Stream, err error) error {
 	return errors.Join(err, s.advance(stream))
 }
 
+var errBusyConversation = errors.New("another command is still using this conversation")
+
 // takeTurn waits for other commands to finish a job, and says so if that takes long.
 func (s source) takeTurn(ctx context.Context, job string) (done func(), _ error) {
 	notice := time.AfterFunc(2*time.Second, func() { fmt.Fprintln(os.Stderr, "Waiting for another command that is using this conversation.") })
 	defer notice.Stop()
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	return s.file.TakeTurn(ctx, job)
+	done, err := s.file.TakeTurn(ctx, job)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errBusyConversation
+	}
+	return done, err
 }

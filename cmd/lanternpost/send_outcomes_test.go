@@ -101,6 +101,8 @@ func TestNobodyIsToldToRunACommandAgainInVain(t *testing.T) {
 		"not with the network":                  &fs.PathError{Op: "write", Path: "form.part", Err: syscall.ENOSPC},
 		"Check the proxy":                       lanternpost.ErrProxy,
 		"your network file are fine":            lanternpost.ErrCrowdedAddress,
+		"newer network file":                    lanternpost.ErrStaleDirectory,
+		"Let it finish":                         errBusyConversation,
 		"--moved":                               lanternpost.ErrUnreachable,
 	} {
 		if advice := adviceFor(fmt.Errorf("%w: %w", lanternpost.ErrUnknown, err), true, sendAgain); !strings.Contains(advice, want) || strings.Contains(advice, sendAgain) {
