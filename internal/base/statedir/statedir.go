@@ -68,6 +68,9 @@ func Default(authorityKeys []string, networkFile string) (string, error) {
 	} else if err := os.Rename(named(networkFile, 6), dir); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
 		return "", err
 	}
+	if known, _ := os.ReadFile(filepath.Join(dir, authoritiesFile)); string(known) == list {
+		return dir, nil
+	}
 	return dir, config.WriteAtomic(filepath.Join(dir, authoritiesFile), []byte(list), 0o600)
 }
 
