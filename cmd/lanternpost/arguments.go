@@ -20,8 +20,8 @@ var exactArguments = []kong.Option{
 	kong.KindMapper(reflect.String, stringMapper(onlyUTF8)),
 	kong.NamedMapper("bytes", stringMapper(func(text string) (string, error) { return text, nil })),
 	kong.NamedMapper("path", stringMapper(absolutePath)),
-	kong.NamedMapper("existingfile", stringMapper(existingPath(false))),
-	kong.NamedMapper("existingdir", stringMapper(existingPath(true))),
+	kong.NamedMapper("existingfile", existingPath(false)),
+	kong.NamedMapper("existingdir", existingPath(true)),
 }
 
 // stringMapper fills a string, a pointer to one or a list of them with what it makes of each argument.
