@@ -1,0 +1,43 @@
+# The source's commands and the library's defaults
+
+## When a new conversation may be erased
+
+**Problem.** A mistyped address leaves a conversation file that refuses the right one, so `send` erased it after a wrong key. But an exit can pass early data on to the inbox
+and then fake that key. A review showed a saved message whose source had lost the only way to read the replies.
+
+| Option | Against |
+| --- | --- |
+| Never erase, and let an unanswered conversation take any new address | If the first address was right, another inbox is then shown the same stream |
+| **Erase only if every part was refused, and let an unanswered conversation take a new host under the same key** | After a wrong key whose outcome is unknown, the source must run `forget` |
+
+Only the second was built. A mistyped key has no prekey, so nothing leaves early and the message is refused. A mistyped host under the right key is the same inbox.
+
+## Arguments
+
+The parser passed every string through JSON, which turns a byte that is not UTF-8 into U+FFFD, and struck out `..` without following links. Taking every argument as bytes would
+only have moved the change to the TOML files and HTTP calls behind some of them. So paths and message texts are exact, and all other text is refused unless it is UTF-8.
+
+## Overwriting earlier versions
+
+Writing a conversation in place would need a journal of its own to survive a crash. It is still replaced by a rename, and the old file is then overwritten through a descriptor that was kept open.
+That costs one more sync, about 2 ms here. Two dangers showed only on a second look: a reader that had opened the old file would read zeros, so readers now check that they read the current one,
+and a backup made of hard links would be destroyed, so a file that still has a name is spared.
+
+## Many small files
+
+`bench/many-files.sh --scenario $PWD/internal/lab/testnet/testdata/fast` moves 200 files of 20 kB, with 5 ms between hosts. These are three rounds each on a busy 32-core AMD EPYC.
+The last two rows had four cores to themselves, and the first did not.
+
+| Files at once | `send` | `replies --into` |
+| --- | --- | --- |
+| 1, with three writes of the conversation for each (faa8cd6) | 20 to 22 s | 28 to 31 s |
+| 16, with shared writes | 1.5 to 1.7 s | 2.1 to 2.4 s |
+| **32** | 1.1 to 1.5 s | 1.5 to 2.2 s |
+
+On the default testnet, whose relays are slow and far apart, 16 at once took 5.6 to 5.8 s and 6.2 to 7.5 s, against 67 s and 87 s.
+Files that travel together arrive in any order. Keeping the order would cost a round trip for each, which is the whole problem, so only a send of up to eight files keeps it.
+
+## A default state folder
+
+An app that named no folder drew a new entry at every start. Refusing to start without one would have broken every such app, and a warning would have changed nothing.
+The default is now the folder that the commands use. Where there is no home folder, `New` fails rather than fall back to memory without a word.
