@@ -27,8 +27,8 @@ type antenna struct {
 
 	mu            sync.Mutex
 	last          time.Time
-	wakeUps, uses int
-	tunnels       int
+	wakeUps       []string // their times
+	uses, tunnels int
 }
 
 func (a *antenna) attach(cfg *lanternpost.Config) {
@@ -47,16 +47,16 @@ func (a *antenna) use(tunnels int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if time.Since(a.last) > radioTail {
-		a.wakeUps++
+		a.wakeUps = append(a.wakeUps, time.Now().Format(time.TimeOnly))
 	}
 	a.last, a.uses, a.tunnels = time.Now(), a.uses+1, a.tunnels+tunnels
 }
 
 // take returns the counts since its last call, and how many TCP connections are open.
-func (a *antenna) take() (wakeUps, uses, tunnels int) {
+func (a *antenna) take() (wakeUps []string, uses, tunnels int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	wakeUps, uses, a.wakeUps, a.uses = a.wakeUps, a.uses, 0, 0
+	wakeUps, uses, a.wakeUps, a.uses = a.wakeUps, a.uses, nil, 0
 	return wakeUps, uses, a.tunnels
 }
 
@@ -145,8 +145,8 @@ func TestWakeUpsAnHour(t *testing.T) {
 			a.take()
 			time.Sleep(*listenFor)
 			wakeUps, uses, _ := a.take()
-			t.Logf("%d wake-ups and %d reads and writes in %v: %.0f wake-ups an hour", wakeUps, uses, *listenFor, float64(wakeUps)/listenFor.Hours())
-			if phone.sleeps && wakeUps > 0 {
+			t.Logf("%.0f wake-ups an hour, and %d reads and writes in %v; the wake-ups were at %v", float64(len(wakeUps))/listenFor.Hours(), uses, *listenFor, wakeUps)
+			if phone.sleeps && len(wakeUps) > 0 {
 				t.Error("a sleeping phone was woken")
 			}
 		})

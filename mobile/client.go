@@ -102,7 +102,7 @@ type Status struct {
 	State string
 	// Problem says why it is starting or failing, or is empty.
 	Problem string
-	// Warning, unless it is empty, is something about the entry relay to show to the user.
+	// Warning is always empty. It remains for apps that read it.
 	Warning string
 	// Stale means that a newer consensus is overdue.
 	Stale bool
@@ -116,7 +116,7 @@ type Status struct {
 
 func newStatus(s lanternpost.Status) *Status {
 	return &Status{
-		State: string(s.State), Problem: describe(s.Problem), Warning: describe(s.Warning),
+		State: string(s.State), Problem: describe(s.Problem),
 		Stale: s.Stale, Tunnelled: s.Tunnelled, Exposed: s.Exposed, ClockErrorSeconds: int64(s.ClockError / time.Second),
 	}
 }

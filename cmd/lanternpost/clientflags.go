@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 
 	"lanternpost"
 	"lanternpost/internal/base/statedir"
@@ -21,7 +20,7 @@ type clientFlags struct {
 	crowded bool // it serves so many users that saving CPU is worth a few milliseconds
 }
 
-// open starts a client. stop shows any warning about its entry, closes it, and frees its state folder for `forget`.
+// open starts a client. stop closes it, and frees its state folder for `forget`.
 func (f clientFlags) open(logger *slog.Logger) (client *lanternpost.Client, stop func() error, _ error) {
 	cfg, err := lanternpost.LoadConfig(f.Network)
 	if err != nil {
@@ -47,10 +46,5 @@ func (f clientFlags) open(logger *slog.Logger) (client *lanternpost.Client, stop
 	if client, err = lanternpost.New(cfg); err != nil {
 		return nil, nil, errors.Join(err, release())
 	}
-	return client, func() error {
-		if warning := client.Status().Warning; warning != nil {
-			fmt.Fprintf(os.Stderr, "Warning: %v.\n", warning)
-		}
-		return errors.Join(client.Close(), release())
-	}, nil
+	return client, func() error { return errors.Join(client.Close(), release()) }, nil
 }

@@ -44,9 +44,6 @@ func (c *proxyCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			if status.Problem != nil && (status.Epoch == 0 || needsUser(status.Problem)) {
 				line = append(line, "problem", status.Problem)
 			}
-			if status.Warning != nil {
-				line = append(line, "warning", status.Warning)
-			}
 			if fmt.Sprint(line) != fmt.Sprint(last) {
 				logger.Info("client", line...)
 			}
