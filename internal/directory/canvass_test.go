@@ -111,7 +111,7 @@ func TestAClientCarriesOnWhenEntriesHaveNothingNewer(t *testing.T) {
 
 		client.asleep.Store(true)
 		time.Sleep(epoch)
-		if _, err := client.InForce(w.ctx); err == nil || !strings.Contains(err.Error(), "check the connection") {
+		if _, err := client.InForce(w.ctx); err == nil || !strings.Contains(err.Error(), "no entry gave a consensus") {
 			t.Errorf("with no network: %v", err)
 		}
 		client.asleep.Store(false)
