@@ -21,6 +21,7 @@ import (
 	"lanternpost/internal/base/accept"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/base/threads"
 	"lanternpost/internal/message"
 )
 
@@ -38,6 +39,7 @@ type Inbox struct {
 	logger  *slog.Logger
 	transit transit
 	seats   *seats
+	beat    beat
 	peers   *peers
 	metrics metrics
 	moveTo  []byte
@@ -120,9 +122,18 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 	in.server.Alone, in.server.Place = c.Postgres == "", c.OwnAddress
 	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, OnReply: in.onReply, OnEvent: in.listeners.tell}
 	options.OnChange, options.OnAnnounce = in.onChange, in.onAnnounce
+	if c.Postgres == "" { // a database's round trips set a beat of their own
+		options.Gather = in.beat.gather
+	}
+	if c.OwnsProcess && c.Postgres == "" {
+		if in.beat.napper, err = threads.NewNapper(); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
+	}
 	options.Burst = in.seats.max / 2
 	in.store, err = store.Open(ctx, db, options)
 	if err != nil {
+		in.beat.close()
 		return nil, err
 	}
 	in.ctx, in.stop = context.WithCancelCause(context.Background())
@@ -133,6 +144,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 		in.mu.Unlock()
 		in.working.Wait()
 		in.server.Close()
+		defer in.beat.close()
 		return in.store.Close()
 	})
 	in.working.Go(in.sweep)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,9 +37,11 @@ const (
 	// busyMemory is that of a connection that is reading one piece, and writing another.
 	busyMemory = connectionMemory + 2*message.ChunkSize
 
-	// Within its limit, the heap may grow by gcPercent between collections, each of which
-	// scans every connection's stack.
-	gcPercent     = 400
+	// Within its limit, the heap may grow between collections by leastGarbage and one part in
+	// garbagePart, but at most by mostGCPercent. So idle connections cost little more than they hold.
+	leastGarbage  = 64 << 20
+	garbagePart   = 8
+	mostGCPercent = 400
 	limitInterval = 200 * time.Millisecond
 )
 
@@ -77,10 +81,19 @@ func defaultMemory(connections int) Size {
 	return usualMemory + Size(min(connections, math.MaxInt32))*busyMemory
 }
 
+func gcPercent(live uint64) int {
+	return int(min(100*leastGarbage/max(live, 1)+100/garbagePart, mostGCPercent))
+}
+
 // limitProcess keeps the collector's limit in step with the connections.
 func (in *Inbox) limitProcess(c Config) {
-	debug.SetGCPercent(gcPercent)
-	for ticks, last := time.Tick(limitInterval), int64(0); ; {
+	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for ticks, last, lastPercent := time.Tick(limitInterval), int64(0), 0; ; {
+		runtimemetrics.Read(live)
+		if percent := gcPercent(live[0].Value.Uint64()); percent != lastPercent {
+			debug.SetGCPercent(percent)
+			lastPercent = percent
+		}
 		if limit := c.heapLimit(int64(in.seats.taken())*connectionMemory + in.transit.own.Load()); limit != last {
 			debug.SetMemoryLimit(limit)
 			last = limit
@@ -143,5 +156,24 @@ func (t transit) repay(l loan) {
 	t.chatIn.Release(l.chat)
 	if l.bulk > 0 {
 		t.bulkIn.Release(l.bulk)
+	}
+}
+
+// pieces are the buffers of whole pieces, which an upload would otherwise turn into garbage at its full rate.
+var pieces = sync.Pool{New: func() any { return new([message.ChunkSize]byte) }}
+
+func newBody(size int) []byte {
+	if size == message.ChunkSize {
+		return pieces.Get().(*[message.ChunkSize]byte)[:]
+	}
+	return make([]byte, size)
+}
+
+// recycle takes back the bodies of a batch that the store is done with.
+func recycle(batch store.Batch) {
+	for _, incoming := range batch.Messages {
+		if len(incoming.Body) == message.ChunkSize {
+			pieces.Put((*[message.ChunkSize]byte)(incoming.Body))
+		}
 	}
 }

@@ -60,6 +60,7 @@ func (in *Inbox) ReplyFile(ctx context.Context, stream StreamID, file Attachment
 }
 
 func (in *Inbox) reply(ctx context.Context, save func(context.Context) (uint64, error)) (uint64, error) {
+	in.beat.noteCall()
 	number, err := using(ctx, in, save)
 	if err == nil {
 		in.metrics.replies.Inc()

@@ -26,7 +26,14 @@ func (s *session) runSaver() {
 		s.startSender()
 		batch, borrowed, confirm := s.takeBatch()
 		s.mu.Unlock()
+		s.in.beat.update(func(r *rhythm) {
+			r.noteBatch(s.stream, time.Now())
+			r.backlog = r.backlog || borrowed.chat+borrowed.bulk >= readAhead
+		})
 		outcome, err := s.in.store.Append(s.in.ctx, batch)
+		if err == nil { // else a commit may still be reading them
+			recycle(batch)
+		}
 		s.in.transit.repay(borrowed)
 		if outcome.Known && !s.side && (batch.First || confirm || len(batch.Messages) > 0) && s.in.leads(s) {
 			s.in.seats.active(&s.seat, time.Now())

@@ -71,6 +71,14 @@ func page(limit int) int {
 	return min(limit, MaxPage)
 }
 
+// nextMessages is toMessages, for a service that follows the log.
+func (in *Inbox) nextMessages(entries []store.Entry, err error) ([]Message, error) {
+	if len(entries) > 0 {
+		in.beat.noteRead(entries[0].Time)
+	}
+	return toMessages(entries, err)
+}
+
 func toMessages(entries []store.Entry, err error) ([]Message, error) {
 	messages := make([]Message, len(entries))
 	for i, entry := range entries {
@@ -86,7 +94,7 @@ func toMessages(entries []store.Entry, err error) ([]Message, error) {
 // exactly once, store its cursor in the same transaction as the action.
 func (in *Inbox) Read(ctx context.Context, after Cursor, limit int) ([]Message, error) {
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
-		return toMessages(in.store.Read(ctx, after, page(limit)))
+		return in.nextMessages(in.store.Read(ctx, after, page(limit)))
 	})
 }
 
@@ -96,7 +104,7 @@ func (in *Inbox) Wait(ctx context.Context, after Cursor, limit int) ([]Message, 
 		for {
 			grown := in.store.Grown()
 			if entries, err := in.store.Read(ctx, after, page(limit)); len(entries) > 0 || err != nil {
-				return toMessages(entries, err)
+				return in.nextMessages(entries, err)
 			}
 			select {
 			case <-grown:
@@ -163,6 +171,7 @@ func (in *Inbox) Status(ctx context.Context) (Status, error) { return using(ctx,
 // Delete deletes the message or attachment at a cursor. A source's retry does not
 // bring it back.
 func (in *Inbox) Delete(ctx context.Context, cursor Cursor) error {
+	in.beat.noteCall()
 	return in.do(ctx, func(ctx context.Context) error { return in.store.Delete(ctx, cursor) })
 }
 

@@ -28,6 +28,10 @@ const (
 	recheckInterval = 24 * time.Hour
 )
 
+// deadExitProbes frees the connection of an exit that has vanished. A source's heartbeat comes
+// sooner, so a living connection is never probed.
+var deadExitProbes = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Minute, Interval: 30 * time.Second, Count: 4}
+
 // session is one connection from a source. While idle it has one goroutine, the
 // reader. A saver and a sender start when there is work for them.
 type session struct {
@@ -74,6 +78,7 @@ func (l seating) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	if direct, ok := conn.(*net.TCPConn); ok {
+		_ = direct.SetKeepAliveConfig(deadExitProbes) // without it, the listener's own setting holds
 		conn = tcp.Wrap(direct)
 	}
 	s := &session{Conn: conn, in: l.in}
@@ -281,7 +286,7 @@ func (s *session) readPiece(size int) ([]byte, loan, error) {
 		_ = s.SetReadDeadline(time.Now().Add(chunkTimeout))
 		defer func() { _ = s.SetReadDeadline(time.Time{}) }()
 	}
-	body := make([]byte, size)
+	body := newBody(size)
 	if _, err := io.ReadFull(s.frames, body); err != nil {
 		return nil, loan{}, err
 	}

@@ -14,19 +14,22 @@ const (
 	// longestTurn to run also brings the others back, for crowdedFor.
 	longestTurn = 20 * time.Millisecond
 	crowdedFor  = 5 * time.Second
+	// A thread that naps for one part in napPart of its time is enough, however long others wait meanwhile.
+	napPart = 10
 )
 
 // threadLoad judges whether one thread is enough for the process.
 type threadLoad struct {
 	at, crowdedAt time.Time
-	used          time.Duration
+	used, napped  time.Duration
 }
 
-// light takes the process's CPU time so far, or 0 if that is unknown, and how long the caller waited to run.
-func (l *threadLoad) light(now time.Time, used, waited time.Duration) bool {
+// light takes the process's CPU time so far, or 0 if that is unknown, its naps so far, and how long the caller waited to run.
+func (l *threadLoad) light(now time.Time, used, napped, waited time.Duration) bool {
 	cores := (used - l.used).Seconds() / now.Sub(l.at).Seconds()
-	l.at, l.used = now, used
-	if waited > longestTurn {
+	rested := napped-l.napped > now.Sub(l.at)/napPart
+	l.at, l.used, l.napped = now, used, napped
+	if waited > longestTurn && !rested {
 		l.crowdedAt = now
 	}
 	return used > 0 && cores < oneThreadLoad && now.Sub(l.crowdedAt) > crowdedFor
@@ -40,7 +43,7 @@ func (in *Inbox) limitThreads() {
 		select {
 		case due := <-ticks:
 			runtime.Gosched() // a timer's goroutine would otherwise pass the queue
-			threads.Reduce(load.light(time.Now(), cpuTime(), time.Since(due)))
+			threads.Reduce(load.light(time.Now(), cpuTime(), in.beat.totalNaps(), time.Since(due)))
 		case <-in.ctx.Done():
 			return
 		}

@@ -23,7 +23,7 @@ func TestOneThreadIsEnoughOnlyIfItKeepsUp(t *testing.T) {
 		{time.Second, 0.3, 0, true},
 	} {
 		now, used = now.Add(step.length), used+time.Duration(step.cores*float64(step.length))
-		if got := load.light(now, used, step.waited); got != step.light {
+		if got := load.light(now, used, 0, step.waited); got != step.light {
 			t.Errorf("step %d: light is %v", i, got)
 		}
 	}

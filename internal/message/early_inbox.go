@@ -56,7 +56,7 @@ func (s *Server) acceptEarly(raw net.Conn) (net.Conn, error) {
 	}
 	c.wire = &inboxWire{corkedConn: corkedConn{Conn: raw, corked: true}, clientHello: clientHello, paused: make(chan struct{}), resume: make(chan struct{})}
 	c.resume = sync.OnceFunc(func() { close(c.wire.resume) })
-	c.TLSConn = accept.TLS(c.wire, s.announcing(earlyProtocol))
+	c.TLSConn = accept.TLS(c.wire, s.early)
 	go func() {
 		defer close(c.shaken)
 		defer time.AfterFunc(earlyTimeout, func() { _ = c.Close() }).Stop()

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"runtime"
 	"time"
 
 	"lanternpost/internal/base/accept"
@@ -19,8 +20,10 @@ type Server struct {
 	// Place is the HOST:PORT by which exits reach this process, if it has one of its own.
 	Place string
 
-	plain   *tls.Config
-	prekeys prekeyRing
+	plain     *tls.Config
+	early     *tls.Config // says that early data is taken
+	prekeys   prekeyRing
+	turnstile chan struct{}
 }
 
 // NewServer takes what ServerTLS does, and the clock by which to date prekeys.
@@ -29,7 +32,9 @@ func NewServer(identity *keys.Identity, now func() time.Time, succession ...[]by
 	if err != nil {
 		return nil, err
 	}
-	return &Server{plain: plain, prekeys: prekeyRing{identity: identity, now: now}}, nil
+	s := &Server{plain: plain, prekeys: prekeyRing{identity: identity, now: now}, turnstile: make(chan struct{}, runtime.NumCPU())}
+	s.early = s.announcing(earlyProtocol)
+	return s, nil
 }
 
 // Close erases the prekeys.
@@ -45,6 +50,7 @@ func (s *Server) Accept(raw net.Conn) (net.Conn, error) {
 	if _, err := io.ReadFull(raw, first); err != nil {
 		return nil, err
 	}
+	s.awaitTurn()
 	switch first[0] {
 	case opensPrekeyRequest:
 		prekey, err := s.Prekey()
@@ -56,6 +62,15 @@ func (s *Server) Accept(raw net.Conn) (net.Conn, error) {
 		return s.acceptEarly(raw)
 	}
 	return accept.TLS(readingFrom{raw, io.MultiReader(bytes.NewReader(first), raw)}, s.plain), nil
+}
+
+// awaitTurn lets a few handshakes begin each time that all other work has had a turn. When
+// thousands come at once, the first are then served while the rest wait, and so are those who
+// are connected. Otherwise every one of them would finish last.
+func (s *Server) awaitTurn() {
+	s.turnstile <- struct{}{}
+	runtime.Gosched()
+	<-s.turnstile
 }
 
 // readingFrom is a connection with another reader.

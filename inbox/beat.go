@@ -1,0 +1,134 @@
+package inbox
+
+import (
+	"sync"
+	"time"
+
+	"lanternpost/internal/base/threads"
+)
+
+const (
+	// A busy inbox reads, commits and answers once in a beat, since waking up and syncing cost more
+	// than the messages do. On a machine that is short of CPU, which shows as naps that end
+	// more than lateNap late, the beat is twice as long.
+	shortBeat = 10 * time.Millisecond
+	lateNap   = time.Millisecond
+
+	// The inbox is busy when streams take turns at the store this often in a window. With fewer, most
+	// beats would have one message, and would delay it for nothing.
+	busyTurns  = 40
+	busyWindow = 200 * time.Millisecond
+
+	// A service is behind if it reads messages that are this old, or if it makes the same number of
+	// calls in lockstepBeats beats in a row, each waiting for the last. It then gets hurryFor without a beat.
+	staleAfter    = 100 * time.Millisecond
+	lockstepBeats = 8
+	hurryFor      = time.Second
+)
+
+// rhythm decides when the next commit starts.
+type rhythm struct {
+	lastStream  StreamID
+	windowAt    time.Time
+	turns       int // in this window
+	busyUntil   time.Time
+	hurryUntil  time.Time
+	backlog     bool // a connection has stopped reading, and waits for the store
+	calls       int  // the service's single writes in this beat
+	before      int  // and in the last
+	lockstep    int  // beats in a row with as many
+	beatAt      time.Time
+	napsAreLate time.Duration // smoothed
+}
+
+func (r *rhythm) noteBatch(stream StreamID, now time.Time) {
+	if stream == r.lastStream {
+		return
+	}
+	if now.Sub(r.windowAt) > busyWindow {
+		r.windowAt, r.turns = now, 0
+	}
+	if r.lastStream, r.turns = stream, r.turns+1; r.turns >= busyTurns {
+		r.busyUntil = now.Add(2 * busyWindow)
+	}
+}
+
+// next returns when a commit that has work may start, which is now unless the inbox is busy.
+func (r *rhythm) next(now time.Time) time.Time {
+	if r.calls == 0 || r.calls != r.before {
+		r.lockstep = 0
+	} else if r.lockstep++; r.lockstep == lockstepBeats {
+		r.lockstep, r.hurryUntil = 0, now.Add(hurryFor)
+	}
+	due := r.beatAt.Add(shortBeat)
+	if r.napsAreLate > lateNap {
+		due = due.Add(shortBeat)
+	}
+	if r.backlog || now.After(r.busyUntil) || now.Before(r.hurryUntil) || now.After(due) {
+		due = now
+	}
+	r.before, r.calls, r.backlog, r.beatAt = r.calls, 0, false, due
+	return due
+}
+
+// beat makes the store's commits keep to a rhythm.
+type beat struct {
+	napper *threads.Napper // nil unless the inbox owns its process, and has the embedded store
+
+	mu sync.Mutex
+	rhythm
+	napped time.Duration // in all
+}
+
+func (b *beat) update(change func(*rhythm)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	change(&b.rhythm)
+}
+
+// noteRead takes the time of the oldest message that the service has just been handed.
+func (b *beat) noteRead(saved time.Time) {
+	if now := time.Now(); now.Sub(saved) > staleAfter {
+		b.update(func(r *rhythm) { r.hurryUntil = now.Add(staleAfter) })
+	}
+}
+
+func (b *beat) noteCall() { b.update(func(r *rhythm) { r.calls++ }) }
+
+// gather runs between the first operation of a commit and the commit. A process that keeps to one
+// thread sleeps whole meanwhile, and then reads all that has come.
+func (b *beat) gather() {
+	start := time.Now()
+	b.mu.Lock()
+	due := b.next(start)
+	b.mu.Unlock()
+	if !due.After(start) {
+		return
+	} else if b.napper == nil || !threads.Reduced() {
+		time.Sleep(due.Sub(start))
+		return
+	}
+	b.napper.Yield() // the last commit's answers go out first
+	asleep := time.Now()
+	b.napper.Nap(due)
+	if asleep.Before(due) {
+		b.mu.Lock()
+		b.napped += due.Sub(asleep)
+		b.napsAreLate += (time.Since(due) - b.napsAreLate) / 16
+		b.mu.Unlock()
+	}
+	b.napper.Yield() // the connections read
+	b.napper.Yield() // and what they woke runs
+}
+
+func (b *beat) totalNaps() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.napped
+}
+
+func (b *beat) close() {
+	if b.napper != nil {
+		_ = b.napper.Close()
+	}
+}

@@ -1,0 +1,47 @@
+package inbox
+
+import (
+	"testing"
+	"time"
+)
+
+// play offers a batch from one of several streams at each gap for a second, and commits whenever the
+// rhythm allows. It returns how many commits the last half took, and the longest that one was held.
+func play(streams int, gap time.Duration, each func(*rhythm)) (commits int, longest time.Duration) {
+	var r rhythm
+	start := time.Unix(1e9, 0)
+	for i, due := 0, start; time.Duration(i)*gap < time.Second; i++ {
+		now := start.Add(time.Duration(i) * gap)
+		if r.noteBatch(StreamID{byte(1 + i%streams)}, now); now.Before(due) {
+			continue
+		}
+		each(&r)
+		if due = r.next(now); now.Sub(start) >= time.Second/2 {
+			commits, longest = commits+1, max(longest, due.Sub(now))
+		}
+	}
+	return commits, longest
+}
+
+func TestOnlyACrowdThatKeepsUpWaitsForTheBeat(t *testing.T) {
+	const ms = time.Millisecond
+	nothing := func(*rhythm) {}
+	for name, test := range map[string]struct {
+		streams int
+		gap     time.Duration
+		each    func(*rhythm)
+		beat    time.Duration
+	}{
+		"a crowd":                   {100, ms, nothing, shortBeat},
+		"a crowd, and short of CPU": {100, ms, func(r *rhythm) { r.napsAreLate = 2 * lateNap }, 2 * shortBeat},
+		"a few messages":            {100, 8 * ms, nothing, 0},
+		"one fast source":           {1, ms, nothing, 0},
+		"an upload in a crowd":      {100, ms, func(r *rhythm) { r.backlog = true }, 0},
+		"one reply after another":   {100, ms, func(r *rhythm) { r.calls = 1 }, 0},
+	} {
+		commits, longest := play(test.streams, test.gap, test.each)
+		if longest > test.beat || test.beat > 0 && commits > int(time.Second/2/test.beat)+1 {
+			t.Errorf("%s: %d commits in half a second, held for up to %v", name, commits, longest)
+		}
+	}
+}
