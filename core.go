@@ -93,29 +93,33 @@ func (c *core) follow(ctx context.Context) {
 		c.workers.Go(func() {
 			c.health.waitAsleep(ctx, true)
 			fallAsleep()
-			c.restTunnels(ctx)
+			c.rest(ctx)
 		})
 		_ = c.tracker.Run(awake) // it returns nil
 	}
 }
 
-// restTunnels closes the TLS tunnels of a client that has fallen asleep, once its circuits have said their goodbyes.
-func (c *core) restTunnels(ctx context.Context) {
-	const goodbyes = 2 * time.Second
-	if c.tunnel == nil {
-		return
-	}
+// rest closes the links and tunnels of a client that has fallen asleep, once its circuits have said their goodbyes.
+func (c *core) rest(ctx context.Context) {
+	const goodbyes = time.Second
 	for rested := false; !rested; {
 		idle := c.openCircuits.Load() == 0
-		brief, cancel := context.WithTimeout(ctx, goodbyes)
-		woke := c.health.waitAsleep(brief, false)
-		cancel()
-		if woke || ctx.Err() != nil {
+		if c.wakesWithin(ctx, goodbyes) {
 			return
 		}
 		rested = idle && c.openCircuits.Load() == 0
 	}
-	c.tunnel.HangUp()
+	c.circuits.CloseIdleLinks()
+	if c.tunnel != nil && !c.wakesWithin(ctx, goodbyes) {
+		c.tunnel.HangUp()
+	}
+}
+
+// wakesWithin also reports true if the client stops.
+func (c *core) wakesWithin(ctx context.Context, limit time.Duration) bool {
+	brief, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return c.health.waitAsleep(brief, false) || ctx.Err() != nil
 }
 
 // statePath is empty when the client keeps its state in memory.

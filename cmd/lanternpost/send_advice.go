@@ -36,7 +36,7 @@ func (s source) advise(ctx context.Context, err error, again string) error {
 	if status.State == lanternpost.Starting && trouble != nil && !errors.Is(trouble, lanternpost.ErrVersion) {
 		trouble = fmt.Errorf("%w: %w", lanternpost.ErrStaleDirectory, trouble)
 	}
-	if trouble != nil && !errors.Is(err, trouble) && !isLocal(err) {
+	if trouble != nil && !strings.Contains(err.Error(), trouble.Error()) && !isLocal(err) {
 		err = fmt.Errorf("%w (network: %w)", err, trouble)
 	}
 	return fmt.Errorf("%s. %s", plainWords.Replace(err.Error()), adviceFor(err, s.file.Answered(), again))
