@@ -146,7 +146,11 @@ replace() {
 		await_epoch $(($(epoch $((old + 1))) + 4))
 		echo "authority $new has taken the place of $old by epoch $(epoch "$new")"
 	done
-	await_epoch $(($(epoch 8) + 8))
+	stop r8 # and it comes back knowing only of authorities that are gone
+	rm r8/state/consensus
+	cp shipped.toml r8/network.toml
+	start_relay 8
+	await_epoch $(($(epoch 8) + 10))
 	send returning
 	send newcomer
 	for r in "${relays[@]}"; do "$program" status -c "r$r/relay.toml" | grep 'reachable  *yes, by 4 of 4' >/dev/null || fail "relay $r has not followed"; done

@@ -28,6 +28,6 @@ named them. Now the outgoing members sign that document and the handover in one 
   would have cut relays off. It wins only for a new member, or once it has replaced an earlier one.
 
 **What remains.** Whoever collects a quorum of the keys in an old file can mislead a client that has not yet caught up.
-A relay that was off while every address in its file went away still needs a new file.
+A relay that was off while every authority that it knew went away asks entries, as a client does. It needs a new file only if those have all gone too.
 
 `bench/authorities.sh replace` replaces all four authorities under eight running relays, and then sends with the first network file.

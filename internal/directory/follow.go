@@ -178,10 +178,24 @@ func (f *follower) fetch(ctx context.Context) error {
 	case f.wanted.Load().Epoch > f.epoch, f.cfg.Mirror != nil && f.lacking():
 		hold = 0
 	}
-	if f.cfg.Mirror == nil {
-		return f.askAuthorities(ctx, hold)
+	if f.cfg.Mirror != nil {
+		return f.askEntries(ctx, hold)
 	}
-	return f.askEntries(ctx, hold)
+	err := f.askAuthorities(ctx, hold)
+	if err != nil && !errors.Is(err, errNothingNewer) && f.cfg.LastResort != nil && f.longWithout() {
+		// The authorities may all have been replaced meanwhile. A newer consensus names their successors.
+		if c := f.canvass(ctx, f.candidates()); c.heard && c.err == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// longWithout reports whether the tracker has no consensus, or one that ended a day ago. Relays
+// do not turn to entries sooner, since during an outage all of them would at once.
+func (f *follower) longWithout() bool {
+	doc := f.Current()
+	return doc == nil || f.Now().Sub(end(doc)) > 24*time.Hour
 }
 
 func (f *follower) askAuthorities(ctx context.Context, hold time.Duration) (err error) {

@@ -2,8 +2,10 @@ package directory
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -158,5 +160,23 @@ func TestAdditionsAreSkippedAndStillSigned(t *testing.T) {
 	signed := descriptor.Sign(identity)
 	if got, err := OpenDescriptor(signed); err != nil || got != descriptor || len(signed) > MaxDescriptorBytes {
 		t.Errorf("a descriptor of %d bytes gave %+v, %v", len(signed), got, err)
+	}
+}
+
+func TestARelayWhoseAuthoritiesAreAllGoneAsksAnEntry(t *testing.T) {
+	d := newDynasty(6)
+	entry := d.tracker(6, 6, "")
+	testkit.Must(0, entry.apply([]item{d.item(d.docs[6], 6)}, fetched))
+	relay, _, err := Ask(testkit.Context(t), TrackerConfig{
+		Authorities: d.authorities(1), Entries: []consensus.Relay{{ID: ownEntry}}, Clock: entry.cfg.Clock,
+		Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("gone") },
+		LastResort: func(context.Context, *consensus.Relay) (net.Conn, error) {
+			near, far := net.Pipe()
+			go entry.ServeMirror(far)
+			return near, nil
+		},
+	})
+	if err != nil || !slices.Equal(relay.Authorities(), d.authorities(6)) {
+		t.Errorf("it follows %v: %v", relay.Authorities(), err)
 	}
 }

@@ -63,7 +63,11 @@ type entrySource struct {
 
 // request's stream closes when ctx ends.
 func (s entrySource) request(ctx context.Context, kind uint8, body any) (net.Conn, error) {
-	conn, err := s.tracker.cfg.Mirror(ctx, s.entry)
+	open := s.tracker.cfg.Mirror
+	if open == nil {
+		open = s.tracker.cfg.LastResort
+	}
+	conn, err := open(ctx, s.entry)
 	if err != nil {
 		return nil, err
 	}

@@ -35,9 +35,11 @@ type TrackerConfig struct {
 	// Mirror makes this a client's tracker. It opens a stream to an entry, or for nil to
 	// the client's own, which it may draw: the tracker is not Overdue then.
 	Mirror func(ctx context.Context, entry *consensus.Relay) (net.Conn, error)
+	// LastResort opens a stream to an entry for a relay that has long had no consensus from the authorities that it knows.
+	LastResort func(ctx context.Context, entry *consensus.Relay) (net.Conn, error)
 	// KeptEntries lists the entries that the client has drawn, best first.
 	KeptEntries func() []keys.ID
-	// Entries are for a client to start from. With any, it never contacts an authority.
+	// Entries are to start from. With any, a client never contacts an authority.
 	Entries []consensus.Relay
 	// Clock is the local clock. Nil means time.Now.
 	Clock func() time.Time

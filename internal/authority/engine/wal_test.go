@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -35,7 +36,7 @@ func replayed(l *Log) (names []string) {
 	decoder := cmtconsensus.NewWALDecoder(rest)
 	for {
 		record, err := decoder.Decode()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return names
 		}
 		names = append(names, testkit.Must(record, err).Msg.(types.EventDataRoundState).Step)

@@ -37,13 +37,13 @@ func OwnAbilities() Abilities {
 	return Abilities{Rules: rules, Features: consensus.Supported}
 }
 
-func (a Abilities) add(b *cryptobyte.Builder) {
+func addAbilities(b *cryptobyte.Builder, a Abilities) {
 	b.AddUint32(a.Rules)
 	b.AddUint32(uint32(a.Features))
 	addList(b, [][]byte{a.RelayTags, []byte(a.Published), []byte(a.Additions)})
 }
 
-func (a *Abilities) read(s *cryptobyte.String) bool {
+func readAbilities(s *cryptobyte.String, a *Abilities) bool {
 	var parts [][]byte
 	if !s.ReadUint32(&a.Rules) || !s.ReadUint32((*uint32)(&a.Features)) || !readList(s, &parts, 3) || len(parts) != 3 {
 		return false

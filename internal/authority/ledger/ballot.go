@@ -65,7 +65,7 @@ func (s *State) Vote(author *keys.Identity, v Vote) []byte {
 	addList(&b, v.Descriptors)
 	addList(&b, v.Prekeys)
 	addBytes(&b, consensus.RosterOf(0, v.Authorities).Encode())
-	v.Abilities.add(&b)
+	addAbilities(&b, v.Abilities)
 	dead := map[keys.ID]uint8{}
 	for _, id := range v.DeadAddr6 {
 		dead[id] = flagDeadAddr6
@@ -184,7 +184,7 @@ func decodeVote(s cryptobyte.String) (v Vote, terms []byte, err error) {
 	var start uint64
 	var authorities []byte
 	if !s.ReadUint64(&start) || !readBytes(&s, &terms) || !s.ReadUint32(&v.Quota) || !readList(&s, &v.Descriptors, MaxDescriptors) ||
-		!readList(&s, &v.Prekeys, consensus.MaxPrekeys) || !readBytes(&s, &authorities) || !v.Abilities.read(&s) {
+		!readList(&s, &v.Prekeys, consensus.MaxPrekeys) || !readBytes(&s, &authorities) || !readAbilities(&s, &v.Abilities) {
 		return v, nil, errMalformed
 	}
 	if roster, err := consensus.DecodeRoster(authorities); err == nil {

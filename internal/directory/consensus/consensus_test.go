@@ -222,7 +222,16 @@ func TestAllows(t *testing.T) {
 	}
 }
 
+// withTail gives a document one of each optional part.
+func withTail(d *Document) *Document {
+	d.Prekeys, d.Features, d.Additions = [][]byte{{1}}, 5, d.Additions.With(1, "x")
+	d.Handovers = []Handover{{RosterOf(3, []Authority{{Address: "a:1"}}), make([]byte, signatureSize)}}
+	d.Relays[0].Features, d.Relays[0].Additions = 4, d.Additions
+	return d
+}
+
 func FuzzDecode(f *testing.F) {
+	f.Add(withTail(document(randomRelays(rand.New(rand.NewPCG(1, 2)), 1))).Encode())
 	f.Add(document(randomRelays(rand.New(rand.NewPCG(1, 2)), 3)).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if d, err := Decode(data); err == nil {
@@ -236,9 +245,9 @@ func FuzzDecode(f *testing.F) {
 
 func FuzzApplyDiff(f *testing.F) {
 	relays := randomRelays(rand.New(rand.NewPCG(1, 2)), 5)
-	base := document(relays[:4])
+	base := withTail(document(relays[:4]))
 	relays[1].EndWeight++
-	f.Add(Diff(base, successor(base, relays[1:])))
+	f.Add(Diff(base, withTail(successor(base, relays[1:]))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if d, err := ApplyDiff(base, data); err == nil {
 			if _, err := Decode(d.Encode()); err != nil {

@@ -119,6 +119,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	}
 	d.tracker, err = directory.NewTracker(directory.TrackerConfig{
 		Authorities: d.network.Authorities, Epoch: d.network.Epoch, StateDir: cfg.StateDir, Logger: d.log, Dial: d.dialAuthority,
+		Entries: d.network.Entries, LastResort: d.dialEntry,
 	})
 	if err != nil {
 		return err
