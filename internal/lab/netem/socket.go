@@ -73,7 +73,8 @@ func (s *socket) Write(batch []udp.Datagram) {
 	link.datagrams.Add(int64(len(batch)))
 	armed := w.leaving.next()
 	w.prompt = w.prompt[:0]
-	for _, d := range batch {
+	var trainDue time.Duration
+	for i, d := range batch {
 		if len(d.Data) > maxDatagram {
 			continue
 		}
@@ -81,6 +82,12 @@ func (s *socket) Write(batch []udp.Datagram) {
 		due += link.reordering()
 		if !link.geography.Listed {
 			due += link.geography.Delay(d.Addr)
+		}
+		// A train reaches the kernel whole, as it would without the emulator. The line is charged all the same.
+		if trainDue != 0 && d.Train && batch[i-1].Train && d.Addr == batch[i-1].Addr {
+			due = min(due, trainDue)
+		} else if trainDue = 0; ok {
+			trainDue = due
 		}
 		switch {
 		case !ok:

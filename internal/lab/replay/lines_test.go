@@ -40,7 +40,7 @@ func TestABadLineIsNotTakenForAFullOne(t *testing.T) {
 func TestAnExitShortOfMemoryDoesNotFillItsLineWithCellsThatItDiscards(t *testing.T) {
 	t.Parallel()
 	const length = 20 * time.Second
-	f := playLine(t, "exit0 memory=16MiB", length, Uploads(150, 60, length))
+	f := playLine(t, "exit0 memory=17MiB", length, Uploads(150, 60, length))
 	within(t, "the part of its 20 Mbit/s that is goodput", f.CarriedMbit/20, 0.68, 1)
 }
 

@@ -8,9 +8,9 @@ const (
 	// HeaderSize covers the circuit, the kind, the class and the length.
 	HeaderSize = 7
 	// MaxBody is the body of a cell that fills a packet.
-	MaxBody = 1184
+	MaxBody = 1404
 	// Footprint is the memory that one cell takes.
-	Footprint = 1280
+	Footprint = 1536
 
 	headroom = 16 // for the counters and the route that go in front of a body
 	tailroom = 16 // for a tag
@@ -60,6 +60,8 @@ const (
 	Padding Kind = 0x80 + iota
 	// Ranges continues its packet's report.
 	Ranges
+	// Piece is half of a cell that its path could not carry whole.
+	Piece
 )
 
 // ForCircuits reports whether a link hands on cells of this kind. It keeps its own, and skips
@@ -77,7 +79,9 @@ type Cell struct {
 	Losses uint8
 	// Route is how the entry or exit chose the cell's leg, kept so that it can
 	// choose again. It is not sent. Zero means that the cell cannot move.
-	Route      [3]byte
+	Route [3]byte
+	// Piece, unless it is zero, is the number under which the current link has cut the cell in two.
+	Piece      uint32
 	start, end uint16
 	buffer     [headroom + MaxBody + tailroom]byte
 }

@@ -17,7 +17,7 @@ type Pool struct {
 func (p *Pool) New(kind Kind, circuit uint32) *Cell {
 	p.inUse++
 	c := spare.Get().(*Cell)
-	c.next, c.Circuit, c.Kind, c.Bulk, c.Losses, c.Route = nil, circuit, kind, false, 0, [3]byte{}
+	c.next, c.Circuit, c.Kind, c.Bulk, c.Losses, c.Route, c.Piece = nil, circuit, kind, false, 0, [3]byte{}, 0
 	c.start, c.end = headroom, headroom
 	return c
 }

@@ -106,11 +106,14 @@ type Endpoint struct {
 	answers  pace.Bucket
 	// guessesPaidAt is the count of packets sent that pays for all early resends so far.
 	guessesPaidAt uint64
-	upkeep        upkeep
-	access        access
-	scheduler     scheduler
-	outbox        []udp.Datagram
-	ranges        [maxRanges * rangeSize]byte // of the report that is being sealed
+	// wideLinks is the recent share of links whose first large packet has arrived.
+	wideLinks float32
+	offloaded offloadRecord
+	upkeep    upkeep
+	access    access
+	scheduler scheduler
+	outbox    []udp.Datagram
+	ranges    [maxRanges * rangeSize]byte // of the report that is being sealed
 }
 
 // NewEndpoint returns an Endpoint that owns the socket. Call Run.

@@ -25,7 +25,7 @@ type External struct {
 }
 
 // ExternalTurn returns how much an External should send at a time.
-func (e *Endpoint) ExternalTurn() int { return pace.WholeCircuit * e.quantum(Bulk) }
+func (e *Endpoint) ExternalTurn() int { return max(e.quantum(Bulk), pace.WholeCircuit*MaxPacket) }
 
 // SendExternal waits until x may send size bytes, which will bring acks bytes back.
 // It releases the lock meanwhile.

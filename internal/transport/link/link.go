@@ -123,15 +123,15 @@ func (l *Link) RoundTrip() time.Duration { return l.repair.smoothed }
 func (l *Link) Ping() {
 	l.changeAlias()
 	if l.Open() && l.repair.probes > 0 {
-		l.launchPing()
+		l.launchPing(challengeSize)
 	} else {
 		l.Send(l.newPing())
 	}
 }
 
-func (l *Link) launchPing() {
+func (l *Link) launchPing(size int) {
 	var ping cell.FIFO
-	ping.Push(l.newPing())
+	ping.Push(l.endpoint.Cells.New(cell.Ping, 0).Append(make([]byte, size)...))
 	l.holdChat(1)
 	l.endpoint.sentUnscheduled(l.launch(ping))
 }
@@ -182,6 +182,7 @@ func (l *Link) wakeBy(due clock.Time) { l.endpoint.Timers.WakeBy(&l.timer, l, du
 
 func (l *Link) sweep(now clock.Time) {
 	unused := now - max(l.sentAt, l.heardAt)
+	l.agePieces(2)
 	switch {
 	case l.IdleLimit > 0 && now-l.heardAt > l.IdleLimit:
 		l.Close()

@@ -1,35 +1,54 @@
 package link
 
+// All in packets. A link starts with trustedOffload if its node's trains arrive, since most
+// links carry too little to earn their own.
 const (
-	firstOffload, mostOffload = 4, 4096 // packets
+	firstOffload, trustedOffload, mostOffload = 4, 256, 4096
+	// offloadPenalty lets a link keep its credit through random loss, and not through lost trains.
+	offloadPenalty = 16
 	// retryOffload is how many packets must arrive singly to earn one more try.
 	retryOffload = 1024
 )
 
-// offload is the number of packets that a link may hand to the kernel in trains, less firstOffload.
-// A train can stay one message as far as a virtual machine's host, where a policer may drop
-// every one. So each packet that arrives that way earns two more, and a loss takes all away.
-type offload float32
+// offload is a link's credit for handing packets to the kernel in trains. A train can stay one message as far as a
+// virtual machine's host, where a policer may drop every one. So each packet that arrives that way earns two more.
+type offload struct {
+	credit  float32
+	started bool
+}
+
+// offloadRecord is the recent share of a node's packets in trains that have arrived.
+type offloadRecord float32
+
+func (r *offloadRecord) add(share offloadRecord) { *r += (share - *r) / 64 }
 
 // take reports whether the next packet may join a train.
-func (o *offload) take() bool {
-	if *o+firstOffload < 1 {
+func (o *offload) take(node offloadRecord) bool {
+	if !o.started {
+		o.started, o.credit = true, firstOffload
+		if node > 0.8 {
+			o.credit = trustedOffload
+		}
+	}
+	if o.credit < 1 {
 		return false
 	}
-	*o--
+	o.credit--
 	return true
 }
 
-func (o *offload) delivered(inTrain bool) {
+func (o *offload) delivered(inTrain bool, node *offloadRecord) {
 	if inTrain {
-		*o = min(*o+2, mostOffload)
-	} else if *o < 0 {
-		*o += 1.0 / retryOffload
+		o.credit = min(o.credit+2, mostOffload)
+		node.add(1)
+	} else if o.credit < firstOffload {
+		o.credit += 1.0 / retryOffload
 	}
 }
 
-func (o *offload) lost(inTrain bool) {
+func (o *offload) lost(inTrain bool, node *offloadRecord) {
 	if inTrain {
-		*o = -firstOffload
+		o.credit = max(min(o.credit-offloadPenalty, o.credit*3/4), 0)
+		node.add(0)
 	}
 }

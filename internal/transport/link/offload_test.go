@@ -6,11 +6,12 @@ import "testing"
 func trainShare(trainsArrive bool) float64 {
 	const rounds, packets = 200, 100
 	var o offload
+	var node offloadRecord
 	inTrains := 0
 	for range rounds {
 		var flight []bool
 		for range packets {
-			flight = append(flight, o.take())
+			flight = append(flight, o.take(node))
 		}
 		whole := trainsArrive || !flight[1] // a train of one is no train
 		for _, inTrain := range flight {
@@ -18,9 +19,9 @@ func trainShare(trainsArrive bool) float64 {
 				inTrains++
 			}
 			if inTrain && !whole {
-				o.lost(inTrain)
+				o.lost(inTrain, &node)
 			} else {
-				o.delivered(inTrain)
+				o.delivered(inTrain, &node)
 			}
 		}
 	}

@@ -28,7 +28,9 @@ const (
 	prefixSize = 5              // type and link id
 	clearSize  = prefixSize + 4 // and a sealed packet's counter
 	sealedSize = clearSize + reportSize + crypt.TagSize
-	// MaxPacket is the largest UDP payload. With IPv6 it makes 1,280 bytes, which every path must carry.
+	// basePacket is the UDP payload that every path must carry. With IPv6 it makes 1,280 bytes.
+	basePacket = 1232
+	// MaxPacket is the largest. With IPv6 it makes 1,500 bytes.
 	MaxPacket = sealedSize + cell.HeaderSize + cell.MaxBody
 	// FullPacket is that size on the wire.
 	FullPacket = MaxPacket + 28

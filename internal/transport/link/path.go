@@ -17,10 +17,7 @@ const (
 	// A round of fewer packets tells jitter from a queue too poorly.
 	roundPackets, mostJitter = 4, 300 * time.Millisecond
 	// A round that has lost this many has shown enough.
-	mostRoundLosses = 32
-	// A train takes at most trainTime of the path, and follows the last within trainGap.
-	trainTime, trainGap     = 2 * time.Millisecond, 40 * time.Millisecond
-	mostTrain               = 16 // packets
+	mostRoundLosses         = 32
 	outageLosses, outageGap = 3, 200 * time.Millisecond
 	// A node that nobody answers for this long is cut off. Its links take as long to count what they lost.
 	longOutage = 3 * time.Second
@@ -35,6 +32,7 @@ type path struct {
 	// shortened is how many packets a train has lost of its length. Some paths drop trains whole.
 	shortened  float32
 	offload    offload
+	mtu        mtu
 	lostInARow int
 	outages    int // in a row, the last at outageAt
 	outageAt   clock.Time
@@ -63,6 +61,9 @@ func (l *Link) Traffic() Traffic {
 // PathChanged forgets what was measured of the way to the peer, and pings it.
 func (l *Link) PathChanged() {
 	l.path, l.in.delay = path{after: l.out.counter}, clock.Floor{}
+	if l.in.peerIsWide = false; l.endpoint.key == nil {
+		l.endpoint.wideLinks = 0
+	}
 	l.Ping()
 }
 
@@ -196,14 +197,4 @@ func (l *Link) endRound() {
 	}
 	l.controller().Update(now, r)
 	l.path.round, l.path.roundAt = pace.Round{Queue: pace.Unknown}, now
-}
-
-// train returns how many bytes of bulk to save up and send together. That costs both ends
-// fewer wake-ups and system calls than a trickle does.
-func (l *Link) train(rate float64) float64 {
-	line := min(l.controller().Rate(), l.endpoint.access.out.Rate())
-	if l.Capacity > 0 {
-		line = min(line, float64(l.Capacity)/8)
-	}
-	return min(line*trainTime.Seconds(), rate*trainGap.Seconds(), float64(mostTrain-l.path.shortened)*MaxPacket)
 }

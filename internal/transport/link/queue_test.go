@@ -126,6 +126,7 @@ func (r *refills) Refill() { *r++ }
 
 func TestALinkSaysWhenItHoldsBulkBackAndForHowLong(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
+		r.server.setMbit(100)
 		s, told := r.star(1, relayPolicy)[0], new(refills)
 		q := &Queue{Source: told}
 		r.server.do(func() {

@@ -48,8 +48,8 @@ func (a *arrivals) add(counter uint64) {
 // It builds those in buffer.
 func (a *arrivals) describe(r *report, counter uint64, room int, buffer []byte) {
 	length := a.newest.last - a.newest.first
-	r.largest, r.run = uint32(a.newest.last), uint16(min(length, partialBit-1))
-	if len(a.older) == 0 || length >= partialBit {
+	r.largest, r.run = uint32(a.newest.last), uint16(min(length, longestRun))
+	if len(a.older) == 0 || length > longestRun {
 		return
 	}
 	if room < cell.HeaderSize+len(a.older)*rangeSize {

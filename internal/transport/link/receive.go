@@ -15,7 +15,7 @@ const (
 	// A report waits for a ride, for as long as the sender allows, or for ackPackets. A loss is likely
 	// on a link that has yet to send newPackets, or has lost one of its last cleanPackets.
 	ackDelay, longAckDelay               = 15 * time.Millisecond, 120 * time.Millisecond
-	ackPackets, newPackets, cleanPackets = 12, 256, 1024
+	ackPackets, newPackets, cleanPackets = mostTrain, 256, 1024
 	// Packets that are missing after this long a silence were lost to an outage.
 	outageSilence = 300 * time.Millisecond
 	// A node whose packets lie unread for longer is behind.
@@ -36,9 +36,11 @@ type receiver struct {
 	unacked   uint8
 	queue     time.Duration // for the next report
 	// offset is the one-way delay in stamp units, plus the unknown difference of clocks.
-	offset  int64
-	delay   clock.Floor
-	inflows [classes]pace.Inflow
+	offset     int64
+	delay      clock.Floor
+	inflows    [classes]pace.Inflow
+	pieces     []*cell.Cell // oldest first
+	peerIsWide bool
 }
 
 // receiveAll takes what a read returned, which is nothing only if nothing is waiting.
@@ -135,6 +137,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	} else if newest && e.key != nil { // A client that followed its entry could be led to a network's own server (RFC 9000, section 9).
 		l.challenge(from, shown, len(packet))
 	}
+	in.peerIsWide = r.wide
 	l.onReport(&r, newest)
 	l.heardAt, e.heardAt = e.now, e.now
 
@@ -151,11 +154,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 		if c.Bulk {
 			bulk, overhead = bulk+c.WireSize()+overhead, 0
 		}
-		if c.Kind.ForCircuits() {
-			e.handler.Receive(l, c)
-		} else {
-			l.control(c)
-		}
+		l.deliver(c)
 	}
 	if l.closed {
 		return true
@@ -166,6 +165,19 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	}
 	l.wakeBy(in.ackBy)
 	return true
+}
+
+func (l *Link) deliver(c *cell.Cell) {
+	if c.Kind == cell.Piece {
+		c = l.join(c)
+	}
+	switch {
+	case c == nil:
+	case c.Kind.ForCircuits():
+		l.endpoint.handler.Receive(l, c)
+	default:
+		l.control(c)
+	}
 }
 
 // open decrypts with the key of the counter's phase.

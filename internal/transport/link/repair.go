@@ -46,6 +46,7 @@ type sentPacket struct {
 	size    int
 	echo    [echoSize]byte
 	inTrain bool
+	large   bool
 }
 
 // count adds a packet's cells to those in flight, or with a sign of -1 takes them away.
@@ -56,7 +57,7 @@ func (r *repair) count(cells *cell.FIFO, sign int) {
 	}
 	r.cells[class] += sign * cells.Len()
 	for c := range cells.All {
-		r.bytes[class] += sign * c.WireSize()
+		r.bytes[class] += sign * sizeOnLink(c)
 	}
 }
 
@@ -121,7 +122,10 @@ func (l *Link) onReport(r *report, newest bool) {
 			rep.partlyAckedAt, rep.probes = e.now, 0
 		}
 		l.delivered(p.size)
-		l.path.offload.delivered(p.inTrain)
+		l.path.offload.delivered(p.inTrain, &e.offloaded)
+		if p.large {
+			l.largeArrived(p.counter)
+		}
 		rep.count(&p.cells, -1)
 		l.release(&p.cells)
 	}
@@ -155,8 +159,9 @@ func (l *Link) settle() {
 			if !l.missed(clock.Lazy(overdue)) {
 				return // and a run of losses may go on
 			}
-			rep.lastLost, rep.newestLost = p.counter, p.counter
-			l.lose(p)
+			if l.lose(p) {
+				rep.lastLost, rep.newestLost = p.counter, p.counter
+			}
 			l.resend(p)
 		} else {
 			l.endLosses()
@@ -167,10 +172,15 @@ func (l *Link) settle() {
 }
 
 // lose books a packet that never arrived, whether a later one or a probe has shown that.
-func (l *Link) lose(p *sentPacket) {
+// It reports whether the loss counts.
+func (l *Link) lose(p *sentPacket) bool {
+	if p.large && l.largeLost(p.counter) {
+		return false
+	}
 	l.path.lost(p.counter)
-	l.path.offload.lost(p.inTrain)
+	l.path.offload.lost(p.inTrain, &l.endpoint.offloaded)
 	l.sized(p.size, true)
+	return true
 }
 
 // missed reports whether all that came by due has been read, and otherwise sets the
@@ -221,8 +231,8 @@ func (l *Link) checkFlight(now clock.Time) {
 	if l.opening != nil {
 		l.sendOpening()
 	}
-	if rep.probes > 1 || !l.mayGuessLoss() { // the packet may only be in a queue, so add as little as possible
-		l.launchPing()
+	if rep.probes > 1 || rep.flight.At(0).cells.Front().Kind == cell.Ping || !l.mayGuessLoss() { // the packet may only be in a queue, so add as little as possible
+		l.launchPing(challengeSize)
 		return
 	}
 	oldest := rep.flight.Pop()
@@ -303,13 +313,15 @@ func (l *Link) resend(p *sentPacket) {
 func (l *Link) Rescue(rescue func(*cell.Cell) bool) {
 	for i := range l.repair.flight.Len() {
 		for c := range l.repair.flight.At(i).cells.All {
-			rescue(c)
+			if c.Kind.ForCircuits() {
+				rescue(c)
+			}
 		}
 	}
 	offer := func(cells *cell.FIFO) {
 		var rescued cell.FIFO
 		for range cells.Len() {
-			if c := cells.Pop(); rescue(c) {
+			if c := cells.Pop(); c.Kind.ForCircuits() && rescue(c) {
 				rescued.Push(c)
 			} else {
 				cells.Push(c)
@@ -329,6 +341,8 @@ func (l *Link) Rescue(rescue func(*cell.Cell) bool) {
 }
 
 func (l *Link) discard() {
+	l.agePieces(0)
+	l.release(&l.out.tails)
 	for i := range l.repair.flight.Len() {
 		l.release(&l.repair.flight.At(i).cells)
 	}

@@ -93,7 +93,7 @@ func TestOnlyALinkWithOtherWaysRoundItGivesUpACell(t *testing.T) {
 	for policy, want := range map[Policy]uint64{relayPolicy: 1, userPolicy: 0} {
 		simulate(t, func(t *testing.T, r *rig) {
 			s := r.star(1, policy)[0]
-			r.from(r.server, every(1, lose))
+			r.where(func(p memnet.Packet) bool { return len(p.Data) >= basePacket }, lose)
 			r.burst(s.out, Bulk, 1, 20*time.Second)
 			if got := r.server.counters().Dropped; got != want {
 				t.Errorf("whole circuits: %v; %d cells were dropped", policy.Whole, got)

@@ -11,7 +11,8 @@ import (
 const (
 	reportSize = 16
 	maxWeight  = 63
-	partialBit = 1 << 15
+	// These bits share two bytes with the run.
+	partialBit, wideBit, longestRun = 1 << 15, 1 << 14, 1<<14 - 1
 	// noAnswer is the wait of a packet that needs no report.
 	noAnswer = pace.Unknown
 )
@@ -24,7 +25,9 @@ type report struct {
 	// ranges are the earlier runs, as pairs of lengths: a gap, and the run before it (RFC 9000, section 19.3.1).
 	ranges []byte
 	// partial says that the ranges did not fit, so what the report leaves out may still have arrived.
-	partial  bool
+	partial bool
+	// wide says that large packets pass on most of the sender's links.
+	wide     bool
 	ackDelay time.Duration // since largest arrived
 	// wait is how long the report on this packet may wait for a ride.
 	wait time.Duration
@@ -59,6 +62,9 @@ func (r *report) append(b []byte) []byte {
 	if r.partial {
 		run |= partialBit
 	}
+	if r.wide {
+		run |= wideBit
+	}
 	b = be.AppendUint16(be.AppendUint32(be.AppendUint16(b, r.stamp), r.largest), run)
 	b = append(b, encodeSpan(r.ackDelay), encodeSpan(r.wait), encodeSpan(r.queue))
 	for class, grant := range r.grants {
@@ -78,7 +84,7 @@ func (r *report) append(b []byte) []byte {
 func parseReport(b []byte) (r report, cells []byte) {
 	run, flags := be.Uint16(b[6:]), b[15]
 	r = report{
-		stamp: be.Uint16(b), largest: be.Uint32(b[2:]), run: run &^ partialBit, partial: run&partialBit != 0,
+		stamp: be.Uint16(b), largest: be.Uint32(b[2:]), run: run & longestRun, partial: run&partialBit != 0, wide: run&wideBit != 0,
 		ackDelay: max(spans[b[8]], 0), wait: spans[b[9]], queue: spans[b[10]], weight: max(int(flags&maxWeight), 1),
 	}
 	// A grant is a float32 without its sign and its last 15 bits. These are 1 KiB/s and 8 GiB/s.

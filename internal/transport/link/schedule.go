@@ -113,11 +113,10 @@ func (l *Link) endTurn(level Class, sent bool) {
 
 // quantum is the turn of one leg. A fast node's is longer for bulk, so that trains stay whole.
 func (e *Endpoint) quantum(level Class) int {
-	const length, mostPackets = time.Millisecond, 8
 	if level == Chat {
 		return MaxPacket / 16
 	}
-	return min(max(int(e.access.out.Rate()*length.Seconds())/MaxPacket, 1), mostPackets) * MaxPacket
+	return min(max(int(e.access.out.Rate()*trainTime.Seconds())/MaxPacket, 1), mostTrain) * MaxPacket
 }
 
 // Transmit sends until nothing is ready or the outbound line is full, and

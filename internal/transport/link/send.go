@@ -35,15 +35,19 @@ type sender struct {
 	// first has lost cells, and those that belong to no Queue.
 	first     [classes]cell.FIFO
 	rings     [classes]ring
+	tails     cell.FIFO // of bulk cells that were cut, waiting to share a packet
+	lastPiece uint32
 	chatCells int // waiting or in flight
 
-	grants    [classes]float64
-	grantedAt clock.Time
-	heldAt    clock.Time // when bulk last began to wait
-	buckets   [classes]pace.Bucket
-	held      [classes]bool // cells are waiting for the link's rate
-	listed    [classes]bool // with the scheduler
-	saving    bool          // for a train
+	grants      [classes]float64
+	grantedAt   clock.Time
+	heldAt      clock.Time // when bulk last began to wait
+	buckets     [classes]pace.Bucket
+	held        [classes]bool // cells are waiting for the link's rate
+	listed      [classes]bool // with the scheduler
+	saving      bool          // for a train
+	leaving     bool          // a train has gathered
+	gatherUntil clock.Time
 }
 
 // Send queues a cell ahead of all others but its own circuit's chat, and takes ownership of it.
@@ -134,19 +138,35 @@ func (s *sender) front(class Class) *cell.FIFO {
 	if f := s.rings[class].first; f != nil {
 		return &f.cells
 	}
+	if class == Bulk && s.tails.Len() > 0 {
+		return &s.tails
+	}
 	return nil
 }
 
 // circuits returns how many have cells waiting.
 func (s *sender) circuits() int { return max(s.rings[Chat].size, s.rings[Bulk].size) }
 
-// take removes a packet's worth of cells of a class.
-func (s *sender) take(class Class) (cells cell.FIFO) {
-	room := MaxPacket - sealedSize
-	for from := s.front(class); from != nil && from.Front().WireSize() <= room; from = s.front(class) {
-		room -= from.Front().WireSize()
-		cells.Push(from.Pop())
-		if from == &s.first[class] {
+// take removes a packet's worth of cells of a class. The tails of bulk go once so many have gathered.
+func (l *Link) take(class Class, tails int) (cells cell.FIFO) {
+	s, room := &l.out, l.packetLimit()-sealedSize
+	if class == Bulk && s.tails.Len() >= tails {
+		for s.tails.Len() > 0 {
+			s.first[Bulk].Push(s.tails.Pop())
+		}
+	}
+	for from := s.front(class); from != nil && room > 0; from = s.front(class) {
+		tooLarge := sizeOnLink(from.Front()) > room
+		if tooLarge && cells.Len() > 0 {
+			break
+		}
+		c := from.Pop()
+		if cells.Push(c); tooLarge {
+			l.cut(c)
+			l.probeMTU()
+		}
+		room -= sizeOnLink(c)
+		if from == &s.first[class] || from == &s.tails {
 			continue
 		}
 		q := s.rings[class].advance()
@@ -189,7 +209,9 @@ func (l *Link) sendPacket(class Class) int {
 	if class == Chat {
 		depth += min(max(rate*chatAhead.Seconds(), leastChatBurst), mostChatBurst)
 	} else {
-		train = l.train(rate)
+		if train = l.train(rate); l.gathering(train) {
+			return 0
+		}
 		depth += train
 		if out.saving {
 			needed = train
@@ -205,13 +227,14 @@ func (l *Link) sendPacket(class Class) int {
 		l.wakeBy(onGrid(out.buckets[class].Reaches(train, rate), paceGrid))
 		return 0
 	}
-	cells := out.take(class)
+	cells := l.take(class, min(int(train/MaxPacket), tailsPerPacket))
 	if tokens >= depth || out.front(class) == nil {
 		out.held[class] = false
 	}
+	out.leaving = out.leaving && out.front(Bulk) != nil
 	size := l.launch(cells)
 	out.buckets[class].Take(size)
-	if train >= 2*MaxPacket && l.path.offload.take() {
+	if train >= 2*MaxPacket && l.path.offload.take(l.endpoint.offloaded) {
 		l.endpoint.outbox[len(l.endpoint.outbox)-1].Train = true
 		l.repair.flight.At(l.repair.flight.Len() - 1).inTrain = true
 	}
@@ -262,7 +285,7 @@ func (l *Link) launch(cells cell.FIFO) (size int) {
 	l.repair.count(&cells, 1)
 	l.traffic.Sent++
 	now := l.endpoint.now
-	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + wait, size, l.out.echo, false})
+	l.repair.flight.Push(sentPacket{cells, l.out.counter, now, now + wait, size, l.out.echo, false, size > wireSize(l.addr, nil)+basePacket})
 	l.wakeBy(l.probeAt())
 	return size
 }
@@ -298,11 +321,11 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO, wait time.Duration) (si
 	l.aliases.shown = true
 	r := report{
 		stamp: uint16(e.now / stampUnit), ackDelay: e.now - in.largestAt, wait: wait, queue: in.queue,
-		grants: l.grants(), held: out.held, weight: out.circuits(),
+		grants: l.grants(), held: out.held, weight: out.circuits(), wide: e.isWide(),
 	}
-	room := MaxPacket - sealedSize
+	room := basePacket - sealedSize // so that ranges never make a packet large
 	for c := range cells.All {
-		room -= c.WireSize()
+		room -= sizeOnLink(c)
 	}
 	if to != l.addr { // an unproven address is sent no more than it must be
 		room = 0
@@ -310,7 +333,7 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO, wait time.Duration) (si
 	in.describe(&r, out.counter, room, e.ranges[:])
 	packet := r.append(be.AppendUint32(appendPrefix(e.packet(), typeSealed, shown.id), uint32(out.counter)+offset))
 	for c := range cells.All {
-		packet = c.Encode(packet)
+		packet = encode(packet, c)
 	}
 	if e.key == nil && len(packet) < clearSize+reportSize+cell.HeaderSize+challengeSize { // it may have a new address
 		packet = append(cell.Header{Kind: cell.Padding}.Append(packet, challengeSize), make([]byte, challengeSize)...)

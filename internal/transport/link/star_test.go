@@ -33,13 +33,14 @@ type way struct {
 // spoke is a link between the rig's server and another node.
 type spoke struct{ out, in way }
 
-// star links more nodes to the server.
+// star links more nodes to the server, by paths that are known to be wide.
 func (r *rig) star(count int, policy Policy) (spokes []spoke) {
 	for range count {
 		n := r.start(r.wire.NewAddr(), new(crypt.NewPair(crypt.NewSecret())))
 		n.do(func() { n.link = testkit.Must(n.Dial(r.server.socket.LocalAddr(), serverKey.Public, policy)) })
 		r.pass(300 * ms)
-		r.server.do(func() { r.server.link.Policy = policy })
+		n.do(func() { n.link.largeArrived(1) })
+		r.server.do(func() { r.server.link.Policy = policy; r.server.link.largeArrived(1) })
 		spokes = append(spokes, spoke{way{r.server.link, r.server, n}, way{n.link, n, r.server}})
 	}
 	r.pass(time.Second)

@@ -52,7 +52,7 @@ func TestBulkLeavesInTrainsThatThePathTakesQuickly(t *testing.T) {
 		granted, least, most float64
 	}{
 		"fast path":   {200e6, 5, 6, 20},
-		"slow path":   {5e6, 5, 1, 2},
+		"slow path":   {5e6, 5, 1, 3},
 		"small grant": {200e6, 0.5, 1, 3},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 const (
 	// Packet is the size of a full packet on the wire.
-	Packet = 1260
+	Packet = 1480
 	// Unknown is a Round's Queue when too little was measured.
 	Unknown = time.Duration(-1)
 
