@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -59,6 +61,9 @@ type connection struct {
 // close ends the connection at once. Closing raw, not secure, never blocks and frees a stuck write.
 func (c *connection) close() {
 	c.fail(net.ErrClosed)
+	if cause := context.Cause(c.ctx); errors.Is(cause, io.EOF) || errors.Is(cause, io.ErrUnexpectedEOF) {
+		c.circuit.Dismiss()
+	}
 	c.raw.Close()
 }
 
@@ -67,7 +72,7 @@ func (c *connection) close() {
 func (c *connection) serve() (successor *connection, err error) {
 	s := c.stream
 	s.mu.Lock()
-	c.challenger = false
+	c.challenger, c.watchdog.slowness = false, 1
 	c.setWatch(true)
 	s.mu.Unlock()
 	if c.secure == nil {

@@ -24,7 +24,7 @@ const (
 	settledAfter = 5 * time.Second
 	// An idle stream whose connection is ended waits for up to as long as it has been idle, and at
 	// most longestSpread. So an inbox's streams come back one by one, behind those that have something to send.
-	longestSpread = 25 * time.Second
+	longestSpread = time.Minute
 )
 
 // run keeps the stream connected until it ends.
@@ -157,7 +157,7 @@ func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*c
 	}
 	c.watchdog.slowness = 1 << min(failures/2, 2) // an exit is tried through both entries with the same patience
 	c.ctx, c.fail = context.WithCancelCause(s.ctx)
-	context.AfterFunc(c.ctx, func() { raw.Close() })
+	context.AfterFunc(c.ctx, c.close)
 	c.circuit.OnDeserted(func() { go c.onDeserted() })
 	return c, nil
 }

@@ -26,6 +26,8 @@ type Circuit interface {
 	Succession(context.Context) context.Context
 	// Replaced says that a successor has worked first.
 	Replaced()
+	// Dismiss says that the inbox has hung up, as it may have on many streams at once.
+	Dismiss()
 }
 
 // direct stands for the Circuit of a connection that has none.
@@ -37,6 +39,7 @@ func (direct) OnDeserted(func())                              {}
 func (direct) Worked()                                        {}
 func (direct) Failed()                                        {}
 func (direct) Succession(ctx context.Context) context.Context { return ctx }
+func (direct) Dismiss()                                       {}
 func (direct) Replaced()                                      {}
 
 var errReplaced = errors.New("another circuit has reached the inbox first")
@@ -128,14 +131,17 @@ func (s *Stream) prepare(ctx context.Context, failures int) (*connection, error)
 }
 
 // judge tells the circuit of a failure that its entry or its exit may have caused. A connection that
-// breaks after it has worked is no word against them, since inboxes restart. A user who gives up
+// breaks after it has worked, and is not overdue, is no word against them, since inboxes restart. A user who gives up
 // has waited in vain too: an entry could otherwise stall each run until one draws its accomplice.
 func (c *connection) judge(err error) {
 	s := c.stream
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	closed := s.ctx.Err() != nil
-	if closed && c.watchdog.running && time.Since(c.watchdog.since) > leastOverdue || !closed && !c.proven && mayBeRelay(err) {
+	var waited time.Duration
+	if c.watchdog.running {
+		waited = time.Since(c.watchdog.since)
+	}
+	if closed := s.ctx.Err() != nil; closed && waited > leastOverdue || !closed && mayBeRelay(err) && (!c.proven || waited > shortPatience) {
 		c.reportFailure()
 	}
 }

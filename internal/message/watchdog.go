@@ -76,7 +76,8 @@ func (c *connection) onSilence() {
 	if w.seen = carried; !moving {
 		c.noteTrouble(problem)
 	}
-	offline := errors.Is(problem, reason.EntryLost) // which no other circuit would mend
+	// Another circuit would not help a user who is offline.
+	offline := errors.Is(problem, reason.EntryLost)
 	switch {
 	case offline || c.welcomed && carried-w.carried >= leastProgress && !c.expired():
 		c.setWatch(true)
@@ -89,15 +90,14 @@ func (c *connection) onSilence() {
 	}
 }
 
-// patience is shorter where a successor is likelier to do better: for a connection that has never
-// been welcomed, and where the path works and the inbox has other processes.
+// patience is shorter where a successor is likely to do better: the path works, and the inbox has other processes.
 func (c *connection) patience(pathWorks bool) time.Duration {
 	s, patience := c.stream, longPatience
 	elsewhere := pathWorks && (len(s.places.spares) > 0 || c.place.hostPort != s.state.Inbox.HostPort)
 	switch {
 	case !c.welcomed && elsewhere:
 		patience = watchPeriod
-	case !c.welcomed || elsewhere:
+	case elsewhere:
 		patience = shortPatience
 	}
 	return time.Duration(c.watchdog.slowness) * patience

@@ -205,7 +205,7 @@ func (c *Conn) onCreated(slot int, reply []byte) {
 // onMiddleVerdict takes what a middle has sealed about its leg.
 func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
 	if (verdict.Code == reason.ExitSilent || verdict.Code == reason.ExitLost) && !c.path.Legs[slot].Standby {
-		c.monitor.testify(slot) // an entry can fail legs until its accomplices are the standbys
+		c.monitor.testify(c.client.endpoint.Now(), slot) // an entry can fail legs until its accomplices are the standbys
 		c.reviewBy(c.client.endpoint.Now())
 	}
 	if verdict.Code != reason.ExitSilent {

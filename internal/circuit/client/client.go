@@ -61,6 +61,7 @@ type Client struct {
 	// dialling lets one build at a time wait for the Endpoint, so that a crowd of
 	// them cannot keep its loop from reading.
 	dialling sync.Mutex
+	behind   bool // under dialling: it was overloaded at the last dial
 	closing  sync.Once
 
 	random     *rand.Rand

@@ -35,6 +35,9 @@ type Conn struct {
 	// tentative says that a relay has lately refused for load. Asking again then takes one
 	// leg and carries no data, so that refusals do not fill that relay's line.
 	tentative bool
+	// lean keeps the circuit to one leg, until about fillAt.
+	lean   bool
+	fillAt clock.Time
 
 	attempt
 	accepted  bool         // by the exit
@@ -57,6 +60,7 @@ type Conn struct {
 	queued     place
 	askedLegs  int // as its entry last counted them
 	receiving  bool
+	dismissAt  clock.Time // zero unless it is dismissed
 	reviewAt   clock.Time
 	renewAt    clock.Time
 	surveyFrom clock.Time // zero unless a leg has joined since the last ping
@@ -81,7 +85,6 @@ func (a *attempt) age() time.Duration {
 }
 
 func (c *Conn) open() error {
-	c.client = c.user.client
 	e := c.client.endpoint
 	c.dialledAt = e.Now()
 	c.tentative = c.term != nil && e.Now() < c.term.tentativeUntil
@@ -113,7 +116,7 @@ func (c *Conn) Destination() string { return c.address }
 func (c *Conn) Close() error {
 	c.client.locked(func() {
 		c.noteClosing()
-		if c.Pipe.Err() == nil && !c.lingering {
+		if c.Pipe.Err() == nil && !c.lingering && !c.aborted {
 			c.lingering = true
 			c.client.lingering++
 			c.user.lingering++
@@ -182,7 +185,7 @@ func (c *carrier) Room() bool {
 
 func (c *carrier) Carry(frame *cell.Cell) {
 	cells := &c.client.endpoint.Cells
-	if c.build == nil || c.guard.link == nil || !(*Conn)(c).hasLeg() || c.tentative {
+	if c.build == nil || c.guard.link == nil || !(*Conn)(c).hasLeg() || c.tentative || c.dismissAt != 0 && c.Stream.Unacknowledged() > 0 {
 		cells.Free(frame) // it is sent again with the next leg
 		return
 	}

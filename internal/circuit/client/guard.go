@@ -155,7 +155,7 @@ func (g *guard) failOver() {
 	}
 	for _, c := range g.sortedCircuits() {
 		switch {
-		case c.session == nil:
+		case c.session == nil || c.dismissAt != 0:
 		case c.mayEnter(next):
 			c.moveTo(next)
 		default:
@@ -215,6 +215,7 @@ func (g *guard) linkClosed(why reason.Code) {
 func (g *guard) close() {
 	for _, circuit := range g.sortedCircuits() {
 		circuit.noteClosing()
+		circuit.dismissAt = 0
 		circuit.Pipe.Abort(reason.Closed)
 	}
 	g.user.client.endpoint.Timers.Stop(&g.timer)

@@ -15,7 +15,7 @@ type condition uint8
 const (
 	// working owes no answer, or has not owed one for longer than answers have lately taken.
 	working condition = iota
-	// late has waited longer than that. The entry is pinged, in case it has died.
+	// late has waited longer than that. The entry or the middles are pinged, to find out who is silent.
 	late
 	// doubted has waited so long that the same exit is tried through the user's other entry.
 	doubted
@@ -30,7 +30,7 @@ type step uint8
 
 const (
 	rest step = iota
-	pingEntry
+	lookAround
 	askMiddles
 	tryOtherEntry
 	seekOtherExit
@@ -109,8 +109,11 @@ func (m *monitor) move(now clock.Time) {
 }
 
 // testify takes the sealed word of one of the middles first drawn that the exit is gone.
-func (m *monitor) testify(slot int) {
+func (m *monitor) testify(now clock.Time, slot int) {
 	if m.waiting {
+		if m.witnesses == 0 { // the fault is likely not the entry's
+			m.testAt = max(m.testAt, now+m.doubtAfter())
+		}
 		m.witnesses |= 1 << slot
 	}
 }
@@ -125,14 +128,13 @@ func (m *monitor) next(now clock.Time, quorum int) step {
 		return end
 	case m.condition == working:
 		m.condition = late
-		return pingEntry
+		return lookAround
 	case m.condition != deserted && m.witnessed(quorum):
 		m.condition = deserted
 		m.testAt = max(m.testAt, now+testBackoff*m.doubtAfter())
 		return seekOtherExit
 	case m.condition != deserted && m.witnesses != 0 && !m.asked:
 		m.asked = true
-		m.testAt = max(m.testAt, now+m.doubtAfter())
 		return askMiddles
 	case now >= m.testAt && !m.cutOff:
 		m.condition = max(m.condition, doubted)

@@ -27,7 +27,7 @@ func TestASilentPathCostsAFewTestsAndEndsAtTheLease(t *testing.T) {
 	var steps []step
 	var last clock.Time
 	m.runUntil(t, 0, time.Hour, func(now clock.Time, s step) { steps, last = append(steps, s), now })
-	if n := len(steps); steps[0] != pingEntry || steps[1] != tryOtherEntry || n > 12 || steps[n-1] != end || last != onion.Lease {
+	if n := len(steps); steps[0] != lookAround || steps[1] != tryOtherEntry || n > 12 || steps[n-1] != end || last != onion.Lease {
 		t.Errorf("the steps were %v, the last at %v", steps, last)
 	}
 }
@@ -59,7 +59,7 @@ func TestMonitorKeepsItsPromisesWhateverHappens(t *testing.T) {
 				}
 			case 1:
 				slot := rng.IntN(onion.MaxLegs)
-				if m.testify(slot); m.waiting {
+				if m.testify(now, slot); m.waiting {
 					witnesses[slot] = true
 				}
 			case 2:

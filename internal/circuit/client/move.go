@@ -24,7 +24,7 @@ type test struct {
 // it goes through the circuit's own, which mends a build that was lost on the way.
 func (c *Conn) startTest(now clock.Time) {
 	c.dropTest()
-	if c.session == nil {
+	if c.session == nil || c.client.endpoint.Overloaded() {
 		return
 	}
 	g, err := c.user.entry(c.client.directory.Current(), c.guard.ID)
@@ -105,7 +105,7 @@ func (c *Conn) moveTo(g *guard) {
 	if g.connect() != nil {
 		return
 	}
-	now := c.client.endpoint.Now()
+	now, crowd := c.client.endpoint.Now(), len(c.guard.circuits) > manyCircuits
 	if g != c.guard {
 		c.client.logger.Debug("a circuit has moved to another entry")
 		c.moves++
@@ -116,6 +116,9 @@ func (c *Conn) moveTo(g *guard) {
 	c.joinEntry()
 	c.resetLegs(now)
 	c.monitor.move(now)
+	if crowd {
+		c.deferLegs(now)
+	}
 	c.buildLegs(now)
 	c.Update()
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
@@ -51,7 +52,7 @@ func (c *Conn) passOver(g *guard) {
 // noteClosing treats a user who gives up waiting as one who has seen the entry fail. An entry
 // could otherwise stall each short run until one draws its accomplice.
 func (c *Conn) noteClosing() {
-	gaveUp := c.Pipe.Err() == nil && !c.lingering && !c.replaced && (c.monitor.condition == doubted || c.moves == 1 && c.monitor.moved)
+	gaveUp := c.Pipe.Err() == nil && !c.lingering && !c.aborted && !c.replaced && (c.monitor.condition == doubted || c.moves == 1 && c.monitor.moved)
 	if g := c.firstGuard; gaveUp && c.term != nil && (!g.untested() || g.absence.challengedAt != 0) {
 		c.passOver(g)
 	}
@@ -82,6 +83,19 @@ func (c *Conn) Succession(ctx context.Context) context.Context {
 
 // Replaced notes that the circuit is about to be closed because its successor has worked first.
 func (c *Conn) Replaced() { c.client.locked(func() { c.replaced = c.Pipe.Err() == nil }) }
+
+// Dismiss closes a circuit whose destination has hung up. It falls silent now and is ended later,
+// so that the relays do not have to end all of an inbox's circuits at once.
+func (c *Conn) Dismiss() {
+	c.client.locked(func() {
+		if now := c.client.endpoint.Now(); c.Pipe.Err() == nil && !c.lingering && !c.aborted {
+			c.aborted, c.dismissAt = true, now+1+time.Duration(c.client.random.Int64N(int64(dismissalSpread)))
+			c.dropTest()
+			c.Stream.Postpone(c.dismissAt)
+			c.CloseLocked()
+		}
+	})
+}
 
 // Expired reports whether the circuit's term is over, so that new traffic belongs on another.
 func (c *Conn) Expired() (expired bool) {

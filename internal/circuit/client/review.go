@@ -15,6 +15,10 @@ const (
 	buildPatience = 15 * time.Second
 	// This many frames from the exit that went missing, with no data since, are data that is being held up.
 	heldFrames = 3
+	// A circuit that is rebuilt along with many others is expected to answer in this time.
+	crowdedRoundTrip = 3 * time.Second
+	// A circuit that its destination has closed, and that nobody needs, is ended within this time.
+	dismissalSpread = time.Minute
 	// This many unacknowledged cells are a transfer.
 	transferCells = 8
 	// New legs are timed if the circuit is still in use this long after they joined, and as long after that use.
@@ -36,7 +40,15 @@ func (c *Conn) owed(now clock.Time) bool {
 }
 
 func (c *Conn) wait(now clock.Time) {
-	c.monitor.wait(now, max(c.Stream.RoundTrip(), 3*c.guard.slow.recent(now)), c.built() && c.Stream.Unacknowledged() >= transferCells)
+	expected := max(c.Stream.RoundTrip(), 3*c.guard.slow.recent(now))
+	if c.lean && !c.Stream.Begun() { // it is likely one of a crowd
+		expected = max(expected, crowdedRoundTrip)
+	}
+	c.monitor.wait(now, expected, c.transferring())
+}
+
+func (c *Conn) transferring() bool {
+	return c.built() && max(c.Stream.Unacknowledged(), c.Stream.Readable()) >= transferCells
 }
 
 // urgent reports whether someone is waiting for the circuit.
@@ -62,6 +74,13 @@ func (c *Conn) answered(now clock.Time) {
 
 // update keeps the monitor and the timer in step with the stream. It runs after every event.
 func (c *Conn) update(now clock.Time) clock.Time {
+	if c.dismissAt != 0 {
+		if now >= c.dismissAt {
+			c.Stream.StopSending()
+			c.fail(reason.Closed)
+		}
+		return c.dismissAt
+	}
 	c.monitor.cutOff = c.guard.silent()
 	if c.owed(now) {
 		c.wait(now)
@@ -71,7 +90,7 @@ func (c *Conn) update(now clock.Time) clock.Time {
 	if c.surveyFrom != 0 && (now >= c.surveyFrom && c.Stream.InFlight() > 0 || c.Stream.Far()) {
 		c.surveyFrom, c.surveyAt = 0, now+surveyDelay
 	}
-	if now >= min(c.reviewAt, c.monitor.due()) || c.queued == queuedIdle && c.urgent() {
+	if now >= min(c.reviewAt, c.monitor.due()) || c.queued == queuedIdle && c.urgent() || c.lean && c.transferring() {
 		c.review(now)
 	}
 	if c.Pipe.Err() != nil {
@@ -103,6 +122,7 @@ func (c *Conn) review(now clock.Time) {
 		c.reviewBy(limit)
 	}
 	c.checkLegs(now)
+	c.fillOut(now)
 	c.buildLegs(now)
 	for c.Pipe.Err() == nil && c.take(c.monitor.next(now, c.quorum()), now) {
 	}
@@ -125,9 +145,15 @@ func (c *Conn) take(s step, now clock.Time) bool {
 	switch s {
 	case rest:
 		return false
-	case pingEntry: // it may have died after taking the cell
-		if since := now - c.monitor.lateAfter()/2; c.guard.heardAt() < since && c.guard.link != nil && c.guard.link.Silence() == 0 {
-			c.guard.askSince(since)
+	case lookAround:
+		// The entry may have died after taking the cell. If it has taken none, its link is asking already.
+		switch g := c.guard; {
+		case g.link == nil || g.link.Silence() > 0:
+		case c.resumable && c.built() && !c.transferring() && c.monitor.expected < leastDoubt && g.heardAt() > c.monitor.since:
+			c.monitor.asked = true // the path was quick until now, so a death is likelier than load
+			c.Stream.Ping()
+		case g.heardAt() < now-c.monitor.lateAfter()/2:
+			g.askSince(now - c.monitor.lateAfter()/2)
 		}
 	case askMiddles:
 		c.Stream.Ping()
@@ -149,10 +175,16 @@ func (c *Conn) take(s step, now clock.Time) bool {
 // renew keeps an idle circuit's lease, and gives back its memory.
 func (c *Conn) renew(now clock.Time) {
 	if now >= c.renewAt {
-		if c.renewAt != 0 && now-c.Stream.HeardAt() > onion.Renewal/3 && !c.monitor.waiting {
-			c.Stream.Renew()
+		// This is over MaxKeepAlive, so a heartbeat makes it needless. With its jitter it is still within onion.Renewal.
+		const renewAfter = onion.Renewal * 5 / 8
+		quiet := now - c.Stream.HeardAt()
+		if quiet >= renewAfter {
+			if c.renewAt != 0 && !c.monitor.waiting {
+				c.Stream.Renew()
+			}
+			quiet = 0
 		}
-		c.renewAt = now + c.client.jitter(onion.Renewal*2/5)
+		c.renewAt = now + c.client.jitter(renewAfter) - quiet
 		c.Stream.Shrink(now)
 		for slot := range c.legs {
 			if opener := c.legs[slot].opener; opener != nil {

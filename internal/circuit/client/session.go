@@ -49,9 +49,12 @@ func (s *Session) Dial(ctx context.Context, address string, options DialOptions)
 		if !doc.Allows(address) {
 			return &reason.Error{Code: reason.NotAllowed}
 		}
-		conn = &Conn{user: s.user, session: s, address: address, resumable: options.Resumable}
+		conn = &Conn{client: s.user.client, user: s.user, session: s, address: address, resumable: options.Resumable}
 		if before, ok := ctx.Value(predecessorKey{}).(*Conn); ok && before.session != nil && before.passesTermOn() {
 			conn.term, conn.persists = before.term, before.address == address
+			if before.Pipe.Err() != nil || before.lingering || before.aborted {
+				conn.deferLegs(s.user.client.endpoint.Now())
+			}
 		} else {
 			conn.term = s.currentTerm(doc)
 		}
@@ -71,7 +74,7 @@ func (u *User) DialPath(ctx context.Context, p path.Path, address string) (conn 
 		if i < 0 {
 			i, u.guards = len(u.guards), append(u.guards, u.passingGuard(p.Entry))
 		}
-		conn = &Conn{user: u, guard: u.guards[i], path: clonePath(p), address: address}
+		conn = &Conn{client: u.client, user: u, guard: u.guards[i], path: clonePath(p), address: address}
 		return conn.open()
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/keys"
@@ -14,6 +15,9 @@ import (
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/cell"
 )
+
+// A client that is short of CPU, or of room on its line, starts one circuit in this time.
+const dialGapWhileBehind = 20 * time.Millisecond
 
 // User is one person's place in the network: two entries that are kept for months,
 // spares for when both are absent, and the count of its draws.
@@ -65,8 +69,12 @@ func (u *User) current(ctx context.Context, work func(*consensus.Document) error
 	u.firstSave.Do(u.save) // to agree with other processes on the first entry
 	u.client.dialling.Lock()
 	defer u.client.dialling.Unlock()
+	if u.client.behind {
+		time.Sleep(dialGapWhileBehind)
+	}
 	var err error = &reason.Error{Code: reason.Closed}
 	u.client.locked(func() {
+		u.client.behind = u.client.endpoint.Overloaded()
 		if !u.closed {
 			err = work(u.client.directory.Current())
 		}

@@ -81,7 +81,7 @@ func TestATrickleDoesNotHoldAStream(t *testing.T) {
 				}
 				return nil
 			})))
-			if !victim.Load().send(t, 30*time.Second) {
+			if !victim.Load().send(t, time.Minute) {
 				t.Error("one exit held a message")
 			}
 		})

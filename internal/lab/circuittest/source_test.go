@@ -77,7 +77,7 @@ type notedConn struct {
 
 func (c notedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if n > 0 && n < 200 { // not a handshake
+	if n > 0 {
 		c.source.lastExit.Store(new(c.Path().Exit.ID))
 	}
 	return n, err
