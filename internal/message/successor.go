@@ -24,7 +24,7 @@ type Circuit interface {
 	Failed()
 	// Succession returns the context in which to dial a successor.
 	Succession(context.Context) context.Context
-	// Replaced says that a successor has worked first.
+	// Replaced ends it, because a successor has worked first.
 	Replaced()
 	// Dismiss says that the inbox has hung up, as it may have on many streams at once.
 	Dismiss()
@@ -100,8 +100,8 @@ func (c *connection) giveWayTo(race context.Context, next *connection) {
 		return
 	}
 	c.successor = next
-	c.circuit.Replaced()
 	c.fail(errReplaced)
+	c.circuit.Replaced()
 }
 
 // prepare returns a challenger whose handshake is done, and that has sent nothing else.

@@ -81,8 +81,13 @@ func (c *Conn) Succession(ctx context.Context) context.Context {
 	return context.WithValue(ctx, predecessorKey{}, c)
 }
 
-// Replaced notes that the circuit is about to be closed because its successor has worked first.
-func (c *Conn) Replaced() { c.client.locked(func() { c.replaced = c.Pipe.Err() == nil }) }
+// Replaced ends the circuit, because its successor has worked first.
+func (c *Conn) Replaced() {
+	c.client.locked(func() {
+		c.replaced = c.Pipe.Err() == nil
+		c.fail(reason.Closed)
+	})
+}
 
 // Dismiss closes a circuit whose destination has hung up. It falls silent now and is ended later,
 // so that the relays do not have to end all of an inbox's circuits at once.

@@ -158,6 +158,10 @@ func (c *Conn) take(s step, now clock.Time) bool {
 	case askMiddles:
 		c.Stream.Ping()
 	case tryOtherEntry:
+		if c.lingering && c.resumable { // its user can send the last bytes again
+			c.fail(reason.Closed)
+			break
+		}
 		c.startTest(now)
 	case seekOtherExit:
 		c.giveUpExit(path.Witnessed)
