@@ -250,6 +250,7 @@ func (l *exitLeg) receive(_ *peer, c *cell.Cell) bool {
 		x.confirm()
 	}
 	x.relay.stats.ExitCells++
+	x.relay.noteCrowding()
 	x.connect()
 	x.Receive(c, l.slot, first)
 	return true

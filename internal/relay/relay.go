@@ -72,6 +72,7 @@ type Relay struct {
 	builds     pace.Bucket // what all accounts share
 	unsentLegs int         // that wait for their client's turn
 	streams    int         // exit circuits and mirrors, until their goroutines and sockets are gone
+	crowding   crowding
 	draining   bool
 	stats      Stats
 }

@@ -10,11 +10,11 @@ import (
 )
 
 // A frame is padded to one of three sizes. With every layer on, a full one fills
-// a packet and two half ones do. A short one holds an acknowledgement and a receipt, or a line of text.
+// a packet, and two half ones and a short one fit in one. A short one holds an acknowledgement and a receipt, or a line of text.
 const (
 	wrapping   = split.RouteSize + 2*onion.LayerSize
 	fullFrame  = cell.MaxBody - wrapping
-	halfFrame  = (cell.MaxBody-cell.HeaderSize)/2 - wrapping
+	halfFrame  = 546
 	shortFrame = 128
 
 	headSize    = 5
@@ -39,6 +39,9 @@ const (
 	isQuestion // asks for an acknowledgement, on one leg
 )
 
+// An ack's count of held cells leaves four bits for flags.
+const heldMask, crowdedBit = 1<<12 - 1, 1 << 15
+
 var be = binary.BigEndian
 
 // frame ends with zeros. A reader ignores them, so a later release can add to a frame there.
@@ -55,10 +58,11 @@ type frame struct {
 
 // ack is the receiver's whole state, so the newest replaces all before it.
 type ack struct {
-	next   uint32 // every cell before it has arrived
-	credit uint16 // cells from next on that may be sent
-	held   uint16 // cells cached out of order, which the receiver may yet discard
-	timed  uint8  // the slots that delays has news of, and in its high bits those where that is of chat amid bulk
+	next    uint32 // every cell before it has arrived
+	credit  uint16 // cells from next on that may be sent
+	held    uint16 // cells cached out of order, which the receiver may yet discard
+	crowded bool   // see Memory.CrowdedUntil
+	timed   uint8  // the slots that delays has news of, and in its high bits those where that is of chat amid bulk
 	// delays are each leg's latest arrival time less its stamp, in milliseconds.
 	delays [split.Legs]uint16
 	// counts are the cells that each leg has delivered, modulo 256.
@@ -111,7 +115,11 @@ func (f *frame) encode(c *cell.Cell) {
 		b = append(b, byte(f.code))
 	}
 	if a := &f.ack; f.flags&hasAck != 0 {
-		b = append(be.AppendUint16(be.AppendUint16(be.AppendUint32(b, a.next), a.credit), a.held), a.timed)
+		held := a.held & heldMask
+		if a.crowded {
+			held |= crowdedBit
+		}
+		b = append(be.AppendUint16(be.AppendUint16(be.AppendUint32(b, a.next), a.credit), held), a.timed)
 		for slot, delay := range a.delays {
 			b = append(be.AppendUint16(b, delay), a.counts[slot])
 		}
@@ -137,7 +145,8 @@ func (f *frame) decode(c *cell.Cell) bool {
 	}
 	if a := &f.ack; f.flags&hasAck != 0 {
 		b := c.Strip(ackSize)
-		a.next, a.credit, a.held, a.timed = be.Uint32(b), be.Uint16(b[4:]), be.Uint16(b[6:]), b[8]
+		a.next, a.credit, a.held, a.timed = be.Uint32(b), be.Uint16(b[4:]), be.Uint16(b[6:])&heldMask, b[8]
+		a.crowded = be.Uint16(b[6:])&crowdedBit != 0
 		for slot := range a.delays {
 			a.delays[slot], a.counts[slot] = be.Uint16(b[9+3*slot:]), b[11+3*slot]
 		}

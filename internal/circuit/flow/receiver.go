@@ -12,8 +12,9 @@ const (
 	// An acknowledgement of chat waits for the answer that it can ride with.
 	chatAckDelay = 220 * time.Millisecond
 	bulkAckDelay = 60 * time.Millisecond
-	ackCells     = 32
-	maxGapAge    = 20 * time.Second
+	// Bulk is acknowledged after ackCells, which are two trains, or bulkAckDelay after trickleCells.
+	ackCells, trickleCells = 64, 12
+	maxGapAge              = 20 * time.Second
 )
 
 type receiver struct {
@@ -66,7 +67,7 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	r.unacked++
 	if r.unacked >= ackCells || f.flags&isLast != 0 {
 		r.ackWithin(now, 0)
-	} else if c.Bulk && r.unacked >= ackCells/4 { // a trickle would cost an acknowledgement a cell
+	} else if c.Bulk && r.unacked >= trickleCells { // a trickle would cost an acknowledgement a cell
 		r.ackWithin(now, bulkAckDelay)
 	} else {
 		r.ackWithin(now, chatAckDelay+min(s.legs.queue/4, time.Second)) // behind a queue, the answer is late too
@@ -151,10 +152,11 @@ func (s *Stream) dropCache() {
 	s.recv.cache = nil
 }
 
-func (s *Stream) acknowledge(f *frame) {
+func (s *Stream) acknowledge(now clock.Time, f *frame) {
 	r, credit := &s.recv, s.credit()
 	f.flags |= hasAck
 	f.ack = ack{next: r.next, credit: uint16(credit), held: uint16(len(r.cache)), timed: r.timed, delays: r.delays}
+	f.ack.crowded = now < s.memory.CrowdedUntil
 	for slot, count := range r.counts {
 		f.ack.counts[slot] = uint8(count)
 	}

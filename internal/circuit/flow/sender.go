@@ -15,10 +15,10 @@ const (
 	chatRate, chatBurst = 640 << 10, 32 << 10
 	// It is busy beyond this rate, and a transfer once it has written this much in a run.
 	busyRate, transferRun = 32 << 10, 16 << 10
-	maxUnsent             = 64 // cells
-	transferPause         = 2 * time.Second
-	// A busy stream's cell that is not full waits this long for more.
-	flushDelay = 4 * time.Millisecond
+	// A run is of writes at least this long, as a full TCP segment is on any path.
+	transferWrite = 1100
+	maxUnsent     = 64 // cells
+	transferPause = 2 * time.Second
 	// While bulk is queued, one cell in scoutGap goes as chat, to time the lines without the relays' backlog.
 	scoutGap = 32
 )
@@ -44,6 +44,7 @@ type sender struct {
 	busy        bool
 	run         int // bytes
 	wroteAt     clock.Time
+	openedAt    clock.Time // of the last segment
 	closed      bool
 
 	progressAt clock.Time // when first moved, or the timer last ran out
@@ -69,7 +70,7 @@ func (s *Stream) Write(now clock.Time, p []byte) int {
 	snd := &s.send
 	// A backlog, or a run of writes that each fill a cell, is a transfer however slowly it has to go.
 	snd.run += len(p)
-	if len(p) < MaxSegment || now-snd.wroteAt > transferPause {
+	if len(p) < transferWrite || now-snd.wroteAt > transferPause {
 		snd.run = len(p)
 	}
 	modest := float64(len(p)) <= snd.chat.Refill(now, chatRate, chatBurst)
@@ -83,7 +84,7 @@ func (s *Stream) Write(now clock.Time, p []byte) int {
 	for rest := p; len(rest) > 0; {
 		if snd.unsent() == 0 || snd.back().data.Len() == MaxSegment || snd.back().tries > 0 {
 			s.Mark()
-			snd.back().continues = len(rest) < len(p)
+			snd.back().continues, snd.openedAt = len(rest) < len(p), now
 		}
 		back := snd.back()
 		n := min(len(rest), MaxSegment-back.data.Len())
@@ -123,14 +124,6 @@ func (s *Stream) Rewind() {
 // Postpone restarts the wait for an acknowledgement, while the first hop is known to hold everything up.
 func (s *Stream) Postpone(now clock.Time) { s.send.progressAt = now }
 
-// flushAt is when a busy stream's last cell that is not full stops waiting for more.
-func (s *sender) flushAt() clock.Time {
-	if s.unsent() != 1 || !s.busy || s.back().last || s.back().data.Len() == MaxSegment {
-		return 0
-	}
-	return clock.Lazy(s.wroteAt + flushDelay)
-}
-
 // nextSegment puts a lost or a new segment in f, and says whether it goes as bulk.
 func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, bulk bool) {
 	snd := &s.send
@@ -140,7 +133,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 		for !snd.segments.At(i).lost {
 			i++
 		}
-	} else if snd.unsent() == 0 || snd.credit() <= 0 || now < snd.flushAt() ||
+	} else if snd.unsent() == 0 || snd.credit() <= 0 || now < s.flushAt(now) ||
 		!snd.window.admits(now, snd.sent-min(int(snd.peer.held), snd.sent)) {
 		return nil, false
 	}

@@ -24,6 +24,8 @@ type Memory struct {
 	// Resent counts the cells sent again end to end, and Discarded those that
 	// arrived and were not kept.
 	Resent, Discarded uint64
+	// Until CrowdedUntil the node has little room for chat. Its streams, and their peers, gather it in fewer cells.
+	CrowdedUntil clock.Time
 
 	guesses pace.Bucket
 	fresh   int // cells sent for the first time, that have not yet paid for a guess
@@ -148,7 +150,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	}
 	wanted := segment == nil || everyLeg || s.recv.ackBy != clock.Never || s.recv.timed != 0
 	if wanted && !bulk && padded(f.size()+s.recv.ackSize()) == padded(f.size()) {
-		s.acknowledge(&f)
+		s.acknowledge(now, &f)
 	}
 	if s.askedAt == 0 && f.flags&(hasData|isPing|isQuestion) != 0 {
 		s.askedAt = now
@@ -194,7 +196,7 @@ func (s *Stream) emit(now clock.Time, f *frame, bulk, everyLeg bool) *cell.Cell 
 // Deadline returns when Next will have something to do without further input.
 func (s *Stream) Deadline(now clock.Time) clock.Time {
 	due := min(s.recv.ackBy, s.timeoutAt(), s.testAt())
-	if flush := s.send.flushAt(); flush > now {
+	if flush := s.flushAt(now); flush > now {
 		due = min(due, flush)
 	}
 	if s.ping {
@@ -221,7 +223,7 @@ func (s *Stream) NextPing() clock.Time { return s.pingAt }
 // Farewell returns the frame that tells the peer why the stream has ended.
 func (s *Stream) Farewell(now clock.Time, why reason.Code) *cell.Cell {
 	f := frame{flags: isClose, stamp: s.stamp(now), code: why}
-	s.acknowledge(&f)
+	s.acknowledge(now, &f)
 	return s.emit(now, &f, false, true)
 }
 

@@ -14,10 +14,10 @@ import (
 
 // Bulk is bound to a leg late, so that a leg that falls behind its share leaves the rest to the
 // others. These are the cells that may wait at a leg whose link is held back, and at one whose link is not.
-const leastHeld, mostHeld, freeDepth = 2, 64, 16
+const leastHeld, mostHeld, freeDepth = 2, 64, 32
 
 // backlog is how long bulk may wait at a leg whose link is held back.
-const backlog = 150 * time.Millisecond
+const backlog = 70 * time.Millisecond
 
 // Leg is where one of a circuit's legs leaves this relay.
 type Leg struct {
@@ -32,14 +32,22 @@ type Leg struct {
 // weight is the leg's part of the turns while it has room. A slow relay is often full, so it
 // is offered more than its share, to carry that share in the end.
 func (l *Leg) weight() int {
-	const doubledAt, most = 12e6, 6 // bits a second, and a factor
+	const doubledAt, most = 8e6, 6 // bits a second, and a factor
 	return int(float64(max(l.Share, 1)) * min(1+doubledAt/float64(max(l.Link.Capacity, 1)), most))
 }
 
 // full reports whether bulk should pass the leg by.
 func (l *Leg) full() bool {
 	cells := l.queue.Len()
-	return l.Link.Held() && cells >= leastHeld && (cells >= mostHeld || l.Link.Backlog(&l.queue) > backlog)
+	return l.Link.Held() && cells >= max(leastHeld, l.train()) && (cells >= mostHeld || l.Link.Backlog(&l.queue) > backlog)
+}
+
+// train returns how many cells the leg's link sends together.
+func (l *Leg) train() int {
+	if !l.Link.Open() || l.Link.Silence() > 0 {
+		return 1
+	}
+	return l.Link.Train()
 }
 
 // Fan sends one circuit's cells on its legs.
@@ -50,6 +58,8 @@ type Fan struct {
 	legs     [split.Legs]*Leg
 	waiting  cell.FIFO
 	splitter split.Splitter
+	// The leg in runSlot gets the next runLeft cells, so that they leave as one train.
+	runSlot, runLeft int
 }
 
 // Set puts a leg in a slot, or empties the slot if leg is nil. What waited for the
@@ -175,12 +185,20 @@ func (f *Fan) Refill() {
 func (f *Fan) deal() {
 	for f.waiting.Len() > 0 {
 		weights := f.weights(f.waiting.Front().Route)
-		slot := f.splitter.Peek(weights)
-		if slot < 0 || f.legs[slot].queue.Len() >= freeDepth && !f.legs[slot].Link.Held() {
+		if f.runLeft == 0 || weights[f.runSlot] == 0 {
+			slot := f.splitter.Peek(weights)
+			if slot < 0 {
+				return
+			}
+			f.runSlot, f.runLeft = slot, f.legs[slot].train()
+		}
+		leg := f.legs[f.runSlot]
+		if leg.queue.Len() >= freeDepth && !leg.Link.Held() {
 			return
 		}
-		f.splitter.Deal(weights, slot)
-		leg, c := f.legs[slot], f.waiting.Pop()
+		f.runLeft--
+		f.splitter.Deal(weights, f.runSlot)
+		c := f.waiting.Pop()
 		c.Circuit = leg.Circuit
 		leg.Link.SendBulk(&leg.queue, c)
 	}

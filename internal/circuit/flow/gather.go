@@ -1,0 +1,38 @@
+package flow
+
+import (
+	"time"
+
+	"lanternpost/internal/base/clock"
+)
+
+// A cell that is not full costs as many packets as one that is, and is padded. So it may wait for
+// more: briefly on a calm path, and longer on a loaded one, where delay then lowers the work.
+const (
+	// These count from the last write. A short cell in a transfer would also end a train.
+	busyFlush, bulkFlush = 4 * time.Millisecond, 30 * time.Millisecond
+	// These count from the cell's first byte. Chat waits for half of what the path's queue is over calmQueue.
+	calmQueue, crowdedFlush, longestFlush = 60 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond
+)
+
+// flushAt is when the last cell, if it is not full, stops waiting for more. A lone message never waits.
+func (s *Stream) flushAt(now clock.Time) (at clock.Time) {
+	snd := &s.send
+	if snd.unsent() != 1 || snd.back().last || snd.back().tries > 0 || snd.back().data.Len() == MaxSegment {
+		return 0
+	}
+	switch {
+	case snd.back().bulk:
+		at = snd.wroteAt + bulkFlush
+	case snd.busy:
+		at = snd.wroteAt + busyFlush
+	}
+	wait := min((s.legs.queue-calmQueue)/2, longestFlush)
+	if snd.peer.crowded || now < s.memory.CrowdedUntil {
+		wait = max(wait, crowdedFlush)
+	}
+	if snd.sent > 0 && wait > 0 {
+		at = max(at, snd.openedAt+wait)
+	}
+	return clock.Lazy(at)
+}
