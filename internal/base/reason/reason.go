@@ -9,7 +9,7 @@ import (
 // Code is a reason as it travels on the wire. The zero value means success.
 type Code uint8
 
-// The values are part of the protocol.
+// The values are part of the protocol. A later release may add more, and a reader treats one that it does not know as a failure.
 const (
 	None Code = iota
 	Overloaded
@@ -27,10 +27,8 @@ const (
 	Protocol
 	Silent
 	Unknown
-	ExitLate
 	ExitSilent
 	Version
-	ExitSlow
 )
 
 var texts = [...]string{
@@ -51,8 +49,6 @@ var texts = [...]string{
 	Silent:      "the peer fell silent",
 	Unknown:     "the relay does not know this circuit",
 	Version:     "the relay speaks another version of the protocol: upgrade the older program",
-	ExitSlow:    "a middle relay has seen that the exit is slow",
-	ExitLate:    "a middle relay is waiting for the exit",
 	ExitSilent:  "a middle relay has stopped hearing the exit",
 }
 

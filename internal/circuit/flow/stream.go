@@ -217,9 +217,6 @@ func (s *Stream) Ping() { s.ping = true }
 // Renew asks the peer for an answer, with one short frame on one leg. It is repeated until any frame comes.
 func (s *Stream) Renew() { s.ask = true }
 
-// NextPing returns the earliest time at which a Ping can leave.
-func (s *Stream) NextPing() clock.Time { return s.pingAt }
-
 // Farewell returns the frame that tells the peer why the stream has ended.
 func (s *Stream) Farewell(now clock.Time, why reason.Code) *cell.Cell {
 	f := frame{flags: isClose, stamp: s.stamp(now), code: why}
@@ -239,15 +236,6 @@ func (s *Stream) Silence(now clock.Time) time.Duration {
 		return 0
 	}
 	return now - s.askedAt
-}
-
-// Patience is the Silence after which a ping on every leg has gone unanswered too.
-func (s *Stream) Patience() time.Duration {
-	if s.legs.roundTrip == 0 {
-		return 2 * s.firstTimeout()
-	}
-	const margin = 200 * time.Millisecond
-	return s.firstTimeout() + s.legs.slowest + margin
 }
 
 // LegCells returns how many cells a slot has delivered to the peer, and from it.

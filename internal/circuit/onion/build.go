@@ -167,8 +167,6 @@ func IsRepair(create []byte) bool { return len(create) > 0 && create[0]&againFla
 // Terms are what a client says to a middle about its leg.
 type Terms struct {
 	Epoch uint64
-	// Watch is not sent.
-	Watch bool
 }
 
 // Order is what a middle is told.
