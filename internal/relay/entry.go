@@ -20,7 +20,7 @@ const (
 	// All of a client's circuits together get the priority of this many.
 	chatCircuitsPerClient = 8
 	// A client's legs are passed on at this rate, or it could use up a middle's handshakes at no cost to itself.
-	legRate, legBurst = 500, 2000
+	legRate, legBurst = 1000, 2000
 )
 
 // entryCircuit splits a client's cells over its legs, and gathers what comes back.
@@ -92,10 +92,13 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 
 // judgeExtend adds one client's own limits to the relay's.
 func (r *Relay) judgeExtend(from *peer, epoch uint64, build standing) onion.Verdict {
-	verdict, a, behind := r.judge(epoch, build), from.account, from.unsent != nil
+	verdict, a, waiting := r.judge(epoch, build), from.account, 0
+	if from.unsent != nil {
+		waiting = from.unsent.legs.Len()
+	}
 	tooMany := build != held && a.circuits >= maxCircuitsPerClient
-	greedy := build == newcomer && (behind || r.hoards(a, hopCost))
-	flooding := behind && from.unsent.legs.Len() > mostOfFree*r.roomFor(unsentLegCost)
+	greedy := build == newcomer && (waiting > legRate || r.hoards(a, hopCost))
+	flooding := waiting > mostOfFree*r.roomFor(unsentLegCost)
 	if verdict.Code == reason.None && (tooMany || greedy || flooding) {
 		return r.refuseForLoad()
 	}

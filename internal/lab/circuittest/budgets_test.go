@@ -132,7 +132,7 @@ func TestRepairsWaitForTheirTurnAndAreNotRefused(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		early := creates.Load()
 		time.Sleep(10 * time.Second)
-		if early > 3600 || creates.Load() < 2*circuits || refusals.Load() > 0 {
+		if early > 5100 || creates.Load() < 2*circuits || refusals.Load() > 0 {
 			t.Errorf("%d legs were passed on within 3 s, and %d in the end; %d were refused", early, creates.Load(), refusals.Load())
 		}
 	})
