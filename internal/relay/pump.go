@@ -16,7 +16,7 @@ const (
 	// A download keeps its large buffer for this long at a time.
 	busyPeriod = time.Second
 	// A download reads this much of its grant at a time.
-	downloadSlice = 10 * time.Millisecond
+	downloadSlice = 20 * time.Millisecond
 )
 
 type largeBuffer [largeCells * flow.MaxSegment]byte
@@ -152,6 +152,9 @@ func (x *exitCircuit) download() {
 		if _, ended := x.WriteLocked(chunk[:n]); ended != nil || err != nil {
 			x.endDownload(err)
 			return
+		}
+		if n < len(chunk) && x.Stream.WritesBulk() { // so that the next read takes many segments, and they leave as a train
+			wait = max(wait, min(downloadSlice, time.Duration(float64(len(chunk))/grant*float64(time.Second))))
 		}
 		x.pause(wait)
 	}

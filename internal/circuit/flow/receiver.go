@@ -25,6 +25,7 @@ type receiver struct {
 	end      uint32 // the cell after the last one, if ending is set
 	ending   bool
 	bulk     bool // the class of the last cell that came in order
+	full     bool // that cell
 	slot     int  // of the last frame
 	// awaited says that the peer has asked, or sent a cell again. Our last answer may be lost, so the next takes its leg.
 	awaited          bool
@@ -129,7 +130,7 @@ func (s *Stream) advance(now clock.Time, c *cell.Cell) {
 	r := &s.recv
 	r.bulk = c.Bulk
 	for r.advancedAt = now; ; s.memory.Reordering-- {
-		r.next++
+		r.next, r.full = r.next+1, c.Len() == MaxSegment
 		if c.Len() > 0 {
 			r.ready.Push(c)
 		} else {
@@ -191,6 +192,9 @@ func (s *Stream) Readable() int { return s.recv.ready.Len() }
 
 // ReadsBulk reports whether what has last arrived was sent as bulk.
 func (s *Stream) ReadsBulk() bool { return s.recv.bulk }
+
+// MoreFollows reports whether what has arrived in order ends in the midst of a transfer.
+func (s *Stream) MoreFollows() bool { return s.recv.bulk && s.recv.full }
 
 // Begun reports whether the peer's first cell has arrived.
 func (s *Stream) Begun() bool { return s.recv.next != 0 }

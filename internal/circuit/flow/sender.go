@@ -197,5 +197,8 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	return true
 }
 
+// WritesBulk reports whether the last write that is still unacknowledged was bulk.
+func (s *Stream) WritesBulk() bool { return s.send.segments.Len() > 0 && s.send.back().bulk }
+
 // Drained reports whether at most one cell has yet to be sent.
 func (s *Stream) Drained() bool { return s.send.unsent() <= 1 }

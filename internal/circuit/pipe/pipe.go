@@ -13,8 +13,9 @@ import (
 	"lanternpost/internal/transport/link"
 )
 
-// Bulk is handed to the reader in batches: this many cells, or at the next shared wake-up.
-const readBatch = 24
+// Bulk is handed to the reader in batches, each of which costs it a wake-up and a system call: this many
+// cells, or after readDelay. A cell that is not full ends a write, so it is handed over at once.
+const readBatch, readDelay = 24, 30 * time.Millisecond
 
 // Carrier is the circuit under a Pipe. It is called under the Endpoint's lock.
 type Carrier interface {
@@ -66,7 +67,7 @@ func (p *Pipe) Receive(c *cell.Cell, slot int, first bool) {
 		p.endpoint.Cells.Free(c)
 		return
 	}
-	now, bulk, begun := p.endpoint.Now(), c.Bulk, p.Stream.Begun()
+	now, begun := p.endpoint.Now(), p.Stream.Begun()
 	if !p.Stream.Receive(now, c, slot, first) {
 		p.Abort(reason.Protocol)
 		return
@@ -76,10 +77,10 @@ func (p *Pipe) Receive(c *cell.Cell, slot int, first bool) {
 		return
 	}
 	switch readable := p.Stream.Readable(); {
-	case readable >= readBatch || readable > 0 && !bulk || p.Stream.Arrived() || begun != p.Stream.Begun():
+	case readable >= readBatch || readable > 0 && !p.Stream.MoreFollows() || p.Stream.Arrived() || begun != p.Stream.Begun():
 		p.wakeReader()
 	case readable > 0:
-		p.readBy = min(p.readBy, clock.Lazy(now))
+		p.readBy = min(p.readBy, clock.Lazy(now+readDelay))
 	}
 	p.Update()
 }
