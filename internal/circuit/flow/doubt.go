@@ -70,7 +70,7 @@ func (ls *legs) overtake(now clock.Time) {
 		if l.standing != late {
 			continue
 		}
-		l.standing, l.overtakenAt = overtaken, now
+		l.standing, l.overtakenAt, ls.tests = overtaken, now, 0
 		if l.timedOut > 0 { // no test undoes a strike, since a middle can pass whatever follows a loss
 			if now-l.penaltyEnds > firstPenalty<<maxStrikes {
 				l.strikes = 0
@@ -94,18 +94,17 @@ func (s *Stream) SuspectSince(slot int) clock.Time {
 
 // testAt returns when the suspect legs are next tested.
 func (s *Stream) testAt() clock.Time {
-	var newest clock.Time
+	oldest, ls := clock.Never, &s.legs
 	for slot := range split.Legs {
-		newest = max(newest, s.SuspectSince(slot))
+		oldest = min(oldest, cmp.Or(s.SuspectSince(slot), clock.Never))
 	}
-	ls := &s.legs
-	if newest > ls.testedAt {
+	if oldest > ls.testedAt {
 		ls.tests = 0
 	}
-	if newest == 0 || ls.tests >= maxTests || s.send.timeouts > 0 {
+	if oldest == clock.Never || ls.tests >= maxTests || s.send.timeouts > 0 {
 		return clock.Never
 	}
-	return clock.Lazy(max(newest, ls.testedAt) + max(firstTest, 2*ls.slowest)<<ls.tests)
+	return clock.Lazy(max(oldest, ls.testedAt) + max(firstTest, 2*ls.slowest)<<ls.tests)
 }
 
 // testSize returns the least size of a frame that takes every leg, and lets its report clear them.
