@@ -50,7 +50,9 @@ func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error)
 	if err != nil {
 		return nil, err
 	}
-	return kernelConn{tcp.Wrap(conn.(*net.TCPConn))}, nil
+	c := kernelConn{tcp.Wrap(conn.(*net.TCPConn))}
+	c.outlast(onion.Hold)
+	return c, nil
 }
 
 // receiveWindow holds a destination to its grant of the inbound link.

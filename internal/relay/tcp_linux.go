@@ -9,12 +9,19 @@ import (
 	"lanternpost/internal/transport/tcp"
 )
 
-// These settings are only for speed, so their errors are ignored.
+// A connection works without these settings, so their errors are ignored.
 
 func (c kernelConn) control(work func(fd int)) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { work(int(fd)) })
 	}
+}
+
+// outlast replaces the kernel's count of retries, which a full line of the exit's own uses up in seconds.
+func (c kernelConn) outlast(outage time.Duration) {
+	c.control(func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(outage.Milliseconds()))
+	})
 }
 
 func (c kernelConn) SetPacingRate(rate float64) {

@@ -14,6 +14,11 @@ import (
 type transfers struct {
 	raw     syscall.RawConn
 	in, out transfer
+
+	// The kernel reports a reset or a timeout once, and a read that follows finds only an end.
+	// So a write keeps the error for it. sending is held from the system call until it has.
+	sending sync.Mutex
+	broken  syscall.Errno
 }
 
 // transfer is the argument and the result of one direction's system calls.
@@ -28,8 +33,13 @@ func (c *Conn) init() {
 	c.raw, _ = c.SyscallConn() // fails only for nil
 	c.in.try = func(fd uintptr) bool { return c.in.move(unix.SYS_RECVFROM, fd) != unix.EAGAIN }
 	c.out.try = func(fd uintptr) bool {
+		c.sending.Lock()
+		defer c.sending.Unlock()
 		for len(c.out.rest) > 0 && c.out.move(unix.SYS_SENDTO, fd) == 0 {
 			continue
+		}
+		if errno := c.out.errno; errno != 0 && errno != unix.EAGAIN && errno != unix.EPIPE { // EPIPE follows a true end
+			c.broken = errno
 		}
 		return c.out.errno != unix.EAGAIN
 	}
@@ -61,9 +71,18 @@ func (t *transfer) run(op string, wait func(func(uintptr) bool) error, b []byte)
 func (c *Conn) Read(b []byte) (int, error) {
 	n, err := c.in.run("read", c.raw.Read, b)
 	if n == 0 && err == nil && len(b) > 0 {
-		return 0, io.EOF
+		return 0, c.endOfInput()
 	}
 	return n, err
+}
+
+func (c *Conn) endOfInput() error {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	if c.broken != 0 {
+		return &net.OpError{Op: "read", Net: "tcp", Err: os.NewSyscallError("read", c.broken)}
+	}
+	return io.EOF
 }
 
 // Write implements net.Conn.

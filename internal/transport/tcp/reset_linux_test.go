@@ -1,0 +1,25 @@
+package tcp
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestAResetThatAWriteMetIsNoCleanEndForTheReader(t *testing.T) {
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	conn := Wrap(testkit.Must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn))
+	defer conn.Close()
+	peer := testkit.Must(listener.Accept()).(*net.TCPConn)
+	testkit.Must(0, errors.Join(peer.SetLinger(0), peer.Close()))
+	for err := error(nil); err == nil; {
+		_, err = conn.Write([]byte("x"))
+	}
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the read gave %v", err)
+	}
+}
