@@ -206,7 +206,7 @@ func TestClaimedChatCountsOnlyUpToItsLimit(t *testing.T) {
 	specs := Standard(100, 1)
 	specs[0].Mbit = probedMbit
 	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
-		chat{55, 1290, 120 * time.Millisecond, true}.start(t, n) // over half of the link
+		chat{55, 1090, 120 * time.Millisecond, true}.start(t, n) // over half of the link
 		time.Sleep(2 * time.Second)
 		request := probeOf(n.Nodes[0].Listed, probedMbit)
 		request.ChatKbit = 0 // so none is held back either
@@ -250,8 +250,8 @@ func measureEachPosition(t *testing.T, test func(t *testing.T, n *Network, alone
 func TestMeasuringFindsMostOfALinkThatChatFills(t *testing.T) {
 	t.Parallel()
 	for _, c := range []chat{
-		{55, 1290, 75 * time.Millisecond, false},
-		{55, 1290, 75 * time.Millisecond, true},
+		{55, 1090, 75 * time.Millisecond, false},
+		{55, 1090, 75 * time.Millisecond, true},
 		{160, 300, 200 * time.Millisecond, true},
 		{100, 100, 25 * time.Millisecond, true},
 	} {
