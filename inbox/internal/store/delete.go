@@ -18,7 +18,7 @@ func (s *Store) Delete(ctx context.Context, cursor Cursor) error {
 	entry, err := fetch[entryRecord](ctx, s, logKey(cursor))
 	if err == ErrNotFound { //nolint:errorlint // it is not wrapped
 		// An earlier deletion, whose outcome is unknown, must be durable before it is reported.
-		entry, err = transact(ctx, s.lanes[0], operation{}, func(t *txn) (entryRecord, error) {
+		entry, err = transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (entryRecord, error) {
 			if entry, found := load[entryRecord](t, logKey(cursor)); found {
 				return entry, nil
 			}

@@ -181,7 +181,7 @@ func (s *Store) Streams(ctx context.Context, last message.StreamID, limit int) (
 		for _, pair := range roster {
 			op.expect = append(op.expect, streamKey(s.alias(message.StreamID(pair.Key[1:]))))
 		}
-		page, err := transact(ctx, s.lanes[0], op, func(t *txn) (page []Summary, _ error) {
+		page, err := transact(ctx, s.onlooker, op, func(t *txn) (page []Summary, _ error) {
 			for _, pair := range roster {
 				if r := t.stream(message.StreamID(pair.Key[1:])); r.exists() {
 					page = append(page, Summary{
@@ -221,7 +221,7 @@ func (s *Store) Status(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	return transact(ctx, s.lanes[0], operation{looks: true}, func(t *txn) (Status, error) {
+	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (Status, error) {
 		return Status{settled.to, t.Bytes, t.Remembered, t.free(), t.LossClaims, s.price(t)}, nil
 	})
 }

@@ -21,7 +21,7 @@ import (
 // memory is a shared database, whose lanes commit at the same time.
 type memory struct {
 	all   sync.RWMutex
-	lanes [kv.Lanes]sync.Mutex
+	lanes [kv.Onlooker + 1]sync.Mutex
 	// beforeCommit, if set, is called with a transaction's turn held.
 	beforeCommit atomic.Pointer[func(kv.Changes)]
 

@@ -57,16 +57,17 @@ type Options struct {
 // Store is safe for concurrent use. Nothing that it returns can be undone by a crash.
 type Store struct {
 	Options
-	db      kv.DB
-	lanes   []*lane
-	names   atomic.Pointer[names] // as last seen
-	origin  [16]byte              // marks this process's news
-	ctx     context.Context
-	stop    context.CancelFunc
-	running sync.WaitGroup
-	fresh   bool
-	deleted atomic.Bool // since the last Reclaim, something was deleted
-	short   atomic.Bool // and something was refused for want of disk
+	db       kv.DB
+	lanes    []*lane
+	onlooker *lane                 // for operations that only look, and need not wait for a lane's turn
+	names    atomic.Pointer[names] // as last seen
+	origin   [16]byte              // marks this process's news
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	fresh    bool
+	deleted  atomic.Bool // since the last Reclaim, something was deleted
+	short    atomic.Bool // and something was refused for want of disk
 
 	sweeping sync.Mutex
 	sweeper  sweeper
@@ -92,11 +93,13 @@ func Open(ctx context.Context, db kv.DB, options Options) (*Store, error) {
 		s.lanes = make([]*lane, kv.Lanes)
 	}
 	for i := range s.lanes {
-		s.lanes[i] = &lane{Store: s, number: i, groups: newGrouper(), turn: make(chan struct{}, 1), stopped: make(chan struct{})}
-		s.running.Go(s.lanes[i].commitLoop)
+		s.lanes[i] = s.startLane(i)
+	}
+	if s.onlooker = s.lanes[0]; db.Shared() {
+		s.onlooker = s.startLane(kv.Onlooker)
 	}
 	s.running.Go(func() { db.Listen(s.ctx, s.heardNews) })
-	for _, l := range s.lanes {
+	for _, l := range append([]*lane{s.lanes[0], s.onlooker}, s.lanes[1:]...) {
 		fresh, err := transact(ctx, l, operation{}, func(t *txn) (bool, error) { return t.headerBefore.Version == 0, nil })
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -105,6 +108,12 @@ func Open(ctx context.Context, db kv.DB, options Options) (*Store, error) {
 	}
 	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
 	return s, nil
+}
+
+func (s *Store) startLane(number int) *lane {
+	l := &lane{Store: s, number: number, groups: newGrouper(), turn: make(chan struct{}, 1), stopped: make(chan struct{})}
+	s.running.Go(l.commitLoop)
+	return l
 }
 
 // Fresh reports whether Open found the database empty.
@@ -122,10 +131,14 @@ func (s *Store) laneOf(id message.StreamID) *lane { return s.lanes[laneNumber(id
 
 func laneNumber(id message.StreamID, lanes int) int { return int(id[15]) % lanes }
 
-// onStream runs apply on a stream in its lane's next commit.
+// onStream runs apply on a stream in its lane's next commit, or if it only looks, in the onlooker's.
 func onStream[T any](ctx context.Context, s *Store, id message.StreamID, op operation, apply func(*txn, *stream) (T, error)) (T, error) {
 	op.expect = append(op.expect, streamKey(s.alias(id)))
-	return transact(ctx, s.laneOf(id), op, func(t *txn) (T, error) { return apply(t, t.stream(id)) })
+	l := s.laneOf(id)
+	if op.looks {
+		l = s.onlooker
+	}
+	return transact(ctx, l, op, func(t *txn) (T, error) { return apply(t, t.stream(id)) })
 }
 
 // update is onStream, for a change without a result.

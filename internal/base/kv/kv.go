@@ -13,8 +13,11 @@ const (
 	ScanBytes = 4 << 20
 	// MaxNews is the most bytes in one item of news.
 	MaxNews = 5000
-	// Lanes is how many transactions a shared database runs at once.
+	// Lanes is how many transactions that write a shared database runs at once.
 	Lanes = 8
+	// Onlooker is one more lane of a shared database, whose transactions only read. Each sees
+	// the database as it was at one moment, and waits for no other unless it asks for all.
+	Onlooker = Lanes
 )
 
 // ErrFull means that a transaction failed, and changed nothing, for lack of space.
@@ -43,7 +46,8 @@ type Turn struct {
 	All  bool
 }
 
-// Tx is a transaction that has its turn. It also sees what other lanes commit meanwhile.
+// Tx is a transaction that has its turn. Unless it is an onlooker, it also sees what other lanes
+// commit meanwhile.
 type Tx struct {
 	Reader
 	// Expected are the values of the keys that Update was told to expect.

@@ -60,7 +60,7 @@ type database struct {
 	failed   chan struct{} // tells Listen that its connection may be dead too
 	failures atomic.Uint64
 	alone    bool // no standby is required
-	writers  [kv.Lanes]writer
+	writers  [kv.Onlooker + 1]writer
 }
 
 // Open connects, and creates the table if need be. url may name several hosts, of which

@@ -10,7 +10,7 @@ import (
 // createTable makes the one table. Free space in each page lets most updates stay there, and leave the
 // index alone. Sealed values do not compress.
 //
-// Rows whose key starts with 0 are this package's own, and empty: see beginTurn and writeRows.
+// The row with the key 0 is this package's own, and empty: see beginTurn.
 const createTable = `
 create table lanternpost_data (key bytea primary key, value bytea not null) with (fillfactor = 70);
 alter table lanternpost_data alter column value set storage external`

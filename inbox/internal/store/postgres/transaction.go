@@ -21,6 +21,8 @@ import (
 // Turns are advisory locks, whose waiters are served in order. A lane's own turn also holds a
 // share of the turn of all lanes.
 const (
+	beginAfresh = "begin isolation level read committed" // each statement sees what was committed before it
+
 	lockSpace = "hashtext('lanternpost turns')"
 	takeAll   = "select pg_advisory_xact_lock(" + lockSpace + ", -1)"
 	takeLane  = "select pg_advisory_xact_lock_shared(" + lockSpace + ", -1), pg_advisory_xact_lock(" + lockSpace + ", $1)"
@@ -40,6 +42,11 @@ const (
 	writeRows = `with deleted as (delete from lanternpost_data where key = any($3))
 		insert into lanternpost_data select * from unnest($1::bytea[], $2::bytea[])
 		on conflict (key) do update set value = excluded.value`
+
+	// writeNothing puts an empty record in the server's log, so that a transaction that has only
+	// read still waits for the standby. After a cancelled wait or a restart, a primary shows rows
+	// that no standby has yet.
+	writeNothing = "select pg_logical_emit_message(true, '" + channel + "', '')"
 
 	// checkSettings is asked after a commit, since the settings that count are those in force
 	// while it waited for the disks.
@@ -87,7 +94,7 @@ func (d *database) Update(ctx context.Context, turn kv.Turn, expect [][]byte, ch
 	if err == nil {
 		changes, refusal := change(tx)
 		if refusal == nil {
-			err = w.commit(ctx, turn.Lane, changes, loaded)
+			err = w.commit(ctx, changes, loaded)
 		} else if _, err = w.conn.Exec(ctx, "rollback"); err == nil {
 			return refusal
 		}
@@ -157,10 +164,14 @@ func (w *writer) tryTurn(ctx context.Context, turn kv.Turn, expect [][]byte) (tx
 	from := reader{w.seals, w.conn}
 	tx.Reader = from
 	var batch pgx.Batch
-	batch.Queue("begin isolation level read committed")
-	if turn.All {
+	switch {
+	case turn.All:
+		batch.Queue(beginAfresh)
 		batch.Queue(takeAll)
-	} else {
+	case turn.Lane == kv.Onlooker:
+		batch.Queue("begin isolation level repeatable read")
+	default:
+		batch.Queue(beginAfresh)
 		batch.Queue(takeLane, turn.Lane)
 	}
 	batch.Queue(beginTurn).QueryRow(func(row pgx.Row) error {
@@ -184,12 +195,9 @@ func (w *writer) tryTurn(ctx context.Context, turn kv.Turn, expect [][]byte) (tx
 }
 
 // commit returns nil only if the changes, and all before them, are on every disk that counts.
-//
-// It always writes the lane's own row, so that it waits for the standby even if it has only read.
-// After a cancelled wait or a restart, a primary shows rows that no standby has yet.
-func (w *writer) commit(ctx context.Context, lane int, changes kv.Changes, loaded time.Time) error {
+func (w *writer) commit(ctx context.Context, changes kv.Changes, loaded time.Time) error {
 	for {
-		keys, values, deleted := [][]byte{{0, byte(lane)}}, [][]byte{{}}, [][]byte(nil)
+		var keys, values, deleted [][]byte
 		slices.SortFunc(changes.Writes, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
 		for _, pair := range changes.Writes {
 			if pair.Value == nil {
@@ -200,9 +208,12 @@ func (w *writer) commit(ctx context.Context, lane int, changes kv.Changes, loade
 		}
 		var batch pgx.Batch
 		if w.conn.PgConn().TxStatus() == 'I' {
-			batch.Queue("begin isolation level read committed")
+			batch.Queue(beginAfresh)
 		}
-		batch.Queue(writeRows, keys, values, deleted)
+		if len(changes.Writes) > 0 {
+			batch.Queue(writeRows, keys, values, deleted)
+		}
+		batch.Queue(writeNothing)
 		batch.Queue("commit")
 		var now settings
 		batch.Queue(checkSettings).QueryRow(now.scan)
