@@ -122,7 +122,7 @@ func TestNoReceiptWithoutTheStandby(t *testing.T) {
 
 	standby.Stop()
 	delivery := must(source.Send(r.ctx, []byte("unreplicated")))
-	for !unreplicated() { // a sweep's commit may be the one that waits first
+	for restarted := false; !restarted || !unreplicated(); restarted = true { // a sweep's commit may be the one that waits first
 		r.eventually("a commit waits for the standby", awaitsStandby)
 		primary.Stop()
 		primary.Resume()

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"lanternpost/internal/message"
 )
@@ -25,10 +26,14 @@ type codec struct {
 	damaged bool
 }
 
+var writers = sync.Pool{New: func() any { return new(codec) }}
+
 func encode(r record) []byte {
-	c := codec{data: make([]byte, 0, 384)}
-	r.fields(&c)
-	return c.data
+	c := writers.Get().(*codec)
+	defer writers.Put(c)
+	c.data = c.data[:0]
+	r.fields(c)
+	return append([]byte{}, c.data...)
 }
 
 // decode reads a value, parts of which the record then shares. An absent value is the zero record.
@@ -59,10 +64,13 @@ func (c *codec) slice(field *[]byte, size int) {
 func (c *codec) rest(field *[]byte) { c.slice(field, len(c.data)) }
 
 func (c *codec) array(field []byte) {
-	read := field
-	c.slice(&read, len(field))
-	if c.reading {
-		copy(field, read)
+	switch {
+	case !c.reading:
+		c.data = append(c.data, field...)
+	case len(field) > len(c.data):
+		c.damaged = true
+	default:
+		c.data = c.data[copy(field, c.data):]
 	}
 }
 

@@ -8,7 +8,12 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-const commitTimeout = 10 * time.Second
+const (
+	commitTimeout = 10 * time.Second
+	// sharedBeat is how often a busy lane commits to a shared database. A transaction costs
+	// the server as much as several messages do.
+	sharedBeat = 20 * time.Millisecond
+)
 
 // operation is one caller's part of a commit.
 type operation struct {
@@ -96,12 +101,19 @@ func (l *lane) change(ctx context.Context, op operation, apply func(*txn)) error
 func (l *lane) commitLoop() {
 	defer close(l.stopped)
 	for l.ctx.Err() == nil {
-		if group := l.groups.next(l.ctx.Done(), l.Gather); len(group) > 0 {
-			l.turn <- struct{}{}
-			err := l.commit(group)
-			for _, op := range group {
-				op.done <- err
-			}
+		group := l.groups.next(l.ctx.Done(), l.Gather)
+		if len(group) == 0 {
+			return
+		}
+		began, bytes := time.Now(), 0
+		l.turn <- struct{}{}
+		err := l.commit(group)
+		for _, op := range group {
+			bytes += op.bytes
+			op.done <- err
+		}
+		if l.db.Shared() && l.number != kv.Onlooker && len(group) > 2 && bytes < groupBytes/4 {
+			time.Sleep(sharedBeat - time.Since(began))
 		}
 	}
 }
@@ -158,10 +170,13 @@ func (l *lane) attempt(turn kv.Turn, group []*operation) (upgrading bool, _ erro
 		now.instance, l.unbroken = tx.Instance, l.unbroken && !tx.Interrupted
 		for {
 			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), names: l.names.Load(), limits: l.Limits, room: free - l.Reserve}
-			t.begin()
+			t.begin(max(len(group), len(expect)/2))
 			now.head = t.Head
 			upgrading = l.run(t, now.replaces(before), group)
-			writes := t.finish()
+			var writes []kv.Pair
+			if len(read.missing) == 0 {
+				writes = t.finish()
+			}
 			if len(read.missing) > 0 {
 				if err := read.fetch(); err != nil {
 					return kv.Changes{}, err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -231,6 +232,9 @@ func (s *Store) reclaim(ctx context.Context) error {
 	s.sweeper.nextReclaim = start + 20*time.Since(began)
 	if err != nil {
 		s.deleted.Store(true)
+	}
+	if errors.Is(err, kv.ErrNotNow) {
+		return nil
 	}
 	return err
 }

@@ -98,10 +98,10 @@ type stream struct {
 
 func (s *stream) exists() bool { return s.Expiry != 0 }
 
-// begin reads the header and the totals.
-func (t *txn) begin() {
+// begin reads the header and the totals, and makes room for about size operations.
+func (t *txn) begin(size int) {
 	rand.Read(t.salt[:])
-	t.streams, t.lists, t.written = map[message.StreamID]*stream{}, map[listID]replyList{}, map[string]int{}
+	t.streams, t.lists, t.written = make(map[message.StreamID]*stream, size), map[listID]replyList{}, make(map[string]int, 2*size)
 	for lane := range t.lanes {
 		row, _ := load[laneRecord](t, laneKey(lane))
 		t.laneRecord = laneRecord{max(t.Head, row.Head), t.Bytes + row.Bytes, t.Remembered + row.Remembered, t.LossClaims + row.LossClaims}

@@ -27,6 +27,9 @@ var ErrFull = errors.New("the database is out of space")
 // may have taken effect.
 var ErrUnavailable = errors.New("the database is unavailable")
 
+// ErrNotNow means that Reclaim has done nothing, and should be called again later.
+var ErrNotNow = errors.New("the database was reclaimed a moment ago")
+
 // Pair is a key and its value.
 type Pair struct{ Key, Value []byte }
 

@@ -47,7 +47,7 @@ type database struct {
 // Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
 // Its cache and memtables take about memory bytes.
 func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, error) {
-	d := &database{disk: disk{files, dir}, records: recordCache{}}
+	d := &database{disk: disk{files, dir, new(atomic.Pointer[freeSpace])}, records: recordCache{}}
 	d.reshaped.Store(true)
 	options := &pebble.Options{
 		FS:                          d.disk,

@@ -3,6 +3,8 @@ package embedded
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,11 +29,27 @@ const (
 // disk is a database's folder.
 type disk struct {
 	vfs.FS
-	dir string
+	dir  string
+	seen *atomic.Pointer[freeSpace]
+}
+
+// A disk with more than plenty free cannot fill up within trustFor, so it is not asked again so soon.
+const (
+	plenty   = 2 << 30
+	trustFor = 100 * time.Millisecond
+)
+
+type freeSpace struct {
+	bytes int64
+	at    time.Time
 }
 
 func (d disk) available() (int64, error) {
+	if seen := d.seen.Load(); seen != nil && seen.bytes > plenty && time.Since(seen.at) < trustFor {
+		return seen.bytes, nil
+	}
 	usage, err := d.GetDiskUsage(d.dir)
+	d.seen.Store(&freeSpace{int64(usage.AvailBytes), time.Now()})
 	return int64(usage.AvailBytes), err
 }
 

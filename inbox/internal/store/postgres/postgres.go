@@ -45,7 +45,7 @@ var misconfigured = []string{"28", "3D", "3F", "42"}
 
 // sessionSettings hold for every connection, whatever the server's or the role's are.
 var sessionSettings = map[string]string{
-	"synchronous_commit":  "on",
+	"synchronous_commit":  "off", // but see awaitDisks
 	"client_min_messages": "warning",
 	// Every statement finds its rows by the index. A plan made while the table was small would
 	// scan all of it, long after it has grown.
@@ -203,7 +203,15 @@ func (d *database) listen(ctx context.Context, heard func([]byte)) {
 func (*database) Free() (int64, error) { return math.MaxInt64, nil }
 
 // Reclaim frees the rows' space without waiting for autovacuum, which a few deletions never start.
+// The processes together do that once a minute at most.
 func (d *database) Reclaim(ctx context.Context) error {
+	var recent bool
+	const lately = "select coalesce(pg_stat_get_last_vacuum_time('lanternpost_data'::regclass) > now() - interval '1 minute', false)"
+	if err := d.pool.QueryRow(ctx, lately).Scan(&recent); err != nil {
+		return err
+	} else if recent {
+		return kv.ErrNotNow
+	}
 	_, err := d.pool.Exec(ctx, "vacuum (skip_locked, truncate off) lanternpost_data")
 	return err
 }

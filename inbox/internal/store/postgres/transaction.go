@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"lanternpost/internal/base/kv"
 )
@@ -37,16 +38,16 @@ const (
 	// beginTurn names the server's run and its copy of the table. The row with the key 0 is
 	// never changed, so its xmin changes only when the table is loaded from a dump.
 	beginTurn = `select pg_postmaster_start_time() || ' ' || xmin, pg_conf_load_time() from lanternpost_data where key = '\x00'`
-	markTable = `set local synchronous_commit = off; insert into lanternpost_data values ('\x00', '') on conflict (key) do nothing`
+	markTable = `insert into lanternpost_data values ('\x00', '') on conflict (key) do nothing`
 
 	writeRows = `with deleted as (delete from lanternpost_data where key = any($3))
 		insert into lanternpost_data select * from unnest($1::bytea[], $2::bytea[])
 		on conflict (key) do update set value = excluded.value`
 
-	// writeNothing puts an empty record in the server's log, so that a transaction that has only
-	// read still waits for the standby. After a cancelled wait or a restart, a primary shows rows
-	// that no standby has yet.
-	writeNothing = "select pg_logical_emit_message(true, '" + channel + "', '')"
+	// A transaction commits without waiting, so that the next has its turn at once. Then awaitDisks puts
+	// an empty record in the server's log, whose commit waits until all before it is on both disks.
+	// That covers what the transaction has read too, which may have been visible and not yet durable.
+	awaitDisks = "select set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, '" + channel + "', '')"
 
 	// checkSettings is asked after a commit, since the settings that count are those in force
 	// while it waited for the disks.
@@ -207,13 +208,15 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, loaded time.Tim
 			}
 		}
 		var batch pgx.Batch
-		if w.conn.PgConn().TxStatus() == 'I' {
-			batch.Queue(beginAfresh)
-		}
 		if len(changes.Writes) > 0 {
 			batch.Queue(writeRows, keys, values, deleted)
 		}
-		batch.Queue(writeNothing)
+		written := w.conn.PgConn().TxStatus() == 'I'
+		if !written {
+			batch.Queue("commit").Exec(func(pgconn.CommandTag) error { written = true; return nil })
+		}
+		batch.Queue(beginAfresh)
+		batch.Queue(awaitDisks)
 		batch.Queue("commit")
 		var now settings
 		batch.Queue(checkSettings).QueryRow(now.scan)
@@ -223,8 +226,8 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, loaded time.Tim
 		notes := w.conn.PgConn().CustomData()
 		delete(notes, lastWarning)
 		switch err := w.conn.SendBatch(ctx, &batch).Close(); {
-		case err != nil && hasCode(err, diskFull) && w.conn.PgConn().TxStatus() == 'E':
-			return fmt.Errorf("%w: %w", kv.ErrFull, err) // the write failed, before the commit
+		case hasCode(err, diskFull) && !written:
+			return fmt.Errorf("%w: %w", kv.ErrFull, err)
 		case err != nil:
 			return err
 		case notes[lastWarning] != nil: // which is all that shows of a wait that someone cancelled
