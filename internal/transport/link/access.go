@@ -21,6 +21,10 @@ const (
 	mostStrain, overloadLull = 0.6, 5 * time.Second
 )
 
+var kDrain = time.Duration(knob("DRAIN", 0))*time.Millisecond
+var kFirst, kShed = knob("FIRST", 0), time.Duration(knob("SHED", 0))*time.Millisecond
+var kAdmit = float64(knob("ADMIT", 0)) * 1000
+
 // line is one direction of what all a node's links share: its access link, and whatever lies beyond.
 type line struct {
 	pace.Controller
@@ -122,15 +126,22 @@ func (a *access) update(now clock.Time, s *scheduler) {
 		a.in.Update(now, round)
 	}
 	capacity := InboundShare * a.in.Rate() * a.draining()
+	if late := a.lateness - 2*mostUnread; late > 0 && kDrain > 0 {
+		capacity = min(capacity, chat.Demand()+bulk.Demand()) * max(1-float64(late)/float64(kDrain), 0.5)
+	}
 	if measuring {
 		capacity = InboundShare * a.bandwidth
 	}
 	a.leastQueue, a.voted = clock.Never, false
+	bulk.LeastShare = 0
+	if a.lateness > 3*time.Millisecond {
+		bulk.LeastShare = kAdmit
+	}
 	chat.Update(now, a.chatRate(now, &a.in))
 	bulk.Update(now, max(capacity-chat.Demand(), capacity*(1-mostChat)/2))
 
 	a.strain *= math.Exp(-float64(elapsed) / float64(strainMemory))
-	if now >= a.chatCapUntil && (chatWaits || chat.Full()) || a.lateness > lateForChat {
+	if now >= a.chatCapUntil && (chatWaits || chat.Crowded()) || a.lateness > lateForChat {
 		a.strain += float64(min(elapsed, 2*pace.IntakePeriod)) / float64(strainMemory)
 	}
 	if a.strain > mostStrain {

@@ -8,6 +8,7 @@ package link
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -127,7 +128,8 @@ func NewEndpoint(config Config) *Endpoint {
 	}
 	if e.key != nil {
 		e.gate = newGate()
-		e.started = e.started.Add(-time.Duration(e.started.UnixNano() % int64(pace.RetestPeriod)))
+		// Relays retest together, but if their wake-ups were in step too, their bursts would collide.
+		e.started = e.started.Add(-time.Duration(e.started.UnixNano()%int64(pace.RetestPeriod)) - rand.N(clock.Lazy(1)))
 	}
 	e.Cells.Limit = int(config.Memory / cell.Footprint)
 	e.SetBandwidth(config.Bandwidth)

@@ -76,7 +76,7 @@ func (e *Endpoint) ReceivedExternal(x *External, size, acks int) (grant float64,
 	e.access.out.poll.Delivered(acks)
 	bulk := &e.access.intakes[Bulk]
 	grant = bulk.Grant(&x.inflow, pace.WholeCircuit)
-	depth := externalBurst + grant*(3*paceGrid).Seconds()
+	depth := externalBurst + grant*(3*e.tick()).Seconds()
 	wasFull := x.bucket.Refill(e.now, grant, depth) >= depth
 	x.bucket.Take(size)
 	if due := x.bucket.Reaches(0, grant); due > e.now {

@@ -98,7 +98,7 @@ func (l *Link) retryHello(now clock.Time) {
 		l.sendOpening()
 		gap := helloGap << min(l.repair.probes, 3)
 		if l.Whole || l.Measuring { // someone is waiting
-			gap = min(gap, 3*helloGap)
+			gap = min(gap, 4*helloGap)
 		}
 		l.wakeBy(now + gap)
 	}

@@ -36,11 +36,11 @@ type receiver struct {
 	unacked   uint8
 	queue     time.Duration // for the next report
 	// offset is the one-way delay in stamp units, plus the unknown difference of clocks.
-	offset     int64
-	delay      clock.Floor
-	inflows    [classes]pace.Inflow
-	pieces     []*cell.Cell // oldest first
-	peerIsWide bool
+	offset                 int64
+	delay                  clock.Floor
+	inflows                [classes]pace.Inflow
+	pieces                 []*cell.Cell // oldest first
+	peerIsWide, peerIsBusy bool
 }
 
 // receiveAll takes what a read returned, which is nothing only if nothing is waiting.
@@ -123,6 +123,9 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 		return true
 	}
 	r, cells := parseReport(text)
+	if h, _, _ := cell.Cut(cells); kShed > 0 && h.Bulk && e.backlogged && e.now-e.readUntil > kShed {
+		return true
+	}
 	newest, gap := counter > in.newest.last, counter != in.newest.last+1
 	size, bulk := wireSize(from, packet), 0
 	l.observe(counter, size, &r)
@@ -137,7 +140,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 	} else if newest && e.key != nil { // A client that followed its entry could be led to a network's own server (RFC 9000, section 9).
 		l.challenge(from, shown, len(packet))
 	}
-	in.peerIsWide = r.wide
+	in.peerIsWide, in.peerIsBusy = r.wide, r.busy
 	l.onReport(&r, newest)
 	l.heardAt, e.heardAt = e.now, e.now
 

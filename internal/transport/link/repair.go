@@ -196,7 +196,7 @@ func (l *Link) missed(due clock.Time) bool {
 // probeAt is when the oldest packet in flight has missed its round trip.
 func (l *Link) probeAt() clock.Time {
 	r := &l.repair
-	wait := r.smoothed + max(4*r.variation, 5*time.Millisecond) + 10*time.Millisecond
+	wait := r.smoothed + max(4*r.variation, 5*time.Millisecond) + 5*l.endpoint.tick()
 	if r.probes == 0 {
 		const lookAhead = 8 // a busier link is acknowledged for its count of packets
 		due := clock.Never
@@ -209,7 +209,7 @@ func (l *Link) probeAt() clock.Time {
 	if l.Whole || l.endpoint.key == nil || l.heardAt > r.silentSince+r.smoothed {
 		gap = clientProbeGap
 	}
-	return clock.Lazy(r.probedAt + max(wait+l.ackWait(false), min((r.probedAt-r.silentSince)/2, gap)))
+	return clock.Lazy(r.probedAt + max(wait+l.ackWait(false), min(r.probedAt-r.silentSince, gap)))
 }
 
 // checkFlight probes a peer that has not answered, at first with the oldest packet.

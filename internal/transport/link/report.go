@@ -12,7 +12,7 @@ const (
 	reportSize = 16
 	maxWeight  = 63
 	// These bits share two bytes with the run.
-	partialBit, wideBit, longestRun = 1 << 15, 1 << 14, 1<<14 - 1
+	partialBit, wideBit, busyBit, longestRun = 1 << 15, 1 << 14, 1 << 13, 1<<13 - 1
 	// noAnswer is the wait of a packet that needs no report.
 	noAnswer = pace.Unknown
 )
@@ -26,9 +26,9 @@ type report struct {
 	ranges []byte
 	// partial says that the ranges did not fit, so what the report leaves out may still have arrived.
 	partial bool
-	// wide says that large packets pass on most of the sender's links.
-	wide     bool
-	ackDelay time.Duration // since largest arrived
+	// wide says that large packets pass on most of the sender's links, and busy that it is short of CPU.
+	wide, busy bool
+	ackDelay   time.Duration // since largest arrived
 	// wait is how long the report on this packet may wait for a ride.
 	wait time.Duration
 	// queue is the least queueing delay seen since the last report, or pace.Unknown.
@@ -65,6 +65,9 @@ func (r *report) append(b []byte) []byte {
 	if r.wide {
 		run |= wideBit
 	}
+	if r.busy {
+		run |= busyBit
+	}
 	b = be.AppendUint16(be.AppendUint32(be.AppendUint16(b, r.stamp), r.largest), run)
 	b = append(b, encodeSpan(r.ackDelay), encodeSpan(r.wait), encodeSpan(r.queue))
 	for class, grant := range r.grants {
@@ -84,7 +87,8 @@ func (r *report) append(b []byte) []byte {
 func parseReport(b []byte) (r report, cells []byte) {
 	run, flags := be.Uint16(b[6:]), b[15]
 	r = report{
-		stamp: be.Uint16(b), largest: be.Uint32(b[2:]), run: run & longestRun, partial: run&partialBit != 0, wide: run&wideBit != 0,
+		stamp: be.Uint16(b), largest: be.Uint32(b[2:]), run: run & longestRun, partial: run&partialBit != 0, wide: run&wideBit != 0, busy: run&busyBit != 0,
+
 		ackDelay: max(spans[b[8]], 0), wait: spans[b[9]], queue: spans[b[10]], weight: max(int(flags&maxWeight), 1),
 	}
 	// A grant is a float32 without its sign and its last 15 bits. These are 1 KiB/s and 8 GiB/s.

@@ -10,7 +10,7 @@ import (
 
 const (
 	// paceGrid lines up pacing deadlines, so that links share a wake-up.
-	paceGrid = 2 * time.Millisecond
+	paceGrid, longestTick = 2 * time.Millisecond, 10 * time.Millisecond
 	// chatPerBulk leaves bulk enough to keep its circuits alive.
 	chatPerBulk = 9
 	// chatOverdraft is how far chat may run ahead of the outbound line.
@@ -18,6 +18,12 @@ const (
 )
 
 func onGrid(t clock.Time, grid time.Duration) clock.Time { return (t/grid + 1) * grid }
+
+// tick is about how often the node gets to send: on the grid, or less often if it naps or waits
+// for a CPU. A bucket holds a few ticks' worth, or the node could not keep up its rate.
+func (e *Endpoint) tick() time.Duration {
+	return min(max(3*e.access.lateness/2, paceGrid), longestTick)
+}
 
 // Class is a kind of traffic. Chat goes first, then the bulk of links that are Measuring, then other bulk.
 type Class int
@@ -182,12 +188,12 @@ func (e *Endpoint) lineRoomAt() clock.Time {
 	if e.now < e.access.bulkPausedUntil {
 		rate = outboundShare * e.access.bandwidth
 	}
-	return e.roomAt(&e.scheduler.line, rate, MaxPacket+rate*(2*paceGrid).Seconds())
+	return e.roomAt(&e.scheduler.line, rate, MaxPacket+rate*(2*e.tick()).Seconds())
 }
 
 func (e *Endpoint) chatRoomAt() clock.Time {
 	rate := e.access.chatRate(e.now, &e.access.out)
-	return e.roomAt(&e.scheduler.chat, rate, 4*MaxPacket+rate*chatOverdraft.Seconds())
+	return e.roomAt(&e.scheduler.chat, rate, 4*MaxPacket+rate*max(chatOverdraft, 2*e.tick()).Seconds())
 }
 
 // roomAt refills a bucket, and returns when it has tokens: now, or on the grid.

@@ -205,7 +205,7 @@ func (l *Link) sendPacket(class Class) int {
 		return 0
 	}
 	rate, train, needed := l.Rate(class), 0.0, 0.0
-	depth := MaxPacket + rate*(3*paceGrid).Seconds()
+	depth := MaxPacket + rate*(3*l.endpoint.tick()).Seconds()
 	if class == Chat {
 		depth += min(max(rate*chatAhead.Seconds(), leastChatBurst), mostChatBurst)
 	} else {
@@ -249,6 +249,9 @@ func (l *Link) windowFull(class Class) bool {
 	}
 	if l.Whole { // no node slows down for clients, so a crowd of them must each start slowly
 		bulk = min(bulk, clientWindow*MaxPacket+2*(l.path.Proven()+float64(l.path.round.Delivered)))
+	}
+	if kFirst > 0 && l.endpoint.now-l.out.grantedAt > grantLife && !l.Measuring {
+		bulk = min(bulk, float64(kFirst*MaxPacket))
 	}
 	return float64(l.repair.bytes[Bulk]) >= max(bulk, 2*MaxPacket)
 }
@@ -321,7 +324,7 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO, wait time.Duration) (si
 	l.aliases.shown = true
 	r := report{
 		stamp: uint16(e.now / stampUnit), ackDelay: e.now - in.largestAt, wait: wait, queue: in.queue,
-		grants: l.grants(), held: out.held, weight: out.circuits(), wide: e.isWide(),
+		grants: l.grants(), held: out.held, weight: out.circuits(), wide: e.isWide(), busy: e.shortOfCPU(),
 	}
 	room := basePacket - sealedSize // so that ranges never make a packet large
 	for c := range cells.All {

@@ -10,10 +10,11 @@ import (
 // Probes and repeated Hellos take turns, so that their number follows a node's traffic and not the
 // number of links that wait. Each line of turns has upkeepPart of the packets that the node reads, on top of a floor.
 const (
-	upkeepPart, leastUpkeep = 1.0 / 8, 100 // a second
-	// A link's report waits so many times longer for a ride than its packets wait at this node, or on the way.
+	upkeepPart, leastUpkeep = 1.0 / 8, 50 // a second
+	// A report may wait for a ride so many times as long as packets wait at this node, or on the way.
 	waitPerLateness, waitPerQueue = 8, 2
-	longestAckDelay               = 600 * time.Millisecond
+	// It may wait busyAckDelay if either end is short of CPU, and never more than longestAckDelay.
+	busyAckDelay, longestAckDelay = 200 * time.Millisecond, 600 * time.Millisecond
 )
 
 // upkeep keeps strangers from using up listed relays' turns, and dead peers those of a link that has only lost a packet.
@@ -53,11 +54,17 @@ func (l *Link) hasTurn() bool {
 func (l *Link) ackWait(bulk bool) time.Duration {
 	e, out, lost := l.endpoint, &l.out, l.repair.newestLost
 	if bulk && out.held[Bulk] {
+		if l.shortOfCPU() && kAck > 1 && e.now-out.heldAt > grantLife {
+			return 4 * ackDelay
+		}
 		return ackDelay
 	}
 	wait, lossy := longAckDelay, out.counter < newPackets || lost != 0 && out.counter-lost < cleanPackets
 	if !bulk && (out.held[Chat] || lossy || l.repair.probes > 0) {
 		wait = ackDelay
+	}
+	if l.shortOfCPU() && kAck > 0 {
+		wait = busyAckDelay
 	}
 	slowness := waitPerLateness * e.access.lateness
 	if e.now-out.grantedAt < grantMemory {
@@ -65,3 +72,14 @@ func (l *Link) ackWait(bulk bool) time.Duration {
 	}
 	return max(wait, min(slowness, longestAckDelay))
 }
+
+var kAck, kTrain = knob("ACK", 1), knob("TRAIN", 1)
+
+// shortOfCPU reports whether either end is. The link then trades delay for fewer packets and wake-ups.
+func (l *Link) shortOfCPU() bool {
+	e := l.endpoint
+	return e.shortOfCPU() || l.in.peerIsBusy && e.now-l.heardAt < grantMemory
+}
+
+// shortOfCPU reports whether packets lie unread for longer than the naps of a calm node explain.
+func (e *Endpoint) shortOfCPU() bool { return e.access.lateness > 3*time.Millisecond }

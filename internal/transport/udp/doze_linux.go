@@ -14,13 +14,6 @@ import (
 	"lanternpost/internal/base/threads"
 )
 
-// A nap is long enough to gather napPackets, within these bounds. A fast node, which most
-// messages cross, thus delays them least, and no node sends much in one burst.
-const (
-	shortestNap, longestNap = time.Millisecond, 3 * time.Millisecond
-	napPackets              = 12
-)
-
 var longAgo = time.Unix(1, 0)
 
 // dedicate returns a socket that, while packets come thick and fast, naps before
@@ -33,7 +26,7 @@ func dedicate(s *socket, hasStreams func() bool) (Socket, error) {
 	s.acceptTrains()
 	bell, bellErr := newSignal(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC))
 	alarm, alarmErr := newSignal(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))
-	d := &dozing{socket: s, bell: bell, alarm: alarm, hasStreams: hasStreams, gap: longestNap}
+	d := &dozing{socket: s, bell: bell, alarm: alarm, hasStreams: hasStreams, beat: beat{gap: calmNap}}
 	if err := errors.Join(bellErr, alarmErr); err != nil {
 		return d, err
 	}
@@ -52,8 +45,8 @@ type dozing struct {
 
 	// The reader's.
 	wokeAt     time.Time
-	gathered   int           // packets since then
-	gap        time.Duration // between packets, smoothed
+	gathered   int // packets since then
+	beat       beat
 	full, rung bool
 	spare      time.Duration // since wokeAt
 	load       load
@@ -83,10 +76,11 @@ func (d *dozing) Read(batch []Datagram) (int, error) {
 		early := err != nil && errors.Is(err, os.ErrDeadlineExceeded) && !d.expired()
 		switch {
 		case !d.Polling():
-			d.polling.Store(d.wake() < longestNap/2 || d.full)
-		case napped && early:
-			d.polling.Store(false)
+			d.beat.woken(d.wake(), d.full)
+		case napped:
+			d.beat.napped(!early)
 		}
+		d.polling.Store(d.beat.napping)
 		if !early {
 			return n, err
 		}
@@ -100,8 +94,12 @@ func (d *dozing) receive(batch []Datagram) (int, error) {
 	d.setWaiting(true)
 	defer d.setWaiting(false)
 	began := time.Now()
-	defer func() { d.spare += time.Since(began) }()
-	return d.read(batch, true)
+	n, err := d.read(batch, true)
+	now := time.Now()
+	if d.spare += now.Sub(began); n > 0 && batch[0].Arrived.After(began) {
+		d.beat.waitedForCPU(now.Sub(batch[0].Arrived))
+	}
+	return n, err
 }
 
 func (d *dozing) setWaiting(waiting bool) {
@@ -118,7 +116,7 @@ func (d *dozing) setWaiting(waiting bool) {
 func (d *dozing) wake() time.Duration {
 	now := time.Now()
 	since := now.Sub(d.wokeAt)
-	d.gap += (min(since/time.Duration(max(d.gathered, 1)), 2*longestNap/napPackets) - d.gap) / 4
+	d.beat.gathered(d.gathered, since)
 	if d.load.add(now, d.spare) {
 		threads.Reduce(d.load.light)
 	}
@@ -129,11 +127,12 @@ func (d *dozing) wake() time.Duration {
 // nap holds its thread, because the runtime's own sleep would wake for every packet that its poller sees.
 func (d *dozing) nap() {
 	runtime.Gosched() // for those whom the last batch has woken
-	length := min(max(napPackets*d.gap, shortestNap), longestNap) - time.Since(d.wokeAt)
-	if length > 0 {
+	due := d.wokeAt.Add(d.beat.nap())
+	if length := time.Until(due); length > 0 {
 		d.spare += length
 		timeout := unix.NsecToTimespec(int64(length))
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+		d.beat.waitedForCPU(time.Since(due))
 	}
 	d.wake()
 }
