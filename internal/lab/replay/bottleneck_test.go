@@ -124,8 +124,8 @@ func TestThreeTimesABottlenecksLoadCausesNoCollapse(t *testing.T) {
 			within(t, "the backlog's end in s", backlogEnd(r).Seconds(), 0, (narrowTo + 80*time.Second).Seconds())
 			within(t, "the share of resends", over.ResentShare, 0, 0.1)
 			within(t, "the longest wait in ms once the backlog has gone", float64(slices.Max(append(after, 0)).Milliseconds()), 0, 400)
-			if r.Broken+r.FailedOpens+r.GivenUp+r.Damaged > 0 {
-				t.Error(r)
+			if t.Failed() || r.Broken+r.FailedOpens+r.GivenUp+r.Damaged > 0 {
+				t.Error(r, r.Timeline(10*time.Second))
 			}
 		})
 	}

@@ -21,10 +21,6 @@ const (
 	mostStrain, overloadLull = 0.6, 5 * time.Second
 )
 
-var kDrain = time.Duration(knob("DRAIN", 0))*time.Millisecond
-var kFirst, kShed = knob("FIRST", 0), time.Duration(knob("SHED", 0))*time.Millisecond
-var kAdmit = float64(knob("ADMIT", 0)) * 1000
-
 // line is one direction of what all a node's links share: its access link, and whatever lies beyond.
 type line struct {
 	pace.Controller
@@ -125,18 +121,8 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	if round, ended := a.in.poll.Close(now); ended && !measuring {
 		a.in.Update(now, round)
 	}
-	capacity := InboundShare * a.in.Rate() * a.draining()
-	if late := a.lateness - 2*mostUnread; late > 0 && kDrain > 0 {
-		capacity = min(capacity, chat.Demand()+bulk.Demand()) * max(1-float64(late)/float64(kDrain), 0.5)
-	}
-	if measuring {
-		capacity = InboundShare * a.bandwidth
-	}
+	capacity := InboundShare * a.inbound(measuring)
 	a.leastQueue, a.voted = clock.Never, false
-	bulk.LeastShare = 0
-	if a.lateness > 3*time.Millisecond {
-		bulk.LeastShare = kAdmit
-	}
 	chat.Update(now, a.chatRate(now, &a.in))
 	bulk.Update(now, max(capacity-chat.Demand(), capacity*(1-mostChat)/2))
 
@@ -152,16 +138,22 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	}
 }
 
-// draining returns the part of the inbound line to grant, so that a queue in it is gone in drainTime. Senders
-// that start together leave one, and chat waits in it. It is surely ours only while the line is full of our
-// packets, and grants can end it only while each circuit has a packet or more in that time.
-func (a *access) draining() float64 {
-	const drainTime, full, least = 100 * time.Millisecond, 0.85, 0.5
+// inbound returns the rate to share out. Senders that start together leave a queue, in which chat waits, long
+// before the controller acts. Where that queue is surely this node's own, the grants make room for it to drain.
+func (a *access) inbound(measuring bool) float64 {
+	const drainTime, mostLateness, full, least = 100 * time.Millisecond, 40 * time.Millisecond, 0.85, 0.5
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
-	if !a.voted || chat.Demand()+bulk.Demand() < full*a.bandwidth || bulk.Circuits()*MaxPacket > a.bandwidth*drainTime.Seconds() {
-		return 1
+	rate, demand, queue := a.in.Rate(), chat.Demand()+bulk.Demand(), time.Duration(0)
+	switch {
+	case measuring:
+		rate = a.bandwidth
+	case a.lateness > mostLateness: // It is in the socket, which drops chat too once it is full.
+		rate, queue = min(rate, demand), (a.lateness-mostLateness)/2
+	case a.voted && demand >= full*a.bandwidth && bulk.Circuits()*MaxPacket <= a.bandwidth*drainTime.Seconds():
+		// The line is full of our packets, and each circuit sends often enough for a grant to act.
+		queue = a.leastQueue
 	}
-	return max(1-float64(a.leastQueue)/float64(drainTime), least)
+	return rate * max(1-float64(queue)/float64(drainTime), least)
 }
 
 // lineForChat returns the rate of which a busy circuit may send a part as chat: none, long before that is an overload.

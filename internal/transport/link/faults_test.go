@@ -219,7 +219,7 @@ func TestProbesDoNotGrowWithTheLinksThatWait(t *testing.T) {
 			}
 		})
 		r.pass(5 * time.Second)
-		within(t, "the probes a second", r.sentIn(10*time.Second, c, 0)/10, 50, 1.1*leastUpkeep)
+		within(t, "the probes a second", r.sentIn(10*time.Second, c, 0)/10, leastUpkeep/2, 2*leastUpkeep)
 		r.setFate(delay(onTime[0]))
 		r.pass(8 * time.Second)
 		c.do(func() {

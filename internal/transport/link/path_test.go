@@ -177,7 +177,7 @@ func TestAUsersLinkSendsLittleBeforeItsFirstAnswer(t *testing.T) {
 		s := r.star(1, userPolicy)[0]
 		r.setFate(lose)
 		r.flood(s.out, Bulk, 1)
-		within(t, "the packets sent", r.sentIn(time.Second, r.server, MaxPacket), 40, 85)
+		within(t, "the packets sent", r.sentIn(time.Second, r.server, MaxPacket), mostTrain/2, mostTrain+4)
 	})
 }
 

@@ -123,9 +123,6 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 		return true
 	}
 	r, cells := parseReport(text)
-	if h, _, _ := cell.Cut(cells); kShed > 0 && h.Bulk && e.backlogged && e.now-e.readUntil > kShed {
-		return true
-	}
 	newest, gap := counter > in.newest.last, counter != in.newest.last+1
 	size, bulk := wireSize(from, packet), 0
 	l.observe(counter, size, &r)

@@ -272,7 +272,7 @@ func (l *Link) missRoundTrip() {
 	if !l.keyed && !l.Measuring {
 		patience = max(patience, openingPatience)
 	}
-	if l.keyed && l.heardAt > l.endpoint.now-patience/2 { // it lives, and our packets may only be in a queue
+	if l.keyed && l.heardAt > l.endpoint.now-patience { // it lives, and our packets may only be in a queue
 		patience *= 3
 	}
 	switch {

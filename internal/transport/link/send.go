@@ -250,8 +250,8 @@ func (l *Link) windowFull(class Class) bool {
 	if l.Whole { // no node slows down for clients, so a crowd of them must each start slowly
 		bulk = min(bulk, clientWindow*MaxPacket+2*(l.path.Proven()+float64(l.path.round.Delivered)))
 	}
-	if kFirst > 0 && l.endpoint.now-l.out.grantedAt > grantLife && !l.Measuring {
-		bulk = min(bulk, float64(kFirst*MaxPacket))
+	if l.endpoint.now-l.out.grantedAt > grantLife && !l.Measuring {
+		bulk = min(bulk, mostTrain*MaxPacket) // the peer may have no room for more
 	}
 	return float64(l.repair.bytes[Bulk]) >= max(bulk, 2*MaxPacket)
 }

@@ -22,12 +22,7 @@ func (l *Link) train(rate float64) float64 {
 	if l.Capacity > 0 {
 		line = min(line, float64(l.Capacity)/8)
 	}
-	length, gap := trainTime, trainGap
-	if l.shortOfCPU() && kTrain > 0 {
-		length, gap = 10*trainTime, 4*trainGap
-		line = min(line, max(float64(l.Capacity), 20e6)/8/5)
-	}
-	return min(line*length.Seconds(), rate*gap.Seconds(), float64(mostTrain-l.path.shortened)*MaxPacket)
+	return min(line*trainTime.Seconds(), rate*trainGap.Seconds(), float64(mostTrain-l.path.shortened)*MaxPacket)
 }
 
 // Train returns how many cells of bulk the link sends together. It is at least one.

@@ -13,8 +13,9 @@ const (
 	upkeepPart, leastUpkeep = 1.0 / 8, 50 // a second
 	// A report may wait for a ride so many times as long as packets wait at this node, or on the way.
 	waitPerLateness, waitPerQueue = 8, 2
-	// It may wait busyAckDelay if either end is short of CPU, and never more than longestAckDelay.
-	busyAckDelay, longestAckDelay = 200 * time.Millisecond, 600 * time.Millisecond
+	// If either end is short of CPU it may wait busyAckDelay, or busyBulkDelay once a transfer has its grant.
+	busyAckDelay, busyBulkDelay = 200 * time.Millisecond, 60 * time.Millisecond
+	longestAckDelay             = 600 * time.Millisecond
 )
 
 // upkeep keeps strangers from using up listed relays' turns, and dead peers those of a link that has only lost a packet.
@@ -54,8 +55,8 @@ func (l *Link) hasTurn() bool {
 func (l *Link) ackWait(bulk bool) time.Duration {
 	e, out, lost := l.endpoint, &l.out, l.repair.newestLost
 	if bulk && out.held[Bulk] {
-		if l.shortOfCPU() && kAck > 1 && e.now-out.heldAt > grantLife {
-			return 4 * ackDelay
+		if l.shortOfCPU() && e.now-out.heldAt > grantLife {
+			return busyBulkDelay
 		}
 		return ackDelay
 	}
@@ -63,7 +64,7 @@ func (l *Link) ackWait(bulk bool) time.Duration {
 	if !bulk && (out.held[Chat] || lossy || l.repair.probes > 0) {
 		wait = ackDelay
 	}
-	if l.shortOfCPU() && kAck > 0 {
+	if l.shortOfCPU() {
 		wait = busyAckDelay
 	}
 	slowness := waitPerLateness * e.access.lateness
@@ -72,8 +73,6 @@ func (l *Link) ackWait(bulk bool) time.Duration {
 	}
 	return max(wait, min(slowness, longestAckDelay))
 }
-
-var kAck, kTrain = knob("ACK", 1), knob("TRAIN", 1)
 
 // shortOfCPU reports whether either end is. The link then trades delay for fewer packets and wake-ups.
 func (l *Link) shortOfCPU() bool {

@@ -22,14 +22,13 @@ const (
 // Inflow is one sender's traffic into a node. The zero value is ready.
 type Inflow struct {
 	// Claim, if set, is shared with the sender's other Inflows.
-	Claim   *Claim
-	waiting bool
-	last    clock.Time
-	rate    float32
-	bytes   int32
-	asked   uint16 // its weight, before the Claim's limit
-	held    bool   // the sender has more than its grant lets through
-	listed  bool
+	Claim  *Claim
+	last   clock.Time
+	rate   float32
+	bytes  int32
+	asked  uint16 // its weight, before the Claim's limit
+	held   bool   // the sender has more than its grant lets through
+	listed bool
 }
 
 // Claim limits the weight of one sender, however many Inflows it has.
@@ -69,9 +68,7 @@ type Intake struct {
 	capacity, demand float64
 	weights          float64
 	held             float64 // the demand of senders that have more
-	// LeastShare, if set, makes the newest senders wait so that each of the others gets this rate.
-	LeastShare float64
-	level      float64 // the rate for one unit of weight; infinite if all fit
+	level            float64 // the rate for one unit of weight; infinite if all fit
 }
 
 // Count records n bytes from a sender that speaks for weight legs.
@@ -94,8 +91,8 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 			f.Claim.asked = 0
 		}
 		f.rate += float32(gain * (float64(f.bytes)/elapsed.Seconds() - f.Rate()))
-		f.bytes, f.waiting = 0, false
-		if now-f.last > forgetAge && !f.held || now-f.last > 3*forgetAge {
+		f.bytes = 0
+		if now-f.last > forgetAge {
 			*f = Inflow{}
 			continue
 		}
@@ -116,20 +113,6 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 		in.weights += f.weight(0)
 	}
 	in.level = in.fill(capacity / max(in.weights, 1))
-	in.admit()
-}
-
-// admit keeps the oldest senders that each get LeastShare, and has the others wait.
-func (in *Intake) admit() {
-	if in.level >= in.LeastShare {
-		return
-	}
-	left := in.capacity
-	for _, f := range in.flows {
-		f.waiting = left <= 0
-		left -= min(f.wants(), in.LeastShare*f.weight(0))
-	}
-	in.level = in.fill(in.LeastShare)
 }
 
 // fill raises an equal share by what the senders below it leave unused.
@@ -137,9 +120,7 @@ func (in *Intake) fill(level float64) float64 {
 	for range 6 {
 		left, wanting := in.capacity, 0.0
 		for _, f := range in.flows {
-			if weight := f.weight(0); f.waiting {
-				left -= f.Rate()
-			} else if f.wants() > level*weight {
+			if weight := f.weight(0); f.wants() > level*weight {
 				wanting += weight
 			} else {
 				left -= f.wants()
@@ -159,9 +140,6 @@ func (in *Intake) fill(level float64) float64 {
 // Grant returns the rate at which f's sender may send. Beyond what it wants, it
 // gets only part of the spare capacity, because others may start when it does.
 func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
-	if f.waiting {
-		return LeastGrant
-	}
 	weight := f.weight(leastWeight)
 	spare := max((in.capacity-in.demand)/6, in.capacity/32)
 	return max(min(in.level*weight, f.wants()+spare*weight, in.capacity), LeastGrant)

@@ -12,6 +12,9 @@ import (
 	"lanternpost/internal/base/deque"
 )
 
+// segment is the size of every packet on the line, ours and TCP's.
+const segment = 1260
+
 const (
 	ms, second = time.Millisecond, time.Second
 	mbit       = 1e6 / 8
@@ -46,7 +49,7 @@ type tally struct {
 	queues     []time.Duration
 }
 
-func (t tally) rate() float64      { return (t.sent - t.lost) * Packet / t.length.Seconds() }
+func (t tally) rate() float64      { return (t.sent - t.lost) * segment / t.length.Seconds() }
 func (t tally) lostShare() float64 { return t.lost / t.sent }
 
 // queue returns a quantile, in milliseconds.
@@ -93,9 +96,9 @@ func (l *line) rates(length time.Duration, of ...*int) (rates []float64) {
 func (l *line) carry(chat bool) fate {
 	f := fate{queue: max(l.freeAt-l.now, 0), chat: chat}
 	if l.policer > 0 {
-		f.lost = !l.tokens.Allow(l.now, l.rate, l.policer, Packet)
+		f.lost = !l.tokens.Allow(l.now, l.rate, l.policer, segment)
 	} else if f.lost = f.queue > l.buffer; !f.lost {
-		l.freeAt = l.now + f.queue + seconds(Packet/l.rate)
+		l.freeAt = l.now + f.queue + seconds(segment/l.rate)
 	}
 	f.lost = f.lost || l.random.Float64() < l.loss
 	if l.last.sent++; f.lost {
@@ -158,17 +161,17 @@ func (c *controlled) step(l *line) {
 		chatWindow, bulkWindow = unlimited, unlimited
 	}
 	has := func(b *Bucket, rate float64, depth time.Duration) bool {
-		return rate > 0 && b.Refill(l.now, rate, Packet+rate*depth.Seconds()) > 0
+		return rate > 0 && b.Refill(l.now, rate, segment+rate*depth.Seconds()) > 0
 	}
 	for has(&c.chatDue, c.chat, 10*ms) {
-		if !has(&c.allowedChat, c.ChatRate(), 10*ms) || c.chatFlight >= max(chatWindow, 4*Packet) {
+		if !has(&c.allowedChat, c.ChatRate(), 10*ms) || c.chatFlight >= max(chatWindow, 4*segment) {
 			c.round.ChatHeld = true
 			break
 		}
 		c.send(l, true, &c.chatFlight, &c.chatDue, &c.allowedChat, &c.allowedAll)
 	}
 	for has(&c.bulkDue, c.bulk, 10*ms) {
-		if !has(&c.allowedAll, c.Rate(), 4*ms) || c.bulkFlight >= max(bulkWindow, 2*Packet) {
+		if !has(&c.allowedAll, c.Rate(), 4*ms) || c.bulkFlight >= max(bulkWindow, 2*segment) {
 			c.round.BulkHeld = true
 			break
 		}
@@ -178,9 +181,9 @@ func (c *controlled) step(l *line) {
 
 func (c *controlled) send(l *line, chat bool, flight *float64, charged ...*Bucket) {
 	c.flight.Push(l.carry(chat))
-	*flight += Packet
+	*flight += segment
 	for _, b := range charged {
-		b.Take(Packet)
+		b.Take(segment)
 	}
 }
 
@@ -189,12 +192,12 @@ func (c *controlled) learn(l *line, f fate) {
 	if f.chat {
 		flight, got = &c.chatFlight, &c.gotChat
 	}
-	*flight -= Packet
+	*flight -= segment
 	c.round.Packets++
 	if f.lost {
 		c.round.Lost++
 	} else {
-		*got, c.round.Delivered = *got+Packet, c.round.Delivered+Packet
+		*got, c.round.Delivered = *got+segment, c.round.Delivered+segment
 		if c.round.Queue == Unknown || f.queue < c.round.Queue {
 			c.round.Queue = f.queue
 		}
@@ -203,7 +206,7 @@ func (c *controlled) learn(l *line, f fate) {
 		peer := &c.peers[l.random.IntN(len(c.peers))]
 		if c.poll.Packet(l.now, peer, f.lost); !f.lost {
 			c.poll.Queue(peer, f.queue)
-			c.poll.Delivered(Packet)
+			c.poll.Delivered(segment)
 		}
 	}
 }

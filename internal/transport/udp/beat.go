@@ -9,14 +9,9 @@ const (
 	napPackets           = 12
 	// On a crowded machine each wake-up takes a CPU from a neighbour that needs it. A nap there lasts
 	// napPerWait times what the reader waits for a CPU, up to crowdedNap or crowdedPackets.
-	crowdedPackets = 96
-	// A reader goes back to waiting for packets once its naps have been in vain for so long.
+	napPerWait, crowdedNap, crowdedPackets = 8, 10 * time.Millisecond, 96
+	// A reader goes back to waiting for packets after a nap in vain, or after idleNaps if it is crowded.
 	idleNaps = 3
-)
-
-var (
-	napPerWait = time.Duration(knob("NPW", 8))
-	crowdedNap = time.Duration(knob("NAP", 10)) * time.Millisecond
 )
 
 // beat decides whether a reader naps, and for how long. Each nap is timed from the reader's own

@@ -1,0 +1,83 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/clock"
+	"lanternpost/internal/transport/udp"
+)
+
+// poller is a timer that sets itself again at once, as one does that waits for a packet.
+type poller struct {
+	clock.Timer
+	timers *clock.Timers
+	woken  *int
+}
+
+func (p *poller) Wake(now clock.Time) {
+	*p.woken++
+	p.timers.WakeBy(&p.Timer, p, now+paceGrid)
+}
+
+func TestALateNodeReadsItsBacklogBeforeItsTimersFireAgain(t *testing.T) {
+	const pollers, batches = 100, 50
+	server, _ := idleServer()
+	woken, batch := 0, make([]udp.Datagram, batchSize)
+	server.now = time.Minute
+	for range pollers {
+		p := &poller{timers: &server.Timers, woken: &woken}
+		server.Timers.WakeBy(&p.Timer, p, server.now-time.Second)
+	}
+	for i := range clock.Time(batches) {
+		server.now += 10 * ms
+		for j := range batch {
+			batch[j].Arrived = server.started.Add(time.Minute - time.Second + i*ms)
+		}
+		server.receiveAll(batch)
+		server.work()
+	}
+	within(t, "the timers fired during the backlog", float64(woken), pollers, pollers)
+	server.receiveAll(nil)
+	server.work()
+	within(t, "the timers fired after it", float64(woken), 2*pollers, 2*pollers)
+}
+
+func TestBulkWithoutAFreshGrantSendsOneTrain(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.server.setMbit(400)
+		s := r.star(1, Policy{Patience: time.Minute, Capacity: 400e6})[0]
+		r.to(r.server, lose)
+		within(t, "the cells sent before any report", r.burst(s.out, Bulk, 1000, 100*ms), mostTrain, mostTrain+1)
+	})
+}
+
+func TestANodeThatReadsLateCutsItsGrantsAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.server.setMbit(200)
+		r.flood(r.star(1, relayPolicy)[0].in, Bulk, 1)
+		r.pass(time.Second)
+		r.server.do(func() {
+			a := &r.server.access
+			a.lateness = 200 * ms
+			within(t, "the Mbit/s shared out, of the 20 that arrive", a.inbound(false)*8/1e6, 8, 12)
+		})
+	})
+}
+
+func TestAPeerShortOfCPUIsAskedForFewerReports(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		reports := func(lateness time.Duration) float64 {
+			before := s.out.to.counters().PacketsOut
+			for range 100 {
+				s.out.to.do(func() { s.out.to.access.lateness = lateness })
+				r.burst(s.out, Chat, 1, 30*ms)
+			}
+			return float64(s.out.to.counters().PacketsOut - before)
+		}
+		within(t, "the reports on 100 packets", reports(0), 90, 100)
+		within(t, "the reports when it is short of CPU", reports(8*ms), 10, 20)
+		within(t, "the packets sent again", float64(r.server.counters().Resent), 0, 0)
+	})
+}
