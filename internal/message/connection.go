@@ -54,6 +54,7 @@ type connection struct {
 	challenger  bool               // another connection still carries the stream
 	seeking     context.CancelFunc // ends the search for a successor, if there is one
 	successor   *connection        // that has won a race against this one
+	ahead       *State             // from which it sent its hello as a challenger, if it did
 	proven      bool               // its circuit has been told that it worked
 	reported    bool               // or that it failed
 }
@@ -74,9 +75,12 @@ func (c *connection) serve() (successor *connection, err error) {
 	s.mu.Lock()
 	c.challenger, c.watchdog.slowness = false, 1
 	c.setWatch(true)
+	if c.ahead != nil {
+		s.carrier = c
+	}
 	s.mu.Unlock()
 	if c.secure == nil {
-		err = c.encrypt()
+		err = c.encrypt(true)
 	}
 	if err == nil {
 		successor, err = c.carry()
@@ -94,12 +98,19 @@ func (c *connection) serve() (successor *connection, err error) {
 		successor.close()
 		successor = nil
 	}
+	if c.successor != nil && c.successor.outdated() {
+		c.successor.close()
+		c.successor = nil
+	}
 	return cmp.Or(c.successor, successor), err
 }
 
 // carry moves the stream's traffic.
 func (c *connection) carry() (successor *connection, err error) {
-	hello := c.greet()
+	var hello []Frame
+	if c.ahead == nil {
+		hello = append(hello, c.greet())
+	}
 	c.helpers.Go(func() { c.fail(c.read(c.secure)) })
 	successor, err = c.write(hello)
 	if err != nil {
@@ -116,14 +127,14 @@ func (c *connection) carry() (successor *connection, err error) {
 // or reply also starts a new one, which takes over when this one has drained. So no
 // message waits for a handshake. If the new one fails, this one ends all the same: an
 // entry could otherwise keep the stream on an exit of its choice.
-func (c *connection) write(hello Frame) (*connection, error) {
+func (c *connection) write(hello []Frame) (*connection, error) {
 	var (
 		dialed             chan *connection
 		successor          *connection
 		drain              <-chan time.Time
 		answered, draining bool
 	)
-	for frames := []Frame{hello}; ; frames = nil {
+	for frames := hello; ; frames = nil {
 		frames, inFlight := c.collect(frames, answered, draining)
 		if len(frames) > 0 {
 			if err := WriteFrames(c.secure, frames...); err != nil {
@@ -160,7 +171,7 @@ func (c *connection) expired() bool {
 
 // offerConnection sends a new connection, or nil if none could be made.
 func (s *Stream) offerConnection(ctx context.Context, to chan<- *connection) {
-	conn, _ := s.prepare(ctx, 0)
+	conn, _ := s.prepare(ctx, 0, false)
 	select {
 	case to <- conn:
 	case <-ctx.Done():

@@ -162,10 +162,10 @@ func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*c
 	return c, nil
 }
 
-// encrypt completes the TLS handshake, unless the connection may use early data. A challenger may not.
-func (c *connection) encrypt() (err error) {
+// encrypt completes the TLS handshake, unless the connection may and can use early data.
+func (c *connection) encrypt(early bool) (err error) {
 	inbox := c.stream.State().Inbox.Key
-	if !c.challenger && c.place.prekey != nil {
+	if early && c.place.prekey != nil {
 		c.secure, err = startEarly(c.raw, inbox, c.place.prekey, c.onDeclined)
 		return err
 	}

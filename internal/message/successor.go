@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -76,11 +77,11 @@ func (c *connection) stopSeeking() {
 }
 
 // seekSuccessor dials until a connection completes its handshake, and then ends this one in its
-// favour. No message is sent again before that, so a race adds little to a network that is only slow.
+// favour. Messages ride with the handshake only if the exit seems gone, so a race adds little to a network that is only slow.
 func (c *connection) seekSuccessor(ctx context.Context) {
 	s := c.stream
 	for failures := 0; ctx.Err() == nil; failures++ {
-		next, err := s.prepare(c.circuit.Succession(ctx), failures)
+		next, err := s.prepare(c.circuit.Succession(ctx), failures, errors.Is(c.circuit.Problem(), reason.ExitLost))
 		if err == nil {
 			c.giveWayTo(ctx, next)
 			return
@@ -104,8 +105,8 @@ func (c *connection) giveWayTo(race context.Context, next *connection) {
 	c.circuit.Replaced()
 }
 
-// prepare returns a challenger whose handshake is done, and that has sent nothing else.
-func (s *Stream) prepare(ctx context.Context, failures int) (*connection, error) {
+// prepare returns a challenger whose handshake is done. An eager one may have sent early data.
+func (s *Stream) prepare(ctx context.Context, failures int, eager bool) (*connection, error) {
 	c, err := s.connect(ctx, failures, true)
 	if err != nil {
 		return nil, err
@@ -118,7 +119,11 @@ func (s *Stream) prepare(ctx context.Context, failures int) (*connection, error)
 	watch(true)
 	defer watch(false)
 	stop := context.AfterFunc(ctx, func() { c.fail(net.ErrClosed) })
-	err = c.encrypt()
+	if eager && c.place.prekey != nil {
+		err = c.sendAhead()
+	} else {
+		err = c.encrypt(false)
+	}
 	if !stop() && err == nil {
 		err = net.ErrClosed
 	}
@@ -128,6 +133,48 @@ func (s *Stream) prepare(ctx context.Context, failures int) (*connection, error)
 		return nil, err
 	}
 	return c, nil
+}
+
+// sendAhead sends a challenger's hello and the first few messages as early data, and awaits the
+// handshake. The other connection still has the stream, so this changes nothing that it relies on.
+func (c *connection) sendAhead() error {
+	const mostAhead = 4 << 10 // bytes
+	if err := c.encrypt(true); err != nil {
+		return err
+	}
+	s := c.stream
+	s.mu.Lock()
+	state, frames, size := s.state, []Frame{{}}, 0
+	c.ahead, c.lastReply = &state, state.Taken.Number
+	c.told, c.toldFile = Progress{Taken: state.Taken, Kept: state.Kept}, state.File
+	for _, delivery := range s.queue {
+		if size += len(delivery.body); size > mostAhead {
+			break
+		}
+		delivery.firstSent = new(connection) // neither connection's refusal speaks for both copies
+		frames = append(frames, delivery.frame())
+		c.written++
+	}
+	s.mu.Unlock()
+	frames[0] = state.HelloFrame(c.secure)
+	err := WriteFrames(c.secure, frames...)
+	if err == nil {
+		err = c.secure.(*earlySource).awaitHandshake()
+	}
+	if err != nil {
+		return cmp.Or(context.Cause(c.ctx), err)
+	}
+	return nil
+}
+
+// outdated is called with the lock held. It reports whether the stream has moved on since this connection sent its hello ahead.
+func (c *connection) outdated() bool {
+	s := c.stream
+	return c.ahead != nil && (c.ahead.Saved != s.state.Saved || c.ahead.Taken != s.state.Taken || len(s.replies) > 0)
+}
+
+func (d *Delivery) frame() Frame {
+	return Frame{Kind: KindMessage, Fields: &d.position.Hash, Payload: d.body}
 }
 
 // judge tells the circuit of a failure that its entry or its exit may have caused. A connection that

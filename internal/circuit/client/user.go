@@ -17,7 +17,7 @@ import (
 )
 
 // A client that is short of CPU, or of room on its line, starts one circuit in this time.
-const dialGapWhileBehind = 20 * time.Millisecond
+const dialGapWhileBehind = 8 * time.Millisecond
 
 // User is one person's place in the network: two entries that are kept for months,
 // spares for when both are absent, and the count of its draws.

@@ -449,3 +449,40 @@ func TestNoRelayIsEverInTwoPlacesOfACircuit(t *testing.T) {
 		}
 	})
 }
+
+// The exit is cut off again and again, for so short a time that either circuit may win the race.
+func TestRacesWithEarlyDataLoseNothingAndSaveARoundTrip(t *testing.T) {
+	t.Parallel()
+	var afterDeath [2]time.Duration
+	for early := range afterDeath {
+		specs := withManyExits()
+		for i := range specs {
+			specs[i].Delay = 30 * time.Millisecond
+		}
+		Simulate(t, specs, func(t *testing.T, n *Network) {
+			s := n.newSource(t, n.hostInboxBehind(func(conn net.Conn) net.Conn { return conn }))
+			if early == 1 {
+				s.useEarlyData(t)
+			}
+			s.send(t, time.Minute)
+			time.Sleep(3 * time.Second)
+			n.Node(*s.lastExit.Load()).Cut()
+			began := time.Now()
+			s.send(t, time.Minute)
+			afterDeath[early] = time.Since(began)
+			for gap := 600 * time.Millisecond; gap < 2*time.Second; gap += 50 * time.Millisecond {
+				time.Sleep(35 * time.Second)
+				exit := n.Node(*s.lastExit.Load())
+				exit.Cut()
+				time.AfterFunc(gap, exit.Heal)
+				if longest := s.chat(t, 2*time.Second, 300*time.Millisecond, time.Minute, func() {}); longest > 4*time.Second {
+					status, _ := s.stream.Status()
+					t.Fatalf("after a gap of %v a message waited %v, and the stream is %+v", gap, longest, status)
+				}
+			}
+		})
+	}
+	if afterDeath[1] > afterDeath[0]-150*time.Millisecond {
+		t.Errorf("a dead exit cost %v with early data, and %v without", afterDeath[1], afterDeath[0])
+	}
+}

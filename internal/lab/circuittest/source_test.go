@@ -60,6 +60,7 @@ type source struct {
 	network  *Network
 	file     string
 	inbox    message.Address
+	prekeys  [][]byte
 	line     *netem.Link
 	client   *client.Client
 	user     *client.User
@@ -107,7 +108,18 @@ func (s *source) start(t *testing.T) {
 		s.dialled = append(s.dialled, conn)
 		return notedConn{conn, s}, nil
 	}
-	s.stream = message.OpenAt(t.Context(), message.NewState(s.inbox, time.Now()), message.Route{Dial: dial, KeepAlive: client.DefaultKeepAlive})
+	listed := func(context.Context) ([][]byte, time.Time, error) { return s.prekeys, time.Now(), nil }
+	route := message.Route{Dial: dial, Listed: listed, KeepAlive: client.DefaultKeepAlive}
+	s.stream = message.OpenAt(t.Context(), message.NewState(s.inbox, time.Now()), route)
+}
+
+// useEarlyData fetches the inbox's prekey, as the authorities would, and starts the program again.
+func (s *source) useEarlyData(t *testing.T) {
+	conn := dial(t, s.user.NewSession(), s.inbox.HostPort, client.DialOptions{})
+	prekey := testkit.Must(message.FetchPrekey(conn, time.Now()))
+	s.stop()
+	s.prekeys, s.dialled = [][]byte{prekey}, nil
+	s.start(t)
 }
 
 func (s *source) stop() {
