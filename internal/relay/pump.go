@@ -97,6 +97,7 @@ func (x *exitCircuit) upload() {
 		d.uploaded = err != nil
 		if d.uploaded && !errors.Is(err, io.EOF) {
 			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
+			x.Stream.Renew()
 			x.Update()
 		}
 	}
@@ -166,7 +167,8 @@ func (x *exitCircuit) endDownload(err error) {
 		x.Stream.CloseWrite()
 		x.finish()
 	} else {
-		d.broken = true // the reset follows what was read before it
+		d.broken = true // the reset follows what was read before it, once the client says that it has that
+		x.Stream.Renew()
 	}
 	x.Update()
 }

@@ -40,7 +40,7 @@ const (
 )
 
 // An ack's count of held cells leaves four bits for flags.
-const heldMask, crowdedBit = 1<<12 - 1, 1 << 15
+const heldMask, coveredBit, crowdedBit = 1<<12 - 1, 1 << 14, 1 << 15
 
 var be = binary.BigEndian
 
@@ -61,6 +61,7 @@ type ack struct {
 	next    uint32 // every cell before it has arrived
 	credit  uint16 // cells from next on that may be sent
 	held    uint16 // cells cached out of order, which the receiver may yet discard
+	covered bool   // the data beside it needs no acknowledgement soon: see mayCover
 	crowded bool   // see Memory.CrowdedUntil
 	timed   uint8  // the slots that delays has news of, and in its high bits those where that is of chat amid bulk
 	// delays are each leg's latest arrival time less its stamp, in milliseconds.
@@ -116,6 +117,9 @@ func (f *frame) encode(c *cell.Cell) {
 	}
 	if a := &f.ack; f.flags&hasAck != 0 {
 		held := a.held & heldMask
+		if a.covered {
+			held |= coveredBit
+		}
 		if a.crowded {
 			held |= crowdedBit
 		}
@@ -146,7 +150,7 @@ func (f *frame) decode(c *cell.Cell) bool {
 	if a := &f.ack; f.flags&hasAck != 0 {
 		b := c.Strip(ackSize)
 		a.next, a.credit, a.held, a.timed = be.Uint32(b), be.Uint16(b[4:]), be.Uint16(b[6:])&heldMask, b[8]
-		a.crowded = be.Uint16(b[6:])&crowdedBit != 0
+		a.covered, a.crowded = be.Uint16(b[6:])&coveredBit != 0, be.Uint16(b[6:])&crowdedBit != 0
 		for slot := range a.delays {
 			a.delays[slot], a.counts[slot] = be.Uint16(b[9+3*slot:]), b[11+3*slot]
 		}

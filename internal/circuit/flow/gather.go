@@ -13,6 +13,8 @@ const (
 	busyFlush, bulkFlush = 4 * time.Millisecond, 30 * time.Millisecond
 	// These count from the cell's first byte. Chat waits for half of what the path's queue is over calmQueue.
 	calmQueue, crowdedFlush, longestFlush = 60 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond
+	// A message is lone if the one before it has been acknowledged, or left this long ago.
+	loneAfter = time.Second
 )
 
 // flushAt is when the last cell, if it is not full, stops waiting for more. A lone message never waits.
@@ -31,7 +33,7 @@ func (s *Stream) flushAt(now clock.Time) (at clock.Time) {
 	if snd.peer.crowded || now < s.memory.CrowdedUntil {
 		wait = max(wait, crowdedFlush)
 	}
-	if snd.sent > 0 && wait > 0 {
+	if wait > 0 && snd.sent > 0 && snd.openedAt-snd.segments.At(snd.sent-1).sentAt < loneAfter {
 		at = max(at, snd.openedAt+wait)
 	}
 	return clock.Lazy(at)

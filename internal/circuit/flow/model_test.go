@@ -54,6 +54,8 @@ type end struct {
 	readsAt     clock.Time
 	whimAt      clock.Time
 	splitter    split.Splitter
+	open        bool // it never ends its direction
+	onRead      func(n int)
 }
 
 type arrival struct {
@@ -155,12 +157,15 @@ func (m *model) use(e, peer *end) {
 			m.t.Fatalf("the bytes after %d are not the ones written", len(e.read))
 		}
 		e.read = append(e.read, buffer...)
+		if e.onRead != nil {
+			e.onRead(len(buffer))
+		}
 	}
 	for busy := true; busy; {
 		for len(e.unwritten) > 0 && e.Writable() > 0 {
 			e.unwritten = e.unwritten[e.Write(now, e.unwritten[:min(len(e.unwritten), 1+m.random.IntN(1<<m.random.IntN(18)))]):]
 		}
-		if len(e.unwritten) == 0 {
+		if len(e.unwritten) == 0 && !e.open {
 			e.CloseWrite()
 		}
 		c := e.Next(now, true)

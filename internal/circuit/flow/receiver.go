@@ -18,15 +18,16 @@ const (
 )
 
 type receiver struct {
-	ready    cell.FIFO // in order, and not yet read
-	cache    map[uint32]*cell.Cell
-	next     uint32
-	promised uint32 // the end of the last credit
-	end      uint32 // the cell after the last one, if ending is set
-	ending   bool
-	bulk     bool // the class of the last cell that came in order
-	full     bool // that cell
-	slot     int  // of the last frame
+	ready        cell.FIFO // in order, and not yet read
+	cache        map[uint32]*cell.Cell
+	next         uint32
+	acknowledged uint32 // next, as last sent
+	promised     uint32 // the end of the last credit
+	end          uint32 // the cell after the last one, if ending is set
+	ending       bool
+	bulk         bool // the class of the last cell that came in order
+	full         bool // that cell
+	slot         int  // of the last frame
 	// awaited says that the peer has asked, or sent a cell again. Our last answer may be lost, so the next takes its leg.
 	awaited          bool
 	advancedAt       clock.Time
@@ -66,16 +67,17 @@ func (m *Memory) cacheShare() int { return max((m.Cells.Limit/4-m.Reordering)/8,
 func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 	r, m := &s.recv, s.memory
 	r.unacked++
-	if r.unacked >= ackCells || f.flags&isLast != 0 {
+	switch {
+	case r.unacked >= ackCells || f.flags&isLast != 0:
 		r.ackWithin(now, 0)
-	} else if c.Bulk && r.unacked >= trickleCells { // a trickle would cost an acknowledgement a cell
+	case c.Bulk && r.unacked >= trickleCells: // a trickle would cost an acknowledgement a cell
 		r.ackWithin(now, bulkAckDelay)
-	} else {
+	case !f.ack.covered:
 		r.ackWithin(now, chatAckDelay+min(s.legs.queue/4, time.Second)) // behind a queue, the answer is late too
 	}
 	ahead := int(int32(f.seq - r.next))
 	if ahead < 0 || r.cache[f.seq] != nil || r.ending && int32(f.seq-r.end) >= 0 {
-		r.awaited = true
+		r.awaited, s.send.covered = true, false
 		return false
 	}
 	fits := ahead < s.room()
@@ -167,6 +169,7 @@ func (s *Stream) acknowledge(now clock.Time, f *frame) {
 			f.ack.sack[i/8] |= 1 << (i % 8)
 		}
 	}
+	r.acknowledged = r.next
 	r.promised, r.ackBy, r.unacked, r.timed, r.timedData = r.next+uint32(credit), clock.Never, 0, 0, 0
 }
 

@@ -27,6 +27,7 @@ type segment struct {
 	data             *cell.Cell
 	sentAt           clock.Time
 	bulk, lost, last bool
+	covered          bool
 	continues        bool // a write that filled the segment before
 	tries            uint8
 	route            split.Route // of its last sending
@@ -46,6 +47,7 @@ type sender struct {
 	wroteAt     clock.Time
 	openedAt    clock.Time // of the last segment
 	closed      bool
+	covered     bool // all that is in flight
 
 	progressAt clock.Time // when first moved, or the timer last ran out
 	lostBefore clock.Time // what was sent earlier and has not arrived is lost
@@ -54,6 +56,14 @@ type sender struct {
 }
 
 func (s *sender) unsent() int { return s.segments.Len() - s.sent }
+
+// inNetwork returns how many cells may still be on their way.
+func (s *sender) inNetwork() int {
+	if s.covered {
+		return 0
+	}
+	return s.sent - min(int(s.peer.held), s.sent)
+}
 
 func (s *sender) credit() int { return int(int32(s.limit-s.first)) - s.sent }
 
@@ -118,7 +128,7 @@ func (s *Stream) Rewind() {
 	for i := range s.send.sent {
 		s.send.segments.At(i).lost = false
 	}
-	s.send.sent, s.send.lost, s.send.timeouts, s.send.tail = 0, 0, 0, 0
+	s.send.sent, s.send.lost, s.send.timeouts, s.send.tail, s.send.covered = 0, 0, 0, 0, false
 }
 
 // Postpone restarts the wait for an acknowledgement, while the first hop is known to hold everything up.
@@ -134,7 +144,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 			i++
 		}
 	} else if snd.unsent() == 0 || snd.credit() <= 0 || now < s.flushAt(now) ||
-		!snd.window.admits(now, snd.sent-min(int(snd.peer.held), snd.sent)) {
+		!snd.window.admits(now, snd.inNetwork()) {
 		return nil, false
 	}
 	// The cell that holds up all others goes at once, on the best leg.

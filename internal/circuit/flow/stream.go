@@ -72,7 +72,11 @@ func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) boo
 	}
 	if ok && first {
 		ok, s.recv.slot = s.accept(now, &f), slot
-		if ok && f.flags&hasData != 0 && s.store(now, &f, c) {
+		kept := ok && f.flags&hasData != 0 && s.store(now, &f, c)
+		if f.ack.covered && int32(s.recv.next-f.seq) <= 0 { // it is not in order, and its sender has no timer
+			s.ask = true
+		}
+		if kept {
 			return true
 		}
 	}
@@ -150,8 +154,11 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	}
 	wanted := segment == nil || everyLeg || s.recv.ackBy != clock.Never || s.recv.timed != 0
 	if wanted && !bulk && padded(f.size()+s.recv.ackSize()) == padded(f.size()) {
+		covered := s.mayCover(&f, segment)
 		s.acknowledge(now, &f)
+		f.ack.covered = covered
 	}
+	s.noteCover(now, &f)
 	if s.askedAt == 0 && f.flags&(hasData|isPing|isQuestion) != 0 {
 		s.askedAt = now
 	}
@@ -159,7 +166,7 @@ func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	c := s.emit(now, &f, bulk, everyLeg)
 	s.recv.awaited = s.recv.awaited && f.flags&hasAck == 0
 	if segment != nil {
-		segment.route = c.Route
+		segment.route, segment.covered = c.Route, f.ack.covered
 	} else if f.flags&(isPing|isQuestion) != 0 {
 		s.askedBy = c.Route
 	}

@@ -33,6 +33,7 @@ func (s *Stream) timeout() time.Duration {
 
 func (s *Stream) timeoutAt() clock.Time {
 	switch snd := &s.send; {
+	case snd.sent > 0 && snd.covered:
 	case snd.sent > 0:
 		return clock.Lazy(max(snd.segments.At(0).sentAt, snd.progressAt) + s.timeout())
 	case s.askedAt != 0:
@@ -63,12 +64,16 @@ func (s *Stream) checkTimeout(now clock.Time) {
 // resendOldest marks the gaps that later cells have passed, or else the oldest cell, as lost.
 func (s *Stream) resendOldest(now clock.Time) {
 	snd := &s.send
-	oldest, gaps := snd.segments.At(0), snd.peer.gapsEnd()
+	first := 0 // covered cells have probably arrived
+	for first < snd.sent-1 && snd.segments.At(first).covered {
+		first++
+	}
+	oldest, gaps := snd.segments.At(first), snd.peer.gapsEnd()
 	snd.window.halve(snd.sent)
 	if gaps == 0 && snd.tail <= 1 && snd.timeouts < patientTimeouts && !s.memory.mayGuess(now) {
 		return
 	}
-	lost := max(gaps, snd.tail, 1)
+	lost := max(gaps, snd.tail, first+1)
 	if snd.timeouts > 0 { // nothing gets through, and the peer may be gone
 		lost = 1
 	}
