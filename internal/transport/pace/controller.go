@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// Packet is the size of a full packet on the wire.
-	Packet = 1480
+	// Packet is the size on the wire of a packet that every path carries. Rates grow in steps of it, as TCP's do.
+	Packet = 1260
 	// Unknown is a Round's Queue when too little was measured.
 	Unknown = time.Duration(-1)
 

@@ -12,9 +12,6 @@ import (
 	"lanternpost/internal/base/deque"
 )
 
-// segment is the size of every packet on the line, ours and TCP's.
-const segment = 1260
-
 const (
 	ms, second = time.Millisecond, time.Second
 	mbit       = 1e6 / 8
@@ -49,7 +46,7 @@ type tally struct {
 	queues     []time.Duration
 }
 
-func (t tally) rate() float64      { return (t.sent - t.lost) * segment / t.length.Seconds() }
+func (t tally) rate() float64      { return (t.sent - t.lost) * Packet / t.length.Seconds() }
 func (t tally) lostShare() float64 { return t.lost / t.sent }
 
 // queue returns a quantile, in milliseconds.
@@ -96,9 +93,9 @@ func (l *line) rates(length time.Duration, of ...*int) (rates []float64) {
 func (l *line) carry(chat bool) fate {
 	f := fate{queue: max(l.freeAt-l.now, 0), chat: chat}
 	if l.policer > 0 {
-		f.lost = !l.tokens.Allow(l.now, l.rate, l.policer, segment)
+		f.lost = !l.tokens.Allow(l.now, l.rate, l.policer, Packet)
 	} else if f.lost = f.queue > l.buffer; !f.lost {
-		l.freeAt = l.now + f.queue + seconds(segment/l.rate)
+		l.freeAt = l.now + f.queue + seconds(Packet/l.rate)
 	}
 	f.lost = f.lost || l.random.Float64() < l.loss
 	if l.last.sent++; f.lost {
@@ -161,17 +158,17 @@ func (c *controlled) step(l *line) {
 		chatWindow, bulkWindow = unlimited, unlimited
 	}
 	has := func(b *Bucket, rate float64, depth time.Duration) bool {
-		return rate > 0 && b.Refill(l.now, rate, segment+rate*depth.Seconds()) > 0
+		return rate > 0 && b.Refill(l.now, rate, Packet+rate*depth.Seconds()) > 0
 	}
 	for has(&c.chatDue, c.chat, 10*ms) {
-		if !has(&c.allowedChat, c.ChatRate(), 10*ms) || c.chatFlight >= max(chatWindow, 4*segment) {
+		if !has(&c.allowedChat, c.ChatRate(), 10*ms) || c.chatFlight >= max(chatWindow, 4*Packet) {
 			c.round.ChatHeld = true
 			break
 		}
 		c.send(l, true, &c.chatFlight, &c.chatDue, &c.allowedChat, &c.allowedAll)
 	}
 	for has(&c.bulkDue, c.bulk, 10*ms) {
-		if !has(&c.allowedAll, c.Rate(), 4*ms) || c.bulkFlight >= max(bulkWindow, 2*segment) {
+		if !has(&c.allowedAll, c.Rate(), 4*ms) || c.bulkFlight >= max(bulkWindow, 2*Packet) {
 			c.round.BulkHeld = true
 			break
 		}
@@ -181,9 +178,9 @@ func (c *controlled) step(l *line) {
 
 func (c *controlled) send(l *line, chat bool, flight *float64, charged ...*Bucket) {
 	c.flight.Push(l.carry(chat))
-	*flight += segment
+	*flight += Packet
 	for _, b := range charged {
-		b.Take(segment)
+		b.Take(Packet)
 	}
 }
 
@@ -192,12 +189,12 @@ func (c *controlled) learn(l *line, f fate) {
 	if f.chat {
 		flight, got = &c.chatFlight, &c.gotChat
 	}
-	*flight -= segment
+	*flight -= Packet
 	c.round.Packets++
 	if f.lost {
 		c.round.Lost++
 	} else {
-		*got, c.round.Delivered = *got+segment, c.round.Delivered+segment
+		*got, c.round.Delivered = *got+Packet, c.round.Delivered+Packet
 		if c.round.Queue == Unknown || f.queue < c.round.Queue {
 			c.round.Queue = f.queue
 		}
@@ -206,7 +203,7 @@ func (c *controlled) learn(l *line, f fate) {
 		peer := &c.peers[l.random.IntN(len(c.peers))]
 		if c.poll.Packet(l.now, peer, f.lost); !f.lost {
 			c.poll.Queue(peer, f.queue)
-			c.poll.Delivered(segment)
+			c.poll.Delivered(Packet)
 		}
 	}
 }
