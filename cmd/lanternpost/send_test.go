@@ -182,8 +182,10 @@ func TestEveryCommandReportsAFileThatTheInboxLost(t *testing.T) {
 	unaware := testkit.Must(os.ReadFile(path))
 	for _, args := range [][]string{{"replies"}, {"send", "second"}, {"send", "--file", "minutes.pdf"}} {
 		n.check(os.WriteFile(path, unaware, 0o600))
-		n.run("error.*has lost.*send (it|them) again", args...)
+		n.run("error.*has lost.*the last file.*send it again", args...)
+		n.run("Saved|No new replies", args...)
 	}
+	n.run(`\n[0-9a-f]{16} +\S+ \S+ +3 `, "inbox", "list")
 }
 
 func TestAConversationOutlivesItsInboxsKeyAndAddress(t *testing.T) {
