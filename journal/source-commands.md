@@ -41,3 +41,31 @@ Files that travel together arrive in any order. Keeping the order would cost a r
 
 An app that named no folder drew a new entry at every start. Refusing to start without one would have broken every such app, and a warning would have changed nothing.
 The default is now the folder that the commands use. Where there is no home folder, `New` fails rather than fall back to memory without a word.
+
+## Ways in
+
+`go test ./cmd/lanternpost -run - -bench WaysIn`, on four cores of that machine, with relays of 60 Mbit/s and no distance:
+
+| | Library | SOCKS5 | `send` |
+| --- | --- | --- | --- |
+| 200 bytes on a new circuit | 17 to 18 ms | 20 to 21 ms | 69 to 93 ms |
+| 50 MB | 7.6 to 8.6 s | 7.7 s | 8.0 to 8.8 s |
+
+The only gap is the command's start. About 40 ms pass before `main`, in the set-up of packages, and most of the rest is syncs. One write with two syncs was needless, and is gone.
+The guess was that `testnet` and `sim` made the start slow, but their packages take 0.3 ms of it, and the authorities' engine 11 ms. Only a separate program for sources would close the gap.
+`testnet` and `sim` stay in the one program, since `go install ./cmd/lanternpost` must give every documented command.
+
+## A phone's radio
+
+`go test . -v -run WakeUpsAnHour -listen 10m -timeout 0` counts each packet that follows 5 s of quiet. The last release woke a phone 153 times an hour, asleep or not.
+
+| Design | Wake-ups an hour |
+| --- | --- |
+| Asleep, with streams disconnected | One, when the idle link ended two minutes later |
+| **Asleep, with links and tunnels closed too** | 0 in 20 minutes, on UDP and on TLS |
+| Idle, with a keep-alive of 100 s and the lease renewed after 60 s of quiet | 48 to 65 |
+| **The same, with the lease renewed only when no heartbeat has come** | 36 on UDP, and 42 on TLS |
+| Idle, at the default of 25 s | 142 to 147 |
+
+The default stays at 25 s. Behind a NAT that forgets a port in 30 s, a longer one would hold every reply until the next heartbeat, while the user is looking at the screen.
+An app in the background can sleep, or choose 100 s. TCP's own keep-alives, every 15 s from both ends of a tunnel, were found by reading, since this count cannot see them.
