@@ -96,19 +96,23 @@ func (b *beat) noteRead(saved time.Time) {
 func (b *beat) noteCall() { b.update(func(r *rhythm) { r.calls++ }) }
 
 // gather runs between the first operation of a commit and the commit. A process that keeps to one
-// thread sleeps whole meanwhile, and then reads all that has come.
-func (b *beat) gather() {
+// thread sleeps whole meanwhile, unless it has other work, and then reads all that has come.
+func (b *beat) gather(hasWork func() bool) {
 	start := time.Now()
 	b.mu.Lock()
 	due := b.next(start)
 	b.mu.Unlock()
 	if !due.After(start) {
 		return
-	} else if b.napper == nil || !threads.Reduced() {
-		time.Sleep(due.Sub(start))
+	}
+	naps := b.napper != nil && threads.Reduced()
+	if naps {
+		b.napper.Yield() // the last commit's answers go out first
+	}
+	if !naps || hasWork() {
+		time.Sleep(time.Until(due))
 		return
 	}
-	b.napper.Yield() // the last commit's answers go out first
 	asleep := time.Now()
 	b.napper.Nap(due)
 	if asleep.Before(due) {

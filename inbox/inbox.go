@@ -123,7 +123,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, db kv.DB, clo
 	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, OnReply: in.onReply, OnEvent: in.listeners.tell}
 	options.OnChange, options.OnAnnounce = in.onChange, in.onAnnounce
 	if c.Postgres == "" { // a database's round trips set a beat of their own
-		options.Gather = in.beat.gather
+		options.Gather = func() { in.beat.gather(in.server.Queueing) }
 	}
 	if c.OwnsProcess && c.Postgres == "" {
 		if in.beat.napper, err = threads.NewNapper(); err != nil {

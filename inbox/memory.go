@@ -81,16 +81,39 @@ func defaultMemory(connections int) Size {
 	return usualMemory + Size(min(connections, math.MaxInt32))*busyMemory
 }
 
+// restWatch notices that a process has come to rest after much work, whose garbage it would otherwise keep.
+type restWatch struct {
+	at               time.Time
+	allocated, freed uint64 // the total at that time, and at the last rest
+}
+
+// begins takes the bytes that the process has ever allocated.
+func (w *restWatch) begins(now time.Time, allocated uint64) bool {
+	const period, most = 2 * time.Second, 4 << 20
+	if now.Sub(w.at) < period {
+		return false
+	}
+	resting := allocated-w.allocated < most && allocated-w.freed > leastGarbage
+	if w.at, w.allocated = now, allocated; resting {
+		w.freed = allocated
+	}
+	return resting
+}
+
 func gcPercent(live uint64) int {
 	return int(min(100*leastGarbage/max(live, 1)+100/garbagePart, mostGCPercent))
 }
 
 // limitProcess keeps the collector's limit in step with the connections.
 func (in *Inbox) limitProcess(c Config) {
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var rest restWatch
 	for ticks, last, lastPercent := time.Tick(limitInterval), int64(0), 0; ; {
-		runtimemetrics.Read(live)
-		if percent := gcPercent(live[0].Value.Uint64()); percent != lastPercent {
+		runtimemetrics.Read(heap)
+		if rest.begins(time.Now(), heap[1].Value.Uint64()) {
+			debug.FreeOSMemory()
+		}
+		if percent := gcPercent(heap[0].Value.Uint64()); percent != lastPercent {
 			debug.SetGCPercent(percent)
 			lastPercent = percent
 		}

@@ -59,9 +59,11 @@ func (t trial) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	busy := residentKB(process)
 	time.Sleep(5 * time.Second)
 	full := residentKB(process)
-	fmt.Printf("resident: %d MB empty, %d MB with %d streams, so %.1f kB each\n", empty/1000, full/1000, t.Streams, float64(full-empty)/float64(t.Streams))
+	fmt.Printf("resident: %d MB empty, %d MB as %d streams have connected, and %d MB at rest, which is %.1f kB each\n",
+		empty/1000, busy/1000, t.Streams, full/1000, float64(full-empty)/float64(t.Streams))
 
 	_, _ = process.Process.Kill(), process.Wait()
 	if process, err = t.start(ctx, dir, place); err != nil {
@@ -71,20 +73,16 @@ func (t trial) run(ctx context.Context) error {
 	chatting, stop := context.WithCancel(ctx)
 	defer stop()
 	waits := chat(chatting, streams[:t.Busy])
-	for _, stream := range streams {
-		for status, changed := stream.Status(); !status.Connected && !status.Ended; status, changed = stream.Status() {
-			select {
-			case <-changed:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+	for _, percent := range []int{50, 90, 99, 100} {
+		for connected(streams)*100 < percent*len(streams) && ctx.Err() == nil {
+			time.Sleep(100 * time.Millisecond)
 		}
+		fmt.Printf("%d%% are back after %.1f s\n", percent, time.Since(began).Seconds())
 	}
-	took := time.Since(began)
 	stop()
 	ms := waits()
-	fmt.Printf("all back %.1f s after the restart, at %d MB; meanwhile %d receipts on streams that were back, in ms: p50 %.0f, p99 %.0f\n",
-		took.Seconds(), residentKB(process)/1000, len(ms), figures.Quantile(ms, 0.5), figures.Quantile(ms, 0.99))
+	fmt.Printf("resident: %d MB; meanwhile %d receipts on streams that were back, in ms: p50 %.0f, p99 %.0f\n",
+		residentKB(process)/1000, len(ms), figures.Quantile(ms, 0.5), figures.Quantile(ms, 0.99))
 	return ctx.Err()
 }
 
@@ -115,6 +113,15 @@ func (t trial) connect(ctx context.Context, address message.Address) ([]*message
 		})
 	}
 	return streams, group.Wait()
+}
+
+func connected(streams []*message.Stream) (count int) {
+	for _, stream := range streams {
+		if status, _ := stream.Status(); status.Connected {
+			count++
+		}
+	}
+	return count
 }
 
 func send(ctx context.Context, stream *message.Stream) error {

@@ -73,6 +73,9 @@ func (s *Server) awaitTurn() {
 	<-s.turnstile
 }
 
+// Queueing reports whether handshakes are waiting for their turn.
+func (s *Server) Queueing() bool { return len(s.turnstile) > 0 }
+
 // readingFrom is a connection with another reader.
 type readingFrom struct {
 	net.Conn
