@@ -43,8 +43,6 @@ type Config struct {
 	Logger    *slog.Logger // optional
 	// KeepAlive is how long a link with circuits may go unheard before it is pinged. It has a default.
 	KeepAlive time.Duration
-	// WarmSecond keeps a link to the second entry open while there are circuits. It is here to be measured.
-	WarmSecond bool
 	// OnChange, if set, is called under the lock when a User's Problem may have changed.
 	OnChange func()
 }
@@ -56,7 +54,6 @@ type Client struct {
 	directory *directory.Tracker
 	logger    *slog.Logger
 	keepAlive time.Duration
-	warm      bool
 	onChange  func()
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -79,7 +76,7 @@ func New(config Config) *Client {
 	c := &Client{
 		routes: config.Routes, directory: config.Directory, logger: config.Logger,
 		random:    rand.New(rand.NewChaCha8(crypt.NewSecret())),
-		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange, warm: config.WarmSecond,
+		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange,
 	}
 	if c.onChange == nil {
 		c.onChange = func() {}

@@ -131,7 +131,7 @@ func (g *guard) Wake(now clock.Time) {
 	g.serveTurns()
 	owes := g.link == nil || g.link.Silence() > 0 || !g.link.Open() || g.silent()
 	switch quiet := max(g.heardAt(), g.pingedAt) + u.client.keepAlive + keepAliveGrace; {
-	case len(g.circuits) == 0 && (u.circuits == 0 || !owes && !u.client.warm || g.link == nil || g.absent()):
+	case len(g.circuits) == 0 && (u.circuits == 0 || !owes || g.link == nil || g.absent()):
 	case owes && g.silent():
 		g.wakeBy(now + min(max((now-g.absence.since)/40, entryPoll), slowestEntryPoll))
 	case owes:

@@ -117,11 +117,6 @@ func (c *Conn) choose(doc *consensus.Document) error {
 	if err != nil {
 		return &reason.Error{Code: reason.NoPath}
 	}
-	if u.client.warm {
-		if other, err := u.entry(doc, g.ID); err == nil && other.connect() == nil {
-			other.wakeBy(u.client.endpoint.Now() + entryPoll)
-		}
-	}
 	c.guard, c.firstGuard, c.path, c.pinned = g, g, p, c.term.onTrial
 	return nil
 }

@@ -14,7 +14,6 @@ import (
 )
 
 var (
-	warmSecond    = flag.Bool("warm-second", false, "keep the link to the second entry open")
 	secondSamples = flag.Int("second-samples", 0, "users for whom TestWhatTheSecondEntryCosts measures")
 )
 

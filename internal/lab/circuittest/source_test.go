@@ -95,7 +95,7 @@ func (n *Network) newSource(t *testing.T, inbox message.Address) *source {
 func (s *source) start(t *testing.T) {
 	socket, line := s.network.Socket(100)
 	s.line = line
-	s.client = client.New(client.Config{Socket: socket, Directory: s.network.Directory, WarmSecond: *warmSecond})
+	s.client = client.New(client.Config{Socket: socket, Directory: s.network.Directory})
 	s.user = testkit.Must(s.client.NewUser(s.file))
 	session := s.user.NewSession()
 	dial := func(ctx context.Context, hostPort string) (net.Conn, error) {
