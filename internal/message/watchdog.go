@@ -14,7 +14,7 @@ const (
 	watchPeriod = 4 * time.Second
 	// A successor is sought after longPatience, or sooner as patience says. Failures in a row lengthen each.
 	shortPatience, longPatience = 3 * watchPeriod, 7 * watchPeriod
-	// A transfer is only slow while it moves this many bytes within the patience.
+	// This many bytes are more than chat.
 	leastProgress = 8 << 10
 	// A user who closes a stream after waiting this long for an answer has waited in vain.
 	leastOverdue = 1500 * time.Millisecond
@@ -80,7 +80,7 @@ func (c *connection) onSilence() {
 	// Another circuit would not help a user who is offline.
 	offline := errors.Is(problem, reason.EntryLost)
 	switch {
-	case offline || c.welcomed && carried-w.carried >= leastProgress && !c.expired():
+	case offline || c.welcomed && c.onlySlow(carried-w.carried, problem) && !c.expired():
 		c.setWatch(true)
 	case time.Since(w.since) < c.patience(problem == nil):
 		w.timer.Reset(watchPeriod)
@@ -89,6 +89,14 @@ func (c *connection) onSilence() {
 		c.reportFailure()
 		c.doubt(cmp.Or(problem, errSilent))
 	}
+}
+
+// onlySlow reports whether load explains the wait. Relays serve transfers last, and a successor's would
+// fare no better, so a transfer need only move at all, or be held up on its way to the exit.
+func (c *connection) onlySlow(moved uint64, problem error) bool {
+	owed, _ := c.owed()
+	transfer := owed >= leastProgress || c.stream.state.Download.Number != 0
+	return moved >= leastProgress || transfer && (moved > 0 || errors.Is(problem, reason.PathLost))
 }
 
 // patience is shorter where a successor is likely to do better: the path works, and the inbox has other processes.

@@ -31,11 +31,11 @@ func (c *Conn) startTest(now clock.Time) {
 	if err != nil || c.pinned || !c.mayEnter(g) {
 		g = c.guard
 	}
-	if g == c.guard && c.count(joined) > 0 {
+	if g == c.guard && c.count(joined) > 0 && !c.lean {
 		return
 	}
-	c.tests++
-	t := &test{guard: g, id: g.nextID(), slot: len(c.path.Legs) - 1 - (c.tests-1)%len(c.path.Legs)}
+	c.tests++ // the first passes by the fastest middle, which is a lean circuit's only one
+	t := &test{guard: g, id: g.nextID(), slot: len(c.path.Legs) - 1 - c.tests%len(c.path.Legs)}
 	t.generation, t.since = c.newestGeneration()+1, now
 	if len(g.tests) < urgentLegs && c.sendExtend(g, t.id, &t.leg, t.slot, true) {
 		c.test, g.tests[t.id] = t, c
@@ -80,6 +80,7 @@ func (c *Conn) receiveTest(in *cell.Cell) {
 		c.passOver(c.guard)
 	}
 	c.monitor.move(c.client.endpoint.Now())
+	c.lean = false // its one middle may be at fault
 	if forgotten || c.built() || c.openReply(in.Body()) {
 		c.moveTo(t.guard)
 	}

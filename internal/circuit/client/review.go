@@ -208,7 +208,7 @@ func (c *Conn) problem() *reason.Error {
 		return &reason.Error{Code: reason.ExitLost}
 	case !c.built() && c.refusal.Code != reason.None:
 		return new(c.refusal)
-	case c.monitor.condition >= doubted:
+	case c.monitor.condition >= late:
 		return &reason.Error{Code: reason.PathLost}
 	}
 	return nil

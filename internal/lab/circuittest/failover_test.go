@@ -486,3 +486,22 @@ func TestRacesWithEarlyDataLoseNothingAndSaveARoundTrip(t *testing.T) {
 		t.Errorf("a dead exit cost %v with early data, and %v without", afterDeath[1], afterDeath[0])
 	}
 }
+
+// A successor's handshake would get through as chat, and its transfer would then starve like this one.
+func TestAStarvedTransferKeepsItsCircuit(t *testing.T) {
+	t.Parallel()
+	specs := withPlayedEntry()
+	specs[6].Side = consensus.Exit // so that there is no other entry
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		var starves atomic.Bool
+		n.playEntry(n.Nodes[0], func(_ *playedCircuit, c *cell.Cell, _ bool) bool { return !starves.Load() || c.Len() < 1000 })
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		starves.Store(true)
+		time.AfterFunc(3*time.Minute, func() { starves.Store(false) })
+		delivery, err := s.stream.Send(t.Context(), make([]byte, 64<<10))
+		if err != nil || delivery.Wait(t.Context()) != nil || len(s.circuits()) != 1 {
+			t.Errorf("the transfer took %d circuits: %v", len(s.circuits()), err)
+		}
+	})
+}
