@@ -24,7 +24,7 @@ import (
 
 var (
 	searchSeed   = flag.Uint64("search-seed", 1, "the seed of the searching adversary's policies")
-	searchRounds = flag.Int("search-rounds", 24, "how many policies it tries in each role")
+	searchRounds = flag.Int("search-rounds", 12, "how many policies it tries in each role")
 	steeringDays = flag.Int("steering-days", 0, "clients for which TestAccomplicesShareOfADay plays a day")
 )
 

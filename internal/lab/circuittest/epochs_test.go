@@ -147,7 +147,7 @@ func TestExitCannotTellAClientThatWasAwayOrHasAWrongClock(t *testing.T) {
 		p := n.newPuppet(n.listen(exit.Listed.Addr), exit.identity)
 		p.do(func() {
 			p.onCell = func(_ *link.Link, c *cell.Cell) {
-				if j, err := onion.ParseJoin(c.Body()); c.Kind == cell.Join && err == nil {
+				if j, err := onion.ParseJoin(c.Body()); c.Kind == cell.Join && err == nil && !j.Test {
 					r, _, _ := (&onion.Responder{ID: exit.Listed.ID, Keys: []crypt.Pair{exit.onion}}).OpenJoin(&j)
 					told[j.Tag()] = fmt.Sprint(string(testkit.Must(json.Marshal(r))), j.Generation)
 				}
