@@ -17,6 +17,8 @@ type Circuit interface {
 	Carried() uint64
 	// Problem says what the circuit is waiting for, or is nil if its path works.
 	Problem() error
+	// Ask tests the path, which may have died with nothing of ours on it.
+	Ask()
 	// OnDeserted has notify called when the exit seems to be gone. notify must not block.
 	OnDeserted(notify func())
 	// Worked says that the inbox has answered through the circuit.
@@ -40,6 +42,7 @@ func (direct) OnDeserted(func())                              {}
 func (direct) Worked()                                        {}
 func (direct) Failed()                                        {}
 func (direct) Succession(ctx context.Context) context.Context { return ctx }
+func (direct) Ask()                                           {}
 func (direct) Dismiss()                                       {}
 func (direct) Replaced()                                      {}
 

@@ -75,6 +75,9 @@ func (c *connection) onSilence() {
 	// Only an inbox that has sent its welcome has a reason to take long over many bytes.
 	moving := c.welcomed && carried-w.seen >= leastProgress/4
 	if w.seen = carried; !moving {
+		if w.troubledAt.IsZero() && !c.challenger {
+			c.circuit.Ask()
+		}
 		c.noteTrouble(problem)
 	}
 	// Another circuit would not help a user who is offline.

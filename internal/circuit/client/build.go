@@ -204,9 +204,12 @@ func (c *Conn) onCreated(slot int, reply []byte) {
 
 // onMiddleVerdict takes what a middle has sealed about its leg.
 func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
+	// A standby is no witness, since an entry can fail legs until its accomplices are the standbys.
 	if (verdict.Code == reason.ExitSilent || verdict.Code == reason.ExitLost) && !c.path.Legs[slot].Standby {
-		c.monitor.testify(c.client.endpoint.Now(), slot) // an entry can fail legs until its accomplices are the standbys
-		c.reviewBy(c.client.endpoint.Now())
+		now := c.client.endpoint.Now()
+		c.ask(now) // a middle speaks once, perhaps of a cell that needs no answer
+		c.monitor.testify(now, slot)
+		c.reviewBy(now)
 	}
 	if verdict.Code != reason.ExitSilent {
 		c.loseLeg(slot, verdict)

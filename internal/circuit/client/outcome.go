@@ -122,6 +122,16 @@ func (c *Conn) hasOtherExit() bool {
 // Carried counts the bytes that the user has read, and those that the exit has acknowledged, as if each cell were full.
 func (c *Conn) Carried() uint64 { return c.carried.Load() }
 
+// Ask tests the path. It is for a user who expects bytes, since the circuit cannot know that.
+func (c *Conn) Ask() {
+	c.client.locked(func() {
+		if c.Pipe.Err() == nil {
+			c.ask(c.client.endpoint.Now())
+			c.Update()
+		}
+	})
+}
+
 // Problem says what the circuit is waiting for, or is nil if its path works.
 func (c *Conn) Problem() (problem error) {
 	c.client.locked(func() {

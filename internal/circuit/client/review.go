@@ -47,6 +47,15 @@ func (c *Conn) wait(now clock.Time) {
 	c.monitor.wait(now, expected, c.transferring())
 }
 
+// ask makes the exit owe an answer, if it owes none.
+func (c *Conn) ask(now clock.Time) {
+	if !c.monitor.waiting && c.built() && c.dismissAt == 0 {
+		c.Stream.Renew()
+		c.Refill()
+		c.wait(now)
+	}
+}
+
 func (c *Conn) transferring() bool {
 	return c.built() && max(c.Stream.Unacknowledged(), c.Stream.Readable()) >= transferCells
 }

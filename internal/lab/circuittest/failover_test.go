@@ -3,6 +3,7 @@ package circuittest
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -503,5 +504,39 @@ func TestAStarvedTransferKeepsItsCircuit(t *testing.T) {
 		if err != nil || delivery.Wait(t.Context()) != nil || len(s.circuits()) != 1 {
 			t.Errorf("the transfer took %d circuits: %v", len(s.circuits()), err)
 		}
+	})
+}
+
+// The client has nothing unacknowledged here, so it waits for the inbox, and not for the exit.
+func TestADeadExitIsNoticedWhileOnlyTheInboxOwesAnAnswer(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		var hangs atomic.Bool
+		s := n.newSource(t, n.hostInbox(&hangs))
+		s.send(t, time.Minute)
+		hangs.Store(true)
+		s.send(t, time.Second)
+		n.Node(*s.lastExit.Load()).Cut()
+		hangs.Store(false)
+		if time.Sleep(6 * time.Second); s.keptFirstCircuit() || !s.send(t, time.Second) {
+			t.Error("the stream still waits on the dead exit")
+		}
+	})
+}
+
+func TestMiddlesAreHeardWhenOnlyAcknowledgementsAreStuck(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withSpares(), func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		conn := dial(t, s, n.Host(func(c net.Conn) { _, _ = io.Copy(c, rand.NewChaCha8([32]byte{})) }), client.DialOptions{Resumable: true})
+		var deserted atomic.Bool
+		conn.OnDeserted(func() { deserted.Store(true) })
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		time.Sleep(time.Second)
+		n.Node(conn.Path().Exit.ID).Cut()
+		if time.Sleep(2 * time.Second); !deserted.Load() {
+			t.Error("a download has not noticed its exit's death")
+		}
+		conn.Abort()
 	})
 }
