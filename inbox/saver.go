@@ -78,11 +78,6 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 	}
 	if outcome.Saved != batch.After {
 		s.out.receipt = outcome.Saved
-		if s.side && outcome.File == 0 && outcome.Saved.Number < s.out.receipted+chunksAReceipt {
-			s.holdReceipt()
-		} else {
-			s.out.releaseReceipt()
-		}
 		s.in.metrics.receipts.Add(float64(outcome.Saved.Number - batch.After.Number))
 	}
 	if outcome.Refusal != 0 {

@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// An upload gets a receipt for each chunksAReceipt, or after receiptWait, and at once at its end.
-	chunksAReceipt = 8
-	receiptWait    = time.Second
-
 	repliesAtOnce = 16
 	// pageMemory is the most that reading those can take.
 	pageMemory = (repliesAtOnce + 1) * (store.InlineSize + frameCost)
@@ -24,12 +20,9 @@ type outbox struct {
 	welcome *message.Welcome
 	receipt message.Position // or zero
 	refusal *message.Frame
-	// The receipts of an upload wait for each other, since each costs packets on every hop.
-	receipted uint64      // the last message that a receipt went out for
-	holding   *time.Timer // ends that wait
-	pong      bool
-	edition   uint32 // of the peers, when the source last heard of them
-	running   bool   // the sender
+	pong    bool
+	edition uint32 // of the peers, when the source last heard of them
+	running bool   // the sender
 
 	// Replies, which in a download are the file's chunks.
 	welcomed              bool
@@ -38,25 +31,6 @@ type outbox struct {
 	sent                  message.Position
 	taken                 uint64
 	sentBytes, takenBytes uint64
-}
-
-// holdReceipt is called with the lock held. It lets an upload's receipt wait for those that follow it.
-func (s *session) holdReceipt() {
-	if s.out.holding == nil {
-		s.out.holding = time.AfterFunc(receiptWait, func() {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.out.releaseReceipt()
-			s.startSender()
-		})
-	}
-}
-
-func (o *outbox) releaseReceipt() {
-	if o.holding != nil {
-		o.holding.Stop()
-		o.holding = nil
-	}
 }
 
 func (o *outbox) windowOpen() bool {
@@ -158,7 +132,7 @@ func (s *session) mayReply() bool {
 }
 
 func (s *session) hasAnswer() bool {
-	return s.out.welcome != nil || s.out.receipt.Number != 0 && s.out.holding == nil || s.out.refusal != nil || s.out.pong && s.in.peers.storeAnswers()
+	return s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.pong && s.in.peers.storeAnswers()
 }
 
 // claimSender is called with the lock held. If it returns true, the caller must run send.
@@ -216,8 +190,6 @@ func (s *session) takeAnswer() (frames []message.Frame) {
 	}
 	if s.out.receipt.Number != 0 {
 		frames = append(frames, message.Frame{Kind: message.KindReceipt, Fields: s.out.receipt})
-		s.out.receipted = s.out.receipt.Number
-		s.out.releaseReceipt()
 	}
 	if s.out.pong && len(frames) == 0 || spares != nil {
 		frames = append(frames, message.Frame{Kind: message.KindPong, Payload: spares})

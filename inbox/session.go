@@ -116,7 +116,6 @@ func (s *session) converse() {
 func (s *session) finish() {
 	s.mu.Lock()
 	s.end()
-	s.out.releaseReceipt()
 	s.greeted = false // so that no sender starts
 	s.mu.Unlock()
 	s.hangUp()
@@ -204,7 +203,6 @@ func (s *session) greet() (hello message.Greeting, err error) {
 		if hello.Rejoin != 0 {
 			s.batch.Rejoin = new(hello.Rejoin - 1)
 		}
-		s.out.receipted = hello.Saved.Number
 		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true
 		if s.in.peers.draining.Load() {
 			s.refuse(message.Refusal{Code: message.ErrMoved}, s.in.peers.spares(1))
