@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"bytes"
 	"context"
 
 	"lanternpost/internal/base/kv"
@@ -11,8 +12,9 @@ const (
 	maxRecordBytes = 640
 )
 
-// recordCache holds the small values that transactions have read, as the last one left them.
-// Each commit reads the header and its streams' records, and a map is far cheaper than Pebble's levels.
+// recordCache holds the small values that transactions have read or written, as the last one left
+// them. Each reads the header and its streams' records, and a new reply is soon read. A map
+// is far cheaper than Pebble's levels.
 type recordCache map[string][]byte
 
 func (c recordCache) add(key, value []byte) {
@@ -26,9 +28,10 @@ func (c recordCache) add(key, value []byte) {
 }
 
 func (c recordCache) update(key, value []byte) {
-	if _, held := c[string(key)]; held {
+	if value == nil || len(value) > maxRecordBytes {
 		delete(c, string(key))
-		c.add(key, value)
+	} else {
+		c.add(key, bytes.Clone(value)) // the caller may use its memory again
 	}
 }
 
