@@ -162,6 +162,11 @@ func wantNoTrace(t *testing.T, row kv.Pair, saved time.Time, size int) {
 
 // Pebble's manifest lists the first and last key of every table that it has written, with its time and size.
 func TestNoFileOfTheStoreDatesOrSizesWhatWasDeleted(t *testing.T) {
+	t.Run("from the log", func(t *testing.T) { testNoFileKeepsADeletedKey(t, false) })
+	t.Run("from tables", func(t *testing.T) { testNoFileKeepsADeletedKey(t, true) })
+}
+
+func testNoFileKeepsADeletedKey(t *testing.T, inTables bool) {
 	dir := t.TempDir()
 	r := newRig(t, func() (kv.DB, error) {
 		return embedded.Open(roomy{vfs.Default, 1 << 40}, dir, embedded.MaxMemory, must(Config{Dir: "."}.complete()).Logger)
@@ -173,7 +178,9 @@ func TestNoFileOfTheStoreDatesOrSizesWhatWasDeleted(t *testing.T) {
 	must(r.Reply(r.ctx, id, []byte("thank you"), ""))
 	source.Keep(must(source.Receive(r.ctx)).Number)
 	check(errors.Join(source.Flush(r.ctx), source.Close()))
-	check(r.db.Reclaim(r.ctx)) // so that there are tables to list
+	if inTables {
+		check(r.db.Reclaim(r.ctx))
+	}
 	saved, gone := r.all()[0].Time, map[string]bool{}
 	for _, row := range r.rows() {
 		gone[string(row.Key)] = true
