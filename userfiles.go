@@ -46,7 +46,7 @@ func (u *userFiles) path(name string) (string, error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.salt == nil {
-		if err := config.Update(u.dir+saltSuffix, 0o600, u.open); err != nil {
+		if err := config.UpdateSecret(u.dir+saltSuffix, u.open); err != nil {
 			u.salt = nil
 			return "", err
 		}

@@ -16,7 +16,7 @@ func Erase(path string) error {
 	return err
 }
 
-// EraseIf is Erase if wanted says so. No Update comes between its answer and the erasing.
+// EraseIf is Erase if wanted says so. No update comes between its answer and the erasing.
 func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
 	if _, err := os.Stat(filepath.Dir(path)); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -34,7 +34,7 @@ func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
 	return true, errors.Join(err, wipeAll(hiddenFiles(path, "."+lockSuffix)), SyncDir(filepath.Dir(path)))
 }
 
-// EraseUnfinished erases only what crashes left of earlier Updates of the file at path.
+// EraseUnfinished erases only what crashes left of earlier updates of the file at path.
 func EraseUnfinished(path string) error {
 	unlock, err := lockForUpdate(path)
 	if err != nil {

@@ -54,19 +54,10 @@ func release(lock *flock.Flock) {
 	}
 }
 
-// Update replaces the file at path with what change makes of it, and keeps other
-// Updates out meanwhile. old is nil if there is no file. If change returns nil,
+// UpdateSecret replaces the file at path with what change makes of it, as WriteSecret does, and
+// keeps other updates out meanwhile. old is nil if there is no file. If change returns nil,
 // nothing is written.
-func Update(path string, perm fs.FileMode, change func(old []byte) ([]byte, error)) error {
-	return update(path, change, func(data []byte) error { return WriteAtomic(path, data, perm) })
-}
-
-// UpdateSecret is Update, with the writing done by WriteSecret.
 func UpdateSecret(path string, change func(old []byte) ([]byte, error)) error {
-	return update(path, change, func(data []byte) error { return WriteSecret(path, data) })
-}
-
-func update(path string, change func(old []byte) ([]byte, error), write func([]byte) error) error {
 	unlock, err := lockForUpdate(path)
 	if err != nil {
 		return err
@@ -80,10 +71,10 @@ func update(path string, change func(old []byte) ([]byte, error), write func([]b
 	if err != nil || data == nil {
 		return err
 	}
-	return write(data)
+	return WriteSecret(path, data)
 }
 
-// UpdateLarge is Update for a file too large to hold in memory. It writes content
+// UpdateLarge is like UpdateSecret, for a file that is no secret and is too large to hold in memory. It writes content
 // if there is no file, or if replaces says so of the one there is.
 func UpdateLarge(path string, perm fs.FileMode, content io.WriterTo, replaces func(old io.Reader) bool) error {
 	unlock, err := lockForUpdate(path)

@@ -16,7 +16,7 @@ func TestUpdatesTakeTurnsAndLeaveNoLock(t *testing.T) {
 	for range 8 {
 		writers.Go(func() {
 			for range 10 {
-				if err := Update(path, 0o600, func(old []byte) ([]byte, error) { return append(old, '+'), nil }); err != nil {
+				if err := UpdateSecret(path, func(old []byte) ([]byte, error) { return append(old, '+'), nil }); err != nil {
 					t.Error(err)
 				}
 			}
