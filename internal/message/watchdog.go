@@ -38,8 +38,8 @@ type watchdog struct {
 func (c *connection) watch() {
 	_, owed := c.owed()
 	c.setWatch(owed)
-	// A frame may have left the exit just before it died.
-	if at := c.watchdog.troubledAt; !at.IsZero() && !c.beat.heardAt.Before(at) && !(owed && errors.Is(c.circuit.Problem(), reason.ExitLost)) {
+	heard := !c.watchdog.troubledAt.IsZero() && !c.beat.heardAt.Before(c.watchdog.troubledAt)
+	if heard && (!owed || !errors.Is(c.circuit.Problem(), reason.ExitLost)) { // a frame may have left the exit just before it died
 		c.watchdog.troubledAt, c.stream.trouble = time.Time{}, nil
 		c.stopSeeking()
 	}

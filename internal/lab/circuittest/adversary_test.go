@@ -28,11 +28,11 @@ var (
 	steeringDays = flag.Int("steering-days", 0, "clients for which TestAccomplicesShareOfADay plays a day")
 )
 
-// moments are the times around which the client's and the inbox's timers fire.
-var moments = []time.Duration{0, 400, 600, 1200, 1500, 3500, 4000, 10_000, 12_000, 15_000, 25_000, 28_000, 60_000}
+// moments are the times, in milliseconds, around which the client's and the inbox's timers fire.
+var moments = []float64{0, 400, 600, 1200, 1500, 3500, 4000, 10_000, 12_000, 15_000, 25_000, 28_000, 60_000}
 
 func drawMoment(rng *rand.Rand) time.Duration {
-	return time.Duration(float64(moments[rng.IntN(len(moments))]*time.Millisecond) * (0.9 + 0.2*rng.Float64()))
+	return time.Duration(moments[rng.IntN(len(moments))] * (0.9 + 0.2*rng.Float64()) * float64(time.Millisecond))
 }
 
 // rule is one part of a policy: what to do to which traffic, and when. Each role reads it in its own way.

@@ -75,7 +75,7 @@ func TestAGatewaysBusyCircuitsComeBackFirstAfterItsEntrysRestart(t *testing.T) {
 			time.Sleep(time.Duration(5+40*wait) * time.Second)
 			up := 0
 			for _, node := range n.Nodes {
-				up += int(node.Stats().MiddleLegs)
+				up += node.Stats().MiddleLegs
 			}
 			if up != legs || n.Nodes[0].Stats().Refusals.Overloaded > 0 {
 				t.Errorf("after %v there are %d legs, want %d", time.Since(began), up, legs)
