@@ -29,6 +29,7 @@ type watchdog struct {
 	slowness int // multiplies the patience
 	running  bool
 	since    time.Time
+	answers  uint64 // the receipts and replies so far
 	// The bytes that the circuit had carried at since, and at the last look.
 	carried, seen uint64
 	troubledAt    time.Time // zero unless it has reported trouble, and nothing has come since
@@ -49,10 +50,14 @@ func (c *connection) watch() {
 	}
 }
 
+// setWatch starts or stops the watchdog. While a message waits, only a receipt or a reply starts
+// its time afresh, since an exit could hold back each other frame in turn.
 func (c *connection) setWatch(on bool) {
-	w := &c.watchdog
-	w.running, w.since, w.carried = on, time.Now(), c.circuit.Carried()
-	w.seen = w.carried
+	w, answers := &c.watchdog, c.stream.state.Saved.Number+c.lastReply
+	if !w.running || c.written == 0 || answers != w.answers {
+		w.restart(c.circuit.Carried())
+	}
+	w.running, w.answers = on, answers
 	switch {
 	case on && w.timer == nil:
 		w.timer = time.AfterFunc(watchPeriod, c.onSilence)
@@ -62,6 +67,8 @@ func (c *connection) setWatch(on bool) {
 		w.timer.Stop()
 	}
 }
+
+func (w *watchdog) restart(carried uint64) { w.since, w.carried, w.seen = time.Now(), carried, carried }
 
 // onSilence looks at a connection whose answer is late.
 func (c *connection) onSilence() {
@@ -84,7 +91,8 @@ func (c *connection) onSilence() {
 	offline := errors.Is(problem, reason.EntryLost)
 	switch {
 	case offline || c.welcomed && c.onlySlow(carried-w.carried, problem) && !c.expired():
-		c.setWatch(true)
+		w.restart(carried)
+		w.timer.Reset(watchPeriod)
 	case time.Since(w.since) < c.patience(problem == nil):
 		w.timer.Reset(watchPeriod)
 	default:

@@ -31,6 +31,7 @@ type guard struct {
 	circuits map[uint32]*Conn
 	tests    map[uint32]*Conn // by the ID of each one's test
 	mirrors  map[uint32]*pipe.Direct
+	served   bool // its link has brought a cell
 	beacon   bool
 	lastID   uint32
 	route    *routeWatch // nil without a link, or if the socket has one route
@@ -171,6 +172,7 @@ func (g *guard) linkSilent() {
 
 func (g *guard) receive(c *cell.Cell) {
 	g.route.resume()
+	g.served = true
 	if g.absence.noticedAt != 0 {
 		g.endSilence(g.user.client.endpoint.Now())
 	}
@@ -195,7 +197,8 @@ func (g *guard) receive(c *cell.Cell) {
 func (g *guard) linkClosed(why reason.Code) {
 	now := g.user.client.endpoint.Now()
 	g.route.stop()
-	g.route, g.link, g.closedFor = nil, nil, why
+	full := why == reason.Reset && !g.served // an entry that has no room for a link says goodbye at once
+	g.route, g.link, g.closedFor, g.served = nil, nil, why, false
 	if why != reason.Silent && why != reason.Version {
 		g.absence = absence{}
 	} else if g.absence.noticedAt == 0 {
@@ -205,6 +208,10 @@ func (g *guard) linkClosed(why reason.Code) {
 		g.mirrors[id].Fail(&reason.Error{Code: g.problem()})
 	}
 	for _, circuit := range g.sortedCircuits() {
+		if full && !circuit.built() {
+			circuit.refusal = reason.Error{Code: reason.Overloaded}
+			circuit.beTentative(now)
+		}
 		circuit.loseEntry()
 	}
 	if len(g.circuits) > 0 {

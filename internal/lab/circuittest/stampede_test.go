@@ -14,6 +14,8 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -149,6 +151,22 @@ func TestAClientOutlivesErrorsInReadingItsSocket(t *testing.T) {
 		time.AfterFunc(5*time.Second, func() { fails.Store(false) })
 		for range 3 {
 			echo(t, conn, 300, nil)
+		}
+	})
+}
+
+func TestAnEntryWithNoRoomForALinkIsCalledOverloaded(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(20, 1))
+	specs[0].Absent = true
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		entry := n.newPuppet(n.listen(n.Nodes[0].Listed.Addr), n.Nodes[0].identity)
+		entry.do(func() {
+			entry.onCell = func(l *link.Link, _ *cell.Cell) { time.AfterFunc(0, func() { entry.do(l.Close) }) }
+		})
+		s, _ := n.newSession()
+		if err := dial(t, s, "localhost:1", client.DialOptions{}).Established(t.Context()); !errors.Is(err, reason.Overloaded) {
+			t.Error(err)
 		}
 	})
 }
