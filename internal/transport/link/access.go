@@ -114,7 +114,7 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	if round, ended := a.out.poll.Close(now); ended && !measuring {
 		// Peers see a late CPU only in what they send. That is all of a relay's work, but not of a client's.
 		if a.originates && a.lateness > mostUnread {
-			round.Queue = max(round.Queue, 0) + a.lateness
+			round.BulkQueue = a.lateness - mostUnread
 		}
 		a.out.Update(now, round)
 	}
@@ -141,14 +141,17 @@ func (a *access) update(now clock.Time, s *scheduler) {
 // inbound returns the rate to share out. Senders that start together leave a queue, in which chat waits, long
 // before the controller acts. Where that queue is surely this node's own, the grants make room for it to drain.
 func (a *access) inbound(measuring bool) float64 {
-	const drainTime, mostLateness, full, least = 100 * time.Millisecond, 40 * time.Millisecond, 0.85, 0.5
+	const drainTime, full, least = 100 * time.Millisecond, 0.85, 0.5
+	// A socket holds a few thousand packets, which a fast node receives in a moment.
+	const mostWaiting = 500
+	mostLateness := time.Duration(min((2*mostUnread).Seconds(), mostWaiting/a.packetRate) * float64(time.Second))
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
 	rate, demand, queue := a.in.Rate(), chat.Demand()+bulk.Demand(), time.Duration(0)
 	switch {
 	case measuring:
 		rate = a.bandwidth
 	case a.lateness > mostLateness: // It is in the socket, which drops chat too once it is full.
-		rate, queue = min(rate, demand), (a.lateness-mostLateness)/2
+		rate, queue = min(rate, demand), time.Duration(float64(drainTime)/5*(float64(a.lateness)/float64(mostLateness)-1))
 	case a.voted && demand >= full*a.bandwidth && bulk.Circuits()*MaxPacket <= a.bandwidth*drainTime.Seconds():
 		// The line is full of our packets, and each circuit sends often enough for a grant to act.
 		queue = a.leastQueue

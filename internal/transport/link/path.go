@@ -147,6 +147,10 @@ func (l *Link) endLosses() {
 	if e.now < e.cutOffUntil {
 		return
 	}
+	if lost > 1 { // it may have been the end of a train
+		p.shortened = max(p.shortened, float32(mostTrain-l.Train()))
+	}
+	p.shortened = min(p.shortened+float32(lost), mostTrain)
 	if lost > outageLosses {
 		if e.now-p.outageAt > outageGap {
 			p.outages = 0
@@ -164,7 +168,6 @@ func (l *Link) endLosses() {
 	if lost > 0 && l.out.front(Bulk) != nil { // to see whether small packets are lost too
 		l.Send(l.newPing())
 	}
-	p.shortened = min(p.shortened+float32(lost), mostTrain)
 	if id := l.identity(); lost > 0 && id != nil {
 		e.access.out.poll.Packet(e.now, &id.out, true)
 	}

@@ -18,8 +18,8 @@ const (
 	ackPackets, newPackets, cleanPackets = mostTrain, 256, 1024
 	// Packets that are missing after this long a silence were lost to an outage.
 	outageSilence = 300 * time.Millisecond
-	// A node whose packets lie unread for longer is behind.
-	mostUnread = 10 * time.Millisecond
+	// A node whose packets lie unread for longer is behind. Less is only a nap, and no queue.
+	mostUnread = udp.LongestNap
 	// Over delaySpan clocks drift a few milliseconds, and a queue seldom stands throughout.
 	delaySpan = 40 * time.Second
 )
@@ -213,7 +213,7 @@ func (in *receiver) record(counter uint64, now clock.Time) {
 // ones it took, and whether any before it are missing.
 func (l *Link) observe(counter uint64, size int, r *report) {
 	e, in, t := l.endpoint, &l.in, &l.traffic
-	in.offset += int64(int16(uint16(e.now/stampUnit) - r.stamp - uint16(in.offset)))
+	in.offset += int64(int16(uint16(max(e.readUntil, e.now-mostUnread)/stampUnit) - r.stamp - uint16(in.offset)))
 	queue := in.delay.Add(e.now, time.Duration(in.offset)*stampUnit, delaySpan)
 	if in.queue == pace.Unknown || queue < in.queue {
 		in.queue = queue

@@ -6,11 +6,12 @@ import (
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/deque"
 	"lanternpost/internal/transport/pace"
+	"lanternpost/internal/transport/udp"
 )
 
 const (
 	// paceGrid lines up pacing deadlines, so that links share a wake-up.
-	paceGrid, longestTick = 2 * time.Millisecond, 10 * time.Millisecond
+	paceGrid = 2 * time.Millisecond
 	// chatPerBulk leaves bulk enough to keep its circuits alive.
 	chatPerBulk = 9
 	// chatOverdraft is how far chat may run ahead of the outbound line.
@@ -22,7 +23,7 @@ func onGrid(t clock.Time, grid time.Duration) clock.Time { return (t/grid + 1) *
 // tick is about how often the node gets to send: on the grid, or less often if it naps or waits
 // for a CPU. A bucket holds a few ticks' worth, or the node could not keep up its rate.
 func (e *Endpoint) tick() time.Duration {
-	return min(max(3*e.access.lateness/2, paceGrid), longestTick)
+	return min(max(3*e.access.lateness/2, paceGrid), udp.LongestNap)
 }
 
 // Class is a kind of traffic. Chat goes first, then the bulk of links that are Measuring, then other bulk.

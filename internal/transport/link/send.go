@@ -247,6 +247,9 @@ func (l *Link) windowFull(class Class) bool {
 	if class == Chat {
 		return float64(l.repair.bytes[Chat]) >= max(chat, leastChatBurst)
 	}
+	if l.ShortOfCPU() {
+		bulk += l.path.Rate() * busyBulkDelay.Seconds()
+	}
 	if l.Whole { // no node slows down for clients, so a crowd of them must each start slowly
 		bulk = min(bulk, clientWindow*MaxPacket+2*(l.path.Proven()+float64(l.path.round.Delivered)))
 	}
@@ -324,7 +327,7 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO, wait time.Duration) (si
 	l.aliases.shown = true
 	r := report{
 		stamp: uint16(e.now / stampUnit), ackDelay: e.now - in.largestAt, wait: wait, queue: in.queue,
-		grants: l.grants(), held: out.held, weight: out.circuits(), wide: e.isWide(), busy: e.shortOfCPU(),
+		grants: l.grants(), held: out.held, weight: out.circuits(), wide: e.isWide(), busy: e.ShortOfCPU(),
 	}
 	room := basePacket - sealedSize // so that ranges never make a packet large
 	for c := range cells.All {

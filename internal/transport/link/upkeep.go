@@ -14,7 +14,7 @@ const (
 	// A report may wait for a ride so many times as long as packets wait at this node, or on the way.
 	waitPerLateness, waitPerQueue = 8, 2
 	// If either end is short of CPU it may wait busyAckDelay, or busyBulkDelay once a transfer has its grant.
-	busyAckDelay, busyBulkDelay = 200 * time.Millisecond, 60 * time.Millisecond
+	busyAckDelay, busyBulkDelay = 200 * time.Millisecond, 120 * time.Millisecond
 	longestAckDelay             = 600 * time.Millisecond
 )
 
@@ -55,7 +55,7 @@ func (l *Link) hasTurn() bool {
 func (l *Link) ackWait(bulk bool) time.Duration {
 	e, out, lost := l.endpoint, &l.out, l.repair.newestLost
 	if bulk && out.held[Bulk] {
-		if l.shortOfCPU() && e.now-out.heldAt > grantLife {
+		if l.ShortOfCPU() && e.now-out.heldAt > grantLife {
 			return busyBulkDelay
 		}
 		return ackDelay
@@ -64,7 +64,7 @@ func (l *Link) ackWait(bulk bool) time.Duration {
 	if !bulk && (out.held[Chat] || lossy || l.repair.probes > 0) {
 		wait = ackDelay
 	}
-	if l.shortOfCPU() {
+	if l.ShortOfCPU() {
 		wait = busyAckDelay
 	}
 	slowness := waitPerLateness * e.access.lateness
@@ -74,11 +74,11 @@ func (l *Link) ackWait(bulk bool) time.Duration {
 	return max(wait, min(slowness, longestAckDelay))
 }
 
-// shortOfCPU reports whether either end is. The link then trades delay for fewer packets and wake-ups.
-func (l *Link) shortOfCPU() bool {
+// ShortOfCPU reports whether either end is. The link then trades delay for fewer packets and wake-ups.
+func (l *Link) ShortOfCPU() bool {
 	e := l.endpoint
-	return e.shortOfCPU() || l.in.peerIsBusy && e.now-l.heardAt < grantMemory
+	return e.ShortOfCPU() || l.in.peerIsBusy && e.now-l.heardAt < grantMemory
 }
 
-// shortOfCPU reports whether packets lie unread for longer than the naps of a calm node explain.
-func (e *Endpoint) shortOfCPU() bool { return e.access.lateness > 3*time.Millisecond }
+// ShortOfCPU reports whether packets lie unread for longer than the naps of a calm node explain.
+func (e *Endpoint) ShortOfCPU() bool { return e.access.lateness > 3*time.Millisecond }

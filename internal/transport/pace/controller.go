@@ -31,6 +31,8 @@ type Round struct {
 	Packets, Lost int
 	// Queue is how long packets waited on the way, or Unknown.
 	Queue time.Duration
+	// BulkQueue is a further wait, to which only bulk gives way.
+	BulkQueue time.Duration
 	// RoundTrip is how long a change of rate takes to show, when there is no queue.
 	RoundTrip time.Duration
 	// Circuits is how many have cells waiting. Each may take as much as a TCP connection.
@@ -143,6 +145,9 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	}
 	c.chat.update(now, s)
 
+	if r.BulkQueue > 0 {
+		s.Queue = max(s.Queue, 0) + r.BulkQueue
+	}
 	// Loss behind a queue is never random. TCP halves for it, and would starve if we did not.
 	queued := r.Queue > target*7/10
 	if queued && r.Lost > 0 {

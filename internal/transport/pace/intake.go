@@ -35,6 +35,19 @@ type Inflow struct {
 type Claim struct {
 	Most  float64
 	asked float64
+	at    clock.Time // of the update that added up asked
+}
+
+// add counts an Inflow's weight in an update, and reports whether the sender now asks for too much.
+func (c *Claim) add(now clock.Time, weight uint16) bool {
+	if c == nil {
+		return false
+	}
+	if c.at != now {
+		c.at, c.asked = now, 0
+	}
+	c.asked += float64(weight)
+	return c.asked > c.Most
 }
 
 // weight is what the Inflow asks for, but no less than least, within its Claim.
@@ -85,11 +98,9 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 	elapsed := max(now-in.at, time.Millisecond)
 	gain := 1 - math.Exp(-float64(elapsed)/float64(smoothing))
 	in.at, in.capacity, in.demand, in.held = now, capacity, 0, 0
-	kept := in.flows[:0]
+	kept, wanted, overclaimed := in.flows[:0], 0.0, false
+	in.weights, in.level = 0, math.Inf(1)
 	for _, f := range in.flows {
-		if f.Claim != nil {
-			f.Claim.asked = 0
-		}
 		f.rate += float32(gain * (float64(f.bytes)/elapsed.Seconds() - f.Rate()))
 		f.bytes = 0
 		if now-f.last > forgetAge {
@@ -97,22 +108,23 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 			continue
 		}
 		kept = append(kept, f)
-		in.demand += f.Rate()
+		in.demand, in.weights, wanted = in.demand+f.Rate(), in.weights+float64(f.asked), wanted+f.wants()
 		if f.held {
 			in.held += f.Rate()
 		}
+		overclaimed = f.Claim.add(now, f.asked) || overclaimed
 	}
 	clear(in.flows[len(kept):])
-	in.flows, in.weights = kept, 0
-	for _, f := range kept {
-		if f.Claim != nil {
-			f.Claim.asked += float64(f.asked)
+	in.flows = kept
+	if overclaimed {
+		in.weights = 0
+		for _, f := range kept {
+			in.weights += f.weight(0)
 		}
 	}
-	for _, f := range kept {
-		in.weights += f.weight(0)
+	if wanted > capacity {
+		in.level = in.fill(capacity / max(in.weights, 1))
 	}
-	in.level = in.fill(capacity / max(in.weights, 1))
 }
 
 // fill raises an equal share by what the senders below it leave unused.

@@ -2,14 +2,18 @@ package udp
 
 import "time"
 
+// LongestNap is the most that a dedicated socket lets datagrams wait on purpose.
+const LongestNap = 20 * time.Millisecond
+
 // A nap is long enough to gather napPackets, within these bounds. A fast node, which most
 // messages cross, thus delays them least, and no node sends much in one burst.
 const (
 	shortestNap, calmNap = time.Millisecond, 3 * time.Millisecond
 	napPackets           = 12
-	// On a crowded machine each wake-up takes a CPU from a neighbour that needs it. A nap there lasts
-	// napPerWait times what the reader waits for a CPU, up to crowdedNap or crowdedPackets.
-	napPerWait, crowdedNap, crowdedPackets = 8, 10 * time.Millisecond, 96
+	// On a crowded machine each wake-up takes a CPU from a neighbour that needs it. Between these
+	// shares of its CPUs' time, naps grow to LongestNap, or to what gathers crowdedPackets.
+	calmUse, crowdedUse = 0.55, 0.9
+	crowdedPackets      = 128
 	// A reader goes back to waiting for packets after a nap in vain, or after idleNaps if it is crowded.
 	idleNaps = 3
 )
@@ -18,14 +22,9 @@ const (
 // last wake-up, so machines never fall into step.
 type beat struct {
 	gap     time.Duration // between packets, smoothed
-	waited  time.Duration // for a CPU after waking, smoothed
+	cpuUse  float64       // of the machine
 	napping bool
 	inVain  int // naps in a row
-}
-
-// waitedForCPU takes how long after its time the reader ran.
-func (b *beat) waitedForCPU(wait time.Duration) {
-	b.waited += (min(max(wait, 0), crowdedNap/2) - b.waited) / 64
 }
 
 // gathered takes the packets that have come in the time since the last wake-up.
@@ -33,7 +32,9 @@ func (b *beat) gathered(packets int, since time.Duration) {
 	b.gap += (min(since/time.Duration(max(packets, 1)), 2*calmNap/napPackets) - b.gap) / 4
 }
 
-func (b *beat) crowded() time.Duration { return min(napPerWait*b.waited, crowdedNap) }
+func (b *beat) crowded() time.Duration {
+	return time.Duration(float64(LongestNap) * min(max((b.cpuUse-calmUse)/(crowdedUse-calmUse), 0), 1))
+}
 
 // nap returns the time from one wake-up to the next.
 func (b *beat) nap() time.Duration {

@@ -5,11 +5,10 @@ import (
 	"time"
 )
 
-// settled returns a beat after many wake-ups, at each of which it waited so long for a CPU.
-func settled(packetsASecond int, wait time.Duration) *beat {
-	b := &beat{gap: calmNap}
+// settled returns a beat after many wake-ups, on CPUs that are so busy.
+func settled(packetsASecond int, cpuUse float64) *beat {
+	b := &beat{gap: calmNap, cpuUse: cpuUse}
 	for range 1000 {
-		b.waitedForCPU(wait)
 		b.gathered(packetsASecond, time.Second)
 	}
 	b.woken(time.Second/time.Duration(packetsASecond), false)
@@ -17,21 +16,22 @@ func settled(packetsASecond int, wait time.Duration) *beat {
 }
 
 func TestOnlyACrowdedMachineTradesDelayForWakeUps(t *testing.T) {
-	const calm, crowded = 50 * time.Microsecond, 2 * time.Millisecond
+	const calm, crowded = 0.4, 0.95
 	for name, test := range map[string]struct {
 		packetsASecond int
-		wait, nap      time.Duration
+		cpuUse         float64
+		nap            time.Duration
 	}{
 		"idle":             {20, calm, 0},
 		"idle and crowded": {20, crowded, 0},
 		"slow":             {300, calm, 0},
-		"slow and crowded": {300, crowded, 10 * time.Millisecond},
+		"slow and crowded": {300, crowded, LongestNap},
 		"busy":             {2000, calm, 3 * time.Millisecond},
-		"busy and crowded": {2000, crowded, 10 * time.Millisecond},
+		"busy and crowded": {2000, crowded, LongestNap},
 		"fast":             {48_000, calm, time.Millisecond},
-		"fast and crowded": {48_000, crowded, 2 * time.Millisecond},
+		"fast and crowded": {48_000, crowded, 3 * time.Millisecond},
 	} {
-		b := settled(test.packetsASecond, test.wait)
+		b := settled(test.packetsASecond, test.cpuUse)
 		if got := b.nap().Round(time.Millisecond); b.napping != (test.nap > 0) || b.napping && got != test.nap {
 			t.Errorf("%s: napping is %v, for %v", name, b.napping, got)
 		}
@@ -39,7 +39,7 @@ func TestOnlyACrowdedMachineTradesDelayForWakeUps(t *testing.T) {
 }
 
 func TestACrowdedReaderStopsNappingOnceItIsIdle(t *testing.T) {
-	b := settled(2000, time.Second)
+	b := settled(2000, 1)
 	for nap := 1; nap <= idleNaps; nap++ {
 		if b.napped(false); b.napping != (nap < idleNaps) {
 			t.Errorf("after %d naps in vain, napping is %v", nap, b.napping)

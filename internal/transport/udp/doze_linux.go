@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -24,32 +23,33 @@ var longAgo = time.Unix(1, 0)
 // the runtime's monitor thread, which then polls every 20 µs for as long as a nap lasts.
 func dedicate(s *socket, hasStreams func() bool) (Socket, error) {
 	s.acceptTrains()
-	bell, bellErr := newSignal(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC))
+	napper, napperErr := threads.NewNapper()
 	alarm, alarmErr := newSignal(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))
-	d := &dozing{socket: s, bell: bell, alarm: alarm, hasStreams: hasStreams, beat: beat{gap: calmNap}}
-	if err := errors.Join(bellErr, alarmErr); err != nil {
+	d := &dozing{socket: s, napper: napper, alarm: alarm, hasStreams: hasStreams, beat: beat{gap: calmNap}}
+	if err := errors.Join(napperErr, alarmErr); err != nil {
 		return d, err
 	}
-	d.ring, d.wind = d.ringBell, d.windAlarm
+	d.wind = d.windAlarm
 	go alarm.onEach(func(uintptr) bool { d.interrupt(); return false })
 	return d, nil
 }
 
 type dozing struct {
 	*socket
-	bell, alarm signal
-	ring        func(fd uintptr) bool
-	wind        func(fd uintptr)
-	hasStreams  func() bool
-	polling     atomic.Bool
+	napper     *threads.Napper
+	alarm      signal
+	wind       func(fd uintptr)
+	hasStreams func() bool
+	polling    atomic.Bool
 
 	// The reader's.
-	wokeAt     time.Time
-	gathered   int // packets since then
-	beat       beat
-	full, rung bool
-	spare      time.Duration // since wokeAt
-	load       load
+	wokeAt   time.Time
+	gathered int // packets since then
+	beat     beat
+	full     bool
+	spare    time.Duration // since wokeAt
+	cpus     cpuUse
+	load     load
 
 	mu              sync.Mutex
 	deadline, armed time.Time
@@ -64,12 +64,12 @@ func (d *dozing) Read(batch []Datagram) (int, error) {
 		switch {
 		case napped:
 			d.nap()
-			if d.hasStreams() {
-				d.yield()
+			if d.hasStreams() { // an entry's tunnels or an exit's destinations, which the runtime polls only when idle
+				d.napper.Yield()
 			}
 		case d.full && time.Since(d.wokeAt) > shortestNap:
 			d.wake()
-			d.yield()
+			d.napper.Yield()
 		}
 		n, err := d.receive(batch)
 		d.gathered, d.full = d.gathered+n, n == len(batch)
@@ -94,12 +94,8 @@ func (d *dozing) receive(batch []Datagram) (int, error) {
 	d.setWaiting(true)
 	defer d.setWaiting(false)
 	began := time.Now()
-	n, err := d.read(batch, true)
-	now := time.Now()
-	if d.spare += now.Sub(began); n > 0 && batch[0].Arrived.After(began) {
-		d.beat.waitedForCPU(now.Sub(batch[0].Arrived))
-	}
-	return n, err
+	defer func() { d.spare += time.Since(began) }()
+	return d.read(batch, true)
 }
 
 func (d *dozing) setWaiting(waiting bool) {
@@ -117,6 +113,7 @@ func (d *dozing) wake() time.Duration {
 	now := time.Now()
 	since := now.Sub(d.wokeAt)
 	d.beat.gathered(d.gathered, since)
+	d.beat.cpuUse = d.cpus.busy(now)
 	if d.load.add(now, d.spare) {
 		threads.Reduce(d.load.light)
 	}
@@ -130,30 +127,9 @@ func (d *dozing) nap() {
 	due := d.wokeAt.Add(d.beat.nap())
 	if length := time.Until(due); length > 0 {
 		d.spare += length
-		timeout := unix.NsecToTimespec(int64(length))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
-		d.beat.waitedForCPU(time.Since(due))
+		d.napper.Nap(due)
 	}
 	d.wake()
-}
-
-// yield lets the process serve its other sockets: an entry's tunnels, and an exit's
-// destinations. The runtime polls them only when a thread is idle, or every 10 ms,
-// and a busy reader never is. Waiting for a bell that has already rung makes it poll.
-func (d *dozing) yield() {
-	d.rung = false
-	d.bell.onEach(d.ring)
-	runtime.Gosched()
-}
-
-func (d *dozing) ringBell(fd uintptr) (done bool) {
-	if d.rung {
-		return true
-	}
-	d.rung = true
-	count := uint64(1)
-	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
-	return errno != 0
 }
 
 func (d *dozing) SetReadDeadline(t time.Time) error {
@@ -191,5 +167,5 @@ func (d *dozing) windAlarm(fd uintptr) {
 func (d *dozing) interrupt() { _ = d.socket.SetReadDeadline(longAgo) }
 
 func (d *dozing) Close() error {
-	return errors.Join(d.socket.Close(), d.bell.file.Close(), d.alarm.file.Close())
+	return errors.Join(d.socket.Close(), d.napper.Close(), d.alarm.file.Close())
 }
