@@ -44,7 +44,8 @@ func (f *lossFilter) excess(packets, lost int, likely, unfilled bool) (share flo
 	if likely {
 		threshold = 1.5
 	}
-	expected := n * (min(1.5*f.lost/f.packets, 2*f.smallLoss(), mostRandom) + 0.005)
+	average := max(f.lost/f.packets, f.smallLost/(f.small+firstPackets/2)) // the first is slow to learn on a busy line
+	expected := n * (min(1.5*average, 2*f.smallLoss(), mostRandom) + 0.005)
 	if unfilled {
 		kept := max(1-n/memory, 0.9)
 		f.packets, f.lost = kept*f.packets+n, kept*f.lost+min(float64(lost), expected+2)
