@@ -133,9 +133,9 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		defer prober.close()
 		hooks.Prober = prober
 	}
-	a.surveyor = newSurveyor(a, hooks, int64(cfg.Bandwidth))
+	a.surveyor = newSurveyor(a, hooks)
 	a.logger.Info("authority started", "key", identity.ID(), "network", charter.Name, "listen", cfg.Listen,
-		"epoch_length", charter.Epoch, "probe_bandwidth", cfg.Bandwidth, "epoch", a.agreed.value().Weights.Epoch)
+		"epoch_length", charter.Epoch, "epoch", a.agreed.value().Weights.Epoch)
 
 	if hooks.opened != nil {
 		hooks.opened(a)
@@ -144,7 +144,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
 	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, charter.destinationDialer(hooks.Dial)) }
-	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.measure, a.surveyor.drill, a.surveyor.tryCircuits} {
+	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.drill, a.surveyor.tryCircuits} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

@@ -30,7 +30,7 @@ func TestFoundingListsEveryRelayAtItsMeasuredCapacity(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, r := range n.relays[:testRelays] {
-		if listed := first.Document.Lookup(r.identity.ID()); listed == nil || listed.CapacityKbit != weights.Kbit(r.capacity.Load()) {
+		if listed := first.Document.Lookup(r.identity.ID()); listed == nil || !r.measuredAs(listed) {
 			t.Errorf("a relay of %d bit/s is listed as %+v", r.capacity.Load(), listed)
 		}
 	}

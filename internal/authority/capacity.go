@@ -1,116 +1,113 @@
 package authority
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"lanternpost/internal/authority/ledger"
 	"lanternpost/internal/authority/survey"
 	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 )
 
-// probeLead gives a distant relay's link time to open, so that its probe falls in this authority's turn.
-const probeLead = 750 * time.Millisecond
-
-// awaitState waits until this authority knows whether the network has been founded.
-func (s *surveyor) awaitState(ctx context.Context) {
+// drill calls this authority's own drills until the network is founded, and then takes part in the shared ones.
+func (s *surveyor) drill(ctx context.Context) {
+	if s.driller == nil {
+		return
+	}
 	select {
-	case <-s.log.Checked():
+	case <-s.log.Checked(): // it now knows whether the network has been founded
 	case <-ctx.Done():
 	}
-}
-
-// sleep waits until wake, or for a change of the relays. A flood of descriptors must not keep the survey rebuilding.
-func (s *surveyor) sleep(ctx context.Context, wake time.Time, changed <-chan struct{}) {
-	if pause(ctx, min(s.until(wake), 20*time.Millisecond), nil) {
-		pause(ctx, s.until(wake), changed)
+	for ctx.Err() == nil && s.tracker.Current() == nil {
+		s.drillFounders(ctx)
+	}
+	var holding sync.WaitGroup
+	defer holding.Wait()
+	for planned := uint64(0); ctx.Err() == nil; {
+		state, changed := s.agreed.watch()
+		if doc := state.Latest(); doc != nil && doc.Epoch > planned && !state.Signing() {
+			planned = doc.Epoch
+			holding.Go(func() { s.drillEpoch(ctx, state.State) })
+		}
+		pause(ctx, time.Hour, changed)
 	}
 }
 
-// drill calls this authority's drills.
-func (s *surveyor) drill(ctx context.Context) {
-	s.awaitState(ctx)
-	for s.driller != nil && ctx.Err() == nil {
-		var d *survey.Drill
-		var wake time.Time
-		_, changed := s.registry.changes.watch()
-		s.with(func(plan *survey.Survey) { d, wake = plan.NextDrill(s.log.Now()) })
-		if d == nil {
-			s.sleep(ctx, wake, changed)
-			continue
-		}
-		founding := s.tracker.Current() == nil
-		counts := s.driller.Drill(ctx, d, time.Now().Add(d.Start.Sub(s.log.Now())))
-		if ctx.Err() != nil || founding && s.tracker.Current() != nil { // its answers met every relay's first download
-			continue
-		}
-		s.with(func(plan *survey.Survey) { plan.RecordDrill(d, counts) })
-		s.logDrill(d, counts)
-		s.probed.set(struct{}{})
+// drillFounders holds one drill in this authority's next turn, or waits a while if none is needed.
+func (s *surveyor) drillFounders(ctx context.Context) {
+	_, changed := s.registry.changes.watch()
+	notice := s.charter.notice(len(s.registry.reachable()), true)
+	start := s.turnAfter(s.log.Now().Add(notice))
+	pause(ctx, start.Sub(s.log.Now())-notice, nil)
+	var d *survey.Drill
+	s.with(func(plan *survey.Survey) { d = plan.FoundingDrill(s.charter.Witnesses) })
+	if d != nil {
+		s.hold(ctx, d, start, nil)
+	} else if pause(ctx, 20*time.Millisecond, nil) { // a flood of descriptors must not keep the survey rebuilding
+		pause(ctx, time.Second, changed)
 	}
+}
+
+// turnAfter returns the start of this authority's next turn in a founding. Turns are counted
+// on the wall clock, and are a quarter longer than a drill, which allows for small errors.
+func (s *surveyor) turnAfter(t time.Time) time.Time {
+	members := slices.SortedFunc(slices.Values(s.charter.memberKeys()), func(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) })
+	turn := s.charter.probeLength() * 5 / 4
+	round, own := turn*time.Duration(len(members)), turn*time.Duration(slices.Index(members, s.identity.ID()))
+	return t.Add(-own).Truncate(round).Add(round + own)
+}
+
+// drillEpoch calls the drill that follows a state, if one does. All that it plans from is agreed, so the other authorities call the same.
+func (s *surveyor) drillEpoch(ctx context.Context, state *ledger.State) {
+	doc, notice := state.Latest(), s.charter.notice(len(state.Relays), false)
+	start, due := survey.Schedule(doc, max(s.charter.probeInterval(), 2*(notice+s.charter.probeLength())), notice)
+	if !due || start.Sub(s.log.Now()) < notice/2 {
+		return
+	}
+	var candidates []weights.Candidate
+	for _, relay := range state.Relays {
+		if !relay.Leaving {
+			candidates = append(candidates, relay.Candidate())
+		}
+	}
+	d := survey.Plan(survey.Muster(state.Weights, candidates, state.Terms.Witnesses), doc.Hash())
+	for left := notice; left > 0 && ctx.Err() == nil; pause(ctx, left, nil) {
+		left = s.until(start.Add(-notice))
+	}
+	s.hold(ctx, d, start, doc)
+}
+
+func (s *surveyor) hold(ctx context.Context, d *survey.Drill, start time.Time, doc *consensus.Document) {
+	counts := s.driller.Drill(ctx, d, time.Now().Add(start.Sub(s.log.Now())), s.charter.probeLength(), doc)
+	if ctx.Err() != nil || doc == nil && s.tracker.Current() != nil { // relays that have a consensus no longer heed one authority
+		return
+	}
+	s.with(func(plan *survey.Survey) { plan.RecordDrill(d, counts) })
+	s.logDrill(d, counts)
+	s.probed.set(struct{}{})
 }
 
 func (s *surveyor) logDrill(d *survey.Drill, counts []survey.Count) {
+	const notableShortage = 0.25
 	var answered int
-	var asked, received, chat config.Rate
+	var asked, received config.Rate
 	for i, answer := range counts {
-		answered += count(answer.ReceivedKbit != nil)
-		asked, chat = asked+1000*config.Rate(d.Calls[i].Kbit()), chat+1000*config.Rate(answer.ChatKbit)
-		for _, kbit := range answer.ReceivedKbit {
+		answered, asked = answered+count(answer != nil), asked+1000*config.Rate(d.Calls[i].SizeKbit)
+		for _, kbit := range answer {
 			received += 1000 * config.Rate(kbit)
 		}
 	}
-	s.logger.Info("drill held", "called", len(d.Calls), "answered", answered, "asked", asked, "received", received, "chat", chat)
-	if s.disputed() {
-		s.logger.Warn("the relays' counts contradict each other widely, so this authority lets the total capacity grow no further")
+	s.logger.Info("drill held", "called", len(d.Calls), "answered", answered, "asked", asked, "received", received)
+	if answered == 0 && len(d.Calls) > 0 {
+		s.logger.Warn("no relay answered the drill; check that probe_length and probe_interval are the same at every authority")
 	}
-}
-
-// measure runs this authority's own probes, a batch at a time.
-func (s *surveyor) measure(ctx context.Context) {
-	s.awaitState(ctx)
-	for warned := (time.Time{}); ctx.Err() == nil; {
-		var batch []weights.Candidate
-		var wake time.Time
-		_, changed := s.registry.changes.watch()
-		s.with(func(plan *survey.Survey) { batch, wake = plan.NextBatch(s.log.Now().Add(s.lead)) })
-		if len(batch) == 0 {
-			s.sleep(ctx, wake.Add(-s.lead), changed)
-			continue
-		}
-		lag := watchLag()
-		rates := s.measureAll(ctx, batch)
-		waited := lag()
-		lagged := s.overNetwork && s.allowance.judge(batch, rates, waited)
-		if lagged && time.Since(warned) > warnEvery {
-			warned = time.Now()
-			s.logger.Warn("this machine is too busy to measure well; probing less at once", "bandwidth", config.Rate(s.allowance.bandwidth))
-		}
-		s.with(func(plan *survey.Survey) {
-			plan.SetBandwidth(s.allowance.bandwidth)
-			plan.RecordBatch(batch, rates)
-		})
-		s.probed.set(struct{}{})
+	if d.Shortage > notableShortage {
+		s.logger.Warn("the witnesses are too few to measure the other relays in full; name more in the charter", "percent_unmeasured", int(100*d.Shortage))
 	}
-}
-
-func (s *surveyor) measureAll(ctx context.Context, batch []weights.Candidate) []int64 {
-	ctx, cancel := context.WithTimeout(ctx, s.charter.probeLength()+s.lead+handshakeLimit)
-	defer cancel()
-	rates, start := make([]int64, len(batch)), time.Now().Add(s.lead)
-	var probing sync.WaitGroup
-	for i, relay := range batch {
-		var chatKbit uint32
-		s.with(func(plan *survey.Survey) { chatKbit = plan.ChatKbit(relay.ID) })
-		probing.Go(func() {
-			rate, err := s.prober.Measure(ctx, relay, chatKbit, start, s.charter.probeLength())
-			if err == nil {
-				rates[i] = rate
-			}
-			s.logger.Debug("measured", "relay", relay.ID, "bits_per_second", rate, "batch", len(batch), "error", err)
-		})
-	}
-	probing.Wait()
-	return rates
 }

@@ -39,7 +39,7 @@ type Config struct {
 	// CircuitListen is the UDP address that service probes come from. Empty means any port of ProbeListen's address.
 	CircuitListen string `toml:"circuit_listen,omitempty"`
 
-	// Bandwidth is the most that probes may use at once, each way.
+	// Bandwidth is the most that calls to relays may use at once, each way.
 	Bandwidth config.Rate `toml:"bandwidth"`
 }
 
@@ -66,15 +66,14 @@ type Rules struct {
 	Witnesses []keys.ID `toml:"witnesses,omitempty"`
 }
 
-// Probing is how authorities take turns at measuring. Zero means the default.
+// Probing paces the measuring, and must be the same at every authority. Zero means the default.
 type Probing struct {
 	// FoundingRelays is how many measured relays the first consensus waits for,
 	// until FoundingLimit has passed since the authority started.
 	FoundingRelays int             `toml:"founding_relays"`
 	FoundingLimit  config.Duration `toml:"founding_limit,omitzero"`
 	ProbeLength    config.Duration `toml:"probe_length,omitzero"`
-	// ProbeInterval is the mean time between one authority's probes of one relay.
-	// It stretches when the authority's bandwidth does not cover it.
+	// ProbeInterval is the least time between drills, of which there is never more than one an epoch. It also paces the service probes.
 	ProbeInterval config.Duration `toml:"probe_interval,omitzero"`
 }
 

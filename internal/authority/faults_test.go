@@ -205,7 +205,7 @@ func TestLyingAuthority(t *testing.T) {
 		t.Fatalf("only %d lies were told", lies.Load())
 	}
 	for _, doc := range n.seen {
-		if len(doc.Relays) != testRelays || doc.Lookup(favourite).CapacityKbit != weights.Kbit(n.relays[2].capacity.Load()) ||
+		if len(doc.Relays) != testRelays || !n.relays[2].measuredAs(doc.Lookup(favourite)) ||
 			doc.Allows("elsewhere.example:80") || time.Since(doc.Start).Abs() > time.Hour {
 			t.Errorf("the liar moved epoch %d: start %v, %d relays, its favourite %+v", doc.Epoch, doc.Start, len(doc.Relays), doc.Lookup(favourite))
 		}

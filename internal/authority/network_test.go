@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -61,6 +62,11 @@ type testRelay struct {
 	capacity   atomic.Int64 // 0 is down
 	ports      map[Port]error
 	refuses    atomic.Bool // fails every circuit
+}
+
+// measuredAs reports whether a line has the relay's capacity, but for the rounding of its pairs.
+func (r *testRelay) measuredAs(line *consensus.Relay) bool {
+	return math.Abs(1000*float64(line.CapacityKbit)/float64(r.capacity.Load())-1) < 0.001
 }
 
 func newSeat(t *testing.T) Seat {
@@ -314,13 +320,8 @@ func (n *testNetwork) TryPort(_ context.Context, id keys.ID, port Port) error {
 	return n.byID[id].ports[port]
 }
 
-func (n *testNetwork) Measure(ctx context.Context, relay weights.Candidate, _ uint32, start time.Time, d time.Duration) (int64, error) {
-	pause(ctx, time.Until(start)+d, nil)
-	return n.byID[relay.ID].capacity.Load(), nil
-}
-
-func (n *testNetwork) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
-	pause(ctx, time.Until(start)+d.Length, nil)
+func (n *testNetwork) Drill(ctx context.Context, d *survey.Drill, start time.Time, length time.Duration, _ *consensus.Document) []survey.Count {
+	pause(ctx, time.Until(start)+length, nil)
 	return d.Play(func(call survey.Call) uint32 { return weights.Kbit(n.byID[call.Relay.ID].capacity.Load()) })
 }
 

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"time"
 
 	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/authority/survey"
-	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
@@ -22,7 +20,6 @@ import (
 // key, and service as an ordinary client on another socket.
 type networkProber struct {
 	*probe.Prober
-	tracker *directory.Tracker
 	client  *client.Client
 	service *probe.Service
 	dial    tunnel.DialFunc
@@ -46,7 +43,7 @@ func newNetworkProber(cfg Config, rules Rules, identity *keys.Identity, tracker 
 	if hooks.WrapSocket != nil {
 		probes, circuits = hooks.WrapSocket(probes), hooks.WrapSocket(circuits)
 	}
-	p := &networkProber{Prober: probe.New(identity, probes, int64(cfg.Bandwidth)), tracker: tracker, dial: hooks.Dial, local: address.Addr()}
+	p := &networkProber{Prober: probe.New(identity, probes, int64(cfg.Bandwidth)), dial: hooks.Dial, local: address.Addr()}
 	p.client = client.New(client.Config{Socket: circuits, Directory: tracker})
 	p.service = probe.NewService(p.client, tracker, rules.destinationDialer(hooks.Dial))
 	return p, nil
@@ -69,16 +66,6 @@ func (p *networkProber) TryPort(ctx context.Context, id keys.ID, port Port) erro
 	}
 	_, err = p.Reach(ctx, id, port.Addr)
 	return err
-}
-
-func (p *networkProber) Measure(ctx context.Context, relay weights.Candidate, chatKbit uint32, start time.Time, d time.Duration) (int64, error) {
-	return p.Prober.Measure(ctx, probe.Request{
-		ID: relay.ID, Addr: relay.Addr, Kbit: weights.Kbit(relay.Bandwidth), ChatKbit: chatKbit, Start: start, Length: d,
-	})
-}
-
-func (p *networkProber) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
-	return p.Prober.Drill(ctx, d, start, p.tracker.Current())
 }
 
 // TryCircuit tries a middle on a circuit of its leg alone. If that fails, the other legs show whether the ends were at fault.

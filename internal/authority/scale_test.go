@@ -58,7 +58,7 @@ func (n *testNetwork) listenAs(r *testRelay, tracker *directory.Tracker) netip.A
 	socket, s := testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))), new(standIn)
 	s.endpoint = link.NewEndpoint(link.Config{Socket: socket, Handler: s, Key: new(crypt.NewPair(r.identity.LinkSecret())), Memory: 1 << 20})
 	noDial := func(netip.AddrPort, [32]byte) *link.Link { return nil }
-	s.Participant = testkit.Must(drill.NewParticipant(s.endpoint, tracker, r.identity.ID(), n.charter.memberKeys(), noDial))
+	s.Participant = drill.New(s.endpoint, tracker, r.identity.ID(), noDial)
 	go func() { _ = s.endpoint.Run() }()
 	n.t.Cleanup(func() { s.endpoint.Close() })
 	return socket.LocalAddr()
@@ -74,12 +74,12 @@ func (c caller) Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) ([]b
 	return c.real.Reach(ctx, id, addr)
 }
 
-func (c caller) Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count {
-	notice, answers, silent := time.Until(start), c.real.Drill(ctx, d, start, nil), 0
-	late := time.Since(start) - d.Length
+func (c caller) Drill(ctx context.Context, d *survey.Drill, start time.Time, length time.Duration, doc *consensus.Document) []survey.Count {
+	notice, answers, silent := time.Until(start), c.real.Drill(ctx, d, start, length, doc), 0
+	late := time.Since(start) - length
 	counts := d.Play(func(call survey.Call) uint32 { return weights.Kbit(c.byID[call.Relay.ID].capacity.Load()) })
 	for i, answer := range answers {
-		if answer.ReceivedKbit == nil {
+		if answer == nil {
 			counts[i], silent = answer, silent+1
 		}
 	}

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"bytes"
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
@@ -22,18 +21,15 @@ type Prober interface {
 	Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) (header []byte, err error)
 	// TryPort completes a handshake at another of a relay's ports. It returns errors.ErrUnsupported if this authority cannot try.
 	TryPort(ctx context.Context, id keys.ID, port Port) error
-	// Measure saturates a relay's link for d from start, by the local clock, and returns the bits a second that it
-	// carried. Up to chatKbit of that may be its users' chat.
-	Measure(ctx context.Context, relay weights.Candidate, chatKbit uint32, start time.Time, d time.Duration) (int64, error)
 	// TryCircuit reports whether data crossed the probe's circuit in time, and whether it did so by
 	// the target's leg. An error means that the outcome says nothing of the target.
 	TryCircuit(ctx context.Context, probe survey.ServiceProbe, destination string) (carried, byLeg bool, err error)
 }
 
-// Driller is a Prober that can call drills. With any other, Measure alone decides.
+// Driller is a Prober that can call drills. With any other, relays' claims are believed.
 type Driller interface {
-	// Drill calls d for start, by the local clock, and returns the answer to each call.
-	Drill(ctx context.Context, d *survey.Drill, start time.Time) []survey.Count
+	// Drill calls d for start, by the local clock, and returns the answer to each call. doc is the consensus that d follows, or nil.
+	Drill(ctx context.Context, d *survey.Drill, start time.Time, length time.Duration, doc *consensus.Document) []survey.Count
 }
 
 // surveyor carries out the probes that a survey asks for.
@@ -42,10 +38,8 @@ type surveyor struct {
 	prober      Prober
 	driller     Driller                // may be nil
 	amend       func([]weights.Report) // may be nil
-	probed      watched[struct{}]      // set after each batch and drill
-	overNetwork bool                   // so the readings depend on this machine's CPU
-	lead        time.Duration          // from the call of a probe to its start
-	allowance   allowance              // measure's alone
+	probed      watched[struct{}]      // set after each drill
+	overNetwork bool
 
 	mu     sync.Mutex
 	survey *survey.Survey
@@ -53,21 +47,13 @@ type surveyor struct {
 	stale  <-chan struct{} // closes when the survey's relays are out of date
 }
 
-func newSurveyor(a *authority, hooks Hooks, bandwidth int64) *surveyor {
+func newSurveyor(a *authority, hooks Hooks) *surveyor {
 	var secret [32]byte
 	cryptorand.Read(secret[:])
-	members := slices.SortedFunc(slices.Values(a.charter.memberKeys()), func(a, b keys.ID) int { return bytes.Compare(a[:], b[:]) })
-	settings := survey.Config{
-		Bandwidth: bandwidth, Interval: a.charter.probeInterval(), ProbeLength: a.charter.probeLength(),
-		Rank: slices.Index(members, a.identity.ID()), Authorities: len(members), FoundingRelays: a.charter.FoundingRelays,
-	}
 	s := &surveyor{authority: a, prober: hooks.Prober, amend: hooks.AmendReports}
-	s.allowance = allowance{setting: bandwidth, bandwidth: bandwidth, last: map[keys.ID]int64{}}
 	_, s.overNetwork = hooks.Prober.(*networkProber)
 	s.driller, _ = hooks.Prober.(Driller)
-	if s.driller != nil {
-		settings.Notice, s.lead = a.charter.notice(0, true), probeLead
-	}
+	settings := survey.Config{Interval: a.charter.probeInterval(), ProbeLength: a.charter.probeLength(), BelieveClaims: s.driller == nil}
 	s.survey = survey.New(settings, rand.New(rand.NewChaCha8(secret)))
 	return s
 }
@@ -80,11 +66,7 @@ func (s *surveyor) with(use func(*survey.Survey)) {
 	if s.stale == nil || closed(s.stale) || doc != s.doc {
 		_, s.stale = s.registry.changes.watch()
 		s.doc = doc
-		reachable := s.registry.reachable()
-		s.survey.Update(reachable, doc)
-		if s.driller != nil {
-			s.survey.SetNotice(s.charter.notice(len(reachable), doc == nil))
-		}
+		s.survey.Update(s.registry.reachable(), doc)
 	}
 	use(s.survey)
 }
@@ -95,12 +77,6 @@ func (s *surveyor) reports() (reports []weights.Report) {
 		s.amend(reports)
 	}
 	return reports
-}
-
-// disputed reports whether the last drill's witnesses contradicted each other widely.
-func (s *surveyor) disputed() (disputed bool) {
-	s.with(func(plan *survey.Survey) { disputed = plan.Disputed() })
-	return disputed
 }
 
 // reading returns a relay's capacity in kbit/s as this authority would report it.

@@ -13,11 +13,11 @@ import (
 // answerLimit is how long after a drill its counts may come.
 const answerLimit = 1500 * time.Millisecond
 
-// Drill calls d for start, and returns the answer to each call. doc is the consensus in force, or nil.
-func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time, doc *consensus.Document) []survey.Count {
-	ctx, cancel := context.WithDeadline(ctx, start.Add(d.Length+answerLimit))
+// Drill calls d for start, and returns the answer to each call. doc is the consensus that d was planned under, or nil.
+func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time, length time.Duration, doc *consensus.Document) []survey.Count {
+	ctx, cancel := context.WithDeadline(ctx, start.Add(length+answerLimit))
 	defer cancel()
-	counts, id, notice := make([]survey.Count, len(d.Calls)), NewID(), time.Until(start)
+	counts, notice := make([]survey.Count, len(d.Calls)), time.Until(start)
 	linkKeys, listed := make([][32]byte, len(d.Calls)), make([]bool, len(d.Calls))
 	for i, call := range d.Calls {
 		linkKeys[i], _ = call.Relay.ID.LinkKey() // it has completed a handshake under that key
@@ -29,7 +29,7 @@ func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time, do
 	var calling sync.WaitGroup
 	defer calling.Wait()
 	for i, planned := range d.Calls {
-		call := drill.Call{ID: id, Length: d.Length, ChatKbit: planned.ChatKbit}
+		call := drill.Call{ID: d.ID, Length: length}
 		for _, pair := range planned.Pairs {
 			peer := drill.Pair{Key: linkKeys[pair.Peer], Kbit: pair.Kbit}
 			if dials(i, pair.Peer, listed) {
@@ -39,7 +39,7 @@ func (p *Prober) Drill(ctx context.Context, d *survey.Drill, start time.Time, do
 		}
 		calling.Go(func() {
 			if count, err := p.Call(ctx, planned.Relay.ID, planned.Relay.Addr, start, call); err == nil {
-				counts[i] = survey.Count{ReceivedKbit: count.ReceivedKbit, ChatKbit: count.ChatKbit}
+				counts[i] = survey.Count(count)
 			}
 		})
 		// The calls are spread over the first fifth of the notice. On a slow machine they may take nearly half.

@@ -16,13 +16,12 @@ import (
 
 // visit is one link to a relay. Its fields are under the endpoint's lock, until the channel that announces them has closed.
 type visit struct {
-	prober   *Prober
-	link     *link.Link
-	exchange *drill.Exchange
-	header   []byte
-	answer   *drill.Answer
-	why      reason.Code
-	timer    clock.Timer
+	prober *Prober
+	link   *link.Link
+	header []byte
+	answer *drill.Answer
+	why    reason.Code
+	timer  clock.Timer
 
 	opened, greeted, answered, ended chan struct{}
 }
@@ -93,15 +92,6 @@ func (v *visit) await(ctx context.Context, event chan struct{}) error {
 	}
 }
 
-func await(ctx context.Context, event chan struct{}) error {
-	select {
-	case <-event:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 func happened(event chan struct{}) bool {
 	select {
 	case <-event:
@@ -111,14 +101,7 @@ func happened(event chan struct{}) bool {
 	}
 }
 
-func (v *visit) close() {
-	v.prober.locked(func() {
-		if v.exchange != nil {
-			v.exchange.Stop()
-		}
-		v.link.Close()
-	})
-}
+func (v *visit) close() { v.prober.locked(v.link.Close) }
 
 type handler struct{}
 

@@ -2,10 +2,12 @@ package survey
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/directory/consensus"
 )
 
 const (
@@ -13,28 +15,23 @@ const (
 	MaxPairs = 2048
 	// Pairs are drawn in this many rounds. One too slow to count is left out.
 	rounds, leastPairKbit = 12, 4
-	// Where epochs are short, a newcomer brings this many early drills at most.
-	maxEarlyDrills = 2
+	// Relays that have proved nothing yet share one trialPart of the witnesses' size. In a
+	// small network they share up to smallTrialKbit, if that is no more than one smallTrialPart.
+	trialPart, smallTrialPart, smallTrialKbit = 16, 3, 1_000_000
 )
 
 // Drill is a moment in which all relays exchange padding, each with its own peers.
 type Drill struct {
-	Start  time.Time
-	Length time.Duration
-	Calls  []Call
-
-	relays  []*subject // by call
-	sizes   []float64  // by call: the kbit/s that it is to prove
-	bases   []float64  // by call: the part of that which is no trial
-	doubted []bool     // by call
-	spared  float64    // the part of each size that is left free for chat
+	ID    uint64
+	Calls []Call
+	// Shortage is the part of the tested relays' sizes for which the witnesses had no room.
+	Shortage float64
 }
 
 // Call is one relay's part in a drill.
 type Call struct {
-	Relay weights.Candidate
-	// ChatKbit is what the relay holds its chat to, if it has lately been carrying more.
-	ChatKbit uint32
+	Relay    Member
+	SizeKbit uint32 // what it is to prove
 	Pairs    []Pair // by ascending Peer
 }
 
@@ -44,158 +41,129 @@ type Pair struct {
 	Kbit uint32
 }
 
-// Count is a relay's answer to its call.
-type Count struct {
-	ReceivedKbit []uint32 // by pair; nil if it did not answer
-	ChatKbit     uint32   // that it sent meanwhile
+// Count is a relay's answer to its call: the kbit/s that it received, by pair. It is nil if the relay did not answer.
+type Count []uint32
+
+// Schedule returns the start of the drill that follows a document, if one does. Drills are at least
+// gap apart, and never more than one an epoch. Nothing that a relay does can bring one on.
+func Schedule(doc *consensus.Document, gap, notice time.Duration) (start time.Time, due bool) {
+	epochs := max(1, (gap+doc.Length-1)/doc.Length)
+	offset := rand.New(rand.NewChaCha8(doc.Hash())).Int64N(max(1, int64(doc.Length/2-notice)))
+	return doc.Start.Add(notice + time.Duration(offset)), doc.Epoch%uint64(epochs) == 0
 }
 
-// drills is the plan of an authority's drills.
-type drills struct {
-	drillDue, periodEnd, lastDrill time.Time
-	earlyDue                       time.Time // zero unless a newcomer waits
-	drillSlot                      int64
-	usualChat                      float64 // as a part of a relay's size
-	foundingKbit                   float64 // all that the last drill of the founding proved
-	stillDrills                    int     // in a row, in the founding, that proved little more
-	mostKbit                       float64 // the bound on a drill's sizes, which is not raised in a dispute
-	contested                      window  // as a part of each drill
-	claimsRefuted                  bool
-	chatKnown                      bool
-}
-
-// SetNotice changes Config.Notice.
-func (s *Survey) SetNotice(notice time.Duration) { s.config.Notice = notice }
-
-// NextDrill returns a drill to call now, which must be recorded before the next. If there
-// is none, it returns when to ask again, unless Update is called first.
-func (s *Survey) NextDrill(now time.Time) (d *Drill, wake time.Time) {
-	due, wanted := s.nextDrillTime(now)
-	if !wanted || len(s.current) < 2 {
-		return nil, now.Add(s.config.ProbeLength)
-	}
-	slot := s.freeTurn(later(due, now.Add(s.config.Notice)))
-	start := s.config.slotStart(slot)
-	if call := start.Add(-s.config.Notice); call.After(now) {
-		return nil, call
-	}
-	if !start.Before(s.drillDue.Add(-s.config.ProbeLength)) {
-		s.drillDue = time.Time{}
-	}
-	s.drillSlot, s.lastDrill, s.earlyDue = slot, start, time.Time{}
-	d = &Drill{Start: start, Length: s.config.ProbeLength, relays: slices.Clone(s.current), spared: s.usualChat}
-	d.sizes, d.bases = s.sizes()
-	d.doubted, d.Calls = d.mostDoubted(), make([]Call, len(d.relays))
-	for i, r := range d.relays {
-		d.Calls[i] = Call{Relay: r.Candidate, ChatKbit: uint32(s.chatLimit() * max(d.sizes[i], s.published(r)))}
-		r.calls++
-	}
-	s.pairUp(d)
-	return d, now
-}
-
-func (s *Survey) drillPeriod() time.Duration {
-	return s.config.Interval / time.Duration(s.drillsPerInterval())
-}
-
-// nextDrillTime picks a secret time in each period. Where epochs are short, newcomers bring one sooner.
-func (s *Survey) nextDrillTime(now time.Time) (due time.Time, wanted bool) {
-	if s.config.Notice == 0 {
-		return now, false
-	}
-	if s.doc == nil {
-		return now, !s.foundsAlone() && s.founding()
-	}
-	period, turn := s.drillPeriod(), s.doc.Length/time.Duration(longTurnsPerEpoch*s.config.turns())
-	if s.drillDue.IsZero() {
-		from := later(s.periodEnd, now)
-		s.drillDue, s.periodEnd = from.Add(s.within(period)), from.Add(period)
-		if turn >= leastLongTurn {
-			from = s.config.longTurnAfter(from, turn)
-			s.drillDue, s.periodEnd = from.Add(longTurnMargin+s.within(turn-2*longTurnMargin)), from.Add(period)
+// Plan gives each member a size, and spreads it over peers. It uses only integers,
+// so every authority makes the same plan from the same members and seed.
+func Plan(members []Member, seed [32]byte) *Drill {
+	rng := rand.New(rand.NewChaCha8(seed))
+	d := &Drill{ID: rng.Uint64(), Calls: make([]Call, len(members))}
+	var witnesses, earners, newcomers []*Call
+	for i, m := range members {
+		c, claim := &d.Calls[i], weights.Kbit(m.Bandwidth)
+		c.Relay, c.SizeKbit = m, min(claim, cmp.Or(m.EarnedKbit, claim))
+		switch {
+		case m.Role != Tested:
+			witnesses = append(witnesses, c)
+		case m.EarnedKbit > 0:
+			earners = append(earners, c)
+		default:
+			newcomers = append(newcomers, c)
 		}
 	}
-	unmeasured := func(r *subject) bool { return len(r.readings) == 0 && r.calls < maxEarlyDrills }
-	if turn < leastLongTurn && s.earlyDue.IsZero() && slices.ContainsFunc(s.current, unmeasured) {
-		s.earlyDue = s.earlyTurn(now)
+	room := totalSize(witnesses)
+	shareEvenly(newcomers, max(room/trialPart, min(room/smallTrialPart, smallTrialKbit)))
+	if left, wanted := room-totalSize(newcomers), totalSize(earners); wanted > left {
+		d.Shortage = 1 - float64(left)/float64(wanted)
+		for _, c := range earners {
+			c.SizeKbit = uint32(consensus.MulDiv(uint64(c.SizeKbit), left, wanted))
+		}
 	}
-	if !s.earlyDue.IsZero() && s.earlyDue.Before(s.drillDue) {
-		return s.earlyDue, true
+	all := room + totalSize(earners) + totalSize(newcomers)
+	for _, c := range witnesses { // none can show more than all the others can take
+		c.SizeKbit = uint32(min(uint64(c.SizeKbit), all-uint64(c.SizeKbit)))
 	}
-	return s.drillDue, true
+	d.pairUp(rng)
+	return d
 }
 
-func (s *Survey) published(r *subject) float64 {
-	if r.line < 0 {
-		return 0
+func totalSize(calls []*Call) (kbit uint64) {
+	for _, c := range calls {
+		kbit += uint64(c.SizeKbit)
 	}
-	return float64(s.doc.Relays[r.line].CapacityKbit)
+	return kbit
 }
 
-// pairUp lays the relays round a circle at random, each on an arc of its size. Arcs that face
-// each other are pairs. So every relay meets the others in proportion to their sizes,
-// but for the doubted, which lie side by side and so face only the rest.
-func (s *Survey) pairUp(d *Drill) {
-	type overlap struct {
-		low, high int
-		kbit      float64
+// shareEvenly cuts the largest sizes until all fit a total, so that a boast takes nothing from the modest.
+func shareEvenly(calls []*Call, total uint64) {
+	slices.SortStableFunc(calls, func(a, b *Call) int { return cmp.Compare(a.SizeKbit, b.SizeKbit) })
+	for i, c := range calls {
+		c.SizeKbit = uint32(min(uint64(c.SizeKbit), total/uint64(len(calls)-i)))
+		total -= uint64(c.SizeKbit)
 	}
-	n, half := len(d.sizes), sum(d.sizes)/2
-	overlaps, ends := make([]overlap, 0, rounds*(n+1)), make([]float64, n)
-	var doubted, trusted []int
-	for i := range n {
-		if d.doubted[i] {
-			doubted = append(doubted, i)
+}
+
+// pairUp lays the relays round a circle at random, each on an arc of its size. Arcs that face each other
+// are pairs. The tested relays lie side by side on at most half of the circle, so they face only witnesses.
+func (d *Drill) pairUp(rng *rand.Rand) {
+	var tested, witnesses []int
+	var half uint64 // an arc is twice its size, so the half of the circle is a whole number
+	for i, c := range d.Calls {
+		half += uint64(c.SizeKbit)
+		if c.Relay.Role == Tested {
+			tested = append(tested, i)
 		} else {
-			trusted = append(trusted, i)
+			witnesses = append(witnesses, i)
 		}
 	}
+	n := len(d.Calls)
+	overlaps, ends := make([]overlap, 0, rounds*(n+1)), make([]uint64, n)
 	for range rounds {
-		order, end := slices.Concat(s.shuffled(doubted), s.shuffled(trusted)), 0.0
+		order, end := slices.Concat(shuffled(tested, rng), shuffled(witnesses, rng)), uint64(0)
 		for i, relay := range order {
-			end += d.sizes[relay]
+			end += 2 * uint64(d.Calls[relay].SizeKbit)
 			ends[i] = end
 		}
 		far, _ := slices.BinarySearch(ends, half)
-		for near, at := 0, 0.0; at < half && far < n; {
+		for near, at := 0, uint64(0); at < half; {
 			next := min(ends[near], ends[far]-half)
 			if a, b := order[near], order[far]; a != b {
-				overlaps = append(overlaps, overlap{min(a, b), max(a, b), (next - at) * (1 - d.spared) / rounds})
+				overlaps = append(overlaps, overlap{min(a, b), max(a, b), next - at})
 			}
-			at = next
-			if next == ends[near] {
+			if at = next; next == ends[near] {
 				near++
 			} else {
 				far++
 			}
 		}
 	}
+	d.addPairs(overlaps)
+}
+
+// overlap is the length of arc along which two calls faced each other in one round.
+type overlap struct {
+	low, high int
+	length    uint64
+}
+
+func (d *Drill) addPairs(overlaps []overlap) {
 	slices.SortFunc(overlaps, func(a, b overlap) int { return cmp.Or(a.low-b.low, a.high-b.high) })
-	var kbit float64
+	var length uint64
 	for i, o := range overlaps {
-		kbit += o.kbit
+		length += o.length
 		if i+1 < len(overlaps) && overlaps[i+1].low == o.low && overlaps[i+1].high == o.high {
 			continue
 		}
-		if low, high := &d.Calls[o.low], &d.Calls[o.high]; kbit >= leastPairKbit && max(len(low.Pairs), len(high.Pairs)) < MaxPairs {
-			low.Pairs = append(low.Pairs, Pair{o.high, uint32(kbit + 0.5)})
-			high.Pairs = append(high.Pairs, Pair{o.low, uint32(kbit + 0.5)})
+		low, high, kbit := &d.Calls[o.low], &d.Calls[o.high], uint32((length+rounds)/(2*rounds))
+		if kbit >= leastPairKbit && max(len(low.Pairs), len(high.Pairs)) < MaxPairs {
+			low.Pairs, high.Pairs = append(low.Pairs, Pair{o.high, kbit}), append(high.Pairs, Pair{o.low, kbit})
 		}
-		kbit = 0
+		length = 0
 	}
 }
 
-func (s *Survey) shuffled(list []int) []int {
-	s.rng.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+func shuffled(list []int, rng *rand.Rand) []int {
+	rng.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 	return list
-}
-
-// Kbit returns the sum of the call's pairs.
-func (c *Call) Kbit() (kbit uint32) {
-	for _, p := range c.Pairs {
-		kbit += p.Kbit
-	}
-	return kbit
 }
 
 // Play returns the counts of honest relays whose links have this much room for a drill.
@@ -203,15 +171,14 @@ func (c *Call) Kbit() (kbit uint32) {
 func (d *Drill) Play(roomKbit func(Call) uint32) []Count {
 	parts, counts := make([]float64, len(d.Calls)), make([]Count, len(d.Calls))
 	for i, call := range d.Calls {
-		parts[i] = min(1, float64(roomKbit(call))/float64(max(1, call.Kbit())))
+		parts[i] = min(1, float64(roomKbit(call))/float64(max(1, call.SizeKbit)))
 	}
 	for i, call := range d.Calls {
-		if parts[i] == 0 {
-			continue
-		}
-		counts[i].ReceivedKbit = make([]uint32, len(call.Pairs))
-		for k, p := range call.Pairs {
-			counts[i].ReceivedKbit[k] = uint32(float64(p.Kbit) * min(parts[i], parts[p.Peer]))
+		if parts[i] > 0 {
+			counts[i] = make(Count, len(call.Pairs))
+			for k, p := range call.Pairs {
+				counts[i][k] = uint32(float64(p.Kbit)*min(parts[i], parts[p.Peer]) + 0.5)
+			}
 		}
 	}
 	return counts

@@ -1,142 +1,161 @@
 package survey
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
-	"time"
 
 	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
 )
 
+// Before the first document there is no agreed state to plan from, and no user to disturb. So each authority
+// calls drills of its own. It first asks for what the relays claim. If they fall short, all start again from
+// one part of their claims, which keeps the proportions behind a shared limit, and grow until the total stops.
 const (
-	// Claims are false if this part of the relays, by number, proved less than claimFill of theirs.
-	falseClaimShare, claimFill = 1.0 / 8, 0.75
-	// A founding ends when its sizes stand still, but takes this many more drills if
-	// the readings are noisy. Clients keep the entries that they draw from its result.
-	noisyFoundingDrills = 4
-	// Otherwise it ends once both of these have passed.
-	foundingLimit, leastFoundingDrills = 80 * time.Second, 10
-	// Sizes fall much faster than they grow, so a founding is forgiven this many spoiled drills,
-	// and measures relays that it could not list this many times more.
-	maxSpoiled, maxRetries = 2, 3
+	// Claims fail a drill if over failedShare of the relays prove under claimFill of theirs. They get claimTries.
+	failedShare, claimFill, claimTries = 1.0 / 8, 0.75, 2
+	// A climb starts at this part of the total that the claims' last drill proved. No claim counts
+	// for over boastMedians times the median there, so that a few boasters are not most of a drill.
+	// If it proved under leastBelievable of the claims, they say nothing of proportions, and none counts for over the median.
+	climbFrom, boastMedians, leastBelievable = 0.8, 16, 1.0 / 8
+	// As long as its readings leap, a relay is asked for this many times the last.
+	climbStep = 1.4
+	// It ends once the total has grown by under leastGrowth in stillDrills, and in one more for each relaysPerDrill up to mostStillDrills.
+	// Those drills give the readings. A leap starts them again, except after longestClimb.
+	stillDrills, relaysPerDrill, mostStillDrills = 3, 100, 16
+	leastGrowth, leap, longestClimb              = 1.03, 1.1, 32
+	// A relay that has proved too little to be listed brings another drill, until it has had this many.
+	founderCalls = 4
 )
 
-// founder is a relay's progress before the first document.
+// founding is an authority's progress before the first document.
+type founding struct {
+	failedTries  int
+	startPart    float64 // of the claims, at which the climb starts
+	mostClaim    float64 // that counts there, in kbit/s
+	mostKbit     float64 // that a drill of the climb has proved
+	climb, still int     // drills
+}
+
+// founder is a relay's.
 type founder struct {
-	firstDrill time.Time
-	founded    bool // it may be reported
+	calls     int
+	boastKbit float64 // what its best pairs showed, if it is one of a few whose claims are false
+	peaked    bool    // a reading of its has failed to leap
+	founded   bool    // it may be reported
 }
 
-// secondTries counts those that a founding has used.
-type secondTries struct{ spoiled, retries int }
+func (f *founding) climbing() bool { return f.failedTries == claimTries }
 
-// startingSize is the most that a founder is first asked for. That is all it claims, unless claims have
-// proved false. Then it is the median, and sizes grow from there, so that no boaster is most of a drill.
-func (s *Survey) startingSize() float64 {
-	if s.doc != nil || !s.claimsRefuted {
-		return float64(s.config.Bandwidth) / 1000
+// FoundingDrill returns this authority's next drill before the first document, or nil if it needs none now.
+func (s *Survey) FoundingDrill(named []keys.ID) *Drill {
+	wanting := func(r *subject) bool {
+		return !r.founded || r.calls < founderCalls && r.readings.level() < weights.LeastCapacityKbit
 	}
-	claims := make([]float64, len(s.current))
+	if s.doc != nil || len(s.current) < 2 || !slices.ContainsFunc(s.current, wanting) {
+		return nil
+	}
+	members := make([]Member, len(s.current))
 	for i, r := range s.current {
-		claims[i] = r.claim()
+		kbit := cmp.Or(r.boastKbit, r.claim())
+		if s.climbing() && r.readings.level() >= weights.LeastCapacityKbit {
+			kbit = r.earned
+		} else if s.climbing() {
+			kbit = max(s.startPart*min(kbit, s.mostClaim), weights.LeastSizeKbit)
+		}
+		members[i] = Member{Candidate: r.Candidate, EarnedKbit: uint32(kbit)}
 	}
-	slices.Sort(claims)
-	return claims[len(claims)/2]
-}
-
-// foundsAlone reports whether a new network is so small that one batch holds it
-// all. That is a drill too, with the authority as its only witness.
-func (s *Survey) foundsAlone() bool {
-	var total float64
-	for _, r := range s.current {
-		total += r.claim()
-	}
-	return len(s.current) <= MaxBatch && total <= s.batchKbit() && s.founding()
-}
-
-func (s *Survey) founding() bool {
-	return slices.ContainsFunc(s.current, func(r *subject) bool { return !r.founded })
-}
-
-// refuteClaims starts a founding again if too many relays fell far short of what they claim.
-func (s *Survey) refuteClaims(d *Drill, counts []Count, findings []finding) bool {
-	var judged, short float64
-	for i, f := range findings {
-		if f.judged && counts[i].ReceivedKbit != nil {
-			judged++
-			if f.strict < claimFill*d.sizes[i] {
-				short++
-			}
+	if !nameWitnesses(members, named) {
+		for i := range members {
+			members[i].Role = Senior
 		}
 	}
-	if s.claimsRefuted || short <= falseClaimShare*judged {
-		return false
-	}
-	s.claimsRefuted = true
-	for _, r := range d.relays {
-		if !r.founded {
-			r.capacity = capacity{}
-		}
-	}
-	return true
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], s.rng.Uint64())
+	return Plan(members, seed)
 }
 
-// setAside reports whether to ignore a drill, because most relays proved under half of their sizes.
-func (s *Survey) setAside(d *Drill, findings []finding) bool {
-	failed := 0
+func (r *subject) claim() float64 { return float64(weights.Kbit(r.Bandwidth)) }
+
+func (s *Survey) recordFounding(d *Drill, findings []finding) {
+	var proved, answered, failed float64
 	for i, f := range findings {
-		if f.strict < d.sizes[i]/2 {
+		if f.proved > 0 {
+			proved, answered = proved+f.proved, answered+1
+		}
+		if f.proved > 0 && f.proved < claimFill*float64(d.Calls[i].SizeKbit) {
 			failed++
 		}
 	}
-	if failed <= len(findings)/2 || s.spoiled == maxSpoiled {
-		return false
-	}
-	s.spoiled++
-	for _, r := range d.relays {
-		r.calls--
-	}
-	return true
-}
-
-// retryUnlisted starts again with the relays that have proved too little, if the first document needs them.
-func (s *Survey) retryUnlisted() {
-	unlisted := slices.DeleteFunc(slices.Clone(s.current), func(r *subject) bool { return s.estimate(r) >= weights.LeastCapacityKbit })
-	missing := s.config.FoundingRelays - (len(s.current) - len(unlisted))
-	if s.founding() || missing <= 0 || missing > len(unlisted) || s.retries == maxRetries {
+	if !s.climbing() && (failed > failedShare*answered || d.Shortage > 1-claimFill) {
+		s.cutBoasts(d, findings)
+		s.failClaims(proved)
 		return
 	}
-	s.retries++
-	for _, r := range unlisted {
-		r.capacity, r.founder = capacity{}, founder{}
+	if s.climbing() {
+		s.noteClimb(proved)
+	}
+	for i, f := range findings {
+		r := s.subject(d.Calls[i].Relay.ID)
+		if f.proved > 0 {
+			r.peaked = r.peaked || f.proved < leap*r.readings.level()
+			if s.still == 0 || !r.peaked { // what it proved before was of a smaller drill
+				r.readings = nil
+			}
+			if r.note(f); !r.peaked && s.climbing() {
+				r.earned = max(r.earned, climbStep*f.proved)
+			}
+		}
+		r.calls++
+		r.founded = r.founded || !s.climbing() || s.still >= min(stillDrills+len(findings)/relaysPerDrill, mostStillDrills)
 	}
 }
 
-// settleFounding lets the relays of a drill be reported, once another would be much the same.
-func (s *Survey) settleFounding(d *Drill) {
-	asked, growing := sum(d.sizes), false
-	var proved, short float64
-	for i, r := range d.relays {
-		proved += s.proved(r)
-		growing = growing || !r.peaked && len(r.readings) > 0 && margin*s.proved(r) < min(r.claim(), asked/2)
-		if r.short {
-			short += d.sizes[i]
+// cutBoasts spares a network the climb where a few relays, which failed with every peer, may have spoiled the drill for the rest.
+func (s *Survey) cutBoasts(d *Drill, findings []finding) {
+	boasts := map[*subject]float64{}
+	for i, f := range findings {
+		if f.proved > 0 && f.best < claimFill*float64(d.Calls[i].SizeKbit) {
+			boasts[s.subject(d.Calls[i].Relay.ID)] = max(f.best, weights.LeastSizeKbit)
 		}
 	}
-	if !s.claimsRefuted {
-		s.foundingKbit = max(s.foundingKbit, margin*asked)
-	}
-	s.stillDrills++
-	if growing || proved > (1+trialShare)*s.foundingKbit {
-		s.stillDrills = 0
-	}
-	s.foundingKbit = proved
-	still := s.stillDrills > noisyFoundingDrills || s.stillDrills > 0 && short < smallTrialShare*asked
-	for _, r := range d.relays {
-		if r.firstDrill.IsZero() {
-			r.firstDrill = d.Start
+	if float64(len(boasts)) <= max(1, failedShare*float64(len(findings))) {
+		for r, kbit := range boasts {
+			r.boastKbit = kbit
 		}
-		late := r.calls >= leastFoundingDrills && d.Start.Sub(r.firstDrill) >= foundingLimit
-		r.founded = r.founded || still && len(r.readings) > 0 || late
 	}
-	s.retryUnlisted()
+}
+
+func (s *Survey) failClaims(provedKbit float64) {
+	if s.failedTries++; !s.climbing() || len(s.current) == 0 {
+		return
+	}
+	claims := make([]float64, len(s.current))
+	for i, r := range s.current {
+		claims[i], r.capacity, r.founder = r.claim(), capacity{}, founder{}
+	}
+	slices.Sort(claims)
+	for _, medians := range []float64{boastMedians, 1} {
+		var claimed float64
+		s.mostClaim = medians * claims[len(claims)/2]
+		for _, claim := range claims {
+			claimed += min(claim, s.mostClaim)
+		}
+		if s.startPart = min(1, climbFrom*provedKbit/claimed); provedKbit >= leastBelievable*claimed {
+			return
+		}
+	}
+}
+
+func (f *founding) noteClimb(provedKbit float64) {
+	switch {
+	case f.climb >= longestClimb:
+		f.still++
+	case provedKbit > leap*f.mostKbit:
+		f.still = 0
+	case provedKbit < leastGrowth*f.mostKbit:
+		f.still++
+	}
+	f.climb, f.mostKbit = f.climb+1, max(f.mostKbit, provedKbit)
 }

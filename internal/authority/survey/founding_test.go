@@ -1,52 +1,111 @@
 package survey
 
 import (
+	"slices"
 	"testing"
-	"time"
+
+	"lanternpost/internal/base/keys"
 )
 
-func TestAFoundingOutlivesSpoiledDrills(t *testing.T) {
-	b := newBench(0).addHonest(600)
-	b.tamper = func(_ *Drill, counts []Count) {
-		for _, count := range counts {
-			for i := range count.ReceivedKbit {
-				if len(b.starts) <= 1+maxSpoiled {
-					count.ReceivedKbit[i] /= 10
-				}
-			}
+func TestRelaysThatProveTheirClaimsAreFoundedInOneDrill(t *testing.T) {
+	for _, relays := range []int{3, 30, 600} {
+		b := newBench(t).addHonest(relays).found()
+		if b.checkNear(relays, 0.02); b.drills != 1 {
+			t.Errorf("%d relays took %d drills", relays, b.drills)
 		}
 	}
-	b.run(false, 2*time.Minute)
-	b.checkNear(t, 600, 0.1)
+}
+
+func TestOneBoasterCostsAFoundingOneDrill(t *testing.T) {
+	b := newBench(t).addHonest(30)
+	b.candidates[20].Bandwidth *= 10
+	if b.found().checkNear(30, 0.02); b.drills != 2 {
+		t.Errorf("%d drills", b.drills)
+	}
+}
+
+func TestAFoundingSurvivesFalseClaims(t *testing.T) {
+	eachWay(t, 600, func(t *testing.T, b *bench) {
+		for i := range 200 {
+			b.candidates[3*i].Bandwidth *= 10
+		}
+		cheats := b.addCheats(60, 500)
+		b.found()
+		if got, honest := b.counts(cheats...), b.counts(b.ids(0, 600)...); got > 1.2 || honest < 0.9 {
+			t.Errorf("the cheats' link counts %.2f times, and the others %.2f", got, honest)
+		}
+	})
+}
+
+func TestNamedWitnessesBoundACrowdedFounding(t *testing.T) {
+	b := newBench(t).addHonest(200).nameFastest()
+	cheats := b.addCheats(1000, 1200)
+	if got := b.found().counts(cheats...); got > 1.01 {
+		t.Errorf("the cheats' link counts %.2f times", got)
+	}
+}
+
+func TestRelaysBehindASharedLimitKeepTheirProportions(t *testing.T) {
+	b := newBench(t).addHonest(200)
+	for i, id := range b.ids(0, 200) {
+		b.links[id] = b.links[b.candidates[i%10].ID]
+		*b.links[id] = 100_000
+	}
+	var voted, claimed [2]float64 // of the relays up to 10 Mbit/s, and of the rest
+	for _, r := range b.found().run(48).Reports() {
+		claim := 1 + slices.Index(b.ids(0, 200), r.ID)%50
+		band := min(1, claim/11)
+		voted[band], claimed[band] = voted[band]+float64(r.CapacityKbit), claimed[band]+float64(claim)
+	}
+	if ratio := voted[0] / claimed[0] / (voted[1] / claimed[1]); ratio < 0.85 || ratio > 1.15 || voted[0]+voted[1] > 10*100_000 {
+		t.Errorf("the slow relays have %.2f times the fast ones' part of their links, and the votes are %.0f", ratio, voted)
+	}
+}
+
+func TestAFoundingOutlivesSpoiledDrills(t *testing.T) {
+	for spoiled := range 4 {
+		b := newBench(t).addHonest(600)
+		b.tamper = scale(func(keys.ID, keys.ID) float64 {
+			if b.drills < spoiled {
+				return 0.1
+			}
+			return 1
+		})
+		b.found().checkNear(600, 0.1)
+	}
 }
 
 func TestAFoundingMeasuresAgainTheRelaysThatItLacks(t *testing.T) {
 	for name, fault := range map[string]func(*Count){
-		"silent":     func(c *Count) { *c = Count{} },
-		"overloaded": func(c *Count) { c.ReceivedKbit[0] = 1; clear(c.ReceivedKbit[1:]) },
+		"silent":     func(c *Count) { *c = nil },
+		"overloaded": func(c *Count) { clear((*c)[1:]) },
 	} {
-		b := newBench(0).addHonest(600)
-		b.config.FoundingRelays = 595
-		b.tamper = func(_ *Drill, counts []Count) {
-			for i := range 20 {
-				if b.retries == 0 {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t).addHonest(600)
+			b.tamper = func(_ *Drill, counts []Count) {
+				for i := range 20 * max(0, 1-b.drills) {
 					fault(&counts[i])
 				}
 			}
-		}
-		b.run(false, 4*time.Minute)
-		t.Run(name, func(t *testing.T) { b.checkNear(t, 600, 0.1) })
+			b.found().checkNear(600, 0.1)
+		})
 	}
 }
 
 func TestAFoundingThatCannotSucceedStopsDrilling(t *testing.T) {
-	b := newBench(0).addHonest(600)
-	b.config.FoundingRelays = 600
-	b.tamper = func(_ *Drill, counts []Count) { counts[0] = Count{} }
-	b.run(false, 10*time.Minute)
-	drills := len(b.starts)
-	b.run(false, 10*time.Minute)
-	if len(b.starts) > drills {
-		t.Errorf("%d drills, and then %d more", drills, len(b.starts)-drills)
+	b := newBench(t).addHonest(600)
+	b.tamper = func(_ *Drill, counts []Count) { counts[0] = nil }
+	if b.found(); b.drills != founderCalls {
+		t.Errorf("%d drills", b.drills)
+	}
+}
+
+func TestWildCountsStillEndInAReport(t *testing.T) {
+	b := newBench(t).addHonest(30)
+	b.tamper = scale(func(keys.ID, keys.ID) float64 { return 0.2 + 0.8*b.rng.Float64() })
+	for _, r := range b.found().Reports() {
+		if r.CapacityKbit == 0 {
+			t.Fatalf("%v has no report after %d drills", r.ID, b.drills)
+		}
 	}
 }

@@ -1,9 +1,8 @@
 // Package survey decides how one authority measures the relays, and turns the
 // results into its vote. It does no I/O, and is handed its time and randomness.
 //
-// A drill has all relays prove their capacity to each other at once. The
-// authority's own probes, the anchor, put a ceiling on it. Service probes then check
-// that users get what was measured. docs/weights.md argues the bound that this gives.
+// Once an epoch a drill has all relays prove their capacity to witnesses at the same moment. Service
+// probes then check that users get what was measured. docs/weights.md proves the bound that this gives.
 package survey
 
 import (
@@ -17,18 +16,11 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
-// Config describes one authority's means.
+// Config paces an authority's service probes.
 type Config struct {
-	Bandwidth   int64         // of its prober, in bits a second
-	Interval    time.Duration // see PerInterval
-	ProbeLength time.Duration
-	// Notice is how long relays need from a drill's call to its start. Without it
-	// there are no drills, and the anchor alone decides.
-	Notice time.Duration
-	// Authorities take turns by Rank, from 0, so that their probes never overlap.
-	Rank, Authorities int
-	// FoundingRelays is how many the first document needs.
-	FoundingRelays int
+	Interval, ProbeLength time.Duration
+	// BelieveClaims is for a test network that holds no drills.
+	BelieveClaims bool
 }
 
 // Survey is one authority's probing. It is not safe for concurrent use.
@@ -40,9 +32,7 @@ type Survey struct {
 	current  []*subject           // the reachable ones, by ascending ID
 	byLine   []*subject           // the reachable ones, by index in doc
 
-	sweeps
-	drills
-	secondTries
+	founding
 
 	services serviceQueue
 	waiting  []*subject // reachable, but not in services yet
@@ -53,16 +43,10 @@ type subject struct {
 	weights.Candidate
 	reachable bool
 	line      int32 // its index in the document, or -1
-	seenSweep int
-	anchor    window
-	probed    bool // by the authority, at its present address and claim
 	capacity
 	founder
 	service
 }
-
-// forgetAfter sweeps out of reach, a relay's history is dropped.
-const forgetAfter = 144
 
 // New starts a survey. Relays must not be able to predict rng.
 func New(config Config, rng *rand.Rand) *Survey {
@@ -72,22 +56,15 @@ func New(config Config, rng *rand.Rand) *Survey {
 // Update gives the relays that this authority can reach, and the newest
 // document, which is nil until the network has one.
 func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) {
-	restarted := s.doc == nil && doc != nil
 	s.doc = doc
 	for _, r := range s.current {
-		r.reachable, r.seenSweep = false, s.sweep
+		r.reachable = false
 	}
 	s.current = s.current[:0]
-	if restarted {
-		s.resume()
-	}
 	for _, c := range reachable {
 		r := s.subject(c.ID)
 		if r.reachable {
 			continue
-		}
-		if r.Addr != c.Addr || c.Bandwidth > r.Bandwidth {
-			r.anchor, r.probed = nil, false
 		}
 		r.Candidate, r.reachable = c, true
 		s.current = append(s.current, r)
@@ -100,7 +77,7 @@ func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) 
 	s.findLines()
 	crowded := len(s.subjects) > 4*consensus.MaxRelays
 	for id, r := range s.subjects {
-		if !r.reachable && r.line < 0 && (crowded || s.sweep-r.seenSweep > forgetAfter) {
+		if !r.reachable && r.line < 0 && (crowded || r.readings.gone()) {
 			delete(s.subjects, id)
 		}
 	}
@@ -108,28 +85,14 @@ func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) 
 
 func (s *Survey) subject(id keys.ID) *subject {
 	if s.subjects[id] == nil {
-		s.subjects[id] = &subject{Candidate: weights.Candidate{ID: id}, line: -1, seenSweep: s.sweep}
+		s.subjects[id] = &subject{Candidate: weights.Candidate{ID: id}, line: -1}
 	}
 	return s.subjects[id]
 }
 
-// resume takes the published capacities for what this authority has not seen itself.
-func (s *Survey) resume() {
-	for i := range s.doc.Relays {
-		line := &s.doc.Relays[i]
-		r := s.subject(line.ID)
-		if len(r.readings) == 0 {
-			r.longTerm, r.asked = float64(line.CapacityKbit), float64(line.CapacityKbit)
-		}
-	}
-}
-
 func (s *Survey) findLines() {
 	s.byLine = nil
-	for id, r := range s.subjects {
-		if s.doc != nil && s.doc.Index(id) < 0 && (r.line >= 0 || !r.reachable) {
-			r.capacity = capacity{asked: r.asked, longTerm: r.longTerm, returned: r.returned || r.line >= 0} // it is measured afresh
-		}
+	for _, r := range s.subjects {
 		r.line = -1
 	}
 	if s.doc == nil {
@@ -152,10 +115,12 @@ func (s *Survey) Reports() []weights.Report {
 	for i, r := range s.current {
 		reports[i] = weights.Report{ID: r.ID}
 		reports[i].Served, reports[i].ServedEpoch = r.served()
-		if s.config.Notice == 0 {
-			reports[i].CapacityKbit = uint32(r.anchor.mean())
-		} else if s.measured(r) {
-			reports[i].CapacityKbit = uint32(max(1, s.estimate(r)+0.5))
+		switch {
+		case s.config.BelieveClaims:
+			reports[i].CapacityKbit = weights.Kbit(r.Bandwidth)
+		case len(r.readings) == 0, s.doc == nil && !r.founded, r.line < 0 && r.readings.gone():
+		default:
+			reports[i].CapacityKbit, reports[i].EarnedKbit = uint32(max(1, r.readings.level()+0.5)), uint32(max(1, r.earned))
 		}
 	}
 	return reports

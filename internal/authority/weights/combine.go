@@ -100,6 +100,19 @@ func (r *Record) measure(reading uint32, measured bool, claimKbit uint32) {
 	}
 }
 
+// earn combines the sizes that the votes give the relay for the next drill.
+func (m *member) earn(faulty int) {
+	var sizes []uint32
+	for _, report := range m.reports {
+		if report.EarnedKbit > 0 {
+			sizes = append(sizes, report.EarnedKbit)
+		}
+	}
+	if kbit, ok := Combine(sizes, faulty); ok {
+		m.EarnedKbit = max(kbit, LeastSizeKbit)
+	}
+}
+
 // near reports whether value is within percent of reference.
 func near(value, reference uint32, percent uint64) bool {
 	return uint64(max(value, reference)-min(value, reference))*100 <= uint64(reference)*percent

@@ -60,7 +60,7 @@ func TestAStateOfVersion3StillOpens(t *testing.T) {
 	}
 	r := s.Records
 	if s.Epoch != 5 || len(r) != 30 || r[0].MeasuredKbit != 50_000 || r[0].CapacityKbit != 10_000 || r[1].Service.CeilingKbit == 0 ||
-		r[2].ListedEpoch != 2 || r[3].EntryShare == 0 || r[29].FullMiddle != 50_000 || r[29].Age != seniorAge {
+		r[2].ListedEpoch != 2 || r[3].EntryShare == 0 || r[29].FullMiddle != 50_000 || r[29].Age != SeniorAge {
 		t.Errorf("got %+v", s)
 	}
 }

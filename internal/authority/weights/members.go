@@ -12,6 +12,9 @@ import (
 // LeastCapacityKbit is the capacity that a relay needs to be listed.
 const LeastCapacityKbit = 250
 
+// LeastSizeKbit is the least that a relay earns for its next drill. It leaves room to prove LeastCapacityKbit.
+const LeastSizeKbit = LeastCapacityKbit * 4 / 3
+
 // member is a relay that the next document lists.
 type member struct {
 	Record
@@ -30,6 +33,7 @@ func admit(state State, in Input, faulty int) []member {
 	for _, m := range all {
 		reading, measured := m.reading(low, faulty, state.Epoch == 0)
 		m.measure(reading, measured, Kbit(m.candidate.Bandwidth))
+		m.earn(faulty)
 		current := measured || m.ListedEpoch == state.Epoch
 		if current && len(m.reports) > faulty && m.CapacityKbit >= LeastCapacityKbit && m.candidate.Addr.IsValid() {
 			members = append(members, m)

@@ -34,7 +34,7 @@ func Next(params Params, state State, parent *consensus.Document, in Input) (*co
 		followClients(params, parent, members)
 	} else {
 		for i := range members {
-			members[i].Service.Credit, members[i].Age = foundersCredit, seniorAge
+			members[i].Service.Credit, members[i].Age = foundersCredit, SeniorAge
 		}
 	}
 	doc.Relays = fullWeights(params, members)

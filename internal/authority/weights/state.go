@@ -13,8 +13,8 @@ import (
 
 const (
 	stateVersion = 4
-	// seniorAge is three weeks of hourly epochs.
-	seniorAge = 504
+	// SeniorAge is the Age from which a relay may stand in as a witness: three weeks of hourly epochs.
+	SeniorAge = 504
 	// maxRecords bounds the state. Past it, the relays gone longest are forgotten.
 	maxRecords = 100_000
 )
@@ -47,7 +47,7 @@ type Record struct {
 	FullEnd, FullMiddle     uint32 // what they grow towards
 	Limit                   Limit  // what lowers those the most
 
-	Age        uint32 // the epochs that have listed it; a founder starts with seniorAge
+	Age        uint32 // the epochs that have listed it; a founder starts with SeniorAge
 	EarnedKbit uint32 // what the next drill may ask of it; 0 if no drill has shown that
 }
 

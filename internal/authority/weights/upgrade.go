@@ -69,7 +69,7 @@ func upgrade[R interface{ upgraded() Record }](data []byte) ([]Record, error) {
 	records := make([]Record, len(old))
 	for i, r := range old {
 		records[i] = r.upgraded()
-		records[i].Age = seniorAge
+		records[i].Age = SeniorAge
 	}
 	return records, err
 }

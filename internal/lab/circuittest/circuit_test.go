@@ -7,10 +7,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
-	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/consensus"
@@ -251,18 +251,13 @@ func TestCloseDeliversAndAbortResets(t *testing.T) {
 	n.awaitEmpty(t)
 }
 
-func TestProbeCountsNoMoreThanTheLinkCarries(t *testing.T) {
+func TestADrillCountsNoMoreThanTheLinkCarries(t *testing.T) {
 	t.Parallel()
-	n := Start(t, []Spec{{Side: consensus.Exit, Mbit: 20, Delay: 10 * time.Millisecond}})
-	node := n.Nodes[0]
+	n := Start(t, slices.Repeat([]Spec{{Side: consensus.Exit, Mbit: 20, Delay: 10 * time.Millisecond}}, 2))
+	node, prober := n.Nodes[0], n.newProber(t)
 	node.Link.Set(netem.Settings{Mbit: 4}) // it claims five times this
-	socket, _ := n.Socket(100)
-	prober := probe.New(n.Authority, socket, 100e6)
-	defer prober.Close()
-	bits, err := prober.Measure(t.Context(), probeOf(node.Listed, 20))
-	t.Log(bits)
-	if err != nil || bits <= 0 || bits > 4.8e6 {
-		t.Errorf("measured %d bit/s on a 4 Mbit/s link, %v", bits, err)
+	if mbit := callDrill(t, prober, n.Nodes, 20_000, time.Second)[0]; mbit <= 0 || mbit > 4.8 {
+		t.Errorf("measured %.2f Mbit/s on a link of 4", mbit)
 	}
 	node.Cut()
 	if _, err := prober.Reach(t.Context(), node.Listed.ID, node.Listed.Addr); err == nil {

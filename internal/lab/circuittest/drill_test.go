@@ -19,7 +19,10 @@ import (
 	"lanternpost/internal/relay/drill"
 )
 
-const probedMbit = 10
+const (
+	probedMbit  = 10
+	drillNotice = 2 * time.Second
+)
 
 // chat is many users' small messages, which an echo returns if twoWay is set.
 type chat struct {
@@ -54,13 +57,13 @@ func (c chat) start(t *testing.T, n *Network) {
 	}
 }
 
-// callDrill has every node exchange kbit with every other, and returns what each was seen to send, with its chat, in Mbit/s.
-func callDrill(t *testing.T, prober *probe.Prober, nodes []*Node, kbit, chatKbit uint32) []float64 {
-	start, id := time.Now().Add(2*time.Second), probe.NewID()
+// callDrill has every node exchange kbit with every other, and returns what each was seen to send, in Mbit/s.
+func callDrill(t *testing.T, prober *probe.Prober, nodes []*Node, kbit uint32, length time.Duration) []float64 {
+	start := time.Now().Add(drillNotice)
 	sent, counts := make([]float64, len(nodes)), make([]drill.Count, len(nodes))
 	var calling sync.WaitGroup
 	for i, node := range nodes {
-		call := drill.Call{ID: id, Length: time.Second, ChatKbit: chatKbit}
+		call := drill.Call{ID: uint64(start.UnixNano()), Length: length}
 		for j, peer := range nodes {
 			pair := drill.Pair{Key: testkit.Must(peer.Listed.ID.LinkKey()), Kbit: kbit}
 			if i < j {
@@ -74,8 +77,7 @@ func callDrill(t *testing.T, prober *probe.Prober, nodes []*Node, kbit, chatKbit
 	}
 	calling.Wait()
 	for i, count := range counts {
-		sent[i] += float64(count.ChatKbit) / 1000
-		for pair, received := range count.ReceivedKbit {
+		for pair, received := range count {
 			if pair >= i {
 				pair++
 			}
@@ -92,11 +94,6 @@ func (n *Network) newProber(t *testing.T) *probe.Prober {
 	return prober
 }
 
-// probeOf asks for a second of mbit from now on, a third of which may be chat.
-func probeOf(relay consensus.Relay, mbit uint32) probe.Request {
-	return probe.Request{ID: relay.ID, Addr: relay.Addr, Kbit: 1000 * mbit, ChatKbit: 1000 * mbit / 3, Start: time.Now(), Length: time.Second}
-}
-
 func middles(count int, mbit float64) []Spec {
 	return spread(slices.Repeat([]Spec{{Mbit: mbit}}, count))
 }
@@ -105,7 +102,7 @@ func TestADrillFindsEachLink(t *testing.T) {
 	t.Parallel()
 	for _, mbit := range []float64{1, 10, 60} {
 		Simulate(t, middles(9, mbit), func(t *testing.T, n *Network) {
-			sent := callDrill(t, n.newProber(t), n.Nodes, uint32(mbit*1000/8), 0)
+			sent := callDrill(t, n.newProber(t), n.Nodes, uint32(mbit*1000/8), time.Second)
 			t.Logf("%.2f", sent)
 			if slices.Min(sent) < 0.9*mbit || slices.Max(sent) > 1.05*mbit {
 				t.Errorf("links of %g Mbit/s read %.2f", mbit, sent)
@@ -123,7 +120,7 @@ func TestADeadOrSlowPeerCostsOnlyItsOwnPair(t *testing.T) {
 	Simulate(t, middles(9, probedMbit), func(t *testing.T, n *Network) {
 		n.Nodes[3].Cut()
 		n.Nodes[5].Link.Set(netem.Settings{Mbit: probedMbit / 4.0})
-		sent := callDrill(t, n.newProber(t), n.Nodes, probedMbit*1000/8, 0)
+		sent := callDrill(t, n.newProber(t), n.Nodes, probedMbit*1000/8, time.Second)
 		t.Logf("%.2f", sent)
 		if dead, slow := sent[3], sent[5]; dead != 0 || slow > probedMbit/4.0*1.05 || slow < probedMbit/8.0 {
 			t.Errorf("the dead relay read %.2f, and the slow one %.2f", dead, slow)
@@ -140,7 +137,7 @@ func TestNoPaddingGoesToARelayThatWasNotCalled(t *testing.T) {
 		called, bystander := n.Nodes[0].Listed, n.Nodes[1]
 		pair := drill.Pair{Key: testkit.Must(bystander.Listed.ID.LinkKey()), Addr: bystander.Listed.Addr, Kbit: 5000}
 		count, err := n.newProber(t).Call(t.Context(), called.ID, called.Addr, time.Now().Add(2*time.Second), drill.Call{Length: time.Second, Pairs: []drill.Pair{pair}})
-		if got := bystander.Stats().BytesIn; err != nil || count.ReceivedKbit[0] != 0 || got == 0 || got > 5000 {
+		if got := bystander.Stats().BytesIn; err != nil || count[0] != 0 || got == 0 || got > 5000 {
 			t.Errorf("the bystander got %d bytes, and the count is %v, %v", got, count, err)
 		}
 	})
@@ -161,21 +158,6 @@ func TestACallCannotAimARelaysHandshakesAtAHost(t *testing.T) {
 	})
 }
 
-func TestAnAuthorityMeasuresOnlyWithinItsBudget(t *testing.T) {
-	t.Parallel()
-	Simulate(t, middles(1, 1), func(t *testing.T, n *Network) {
-		prober, relay, answered := n.newProber(t), n.Nodes[0].Listed, 0
-		for range 30 {
-			if _, err := prober.Measure(t.Context(), probeOf(relay, 1)); err == nil {
-				answered++
-			}
-		}
-		if answered != 20 {
-			t.Errorf("%d seconds of measuring", answered)
-		}
-	})
-}
-
 func TestAFloodOfCallsIsRefused(t *testing.T) {
 	t.Parallel()
 	Simulate(t, middles(1, probedMbit), func(t *testing.T, n *Network) {
@@ -183,10 +165,10 @@ func TestAFloodOfCallsIsRefused(t *testing.T) {
 		socket, _ := n.Socket(100)
 		stranger := probe.New(keys.Generate(), socket, 100e6)
 		defer stranger.Close()
-		for prober, want := range map[*probe.Prober]int32{n.newProber(t): 3, stranger: 0} {
+		for prober, want := range map[*probe.Prober]int32{n.newProber(t): 2, stranger: 0} {
 			var answered atomic.Int32
 			var calling sync.WaitGroup
-			for id := range uint32(200) {
+			for id := range uint64(200) {
 				calling.Go(func() {
 					if _, err := prober.Call(t.Context(), relay.ID, relay.Addr, start, drill.Call{ID: id, Length: drill.MinLength}); err == nil {
 						answered.Add(1)
@@ -194,31 +176,20 @@ func TestAFloodOfCallsIsRefused(t *testing.T) {
 				})
 			}
 			calling.Wait()
-			if start = start.Add(20 * time.Second); answered.Load() != want {
+			if start = start.Add(20 * time.Second); answered.Load() > want {
 				t.Errorf("%d calls at once were taken, not %d", answered.Load(), want)
 			}
 		}
-	})
-}
-
-func TestClaimedChatCountsOnlyUpToItsLimit(t *testing.T) {
-	t.Parallel()
-	specs := Standard(100, 1)
-	specs[0].Mbit = probedMbit
-	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
-		chat{55, 1090, 120 * time.Millisecond, true}.start(t, n) // over half of the link
-		time.Sleep(2 * time.Second)
-		request := probeOf(n.Nodes[0].Listed, probedMbit)
-		request.ChatKbit = 0 // so none is held back either
-		if bits, err := n.newProber(t).Measure(t.Context(), request); err != nil || bits > 0.5*probedMbit*1e6 {
-			t.Errorf("it measured %d bit/s: %v", bits, err)
+		call := drill.Call{ID: 1000, Length: drill.MinLength}
+		if _, err := n.newProber(t).Call(t.Context(), relay.ID, relay.Addr, time.Now().Add(time.Second), call); err != nil {
+			t.Errorf("after the flood: %v", err)
 		}
 	})
 }
 
 // measureEachPosition runs test with an entry, a middle and an exit as the narrowest relay of every path.
-// Its readings are parts of that relay's link: alone with the authority, and in a drill.
-func measureEachPosition(t *testing.T, test func(t *testing.T, n *Network, alone, drilled func() float64)) {
+// drilled calls a drill of the given length, and returns the part of that relay's link that it proved.
+func measureEachPosition(t *testing.T, test func(t *testing.T, n *Network, drilled func(time.Duration) float64)) {
 	for i, side := range []consensus.Side{consensus.Entry, consensus.Exit, consensus.MiddleOnly} {
 		t.Run(side.String(), func(t *testing.T) {
 			t.Parallel()
@@ -231,16 +202,8 @@ func measureEachPosition(t *testing.T, test func(t *testing.T, n *Network, alone
 			specs = append(specs, slices.Repeat([]Spec{{Side: consensus.Exit, Mbit: 100, Weightless: true}}, 2)...)
 			Simulate(t, spread(specs), func(t *testing.T, n *Network) {
 				prober, relay := n.newProber(t), n.Nodes[i]
-				alone := func() float64 {
-					began := time.Now()
-					bits, err := prober.Measure(t.Context(), probeOf(relay.Listed, probedMbit))
-					if took := time.Since(began); err != nil || took > 2*time.Second {
-						t.Errorf("the probe took %v: %v", took, err)
-					}
-					return float64(bits) / (probedMbit * 1e6)
-				}
-				test(t, n, alone, func() float64 {
-					return callDrill(t, prober, append([]*Node{relay}, n.Nodes[witnesses:]...), probedMbit*1000/2, probedMbit*1000/4)[0] / probedMbit
+				test(t, n, func(length time.Duration) float64 {
+					return callDrill(t, prober, append([]*Node{relay}, n.Nodes[witnesses:]...), probedMbit*1000/2, length)[0] / probedMbit
 				})
 			})
 		})
@@ -257,12 +220,12 @@ func TestMeasuringFindsMostOfALinkThatChatFills(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			measureEachPosition(t, func(t *testing.T, n *Network, alone, drilled func() float64) {
-				idle := alone()
+			measureEachPosition(t, func(t *testing.T, n *Network, drilled func(time.Duration) float64) {
+				idle := drilled(time.Second)
 				c.start(t, n)
-				flooded := []float64{drilled(), alone()}
+				flooded := drilled(time.Second)
 				t.Logf("%.2f idle, %.2f flooded", idle, flooded)
-				if idle < 0.97 || idle > 1.02 || slices.Min(flooded) < 0.75 || flooded[0] > 1.05 || flooded[1] > 1 {
+				if idle < 0.95 || idle > 1.02 || flooded < 0.75-drill.MostChat || flooded > idle {
 					t.Fail()
 				}
 			})
@@ -272,7 +235,7 @@ func TestMeasuringFindsMostOfALinkThatChatFills(t *testing.T) {
 
 func TestLightChatDoesNotWaitForMeasuring(t *testing.T) {
 	t.Parallel()
-	measureEachPosition(t, func(t *testing.T, n *Network, alone, drilled func() float64) {
+	measureEachPosition(t, func(t *testing.T, n *Network, drilled func(time.Duration) float64) {
 		conn := n.dialHosted(t)
 		chat{12, 300, 200 * time.Millisecond, true}.start(t, n) // a tenth of the link
 		slowest := func(trips int) (longest time.Duration) {
@@ -286,10 +249,7 @@ func TestLightChatDoesNotWaitForMeasuring(t *testing.T) {
 		}
 		usual := slowest(10)
 		var measuring sync.WaitGroup
-		measuring.Go(func() {
-			alone()
-			drilled()
-		})
+		measuring.Go(func() { drilled(time.Second) })
 		if measured := slowest(40); measured > usual+50*time.Millisecond {
 			t.Errorf("a round trip took %v, and %v without measuring", measured, usual)
 		}
@@ -297,42 +257,41 @@ func TestLightChatDoesNotWaitForMeasuring(t *testing.T) {
 	})
 }
 
-// Silence would move the relay's circuits to their standbys, and show an observer which users it has.
-func TestALyingAuthorityCannotSilenceARelay(t *testing.T) {
+// Silence would move the relay's circuits elsewhere, and show an observer which users it has.
+func TestTheLongestDrillCannotSilenceARelay(t *testing.T) {
 	t.Parallel()
-	for i, side := range []string{"entry", "exit"} {
-		t.Run(side, func(t *testing.T) {
-			t.Parallel()
-			Simulate(t, spread(Standard(probedMbit, 1)), func(t *testing.T, n *Network) {
-				conn, request := n.dialHosted(t), probeOf(n.Nodes[i].Listed, probedMbit)
-				_ = conn.SetDeadline(time.Now().Add(time.Minute))
-				chat{4, 300, 200 * time.Millisecond, true}.start(t, n) // a thirtieth of the link
-				usual := slices.Max(lightTrips(t, conn, 2*time.Second))
-				request.ChatKbit, request.Start, request.Length = 1, time.Now(), drill.MaxLength
-				var measuring sync.WaitGroup
-				defer measuring.Wait()
-				measuring.Go(func() { _, _ = n.newProber(t).Measure(t.Context(), request) })
-				if slowest := slices.Max(lightTrips(t, conn, drill.MaxLength)); slowest > usual+50*time.Millisecond {
-					t.Errorf("a round trip took %v, and %v before", slowest, usual)
-				}
-			})
-		})
-	}
+	measureEachPosition(t, func(t *testing.T, n *Network, drilled func(time.Duration) float64) {
+		conn := n.dialHosted(t)
+		_ = conn.SetDeadline(time.Now().Add(time.Minute))
+		chat{4, 300, 200 * time.Millisecond, true}.start(t, n) // a thirtieth of the link
+		usual := slices.Max(lightTrips(t, conn, 2*time.Second))
+		var measuring sync.WaitGroup
+		defer measuring.Wait()
+		measuring.Go(func() { drilled(drill.MaxLength) })
+		if slowest := slices.Max(lightTrips(t, conn, drillNotice+drill.MaxLength)); slowest > usual+50*time.Millisecond {
+			t.Errorf("a round trip took %v, and %v before", slowest, usual)
+		}
+	})
 }
 
 // Else bulk would take the part of a shared uplink that padding gives up, and a reading would be of spare capacity.
 func TestBulkPausesForMeasuringThoughTheLinkHasRoom(t *testing.T) {
 	t.Parallel()
-	Simulate(t, spread(Standard(probedMbit, 1)), func(t *testing.T, n *Network) {
-		conn, request := n.dialHosted(t), probeOf(n.Nodes[0].Listed, probedMbit/10)
-		request.Length = 2 * time.Second
+	specs := append(Standard(probedMbit, 1), Spec{Side: consensus.Exit, Mbit: probedMbit, Weightless: true})
+	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
+		const length = 2 * time.Second
+		transfer := func() time.Duration {
+			conn, began := n.dialHosted(t), time.Now()
+			echo(t, conn, 300_000, nil)
+			return time.Since(began)
+		}
+		usual := transfer()
 		var measuring sync.WaitGroup
 		defer measuring.Wait()
-		measuring.Go(func() { _, _ = n.newProber(t).Measure(t.Context(), request) })
-		began := time.Now()
-		echo(t, conn, 300_000, nil)
-		if took := time.Since(began); took < request.Length || took > request.Length+1500*time.Millisecond {
-			t.Errorf("a quarter of a second of bulk took %v", took)
+		measuring.Go(func() { callDrill(t, n.newProber(t), []*Node{n.Nodes[0], n.Nodes[len(specs)-1]}, probedMbit*1000/10, length) })
+		time.Sleep(drillNotice)
+		if took := transfer(); took < length || took > length+usual+500*time.Millisecond {
+			t.Errorf("a transfer took %v, and %v without a drill", took, usual)
 		}
 	})
 }

@@ -5,19 +5,22 @@ import (
 	"time"
 )
 
-// The relays' uplinks carry about two thirds of what the drill asks of them, and no relay is told.
+// The relays' uplinks carry about two thirds of what they claim, and no relay is told. Users come for the last drill, after the founding.
 func TestPaddingGivesWayToChatInSharedUplinks(t *testing.T) {
 	t.Parallel()
-	const call, end = 2 * time.Second, 7 * time.Second
+	const drills = 12
+	const call, end = (drills - 1) * drillGap, drills * drillGap
+	chat, uploads := Chat(60, end), Uploads(10, 5, end)
+	chat.From, uploads.From = call-time.Second, call-time.Second
 	r := Play(t, Config{
-		Scenario: Small{Entries: 4, Exits: 4, Middles: 8, Mbit: 20, OneWay: 50 * time.Millisecond}.With(Chat(60, end), Uploads(10, 5, end)),
+		Scenario: Small{Entries: 4, Exits: 4, Middles: 8, Mbit: 20, OneWay: 50 * time.Millisecond}.With(chat, uploads),
 		Changes: []string{
 			"entry* trunk=uplink0", "exit* trunk=uplink1", "middle[0-3] trunk=uplink2", "middle[4-7] trunk=uplink3",
-			"uplink* mbit=40 buffer=2s", call.String() + " authority0 drill=1s",
+			"uplink* mbit=40 buffer=2s", "0s-1s/" + drillGap.String() + " authority0 drill=1s",
 		},
 	})
-	before, during := r.Between(0, call).Small.P50, r.Between(call+DrillNotice, call+DrillNotice+time.Second).Small.P50
-	readings := r.Drills[0].Readings
+	before, during := r.Between(call, call+2*time.Second).Small.P50, r.Between(call+DrillNotice, call+DrillNotice+time.Second).Small.P50
+	readings := r.Drills[drills-1].Readings
 	t.Logf("chat's median is %.0f ms, and %.0f in the drill; the votes are %.2f", before, during, readings)
 	if during > before+400 || readings[len(readings)/2] < 0.4 {
 		t.Fail()

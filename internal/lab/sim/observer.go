@@ -90,7 +90,7 @@ func (o *observer) epoch(doc, ideal *consensus.Document, t *traffic) {
 		}
 		o.useSums[i] += s.use(r)
 	}
-	f.Swings, f.Disputed = turned.value(), t.disputed
+	f.Swings = turned.value()
 	o.run.Epochs = append(o.run.Epochs, f)
 	for i, e := range w.spec.Events {
 		if e.Kind == spec.Throttle && e.Active(w.epoch) {
@@ -162,7 +162,7 @@ func (o *observer) summary(policy string, seed uint64) Run {
 		}
 		if r.name != "" {
 			use := o.useSums[i] / float64(len(run.Epochs))
-			run.Relays = append(run.Relays, Relay{r.name, r.link.capacity / 1e6, line.Side.String(), line.Tier, line.EndWeight, line.MiddleWeight, use})
+			run.Relays = append(run.Relays, Relay{r.name, r.link.capacity / 1e6, line.Side.String(), line.Tier, line.CapacityKbit, line.EndWeight, line.MiddleWeight, use})
 		}
 	}
 	run.Swinging, run.SwingingFar, run.SharedGain = swinging.value(), swingingFar.value(), o.shared.value()

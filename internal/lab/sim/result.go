@@ -29,19 +29,19 @@ type Run struct {
 
 // Figures describes an epoch.
 type Figures struct {
-	Variation     float64 `json:"total_variation"`
-	MiddleUse     Bands   `json:"middle_use"`
-	LinkUse       Bands   `json:"link_use"`
-	BandSpread    float64 `json:"middle_use_spread"`
-	Hot           float64 `json:"circuits_over_90"`
-	HotMiddle     float64 `json:"circuits_over_90_at_a_middle"`
-	Full          float64 `json:"circuits_over_100"`
-	NoPath        float64 `json:"circuits_without_path"`
-	WronglyCut    float64 `json:"honest_capacity_cut"`
-	SeatExposure  float64 `json:"seat_exposure"`
-	Growth        float64 `json:"largest_growth"`
-	Swings        float64 `json:"unchanged_relays_turning_back"`
-	Disputed      float64 `json:"authorities_disputing"`
+	Variation    float64 `json:"total_variation"`
+	MiddleUse    Bands   `json:"middle_use"`
+	LinkUse      Bands   `json:"link_use"`
+	BandSpread   float64 `json:"middle_use_spread"`
+	Hot          float64 `json:"circuits_over_90"`
+	HotMiddle    float64 `json:"circuits_over_90_at_a_middle"`
+	Full         float64 `json:"circuits_over_100"`
+	NoPath       float64 `json:"circuits_without_path"`
+	WronglyCut   float64 `json:"honest_capacity_cut"`
+	SeatExposure float64 `json:"seat_exposure"`
+	Growth       float64 `json:"largest_growth"`
+	Swings       float64 `json:"unchanged_relays_turning_back"`
+
 	DocumentBytes float64 `json:"document_bytes"`
 	DiffBytes     float64 `json:"difference_bytes"`
 }
@@ -49,7 +49,7 @@ type Figures struct {
 func (f *Figures) all() []*float64 {
 	all := []*float64{
 		&f.Variation, &f.BandSpread, &f.Hot, &f.HotMiddle, &f.Full, &f.NoPath,
-		&f.WronglyCut, &f.SeatExposure, &f.Growth, &f.Swings, &f.Disputed, &f.DocumentBytes, &f.DiffBytes,
+		&f.WronglyCut, &f.SeatExposure, &f.Growth, &f.Swings, &f.DocumentBytes, &f.DiffBytes,
 	}
 	for band := range BandNames {
 		all = append(all, &f.MiddleUse[band], &f.LinkUse[band])
@@ -123,6 +123,7 @@ type Relay struct {
 	Mbit         float64 `json:"mbit"`
 	Side         string  `json:"side"`
 	Tier         uint8   `json:"tier"`
+	CapacityKbit uint32  `json:"capacity_kbit"`
 	EndWeight    uint32  `json:"end_weight"`
 	MiddleWeight uint32  `json:"middle_weight"`
 	Use          float64 `json:"use"`

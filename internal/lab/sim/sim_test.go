@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"flag"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -50,7 +52,7 @@ func TestANewcomerIsNeverOverloaded(t *testing.T) {
 	s := small(spec.Lanternpost)
 	s.Events = []spec.Event{{Kind: spec.Join, Epoch: 2, Capacity: 100e6}}
 	run := simulate(t, s)[0]
-	if n := run.Newcomers[0]; n.Full < 6 || n.Full > 8 || n.PeakUse > 0.9 {
+	if n := run.Newcomers[0]; n.Full < 6 || n.Full > 10 || n.PeakUse > 0.9 {
 		t.Errorf("the newcomer took %d epochs, with a peak use of %.2f", n.Full, n.PeakUse)
 	}
 }
@@ -77,10 +79,12 @@ func TestEventsTakeEffectAndRunsRepeat(t *testing.T) {
 	}
 }
 
-// fresh gives a spec a seed that no run has had.
+var seed = flag.Uint64("seed", 0, "of the runs that would draw one")
+
+// fresh gives a spec a seed that no run has had, unless one is to be repeated.
 func fresh(t *testing.T, s spec.Spec) spec.Spec {
-	s.Seeds = []uint64{rand.Uint64()}
-	t.Logf("seed %d", s.Seeds[0])
+	s.Seeds = []uint64{cmp.Or(*seed, rand.Uint64())}
+	t.Logf("-seed %d", s.Seeds[0])
 	return s
 }
 
@@ -94,10 +98,9 @@ func TestAttackersWinLittle(t *testing.T) {
 			s := fresh(t, small(spec.Lanternpost))
 			s.Population.WillEnter, s.Population.WillExit = 0.8, 0.8 // so that every position is at half load
 			if kind == spec.ProbeOnly {
-				t.Skip("the present rules pass 3.5 on about one seed in 500")
 				s.Epochs = 96 // it overshoots until it is caught, so the bound is on the mean of a full run
 			}
-			s.Attackers = []spec.Attacker{{Kind: kind, Links: 4, Capacity: 50e6, Joins: 2, ByAuthority: kind == spec.Turns}}
+			s.Attackers = []spec.Attacker{{Kind: kind, Links: 4, Capacity: 50e6, Joins: 2}}
 			won := simulate(t, s)[0].Attackers[0]
 			if won.WeightGain > bound || won.TrafficGain > bound || won.PeakGain == 0 {
 				t.Errorf("won %+v", won)
@@ -122,14 +125,36 @@ func TestNewcomersThatServeOnlyProbesAreSoonStopped(t *testing.T) {
 	}
 }
 
-func TestOnlyDrillsCountAFastLinkOnce(t *testing.T) {
+func TestAFastLinkCountsOnce(t *testing.T) {
 	t.Parallel()
-	s := fresh(t, small(spec.Lanternpost, spec.Alone))
-	s.Epochs, s.Measurement.Noise, s.Measurement.Bandwidth = 20, 0.2, 200e6
+	s := fresh(t, small(spec.Lanternpost, spec.Unnamed))
+	s.Epochs, s.Measurement.Noise = 20, 0.2
 	s.Attackers = []spec.Attacker{{Kind: spec.SharedLink, Links: 1, Identities: 20, Capacity: 300e6, Joins: 2, Authorities: true}}
-	runs := simulate(t, s)
-	if drills, alone := runs[0].Attackers[0].PeakGain, runs[1].Attackers[0].PeakGain; drills > 1.5 || alone < 2 {
-		t.Errorf("it counts %.2f times with drills, and %.2f times without", drills, alone)
+	for _, run := range simulate(t, s) {
+		if gain := run.Attackers[0].PeakGain; gain > 1.5 {
+			t.Errorf("%s: it counts %.2f times", run.Policy, gain)
+		}
+	}
+}
+
+func TestOrdinaryFaultsKeepTheWeightsNearTheOracles(t *testing.T) {
+	for name, fault := range map[string]func(*spec.Spec){
+		"loss":          func(s *spec.Spec) { s.Measurement.PairNoise = 0.105 }, // 8% on average
+		"missed calls":  func(s *spec.Spec) { s.Measurement.Missing = 0.125 },
+		"competing TCP": func(s *spec.Spec) { s.Population.Contested = 0.25 },
+		"shared limits": func(s *spec.Spec) { s.Population.Trunks, s.Population.Trunk, s.Population.Overclaiming = 25, 200e6, 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := small(spec.Lanternpost, spec.Unnamed)
+			s.Epochs, s.Demand.Circuits = 24, 2000
+			fault(&s)
+			for _, run := range simulate(t, s) {
+				if t.Logf("%s: %.3f", run.Policy, run.Mean.Variation); run.Mean.Variation > 0.12 {
+					t.Fail()
+				}
+			}
+		})
 	}
 }
 

@@ -22,26 +22,27 @@ const (
 	coldMargin = 8
 	// Padding and chat together are asked to fill this much of the inbound link, and padding at least leastRoom.
 	plannedUse, leastRoom = 0.99, 0.1
-	// mostDisplaced bounds what a peer can be credited with, but has not sent.
-	mostDisplaced = 0.25
-	chatMemory    = 150 * time.Millisecond
+	chatMemory            = 150 * time.Millisecond
 	// pairBacklog is how much of its rate may wait for one peer.
 	pairBacklog = 60 * time.Millisecond
 	// Bulk pauses this long before the start, so that padding finds its queues empty.
 	bulkLead = 100 * time.Millisecond
-	// A pair slows once its padding meets a queue of harmlessQueue, and is at leastPace by longestQueue.
-	harmlessQueue, longestQueue, leastPace = 15 * time.Millisecond, 80 * time.Millisecond, 0.2
+	// A pair slows once its padding adds harmlessQueue to its usual wait, and is at leastPace by longestQueue. That takes up
+	// the margin by which sizes exceed a shared limit, alike at every relay behind it. It goes no further, because
+	// the queue may be another program's.
+	harmlessQueue, longestQueue, leastPace = 5 * time.Millisecond, 20 * time.Millisecond, 0.75
 )
 
-// Exchange is one node's part in a drill: it sends each of its peers padding at a set rate, and
+// exchange is one node's part in a drill: it sends each of its peers padding at a set rate, and
 // counts what each sends. Bulk pauses. The count leaves out the first quarter, in which
 // the rate rises. Padding is sent so as to arrive from the start on, and for an eighth more than the
 // length, for peers whose start is a little late.
 //
 // Nothing of a node's own stands in front of its inbound link, where chat would wait behind padding.
 // So a hello, and then each cell of padding, says what part of the set rate its sender has room for beside its chat.
-// Other queues, in a shared uplink or before a busy processor, show only as delay, for which each pair slows.
-type Exchange struct {
+// Other queues, in a shared uplink or before a busy processor, show only as delay and loss, which
+// padding meets as bulk does, under the same controllers.
+type exchange struct {
 	endpoint *link.Endpoint
 	start    clock.Time
 	length   time.Duration
@@ -49,14 +50,12 @@ type Exchange struct {
 	byLink   map[*link.Link]*flow
 	counted  func(Count)
 	ended    func()
-	hasUsers bool // it is a relay of a network that has been founded
 
 	timer     clock.Timer
 	dealtAt   clock.Time
-	countFrom clock.Time    // zero until the count has begun
-	before    link.Counters // at countFrom
-	chatIn    uint64        // at dealtAt
-	chatRate  float64       // inbound, smoothed
+	countFrom clock.Time // zero until the count has begun
+	chatIn    uint64     // at dealtAt
+	chatRate  float64    // inbound, smoothed
 	hasCount  bool
 	stopped   bool
 }
@@ -70,55 +69,50 @@ type flow struct {
 	room      float64 // the part of rate that the peer asks for
 	credit    float64 // bytes that are due
 	bytesFrom uint64
+	usualWait time.Duration // the longest that its packets waited on their way before the count began
 }
 
-// NewExchange calls counted when its length is over, and ended when it has stopped sending.
-func NewExchange(e *link.Endpoint, start clock.Time, length time.Duration, peers int, counted func(Count), ended func()) *Exchange {
-	x := &Exchange{endpoint: e, start: start, length: length, flows: make([]flow, peers), byLink: map[*link.Link]*flow{}, counted: counted, ended: ended}
+// newExchange calls counted when its length is over, and ended when it has stopped sending.
+func newExchange(e *link.Endpoint, start clock.Time, length time.Duration, peers int, counted func(Count), ended func()) *exchange {
+	x := &exchange{endpoint: e, start: start, length: length, flows: make([]flow, peers), byLink: map[*link.Link]*flow{}, counted: counted, ended: ended}
 	e.Timers.WakeBy(&x.timer, x, start-MaxTrip)
 	return x
 }
 
-// Listen counts what a peer sends on l, and sends it nothing.
-func (x *Exchange) Listen(peer int, l *link.Link, kbit uint32) {
+// join exchanges padding on l with a peer that has this much room.
+func (x *exchange) join(peer int, l *link.Link, kbit uint32, room byte) {
 	f := &x.flows[peer]
 	f.link, f.rate, f.bytesFrom = l, float64(kbit)*1000/8, l.Traffic().BytesIn
 	f.size = int(min(max(f.rate*x.length.Seconds()/leastCells, 2*packetOverhead), link.FullPacket))
-}
-
-// Join exchanges padding on l with a peer that has this much room.
-func (x *Exchange) Join(peer int, l *link.Link, kbit uint32, room byte) {
-	x.Listen(peer, l, kbit)
-	f := &x.flows[peer]
 	x.byLink[l], f.room = f, float64(room)/math.MaxUint8
 	f.credit = float64(f.size * peer / len(x.flows)) // so that slow pairs do not all send at once
-	l.Capacity = coldMargin * 1000 * int64(kbit)
+	l.Capacity, l.Measuring = coldMargin*1000*int64(kbit), true
 }
 
 // Trip returns how long a cell takes to cross l.
 func Trip(l *link.Link) time.Duration { return min(l.RoundTrip()/2, MaxTrip) }
 
-// Receive takes any cell of a link, and heeds it if it is this exchange's padding. It does not keep the cell.
-func (x *Exchange) Receive(l *link.Link, c *cell.Cell) {
+// receive takes any cell of a link, and heeds it if it is this exchange's padding. It does not keep the cell.
+func (x *exchange) receive(l *link.Link, c *cell.Cell) {
 	if f := x.byLink[l]; f != nil && c.Circuit == padding && c.Len() > 0 {
 		f.room = float64(c.Body()[0]) / math.MaxUint8
 	}
 }
 
 // startBy brings the start forward. A call can be delayed on its way, but never come early.
-func (x *Exchange) startBy(start clock.Time) {
+func (x *exchange) startBy(start clock.Time) {
 	if x.dealtAt == 0 && start < x.start {
 		x.start = start
 		x.endpoint.Timers.WakeBy(&x.timer, x, start-MaxTrip)
 	}
 }
 
-func (x *Exchange) countStart() clock.Time { return x.start + x.length/4 }
-func (x *Exchange) countEnd() clock.Time   { return x.start + x.length }
+func (x *exchange) countStart() clock.Time { return x.start + x.length/4 }
+func (x *exchange) countEnd() clock.Time   { return x.start + x.length }
 
 // Wake implements clock.Waker.
-func (x *Exchange) Wake(now clock.Time) {
-	if now >= x.start-bulkLead && x.hasUsers {
+func (x *exchange) Wake(now clock.Time) {
+	if now >= x.start-bulkLead {
 		x.endpoint.PauseBulk(x.countEnd())
 	}
 	if now >= x.countStart() && x.countFrom == 0 {
@@ -129,18 +123,15 @@ func (x *Exchange) Wake(now clock.Time) {
 		x.counted(x.count(now))
 	}
 	if now >= x.countEnd()+x.length/8 {
-		x.Stop()
+		x.stop()
 	}
 	if !x.stopped {
 		x.endpoint.Timers.WakeBy(&x.timer, x, now+x.deal(now))
 	}
 }
 
-// Stop ends the exchange, and leaves its links open. It may be called again.
-func (x *Exchange) Stop() {
-	if x.stopped {
-		return
-	}
+// stop ends the exchange, and leaves its links open.
+func (x *exchange) stop() {
 	x.stopped = true
 	x.endpoint.Timers.Stop(&x.timer)
 	for i := range x.flows {
@@ -155,7 +146,7 @@ func (x *Exchange) Stop() {
 // deal queues the padding that has come due, and returns the time until more has. While padding
 // waits for this node's own link no more comes due, so all pairs slow in the same proportion.
 // A peer that holds its own link back loses only its own.
-func (x *Exchange) deal(now clock.Time) (tick time.Duration) {
+func (x *exchange) deal(now clock.Time) (tick time.Duration) {
 	var total, flowing, waiting float64
 	for i := range x.flows {
 		f := &x.flows[i]
@@ -177,14 +168,24 @@ func (x *Exchange) deal(now clock.Time) (tick time.Duration) {
 			continue
 		}
 		if arrival := now + Trip(f.link) - x.start; arrival > 0 && arrival < x.length+x.length/8 {
-			pace := min(float64(arrival)/float64(x.length/6), 1)
-			if x.hasUsers {
-				pace = min(pace, paceBehind(f.link.Traffic().Queue))
-			}
+			pace := f.pace(arrival, x.length)
 			x.send(f, pace*elapsed.Seconds(), own)
 		}
 	}
 	return tick
+}
+
+// pace returns the part of its rate at which a pair sends the padding that is to arrive this far into a drill. Until
+// the count begins it rises only to leastPace, which no shared limit notices. So the waits that it meets then are not its own doing.
+func (f *flow) pace(arrival, length time.Duration) float64 {
+	wait := f.link.Traffic().Queue
+	if arrival < length/4+2*Trip(f.link) { // news of a wait takes a round trip
+		f.usualWait = max(f.usualWait, wait)
+	}
+	if arrival < length/4 {
+		return min(float64(arrival)/float64(length/6), leastPace)
+	}
+	return paceBehind(wait - f.usualWait)
 }
 
 // paceBehind returns the part of its rate at which a pair sends into a queue.
@@ -200,7 +201,7 @@ func room(e *link.Endpoint, chat, asked float64) byte {
 }
 
 // inboundChat returns the recent rate of chat, given the time since the last call.
-func (x *Exchange) inboundChat(elapsed time.Duration) float64 {
+func (x *exchange) inboundChat(elapsed time.Duration) float64 {
 	c := &x.endpoint.Counters
 	received := c.BytesIn - c.In[link.Bulk] - c.In[link.Measuring] // with the chat in an exit's TCP
 	if x.dealtAt != 0 {
@@ -210,9 +211,8 @@ func (x *Exchange) inboundChat(elapsed time.Duration) float64 {
 	return x.chatRate
 }
 
-func (x *Exchange) send(f *flow, seconds float64, room byte) {
+func (x *exchange) send(f *flow, seconds float64, room byte) {
 	size := float64(f.size)
-	f.link.Measuring = true
 	f.credit = min(f.credit+f.room*f.rate*seconds, f.rate*pairBacklog.Seconds()+size)
 	free := min(int(f.rate*pairBacklog.Seconds()/size)+2, x.endpoint.Cells.Allowance()) - f.queue.Len()
 	for range min(int(f.credit/size), free) {
@@ -224,8 +224,8 @@ func (x *Exchange) send(f *flow, seconds float64, room byte) {
 	}
 }
 
-func (x *Exchange) beginCount(now clock.Time) {
-	x.countFrom, x.before = now, x.endpoint.Counters
+func (x *exchange) beginCount(now clock.Time) {
+	x.countFrom = now
 	for i := range x.flows {
 		if f := &x.flows[i]; f.link != nil {
 			f.bytesFrom = f.link.Traffic().BytesIn
@@ -233,30 +233,18 @@ func (x *Exchange) beginCount(now clock.Time) {
 	}
 }
 
-func (x *Exchange) count(now clock.Time) Count {
-	seconds, after := max(now-x.countFrom, x.length/2).Seconds(), x.endpoint.Counters
-	kbit := func(bytes float64) uint32 { return uint32(bytes*8/1000/seconds + 0.5) }
-	received := make([]float64, len(x.flows))
-	asked, others := 0.0, float64(after.BytesIn-x.before.BytesIn)
+func (x *exchange) count(now clock.Time) Count {
+	count, seconds := make(Count, len(x.flows)), max(now-x.countFrom, x.length/2).Seconds()
 	for i := range x.flows {
-		if f := &x.flows[i]; f.link != nil {
-			received[i] = float64(f.link.Traffic().BytesIn - f.bytesFrom)
-			asked, others = asked+f.rate*seconds, others-received[i]
-		}
-	}
-	// Users' traffic cannot all be kept off the inbound link, and the padding that it displaced is no peer's fault.
-	displaced := min(max(asked+others-plannedUse*x.endpoint.Bandwidth()*seconds, 0), others, mostDisplaced*asked)
-	count := Count{ReceivedKbit: make([]uint32, len(x.flows)), ChatKbit: kbit(float64(after.Out[link.Chat] - x.before.Out[link.Chat]))}
-	for i, bytes := range received {
 		f := &x.flows[i]
-		if bytes == 0 {
+		if f.link == nil {
 			continue
 		}
-		bytes *= asked / (asked - max(displaced, 0))
-		if bytes+float64(f.size) >= f.rate*seconds { // it kept pace
+		bytes := float64(f.link.Traffic().BytesIn - f.bytesFrom)
+		if bytes > 0 && bytes+float64(f.size) >= f.rate*seconds { // it kept pace
 			bytes = f.rate * seconds
 		}
-		count.ReceivedKbit[i] = kbit(bytes)
+		count[i] = uint32(bytes*8/1000/seconds + 0.5)
 	}
 	return count
 }

@@ -2,7 +2,6 @@ package drill
 
 import (
 	"encoding/binary"
-	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -22,14 +21,12 @@ const (
 	maxUnlisted = 8
 )
 
-// order is a call that a relay has taken. It opens the links that its Exchange needs.
+// order is a call that a relay has taken. It opens the links that its exchange needs.
 type order struct {
 	*Participant
-	caller   *caller
-	back     *link.Link // to the caller
-	id       uint32
-	chatKbit uint32
-	exchange *Exchange
+	id       uint64
+	admitted *caller // whose call completed it
+	exchange *exchange
 	pairs    []*pairing // nil until its part of the call has come
 	byKey    map[[32]byte]*pairing
 	unlisted int // addresses that it dials
@@ -45,42 +42,53 @@ type pairing struct {
 	dialAt clock.Time
 }
 
-func (p *Participant) newOrder(from *caller, back *link.Link, call Call, pairs int) *order {
+func (p *Participant) newOrder(from *caller, call part, start clock.Time) *order {
 	e := p.endpoint
-	o := &order{Participant: p, caller: from, back: back, id: call.ID, chatKbit: call.ChatKbit, pairs: make([]*pairing, pairs), byKey: map[[32]byte]*pairing{}}
-	answer := func(count Count) {
-		for _, c := range count.cells(&e.Cells, o.id) {
-			back.Send(c)
-		}
-	}
-	o.exchange = NewExchange(e, e.Now()+call.StartsIn, call.Length, pairs, answer, o.end)
+	o := &order{Participant: p, id: call.ID, admitted: from, pairs: make([]*pairing, call.total), byKey: map[[32]byte]*pairing{}}
+	o.exchange = newExchange(e, start, call.Length, len(o.pairs), o.answer, o.end)
 	o.exchange.chatRate, _ = p.chat.rates(e)
-	o.exchange.hasUsers = p.directory.Current() != nil
 	e.Timers.WakeBy(&o.timer, o, e.Now())
 	return o
 }
 
-// name is what a hello begins with.
-func (o *order) name() []byte { return binary.BigEndian.AppendUint32(o.caller.key[:], o.id) }
-
-func (o *order) sayHello(l *link.Link) {
-	var asked float64
-	for _, pair := range o.pairs {
-		if pair != nil {
-			asked += float64(pair.Kbit) * 1000 / 8
+// answer sends the count to every authority that has called the drill.
+func (o *order) answer(count Count) {
+	for _, a := range o.authorities {
+		key, _ := a.ID.LinkKey()
+		if from := o.callers[key]; from != nil && from.id == o.id && from.parts != nil {
+			for _, c := range count.cells(&o.endpoint.Cells, o.id) {
+				from.link.Send(c)
+			}
+			from.parts = nil // so that the call cannot count towards another drill
 		}
 	}
-	in, _ := o.chat.rates(o.endpoint)
-	l.Send(o.endpoint.Cells.New(cell.Echo, hello).Append(o.name()...).Append(room(o.endpoint, in, asked)))
 }
 
-func (o *order) addPairs(at span, pairs []Pair) bool {
-	if int(at.total) != len(o.pairs) {
+// name is what a hello begins with.
+func (o *order) name() []byte { return binary.BigEndian.AppendUint64(nil, o.id) }
+
+// asked is the relay's size, in bytes a second.
+func (o *order) asked() (rate float64) {
+	for _, pair := range o.pairs {
+		if pair != nil {
+			rate += float64(pair.Kbit) * 1000 / 8
+		}
+	}
+	return rate
+}
+
+func (o *order) sayHello(l *link.Link) {
+	in, _ := o.chat.rates(o.endpoint)
+	l.Send(o.endpoint.Cells.New(cell.Echo, hello).Append(o.name()...).Append(room(o.endpoint, in, o.asked())))
+}
+
+func (o *order) addPairs(call part) bool {
+	if int(call.total) != len(o.pairs) {
 		return false
 	}
 	now := o.endpoint.Now()
-	for i, pair := range pairs {
-		index := int(at.first) + i
+	for i, pair := range call.Pairs {
+		index := int(call.first) + i
 		if o.pairs[index] != nil || o.byKey[pair.Key] != nil {
 			continue
 		}
@@ -91,10 +99,6 @@ func (o *order) addPairs(at span, pairs []Pair) bool {
 		notice := max(o.exchange.start-now, 0)
 		added := &pairing{Pair: pair, index: index, dialAt: now + max(notice/2-dialRoom, 0) + notice/3*time.Duration(index)/time.Duration(len(o.pairs))}
 		o.pairs[index], o.byKey[pair.Key] = added, added
-		if pair.Key == o.caller.key {
-			added.joined = true
-			o.exchange.Join(index, o.back, pair.Kbit, math.MaxUint8)
-		}
 		o.endpoint.Timers.WakeBy(&o.timer, o, added.dialAt)
 	}
 	return true
@@ -116,7 +120,7 @@ func (o *order) join(pair *pairing, l *link.Link, room byte) {
 		o.sayHello(l)
 	}
 	pair.link, pair.joined = l, true
-	o.exchange.Join(pair.index, l, pair.Kbit, room)
+	o.exchange.join(pair.index, l, pair.Kbit, room)
 }
 
 // Wake implements clock.Waker.
@@ -146,12 +150,12 @@ func (o *order) Wake(now clock.Time) {
 // limitFlood holds chat back for the drill if it has lately been a flood. Otherwise chat always goes first.
 func (o *order) limitFlood() {
 	in, out := o.chat.rates(o.endpoint)
-	limit, listed := float64(o.chatKbit)*1000/8, o.directory.Lookup(o.self)
-	if listed != nil { // or one lying authority could silence the relay
-		limit = max(limit, leastChat*float64(listed.CapacityKbit)*1000/8)
+	capacity := o.asked()
+	if listed := o.directory.Lookup(o.self); listed != nil {
+		capacity = max(capacity, float64(listed.CapacityKbit)*1000/8)
 	}
-	if o.chatKbit > 0 && max(in, out) > limit {
-		o.endpoint.LimitChat(limit, o.exchange.countEnd())
+	if max(in, out) > MostChat*capacity {
+		o.endpoint.LimitChat(MostChat*capacity, o.exchange.countEnd())
 	}
 }
 
@@ -159,7 +163,7 @@ func (o *order) end() {
 	o.orders = slices.DeleteFunc(o.orders, func(other *order) bool { return other == o })
 	o.endpoint.Timers.Stop(&o.timer)
 	for _, pair := range o.pairs {
-		if pair != nil && pair.link != nil { // the caller closes its own
+		if pair != nil && pair.link != nil {
 			pair.link.Close()
 		}
 	}

@@ -1,9 +1,10 @@
-// Package drill is how relays prove their capacity: at an authority's call, all of them send
+// Package drill is how relays prove their capacity: at the authorities' call, all of them send
 // each other padding for a moment, and count what arrives. docs/weights.md describes it.
 // All of it runs under an Endpoint's lock.
 package drill
 
 import (
+	"crypto/sha256"
 	"net/netip"
 	"slices"
 	"time"
@@ -19,27 +20,26 @@ const (
 	MaxNotice = 30 * time.Second
 	MinLength = 50 * time.Millisecond
 	MaxLength = 9 * time.Second
-	// leastChat is the part of a relay's listed capacity that its chat keeps, whatever a call says.
-	leastChat = 0.1
+	// MostChat is the part of a relay's capacity that its chat keeps in a drill.
+	MostChat = 1.0 / 6
 )
 
-// What an Echo cell holds is told by its circuit number.
+// What an Echo cell holds is told by its circuit number. A reader skips a number that it does not
+// know, and any bytes after the last field that it knows of a record or a cell.
 const (
 	// Greeting is empty from an authority, and holds the relay's newest signed header in reply.
 	Greeting uint32 = iota
 	callPart
 	countPart
-	hello // the caller's link key the call's ID, and the sender's room
+	hello // the call's ID, and the sender's room
 	padding
 )
 
 // Call asks one relay to take part in a drill.
 type Call struct {
-	ID       uint32
+	ID       uint64
 	StartsIn time.Duration // from its arrival, so that no two clocks need agree
 	Length   time.Duration
-	// ChatKbit, if set, holds chat to that rate in a drill that it floods.
-	ChatKbit uint32
 	Pairs    []Pair
 }
 
@@ -50,73 +50,83 @@ type Pair struct {
 	Kbit uint32
 }
 
-// Count answers a Call. Rates include IP headers.
-type Count struct {
-	ReceivedKbit []uint32 // by pair
-	ChatKbit     uint32   // that went out ahead of the padding
-}
+// Count answers a Call with the kbit/s that each pair's peer sent, IP headers included.
+type Count []uint32
 
 const (
-	callHead, maxPairSize = 18, 32 + 1 + 18 + 4
+	callHead, maxPairSize = 1 + 18, 1 + 32 + 1 + 18 + 4
 	pairsPerPart          = (cell.MaxBody - callHead) / maxPairSize
-	countHead             = 10
+	countHead             = 12
 	countsPerPart         = (cell.MaxBody - countHead) / 4
 )
 
-// span says which of a call's pairs one cell holds. Links repeat and reorder cells.
-type span struct{ first, total uint16 }
+// part is the pairs of a call that one cell holds. Links repeat and reorder cells.
+type part struct {
+	Call
+	first, total uint16
+	digest       [32]byte // of all that the authorities must agree on
+}
 
 // Cells returns the call in parts that can each be acted on alone.
 func (c Call) Cells(pool *cell.Pool) (cells []*cell.Cell) {
 	for first := 0; first == 0 || first < len(c.Pairs); first += pairsPerPart {
 		var b cryptobyte.Builder
-		b.AddUint32(c.ID)
-		b.AddUint32(uint32(max(c.StartsIn, 0).Microseconds()))
-		b.AddUint16(uint16(c.Length.Milliseconds()))
-		b.AddUint32(c.ChatKbit)
-		b.AddUint16(uint16(first))
-		b.AddUint16(uint16(len(c.Pairs)))
+		b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) {
+			b.AddUint32(uint32(max(c.StartsIn, 0).Microseconds()))
+			b.AddUint64(c.ID)
+			b.AddUint16(uint16(c.Length.Milliseconds()))
+			b.AddUint16(uint16(first))
+			b.AddUint16(uint16(len(c.Pairs)))
+		})
 		for _, pair := range c.Pairs[first:min(first+pairsPerPart, len(c.Pairs))] {
-			addr, _ := netip.AddrPortFrom(pair.Addr.Addr().WithZone(""), pair.Addr.Port()).MarshalBinary() // it cannot fail
-			b.AddBytes(pair.Key[:])
-			b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(addr) })
-			b.AddUint32(pair.Kbit)
+			b.AddUint8LengthPrefixed(pair.add)
 		}
 		cells = append(cells, pool.New(cell.Echo, callPart).Append(b.BytesOrPanic()...))
 	}
 	return cells
 }
 
-func parseCall(s cryptobyte.String) (c Call, at span, ok bool) {
-	var startsIn uint32
-	var length uint16
-	if !s.ReadUint32(&c.ID) || !s.ReadUint32(&startsIn) || !s.ReadUint16(&length) || !s.ReadUint32(&c.ChatKbit) ||
-		!s.ReadUint16(&at.first) || !s.ReadUint16(&at.total) {
-		return c, at, false
-	}
-	c.StartsIn, c.Length = time.Duration(startsIn)*time.Microsecond, time.Duration(length)*time.Millisecond
-	for !s.Empty() {
-		var pair Pair
-		var addr cryptobyte.String
-		if !s.CopyBytes(pair.Key[:]) || !s.ReadUint8LengthPrefixed(&addr) || !s.ReadUint32(&pair.Kbit) ||
-			len(addr) > 18 || pair.Addr.UnmarshalBinary(addr) != nil {
-			return c, at, false
-		}
-		c.Pairs = append(c.Pairs, pair)
-	}
-	return c, at, c.StartsIn <= MaxNotice && c.Length >= MinLength && c.Length <= MaxLength &&
-		at.total <= MaxPairs && int(at.first)+len(c.Pairs) <= int(at.total)
+func (p Pair) add(b *cryptobyte.Builder) {
+	addr, _ := netip.AddrPortFrom(p.Addr.Addr().WithZone(""), p.Addr.Port()).MarshalBinary() // it cannot fail
+	b.AddBytes(p.Key[:])
+	b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(addr) })
+	b.AddUint32(p.Kbit)
 }
 
-func (c Count) cells(pool *cell.Pool, id uint32) (cells []*cell.Cell) {
-	for first := 0; first == 0 || first < len(c.ReceivedKbit); first += countsPerPart {
-		var b cryptobyte.Builder
-		b.AddUint32(id)
-		b.AddUint32(c.ChatKbit)
-		b.AddUint16(uint16(first))
-		for _, kbit := range c.ReceivedKbit[first:min(first+countsPerPart, len(c.ReceivedKbit))] {
-			b.AddUint32(kbit)
+func parsePart(s cryptobyte.String) (p part, ok bool) {
+	var head, record, addr cryptobyte.String
+	var startsIn uint32
+	var length uint16
+	if !s.ReadUint8LengthPrefixed(&head) || !head.ReadUint32(&startsIn) {
+		return p, false
+	}
+	p.digest = sha256.Sum256(slices.Concat([]byte{byte(len(head))}, head, s))
+	if !head.ReadUint64(&p.ID) || !head.ReadUint16(&length) || !head.ReadUint16(&p.first) || !head.ReadUint16(&p.total) {
+		return p, false
+	}
+	p.StartsIn, p.Length = time.Duration(startsIn)*time.Microsecond, time.Duration(length)*time.Millisecond
+	for !s.Empty() {
+		var pair Pair
+		if !s.ReadUint8LengthPrefixed(&record) || !record.CopyBytes(pair.Key[:]) || !record.ReadUint8LengthPrefixed(&addr) ||
+			!record.ReadUint32(&pair.Kbit) || len(addr) > 18 || pair.Addr.UnmarshalBinary(addr) != nil {
+			return p, false
 		}
+		p.Pairs = append(p.Pairs, pair)
+	}
+	return p, p.StartsIn <= MaxNotice && p.Length >= MinLength && p.Length <= MaxLength &&
+		p.total <= MaxPairs && int(p.first)+len(p.Pairs) <= int(p.total)
+}
+
+func (c Count) cells(pool *cell.Pool, id uint64) (cells []*cell.Cell) {
+	for first := 0; first == 0 || first < len(c); first += countsPerPart {
+		var b cryptobyte.Builder
+		b.AddUint64(id)
+		b.AddUint16(uint16(first))
+		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
+			for _, kbit := range c[first:min(first+countsPerPart, len(c))] {
+				b.AddUint32(kbit)
+			}
+		})
 		cells = append(cells, pool.New(cell.Echo, countPart).Append(b.BytesOrPanic()...))
 	}
 	return cells
@@ -125,30 +135,30 @@ func (c Count) cells(pool *cell.Pool, id uint32) (cells []*cell.Cell) {
 // Answer gathers the parts of a Count.
 type Answer struct {
 	Count
-	call    Call
-	arrived []bool // by part
+	id      uint64
+	arrived []bool // by pair
+	heard   bool
 }
 
 // NewAnswer waits for the answer to call.
 func NewAnswer(call Call) *Answer {
-	parts := max(1, (len(call.Pairs)+countsPerPart-1)/countsPerPart)
-	return &Answer{Count: Count{ReceivedKbit: make([]uint32, len(call.Pairs))}, call: call, arrived: make([]bool, parts)}
+	return &Answer{Count: make(Count, len(call.Pairs)), id: call.ID, arrived: make([]bool, len(call.Pairs))}
 }
 
-// Add ignores a cell that is no part of the count, and credits no pair with more than was asked.
+// Add ignores a cell that is no part of the count.
 func (a *Answer) Add(c *cell.Cell) {
-	var id, chat, kbit uint32
+	var id uint64
 	var first uint16
+	var rates cryptobyte.String
 	s := cryptobyte.String(c.Body())
-	if c.Circuit != countPart || !s.ReadUint32(&id) || id != a.call.ID || !s.ReadUint32(&chat) || !s.ReadUint16(&first) ||
-		first%countsPerPart != 0 || int(first/countsPerPart) >= len(a.arrived) || len(s) != 4*min(countsPerPart, len(a.ReceivedKbit)-int(first)) {
+	if c.Circuit != countPart || !s.ReadUint64(&id) || id != a.id || !s.ReadUint16(&first) || !s.ReadUint16LengthPrefixed(&rates) {
 		return
 	}
-	for i := int(first); s.ReadUint32(&kbit); i++ {
-		a.ReceivedKbit[i] = min(kbit, a.call.Pairs[i].Kbit)
+	a.heard = true
+	for i := int(first); i < len(a.Count) && rates.ReadUint32(&a.Count[i]); i++ {
+		a.arrived[i] = true
 	}
-	a.ChatKbit, a.arrived[first/countsPerPart] = chat, true
 }
 
 // Complete reports whether every part has arrived.
-func (a *Answer) Complete() bool { return !slices.Contains(a.arrived, false) }
+func (a *Answer) Complete() bool { return a.heard && !slices.Contains(a.arrived, false) }

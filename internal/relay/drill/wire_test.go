@@ -2,6 +2,7 @@ package drill
 
 import (
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -9,25 +10,24 @@ import (
 	"pgregory.net/rapid"
 
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 )
 
 func TestCallsAndCountsSurviveAnyOrderOfTheirParts(t *testing.T) {
 	addrs := []netip.AddrPort{{}, netip.MustParseAddrPort("192.0.2.1:443"), netip.MustParseAddrPort("[2001:db8::1]:8443")}
 	rapid.Check(t, func(t *rapid.T) {
 		var pool cell.Pool
-		call := Call{ID: rapid.Uint32().Draw(t, "id"), StartsIn: time.Second, Length: time.Second, ChatKbit: 7}
-		count := Count{ChatKbit: 8, ReceivedKbit: []uint32{}}
+		call, count := Call{ID: rapid.Uint64().Draw(t, "id"), StartsIn: time.Second, Length: time.Second}, Count{}
 		for i := range rapid.IntRange(0, MaxPairs).Draw(t, "pairs") {
-			call.Pairs = append(call.Pairs, Pair{[32]byte{byte(i), byte(i >> 8)}, addrs[i%3], 1000})
-			count.ReceivedKbit = append(count.ReceivedKbit, uint32(i))
+			call.Pairs, count = append(call.Pairs, Pair{[32]byte{byte(i), byte(i >> 8)}, addrs[i%3], 1000}), append(count, uint32(i))
 		}
 		pairs := make([]Pair, len(call.Pairs))
 		for _, c := range call.Cells(&pool) {
-			part, at, ok := parseCall(c.Body())
-			if !ok || c.Len() > cell.MaxBody || part.ID != call.ID || part.ChatKbit != 7 || int(at.total) != len(pairs) {
-				t.Fatalf("a part of %d bytes gave %+v at %+v", c.Len(), part, at)
+			part, ok := parsePart(c.Body())
+			if !ok || c.Len() > cell.MaxBody || part.ID != call.ID || int(part.total) != len(pairs) {
+				t.Fatalf("a part of %d bytes gave %+v", c.Len(), part)
 			}
-			copy(pairs[at.first:], part.Pairs)
+			copy(pairs[part.first:], part.Pairs)
 		}
 		answer, parts := NewAnswer(call), rapid.Permutation(count.cells(&pool, call.ID)).Draw(t, "order")
 		for _, c := range parts {
@@ -37,28 +37,43 @@ func TestCallsAndCountsSurviveAnyOrderOfTheirParts(t *testing.T) {
 			answer.Add(c)
 			answer.Add(c)
 		}
-		capped := func(got, sent uint32) bool { return got == min(sent, 1000) }
-		if !slices.Equal(pairs, call.Pairs) || !answer.Complete() || !slices.EqualFunc(answer.ReceivedKbit, count.ReceivedKbit, capped) ||
-			answer.ChatKbit != 8 {
+		if !slices.Equal(pairs, call.Pairs) || !answer.Complete() || !slices.Equal(answer.Count, count) {
 			t.Fatalf("got %+v", answer.Count)
 		}
 	})
 }
 
+var smallCall = Call{ID: 1, Length: time.Second, Pairs: []Pair{{Addr: netip.MustParseAddrPort("192.0.2.1:443"), Kbit: 10}}}
+
+func TestReadersSkipWhatALaterReleaseAdds(t *testing.T) {
+	var pool cell.Pool
+	body, added := smallCall.Cells(&pool)[0].Body(), []byte("more")
+	head, pair := body[1:callHead], body[callHead+1:]
+	longer := slices.Concat([]byte{byte(len(head) + len(added))}, head, added, []byte{byte(len(pair) + len(added))}, pair, added)
+	if got, ok := parsePart(longer); !ok || !reflect.DeepEqual(got.Call, smallCall) {
+		t.Errorf("got %+v", got)
+	}
+	answer := NewAnswer(smallCall)
+	if answer.Add(Count{7}.cells(&pool, 1)[0].Append(added...)); !answer.Complete() || answer.Count[0] != 7 {
+		t.Errorf("got %+v", answer)
+	}
+	if r := newRig(t, 1, true); !r.Receive(new(link.Link), pool.New(cell.Echo, padding+1)) {
+		t.Error("a cell of a new kind is out of order")
+	}
+}
+
 func FuzzWire(f *testing.F) {
 	var pool cell.Pool
-	call := Call{ID: 1, Length: time.Second, Pairs: []Pair{{Addr: netip.MustParseAddrPort("192.0.2.1:443"), Kbit: 10}}}
-	f.Add(call.Cells(&pool)[0].Body())
-	f.Add(Count{ReceivedKbit: []uint32{11}}.cells(&pool, 1)[0].Body())
+	f.Add(smallCall.Cells(&pool)[0].Body())
+	f.Add(Count{11}.cells(&pool, 1)[0].Body())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if got, at, ok := parseCall(body); ok && (at.total > MaxPairs || got.Length > MaxLength || got.StartsIn > MaxNotice) {
-			t.Fatalf("took %+v at %+v", got, at)
+		if got, ok := parsePart(body); ok && (got.total > MaxPairs || got.Length > MaxLength || got.StartsIn > MaxNotice) {
+			t.Fatalf("took %+v", got)
 		}
-		answer, c := NewAnswer(call), pool.New(cell.Echo, countPart).Append(body[:min(len(body), cell.MaxBody)]...)
+		answer, c := NewAnswer(smallCall), pool.New(cell.Echo, countPart).Append(body[:min(len(body), cell.MaxBody)]...)
 		defer pool.Free(c)
-		answer.Add(c)
-		if answer.ReceivedKbit[0] > 10 {
-			t.Fatalf("credited %d kbit/s of 10", answer.ReceivedKbit[0])
+		if answer.Add(c); len(answer.Count) != 1 {
+			t.Fatalf("got %v", answer.Count)
 		}
 	})
 }

@@ -99,7 +99,7 @@ func listen(cfg Config, hasStreams func() bool) (udp.Socket, net.Listener, error
 			return socket, listener, nil
 		}
 		_ = socket.Close()
-		if addr.Port() != 0 || tries == 10 { // a free UDP port may be a busy TCP one
+		if addr.Port() != 0 || tries == 1000 { // a free UDP port may be a busy TCP one
 			return nil, nil, fmt.Errorf("an entry needs its port for TCP too: %w", err)
 		}
 	}

@@ -56,7 +56,6 @@ func summary(result sim.Result) [][]string {
 	add("circuits without a path, %", 2, func(r sim.Run) float64 { return 100 * r.Mean.NoPath })
 	add("unchanged relays moving 10% and back, %", 2, func(r sim.Run) float64 { return 100 * r.Swinging })
 	add("  20% and back", 2, func(r sim.Run) float64 { return 100 * r.SwingingFar })
-	add("drills disputed, %", 1, func(r sim.Run) float64 { return 100 * r.Mean.Disputed })
 	add("founding, seconds", 0, func(r sim.Run) float64 { return r.Founding })
 	add("clients moved off their entry, %", 2, func(r sim.Run) float64 { return 100 * r.Moved })
 	add("honest capacity cut below half, %", 2, func(r sim.Run) float64 { return 100 * r.Mean.WronglyCut })
