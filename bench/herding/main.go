@@ -1,4 +1,4 @@
-// Herding compares testnet runs epoch by epoch, and with the simulator's prediction. See docs/herding.md.
+// Herding compares testnet runs epoch by epoch, and with the simulator's prediction.
 package main
 
 import (
