@@ -288,7 +288,9 @@ func TestBulkPausesForMeasuringThoughTheLinkHasRoom(t *testing.T) {
 		usual := transfer()
 		var measuring sync.WaitGroup
 		defer measuring.Wait()
-		measuring.Go(func() { callDrill(t, n.newProber(t), []*Node{n.Nodes[0], n.Nodes[len(specs)-1]}, probedMbit*1000/10, length) })
+		measuring.Go(func() {
+			callDrill(t, n.newProber(t), []*Node{n.Nodes[0], n.Nodes[len(specs)-1]}, probedMbit*1000/10, length)
+		})
 		time.Sleep(drillNotice)
 		if took := transfer(); took < length || took > length+usual+500*time.Millisecond {
 			t.Errorf("a transfer took %v, and %v without a drill", took, usual)
