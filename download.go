@@ -38,8 +38,9 @@ type Destination interface {
 // start, it goes on from there. progress, if set, is told how many bytes to holds.
 //
 // It returns nil once to is whole and synced. Only then does the service see the file as
-// taken, whatever Keep was told. It returns ErrRemoved if the service has deleted the file
-// and to is not whole. After any other error, call it again, even if to is whole.
+// taken, whatever Keep was told. If to is not whole, it returns ErrRemoved when the service has
+// deleted the file, and ErrInboxLost when a restore has. After any other error, call it again,
+// even if to is whole.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
 	raw, _ := hex.DecodeString(file.ID)
 	reply, extra, err := message.Decode[message.Position](raw)

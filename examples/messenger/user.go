@@ -96,7 +96,10 @@ func (u *user) fetch(ctx context.Context, stream *lanternpost.Stream) error {
 	for i := 0; i < len(u.Received) && err == nil; i++ {
 		if l := &u.Received[i]; l.Due != nil {
 			err = stream.DownloadFile(ctx, *l.Due, l.File, nil)
-			if err == nil || errors.Is(err, lanternpost.ErrRemoved) {
+			if err == nil || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
+				if err != nil {
+					fmt.Printf("warning: %s cannot be fetched: %v\n", l.File, err)
+				}
 				l.Due = nil
 				err = u.store()
 			}
