@@ -120,11 +120,6 @@ func newestFor(prekeys []*Prekey, hostPort string, now time.Time) *Prekey {
 	return nil
 }
 
-// FindPrekey is PrekeyFor, for an inbox whose processes name no place.
-func FindPrekey(listed [][]byte, inbox keys.ID, now time.Time) *Prekey {
-	return PrekeyFor(listed, inbox, "", now)
-}
-
 // PrekeyFor returns the prekey among those of a consensus that a source would use for an inbox at hostPort, or nil.
 func PrekeyFor(listed [][]byte, inbox keys.ID, hostPort string, now time.Time) *Prekey {
 	return newestFor(prekeysOf(listed, inbox), hostPort, now)
