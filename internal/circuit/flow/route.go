@@ -13,6 +13,8 @@ const (
 	// Legs this close to the quickest count as equally near. A stream whose round trip
 	// is over farTrip has the network's longest waits, so it allows less.
 	nearby, nearbyIfFar, farTrip = 12 * time.Millisecond, 4 * time.Millisecond, 300 * time.Millisecond
+	// Bulk avoids a leg whose queue is this much over twice the shortest. The relay sees only the first hop.
+	lagging = 200 * time.Millisecond
 	// These rank a leg behind any real delay.
 	penalised, untimed, doubted = 1 << 58, 1 << 59, 1 << 61
 )
@@ -45,8 +47,16 @@ func (l *leg) arrival(now clock.Time) (at time.Duration) {
 func (s *Stream) route(now clock.Time, bulk, everyLeg bool) split.Route {
 	var arrival [split.Legs]time.Duration
 	var advice split.Advice
+	leastQueue := time.Duration(untimed)
 	for slot := range arrival {
-		arrival[slot], advice.Rank[slot], advice.Avoid[slot] = s.legs.each[slot].arrival(now), slot, s.legs.each[slot].standing != trusted
+		if l := &s.legs.each[slot]; l.standing == trusted && l.floor.Known() {
+			leastQueue = min(leastQueue, l.queueAt(now))
+		}
+	}
+	for slot := range arrival {
+		l := &s.legs.each[slot]
+		arrival[slot], advice.Rank[slot] = l.arrival(now), slot
+		advice.Avoid[slot] = l.standing != trusted || l.queueAt(now) > 2*leastQueue+lagging
 	}
 	switch quickest := slices.Min(arrival[:]); {
 	case everyLeg:

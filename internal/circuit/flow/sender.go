@@ -196,7 +196,7 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 			snd.tail = 0
 		}
 	}
-	if snd.segments.Len() == 0 {
+	if snd.segments.Len() == 0 || a.held > snd.peer.held {
 		snd.tail = 0
 	}
 	if n > 0 || snd.segments.Len() == 0 {

@@ -77,7 +77,9 @@ func (s *Stream) resendOldest(now clock.Time) {
 	if snd.timeouts > 0 { // nothing gets through, and the peer may be gone
 		lost = 1
 	}
-	snd.tail = min(lost*tailGrowth, sackCells)
+	if gaps == 0 {
+		snd.tail = min(lost*tailGrowth, sackCells)
+	}
 	s.legs.miss(now, oldest.sentAt, oldest.route, s.firstTimeout()-chatAckDelay)
 	if !oldest.bulk {
 		s.legs.lostSize = headSize + segmentHead + oldest.data.Len()
