@@ -99,9 +99,8 @@ func New(config Config) (*Relay, error) {
 		Bandwidth: config.Bandwidth, Memory: r.part,
 	})
 	r.memory.Cells = &r.endpoint.Cells
-	var err error
-	r.drills, err = drill.NewParticipant(r.endpoint, config.Directory, config.Identity.ID(), config.Authorities, r.dialForDrill)
-	return r, err
+	r.drills = drill.New(r.endpoint, config.Directory, config.Identity.ID(), r.dialForDrill)
+	return r, nil
 }
 
 // Run serves until ctx ends. It then tells every circuit's client, and closes the socket.

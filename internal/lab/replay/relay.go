@@ -51,7 +51,7 @@ func runRelay(ctx context.Context, h *host) {
 	}))
 	r := testkit.Must(relay.New(relay.Config{
 		Identity: h.identity, Socket: h.machine.ListenUDP(port), Bandwidth: int64(h.Mbit * 1e6), Memory: h.memory.Load(),
-		Authorities: w.council.keys, Directory: tracker, FirstRun: h.starts == 1, MayExit: h.Exit, Lanes: w.config.Lanes,
+		Directory: tracker, FirstRun: h.starts == 1, MayExit: h.Exit, Lanes: w.config.Lanes,
 		Dial: func(ctx context.Context, address string) (relay.TCPConn, error) {
 			if w.witness != nil {
 				w.witness.dialledFrom(h)
