@@ -50,7 +50,7 @@ func (s *Stream) route(now clock.Time, bulk, everyLeg bool) split.Route {
 	leastQueue := time.Duration(untimed)
 	for slot := range arrival {
 		if l := &s.legs.each[slot]; l.standing == trusted && l.floor.Known() {
-			leastQueue = min(leastQueue, l.queueAt(now))
+			leastQueue = min(leastQueue, l.queue)
 		}
 	}
 	for slot := range arrival {
