@@ -1,6 +1,6 @@
 # Failing over without being steered
 
-[docs/failover.md](../docs/failover.md) has the rules. This is how they were chosen.
+This is how the second release's rules were chosen. [successors.md](successors.md) tells what has replaced them.
 
 ## The problem
 

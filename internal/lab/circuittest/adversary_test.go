@@ -261,7 +261,9 @@ func TestASearchingExitHoldsNoMessageForLong(t *testing.T) {
 			for time.Since(began) < 5*time.Minute {
 				longest = max(longest, s.chat(t, time.Second, 40*time.Second, 5*time.Minute, func() {}))
 			}
-			if s.exitsShown() > 2 || longest > 90*time.Second {
+			// A stream waits 28 s for an answer, and as long for a successor's handshake. At worst one circuit
+			// has moved and counts for neither entry, and two successors fail in turn.
+			if s.exitsShown() > 2 || longest > 5*28*time.Second+10*time.Second {
 				t.Errorf("%d exits were shown, and a message waited %v", s.exitsShown(), longest)
 			}
 			checkEntriesKept(t, s, entries)
