@@ -47,7 +47,7 @@ type authorityInitCommand struct {
 	Dir         string      `default:"." help:"The folder to write to."`
 	Address     string      `required:"" placeholder:"HOST:PORT" help:"Where everyone reaches its HTTP service."`
 	PeerAddress string      `required:"" placeholder:"HOST:PORT" help:"Where the other authorities reach it, on another TCP port."`
-	Bandwidth   config.Rate `default:"1 Gbit/s" help:"The most that its probes may use at once."`
+	Bandwidth   config.Rate `default:"1 Gbit/s" help:"The most that its calls to relays may use at once."`
 }
 
 func (c *authorityInitCommand) Run() error {
@@ -169,7 +169,7 @@ func (c *authorityCheckCommand) Run() error {
 		return err
 	}
 	fmt.Printf("%s is valid.\nkey           %s\nnetwork       %q\nauthorities   %d, of which %d must sign\nepoch         %v\ndestinations  %q\n"+
-		"listen        %s, and %s for authorities\nprobes        up to %v\nstate         %s\n",
+		"listen        %s, and %s for authorities\ncalls         up to %v\nstate         %s\n",
 		c.Config, identity.ID(), charter.Name, len(charter.Members), consensus.Quorum(len(charter.Members)), charter.Epoch,
 		charter.Destinations, cfg.Listen, cfg.PeerListen, cfg.Bandwidth, cfg.StateDir)
 	printCharterWarnings(charter)

@@ -38,14 +38,13 @@ state_dir = %q
 listen = %q
 # TCP, open to the other authorities.
 peer_listen = %q
-# The UDP address that probes come from. Empty means any port.
+# The UDP address that drills are called from. Empty means any port.
 probe_listen = %q
 # The UDP address that test circuits come from. Entries cannot tell them from
 # users' circuits if it is on an address that nobody knows as this authority's.
 # circuit_listen = "192.0.2.7:0"
 
-# The most that probes may use at once, each way, IP headers included.
-# No relay can measure higher than this.
+# The most that its calls to relays may use at once, each way, IP headers included.
 bandwidth = %q
 `
 
