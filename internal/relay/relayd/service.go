@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/relay"
 	"lanternpost/internal/transport/tunnel"
@@ -46,16 +45,12 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 		return nil, err
 	}
 	s.bound = socket.LocalAddr()
-	var authorities []keys.ID
-	for _, a := range tracker.Authorities() {
-		authorities = append(authorities, a.ID)
-	}
 	if hooks.WrapSocket != nil {
 		socket = hooks.WrapSocket(socket)
 	}
 	s.relay, err = relay.New(relay.Config{
 		Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
-		Directory: tracker, Authorities: authorities, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
+		Directory: tracker, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
 		FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination, Lanes: hooks.Lanes,
 	})
 	if err != nil {
