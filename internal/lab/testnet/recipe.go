@@ -45,7 +45,7 @@ type Recipe struct {
 	Outage     config.Duration `group:"Faults" help:"In mid-run, pause a quarter of the middles and cut off a tenth of the machines for this long, and kill an authority."`
 
 	Epoch         config.Duration `default:"20s" help:"Length of an epoch."`
-	ProbeInterval config.Duration `default:"1h" help:"Time between an authority's probes of one relay."`
+	ProbeInterval config.Duration `help:"Least time between drills (default: 1h, or an epoch if relays join)."`
 	ProbeRate     config.Rate     `help:"Each authority's link, in place of the scenario's."`
 	SpareWeights  bool            `help:"As a control, weigh relays by the capacity that was spare in the last epoch."`
 	Lanes         int             `help:"Spread the legs between two relays over this many links, as sparse as in a network so many times larger."`
@@ -58,7 +58,7 @@ type Recipe struct {
 func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	settings := plan.Settings{
 		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines, AloneMbit: float64(alone) / 1e6,
-		Epoch: r.Epoch, Drain: r.Drain, ProbeInterval: r.ProbeInterval, Turnover: r.Turnover, WarmUp: r.WarmUp, SpareWeights: r.SpareWeights, Lanes: r.Lanes,
+		Epoch: r.Epoch, Drain: r.Drain, Turnover: r.Turnover, WarmUp: r.WarmUp, SpareWeights: r.SpareWeights, Lanes: r.Lanes,
 	}
 	s, err := r.scenario(&settings)
 	if err != nil {
@@ -73,6 +73,7 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.ProbeInterval = cmp.Or(r.ProbeInterval, usualProbeInterval(p))
 	times := generate.Params{Steady: time.Duration(r.Steady), Duration: p.Length(), Stairs: r.Stairs, SurgeFor: time.Duration(r.SurgeFor)}
 	if r.Outage > 0 {
 		p.AddOutage(times.AfterQuarters(2), time.Duration(r.Outage))
@@ -83,6 +84,14 @@ func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 		storm.Kinds = append(storm.Kinds, scenario.Kind(kind))
 	}
 	return p, p.AddStorm(storm)
+}
+
+// usualProbeInterval makes drills as rare as in a real network, unless a relay joins, which only a drill can list.
+func usualProbeInterval(p *plan.Plan) config.Duration {
+	if slices.ContainsFunc(p.OfKind(scenario.Relay), p.Joins) {
+		return p.Epoch
+	}
+	return config.Duration(time.Hour)
 }
 
 // phases names the parts of a run that has more than one.

@@ -38,7 +38,7 @@ type Settings struct {
 	Epoch    config.Duration `json:"epoch"`
 	Duration config.Duration `json:"duration"` // until the last send
 	Drain    config.Duration `json:"drain"`    // how much longer answers count
-	// ProbeInterval is the time between an authority's probes of one relay. Zero is its default.
+	// ProbeInterval is the least time between drills. Zero is the authorities' default.
 	ProbeInterval config.Duration `json:"probe_interval,omitzero"`
 	// SpareWeights has the authorities vote each relay's spare capacity, to show what herding looks like.
 	SpareWeights bool `json:"spare_weights,omitempty"`
