@@ -17,7 +17,7 @@ import (
 const leastHeld, mostHeld, freeDepth = 2, 64, 32
 
 // backlog is how long bulk may wait at a leg whose link is held back.
-const backlog = 70 * time.Millisecond
+const backlog = 100 * time.Millisecond
 
 // Leg is where one of a circuit's legs leaves this relay.
 type Leg struct {
@@ -32,7 +32,7 @@ type Leg struct {
 // weight is the leg's part of the turns while it has room. A slow relay is often full, so it
 // is offered more than its share, to carry that share in the end.
 func (l *Leg) weight() int {
-	const doubledAt, most = 8e6, 6 // bits a second, and a factor
+	const doubledAt, most = 12e6, 6 // bits a second, and a factor
 	return int(float64(max(l.Share, 1)) * min(1+doubledAt/float64(max(l.Link.Capacity, 1)), most))
 }
 
