@@ -159,7 +159,7 @@ func (c *Conn) receiveFrame(in *cell.Cell, slot int, first bool) {
 	if !begun && c.Stream.Begun() && !c.resumable {
 		c.worked()
 	}
-	if c.Stream.Readable() > readable {
+	if c.Stream.Readable() > readable || c.Stream.Unacknowledged() < unacknowledged {
 		c.missingBefore = c.missingFrames()
 	}
 	if acknowledged := unacknowledged - c.Stream.Unacknowledged(); acknowledged > 0 && c.Pipe.Err() == nil {

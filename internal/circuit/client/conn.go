@@ -46,25 +46,26 @@ type Conn struct {
 	restarts  int
 
 	monitor       monitor
-	test          *test
+	missingBefore int   // missingFrames, at the last progress
+	test          *test // nil unless one is under way
 	tests, moves  int
 	firstGuard    *guard
 	formerMiddles []keys.ID
 	// pinned keeps the circuit on its entry until it has worked, so that a failure says which entry it came through.
-	pinned            bool
-	missingBefore     int // missingFrames, when data last came
-	carried           atomic.Uint64
+	pinned bool
+
+	carried           atomic.Uint64 // see Carried
 	onDeserted        func()
 	replaced, aborted bool
+	dismissAt         clock.Time // zero unless it is dismissed
 
-	queued     place
-	askedLegs  int // as its entry last counted them
-	receiving  bool
-	dismissAt  clock.Time // zero unless it is dismissed
-	reviewAt   clock.Time
-	renewAt    clock.Time
-	surveyFrom clock.Time // zero unless a leg has joined since the last ping
-	surveyAt   clock.Time
+	queued    place
+	askedLegs int  // as its entry last counted them
+	receiving bool // a frame
+	reviewAt  clock.Time
+	renewAt   clock.Time
+	// surveyFrom is zero unless a leg has joined since the legs were last timed, and surveyAt unless that is due.
+	surveyFrom, surveyAt clock.Time
 }
 
 // attempt is one handshake with the exit, and the legs that go with it.

@@ -32,10 +32,11 @@ type guard struct {
 	tests    map[uint32]*Conn // by the ID of each one's test
 	mirrors  map[uint32]*pipe.Direct
 	served   bool // its link has brought a cell
-	beacon   bool
-	lastID   uint32
-	route    *routeWatch // nil without a link, or if the socket has one route
-	timer    clock.Timer
+	// beacon says that it is asked only whether the user's network works.
+	beacon bool
+	lastID uint32
+	route  *routeWatch // nil without a link, or if the socket has one route
+	timer  clock.Timer
 
 	absence      absence
 	slow         slowness    // its silences that ended

@@ -13,7 +13,7 @@ import (
 const (
 	// A dial is refused if it has not reached its exit in this time, unless its caller races circuits itself.
 	buildPatience = 15 * time.Second
-	// This many frames from the exit that went missing, with no data since, are data that is being held up.
+	// This many frames from the exit that went missing, with no progress since, are data that is being held up.
 	heldFrames = 3
 	// A circuit that is rebuilt along with many others is expected to answer in this time.
 	crowdedRoundTrip = 3 * time.Second
@@ -91,6 +91,9 @@ func (c *Conn) update(now clock.Time) clock.Time {
 		return c.dismissAt
 	}
 	c.monitor.cutOff = c.guard.silent()
+	if c.monitor.waiting && now-c.monitor.since > slowestAnswer { // what went missing may have needed no repeat
+		c.missingBefore = c.missingFrames()
+	}
 	if c.owed(now) {
 		c.wait(now)
 	} else if c.monitor.waiting {

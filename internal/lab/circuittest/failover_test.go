@@ -540,3 +540,25 @@ func TestMiddlesAreHeardWhenOnlyAcknowledgementsAreStuck(t *testing.T) {
 		conn.Abort()
 	})
 }
+
+// The destination never writes, so no data ever shows that the frames which went missing were only acknowledgements.
+func TestLostAcknowledgementsLeaveNothingOwed(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(20, 1))
+	specs[0].Absent = true
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		var lossy atomic.Bool
+		n.playEntry(n.Nodes[0], func(_ *playedCircuit, _ *cell.Cell, forward bool) bool { return forward || !lossy.Load() })
+		s, _ := n.newSession()
+		conn := dial(t, s, n.Host(func(c net.Conn) { _, _ = io.Copy(io.Discard, c) }), client.DialOptions{})
+		time.Sleep(time.Second)
+		for i := range 8 {
+			lossy.Store(i < 7)
+			_, _ = conn.Write([]byte{1})
+			time.Sleep(300 * time.Millisecond)
+		}
+		if time.Sleep(2 * onion.Lease); conn.Fate() != client.Open {
+			t.Error(conn.Err())
+		}
+	})
+}
