@@ -170,7 +170,7 @@ func (node *Node) run(socket udp.Socket) {
 	}
 	r, err := relay.New(relay.Config{
 		Identity: node.identity, Socket: socket, Bandwidth: int64(node.Mbit * 1e6),
-		Memory: cmp.Or(node.Memory, 256<<20), Directory: n.Directory, Authorities: []keys.ID{n.Authority.ID()},
+		Memory: cmp.Or(node.Memory, 256<<20), Directory: n.Directory,
 		FirstRun: node.Relay == nil, MayExit: true, AllowPrivate: private,
 		Sockets: node.Sockets, WrapDestination: n.divert,
 	})
