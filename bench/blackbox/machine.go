@@ -14,6 +14,7 @@ import (
 	"lanternpost/bench/blackbox/internal/lab"
 	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/journal"
+	"lanternpost/internal/lab/traffic/messages"
 )
 
 const (
@@ -58,7 +59,7 @@ func boot(plan *lab.Plan, index int, disks string) (*machine, error) {
 			return nil, err
 		}
 	}
-	for _, h := range lab.With(m.hosts, lab.Authority, lab.Entry, lab.Middle, lab.Exit, lab.Inbox) {
+	for _, h := range lab.With(m.hosts, lab.Authority, lab.Entry, lab.Middle, lab.Exit, lab.Inbox, lab.Process) {
 		if err := h.Start(); err != nil {
 			return nil, err
 		}
@@ -124,7 +125,7 @@ func (m *machine) end() error {
 	for _, h := range m.hosts {
 		h.Kill()
 	}
-	if err := m.plan.SearchLogs(m.index); err != nil {
+	if err := errors.Join(m.plan.SearchLogs(m.index), m.plan.SearchDatabases(m.index, messages.FilePrefix, actor.KeyPrefix)); err != nil {
 		return err
 	}
 	m.note(journal.Left)

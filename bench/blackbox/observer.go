@@ -43,8 +43,13 @@ func observe(plan *lab.Plan, log journal.Log) (*observer, error) {
 		o.watchers = append(o.watchers, w)
 	}
 	for _, h := range lab.With(plan.Hosts, lab.Inbox) {
-		service := actor.Service{Address: h.SecondAddress(), Token: h.Token, Log: log.For(h.Name)}
+		service := actor.Service{Token: h.Token, Log: log.For(h.Name)}
+		for _, process := range h.Processes() {
+			service.Addresses = append(service.Addresses, process.SecondAddress())
+		}
 		o.tasks.Go(func() error { return service.Run(o.ctx) })
+	}
+	for _, h := range lab.With(plan.Hosts, lab.Inbox, lab.Process) {
 		if plan.Meddle {
 			front, err := net.Listen("tcp", h.Front())
 			if err != nil {

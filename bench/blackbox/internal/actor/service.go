@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -36,9 +37,13 @@ func call(ctx context.Context, method, url, token string, body []byte) (int, []b
 
 // Service reads an inbox by cursor, answers some messages, and deletes what it has read.
 type Service struct {
-	Address, Token string
-	Log            journal.Log
+	Addresses []string // of the inbox's processes. Each request goes to one at random.
+	Token     string
+	Log       journal.Log
 }
+
+// KeyPrefix starts each reply's key, so that a search of a disk can find it.
+const KeyPrefix = "answer-to-cursor-"
 
 type message struct {
 	Cursor, Number uint64
@@ -50,7 +55,7 @@ type message struct {
 // insist repeats a request until the inbox gives a definite answer. It returns status 0 once ctx has ended.
 func (s Service) insist(ctx context.Context, method, path string, body []byte) (int, []byte) {
 	for {
-		status, answer, err := call(ctx, method, "http://"+s.Address+"/v1/"+path, s.Token, body)
+		status, answer, err := call(ctx, method, "http://"+s.Addresses[rand.IntN(len(s.Addresses))]+"/v1/"+path, s.Token, body)
 		if err == nil && status != http.StatusServiceUnavailable && status != http.StatusInsufficientStorage {
 			return status, answer
 		}
@@ -79,7 +84,7 @@ func (s Service) Run(ctx context.Context) error {
 			err = fmt.Errorf("status %d: %s", status, answer)
 		}
 		if err := errors.Join(err, s.take(ctx, page)); err != nil {
-			return fmt.Errorf("the inbox at %s: %w", s.Address, err)
+			return fmt.Errorf("the inbox at %s: %w", s.Addresses[0], err)
 		}
 		if len(page) > 0 {
 			cursor = page[len(page)-1].Cursor
@@ -115,7 +120,7 @@ func (s Service) reply(ctx context.Context, m message, body []byte) error {
 	reply := journal.Event{Kind: journal.Offered, Stream: m.Stream, Digest: journal.Digest(body)}
 	s.Log.Add(reply)
 	for range 2 {
-		status, answer := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/replies?key=%d", m.Stream, m.Cursor), body)
+		status, answer := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/replies?key=%s%d", m.Stream, KeyPrefix, m.Cursor), body)
 		if status == 0 || status == http.StatusNotFound { // the stream went with the disk
 			return nil
 		}

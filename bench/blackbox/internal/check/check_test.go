@@ -58,6 +58,12 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 	end := func(size uint64, how Ending) Event {
 		return Event{Kind: UserEnd, Stream: "c", Number: 10, Size: size, Ending: how}
 	}
+	told := func(first, last uint64) Event { return Event{Kind: ToldLost, Stream: "s", Number: first, Size: last} }
+	finished := message(Finished, 0, "")
+	withEntry := func(events ...Event) []Event {
+		return append([]Event{{Kind: Joined, Host: "entry", Text: "entry"}, {Kind: Left, Host: "entry"}}, events...)
+	}
+	struck := func(host, fault string) Event { return Event{Kind: Struck, Host: host, Text: fault} }
 	at := func(millisecond int64, e Event) Event {
 		e.Time = time.UnixMilli(1e6 + millisecond)
 		return e
@@ -77,6 +83,16 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a repeat that was announced":   {[]Event{diskLost, rewound, message(Read, 1, "a")}, nil},
 		"a swap":                        {[]Event{message(Read, 3, "c"), message(Read, 2, "b")}, []Rule{Disorder}},
 		"a gap after a lost disk":       {[]Event{diskLost, rewound, message(Read, 3, "c")}, []Rule{SilentLoss}},
+		"a gap that was told":           {[]Event{diskLost, rewound, told(2, 2), message(Read, 3, "c")}, nil},
+		"a gap that was half told":      {[]Event{diskLost, rewound, told(2, 2), message(Sent, 4, "d"), message(Read, 4, "d")}, []Rule{SilentLoss}},
+		"a loss told twice":             {[]Event{diskLost, opened, told(1, 1), opened, told(1, 1), finished}, []Rule{FalseAlarm}},
+		"two losses told":               {[]Event{diskLost, opened, told(1, 1), opened, diskLost, told(1, 1), finished}, nil},
+		"no reply after a loss":         {[]Event{diskLost, message(Offered, 0, "q"), message(Posted, 1, "q")}, []Rule{Lost}},
+		"a reply after a loss":          {[]Event{diskLost, message(Offered, 0, "q"), message(Posted, 1, "q"), message(Received, 2, "q")}, nil},
+		"a reset in its exit's pause":   {[]Event{dialled, accepted, struck("exit", "pause"), end(5, Broken)}, []Rule{Dropped}},
+		"a reset with its entry":        {withEntry(dialled, accepted, struck("entry", "kill"), end(5, Broken)), []Rule{Dropped}},
+		"a reset after the lease":       {withEntry(dialled, accepted, struck("entry", "cut"), at(0, end(5, Broken))), nil},
+		"a reset after a restart":       {[]Event{struck("exit", "kill"), {Kind: Mended, Host: "exit", Text: "kill"}, next, dialled, accepted, end(5, Broken)}, []Rule{Dropped}},
 		"changed content":               {[]Event{message(Read, 2, "x")}, []Rule{Invented}},
 		"a receipt for other content":   {[]Event{message(Sent, 1, "x"), message(Saved, 1, "x")}, []Rule{FalseReceipt}},
 		"a stored refusal":              {[]Event{message(Refused, 2, "b"), message(Read, 2, "b")}, []Rule{FalseRefusal}},
@@ -93,7 +109,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"early data twice":              {[]Event{dialled, accepted, accepted, end(10, Clean)}, []Rule{Bytes}},
 		"half a stream":                 {[]Event{dialled, end(5, Clean)}, []Rule{SilentEnd}},
 		"a reset without a cause":       {[]Event{dialled, accepted, end(5, Broken)}, []Rule{Dropped}},
-		"a reset with its exit":         {[]Event{dialled, accepted, {Kind: Struck, Host: "exit"}, end(5, Broken)}, nil},
+		"a reset with its exit":         {[]Event{dialled, accepted, struck("exit", "kill"), end(5, Broken)}, nil},
 		"a connection that hangs":       {[]Event{dialled}, []Rule{Stuck}},
 		"a direct connection":           {[]Event{dialled, {Kind: Accepted, Stream: "c", Peer: "10.0.0.9"}, end(10, Clean)}, []Rule{Leak}},
 		"an authority asks for prekeys": {[]Event{{Kind: Accepted, Stream: PrekeyRequest, Peer: "10.0.0.1"}}, nil},
@@ -109,7 +125,8 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"an entry turned exit":          {[]Event{second(hash, exit, 1000, 1000)}, []Rule{Side}},
 		"a machine without a record":    {[]Event{{Kind: Joined, Host: "middle"}}, []Rule{Incomplete}},
 		"a clock that is ahead":         {[]Event{message(Read, 2, "x"), message(Sent, 2, "x"), accepted, dialled, end(10, Clean)}, nil},
-		"a reset in a partition":        {[]Event{{Kind: Struck, Host: "exit", Text: Unreachable}, {Kind: Mended, Host: "exit"}, next, {Kind: Dialled, Stream: "c", Time: time.Unix(1000, 0)}, end(5, Broken)}, nil},
+		"a reset in a partition":        {[]Event{dialled, struck("exit", Unreachable), end(5, Broken)}, []Rule{Dropped}},
+		"a reset after a power cut":     {[]Event{dialled, struck("exit", Unreachable), {Kind: Rebooted, Host: "exit"}, next, end(5, Broken)}, nil},
 		"a program that lost power":     {[]Event{dialled, {Kind: Rebooted}, next}, nil},
 		"a hang after a power cut":      {[]Event{{Kind: Rebooted}, next, dialled}, []Rule{Stuck}},
 		"a loss in a power cut":         {[]Event{message(Saved, 2, "b"), {Kind: Rebooted, Host: "inbox"}, next}, []Rule{Lost}},

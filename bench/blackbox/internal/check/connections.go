@@ -1,13 +1,17 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"lanternpost/internal/lab/journal"
 )
 
-// aftermath is how long after its end a fault may still break a new connection.
-const aftermath = 10 * time.Second
+// lease is how long a silence must last before it may end a circuit.
+const lease = 5 * time.Minute
+
+// silences are the faults that leave a host's program as it was. Any other ends it.
+var silences = []string{"pause", "cut", "swallows long packets", "garbles and repeats packets", journal.Unreachable}
 
 type connection struct {
 	dialled          journal.Event
@@ -15,39 +19,53 @@ type connection struct {
 	connected, ended bool
 }
 
-// outages tells when each host last had a fault.
+// outage is a fault of one host. It has no end while it lasts.
+type outage struct {
+	host, fault string
+	from, to    time.Time
+}
+
 type outages struct {
-	roles  map[string]string
-	struck map[string]bool // by the lab
-	silent map[string]bool // with its machine
-	mended map[string]time.Time
+	roles map[string]string
+	all   []outage
 }
 
-// excuse reports whether a fault could have reached the connection's proxy,
-// entry or exit. Nobody outside knows which entry it has, so any counts.
-func (o outages) excuse(c *connection) bool {
-	for host, role := range o.roles {
-		onPath := host == c.dialled.Host || host == c.exit || role == "entry" || role == "exit" && c.exit == ""
-		if onPath && (o.struck[host] || o.silent[host] || o.mended[host].Add(aftermath).After(c.dialled.Time)) {
-			return true
+// excuse reports whether a connection that ends now may break. It may if the program of its proxy or
+// its exit has ended meanwhile, or if a host that it may have needed has been out for a whole lease.
+func (o *outages) excuse(c *connection, now time.Time) bool {
+	return slices.ContainsFunc(o.all, func(out outage) bool {
+		if out.to.IsZero() {
+			out.to = now
 		}
-	}
-	return false
+		role := o.roles[out.host]
+		isEnd := out.host == c.dialled.Host || out.host == c.exit || role == "exit" && c.exit == ""
+		switch {
+		case out.to.Add(clockError).Before(c.dialled.Time):
+			return false
+		case out.to.Sub(out.from) >= lease:
+			return isEnd || role == "entry"
+		}
+		return isEnd && !slices.Contains(silences, out.fault)
+	})
 }
 
-func (o outages) apply(e journal.Event) {
-	ongoing := o.struck
-	if e.Text == journal.Unreachable {
-		ongoing = o.silent
+func (o *outages) apply(e journal.Event) {
+	switch e.Kind {
+	case journal.Struck:
+		o.all = append(o.all, outage{host: e.Host, fault: e.Text, from: e.Time})
+	case journal.Rebooted:
+		o.all = append(o.all, outage{host: e.Host, fault: "power cut", from: e.Time})
 	}
-	ongoing[e.Host] = e.Kind == journal.Struck
-	if e.Kind != journal.Struck {
-		o.mended[e.Host] = e.Time
+	for i, out := range o.all { // A power cut ends the faults that the machine was inflicting on itself.
+		mended := e.Kind == journal.Mended && out.fault == e.Text || e.Kind == journal.Rebooted && out.fault != journal.Unreachable
+		if mended && out.host == e.Host && out.to.IsZero() {
+			o.all[i].to = e.Time
+		}
 	}
 }
 
 func (v Verdict) connections(events []journal.Event) {
-	faults := outages{map[string]string{}, map[string]bool{}, map[string]bool{}, map[string]time.Time{}}
+	faults := outages{roles: map[string]string{}}
 	exitAt, authorityAt := map[string]string{}, map[string]bool{}
 	all := map[string]*connection{}
 	for _, e := range events {
@@ -98,10 +116,10 @@ func (v Verdict) connections(events []journal.Event) {
 			c.ended = true
 			v.ending(e)
 			v.Counts["connections "+string(e.Ending)]++
-			if faults.excuse(c) {
+			if faults.excuse(c, e.Time) {
 				continue
 			}
-			v.Counts["connections whose ends had no fault"]++
+			v.Counts["connections that had no excuse to break"]++
 			if e.Ending == journal.Broken {
 				v.broke(Dropped, e, "after %v, through %s: %s", e.Time.Sub(c.dialled.Time), c.exit, e.Text)
 			}

@@ -31,17 +31,35 @@ type fate struct {
 type stream struct {
 	inbox    string
 	opened   time.Time
+	resumed  time.Time // its latest opening
 	fates    map[version]*fate
 	readIn   map[place]int // how often the inbox had been rewound, plus one, when it was read
 	last     uint64
 	lastIn   int // the same for last, without the one
 	finished bool
+	told     []loss
 
 	taken    uint64
-	offered  map[string]bool
+	offered  map[string]time.Time // when each reply first was
 	posted   map[uint64]string
 	numbered map[string]uint64
 	received []journal.Event
+}
+
+// loss is what a source was told, on the connection that it had begun at asked.
+type loss struct {
+	first, last uint64
+	asked       time.Time
+}
+
+// toldOf reports whether the source has been told that each of these messages is lost.
+func (s *stream) toldOf(first, last uint64) bool {
+	for n := first; n <= last; n++ {
+		if !slices.ContainsFunc(s.told, func(l loss) bool { return l.first <= n && n <= l.last }) {
+			return false
+		}
+	}
+	return true
 }
 
 type inbox struct {
@@ -57,10 +75,11 @@ type conversations struct {
 	streams map[string]*stream
 	inboxes map[string]inbox
 	latest  map[string]journal.Event // each user's last Opened
+	mended  map[string]time.Time     // when each host's last fault ended
 }
 
 func (v Verdict) messages(events []journal.Event) {
-	c := conversations{v, map[string]*stream{}, map[string]inbox{}, map[string]journal.Event{}}
+	c := conversations{v, map[string]*stream{}, map[string]inbox{}, map[string]journal.Event{}, map[string]time.Time{}}
 	for _, e := range events {
 		c.declare(e)
 	}
@@ -77,6 +96,8 @@ func (v Verdict) messages(events []journal.Event) {
 			v.broke(Stuck, e, "its sends have no outcome")
 		} else if c.intact(s) && s.taken < uint64(len(s.posted)) {
 			v.broke(Lost, e, "%d of %d replies arrived", s.taken, len(s.posted))
+		} else {
+			c.settleRepliesSinceLoss(s, e)
 		}
 	}
 	v.Counts["streams"] = len(c.streams)
@@ -91,7 +112,7 @@ func (c conversations) declare(e journal.Event) {
 	case e.Kind == journal.Opened && s == nil:
 		c.streams[e.Stream] = &stream{
 			inbox: e.Peer, opened: e.Time, fates: map[version]*fate{}, readIn: map[place]int{},
-			offered: map[string]bool{}, posted: map[uint64]string{}, numbered: map[string]uint64{},
+			offered: map[string]time.Time{}, posted: map[uint64]string{}, numbered: map[string]uint64{},
 		}
 	case e.Kind == journal.Sent:
 		content := version{place{e.Number, e.Name}, e.Digest}
@@ -113,6 +134,8 @@ func (c conversations) apply(e journal.Event) {
 		}
 		box.rewinds++
 		c.inboxes[e.Host] = box
+	case journal.Mended, journal.Rebooted:
+		c.mended[e.Host] = e.Time
 	case journal.Opened:
 		c.latest[e.Host+" "+e.Name] = e
 	}
@@ -128,7 +151,7 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 	f := s.fates[content]
 	switch e.Kind {
 	case journal.Opened:
-		s.taken, s.finished = e.Number, false
+		s.taken, s.finished, s.resumed = e.Number, false, e.Time
 	case journal.Finished:
 		s.finished = true
 	case journal.Saved:
@@ -144,9 +167,7 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 	case journal.Ended:
 		c.Counts["streams ended: "+e.Text]++
 	case journal.ToldLost:
-		if c.intact(s) {
-			c.broke(FalseAlarm, e, "the inbox claims a loss, though it kept its disk")
-		}
+		c.tell(s, e)
 	case journal.Read:
 		if f == nil {
 			c.broke(Invented, e, "%v was never sent", content)
@@ -156,7 +177,9 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 		c.Counts["message and attachment bytes checked"] += int(e.Size)
 		c.read(s, e)
 	case journal.Offered:
-		s.offered[e.Digest] = true
+		if s.offered[e.Digest].IsZero() {
+			s.offered[e.Digest] = e.Time
+		}
 	case journal.Posted:
 		c.post(s, e)
 	case journal.Received, journal.Withdrawn:
@@ -171,7 +194,21 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 	}
 }
 
-// read allows a repeat only after the inbox has said that it lost the service's cursor, and never a gap.
+// tell allows one telling for each loss, unless the source has had a fault that could make it forget.
+func (c conversations) tell(s *stream, e journal.Event) {
+	c.Counts["losses told to a source"]++
+	if c.intact(s) {
+		c.broke(FalseAlarm, e, "the inbox claims a loss, though it kept its disk")
+	} else if len(s.told) > 0 {
+		if asked := s.told[len(s.told)-1].asked; c.inboxes[s.inbox].keptDiskSince(asked) && c.mended[e.Host].Before(asked) {
+			c.broke(FalseAlarm, e, "it is told of one loss twice")
+		}
+	}
+	s.told = append(s.told, loss{first: e.Number, last: e.Size, asked: s.resumed})
+}
+
+// read allows a repeat only after the inbox has said that it lost the service's cursor,
+// and a gap only where the source has been told of each missing message.
 func (c conversations) read(s *stream, e journal.Event) {
 	at, rewinds := place{e.Number, e.Name}, c.inboxes[s.inbox].rewinds
 	repeated := s.readIn[at] == rewinds+1
@@ -183,6 +220,8 @@ func (c conversations) read(s *stream, e journal.Event) {
 		return
 	}
 	switch {
+	case e.Number > s.last+1 && s.toldOf(s.last+1, e.Number-1):
+		c.Counts["streams that went on past a loss"]++
 	case e.Number > s.last+1 && !c.intact(s):
 		c.broke(SilentLoss, e, "%d was read after %d", e.Number, s.last)
 	case e.Number > s.last+1, e.Number <= s.last && s.lastIn == rewinds:
@@ -228,8 +267,22 @@ func (c conversations) settleMessages(s *stream) {
 func (c conversations) settleReplies(s *stream) {
 	for _, e := range s.received {
 		c.Counts["replies received"]++
-		if !s.offered[e.Digest] || c.intact(s) && s.posted[e.Number] != e.Digest {
+		if s.offered[e.Digest].IsZero() || c.intact(s) && s.posted[e.Number] != e.Digest {
 			c.broke(Reply, e, "reply %d is not what the service posted", e.Number)
+		}
+	}
+}
+
+// settleRepliesSinceLoss demands each reply that the inbox took after it last lost its disk.
+// The source's numbers for those need not be the service's.
+func (c conversations) settleRepliesSinceLoss(s *stream, opened journal.Event) {
+	got := map[string]bool{}
+	for _, e := range s.received {
+		got[e.Digest] = true
+	}
+	for digest, number := range s.numbered {
+		if !c.intact(s) && c.inboxes[s.inbox].keptDiskSince(s.offered[digest]) && !got[digest] {
+			c.broke(Lost, opened, "reply %d was made after the inbox's loss, and never arrived", number)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 	if p.Clocks {
 		storm.Kinds = append(storm.Kinds, wrongClock, wrongClock)
 	}
-	for _, role := range []Role{Entry, Middle, Middle, Exit, Authority, Inbox, Source, Proxy, Database} {
+	for _, role := range []Role{Entry, Middle, Middle, Exit, Authority, Inbox, Source, Proxy, Database, Process} {
 		if hosts := deck(role); hosts != nil {
 			storm.Decks = append(storm.Decks, hosts)
 		}
@@ -65,8 +65,8 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 	return episodes
 }
 
-// allows spares the ends of SOCKS connections for the first third, so that those must not
-// break. The first inbox never loses its store.
+// allows spares the exits and proxies for the first third, so that no SOCKS connection may
+// break then. The first inbox never loses its store.
 func (p *Plan) allows(e fault.Episode) bool {
 	switch h := p.Hosts[e.Host]; {
 	case e.Kind == cut && !p.Alone():
@@ -75,9 +75,9 @@ func (p *Plan) allows(e fault.Episode) bool {
 		return false
 	case hardships[e.Kind].bearable:
 		return true
-	case h.Role == Entry || h.Role == Exit || h.Role == Proxy:
+	case h.Role == Exit || h.Role == Proxy:
 		return e.From >= p.For/3
-	case h.Role == Inbox && e.LosesDisk():
+	case (h.Role == Inbox || h.Role == Process) && e.LosesDisk():
 		return p.Postgres == "" && h != With(p.Hosts, Inbox)[0]
 	case h.Role == Database:
 		return e.Kind != stop && (!e.LosesDisk() || e.Kind == restore && h == p.databases().lone)

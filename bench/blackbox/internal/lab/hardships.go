@@ -28,7 +28,7 @@ var (
 // hardship is a fault that only a run on one machine has.
 type hardship struct {
 	strikes  func(*Host) bool
-	bearable bool // it is no excuse for a broken connection
+	bearable bool // it silences nobody, and so is no excuse for a broken connection, however long it lasts
 	inflict  func(h *Host, until time.Time) error
 }
 
@@ -36,13 +36,13 @@ var hardships = map[fault.Kind]hardship{
 	powerCut:        {inflict: (*Host).cutPower},
 	fullDisk:        {having(Authority, Entry, Middle, Exit, Inbox, Proxy), true, (*Host).fillDisk},
 	startOnFullDisk: {having(Authority, Entry, Middle, Exit, Inbox, Proxy, Database), false, (*Host).startOnFullDisk},
-	starve:          {having(Authority, Entry, Middle, Exit, Inbox, Source, Proxy), true, (*Host).starve},
+	starve:          {having(Authority, Entry, Middle, Exit, Inbox, Process, Source, Proxy), true, (*Host).starve},
 	narrow:          {nil, true, (*Host).narrow},
 	swallow:         {having(Entry, Middle, Exit), false, tamper("meta length > 300 drop")},
 	garble: {having(Entry, Middle, Exit), false, tamper(
 		"numgen random mod 4 == 0 @th,320,8 set 85", "numgen random mod 4 == 0 dup to ip daddr device eth0")},
 	wrongClock: {func(h *Host) bool { // at most f authorities
-		return having(Entry, Middle, Exit, Inbox, Proxy)(h) || h == With(h.plan.Hosts, Authority)[0]
+		return having(Entry, Middle, Exit, Inbox, Process, Proxy)(h) || h == With(h.plan.Hosts, Authority)[0]
 	}, true, (*Host).stepClock},
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os/exec"
+	"slices"
 	"syscall"
 
 	"lanternpost/internal/lab/fault"
@@ -44,6 +45,19 @@ func (h *Host) Front() string {
 	return h.Address()
 }
 
+// inbox returns the inbox that a further process belongs to. They are dealt out in turn.
+func (h *Host) inbox() *Host {
+	inboxes := With(h.plan.Hosts, Inbox)
+	return inboxes[slices.Index(With(h.plan.Hosts, Process), h)%len(inboxes)]
+}
+
+// Processes returns an inbox and its further processes.
+func (h *Host) Processes() []*Host {
+	return slices.DeleteFunc(With(h.plan.Hosts, Inbox, Process), func(p *Host) bool {
+		return p != h && (p.Role == Inbox || p.inbox() != h)
+	})
+}
+
 // SecondAddress is an authority's peer port, or an inbox's API.
 func (h *Host) SecondAddress() string { return netip.AddrPortFrom(h.IP, h.Port+1).String() }
 
@@ -51,7 +65,7 @@ func (h *Host) SecondAddress() string { return netip.AddrPortFrom(h.IP, h.Port+1
 func (h *Host) ProxyAddress() string { return fmt.Sprint("127.0.0.1:", h.Port) }
 
 func (h *Host) diskName() string {
-	if h.Role == Inbox {
+	if h.Role == Inbox || h.Role == Process {
 		return "store"
 	}
 	return "state"

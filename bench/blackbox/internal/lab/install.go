@@ -31,7 +31,7 @@ func (p *Plan) install() error {
 			return err
 		}
 		var err error
-		if h.Role == Inbox {
+		if h.Role == Inbox || h.Role == Process {
 			err = os.Mkdir(dir+emptyDisk, 0o700)
 		} else {
 			err = fault.Replace(dir+emptyDisk, filepath.Join(dir, h.diskName())) // a relay keeps its identity
@@ -50,7 +50,7 @@ func (p *Plan) found() error {
 		p.Program, "authority", "found", "--dir", p.Dir, "--private-network", "--shared-subnets", "--epoch", Epoch.String(),
 		"--relays", strconv.Itoa(len(With(p.Hosts, Entry, Middle, Exit))), "--destination", p.Destination().String(),
 	}
-	for _, h := range With(p.Hosts, Inbox) {
+	for _, h := range With(p.Hosts, Inbox, Process) {
 		found = append(found, "--destination", h.Front())
 	}
 	for _, h := range With(p.Hosts, Authority) {
@@ -93,7 +93,7 @@ func (p *Plan) configure(h *Host, dir string) error {
 		}
 		if h.Role == Exit {
 			command = append(command, "--exit", "--allow-private", p.Destination().Addr().String()+"/32")
-			for _, inbox := range With(p.Hosts, Inbox) {
+			for _, inbox := range With(p.Hosts, Inbox, Process) {
 				command = append(command, "--allow-private", inbox.IP.String()+"/32")
 			}
 		}
@@ -111,6 +111,8 @@ func (p *Plan) configure(h *Host, dir string) error {
 		token, tokenErr := os.ReadFile(filepath.Join(dir, "api.token"))
 		h.InboxAddress, h.Token = address, strings.TrimSpace(string(token))
 		return errors.Join(err, tokenErr)
+	case Process:
+		return fault.Replace(dir, p.path(h.inbox().Name))
 	case Database:
 		return p.initDatabase(h, filepath.Join(dir, h.diskName()))
 	}
@@ -155,6 +157,8 @@ func (p *Plan) Prepare(machine int, disks string, log journal.Log) error {
 			args = []string{"relay", "run", "-c", filepath.Join(dir, "relay.toml")}
 		case Inbox:
 			args = []string{"inbox", "--dir", dir, "run"}
+		case Process:
+			args = []string{"inbox", "--dir", dir, "run", "--own-address", h.Front(), "--listen", h.Address(), "--api", h.SecondAddress()}
 		case Proxy:
 			args = []string{"proxy", "--network", p.ClientsFile(), "--state-dir", h.Disk, "--listen", h.ProxyAddress(), "--gateway"}
 		}
@@ -177,7 +181,7 @@ func (p *Plan) NameEntries() (err error) {
 // SearchLogs records each line of a relay's or a client's log that names a client or a destination.
 func (p *Plan) SearchLogs(machine int) error {
 	secrets := []string{regexp.QuoteMeta(p.Destination().String())}
-	for _, h := range With(p.Hosts, Source, Proxy, Inbox) {
+	for _, h := range With(p.Hosts, Source, Proxy, Inbox, Process) {
 		secrets = append(secrets, regexp.QuoteMeta(h.IP.String())+`\b`)
 	}
 	secret := regexp.MustCompile(strings.Join(secrets, "|"))

@@ -23,6 +23,7 @@ const (
 	Middle    Role = "middle"
 	Exit      Role = "exit"
 	Inbox     Role = "inbox"
+	Process   Role = "process" // a further one of an inbox on PostgreSQL
 	Source    Role = "source"
 	Proxy     Role = "proxy"
 	Database  Role = "database"
@@ -57,7 +58,7 @@ type Options struct {
 	Users int           `default:"15" help:"Sources of each inbox on each client host, and chatting programs at each proxy."`
 	Bulk  int           `default:"3" help:"How many of those sources upload, and how many more programs transfer in bulk."`
 
-	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store."`
+	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store, and several processes for each inbox."`
 }
 
 // Conditions make a run on one machine harder. They are also its flags.
@@ -128,10 +129,11 @@ func (p *Plan) layOut() {
 	p.add(Proxy, 0, 0)
 	if p.Postgres != "" {
 		p.add(Database, 0, 0, 0)
+		p.add(Process, 0, 0, 0)
 	}
 	if !p.Alone() {
 		p.deal(clientMachines, inboxMachines, Source, Proxy)
-		p.deal(inboxMachines, relayMachines, Inbox, Database)
+		p.deal(inboxMachines, relayMachines, Inbox, Database, Process)
 		p.deal(relayMachines, len(p.Machines), Authority, Entry, Middle, Exit)
 	}
 }

@@ -3,7 +3,9 @@
 package lab
 
 import (
+	"bytes"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -12,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternpost/internal/lab/journal"
 	"lanternpost/internal/lab/postgres"
 	"lanternpost/internal/lab/scenario"
 )
@@ -68,6 +71,25 @@ func (h *Host) signalBackends(signal syscall.Signal) {
 			_ = syscall.Kill(pid, signal) // it may have ended
 		}
 	}
+}
+
+// SearchDatabases records each file of a database server that holds one of the secrets, though its rows are sealed.
+func (p *Plan) SearchDatabases(machine int, secrets ...string) (errs error) {
+	for _, h := range With(p.On(machine), Database) {
+		errs = errors.Join(errs, filepath.WalkDir(h.Disk, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return err
+			}
+			content, err := os.ReadFile(path)
+			for _, secret := range secrets {
+				if bytes.Contains(content, []byte(secret)) {
+					h.Log.Add(journal.Event{Kind: journal.Logged, Text: path + " holds " + secret})
+				}
+			}
+			return err
+		}))
+	}
+	return errs
 }
 
 // Await returns once a database server answers.

@@ -296,6 +296,9 @@ var endings = []error{message.ErrLost, message.ErrForked, message.ErrFull, messa
 
 // conclude decides, for a stream that has ended, what to send again and where.
 func (s *sender) conclude(cause error) {
+	if errors.Is(cause, lanternpost.ErrInboxLost) { // before the state that goes on past the loss is stored
+		s.note(toldLost(cause))
+	}
 	s.bookmark()
 	if s.noted > s.mark.State.Saved() { // the state jumped, so bookmark could not follow it
 		s.mark.Outbox = s.mark.Outbox[s.noted-s.mark.State.Saved():]
@@ -317,14 +320,21 @@ func (s *sender) conclude(cause error) {
 		ended.Text = endings[i].Error()
 	}
 	s.note(ended)
-	if errors.Is(cause, lanternpost.ErrInboxLost) {
-		s.note(journal.Event{Kind: journal.ToldLost})
-	}
 	switch {
 	case errors.Is(cause, lanternpost.ErrForked): // new numbers follow, under which a saved message would be saved twice
 		s.mark.Outbox = slices.DeleteFunc(s.mark.Outbox, func(number uint32) bool { return s.maybeSaved[number] })
+	case errors.Is(cause, lanternpost.ErrInboxLost) && s.Public: // it goes on under the same ID
 	case errors.Is(cause, lanternpost.ErrInboxLost), errors.Is(cause, lanternpost.ErrStreamExpired):
 		s.mark.ID = 0
 		clear(s.maybeSaved)
 	}
+}
+
+// toldLost has the first and the last lost message in Number and Size.
+func toldLost(cause error) journal.Event {
+	told := journal.Event{Kind: journal.ToldLost}
+	if loss, detailed := errors.AsType[*lanternpost.LossError](cause); detailed {
+		told.Number, told.Size = loss.FirstMessage, loss.LastMessage
+	}
+	return told
 }

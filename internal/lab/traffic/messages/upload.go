@@ -16,6 +16,9 @@ import (
 
 const meanFileGap = time.Second
 
+// FilePrefix starts each attachment's name, so that a search of a disk can find it.
+const FilePrefix = "minutes-of-meeting-"
+
 // upload attaches files until the stream's last message is due. A file's content follows from
 // its number, so one that is attached again after a restart is the same.
 func (s *sender) upload(ctx context.Context) error {
@@ -26,7 +29,7 @@ func (s *sender) upload(ctx context.Context) error {
 	for traffic.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(meanFileGap))) && time.Now().Before(until) {
 		tag := journal.Tag{Stream: s.mark.ID, Reply: s.mark.Attached}
 		spread := rand.New(rand.NewPCG(uint64(tag.Stream), uint64(tag.Reply))).NormFloat64()
-		name, body := strconv.Itoa(int(tag.Reply)), Frame{Tag: tag}.body(int(float64(s.schedule.FileBytes)*math.Exp(min(spread, 3))))
+		name, body := FilePrefix+strconv.Itoa(int(tag.Reply)), Frame{Tag: tag}.body(int(float64(s.schedule.FileBytes)*math.Exp(min(spread, 3))))
 		e := journal.Event{Kind: journal.Sent, Stream: s.stream.ID(), Name: name, Digest: journal.Digest(body)}
 		s.Note(e)
 		err := s.stream.Attach(ctx, lanternpost.Attachment{Name: name, ResumeKey: name, Content: bytes.NewReader(body), Size: int64(len(body))})
