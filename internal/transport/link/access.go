@@ -123,6 +123,7 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	}
 	capacity := InboundShare * a.inbound(measuring)
 	a.leastQueue, a.voted = clock.Never, false
+	bulk.Squeezes = a.lateness > a.mostLateness()/2
 	chat.Update(now, a.chatRate(now, &a.in))
 	bulk.Update(now, max(capacity-chat.Demand(), capacity*(1-mostChat)/2))
 
@@ -138,13 +139,17 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	}
 }
 
+// mostLateness is how long packets may lie unread. A socket holds a few thousand, which a fast node receives in a moment.
+func (a *access) mostLateness() time.Duration {
+	const mostWaiting = 500
+	return time.Duration(min((2*mostUnread).Seconds(), mostWaiting/a.packetRate) * float64(time.Second))
+}
+
 // inbound returns the rate to share out. Senders that start together leave a queue, in which chat waits, long
 // before the controller acts. Where that queue is surely this node's own, the grants make room for it to drain.
 func (a *access) inbound(measuring bool) float64 {
 	const drainTime, full, least = 100 * time.Millisecond, 0.85, 0.5
-	// A socket holds a few thousand packets, which a fast node receives in a moment.
-	const mostWaiting = 500
-	mostLateness := time.Duration(min((2*mostUnread).Seconds(), mostWaiting/a.packetRate) * float64(time.Second))
+	mostLateness := a.mostLateness()
 	chat, bulk := &a.intakes[Chat], &a.intakes[Bulk]
 	rate, demand, queue := a.in.Rate(), chat.Demand()+bulk.Demand(), time.Duration(0)
 	switch {

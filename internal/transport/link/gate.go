@@ -48,8 +48,14 @@ func (g *gate) admit(now clock.Time, from netip.AddrPort, shown []byte) (ok bool
 	if subtle.ConstantTimeCompare(shown, cookie) != 1 {
 		return false, cookie
 	}
-	own := &g.bySource[maphash.Comparable(g.seed, source(from))%sources]
-	return own.Allow(now, sourceRate, sourceBurst, 1) && g.proven.Allow(now, provenRate, provenBurst, 1), nil
+	// A source has two buckets, so an honest one is shut out only if it shares both with floods.
+	hash := maphash.Comparable(g.seed, source(from))
+	for _, own := range [...]*pace.Bucket{&g.bySource[hash%sources], &g.bySource[hash>>32%sources]} {
+		if own.Allow(now, sourceRate/2, sourceBurst/2, 1) {
+			return g.proven.Allow(now, provenRate, provenBurst, 1), nil
+		}
+	}
+	return false, nil
 }
 
 // source is what one sender cannot cheaply have many of. Tunnelled clients all come

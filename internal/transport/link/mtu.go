@@ -11,6 +11,8 @@ const (
 	firstMTUProbeGap, longestMTUProbeGap = time.Second, 10 * time.Minute
 	// A probe costs what so many cuts do, so a link that carries only a first message never sends one.
 	cutsForProbe = 6
+	// A path that has been wide counts as narrow again after so many large packets are lost in a row.
+	blackHoleLosses = 3
 	// A node counts as wide while this share of its recent links have carried large packets.
 	wideShare, wideGain = 0.75, 1.0 / 8
 )
@@ -21,6 +23,7 @@ type mtu struct {
 	state mtuState
 	// arrived is the newest large packet that has.
 	arrived uint64
+	lost    int // large packets since then
 	cuts    int
 	probeAt clock.Time
 	gap     time.Duration // before probeAt
@@ -63,12 +66,14 @@ func (l *Link) largeArrived(counter uint64) {
 	}
 }
 
-// largeLost falls back to pieces, unless a later large packet has arrived. It reports
+// largeLost falls back to pieces if the path seems narrow. It reports
 // whether the path had yet to carry one, so that the loss says nothing of congestion.
 func (l *Link) largeLost(counter uint64) (excused bool) {
 	m := &l.path.mtu
 	if counter > max(m.arrived, l.path.after) {
-		l.judgeMTU(narrow)
+		if m.lost++; m.lost >= blackHoleLosses || m.arrived == 0 {
+			l.judgeMTU(narrow)
+		}
 	}
 	return m.arrived == 0
 }

@@ -43,12 +43,13 @@ func TestALateNodeReadsItsBacklogBeforeItsTimersFireAgain(t *testing.T) {
 	within(t, "the timers fired after it", float64(woken), 2*pollers, 2*pollers)
 }
 
-func TestBulkWithoutAFreshGrantSendsOneTrain(t *testing.T) {
+func TestAPeerShortOfCPUIsSentLittleBulkWithoutAFreshGrant(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		r.server.setMbit(400)
 		s := r.star(1, Policy{Patience: time.Minute, Capacity: 400e6})[0]
 		r.to(r.server, lose)
-		within(t, "the cells sent before any report", r.burst(s.out, Bulk, 1000, 100*ms), mostTrain, mostTrain+1)
+		r.server.do(func() { s.out.in.peerIsBusy = true })
+		within(t, "the cells sent before any report", r.burst(s.out, Bulk, 1000, 100*ms), busyWindow, busyWindow+1)
 	})
 }
 
@@ -79,5 +80,31 @@ func TestAPeerShortOfCPUIsAskedForFewerReports(t *testing.T) {
 		within(t, "the reports on 100 packets", reports(0), 90, 100)
 		within(t, "the reports when it is short of CPU", reports(8*ms), 10, 20)
 		within(t, "the packets sent again", float64(r.server.counters().Resent), 0, 0)
+	})
+}
+
+func TestALateNodeSqueezesACrowdOfSparseLinks(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		var bulk feeds
+		for _, w := range r.manyLinks(100) { // whose least grants come to 1.6 Mbit/s
+			bulk = append(bulk, r.flood(w, Bulk, 1)...)
+		}
+		for range 1000 {
+			r.server.do(func() { r.server.access.lateness = 200 * ms })
+			r.pass(10 * ms)
+		}
+		within(t, "the Mbit/s that arrive", bulk.mbit(5*time.Second), 0.3, 0.8)
+		r.pass(8 * time.Second)
+		within(t, "the Mbit/s once it has caught up", bulk.mbit(time.Second), 15, 21)
+	})
+}
+
+func TestAWaitThatWasAllowedIsNoSilence(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		r.from(r.server, lose)
+		r.server.do(func() { s.out.traffic.Queue, s.out.out.grantedAt = time.Second, r.server.now })
+		r.burst(s.out, Chat, 1, longestAckDelay+100*ms)
+		r.server.do(func() { within(t, "the silence in s", s.out.Silence().Seconds(), 0.1, 0.3) })
 	})
 }

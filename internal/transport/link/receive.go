@@ -160,7 +160,7 @@ func (l *Link) onSealed(from netip.AddrPort, id uint32, packet []byte) bool {
 		return true
 	}
 	l.count(&r, [classes]int{size - bulk, bulk})
-	if in.unacked >= ackPackets || gap && in.unacked > 0 {
+	if in.unacked >= ackPackets || gap && in.unacked > 0 && !e.ShortOfCPU() {
 		l.sendOnce(l.addr, nil)
 	}
 	l.wakeBy(in.ackBy)

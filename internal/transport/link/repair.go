@@ -219,8 +219,8 @@ func (l *Link) checkFlight(now clock.Time) {
 	if rep.flight.Len() == 0 || rep.flight.At(0).counter <= rep.largestAcked || !l.missed(l.probeAt()) || !l.hasTurn() {
 		return
 	}
-	if rep.probes == 0 {
-		rep.silentSince = max(rep.flight.At(0).at, l.heardAt-rep.smoothed)
+	if oldest := rep.flight.At(0); rep.probes == 0 { // a long wait that we have allowed is no silence
+		rep.silentSince = max(oldest.at, oldest.ackDue-longAckDelay, l.heardAt-rep.smoothed)
 	}
 	rep.probedAt = now
 	l.missRoundTrip()

@@ -91,8 +91,8 @@ func parseReport(b []byte) (r report, cells []byte) {
 
 		ackDelay: max(spans[b[8]], 0), wait: spans[b[9]], queue: spans[b[10]], weight: max(int(flags&maxWeight), 1),
 	}
-	// A grant is a float32 without its sign and its last 15 bits. These are 1 KiB/s and 8 GiB/s.
-	const least, most = 137 << 8, 160 << 8
+	// A grant is a float32 without its sign and its last 15 bits. These are 256 B/s and 8 GiB/s.
+	const least, most = 135 << 8, 160 << 8
 	for class := range r.grants {
 		bits := min(max(be.Uint16(b[11+2*class:]), least), most)
 		r.grants[class] = float64(math.Float32frombits(uint32(bits) << 15))

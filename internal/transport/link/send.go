@@ -22,6 +22,8 @@ const (
 	silentFlight = 8
 	// clientWindow is the packets that a client's link may have in flight before it has proved more.
 	clientWindow = 80
+	// busyWindow is the same for a link without a fresh grant, whose peer was last short of CPU.
+	busyWindow = 8
 	// leastChat is the cells of chat that a link may always hold.
 	leastChat = 16
 )
@@ -253,8 +255,8 @@ func (l *Link) windowFull(class Class) bool {
 	if l.Whole { // no node slows down for clients, so a crowd of them must each start slowly
 		bulk = min(bulk, clientWindow*MaxPacket+2*(l.path.Proven()+float64(l.path.round.Delivered)))
 	}
-	if l.endpoint.now-l.out.grantedAt > grantLife && !l.Measuring {
-		bulk = min(bulk, mostTrain*MaxPacket) // the peer may have no room for more
+	if l.in.peerIsBusy && l.endpoint.now-l.out.grantedAt > grantLife && !l.Measuring {
+		bulk = min(bulk, busyWindow*MaxPacket)
 	}
 	return float64(l.repair.bytes[Bulk]) >= max(bulk, 2*MaxPacket)
 }

@@ -67,6 +67,8 @@ type Limits struct {
 	Floor, Start, Ceiling float64
 	// Queue is what it lets stand.
 	Queue time.Duration
+	// Shared says that the line is a node's, which many links cross.
+	Shared bool
 }
 
 // LinkLimits are those of one link.
@@ -79,15 +81,15 @@ func LinkLimits(start float64, queue time.Duration) Limits {
 func NodeLimits(rate float64) Limits {
 	const floor, unknown, queue = 32 << 10, 1e9 / 8, 15 * time.Millisecond
 	if rate == 0 {
-		return Limits{Floor: floor, Start: unknown, Ceiling: math.Inf(1), Queue: queue}
+		return Limits{Floor: floor, Start: unknown, Ceiling: math.Inf(1), Queue: queue, Shared: true}
 	}
-	return Limits{Floor: min(floor, rate), Start: rate, Ceiling: rate, Queue: queue}
+	return Limits{Floor: min(floor, rate), Start: rate, Ceiling: rate, Queue: queue, Shared: true}
 }
 
 // Reset forgets what was measured.
 func (c *Controller) Reset(limits Limits) {
 	start := estimate{capacity: limits.Start, rate: limits.Start, window: math.Inf(1), calm: time.Minute}
-	*c = Controller{limits: limits, all: start, chat: start}
+	*c = Controller{limits: limits, all: start, chat: start, loss: lossFilter{shared: limits.Shared}}
 }
 
 // SetLimits keeps what was measured, if anything was.

@@ -15,6 +15,9 @@ const (
 	// LeastGrant keeps a sender's circuits alive.
 	LeastGrant = 2 << 10
 
+	// While demand is over mostDemand of the capacity all grants shrink, the least to a packet in 3 s.
+	mostDemand, squeezeTime, mostSqueeze = 1.1, 250 * time.Millisecond, 3
+
 	smoothing = 60 * time.Millisecond
 	forgetAge = 500 * time.Millisecond
 )
@@ -76,11 +79,16 @@ func (f *Inflow) wants() float64 {
 // ours sits in front of that link, so each sender is granted a rate, and queues
 // what exceeds it.
 type Intake struct {
+	// Squeezes lets grants fall under the fair share and LeastGrant. A crowd of sparse links needs that,
+	// since each sends too seldom to be counted all the time.
+	Squeezes bool
+
 	flows            []*Inflow
 	at               clock.Time
 	capacity, demand float64
 	weights          float64
 	held             float64 // the demand of senders that have more
+	squeeze          float64 // every grant is divided by one more than this
 	level            float64 // the rate for one unit of weight; infinite if all fit
 }
 
@@ -122,6 +130,11 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 			in.weights += f.weight(0)
 		}
 	}
+	excess := -0.25
+	if in.Squeezes {
+		excess = min(in.demand/max(capacity, LeastGrant)-mostDemand, 1)
+	}
+	in.squeeze = min(max(in.squeeze+excess*min(float64(elapsed)/float64(squeezeTime), 1), 0), mostSqueeze)
 	if wanted > capacity {
 		in.level = in.fill(capacity / max(in.weights, 1))
 	}
@@ -154,7 +167,7 @@ func (in *Intake) fill(level float64) float64 {
 func (in *Intake) Grant(f *Inflow, leastWeight int) float64 {
 	weight := f.weight(leastWeight)
 	spare := max((in.capacity-in.demand)/6, in.capacity/32)
-	return max(min(in.level*weight, f.wants()+spare*weight, in.capacity), LeastGrant)
+	return max(min(in.level*weight, f.wants()+spare*weight, in.capacity), LeastGrant) / (1 + in.squeeze)
 }
 
 // Circuits returns how many whole circuits the senders speak for.

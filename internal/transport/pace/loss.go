@@ -8,6 +8,7 @@ type lossFilter struct {
 	beyond, among float64
 	// A full policer or buffer still passes most small packets, and random loss spares none.
 	small, smallLost float64
+	shared           bool
 }
 
 // Small takes the fate of a packet that is a small part of a full one.
@@ -44,7 +45,10 @@ func (f *lossFilter) excess(packets, lost int, likely, unfilled bool) (share flo
 	if likely {
 		threshold = 1.5
 	}
-	average := max(f.lost/f.packets, f.smallLost/(f.small+firstPackets/2)) // the first is slow to learn on a busy line
+	average := f.lost / f.packets
+	if !f.shared { // A busy link is slow to learn its average, so small packets may show that it is higher.
+		average = max(f.smallLost/(f.small+firstPackets/2), average)
+	}
 	expected := n * (min(1.5*average, 2*f.smallLoss(), mostRandom) + 0.005)
 	if unfilled {
 		kept := max(1-n/memory, 0.9)
