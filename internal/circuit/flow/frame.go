@@ -39,31 +39,19 @@ const (
 	isQuestion // asks for an acknowledgement, on one leg
 )
 
-// The count of held cells and the length of the data each leave four bits for flags.
-const (
-	countMask              = 1<<12 - 1
-	coveredBit, crowdedBit = 1 << 14, 1 << 15
-	midTransferBit         = 1 << 15
-)
-
-func bit(set bool, value uint16) uint16 {
-	if set {
-		return value
-	}
-	return 0
-}
+// An ack's count of held cells leaves four bits for flags.
+const heldMask, coveredBit, crowdedBit = 1<<12 - 1, 1 << 14, 1 << 15
 
 var be = binary.BigEndian
 
 // frame ends with zeros. A reader ignores them, so a later release can add to a frame there.
 type frame struct {
-	flags       uint8
-	stamp       uint32 // milliseconds since the sender's stream began
-	ack         ack
-	seq         uint32
-	data        []byte
-	midTransfer bool        // more bulk follows, so its acknowledgement can wait
-	code        reason.Code // with isClose
+	flags uint8
+	stamp uint32 // milliseconds since the sender's stream began
+	ack   ack
+	seq   uint32
+	data  []byte
+	code  reason.Code // with isClose
 
 	leastSize int // before padding
 }
@@ -128,7 +116,13 @@ func (f *frame) encode(c *cell.Cell) {
 		b = append(b, byte(f.code))
 	}
 	if a := &f.ack; f.flags&hasAck != 0 {
-		held := a.held&countMask | bit(a.covered, coveredBit) | bit(a.crowded, crowdedBit)
+		held := a.held & heldMask
+		if a.covered {
+			held |= coveredBit
+		}
+		if a.crowded {
+			held |= crowdedBit
+		}
 		b = append(be.AppendUint16(be.AppendUint16(be.AppendUint32(b, a.next), a.credit), held), a.timed)
 		for slot, delay := range a.delays {
 			b = append(be.AppendUint16(b, delay), a.counts[slot])
@@ -138,8 +132,7 @@ func (f *frame) encode(c *cell.Cell) {
 		b = append(b, f.ack.sack[:]...)
 	}
 	if f.flags&hasData != 0 {
-		length := uint16(len(f.data)) | bit(f.midTransfer, midTransferBit)
-		b = append(be.AppendUint16(be.AppendUint32(b, f.seq), length), f.data...)
+		b = append(be.AppendUint16(be.AppendUint32(b, f.seq), uint16(len(f.data))), f.data...)
 	}
 	clear(body[len(b):])
 }
@@ -156,7 +149,7 @@ func (f *frame) decode(c *cell.Cell) bool {
 	}
 	if a := &f.ack; f.flags&hasAck != 0 {
 		b := c.Strip(ackSize)
-		a.next, a.credit, a.held, a.timed = be.Uint32(b), be.Uint16(b[4:]), be.Uint16(b[6:])&countMask, b[8]
+		a.next, a.credit, a.held, a.timed = be.Uint32(b), be.Uint16(b[4:]), be.Uint16(b[6:])&heldMask, b[8]
 		a.covered, a.crowded = be.Uint16(b[6:])&coveredBit != 0, be.Uint16(b[6:])&crowdedBit != 0
 		for slot := range a.delays {
 			a.delays[slot], a.counts[slot] = be.Uint16(b[9+3*slot:]), b[11+3*slot]
@@ -167,8 +160,7 @@ func (f *frame) decode(c *cell.Cell) bool {
 	}
 	if f.flags&hasData != 0 {
 		b := c.Strip(segmentHead)
-		length := int(be.Uint16(b[4:]) & countMask)
-		f.midTransfer = be.Uint16(b[4:])&midTransferBit != 0
+		length := int(be.Uint16(b[4:]))
 		if length > c.Len() {
 			return false
 		}

@@ -10,9 +10,9 @@ import (
 
 const (
 	// An acknowledgement of chat waits for the answer that it can ride with.
-	chatAckDelay                  = 220 * time.Millisecond
-	bulkAckDelay, trickleAckDelay = 60 * time.Millisecond, 600 * time.Millisecond
-	// Bulk is acknowledged after ackCells, which are two trains, or bulkAckDelay after trickleCells, or else after trickleAckDelay.
+	chatAckDelay = 220 * time.Millisecond
+	bulkAckDelay = 60 * time.Millisecond
+	// Bulk is acknowledged after ackCells, which are two trains, or bulkAckDelay after trickleCells.
 	ackCells, trickleCells = 64, 12
 	maxGapAge              = 20 * time.Second
 )
@@ -72,8 +72,6 @@ func (s *Stream) store(now clock.Time, f *frame, c *cell.Cell) bool {
 		r.ackWithin(now, 0)
 	case c.Bulk && r.unacked >= trickleCells: // a trickle would cost an acknowledgement a cell
 		r.ackWithin(now, bulkAckDelay)
-	case f.midTransfer && len(r.cache) == 0:
-		r.ackWithin(now, trickleAckDelay)
 	case !f.ack.covered:
 		r.ackWithin(now, chatAckDelay+min(s.legs.queue/4, time.Second)) // behind a queue, the answer is late too
 	}

@@ -144,7 +144,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 			i++
 		}
 	} else if snd.unsent() == 0 || snd.credit() <= 0 || now < s.flushAt(now) ||
-		!snd.window.admits(now, snd.inNetwork(), snd.segments.At(i).bulk) {
+		!snd.window.admits(now, snd.inNetwork()) {
 		return nil, false
 	}
 	// The cell that holds up all others goes at once, on the best leg.
@@ -166,7 +166,10 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 	if seg.continues { // a short frame would tell the write's length too closely
 		f.leastSize = halfFrame
 	}
-	f.midTransfer = seg.bulk && len(f.data) == MaxSegment && seg.tries == 1 && snd.credit() > 0
+	// A window that is too small for a path without a queue grows as fast as it is acknowledged.
+	if cells := snd.window.cells; seg.bulk && cells < ackCells && float64(snd.sent) >= cells && s.legs.queue < targetQueue/2 {
+		f.flags |= isQuestion
+	}
 	if seg.last {
 		f.flags |= isLast
 	}

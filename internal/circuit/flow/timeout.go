@@ -34,8 +34,6 @@ func (s *Stream) timeout() time.Duration {
 func (s *Stream) timeoutAt() clock.Time {
 	switch snd := &s.send; {
 	case snd.sent > 0 && snd.covered:
-	case snd.sent > 0 && snd.sent < trickleCells && snd.segments.At(0).bulk:
-		return clock.Lazy(max(snd.segments.At(0).sentAt, snd.progressAt) + s.timeout() + trickleAckDelay - chatAckDelay)
 	case snd.sent > 0:
 		return clock.Lazy(max(snd.segments.At(0).sentAt, snd.progressAt) + s.timeout())
 	case s.askedAt != 0:

@@ -10,8 +10,6 @@ const (
 	// Links pace every hop, so a stream can start with a typical attachment's worth.
 	initialWindow        = 256 // cells
 	minWindow, maxWindow = 2, 2048
-	// However slow a transfer is, it moves in bursts. A trickle would cost several packets for each cell.
-	leastBulkWindow = 2 * trickleCells
 	// leastCalmWindow lets a conversation send again without waiting, once a queue has gone.
 	leastCalmWindow = 8
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
@@ -35,14 +33,11 @@ type window struct {
 
 func (w *window) reset() { w.cells = initialWindow }
 
-func (w *window) admits(now clock.Time, inFlight int, bulk bool) bool {
+func (w *window) admits(now clock.Time, inFlight int) bool {
 	if inFlight == 0 && now-w.usedAt > windowLife {
 		w.reset()
 	}
 	w.usedAt = now
-	if bulk {
-		w.cells = max(w.cells, leastBulkWindow)
-	}
 	if float64(inFlight) < w.cells {
 		return true
 	}

@@ -32,7 +32,7 @@ func newRounds() *rounds {
 func (r *rounds) play(length time.Duration, offered int, queue time.Duration) (admitted int) {
 	trip := 200*ms + queue
 	for end := r.now + length; r.now < end; {
-		for admitted = 0; admitted < offered && r.admits(r.now, admitted, false); {
+		for admitted = 0; admitted < offered && r.admits(r.now, admitted); {
 			admitted++
 		}
 		r.now += trip
