@@ -242,6 +242,10 @@ func (l *Log) try(entry []byte) (State, error) {
 // set needs mu.
 func (l *Log) set(state State) {
 	l.state, l.proposal, l.tried, l.result = state, nil, nil, nil
+	select {
+	case <-l.available: // which spoke of the proposal that is gone
+	default:
+	}
 }
 
 func (l *Log) current() State {

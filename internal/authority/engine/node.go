@@ -76,6 +76,11 @@ func (l *Log) startNode() (*node, error) {
 	reactor.SetLogger(logger)
 	reactor.SetEventBus(n.events)
 	n.peers.AddReactor("consensus", reactor)
+	l.mu.Lock()
+	if l.proposal != nil { // before the start, or it could be told twice and make an empty block
+		signal(l.available)
+	}
+	l.mu.Unlock()
 	if err := errors.Join(n.events.Start(), n.peers.Start()); err != nil {
 		_ = wal.Stop() // unless the machine has
 		return nil, errors.Join(err, port.Close(), n.transport.Close(), n.events.Stop())
@@ -93,11 +98,6 @@ func (l *Log) startNode() (*node, error) {
 		if nodeID(peer.ID) > key.ID() { // one of each pair dials
 			n.workers.Go(func() { n.keepConnected(ctx, l.cfg, peer) })
 		}
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.proposal != nil {
-		signal(l.available)
 	}
 	return n, nil
 }

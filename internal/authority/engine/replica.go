@@ -99,8 +99,17 @@ func (r *replica) SaveBlock(block *types.Block, parts *types.PartSet, commit *ty
 	r.BlockStore.SaveBlock(block, parts, commit)
 }
 
-// checkpointAfter checks that block was agreed as this member's next.
+// checkpointAfter checks that block was agreed as this member's next, and that this program can
+// apply it. One that another release agreed to must not replace the last checkpoint that opens.
 func (l *Log) checkpointAfter(block *types.Block, commit *types.Commit) (*checkpoint, error) {
+	for _, entry := range block.Txs {
+		l.mu.Lock()
+		_, err := l.try(entry)
+		l.mu.Unlock()
+		if err != nil {
+			return nil, err
+		}
+	}
 	engine, err := l.replica.states.Load()
 	if err != nil {
 		return nil, err

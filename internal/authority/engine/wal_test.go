@@ -92,3 +92,17 @@ func FuzzWriteAheadLog(f *testing.F) {
 		}
 	})
 }
+
+// stubborn stands for a program that cannot apply what another release has agreed to.
+type stubborn struct{ text }
+
+func (stubborn) Next([]byte) (State, error) { return nil, errors.ErrUnsupported }
+
+func TestABlockThatCannotBeAppliedLeavesTheCheckpointAlone(t *testing.T) {
+	ahead := commit(t, t.TempDir(), "a").newest()
+	l := testkit.Must(openLog(t.TempDir(), "test"))
+	l.replica, l.state = testkit.Must(l.newReplica(ahead.engine)), stubborn{}
+	if _, err := l.checkpointAfter(ahead.block, ahead.commit); !errors.Is(err, errors.ErrUnsupported) {
+		t.Errorf("it would save the block: %v", err)
+	}
+}

@@ -31,6 +31,8 @@ const (
 var (
 	errMalformed = errors.New("malformed ballot")
 	errOldVote   = errors.New("the vote is of an earlier release, so that authority must be upgraded")
+	// Only the earlier release can make again the document that these sign.
+	errOldSignatures = errors.New("an earlier release was stopped while it signed; run that again until the epoch is out, and then upgrade")
 )
 
 // Vote is one authority's part in making the next document.

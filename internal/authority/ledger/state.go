@@ -4,6 +4,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -106,6 +107,9 @@ func (s *State) Next(bundle []byte) (*State, error) {
 			// A checkpoint may end with votes that earlier rules made a document of. They are cast again.
 			unchanged := *s
 			return &unchanged, nil
+		}
+		if err != nil && !s.Signing() && bytes.HasPrefix(signed, []byte{signingVersion}) {
+			return nil, errOldSignatures
 		}
 		if err != nil {
 			return nil, err
