@@ -24,14 +24,13 @@ import (
 
 var (
 	testnet = flag.String("testnet", "peak --relays 40 --median 6Mbit/s --load 0.3 --small-per-attachment 8 --turnover 30s "+
-		"--epoch 5s --probe-interval 20s --probe-rate 50Mbit/s --duration 6m", "arguments of `lanternpost testnet run`")
+		"--epoch 5s --probe-interval 5s --duration 6m", "arguments of `lanternpost testnet run`")
 	join    = flag.String("network", "", "the network file of a running testnet to join instead")
 	address = flag.String("address", "127.0.0.1", "where that testnet reaches this machine")
 	epochs  = flag.Int("epochs", 64, "how many epochs to watch")
 )
 
 const (
-	// fastMbit is as fast as the authorities' own links, so that each identity passes their probes in full.
 	fastMbit, slowMbit = 50, 12
 	throttledMbit      = 4
 )

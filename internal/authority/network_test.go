@@ -322,7 +322,24 @@ func (n *testNetwork) TryPort(_ context.Context, id keys.ID, port Port) error {
 
 func (n *testNetwork) Drill(ctx context.Context, d *survey.Drill, start time.Time, length time.Duration, _ *consensus.Document) []survey.Count {
 	pause(ctx, time.Until(start)+length, nil)
-	return d.Play(func(call survey.Call) uint32 { return weights.Kbit(n.byID[call.Relay.ID].capacity.Load()) })
+	return n.play(d)
+}
+
+// play returns the counts of relays whose links slow all their pairs alike. One that is down does not answer.
+func (n *testNetwork) play(d *survey.Drill) []survey.Count {
+	pace := func(call survey.Call) float64 {
+		return min(1, float64(weights.Kbit(n.byID[call.Relay.ID].capacity.Load()))/float64(max(1, call.SizeKbit)))
+	}
+	counts := make([]survey.Count, len(d.Calls))
+	for i, call := range d.Calls {
+		if pace(call) > 0 {
+			counts[i] = make(survey.Count, len(call.Pairs))
+			for k, p := range call.Pairs {
+				counts[i][k] = uint32(float64(p.Kbit)*min(pace(call), pace(d.Calls[p.Peer])) + 0.5)
+			}
+		}
+	}
+	return counts
 }
 
 func (n *testNetwork) TryCircuit(_ context.Context, probe survey.ServiceProbe, _ string) (established, legUp bool, err error) {

@@ -17,7 +17,6 @@ import (
 
 	"lanternpost/internal/authority/probe"
 	"lanternpost/internal/authority/survey"
-	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
@@ -77,7 +76,7 @@ func (c caller) Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) ([]b
 func (c caller) Drill(ctx context.Context, d *survey.Drill, start time.Time, length time.Duration, doc *consensus.Document) []survey.Count {
 	notice, answers, silent := time.Until(start), c.real.Drill(ctx, d, start, length, doc), 0
 	late := time.Since(start) - length
-	counts := d.Play(func(call survey.Call) uint32 { return weights.Kbit(c.byID[call.Relay.ID].capacity.Load()) })
+	counts := c.play(d)
 	for i, answer := range answers {
 		if answer == nil {
 			counts[i], silent = answer, silent+1

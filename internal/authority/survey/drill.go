@@ -118,7 +118,10 @@ func (d *Drill) pairUp(rng *rand.Rand) {
 	n := len(d.Calls)
 	overlaps, ends := make([]overlap, 0, rounds*(n+1)), make([]uint64, n)
 	for range rounds {
-		order, end := slices.Concat(shuffled(tested, rng), shuffled(witnesses, rng)), uint64(0)
+		for _, list := range [][]int{tested, witnesses} {
+			rng.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+		}
+		order, end := slices.Concat(tested, witnesses), uint64(0)
 		for i, relay := range order {
 			end += 2 * uint64(d.Calls[relay].SizeKbit)
 			ends[i] = end
@@ -159,27 +162,4 @@ func (d *Drill) addPairs(overlaps []overlap) {
 		}
 		length = 0
 	}
-}
-
-func shuffled(list []int, rng *rand.Rand) []int {
-	rng.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
-	return list
-}
-
-// Play returns the counts of honest relays whose links have this much room for a drill.
-// A relay with none does not answer.
-func (d *Drill) Play(roomKbit func(Call) uint32) []Count {
-	parts, counts := make([]float64, len(d.Calls)), make([]Count, len(d.Calls))
-	for i, call := range d.Calls {
-		parts[i] = min(1, float64(roomKbit(call))/float64(max(1, call.SizeKbit)))
-	}
-	for i, call := range d.Calls {
-		if parts[i] > 0 {
-			counts[i] = make(Count, len(call.Pairs))
-			for k, p := range call.Pairs {
-				counts[i][k] = uint32(float64(p.Kbit)*min(parts[i], parts[p.Peer]) + 0.5)
-			}
-		}
-	}
-	return counts
 }

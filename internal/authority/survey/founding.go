@@ -19,12 +19,10 @@ const (
 	// for over boastMedians times the median there, so that a few boasters are not most of a drill.
 	// If it proved under leastBelievable of the claims, they say nothing of proportions, and none counts for over the median.
 	climbFrom, boastMedians, leastBelievable = 0.8, 16, 1.0 / 8
-	// As long as its readings leap, a relay is asked for this many times the last.
-	climbStep = 1.4
 	// It ends once the total has grown by under leastGrowth in stillDrills, and in one more for each relaysPerDrill up to mostStillDrills.
 	// Those drills give the readings. A leap starts them again, except after longestClimb.
 	stillDrills, relaysPerDrill, mostStillDrills = 3, 100, 16
-	leastGrowth, leap, longestClimb              = 1.03, 1.1, 32
+	leastGrowth, longestClimb                    = 1.03, 32
 	// A relay that has proved too little to be listed brings another drill, until it has had this many.
 	founderCalls = 4
 )
@@ -42,7 +40,6 @@ type founding struct {
 type founder struct {
 	calls     int
 	boastKbit float64 // what its best pairs showed, if it is one of a few whose claims are false
-	peaked    bool    // a reading of its has failed to leap
 	founded   bool    // it may be reported
 }
 
@@ -58,7 +55,7 @@ func (s *Survey) FoundingDrill(named []keys.ID) *Drill {
 	}
 	members := make([]Member, len(s.current))
 	for i, r := range s.current {
-		kbit := cmp.Or(r.boastKbit, r.claim())
+		kbit := cmp.Or(r.boastKbit, float64(weights.Kbit(r.Bandwidth)))
 		if s.climbing() && r.readings.level() >= weights.LeastCapacityKbit {
 			kbit = r.earned
 		} else if s.climbing() {
@@ -75,8 +72,6 @@ func (s *Survey) FoundingDrill(named []keys.ID) *Drill {
 	binary.BigEndian.PutUint64(seed[:], s.rng.Uint64())
 	return Plan(members, seed)
 }
-
-func (r *subject) claim() float64 { return float64(weights.Kbit(r.Bandwidth)) }
 
 func (s *Survey) recordFounding(d *Drill, findings []finding) {
 	var proved, answered, failed float64
@@ -99,13 +94,7 @@ func (s *Survey) recordFounding(d *Drill, findings []finding) {
 	for i, f := range findings {
 		r := s.subject(d.Calls[i].Relay.ID)
 		if f.proved > 0 {
-			r.peaked = r.peaked || f.proved < leap*r.readings.level()
-			if s.still == 0 || !r.peaked { // what it proved before was of a smaller drill
-				r.readings = nil
-			}
-			if r.note(f); !r.peaked && s.climbing() {
-				r.earned = max(r.earned, climbStep*f.proved)
-			}
+			r.note(f, s.still == 0)
 		}
 		r.calls++
 		r.founded = r.founded || !s.climbing() || s.still >= min(stillDrills+len(findings)/relaysPerDrill, mostStillDrills)
@@ -133,7 +122,7 @@ func (s *Survey) failClaims(provedKbit float64) {
 	}
 	claims := make([]float64, len(s.current))
 	for i, r := range s.current {
-		claims[i], r.capacity, r.founder = r.claim(), capacity{}, founder{}
+		claims[i], r.capacity, r.founder = float64(weights.Kbit(r.Bandwidth)), capacity{}, founder{}
 	}
 	slices.Sort(claims)
 	for _, medians := range []float64{boastMedians, 1} {

@@ -123,7 +123,7 @@ func (s *Survey) serviceGap(r *subject) time.Duration {
 	if r.failures > 0 || s.growing(r) {
 		mean /= suspectFactor
 	}
-	return 1 + s.within(2*mean)
+	return 1 + time.Duration(s.rng.Int64N(max(1, int64(2*mean))))
 }
 
 // growing reports whether a relay is new to the document, or has a weight well under its capacity.

@@ -74,7 +74,9 @@ func (s *Survey) Update(reachable []weights.Candidate, doc *consensus.Document) 
 		}
 	}
 	slices.SortFunc(s.current, func(a, b *subject) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	s.findLines()
+	if doc != nil {
+		s.findLines()
+	}
 	crowded := len(s.subjects) > 4*consensus.MaxRelays
 	for id, r := range s.subjects {
 		if !r.reachable && r.line < 0 && (crowded || r.readings.gone()) {
@@ -91,12 +93,8 @@ func (s *Survey) subject(id keys.ID) *subject {
 }
 
 func (s *Survey) findLines() {
-	s.byLine = nil
 	for _, r := range s.subjects {
 		r.line = -1
-	}
-	if s.doc == nil {
-		return
 	}
 	s.byLine = make([]*subject, len(s.doc.Relays))
 	for i := range s.doc.Relays {
@@ -124,9 +122,4 @@ func (s *Survey) Reports() []weights.Report {
 		}
 	}
 	return reports
-}
-
-// within returns a random duration under d.
-func (s *Survey) within(d time.Duration) time.Duration {
-	return time.Duration(s.rng.Int64N(max(1, int64(d))))
 }

@@ -116,6 +116,30 @@ func TestANewcomerIsMeasuredInFullAtOnce(t *testing.T) {
 	})
 }
 
+func TestNewcomersThatMustShareTheirRoomClimbQuickly(t *testing.T) {
+	b := newBench(t).addHonest(100).found().run(1)
+	b.tamper = scale(func(keys.ID, keys.ID) float64 { return 0.85 })
+	b.add(400, 0.5)
+	for range 20 {
+		b.add(1, 50)
+	}
+	if got := b.run(4).counts(b.ids(500, 520)...); got < 0.75 {
+		t.Errorf("they count %.2f times", got)
+	}
+}
+
+func TestARelayRecoversFromADipThoughEveryPairLosesSome(t *testing.T) {
+	b := newBench(t).addHonest(100).found()
+	b.tamper = scale(func(keys.ID, keys.ID) float64 { return 0.88 })
+	id := b.run(12).candidates[30].ID
+	*b.links[id] /= 2
+	b.run(4)
+	*b.links[id] *= 2
+	if got := b.run(16).counts(id); got < 0.75 {
+		t.Errorf("it counts %.2f times", got)
+	}
+}
+
 func TestNeitherLossNorMissedCallsCompound(t *testing.T) {
 	eachWay(t, 200, func(t *testing.T, b *bench) {
 		b.found()
@@ -219,8 +243,8 @@ func TestARiseInEveryonesChatMovesNoShare(t *testing.T) {
 			*link *= 1 - min(0.4, drill.MostChat)
 		}
 		drills := b.drills
-		if b.run(100).checkNear(100, 0.03); b.drills != drills+100 {
-			t.Errorf("chat was held back in %d drills", b.drills-drills)
+		if b.run(100).checkNear(100, 0.03); b.drills != drills+100 || b.counts(b.ids(0, 100)...) < 0.98 {
+			t.Errorf("chat was held back in %d drills, and the links count %.2f times", b.drills-drills, b.counts(b.ids(0, 100)...))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -11,9 +12,9 @@ const (
 	// After this many silences in a row, nothing that came before counts.
 	goneAfter = 5
 	// A link has changed if its newest readings, of which there are from two to longestShift, lie shiftErrors standard errors from
-	// the older ones. Their spread is taken to be usualSpread until they show otherwise, and never over mostSpread.
-	longestShift, shiftErrors = 32, 4.5
-	usualSpread, mostSpread   = 0.15, 0.3
+	// the older ones. Their spread is taken to be usualSpread until they show otherwise, within limits.
+	longestShift, shiftErrors            = 32, 4.5
+	leastSpread, usualSpread, mostSpread = 0.05, 0.15, 0.3
 )
 
 // window holds a relay's latest readings in kbit/s, oldest first. A silence is a 0.
@@ -49,35 +50,36 @@ func (w window) level() (kbit float64) {
 
 // shift returns the first reading since the link's capacity clearly changed, or 0.
 func (w window) shift() (first int) {
-	older, newer, clearest := sums{}, sums{}, shiftErrors
+	var older, newer sum
+	steps, last := sum{4, 4 * usualSpread}, 0.0 // between neighbours, which a steady rise does not widen
 	for _, kbit := range w {
+		if kbit > 0 && last > 0 {
+			steps = sum{steps.n + 1, steps.total + math.Abs(kbit-last)/max(kbit, last)}
+		}
 		older.add(kbit, 1)
+		last = cmp.Or(kbit, last)
 	}
+	spread, clearest := min(max(steps.mean(), leastSpread), mostSpread), shiftErrors
 	for at := len(w) - 1; at >= max(1, len(w)-longestShift); at-- {
 		older.add(w[at], -1)
 		newer.add(w[at], 1)
 		if w[at] == 0 || older.n == 0 || newer.n < 2 {
 			continue
 		}
-		spread := min(mostSpread, math.Sqrt((older.scatter()+newer.scatter()+4*usualSpread*usualSpread)/(older.n+newer.n+2)))
-		errors := math.Abs(math.Log(newer.mean()/older.mean())) / spread / math.Sqrt(1/older.n+1/newer.n)
-		if errors > clearest {
+		if errors := math.Abs(math.Log(newer.mean()/older.mean())) / spread / math.Sqrt(1/older.n+1/newer.n); errors > clearest {
 			first, clearest = at, errors
 		}
 	}
 	return first
 }
 
-// sums are those of the readings that are no silence.
-type sums struct{ n, kbit, squares float64 }
+// sum leaves out silences.
+type sum struct{ n, total float64 }
 
-func (s *sums) add(kbit, times float64) {
+func (s *sum) add(kbit, times float64) {
 	if kbit > 0 {
-		*s = sums{s.n + times, s.kbit + times*kbit, s.squares + times*kbit*kbit}
+		*s = sum{s.n + times, s.total + times*kbit}
 	}
 }
 
-func (s sums) mean() float64 { return s.kbit / s.n }
-
-// scatter is the sum of the squared distances from the mean, as parts of it.
-func (s sums) scatter() float64 { return s.squares/(s.mean()*s.mean()) - s.n }
+func (s sum) mean() float64 { return s.total / s.n }

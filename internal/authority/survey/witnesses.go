@@ -65,7 +65,6 @@ func nameWitnesses(members []Member, named []keys.ID) (found bool) {
 		isNamed[id] = true
 	}
 	for i := range members {
-		members[i].Role = Tested
 		if isNamed[members[i].ID] {
 			members[i].Role, found = Named, true
 		}

@@ -9,7 +9,7 @@ import (
 const (
 	// A relay starts in a position with this part of its full weight, or with up to StarterWeight.
 	// It is about the least that seven epochs' growth makes whole, though the first readings were low.
-	StarterWeight, startingPercent = 5000, 23
+	StarterWeight, startingPercent = 5000, 21
 	// No weight is between 0 and leastWeight, where rounding would stall its
 	// growth. A full weight is large enough to let a newcomer in beside it.
 	leastWeight     = 24

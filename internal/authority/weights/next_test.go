@@ -268,7 +268,7 @@ func TestANewcomerRampsAsExplained(t *testing.T) {
 	r := n.add(1000, false, false)
 	n.run(t, 1)
 	s := n.state.Explain(r.ID)
-	if s.Weight != s.FullWeight/100*23 || s.HeldBy != HeldByGrowth || s.EpochsToFull > 7 {
+	if s.Weight != s.FullWeight/100*21 || s.HeldBy != HeldByGrowth || s.EpochsToFull > 7 {
 		t.Fatalf("it starts as %+v", s)
 	}
 	n.run(t, s.EpochsToFull+1)

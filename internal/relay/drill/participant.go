@@ -43,11 +43,6 @@ func New(e *link.Endpoint, tracker *directory.Tracker, self keys.ID, dial Dial) 
 	return &Participant{endpoint: e, directory: tracker, self: self, dial: dial}
 }
 
-// NewParticipant is New.
-func NewParticipant(e *link.Endpoint, tracker *directory.Tracker, self keys.ID, _ []keys.ID, dial Dial) (*Participant, error) {
-	return New(e, tracker, self, dial), nil
-}
-
 // Knows reports whether a link key is an authority's, or that of a peer in a coming drill.
 func (p *Participant) Knows(key [32]byte) bool {
 	return p.caller(key) != nil || slices.ContainsFunc(p.orders, func(o *order) bool { return o.byKey[key] != nil })
