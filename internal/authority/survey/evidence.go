@@ -3,6 +3,8 @@ package survey
 import (
 	"cmp"
 	"slices"
+
+	"lanternpost/internal/authority/weights"
 )
 
 const (
@@ -11,8 +13,9 @@ const (
 	margin, mostMargin = 1.2, 1.25
 	// A named witness has its size from its best pairs, so a smaller margin gives it the same part of a shared limit.
 	namedMargin = 1.12
-	// A newcomer may have been asked for far less than its link. Until a reading fails to leap, it gets climbMargin.
-	leap, climbMargin = 1.1, 1.4
+	// A relay that is far under its link gets climbMargin. That is a newcomer until it peaks, and one that is regaining its highest
+	// capacity, which fades. It shows by a leap in its readings, or by a typical pair that is nearly as full as is usual for witnesses.
+	climbMargin, leap, nearlyUsual, fade = 1.4, 1.1, 0.9, 0.99
 	// A relay that is silent keeps this part of its size.
 	silenceKeeps = 0.75
 	// An authority that has restarted takes a published capacity for this many readings.
@@ -22,6 +25,7 @@ const (
 // finding is what one drill showed of one relay, in kbit/s.
 type finding struct {
 	named, silent bool
+	roomy         bool    // it claims more than it was asked for, and did nearly as well as is usual
 	proved        float64 // 0 if it was silent, or all its peers were
 	typical, best float64 // what it would have proved, had all its pairs done as well as its typical one, or its best tenth
 }
@@ -49,8 +53,7 @@ func (d *Drill) judge(counts []Count) []finding {
 		if len(fills) == 0 {
 			continue
 		}
-		slices.SortFunc(fills, func(a, b fill) int { return cmp.Compare(a.part, b.part) })
-		typical, proved := quantile(fills, 0.5), meanUpTo(fills, 1)
+		typical, proved := quantile(sorted(fills), 0.5), meanUpTo(fills, 1)
 		switch {
 		case call.Relay.Role == Named: // it is trusted, and most of those that it faces may be cheats
 			proved = quantile(fills, 0.7)
@@ -62,18 +65,39 @@ func (d *Drill) judge(counts []Count) []finding {
 	return findings
 }
 
+// excuse judges the relays again without their pairs with those that proved next to nothing. That gives a cheat no power, since
+// it could as well be silent. But cheats could make a named witness look so, and then need prove nothing to it.
+func (d *Drill) excuse(counts []Count, findings []finding) {
+	counts = slices.Clone(counts)
+	for i, call := range d.Calls {
+		if call.Relay.Role != Named && findings[i].proved < float64(call.SizeKbit)/4 {
+			counts[i] = nil
+		}
+	}
+	for i, f := range d.judge(counts) {
+		if f.proved > 0 {
+			findings[i] = f
+		}
+	}
+}
+
+func sorted(fills []fill) []fill {
+	slices.SortFunc(fills, func(a, b fill) int { return cmp.Compare(a.part, b.part) })
+	return fills
+}
+
 // quantile returns the fill that this part of the sorted pairs' rate does not pass.
-func quantile(sorted []fill, part float64) float64 {
+func quantile(fills []fill, part float64) float64 {
 	var left float64
-	for _, f := range sorted {
+	for _, f := range fills {
 		left += part * f.kbit
 	}
-	for _, f := range sorted {
+	for _, f := range fills {
 		if left -= f.kbit; left <= 0 {
 			return f.part
 		}
 	}
-	return sorted[len(sorted)-1].part
+	return fills[len(fills)-1].part
 }
 
 // meanUpTo returns the pairs' mean fill, with none counted above a limit.
@@ -90,7 +114,8 @@ type capacity struct {
 	readings window
 	earned   float64 // its next size
 	last     float64 // the newest reading that was no silence
-	peaked   bool    // a reading has failed to leap
+	highest  float64
+	peaked   bool
 }
 
 // note takes a finding. With afresh, or in a climb, the earlier readings were of smaller drills and are dropped.
@@ -102,19 +127,32 @@ func (c *capacity) note(f finding, afresh bool) {
 	if f.proved == 0 {
 		return
 	}
-	if c.peaked = c.peaked || f.proved < leap*c.last; afresh || !c.peaked {
+	if c.peaked = c.peaked || f.proved < leap*c.last && !f.roomy; afresh || !c.peaked {
 		c.readings = nil
 	}
 	c.last = f.proved
 	c.readings.add(f.proved)
-	switch level := c.readings.level(); {
-	case !c.peaked:
-		c.earned = climbMargin * f.proved
-	case f.named:
+	level := c.readings.level()
+	c.earned, c.highest = min(margin*max(level, f.typical), mostMargin*max(level, f.proved)), max(level, fade*c.highest)
+	if f.named {
 		c.earned = namedMargin * max(level, f.best)
-	default:
-		c.earned = min(margin*max(level, f.typical), mostMargin*max(level, f.proved))
 	}
+	if !c.peaked {
+		c.earned = climbMargin * f.proved
+	} else if f.roomy {
+		c.earned = max(c.earned, min(climbMargin*f.proved, margin*c.highest))
+	}
+}
+
+// usualFill returns the part of their sizes that the witnesses typically show. Under 1/mostMargin it is they who have no room.
+func (d *Drill) usualFill(findings []finding) float64 {
+	fills := []fill{{part: 1}}
+	for i, call := range d.Calls {
+		if call.Relay.Role != Tested && findings[i].proved > 0 {
+			fills = append(fills, fill{findings[i].typical / float64(call.SizeKbit), float64(call.SizeKbit)})
+		}
+	}
+	return max(quantile(sorted(fills), 0.5), 1/mostMargin)
 }
 
 // RecordDrill takes the answer to each call of a drill.
@@ -127,9 +165,11 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 		s.recordFounding(d, findings)
 		return
 	}
-	called := make(map[*subject]bool, len(findings))
+	d.excuse(counts, findings)
+	called, usual := make(map[*subject]bool, len(findings)), d.usualFill(findings)
 	for i, f := range findings {
-		r := s.subject(d.Calls[i].Relay.ID)
+		r, call := s.subject(d.Calls[i].Relay.ID), d.Calls[i]
+		f.roomy = call.SizeKbit < weights.Kbit(call.Relay.Bandwidth) && f.typical >= nearlyUsual*usual*float64(call.SizeKbit)
 		if line := s.doc.Lookup(r.ID); line != nil && len(r.readings) == 0 {
 			r.readings, r.peaked = slices.Repeat(window{float64(line.CapacityKbit)}, restartDrills), true
 		}

@@ -135,7 +135,7 @@ func TestARelayRecoversFromADipThoughEveryPairLosesSome(t *testing.T) {
 	*b.links[id] /= 2
 	b.run(4)
 	*b.links[id] *= 2
-	if got := b.run(16).counts(id); got < 0.75 {
+	if got := b.run(8).counts(id); got < 0.8 {
 		t.Errorf("it counts %.2f times", got)
 	}
 }
