@@ -96,7 +96,9 @@ func (u *user) fetch(ctx context.Context, stream *lanternpost.Stream) error {
 	for i := 0; i < len(u.Received) && err == nil; i++ {
 		if l := &u.Received[i]; l.Due != nil {
 			err = stream.DownloadFile(ctx, *l.Due, l.File, nil)
-			if err == nil || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
+			// A LossError is about the whole stream, and the file may well be there once that has resumed.
+			fileLost := errors.Is(err, lanternpost.ErrInboxLost) && !errors.As(err, new(*lanternpost.LossError))
+			if err == nil || errors.Is(err, lanternpost.ErrRemoved) || fileLost {
 				if err != nil {
 					fmt.Printf("warning: %s cannot be fetched: %v\n", l.File, err)
 				}

@@ -72,6 +72,21 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 	if err := a.check(); err != nil {
 		return refused(err)
 	}
+	for {
+		err := s.attach(ctx, a)
+		if !errors.Is(err, ErrLost) {
+			return err
+		}
+		if loss := s.ownLoss(ctx); loss != nil && errors.Is(err, ErrRefused) {
+			return refused(loss)
+		} else if loss != nil {
+			return unknown(loss)
+		}
+		// The inbox has lost only the start of this file, which the application never had a receipt for.
+	}
+}
+
+func (s *Stream) attach(ctx context.Context, a Attachment) error {
 	state := s.sideState()
 	if a.ResumeKey == "" {
 		rand.Read(state.Attachment[:])
@@ -152,7 +167,7 @@ func (s *Stream) noteFile(id AttachmentID, last Position, welcome Welcome) error
 	defer s.mu.Unlock()
 	file := Position{welcome.File, Hash(id)}
 	if file.Number == s.state.File.Number && file != s.state.File {
-		s.end(ErrLost, nil) // the inbox has numbered two files alike, so it has lost the first
+		s.askAgain() // the inbox has numbered two files alike, so it has lost the first
 	}
 	s.state.File = furthest(s.state.File, file)
 	s.wakeWriter()

@@ -58,6 +58,8 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 		return nil
 	case gone && have == file.Size:
 		return to.Sync()
+	case errors.Is(err, ErrLost):
+		return cmp.Or(s.ownLoss(ctx), error(ErrLost)) // the second if only this file is lost
 	}
 	return err
 }

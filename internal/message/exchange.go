@@ -122,6 +122,7 @@ func (c *connection) onWelcome(body []byte) error {
 	}
 	if !c.welcomed {
 		c.follow(additions)
+		s.askingAgain = false
 	}
 	c.welcomed, c.lastWaiting = true, welcome.Replies
 	s.welcome, s.trouble, s.state.Expires, s.state.Work, s.state.Rejoin = &welcome, nil, welcome.Expires, 0, 0

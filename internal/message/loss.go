@@ -1,6 +1,7 @@
 package message
 
 import (
+	"context"
 	"fmt"
 	"strings"
 )
@@ -51,6 +52,27 @@ func (e *LossError) Error() string {
 
 // Unwrap returns ErrLost.
 func (e *LossError) Unwrap() error { return ErrLost }
+
+// ownLoss follows a transfer's ErrLost, which counts the transfer's pieces and does not move the stream's state.
+// It has the stream ask for itself, and returns what that ends with, or nil if the inbox still takes it.
+func (s *Stream) ownLoss(ctx context.Context) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.askAgain()
+	return s.await(ctx, func() bool { return !s.askingAgain })
+}
+
+// askAgain is called with the lock held. It brings about a new hello, since only that is told what is lost.
+func (s *Stream) askAgain() {
+	if s.askingAgain {
+		return
+	}
+	s.askingAgain = true
+	if s.carrier != nil && s.carrier.welcomed {
+		s.carrier.fail(ErrBusy)
+	}
+	s.announce()
+}
 
 // fingerprint is enough of a reply's hash to tell it from another under the same number.
 type fingerprint [4]byte

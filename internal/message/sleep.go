@@ -55,7 +55,7 @@ func (z *Sleep) add(s *Stream) {
 // sleepy is called with the lock held. It reports whether the stream should do without a connection.
 func (s *Stream) sleepy() bool {
 	return s.route.Sleep != nil && s.route.Sleep.asleep.Load() &&
-		s.places.current != "" && len(s.queue) == 0 && s.confirming <= s.confirmed()
+		s.places.current != "" && len(s.queue) == 0 && s.confirming <= s.confirmed() && !s.askingAgain
 }
 
 // doze is called with the lock held. It closes a connection that sleep makes needless.
