@@ -40,7 +40,7 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 		return hosts
 	}
 	storm := fault.Storm{
-		Count: max(int(p.For/max(p.Gap, time.Millisecond)), 1), Length: p.For, Kinds: []fault.Kind{kill, stop, pause, cut, restore, wipe},
+		Count: int(p.For / max(p.Gap, time.Millisecond)), Length: p.For, Kinds: []fault.Kind{kill, stop, pause, cut, restore, wipe},
 		Allow: p.allows, Authorities: deck(Authority),
 		Lasts: func(rng *rand.Rand) time.Duration {
 			if rng.IntN(12) == 0 { // long enough to be delisted, and for a client to give up
