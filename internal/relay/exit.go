@@ -34,6 +34,9 @@ type exitCircuit struct {
 	// generations are each slot's latest, so that a token works once.
 	generations [onion.MaxLegs]uint16
 	used        [onion.MaxLegs]bool
+	// foreign has the slots that brought a frame under other keys. A Join that arrives after a
+	// restart starts its circuit anew, while the client still talks to the earlier run.
+	foreign     [onion.MaxLegs]bool
 	starter     *account // of the middle whose Join came first
 	confirmed   bool     // the client has shown that it has the reply
 	destination destination
@@ -68,7 +71,7 @@ func (r *Relay) join(from *peer, c *cell.Cell) bool {
 	switch refusal := r.buried[tag].refusal; {
 	case refusal != nil:
 		from.send(cell.Joined, c.Circuit, refusal...)
-	case x == nil:
+	case x == nil || x.foreign[j.Slot] && !x.destination.begun:
 		from.send(cell.Destroy, c.Circuit, byte(reason.Expired))
 	case !x.request.Admits(&j) || !j.Test && x.used[j.Slot] && !j.Replaces(x.generations[j.Slot]):
 		from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
@@ -244,6 +247,10 @@ func (l *exitLeg) receive(_ *peer, c *cell.Cell) bool {
 	authentic, first := opener.Open(c)
 	if !authentic {
 		x.relay.endpoint.Cells.Free(c)
+		if !x.destination.begun {
+			x.foreign[l.slot] = true
+			x.detach(l.slot, reason.Expired)
+		}
 		return false
 	}
 	if !x.confirmed && opener == &x.opener {

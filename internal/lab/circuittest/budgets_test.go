@@ -215,3 +215,23 @@ func TestAnExitKeepsACircuitWithoutLegsForTheLease(t *testing.T) {
 		}
 	})
 }
+
+// One leg's first Join arrives only after the exit's restart, and starts the circuit again under new keys.
+func TestALateJoinDoesNotHideAnExitsRestart(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(100, 1)), func(t *testing.T, n *Network) {
+		n.Nodes[2].Cut()
+		conn := n.dialHosted(t)
+		n.Nodes[1].Restart()
+		n.Nodes[2].Heal()
+		time.Sleep(1500 * time.Millisecond)
+		if n.Nodes[1].Stats().ExitCircuits != 1 {
+			t.Fatal("the late Join did not arrive")
+		}
+		_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+		_, _ = conn.Write([]byte("hello"))
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, reason.ExitLost) {
+			t.Errorf("got %v, want %v", err, reason.ExitLost)
+		}
+	})
+}
