@@ -30,10 +30,9 @@ type Config struct {
 	// Bandwidth is the access link's rate in bits a second, each way.
 	Bandwidth int64
 	// Memory is the budget of the whole process, in bytes.
-	Memory      int64
-	Directory   *directory.Tracker
-	Authorities []keys.ID
-	MayExit     bool
+	Memory    int64
+	Directory *directory.Tracker
+	MayExit   bool
 	// Sockets, if set, bounds an exit's connections to destinations.
 	Sockets int
 	// AllowPrivate lists the addresses outside the public Internet that an exit may connect to.
