@@ -50,6 +50,7 @@ type connection struct {
 	repeats     bool // it sends again what it sent as early data
 	retiring    bool // it ends at the next lull
 	delivered   bool // a receipt or a reply arrived
+	spent       bool // and one did after the circuit's term was over
 	watchdog    watchdog
 	challenger  bool               // another connection still carries the stream
 	seeking     context.CancelFunc // ends the search for a successor, if there is one

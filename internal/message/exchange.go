@@ -139,7 +139,8 @@ func (c *connection) onReceipt(body []byte) error {
 	if count == 0 || count > uint64(c.written) || s.queue[count-1].position != receipt {
 		return fmt.Errorf("%w: a receipt for a message that was not sent", ErrProtocol)
 	}
-	s.state.Saved, c.delivered = receipt, true
+	s.state.Saved = receipt
+	c.noteDelivery()
 	for range count {
 		s.settle(nil)
 	}

@@ -45,7 +45,7 @@ func (s *Stream) run() {
 		if err == nil {
 			old := conn
 			if conn, err = old.serve(); err != nil {
-				failed, spread, err = old.circuit, old.spread(began, err), old.attribute(err)
+				failed, spread, err = old.predecessor(), old.spread(began, err), old.attribute(err)
 			} else {
 				failed = direct{}
 			}

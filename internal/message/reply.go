@@ -94,7 +94,8 @@ func (c *connection) onReply(kind Kind, body []byte) error {
 		}
 		reply.File = &File{position, string(name), size}
 	}
-	c.lastReply, c.delivered = position.Number, true
+	c.lastReply = position.Number
+	c.noteDelivery()
 	c.replyBytes += uint64(len(reply.Body))
 	s.replies = append(s.replies, reply)
 	s.replyBytes += len(reply.Body)

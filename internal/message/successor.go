@@ -48,6 +48,20 @@ func (direct) Replaced()                                      {}
 
 var errReplaced = errors.New("another circuit has reached the inbox first")
 
+// noteDelivery is called with the lock held, for each receipt and reply.
+func (c *connection) noteDelivery() { c.delivered, c.spent = true, c.spent || c.expired() }
+
+// predecessor returns the circuit whose term a successor keeps. A term that has delivered after its
+// time is not passed on, or an exit could keep a stream for good by hanging up after each receipt.
+func (c *connection) predecessor() Circuit {
+	c.stream.mu.Lock()
+	defer c.stream.mu.Unlock()
+	if c.spent {
+		return direct{}
+	}
+	return c.circuit
+}
+
 func (c *connection) onDeserted() {
 	c.stream.mu.Lock()
 	defer c.stream.mu.Unlock()
@@ -84,7 +98,7 @@ func (c *connection) stopSeeking() {
 func (c *connection) seekSuccessor(ctx context.Context) {
 	s := c.stream
 	for failures := 0; ctx.Err() == nil; failures++ {
-		next, err := s.prepare(c.circuit.Succession(ctx), failures, errors.Is(c.circuit.Problem(), reason.ExitLost))
+		next, err := s.prepare(c.predecessor().Succession(ctx), failures, errors.Is(c.circuit.Problem(), reason.ExitLost))
 		if err == nil {
 			c.giveWayTo(ctx, next)
 			return
