@@ -28,6 +28,9 @@ with `--epoch 1m --probe-interval 24h --warm-up 35s`, and their figures for `faa
 | an entry is killed | 1.75 s | 2.13 s, since a beacon is asked first |
 | 200 newcomers at a 4 Mbit/s entry, simulated: served in each 10 s | 92, 71, 0, 0 | about 120, 180, 300, 300 |
 
+In the replay at peak load, which has no early data, a cut exit costs those who used it 2.51 s at p99, and a cut entry 2.49 s. That is
+seed 3 of `TestFailoverAtPeak`, on which `faa8cd6` had 2.68 and 2.26 s.
+
 The crowded inbox misses its aim of 10 s. Every stream still needs a new circuit and a new TLS handshake, and three cores take about 20 s
 for them. A circuit that outlives its connection to the inbox would save the first part, and was not built.
 
@@ -97,6 +100,7 @@ than half of what the cores can for about 15 s, of which the client's doubts exp
 - **Blaming the present entry when a user gave up.** Just after a move that was the honest one, and the next run went back to the other.
 - **Successors without early data.** They made a dead exit cost one more round trip than before.
 - **Opening the second entry's link while the first is challenged.** It gave 2.01 and 2.25 s for 2.13, which is no gain, and was never committed.
+- **Passing a term on without limit.** An exit that hung up after each receipt kept a stream for good. A term that has delivered after its time now ends.
 - **Ignoring a middle's word while nothing was owed.** It speaks once, so a download waited 28 s for a dead exit.
 
 ## Wrong guesses
