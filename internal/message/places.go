@@ -105,6 +105,14 @@ func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
 	return raw, to, err
 }
 
+// triedAddress reports whether the last dial was to the inbox's own address. A refusal at one of its
+// processes says nothing of the inbox, since a listed place may be stale or not yet allowed.
+func (s *Stream) triedAddress() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.places.current == s.state.Inbox.HostPort || s.places.current == s.state.Former
+}
+
 // follow is called with the lock held, at a connection's first welcome. It takes the
 // inbox's key and places from there. An earlier key is no longer accepted after that.
 func (c *connection) follow(additions Additions) {

@@ -60,7 +60,7 @@ func (s *Stream) run() {
 			failingSince = time.Now()
 		}
 		failures++
-		s.noteFailure(err, denied.conclusive(err))
+		s.noteFailure(err, s.triedAddress() && denied.conclusive(err))
 		s.meetChallenge()
 		s.pause(err, failures, time.Since(failingSince), spread)
 	}
