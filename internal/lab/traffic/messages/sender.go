@@ -318,6 +318,8 @@ func (s *sender) conclude(cause error) {
 	ended := journal.Event{Kind: journal.Ended, Text: "another error"}
 	if i := slices.IndexFunc(endings, func(ending error) bool { return errors.Is(cause, ending) }); i >= 0 {
 		ended.Text = endings[i].Error()
+	} else if s.Public {
+		ended.Text = cause.Error()
 	}
 	s.note(ended)
 	switch {
