@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"io"
 	"slices"
 	"testing"
 
@@ -36,5 +37,5 @@ func TestAHelloIsGoodForOneConnectionOnly(t *testing.T) {
 	defer first.Close()
 	defer second.Close()
 	check(message.WriteFrames(second, r.newState().HelloFrame(first)))
-	r.wantError(refusalOn(second), message.ErrProtocol)
+	r.wantError(refusalOn(second), io.EOF)
 }

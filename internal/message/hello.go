@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
-	"fmt"
+	"errors"
 	"net"
 	"slices"
 
@@ -17,6 +17,10 @@ const (
 	helloPurpose = "lanternpost hello 3"
 	bindingLabel = "EXPORTER-lanternpost-hello"
 )
+
+// errUnsigned is no Code, so the inbox hangs up without a refusal. An exit can cause it, by changing
+// or removing an opening, and must not be able to end a stream or to have the inbox take the blame.
+var errUnsigned = errors.New("the hello is not signed for this connection")
 
 type signatureProof struct {
 	Key       keys.ID
@@ -63,7 +67,7 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 	}
 	proof, _, err := Decode[signatureProof](additions.Get(tagSignature))
 	if bound := binding(secure); err != nil || bound == nil || !proof.Key.Verify(helloPurpose, bound, proof.Signature[:]) {
-		return Greeting{}, fmt.Errorf("%w: the hello is not signed for this connection", ErrProtocol)
+		return Greeting{}, errUnsigned
 	}
 	return Greeting{Hello: hello, Stream: idOfKey(proof.Key)}, nil
 }

@@ -25,6 +25,7 @@ const (
 	FalseRefusal Rule = "false refusal"
 	SilentLoss   Rule = "silent loss"
 	FalseAlarm   Rule = "false alarm"
+	Failed       Rule = "failed"
 	Reply        Rule = "reply"
 	Bytes        Rule = "bytes"
 	SilentEnd    Rule = "silent end"

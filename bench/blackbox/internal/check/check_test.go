@@ -98,6 +98,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a stored refusal":              {[]Event{message(Refused, 2, "b"), message(Read, 2, "b")}, []Rule{FalseRefusal}},
 		"a cursor forgotten":            {[]Event{rewound}, []Rule{FalseAlarm}},
 		"a loss claimed":                {[]Event{message(ToldLost, 0, "")}, []Rule{FalseAlarm}},
+		"a stream that fails":           {[]Event{{Kind: Ended, Stream: "s", Name: "a broken protocol"}}, []Rule{Failed}},
 		"a reply twice":                 {[]Event{message(Received, 1, "r")}, []Rule{Reply}},
 		"a reply that nobody wrote":     {[]Event{message(Received, 2, "x")}, []Rule{Reply}},
 		"a kept reply withdrawn":        {[]Event{opened, message(Withdrawn, 1, ""), message(Finished, 0, "")}, nil},

@@ -166,6 +166,9 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 		}
 	case journal.Ended:
 		c.Counts["streams ended: "+e.Text]++
+		if e.Name != "" { // which is set for an error that neither a lost disk nor a limit explains
+			c.broke(Failed, e, "%s", e.Name)
+		}
 	case journal.ToldLost:
 		c.tell(s, e)
 	case journal.Read:

@@ -292,7 +292,7 @@ func (s *sender) noteReply(reply lanternpost.Reply, at time.Time) {
 }
 
 // endings are the causes that are counted apart. Others' texts may differ from stream to stream.
-var endings = []error{message.ErrLost, message.ErrForked, message.ErrFull, message.ErrQuota, message.ErrExpired}
+var endings = []error{message.ErrLost, message.ErrForked, message.ErrFull, message.ErrQuota, message.ErrExpired, message.ErrForgotten}
 
 // conclude decides, for a stream that has ended, what to send again and where.
 func (s *sender) conclude(cause error) {
@@ -319,7 +319,7 @@ func (s *sender) conclude(cause error) {
 	if i := slices.IndexFunc(endings, func(ending error) bool { return errors.Is(cause, ending) }); i >= 0 {
 		ended.Text = endings[i].Error()
 	} else if s.Public {
-		ended.Text = cause.Error()
+		ended.Name = cause.Error()
 	}
 	s.note(ended)
 	switch {
