@@ -14,7 +14,7 @@ const (
 	pathQueue, clientQueue = 30 * time.Millisecond, 55 * time.Millisecond
 	// unknownPath is where a link starts if either end's capacity is unknown, in bytes a second.
 	unknownPath = 16e6 / 8
-	// A round of fewer packets tells jitter from a queue too poorly.
+	// A round of fewer packets tells jitter from a queue too poorly, though it can show that there is neither.
 	roundPackets, mostJitter = 4, 300 * time.Millisecond
 	// A round that has lost this many has shown enough.
 	mostRoundLosses         = 32
@@ -195,7 +195,7 @@ func (l *Link) endRound() {
 	now, r := l.endpoint.now, l.path.round
 	r.Elapsed, r.RoundTrip = max(now-l.path.roundAt, stampUnit), l.repair.least
 	r.Circuits = float64(min(l.weight(Bulk, l.out.circuits()), maxWeight)) / pace.WholeCircuit
-	if r.Queue < mostJitter && r.Packets < roundPackets {
+	if r.Queue >= pathQueue/2 && r.Queue < mostJitter && r.Packets < roundPackets {
 		r.Queue = pace.Unknown
 	}
 	l.controller().Update(now, r)

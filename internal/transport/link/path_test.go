@@ -228,3 +228,20 @@ func TestTwoOutagesTogetherAreStillRare(t *testing.T) {
 		within(t, "the estimate over that before", s.out.carriedMbit()/before, 1, 2)
 	})
 }
+
+// Its rate is then too low for a round to hold several packets.
+func TestALinkThatWasRetestingAtItsFloorSeesThatTheQueueHasGone(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		s := r.star(1, relayPolicy)[0]
+		r.server.do(func() {
+			jammed := pace.Round{Elapsed: time.Second, Delivered: 1000, Packets: 4, Queue: time.Second, Circuits: 1, BulkHeld: true}
+			for second := range 25 { // which ends just after a retest has begun
+				s.out.controller().Update(time.Duration(second)*time.Second, jammed)
+			}
+			s.out.path.roundAt = r.server.now
+		})
+		bulk := r.flood(s.out, Bulk, 1)
+		r.pass(30 * time.Second)
+		within(t, "the Mbit/s carried", bulk.mbit(time.Second), 15, 21)
+	})
+}
