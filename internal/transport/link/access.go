@@ -124,6 +124,7 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	capacity := InboundShare * a.inbound(measuring)
 	a.leastQueue, a.voted = clock.Never, false
 	bulk.Squeezes = a.lateness > a.mostLateness()/2
+	bulk.Overbooks = !bulk.Squeezes && !measuring
 	chat.Update(now, a.chatRate(now, &a.in))
 	bulk.Update(now, max(capacity-chat.Demand(), capacity*(1-mostChat)/2))
 

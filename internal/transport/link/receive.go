@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// A report waits for a ride, for as long as the sender allows, or for ackPackets. A loss is likely
-	// on a link that has yet to send newPackets, or has lost one of its last cleanPackets.
+	// A report waits for a ride, for as long as the sender allows, or for ackPackets. Chat is in a hurry
+	// for one in a link's first newPackets, which build a circuit, or if one of the last cleanPackets was lost.
 	ackDelay, longAckDelay               = 15 * time.Millisecond, 120 * time.Millisecond
-	ackPackets, newPackets, cleanPackets = mostTrain, 256, 1024
+	ackPackets, newPackets, cleanPackets = mostTrain, 8, 1024
 	// Packets that are missing after this long a silence were lost to an outage.
 	outageSilence = 300 * time.Millisecond
 	// A node whose packets lie unread for longer is behind. Less is only a nap, and no queue.

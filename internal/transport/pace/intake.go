@@ -16,7 +16,9 @@ const (
 	LeastGrant = 2 << 10
 
 	// While demand is over mostDemand of the capacity all grants shrink, the least to a packet in 3 s.
-	mostDemand, squeezeTime, mostSqueeze = 1.1, 250 * time.Millisecond, 3
+	mostDemand, mostSqueeze = 1.1, 3
+	// While shares go unused they grow, by up to mostExtra. Either change takes about adjustTime.
+	mostExtra, adjustTime = 0.5, 250 * time.Millisecond
 
 	smoothing = 60 * time.Millisecond
 	forgetAge = 500 * time.Millisecond
@@ -82,12 +84,15 @@ type Intake struct {
 	// Squeezes lets grants fall under the fair share and LeastGrant. A crowd of sparse links needs that,
 	// since each sends too seldom to be counted all the time.
 	Squeezes bool
+	// Overbooks lets the shares add up to more than the capacity, since transfers that start or end use only part of theirs.
+	Overbooks bool
 
 	flows            []*Inflow
 	at               clock.Time
 	capacity, demand float64
 	weights          float64
 	held             float64 // the demand of senders that have more
+	extra            float64 // the part by which the level is raised
 	squeeze          float64 // every grant is divided by one more than this
 	level            float64 // the rate for one unit of weight; infinite if all fit
 }
@@ -130,13 +135,17 @@ func (in *Intake) Update(now clock.Time, capacity float64) {
 			in.weights += f.weight(0)
 		}
 	}
-	excess := -0.25
+	excess, step := -0.25, min(float64(elapsed)/float64(adjustTime), 1)
 	if in.Squeezes {
 		excess = min(in.demand/max(capacity, LeastGrant)-mostDemand, 1)
 	}
-	in.squeeze = min(max(in.squeeze+excess*min(float64(elapsed)/float64(squeezeTime), 1), 0), mostSqueeze)
+	in.squeeze = min(max(in.squeeze+excess*step, 0), mostSqueeze)
 	if wanted > capacity {
 		in.level = in.fill(capacity / max(in.weights, 1))
+	}
+	if in.Overbooks && !math.IsInf(in.level, 1) {
+		in.extra = min(max(in.extra+(1-in.demand/capacity)*step, 0), mostExtra)
+		in.level *= 1 + in.extra
 	}
 }
 
