@@ -234,11 +234,11 @@ func TestALinkThatWasRetestingAtItsFloorSeesThatTheQueueHasGone(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		s := r.star(1, relayPolicy)[0]
 		r.server.do(func() {
-			jammed := pace.Round{Elapsed: time.Second, Delivered: 1000, Packets: 4, Queue: time.Second, Circuits: 1, BulkHeld: true}
+			jammed := pace.Round{Elapsed: time.Second, Delivered: 1000, Packets: 4, Queue: 300 * ms, Circuits: 1, BulkHeld: true}
 			for second := range 25 { // which ends just after a retest has begun
 				s.out.controller().Update(time.Duration(second)*time.Second, jammed)
 			}
-			s.out.path.roundAt = r.server.now
+			s.out.path.round, s.out.path.roundAt = pace.Round{Queue: pace.Unknown}, r.server.now
 		})
 		bulk := r.flood(s.out, Bulk, 1)
 		r.pass(30 * time.Second)
