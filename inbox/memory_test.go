@@ -112,7 +112,7 @@ func TestSourcesThatDoNotReadHoldUpNobodysReplies(t *testing.T) {
 			source := r.source()
 			check(r.send(source, "hello"))
 			check(source.Close())
-			for range repliesAtOnce {
+			for range 16 {
 				must(r.Reply(r.ctx, source.State().ID(), noise(size), ""))
 			}
 			for range 100 {

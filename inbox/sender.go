@@ -10,9 +10,12 @@ import (
 )
 
 const (
-	repliesAtOnce = 16
-	// pageMemory is the most that reading those can take.
-	pageMemory = (repliesAtOnce + 1) * (store.InlineSize + frameCost)
+	// A session reads fewestReplies at once, or four times as many as its last read found. So
+	// thousands of sessions can wait for the store together, and a busy one still keeps up.
+	fewestReplies = 2
+	mostReplies   = 128
+	// replyMemory is the most that reading one can take.
+	replyMemory = store.InlineSize + frameCost
 )
 
 // outbox is what a session has to send. It is under the session's lock.
@@ -28,6 +31,7 @@ type outbox struct {
 	welcomed              bool
 	due                   bool   // the store may have more
 	last                  uint64 // in a download, the number of the last
+	page                  int    // how many to read next
 	sent                  message.Position
 	taken                 uint64
 	sentBytes, takenBytes uint64
@@ -223,11 +227,14 @@ func (s *session) write(frames ...message.Frame) {
 // has come meanwhile shares the write.
 func (s *session) sendReplies() error {
 	pool := s.in.transit.chatOut
+	limit := max(fewestReplies, s.out.page)
+	pageMemory := int64(limit) * replyMemory
 	if err := pool.Acquire(s.ctx, pageMemory); err != nil {
 		return err
 	}
-	replies, err := s.in.store.Pending(s.ctx, s.stream, s.out.sent, repliesAtOnce)
+	replies, err := s.in.store.Pending(s.ctx, s.stream, s.out.sent, limit)
 	s.mu.Lock()
+	s.out.due, s.out.page = s.out.due || len(replies) == limit, min(4*len(replies), mostReplies)
 	frames, large, size := s.takeReplies(replies)
 	s.mu.Unlock()
 	pool.Release(pageMemory)
@@ -244,7 +251,6 @@ func (s *session) sendReplies() error {
 // up to a reply that is too large to be among the frames.
 func (s *session) takeReplies(replies []store.Reply) (frames []message.Frame, large *store.Reply, memory int64) {
 	frames = s.takeAnswer()
-	s.out.due = s.out.due || len(replies) == repliesAtOnce
 	for _, reply := range replies {
 		if large != nil || !s.out.windowOpen() {
 			s.out.due = true
