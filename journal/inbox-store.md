@@ -1,5 +1,7 @@
 # The inbox's store
 
+This entry is about formats 1 and 2. [One database for many processes](one-database.md) and [what deleting leaves](what-deleting-leaves.md) tell what format 3 changed.
+
 **Problem.** A receipt waits for a sync, the target is 100,000 small messages a second on 4 cores, and
 the same exactly-once rules must hold on an embedded store and on PostgreSQL.
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -16,7 +17,7 @@ const deleteStep = 1024
 // Delete deletes the entry at a cursor. A retry of it is still recognised.
 func (s *Store) Delete(ctx context.Context, cursor Cursor) error {
 	entry, err := fetch[entryRecord](ctx, s, logKey(cursor))
-	if err == ErrNotFound { //nolint:errorlint // it is not wrapped
+	if errors.Is(err, ErrNotFound) {
 		// An earlier deletion, whose outcome is unknown, must be durable before it is reported.
 		entry, err = transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (entryRecord, error) {
 			if entry, found := load[entryRecord](t, logKey(cursor)); found {
@@ -148,8 +149,11 @@ func (s *Store) streamTask(k key, apply func(*txn, *stream)) task {
 
 // entryTask returns a task for a row of the log.
 func (s *Store) entryTask(k key, entry entryRecord, apply func(*txn, Cursor)) task {
-	expect := []key{k, streamKey(s.alias(entry.Stream))}
-	return task{lane: s.laneOf(entry.Stream), expect: expect, apply: func(t *txn) { apply(t, Cursor(lastNumber(k))) }}
+	const piecesAsOne = 16 // deleting a piece needs no read
+	return task{
+		lane: s.laneOf(entry.Stream), size: int(message.Chunks(entry.Size) / piecesAsOne),
+		expect: []key{k, streamKey(s.alias(entry.Stream))}, apply: func(t *txn) { apply(t, Cursor(lastNumber(k))) },
+	}
 }
 
 // each performs the tasks for all the rows in [from, to), a page at a time. check may be nil.
