@@ -115,7 +115,10 @@ func TestSourcesThatDoNotReadHoldUpNobodysReplies(t *testing.T) {
 			for range 16 {
 				must(r.Reply(r.ctx, source.State().ID(), noise(size), ""))
 			}
-			for range 100 {
+			// Together they hold more than the pool that they read with.
+			each := min(fewestReplies*size, message.ChunkSize)
+			count := max(100, int(must(r.config.complete()).budget().transit/8)/each+10)
+			for range count {
 				near, far := net.Pipe()
 				defer near.Close()
 				listener <- far
@@ -123,7 +126,7 @@ func TestSourcesThatDoNotReadHoldUpNobodysReplies(t *testing.T) {
 				check(message.WriteFrames(deaf, source.State().HelloFrame(deaf)))
 				must(deaf.Read(make([]byte, 1))) // the welcome
 			}
-			r.eventually("they have stalled", func() bool { return r.transit.own.Load() >= 100*message.ChunkSize })
+			r.eventually("they have stalled", func() bool { return r.transit.own.Load() >= int64(count*each) })
 			must(r.resume(source.State()).Receive(r.ctx))
 		})
 	}
