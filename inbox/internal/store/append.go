@@ -109,6 +109,10 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 	}
 	messages := t.messages(s)
 	if batch.Rejoin != nil && *batch.Rejoin == messages.Count && messages.Count < batch.After.Number && batch.After.Number < maxRejoin {
+		// Anyone can claim a loss, so what is remembered of it must fit as a message would.
+		if growth := messages.growthTo(batch.After.Number); growth > 0 && t.fitsStore(s, &s.Sent, growth) != 0 {
+			return Outcome{Saved: batch.After, Refusal: message.ErrFull}
+		}
 		s.Lost += batch.After.Number - messages.Count
 		messages.skipTo(batch.After)
 	}
@@ -128,6 +132,12 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 // One that is too old to check is no sign of a loss, since the store has more than that.
 func (o openTrail) holds(position message.Position) bool {
 	return position.Number <= o.forgotten() || position.Number <= o.Count && o.position(position.Number) == position
+}
+
+// growthTo returns how much more the trail will count for once it has count items.
+func (o openTrail) growthTo(count uint64) int64 {
+	later := trail{Count: count}
+	return (int64(count-later.forgotten()) - int64(o.Count-o.forgotten())) * o.itemCost()
 }
 
 // skipTo ends a trail of hashes with a later position. Those between match nothing.
