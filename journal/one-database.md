@@ -7,7 +7,7 @@ its own, replies to one stream took a commit each, and all processes took turns 
 
 Lists of keys to fetch ahead had failed because every rule had to repeat its own logic in one. Now a key that has not been read counts as absent and is noted, and the group runs
 again once all such keys have come in one request. The rules stay plain, and a batch takes as many round trips as its longest chain of dependent reads. A commit takes two or three.
-The price is that a large group nearly always runs twice, which is 7% of a busy inbox's CPU.
+The price is that a large group nearly always runs twice. All its runs together take 7% of a busy inbox's CPU.
 
 Rows were cut too. A stream's last hashes and newest cursors are in its own record, a commit's replies share one index row, and sweeps walk the tables in place of keeping timers.
 A forwarded message now writes about nine rows and reads eight. The old layout wrote about 18, by a count from its code.
@@ -16,7 +16,7 @@ A forwarded message now writes about nine rows and reads eight. The old layout w
 
 | Option | Verdict |
 | --- | --- |
-| One turn for all, as before | Built and measured. It is `kv.Lanes = 1` in `4b0a62b`. |
+| One turn for all, as before | Built and measured. It is `kv.Lanes = 1` in `4b0a62b` or later, and `faa8cd6` has the original. |
 | Eight lanes by stream ID, each with its own turn | Kept. |
 | Sixteen lanes | Built and measured. It doubles the cost that each transaction has whatever its size. |
 | Optimistic commits, checked by each stream's version | Not built. A busy stream is in every group of its source's process and of the service's, so the slower would nearly always lose. |
