@@ -58,7 +58,7 @@ func (u *userFiles) path(name string) (string, error) {
 
 // open takes the saved salt, or returns a new one to save.
 func (u *userFiles) open(saved []byte) (unsaved []byte, _ error) {
-	if saved == nil {
+	if config.Erased(saved) {
 		u.salt = make([]byte, saltSize)
 		rand.Read(u.salt)
 		return u.salt, nil
@@ -109,8 +109,12 @@ func (u *userFiles) keepPruned(ctx context.Context, tracker *directory.Tracker) 
 func (u *userFiles) prune(ctx context.Context, now time.Time) {
 	files, _ := os.ReadDir(u.dir)
 	for _, file := range files {
-		if path := filepath.Join(u.dir, file.Name()); ctx.Err() == nil && userFileName.MatchString(file.Name()) && client.Expired(path, now) {
-			_ = config.Erase(path)
+		// A hidden file goes only with its user's, and under that one's lock, since it may be a write in progress.
+		if match := userFileName.FindStringSubmatch(file.Name()); match != nil && ctx.Err() == nil {
+			path := filepath.Join(u.dir, match[1])
+			if expired := func() bool { return client.Expired(path, now) }; expired() {
+				_, _ = config.EraseIf(path, expired)
+			}
 		}
 	}
 }

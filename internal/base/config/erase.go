@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -32,6 +33,11 @@ func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
 	err = wipeAll(append(hiddenFiles(path, unfinished), path))
 	unlock()
 	return true, errors.Join(err, wipeAll(hiddenFiles(path, "."+lockSuffix)), SyncDir(filepath.Dir(path)))
+}
+
+// Erased reports whether content is that of a missing file, or of one whose erasing a crash cut short.
+func Erased(content []byte) bool {
+	return content == nil || len(content) > 0 && len(bytes.Trim(content, "\x00")) == 0
 }
 
 // EraseUnfinished erases only what crashes left of earlier updates of the file at path.

@@ -50,7 +50,7 @@ type savedGuard struct {
 
 // parseState reads a user's file, which is nil if there is none.
 func parseState(text []byte) (state savedState, err error) {
-	if text == nil {
+	if config.Erased(text) {
 		return state, nil
 	}
 	if err := json.Unmarshal(text, &state); err != nil {
@@ -205,7 +205,7 @@ func (u *User) save() {
 		if err != nil {
 			return nil, err
 		}
-		if old == nil { // the file is new, or was erased under this process
+		if config.Erased(old) { // the file is new, or was erased under this process
 			u.stored = theirs
 		}
 		merged = merge(u.stored, ours, theirs)
