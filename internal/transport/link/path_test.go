@@ -238,10 +238,14 @@ func TestALinkThatWasRetestingAtItsFloorSeesThatTheQueueHasGone(t *testing.T) {
 			for second := range 25 { // which ends just after a retest has begun
 				s.out.controller().Update(time.Duration(second)*time.Second, jammed)
 			}
-			s.out.path.round, s.out.path.roundAt = pace.Round{Queue: pace.Unknown}, r.server.now
+			before, now := s.out.path.Rate(), r.server.now
+			for second := range time.Duration(3) {
+				r.server.now = (25 + second) * time.Second
+				s.out.path.round, s.out.path.roundAt = pace.Round{Delivered: 2 * FullPacket, Packets: 2, BulkHeld: true}, r.server.now-time.Second
+				s.out.endRound()
+			}
+			r.server.now = now
+			within(t, "the rate over that before", s.out.path.Rate()/before, 1.5, 10)
 		})
-		bulk := r.flood(s.out, Bulk, 1)
-		r.pass(30 * time.Second)
-		within(t, "the Mbit/s carried", bulk.mbit(time.Second), 15, 21)
 	})
 }
