@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// InboundShare and outboundShare are how much of its access link a node plans to use.
-	InboundShare, outboundShare = 0.99, 0.99
+	// inboundShare and outboundShare are how much of its access link a node plans to use.
+	inboundShare, outboundShare = 0.99, 0.99
+	// calmLateness is as long as the naps of a calm node let packets lie unread.
+	calmLateness = 3 * time.Millisecond
 	// mostChat leaves bulk enough to keep its circuits alive.
 	mostChat = 0.9
 	// A node whose packets lie unread for this long is short of CPU even for chat.
@@ -121,10 +123,10 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	if round, ended := a.in.poll.Close(now); ended && !measuring {
 		a.in.Update(now, round)
 	}
-	capacity := InboundShare * a.inbound(measuring)
+	capacity := inboundShare * a.inbound(measuring)
 	a.leastQueue, a.voted = clock.Never, false
 	bulk.Squeezes = a.lateness > a.mostLateness()/2
-	bulk.Overbooks = !bulk.Squeezes && !measuring
+	bulk.Overbooks = a.lateness <= calmLateness && !measuring
 	chat.Update(now, a.chatRate(now, &a.in))
 	bulk.Update(now, max(capacity-chat.Demand(), capacity*(1-mostChat)/2))
 

@@ -46,9 +46,6 @@ func (l *Link) TakesAsChat(q *Queue, c *cell.Cell) bool {
 	return q.meter.Chat(l.endpoint.now, line, c.Len())
 }
 
-// HoldsChat reports whether chat must wait for this link, rather than for the node.
-func (l *Link) HoldsChat() bool { return l.out.held[Chat] && l.out.front(Chat) != nil }
-
 // Cancel empties q and hands back its bulk. Its chat is still sent, since it may say why the circuit has ended.
 func (q *Queue) Cancel() (bulk cell.FIFO) {
 	q.flushChat()

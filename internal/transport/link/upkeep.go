@@ -81,4 +81,4 @@ func (l *Link) ShortOfCPU() bool {
 }
 
 // ShortOfCPU reports whether packets lie unread for longer than the naps of a calm node explain.
-func (e *Endpoint) ShortOfCPU() bool { return e.access.lateness > 3*time.Millisecond }
+func (e *Endpoint) ShortOfCPU() bool { return e.access.lateness > calmLateness }
