@@ -149,10 +149,11 @@ func (s *sender) front(class Class) *cell.FIFO {
 // circuits returns how many have cells waiting.
 func (s *sender) circuits() int { return max(s.rings[Chat].size, s.rings[Bulk].size) }
 
-// take removes a packet's worth of cells of a class. The tails of bulk go once so many have gathered.
+// take removes a packet's worth of cells of a class. The tails of bulk go once so many have
+// gathered, or as soon as the next cell adds none, since they would then wait for as long as the link is busy.
 func (l *Link) take(class Class, tails int) (cells cell.FIFO) {
 	s, room := &l.out, l.packetLimit()-sealedSize
-	if class == Bulk && s.tails.Len() >= tails {
+	if class == Bulk && s.tails.Len() > 0 && (s.tails.Len() >= tails || sizeOnLink(s.front(Bulk).Front()) <= room) {
 		for s.tails.Len() > 0 {
 			s.first[Bulk].Push(s.tails.Pop())
 		}
