@@ -20,3 +20,12 @@ func TestBulkAvoidsALegWhoseQueueIsFarLongerThanTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestALongTailThatWasLostInAJamIsResentSoonAfterIt(t *testing.T) {
+	p := newPath()
+	p.from.legs.slowest, p.queues[1] = 10*time.Second, 30*ms
+	p.unwritten, p.lose = 250, fresh
+	p.run(35 * time.Second)
+	within(t, "the cells that have arrived", p.arrived(), 250, 250)
+	within(t, "the cells resent", sendings(p.sent).count(resent), 250, 260)
+}

@@ -196,7 +196,7 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 			snd.tail = 0
 		}
 	}
-	if snd.segments.Len() == 0 || a.held > snd.peer.held {
+	if snd.segments.Len() == 0 {
 		snd.tail = 0
 	}
 	if n > 0 || snd.segments.Len() == 0 {
@@ -206,7 +206,11 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
 	snd.window.adjust(now, min(arrived, maxWindow), snd.sent, snd.window.standing(now, s.legs.queue, s.legs.inLines), s.legs.roundTrip)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
-		snd.markLost(snd.peer.gapsEnd())
+		lost := snd.peer.gapsEnd()
+		if snd.tail > tailGrowth && snd.segments.At(0).tries == 1 { // repeats that went as bulk have passed these
+			lost, snd.tail = max(lost, snd.tail), sackCells
+		}
+		snd.markLost(lost)
 	}
 	return true
 }
