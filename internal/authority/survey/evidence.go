@@ -9,13 +9,13 @@ import (
 
 const (
 	// A relay's next size is margin times what its typical pair shows, so that neither loss nor a slow peer compounds.
-	// But it is at most mostMargin times what it proved, or it could have its size for half of its pairs.
+	// But it is at most mostMargin times the most that it has proved, or it could have any size for half of its pairs.
 	margin, mostMargin = 1.2, 1.25
 	// A named witness has its size from its best pairs, so a smaller margin gives it the same part of a shared limit.
 	namedMargin = 1.12
 	// A relay that is far under its link gets climbMargin. That is a newcomer until it peaks, and one that is regaining its highest
 	// capacity, which fades. It shows by a leap in its readings, or by a typical pair that is nearly as full as is usual for witnesses.
-	climbMargin, leap, nearlyUsual, fade = 1.4, 1.1, 0.9, 0.99
+	climbMargin, leap, nearlyUsual, fade = 1.4, 1.1, 0.9, 0.9995
 	// A relay that is silent keeps this part of its size.
 	silenceKeeps = 0.75
 	// An authority that has restarted takes a published capacity for this many readings.
@@ -133,7 +133,8 @@ func (c *capacity) note(f finding, afresh bool) {
 	c.last = f.proved
 	c.readings.add(f.proved)
 	level := c.readings.level()
-	c.earned, c.highest = min(margin*max(level, f.typical), mostMargin*max(level, f.proved)), max(level, fade*c.highest)
+	c.highest = max(level, fade*c.highest)
+	c.earned = min(margin*max(level, f.typical), mostMargin*max(c.highest, f.proved))
 	if f.named {
 		c.earned = namedMargin * max(level, f.best)
 	}

@@ -228,9 +228,9 @@ func TestAFewLyingWitnessesHurtOnlyThemselves(t *testing.T) {
 
 func TestLyingWitnessesCutNoMoreThanTheyWithhold(t *testing.T) {
 	b := newBench(t).addHonest(300).found().run(12)
-	victims, liars := b.ids(0, 100), b.ids(250, 300) // a sixth of the witnesses
+	victims, liars := b.ids(0, 100), b.ids(200, 300) // a third of the witnesses
 	b.tamper = deny(liars, victims)
-	if got := b.run(40).counts(victims...); got < 0.78 || b.counts(liars...) > got {
+	if got := b.run(40).counts(victims...); got < 0.6 || b.counts(liars...) > got {
 		t.Errorf("the victims count %.2f times, and the liars %.2f", got, b.counts(liars...))
 	}
 }
