@@ -3,6 +3,7 @@ package survey
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"lanternpost/internal/authority/weights"
@@ -25,37 +26,49 @@ const (
 	leastGrowth, longestClimb                    = 1.03, 32
 	// A relay that has proved too little to be listed brings another drill, until it has had this many.
 	founderCalls = 4
+	// A relay that is asked for far too much may choke, and carry far less than it could. So this many drills may ask again, and then search in between.
+	searchDrills = 4
 )
 
 // founding is an authority's progress before the first document.
 type founding struct {
-	failedTries  int
-	startPart    float64 // of the claims, at which the climb starts
-	mostClaim    float64 // that counts there, in kbit/s
-	mostKbit     float64 // that a drill of the climb has proved
-	climb, still int     // drills
+	failedTries, searches int
+	startPart             float64 // of the claims, at which the climb starts
+	mostClaim             float64 // that counts there, in kbit/s
+	mostKbit              float64 // that a drill of the climb has proved
+	climb, still          int     // drills
 }
 
 // founder is a relay's.
 type founder struct {
-	calls     int
-	boastKbit float64 // what its best pairs showed, if it is one of a few whose claims are false
-	founded   bool    // it may be reported
+	calls int
+	// If it is one of a few that failed their claims, these are the most that its best pairs have shown, and the least size that it failed.
+	goodKbit, badKbit float64
+	founded           bool // it may be reported
 }
 
 func (f *founding) climbing() bool { return f.failedTries == claimTries }
 
+func (f *founding) searching(r *subject) bool {
+	return f.searches < searchDrills && r.badKbit > 2*r.goodKbit
+}
+
 // FoundingDrill returns this authority's next drill before the first document, or nil if it needs none now.
 func (s *Survey) FoundingDrill(named []keys.ID) *Drill {
 	wanting := func(r *subject) bool {
-		return !r.founded || r.calls < founderCalls && r.readings.level() < weights.LeastCapacityKbit
+		return !r.founded || s.searching(r) || r.calls < founderCalls && r.readings.level() < weights.LeastCapacityKbit
 	}
 	if s.doc != nil || len(s.current) < 2 || !slices.ContainsFunc(s.current, wanting) {
 		return nil
 	}
 	members := make([]Member, len(s.current))
 	for i, r := range s.current {
-		kbit := cmp.Or(r.boastKbit, float64(weights.Kbit(r.Bandwidth)))
+		kbit := cmp.Or(r.goodKbit, float64(weights.Kbit(r.Bandwidth)))
+		if s.searching(r) && s.searches == 0 {
+			kbit = r.badKbit
+		} else if s.searching(r) {
+			kbit = math.Sqrt(r.goodKbit * r.badKbit)
+		}
 		if s.climbing() && r.readings.level() >= weights.LeastCapacityKbit {
 			kbit = r.earned
 		} else if s.climbing() {
@@ -74,6 +87,17 @@ func (s *Survey) FoundingDrill(named []keys.ID) *Drill {
 }
 
 func (s *Survey) recordFounding(d *Drill, findings []finding) {
+	searched := slices.ContainsFunc(s.current, s.searching)
+	if !s.climbing() {
+		s.cutBoasts(d, findings)
+	}
+	if searched {
+		s.searches++
+		for _, r := range s.current { // they need a drill that nobody spoils
+			r.founded = false
+		}
+		return
+	}
 	var proved, answered, failed float64
 	for i, f := range findings {
 		if f.proved > 0 {
@@ -84,8 +108,10 @@ func (s *Survey) recordFounding(d *Drill, findings []finding) {
 		}
 	}
 	if !s.climbing() && (failed > failedShare*answered || d.Shortage > 1-claimFill) {
-		s.cutBoasts(d, findings)
 		s.failClaims(proved)
+		return
+	}
+	if slices.ContainsFunc(s.current, s.searching) {
 		return
 	}
 	if s.climbing() {
@@ -103,16 +129,21 @@ func (s *Survey) recordFounding(d *Drill, findings []finding) {
 
 // cutBoasts spares a network the climb where a few relays, which failed with every peer, may have spoiled the drill for the rest.
 func (s *Survey) cutBoasts(d *Drill, findings []finding) {
-	boasts := map[*subject]float64{}
+	var short []int
 	for i, f := range findings {
+		if r := s.subject(d.Calls[i].Relay.ID); r.badKbit > 0 {
+			r.goodKbit = max(r.goodKbit, f.best)
+		}
 		if f.proved > 0 && f.best < claimFill*float64(d.Calls[i].SizeKbit) {
-			boasts[s.subject(d.Calls[i].Relay.ID)] = max(f.best, weights.LeastSizeKbit)
+			short = append(short, i)
 		}
 	}
-	if float64(len(boasts)) <= max(1, failedShare*float64(len(findings))) {
-		for r, kbit := range boasts {
-			r.boastKbit = kbit
-		}
+	if float64(len(short)) > max(1, failedShare*float64(len(findings))) {
+		return
+	}
+	for _, i := range short {
+		r := s.subject(d.Calls[i].Relay.ID)
+		r.goodKbit, r.badKbit = max(r.goodKbit, findings[i].best, weights.LeastSizeKbit), float64(d.Calls[i].SizeKbit)
 	}
 }
 

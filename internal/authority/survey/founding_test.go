@@ -16,11 +16,30 @@ func TestRelaysThatProveTheirClaimsAreFoundedInOneDrill(t *testing.T) {
 	}
 }
 
-func TestOneBoasterCostsAFoundingOneDrill(t *testing.T) {
+func TestOneBoasterSparesAFoundingTheClimb(t *testing.T) {
 	b := newBench(t).addHonest(30)
 	b.candidates[20].Bandwidth *= 10
-	if b.found().checkNear(30, 0.02); b.drills != 2 {
+	if b.found().checkNear(30, 0.02); b.drills > 2+searchDrills {
 		t.Errorf("%d drills", b.drills)
+	}
+}
+
+// A process that is sent more than its CPU can read may send next to nothing.
+func TestARelayThatChokesOnItsClaimIsFoundedNearWhatItCarries(t *testing.T) {
+	b := newBench(t).addHonest(200)
+	giant := b.add(1, 1000)[0]
+	b.tamper = func(d *Drill, counts []Count) {
+		if slices.ContainsFunc(d.Calls, func(c Call) bool { return c.SizeKbit > 400_000 }) {
+			scale(func(relay, _ keys.ID) float64 {
+				if relay == giant {
+					return 0.01
+				}
+				return 1
+			})(d, counts)
+		}
+	}
+	if b.found().checkNear(200, 0.02); b.counts(giant) < 0.25 {
+		t.Errorf("it counts %.2f times", b.counts(giant))
 	}
 }
 
