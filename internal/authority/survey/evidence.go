@@ -55,8 +55,9 @@ func (d *Drill) judge(counts []Count) []finding {
 		}
 		typical, proved := quantile(sorted(fills), 0.5), meanUpTo(fills, 1)
 		switch {
-		case call.Relay.Role == Named: // it is trusted, and most of those that it faces may be cheats
-			proved = quantile(fills, 0.7)
+		case call.Relay.Role == Named: // it is trusted, and most of those that it faces may be cheats who deny their pairs
+			fair := quantile(fills, 0.7) * 0.75
+			proved = meanUpTo(fills[slices.IndexFunc(fills, func(f fill) bool { return f.part >= fair }):], 1)
 		case unnamed: // its best pairs may be with accomplices
 			proved = meanUpTo(fills, typical)
 		}
