@@ -3,7 +3,7 @@
 **Problem.** Authorities probed in turn, so one link faster than a prober could pass for any capacity. Six unmodified relays on one
 link won six times their share on real processes. The simulator had hidden it: its attackers never adapted, its shared links were
 slow, and its service probes could not be recognised. We corrected it first. Figures are weight over true share at 20% noise, and
-[simulator.md](../docs/simulator.md#results) has the current ones.
+[results.md](../docs/results.md) has the current ones.
 
 ## Drills against authorities alone
 

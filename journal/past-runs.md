@@ -158,7 +158,7 @@ gets 55 Mbit/s, and the legs carry 2.7, 6.7, 25.9 and 64.7% of it.
 On loopback a warm message waits 2.3 ms (p50) and 6.9 ms (p99) longer than an echo through SOCKS5 (measured before `b01239b`).
 
 [Faults](second-release.md) has the waits under loss, throttling and crashes, [scale](second-release.md) those of 6,000 relays,
-and the [inbox](../docs/inbox.md#speed) page its own rate.
+and [results](../docs/results.md) the inbox's own rate.
 
 ## Faults and overload
 

@@ -1,7 +1,7 @@
 # Probing on real processes
 
 **Problem.** Authorities must measure within a tenth under load, without disturbing users or each
-other, and found a network in seconds. docs/measuring.md has the current figures and their commands, and measurement.md why there are drills.
+other, and found a network in seconds. [Results](../docs/results.md) has the current figures and their commands, and measurement.md why there are drills.
 
 ## A probe proves only the outbound link
 

@@ -1,7 +1,7 @@
 # Running at full size
 
 **Problem.** Nothing had run with more than 150 relay processes. The aim was 6,000, with 400,000 circuits
-and 10 Gbit/s, on about 250 two-core machines. docs/scale.md has the figures that stand.
+and 10 Gbit/s, on about 250 two-core machines. [The second release's figures](second-release.md) are the ones that stood.
 
 ## Which machines
 
@@ -114,7 +114,7 @@ the least capacity, and the authorities then stopped drilling and waited half an
 is now nine tenths. On 512 machines, `046edfc` was founded in 100 s. One drill of one authority still got no answers at all.
 
 Starting the machines took over five minutes of the 17 that we could pay for, so the stairs were dropped and the load guessed. The guess of
-17.4 Gbit/s, after a burst of small messages, was too high. We stopped it after 110 s, and the rest paid for three minutes at 10.4. docs/scale.md has both.
+17.4 Gbit/s, after a burst of small messages, was too high. We stopped it after 110 s, and the rest paid for three minutes at 10.4. [The second release's figures](second-release.md) have both.
 
 - Near the limit, a backlog of chat does not clear. A quarter of a million messages were still overdue 90 s after the burst.
 - We expected the outage to go as at an eighth, where goodput fell by a quarter. It fell by three fifths, and by five sixths at worst. The machines dropped three million packets in one step of 5 s.
