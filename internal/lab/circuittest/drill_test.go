@@ -225,7 +225,7 @@ func TestMeasuringFindsMostOfALinkThatChatFills(t *testing.T) {
 				c.start(t, n)
 				flooded := drilled(time.Second)
 				t.Logf("%.2f idle, %.2f flooded", idle, flooded)
-				if idle < 0.95 || idle > 1.02 || flooded < 0.75-drill.MostChat || flooded > idle {
+				if idle < 0.97 || idle > 1.02 || flooded < 0.75 || flooded > idle {
 					t.Fail()
 				}
 			})
