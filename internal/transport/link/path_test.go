@@ -239,8 +239,8 @@ func TestALinkThatWasRetestingAtItsFloorSeesThatTheQueueHasGone(t *testing.T) {
 				s.out.controller().Update(time.Duration(second)*time.Second, jammed)
 			}
 			before, now := s.out.path.Rate(), r.server.now
-			for second := range time.Duration(3) {
-				r.server.now = (25 + second) * time.Second
+			for second := range 3 {
+				r.server.now = time.Duration(25+second) * time.Second
 				s.out.path.round, s.out.path.roundAt = pace.Round{Delivered: 2 * FullPacket, Packets: 2, BulkHeld: true}, r.server.now-time.Second
 				s.out.endRound()
 			}
