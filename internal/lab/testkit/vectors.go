@@ -45,7 +45,7 @@ func compareLines(t *testing.T, path, made string) {
 	want, got := strings.Split(saved, "\n"), strings.Split(made, "\n")
 	for i := range min(len(want), len(got)) {
 		if want[i] != got[i] {
-			t.Errorf("%s:%d: the format has changed; if that is meant, update docs/protocol.md and run with UPDATE_VECTORS=1\nwas %s\nnow %s", path, i+1, want[i], got[i])
+			t.Errorf("%s:%d: the format has changed; if that is meant, update its page in docs/ and run with UPDATE_VECTORS=1\nwas %s\nnow %s", path, i+1, want[i], got[i])
 			return
 		}
 	}
