@@ -21,7 +21,7 @@ Padding and headers make a small message cost an exit's line about 1.4 times its
 
 Waiting only behind a measured queue did not help there (5,509 ms against 4,286 without). The exit's fair queue hides its load from light users, and the
 heavy ones' cells are full already. So the exit says that it is crowded, in a bit of its acknowledgements, and the wait is 100 ms (`8271c50`). The rule for a queue stays,
-for entries and middles, which cannot set that bit. At load 0.55 the price is 40 to 80 ms at the median. The p99 on seeds 1 to 6 was 648 to 882 ms in nine runs, and 1,234 in a tenth.
+for entries and middles, which cannot set that bit. At load 0.55 the price is 40 to 80 ms at the median. The p99 on seeds 1 to 6 was 637 to 882 ms in twelve runs, and 1,234 in one more.
 
 ## A receipt needs no acknowledgement
 
@@ -59,6 +59,7 @@ Wrong guess: that the split or the window was the cause. A model in which each e
 | Without overbooking | 1.89, 2.14, 2.23 | 34, 28, 36 | 275, 280, 277 |
 | With it, on the same paths | 1.68, 1.83, 2.09 | 34, 24, 38 | 277, 285, 279 |
 | As landed (`9f84eef`) | 1.70, 1.69, 2.10 | 35, 17, 37 | 271, 291, 273 |
+| Later (`2bb3e9e`), and seed 4 | 1.66, 1.65, 2.12, 1.97 | 35, 18, 33, 22 | 270, 291, 274, 283 |
 
 The third run with overbooking left nine attachments unanswered. The p99 is not mended. It is probably the heaviest users of exits that are offered more than they carry, on whom a fair
 queue puts the whole deficit. Giving a stream more as it waits longer is untried, and needs a weight that links pass on.
@@ -67,4 +68,5 @@ queue puts the whole deficit. Giving a stream more as it waits longer is untried
 
 - A least window of 24 cells, with a trickle acknowledged only every 0.6 s (`3a9c971`), saved 9% of the packets of 120 slow downloads and none of uploads. It slowed a transfer behind a queue of 3 s by a fifth.
 - Sending a lost tail again in steps, one for each timeout, let an upload crawl for minutes after a policer had made its timeout long. Once a step of bulk has arrived, the rest now follows at once.
+  The first two steps still wait for a timeout each, which after a long jam is up to 24 s.
 - An exit's TCP segments stay at 1,220 bytes. Larger ones would save a sixth of its TCP packets, but Linux finds a black hole only if the whole machine is set to.
