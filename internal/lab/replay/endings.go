@@ -40,7 +40,7 @@ func (x *witness) followEndings(period time.Duration) {
 }
 
 // checkEnding excuses the loss of a circuit only if one of its ends has died, or it has been cut
-// for much of a lease. A circuit that its stream gave up for a successor is counted, and is no loss.
+// for nearly a lease. A circuit that its stream gave up for a successor is counted, and is no loss.
 func (x *witness) checkEnding(c *followed, fate client.Fate) {
 	if c.EntriesLeft() > 0 && x.everyEntryStayed() {
 		x.violate(LeftEntry, "%s left an entry that was still listed", c.user)
@@ -53,18 +53,23 @@ func (x *witness) checkEnding(c *followed, fate client.Fate) {
 	}
 	x.world.meter.failure(c.user, true, c.Err())
 	died := func(h *host) bool { return h.diedSince(c.dialled) }
-	if c.severed < onion.Lease/2 && !slices.ContainsFunc([]*host{c.from, c.to, x.byID[c.Path().Exit.ID]}, died) {
+	if c.severed < onion.Lease-30*time.Second && !slices.ContainsFunc([]*host{c.from, c.to, x.byID[c.Path().Exit.ID]}, died) {
 		x.violate(Dropped, "%s, %.1fs old, was %v: %v; %s", c.user, time.Since(c.dialled).Seconds(), fate, c.Err(), x.describe(c.Conn))
 	}
 }
 
-// everyEntryStayed reports whether no consensus has taken any weight from an entry.
+// everyEntryStayed reports whether no consensus has given cause to leave an entry, by taking all of its
+// weight or over two fifths of the capacity that it has had.
 func (x *witness) everyEntryStayed() bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for i, next := range x.documents[1:] {
-		for _, was := range x.documents[i].Relays {
-			if now := next.Lookup(was.ID); was.Weight(consensus.Entry) > 0 && (now == nil || now.Weight(consensus.Entry) < was.Weight(consensus.Entry)) {
+	for i, earlier := range x.documents {
+		for _, was := range earlier.Relays {
+			fallen := func(later *consensus.Document) bool {
+				now := later.Lookup(was.ID)
+				return now != nil && (now.Weight(consensus.Entry) == 0 || float64(now.CapacityKbit) < 0.6*float64(was.CapacityKbit))
+			}
+			if was.Weight(consensus.Entry) > 0 && slices.ContainsFunc(x.documents[i+1:], fallen) {
 				return false
 			}
 		}

@@ -12,8 +12,9 @@ import (
 	"lanternpost/internal/lab/scenario"
 )
 
-// seedDrain lets a plain connection whose exit has gone silent come to the end of its lease.
-const seedDrain = onion.Lease + time.Minute
+// seedDrain lets a plain connection whose exit has gone silent come to the end of its lease. If it was
+// idle, the wait for an answer begins only when it renews.
+const seedDrain = onion.Renewal + onion.Lease + time.Minute
 
 // Seed returns the network, load and faults that a seed stands for, for PlayMessages.
 // Every fifth is a crowd that runs short of CPU. Half of all have sparse links.
