@@ -154,7 +154,8 @@ func (x *exitCircuit) download() {
 			x.endDownload(err)
 			return
 		}
-		if n < len(chunk) && x.Stream.WritesBulk() { // so that the next read takes many segments, and they leave as a train
+		// A pause lets the next read take many segments, which leave as a train. Where memory keeps windows small, it only slows them.
+		if n < len(chunk) && x.Stream.WritesBulk() && e.Cells.Allowance() >= 8*largeCells {
 			wait = max(wait, min(downloadSlice, time.Duration(float64(len(chunk))/grant*float64(time.Second))))
 		}
 		x.pause(wait)

@@ -58,7 +58,11 @@ func (s *Stream) room() int {
 }
 
 // credit asks for little more than could be cached, or a full cache would waste the line on cells that it discards.
-func (s *Stream) credit() int { return min(s.room(), s.memory.cacheShare()*3/2) }
+// A cache of under two trains is overrun whenever one passes another, so then it asks for no more at all.
+func (s *Stream) credit() int {
+	share := s.memory.cacheShare()
+	return min(s.room(), share+max(share-ackCells, 0)/2)
+}
 
 // cacheShare is how many cells one stream may hold out of order.
 func (m *Memory) cacheShare() int { return max((m.Cells.Limit/4-m.Reordering)/8, cell.Reserve) }
