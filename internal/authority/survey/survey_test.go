@@ -230,7 +230,7 @@ func TestLyingWitnessesCutNoMoreThanTheyWithhold(t *testing.T) {
 	b := newBench(t).addHonest(300).found().run(12)
 	victims, liars := b.ids(0, 100), b.ids(200, 300) // a third of the witnesses
 	b.tamper = deny(liars, victims)
-	if got := b.run(40).counts(victims...); got < 0.6 || b.counts(liars...) > got {
+	if got := b.run(40).counts(victims...); got < 0.67 || b.counts(liars...) > got {
 		t.Errorf("the victims count %.2f times, and the liars %.2f", got, b.counts(liars...))
 	}
 }
