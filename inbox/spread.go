@@ -3,6 +3,7 @@ package inbox
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"lanternpost/internal/message"
 )
@@ -34,8 +35,8 @@ func parsePresence(text string) (p presence, ok bool) {
 	if _, err := fmt.Sscan(text, &p.name, &p.load, &p.room, &p.place); err != nil {
 		return presence{}, false
 	}
-	p.place = p.place[1:]
-	return p, p.load >= 0 && p.room >= 0 && (p.place == "" || message.CheckHostPort(p.place) == nil)
+	p.place, ok = strings.CutPrefix(p.place, "@")
+	return p, ok && p.load >= 0 && p.room >= 0 && (p.place == "" || message.CheckHostPort(p.place) == nil)
 }
 
 // gifts returns how many streams a process should send to each of the others in this round, so
