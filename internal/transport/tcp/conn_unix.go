@@ -1,3 +1,5 @@
+//go:build unix
+
 package tcp
 
 import (
@@ -6,7 +8,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,11 +32,11 @@ type transfer struct {
 
 func (c *Conn) init() {
 	c.raw, _ = c.SyscallConn() // fails only for nil
-	c.in.try = func(fd uintptr) bool { return c.in.move(unix.SYS_RECVFROM, fd) != unix.EAGAIN }
+	c.in.try = func(fd uintptr) bool { return c.in.move(receive, fd) != unix.EAGAIN }
 	c.out.try = func(fd uintptr) bool {
 		c.sending.Lock()
 		defer c.sending.Unlock()
-		for len(c.out.rest) > 0 && c.out.move(unix.SYS_SENDTO, fd) == 0 {
+		for len(c.out.rest) > 0 && c.out.move(send, fd) == 0 {
 			continue
 		}
 		if errno := c.out.errno; errno != 0 && errno != unix.EAGAIN && errno != unix.EPIPE { // EPIPE follows a true end
@@ -45,10 +46,10 @@ func (c *Conn) init() {
 	}
 }
 
-// move uses the socket calls, which skip the file layer's checks.
-func (t *transfer) move(call, fd uintptr) syscall.Errno {
-	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&t.rest[0])), uintptr(len(t.rest)), unix.MSG_NOSIGNAL, 0, 0)
-	t.rest, t.errno = t.rest[max(int(n), 0):], errno
+// move makes one system call, which is receive or send.
+func (t *transfer) move(call func(fd uintptr, b []byte) (int, syscall.Errno), fd uintptr) syscall.Errno {
+	n, errno := call(fd, t.rest)
+	t.rest, t.errno = t.rest[max(n, 0):], errno
 	return errno
 }
 
