@@ -24,7 +24,8 @@ seeds `crypto/rand`. The released program is never built this way.
   and `.ci/run` plays 50 seeds twice and compares a hash of every packet.
 - Everything above the runtime is compiled once more. The first run of the replay's tests took about five minutes of CPU, compiling included,
   and Go's cache keeps the result.
-- A goroutine runs until it blocks, so the exact build cannot find data races. The race detector runs on the ordinary build.
+- A goroutine runs until it blocks, so a data race does no harm in the exact build. The race detector still reports one there, since it goes by
+  what orders two accesses and not by their timing. We had assumed otherwise, until a planted race was found.
 - Packages set themselves up on first use, so each run needs a process of its own.
 
 ## The tests use it too

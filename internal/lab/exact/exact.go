@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -36,7 +37,10 @@ func compile(ctx context.Context, dir, pkg string, verb ...string) (string, erro
 	}
 	program := filepath.Join(dir, "exact")
 	build := exec.CommandContext(ctx, filepath.Join(root, "bin", "go"), append(verb, "-overlay", overlay, "-o", program, pkg)...)
-	build.Env = append(os.Environ(), "GOROOT="+root, "CGO_ENABLED=0")
+	build.Env = append(os.Environ(), "GOROOT="+root)
+	if !slices.Contains(verb, "-race") {
+		build.Env = append(build.Env, "CGO_ENABLED=0")
+	}
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s: %w\n%s", pkg, err, output)
 	}

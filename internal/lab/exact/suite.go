@@ -29,7 +29,7 @@ func Seed(t testing.TB) uint64 {
 }
 
 // Suite is a TestMain that runs each test in an exact build of the package, in a process of its
-// own. A failure names the flags that repeat it. An instrumented build runs its tests itself.
+// own. A failure names the flags that repeat it. A build for coverage or fuzzing runs its tests itself.
 func Suite(m *testing.M) {
 	flag.Uint64Var(&suiteSeed, "seed", suiteSeed, "the seed of every choice in the tests")
 	flag.Parse()
@@ -37,7 +37,7 @@ func Suite(m *testing.M) {
 	case Running():
 		seedCrypto(new(testing.T))
 		m.Run()
-	case instrumented() || testFlag("list") != "":
+	case testing.CoverMode() != "" || testFlag("fuzz") != "" || testFlag("fuzzworker") == "true" || testFlag("list") != "":
 		m.Run()
 	default:
 		if err := runSuite(context.Background()); err != nil {
@@ -50,9 +50,13 @@ func Suite(m *testing.M) {
 
 func testFlag(name string) string { return flag.Lookup("test." + name).Value.String() }
 
-func instrumented() bool {
-	build, _ := debug.ReadBuildInfo()
-	return testing.CoverMode() != "" || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+// testVerb compiles the tests as this program was compiled, with or without the race detector.
+func testVerb() []string {
+	verb := []string{"test", "-c", "-vet=off"}
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return append(verb, "-race")
+	}
+	return verb
 }
 
 func runSuite(ctx context.Context) error {
@@ -61,12 +65,12 @@ func runSuite(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	program, err := compile(ctx, dir, ".", "test", "-c", "-vet=off")
+	program, err := compile(ctx, dir, ".", testVerb()...)
 	if err != nil {
 		return err
 	}
 	tests, subtests, _ := strings.Cut(testFlag("run"), "/")
-	listed, err := Command(ctx, program, suiteSeed, "-test.list", cmp.Or(tests, "^Test")).Output()
+	listed, err := Command(ctx, program, suiteSeed, "-test.list", cmp.Or(tests, "^(Test|Fuzz)")).Output()
 	if err != nil {
 		return fmt.Errorf("listing the tests: %w", err)
 	}
