@@ -12,7 +12,7 @@ timers that tie. Two runs of one seed part within the first few packets, so a fa
 | --- | --- | --- |
 | Virtual time alone | Nothing. | It is quick, and a busy machine does not change its figures, but no run repeats. |
 | One event loop for everything, with no goroutines | The library, the inbox, TLS and every wait on a channel would need a second, event-driven form. | Not built. The test would no longer run the code that ships. |
-| Patch the runtime for one build, through `go build -overlay` | Nothing. | Chosen. It is 15 textual patches and about 130 added lines. |
+| Patch the runtime for one build, through `go build -overlay` | Nothing. | Chosen. It is 15 textual patches and about 150 added lines. |
 
 The patches give a bubble's goroutines a run queue of their own, turn preemption off, draw `select`, timer ties and `math/rand` from the seed,
 hash pointers in maps by the order of their first use, and run the collector only while the whole bubble is blocked. `testing/cryptotest`
