@@ -24,6 +24,7 @@ type authorityCommand struct {
 	Serve   authorityRunCommand     `cmd:"" name:"run" default:"withargs" help:"Run a directory authority (the default)."`
 	Init    authorityInitCommand    `cmd:"" help:"Write a new authority's key, configuration and member file."`
 	Found   authorityFoundCommand   `cmd:"" help:"Write a new network's charter and network file from its members' files."`
+	Witness authorityWitnessCommand `cmd:"" help:"Name in a charter the relays that are trusted to measure the others."`
 	Replace authorityReplaceCommand `cmd:"" help:"Put a new member in another's place in a charter, and rewrite the network file."`
 	Check   authorityCheckCommand   `cmd:"" help:"Check a configuration and its charter, and print the effective values."`
 	Status  authorityStatusCommand  `cmd:"" help:"Ask each of a charter's authorities how far it is."`
@@ -64,11 +65,10 @@ type authorityFoundCommand struct {
 	Members        []string        `arg:"" name:"member-file" help:"Each authority's member.toml."`
 	Dir            string          `default:"." help:"The folder to write to."`
 	Destination    []string        `required:"" placeholder:"HOST:PORT" help:"A destination that exits may reach, or an inbox's address. Repeat it for more."`
-	Witness        []keys.ID       `placeholder:"KEY" help:"A relay that the authorities trust to measure others. Repeat it for more."`
 	Epoch          config.Duration `default:"1h" help:"How long each consensus lasts."`
 	Relays         int             `required:"" placeholder:"N" help:"How many measured relays the first consensus waits for."`
 	WaitLimit      config.Duration `default:"30m" help:"How long it waits for them before it goes on with fewer."`
-	PrivateNetwork bool            `help:"List relays at private and loopback addresses."`
+	PrivateNetwork bool            `help:"List relays at private and loopback addresses, and trust every founding relay unless witnesses are named."`
 	SharedSubnets  bool            `help:"Let a path cross one /16 twice."`
 }
 
@@ -80,7 +80,7 @@ func (c *authorityFoundCommand) Run(ctx context.Context) error {
 		}
 	}
 	charter, err := authority.NewCharter(members,
-		authority.Rules{Epoch: c.Epoch, Destinations: c.Destination, PrivateNetwork: c.PrivateNetwork, SharedSubnets: c.SharedSubnets, Witnesses: c.Witness},
+		authority.Rules{Epoch: c.Epoch, Destinations: c.Destination, PrivateNetwork: c.PrivateNetwork, SharedSubnets: c.SharedSubnets},
 		authority.Probing{FoundingRelays: c.Relays, FoundingLimit: c.WaitLimit})
 	if err != nil {
 		return err
@@ -95,11 +95,45 @@ func (c *authorityFoundCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Network %s has %d authorities, and works with %d of them down or lying.\n", charter.Name, len(members), consensus.Faulty(len(members)))
-	fmt.Printf("Give %s to every authority, and %s to relays.\n"+
-		"Once there is a consensus, run `lanternpost network-file`, and give sources the file that it writes.\n",
-		filepath.Join(c.Dir, authority.CharterFile), filepath.Join(c.Dir, authority.NetworkFile))
+	fmt.Printf("Give %s to relays.\n", filepath.Join(c.Dir, authority.NetworkFile))
+	if charter.LacksWitnesses() {
+		fmt.Println("Collect the keys that `relay init` prints from the operators whom you trust, and run `lanternpost authority witness KEY...`.")
+	}
+	fmt.Printf("Then give %s to every authority.\n"+
+		"Once there is a consensus, run `lanternpost network-file`, and give sources the file that it writes.\n", filepath.Join(c.Dir, authority.CharterFile))
 	printCharterWarnings(charter)
 	return nil
+}
+
+type authorityWitnessCommand struct {
+	Keys   []keys.ID `arg:"" name:"key" help:"Each relay's key, as relay init printed it."`
+	Remove bool      `help:"Take these relays off the list."`
+	Dir    string    `default:"." help:"The folder that holds charter.toml."`
+}
+
+func (c *authorityWitnessCommand) Run(ctx context.Context) error {
+	var named int
+	err := authority.ChangeCharter(ctx, c.Dir, func(charter *authority.Charter) (authority.Charter, error) {
+		if charter == nil {
+			return authority.Charter{}, fmt.Errorf("%s has no %s", c.Dir, authority.CharterFile)
+		}
+		for _, key := range c.Keys {
+			switch at := slices.Index(charter.Witnesses, key); {
+			case c.Remove && at < 0:
+				return *charter, fmt.Errorf("the charter does not name %s", key)
+			case c.Remove:
+				charter.Witnesses = slices.Delete(charter.Witnesses, at, at+1)
+			case at < 0:
+				charter.Witnesses = append(charter.Witnesses, key)
+			}
+		}
+		named = len(charter.Witnesses)
+		return *charter, nil
+	})
+	if err == nil {
+		fmt.Printf("Witnesses named: %d. Give %s to every authority, and restart any that is running.\n", named, filepath.Join(c.Dir, authority.CharterFile))
+	}
+	return err
 }
 
 func printCharterWarnings(charter authority.Charter) {

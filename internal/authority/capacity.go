@@ -24,8 +24,12 @@ func (s *surveyor) drill(ctx context.Context) {
 	case <-s.log.Checked(): // it now knows whether the network has been founded
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil && s.tracker.Current() == nil {
+	for logged := ""; ctx.Err() == nil && s.tracker.Current() == nil; {
 		s.drillFounders(ctx)
+		if cause := s.unwitnessed(); cause != "" && cause != logged {
+			s.logger.Warn("the founding waits", "cause", cause)
+			logged = cause
+		}
 	}
 	var holding sync.WaitGroup
 	defer holding.Wait()
@@ -46,7 +50,11 @@ func (s *surveyor) drillFounders(ctx context.Context) {
 	start := s.turnAfter(s.log.Now().Add(notice))
 	pause(ctx, start.Sub(s.log.Now())-notice, nil)
 	var d *survey.Drill
-	s.with(func(plan *survey.Survey) { d = plan.FoundingDrill(s.charter.Witnesses) })
+	s.with(func(plan *survey.Survey) {
+		if !s.needsWitnesses() || plan.CheckWitnesses(s.charter.Witnesses) == nil {
+			d = plan.FoundingDrill(s.charter.Witnesses)
+		}
+	})
 	if d != nil {
 		s.hold(ctx, d, start, nil)
 	} else if pause(ctx, 20*time.Millisecond, nil) { // a flood of descriptors must not keep the survey rebuilding
@@ -89,12 +97,11 @@ func (s *surveyor) hold(ctx context.Context, d *survey.Drill, start time.Time, d
 		return
 	}
 	s.with(func(plan *survey.Survey) { plan.RecordDrill(d, counts) })
-	s.logDrill(d, counts)
+	s.logDrill(d, counts, doc)
 	s.probed.set(struct{}{})
 }
 
-func (s *surveyor) logDrill(d *survey.Drill, counts []survey.Count) {
-	const notableShortage = 0.25
+func (s *surveyor) logDrill(d *survey.Drill, counts []survey.Count, doc *consensus.Document) {
 	var answered int
 	var asked, received config.Rate
 	for i, answer := range counts {
@@ -107,7 +114,7 @@ func (s *surveyor) logDrill(d *survey.Drill, counts []survey.Count) {
 	if answered == 0 && len(d.Calls) > 0 {
 		s.logger.Warn("no relay answered the drill; check that probe_length and probe_interval are the same at every authority")
 	}
-	if d.Shortage > notableShortage {
-		s.logger.Warn("the witnesses are too few to measure the other relays in full; name more in the charter", "percent_unmeasured", int(100*d.Shortage))
+	if doc != nil && d.Shortage > survey.NotableShortage {
+		s.logger.Warn("the witnesses are too few to measure the other relays in full; " + nameWitnesses)
 	}
 }

@@ -62,7 +62,7 @@ type Rules struct {
 	PrivateNetwork bool `toml:"private_network"`
 	// SharedSubnets lets a path cross one /16 twice.
 	SharedSubnets bool `toml:"shared_subnets"`
-	// Witnesses are the relays whose counts the authorities trust in drills.
+	// Witnesses are the relays whose counts the authorities trust in drills. Only a private network is founded without any.
 	Witnesses []keys.ID `toml:"witnesses,omitempty"`
 }
 

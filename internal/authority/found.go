@@ -108,6 +108,9 @@ func (c Charter) Warnings() (list []string) {
 			break
 		}
 	}
+	if c.LacksWitnesses() {
+		list = append(list, "the charter names no witnesses, so it can found no network, and a running one has no bound on a large cheat; "+nameWitnesses)
+	}
 	if c.PrivateNetwork && !c.SharedSubnets {
 		list = append(list, "a path needs relays in three different /16 subnets, which a private network seldom has; set shared_subnets (--shared-subnets)")
 	}

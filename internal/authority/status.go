@@ -33,6 +33,8 @@ type Status struct {
 	Unpublished string
 	// NoPath is why clients can draw no path from the newest consensus.
 	NoPath string
+	// Unwitnessed is why the charter's witnesses keep the network from being founded.
+	Unwitnessed string
 	// Absent are those of its charter's members that were silent, or not voting, when it last asked.
 	Absent []keys.ID
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
@@ -56,6 +58,7 @@ func (a *authority) status() Status {
 		Members: state.Terms.Members, CharterInForce: state.Terms.Equal(a.charter.terms()), Absent: a.log.Absent(),
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
 		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
+		Unwitnessed: a.surveyor.unwitnessed(),
 	}
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)
@@ -121,6 +124,8 @@ func (s Status) Summary() string {
 		return "voting, but not agreed: " + inert.Line(s.Stalled)
 	case s.Unpublished != "":
 		return "voting, but it cannot serve the consensus: " + inert.Line(s.Unpublished)
+	case s.Epoch == 0 && s.Unwitnessed != "":
+		return "the founding waits: " + inert.Line(s.Unwitnessed)
 	case s.Epoch == 0 && s.Reachable == 0:
 		return "waiting for the founding relays; it has reached none"
 	case s.Epoch == 0:

@@ -72,7 +72,14 @@ func (s *surveyor) with(use func(*survey.Survey)) {
 }
 
 func (s *surveyor) reports() (reports []weights.Report) {
-	s.with(func(plan *survey.Survey) { reports = plan.Reports() })
+	s.with(func(plan *survey.Survey) {
+		reports = plan.Reports()
+		if s.witnessProblem(plan) != nil { // no capacity, and so no first consensus
+			for i := range reports {
+				reports[i].CapacityKbit, reports[i].EarnedKbit = 0, 0
+			}
+		}
+	})
 	if s.amend != nil {
 		s.amend(reports)
 	}

@@ -13,6 +13,9 @@ import (
 const (
 	// MaxPairs bounds the pairs of one call.
 	MaxPairs = 2048
+	// NotableShortage is the Shortage above which the witnesses are full. It stays near a tenth
+	// however few they are, because a relay asks for only a margin over what it last proved.
+	NotableShortage = 0.05
 	// Pairs are drawn in this many rounds. One too slow to count is left out.
 	rounds, leastPairKbit = 12, 4
 	// Relays that have proved nothing yet share one trialPart of the witnesses' size. In a

@@ -20,6 +20,8 @@ const (
 	// for over boastMedians times the median there, so that a few boasters are not most of a drill.
 	// If it proved under leastBelievable of the claims, they say nothing of proportions, and none counts for over the median.
 	climbFrom, boastMedians, leastBelievable = 0.8, 16, 1.0 / 8
+	// Until the total first stops growing, the tested relays get at most this part of the named witnesses' size.
+	testedPart = 0.6
 	// It ends once the total has grown by under leastGrowth in stillDrills, and in one more for each relaysPerDrill up to mostStillDrills.
 	// Those drills give the readings. A leap starts them again, except after longestClimb.
 	stillDrills, relaysPerDrill, mostStillDrills = 3, 100, 16
@@ -37,6 +39,8 @@ type founding struct {
 	mostClaim             float64 // that counts there, in kbit/s
 	mostKbit              float64 // that a drill of the climb has proved
 	climb, still          int     // drills
+	levelled              bool    // the total has stopped growing once
+	outgrown              bool    // the climb ended with the witnesses full
 }
 
 // founder is a relay's.
@@ -48,6 +52,11 @@ type founder struct {
 }
 
 func (f *founding) climbing() bool { return f.failedTries == claimTries }
+
+// settled reports whether the climb is over.
+func (f *founding) settled(relays int) bool {
+	return f.still >= min(stillDrills+relays/relaysPerDrill, mostStillDrills)
+}
 
 func (f *founding) searching(r *subject) bool {
 	return f.searches < searchDrills && r.badKbit > 2*r.goodKbit
@@ -80,10 +89,30 @@ func (s *Survey) FoundingDrill(named []keys.ID) *Drill {
 		for i := range members {
 			members[i].Role = Senior
 		}
+	} else if s.climbing() && !s.levelled {
+		leaveRoom(members)
 	}
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], s.rng.Uint64())
 	return Plan(members, seed)
+}
+
+// leaveRoom keeps the witnesses ahead of the rest in a climb. Witnesses that
+// faced only a crowd's identities would never show more than the crowd's link.
+func leaveRoom(members []Member) {
+	var room, wanted float64
+	for _, m := range members {
+		if m.Role == Named {
+			room += testedPart * float64(m.EarnedKbit)
+		} else {
+			wanted += float64(m.EarnedKbit)
+		}
+	}
+	for i, m := range members {
+		if m.Role == Tested && wanted > room {
+			members[i].EarnedKbit = uint32(max(1, float64(m.EarnedKbit)*room/wanted))
+		}
+	}
 }
 
 func (s *Survey) recordFounding(d *Drill, findings []finding) {
@@ -116,6 +145,7 @@ func (s *Survey) recordFounding(d *Drill, findings []finding) {
 	}
 	if s.climbing() {
 		s.noteClimb(proved)
+		s.outgrown = (s.outgrown || s.settled(len(findings))) && d.Shortage > NotableShortage
 	}
 	for i, f := range findings {
 		r := s.subject(d.Calls[i].Relay.ID)
@@ -123,7 +153,7 @@ func (s *Survey) recordFounding(d *Drill, findings []finding) {
 			r.note(f, s.still == 0)
 		}
 		r.calls++
-		r.founded = r.founded || !s.climbing() || s.still >= min(stillDrills+len(findings)/relaysPerDrill, mostStillDrills)
+		r.founded = r.founded || !s.climbing() || s.settled(len(findings))
 	}
 }
 
@@ -177,5 +207,6 @@ func (f *founding) noteClimb(provedKbit float64) {
 	case provedKbit < leastGrowth*f.mostKbit:
 		f.still++
 	}
+	f.levelled = f.levelled || f.still > 0
 	f.climb, f.mostKbit = f.climb+1, max(f.mostKbit, provedKbit)
 }

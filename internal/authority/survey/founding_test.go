@@ -50,7 +50,11 @@ func TestAFoundingSurvivesFalseClaims(t *testing.T) {
 		}
 		cheats := b.addCheats(60, 500)
 		b.found()
-		if got, honest := b.counts(cheats...), b.counts(b.ids(0, 600)...); got > 1.2 || honest < 0.9 {
+		least := 0.95
+		if b.named == nil { // only a private network is founded so
+			least = 0.93
+		}
+		if got, honest := b.counts(cheats...), b.counts(b.ids(0, 600)...); got > 1.2 || honest < least {
 			t.Errorf("the cheats' link counts %.2f times, and the others %.2f", got, honest)
 		}
 	})

@@ -3,6 +3,8 @@ package survey
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"lanternpost/internal/authority/weights"
@@ -71,5 +73,23 @@ func nameWitnesses(members []Member, named []keys.ID) (found bool) {
 	}
 	return found
 }
+
+// CheckWitnesses returns why the named relays cannot hold a founding's drills yet, or nil.
+// Without them, whoever brought the most identities or the largest claims would take the weight.
+func (s *Survey) CheckWitnesses(named []keys.ID) error {
+	if len(named) == 0 {
+		return errors.New("the charter names no witnesses")
+	}
+	for _, id := range named {
+		if r := s.subjects[id]; r == nil || !r.reachable {
+			return fmt.Errorf("witness %s has not been reached", id)
+		}
+	}
+	return nil
+}
+
+// Outgrown reports whether the founding's drills ended with the witnesses full. The other
+// relays' votes then follow their claims, and not their links.
+func (s *Survey) Outgrown() bool { return s.outgrown }
 
 func byID(a, b Member) int { return bytes.Compare(a.ID[:], b.ID[:]) }

@@ -1,0 +1,81 @@
+package authority
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/lab/testkit"
+)
+
+// newPublicNetwork has relays at public addresses, which only the test's prober answers for. Its founding waits for no number of relays.
+func newPublicNetwork(t *testing.T) *testNetwork {
+	n := newNetwork(t, 1)
+	n.charter.PrivateNetwork, n.charter.FoundingLimit = false, config.Duration(time.Millisecond)
+	for i, r := range n.relays {
+		r.descriptor.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, byte(1 + i)}), 1)
+	}
+	return n
+}
+
+// startWith starts the one authority with a charter that names these relays.
+func (n *testNetwork) startWith(witnesses []*testRelay) {
+	n.charter.Witnesses = []keys.ID{}
+	for _, r := range witnesses {
+		n.charter.Witnesses = append(n.charter.Witnesses, r.identity.ID())
+	}
+	check(n.t, n.charter.Save(n.members[0].seat.Dir))
+	n.start(n.members...)
+	n.publishFounders()
+}
+
+// waitsFor checks that the authority has reached every founder, gives this cause, and vouches for no capacity.
+func (n *testNetwork) waitsFor(cause string) {
+	n.t.Helper()
+	testkit.Eventually(n.t, cause, func() bool {
+		status := n.status(n.members[0])
+		return status.Reachable == testRelays && strings.Contains(status.Summary(), cause)
+	})
+	time.Sleep(2 * n.charter.notice(testRelays, true)) // in which it could hold a drill, and vote
+	if status := n.status(n.members[0]); status.Epoch != 0 || status.Measured != 0 {
+		n.t.Fatalf("it went on: %+v", status)
+	}
+}
+
+func TestAPublicNetworkIsFoundedOnlyWithItsWitnesses(t *testing.T) {
+	n := newPublicNetwork(t)
+	n.startWith(nil)
+	n.waitsFor("authority witness KEY")
+	n.members[0].stop()
+
+	late := n.relays[testRelays]
+	n.startWith(n.relays[6:])
+	n.waitsFor(late.identity.ID().String())
+	n.publish(late)
+	n.tracker = n.follow()
+	if doc := n.advance(1); len(doc.Relays) != len(n.relays) {
+		t.Errorf("%d relays are listed", len(doc.Relays))
+	}
+}
+
+func TestAFoundingWaitsIfItsWitnessesAreTooFew(t *testing.T) {
+	n := newPublicNetwork(t)
+	n.startWith(n.relays[9:testRelays])
+	n.waitsFor("too few")
+}
+
+// Earlier releases' charters name no witnesses.
+func TestAFoundedNetworkGoesOnWithoutWitnesses(t *testing.T) {
+	n := newPublicNetwork(t)
+	n.startWith(n.relays[:testRelays])
+	n.tracker = n.follow()
+	n.advance(1)
+	n.members[0].stop()
+	n.startWith(nil)
+	if doc := n.advance(4); len(doc.Relays) != testRelays || !n.status(n.members[0]).CharterInForce {
+		t.Errorf("%d relays are listed, and the status is %+v", len(doc.Relays), n.status(n.members[0]))
+	}
+}
