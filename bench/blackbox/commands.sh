@@ -11,7 +11,7 @@ head -c 2M /dev/urandom >minutes.pdf
 if [ $# = 1 ]; then
 	mkdir old && ln -s "$1" old/lanternpost && PATH=$PWD/old:$PATH && NO_ENTRIES=1
 fi
-prepare && launch
+prepare && launch # an old program complains of `authority witness`, and founds without
 if [ $# = 1 ]; then
 	say --file minutes.pdf text-old
 	reporter reply "$(stream)" reply-old >/dev/null
@@ -21,7 +21,9 @@ fi
 
 senders=()
 for i in $(seq 12); do
-	(timeout -s KILL "0.$((i % 10))5" ip netns exec cl lanternpost send --to "$TO" "text-$i" || say "text-$i") >>said.log 2>&1 &
+	# No program can record its end and exit in one step, so one that has said "Saved" is not repeated.
+	(timeout -s KILL "0.$((i % 10))5" ip netns exec cl lanternpost send --to "$TO" "text-$i" >"first-$i.log" ||
+		grep -q ^Saved "first-$i.log" || say "text-$i") >>said.log 2>&1 &
 	senders+=($!)
 done
 say --file minutes.pdf text-new

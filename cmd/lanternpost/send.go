@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"lanternpost"
@@ -40,7 +41,8 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	defer func() { _ = stop() }() // every send has had its say
+	closeClient := sync.OnceFunc(func() { _ = stop() }) // every send has had its say
+	defer closeClient()
 	text, err := readTextBeside(ctx, c.Text, files)
 	if err != nil {
 		return err
@@ -54,7 +56,11 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 	s := source{client, file, c.Timeout}
 	defer s.reportTrouble(ctx)()
-	err = s.send(ctx, text, files)
+	err = s.send(ctx, text, files, func() {
+		if !c.Wait {
+			closeClient()
+		}
+	})
 	if started && isWrongAddress(err) && !file.Answered() {
 		return c.wrongAddress(s.advise(ctx, err, sendAgain), file)
 	}
@@ -123,8 +129,9 @@ func (c *sendCommand) start(ctx context.Context, key *conversation.Key) (_ *conv
 
 // send records each part in the file before it leaves, and drops the records only
 // once all are reported saved. So a second run of an interrupted command sends what
-// the inbox recognises, whatever was sent in between.
-func (s source) send(ctx context.Context, text []byte, files []localFile) error {
+// the inbox recognises, whatever was sent in between. windDown comes before
+// that drop, since a command that is killed after it counts as finished.
+func (s source) send(ctx context.Context, text []byte, files []localFile, windDown func()) error {
 	accepted := false // the inbox has just accepted the conversation's state
 	if text != nil {
 		// Without turns, two commands with one text would each take the other for an interrupted run.
@@ -150,6 +157,7 @@ func (s source) send(ctx context.Context, text []byte, files []localFile) error 
 			return err
 		}
 	}
+	windDown()
 	return s.file.Update(func(c *conversation.Conversation) {
 		c.DropText(text)
 		for _, file := range files {
