@@ -143,6 +143,7 @@ func (s *Survey) recordFounding(d *Drill, findings []finding) {
 	if slices.ContainsFunc(s.current, s.searching) {
 		return
 	}
+	heldBack := s.climbing() && !s.levelled
 	if s.climbing() {
 		s.noteClimb(proved)
 		s.outgrown = (s.outgrown || s.settled(len(findings))) && d.Shortage > NotableShortage
@@ -151,6 +152,9 @@ func (s *Survey) recordFounding(d *Drill, findings []finding) {
 		r := s.subject(d.Calls[i].Relay.ID)
 		if f.proved > 0 {
 			r.note(f, s.still == 0)
+		}
+		if heldBack && d.Calls[i].Relay.Role == Tested { // it was not asked for all that it had earned
+			r.peaked = false
 		}
 		r.calls++
 		r.founded = r.founded || !s.climbing() || s.settled(len(findings))
