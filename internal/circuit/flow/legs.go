@@ -24,6 +24,7 @@ type legs struct {
 	lag                       int64
 	queue, roundTrip, slowest time.Duration
 	reportedAt                clock.Time
+	lastSlowest               time.Duration // in the last report alone
 	// inLines is the part of queue that chat meets too, as where TCP keeps a line full.
 	inLines time.Duration
 
@@ -69,7 +70,7 @@ func (ls *legs) report(now clock.Time, a *ack, back uint16) {
 		queues, trips, slowest, count = queues+queue, trips+trip, max(slowest, trip), count+1
 	}
 	if count > 0 {
-		ls.queue, ls.roundTrip = queues/count, trips/count
+		ls.queue, ls.roundTrip, ls.lastSlowest = queues/count, trips/count, slowest
 		ls.overtake(now)
 		// A queue builds up while reports come. Frames that sat out an outage come at once, and say nothing of the next.
 		slowest = min(slowest, max(time.Second, ls.slowest+2*min(now-ls.reportedAt, time.Second)))

@@ -28,6 +28,7 @@ type segment struct {
 	sentAt           clock.Time
 	bulk, lost, last bool
 	covered          bool
+	repeated         bool // its last sending was out of turn
 	continues        bool // a write that filled the segment before
 	tries            uint8
 	route            split.Route // of its last sending
@@ -52,7 +53,7 @@ type sender struct {
 	progressAt clock.Time // when first moved, or the timer last ran out
 	lostBefore clock.Time // what was sent earlier and has not arrived is lost
 	timeouts   int        // in a row
-	tail       int        // how many cells the next timeout sends again, if only repeats have arrived until then
+	tail       tail
 }
 
 func (s *sender) unsent() int { return s.segments.Len() - s.sent }
@@ -128,7 +129,7 @@ func (s *Stream) Rewind() {
 	for i := range s.send.sent {
 		s.send.segments.At(i).lost = false
 	}
-	s.send.sent, s.send.lost, s.send.timeouts, s.send.tail, s.send.covered = 0, 0, 0, 0, false
+	s.send.sent, s.send.lost, s.send.timeouts, s.send.tail, s.send.covered = 0, 0, 0, tail{}, false
 }
 
 // Postpone restarts the wait for an acknowledgement, while the first hop is known to hold everything up.
@@ -161,7 +162,7 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 		snd.sent++
 		s.memory.fresh++
 	}
-	seg.lost, seg.sentAt, seg.tries = false, now, min(seg.tries, 254)+1
+	seg.repeated, seg.lost, seg.sentAt, seg.tries = seg.lost, false, now, min(seg.tries, 254)+1
 	f.flags, f.seq, f.data = hasData, snd.first+uint32(i), seg.data.Body()
 	if seg.continues { // a short frame would tell the write's length too closely
 		f.leastSize = halfFrame
@@ -186,18 +187,19 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	if n > snd.segments.Len() || n > 0 && snd.segments.At(n-1).tries == 0 {
 		return false // it acknowledges what was never sent
 	}
-	for range n {
+	for i := range n {
 		seg := snd.segments.Pop()
 		s.memory.Cells.Free(seg.data)
 		if seg.lost {
 			snd.lost--
 		}
-		if seg.tries == 1 {
-			snd.tail = 0
+		if seg.tries == 1 && seg.sentAt < snd.tail.since && i < sackCells && !snd.peer.cached(i) {
+			snd.tail = tail{} // the first sendings are still arriving
 		}
 	}
-	if snd.segments.Len() == 0 {
-		snd.tail = 0
+	// A long back-off ends when a frame gets through that was sent since the last timeout.
+	if a.timed != 0 && s.timeout() > longWait && now-s.legs.lastSlowest > snd.progressAt {
+		snd.timeouts = 0
 	}
 	if n > 0 || snd.segments.Len() == 0 {
 		snd.progressAt, snd.timeouts = now, 0
@@ -206,12 +208,9 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	snd.first, snd.sent, snd.limit, snd.peer = a.next, max(snd.sent-n, 0), a.next+uint32(a.credit), *a
 	snd.window.adjust(now, min(arrived, maxWindow), snd.sent, snd.window.standing(now, s.legs.queue, s.legs.inLines), s.legs.roundTrip)
 	if snd.sent > 0 && snd.segments.At(0).sentAt < snd.lostBefore {
-		lost := snd.peer.gapsEnd()
-		if snd.tail > tailGrowth && snd.segments.At(0).tries == 1 { // repeats that went as bulk have passed these
-			lost, snd.tail = max(lost, snd.tail), sackCells
-		}
-		snd.markLost(lost)
+		snd.markLost(snd.peer.gapsEnd(), false)
 	}
+	s.repairTail(now, a)
 	return true
 }
 

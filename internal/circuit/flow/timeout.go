@@ -13,8 +13,10 @@ const (
 	guessGap, guessRate, guessBurst = 32, 10, 64
 	// From this many timeouts in a row, a cell is sent again whatever the budget.
 	patientTimeouts = 2
-	// A lost tail is sent again in steps that grow by this factor, as long as only the repeats arrive.
-	tailGrowth = 8
+	// However slow the path has been, it may have recovered, and only a frame can find that out.
+	longestTimeout = 8 * time.Second
+	// A wait this long costs more than a few needless cells.
+	longWait = longestTimeout / 2
 )
 
 // firstTimeout allows for the slowest leg, a repair on a link, and the peer's delay.
@@ -27,8 +29,12 @@ func (s *Stream) firstTimeout() time.Duration {
 }
 
 func (s *Stream) timeout() time.Duration {
-	const most = 8 * time.Second
-	return min(s.firstTimeout()<<min(s.send.timeouts, 5), max(most, min(2*s.firstTimeout(), 3*most)))
+	return min(s.firstTimeout()<<min(s.send.timeouts, 5), longestTimeout)
+}
+
+// premature reports whether the timer has run out before the last known round trip allows an answer.
+func (s *Stream) premature() bool {
+	return s.send.timeouts < patientTimeouts && s.firstTimeout() > time.Duration(s.send.timeouts+1)*longestTimeout
 }
 
 func (s *Stream) timeoutAt() clock.Time {
@@ -53,7 +59,7 @@ func (s *Stream) checkTimeout(now clock.Time) {
 		s.resendOldest(now)
 	} else {
 		s.ask = true
-		if s.askedAt != 0 {
+		if s.askedAt != 0 && !s.premature() {
 			s.legs.miss(now, s.askedAt, s.askedBy, 0)
 		}
 	}
@@ -69,29 +75,34 @@ func (s *Stream) resendOldest(now clock.Time) {
 		first++
 	}
 	oldest, gaps := snd.segments.At(first), snd.peer.gapsEnd()
-	snd.window.halve(snd.sent)
-	if gaps == 0 && snd.tail <= 1 && snd.timeouts < patientTimeouts && !s.memory.mayGuess(now) {
+	premature := s.premature()
+	if !premature && (snd.tail.since == 0 || snd.timeouts > 0) { // once for a repair, as long as its repeats arrive
+		snd.window.halve(snd.sent)
+	}
+	if (gaps == 0 || premature) && snd.timeouts < patientTimeouts && !s.memory.mayGuess(now) {
 		return
 	}
-	lost := max(gaps, snd.tail, first+1)
-	if snd.timeouts > 0 { // nothing gets through, and the peer may be gone
+	lost := max(gaps, first+1)
+	if snd.timeouts > 0 || premature { // nothing gets through, and the peer may be gone
 		lost = 1
 	}
-	if gaps == 0 {
-		snd.tail = min(lost*tailGrowth, sackCells)
+	if !premature {
+		s.legs.miss(now, oldest.sentAt, oldest.route, s.firstTimeout()-chatAckDelay)
 	}
-	s.legs.miss(now, oldest.sentAt, oldest.route, s.firstTimeout()-chatAckDelay)
 	if !oldest.bulk {
 		s.legs.lostSize = headSize + segmentHead + oldest.data.Len()
 	}
-	snd.lostBefore, snd.peer.sack[0] = now-s.firstTimeout()*3/4, snd.peer.sack[0]&^1
-	snd.markLost(lost)
+	snd.lostBefore, snd.peer.sack[0] = now-min(s.firstTimeout(), longestTimeout)*3/4, snd.peer.sack[0]&^1
+	snd.tail.begin(now, oldest, snd.first+uint32(lost))
+	snd.markLost(lost, gaps == 0)
 }
 
-// markLost marks, among the first cells, those from before lostBefore that the peer lacks.
-func (s *sender) markLost(first int) {
+// markLost marks, among the first cells, those from before lostBefore that the peer lacks. A gap says nothing
+// of a repeat, which left after the cells beyond it. So but for the oldest cell, repeats count only if asked for.
+func (s *sender) markLost(first int, repeats bool) {
 	for i := range min(s.sent, first) {
-		if seg := s.segments.At(i); !seg.lost && seg.sentAt < s.lostBefore && !s.peer.cached(i) {
+		seg := s.segments.At(i)
+		if !seg.lost && seg.sentAt < s.lostBefore && !s.peer.cached(i) && (i == 0 || repeats || !seg.repeated) {
 			seg.lost = true
 			s.lost++
 		}
