@@ -126,7 +126,8 @@ func (a *access) update(now clock.Time, s *scheduler) {
 	capacity := inboundShare * a.inbound(measuring)
 	a.leastQueue, a.voted = clock.Never, false
 	bulk.Squeezes = a.lateness > a.mostLateness()/2
-	bulk.Overbooks = a.lateness <= calmLateness && !measuring
+	// What a policer drops would pass for unused shares.
+	bulk.Overbooks = a.lateness <= calmLateness && !measuring && !a.in.Policed()
 	chat.Update(now, a.chatRate(now, &a.in))
 	bulk.Update(now, max(capacity-chat.Demand(), capacity*(1-mostChat)/2))
 

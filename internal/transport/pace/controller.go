@@ -115,6 +115,9 @@ func (c *Controller) Windows() (chat, bulk float64) {
 // Full reports whether it holds traffic back for a line that has just been full.
 func (c *Controller) Full() bool { return c.held && c.all.pressure > 0 }
 
+// Policed reports whether the line has lately lost packets with no long queue before them.
+func (c *Controller) Policed() bool { return c.loss.policed }
+
 // Proven is the bytes that the line has lately delivered in one round trip.
 func (c *Controller) Proven() float64 { return c.proven }
 
@@ -125,6 +128,7 @@ func (c *Controller) Update(now clock.Time, r Round) {
 	// Loss is the line's own while we are not filling it: with little to send, or just after a cut.
 	sinceCut := now - c.all.cutAt - r.delay()
 	unfilled := !c.held || sinceCut > r.Elapsed && sinceCut < 4*r.delay()
+	c.loss.policed = now < c.all.policedUntil
 	s := signal{Round: r, limits: &c.limits, delivered: c.delivered, loss: c.loss.excess(r.Packets, r.Lost, now < c.chat.policedUntil, unfilled)}
 
 	packetGap := Packet * r.Circuits / c.all.capacity

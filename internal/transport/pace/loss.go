@@ -9,6 +9,8 @@ type lossFilter struct {
 	// A full policer or buffer still passes most small packets, and random loss spares none.
 	small, smallLost float64
 	shared           bool
+	// policed says that the line has lately lost packets with no long queue before them.
+	policed bool
 }
 
 // Small takes the fate of a packet that is a small part of a full one.
@@ -48,6 +50,9 @@ func (f *lossFilter) excess(packets, lost int, likely, unfilled bool) (share flo
 	average := f.lost / f.packets
 	if !f.shared { // A busy link is slow to learn its average, so small packets may show that it is higher.
 		average = max(f.smallLost/(f.small+firstPackets/2), average)
+	}
+	if f.policed { // Only loss can tell that it is full, and it then drops some small packets too.
+		average = min(average, 2*f.lost/f.packets)
 	}
 	expected := n * (min(1.5*average, 2*f.smallLoss(), mostRandom) + 0.005)
 	if unfilled {
