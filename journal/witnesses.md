@@ -43,6 +43,30 @@ relay carries an upload. One that does not pause them reads spare capacity, or e
 Without names we are no better than before against a large cheat, and worse against a small one at a founding. It needs only claims that outweigh the honest ones, where it used to need as many identities.
 Starting the climb from the median whenever most relays' best pairs pass brought `months-sixth` to 1.8 in its first twelve epochs. But real relays behind a shared limit pass their best pairs too, and lost their proportions, so we did not keep it.
 
+## A founding needs names
+
+No witness was named by default, so the documented founding was the 5.52 above. We saw three ways out, and built the last (b9dbfd5 and cdaef5f).
+
+- **Ignore claims.** Relays then differ only in number, and identities are free. With 300 identities beside 200 honest relays, a sixth gains 5.98 in the survey's test. We did not expect another start to mend that.
+- **Refuse in `authority found`.** A relay has no key until it has the network file, which that command writes. It would also miss a charter written by hand.
+- **Let the authorities wait,** until every named witness is reached. They know whether a consensus exists, so an upgraded network is not touched. A private network is exempt, which keeps testnets as they were.
+
+Requiring names was not enough, because too few leave the other relays' votes to their claims. So an authority also refuses if the climb ends with the witnesses full. Only real capacity can fill them,
+where a test of claims would let anyone block a founding. These are 24 epochs of `months-sixth` with `population.witnesses` changed, on seeds 701 to 703. The simulator goes on after a refusal, which shows what was avoided.
+
+| Part of the honest capacity that is named | 0.1 | 0.33 | 0.5 | 0.6 | 0.67 | 1 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mean gain | 1.10 to 2.34 | 1.73 to 1.90 | 1.30 to 1.33 | 1.17 to 1.19 | 1.16 to 1.19 | 1.16 to 1.19 |
+| Seeds refused, of three | 3 | 3 | 3 | 1 | 0 | 0 |
+
+With two thirds named, the whole 60 days give 1.12, and 1.24 in the best epoch (seed 701). `sixth-founders` gives 1.13 and 1.15. `fifth-founders-crowd` gives 1.13 and 1.15, against 1.09 and 1.12 before this change.
+
+We were wrong three times on the way.
+
+- The warning of too few witnesses needed a shortage of a quarter. A settled shortage is about a tenth however few they are, since relays ask for only a margin over what they proved. The limit is now a twentieth.
+- Naming every honest relay let a crowd gain 3.0 in the survey's test. The witnesses faced only its identities, and never showed more than its line. The climb now keeps them ahead until the total first stops growing, which gives 1.05. Doing so in the first drill alone changed nothing.
+- Relays held back in that way were taken to have peaked. That raised `fifth-founders-crowd` to 1.20, and let single authorities miss a shortage. They now climb afresh.
+
 ## Sharing the drill
 
 We considered one caller in turn, with signed counts. A lying caller would still spoil f drills in every 3f+1, and choose its relays. Planning from the agreed state needs no signatures and no
