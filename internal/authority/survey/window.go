@@ -66,6 +66,11 @@ func (w window) shift() (first int) {
 		if w[at] == 0 || older.n == 0 || newer.n < 2 {
 			continue
 		}
+		// One spoilt reading moves the mean of a few a long way, so the first and the last of them must both have moved.
+		moved := func(kbit float64) bool { return math.Abs(kbit-newer.mean()) < math.Abs(kbit-older.mean()) }
+		if !moved(w[at]) || !moved(last) {
+			continue
+		}
 		if errors := math.Abs(math.Log(newer.mean()/older.mean())) / spread / math.Sqrt(1/older.n+1/newer.n); errors > clearest {
 			first, clearest = at, errors
 		}
