@@ -138,4 +138,4 @@ On the four streams that the second plan has, what remains is exactly what its c
 
 ## Not done
 
-Five steady epochs at the full size, its highest load with prompt chat, its rate of small messages alone, and a run with the caps scaled down to the brief's share of load.
+Five steady epochs at the full size, its highest load with prompt chat, its rate of small messages alone, and a run with the caps scaled down to the target's share of load.
