@@ -42,7 +42,7 @@ func TestTimersWakeOnceInOrderAndOnTime(t *testing.T) {
 			},
 			"fire": func(t *rapid.T) {
 				now += Time(delay.Draw(t, "delay"))
-				if timers.Fire(now); slices.Min(due) <= now {
+				if timers.FireUpTo(now, now); slices.Min(due) <= now {
 					t.Fatalf("a timer due at %d slept through %d", slices.Min(due), now)
 				}
 			},
@@ -65,7 +65,7 @@ func TestTimerSetForThePastCannotSpin(t *testing.T) {
 		}
 	}
 	timers.WakeBy(&a.timer, &a, 0)
-	if timers.Fire(1); wakes != 1 {
+	if timers.FireUpTo(1, 1); wakes != 1 {
 		t.Errorf("woke %d times in one call", wakes)
 	}
 }

@@ -106,11 +106,8 @@ func (s *Timers) Next() Time {
 	return s.heap[0].due
 }
 
-// Fire wakes the timers that are due. One that is set for the past waits for the
-// next call at worst, so a Waker cannot spin here.
-func (s *Timers) Fire(now Time) { s.FireUpTo(now, now) }
-
-// FireUpTo is Fire for the timers that were due by an earlier time.
+// FireUpTo wakes the timers that were due by a time no later than now. One that is set for
+// the past waits for the next call at worst, so a Waker cannot spin here.
 func (s *Timers) FireUpTo(due, now Time) {
 	for left := len(s.heap); left > 0 && s.Next() <= due; left-- {
 		t := s.heap[0].timer
