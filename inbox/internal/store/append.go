@@ -143,7 +143,7 @@ func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 		t.charge(s, &s.Sent, size+entryCost)
 	}
 	if incoming.Size == 0 {
-		t.publish(s, entryRecord{Number: incoming.Number, Tail: incoming.Body})
+		t.publish(s, entryRecord{Number: incoming.Number, ID: newMessageID(s.id, message.AttachmentID{}, incoming.Position), Tail: incoming.Body})
 		return 0
 	} else if incoming.Offset == 0 {
 		t.openSpool(s, incoming.Of, spoolRecord{Size: size})
@@ -153,7 +153,7 @@ func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 	}
 	if incoming.Ends() {
 		t.delete(spoolKey(s.alias, incoming.Of))
-		t.publish(s, entryRecord{Number: incoming.Number, content: content{Body: incoming.Of, Size: size}})
+		t.publish(s, entryRecord{Number: incoming.Number, ID: newMessageID(s.id, message.AttachmentID{}, incoming.Position), content: content{Body: incoming.Of, Size: size}})
 	}
 	return 0
 }

@@ -11,8 +11,11 @@ import (
 )
 
 // formatVersion covers every key in this file and every record in records.go. upgrade.go
-// reads versions 1 and 2.
-const formatVersion = 3
+// reads versions 1 and 2. Version 4 only adds to version 3, whose rows stay as they are.
+const (
+	formatVersion = 4
+	oldestInPlace = 3
+)
 
 // A key is a table's byte and then the fields shown. A database cannot hide keys, and copies
 // them into files of its own, so none holds a time or a size, and only the roster names a stream.

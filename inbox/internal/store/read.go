@@ -14,6 +14,7 @@ import (
 // Entry is a message, or a finished attachment.
 type Entry struct {
 	Cursor Cursor
+	ID     MessageID
 	Stream message.StreamID
 	Time   time.Time
 	Number uint64 // 0 for an attachment
@@ -31,7 +32,7 @@ func timeOf(stored int64) time.Time {
 }
 
 func (r entryRecord) at(cursor Cursor) Entry {
-	return Entry{cursor, r.Stream, timeOf(r.Time), r.Number, r.Tail, r.Size, r.Body}
+	return Entry{cursor, r.id(cursor), r.Stream, timeOf(r.Time), r.Number, r.Tail, r.Size, r.Body}
 }
 
 // ReadStream is Read for one stream.

@@ -111,10 +111,11 @@ type content struct {
 	Shared bool // others may hold it too, and tableShare counts them
 }
 
-func (r *content) fields(c *codec) {
+// fields shares its byte of flags with the record that holds it.
+func (r *content) fields(c *codec, flags ...*bool) {
 	c.array(r.Body[:])
 	numbers(c, &r.Size)
-	c.flags(&r.Shared)
+	c.flags(append([]*bool{&r.Shared}, flags...)...)
 }
 
 type shareRecord struct{ Holders int64 }
@@ -125,15 +126,19 @@ type entryRecord struct {
 	Stream  message.StreamID
 	Number  uint64 // 0 for an attachment
 	Time    int64
-	content        // zero for a message that is not in pieces
-	Tail    []byte // such a message, or an attachment's name
+	content           // zero for a message that is not in pieces
+	ID      MessageID // zero if it was saved before format 4
+	Tail    []byte    // a message that is not in pieces, or an attachment's name
 }
 
 func (r *entryRecord) fields(c *codec) {
 	c.array(r.Stream[:])
 	numbers(c, &r.Number)
 	numbers(c, &r.Time)
-	r.content.fields(c)
+	hasID := r.ID != MessageID{}
+	if r.content.fields(c, &hasID); hasID {
+		c.array(r.ID[:])
+	}
 	c.rest(&r.Tail)
 }
 

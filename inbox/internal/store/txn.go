@@ -119,12 +119,12 @@ func (t *txn) begin(size int) {
 		t.Place = t.place
 	case value[0] > formatVersion:
 		t.note(fmt.Errorf("the store has format %d, and this program knows only format %d", value[0], formatVersion))
-	case value[0] < formatVersion:
+	case value[0] < oldestInPlace:
 		t.Place = shardPlace{Count: 1}
 		t.upgradeHeader(value)
 	default:
 		t.header, _ = load[header](t, in(tableHeader))
-		t.headerBefore = t.header
+		t.headerBefore, t.Version = t.header, formatVersion
 	}
 	if t.Place != t.place {
 		t.note(fmt.Errorf("%v was made as %v; an inbox keeps the databases that it began with, in their order", t.place, t.Place))

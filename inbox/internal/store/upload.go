@@ -47,7 +47,7 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	before := chunks.Count
 	outcome := t.extend(s, chunks, batch, func(incoming Incoming) message.Code { return t.saveChunk(s, &upload, incoming) })
 	if chunks.Count > 0 && upload.Received == upload.Size {
-		t.publish(s, entryRecord{content: upload.content, Tail: upload.Name})
+		t.publish(s, entryRecord{ID: newMessageID(s.id, batch.Attachment, chunks.last()), content: upload.content, Tail: upload.Name})
 		s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(batch.Attachment)}
 		outcome.File = s.LastFile.Number
 		t.closeUpload(s, batch.Attachment, &upload, closedRecord{Place: outcome.File, Hash: chunks.last().Hash})

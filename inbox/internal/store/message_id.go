@@ -1,0 +1,41 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"lanternpost/internal/message"
+)
+
+// MessageID names a message or an attachment, where a Cursor names one saving of it. If a restore
+// loses it and its source's retry saves it again, it has the same ID. Its text form is hexadecimal.
+type MessageID [16]byte
+
+// newMessageID depends on nothing of the store's, since that may have started again from empty. The
+// position is the message's own, or that of an attachment's last chunk.
+func newMessageID(stream message.StreamID, attachment message.AttachmentID, last message.Position) MessageID {
+	sum := sha256.Sum256(in(tableLog).id(stream).id(attachment).number(last.Number).id(last.Hash))
+	return MessageID(sum[:])
+}
+
+// id returns an entry's ID. One that was saved without any goes by its cursor.
+func (r entryRecord) id(cursor Cursor) MessageID {
+	if r.ID != (MessageID{}) {
+		return r.ID
+	}
+	return newMessageID(r.Stream, message.AttachmentID{}, message.Position{Number: uint64(cursor)})
+}
+
+func (id MessageID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id MessageID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *MessageID) UnmarshalText(text []byte) error {
+	if (*message.StreamID)(id).UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is not a message's id: want 32 hexadecimal digits", text)
+	}
+	return nil
+}
