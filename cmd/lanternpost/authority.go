@@ -34,13 +34,17 @@ type authorityConfigFlag struct {
 	Config string `short:"c" default:"authority.toml" placeholder:"FILE" help:"The authority's configuration (${default})."`
 }
 
-type authorityRunCommand struct{ authorityConfigFlag }
+type authorityRunCommand struct {
+	authorityConfigFlag
+	TrustDisk bool `help:"Vote although most listed relays are gone for good. On an old disk this can sign a second history."`
+}
 
 func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	cfg, err := authority.Load(c.Config)
 	if err != nil {
 		return err
 	}
+	cfg.TrustDisk = c.TrustDisk
 	return authority.Run(ctx, cfg, authority.Hooks{Logger: logger})
 }
 

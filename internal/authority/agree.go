@@ -114,6 +114,7 @@ func (a *authority) waitToVote(ctx context.Context, state agreed) bool {
 		lead := directory.Lead(parent.Length)
 		if waitUntil(lead + a.charter.timeout()) { // which leaves time to connect
 			a.log.Attend(ctx)
+			a.registry.retryAgreed(state.Relays, time.Now())
 		}
 		return waitUntil(lead)
 	}

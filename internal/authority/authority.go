@@ -56,10 +56,13 @@ type authority struct {
 	logger   *slog.Logger
 	client   *http.Client
 	started  time.Time
+	// trustsDisk is Config.TrustDisk.
+	trustsDisk bool
 
 	log      *engine.Log
 	tracker  *directory.Tracker
 	archive  archive
+	pending  *pendingFile
 	registry *registry
 	surveyor *surveyor
 
@@ -76,7 +79,7 @@ type authority struct {
 	// unpublished is why the newest documents could not be archived or served.
 	unpublished watched[error]
 
-	warnOfClock, warnOfServing rate.Sometimes
+	warnOfClock, warnOfServing, warnOfPending rate.Sometimes
 }
 
 // agreed is the newest state.
@@ -119,15 +122,17 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 
 	a := &authority{
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
-		archive: cfg.archive(), registry: newRegistry(time.Duration(charter.Epoch)),
+		archive: cfg.archive(), pending: cfg.pendingFile(), registry: newRegistry(time.Duration(charter.Epoch)), trustsDisk: cfg.TrustDisk,
 	}
-	a.warnOfClock.Interval, a.warnOfServing.Interval = time.Hour, warnEvery
+	a.warnOfClock.Interval, a.warnOfServing.Interval, a.warnOfPending.Interval = time.Hour, warnEvery, time.Hour
 	if err := a.openLog(cfg, hooks); err != nil {
 		return err
 	}
 	if err := charter.checkWitnesses(a.agreed.value().State); err != nil {
 		return err
 	}
+	a.loadPending()
+	defer a.savePending()
 	if hooks.Prober == nil {
 		prober, err := newNetworkProber(cfg, charter.Rules, identity, a.tracker, hooks)
 		if err != nil {
@@ -191,9 +196,10 @@ func (a *authority) until(t time.Time) time.Duration {
 	return min(t.Sub(a.log.Now()), a.charter.timeout())
 }
 
-// upkeep makes good what a full disk or a wrong clock kept publish from doing.
+// upkeep saves new descriptors, and makes good what a full disk or a wrong clock kept publish from doing.
 func (a *authority) upkeep(ctx context.Context) {
 	for pause(ctx, 2*a.charter.timeout(), nil) {
+		a.savePending()
 		if a.unpublished.value() != nil {
 			a.publish(a.agreed.value().State)
 		}

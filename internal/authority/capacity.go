@@ -15,6 +15,9 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
+// recallAfter is how long a founding may go without a drill before it tries again the relays that proved too little.
+const recallAfter = 10 * time.Second
+
 // drill calls this authority's own drills until the network is founded, and then takes part in the shared ones.
 func (s *surveyor) drill(ctx context.Context) {
 	if s.driller == nil {
@@ -24,8 +27,12 @@ func (s *surveyor) drill(ctx context.Context) {
 	case <-s.log.Checked(): // it now knows whether the network has been founded
 	case <-ctx.Done():
 	}
-	for logged := ""; ctx.Err() == nil && s.tracker.Current() == nil; {
-		s.drillFounders(ctx)
+	for logged, drilled := "", time.Now(); ctx.Err() == nil && s.tracker.Current() == nil; {
+		if s.drillFounders(ctx) {
+			drilled = time.Now()
+		} else if time.Since(drilled) > recallAfter {
+			s.with((*survey.Survey).Recall)
+		}
 		if cause := s.unwitnessed(); cause != "" && cause != logged {
 			s.logger.Warn("the founding waits", "cause", cause)
 			logged = cause
@@ -44,7 +51,7 @@ func (s *surveyor) drill(ctx context.Context) {
 }
 
 // drillFounders holds one drill in this authority's next turn, or waits a while if none is needed.
-func (s *surveyor) drillFounders(ctx context.Context) {
+func (s *surveyor) drillFounders(ctx context.Context) (held bool) {
 	_, changed := s.registry.changes.watch()
 	notice := s.charter.notice(len(s.registry.reachable()), true)
 	start := s.turnAfter(s.log.Now().Add(notice))
@@ -58,6 +65,7 @@ func (s *surveyor) drillFounders(ctx context.Context) {
 	} else if pause(ctx, 20*time.Millisecond, nil) { // a flood of descriptors must not keep the survey rebuilding
 		pause(ctx, time.Second, changed)
 	}
+	return d != nil
 }
 
 // turnAfter returns the start of this authority's next turn in a founding. Turns are counted

@@ -41,6 +41,9 @@ type Config struct {
 
 	// Bandwidth is the most that calls to relays may use at once, each way.
 	Bandwidth config.Rate `toml:"bandwidth"`
+
+	// TrustDisk is an operator's word, for one run, that the disk is current although most listed relays do not answer.
+	TrustDisk bool `toml:"-"`
 }
 
 // Charter is what a network's authorities have settled among themselves. A change

@@ -2,8 +2,10 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 
 	"lanternpost/internal/authority/engine"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 )
 
@@ -11,21 +13,27 @@ import (
 // authorities. Relays can: each shows the newest signed header that it holds. A header cannot
 // be forged, so one relay is enough to keep the authorities from signing a second history.
 
-// witness takes a signed header from anyone.
-func (a *authority) witness(encoded []byte) {
+// witness takes a signed header from anyone. If this authority lacks it, it returns its epoch, believed or not.
+func (a *authority) witness(encoded []byte) (lacked uint64) {
 	header, err := consensus.DecodeSignedHeader(encoded)
 	if err != nil || !a.lacks(header.Header) {
-		return
+		return 0
 	}
 	for {
 		known := a.witnessed.Load()
-		if known != nil && known.Epoch >= header.Epoch || header.Verify(a.charter.Authorities()) != nil {
-			return
-		}
-		if a.witnessed.CompareAndSwap(known, &header.Header) {
-			return
+		if known != nil && known.Epoch >= header.Epoch || !a.believes(header) || a.witnessed.CompareAndSwap(known, &header.Header) {
+			return header.Epoch
 		}
 	}
+}
+
+// believes reports whether an honest authority signed a header, which it does only once the document is agreed. The members
+// may have changed since the disk or the charter was written, so neither need have a quorum among the signers.
+func (a *authority) believes(header consensus.SignedHeader) bool {
+	state := a.agreed.value()
+	return slices.ContainsFunc([][]keys.ID{{a.identity.ID()}, a.charter.memberKeys(), state.Members(), state.Terms.Members}, func(members []keys.ID) bool {
+		return header.Signers(members) > consensus.Faulty(len(members))
+	})
 }
 
 // lacks reports whether a header comes after all that this authority has agreed to. One that
@@ -41,7 +49,8 @@ func (a *authority) checkHistory() error {
 		return fmt.Errorf("epoch %d was signed, but its disk ends at epoch %d; start an authority whose disk is newer",
 			newest.Epoch, a.agreed.value().Weights.Epoch)
 	}
-	if !a.registry.mostHaveAnswered(a.agreed.value().Latest()) {
+	state := a.agreed.value()
+	if allTried, most := a.registry.vouchers(state.Latest(), state.Weights.Epoch); !allTried || !most && !a.trustsDisk {
 		return fmt.Errorf("%w, until most relays have answered it over UDP", engine.ErrUnconfirmed)
 	}
 	return nil

@@ -48,12 +48,13 @@ type testNetwork struct {
 }
 
 type testMember struct {
-	seat    Seat
-	running atomic.Pointer[authority]
-	stop    func()
-	prober  Prober        // nil for the network's
-	skew    atomic.Int64  // of its clock
-	frozen  watched[bool] // while true, nothing that it sends or is sent moves
+	seat       Seat
+	running    atomic.Pointer[authority]
+	stop       func()
+	trustsDisk bool
+	prober     Prober        // nil for the network's
+	skew       atomic.Int64  // of its clock
+	frozen     watched[bool] // while true, nothing that it sends or is sent moves
 }
 
 type testRelay struct {
@@ -155,6 +156,7 @@ func (n *testNetwork) background(run func(context.Context) error) (stop func()) 
 func (n *testNetwork) start(members ...*testMember) {
 	for _, m := range members {
 		cfg, opened := testkit.Must(Load(filepath.Join(m.seat.Dir, ConfigFile))), make(chan struct{})
+		cfg.TrustDisk = m.trustsDisk
 		hooks := Hooks{
 			Logger: slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", m.seat.Address),
 			Prober: cmp.Or(m.prober, Prober(n)), Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return n.dial(ctx, m, address) },

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"lanternpost/internal/authority/weights"
 )
 
 // Handshakes go in bursts of this many, a tick apart.
@@ -20,19 +22,55 @@ func (s *surveyor) reach(ctx context.Context) {
 	for {
 		relays, next := s.registry.due(time.Now(), handshakeBurst)
 		for _, relay := range relays {
-			trying.Go(func() {
-				attempt, cancel := context.WithTimeout(ctx, handshakeLimit)
-				defer cancel()
-				header, err := s.prober.Reach(attempt, relay.ID, relay.Addr)
-				s.witness(header)
-				s.registry.checked(relay, err == nil, time.Now())
-				if err == nil {
-					s.registry.setClosedPorts(relay, closedPorts(ctx, s.prober, relay))
-				}
-			})
+			trying.Go(func() { s.greet(ctx, relay) })
 		}
 		if !pause(ctx, handshakeTick, nil) || !pause(ctx, time.Until(next), s.registry.wake) {
 			return
 		}
 	}
+}
+
+// greet tries one relay, and records the outcome.
+func (s *surveyor) greet(ctx context.Context, relay weights.Candidate) {
+	began := time.Now()
+	result := s.handshake(ctx, relay)
+	if result == failed && s.registry.atStake(relay.ID, time.Now()) && s.connected(ctx, began) {
+		result = unanswered
+	}
+	s.registry.checked(relay, result, time.Now())
+	if result == answered {
+		s.registry.setClosedPorts(relay, closedPorts(ctx, s.prober, relay))
+	}
+}
+
+func (s *surveyor) handshake(ctx context.Context, relay weights.Candidate) outcome {
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+	header, err := s.prober.Reach(ctx, relay.ID, relay.Addr)
+	if err != nil {
+		return failed
+	}
+	s.registry.setAhead(relay.ID, s.witness(header))
+	return answered
+}
+
+// connection is the last test of whether this authority hears others.
+type connection struct {
+	sync.Mutex
+	testedAt time.Time
+	works    bool
+}
+
+// connected reports whether some relay and a quorum of the authorities have answered since a moment. If not, a relay's
+// silence says nothing about the relay.
+func (s *surveyor) connected(ctx context.Context, since time.Time) bool {
+	c := &s.connection
+	c.Lock()
+	defer c.Unlock()
+	if c.testedAt.Before(since) {
+		c.testedAt = time.Now()
+		control, heardAt := s.registry.lastHeard()
+		c.works = (heardAt.After(since) || !heardAt.IsZero() && s.handshake(ctx, control) != failed) && s.log.QuorumAnswers(ctx)
+	}
+	return c.works
 }

@@ -15,8 +15,10 @@ import (
 
 const (
 	maxRegistered = 2 * consensus.MaxRelays
-	// A relay that fails every handshake for this long is forgotten. If it is alive, it publishes again.
+	// An unreachable relay that fails every handshake for this long is forgotten. If it is alive, it publishes again.
 	forgetAfter = 2 * time.Hour
+	// A relay counts as unreachable only after this many handshakes in a row were unanswered. The first may have begun in an outage.
+	leastUnanswered = 2
 )
 
 var errRegistryFull = errors.New("this authority holds as many descriptors as it can")
@@ -36,13 +38,27 @@ type registry struct {
 
 	mu     sync.Mutex
 	relays map[keys.ID]*registered
+	// heard is the relay that answered last, at heardAt.
+	heard   weights.Candidate
+	heardAt time.Time
 }
+
+// outcome is what a handshake showed.
+type outcome int
+
+const (
+	failed     outcome = iota // which may be this authority's fault
+	unanswered                // while others answered
+	answered
+)
 
 type registered struct {
 	ledger.Relay
 	reachable    bool
 	checking     bool
-	answered     bool // since this authority started
+	answered     bool   // since this authority started
+	ahead        uint64 // the epoch that it last showed, genuine or not, if this authority lacked that
+	unanswered   int    // handshakes in a row
 	checkAt      time.Time
 	closedPorts  []Port
 	failingSince time.Time // zero if the last handshake worked
@@ -65,6 +81,7 @@ func (g *registry) offer(relay ledger.Relay, now time.Time) error {
 	held := g.relays[relay.ID]
 	switch {
 	case held != nil && held.Descriptor == relay.Descriptor:
+		g.retry(held, now)
 		return nil
 	case held != nil && held.Revision >= relay.Revision:
 		return supersededError(held.Signed)
@@ -105,6 +122,25 @@ func (g *registry) put(relay ledger.Relay, now time.Time) *registered {
 	return held
 }
 
+// retry brings forward the next handshake with a relay that failed its last. It needs mu.
+func (g *registry) retry(held *registered, now time.Time) {
+	if !held.failingSince.IsZero() && held.checkAt.After(now) {
+		held.checkAt = now
+		g.nudge()
+	}
+}
+
+// retryAgreed gives the agreed relays that are failing a chance to answer before a vote.
+func (g *registry) retryAgreed(agreed map[keys.ID]ledger.Relay, now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for id := range agreed {
+		if held := g.relays[id]; held != nil {
+			g.retry(held, now)
+		}
+	}
+}
+
 func (g *registry) nudge() {
 	select {
 	case g.wake <- struct{}{}:
@@ -142,7 +178,20 @@ func (g *registry) due(now time.Time, limit int) (relays []weights.Candidate, ne
 	return relays, next
 }
 
-func (g *registry) checked(tried weights.Candidate, answered bool, now time.Time) {
+// atStake reports whether a relay has failed for so long that it matters whose fault that is.
+func (g *registry) atStake(id keys.ID, now time.Time) bool {
+	held, _ := g.lookup(id)
+	return held.reachable && !held.failingSince.IsZero() && now.Sub(held.failingSince) >= g.absence/2
+}
+
+// lastHeard returns the relay that answered last, and when. The time is zero if none has.
+func (g *registry) lastHeard() (weights.Candidate, time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.heard, g.heardAt
+}
+
+func (g *registry) checked(tried weights.Candidate, result outcome, now time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	held := g.relays[tried.ID]
@@ -155,22 +204,33 @@ func (g *registry) checked(tried weights.Candidate, answered bool, now time.Time
 		return
 	}
 	was, wait := held.reachable, g.checkEvery
-	if answered {
-		held.reachable, held.answered, held.failingSince = true, true, time.Time{}
+	if result == answered {
+		held.reachable, held.answered, held.failingSince, held.unanswered = true, true, time.Time{}, 0
+		g.heard, g.heardAt = tried, now
 	} else {
 		if held.failingSince.IsZero() {
 			held.failingSince = now
 		}
+		held.unanswered = count(result == unanswered) * (held.unanswered + 1)
 		failing := now.Sub(held.failingSince)
-		held.reachable = was && failing < g.absence
-		wait = min(wait, 200*time.Millisecond+failing/4)
-		if failing > forgetAfter {
+		held.reachable = was && (failing < g.absence || held.unanswered < leastUnanswered)
+		if wait = min(wait, 200*time.Millisecond+failing/4); held.reachable {
+			wait = min(wait, g.absence/4)
+		} else if failing > forgetAfter {
 			delete(g.relays, tried.ID)
 		}
 	}
 	held.checkAt = now.Add(wait/2 + rand.N(wait))
 	if held.reachable != was {
 		g.changes.set(struct{}{})
+	}
+}
+
+func (g *registry) setAhead(id keys.ID, epoch uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if held := g.relays[id]; held != nil {
+		held.ahead = epoch
 	}
 }
 
@@ -206,39 +266,40 @@ func (g *registry) reachable() (relays []weights.Candidate) {
 	return relays
 }
 
-// mostHaveAnswered reports whether every relay that doc lists has been tried since the start, and those
-// that answered have most of the capacity that still counts as reachable. doc may be nil.
-func (g *registry) mostHaveAnswered(doc *consensus.Document) bool {
+// vouchers returns what the relays that doc lists have said since the start: whether all have been tried, and
+// whether most of their capacity has answered with nothing after epoch. If doc is nil or lists none, those that call in stand for them.
+func (g *registry) vouchers(doc *consensus.Document, epoch uint64) (allTried, most bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	var answered, reachable uint64
-	for id, held := range g.relays {
-		capacity := uint64(1)
-		if doc != nil && doc.Lookup(id) != nil {
-			if !held.answered && held.failingSince.IsZero() {
-				return false
-			}
-			capacity += uint64(doc.Lookup(id).CapacityKbit)
-		}
-		if held.answered {
-			answered += capacity
-		}
-		if held.answered || held.reachable {
-			reachable += capacity
+	var vouched, all uint64
+	weigh := func(held *registered, capacity uint64) {
+		if all += capacity; held != nil && held.answered && held.ahead <= epoch {
+			vouched += capacity
 		}
 	}
-	return 2*answered > reachable
+	if doc == nil || len(doc.Relays) == 0 {
+		for _, held := range g.relays {
+			weigh(held, uint64(count(held.answered || held.reachable)))
+		}
+		return true, 2*vouched > all
+	}
+	for i := range doc.Relays {
+		held := g.relays[doc.Relays[i].ID]
+		if held != nil && !held.answered && held.failingSince.IsZero() {
+			return false, false
+		}
+		weigh(held, uint64(doc.Relays[i].CapacityKbit))
+	}
+	return true, 2*vouched > all
 }
 
-// newerThan returns the reachable relays' descriptors that say something new.
+// newerThan returns the reachable relays' descriptors that are newer than the agreed ones. That includes one which
+// says the same, since another authority may hold a change that it undoes.
 func (g *registry) newerThan(agreed map[keys.ID]ledger.Relay) (signed [][]byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for id, held := range g.relays {
-		old := agreed[id]
-		newer := held.Revision > old.Revision || old.Signed == nil
-		old.Revision = held.Revision
-		if held.reachable && newer && old.Descriptor != held.Descriptor {
+		if old, known := agreed[id]; held.reachable && (!known || held.Revision > old.Revision) {
 			signed = append(signed, held.Signed)
 		}
 	}

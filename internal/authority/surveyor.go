@@ -40,6 +40,7 @@ type surveyor struct {
 	amend       func([]weights.Report) // may be nil
 	probed      watched[struct{}]      // set after each drill
 	overNetwork bool
+	connection  connection
 
 	mu     sync.Mutex
 	survey *survey.Survey

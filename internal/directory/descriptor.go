@@ -54,7 +54,7 @@ type Descriptor struct {
 	// Outdated says that a release before Version wrote it, whose relays cannot take part.
 	Outdated bool
 
-	// Revision orders one relay's descriptors. Publish sets it.
+	// Revision orders one relay's descriptors.
 	Revision uint64
 }
 

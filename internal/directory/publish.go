@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,10 +23,13 @@ const (
 // ErrRefused means that so many authorities refused a descriptor that trying again will not help.
 var ErrRefused = errors.New("the authorities refused the descriptor")
 
-// Publish hands d to every authority, and keeps trying until a quorum has it.
-// Call it when d changes, and now and then while the relay is not listed. dial may be nil.
+// NewRevision returns the revision for a descriptor that is made now.
+func NewRevision() uint64 { return uint64(max(1, time.Now().UnixMilli())) }
+
+// Publish hands d to every authority, and keeps trying until a quorum has it. Call it when d changes, and
+// then now and again with the same revision. Without one, d gets a new revision. dial may be nil.
 func Publish(ctx context.Context, authorities []consensus.Authority, identity *keys.Identity, d Descriptor, dial fetch.Dial) error {
-	d.ID, d.Features, d.Revision = identity.ID(), consensus.Supported, uint64(max(1, time.Now().UnixMilli()))
+	d.ID, d.Features, d.Revision = identity.ID(), consensus.Supported, cmp.Or(d.Revision, NewRevision())
 	if _, err := OpenDescriptor(d.Sign(identity)); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
@@ -70,7 +74,9 @@ func deliver(ctx context.Context, client *http.Client, to consensus.Authority, i
 			return fmt.Errorf("%w: %s says %w", ErrRefused, to.Address, err)
 		case refusal != nil && refusal.Status == http.StatusConflict: // this clock was once ahead; the answer is the proof
 			if held, err := OpenDescriptor(refusal.Body); err == nil && held.ID == d.ID {
-				d.Revision = max(d.Revision, held.Revision+1)
+				if d.Revision = max(d.Revision, held.Revision); d != held { // else an earlier call has raised it
+					d.Revision++
+				}
 			}
 		}
 		if last == nil || ctx.Err() == nil {

@@ -153,6 +153,9 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 	return seen
 }
 
+// QuorumAnswers asks the other members, and reports whether those that answer are a quorum with this one.
+func (l *Log) QuorumAnswers(ctx context.Context) bool { return l.survey(ctx, false).quorate }
+
 func (l *Log) proves(members []*types.Validator, encoded []byte, height int64) bool {
 	commit, err := decodeCommit(encoded)
 	return err == nil && commit.Height == height &&

@@ -31,7 +31,7 @@ const (
 	// Those drills give the readings. A leap starts them again, except after longestClimb.
 	stillDrills, relaysPerDrill, mostStillDrills = 3, 100, 16
 	leastGrowth, longestClimb                    = 1.03, 32
-	// A relay that has proved too little to be listed brings another drill, until it has had this many.
+	// A relay that has proved too little to be listed brings another drill, until it has had this many since the last Recall.
 	founderCalls = 4
 )
 
@@ -98,6 +98,15 @@ func (s *Survey) FoundingDrill(named []keys.ID) *Drill {
 	d := Plan(members, [32]byte(binary.BigEndian.AppendUint64(make([]byte, 24), s.rng.Uint64())))
 	d.ofGroup, s.turns = s.turns > 0, max(0, s.turns-1)
 	return d
+}
+
+// Recall gives the relays that have proved too little to be listed a fresh start, since what held them back may be over.
+func (s *Survey) Recall() {
+	for _, r := range s.current {
+		if r.founded && r.readings.level() < weights.LeastCapacityKbit {
+			r.capacity, r.calls, r.lineKbit, s.repeated = capacity{}, 0, 0, 0
+		}
+	}
 }
 
 // start returns the part of its line at which a relay starts the climb, and the most that a line counts for there.

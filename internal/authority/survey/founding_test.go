@@ -146,3 +146,20 @@ func TestWildCountsStillEndInAReport(t *testing.T) {
 		}
 	}
 }
+
+func TestRelaysThatWereCutOffAreFoundedOnceRecalled(t *testing.T) {
+	b := newBench(t).addHonest(12)
+	cut := b.ids(7, 9)
+	b.tamper = scale(func(relay, peer keys.ID) float64 {
+		return count[float64](!slices.Contains(cut, relay) && !slices.Contains(cut, peer))
+	})
+	if b.found(); b.counts(cut...) > 0.1 {
+		t.Fatalf("they count %.2f times while they are cut off", b.counts(cut...))
+	}
+	b.tamper = func(*Drill, []Count) {}
+	b.Recall()
+	// The drills that follow the founding make up the rest.
+	if got := b.found().counts(cut...); got < 0.5 {
+		t.Errorf("they count %.2f times", got)
+	}
+}

@@ -100,6 +100,11 @@ func (s SignedHeader) Verify(authorities []Authority) error {
 	return s.statement().verify(authorities, s.signatures)
 }
 
+// Signers returns how many of some distinct keys signed the header.
+func (s SignedHeader) Signers(ids []keys.ID) int {
+	return s.statement().signers(ids, s.signatures, len(ids))
+}
+
 // Encode returns at most MaxSignedHeaderSize bytes.
 func (s SignedHeader) Encode() []byte { return append(s.encode(), s.signatures...) }
 

@@ -48,19 +48,23 @@ func (s statement) gather(authorities []Authority, signatures map[keys.ID][]byte
 
 // verify checks that a quorum of the authorities is among the signers. It ignores the others.
 func (s statement) verify(authorities []Authority, joined []byte) error {
-	missing := Quorum(len(authorities))
-	for _, id := range distinctIDs(authorities) {
+	if quorum := Quorum(len(authorities)); s.signers(distinctIDs(authorities), joined, quorum) < quorum {
+		return ErrUnsigned
+	}
+	return nil
+}
+
+// signers counts those of some distinct keys that have signed, and stops at enough.
+func (s statement) signers(ids []keys.ID, joined []byte, enough int) (found int) {
+	for _, id := range ids {
 		for item := range slices.Chunk(joined, signatureSize) {
-			if item[0] == id[0] && s.signedBy(id, item[1:]) {
-				missing--
+			if found < enough && item[0] == id[0] && s.signedBy(id, item[1:]) {
+				found++
 				break
 			}
 		}
-		if missing == 0 {
-			return nil
-		}
 	}
-	return ErrUnsigned
+	return found
 }
 
 func distinctIDs(authorities []Authority) []keys.ID {

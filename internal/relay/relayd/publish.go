@@ -2,6 +2,7 @@ package relayd
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -9,15 +10,18 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
 )
 
 const (
 	// recheckEvery is how often a relay looks for a change of its address.
 	recheckEvery = 15 * time.Second
-	// republishAfter spaces out the reminders of a relay that is not listed.
-	republishAfter = 10 * time.Second
+	// A relay repeats its descriptor four times an epoch, within these limits, for any authority that has missed or lost it.
+	leastRepeatGap, mostRepeatGap = 10 * time.Second, 10 * time.Minute
+	// urgentRepeatGap is the most while the relay is not listed, or the authorities may be waiting for it.
+	urgentRepeatGap = time.Minute
+	// A new descriptor gets publishLimit to reach a quorum, and a repeat gets repeatLimit.
+	publishLimit, repeatLimit = time.Minute, 5 * time.Second
 )
 
 // announcement is what the daemon wants the authorities to know.
@@ -76,18 +80,23 @@ func (p *publisher) run(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	var publishedAt time.Time // zero until current is published
-	var publishedIn *consensus.Document
-	var published netip.AddrPort
+	var published directory.Descriptor // zero until current is published
+	var sentAt time.Time
 	for {
-		changed, doc := p.tracker.Changed(), p.tracker.Current()
+		changed := p.tracker.Changed()
 		address, err := findAddress(ctx, current.address, current.bound, p.tracker.Authorities())
-		unlisted := doc == nil || doc != publishedIn && doc.Lookup(p.identity.ID()) == nil && !current.leaving
-		if err == nil && (publishedAt.IsZero() || address != published || unlisted && time.Since(publishedAt) >= republishAfter) {
-			publishedAt = time.Time{}
-			err = p.publish(ctx, current, address)
-			if err == nil {
-				publishedAt, publishedIn, published = time.Now(), doc, address
+		switch {
+		case err != nil:
+		case address != published.Addr:
+			published, sentAt = p.describe(current, address), time.Now()
+			if err = p.publish(ctx, published, publishLimit); err != nil {
+				published = directory.Descriptor{}
+			}
+		case p.repeatDue(current, time.Since(sentAt)):
+			sentAt = time.Now()
+			// A quorum took it once, so only a refusal is this relay's problem.
+			if failure := p.publish(ctx, published, repeatLimit); errors.Is(failure, directory.ErrRefused) {
+				published, err = directory.Descriptor{}, failure
 			}
 		}
 		if ctx.Err() == nil {
@@ -95,7 +104,7 @@ func (p *publisher) run(ctx context.Context) {
 		}
 		select {
 		case current = <-p.wanted:
-			publishedAt = time.Time{}
+			published = directory.Descriptor{}
 		case <-changed:
 		case <-time.After(recheckEvery):
 		case <-ctx.Done():
@@ -104,18 +113,35 @@ func (p *publisher) run(ctx context.Context) {
 	}
 }
 
-func (p *publisher) publish(ctx context.Context, a announcement, address netip.AddrPort) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
+// repeatDue reports whether it is time to repeat a descriptor that was last sent so long ago.
+func (p *publisher) repeatDue(a announcement, age time.Duration) bool {
+	doc := p.tracker.Current()
+	if doc == nil {
+		return age >= leastRepeatGap
+	}
+	listed, gap := doc.Lookup(p.identity.ID()) != nil, min(max(doc.Length/4, leastRepeatGap), mostRepeatGap)
+	if !listed || p.tracker.Stale() {
+		gap = min(gap, urgentRepeatGap)
+	}
+	return age >= gap && (listed || !a.leaving)
+}
+
+func (p *publisher) describe(a announcement, address netip.AddrPort) directory.Descriptor {
 	descriptor := directory.Descriptor{
 		ID: p.identity.ID(), OnionKey: a.onionKey, Addr: address, Bandwidth: a.bandwidth,
-		WillEnter: a.enter, WillExit: a.exit, Leaving: a.leaving,
+		WillEnter: a.enter, WillExit: a.exit, Leaving: a.leaving, Revision: directory.NewRevision(),
 	}
 	descriptor.Addr6, _ = netip.ParseAddrPort(a.address6) // empty or valid
 	if a.family != nil {
 		descriptor.JoinFamily(a.family)
 	}
-	return directory.Publish(ctx, p.tracker.Authorities(), p.identity, descriptor, p.dial)
+	return descriptor
+}
+
+func (p *publisher) publish(ctx context.Context, d directory.Descriptor, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return directory.Publish(ctx, p.tracker.Authorities(), p.identity, d, p.dial)
 }
 
 func (p *publisher) record(address netip.AddrPort, err error) {

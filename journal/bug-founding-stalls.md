@@ -1,0 +1,15 @@
+# A founding never called a relay again that failed its first drills
+
+Status: fixed
+
+**Found by** the tester of the stores, with the script stores/15. Two of twelve relays were cut off from the others for 30 s, and `testnet up` then waited for half an hour.
+
+**Cause.** A relay that had proved too little was wanted for only four drills, which follow each other within seconds, while the vote went on waiting for it.
+
+**Fix.** After ten seconds without a drill, an authority that has no consensus gives such relays a fresh start, for as long as the founding lasts.
+
+**Tests.** `TestAFoundingGoesOnOnceACutIsMended`, `TestRelaysThatWereCutOffAreFoundedOnceRecalled`.
+
+**Cost.** A founding that waits for a relay which stays too slow goes on holding drills. Relays that the cut disturbed may be founded at about half of their capacity, which later drills correct.
+
+**Rejected.** Starting the whole founding again would measure them better, but one bad relay could then keep a quorum from ever having readings at the same time.
