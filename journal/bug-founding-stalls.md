@@ -10,6 +10,7 @@ Status: fixed
 
 **Tests.** `TestAFoundingGoesOnOnceACutIsMended`, `TestRelaysThatWereCutOffAreFoundedOnceRecalled`.
 
-**Cost.** A founding that waits for a relay which stays too slow goes on holding drills. Relays that the cut disturbed may be founded at about half of their capacity, which later drills correct.
+**Cost.** A founding that waits for a relay which stays too slow goes on holding drills.
 
-**Rejected.** Starting the whole founding again would measure them better, but one bad relay could then keep a quorum from ever having readings at the same time.
+**What failed.** At first only those relays were called again, once. They and their peers were then founded at half of their capacity, so the climb now goes on until all have settled.
+The others keep their readings meanwhile, or one bad relay could keep a quorum from ever having any at the same time.

@@ -101,10 +101,18 @@ func (s *Survey) FoundingDrill(named []keys.ID) *Drill {
 }
 
 // Recall gives the relays that have proved too little to be listed a fresh start, since what held them back may be over.
+// They may have held the others back too, so the drills go on until all have settled again.
 func (s *Survey) Recall() {
+	unlistable := func(r *subject) bool { return r.founded && r.readings.level() < weights.LeastCapacityKbit }
+	if !slices.ContainsFunc(s.current, unlistable) {
+		return
+	}
+	s.repeated, s.climb, s.still = 0, 0, 0
 	for _, r := range s.current {
-		if r.founded && r.readings.level() < weights.LeastCapacityKbit {
-			r.capacity, r.calls, r.lineKbit, s.repeated = capacity{}, 0, 0, 0
+		if unlistable(r) {
+			r.capacity, r.founder = capacity{}, founder{}
+		} else if !s.climbing() {
+			r.lineKbit = 0
 		}
 	}
 }

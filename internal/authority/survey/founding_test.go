@@ -158,8 +158,5 @@ func TestRelaysThatWereCutOffAreFoundedOnceRecalled(t *testing.T) {
 	}
 	b.tamper = func(*Drill, []Count) {}
 	b.Recall()
-	// The drills that follow the founding make up the rest.
-	if got := b.found().counts(cut...); got < 0.5 {
-		t.Errorf("they count %.2f times", got)
-	}
+	b.found().checkNear(12, 0.05)
 }
