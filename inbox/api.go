@@ -14,7 +14,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"lanternpost/inbox/internal/store"
 )
@@ -210,7 +209,7 @@ func (in *Inbox) serveFile(r *request) (any, error) {
 
 func (in *Inbox) serveReplyAll(r *request) (any, error) {
 	return in.withBody(r, maxBatchBytes, func(ctx context.Context, body []byte) (any, error) {
-		if !utf8.Valid(body) {
+		if !isUnicode(body) {
 			return nil, errNotUTF8
 		}
 		var replies []Outgoing

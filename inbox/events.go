@@ -20,7 +20,8 @@ type (
 const (
 	// Connected means that a source has opened a connection for its messages and replies.
 	Connected = store.Connected
-	// Taken means that a source's application has stored the replies up to Number.
+	// Taken means that a source's application has stored the replies up to Number. Of a file, that is
+	// only its name, and of a reply that was deleted first, only that there was one.
 	Taken = store.Taken
 	// Fetched means that it has stored all of the file in reply Number.
 	Fetched = store.Fetched

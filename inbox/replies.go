@@ -16,7 +16,7 @@ type Reply struct {
 	Body       []byte      `json:"body"`
 	Attachment *Attachment `json:"attachment,omitzero"` // for a file, in place of Body
 	Fetched    int64       `json:"fetched,omitzero"`    // bytes of the file that the source has stored
-	Taken      bool        `json:"taken"`               // the source's application has stored it
+	Taken      bool        `json:"taken"`               // the source's application stored it, or all of the file, before any deletion
 	Withdrawn  bool        `json:"withdrawn"`           // its body is deleted
 }
 
@@ -47,14 +47,15 @@ type Sent struct {
 
 // Reply saves a reply for a stream's source, who gets it now or on coming back,
 // and returns its number. If key is not empty, a repeat with the same key adds
-// nothing, which makes a retry safe. That holds until the reply has been deleted and its
-// stream has had 1,024 later ones. A stream can be answered once it has connected.
+// nothing, which makes a retry safe, and other content under that key gets ErrConflict.
+// That holds until the reply has been deleted and its stream has had 1,024 later keys.
+// A stream can be answered once it has connected.
 func (in *Inbox) Reply(ctx context.Context, stream StreamID, body []byte, key string) (uint64, error) {
 	return in.reply(ctx, func(ctx context.Context) (uint64, error) { return in.store.Reply(ctx, stream, body, key) })
 }
 
 // ReplyFile is Reply for a file of any size that fits the quota. The source hears of it
-// in its turn, and downloads it beside its chat.
+// in its turn, and downloads it beside its chat. A repeat must give the content again.
 func (in *Inbox) ReplyFile(ctx context.Context, stream StreamID, file Attachment, content io.Reader, key string) (uint64, error) {
 	return in.reply(ctx, func(ctx context.Context) (uint64, error) {
 		return in.store.ReplyFile(ctx, stream, file.Name, file.Size, content, key)
@@ -71,7 +72,8 @@ func (in *Inbox) reply(ctx context.Context, save func(context.Context) (uint64, 
 }
 
 // ReplyAll is Reply for up to MaxPage replies, which share their syncs. Each succeeds or
-// fails by itself, and those to one stream keep their order.
+// fails by itself, but those to one stream keep their order. So once one has failed in a way that
+// a retry could mend, such as ErrFull, that stream's later ones fail alike, unless they are repeats.
 func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, error) {
 	if len(replies) > MaxPage {
 		return nil, fmt.Errorf("%w: more than %d replies at once", errBadRequest, MaxPage)

@@ -140,6 +140,7 @@ func checkFormat2(t *testing.T, name string, open func() (kv.DB, error)) {
 	streams, status := must(r.Streams(r.ctx, StreamID{}, 0)), must(r.Status(r.ctx))
 	for i := range streams {
 		streams[i].ReplyBytes = 0
+		old.Streams[i].RepliesReceived = old.Streams[i].RepliesTaken // the release did not count them apart
 	}
 	for what, both := range map[string][2]any{
 		"messages": {must(r.Read(r.ctx, old.Cursor, 0)), old.Messages}, "the stream's messages": {must(r.ReadStream(r.ctx, id, 0, 0)), old.Messages},

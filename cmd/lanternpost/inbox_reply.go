@@ -38,7 +38,7 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		if err != nil {
 			return adviseReply(err, key)
 		}
-		fmt.Printf("Reply %d is saved, and waits for the source.\n", number)
+		fmt.Printf("%s.\n", showSaved(ctx, remote, id, number))
 	}
 	for i, file := range files {
 		attachment := inbox.Attachment{Name: file.name(), Size: file.info.Size()}
@@ -46,9 +46,20 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		if err != nil {
 			return adviseReply(err, key)
 		}
-		fmt.Printf("Reply %d is saved, and waits for the source: %s.\n", number, showFile(attachment.Name, attachment.Size))
+		fmt.Printf("%s: %s.\n", showSaved(ctx, remote, id, number), showFile(attachment.Name, attachment.Size))
 	}
 	return nil
+}
+
+// showSaved tells of a reply that is saved. If its key was used before, it may be long gone.
+func showSaved(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, number uint64) string {
+	switch replies, _ := remote.Replies(ctx, id, number-1, 1); {
+	case len(replies) == 0:
+		return fmt.Sprintf("Reply %d is saved", number)
+	case replies[0].Withdrawn && !replies[0].Taken:
+		return fmt.Sprintf("Reply %d was saved earlier, and was deleted before the source confirmed it. To send it again, use another key", number)
+	}
+	return fmt.Sprintf("Reply %d is saved, and waits for the source", number)
 }
 
 // adviseReply says how to try again without sending twice, unless no retry can help.

@@ -141,7 +141,7 @@ func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		}
 		if s.Bytes > 0 || s.Banned || c.All {
 			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d of %d%s\n",
-				shortID(s.ID), showTime(s.Active), s.Messages, showSize(s.Bytes), s.RepliesTaken, s.Replies, note)
+				shortID(s.ID), showTime(s.Active), s.Messages, showSize(s.Bytes), s.RepliesReceived, s.Replies, note)
 		}
 	}
 	return table.Flush()

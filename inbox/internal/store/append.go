@@ -136,13 +136,12 @@ func (o openTrail) holds(position message.Position) bool {
 func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 	size := max(incoming.Size, int64(len(incoming.Body)))
 	if incoming.Offset == 0 {
-		// A large message is charged whole, so that many halves cannot fill the store.
 		if refusal := t.fits(s, &s.Sent, size+entryCost); refusal != 0 {
 			return refusal
 		}
-		t.charge(s, &s.Sent, size+entryCost)
 	}
 	if incoming.Size == 0 {
+		t.charge(s, &s.Sent, size+entryCost)
 		t.publish(s, entryRecord{Number: incoming.Number, ID: newMessageID(s.id, message.AttachmentID{}, incoming.Position), Tail: incoming.Body})
 		return 0
 	} else if incoming.Offset == 0 {

@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"io"
 
 	"lanternpost/internal/message"
@@ -16,82 +16,107 @@ var nobody message.StreamID
 type fileCopies struct {
 	store *Store
 	to    *shard
-	made  map[FileRef]fileCopy
+	files map[FileRef]*foreignFile
 }
 
-type fileCopy struct {
-	body BodyID
-	err  error
+// foreignFile is a file in another database than its recipient.
+type foreignFile struct {
+	from     *shard
+	original *storedFile // nil if it has been deleted, or could not be looked for
+	copy     BodyID      // zero until a copy is begun
+	err      error       // of the looking or the copying
 }
 
-// of returns a file's copy. There is none if the file is in this database, or has been deleted.
-func (c fileCopies) of(ctx context.Context, file *FileRef) (BodyID, error) {
-	if file == nil {
-		return BodyID{}, nil
-	}
-	from, ref := c.store.of(file.Stream), FileRef{Cursor: file.Cursor, Stream: file.Stream, Number: file.Number}
-	if file.Cursor != 0 {
-		from = c.store.issuer(file.Cursor)
-	}
-	made, found := c.made[ref]
-	if !found && from != c.to {
-		made.body = NewBodyID()
-		made.err = c.copy(ctx, from, ref, made.body)
-		c.made[ref] = made
-	}
-	if errors.Is(made.err, ErrNotFound) { // a repeat of a key still succeeds
-		return BodyID{}, nil
-	}
-	return made.body, made.err
+func (f *foreignFile) uncopied() bool {
+	return f.original != nil && f.copy == BodyID{} && f.err == nil
 }
 
-func (c fileCopies) copy(ctx context.Context, from *shard, file FileRef, body BodyID) error {
-	original, err := transact(ctx, from.onlooker, operation{looks: true}, func(t *txn) (content, error) {
-		if original, _ := t.original(file, BodyID{}); original != nil {
-			return *original, nil
+// find looks for the foreign files of the drafts at some places. It returns the places that need
+// a copy: a repeat does not, and nor does a stream that can get no more.
+func (c fileCopies) find(ctx context.Context, drafts []Draft, places []int) map[int]bool {
+	foreign := map[int]Draft{}
+	for _, i := range places {
+		if d := &drafts[i]; d.File != nil {
+			if d.foreign = c.lookUp(ctx, *d.File); d.foreign != nil {
+				foreign[i] = *d
+			}
 		}
-		return content{}, ErrNotFound
-	})
-	if err != nil {
-		return err
 	}
-	if err := c.to.update(ctx, nobody, operation{}, func(t *txn, s *stream) error {
-		if refusal := t.fitsStore(s, &s.Received, original.Size+entryCost); refusal != 0 {
+	if len(foreign) == 0 {
+		return nil
+	}
+	needed, err := transact(ctx, c.to.onlooker, operation{looks: true}, func(t *txn) (map[int]bool, error) {
+		needed := map[int]bool{}
+		for i, d := range foreign {
+			used, err := t.usedKey(t.stream(d.Stream), t.names.idempotency(d.Stream, d.Key))
+			needed[i] = used.Number == 0 && err == nil
+		}
+		return needed, nil
+	})
+	for _, file := range c.files {
+		file.err = cmp.Or(file.err, err)
+	}
+	return needed
+}
+
+// lookUp returns nil for a file of the recipients' own database.
+func (c fileCopies) lookUp(ctx context.Context, ref FileRef) *foreignFile {
+	from := c.store.of(ref.Stream)
+	if ref.Name = ""; ref.Cursor != 0 {
+		from = c.store.issuer(ref.Cursor)
+	}
+	if from == c.to || c.files[ref] != nil {
+		return c.files[ref]
+	}
+	file := &foreignFile{from: from}
+	file.original, file.err = transact(ctx, from.onlooker, operation{looks: true}, func(t *txn) (*storedFile, error) {
+		original, _ := t.original(ref)
+		return original, nil
+	})
+	c.files[ref] = file
+	return file
+}
+
+func (c fileCopies) copy(ctx context.Context, file *foreignFile) {
+	copied := content{Body: NewBodyID(), Size: file.original.Size}
+	file.copy = copied.Body
+	if file.err = c.to.update(ctx, nobody, operation{}, func(t *txn, s *stream) error {
+		if refusal := t.fitsStore(s, &s.Received, copied.Size+entryCost); refusal != 0 {
 			return refusal
 		}
-		t.count(&s.Received, original.Size+entryCost)
-		t.openSpool(s, body, spoolRecord{Size: original.Size, Reply: true})
+		t.openSpool(s, copied.Body, spoolRecord{Size: copied.Size, Reply: true})
 		return nil
-	}); err != nil {
-		return err
+	}); file.err != nil {
+		return
 	}
-	source := &bodyReader{ctx: ctx, from: from, content: original}
-	err = c.to.spoolFile(ctx, nobody, content{Body: body, Size: original.Size}, source)
-	if source.err != nil {
-		return source.err // which is no fault of the request
-	}
-	return err
+	source := &bodyReader{ctx: ctx, from: file.from, content: file.original.content}
+	err := c.to.spoolFile(ctx, nobody, copied, source)
+	file.err = cmp.Or(source.err, err) // the first is no fault of the request
 }
 
 // discard lets go of the copies, so that each lasts only as long as its replies. If it fails, a sweep does so later.
 func (c fileCopies) discard(ctx context.Context) {
-	for _, made := range c.made {
-		_ = c.to.discard(context.WithoutCancel(ctx), nobody, made.body)
+	for _, file := range c.files {
+		if file.copy != (BodyID{}) {
+			_ = c.to.discard(context.WithoutCancel(ctx), nobody, file.copy)
+		}
 	}
 }
 
-// copiedFile is original, for a copy.
-func (t *txn) copiedFile(body BodyID) (_ *content, save func()) {
-	k := spoolKey(t.names.alias(nobody), body)
+// copyOf is original, for a foreign file. With an error, there is no copy to share.
+func (t *txn) copyOf(file *foreignFile) (_ *storedFile, save func(content), _ error) {
+	if file.original == nil || file.err != nil {
+		return file.original, nil, file.err
+	}
+	k := spoolKey(t.names.alias(nobody), file.copy)
 	spool, found := load[spoolRecord](t, k)
 	if !found || spool.Received != spool.Size {
-		return nil, nil
+		return file.original, nil, message.ErrBusy // a sweep or a restore has taken the copy, or the key that spared it
 	}
-	file := content{body, spool.Size, spool.Shared}
-	return &file, func() {
-		spool.Shared = file.Shared
+	return &storedFile{content{file.copy, spool.Size, spool.Shared}, file.original.origin}, func(c content) {
+		spool.Shared = c.Shared
 		t.save(k, &spool)
-	}
+	}, nil
 }
 
 // bodyReader reads a stored body, a piece at a time.

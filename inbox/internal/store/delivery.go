@@ -17,7 +17,7 @@ type Reply struct {
 	InPieces  bool // the content is not in Body, and Piece returns it
 	File      bool
 	Fetched   int64 // bytes of a file that the source has stored
-	Taken     bool
+	Taken     bool  // the source confirmed it while it was held
 	Withdrawn bool
 
 	content content
@@ -69,22 +69,27 @@ func (store *Store) Replies(ctx context.Context, id message.StreamID, after uint
 }
 
 func (t *txn) repliesAfter(s *stream, after uint64, limit int) (replies []Reply) {
+	var deleted *arrivals
 	for number := min(after, s.Replies.Count) + 1; number <= s.Replies.Count && len(replies) < limit; number++ {
 		record, held := t.reply(s, number)
+		taken := record.taken(number, s.Kept)
 		if !held {
-			record.Tag, record.Tail = t.replies(s).position(number).Hash, []byte{}
+			if deleted == nil {
+				deleted = new(t.arrivals(s))
+			}
+			record.Tag, taken = t.replies(s).position(number).Hash, deleted.taken(number, s.Kept)
 		}
 		replies = append(replies, Reply{
 			Position: message.Position{Number: number, Hash: record.Tag}, Time: timeOf(record.Time),
-			Body: record.Tail, Size: record.Size, InPieces: record.inPieces(), File: record.File,
+			Body: append([]byte{}, record.Tail...), Size: record.Size, InPieces: record.inPieces(), File: record.File,
 			Fetched: min(record.Size, int64(record.Fetched)*message.ChunkSize),
-			Taken:   record.taken(number, s.Kept), Withdrawn: !held, content: record.content,
+			Taken:   taken, Withdrawn: !held, content: record.content,
 		})
 	}
 	return replies
 }
 
-// taken reports whether the source has stored the reply, or for a file its content.
+// taken reports whether the source has stored a reply that is held, or for a file its content.
 func (r replyRecord) taken(number, kept uint64) bool {
 	if r.File {
 		return r.Fetched == message.DownloadLength(r.Size)
@@ -112,12 +117,13 @@ func (t *txn) keep(s *stream, kept uint64) {
 	if kept <= s.Kept {
 		return
 	}
-	for number := s.Kept + 1; number <= min(kept, s.Dismissed) && s.Received.Bytes > 0; number++ {
+	first := s.Kept + 1
+	s.Kept = kept
+	for number := first; number <= min(kept, s.Dismissed) && s.Received.Bytes > 0; number++ {
 		if record, held := t.reply(s, number); held && !record.File {
 			t.withdraw(s, number)
 		}
 	}
-	s.Kept = kept
 	t.announce(noticeTaken, s, kept)
 }
 
@@ -139,6 +145,7 @@ func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 		record.Fetched = batch.Kept
 		t.save(replyKey(s.alias, number), &record)
 		if record.Fetched == length {
+			t.changeArrivals(s, func(a *arrivals) { a.fetched(number) })
 			t.announce(noticeFetched, s, number)
 		}
 		if record.Fetched == length && number <= s.Dismissed {
@@ -160,24 +167,26 @@ func (t *txn) dismiss(s *stream, through uint64) {
 	s.Dismissed = max(s.Dismissed, through)
 }
 
-// withdraw deletes a reply, if it is held. Its tag and key stay for as long as it is in the trail.
+// withdraw deletes a reply, if it is held. Its tag and key stay for as long as they are in their trails.
 func (t *txn) withdraw(s *stream, number uint64) {
 	record, held := t.reply(s, number)
 	if !held {
 		return
 	}
+	taken := record.taken(number, s.Kept)
+	if !taken {
+		t.changeArrivals(s, func(a *arrivals) { a.Lacked.add(number) })
+	}
 	if record.inPieces() {
 		t.release(record.content)
-		if !record.taken(number, s.Kept) {
+		if !taken {
 			t.announce(noticeChange, s, 0)
 		}
 	}
 	if number > s.Dismissed {
 		delete(t.list(record.List), listed{s.id, number})
 	}
-	if number <= s.Replies.forgotten() {
-		t.dropKey(record.Key)
-	}
+	t.releaseKey(s, number, record)
 	t.refund(&s.Received, record.cost())
 	t.delete(replyKey(s.alias, number))
 }

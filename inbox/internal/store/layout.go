@@ -37,6 +37,7 @@ const (
 	tablePiece     = 'l' // body, number → part of a file, or of a large message or reply
 	tableShare     = 'm' // body → shareRecord, if several replies or entries have held it
 	tableTrail     = 'n' // alias or body, kind, page → part of a trail
+	tableArrivals  = 'o' // alias → arrivals, unless the stream's Kept says it all
 )
 
 type key = []byte
@@ -78,6 +79,7 @@ func uploadKey(a alias, id [16]byte) key    { return in(tableUpload).id(a).id(id
 func closedKey(a alias, id [16]byte) key    { return in(tableClosed).id(a).id(id) }
 func shareKey(body BodyID) key              { return in(tableShare).id(body) }
 func streamKey(a alias) key                 { return in(tableStream).id(a) }
+func arrivalsKey(a alias) key               { return in(tableArrivals).id(a) }
 func laneKey(lane int) key                  { return in(tableLane).byte(byte(lane)) }
 func untrimmedFrom(head Cursor) keyBuilder  { return in(tableUntrimmed).cursor(head) }
 

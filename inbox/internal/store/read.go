@@ -147,11 +147,13 @@ type Summary struct {
 	Bytes        int64            `json:"bytes"`         // of its messages and replies
 	ReplyBytes   int64            `json:"reply_bytes"`   // of those, the replies', which have a quota of their own
 	Replies      uint64           `json:"replies"`       // ever made
-	RepliesTaken uint64           `json:"replies_taken"` // that the source's application has stored
-	Lost         uint64           `json:"lost"`          // messages that a restore took, and that the source went on after
-	Active       time.Time        `json:"active"`        // of the newest message held, or zero
-	Expires      time.Time        `json:"expires"`
-	Banned       bool             `json:"banned"`
+	RepliesTaken uint64           `json:"replies_taken"` // the last that the source's application has stored, or stored word of
+	// RepliesReceived counts those that it has whole. That leaves out one that was deleted first, and a file until it is downloaded.
+	RepliesReceived uint64    `json:"replies_received"`
+	Lost            uint64    `json:"lost"`   // messages that a restore took, and that the source went on after
+	Active          time.Time `json:"active"` // of the newest message held, or zero
+	Expires         time.Time `json:"expires"`
+	Banned          bool      `json:"banned"`
 }
 
 // Streams returns the next streams in the order of their IDs.
@@ -177,13 +179,14 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 		from = after(roster[len(roster)-1].Key)
 		op := operation{looks: true}
 		for _, pair := range roster {
-			op.expect = append(op.expect, streamKey(s.alias(message.StreamID(pair.Key[1:]))))
+			a := s.alias(message.StreamID(pair.Key[1:]))
+			op.expect = append(op.expect, streamKey(a), arrivalsKey(a))
 		}
 		page, err := transact(ctx, s.onlooker, op, func(t *txn) (page []Summary, _ error) {
 			for _, pair := range roster {
 				if r := t.stream(message.StreamID(pair.Key[1:])); r.exists() {
 					page = append(page, Summary{
-						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, r.Lost,
+						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.Lost,
 						timeOf(r.active()), r.Expiry.Start(), r.Banned,
 					})
 				}

@@ -71,7 +71,8 @@ type streamRecord struct {
 	LastFile  message.Position // the last finished attachment: its place, and its ID
 
 	Messages trail // their hashes
-	Replies  trail // their tags, each with the digest of its key
+	Replies  trail // their tags, each with the digest of its key if it is from before format 4
+	Keys     trail // the digests of the replies' keys, each with its reply's number
 	Files    trail // the IDs of the uploads that have ended
 }
 
@@ -87,13 +88,18 @@ func (r *indexRecord) fields(c *codec) { numbers(c, &r.Time) }
 
 func (r *streamRecord) fields(c *codec) {
 	numbers(c, &r.Expiry)
-	c.flags(&r.Late, &r.Banned)
+	hasKeys := r.Keys.Count > 0
+	c.flags(&r.Late, &r.Banned, &hasKeys)
 	numbers(c, &r.Sent.Bytes, &r.Sent.Borrowed, &r.Received.Bytes, &r.Received.Borrowed, &r.Entries)
 	numbers(c, &r.Lost, &r.Kept, &r.Dismissed)
 	c.positions(&r.LastFile)
 	r.Messages.fields(c, messageTrail)
 	r.Replies.fields(c, replyTrail)
 	r.Files.fields(c, fileTrail)
+	if hasKeys {
+		r.Keys.fields(c, keyTrail)
+		c.damaged = c.damaged || r.Keys.Count == 0
+	}
 	count := uint8(len(r.Newest))
 	if c.byte(&count); c.reading {
 		r.Newest = make([]indexed, count)
@@ -149,8 +155,11 @@ type replyRecord struct {
 	List    listID // where it is until it is dismissed
 	Fetched uint64 // the chunks of a file that the source has stored
 	File    bool
-	content        // only its Size, for a reply that is not in pieces
-	Tail    []byte // such a reply, or a file's name
+	content // only its Size, for a reply that is not in pieces
+	// These two are zero if it was made before format 4.
+	KeyPlace uint64 // in the stream's Keys
+	Origin   origin // of a file
+	Tail     []byte // a reply that is not in pieces, or a file's name
 }
 
 func (r *replyRecord) fields(c *codec) {
@@ -159,14 +168,29 @@ func (r *replyRecord) fields(c *codec) {
 	numbers(c, &r.Time)
 	c.array(r.List[:])
 	numbers(c, &r.Fetched)
-	c.flags(&r.File)
+	hasPlace, hasOrigin := r.KeyPlace != 0, r.Origin != origin{}
+	c.flags(&r.File, &hasPlace, &hasOrigin)
 	r.content.fields(c)
+	if hasPlace {
+		numbers(c, &r.KeyPlace)
+	}
+	if hasOrigin {
+		c.array(r.Origin[:])
+	}
 	c.rest(&r.Tail)
 }
 
-type keyRecord struct{ Number uint64 }
+type keyRecord struct {
+	Number  uint64
+	request // zero if the key was used before format 4
+}
 
-func (r *keyRecord) fields(c *codec) { numbers(c, &r.Number) }
+func (r *keyRecord) fields(c *codec) {
+	if numbers(c, &r.Number); !c.reading || len(c.data) > 0 {
+		c.array(r.Content[:])
+		c.array(r.Ref[:])
+	}
+}
 
 type uploadRecord struct {
 	content

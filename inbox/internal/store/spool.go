@@ -29,8 +29,16 @@ func NewBodyID() BodyID {
 	return id
 }
 
-// openSpool starts a body. The caller has charged for all of it.
+func (r spoolRecord) account(s *stream) *account {
+	if r.Reply {
+		return &s.Received
+	}
+	return &s.Sent
+}
+
+// openSpool starts a body that fits. It is charged whole, so that many halves cannot fill the store.
 func (t *txn) openSpool(s *stream, body BodyID, record spoolRecord) {
+	t.charge(s, record.account(s), record.Size+entryCost)
 	record.Active = t.now.UnixMilli()
 	t.save(spoolKey(s.alias, body), &record)
 }
@@ -61,9 +69,9 @@ func (t *txn) putPieces(body BodyID, offset int64, content []byte) {
 	}
 }
 
-// share adds a holder to a body. Its caller refunds nothing: the store counts the body once,
-// and every holder's account counts it in full.
-func (t *txn) share(c *content) {
+// share adds a holder to a body. The store counts the body once, so it needs no loan, and every
+// holder's account counts it in full.
+func (t *txn) share(holder *account, c *content) {
 	t.needAllLanes()
 	record := shareRecord{Holders: 1}
 	if c.Shared {
@@ -71,7 +79,7 @@ func (t *txn) share(c *content) {
 	}
 	c.Shared, record.Holders = true, record.Holders+1
 	t.save(shareKey(c.Body), &record)
-	t.Bytes, t.room = t.Bytes-c.Size, t.room+c.Size // which the new holder is about to be charged
+	holder.Bytes += c.Size
 }
 
 // release deletes a body's pieces, unless another holder is left. The caller refunds its size either way.
@@ -96,11 +104,7 @@ func (t *txn) discard(s *stream, body BodyID) {
 	if record, found := load[spoolRecord](t, spoolKey(s.alias, body)); found {
 		t.release(content{body, record.Received, record.Shared})
 		t.delete(spoolKey(s.alias, body))
-		if record.Reply {
-			t.refund(&s.Received, record.Size+entryCost)
-		} else {
-			t.refund(&s.Sent, record.Size+entryCost)
-		}
+		t.refund(record.account(s), record.Size+entryCost)
 	}
 }
 

@@ -194,9 +194,10 @@ func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
 
 // forget removes all of a stream that holds nothing, but its place in the roster.
 func (t *txn) forget(s *stream) {
-	for _, trail := range []openTrail{t.messages(s), t.replies(s), t.files(s)} {
+	for _, trail := range []openTrail{t.messages(s), t.replies(s), t.keys(s), t.files(s)} {
 		trail.restart(0)
 	}
+	t.changeArrivals(s, func(a *arrivals) { *a = arrivals{} })
 	t.save(rosterKey(s.id), &rosterRecord{Ended: s.Expiry})
 	t.remember(rowCost - streamCost)
 	t.announce(noticeChange, s, 0)

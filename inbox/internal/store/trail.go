@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// remembered is how many of a stream's last messages, replies and files are sure to be
+	// remembered is how many of a stream's last messages, replies, keys and files are sure to be
 	// recognised if they come again. A source never has more than this without a receipt.
 	remembered = message.WindowCount
 	// trailPage is how many items of a trail share a row.
@@ -23,6 +23,7 @@ type trailKind struct {
 var (
 	messageTrail = trailKind{'m', 16}
 	replyTrail   = trailKind{'r', 32}
+	keyTrail     = trailKind{'k', 24}
 	fileTrail    = trailKind{'f', 16}
 	chunkTrail   = trailKind{'c', 16}
 )

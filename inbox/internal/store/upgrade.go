@@ -280,6 +280,9 @@ func (t *txn) moveReply(s *stream, number uint64, old replyRecordV2, tail []byte
 	}
 	t.count(&s.Received, record.cost())
 	t.save(replyKey(s.alias, number), &record)
+	if record.File && !record.taken(number, s.Kept) {
+		t.changeArrivals(s, func(a *arrivals) { a.Lacked.add(number) })
+	}
 	if old.Unwanted {
 		t.dismiss(s, number)
 	}
@@ -296,6 +299,6 @@ func (t *txn) upgradeKey(pair kv.Pair) {
 	}
 	if replies := t.replies(s); held || replies.knows(number) {
 		replies.set(number, len(record.Tag), digest)
-		t.putKey(digest, number)
+		t.putKey(digest, keyRecord{Number: number})
 	}
 }

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+// ReplyAll adds replies. Those to one stream keep their order: once one has failed in a way that a
+// retry could mend, the stream's later ones fail alike, unless they are repeats.
+func (store *Store) ReplyAll(ctx context.Context, drafts []Draft) []Result {
+	b := replyBatch{slices.Clone(drafts), make([]Result, len(drafts)), map[message.StreamID]*error{}}
+	places := make([][]int, len(store.shards))
+	for i, d := range drafts {
+		database := DatabaseOf(d.Stream, len(places))
+		places[database], b.stalled[d.Stream] = append(places[database], i), new(error)
+	}
+	_ = store.inAll(func(i int, s *shard) error {
+		b.addWithCopies(ctx, fileCopies{store, s, map[FileRef]*foreignFile{}}, places[i])
+		return nil
+	})
+	return b.results
+}
+
+// replyBatch is one call of ReplyAll. All that belongs to a stream is left to that stream's lane.
+type replyBatch struct {
+	drafts  []Draft
+	results []Result
+	stalled map[message.StreamID]*error // what the stream's next drafts fail with, if anything
+}
+
+// addWithCopies adds one database's drafts. It makes each copy when its turn has come, so that none
+// waits for the others, and a retry gets further.
+func (b replyBatch) addWithCopies(ctx context.Context, copies fileCopies, places []int) {
+	defer copies.discard(ctx)
+	needed, added := copies.find(ctx, b.drafts, places), 0
+	for n, i := range places {
+		if d := b.drafts[i]; needed[i] && d.foreign.uncopied() {
+			b.add(ctx, copies.to, places[added:n])
+			if added = n; *b.stalled[d.Stream] == nil {
+				copies.copy(ctx, d.foreign)
+			}
+		}
+	}
+	b.add(ctx, copies.to, places[added:])
+}
+
+// add adds the drafts at some places, and sets the results there.
+func (b replyBatch) add(ctx context.Context, s *shard, places []int) {
+	_ = inLanes(s, places, func(i int) *lane { return s.laneOf(b.drafts[i].Stream) }, func(l *lane, places []int) (err error) {
+		for len(places) > 0 {
+			var step []Draft
+			stalled := map[message.StreamID]error{}
+			for size := 0; len(step) < len(places) && size < groupBytes; size += len(step[len(step)-1].Body) {
+				d := b.drafts[places[len(step)]]
+				step, stalled[d.Stream] = append(step, d), *b.stalled[d.Stream]
+			}
+			var saved []Result
+			if err == nil {
+				saved, err = l.addDrafts(ctx, step, stalled)
+			}
+			for n, i := range places[:len(step)] {
+				if b.results[i].Err = err; err == nil {
+					b.results[i] = saved[n]
+				}
+				stall := b.stalled[b.drafts[i].Stream]
+				*stall = cmp.Or(*stall, stallAfter(b.results[i].Err))
+			}
+			places = places[len(step):]
+		}
+		return nil
+	})
+}
+
+// stallAfter returns what a stream's later drafts fail with, or nil if they overtake nothing.
+func stallAfter(err error) error {
+	for _, final := range []error{nil, ErrNotFound, ErrConflict, ErrInvalid, message.ErrTooLarge, message.ErrBanned, message.ErrExpired} {
+		if errors.Is(err, final) {
+			return nil
+		}
+	}
+	return fmt.Errorf("it follows a reply to the same stream that failed: %w", err)
+}
+
+// addDrafts adds replies in one commit. It takes over the slice.
+func (l *lane) addDrafts(ctx context.Context, drafts []Draft, stalled map[message.StreamID]error) ([]Result, error) {
+	var op operation
+	named, digests := l.names.Load(), make([][16]byte, len(drafts))
+	for i := range drafts {
+		d := &drafts[i]
+		// The commit may outlast a cancelled call.
+		if d.Body = bytes.Clone(d.Body); d.File != nil {
+			d.File = new(*d.File)
+		}
+		if d.foreign != nil {
+			d.foreign = new(*d.foreign)
+		}
+		digests[i], d.request = named.idempotency(d.Stream, d.Key), textRequest(d.Key, d.Body)
+		op.bytes += len(d.Body)
+		op.expect = append(op.expect, streamKey(named.alias(d.Stream)), idempotencyKey(digests[i]))
+	}
+	return transact(ctx, l, op, func(t *txn) ([]Result, error) {
+		results, stalled := make([]Result, len(drafts)), maps.Clone(stalled)
+		for i, d := range drafts {
+			digest := digests[i]
+			if t.names != named {
+				digest = t.names.idempotency(d.Stream, d.Key)
+			}
+			results[i].Number, results[i].Err = t.addDraft(t.stream(d.Stream), d, digest, stalled[d.Stream])
+			stalled[d.Stream] = cmp.Or(stalled[d.Stream], stallAfter(results[i].Err))
+		}
+		return results, nil
+	})
+}

@@ -1,0 +1,19 @@
+# A different reply under a used key was confirmed and dropped
+
+Status: fixed
+
+**Found by** the testers of the service's API, of public bug reports and of the stores (the scripts service/04, reports/09 and stores/04).
+
+**How it showed.** A corrected text under the key of a deleted reply got 200 and the old number. So did another file of the same name and size, and a key that differed only in an escape of half a surrogate pair.
+
+**Cause.** A key's row held only a number. The content was compared with the held reply, if there was one, and a file only by name and size. The JSON decoder turns every lone surrogate into U+FFFD.
+
+**Fix.** The row also holds a digest of the request. A posted file is hashed as it arrives, and a repeat is read to its end. A stored file goes by its origin: that hash, or the attachment's ID. Once it is deleted, it goes by the reference that named it.
+A batch with a lone surrogate gets 400. Keys have a trail of their own, so replies without keys push none out (case 1 of service/15). `inbox reply --key` no longer says that a withdrawn reply waits.
+
+**Tests.** `TestAKeyStandsForOneContentWhetherOrNotItsReplyIsHeld`, `TestRepliesWithoutKeysPushNoKeyOut`, `TestKeysThatWouldDecodeAlikeAreRefused`.
+
+**Cost.** Store format 4, a hash of each keyed reply, and about 70 more bytes for each remembered key. The digest outlasts the reply. It is keyed with the key's text, which is not stored, so a guess at deleted content can be tested only with a guess at its key.
+A key that an earlier release stored has no digest, and is judged as it was then.
+
+**Wrong guess.** Judging stored files by their reference alone fails after a restore, which gives an attachment a new cursor and reuses replies' numbers.
