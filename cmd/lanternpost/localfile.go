@@ -65,6 +65,13 @@ func openFile(path string) (localFile, error) {
 	return localFile{file, info}, err
 }
 
+func pathsOf(files []localFile) (paths []string) {
+	for _, file := range files {
+		paths = append(paths, file.Name())
+	}
+	return paths
+}
+
 func closeFiles(files []localFile) {
 	for _, file := range files {
 		_ = file.Close() // it was only read
@@ -89,5 +96,5 @@ func showFile(name string, size int64) string {
 
 // fileLine stands for a file among a conversation's texts.
 func fileLine(name string, size int64) string {
-	return fmt.Sprintf("  file, %s: %s", showSize(size), inert.Line(name))
+	return inert.Fold(fmt.Sprintf("  file, %s: %s", showSize(size), inert.Line(name)), columns())
 }

@@ -5,14 +5,12 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 )
 
 // commands is the grammar. A command's Run method may ask for a context.Context,
-// which ends at the first SIGINT or SIGTERM, and a *slog.Logger.
+// which ends at the first signal to stop, and a *slog.Logger.
 type commands struct {
 	LogLevel    slog.Level       `default:"info" help:"Least severe log lines to print: debug, info, warn or error."`
 	VersionFlag kong.VersionFlag `name:"version" hidden:""`
@@ -44,8 +42,8 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))...)
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // so that a second signal ends the process at once
+	ctx, stop := handleSignals(parsed.Selected().Target.Addr().Interface())
+	defer stop()
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cli.LogLevel}))
 	parsed.FatalIfErrorf(parsed.Run(logger))

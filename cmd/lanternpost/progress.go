@@ -9,24 +9,19 @@ import (
 	"lanternpost/internal/base/inert"
 )
 
-// transfer moves a file, and gives up once it has stood still for timeout. If shown is set, it shows how far it has got.
-func transfer(ctx context.Context, name string, size int64, timeout time.Duration, shown bool, move func(ctx context.Context, report func(done int64)) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stalled := time.AfterFunc(timeout, cancel)
-	defer stalled.Stop()
+// transfer moves a file for as long as the command makes progress. Of a large one, it shows how far it has got.
+func (s source) transfer(ctx context.Context, name string, size int64, move func(ctx context.Context, report func(done int64)) error) error {
+	shown := size > smallFile
 	meter := progress{name: inert.Line(name), size: size, terminal: shown && isTerminal(os.Stderr)}
 	defer meter.clear()
-	err := move(ctx, func(done int64) {
-		stalled.Reset(timeout)
-		if shown {
-			meter.show(done, time.Now())
-		}
+	return s.patience.limit(ctx, nil, func(ctx context.Context) error {
+		return move(ctx, func(done int64) {
+			s.patience.moved()
+			if shown {
+				meter.show(done, time.Now())
+			}
+		})
 	})
-	if err != nil && ctx.Err() != nil {
-		return fmt.Errorf("no progress for %v: %w", timeout, err)
-	}
-	return err
 }
 
 // progress shows how much of a file is saved: in place on a terminal, and

@@ -10,11 +10,12 @@ import (
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
 
-const sendAgain = "Run the same command again to carry on; nothing will arrive twice"
+const sendAgain = "Run the same command again to carry on; until you read a reply, nothing will arrive twice"
 
 type sendCommand struct {
 	sourceFlags
@@ -27,14 +28,21 @@ type sendCommand struct {
 }
 
 func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	finish, err := c.run(ctx, logger)
-	if err == nil {
-		finish() // as the last act, since a command that is killed after it looks unfinished to its caller alone
+	sending, err := c.run(ctx, logger)
+	if sending != nil {
+		defer sending.Close()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// This is the last act, since a command that is killed after it looks unfinished to its caller alone.
+	if err := sending.Finish(); err != nil {
+		return fmt.Errorf("all was saved, but the record of this command is not erased: %w", err)
+	}
+	return nil
 }
 
-func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (finish func(), _ error) {
+func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversation.Sending, error) {
 	files, err := openFiles(c.File)
 	if err != nil {
 		return nil, err
@@ -60,16 +68,23 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (finish func
 		}
 	}
 
-	s := source{client, file, c.Timeout}
+	s := source{client, file, &patience{timeout: c.Timeout}}
 	defer s.reportTrouble(ctx)()
-	finish, err = s.send(ctx, text, files)
+	sending, err := file.Begin(ctx, text, pathsOf(files))
+	if err == nil {
+		err = s.send(ctx, sending, text, files)
+	}
 	if started && isWrongAddress(err) && !file.Answered() {
-		return nil, c.wrongAddress(s.advise(ctx, err, sendAgain), file)
+		return sending, c.wrongAddress(s.advise(ctx, err, sendAgain), file)
 	}
 	if err != nil || !c.Wait {
-		return finish, s.advise(ctx, err, sendAgain)
+		return sending, s.advise(ctx, err, sendAgain)
 	}
-	return finish, s.advise(ctx, s.showReplies(ctx, false, true, ""), "Come back with `lanternpost replies`; all that you sent was saved")
+	err = s.showReplies(ctx, false, true, "")
+	if errors.Is(err, lanternpost.ErrInboxLost) {
+		return sending, s.advise(ctx, err, "Come back with `lanternpost replies`")
+	}
+	return sending, s.advise(ctx, err, "Come back with `lanternpost replies`; all that you sent was saved")
 }
 
 // wrongAddress erases a new conversation, which would only refuse the right address. But one
@@ -101,7 +116,7 @@ func (c *sendCommand) openOrPrepare(ctx context.Context) (file *conversation.Fil
 		}
 	case c.To != "" && !file.Knows(address):
 		return nil, nil, fmt.Errorf("%s is a conversation with another inbox, %s. To go on with it, leave out --to. "+
-			"To start another, name a new file with --conversation. If the same newsroom has published a new address, add --moved", c.Conversation, file.State.Inbox)
+			"To start another, name a new file with --conversation. If the same newsroom has published a new address, add --moved", c.Conversation, inert.Line(file.State.Inbox.String()))
 	}
 	if file != nil && file.Locked() || !c.Lock && c.PassphraseFile == "" {
 		return file, nil, nil
@@ -127,124 +142,4 @@ func (c *sendCommand) start(ctx context.Context, key *conversation.Key) (_ *conv
 		fmt.Fprintf(os.Stderr, "Starting a conversation. Keep %s private: it is your only way to read replies.\n", c.Conversation)
 	}
 	return file, true, err
-}
-
-// send records each part in the file before it leaves, and keeps the records until finish is called.
-// So a second run of an interrupted command sends what the inbox recognises, whatever was sent in between.
-func (s source) send(ctx context.Context, text []byte, files []localFile) (finish func(), err error) {
-	parts, done := conversation.Send{Text: text}, func() {}
-	for _, file := range files {
-		parts.Paths = append(parts.Paths, file.Name())
-	}
-	if text != nil {
-		// Without turns, two commands with one text would each take the other for an interrupted run.
-		if done, err = s.takeTurn(ctx, "send"); err != nil {
-			return nil, err
-		}
-		defer done()
-	}
-	if err := s.file.Resume(parts); err != nil {
-		return nil, err
-	}
-	accepted := false // the inbox has just accepted the conversation's state
-	if text != nil {
-		earlier, err := s.file.SendText(text, func(from message.State) (message.State, error) { return s.deliver(ctx, from, text) })
-		if err != nil {
-			return nil, err
-		} else if earlier {
-			fmt.Fprintln(os.Stderr, "An earlier run had delivered this text, so it was not delivered again.")
-		}
-		fmt.Println("Saved: your message.")
-		accepted = !earlier
-	}
-	if len(files) > 0 {
-		done() // other texts need not wait for an upload
-		if err := s.sendFiles(ctx, files, accepted); err != nil {
-			return nil, err
-		}
-	}
-	return s.file.End(parts)
-}
-
-// deliver sends text as the message that follows from.
-func (s source) deliver(ctx context.Context, from message.State, text []byte) (reached message.State, _ error) {
-	// An earlier run's place can lie behind the conversation's end, and only that end shows all that an inbox has lost.
-	behind := from.Saved != s.file.State.Saved
-	if behind {
-		stream, _, err := s.connect(ctx, s.file.State)
-		if err != nil {
-			return from, err
-		}
-		_ = stream.Close() // nothing was sent
-	}
-	stream, err := s.resume(from)
-	if err != nil {
-		return from, err
-	}
-	defer stream.Close()
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
-	defer cancel()
-	delivery, err := stream.Send(ctx, text)
-	if err == nil {
-		err = delivery.Wait(ctx)
-	}
-	if behind && errors.Is(err, message.ErrLost) { // the place is among those that the source was told of
-		return s.file.State, message.ErrForked
-	}
-	return stateOf(stream), s.acceptLoss(stream, err)
-}
-
-// sendFiles first has the conversation's state accepted, so that a loss later is of one file alone.
-func (s source) sendFiles(ctx context.Context, files []localFile, accepted bool) (err error) {
-	var stream *lanternpost.Stream
-	if accepted {
-		stream, err = s.resume(s.file.State)
-	} else {
-		stream, _, err = s.connect(ctx, s.file.State)
-	}
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	jobs := make([]job, len(files))
-	err = s.file.Update(func(c *conversation.Conversation) {
-		for i, file := range files {
-			alone := len(files) <= orderedFiles || file.info.Size() > smallFile
-			jobs[i] = s.upload(ctx, stream, file, c.BeginFile(file.Name()), alone)
-		}
-	})
-	if err != nil {
-		return err
-	}
-	return runJobs(ctx, jobs)
-}
-
-// upload sends a file, and calls it saved once the conversation's file shows it.
-func (s source) upload(ctx context.Context, stream *lanternpost.Stream, file localFile, resumeKey string, alone bool) job {
-	var reached message.State
-	move := func(ctx context.Context) error {
-		defer func() { reached = stateOf(stream) }()
-		return transfer(ctx, file.name(), file.info.Size(), s.timeout, alone, func(ctx context.Context, report func(int64)) error {
-			return stream.Attach(ctx, lanternpost.Attachment{Name: file.name(), Content: file, Size: file.info.Size(), ResumeKey: resumeKey, Progress: report})
-		})
-	}
-	return job{alone, move, func(err error) error {
-		if errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
-			fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
-			err = s.file.Update(func(c *conversation.Conversation) {
-				c.DropFile(file.Name())
-				resumeKey = c.BeginFile(file.Name())
-			})
-			if err == nil {
-				err = move(ctx)
-			}
-		}
-		if err == nil && reached.File.Number > s.file.State.File.Number { // one write often covers many files
-			err = s.advance(stream)
-		}
-		if err == nil {
-			fmt.Printf("Saved: %s.\n", showFile(file.name(), file.info.Size()))
-		}
-		return err
-	}}
 }

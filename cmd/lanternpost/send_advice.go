@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost"
+	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
@@ -39,7 +40,7 @@ func (s source) advise(ctx context.Context, err error, again string) error {
 	if trouble != nil && !strings.Contains(err.Error(), trouble.Error()) && !isLocal(err) {
 		err = fmt.Errorf("%w (network: %w)", err, trouble)
 	}
-	return fmt.Errorf("%s. %s", plainWords.Replace(err.Error()), adviceFor(err, s.file.Answered(), again))
+	return fmt.Errorf("%s. %s", inert.Line(plainWords.Replace(err.Error())), adviceFor(err, s.file.Answered(), again))
 }
 
 // reportTrouble says why a command is slow, once for each cause, until stop is called.
@@ -56,7 +57,7 @@ func (s source) reportTrouble(ctx context.Context) (stop func()) {
 			}
 			if trouble := s.client.Status().Problem; trouble != nil && !said[trouble.Error()] {
 				said[trouble.Error()] = true
-				fmt.Fprintf(os.Stderr, "Still trying: %s.\n", plainWords.Replace(trouble.Error()))
+				fmt.Fprintf(os.Stderr, "Still trying: %s.\n", inert.Line(plainWords.Replace(trouble.Error())))
 			}
 		}
 	}()
@@ -90,6 +91,8 @@ func adviceFor(err error, answered bool, again string) string {
 			"Use the release of lanternpost and the network file that the newsroom publishes, or wait until the network has upgraded"
 	case errors.Is(err, message.ErrProtocol):
 		return "The inbox and this program do not understand each other. Use the release of lanternpost that the newsroom publishes"
+	case errors.Is(err, conversation.ErrOldKey):
+		return "The conversation has the new key. " + then
 	case errors.Is(err, errBusyConversation):
 		return "Let it finish, or stop it. " + then
 	case errors.Is(err, errFileChanged):

@@ -12,7 +12,6 @@ import (
 	"lanternpost"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/conversation"
-	"lanternpost/internal/message"
 )
 
 type conversationFlag struct {
@@ -86,54 +85,9 @@ func newKey(ctx context.Context, file string) (*conversation.Key, error) {
 
 // source is a conversation, with the client that carries it.
 type source struct {
-	client  *lanternpost.Client
-	file    *conversation.File
-	timeout time.Duration
-}
-
-func (s source) resume(state message.State) (*lanternpost.Stream, error) {
-	var public lanternpost.StreamState
-	if err := public.UnmarshalText([]byte(state.Text())); err != nil {
-		return nil, err
-	}
-	return s.client.ResumeStream(public)
-}
-
-// connect is resume, but waits until the inbox has accepted state. It returns how many replies wait.
-func (s source) connect(ctx context.Context, state message.State) (_ *lanternpost.Stream, waiting int, _ error) {
-	stream, err := s.resume(state)
-	if err != nil {
-		return nil, 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
-	defer cancel()
-	if waiting, err = stream.Waiting(ctx); err != nil {
-		return nil, 0, errors.Join(s.acceptLoss(stream, err), stream.Close())
-	}
-	return stream, waiting, nil
-}
-
-func stateOf(stream *lanternpost.Stream) message.State {
-	// Neither can fail on a stream's own state.
-	text, _ := stream.State().MarshalText()
-	state, _ := message.ParseState(string(text))
-	return state
-}
-
-// advance stores how far stream has got.
-func (s source) advance(stream *lanternpost.Stream) error {
-	return s.file.Update(func(c *conversation.Conversation) { c.Advance(stateOf(stream)) })
-}
-
-// acceptLoss lets the conversation go on, if err says that the inbox has lost some of it.
-// No later command will tell of that loss, so the source hears of it first. It returns err.
-func (s source) acceptLoss(stream *lanternpost.Stream, err error) error {
-	loss, ok := errors.AsType[*message.LossError](err)
-	if !ok {
-		return err
-	}
-	fmt.Fprintf(os.Stderr, "Warning: %v.\n", loss)
-	return errors.Join(err, s.advance(stream))
+	client   *lanternpost.Client
+	file     *conversation.File
+	patience *patience
 }
 
 var errBusyConversation = errors.New("another command is still using this conversation")
@@ -142,7 +96,7 @@ var errBusyConversation = errors.New("another command is still using this conver
 func (s source) takeTurn(ctx context.Context, job string) (done func(), _ error) {
 	notice := time.AfterFunc(2*time.Second, func() { fmt.Fprintln(os.Stderr, "Waiting for another command that is using this conversation.") })
 	defer notice.Stop()
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	ctx, cancel := context.WithTimeout(ctx, s.patience.timeout)
 	defer cancel()
 	done, err := s.file.TakeTurn(ctx, job)
 	if errors.Is(err, context.DeadlineExceeded) {

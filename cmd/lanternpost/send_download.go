@@ -27,7 +27,7 @@ func savedPrefix(reply message.Position) string {
 // download saves a reply's file in a folder, and has the inbox record that. It returns the
 // file's path if the file is whole, which it can be although the inbox has not answered.
 // The path is "" and the error nil if the inbox has deleted the file.
-func (s source) download(ctx context.Context, stream *lanternpost.Stream, file lanternpost.File, prefix, into string) (string, error) {
+func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into string) (string, error) {
 	path := filepath.Join(into, inert.FileName(prefix, file.Name))
 	if strings.HasSuffix(path, partSuffix) {
 		path += "_" // or it would pass for one that is not whole
@@ -41,8 +41,8 @@ func (s source) download(ctx context.Context, stream *lanternpost.Stream, file l
 		}
 		to, closePart = partialFile{part, path, file.Size}, part.Close
 	}
-	err := transfer(ctx, file.Name, file.Size, s.timeout, file.Size > smallFile, func(ctx context.Context, report func(int64)) error {
-		return stream.Download(ctx, file, to, report)
+	err := l.transfer(ctx, file.Name, file.Size, func(ctx context.Context, report func(int64)) error {
+		return l.Download(ctx, file, to, report)
 	})
 	_ = closePart() // a finished one is closed already
 	if errors.Is(err, lanternpost.ErrRemoved) {

@@ -25,10 +25,10 @@ func TestSourceIsToldTheTruth(t *testing.T) {
 	t.Parallel()
 	network := lanterntest.New(t)
 	for name, test := range map[string]func(*tips){
-		"texts and paths are used as given":            testExactArguments,
-		"a file that is on disk counts as received":    testSavedFileIsTaken,
-		"many files travel at once, each of them once": testManyFiles,
-		"a message that may be saved keeps its file":   testUnknownOutcomeKeepsTheConversation,
+		"texts and paths are used as given":             testExactArguments,
+		"a file that is on disk counts as received":     testSavedFileIsTaken,
+		"many files arrive in order, each of them once": testManyFiles,
+		"a message that may be saved keeps its file":    testUnknownOutcomeKeepsTheConversation,
 	} {
 		t.Run(name, func(t *testing.T) { test(newTips(t, network)) })
 	}
@@ -82,9 +82,9 @@ func testUnknownOutcomeKeepsTheConversation(p *tips) {
 	address.HostPort = "mistyped.test:1"
 	for _, outcome := range []error{message.ErrRefused, message.ErrUnknown} {
 		file := testkit.Must(conversation.Create(filepath.Join(p.dir, "conversation.toml"), message.NewState(address, testkit.Must(os.Stat(p.dir)).ModTime()), nil))
-		_, err := file.SendText([]byte("minutes"), func(from message.State) (message.State, error) {
-			return from, fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox)
-		})
+		sending := testkit.Must(file.Begin(p.Context(), []byte("minutes"), nil))
+		err := sending.SendText(file.Reload, func(message.State) error { return fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox) })
+		sending.Close()
 		err = new(sendCommand).wrongAddress(err, file)
 		if kept := p.read("conversation.toml") != nil; kept != errors.Is(outcome, message.ErrUnknown) || kept != strings.Contains(err.Error(), "may have arrived") {
 			p.Errorf("the file is kept: %v, after %v", kept, err)
@@ -114,16 +114,16 @@ func TestNobodyIsToldToRunACommandAgainInVain(t *testing.T) {
 
 func testManyFiles(p *tips) {
 	send, want := []string{"send", "--to", p.address}, []string{}
-	for i := range 2*filesAtOnce + 1 {
+	for i := range 129 {
 		want = append(want, fmt.Sprintf("page%03d", i))
 		p.write(want[i], testkit.Random(1+i))
 		send = append(send, "--file", want[i])
 	}
-	p.write(want[filesAtOnce], testkit.Random(smallFile+1))
+	p.write(want[64], testkit.Random(smallFile+1))
 	p.startStalled(send...)()
 	p.run("Saved: "+strings.Join(want, ".*Saved: "), send...)
 	got, streams := p.arrived()
-	if slices.Sort(got); !slices.Equal(got, want) {
+	if !slices.Equal(got, want) {
 		p.Fatalf("the inbox has %q", got)
 	}
 	for _, name := range want {

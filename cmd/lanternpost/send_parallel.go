@@ -7,12 +7,8 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-const (
-	// A small file costs mostly round trips, so this many travel at once. A larger one fills the line, and goes alone.
-	filesAtOnce, smallFile = 64, 1 << 20
-	// Up to this many files of one send arrive in the order given.
-	orderedFiles = 8
-)
+// A small download costs mostly round trips, so this many travel at once. A larger one fills the line, and goes alone.
+const filesAtOnce, smallFile = 8, 1 << 20
 
 // job moves one file.
 type job struct {
@@ -50,7 +46,7 @@ func runJobs(ctx context.Context, jobs []job) error {
 	for i, job := range jobs {
 		if err := job.finish(<-outcomes[i]); err != nil {
 			return err
-		} else if job.alone { // only now, since its finish may move it again
+		} else if job.alone { // only now, or the next would show its progress over this one's outcome
 			places.Release(job.places())
 		}
 	}

@@ -52,16 +52,21 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 		}
 	}
 	existed, err := conversation.Erase(c.Conversation)
-	if err != nil {
+	switch {
+	case errors.Is(err, conversation.ErrNotConversation):
 		return err
-	} else if existed {
+	case err == nil && existed:
 		fmt.Printf("Erased %s.\n", c.Conversation)
-	} else {
+	case err == nil:
 		fmt.Fprintf(os.Stderr, "Found no conversation in %s. If yours is elsewhere, name it with --conversation.\n", c.Conversation)
 	}
 	if c.KeepEntry {
-		return nil
+		return err
 	}
+	return errors.Join(err, c.eraseState())
+}
+
+func (c *forgetCommand) eraseState() (err error) {
 	if c.StateDir != "" {
 		if err = statedir.Erase(c.StateDir, lanternpost.EraseState); err == nil && exists(c.StateDir) {
 			fmt.Fprintf(os.Stderr, "Left %s, which holds other files.\n", c.StateDir)

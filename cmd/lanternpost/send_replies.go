@@ -11,7 +11,6 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
@@ -36,7 +35,7 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer func() { _ = stop() }() // nothing was sent
-	s := source{client, file, c.Timeout}
+	s := source{client, file, &patience{timeout: c.Timeout}}
 	defer s.reportTrouble(ctx)()
 	return s.advise(ctx, s.showReplies(ctx, c.All, c.Wait, c.Into), "Run the same command again to carry on")
 }
@@ -54,53 +53,64 @@ func makeFolder(path string) error {
 // showReplies prints the new replies, or all, and if wait is set and none is
 // new, the next to arrive. It saves their files in the folder into, unless that is "".
 func (s source) showReplies(ctx context.Context, all, wait bool, into string) error {
-	state := s.file.State
-	stream, waiting, err := s.connect(ctx, state)
+	l, waiting, err := s.connect(ctx)
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
-	if all && state.Taken.Number > 0 {
+	defer l.close()
+	if state := l.state(); all && state.Taken.Number > 0 {
 		if err := s.showAgain(ctx, state, into); err != nil {
 			return err
 		}
 	}
 	if waiting == 0 && !wait {
 		fmt.Fprintln(os.Stderr, "No new replies.")
-		return s.advance(stream) // the inbox may have named a new address
+		return nil
 	} else if waiting == 0 {
 		fmt.Fprintln(os.Stderr, "Waiting for a reply. It is safe to stop, and come back with `lanternpost replies`.")
 	}
 	for left := max(waiting, 1); left > 0; {
-		replies, err := receiveSome(ctx, stream, left)
-		shown, showErr := s.showBatch(ctx, stream, replies, into)
-		if err := errors.Join(showErr, s.record(stream, shown), err); err != nil {
-			return err
+		replies, err := l.receiveSome(ctx, left, waiting > 0)
+		if err := errors.Join(l.showNew(ctx, replies, into), err); err != nil {
+			return l.acceptLoss(err)
 		}
 		left -= len(replies)
 	}
 	brief, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	_ = stream.Flush(brief) // or else the next command tells the inbox
+	if err := l.Flush(brief); errors.Is(err, lanternpost.ErrInboxLost) { // after any other failure, the next command tells the inbox
+		return l.acceptLoss(err)
+	}
 	return nil
+}
+
+// showNew prints replies that the source has not had, and stores that it has.
+func (l *line) showNew(ctx context.Context, replies []received, into string) error {
+	if len(replies) == 0 {
+		return nil
+	} else if err := l.follow(l.file); err != nil {
+		return err
+	} else if err := l.file.BeforeReply(ctx); err != nil {
+		return err
+	}
+	shown, err := l.showBatch(ctx, replies, into)
+	return errors.Join(err, l.record(shown))
 }
 
 // showAgain prints the replies that state has had, under the numbers that they had then. The inbox has accepted state.
 func (s source) showAgain(ctx context.Context, state message.State, into string) error {
-	stream, err := s.resume(state.Rewound())
+	l, err := s.open(state.Rewound())
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
-	opening, cancel := context.WithTimeout(ctx, s.timeout)
-	defer cancel()
-	waiting, err := stream.Waiting(opening)
+	defer l.close()
+	waiting, err := l.waiting(ctx)
 	for left := min(waiting, int(state.Taken.Number)); left > 0 && err == nil; {
-		replies, receiveErr := receiveSome(ctx, stream, left)
+		replies, receiveErr := l.receiveSome(ctx, left, true)
 		for i := range replies {
 			replies[i].Number = state.NumberOf(replies[i].state.Taken)
 		}
-		_, err = s.showBatch(ctx, stream, replies, into)
+		_, err = l.showBatch(ctx, replies, into)
 		err, left = errors.Join(err, receiveErr), left-len(replies)
 	}
 	return err
@@ -113,23 +123,32 @@ type received struct {
 }
 
 // receiveSome takes up to most replies, and ends with the first text, so that it holds little and keeps no text waiting.
-func receiveSome(ctx context.Context, stream *lanternpost.Stream, most int) (replies []received, _ error) {
-	for range min(most, conversation.MaxFiles) {
-		reply, err := stream.Receive(ctx)
-		if err != nil {
-			return replies, err
+// It waits without a limit, unless the inbox has announced them.
+func (l *line) receiveSome(ctx context.Context, most int, announced bool) (replies []received, err error) {
+	receive := func(ctx context.Context) error {
+		for range min(most, conversation.MaxFiles) {
+			reply, err := l.Receive(ctx)
+			if err != nil {
+				return err
+			}
+			if replies = append(replies, received{reply, l.state()}); reply.File == nil {
+				break
+			}
 		}
-		if replies = append(replies, received{reply, stateOf(stream)}); reply.File == nil {
-			break
-		}
+		return nil
 	}
-	return replies, nil
+	if announced {
+		err = l.await(ctx, receive)
+	} else {
+		err = receive(ctx)
+	}
+	return replies, err
 }
 
 // showBatch saves the replies' files if into names a folder, prints the replies in order, and returns the last that it printed.
-func (s source) showBatch(ctx context.Context, stream *lanternpost.Stream, replies []received, into string) (shown *received, _ error) {
+func (l *line) showBatch(ctx context.Context, replies []received, into string) (shown *received, _ error) {
 	if into != "" && slices.ContainsFunc(replies, func(r received) bool { return r.File != nil || r.Withdrawn }) {
-		done, err := s.takeTurn(ctx, "download")
+		done, err := l.takeTurn(ctx, "download")
 		if err != nil {
 			return nil, err
 		}
@@ -142,7 +161,7 @@ func (s source) showBatch(ctx context.Context, stream *lanternpost.Stream, repli
 			if into != "" && reply.Withdrawn {
 				path = earlierCopy(prefix, into)
 			} else if into != "" && reply.File != nil {
-				path, err = s.download(ctx, stream, *reply.File, prefix, into)
+				path, err = l.download(ctx, *reply.File, prefix, into)
 				reply.Withdrawn = path == "" && err == nil
 			}
 			return err
@@ -163,7 +182,7 @@ func (s source) showBatch(ctx context.Context, stream *lanternpost.Stream, repli
 
 // printForSource prints a reply. path is where its file is saved, or "".
 func printForSource(reply lanternpost.Reply, path string) error {
-	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, inert.Quote(string(reply.Body)))
+	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, quote(reply.Body))
 	if reply.Withdrawn {
 		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.Number)
 	} else if reply.File != nil {
@@ -179,7 +198,7 @@ func printForSource(reply lanternpost.Reply, path string) error {
 }
 
 // record stores that the replies up to one, if any, were shown, once they are on disk if the output is a file.
-func (s source) record(stream *lanternpost.Stream, shown *received) error {
+func (l *line) record(shown *received) error {
 	if shown == nil {
 		return nil
 	} else if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
@@ -187,9 +206,13 @@ func (s source) record(stream *lanternpost.Stream, shown *received) error {
 			return err
 		}
 	}
-	err := errors.Join(s.file.Update(func(c *conversation.Conversation) { c.Advance(shown.state) }), s.file.ForgetEndings())
+	err := l.store(l.file, func(c *conversation.Conversation, began, now message.State) error {
+		reached := shown.state
+		reached.Inbox, reached.Former = now.Inbox, now.Former
+		return c.Advance(began, reached)
+	})
 	if err == nil {
-		stream.Keep(shown.Number)
+		l.Keep(shown.Number)
 	}
 	return err
 }

@@ -5,16 +5,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"runtime"
 	"strings"
 
 	"golang.org/x/term"
+
+	"lanternpost/internal/base/inert"
 )
 
 var errInterrupted = errors.New("interrupted; nothing was done")
 
 func isTerminal(file *os.File) bool { return term.IsTerminal(int(file.Fd())) }
+
+// columns returns the width of the terminal that shows the output, perhaps through a pipe, or zero if none does.
+func columns() int {
+	screen := os.Stdout
+	if info, err := screen.Stat(); err == nil && info.Mode().Type() == fs.ModeNamedPipe {
+		screen = os.Stderr
+	}
+	columns, _, _ := term.GetSize(int(screen.Fd()))
+	return max(columns, 0)
+}
+
+// quote shows a stranger's text.
+func quote(text []byte) string { return inert.Fold(inert.Quote(string(text)), columns()) }
 
 // interruptible runs a read that cannot be cancelled, and abandons it when ctx ends.
 func interruptible[T any](ctx context.Context, read func() (T, error)) (none T, _ error) {

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
-
-	"pgregory.net/rapid"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/lab/testkit"
@@ -22,85 +20,15 @@ func newState() message.State {
 	return message.NewState(message.Address{Key: keys.Generate().ID(), HostPort: "tips.example.org:7400"}, time.Now())
 }
 
-// inbox keeps one stream by the inbox's rule.
-type inbox struct {
-	texts     []string
-	positions []message.Position
-}
-
-func (in *inbox) deliver(from message.State, text string) (message.State, error) {
-	next := message.NewChain(from.Secret, from.Attachment).Next(from.Saved, []byte(text))
-	if int(next.Number) == len(in.positions)+1 {
-		in.texts, in.positions = append(in.texts, text), append(in.positions, next)
-	}
-	if in.positions[next.Number-1] != next {
-		from.Saved = in.positions[len(in.positions)-1]
-		return from, message.ErrForked
-	}
-	from.Saved = next
-	return from, nil
-}
-
-// Commands die before their text leaves, before its receipt, or before they finish. A
-// text that has left may arrive at any later time.
-func TestEachFinishedSendDeliversItsTextOnce(t *testing.T) {
-	errKilled := errors.New("killed")
-	rapid.Check(t, func(r *rapid.T) {
-		path, in := filepath.Join(t.TempDir(), "conversation.toml"), new(inbox)
-		testkit.Must(Create(path, newState(), nil))
-		var underWay []func()
-		finished := map[string]int{}
-		send := func(text, death string) {
-			file := testkit.Must(Open(path, nil))
-			_, err := file.SendText([]byte(text), func(from message.State) (message.State, error) {
-				switch death {
-				case "under way":
-					underWay = append(underWay, func() { _, _ = in.deliver(from, text) })
-					return from, errKilled
-				case "before the receipt":
-					_, _ = in.deliver(from, text)
-					return from, errKilled
-				}
-				return in.deliver(from, text)
-			})
-			if err == nil && death == "never" {
-				testkit.Must(0, file.Update(func(c *Conversation) { c.DropText([]byte(text)) }))
-				finished[text]++
-			}
-		}
-		texts := []string{"a", "b", "c"}
-		for range rapid.IntRange(1, 8).Draw(r, "commands") {
-			send(rapid.SampledFrom(texts).Draw(r, "text"),
-				rapid.SampledFrom([]string{"under way", "before the receipt", "after the receipt", "never"}).Draw(r, "death"))
-			if len(underWay) > 0 && rapid.Bool().Draw(r, "a late arrival") {
-				rapid.SampledFrom(underWay).Draw(r, "which")()
-			}
-		}
-		for _, text := range texts {
-			send(text, "never")
-		}
-		for _, arrive := range underWay {
-			arrive()
-		}
-		for _, text := range texts {
-			if got := strings.Count(strings.Join(in.texts, ""), text); got != finished[text] {
-				r.Fatalf("%d sends of %q finished, and the inbox has %q", finished[text], text, in.texts)
-			}
-		}
-		if left := testkit.Must(Open(path, nil)).unfinished; len(left) > 0 {
-			r.Fatalf("still unfinished: %v", left)
-		}
-	})
-}
-
 // The file was written by a send that was interrupted in mid-upload, after one text and one reply.
 func TestVersion1OpensWhole(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "conversation.toml")
 	testkit.Must(0, os.WriteFile(path, testkit.Must(os.ReadFile("testdata/version1.toml")), 0o600))
 	for range 2 { // the second time, from what the first wrote
 		file := testkit.Must(Open(path, nil))
-		var key string
-		testkit.Must(0, file.Update(func(c *Conversation) { key = c.BeginFile("/tmp/tip/minutes.pdf") }))
+		sending := testkit.Must(file.Begin(t.Context(), nil, []string{"/tmp/tip/minutes.pdf"}))
+		key := testkit.Must(sending.BeginFiles("/tmp/tip/minutes.pdf"))[0].ResumeKey
+		sending.Close()
 		state := file.State
 		got := fmt.Sprintf("%.16s %s %d %d %s", state.ID(), state.Inbox.HostPort, state.Saved.Number, state.Taken.Number, key)
 		first := message.NewChain(state.Secret, state.Attachment).Next(message.Position{}, []byte("first"))
@@ -129,22 +57,47 @@ func TestACommandNeverWritesOverAnotherConversationOrLock(t *testing.T) {
 
 func TestTheFileStaysReadableHoweverManySendsAreAbandoned(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "conversation.toml")
-	var keys []string
-	testkit.Must(0, testkit.Must(Create(path, newState(), NewKey("x"))).Update(func(c *Conversation) {
-		for i := range 20 * MaxFiles {
-			keys = append(keys, c.BeginFile(fmt.Sprint(i)))
+	file := testkit.Must(Create(path, newState(), NewKey("x")))
+	begin := func(send int) []Upload {
+		var paths []string
+		for i := range MaxFiles {
+			paths = append(paths, fmt.Sprint(send, "/", i))
 		}
-	}))
-	file := testkit.Must(Open(path, func() (string, error) { return "x", nil }))
-	if i := len(keys) - MaxFiles; file.BeginFile(fmt.Sprint(i)) != keys[i] {
+		sending := testkit.Must(file.Begin(t.Context(), nil, paths))
+		defer sending.Close()
+		return testkit.Must(sending.BeginFiles(paths...))
+	}
+	var latest []Upload
+	for send := range 10 {
+		latest = begin(send)
+	}
+	file = testkit.Must(Open(path, func() (string, error) { return "x", nil }))
+	if !slices.Equal(begin(9), latest) {
 		t.Error("a file of the latest send was forgotten")
 	}
 }
 
+func TestNoCommandTakesAConversationBackToAnOldKey(t *testing.T) {
+	first := newState()
+	second, stolen := first, first
+	second.Inbox = message.Address{Key: keys.Generate().ID(), HostPort: "new.example.org:7400"}
+	stolen.Inbox.Key, stolen.Saved.Number = keys.Generate().ID(), 7
+	c := Conversation{State: first}
+	testkit.Must(0, c.Follow(first, second))
+	for _, reached := range []message.State{first, stolen} {
+		if err := c.Advance(first, reached); !errors.Is(err, ErrOldKey) || c.State != second {
+			t.Errorf("%v, and the conversation is with %v", err, c.State.Inbox)
+		}
+	}
+	late := first
+	late.Inbox.Key, late.Saved.Number = second.Inbox.Key, 3
+	if err := c.Advance(first, late); err != nil || c.State.Inbox != second.Inbox || c.State.Saved.Number != 3 {
+		t.Errorf("%v, and the conversation is with %v", err, c.State.Inbox)
+	}
+}
+
 func FuzzDocument(f *testing.F) {
-	seed := Conversation{State: newState()}
-	seed.beginText([]byte("text"))
-	seed.BeginFile("file")
+	seed := Conversation{State: newState(), round: 1, sends: []record{{"ID", "command", 1, []part{{Name: "text"}, {Name: "file", ResumeKey: "key", Saved: true}}}}}
 	f.Add(string(testkit.Must(seed.encode())))
 	f.Add(string(testkit.Must(os.ReadFile("testdata/version1.toml"))))
 	decode := func(text string) (Conversation, error) {
@@ -160,7 +113,7 @@ func FuzzDocument(f *testing.F) {
 			return
 		}
 		second, err := decode(string(testkit.Must(first.encode())))
-		if err != nil || first.State != second.State || !slices.Equal(first.unfinished, second.unfinished) {
+		if err != nil || first.State != second.State || !reflect.DeepEqual(first.sends, second.sends) && len(first.sends) > 0 {
 			t.Errorf("%+v came back as %+v, %v", first, second, err)
 		}
 	})

@@ -1,90 +1,134 @@
 package conversation
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
 )
 
-// Send names the parts of one command.
-type Send struct {
-	Text  []byte // nil if it has none
-	Paths []string
-}
-
-func (c *Conversation) names(send Send) (names []string) {
-	if send.Text != nil {
-		names = append(names, c.textName(send.Text))
-	}
-	for _, path := range send.Paths {
-		names = append(names, c.fileName(path))
-	}
-	return names
-}
-
 func (c *Conversation) noteKey(name string) *crypt.Key {
 	return new(crypt.NewKey(crypt.Secret(c.State.Secret).Derive("lanternpost note " + name)))
 }
 
+func (s *Sending) note() config.Note { return config.Note{Name: s.head.ID, Beside: s.file.path} }
+
 // End follows a send whose parts are all saved. Whoever ran the command knows of that only by its exit
-// status, so the records must last until it exits, and a durable write cannot be its last act. They therefore
-// move from the file to a sealed note. finish removes that, and the command must then exit at once.
-func (f *File) End(send Send) (finish func(), _ error) {
-	names := f.names(send)
-	ours := func(p part) bool { return slices.Contains(names, p.Name) }
-	parts, err := json.Marshal(saveParts(slices.DeleteFunc(slices.Clone(f.unfinished), func(p part) bool { return !ours(p) })))
-	if err != nil {
-		return nil, err
-	}
-	note, err := config.WriteNote(f.path, func(name string) []byte { return f.noteKey(name).Seal(0, parts, nil) })
-	if err != nil {
-		return nil, err
-	}
-	f.note = note.Name
-	return note.Finish, f.Update(func(c *Conversation) { c.unfinished = slices.DeleteFunc(c.unfinished, ours) })
-}
-
-// Resume takes back the records of an earlier run of send that was stopped after End.
-func (f *File) Resume(send Send) (err error) {
-	names := f.names(send)
-	for _, note := range config.Notes(f.path) {
-		parts := f.readNote(note)
-		if !slices.ContainsFunc(parts, func(p part) bool { return slices.Contains(names, p.Name) }) {
-			continue
+// status, so the record must last until just before it exits. It therefore moves from the file to
+// a sealed note, which is quicker to erase.
+func (s *Sending) End() error {
+	return s.file.Try(func(c *Conversation) error {
+		own := s.record(c)
+		text, err := json.Marshal(own.save())
+		if err != nil {
+			return err
 		}
-		err = errors.Join(err, note.Inherit(func() error {
-			return f.Update(func(c *Conversation) {
-				for _, p := range parts {
-					c.begin(p)
-				}
-			})
-		}))
-	}
-	return err
+		own.Parts = nil
+		return s.note().Write(c.noteKey(own.ID).Seal(0, text, nil))
+	})
 }
 
-// readNote returns nothing of a note that a crash cut short. Its records are then still in the file.
-func (f *File) readNote(note config.Note) []part {
-	sealed, _ := note.Read()
-	text, _ := f.noteKey(note.Name).Open(0, sealed, nil)
-	var saved []savedPart
-	if json.Unmarshal(text, &saved) != nil {
+// Finish follows End, and the command must then exit at once. Not even a power cut lets a later
+// command pass for a repeat of this one. If this one is killed in Finish, the next is told that it MayDouble.
+func (s *Sending) Finish() error {
+	err := s.note().Blank()
+	s.Close()
+	return errors.Join(err, s.note().Remove())
+}
+
+// BeforeReply must return before a new reply is shown. The same words or file may be the answer to
+// that reply, so from then on they are a new message, whatever became of an earlier send.
+func (f *File) BeforeReply(ctx context.Context) error {
+	if err := f.Reload(); err != nil {
+		return err
+	}
+	if len(config.Notes(f.path)) == 0 && !slices.ContainsFunc(f.sends, func(r record) bool { return r.Round == f.round }) {
 		return nil
 	}
-	parts, _ := loadParts(saved)
-	return parts
+	return f.withDead(ctx, true, func(*Conversation, []string) error { return nil })
 }
 
-// ForgetEndings is called when the source has read a reply. What a stopped command had saved before
-// that is past, so the same words are a new message from now on.
-func (f *File) ForgetEndings() (err error) {
-	for _, note := range config.Notes(f.path) {
-		if note.Name != f.note {
-			err = errors.Join(err, note.Inherit(func() error { return nil }))
+// withDead makes a change that is given the IDs of the records whose commands have died. Their notes
+// are back in the file by then, and those of earlier rounds are closed.
+func (f *File) withDead(ctx context.Context, nextRound bool, change func(c *Conversation, dead []string) error) error {
+	done, err := f.TakeTurn(ctx, "records")
+	if err != nil {
+		return err
+	}
+	defer done()
+	var left []config.Note
+	err = f.Try(func(c *Conversation) (err error) {
+		if nextRound {
+			c.round++
+		}
+		if left, err = f.recoverNotes(); err != nil {
+			return err
+		}
+		var dead []string
+		for i := range c.sends {
+			r := &c.sends[i]
+			if died, err := f.hasDied(r.ID); err != nil {
+				return err
+			} else if died {
+				dead = append(dead, r.ID)
+				c.unrepeatable = r.Round != c.round && r.close() || c.unrepeatable
+			}
+		}
+		return change(c, dead)
+	})
+	for _, note := range left {
+		if err == nil {
+			err = errors.Join(note.Blank(), note.Remove())
 		}
 	}
 	return err
+}
+
+func (f *File) hasDied(id string) (bool, error) {
+	unlock, err := config.TryLock(f.path, id)
+	if unlock != nil {
+		unlock()
+	}
+	return unlock != nil, err
+}
+
+// recoverNotes adds the records in the notes of dead commands to the conversation, and returns those notes.
+func (f *File) recoverNotes() (left []config.Note, _ error) {
+	for _, note := range config.Notes(f.path) {
+		if died, err := f.hasDied(note.Name); err != nil {
+			return nil, err
+		} else if !died {
+			continue
+		}
+		sealed, err := note.Read()
+		if errors.Is(err, fs.ErrNotExist) { // it has just finished
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		left = append(left, note)
+		if f.record(note.Name) != nil { // it died in End
+			continue
+		} else if r, err := f.openNote(note.Name, sealed); err == nil {
+			f.sends = append(f.sends, r)
+		} else { // it died in Finish, or the power went just after that
+			f.unrepeatable = true
+		}
+	}
+	return left, nil
+}
+
+func (c *Conversation) openNote(name string, sealed []byte) (record, error) {
+	text, _ := c.noteKey(name).Open(0, sealed, nil) // what does not open does not parse
+	saved := savedRecord{ID: name}
+	if json.Unmarshal(text, &saved.Parts) != nil { // version 3 wrote only those
+		if err := json.Unmarshal(text, &saved); err != nil {
+			return record{}, err
+		}
+	}
+	return saved.load()
 }

@@ -6,30 +6,46 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
 )
 
-const version = 3
+const version = 4
 
 // document is the file's TOML. A locked one has only Version, Salt and Sealed,
 // which opens to an unlocked document.
 type document struct {
-	Version    int               `toml:"version"`
-	Salt       string            `toml:"salt,omitempty"`
-	Sealed     string            `toml:"sealed,omitempty"`
-	Stream     string            `toml:"stream,omitempty"`
-	Former     []string          `toml:"former_addresses,omitempty"`
-	Unfinished []savedPart       `toml:"unfinished,omitempty"`
-	Uploads    map[string]string `toml:"uploads,omitempty"` // version 1's resume keys, by name
+	Version      int           `toml:"version"`
+	Salt         string        `toml:"salt,omitempty"`
+	Sealed       string        `toml:"sealed,omitempty"`
+	Stream       string        `toml:"stream,omitempty"`
+	Former       []string      `toml:"former_addresses,omitempty"`
+	Round        uint64        `toml:"round,omitzero"`
+	Unrepeatable bool          `toml:"unrepeatable,omitempty"`
+	Sends        []savedRecord `toml:"send,omitempty"`
+
+	Unfinished []savedPart       `toml:"unfinished,omitempty"` // of versions 2 and 3, which name no command
+	Uploads    map[string]string `toml:"uploads,omitempty"`    // version 1's resume keys, by name
+}
+
+type savedRecord struct {
+	ID      string      `toml:"id"`
+	Command string      `toml:"command,omitempty"`
+	Round   uint64      `toml:"round,omitzero"`
+	Parts   []savedPart `toml:"part"`
 }
 
 type savedPart struct {
 	Name      string `toml:"name"`
 	After     string `toml:"after,omitempty"`
 	ResumeKey string `toml:"resume_key,omitempty"`
+	Saved     bool   `toml:"saved,omitempty"`
+	Inherited bool   `toml:"inherited,omitempty"`
 }
+
+var errDamagedRecord = errors.New("its record of an unfinished send is damaged")
 
 func parseDocument(text string) (d document, _ error) {
 	err := config.Decode(text, &d)
@@ -46,40 +62,57 @@ func (d document) conversation() (c Conversation, err error) {
 	if c.State, err = message.ParseState(d.Stream); err != nil {
 		return c, err
 	}
-	c.former = d.Former
+	c.former, c.round, c.unrepeatable = d.Former, d.Round, d.Unrepeatable
+	earlier := savedRecord{ID: "EARLIER"}
 	for _, name := range slices.Sorted(maps.Keys(d.Uploads)) {
-		c.unfinished = append(c.unfinished, part{Name: name, ResumeKey: d.Uploads[name]})
+		earlier.Parts = append(earlier.Parts, savedPart{Name: name, ResumeKey: d.Uploads[name]})
 	}
-	parts, err := loadParts(d.Unfinished)
-	c.unfinished = append(c.unfinished, parts...)
-	return c, err
+	earlier.Parts = append(earlier.Parts, d.Unfinished...)
+	for _, saved := range append([]savedRecord{earlier}, d.Sends...) {
+		r, err := saved.load()
+		if err != nil {
+			return c, err
+		}
+		c.sends = append(c.sends, r)
+	}
+	c.prune()
+	return c, nil
 }
 
 func (c *Conversation) encode() ([]byte, error) {
-	return config.Encode(document{Version: version, Stream: c.State.Text(), Former: c.former, Unfinished: saveParts(c.unfinished)})
+	d := document{Version: version, Stream: c.State.Text(), Former: c.former, Round: c.round, Unrepeatable: c.unrepeatable}
+	for _, r := range c.sends {
+		d.Sends = append(d.Sends, r.save())
+	}
+	return config.Encode(d)
 }
 
-func loadParts(saved []savedPart) (parts []part, err error) {
-	for _, s := range saved {
-		p := part{Name: s.Name, ResumeKey: s.ResumeKey}
-		if p.ResumeKey == "" {
+func (saved savedRecord) load() (r record, err error) {
+	if saved.ID == "" || strings.ContainsAny(saved.ID, `./\`) { // it becomes part of a file's name
+		return r, errDamagedRecord
+	}
+	r = record{ID: saved.ID, Command: saved.Command, Round: saved.Round}
+	for _, s := range saved.Parts {
+		p := part{Name: s.Name, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
+		if p.isText() {
 			raw, hexErr := hex.DecodeString(s.After)
 			if p.After, _, err = message.Decode[message.Position](raw); hexErr != nil || err != nil {
-				return nil, errors.New("its record of an unfinished send is damaged")
+				return r, errDamagedRecord
 			}
 		}
-		parts = append(parts, p)
+		r.Parts = append(r.Parts, p)
 	}
-	return parts, nil
+	return r, nil
 }
 
-func saveParts(parts []part) (saved []savedPart) {
-	for _, p := range parts {
-		s := savedPart{Name: p.Name, ResumeKey: p.ResumeKey}
-		if p.ResumeKey == "" {
+func (r record) save() savedRecord {
+	saved := savedRecord{ID: r.ID, Command: r.Command, Round: r.Round}
+	for _, p := range r.Parts {
+		s := savedPart{Name: p.Name, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
+		if p.isText() {
 			s.After = hex.EncodeToString(message.Encode(nil, p.After))
 		}
-		saved = append(saved, s)
+		saved.Parts = append(saved.Parts, s)
 	}
 	return saved
 }

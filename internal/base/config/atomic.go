@@ -16,26 +16,47 @@ import (
 // unfinished ends the name of a file that is being written.
 const unfinished = ".unfinished"
 
-// WriteAtomic replaces the file at path. After a crash it holds either the old
+// WriteAtomic replaces the file at path, or the one that a link there names. After a crash it holds either the old
 // contents or the new. It creates missing folders, private to their owner.
 func WriteAtomic(path string, data []byte, perm fs.FileMode) error {
-	return place(path, bytes.NewReader(data), perm, os.Rename)
+	return replace(path, bytes.NewReader(data), perm)
+}
+
+func replace(path string, content io.WriterTo, perm fs.FileMode) error {
+	target, err := Target(path)
+	if err != nil {
+		return err
+	}
+	return place(target, content, perm, os.Rename)
 }
 
 // WriteSecret is WriteAtomic for a file that its owner alone may read. It then overwrites the
 // version before, whose blocks the disk would otherwise keep. Read such a file with ReadFile or ReadText.
 func WriteSecret(path string, data []byte) error {
-	defer holdEarlier(path)()
-	return WriteAtomic(path, data, 0o600)
+	return replaceSecret(path, func(target string) error { return WriteAtomic(target, data, 0o600) })
 }
 
 // MoveSecret renames a file over the secret at path, and overwrites that as WriteSecret does.
+// The file must lie beside path's Target.
 func MoveSecret(from, path string) error {
-	defer holdEarlier(path)()
-	if err := os.Rename(from, path); err != nil {
+	return replaceSecret(path, func(target string) error {
+		if err := os.Rename(from, target); err != nil {
+			return err
+		}
+		return SyncDir(filepath.Dir(target))
+	})
+}
+
+func replaceSecret(path string, put func(target string) error) error {
+	target, err := Target(path)
+	if err != nil {
 		return err
 	}
-	return SyncDir(filepath.Dir(path))
+	release, err := holdEarlier(target)
+	if err != nil {
+		return err
+	}
+	return errors.Join(put(target), release())
 }
 
 // ReadFile is os.ReadFile for a file that WriteSecret may be replacing.
@@ -58,14 +79,27 @@ func readCurrent(path string, limit int64) ([]byte, error) {
 	}
 }
 
-// WriteNew is WriteAtomic, but fails with fs.ErrExist if the file exists.
+// WriteNew is WriteAtomic, but fails with fs.ErrExist if the file exists, or a link in its place.
 func WriteNew(path string, data []byte, perm fs.FileMode) error {
-	return CopyNew(path, bytes.NewReader(data), perm)
+	return placeNew(path, bytes.NewReader(data), perm)
 }
 
 // CopyNew is WriteNew for content of any size. The name appears only once all is on disk.
+// It first erases what a copy that was killed has left.
 func CopyNew(path string, content io.Reader, perm fs.FileMode) error {
-	return place(path, bufio.NewReader(content), perm, func(temporary, path string) error {
+	unlock, err := lockForUpdate(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := wipeLeftovers(path); err != nil {
+		return err
+	}
+	return placeNew(path, bufio.NewReader(content), perm)
+}
+
+func placeNew(path string, content io.WriterTo, perm fs.FileMode) error {
+	return place(path, content, perm, func(temporary, path string) error {
 		if os.Link(temporary, path) == nil {
 			return os.Remove(temporary)
 		}

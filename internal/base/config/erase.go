@@ -2,7 +2,9 @@ package config
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,8 +12,8 @@ import (
 	"strings"
 )
 
-// Erase overwrites and removes the file at path, with its locks and whatever crashes
-// left of earlier writes. A missing file is no error. Flash memory and journalling
+// Erase overwrites and removes the file at path, with its locks, whatever crashes left of earlier writes,
+// and a link that leads to it. A missing file is no error. Flash memory and journalling
 // file systems can still keep old blocks.
 func Erase(path string) error {
 	_, err := EraseIf(path, func() bool { return true })
@@ -23,22 +25,34 @@ func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
 	if _, err := os.Stat(filepath.Dir(path)); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	unlock, err := lockForUpdate(path)
+	target, err := Target(path)
 	if err != nil {
 		return false, err
+	}
+	unlock, err := lockForUpdate(target)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return false, err
+	} else if err != nil { // where no lock can be made, as on a full disk, no update can either
+		unlock = func() {}
 	}
 	defer unlock()
 	if !wanted() {
 		return false, nil
 	}
-	err = wipeAll(slices.Concat(hiddenFiles(path, unfinished), hiddenFiles(path, noteSuffix), []string{path}))
+	err = wipeAll(slices.Concat(hiddenFiles(target, unfinished), hiddenFiles(target, noteSuffix), []string{target}))
 	unlock()
-	return true, errors.Join(err, wipeAll(hiddenFiles(path, "."+lockSuffix)), SyncDir(filepath.Dir(path)))
+	return true, errors.Join(err, remove(path), wipeAll(hiddenFiles(target, "."+lockSuffix)), SyncDir(filepath.Dir(target)))
 }
 
 // Erased reports whether content is that of a missing file, or of one whose erasing a crash cut short.
 func Erased(content []byte) bool {
 	return content == nil || len(content) > 0 && len(bytes.Trim(content, "\x00")) == 0
+}
+
+// IsBlank reports whether the small file at path is one whose erasing a crash cut short.
+func IsBlank(path string) bool {
+	content, err := readCurrent(path, maxFileBytes+1)
+	return err == nil && len(content) <= maxFileBytes && Erased(content)
 }
 
 // EraseUnfinished erases only what crashes left of earlier updates of the file at path.
@@ -48,6 +62,10 @@ func EraseUnfinished(path string) error {
 		return err
 	}
 	defer unlock()
+	return wipeLeftovers(path)
+}
+
+func wipeLeftovers(path string) (err error) {
 	for _, leftover := range hiddenFiles(path, unfinished) {
 		err = errors.Join(err, wipeLeftover(leftover, path))
 	}
@@ -70,29 +88,61 @@ func wipeLeftover(leftover, path string) error {
 	return wipe(leftover)
 }
 
-// wipe removes a file even if it cannot overwrite it, as on a full disk.
-func wipe(path string) error {
-	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-			overwrite(file, info.Size())
-			_ = file.Close()
-		}
-	}
+// wipe removes a file even if it cannot overwrite it, and then says so.
+func wipe(path string) error { return errors.Join(blank(path), remove(path)) }
+
+func remove(path string) error {
 	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
-// overwrite puts zeros on the disk in place of a file's contents, as far as it can.
-func overwrite(file *os.File, size int64) {
-	zeros := make([]byte, min(size, 1<<20))
-	for ; size > 0; size -= int64(len(zeros)) {
-		if _, err := file.Write(zeros[:min(size, int64(len(zeros)))]); err != nil {
-			break
-		}
+// blank overwrites the ordinary file at path, if there is one.
+func blank(path string) error {
+	file, err := openToOverwrite(path)
+	if file == nil {
+		return err
 	}
-	_ = file.Sync()
+	return errors.Join(overwrite(file), file.Close())
+}
+
+// openToOverwrite opens even a file that its owner has made read-only. It returns none if there is nothing to overwrite.
+func openToOverwrite(path string) (*os.File, error) {
+	info, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (!info.Mode().IsRegular() || info.Size() == 0) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if info.Mode()&0o200 == 0 && os.Chmod(path, info.Mode()|0o200) == nil {
+		defer os.Chmod(path, info.Mode()) //nolint:errcheck // it has just worked, unless the file is gone
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, notOverwritten(err)
+	}
+	return file, nil
+}
+
+// overwrite puts zeros on the disk in place of a file's contents.
+func overwrite(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return notOverwritten(err)
+	}
+	zeros := make([]byte, min(info.Size(), 1<<20))
+	for left := info.Size(); left > 0 && err == nil; left -= int64(len(zeros)) {
+		_, err = file.Write(zeros[:min(left, int64(len(zeros)))])
+	}
+	if err := errors.Join(err, file.Sync()); err != nil {
+		return notOverwritten(err)
+	}
+	return nil
+}
+
+func notOverwritten(err error) error {
+	return fmt.Errorf("the old contents cannot be overwritten, so the disk may keep them: %w", err)
 }
 
 // hiddenPrefix starts the names of the files that serve the one at path.

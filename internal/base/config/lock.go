@@ -24,15 +24,33 @@ const (
 // path, and takes it. A process's death frees its locks. The lock is a hidden file
 // beside path, which unlock removes. unlock may be called again.
 func Lock(ctx context.Context, path, name string) (unlock func(), err error) {
+	for {
+		if unlock, err := TryLock(path, name); unlock != nil || err != nil {
+			return unlock, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("locking %s: %w", path, ctx.Err())
+		case <-time.After(lockPoll):
+		}
+	}
+}
+
+// TryLock is Lock without the wait. unlock is nil if the lock is held.
+func TryLock(path, name string) (unlock func(), err error) {
+	if path, err = Target(path); err != nil {
+		return nil, err
+	}
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(filepath.Dir(path), hiddenPrefix(path)+name+"."+lockSuffix))
 	for {
-		if _, err := lock.TryLockContext(ctx, lockPoll); err != nil {
+		if locked, err := lock.TryLock(); err != nil {
 			return nil, fmt.Errorf("locking %s: %w", path, err)
-		}
-		if isInPlace(lock) {
+		} else if !locked {
+			return nil, nil
+		} else if isInPlace(lock) {
 			return func() { release(lock) }, nil
 		}
 		_ = lock.Unlock() // its last holder has removed it
@@ -46,11 +64,15 @@ func isInPlace(lock *flock.Flock) bool {
 }
 
 // release removes the file first, so that the next holder can tell. Windows cannot
-// remove an open file, so there it stays until Erase.
+// remove an open file, so there it goes afterwards, unless the next holder has opened it.
 func release(lock *flock.Flock) {
-	if lock.Locked() {
+	if !lock.Locked() {
+		return
+	}
+	err := os.Remove(lock.Path())
+	_ = lock.Unlock()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		_ = os.Remove(lock.Path())
-		_ = lock.Unlock()
 	}
 }
 
@@ -84,16 +106,16 @@ func UpdateLarge(path string, perm fs.FileMode, content io.WriterTo, replaces fu
 	defer unlock()
 	old, err := os.Open(path)
 	if err == nil {
-		replace := replaces(old)
+		outdated := replaces(old)
 		err = old.Close()
-		if !replace {
+		if !outdated {
 			return err
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return place(path, content, perm, os.Rename)
+	return replace(path, content, perm)
 }
 
 func lockForUpdate(path string) (unlock func(), err error) {

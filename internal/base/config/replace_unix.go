@@ -3,21 +3,22 @@
 package config
 
 import (
-	"os"
+	"errors"
 	"syscall"
 )
 
 // holdEarlier keeps hold of the file at path, which is about to be replaced. release
 // overwrites it, unless it still has a name, as after a failed write or in a backup of hard links.
-func holdEarlier(path string) (release func()) {
-	earlier, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return func() {}
+func holdEarlier(path string) (release func() error, _ error) {
+	earlier, err := openToOverwrite(path)
+	if earlier == nil {
+		return func() error { return nil }, err
 	}
-	return func() {
-		if info, err := earlier.Stat(); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
-			overwrite(earlier, info.Size())
+	return func() error {
+		info, err := earlier.Stat()
+		if err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
+			err = overwrite(earlier)
 		}
-		_ = earlier.Close()
-	}
+		return errors.Join(err, earlier.Close())
+	}, nil
 }

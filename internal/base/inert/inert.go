@@ -3,11 +3,14 @@
 package inert
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/width"
 )
 
 const maxStem, maxExtension = 100, 16 // bytes
@@ -31,15 +34,50 @@ func Line(text string) string {
 	return line.String()
 }
 
+const bar = "  | "
+
 // Quote returns text with a bar before each line, so that none of it can pass
-// for the program's own output.
+// for the program's own output. For a terminal, Fold it.
 func Quote(text string) string {
 	var quoted strings.Builder
 	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
 		line = strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
-		quoted.WriteString("  | " + Line(strings.ReplaceAll(line, "\t", "    ")) + "\n")
+		quoted.WriteString(bar + Line(strings.ReplaceAll(line, "\t", "    ")) + "\n")
 	}
 	return quoted.String()
+}
+
+// Fold breaks each line before a terminal of that width would, between words where it can, and puts
+// a bar before each further row. With no columns, the lines stay whole.
+func Fold(lines string, columns int) string {
+	if columns <= 0 {
+		return lines
+	}
+	var folded []string
+	for line := range strings.SplitSeq(lines, "\n") {
+		for start, more := "", true; more; start, more = bar, line != "" {
+			end := rowEnd(line, columns-1-len(start))
+			folded, line = append(folded, start+line[:end]), line[end:]
+		}
+	}
+	return strings.Join(folded, "\n")
+}
+
+// rowEnd returns how many bytes of line go in a row. Terminals differ on marks and symbols, so it takes their widest.
+func rowEnd(line string, room int) int {
+	afterSpace := 0
+	for i, r := range line {
+		room--
+		if kind := width.LookupRune(r).Kind(); kind == width.EastAsianWide || kind == width.EastAsianFullwidth || r > unicode.MaxASCII && unicode.IsSymbol(r) {
+			room--
+		}
+		if room < 0 && i > 0 {
+			return cmp.Or(afterSpace, i)
+		} else if r == ' ' && i > len(bar) {
+			afterSpace = i + 1
+		}
+	}
+	return len(line)
 }
 
 // FileName returns prefix, a hyphen, and what is harmless of name on any system

@@ -39,7 +39,7 @@ func FuzzInert(f *testing.F) {
 	f.Add("a\x1b[2J\n../b\xff\u2028\u2066")
 	f.Fuzz(func(t *testing.T, text string) {
 		acts := func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) }
-		for line := range strings.Lines(Quote(text)) {
+		for line := range strings.Lines(Fold(Quote(text), 20)) {
 			if !strings.HasPrefix(line, "  | ") || !utf8.ValidString(line) || strings.ContainsFunc(line[:len(line)-1], acts) {
 				t.Errorf("line %q", line)
 			}
@@ -48,4 +48,20 @@ func FuzzInert(f *testing.F) {
 			t.Errorf("name %q", name)
 		}
 	})
+}
+
+func TestNoRowOfAQuoteLacksItsBar(t *testing.T) {
+	const columns = 20
+	for text, widest := range map[string]int{"Hello." + strings.Repeat(" ", 30) + "from 1111222233334444444444444444": 1, strings.Repeat("\u5831", 40): 2} {
+		whole := ""
+		for row := range strings.Lines(Fold(Quote(text), columns)) {
+			rest, barred := strings.CutPrefix(strings.TrimSuffix(row, "\n"), bar)
+			if whole += rest; !barred || len(bar)+widest*len([]rune(rest)) > columns {
+				t.Errorf("a row is %q", row)
+			}
+		}
+		if whole != text {
+			t.Errorf("the rows hold %q", whole)
+		}
+	}
 }

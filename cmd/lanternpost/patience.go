@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// patience ends a command's waits once nothing of the command has moved for its timeout. It is safe for concurrent use.
+type patience struct {
+	timeout time.Duration
+	moves   atomic.Uint64
+}
+
+func (p *patience) moved() { p.moves.Add(1) }
+
+// limit runs wait. It asks moved now and then, unless that is nil, for progress that nobody reports.
+func (p *patience) limit(ctx context.Context, moved func() bool, wait func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	stalled := make(chan bool)
+	go func() {
+		gaveUp := p.watch(ctx, moved)
+		cancel()
+		stalled <- gaveUp
+	}()
+	err := wait(ctx)
+	if cancel(); <-stalled && err != nil {
+		return fmt.Errorf("no progress for %v: %w", p.timeout, err)
+	}
+	return err
+}
+
+// watch reports whether the timeout passed before ctx ended. It counts its own looks, so a command that was suspended has its time still.
+func (p *patience) watch(ctx context.Context, moved func() bool) bool {
+	period := max(min(p.timeout/20, time.Second), time.Millisecond)
+	for still, moves := time.Duration(0), p.moves.Load(); still < p.timeout; {
+		select {
+		case <-time.After(period):
+		case <-ctx.Done():
+			return false
+		}
+		if moved != nil && moved() {
+			p.moved()
+		}
+		if still += period; p.moves.Load() != moves {
+			still, moves = 0, p.moves.Load()
+		}
+	}
+	return true
+}

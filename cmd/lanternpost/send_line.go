@@ -1,0 +1,131 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"lanternpost"
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
+	"lanternpost/internal/rig"
+)
+
+// line is an open stream of a conversation. A new key or place that it learns is stored at once.
+type line struct {
+	*lanternpost.Stream
+	source
+	inner     *message.Stream
+	headway   message.Headway
+	following sync.WaitGroup
+
+	mu     sync.Mutex
+	stored message.State // the stream's, when the file last took its address
+}
+
+// open starts to connect, from state.
+func (s source) open(state message.State) (*line, error) {
+	var public lanternpost.StreamState
+	if err := public.UnmarshalText([]byte(state.Text())); err != nil {
+		return nil, err
+	}
+	stream, err := s.client.ResumeStream(public)
+	if err != nil {
+		return nil, err
+	}
+	l, file := &line{Stream: stream, source: s, inner: rig.Inside(stream), stored: state}, s.file.Another()
+	l.following.Go(func() {
+		for known := state; l.inner.AwaitMove(context.Background(), known) == nil; {
+			known = l.state()
+			if err := l.follow(file); err != nil {
+				fmt.Fprintf(os.Stderr, "Warning: the inbox's new key or address is not stored: %v.\n", err)
+			}
+		}
+	})
+	return l, nil
+}
+
+// connect opens the conversation as its file now has it, and stores what the inbox then says: its key
+// and place, and its last message, for which no command may have had a receipt. It returns how many replies wait.
+func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
+	if err := s.file.Reload(); err != nil {
+		return nil, 0, err
+	}
+	l, err := s.open(s.file.State)
+	if err != nil {
+		return nil, 0, err
+	}
+	if waiting, err = l.waiting(ctx); err == nil {
+		welcome, _ := l.inner.Welcome(ctx) // it has come
+		err = l.store(s.file, func(c *conversation.Conversation, began, reached message.State) error {
+			if welcome.Held.Number > reached.Saved.Number {
+				reached.Saved = welcome.Held
+			}
+			return c.Advance(began, reached)
+		})
+	}
+	if err != nil {
+		defer l.close()
+		return nil, 0, l.acceptLoss(err)
+	}
+	return l, waiting, nil
+}
+
+func (l *line) waiting(ctx context.Context) (waiting int, _ error) {
+	err := l.await(ctx, func(ctx context.Context) (err error) {
+		waiting, err = l.Waiting(ctx)
+		return err
+	})
+	return waiting, err
+}
+
+// await runs a wait for a receipt or a reply, and ends it if the stream gets no further.
+func (l *line) await(ctx context.Context, wait func(context.Context) error) error {
+	return l.patience.limit(ctx, func() bool { return l.headway.Made(l.inner) }, wait)
+}
+
+func (l *line) close() {
+	_ = l.Close() // each delivery has had its say
+	l.following.Wait()
+}
+
+// state is as it would be read back from the file.
+func (l *line) state() message.State {
+	// Neither can fail on a stream's own state.
+	text, _ := l.State().MarshalText()
+	state, _ := message.ParseState(string(text))
+	return state
+}
+
+// store makes a change to the file that takes the stream's address into it.
+func (l *line) store(file *conversation.File, change func(c *conversation.Conversation, began, reached message.State) error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	reached := l.state()
+	err := file.Try(func(c *conversation.Conversation) error { return change(c, l.stored, reached) })
+	if err == nil {
+		l.stored = reached
+	}
+	return err
+}
+
+func (l *line) follow(file *conversation.File) error {
+	return l.store(file, (*conversation.Conversation).Follow)
+}
+
+// advance stores how far the stream has got.
+func (l *line) advance() error { return l.store(l.file, (*conversation.Conversation).Advance) }
+
+// acceptLoss lets the conversation go on, if err says that the inbox has lost some of it.
+// No later command will tell of that loss, so it counts as told only once it is printed. It returns err.
+func (l *line) acceptLoss(err error) error {
+	loss, ok := errors.AsType[*message.LossError](err)
+	if !ok {
+		return err
+	} else if _, printErr := fmt.Fprintf(os.Stderr, "Warning: %v.\n", loss); printErr != nil {
+		return errors.Join(err, printErr)
+	}
+	return errors.Join(err, l.advance())
+}

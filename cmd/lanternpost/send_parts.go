@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"lanternpost"
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
+)
+
+const toHaveItTwice = " To send the same anew, run this once more when it has succeeded."
+
+// send delivers the text and then each file, and records each part before it leaves. So a second run of an
+// interrupted command sends what the inbox recognises, whatever was sent in between.
+func (s source) send(ctx context.Context, sending *conversation.Sending, text []byte, files []localFile) error {
+	if sending.MayDouble {
+		fmt.Fprintln(os.Stderr, "A send was interrupted, and this one counts as new. If both have the same text or file, that may arrive twice.")
+	}
+	if text != nil {
+		if err := s.sendText(ctx, sending, text); err != nil {
+			return err
+		}
+		fmt.Println("Saved: your message.")
+	}
+	if len(files) > 0 {
+		if sending.Repeats {
+			fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. The files that it delivered are not delivered again."+toHaveItTwice)
+		}
+		if err := s.sendFiles(ctx, sending, files); err != nil {
+			return err
+		}
+	}
+	return sending.End()
+}
+
+func (s source) sendText(ctx context.Context, sending *conversation.Sending, text []byte) error {
+	done, err := s.takeTurn(ctx, "send")
+	if err != nil {
+		return err
+	}
+	defer done()
+	var l *line
+	hangUp := func() {
+		if l != nil {
+			l.close()
+		}
+	}
+	defer hangUp()
+	return sending.SendText(func() (err error) {
+		hangUp()
+		l, _, err = s.connect(ctx)
+		return err
+	}, func(from message.State) (err error) {
+		if now := l.state(); from.Saved != now.Saved || from.Inbox.Key != now.Inbox.Key {
+			hangUp()
+			if l, err = s.open(from); err != nil {
+				return err
+			}
+		}
+		return l.deliver(ctx, text, from.Saved != s.file.State.Saved)
+	})
+}
+
+// deliver sends text as the line's next message. behind says that this is an earlier run's place, before the conversation's end.
+func (l *line) deliver(ctx context.Context, text []byte, behind bool) error {
+	err := l.await(ctx, func(ctx context.Context) error {
+		delivery, err := l.Send(ctx, text)
+		if err != nil {
+			return err
+		}
+		return delivery.Wait(ctx)
+	})
+	switch {
+	case behind && errors.Is(err, message.ErrLost): // only the conversation's end shows what is lost, and the source is told from there
+		return message.ErrForked
+	case err != nil && !errors.Is(err, message.ErrForked):
+		return l.acceptLoss(err)
+	}
+	if err := l.advance(); err != nil {
+		return err
+	}
+	if behind && err == nil {
+		fmt.Fprintln(os.Stderr, "An earlier run had delivered this text, so it was not delivered again."+toHaveItTwice)
+	}
+	return err
+}
+
+// sendFiles sends one file at a time, so that they arrive in order.
+func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, files []localFile) error {
+	l, _, err := s.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	uploads, err := sending.BeginFiles(pathsOf(files)...)
+	if err != nil {
+		return err
+	}
+	for i, file := range files {
+		if err := l.sendFile(ctx, sending, file, uploads[i]); err != nil {
+			return l.acceptLoss(err)
+		}
+		fmt.Printf("Saved: %s.\n", showFile(file.name(), file.info.Size()))
+	}
+	return nil
+}
+
+var errOthersUpload = errors.New("the upload is another command's")
+
+// sendFile returns nil once the conversation's file shows the file as saved.
+func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file localFile, upload conversation.Upload) error {
+	err := l.upload(ctx, file, upload)
+	spoilt := errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved)
+	if spoilt {
+		fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
+	}
+	if spoilt || errors.Is(err, errOthersUpload) {
+		if upload, err = sending.RestartFile(file.Name()); err == nil {
+			err = l.upload(ctx, file, upload)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return l.store(l.file, func(c *conversation.Conversation, began, reached message.State) error {
+		sending.FileSaved(c, file.Name())
+		return c.Advance(began, reached)
+	})
+}
+
+// upload carries on another command's upload only if the inbox holds it unfinished. It says so only of a large file.
+func (l *line) upload(ctx context.Context, file localFile, upload conversation.Upload) error {
+	size, partSent := file.info.Size(), false
+	if upload.Inherited && size <= smallFile {
+		return errOthersUpload
+	}
+	err := l.transfer(ctx, file.name(), size, func(ctx context.Context, report func(int64)) error {
+		return l.Attach(ctx, lanternpost.Attachment{Name: file.name(), Content: file, Size: size, ResumeKey: upload.ResumeKey, Progress: func(saved int64) {
+			partSent = partSent || saved < size
+			report(saved)
+		}})
+	})
+	if err == nil && upload.Inherited && !partSent {
+		return errOthersUpload
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
+)
+
+func TestSavedMeansThatThisCommandDelivered(t *testing.T) {
+	t.Parallel()
+	network := lanterntest.New(t)
+	for name, test := range map[string]func(*tips){
+		"after a reply":                          testSameAfterAReply,
+		"beside a running command":               testSameBesideAnother,
+		"from an older conversation file":        testSameFromAnOlderFile,
+		"when a dead command's file is finished": testSameFileFinished,
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newTips(t, network)
+			p.write("small", []byte("x"))
+			p.write("big", testkit.Random(2<<20))
+			test(p)
+		})
+	}
+}
+
+func testSameAfterAReply(p *tips) {
+	send := []string{"send", "--to", p.address, "yes", "--file", "small", "--file", "big"}
+	p.startStalled(send...)()
+	testkit.Must(p.inbox.Reply(p.Context(), p.expect("yes", "small"), []byte("May we print it?"), ""))
+	p.run("print", "replies")
+	p.run("may arrive twice.*big: [1-9].*Saved: big", send...) // the upload goes on from where it stopped
+	p.expect("yes", "small", "big")
+}
+
+func testSameBesideAnother(p *tips) {
+	kill := p.startStalled("send", "--to", p.address, "see these", "--file", "small", "--file", "big")
+	p.run("^Saved", "send", "see these", "--file", "small")
+	kill()
+	p.run("may arrive twice", "send", "see these")
+	p.expect("see these", "small", "see these", "small", "see these")
+}
+
+func testSameFromAnOlderFile(p *tips) {
+	p.run("Saved", "send", "--to", p.address, "one")
+	older := p.read("conversation.toml")
+	p.run("Saved", "send", "yes")
+	p.write("conversation.toml", older)
+	p.run("Saved", "send", "yes")
+	p.expect("one", "yes", "yes")
+}
+
+// The older file is what a command leaves that dies just as the inbox has all of its upload.
+func testSameFileFinished(p *tips) {
+	send := []string{"send", "--to", p.address, "--file", "big"}
+	p.startStalled(send...)()
+	older := p.read("conversation.toml")
+	p.run("earlier run", send...)
+	p.write("conversation.toml", older)
+	p.run("may arrive twice", "send", "--file", "big", "again")
+	p.expect("big", "again", "big")
+}
+
+func TestCommandsGiveUpOnlyWithoutProgress(t *testing.T) {
+	t.Parallel()
+	p := newTips(t, lanterntest.New(t))
+	p.run("Saved", "send", "--to", p.address, "tip")
+	stream, long := p.expect("tip"), strings.Repeat("0123456789abcde\n", 1<<18)
+	testkit.Must(p.inbox.Reply(p.Context(), stream, []byte(long), ""))
+	p.stall.Store(true)
+	p.run("error.*no progress for 3s", "replies", "--timeout", "3s")
+	p.stall.Store(false)
+	p.slow.Store(true)
+	p.run("abcde\n\n$", "replies", "--timeout", fmt.Sprint(slowTransfer*2/3))
+	command := p.command("send", "--timeout", fmt.Sprint(slowTransfer*2/3))
+	command.Stdin = strings.NewReader(long)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}

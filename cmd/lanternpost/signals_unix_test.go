@@ -1,0 +1,45 @@
+//go:build unix
+
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"os"
+	"syscall"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestADaemonOutlivesTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	n := newsroom{T: t, dir: t.TempDir()}
+	n.run(`\S+@\S+`, "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())
+	reader, log, err := os.Pipe()
+	n.check(err)
+	n.check(reader.Close())
+	daemon := n.command("--log-level", "debug", "inbox", "run")
+	daemon.Stderr = log
+	n.check(daemon.Start())
+	n.check(log.Close())
+	n.awaitBytes(0)
+	n.check(daemon.Process.Signal(syscall.SIGTERM))
+	n.check(daemon.Wait())
+}
+
+func TestAHangUpLetsACommandTidyUp(t *testing.T) {
+	t.Parallel()
+	n, address, _ := ownInbox(t)
+	command := n.command("send", "--to", address, "--wait", "tip")
+	output := bufio.NewReader(testkit.Must(command.StderrPipe()))
+	n.check(command.Start())
+	for !bytes.Contains(testkit.Must(output.ReadBytes('\n')), []byte("Waiting")) {
+	}
+	n.check(command.Process.Signal(syscall.SIGHUP))
+	if rest := testkit.Must(io.ReadAll(output)); !bytes.Contains(rest, []byte("interrupted")) {
+		t.Errorf("it ended with %v, and printed %q", command.Wait(), rest)
+	}
+	_ = command.Wait()
+}

@@ -1,0 +1,85 @@
+package conversation
+
+import (
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+const (
+	// MaxFiles is the most files in one send.
+	MaxFiles = 1000
+	// maxParts keeps the file small enough to read. Past it, the oldest sends are forgotten.
+	maxParts = 2 * (MaxFiles + 1)
+)
+
+// record is what a send needs to be run again. The command holds the lock named ID for as long as it lives.
+type record struct {
+	ID string
+	// Command is a digest of the text and the paths. It is empty if a version before 4
+	// wrote the parts, or if a reply has closed the record.
+	Command string
+	Round   uint64
+	Parts   []part
+}
+
+// part is a text or a file of a send. Sent again in the same way, it is one that the inbox recognises.
+type part struct {
+	Name      string           // a digest of the text, or of the file's path
+	After     message.Position // what a text follows in the stream
+	ResumeKey string           // a file's, and empty for a text
+	Saved     bool             // the inbox has had all of the file
+	Inherited bool             // the key was another command's, which may have finished the file
+}
+
+func (p part) isText() bool { return p.ResumeKey == "" }
+
+func (r *record) part(name string) *part {
+	if i := slices.IndexFunc(r.Parts, func(p part) bool { return p.Name == name }); i >= 0 {
+		return &r.Parts[i]
+	}
+	return nil
+}
+
+func (r *record) drop(name string) {
+	r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.Name == name })
+}
+
+func (r *record) set(p part) {
+	r.drop(p.Name)
+	r.Parts = append(r.Parts, p)
+}
+
+// close leaves only the uploads that a new command could carry on, and reports whether that lost anything.
+func (r *record) close() bool {
+	command, parts := r.Command, len(r.Parts)
+	r.Command, r.Parts = "", slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() || p.Saved })
+	return command != "" || len(r.Parts) < parts
+}
+
+func (c *Conversation) record(id string) *record {
+	if i := slices.IndexFunc(c.sends, func(r record) bool { return r.ID == id }); i >= 0 {
+		return &c.sends[i]
+	}
+	return nil
+}
+
+// unplace drops the texts that are to follow after, and that lost says cannot have that place.
+func (c *Conversation) unplace(after message.Position, lost func(id, name string) bool) {
+	for i := range c.sends {
+		r := &c.sends[i]
+		r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() && p.After == after && lost(r.ID, p.Name) })
+	}
+}
+
+// prune drops the records that are empty, and the oldest that are too many.
+func (c *Conversation) prune() {
+	c.sends = slices.DeleteFunc(c.sends, func(r record) bool { return len(r.Parts) == 0 })
+	parts := 0
+	for i, r := range slices.Backward(c.sends) {
+		if parts += len(r.Parts); parts > maxParts {
+			c.sends, c.unrepeatable = c.sends[i+1:], true
+			return
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package conversation
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/message"
+)
+
+// Sending is one run of a send. It is a repeat only if a command with the same text and paths has died
+// unfinished, and no reply has been shown since that began. Any other run is new, and so are all its parts.
+type Sending struct {
+	// Repeats is set if it carries on a command that died.
+	Repeats bool
+	// MayDouble is set if it is new, although a command that died may have delivered some of the same.
+	MayDouble bool
+
+	file     *File
+	head     record // without its parts
+	textName string
+	unlock   func()
+}
+
+// Begin starts a send of text, which is nil if there is none, and of the files at paths. Call Close in the end.
+func (f *File) Begin(ctx context.Context, text []byte, paths []string) (*Sending, error) {
+	s := &Sending{file: f, unlock: func() {}}
+	var names []string
+	if text != nil {
+		s.textName = f.digest("\x00" + string(text)) // no path holds a zero byte
+		names = append(names, s.textName)
+	}
+	for _, path := range paths {
+		names = append(names, f.digest(path))
+	}
+	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), ""))}
+	err := f.withDead(ctx, false, func(c *Conversation, dead []string) (err error) {
+		s.head.Round = c.round
+		s.claim(c, dead, names)
+		if !s.Repeats {
+			s.MayDouble, c.unrepeatable = s.MayDouble || c.unrepeatable, false
+		}
+		s.unlock, err = config.Lock(ctx, f.path, s.head.ID)
+		return err
+	})
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// claim takes over the record of the dead command that this one repeats. Without one, it takes over unfinished uploads of its files.
+func (s *Sending) claim(c *Conversation, dead, names []string) {
+	for _, id := range dead {
+		if c.record(id).Command == s.head.Command {
+			s.head.ID, s.Repeats = id, true
+			return
+		}
+	}
+	for _, id := range dead {
+		for _, name := range names {
+			own, other := s.record(c), c.record(id)
+			found := other.part(name)
+			if found == nil || own.part(name) != nil {
+				continue
+			}
+			p, nameless := *found, other.Command == "" && other.Round == c.round
+			if nameless || !p.isText() && !p.Saved {
+				p.Inherited = p.Inherited || !nameless
+				own.set(p)
+				other.drop(name)
+			}
+			s.Repeats, s.MayDouble = s.Repeats || nameless, s.MayDouble || !nameless
+		}
+	}
+}
+
+// record returns the send's own, which the file holds only while it has parts.
+func (s *Sending) record(c *Conversation) *record {
+	if c.record(s.head.ID) == nil {
+		c.sends = append(c.sends, s.head)
+	}
+	return c.record(s.head.ID)
+}
+
+// Close lets a later command repeat this one, unless it has finished.
+func (s *Sending) Close() { s.unlock() }
+
+// SendText gives the text its place in the stream, on disk, and has deliver send it from the state before that place.
+// catchUp must first bring the file up to all that the inbox holds, or an equal text there would pass for this one.
+// deliver stores the state that it reaches. Commands must take turns at this.
+func (s *Sending) SendText(catchUp func() error, deliver func(from message.State) error) error {
+	drop := func(c *Conversation) { s.record(c).drop(s.textName) }
+	for {
+		if err := catchUp(); err != nil {
+			return err
+		}
+		var from message.State
+		var first bool // no earlier run can have sent it
+		if err := s.file.Update(func(c *Conversation) { from, first = s.place(c) }); err != nil {
+			return err
+		}
+		err := deliver(from)
+		switch {
+		case err == nil:
+			return s.file.Update(func(c *Conversation) {
+				c.unplace(from.Saved, func(id, _ string) bool { return id != s.head.ID })
+			})
+		case !first && errors.Is(err, message.ErrForgotten):
+			return errors.Join(message.ErrForgotten, s.file.Update(drop))
+		case errors.Is(err, message.ErrForked): // another text has the place, so this one was never saved
+			if err := s.file.Update(drop); err != nil {
+				return err
+			}
+		case first && errors.Is(err, message.ErrRefused):
+			return errors.Join(err, s.file.Update(drop))
+		default:
+			return err
+		}
+	}
+}
+
+// place returns the state from which to send the text: at the place that an earlier run gave it, or else at the end.
+func (s *Sending) place(c *Conversation) (from message.State, first bool) {
+	from = c.State
+	if p := s.record(c).part(s.textName); p != nil {
+		from.Saved = p.After
+		return from, false
+	}
+	// The inbox could not tell two equal texts in one place apart, so the other must find another.
+	c.unplace(from.Saved, func(_, name string) bool { return name == s.textName })
+	s.record(c).set(part{Name: s.textName, After: from.Saved})
+	return from, true
+}
+
+// Upload is how to send one file.
+type Upload struct {
+	ResumeKey string
+	// Inherited is set if another command began it. Should that have finished it too, it does not count for this one.
+	Inherited bool
+}
+
+// BeginFiles returns the uploads of the files at paths, once they are on disk.
+func (s *Sending) BeginFiles(paths ...string) ([]Upload, error) { return s.uploads(paths, false) }
+
+// RestartFile returns a new upload of the file at path.
+func (s *Sending) RestartFile(path string) (Upload, error) {
+	uploads, err := s.uploads([]string{path}, true)
+	return uploads[0], err
+}
+
+func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
+	uploads := make([]Upload, len(paths))
+	return uploads, s.file.Update(func(c *Conversation) {
+		own := s.record(c)
+		for i, path := range paths {
+			name := c.digest(path)
+			if afresh || own.part(name) == nil {
+				own.set(part{Name: name, ResumeKey: rand.Text()})
+			}
+			uploads[i] = Upload{own.part(name).ResumeKey, own.part(name).Inherited}
+		}
+	})
+}
+
+// FileSaved is the change which records that the inbox has had the file at path from this command.
+func (s *Sending) FileSaved(c *Conversation, path string) {
+	if p := s.record(c).part(c.digest(path)); p != nil {
+		p.Saved, p.Inherited = true, false
+	}
+}
