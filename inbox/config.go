@@ -52,7 +52,7 @@ type (
 
 // Config describes an inbox. Only Dir is required.
 type Config struct {
-	// Dir holds the key, the API token and the embedded store.
+	// Dir holds the key, the API token, and the embedded store or the key to a PostgreSQL one.
 	Dir string `toml:"-"`
 
 	// Listen is where Run accepts exits' connections. The default is ":7400".
@@ -94,7 +94,8 @@ type Config struct {
 	// Memory, and GOMAXPROCS, to follow its load. Set it in a process that runs one inbox and
 	// little else. With cgo on glibc, also set MALLOC_ARENA_MAX=1 in its environment.
 	OwnsProcess bool `toml:"-"`
-	// Identity, if set, is used instead of the key in Dir.
+	// Identity, if set, is used instead of the key in Dir. The key to a PostgreSQL store
+	// is made from the first identity, and is kept in Dir even so.
 	Identity ed25519.PrivateKey `toml:"-"`
 	// Logger is quiet by default. It never gets a message, a stream or an address.
 	Logger *slog.Logger `toml:"-"`
@@ -278,6 +279,9 @@ func Init(dir string, options InitOptions) (address string, err error) {
 	}
 	c, err := Config{Dir: dir, Listen: options.Listen, Address: options.Address, API: options.API, Postgres: options.Postgres, MorePostgres: options.MorePostgres}.complete()
 	if err != nil {
+		return "", err
+	}
+	if err := c.refuseEarlierStores(context.Background()); err != nil {
 		return "", err
 	}
 	if address, err = c.SourceAddress(); err != nil {

@@ -2,16 +2,17 @@ package inbox
 
 import (
 	"context"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
-	"time"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/config"
@@ -20,40 +21,53 @@ import (
 	"lanternpost/internal/message"
 )
 
-const (
-	// storeKeyFile keeps the key that opens a PostgreSQL store, once the identity that it came from is gone.
-	storeKeyFile = "store.key"
-	// The rows have a key of their own, which is replaced at this age.
-	keyLifetime      = 24 * time.Hour
-	keyCheckInterval = time.Minute
-)
+// countFile says how many PostgreSQL databases the inbox has, which empty ones cannot.
+const countFile = "database.count"
 
-// storeKey returns the key that opens a PostgreSQL store. It comes from the inbox's first
-// identity, so that every process has it without its ever passing through the database.
-func (c Config) storeKey(identity *keys.Identity) ([32]byte, error) {
-	kept, err := keys.Load(filepath.Join(c.Dir, storeKeyFile))
-	if err == nil {
-		return [32]byte(kept.Ed25519().Seed()), nil
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return [32]byte{}, err
-	}
-	key, err := hkdf.Key(sha256.New, identity.Ed25519().Seed(), nil, "lanternpost store key 1", 32)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	return [32]byte(key), nil
-}
+var errTaken = errors.New("the database holds an inbox of an earlier release, which a new key would lock out: " +
+	"run that inbox from its own folder, or name an empty database")
 
-// keepStoreKey saves the store's key, unless it is saved already.
-func (c Config) keepStoreKey(identity *keys.Identity) error {
-	key, err := c.storeKey(identity)
-	if err == nil {
-		err = keys.FromSeed(key).Save(filepath.Join(c.Dir, storeKeyFile))
-	}
-	if errors.Is(err, fs.ErrExist) {
+func (c Config) urls() []string {
+	if c.Postgres == "" {
 		return nil
 	}
-	return err
+	return append([]string{c.Postgres}, c.MorePostgres...)
+}
+
+// ofDatabase says which of several databases an error is about.
+func (c Config) ofDatabase(index int, err error) error {
+	if err == nil || len(c.MorePostgres) == 0 {
+		return err
+	}
+	return fmt.Errorf("database %d: %w", index+1, err)
+}
+
+// hasIdentity reports whether the inbox has a key already.
+func (c Config) hasIdentity() bool {
+	_, err := os.Stat(filepath.Join(c.Dir, keyFile))
+	return c.Identity != nil || !errors.Is(err, fs.ErrNotExist)
+}
+
+// refuseEarlierStores comes before a new inbox gets its key. Nothing in a store from before
+// there were seals says whose it is, and opening it seals it.
+func (c Config) refuseEarlierStores(ctx context.Context) error {
+	for i, url := range c.urls() {
+		db, err := postgres.New(url, [32]byte{})
+		if err != nil {
+			return c.ofDatabase(i, err)
+		}
+		contents, err := db.Inspect(ctx)
+		switch contents {
+		case postgres.Unsealed:
+			err = errTaken
+		case postgres.Sealed:
+			err = nil // only its own key opens that
+		}
+		if err := errors.Join(err, db.Close()); err != nil {
+			return c.ofDatabase(i, err)
+		}
+	}
+	return nil
 }
 
 func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs []kv.DB, _ error) {
@@ -69,16 +83,78 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 	if err != nil {
 		return nil, err
 	}
-	for _, url := range append([]string{c.Postgres}, c.MorePostgres...) {
-		db, err := postgres.Open(ctx, url, key)
-		if err != nil && len(dbs) > 0 {
-			return nil, errors.Join(fmt.Errorf("database %d: %w", len(dbs)+1, err), closeAll(dbs))
-		} else if err != nil {
-			return nil, err
+	var servers []*postgres.DB
+	for i, url := range c.urls() {
+		db, err := postgres.New(url, key)
+		if err != nil {
+			return nil, errors.Join(c.ofDatabase(i, err), closeAll(dbs))
 		}
-		dbs = append(dbs, db)
+		dbs, servers = append(dbs, db), append(servers, db)
+	}
+	if err := c.prepareDatabases(ctx, servers); err != nil {
+		return nil, errors.Join(err, closeAll(dbs))
+	}
+	// Only now is it known to be the right key.
+	if err := errors.Join(c.keepStoreKey(identity), c.keepCount()); err != nil {
+		c.Logger.Warn("could not write to the inbox's folder; without store.key, keep the inbox's first key for good", "error", err)
 	}
 	return dbs, nil
+}
+
+// prepareDatabases changes none of them unless the key and the list suit them all.
+func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) error {
+	confirmed := false
+	for i, db := range servers {
+		placed, err := checkDatabase(ctx, db, i, len(servers))
+		if confirmed = confirmed || placed; err != nil {
+			return c.ofDatabase(i, err)
+		}
+	}
+	if !confirmed {
+		if err := c.checkCount(); err != nil {
+			return err
+		}
+	}
+	for i, db := range servers {
+		if err := db.Prepare(ctx); err != nil {
+			return c.ofDatabase(i, err)
+		}
+	}
+	return nil
+}
+
+// checkDatabase changes nothing. placed means that the database confirms the list's length.
+func checkDatabase(ctx context.Context, db *postgres.DB, index, count int) (placed bool, _ error) {
+	switch contents, err := db.Inspect(ctx); {
+	case err != nil || contents == postgres.Nothing:
+		return false, err
+	case contents == postgres.Sealed:
+		return store.CheckPlace(ctx, db, index, count)
+	case count > 1:
+		return false, errors.New("it holds a store of an earlier release, which can only be an inbox's one database")
+	}
+	return true, nil
+}
+
+// checkCount refuses a list that is not as long as when the folder was last used.
+func (c Config) checkCount() error {
+	path := filepath.Join(c.Dir, countFile)
+	text, err := config.ReadText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if count := strings.TrimSpace(text); err == nil && count != strconv.Itoa(len(c.urls())) {
+		return fmt.Errorf("the list has %d databases, all empty, but %s says %.8q; an inbox keeps the databases that it began with, "+
+			"so mend the list, or delete that file to begin afresh", len(c.urls()), path, count)
+	}
+	return err
+}
+
+func (c Config) keepCount() error {
+	path, text := filepath.Join(c.Dir, countFile), fmt.Sprintln(len(c.urls()))
+	if kept, _ := config.ReadText(path); kept == text { // one that cannot be read is replaced
+		return nil
+	}
+	return config.WriteAtomic(path, []byte(text), 0o600)
 }
 
 func closeAll(dbs []kv.DB) (err error) {
@@ -86,20 +162,6 @@ func closeAll(dbs []kv.DB) (err error) {
 		err = errors.Join(err, db.Close())
 	}
 	return err
-}
-
-// renewKeys bounds how long a PostgreSQL server can read what was deleted, even with the inbox's folder.
-func (in *Inbox) renewKeys(db *postgres.DB) {
-	for ticks := time.Tick(keyCheckInterval); ; {
-		select {
-		case <-ticks:
-		case <-in.ctx.Done():
-			return
-		}
-		if err := db.RenewKey(in.ctx, keyLifetime); err != nil && in.ctx.Err() == nil {
-			in.logger.Warn("could not replace the key of the database's rows, and will try again", "error", err)
-		}
-	}
 }
 
 // piece reads a part of a file or of a large reply.

@@ -66,6 +66,11 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !c.hasIdentity() {
+		if err := c.refuseEarlierStores(ctx); err != nil {
+			return nil, err
+		}
+	}
 	identity, made, err := c.identity()
 	if err != nil {
 		return nil, err

@@ -74,7 +74,8 @@ func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
 	address, err := inbox.RotateKey(parent.Dir)
 	if err == nil {
 		fmt.Println(address)
-		fmt.Fprintln(os.Stderr, "Back up identity.key and succession.pem, restart the inbox, and then publish this address. The old one goes on working.")
+		fmt.Fprintln(os.Stderr, "Back up the whole folder, with identity.key, succession.pem and store.key, and copy it to the inbox's other machines.\n"+
+			"Then restart the inbox, and publish this address. The old one goes on working.")
 	}
 	return err
 }

@@ -126,9 +126,7 @@ func (t *txn) begin(size int) {
 		t.header, _ = load[header](t, in(tableHeader))
 		t.headerBefore, t.Version = t.header, formatVersion
 	}
-	if t.Place != t.place {
-		t.note(fmt.Errorf("%v was made as %v; an inbox keeps the databases that it began with, in their order", t.place, t.Place))
-	}
+	t.note(t.place.check(t.Place))
 	if t.headerBefore.Version == 0 {
 		t.Version, t.Secret = formatVersion, t.names.secret
 	} else if t.Secret != t.names.secret {

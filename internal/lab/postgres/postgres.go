@@ -34,7 +34,8 @@ func URL(database string, servers ...Server) string {
 	return fmt.Sprintf("postgres:///%s?user=postgres&port=%s&host=%s", database, strings.Join(ports, ","), strings.Join(hosts, ","))
 }
 
-func asOwner(command ...string) []string {
+// AsOwner makes a command run as the servers' user.
+func AsOwner(command ...string) []string {
 	if os.Geteuid() != 0 {
 		return command
 	}
@@ -52,7 +53,7 @@ func (s Server) Claim() error {
 
 // Init makes an empty database in a claimed folder, with lines added to its configuration.
 func (s Server) Init(settings ...string) error {
-	if _, err := fault.Run(asOwner(filepath.Join(s.Bin, "initdb"), "--no-sync", "--auth=trust", "--username=postgres", "--no-locale", "-D", s.Data)...); err != nil {
+	if _, err := fault.Run(AsOwner(filepath.Join(s.Bin, "initdb"), "--no-sync", "--auth=trust", "--username=postgres", "--no-locale", "-D", s.Data)...); err != nil {
 		return err
 	}
 	return errors.Join(
@@ -80,7 +81,7 @@ func (s Server) Command(primary Server) []string {
 	if filepath.IsAbs(s.Host) {
 		address, sockets = "", s.Host
 	}
-	return asOwner("sh", "-c", script, "sh", s.Bin, s.Data, URL("postgres", primary), "-h", address, "-k", sockets, "-p", strconv.Itoa(s.Port))
+	return AsOwner("sh", "-c", script, "sh", s.Bin, s.Data, URL("postgres", primary), "-h", address, "-k", sockets, "-p", strconv.Itoa(s.Port))
 }
 
 // SQL runs a statement, and returns its output.

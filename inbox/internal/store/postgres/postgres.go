@@ -4,7 +4,6 @@ package postgres
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -26,6 +25,8 @@ import (
 const (
 	channel        = "lanternpost"
 	connectTimeout = 5 * time.Second
+	// readTimeout bounds a read outside any transaction, and stepTimeout a step of work in the background.
+	readTimeout, stepTimeout = 15 * time.Second, time.Minute
 	// recreateAfter is how long the table must be missing before a running inbox makes
 	// a new one, which would be in the way of a dump that is being loaded.
 	recreateAfter = 3 * time.Second
@@ -46,6 +47,11 @@ const (
 // misconfigured are the SQLSTATE classes of a wrong password, database, schema and privilege.
 var misconfigured = []string{"28", "3D", "3F", "42"}
 
+var errTLS = errors.New("give the server a certificate and the URL its sslrootcert, or name another sslmode there")
+
+// judged are the errors that say themselves whether they may pass.
+var judged = []error{kv.ErrUnavailable, errSeal, errNoSync, errNoStandby, errTLS}
+
 // sessionSettings hold for every connection, whatever the server's or the role's are.
 var sessionSettings = map[string]string{
 	"synchronous_commit":  "off", // but see awaitDisks
@@ -61,17 +67,30 @@ var sessionSettings = map[string]string{
 
 // DB is a kv.DB that several processes can share.
 type DB struct {
-	reader
+	keys     *keyring
+	finder   *finder
 	pool     *pgxpool.Pool
 	failed   chan struct{} // tells Listen that its connection may be dead too
 	failures atomic.Uint64
-	alone    bool // no standby is required
+	newsLost atomic.Bool // a commit may have taken effect, and told nobody, so the next in any lane must
+	alone    bool        // no standby is required
 	writers  [kv.Onlooker + 1]writer
 }
 
-// Open connects, and creates the table if need be. url may name several hosts, of which
-// the primary is used. Without key, nothing that is stored can be read.
+// Open is New and then Prepare.
 func Open(ctx context.Context, url string, key [32]byte) (*DB, error) {
+	d, err := New(url, key)
+	if err != nil {
+		return nil, err
+	} else if err := d.Prepare(ctx); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// New does not connect yet. url may name several hosts, of which the primary is used.
+// Without key, nothing that is stored can be read.
+func New(url string, key [32]byte) (*DB, error) {
 	config, alone, err := parseURL(url)
 	if err != nil {
 		return nil, err
@@ -87,39 +106,25 @@ func Open(ctx context.Context, url string, key [32]byte) (*DB, error) {
 			conn.CustomData()[lastWarning] = notice.Message
 		}
 	}
-	pool, err := pgxpool.NewWithConfig(ctx, config)
-	if err != nil {
-		return nil, err
+	d := &DB{keys: newKeyring(key), failed: make(chan struct{}, 1), alone: alone}
+	d.finder = newFinder(config.ConnConfig.Copy(), d.dropIdle)
+	config.PingTimeout = connectTimeout
+	config.BeforeConnect = func(ctx context.Context, config *pgx.ConnConfig) error {
+		_, err := d.finder.pin(ctx, config)
+		return err
 	}
-	d := &DB{reader: reader{newKeyring(key), pool}, pool: pool, failed: make(chan struct{}, 1), alone: alone}
 	for i := range d.writers {
 		d.writers[i].DB = d
 	}
-	if err := d.prepare(ctx); err != nil {
-		pool.Close()
-		return nil, fmt.Errorf("opening the PostgreSQL store: %w", unavailable(err))
-	}
-	return d, nil
-}
-
-// prepare may take long, since it seals all that an earlier release has stored.
-func (d *DB) prepare(ctx context.Context) error {
-	config := d.pool.Config().ConnConfig
-	connecting, cancel := context.WithTimeout(ctx, time.Duration(2+len(config.Fallbacks))*config.ConnectTimeout)
-	defer cancel()
-	conn, err := d.connectWriter(connecting)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	return prepareTable(ctx, conn, d.keys)
+	d.pool, err = pgxpool.NewWithConfig(d.finder.ctx, config)
+	return d, err
 }
 
 // connectWriter refuses a server on which no commit could count, before anything is written.
 func (d *DB) connectWriter(ctx context.Context) (*pgx.Conn, error) {
-	config := d.pool.Config().ConnConfig
-	config.RuntimeParams["lock_timeout"] = turnPatience
-	conn, err := pgx.ConnectConfig(ctx, config)
+	ctx, cancel := context.WithTimeout(ctx, 4*d.finder.config.ConnectTimeout) // a search takes up to two
+	defer cancel()
+	conn, err := d.finder.connect(ctx, func(config *pgx.ConnConfig) { config.RuntimeParams["lock_timeout"] = turnPatience })
 	if err != nil {
 		return nil, err
 	}
@@ -134,6 +139,17 @@ func (d *DB) connectWriter(ctx context.Context) (*pgx.Conn, error) {
 	return conn, nil
 }
 
+// dropIdle gives up every connection that is not in use. A machine that vanishes
+// closes none of them, and each would otherwise cost a timeout of its own.
+func (d *DB) dropIdle() {
+	d.failures.Add(1)
+	d.pool.Reset()
+	select {
+	case d.failed <- struct{}{}:
+	default:
+	}
+}
+
 func (*DB) Shared() bool { return true }
 
 func hasCode(err error, code string) bool {
@@ -141,22 +157,11 @@ func hasCode(err error, code string) bool {
 	return answered && failure.Code == code
 }
 
-// classify marks a transaction's failure, unless it is known to have changed nothing.
-func classify(err error) error {
-	if errors.Is(err, kv.ErrFull) {
-		return err
-	}
-	return unavailable(err)
-}
-
 // unavailable marks a failure as one that may pass, unless only the operator can cure it.
 func unavailable(err error) error {
 	failure, answered := errors.AsType[*pgconn.PgError](err)
-	unverified := errors.As(err, new(*tls.CertificateVerificationError)) || strings.Contains(err.Error(), "server refused TLS")
-	if unverified {
-		return fmt.Errorf("%w; give the server a certificate and the URL its sslrootcert, or name another sslmode there", err)
-	}
-	if errors.Is(err, kv.ErrUnavailable) || errors.Is(err, errSeal) || errors.Is(err, errNoSync) || errors.Is(err, errNoStandby) || answered && slices.ContainsFunc(misconfigured, func(class string) bool { return strings.HasPrefix(failure.Code, class) }) {
+	if slices.ContainsFunc(judged, func(kind error) bool { return errors.Is(err, kind) }) ||
+		answered && slices.ContainsFunc(misconfigured, func(class string) bool { return strings.HasPrefix(failure.Code, class) }) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
@@ -185,15 +190,15 @@ func (d *DB) Listen(ctx context.Context, heard func([]byte)) {
 
 // listen returns when its connection fails. Update reports such failures.
 func (d *DB) listen(ctx context.Context, heard func([]byte)) {
-	config, count := d.pool.Config().ConnConfig, 0
-	config.OnNotification = func(_ *pgconn.PgConn, notice *pgconn.Notification) {
+	count := 0
+	onNews := func(_ *pgconn.PgConn, notice *pgconn.Notification) {
 		count++
 		sealed, _ := base64.StdEncoding.DecodeString(notice.Payload)
 		if item, err := d.keys.own.open([]byte(channel), sealed); err == nil {
 			heard(item)
 		}
 	}
-	conn, err := pgx.ConnectConfig(ctx, config)
+	conn, err := d.finder.connect(ctx, func(config *pgx.ConnConfig) { config.OnNotification = onNews })
 	if err != nil {
 		return
 	}
@@ -220,8 +225,10 @@ func (*DB) Free() (int64, error) { return math.MaxInt64, nil }
 // The processes together do that once a minute at most.
 func (d *DB) Reclaim(ctx context.Context) error {
 	var recent bool
+	asking, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	const lately = "select coalesce(pg_stat_get_last_vacuum_time('lanternpost_data'::regclass) > now() - interval '1 minute', false)"
-	if err := d.pool.QueryRow(ctx, lately).Scan(&recent); err != nil {
+	if err := d.pool.QueryRow(asking, lately).Scan(&recent); err != nil {
 		return err
 	} else if recent {
 		return kv.ErrNotNow
@@ -237,6 +244,7 @@ func (d *DB) Close() error {
 		w.drop()
 		w.mu.Unlock()
 	}
+	d.finder.stop()
 	d.pool.Close()
 	return nil
 }

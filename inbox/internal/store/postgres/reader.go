@@ -3,6 +3,8 @@ package postgres
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
@@ -95,4 +97,30 @@ func (r reader) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 
 func (r reader) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
 	return r.query(ctx, scanRows, from, to, limit)
+}
+
+func (d *DB) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
+	return pooled(ctx, d, func(ctx context.Context, r reader) ([][]byte, error) { return r.Get(ctx, keys...) })
+}
+
+func (d *DB) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
+	return pooled(ctx, d, func(ctx context.Context, r reader) ([]kv.Pair, error) { return r.Scan(ctx, from, to, limit) })
+}
+
+// pooled reads outside any transaction, and within readTimeout. It tries once more if there is time,
+// since the primary may have moved, or the rows' key been replaced between two statements.
+func pooled[T any](ctx context.Context, d *DB, read func(context.Context, reader) (T, error)) (result T, err error) {
+	limited, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for range 2 {
+		if result, err = read(limited, reader{d.keys, d.pool}); err == nil || ctx.Err() != nil {
+			break
+		} else if errors.Is(err, kv.ErrUnavailable) {
+			d.finder.doubt()
+		}
+		if limited.Err() != nil {
+			return result, fmt.Errorf("%w: a read had no answer in %v", kv.ErrUnavailable, readTimeout)
+		}
+	}
+	return result, err
 }

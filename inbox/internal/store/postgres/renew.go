@@ -15,6 +15,11 @@ const (
 	lockRenewal = "select pg_try_advisory_lock(hashtext('lanternpost keys')), set_config('idle_session_timeout', '10min', false)"
 	// renewalDue also takes a key from the future for old, since a clock that was ahead made it.
 	renewalDue = "select count(*) > 1, bool_or(made not between now() - $1::interval and now()) from lanternpost_keys"
+	// The table of keys has a comment from when a key is deleted until it has left the file.
+	markErasing = "comment on table lanternpost_keys is 'an old key is being erased'"
+	askErasing  = "select obj_description('lanternpost_keys'::regclass, 'pg_class') is not null"
+	// askErased follows a rewrite of the table, which counts the deleted rows that it had to keep.
+	askErased = "select reltuples = (select count(*) from lanternpost_keys) from pg_class where oid = 'lanternpost_keys'::regclass"
 
 	// surveyRows returns each row's key, the start of its value, and its size.
 	surveyRows = `select key, substring(value for $2::int), length(value) from lanternpost_data where key > $1 and key < '\xff' order by key limit $3`
@@ -38,28 +43,46 @@ func (d *DB) RenewKey(ctx context.Context, age time.Duration) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	var locked, begun, old bool
-	if err := conn.QueryRow(ctx, lockRenewal).Scan(&locked, nil); err != nil || !locked {
+	var locked bool
+	if err := inTime(ctx, func(ctx context.Context) error { return conn.QueryRow(ctx, lockRenewal).Scan(&locked, nil) }); err != nil || !locked {
 		return err
-	} else if err := conn.QueryRow(ctx, renewalDue, age).Scan(&begun, &old); err != nil || !begun && !old {
+	} else if err := d.replaceKey(ctx, conn, age); err != nil {
 		return err
 	}
-	if !begun {
-		// With every lane's turn, no transaction is left that could write under the old key.
-		var batch pgx.Batch
-		batch.Queue(takeAll)
-		d.keys.queueNewKey(&batch)
-		if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
+	return inTime(ctx, func(ctx context.Context) error { return eraseDeletedKeys(ctx, conn) })
+}
+
+func inTime(ctx context.Context, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return step(ctx)
+}
+
+// replaceKey leaves one key, which is younger than age.
+func (d *DB) replaceKey(ctx context.Context, conn *pgx.Conn, age time.Duration) error {
+	var begun, old bool
+	var table tableState
+	if err := inTime(ctx, func(ctx context.Context) error {
+		if err := conn.QueryRow(ctx, renewalDue, age).Scan(&begun, &old); err != nil {
 			return err
 		}
-	}
-	var table tableState
-	if err := table.scan(conn.QueryRow(ctx, beginTurn)); err != nil {
+		var batch pgx.Batch
+		if old && !begun {
+			// With every lane's turn, no transaction is left that could write under the old key.
+			batch.Queue(takeAll)
+			d.keys.queueNewKey(&batch)
+		}
+		batch.Queue(beginTurn).QueryRow(table.scan)
+		return conn.SendBatch(ctx, &batch).Close()
+	}); err != nil || !begun && !old {
 		return err
 	}
 	for from := []byte{0}; from != nil; {
 		began := time.Now()
-		if from, err = d.reseal(ctx, conn, table.key, from); err != nil {
+		if err := inTime(ctx, func(ctx context.Context) (err error) {
+			from, err = d.reseal(ctx, conn, table.key, from)
+			return err
+		}); err != nil {
 			return err
 		}
 		select {
@@ -68,7 +91,7 @@ func (d *DB) RenewKey(ctx context.Context, age time.Duration) error {
 			return ctx.Err()
 		}
 	}
-	return eraseOldKeys(ctx, conn, table)
+	return inTime(ctx, func(ctx context.Context) error { return deleteOldKeys(ctx, conn, table) })
 }
 
 // reseal works on the first rows after one. It returns the key up to which all have the new seal, or nil at the end.
@@ -104,25 +127,38 @@ func (d *DB) reseal(ctx context.Context, conn *pgx.Conn, id keyID, after []byte)
 	return after, err
 }
 
-// eraseOldKeys writes the table of keys anew, since a deleted row would stay in its file.
-func eraseOldKeys(ctx context.Context, conn *pgx.Conn, resealed tableState) error {
+// deleteOldKeys leaves them to a backup that has begun, as truncating the table would not.
+func deleteOldKeys(ctx context.Context, conn *pgx.Conn, resealed tableState) error {
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		var table tableState
-		if _, err := tx.Exec(ctx, "lock table lanternpost_keys"); err != nil {
+		if _, err := tx.Exec(ctx, "lock table lanternpost_keys in exclusive mode"); err != nil {
 			return err
 		} else if err := table.scan(tx.QueryRow(ctx, beginTurn)); err != nil {
 			return err
 		} else if table.instance != resealed.instance || table.key != resealed.key {
 			return errors.New("the database has been restored meanwhile")
 		}
-		var sealed []byte
-		var made time.Time
-		if err := tx.QueryRow(ctx, "select sealed, made from lanternpost_keys where id = $1", table.key[:]).Scan(&sealed, &made); err != nil {
-			return err
-		}
 		var batch pgx.Batch
-		batch.Queue("truncate lanternpost_keys")
-		batch.Queue("insert into lanternpost_keys values ($1, $2, $3)", table.key[:], sealed, made)
+		batch.Queue("delete from lanternpost_keys where id <> $1", table.key[:])
+		batch.Queue(markErasing)
 		return tx.SendBatch(ctx, &batch).Close()
 	})
+}
+
+// eraseDeletedKeys writes the table of keys anew, since a deleted row would stay in its file. The server keeps
+// such a row for any transaction that began before, so a later call may have to do it again.
+func eraseDeletedKeys(ctx context.Context, conn *pgx.Conn) error {
+	var erasing, erased bool
+	if err := conn.QueryRow(ctx, askErasing).Scan(&erasing); err != nil || !erasing {
+		return err
+	} else if _, err := conn.Exec(ctx, "vacuum full lanternpost_keys"); hasCode(err, lockTimeout) {
+		return nil // a backup is running
+	} else if err != nil {
+		return err
+	}
+	if err := conn.QueryRow(ctx, askErased).Scan(&erased); err != nil || !erased {
+		return err
+	}
+	_, err := conn.Exec(ctx, "comment on table lanternpost_keys is null")
+	return err
 }

@@ -58,7 +58,7 @@ func TestNoFileKeepsTheKeyOfWhatWasDeleted(t *testing.T) {
 	if values := testkit.Must(later.Get(t.Context(), row(2, 0).Key)); !bytes.Equal(values[0], row(2, 0).Value) {
 		t.Errorf("a row that was kept is now %q", values[0])
 	}
-	if later.open(t.Context(), []kv.Pair{{Key: row(1, 0).Key, Value: deleted}}) == nil {
+	if (reader{later.keys, later.pool}).open(t.Context(), []kv.Pair{{Key: row(1, 0).Key, Value: deleted}}) == nil {
 		t.Error("the inbox's key still opens a deleted row")
 	}
 }

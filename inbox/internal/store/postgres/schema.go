@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -17,9 +18,63 @@ alter table lanternpost_data alter column value set storage external`
 const (
 	createKeys = "create table if not exists lanternpost_keys (id bytea not null, sealed bytea not null, made timestamptz not null)"
 	markTable  = `insert into lanternpost_data values ('\x00', '') on conflict (key) do nothing`
-	// askFormat returns the version with which the store's header starts, if there is one, and whether the rows have a key.
-	askFormat = `select (select get_byte(value, 0) from lanternpost_data where key = 'A'), exists (select from lanternpost_data where key = '\xff')`
+	// askFormat returns the version with which the store's header starts and the ID of the rows' key, if there are such.
+	askFormat = `select (select get_byte(value, 0) from lanternpost_data where key = 'A'), (select value from lanternpost_data where key = '\xff')`
+	askTable  = "select to_regclass('lanternpost_data') is not null"
 )
+
+// Contents is what a database holds.
+type Contents int
+
+// The kinds of Contents.
+const (
+	Nothing  Contents = iota
+	Unsealed          // an earlier release's store, which Prepare seals under whatever key it has
+	Sealed            // a store, perhaps still empty, that this key opens
+)
+
+// Inspect changes nothing. It fails if the database is sealed under another key.
+func (d *DB) Inspect(ctx context.Context) (contents Contents, _ error) {
+	err := d.onNewWriter(ctx, func(conn *pgx.Conn) error {
+		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error {
+			var exists bool
+			if err := tx.QueryRow(ctx, askTable).Scan(&exists); err != nil || !exists {
+				return err
+			}
+			var version *int
+			var key []byte
+			if err := tx.QueryRow(ctx, askFormat).Scan(&version, &key); err != nil || key == nil {
+				if version != nil && *version < sealVersion {
+					contents = Unsealed
+				}
+				return err
+			}
+			contents = Sealed
+			_, err := d.keys.find(ctx, tx, idAt(key, 0))
+			return err
+		})
+	})
+	return contents, err
+}
+
+// Prepare creates the table if need be. It may take long, since it seals all that an earlier release has stored.
+func (d *DB) Prepare(ctx context.Context) error {
+	return d.onNewWriter(ctx, func(conn *pgx.Conn) error { return prepareTable(ctx, conn, d.keys) })
+}
+
+// onNewWriter does a step of opening, for as long as the server stays the primary.
+func (d *DB) onNewWriter(ctx context.Context, step func(*pgx.Conn) error) error {
+	conn, err := d.connectWriter(ctx)
+	if err == nil {
+		defer conn.Close(ctx)
+		defer d.finder.watch(ctx)()
+		err = step(conn)
+	}
+	if err != nil {
+		return fmt.Errorf("opening the PostgreSQL store: %w", unavailable(err))
+	}
+	return nil
+}
 
 // prepareTable creates whatever is missing, and seals a table that is from before there were seals.
 func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring) error {
@@ -27,8 +82,8 @@ func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring) error {
 		if _, err := tx.Exec(ctx, "set local lock_timeout = 0; select pg_advisory_xact_lock(hashtext('lanternpost'));"+createKeys); err != nil {
 			return err
 		}
-		var exists, keyed bool
-		if err := tx.QueryRow(ctx, "select to_regclass('lanternpost_data') is not null").Scan(&exists); err != nil {
+		var exists bool
+		if err := tx.QueryRow(ctx, askTable).Scan(&exists); err != nil {
 			return err
 		} else if !exists {
 			if _, err := tx.Exec(ctx, createTable); err != nil {
@@ -36,12 +91,13 @@ func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring) error {
 			}
 		}
 		var version *int
-		if err := tx.QueryRow(ctx, askFormat).Scan(&version, &keyed); err != nil {
+		var key []byte
+		if err := tx.QueryRow(ctx, askFormat).Scan(&version, &key); err != nil {
 			return err
 		}
 		var batch pgx.Batch
 		batch.Queue(markTable)
-		if !keyed {
+		if key == nil {
 			if seals := keys.queueNewKey(&batch); version != nil && *version < sealVersion {
 				if err := sealTable(ctx, tx, seals); err != nil {
 					return err

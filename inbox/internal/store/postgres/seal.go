@@ -17,7 +17,7 @@ import (
 const sealVersion = 3
 
 var errSeal = errors.New("the database was sealed under another key, or has been changed by hand: " +
-	"every inbox process needs the same identity.key, and the same store.key if there is one")
+	"every inbox process needs a whole copy of the same folder, with its store.key and no other")
 
 // keyID names a row key. The inbox's own key has the zero ID.
 type keyID [8]byte
@@ -93,11 +93,11 @@ func (r *keyring) find(ctx context.Context, from querier, id keyID) (sealer, err
 	var name, sealed []byte
 	rows, _ := from.Query(ctx, "select id, sealed from lanternpost_keys") // its error comes with the rows
 	if _, err := pgx.ForEachRow(rows, []any{&name, &sealed}, func() error {
-		key, err := r.own.open(name, sealed)
-		if err == nil {
+		// One that does not open matters only to the rows under it. A restore can leave one from another inbox.
+		if key, err := r.own.open(name, sealed); err == nil {
 			stored[idAt(name, 0)] = newSealer(idAt(name, 0), [32]byte(key))
 		}
-		return err
+		return nil
 	}); err != nil {
 		return sealer{}, unavailable(err)
 	}

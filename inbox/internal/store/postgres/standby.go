@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -14,7 +15,47 @@ import (
 const watchForWait = `select exists (select from generate_series(1, 2000) look,
 	pg_stat_get_activity($1 + 0 * look) where wait_event = 'SyncRep')`
 
-var errNotWaiting = errors.New("no commit has yet been seen to wait for the synchronous standby")
+// A * in synchronous_standby_names lets any client of the log end a commit's wait, such as a backup or an
+// archiver. askHolder then tells whether a standby has the commit too. A standby has the name walreceiver or its
+// cluster's, unless it is given another. Any role may see how far a slot has come, but not a standby without one,
+// so that counts only while nothing else is connected.
+const (
+	askHolder = `select case
+			when bool_or(standby and restart_lsn >= nullif(current_setting('` + awaited + `', true), '')::pg_lsn) then '` + heldByStandby + `'
+			when bool_and(standby) and bool_or(restart_lsn is null) then '` + onlyStandbys + `'
+			when bool_or(standby and restart_lsn is not null) then '` + standbyBehind + `'
+			else '' end
+		from (select sender.pid, datid is null and application_name in ('walreceiver', nullif(current_setting('cluster_name'), '')) is true as standby
+			from pg_stat_get_wal_senders() sender, pg_stat_get_activity(sender.pid)) senders
+		left join pg_get_replication_slots() on active_pid = pid`
+
+	heldByStandby, onlyStandbys, standbyBehind = "held", "only standbys", "behind"
+
+	slotPause = 2 * time.Millisecond
+)
+
+var (
+	errNotWaiting = errors.New("no commit has yet been seen to wait for the synchronous standby")
+	errAnyClient  = errors.New("no standby is known to have the commit, since the * in synchronous_standby_names " +
+		"admits backups and archivers too: name the standbys there")
+)
+
+// awaitStandby returns once a standby is known to have the commit for which this session has just waited.
+func (w *writer) awaitStandby(ctx context.Context, holder string) error {
+	if w.alone || holder == onlyStandbys {
+		return nil
+	}
+	for pause := time.Duration(0); holder == standbyBehind; pause += slotPause {
+		time.Sleep(pause) // a slot moves a moment after the wait has ended
+		if err := w.conn.QueryRow(ctx, askHolder).Scan(&holder); err != nil {
+			return fmt.Errorf("%w: %w", errAnyClient, err)
+		}
+	}
+	if holder != heldByStandby {
+		return errAnyClient
+	}
+	return nil
+}
 
 // seeWaiting returns once this session has been seen to wait for a standby.
 //

@@ -55,12 +55,16 @@ const (
 	// A transaction commits without waiting, so that the next has its turn at once. Then awaitDisks puts
 	// an empty record in the server's log, whose commit waits until all before it is on both disks.
 	// That covers what the transaction has read too, which may have been visible and not yet durable.
-	awaitDisks = "select set_config('synchronous_commit', 'on', true), pg_logical_emit_message(true, '" + channel + "', '')"
+	awaitDisks = "select set_config('synchronous_commit', 'on', true), " +
+		"set_config('" + awaited + "', pg_logical_emit_message(true, '" + channel + "', '')::text, false)"
+	// awaited is a setting of the session, which holds that record's place in the log.
+	awaited = "lanternpost.awaited"
 
 	// checkSettings is asked after a commit, since the settings that count are those in force
 	// while it waited for the disks.
 	checkSettings = `select current_setting('fsync')::bool, current_setting('synchronous_standby_names') <> '',
-		exists (select from pg_stat_get_wal_senders()), pg_conf_load_time()`
+		exists (select from pg_stat_get_wal_senders()), pg_conf_load_time(),
+		case when current_setting('synchronous_standby_names') like '%*%' then (` + askHolder + `) else '` + heldByStandby + `' end`
 
 	// News follows the commit, in a transaction of its own, because those that notify commit one at a
 	// time. It is sent along with the commit, so the server passes it on even if this process dies.
@@ -102,8 +106,6 @@ type writer struct {
 	born    uint64    // the count of failures when it connected
 }
 
-// Update gives up every idle connection after a failure. A machine that vanishes
-// closes none of them, and each would otherwise cost a timeout of its own.
 func (d *DB) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
 	w := &d.writers[turn.Lane]
 	w.mu.Lock()
@@ -120,9 +122,14 @@ func (d *DB) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change f
 	if err == nil {
 		changes, refusal := change(tx)
 		if refusal == nil {
-			err = w.commit(ctx, changes, table)
-		} else if _, err = w.conn.Exec(ctx, "rollback"); err == nil {
-			return refusal
+			if err = w.commit(ctx, changes, table); errors.Is(err, kv.ErrFull) {
+				refusal = err // the session goes on, so that reads need not begin with a write
+			}
+		}
+		if refusal != nil {
+			if _, err = w.conn.Exec(ctx, "rollback"); err == nil {
+				return refusal
+			}
 		}
 	}
 	if err == nil {
@@ -130,13 +137,9 @@ func (d *DB) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change f
 		return nil
 	}
 	w.drop()
-	d.failures.Add(1)
-	d.pool.Reset()
-	select {
-	case d.failed <- struct{}{}:
-	default:
-	}
-	return classify(err)
+	d.finder.doubt()
+	d.dropIdle()
+	return unavailable(err)
 }
 
 func (w *writer) drop() {
@@ -242,13 +245,22 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		queueWait(&batch)
 		var now settings
 		batch.Queue(checkSettings).QueryRow(now.scan)
+		makesUp := w.newsLost.Swap(false)
+		if makesUp { // an empty item means that anything may have happened
+			changes.News = append(slices.Clip(changes.News), nil)
+		}
 		if len(changes.News) > 0 {
 			batch.Queue(tellNews, w.sealNews(changes.News))
 		}
 		notes := w.conn.PgConn().CustomData()
 		delete(notes, lastWarning)
-		switch err := w.conn.SendBatch(ctx, &batch).Close(); {
-		case hasCode(err, diskFull) && !written:
+		err := w.conn.SendBatch(ctx, &batch).Close()
+		full := hasCode(err, diskFull) && !written
+		if err != nil && (makesUp || len(changes.News) > 0 && !full) {
+			w.newsLost.Store(true)
+		}
+		switch {
+		case full:
 			return fmt.Errorf("%w: %w", kv.ErrFull, err)
 		case err != nil:
 			return err
@@ -264,7 +276,7 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 			}
 			w.heeded = now.loaded
 		case now.loaded.Equal(loaded):
-			return nil
+			return w.awaitStandby(ctx, now.holder)
 		}
 		// The settings are new to this session, and may have been different for a moment, which ends every
 		// wait with success. Another commit waits for this one too.
@@ -276,10 +288,11 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 type settings struct {
 	fsync, standbyNamed, standbyConnected bool
 	loaded                                time.Time
+	holder                                string // see askHolder
 }
 
 func (s *settings) scan(row pgx.Row) error {
-	return row.Scan(&s.fsync, &s.standbyNamed, &s.standbyConnected, &s.loaded)
+	return row.Scan(&s.fsync, &s.standbyNamed, &s.standbyConnected, &s.loaded, &s.holder)
 }
 
 // refusal returns what the operator has to change, if anything.

@@ -31,9 +31,8 @@ func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
 // verifyTLS gives every host on another machine the sslmode verify-full. The default,
 // prefer, accepts any certificate or none.
 func verifyTLS(config *pgconn.Config) {
-	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
 	var hosts []*pgconn.FallbackConfig
-	for _, host := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
+	for _, host := range waysOf(config) {
 		if isLocal(host.Host) {
 			hosts = append(hosts, host)
 		} else if tried := host.TLSConfig; tried != nil {
@@ -44,6 +43,11 @@ func verifyTLS(config *pgconn.Config) {
 	if len(hosts) > 0 { // none only if a service file has turned TLS off
 		config.Host, config.Port, config.TLSConfig, config.Fallbacks = hosts[0].Host, hosts[0].Port, hosts[0].TLSConfig, hosts[1:]
 	}
+}
+
+// waysOf lists each host, once for each kind of connection that its sslmode allows.
+func waysOf(config *pgconn.Config) []*pgconn.FallbackConfig {
+	return append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
 }
 
 func isLocal(host string) bool {

@@ -1,0 +1,20 @@
+# Several ways led to a database that no key opened
+
+Status: fixed
+
+**Found by** the testers of the operator's tools and of the stores, both models (the scripts operator/03, operator/08, operator/09 and stores/06).
+
+**How it showed.** The inbox said that its database was sealed under another key: after a backup of just the files that `rotate-key` named, after an earlier release's `rotate-key`,
+after a rollback and a second upgrade, and after `init` was given an earlier release's database.
+
+**Cause.** The store's key was derived from an identity that can be replaced, and was written down only by `rotate-key`. One stored key that did not open failed all the others.
+And opening an unsealed store sealed it under any key.
+
+**Fix.** Every start writes `store.key` if it is missing, once every database has accepted the key. `rotate-key` asks for a copy of the whole folder. A stored key that does not open is skipped.
+`init`, and `Open` on a folder with no identity, look at the databases before they make a key, and refuse an earlier release's store.
+
+**Test.** `TestAStoreOutlivesTheIdentityThatItBeganWith`, `TestAKeyThatARestoreLeftBehindDoesNoHarm` and `TestANewInboxLeavesAnEarlierReleasesStoreAlone`.
+
+**Cost.** A service that sets `Config.Identity` now has `store.key` in its folder. If the folder cannot be written, it gets a warning.
+
+**Left.** An unsealed store has no sign of its owner. So an existing inbox whose URL is changed to another inbox's old database still seals it, under a key that its own folder keeps.
