@@ -32,7 +32,11 @@ type Attachment struct {
 // the whole file is saved, which is also when the service first sees it. Its
 // errors wrap ErrRefused or ErrUnknown. From then on the stream's State shows the
 // file, so that an inbox that loses it says so.
+//
+// A [*LossError] is about the stream: attach the file again under the same ResumeKey once that has
+// resumed. Eight of a stream's uploads move at once, and the others wait their turn.
 func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
+	s.client.core.health.setAsleep(false)
 	return s.inner.Attach(ctx, message.Attachment(attachment))
 }
 

@@ -26,9 +26,9 @@ type Client struct {
 	// ctx ends when Close begins.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// finish frees what the Client owns, once all that it adopted is closed.
-	finish func()
-	close  func() error
+	// endCircuits gives closed connections a moment to deliver. finish then frees the rest of what the Client owns.
+	endCircuits, finish func()
+	closeConns, close   func() error
 
 	mu      sync.Mutex
 	adopted map[uint64]io.Closer
@@ -41,16 +41,16 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lanternpost: %w", err)
 	}
-	return newClient(core, core.user, "", core.stop), nil
+	return newClient(core, core.user, "", core.endCircuits, core.stop), nil
 }
 
-func newClient(core *core, user *client.User, userName string, finish func()) *Client {
+func newClient(core *core, user *client.User, userName string, endCircuits, finish func()) *Client {
 	c := &Client{
 		core: core, user: user, userName: userName, session: user.NewSession(),
-		finish: finish, adopted: map[uint64]io.Closer{},
+		endCircuits: endCircuits, finish: finish, adopted: map[uint64]io.Closer{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.close = sync.OnceValue(c.shutDown)
+	c.closeConns, c.close = sync.OnceValue(c.closeAdopted), sync.OnceValue(c.shutDown)
 	return c
 }
 
@@ -80,12 +80,9 @@ func (c *Client) NewUser(name string) (*Client, error) {
 	return c.child(user, name, func() { user.Close() }), nil
 }
 
-func (c *Client) child(user *client.User, userName string, finish func()) *Client {
+func (c *Client) child(user *client.User, userName string, endCircuits func()) *Client {
 	released := make(chan func(), 1)
-	child := newClient(c.core, user, userName, func() {
-		finish()
-		(<-released)()
-	})
+	child := newClient(c.core, user, userName, endCircuits, func() { (<-released)() })
 	release, err := c.adopt(child)
 	released <- release
 	if err != nil {
@@ -116,19 +113,44 @@ func (c *Client) adopt(closer io.Closer) (release func(), err error) {
 // It may be called again.
 func (c *Client) Close() error { return c.close() }
 
+// shutDown closes every connection first, so that the Clients made from c then wait for their last bytes at the same time.
 func (c *Client) shutDown() error {
+	err := c.closeConns()
+	var ending sync.WaitGroup
+	ending.Go(c.endCircuits)
+	_ = c.eachAdopted(func(closer io.Closer) error { // closeConns has the errors
+		if child, ok := closer.(*Client); ok {
+			return child.Close()
+		}
+		return nil
+	})
+	ending.Wait()
+	c.finish()
+	return err
+}
+
+// closeAdopted closes the connections and streams of c and of the Clients made from it.
+func (c *Client) closeAdopted() error {
 	c.cancel()
+	return c.eachAdopted(func(closer io.Closer) error {
+		if child, ok := closer.(*Client); ok {
+			return child.closeConns()
+		}
+		return closer.Close()
+	})
+}
+
+// eachAdopted does all at once, since each may wait for its last bytes while the others would go on sending.
+func (c *Client) eachAdopted(do func(io.Closer) error) error {
 	c.mu.Lock()
 	adopted := maps.Clone(c.adopted)
 	c.mu.Unlock()
-	// All at once, since each may wait for its last bytes while the others would go on sending.
 	errs := make([]error, len(adopted))
-	var closing sync.WaitGroup
+	var doing sync.WaitGroup
 	for i, serial := range slices.Sorted(maps.Keys(adopted)) {
-		closing.Go(func() { errs[i] = adopted[serial].Close() })
+		doing.Go(func() { errs[i] = do(adopted[serial]) })
 	}
-	closing.Wait()
-	c.finish()
+	doing.Wait()
 	return errors.Join(errs...)
 }
 
@@ -142,8 +164,8 @@ func (c *Client) NetworkChanged() {
 }
 
 // Sleep lets the device's radio rest. The client stops fetching the consensus, and each stream
-// gives up its connection once its messages are saved. Replies wait at the inbox. Wake, a dial
-// or a message to send ends it. A [Conn] stays open, and is still tested at each KeepAlive.
+// gives up its connection once its messages are saved and the inbox knows what Keep was told. Replies wait
+// at the inbox. Wake ends it, and so does a later dial, new stream, Send or transfer. A [Conn] stays open, and is still tested at each KeepAlive.
 func (c *Client) Sleep() { c.core.health.setAsleep(true) }
 
 // Wake undoes Sleep, and assumes that the network may have changed meanwhile.
@@ -151,6 +173,9 @@ func (c *Client) Wake() {
 	c.core.health.setAsleep(false)
 	c.NetworkChanged()
 }
+
+// Format implements fmt.Formatter, and hides all that the Client holds.
+func (c *Client) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[client]") }
 
 // now is the network's time, which holds even if the device's clock is wrong.
 func (c *Client) now() time.Time { return c.core.tracker.Now() }

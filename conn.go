@@ -54,6 +54,7 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 // travels with the circuit's build, which saves a round trip. A refusal shows in
 // [Conn.Established], and in Read and Write.
 func (c *Client) DialEarly(ctx context.Context, address string) (*Conn, error) {
+	c.core.health.setAsleep(false)
 	return c.dial(ctx, address, func() (circuitConn, *client.Conn, error) {
 		circuit, err := c.session.Dial(ctx, address)
 		return circuit, circuit, err
@@ -65,7 +66,6 @@ func (c *Client) dial(ctx context.Context, address string, open func() (circuitC
 	if host, _, err := network.SplitAddress(address); err != nil || host == "" {
 		return nil, &Error{Kind: ErrNotAllowed, cause: fmt.Errorf("%w: it is not host:port", ErrNotAllowed)}
 	}
-	c.core.health.setAsleep(false)
 	if err := c.WaitDirectory(ctx); err != nil {
 		return nil, err
 	}

@@ -86,12 +86,12 @@ func startCore(cfg Config) (_ *core, err error) {
 	return c, nil
 }
 
-// follow runs the tracker whenever the client is awake.
+// follow runs the tracker whenever the client is awake, or has an errand.
 func (c *core) follow(ctx context.Context) {
-	for c.health.waitAsleep(ctx, false) {
+	for c.health.waitResting(ctx, false) {
 		awake, fallAsleep := context.WithCancel(ctx)
 		c.workers.Go(func() {
-			c.health.waitAsleep(ctx, true)
+			c.health.waitResting(ctx, true)
 			fallAsleep()
 			c.rest(ctx)
 		})
@@ -119,7 +119,7 @@ func (c *core) rest(ctx context.Context) {
 func (c *core) wakesWithin(ctx context.Context, limit time.Duration) bool {
 	brief, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	return c.health.waitAsleep(brief, false) || ctx.Err() != nil
+	return c.health.waitResting(brief, false) || ctx.Err() != nil
 }
 
 // statePath is empty when the client keeps its state in memory.
@@ -130,9 +130,13 @@ func (c *core) statePath(name string) string {
 	return filepath.Join(c.cfg.StateDir, name)
 }
 
-func (c *core) stop() {
+func (c *core) endCircuits() {
 	c.cancel()
 	c.circuits.Close()
+}
+
+// stop follows endCircuits.
+func (c *core) stop() {
 	c.workers.Wait()
 	_ = c.releaseState() // the process's end would do it too
 }

@@ -1,10 +1,14 @@
 package lanternpost
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -40,30 +44,99 @@ type Destination interface {
 // It returns nil once to is whole and synced. Only then does the service see the file as
 // taken, whatever Keep was told. If to is not whole, it returns ErrRemoved when the service has
 // deleted the file, and ErrInboxLost when a restore has. After any other error, call it again,
-// even if to is whole.
+// even if to is whole. A destination of full length counts as whole once the file is gone, so
+// after a power cut, truncate one whose last Sync may not have returned. DownloadFile sees to that.
+//
+// Eight of a stream's downloads move at once, and the others wait their turn.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
 	raw, _ := hex.DecodeString(file.ID)
 	reply, extra, err := message.Decode[message.Position](raw)
 	if err != nil || len(extra) > 0 || reply.Number == 0 {
 		return errors.New("the file's ID is not one that Receive gave")
 	}
+	s.client.core.health.setAsleep(false)
 	return s.inner.Download(ctx, message.File{Reply: reply, Name: file.Name, Size: file.Size}, to, progress)
 }
 
 // DownloadFile is Download to the file at path, which it creates if need be. Use one path
-// for each File. After ErrRemoved it deletes the part that it had.
+// for each File; calls with the same path take turns. Until the file is whole, a hidden, empty one
+// marks it. After ErrRemoved it deletes the part that it had.
 func (s *Stream) DownloadFile(ctx context.Context, file File, path string, progress func(have int64)) error {
-	to, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return err // before the lock makes the folder
+	}
+	unlock, err := config.Lock(ctx, shortName(path), "download")
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	to, err := openMarked(path, file.Size)
 	if err != nil {
 		return err
 	}
 	defer to.Close() // Download syncs it
-	if err := config.SyncDir(filepath.Dir(path)); err != nil {
-		return err
-	}
 	err = s.Download(ctx, file, to, progress)
 	if errors.Is(err, ErrRemoved) {
-		return errors.Join(err, to.Close(), os.Remove(path))
+		return errors.Join(err, to.Close(), os.Remove(path), to.unmark())
 	}
 	return err
+}
+
+// markedFile has a mark beside it until all of it is synced. Its length cannot show that, since a
+// length may reach the disk before the content.
+type markedFile struct {
+	*os.File
+	size int64
+}
+
+func openMarked(path string, size int64) (markedFile, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return markedFile{}, err
+	}
+	marked := markedFile{file, size}
+	if err := marked.prepare(); err != nil {
+		return markedFile{}, errors.Join(err, file.Close())
+	}
+	return marked, nil
+}
+
+// shortName stands for path in the names of hidden files, since its own name may leave no room for more.
+func shortName(path string) string {
+	digest := sha256.Sum256([]byte(filepath.Base(path)))
+	return filepath.Join(filepath.Dir(path), fmt.Sprintf(".lanternpost-%x", digest[:8]))
+}
+
+func (f markedFile) markPath() string { return shortName(f.Name()) + ".unfinished" }
+
+// prepare marks a file that is short, and shortens a marked one of full length, so that it cannot pass for whole.
+func (f markedFile) prepare() error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() < f.size {
+		err = os.WriteFile(f.markPath(), nil, 0o600)
+	} else if _, err = os.Stat(f.markPath()); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	} else if err == nil && info.Size() == f.size && f.size > 0 {
+		err = f.Truncate(f.size - 1)
+	}
+	return cmp.Or(err, config.SyncDir(filepath.Dir(f.Name())))
+}
+
+// Sync implements Destination. The mark is gone before the inbox hears that the file is taken.
+func (f markedFile) Sync() error {
+	info, err := f.Stat()
+	if err := cmp.Or(err, f.File.Sync()); err != nil || info.Size() < f.size {
+		return err
+	}
+	return f.unmark()
+}
+
+func (f markedFile) unmark() error {
+	if err := os.Remove(f.markPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return config.SyncDir(filepath.Dir(f.Name()))
 }

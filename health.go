@@ -25,6 +25,7 @@ type health struct {
 	mu      sync.Mutex
 	problem error
 	asleep  bool
+	errands int           // dials that streams need in order to finish, though the client sleeps
 	changed chan struct{} // nil unless someone waits
 }
 
@@ -57,15 +58,30 @@ func (h *health) observe(err error) {
 func (h *health) setAsleep(asleep bool) {
 	h.switching.Lock()
 	defer h.switching.Unlock()
+	if h.streams.IsSet() == asleep {
+		return
+	}
 	h.update(func() { h.asleep = asleep })
 	h.streams.Set(asleep)
 }
 
-// waitAsleep waits until the client's being asleep equals want. It returns false if ctx ends first.
-func (h *health) waitAsleep(ctx context.Context, want bool) bool {
+// errand keeps the client from resting until done is called, and does not wake it.
+func (h *health) errand() (done func()) {
+	h.update(func() { h.errands++ })
+	return func() { h.update(func() { h.errands-- }) }
+}
+
+func (h *health) resting() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.asleep && h.errands == 0
+}
+
+// waitResting waits until the client's being at rest equals want. It returns false if ctx ends first.
+func (h *health) waitResting(ctx context.Context, want bool) bool {
 	for ctx.Err() == nil {
 		changed := h.changes()
-		if state, _ := h.state(); (state == Asleep) == want {
+		if h.resting() == want {
 			return true
 		}
 		select {

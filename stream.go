@@ -1,11 +1,10 @@
 package lanternpost
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -27,8 +26,8 @@ var (
 	ErrUnknown = message.ErrUnknown
 )
 
-// Causes. All but ErrTooLarge end the Stream that met them; when Attach or
-// Download meets one, only that transfer ends.
+// Causes. All but ErrTooLarge end the Stream that met them, and not its transfers. One that Attach or
+// Download returns is about that file, and ends only that transfer. The exception is a [*LossError].
 var (
 	// ErrInboxFull means that the inbox is out of space. Resume the stream later.
 	ErrInboxFull error = message.ErrFull
@@ -42,8 +41,8 @@ var (
 	ErrForked error = message.ErrForked
 	// ErrInboxLost means that the inbox no longer has something that it
 	// acknowledged, as after a restore from a backup. When it ends a Stream, it is a
-	// [*LossError], which says what. The Stream's State has moved past the loss, so store
-	// it, tell the user and resume from it. The stream keeps its ID.
+	// [*LossError], which says what. The Stream's State moves past the loss only as a call returns
+	// that error, so then tell the user, store the State and resume from it. The stream keeps its ID.
 	ErrInboxLost error = message.ErrLost
 	// ErrStreamExpired means that the stream has not connected for a year. Open a new stream.
 	ErrStreamExpired error = message.ErrExpired
@@ -62,8 +61,9 @@ var (
 
 // LossError is an [ErrInboxLost] that says what is lost. Its fields are FirstMessage and
 // LastMessage (the numbers of the lost messages, or zero), Files (how many of the last
-// attachments) and two warnings. SomeMayRemain says that the first messages of the range may
-// not be lost. RepliesMayRepeat is set only if the inbox has gone back past more than 32
+// attachments) and four warnings. SomeMayRemain says that the first messages of the range may
+// not be lost. EarlierMessages and EarlierFiles say that the stream could not check those before
+// the ones named, as after a loss of about a hundred. RepliesMayRepeat is set only if the inbox has gone back past more than 32
 // replies that it made in different runs or processes.
 type LossError = message.LossError
 
@@ -76,6 +76,10 @@ type Stream struct {
 	inner   *message.Stream
 	client  *Client
 	release func()
+
+	mu sync.Mutex
+	// lastUpdates are the channels in which Watch has left the stream's end.
+	lastUpdates []chan StreamStatus
 }
 
 // OpenStream starts a new stream to the inbox at address, KEY@HOST:PORT. It
@@ -86,36 +90,39 @@ func (c *Client) OpenStream(address string) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.ResumeStream(StreamState{message.NewState(inbox, c.now())})
+	return c.ResumeStream(publicState(message.NewState(inbox, c.now())))
 }
 
 // ResumeStream carries on a stream from a state that [Stream.State] returned.
 //
 // To retry messages whose outcome is unknown, send again, in order, every
 // message whose number is above state.Saved(). The inbox recognises those that it
-// has and acknowledges them without storing them twice, until the stream expires.
+// has and acknowledges them without storing them twice, if they are among the stream's last 1,024.
+// They always are if the state is stored at least once for every 1,024 messages sent.
 func (c *Client) ResumeStream(state StreamState) (*Stream, error) {
 	if state == (StreamState{}) {
 		return nil, errEmptyState
 	}
-	inner := message.OpenAt(context.Background(), state.inner, c.route(state.inner))
+	c.core.health.setAsleep(false)
+	inner := message.OpenAt(context.Background(), state.inner(), c.route(state.inner()))
 	release, err := c.adopt(inner)
 	if err != nil {
 		inner.Close()
 		return nil, err
 	}
-	return &Stream{inner, c, sync.OnceFunc(release)}, nil
+	return &Stream{inner: inner, client: c, release: sync.OnceFunc(release)}, nil
 }
 
 func (c *Client) route(state message.State) message.Route {
 	return message.Route{
 		Dial: func(ctx context.Context, hostPort string) (net.Conn, error) {
+			defer c.core.health.errand()()
 			moved := state
 			moved.Inbox.HostPort = hostPort
 			return c.streamDialer(moved)(ctx)
 		},
 		Listed: func(ctx context.Context) ([][]byte, time.Time, error) {
-			c.core.health.setAsleep(false)
+			defer c.core.health.errand()()
 			if err := c.WaitDirectory(ctx); err != nil {
 				return nil, time.Time{}, err
 			}
@@ -134,12 +141,13 @@ func (s *Stream) ID() string { return s.inner.State().ID().String() }
 // blocks only while 1,024 messages or 4 MiB are waiting for theirs. An error
 // from Send itself wraps ErrRefused.
 func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
+	s.client.core.health.setAsleep(false)
 	delivery, err := s.inner.Send(ctx, body)
 	return (*Delivery)(delivery), err
 }
 
 // Flush returns nil once every message sent before the call is saved, and the inbox
-// has recorded what Keep was told.
+// has recorded what Keep was told. It returns the [*LossError] of a stream that has met one.
 func (s *Stream) Flush(ctx context.Context) error { return s.inner.Flush(ctx) }
 
 // Reply is a message from the service.
@@ -163,27 +171,39 @@ func (s *Stream) Receive(ctx context.Context) (Reply, error) {
 // Resuming from a state that was stored keeps all that the state had received.
 func (s *Stream) Keep(number uint64) { s.inner.Keep(number) }
 
-// Waiting waits until the inbox has answered, and returns how many of the
-// replies that it held at that moment have yet to be received.
+// Waiting asks the inbox, and returns how many of the replies that it holds at that
+// moment have yet to be received.
 func (s *Stream) Waiting(ctx context.Context) (int, error) {
-	welcome, err := s.inner.Welcome(ctx)
-	return int(welcome.Replies - min(welcome.Replies, s.inner.State().Taken.Number)), err
+	waiting, err := s.inner.Waiting(ctx)
+	return int(waiting), err
 }
 
-// State returns the point that the stream has reached. It works after Close too. Store it
-// after Attach as well, and never ahead of a reply that Receive has returned.
-func (s *Stream) State() StreamState { return StreamState{s.inner.State()} }
+// State returns the point that the stream has reached. It works after Close too. It moves with each
+// receipt and each Receive, on any goroutine, so go by its numbers: store it only together with the
+// replies up to its Received, and drop from the outbox exactly the messages up to its Saved.
+// Store it after Attach too, and when its Address has changed.
+func (s *Stream) State() StreamState {
+	s.tellWatchedEnd()
+	return publicState(s.inner.State())
+}
 
 // Close ends the stream and its uploads without waiting for receipts; call Flush
-// first. If a message has none, Close returns the outcome of the oldest. It may
-// be called again.
+// first. If a message has none, Close returns the outcome of the oldest, and otherwise any
+// [*LossError] that no call has returned. The State then stays before that loss, so the resumed
+// stream tells of it again. Close may be called again.
 func (s *Stream) Close() error {
 	defer s.release()
 	return s.inner.Close()
 }
 
+// Format implements fmt.Formatter, and hides all that the stream holds.
+func (s *Stream) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[stream]") }
+
 // Delivery follows one message to its outcome.
 type Delivery message.Delivery
+
+// Format implements fmt.Formatter, and hides the message and its stream.
+func (d *Delivery) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[delivery]") }
 
 // Number returns the message's place in its stream, from 1.
 func (d *Delivery) Number() uint64 { return (*message.Delivery)(d).Number() }
@@ -194,48 +214,3 @@ func (d *Delivery) Done() <-chan struct{} { return (*message.Delivery)(d).Done()
 // Wait returns nil once the inbox has the message on disk. If ctx ends first it
 // returns ErrUnknown, but the stream keeps trying and Wait may be called again.
 func (d *Delivery) Wait(ctx context.Context) error { return (*message.Delivery)(d).Wait(ctx) }
-
-// StreamState is what an application stores to carry on a stream later. It holds
-// no message text, but whoever has it can write as the source and read the
-// replies, so keep it as you would a key. Only MarshalText shows it.
-type StreamState struct{ inner message.State }
-
-// Saved returns the number of the last message known to be saved.
-func (s StreamState) Saved() uint64 { return s.inner.Saved.Number }
-
-// Received returns the number of the last reply that Receive returned.
-func (s StreamState) Received() uint64 { return s.inner.Received() }
-
-// Address returns the inbox's address. It changes when the inbox hands over to a new
-// key or names a new place.
-func (s StreamState) Address() string { return s.inner.Inbox.String() }
-
-// WithAddress returns the state for an inbox that moved while the source was away. Whoever
-// holds that address's key reads what is sent from then on, so trust it as you did the first.
-func (s StreamState) WithAddress(address string) (StreamState, error) {
-	inbox, err := message.ParseAddress(address)
-	if err != nil || s == (StreamState{}) {
-		return s, cmp.Or(err, errEmptyState)
-	}
-	s.inner.Inbox, s.inner.Former = inbox, ""
-	return s, nil
-}
-
-// Expires returns the time from which the inbox refuses the stream. Each connection puts it at
-// least a year ahead. Until the inbox has answered, it is a guess by the device's clock.
-func (s StreamState) Expires() time.Time { return s.inner.Expires.Start() }
-
-// Format implements fmt.Formatter, and hides the state.
-func (s StreamState) Format(f fmt.State, verb rune) { s.inner.Secret.Format(f, verb) }
-
-// LogValue implements slog.LogValuer, and hides the state.
-func (s StreamState) LogValue() slog.Value { return s.inner.Secret.LogValue() }
-
-// MarshalText implements encoding.TextMarshaler.
-func (s StreamState) MarshalText() ([]byte, error) { return []byte(s.inner.Text()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (s *StreamState) UnmarshalText(text []byte) (err error) {
-	s.inner, err = message.ParseState(string(text))
-	return err
-}

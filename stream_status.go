@@ -3,6 +3,7 @@ package lanternpost
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"lanternpost/internal/message"
 )
@@ -53,6 +54,7 @@ func publicStatus(status message.Status) StreamStatus {
 // Status returns how the stream's connection stands.
 func (s *Stream) Status() StreamStatus {
 	status, _ := s.status()
+	status.Problem = s.inner.Tell(status.Problem)
 	return publicStatus(status)
 }
 
@@ -74,12 +76,12 @@ func (s *Stream) Watch(ctx context.Context) <-chan StreamStatus {
 		for last := Connection(""); ctx.Err() == nil; {
 			healthChanged := s.client.core.health.changes()
 			inner, changed := s.status()
-			if status := publicStatus(inner); status.Connection != last {
+			if status := publicStatus(inner); inner.Ended {
+				s.leaveEnd(updates, status)
+				return
+			} else if status.Connection != last {
 				replaceUpdate(updates, status)
 				last = status.Connection
-			}
-			if inner.Ended {
-				return
 			}
 			select {
 			case <-changed:
@@ -89,6 +91,24 @@ func (s *Stream) Watch(ctx context.Context) <-chan StreamStatus {
 		}
 	}()
 	return updates
+}
+
+// leaveEnd gives a watcher its last update. If that is a loss, it is told only once it has been read.
+func (s *Stream) leaveEnd(updates chan StreamStatus, end StreamStatus) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	replaceUpdate(updates, end)
+	if errors.Is(end.Problem, ErrInboxLost) {
+		s.lastUpdates = append(s.lastUpdates, updates)
+	}
+}
+
+func (s *Stream) tellWatchedEnd() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.lastUpdates, func(updates chan StreamStatus) bool { return len(updates) == 0 }) {
+		s.Status()
+	}
 }
 
 // replaceUpdate puts a value in a channel of size one, in place of any that is unread.

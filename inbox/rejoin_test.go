@@ -149,21 +149,3 @@ func TestMessagesInThePlacesOfOthersAreCalledLost(t *testing.T) {
 		}
 	}
 }
-
-// Both ends have gone back, and the source has sent other messages. It cannot know where the store that then returns began to differ.
-func TestALossOfUnknownDepthIsToldAsSuch(t *testing.T) {
-	r := newRestorable(t)
-	source := r.source()
-	check(r.send(source, "one"))
-	early, goBack := stored(source), r.snapshot()
-	check(errors.Join(r.send(source, "x", "x", "x", "x"), source.Close()))
-	r.backUp()
-	goBack()
-	source = r.resume(early)
-	check(errors.Join(r.send(source, "two", "three"), source.Close()))
-	r.restore()
-	source, loss := r.comeBack(stored(source))
-	if check(r.send(source, "four")); loss != (message.LossError{FirstMessage: 1, LastMessage: 3, SomeMayRemain: true}) {
-		t.Errorf("the source was told %+v", loss)
-	}
-}

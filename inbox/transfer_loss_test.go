@@ -1,12 +1,9 @@
 package inbox
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,35 +27,20 @@ func (r *rig) resumeSlowly(state message.State) *message.Stream {
 }
 
 func TestATransferThatMeetsALossFirstTellsAllOfItOnce(t *testing.T) {
-	for _, transfer := range []string{"attachment", "download"} {
-		t.Run(transfer, func(t *testing.T) {
-			r := newRestorable(t)
-			source := r.source()
-			check(r.send(source, "one"))
-			must(r.ReplyFile(r.ctx, source.State().ID(), Attachment{Name: "answer.pdf", Size: 10}, bytes.NewReader(noise(10)), ""))
-			answer := must(source.Receive(r.ctx)).File
-			r.backUp()
-			check(errors.Join(r.send(source, "two"), source.Attach(r.ctx, file("lost.pdf", noise(10), "")), source.Close()))
-			r.restore()
+	r := newRestorable(t)
+	source := r.source()
+	check(r.send(source, "one"))
+	r.backUp()
+	check(errors.Join(r.send(source, "two"), source.Attach(r.ctx, file("lost.pdf", noise(10), "")), source.Close()))
+	r.restore()
 
-			to := must(os.Create(filepath.Join(t.TempDir(), "answer.pdf")))
-			defer to.Close()
-			try := func() error {
-				if transfer == "download" {
-					return source.Download(r.ctx, *answer, to, nil)
-				}
-				return source.Attach(r.ctx, file("next.pdf", noise(20), ""))
-			}
-			source = r.resumeSlowly(stored(source))
-			err := try()
-			if loss, _ := errors.AsType[*message.LossError](err); loss == nil || *loss != (message.LossError{FirstMessage: 2, LastMessage: 2, Files: 1}) {
-				t.Fatalf("the source was told: %v", err)
-			}
-			source = r.resumeSlowly(stored(source))
-			if err := try(); err != nil {
-				t.Errorf("the state has not moved past the loss: %v", err)
-			}
-		})
+	source = r.resumeSlowly(stored(source))
+	err := source.Attach(r.ctx, file("next.pdf", noise(20), ""))
+	if loss, _ := errors.AsType[*message.LossError](err); loss == nil || *loss != (message.LossError{FirstMessage: 2, LastMessage: 2, Files: 1}) {
+		t.Fatalf("the source was told: %v", err)
+	}
+	if err := r.resumeSlowly(stored(source)).Attach(r.ctx, file("next.pdf", noise(20), "")); err != nil {
+		t.Errorf("the state has not moved past the loss: %v", err)
 	}
 }
 

@@ -52,13 +52,17 @@ type Config struct {
 	NoEarlyData bool
 	// Proxy is the URL of an HTTP or SOCKS5 proxy for all traffic. The system's setting is not read.
 	Proxy string
-	// KeepAliveMillis is how long the link to the entry may be idle before it is tested: from
+	// KeepAliveMillis is how long a Stream may be idle before its path and its inbox are tested: from
 	// 1,000 to 100,000, or 0 for 25,000.
 	KeepAliveMillis int64
 }
 
 // Client opens message streams.
 type Client struct{ inner *lanternpost.Client }
+
+// NewClient is Start. Java would otherwise have an empty constructor, which makes an object that cannot work.
+// So would Stream, State and Delivery.
+func NewClient(config *Config) (*Client, error) { return Start(config) }
 
 // Start returns a Client at once, which gets the consensus in the background.
 func Start(config *Config) (*Client, error) {
@@ -87,7 +91,8 @@ func EraseState(stateDir string) error { return lanternpost.EraseState(stateDir)
 // NetworkChanged tells the Client that the device has a new address or network.
 func (c *Client) NetworkChanged() { c.inner.NetworkChanged() }
 
-// Sleep stops fetching the consensus, until Wake or the next connection.
+// Sleep lets the radio rest. The Client stops fetching the consensus, and each Stream disconnects once it
+// has finished sending. Wake ends that, and so does a later new Stream, Send or transfer.
 func (c *Client) Sleep() { c.inner.Sleep() }
 
 // Wake undoes Sleep.

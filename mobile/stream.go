@@ -1,6 +1,10 @@
 package mobile
 
-import "lanternpost"
+import (
+	"errors"
+
+	"lanternpost"
+)
 
 // MaxMessageSize is the most bytes in one message or reply.
 const MaxMessageSize = lanternpost.MaxMessageSize
@@ -23,11 +27,19 @@ func (c *Client) OpenStream(address string) (*Stream, error) {
 // ResumeStream carries on from the Secret of a stored State. Send again, in order,
 // every message whose number is above that State's Saved.
 func (c *Client) ResumeStream(secret string) (*Stream, error) {
-	var state lanternpost.StreamState
-	if err := state.UnmarshalText([]byte(secret)); err != nil {
+	state, err := NewState(secret)
+	if err != nil {
 		return nil, err
 	}
-	return newStream(c.inner.ResumeStream(state))
+	return newStream(c.inner.ResumeStream(state.inner))
+}
+
+// NewStream is client's ResumeStream.
+func NewStream(client *Client, secret string) (*Stream, error) {
+	if client == nil {
+		return nil, errors.New("the client is null")
+	}
+	return client.ResumeStream(secret)
 }
 
 // Name returns the ID by which the service knows the stream.
@@ -36,7 +48,17 @@ func (s *Stream) Name() string { return s.inner.ID() }
 // State is the point that a Stream has reached. It has no fields, since Java would print them.
 type State struct{ inner lanternpost.StreamState }
 
-// State returns what the app must store to carry on later. It works after Close too.
+// NewState reads the Secret of a stored State.
+func NewState(secret string) (*State, error) {
+	state := new(State)
+	if err := state.inner.UnmarshalText([]byte(secret)); err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+// State returns what the app must store to carry on later. It works after Close too. Store it only together
+// with the replies up to its Received, and drop from the outbox exactly the messages up to its Saved.
 func (s *Stream) State() *State { return &State{s.inner.State()} }
 
 // Secret is the whole State as text. Whoever has it can write as the user and read
@@ -57,6 +79,14 @@ func (s *State) ExpiresMillis() int64 { return s.inner.Expires().UnixMilli() }
 
 // Delivery follows one message to its outcome.
 type Delivery struct{ inner *lanternpost.Delivery }
+
+// NewDelivery is stream's Send.
+func NewDelivery(stream *Stream, scope *Scope, body []byte) (*Delivery, error) {
+	if stream == nil {
+		return nil, errors.New("the stream is null")
+	}
+	return stream.Send(scope, body)
+}
 
 // Send queues a copy of body, and returns without waiting for the receipt.
 func (s *Stream) Send(scope *Scope, body []byte) (*Delivery, error) {
@@ -99,9 +129,9 @@ func (s *Stream) Receive(scope *Scope) (*Reply, error) {
 // Keep tells the service that the app has stored the replies up to number.
 func (s *Stream) Keep(number int64) { s.inner.Keep(uint64(max(number, 0))) }
 
-// Waiting waits until the inbox has answered, and returns how many of the replies
-// that it then held have yet to be received.
+// Waiting asks the inbox, and returns how many of the replies that it then holds have yet to be received.
 func (s *Stream) Waiting(scope *Scope) (int, error) { return s.inner.Waiting(scope.context()) }
 
-// Close ends the Stream without waiting for receipts. It fails if a message has none.
+// Close ends the Stream without waiting for receipts. It fails if a message has none,
+// or if the inbox has lost something that no call has told of.
 func (s *Stream) Close() error { return s.inner.Close() }

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -35,11 +36,24 @@ func (a Attachment) check() error {
 	if a.Content == nil || a.Size < 0 || len(a.Name) > MaxNameSize {
 		return fmt.Errorf("an attachment needs content, a size, and a name of at most %d bytes", MaxNameSize)
 	}
-	// A size that was left out must not earn a receipt for an empty file.
-	if read, _ := a.Content.ReadAt(make([]byte, 1), 0); read > 0 && a.Size == 0 {
+	return nil
+}
+
+// checkEmpty sees to it that no receipt for an empty file follows from a size that was left out, or from content that cannot be read.
+func (a Attachment) checkEmpty() error {
+	read, err := a.Content.ReadAt(make([]byte, 1), 0)
+	if read > 0 {
 		return errors.New("the attachment has content, but its size is 0")
 	}
-	return nil
+	return readError(err, true)
+}
+
+// readError returns what a read's error means for the upload. whole says that the read gave all that it had to.
+func readError(err error, whole bool) error {
+	if whole && (err == nil || errors.Is(err, io.EOF)) {
+		return nil
+	}
+	return fmt.Errorf("reading the attachment: %w", cmp.Or(err, io.ErrUnexpectedEOF))
 }
 
 // messages returns how many messages carry the attachment.
@@ -50,15 +64,18 @@ func (a Attachment) offset(n uint64) int64 { return min(a.Size, int64(max(n, 1)-
 
 // after returns the message that follows the first n, in spare's memory if it fits.
 func (a Attachment) after(n uint64, spare []byte) ([]byte, error) {
+	if n == 0 && a.Size == 0 {
+		if err := a.checkEmpty(); err != nil {
+			return nil, err
+		}
+	}
 	if n == 0 {
 		return append(Encode(nil, a.Size), a.Name...), nil
 	}
 	size := int(a.offset(n+1) - a.offset(n))
 	chunk := slices.Grow(spare[:0], size)[:size]
-	if read, err := a.Content.ReadAt(chunk, a.offset(n)); read < len(chunk) {
-		return nil, fmt.Errorf("reading the attachment: %w", err)
-	}
-	return chunk, nil
+	read, err := a.Content.ReadAt(chunk, a.offset(n))
+	return chunk, readError(err, read == len(chunk))
 }
 
 func (a Attachment) report(saved uint64) {
@@ -67,13 +84,29 @@ func (a Attachment) report(saved uint64) {
 	}
 }
 
-// Attach sends a on a circuit of its own, and returns nil once all of it is saved.
-func (s *Stream) Attach(ctx context.Context, a Attachment) error {
+// Attach sends a on a circuit of its own, and returns nil once all of it is saved. An
+// error's cause is the upload's own, unless it is ErrClosed or the stream's LossError.
+func (s *Stream) Attach(ctx context.Context, a Attachment) (err error) {
+	defer func() { err = s.Tell(err) }()
 	if err := a.check(); err != nil {
 		return refused(err)
 	}
-	for {
-		err := s.attach(ctx, a)
+	turn := &turn{ctx: ctx, stream: s, places: s.uploads}
+	if err := turn.take(); err != nil {
+		return refused(err)
+	}
+	defer turn.release()
+	a.Content = lending{a.Content, turn}
+
+	state := s.sideState()
+	if a.ResumeKey == "" {
+		rand.Read(state.Attachment[:])
+	} else {
+		digest := sha256.Sum256(append(state.Secret[:], a.ResumeKey...))
+		state.Attachment = AttachmentID(digest[:16])
+	}
+	for begun := a.ResumeKey != ""; ; begun = true {
+		err := s.attach(ctx, a, state, begun)
 		if !errors.Is(err, ErrLost) {
 			return err
 		}
@@ -82,22 +115,26 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) error {
 		} else if loss != nil {
 			return unknown(loss)
 		}
-		// The inbox has lost only the start of this file, which the application never had a receipt for.
+		// The inbox has lost only this file or its start, which the application never had a receipt for.
 	}
 }
 
-func (s *Stream) attach(ctx context.Context, a Attachment) error {
-	state := s.sideState()
-	if a.ResumeKey == "" {
-		rand.Read(state.Attachment[:])
-	} else {
-		digest := sha256.Sum256(append(state.Secret[:], a.ResumeKey...))
-		state.Attachment = AttachmentID(digest[:16])
+// attach makes one attempt, which a loss of the stream ends. begun says that the inbox may have some of the file.
+func (s *Stream) attach(ctx context.Context, a Attachment, state State, begun bool) error {
+	untilLoss, stop := context.WithCancelCause(s.life)
+	defer stop(ErrClosed)
+	stopAtLoss := func() {
+		if cause := context.Cause(s.ctx); errors.Is(cause, ErrLost) {
+			stop(cause)
+		}
 	}
-	upload := s.openSide(state)
+	stopAtLoss()
+	defer context.AfterFunc(s.ctx, stopAtLoss)()
+	state.File = s.State().File
+	upload := s.openSide(untilLoss, state)
 	defer func() { upload.Close() }()
 
-	if a.ResumeKey != "" && a.Size > resendBytes {
+	if begun && a.Size > resendBytes {
 		welcome, err := upload.Welcome(ctx)
 		if errors.As(err, new(Code)) {
 			return refused(err)
@@ -107,9 +144,10 @@ func (s *Stream) attach(ctx context.Context, a Attachment) error {
 		held := welcome.Held
 		if welcome.File != 0 {
 			held.Number = a.messages() // the inbox keeps only the hash of a finished file
+		} else if held.Number > 0 {
+			upload.Close()
 		}
 		if held.Number > 0 {
-			upload.Close()
 			if err := a.verify(ctx, NewChain(state.Secret, state.Attachment), held); err != nil {
 				return err
 			}
@@ -117,61 +155,15 @@ func (s *Stream) attach(ctx context.Context, a Attachment) error {
 			state.Saved = held
 		}
 		if welcome.File != 0 {
-			return s.noteFile(state.Attachment, held, welcome)
+			return s.finish(ctx, upload, held)
 		} else if held.Number > 0 {
-			upload = s.openSide(state)
+			upload = s.openSide(untilLoss, state)
 		}
 	}
 	if err := a.send(ctx, upload, state.Saved.Number); err != nil {
 		return err
 	}
-	welcome, err := upload.Welcome(ctx)
-	if err != nil {
-		return unknown(err)
-	}
-	return s.noteFile(state.Attachment, upload.State().Saved, welcome)
-}
-
-// sideState is the state of a sequence that runs beside the stream's own.
-func (s *Stream) sideState() State {
-	state := s.State()
-	state.Saved, state.Marks, state.Rejoin, state.History = Position{}, Marks{File: state.File}, 0, History{}
-	return state
-}
-
-// openSide starts such a sequence, at the process that the stream itself uses.
-func (s *Stream) openSide(state State) *Stream {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	known := places{spares: s.places.spares}
-	if s.places.works && s.trouble == nil {
-		known.current, known.works = s.places.current, true
-	}
-	route := s.route
-	route.Sleep = nil // a transfer goes on to its end
-	return open(s.ctx, state, route, known)
-}
-
-// Side reports whether the hello is that of an attachment or a download.
-func (h Hello) Side() bool { return h.Attachment != AttachmentID{} || h.Download.Number != 0 }
-
-// noteFile adds a finished attachment to the state, so that the inbox is asked for
-// it at every later connection. last is the position of its last message.
-func (s *Stream) noteFile(id AttachmentID, last Position, welcome Welcome) error {
-	if welcome.File == 0 {
-		return unknown(fmt.Errorf("%w: a whole file did not count as finished", ErrProtocol))
-	} else if welcome.Held.Hash != last.Hash {
-		return refused(ErrForked)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	file := Position{welcome.File, Hash(id)}
-	if file.Number == s.state.File.Number && file != s.state.File {
-		s.askAgain() // the inbox has numbered two files alike, so it has lost the first
-	}
-	s.state.fileSaved(file)
-	s.wakeWriter()
-	return nil
+	return s.finish(ctx, upload, upload.State().Saved)
 }
 
 // verify checks that what the inbox holds is the start of this very file.

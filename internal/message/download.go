@@ -32,8 +32,13 @@ type Destination interface {
 }
 
 // Download fetches what to lacks of file, on a circuit of its own. It returns nil once all is
-// synced, and the inbox has recorded that or no longer has the file.
+// synced, and the inbox has recorded that or no longer has the file. An error is the download's own.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
+	turn := &turn{ctx: ctx, stream: s, places: s.downloads}
+	if err := turn.take(); err != nil {
+		return err
+	}
+	defer turn.release()
 	have, err := to.Seek(0, io.SeekEnd)
 	if err != nil {
 		return err
@@ -43,7 +48,7 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 	// What followed the last sync comes again, since a power cut may have spoilt it.
 	state := s.sideState()
 	state.Download, state.Taken.Number = file.Reply, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks)
-	download := s.openSide(state)
+	download := s.openSide(s.life, state)
 	defer download.Close()
 
 	err = download.copyChunks(ctx, file, state.Taken.Number, to, progress)
@@ -53,13 +58,19 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 	}
 	// An inbox may delete a file the moment that it is taken. If word of that was lost or
 	// repeated, in this call or an earlier one, the answer is that the file is gone.
-	switch gone := errors.Is(err, ErrRemoved) || errors.Is(err, ErrLost); {
-	case gone && copied:
+	if !errors.Is(err, ErrRemoved) && !errors.Is(err, ErrLost) {
+		return err
+	} else if copied {
 		return nil
-	case gone && have == file.Size:
+	}
+	if have < file.Size { // another call may have finished it meanwhile
+		var seekErr error
+		if have, seekErr = to.Seek(0, io.SeekEnd); seekErr != nil {
+			return seekErr
+		}
+	}
+	if have == file.Size {
 		return to.Sync()
-	case errors.Is(err, ErrLost):
-		return cmp.Or(s.ownLoss(ctx), error(ErrLost)) // the second if only this file is lost
 	}
 	return err
 }

@@ -12,6 +12,9 @@ func (c *connection) greet() Frame {
 	s := c.stream
 	s.mu.Lock()
 	s.replies, s.replyBytes = nil, 0
+	if s.parent != nil && s.state.Download.Number == 0 { // a store that has lost a file must not give its place to this one
+		s.state.File = s.parent.State().File
+	}
 	c.told, c.toldFile = Progress{Taken: s.state.Taken, Kept: s.state.Kept}, s.state.File
 	c.lastReply, s.carrier = s.state.Taken.Number, c
 	state, recalling := s.state, s.recalling
@@ -29,10 +32,10 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 	if due {
 		c.told = progress
 		if progress.Confirm {
-			c.asked = progress.Kept
+			c.asked, c.polled = progress.Kept, true
 		}
 		var file Additions
-		if s.state.File != c.toldFile {
+		if c.fileDue() {
 			c.toldFile, file = s.state.File, file.With(TagFile, Encode(nil, s.state.File))
 		}
 		frames = append(frames, Frame{Kind: KindProgress, Fields: progress, Payload: file})
@@ -64,7 +67,8 @@ func (c *connection) owed() (bytes int, _ bool) {
 	if c.written > 0 && len(s.queue) > 0 {
 		return len(s.queue[0].body), true
 	}
-	return 0, !c.welcomed || c.beat.pinged || c.asked > s.confirmed() || c.lastReply < c.lastWaiting && len(s.replies) == 0
+	finding := s.parent != nil && c.toldFile != s.foundBeside
+	return 0, !c.welcomed || finding || c.polled || c.beat.pinged || c.asked > s.confirmed() || c.lastReply < c.lastWaiting && len(s.replies) == 0
 }
 
 func (c *connection) read(from io.Reader) error {
@@ -73,6 +77,9 @@ func (c *connection) read(from io.Reader) error {
 		kind, body, err := ReadFrame(from, func(int) error {
 			c.stream.mu.Lock()
 			defer c.stream.mu.Unlock()
+			if c.stream.midFrame && c.welcomed { // so a whole piece has arrived
+				c.noteMoving()
+			}
 			c.stream.midFrame = true
 			c.setWatch(true)
 			return nil
@@ -125,10 +132,14 @@ func (c *connection) onWelcome(body []byte) error {
 	}
 	if !c.welcomed {
 		c.follow(additions)
+		s.state.filesChecked()
 		s.askingAgain, s.recalling, c.watchdog.askedAt = false, false, time.Time{}
 	}
-	c.welcomed, c.lastWaiting = true, welcome.Replies
+	c.welcomed, c.polled, c.lastWaiting, s.foundBeside = true, false, welcome.Replies, c.toldFile
 	s.welcome, s.trouble, s.state.Expires, s.state.Work, s.state.Rejoin = &welcome, nil, welcome.Expires, 0, 0
+	if _, due := c.progress(); due {
+		s.wakeWriter()
+	}
 	return nil
 }
 
@@ -142,7 +153,6 @@ func (c *connection) onReceipt(body []byte) error {
 	if count == 0 || count > uint64(c.written) || s.queue[count-1].position != receipt {
 		return fmt.Errorf("%w: a receipt for a message that was not sent", ErrProtocol)
 	}
-	s.state.Saved = receipt
 	c.noteDelivery()
 	for range count {
 		s.settle(nil)
@@ -163,11 +173,11 @@ func (c *connection) onRefusal(body []byte) error {
 	var cause error = refusal.Code
 	switch refusal.Code {
 	case ErrLost:
-		remains, _, err := Decode[Remains](additions.Get(TagRemains))
-		if err == nil && c.welcomed {
+		remains, told := decodeRemains(additions.Get(TagRemains))
+		if told && c.welcomed {
 			return ErrBusy // the state may have moved since the inbox looked, so the next hello asks again
-		} else if err == nil {
-			cause = s.state.rejoin(remains)
+		} else if told {
+			cause = s.meetLoss(remains)
 		}
 	case ErrRecall:
 		if s.recalling = true; !c.repeats && !c.welcomed {
@@ -178,12 +188,12 @@ func (c *connection) onRefusal(body []byte) error {
 			s.places.sentTo = named[0]
 		}
 	case ErrForgotten:
-		s.state.Saved = refusal.Held
+		s.state.Adopt(refusal.Held)
 		for _, delivery := range s.queue {
 			delivery.firstSent = new(connection) // an earlier run may have had it saved
 		}
 	case ErrForked:
-		s.state.Saved = refusal.Held
+		s.state.Adopt(refusal.Held)
 	case ErrWork:
 		challenge, _, err := Decode[Challenge](additions.Get(TagChallenge))
 		if err != nil || challenge.Bits > MaxWorkBits {

@@ -64,6 +64,6 @@ const (
 	TagChallenge = 6
 	// TagRemains is the Remains of ErrLost.
 	TagRemains = 7
-	// These two are a hello's Recall.
-	tagSeries, tagFirstFiles = 8, 9
+	// These three are a hello's Recall.
+	tagSeries, tagFirstFiles, tagUnchecked = 8, 9, 10
 )

@@ -8,10 +8,10 @@ import (
 const (
 	// MaxSeries is how many series of replies a source remembers.
 	MaxSeries = 32
-	// maxFreshStarts is for how many losses it remembers how its files and its messages went on.
+	// maxFreshStarts is for how many losses it remembers how its files went on.
 	maxFreshStarts = 8
-	// sequelLength is how many messages it remembers after each.
-	sequelLength = 16
+	// maxUnchecked is how many files it asks for beside its last.
+	maxUnchecked = 8
 )
 
 // SeriesID is how a reply's hash begins. The replies that share it were made by one process with no restore
@@ -30,28 +30,6 @@ type takenSeries struct {
 type freshStart struct {
 	After uint64
 	First Position // zero until a file has been saved
-}
-
-// sequel is how a stream's messages went on after a loss. The store that was lost may come back with others under
-// those numbers, which it had saved without their receipts getting through.
-type sequel struct {
-	After  uint64
-	Prints [sequelLength]fingerprint
-}
-
-// fingerprint is enough of a message's hash to tell it from another, and too little to confirm a guess at the next.
-type fingerprint [4]byte
-
-func printOf(message Position) fingerprint {
-	return fingerprint(message.Hash[HashSize-len(fingerprint{}):])
-}
-
-// at returns the place for a message's fingerprint, or nil.
-func (q *sequel) at(message Position) *fingerprint {
-	if message.Number <= q.After || message.Number > q.After+sequelLength {
-		return nil
-	}
-	return &q.Prints[message.Number-q.After-1]
 }
 
 // packed is a list that a State can hold and still be copied and compared.
@@ -81,7 +59,10 @@ type History struct {
 	series      packed[takenSeries] // the one that was last taken from is last
 	forgotten   uint64              // the highest number of a reply whose series is no longer among them
 	freshStarts packed[freshStart]
-	sequels     packed[sequel]
+	messages    Prints
+	files       Prints
+	// unchecked has files that other copies of the state had as their last, until a store has been found to hold them too.
+	unchecked packed[Position]
 }
 
 // Received returns the application's number for the last reply that it was handed.
@@ -122,21 +103,43 @@ func (s *State) take(reply Position) {
 	s.series = pack(all)
 }
 
-func (h *History) messageSaved(message Position) {
-	if h.sequels == "" {
-		return
+// Adopt moves the state on to a message of a store that holds its Saved.
+func (s *State) Adopt(message Position) {
+	s.messages.End(s.Saved)
+	s.messages.End(message)
+	s.Saved = message
+}
+
+// filesChecked notes that one store holds the state's last file and the unchecked ones.
+func (s *State) filesChecked() {
+	for _, file := range s.unchecked.items() {
+		s.fileSaved(file)
 	}
-	sequels := h.sequels.items()
-	for i := range sequels {
-		if place := sequels[i].at(message); place != nil {
-			*place = printOf(message)
-			h.sequels = pack(sequels)
+	s.unchecked = ""
+}
+
+// mergeFiles takes the later of two states' last files. Nothing shows that a store which holds it holds the earlier
+// too, unless the state that has the later knows of that one.
+func (s *State) mergeFiles(other State) {
+	earlier := other.File
+	if other.File.Number > s.File.Number {
+		earlier, s.File, s.freshStarts, s.files = s.File, other.File, other.freshStarts, other.files
+	}
+	candidates := slices.Concat(other.unchecked.items(), s.unchecked.items(), []Position{earlier})
+	s.unchecked = ""
+	for _, file := range candidates {
+		if unchecked := s.unchecked.items(); file.Number != 0 && file != s.File && !s.files.has(file) && !slices.Contains(unchecked, file) {
+			s.unchecked = pushed(unchecked, file, maxUnchecked)
 		}
 	}
 }
 
+// fileSaved takes a file that one store has held together with the state's last.
 func (s *State) fileSaved(file Position) {
+	s.files.End(s.File)
 	s.File = furthest(s.File, file)
+	s.files.End(s.File)
+	s.files.set(file.Number, printOf(file))
 	starts := s.freshStarts.items()
 	if len(starts) == 0 {
 		return

@@ -2,6 +2,8 @@ package message
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +16,15 @@ type Remains struct {
 	Saved, File       Position // its own last message, and last attachment
 	Had               Position // the last of its replies that the source has had
 	LacksFile         uint64   // the first of the recall's FirstFiles that it lacks, or zero
+	// An inbox of an earlier release sends none of the rest.
+	LacksUnchecked bool   // it lacks one of the recall's Unchecked
+	Messages       Prints // of its own, up to the number of the hello's Saved
+}
+
+// decodeRemains takes what the value lacks at its end for zero. It reports whether there was a value.
+func decodeRemains(value []byte) (Remains, bool) {
+	remains, _, _ := Decode[Remains](append(value, make([]byte, binary.Size(Remains{}))...)) // there are enough bytes
+	return remains, value != nil
 }
 
 // LossError says what an inbox has lost of a stream. It wraps ErrLost. Replies that the
@@ -27,23 +38,42 @@ type LossError struct {
 	SomeMayRemain bool
 	// Files is how many attachments at least are gone. They are the last that were saved.
 	Files uint64
+	// EarlierMessages and EarlierFiles are set if the source could not make sure that the inbox has all
+	// before those. That takes a loss of about a hundred, or a state that missed some. With EarlierFiles
+	// and no Files, the last attachment is there, and at least one before it is gone.
+	EarlierMessages, EarlierFiles bool
 	// RepliesMayRepeat is set if some replies that were received long ago may come again.
 	RepliesMayRepeat bool
 }
 
 func (e *LossError) Error() string {
-	var lost []string
-	if e.SomeMayRemain {
-		lost = append(lost, fmt.Sprintf("message %d, and perhaps any before it", e.LastMessage))
-	} else if e.FirstMessage != e.LastMessage {
-		lost = append(lost, fmt.Sprintf("messages %d to %d", e.FirstMessage, e.LastMessage))
-	} else if e.FirstMessage != 0 {
-		lost = append(lost, fmt.Sprintf("message %d", e.FirstMessage))
+	var messages, files string
+	switch {
+	case e.SomeMayRemain:
+		messages = fmt.Sprintf("message %d, and perhaps any before it", e.LastMessage)
+	case e.FirstMessage != e.LastMessage:
+		messages = fmt.Sprintf("messages %d to %d", e.FirstMessage, e.LastMessage)
+	case e.FirstMessage != 0:
+		messages = fmt.Sprintf("message %d", e.FirstMessage)
 	}
-	if e.Files == 1 {
-		lost = append(lost, "the last file")
-	} else if e.Files > 1 {
-		lost = append(lost, fmt.Sprintf("the last %d files", e.Files))
+	switch {
+	case e.Files > 1:
+		files = fmt.Sprintf("the last %d files", e.Files)
+	case e.Files == 1:
+		files = "the last file"
+	case e.EarlierFiles:
+		files = "a file before the last"
+	}
+	var lost []string
+	for _, part := range []struct {
+		what    string
+		earlier bool
+	}{{messages, e.EarlierMessages}, {files, e.EarlierFiles}} {
+		if part.earlier {
+			lost = append(lost, part.what+" (perhaps earlier ones too)")
+		} else if part.what != "" {
+			lost = append(lost, part.what)
+		}
 	}
 	text := "the inbox has gone back to an older copy of its store, and may have lost replies"
 	if lost != nil {
@@ -58,13 +88,39 @@ func (e *LossError) Error() string {
 // Unwrap returns ErrLost.
 func (e *LossError) Unwrap() error { return ErrLost }
 
-// ownLoss follows a transfer's ErrLost, which counts the transfer's pieces and does not move the stream's state.
-// It has the stream ask for itself, and returns what that ends with, or nil if the inbox still takes it.
+// meetLoss is called with the lock held. The state stays before the loss until Tell, so that a copy which
+// is stored meanwhile meets the loss again.
+func (s *Stream) meetLoss(remains Remains) *LossError {
+	past := s.state
+	s.loss, s.untold = past.rejoin(remains), &remains
+	return s.loss
+}
+
+// Tell takes an error that the application is being given, and returns it. If it holds the stream's loss, the state moves past that.
+func (s *Stream) Tell(err error) error {
+	if loss, ok := errors.AsType[*LossError](err); ok {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.untold != nil && loss == s.loss {
+			_, s.untold = s.state.rejoin(*s.untold), nil
+		}
+	}
+	return err
+}
+
+// ownLoss follows an upload's ErrLost, which counts the upload's pieces and does not move the stream's state.
+// It has the stream ask for itself, and returns its loss, or nil if the inbox still takes it.
 func (s *Stream) ownLoss(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.askAgain()
-	return s.await(ctx, func() bool { return !s.askingAgain })
+	err := s.await(ctx, func() bool { return !s.askingAgain })
+	if s.loss != nil {
+		return s.loss
+	} else if s.life.Err() == nil && s.ctx.Err() != nil {
+		return fmt.Errorf("%w: %s", ErrClosed, context.Cause(s.ctx).Error()) // the cause must not pass for the upload's
+	}
+	return err
 }
 
 // askAgain is called with the lock held. It brings about a new hello, since only that is told what is lost.
@@ -77,6 +133,7 @@ func (s *Stream) askAgain() {
 		s.carrier.fail(ErrBusy)
 	}
 	s.announce()
+	s.wakeWriter()
 }
 
 // rejoin moves the state to where the inbox will take it again, and returns what that gives up.
@@ -85,14 +142,13 @@ func (s *State) rejoin(remains Remains) *LossError {
 	loss := &LossError{}
 	s.Losses++
 	if !remains.HasSaved && s.Saved.Number != 0 {
-		loss.LastMessage = s.Saved.Number
-		loss.FirstMessage, loss.SomeMayRemain = s.rejoinMessages(remains.Saved)
-	}
-	if sequels := s.sequels.items(); len(sequels) == 0 || sequels[len(sequels)-1].After != s.Saved.Number {
-		s.sequels = pushed(sequels, sequel{After: s.Saved.Number}, maxFreshStarts)
+		s.rejoinMessages(remains, loss)
 	}
 	if !remains.HasFile && s.File.Number != 0 {
-		loss.Files = s.rejoinFiles(remains)
+		s.rejoinFiles(remains, loss)
+	}
+	if remains.LacksUnchecked {
+		loss.EarlierFiles, s.unchecked = true, ""
 	}
 	if remains.Had != s.Taken {
 		loss.RepliesMayRepeat = remains.Had.Number < s.forgotten
@@ -102,35 +158,59 @@ func (s *State) rejoin(remains Remains) *LossError {
 	return loss
 }
 
-// rejoinMessages takes the inbox's last message, and returns the first of the source's that is gone, or may be.
-func (s *State) rejoinMessages(held Position) (first uint64, unsure bool) {
-	behind := held.Number < s.Saved.Number
-	first, unsure = min(held.Number+1, s.Saved.Number), !behind && s.Saved.Number > 1
-	for _, q := range s.sequels.items() {
-		own := q.at(held)
-		if behind && own != nil && *own != (fingerprint{}) && *own != printOf(held) || !behind && q.at(s.Saved) != nil {
-			first, unsure = min(first, q.After+1), false
+// rejoinMessages goes on from an inbox that lacks the last message. It counts none as surviving without a fingerprint that shows it.
+func (s *State) rejoinMessages(remains Remains, loss *LossError) {
+	s.messages.End(s.Saved)
+	held, theirs := remains.Saved, remains.Messages
+	beyond := min(held.Number, s.Saved.Number-1) + 1 // from here on the inbox has others, or none
+	kept, gone := uint64(0), beyond                  // the last that it surely has, and the first that it surely lacks
+	for number := beyond - 1; kept == 0 && s.messages.covers(number); number-- {
+		own, their := s.messages.at(number), theirs.at(number)
+		if number == held.Number {
+			their = printOf(held)
+		}
+		switch {
+		case own == fingerprint{}, number != held.Number && !theirs.covers(number):
+		case own == their:
+			kept = number
+		default:
+			gone = number
 		}
 	}
-	if unsure {
-		first = 1
+	behind := held.Number < s.Saved.Number
+	loss.FirstMessage, loss.LastMessage = gone, s.Saved.Number
+	if unsure := gone != kept+1; unsure && behind && gone == beyond {
+		loss.EarlierMessages = true
+	} else if unsure {
+		loss.FirstMessage, loss.SomeMayRemain = kept+1, true
 	}
 	if behind { // The lost numbers are skipped, since the service may have seen them.
 		s.Rejoin = held.Number + 1
-	} else {
-		s.Saved = held
+		return
 	}
-	return first, unsure
+	for number := s.Saved.Number; number > kept && s.messages.covers(number); number-- {
+		s.messages.set(number, theirs.at(number))
+	}
+	if kept == 0 {
+		s.messages = theirs
+	}
+	s.Saved = held
+	s.messages.End(held)
 }
 
-// rejoinFiles adopts the inbox's last attachment, and returns how many are gone. The inbox's count alone does not
-// tell that, since it may hold others in their places.
-func (s *State) rejoinFiles(remains Remains) (gone uint64) {
+// rejoinFiles adopts the inbox's last attachment. The inbox's count alone does not tell how many are gone,
+// since it may hold others in their places.
+func (s *State) rejoinFiles(remains Remains, loss *LossError) {
 	held := min(remains.File.Number, s.File.Number-1)
 	if remains.LacksFile != 0 {
 		held = min(held, remains.LacksFile-1)
 	}
+	known := s.files.has(remains.File)
+	if !known {
+		s.files = Prints{}
+	}
+	s.files.End(remains.File)
+	loss.Files, loss.EarlierFiles = s.File.Number-held, held != 0 && !known
 	starts := slices.DeleteFunc(s.freshStarts.items(), func(start freshStart) bool { return start.First.Number == 0 || start.First.Number > held })
-	gone, s.File, s.freshStarts = s.File.Number-held, remains.File, pushed(starts, freshStart{After: remains.File.Number}, maxFreshStarts)
-	return gone
+	s.File, s.freshStarts = remains.File, pushed(starts, freshStart{After: remains.File.Number}, maxFreshStarts)
 }

@@ -72,17 +72,12 @@ func (p *places) next(state *State, failed bool, listed func(wanted func(string)
 
 // dial opens a circuit to one of the inbox's places.
 func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
-	if err := s.awaitWaking(ctx); err != nil {
+	encoded, now, err := s.listed(ctx)
+	if err != nil {
 		return nil, to, err
 	}
-	var encoded [][]byte
-	var now time.Time
-	if s.route.Listed != nil {
-		if encoded, now, err = s.route.Listed(ctx); err != nil {
-			return nil, to, err
-		}
-	}
 	s.mu.Lock()
+	s.shareInbox()
 	prekeys := prekeysOf(encoded, s.state.Inbox.Key)
 	to.hostPort = s.places.next(&s.state, s.trouble != nil, func(wanted func(string) bool) string {
 		for _, i := range rand.Perm(len(prekeys)) {
@@ -118,8 +113,12 @@ func (s *Stream) triedAddress() bool {
 func (c *connection) follow(additions Additions) {
 	state, reached := &c.stream.state, c.place.hostPort
 	if c.secure != nil {
-		state.Inbox.Key = KeyOf(c.secure.ConnectionState().PeerCertificates[0])
+		chain := c.secure.ConnectionState().PeerCertificates
+		if steps, succeeds := handovers(chain, state.Inbox.Key); succeeds { // or else a transfer has learnt a later key
+			state.Inbox.Key, state.handovers = KeyOf(chain[0]), state.handovers+steps
+		}
 	}
+	hostPort, former := state.Inbox.HostPort, state.Former
 	c.stream.places = places{current: reached, works: true, spares: hostPorts(additions.Get(TagPlaces))}
 	if reached == state.Inbox.HostPort || reached == state.Former {
 		state.Inbox.HostPort, state.Former = reached, ""
@@ -127,6 +126,10 @@ func (c *connection) follow(additions Additions) {
 	if moveTo := hostPorts(additions.Get(TagMoveTo)); len(moveTo) > 0 && moveTo[0] != state.Inbox.HostPort {
 		state.Inbox.HostPort, state.Former = moveTo[0], state.Inbox.HostPort
 	}
+	if hostPort != state.Inbox.HostPort || former != state.Former {
+		state.moves++
+	}
+	c.stream.shareInbox()
 }
 
 // noteSpares is called with the lock held. It takes the inbox's word that its processes have changed.

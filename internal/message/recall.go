@@ -18,6 +18,8 @@ type Recall struct {
 	Series    []Series
 	// FirstFiles has the first attachment that was saved after each loss of attachments.
 	FirstFiles []Position
+	// Unchecked has attachments that the inbox must hold as well as the hello's File. Any hello may have them.
+	Unchecked []Position
 }
 
 // recallHead precedes the series in a hello.
@@ -41,14 +43,14 @@ func (r Recall) Furthest() uint64 {
 }
 
 func (s State) recall(whole bool) Recall {
-	r := Recall{Whole: whole, Forgotten: s.forgotten}
+	r := Recall{Whole: whole, Forgotten: s.forgotten, Unchecked: s.unchecked.items()}
 	for _, series := range s.series.items() {
 		if whole || series.Last > s.Taken.Number {
 			r.Series = append(r.Series, series.Series)
 		}
 	}
 	if !whole && r.Furthest() <= s.Taken.Number {
-		return Recall{}
+		return Recall{Unchecked: r.Unchecked}
 	}
 	for _, start := range s.freshStarts.items() {
 		if whole && start.First.Number != 0 {
@@ -59,18 +61,23 @@ func (s State) recall(whole bool) Recall {
 }
 
 func (a Additions) withRecall(r Recall) Additions {
-	if !r.Whole && r.Furthest() == 0 {
+	if a = a.With(tagUnchecked, Encode(nil, r.Unchecked)); !r.Whole && r.Furthest() == 0 {
 		return a
 	}
 	return a.With(tagSeries, Encode(Encode(nil, recallHead{r.Whole, r.Forgotten}), r.Series)).With(tagFirstFiles, Encode(nil, r.FirstFiles))
 }
 
 func (a Additions) recall() Recall {
+	var unchecked []Position
+	if value := a.Get(tagUnchecked); value != nil {
+		unchecked = packed[Position](value).items()
+		unchecked = unchecked[:min(len(unchecked), maxUnchecked)]
+	}
 	value := a.Get(tagSeries)
 	if value == nil {
-		return Recall{}
+		return Recall{Unchecked: unchecked}
 	}
 	head, rest, _ := Decode[recallHead](value) // one that is cut short tells nothing
 	series, files := packed[Series](rest).items(), packed[Position](a.Get(tagFirstFiles)).items()
-	return Recall{head.Whole, head.Forgotten, series[:min(len(series), MaxSeries)], files[:min(len(files), maxFreshStarts)]}
+	return Recall{head.Whole, head.Forgotten, series[:min(len(series), MaxSeries)], files[:min(len(files), maxFreshStarts)], unchecked}
 }

@@ -14,7 +14,8 @@ type Reply struct {
 }
 
 // Receive waits for the next reply, and gives it the application's number.
-func (s *Stream) Receive(ctx context.Context) (Reply, error) {
+func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
+	defer func() { err = s.Tell(err) }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.await(ctx, func() bool { return len(s.replies) > 0 }); err != nil {
@@ -42,12 +43,48 @@ func (s *Stream) Keep(number uint64) {
 	unkept := s.state.Received() - min(number, s.state.Received())
 	s.keeping = max(s.keeping, s.state.Taken.Number-min(unkept, s.state.Taken.Number))
 	s.state.Kept = max(s.state.Kept, s.keeping)
+	if s.route.Sleep.IsSet() {
+		s.announce()
+	}
 	s.ride.await(s.wakeWriter)
+}
+
+// Waiting asks the inbox, and returns how many of the replies that it then holds have yet to be received.
+func (s *Stream) Waiting(ctx context.Context) (_ uint64, err error) {
+	defer func() { err = s.Tell(err) }()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.welcome
+	s.polls, s.polled = s.polls+1, before
+	s.announce() // for a stream that sleeps
+	s.wakeWriter()
+	err = s.await(ctx, func() bool { return s.welcome != before })
+	s.polls--
+	s.doze()
+	if err != nil {
+		return 0, err
+	}
+	return s.welcome.Replies - min(s.welcome.Replies, s.state.Taken.Number), nil
+}
+
+// polling reports whether a call of Waiting needs a new welcome.
+func (s *Stream) polling() bool { return s.polls > 0 && s.polled == s.welcome }
+
+// toConfirm returns the last reply of which the stream must know that the inbox has recorded it as kept.
+// Before it sleeps, that is all that it has been told to keep.
+func (s *Stream) toConfirm() uint64 {
+	if s.route.Sleep.IsSet() {
+		return s.keeping
+	}
+	return s.confirming
 }
 
 func (s *Stream) flushKept(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.loss != nil {
+		return unknown(s.loss)
+	}
 	kept := s.keeping
 	s.confirming = kept
 	s.announce() // for a stream that sleeps
@@ -71,10 +108,14 @@ func (s *Stream) confirmed() uint64 {
 func (c *connection) progress() (_ Progress, due bool) {
 	s := c.stream
 	now := Progress{Taken: s.state.Taken, Kept: s.state.Kept, Bytes: c.replyBytes - uint64(s.replyBytes)}
-	now.Confirm = s.confirming > max(c.asked, s.confirmed())
+	now.Confirm = s.toConfirm() > max(c.asked, s.confirmed()) || s.polling() && c.welcomed && !c.polled
 	wide := !WindowOpen(4*int(now.Taken.Number-c.told.Taken.Number), 4*int(now.Bytes-c.told.Bytes))
-	return now, now.Confirm || wide || now.Kept != c.told.Kept || s.state.File != c.toldFile
+	return now, now.Confirm || wide || now.Kept != c.told.Kept || c.fileDue()
 }
+
+// fileDue reports whether the inbox should be asked for another attachment. That waits for the first welcome,
+// since the inbox would otherwise look for it in place of the hello's.
+func (c *connection) fileDue() bool { return c.welcomed && c.stream.state.File != c.toldFile }
 
 func (c *connection) onReply(kind Kind, body []byte) error {
 	s := c.stream

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // errSlept is why a stream that has just woken is not connected.
@@ -38,6 +39,9 @@ func (z *Sleep) Set(asleep bool) {
 	}
 }
 
+// IsSet reports whether the streams are to sleep. A nil Sleep never is.
+func (z *Sleep) IsSet() bool { return z != nil && z.asleep.Load() }
+
 func (z *Sleep) add(s *Stream) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
@@ -54,8 +58,7 @@ func (z *Sleep) add(s *Stream) {
 
 // sleepy is called with the lock held. It reports whether the stream should do without a connection.
 func (s *Stream) sleepy() bool {
-	return s.route.Sleep != nil && s.route.Sleep.asleep.Load() &&
-		s.places.current != "" && len(s.queue) == 0 && s.confirming <= s.confirmed() && !s.askingAgain
+	return s.route.Sleep.IsSet() && len(s.queue) == 0 && s.toConfirm() <= s.confirmed() && !s.askingAgain && !s.polling()
 }
 
 // doze is called with the lock held. It closes the connection and the spare circuits that sleep makes needless.
@@ -79,12 +82,28 @@ func (s *Stream) keepingContext() context.Context {
 	return s.awake
 }
 
-// awaitWaking returns once the stream needs a connection.
-func (s *Stream) awaitWaking(ctx context.Context) error {
+// awaitWaking returns once the stream needs a connection. What it returns lasts for as long as it does.
+func (s *Stream) awaitWaking(ctx context.Context) (awake context.Context, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.sleepy() {
 		s.trouble = errSlept
 	}
-	return s.await(ctx, func() bool { return !s.sleepy() })
+	err := s.await(ctx, func() bool { return !s.sleepy() })
+	return s.keepingContext(), err
+}
+
+// listed is the route's Listed, which it gives up if the stream falls asleep meanwhile.
+func (s *Stream) listed(ctx context.Context) (prekeys [][]byte, now time.Time, _ error) {
+	awake, err := s.awaitWaking(ctx)
+	if err != nil || s.route.Listed == nil {
+		return nil, now, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(awake, cancel)()
+	if prekeys, now, err = s.route.Listed(ctx); err != nil && awake.Err() != nil {
+		err = errSlept
+	}
+	return prekeys, now, err
 }

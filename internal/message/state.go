@@ -2,15 +2,14 @@ package message
 
 import (
 	"crypto/rand"
-	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"net"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"lanternpost/internal/base/keys"
 )
@@ -27,9 +26,11 @@ type Address struct {
 }
 
 // ParseAddress reads KEY@HOST:PORT.
-func ParseAddress(text string) (Address, error) {
+func ParseAddress(text string) (Address, error) { return parseAddress(text, CheckHostPort) }
+
+func parseAddress(text string, check func(hostPort string) error) (Address, error) {
 	keyText, hostPort, _ := strings.Cut(strings.ToLower(strings.TrimSpace(text)), "@")
-	if CheckHostPort(hostPort) != nil {
+	if check(hostPort) != nil {
 		return Address{}, fmt.Errorf("%q is not an inbox's address: want KEY@HOST:PORT", text)
 	}
 	key, err := keys.ParseID(keyText)
@@ -41,6 +42,14 @@ func ParseAddress(text string) (Address, error) {
 
 // CheckHostPort returns an error unless text is the HOST:PORT of an address.
 func CheckHostPort(text string) error {
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return errors.New("want HOST:PORT, in printable characters")
+	}
+	return checkStoredHostPort(text)
+}
+
+// checkStoredHostPort takes all that any release has stored.
+func checkStoredHostPort(text string) error {
 	host, port, _ := net.SplitHostPort(text)
 	number, err := strconv.ParseUint(port, 10, 16)
 	if err != nil || number == 0 || host == "" || len(host) > maxHost || strings.ContainsFunc(host, func(r rune) bool { return r <= ' ' || r == 0x7f }) {
@@ -61,6 +70,8 @@ type State struct {
 	Inbox   Address
 	Former  string // the HOST:PORT that the inbox is moving from, until the new one has answered
 	Expires Day    // as the inbox last said, or a guess until it has answered
+	// handovers and moves count how often Inbox's key and its place have changed, which shows the newer of two copies.
+	handovers, moves uint32
 }
 
 // NewState returns the state of a new stream to inbox. now serves only to guess its expiry.
@@ -85,7 +96,7 @@ func (s State) ID() StreamID {
 }
 
 // Merge returns other, a later copy of the same stream's state, with the furthest
-// positions of the two.
+// positions and the newer address of the two.
 func (s State) Merge(other State) State {
 	switch {
 	case s.Losses > other.Losses: // positions from before a loss mean nothing after it
@@ -94,16 +105,21 @@ func (s State) Merge(other State) State {
 		if s.Taken.Number > other.Taken.Number {
 			other.Taken, other.Shift, other.series, other.forgotten = s.Taken, s.Shift, s.series, s.forgotten
 		}
-		if s.File.Number > other.File.Number {
-			other.File, other.freshStarts = s.File, s.freshStarts
-		}
-		if s.Saved.Number > other.Saved.Number {
-			other.sequels = s.sequels
-		}
+		other.mergeFiles(s)
 		other.Kept = max(other.Kept, s.Kept)
 	}
-	other.Saved = furthest(other.Saved, s.Saved)
+	if s.Saved.Number > other.Saved.Number {
+		other.Saved, other.messages = s.Saved, s.messages
+	}
+	other.learnInbox(&s)
 	return other
+}
+
+// learnInbox takes another copy's address, if that is newer.
+func (s *State) learnInbox(other *State) {
+	if other.handovers > s.handovers || other.handovers == s.handovers && other.moves > s.moves {
+		s.Inbox, s.Former, s.handovers, s.moves = other.Inbox, other.Former, other.handovers, other.moves
+	}
 }
 
 func furthest(a, b Position) Position {
@@ -111,95 +127,4 @@ func furthest(a, b Position) Position {
 		return b
 	}
 	return a
-}
-
-const (
-	statePrefix   = "lanternpost-stream-v3:"
-	statePrefixV2 = "lanternpost-stream-v2:"
-	statePrefixV1 = "lanternpost-stream-v1:"
-)
-
-var errDamagedState = errors.New("not a stream state of version 1, 2 or 3, or damaged")
-
-// storedState is the start of a state's text. The history's lists follow it, then the
-// inbox's address, and then a space and the former HOST:PORT if there is one.
-type storedState struct {
-	V2                       storedStateV2
-	Name                     StreamID
-	Losses                   uint32
-	Rejoin, Shift, Forgotten uint64
-	ListSizes                [3]uint16
-}
-
-type storedStateV2 struct {
-	Secret             Secret
-	Expiry, Expires    Day
-	Saved, Taken, File Position
-}
-
-type storedStateV1 struct {
-	Version      uint8
-	Secret       Secret
-	Expiry       Day
-	Attachment   AttachmentID
-	Saved, Taken Position
-}
-
-// Text returns the state as one line, secret included.
-func (s State) Text() string {
-	raw := Encode(nil, storedState{
-		storedStateV2{s.Secret, s.Expiry, s.Expires, s.Saved, s.Taken, s.File},
-		s.Name, s.Losses, s.Rejoin, s.Shift, s.forgotten, [3]uint16{uint16(len(s.series)), uint16(len(s.freshStarts)), uint16(len(s.sequels))},
-	})
-	raw = append(raw, string(s.series)+string(s.freshStarts)+string(s.sequels)...)
-	raw = append(raw, strings.TrimSpace(s.Inbox.String()+" "+s.Former)...)
-	raw = binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw))
-	return statePrefix + base64.RawURLEncoding.EncodeToString(raw)
-}
-
-// ParseState reads what Text wrote, now or in an earlier version. An application that stored
-// the state has kept the replies that it had taken by then.
-func ParseState(text string) (State, error) {
-	stored, rest, err := decodeState(strings.Trim(text, "\ufeff \t\r\n"))
-	if err != nil {
-		return State{}, errDamagedState
-	}
-	var lists [3]string
-	for i, size := range stored.ListSizes {
-		if int(size) > len(rest) {
-			return State{}, errDamagedState
-		}
-		lists[i], rest = string(rest[:size]), rest[size:]
-	}
-	history := History{stored.Losses, stored.Shift, packed[takenSeries](lists[0]), stored.Forgotten, packed[freshStart](lists[1]), packed[sequel](lists[2])}
-	address, former, _ := strings.Cut(string(rest), " ")
-	inbox, err := ParseAddress(address)
-	return State{
-		Hello: Hello{
-			Version: Version, Saved: stored.V2.Saved, Rejoin: stored.Rejoin,
-			Marks: Marks{Taken: stored.V2.Taken, Kept: stored.V2.Taken.Number, File: stored.V2.File},
-		},
-		History: history, Secret: stored.V2.Secret, Name: stored.Name, Expiry: stored.V2.Expiry,
-		Inbox: inbox, Former: strings.TrimSpace(former), Expires: stored.V2.Expires,
-	}, err
-}
-
-func decodeState(text string) (_ storedState, rest []byte, _ error) {
-	tag, encoded, _ := strings.Cut(text, ":")
-	raw, err := base64.RawURLEncoding.DecodeString(encoded)
-	end := len(raw) - crc32.Size
-	if err != nil || end < 0 || crc32.ChecksumIEEE(raw[:end]) != binary.BigEndian.Uint32(raw[end:]) {
-		return storedState{}, nil, errDamagedState
-	}
-	switch tag + ":" {
-	case statePrefix:
-		return Decode[storedState](raw[:end])
-	case statePrefixV2:
-		old, addresses, err := Decode[storedStateV2](raw[:end])
-		return storedState{V2: old, Forgotten: old.Taken.Number}, addresses, err
-	case statePrefixV1:
-		old, address, err := Decode[storedStateV1](raw[:end])
-		return storedState{V2: storedStateV2{Secret: old.Secret, Expiry: old.Expiry, Expires: old.Expiry, Saved: old.Saved, Taken: old.Taken}, Forgotten: old.Taken.Number}, address, err
-	}
-	return storedState{}, nil, errDamagedState
 }

@@ -20,10 +20,15 @@ type DialAt func(ctx context.Context, hostPort string) (net.Conn, error)
 type Stream struct {
 	// Fixed at construction.
 	route   Route
+	parent  *Stream         // of a transfer; its lock may be taken under the transfer's
+	life    context.Context // ends with Close. Transfers last that long, since a refusal of the stream is none of theirs.
+	endLife context.CancelCauseFunc
 	ctx     context.Context // ends with the stream, and holds the reason
 	cancel  context.CancelCauseFunc
 	stopped chan struct{} // closed once every goroutine has returned
 	wake    chan struct{} // tells the writer to look again
+	// These hold a token for each transfer whose turn it is.
+	uploads, downloads chan struct{}
 
 	mu         sync.Mutex
 	changed    chan struct{} // closed at any change that a caller may wait for; made on demand
@@ -40,17 +45,24 @@ type Stream struct {
 	replyBytes int
 	keeping    uint64     // the highest number given to Keep
 	confirming uint64     // the highest that Flush has waited for
+	polls      int        // the calls of Waiting that are under way
+	polled     *Welcome   // which was the latest as the last of them began
 	challenge  *Challenge // what the next hello must answer
 	places     places
 	// hungUpAt is a place that has ended a connection without a word, until another has worked. Its process has
 	// likely restarted and lost its prekey, so early data would only double the cost of coming back.
 	hungUpAt    string
-	welcome     *Welcome // the latest
-	askingAgain bool     // a transfer has met a loss, and no new connection has been welcomed since
-	recalling   bool     // the inbox has asked for a whole Recall
-	midFrame    bool     // a frame has begun to arrive, and neither it nor a later one has ended
-	trouble     error    // why the last connection failed; nil once one works
-	unsaved     error    // the outcome of the oldest message that the stream's end left without a receipt
+	welcome     *Welcome    // the latest
+	askingAgain bool        // a transfer has met a loss, and no new connection has been welcomed since
+	recalling   bool        // the inbox has asked for a whole Recall
+	midFrame    bool        // a frame has begun to arrive, and neither it nor a later one has ended
+	crawls      uint        // how often a message or reply has been given up as too slow, since the last that got through
+	trouble     error       // why the last connection failed; nil once one works
+	unsaved     error       // the outcome of the oldest message that the stream's end left without a receipt
+	loss        *LossError  // that ended the stream
+	untold      *Remains    // of that loss, until a call has returned it
+	finishing   []*Position // the attachments that the inbox has whole, and that the state has yet to show
+	foundBeside Position    // the attachment that the latest welcome shows the inbox to hold
 }
 
 // Delivery follows one message to its outcome.
@@ -72,24 +84,26 @@ func Open(ctx context.Context, state State, dial Dial) *Stream {
 
 // OpenAt starts connecting, and returns at once. The stream ends with ctx.
 func OpenAt(ctx context.Context, state State, route Route) *Stream {
-	return open(ctx, state, route, places{})
+	s := newStream(ctx, state, route)
+	s.uploads, s.downloads = make(chan struct{}, MaxTransfers), make(chan struct{}, MaxTransfers)
+	if route.Sleep != nil {
+		route.Sleep.add(s)
+	}
+	go s.run()
+	return s
 }
 
-func open(ctx context.Context, state State, route Route, known places) *Stream {
+func newStream(ctx context.Context, state State, route Route) *Stream {
 	state.Kept = min(state.Kept, state.Taken.Number)
 	s := &Stream{
 		route:   route,
-		places:  known,
 		stopped: make(chan struct{}),
 		wake:    make(chan struct{}, 1),
 		state:   state,
 		chain:   NewChain(state.Secret, state.Attachment),
 	}
-	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	if route.Sleep != nil {
-		route.Sleep.add(s)
-	}
-	go s.run()
+	s.life, s.endLife = context.WithCancelCause(ctx)
+	s.ctx, s.cancel = context.WithCancelCause(s.life)
 	return s
 }
 
@@ -98,7 +112,8 @@ func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
 	if len(body) > MaxSize {
 		return nil, refused(ErrTooLarge)
 	}
-	return s.send(ctx, bytes.Clone(body))
+	delivery, err := s.send(ctx, bytes.Clone(body))
+	return delivery, s.Tell(err)
 }
 
 func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
@@ -118,7 +133,7 @@ func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
 	s.queueBytes += len(body)
 	s.sentAt = time.Now()
 	s.ride.note(s.sentAt)
-	if s.route.Sleep != nil && s.route.Sleep.asleep.Load() {
+	if s.route.Sleep.IsSet() {
 		s.announce()
 	}
 	s.wakeWriter()
@@ -126,12 +141,13 @@ func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
 }
 
 // Flush waits for the receipt of everything sent before the call, and until the
-// inbox has recorded what Keep was told.
+// inbox has recorded what Keep was told. It fails if the stream has met a loss.
 func (s *Stream) Flush(ctx context.Context) error {
-	if err := s.flushMessages(ctx); err != nil {
-		return err
+	err := s.flushMessages(ctx)
+	if err == nil {
+		err = s.flushKept(ctx)
 	}
-	return s.flushKept(ctx)
+	return s.Tell(err)
 }
 
 func (s *Stream) flushMessages(ctx context.Context) error {
@@ -143,7 +159,7 @@ func (s *Stream) flushMessages(ctx context.Context) error {
 	}
 	last := queue[len(queue)-1]
 	s.mu.Unlock()
-	err := last.Wait(ctx)
+	err := last.wait(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil && s.unsaved != nil {
@@ -153,7 +169,8 @@ func (s *Stream) flushMessages(ctx context.Context) error {
 }
 
 // Welcome waits until the inbox has answered, and returns what it last said it holds.
-func (s *Stream) Welcome(ctx context.Context) (Welcome, error) {
+func (s *Stream) Welcome(ctx context.Context) (_ Welcome, err error) {
+	defer func() { err = s.Tell(err) }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.await(ctx, func() bool { return s.welcome != nil }); err != nil {
@@ -170,20 +187,29 @@ func (s *Stream) State() State {
 }
 
 // Close ends the stream and waits for its goroutines. It returns the outcome of
-// the oldest message without a receipt, if there is one.
+// the oldest message without a receipt, or else a loss that no call has returned.
+// Its result is often dropped, so the state stays before that loss.
 func (s *Stream) Close() error {
-	s.cancel(ErrClosed)
+	s.endLife(ErrClosed)
 	<-s.stopped
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.unsaved == nil && s.untold != nil {
+		return s.loss
+	}
 	return s.unsaved
 }
 
 // await is called with the lock held, and releases it until ready is true.
 func (s *Stream) await(ctx context.Context, ready func() bool) error {
+	return s.awaitWhile(s.ctx, ctx, ready)
+}
+
+// awaitWhile is await, which gives up with the cause of lasting's end.
+func (s *Stream) awaitWhile(lasting, ctx context.Context, ready func() bool) error {
 	for !ready() {
-		if s.ctx.Err() != nil {
-			return context.Cause(s.ctx)
+		if lasting.Err() != nil {
+			return context.Cause(lasting)
 		}
 		if ctx.Err() != nil {
 			return s.explain(ctx.Err())
@@ -193,7 +219,7 @@ func (s *Stream) await(ctx context.Context, ready func() bool) error {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-		case <-s.ctx.Done():
+		case <-lasting.Done():
 		}
 		s.mu.Lock()
 	}
@@ -236,7 +262,7 @@ func (s *Stream) settle(outcome error) {
 	s.queue = s.queue[1:]
 	s.queueBytes -= len(delivery.body)
 	if outcome == nil {
-		s.state.messageSaved(delivery.position)
+		s.state.Adopt(delivery.position)
 	}
 	delivery.body, delivery.firstSent, delivery.outcome = nil, nil, outcome
 	close(delivery.done)
@@ -268,7 +294,9 @@ func (d *Delivery) Done() <-chan struct{} { return d.done }
 
 // Wait returns nil once the message is saved. If ctx ends first, the outcome is
 // ErrUnknown for now, and the stream keeps trying.
-func (d *Delivery) Wait(ctx context.Context) error {
+func (d *Delivery) Wait(ctx context.Context) error { return d.stream.Tell(d.wait(ctx)) }
+
+func (d *Delivery) wait(ctx context.Context) error {
 	select {
 	case <-d.done:
 		return d.outcome

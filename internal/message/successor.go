@@ -46,7 +46,9 @@ func (direct) Keep(context.Context)                           {}
 var errReplaced = errors.New("another circuit has reached the inbox first")
 
 // noteDelivery is called with the lock held, for each receipt and reply.
-func (c *connection) noteDelivery() { c.delivered, c.spent = true, c.spent || c.expired() }
+func (c *connection) noteDelivery() {
+	c.delivered, c.spent, c.stream.crawls = true, c.spent || c.expired(), 0
+}
 
 // predecessor returns the circuit whose term a successor keeps. A term that has delivered after its
 // time is not passed on, or an exit could keep a stream for good by hanging up after each receipt.

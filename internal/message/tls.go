@@ -49,22 +49,22 @@ func KeyOf(certificate *x509.Certificate) (id keys.ID) {
 	return id
 }
 
-// succeeds reports whether a chain's first key is the given one, or has been handed over to from it.
-func succeeds(chain []*x509.Certificate, known keys.ID) bool {
+// handovers reports whether a chain's first key is the given one or has been handed over to from it, and in how many steps.
+func handovers(chain []*x509.Certificate, known keys.ID) (steps uint32, _ bool) {
 	if KeyOf(chain[0]) == known {
-		return known != keys.ID{}
+		return 0, known != keys.ID{}
 	}
 	signed := func(certificate *x509.Certificate, by keys.ID) bool {
 		return KeyOf(certificate) != keys.ID{} && ed25519.Verify(by[:], certificate.RawTBSCertificate, certificate.Signature)
 	}
 	for i, certificate := range chain {
-		if signed(certificate, known) {
-			return true
+		if steps++; signed(certificate, known) {
+			return steps, true
 		} else if i+1 == len(chain) || !signed(certificate, KeyOf(chain[i+1])) {
 			break
 		}
 	}
-	return false
+	return 0, false
 }
 
 // sourceTLS accepts only inbox's key or its successor. It corks the connection before the
@@ -73,7 +73,7 @@ func sourceTLS(inbox keys.ID, wire *corkedConn) *tls.Config {
 	config := baseTLS()
 	config.InsecureSkipVerify = true // the pinned key below stands in for a certificate chain
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if !succeeds(state.PeerCertificates, inbox) {
+		if _, succeeds := handovers(state.PeerCertificates, inbox); !succeeds {
 			return ErrWrongInbox
 		}
 		wire.cork()

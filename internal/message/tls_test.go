@@ -46,7 +46,7 @@ func TestOnlyAnUnbrokenSuccessionLeadsToAKey(t *testing.T) {
 		{[]*x509.Certificate{link(thief, thief), link(first, first)}, false},
 		{[]*x509.Certificate{link(thief, thief), link(thief, first), link(first, first)}, false},
 	} {
-		if succeeds(test.chain, first.ID()) != test.want {
+		if _, succeeds := handovers(test.chain, first.ID()); succeeds != test.want {
 			t.Errorf("chain %d", i)
 		}
 	}

@@ -19,6 +19,9 @@ const (
 	shortPatience, longPatience = 3 * watchPeriod, 7 * watchPeriod
 	// This many bytes are more than chat.
 	leastProgress = 8 << 10
+	// After its circuit's term, a long message or reply must carry leastProgress in each longPatience.
+	// That halves each time that it has had to start again, this many times at most.
+	mostHalvings = 3
 	// A user who closes a stream after waiting this long for an answer has waited in vain.
 	leastOverdue = 1500 * time.Millisecond
 )
@@ -104,7 +107,9 @@ func (c *connection) onSilence() {
 	carried, problem := c.circuit.Carried(), c.circuit.Problem()
 	// Only an inbox that has sent its welcome has a reason to take long over many bytes.
 	moving := c.welcomed && carried-w.seen >= leastProgress/4
-	if w.seen = carried; !moving {
+	if w.seen = carried; moving {
+		c.noteMoving()
+	} else {
 		if w.troubledAt.IsZero() && !c.challenger {
 			c.circuit.Ask()
 		}
@@ -113,12 +118,15 @@ func (c *connection) onSilence() {
 	// Another circuit would not help a user who is offline.
 	offline := errors.Is(problem, reason.EntryLost)
 	switch {
-	case offline || c.welcomed && c.onlySlow(carried-w.carried, problem) && !c.expired():
+	case offline || c.welcomed && c.onlySlow(carried-w.carried, problem):
 		w.restart(carried)
 		w.timer.Reset(watchPeriod)
-	case time.Since(w.since) < c.patience(problem == nil):
+	case time.Since(w.since) < c.patience(problem == nil), c.welcomed && c.carriesBulk() && carried > w.carried && time.Since(w.since) < longPatience:
 		w.timer.Reset(watchPeriod)
 	default:
+		if c.carriesBulk() && carried > w.carried {
+			s.crawls = min(s.crawls+1, mostHalvings)
+		}
 		c.noteTrouble(problem)
 		c.reportFailure()
 		c.doubt(cmp.Or(problem, errSilent))
@@ -126,12 +134,23 @@ func (c *connection) onSilence() {
 }
 
 // onlySlow reports whether load explains the wait. Relays serve transfers last, and a successor's would
-// fare no better, so a transfer need only move at all, or be held up on its way to the exit.
+// fare no better, so a transfer need only move at all, or be held up on its way to the exit. After the
+// circuit's term it must keep up a least pace, or an exit could hold the stream for good by trickling.
 func (c *connection) onlySlow(moved uint64, problem error) bool {
-	owed, _ := c.owed()
-	transfer := owed >= leastProgress || c.stream.state.Download.Number != 0
-	return moved >= leastProgress || transfer && (moved > 0 || errors.Is(problem, reason.PathLost))
+	if c.expired() {
+		return c.carriesBulk() && moved >= leastProgress>>c.stream.crawls
+	}
+	return moved >= leastProgress || c.carriesBulk() && moved > 0 || c.transfers() && errors.Is(problem, reason.PathLost)
 }
+
+// transfers reports whether the connection is known to wait for more than chat.
+func (c *connection) transfers() bool {
+	owed, _ := c.owed()
+	return owed >= leastProgress || c.stream.state.Download.Number != 0
+}
+
+// carriesBulk is transfers, or a reply that has begun to arrive.
+func (c *connection) carriesBulk() bool { return c.transfers() || c.stream.midFrame }
 
 // patience is shorter where a successor is likely to do better: the path works, and the inbox has other processes.
 func (c *connection) patience(pathWorks bool) time.Duration {
@@ -146,7 +165,15 @@ func (c *connection) patience(pathWorks bool) time.Duration {
 	return time.Duration(c.watchdog.slowness) * patience
 }
 
-// noteTrouble shows a silence in the stream's status, until the inbox is heard. problem is the circuit's, if it has one.
+// noteMoving takes a silence out of the stream's status, unless a successor is sought for it.
+func (c *connection) noteMoving() {
+	if c.seeking == nil && !c.watchdog.troubledAt.IsZero() {
+		c.watchdog.troubledAt, c.stream.trouble = time.Time{}, nil
+		c.stream.announce()
+	}
+}
+
+// noteTrouble shows a silence in the stream's status, until the inbox is heard or bytes move. problem is the circuit's, if it has one.
 func (c *connection) noteTrouble(problem error) {
 	if s := c.stream; !c.challenger {
 		s.trouble, c.watchdog.troubledAt = cmp.Or(problem, s.trouble, errSilent), time.Now()

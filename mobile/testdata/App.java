@@ -37,6 +37,10 @@ public class App {
     }
 
     static void run(String[] args) throws Exception {
+        for (Class<?> type : new Class<?>[] {Client.class, Stream.class, State.class, Delivery.class, Scope.class}) {
+            check(failure(type::getConstructor) instanceof NoSuchMethodException, type + " has an empty constructor");
+        }
+        check(!Mobile.cause(failure(() -> new State("no state"))).isEmpty(), "a constructor's exception has a cause");
         Path home = Path.of(args[2]), stateDir = home.resolve("state");
         Config config = new Config();
         config.setNetworkFile(args[0]);

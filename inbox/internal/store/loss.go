@@ -55,8 +55,18 @@ func (t *txn) lost(s *stream, batch Batch) Outcome {
 	if i := slices.IndexFunc(batch.Recall.FirstFiles, func(file message.Position) bool { return !t.holdsFile(s, file) }); i >= 0 {
 		remains.LacksFile = batch.Recall.FirstFiles[i].Number
 	}
+	remains.LacksUnchecked = !t.holdsFiles(s, batch.Recall.Unchecked)
+	if last := min(batch.After.Number, s.Messages.Count); !remains.HasSaved {
+		for number := last - min(last, message.PrintsKept) + 1; number <= last; number++ {
+			remains.Messages.End(t.messages(s).position(number))
+		}
+	}
 	t.LossClaims++
 	return Outcome{Saved: batch.After, Refusal: message.ErrLost, Remains: remains}
+}
+
+func (t *txn) holdsFiles(s *stream, files []message.Position) bool {
+	return !slices.ContainsFunc(files, func(file message.Position) bool { return !t.holdsFile(s, file) })
 }
 
 // leadsTo reports whether a source may go on from a position, which is held or was skipped to.

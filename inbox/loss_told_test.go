@@ -1,0 +1,190 @@
+package inbox
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"lanternpost/internal/message"
+)
+
+func (r *rig) awaitEnd(source *message.Stream) {
+	r.eventually("the stream ends", func() bool {
+		status, _ := source.Status()
+		return status.Ended
+	})
+}
+
+func (r *rig) contents() (contents []string) {
+	for _, m := range r.all() {
+		contents = append(contents, contentOf(m))
+	}
+	return contents
+}
+
+func TestAStatePassesALossOnlyOnceACallHasReturnedIt(t *testing.T) {
+	r := newRestorable(t)
+	source := r.source()
+	check(r.send(source, "one"))
+	r.backUp()
+	check(r.send(source, "the tip"))
+	r.restore()
+	r.awaitEnd(source)
+	r.wantError(source.Close(), message.ErrLost)
+	untold := stored(source)
+
+	for name, call := range map[string]func(*message.Stream) error{
+		"Flush":   func(s *message.Stream) error { return s.Flush(r.ctx) },
+		"Send":    func(s *message.Stream) error { _, err := s.Send(r.ctx, nil); return err },
+		"Receive": func(s *message.Stream) error { _, err := s.Receive(r.ctx); return err },
+		"Attach":  func(s *message.Stream) error { return s.Attach(r.ctx, file("a.pdf", noise(10), "")) },
+	} {
+		source = r.resume(untold)
+		if r.awaitEnd(source); stored(source) != untold {
+			t.Fatal("the state has moved with no call")
+		}
+		if loss, _ := errors.AsType[*message.LossError](call(source)); loss == nil || *loss != (message.LossError{FirstMessage: 2, LastMessage: 2}) {
+			t.Fatalf("%s told of %v", name, loss)
+		}
+	}
+	check(r.send(r.resume(stored(source)), "three"))
+	r.wantTexts("one", "three")
+}
+
+// gated is content that cannot be read until open is closed.
+type gated struct {
+	io.ReaderAt
+	open <-chan struct{}
+}
+
+func (g gated) ReadAt(p []byte, offset int64) (int, error) {
+	<-g.open
+	return g.ReaderAt.ReadAt(p, offset)
+}
+
+func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
+	r := newRestorable(t)
+	source := r.source()
+	check(source.Attach(r.ctx, file("kept.pdf", noise(10), "")))
+	r.backUp()
+	open, outcomes := make(chan struct{}), make(chan error)
+	for i := range 4 {
+		upload := file(fmt.Sprint("late", i), noise(10), "")
+		upload.Content = gated{upload.Content, open}
+		go func() { outcomes <- source.Attach(r.ctx, upload) }()
+	}
+	r.eventually("the uploads connect", func() bool { return r.connections(source) >= 5 })
+	check(errors.Join(source.Attach(r.ctx, file("lost1", noise(10), "")), source.Attach(r.ctx, file("lost2", noise(10), ""))))
+	r.restore()
+	close(open)
+	for range 4 {
+		err := <-outcomes
+		if loss, _ := errors.AsType[*message.LossError](err); loss == nil || *loss != (message.LossError{Files: 2}) {
+			t.Errorf("an upload ended with %v", err)
+		}
+	}
+}
+
+// Many files travel at once, and the restore falls at random among them.
+func TestEveryFileThatWasCalledSavedIsThereOrToldLost(t *testing.T) {
+	t.Parallel()
+	for seed := range *restoreSeeds {
+		random, r := rand.New(rand.NewPCG(seed, 5)), newRestorable(t)
+		source := r.source()
+		check(source.Attach(r.ctx, file("first", noise(10), "")))
+		r.backUp()
+		const count = 24
+		var uploads sync.WaitGroup
+		saved := make(chan string, count)
+		for i := range count {
+			upload := file(fmt.Sprint("file", i), noise(random.IntN(3*message.ChunkSize)), "")
+			uploads.Go(func() {
+				if source.Attach(r.ctx, upload) == nil {
+					saved <- upload.Name
+				}
+			})
+		}
+		before := 1 + random.IntN(count/2)
+		r.eventually("some are saved", func() bool { return len(saved) >= before })
+		r.restore()
+		uploads.Wait()
+		close(saved)
+		err := source.Flush(r.ctx)
+		if err == nil {
+			_, err = r.resume(stored(source)).Welcome(r.ctx)
+		}
+		held, gone := r.contents(), uint64(0)
+		for name := range saved {
+			if !slices.Contains(held, name) {
+				gone++
+			}
+		}
+		if loss, _ := errors.AsType[*message.LossError](err); loss == nil || loss.Files < gone && !loss.EarlierFiles {
+			t.Errorf("seed %d: %d files are gone, and the source was told: %v", seed, gone, err)
+		}
+		check(r.Close())
+	}
+}
+
+// Both ends have gone back, and the source has sent other messages. Then the first store returns.
+func TestMessagesOfAnotherHistoryAreNotTakenForTheSourcesOwn(t *testing.T) {
+	const many = message.PrintsKept + 10
+	for _, test := range []struct {
+		theirs, own int
+		want        message.LossError
+	}{
+		{1, 2, message.LossError{FirstMessage: 2, LastMessage: 3}},
+		{4, 2, message.LossError{FirstMessage: 2, LastMessage: 3}},
+		{many - 1, many, message.LossError{FirstMessage: 1, LastMessage: many + 1, SomeMayRemain: true}},
+		{1, many, message.LossError{FirstMessage: 3, LastMessage: many + 1, EarlierMessages: true}},
+	} {
+		r := newRestorable(t)
+		source := r.source()
+		check(r.send(source, "one"))
+		early, goBack := stored(source), r.snapshot()
+		check(errors.Join(r.send(source, slices.Repeat([]string{"x"}, test.theirs)...), source.Close()))
+		r.backUp()
+		goBack()
+		source = r.resume(early)
+		check(errors.Join(r.send(source, slices.Repeat([]string{"own"}, test.own)...), source.Close()))
+		r.restore()
+		source, loss := r.comeBack(stored(source))
+		if check(r.send(source, "next")); loss != test.want {
+			t.Errorf("with %d others in the place of %d, the source was told %+v", test.theirs, test.own, loss)
+		}
+	}
+}
+
+func TestATransferDoesNotTakeItsStreamsError(t *testing.T) {
+	r := newRestorable(t)
+	content, scan := noise(3*message.ChunkSize), file("scan.pdf", noise(3*message.ChunkSize), "key")
+	source, answer := r.offer(content)
+	old := stored(source)
+	check(errors.Join(r.send(source, "text"), source.Attach(r.ctx, scan)))
+
+	forked := r.resume(old)
+	r.wantError(r.send(forked, "another text"), message.ErrForked)
+	if err := forked.Attach(r.ctx, scan); err != nil || len(r.all()) != 3 {
+		t.Errorf("an unchanged file gave %v, and the inbox holds %q", err, r.contents())
+	}
+
+	r.backUp()
+	check(errors.Join(r.send(source, "lost"), source.Attach(r.ctx, file("lost.pdf", noise(10), "")), source.Close()))
+	r.restore()
+	source = r.resume(stored(source))
+	r.awaitEnd(source)
+	var got bytes.Buffer
+	to := destination(t)
+	if err := source.Download(r.ctx, answer, to, nil); err != nil {
+		t.Fatalf("a file that is still there gave %v", err)
+	}
+	must(got.ReadFrom(io.NewSectionReader(to, 0, answer.Size)))
+	if _, loss := r.comeBack(stored(source)); !bytes.Equal(got.Bytes(), content) || loss != (message.LossError{FirstMessage: 3, LastMessage: 3, Files: 1}) {
+		t.Errorf("the download has %d bytes, and the source was then told %+v", got.Len(), loss)
+	}
+}

@@ -1,0 +1,95 @@
+package message
+
+import (
+	"context"
+	"io"
+	"time"
+)
+
+// MaxTransfers is how many uploads of one stream move at once, and how many downloads. The others
+// wait their turn, since a slow line that too many share brings none of them through its handshake.
+const MaxTransfers = 8
+
+// lendAfter is how long an upload may wait for its content before another gets its turn.
+const lendAfter = time.Second
+
+// turn is one transfer's claim on one of a stream's places for transfers.
+type turn struct {
+	ctx    context.Context
+	stream *Stream
+	places chan struct{}
+	held   bool
+}
+
+func (t *turn) take() error {
+	select {
+	case t.places <- struct{}{}:
+		t.held = true
+		return nil
+	case <-t.ctx.Done():
+		return t.ctx.Err()
+	case <-t.stream.life.Done():
+		return context.Cause(t.stream.life)
+	}
+}
+
+func (t *turn) release() {
+	if t.held {
+		<-t.places
+	}
+}
+
+// lending is content that gives up its upload's turn while a read is slow. It may be waiting for a later upload.
+type lending struct {
+	io.ReaderAt
+	turn *turn
+}
+
+func (l lending) ReadAt(p []byte, offset int64) (int, error) {
+	lend := time.AfterFunc(lendAfter, func() { <-l.turn.places })
+	read, err := l.ReaderAt.ReadAt(p, offset)
+	if !lend.Stop() {
+		l.turn.held = false
+		if err := l.turn.take(); err != nil {
+			return 0, err
+		}
+	}
+	return read, err
+}
+
+// sideState is the state of a sequence that runs beside the stream's own.
+func (s *Stream) sideState() State {
+	state := s.State()
+	state.Saved, state.Marks, state.Rejoin, state.History = Position{}, Marks{}, 0, History{}
+	return state
+}
+
+// openSide starts such a sequence, at the process that the stream itself uses. It ends with ctx.
+func (s *Stream) openSide(ctx context.Context, state State) *Stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := places{spares: s.places.spares}
+	if s.places.works && s.trouble == nil {
+		known.current, known.works = s.places.current, true
+	}
+	route := s.route
+	route.Sleep = nil // a transfer goes on to its end
+	side := newStream(ctx, state, route)
+	side.parent, side.places = s, known
+	go side.run()
+	return side
+}
+
+// Side reports whether the hello is that of an attachment or a download.
+func (h Hello) Side() bool { return h.Attachment != AttachmentID{} || h.Download.Number != 0 }
+
+// shareInbox is called with the lock held. It gives a transfer and its stream whichever is the newer of their addresses.
+func (s *Stream) shareInbox() {
+	if parent := s.parent; parent != nil {
+		parent.mu.Lock()
+		defer parent.mu.Unlock()
+		s.state.learnInbox(&parent.state)
+		parent.state.learnInbox(&s.state)
+		parent.announce()
+	}
+}

@@ -1,0 +1,124 @@
+package lanternpost_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost"
+	"lanternpost/internal/lab/testkit"
+)
+
+// record is all that a chat app stores, in one transaction.
+type record struct {
+	State   lanternpost.StreamState
+	Outbox  map[uint64]string // by the message's number
+	Last    uint64            // the number of the last message that it has put there
+	Replies []string
+}
+
+// chatApp follows the steps of docs/library.md, with goroutines that send, wait and receive.
+type chatApp struct {
+	stream *lanternpost.Stream
+	crash  context.CancelFunc
+
+	mu sync.Mutex
+	record
+	disk    []byte
+	commits int // that are left before it crashes
+}
+
+// commit makes a change, and stores the state with it if that is safe.
+func (a *chatApp) commit(change func()) (done bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.commits--; a.commits < 0 {
+		a.crash()
+		return false
+	}
+	time.Sleep(time.Millisecond) // in which receipts and replies arrive
+	change()
+	if state := a.stream.State(); state.Received() == uint64(len(a.Replies)) && a.stream.Status().Connection != lanternpost.Ended {
+		a.State = state
+		for number := range a.Outbox {
+			if number <= state.Saved() {
+				delete(a.Outbox, number)
+			}
+		}
+	}
+	a.disk = testkit.Must(json.Marshal(a.record))
+	return true
+}
+
+func (a *chatApp) run(ctx context.Context, total uint64) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	next, last, have := a.State.Saved()+1, a.Last, uint64(len(a.Replies))
+	running.Go(func() {
+		for ; have < total; have++ {
+			reply, err := a.stream.Receive(ctx)
+			if err != nil || !a.commit(func() { a.Replies = append(a.Replies, string(reply.Body)) }) {
+				return
+			}
+			a.stream.Keep(reply.Number)
+		}
+	})
+	for ; next <= total; next++ {
+		text := fmt.Sprint("text ", next)
+		if next <= last {
+			a.mu.Lock()
+			text = a.Outbox[next]
+			a.mu.Unlock()
+		} else if !a.commit(func() { a.Outbox[next], a.Last = text, next }) {
+			return
+		}
+		delivery := testkit.Must(a.stream.Send(context.WithoutCancel(ctx), []byte(text)))
+		running.Go(func() {
+			if delivery.Wait(ctx) == nil {
+				a.commit(func() {})
+			}
+		})
+	}
+}
+
+func TestTheOutboxStepsLoseAndRepeatNothing(t *testing.T) {
+	t.Parallel()
+	const total = 60
+	network, ctx, random := sharedNetwork(t), testkit.Context(t), rand.New(rand.NewPCG(1, 2))
+	client := network.NewClient(t)
+	stream := openStream(t, client, network.InboxAddress)
+	disk := testkit.Must(json.Marshal(record{State: stream.State(), Outbox: map[uint64]string{}}))
+	testkit.Must(stream.Waiting(ctx))
+	stream.Close()
+	var want []string
+	for number := range total {
+		want = append(want, fmt.Sprint("text ", number+1))
+		testkit.Must(network.Inbox.Reply(ctx, streamID(stream), []byte(want[number]), ""))
+	}
+	for done := false; !done && ctx.Err() == nil; {
+		app := &chatApp{disk: disk, commits: 1 + random.IntN(30)}
+		testkit.Must(0, json.Unmarshal(disk, &app.record))
+		if done = app.State.Saved() == total && len(app.Replies) >= total; done && !slices.Equal(app.Replies, want) {
+			t.Errorf("the app has the replies %q", app.Replies)
+		}
+		var life context.Context
+		life, app.crash = context.WithCancel(ctx)
+		app.stream = testkit.Must(client.ResumeStream(app.State))
+		testkit.Must(app.stream.Waiting(ctx))
+		app.run(life, total)
+		app.stream.Close()
+		disk = app.disk
+	}
+	var got []string
+	for _, m := range received(ctx, stream) {
+		got = append(got, string(m.Body))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the inbox has %q", got)
+	}
+}
