@@ -35,7 +35,7 @@ func (s *session) runSaver() {
 			recycle(batch)
 		}
 		s.in.transit.repay(borrowed)
-		if outcome.Known && !s.side && (batch.First || confirm || len(batch.Messages) > 0) && s.in.leads(s) {
+		if outcome.Known && (batch.First || confirm || batch.Arriving || len(batch.Messages) > 0) && s.in.leads(s) {
 			s.in.seats.active(&s.seat, time.Now())
 		}
 		s.mu.Lock()
@@ -60,7 +60,10 @@ func (s *session) takeBatch() (_ store.Batch, _ loan, confirm bool) {
 	}
 	s.batch.Messages, s.batch.First, s.batch.Rejoin, s.batch.Recall = nil, false, nil, message.Recall{}
 	s.loan, s.due, s.confirm = loan{}, false, false
-	s.checkedAt = time.Now()
+	s.checkedAt, s.batch.Arriving = time.Now(), false
+	if batch.First || batch.Arriving || len(batch.Messages) > 0 {
+		s.fedAt = s.checkedAt
+	}
 	s.progress.Broadcast()
 	return batch, borrowed, confirm
 }

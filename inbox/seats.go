@@ -3,6 +3,7 @@ package inbox
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -34,9 +35,15 @@ type seats struct {
 
 type seat struct {
 	occupant
-	since   time.Time
-	queue   *list.List // nil once it has left
-	element *list.Element
+	since     time.Time
+	queue     *list.List // nil once it has left
+	element   *list.Element
+	busyUntil atomic.Int64 // in Unix nanoseconds
+}
+
+// busyFor notes that a transfer is under way, so the seat is not idle for a while.
+func (s *seat) busyFor(d time.Duration) {
+	s.busyUntil.Store(max(s.busyUntil.Load(), time.Now().Add(d).UnixNano()))
 }
 
 func newSeats(connections int) *seats {
@@ -65,7 +72,7 @@ func (s *seats) take(place *seat, now time.Time) {
 	loser := place
 	if stranger := first(&s.strangers); now.Sub(stranger.since) >= strangerTenure {
 		loser = stranger
-	} else if idle := first(&s.known); idle != nil && now.Sub(idle.since) >= idleTenure {
+	} else if idle := s.idlest(now); idle != nil {
 		loser = idle
 	}
 	loser.move(&s.leaving, now)
@@ -75,6 +82,17 @@ func (s *seats) take(place *seat, now time.Time) {
 		oldest.move(nil, now)
 		oldest.hangUp()
 	}
+}
+
+// idlest returns the known stream's seat that has been idle for longest, if that is long enough.
+func (s *seats) idlest(now time.Time) *seat {
+	for place := first(&s.known); place != nil && now.Sub(place.since) >= idleTenure; place = first(&s.known) {
+		if place.busyUntil.Load() <= now.UnixNano() {
+			return place
+		}
+		place.move(&s.known, now)
+	}
+	return nil
 }
 
 func first(queue *list.List) *seat {

@@ -69,20 +69,19 @@ func (in *Inbox) unsubscribe(s *session) {
 	}
 }
 
-// leads reports whether a session is one of its stream's first two, transfers aside. Only those keep a
-// known stream's seat, so that one stream cannot hold many.
+// leads reports whether a session may keep a known stream's seat. Only two of a stream's transfers
+// and two of its other sessions may, so that one stream cannot hold many.
 func (in *Inbox) leads(s *session) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	ahead := 0
+	leaders := 0
 	for _, other := range in.sessions[s.stream] {
-		if other == s || ahead == 2 {
-			break
-		} else if !other.side {
-			ahead++
+		if other.leading && other.side == s.side {
+			leaders++
 		}
 	}
-	return ahead < 2
+	s.leading = s.leading || leaders < 2
+	return s.leading
 }
 
 // onReply wakes a stream's sessions. The zero ID means that anything may have changed.
@@ -217,7 +216,6 @@ func (s *session) sendAnswer() error {
 
 // write hangs up if it fails, which the reader then notices.
 func (s *session) write(frames ...message.Frame) {
-	_ = s.SetWriteDeadline(time.Now().Add(chunkTimeout))
 	if err := message.WriteFrames(s.secure, frames...); err != nil {
 		s.hangUp()
 	}
@@ -281,7 +279,6 @@ func (s *session) sendLarge(reply store.Reply) {
 				s.write(message.Frame{Kind: message.KindReply, Fields: reply.Position, Payload: piece, Follows: int(reply.Size) - len(piece)})
 				return
 			}
-			_ = s.SetWriteDeadline(time.Now().Add(chunkTimeout))
 			if _, err := s.secure.Write(piece); err != nil {
 				s.hangUp()
 			}
@@ -312,6 +309,7 @@ func (s *session) withPiece(reply message.Position, index int64, use func([]byte
 	piece, err := s.in.piece(s.ctx, s.stream, reply, index)
 	pool.Release(message.ChunkSize)
 	if err == nil {
+		s.seat.busyFor(stallTimeout) // the source says nothing while buffers drain
 		use(piece)
 	}
 	return err

@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// helloTimeout covers a source that keeps a fresh circuit while its old one drains.
+	// helloTimeout is the longest silence before a hello is in. It covers a source that keeps a fresh circuit while its old one drains.
 	helloTimeout = time.Minute
-	// chunkTimeout is how long 64 KiB may take, in either direction.
+	// chunkTimeout is how long the body of a request to the API may take.
 	chunkTimeout = time.Minute
+	// bulkRead is more than a ping or a progress frame takes, and less than the cell of a transfer.
+	bulkRead = 256
 	// refusalLinger lets a refusal arrive, which closing on unread input would reset away.
 	refusalLinger = 10 * time.Second
 	// readAhead is how much a connection reads while its last batch is being saved.
@@ -35,13 +37,14 @@ var deadExitProbes = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Minute, In
 // session is one connection from a source. While idle it has one goroutine, the
 // reader. A saver and a sender start when there is work for them.
 type session struct {
-	net.Conn // from the exit
+	*patientConn // from the exit
 
 	in      *Inbox
 	ctx     context.Context // ends with the session
 	cancel  context.CancelFunc
 	seat    seat
 	helpers sync.WaitGroup
+	leading bool // under the inbox's lock: see leads
 
 	// Fixed once the hello is read.
 	secure   net.Conn
@@ -58,6 +61,7 @@ type session struct {
 	confirm   bool        // the source waits for a welcome after it
 	spools    []store.BodyID
 	checkedAt time.Time // when the store last saw a batch
+	fedAt     time.Time // and when it last saw one with a message, or word of one
 	greeted   bool      // the handshake is over, so frames can be written
 	saving    bool
 	ended     bool // nothing more is saved
@@ -81,7 +85,8 @@ func (l seating) Accept() (net.Conn, error) {
 		_ = direct.SetKeepAliveConfig(deadExitProbes) // without it, the listener's own setting holds
 		conn = tcp.Wrap(direct)
 	}
-	s := &session{Conn: conn, in: l.in}
+	s := &session{in: l.in}
+	s.patientConn = &patientConn{Conn: conn, onRead: s.onRead}
 	s.ctx, s.cancel = context.WithCancel(l.ctx)
 	s.progress.L, s.seat.occupant = &s.mu, s
 	l.in.seats.take(&s.seat, time.Now())
@@ -126,7 +131,7 @@ func (s *session) finish() {
 	s.helpers.Wait()
 	s.in.transit.repay(s.loan)
 	for _, body := range s.spools {
-		_ = s.in.store.Discard(s.in.ctx, s.stream, body) // else a sweep does
+		_ = s.in.store.Discard(s.in.ctx, s.stream, body) // else a retry, the next start or a sweep does
 	}
 	s.in.seats.leave(&s.seat)
 }
@@ -140,8 +145,8 @@ func (s *session) end() {
 
 // readHello also reports whether a whole message came with it.
 func (s *session) readHello() (_ message.Greeting, accompanied bool, _ error) {
-	_ = s.SetDeadline(time.Now().Add(helloTimeout))
-	secure, err := s.in.server.Accept(s.Conn)
+	s.expectWithin(helloTimeout)
+	secure, err := s.in.server.Accept(s.patientConn)
 	if err != nil {
 		return message.Greeting{}, false, err
 	}
@@ -174,7 +179,7 @@ func (s *session) parseHello() (message.Greeting, error) {
 			io.Writer
 		}{s.frames, s.secure}, body), io.EOF)
 	}
-	_ = s.SetDeadline(time.Time{})
+	s.expectWithin(0)
 	if kind != message.KindHello {
 		return message.Greeting{}, message.ErrProtocol
 	}
@@ -282,8 +287,8 @@ func (s *session) readMessage(number uint64, size int) error {
 
 func (s *session) readPiece(size int) ([]byte, loan, error) {
 	if size > smallFrame {
-		_ = s.SetReadDeadline(time.Now().Add(chunkTimeout))
-		defer func() { _ = s.SetReadDeadline(time.Time{}) }()
+		s.expectWithin(stallTimeout)
+		defer s.expectWithin(0)
 	}
 	body := newBody(size)
 	if _, err := io.ReadFull(s.frames, body); err != nil {
@@ -291,6 +296,22 @@ func (s *session) readPiece(size int) ([]byte, loan, error) {
 	}
 	borrowed, err := s.in.transit.borrow(s.ctx, size)
 	return body, borrowed, err
+}
+
+// onRead sees to it that a transfer which moves is never taken for idle, however long a piece takes.
+func (s *session) onRead(size int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fedAt.IsZero() || size < bulkRead {
+		return
+	}
+	s.seat.busyFor(idleTenure)
+	if (s.side || len(s.spools) > 0) && time.Since(s.fedAt) > store.MaxAttemptPause/4 {
+		if s.batch.Arriving = true; len(s.spools) > 0 {
+			s.batch.Spool = s.spools[len(s.spools)-1]
+		}
+		s.save()
+	}
 }
 
 func (s *session) onMessage(incoming store.Incoming, borrowed loan) error {
@@ -326,6 +347,9 @@ func (s *session) readProgress(size int) error {
 	}
 	if err != nil || !s.out.acknowledge(progress) {
 		return message.ErrProtocol
+	}
+	if s.side {
+		s.seat.busyFor(stallTimeout)
 	}
 	changed := marks.Kept != s.batch.Kept || marks.File != s.batch.File
 	s.batch.Marks, s.confirm = marks, s.confirm || progress.Confirm

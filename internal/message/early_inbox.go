@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -14,7 +15,7 @@ import (
 	"lanternpost/internal/base/accept"
 )
 
-// earlyTimeout bounds the handshake of a connection that is already in use.
+// earlyTimeout bounds each silence in the handshake of a connection that is already in use.
 const earlyTimeout = time.Minute
 
 // acceptEarly follows a connection's first byte.
@@ -54,12 +55,15 @@ func (s *Server) acceptEarly(raw net.Conn) (net.Conn, error) {
 	if c.seal, _, err = answerCipher(recipient.Export, salt); err != nil {
 		return nil, err
 	}
-	c.wire = &inboxWire{corkedConn: corkedConn{Conn: raw, corked: true}, clientHello: clientHello, paused: make(chan struct{}), resume: make(chan struct{})}
+	silence := time.AfterFunc(math.MaxInt64, func() { _ = c.Close() })
+	c.data.from = renewing{raw, silence}
+	c.wire = &inboxWire{corkedConn: corkedConn{Conn: readingFrom{raw, c.data.from}, corked: true}, clientHello: clientHello, paused: make(chan struct{}), resume: make(chan struct{})}
 	c.resume = sync.OnceFunc(func() { close(c.wire.resume) })
 	c.TLSConn = accept.TLS(c.wire, s.early)
 	go func() {
 		defer close(c.shaken)
-		defer time.AfterFunc(earlyTimeout, func() { _ = c.Close() }).Stop()
+		silence.Reset(earlyTimeout)
+		defer silence.Stop()
 		c.failure = c.Handshake()
 	}()
 	select {
@@ -69,6 +73,20 @@ func (s *Server) acceptEarly(raw net.Conn) (net.Conn, error) {
 	case <-c.shaken:
 		return nil, c.failure
 	}
+}
+
+// renewing puts off a timer, unless that has been stopped, whenever it reads something.
+type renewing struct {
+	io.Reader
+	timer *time.Timer
+}
+
+func (r renewing) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if n > 0 && r.timer.Stop() {
+		r.timer.Reset(earlyTimeout)
+	}
+	return n, err
 }
 
 func (s *Server) announcing(protocol string) *tls.Config {

@@ -23,6 +23,9 @@ type Batch struct {
 	message.Marks
 	Recall   message.Recall // of a connection's first
 	Messages []Incoming
+	// Arriving says that more of the attachment, or else of the body Spool, is slowly coming in.
+	Arriving bool
+	Spool    BodyID
 }
 
 // Incoming is a message and its place in the chain, or one piece of a large message.
@@ -45,7 +48,7 @@ type Outcome struct {
 	Refusal   message.Code     // why no further, or 0
 	Challenge message.Challenge
 	Remains   message.Remains // with ErrLost
-	Known     bool            // the stream has exchanged something, and did not come with a flood
+	Known     bool            // the stream has exchanged something or begun to, and did not come with a flood
 }
 
 // Append saves the messages of a batch that the store lacks, together with the
@@ -64,7 +67,7 @@ func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 		stream.Late = stream.Late && t.spaceIsShort()
 		stream.lastUntil(message.DayOf(t.earliest.Add(message.Lifetime)) + 1)
 		outcome := t.append(stream, batch)
-		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && stream.Messages.Count+stream.Replies.Count > 0
+		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)
 		return outcome, nil
 	})
 	if errors.Is(err, kv.ErrFull) {
@@ -121,6 +124,9 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 	if batch.First {
 		t.announce(noticeConnected, s, 0)
 	}
+	if batch.Arriving {
+		t.touchSpool(s, batch.Spool)
+	}
 	t.keep(s, min(batch.Kept, batch.Taken.Number))
 	outcome := t.extend(s, messages, batch, func(incoming Incoming) message.Code { return t.saveMessage(s, incoming) })
 	outcome.Replies, outcome.Kept = s.Replies.Count, s.Kept
@@ -136,7 +142,8 @@ func (o openTrail) holds(position message.Position) bool {
 func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 	size := max(incoming.Size, int64(len(incoming.Body)))
 	if incoming.Offset == 0 {
-		if refusal := t.fits(s, &s.Sent, size+entryCost); refusal != 0 {
+		// A stream has only one next message, so any other spool of its source is an earlier attempt.
+		if refusal := t.makeRoom(s, need{account: &s.Sent, size: size + entryCost, replaces: func(spoolRecord) bool { return true }}); refusal != 0 {
 			return refusal
 		}
 	}

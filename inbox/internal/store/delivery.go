@@ -43,6 +43,9 @@ func (store *Store) Pending(ctx context.Context, id message.StreamID, sent messa
 func (store *Store) Replies(ctx context.Context, id message.StreamID, after uint64, limit int) ([]Reply, error) {
 	s := store.of(id)
 	replies, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) ([]Reply, error) {
+		if !stream.exists() {
+			return nil, ErrNotFound
+		}
 		return t.repliesAfter(stream, after, limit), nil
 	})
 	if err != nil {

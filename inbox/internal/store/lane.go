@@ -43,11 +43,12 @@ type lane struct {
 	groups  grouper
 	stopped chan struct{} // closed when no more operations will finish
 
-	turn     chan struct{} // holds a token during a commit, which owns the rest
-	unbroken bool          // the store cannot have been restored since the last commit
-	failed   bool
-	owed     []notice // for commits that failed, and may yet have taken effect
-	upgraded key      // where the upgrade goes on
+	turn      chan struct{} // holds a token during a commit, which owns the rest
+	unbroken  bool          // the store cannot have been restored since the last commit
+	failed    bool
+	owed      []notice // for commits that failed, and may yet have taken effect
+	upgraded  key      // where the upgrade goes on
+	unwritten int64    // what open spools are yet to write, if the disk is this process's own
 }
 
 // sight is what a transaction has seen of the database.
@@ -66,9 +67,19 @@ func (s sight) replaces(earlier sight) bool {
 func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn) (T, error)) (none T, _ error) {
 	var result T
 	var refusal error
-	op.apply = func(t *txn) { result, refusal = apply(t) }
+	var leftovers bool
+	op.apply = func(t *txn) {
+		before := t.leftovers
+		result, refusal = apply(t)
+		leftovers = t.leftovers > before
+	}
 	if err := l.submit(ctx, &op); err != nil {
 		return none, err
+	}
+	if leftovers && !op.fromSource { // a source does not wait for it, and a sweep follows
+		if err := l.eraseLeftovers(ctx); err != nil {
+			return none, err
+		}
 	}
 	return result, refusal
 }
@@ -230,7 +241,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 		read.add(expect, tx.Expected)
 		now.instance, l.unbroken = tx.Instance, l.unbroken && !tx.Interrupted
 		for {
-			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, elsewhere: l.log.newestSeen(), names: l.names.Load(), seriesSalt: &l.seriesSalt, limits: l.Limits, room: free - l.Reserve}
+			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, elsewhere: l.log.newestSeen(), names: l.names.Load(), seriesSalt: &l.seriesSalt, limits: l.Limits, room: free - l.Reserve - l.unwritten}
 			t.begin(max(len(group), len(expect)/2))
 			if len(turn.Claims) > 0 && t.names.secret != named.secret {
 				t.needAllLanes() // the claims name no stream
@@ -329,10 +340,16 @@ func (l *lane) committed(t *txn, before, now sight) {
 		l.Logger.Error("the store has gone back in time, and has lost messages that were acknowledged")
 	}
 	l.unbroken = true
+	if !l.db.Shared() {
+		l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
+	}
 	l.log.see(t.Head)
 	l.names.Store(t.names)
 	if t.deleted {
 		l.deleted.Store(true)
+	}
+	if t.crowded {
+		l.sweeper.crowded.Store(true)
 	}
 	if t.short {
 		l.short.Store(true)

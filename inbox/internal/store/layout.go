@@ -38,6 +38,8 @@ const (
 	tableShare     = 'm' // body → shareRecord, if several replies or entries have held it
 	tableTrail     = 'n' // alias or body, kind, page → part of a trail
 	tableArrivals  = 'o' // alias → arrivals, unless the stream's Kept says it all
+	tableLeftover  = 'p' // body → leftoverRecord, while a deleted body still has pieces
+	tableSpared    = 'q' // alias → sparedFiles, if it has any
 )
 
 type key = []byte
@@ -80,6 +82,8 @@ func closedKey(a alias, id [16]byte) key    { return in(tableClosed).id(a).id(id
 func shareKey(body BodyID) key              { return in(tableShare).id(body) }
 func streamKey(a alias) key                 { return in(tableStream).id(a) }
 func arrivalsKey(a alias) key               { return in(tableArrivals).id(a) }
+func sparedKey(a alias) key                 { return in(tableSpared).id(a) }
+func leftoverKey(body BodyID) key           { return in(tableLeftover).id(body) }
 func laneKey(lane int) key                  { return in(tableLane).byte(byte(lane)) }
 func untrimmedFrom(head Cursor) keyBuilder  { return in(tableUntrimmed).cursor(head) }
 

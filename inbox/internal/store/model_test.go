@@ -156,6 +156,8 @@ func FuzzRecords(f *testing.F) {
 		_, _ = decode[replyRecord](value)
 		_, _ = decode[entryRecord](value)
 		_, _ = decode[replyList](value)
+		_, _ = decode[spoolRecord](value)
+		_, _ = decode[sparedFiles](value)
 		_, _ = decode[keyRecord](value)
 		_, _ = decode[arrivals](value)
 		(&shard{log: new(mergedLog)}).heardNews(value)

@@ -63,6 +63,7 @@ type streamRecord struct {
 	Lost         uint64      // messages that a restore took, and that the source has gone on after
 
 	Sent, Received account // from the source, and for it
+	Declared       int64   // what its unfinished uploads will cost when whole, but for those begun before format 4
 	Entries        int64
 	Newest         []indexed // the last of its entries, which are not in tableIndex
 
@@ -88,8 +89,8 @@ func (r *indexRecord) fields(c *codec) { numbers(c, &r.Time) }
 
 func (r *streamRecord) fields(c *codec) {
 	numbers(c, &r.Expiry)
-	hasKeys := r.Keys.Count > 0
-	c.flags(&r.Late, &r.Banned, &hasKeys)
+	hasKeys, uploading := r.Keys.Count > 0, r.Declared != 0
+	c.flags(&r.Late, &r.Banned, &hasKeys, &uploading)
 	numbers(c, &r.Sent.Bytes, &r.Sent.Borrowed, &r.Received.Bytes, &r.Received.Borrowed, &r.Entries)
 	numbers(c, &r.Lost, &r.Kept, &r.Dismissed)
 	c.positions(&r.LastFile)
@@ -99,6 +100,10 @@ func (r *streamRecord) fields(c *codec) {
 	if hasKeys {
 		r.Keys.fields(c, keyTrail)
 		c.damaged = c.damaged || r.Keys.Count == 0
+	}
+	if uploading {
+		numbers(c, &r.Declared)
+		c.damaged = c.damaged || r.Declared == 0
 	}
 	count := uint8(len(r.Newest))
 	if c.byte(&count); c.reading {
@@ -222,11 +227,15 @@ func (r *closedRecord) fields(c *codec) {
 
 type spoolRecord struct {
 	Size, Received, Active int64
-	Reply                  bool // it is charged to what the stream receives
-	Shared                 bool // as in content
+	Reply                  bool     // it is charged to what the stream receives
+	Shared                 bool     // as in content
+	Key                    [16]byte // as in replyRecord
 }
 
 func (r *spoolRecord) fields(c *codec) {
 	numbers(c, &r.Size, &r.Received, &r.Active)
-	c.flags(&r.Reply, &r.Shared)
+	hasKey := r.Key != [16]byte{}
+	if c.flags(&r.Reply, &r.Shared, &hasKey); hasKey {
+		c.array(r.Key[:])
+	}
 }

@@ -74,7 +74,7 @@ func (t *txn) addDraft(s *stream, d Draft, digest [16]byte, ahead error) (uint64
 	} else if ahead != nil {
 		return 0, ahead
 	}
-	if refusal := t.fits(s, &s.Received, record.cost()); refusal != 0 {
+	if refusal := t.makeRoom(s, need{account: &s.Received, size: record.cost()}); refusal != 0 {
 		return 0, refusal
 	}
 	t.charge(s, &s.Received, record.cost())
@@ -102,7 +102,7 @@ func (t *txn) says(reply replyRecord, body []byte) bool {
 // addReply stores a reply that has been charged for, and whose pieces, if it has any, are in place.
 func (t *txn) addReply(s *stream, record replyRecord, asked request) uint64 {
 	number := s.Replies.Count + 1
-	record.Tag, record.Time, record.List = t.newTag(s), t.now.UnixMilli(), t.enlist(s, number, t.reach())
+	record.Tag, record.Time, record.List = t.newTag(s), t.now.UnixMilli(), t.enlist(s, number, max(t.reach(), t.elsewhere))
 	t.replies(s).add(slices.Concat(record.Tag[:], make([]byte, len(record.Key))))
 	record.KeyPlace = t.addKey(s, record.Key, keyRecord{number, asked})
 	t.save(replyKey(s.alias, number), &record)

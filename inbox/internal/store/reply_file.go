@@ -69,9 +69,7 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 		return 0, cmp.Or(ahead, unavailable, ErrNotFound)
 	}
 	record := replyRecord{Key: digest, File: true, content: file.content, Origin: file.origin, Tail: []byte(d.File.Name)}
-	if record.cost() > t.limits.Quota-s.Received.Bytes {
-		return 0, message.ErrQuota
-	} else if refusal := t.fitsStore(s, &s.Received, record.cost()-record.Size); refusal != 0 {
+	if refusal := t.makeRoom(s, need{account: &s.Received, size: record.cost(), shared: record.Size}); refusal != 0 {
 		return 0, refusal
 	} else if unavailable != nil {
 		return 0, unavailable
@@ -92,13 +90,17 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 	file := replyRecord{File: true, content: content{Body: NewBodyID(), Size: size}, Tail: []byte(name)}
 	defer s.discard(context.WithoutCancel(ctx), id, file.Body) //nolint:errcheck // else a sweep does
 	repeat, err := onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (bool, error) {
-		if used, err := t.usedKey(stream, t.names.idempotency(id, idempotency)); used.Number != 0 || err != nil {
+		digest := t.names.idempotency(id, idempotency)
+		if used, err := t.usedKey(stream, digest); used.Number != 0 || err != nil {
 			return true, err
 		}
-		if refusal := t.fits(stream, &stream.Received, min(size, math.MaxInt64/2)+int64(len(name))+entryCost); refusal != 0 {
+		if refusal := t.makeRoom(stream, need{
+			account: &stream.Received, size: min(size, math.MaxInt64/2) + int64(len(name)) + entryCost,
+			replaces: func(spool spoolRecord) bool { return idempotency != "" && spool.Key == digest },
+		}); refusal != 0 {
 			return false, refusal
 		}
-		t.openSpool(stream, file.Body, spoolRecord{Size: size, Reply: true})
+		t.openSpool(stream, file.Body, spoolRecord{Size: size, Reply: true, Key: digest})
 		return false, nil
 	})
 	if err != nil {

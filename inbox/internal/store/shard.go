@@ -73,7 +73,10 @@ func (s *shard) open(ctx context.Context) error {
 		s.fresh = s.fresh || fresh
 	}
 	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
-	return nil
+	if s.db.Shared() {
+		return nil
+	}
+	return s.discardAll(ctx)
 }
 
 func (s *shard) startLane(number int) *lane {

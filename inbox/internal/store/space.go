@@ -33,10 +33,14 @@ func (t *txn) spaceIsShort() bool { return t.free() < 2*t.shared() }
 // fits reports why one of a stream's accounts may not grow by size, or 0. Each has a quota and a
 // loan of its own, so that what others send to a source never stops it from sending.
 func (t *txn) fits(s *stream, a *account, size int64) message.Code {
-	if size > t.limits.Quota-a.Bytes {
+	return t.meets(s, need{account: a, size: size})
+}
+
+func (t *txn) meets(s *stream, n need) message.Code {
+	if n.size > t.limits.Quota-n.account.Bytes {
 		return message.ErrQuota
 	}
-	return t.fitsStore(s, a, size)
+	return t.fitsStore(s, n.account, n.size-n.shared)
 }
 
 func (t *txn) fitsStore(s *stream, a *account, size int64) message.Code {
@@ -68,6 +72,9 @@ func (t *txn) hasRoom(size int64) bool {
 	t.short = t.short || size > t.room
 	return size <= t.room
 }
+
+// addRoom does not overflow the room of a disk that cannot be seen.
+func (t *txn) addRoom(size int64) { t.room = max(t.room, t.room+size) }
 
 // charge counts against the limits what fits has allowed.
 func (t *txn) charge(s *stream, a *account, size int64) {

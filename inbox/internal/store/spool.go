@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
@@ -39,8 +40,17 @@ func (r spoolRecord) account(s *stream) *account {
 // openSpool starts a body that fits. It is charged whole, so that many halves cannot fill the store.
 func (t *txn) openSpool(s *stream, body BodyID, record spoolRecord) {
 	t.charge(s, record.account(s), record.Size+entryCost)
+	t.unwritten += record.Size
 	record.Active = t.now.UnixMilli()
 	t.save(spoolKey(s.alias, body), &record)
+}
+
+// touchSpool notes that a spool, if it is there, has not been given up.
+func (t *txn) touchSpool(s *stream, body BodyID) {
+	if record, found := load[spoolRecord](t, spoolKey(s.alias, body)); found {
+		record.Active = t.now.UnixMilli()
+		t.save(spoolKey(s.alias, body), &record)
+	}
 }
 
 // spool stores the next piece.
@@ -49,12 +59,11 @@ func (t *txn) spool(s *stream, piece Incoming) message.Code {
 	if !found || record.Received != piece.Offset {
 		return message.ErrBusy // the start was deleted or lost, so it must come again
 	}
-	if piece.Offset > 0 {
-		if !t.hasRoom(int64(len(piece.Body))) {
-			return message.ErrFull
-		}
-		t.room -= int64(len(piece.Body))
+	// The piece's own room is set aside, but the disk may have filled since. Only a loan may use the reserve.
+	if !t.hasRoom(0) || record.Size > earlyLoan && !t.hasRoom(t.withoutLoan(s, record.account(s))) {
+		return message.ErrFull
 	}
+	t.unwritten -= int64(len(piece.Body))
 	t.putPieces(piece.Of, piece.Offset, piece.Body)
 	record.Received, record.Active = piece.Offset+int64(len(piece.Body)), t.now.UnixMilli()
 	t.save(spoolKey(s.alias, piece.Of), &record)
@@ -94,8 +103,8 @@ func (t *txn) release(c content) {
 		}
 		t.delete(shareKey(c.Body))
 	}
-	for index := range message.Chunks(c.Size) {
-		t.delete(pieceKey(c.Body, index))
+	if !t.erase(c) {
+		t.leftovers++
 	}
 }
 
@@ -105,7 +114,16 @@ func (t *txn) discard(s *stream, body BodyID) {
 		t.release(content{body, record.Received, record.Shared})
 		t.delete(spoolKey(s.alias, body))
 		t.refund(record.account(s), record.Size+entryCost)
+		t.unwritten -= record.Size - record.Received
+		t.addRoom(record.Size - record.Received)
 	}
+}
+
+// discardAll deletes every spool. It is for a database that no other process can be writing to.
+func (s *shard) discardAll(ctx context.Context) error {
+	return s.each(ctx, in(tableSpool), in(tableSpool).end(), nil, func(pair kv.Pair) (task, error) {
+		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.discard(stream, BodyID(pair.Key[17:])) }), nil
+	})
 }
 
 // Discard deletes a body that will not be finished. If it fails, a sweep does so later.

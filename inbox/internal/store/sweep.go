@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -31,6 +32,7 @@ type sweeper struct {
 	places      map[byte]key  // where the walk of each table goes on
 	seeded      time.Duration // by Uptime, as is nextReclaim
 	nextReclaim time.Duration
+	crowded     atomic.Bool // a commit has since refused something while space was short
 }
 
 func (s *shard) sweep(ctx context.Context) (clockError time.Duration, _ error) {
@@ -71,6 +73,12 @@ func (s *shard) sweep(ctx context.Context) (clockError time.Duration, _ error) {
 		if err := s.walk(ctx, table.letter, table.taskOf); err != nil {
 			return clockError, err
 		}
+	}
+	if err := s.evictPaused(ctx); err != nil {
+		return clockError, err
+	}
+	if err := s.eraseLeftovers(ctx); err != nil {
+		return clockError, err
 	}
 	return clockError, s.reclaim(ctx)
 }
@@ -194,9 +202,10 @@ func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
 
 // forget removes all of a stream that holds nothing, but its place in the roster.
 func (t *txn) forget(s *stream) {
-	for _, trail := range []openTrail{t.messages(s), t.replies(s), t.keys(s), t.files(s)} {
+	for _, trail := range []openTrail{t.messages(s), t.replies(s), t.keys(s)} {
 		trail.restart(0)
 	}
+	t.forgetFiles(s)
 	t.changeArrivals(s, func(a *arrivals) { *a = arrivals{} })
 	t.save(rosterKey(s.id), &rosterRecord{Ended: s.Expiry})
 	t.remember(rowCost - streamCost)

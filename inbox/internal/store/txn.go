@@ -73,7 +73,7 @@ type txn struct {
 	// The clocks may disagree. What is saved is dated by the later, and what is
 	// deleted or refused for its age is judged by the earlier.
 	now, earliest time.Time
-	room          int64 // bytes that the disk can still take
+	room          int64 // bytes that the disk can still take, beside what open spools are yet to write
 
 	// As the transaction found them.
 	headerBefore      header
@@ -85,10 +85,14 @@ type txn struct {
 	writes    []kv.Pair
 	written   map[string]int // where a key is in writes
 	notices   []notice
-	admitted  int // new streams
-	lastMoved key // by an upgrade
+	admitted  int   // new streams
+	lastMoved key   // by an upgrade
+	unwritten int64 // how much more the open spools are yet to write
+	erased    int64 // bytes of pieces
+	leftovers int   // bodies that it has deleted, and not all of whose pieces it could
 	deleted   bool
 	short     bool
+	crowded   bool
 	err       error
 }
 

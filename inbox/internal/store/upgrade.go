@@ -71,6 +71,10 @@ type (
 	}
 )
 
+// tableFinishedV1 sorts format 1's finished uploads, which have no places, on their way to the new
+// tables: stream ID, the time of the last chunk, attachment → the last hash.
+const tableFinishedV1 = 'Y'
+
 // oldTables are in the order in which they move. Those without a function are only indexes.
 var oldTables = []struct {
 	letter byte
@@ -78,7 +82,7 @@ var oldTables = []struct {
 }{
 	{'C', (*txn).upgradeStreamV1}, {'N', (*txn).upgradeStreamV2}, {'X', (*txn).upgradeEnded},
 	{'J', (*txn).upgradeEntry}, {'I', (*txn).upgradePiece}, {'Q', (*txn).upgradePiece}, {'R', (*txn).upgradeSpool},
-	{'O', (*txn).upgradeUploadV2}, {'D', (*txn).upgradeUploadV1}, {'E', (*txn).upgradeHash},
+	{'O', (*txn).upgradeUploadV2}, {'D', (*txn).upgradeUploadV1}, {tableFinishedV1, (*txn).upgradeFinishedV1}, {'E', (*txn).upgradeHash},
 	{'P', (*txn).upgradeReplyV2}, {'H', (*txn).upgradeReplyV1}, {'G', (*txn).upgradeKey},
 	{letter: 'F'}, {letter: 'K'}, {letter: 'L'}, {letter: 'M'}, {letter: 'S'}, {letter: 'T'}, {letter: 'U'}, {letter: 'V'}, {letter: 'W'},
 }
@@ -211,10 +215,17 @@ func (t *txn) upgradeUploadV1(pair kv.Pair) {
 	old, name := decodeOld[uploadRecordV1](t, pair.Value)
 	s, upload := t.oldStream(pair), uploadRecordV2{Last: old.Last, Size: old.Size, Received: old.Received, Active: old.Active, Removed: old.Removed}
 	if !old.Removed && old.Received == old.Size {
-		s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(pair.Key[17:])}
-		upload.Place = s.LastFile.Number
+		t.put(in(tableFinishedV1).id(s.id).number(uint64(old.Active)).id([16]byte(pair.Key[17:])), old.Last.Hash[:])
+		return
 	}
 	t.moveUpload(s, [16]byte(pair.Key[17:]), upload, name)
+}
+
+func (t *txn) upgradeFinishedV1(pair kv.Pair) {
+	hash, _ := decodeOld[message.Hash](t, pair.Value)
+	s, attachment := t.oldStream(pair), [16]byte(pair.Key[25:])
+	s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: attachment}
+	t.moveUpload(s, attachment, uploadRecordV2{Last: message.Position{Hash: hash}, Place: s.LastFile.Number}, nil)
 }
 
 func (t *txn) upgradeUploadV2(pair kv.Pair) {
@@ -232,7 +243,7 @@ func (t *txn) moveUpload(s *stream, attachment [16]byte, old uploadRecordV2, nam
 		t.chunks(&upload).restart(old.Last.Number)
 		t.save(uploadKey(s.alias, attachment), &upload)
 		t.count(&s.Sent, attachmentCost(old.Received, name))
-	case old.Place+remembered > s.LastFile.Number:
+	case s.isRecentFile(old.Place):
 		t.closeUpload(s, attachment, &upload, closedRecord{Place: old.Place, Hash: old.Last.Hash})
 	}
 }

@@ -11,12 +11,9 @@ func attachmentCost(size int64, name []byte) int64 {
 	return 8 + int64(len(name)) + size + (1+message.Chunks(size))*entryCost
 }
 
-func (t *txn) files(s *stream) openTrail {
-	return openTrail{&s.Files, fileTrail, t, s.alias, func(_ uint64, attachment []byte) {
-		t.delete(closedKey(s.alias, [16]byte(attachment)))
-		t.remember(-rowCost)
-	}}
-}
+// held is what an upload has been charged, and owed what it still will be.
+func (r uploadRecord) held() int64 { return attachmentCost(r.Received, r.Name) }
+func (r uploadRecord) owed() int64 { return attachmentCost(r.Size, r.Name) - r.held() }
 
 func (t *txn) chunks(upload *uploadRecord) openTrail {
 	return openTrail{trail: &upload.Chunks, trailKind: chunkTrail, t: t, owner: upload.Body}
@@ -45,20 +42,21 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 		return t.lost(s, batch)
 	}
 	before := chunks.Count
-	outcome := t.extend(s, chunks, batch, func(incoming Incoming) message.Code { return t.saveChunk(s, &upload, incoming) })
+	outcome := t.extend(s, chunks, batch, func(incoming Incoming) message.Code { return t.saveChunk(s, batch.Attachment, &upload, incoming) })
 	if chunks.Count > 0 && upload.Received == upload.Size {
 		t.publish(s, entryRecord{ID: newMessageID(s.id, batch.Attachment, chunks.last()), content: upload.content, Tail: upload.Name})
 		s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(batch.Attachment)}
 		outcome.File = s.LastFile.Number
 		t.closeUpload(s, batch.Attachment, &upload, closedRecord{Place: outcome.File, Hash: chunks.last().Hash})
-	} else if chunks.Count != before {
+	} else if chunks.Count != before || begun && batch.Arriving {
+		upload.Active = t.now.UnixMilli()
 		t.save(uploadKey(s.alias, batch.Attachment), &upload)
 	}
 	return outcome
 }
 
 // saveChunk takes an upload's next message. The first holds its size and name.
-func (t *txn) saveChunk(s *stream, upload *uploadRecord, incoming Incoming) message.Code {
+func (t *txn) saveChunk(s *stream, id message.AttachmentID, upload *uploadRecord, incoming Incoming) message.Code {
 	size := int64(len(incoming.Body))
 	if incoming.Number == 1 {
 		whole, name, err := message.Decode[int64](incoming.Body)
@@ -66,21 +64,23 @@ func (t *txn) saveChunk(s *stream, upload *uploadRecord, incoming Incoming) mess
 			return message.ErrProtocol
 		}
 		// Say at once, not at the last chunk, that a file is too large.
-		if refusal := t.fits(s, &s.Sent, attachmentCost(min(whole, math.MaxInt64/2), name)); refusal != 0 {
+		cost := attachmentCost(min(whole, math.MaxInt64/2), name)
+		if refusal := t.makeRoom(s, need{account: &s.Sent, size: cost, begins: true}); refusal != 0 {
 			return refusal
 		}
-		upload.Size, upload.Name = whole, name
+		upload.Size, upload.Name, s.Declared = whole, name, s.Declared+cost
 	} else {
 		if size == 0 || size != min(upload.Size-upload.Received, message.ChunkSize) {
 			return message.ErrProtocol
-		} else if refusal := t.fits(s, &s.Sent, size+entryCost); refusal != 0 {
-			return refusal
+		} else if t.fits(s, &s.Sent, size+entryCost) != 0 {
+			if refusal := t.makeRoom(s, need{account: &s.Sent, size: upload.owed(), upload: id}); refusal != 0 {
+				return refusal
+			}
 		}
 		t.putPieces(upload.Body, upload.Received, incoming.Body)
 		upload.Received += size
 	}
 	t.charge(s, &s.Sent, size+entryCost)
-	upload.Active = t.now.UnixMilli()
 	return 0
 }
 
@@ -100,12 +100,25 @@ func (r closedRecord) repeated(batch Batch) Outcome {
 // closeUpload replaces all that shows an upload's size or time.
 func (t *txn) closeUpload(s *stream, attachment [16]byte, upload *uploadRecord, left closedRecord) {
 	if upload.Chunks.Count > 0 {
-		t.chunks(upload).restart(0)
-		t.delete(uploadKey(s.alias, attachment))
+		t.dropUpload(s, attachment, upload)
 	}
 	t.save(closedKey(s.alias, attachment), &left)
 	t.remember(rowCost)
 	t.files(s).add(attachment[:])
+}
+
+// dropUpload deletes an upload's record and hashes.
+func (t *txn) dropUpload(s *stream, attachment [16]byte, upload *uploadRecord) {
+	s.Declared = max(0, s.Declared-upload.held()-upload.owed())
+	t.chunks(upload).restart(0)
+	t.delete(uploadKey(s.alias, attachment))
+}
+
+// evict deletes what an unfinished upload has stored. It can begin again.
+func (t *txn) evict(s *stream, attachment [16]byte, upload *uploadRecord) {
+	t.release(content{Body: upload.Body, Size: upload.Received})
+	t.refund(&s.Sent, upload.held())
+	t.dropUpload(s, attachment, upload)
 }
 
 // abandon removes an unfinished attachment, unless it has had a chunk after a time.
@@ -114,8 +127,7 @@ func (t *txn) abandon(s *stream, attachment [16]byte, idleSince int64) {
 	switch {
 	case !found:
 	case upload.Active <= idleSince:
-		t.release(content{Body: upload.Body, Size: upload.Received})
-		t.refund(&s.Sent, attachmentCost(upload.Received, upload.Name))
+		t.evict(s, attachment, &upload)
 		t.closeUpload(s, attachment, &upload, closedRecord{Removed: true})
 	case upload.Active > t.now.UnixMilli():
 		upload.Active = t.now.UnixMilli()

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// oldStoreWithFiles returns a store of format 1 or 2, in which a stream has finished some files,
+// which it returns in their order, and has had as many removed.
+func oldStoreWithFiles(format uint8, s *source, count int) (_ *memory, files []message.AttachmentID) {
+	db, expiry := newMemory(), message.DayOf(SystemClocks().Now())+100
+	put := func(k key, record any) { db.rows[string(k)] = message.Encode(nil, record) }
+	for i := range int64(count) {
+		files = append(files, randomID())
+		if format == 1 {
+			put(in('D').id(s.id).id(files[i]), uploadRecordV1{Active: 1000 + i})
+			put(in('D').id(s.id).id(randomID()), uploadRecordV1{Size: 1, Removed: true})
+		} else {
+			put(in('O').id(s.id).id(files[i]), uploadRecordV2{Place: uint64(i + 1)})
+			put(in('O').id(s.id).id(randomID()), uploadRecordV2{Size: 1, Removed: true})
+		}
+	}
+	if put(in(tableHeader), headerV2{Version: format}); format == 1 {
+		put(in('C').id(s.id), streamRecordV1{Expiry: expiry})
+	} else {
+		put(in('N').id(s.id), streamRecordV2{Expiry: expiry, LastFile: message.Position{Number: uint64(count), Hash: message.Hash(files[count-1])}})
+	}
+	return db, files
+}
+
+func TestAnUpgradeKeepsAStreamsLastFilesForAsLongAsTheyAreItsLast(t *testing.T) {
+	for _, format := range []uint8{1, 2} {
+		s := newSource(1)
+		db, files := oldStoreWithFiles(format, s, remembered+300)
+		p := start(t, db, roomy)
+		for range 2 {
+			for i, id := range slices.Backward(files) {
+				if i < len(files)-remembered {
+					break
+				} else if place := testkit.Must(p.Append(t.Context(), Batch{Stream: s.id, Attachment: id})).File; place != uint64(i+1) {
+					t.Fatalf("from format %d, file %d of %d has the place %d", format, i+1, len(files), place)
+				}
+			}
+			for range 100 {
+				files = append(files, randomID())
+				p.attach(s, files[len(files)-1], []byte("x"))
+			}
+		}
+		p.trimAll()
+		p.pass(2 * message.Lifetime)
+		if rows, _ := db.size(tableClosed, tableSpared, tableFinishedV1); rows != 0 || p.status().Bytes != rowCost {
+			t.Errorf("from format %d, %d rows are left, and the status is %+v", format, rows, p.status())
+		}
+	}
+}
+
+// outliveFirstKeyAndFile has a stream use, and the service delete, more keys and files than are
+// remembered. It returns the ID of the first file, which is attachment 1. The first key is "0".
+func (p process) outliveFirstKeyAndFile(s *source) MessageID {
+	p.attach(s, message.AttachmentID{1}, []byte("x"))
+	first, drafts := p.ids()[0], make([]Draft, remembered+2*trailPage)
+	for i := range drafts {
+		drafts[i] = Draft{Stream: s.id, Key: fmt.Sprint(i)}
+		p.attach(s, randomID(), []byte("x"))
+	}
+	p.ReplyAll(p.t.Context(), drafts)
+	p.take(s)
+	p.trimAll()
+	return first
+}

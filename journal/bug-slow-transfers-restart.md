@@ -1,0 +1,18 @@
+# Transfers on a slow line missed a fixed minute, and never arrived
+
+Status: fixed
+
+**Found by** the testers of the core, of overload and of sources (the scripts core/06, overload/01, sources/09 and sources/20).
+
+**How it showed.** Many files at once, or one long reply, filled a slow line for minutes while next to nothing was saved. In a crowded inbox, a slow upload was displaced before each piece.
+
+**Cause.** The inbox gave each piece, each write, the hello and the early data a minute in all. A transfer's connection never counted as known, and so gave way before any idle one.
+
+**Fix.** The deadlines lie beneath TLS, and count only silence: a minute before the hello and in early data, and eight minutes within a large frame. A blocked write looks for room every 30 s, since the kernel wakes it only once a third of its buffer is free.
+Two of a stream's transfers may hold known seats, and one whose bytes move is not idle.
+
+**Tests.** Those of `inbox/slow_line_test.go`, and `TestEarlyDataMayTakeMinutesIfItMoves`.
+
+**Cost.** A connection that stalls within a frame keeps its seat and its piece for eight minutes, unless a newcomer needs the seat. A stream can hold four known seats, where it could hold two.
+
+**Wrong guesses.** A small send buffer would also make room show sooner, but limits fast paths. Giving the seats to a stream's two oldest transfers starves it, since those are the next to be displaced.
