@@ -15,6 +15,7 @@ import (
 
 	"lanternpost/internal/lab/fault"
 	"lanternpost/internal/lab/postgres"
+	"lanternpost/internal/lab/testkit"
 )
 
 // Variable names the folder that holds PostgreSQL's programs. Without it, tests
@@ -57,6 +58,8 @@ func (s *Server) Standby() *Server {
 	s.SQL("alter system set synchronous_standby_names = '*'")
 	s.Stop() // a reload takes effect only some time later
 	s.Resume()
+	// The server ignores what a standby confirms while it catches up, and may not ask again for 10 s.
+	testkit.Eventually(s.t, "the standby to catch up", func() bool { return s.SQL("select state from pg_stat_replication") == "streaming" })
 	return standby
 }
 

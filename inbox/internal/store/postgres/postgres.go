@@ -4,14 +4,12 @@ package postgres
 
 import (
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,9 +28,6 @@ const (
 	// recreateAfter is how long the table must be missing before a running inbox makes
 	// a new one, which would be in the way of a dump that is being loaded.
 	recreateAfter = 3 * time.Second
-	// A process that gets more than busyNews items of news in a newsBeat takes them once a beat.
-	newsBeat = 20 * time.Millisecond
-	busyNews = 4
 	// lastWarning is a key of a connection's custom data.
 	lastWarning = "warning"
 )
@@ -165,58 +160,6 @@ func unavailable(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)
-}
-
-func (d *DB) Listen(ctx context.Context, heard func([]byte)) {
-	for ctx.Err() == nil {
-		attempt, stop := context.WithCancel(ctx)
-		var listening sync.WaitGroup
-		listening.Go(func() {
-			defer stop()
-			d.listen(attempt, heard)
-		})
-		select {
-		case <-d.failed:
-		case <-attempt.Done():
-		}
-		stop()
-		listening.Wait()
-		select {
-		case <-time.After(500 * time.Millisecond):
-		case <-ctx.Done():
-		}
-	}
-}
-
-// listen returns when its connection fails. Update reports such failures.
-func (d *DB) listen(ctx context.Context, heard func([]byte)) {
-	count := 0
-	onNews := func(_ *pgconn.PgConn, notice *pgconn.Notification) {
-		count++
-		sealed, _ := base64.StdEncoding.DecodeString(notice.Payload)
-		if item, err := d.keys.own.open([]byte(channel), sealed); err == nil {
-			heard(item)
-		}
-	}
-	conn, err := d.finder.connect(ctx, func(config *pgx.ConnConfig) { config.OnNotification = onNews })
-	if err != nil {
-		return
-	}
-	defer conn.Close(ctx)
-	if _, err := conn.Exec(ctx, "listen "+channel); err != nil {
-		return
-	}
-	heard(nil)
-	for since, busy := time.Now(), false; err == nil; {
-		if busy { // a session that is in a statement gets all its news at the end, in one write
-			_, err = conn.Exec(ctx, "select pg_sleep($1)", newsBeat.Seconds())
-		} else {
-			err = conn.PgConn().WaitForNotification(ctx)
-		}
-		if passed := time.Since(since); passed >= newsBeat {
-			since, busy, count = time.Now(), count > int(busyNews*passed/newsBeat), 0
-		}
-	}
 }
 
 func (*DB) Free() (int64, error) { return math.MaxInt64, nil }

@@ -149,13 +149,7 @@ func TestNewsThatIsLostWithItsSessionIsMadeUpFor(t *testing.T) {
 	server := pgtest.Start(t)
 	standby := server.Standby()
 	writer, other := open(t, server), open(t, server)
-	var alarms atomic.Int32
-	go other.Listen(t.Context(), func(news []byte) {
-		if len(news) == 0 {
-			alarms.Add(1)
-		}
-	})
-	testkit.Eventually(t, "the other process to listen", func() bool { return alarms.Load() == 1 })
+	alarms := listen(t, other)
 	standby.Stop()
 	failed := make(chan error)
 	go func() {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -32,16 +33,6 @@ const (
 	shareLane = "select pg_advisory_xact_lock_shared(" + lockSpace + ", -1), pg_advisory_xact_lock_shared(" + lockSpace + ", $1), " +
 		"pg_advisory_xact_lock(" + lockSpace + ", $2)"
 	takeClaims = "select count(pg_advisory_xact_lock(hashtext('lanternpost claims'), claim)) from unnest($1::int[]) claim"
-
-	// turnPatience is how long a turn may wait for a process that says nothing. The server cannot
-	// be left to end such a session, since its timeouts do not cover one that stops in mid-message.
-	// A session's statement is read a moment before its wait, so one that has just got its turn looks silent, and has takingPatience.
-	turnPatience, takingPatience = "1s", "3s"
-
-	evictSilent = `select pg_terminate_backend(pid) from pg_locks join pg_stat_activity using (pid)
-		where locktype = 'advisory' and granted and classid = ` + lockSpace + `::oid and datname = current_database()
-		and wait_event_type = 'Client' and state_change < clock_timestamp() - case
-			when query like '%pg_advisory_xact_lock%' then interval '` + takingPatience + `' else interval '` + turnPatience + `' end`
 
 	// beginTurn returns a tableState. The row with the key 0 is never changed, so its xmin changes
 	// only when the table is loaded from a dump. That with the key 255 holds a keyID.
@@ -100,16 +91,18 @@ type writer struct {
 	*DB
 	mu      sync.Mutex
 	conn    *pgx.Conn
-	proven  bool      // this connection has committed
-	heeded  time.Time // the settings under which it has been seen to wait for a standby
-	missing time.Time // since when the table is gone
-	born    uint64    // the count of failures when it connected
+	proven  bool          // this connection has committed
+	heeded  time.Time     // the settings under which it has been seen to wait for a standby
+	missing time.Time     // since when the table is gone
+	working atomic.Uint32 // its session, during a transaction
+	born    uint64        // the count of failures when it connected
 }
 
 func (d *DB) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
 	w := &d.writers[turn.Lane]
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	defer w.working.Store(0)
 	if w.born != d.failures.Load() {
 		w.drop()
 	}
@@ -162,12 +155,13 @@ func (w *writer) begin(ctx context.Context, turn kv.Turn, expect [][]byte) (tx k
 			return tx, table, err
 		}
 	}
-	for {
+	w.working.Store(w.conn.PgConn().PID())
+	for suspects := []string(nil); ; {
 		tx, table, err = w.tryTurn(ctx, turn, expect)
 		var remedy func() error
 		switch {
 		case hasCode(err, lockTimeout):
-			remedy = func() error { _, err := w.conn.Exec(ctx, evictSilent); return err }
+			remedy = func() (err error) { suspects, err = w.evict(ctx, suspects); return err }
 		case errors.Is(err, errUnmarked):
 			remedy = func() error { return prepareTable(ctx, w.conn, w.keys) }
 		case !hasCode(err, undefinedTable):

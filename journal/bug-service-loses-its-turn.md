@@ -1,0 +1,18 @@
+# Near the limit, the service was cut off again and again
+
+Status: partly fixed
+
+**Found by** the runs in [several databases](several-databases.md).
+
+**How it showed.** On seven databases the service held a turn for over a second, lost its sessions to the other processes, and began again.
+
+**Cause.** A process that was only slow looked the same as one that hung.
+
+**Fix.** While it has a turn, a process names that session four times a second in a statement on its listening connection. The others give such a session 5 s, and any other still 1 s.
+
+**Test.** `TestAProcessThatLivesKeepsItsTurnForLonger`.
+
+**Cost.** Up to four small statements a second for each process and database. A turn whose own connection is stuck, in a process that lives, holds up its lane for 5 s.
+
+**Left.** The runs on many machines have not been repeated, so the fix is shown only with a turn that a test holds. The commit that timed out there is still unexplained.
+Processes that are 97% full still push streams out as others dial again.
