@@ -66,4 +66,6 @@ const (
 	TagRemains = 7
 	// These three are a hello's Recall.
 	tagSeries, tagFirstFiles, tagUnchecked = 8, 9, 10
+	// tagSuccession is a prekey's newest certificates from Endorse, one after another.
+	tagSuccession = 11
 )

@@ -80,12 +80,18 @@ func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
 	s.shareInbox()
 	prekeys := prekeysOf(encoded, s.state.Inbox.Key)
 	to.hostPort = s.places.next(&s.state, s.trouble != nil, func(wanted func(string) bool) string {
-		for _, i := range rand.Perm(len(prekeys)) {
-			if place := cmp.Or(prekeys[i].Place, s.state.Inbox.HostPort); wanted(place) && prekeys[i].valid(now) {
-				return place
+		anyOf := func(prekeys []*Prekey) string {
+			for _, i := range rand.Perm(len(prekeys)) {
+				if place := cmp.Or(prekeys[i].Place, s.state.Inbox.HostPort); wanted(place) && prekeys[i].valid(now) {
+					return place
+				}
 			}
+			return ""
 		}
-		return ""
+		if place := anyOf(prekeys); place != "" {
+			return place
+		}
+		return anyOf(successorsPrekeys(encoded, s.state.Inbox.Key))
 	})
 	// The hello of an older stream holds its secret, which early data would not protect for good.
 	early := !s.route.NoEarlyData && s.state.Signs()

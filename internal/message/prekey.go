@@ -6,6 +6,7 @@ import (
 	"crypto/hpke"
 	"crypto/mlkem"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -46,8 +47,9 @@ type Prekey struct {
 	Public  []byte
 	Place   string // the process's HOST:PORT, or "" if it has only the inbox's address
 
-	encoded []byte
-	checked bool // the signature is good
+	succession []byte // see tagSuccession
+	encoded    []byte
+	checked    bool // the signature is good
 }
 
 // A prekey is its version, Inbox, Expires, Public, additions and the signature.
@@ -66,10 +68,17 @@ func (p *Prekey) id() prekeyID {
 	return prekeyID(digest[:])
 }
 
-func signPrekey(identity *keys.Identity, expires time.Time, public []byte, place string) []byte {
+// signPrekey gives a process that has a place as much of the succession as fits, so that sources which know an earlier key find it too.
+func signPrekey(identity *keys.Identity, expires time.Time, public []byte, place string, succession ...[]byte) []byte {
 	inbox := identity.ID()
 	signed := binary.BigEndian.AppendUint64(append([]byte{prekeyVersion}, inbox[:]...), uint64(expires.Unix()))
 	signed = slices.Concat(signed, public, Additions(nil).With(TagPlaces, []byte(place)))
+	for count := len(succession); count > 0 && place != ""; count-- {
+		if addition := Additions(nil).With(tagSuccession, slices.Concat(succession[:count]...)); len(signed)+len(addition)+ed25519.SignatureSize <= maxPrekeySize {
+			signed = append(signed, addition...)
+			break
+		}
+	}
 	return append(signed, identity.Sign(prekeyPurpose, signed)...)
 }
 
@@ -82,8 +91,9 @@ func parsePrekey(encoded []byte) *Prekey {
 		Inbox: keys.ID(encoded[1:]), Expires: int64(binary.BigEndian.Uint64(encoded[prekeyExpiresAt:])),
 		Public: encoded[prekeyPublicAt:prekeyFixedSize], encoded: encoded,
 	}
-	if places := hostPorts(Additions(encoded[prekeyFixedSize : len(encoded)-ed25519.SignatureSize]).Get(TagPlaces)); len(places) > 0 {
-		p.Place = places[0]
+	additions := Additions(encoded[prekeyFixedSize : len(encoded)-ed25519.SignatureSize])
+	if places := hostPorts(additions.Get(TagPlaces)); len(places) > 0 {
+		p.Place, p.succession = places[0], additions.Get(tagSuccession)
 	}
 	return p
 }
@@ -107,6 +117,22 @@ func prekeysOf(listed [][]byte, inbox keys.ID) (prekeys []*Prekey) {
 		}
 	}
 	slices.SortStableFunc(prekeys, func(a, b *Prekey) int { return cmp.Compare(b.Expires, a.Expires) })
+	return prekeys
+}
+
+// successorsPrekeys returns those that claim to be of a key to which inbox has provably handed over.
+func successorsPrekeys(listed [][]byte, inbox keys.ID) (prekeys []*Prekey) {
+	for _, encoded := range listed {
+		p := parsePrekey(encoded)
+		if p == nil {
+			continue
+		}
+		if chain, _ := x509.ParseCertificates(p.succession); len(chain) > 0 && KeyOf(chain[0]) == p.Inbox {
+			if steps, _ := handovers(chain, inbox); steps > 0 {
+				prekeys = append(prekeys, p)
+			}
+		}
+	}
 	return prekeys
 }
 
@@ -140,8 +166,9 @@ func FetchPrekey(raw net.Conn, now time.Time) ([]byte, error) {
 // prekeyRing holds an inbox's prekeys, in memory only. So a key cannot outlive the
 // record of the connections that have used it, and none of those can be replayed.
 type prekeyRing struct {
-	identity *keys.Identity
-	now      func() time.Time
+	identity   *keys.Identity
+	succession [][]byte
+	now        func() time.Time
 
 	mu   sync.Mutex
 	held []*heldPrekey // oldest first
@@ -167,7 +194,7 @@ func (r *prekeyRing) offer(place string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded := signPrekey(r.identity, r.now().Add(PrekeyLifetime), private.PublicKey().Bytes(), place)
+	encoded := signPrekey(r.identity, r.now().Add(PrekeyLifetime), private.PublicKey().Bytes(), place, r.succession...)
 	held := &heldPrekey{id: parsePrekey(encoded).id(), encoded: encoded, private: private, made: time.Now()}
 	held.eraser = time.AfterFunc(PrekeyLifetime, func() { r.erase(func(other *heldPrekey) bool { return other == held }) })
 	r.held = append(r.held, held)

@@ -32,7 +32,7 @@ func NewServer(identity *keys.Identity, now func() time.Time, succession ...[]by
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{plain: plain, prekeys: prekeyRing{identity: identity, now: now}, turnstile: make(chan struct{}, runtime.NumCPU())}
+	s := &Server{plain: plain, prekeys: prekeyRing{identity: identity, succession: succession, now: now}, turnstile: make(chan struct{}, runtime.NumCPU())}
 	s.early = s.announcing(earlyProtocol)
 	return s, nil
 }
