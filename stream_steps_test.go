@@ -100,11 +100,12 @@ func TestTheOutboxStepsLoseAndRepeatNothing(t *testing.T) {
 		want = append(want, fmt.Sprint("text ", number+1))
 		testkit.Must(network.Inbox.Reply(ctx, streamID(stream), []byte(want[number]), ""))
 	}
-	for done := false; !done && ctx.Err() == nil; {
+	for done := false; !done; {
 		app := &chatApp{disk: disk, commits: 1 + random.IntN(30)}
 		testkit.Must(0, json.Unmarshal(disk, &app.record))
-		if done = app.State.Saved() == total && len(app.Replies) >= total; done && !slices.Equal(app.Replies, want) {
-			t.Errorf("the app has the replies %q", app.Replies)
+		done = app.State.Saved() == total && len(app.Replies) == total
+		if !slices.Equal(app.Replies, want[:len(app.Replies)]) || ctx.Err() != nil {
+			t.Fatalf("the app has %d receipts, and the replies %q", app.State.Saved(), app.Replies)
 		}
 		var life context.Context
 		life, app.crash = context.WithCancel(ctx)

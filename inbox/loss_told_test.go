@@ -2,13 +2,17 @@ package inbox
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternpost/internal/message"
 )
@@ -63,13 +67,22 @@ type gated struct {
 }
 
 func (g gated) ReadAt(p []byte, offset int64) (int, error) {
-	<-g.open
+	if len(p) > 1 { // more than a look at whether it is empty
+		<-g.open
+	}
 	return g.ReaderAt.ReadAt(p, offset)
 }
 
 func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 	r := newRestorable(t)
-	source := r.source()
+	var own atomic.Value // the context of the stream's own dials, which come late as an idle stream's do
+	source := r.resumeVia(r.newState(), func(ctx context.Context) (net.Conn, error) {
+		if !own.CompareAndSwap(nil, ctx) && own.Load() == ctx {
+			time.Sleep(500 * time.Millisecond)
+		}
+		return r.dial(ctx)
+	})
+	must(source.Welcome(r.ctx))
 	check(source.Attach(r.ctx, file("kept.pdf", noise(10), "")))
 	r.backUp()
 	open, outcomes := make(chan struct{}), make(chan error)
@@ -128,6 +141,31 @@ func TestEveryFileThatWasCalledSavedIsThereOrToldLost(t *testing.T) {
 			t.Errorf("seed %d: %d files are gone, and the source was told: %v", seed, gone, err)
 		}
 		check(r.Close())
+	}
+}
+
+// Two commands share a conversation. One saves a file that is then lost, and the other saves two in the restored store.
+func TestMergingStatesHidesNoLostFile(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		r := newRestorable(t)
+		first := r.source()
+		check(r.send(first, "hello"))
+		start := stored(first)
+		r.backUp()
+		check(errors.Join(first.Attach(r.ctx, file("a", noise(10), "")), first.Close()))
+		if restored {
+			r.restore()
+		}
+		second := r.resume(start)
+		check(errors.Join(second.Attach(r.ctx, file("b", noise(10), "")), second.Attach(r.ctx, file("c", noise(10), ""))))
+
+		source, loss := r.comeBack(must(message.ParseState(stored(first).Merge(stored(second)).Text())))
+		if told := loss != (message.LossError{}); told != restored {
+			t.Errorf("restored: %v, and the source was told %+v", restored, loss)
+		}
+		if _, loss := r.comeBack(stored(source)); loss != (message.LossError{}) {
+			t.Errorf("the source was told again: %+v", loss)
+		}
 	}
 }
 

@@ -99,17 +99,19 @@ func TestALongMessageArrivesAfterTheTerm(t *testing.T) {
 		"at 1 kbit/s":                {100_000, []time.Duration{8 * time.Millisecond}, 4, 20 * time.Minute},
 		"past an exit that trickles": {100_000, []time.Duration{20 * time.Millisecond, 0}, 3, time.Minute},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			path := &line{perByte: func(circuit int) time.Duration { return test.perByte[min(circuit, len(test.perByte))-1] }}
-			stream := path.open(t, &script{answer: receipt})
-			timeToSave(t, stream)
-			time.Sleep(13 * time.Minute)
-			ctx, cancel := context.WithTimeout(t.Context(), test.within)
-			defer cancel()
-			_, _ = stream.Send(ctx, make([]byte, test.size))
-			if err := stream.Flush(ctx); err != nil || path.dials.Load() > test.mostDials {
-				t.Errorf("%s: after %d dials: %v", name, path.dials.Load(), err)
-			}
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				path := &line{perByte: func(circuit int) time.Duration { return test.perByte[min(circuit, len(test.perByte))-1] }}
+				stream := path.open(t, &script{answer: receipt})
+				timeToSave(t, stream)
+				time.Sleep(13 * time.Minute)
+				ctx, cancel := context.WithTimeout(t.Context(), test.within)
+				defer cancel()
+				_, _ = stream.Send(ctx, make([]byte, test.size))
+				if err := stream.Flush(ctx); err != nil || path.dials.Load() > test.mostDials {
+					t.Errorf("after %d dials: %v", path.dials.Load(), err)
+				}
+			})
 		})
 	}
 }

@@ -100,7 +100,7 @@ func (t *txn) messages(s *stream) openTrail {
 
 func (t *txn) append(s *stream, batch Batch) Outcome {
 	switch {
-	case !t.holdsFile(s, batch.File):
+	case !t.holdsFile(s, batch.File), !t.holdsFiles(s, batch.Recall.Unchecked):
 		return t.lost(s, batch)
 	case batch.Download.Number != 0:
 		return t.noteDownload(s, batch)
