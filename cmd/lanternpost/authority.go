@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -25,7 +27,7 @@ type authorityCommand struct {
 	Init    authorityInitCommand    `cmd:"" help:"Write a new authority's key, configuration and member file."`
 	Found   authorityFoundCommand   `cmd:"" help:"Write a new network's charter and network file from its members' files."`
 	Witness authorityWitnessCommand `cmd:"" help:"Name in a charter the relays that are trusted to measure the others."`
-	Replace authorityReplaceCommand `cmd:"" help:"Put a new member in another's place in a charter, and rewrite the network file."`
+	Replace authorityReplaceCommand `cmd:"" help:"Put a new member in another's place in a charter, and renew the network file."`
 	Check   authorityCheckCommand   `cmd:"" help:"Check a configuration and its charter, and print the effective values."`
 	Status  authorityStatusCommand  `cmd:"" help:"Ask each of a charter's authorities how far it is."`
 }
@@ -157,7 +159,7 @@ func (c *authorityReplaceCommand) Run(ctx context.Context) error {
 	if err := config.Read(c.New, &successor); err != nil {
 		return err
 	}
-	var outgoing []consensus.Authority
+	var outgoing, incoming []consensus.Authority
 	err := authority.ChangeCharter(ctx, c.Dir, func(charter *authority.Charter) (authority.Charter, error) {
 		if charter == nil {
 			return authority.Charter{}, fmt.Errorf("%s has no %s", c.Dir, authority.CharterFile)
@@ -166,32 +168,45 @@ func (c *authorityReplaceCommand) Run(ctx context.Context) error {
 		if seat < 0 {
 			return *charter, fmt.Errorf("the charter does not list %s", c.Old)
 		}
+		if len(charter.Members) == 1 {
+			return *charter, errors.New("the only authority cannot be replaced in one step; add the new one to the charter, and once it is voting take the old one out")
+		}
 		outgoing = charter.Authorities()
 		charter.Members[seat] = successor
+		incoming = charter.Authorities()
 		return *charter, nil
 	})
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Give %s to every authority. Relays and sources follow the change by themselves.\n", filepath.Join(c.Dir, authority.CharterFile))
-	return renewEntries(ctx, filepath.Join(c.Dir, authority.NetworkFile), outgoing)
+	return renewNetworkFile(ctx, filepath.Join(c.Dir, authority.NetworkFile), outgoing, incoming)
 }
 
-// renewEntries gives a network file entries from the consensus that signers serve.
-func renewEntries(ctx context.Context, path string, signers []consensus.Authority) error {
+// renewNetworkFile makes a network file name the authorities in force, whose handover leads to the incoming
+// ones. Only the file of a network that has shown no consensus names those already.
+func renewNetworkFile(ctx context.Context, path string, outgoing, incoming []consensus.Authority) error {
 	file, err := network.Read(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		file.Authorities = outgoing
+	} else if err != nil {
 		return err
+	}
+	for i, known := range file.Authorities { // the charter knows of moves
+		file.Authorities[i].Address = cmp.Or(consensus.RosterOf(0, outgoing).Lookup(known.ID).Address, known.Address)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	if renewed, err := directory.NetworkFile(ctx, signers); err == nil {
-		file.Entries, file.Epoch = renewed.Entries, renewed.Epoch
-	} else if len(file.Entries) == 0 {
+	switch renewed, err := directory.Renew(ctx, file); {
+	case err == nil:
+		file = renewed
+	case len(file.Entries) == 0:
 		fmt.Fprintf(os.Stderr, "Warning: %s names no entries, so give it to no source until `lanternpost network-file` has added some: %v.\n", path, err)
-		return nil
+		file.Authorities = incoming
+		return file.Save(path)
 	}
-	fmt.Printf("%s names the new authority and %d entries, for those who join from now on.\n", path, len(file.Entries))
+	fmt.Printf("%s names %d entries, and works before and after the change. Run `lanternpost network-file` an epoch after the new authority is voting, "+
+		"so that those who join later never trust the old key.\n", path, len(file.Entries))
 	return file.Save(path)
 }
 
@@ -241,7 +256,7 @@ func (c *authorityStatusCommand) Run(ctx context.Context) error {
 	if err := cmp.Or(table.Flush(), roll.Problem()); err != nil {
 		return err
 	}
-	if absent := len(roll.Absent()); absent > 0 && len(roll)-absent == consensus.Quorum(len(roll)) {
+	if len(roll.Absent()) > 0 && roll.Spare() == 0 {
 		fmt.Fprintln(os.Stderr, "Warning: if one more authority fails, no new consensus can be agreed.")
 	}
 	return nil

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"lanternpost/internal/authority"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/lab/testkit"
@@ -26,14 +28,31 @@ func TestAnAuthorityWithoutAConsensusIsNotWell(t *testing.T) {
 	n.run("error", "authority", "status")
 }
 
-func TestReplacingAnAuthorityWritesANetworkFileWithEntries(t *testing.T) {
-	n, old := newsroom{T: t, dir: t.TempDir()}, testkit.Must(network.Load(lanterntest.New(t).NetworkFile))[0]
-	member := "key = '" + old.ID.String() + "'\naddress = '" + old.Address + "'\npeer_address = '127.0.0.1:1'\n"
+// The new member signs nothing until the handover, so a file that named it might find no quorum among a header's signatures.
+func TestReplacingAnAuthorityWritesANetworkFileThatWorksAtOnce(t *testing.T) {
+	running := lanterntest.New(t).NetworkFile
+	n, inForce := newsroom{T: t, dir: t.TempDir()}, testkit.Must(network.Load(running))
+	member := "key = '" + inForce[0].ID.String() + "'\naddress = '" + inForce[0].Address + "'\npeer_address = '127.0.0.1:1'\n"
 	n.check(os.WriteFile(filepath.Join(n.dir, "old.toml"), []byte(member), 0o600))
-	n.run("has 1 authorities", "authority", "found", "old.toml", "--relays", "3", "--destination", "127.0.0.1:1")
+	n.run("Wrote authority", "authority", "init", "--dir", "other", "--address", "127.0.0.1:4", "--peer-address", "127.0.0.1:5")
+	n.run("has 2 authorities", "authority", "found", "old.toml", "other/member.toml", "--relays", "3", "--destination", "127.0.0.1:1")
+	path := filepath.Join(n.dir, "network.toml")
+	n.check(network.File{Authorities: inForce}.Save(path))
 	key := n.run(`authority (\w+)`, "authority", "init", "--dir", "new", "--address", "127.0.0.1:2", "--peer-address", "127.0.0.1:3")[1]
-	n.run("names the new authority", "authority", "replace", old.ID.String(), "new/member.toml")
-	if file := testkit.Must(network.Read(filepath.Join(n.dir, "network.toml"))); len(file.Entries) == 0 || file.Epoch == 0 || file.Authorities[0].ID.String() != key {
+	n.run("works before and after", "authority", "replace", inForce[0].ID.String(), "new/member.toml")
+	n.run("Witnesses named", "authority", "witness", key)
+	if file := testkit.Must(network.Read(path)); len(file.Entries) == 0 || file.Epoch == 0 || !slices.Equal(file.Authorities, inForce) {
 		t.Errorf("it wrote %+v", file)
 	}
+	if charter := testkit.Must(authority.LoadCharter(filepath.Join(n.dir, "charter.toml"))); charter.Members[0].Key.String() != key {
+		t.Errorf("the charter has %+v", charter.Members)
+	}
+}
+
+func TestTheOnlyAuthorityIsNotReplacedInOneStep(t *testing.T) {
+	n := newsroom{T: t, dir: t.TempDir()}
+	key := n.run(`authority (\w+)`, "authority", "init", "--address", "127.0.0.1:2", "--peer-address", "127.0.0.1:3")[1]
+	n.run("has 1 authorities", "authority", "found", "member.toml", "--relays", "3", "--destination", "127.0.0.1:1")
+	n.run("Wrote authority", "authority", "init", "--dir", "new", "--address", "127.0.0.1:4", "--peer-address", "127.0.0.1:5")
+	n.run("error.*add the new one", "authority", "replace", key, "new/member.toml")
 }

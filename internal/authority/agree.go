@@ -147,7 +147,11 @@ func (a *authority) cast(state agreed) []byte {
 	if state.Signing() {
 		return state.Sign(a.identity)
 	}
-	vote := ledger.Vote{Start: a.log.Now(), Terms: a.charter.terms(), Quota: uint32(a.quota()), Reports: a.surveyor.reports()}
+	terms, withheld := a.wantedTerms(state.State)
+	if withheld != nil {
+		a.warnOfCharter.Do(func() { a.logger.Warn("the changed charter waits", "cause", withheld) })
+	}
+	vote := ledger.Vote{Start: a.log.Now(), Terms: terms, Quota: uint32(a.quota()), Reports: a.surveyor.reports()}
 	vote.Prekeys, vote.Authorities, vote.Abilities = a.prekeys.value(), a.charter.Authorities(), ledger.OwnAbilities()
 	vote.Descriptors, vote.DeadAddr6 = a.registry.newerThan(state.Relays), a.registry.deadAddr6()
 	if parent := state.Latest(); parent != nil {
@@ -165,11 +169,11 @@ func (a *authority) gather(ctx context.Context, state *ledger.State, own []byte,
 	}
 	fetching, cancel := context.WithCancel(ctx)
 	defer cancel()
-	arrivals := make(chan fetched, len(a.charter.Members)+1)
+	arrivals := make(chan fetched, len(state.Members()))
 	arrivals <- fetched{a.identity.ID(), own}
 	expected, failures := 1, new(sync.Map)
-	for _, member := range a.charter.Members {
-		if member.Key != a.identity.ID() && state.IsMember(member.Key) {
+	for _, id := range state.Members() {
+		if member := a.locate(id); id != a.identity.ID() {
 			expected++
 			go func() {
 				if signed := a.fetchBallot(fetching, state, member, failures); signed != nil {
@@ -202,7 +206,7 @@ func (a *authority) gather(ctx context.Context, state *ledger.State, own []byte,
 			outcome = cmp.Or(a.log.Propose(ledger.Bundle(slices.Collect(maps.Values(ballots)))), errUndecided)
 		case <-over:
 			if len(ballots) < state.Quorum() {
-				outcome = fmt.Errorf("%d ballots of the %d needed%s", len(ballots), state.Quorum(), a.describeFailures(failures))
+				outcome = fmt.Errorf("%d ballots of the %d needed%s", len(ballots), state.Quorum(), a.describeFailures(state, failures))
 			}
 			return outcome
 		case <-ctx.Done():
@@ -212,10 +216,10 @@ func (a *authority) gather(ctx context.Context, state *ledger.State, own []byte,
 }
 
 // describeFailures says why each member's ballot is missing.
-func (a *authority) describeFailures(failures *sync.Map) (text string) {
-	for _, member := range a.charter.Members {
-		if cause, failed := failures.Load(member.Key); failed {
-			text += fmt.Sprintf("; %s: %v", member.Address, cause)
+func (a *authority) describeFailures(state *ledger.State, failures *sync.Map) (text string) {
+	for _, id := range state.Members() {
+		if cause, failed := failures.Load(id); failed {
+			text += fmt.Sprintf("; %s: %v", cmp.Or(a.locate(id).Address, id.String()), cause)
 		}
 	}
 	return text

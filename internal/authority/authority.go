@@ -53,6 +53,7 @@ type Hooks struct {
 type authority struct {
 	identity *keys.Identity
 	charter  Charter
+	book     memberBook
 	logger   *slog.Logger
 	client   *http.Client
 	started  time.Time
@@ -79,7 +80,7 @@ type authority struct {
 	// unpublished is why the newest documents could not be archived or served.
 	unpublished watched[error]
 
-	warnOfClock, warnOfServing, warnOfPending rate.Sometimes
+	warnOfClock, warnOfServing, warnOfPending, warnOfCharter rate.Sometimes
 }
 
 // agreed is the newest state.
@@ -124,7 +125,8 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
 		archive: cfg.archive(), pending: cfg.pendingFile(), registry: newRegistry(time.Duration(charter.Epoch)), trustsDisk: cfg.TrustDisk,
 	}
-	a.warnOfClock.Interval, a.warnOfServing.Interval, a.warnOfPending.Interval = time.Hour, warnEvery, time.Hour
+	a.warnOfClock.Interval, a.warnOfPending.Interval = time.Hour, time.Hour
+	a.warnOfServing.Interval, a.warnOfCharter.Interval = warnEvery, warnEvery
 	if err := a.openLog(cfg, hooks); err != nil {
 		return err
 	}
@@ -139,6 +141,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 			return err
 		}
 		defer prober.close()
+		prober.Address = a.locate(identity.ID()).Address
 		hooks.Prober = prober
 	}
 	a.surveyor = newSurveyor(a, hooks)
@@ -172,14 +175,18 @@ func (a *authority) openLog(cfg Config, hooks Hooks) (err error) {
 			return logState{state}, err
 		},
 		OnCommit:  func(state engine.State) { a.adopt(state.(logState).State) },
+		Locate:    func(id keys.ID) engine.Peer { return a.locate(id).peer() },
 		Witnesses: a.checkHistory, Clock: hooks.clock,
 		Timeout: a.charter.timeout(), Client: a.client, Dial: hooks.Dial, Logger: a.logger,
 	}
 	for _, member := range a.charter.Members {
-		settings.Peers = append(settings.Peers, engine.Peer{ID: member.Key, Address: member.Address, PeerAddress: member.PeerAddress})
+		settings.Peers = append(settings.Peers, member.peer())
 	}
 	a.log, err = engine.Open(settings)
 	if err != nil {
+		return err
+	}
+	if err := a.rememberMembers(cfg); err != nil {
 		return err
 	}
 	a.tracker, err = directory.NewTracker(directory.TrackerConfig{Authorities: a.charter.Authorities(), Clock: a.log.Now})

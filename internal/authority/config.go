@@ -47,7 +47,7 @@ type Config struct {
 }
 
 // Charter is what a network's authorities have settled among themselves. A change
-// to its members' keys or its Rules takes effect once 2f+1 of them run with it.
+// to its members' keys or its Rules takes effect once a quorum of the members in force runs with it.
 type Charter struct {
 	Version int `toml:"version"`
 	// Name tells this network's ballots from another's. It never changes.
@@ -145,7 +145,12 @@ func (c Config) Open() (*keys.Identity, Charter, error) {
 		return nil, Charter{}, err
 	}
 	charter, err := LoadCharter(c.Charter)
-	if err == nil && !slices.Contains(charter.memberKeys(), identity.ID()) {
+	if err != nil || slices.Contains(charter.memberKeys(), identity.ID()) {
+		return identity, charter, err
+	}
+	// One that is leaving runs with the charter that leaves it out, and so votes for it.
+	book, err := c.readMemberBook()
+	if _, was := findMember(book.Members, identity.ID()); err == nil && !was {
 		err = fmt.Errorf("%s does not list this authority's key, %s", c.Charter, identity.ID())
 	}
 	return identity, charter, err

@@ -236,9 +236,10 @@ func TestReplacingAnAuthority(t *testing.T) {
 	// This tracker still has the old network file.
 	n.until("the new charter", func(doc *consensus.Document) bool { return doc.Allows("moved.example:443") })
 	n.advance(2)
-	if status := testkit.Must(ReadStatus(testkit.Context(t), n.charter.Members[0])); status.Summary() != "voting" {
+	if status := testkit.Must(ReadStatus(testkit.Context(t), n.charter.Members[0])); !status.Voting() || !status.CharterInForce {
 		t.Errorf("the successor is %s", status.Summary())
 	}
+	n.votes(successor)
 	n.tracker = n.follow()
 	n.advance(1)
 	n.needed(successor, n.members[1])

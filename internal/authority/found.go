@@ -149,7 +149,7 @@ func (c Charter) Save(dir string) error {
 }
 
 // ChangeCharter keeps other commands off the charter in dir while change runs, and then saves what change
-// returns. old is nil if there is no charter.
+// returns. old is nil if there is no charter, and only then is the network file written: a changed charter is not in force yet.
 func ChangeCharter(ctx context.Context, dir string, change func(old *Charter) (Charter, error)) error {
 	path := filepath.Join(dir, CharterFile)
 	unlock, err := config.Lock(ctx, path, "change")
@@ -167,7 +167,13 @@ func ChangeCharter(ctx context.Context, dir string, change func(old *Charter) (C
 	if err != nil {
 		return err
 	}
-	return charter.Save(dir)
+	if old == nil {
+		return charter.Save(dir)
+	}
+	if err := charter.validate(); err != nil {
+		return err
+	}
+	return config.Write(path, charter)
 }
 
 // Found writes the folders of all of a new network's authorities, each ready for

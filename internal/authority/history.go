@@ -13,16 +13,16 @@ import (
 // authorities. Relays can: each shows the newest signed header that it holds. A header cannot
 // be forged, so one relay is enough to keep the authorities from signing a second history.
 
-// witness takes a signed header from anyone. If this authority lacks it, it returns its epoch, believed or not.
-func (a *authority) witness(encoded []byte) (lacked uint64) {
+// witness takes a signed header from anyone. It returns what the header claims, believed or not.
+func (a *authority) witness(encoded []byte) shown {
 	header, err := consensus.DecodeSignedHeader(encoded)
 	if err != nil || !a.lacks(header.Header) {
-		return 0
+		return shown{epoch: header.Epoch}
 	}
 	for {
 		known := a.witnessed.Load()
 		if known != nil && known.Epoch >= header.Epoch || !a.believes(header) || a.witnessed.CompareAndSwap(known, &header.Header) {
-			return header.Epoch
+			return shown{header.Epoch, true}
 		}
 	}
 }

@@ -64,7 +64,7 @@ func TestOneRelayDoesNotVouchForADiskUnlessTheOperatorSaysSo(t *testing.T) {
 
 func TestRelaysThatShowAnUnknownHistoryVouchForNothing(t *testing.T) {
 	g, relay, _ := registeredRelay()
-	g.setAhead(relay.ID, 9)
+	g.setShown(relay.ID, shown{9, true})
 	g.checked(relay.Candidate(), answered, time.Now())
 	_, behind := g.vouchers(nil, 8)
 	if _, caughtUp := g.vouchers(nil, 9); behind || !caughtUp {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/metrics"
 	"lanternpost/internal/directory/consensus"
 )
@@ -36,8 +37,8 @@ func (a *authority) collect(gauge, counter metrics.Emit) {
 	for state, relays := range map[string]int{"listed": s.Listed, "reachable": s.Reachable, "measured": s.Measured} {
 		gauge("relays", "Relays that are listed, that it reaches, and that it has measured.", float64(relays), "state", state)
 	}
-	members := len(a.charter.Members)
-	gauge("spare_authorities", "How many more authorities can fail before no consensus can be agreed.", float64(members-len(s.Absent)-consensus.Quorum(members)))
+	voting := len(slices.DeleteFunc(slices.Clone(s.Members), func(id keys.ID) bool { return slices.Contains(s.Absent, id) }))
+	gauge("spare_authorities", "How many more authorities can fail before no consensus can be agreed.", float64(voting-consensus.Quorum(len(s.Members))))
 	for _, member := range a.charter.Members {
 		gauge("member_voting", "1 if that authority was voting when last asked.", metrics.Flag(!slices.Contains(s.Absent, member.Key)), "member", member.Key.String())
 	}

@@ -50,7 +50,7 @@ func (s *surveyor) handshake(ctx context.Context, relay weights.Candidate) outco
 	if err != nil {
 		return failed
 	}
-	s.registry.setAhead(relay.ID, s.witness(header))
+	s.registry.setShown(relay.ID, s.witness(header))
 	return answered
 }
 

@@ -56,12 +56,18 @@ type registered struct {
 	ledger.Relay
 	reachable    bool
 	checking     bool
-	answered     bool   // since this authority started
-	ahead        uint64 // the epoch that it last showed, genuine or not, if this authority lacked that
-	unanswered   int    // handshakes in a row
+	answered     bool  // since this authority started
+	shown        shown // at its last answer
+	unanswered   int   // handshakes in a row
 	checkAt      time.Time
 	closedPorts  []Port
 	failingSince time.Time // zero if the last handshake worked
+}
+
+// shown is the newest header that a relay holds, genuine or not.
+type shown struct {
+	epoch  uint64
+	lacked bool // by this authority, at that time
 }
 
 func (r *registered) available() bool { return r.reachable && !r.Leaving }
@@ -226,11 +232,11 @@ func (g *registry) checked(tried weights.Candidate, result outcome, now time.Tim
 	}
 }
 
-func (g *registry) setAhead(id keys.ID, epoch uint64) {
+func (g *registry) setShown(id keys.ID, header shown) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if held := g.relays[id]; held != nil {
-		held.ahead = epoch
+		held.shown = header
 	}
 }
 
@@ -273,7 +279,7 @@ func (g *registry) vouchers(doc *consensus.Document, epoch uint64) (allTried, mo
 	defer g.mu.Unlock()
 	var vouched, all uint64
 	weigh := func(held *registered, capacity uint64) {
-		if all += capacity; held != nil && held.answered && held.ahead <= epoch {
+		if all += capacity; held != nil && held.answered && (!held.shown.lacked || held.shown.epoch <= epoch) {
 			vouched += capacity
 		}
 	}
@@ -291,6 +297,19 @@ func (g *registry) vouchers(doc *consensus.Document, epoch uint64) (allTried, mo
 		weigh(held, uint64(doc.Relays[i].CapacityKbit))
 	}
 	return true, 2*vouched > all
+}
+
+// mostHold reports whether an epoch or a later one is held by most of the capacity that doc lists, and that answers.
+func (g *registry) mostHold(doc *consensus.Document, epoch uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var holding, all uint64
+	for i := range doc.Relays {
+		if held, capacity := g.relays[doc.Relays[i].ID], uint64(doc.Relays[i].CapacityKbit); held != nil && held.failingSince.IsZero() {
+			all, holding = all+capacity, holding+capacity*uint64(count(held.shown.epoch >= epoch))
+		}
+	}
+	return 2*holding > all
 }
 
 // newerThan returns the reachable relays' descriptors that are newer than the agreed ones. That includes one which

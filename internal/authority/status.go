@@ -35,11 +35,17 @@ type Status struct {
 	NoPath string
 	// Unwitnessed is why the charter's witnesses keep the network from being founded.
 	Unwitnessed string
-	// Absent are those of its charter's members that were silent, or not voting, when it last asked.
+	// Withheld is why it does not vote for all of its charter yet.
+	Withheld string
+	// Retired says that neither its charter nor the members in force include it.
+	Retired bool
+	// Unfollowed says that most relays have yet to learn of the last change of members or addresses.
+	Unfollowed bool
+	// Absent are those of its charter's members, and of those in force, that were silent, or not voting, when it last asked.
 	Absent []keys.ID
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
 	ClockError time.Duration
-	Members    []keys.ID // as agreed
+	Members    []keys.ID // in force
 	// CharterInForce says that the agreed members and rules are those of this authority's charter.
 	CharterInForce bool
 	Height         int64
@@ -52,10 +58,12 @@ type Status struct {
 }
 
 func (a *authority) status() Status {
-	state, reports := a.agreed.value(), a.surveyor.reports()
+	state, reports, members := a.agreed.value(), a.surveyor.reports(), a.log.Validators()
+	_, withheld := a.wantedTerms(state.State)
 	status := Status{
 		Version: directory.Version, Network: a.charter.Name, Key: a.identity.ID(), CaughtUp: closed(a.log.CaughtUp()), Height: a.log.Height(),
-		Members: state.Terms.Members, CharterInForce: state.Terms.Equal(a.charter.terms()), Absent: a.log.Absent(),
+		Members: members, CharterInForce: state.Terms.Equal(a.charter.terms()) && slices.Equal(members, state.Terms.Members), Absent: a.log.Absent(),
+		Withheld: text(withheld), Unfollowed: a.unfollowed(state.State), Retired: !slices.Contains(slices.Concat(members, a.charter.memberKeys()), a.identity.ID()),
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
 		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
 		Unwitnessed: a.surveyor.unwitnessed(),
@@ -114,6 +122,10 @@ func (s Status) Summary() string {
 	switch {
 	case s.Version < directory.Version:
 		return "it runs an older release than this program; upgrade it"
+	case s.Retired && s.Unfollowed:
+		return "handed over; keep it running until the relays have learnt of that"
+	case s.Retired:
+		return "retired; stop it, and destroy its key"
 	case s.Trouble != "":
 		return "not voting: " + inert.Line(s.Trouble)
 	case !s.CaughtUp:
@@ -130,8 +142,12 @@ func (s Status) Summary() string {
 		return "waiting for the founding relays; it has reached none"
 	case s.Epoch == 0:
 		return "measuring the founding relays"
+	case s.Withheld != "":
+		return "voting, but the changed charter waits: " + inert.Line(s.Withheld)
 	case !s.CharterInForce:
 		return "voting; its charter is not the one in force"
+	case s.Unfollowed:
+		return "voting; the relays have yet to learn of the last change of authorities"
 	case s.ClockError.Abs() > wrongClock:
 		return fmt.Sprint("voting; its clock is wrong by ", s.ClockError.Abs().Round(time.Second))
 	default:
@@ -177,21 +193,58 @@ func (r RollCall) Absent() (absent []keys.ID) {
 	return absent
 }
 
+// inForce returns the members in force as most of the voting ones name them, or the charter's if none votes.
+func (r RollCall) inForce() (members []keys.ID) {
+	most := 0
+	for _, answer := range r {
+		members = append(members, answer.Key)
+	}
+	for _, answer := range r {
+		backers := r.count(func(s Status) bool { return s.Voting() && slices.Equal(s.Members, answer.Status.Members) })
+		if backers > most {
+			members, most = answer.Status.Members, backers
+		}
+	}
+	return members
+}
+
+func (r RollCall) count(says func(Status) bool) (n int) {
+	for _, answer := range r {
+		n += count(answer.Err == nil && says(answer.Status))
+	}
+	return n
+}
+
+// Spare returns how many more of the members in force can fail before no consensus can be agreed.
+// One that the charter leaves out was not asked, and counts if most of the voting members hear it.
+func (r RollCall) Spare() int {
+	members, voting := r.inForce(), 0
+	for _, id := range members {
+		if i := slices.IndexFunc(r, func(a Answer) bool { return a.Key == id }); i >= 0 {
+			voting += count(r[i].Status.Voting())
+		} else {
+			voting += count(2*r.count(func(s Status) bool { return s.Voting() && !slices.Contains(s.Absent, id) }) > r.count(Status.Voting))
+		}
+	}
+	return voting - consensus.Quorum(len(members))
+}
+
 // Problem returns why the network does not work, on the word of more than f members, or nil.
 func (r RollCall) Problem() error {
+	members := r.inForce()
 	vouched := func(says func(Status) bool) (last Status, enough bool) {
 		witnesses := 0
 		for _, answer := range r {
-			if answer.Err == nil && says(answer.Status) {
+			if answer.Err == nil && slices.Contains(members, answer.Key) && says(answer.Status) {
 				last, witnesses = answer.Status, witnesses+1
 			}
 		}
-		return last, witnesses > consensus.Faulty(len(r))
+		return last, witnesses > consensus.Faulty(len(members))
 	}
 	if _, yes := vouched(func(s Status) bool { return s.Version < directory.Version }); yes {
 		return errors.New("authorities run an older release than this program; upgrade them all")
 	}
-	if len(r)-len(r.Absent()) < consensus.Quorum(len(r)) {
+	if r.Spare() < 0 {
 		return errors.New("too few authorities are voting for a new consensus to be agreed")
 	}
 	if s, yes := vouched(func(s Status) bool { return s.Epoch == 0 }); yes {

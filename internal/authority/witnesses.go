@@ -32,24 +32,28 @@ func (c Charter) admit(d directory.Descriptor) error {
 	return c.terms().Admit(d)
 }
 
-// checkWitnesses refuses to carry on a network that strangers can join, but that has had no witnesses or is to lose them.
-// As in a founding, the first ones must have room for all the other relays' padding.
+// checkWitnesses refuses witnesses that have under half of the listed capacity: as in a founding, they must have room for all the other relays'
+// padding. But it takes any that are no weaker than those in force, or an outage of witnesses would keep the authorities from restarting.
 func (r Rules) checkWitnesses(state *ledger.State) error {
 	doc := state.Latest()
-	if doc == nil || len(r.Witnesses) > 0 && len(state.Terms.Witnesses) > 0 {
+	if doc == nil {
 		return nil
 	}
-	var named, all uint64
+	var named, inForce, all uint64
 	for _, line := range doc.Relays {
-		if all += uint64(line.CapacityKbit); slices.Contains(r.Witnesses, line.ID) {
-			named += uint64(line.CapacityKbit)
+		capacity := uint64(line.CapacityKbit)
+		all += capacity
+		named += capacity * uint64(count(slices.Contains(r.Witnesses, line.ID)))
+		inForce += capacity * uint64(count(slices.Contains(state.Terms.Witnesses, line.ID)))
+	}
+	if len(r.Witnesses) == 0 { // which suits only a network that no stranger can join
+		if r.PrivateNetwork && !slices.ContainsFunc(doc.Relays, func(line consensus.Relay) bool { return relay.Public(line.Addr.Addr()) }) {
+			return nil
 		}
+	} else if 2*named >= all || len(state.Terms.Witnesses) > 0 && named >= inForce {
+		return nil
 	}
-	open := !r.PrivateNetwork || slices.ContainsFunc(doc.Relays, func(line consensus.Relay) bool { return relay.Public(line.Addr.Addr()) })
-	if open && (2*named < all || len(r.Witnesses) == 0) {
-		return fmt.Errorf("the charter's witnesses have %d%% of the listed capacity, and need half to bound a cheat; %s", 100*named/max(all, 1), nameWitnesses)
-	}
-	return nil
+	return fmt.Errorf("the charter's witnesses have %d%% of the listed capacity, and need half to bound a cheat; %s", 100*named/max(all, 1), nameWitnesses)
 }
 
 // absentWitness returns why the witnesses cannot hold a founding's drills yet, and what to do, or nil.

@@ -192,11 +192,22 @@ func (f *follower) longWithout() bool {
 	return doc == nil || f.Now().Sub(end(doc)) > 24*time.Hour
 }
 
-func (f *follower) askAuthorities(ctx context.Context, hold time.Duration) (err error) {
-	authorities := f.Authorities()
-	for range authorities {
-		f.authority %= len(authorities)
-		address := authorities[f.authority].Address
+func (f *follower) askAuthorities(ctx context.Context, hold time.Duration) error {
+	var known []string
+	for _, authority := range f.Authorities() {
+		known = append(known, authority.Address)
+	}
+	err := f.askAt(ctx, known, hold)
+	if moved := f.heardAddresses(); err != nil && !errors.Is(err, errNothingNewer) && len(moved) > 0 {
+		return f.askAt(ctx, moved, hold)
+	}
+	return err
+}
+
+func (f *follower) askAt(ctx context.Context, addresses []string, hold time.Duration) (err error) {
+	for range addresses {
+		f.authority %= len(addresses)
+		address := addresses[f.authority]
 		r := f.query(ctx, authoritySource{f.Tracker, address}, query{have: f.epoch, hold: hold, patience: f.patience()})
 		err = f.take(ctx, r)
 		if errors.Is(err, errUnprovedTime) {

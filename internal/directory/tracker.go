@@ -52,6 +52,7 @@ type Tracker struct {
 	fixed  bool
 
 	roster    atomic.Pointer[roster]
+	heard     sync.Map // from an authority's key to the address that it last gave
 	view      atomic.Pointer[view]
 	offset    atomic.Int64 // network time less local time
 	lastError atomic.Pointer[error]

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	mathrand "math/rand/v2"
 	"net/http"
 	"slices"
@@ -79,87 +80,98 @@ func (l *Log) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 
 // survey is what the other members said.
 type survey struct {
-	quorate bool            // with this member, those that answered are a quorum
-	height  int64           // the highest that f liars could not have made up
-	holders map[mark][]Peer // who keeps each checkpoint
-	voting  int             // how many of them know their own state to be the newest
-	absent  []keys.ID       // the rest
-	clocks  []clockReading
-	own     []signature // what they have seen this member sign
+	peers   []Peer             // who was asked
+	quorate bool               // with this member, those that answered are a quorum of the validators or of the proposed members
+	height  int64              // the highest that f liars could not have made up
+	holders map[mark][]keys.ID // who keeps each checkpoint
+	voting  []keys.ID          // who knows its own state to be the newest
+	clocks  []clockReading     // of that quorum's council
+	own     []signature        // what they have seen this member sign
 }
 
 type answer struct {
-	peer   Peer
+	id     keys.ID
 	status status
 	clock  clockReading
 	err    error
 }
-
-func (l *Log) faults() int { return consensus.Faulty(len(l.cfg.Peers)) }
 
 // survey asks the other members how far they are. Unless it is thorough, it gives up
 // on the rest soon after a quorum has answered.
 func (l *Log) survey(ctx context.Context, thorough bool) survey {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second+l.cfg.Timeout)
 	defer cancel()
-	answers := make(chan answer, len(l.cfg.Peers))
-	var members []*types.Validator
-	for _, peer := range l.cfg.Peers {
-		members = append(members, types.NewValidator(publicKey(peer.ID), 1))
-		if peer.ID != l.cfg.Identity.ID() {
-			go func() {
-				asked, sent := l.cfg.Clock().Round(0), time.Now()
-				status, err := l.ask(ctx, peer)
-				ahead := status.Clock.Sub(asked)
-				answers <- answer{peer, status, clockReading{ahead - time.Since(sent), ahead}, err}
-			}()
-		}
+	seen, councils := survey{peers: l.peers(), holders: map[mark][]keys.ID{}}, l.councils()
+	others := slices.DeleteFunc(slices.Clone(seen.peers), func(peer Peer) bool { return peer.ID == l.cfg.Identity.ID() })
+	answers := make(chan answer, len(others))
+	for _, peer := range others {
+		go func() {
+			asked, sent := l.cfg.Clock().Round(0), time.Now()
+			status, err := l.ask(ctx, peer)
+			ahead := status.Clock.Sub(asked)
+			answers <- answer{peer.ID, status, clockReading{ahead - time.Since(sent), ahead}, err}
+		}()
 	}
-	seen, needed := survey{holders: map[mark][]Peer{}, absent: l.others()}, consensus.Quorum(len(l.cfg.Peers))-1
-	var claims []int64
-	for range len(l.cfg.Peers) - 1 {
+	heard, claims, clocks := []keys.ID{l.cfg.Identity.ID()}, map[keys.ID]int64{}, map[keys.ID]clockReading{}
+	quorate := func(council []keys.ID) bool { return among(council, heard) >= consensus.Quorum(len(council)) }
+	for range others {
 		got := <-answers
 		if got.err != nil {
 			continue
 		}
-		if got.status.Voting {
-			seen.voting++
-			seen.absent = slices.DeleteFunc(seen.absent, func(id keys.ID) bool { return id == got.peer.ID })
-		}
 		if !got.status.Clock.IsZero() {
-			seen.clocks = append(seen.clocks, got.clock)
+			clocks[got.id] = got.clock
 		}
-		seen.own = append(seen.own, got.status.Asker.signedBy(l.cfg.Name, l.cfg.Identity.ID())...)
-		claim := int64(0)
-		for _, held := range got.status.Checkpoints {
-			if held.Height > claim { // so no member counts twice
-				claim = held.Height
-				seen.holders[held] = append(seen.holders[held], got.peer)
-			}
-		}
-		if claim > max(seen.height, l.Height()) && l.proves(members, got.status.Commit, claim) {
-			seen.height = claim
-		}
-		claims = append(claims, claim)
-		if len(claims) == needed && !thorough {
+		heard, claims[got.id] = append(heard, got.id), l.note(&seen, got)
+		if !thorough && slices.ContainsFunc(councils, quorate) {
+			thorough = true // so that the timer is set once
 			defer time.AfterFunc(l.cfg.Timeout/2, cancel).Stop()
 		}
 	}
-	slices.Sort(claims)
-	if vouched := len(claims) - 1 - l.faults(); vouched >= 0 {
-		seen.height = max(seen.height, claims[vouched])
+	for _, claim := range claims {
+		if l.vouch(slices.DeleteFunc(slices.Clone(heard[1:]), func(id keys.ID) bool { return claims[id] < claim })) {
+			seen.height = max(seen.height, claim)
+		}
 	}
-	seen.quorate = len(claims) >= needed
+	if i := slices.IndexFunc(councils, quorate); i >= 0 {
+		seen.quorate = true
+		maps.DeleteFunc(clocks, func(id keys.ID, _ clockReading) bool { return !slices.Contains(councils[i], id) })
+		seen.clocks = slices.Collect(maps.Values(clocks))
+	}
 	return seen
+}
+
+// note adds one answer to a survey, and returns the height that it claims.
+func (l *Log) note(seen *survey, got answer) (claim int64) {
+	if got.status.Voting {
+		seen.voting = append(seen.voting, got.id)
+	}
+	seen.own = append(seen.own, got.status.Asker.signedBy(l.cfg.Name, l.cfg.Identity.ID())...)
+	for _, held := range got.status.Checkpoints {
+		if held.Height > claim { // so no member counts twice
+			claim = held.Height
+			seen.holders[held] = append(seen.holders[held], got.id)
+		}
+	}
+	if claim > max(seen.height, l.Height()) && l.proves(got.status.Commit, claim) {
+		seen.height = claim
+	}
+	return claim
 }
 
 // QuorumAnswers asks the other members, and reports whether those that answer are a quorum with this one.
 func (l *Log) QuorumAnswers(ctx context.Context) bool { return l.survey(ctx, false).quorate }
 
-func (l *Log) proves(members []*types.Validator, encoded []byte, height int64) bool {
+// proves reports whether a commit shows that a block of this height was agreed.
+func (l *Log) proves(encoded []byte, height int64) bool {
 	commit, err := decodeCommit(encoded)
-	return err == nil && commit.Height == height &&
-		types.NewValidatorSet(members).VerifyCommitLightTrusting(l.cfg.Name, commit, cmtmath.Fraction{Numerator: 2, Denominator: 3}) == nil
+	return err == nil && commit.Height == height && slices.ContainsFunc(l.councils(), func(council []keys.ID) bool {
+		var members []*types.Validator
+		for _, id := range council {
+			members = append(members, types.NewValidator(publicKey(id), 1))
+		}
+		return types.NewValidatorSet(members).VerifyCommitLightTrusting(l.cfg.Name, commit, cmtmath.Fraction{Numerator: 2, Denominator: 3}) == nil
+	})
 }
 
 func (l *Log) ask(ctx context.Context, peer Peer) (status, error) {
@@ -183,7 +195,7 @@ func (l *Log) ask(ctx context.Context, peer Peer) (status, error) {
 func (l *Log) catchUp(ctx context.Context, seen survey, stop func()) error {
 	var usable []mark
 	for held, holders := range seen.holders {
-		if held.Height == l.Height()+1 || held.Height > l.Height() && len(holders) > l.faults() {
+		if held.Height == l.Height()+1 || held.Height > l.Height() && l.vouch(holders) {
 			usable = append(usable, held)
 		}
 	}
@@ -193,7 +205,7 @@ func (l *Log) catchUp(ctx context.Context, seen survey, stop func()) error {
 		holders := seen.holders[held]
 		for _, i := range mathrand.Perm(len(holders)) {
 			var got *checkpoint
-			got, err = l.download(ctx, holders[i], held)
+			got, err = l.download(ctx, seen.peers[slices.IndexFunc(seen.peers, func(p Peer) bool { return p.ID == holders[i] })], held)
 			if err != nil {
 				continue
 			}
@@ -201,7 +213,7 @@ func (l *Log) catchUp(ctx context.Context, seen survey, stop func()) error {
 			if held.Height <= l.Height() {
 				return nil
 			}
-			if len(holders) <= l.faults() {
+			if !l.vouch(holders) {
 				got, err = l.checkpointAfter(got.block, got.commit)
 				if err != nil {
 					continue

@@ -25,7 +25,8 @@ const (
 // gate is the peer port. CometBFT would let strangers take up all of its connections, so it listens
 // on loopback, and the gate passes on only those of members: the newest one of each.
 type gate struct {
-	cfg       Config
+	owner     keys.ID
+	admitted  []Peer
 	inner     string // where CometBFT listens
 	strangers *accept.Crowd
 
@@ -33,8 +34,8 @@ type gate struct {
 	members map[keys.ID]net.Conn
 }
 
-func serveGate(ctx context.Context, listener net.Listener, cfg Config, inner string) {
-	g := &gate{cfg: cfg, inner: inner, strangers: accept.NewCrowd(maxStrangers), members: map[keys.ID]net.Conn{}}
+func serveGate(ctx context.Context, listener net.Listener, owner keys.ID, admitted []Peer, inner string) {
+	g := &gate{owner: owner, admitted: admitted, inner: inner, strangers: accept.NewCrowd(maxStrangers), members: map[keys.ID]net.Conn{}}
 	_ = accept.Serve(ctx, g.strangers.Listener(listener), g.pass) // it ends with ctx
 }
 
@@ -67,8 +68,8 @@ func (g *gate) challenge(conn net.Conn) (member keys.ID, proved bool) {
 		return member, false
 	}
 	member = keys.ID(answer)
-	known := slices.ContainsFunc(g.cfg.Peers, func(peer Peer) bool { return peer.ID == member })
-	return member, known && member.Verify(knockPurpose, knockMessage(g.cfg.Identity.ID(), challenge), answer[len(member):])
+	known := slices.ContainsFunc(g.admitted, func(peer Peer) bool { return peer.ID == member })
+	return member, known && member.Verify(knockPurpose, knockMessage(g.owner, challenge), answer[len(member):])
 }
 
 // knock answers the challenge of another member's gate, and reports whether it could.

@@ -16,7 +16,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,9 +57,11 @@ type Peer struct {
 type Config struct {
 	Name     string // the same on every member
 	Identity *keys.Identity
-	Peers    []Peer // every member, this one too
-	Listen   string
-	Dir      string
+	Peers    []Peer // those who should be the members
+	// Locate returns a member in force that is not among Peers. An address is empty if it is not known.
+	Locate func(keys.ID) Peer
+	Listen string
+	Dir    string
 
 	Genesis State
 	Decode  func([]byte) (State, error)
@@ -92,7 +93,7 @@ type Log struct {
 	clock     atomic.Pointer[clockSetting]
 	trouble   atomic.Pointer[error]
 	behind    atomic.Pointer[error]
-	absent    atomic.Pointer[[]keys.ID]
+	seen      atomic.Pointer[survey] // Run's last
 	signed    signedRecord
 
 	replica *replica // Run's alone
@@ -114,7 +115,7 @@ func Open(cfg Config) (*Log, error) {
 	l.kept.Store(new([]*checkpoint))
 	l.trouble.Store(new(error))
 	l.behind.Store(new(error))
-	l.absent.Store(new(l.others()))
+	l.seen.Store(new(survey))
 	l.setClock(0)
 	if err := config.MakeDir(cfg.Dir); err != nil {
 		return nil, err
@@ -153,24 +154,6 @@ func (l *Log) Trouble() error { return *l.trouble.Load() }
 
 // Behind returns why this member has failed to catch up with others that are ahead, if it has.
 func (l *Log) Behind() error { return *l.behind.Load() }
-
-// Absent returns the members that were silent, or not voting, when they were last asked. It may include this one.
-func (l *Log) Absent() []keys.ID {
-	absent := slices.Clone(*l.absent.Load())
-	if !l.voting() {
-		absent = append(absent, l.cfg.Identity.ID())
-	}
-	return absent
-}
-
-func (l *Log) others() (others []keys.ID) {
-	for _, peer := range l.cfg.Peers {
-		if peer.ID != l.cfg.Identity.ID() {
-			others = append(others, peer.ID)
-		}
-	}
-	return others
-}
 
 func (l *Log) voting() bool {
 	select {

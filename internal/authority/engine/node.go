@@ -23,6 +23,7 @@ const peerBytesPerSecond = 100 << 20
 
 // node is the running reactor and its connections. A nil node is a stopped one.
 type node struct {
+	members   []Peer // whom it admits and dials
 	transport *p2p.MultiplexTransport
 	peers     *p2p.Switch
 	events    *types.EventBus
@@ -62,7 +63,7 @@ func (l *Log) startNode() (*node, error) {
 	if err != nil {
 		return nil, errors.Join(err, port.Close())
 	}
-	n := &node{events: types.NewEventBus(), done: make(chan struct{}), failed: make(chan error, 1)}
+	n := &node{members: l.peers(), events: types.NewEventBus(), done: make(chan struct{}), failed: make(chan error, 1)}
 	logger := cometLogger{l.cfg.Logger, n.failed}
 	if err := n.listen(l.cfg, key); err != nil {
 		return nil, errors.Join(err, port.Close(), wal.Stop())
@@ -76,8 +77,9 @@ func (l *Log) startNode() (*node, error) {
 	reactor.SetLogger(logger)
 	reactor.SetEventBus(n.events)
 	n.peers.AddReactor("consensus", reactor)
+	settling := l.settling()
 	l.mu.Lock()
-	if l.proposal != nil { // before the start, or it could be told twice and make an empty block
+	if l.proposal != nil || settling { // before the start, or it could be told twice and make an empty block
 		signal(l.available)
 	}
 	l.mu.Unlock()
@@ -93,9 +95,9 @@ func (l *Log) startNode() (*node, error) {
 
 	var ctx context.Context
 	ctx, n.cancel = context.WithCancel(context.Background())
-	n.workers.Go(func() { serveGate(ctx, port, l.cfg, n.inner) })
-	for _, peer := range l.cfg.Peers {
-		if nodeID(peer.ID) > key.ID() { // one of each pair dials
+	n.workers.Go(func() { serveGate(ctx, port, l.cfg.Identity.ID(), n.members, n.inner) })
+	for _, peer := range n.members {
+		if nodeID(peer.ID) > key.ID() && peer.PeerAddress != "" { // one of each pair dials
 			n.workers.Go(func() { n.keepConnected(ctx, l.cfg, peer) })
 		}
 	}
@@ -128,7 +130,7 @@ func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
 	}
 	n.transport = p2p.NewMultiplexTransport(info, *key, connection)
 	n.peers = p2p.NewSwitch(settings, n.transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, peer p2p.Peer) error {
-		if !slices.ContainsFunc(cfg.Peers, func(member Peer) bool { return nodeID(member.ID) == peer.ID() }) {
+		if !slices.ContainsFunc(n.members, func(member Peer) bool { return nodeID(member.ID) == peer.ID() }) {
 			return errors.New("not a member")
 		}
 		return nil

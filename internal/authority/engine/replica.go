@@ -196,7 +196,7 @@ func (a *application) FinalizeBlock(_ context.Context, block *abci.RequestFinali
 		response.ValidatorUpdates = append(powerOf(l.state, next, 0), powerOf(next, l.state, 1)...)
 		l.set(next)
 	}
-	if l.proposal != nil {
+	if l.proposal != nil || len(response.ValidatorUpdates) > 0 { // see settling
 		signal(l.available)
 	}
 	return response, nil

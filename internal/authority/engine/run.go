@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"lanternpost/internal/directory/consensus"
 )
 
 // runner is the state of Run.
@@ -38,7 +41,7 @@ func (l *Log) Run(ctx context.Context) {
 			return
 		}
 		r.follow(ctx, seen)
-		wanted := l.attending.Load() > 0 || !r.joined
+		wanted := l.attending.Load() > 0 || !r.joined || l.settling()
 		r.report(r.takePart(seen, wanted))
 		select {
 		case <-time.After(r.pause(wanted)):
@@ -61,7 +64,7 @@ func (r *runner) stop() {
 
 // follow acts on what the other members said.
 func (r *runner) follow(ctx context.Context, seen survey) {
-	r.absent.Store(&seen.absent)
+	r.seen.Store(&seen)
 	if seen.quorate {
 		r.setClock(clockOffset(seen.clocks))
 	}
@@ -98,7 +101,7 @@ func (r *runner) takePart(seen survey, wanted bool) error {
 	if err := r.rebuild(); err != nil {
 		return err
 	}
-	if !wanted || seen.height > r.Height()+keptBlocks {
+	if !wanted || seen.height > r.Height()+keptBlocks || r.node != nil && !slices.Equal(r.node.members, r.peers()) {
 		r.stop()
 	}
 	// A liar may be alone in holding the next block, so that one is no reason to stay out.
@@ -128,8 +131,8 @@ func (r *runner) checkCurrent(seen survey) error {
 	if voted := r.signed.height(); voted > r.Height()+1 {
 		return fmt.Errorf("it has voted on block %d, but its disk ends at block %d", voted, r.Height())
 	}
-	err := r.cfg.Witnesses()
-	if errors.Is(err, ErrUnconfirmed) && (r.joined || seen.voting > r.faults()) {
+	err, validators := r.cfg.Witnesses(), r.Validators()
+	if errors.Is(err, ErrUnconfirmed) && (r.joined || among(validators, seen.voting) > consensus.Faulty(len(validators))) {
 		return nil
 	}
 	return err

@@ -7,6 +7,21 @@ import (
 	"lanternpost/internal/directory/consensus"
 )
 
+// Rosters returns the authorities and addresses that a quorum has named, oldest first. The last may not be signed yet.
+func (s *State) Rosters() (rosters []consensus.Roster) {
+	handovers := s.handovers()
+	if s.Signing() {
+		handovers = s.unsigned.Handovers
+	}
+	for _, handover := range handovers {
+		rosters = append(rosters, handover.Roster)
+	}
+	if s.Signing() && s.handover != nil {
+		rosters = append(rosters, s.handover.Roster)
+	}
+	return rosters
+}
+
 // handovers returns those that the next document carries.
 func (s *State) handovers() (list []consensus.Handover) {
 	if parent := s.Latest(); parent != nil {

@@ -20,6 +20,9 @@ const memory = 1 << 30
 
 // Prober is safe for concurrent use.
 type Prober struct {
+	// Address is where relays are told to find the authority's HTTP service. Set it before the first call.
+	Address string
+
 	endpoint *link.Endpoint
 	stopped  chan struct{}
 	// turnstile lets one caller at a time wait for the endpoint. Behind thousands, its reader would miss every answer.
@@ -59,7 +62,9 @@ func (p *Prober) Reach(ctx context.Context, id keys.ID, addr netip.AddrPort) (he
 		return nil, err
 	}
 	defer v.close()
-	p.locked(func() { v.link.Send(p.endpoint.Cells.New(cell.Echo, drill.Greeting)) })
+	p.locked(func() {
+		v.link.Send(p.endpoint.Cells.New(cell.Echo, drill.Greeting).Append(drill.GreetingFrom(p.Address)...))
+	})
 	if err := v.await(ctx, v.greeted); err != nil {
 		return nil, err
 	}

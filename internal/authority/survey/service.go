@@ -19,6 +19,9 @@ const (
 	batchesPerGap = 12
 	// helperTries bounds the search for a path whose other relays work.
 	helperTries = 6
+	// A relay whose line is out of date, as after a restore, fails through no fault of its own until a new document is in force.
+	// That is excused for excusedEpochs, and once in excuseEvery, or a cheat would change its key in every epoch.
+	excusedEpochs, excuseEvery = 3, 24
 )
 
 // service is what the service probes have shown of one relay.
@@ -27,6 +30,22 @@ type service struct {
 	bulkNext  bool
 	outcomes  []outcome // oldest first
 	failures  int       // among them
+	excusedIn uint64    // the epoch of its last excuse, or 0
+}
+
+// outdated reports whether a relay's line differs from its newest descriptor in a way that can fail circuits.
+func (s *Survey) outdated(r *subject) bool {
+	if r.line < 0 {
+		return false
+	}
+	line, now := &s.doc.Relays[r.line], r.Line(false)
+	return line.OnionKey != now.OnionKey || line.Addr != now.Addr ||
+		line.EndWeight > 0 && (line.Side == consensus.Entry && !r.WillEnter || line.Side == consensus.Exit && !r.WillExit)
+}
+
+// excused reports whether a relay's failures are being put down to its line.
+func (s *Survey) excused(r *subject) bool {
+	return r.excusedIn > 0 && s.doc.Epoch < r.excusedIn+excusedEpochs && s.outdated(r)
 }
 
 type outcome struct {
@@ -126,7 +145,7 @@ func (s *Survey) serviceProbe(r *subject) (probe ServiceProbe, ok bool) {
 	}
 	works := func(end consensus.Relay) bool {
 		helper := s.subjects[end.ID]
-		return helper == r || helper != nil && helper.reachable && helper.failures < 2
+		return helper == r || helper != nil && helper.reachable && helper.failures < 2 && !s.excused(helper)
 	}
 	for range helperTries {
 		if route, leg, found := s.routeThrough(r.line, position); found {
@@ -173,6 +192,13 @@ func (s *Survey) RecordService(probe ServiceProbe, established, legUp bool) {
 		return // a circuit needs no particular middle, so this says nothing of it
 	}
 	failed := !established || middle && !legUp
+	if failed && s.outdated(r) && (r.excusedIn == 0 || s.doc.Epoch >= r.excusedIn+excuseEvery) {
+		r.excusedIn = s.doc.Epoch
+	}
+	if failed && s.excused(r) {
+		r.outcomes, r.failures = nil, 0 // those before its new descriptor came, too
+		return
+	}
 	r.outcomes = append(r.outcomes, outcome{probe.at, probe.epoch, count[int](probe.Bulk) + 2*count[int](middle), failed})
 	r.failures += count[int](failed)
 	// A little under an interval, so that a vote late in an epoch rests on that epoch alone.

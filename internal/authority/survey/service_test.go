@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 )
@@ -12,7 +13,7 @@ func TestServiceProbesBlameTheRightRelays(t *testing.T) {
 	b := newBench(t).addHonest(60)
 	doc := &consensus.Document{Epoch: 5}
 	for i, c := range b.candidates {
-		r := consensus.Relay{ID: c.ID, Side: consensus.Side(i % 3), Tier: uint8(i % 4), MiddleWeight: 100}
+		r := consensus.Relay{ID: c.ID, Addr: c.Addr, Side: []consensus.Side{consensus.Entry, consensus.Exit, consensus.MiddleOnly}[i%3], Tier: uint8(i % 4), MiddleWeight: 100}
 		if r.Side != consensus.MiddleOnly {
 			r.EndWeight = 100
 		}
@@ -35,6 +36,31 @@ func TestServiceProbesBlameTheRightRelays(t *testing.T) {
 	for _, r := range b.Reports() {
 		if r.ServedEpoch != 5 || broken(r.ID) && r.Served != 0 || !broken(r.ID) && r.Served < 900 {
 			t.Errorf("relay %d served %d in epoch %d", r.ID[0], r.Served, r.ServedEpoch)
+		}
+	}
+}
+
+func TestARelayWhoseLineIsOutOfDateIsExcusedNowAndThen(t *testing.T) {
+	b := newBench(t).addHonest(3)
+	restored := b.candidates[1]
+	restored.OnionKey = [32]byte{1}
+	// judged fails a round of probes, and reports whether the vote holds that against the relay.
+	judged := func(epoch uint64, listedKey [32]byte) bool {
+		line := restored.Line(false)
+		line.OnionKey = listedKey
+		b.Update([]weights.Candidate{restored}, &consensus.Document{Epoch: epoch, Relays: []consensus.Relay{line}})
+		for range leastOutcomes {
+			b.RecordService(ServiceProbe{Leg: -1, subject: b.subject(restored.ID), at: time.Unix(3600*int64(epoch), 0), epoch: epoch}, false, false)
+		}
+		return b.Reports()[0].ServedEpoch > 0
+	}
+	var lost [32]byte
+	if !judged(4, restored.OnionKey) {
+		t.Error("a relay whose line is current is excused")
+	}
+	for epoch := uint64(5); epoch < 5+2*excuseEvery; epoch++ {
+		if want := (epoch-5)%excuseEvery >= excusedEpochs; judged(epoch, lost) != want {
+			t.Errorf("in epoch %d it is judged: %v", epoch, !want)
 		}
 	}
 }

@@ -59,6 +59,7 @@ func (p *Participant) Receive(l *link.Link, c *cell.Cell) bool {
 	case c.Circuit == hello:
 		p.greet(l, c.Body())
 	case c.Circuit == Greeting && from != nil:
+		p.noteAddress(l.PeerKey(), c.Body())
 		l.Send(p.endpoint.Cells.New(cell.Echo, Greeting).Append(p.directory.NewestHeader()...))
 	case c.Circuit == callPart && from != nil:
 		return p.takeCall(from, l, c.Body())

@@ -4,11 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	"lanternpost/internal/base/config"
 )
 
-const fileVersion = 1
+const (
+	fileVersion = 1
+	sectorBytes = 512
+)
 
 type file struct {
 	Version int `toml:"version"`
@@ -36,10 +41,14 @@ func OpenLedger(path string) (*Ledger, error) {
 	return &Ledger{Usage: stored.Usage, path: path}, nil
 }
 
-// Reserve makes sure that the file covers the use until the next check.
+// Reserve makes sure that the file covers the use until the next check, and no more than twice that margin, even if the rule has changed.
 func (l *Ledger) Reserve(r Rule) error {
 	slice := int64(r.Monthly) / slices / r.billed(1, 1)
-	if slice == 0 || l.saved.Since.Equal(l.Since) && l.In+slice <= l.saved.In && l.Out+slice <= l.saved.Out {
+	fits := func(used, saved int64) bool { return used+slice <= saved && saved <= used+2*slice }
+	switch {
+	case slice == 0 && l.saved.In <= l.In && l.saved.Out <= l.Out: // no quota, and no margin of an earlier one
+		return nil
+	case l.saved.Since.Equal(l.Since) && fits(l.In, l.saved.In) && fits(l.Out, l.saved.Out):
 		return nil
 	}
 	return l.save(Usage{Since: l.Since, In: l.In + 2*slice, Out: l.Out + 2*slice})
@@ -48,10 +57,22 @@ func (l *Ledger) Reserve(r Rule) error {
 // Close records the exact use.
 func (l *Ledger) Close() error { return l.save(l.Usage) }
 
+// save overwrites the file in place, which needs no free space. It is one sector, which a disk writes whole or not at all.
 func (l *Ledger) save(u Usage) error {
-	if err := config.Write(l.path, file{fileVersion, u}); err != nil {
+	text, err := config.Encode(file{fileVersion, u})
+	if err != nil {
 		return err
 	}
-	l.saved = u
-	return nil
+	f, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "%-*s\n", sectorBytes-1, text)
+	if err == nil {
+		err = f.Truncate(sectorBytes)
+	}
+	if err = errors.Join(err, f.Sync(), f.Close(), config.SyncDir(filepath.Dir(l.path))); err == nil {
+		l.saved = u
+	}
+	return err
 }

@@ -1,0 +1,119 @@
+package authority
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"lanternpost/internal/authority/engine"
+	"lanternpost/internal/authority/ledger"
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
+)
+
+// The charter only proposes the members. Those in force go on voting until they have handed over, so an
+// authority remembers where to find the ones that its charter no longer lists.
+
+// memberBook is the members of the last charter, and of earlier ones as far as they were still in force.
+type memberBook struct {
+	Members []Member `toml:"member"`
+}
+
+func (c Config) memberBookPath() string { return filepath.Join(c.StateDir, "members.toml") }
+
+func (c Config) readMemberBook() (book memberBook, err error) {
+	if err = config.Read(c.memberBookPath(), &book); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return book, fmt.Errorf("%w; remove that file alone, and start again", err)
+	}
+	return book, nil
+}
+
+func findMember(members []Member, id keys.ID) (Member, bool) {
+	if i := slices.IndexFunc(members, func(m Member) bool { return m.Key == id }); i >= 0 {
+		return members[i], true
+	}
+	return Member{}, false
+}
+
+// rememberMembers brings the book up to date with the charter and the log.
+func (a *authority) rememberMembers(cfg Config) error {
+	old, err := cfg.readMemberBook()
+	if err != nil {
+		return err
+	}
+	state := a.agreed.value()
+	inForce := slices.Concat(a.log.Validators(), state.Members(), state.Terms.Members)
+	a.book.Members = slices.Clone(a.charter.Members)
+	for _, member := range old.Members {
+		if slices.Contains(inForce, member.Key) && !slices.Contains(a.charter.memberKeys(), member.Key) {
+			a.book.Members = append(a.book.Members, member)
+		}
+	}
+	if !slices.Equal(a.book.Members, old.Members) {
+		if err := config.Write(cfg.memberBookPath(), a.book); err != nil { // a full disk must not keep it from serving
+			a.logger.Warn("cannot save the members' addresses", "error", err)
+		}
+	}
+	return nil
+}
+
+// locate returns a member's addresses. Of one that no charter here has listed, only the agreed HTTP address is known.
+func (a *authority) locate(id keys.ID) Member {
+	if member, found := findMember(a.book.Members, id); found {
+		return member
+	}
+	member := Member{Key: id}
+	for _, roster := range a.agreed.value().Rosters() {
+		member.Address = cmp.Or(roster.Lookup(id).Address, member.Address)
+	}
+	return member
+}
+
+// unfollowed reports whether relays have yet to learn of the last change of members or addresses. Until
+// they have, they need an authority that they know. The first roster only states the founders.
+func (a *authority) unfollowed(state *ledger.State) bool {
+	rosters, doc := state.Rosters(), a.tracker.Current()
+	if len(rosters) < 2 {
+		return false
+	}
+	epoch := rosters[len(rosters)-1].Epoch
+	return doc == nil || doc.Epoch < epoch || !a.registry.mostHold(doc, epoch)
+}
+
+func (m Member) peer() engine.Peer {
+	return engine.Peer{ID: m.Key, Address: m.Address, PeerAddress: m.PeerAddress}
+}
+
+// wantedTerms returns the terms to vote for. They are the charter's, but for a change that would
+// stop the network or unbind its cheats. withheld says what is left out, and what to do.
+func (a *authority) wantedTerms(state *ledger.State) (terms ledger.Terms, withheld error) {
+	terms = a.charter.terms()
+	if state.Latest() == nil {
+		return terms, nil
+	}
+	if err := a.checkSuccessors(state.Terms.Members); err != nil {
+		terms.Members, withheld = state.Terms.Members, err
+	}
+	if err := a.charter.checkWitnesses(state); err != nil {
+		terms.Witnesses, withheld = state.Terms.Witnesses, err
+	}
+	return terms, withheld
+}
+
+// checkSuccessors returns why the charter's members could not take over from the agreed ones now.
+func (a *authority) checkSuccessors(agreed []keys.ID) error {
+	size := len(a.charter.Members)
+	staying := len(slices.DeleteFunc(a.charter.memberKeys(), func(id keys.ID) bool { return !slices.Contains(agreed, id) }))
+	ready, needed := a.log.Ready(), consensus.Quorum(size)
+	switch {
+	case staying == size && size == len(agreed), ready >= needed:
+		return nil
+	case staying <= consensus.Faulty(size):
+		return fmt.Errorf("new members catch up from %d that stay, and the charter keeps %d; change fewer at a time", consensus.Faulty(size)+1, staying)
+	}
+	return fmt.Errorf("%d of the charter's members have caught up, and %d must before they take over; start the rest", ready, needed)
+}
