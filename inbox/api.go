@@ -23,6 +23,8 @@ const (
 	maxWait  = 5 * time.Minute
 	// maxBatchBytes bounds the JSON of one request for many replies.
 	maxBatchBytes = postedBytes
+	// pageTimeout is how long a caller may take over 64 KiB of a page, for whose memory others may wait.
+	pageTimeout = 15 * time.Second
 	// nameHeader, not Content-Disposition, carries a file's name, so that no tool saves under it.
 	nameHeader = "Lanternpost-Name"
 )
@@ -56,9 +58,10 @@ const (
 )
 
 type errorBody struct {
-	Code   string  `json:"code"`
-	Error  string  `json:"error"`
-	Resume *Cursor `json:"resume,omitempty"`
+	Code     string  `json:"code"`
+	Error    string  `json:"error"`
+	Resume   *Cursor `json:"resume,omitempty"`
+	Restored Cursor  `json:"restored,omitzero"`
 }
 
 type replyNumber struct {
@@ -79,8 +82,10 @@ func (in *Inbox) Handler(token string) http.Handler {
 	mux := http.NewServeMux()
 	route := func(pattern string, answer func(*request) (any, error)) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			result, err := answer(newRequest(w, r))
-			respond(w, result, err)
+			call := newRequest(w, r)
+			defer call.pages.keep(0)
+			result, err := answer(call)
+			call.respond(result, err)
 		})
 	}
 	route("/", func(*request) (any, error) { return nil, fmt.Errorf("%w: no such method and path", errBadRequest) })
@@ -113,11 +118,21 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
 		stream, after, limit := r.stream("stream"), Cursor(r.number("after", 0)), r.limit()
-		return r.unlessBad(func(ctx context.Context) (any, error) { return in.ReadStream(ctx, stream, after, limit) })
+		return r.unlessBad(func(ctx context.Context) (any, error) {
+			if err := r.pages.reserve(ctx, in.transit, 1); err != nil {
+				return nil, err
+			}
+			return in.ReadStream(ctx, stream, after, limit)
+		})
 	})
 	route("GET /v1/streams/{stream}/replies", func(r *request) (any, error) {
 		stream, after, limit := r.stream("stream"), r.number("after", 0), r.limit()
-		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Replies(ctx, stream, after, limit) })
+		return r.unlessBad(func(ctx context.Context) (any, error) {
+			if err := r.pages.reserve(ctx, in.transit, 1); err != nil {
+				return nil, err
+			}
+			return in.Replies(ctx, stream, after, limit)
+		})
 	})
 	route("POST /v1/streams/{stream}/replies", in.serveReply)
 	route("POST /v1/streams/{stream}/files", in.serveFile)
@@ -145,7 +160,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		if len(token) < minToken || !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			respond(w, nil, errUnauthorized)
+			newRequest(w, r).respond(nil, errUnauthorized)
 			return
 		}
 		mux.ServeHTTP(w, r)
@@ -154,18 +169,23 @@ func (in *Inbox) Handler(token string) http.Handler {
 
 func (in *Inbox) serveMessages(r *request) (any, error) {
 	after, limit, seconds := Cursor(r.number("after", 0)), r.limit(), r.number("wait", 0)
+	reader := store.Reader{Aside: r.unread.Has("restored")}
+	reader.Restored = Cursor(r.number("restored", 0))
 	return r.unlessBad(func(ctx context.Context) (any, error) {
+		read := func() ([]Message, error) {
+			if err := r.pages.reserve(ctx, in.transit, in.store.Databases()); err != nil {
+				return nil, err
+			}
+			messages, err := in.read(ctx, reader, after, limit)
+			if len(messages) == 0 {
+				r.pages.keep(0)
+			}
+			return messages, err
+		}
 		if seconds == 0 {
-			return in.Read(ctx, after, limit)
+			return read()
 		}
-		waited := errors.New("nothing arrived")
-		ctx, cancel := context.WithTimeoutCause(ctx, time.Duration(min(seconds, uint64(maxWait/time.Second)))*time.Second, waited)
-		defer cancel()
-		messages, err := in.Wait(ctx, after, limit)
-		if err != nil && errors.Is(context.Cause(ctx), waited) {
-			return []Message{}, nil
-		}
-		return messages, err
+		return in.await(ctx, time.After(time.Duration(min(seconds, uint64(maxWait/time.Second)))*time.Second), read)
 	})
 }
 
@@ -199,26 +219,27 @@ func (in *Inbox) serveReply(r *request) (any, error) {
 func (in *Inbox) serveFile(r *request) (any, error) {
 	stream, name, key := r.stream("stream"), r.value("name"), r.value("key")
 	return r.unlessBad(func(ctx context.Context) (any, error) {
-		if r.ContentLength < 0 {
+		if r.ContentLength <= 0 && r.Header.Get("Content-Length") == "" {
 			return nil, fmt.Errorf("%w: a file needs the header Content-Length", errBadRequest)
 		}
-		number, err := in.ReplyFile(ctx, stream, Attachment{name, r.ContentLength}, r.Body, key)
+		release, err := in.transit.postFile(ctx, r.ContentLength)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		number, err := in.ReplyFile(ctx, stream, Attachment{name, r.ContentLength}, timelyBody{r}, key)
+		if errors.Is(err, ErrClosed) {
+			_ = r.control.SetReadDeadline(time.Now()) // a read that is under way would hold up the answer
+		}
 		return replyNumber{number}, err
 	})
 }
 
 func (in *Inbox) serveReplyAll(r *request) (any, error) {
 	return in.withBody(r, maxBatchBytes, func(ctx context.Context, body []byte) (any, error) {
-		if !isUnicode(body) {
-			return nil, errNotUTF8
-		}
-		var replies []Outgoing
-		decoder := json.NewDecoder(bytes.NewReader(body))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&replies); err != nil {
-			return nil, fmt.Errorf("%w: want a JSON array of replies: %w", errBadRequest, err)
-		} else if decoder.More() {
-			return nil, fmt.Errorf("%w: something follows the JSON array", errBadRequest)
+		replies, err := parseBatch(body)
+		if err != nil {
+			return nil, err
 		}
 		results, err := in.ReplyAll(ctx, replies)
 		bodies := make([]sentBody, len(results))
@@ -233,8 +254,8 @@ func (in *Inbox) serveReplyAll(r *request) (any, error) {
 	})
 }
 
-func respond(w http.ResponseWriter, result any, err error) {
-	status := http.StatusOK
+func (r *request) respond(result any, err error) {
+	w, status := r.answer, http.StatusOK
 	if err != nil {
 		status, result = describe(err)
 	}
@@ -247,24 +268,32 @@ func respond(w http.ResponseWriter, result any, err error) {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Disposition", "attachment")
 		w.Header().Set(nameHeader, url.PathEscape(result.Name))
-		_, _ = io.Copy(w, result)
+		_, _ = io.Copy(timelyAnswer{r, chunkTimeout}, result)
 	case iter.Seq2[Event, error]:
 		w.Header().Set("Content-Type", "application/x-ndjson")
 		for event, err := range result {
-			if err != nil || json.NewEncoder(w).Encode(event) != nil || http.NewResponseController(w).Flush() != nil {
+			if err != nil || json.NewEncoder(timelyAnswer{r, chunkTimeout}).Encode(event) != nil {
 				return
 			}
 		}
 	default:
+		text, err := json.Marshal(result)
+		if err != nil {
+			r.respond(nil, err)
+			return
+		}
+		text = append(text, '\n')
+		r.pages.keep(len(text))
 		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 		w.WriteHeader(status)
-		_ = json.NewEncoder(w).Encode(result)
+		_, _ = timelyAnswer{r, pageTimeout}.Write(text)
 	}
 }
 
 func describe(err error) (int, errorBody) {
 	if lost, ok := errors.AsType[*LostError](err); ok {
-		return http.StatusConflict, errorBody{codeLost, err.Error(), &lost.Resume}
+		return http.StatusConflict, errorBody{codeLost, err.Error(), &lost.Resume, lost.Restored}
 	}
 	for _, known := range apiErrors {
 		if errors.Is(err, known.err) {

@@ -2,10 +2,16 @@ package inbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"time"
+
+	"lanternpost/internal/message"
 )
 
 // request reads parameters from the path or the query, and remembers a bad one.
@@ -14,6 +20,8 @@ type request struct {
 	control *http.ResponseController
 	unread  url.Values
 	bad     error
+	answer  http.ResponseWriter
+	pages   *pageLoan
 }
 
 func newRequest(w http.ResponseWriter, r *http.Request) *request {
@@ -23,7 +31,7 @@ func newRequest(w http.ResponseWriter, r *http.Request) *request {
 	} else if r.Method == http.MethodDelete && r.ContentLength != 0 {
 		err = fmt.Errorf("%w: DELETE takes no body; put its parameters in the query", errBadRequest)
 	}
-	return &request{r, http.NewResponseController(w), query, err}
+	return &request{r, http.NewResponseController(w), query, err, w, new(pageLoan)}
 }
 
 // value returns a parameter, which can be read once.
@@ -74,4 +82,36 @@ func (r *request) unlessBad(call func(context.Context) (any, error)) (any, error
 		return nil, r.bad
 	}
 	return call(r.Context())
+}
+
+// timelyBody is a request's body, which fails if its caller stalls.
+type timelyBody struct{ *request }
+
+func (b timelyBody) Read(p []byte) (int, error) {
+	_ = b.control.SetReadDeadline(time.Now().Add(chunkTimeout))
+	n, err := b.Body.Read(p)
+	if err == io.EOF {
+		_ = b.control.SetReadDeadline(time.Time{})
+	}
+	return n, err
+}
+
+// timelyAnswer sends what is written at once, and fails if the caller takes too long over a piece of it.
+type timelyAnswer struct {
+	*request
+	patience time.Duration
+}
+
+func (a timelyAnswer) Write(p []byte) (n int, _ error) {
+	for piece := range slices.Chunk(p, message.ChunkSize) {
+		_ = a.control.SetWriteDeadline(time.Now().Add(a.patience))
+		if _, err := a.answer.Write(piece); err != nil {
+			return n, err
+		} else if err := a.control.Flush(); err != nil && !errors.Is(err, http.ErrNotSupported) {
+			return n, err
+		}
+		n += len(piece)
+	}
+	_ = a.control.SetWriteDeadline(time.Time{})
+	return n, nil
 }

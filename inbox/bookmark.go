@@ -1,43 +1,95 @@
 package inbox
 
-import "slices"
+import (
+	"cmp"
+	"slices"
 
-const (
-	// One run of an inbox issues cursors closer together than this. Another copy of its store
-	// issues none in between, since each run starts at the clock's microseconds.
-	cursorsApart = 1 << 16
-	maxStretches = 256
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/base/kv"
 )
 
-// Bookmark is the place of a reader that does not delete all that it has read. Unlike a bare cursor,
-// it misses and repeats nothing when the inbox is restored several times, from backups in any order.
-// Its zero value is before everything, and it can be stored as JSON.
+// One run of an inbox issues cursors closer together than this. Another copy of its store
+// issues none in between, since each run starts at the clock's microseconds.
+const cursorsApart = 1 << 16
+
+// Bookmark is the place of a reader that does not delete all that it has read. After a restore it
+// knows the cursors that come again, so the reader need not store an ID for each message. It cannot know
+// a message that was saved anew, because its source never got the receipt: only the ID shows that.
+//
+// Its zero value is before everything, and it can be stored as JSON. It grows by up to a
+// kilobyte whenever the inbox restarts or reconnects to a database.
 type Bookmark struct {
 	// After is the cursor to read on from.
 	After Cursor `json:"after"`
-	// Read has the first and last cursors of the latest stretches that have been read.
+	// Restored is as in [Status], for the restore that the reader last went back for.
+	Restored Cursor `json:"restored,omitzero"`
+	// Read has the first and last cursors of the stretches that have been read, in order.
 	Read [][2]Cursor `json:"read"`
+	// Ends has, for the stretch with each first cursor, how far after that its ends are, the latest first.
+	// A stretch that is not listed was read whole.
+	Ends map[Cursor][]Cursor `json:"ends,omitempty"`
 }
 
 // Pass moves the bookmark past the next message's cursor, and reports whether that message is new.
 func (b *Bookmark) Pass(cursor Cursor) (isNew bool) {
 	before := b.After
 	b.After = cursor
-	if slices.ContainsFunc(b.Read, func(read [2]Cursor) bool { return read[0] <= cursor && cursor <= read[1] }) {
-		return false
+	byFirst := func(a, b [2]Cursor) int { return cmp.Compare(a[0], b[0]) }
+	if len(b.Ends) == 0 {
+		b.Ends = map[Cursor][]Cursor{}
+		slices.SortFunc(b.Read, byFirst) // earlier releases kept them in the order of reading
 	}
-	if last := len(b.Read) - 1; last >= 0 && b.Read[last][1] == before && cursor-before < cursorsApart {
-		b.Read[last][1] = cursor
-	} else {
-		b.Read = append(b.Read[max(0, len(b.Read)+1-maxStretches):], [2]Cursor{cursor, cursor})
+	next, _ := slices.BinarySearchFunc(b.Read, [2]Cursor{cursor + 1}, byFirst)
+	if next > 0 {
+		read := &b.Read[next-1]
+		ends, listed := b.Ends[read[0]]
+		inside := cursor <= read[1]
+		if inside && (!listed || covers(read[0], ends, cursor)) {
+			return false
+		} else if listed && (inside || read[1] == before && cursor-before < cursorsApart) {
+			read[1], b.Ends[read[0]] = max(read[1], cursor), withEnd(read[0], ends, cursor)
+			return true
+		}
 	}
+	b.Read, b.Ends[cursor] = slices.Insert(b.Read, next, [2]Cursor{cursor, cursor}), []Cursor{0}
 	return true
 }
 
 // Rewind takes the bookmark back to where the store may first hold something that has not been read.
-func (b *Bookmark) Rewind(lost *LostError) {
-	b.After = lost.Resume
-	for _, read := range b.Read {
-		b.After = min(b.After, read[1])
+func (b *Bookmark) Rewind(lost *LostError) { b.After, b.Restored = lost.Resume, lost.Restored }
+
+// Several databases take turns within a stretch, and one may have been an older copy while the stretch was
+// read. Each issues the cursors with one remainder by their number, which a Bookmark does not know. So a
+// stretch's ends are the last cursors read with each remainder, for every number. The same goes for
+// the writers of one database. One of these divisors is a multiple of any such number.
+const (
+	greatestDivisor = max(store.MaxDatabases, kv.Lanes+kv.Seats)
+	leastDivisor    = greatestDivisor/2 + 1
+)
+
+// covers reports whether a cursor's database, whichever that is, was read at least as far.
+func covers(first Cursor, ends []Cursor, cursor Cursor) bool {
+	for divisor := Cursor(leastDivisor); divisor <= greatestDivisor; divisor++ {
+		if !slices.ContainsFunc(ends, func(end Cursor) bool { return first+end >= cursor && (first+end-cursor)%divisor == 0 }) {
+			return false
+		}
 	}
+	return true
+}
+
+// withEnd adds a cursor to a stretch's ends, and drops those that it replaces.
+func withEnd(first Cursor, ends []Cursor, cursor Cursor) []Cursor {
+	at, _ := slices.BinarySearchFunc(ends, cursor-first, func(a, b Cursor) int { return cmp.Compare(b, a) })
+	var seen [greatestDivisor + 1][greatestDivisor]bool
+	kept := make([]Cursor, 0, len(ends)+1)
+	for _, end := range slices.Concat(ends[:at], []Cursor{cursor - first}, ends[at:]) {
+		latest := false
+		for divisor := Cursor(leastDivisor); divisor <= greatestDivisor; divisor++ {
+			latest, seen[divisor][end%divisor] = latest || !seen[divisor][end%divisor], true
+		}
+		if latest {
+			kept = append(kept, end)
+		}
+	}
+	return kept
 }

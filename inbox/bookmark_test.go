@@ -1,7 +1,9 @@
 package inbox
 
 import (
+	"encoding/json"
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -40,10 +42,12 @@ func TestABookmarkReadsWhatWasUnreadWhenTheDiskWentMissing(t *testing.T) {
 
 func TestABookmarkStaysSmall(t *testing.T) {
 	var place Bookmark
-	for cursor := range Cursor(10_000) {
-		place.Pass(cursor/10*2*cursorsApart + cursor%10)
+	random, cursor := rand.New(rand.NewPCG(1, 1)), Cursor(1<<50)
+	for range 100_000 {
+		cursor += 1 + Cursor(random.IntN(200))
+		place.Pass(cursor)
 	}
-	if len(place.Read) != maxStretches || place.Pass(place.After-9) {
-		t.Errorf("it has %d stretches, the last of them %v", len(place.Read), place.Read[len(place.Read)-1])
+	if text := must(json.Marshal(place)); len(text) > 1000 || place.Pass(cursor) {
+		t.Errorf("one run of an inbox leaves %s", text)
 	}
 }

@@ -55,7 +55,7 @@ type Config struct {
 	// Dir holds the key, the API token, and the embedded store or the key to a PostgreSQL one.
 	Dir string `toml:"-"`
 
-	// Listen is where Run accepts exits' connections. The default is ":7400".
+	// Listen is where Run accepts exits' connections. The default is ":7400", but Init writes the port of Address.
 	Listen string `toml:"listen"`
 	// Address is the HOST:PORT by which exits reach it. The default is Listen.
 	Address string `toml:"address"`
@@ -78,14 +78,14 @@ type Config struct {
 	// Retention is how long messages and replies are kept. By default they are kept
 	// until the service deletes them.
 	Retention Duration `toml:"retention"`
-	// Quota is the most that one stream may hold. The default is 2 GB.
+	// Quota is the most that one stream may hold from its source, and again of replies. The default is 2 GB.
 	Quota Size `toml:"quota"`
 	// Capacity is the most that all streams may hold. By default only the disk limits it.
 	Capacity Size `toml:"capacity"`
 	// Reserve is the disk space that the embedded store leaves free. The default is 250 MB.
 	Reserve Size `toml:"reserve"`
 	// Memory bounds all that the inbox holds in memory, and with it the connections. Less
-	// than 256 MiB counts as that. The default is 512 MiB, and 192 KiB for each connection allowed.
+	// than 256 MiB counts as that. The default is 640 MiB, and 192 KiB for each connection allowed.
 	Memory Size `toml:"memory"`
 	// Connections bounds the open connections. The default is 50,000.
 	Connections int `toml:"connections"`

@@ -20,14 +20,18 @@ const (
 
 	leastMemory = 256 << 20
 	// usualMemory is the default for everything but the connections.
-	usualMemory = 512 << 20
+	usualMemory = 640 << 20
 	// codeMemory is the program itself, and workMemory what commits, compactions and
-	// the service's pages use.
+	// the service's requests use.
 	codeMemory = 32 << 20
 	workMemory = 32 << 20
-	// postedBytes is the part of that for large requests from the service.
+	// postedBytes is the part of that for large requests from the service, and as much again for its files.
 	postedBytes = 2 * MaxMessageSize
-	maxTransit  = 128 << 20
+	// fileMemory is the most that a file takes while it is posted.
+	fileMemory = 512 << 10
+	// pageMemory is the most that a page from one database takes as JSON.
+	pageMemory = 3 * MaxMessageSize
+	maxTransit = 128 << 20
 	// connectionMemory covers a connection's goroutines, and TLS buffers that have grown to their largest.
 	connectionMemory = 64 << 10
 	// busyMemory is that of a connection that is reading one piece, and writing another.
@@ -48,9 +52,12 @@ func (c Config) budget() budget {
 		b.store = min(memory/6, embedded.MaxMemory)
 	}
 	// What is in transit counts twice, since it becomes garbage as fast as it arrives.
-	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-2*b.transit)/busyMemory))
+	b.connections = int(min(int64(c.Connections), (memory-codeMemory-workMemory-b.store-2*b.transit-pagesBeside(b.transit))/busyMemory))
 	return b
 }
+
+// pagesBeside returns the memory for the API's answers.
+func pagesBeside(transit int64) int64 { return max(2*pageMemory, transit*3/4) }
 
 func defaultMemory(connections int) Size {
 	return usualMemory + Size(min(connections, math.MaxInt32))*busyMemory
@@ -62,12 +69,18 @@ func defaultMemory(connections int) Size {
 // A pool's memory waits only for the store. What waits for a source is its connection's own,
 // so one that stalls holds up nobody, and every wait ends, in order of arrival.
 type transit struct {
-	chatIn, bulkIn, chatOut, bulkOut, posted *semaphore.Weighted
+	chatIn, bulkIn, chatOut, bulkOut *semaphore.Weighted
+	// These wait for the service too, within a deadline.
+	posted, files, pages *semaphore.Weighted
+	pagesSize            int64
 }
 
 func newTransit(size int64) transit {
 	eighths := func(n int64) *semaphore.Weighted { return semaphore.NewWeighted(n * size / 8) }
-	return transit{eighths(2), eighths(3), eighths(1), eighths(2), semaphore.NewWeighted(postedBytes)}
+	return transit{
+		eighths(2), eighths(3), eighths(1), eighths(2),
+		semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(postedBytes), semaphore.NewWeighted(pagesBeside(size)), pagesBeside(size),
+	}
 }
 
 // post waits for the memory to read a request's body. Its length is -1 if unknown.
@@ -78,6 +91,42 @@ func (t transit) post(ctx context.Context, length int64) (release func(), err er
 		length = postedBytes
 	}
 	return func() { t.posted.Release(length) }, t.posted.Acquire(ctx, length)
+}
+
+// postFile waits for the memory to pass a file on to the store.
+func (t transit) postFile(ctx context.Context, length int64) (release func(), err error) {
+	length = min(length, fileMemory)
+	if length <= smallFrame {
+		return func() {}, nil
+	}
+	return func() { t.files.Release(length) }, t.files.Acquire(ctx, length)
+}
+
+// pageLoan is memory that a call of the API holds for its answer.
+type pageLoan struct {
+	pool *semaphore.Weighted
+	size int64
+}
+
+// reserve waits for the memory of the largest page that some databases can give.
+func (l *pageLoan) reserve(ctx context.Context, t transit, databases int) error {
+	size := min(int64(databases)*pageMemory, t.pagesSize)
+	err := t.pages.Acquire(ctx, size)
+	if err == nil {
+		*l = pageLoan{t.pages, size}
+	}
+	return err
+}
+
+// keep gives back all but the memory of an answer. One of a piece or less is its connection's own.
+func (l *pageLoan) keep(answer int) {
+	if answer <= message.ChunkSize {
+		answer = 0
+	}
+	if spare := l.size - int64(answer); spare > 0 {
+		l.pool.Release(spare)
+		l.size -= spare
+	}
 }
 
 // loan is memory that a connection holds for what it has read.

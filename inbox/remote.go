@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -44,10 +45,28 @@ func (r *Remote) Close() error {
 	return nil
 }
 
-// sizedBody is the content of a file that is not empty.
+// sizedBody is the content of a file. It holds back the last bytes until it has seen the
+// content end there, since the inbox takes the file for whole as soon as it has them.
 type sizedBody struct {
-	io.Reader
-	size int64
+	content    io.Reader
+	size, sent int64
+}
+
+func (b *sizedBody) Read(p []byte) (int, error) {
+	n, err := b.content.Read(p[:min(int64(len(p)), b.size-b.sent)])
+	if b.sent += int64(n); b.sent == b.size && err == nil {
+		if _, err = io.ReadFull(b.content, make([]byte, 1)); err == nil {
+			return 0, fmt.Errorf("%w: the file is longer than its size", errBadRequest)
+		}
+	} else if b.sent < b.size && err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	if err == io.EOF {
+		b.content = http.NoBody
+	} else if err != nil {
+		return 0, fmt.Errorf("%w: reading the file: %w", errBadRequest, err)
+	}
+	return n, err
 }
 
 func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
@@ -55,13 +74,15 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	if err != nil {
 		return nil, err
 	}
-	if file, ok := body.(sizedBody); ok {
+	if file, ok := body.(*sizedBody); ok {
 		request.ContentLength = file.size
 		request.Header.Set("Expect", "100-continue") // so that a refusal comes before the content goes
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
 	response, err := r.transport.RoundTrip(request)
-	if err != nil {
+	if errors.Is(err, errBadRequest) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("no answer from the inbox at %s (is it running?): %w", r.base, err)
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
@@ -71,7 +92,7 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	var failure errorBody
 	_ = json.NewDecoder(response.Body).Decode(&failure)
 	if failure.Code == codeLost && failure.Resume != nil {
-		return nil, &LostError{Resume: *failure.Resume}
+		return nil, &LostError{Resume: *failure.Resume, Restored: failure.Restored}
 	}
 	if response.StatusCode == http.StatusUnauthorized {
 		return nil, fmt.Errorf("the server at %s refused this inbox's token: it is another inbox, or %s has changed since it started", r.base, tokenFile)
@@ -119,9 +140,18 @@ func (r *Remote) Read(ctx context.Context, after Cursor, limit int) ([]Message, 
 }
 
 // Wait is [Inbox.Wait].
-func (r *Remote) Wait(ctx context.Context, after Cursor, limit int) (messages []Message, err error) {
+func (r *Remote) Wait(ctx context.Context, after Cursor, limit int) ([]Message, error) {
+	return r.await(ctx, fmt.Sprintf("after=%d&limit=%d", after, page(limit)))
+}
+
+// Follow is [Inbox.Follow].
+func (r *Remote) Follow(ctx context.Context, at Bookmark, limit int) ([]Message, error) {
+	return r.await(ctx, fmt.Sprintf("after=%d&limit=%d&restored=%d", at.After, page(limit), at.Restored))
+}
+
+func (r *Remote) await(ctx context.Context, query string) (messages []Message, err error) {
 	for len(messages) == 0 && err == nil {
-		messages, err = get[[]Message](ctx, r, "messages?after=%d&limit=%d&wait=60", after, page(limit))
+		messages, err = get[[]Message](ctx, r, "messages?%s&wait=60", query)
 	}
 	return messages, err
 }
@@ -133,11 +163,14 @@ func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Cursor, 
 
 // OpenAttachment is [Inbox.OpenAttachment].
 func (r *Remote) OpenAttachment(ctx context.Context, cursor Cursor) (*File, error) {
-	answer, err := r.open(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", cursor), nil) //nolint:bodyclose // the File does
+	answer, err := r.open(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", cursor), nil)
 	if err != nil {
 		return nil, err
 	}
-	name, _ := url.PathUnescape(answer.Header.Get(nameHeader))
+	name, err := url.PathUnescape(answer.Header.Get(nameHeader))
+	if err != nil || answer.ContentLength < 0 {
+		return nil, errors.Join(fmt.Errorf("the server at %s gave no name or no size for the file", r.base), answer.Body.Close())
+	}
 	return &File{Attachment{name, answer.ContentLength}, answer.Body}, nil
 }
 
@@ -153,10 +186,12 @@ func (r *Remote) Reply(ctx context.Context, stream StreamID, body []byte, key st
 
 // ReplyFile is [Inbox.ReplyFile].
 func (r *Remote) ReplyFile(ctx context.Context, stream StreamID, file Attachment, content io.Reader, key string) (uint64, error) {
-	var body io.Reader = sizedBody{content, file.Size}
-	if file.Size <= 0 {
-		if extra, _ := io.ReadFull(content, make([]byte, 1)); extra > 0 || file.Size < 0 {
-			return 0, fmt.Errorf("%w: the file is longer than its size", errBadRequest)
+	var body io.Reader = &sizedBody{content: content, size: file.Size}
+	if file.Size < 0 {
+		return 0, fmt.Errorf("%w: a file needs a size", errBadRequest)
+	} else if file.Size == 0 {
+		if _, err := io.Copy(io.Discard, body); err != nil {
+			return 0, err
 		}
 		body = nil
 	}
@@ -177,6 +212,11 @@ func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 		return nil, err
 	}
 	answers, err := fetch[[]sentBody](ctx, r, http.MethodPost, "replies", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	} else if len(answers) != len(replies) {
+		return nil, fmt.Errorf("the inbox answered %d of %d replies", len(answers), len(replies))
+	}
 	results := make([]Sent, len(answers))
 	for i, answer := range answers {
 		results[i].Number = answer.Number
@@ -184,7 +224,7 @@ func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 			results[i].Err = errorOf(answer.Code, strconv.Quote(answer.Error))
 		}
 	}
-	return results, err
+	return results, nil
 }
 
 // Withdraw is [Inbox.Withdraw].

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/message"
 )
 
 // Reply is a reply that the service has made.
@@ -55,11 +57,44 @@ func (in *Inbox) Reply(ctx context.Context, stream StreamID, body []byte, key st
 }
 
 // ReplyFile is Reply for a file of any size that fits the quota. The source hears of it
-// in its turn, and downloads it beside its chat. A repeat must give the content again.
+// in its turn, and downloads it beside its chat. A repeat must give the content again. If ctx ends
+// or the inbox closes while a read of content blocks, the call returns without waiting for that read.
 func (in *Inbox) ReplyFile(ctx context.Context, stream StreamID, file Attachment, content io.Reader, key string) (uint64, error) {
 	return in.reply(ctx, func(ctx context.Context) (uint64, error) {
-		return in.store.ReplyFile(ctx, stream, file.Name, file.Size, content, key)
+		number, err := in.store.ReplyFile(ctx, stream, file.Name, file.Size, &abandonable{ctx: ctx, from: content}, key)
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		return number, err
 	})
+}
+
+// abandonable is a reader that gives up when its context ends, even in a read that blocks.
+type abandonable struct {
+	ctx    context.Context
+	from   io.Reader
+	buffer []byte // its own, since an abandoned read may still fill it
+}
+
+func (r *abandonable) Read(p []byte) (int, error) {
+	if r.ctx.Err() != nil {
+		return 0, context.Cause(r.ctx)
+	}
+	size := min(len(p), message.ChunkSize)
+	r.buffer = slices.Grow(r.buffer[:0], size)[:size]
+	var n int
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		n, err = r.from.Read(r.buffer)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return copy(p, r.buffer[:n]), err
+	case <-r.ctx.Done():
+		return 0, context.Cause(r.ctx)
+	}
 }
 
 func (in *Inbox) reply(ctx context.Context, save func(context.Context) (uint64, error)) (uint64, error) {
@@ -76,7 +111,7 @@ func (in *Inbox) reply(ctx context.Context, save func(context.Context) (uint64, 
 // a retry could mend, such as ErrFull, that stream's later ones fail alike, unless they are repeats.
 func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, error) {
 	if len(replies) > MaxPage {
-		return nil, fmt.Errorf("%w: more than %d replies at once", errBadRequest, MaxPage)
+		return nil, errLongBatch
 	}
 	drafts := make([]store.Draft, len(replies))
 	for i, reply := range replies {

@@ -3,7 +3,7 @@ package inbox
 import (
 	"errors"
 	"math/rand/v2"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,8 +37,8 @@ func (r *restorable) snapshot() (restore func()) {
 
 func (r *restorable) backUp() { r.restore = r.snapshot() }
 
-// textsAfterLoss reads on as a service does whose cursor is lost.
-func textsAfterLoss(r *rig, cursor Cursor) (texts string) {
+// textsAfterLoss reads on as a service does whose cursor is lost, and which has acted on some messages.
+func textsAfterLoss(r *rig, cursor Cursor, acted ...Message) (texts string) {
 	r.t.Helper()
 	_, err := r.Read(r.ctx, cursor, 0)
 	lost, ok := errors.AsType[*LostError](err)
@@ -46,7 +46,9 @@ func textsAfterLoss(r *rig, cursor Cursor) (texts string) {
 		r.t.Fatalf("a lost cursor gave %v", err)
 	}
 	for _, m := range must(r.Read(r.ctx, lost.Resume, 0)) {
-		texts += string(m.Body)
+		if !slices.ContainsFunc(acted, func(done Message) bool { return done.ID == m.ID }) {
+			texts += string(m.Body)
+		}
 	}
 	return texts
 }
@@ -66,7 +68,7 @@ func TestALostCursorSkipsNothingWhateverTheClock(t *testing.T) {
 			}
 		}
 		write("old")
-		r.all()
+		acted := r.all()
 		r.backUp()
 		write("12345")
 		seen := r.all()[7].Cursor
@@ -80,8 +82,8 @@ func TestALostCursorSkipsNothingWhateverTheClock(t *testing.T) {
 		if err := r.DeleteStream(r.ctx, must(r.Streams(r.ctx, StreamID{}, 1))[0].ID, seen); err == nil {
 			t.Errorf("seed %d: deleted by a lost cursor", seed)
 		}
-		got := textsAfterLoss(r.rig, seen)
-		if !strings.HasSuffix(got, "abcdefgh") || slowBy == 0 && got != "abcdefgh" {
+		got := textsAfterLoss(r.rig, seen, acted...)
+		if got != "abcdefgh" {
 			t.Errorf("seed %d, slow by %v: the service read %q", seed, slowBy, got)
 		}
 		check(r.Close())

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -67,7 +66,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	serve := func(listener net.Listener, callers int, handler http.Handler) {
 		server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 		context.AfterFunc(running, func() { _ = server.Close() })
-		group.Go(func() error { return server.Serve(netutil.LimitListener(listener, callers)) })
+		group.Go(func() error { return serveCallers(server, listener, callers) })
 	}
 	if c.Metrics != "" {
 		scrapers, err := net.Listen("tcp", c.Metrics)

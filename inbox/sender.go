@@ -232,8 +232,12 @@ func (s *session) sendReplies() error {
 	}
 	replies, err := s.in.store.Pending(s.ctx, s.stream, s.out.sent, limit)
 	s.mu.Lock()
+	piece := withinPiece(replies)
 	s.out.due, s.out.page = s.out.due || len(replies) == limit, min(4*len(replies), mostReplies)
-	frames, large := s.takeReplies(replies)
+	if len(piece) < len(replies) {
+		s.out.due, s.out.page = true, len(piece)+1
+	}
+	frames, large := s.takeReplies(piece)
 	s.mu.Unlock()
 	pool.Release(pageMemory)
 	s.write(frames...)
@@ -241,6 +245,17 @@ func (s *session) sendReplies() error {
 		s.sendLarge(*large)
 	}
 	return err
+}
+
+// withinPiece returns the first replies that a connection may hold while it waits for its source.
+func withinPiece(replies []store.Reply) []store.Reply {
+	size := 0
+	for i, reply := range replies {
+		if size += len(reply.Body) + frameCost; size > message.ChunkSize {
+			return replies[:i]
+		}
+	}
+	return replies
 }
 
 // takeReplies is called with the lock held. It counts as sent all that fits the window,

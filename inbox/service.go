@@ -3,7 +3,6 @@ package inbox
 import (
 	"context"
 	"io"
-	"math"
 	"time"
 
 	"lanternpost/inbox/internal/store"
@@ -17,7 +16,7 @@ const (
 	// A call also stops once it has about 4 MiB, so only an empty page is the end.
 	MaxPage = 1000
 	// Newest is past every cursor, for DeleteStream.
-	Newest Cursor = math.MaxInt64
+	Newest = store.Newest
 )
 
 type (
@@ -25,13 +24,16 @@ type (
 	// grow, with gaps, and stay below 2^53. Zero is before everything. With several databases,
 	// the order of two streams' messages is exact only if the service read the log between them.
 	Cursor = store.Cursor
+	// MessageID names a message. Unlike its cursor, it stays the same if the message is saved
+	// again after a restore. Its text form is hexadecimal.
+	MessageID = store.MessageID
 	// StreamID names a source's stream. Its text form is hexadecimal.
 	StreamID = message.StreamID
 	// Stream describes a stream.
 	Stream = store.Summary
 	// Status describes the whole inbox.
 	Status = store.Status
-	// LostError is the answer to a cursor that the inbox does not know, as after
+	// LostError is the answer to a cursor that the inbox cannot go on from, as after
 	// it came back with an old or empty disk.
 	LostError = store.LostError
 )
@@ -57,6 +59,7 @@ type Message struct {
 	Number     uint64      `json:"number,omitzero"` // within the stream, from 1; 0 for an attachment
 	Body       []byte      `json:"body,omitzero"`
 	Attachment *Attachment `json:"attachment,omitzero"`
+	ID         MessageID   `json:"id"`
 }
 
 // Attachment describes a file that has arrived whole.
@@ -83,7 +86,7 @@ func (in *Inbox) nextMessages(entries []store.Entry, err error) ([]Message, erro
 func toMessages(entries []store.Entry, err error) ([]Message, error) {
 	messages := make([]Message, len(entries))
 	for i, entry := range entries {
-		messages[i] = Message{entry.Cursor, entry.Stream, entry.Time, entry.Number, entry.Body, nil}
+		messages[i] = Message{entry.Cursor, entry.Stream, entry.Time, entry.Number, entry.Body, nil, entry.ID}
 		if entry.Number == 0 {
 			messages[i].Body, messages[i].Attachment = nil, &Attachment{string(entry.Body), entry.Size}
 		}
@@ -91,32 +94,53 @@ func toMessages(entries []store.Entry, err error) ([]Message, error) {
 	return messages, err
 }
 
-// Read returns the messages that follow a cursor, oldest first. To act on each
-// exactly once, store its cursor in the same transaction as the action.
+// Read returns the messages that follow a cursor, oldest first. After a [LostError], read on from
+// its Resume. To act on each message exactly once, store its ID and its cursor in the same
+// transaction as the action, and skip one whose ID is stored already.
 func (in *Inbox) Read(ctx context.Context, after Cursor, limit int) ([]Message, error) {
+	return in.read(ctx, store.Reader{}, after, limit)
+}
+
+func (in *Inbox) read(ctx context.Context, reader store.Reader, after Cursor, limit int) ([]Message, error) {
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
-		return in.nextMessages(in.store.Read(ctx, after, page(limit)))
+		return in.nextMessages(in.store.ReadAs(ctx, reader, after, page(limit)))
 	})
 }
 
 // Wait is Read, but waits until there is a message.
 func (in *Inbox) Wait(ctx context.Context, after Cursor, limit int) ([]Message, error) {
-	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
-		for {
-			grown := in.store.Grown()
-			if entries, err := in.store.Read(ctx, after, page(limit)); len(entries) > 0 || err != nil {
-				return in.nextMessages(entries, err)
-			}
-			select {
-			case <-grown:
-			case <-ctx.Done():
-				return nil, context.Cause(ctx)
-			}
-		}
+	return in.await(ctx, nil, func() ([]Message, error) { return in.Read(ctx, after, limit) })
+}
+
+// Follow is Wait for a reader beside the service, which does not call Trim. With several databases,
+// the inbox keeps track of how far the service has read since a restore, and Follow leaves that alone.
+func (in *Inbox) Follow(ctx context.Context, at Bookmark, limit int) ([]Message, error) {
+	return in.await(ctx, nil, func() ([]Message, error) {
+		return in.read(ctx, store.Reader{Aside: true, Restored: at.Restored}, at.After, limit)
 	})
 }
 
-// ReadStream is Read for one stream.
+// await reads until there is a message. Once the time is up, it returns what one more read finds,
+// so an empty page is always the store's own answer.
+func (in *Inbox) await(ctx context.Context, timeUp <-chan time.Time, read func() ([]Message, error)) ([]Message, error) {
+	for {
+		grown := in.store.Grown()
+		if messages, err := read(); len(messages) > 0 || err != nil {
+			return messages, err
+		}
+		select {
+		case <-grown:
+		case <-timeUp:
+			return read()
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-in.ctx.Done():
+			return nil, ErrClosed
+		}
+	}
+}
+
+// ReadStream is Read for one stream. It returns ErrNotFound if the inbox does not know the stream.
 func (in *Inbox) ReadStream(ctx context.Context, stream StreamID, after Cursor, limit int) ([]Message, error) {
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
 		return toMessages(in.store.ReadStream(ctx, stream, after, page(limit)))

@@ -142,6 +142,11 @@ func checkFormat2(t *testing.T, name string, open func() (kv.DB, error)) {
 		streams[i].ReplyBytes = 0
 		old.Streams[i].RepliesReceived = old.Streams[i].RepliesTaken // the release did not count them apart
 	}
+	for i, m := range must(r.ReadStream(r.ctx, id, 0, len(old.Messages))) {
+		if old.Messages[i].ID = m.ID; m.ID == (MessageID{}) {
+			t.Errorf("message %d has no ID", m.Cursor)
+		}
+	}
 	for what, both := range map[string][2]any{
 		"messages": {must(r.Read(r.ctx, old.Cursor, 0)), old.Messages}, "the stream's messages": {must(r.ReadStream(r.ctx, id, 0, 0)), old.Messages},
 		"streams": {streams, old.Streams}, "replies": {must(r.Replies(r.ctx, id, 0, 0)), old.Replies}, "bytes": {status.Bytes - status.Remembered, old.Bytes},

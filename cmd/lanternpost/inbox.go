@@ -60,7 +60,7 @@ type inboxInitCommand struct {
 func (c *inboxInitCommand) Run(parent *inboxCommand) error {
 	address, err := inbox.Init(parent.Dir, inbox.InitOptions{Listen: c.Listen, Address: c.Address, API: c.API, Postgres: c.Postgres, MorePostgres: c.MorePostgres})
 	if err == nil {
-		fmt.Println(address)
+		err = printLine("%s", address)
 	}
 	return err
 }
@@ -73,7 +73,7 @@ func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
 	}
 	address, err := inbox.RotateKey(parent.Dir)
 	if err == nil {
-		fmt.Println(address)
+		err = printLine("%s", address)
 		fmt.Fprintln(os.Stderr, "Back up the whole folder, with identity.key, succession.pem and store.key, and copy it to the inbox's other machines.\n"+
 			"Then restart the inbox, and publish this address. The old one goes on working.")
 	}
@@ -116,7 +116,9 @@ func (inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
 	if cfg.Retention > 0 {
 		retention = cfg.Retention.String()
 	}
-	fmt.Printf("address    %s\nretention  %s\nquota      %s a stream\n", address, retention, cfg.Quota)
+	if err := printLine("address    %s\nretention  %s\nquota      %s a stream", address, retention, cfg.Quota); err != nil {
+		return err
+	}
 	remote, err := inbox.Connect(cfg)
 	if err != nil {
 		return err
@@ -125,14 +127,13 @@ func (inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("holds      %s\n", showSize(status.Bytes-status.Remembered))
-	fmt.Printf("remembers  %s, to recognise streams and retries\n", showSize(status.Remembered))
+	text := fmt.Sprintf("holds      %s\nremembers  %s, to recognise streams and retries", showSize(status.Bytes-status.Remembered), showSize(status.Remembered))
 	if cfg.Postgres == "" || cfg.Capacity > 0 {
-		fmt.Printf("room for   %s\n", showSize(status.Room))
+		text += "\nroom for   " + showSize(status.Room)
 	}
 	if status.LossClaims > 0 {
-		fmt.Printf("warning    %d times a source has claimed a receipt for something that is not here.\n"+
-			"           If the inbox came back with an old or empty disk, those messages are lost.\n", status.LossClaims)
+		text += fmt.Sprintf("\nwarning    %d times a source has claimed a receipt for something that is not here.\n"+
+			"           If the inbox came back with an old or empty disk, those messages are lost.", status.LossClaims)
 	}
-	return nil
+	return printLine("%s", text)
 }

@@ -31,8 +31,7 @@ func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	if err := remote.Delete(ctx, c.Message); err != nil {
 		return err
 	}
-	fmt.Printf("Deleted message %d.\n", c.Message)
-	return nil
+	return printLine("Deleted message %d.", c.Message)
 }
 
 // deleteStream deletes what it has counted, and so spares a message that arrives while it asks.
@@ -40,6 +39,11 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent *inboxComm
 	remote, id, err := parent.find(ctx, c.Stream)
 	if err != nil {
 		return err
+	}
+	if c.Through != nil { // a mistyped cursor must not stand for the whole stream
+		if _, err := remote.ReadStream(ctx, id, *c.Through, 1); err != nil {
+			return err
+		}
 	}
 	var texts, files int
 	var last inbox.Cursor
@@ -70,6 +74,5 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent *inboxComm
 	if err := remote.DeleteStream(ctx, id, last); err != nil {
 		return err
 	}
-	fmt.Printf("Deleted %s.\n", extent)
-	return nil
+	return printLine("Deleted %s.", extent)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"lanternpost/inbox"
 )
@@ -38,15 +39,19 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		if err != nil {
 			return adviseReply(err, key)
 		}
-		fmt.Printf("%s.\n", showSaved(ctx, remote, id, number))
+		if err := printLine("%s.", showSaved(ctx, remote, id, number)); err != nil {
+			return adviseReply(err, key)
+		}
 	}
 	for i, file := range files {
 		attachment := inbox.Attachment{Name: file.name(), Size: file.info.Size()}
-		number, err := remote.ReplyFile(ctx, id, attachment, io.NewSectionReader(file, 0, attachment.Size), fmt.Sprintf("%s file %d", key, i+1))
+		number, err := remote.ReplyFile(ctx, id, attachment, io.NewSectionReader(file, 0, math.MaxInt64), fmt.Sprintf("%s file %d", key, i+1))
 		if err != nil {
 			return adviseReply(err, key)
 		}
-		fmt.Printf("%s: %s.\n", showSaved(ctx, remote, id, number), showFile(attachment.Name, attachment.Size))
+		if err := printLine("%s: %s.", showSaved(ctx, remote, id, number), showFile(attachment.Name, attachment.Size)); err != nil {
+			return adviseReply(err, key)
+		}
 	}
 	return nil
 }
@@ -87,12 +92,14 @@ func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) er
 	} else if err != nil {
 		return err
 	}
-	fmt.Printf("Reply %d is deleted.\n", c.Number)
-	replies, err := remote.Replies(ctx, id, c.Number-1, 1)
-	if len(replies) == 1 && replies[0].Taken {
-		fmt.Println("The source had already received it.")
-	} else if err == nil {
-		fmt.Println("The source had not confirmed it, but has it if it was fetching replies just then.")
+	if err := printLine("Reply %d is deleted.", c.Number); err != nil {
+		return err
 	}
-	return err
+	replies, err := remote.Replies(ctx, id, c.Number-1, 1)
+	if err != nil {
+		return err
+	} else if len(replies) == 1 && replies[0].Taken {
+		return printLine("The source had already received it.")
+	}
+	return printLine("The source had not confirmed it, but has it if it was fetching replies just then.")
 }

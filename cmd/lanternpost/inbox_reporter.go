@@ -35,7 +35,7 @@ func showTime(t time.Time) string {
 func allStreams(ctx context.Context, remote *inbox.Remote) (streams []inbox.Stream, _ error) {
 	for after := (inbox.StreamID{}); ; after = streams[len(streams)-1].ID {
 		page, err := remote.Streams(ctx, after, 0)
-		if len(page) == 0 {
+		if len(page) == 0 || err != nil {
 			return streams, err
 		}
 		streams = append(streams, page...)
@@ -50,7 +50,7 @@ func messagesOf(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) it
 			if err != nil {
 				yield(inbox.Message{}, err)
 			}
-			if len(page) == 0 {
+			if len(page) == 0 || err != nil {
 				return
 			}
 			for _, m := range page {
@@ -89,20 +89,25 @@ func (c *inboxCommand) find(ctx context.Context, prefix string) (_ *inbox.Remote
 	}
 }
 
-func printMessage(m inbox.Message) {
-	fmt.Printf("%s  from %s  cursor %d\n", showTime(m.Time), shortID(m.Stream), m.Cursor)
-	if m.Attachment != nil {
-		fmt.Println(fileLine(m.Attachment.Name, m.Attachment.Size))
-	}
-	fmt.Println(inert.Quote(string(m.Body)))
+func printMessage(m inbox.Message) error {
+	return printEntry(fmt.Sprintf("%s  from %s  cursor %d", showTime(m.Time), shortID(m.Stream), m.Cursor), m.Attachment, m.Body)
 }
 
-func printReply(r inbox.Reply) {
-	fmt.Printf("%s  your reply %d, %s\n", showTime(r.Time), r.Number, replyState(r))
-	if r.Attachment != nil {
-		fmt.Println(fileLine(r.Attachment.Name, r.Attachment.Size))
+func printReply(r inbox.Reply) error {
+	return printEntry(fmt.Sprintf("%s  your reply %d, %s", showTime(r.Time), r.Number, replyState(r)), r.Attachment, r.Body)
+}
+
+func printEntry(heading string, file *inbox.Attachment, body []byte) error {
+	if file != nil {
+		heading += "\n" + fileLine(file.Name, file.Size)
 	}
-	fmt.Println(inert.Quote(string(r.Body)))
+	return printLine("%s\n%s", heading, inert.Quote(string(body)))
+}
+
+// printLine returns the error of a line that could not be written, as on a full disk.
+func printLine(format string, args ...any) error {
+	_, err := fmt.Printf(format+"\n", args...)
+	return err
 }
 
 func replyState(r inbox.Reply) string {
@@ -172,12 +177,18 @@ func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error 
 			return err
 		}
 		for ; len(replies) > 0 && replies[0].Time.Before(m.Time); replies = replies[1:] {
-			printReply(replies[0])
+			if err := printReply(replies[0]); err != nil {
+				return err
+			}
 		}
-		printMessage(m)
+		if err := printMessage(m); err != nil {
+			return err
+		}
 	}
 	for _, reply := range replies {
-		printReply(reply)
+		if err := printReply(reply); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -196,15 +207,19 @@ func (c *inboxFollowCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		return err
 	}
 	var place inbox.Bookmark
-	place.Pass(*cmp.Or(c.After, &status.Head))
+	if place.Pass(*cmp.Or(c.After, &status.Head)); place.After == 0 {
+		place.Restored = status.Restored
+	}
 	for said := ""; ; {
-		messages, err := remote.Wait(ctx, place.After, 0)
+		messages, err := remote.Follow(ctx, place, 0)
 		if ctx.Err() != nil {
 			return nil
 		}
 		for _, m := range messages {
-			if said = ""; place.Pass(m.Cursor) {
-				printMessage(m)
+			if said = ""; !place.Pass(m.Cursor) {
+				continue
+			} else if err := printMessage(m); err != nil {
+				return err
 			}
 		}
 		if lost, ok := errors.AsType[*inbox.LostError](err); ok {
@@ -249,6 +264,5 @@ func (c *inboxSaveCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	} else if err != nil {
 		return err
 	}
-	fmt.Println(path)
-	return nil
+	return printLine("%s", path)
 }

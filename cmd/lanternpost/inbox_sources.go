@@ -22,11 +22,9 @@ func (c *inboxBanCommand) Run(ctx context.Context, parent *inboxCommand) error {
 		return err
 	}
 	if c.Lift {
-		fmt.Printf("Stream %s may write again.\n", shortID(id))
-	} else {
-		fmt.Printf("Stream %s is banned. What it has sent stays until you delete it.\n", shortID(id))
+		return printLine("Stream %s may write again.", shortID(id))
 	}
-	return nil
+	return printLine("Stream %s is banned. What it has sent stays until you delete it.", shortID(id))
 }
 
 type inboxEventsCommand struct{}
@@ -41,8 +39,9 @@ func (inboxEventsCommand) Run(ctx context.Context, parent *inboxCommand) error {
 			return nil
 		} else if err != nil {
 			return err
+		} else if err := printLine("%s  %s", showTime(time.Now()), describeEvent(event)); err != nil {
+			return err
 		}
-		fmt.Printf("%s  %s\n", showTime(time.Now()), describeEvent(event))
 	}
 	return nil
 }

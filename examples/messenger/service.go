@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,66 +12,106 @@ import (
 	"lanternpost/inbox"
 )
 
-// serve forwards messages a page at a time. It keeps no state: what is still in the inbox is
-// still to do, and a reply's key makes it harmless to do twice.
+// serve forwards messages a page at a time. While there is room it keeps no state: what is still
+// in the inbox is still to do, and a reply's key makes it harmless to do twice.
 func serve(ctx context.Context, dir string) error {
 	cfg, err := inbox.LoadConfig(filepath.Join(dir, inbox.ConfigFile))
 	if err != nil {
 		return err
 	}
 	in, err := inbox.Connect(cfg)
-	for err == nil {
+	if err != nil {
+		return err
+	}
+	aside := overflow{in, filepath.Join(dir, "overflow.json")}
+	again := true // the page may have been begun before
+	for err = aside.empty(ctx); err == nil; {
 		var page []inbox.Message
-		if page, err = in.Wait(ctx, 0, 0); err == nil {
-			err = handle(ctx, in, page)
+		if page, err = in.Wait(ctx, 0, 0); err != nil {
+			break
+		}
+		done, failure := forward(ctx, in, page, again)
+		if errors.Is(failure, inbox.ErrFull) {
+			if err = aside.add(ctx, nil); err == nil {
+				err = aside.empty(ctx)
+			}
+		} else if err = failure; err == nil {
+			err = in.Trim(ctx, page[done-1].Cursor)
+		}
+		again = err != nil || done < len(page)
+		if errors.As(err, new(*inbox.LostError)) { // the inbox has been restored, so read it again
+			err = nil
 		}
 	}
 	return err
 }
 
-// handle forwards a page, tells the senders what could not be delivered, and deletes it.
-func handle(ctx context.Context, in *inbox.Remote, page []inbox.Message) error {
+// forward sends on the first letters, and tells the senders what could not be delivered. It returns how many are
+// done. A later one may have gone too, but the inbox lets none overtake a letter to the same user.
+func forward(ctx context.Context, in *inbox.Remote, page []inbox.Message, again bool) (done int, err error) {
+	page = page[:min(len(page), inbox.MaxPage)]
+	var bounced map[inbox.MessageID]bool
+	if again {
+		if bounced, err = bouncedAmong(ctx, in, page); err != nil {
+			return 0, err
+		}
+	}
 	letters := make([]inbox.Outgoing, len(page))
 	for i, m := range page {
-		letters[i] = readdress(m)
+		if !bounced[m.ID] {
+			letters[i] = readdress(m)
+		}
 	}
 	results, err := in.ReplyAll(ctx, letters)
 	if errors.Is(err, inbox.ErrTooLarge) && len(page) > 1 {
-		return handle(ctx, in, page[:len(page)/2])
+		return forward(ctx, in, page[:len(page)/2], again)
 	} else if err != nil {
-		return err
+		return 0, err
 	}
-	var bounces []inbox.Outgoing
 	for i, result := range results {
-		if refused(result.Err) {
-			bounces = append(bounces, inbox.Outgoing{Stream: page[i].Stream, Body: []byte("service not delivered: " + result.Err.Error()), Key: "bounce " + letters[i].Key})
-		} else if result.Err != nil {
-			return result.Err
+		m, err := page[i], result.Err
+		if refused(err) && !bounced[m.ID] {
+			_, err = in.Reply(ctx, m.Stream, fmt.Appendf(nil, "service/%s not delivered: %v", m.ID, err), bounceKey(m))
+		}
+		if err != nil && !refused(err) {
+			return i, err
 		}
 	}
-	if len(bounces) > 0 {
-		if results, err = in.ReplyAll(ctx, bounces); err != nil {
-			return err
-		} else if i := slices.IndexFunc(results, func(result inbox.Sent) bool { return result.Err != nil && !refused(result.Err) }); i >= 0 {
-			return results[i].Err
-		}
-	}
-	return in.Trim(ctx, page[len(page)-1].Cursor)
+	return len(page), nil
 }
 
-// readdress swaps the recipient, which starts a text or a file's name, for the sender. A letter
-// without one goes to the zero ID, which the inbox refuses. A file is not copied.
+func bounceKey(m inbox.Message) string { return "bounce " + m.ID.String() }
+
+// bouncedAmong returns the letters whose senders have been told "not delivered", which must stay true. It
+// offers a file that does not exist under each bounce's key. That adds nothing, and conflicts if the key is used.
+func bouncedAmong(ctx context.Context, in *inbox.Remote, page []inbox.Message) (map[inbox.MessageID]bool, error) {
+	probes, bounced := make([]inbox.Outgoing, len(page)), map[inbox.MessageID]bool{}
+	for i, m := range page {
+		probes[i] = inbox.Outgoing{Stream: m.Stream, Key: bounceKey(m), File: &inbox.StoredFile{Stream: m.Stream, Number: math.MaxInt64}}
+	}
+	results, err := in.ReplyAll(ctx, probes)
+	for i, result := range results {
+		if bounced[page[i].ID] = errors.Is(result.Err, inbox.ErrConflict); !bounced[page[i].ID] && !refused(result.Err) {
+			return nil, result.Err
+		}
+	}
+	return bounced, err
+}
+
+// readdress swaps the recipient, which starts a text or a file's name, for the sender and the letter's ID. By that the recipient
+// knows a letter that a restore has brought back. One without a recipient goes to the zero ID, which the inbox refuses. A file is not copied.
 func readdress(m inbox.Message) inbox.Outgoing {
+	const maxName = 255
 	if m.Attachment != nil {
 		m.Body = []byte(strings.ToValidUTF8(m.Attachment.Name, "?"))
 	}
-	letter := inbox.Outgoing{Key: fmt.Sprint(m.Cursor)}
+	letter := inbox.Outgoing{Key: m.ID.String()}
 	peer, text, spaced := strings.Cut(string(m.Body), " ")
 	if !spaced || letter.Stream.UnmarshalText([]byte(peer)) != nil {
 		return letter
 	}
-	if text = m.Stream.String() + " " + text; m.Attachment != nil {
-		letter.File = &inbox.StoredFile{Name: text, Cursor: m.Cursor}
+	if text = fmt.Sprintf("%s/%s %s", m.Stream, m.ID, text); m.Attachment != nil {
+		letter.File = &inbox.StoredFile{Name: strings.ToValidUTF8(text[:min(len(text), maxName)], ""), Cursor: m.Cursor}
 	} else {
 		letter.Body = []byte(text)
 	}
@@ -78,5 +119,6 @@ func readdress(m inbox.Message) inbox.Outgoing {
 }
 
 func refused(err error) bool {
-	return errors.Is(err, inbox.ErrNotFound) || errors.Is(err, inbox.ErrExpired) || errors.Is(err, inbox.ErrQuota) || errors.Is(err, inbox.ErrBanned)
+	return slices.ContainsFunc([]error{inbox.ErrNotFound, inbox.ErrExpired, inbox.ErrQuota, inbox.ErrBanned, inbox.ErrTooLarge},
+		func(refusal error) bool { return errors.Is(err, refusal) })
 }

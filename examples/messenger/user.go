@@ -9,19 +9,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/gofrs/flock"
 
 	"lanternpost"
 )
-
-// letter is a text or the path of a file, for Peer or from Peer.
-type letter struct {
-	Peer, Text, File string
-	Key              string            // names an upload
-	Due              *lanternpost.File // yet to be downloaded
-}
 
 // user is one file, so that letters and the stream's state always change together.
 type user struct {
@@ -129,10 +123,18 @@ func (u *user) take(ctx context.Context, stream *lanternpost.Stream) error {
 		l.File, reply.Body = filepath.Join(u.dir, fmt.Sprint("file-", reply.Number)), []byte(reply.File.Name)
 	}
 	l.Peer, l.Text, _ = strings.Cut(string(reply.Body), " ")
-	u.State, u.Received = stream.State(), append(u.Received, l)
+	l.Peer, l.Key, _ = strings.Cut(l.Peer, "/")
+	// A restored inbox forwards some letters again. A file is then fetched anew, since its first copy may be gone.
+	had := slices.IndexFunc(u.Received, func(earlier letter) bool { return l.Key != "" && earlier.Key == l.Key })
+	if u.State = stream.State(); had < 0 {
+		u.Received = append(u.Received, l)
+	} else {
+		u.Received[had] = l
+	}
 	if err = u.store(); err == nil {
-		stream.Keep(reply.Number)
-		fmt.Printf("%q: %q %s\n", l.Peer, l.Text, l.File)
+		if stream.Keep(reply.Number); had < 0 {
+			fmt.Printf("%q: %q %s\n", l.Peer, l.Text, l.File)
+		}
 	}
 	return err
 }
@@ -145,11 +147,13 @@ func (u *user) load() error {
 	return errors.Join(err, json.Unmarshal(data, u))
 }
 
-func (u *user) store() error {
-	data, _ := json.Marshal(u) // every field can be encoded
-	path := filepath.Join(u.dir, "user.json")
+func (u *user) store() error { return saveJSON(filepath.Join(u.dir, "user.json"), u) }
+
+// saveJSON replaces a file in one step, and returns once that is on disk.
+func saveJSON(path string, value any) error {
+	data, _ := json.Marshal(value) // every field can be encoded
 	next, err := os.OpenFile(path+".next", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
-	dir, dirErr := os.Open(u.dir)
+	dir, dirErr := os.Open(filepath.Dir(path))
 	_, writeErr := next.Write(data)
 	if err := cmp.Or(err, dirErr, writeErr, next.Close()); err != nil {
 		return err

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -14,6 +15,9 @@ import (
 // restored, and the next starts far ahead, so that no lost cursor is issued again.
 type Cursor uint64
 
+// Newest is past every cursor, for DeleteStream.
+const Newest Cursor = math.MaxInt64
+
 const (
 	maxCursor Cursor = 1<<53 - 1
 	// A term starts at the clock's microseconds, which orders it after any lost term.
@@ -21,35 +25,33 @@ const (
 	blindJump = 1 << 30
 	// A lost cursor within sameTerm of a term's end is taken to continue that term.
 	sameTerm = 1 << 12
+	// maxLeap is the furthest that a database follows another's cursors within one term.
+	// A term stands for all the cursors that it spans, so it must not span another copy's.
+	maxLeap = 1 << 20
 )
 
 // termRecord describes a term.
-type termRecord struct {
-	Start   Cursor
-	Blind   bool   // it did not start at the clock
-	Vouched bool   // it started at the clock, and has been read since
-	Safe    Cursor // the end of the last term before it that was vouched for
-}
+type termRecord struct{ Start Cursor }
 
 // gapRecord describes the cursors that were skipped before a term.
 type gapRecord struct {
 	Before Cursor // the end of the term before
-	Unsure Cursor // how far before that the last vouched term ended
+	Unused Cursor
 }
 
-func (r *gapRecord) fields(c *codec) { numbers(c, &r.Before, &r.Unsure) }
+func (r *gapRecord) fields(c *codec) { numbers(c, &r.Before, &r.Unused) }
 
 // span is the cursors from one to another, both included.
 type span struct{ from, to Cursor }
 
-// LostError means that the store does not know a reader's cursor. Either it has
-// lost messages that the reader has seen, or the cursor is from somewhere else.
+// LostError means that the store cannot go on from a reader's cursor. Either it has been restored
+// since the reader got that cursor, or the cursor is from somewhere else.
 type LostError struct {
-	// Resume is the last cursor before the loss, or an earlier one if a wrong clock
-	// leaves that in doubt. Reading on from it misses nothing that the store has, unless the reader
-	// once left this store's messages unread for another copy's. With several databases it repeats what
-	// the others still hold from after that, under the same cursors.
+	// Resume is a cursor to read on from that misses nothing. It is 0 unless the store can tell
+	// that the reader has had all up to a later one. So messages may come again, under the same IDs.
 	Resume Cursor
+	// Restored is as in Status.
+	Restored Cursor
 }
 
 func (e *LostError) Error() string {
@@ -68,47 +70,31 @@ func (t *txn) term() *termRecord {
 func (t *txn) reach() Cursor { return max(t.Head, t.Floor) }
 
 // endTerm chooses the next term's start now, so that it dates no message. It must be after all that
-// a reader may have passed. If only this database was restored, the others' newest cursor shows that.
+// a reader may have passed. If only this database was restored, the others show how far that is.
 func (t *txn) endTerm(wall time.Time) {
+	start := Cursor(max(wall.UnixMicro(), 0))
+	if passed := max(t.reach(), t.elsewhere); start <= passed || start > maxCursor/2 {
+		start = passed + blindJump + rand.N[Cursor](blindJump)
+	}
+	t.startTerm(start)
+}
+
+func (t *txn) startTerm(start Cursor) {
+	t.needAllLanes()
 	if t.Head < t.Term.Start {
 		t.delete(in(tableGap).cursor(t.Term.Start)) // that term stayed empty
 	}
-	t.Former, t.Term = *t.term(), termRecord{Start: Cursor(max(wall.UnixMicro(), 0))}
-	if passed := max(t.reach(), t.elsewhere); t.Term.Start <= passed || t.Term.Start > maxCursor/2 {
-		t.Term = termRecord{Start: passed + blindJump + rand.N[Cursor](blindJump), Blind: true}
-	}
-	t.recordGap()
-}
-
-// recordGap describes the cursors before a term that is still empty.
-func (t *txn) recordGap() {
-	gap := t.openGap()
-	t.Term.Safe = gap.Before - gap.Unsure
-	t.save(in(tableGap).cursor(t.Term.Start), &gap)
-}
-
-// openGap describes the cursors after the head.
-func (t *txn) openGap() gapRecord {
-	if t.term().Vouched {
-		return gapRecord{Before: t.Head}
-	}
-	return gapRecord{t.Head, t.Head - t.term().Safe}
-}
-
-// vouch notes that the term has a reader.
-func (t *txn) vouch() {
-	if term := t.term(); !term.Blind && !term.Vouched && t.room > 0 {
-		t.needAllLanes()
-		if term.Vouched = true; term == &t.Former {
-			t.recordGap()
-		}
-	}
+	t.Former, t.Term = *t.term(), termRecord{Start: start}
+	t.save(in(tableGap).cursor(start), &gapRecord{Before: t.Head})
 }
 
 // nextCursor returns a cursor after all that any lane has committed. Each tally of each database
 // has a remainder of its own, so no other turn can issue it.
 func (t *txn) nextCursor() Cursor {
 	databases, least := Cursor(t.place.Count), max(t.reach()+1, t.elsewhere+1, t.Term.Start)
+	if least-max(t.Head, t.Term.Start) > maxLeap {
+		t.startTerm(least)
+	}
 	step, own := Cursor(t.tallies)*databases, Cursor(t.tally)*databases+Cursor(t.place.Index)
 	t.Head = least + (own+step-least%step)%step
 	return t.Head
@@ -119,7 +105,7 @@ func (t *txn) checkCursor(cursor Cursor) error {
 	if cursor%Cursor(t.place.Count) != Cursor(t.place.Index) {
 		return nil
 	}
-	gap := t.openGap()
+	gap := gapRecord{Before: t.Head}
 	if cursor <= t.Head {
 		if cursor == 0 || cursor >= t.term().Start {
 			return nil
@@ -135,36 +121,42 @@ func (t *txn) checkCursor(cursor Cursor) error {
 	switch {
 	case cursor <= gap.Before:
 		return nil
-	case cursor-gap.Before < sameTerm:
-		return &LostError{gap.Before}
-	case int64(cursor) > t.now.UnixMicro():
-		return &LostError{} // some clock is wrong, so the order of the terms tells nothing
+	case cursor-gap.Before < sameTerm && t.place.Count == 1:
+		return &LostError{Resume: gap.Before}
 	}
-	// A term that is not vouched for may have begun after the loss, under a slow clock.
-	return &LostError{gap.Before - gap.Unsure}
+	// The cursor may be from an empty or an older copy, whose reader has had nothing of this one.
+	return &LostError{}
 }
 
-// settled returns the newest term's start, and the cursor up to which the log is durable and
-// will gain no entry. That covers all that was saved before the call. It also checks that
-// after was really issued. A reader of the log vouches for the term. Every lane passes the floor.
+// settlement is what a shard tells a reader.
+type settlement struct {
+	// span is from the newest term's start to the cursor up to which the log is durable and will gain no entry.
+	span
+	copy     copyRecord
+	lost     error // about the reader's cursor
+	lostHead error // about the floor, which is a head that was seen outside any commit
+}
+
+// settled makes every lane pass the floor. Its span covers all that was saved before the call.
 //
 // In a turn that is not shared, a lane has committed all that it has issued, and will only issue cursors after
 // the head that it sees. So the log is settled up to the oldest head that any lane sees.
-func (s *shard) settled(ctx context.Context, after, floor Cursor, vouch bool) (span, error) {
-	seen := make([]span, len(s.lanes))
+func (s *shard) settled(ctx context.Context, after, floor Cursor) (settlement, error) {
+	seen := make([]settlement, len(s.lanes))
 	err := together(len(s.lanes), func(i int) (err error) {
-		seen[i], err = transact(ctx, s.lanes[i], operation{looks: true}, func(t *txn) (span, error) {
+		op := operation{looks: true}
+		if i == 0 && s.place.Count > 1 {
+			op.expect = []key{in(tableCopy)}
+		}
+		seen[i], err = transact(ctx, s.lanes[i], op, func(t *txn) (found settlement, _ error) {
 			if i == 0 {
-				if err := t.checkCursor(after); err != nil {
-					return span{}, err
-				} else if vouch {
-					t.vouch()
-				}
+				found.copy, found.lost, found.lostHead = t.copy(), t.checkCursor(after), t.checkCursor(floor)
 			}
 			if floor > t.reach() {
 				t.Floor = floor
 			}
-			return span{t.Term.Start, t.reach()}, nil
+			found.span = span{t.Term.Start, t.reach()}
+			return found, nil
 		})
 		return err
 	})

@@ -17,16 +17,7 @@ const deleteStep = 1024
 // Delete deletes the entry at a cursor. A retry of it is still recognised.
 func (store *Store) Delete(ctx context.Context, cursor Cursor) error {
 	s := store.issuer(cursor)
-	entry, err := fetch[entryRecord](ctx, s, logKey(cursor))
-	if errors.Is(err, ErrNotFound) {
-		// An earlier deletion, whose outcome is unknown, must be durable before it is reported.
-		entry, err = transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (entryRecord, error) {
-			if entry, found := load[entryRecord](t, logKey(cursor)); found {
-				return entry, nil
-			}
-			return entryRecord{}, ErrNotFound
-		})
-	}
+	entry, err := s.entry(ctx, cursor)
 	if err != nil {
 		return err
 	}
@@ -41,11 +32,28 @@ func (store *Store) Delete(ctx context.Context, cursor Cursor) error {
 // Trim deletes every entry up to and including a cursor, and dismisses the replies that
 // were made before any later entry.
 func (store *Store) Trim(ctx context.Context, through Cursor) error {
-	settled, err := store.settled(ctx, through, false)
-	if err != nil {
-		return err
+	for {
+		log, err := store.settled(ctx, through, Reader{})
+		if err != nil {
+			return err
+		}
+		if err := store.inAll(func(i int, s *shard) error { return s.trim(ctx, through, log.spans[i]) }); !errors.Is(err, errNewTerm) {
+			return err
+		}
 	}
-	return store.inAll(func(i int, s *shard) error { return s.trim(ctx, through, settled[i]) })
+}
+
+// errNewTerm means that what a scan has seen may have been undone since.
+var errNewTerm = errors.New("the term has ended")
+
+// confirmScans makes sure that the rows which scans have not found during a term are gone for good.
+// Another call may have deleted them, in a commit that was not yet durable.
+func (s *shard) confirmScans(ctx context.Context, term Cursor) error {
+	now, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (Cursor, error) { return t.Term.Start, nil })
+	if err == nil && now != term {
+		return errNewTerm
+	}
+	return err
 }
 
 func (s *shard) trim(ctx context.Context, through Cursor, settled span) error {
@@ -68,6 +76,8 @@ func (s *shard) trim(ctx context.Context, through Cursor, settled span) error {
 		func() error { return s.each(ctx, untrimmedFrom(from), untrimmedFrom(through+1), check, s.dismissal) },
 	}
 	if err := together(len(sweeps), func(i int) error { return sweeps[i]() }); err != nil {
+		return err
+	} else if err := s.confirmScans(ctx, settled.from); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -93,55 +103,69 @@ func (s *shard) dismissal(pair kv.Pair) (task, error) {
 }
 
 // DeleteStream deletes a stream's entries up to and including a cursor, and its
-// unfinished attachments. It dismisses its replies.
+// unfinished attachments. It dismisses its replies. The cursor may be Newest.
 func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) error {
 	s := store.of(id)
-	if through <= maxCursor {
+	if through != Newest {
 		if err := store.checkElsewhere(ctx, s, through); err != nil {
 			return err
 		}
 	}
 	// What comes during the call is spared, so that it ends.
-	last, err := onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (last struct {
-		cursor Cursor
-		reply  uint64
-	}, _ error,
-	) {
-		last.cursor, last.reply = min(through, t.Head), stream.Replies.Count
+	last, err := onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (extent, error) {
+		last := extent{min(through, t.Head), stream.Replies.Count, t.Term.Start}
 		if !stream.exists() {
 			return last, ErrNotFound
-		} else if through > maxCursor {
+		} else if through == Newest {
 			return last, nil
 		}
 		return last, t.checkCursor(through)
 	})
-	if err != nil {
-		return err
+	for term := Cursor(0); err == nil && term != last.term; { // see confirmScans
+		term = last.term
+		last.term, err = s.deleteStream(ctx, id, last)
 	}
+	return err
+}
+
+// extent is how far a stream had come, and in which term.
+type extent struct {
+	cursor Cursor
+	reply  uint64
+	term   Cursor
+}
+
+// deleteStream returns the term of its last commit, which follows all its scans.
+func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last extent) (term Cursor, _ error) {
 	check := func(t *txn) error { return t.checkCursor(last.cursor) }
-	for more := true; more; {
+	uploads := in(tableUpload).id(s.alias(id))
+	if err := s.each(ctx, uploads, uploads.end(), check, func(pair kv.Pair) (task, error) {
+		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.abandon(stream, [16]byte(pair.Key[17:]), math.MaxInt64) }), nil
+	}); err != nil {
+		return 0, err
+	}
+	for term == 0 {
 		cursors, err := s.cursorsOf(ctx, id, 0, last.cursor, deleteStep)
 		if err != nil {
-			return err
+			return 0, err
 		}
-		if more, err = onStream(ctx, s, id, operation{bytes: groupBytes / 4}, func(t *txn, stream *stream) (bool, error) {
+		if term, err = onStream(ctx, s, id, operation{bytes: groupBytes / 4}, func(t *txn, stream *stream) (Cursor, error) {
 			if err := check(t); err != nil {
-				return false, err
+				return 0, err
 			}
 			for _, cursor := range cursors {
 				t.remove(cursor)
 			}
 			through := min(last.reply, stream.Replies.Count)
-			t.dismiss(stream, min(through, stream.Dismissed+deleteStep))
-			return len(cursors) == deleteStep || stream.Dismissed < through, nil
+			if t.dismiss(stream, min(through, stream.Dismissed+deleteStep)); len(cursors) == deleteStep || stream.Dismissed < through {
+				return 0, nil
+			}
+			return t.Term.Start, nil
 		}); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	uploads := in(tableUpload).id(s.alias(id))
-	return s.each(ctx, uploads, uploads.end(), check, func(pair kv.Pair) (task, error) {
-		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.abandon(stream, [16]byte(pair.Key[17:]), math.MaxInt64) }), nil
-	})
+	return term, nil
 }
 
 // A task is work on a row that was found outside any transaction, so it must read the row again.

@@ -145,6 +145,7 @@ func (s *shard) heard(n notice) {
 		tell(s.OnEvent, Event{Kind: Missed})
 		s.log.wakeReaders()
 	case noticeLog:
+		s.log.see(Cursor(n.number))
 		s.log.wakeReaders()
 	case noticeReply:
 		tell(s.OnReply, n.stream)

@@ -23,6 +23,7 @@ const (
 const (
 	tableHeader    = 'A' // → header
 	tableGap       = 'B' // the first cursor of a term → gapRecord
+	tableCopy      = 'C' // → copyRecord
 	tableLane      = 'a' // tally → laneRecord
 	tableRoster    = 'b' // stream ID → rosterRecord
 	tableStream    = 'c' // alias → streamRecord

@@ -49,10 +49,10 @@ func (m *mergedLog) lookAtHeads(ctx context.Context) (Cursor, error) {
 		for _, row := range rows {
 			record, damage := decode[laneRecord](row)
 			heads[i], err = max(heads[i], record.Head), cmp.Or(err, damage)
+			m.see(max(record.Head, record.Floor)) // after a restore, only a floor may show how far readers have been
 		}
 		return err
 	})
-	m.see(slices.Max(heads))
 	return slices.Max(heads), err
 }
 
@@ -65,6 +65,9 @@ func (m *mergedLog) wakeReaders() {
 	}
 }
 
+// Databases returns how many there are.
+func (store *Store) Databases() int { return len(store.shards) }
+
 // Grown returns a channel that is closed when there may be more to read.
 func (store *Store) Grown() <-chan struct{} {
 	m := &store.log
@@ -76,17 +79,44 @@ func (store *Store) Grown() <-chan struct{} {
 	return m.grown
 }
 
-// settled is shard.settled for each shard. All of them end after all that any had saved before the call.
-func (store *Store) settled(ctx context.Context, after Cursor, vouch bool) ([]span, error) {
-	floor, err := store.log.lookAtHeads(ctx)
-	if err != nil {
-		return nil, err
+// settledLog is how far the whole log can be read.
+type settledLog struct {
+	spans   []span     // of each shard
+	head    Cursor     // the newest cursor that was issued before it was settled
+	restore copyRecord // of the database that was restored last
+}
+
+// settled is shard.settled for each shard, and checks a reader's cursor. All the spans
+// end after all that any shard had saved before the call.
+func (store *Store) settled(ctx context.Context, after Cursor, reader Reader) (log settledLog, _ error) {
+	seen := make([]settlement, len(store.shards))
+	for stale := true; stale; {
+		var err error
+		if log.head, err = store.log.lookAtHeads(ctx); err != nil {
+			return log, err
+		} else if err := store.inAll(func(i int, s *shard) (err error) {
+			seen[i], err = s.settled(ctx, after, log.head)
+			return err
+		}); err != nil {
+			return log, err
+		} else if stale, err = store.noticeRestores(ctx, seen); err != nil {
+			return log, err
+		}
+		stale = stale || seen[store.issuer(log.head).place.Index].lostHead != nil
 	}
-	spans := make([]span, len(store.shards))
-	return spans, store.inAll(func(i int, s *shard) (err error) {
-		spans[i], err = s.settled(ctx, after, floor, vouch)
-		return err
-	})
+	for _, part := range seen {
+		if log.spans = append(log.spans, part.span); part.copy.Restored > log.restore.Restored {
+			log.restore = part.copy
+		}
+	}
+	if len(seen) == 1 {
+		log.head = seen[0].to
+	}
+	lost := seen[store.issuer(after).place.Index].lost
+	if len(seen) > 1 && (lost != nil || log.restore.doubts(after, reader)) {
+		lost = &LostError{Restored: log.restore.Restored}
+	}
+	return log, lost
 }
 
 // endOfAll returns how far every shard is settled.
@@ -96,38 +126,49 @@ func endOfAll(spans []span) Cursor {
 
 // checkElsewhere checks a cursor that s is going to use, if it is another shard's.
 func (store *Store) checkElsewhere(ctx context.Context, s *shard, cursor Cursor) error {
-	issuer := store.issuer(cursor)
-	if issuer == s || cursor == 0 {
+	if store.issuer(cursor) == s || cursor == 0 {
 		return nil
 	}
-	_, err := transact(ctx, issuer.onlooker, operation{looks: true}, func(t *txn) (any, error) { return nil, t.checkCursor(cursor) })
+	_, err := store.settled(ctx, cursor, Reader{})
 	return err
 }
 
-// Read returns the next entries after a cursor: at most limit, and about 4 MiB.
+// Read returns the next entries after a cursor to the service: at most limit, and about 4 MiB.
 func (store *Store) Read(ctx context.Context, after Cursor, limit int) ([]Entry, error) {
+	return store.ReadAs(ctx, Reader{}, after, limit)
+}
+
+// ReadAs is Read for any reader.
+func (store *Store) ReadAs(ctx context.Context, reader Reader, after Cursor, limit int) ([]Entry, error) {
 	// A reader that is a page behind what is known to be settled need not wait for the lanes.
-	known := make([]span, len(store.shards))
+	known, least := make([]span, len(store.shards)), Cursor(0)
 	for i, s := range store.shards {
 		s.mu.Lock()
-		known[i] = s.readable
+		known[i], least = s.readable, max(least, s.restored)
 		s.mu.Unlock()
 	}
-	if to := endOfAll(known); after >= known[store.issuer(after).place.Index].from && after < to && to-after >= Cursor(limit) {
+	least = max(least, known[store.issuer(after).place.Index].from)
+	if to := endOfAll(known); after >= least && after < to && to-after >= Cursor(limit) {
 		if entries, full, err := store.readBetween(ctx, after, to, limit); full || err != nil {
 			return entries, err
 		}
 	}
-	settled, err := store.settled(ctx, after, true)
+	log, err := store.settled(ctx, after, reader)
 	if err != nil {
 		return nil, err
 	}
+	restored := log.restore.Restored
 	for i, s := range store.shards {
 		s.mu.Lock()
-		s.readable = settled[i]
+		s.readable, s.restored = log.spans[i], restored
 		s.mu.Unlock()
 	}
-	entries, _, err := store.readBetween(ctx, after, endOfAll(settled), limit)
+	entries, _, err := store.readBetween(ctx, after, endOfAll(log.spans), limit)
+	if len(entries) > 0 && after < restored && !reader.Aside && entries[len(entries)-1].Cursor > log.restore.Given {
+		if err := store.issuer(restored).noteGiven(ctx, restored, entries[len(entries)-1].Cursor); err != nil {
+			return nil, err
+		}
+	}
 	return entries, err
 }
 

@@ -105,7 +105,7 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 			"delete a stream": func(*rapid.T) {
 				s := anySource()
 				log = slices.DeleteFunc(log, func(h held) bool { return h.stream == s.id })
-				testkit.Must(0, anyProcess().DeleteStream(ctx, s.id, maxCursor+1))
+				testkit.Must(0, anyProcess().DeleteStream(ctx, s.id, Newest))
 			},
 			"": func(t *rapid.T) {
 				p, s := anyProcess(), anySource()
@@ -132,7 +132,7 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 		rows := 0
 		for _, db := range dbs {
 			all, _ := db.(*memory).size()
-			fixed, _ := db.(*memory).size(tableHeader, tableGap, tableLane)
+			fixed, _ := db.(*memory).size(tableHeader, tableGap, tableCopy, tableLane)
 			rows += all - fixed
 		}
 		if status := p.status(); rows != len(sources) || status.Bytes != int64(len(sources))*rowCost || status.Remembered != status.Bytes {

@@ -97,7 +97,7 @@ func TestABatchTakesAFixedNumberOfRoundTrips(t *testing.T) {
 		p.send(busy, repeated(size, "hello")...)
 		p.ReplyAll(t.Context(), drafts)
 		p.take(busy)
-		count("deleting a stream's", 4*commit+1, func() { testkit.Must(0, p.DeleteStream(t.Context(), busy.id, maxCursor+1)) })
+		count("deleting a stream's", 4*commit+1, func() { testkit.Must(0, p.DeleteStream(t.Context(), busy.id, Newest)) })
 	}
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -68,6 +69,8 @@ func (s *shard) cursorsOf(ctx context.Context, id message.StreamID, after, throu
 	return onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (cursors []Cursor, _ error) {
 		if err := t.checkCursor(after); err != nil {
 			return nil, err
+		} else if !stream.exists() {
+			return nil, ErrNotFound
 		}
 		stored, _ := decode[streamRecord](stream.stored) // as a scan sees it, without this commit's changes
 		if stored.Entries > int64(len(stored.Newest)) {
@@ -121,10 +124,22 @@ func (s *shard) page(ctx context.Context, after Cursor, next func(after Cursor) 
 	return entries, more, nil
 }
 
+// entry returns the entry at a cursor. A deletion must be durable before it is reported.
+func (s *shard) entry(ctx context.Context, cursor Cursor) (entryRecord, error) {
+	if entry, err := fetch[entryRecord](ctx, s, logKey(cursor)); !errors.Is(err, ErrNotFound) {
+		return entry, err
+	}
+	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (entryRecord, error) {
+		if entry, found := load[entryRecord](t, logKey(cursor)); found {
+			return entry, nil
+		}
+		return entryRecord{}, ErrNotFound
+	})
+}
+
 // Attachment returns the attachment at a cursor.
 func (store *Store) Attachment(ctx context.Context, cursor Cursor) (Entry, error) {
-	s := store.issuer(cursor)
-	record, err := fetch[entryRecord](ctx, s, logKey(cursor))
+	record, err := store.issuer(cursor).entry(ctx, cursor)
 	if err == nil && record.Number != 0 {
 		err = ErrNotFound
 	}
@@ -203,8 +218,10 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 
 // Status describes the whole store.
 type Status struct {
-	Head  Cursor `json:"head"`  // the newest cursor
-	Bytes int64  `json:"bytes"` // all that is stored, which counts against the capacity
+	Head Cursor `json:"head"` // the newest cursor
+	// Restored changes whenever one of several databases is restored. It is 0 until then.
+	Restored Cursor `json:"restored"`
+	Bytes    int64  `json:"bytes"` // all that is stored, which counts against the capacity
 	// Remembered is the part of Bytes that deleting does not free: the streams' own records, and
 	// what recognises the retries of their last messages, replies and files.
 	Remembered int64 `json:"remembered"`
@@ -218,20 +235,20 @@ type Status struct {
 
 // Status returns the store's totals.
 func (store *Store) Status(ctx context.Context) (Status, error) {
-	settled, err := store.settled(ctx, 0, false)
+	log, err := store.settled(ctx, 0, Reader{})
 	if err != nil {
 		return Status{}, err
 	}
-	sum := Status{Head: endOfAll(settled)}
+	sum := Status{Head: log.head, Restored: log.restore.Restored}
 	for _, s := range store.shards {
 		part, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (Status, error) {
-			return Status{0, t.Bytes, t.Remembered, t.free(), t.LossClaims, s.price(t)}, nil
+			return Status{0, 0, t.Bytes, t.Remembered, t.free(), t.LossClaims, s.price(t)}, nil
 		})
 		if err != nil {
 			return Status{}, err
 		}
 		sum = Status{
-			sum.Head, sum.Bytes + part.Bytes, sum.Remembered + part.Remembered, sum.Room + part.Room,
+			sum.Head, sum.Restored, sum.Bytes + part.Bytes, sum.Remembered + part.Remembered, sum.Room + part.Room,
 			sum.LossClaims + part.LossClaims, max(sum.WorkBits, part.WorkBits),
 		}
 	}

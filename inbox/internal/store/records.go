@@ -18,13 +18,13 @@ type header struct {
 
 func (h *header) fields(c *codec) {
 	c.byte(&h.Version)
-	c.flags(&h.Upgrading, &h.Term.Blind, &h.Term.Vouched, &h.Former.Blind, &h.Former.Vouched)
+	c.flags(&h.Upgrading)
 	c.array(h.Secret[:])
 	c.byte(&h.Place.Index)
 	c.byte(&h.Place.Count)
 	numbers(c, &h.Clock.Time)
 	numbers(c, &h.Clock.Disagreement)
-	numbers(c, &h.Term.Start, &h.Term.Safe, &h.Former.Start, &h.Former.Safe)
+	numbers(c, &h.Term.Start, new(Cursor), &h.Former.Start, new(Cursor)) // two are no longer used
 	c.array(h.Seeds[0][:])
 	c.array(h.Seeds[1][:])
 }

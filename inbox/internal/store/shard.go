@@ -21,8 +21,9 @@ type shard struct {
 	lanes      []*lane
 	onlooker   *lane                 // for operations that only look, and need not wait for a lane's turn
 	names      atomic.Pointer[names] // as last seen
-	origin     [16]byte              // marks this process's news
-	seriesSalt [16]byte              // see newTag
+	named      atomic.Pointer[namedTerm]
+	origin     [16]byte // marks this process's news
+	seriesSalt [16]byte // see newTag
 	ctx        context.Context
 	stop       context.CancelFunc
 	running    sync.WaitGroup
@@ -36,10 +37,11 @@ type shard struct {
 	mu        sync.Mutex
 	clock     steadyClock
 	admission admission
-	seen      sight // by the last commits
-	failing   int   // lanes whose last commit failed
-	readable  span  // cursors that Read may follow without asking
-	trimmed   span  // no entry is left up to its end, if the term that it starts with goes on
+	seen      sight  // by the last commits
+	failing   int    // lanes whose last commit failed
+	readable  span   // cursors that Read may follow without asking
+	restored  Cursor // but only from this one on
+	trimmed   span   // no entry is left up to its end, if the term that it starts with goes on
 }
 
 // startShard closes db when it is closed.
@@ -73,8 +75,8 @@ func (s *shard) open(ctx context.Context) error {
 		s.fresh = s.fresh || fresh
 	}
 	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
-	if s.db.Shared() {
-		return nil
+	if err := s.nameCopy(ctx); err != nil || s.db.Shared() {
+		return err
 	}
 	return s.discardAll(ctx)
 }

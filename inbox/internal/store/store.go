@@ -14,7 +14,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-// MaxDatabases keeps cursors, which step over those of every other lane, from outrunning the clock.
+// MaxDatabases bounds how far cursors, which step over those of every other lane, can outrun the clock.
 const MaxDatabases = 16
 
 // Errors that the service may meet.

@@ -168,7 +168,7 @@ func (t *txn) finish() []kv.Pair {
 		})
 	}
 	if t.Head != t.sumBefore.Head {
-		t.notices = append(t.notices, notice{kind: noticeLog})
+		t.notices = append(t.notices, notice{kind: noticeLog, number: uint64(t.Head)})
 	}
 	return t.writes
 }

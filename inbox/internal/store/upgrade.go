@@ -110,7 +110,7 @@ func padded(value []byte, size int) []byte {
 func (t *txn) upgradeHeader(value []byte) {
 	old, _ := decodeOld[headerV2](t, padded(value, binary.Size(headerV2{})))
 	t.Upgrading, t.Clock, t.Head, t.LossClaims = true, old.Clock, old.Head, old.LossClaims
-	t.Term = termRecord{Start: old.Head, Blind: old.Blind, Vouched: old.Vouched || old.Version == 1, Safe: old.Safe}
+	t.Term = termRecord{Start: old.Head}
 }
 
 // upgrade moves some rows, from the given one on if it is set, and clears Upgrading after the last.

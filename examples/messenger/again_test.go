@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
+)
+
+func TestDoingALetterAgainChangesNothing(t *testing.T) {
+	network, dir, backup := lanterntest.New(t), t.TempDir(), t.TempDir()
+	address := testkit.Must(inbox.Init(dir, inbox.InitOptions{Listen: testkit.ServerAddress(), API: testkit.ServerAddress()}))
+	cfg := testkit.Must(inbox.LoadConfig(filepath.Join(dir, inbox.ConfigFile)))
+	runInbox := func(ctx context.Context) error { return inbox.Run(ctx, cfg) }
+	stopInbox := daemon(t, runInbox)
+	ann, bob := join(t, network.NetworkFile, address), join(t, network.NetworkFile, address)
+	remote := testkit.Must(inbox.Connect(cfg))
+	defer remote.Close()
+	serveAll := func() {
+		testkit.Eventually(t, "the inbox", func() bool { _, err := remote.Status(t.Context()); return err == nil })
+		defer daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })()
+		testkit.Eventually(t, "an empty log", func() bool { return len(testkit.Must(remote.Read(t.Context(), 0, 1))) == 0 })
+	}
+
+	// The service bounces a letter, and crashes before it deletes it. Then Bob can be reached.
+	var bobsID inbox.StreamID
+	testkit.Must(0, bobsID.UnmarshalText([]byte(bob.address)))
+	testkit.Must(0, remote.Ban(t.Context(), bobsID, true))
+	testkit.Must(0, ann.write(testkit.Patience, letter{Peer: bob.address, Text: "bounced"}))
+	testkit.Must(forward(t.Context(), remote, testkit.Must(remote.Read(t.Context(), 0, 0)), false))
+	testkit.Must(0, remote.Ban(t.Context(), bobsID, false))
+	serveAll()
+	ann.expect("service not delivered: " + inbox.ErrBanned.Error())
+
+	// A backup holds a letter that is forwarded later. Its bytes are not UTF-8.
+	const text = "caf\xe9"
+	testkit.Must(0, ann.write(testkit.Patience, letter{Peer: bob.address, Text: text}))
+	stopInbox()
+	testkit.Must(0, os.CopyFS(backup, os.DirFS(filepath.Join(dir, "store"))))
+	stopInbox = daemon(t, runInbox)
+	serveAll()
+	bob.expect(ann.address + " " + text)
+	stopInbox()
+	testkit.Must(0, os.RemoveAll(filepath.Join(dir, "store")))
+	testkit.Must(0, os.CopyFS(filepath.Join(dir, "store"), os.DirFS(backup)))
+	daemon(t, runInbox)
+	testkit.Must(0, ann.write(testkit.Patience, letter{Peer: bob.address, Text: "last"}))
+	serveAll()
+	bob.expect(ann.address+" "+text, ann.address+" last")
+}

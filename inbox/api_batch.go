@@ -1,0 +1,75 @@
+package inbox
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+var errLongBatch = fmt.Errorf("%w: a batch has at most %d replies", ErrTooLarge, MaxPage)
+
+// parseBatch reads the JSON of many replies.
+func parseBatch(body []byte) (replies []Outgoing, err error) {
+	if !isUnicode(body) {
+		return nil, errNotUTF8
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err = checkBatch(body); errors.Is(err, errLongBatch) {
+		return nil, err
+	} else if err == nil {
+		err = decoder.Decode(&replies)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: want a JSON array of replies: %w", errBadRequest, err)
+	}
+	return replies, nil
+}
+
+// checkBatch refuses what decoding would take in silence, or at too great a cost.
+func checkBatch(body []byte) error {
+	const deepest = 3 // the array, a reply, and its file or its body
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	if err := checkValue(decoder, deepest); err != nil {
+		return err
+	} else if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("something follows it")
+	}
+	return nil
+}
+
+// checkValue reads one value that nests to a given depth, with no member twice and no array over a page.
+func checkValue(decoder *json.Decoder, depth int) error {
+	const mostMembers = 8
+	token, err := decoder.Token()
+	opening, nested := token.(json.Delim)
+	if !nested {
+		return err
+	} else if depth == 0 {
+		return errors.New("it is nested too deeply")
+	}
+	var names []string
+	for count := 1; decoder.More(); count++ {
+		if count > MaxPage {
+			return errLongBatch
+		} else if opening == '{' {
+			token, err := decoder.Token()
+			name, _ := token.(string)
+			if err != nil {
+				return err
+			} else if count > mostMembers || slices.ContainsFunc(names, func(earlier string) bool { return strings.EqualFold(earlier, name) }) {
+				return fmt.Errorf("the member %.40q is unknown or repeated", name)
+			}
+			names = append(names, name)
+		}
+		if err := checkValue(decoder, depth-1); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token()
+	return err
+}

@@ -1,0 +1,16 @@
+# After a restore, a service acted twice
+
+Status: fixed
+
+**Found by** the testers of the stores and of PostgreSQL (the scripts stores/k10 and postgres/11).
+
+**Causes.** The manual had a service know a message by its cursor, which names one saving. A message whose receipt was lost is saved again under another. A Bookmark kept only 256 stretches, and each reconnection made about three.
+
+**Fix.** Each message has an `id`, from its place in its stream's chain. The recipe stores that with the action, and uses it as the reply's key. A Bookmark keeps all its stretches.
+
+A service that stores only a cursor cannot be helped: the restored store equals one that never had the message. So stores/k10 passes only with the mended recipe.
+
+**Tests.** `TestTheRecipeActsOnceAcrossRestores` runs the recipe, which with the cursor on fde07fa acts three times. `TestABookmarkKnowsExactlyWhatItHasPassed` fails there too.
+`TestABookmarkStaysSmall` demanded the limit of 256, and now bounds the size of one run.
+
+**Cost.** A service stores an ID for each message. A Bookmark grows with each run of the inbox, without limit.
