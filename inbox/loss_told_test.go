@@ -74,17 +74,16 @@ func (g gated) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	var own atomic.Value // the context of the stream's own dials, which come late as an idle stream's do
 	source := r.resumeVia(r.newState(), func(ctx context.Context) (net.Conn, error) {
 		if !own.CompareAndSwap(nil, ctx) && own.Load() == ctx {
-			time.Sleep(500 * time.Millisecond)
+			time.Sleep(2 * time.Second)
 		}
 		return r.dial(ctx)
 	})
 	must(source.Welcome(r.ctx))
-	check(source.Attach(r.ctx, file("kept.pdf", noise(10), "")))
-	r.backUp()
 	open, outcomes := make(chan struct{}), make(chan error)
 	for i := range 4 {
 		upload := file(fmt.Sprint("late", i), noise(10), "")
@@ -92,6 +91,8 @@ func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 		go func() { outcomes <- source.Attach(r.ctx, upload) }()
 	}
 	r.eventually("the uploads connect", func() bool { return r.connections(source) >= 5 })
+	check(source.Attach(r.ctx, file("kept.pdf", noise(10), "")))
+	r.backUp() // with the uploads' starts
 	check(errors.Join(source.Attach(r.ctx, file("lost1", noise(10), "")), source.Attach(r.ctx, file("lost2", noise(10), ""))))
 	r.restore()
 	close(open)
@@ -165,6 +166,28 @@ func TestMergingStatesHidesNoLostFile(t *testing.T) {
 		}
 		if _, loss := r.comeBack(stored(source)); loss != (message.LossError{}) {
 			t.Errorf("the source was told again: %+v", loss)
+		}
+	}
+}
+
+// A command with an older copy of the state meets the loss, while another has sent more.
+func TestMergingStatesWidensNoLoss(t *testing.T) {
+	r := newRestorable(t)
+	source := r.source()
+	check(r.send(source, "one"))
+	r.backUp()
+	check(r.send(source, "two"))
+	older := stored(source)
+	check(errors.Join(r.send(source, "three"), source.Attach(r.ctx, file("a", noise(10), "")), source.Close()))
+	r.restore()
+	slow := r.resume(older)
+	_, err := slow.Welcome(r.ctx)
+	r.wantError(err, message.ErrLost)
+
+	for _, merged := range []message.State{stored(source).Merge(stored(slow)), stored(slow).Merge(stored(source))} {
+		r.restore()
+		if _, loss := r.comeBack(merged); loss != (message.LossError{FirstMessage: 2, LastMessage: 3, Files: 1}) {
+			t.Errorf("the source was then told %+v", loss)
 		}
 	}
 }

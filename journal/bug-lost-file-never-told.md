@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `TestUploadsUnderWayHideNoLostFile`, `TestEveryFileThatWasCalledSavedIsThereOrToldLost` and `TestMergingStatesHidesNoLostFile`.
 
-**Cost.** An upload that overlaps another takes up to about three more round trips. The hello has a new addition, which an older inbox skips, so only a new inbox checks merged states. Two copies that have met different numbers of losses are still merged by taking the files of the one that has met more.
+**Cost.** An upload that overlaps another takes up to about three more round trips. The hello has a new addition, which an older inbox skips, so only a new inbox checks merged states.
 
 **Tried or rejected.** The review proposed storing a set of unconfirmed files for every upload. Checking before `Attach` returns needs no new frame, works with older inboxes, and keeps "the last N files" true.

@@ -5,6 +5,7 @@ package mobile
 
 import (
 	"context"
+	"math"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -24,9 +25,15 @@ func NewScope(timeoutMillis int64) *Scope {
 	if timeoutMillis == 0 {
 		s.ctx, s.cancel = context.WithCancel(context.Background())
 	} else {
-		s.ctx, s.cancel = context.WithTimeout(context.Background(), time.Duration(timeoutMillis)*time.Millisecond)
+		s.ctx, s.cancel = context.WithTimeout(context.Background(), duration(timeoutMillis))
 	}
 	return s
+}
+
+// duration stops at the longest that there is, which is 292 years.
+func duration(millis int64) time.Duration {
+	const most = math.MaxInt64 / int64(time.Millisecond)
+	return time.Duration(min(max(millis, -most), most)) * time.Millisecond
 }
 
 // Cancel ends the Scope. Any thread may call it.
@@ -77,7 +84,7 @@ func Start(config *Config) (*Client, error) {
 	if runtime.GOOS == "android" && cfg.StateDir == "" && !cfg.MemoryOnly { // an app there has no home folder
 		cfg.StateDir = filepath.Join(filepath.Dir(config.NetworkFile), "lanternpost-state")
 	}
-	cfg.KeepAlive = time.Duration(config.KeepAliveMillis) * time.Millisecond
+	cfg.KeepAlive = duration(config.KeepAliveMillis)
 	inner, err := lanternpost.New(cfg)
 	if err != nil {
 		return nil, err

@@ -61,6 +61,7 @@ type History struct {
 	freshStarts packed[freshStart]
 	messages    Prints
 	files       Prints
+	fileAtLoss  uint64 // the number of the last file as the latest loss was met
 	// unchecked has files that other copies of the state had as their last, until a store has been found to hold them too.
 	unchecked packed[Position]
 }

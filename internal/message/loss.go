@@ -40,7 +40,7 @@ type LossError struct {
 	Files uint64
 	// EarlierMessages and EarlierFiles are set if the source could not make sure that the inbox has all
 	// before those. That takes a loss of about a hundred, or a state that missed some. With EarlierFiles
-	// and no Files, the last attachment is there, and at least one before it is gone.
+	// and no Files, the last attachment is there, and at least one other is gone.
 	EarlierMessages, EarlierFiles bool
 	// RepliesMayRepeat is set if some replies that were received long ago may come again.
 	RepliesMayRepeat bool
@@ -62,13 +62,13 @@ func (e *LossError) Error() string {
 	case e.Files == 1:
 		files = "the last file"
 	case e.EarlierFiles:
-		files = "a file before the last"
+		files = "one or more files"
 	}
 	var lost []string
 	for _, part := range []struct {
 		what    string
 		earlier bool
-	}{{messages, e.EarlierMessages}, {files, e.EarlierFiles}} {
+	}{{messages, e.EarlierMessages}, {files, e.EarlierFiles && e.Files > 0}} {
 		if part.earlier {
 			lost = append(lost, part.what+" (perhaps earlier ones too)")
 		} else if part.what != "" {
@@ -140,7 +140,7 @@ func (s *Stream) askAgain() {
 // remains is the answer to its hello.
 func (s *State) rejoin(remains Remains) *LossError {
 	loss := &LossError{}
-	s.Losses++
+	s.Losses, s.fileAtLoss = s.Losses+1, s.File.Number
 	if !remains.HasSaved && s.Saved.Number != 0 {
 		s.rejoinMessages(remains, loss)
 	}

@@ -98,21 +98,29 @@ func (s State) ID() StreamID {
 // Merge returns other, a later copy of the same stream's state, with the furthest
 // positions and the newer address of the two.
 func (s State) Merge(other State) State {
-	switch {
-	case s.Losses > other.Losses: // positions from before a loss mean nothing after it
-		other.Marks, other.History, other.Rejoin = s.Marks, s.History, s.Rejoin
-	case s.Losses == other.Losses:
+	merged := other
+	if s.Losses == other.Losses {
 		if s.Taken.Number > other.Taken.Number {
-			other.Taken, other.Shift, other.series, other.forgotten = s.Taken, s.Shift, s.series, s.forgotten
+			merged.Taken, merged.Shift, merged.series, merged.forgotten = s.Taken, s.Shift, s.series, s.forgotten
 		}
-		other.mergeFiles(s)
-		other.Kept = max(other.Kept, s.Kept)
+		merged.mergeFiles(s)
+		merged.Kept = max(other.Kept, s.Kept)
+	} else { // Positions from before a loss mean nothing after it, unless they lie beyond what it told of.
+		before := s
+		if s.Losses > other.Losses {
+			before, merged.Marks, merged.History = other, s.Marks, s.History
+		}
+		if before.File.Number > merged.fileAtLoss {
+			merged.mergeFiles(before)
+		}
 	}
-	if s.Saved.Number > other.Saved.Number {
-		other.Saved, other.messages = s.Saved, s.messages
+	// Rejoin stays with its Saved, since it would let the inbox skip to a later one, of whose loss nobody was told.
+	if s.Saved.Number > other.Saved.Number || s.Saved.Number == other.Saved.Number && s.Losses > other.Losses {
+		other = s
 	}
-	other.learnInbox(&s)
-	return other
+	merged.Saved, merged.messages, merged.Rejoin = other.Saved, other.messages, other.Rejoin
+	merged.learnInbox(&s)
+	return merged
 }
 
 // learnInbox takes another copy's address, if that is newer.

@@ -23,6 +23,7 @@ type storedState struct {
 	V3               storedStateV3
 	Handovers, Moves uint32
 	Messages, Files  Prints
+	FileAtLoss       uint64
 }
 
 // In version 3 the last list held sequels, and not the unchecked files.
@@ -59,7 +60,7 @@ func (s State) Text() string {
 	raw := Encode(nil, storedState{storedStateV3{
 		storedStateV2{s.Secret, s.Expiry, s.Expires, s.Saved, s.Taken, s.File},
 		s.Name, s.Losses, s.Rejoin, s.Shift, s.forgotten, [3]uint16{uint16(len(s.series)), uint16(len(s.freshStarts)), uint16(len(s.unchecked))},
-	}, s.handovers, s.moves, s.messages, s.files})
+	}, s.handovers, s.moves, s.messages, s.files, s.fileAtLoss})
 	raw = append(raw, string(s.series)+string(s.freshStarts)+string(s.unchecked)...)
 	raw = append(raw, strings.TrimSpace(s.Inbox.String()+" "+s.Former)...)
 	raw = binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw))
@@ -82,7 +83,7 @@ func ParseState(text string) (State, error) {
 		}
 		lists[i], rest = string(rest[:size]), rest[size:]
 	}
-	history := History{stored.Losses, stored.Shift, packed[takenSeries](lists[0]), stored.Forgotten, packed[freshStart](lists[1]), whole.Messages, whole.Files, packed[Position](lists[2])}
+	history := History{stored.Losses, stored.Shift, packed[takenSeries](lists[0]), stored.Forgotten, packed[freshStart](lists[1]), whole.Messages, whole.Files, whole.FileAtLoss, packed[Position](lists[2])}
 	if strings.HasPrefix(text, statePrefixV3) {
 		history.messages, history.unchecked = printsOfSequels(packed[sequel](lists[2]), stored.V2.Saved), ""
 	}
