@@ -42,24 +42,20 @@ func (s source) sendText(ctx context.Context, sending *conversation.Sending, tex
 		return err
 	}
 	defer done()
-	var l *line
-	hangUp := func() {
-		if l != nil {
-			l.close()
+	if sending.Repeats { // the inbox may have the text, and only the conversation's end shows all that it has lost
+		l, _, err := s.connect(ctx)
+		if err != nil {
+			return err
 		}
+		l.close()
 	}
-	defer hangUp()
-	return sending.SendText(func() (err error) {
-		hangUp()
-		l, _, err = s.connect(ctx)
-		return err
-	}, func(from message.State) (err error) {
-		if now := l.state(); from.Saved != now.Saved || from.Inbox.Key != now.Inbox.Key {
-			hangUp()
-			if l, err = s.open(from); err != nil {
-				return err
-			}
+	return sending.SendText(func(from message.State, salt message.Salt) error {
+		l, err := s.open(from)
+		if err != nil {
+			return err
 		}
+		defer l.close()
+		l.inner.SetSalt(salt)
 		return l.deliver(ctx, text, from.Saved != s.file.State.Saved)
 	})
 }
@@ -74,7 +70,7 @@ func (l *line) deliver(ctx context.Context, text []byte, behind bool) error {
 		return delivery.Wait(ctx)
 	})
 	switch {
-	case behind && errors.Is(err, message.ErrLost): // only the conversation's end shows what is lost, and the source is told from there
+	case behind && errors.Is(err, message.ErrLost): // the place is among those that the source was told of
 		return message.ErrForked
 	case err != nil && !errors.Is(err, message.ErrForked):
 		return l.acceptLoss(err)

@@ -40,6 +40,7 @@ type savedRecord struct {
 type savedPart struct {
 	Name      string `toml:"name"`
 	After     string `toml:"after,omitempty"`
+	Salt      string `toml:"salt,omitempty"`
 	ResumeKey string `toml:"resume_key,omitempty"`
 	Saved     bool   `toml:"saved,omitempty"`
 	Inherited bool   `toml:"inherited,omitempty"`
@@ -99,6 +100,10 @@ func (saved savedRecord) load() (r record, err error) {
 			if p.After, _, err = message.Decode[message.Position](raw); hexErr != nil || err != nil {
 				return r, errDamagedRecord
 			}
+			salt, err := hex.DecodeString(s.Salt)
+			if copy(p.Salt[:], salt); err != nil {
+				return r, errDamagedRecord
+			}
 		}
 		r.Parts = append(r.Parts, p)
 	}
@@ -110,7 +115,7 @@ func (r record) save() savedRecord {
 	for _, p := range r.Parts {
 		s := savedPart{Name: p.Name, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
 		if p.isText() {
-			s.After = hex.EncodeToString(message.Encode(nil, p.After))
+			s.After, s.Salt = hex.EncodeToString(message.Encode(nil, p.After)), hex.EncodeToString(p.Salt[:])
 		}
 		saved.Parts = append(saved.Parts, s)
 	}

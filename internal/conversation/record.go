@@ -27,6 +27,7 @@ type record struct {
 type part struct {
 	Name      string           // a digest of the text, or of the file's path
 	After     message.Position // what a text follows in the stream
+	Salt      message.Salt     // keeps a text apart from another command's equal one
 	ResumeKey string           // a file's, and empty for a text
 	Saved     bool             // the inbox has had all of the file
 	Inherited bool             // the key was another command's, which may have finished the file
@@ -64,11 +65,12 @@ func (c *Conversation) record(id string) *record {
 	return nil
 }
 
-// unplace drops the texts that are to follow after, and that lost says cannot have that place.
-func (c *Conversation) unplace(after message.Position, lost func(id, name string) bool) {
+// placeTaken records that the text of one send follows after. No other text can have that place.
+func (c *Conversation) placeTaken(id string, after message.Position) {
 	for i := range c.sends {
-		r := &c.sends[i]
-		r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() && p.After == after && lost(r.ID, p.Name) })
+		if r := &c.sends[i]; r.ID != id {
+			r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() && p.After == after })
+		}
 	}
 }
 

@@ -90,26 +90,22 @@ func (s *Sending) record(c *Conversation) *record {
 // Close lets a later command repeat this one, unless it has finished.
 func (s *Sending) Close() { s.unlock() }
 
-// SendText gives the text its place in the stream, on disk, and has deliver send it from the state before that place.
-// catchUp must first bring the file up to all that the inbox holds, or an equal text there would pass for this one.
-// deliver stores the state that it reaches. Commands must take turns at this.
-func (s *Sending) SendText(catchUp func() error, deliver func(from message.State) error) error {
+// SendText gives the text its place in the stream, on disk, and has deliver send it from the state before
+// that place. deliver stores the state that it reaches. Commands must take turns at this.
+func (s *Sending) SendText(deliver func(from message.State, salt message.Salt) error) error {
 	drop := func(c *Conversation) { s.record(c).drop(s.textName) }
 	for {
-		if err := catchUp(); err != nil {
-			return err
-		}
-		var from message.State
+		var text part
 		var first bool // no earlier run can have sent it
-		if err := s.file.Update(func(c *Conversation) { from, first = s.place(c) }); err != nil {
+		if err := s.file.Update(func(c *Conversation) { text, first = s.place(c) }); err != nil {
 			return err
 		}
-		err := deliver(from)
+		from := s.file.State
+		from.Saved = text.After
+		err := deliver(from, text.Salt)
 		switch {
 		case err == nil:
-			return s.file.Update(func(c *Conversation) {
-				c.unplace(from.Saved, func(id, _ string) bool { return id != s.head.ID })
-			})
+			return s.file.Update(func(c *Conversation) { c.placeTaken(s.head.ID, text.After) })
 		case !first && errors.Is(err, message.ErrForgotten):
 			return errors.Join(message.ErrForgotten, s.file.Update(drop))
 		case errors.Is(err, message.ErrForked): // another text has the place, so this one was never saved
@@ -124,17 +120,15 @@ func (s *Sending) SendText(catchUp func() error, deliver func(from message.State
 	}
 }
 
-// place returns the state from which to send the text: at the place that an earlier run gave it, or else at the end.
-func (s *Sending) place(c *Conversation) (from message.State, first bool) {
-	from = c.State
-	if p := s.record(c).part(s.textName); p != nil {
-		from.Saved = p.After
-		return from, false
+// place returns the text as an earlier run recorded it, or else records it at the stream's end.
+func (s *Sending) place(c *Conversation) (text part, first bool) {
+	if earlier := s.record(c).part(s.textName); earlier != nil {
+		return *earlier, false
 	}
-	// The inbox could not tell two equal texts in one place apart, so the other must find another.
-	c.unplace(from.Saved, func(_, name string) bool { return name == s.textName })
-	s.record(c).set(part{Name: s.textName, After: from.Saved})
-	return from, true
+	text = part{Name: s.textName, After: c.State.Saved}
+	rand.Read(text.Salt[:])
+	s.record(c).set(text)
+	return text, true
 }
 
 // Upload is how to send one file.

@@ -22,8 +22,8 @@ type inbox struct {
 }
 
 // deliver returns the number under which it holds text.
-func (in *inbox) deliver(from message.State, text string) (message.Position, error) {
-	next := message.NewChain(from.Secret, from.Attachment).Next(from.Saved, []byte(text))
+func (in *inbox) deliver(from message.State, salt message.Salt, text string) (message.Position, error) {
+	next := salt.Chain(from.Secret).Next(from.Saved, []byte(text))
 	if int(next.Number) == len(in.positions)+1 {
 		in.texts, in.positions = append(in.texts, text), append(in.positions, next)
 	}
@@ -54,11 +54,11 @@ func TestEachFinishedSendDeliversItsTextOnce(t *testing.T) {
 			file := testkit.Must(Open(path, nil))
 			sending := testkit.Must(file.Begin(t.Context(), []byte(text), nil))
 			var place message.Position
-			err := sending.SendText(func() error { return in.catchUp(file) }, func(from message.State) (err error) {
+			err := sending.SendText(func(from message.State, salt message.Salt) (err error) {
 				if fate == "under way" {
-					underWay = append(underWay, func() { _, _ = in.deliver(from, text) })
+					underWay = append(underWay, func() { _, _ = in.deliver(from, salt, text) })
 					return errKilled
-				} else if place, err = in.deliver(from, text); fate == "before the receipt" {
+				} else if place, err = in.deliver(from, salt, text); fate == "before the receipt" {
 					return errKilled
 				}
 				return errors.Join(err, in.catchUp(file))
@@ -168,9 +168,13 @@ func TestSendsThatVersion3LeftAreRepeatedUntilAReply(t *testing.T) {
 		for number, send := range [][2]string{{"ended", "7ZTTFDYMHMUAKPWLDEMJ54O25G"}, {"stopped", "HCWQNNBYJPCQ55HI2E2CZQ3CT3"}} {
 			sending := testkit.Must(file.Begin(t.Context(), []byte(send[0]), []string{"/tip/" + send[0]}))
 			var after uint64
-			testkit.Must(0, sending.SendText(file.Reload, func(from message.State) error { after = from.Saved.Number; return nil }))
+			var salted bool
+			testkit.Must(0, sending.SendText(func(from message.State, salt message.Salt) error {
+				after, salted = from.Saved.Number, salt != message.Salt{}
+				return nil
+			}))
 			upload := testkit.Must(sending.BeginFiles("/tip/" + send[0]))[0]
-			if sending.Repeats == replied || (after == uint64(number)) == replied || upload != (Upload{send[1], replied}) {
+			if sending.Repeats == replied || salted != replied || (after == uint64(number)) == replied || upload != (Upload{send[1], replied}) {
 				t.Errorf("with a reply: %v, %q follows message %d, with %v", replied, send[0], after, upload)
 			}
 			testkit.Must(0, errors.Join(sending.End(), sending.Finish()))
