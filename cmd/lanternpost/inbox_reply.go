@@ -44,7 +44,7 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		}
 	}
 	for i, file := range files {
-		attachment := inbox.Attachment{Name: file.name(), Size: file.info.Size()}
+		attachment := inbox.Attachment{Name: file.Name(), Size: file.Size()}
 		number, err := remote.ReplyFile(ctx, id, attachment, io.NewSectionReader(file, 0, math.MaxInt64), fmt.Sprintf("%s file %d", key, i+1))
 		if err != nil {
 			return adviseReply(err, key)

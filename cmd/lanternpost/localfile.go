@@ -2,39 +2,18 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/base/steady"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
 
-var errFileChanged = errors.New("changed while it was being sent")
-
-// localFile is a file to send. Reading fails once it has changed, so that neither
-// a mix of two versions nor the start of a growing file is ever called saved.
-type localFile struct {
-	*os.File
-	info os.FileInfo
-}
-
-func (f localFile) name() string { return filepath.Base(f.Name()) }
-
-// ReadAt implements io.ReaderAt.
-func (f localFile) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(p, offset)
-	if now, statErr := f.Stat(); statErr == nil && (now.Size() != f.info.Size() || !now.ModTime().Equal(f.info.ModTime())) {
-		return 0, fmt.Errorf("%s %w", inert.Line(f.name()), errFileChanged)
-	}
-	return n, err
-}
-
 // openFiles opens each path once, however often it is named.
-func openFiles(paths []string) (files []localFile, err error) {
+func openFiles(paths []string) (files []steady.File, err error) {
 	if len(paths) > conversation.MaxFiles {
 		return nil, fmt.Errorf("one command takes at most %d files: put them in an archive", conversation.MaxFiles)
 	}
@@ -52,27 +31,21 @@ func openFiles(paths []string) (files []localFile, err error) {
 	return files, nil
 }
 
-func openFile(path string) (localFile, error) {
-	info, err := os.Stat(path) // first, since opening a pipe would block
-	if err != nil {
-		return localFile{}, err
-	} else if !info.Mode().IsRegular() {
-		return localFile{}, fmt.Errorf("%s is not an ordinary file", path)
-	} else if len(filepath.Base(path)) > message.MaxNameSize {
-		return localFile{}, fmt.Errorf("the name of %s is longer than %d bytes: give it a shorter one", path, message.MaxNameSize)
+func openFile(path string) (steady.File, error) {
+	if len(filepath.Base(path)) > message.MaxNameSize {
+		return steady.File{}, fmt.Errorf("the name of %s is longer than %d bytes: give it a shorter one", path, message.MaxNameSize)
 	}
-	file, err := os.Open(path)
-	return localFile{file, info}, err
+	return steady.Open(path)
 }
 
-func pathsOf(files []localFile) (paths []string) {
+func pathsOf(files []steady.File) (paths []string) {
 	for _, file := range files {
-		paths = append(paths, file.Name())
+		paths = append(paths, file.Path())
 	}
 	return paths
 }
 
-func closeFiles(files []localFile) {
+func closeFiles(files []steady.File) {
 	for _, file := range files {
 		_ = file.Close() // it was only read
 	}
@@ -80,7 +53,7 @@ func closeFiles(files []localFile) {
 
 // readTextBeside is readText for an argument that may be left out: then there is
 // no text if there are files, and otherwise it is on standard input.
-func readTextBeside(ctx context.Context, argument *string, files []localFile) ([]byte, error) {
+func readTextBeside(ctx context.Context, argument *string, files []steady.File) ([]byte, error) {
 	switch {
 	case argument != nil:
 		return readText(ctx, *argument)

@@ -110,8 +110,8 @@ func (c *sendCommand) openOrPrepare(ctx context.Context) (file *conversation.Fil
 	case missing && c.To != "" && !c.Moved:
 	case err != nil:
 		return nil, nil, err
-	case c.Moved, address.Key == file.State.Inbox.Key && !file.Answered(): // a mistyped host is put right
-		if err := file.Update(func(c *conversation.Conversation) { c.State.Inbox, c.State.Former = address, "" }); err != nil {
+	case c.Moved, file.Corrects(address):
+		if err := file.Update(func(c *conversation.Conversation) { c.MoveTo(address) }); err != nil {
 			return nil, nil, err
 		}
 	case c.To != "" && !file.Knows(address):

@@ -11,6 +11,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/inert"
+	"lanternpost/internal/base/steady"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
@@ -66,7 +67,7 @@ func (s source) reportTrouble(ctx context.Context) (stop func()) {
 
 // isLocal reports whether err is about a file on this machine.
 func isLocal(err error) bool {
-	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, errFileChanged) || errors.Is(err, errBusyConversation)
+	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, steady.ErrChanged) || errors.Is(err, errBusyConversation)
 }
 
 // adviceFor says what to do about err. answered is whether the conversation has ever reached its inbox.
@@ -95,7 +96,7 @@ func adviceFor(err error, answered bool, again string) string {
 		return "The conversation has the new key. " + then
 	case errors.Is(err, errBusyConversation):
 		return "Let it finish, or stop it. " + then
-	case errors.Is(err, errFileChanged):
+	case errors.Is(err, steady.ErrChanged):
 		return "Wait until nothing is writing to it. " + then
 	case isLocal(err):
 		return "The trouble is with that file or its disk, and not with the network: put that right. " + then

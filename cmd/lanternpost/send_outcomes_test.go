@@ -83,7 +83,7 @@ func testUnknownOutcomeKeepsTheConversation(p *tips) {
 	for _, outcome := range []error{message.ErrRefused, message.ErrUnknown} {
 		file := testkit.Must(conversation.Create(filepath.Join(p.dir, "conversation.toml"), message.NewState(address, testkit.Must(os.Stat(p.dir)).ModTime()), nil))
 		sending := testkit.Must(file.Begin(p.Context(), []byte("minutes"), nil))
-		err := sending.SendText(func(message.State, message.Salt) error { return fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox) })
+		err := sending.SendText(func(conversation.Attempt) error { return fmt.Errorf("%w: %w", outcome, message.ErrWrongInbox) })
 		sending.Close()
 		err = new(sendCommand).wrongAddress(err, file)
 		if kept := p.read("conversation.toml") != nil; kept != errors.Is(outcome, message.ErrUnknown) || kept != strings.Contains(err.Error(), "may have arrived") {

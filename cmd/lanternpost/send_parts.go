@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"lanternpost"
+	"lanternpost/internal/base/steady"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
@@ -15,7 +16,7 @@ const toHaveItTwice = " To send the same anew, run this once more when it has su
 
 // send delivers the text and then each file, and records each part before it leaves. So a second run of an
 // interrupted command sends what the inbox recognises, whatever was sent in between.
-func (s source) send(ctx context.Context, sending *conversation.Sending, text []byte, files []localFile) error {
+func (s source) send(ctx context.Context, sending *conversation.Sending, text []byte, files []steady.File) error {
 	if sending.MayDouble {
 		fmt.Fprintln(os.Stderr, "A send was interrupted, and this one counts as new. If both have the same text or file, that may arrive twice.")
 	}
@@ -42,27 +43,27 @@ func (s source) sendText(ctx context.Context, sending *conversation.Sending, tex
 		return err
 	}
 	defer done()
-	if sending.Repeats { // the inbox may have the text, and only the conversation's end shows all that it has lost
+	return sending.SendText(func(attempt conversation.Attempt) error { return s.deliver(ctx, text, attempt) })
+}
+
+func (s source) deliver(ctx context.Context, text []byte, attempt conversation.Attempt) error {
+	// An earlier run's place can lie behind the conversation's end, and only that end shows all that an inbox has lost.
+	behind := attempt.From.Saved != s.file.State.Saved
+	if behind {
 		l, _, err := s.connect(ctx)
 		if err != nil {
 			return err
 		}
 		l.close()
+		attempt.From.Inbox, attempt.From.Former = s.file.State.Inbox, s.file.State.Former
 	}
-	return sending.SendText(func(from message.State, salt message.Salt) error {
-		l, err := s.open(from)
-		if err != nil {
-			return err
-		}
-		defer l.close()
-		l.inner.SetSalt(salt)
-		return l.deliver(ctx, text, from.Saved != s.file.State.Saved)
-	})
-}
-
-// deliver sends text as the line's next message. behind says that this is an earlier run's place, before the conversation's end.
-func (l *line) deliver(ctx context.Context, text []byte, behind bool) error {
-	err := l.await(ctx, func(ctx context.Context) error {
+	l, err := s.open(attempt.From)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	l.inner.SetSalt(attempt.Salt)
+	err = l.await(ctx, func(ctx context.Context) error {
 		delivery, err := l.Send(ctx, text)
 		if err != nil {
 			return err
@@ -80,12 +81,14 @@ func (l *line) deliver(ctx context.Context, text []byte, behind bool) error {
 	}
 	if behind && err == nil {
 		fmt.Fprintln(os.Stderr, "An earlier run had delivered this text, so it was not delivered again."+toHaveItTwice)
+	} else if attempt.Again && err == nil {
+		fmt.Fprintln(os.Stderr, "An earlier run was interrupted as it sent this text, and the inbox has it once."+toHaveItTwice)
 	}
 	return err
 }
 
 // sendFiles sends one file at a time, so that they arrive in order.
-func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, files []localFile) error {
+func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, files []steady.File) error {
 	l, _, err := s.connect(ctx)
 	if err != nil {
 		return err
@@ -99,7 +102,7 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, fi
 		if err := l.sendFile(ctx, sending, file, uploads[i]); err != nil {
 			return l.acceptLoss(err)
 		}
-		fmt.Printf("Saved: %s.\n", showFile(file.name(), file.info.Size()))
+		fmt.Printf("Saved: %s.\n", showFile(file.Name(), file.Size()))
 	}
 	return nil
 }
@@ -107,14 +110,14 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, fi
 var errOthersUpload = errors.New("the upload is another command's")
 
 // sendFile returns nil once the conversation's file shows the file as saved.
-func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file localFile, upload conversation.Upload) error {
+func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file steady.File, upload conversation.Upload) error {
 	err := l.upload(ctx, file, upload)
 	spoilt := errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved)
 	if spoilt {
 		fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
 	}
 	if spoilt || errors.Is(err, errOthersUpload) {
-		if upload, err = sending.RestartFile(file.Name()); err == nil {
+		if upload, err = sending.RestartFile(file.Path()); err == nil {
 			err = l.upload(ctx, file, upload)
 		}
 	}
@@ -122,19 +125,19 @@ func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file
 		return err
 	}
 	return l.store(l.file, func(c *conversation.Conversation, began, reached message.State) error {
-		sending.FileSaved(c, file.Name())
+		sending.FileSaved(c, file.Path())
 		return c.Advance(began, reached)
 	})
 }
 
 // upload carries on another command's upload only if the inbox holds it unfinished. It says so only of a large file.
-func (l *line) upload(ctx context.Context, file localFile, upload conversation.Upload) error {
-	size, partSent := file.info.Size(), false
+func (l *line) upload(ctx context.Context, file steady.File, upload conversation.Upload) error {
+	size, partSent := file.Size(), false
 	if upload.Inherited && size <= smallFile {
 		return errOthersUpload
 	}
-	err := l.transfer(ctx, file.name(), size, func(ctx context.Context, report func(int64)) error {
-		return l.Attach(ctx, lanternpost.Attachment{Name: file.name(), Content: file, Size: size, ResumeKey: upload.ResumeKey, Progress: func(saved int64) {
+	err := l.transfer(ctx, file.Name(), size, func(ctx context.Context, report func(int64)) error {
+		return l.Attach(ctx, lanternpost.Attachment{Name: file.Name(), Content: file, Size: size, ResumeKey: upload.ResumeKey, Progress: func(saved int64) {
 			partSent = partSent || saved < size
 			report(saved)
 		}})

@@ -150,7 +150,7 @@ func TestNewsroom(t *testing.T) {
 	n.run("Reply 2 has been deleted.*Saved as.*form.txt", "replies", "--into", ".")
 	n.run("reply 3, received\n  file, 6 B: form.txt", "inbox", "read", stream)
 	n.run("is banned", "inbox", "ban", stream)
-	n.run("3 of 3 +banned", "inbox", "list")
+	n.run("2 of 3 +banned", "inbox", "list")
 	n.run("error.*refuses this stream", "replies")
 	n.run("may write again", "inbox", "ban", stream, "--lift")
 	n.run("No new replies", "replies")

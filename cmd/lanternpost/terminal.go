@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,21 @@ func columns() int {
 
 // quote shows a stranger's text.
 func quote(text []byte) string { return inert.Fold(inert.Quote(string(text)), columns()) }
+
+// checkTyped refuses what the terminal may have cut. It keeps only so much of a line, though it shows the rest.
+func checkTyped(text []byte) error {
+	longest := 1000 // macOS and the BSDs keep 1,024 bytes
+	if runtime.GOOS == "linux" {
+		longest = 4000 // of 4,095
+	}
+	for line := range bytes.Lines(text) {
+		if len(line) > longest {
+			return fmt.Errorf("a line is longer than the %d bytes that a terminal is sure to pass on, so nothing was sent. "+
+				"Break it into shorter lines, or put the text in a file and give that with < FILE", longest)
+		}
+	}
+	return nil
+}
 
 // interruptible runs a read that cannot be cancelled, and abandons it when ctx ends.
 func interruptible[T any](ctx context.Context, read func() (T, error)) (none T, _ error) {

@@ -35,6 +35,9 @@ func readText(ctx context.Context, argument string) (text []byte, err error) {
 			fmt.Fprintln(os.Stderr, "Type the message, then press Enter and Ctrl-D.")
 		}
 		text, err = interruptible(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(os.Stdin, message.MaxSize+1)) })
+		if isTerminal(os.Stdin) && err == nil {
+			err = checkTyped(text)
+		}
 	} else if _, err := os.Lstat(argument); err == nil {
 		return nil, fmt.Errorf("%q names a file or folder here, so nothing was sent. Put --file before each file to attach. "+
 			"To send those very words, give them on standard input", argument)

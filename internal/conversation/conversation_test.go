@@ -96,6 +96,33 @@ func TestNoCommandTakesAConversationBackToAnOldKey(t *testing.T) {
 	}
 }
 
+func TestOnlyTheInboxsOwnHandoversMakeAnAddressStandForIt(t *testing.T) {
+	first := newState()
+	rotated, c := first, Conversation{State: first}
+	rotated.Inbox.Key = keys.Generate().ID()
+	mistyped := message.Address{Key: keys.Generate().ID(), HostPort: first.Inbox.HostPort}
+	if !c.Corrects(mistyped) || c.Corrects(message.Address{Key: mistyped.Key, HostPort: "other.example.org:7400"}) {
+		t.Error("an unanswered conversation takes a new key, but only at the same place")
+	}
+	testkit.Must(0, c.Follow(first, rotated))
+	if c.MoveTo(first.Inbox); c.State.Inbox != rotated.Inbox || !c.Knows(first.Inbox) {
+		t.Errorf("after a move to the old key, it is with %v", c.State.Inbox)
+	}
+	if c.MoveTo(mistyped); c.Knows(first.Inbox) || c.Knows(rotated.Inbox) {
+		t.Error("an address stands for an inbox that it never vouched for")
+	}
+}
+
+func TestALossIsPassedOnlyIfAllOfItWasTold(t *testing.T) {
+	began := newState()
+	began.Saved.Number = 2
+	told, c := began, Conversation{State: began}
+	told.Losses, c.State.Saved.Number = 1, 4
+	if err := c.Advance(began, told); err != nil || c.State.Losses != 0 {
+		t.Errorf("%v, and messages 3 and 4 count as told", err)
+	}
+}
+
 func FuzzDocument(f *testing.F) {
 	seed := Conversation{State: newState(), round: 1, sends: []record{{"ID", "command", 1, []part{{Name: "text"}, {Name: "file", ResumeKey: "key", Saved: true}}}}}
 	f.Add(string(testkit.Must(seed.encode())))

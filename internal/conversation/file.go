@@ -134,11 +134,9 @@ func (f *File) rewrite(key *Key, change func(*Conversation) error) error {
 		if err := f.Reload(); err != nil {
 			return nil, err
 		}
-		address := f.State.Inbox
 		if err := change(&f.Conversation); err != nil {
 			return nil, err
 		}
-		f.remember(address)
 		f.prune()
 		return f.encode(key)
 	})

@@ -22,6 +22,7 @@ type document struct {
 	Sealed       string        `toml:"sealed,omitempty"`
 	Stream       string        `toml:"stream,omitempty"`
 	Former       []string      `toml:"former_addresses,omitempty"`
+	FormerKeys   []string      `toml:"former_keys,omitempty"`
 	Round        uint64        `toml:"round,omitzero"`
 	Unrepeatable bool          `toml:"unrepeatable,omitempty"`
 	Sends        []savedRecord `toml:"send,omitempty"`
@@ -63,7 +64,7 @@ func (d document) conversation() (c Conversation, err error) {
 	if c.State, err = message.ParseState(d.Stream); err != nil {
 		return c, err
 	}
-	c.former, c.round, c.unrepeatable = d.Former, d.Round, d.Unrepeatable
+	c.former, c.formerKeys, c.round, c.unrepeatable = d.Former, d.FormerKeys, d.Round, d.Unrepeatable
 	earlier := savedRecord{ID: "EARLIER"}
 	for _, name := range slices.Sorted(maps.Keys(d.Uploads)) {
 		earlier.Parts = append(earlier.Parts, savedPart{Name: name, ResumeKey: d.Uploads[name]})
@@ -81,7 +82,7 @@ func (d document) conversation() (c Conversation, err error) {
 }
 
 func (c *Conversation) encode() ([]byte, error) {
-	d := document{Version: version, Stream: c.State.Text(), Former: c.former, Round: c.round, Unrepeatable: c.unrepeatable}
+	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable}
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}

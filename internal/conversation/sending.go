@@ -90,29 +90,33 @@ func (s *Sending) record(c *Conversation) *record {
 // Close lets a later command repeat this one, unless it has finished.
 func (s *Sending) Close() { s.unlock() }
 
-// SendText gives the text its place in the stream, on disk, and has deliver send it from the state before
-// that place. deliver stores the state that it reaches. Commands must take turns at this.
-func (s *Sending) SendText(deliver func(from message.State, salt message.Salt) error) error {
+// Attempt is how to send the text once.
+type Attempt struct {
+	From  message.State // which is just before the text's place
+	Salt  message.Salt
+	Again bool // an earlier run may have sent it
+}
+
+// SendText gives the text its place in the stream, on disk, and has deliver send it and store
+// the state that it reaches. Commands must take turns at this.
+func (s *Sending) SendText(deliver func(Attempt) error) error {
 	drop := func(c *Conversation) { s.record(c).drop(s.textName) }
 	for {
-		var text part
-		var first bool // no earlier run can have sent it
-		if err := s.file.Update(func(c *Conversation) { text, first = s.place(c) }); err != nil {
+		var attempt Attempt
+		if err := s.file.Update(func(c *Conversation) { attempt = s.place(c) }); err != nil {
 			return err
 		}
-		from := s.file.State
-		from.Saved = text.After
-		err := deliver(from, text.Salt)
+		err := deliver(attempt)
 		switch {
 		case err == nil:
-			return s.file.Update(func(c *Conversation) { c.placeTaken(s.head.ID, text.After) })
-		case !first && errors.Is(err, message.ErrForgotten):
+			return s.file.Update(func(c *Conversation) { c.placeTaken(s.head.ID, attempt.From.Saved) })
+		case attempt.Again && errors.Is(err, message.ErrForgotten):
 			return errors.Join(message.ErrForgotten, s.file.Update(drop))
 		case errors.Is(err, message.ErrForked): // another text has the place, so this one was never saved
 			if err := s.file.Update(drop); err != nil {
 				return err
 			}
-		case first && errors.Is(err, message.ErrRefused):
+		case !attempt.Again && errors.Is(err, message.ErrRefused):
 			return errors.Join(err, s.file.Update(drop))
 		default:
 			return err
@@ -120,15 +124,16 @@ func (s *Sending) SendText(deliver func(from message.State, salt message.Salt) e
 	}
 }
 
-// place returns the text as an earlier run recorded it, or else records it at the stream's end.
-func (s *Sending) place(c *Conversation) (text part, first bool) {
-	if earlier := s.record(c).part(s.textName); earlier != nil {
-		return *earlier, false
+// place records the text at the stream's end, unless an earlier run has recorded it.
+func (s *Sending) place(c *Conversation) Attempt {
+	own := s.record(c)
+	attempt := Attempt{From: c.State, Again: own.part(s.textName) != nil}
+	if !attempt.Again {
+		rand.Read(attempt.Salt[:])
+		own.set(part{Name: s.textName, After: c.State.Saved, Salt: attempt.Salt})
 	}
-	text = part{Name: s.textName, After: c.State.Saved}
-	rand.Read(text.Salt[:])
-	s.record(c).set(text)
-	return text, true
+	attempt.From.Saved, attempt.Salt = own.part(s.textName).After, own.part(s.textName).Salt
+	return attempt
 }
 
 // Upload is how to send one file.

@@ -22,8 +22,8 @@ type inbox struct {
 }
 
 // deliver returns the number under which it holds text.
-func (in *inbox) deliver(from message.State, salt message.Salt, text string) (message.Position, error) {
-	next := salt.Chain(from.Secret).Next(from.Saved, []byte(text))
+func (in *inbox) deliver(a Attempt, text string) (message.Position, error) {
+	next := a.Salt.Chain(a.From.Secret).Next(a.From.Saved, []byte(text))
 	if int(next.Number) == len(in.positions)+1 {
 		in.texts, in.positions = append(in.texts, text), append(in.positions, next)
 	}
@@ -54,11 +54,11 @@ func TestEachFinishedSendDeliversItsTextOnce(t *testing.T) {
 			file := testkit.Must(Open(path, nil))
 			sending := testkit.Must(file.Begin(t.Context(), []byte(text), nil))
 			var place message.Position
-			err := sending.SendText(func(from message.State, salt message.Salt) (err error) {
+			err := sending.SendText(func(a Attempt) (err error) {
 				if fate == "under way" {
-					underWay = append(underWay, func() { _, _ = in.deliver(from, salt, text) })
+					underWay = append(underWay, func() { _, _ = in.deliver(a, text) })
 					return errKilled
-				} else if place, err = in.deliver(from, salt, text); fate == "before the receipt" {
+				} else if place, err = in.deliver(a, text); fate == "before the receipt" {
 					return errKilled
 				}
 				return errors.Join(err, in.catchUp(file))
@@ -169,8 +169,8 @@ func TestSendsThatVersion3LeftAreRepeatedUntilAReply(t *testing.T) {
 			sending := testkit.Must(file.Begin(t.Context(), []byte(send[0]), []string{"/tip/" + send[0]}))
 			var after uint64
 			var salted bool
-			testkit.Must(0, sending.SendText(func(from message.State, salt message.Salt) error {
-				after, salted = from.Saved.Number, salt != message.Salt{}
+			testkit.Must(0, sending.SendText(func(a Attempt) error {
+				after, salted = a.From.Saved.Number, a.Salt != message.Salt{}
 				return nil
 			}))
 			upload := testkit.Must(sending.BeginFiles("/tip/" + send[0]))[0]

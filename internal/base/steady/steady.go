@@ -1,0 +1,66 @@
+// Package steady reads a file that must not change meanwhile.
+package steady
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// ErrChanged is wrapped by a read of a file that is no longer as it was opened.
+var ErrChanged = errors.New("changed while it was being sent")
+
+// File is a file to send. Reading fails once it has changed or been replaced, so that neither an
+// outdated version, a mix of two, nor the start of a growing file is ever called saved.
+type File struct {
+	file    *os.File
+	info    fs.FileInfo
+	touched int64
+}
+
+// Open opens an ordinary file.
+func Open(path string) (File, error) {
+	if info, err := os.Stat(path); err != nil { // first, since opening a pipe would block
+		return File{}, err
+	} else if !info.Mode().IsRegular() {
+		return File{}, fmt.Errorf("%s is not an ordinary file", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return File{}, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return File{}, errors.Join(err, file.Close())
+	}
+	return File{file, info, touchedAt(file)}, nil
+}
+
+// Path returns what Open was given.
+func (f File) Path() string { return f.file.Name() }
+
+// Name returns the path's last element.
+func (f File) Name() string { return filepath.Base(f.Path()) }
+
+// Size returns the file's, as it was opened.
+func (f File) Size() int64 { return f.info.Size() }
+
+// Close releases the file.
+func (f File) Close() error { return f.file.Close() }
+
+// ReadAt implements io.ReaderAt. A file that has been moved away or deleted can still be read.
+func (f File) ReadAt(p []byte, offset int64) (int, error) {
+	n, readErr := f.file.ReadAt(p, offset)
+	now, err := f.file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	named, err := os.Stat(f.Path())
+	if now.Size() != f.info.Size() || !now.ModTime().Equal(f.info.ModTime()) ||
+		err == nil && (!os.SameFile(named, now) || touchedAt(f.file) != f.touched) {
+		return 0, fmt.Errorf("%q %w", f.Name(), ErrChanged)
+	}
+	return n, readErr
+}

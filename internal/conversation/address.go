@@ -1,0 +1,62 @@
+package conversation
+
+import (
+	"errors"
+	"slices"
+
+	"lanternpost/internal/message"
+)
+
+// maxFormer bounds the earlier addresses, and the earlier keys, that are remembered. The first always is.
+const maxFormer = 16
+
+// ErrOldKey means that another command has taken the conversation to a key that this one has not met.
+var ErrOldKey = errors.New("the inbox has changed its key, and this command was still using the old one")
+
+// Knows reports whether address is the inbox's, or one from which the inbox itself has handed over.
+func (c *Conversation) Knows(address message.Address) bool {
+	return address == c.State.Inbox || slices.Contains(c.former, c.digest(address.String()))
+}
+
+// Corrects reports whether address mends a slip in a first one that has never answered. With
+// both its key and its place new, it could be another inbox, which must not be shown this stream.
+func (c *Conversation) Corrects(address message.Address) bool {
+	return !c.Answered() && !c.Knows(address) && (address.Key == c.State.Inbox.Key || address.HostPort == c.State.Inbox.HostPort)
+}
+
+// MoveTo takes an address on the source's word. A key that the inbox has given up stands for its present one.
+func (c *Conversation) MoveTo(address message.Address) {
+	if slices.Contains(c.formerKeys, c.digest(address.Key.String())) {
+		address.Key = c.State.Inbox.Key
+	}
+	if address.Key != c.State.Inbox.Key { // none of them has vouched for it
+		c.former, c.formerKeys = nil, nil
+	}
+	c.State.Inbox, c.State.Former = address, ""
+}
+
+// Follow takes only the inbox's key and place from reached. A change that another command has stored since
+// began stands, so none is ever undone, and whoever holds a key that the conversation has left gets ErrOldKey.
+func (c *Conversation) Follow(began, reached message.State) error {
+	before := c.State.Inbox
+	if before.Key != began.Inbox.Key && before.Key != reached.Inbox.Key {
+		return ErrOldKey
+	}
+	if c.State.Inbox.Key = reached.Inbox.Key; before.Key != reached.Inbox.Key {
+		c.formerKeys = remembered(c.formerKeys, c.digest(before.Key.String()))
+	}
+	if before.HostPort == began.Inbox.HostPort && c.State.Former == began.Former {
+		c.State.Inbox.HostPort, c.State.Former = reached.Inbox.HostPort, reached.Former
+	}
+	if !c.Knows(before) {
+		c.former = remembered(c.former, c.digest(before.String()))
+	}
+	return nil
+}
+
+func remembered(earlier []string, latest string) []string {
+	if len(earlier) >= maxFormer {
+		earlier = slices.Delete(earlier, 1, 2)
+	}
+	return append(earlier, latest)
+}
