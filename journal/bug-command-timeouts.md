@@ -1,0 +1,17 @@
+# `send` gave up on a moving text, and `replies` never gave up
+
+Status: fixed
+
+**Found by** the testers of the core, the clients and overload (the scripts core/07, clients/12, overload/09 and clients/07).
+
+**Cause.** A text had one fixed deadline, each file had a timer of its own, and announced replies had none.
+
+**Fix.** Every wait of a command goes through one `patience`, which any file's progress resets. For texts and replies, `message.Headway` looks at the bytes that the circuit has carried,
+but only after a welcome, and only while a message is queued or a frame is half read. So handshakes and heartbeats do not count. After two restarts, bytes count only beyond the furthest that an attempt got.
+The timer counts its own looks, so a laptop that wakes does not give up at once. Time spent printing is not waiting.
+
+**Test.** `TestCommandsGiveUpOnlyWithoutProgress`, which hangs on fde07fa. The four scripts pass.
+
+**What was dropped.** Never counting repeated bytes would end a transfer that restarted late and was moving again.
+
+**Cost.** One look a second while a command waits.
