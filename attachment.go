@@ -1,12 +1,11 @@
 package lanternpost
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"os"
 
+	"lanternpost/internal/base/steady"
 	"lanternpost/internal/message"
 )
 
@@ -40,17 +39,13 @@ func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
 	return s.inner.Attach(ctx, message.Attachment(attachment))
 }
 
-// AttachFile is Attach, with the Content and Size of the file at path.
+// AttachFile is Attach, with the Content and Size of the file at path. It fails if the file changes meanwhile.
 func (s *Stream) AttachFile(ctx context.Context, path string, attachment Attachment) error {
-	file, err := os.Open(path)
+	file, err := steady.Open(path)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return fmt.Errorf("%w: %w", ErrRefused, cmp.Or(err, fmt.Errorf("%s is not a regular file", path)))
-	}
-	attachment.Content, attachment.Size = file, info.Size()
+	attachment.Content, attachment.Size = file, file.Size()
 	return s.Attach(ctx, attachment)
 }

@@ -58,8 +58,12 @@ func RotateKey(dir string) (address string, _ error) {
 	if err != nil {
 		return "", err
 	}
+	keyPath, err := config.Target(filepath.Join(dir, keyFile))
+	if err != nil {
+		return "", err
+	}
 	// The new key's file is also the lock against a second rotation.
-	next, nextPath := keys.Generate(), filepath.Join(dir, keyFile+".next")
+	next, nextPath := keys.Generate(), keyPath+".next"
 	if err := next.Save(nextPath); errors.Is(err, fs.ErrExist) {
 		return "", fmt.Errorf("another rotation is running, or was interrupted: if so, delete %s", nextPath)
 	} else if err != nil {
@@ -68,7 +72,7 @@ func RotateKey(dir string) (address string, _ error) {
 	if err := c.handOver(next.ID()); err != nil {
 		return "", errors.Join(err, config.Erase(nextPath))
 	}
-	if err := config.MoveSecret(nextPath, filepath.Join(dir, keyFile)); err != nil {
+	if err := config.MoveSecret(nextPath, keyPath); err != nil {
 		return "", err
 	}
 	return c.SourceAddress()

@@ -8,16 +8,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"lanternpost"
-	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
 	"lanternpost/internal/message"
 )
-
-// partSuffix ends the name of a file that is not whole yet.
-const partSuffix = ".part"
 
 // savedPrefix starts the name of a reply's file. The random end of its position keeps apart the files of two conversations.
 func savedPrefix(reply message.Position) string {
@@ -26,18 +23,21 @@ func savedPrefix(reply message.Position) string {
 
 // download saves a reply's file in a folder, and has the inbox record that. It returns the
 // file's path if the file is whole, which it can be although the inbox has not answered.
-// The path is "" and the error nil if the inbox has deleted the file.
-func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into string) (string, error) {
+// There is no path and no error if the inbox has deleted the file.
+func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into string) ([]string, error) {
 	path := filepath.Join(into, inert.FileName(prefix, file.Name))
 	if strings.HasSuffix(path, partSuffix) {
 		path += "_" // or it would pass for one that is not whole
 	}
+	if err := finishIfWhole(path); err != nil {
+		return nil, err
+	}
 	var to lanternpost.Destination = &savedFile{size: file.Size}
 	closePart := func() error { return nil }
 	if !exists(path) {
-		part, err := os.OpenFile(path+partSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
+		part, err := os.OpenFile(path+partSuffix, os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		to, closePart = partialFile{part, path, file.Size}, part.Close
 	}
@@ -45,13 +45,13 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 		return l.Download(ctx, file, to, report)
 	})
 	_ = closePart() // a finished one is closed already
-	if errors.Is(err, lanternpost.ErrRemoved) {
-		_, err = os.Remove(path+partSuffix), nil
+	if err == nil || errors.Is(err, lanternpost.ErrRemoved) {
+		err = dropPart(path)
 	}
 	if !exists(path) {
-		path = ""
+		return nil, err
 	}
-	return path, err
+	return []string{path}, err
 }
 
 func exists(path string) bool {
@@ -59,36 +59,30 @@ func exists(path string) bool {
 	return err == nil
 }
 
-// earlierCopy returns the path of what an earlier run saved of a reply that has since
-// been deleted, or "" if there is none. It removes a copy that can now never be whole.
-func earlierCopy(prefix, into string) (path string) {
-	entries, _ := os.ReadDir(into)
+// earlierCopies returns the paths of what an earlier run saved of a reply that has since been deleted. It removes a copy
+// that can now never be whole. If the inbox has forgotten the reply's code, they are those of any reply with its number.
+func earlierCopies(reply message.Position, into string) (paths []string, _ error) {
+	prefix := savedPrefix(reply)
+	if isForgotten(reply) {
+		prefix = fmt.Sprintf("reply-%d-", reply.Number)
+	}
+	entries, err := os.ReadDir(into)
 	for _, entry := range entries {
-		switch name := entry.Name(); {
-		case !strings.HasPrefix(name, prefix):
-		case strings.HasSuffix(name, partSuffix):
-			_ = os.Remove(filepath.Join(into, name))
-		default:
-			path = filepath.Join(into, name)
+		if !strings.HasPrefix(entry.Name(), prefix) {
+			continue
+		}
+		path := filepath.Join(into, strings.TrimSuffix(entry.Name(), partSuffix))
+		if err = errors.Join(err, finishIfWhole(path)); exists(path) {
+			paths = append(paths, path)
+		} else if err == nil && !isForgotten(reply) {
+			err = dropPart(path)
 		}
 	}
-	return path
+	return slices.Compact(paths), err
 }
 
-// partialFile takes its final name at its last sync, which is before the inbox hears that it is taken.
-type partialFile struct {
-	*os.File
-	final string
-	size  int64
-}
-
-// Sync implements lanternpost.Destination.
-func (p partialFile) Sync() error {
-	written, err := p.Seek(0, io.SeekCurrent)
-	if err := errors.Join(err, p.File.Sync()); err != nil || written < p.size {
-		return err
-	}
-	return errors.Join(p.Close(), os.Rename(p.Name(), p.final), config.SyncDir(filepath.Dir(p.final)))
+func isForgotten(reply message.Position) bool {
+	return savedPrefix(reply) == savedPrefix(message.Position{Number: reply.Number})
 }
 
 // savedFile stands in for a file that an earlier run saved, perhaps without the inbox's hearing

@@ -61,7 +61,7 @@ func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
 		welcome, _ := l.inner.Welcome(ctx) // it has come
 		err = l.store(s.file, func(c *conversation.Conversation, began, reached message.State) error {
 			if welcome.Held.Number > reached.Saved.Number {
-				reached.Saved = welcome.Held
+				reached.Adopt(welcome.Held)
 			}
 			return c.Advance(began, reached)
 		})

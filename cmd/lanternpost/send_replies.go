@@ -11,6 +11,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
@@ -156,19 +157,19 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string) (
 	}
 	var jobs []job
 	for _, reply := range replies {
-		prefix, path := savedPrefix(reply.state.Taken), ""
+		var paths []string
 		move := func(ctx context.Context) (err error) {
 			if into != "" && reply.Withdrawn {
-				path = earlierCopy(prefix, into)
+				paths, err = earlierCopies(reply.state.Taken, into)
 			} else if into != "" && reply.File != nil {
-				path, err = l.download(ctx, *reply.File, prefix, into)
-				reply.Withdrawn = path == "" && err == nil
+				paths, err = l.download(ctx, *reply.File, savedPrefix(reply.state.Taken), into)
+				reply.Withdrawn = paths == nil && err == nil
 			}
 			return err
 		}
 		jobs = append(jobs, job{reply.File != nil && reply.File.Size > smallFile, move, func(err error) error {
-			if err == nil || path != "" {
-				err = errors.Join(err, printForSource(reply.Reply, path))
+			if err == nil || paths != nil {
+				err = errors.Join(err, printForSource(reply, paths))
 			}
 			if err == nil {
 				shown = &reply
@@ -180,17 +181,20 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string) (
 	return shown, err
 }
 
-// printForSource prints a reply. path is where its file is saved, or "".
-func printForSource(reply lanternpost.Reply, path string) error {
+// printForSource prints a reply. paths has where its file is saved, if it is.
+func printForSource(reply received, paths []string) error {
 	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, quote(reply.Body))
 	if reply.Withdrawn {
 		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.Number)
 	} else if reply.File != nil {
 		text += fileLine(reply.File.Name, reply.File.Size) + "\n"
 	}
-	if path != "" {
-		text += "  Saved as " + path + "\n"
-	} else if reply.File != nil && !reply.Withdrawn {
+	for _, path := range paths {
+		text += "  Saved as " + inert.Line(path) + "\n"
+	}
+	if paths != nil && isForgotten(reply.state.Taken) {
+		text += "  Only the number shows that, so it may be another conversation's file.\n"
+	} else if paths == nil && reply.File != nil && !reply.Withdrawn {
 		text += "  To save it, run `lanternpost replies --all --into FOLDER`.\n"
 	}
 	_, err := fmt.Println(text)

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+func TestAWholeDownloadIsFoundAfterItsReplyIsDeleted(t *testing.T) {
+	reply := message.Position{Number: 1, Hash: message.Hash(testkit.Random(message.HashSize))}
+	for name, c := range map[string]struct {
+		asked   message.Position
+		written []string
+		spoilt  bool
+		found   bool
+	}{
+		"killed before its last sync": {reply, []string{"min", "utes"}, false, true},
+		"forgotten by the inbox":      {message.Position{Number: 1}, []string{"min", "utes"}, false, true},
+		"short":                       {reply, []string{"min"}, false, false},
+		"spoilt by a power cut":       {reply, []string{"min", "utes"}, true, false},
+	} {
+		into := t.TempDir()
+		final := filepath.Join(into, savedPrefix(reply)+"-minutes")
+		part := partialFile{testkit.Must(os.Create(final + partSuffix)), final, int64(len("minutes"))}
+		for _, piece := range c.written {
+			testkit.Must(part.Write([]byte(piece)))
+		}
+		if c.spoilt {
+			testkit.Must(part.WriteAt(make([]byte, 4), 3))
+		}
+		closeErr := part.Close()
+		paths, err := earlierCopies(c.asked, into)
+		if left := testkit.Must(os.ReadDir(into)); errors.Join(closeErr, err) != nil || slices.Equal(paths, []string{final}) != c.found || len(left) != len(paths) {
+			t.Errorf("%s: %q, %v, and the folder holds %v", name, paths, err, left)
+		}
+	}
+}
