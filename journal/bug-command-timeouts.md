@@ -14,4 +14,7 @@ The timer counts its own looks, so a laptop that wakes does not give up at once.
 
 **What was dropped.** Never counting repeated bytes would end a transfer that restarted late and was moving again.
 
+**What remains.** A source sees a text move only as far as the exit. The test first slowed the line behind the exit, and failed once the exit's socket had taken all 4 MiB.
+It now slows the source's own line, with the same ratio of time to timeout. An inbox whose own line needs over five minutes for what that socket holds still looks stalled.
+
 **Cost.** One look a second while a command waits.

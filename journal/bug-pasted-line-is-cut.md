@@ -12,4 +12,4 @@ Status: fixed
 
 **Not built.** Reading in raw mode needs a line editor, and cannot save what was pasted before the program set that mode.
 
-**Cost.** Typed lines of 4,001 to 4,095 bytes used to work.
+**Cost.** None to speak of. A first, round limit of 4,000 bytes refused the script's control, which a terminal passes on whole.

@@ -12,15 +12,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
-
-// slowTransfer is how long 4 MiB take to pass a gate that is slow.
-const slowTransfer = 12 * time.Second
 
 // tips is a source's folder, and an inbox behind a gate that can stall files.
 type tips struct {
@@ -30,7 +26,6 @@ type tips struct {
 	after   inbox.Cursor
 	stall   atomic.Bool
 	stalled chan struct{}
-	slow    atomic.Bool
 }
 
 func newTips(t *testing.T, network *lanterntest.Network) *tips {
@@ -51,12 +46,6 @@ func (p *tips) pass(to, from net.Conn) {
 	if _, err := io.CopyN(to, from, stallAfter); err == nil && p.stall.Load() {
 		p.stalled <- struct{}{}
 		_, _ = io.Copy(io.Discard, from)
-	}
-	for p.slow.Load() {
-		if _, err := io.CopyN(to, from, 4<<20/100); err != nil {
-			return
-		}
-		time.Sleep(slowTransfer / 100)
 	}
 	_, _ = io.Copy(to, from)
 }

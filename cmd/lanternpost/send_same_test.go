@@ -1,9 +1,14 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
@@ -64,6 +69,32 @@ func testSameFileFinished(p *tips) {
 	p.expect("big", "again", "big")
 }
 
+// slowTransfer is the least that 4 MiB take through a slowProxy.
+const slowTransfer = 15 * time.Second
+
+func slowProxy(t *testing.T) (address string) {
+	const pieces = 300
+	trickle := func(to, from net.Conn) {
+		defer to.Close()
+		for err := error(nil); err == nil; time.Sleep(slowTransfer / pieces) {
+			_, err = io.CopyN(to, from, 4<<20/pieces)
+		}
+	}
+	return testkit.Serve(t, func(client *net.TCPConn) {
+		request, err := http.ReadRequest(bufio.NewReader(client))
+		if err != nil {
+			return
+		}
+		entry, err := net.Dial("tcp", request.Host)
+		if err != nil {
+			return
+		}
+		_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
+		go trickle(client, entry)
+		trickle(entry, client)
+	})
+}
+
 func TestCommandsGiveUpOnlyWithoutProgress(t *testing.T) {
 	t.Parallel()
 	p := newTips(t, lanterntest.New(t))
@@ -73,9 +104,9 @@ func TestCommandsGiveUpOnlyWithoutProgress(t *testing.T) {
 	p.stall.Store(true)
 	p.run("error.*no progress for 3s", "replies", "--timeout", "3s")
 	p.stall.Store(false)
-	p.slow.Store(true)
-	p.run("abcde\n\n$", "replies", "--timeout", fmt.Sprint(slowTransfer*2/3))
-	command := p.command("send", "--timeout", fmt.Sprint(slowTransfer*2/3))
+	slowly := []string{"--timeout", fmt.Sprint(slowTransfer * 2 / 3), "--proxy", slowProxy(t)}
+	p.run("abcde\n\n$", append([]string{"replies"}, slowly...)...)
+	command := p.command(append([]string{"send"}, slowly...)...)
 	command.Stdin = strings.NewReader(long)
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, output)

@@ -35,9 +35,9 @@ func quote(text []byte) string { return inert.Fold(inert.Quote(string(text)), co
 
 // checkTyped refuses what the terminal may have cut. It keeps only so much of a line, though it shows the rest.
 func checkTyped(text []byte) error {
-	longest := 1000 // macOS and the BSDs keep 1,024 bytes
+	longest := 1022 // with its line break; macOS and the BSDs keep 1,024 bytes
 	if runtime.GOOS == "linux" {
-		longest = 4000 // of 4,095
+		longest = 4094
 	}
 	for line := range bytes.Lines(text) {
 		if len(line) > longest {
