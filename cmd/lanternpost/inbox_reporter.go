@@ -101,7 +101,7 @@ func printEntry(heading string, file *inbox.Attachment, body []byte) error {
 	if file != nil {
 		heading += "\n" + fileLine(file.Name, file.Size)
 	}
-	return printLine("%s\n%s", heading, inert.Quote(string(body)))
+	return printLine("%s\n%s", heading, quote(body))
 }
 
 // printLine returns the error of a line that could not be written, as on a full disk.

@@ -11,6 +11,7 @@ import (
 
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/link"
 )
 
 // An entry writes a tag into bulk cells, and an exit looks for it behind an honest middle.
@@ -20,13 +21,14 @@ func TestKnownBugEndsCanSignal(t *testing.T) {
 	specs[0].Absent, specs[1].Wrap = true, exit.wrap
 	Simulate(t, specs, func(t *testing.T, n *Network) {
 		const tag = cell.Highest - 1
+		var queue link.Queue
 		n.playEntry(n.Nodes[0], func(circuit *playedCircuit, c *cell.Cell, forward bool) bool {
 			if !forward || c.Kind != cell.Data {
 				return true
 			}
 			tagged := circuit.entry.Cells.New(cell.Data, circuit.legs[0].id).Append(c.Body()[len(everyLeg):]...)
 			tagged.Bulk, tagged.Precedence = true, tag
-			circuit.legs[0].link.Send(tagged)
+			circuit.legs[0].link.SendBulk(&queue, tagged)
 			return false
 		})
 		conn, _ := n.dialEcho(t)
@@ -36,7 +38,6 @@ func TestKnownBugEndsCanSignal(t *testing.T) {
 		}
 		exit.mu.Lock()
 		defer exit.mu.Unlock()
-		for _, c := range exit.cells {t.Log(c.Kind, c.Bulk, c.Precedence, c.Len())}
 		for _, c := range exit.cells {
 			if c.Precedence == tag {
 				t.Fatal("the exit has read the entry's tag")
