@@ -1,14 +1,17 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -101,22 +104,32 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 	return dbs, nil
 }
 
-// prepareDatabases changes none of them unless the key and the list suit them all.
+// prepareDatabases changes none of them unless the key and the list suit all that answer.
+// It goes on without the others, if one that answers is known to be this inbox's.
 func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) error {
-	confirmed := false
+	placed, failures := make([]bool, len(servers)), make([]error, len(servers))
+	var checks sync.WaitGroup
 	for i, db := range servers {
-		placed, err := checkDatabase(ctx, db, i, len(servers))
-		if confirmed = confirmed || placed; err != nil {
-			return c.ofDatabase(i, err)
+		checks.Go(func() {
+			placed[i], failures[i] = checkDatabase(ctx, db, i, len(servers))
+			failures[i] = c.ofDatabase(i, failures[i])
+		})
+	}
+	checks.Wait()
+	for _, err := range failures {
+		if err != nil && !errors.Is(err, kv.ErrUnavailable) {
+			return err
 		}
 	}
-	if !confirmed {
-		if err := c.checkCount(); err != nil {
+	if !slices.Contains(placed, true) {
+		if err := cmp.Or(append(failures, c.checkCount())...); err != nil {
 			return err
 		}
 	}
 	for i, db := range servers {
-		if err := db.Prepare(ctx); err != nil {
+		if failures[i] != nil {
+			c.Logger.Warn("a database is unavailable, so its streams and the log must wait", "error", failures[i])
+		} else if err := db.Prepare(ctx); err != nil {
 			return c.ofDatabase(i, err)
 		}
 	}

@@ -37,7 +37,7 @@ func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
 }
 
 // Run is the inbox daemon: it serves sources on c.Listen and the HTTP API on
-// c.API until ctx ends. Unlike Open, it waits for a database that is down, or for room on its disk.
+// c.API until ctx ends. Unlike Open, it waits while no database can be used, or for room on its disk.
 func Run(ctx context.Context, c Config) (err error) {
 	c, err = c.complete()
 	if err != nil {

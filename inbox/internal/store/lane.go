@@ -246,7 +246,9 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			if len(turn.Claims) > 0 && t.names.secret != named.secret {
 				t.needAllLanes() // the claims name no stream
 			}
-			now.head = t.Head
+			if now.head = t.Head; !l.unbroken || now.replaces(before) {
+				l.checkInstance(t, now.instance)
+			}
 			upgrading = l.run(t, now.replaces(before), group)
 			var writes []kv.Pair
 			if len(read.missing) == 0 {

@@ -41,6 +41,7 @@ const (
 	tableArrivals  = 'o' // alias → arrivals, unless the stream's Kept says it all
 	tableLeftover  = 'p' // body → leftoverRecord, while a deleted body still has pieces
 	tableSpared    = 'q' // alias → sparedFiles, if it has any
+	tableInstance  = 'z' // → a digest of the last kv.Tx.Instance in which a term began with all databases in sight
 )
 
 type key = []byte

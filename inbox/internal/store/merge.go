@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lanternpost/internal/base/kv"
 )
@@ -13,7 +14,8 @@ import (
 // theirs in one order. A reader first makes every shard pass the newest head of any, so that none
 // can later add an entry behind it.
 type mergedLog struct {
-	dbs []kv.DB
+	dbs      []kv.DB
+	surveyed atomic.Bool // this process has seen every database's place and head
 
 	mu     sync.Mutex
 	newest Cursor        // that this process has seen

@@ -63,6 +63,7 @@ type Store struct {
 	Options
 	shards []*shard
 	log    mergedLog
+	fresh  bool
 }
 
 // shardPlace is a database's place in the list, from 0, and the list's length.
@@ -82,31 +83,6 @@ func (p shardPlace) lanes() int {
 func (p shardPlace) part(size int) int { return size * kv.Lanes / (p.lanes() * int(p.Count)) }
 
 func (p shardPlace) String() string { return fmt.Sprintf("database %d of %d", p.Index+1, p.Count) }
-
-// Open starts a store on its databases, which it closes when it is closed or fails to open.
-// They must be the same, in the same order, as when they were empty.
-func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
-	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs}}
-	for i, db := range dbs {
-		store.shards[i] = startShard(db, options, shardPlace{uint8(i), uint8(len(dbs))}, &store.log)
-	}
-	_, err := store.log.lookAtHeads(ctx)
-	if err == nil { // the first goes ahead, so that a list which it refuses marks no other
-		err = store.shards[0].open(ctx)
-	}
-	if err == nil {
-		err = together(len(dbs)-1, func(i int) error { return store.shards[i+1].open(ctx) })
-	}
-	if err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	return store, nil
-}
-
-// Fresh reports whether Open found a database empty.
-func (store *Store) Fresh() bool {
-	return slices.ContainsFunc(store.shards, func(s *shard) bool { return s.fresh })
-}
 
 // Close stops the store. No other call may be in progress.
 func (store *Store) Close() error {

@@ -40,6 +40,7 @@ const (
 )
 
 // misconfigured are the SQLSTATE classes of a wrong password, database, schema and privilege.
+// They include a missing table, but that is made again.
 var misconfigured = []string{"28", "3D", "3F", "42"}
 
 var errTLS = errors.New("give the server a certificate and the URL its sslrootcert, or name another sslmode there")
@@ -156,7 +157,7 @@ func hasCode(err error, code string) bool {
 func unavailable(err error) error {
 	failure, answered := errors.AsType[*pgconn.PgError](err)
 	if slices.ContainsFunc(judged, func(kind error) bool { return errors.Is(err, kind) }) ||
-		answered && slices.ContainsFunc(misconfigured, func(class string) bool { return strings.HasPrefix(failure.Code, class) }) {
+		answered && failure.Code != undefinedTable && slices.ContainsFunc(misconfigured, func(class string) bool { return strings.HasPrefix(failure.Code, class) }) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", kv.ErrUnavailable, err)

@@ -1,0 +1,61 @@
+//go:build unix
+
+package inbox
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/pgtest"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+func TestAProcessStartsWhileOneDatabaseIsDown(t *testing.T) {
+	t.Parallel()
+	servers := []*pgtest.Server{pgtest.Start(t), pgtest.Start(t)}
+	c := Config{Dir: t.TempDir(), Postgres: pgtest.URL("postgres", servers[0]) + alone, MorePostgres: []string{pgtest.URL("postgres", servers[1]) + alone}}
+	check(openAndClose(t, c))
+	servers[0].Stop()
+	in, err := Open(t.Context(), c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer in.Close()
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go in.Serve(listener) //nolint:errcheck // the sources would fail
+	sendTo := func(database int) {
+		var state message.State
+		for found := false; !found; found = store.DatabaseOf(state.ID(), 2) == database {
+			state = message.NewState(must(message.ParseAddress(in.Key()+"@inbox.test:1")), store.SystemClocks().Now())
+		}
+		ctx := testkit.Context(t)
+		source := message.OpenAt(ctx, state, message.Route{Dial: func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) }})
+		defer source.Close()
+		check(must(source.Send(ctx, []byte("hello"))).Wait(ctx))
+	}
+	sendTo(1)
+	if _, err := in.Read(t.Context(), 0, 0); err == nil {
+		t.Error("the log was read without one of its databases")
+	}
+	servers[0].Resume()
+	sendTo(0)
+	testkit.Eventually(t, "both messages to be read", func() bool {
+		messages, _ := in.Read(t.Context(), 0, 0)
+		return len(messages) == 2
+	})
+	check(in.Close())
+
+	// One that may have been restored could issue cursors which a reader has passed.
+	servers[0].Stop()
+	backUp(servers[1])()
+	if err := openAndClose(t, c); !errors.Is(err, kv.ErrUnavailable) {
+		t.Errorf("a restored database, with the other down, gave %v", err)
+	}
+	servers[0].Resume()
+	check(openAndClose(t, c))
+}

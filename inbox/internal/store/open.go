@@ -1,0 +1,132 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternpost/internal/base/kv"
+)
+
+const catchUpPause = 500 * time.Millisecond
+
+var errUnsurveyed = fmt.Errorf("%w: it has restarted or been restored, and must wait until this process has reached all the others", kv.ErrUnavailable)
+
+// Open starts a store on its databases, which it closes when it is closed or fails to open.
+// They must be the same, in the same order, as when they were empty. If only some
+// are unavailable, it serves the others' streams, and takes them in when they are back.
+func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
+	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs}}
+	for i, db := range dbs {
+		store.shards[i] = startShard(db, options, shardPlace{uint8(i), uint8(len(dbs))}, &store.log)
+	}
+	unseen := store.survey(ctx)
+	if isFinal(unseen) {
+		return nil, errors.Join(unseen, store.Close())
+	}
+	failures := make([]error, len(dbs))
+	_ = store.inAll(func(i int, s *shard) error { failures[i] = s.open(ctx); return nil })
+	if i := slices.IndexFunc(failures, isFinal); i >= 0 {
+		return nil, errors.Join(failures[i], store.Close())
+	} else if !slices.Contains(failures, nil) {
+		return nil, errors.Join(cmp.Or(unseen, failures[0]), store.Close())
+	}
+	store.fresh = slices.ContainsFunc(store.shards, func(s *shard) bool { return s.fresh })
+	for i, s := range store.shards {
+		if unseen != nil || failures[i] != nil {
+			s.running.Go(func() { store.catchUp(s, failures[i] == nil) })
+		}
+	}
+	return store, nil
+}
+
+func isFinal(err error) bool { return err != nil && !errors.Is(err, kv.ErrUnavailable) }
+
+// Fresh reports whether Open found a database empty.
+func (store *Store) Fresh() bool { return store.fresh }
+
+// survey checks the places of several databases, and looks at their heads.
+func (store *Store) survey(ctx context.Context) error {
+	if store.log.surveyed.Load() || len(store.shards) == 1 {
+		return nil
+	}
+	err := store.inAll(func(i int, s *shard) error {
+		_, err := CheckPlace(ctx, s.db, i, len(store.shards))
+		return err
+	})
+	if err == nil {
+		_, err = store.log.lookAtHeads(ctx)
+	}
+	if err == nil {
+		store.log.surveyed.Store(true)
+	}
+	return err
+}
+
+// catchUp does for a shard what Open could not. Its lanes log why they fail meanwhile.
+func (store *Store) catchUp(s *shard, opened bool) {
+	for ticks := time.Tick(catchUpPause); ; {
+		select {
+		case <-ticks:
+		case <-s.ctx.Done():
+			return
+		}
+		if store.survey(s.ctx) == nil && (opened || s.open(s.ctx) == nil) {
+			return
+		}
+	}
+}
+
+// checkInstance comes before a lane's first transaction since the database could have been restored.
+//
+// A restored database must issue its cursors after all that a reader has passed, which only the others show.
+// So a process that has not seen them all may use it only if it has run on since one that had began a term.
+func (l *lane) checkInstance(t *txn, instance string) {
+	if l.place.Count == 1 {
+		return
+	}
+	digest := sha256.Sum256([]byte(instance))
+	unchanged := bytes.Equal(t.get(in(tableInstance)), digest[:])
+	switch {
+	case l.log.surveyed.Load():
+		t.elsewhere = max(t.elsewhere, l.log.newestSeen()) // the survey may have only just ended
+		if !unchanged && instance != "" {
+			t.needAllLanes()
+			t.put(in(tableInstance), digest[:])
+		}
+	case unchanged:
+		t.elsewhere = max(t.elsewhere, t.Term.Start) // that term may still be empty
+	default:
+		t.note(errUnsurveyed)
+	}
+}
+
+func (p shardPlace) check(made shardPlace) error {
+	if made != p {
+		return fmt.Errorf("%v was made as %v; an inbox keeps the databases that it began with, in their order", p, made)
+	}
+	return nil
+}
+
+// CheckPlace fails if a database was made for another place than index in a list of count. It changes
+// nothing, whereas Open gives an empty database its place for good. placed is false if it has none yet.
+func CheckPlace(ctx context.Context, db kv.Reader, index, count int) (placed bool, _ error) {
+	values, err := db.Get(ctx, in(tableHeader))
+	if err != nil || len(values[0]) == 0 {
+		return false, err
+	}
+	made := header{Place: shardPlace{Count: 1}}
+	if version := values[0][0]; version > formatVersion {
+		return true, nil // Open refuses it
+	} else if version >= oldestInPlace {
+		if made, err = decode[header](values[0]); err != nil {
+			return false, err
+		}
+	}
+	return true, shardPlace{uint8(index), uint8(count)}.check(made.Place)
+}
