@@ -138,8 +138,8 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("POST /v1/streams/{stream}/files", in.serveFile)
 	route("POST /v1/replies", in.serveReplyAll)
 	route("DELETE /v1/streams/{stream}/replies/{number}", func(r *request) (any, error) {
-		stream, number := r.stream("stream"), r.required("number")
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Withdraw(ctx, stream, number) })
+		stream, number, key := r.stream("stream"), r.required("number"), r.value("key")
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.WithdrawKeyed(ctx, stream, number, key) })
 	})
 	for _, method := range []string{http.MethodPut, http.MethodDelete} {
 		route(method+" /v1/streams/{stream}/ban", func(r *request) (any, error) {

@@ -203,7 +203,7 @@ func (r *Remote) ReplyFile(ctx context.Context, stream StreamID, file Attachment
 // ReplyAll is [Inbox.ReplyAll].
 func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, error) {
 	if slices.ContainsFunc(replies, func(reply Outgoing) bool {
-		return !utf8.ValidString(reply.Key) || reply.File != nil && !utf8.ValidString(reply.File.Name)
+		return !utf8.ValidString(reply.Key) || reply.File != nil && (!utf8.ValidString(reply.File.Name) || !utf8.ValidString(reply.File.Key))
 	}) {
 		return nil, errNotUTF8
 	}
@@ -230,6 +230,11 @@ func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 // Withdraw is [Inbox.Withdraw].
 func (r *Remote) Withdraw(ctx context.Context, stream StreamID, number uint64) error {
 	return r.delete(ctx, "streams/%s/replies/%d", stream, number)
+}
+
+// WithdrawKeyed is [Inbox.WithdrawKeyed].
+func (r *Remote) WithdrawKeyed(ctx context.Context, stream StreamID, number uint64, key string) error {
+	return r.delete(ctx, "streams/%s/replies/%d?key=%s", stream, number, url.QueryEscape(key))
 }
 
 // Ban is [Inbox.Ban].

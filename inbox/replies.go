@@ -39,6 +39,8 @@ type StoredFile struct {
 	Cursor Cursor   `json:"cursor,omitzero"`
 	Stream StreamID `json:"stream,omitzero"`
 	Number uint64   `json:"number,omitzero"`
+	// Key is that reply's, if it has one. Give it, since after a restore the number can be another's.
+	Key string `json:"key,omitzero"`
 }
 
 // Sent is what [Inbox.Reply] would have returned for an Outgoing.
@@ -116,7 +118,7 @@ func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 	drafts := make([]store.Draft, len(replies))
 	for i, reply := range replies {
 		drafts[i] = store.Draft{Stream: reply.Stream, Body: reply.Body, Key: reply.Key, File: (*store.FileRef)(reply.File)}
-		if file := reply.File; file != nil && (len(reply.Body) > 0 || (file.Cursor == 0) == (file.Number == 0)) {
+		if file := reply.File; file != nil && (len(reply.Body) > 0 || (file.Cursor == 0) == (file.Number == 0) || file.Cursor != 0 && file.Key != "") {
 			return nil, fmt.Errorf("%w: reply %d of the batch has a file, so it needs no body, and either a cursor or a stream and a number", errBadRequest, i+1)
 		}
 	}
@@ -152,5 +154,11 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 // Withdraw deletes a reply. A source that has yet to fetch it sees only that there was
 // one. What has already left the inbox cannot be called back.
 func (in *Inbox) Withdraw(ctx context.Context, stream StreamID, number uint64) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Withdraw(ctx, stream, number) })
+	return in.WithdrawKeyed(ctx, stream, number, "")
+}
+
+// WithdrawKeyed is Withdraw, but returns ErrNotFound if the reply has another key, as when a restore
+// has lost the one that had its number. An empty key is not checked.
+func (in *Inbox) WithdrawKeyed(ctx context.Context, stream StreamID, number uint64, key string) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.WithdrawKeyed(ctx, stream, number, key) })
 }

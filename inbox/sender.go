@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -23,6 +24,9 @@ type outbox struct {
 	welcome *message.Welcome
 	receipt message.Position // or zero
 	refusal *message.Frame
+	// cut says that a reply under way is not finished first, and linger hangs up after the refusal.
+	cut     bool
+	linger  *time.Timer
 	pong    bool
 	edition uint32 // of the peers, when the source last heard of them
 	running bool   // the sender
@@ -126,6 +130,7 @@ func (s *session) refuse(refusal message.Refusal, additions message.Additions) {
 	}
 	s.end()
 	s.in.noteRefusal(refusal.Code)
+	s.out.cut = refusal.Code == message.ErrBanned || refusal.Code == message.ErrMoved // the next hello gets an answer
 	s.out.refusal = &message.Frame{Kind: message.KindRefusal, Fields: refusal, Payload: additions}
 	s.startSender()
 }
@@ -208,10 +213,21 @@ func (s *session) sendAnswer() error {
 	s.mu.Unlock()
 	if refusal != nil {
 		frames = append(frames, *refusal)
-		defer time.AfterFunc(refusalLinger, s.hangUp)
+		defer s.hangUpLater()
 	}
 	s.write(frames...)
 	return nil
+}
+
+// hangUpLater leaves the source time to read a refusal, and the replies that are ahead of it.
+func (s *session) hangUpLater() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	linger := refusalLinger
+	if !s.out.cut && s.out.sentBytes-s.out.takenBytes > smallFrame {
+		linger = stallTimeout
+	}
+	s.out.linger = time.AfterFunc(linger, s.hangUp)
 }
 
 // write hangs up if it fails, which the reader then notices.
@@ -286,10 +302,17 @@ func (s *session) takeReplies(replies []store.Reply) (frames []message.Frame, la
 }
 
 // sendLarge writes one reply, a piece at a time. Nothing can follow half a frame, so
-// if it is withdrawn meanwhile, the source has to connect again.
+// a refusal waits for its end, and if it is withdrawn meanwhile, the source has to connect again.
 func (s *session) sendLarge(reply store.Reply) {
 	for index := range message.Chunks(reply.Size) {
-		if err := s.withPiece(reply.Position, index, func(piece []byte) {
+		s.mu.Lock()
+		cut := s.out.cut
+		s.mu.Unlock()
+		if cut {
+			s.hangUp()
+			return
+		}
+		if err := s.withPiece(s.in.ctx, reply.Position, index, func(piece []byte) {
 			if index == 0 {
 				s.write(message.Frame{Kind: message.KindReply, Fields: reply.Position, Payload: piece, Follows: int(reply.Size) - len(piece)})
 				return
@@ -307,7 +330,7 @@ func (s *session) sendLarge(reply store.Reply) {
 // sendChunk writes the next chunk of a download.
 func (s *session) sendChunk() error {
 	next := message.Position{Number: s.out.sent.Number + 1}
-	return s.withPiece(s.download, int64(s.out.sent.Number), func(piece []byte) {
+	return s.withPiece(s.ctx, s.download, int64(s.out.sent.Number), func(piece []byte) {
 		s.mu.Lock()
 		s.out.count(next, int64(len(piece)))
 		s.out.due = next.Number < s.out.last
@@ -316,12 +339,12 @@ func (s *session) sendChunk() error {
 	})
 }
 
-func (s *session) withPiece(reply message.Position, index int64, use func([]byte)) error {
+func (s *session) withPiece(ctx context.Context, reply message.Position, index int64, use func([]byte)) error {
 	pool := s.in.transit.bulkOut
-	if err := pool.Acquire(s.ctx, message.ChunkSize); err != nil {
+	if err := pool.Acquire(ctx, message.ChunkSize); err != nil {
 		return err
 	}
-	piece, err := s.in.piece(s.ctx, s.stream, reply, index)
+	piece, err := s.in.piece(ctx, s.stream, reply, index)
 	pool.Release(message.ChunkSize)
 	if err == nil {
 		s.seat.busyFor(stallTimeout) // the source says nothing while buffers drain

@@ -113,15 +113,19 @@ func (s *session) converse() {
 	}
 	refusing = s.ended
 	s.mu.Unlock()
-	if refusing {
-		_, _ = io.Copy(io.Discard, s.Conn)
+	if !refusing {
+		return
 	}
+	if s.frames != nil { // the refusal may be waiting for the end of the handshake
+		_, _ = io.Copy(io.Discard, s.frames)
+	}
+	_, _ = io.Copy(io.Discard, s.Conn)
 }
 
 func (s *session) finish() {
 	s.mu.Lock()
 	s.end()
-	s.greeted = false // so that no sender starts
+	s.greeted, s.out.cut = false, true // so that no sender starts, or goes on
 	s.mu.Unlock()
 	s.hangUp()
 	if s.secure != nil {
@@ -129,6 +133,9 @@ func (s *session) finish() {
 	}
 	s.in.unsubscribe(s)
 	s.helpers.Wait()
+	if s.out.linger != nil {
+		s.out.linger.Stop()
+	}
 	s.in.transit.repay(s.loan)
 	for _, body := range s.spools {
 		_ = s.in.store.Discard(s.in.ctx, s.stream, body) // else a retry, the next start or a sweep does

@@ -12,7 +12,6 @@ import (
 )
 
 func TestKeysThatWouldDecodeAlikeAreRefused(t *testing.T) {
-	const token = "0123456789abcdef"
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	source := r.source()
 	check(r.send(source, "hello"))
@@ -22,8 +21,8 @@ func TestKeysThatWouldDecodeAlikeAreRefused(t *testing.T) {
 	} {
 		body := fmt.Sprintf(`[{"stream": "%v", "key": "%s"}]`, source.State().ID(), key)
 		request, answer := httptest.NewRequest(http.MethodPost, "/v1/replies", strings.NewReader(body)), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+token)
-		if r.Handler(token).ServeHTTP(answer, request); answer.Code != want {
+		request.Header.Set("Authorization", "Bearer "+testToken)
+		if r.Handler(testToken).ServeHTTP(answer, request); answer.Code != want {
 			t.Errorf("the key %s gave %d, %s", key, answer.Code, answer.Body)
 		}
 	}

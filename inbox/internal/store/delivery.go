@@ -196,10 +196,20 @@ func (t *txn) withdraw(s *stream, number uint64) {
 
 // Withdraw deletes a reply, whether or not the source has it.
 func (store *Store) Withdraw(ctx context.Context, id message.StreamID, number uint64) error {
+	return store.WithdrawKeyed(ctx, id, number, "")
+}
+
+// WithdrawKeyed is Withdraw for a reply that must have a key, unless that is empty.
+func (store *Store) WithdrawKeyed(ctx context.Context, id message.StreamID, number uint64, idempotency string) error {
 	s := store.of(id)
 	return s.update(ctx, id, operation{expect: []key{replyKey(s.alias(id), number)}}, func(t *txn, stream *stream) error {
 		if number == 0 || number > stream.Replies.Count {
 			return ErrNotFound
+		}
+		if idempotency != "" {
+			if used, _ := load[keyRecord](t, idempotencyKey(t.names.idempotency(id, idempotency))); used.Number != number {
+				return ErrNotFound
+			}
 		}
 		t.withdraw(stream, number)
 		return nil

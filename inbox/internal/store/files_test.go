@@ -72,3 +72,15 @@ func (p process) outliveFirstKeyAndFile(s *source) MessageID {
 	p.trimAll()
 	return first
 }
+
+func TestAStoreSaysWhatItNoLongerRecognises(t *testing.T) {
+	p, s := start(t, newMemory(), roomy), newSource(1)
+	first := p.outliveFirstKeyAndFile(s)
+	forgotten := testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1))[0].KeysForgotten
+	if next := testkit.Must(p.Reply(t.Context(), s.id, nil, fmt.Sprint(forgotten))); forgotten == 0 || next != forgotten+1 {
+		t.Errorf("%d keys are forgotten, and the next gave reply %d", forgotten, next)
+	}
+	if p.attach(s, message.AttachmentID{1}, []byte("x")); !slices.Equal(p.ids(), []MessageID{first}) {
+		t.Errorf("the first file had the ID %v, and its repeat has %v", first, p.ids())
+	}
+}

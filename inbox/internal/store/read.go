@@ -165,8 +165,9 @@ type Summary struct {
 	RepliesTaken uint64           `json:"replies_taken"` // the last that the source's application has stored, or stored word of
 	// RepliesReceived counts those that it has whole. That leaves out one that was deleted first, and a file until it is downloaded.
 	RepliesReceived uint64    `json:"replies_received"`
-	Lost            uint64    `json:"lost"`   // messages that a restore took, and that the source went on after
-	Active          time.Time `json:"active"` // of the newest message held, or zero
+	KeysForgotten   uint64    `json:"keys_forgotten"` // how many of its replies' first keys may count as new if they come again
+	Lost            uint64    `json:"lost"`           // messages that a restore took, and that the source went on after
+	Active          time.Time `json:"active"`         // of the newest message held, or zero
 	Expires         time.Time `json:"expires"`
 	Banned          bool      `json:"banned"`
 }
@@ -201,7 +202,7 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 			for _, pair := range roster {
 				if r := t.stream(message.StreamID(pair.Key[1:])); r.exists() {
 					page = append(page, Summary{
-						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.Lost,
+						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.Keys.forgotten(), r.Lost,
 						timeOf(r.active()), r.Expiry.Start(), r.Banned,
 					})
 				}

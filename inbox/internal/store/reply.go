@@ -31,6 +31,7 @@ type FileRef struct {
 	Cursor Cursor
 	Stream message.StreamID
 	Number uint64
+	Key    string // unless it is empty, that reply must have it
 }
 
 // Result is the number that a Draft got, now or earlier, or why it has none.

@@ -32,7 +32,7 @@ func (t *txn) original(ref FileRef) (_ *storedFile, save func(content)) {
 	}
 	k := replyKey(t.names.alias(ref.Stream), ref.Number)
 	reply, _ := load[replyRecord](t, k)
-	if !reply.File {
+	if !reply.File || ref.Key != "" && reply.Key != t.names.idempotency(ref.Stream, ref.Key) {
 		return nil, nil
 	}
 	return &storedFile{reply.content, cmp.Or(reply.Origin, origin(reply.Tag))}, func(c content) {

@@ -1,0 +1,17 @@
+# A retry from over 1,024 back counts as new
+
+Status: partly fixed
+
+**Found by** the project's own notes on what deleting leaves, and shown by the tester of the stores (the script stores/k11).
+
+**How it shows.** A keyed reply, or a file with a resume key, arrives again if it is repeated after 1,024 later ones, and for a reply after its deletion.
+
+**Cause.** A stream remembers its last 1,024 keys and files.
+
+**Why no bounded store can mend it.** A key is any text, and carries no order. Two histories with different sets of keys need different answers, so an exact store grows with every key, and deleting could never free that.
+faa8cd6 did so, at about 40 GB a day for a busy service, and an anonymous source could grow it with empty files. A filter of fixed size fills up, and then confirms and drops new replies, which is worse. A larger number only moves the edge.
+
+**What was done.** The limit is now what the manual says: replies without keys, and uploads that were removed, push nothing out. A file that comes again has the same `id` as before, so a service that records it acts once.
+`keys_forgotten` in `GET streams` says how many of a stream's first keys may no longer be recognised, so a service can tell whether an old retry is safe.
+
+**Tests.** `TestRepliesWithoutKeysPushNoKeyOut` and `TestAStoreSaysWhatItNoLongerRecognises`. `TestKnownBugOldRetryCountsAsNew` shows what remains.
