@@ -116,10 +116,14 @@ func (s *shard) evictPaused(ctx context.Context) error {
 	if !s.sweeper.crowded.Swap(false) {
 		return nil
 	}
+	since := s.Now().Add(-maxCrowdedPause).UnixMilli()
 	return s.each(ctx, in(tableUpload), in(tableUpload).end(), nil, func(pair kv.Pair) (task, error) {
+		if upload, err := decode[uploadRecord](pair.Value); err != nil || upload.Active > since {
+			return task{}, err
+		}
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
 			upload, found := load[uploadRecord](t, pair.Key)
-			if found && t.now.Sub(time.UnixMilli(upload.Active)) >= maxCrowdedPause && t.spaceIsShort() {
+			if found && upload.Active <= since && t.spaceIsShort() {
 				t.evict(stream, [16]byte(pair.Key[17:]), &upload)
 			}
 		}), nil

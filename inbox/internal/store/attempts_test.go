@@ -134,7 +134,7 @@ func TestAnAbandonedUploadGivesWayOnlyIfItsRoomIsNeeded(t *testing.T) {
 	for _, limits := range withRoomFor(16) {
 		db, s := newMemory(), newSource(1)
 		p, abandoned := start(t, db, limits), s.chunks(1, 16)
-		p.offer(abandoned[:13]...)
+		p.want("the start", p.offer(abandoned[:13]...), 0)
 		p.pass(time.Hour)
 		p.want("a small file", p.offer(s.chunks(2, 2)...), 0)
 		p.want("going on", p.offer(abandoned[13]), 0)
@@ -151,13 +151,13 @@ func TestUploadsOfManyStreamsDoNotJamAFullStore(t *testing.T) {
 	p := start(t, newMemory(), withRoomFor(16)[message.ErrFull])
 	uploads := [][]Batch{newSource(1).chunks(1, 16), newSource(2).chunks(1, 16)}
 	for i := range 12 {
-		p.offer(uploads[0][i], uploads[1][i])
+		p.want("a chunk of each", p.offer(uploads[0][i], uploads[1][i]), 0)
 	}
 	held := p.status().Bytes
 	if p.pass(maxCrowdedPause); p.status().Bytes != held {
 		t.Error("an upload lost its room, though nothing needed it")
 	}
-	p.offer(uploads[0]...)
+	p.want("the rest of one", p.offer(uploads[0]...), message.ErrFull)
 	p.pass(0)
 	p.want("a file that fits alone", p.offer(uploads[0]...), 0)
 }
@@ -178,7 +178,7 @@ func (d disk) Free() (int64, error) {
 func TestAnEmbeddedStoreStartsWithoutSpools(t *testing.T) {
 	db := disk{newMemory(), 1 << 30}
 	killed := start(t, db, roomy)
-	killed.offer(newSource(1).pieces(4)[:2]...)
+	killed.want("half a message", killed.offer(newSource(1).pieces(4)[:2]...), 0)
 	testkit.Must(0, killed.Close())
 	start(t, db, roomy).wantNothingHeld(db.memory)
 }
@@ -211,7 +211,7 @@ func TestNoTransactionDeletesMuchOfAFile(t *testing.T) {
 	for name, deleteFiles := range map[string]func(process, *source){
 		"a trim of many": func(p process, s *source) {
 			for i := range 24 {
-				p.offer(s.chunks(byte(i+1), chunks/24)...)
+				p.want("a file", p.offer(s.chunks(byte(i+1), chunks/24)...), 0)
 			}
 			p.trimAll()
 		},
@@ -221,7 +221,8 @@ func TestNoTransactionDeletesMuchOfAFile(t *testing.T) {
 		"a download": func(p process, s *source) {
 			testkit.Must(p.replyFile(s, strings.Repeat("x", chunks*message.ChunkSize), ""))
 			p.trimAll()
-			p.offer(Batch{Stream: s.id, Download: testkit.Must(p.Pending(t.Context(), s.id, s.Taken, 1))[0].Position, Marks: message.Marks{Kept: chunks}})
+			file := testkit.Must(p.Pending(t.Context(), s.id, s.Taken, 1))[0]
+			p.want("a download", p.offer(Batch{Stream: s.id, Download: file.Position, Marks: message.Marks{Kept: chunks}}), 0)
 			p.pass(0)
 		},
 	} {

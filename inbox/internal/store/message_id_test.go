@@ -43,9 +43,10 @@ func TestEntriesOfFormat3GoByTheirCursors(t *testing.T) {
 	p.send(newSource(1), repeated(2, "yes")...)
 	testkit.Must(0, p.Close())
 	for k, value := range db.rows {
-		if k[0] == tableHeader {
+		switch k[0] {
+		case tableHeader:
 			value[0] = 3
-		} else if k[0] == tableLog {
+		case tableLog:
 			entry := testkit.Must(decode[entryRecord](value))
 			entry.ID = MessageID{}
 			db.rows[k] = encode(&entry)
