@@ -12,7 +12,7 @@ import (
 )
 
 // Conn is one byte stream to a destination, on a circuit of its own. Its bytes
-// arrive once and in order while the entry and the exit live, whatever happens to
+// arrive once and in order while the exit lives, whatever happens to the entry and
 // the middles. The exit can read them, so use TLS on top.
 //
 // Write is no receipt: it returns once the bytes are queued. For receipts, use a [Stream].

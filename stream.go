@@ -53,7 +53,8 @@ var (
 	ErrBanned error = message.ErrBanned
 	// ErrTooLarge means that a message is longer than MaxMessageSize.
 	ErrTooLarge error = message.ErrTooLarge
-	// ErrWrongInbox means that the destination does not hold the address's key.
+	// ErrWrongInbox means that the destination does not hold the address's key. It ends only a stream that has never
+	// reached its inbox, after three tries through at least two exits, if the network has two.
 	ErrWrongInbox = message.ErrWrongInbox
 	// ErrStreamClosed means that Close was called.
 	ErrStreamClosed = message.ErrClosed

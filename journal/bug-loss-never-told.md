@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** The stream keeps the inbox's answer, and applies it when a call returns the `LossError`. `Watch` counts once its last update has been read. `Flush` returns the loss, and so does `Close`.
 
-**Test.** `TestAStatePassesALossOnlyOnceACallHasReturnedIt`.
+**Test.** `TestAStatePassesALossOnlyOnceACallHasReturnedIt` and `TestAWatcherIsToldOfALossOnlyOnceItReads`.
 
 **Cost.** An app that hears of a loss only from `Close` hears of it again in its next run.
 

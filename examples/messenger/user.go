@@ -84,15 +84,17 @@ func (u *user) sendOutbox(ctx context.Context, stream *lanternpost.Stream) (err 
 
 func (u *user) fetch(ctx context.Context, stream *lanternpost.Stream) error {
 	waiting, err := stream.Waiting(ctx)
+	if err == nil && stream.State().Address() != u.State.Address() { // so that the inbox's old key is no longer trusted
+		u.State = stream.State()
+		err = u.store()
+	}
 	for ; waiting > 0 && err == nil; waiting-- {
 		err = u.take(ctx, stream)
 	}
 	for i := 0; i < len(u.Received) && err == nil; i++ {
 		if l := &u.Received[i]; l.Due != nil {
 			err = stream.DownloadFile(ctx, *l.Due, l.File, nil)
-			// A LossError is about the whole stream, and the file may well be there once that has resumed.
-			fileLost := errors.Is(err, lanternpost.ErrInboxLost) && !errors.As(err, new(*lanternpost.LossError))
-			if err == nil || errors.Is(err, lanternpost.ErrRemoved) || fileLost {
+			if err == nil || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
 				if err != nil {
 					fmt.Printf("warning: %s cannot be fetched: %v\n", l.File, err)
 				}
