@@ -24,7 +24,8 @@ import (
 )
 
 // oldStores are what a release wrote: an embedded store, a dump of a PostgreSQL store, and notes on
-// each. Format 1 is commit 8b727a2's, and format 2 is faa8cd6's.
+// each. Format 1 is commit 8b727a2's, and format 2 is faa8cd6's. Format 3 is that embedded store as
+// fde07fa left it, and has no notes of its own.
 func oldStores(t *testing.T, format int) fs.FS {
 	archive := must(zip.OpenReader(fmt.Sprintf("testdata/format-%d.zip", format)))
 	t.Cleanup(func() { archive.Close() })
@@ -45,6 +46,10 @@ func TestAnEmbeddedStoreOfFormat1OpensWhole(t *testing.T) {
 
 func TestAnEmbeddedStoreOfFormat2OpensWhole(t *testing.T) {
 	checkFormat2(t, "embedded.json", oldEmbeddedStore(t, 2))
+}
+
+func TestAnEmbeddedStoreOfFormat3OpensWhole(t *testing.T) {
+	checkNotesOfFormat2(t, "embedded.json", oldEmbeddedStore(t, 3))
 }
 
 // interruptUpgrade starts processes that are each killed after one step.
@@ -122,6 +127,11 @@ func checkFormat1(t *testing.T, notes string, open func() (kv.DB, error)) {
 }
 
 func checkFormat2(t *testing.T, name string, open func() (kv.DB, error)) {
+	interruptUpgrade(t, open, 9)
+	checkNotesOfFormat2(t, name, open)
+}
+
+func checkNotesOfFormat2(t *testing.T, name string, open func() (kv.DB, error)) {
 	var old struct { // as that release answered
 		Written  time.Time
 		Cursor   Cursor
@@ -132,7 +142,6 @@ func checkFormat2(t *testing.T, name string, open func() (kv.DB, error)) {
 		Replies  []Reply
 	}
 	check(json.Unmarshal(must(fs.ReadFile(oldStores(t, 2), name)), &old))
-	interruptUpgrade(t, open, 9)
 	r := newRigAt(t, open, Config{}, time.Until(old.Written))
 	resume := func(name string) *message.Stream { return r.resume(must(message.ParseState(old.States[name]))) }
 	id := must(message.ParseState(old.States["last"])).ID()

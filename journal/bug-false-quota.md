@@ -12,7 +12,7 @@ A repeated key got `full` for a copy that it did not need, and a shared file use
 **Fix.** Every refusal for room goes through `makeRoom`, which says `quota` or `full` only if that would hold without the stream's unfinished bodies. Otherwise it evicts what it needs of those that were replaced or have paused for a minute, and says `busy` while they move.
 A message replaces its stream's other spools, and a file reply those of its key. An evicted upload can begin again under its resume key. A new upload leaves room for those that move to finish.
 Other streams' uploads give way in the next sweep, if they have paused for an hour and something was refused while space was short. Until then the store is full.
-A session tells the store every 15 s that a slow piece is still coming. The embedded store discards all spools as it opens. A batch looks its keys up before it copies, and a shared file borrows only for its record.
+A session tells the store every 15 s that a slow piece is still coming. The embedded store discards all spools as it opens, and deleting a stream discards its paused ones. A batch looks its keys up before it copies, and a shared file borrows only for its record.
 
 **Tests.** Those of `attempts_test.go`, `TestASlowUploadKeepsItsSeatAndItsRoom`, `TestARepeatNeedsNoCopy` and `TestASharedFileLeavesItsRecipientTheLoan`.
 

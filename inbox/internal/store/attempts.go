@@ -51,7 +51,7 @@ func (t *txn) makeRoom(s *stream, n need) message.Code {
 	var idle []attempt
 	var unfinished, yielding, owed int64
 	for _, a := range attempts {
-		if unfinished += a.held; t.now.Sub(time.UnixMilli(a.active)).Abs() >= MaxAttemptPause {
+		if unfinished += a.held; t.hasPaused(a.active) {
 			idle, yielding = append(idle, a), yielding+a.held
 		} else if n.begins {
 			owed += a.owed
@@ -73,6 +73,23 @@ func (t *txn) makeRoom(s *stream, n need) message.Code {
 		return message.ErrBusy // until the rest have been looked at, or the disk is reclaimed
 	}
 	return 0
+}
+
+// hasPaused judges the time of an attempt's last sign of life, which a wrong clock may have put ahead.
+func (t *txn) hasPaused(active int64) bool {
+	return t.now.Sub(time.UnixMilli(active)).Abs() >= MaxAttemptPause
+}
+
+// discardPaused deletes those of a stream's spools that have paused, as when their process has died.
+func (s *shard) discardPaused(ctx context.Context, id message.StreamID) error {
+	spools := in(tableSpool).id(s.alias(id))
+	return s.each(ctx, spools, spools.end(), nil, func(pair kv.Pair) (task, error) {
+		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
+			if spool, _ := load[spoolRecord](t, pair.Key); t.hasPaused(spool.Active) {
+				t.discard(stream, BodyID(pair.Key[17:]))
+			}
+		}), nil
+	})
 }
 
 // meetsAfter is meets, as if some bytes had been freed, and some more were needed.

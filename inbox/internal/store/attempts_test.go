@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -160,6 +161,15 @@ func TestUploadsOfManyStreamsDoNotJamAFullStore(t *testing.T) {
 	p.want("the rest of one", p.offer(uploads[0]...), message.ErrFull)
 	p.pass(0)
 	p.want("a file that fits alone", p.offer(uploads[0]...), 0)
+}
+
+func TestDeletingAStreamDeletesItsBrokenMessages(t *testing.T) {
+	db, s := newMemory(), newSource(1)
+	p := start(t, db, roomy)
+	p.want("half a message", p.offer(s.pieces(4)[:2]...), 0)
+	p.pass(MaxAttemptPause)
+	testkit.Must(0, p.DeleteStream(t.Context(), s.id, math.MaxInt64))
+	p.wantNothingHeld(db)
 }
 
 // disk is a database of one process, on a disk of a given size.

@@ -144,6 +144,9 @@ func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last exte
 	}); err != nil {
 		return 0, err
 	}
+	if err := s.discardPaused(ctx, id); err != nil {
+		return 0, err
+	}
 	for term == 0 {
 		cursors, err := s.cursorsOf(ctx, id, 0, last.cursor, deleteStep)
 		if err != nil {
