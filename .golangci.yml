@@ -26,4 +26,5 @@ issues:
 run:
   build-tags:
     - calibration
+    - knownbugs
   allow-parallel-runners: true

@@ -1,0 +1,13 @@
+# Relays can still shift a user's draws a little
+
+Status: open
+
+**Found by** the review of what the project's own journal and manual admit (K31 to K34, K43).
+
+**Cause.** Whoever can fail a path gets some retries, which can only be rationed. An entry stalls one short run in nine, and a user who then gives up draws a new exit. The gain from slowing files has not been measured.
+
+**Does it break a promise?** Yes, in a bounded way: the brief allows no steering.
+
+**Why it stays.** No fix was tried. Never coming back to an entry that stalled would let one exit drive users from their entries.
+
+**Test.** `TestKnownBugSteeringRemains`, in which one entry gains 3 draws in 27 runs. With a patience of 1 s all 27 failed, which showed only that an honest detour takes longer.

@@ -1,0 +1,13 @@
+# What stolen memory, backups or retired keys reveal
+
+Status: open
+
+**Found by** the review of what the project's own journal and manual admit (K36, K39, K45).
+
+**Cause.** Early data has no forward secrecy for three hours, a backup keeps what it copied, and a client cannot know of a retirement that nobody shows it.
+
+**Does it break a promise?** Yes: that deleted text is gone, and that a network file stays good.
+
+**Why it stays.** No fix was tried. The last two are inherent. Turning early data off by default would close the first, at a round trip for each cold message.
+
+**Test.** `TestKnownBugStolenKeys` shows the retired keys.

@@ -1,0 +1,13 @@
+# Long waits and lower goodput under overload
+
+Status: open
+
+**Found by** the review of what the project's own journal and manual admit (K25, K48, K49, K53, K55, K56, K59, K60, K62).
+
+**Cause.** There are several, and some are not traced. [Surges](surge.md) and [bottlenecks](bottlenecks.md) have the figures.
+
+**Does it break a promise?** Yes: that a bottleneck only slows the senders. Nothing is lost.
+
+**Why it stays.** Its fixes are speed work, which this release leaves out.
+
+**Test.** The case `trunk-deep-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse` on seeds 2 and 3, which `bench/bugs/run` plays.
