@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/directory/consensus"
 )
@@ -82,9 +83,14 @@ func (f *follower) shuffleOthers() []consensus.Relay {
 	return others
 }
 
+// sameCall matches an entry at the same address. One that has moved is asked at both, since nothing says which is the newer.
+func sameCall(entry *consensus.Relay) func(consensus.Relay) bool {
+	return func(other consensus.Relay) bool { return other.ID == entry.ID && other.Addr == entry.Addr }
+}
+
 func distinct(entries []consensus.Relay) (unique []consensus.Relay) {
 	for _, entry := range entries {
-		if !slices.ContainsFunc(unique, func(earlier consensus.Relay) bool { return earlier.ID == entry.ID }) {
+		if !slices.ContainsFunc(unique, sameCall(&entry)) {
 			unique = append(unique, entry)
 		}
 	}
@@ -98,6 +104,7 @@ type canvassed struct {
 	heard     bool  // some entry gave a sound update
 	timely    int   // how many did, with the right time
 	unproved  []update
+	answered  []keys.ID // each is one witness, at however many addresses
 }
 
 // canvass asks entries in turn, until one has the consensus in force or enough have
@@ -156,6 +163,10 @@ func (f *follower) canvass(ctx context.Context, entries []consensus.Relay) (c ca
 
 // tally takes one reply. It returns an error, and passes over that entry from now on, if the reply was of no use.
 func (f *follower) tally(ctx context.Context, r reply, c *canvassed) error {
+	entry := r.from.(entrySource).entry
+	if slices.Contains(c.answered, entry.ID) {
+		return nil
+	}
 	switch err := f.take(ctx, r); {
 	case err == nil, errors.Is(err, errNothingNewer):
 		c.err, c.heard, c.satisfied = err, true, !f.lacking()
@@ -166,9 +177,9 @@ func (f *follower) tally(ctx context.Context, r reply, c *canvassed) error {
 			c.err = err
 		}
 	default:
-		failed := r.from.(entrySource).entry.ID
-		f.others = slices.DeleteFunc(f.others, func(other consensus.Relay) bool { return other.ID == failed })
+		f.others = slices.DeleteFunc(f.others, sameCall(entry))
 		return err
 	}
+	c.answered = append(c.answered, entry.ID)
 	return nil
 }

@@ -48,7 +48,6 @@ type Conn struct {
 	test          *test // nil unless one is under way
 	tests, moves  int
 	firstGuard    *guard
-	formerMiddles []keys.ID
 	// pinned keeps the circuit on its entry until it has worked, so that a failure says which entry it came through.
 	pinned bool
 
@@ -98,7 +97,7 @@ func (c *Conn) open() error {
 }
 
 func clonePath(p path.Path) path.Path {
-	p.Legs = slices.Clone(p.Legs)
+	p.Legs, p.FormerEntries, p.FormerMiddles = slices.Clone(p.Legs), slices.Clone(p.FormerEntries), slices.Clone(p.FormerMiddles)
 	return p
 }
 

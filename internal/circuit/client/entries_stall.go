@@ -13,9 +13,8 @@ const (
 	// Each further stall in a row doubles that, up to mostDoublings times.
 	detours, mostDoublings = 8, 4
 	// A link is under suspicion for troubleMemory after a loss or a silence, and while its round trip is over slowRoundTrip.
+	// A round trip that varies so much that a packet could be held unnoticed for entrySilence counts as a silence.
 	troubleMemory, slowRoundTrip = time.Minute, 300 * time.Millisecond
-	// A ping that is to clear the user's network is looked after this often, and its answer holds for proofLife.
-	proofPoll, proofLife = 20 * time.Millisecond, time.Second
 )
 
 // stalls is what follows a stall at the first entry.
@@ -65,13 +64,14 @@ func (u *User) takeDetour() bool {
 	return taken
 }
 
-// noteStall follows a circuit that has failed through g, or done better through another entry.
-func (u *User) noteStall(g *guard) {
+// noteStall follows a circuit that has failed through g, or done better through another entry. beyond says
+// that the circuit has found the fault to lie beyond the user's network, provided that the link is sound.
+func (u *User) noteStall(g *guard, beyond bool) {
 	if !g.isFirst() {
 		u.setStalls(stalls{})
 		return
 	}
-	proved := !g.troubled() && g.link.Answered(g.pingedAt)
+	proved := beyond && !g.troubled()
 	u.visit.second = u.visit.second || proved
 	u.setStalls(u.stalled(proved))
 }
@@ -83,9 +83,8 @@ func (g *guard) isFirst() bool {
 
 // trouble is what a link has shown of the user's own network.
 type trouble struct {
-	seen     link.Traffic
-	until    clock.Time
-	pingedAt clock.Time // for a proof
+	seen  link.Traffic
+	until clock.Time
 }
 
 // troubled reports whether the user's network may lately have lost or held packets of the entry's link.
@@ -94,25 +93,9 @@ func (g *guard) troubled() bool {
 		return true
 	}
 	now, t, total := g.user.client.endpoint.Now(), &g.trouble, g.link.Traffic()
-	if total.Lost != t.seen.Lost || total.Missed != t.seen.Missed || total.Limited || g.link.Silence() > 0 {
+	if total.Lost != t.seen.Lost || total.Missed != t.seen.Missed || total.Limited || g.link.Silence() > 0 || g.link.SlowestRoundTrip() > entrySilence {
 		t.until = now + troubleMemory
 	}
 	t.seen = total
 	return now < t.until || g.link.RoundTrip() > slowRoundTrip
-}
-
-// clearingNetwork is called before a stalled circuit tries another entry, and reports whether it should wait.
-// The user's network may be holding the answer. It is cleared if the entry answers a ping, and no packet is missing.
-func (g *guard) clearingNetwork(now clock.Time) bool {
-	switch u, t := g.user, &g.trouble; {
-	case u.visit.second || g.troubled() || !g.isFirst():
-		return false
-	case t.pingedAt == 0 || now-t.pingedAt > proofLife && g.link.Answered(t.pingedAt):
-		t.pingedAt = now
-		g.ping()
-	case g.link.Answered(t.pingedAt):
-		u.visit.second = true
-		return false
-	}
-	return true
 }

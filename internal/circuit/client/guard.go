@@ -34,6 +34,8 @@ type guard struct {
 	served   bool // its link has brought a cell
 	// beacon says that it is asked only whether the user's network works.
 	beacon bool
+	// asGiven says that its address may be newer than the one in the consensus that is held.
+	asGiven bool
 	// standIn says that it is offered as one of the visit's stand-ins.
 	standIn bool
 	lastID  uint32
@@ -70,14 +72,20 @@ func (g *guard) nextID() uint32 {
 	return g.lastID
 }
 
-// connect opens the link if there is none.
+// connect opens the link if there is none, or if an idle one still calls an address that the entry has left.
 func (g *guard) connect() error {
-	if g.link != nil {
+	if g.link != nil && (g.link.Open() || len(g.circuits)+len(g.tests) > 0) {
 		return nil
 	}
 	c := g.user.client
-	if listed := c.directory.Lookup(g.ID); listed != nil {
+	if listed := c.directory.Lookup(g.ID); listed != nil && !g.asGiven {
 		g.relay = *listed
+	}
+	if g.link != nil && g.link.Addr() != g.relay.Addr {
+		g.link.Abandon()
+	}
+	if g.link != nil {
+		return nil
 	}
 	key, err := g.ID.LinkKey()
 	policy := entryPolicy
@@ -92,7 +100,7 @@ func (g *guard) connect() error {
 		g.circuits, g.tests, g.mirrors = map[uint32]*Conn{}, map[uint32]*Conn{}, map[uint32]*pipe.Direct{}
 	}
 	g.link.Owner, g.link.Capacity = g, int64(g.relay.CapacityKbit)*1000
-	g.trouble.seen, g.trouble.pingedAt = link.Traffic{}, 0
+	g.trouble.seen = link.Traffic{}
 	g.watchRoute()
 	return nil
 }

@@ -92,7 +92,7 @@ func (c *Conn) extend(slot int, now clock.Time) {
 // eligible reports whether the consensus in force still offers a slot's middle.
 func (c *Conn) eligible(slot int) bool {
 	middle := c.client.directory.Lookup(c.path.Legs[slot].Middle.ID)
-	return middle != nil && middle.MiddleWeight > 0 && !middle.Related(&c.guard.relay)
+	return middle != nil && middle.MiddleWeight > 0 && !middle.Related(&c.guard.relay) && !c.path.FormerEntries.Relates(c.client.directory.Current(), middle)
 }
 
 // sendExtend asks an entry for a leg through a slot's middle, and reports whether it could.

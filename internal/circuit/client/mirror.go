@@ -13,22 +13,29 @@ import (
 // KeptEntries lists the user's first entry. While that is absent, the entries in use come before it. The others stay hidden.
 func (u *User) KeptEntries() (ids []keys.ID) {
 	u.client.locked(func() {
-		first := slices.IndexFunc(u.guards, func(g *guard) bool { return !g.Until.IsZero() && !g.Left })
-		if first < 0 {
+		first := u.firstKept()
+		if first == nil {
 			return
 		}
 		for _, g := range u.guards {
-			if u.guards[first].absent() && len(g.circuits) > 0 && !g.absent() {
+			if first.absent() && len(g.circuits) > 0 && !g.absent() {
 				ids = append(ids, g.ID)
 			}
 		}
-		ids = append(ids, u.guards[first].ID)
+		ids = append(ids, first.ID)
 	})
 	return ids
 }
 
-// DialMirrorAt opens a stream for the consensus to any entry, and draws nothing. An
-// entry that is not the user's gets a link that ends with the stream, and no circuit.
+func (u *User) firstKept() *guard {
+	if i := slices.IndexFunc(u.guards, func(g *guard) bool { return !g.Until.IsZero() && !g.Left }); i >= 0 {
+		return u.guards[i]
+	}
+	return nil
+}
+
+// DialMirrorAt opens a stream for the consensus to any entry at the given address, and draws nothing. Only an entry that
+// the user's network knows of already is asked on its lasting link. Any other gets a link that ends with the stream, so that the user's hidden entries look like strangers.
 func (u *User) DialMirrorAt(entry consensus.Relay) (conn net.Conn, err error) {
 	c := u.client
 	c.locked(func() {
@@ -36,12 +43,13 @@ func (u *User) DialMirrorAt(entry consensus.Relay) (conn net.Conn, err error) {
 			err = &reason.Error{Code: reason.Closed}
 			return
 		}
-		kept := slices.IndexFunc(u.guards, func(g *guard) bool { return g.ID == entry.ID })
-		if kept >= 0 {
-			conn, err = u.guards[kept].openMirror()
+		shown := slices.IndexFunc(u.guards, func(g *guard) bool { return g.ID == entry.ID && (g == u.firstKept() || len(g.circuits) > 0) })
+		if listed := c.directory.Lookup(entry.ID); shown >= 0 && listed != nil && listed.Addr == entry.Addr {
+			conn, err = u.guards[shown].openMirror()
 			return
 		}
 		g := u.passingGuard(entry)
+		g.asGiven = true
 		conn, err = g.openMirror()
 		if err == nil {
 			conn = passingMirror{conn, g}

@@ -62,6 +62,8 @@ type monitor struct {
 	asked     bool  // the other middles
 	moved     bool  // to another entry, in this wait
 	excused   bool  // for its entry's silence, in this wait
+	transfer  bool  // the wait is a transfer's
+	proof     proof // which the circuit makes
 	// cutOff is set by the circuit while its entry is silent. The user's own network may be why, so no test is made.
 	cutOff bool
 
@@ -79,10 +81,16 @@ func (m *monitor) wait(now clock.Time, roundTrip, silence time.Duration, transfe
 	}
 	usual := min(max(roundTrip, m.slow.recent(now)), slowestAnswer)
 	m.waiting, m.since, m.expected = true, now, min(max(usual, 3*silence), slowestAnswer)
-	m.testAt, m.desertAt = now+m.doubtAfter(), now+lateAfter(usual)
-	if transfer {
-		m.testAt += slowestAnswer
+	m.transfer = transfer
+	m.testAt, m.desertAt = now+m.patience(), now+lateAfter(usual)
+}
+
+// patience is how long the path may take before another entry is tried.
+func (m *monitor) patience() time.Duration {
+	if m.transfer {
+		return m.doubtAfter() + slowestAnswer
 	}
+	return m.doubtAfter()
 }
 
 // answered ends the wait.

@@ -1,10 +1,7 @@
 package client
 
 import (
-	"slices"
-
 	"lanternpost/internal/base/clock"
-	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/transport/cell"
@@ -28,10 +25,11 @@ func (c *Conn) startTest(now clock.Time) {
 	if c.session == nil || c.spare() || c.client.endpoint.Overloaded() {
 		return
 	}
-	if !c.pinned && c.guard.clearingNetwork(now) {
-		c.monitor.testAt = now + proofPoll
+	if c.clearingNetwork(now); c.monitor.proof.pending() && !c.pinned {
+		c.monitor.testAt = c.monitor.proof.dueAt
 		return
 	}
+	c.user.visit.second = c.user.visit.second || c.monitor.proof.holds && !c.pinned && !c.guard.troubled()
 	g, err := c.user.entry(c.client.directory.Current(), c.guard.ID)
 	if err != nil || c.pinned || !c.mayEnter(g) {
 		g = c.guard
@@ -44,6 +42,7 @@ func (c *Conn) startTest(now clock.Time) {
 	t.generation, t.since = c.newestGeneration()+1, now
 	if len(g.tests) < urgentLegs && c.sendExtend(g, t.id, &t.leg, t.slot, true) {
 		c.test, g.tests[t.id] = t, c
+		c.noteEntry(g)
 		g.wakeBy(now + entryPoll)
 	}
 }
@@ -90,18 +89,16 @@ func (c *Conn) receiveTest(in *cell.Cell) {
 	}
 }
 
-// mayEnter reports whether an entry is unrelated to the exit, and to every relay that was ever one of the middles.
 func (c *Conn) mayEnter(g *guard) bool {
-	related := func(id keys.ID) bool {
-		r := c.client.directory.Lookup(id)
-		return id == g.ID || r != nil && r.Related(&g.relay)
+	return c.path.MayEnter(c.client.directory.Current(), &g.relay)
+}
+
+// noteEntry keeps an entry that has seen the circuit from ever being one of its middles, or its term's.
+func (c *Conn) noteEntry(g *guard) {
+	c.path.FormerEntries.Add(&g.relay)
+	if c.term != nil {
+		c.term.Entered(&g.relay)
 	}
-	for _, l := range c.path.Legs {
-		if related(l.Middle.ID) {
-			return false
-		}
-	}
-	return !related(c.path.Exit.ID) && !slices.ContainsFunc(c.formerMiddles, related)
 }
 
 // moveTo sets up the circuit's legs afresh at an entry. Entries hold no circuit key, so the
@@ -114,6 +111,9 @@ func (c *Conn) moveTo(g *guard) {
 	if g != c.guard {
 		c.client.logger.Debug("a circuit has moved to another entry")
 		c.moves++
+		c.noteEntry(c.guard)
+		c.noteEntry(g)
+		c.monitor.proof.restart()
 	}
 	c.dropTest()
 	c.leaveEntry()

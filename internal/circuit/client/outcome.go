@@ -42,7 +42,7 @@ func (c *Conn) failed() {
 // user's first, its next terms go that way too.
 func (c *Conn) passOver(g *guard) {
 	c.term.passedOver = g.ID
-	c.user.noteStall(g)
+	c.user.noteStall(g, c.monitor.proof.holds || c.monitor.condition == working)
 }
 
 // noteClosing treats a user who gives up waiting as one who has seen the entry fail. An entry

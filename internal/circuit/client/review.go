@@ -92,7 +92,7 @@ func (c *Conn) update(now clock.Time) clock.Time {
 	if c.Pipe.Err() != nil {
 		return clock.Never
 	}
-	c.reviewBy(min(c.legsDue(now), cmp.Or(c.surveyAt, clock.Never)))
+	c.reviewBy(min(c.legsDue(now), cmp.Or(c.surveyAt, clock.Never), cmp.Or(c.monitor.proof.dueAt, clock.Never)))
 	c.guard.countAsked(c)
 	return min(c.reviewAt, clock.Lazy(c.monitor.due(c.quorum())))
 }
@@ -118,6 +118,9 @@ func (c *Conn) review(now clock.Time) {
 		c.reviewBy(limit)
 	}
 	c.checkLegs(now)
+	if c.monitor.proof.pending() {
+		c.clearingNetwork(now)
+	}
 	for c.Pipe.Err() == nil && c.take(c.monitor.next(now, c.quorum()), now) {
 	}
 	if c.Pipe.Err() != nil {
@@ -149,6 +152,7 @@ func (c *Conn) take(s step, now clock.Time) bool {
 		return false
 	case lookAround:
 		c.lookAround()
+		c.clearingNetwork(now)
 	case askMiddles:
 		c.Stream.Ping()
 	case tryOtherEntry:

@@ -124,6 +124,7 @@ func (c *Conn) choose(doc *consensus.Document) error {
 		return &reason.Error{Code: reason.NoPath}
 	}
 	c.guard, c.firstGuard, c.path, c.pinned = g, g, p, c.term.onTrial
+	c.term.Entered(&g.relay)
 	return nil
 }
 
@@ -144,7 +145,7 @@ func (c *Conn) replaceMiddle(slot int, fault path.LegFault) bool {
 	next, ok := repairs.ReplaceMiddle(doc, c.path, c.user.pair(doc), slot, fault, now, &c.user.Redraws)
 	if ok {
 		leg := &c.path.Legs[slot]
-		c.formerMiddles = append(without(c.formerMiddles, leg.Middle.ID), leg.Middle.ID)
+		c.path.FormerMiddles.Add(&leg.Middle)
 		leg.Middle, leg.Standby = next, leg.Standby || fault != path.Ineligible
 		c.user.saveSoon()
 	}

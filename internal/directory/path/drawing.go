@@ -21,8 +21,10 @@ type drawing struct {
 	avoid   []keys.ID
 	// apart are entries that the path may move to, which none of its relays may be related to.
 	apart []consensus.Seat
-	taken [2 + MaxLegs]consensus.Seat
-	count int
+	// former are entries that the path has had. They bar only middles, since a network that makes the user try entries must have no say in the exit.
+	former []consensus.Seat
+	taken  [2 + MaxLegs]consensus.Seat
+	count  int
 }
 
 func newDrawing(doc *consensus.Document, rng *rand.Rand, avoid []keys.ID) drawing {
@@ -42,7 +44,8 @@ func (d *drawing) found(s *consensus.Seat) (consensus.Relay, error) {
 }
 
 func (d *drawing) eligible(s *consensus.Seat) bool {
-	if related(s, d.taken[:d.count]) || related(s, d.apart) {
+	const ends = 2 // which are taken first
+	if related(s, d.taken[:d.count]) || related(s, d.apart) || d.count >= ends && related(s, d.former) {
 		return false
 	}
 	return len(d.avoid) == 0 || !slices.Contains(d.avoid, d.relays[s.Index].ID)

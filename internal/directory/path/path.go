@@ -21,6 +21,18 @@ var ErrNoRelay = errors.New("no eligible relay")
 type Path struct {
 	Entry, Exit consensus.Relay
 	Legs        []Leg // 1 to MaxLegs, slowest tier first
+	// FormerEntries include those that carried only a test leg. No relay may be in both lists, or it would know the client and the exit.
+	FormerEntries, FormerMiddles Past
+}
+
+// MayEnter reports whether an entry is unrelated to the exit, and to every relay that was ever one of the middles.
+func (p *Path) MayEnter(doc *consensus.Document, entry *consensus.Relay) bool {
+	var present Past
+	present.Add(&p.Exit)
+	for i := range p.Legs {
+		present.Add(&p.Legs[i].Middle)
+	}
+	return !present.Relates(doc, entry) && !p.FormerMiddles.Relates(doc, entry)
 }
 
 // Leg is one middle and its part of the traffic.

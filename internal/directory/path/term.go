@@ -37,6 +37,7 @@ type Term struct {
 	seed        Seed
 	began, ends time.Time
 
+	entries        Past      // that its circuits have used
 	exits, middles []keys.ID // given up, oldest first
 	gone           []keys.ID // those of the exits that had witnesses
 	suspect        suspicion // of the present exit, which has failed through one entry
@@ -67,6 +68,9 @@ func (t *Term) Over(now time.Time) bool {
 	return now.After(t.ends) || now.Before(t.began.Add(-time.Minute))
 }
 
+// Entered notes an entry that a circuit of the term has used. Such a one knows the user, and so is no middle for the others.
+func (t *Term) Entered(entry *consensus.Relay) { t.entries.Add(entry) }
+
 // Path returns the path for a new circuit through entry, under the consensus in force. Where the
 // network is large enough, the path suits all of entries, and is the same through each of them.
 func (t *Term) Path(doc *consensus.Document, entry consensus.Relay, entries []consensus.Relay, now time.Time, redraws *Budget) (Path, error) {
@@ -93,14 +97,28 @@ func (t *Term) drawing(doc *consensus.Document, entries []consensus.Relay, avoid
 	return d
 }
 
-// pathAvoiding also avoids the middles that have failed, unless that would cost a leg.
+// pathAvoiding also avoids the term's former entries, unless that would leave no middle, and the middles that have failed, unless that would cost a leg.
 func (t *Term) pathAvoiding(doc *consensus.Document, entry consensus.Relay, entries []consensus.Relay, exits []keys.ID) (Path, error) {
 	first, err := t.drawing(doc, entries, exits).path(doc, entry)
-	if err != nil || len(t.middles) == 0 {
+	if err != nil {
 		return first, err
 	}
-	p, _ := t.drawing(doc, entries, slices.Concat(exits, t.middles)).path(doc, entry)
-	if len(p.Legs) < MaxLegs || p.Exit.ID != first.Exit.ID {
+	redraw := func(avoid []keys.ID, leastLegs int) (Path, bool) {
+		d := t.drawing(doc, entries, slices.Concat(exits, avoid))
+		d.former = t.entries.seats(doc)
+		p, _ := d.path(doc, entry)
+		return p, len(p.Legs) >= leastLegs && p.Exit.ID == first.Exit.ID
+	}
+	if slices.ContainsFunc(first.Legs, func(l Leg) bool { return t.entries.Relates(doc, &l.Middle) }) {
+		if p, ok := redraw(nil, 1); ok {
+			first = p
+		}
+	}
+	if len(t.middles) == 0 {
+		return first, nil
+	}
+	p, ok := redraw(t.middles, MaxLegs)
+	if !ok {
 		return first, nil
 	}
 	for i, leg := range p.Legs {
@@ -207,11 +225,11 @@ const (
 )
 
 // ReplaceMiddle returns the standby for one of p's middles, if the term allows that.
-// It is unrelated to the user's entries, and serves all the circuits that had that middle.
+// It is unrelated to the user's entries and to the former ones of p and the term, and serves all the circuits that had that middle.
 func (t *Term) ReplaceMiddle(doc *consensus.Document, p Path, entries []consensus.Relay, slot int, fault LegFault, now time.Time, redraws *Budget) (consensus.Relay, bool) {
 	old := p.Legs[slot].Middle.ID
 	d := t.drawing(doc, entries, slices.Concat(t.exits, t.middles))
-	d.ranking.exit = p.Exit.ID
+	d.ranking.exit, d.former = p.Exit.ID, slices.Concat(p.FormerEntries, t.entries).seats(doc)
 	next, err := d.replacement(doc, p, slot)
 	switch {
 	case err != nil:

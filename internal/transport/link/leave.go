@@ -13,3 +13,6 @@ func (l *Link) Answered(until clock.Time) bool {
 	flight := &l.repair.flight
 	return l.heardAt > until && (flight.Len() == 0 || flight.At(0).at > until)
 }
+
+// SlowestRoundTrip is about the longest that an answer can take before the link counts it as missed.
+func (l *Link) SlowestRoundTrip() clock.Time { return l.repair.smoothed + 4*l.repair.variation }
