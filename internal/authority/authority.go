@@ -174,6 +174,7 @@ func (a *authority) openLog(cfg Config, hooks Hooks) (err error) {
 			state, err := ledger.Decode(data)
 			return logState{state}, err
 		},
+		Precedes:  func(own, other engine.State) bool { return own.(logState).Precedes(other.(logState).State) },
 		OnCommit:  func(state engine.State) { a.adopt(state.(logState).State) },
 		Locate:    func(id keys.ID) engine.Peer { return a.locate(id).peer() },
 		Witnesses: a.checkHistory, Clock: hooks.clock,
@@ -235,6 +236,9 @@ type logState struct{ *ledger.State }
 
 func (s logState) Next(entry []byte) (engine.State, error) {
 	next, err := s.State.Next(entry)
+	if errors.Is(err, ledger.ErrOldSignatures) {
+		err = engine.ErrEarlierRules
+	}
 	return logState{next}, err
 }
 

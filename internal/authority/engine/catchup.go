@@ -36,6 +36,7 @@ type status struct {
 	Voting      bool
 	Clock       time.Time // its own, uncorrected
 	Asker       evidence
+	Skips       bool // it can skip an entry that gives ErrEarlierRules
 }
 
 type mark struct {
@@ -52,7 +53,7 @@ func (l *Log) Routes(mux *http.ServeMux) {
 }
 
 func (l *Log) serveStatus(w http.ResponseWriter, r *http.Request) {
-	answer, kept := status{Name: l.cfg.Name, Nonce: r.FormValue("nonce"), Voting: l.voting()}, *l.kept.Load()
+	answer, kept := status{Name: l.cfg.Name, Nonce: r.FormValue("nonce"), Voting: l.voting(), Skips: true}, *l.kept.Load()
 	if asker, err := keys.ParseID(r.FormValue("asker")); err == nil {
 		answer.Asker = evidenceOf(l.machine.Load(), asker)
 	}
@@ -87,6 +88,9 @@ type survey struct {
 	voting  []keys.ID          // who knows its own state to be the newest
 	clocks  []clockReading     // of that quorum's council
 	own     []signature        // what they have seen this member sign
+
+	allSkip      bool  // every one answered, with Skips
+	highestClaim int64 // proved or not
 }
 
 type answer struct {
@@ -114,10 +118,14 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 	}
 	heard, claims, clocks := []keys.ID{l.cfg.Identity.ID()}, map[keys.ID]int64{}, map[keys.ID]clockReading{}
 	quorate := func(council []keys.ID) bool { return among(council, heard) >= consensus.Quorum(len(council)) }
+	skippers := 0
 	for range others {
 		got := <-answers
 		if got.err != nil {
 			continue
+		}
+		if got.status.Skips {
+			skippers++
 		}
 		if !got.status.Clock.IsZero() {
 			clocks[got.id] = got.clock
@@ -128,7 +136,9 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 			defer time.AfterFunc(l.cfg.Timeout/2, cancel).Stop()
 		}
 	}
+	seen.allSkip = skippers == len(others)
 	for _, claim := range claims {
+		seen.highestClaim = max(seen.highestClaim, claim)
 		if l.vouch(slices.DeleteFunc(slices.Clone(heard[1:]), func(id keys.ID) bool { return claims[id] < claim })) {
 			seen.height = max(seen.height, claim)
 		}
@@ -214,7 +224,7 @@ func (l *Log) catchUp(ctx context.Context, seen survey, stop func()) error {
 				return nil
 			}
 			if !l.vouch(holders) {
-				got, err = l.checkpointAfter(got.block, got.commit)
+				got, err = l.checkNext(got)
 				if err != nil {
 					continue
 				}

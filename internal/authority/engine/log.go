@@ -65,6 +65,8 @@ type Config struct {
 
 	Genesis State
 	Decode  func([]byte) (State, error)
+	// Precedes reports whether other may be what an earlier release made of own. It is asked only after ErrEarlierRules.
+	Precedes func(own, other State) bool
 	// OnCommit hears of each new state, in order. After a catch-up it skips some.
 	OnCommit func(State)
 	// Witnesses returns nil if those outside the members who follow the log have seen nothing

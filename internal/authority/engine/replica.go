@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -106,7 +107,7 @@ func (l *Log) checkpointAfter(block *types.Block, commit *types.Commit) (*checkp
 		l.mu.Lock()
 		_, err := l.try(entry)
 		l.mu.Unlock()
-		if err != nil {
+		if err != nil && (!errors.Is(err, ErrEarlierRules) || !l.orphaned(block.Height)) {
 			return nil, err
 		}
 	}
@@ -189,7 +190,9 @@ func (a *application) FinalizeBlock(_ context.Context, block *abci.RequestFinali
 	response := &abci.ResponseFinalizeBlock{}
 	for _, entry := range block.Txs {
 		next, err := l.try(entry)
-		if err != nil {
+		if errors.Is(err, ErrEarlierRules) { // its checkpoint was made only if it is orphaned
+			next = l.state
+		} else if err != nil {
 			return nil, err
 		}
 		response.TxResults = append(response.TxResults, &abci.ExecTxResult{})

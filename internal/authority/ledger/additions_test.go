@@ -115,7 +115,7 @@ func TestTheOutgoingAuthoritiesSignEachHandover(t *testing.T) {
 // After an upgrade, votes of an earlier release are cast again. Its signatures of what it made of them cannot be.
 func TestSignaturesThatAnEarlierReleaseLeftUndecidedAreNamed(t *testing.T) {
 	c := newCouncil(4, 9)
-	if _, err := c.genesis.Next(Bundle(c.ballots(c.step(c.genesis)))); !errors.Is(err, errOldSignatures) {
+	if _, err := c.genesis.Next(Bundle(c.ballots(c.step(c.genesis)))); !errors.Is(err, ErrOldSignatures) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -31,8 +31,8 @@ const (
 var (
 	errMalformed = errors.New("malformed ballot")
 	errOldVote   = errors.New("the vote is of an earlier release, so that authority must be upgraded")
-	// Only the earlier release can make again the document that these sign.
-	errOldSignatures = errors.New("an earlier release was stopped while it signed; run that again until the epoch is out, and then upgrade")
+	// ErrOldSignatures means that only an earlier release can make again the document that a bundle signs.
+	ErrOldSignatures = errors.New("the signatures are of a document that this release cannot make")
 )
 
 // Vote is one authority's part in making the next document.

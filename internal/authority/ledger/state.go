@@ -95,6 +95,13 @@ func (s *State) IsMember(id keys.ID) bool { return slices.Contains(s.Members(), 
 // Quorum returns how many ballots a bundle needs.
 func (s *State) Quorum() int { return consensus.Quorum(len(s.Members())) }
 
+// Precedes reports whether next could be the state after a vote on this one, by any rules, that changes no member.
+func (s *State) Precedes(next *State) bool {
+	return next.name == s.name && next.Step() == s.Step()+1 && next.Signing() && next.unsigned.Epoch == next.Weights.Epoch &&
+		slices.Equal(next.Members(), s.Members()) && slices.Equal(next.Terms.Members, s.Terms.Members) && next.handover == nil &&
+		(s.Latest() == nil && next.Latest() == nil || s.Latest() != nil && next.Latest() != nil && next.Latest().Hash() == s.Latest().Hash())
+}
+
 // Next returns the state after a bundle.
 func (s *State) Next(bundle []byte) (*State, error) {
 	var list [][]byte
@@ -110,7 +117,7 @@ func (s *State) Next(bundle []byte) (*State, error) {
 			return &unchanged, nil
 		}
 		if err != nil && !s.Signing() && bytes.HasPrefix(signed, []byte{signingVersion}) {
-			return nil, errOldSignatures
+			return nil, ErrOldSignatures
 		}
 		if err != nil {
 			return nil, err
