@@ -16,3 +16,5 @@ Two of a stream's transfers may hold known seats, and one whose bytes move is no
 **Cost.** A connection that stalls within a frame keeps its seat and its piece for eight minutes, unless a newcomer needs the seat. A stream can hold four known seats, where it could hold two.
 
 **Wrong guesses.** A small send buffer would also make room show sooner, but limits fast paths. Giving the seats to a stream's two oldest transfers starves it, since those are the next to be displaced.
+
+**The library's side.** A stream moves eight uploads and eight downloads at once, and an upload that waits over a second for its content lends its turn (`TestTransfersTakeTurns`, `TestUploadsThatWaitForTheirContentLetOthersPass`). With real processes, 64 simultaneous `Attach` calls of 20 kB were saved in 338 s at 64 kbit/s, and 8 of 150 kB in 230 s at 56 kbit/s. Many small files now take longer on a fast line. [bug-large-message-loops.md](bug-large-message-loops.md) has the library's deadlines.
