@@ -10,4 +10,4 @@ Status: open
 
 **Why it stays.** Its fixes are speed work, which this release leaves out.
 
-**Test.** The case `trunk-deep-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse` on seeds 2 and 3, which `bench/bugs/run` plays.
+**Test.** The case `trunk-deep-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse` on seeds 4 to 7, which `bench/bugs/run` plays. It failed on five of seeds 4 to 11, with as little as 0.61 of the goodput at full load.
