@@ -137,15 +137,13 @@ func isPrivate(address string) bool {
 	return host == "localhost" || addr.IsPrivate() || addr.IsLoopback()
 }
 
-// Save writes the charter into dir, with the network file for relays and clients.
+// Save writes the charter into dir, with the network file of a network that it founds.
 func (c Charter) Save(dir string) error {
 	if err := c.validate(); err != nil {
 		return err
 	}
-	path := filepath.Join(dir, NetworkFile)
-	file, _ := network.Read(path) // for its starting entries, if there is one
-	file.Authorities = c.Authorities()
-	return errors.Join(config.Write(filepath.Join(dir, CharterFile), c), file.Save(path))
+	file := network.File{Authorities: c.Authorities()} // any that is there is of another network, or of other members
+	return errors.Join(config.Write(filepath.Join(dir, CharterFile), c), file.Save(filepath.Join(dir, NetworkFile)))
 }
 
 // ChangeCharter keeps other commands off the charter in dir while change runs, and then saves what change

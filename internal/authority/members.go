@@ -104,6 +104,19 @@ func (a *authority) wantedTerms(state *ledger.State) (terms ledger.Terms, withhe
 	return terms, withheld
 }
 
+// wantedAddresses returns the authorities to vote for. Where the charters differ so that a member has been
+// left with no address, all name the one that it gives itself.
+func (a *authority) wantedAddresses(state *ledger.State) []consensus.Authority {
+	list, rosters := a.charter.Authorities(), state.Rosters()
+	for i := 0; len(rosters) > 0 && i < len(list); i++ {
+		agreed, stated := rosters[len(rosters)-1].Lookup(list[i].ID), a.log.StatedAddress(list[i].ID)
+		if agreed.ID == list[i].ID && agreed.Address == "" && checkAddress("address", stated) == nil {
+			list[i].Address = stated
+		}
+	}
+	return list
+}
+
 // checkSuccessors returns why the charter's members could not take over from the agreed ones now.
 func (a *authority) checkSuccessors(agreed []keys.ID) error {
 	size := len(a.charter.Members)

@@ -11,6 +11,7 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -181,5 +182,50 @@ func TestWitnessesAreHeldToTheirShareWheneverTheyChange(t *testing.T) {
 	a := m.running.Load()
 	if terms, _ := a.wantedTerms(a.agreed.value().State); len(terms.Witnesses) != len(all) {
 		t.Errorf("it votes for %d witnesses", len(terms.Witnesses))
+	}
+}
+
+func TestAnAuthorityWhosePeerPortIsBlockedDoesNotCountAsVoting(t *testing.T) {
+	n := startNetwork(t, 4)
+	deaf, nowhere := n.members[3], testkit.ServerAddress()
+	deaf.stop()
+	for _, m := range n.members[:3] {
+		n.detours.Store(m.seat.Address+" "+deaf.seat.PeerAddress, nowhere)
+		n.detours.Store(deaf.seat.Address+" "+m.seat.PeerAddress, nowhere)
+	}
+	n.start(deaf)
+	n.says(deaf, "check the peer ports")
+	n.reports(n.members[0], "spare_authorities 0")
+	n.detours.Clear()
+	n.reports(n.members[0], "spare_authorities 1")
+	n.needed(deaf, n.members[0])
+}
+
+func TestANewAuthorityGetsAnAddressThoughTheChartersDiffer(t *testing.T) {
+	n, newcomers, entries := startWithNewcomers(t, 4, 1, testEpoch)
+	const inner = "inner.example:1"
+	n.members[3].stop()
+	n.charter.Members[3] = entries[0]
+	n.restart(newcomers[0], n.members[0])
+	n.charter.Members[3].Address = inner
+	for _, m := range n.members[1:3] {
+		n.detours.Store(m.seat.Address+" "+inner, entries[0].Address)
+		n.restart(m)
+	}
+	n.until("its address", func(doc *consensus.Document) bool {
+		return doc.Roster(consensus.Roster{}).Lookup(entries[0].Key).Address == entries[0].Address
+	})
+}
+
+func TestANewNetworksFileKeepsNothingOfAnEarlierOnes(t *testing.T) {
+	n, dir := newNetwork(t, 1), t.TempDir()
+	path, lost := filepath.Join(dir, NetworkFile), keys.Generate().ID()
+	check(t, network.File{
+		Authorities: []consensus.Authority{{ID: lost, Address: "lost.example:1"}}, Epoch: 35,
+		Entries: []consensus.Relay{{ID: lost, Addr: netip.MustParseAddrPort("192.0.2.1:1")}},
+	}.Save(path))
+	check(t, ChangeCharter(t.Context(), dir, func(*Charter) (Charter, error) { return n.charter, nil }))
+	if file := testkit.Must(network.Read(path)); file.Epoch != 0 || len(file.Entries) != 0 || file.Authorities[0] != n.charter.Authorities()[0] {
+		t.Errorf("it wrote %+v", file)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -116,5 +117,8 @@ func Renew(ctx context.Context, old network.File) (network.File, error) {
 		return network.File{}, errors.New("the consensus lists no entry; `lanternpost authority status` says why")
 	}
 	roster := tracker.roster.Load()
+	if i := slices.IndexFunc(roster.authorities, func(a consensus.Authority) bool { return a.Address == "" }); i >= 0 {
+		return network.File{}, fmt.Errorf("the authorities have not agreed on an address for %s; try again in the next epoch, or give a quorum of them the same one", roster.authorities[i].ID)
+	}
 	return network.File{Authorities: roster.authorities, Epoch: max(roster.Epoch, doc.Epoch), Entries: entries}, nil
 }

@@ -31,6 +31,7 @@ const (
 // status is a member's word on how far it is.
 type status struct {
 	Name, Nonce string
+	Address     string // its own, by its Config.Peers
 	Checkpoints []mark // oldest first
 	Commit      []byte // of the last one
 	Voting      bool
@@ -57,6 +58,11 @@ func (l *Log) serveStatus(w http.ResponseWriter, r *http.Request) {
 	if asker, err := keys.ParseID(r.FormValue("asker")); err == nil {
 		answer.Asker = evidenceOf(l.machine.Load(), asker)
 	}
+	for _, peer := range l.cfg.Peers {
+		if peer.ID == l.cfg.Identity.ID() {
+			answer.Address = peer.Address
+		}
+	}
 	answer.Clock = l.cfg.Clock().UTC()
 	for _, c := range kept {
 		answer.Checkpoints = append(answer.Checkpoints, mark{c.block.Height, c.digest})
@@ -81,13 +87,14 @@ func (l *Log) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 
 // survey is what the other members said.
 type survey struct {
-	peers   []Peer             // who was asked
-	quorate bool               // with this member, those that answered are a quorum of the validators or of the proposed members
-	height  int64              // the highest that f liars could not have made up
-	holders map[mark][]keys.ID // who keeps each checkpoint
-	voting  []keys.ID          // who knows its own state to be the newest
-	clocks  []clockReading     // of that quorum's council
-	own     []signature        // what they have seen this member sign
+	peers     []Peer             // who was asked
+	quorate   bool               // with this member, those that answered are a quorum of the validators or of the proposed members
+	height    int64              // the highest that f liars could not have made up
+	holders   map[mark][]keys.ID // who keeps each checkpoint
+	voting    []keys.ID          // who knows its own state to be the newest
+	clocks    []clockReading     // of that quorum's council
+	own       []signature        // what they have seen this member sign
+	addresses map[keys.ID]string // each one's word for its own
 
 	allSkip      bool  // every one answered, with Skips
 	highestClaim int64 // proved or not
@@ -105,7 +112,7 @@ type answer struct {
 func (l *Log) survey(ctx context.Context, thorough bool) survey {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second+l.cfg.Timeout)
 	defer cancel()
-	seen, councils := survey{peers: l.peers(), holders: map[mark][]keys.ID{}}, l.councils()
+	seen, councils := survey{peers: l.peers(), holders: map[mark][]keys.ID{}, addresses: map[keys.ID]string{}}, l.councils()
 	others := slices.DeleteFunc(slices.Clone(seen.peers), func(peer Peer) bool { return peer.ID == l.cfg.Identity.ID() })
 	answers := make(chan answer, len(others))
 	for _, peer := range others {
@@ -156,6 +163,7 @@ func (l *Log) note(seen *survey, got answer) (claim int64) {
 	if got.status.Voting {
 		seen.voting = append(seen.voting, got.id)
 	}
+	seen.addresses[got.id] = got.status.Address
 	seen.own = append(seen.own, got.status.Asker.signedBy(l.cfg.Name, l.cfg.Identity.ID())...)
 	for _, held := range got.status.Checkpoints {
 		if held.Height > claim { // so no member counts twice

@@ -36,6 +36,8 @@ const (
 // ErrUnconfirmed is for Config.Witnesses to return while too few of them have spoken.
 var ErrUnconfirmed = errors.New("it cannot tell yet whether its disk is current")
 
+var errIsolated = errors.New("at the last vote no other authority was connected to it; check the peer ports, in both directions")
+
 // State is an immutable value that entries advance.
 type State interface {
 	// Next returns the state after entry, or why entry may not follow. It is deterministic.
@@ -97,6 +99,7 @@ type Log struct {
 	behind    atomic.Pointer[error]
 	seen      atomic.Pointer[survey] // Run's last
 	signed    signedRecord
+	isolated  atomic.Bool // the others have agreed without it, and its reactor has had no peer since
 
 	replica *replica // Run's alone
 
@@ -152,7 +155,12 @@ func (l *Log) Checked() <-chan struct{} { return l.checked }
 func (l *Log) CaughtUp() <-chan struct{} { return l.caughtUp }
 
 // Trouble returns what keeps this member from voting, other than a missing quorum.
-func (l *Log) Trouble() error { return *l.trouble.Load() }
+func (l *Log) Trouble() error {
+	if err := *l.trouble.Load(); err != nil || !l.isolated.Load() {
+		return err
+	}
+	return errIsolated
+}
 
 // Behind returns why this member has failed to catch up with others that are ahead, if it has.
 func (l *Log) Behind() error { return *l.behind.Load() }

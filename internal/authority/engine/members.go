@@ -90,3 +90,6 @@ func (l *Log) Ready() int {
 	}
 	return among(l.proposed(), ready)
 }
+
+// StatedAddress returns what another member gave as its own address when it was last asked, unchecked, or "".
+func (l *Log) StatedAddress(id keys.ID) string { return l.seen.Load().addresses[id] }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -30,6 +31,8 @@ type node struct {
 	cancel    context.CancelFunc
 	inner     string         // the loopback address behind the gate
 	workers   sync.WaitGroup // the gate and the dialers
+	started   time.Time
+	met       atomic.Bool // some peer has connected
 	done      chan struct{}
 	failed    chan error
 }
@@ -63,7 +66,7 @@ func (l *Log) startNode() (*node, error) {
 	if err != nil {
 		return nil, errors.Join(err, port.Close())
 	}
-	n := &node{members: l.peers(), events: types.NewEventBus(), done: make(chan struct{}), failed: make(chan error, 1)}
+	n := &node{members: l.peers(), started: time.Now(), events: types.NewEventBus(), done: make(chan struct{}), failed: make(chan error, 1)}
 	logger := cometLogger{l.cfg.Logger, n.failed}
 	if err := n.listen(l.cfg, key); err != nil {
 		return nil, errors.Join(err, port.Close(), wal.Stop())
@@ -133,6 +136,7 @@ func (n *node) listen(cfg Config, key *p2p.NodeKey) error {
 		if !slices.ContainsFunc(n.members, func(member Peer) bool { return nodeID(member.ID) == peer.ID() }) {
 			return errors.New("not a member")
 		}
+		n.met.Store(true)
 		return nil
 	}))
 	n.peers.SetLogger(cometLogger{Logger: cfg.Logger})

@@ -71,6 +71,12 @@ func (r *runner) follow(ctx context.Context, seen survey) {
 	for _, shown := range seen.own {
 		r.signed.add(shown)
 	}
+	// Checkpoints over HTTP would hide that this member's votes reach nobody.
+	if n := r.node; n != nil && seen.height > r.Height() && time.Since(n.started) > 2*r.cfg.Timeout && !n.met.Load() {
+		r.isolated.Store(slices.Contains(r.Validators(), r.cfg.Identity.ID())) // others need not let a newcomer in yet
+	} else if n != nil && n.met.Load() {
+		r.isolated.Store(false)
+	}
 	// A running reactor closes a small gap by itself, so it gets one survey's time.
 	if seen.height > r.Height() && (r.node == nil || r.Height() == r.stuckAt) {
 		err := r.catchUp(ctx, seen, r.stop)

@@ -102,8 +102,12 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		}
 	}
 	lock := flock.New(cfg.statePath(lockFile))
-	if locked, err := lock.TryLock(); !locked {
-		return cmp.Or(err, fmt.Errorf("another relay is running from %s", cfg.StateDir))
+	waiting, stopWaiting := context.WithTimeout(context.WithoutCancel(ctx), time.Second) // `status` may be testing the lock
+	defer stopWaiting()
+	if _, err := lock.TryLockContext(waiting, 10*time.Millisecond); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("another relay is running from %s", cfg.StateDir)
+	} else if err != nil {
+		return err
 	}
 	defer lock.Close()
 

@@ -1,6 +1,7 @@
 package relayd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,9 +10,12 @@ import (
 	"io/fs"
 	"net/http"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
@@ -90,10 +94,22 @@ func (d *daemon) status() Status {
 // ErrNotRunning means that no relay answers for a configuration.
 var ErrNotRunning = errors.New("not running")
 
+// checkRunning returns nil if a relay holds the state folder's lock.
+func checkRunning(cfg Config) error {
+	lock := flock.New(cfg.statePath(lockFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	if free, err := lock.TryRLock(); free || errors.Is(err, fs.ErrNotExist) {
+		return ErrNotRunning
+	} else if err != nil {
+		return fmt.Errorf("%w, as far as can be told: %w", ErrNotRunning, err)
+	}
+	return nil
+}
+
 // ReadStatus asks the relay that runs from cfg's state folder.
 func ReadStatus(ctx context.Context, cfg Config) (Status, error) {
 	if cfg.Metrics == "" {
-		return Status{}, errors.New("unknown, because metrics are off")
+		return Status{}, cmp.Or(checkRunning(cfg), errors.New("running; more is unknown, because metrics are off"))
 	}
 	address, err := config.ReadText(cfg.statePath(metricsFile))
 	if errors.Is(err, fs.ErrNotExist) {
