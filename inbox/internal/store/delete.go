@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -196,61 +195,72 @@ func (s *shard) entryTask(k key, entry entryRecord, apply func(*txn, Cursor)) ta
 
 // each performs the tasks for all the rows in [from, to), a page at a time. check may be nil.
 func (s *shard) each(ctx context.Context, from, to key, check func(*txn) error, taskOf func(kv.Pair) (task, error)) error {
+	var result outcome
 	for from != nil {
 		next, _, err := s.onePage(ctx, from, to, deleteStep*len(s.lanes), check, taskOf)
-		if err != nil {
-			return err
+		if from = next; !result.note(err) {
+			break
 		}
-		from = next
 	}
-	return nil
+	return result.err()
 }
 
 // onePage performs the tasks for the first rows in [from, to). It returns where the rest begin,
-// or nil, and how many tasks there were.
+// or nil, and how many tasks there were. It does so with kv.ErrDamaged too, having done all that it could.
 func (s *shard) onePage(ctx context.Context, from, to key, limit int, check func(*txn) error, taskOf func(kv.Pair) (task, error)) (next key, count int, _ error) {
+	var result outcome
 	pairs, err := s.db.Scan(ctx, from, to, limit)
-	if len(pairs) == 0 {
-		return nil, 0, err
-	}
-	tasks := make([]task, len(pairs))
-	for i, pair := range pairs {
-		if tasks[i], err = taskOf(pair); err != nil {
-			return nil, 0, err
-		}
-	}
-	if stoppedShort(pairs, limit) {
+	result.note(err)
+	if damage, ok := errors.AsType[*kv.DamageError](err); ok {
+		pairs = damage.Before
+		next, err = damage.Resume()
+		result.note(err)
+	} else if len(pairs) > 0 && stoppedShort(pairs, limit) {
 		next = after(pairs[len(pairs)-1].Key)
 	}
-	tasks = slices.DeleteFunc(tasks, func(work task) bool { return work.lane == nil })
-	return next, len(tasks), inLanes(s, tasks, func(work task) *lane { return work.lane }, func(l *lane, tasks []task) error {
+	var tasks []task
+	for _, pair := range pairs {
+		if work, err := taskOf(pair); !result.note(err) {
+			return nil, 0, result.err()
+		} else if work.lane != nil {
+			tasks = append(tasks, work)
+		}
+	}
+	result.note(inLanes(s, tasks, func(work task) *lane { return work.lane }, func(l *lane, tasks []task) error {
 		return l.perform(ctx, tasks, check)
-	})
+	}))
+	return next, len(tasks), result.err()
 }
 
 // perform commits tasks in order, a deleteStep at a time.
 func (l *lane) perform(ctx context.Context, tasks []task, check func(*txn) error) error {
-	for len(tasks) > 0 {
-		var op operation
-		count, size := 0, 0
-		for ; count < len(tasks) && size < l.place.part(deleteStep); count++ {
-			op.expect, size = append(op.expect, tasks[count].expect...), size+max(tasks[count].size, 1)
+	var result outcome
+	for len(tasks) > 0 && result.failure == nil {
+		count := 0
+		for size := 0; count < len(tasks) && size < l.place.part(deleteStep); count++ {
+			size += max(tasks[count].size, 1)
 		}
-		step := tasks[:count]
-		op.bytes, tasks = size*groupBytes/4/deleteStep, tasks[count:]
-		if _, err := transact(ctx, l, op, func(t *txn) (any, error) {
-			if check != nil {
-				if err := check(t); err != nil {
-					return nil, err
-				}
-			}
-			for _, work := range step {
-				work.apply(t)
-			}
-			return nil, nil
-		}); err != nil {
-			return err
-		}
+		aroundDamage(tasks[:count], func(step []task) error { return l.performStep(ctx, step, check) }, func(_ []task, err error) { result.note(err) })
+		tasks = tasks[count:]
 	}
-	return nil
+	return result.err()
+}
+
+func (l *lane) performStep(ctx context.Context, step []task, check func(*txn) error) error {
+	var op operation
+	for _, work := range step {
+		op.expect, op.bytes = append(op.expect, work.expect...), op.bytes+max(work.size, 1)*groupBytes/4/deleteStep
+	}
+	_, err := transact(ctx, l, op, func(t *txn) (any, error) {
+		if check != nil {
+			if err := check(t); err != nil {
+				return nil, err
+			}
+		}
+		for _, work := range step {
+			work.apply(t)
+		}
+		return nil, nil
+	})
+	return err
 }

@@ -127,12 +127,15 @@ func (l *lane) commitLoop() {
 			return
 		}
 		began, bytes := time.Now(), 0
-		l.turn <- struct{}{}
-		err := l.commit(group)
-		for _, op := range group {
-			bytes += op.bytes
-			op.done <- err
-		}
+		aroundDamage(group, func(part []*operation) error {
+			l.turn <- struct{}{}
+			return l.commit(part)
+		}, func(part []*operation, err error) {
+			for _, op := range part {
+				bytes += op.bytes
+				op.done <- err
+			}
+		})
 		if l.db.Shared() && bytes < groupBytes/4 {
 			all, sources := l.rests(len(group))
 			time.Sleep(all - time.Since(began))
@@ -157,7 +160,7 @@ func (l *lane) rests(operations int) (all, sources time.Duration) {
 
 // report logs when the first lane fails, and when the last recovers.
 func (l *lane) report(err error) {
-	if l.failed == (err != nil) || l.ctx.Err() != nil {
+	if l.failed == (err != nil) || l.ctx.Err() != nil || errors.Is(err, kv.ErrDamaged) { // the database logs damage
 		return
 	}
 	l.mu.Lock()

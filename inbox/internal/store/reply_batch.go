@@ -53,29 +53,44 @@ func (b replyBatch) addWithCopies(ctx context.Context, copies fileCopies, places
 
 // add adds the drafts at some places, and sets the results there.
 func (b replyBatch) add(ctx context.Context, s *shard, places []int) {
-	_ = inLanes(s, places, func(i int) *lane { return s.laneOf(b.drafts[i].Stream) }, func(l *lane, places []int) (err error) {
+	_ = inLanes(s, places, func(i int) *lane { return s.laneOf(b.drafts[i].Stream) }, func(l *lane, places []int) error {
+		var result outcome
 		for len(places) > 0 {
-			var step []Draft
-			stalled := map[message.StreamID]error{}
-			for size := 0; len(step) < len(places) && size < groupBytes; size += len(step[len(step)-1].Body) {
-				d := b.drafts[places[len(step)]]
-				step, stalled[d.Stream] = append(step, d), *b.stalled[d.Stream]
+			count := 0
+			for size := 0; count < len(places) && size < groupBytes; count++ {
+				size += len(b.drafts[places[count]].Body)
 			}
-			var saved []Result
-			if err == nil {
-				saved, err = l.addDrafts(ctx, step, stalled)
-			}
-			for n, i := range places[:len(step)] {
-				if b.results[i].Err = err; err == nil {
-					b.results[i] = saved[n]
+			aroundDamage(places[:count], func(step []int) error {
+				if result.failure != nil {
+					return result.failure
 				}
-				stall := b.stalled[b.drafts[i].Stream]
-				*stall = cmp.Or(*stall, stallAfter(b.results[i].Err))
-			}
-			places = places[len(step):]
+				return b.addStep(ctx, l, step)
+			}, func(step []int, err error) {
+				result.note(err)
+				for _, i := range step {
+					b.results[i].Err = cmp.Or(err, b.results[i].Err)
+					stall := b.stalled[b.drafts[i].Stream]
+					*stall = cmp.Or(*stall, stallAfter(b.results[i].Err))
+				}
+			})
+			places = places[count:]
 		}
 		return nil
 	})
+}
+
+// addStep adds the drafts at some places in one commit, and sets their results if that succeeds.
+func (b replyBatch) addStep(ctx context.Context, l *lane, places []int) error {
+	drafts, stalled := make([]Draft, len(places)), map[message.StreamID]error{}
+	for n, i := range places {
+		d := b.drafts[i]
+		drafts[n], stalled[d.Stream] = d, *b.stalled[d.Stream]
+	}
+	saved, err := l.addDrafts(ctx, drafts, stalled)
+	for n, result := range saved {
+		b.results[places[n]] = result
+	}
+	return err
 }
 
 // stallAfter returns what a stream's later drafts fail with, or nil if they overtake nothing.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -90,7 +91,7 @@ func (s *shard) startLane(number int) *lane {
 func (s *shard) Close() error {
 	s.stop()
 	s.running.Wait()
-	return s.db.Close()
+	return errors.Join(s.reclaimLast(), s.db.Close())
 }
 
 // laneOf returns the lane that alone changes a stream, its entries and its replies.

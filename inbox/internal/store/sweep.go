@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync/atomic"
 	"time"
@@ -25,6 +27,9 @@ const (
 	// walkStep rows, and at more for as long as one in busyWalk is due.
 	walkStep = 2048
 	busyWalk = 64
+
+	// lastReclaim bounds how long closing waits for deleted data to leave the files.
+	lastReclaim = time.Minute
 )
 
 // sweeper is what a sweep leaves for the next.
@@ -35,9 +40,17 @@ type sweeper struct {
 	crowded     atomic.Bool // a commit has since refused something while space was short
 }
 
-func (s *shard) sweep(ctx context.Context) (clockError time.Duration, _ error) {
+func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error) {
 	s.sweeping.Lock()
 	defer s.sweeping.Unlock()
+	if clockError, err = s.expire(ctx); err != nil && s.db.Shared() {
+		return clockError, err
+	}
+	return clockError, errors.Join(err, s.reclaim(ctx))
+}
+
+// expire deletes what is too old.
+func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) {
 	// Old challenges are retired, so that work cannot be done far in advance.
 	reseed := s.Uptime()-s.sweeper.seeded > seedLifetime
 	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) ([2]time.Time, error) {
@@ -58,29 +71,19 @@ func (s *shard) sweep(ctx context.Context) (clockError time.Duration, _ error) {
 		clockError = latest.Sub(earliest)
 	}
 	due := deadlines{s, earliest, earliest.Add(-s.Retention).UnixMilli(), latest.Add(clockTolerance).UnixMilli()}
-	if err := due.sweepLog(ctx); err != nil {
-		return clockError, err
+	return clockError, due.apply(ctx)
+}
+
+// apply does all that is due. One part's failure holds up no other.
+func (d deadlines) apply(ctx context.Context) error {
+	failures := []error{d.sweepLog(ctx)}
+	if d.Retention != math.MaxInt64 {
+		failures = append(failures, d.walk(ctx, tableReply, d.reply))
 	}
-	if s.Retention != math.MaxInt64 {
-		if err := s.walk(ctx, tableReply, due.reply); err != nil {
-			return clockError, err
-		}
-	}
-	for _, table := range []struct {
-		letter byte
-		taskOf func(kv.Pair) (task, error)
-	}{{tableUpload, due.upload}, {tableSpool, due.spool}, {tableStream, due.stream(ctx)}, {tableRoster, due.ended}} {
-		if err := s.walk(ctx, table.letter, table.taskOf); err != nil {
-			return clockError, err
-		}
-	}
-	if err := s.evictPaused(ctx); err != nil {
-		return clockError, err
-	}
-	if err := s.eraseLeftovers(ctx); err != nil {
-		return clockError, err
-	}
-	return clockError, s.reclaim(ctx)
+	return cmp.Or(append(failures,
+		d.walk(ctx, tableUpload, d.upload), d.walk(ctx, tableSpool, d.spool), d.walk(ctx, tableStream, d.stream(ctx)), d.walk(ctx, tableRoster, d.ended),
+		d.evictPaused(ctx), d.eraseLeftovers(ctx),
+	)...)
 }
 
 // walk goes on through a table from where it last stopped, or at first from a random place, so
@@ -93,19 +96,20 @@ func (s *shard) walk(ctx context.Context, table byte, taskOf func(kv.Pair) (task
 	if start == nil {
 		start = in(table).id(randomID())
 	}
+	var result outcome
 	for _, part := range [][2]key{{start, in(table).end()}, {in(table), start}} {
 		for from := part[0]; from != nil; {
 			next, count, err := s.onePage(ctx, from, part[1], walkStep, nil, taskOf)
-			if err != nil {
-				return err
+			if !result.note(err) {
+				return result.err()
 			}
-			if from = next; next != nil && count < walkStep/busyWalk {
+			if from = next; next != nil && count < walkStep/busyWalk && err == nil {
 				s.sweeper.places[table] = next
-				return nil
+				return result.err()
 			}
 		}
 	}
-	return nil
+	return result.err()
 }
 
 // deadlines says which rows a sweep has to act on.
@@ -119,8 +123,9 @@ type deadlines struct {
 
 // sweepLog works through the log's oldest entries, for as long as they are due.
 func (d deadlines) sweepLog(ctx context.Context) (err error) {
+	var result outcome
 	reached := false
-	for from, limit := key(in(tableLog)), 1; from != nil && !reached && err == nil; limit = min(8*limit, walkStep) {
+	for from, limit := key(in(tableLog)), 1; from != nil && !reached && result.failure == nil; limit = min(8*limit, walkStep) {
 		from, _, err = d.onePage(ctx, from, in(tableLog).end(), limit, nil, func(pair kv.Pair) (task, error) {
 			entry, err := decode[entryRecord](pair.Value)
 			switch reached = reached || entry.Time >= d.kept && entry.Time <= d.misdated; {
@@ -131,8 +136,9 @@ func (d deadlines) sweepLog(ctx context.Context) (err error) {
 			}
 			return d.entryTask(pair.Key, entry, (*txn).redate), err
 		})
+		result.note(err)
 	}
-	return err
+	return result.err()
 }
 
 func (d deadlines) reply(pair kv.Pair) (task, error) {
@@ -226,23 +232,36 @@ func (d deadlines) ended(pair kv.Pair) (task, error) {
 	}}, nil
 }
 
-// reclaim takes what was deleted out of the database's files. Unless the disk is
+// reclaim takes what was deleted or overwritten out of the database's files. Unless the disk is
 // short, it spends at most a twentieth of the time on that.
 func (s *shard) reclaim(ctx context.Context) error {
 	start := s.Uptime()
-	if start < s.sweeper.nextReclaim && !s.short.Load() || !s.deleted.Load() {
+	if !s.short.Load() && (start < s.sweeper.nextReclaim || !s.deleted.Load()) {
 		return nil
 	}
-	s.deleted.Store(false)
+	deleted := s.deleted.Swap(false)
 	s.short.Store(false)
 	began := time.Now()
 	err := s.db.Reclaim(ctx)
 	s.sweeper.nextReclaim = start + 20*time.Since(began)
-	if err != nil {
+	if err != nil && deleted {
 		s.deleted.Store(true)
 	}
 	if errors.Is(err, kv.ErrNotNow) {
 		return nil
 	}
 	return err
+}
+
+// reclaimLast leaves nothing that was deleted in the files of a database that is about to be closed.
+func (s *shard) reclaimLast() error {
+	if s.db.Shared() || !s.deleted.Swap(false) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lastReclaim)
+	defer cancel()
+	if err := s.db.Reclaim(ctx); err != nil {
+		return fmt.Errorf("what was deleted may stay in the store's files until the inbox runs again: %w", err)
+	}
+	return nil
 }

@@ -32,6 +32,21 @@ var ErrUnavailable = errors.New("the database is unavailable")
 // ErrNotNow means that Reclaim has done nothing, and should be called again later.
 var ErrNotNow = errors.New("the database was reclaimed a moment ago")
 
+// ErrDamaged means that a read needed a damaged part of the database. Other reads may succeed.
+var ErrDamaged = errors.New("part of the store is damaged")
+
+// DamageError is the ErrDamaged of a scan.
+type DamageError struct {
+	Cause error
+	// Before are the pairs up to the damage.
+	Before []Pair
+	// Resume searches for the first key after it from which the scan can go on.
+	Resume func() ([]byte, error)
+}
+
+func (e *DamageError) Error() string { return ErrDamaged.Error() + ": " + e.Cause.Error() }
+func (e *DamageError) Unwrap() error { return ErrDamaged }
+
 // Pair is a key and its value.
 type Pair struct{ Key, Value []byte }
 

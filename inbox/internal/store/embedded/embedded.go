@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"lanternpost/internal/base/kv"
 )
@@ -34,10 +35,11 @@ const (
 
 type database struct {
 	options   *pebble.Options
-	disk      disk
+	disk      *disk
 	reshaped  atomic.Bool // since workspace was worked out
 	workspace atomic.Int64
-	records   recordCache // Update's
+	unflushed atomic.Pointer[error] // why the last flush failed
+	records   recordCache           // Update's
 
 	mu     sync.RWMutex // held for writing to replace db
 	db     *pebble.DB
@@ -47,7 +49,8 @@ type database struct {
 // Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
 // Its cache and memtables take about memory bytes.
 func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, error) {
-	d := &database{disk: disk{files, dir, new(atomic.Pointer[freeSpace])}, records: recordCache{}}
+	d := &database{records: recordCache{}}
+	d.disk = &disk{FS: files, dir: dir, logger: logger, witness: witness{files: files, dir: dir}, fullWarnings: rate.Sometimes{Interval: logEvery}}
 	d.reshaped.Store(true)
 	options := &pebble.Options{
 		FS:                          d.disk,
@@ -79,7 +82,10 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 		return nil, fmt.Errorf("opening the store in %s (is another inbox using it?): %w", dir, err)
 	}
 	d.options = options
-	if err := d.reopen(); err != nil {
+	if err = d.disk.witness.open(); err == nil {
+		err = d.reopen()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), d.Close())
 	}
 	return d, nil
@@ -111,6 +117,10 @@ func (d *database) Update(ctx context.Context, _ kv.Turn, expect [][]byte, chang
 }
 
 func (d *database) commit(db *pebble.DB, writes []kv.Pair) error {
+	if failure := d.unflushed.Load(); failure != nil { // Pebble would soon hold the commit until a flush succeeds
+		return *failure
+	}
+	d.disk.holdBallast()
 	batch := db.NewBatch(pebble.WithMaxRetainedSizeBytes(8 << 20))
 	defer batch.Close()
 	for _, pair := range writes { // a batch without an index refuses nothing
@@ -151,11 +161,16 @@ func (d *database) reopen() (err error) {
 	if err := d.disk.needFlush(); err != nil {
 		return err
 	}
+	if err := d.disk.witness.check(); err != nil { // while it stays open, all can still be read
+		return err
+	}
 	if d.db != nil {
 		err, d.db = d.db.Close(), nil
 	}
 	if err == nil {
+		d.disk.opening.Store(true)
 		d.db, err = pebble.Open(d.disk.dir, d.options)
+		d.disk.opening.Store(false)
 	}
 	if err != nil {
 		return err
@@ -166,11 +181,13 @@ func (d *database) reopen() (err error) {
 func (d *database) Close() (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.db != nil {
+	if d.closed {
+		return nil
+	} else if d.db != nil {
 		err = d.db.Close()
 	}
 	d.db, d.closed = nil, true
-	return errors.Join(err, d.options.Lock.Close())
+	return errors.Join(err, d.disk.witness.close(), d.options.Lock.Close())
 }
 
 func (d *database) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {
@@ -180,6 +197,8 @@ func (d *database) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {
 			value, closer, err := db.Get(key)
 			if errors.Is(err, pebble.ErrNotFound) {
 				continue
+			} else if isDamage(err) {
+				return fmt.Errorf("%w: %w", kv.ErrDamaged, firstLine(err))
 			} else if err != nil {
 				return err
 			}
@@ -202,7 +221,8 @@ func (d *database) Scan(_ context.Context, from, to []byte, limit int) (pairs []
 		for size, more := 0, iterator.First(); more; more = len(pairs) < limit && size < kv.ScanBytes && iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
-				return errors.Join(err, iterator.Close())
+				_ = iterator.Close() // with the same error
+				return err
 			}
 			pairs = append(pairs, kv.Pair{Key: bytes.Clone(iterator.Key()), Value: append([]byte{}, value...)})
 			size += len(value)
@@ -210,7 +230,7 @@ func (d *database) Scan(_ context.Context, from, to []byte, limit int) (pairs []
 		return iterator.Close()
 	})
 	if err != nil {
-		return nil, err
+		return nil, d.scanFailure(err, pairs, from, to)
 	}
 	return pairs, nil
 }

@@ -1,12 +1,16 @@
 package embedded
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
+
+	"lanternpost/internal/base/kv"
 )
 
 const (
@@ -18,7 +22,7 @@ const (
 func (d *database) events(logger *slog.Logger) *pebble.EventListener {
 	failed, damaged := &rate.Sometimes{Interval: logEvery}, &rate.Sometimes{Interval: logEvery}
 	return &pebble.EventListener{
-		FlushEnd:      func(pebble.FlushInfo) { d.reshaped.Store(true) },
+		FlushEnd:      d.flushEnded,
 		CompactionEnd: func(pebble.CompactionInfo) { d.reshaped.Store(true) },
 		BackgroundError: func(err error) {
 			if !pebble.IsCorruptionError(err) {
@@ -30,6 +34,17 @@ func (d *database) events(logger *slog.Logger) *pebble.EventListener {
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			damaged.Do(func() { logger.Error("part of a file of the store is damaged", "file", info.Path) })
 		},
+	}
+}
+
+func (d *database) flushEnded(info pebble.FlushInfo) {
+	d.reshaped.Store(true)
+	if _, onDisk := errors.AsType[*fs.PathError](info.Err); isFull(info.Err) {
+		d.unflushed.Store(new(fmt.Errorf("%w: its log cannot become a table", kv.ErrFull)))
+	} else if onDisk {
+		d.unflushed.Store(&info.Err)
+	} else { // a flush with nothing to write has an error too
+		d.unflushed.Store(nil)
 	}
 }
 

@@ -3,8 +3,9 @@ package embedded
 import (
 	"bufio"
 	"errors"
-	"strings"
+	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,41 +16,94 @@ const writeBytes = 256 << 10
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
 
 // Create implements vfs.FS.
-func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := d.FS.Create(name, category)
-	if err != nil {
+func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isTable(path) {
+		file, err := d.FS.Create(path, category)
+		if err != nil {
+			return nil, err
+		}
+		table, buffer := tableFile{file, d}, writeBuffers.Get().(*bufio.Writer)
+		buffer.Reset(table)
+		return &bufferedFile{table, buffer}, nil
+	}
+	vital := &vitalFile{disk: d, name: d.PathBase(path)}
+	if err := d.untilItFits(func() (err error) {
+		vital.File, err = d.FS.Create(path, category)
+		return err
+	}); err != nil {
 		return nil, err
 	}
-	sparing := sparingFile{file, d, strings.HasSuffix(name, ".sst")}
-	if !sparing.isTable {
-		return sparing, nil
-	}
-	buffer := writeBuffers.Get().(*bufio.Writer)
-	buffer.Reset(sparing)
-	return &bufferedFile{sparing, buffer}, nil
+	return vital, nil
 }
 
-// sparingFile keeps to tableFloor.
-type sparingFile struct {
+// Remove implements vfs.FS.
+func (d *disk) Remove(path string) error {
+	if err := d.untilItFits(func() error { return d.witness.forget(d.PathBase(path)) }); err != nil {
+		return err
+	}
+	return d.FS.Remove(path)
+}
+
+// vitalFile is one whose writes Pebble cannot do without, such as a log or a manifest.
+type vitalFile struct {
 	vfs.File
-	disk    disk
-	isTable bool
+	disk    *disk
+	name    string
+	written atomic.Int64
 }
 
-func (f sparingFile) Write(p []byte) (int, error) {
-	if f.isTable {
-		if err := f.disk.need(tableFloor + int64(len(p))); err != nil {
-			return 0, err
-		}
-	}
-	return f.File.Write(p)
+func (f *vitalFile) Write(p []byte) (int, error) {
+	n, err := f.disk.writeAll(f.File, p)
+	f.written.Add(int64(n))
+	return n, err
 }
 
-func (f sparingFile) Preallocate(offset, length int64) error {
-	if err := f.disk.need(flushSpace + length); err != nil {
-		return err // Pebble carries on without
+// Preallocate does nothing. Pebble asks for a whole memtable's space for even the shortest log.
+func (*vitalFile) Preallocate(_, _ int64) error { return nil }
+
+func (f *vitalFile) Sync() error { return f.witnessed(f.File.Sync) }
+
+func (f *vitalFile) SyncData() error { return f.witnessed(f.File.SyncData) }
+
+func (f *vitalFile) witnessed(sync func() error) error {
+	length := f.written.Load()
+	if err := sync(); err != nil || !isLog(f.name) && !isManifest(f.name) {
+		return err
 	}
-	return f.File.Preallocate(offset, length)
+	return f.disk.untilItFits(func() error { return f.disk.witness.synced(f.name, length) })
+}
+
+// tableFile keeps to tableFloor. Pebble repeats a failed table for ever, which only helps a disk that is full.
+type tableFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f tableFile) Write(p []byte) (n int, err error) {
+	if f.disk.opening.Load() { // all calls wait for this table
+		n, err = f.disk.writeAll(f.File, p)
+	} else if err = f.disk.need(tableFloor + int64(len(p))); err != nil {
+		return 0, err
+	} else {
+		n, err = f.File.Write(p)
+	}
+	return n, fatalUnlessFull(err)
+}
+
+func (f tableFile) Sync() error { return fatalUnlessFull(f.File.Sync()) }
+
+func (f tableFile) SyncData() error { return fatalUnlessFull(f.File.SyncData()) }
+
+func (f tableFile) SyncTo(length int64) (bool, error) {
+	whole, err := f.File.SyncTo(length)
+	return whole, fatalUnlessFull(err)
+}
+
+func fatalUnlessFull(err error) error {
+	if err != nil && !isFull(err) {
+		panic(fmt.Sprint("the store's disk has failed: ", err))
+	}
+	return err
 }
 
 // bufferedFile is written in order, by one goroutine at a time, and read only once it is closed.

@@ -8,9 +8,10 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"lanternpost/internal/base/kv"
 )
 
 // reclaimStep is about how much one manual compaction covers. Pebble frees a
@@ -21,14 +22,12 @@ const reclaimStep = 32 << 20
 // and last key of every table that there has been since it was begun, and the only way to make
 // Pebble begin another is to open the database anew.
 func (d *database) Reclaim(ctx context.Context) error {
-	if err := d.use(func(db *pebble.DB) error { return d.compact(ctx, db) }); err != nil {
-		return err
-	}
+	failure := d.use(func(db *pebble.DB) error { return d.compact(ctx, db) })
 	// Commits wait while it is closed, so little should be left to recover from the log.
-	if err := d.use(func(db *pebble.DB) error { return d.flush(ctx, db) }); err != nil {
-		return err
+	if err := d.use(func(db *pebble.DB) error { return d.flush(ctx, db) }); err != nil || ctx.Err() != nil {
+		return cmp.Or(failure, err, ctx.Err())
 	}
-	return d.reopen()
+	return errors.Join(failure, d.reopen())
 }
 
 // removeOldManifests deletes the manifests before the newest, of which Pebble would keep one.
@@ -40,8 +39,7 @@ func (d *database) removeOldManifests() error {
 	names, err := d.disk.List(d.disk.dir)
 	newest := d.disk.PathBase(current.ManifestFilename)
 	for _, name := range names {
-		// Their numbers are padded to six digits, and a later one may be in the making.
-		if strings.HasPrefix(name, "MANIFEST-") && cmp.Or(len(name)-len(newest), strings.Compare(name, newest)) < 0 {
+		if isManifest(name) && fileNumber(name) < fileNumber(newest) { // a later one may be in the making
 			if failure := d.disk.Remove(d.disk.PathJoin(d.disk.dir, name)); !errors.Is(failure, fs.ErrNotExist) {
 				err = cmp.Or(err, failure)
 			}
@@ -51,22 +49,32 @@ func (d *database) removeOldManifests() error {
 }
 
 // compact brings every table down to the last level, where a deletion meets what it
-// deleted. It carries on past a step that fails.
+// deleted. It carries on past a step that fails, and takes one that met damage again, a table at a time.
 func (d *database) compact(ctx context.Context, db *pebble.DB) error {
 	if err := d.flush(ctx, db); err != nil {
 		return err
 	}
 	var failure error
-	for from := []byte{0}; ctx.Err() == nil; {
+	for from, damagedTo := []byte{0}, []byte(nil); ctx.Err() == nil; {
 		levels, err := db.SSTables()
-		first, last := nextStep(levels, from)
+		step := uint64(reclaimStep)
+		if bytes.Compare(from, damagedTo) < 0 {
+			step = 1
+		}
+		first, last := nextStep(levels, from, step)
 		if first == nil {
 			return cmp.Or(failure, err)
 		}
-		from = append(bytes.Clone(last), 0)
-		if err := db.Compact(ctx, first, from, false); err != nil {
+		end := append(bytes.Clone(last), 0)
+		if err := db.Compact(ctx, first, end, false); isDamage(err) && step > 1 {
+			damagedTo = end
+			continue
+		} else if isDamage(err) {
+			failure = fmt.Errorf("%w: %w", kv.ErrDamaged, firstLine(err))
+		} else if err != nil {
 			failure = fmt.Errorf("rewriting the store's files: %w", err)
 		}
+		from = end
 	}
 	return ctx.Err()
 }
@@ -88,7 +96,7 @@ func (d *database) flush(ctx context.Context, db *pebble.DB) error {
 }
 
 // nextStep returns the next keys, at or after from, that have tables above the last level.
-func nextStep(levels [][]pebble.SSTableInfo, from []byte) (first, last []byte) {
+func nextStep(levels [][]pebble.SSTableInfo, from []byte, step uint64) (first, last []byte) {
 	var tables []*pebble.SSTableInfo
 	for i, level := range levels {
 		for j := range level {
@@ -111,7 +119,7 @@ func nextStep(levels [][]pebble.SSTableInfo, from []byte) (first, last []byte) {
 	slices.SortFunc(tables, func(a, b *pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
 	size := uint64(0)
 	for _, table := range tables {
-		if size < reclaimStep && bytes.Compare(table.Largest.UserKey, first) >= 0 {
+		if size < step && bytes.Compare(table.Largest.UserKey, first) >= 0 {
 			size, last = size+table.Size, table.Largest.UserKey
 		}
 	}

@@ -2,12 +2,13 @@ package embedded
 
 import (
 	"fmt"
-	"strings"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"lanternpost/internal/base/kv"
 )
@@ -29,11 +30,16 @@ const (
 // disk is a database's folder.
 type disk struct {
 	vfs.FS
-	dir  string
-	seen *atomic.Pointer[freeSpace]
+	dir          string
+	logger       *slog.Logger
+	witness      witness
+	ballast      ballast
+	seen         atomic.Pointer[freeSpace]
+	opening      atomic.Bool
+	fullWarnings rate.Sometimes
 }
 
-// A disk with more than plenty free cannot fill up within trustFor, so it is not asked again so soon.
+// A disk with more than plenty free hardly fills up within trustFor, so it is not asked again so soon.
 const (
 	plenty   = 2 << 30
 	trustFor = 100 * time.Millisecond
@@ -44,7 +50,7 @@ type freeSpace struct {
 	at    time.Time
 }
 
-func (d disk) available() (int64, error) {
+func (d *disk) available() (int64, error) {
 	if seen := d.seen.Load(); seen != nil && seen.bytes > plenty && time.Since(seen.at) < trustFor {
 		return seen.bytes, nil
 	}
@@ -54,7 +60,7 @@ func (d disk) available() (int64, error) {
 }
 
 // need returns kv.ErrFull unless size bytes are free.
-func (d disk) need(size int64) error {
+func (d *disk) need(size int64) error {
 	available, err := d.available()
 	if err == nil && available < size {
 		return fmt.Errorf("%w: its disk needs another %d MB", kv.ErrFull, (size-available)/1e6+1)
@@ -63,11 +69,11 @@ func (d disk) need(size int64) error {
 }
 
 // needFlush checks that the logs can become tables, which Pebble would otherwise try for ever.
-func (d disk) needFlush() error {
+func (d *disk) needFlush() error {
 	size := int64(tableFloor)
 	names, _ := d.List(d.dir) // Pebble reports a folder that it cannot read
 	for _, name := range names {
-		if info, err := d.Stat(d.PathJoin(d.dir, name)); err == nil && strings.HasSuffix(name, ".log") {
+		if info, err := d.Stat(d.PathJoin(d.dir, name)); err == nil && isLog(name) {
 			size += info.Size() + info.Size()/8
 		}
 	}

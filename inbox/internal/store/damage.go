@@ -1,0 +1,34 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+
+	"lanternpost/internal/base/kv"
+)
+
+// aroundDamage runs work on all items at once. Damage undoes a whole transaction, so if work meets any, it is
+// run on each half instead, in order. done hears how each part ended.
+func aroundDamage[Item any](items []Item, work func([]Item) error, done func([]Item, error)) {
+	if err := work(items); len(items) > 1 && errors.Is(err, kv.ErrDamaged) {
+		aroundDamage(items[:len(items)/2], work, done)
+		aroundDamage(items[len(items)/2:], work, done)
+	} else {
+		done(items, err)
+	}
+}
+
+// outcome is the error of work that goes on past damage, and stops at any other failure.
+type outcome struct{ damage, failure error }
+
+// note reports whether the work goes on.
+func (o *outcome) note(err error) bool {
+	if errors.Is(err, kv.ErrDamaged) {
+		o.damage = cmp.Or(o.damage, err)
+	} else {
+		o.failure = cmp.Or(o.failure, err)
+	}
+	return o.failure == nil
+}
+
+func (o *outcome) err() error { return cmp.Or(o.failure, o.damage) }

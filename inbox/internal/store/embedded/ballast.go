@@ -1,0 +1,83 @@
+package embedded
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/internal/base/kv"
+)
+
+// Another program may fill the disk after a commit has checked for space, and Pebble cannot take
+// back a write to its log or its manifest. So the store holds some space, to finish such a write in.
+// It lets go of one part at a time, since that program may not have stopped yet.
+const (
+	ballastParts = 4
+	ballastBytes = 4 << 20 // each
+	ballastPause = 250 * time.Millisecond
+)
+
+// ballast is space that is allocated to empty files, so a backup does not grow by it.
+type ballast struct {
+	mu   sync.Mutex
+	held int
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, kv.ErrFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func (d *disk) ballastPath() string {
+	return d.PathJoin(d.dir, fmt.Sprint("BALLAST-", d.ballast.held))
+}
+
+// holdBallast takes as much as the disk can spare.
+func (d *disk) holdBallast() {
+	d.ballast.mu.Lock()
+	defer d.ballast.mu.Unlock()
+	for ; d.ballast.held < ballastParts && d.need(tableFloor+ballastBytes) == nil; d.ballast.held++ {
+		file, err := d.OpenReadWrite(d.ballastPath(), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return
+		}
+		if err := errors.Join(file.Preallocate(0, ballastBytes), file.Close()); isFull(err) {
+			return
+		}
+	}
+}
+
+func (d *disk) dropBallast() {
+	d.ballast.mu.Lock()
+	defer d.ballast.mu.Unlock()
+	if d.ballast.held > 0 {
+		d.ballast.held--
+		_ = d.FS.Remove(d.ballastPath()) // the write waits either way
+	}
+	d.seen.Store(nil)
+}
+
+// untilItFits repeats a write for as long as the disk is full. A sync must never be repeated.
+func (d *disk) untilItFits(write func() error) error {
+	for {
+		err := write()
+		if !isFull(err) {
+			return err
+		}
+		d.fullWarnings.Do(func() { d.logger.Error("the store's disk is full, and a write waits for space") })
+		time.Sleep(ballastPause)
+		d.dropBallast()
+	}
+}
+
+func (d *disk) writeAll(file vfs.File, p []byte) (done int, err error) {
+	err = d.untilItFits(func() error {
+		n, err := file.Write(p[done:])
+		done += n
+		return err
+	})
+	return done, err
+}

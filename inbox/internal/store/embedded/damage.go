@@ -1,0 +1,92 @@
+package embedded
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"math/big"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"lanternpost/internal/base/kv"
+)
+
+// isDamage reports whether a read met a block that is wrong, or that the disk cannot return.
+func isDamage(err error) bool {
+	failure, ok := errors.AsType[*fs.PathError](err)
+	return pebble.IsCorruptionError(err) || ok && failure.Op == "read" && errors.Is(err, syscall.EIO)
+}
+
+// firstLine leaves out the line of its own bookkeeping that Pebble adds to an error.
+func firstLine(err error) error {
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return errors.New(line)
+}
+
+// scanFailure returns the error of a scan of [from, to) that has read some pairs.
+func (d *database) scanFailure(err error, pairs []kv.Pair, from, to []byte) error {
+	if !isDamage(err) {
+		return err
+	}
+	if len(pairs) > 0 {
+		from = pairs[len(pairs)-1].Key
+	}
+	return &kv.DamageError{Cause: firstLine(err), Before: pairs, Resume: func() (next []byte, err error) {
+		err = d.use(func(db *pebble.DB) (err error) {
+			next, err = pastDamage(db, from, to)
+			return err
+		})
+		return next, err
+	}}
+}
+
+// pastDamage returns the first key after from at which a scan can go on, or else to. It leaps ever
+// further until it can read, and then walks back to the damage.
+func pastDamage(db *pebble.DB, from, to []byte) ([]byte, error) {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: append(bytes.Clone(from), 0), UpperBound: to})
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close() // whose error is the damage
+
+	var start [8]byte
+	copy(start[:], from[1:])
+	next, base := to, binary.BigEndian.Uint64(start[:])
+	for leap := uint64(1); base+leap > base; leap *= 4 {
+		probe := binary.BigEndian.AppendUint64([]byte{from[0]}, base+leap)
+		if bytes.Compare(probe, to) >= 0 {
+			break
+		} else if iterator.SeekGE(probe); iterator.Error() == nil {
+			next = probe
+			break
+		}
+	}
+	for more := iterator.SeekLT(next); more; more = iterator.Prev() {
+		next = bytes.Clone(iterator.Key())
+	}
+	// Walking back stops one key short, since it has to look at the key before each.
+	for bad, good := from, next; ; {
+		probe := midpoint(bad, good)
+		if bytes.Compare(probe, bad) <= 0 || bytes.Compare(probe, good) >= 0 {
+			return next, nil
+		} else if found := iterator.SeekGE(probe); found && bytes.Compare(iterator.Key(), next) < 0 {
+			return probe, nil
+		} else if iterator.Error() != nil {
+			bad = probe
+		} else {
+			good = probe
+		}
+	}
+}
+
+// midpoint returns the key halfway between two, which is no longer than the longer.
+func midpoint(a, b []byte) []byte {
+	size, sum := max(len(a), len(b)), new(big.Int)
+	for _, key := range [][]byte{a, b} {
+		sum.Add(sum, new(big.Int).Lsh(new(big.Int).SetBytes(key), uint(8*(size-len(key)))))
+	}
+	return sum.Rsh(sum, 1).FillBytes(make([]byte, size))
+}

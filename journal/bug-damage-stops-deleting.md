@@ -1,0 +1,19 @@
+# One damaged block stopped all deleting
+
+Status: partly fixed
+
+**Found by** the tester of the service's side, with the script service/07. One bit among the streams' records failed whole batches and other callers' commits, and stopped retention and erasing.
+
+**Cause.** A failed read undid its whole transaction, the sweep returned at its first error, and one step of reclaiming covered 32 MB of all tables.
+
+**Fix.** Damage has an error of its own. A group, a batch or a step of deletions that meets it is run again in halves. A scan says where it can go on, and sweeps and trims do so.
+Each part of a sweep runs whatever became of the others. Reclaiming takes a failed step again a table at a time, and still renews the manifest.
+
+**Tests.** `TestDamageFailsOnlyItsOwnStreams` and `TestRetentionGoesOnPastADamagedBlockOfMessages`.
+
+**Cost.** None without damage. With it, each sweep meets it again.
+
+**What stays.** Pebble cannot rewrite a table that it cannot read, so deleted rows that have to be merged with that table stay in the files. If it holds attachments, so may attachments that are deleted later.
+Cutting the block out would make its rows count as absent, and a retry as new. `TestKnownBugDamageStopsDeleting` shows it.
+
+**A wrong guess.** Walking back to the damage seemed to find the first whole row after it. It stops one short, so a bisection finds that row.
