@@ -2,8 +2,12 @@ package lanternpost
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
 	"lanternpost/internal/directory/network"
@@ -23,7 +27,7 @@ type Entry struct {
 	Address6 string // optional: a second address, like "[2001:db8::1]:443"
 }
 
-// Config describes a Client. Only Authorities is required.
+// Config describes a Client. Only Authorities and Entries are required.
 type Config struct {
 	Authorities []Authority
 
@@ -32,9 +36,13 @@ type Config struct {
 	AuthoritiesEpoch uint64
 
 	// Entries are where the client gets its first consensus. With any, it never
-	// contacts an authority. Without, it shows one its address, and Status.Exposed
-	// says so. They have no part in the choice of the entry that carries its circuits.
+	// contacts an authority. They have no part in the choice of the entry that carries its circuits.
 	Entries []Entry
+
+	// AskAuthorities lets a client do without Entries. It then shows an authority its address
+	// just before its first message, and Status.Exposed says so. It is not needed if all the
+	// authorities have loopback or private addresses.
+	AskAuthorities bool
 
 	// StateDir is a folder in which the client keeps the consensus and its choice
 	// of entry. The default is one for each network, under "lanternpost" in
@@ -102,4 +110,20 @@ func (cfg Config) network() (file network.File, err error) {
 		file.Entries, err = network.ParseEntries(entries)
 	}
 	return file, err
+}
+
+var errNoEntries = errors.New("the network file names no entries, so an authority would see this device's address; " +
+	"ask the file's publisher for one from `lanternpost network-file`")
+
+// checkExposure refuses to show a device to an authority on the internet, unless the app has chosen that.
+func (cfg Config) checkExposure() error {
+	public := func(a Authority) bool {
+		host, _, _ := net.SplitHostPort(a.Address)
+		ip, _ := netip.ParseAddr(host)
+		return !ip.IsLoopback() && !ip.IsPrivate() && !strings.EqualFold(host, "localhost")
+	}
+	if len(cfg.Entries) == 0 && !cfg.AskAuthorities && slices.ContainsFunc(cfg.Authorities, public) {
+		return errNoEntries
+	}
+	return nil
 }

@@ -52,6 +52,9 @@ func startCore(cfg Config) (_ *core, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := cfg.checkExposure(); err != nil {
+		return nil, err
+	}
 	if err := c.proxy.configure(cfg, os.Getenv); err != nil {
 		return nil, err
 	}
@@ -71,7 +74,10 @@ func startCore(cfg Config) (_ *core, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.circuits = client.New(client.Config{Socket: socket, Routes: c.tunnel, Directory: c.tracker, Logger: cfg.Logger, KeepAlive: c.keepAlive, OnChange: c.health.announce})
+	c.circuits = client.New(client.Config{
+		Socket: socket, Routes: c.tunnel, Directory: c.tracker, Logger: cfg.Logger, KeepAlive: c.keepAlive,
+		OnChange: c.health.announce, Errand: c.health.errand,
+	})
 	if c.user, err = c.circuits.NewUser(c.statePath(entryFile)); err != nil {
 		c.circuits.Close()
 		return nil, err

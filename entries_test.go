@@ -80,3 +80,22 @@ func TestTheStartingEntryDoesNotBecomeTheClients(t *testing.T) {
 		t.Error("clients that started from one entry all kept one")
 	}
 }
+
+func TestAFileWithoutEntriesIsRefusedUnlessItsAuthoritiesAreLocal(t *testing.T) {
+	t.Parallel()
+	for address, local := range map[string]bool{"192.0.2.1:9030": false, "[2001:db8::1]:9030": false, "authority.example:9030": false, "10.0.0.1:9030": true, "localhost:9030": true} {
+		for _, chosen := range []bool{false, true} {
+			c, err := lanternpost.New(lanternpost.Config{
+				Authorities: []lanternpost.Authority{{Key: keys.Generate().ID().String(), Address: address}},
+				MemoryOnly:  true, Proxy: "direct", AskAuthorities: chosen,
+				Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed },
+			})
+			if refused := err != nil && strings.Contains(err.Error(), "lanternpost network-file"); refused != (!local && !chosen) {
+				t.Errorf("%s, with AskAuthorities %v: %v", address, chosen, err)
+			}
+			if err == nil {
+				_ = c.Close()
+			}
+		}
+	}
+}

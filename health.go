@@ -25,7 +25,7 @@ type health struct {
 	mu      sync.Mutex
 	problem error
 	asleep  bool
-	errands int           // dials that streams need in order to finish, though the client sleeps
+	errands int           // dials and fetches that streams and circuits need, though the client sleeps
 	changed chan struct{} // nil unless someone waits
 }
 

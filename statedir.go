@@ -7,6 +7,7 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/statedir"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 )
 
@@ -26,7 +27,7 @@ func (cfg *Config) openStateDir(authorities []consensus.Authority) (release func
 	for _, authority := range authorities {
 		keys = append(keys, authority.ID.String())
 	}
-	if cfg.StateDir, err = statedir.Default(keys, ""); err == nil {
+	if cfg.StateDir, err = statedir.Default(keys, "", directory.SavedHandovers); err == nil {
 		release, err = statedir.MarkInUse(cfg.StateDir)
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/statedir"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/rig"
 )
 
@@ -35,7 +36,7 @@ func (f clientFlags) open(logger *slog.Logger) (client *lanternpost.Client, stop
 			for _, authority := range cfg.Authorities {
 				keys = append(keys, authority.Key)
 			}
-			if cfg.StateDir, err = statedir.Default(keys, f.Network); err != nil {
+			if cfg.StateDir, err = statedir.Default(keys, f.Network, directory.SavedHandovers); err != nil {
 				return nil, nil, fmt.Errorf("%w; use --state-dir", err)
 			}
 		}

@@ -41,7 +41,7 @@ func (s *Stream) run() {
 		var err error
 		var spread time.Duration
 		if conn == nil {
-			conn, err = s.connect(failed.Succession(s.ctx), failures, false)
+			conn, err = s.redial(failed, failures)
 		}
 		if err == nil {
 			old := conn
@@ -79,7 +79,7 @@ func (c *connection) spread(streamBegan time.Time, err error) time.Duration {
 	s := c.stream
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.circuit == (direct{}) || c.beat.pinged || errors.As(err, new(Code)) || errors.Is(err, net.ErrClosed) {
+	if c.circuit == (direct{}) || c.beat.pinged || s.loan != nil || errors.As(err, new(Code)) || errors.Is(err, net.ErrClosed) {
 		return 0
 	}
 	idle := min(time.Since(streamBegan), time.Since(s.sentAt), longestSpread)
@@ -161,6 +161,9 @@ func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*c
 	c := &connection{stream: s, place: place, raw: raw, circuit: direct{}, opened: time.Now(), challenger: challenger}
 	s.mu.Lock()
 	c.keeping = s.keepingContext()
+	if l, ok := ctx.Value(loanKey{}).(*loan); ok { // the circuit stays the lender's, and no successor may take it
+		c.keeping, c.spent = l.keeping, true
+	}
 	if place.hostPort == s.hungUpAt {
 		c.place.prekey = nil
 	}

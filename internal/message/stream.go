@@ -49,6 +49,7 @@ type Stream struct {
 	polled     *Welcome   // which was the latest as the last of them began
 	challenge  *Challenge // what the next hello must answer
 	places     places
+	loan       *loan // that the stream has made or the transfer has got, until its next dial
 	// hungUpAt is a place that has ended a connection without a word, until another has worked. Its process has
 	// likely restarted and lost its prekey, so early data would only double the cost of coming back.
 	hungUpAt    string

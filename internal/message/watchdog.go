@@ -105,6 +105,9 @@ func (c *connection) onSilence() {
 		return
 	}
 	carried, problem := c.circuit.Carried(), c.circuit.Problem()
+	if c.borrow(problem) {
+		return
+	}
 	// Only an inbox that has sent its welcome has a reason to take long over many bytes.
 	moving := c.welcomed && carried-w.seen >= leastProgress/4
 	if w.seen = carried; moving {

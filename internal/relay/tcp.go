@@ -53,9 +53,7 @@ func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error)
 	if err != nil {
 		return nil, err
 	}
-	c := kernelConn{tcp.Wrap(conn.(*net.TCPConn))}
-	c.outlast(onion.Hold)
-	return c, nil
+	return kernelConn{tcp.Wrap(conn.(*net.TCPConn))}.outlasting(onion.Hold), nil
 }
 
 // receiveWindow holds a destination to its grant of the inbound link.

@@ -18,13 +18,6 @@ func (c kernelConn) control(work func(fd int)) {
 	}
 }
 
-// outlast replaces the kernel's count of retries, which a full line of the exit's own uses up in seconds.
-func (c kernelConn) outlast(outage time.Duration) {
-	c.control(func(fd int) {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(outage.Milliseconds()))
-	})
-}
-
 func (c kernelConn) SetPacingRate(rate float64) {
 	c.control(func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(rate, math.MaxInt32)))

@@ -10,8 +10,8 @@ import (
 
 // Only Linux lets an exit pace its TCP connections.
 
-func (kernelConn) outlast(time.Duration)        {}
-func (kernelConn) SetPacingRate(float64)        {}
-func (kernelConn) Path() (time.Duration, int)   { return 0, 0 }
-func (kernelConn) Queue() (time.Duration, bool) { return clock.Never, false }
-func (kernelConn) SetReceiveWindow(int)         {}
+func (c kernelConn) outlasting(time.Duration) TCPConn { return c }
+func (kernelConn) SetPacingRate(float64)              {}
+func (kernelConn) Path() (time.Duration, int)         { return 0, 0 }
+func (kernelConn) Queue() (time.Duration, bool)       { return clock.Never, false }
+func (kernelConn) SetReceiveWindow(int)               {}

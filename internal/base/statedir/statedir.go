@@ -46,8 +46,8 @@ func listDefaults(root string) (dirs []string, _ error) {
 
 // Default has one folder for each network, so that every copy and every
 // edition of its file leads to the same entry. It takes over a folder that was named
-// after networkFile's path.
-func Default(authorityKeys []string, networkFile string) (string, error) {
+// after networkFile's path. handovers returns the keys after each change of authorities that a folder's client has followed.
+func Default(authorityKeys []string, networkFile string, handovers func(dir string) [][]string) (string, error) {
 	root, err := defaultRoot()
 	if err != nil {
 		return "", err
@@ -63,7 +63,15 @@ func Default(authorityKeys []string, networkFile string) (string, error) {
 		return "", err
 	}
 	dir := named(list, 8)
-	if i := slices.IndexFunc(dirs, func(dir string) bool { return servesNetwork(dir, keys) }); i >= 0 {
+	sameNetwork := func(known []string) bool { return mostlySame(known, keys) }
+	i := slices.IndexFunc(dirs, func(dir string) bool {
+		known, _ := os.ReadFile(filepath.Join(dir, authoritiesFile))
+		return sameNetwork(strings.Fields(string(known)))
+	})
+	if i < 0 {
+		i = slices.IndexFunc(dirs, func(dir string) bool { return slices.ContainsFunc(handovers(dir), sameNetwork) })
+	}
+	if i >= 0 {
 		dir = dirs[i]
 	} else if err := os.Rename(named(networkFile, 6), dir); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
 		return "", err
@@ -74,10 +82,9 @@ func Default(authorityKeys []string, networkFile string) (string, error) {
 	return dir, config.WriteAtomic(filepath.Join(dir, authoritiesFile), []byte(list), 0o600)
 }
 
-// servesNetwork asks for most authorities to be the same, since a network replaces one at a time.
-func servesNetwork(dir string, keys []string) bool {
-	list, _ := os.ReadFile(filepath.Join(dir, authoritiesFile))
-	known, shared := strings.Fields(string(list)), 0
+// mostlySame asks for most authorities to be the same, since a network replaces one at a time.
+func mostlySame(known, keys []string) bool {
+	shared := 0
 	for _, key := range keys {
 		if slices.Contains(known, key) {
 			shared++

@@ -12,7 +12,7 @@ func TestANetworkKeepsItsStateFolderAsAuthoritiesAreReplaced(t *testing.T) {
 	t.Setenv("HOME", home)
 	t.Setenv("XDG_CONFIG_HOME", home)
 	dirOf := func(keys string) string {
-		return testkit.Must(Default(strings.Split(keys, ""), "network.toml"))
+		return testkit.Must(Default(strings.Split(keys, ""), "network.toml", func(string) [][]string { return nil }))
 	}
 	first := dirOf("abcd")
 	for _, keys := range []string{"dcba", "abce", "abef", "aefg", "efgh"} {
@@ -24,5 +24,20 @@ func TestANetworkKeepsItsStateFolderAsAuthoritiesAreReplaced(t *testing.T) {
 		if dirOf(keys) == first {
 			t.Errorf("%s has the folder of efgh", keys)
 		}
+	}
+}
+
+func TestAnEditionThatTheClientHasFollowedKeepsTheStateFolder(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	t.Setenv("XDG_CONFIG_HOME", home)
+	followed := map[string][][]string{}
+	dirOf := func(keys string) string {
+		return testkit.Must(Default(strings.Split(keys, ""), "network.toml", func(dir string) [][]string { return followed[dir] }))
+	}
+	first := dirOf("abcd")
+	followed[first] = [][]string{strings.Split("abce", ""), strings.Split("abef", "")}
+	if dirOf("abef") != first || dirOf("abcd") != first || dirOf("abxy") == first {
+		t.Error("the folder is not that of just the editions that were followed")
 	}
 }

@@ -20,6 +20,8 @@ const (
 	entrySilence, openingSilence = 600 * time.Millisecond, time.Second
 	// More beacons are asked only after this long. When all entries are late every client asks, and each beacon adds to their work.
 	beaconPatience = 10 * time.Second
+	// Others are drawn if none has answered in this time.
+	beaconLife = 3 * beaconPatience
 	// The user is told when no entry has answered for this long. Its circuits wait.
 	offlineAfter = 3500 * time.Millisecond
 	// An entry that has said that it is leaving is avoided for this long.
@@ -118,6 +120,9 @@ func (g *guard) checkAbsence(now clock.Time) {
 			for _, c := range g.sortedCircuits() { // the link repairs its own losses, and resends would only pile up in it
 				c.Stream.Postpone(now + onion.Lease)
 			}
+			if len(g.circuits) > 0 {
+				u.recallAbsent()
+			}
 		}
 	}
 	switch {
@@ -136,6 +141,15 @@ func (g *guard) checkAbsence(now clock.Time) {
 		g.askSince(now - g.answerTime()/2)
 	}
 	u.settleBeacons()
+}
+
+// recallAbsent calls the entries that are absent and no longer called. One that is back comes before any further stand-in.
+func (u *User) recallAbsent() {
+	for _, g := range u.guards {
+		if g.silent() && g.absence.confirmed {
+			_ = g.connect() // one that fails stays silent
+		}
+	}
 }
 
 func (g *guard) endSilence(now clock.Time) {
@@ -191,8 +205,9 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 	if !waited && (asked || u.client.endpoint.Overloaded()) { // an overloaded client is likely the cause, and would only add to its work
 		return
 	}
-	if u.beaconsAt == 0 || now-u.beaconsAt > path.TermLife || len(u.beacons) > 0 && u.beacons[0].ID == silent.ID {
-		u.drawBeacons(silent, now)
+	unanswered := now-max(since, u.beaconsAt) > beaconLife // they may all be dead
+	if u.beaconsAt == 0 || now-u.beaconsAt > path.TermLife || unanswered || len(u.beacons) > 0 && slices.Contains(u.silentEntries(), u.beacons[0].ID) {
+		u.drawBeacons(now)
 	}
 	for i, g := range u.beacons {
 		if i == 0 || waited {
@@ -201,13 +216,24 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 	}
 }
 
+// silentEntries lists those that the user's network has seen it call in vain.
+func (u *User) silentEntries() (ids []keys.ID) {
+	for _, g := range u.guards {
+		if g.silent() {
+			ids = append(ids, g.ID)
+		}
+	}
+	return ids
+}
+
 // drawBeacons draws two by weight, and more for networks that have only IPv6 or only port 443.
 // It pays no regard to the second entry, or a network could find that as the one entry that never comes up.
-func (u *User) drawBeacons(silent *guard, now clock.Time) {
+func (u *User) drawBeacons(now clock.Time) {
 	u.closeBeacons(false)
 	doc, seed := u.client.directory.Current(), path.NewSeed(crypt.NewSecret())
 	u.beacons, u.beaconsAt = nil, now
-	draw := func(avoid ...keys.ID) (consensus.Relay, error) { return seed.Entry(doc, append(avoid, silent.ID)...) }
+	silent := u.silentEntries()
+	draw := func(avoid ...keys.ID) (consensus.Relay, error) { return seed.Entry(doc, append(avoid, silent...)...) }
 	first, err := draw()
 	if err != nil {
 		return

@@ -147,6 +147,7 @@ func (c *Conn) onSealed(slot int, in *cell.Cell) bool {
 		authentic, first := c.opener.Open(in)
 		if authentic {
 			c.legs[slot].state, c.legs[slot].failures = joined, 0
+			c.monitor.severed &^= 1 << slot
 			c.receiveFrame(in, slot, first)
 			return true
 		}
@@ -209,12 +210,16 @@ func (c *Conn) onCreated(slot int, reply []byte) {
 
 // onMiddleVerdict takes what a middle has sealed about its leg.
 func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
+	exitGone := verdict.Code == reason.ExitSilent || verdict.Code == reason.ExitLost
 	// A standby is no witness, since an entry can fail legs until its accomplices are the standbys.
-	if (verdict.Code == reason.ExitSilent || verdict.Code == reason.ExitLost) && !c.path.Legs[slot].Standby {
+	if exitGone && !c.path.Legs[slot].Standby {
 		now := c.client.endpoint.Now()
 		c.ask(now) // a middle speaks once, perhaps of a cell that needs no answer
 		c.monitor.testify(now, slot)
 		c.reviewBy(now)
+	}
+	if exitGone && c.monitor.waiting {
+		c.monitor.severed |= 1 << slot
 	}
 	if verdict.Code != reason.ExitSilent {
 		c.loseLeg(slot, verdict)

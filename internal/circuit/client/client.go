@@ -28,7 +28,6 @@ const (
 	baseMemory, userMemory           = 48 << 20, 1 << 20
 	closeLinger                      = 2 * time.Second
 	firstReadPause, longestReadPause = 10 * time.Millisecond, time.Second
-	catchUpTimeout                   = 30 * time.Second
 
 	// DefaultKeepAlive holds a NAT's mapping open. Entries close a link that is idle for much over MaxKeepAlive.
 	DefaultKeepAlive, MinKeepAlive, MaxKeepAlive = 25 * time.Second, time.Second, 100 * time.Second
@@ -45,6 +44,8 @@ type Config struct {
 	KeepAlive time.Duration
 	// OnChange, if set, is called under the lock when a User's Problem may have changed.
 	OnChange func()
+	// Errand, if set, keeps Directory running until done is called, even if the device sleeps.
+	Errand func() (done func())
 }
 
 // Client serves any number of users from one socket.
@@ -55,16 +56,17 @@ type Client struct {
 	logger    *slog.Logger
 	keepAlive time.Duration
 	onChange  func()
+	errand    func() (done func())
 	ctx       context.Context
 	cancel    context.CancelFunc
 	workers   sync.WaitGroup
 	closing   sync.Once
 
-	random     *rand.Rand
-	memory     flow.Memory
-	users      []*User
-	lingering  int // circuits that are closed, with bytes yet to deliver
-	catchingUp bool
+	random                 *rand.Rand
+	memory                 flow.Memory
+	users                  []*User
+	lingering              int // circuits that are closed, with bytes yet to deliver
+	catchingUp, refreshing bool
 }
 
 // New starts a Client that owns the socket.
@@ -72,7 +74,7 @@ func New(config Config) *Client {
 	c := &Client{
 		routes: config.Routes, directory: config.Directory, logger: config.Logger,
 		random:    rand.New(rand.NewChaCha8(crypt.NewSecret())),
-		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange,
+		keepAlive: cmp.Or(config.KeepAlive, DefaultKeepAlive), onChange: config.OnChange, errand: config.Errand,
 	}
 	if c.onChange == nil {
 		c.onChange = func() {}
@@ -140,6 +142,10 @@ func (c *Client) closeUsers() {
 // seemed down from the old one. Each user begins a new visit.
 func (c *Client) NetworkChanged() {
 	c.locked(func() {
+		c.endpoint.Moved()
+		if c.routes != nil {
+			c.routes.Resume()
+		}
 		for _, u := range c.users {
 			for _, g := range u.guards {
 				g.endSilence(c.endpoint.Now())
@@ -161,22 +167,6 @@ func (c *Client) showAddress() {
 			}
 		}
 	}
-}
-
-// catchUp follows a relay's proof of a newer consensus.
-func (c *Client) catchUp(header []byte) {
-	if c.catchingUp || len(header) == 0 {
-		return
-	}
-	c.catchingUp = true
-	c.workers.Go(func() {
-		ctx, cancel := context.WithTimeout(c.ctx, catchUpTimeout)
-		defer cancel()
-		if err := c.directory.CatchUp(ctx, header); err != nil && c.ctx.Err() == nil {
-			c.logger.Warn("a relay named a newer consensus, which could not be had", "error", err)
-		}
-		c.locked(func() { c.catchingUp = false })
-	})
 }
 
 // jitter returns a time between d and one and a half d.

@@ -23,32 +23,41 @@ func (g *guard) kept(doc *consensus.Document) bool {
 
 // entry returns the first entry that is not absent, and passedOver only if there is no other.
 func (u *User) entry(doc *consensus.Document, passedOver keys.ID) (*guard, error) {
-	offered := u.offered(doc)
-	if len(offered) == 0 {
-		return nil, &reason.Error{Code: reason.NoPath}
-	}
-	usable := func(g *guard) bool { return !g.absent() && g.ID != passedOver }
-	if usual := offered[:min(len(offered), usualGuards)]; !slices.ContainsFunc(usual, usable) {
+	offered := u.offered(doc, passedOver)
+	if usual := offered[:min(len(offered), usualGuards)]; !slices.ContainsFunc(usual, usableBeside(passedOver)) {
 		for _, g := range usual {
 			if g.unused() { // it may be back unseen, and comes before any further entry
 				g.absence = absence{}
 			}
 		}
 	}
-	chosen := slices.IndexFunc(offered, usable)
+	return u.bestOf(offered, passedOver)
+}
+
+// bestOf is entry without its hope that an absent one is back. It only asks those whether they are.
+func (u *User) bestOf(offered []*guard, passedOver keys.ID) (*guard, error) {
+	if len(offered) == 0 {
+		return nil, &reason.Error{Code: reason.NoPath}
+	}
+	chosen := slices.IndexFunc(offered, usableBeside(passedOver))
 	if chosen < 0 {
 		chosen = max(slices.IndexFunc(offered, func(g *guard) bool { return !g.absent() }), 0)
 	}
 	for i, g := range offered { // to learn when one is back, and not to wait for each to fail in turn
-		if i < chosen && g.absent() || chosen > 0 && offered[chosen].heardAt() == 0 && u.reachesFew(offered) {
+		if (i < chosen || offered[chosen].silent() && offered[chosen].absent()) && g.absent() || chosen > 0 && offered[chosen].heardAt() == 0 && u.reachesFew(offered) {
 			_ = g.connect() // one that fails stays silent
 		}
 	}
 	return offered[chosen], nil
 }
 
+func usableBeside(passedOver keys.ID) func(*guard) bool {
+	return func(g *guard) bool { return !g.absent() && g.ID != passedOver }
+}
+
 // offered returns the entries that the user may show its network, best first. It draws those that it lacks.
-func (u *User) offered(doc *consensus.Document) []*guard {
+// It goes further along the list of stand-ins only while all so far are absent or passed over.
+func (u *User) offered(doc *consensus.Document, passedOver keys.ID) []*guard {
 	kept := u.listedGuards(doc)
 	for len(kept) < usualGuards {
 		g := u.drawEntry(doc, len(kept) > 0)
@@ -68,6 +77,13 @@ func (u *User) offered(doc *consensus.Document) []*guard {
 	if u.reachesFew(offered) {
 		offered = u.withStandIns(offered, u.standIns(doc, kept[0], true))
 	}
+	if usable := usableBeside(passedOver); !slices.ContainsFunc(offered, usable) {
+		for _, r := range u.allStandIns(doc, kept[0]) {
+			if offered = u.withStandIns(offered, []consensus.Relay{r}); slices.ContainsFunc(offered, usable) {
+				break
+			}
+		}
+	}
 	return offered
 }
 
@@ -83,13 +99,13 @@ func (u *User) reachesFew(offered []*guard) bool {
 // entryFor returns an entry that a circuit of an absent one may move to, or nil. A path that was drawn
 // on another network may suit none of this visit's stand-ins, but it suits another on the same list.
 func (u *User) entryFor(c *Conn, doc *consensus.Document) *guard {
-	unfit := func(g *guard) bool { return g == c.guard || !c.mayEnter(g) }
-	fit := slices.DeleteFunc(u.offered(doc), unfit)
-	if listed := u.listedGuards(doc); len(fit) == 0 && len(listed) > 0 {
-		fit = slices.DeleteFunc(u.withStandIns(nil, path.StandInsOf(doc, &listed[0].relay).From(u.visit.turn, path.StandInPlaces)), unfit)
+	fit := func(g *guard) bool { return g != c.guard && !g.absent() && c.mayEnter(g) }
+	offered := u.offered(doc, c.guard.ID)
+	if listed := u.listedGuards(doc); !slices.ContainsFunc(offered, fit) && len(listed) > 0 {
+		offered = u.withStandIns(nil, u.allStandIns(doc, listed[0]))
 	}
-	if i := slices.IndexFunc(fit, func(g *guard) bool { return !g.absent() }); i >= 0 {
-		return fit[i]
+	if i := slices.IndexFunc(offered, fit); i >= 0 {
+		return offered[i]
 	}
 	return nil
 }
@@ -110,7 +126,7 @@ func (u *User) pair(doc *consensus.Document) (relays []consensus.Relay) {
 // drawEntry adds an entry, if the user may have another.
 func (u *User) drawEntry(doc *consensus.Document, spare bool) *guard {
 	c := u.client
-	if c.directory.Overdue() {
+	if c.overdue() {
 		return nil
 	}
 	r, err := u.NextEntry.Entry(doc, u.known(doc)...)

@@ -15,6 +15,7 @@ type visit struct {
 	turn int
 	// The stand-ins are those of one epoch and one first entry.
 	standIns   []consensus.Relay
+	list       []consensus.Relay // all of that entry's from the turn on, once they have been needed
 	epoch      uint64
 	beside     keys.ID
 	restricted bool // they include those for networks with only IPv6 or only port 443
@@ -36,13 +37,22 @@ func (u *User) standIns(doc *consensus.Document, first *guard, restricted bool) 
 	if v.turn == 0 {
 		v.turn = 1 + u.client.random.IntN(path.StandInPlaces)
 	}
-	v.standIns, v.epoch, v.beside, v.restricted = nil, doc.Epoch, first.ID, v.restricted || restricted
+	v.list, v.epoch, v.beside, v.restricted = nil, doc.Epoch, first.ID, v.restricted || restricted
 	list := path.StandInsOf(doc, &first.relay)
 	v.standIns = list.From(v.turn, usualStandIns)
 	if v.restricted {
 		v.standIns = append(v.standIns, directory.RestrictedSpares(doc, list.Spare, nil)...)
 	}
 	return v.standIns
+}
+
+// allStandIns returns the whole list, in the visit's order.
+func (u *User) allStandIns(doc *consensus.Document, first *guard) []consensus.Relay {
+	v := &u.visit
+	if u.standIns(doc, first, false); v.list == nil {
+		v.list = path.StandInsOf(doc, &first.relay).From(v.turn, path.StandInPlaces)
+	}
+	return v.list
 }
 
 // withStandIns appends stand-ins to some of the user's entries.

@@ -171,8 +171,9 @@ func (g *guard) failOver() {
 		return
 	}
 	doc := g.user.client.directory.Current()
-	next, err := g.user.entry(doc, g.ID)
+	next, err := g.user.bestOf(g.user.offered(doc, g.ID), g.ID)
 	if err != nil || next.absent() {
+		g.user.client.overdue() // a newer consensus may offer others
 		return
 	}
 	for _, c := range g.sortedCircuits() {

@@ -181,8 +181,10 @@ func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 		if verdict.Code == reason.Overloaded && !c.built() && !c.hasLeg() {
 			c.holdBack(now, slot)
 		}
-	case reason.Silent, reason.Draining:
+	case reason.Silent:
 		replace = true
+	case reason.Draining: // an entry cannot say that for a middle
+		fault, replace = path.Leaving, true
 	case reason.PathLost: // the middle answers, and its leg carries nothing
 		fault, replace = path.Undelivering, true
 	case reason.Expired: // the exit no longer has the circuit
@@ -207,6 +209,39 @@ func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 	}
 	if c.outdated() && !c.hasLeg() {
 		c.reviewBy(now)
+	}
+}
+
+func (c *Conn) routeDue() clock.Time {
+	if m := &c.monitor; m.severed != 0 {
+		return max(m.since, m.routedAt) + legPatience
+	}
+	return clock.Never
+}
+
+// seekRoute replaces one middle that cannot reach the exit, when no leg has served the circuit for long.
+// Others may still reach it. A stream takes another exit instead, if there is one.
+func (c *Conn) seekRoute(now clock.Time) {
+	m := &c.monitor
+	if now < c.routeDue() {
+		return
+	}
+	m.routedAt = now
+	for slot := range c.path.Legs {
+		if c.legs[slot].state == joined && m.severed&(1<<slot) == 0 { // the exit is only slow
+			return
+		}
+	}
+	if !c.built() || c.spare() || c.guard.silent() || c.reusable && c.hasOtherExit() {
+		return
+	}
+	for slot := range slices.Backward(c.path.Legs) {
+		if m.severed&(1<<slot) != 0 && c.replaceMiddle(slot, path.Severed) {
+			m.severed &^= 1 << slot
+			c.legs[slot] = leg{generation: c.legs[slot].generation, moved: c.legs[slot].moved}
+			c.Stream.ForgetLeg(slot)
+			return
+		}
 	}
 }
 

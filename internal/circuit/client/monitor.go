@@ -58,12 +58,14 @@ type monitor struct {
 	testAt    clock.Time    // when the other entry is next tried
 	// desertAt is when the middles' word counts. It has come through the entry, so a slow entry does not put that off.
 	desertAt  clock.Time
-	witnesses uint8 // a bit for each slot whose middle has said in this wait that the exit is gone
-	asked     bool  // the other middles
-	moved     bool  // to another entry, in this wait
-	excused   bool  // for its entry's silence, in this wait
-	transfer  bool  // the wait is a transfer's
-	proof     proof // which the circuit makes
+	witnesses uint8      // a bit for each slot whose middle has said in this wait that the exit is gone
+	severed   uint8      // the same, with the standbys
+	routedAt  clock.Time // when one of those was last to be replaced
+	asked     bool       // the other middles
+	moved     bool       // to another entry, in this wait
+	excused   bool       // for its entry's silence, in this wait
+	transfer  bool       // the wait is a transfer's
+	proof     proof      // which the circuit makes
 	// cutOff is set by the circuit while its entry is silent. The user's own network may be why, so no test is made.
 	cutOff bool
 

@@ -34,7 +34,8 @@ func (c *Conn) owed(now clock.Time) bool {
 	case c.count(joined) == 0:
 		return c.hasLeg() || c.urgent() || c.queued == notQueued
 	}
-	return c.Stream.InFlight() > 0 || c.Stream.Awaiting() || c.missingFrames()-c.missingBefore >= heldFrames
+	// An exit whose destination has paused owes only the answers to repeats.
+	return c.Stream.InFlight() > 0 && !c.Stream.Paused() || c.Stream.Awaiting() || c.missingFrames()-c.missingBefore >= heldFrames
 }
 
 func (c *Conn) wait(now clock.Time) {
@@ -92,7 +93,7 @@ func (c *Conn) update(now clock.Time) clock.Time {
 	if c.Pipe.Err() != nil {
 		return clock.Never
 	}
-	c.reviewBy(min(c.legsDue(now), cmp.Or(c.surveyAt, clock.Never), cmp.Or(c.monitor.proof.dueAt, clock.Never)))
+	c.reviewBy(min(c.legsDue(now), cmp.Or(c.surveyAt, clock.Never), cmp.Or(c.monitor.proof.dueAt, clock.Never), c.routeDue()))
 	c.guard.countAsked(c)
 	return min(c.reviewAt, clock.Lazy(c.monitor.due(c.quorum())))
 }
@@ -118,6 +119,7 @@ func (c *Conn) review(now clock.Time) {
 		c.reviewBy(limit)
 	}
 	c.checkLegs(now)
+	c.seekRoute(now)
 	if c.monitor.proof.pending() {
 		c.clearingNetwork(now)
 	}

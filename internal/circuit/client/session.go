@@ -131,7 +131,7 @@ func (c *Conn) choose(doc *consensus.Document) error {
 // replaceMiddle puts another middle in a slot, and reports whether it could.
 func (c *Conn) replaceMiddle(slot int, fault path.LegFault) bool {
 	s, directory := c.session, c.client.directory
-	if s == nil || directory.Overdue() {
+	if s == nil || c.client.overdue() {
 		return false
 	}
 	now, repairs := directory.Now(), c.term.Term
@@ -146,7 +146,7 @@ func (c *Conn) replaceMiddle(slot int, fault path.LegFault) bool {
 	if ok {
 		leg := &c.path.Legs[slot]
 		c.path.FormerMiddles.Add(&leg.Middle)
-		leg.Middle, leg.Standby = next, leg.Standby || fault != path.Ineligible
+		leg.Middle, leg.Standby = next, leg.Standby || fault.Forced()
 		c.user.saveSoon()
 	}
 	return ok

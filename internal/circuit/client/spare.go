@@ -24,7 +24,11 @@ type spareState struct {
 	stopWatch  func() bool // of its keeper's context
 	// blamed says that the term has heard something against the circuit during its last connection.
 	blamed bool
+	lent   bool // see Lend
 }
+
+// Lend says that no new circuit is to be had, so that the next connection takes this one even if it must wait behind a transfer's last cells.
+func (c *Conn) Lend() { c.client.locked(func() { c.lent = true }) }
 
 func (c *Conn) spare() bool { return c.spareSince != 0 }
 
@@ -66,7 +70,7 @@ func (c *Conn) outlived(now clock.Time) bool {
 // So the rules for draws are the same with spares as without.
 func (c *Conn) takeSpare(doc *consensus.Document, predecessor *Conn) *Conn {
 	spares := *c.spares
-	i := slices.IndexFunc(spares, func(s *Conn) bool { return s == predecessor && !s.blamed && s.ready() })
+	i := slices.IndexFunc(spares, func(s *Conn) bool { return s == predecessor && !s.blamed && (s.lent || s.ready()) })
 	if i < 0 && len(spares) > 0 && c.choose(doc) == nil {
 		i = slices.IndexFunc(spares, func(s *Conn) bool {
 			// A failure counts against an entry only if the circuit has used no other.

@@ -225,3 +225,6 @@ func (s *Stream) WritesBulk() bool { return s.send.segments.Len() > 0 && s.send.
 
 // Drained reports whether at most one cell has yet to be sent.
 func (s *Stream) Drained() bool { return s.send.unsent() <= 1 }
+
+// Paused reports whether the peer has no credit even for the oldest cell. It may take back what it has given.
+func (s *Stream) Paused() bool { return int32(s.send.limit-s.send.first) <= 0 }

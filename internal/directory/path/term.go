@@ -39,6 +39,7 @@ type Term struct {
 
 	entries        Past      // that its circuits have used
 	exits, middles []keys.ID // given up, oldest first
+	left           []keys.ID // middles that have said that they are leaving
 	gone           []keys.ID // those of the exits that had witnesses
 	suspect        suspicion // of the present exit, which has failed through one entry
 	failing        *failure  // of the present exit, until a redraw is allowed
@@ -97,7 +98,7 @@ func (t *Term) drawing(doc *consensus.Document, entries []consensus.Relay, avoid
 	return d
 }
 
-// pathAvoiding also avoids the term's former entries, unless that would leave no middle, and the middles that have failed, unless that would cost a leg.
+// pathAvoiding also avoids the term's former entries, unless that would leave no middle, and the middles that have left or failed, unless that would cost a leg.
 func (t *Term) pathAvoiding(doc *consensus.Document, entry consensus.Relay, entries []consensus.Relay, exits []keys.ID) (Path, error) {
 	first, err := t.drawing(doc, entries, exits).path(doc, entry)
 	if err != nil {
@@ -114,10 +115,16 @@ func (t *Term) pathAvoiding(doc *consensus.Document, entry consensus.Relay, entr
 			first = p
 		}
 	}
+	var left []keys.ID
+	if len(t.left) > 0 {
+		if p, ok := redraw(t.left, MaxLegs); ok {
+			first, left = p, t.left
+		}
+	}
 	if len(t.middles) == 0 {
 		return first, nil
 	}
-	p, ok := redraw(t.middles, MaxLegs)
+	p, ok := redraw(slices.Concat(left, t.middles), MaxLegs)
 	if !ok {
 		return first, nil
 	}
@@ -214,7 +221,7 @@ func (t *Term) Overloaded(now time.Time) {
 type LegFault uint8
 
 const (
-	// Unreached is a middle that the entry cannot reach, or that is leaving.
+	// Unreached is a middle that the entry cannot reach.
 	Unreached LegFault = iota
 	// Undelivering is a middle that answers and carries nothing. The exit can feign that.
 	Undelivering
@@ -222,25 +229,35 @@ const (
 	Stranding
 	// Ineligible is a middle that the consensus in force does not offer, or not with this entry.
 	Ineligible
+	// Leaving is a middle that has said so under its seal, which no other relay can make it do.
+	Leaving
+	// Severed is a middle that says that it cannot reach the exit, of a circuit that no other leg serves. The exit can bring that about.
+	Severed
 )
+
+// Forced reports whether another relay may have brought the fault about.
+func (f LegFault) Forced() bool { return f != Ineligible && f != Leaving }
 
 // ReplaceMiddle returns the standby for one of p's middles, if the term allows that.
 // It is unrelated to the user's entries and to the former ones of p and the term, and serves all the circuits that had that middle.
 func (t *Term) ReplaceMiddle(doc *consensus.Document, p Path, entries []consensus.Relay, slot int, fault LegFault, now time.Time, redraws *Budget) (consensus.Relay, bool) {
 	old := p.Legs[slot].Middle.ID
-	d := t.drawing(doc, entries, slices.Concat(t.exits, t.middles))
+	d := t.drawing(doc, entries, slices.Concat(t.exits, t.middles, t.left))
 	d.ranking.exit, d.former = p.Exit.ID, slices.Concat(p.FormerEntries, t.entries).seats(doc)
 	next, err := d.replacement(doc, p, slot)
-	switch {
+	switch undelivered := fault == Undelivering || fault == Severed; {
 	case err != nil:
 		return next, false
 	case fault == Ineligible || slices.Contains(t.middles, old):
 		return next, true
-	case fault == Undelivering && !t.deliveryStandbyUsed:
+	case fault == Leaving:
+		t.left = avoiding(t.left, old)
+		return next, true
+	case undelivered && !t.deliveryStandbyUsed:
 		t.deliveryStandbyUsed = true
-	case fault != Undelivering && !t.middleStandbyUsed[slot]:
+	case !undelivered && !t.middleStandbyUsed[slot]:
 		t.middleStandbyUsed[slot] = true
-	case fault != Stranding || !redraws.Spend(now):
+	case fault != Stranding && fault != Severed || !redraws.Spend(now):
 		return next, false
 	}
 	t.middles = avoiding(t.middles, old)

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
 )
 
 // The path's round trip is 200 ms, and the inbox takes 300 ms more, so the exit acknowledges each flight before the inbox answers it.
@@ -59,7 +61,7 @@ func TestAQuestionStartsTheWaitAtOnce(t *testing.T) {
 	})
 }
 
-// More entries die than a user ever has at once, and none comes back. The authorities drop each in turn.
+// More entries die than a user ever has at once, and none comes back. The authorities drop them only once a list of stand-ins is nearly spent.
 func TestCircuitsOutliveEntriesThatDieForGood(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withEntries(30), func(t *testing.T, n *Network) {
@@ -67,15 +69,19 @@ func TestCircuitsOutliveEntriesThatDieForGood(t *testing.T) {
 		plain := dial(t, s.user.NewSession(), n.Host(echoStream))
 		_ = plain.SetDeadline(time.Time{})
 		echo(t, plain, 300, nil)
+		var dead []keys.ID
 		for round := range 20 {
-			dead, began := plain.Path().Entry.ID, time.Now()
-			n.Node(dead).Cut()
+			dead = append(dead, plain.Path().Entry.ID)
+			began := time.Now()
+			n.Node(dead[round]).Cut()
 			if echo(t, plain, 300, nil); !s.send(t, time.Minute) || time.Since(began) > 3*time.Second {
 				t.Errorf("death %d cost %v", round, time.Since(began))
 			}
-			doc := n.edited(2, time.Now(), func(*consensus.Relay) {})
-			doc.Relays = slices.DeleteFunc(doc.Relays, func(r consensus.Relay) bool { return r.ID == dead })
-			n.handTo(n.Directory, doc)
+			if len(dead)%path.StandInPlaces == 0 {
+				doc := n.edited(2, time.Now(), func(*consensus.Relay) {})
+				doc.Relays = slices.DeleteFunc(doc.Relays, func(r consensus.Relay) bool { return slices.Contains(dead, r.ID) })
+				n.handTo(n.Directory, doc)
+			}
 			time.Sleep(15 * time.Second)
 		}
 		if !s.keptFirstCircuit() {

@@ -2,11 +2,21 @@ package tunnel
 
 import "time"
 
-// Reset is told that the device may be on another network.
+// Reset is told that the device may be on another network. With Config.Moved, Resume must follow.
 func (s *Socket) Reset() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.leaveNetwork()
+}
+
+// Resume is told that the links have learnt of a move. Until then their datagrams are dropped, since
+// they bear the ids that the last network saw, and may be for entries that the next should not see.
+func (s *Socket) Resume() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.peers {
+		p.muted = false
+	}
 }
 
 // followNetwork notices such a change without being told. It needs mu.
@@ -29,6 +39,7 @@ func (s *Socket) leaveNetwork() {
 	for _, p := range s.peers {
 		p.close()
 		p.route, p.unsure, p.crowded = route{udp: p.name, switches: p.switches + 1}, nil, false
+		p.muted = s.config.Moved != nil
 		s.index(p)
 	}
 }

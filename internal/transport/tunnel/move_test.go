@@ -49,7 +49,7 @@ func newPaperNetwork(t *testing.T) *paperNetwork {
 			return prefix
 		},
 		Listen:  func() (udp.Socket, error) { n.locked(func() { n.ports++ }); return n, nil },
-		Moved:   func(left bool) { n.locked(func() { n.moves, n.left = n.moves+1, left }) },
+		Moved:   func(left bool) { n.locked(func() { n.moves, n.left = n.moves+1, left }); n.socket.Resume() },
 		Changed: func() {},
 	})
 	n.socket.network.sourceTo = func(to netip.AddrPort) (source netip.Addr) {
@@ -123,6 +123,7 @@ func TestOneNetworksNAT64GatewayHearsNothingFromTheNext(t *testing.T) {
 					n.locked(func() { n.prefix, n.source6, n.sentTo = wellKnownPrefix, n.source6.Next(), nil })
 					if told {
 						n.socket.Reset()
+						n.socket.Resume()
 					}
 					n.sendUnanswered(3*time.Second, func() {})
 					n.locked(func() {
@@ -153,4 +154,25 @@ func TestAPortThatStaysSilentIsLeftUnlessItWorksForOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNothingIsSentAfterAMoveUntilTheLinksKnowOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, known := newPaperNetwork(t), make(chan struct{})
+		n.socket.config.Moved = func(bool) { <-known; n.socket.Resume() }
+		entry := netip.MustParseAddrPort("[2001:db8::7]:443")
+		sent := func() (count int) {
+			time.Sleep(time.Millisecond)
+			n.send(entry, 0)
+			n.locked(func() { count, n.sentTo = len(n.sentTo), nil })
+			return count
+		}
+		before := sent()
+		n.locked(func() { n.source6 = n.source6.Next() })
+		meanwhile := sent() + sent()
+		close(known)
+		if after := sent(); before != 1 || meanwhile != 0 || after != 1 || n.ports != 1 {
+			t.Errorf("%d datagrams before the move, %d before the links knew and %d after, and %d new ports", before, meanwhile, after, n.ports)
+		}
+	})
 }

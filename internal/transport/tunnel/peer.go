@@ -23,6 +23,7 @@ type peer struct {
 	addr6   netip.AddrPort   // optional
 	addrs   []netip.AddrPort // those two, and the first through NAT64
 	proxied bool
+	muted   bool // from a move until Resume
 	// tunnel is open. It stays so for a while after the route has left it.
 	tunnel    *clientTunnel
 	stopDial  context.CancelFunc // nil unless one is being opened

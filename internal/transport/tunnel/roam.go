@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// sourceLife is how long the host's own address is taken to hold.
-	sourceLife = 100 * time.Millisecond
+	// sourceLife is how long the host's own address is taken to hold. One packet that leaves after a move links the two
+	// networks, so this only bounds the cost of looking, to about a tenth of a core.
+	sourceLife = 200 * time.Microsecond
 	// After a pause this long, beyond the keep-alive, the device may have slept and woken on a
 	// network that gives it the same address.
 	sleepPause = 30 * time.Second

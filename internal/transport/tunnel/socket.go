@@ -26,7 +26,7 @@ type Config struct {
 	// Changed is called after Tunnelled or Problem may have changed.
 	Changed func()
 	// Moved, if set, is called after the socket has changed its port or its routes unasked, and says whether
-	// the device has left its network. Entries go on sending the old way until their links next speak.
+	// the device has left its network. Entries go on sending the old way until their links next speak. If it has left, Resume must follow.
 	Moved func(left bool)
 }
 
@@ -126,6 +126,7 @@ func (s *Socket) Introduce(addr, addr6 netip.AddrPort) {
 	s.followNetwork(time.Now())
 	p := s.peer(addr, time.Now())
 	p.addr6 = addr6
+	p.muted = p.muted && time.Since(p.writtenAt) < s.config.KeepAlive+sleepPause // or no link is left from before the move
 	s.index(p)
 }
 
@@ -193,6 +194,9 @@ func (s *Socket) Write(batch []udp.Datagram) {
 
 // send queues a datagram on the peer's tunnel, or in direct, or both. It needs mu.
 func (s *Socket) send(p *peer, data []byte, train bool, now time.Time) {
+	if p.muted {
+		return
+	}
 	p.writtenAt = now
 	copies := p.copies(now, p.tunnel == nil)
 	if copies {

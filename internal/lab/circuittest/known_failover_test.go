@@ -1,0 +1,80 @@
+//go:build knownbugs
+
+package circuittest
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/lab/memnet"
+)
+
+// The first entry and all its stand-ins are dead, and the consensus still lists them. Most entries run.
+func TestKnownBugEntriesRunOut(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(40), func(t *testing.T, n *Network) {
+		conn := n.dialHosted(t)
+		_ = conn.SetDeadline(time.Time{})
+		first := conn.Path().Entry
+		for _, node := range n.Nodes {
+			if node.Listed.ID == first.ID || slices.Contains(n.standInsOf(first.ID), node.Listed.Addr) {
+				node.Cut()
+			}
+		}
+		echo(t, conn, 300, nil)
+	})
+}
+
+func TestKnownBugDeadExitHangsMinutes(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		conn := n.dialHosted(t)
+		n.Nodes[1].Cut()
+		_, _ = conn.Write([]byte("hello"))
+		if time.Sleep(time.Minute); conn.Err() == nil {
+			t.Error("a minute after its exit's death, the connection has not ended")
+		}
+	})
+}
+
+// The entry dies, and the first beacon is dead too.
+func TestKnownBugSlowFailover(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(20), func(t *testing.T, n *Network) {
+		socket, _ := n.Socket(100)
+		conn := dial(t, n.Session(n.Client(socket)), n.Host(echoStream))
+		echo(t, conn, 300, nil)
+		dead := []netip.AddrPort{conn.Path().Entry.Addr}
+		n.watch(socket.LocalAddr()).meddle(func(relay netip.AddrPort, _ bool, _ int) bool {
+			if len(dead) == 1 && relay != dead[0] {
+				dead = append(dead, relay)
+			}
+			return !slices.Contains(dead, relay)
+		})
+		if took := chatTrips(t, conn, 1)[0]; took > 4*time.Second {
+			t.Errorf("the move took %v", took)
+		}
+	})
+}
+
+// The entries run, and are so overloaded that each packet waits in their queues for 20 s.
+func TestKnownBugWrongCauseNamed(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(4), func(t *testing.T, n *Network) {
+		socket, _ := n.Socket(100)
+		n.Wire.Filter(func(p memnet.Packet) bool {
+			if p.From == socket.LocalAddr() {
+				p.Data = slices.Clone(p.Data)
+				time.AfterFunc(20*time.Second, func() { n.Wire.Inject(p) })
+			}
+			return p.From != socket.LocalAddr()
+		})
+		if err := dial(t, n.Session(n.Client(socket)), n.Host(echoStream)).Established(t.Context()); !errors.Is(err, reason.Overloaded) {
+			t.Errorf("the dial was told: %v", err)
+		}
+	})
+}

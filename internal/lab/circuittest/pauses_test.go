@@ -1,0 +1,56 @@
+package circuittest
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"lanternpost/internal/circuit/client"
+)
+
+// The exit has so little memory that it takes back credit, and discards cells that were sent within it.
+func TestADestinationThatPausesIsNoFaultOfThePath(t *testing.T) {
+	t.Parallel()
+	for _, entries := range []int{1, 2} {
+		specs := withEntries(entries)
+		specs[1].Memory = 16 << 20
+		for i := range specs {
+			specs[i].Delay = time.Duration(20+3*i) * time.Millisecond
+		}
+		Simulate(t, specs, func(t *testing.T, n *Network) {
+			const size, uploads, start = 3 << 20, 30, 1200 << 10
+			taken := make(chan int64, uploads)
+			address := n.Host(func(conn net.Conn) {
+				time.Sleep(7 * time.Minute)
+				count, _ := io.CopyN(io.Discard, conn, size)
+				taken <- count
+			})
+			s, _ := n.newSession()
+			var conns []*client.Conn
+			for range uploads {
+				conn := dial(t, s, address)
+				_ = conn.SetDeadline(time.Time{})
+				conns = append(conns, conn)
+				go func() {
+					_, _ = conn.Write(make([]byte, start))
+					time.Sleep(20 * time.Second)
+					_, _ = conn.Write(make([]byte, size-start))
+				}()
+				time.Sleep(300 * time.Millisecond)
+			}
+			entry := conns[0].Path().Entry.ID
+			time.Sleep(time.Minute)
+			for _, conn := range conns {
+				if err := conn.Problem(); err != nil {
+					t.Error(err)
+				}
+			}
+			for _, conn := range conns {
+				if count := <-taken; count != size || conn.Path().Entry.ID != entry {
+					t.Errorf("%d bytes of %d arrived, or the circuit has left its entry", count, size)
+				}
+			}
+		})
+	}
+}

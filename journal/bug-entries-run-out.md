@@ -1,0 +1,17 @@
+# A few entries that died in turn ended a connection
+
+Status: partly fixed
+
+**Found by** the core tester, a model, with the script core/02. After three to five deaths in one epoch the client tried no further entry.
+
+**Cause.** A visit had two stand-ins however many died. Its beacons lasted ten minutes, even if they were dead too. `TestCircuitsOutliveEntriesThatDieForGood` hid it, by handing out a new consensus after each death.
+
+**Fix.** The client goes on along the shared list of eight while all that it has tried are absent or passed over. Beacons are never entries that are known to be silent, and are drawn again after 30 s without an answer.
+The test now has eight deaths for each consensus, with the same limit of 3 s, and fails without the fix.
+
+**A wrong step.** At first the fifth death cost 3.2 s. The first entry's link had closed after a minute, so the client hoped that it was back, and moved circuits there. A move now only asks it.
+
+**Cost.** A network that blocks entries can lead a user through the whole list in one visit. It could already do that by feigning moves.
+
+**Still open.** If the first entry and all its stand-ins die before the consensus drops any, the connection ends. A dead entry looks like a blocked one, so to draw on would let a network block until its accomplice came up.
+`TestKnownBugEntriesRunOut` shows it.

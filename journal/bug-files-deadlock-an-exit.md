@@ -1,0 +1,16 @@
+# Users with a file each deadlocked a full exit
+
+Status: fixed
+
+**Found by** the overload tester, a model, with the script overload/08. Every place was held by an idle stream whose user waited for a second place, for a file.
+
+**Cause.** A transfer always needed a circuit of its own, at its stream's exit.
+
+**Fix.** A transfer that has been refused for load at two looks in a row borrows its idle stream's circuit (`internal/message/loan.go`). The stream takes it back when the transfer ends, when it has something to send, or after a minute.
+It needs no change in relays, and so serves for a full entry or middle too.
+
+**Not taken.** To try another exit would let load steer. To close the stream's circuit could lose the conversation its place.
+
+**Tests.** `TestUsersWithFilesDoNotDeadlockAFullExit` and `TestAMessageTakesItsCircuitBackFromAFile` fail without the fix.
+
+**Cost.** During a loan, replies wait for up to a minute, the stream's status says that a relay is overloaded, and a message takes a new connection to the inbox. Under overload some files now move that would have waited.

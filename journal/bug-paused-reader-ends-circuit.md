@@ -1,0 +1,15 @@
+# A reader or a destination that paused had its circuit ended
+
+Status: fixed
+
+**Found by** the overload and sources testers, both models, in three ways.
+
+| Script | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| overload/03 | An exit takes back credit when its destination pauses, and discards what was in flight. The client counted those cells as an answer that was owed, so it changed entries and ran out its lease. | Such cells are not owed. Their repeats still are, so a dead path is found. | `TestADestinationThatPausesIsNoFaultOfThePath` |
+| sources/10 | An exit that had read a download's end gave the client a fixed time to take it. | It waits for as long as the client is heard. | `TestAReaderThatPausesGetsTheEndOfADownload` |
+| sources/11 | Linux applies `TCP_USER_TIMEOUT` to a closed window, even if the destination answers. | The exit lifts the limit while the window is closed. | `TestADestinationMayPauseForLongerThanAnOutage` |
+
+**Not taken.** To count every acknowledgement as progress would hide an entry that drops only data. To drop the TCP limit altogether would bring back the kernel's count of retries, which an exit's own full line uses up in seconds.
+
+**Cost.** An exit has a timer, once a minute, for each connection with bytes to write.

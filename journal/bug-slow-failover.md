@@ -1,0 +1,13 @@
+# Some failures cost far more than two seconds
+
+Status: open
+
+**Found by** a reading of the project's own journal, which admits it. One case is fixed: see [standbys-never-witness](bug-standbys-never-witness.md). These remain.
+
+| Case | Why it stays |
+| --- | --- |
+| A reply to an idle stream waits for the next heartbeat if the exit dies, and up to a minute after an inbox's restart. | An idle stream sends nothing, to spare the radio, and a crowd of them must come back one by one. A shorter `KeepAlive` shortens the first. |
+| A user whose entry and first beacon are both dead moves after 11 s. | That looks just like entries that are seconds behind, where each further beacon adds to their work. |
+| After three middles have crashed in one term, a dead exit costs 56 s. | The entry could have forced their replacements, so those are no witnesses. |
+
+No fix was tried for these. **Test.** `TestKnownBugSlowFailover` shows the second.
