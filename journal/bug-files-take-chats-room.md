@@ -12,4 +12,6 @@ Status: fixed
 
 **Test.** `TestLargeMessagesUnderWayLeaveTheDisksReserveForChat`.
 
+**Seen once.** In one of the script's runs, its control had one small message of 432 refused. On that disk of 1,000 MB the embedded store's estimate of its own workspace jumps by 68 MB, and a compaction takes up to 31 MB more, against a reserve of 80 MB. That is the likely cause, but the refusal did not come again under logging.
+
 **Cost.** `room` in the status falls by a body's whole size as it begins.

@@ -1,6 +1,6 @@
 # Transfers on a slow line missed a fixed minute, and never arrived
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the testers of the core, of overload and of sources (the scripts core/06, overload/01, sources/09 and sources/20).
 
@@ -14,6 +14,9 @@ Two of a stream's transfers may hold known seats, and one whose bytes move is no
 **Tests.** Those of `inbox/slow_line_test.go`, and `TestEarlyDataMayTakeMinutesIfItMoves`.
 
 **Cost.** A connection that stalls within a frame keeps its seat and its piece for eight minutes, unless a newcomer needs the seat. A stream can hold four known seats, where it could hold two.
+
+**Still open.** The script sources/09 still fails at 64 kbit/s. With both ends logged, the inbox never hung up and no stream dialled again. But four of six downloads got only 40 to 55% of a full line, with stalls of up to 16 s.
+So the waste lies below the stream, perhaps in needless resends behind a queue of 4 s. Such a reply of 2 MB takes about twelve minutes in place of five.
 
 **Wrong guesses.** A small send buffer would also make room show sooner, but limits fast paths. Giving the seats to a stream's two oldest transfers starves it, since those are the next to be displaced.
 
