@@ -30,6 +30,8 @@ const (
 	recreateAfter = 3 * time.Second
 	// lastWarning is a key of a connection's custom data.
 	lastWarning = "warning"
+
+	vacuum = "vacuum (skip_locked, truncate off) lanternpost_data"
 )
 
 // SQLSTATE codes.
@@ -68,8 +70,9 @@ type DB struct {
 	pool     *pgxpool.Pool
 	failed   chan struct{} // tells Listen that its connection may be dead too
 	failures atomic.Uint64
-	newsLost atomic.Bool // a commit may have taken effect, and told nobody, so the next in any lane must
-	alone    bool        // no standby is required
+	newsLost atomic.Bool  // a commit may have taken effect, and told nobody, so the next in any lane must
+	movable  atomic.Int64 // rows, before Reuse frees their space
+	alone    bool         // no standby is required
 	writers  [kv.Onlooker + 1]writer
 }
 
@@ -177,8 +180,27 @@ func (d *DB) Reclaim(ctx context.Context) error {
 	} else if recent {
 		return kv.ErrNotNow
 	}
-	_, err := d.pool.Exec(ctx, "vacuum (skip_locked, truncate off) lanternpost_data")
+	_, err := d.pool.Exec(ctx, vacuum)
 	return err
+}
+
+// Reuse hears that some rows have been moved. It frees their space each time that a twentieth of all have,
+// so that an upgrade does not need room for them twice.
+func (d *DB) Reuse(ctx context.Context, moved int) error {
+	if d.movable.Add(-int64(moved)) > 0 {
+		return nil
+	}
+	defer d.finder.watch(ctx)()
+	var rows int64
+	_, err := d.pool.Exec(ctx, vacuum)
+	if err == nil {
+		err = d.pool.QueryRow(ctx, "select reltuples::bigint from pg_class where oid = 'lanternpost_data'::regclass").Scan(&rows)
+	}
+	if err != nil {
+		return unavailable(err)
+	}
+	d.movable.Store(rows / 20)
+	return nil
 }
 
 func (d *DB) Close() error {

@@ -12,10 +12,11 @@ import (
 //
 // The rows with the keys 0 and 255 are this package's own: see beginTurn.
 const createTable = `
-create table lanternpost_data (key bytea primary key, value bytea not null) with (fillfactor = 70);
+create table lanternpost_data (key bytea primary key, value bytea not null) with (fillfactor = ` + fillFactor + `);
 alter table lanternpost_data alter column value set storage external`
 
 const (
+	fillFactor = "70"
 	createKeys = "create table if not exists lanternpost_keys (id bytea not null, sealed bytea not null, made timestamptz not null)"
 	markTable  = `insert into lanternpost_data values ('\x00', '') on conflict (key) do nothing`
 	// askFormat returns the version with which the store's header starts and the ID of the rows' key, if there are such.
@@ -109,11 +110,13 @@ func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring) error {
 }
 
 // sealTable copies the rows to a new table, so that the files which held them in the clear are deleted.
+// It packs them tightly, since the store's upgrade moves them all again.
 func sealTable(ctx context.Context, tx pgx.Tx, seals sealer) error {
 	if _, err := tx.Exec(ctx, `
 		drop table if exists lanternpost_turn;
 		alter table lanternpost_data rename to lanternpost_clear;
-		alter index if exists lanternpost_data_pkey rename to lanternpost_clear_pkey;`+createTable); err != nil {
+		alter index if exists lanternpost_data_pkey rename to lanternpost_clear_pkey;`+createTable+`;
+		alter table lanternpost_data set (fillfactor = 100)`); err != nil {
 		return err
 	}
 	for from := []byte{1}; ; {
@@ -127,7 +130,7 @@ func sealTable(ctx context.Context, tx pgx.Tx, seals sealer) error {
 			return err
 		}
 		if len(keys) == 0 {
-			_, err := tx.Exec(ctx, "drop table lanternpost_clear")
+			_, err := tx.Exec(ctx, "drop table lanternpost_clear; alter table lanternpost_data set (fillfactor = "+fillFactor+")")
 			return err
 		}
 		if _, err := tx.Exec(ctx, writeRows, keys, values, nil); err != nil {

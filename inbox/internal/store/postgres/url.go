@@ -11,6 +11,9 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
+// poolSize keeps a process within 16 connections, with its lanes', its listener's, a renewal's and a search's.
+const poolSize = 4
+
 // parseURL reads a database's URL. alone is its parameter standby=none.
 func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
 	config, err := pgxpool.ParseConfig(url)
@@ -21,6 +24,9 @@ func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
 	delete(config.ConnConfig.RuntimeParams, "standby")
 	if given && standby != "none" {
 		return nil, false, errors.New("the only value of standby in the PostgreSQL URL is none")
+	}
+	if !strings.Contains(url, "pool_max_conns") {
+		config.MaxConns = poolSize
 	}
 	if !strings.Contains(url, "sslmode") && os.Getenv("PGSSLMODE") == "" {
 		verifyTLS(&config.ConnConfig.Config)

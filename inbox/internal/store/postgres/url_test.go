@@ -28,3 +28,11 @@ func TestTLSIsVerifiedUnlessTheURLSaysOtherwise(t *testing.T) {
 		t.Error("a misspelt standby=none was accepted")
 	}
 }
+
+func TestAProcessKeepsToSixteenConnectionsWhateverItsCores(t *testing.T) {
+	const others = 3 // to listen, to renew the key and to search
+	config, _, err := parseURL("postgres:///tips")
+	if err != nil || int(config.MaxConns)+len(new(DB).writers)+others > 16 {
+		t.Errorf("the pool may take %d connections: %v", config.MaxConns, err)
+	}
+}
