@@ -9,6 +9,7 @@ package inbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -187,7 +188,16 @@ func using[T any](ctx context.Context, in *Inbox, call func(context.Context) (T,
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(in.ctx, func() { cancel(ErrClosed) })()
-	return call(ctx)
+	result, err := call(ctx)
+	return result, withErrFull(err)
+}
+
+// withErrFull lets a database that had no room count as ErrFull.
+func withErrFull(err error) error {
+	if errors.Is(err, kv.ErrFull) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
 }
 
 // do is using, for a call without a result.

@@ -125,6 +125,7 @@ func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 	return using(ctx, in, func(ctx context.Context) ([]Sent, error) {
 		results := make([]Sent, len(replies))
 		for i, result := range in.store.ReplyAll(ctx, drafts) {
+			result.Err = withErrFull(result.Err)
 			if results[i] = Sent(result); result.Err == nil {
 				in.metrics.replies.Inc()
 			}
