@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -64,9 +65,24 @@ func TestAKeyIsRecognisedForAsLongAsItsReplyIsHeld(t *testing.T) {
 	}
 }
 
+var errSeatTaken = errors.New("the seat is taken")
+
+// seatsApart fails a transaction that has drawn another's seat, for which it would wait whatever its lane.
+type seatsApart struct{ *memory }
+
+func (db seatsApart) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+	if len(turn.Claims) > 0 {
+		if !db.seats[turn.Seat].TryLock() {
+			return errSeatTaken
+		}
+		db.seats[turn.Seat].Unlock()
+	}
+	return db.memory.Update(ctx, turn, expect, change)
+}
+
 func TestAReaderSkipsNothingThatASlowLaneCommits(t *testing.T) {
 	db := newMemory()
-	p, q, slow, quick := start(t, db, roomy), start(t, db, roomy), newSource(1), newSource(2)
+	p, q, slow, quick := start(t, seatsApart{db}, roomy), start(t, db, roomy), newSource(1), newSource(2)
 	p.send(quick, []byte("first"))
 	after := testkit.Must(q.Read(t.Context(), 0, 10))[0].Cursor
 	stalled, resume := make(chan struct{}), make(chan struct{})
@@ -78,7 +94,9 @@ func TestAReaderSkipsNothingThatASlowLaneCommits(t *testing.T) {
 	var calls sync.WaitGroup
 	calls.Go(func() { p.send(slow, []byte("slow")) })
 	<-stalled
-	p.send(quick, []byte("a"), []byte("b")) // which the slow lane does not hold up, and which gets later cursors
+	for err := errSeatTaken; errors.Is(err, errSeatTaken); {
+		_, err = p.Append(t.Context(), quick.batch([]byte("a"), []byte("b"))) // which the slow lane does not hold up, and which gets later cursors
+	}
 	time.AfterFunc(20*time.Millisecond, func() { close(resume) })
 	if entries := testkit.Must(q.Read(t.Context(), after, 10)); len(entries) != 3 {
 		t.Errorf("read %d entries of 3", len(entries))
