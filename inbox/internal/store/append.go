@@ -60,6 +60,7 @@ func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 	for _, incoming := range batch.Messages {
 		op.bytes += len(incoming.Body)
 	}
+	op.chat = batch.Attachment == (message.AttachmentID{}) && op.bytes <= len(batch.Messages)*bulkSize
 	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
 		if refusal, challenge := s.admit(t, stream, batch); refusal != 0 {
 			return Outcome{Saved: batch.After, Refusal: refusal, Challenge: challenge}, nil

@@ -12,16 +12,21 @@ const (
 	maxDisagreement = 7 * 24 * time.Hour
 )
 
-// Clocks are a machine's two clocks.
+// Clocks are a machine's clocks.
 type Clocks struct {
 	Now    func() time.Time     // which may be set to anything
 	Uptime func() time.Duration // which only counts
+	Boot   func() Boot          // which also counts between processes, or nil
 }
 
 // SystemClocks returns this machine's clocks.
 func SystemClocks() Clocks {
 	start := time.Now()
-	return Clocks{time.Now, func() time.Duration { return time.Since(start) }}
+	clocks := Clocks{Now: time.Now, Uptime: func() time.Duration { return time.Since(start) }}
+	if id, known := bootID(); known {
+		clocks.Boot = func() Boot { return Boot{id, sinceBoot()} }
+	}
+	return clocks
 }
 
 // clockRecord is a steadyClock between runs.
@@ -36,13 +41,14 @@ type steadyClock struct {
 	now          time.Time
 	uptime       time.Duration
 	disagreement time.Duration // for how long
+	lag          time.Duration // behind the machine's
 }
 
 // read moves the clock on, and returns it and the machine's, in order. It starts from saved.
 func (c *steadyClock) read(saved clockRecord, wall time.Time, uptime time.Duration) (earlier, later time.Time) {
 	wall = wall.Round(0)
 	if c.now.IsZero() {
-		*c = steadyClock{wall, uptime, saved.Disagreement}
+		*c = steadyClock{now: wall, uptime: uptime, disagreement: saved.Disagreement}
 		if saved.Time != 0 {
 			c.now = time.UnixMilli(saved.Time)
 		}
@@ -59,7 +65,7 @@ func (c *steadyClock) read(saved clockRecord, wall time.Time, uptime time.Durati
 	if wall.Sub(c.now).Abs() < clockTolerance {
 		c.disagreement = 0
 	}
-	if wall.Before(c.now) {
+	if c.lag = max(0, wall.Sub(c.now)); wall.Before(c.now) {
 		return wall, c.now
 	}
 	return c.now, wall

@@ -5,7 +5,7 @@ import "time"
 const (
 	maxGroup = 4096 // operations in one commit
 	// A commit takes about groupBytes of the service's small operations, as much of the sources',
-	// and as much of those over bulkSize, since all wait for the one sync.
+	// and as much of each kind over bulkSize, since all wait for the one sync.
 	groupBytes = 1 << 20
 	bulkSize   = 32 << 10
 )
@@ -14,16 +14,19 @@ const (
 // backlog of one holds up no other.
 type grouper struct {
 	service, sources, bulk chan *operation
-	bytes                  int // of each kind in a commit
+	backlogs               chan *operation // of small messages, which would starve among files, and hold up chat
+	bytes                  int             // of each kind in a commit
 }
 
 func newGrouper(bytes int) grouper {
 	queue := func() chan *operation { return make(chan *operation, maxGroup) }
-	return grouper{service: queue(), sources: queue(), bulk: queue(), bytes: bytes}
+	return grouper{service: queue(), sources: queue(), bulk: queue(), backlogs: queue(), bytes: bytes}
 }
 
 func (g grouper) queueFor(op *operation) chan *operation {
-	if op.bytes > bulkSize {
+	if op.bytes > bulkSize && op.chat {
+		return g.backlogs
+	} else if op.bytes > bulkSize {
 		return g.bulk
 	} else if op.fromSource {
 		return g.sources
@@ -45,6 +48,8 @@ func (g grouper) first(stop <-chan struct{}, sourcesAt time.Time) *operation {
 			return op
 		case op := <-g.bulk:
 			return op
+		case op := <-g.backlogs:
+			return op
 		case <-rested:
 			sources = g.sources
 		case <-stop:
@@ -64,7 +69,7 @@ func (g grouper) next(stop <-chan struct{}, sourcesAt time.Time, gather func()) 
 		gather()
 	}
 	group = append(group, first)
-	for _, queue := range []chan *operation{g.service, g.bulk, g.sources} {
+	for _, queue := range []chan *operation{g.service, g.bulk, g.backlogs, g.sources} {
 		for bytes, most := 0, len(group)+maxGroup; len(queue) > 0 && bytes < g.bytes && len(group) < most; bytes += group[len(group)-1].bytes {
 			group = append(group, <-queue)
 		}

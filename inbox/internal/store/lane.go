@@ -29,6 +29,7 @@ type operation struct {
 	expect     []key // keys that it will probably read, which saves a round trip
 	bytes      int
 	fromSource bool
+	chat       bool              // its messages are small, however many
 	only       *message.StreamID // if set, it changes no row but this stream's own, unless it asks for all lanes
 	looks      bool              // it will hardly ever write
 	apply      func(*txn)

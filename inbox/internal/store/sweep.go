@@ -27,6 +27,8 @@ const (
 	// walkStep rows, and at more for as long as one in busyWalk is due.
 	walkStep = 2048
 	busyWalk = 64
+	// Replies are promised to go on time, so their walk goes on for at least replyWalk.
+	replyWalk = 500 * time.Millisecond
 
 	// lastReclaim bounds how long closing waits for deleted data to leave the files.
 	lastReclaim = time.Minute
@@ -37,6 +39,7 @@ type sweeper struct {
 	places      map[byte]key  // where the walk of each table goes on
 	seeded      time.Duration // by Uptime, as is nextReclaim
 	nextReclaim time.Duration
+	ageing      ageing      // as last read
 	crowded     atomic.Bool // a commit has since refused something while space was short
 }
 
@@ -53,11 +56,15 @@ func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error)
 func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) {
 	// Old challenges are retired, so that work cannot be done far in advance.
 	reseed := s.Uptime()-s.sweeper.seeded > seedLifetime
+	var aged ageing
 	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) ([2]time.Time, error) {
 		if t.hasRoom(0) {
 			if t.Clock = s.clockRecord(); reseed {
 				t.Seeds = [2][16]byte{randomID(), t.Seeds[0]}
 			}
+		}
+		if s.Retention != math.MaxInt64 {
+			aged = s.age(t)
 		}
 		return [2]time.Time{t.earliest, t.now}, nil
 	})
@@ -67,10 +74,11 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 		s.sweeper.seeded = s.Uptime()
 	}
 	earliest, latest := now[0], now[1]
+	s.sweeper.ageing = aged
 	if latest.Sub(earliest) >= clockTolerance {
 		clockError = latest.Sub(earliest)
 	}
-	due := deadlines{s, earliest, earliest.Add(-s.Retention).UnixMilli(), latest.Add(clockTolerance).UnixMilli()}
+	due := deadlines{s, earliest, aged.now().Add(-s.Retention).UnixMilli(), latest.Add(clockTolerance).UnixMilli()}
 	return clockError, due.apply(ctx)
 }
 
@@ -97,13 +105,17 @@ func (s *shard) walk(ctx context.Context, table byte, taskOf func(kv.Pair) (task
 		start = in(table).id(randomID())
 	}
 	var result outcome
+	until := s.Uptime()
+	if table == tableReply {
+		until += replyWalk
+	}
 	for _, part := range [][2]key{{start, in(table).end()}, {in(table), start}} {
 		for from := part[0]; from != nil; {
 			next, count, err := s.onePage(ctx, from, part[1], walkStep, nil, taskOf)
 			if !result.note(err) {
 				return result.err()
 			}
-			if from = next; next != nil && count < walkStep/busyWalk && err == nil {
+			if from = next; next != nil && count < walkStep/busyWalk && err == nil && s.Uptime() >= until {
 				s.sweeper.places[table] = next
 				return result.err()
 			}

@@ -1,0 +1,17 @@
+# A clock that was ahead deleted unread messages early
+
+Status: partly fixed
+
+**Found by** the review of what the project had admitted (K12). With `retention`, a clock that was set ahead aged the store by a day an hour.
+
+**Cause.** The store's clock treated a jump like time spent stopped, even one that happened under its eyes.
+
+**Fix.** The retention compares the machine's clock with one that nobody can set. On Linux that counts from the boot, through sleep and between processes. Elsewhere it counts within one process.
+A jump is left out until it is as old as the retention. By then all that was dated before it is due, and nothing that was dated after it has been, so each message goes at its true age.
+
+**Test.** `TestRetentionKeepsTimeWithinOneBoot`.
+
+**Cost.** One more row in format 4, written at each sweep if there is a retention. A machine that starts with its clock behind and then corrects it keeps older messages longer by that much, and by at most one retention.
+
+**What stays.** A machine that starts with its clock a year ahead looks exactly like one that was off for a year. Never counting such time would let an inbox that is often off keep messages for many times its retention.
+So it is still made up at a day an hour. `TestKnownBugFastClockDeletes` and `TestKnownBugRetentionLate` are those two histories, and at most one can pass.
