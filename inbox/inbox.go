@@ -60,7 +60,7 @@ type Inbox struct {
 }
 
 // Open opens the inbox in c.Dir, and creates it if the folder is new. If the disk
-// fails a sync of the embedded store, the process ends, since nothing more can be
+// fails a write or a sync of the embedded store, the process ends, since nothing more can be
 // known to be saved. A full disk is only an error.
 func Open(ctx context.Context, c Config) (*Inbox, error) {
 	c, err := c.complete()
@@ -172,7 +172,8 @@ func start(ctx context.Context, c Config, identity *keys.Identity, dbs []kv.DB, 
 func (in *Inbox) Key() string { return in.key.String() }
 
 // Close ends every connection and call, and closes the store. If the inbox has other processes,
-// it first hands its sources over to them, about 5,000 a second. It may be called again.
+// it first hands its sources over to them, about 5,000 a second. The embedded store first takes what was
+// deleted out of its files, and Close fails if it cannot within a minute. It may be called again.
 func (in *Inbox) Close() error { return in.close() }
 
 // using runs call with a context that Close ends, and makes Close wait for it.
@@ -227,7 +228,7 @@ func (in *Inbox) sweep() {
 		in.metrics.clockError.Set(clockError.Seconds())
 		if clockError > 0 {
 			clockWarnings.Do(func() {
-				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock, since the retention follows it by a day an hour", "by", clockError.Round(time.Minute))
+				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock, since the retention may follow it by a day an hour", "by", clockError.Round(time.Minute))
 			})
 		}
 		select {

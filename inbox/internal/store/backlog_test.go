@@ -35,7 +35,7 @@ func TestABacklogOfChatPassesFiles(t *testing.T) {
 	testkit.Eventually(t, "the backlog to wait", func() bool { return len(groups.bulk)+len(groups.backlogs) > files })
 	close(resume)
 	for range 3 {
-		<-finished
+		testkit.Must(0, <-finished)
 	}
 	first, ahead := testkit.Must(p.ReadStream(t.Context(), behind.id, 0, 1))[0].Cursor, 0
 	for i := range files {

@@ -127,11 +127,12 @@ func TestAFailedTableEndsTheProcess(t *testing.T) {
 }
 
 func TestLogsTakeOnlyTheSpaceThatTheyUse(t *testing.T) {
-	db := openTroubled(func(op, name string, size int64) error {
+	disk := troubledDisk{roomyDisk{vfs.Default}, func(op, name string, size int64) error { // Pebble allocates only in real files
 		if op == "allocate" && isLog(name) {
 			t.Errorf("%s holds %d bytes ahead", name, size)
 		}
 		return nil
-	})
+	}}
+	db := testkit.Must(Open(disk, t.TempDir(), MaxMemory, slog.New(slog.DiscardHandler)))
 	testkit.Must(0, errors.Join(change(t, db, 0, true), db.Close()))
 }
