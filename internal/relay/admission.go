@@ -30,9 +30,10 @@ func RuntimeMemory(budget int64) int64 {
 // is for the consensus, the runtime and its garbage.
 func memoryPart(budget int64) int64 { return min(budget/4, RuntimeMemory(budget)/3) }
 
+// stateBytes is what circuits hold, with their links and that of the next to ask. It leaves out all others who wait for room.
 func (r *Relay) stateBytes() int64 {
-	s := &r.stats
-	return int64(len(r.peers)*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + r.streams*exitCost + len(r.buried)*tombstoneCost + r.unsentLegs*unsentLegCost)
+	s, links, ended := &r.stats, len(r.peers)-max(r.idle.Len()-1, 0), len(r.buried)-r.refusals
+	return int64(links*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + r.streams*exitCost + ended*tombstoneCost + r.unsentLegs*unsentLegCost)
 }
 
 // roomFor returns how many more circuits of a given cost the memory and an exit's sockets allow.

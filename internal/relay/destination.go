@@ -6,15 +6,12 @@ import (
 	"net"
 	"time"
 
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/transport/link"
 )
 
-const (
-	connectTimeout = 20 * time.Second
-	// flushTimeout is how long a destination gets to take the last of a closed circuit's bytes.
-	flushTimeout = 30 * time.Second
-)
+const connectTimeout = 20 * time.Second
 
 // destination is an exit circuit's TCP connection. One goroutine downloads. Another
 // uploads, and runs only while there is something to write.
@@ -25,8 +22,13 @@ type destination struct {
 	stopWatch func() bool
 	external  link.External
 
+	taken    int64       // bytes, by the upload
+	jammedAt clock.Time  // see endAt
+	giveUp   *time.Timer // set once the circuit has ended
+
 	begun, uploading     bool
 	uploaded, downloaded bool // to the end
+	refused              bool // a write has failed
 	broken, closed       bool
 }
 
@@ -92,22 +94,6 @@ func (x *exitCircuit) connected(conn TCPConn, err error) {
 	}
 }
 
-// hangUp follows the circuit's end. A stream that arrived whole is still written out.
-func (x *exitCircuit) hangUp() {
-	switch d := x.destination; {
-	case !d.begun:
-		x.disconnect()
-	case d.conn == nil && d.cancel != nil && !x.Stream.Arrived():
-		d.cancel()
-	case d.conn == nil:
-	case !x.Stream.Arrived() || x.Stream.Signalled() || d.closed || x.relay.ctx.Err() != nil || d.uploaded:
-		x.disconnect()
-	default:
-		_ = d.conn.SetWriteDeadline(time.Now().Add(flushTimeout))
-		d.stopWatch = context.AfterFunc(x.relay.ctx, func() { _ = d.conn.SetWriteDeadline(time.Now()) })
-	}
-}
-
 // interrupt closes the connection, or stops its making. Its goroutines then end.
 func (d *destination) interrupt(r *Relay) {
 	if d.cancel != nil {
@@ -115,27 +101,5 @@ func (d *destination) interrupt(r *Relay) {
 	} else if d.conn != nil && !d.closed {
 		d.closed = true
 		r.workers.Go(func() { _ = d.conn.Close() }) // it waits for reads and writes
-	}
-}
-
-// disconnect ends the circuit's last connection.
-func (x *exitCircuit) disconnect() {
-	d := x.destination
-	if x.released {
-		return
-	}
-	x.released = true
-	d.interrupt(x.relay)
-	if d.stopWatch != nil {
-		d.stopWatch()
-	}
-	x.relay.streams--
-	x.CloseLocked()
-}
-
-// finish closes the connection once neither direction has more to do.
-func (x *exitCircuit) finish() {
-	if d := x.destination; d.uploaded && (d.downloaded || x.Err() != nil) {
-		x.disconnect()
 	}
 }

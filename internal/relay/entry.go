@@ -77,7 +77,7 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 	}
 	if !known {
 		circuit = &entryCircuit{client: from, id: c.Circuit, fan: fan.Fan{Endpoint: r.endpoint}}
-		from.hops[c.Circuit] = circuit
+		from.setHop(c.Circuit, circuit)
 		from.account.circuits++
 		r.stats.EntryCircuits++
 	}
@@ -184,7 +184,7 @@ func (e *entryCircuit) lose(*peer, reason.Code) {
 	}
 	e.fan.Clear()
 	r.endpoint.Discard(&e.back.queue)
-	delete(e.client.hops, e.id)
+	e.client.dropHop(e.id)
 	e.client.account.circuits--
 	r.stats.EntryCircuits--
 }
@@ -224,7 +224,7 @@ func (l *entryLeg) lose(_ *peer, why reason.Code) {
 		return // a cell overtook the Create
 	}
 	e := l.circuit
-	delete(l.middle.hops, l.Circuit)
+	l.middle.dropHop(l.Circuit)
 	e.fan.Set(int(l.name.Slot), nil)
 	l.lost = cmp.Or(why, reason.Reset)
 	if !l.middle.gone || !l.answered || l.middle.usedLately(e.renewedAt) || !e.fan.Answering() {

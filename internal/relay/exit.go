@@ -69,9 +69,9 @@ func (r *Relay) join(from *peer, c *cell.Cell) bool {
 			from.refusePart(c.Circuit)
 			return true
 		}
-		if !r.startExit(&j, from.account) {
-			from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
-			return false
+		if why := r.startExit(&j, from.account); why != reason.None {
+			from.send(cell.Destroy, c.Circuit, byte(why))
+			return why != reason.Protocol
 		}
 	}
 	x := r.exits[tag]
@@ -92,11 +92,16 @@ func (r *Relay) join(from *peer, c *cell.Cell) bool {
 	return true
 }
 
-// startExit makes the circuit that j asks for, or buries its refusal.
-func (r *Relay) startExit(j *onion.Join, starter *account) bool {
+// startExit makes the circuit that j asks for, or buries its refusal. If it can do neither, it returns why.
+func (r *Relay) startExit(j *onion.Join, starter *account) reason.Code {
+	// Refusals have memory of their own, or those who wait for room would hold it.
+	mayRefuse := int64(r.refusals)*tombstoneCost < r.part/4
+	if !mayRefuse && r.overloaded() {
+		return r.refuseForLoad().Code
+	}
 	request, answer, err := r.responder.OpenJoin(j)
 	if err != nil || !request.Admits(j) {
-		return false
+		return reason.Protocol
 	}
 	doc := r.config.Directory.Current()
 	verdict := r.judge(onion.ClientEpoch(request.Epoch, doc, r.config.Directory.Now()), newcomer)
@@ -104,16 +109,21 @@ func (r *Relay) startExit(j *onion.Join, starter *account) bool {
 		r.stats.Refusals.NotAllowed++
 		verdict.Code = reason.NotAllowed
 	}
+	if verdict.Code != reason.None && !mayRefuse {
+		return reason.Overloaded
+	}
 	r.followEpoch()
 	verdict.Uptime = time.Since(r.started)
-	verdict.Early = verdict.Code == reason.None && r.early.admit(j.Tag(), request.Epoch, doc.Epoch)
+	// A refused build is remembered too, since its client will send the same data again in another.
+	verdict.Early = r.early.admit(j.Tag(), request.Epoch, doc.Epoch) && verdict.Code == reason.None
 	reply, keys, err := answer.Seal(verdict)
 	if err != nil {
-		return false
+		return reason.Protocol
 	}
 	if verdict.Code != reason.None {
 		r.buried[j.Tag()] = tombstone{r.endpoint.Now() + onion.ExitMemory, reply}
-		return true
+		r.refusals++
+		return reason.None
 	}
 	x := &exitCircuit{
 		relay: r, tag: j.Tag(), request: request, reply: reply, starter: starter, destination: new(destination),
@@ -129,7 +139,7 @@ func (r *Relay) startExit(j *onion.Join, starter *account) bool {
 		x.early = new(onion.NewOpener(request.EarlyKey()))
 		x.begin()
 	}
-	return true
+	return reason.None
 }
 
 func (r *Relay) followEpoch() {
@@ -148,7 +158,8 @@ func (x *exitCircuit) attach(middle *peer, id uint32, j *onion.Join) {
 	if !x.confirmed {
 		leg.Shared = &middle.newcomers
 	}
-	middle.hops[id], x.legs[slot], x.generations[slot], x.used[slot] = leg, leg, j.Generation, true
+	middle.setHop(id, leg)
+	x.legs[slot], x.generations[slot], x.used[slot] = leg, j.Generation, true
 	x.Stream.ForgetLeg(slot)
 	x.Stream.Joined(slot)
 	if stranded {
@@ -206,12 +217,13 @@ func (x *exitCircuit) Carry(c *cell.Cell) {
 func (x *exitCircuit) OnUpdate(now clock.Time) clock.Time {
 	r := x.relay
 	if x.Err() == nil {
-		if x.destination.broken && x.Stream.Unacknowledged() == 0 {
-			x.Abort(reason.Reset)
+		due, why := x.endAt(now)
+		if now >= due {
+			x.Abort(why)
 		} else if x.request.Reusable {
 			x.followSignals(now)
 		}
-		return clock.Never
+		return due
 	}
 	for slot, leg := range x.legs {
 		if leg != nil && x.Stream.ClosedBy() != reason.None {
@@ -221,7 +233,6 @@ func (x *exitCircuit) OnUpdate(now clock.Time) clock.Time {
 		x.detach(slot, reason.Expired)
 	}
 	x.fan.Clear()
-	x.starter.circuits--
 	delete(r.exits, x.tag)
 	r.buried[x.tag] = tombstone{until: now + onion.ExitMemory}
 	x.hangUp()
@@ -232,6 +243,9 @@ func (r *Relay) sweepExits(now clock.Time) {
 	for tag, t := range r.buried {
 		if now > t.until {
 			delete(r.buried, tag)
+			if t.refusal != nil {
+				r.refusals--
+			}
 		}
 	}
 	for _, x := range r.exits {
@@ -278,7 +292,7 @@ func (l *exitLeg) receive(_ *peer, c *cell.Cell) bool {
 }
 
 func (l *exitLeg) lose(*peer, reason.Code) {
-	delete(l.middle.hops, l.Circuit)
+	l.middle.dropHop(l.Circuit)
 	l.circuit.detach(l.slot, reason.Closed)
 }
 
@@ -298,7 +312,7 @@ func (l *closedLeg) receive(_ *peer, c *cell.Cell) bool {
 	return true
 }
 
-func (l *closedLeg) lose(*peer, reason.Code) { delete(l.middle.hops, l.id) }
+func (l *closedLeg) lose(*peer, reason.Code) { l.middle.dropHop(l.id) }
 
 func (l *closedLeg) sweep(now clock.Time) {
 	if now-l.at > link.SweepPeriod {

@@ -63,7 +63,8 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 		entry: from, entryID: c.Circuit, exit: exit, renewedAt: r.endpoint.Now(),
 		opener: onion.NewOpener(order.Forward), sealer: onion.NewSealer(keys.Backward),
 	}
-	from.hops[c.Circuit], m.exitID = m, exit.add(m)
+	from.setHop(c.Circuit, m)
+	m.exitID = exit.add(m)
 	exit.sendBuild(cell.Join, m.exitID, order.Join, from.account)
 	m.checkSilence()
 	from.account.circuits++
@@ -117,7 +118,7 @@ func (m *middleLeg) sendOn(c *cell.Cell) {
 func (m *middleLeg) lose(from *peer, why reason.Code) {
 	switch {
 	case from == m.entry:
-		delete(from.hops, m.entryID)
+		from.dropHop(m.entryID)
 		m.release()
 		return
 	case why == reason.Unknown && !m.answered: // a cell overtook the Join
@@ -129,7 +130,7 @@ func (m *middleLeg) lose(from *peer, why reason.Code) {
 	default: // an entry can bring these about, and a restart may keep the exit alive, so they are no word against it
 		m.lost = reason.Reset
 	}
-	delete(from.hops, m.exitID)
+	from.dropHop(m.exitID)
 	if !from.gone || !m.answered || from.usedLately(m.renewedAt) {
 		m.end(m.lost)
 	}

@@ -23,8 +23,9 @@ func (r *Relay) openMirror(from *peer, c *cell.Cell) bool {
 		from.disown(id)
 		return true
 	}
-	m := mirror{Direct: pipe.NewDirect(r.endpoint, &r.memory, from.Link, id, func() { delete(from.hops, id) })}
-	from.hops[id], from.lastID = m, id
+	m := mirror{Direct: pipe.NewDirect(r.endpoint, &r.memory, from.Link, id, func() { from.dropHop(id) })}
+	from.setHop(id, m)
+	from.lastID = id
 	from.mirrors++
 	r.streams++
 	r.workers.Go(func() {

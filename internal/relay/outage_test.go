@@ -53,7 +53,7 @@ func TestCircuitsThatWaitForADestinationTakeTurnsToTryIt(t *testing.T) {
 }
 
 func TestAnExitKnowsItsOwnAddressesWithoutAListOfThem(t *testing.T) {
-	noNetlink := func(...netip.AddrPort) ([]netip.Addr, error) { return nil, syscall.EAFNOSUPPORT }
+	noNetlink := func(netip.Addr) (bool, error) { return false, syscall.EAFNOSUPPORT }
 	for text, want := range map[string]bool{"127.0.0.1": true, "203.0.113.10": false} {
 		if got := isLocal(netip.MustParseAddr(text), noNetlink); got != want {
 			t.Errorf("%s is local: %v", text, got)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"container/list"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -67,6 +68,7 @@ type peer struct {
 	role       role
 	lane       lane // of a downstream relay
 	hops       map[uint32]hop
+	idle       *list.Element // while it is among the idle
 	lastID     uint32
 	account    *account
 	unsent     *unsentLegs // a client's, while it has any
@@ -85,6 +87,7 @@ type peer struct {
 func (r *Relay) addPeer(l *link.Link, role role) *peer {
 	p := &peer{Link: l, relay: r, role: role, hops: map[uint32]hop{}, account: &account{}}
 	l.Owner, r.peers[p] = p, struct{}{}
+	p.noteUse()
 	return p
 }
 
@@ -124,7 +127,7 @@ func (p *peer) add(h hop) uint32 {
 	for p.lastID++; p.hops[p.lastID] != nil; {
 		p.lastID++
 	}
-	p.hops[p.lastID] = h
+	p.setHop(p.lastID, h)
 	return p.lastID
 }
 
@@ -143,7 +146,7 @@ func (p *peer) disown(circuit uint32) {
 // destroy forgets a hop and tells the peer.
 func (p *peer) destroy(circuit uint32, why reason.Code) {
 	if p.hops[circuit] != nil {
-		delete(p.hops, circuit)
+		p.dropHop(circuit)
 		p.send(cell.Destroy, circuit, byte(why))
 	}
 }
@@ -176,6 +179,7 @@ func (h *handler) Accept(l *link.Link) bool {
 	default:
 		return false
 	}
+	r.shedIdleLinks(l.Owner.(*peer))
 	return true
 }
 
@@ -185,6 +189,8 @@ func (h *handler) Receive(l *link.Link, c *cell.Cell) {
 	if !r.dispatch(p, c) {
 		r.stats.Drops.BadCells++
 	}
+	p.noteUse()
+	r.shedIdleLinks(p)
 }
 
 func (r *Relay) dispatch(p *peer, c *cell.Cell) (inOrder bool) {
@@ -247,6 +253,7 @@ func (h *handler) Silent(l *link.Link) { l.Owner.(*peer).Wake(h.endpoint.Now()) 
 func (h *handler) Closed(l *link.Link, why reason.Code) {
 	p := l.Owner.(*peer)
 	p.gone = true
+	p.noteUse()
 	delete(h.peers, p)
 	p.account.leave(p)
 	h.drills.Closed(l)
@@ -288,4 +295,5 @@ func (h *handler) Sweep(now clock.Time) {
 	r.dropOvertakers(now)
 	r.sweepExits(now)
 	r.sweepAccounts(now)
+	r.shedIdleLinks(nil)
 }

@@ -56,19 +56,17 @@ func OwnAddresses(published ...netip.AddrPort) ([]netip.Addr, error) {
 	return own, err
 }
 
-// isLocal reports whether addr may be this machine's. An address that cannot be bound is not, and
-// finding that out needs no netlink, which sandboxes often forbid. Some machines can bind any address,
-// so the list of interfaces has the last word if it can be had.
-func isLocal(addr netip.Addr, list func(...netip.AddrPort) ([]netip.Addr, error)) bool {
-	probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, 0)))
-	if errors.Is(err, syscall.EADDRNOTAVAIL) {
-		return false
+// isLocal reports whether addr may be this machine's. Sandboxes often forbid asking for
+// its route, and then an address counts as local unless it cannot be bound.
+func isLocal(addr netip.Addr, routedHere func(netip.Addr) (bool, error)) bool {
+	if local, err := routedHere(addr); err == nil {
+		return local
 	}
+	probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, 0)))
 	if err == nil {
 		_ = probe.Close()
 	}
-	own, err := list()
-	return err != nil || slices.Contains(own, addr)
+	return !errors.Is(err, syscall.EADDRNOTAVAIL)
 }
 
 // checkAddress returns the check of each address that a destination resolves to. It runs without the lock.
@@ -84,7 +82,7 @@ func (r *Relay) checkAddress(destination string) func(_, address string, _ sysca
 			if self := r.config.Directory.Lookup(r.responder.ID); self != nil {
 				own = []netip.Addr{self.Addr.Addr().Unmap(), self.Addr6.Addr()}
 			}
-			if addr := to.Addr().Unmap(); Public(addr) && isLocal(addr, OwnAddresses) {
+			if addr := to.Addr().Unmap().WithZone(""); Public(addr) && isLocal(addr, routedHere) {
 				own = append(own, addr)
 			}
 		}

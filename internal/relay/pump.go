@@ -75,6 +75,7 @@ func (x *exitCircuit) upload(d *destination) {
 	for x.Readable() && !d.uploaded && !d.closed && !x.Stream.Signalled() {
 		chunk := buffer.upTo(max(e.ExternalTurn()/tcpSegment, 3) * tcpSegment)
 		n, err := x.ReadLocked(chunk)
+		d.taken += int64(n)
 		size, acks := withHeaders(n)
 		if size > 0 {
 			d.external.Out = x.Stream.ReadPrecedence()
@@ -94,15 +95,15 @@ func (x *exitCircuit) upload(d *destination) {
 		}
 		d.uploaded = err != nil
 		if d.uploaded && !d.closed && !errors.Is(err, io.EOF) {
-			d.broken = d.broken || d.downloaded // otherwise the download will meet the same error
+			d.refused = true
 			x.Stream.Renew()
 			x.Update()
 		}
+		if d == x.destination {
+			x.finish()
+		}
 	}
 	d.uploading = false
-	if !d.broken || x.Err() != nil {
-		x.finish()
-	}
 }
 
 // downloadCells is how much to read at a time. Under a small grant it is one cell, since a pause
@@ -128,6 +129,8 @@ func (x *exitCircuit) download(d *destination) {
 		}
 		room, err := x.AwaitRoom()
 		if err != nil {
+			buffer.shrink()
+			x.discardAnswer(d, &buffer)
 			return
 		}
 		if busy {
@@ -149,7 +152,8 @@ func (x *exitCircuit) download(d *destination) {
 		d.external.In = x.Stream.WritePrecedence(e.Now())
 		grant, wait = e.ReceivedExternal(&d.external, size, acks)
 		window.follow(d.tcp, e.Now(), n, grant)
-		if _, ended := x.WriteLocked(chunk[:n]); ended != nil || err != nil {
+		_, _ = x.WriteLocked(chunk[:n]) // AwaitRoom meets the same error
+		if err != nil {
 			x.endDownload(err)
 			return
 		}
@@ -173,10 +177,10 @@ func (x *exitCircuit) endDownload(err error) {
 	}
 	if d.downloaded = true; errors.Is(err, io.EOF) && x.Err() == nil {
 		x.Stream.CloseWrite()
-		x.finish()
 	} else {
 		d.broken = true // the reset follows what was read before it, once the client says that it has that
 		x.Stream.Renew()
 	}
 	x.Update()
+	x.finish()
 }

@@ -3,6 +3,7 @@
 package relay
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"net"
@@ -62,11 +63,13 @@ type Relay struct {
 	responder       onion.Responder
 	memory          flow.Memory
 	peers           map[*peer]struct{}
+	idle            list.List // of the peers that carry no circuit, quietest first
 	dialled         map[lane]*peer
 	accounts        map[[32]byte]*account // of listed relays, by link key
 	sendersCapacity int64                 // of all accounts
 	exits           map[onion.Tag]*exitCircuit
 	buried          map[onion.Tag]tombstone
+	refusals        int                // among the buried
 	outages         map[string]*outage // by destination
 	overtakers      []overtaker        // oldest first
 	early           earlyData
@@ -146,7 +149,7 @@ func (r *Relay) SetOnionKeys(secrets ...[32]byte) {
 func (r *Relay) SetBandwidth(bits int64) { r.locked(func() { r.endpoint.SetBandwidth(max(bits, 1)) }) }
 
 // Drain refuses new circuits, and asks clients to move their legs to other middles.
-// It returns when no circuit is left, or ctx ends.
+// It returns when no circuit is left and the closed ones' last bytes are delivered, or ctx ends.
 func (r *Relay) Drain(ctx context.Context) {
 	r.locked(func() {
 		r.draining = true
@@ -161,7 +164,7 @@ func (r *Relay) Drain(ctx context.Context) {
 	tick := time.NewTicker(100 * time.Millisecond)
 	defer tick.Stop()
 	for open := 1; open > 0 && ctx.Err() == nil; <-tick.C {
-		r.locked(func() { open = r.stats.EntryCircuits + len(r.exits) })
+		r.locked(func() { open = r.stats.EntryCircuits + r.streams })
 	}
 }
 

@@ -58,7 +58,7 @@ func (p *peer) noteDestroy(body []byte) {
 
 // passOnPartSpent ends a leg at its entry, with the exit's word that a part is spent.
 func (m *middleLeg) passOnPartSpent() {
-	delete(m.entry.hops, m.entryID)
+	m.entry.dropHop(m.entryID)
 	m.entry.send(cell.Destroy, m.entryID, byte(reason.Closed), partSpent)
 }
 

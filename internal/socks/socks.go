@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,6 +23,9 @@ const (
 	connectTimeout   = time.Minute
 	// refusalLinger lets a refused program read the reply before a reset could destroy it.
 	refusalLinger = time.Second
+	// lastWrite is how long a program that has written to a broken circuit gets for each piece of the answer.
+	// It may be blocked in that write, and read nothing until it is reset.
+	lastWrite = 3 * time.Second
 	// copyBytes is large because a circuit tells bulk from chat by the size of writes.
 	copyBytes = 32 << 10
 	// warnEvery spaces out warnings.
@@ -79,7 +83,7 @@ func (s *Server) serve(ctx context.Context, local *net.TCPConn) error {
 		return refuse(local, err)
 	}
 	defer context.AfterFunc(ctx, func() { circuit.Abort() })()
-	return splice(connecting, local, circuit)
+	return splice(connecting, &programConn{Conn: tcp.Wrap(local)}, circuit)
 }
 
 // identify returns the Client whose path a request shares.
@@ -100,17 +104,37 @@ func (s *Server) identify(req request, now time.Time) (_ *lanternpost.Client, re
 	}, nil
 }
 
+// programConn is the connection of a program whose request has been read.
+type programConn struct {
+	*tcp.Conn
+	hurried atomic.Bool
+}
+
+// hurry limits the write that is under way, and each later one.
+func (p *programConn) hurry() {
+	p.hurried.Store(true)
+	_ = p.SetWriteDeadline(time.Now().Add(lastWrite))
+}
+
+func (p *programConn) Write(b []byte) (int, error) {
+	if p.hurried.Load() {
+		p.hurry()
+	}
+	return p.Conn.Write(b)
+}
+
 // splice copies both ways. Only a stream that ended cleanly both ways is closed
 // in order: either end sees anything else as a reset.
-func splice(connecting context.Context, local *net.TCPConn, circuit *lanternpost.Conn) error {
-	program := tcp.Wrap(local)
+func splice(connecting context.Context, local *programConn, circuit *lanternpost.Conn) error {
 	// Uploading starts before the reply, so that early data rides with the build.
 	var upload sync.WaitGroup
 	var uploadErr error
 	upload.Go(func() {
-		readErr, writeErr := pump(circuit, program)
+		readErr, writeErr := pump(circuit, local)
 		if readErr != nil {
 			circuit.Abort()
+		} else if writeErr != nil {
+			local.hurry()
 		}
 		uploadErr = errors.Join(readErr, writeErr)
 	})
@@ -122,11 +146,11 @@ func splice(connecting context.Context, local *net.TCPConn, circuit *lanternpost
 
 	if err := circuit.Established(connecting); err != nil {
 		stopUpload()
-		return refuse(local, err)
+		return refuse(local.TCPConn, err)
 	}
 	_ = local.SetLinger(0)      // from here, even this process's death is a reset
 	_ = reply(local, succeeded) // a failure shows again in the copy
-	if readErr, writeErr := pump(program, circuit); readErr != nil || writeErr != nil {
+	if readErr, writeErr := pump(local, circuit); readErr != nil || writeErr != nil {
 		stopUpload()
 		if errors.Is(readErr, lanternpost.ErrClosed) || errors.Is(readErr, lanternpost.ErrReset) {
 			return nil // one of the two programs hung up

@@ -232,3 +232,8 @@ func (s *Stream) Begun() bool { return s.recv.next != 0 }
 
 // Arrived reports whether all that the peer will ever write has arrived.
 func (s *Stream) Arrived() bool { return s.recv.ending && s.recv.next == s.recv.end }
+
+// Jammed reports whether neither end lets the other send.
+func (s *Stream) Jammed() bool {
+	return int32(s.recv.promised-s.recv.next) <= 0 && int32(s.send.limit-s.send.first) <= 0
+}

@@ -1,6 +1,7 @@
 package pipe
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -62,7 +63,7 @@ func (p *Pipe) ReadLocked(b []byte) (int, error) {
 	return 0, p.err
 }
 
-// Write implements net.Conn. Its return is no receipt.
+// Write implements net.Conn. Its return is no receipt. Other goroutines' bytes never come between its own.
 func (p *Pipe) Write(b []byte) (int, error) {
 	p.endpoint.Lock()
 	defer p.endpoint.Unlock()
@@ -71,6 +72,17 @@ func (p *Pipe) Write(b []byte) (int, error) {
 
 // WriteLocked is Write for a caller that holds the lock.
 func (p *Pipe) WriteLocked(b []byte) (n int, err error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	switch err := p.wait(&p.writing, func() bool { return !p.inWrite || p.writeClosed }); {
+	case err != nil:
+		return 0, err
+	case p.writeClosed:
+		return 0, cmp.Or(p.err, io.ErrClosedPipe)
+	}
+	p.inWrite = true
+	defer p.endWrite()
 	for n < len(b) {
 		if _, err := p.AwaitRoom(); err != nil {
 			return n, err
@@ -81,16 +93,23 @@ func (p *Pipe) WriteLocked(b []byte) (n int, err error) {
 	return n, nil
 }
 
+// endWrite passes the turn on, and carries out a CloseWrite that came meanwhile.
+func (p *Pipe) endWrite() {
+	p.inWrite = false
+	p.writing.Broadcast()
+	if p.writeClosed {
+		p.closeWrite()
+	}
+}
+
 // AwaitRoom blocks until the stream takes bytes, and returns how many. The caller holds the lock.
 func (p *Pipe) AwaitRoom() (int, error) {
-	err := p.wait(&p.writing, func() bool { return p.err != nil || p.writeClosed || p.Stream.Writable() > 0 })
+	err := p.wait(&p.writing, func() bool { return p.err != nil || p.Stream.Writable() > 0 })
 	switch {
 	case err != nil:
 		return 0, err
 	case p.err != nil:
 		return 0, p.err
-	case p.writeClosed:
-		return 0, io.ErrClosedPipe
 	}
 	return p.Stream.Writable(), nil
 }
@@ -118,7 +137,7 @@ func (p *Pipe) AwaitBegun(ctx context.Context) error {
 	return nil
 }
 
-// CloseWrite ends this direction after what has been written.
+// CloseWrite ends this direction after what has been written, and after a Write that is under way.
 func (p *Pipe) CloseWrite() error {
 	p.endpoint.Lock()
 	defer p.endpoint.Unlock()
@@ -128,7 +147,7 @@ func (p *Pipe) CloseWrite() error {
 
 func (p *Pipe) closeWrite() {
 	p.writeClosed = true
-	if p.err == nil {
+	if p.err == nil && (!p.inWrite || p.closedAt != 0) {
 		p.Stream.CloseWrite()
 	}
 	p.writing.Broadcast()
@@ -148,7 +167,7 @@ func (p *Pipe) CloseLocked() {
 	if p.closedAt != 0 {
 		return
 	}
-	p.closedAt = p.endpoint.Now()
+	p.closedAt, p.takenAt = p.endpoint.Now(), p.endpoint.Now()
 	p.reading.Broadcast()
 	p.closeWrite()
 	if p.err != nil {

@@ -17,6 +17,13 @@ import (
 // cells, or after readDelay. A cell that is not full ends a write, so it is handed over at once.
 const readBatch, readDelay = 24, 30 * time.Millisecond
 
+// Linger is how long a closed stream's last bytes wait for a reader that takes none of them.
+// A peer that is silent has its circuit ended sooner.
+const Linger = 15 * time.Minute
+
+// A closed Pipe discards what arrives, since the peer may not read before it has written. It stops once nothing has been taken for this long.
+const discardPatience = time.Minute
+
 // Carrier is the circuit under a Pipe. It is called under the Endpoint's lock.
 type Carrier interface {
 	// Room reports whether Carry should be given bulk. When that becomes true, the
@@ -41,8 +48,11 @@ type Pipe struct {
 	timer            clock.Timer
 	reading, writing waiters
 	readBy           clock.Time // when bulk that has arrived must wake the reader
+	inWrite          bool       // a Write has the turn
 	writeClosed      bool
 	closedAt         clock.Time // by the user
+	left             int        // the cells that were unacknowledged at takenAt
+	takenAt          clock.Time // when the peer last took any since closedAt
 	err              error      // why the stream has ended
 	pumping          bool
 }
@@ -120,14 +130,16 @@ func (p *Pipe) Refill() {
 
 // Update sends what is ready, and lets the Carrier look at the stream.
 func (p *Pipe) Update() {
-	const linger = 10 * time.Minute // the Carrier ends it sooner if the peer is silent, as it would an open stream
 	now := p.endpoint.Now()
+	if p.closedAt != 0 {
+		p.linger(now)
+	}
 	p.Refill()
 	if p.err != nil {
 		return
 	}
 	if p.closedAt != 0 {
-		giveUp := p.closedAt + linger
+		giveUp := p.takenAt + Linger
 		if p.Stream.Unacknowledged() == 0 || now >= giveUp {
 			p.Abort(reason.Closed)
 			return
@@ -135,6 +147,16 @@ func (p *Pipe) Update() {
 		p.wakeBy(giveUp)
 	}
 	p.wakeBy(p.carrier.OnUpdate(now))
+}
+
+func (p *Pipe) linger(now clock.Time) {
+	if left := p.Stream.Unacknowledged(); left != p.left {
+		p.left, p.takenAt = left, now
+	}
+	var unwanted [flow.MaxSegment]byte
+	for now-p.takenAt < discardPatience && p.Stream.Read(now, unwanted[:]) > 0 {
+		continue
+	}
 }
 
 func (p *Pipe) wakeBy(due clock.Time) {

@@ -1,9 +1,13 @@
 package tcp
 
-import "net"
+import (
+	"io"
+	"net"
+)
 
 // Conn reads and writes without telling the runtime of each system call. None of them can
 // block, and the runtime's watch over them wakes a mostly idle process more than its traffic does.
+// A reset never reads as a clean end, provided that all writes go through the Conn.
 type Conn struct {
 	*net.TCPConn
 	transfers
@@ -15,3 +19,9 @@ func Wrap(conn *net.TCPConn) *Conn {
 	c.init()
 	return c
 }
+
+// ReadFrom keeps io.Copy from going around Write.
+func (c *Conn) ReadFrom(r io.Reader) (int64, error) { return io.Copy(struct{ io.Writer }{c}, r) }
+
+// WriteTo keeps io.Copy from going around Read.
+func (c *Conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }

@@ -2,7 +2,12 @@
 
 package tcp
 
-// Other systems keep the connection's own Read and Write.
-type transfers struct{}
+type transfers = blockingTransfers
 
-func (*Conn) init() {}
+func (c *Conn) init() { c.conn = c.TCPConn }
+
+// Read implements net.Conn.
+func (c *Conn) Read(b []byte) (int, error) { return c.read(b) }
+
+// Write implements net.Conn.
+func (c *Conn) Write(b []byte) (int, error) { return c.write(b) }

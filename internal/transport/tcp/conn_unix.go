@@ -3,7 +3,6 @@
 package tcp
 
 import (
-	"io"
 	"net"
 	"os"
 	"sync"
@@ -15,11 +14,7 @@ import (
 type transfers struct {
 	raw     syscall.RawConn
 	in, out transfer
-
-	// The kernel reports a reset or a timeout once, and a read that follows finds only an end.
-	// So a write keeps the error for it. sending is held from the system call until it has.
-	sending sync.Mutex
-	broken  syscall.Errno
+	writeFault
 }
 
 // transfer is the argument and the result of one direction's system calls.
@@ -40,7 +35,7 @@ func (c *Conn) init() {
 			continue
 		}
 		if errno := c.out.errno; errno != 0 && errno != unix.EAGAIN && errno != unix.EPIPE { // EPIPE follows a true end
-			c.broken = errno
+			c.broken = &net.OpError{Op: "read", Net: "tcp", Err: os.NewSyscallError("read", errno)}
 		}
 		return c.out.errno != unix.EAGAIN
 	}
@@ -75,15 +70,6 @@ func (c *Conn) Read(b []byte) (int, error) {
 		return 0, c.endOfInput()
 	}
 	return n, err
-}
-
-func (c *Conn) endOfInput() error {
-	c.sending.Lock()
-	defer c.sending.Unlock()
-	if c.broken != 0 {
-		return &net.OpError{Op: "read", Net: "tcp", Err: os.NewSyscallError("read", c.broken)}
-	}
-	return io.EOF
 }
 
 // Write implements net.Conn.

@@ -3,7 +3,9 @@
 package tcp
 
 import (
+	"crypto/rand"
 	"errors"
+	"io"
 	"net"
 	"syscall"
 	"testing"
@@ -22,6 +24,15 @@ func TestAResetThatAWriteMetIsNoCleanEndForTheReader(t *testing.T) {
 		_, err = conn.Write([]byte("x"))
 	}
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the read gave %v", err)
+	}
+}
+
+func TestAResetThatACopyMetIsNoCleanEndForTheReader(t *testing.T) {
+	near, far := wrappedPair(t)
+	testkit.Must(0, errors.Join(far.SetLinger(0), far.Close()))
+	_, _ = io.Copy(near, rand.Reader)
+	if _, err := io.Copy(io.Discard, near); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the read gave %v", err)
 	}
 }

@@ -1,0 +1,13 @@
+# Close lost the last bytes if the destination answered
+
+Status: fixed
+
+The tester of clients, a model, found it (the script clients/04). A destination that answered as it read got up to 50 kB too few.
+
+**Cause.** The exit closed its socket once its kernel had the last bytes, so the next answer drew a reset. Neither end read after `Close`, so a destination that answered much blocked. The exit's 30 s and the stream's ten minutes also ran out while bytes were moving.
+
+**Fix.** Both ends discard the answer. The exit keeps the socket until the destination ends (`internal/relay/ending.go`). The limits now count 15 minutes in which nothing is taken. An exit's own last bytes wait for as long as its client answers.
+
+**Tests.** `TestCloseDeliversHoweverTheDestinationReads`, `TestAnExitSoonStopsADownloadThatWasClosed`.
+
+**Cost.** A closed connection holds its place at the exit until its destination ends, and a closed download runs on for 256 KiB or more. Discarding without a bound was rejected, since any client could then make an exit download for nobody. So a destination that stops for 15 minutes, or answers over 256 times what it was sent, can still miss the end.
