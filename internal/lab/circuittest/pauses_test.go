@@ -19,7 +19,7 @@ func TestADestinationThatPausesIsNoFaultOfThePath(t *testing.T) {
 			specs[i].Delay = time.Duration(20+3*i) * time.Millisecond
 		}
 		Simulate(t, specs, func(t *testing.T, n *Network) {
-			const size, uploads, start = 3 << 20, 30, 1200 << 10
+			const size, uploads, start = 8 << 20, 10, 1200 << 10
 			taken := make(chan int64, uploads)
 			address := n.Host(func(conn net.Conn) {
 				time.Sleep(7 * time.Minute)
