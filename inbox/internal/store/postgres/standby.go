@@ -16,18 +16,19 @@ const watchForWait = `select exists (select from generate_series(1, 2000) look,
 	pg_stat_get_activity($1 + 0 * look) where wait_event = 'SyncRep')`
 
 // A * in synchronous_standby_names lets any client of the log end a commit's wait, such as a backup or an
-// archiver. askHolder then tells whether a standby has the commit too. A standby has the name walreceiver or its
-// cluster's, unless it is given another. Any role may see how far a slot has come, but not a standby without one,
-// so that counts only while nothing else is connected.
+// archiver. askHolder then tells whether a standby has the commit too. A role with pg_read_all_stats sees which
+// clients replay the log, and how far each is. For any other, a standby is one with the name walreceiver or its cluster's.
+// Its slot shows how far it is, and one without a slot counts only while nothing else is connected.
 const (
 	askHolder = `select case
-			when bool_or(standby and restart_lsn >= nullif(current_setting('` + awaited + `', true), '')::pg_lsn) then '` + heldByStandby + `'
-			when bool_and(standby) and bool_or(restart_lsn is null) then '` + onlyStandbys + `'
-			when bool_or(standby and restart_lsn is not null) then '` + standbyBehind + `'
+			when bool_or(standby and held >= nullif(current_setting('` + awaited + `', true), '')::pg_lsn) then '` + heldByStandby + `'
+			when bool_and(standby) and bool_or(held is null) then '` + onlyStandbys + `'
+			when bool_or(standby and held is not null) then '` + standbyBehind + `'
 			else '' end
-		from (select sender.pid, datid is null and application_name in ('walreceiver', nullif(current_setting('cluster_name'), '')) is true as standby
-			from pg_stat_get_wal_senders() sender, pg_stat_get_activity(sender.pid)) senders
-		left join pg_get_replication_slots() on active_pid = pid`
+		from (select coalesce(flush_lsn, restart_lsn) as held, activity.datid is null and
+				(replay_lsn is not null or application_name in ('walreceiver', nullif(current_setting('cluster_name'), ''))) is true as standby
+			from pg_stat_get_wal_senders() sender cross join pg_stat_get_activity(sender.pid) activity
+			left join pg_get_replication_slots() on active_pid = sender.pid) senders`
 
 	heldByStandby, onlyStandbys, standbyBehind = "held", "only standbys", "behind"
 
@@ -37,7 +38,7 @@ const (
 var (
 	errNotWaiting = errors.New("no commit has yet been seen to wait for the synchronous standby")
 	errAnyClient  = errors.New("no standby is known to have the commit, since the * in synchronous_standby_names " +
-		"admits backups and archivers too: name the standbys there")
+		"admits backups and archivers too: name the standbys there, or grant pg_read_all_stats to the inbox's role")
 )
 
 // awaitStandby returns once a standby is known to have the commit for which this session has just waited.
