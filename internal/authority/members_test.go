@@ -159,6 +159,7 @@ func TestWitnessesAreHeldToTheirShareWheneverTheyChange(t *testing.T) {
 	n.start(n.members...)
 	n.found()
 	all, m := n.charter.Witnesses, n.members[0]
+	testkit.Eventually(t, "it to have the consensus", func() bool { return m.epoch() > 0 })
 	state := *m.running.Load().agreed.value().State
 	for name, change := range map[string]struct {
 		from, to []keys.ID
