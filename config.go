@@ -58,9 +58,9 @@ type Config struct {
 	// circuit's build, and lacks forward secrecy until the inbox erases its prekey, within three hours.
 	NoEarlyData bool
 
-	// KeepAlive is how long the link to the entry may be idle, while a connection or a
-	// stream is open, before it is tested. An idle stream gets over its entry's death about
-	// 3 s after that. A test is one small packet each way. It is 25 s if zero, and
+	// KeepAlive is how long a stream may be idle before its whole path and its inbox are tested.
+	// For a plain connection, only the link to the entry is. An idle stream gets over a relay's
+	// death about 3 s after that. A test is one small exchange. It is 25 s if zero, and
 	// otherwise from 1 s to 100 s.
 	KeepAlive time.Duration
 

@@ -32,6 +32,7 @@ func (c *Client) streamDialer(state message.State) message.Dial {
 type streamCircuit interface {
 	message.Circuit
 	Expired() bool
+	ExitIsFull() bool
 	Lend()
 	Converse(small bool)
 	Exit() (id keys.ID, only bool)

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -81,7 +82,7 @@ func (u *userFiles) salted(digest []byte) string {
 func (u *userFiles) saltOldNames() {
 	files, _ := os.ReadDir(u.dir)
 	for _, file := range files {
-		if digest, err := hex.DecodeString(file.Name()); err == nil && len(digest) == digestSize {
+		if digest, err := hex.DecodeString(file.Name()); err == nil && len(digest) == digestSize && isUserFile(filepath.Join(u.dir, file.Name())) {
 			_ = os.Rename(filepath.Join(u.dir, file.Name()), u.salted(digest))
 		}
 	}
@@ -112,7 +113,7 @@ func (u *userFiles) prune(ctx context.Context, now time.Time) {
 		// A hidden file goes only with its user's, and under that one's lock, since it may be a write in progress.
 		if match := userFileName.FindStringSubmatch(file.Name()); match != nil && ctx.Err() == nil {
 			path := filepath.Join(u.dir, match[1])
-			if expired := func() bool { return client.Expired(path, now) }; expired() {
+			if expired := func() bool { return isUserFile(path) && client.Expired(path, now) }; expired() {
 				_, _ = config.EraseIf(path, expired)
 			}
 		}
@@ -122,12 +123,23 @@ func (u *userFiles) prune(ctx context.Context, now time.Time) {
 // userFileName also matches the hidden files that serve a user's.
 var userFileName = regexp.MustCompile(`^\.?([0-9a-f]{32,40})(\.|$)`)
 
+// isUserFile tells a user's file from one that the app keeps under such a name. What a crash has left of one counts too.
+func isUserFile(path string) bool {
+	content, err := config.ReadFile(path)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && (config.Erased(content) || client.IsState(content))
+}
+
 // eraseUserFiles removes the folder too, unless it holds something else.
 func eraseUserFiles(dir string) (err error) {
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
 		if match := userFileName.FindStringSubmatch(file.Name()); match != nil {
-			err = errors.Join(err, config.Erase(filepath.Join(dir, match[1])))
+			path := filepath.Join(dir, match[1])
+			if _, unread := config.ReadFile(path); errors.Is(unread, fs.ErrPermission) {
+				err = errors.Join(err, unread)
+			} else if isUserFile(path) {
+				err = errors.Join(err, config.Erase(path))
+			}
 		}
 	}
 	if files != nil {

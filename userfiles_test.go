@@ -3,8 +3,10 @@ package lanternpost_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -124,5 +126,26 @@ func TestAUserKeepsTheEntryThatWasSavedUnderAnUnsaltedName(t *testing.T) {
 		if _, err := os.Stat(path); err == nil {
 			t.Errorf("%s keeps its unsalted name", path)
 		}
+	}
+}
+
+func TestTheAppsOwnFilesOutliveAGatewayAndItsErasing(t *testing.T) {
+	dir := t.TempDir()
+	users := filepath.Join(dir, "users")
+	own := map[string]string{strings.Repeat("a", 32): "a record", strings.Repeat("b", 40): `{"version":1,"name":"ann"}`, strings.Repeat("c", 32): ""}
+	testkit.Must(0, os.Mkdir(users, 0o700))
+	for name, text := range own {
+		testkit.Must(0, os.WriteFile(filepath.Join(users, name), []byte(text), 0o600))
+	}
+	gateway := newClient(t, func(cfg *lanternpost.Config) { cfg.StateDir = dir })
+	dialEcho(t, testkit.Must(gateway.NewUser("ann")))
+	_ = gateway.Close()
+	testkit.Must(0, lanternpost.EraseState(dir))
+	left := map[string]string{}
+	for _, file := range testkit.Must(os.ReadDir(users)) {
+		left[file.Name()] = string(testkit.Must(os.ReadFile(filepath.Join(users, file.Name()))))
+	}
+	if !maps.Equal(left, own) {
+		t.Errorf("the folder holds %q", left)
 	}
 }

@@ -7,7 +7,7 @@ Status: fixed
 | Script | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | overload/03 | An exit takes back credit when its destination pauses, and discards what was in flight. The client counted those cells as an answer that was owed, so it changed entries and ran out its lease. | Such cells are not owed. Their repeats still are, so a dead path is found. | `TestADestinationThatPausesIsNoFaultOfThePath` |
-| sources/10 | An exit that had read a download's end gave the client a fixed time to take it. | It waits for as long as the client is heard. | `TestAReaderThatPausesGetsTheEndOfADownload` |
+| sources/10 | An exit that had read a download's end gave the client a fixed time to take it. | It waits for as long as the client answers: see [close-loses-last-bytes](bug-close-loses-last-bytes.md). | `TestAReaderThatPausesGetsTheEndOfADownload` |
 | sources/11 | Linux applies `TCP_USER_TIMEOUT` to a closed window, even if the destination answers. | The exit lifts the limit while the window is closed. | `TestADestinationMayPauseForLongerThanAnOutage` |
 
 **Not taken.** To count every acknowledgement as progress would hide an entry that drops only data. To drop the TCP limit altogether would bring back the kernel's count of retries, which an exit's own full line uses up in seconds.

@@ -1,15 +1,15 @@
-# Under overload, a stream gives up a working circuit at its term's end
+# Under overload, a stream gave up a working circuit at its term's end
 
-Status: open
+Status: partly fixed
 
-**Found by** the model that tested the core in this round. With both exits full, conversations stopped for minutes after 8 to 12 minutes of working.
+**Found by** the model that tested the core. With both exits full, conversations stopped for minutes after 8 to 12 minutes of working.
 
-**Cause.** After the term, the next message starts a new circuit, and the old one ends even if the new one fails. That is deliberate, since an entry could otherwise keep a stream on an exit of its choice by failing every successor.
+**Cause.** After the term, the next message starts a new circuit, and the old one ended even if the new one failed. That is deliberate, since an entry could otherwise keep a stream on an exit of its choice by failing every successor.
 
-**Fix.** None yet. The stream could safely keep its circuit while the *new exit* refuses for load under seal. But a dial gives the same `Overloaded` for an entry's refusal, and for a build that an entry has merely held back.
+**Fix.** A circuit now says whether its exit has refused it for load under seal, which no other relay can feign. While that is so, the old circuit goes on, and the stream asks again with the same draw (`internal/message/term.go`).
 
-**Test.** The tester's script shows it, in about 15 minutes.
+**Tests.** `TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull` fails without the fix. `TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad` holds the old rule.
 
-**Cost.** None.
+**Cost.** Whoever keeps most exits full can keep the streams that its own exit has. It would get all newcomers that are served anyway.
 
-**Tried or rejected.** Keeping the circuit after any `Overloaded` would hand that choice to the entry. A fix needs package `circuit/client` to say whose refusal it was, and a searching adversary for an exit that fills the others.
+**Still open.** If it is the entry that is full, the stream loses its circuit as before. To keep it on an entry's word would hand that entry the choice of exit.

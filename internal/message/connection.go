@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/base/reason"
@@ -41,6 +42,8 @@ type connection struct {
 	fail    context.CancelCauseFunc
 	keeping context.Context // for as long as the stream has a use for the circuit
 	helpers sync.WaitGroup
+	// draining says that it takes no new messages, since its term has been over for longer than overlap.
+	draining atomic.Bool
 	// described and converses are the writer's: whether it has told the circuit what it writes, and what.
 	described, converses bool
 
@@ -143,24 +146,23 @@ func (c *connection) carry() (successor *connection, err error) {
 // write sends what there is to send. Once the circuit has expired, the next message
 // or reply also starts a new one, which takes over when this one has drained. So no
 // message waits for a handshake. If the new one fails, this one ends all the same: an
-// entry could otherwise keep the stream on an exit of its choice.
+// entry could otherwise keep the stream on an exit of its choice. See offerNext for the exception.
 func (c *connection) write(hello []Frame) (*connection, error) {
 	var (
-		dialed             chan *connection
-		successor          *connection
-		drain              <-chan time.Time
-		answered, draining bool
+		dialed    chan *connection
+		successor *connection
+		answered  bool
 	)
 	for frames := hello; ; frames = nil {
-		frames, inFlight := c.collect(frames, answered, draining)
+		frames, inFlight := c.collect(frames, answered, c.draining.Load())
 		if len(frames) > 0 {
 			c.describe(frames)
 			if err := WriteFrames(c.secure, frames...); err != nil {
 				return successor, err
 			}
 			if dialed == nil && slices.ContainsFunc(frames, isTraffic) && c.expired() {
-				dialed, drain = make(chan *connection), time.After(overlap)
-				c.helpers.Go(func() { c.stream.offerConnection(c.ctx, dialed) })
+				dialed = make(chan *connection)
+				c.helpers.Go(func() { c.offerNext(dialed) })
 			}
 		}
 		if inFlight == 0 && answered {
@@ -170,8 +172,6 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 		case <-c.stream.wake:
 		case successor = <-dialed:
 			answered = true
-		case <-drain:
-			draining = true
 		case <-c.ctx.Done():
 			return successor, c.ctx.Err()
 		}
@@ -185,16 +185,4 @@ func isTraffic(f Frame) bool { return f.Kind != KindHello && f.Kind != KindPing 
 func (c *connection) expired() bool {
 	circuit, ok := c.raw.(interface{ Expired() bool })
 	return ok && circuit.Expired()
-}
-
-// offerConnection sends a new connection, or nil if none could be made.
-func (s *Stream) offerConnection(ctx context.Context, to chan<- *connection) {
-	conn, _ := s.prepare(ctx, 0, false)
-	select {
-	case to <- conn:
-	case <-ctx.Done():
-		if conn != nil {
-			conn.close()
-		}
-	}
 }

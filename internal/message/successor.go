@@ -129,6 +129,12 @@ func (s *Stream) prepare(ctx context.Context, failures int, eager bool) (*connec
 	if err != nil {
 		return nil, err
 	}
+	return c.shakeHands(ctx, eager)
+}
+
+// shakeHands returns a challenger once its handshake is done, or closes it.
+func (c *connection) shakeHands(ctx context.Context, eager bool) (_ *connection, err error) {
+	s := c.stream
 	watch := func(on bool) {
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -273,6 +273,7 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 	c.restarts++
 	c.user.waiting = append(c.user.waiting, c)
 	c.noteRefusal(verdict)
+	c.exitFull = verdict.Code == reason.Overloaded
 	c.restartAt = now + c.backoff(c.restarts, verdict)
 	switch verdict.Code {
 	case reason.StaleEpoch:

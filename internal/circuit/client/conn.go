@@ -42,6 +42,7 @@ type Conn struct {
 	refusedIn uint64       // the epoch of the attempt that met it
 	restartAt clock.Time   // when a refused circuit starts again
 	restarts  int
+	exitFull  bool // the exit itself has refused it for load
 
 	monitor       monitor
 	missingBefore int   // missingFrames, at the last progress

@@ -84,6 +84,12 @@ func (c *Conn) Expired() (expired bool) {
 	return expired
 }
 
+// ExitIsFull reports whether the exit has refused the circuit for load, under its seal, and has not taken it since.
+func (c *Conn) ExitIsFull() (full bool) {
+	c.client.locked(func() { full = c.exitFull && !c.accepted })
+	return full
+}
+
 // Exit names the circuit's exit, and says whether the consensus offers its user no other.
 func (c *Conn) Exit() (id keys.ID, only bool) {
 	c.client.locked(func() { id, only = c.path.Exit.ID, !c.hasOtherExit() })

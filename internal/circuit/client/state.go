@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"time"
 
@@ -69,6 +70,12 @@ func readState(file string) (savedState, error) {
 	}
 	return parseState(text)
 }
+
+// stateStart is how every release has begun a user's file.
+var stateStart = regexp.MustCompile(`^\{"version":\d+,"entries":(null|\[\]|\[\{"id":"[0-9a-f]{64}")`)
+
+// IsState reports whether a file's content is a user's state, of any version and even if its end is damaged.
+func IsState(content []byte) bool { return stateStart.Match(content) }
 
 // Expired reports whether a user's file holds nothing that still matters at now.
 func Expired(stateFile string, now time.Time) bool {

@@ -2,14 +2,18 @@ package circuittest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/message"
+	"lanternpost/internal/transport/cell"
 )
 
 func (s *source) attach(t *testing.T, size int, patience time.Duration) error {
@@ -65,6 +69,42 @@ func TestAMessageTakesItsCircuitBackFromAFile(t *testing.T) {
 		}
 		if err := <-attached; err != nil || s.circuits()[0].Fate() != client.Open {
 			t.Errorf("the file: %v; the circuit is %v", err, s.circuits()[0].Fate())
+		}
+	})
+}
+
+// The exit has one place, which the stream holds for over two terms.
+func TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(20, 1))
+	specs[1].Sockets = 1
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		if longest := s.chat(t, 25*time.Minute, 2*time.Second, time.Minute, func() {}); longest > time.Second || !s.keptFirstCircuit() {
+			t.Errorf("a message took %v, and the first circuit is %v", longest, s.circuits()[0].Fate())
+		}
+	})
+}
+
+// Only the exit's own word counts. The entry refuses every circuit after the first for load, to keep the stream on its exit.
+func TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(20, 1))
+	specs[0].Absent = true
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		var first *playedCircuit
+		n.playEntry(n.Nodes[0], func(circuit *playedCircuit, _ *cell.Cell, _ bool) bool {
+			if first = cmp.Or(first, circuit); circuit != first {
+				circuit.sayLegsDown(reason.Overloaded)
+			}
+			return circuit == first
+		})
+		s, began := n.newSource(t, n.hostInbox(new(atomic.Bool))), time.Now()
+		for time.Since(began) < 14*time.Minute && s.send(t, time.Minute) {
+			time.Sleep(2 * time.Second)
+		}
+		if time.Since(began) < shortestTerm || s.circuits()[0].Fate() == client.Open {
+			t.Errorf("after %v the first circuit is %v", time.Since(began), s.circuits()[0].Fate())
 		}
 	})
 }

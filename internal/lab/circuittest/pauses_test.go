@@ -1,12 +1,14 @@
 package circuittest
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"testing"
 	"time"
 
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/lab/testkit"
 )
 
 // The exit has so little memory that it takes back credit, and discards cells that were sent within it.
@@ -53,4 +55,23 @@ func TestADestinationThatPausesIsNoFaultOfThePath(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The end of the download is beyond the client's credit, and yet the exit has read it.
+func TestAReaderThatPausesGetsTheEndOfADownload(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(100, 1)), func(t *testing.T, n *Network) {
+		for size := 1_980_000; size < 2_030_000; size += 24_000 {
+			sent := randomBytes(size)
+			s, _ := n.newSession()
+			conn := dial(t, s, n.Host(func(conn net.Conn) { _, _ = conn.Write(sent) }))
+			_ = conn.SetDeadline(time.Time{})
+			testkit.Must(0, conn.CloseWrite())
+			time.Sleep(time.Hour)
+			if got, err := io.ReadAll(conn); err != nil || !bytes.Equal(got, sent) {
+				t.Errorf("%d bytes of %d arrived: %v", len(got), size, err)
+			}
+			_ = conn.Close()
+		}
+	})
 }

@@ -1,0 +1,63 @@
+package message
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// offerNext sends a connection of the next term, or nil if none could be made. While that term's exit itself refuses
+// for load, this connection goes on, and the same draw is tried again. No other relay can feign that refusal.
+func (c *connection) offerNext(to chan<- *connection) {
+	s := c.stream
+	var attempt atomic.Pointer[connection]
+	drain := time.NewTicker(overlap)
+	c.helpers.Go(func() {
+		defer drain.Stop()
+		for c.ctx.Err() == nil {
+			select {
+			case <-drain.C:
+				c.setDraining(!attempt.Load().exitIsFull())
+			case <-c.ctx.Done():
+			}
+		}
+	})
+	var next *connection
+	for failures := 1; c.ctx.Err() == nil; failures++ {
+		dialled, err := s.connect(c.ctx, 0, true)
+		if attempt.Store(dialled); err == nil {
+			next, err = dialled.shakeHands(c.ctx, false)
+		}
+		if err == nil || !dialled.exitIsFull() {
+			break
+		}
+		pause := backoff(err, failures, maxBackoff, rand.Float64())
+		drain.Reset(pause + overlap)
+		c.setDraining(false)
+		select {
+		case <-time.After(pause):
+		case <-c.ctx.Done():
+		}
+	}
+	select {
+	case to <- next:
+	case <-c.ctx.Done():
+		if next != nil {
+			next.close()
+		}
+	}
+}
+
+func (c *connection) setDraining(draining bool) {
+	c.draining.Store(draining)
+	c.stream.wakeWriter()
+}
+
+// exitIsFull reports whether a connection's exit has refused it for load, under its seal. It is false of nil.
+func (c *connection) exitIsFull() bool {
+	if c == nil {
+		return false
+	}
+	circuit, ok := c.raw.(interface{ ExitIsFull() bool })
+	return ok && circuit.ExitIsFull()
+}
