@@ -49,6 +49,7 @@ type view struct {
 	previous, current, next *edition
 	// differences are encoded items, one an epoch, up to the newest edition.
 	differences [][]byte
+	departed    []departure
 	changed     chan struct{} // closes when current is replaced
 	grown       chan struct{} // closes when there is a newer edition
 }
@@ -126,6 +127,9 @@ func (t *Tracker) add(s Signed, difference []byte, from origin) error {
 			return fmt.Errorf("epoch %d does not start until %v, and its parent is missing", doc.Epoch, doc.Start)
 		}
 		v.previous, v.current, v.next, v.differences = t.inForce(old), added, nil, nil
+	}
+	if t.cfg.Mirror == nil {
+		v.departed = old.departures(doc)
 	}
 	v.grown = make(chan struct{})
 	t.replace(old, v)

@@ -47,9 +47,13 @@ func (r *Relay) roomFor(cost int) int {
 
 func (r *Relay) full() bool { return r.roomFor(hopCost) == 0 }
 
-func (r *Relay) overloaded() bool {
+func (r *Relay) overloaded() bool { return r.endpoint.Overloaded() || r.full() || r.outOfCells() }
+
+// outOfCells reports whether the cells' memory is spent. An entry or a middle then holds one
+// cell of bulk each way for a circuit, which is part of its cost, and the ends resend the rest.
+func (r *Relay) outOfCells() bool {
 	cells := &r.endpoint.Cells // what streams may always hold is part of their cost
-	return r.endpoint.Overloaded() || r.full() || cells.InUse() > cells.Limit+r.streams*cell.Reserve
+	return cells.InUse() > cells.Limit+r.streams*cell.Reserve
 }
 
 // standing is what a build is for.

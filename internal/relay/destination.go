@@ -21,6 +21,7 @@ type destination struct {
 	cancel    context.CancelFunc
 	stopWatch func() bool
 	external  link.External
+	window    receiveWindow
 
 	taken    int64       // bytes, by the upload
 	jammedAt clock.Time  // see endAt
@@ -75,6 +76,7 @@ func (x *exitCircuit) connected(conn TCPConn, err error) {
 	// is a reset, so that a cut stream cannot pass for a whole one.
 	_ = d.tcp.SetLinger(0)
 	d.tcp.SetPacingRate(pacingShare * r.endpoint.Bandwidth())
+	d.window.start(d.tcp, &r.backlogs)
 	if r.config.WrapDestination != nil {
 		d.conn = r.config.WrapDestination(conn)
 	}

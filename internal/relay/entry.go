@@ -66,7 +66,7 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 	verdict := r.judgeExtend(from, request.Epoch, standingOf(known, request.Again))
 	var middle *peer
 	if verdict.Code == reason.None {
-		middle = r.dial(request.Middle)
+		middle = r.dial(r.config.Directory.Lookup(request.Middle))
 		if middle == nil {
 			verdict.Code = reason.NoPath
 		}
@@ -166,7 +166,11 @@ func (e *entryCircuit) receive(_ *peer, c *cell.Cell) bool {
 	e.renewedAt, c.Route = now, split.Route(c.Strip(split.RouteSize))
 	size := c.Len() * split.Route(c.Route).Copies()
 	c.Bulk = c.Bulk || !e.client.meter.Chat(now, r.endpoint.Bandwidth()/chatCircuitsPerClient, size/chatCircuitsPerClient)
-	if !e.fan.Send(c, cells.Allowance()) {
+	limit := cells.Allowance()
+	if r.outOfCells() && e.fan.Holds() {
+		limit = 0
+	}
+	if !e.fan.Send(c, limit) {
 		r.stats.Drops.QueueFull++
 	}
 	for _, leg := range e.legs {

@@ -59,7 +59,8 @@ type exitLeg struct {
 
 func (r *Relay) join(from *peer, c *cell.Cell) bool {
 	j, err := onion.ParseJoin(c.Body())
-	if err != nil || !r.config.MayExit || !r.faces(consensus.Exit) {
+	// The consensus governs only new circuits, and a leg that is marked Again starts none.
+	if err != nil || !r.config.MayExit || !j.Again && !r.faces(consensus.Exit) {
 		from.send(cell.Destroy, c.Circuit, byte(reason.Protocol))
 		return false
 	}

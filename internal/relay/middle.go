@@ -2,6 +2,7 @@ package relay
 
 import (
 	"lanternpost/internal/base/clock"
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/circuit/onion"
@@ -44,9 +45,7 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 	verdict := r.judge(order.Epoch, standingOf(false, join.Again))
 	var exit *peer
 	if verdict.Code == reason.None {
-		if listed := r.config.Directory.Lookup(order.Exit); listed != nil && listed.Side == consensus.Exit {
-			exit = r.dial(order.Exit)
-		}
+		exit = r.dial(r.exitFor(order.Exit, join.Again))
 		if exit == nil {
 			verdict.Code = reason.ExitLost
 		}
@@ -70,6 +69,17 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 	from.account.circuits++
 	r.stats.MiddleLegs++
 	return true
+}
+
+// exitFor returns the exit to which a leg may go, or nil. The consensus governs only new circuits.
+func (r *Relay) exitFor(id keys.ID, repair bool) *consensus.Relay {
+	if listed := r.config.Directory.Lookup(id); listed != nil && listed.Side == consensus.Exit {
+		return listed
+	}
+	if repair {
+		return r.config.Directory.DepartedExit(id)
+	}
+	return nil
 }
 
 func (m *middleLeg) receive(from *peer, c *cell.Cell) bool {
@@ -107,11 +117,11 @@ func (m *middleLeg) sendOn(c *cell.Cell) {
 	c.Circuit = m.exitID
 	switch own := &m.forward.queue; {
 	case m.answered:
-		m.exit.Forward(own, c)
+		m.forward.forward(m.exit, m.exitID, c)
 	case m.exit.TakesAsChat(own, c):
 		m.exit.SendChat(&m.exit.newcomers, c)
 	default:
-		m.exit.SendBulk(own, c)
+		m.forward.sendBulk(m.exit, c)
 	}
 }
 

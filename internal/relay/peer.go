@@ -98,17 +98,16 @@ type lane struct {
 	number int
 }
 
-// dial returns a link to a relay of the consensus, or nil if there is no such relay.
-func (r *Relay) dial(id keys.ID) *peer {
-	listed := r.config.Directory.Lookup(id)
-	if listed == nil || id == r.responder.ID {
+// dial returns a link to a relay, or nil if it is nil or cannot be dialled.
+func (r *Relay) dial(listed *consensus.Relay) *peer {
+	if listed == nil || listed.ID == r.responder.ID {
 		return nil
 	}
-	lane := lane{id, listed.Addr, rand.IntN(max(r.config.Lanes, 1))}
+	lane := lane{listed.ID, listed.Addr, rand.IntN(max(r.config.Lanes, 1))}
 	if p := r.dialled[lane]; p != nil {
 		return p
 	}
-	key, err := id.LinkKey()
+	key, err := listed.ID.LinkKey()
 	if err != nil {
 		return nil
 	}
@@ -159,7 +158,20 @@ type direction struct {
 // forward sends a cell on, as bulk if it came as bulk or the circuit is too busy to be chat.
 func (d *direction) forward(to *peer, circuit uint32, c *cell.Cell) {
 	c.Circuit = circuit
-	to.Forward(&d.queue, c)
+	if to.TakesAsChat(&d.queue, c) {
+		to.SendChat(&d.queue, c)
+	} else {
+		d.sendBulk(to, c)
+	}
+}
+
+func (d *direction) sendBulk(to *peer, c *cell.Cell) {
+	if r := to.relay; r.outOfCells() && d.queue.Len() > 0 {
+		r.stats.Drops.QueueFull++
+		r.endpoint.Cells.Free(c)
+		return
+	}
+	to.SendBulk(&d.queue, c)
 }
 
 // handler is the Relay as a link.Handler.

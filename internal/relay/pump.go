@@ -118,14 +118,16 @@ func downloadCells(grant float64) int {
 func (x *exitCircuit) download(d *destination) {
 	e := x.relay.endpoint
 	buffer := copyBuffer{cells: &e.Cells}
-	var window receiveWindow
+	window := &d.window
 	busy, grant := false, 0.0
 	e.Lock()
 	defer e.Unlock()
 	defer buffer.shrink()
+	defer window.book(false)
 	for {
 		if x.Stream.Writable() == 0 {
 			buffer.shrink() // the wait is for the client, and may be long
+			window.book(true)
 		}
 		room, err := x.AwaitRoom()
 		if err != nil {
@@ -152,6 +154,7 @@ func (x *exitCircuit) download(d *destination) {
 		d.external.In = x.Stream.WritePrecedence(e.Now())
 		grant, wait = e.ReceivedExternal(&d.external, size, acks)
 		window.follow(d.tcp, e.Now(), n, grant)
+		window.book(n == len(chunk))
 		_, _ = x.WriteLocked(chunk[:n]) // AwaitRoom meets the same error
 		if err != nil {
 			x.endDownload(err)

@@ -76,6 +76,7 @@ type Relay struct {
 	builds          pace.Bucket // what all accounts share
 	unsentLegs      int         // that wait for their client's turn
 	streams         int         // exit circuits and mirrors, until their goroutines and sockets are gone
+	backlogs        socketBudget
 	crowding        crowding
 	draining        bool
 	stats           Stats
@@ -102,6 +103,7 @@ func New(config Config) (*Relay, error) {
 		Socket: config.Socket, Handler: (*handler)(r), Key: new(crypt.NewPair(config.Identity.LinkSecret())),
 		Bandwidth: config.Bandwidth, Memory: r.part,
 	})
+	r.backlogs.free = int(r.part / 2)
 	r.memory.Cells = &r.endpoint.Cells
 	r.drills = drill.New(r.endpoint, config.Directory, config.Identity.ID(), r.dialForDrill)
 	return r, nil

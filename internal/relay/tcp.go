@@ -5,7 +5,6 @@ import (
 	"net"
 	"time"
 
-	"lanternpost/internal/base/clock"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/transport/tcp"
 )
@@ -39,6 +38,8 @@ type TCPConn interface {
 	Queue() (queue time.Duration, refused bool)
 	// SetReceiveWindow bounds the bytes that the destination may have in flight.
 	SetReceiveWindow(bytes int)
+	// SetReadBuffer bounds what the kernel holds unread. Linux takes twice as much, for its overhead.
+	SetReadBuffer(bytes int) error
 }
 
 // keepAlive finds a destination that has vanished, and outlasts any outage that the circuit would.
@@ -54,22 +55,4 @@ func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error)
 		return nil, err
 	}
 	return kernelConn{tcp.Wrap(conn.(*net.TCPConn))}.outlasting(onion.Hold), nil
-}
-
-// receiveWindow holds a destination to its grant of the inbound link.
-type receiveWindow struct {
-	setAt clock.Time
-	due   int // bytes until it is worth three system calls again
-}
-
-func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, rate float64) {
-	const period, slack, most = 40 * time.Millisecond, 4 * time.Millisecond, 2 << 20
-	w.due -= received
-	if now-w.setAt < period || w.due > 0 {
-		return
-	}
-	w.setAt, w.due = now, 3*tcpSegment
-	if roundTrip, segment := conn.Path(); segment > 0 {
-		conn.SetReceiveWindow(min(max(int(rate*(roundTrip+slack).Seconds()), 3*segment), most))
-	}
 }

@@ -57,8 +57,6 @@ func queueOf(info unix.TCPInfo) (queue time.Duration, refused bool) {
 
 func (c kernelConn) SetReceiveWindow(bytes int) {
 	c.control(func(fd int) {
-		// Fixing the buffer also stops the kernel from raising the clamp again.
-		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, max(bytes*3/2, 64<<10))
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, bytes)
 	})
 }

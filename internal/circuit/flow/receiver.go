@@ -26,6 +26,7 @@ type receiver struct {
 	acknowledged uint32 // next, as last sent
 	promised     uint32 // the end of the last credit
 	end          uint32 // the cell after the last one, if ending is set
+	askedUpTo    uint32 // follows a cell that asked for an acknowledgement, and overtook others
 	ending       bool
 	bulk         bool // the class of the last cell that came in order
 	full         bool // that cell
@@ -150,6 +151,9 @@ func (s *Stream) advance(now clock.Time, c *cell.Cell) {
 	}
 	for r.advancedAt = now; ; s.memory.Reordering-- {
 		r.next, r.full = r.next+1, c.Len() == MaxSegment
+		if r.next == r.askedUpTo {
+			r.ackWithin(now, 0)
+		}
 		if c.Len() > 0 {
 			r.ready.Push(c)
 			if c.Kind == signalKind {

@@ -39,6 +39,7 @@ type sender struct {
 	first       uint32
 	sent        int
 	lost        int    // segments marked for resending
+	unasked     int    // cells sent since askIfSpent last asked
 	limit       uint32 // the end of the peer's credit
 	peer        ack    // the newest
 	window      window
@@ -73,7 +74,7 @@ func (s *sender) credit() int { return int(int32(s.limit-s.first)) - s.sent }
 // ties up one cell.
 func (s *Stream) Writable() int {
 	snd := &s.send
-	cells := min(min(maxUnsent, snd.credit()+1)-snd.unsent(), s.memory.Cells.Allowance()-snd.segments.Len())
+	cells := min(min(maxUnsent, snd.credit()+1)-snd.unsent(), s.sendAllowance()-snd.segments.Len())
 	return max(cells, 0) * MaxSegment
 }
 
@@ -176,6 +177,9 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 	}
 	if seg.last {
 		f.flags |= isLast
+	}
+	if s.Answers {
+		s.askIfSpent(f)
 	}
 	scout := f.seq%scoutGap == 0 && s.legs.queue > targetQueue
 	return seg, seg.bulk && !urgent && !scout

@@ -86,6 +86,9 @@ func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) boo
 		if f.ack.covered && int32(s.recv.next-f.seq) <= 0 { // it is not in order, and its sender has no timer
 			s.ask = true
 		}
+		if kept && f.flags&isQuestion != 0 && int32(s.recv.next-f.seq) <= 0 {
+			s.recv.askedUpTo = f.seq + 1
+		}
 		if kept {
 			return true
 		}

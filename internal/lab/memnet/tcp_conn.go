@@ -184,6 +184,9 @@ func (c *Conn) SetPacingRate(rate float64) { c.locked(func() { c.pacingRate = ra
 // SetReceiveWindow implements relay.TCPConn.
 func (c *Conn) SetReceiveWindow(bytes int) { c.locked(func() { c.window = bytes }) }
 
+// SetReadBuffer implements relay.TCPConn. The buffer here follows the window.
+func (c *Conn) SetReadBuffer(int) error { return nil }
+
 // Path implements relay.TCPConn.
 func (c *Conn) Path() (roundTrip time.Duration, segment int) {
 	c.locked(func() { roundTrip, segment = c.leastRTT, c.mss })

@@ -89,6 +89,11 @@ func (f *Fan) Discard() { f.Endpoint.Cells.FreeAll(&f.waiting) }
 // Waiting returns the number of bulk cells that have no leg yet.
 func (f *Fan) Waiting() int { return f.waiting.Len() }
 
+// Holds reports whether any cell waits, for a leg or at one.
+func (f *Fan) Holds() bool {
+	return f.waiting.Len() > 0 || slices.ContainsFunc(f.legs[:], func(leg *Leg) bool { return leg != nil && leg.queue.Len() > 0 })
+}
+
 // Send takes a cell with a Route, and sends it as its class says. It returns
 // false if it had to drop the cell, because limit cells are waiting already.
 func (f *Fan) Send(c *cell.Cell, limit int) bool {

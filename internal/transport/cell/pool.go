@@ -58,7 +58,12 @@ const Reserve = 4
 
 // Allowance is how many cells one holder may have now: a fraction of what is
 // free. Greedy holders thus stop short of the limit, and leave room for others.
-func (p *Pool) Allowance() int { return max((p.Limit-p.ChatLimit()-p.inUse)/16, Reserve) }
+func (p *Pool) Allowance() int { return p.AllowanceAbove(0) }
+
+// AllowanceAbove is Allowance for holders that must leave so many cells to others.
+func (p *Pool) AllowanceAbove(kept int) int {
+	return max((p.Limit-p.ChatLimit()-kept-p.inUse)/16, Reserve)
+}
 
 // ChatLimit is the part of the budget that Allowance leaves to the chat on links.
 func (p *Pool) ChatLimit() int { return p.Limit / 4 }

@@ -1,0 +1,22 @@
+package flow
+
+// modestWindow is the most that an exit's stream may hold once only a third of the streams' memory is free. An exit
+// cannot drop the cells of clients that have vanished, so a few large windows must not leave the others with the least.
+const modestWindow = 32
+
+// sendAllowance is how many unacknowledged cells the stream may hold.
+func (s *Stream) sendAllowance() int {
+	cells := s.memory.Cells
+	if !s.Answers {
+		return cells.Allowance()
+	}
+	return min(cells.Allowance(), max(cells.AllowanceAbove(cells.Limit/4), modestWindow))
+}
+
+// askIfSpent asks for an acknowledgement once in each window that memory keeps too small to earn a prompt one.
+func (s *Stream) askIfSpent(f *frame) {
+	snd, allowance := &s.send, s.sendAllowance()
+	if snd.unasked++; allowance < ackCells && snd.sent >= allowance && snd.unasked >= allowance {
+		f.flags, snd.unasked = f.flags|isQuestion, 0
+	}
+}

@@ -1,0 +1,18 @@
+# An exit can confirm a guess at a circuit's entry
+
+Status: open
+
+The journal of vouching admitted it. An exit tells a middle that its part is spent, and floods that middle through a guessed entry. A user's new legs lose the mark of vouching only if they come through that entry. `TestKnownBugExitConfirmsEntry` shows it.
+
+**Cause.** The mark says that a leg's sender has lately sent few builds, and the exit can change that for one sender.
+
+**Why it stays.** We weighed four changes, and built none.
+
+| Change | Against |
+| --- | --- |
+| Remove vouching | One hostile entry then shuts all users out of a middle's part at an exit. |
+| Have the middle drop the builds that it cannot vouch for, and send no mark | The exit sees the missing legs instead, and the user loses them. |
+| Always pass the warning on, so that the entry vouches for its user | Clients are free, so the exit floods through many that are each vouched for. |
+| Mark at random | The exit needs only a few more legs, and the flood gets that share of the reserve. |
+
+Any rule that is fair among entries treats a flooded entry's users differently. A cure needs a price for builds, such as a proof of work, which is a new protocol.
