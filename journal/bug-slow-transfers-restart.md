@@ -17,6 +17,7 @@ Two of a stream's transfers may hold known seats, and one whose bytes move is no
 
 **Still open.** The script sources/09 still fails at 64 kbit/s. With both ends logged, the inbox never hung up and no stream dialled again. But four of six downloads got only 40 to 55% of a full line, with stalls of up to 16 s.
 So the waste lies below the stream, perhaps in needless resends behind a queue of 4 s. Such a reply of 2 MB takes about twelve minutes in place of five.
+A later run, without logging, showed the like at 96 kbit/s: up to 2.9 times a reply's size on the line, and 1.5 times for the file that is the script's control. A stall of 28 s would also make the source race a successor and start the reply again, which that run does not rule out.
 
 **Wrong guesses.** A small send buffer would also make room show sooner, but limits fast paths. Giving the seats to a stream's two oldest transfers starves it, since those are the next to be displaced.
 
