@@ -14,4 +14,6 @@ A standby could not be copied anew, because its slot existed.
 **Test.** `TestTheManualsStepsForPostgresLoseNothing` and `TestTheManualsBackupOfAServerWithoutAStandby` run the commands as the page gives them.
 The two scripts hold the old commands, so they need the new ones put in.
 
+**Found in the fix** by its tester, a model: the tools also refuse `pool_max_conns`, which the page had begun to mention. The commands now take that out too, and the second test's URL has it.
+
 **Cost.** Operators have to change their backup jobs.

@@ -14,6 +14,10 @@ Reads, pings and each step of a key's renewal have deadlines. Opening has none, 
 
 **Test.** `TestANewPrimaryIsFoundPastSilentAddressesAndHungReads` and `TestAPrimaryThatComesBackAfterAPromotionIsNotUsed`.
 
+**Found in the fix** by its tester, a model: while the new primary restarted, a running process went back to an old one that had returned. With `standby=none` that one gave receipts, and the messages were lost.
+A process now refuses an earlier timeline of a cluster whose later one it has used, and `TestAProcessDoesNotGoBackToAnOldPrimaryWhileTheNewOneIsDown` shows it.
+One that starts while only the old primary answers cannot know, so the manual still says never to start that server. A restore of the servers' files from before a promotion needs a restart of the inbox.
+
 **Cost.** A failure costs a connection to each address, and half a second while one is silent. A read that takes over 15 s fails.
 
 **Not done.** Closing every socket at every failure would let one lane's timeout abort the other lanes' commits.

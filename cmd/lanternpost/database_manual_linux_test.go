@@ -294,7 +294,7 @@ func TestTheManualsStepsForPostgresLoseNothing(t *testing.T) {
 func TestTheManualsBackupOfAServerWithoutAStandby(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t)
-	o.url = pgtest.URL("postgres", pgtest.Start(t)) + "&standby=none"
+	o.url = pgtest.URL("postgres", pgtest.Start(t)) + "&standby=none&pool_max_conns=8"
 	o.makeInbox()
 	o.send("one")
 	o.backUpPostgres()

@@ -63,11 +63,11 @@ func (f *finder) find(ctx context.Context) (_ *primary, searched bool, _ error) 
 // choose keeps the present primary unless it has gone, or another has been promoted after it.
 func (f *finder) choose() error {
 	doubts, former := f.doubts.Load(), f.chosen.Load()
-	var timeline string
+	var known answer
 	if former != nil {
-		timeline = former.timeline
+		known = former.answer
 	}
-	answers, err := search(f.ctx, f.config, timeline)
+	answers, err := search(f.ctx, f.config, known)
 	if err != nil {
 		return err
 	}

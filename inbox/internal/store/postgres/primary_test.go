@@ -165,3 +165,32 @@ func TestNewsThatIsLostWithItsSessionIsMadeUpFor(t *testing.T) {
 	testkit.Must(0, writer.Update(t.Context(), kv.Turn{Lane: 1}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{}, nil }))
 	testkit.Eventually(t, "the other process to hear", func() bool { return alarms.Load() == 2 })
 }
+
+// Without a standby, nothing else keeps the old primary from confirming what the new one will never have.
+func TestAProcessDoesNotGoBackToAnOldPrimaryWhileTheNewOneIsDown(t *testing.T) {
+	t.Parallel()
+	old, unrelated := pgtest.Start(t), pgtest.Start(t)
+	promoted := old.Standby()
+	unrelated.Stop()
+	db := openURL(t, pgtest.URL("postgres", old, promoted, unrelated)+"&standby=none")
+	write(t, db, row(1, 0))
+	old.SQL("alter system reset synchronous_standby_names")
+	old.Stop()
+	promoted.Promote()
+	commits := func() bool { return writeWithin(t, testkit.Patience, db, kv.Changes{}) == nil }
+	testkit.Eventually(t, "a commit on the new primary", commits)
+	old.Resume()
+	promoted.Stop()
+	for range 2 {
+		if err := writeWithin(t, testkit.Patience, db, kv.Changes{}); !errors.Is(err, kv.ErrUnavailable) {
+			t.Fatalf("with only the old primary up, a commit gave %v", err)
+		}
+	}
+	promoted.Resume()
+	testkit.Eventually(t, "a commit after its restart", commits)
+
+	// New servers count their promotions afresh.
+	promoted.Stop()
+	unrelated.Resume()
+	testkit.Eventually(t, "a commit on a new server", commits)
+}

@@ -17,8 +17,8 @@ const watchForWait = `select exists (select from generate_series(1, 2000) look,
 
 // A * in synchronous_standby_names lets any client of the log end a commit's wait, such as a backup or an
 // archiver. askHolder then tells whether a standby has the commit too. A role with pg_read_all_stats sees which
-// clients replay the log, and how far each is. For any other, a standby is one with the name walreceiver or its cluster's.
-// Its slot shows how far it is, and one without a slot counts only while nothing else is connected.
+// clients replay the log, and how far each is. For any other, a standby is one with the name walreceiver, its cluster's, or one as the
+// manual gives. Its slot shows how far it is. One without a slot counts only if nothing else is connected before or after a wait.
 const (
 	askHolder = `select case
 			when bool_or(standby and held >= nullif(current_setting('` + awaited + `', true), '')::pg_lsn) then '` + heldByStandby + `'
@@ -26,7 +26,8 @@ const (
 			when bool_or(standby and held is not null) then '` + standbyBehind + `'
 			else '' end
 		from (select coalesce(flush_lsn, restart_lsn) as held, activity.datid is null and
-				(replay_lsn is not null or application_name in ('walreceiver', nullif(current_setting('cluster_name'), ''))) is true as standby
+				(replay_lsn is not null or starts_with(application_name, 'standby_') or
+					application_name in ('walreceiver', nullif(current_setting('cluster_name'), ''))) is true as standby
 			from pg_stat_get_wal_senders() sender cross join pg_stat_get_activity(sender.pid) activity
 			left join pg_get_replication_slots() on active_pid = sender.pid) senders`
 

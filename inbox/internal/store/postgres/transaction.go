@@ -218,7 +218,7 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 	if err != nil {
 		return err
 	}
-	for loaded := table.loaded; ; {
+	for before := (settings{loaded: table.loaded}); ; {
 		var keys, values, deleted [][]byte
 		slices.SortFunc(changes.Writes, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
 		for _, pair := range changes.Writes {
@@ -269,12 +269,13 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 				return err
 			}
 			w.heeded = now.loaded
-		case now.loaded.Equal(loaded):
+		case !w.alone && now.holder == onlyStandbys && before.holder != onlyStandbys: // another client may have ended the wait, and left
+		case now.loaded.Equal(before.loaded):
 			return w.awaitStandby(ctx, now.holder)
 		}
-		// The settings are new to this session, and may have been different for a moment, which ends every
-		// wait with success. Another commit waits for this one too.
-		changes, loaded = kv.Changes{}, now.loaded
+		// The wait proves nothing. Settings that are new to this session may have been different for a
+		// moment, which ends every wait with success. Another commit waits for this one too.
+		changes, before = kv.Changes{}, now
 	}
 }
 
