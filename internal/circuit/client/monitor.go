@@ -68,6 +68,8 @@ type monitor struct {
 	proof     proof      // which the circuit makes
 	// cutOff is set by the circuit while its entry is silent. The user's own network may be why, so no test is made.
 	cutOff bool
+	// fedAt is set by the circuit to when new data last came from the exit.
+	fedAt clock.Time
 
 	slow slowness // of the exit's answers
 }
@@ -145,7 +147,7 @@ func (m *monitor) next(now clock.Time, quorum int) step {
 		return askMiddles
 	case now < m.since+lateAfter(m.expected):
 		return rest
-	case now >= m.since+onion.Lease:
+	case now >= m.lapsesAt():
 		m.condition = lapsed
 		return end
 	case m.condition == working:
@@ -169,10 +171,13 @@ func (m *monitor) due(quorum int) clock.Time {
 	case m.condition == working:
 		return m.since + lateAfter(m.expected)
 	case m.cutOff:
-		return m.since + onion.Lease
+		return m.lapsesAt()
 	}
-	return min(m.testAt, m.since+onion.Lease)
+	return min(m.testAt, m.lapsesAt())
 }
+
+// lapsesAt counts from the exit's last new data too. An exit that sends it has not forgotten the circuit.
+func (m *monitor) lapsesAt() clock.Time { return max(m.since, m.fedAt) + onion.Lease }
 
 func (m *monitor) witnessed(quorum int) bool { return bits.OnesCount8(m.witnesses) >= quorum }
 

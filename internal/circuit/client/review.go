@@ -75,7 +75,7 @@ func (c *Conn) answered(now clock.Time) {
 
 // update keeps the monitor and the timer in step with the stream. It runs after every event.
 func (c *Conn) update(now clock.Time) clock.Time {
-	c.monitor.cutOff = c.guard.silent()
+	c.monitor.cutOff, c.monitor.fedAt = c.guard.silent(), c.Stream.DeliveredAt()
 	if c.monitor.waiting && now-c.monitor.since > slowestAnswer { // what went missing may have needed no repeat
 		c.missingBefore = c.missingFrames()
 	}

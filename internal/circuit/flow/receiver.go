@@ -34,6 +34,7 @@ type receiver struct {
 	// awaited says that the peer has asked, or sent a cell again. Our last answer may be lost, so the next takes its leg.
 	awaited          bool
 	advancedAt       clock.Time
+	deliveredAt      clock.Time // see DeliveredAt
 	ackBy            clock.Time
 	unacked          int
 	timed, timedData uint8 // the slots that have delivered since the last acknowledgement
@@ -145,7 +146,7 @@ func (s *Stream) evictBeyond(ahead int) bool {
 // advance takes the next cell, and those in the cache that follow it.
 func (s *Stream) advance(now clock.Time, c *cell.Cell) {
 	r := &s.recv
-	r.bulk = c.Bulk
+	r.bulk, r.deliveredAt = c.Bulk, now
 	if r.ready.Len() == 0 {
 		r.reader.waitingSince = now
 	}
@@ -239,5 +240,8 @@ func (s *Stream) Arrived() bool { return s.recv.ending && s.recv.next == s.recv.
 
 // Jammed reports whether neither end lets the other send.
 func (s *Stream) Jammed() bool {
-	return int32(s.recv.promised-s.recv.next) <= 0 && int32(s.send.limit-s.send.first) <= 0
+	return int32(s.recv.promised-s.recv.next) <= 0 && s.Paused()
 }
+
+// DeliveredAt returns when a new cell last arrived in order.
+func (s *Stream) DeliveredAt() clock.Time { return s.recv.deliveredAt }

@@ -83,3 +83,12 @@ func TestKnownBugVanishedClients(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownBugBottleneckEndsCircuits(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
+		if endedByABottleneck(t, n) > 0 {
+			t.Fail()
+		}
+	})
+}

@@ -71,7 +71,9 @@ func (l *Link) Send(c *cell.Cell) {
 
 // SendChat queues a circuit's cell ahead of all bulk, and takes ownership of it.
 func (l *Link) SendChat(q *Queue, c *cell.Cell) {
-	if l.admitChat(c) {
+	if l.isFutile(q, c) {
+		l.endpoint.drop(c)
+	} else if l.admitChat(c) {
 		q.link = l
 		l.out.rings[Chat].push(q, Chat, c)
 		l.offerClass(Chat)
