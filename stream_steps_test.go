@@ -3,7 +3,9 @@ package lanternpost_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,8 +26,9 @@ type record struct {
 
 // chatApp follows the steps of docs/library.md, with goroutines that send, wait and receive.
 type chatApp struct {
-	stream *lanternpost.Stream
-	crash  context.CancelFunc
+	stream     *lanternpost.Stream
+	crash      context.CancelFunc
+	deliveries sync.Map // by the message's number
 
 	mu sync.Mutex
 	record
@@ -43,16 +46,30 @@ func (a *chatApp) commit(change func()) (done bool) {
 	}
 	time.Sleep(time.Millisecond) // in which receipts and replies arrive
 	change()
-	if state := a.stream.State(); state.Received() == uint64(len(a.Replies)) && a.stream.Status().Connection != lanternpost.Ended {
-		a.State = state
-		for number := range a.Outbox {
-			if number <= state.Saved() {
-				delete(a.Outbox, number)
-			}
-		}
-	}
+	a.saveState()
 	a.disk = testkit.Must(json.Marshal(a.record))
 	return true
+}
+
+func (a *chatApp) saveState() {
+	state, problem := a.stream.State(), a.stream.Status().Problem
+	leapt := errors.Is(problem, lanternpost.ErrForked) || errors.Is(problem, lanternpost.ErrInboxLost)
+	if leapt {
+		state = a.stream.State()
+	}
+	if state.Received() != uint64(len(a.Replies)) || state == a.State {
+		return
+	}
+	outbox, next := map[uint64]string{}, state.Saved()+1
+	for _, number := range slices.Sorted(maps.Keys(a.Outbox)) {
+		if delivery, sent := a.deliveries.Load(number); leapt && (!sent || delivery.(*lanternpost.Delivery).Wait(context.Background()) != nil) || !leapt && number > state.Saved() {
+			outbox[next], next = a.Outbox[number], next+1
+		}
+	}
+	if leapt {
+		a.deliveries.Clear() // their numbers are no longer the outbox's
+	}
+	a.State, a.Outbox, a.Last = state, outbox, next-1
 }
 
 func (a *chatApp) run(ctx context.Context, total uint64) {
@@ -78,6 +95,7 @@ func (a *chatApp) run(ctx context.Context, total uint64) {
 			return
 		}
 		delivery := testkit.Must(a.stream.Send(context.WithoutCancel(ctx), []byte(text)))
+		a.deliveries.Store(next, delivery)
 		running.Go(func() {
 			if delivery.Wait(ctx) == nil {
 				a.commit(func() {})
@@ -121,5 +139,32 @@ func TestTheOutboxStepsLoseAndRepeatNothing(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("the inbox has %q", got)
+	}
+}
+
+func TestTheOutboxStepsHoldWhenAStreamEndsWithAReplyInHand(t *testing.T) {
+	t.Parallel()
+	network, ctx := sharedNetwork(t), testkit.Context(t)
+	client := network.NewClient(t)
+	for _, end := range []error{lanternpost.ErrStreamClosed, lanternpost.ErrForked} {
+		other := openStream(t, client, network.InboxAddress)
+		app := &chatApp{record: record{State: other.State(), Outbox: map[uint64]string{1: "own"}, Last: 1}, commits: 1}
+		testkit.Must(0, testkit.Must(other.Send(ctx, []byte("other"))).Wait(ctx))
+		testkit.Must(network.Inbox.Reply(ctx, streamID(other), []byte("reply"), ""))
+		other.Close()
+
+		app.stream = testkit.Must(client.ResumeStream(app.State))
+		reply, want := testkit.Must(app.stream.Receive(ctx)), map[uint64]string{1: "own"}
+		if errors.Is(end, lanternpost.ErrForked) {
+			delivery := testkit.Must(app.stream.Send(ctx, []byte("own")))
+			app.deliveries.Store(uint64(1), delivery)
+			<-delivery.Done()
+			want = map[uint64]string{2: "own"}
+		}
+		app.stream.Close()
+		app.commit(func() { app.Replies = append(app.Replies, string(reply.Body)) })
+		if app.State.Received() != 1 || !maps.Equal(app.Outbox, want) {
+			t.Errorf("after %v, the state has %d replies, and the outbox is %v", end, app.State.Received(), app.Outbox)
+		}
 	}
 }

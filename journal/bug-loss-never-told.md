@@ -13,3 +13,6 @@ Status: fixed
 **Cost.** An app that hears of a loss only from `Close` hears of it again in its next run.
 
 **Tried or rejected.** `Close` does not move the state, since apps drop its result and then store the state. `Status` and `Watch` must, or an app that learns of ends only there would resume for ever.
+
+**Found after the fix.** A model that tested it showed one more way past a loss. An inbox sends no welcome if it refuses part of a connection's first batch, and only a welcome ended `Rejoin`.
+So after a receipt and a full quota, a second restore skipped that message in silence. Every move of `Saved` now ends it (`TestAReceiptWithoutAWelcomeHidesNoLaterLoss`).

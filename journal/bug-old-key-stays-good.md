@@ -16,3 +16,6 @@ Only the inbox's own handovers make an address stand for it. The library's side,
 **Wrong guess.** A list of keys that were left looked enough for concurrent commands. But a thief can sign a handover to a key of its own, which is on no list.
 
 **Cost.** A command that overlaps another's change of key can fail, and is then run again.
+
+**Found after the fix.** A model that tested it showed that a command which the inbox refused, as for its quota, got no welcome and so kept the old key. A thief then got the next text.
+A stream now takes the key with the inbox's first frame of any kind (`TestARefusedStreamTakesTheInboxsNewKey`).

@@ -25,3 +25,10 @@ A marker that a power cut is sure to destroy, such as one tied to the boot, was 
 
 **Cost.** The conversation file is at version 4, which earlier releases cannot open. A command that differs from the interrupted one, by a file more or less, delivers its text again, and says so.
 The gap of [send-repeats](bug-send-repeats.md) has grown from a removal to a sync.
+
+**Found in the fix.** A model that tested it on real processes found three faults, which are mended.
+
+- 8b727a2 recorded no text, and relied on the equal hash that the salt removes. So its interrupted `send TEXT --file F`, run again with this release, delivered the text twice without a word.
+  A command that carries on one of its uploads now repeats the text too (`TestATextOfVersion1IsRepeatedWithItsFiles`). With no upload to go by, `send` delivers again, and says so if the inbox's last message has the same text.
+- If fde07fa was killed with a file in both its note and the conversation, one copy outlived the repeat, and swallowed the next `send` of that file (`TestAPartThatVersion3LeftTwiceIsRepeatedOnce`).
+- A command that carried on another's upload did not record it as its own. Killed at the file's end and run again, it delivered the file twice (a case of `TestCommandsThatOverlap`).

@@ -13,3 +13,5 @@ Status: partly fixed
 **Cost.** `State` interns its result, which takes a hash and an allocation.
 
 **Tried or rejected.** A plain pointer is not enough, since fmt follows one to a struct when it reports a wrong verb. One case of privacy/05 stays: a JSON log handler calls `json.Marshal` on a struct with an exported state, which is the very call by which apps store it.
+
+`TestKnownBugSecretPrinted` shows it. To hide the state from JSON would have those apps store a placeholder in place of their only copy, which is worse.

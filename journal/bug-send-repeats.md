@@ -11,7 +11,7 @@ No rule can deliver once in the first case and twice in the second. A duplicate 
 If it does not, a kill between the two leaves a command that looks unfinished and has no record.
 
 **What was done.** In both cases the next `send` now says that something may arrive twice. A reply leaves a flag in the conversation, and a kill during the last sync leaves a note of zeros. Neither allows a guess at the text.
-Only a kill in the microseconds between the note's removal and the exit goes untold.
+Only a kill between the note's removal and the exit goes untold. On a busy machine, a later tester met that with 2 of 288 kills at random times.
 
 **Cost.** The erasing must outlast a power cut ([saved-but-not-sent](bug-saved-but-not-sent.md)), so the gap is now one sync long. Of 298 sends that were killed within 20 ms of "Saved", 3 came twice. That was on a machine with a load of 160, where most kills come before the gap, so it does not compare with the earlier 1 of 302.
 

@@ -13,3 +13,5 @@ Status: partly fixed
 **Cost.** Two more syncs of the folder for each file.
 
 **Tried or rejected.** `Download` to an app's own `Destination` has nowhere to keep a mark, and still goes by the length. A digest in the reply would close that, but changes the store and the wire.
+
+`TestKnownBugSpoiltDownload` shows that case. To sync before writing the last byte would still leave that byte in doubt.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestATransferDoesNotTakeItsStreamsError`. It takes over the download case of `TestATransferThatMeetsALossFirstTellsAllOfItOnce`, which demanded this very mistake.
 
 **Cost.** An app that only downloads hears of a loss from its next other call.
+
+**Found in the fix.** A model that tested it saw `replies --into` advise a new conversation, when a restore had taken only the file that it was fetching. It now says that the conversation goes on (a case of `TestCommandsThatOverlap`).

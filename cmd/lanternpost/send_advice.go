@@ -79,7 +79,7 @@ func adviceFor(err error, answered bool, again string) string {
 	case errors.Is(err, message.ErrForgotten):
 		return "An earlier run has probably delivered this text. The same command would now send it as a new message"
 	case errors.Is(err, lanternpost.ErrInboxLost):
-		return "Texts and files that were shown as saved may be gone: send them again in a new conversation, with --to and a new --conversation file"
+		return "It has lost a file that it was sending you. The conversation itself goes on. " + then
 	case errors.Is(err, lanternpost.ErrStreamExpired):
 		return "Start a new conversation, with --to and a new --conversation file"
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):

@@ -29,15 +29,21 @@ type tips struct {
 }
 
 func newTips(t *testing.T, network *lanterntest.Network) *tips {
-	p := &tips{newsroom: newsroom{t, t.TempDir(), network.NetworkFile}, inbox: network.Inbox, stalled: make(chan struct{}, 100)}
+	p := &tips{newsroom: newsroom{t, t.TempDir(), network.NetworkFile}, inbox: network.Inbox}
 	p.after = testkit.Must(p.inbox.Status(t.Context())).Head
-	key, behind, _ := strings.Cut(network.InboxAddress, "@")
-	p.address = key + "@" + testkit.Serve(t, func(exit *net.TCPConn) {
-		conn := testkit.Must(net.Dial("tcp", behind))
-		go p.pass(exit, conn)
-		p.pass(conn, exit)
-	})
+	p.gate(network.InboxAddress)
 	return p
+}
+
+func (p *tips) gate(address string) {
+	key, behind, _ := strings.Cut(address, "@")
+	p.stalled = make(chan struct{}, 100)
+	p.address = key + "@" + testkit.Serve(p.T, func(exit *net.TCPConn) {
+		if conn, err := net.Dial("tcp", behind); err == nil {
+			go p.pass(exit, conn)
+			p.pass(conn, exit)
+		}
+	})
 }
 
 func (p *tips) pass(to, from net.Conn) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,9 @@ func (s source) deliver(ctx context.Context, text []byte, attempt conversation.A
 	if err := l.advance(); err != nil {
 		return err
 	}
-	if behind && err == nil {
+	if unsalted := (message.Salt{}).Chain(attempt.From.Secret); err != nil && l.state().Saved == unsalted.Next(attempt.From.Saved, text) {
+		fmt.Fprintln(os.Stderr, "The inbox's last message has the same text, from an earlier release. This one counts as new, so the text arrives twice.")
+	} else if behind && err == nil {
 		fmt.Fprintln(os.Stderr, "An earlier run had delivered this text, so it was not delivered again."+toHaveItTwice)
 	} else if attempt.Again && err == nil {
 		fmt.Fprintln(os.Stderr, "An earlier run was interrupted as it sent this text, and the inbox has it once."+toHaveItTwice)
@@ -111,14 +114,14 @@ var errOthersUpload = errors.New("the upload is another command's")
 
 // sendFile returns nil once the conversation's file shows the file as saved.
 func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file steady.File, upload conversation.Upload) error {
-	err := l.upload(ctx, file, upload)
+	err := l.upload(ctx, sending, file, upload)
 	spoilt := errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved)
 	if spoilt {
 		fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
 	}
 	if spoilt || errors.Is(err, errOthersUpload) {
 		if upload, err = sending.RestartFile(file.Path()); err == nil {
-			err = l.upload(ctx, file, upload)
+			err = l.upload(ctx, sending, file, upload)
 		}
 	}
 	if err != nil {
@@ -131,19 +134,26 @@ func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file
 }
 
 // upload carries on another command's upload only if the inbox holds it unfinished. It says so only of a large file.
-func (l *line) upload(ctx context.Context, file steady.File, upload conversation.Upload) error {
-	size, partSent := file.Size(), false
+func (l *line) upload(ctx context.Context, sending *conversation.Sending, file steady.File, upload conversation.Upload) error {
+	size := file.Size()
 	if upload.Inherited && size <= smallFile {
 		return errOthersUpload
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var unrecorded error
 	err := l.transfer(ctx, file.Name(), size, func(ctx context.Context, report func(int64)) error {
 		return l.Attach(ctx, lanternpost.Attachment{Name: file.Name(), Content: file, Size: size, ResumeKey: upload.ResumeKey, Progress: func(saved int64) {
-			partSent = partSent || saved < size
+			if upload.Inherited && saved < size {
+				if upload.Inherited, unrecorded = false, sending.CarriesOn(file.Path()); unrecorded != nil {
+					stop()
+				}
+			}
 			report(saved)
 		}})
 	})
-	if err == nil && upload.Inherited && !partSent {
+	if err == nil && upload.Inherited {
 		return errOthersUpload
 	}
-	return err
+	return cmp.Or(unrecorded, err)
 }

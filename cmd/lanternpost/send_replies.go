@@ -72,7 +72,9 @@ func (s source) showReplies(ctx context.Context, all, wait bool, into string) er
 	}
 	for left := max(waiting, 1); left > 0; {
 		replies, err := l.receiveSome(ctx, left, waiting > 0)
-		if err := errors.Join(l.showNew(ctx, replies, into), err); err != nil {
+		if showErr := l.showNew(ctx, replies, into); showErr != nil {
+			return showErr // the stream's state is past these replies, so the next command tells of any loss
+		} else if err != nil {
 			return l.acceptLoss(err)
 		}
 		left -= len(replies)

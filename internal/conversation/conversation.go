@@ -38,8 +38,8 @@ func (c *Conversation) Advance(began, reached message.State) error {
 	if err := c.Follow(began, reached); err != nil {
 		return err
 	}
-	// The source was told only of what began had and the inbox lacks. The next command tells it all.
-	if reached.Losses > c.State.Losses && (c.State.Saved.Number > began.Saved.Number || c.State.File.Number > began.File.Number) {
+	// The loss was worked out from began, which lacks what other commands have done since. The next command tells it all.
+	if reached.Losses > c.State.Losses && !began.Covers(c.State) {
 		return nil
 	}
 	reached.Inbox, reached.Former = c.State.Inbox, c.State.Former

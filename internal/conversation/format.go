@@ -69,6 +69,9 @@ func (d document) conversation() (c Conversation, err error) {
 	for _, name := range slices.Sorted(maps.Keys(d.Uploads)) {
 		earlier.Parts = append(earlier.Parts, savedPart{Name: name, ResumeKey: d.Uploads[name]})
 	}
+	if len(d.Uploads) > 0 {
+		earlier.Parts = append(earlier.Parts, savedPart{Name: anyText, After: hex.EncodeToString(message.Encode(nil, c.State.Saved))})
+	}
 	earlier.Parts = append(earlier.Parts, d.Unfinished...)
 	for _, saved := range append([]savedRecord{earlier}, d.Sends...) {
 		r, err := saved.load()

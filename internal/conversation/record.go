@@ -11,6 +11,8 @@ const (
 	MaxFiles = 1000
 	// maxParts keeps the file small enough to read. Past it, the oldest sends are forgotten.
 	maxParts = 2 * (MaxFiles + 1)
+	// anyText names the text, if there was one, that version 1 sent before its unfinished files. It recorded only its place.
+	anyText = "any text"
 )
 
 // record is what a send needs to be run again. The command holds the lock named ID for as long as it lives.

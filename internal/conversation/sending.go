@@ -65,7 +65,12 @@ func (s *Sending) claim(c *Conversation, dead, names []string) {
 		for _, name := range names {
 			own, other := s.record(c), c.record(id)
 			found := other.part(name)
-			if found == nil || own.part(name) != nil {
+			if found == nil {
+				continue
+			} else if taken := own.part(name); taken != nil {
+				if *taken == *found { // version 3 had it in both its note and the file for a moment
+					other.drop(name)
+				}
 				continue
 			}
 			p, nameless := *found, other.Command == "" && other.Round == c.round
@@ -74,6 +79,10 @@ func (s *Sending) claim(c *Conversation, dead, names []string) {
 				own.set(p)
 				other.drop(name)
 			}
+			if text := other.part(anyText); text != nil && s.textName != "" {
+				own.set(part{Name: s.textName, After: text.After})
+			}
+			other.drop(anyText)
 			s.Repeats, s.MayDouble = s.Repeats || nameless, s.MayDouble || !nameless
 		}
 	}
@@ -162,6 +171,15 @@ func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
 				own.set(part{Name: name, ResumeKey: rand.Text()})
 			}
 			uploads[i] = Upload{own.part(name).ResumeKey, own.part(name).Inherited}
+		}
+	})
+}
+
+// CarriesOn records that the inbox holds an inherited upload unfinished. From then on it is this command's own.
+func (s *Sending) CarriesOn(path string) error {
+	return s.file.Update(func(c *Conversation) {
+		if p := s.record(c).part(c.digest(path)); p != nil {
+			p.Inherited = false
 		}
 	})
 }

@@ -100,7 +100,9 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 	if s.ctx.Err() != nil {
 		return context.Cause(s.ctx)
 	}
-	s.midFrame = false
+	if s.midFrame = false; !c.welcomed { // a refusal or a receipt may come first
+		c.followKey()
+	}
 	switch kind {
 	case KindWelcome:
 		err = c.onWelcome(body)

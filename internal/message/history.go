@@ -104,11 +104,12 @@ func (s *State) take(reply Position) {
 	s.series = pack(all)
 }
 
-// Adopt moves the state on to a message of a store that holds its Saved.
+// Adopt moves the state on to a message of a store that holds its Saved. A receipt can come without a
+// welcome, so Rejoin ends here too, or it would let a restored inbox skip that message as well.
 func (s *State) Adopt(message Position) {
 	s.messages.End(s.Saved)
 	s.messages.End(message)
-	s.Saved = message
+	s.Saved, s.Rejoin = message, 0
 }
 
 // filesChecked notes that one store holds the state's last file and the unchecked ones.
@@ -117,6 +118,15 @@ func (s *State) filesChecked() {
 		s.fileSaved(file)
 	}
 	s.unchecked = ""
+}
+
+// Covers reports whether s is as far on as other in every way, and knows of its files.
+func (s State) Covers(other State) bool {
+	unknown := func(file Position) bool {
+		return file.Number != 0 && file != s.File && !s.files.has(file) && !slices.Contains(s.unchecked.items(), file)
+	}
+	return other.Saved.Number <= s.Saved.Number && other.Received() <= s.Received() &&
+		!slices.ContainsFunc(append(other.unchecked.items(), other.File), unknown)
 }
 
 // mergeFiles takes the later of two states' last files. Nothing shows that a store which holds it holds the earlier

@@ -194,7 +194,7 @@ func (s *State) rejoinMessages(remains Remains, loss *LossError) {
 	if kept == 0 {
 		s.messages = theirs
 	}
-	s.Saved = held
+	s.Saved, s.Rejoin = held, 0
 	s.messages.End(held)
 }
 

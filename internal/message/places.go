@@ -114,16 +114,21 @@ func (s *Stream) triedAddress() bool {
 	return s.places.current == s.state.Inbox.HostPort || s.places.current == s.state.Former
 }
 
-// follow is called with the lock held, at a connection's first welcome. It takes the
-// inbox's key and places from there. An earlier key is no longer accepted after that.
+// followKey is called with the lock held, once the inbox has answered. An earlier key is no longer accepted after that.
+func (c *connection) followKey() {
+	if c.secure == nil {
+		return
+	}
+	state, chain := &c.stream.state, c.secure.ConnectionState().PeerCertificates
+	if steps, succeeds := handovers(chain, state.Inbox.Key); succeeds { // or else a transfer has learnt a later key
+		state.Inbox.Key, state.handovers = KeyOf(chain[0]), state.handovers+steps
+	}
+	c.stream.shareInbox()
+}
+
+// follow is called with the lock held, at a connection's first welcome. It takes the inbox's places from there.
 func (c *connection) follow(additions Additions) {
 	state, reached := &c.stream.state, c.place.hostPort
-	if c.secure != nil {
-		chain := c.secure.ConnectionState().PeerCertificates
-		if steps, succeeds := handovers(chain, state.Inbox.Key); succeeds { // or else a transfer has learnt a later key
-			state.Inbox.Key, state.handovers = KeyOf(chain[0]), state.handovers+steps
-		}
-	}
 	hostPort, former := state.Inbox.HostPort, state.Former
 	c.stream.places = places{current: reached, works: true, spares: hostPorts(additions.Get(TagPlaces))}
 	if reached == state.Inbox.HostPort || reached == state.Former {

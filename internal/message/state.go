@@ -105,14 +105,15 @@ func (s State) Merge(other State) State {
 		}
 		merged.mergeFiles(s)
 		merged.Kept = max(other.Kept, s.Kept)
-	} else { // Positions from before a loss mean nothing after it, unless they lie beyond what it told of.
-		before := s
-		if s.Losses > other.Losses {
-			before, merged.Marks, merged.History = other, s.Marks, s.History
+	} else if s.Losses > other.Losses { // The loss may have passed other by, which has then gone on in the restored store.
+		merged.Marks, merged.History = s.Marks, s.History
+		merged.mergeFiles(other)
+		if _, had := s.seriesWith(other.Taken); !had && other.Taken.Number > max(s.Taken.Number, s.forgotten) {
+			merged.take(other.Taken)
+			merged.Kept = max(other.Kept, s.Kept)
 		}
-		if before.File.Number > merged.fileAtLoss {
-			merged.mergeFiles(before)
-		}
+	} else if s.File.Number > other.fileAtLoss { // Positions from before a loss count only beyond what it told of.
+		merged.mergeFiles(s)
 	}
 	// Rejoin stays with its Saved, since it would let the inbox skip to a later one, of whose loss nobody was told.
 	if s.Saved.Number > other.Saved.Number || s.Saved.Number == other.Saved.Number && s.Losses > other.Losses {

@@ -1,0 +1,47 @@
+package conversation
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// Version 1 left the state before a send's text until its files were saved too, and recorded only those.
+func TestATextOfVersion1IsRepeatedWithItsFiles(t *testing.T) {
+	for file, repeats := range map[string]bool{"/tmp/tip/minutes.pdf": true, "/tmp/tip/other.pdf": false} {
+		path := filepath.Join(t.TempDir(), "conversation.toml")
+		testkit.Must(0, os.WriteFile(path, testkit.Must(os.ReadFile("testdata/version1.toml")), 0o600))
+		opened := testkit.Must(Open(path, nil))
+		after := opened.State.Saved
+		testkit.Must(0, opened.Update(func(c *Conversation) { c.State.Saved.Number++ })) // as `replies` does
+		sending := testkit.Must(opened.Begin(t.Context(), []byte("tip"), []string{file}))
+		testkit.Must(0, sending.SendText(func(a Attempt) error {
+			if (a.From.Saved == after) != repeats || (a.Salt == message.Salt{}) != repeats {
+				t.Errorf("with %s, the text follows message %d with the salt %x", file, a.From.Saved.Number, a.Salt)
+			}
+			return nil
+		}))
+		sending.Close()
+	}
+}
+
+// Version 3 wrote its note before it took the same parts out of the file.
+func TestAPartThatVersion3LeftTwiceIsRepeatedOnce(t *testing.T) {
+	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), newState(), nil))
+	left := record{ID: "EARLIER", Parts: []part{{Name: file.digest("minutes"), ResumeKey: "key"}}}
+	sealed := file.noteKey("NOTE").Seal(0, testkit.Must(json.Marshal(left.save().Parts)), nil)
+	testkit.Must(0, errors.Join(config.Note{Name: "NOTE", Beside: file.path}.Write(sealed), file.Update(func(c *Conversation) { c.sends = []record{left} })))
+	for _, repeats := range []bool{true, false} {
+		sending, uploads := beginFiles(t, file, "minutes")
+		if sending.Repeats != repeats || (uploads[0].ResumeKey == "key") != repeats {
+			t.Errorf("%+v has %v", sending, uploads)
+		}
+		testkit.Must(0, errors.Join(sending.End(), sending.Finish()))
+	}
+}
