@@ -15,3 +15,7 @@ just before each vote, and whenever it repeats its descriptor, so the back-off n
 **Cost.** If every relay really dies, all stay listed until one answers. A dead relay can stay listed for a handshake or two longer.
 
 **Rejected.** The control relay alone is not enough, since a relay in the authority's own rack still answers. Refusing empty documents in the ledger would split a network of mixed releases.
+
+**A case that the fix missed.** The tester of these fixes cut off the machine of a network's only authority, which also ran a relay, and 1 of 7 relays stayed listed (the script break-authorities/03).
+The control must now be on another machine, if most relays are. `TestTheOnlyAuthorityBlamesNoRelayWhenItsMachineIsCutOff` shows it.
+A quorum that is cut off together with relays on other machines still unlists the rest, since it cannot tell that from their death.

@@ -12,5 +12,6 @@ Status: partly fixed
 
 **Still open.** A full file system that copies on write, such as Btrfs or ZFS, can refuse even that write, and so can a disk that was full before the file existed. The relay then warns and carries on.
 Stopping instead would take relays out of service for a full disk. Packets that others send to a relay cannot be capped by it.
+`TestKnownBugQuotaMiscounted` shows the forgotten use, with a limit on the size of files in place of such a file system.
 
 **Cost.** The file is 512 bytes, in the same format.

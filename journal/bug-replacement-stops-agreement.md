@@ -24,3 +24,11 @@ An authority can make a relay that reaches no other request `/v1/update` from an
 
 **Wrong guesses.** With the greeting in place, waiting for relays seemed needless. A new test then grew one authority to four and stopped the founder, the only one that its follower knew.
 Returning the validator updates a block earlier would have forked authorities of the earlier release.
+
+**Found by the tester of these fixes.**
+
+- After a move, `status` showed just "voting" until the next vote. Moving all four authorities on its word stranded the relays of the earlier release (the script break-authorities/02).
+  Each authority now reports the addresses that it votes for, and the command holds a move as pending once a quorum names it. `TestStatusDoesNotCallAMoveFinishedBeforeItIsAgreed` shows it.
+  Counting only the members for whom the address was still new failed, since they commit a vote at different moments.
+- The fix itself let an outgoing authority restart only once after its handover, since that start dropped its own entry from `members.toml` (the script break-authorities/04).
+  The entry now stays. `TestARetiredAuthorityStartsForAsLongAsRelaysMayNeedIt` shows it.

@@ -14,3 +14,6 @@ votes for the witnesses in force, and `status` says why. The rule now also binds
 **Cost.** Where the witnesses are under half already, removing a listed one takes naming others.
 
 **Rejected.** Requiring half at every start would let an outage of witnesses keep the authorities from restarting.
+
+**A bug that the fix brought.** The tester of these fixes found that an authority which had missed a change of witnesses refused the charter in force, since it judged that by its old disk (the script break-authorities/01).
+It now asks the others before it refuses, and starts if they are ahead. `TestAnAuthorityThatMissedAChangeOfWitnessesStartsWithTheCharterInForce` shows it.

@@ -22,6 +22,7 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
+	"lanternpost/internal/relay"
 	"lanternpost/internal/transport/tcp"
 	"lanternpost/internal/transport/udp"
 )
@@ -125,12 +126,14 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
 		archive: cfg.archive(), pending: cfg.pendingFile(), registry: newRegistry(time.Duration(charter.Epoch)), trustsDisk: cfg.TrustDisk,
 	}
+	a.registry.own, _ = relay.OwnAddresses() // where a sandbox hides them, every relay counts as being elsewhere
 	a.warnOfClock.Interval, a.warnOfPending.Interval = time.Hour, time.Hour
 	a.warnOfServing.Interval, a.warnOfCharter.Interval = warnEvery, warnEvery
 	if err := a.openLog(cfg, hooks); err != nil {
 		return err
 	}
-	if err := charter.checkWitnesses(a.agreed.value().State); err != nil {
+	// An old disk cannot judge the witnesses. wantedTerms does, once the authority has caught up.
+	if err := charter.checkWitnesses(a.agreed.value().State); err != nil && !a.log.OthersAreAhead(ctx) {
 		return err
 	}
 	a.loadPending()

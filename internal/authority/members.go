@@ -19,6 +19,7 @@ import (
 // authority remembers where to find the ones that its charter no longer lists.
 
 // memberBook is the members of the last charter, and of earlier ones as far as they were still in force.
+// It always has the authority itself, which relays may need for a while after it has handed over.
 type memberBook struct {
 	Members []Member `toml:"member"`
 }
@@ -46,10 +47,10 @@ func (a *authority) rememberMembers(cfg Config) error {
 		return err
 	}
 	state := a.agreed.value()
-	inForce := slices.Concat(a.log.Validators(), state.Members(), state.Terms.Members)
+	kept := slices.Concat(a.log.Validators(), state.Members(), state.Terms.Members, []keys.ID{a.identity.ID()})
 	a.book.Members = slices.Clone(a.charter.Members)
 	for _, member := range old.Members {
-		if slices.Contains(inForce, member.Key) && !slices.Contains(a.charter.memberKeys(), member.Key) {
+		if slices.Contains(kept, member.Key) && !slices.Contains(a.charter.memberKeys(), member.Key) {
 			a.book.Members = append(a.book.Members, member)
 		}
 	}
@@ -115,6 +116,18 @@ func (a *authority) wantedAddresses(state *ledger.State) []consensus.Authority {
 		}
 	}
 	return list
+}
+
+// wantedMoves returns those of wantedAddresses that would change a member's agreed address.
+func (a *authority) wantedMoves(state *ledger.State) []consensus.Authority {
+	rosters := state.Rosters()
+	if len(rosters) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(a.wantedAddresses(state), func(wanted consensus.Authority) bool {
+		agreed := rosters[len(rosters)-1].Lookup(wanted.ID)
+		return agreed.ID != wanted.ID || agreed.Address == wanted.Address
+	})
 }
 
 // checkSuccessors returns why the charter's members could not take over from the agreed ones now.

@@ -3,6 +3,7 @@ package authority
 import (
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -35,12 +36,18 @@ type registry struct {
 	absence time.Duration
 	wake    chan struct{}     // there is a handshake to try
 	changes watched[struct{}] // of what reachable returns
+	// own are this machine's addresses.
+	own []netip.Addr
 
 	mu     sync.Mutex
 	relays map[keys.ID]*registered
-	// heard is the relay that answered last, at heardAt.
-	heard   weights.Candidate
-	heardAt time.Time
+	// heard is the last answer of any relay, and heardAfar that of one on another machine.
+	heard, heardAfar hearing
+}
+
+type hearing struct {
+	from weights.Candidate
+	at   time.Time
 }
 
 // outcome is what a handshake showed.
@@ -190,11 +197,23 @@ func (g *registry) atStake(id keys.ID, now time.Time) bool {
 	return held.reachable && !held.failingSince.IsZero() && now.Sub(held.failingSince) >= g.absence/2
 }
 
-// lastHeard returns the relay that answered last, and when. The time is zero if none has.
+func (g *registry) afar(addr netip.AddrPort) bool {
+	return !slices.Contains(g.own, addr.Addr().Unmap())
+}
+
+// lastHeard returns the relay that answered last, and when. The time is zero if none has. Relays on this
+// machine answer even while it is cut off, so they count only where they are half of the network.
 func (g *registry) lastHeard() (weights.Candidate, time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.heard, g.heardAt
+	var afar, all int
+	for _, held := range g.relays {
+		afar, all = afar+count(held.reachable && g.afar(held.Addr)), all+count(held.reachable)
+	}
+	if 2*afar > all {
+		return g.heardAfar.from, g.heardAfar.at
+	}
+	return g.heard.from, g.heard.at
 }
 
 func (g *registry) checked(tried weights.Candidate, result outcome, now time.Time) {
@@ -212,7 +231,9 @@ func (g *registry) checked(tried weights.Candidate, result outcome, now time.Tim
 	was, wait := held.reachable, g.checkEvery
 	if result == answered {
 		held.reachable, held.answered, held.failingSince, held.unanswered = true, true, time.Time{}, 0
-		g.heard, g.heardAt = tried, now
+		if g.heard = (hearing{tried, now}); g.afar(tried.Addr) {
+			g.heardAfar = g.heard
+		}
 	} else {
 		if held.failingSince.IsZero() {
 			held.failingSince = now

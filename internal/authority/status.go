@@ -41,6 +41,8 @@ type Status struct {
 	Retired bool
 	// Unfollowed says that most relays have yet to learn of the last change of members or addresses.
 	Unfollowed bool
+	// Addresses are those that it votes for, and Moves those of them that differ from the agreed ones.
+	Addresses, Moves []consensus.Authority
 	// Absent are those of its charter's members, and of those in force, that were silent, or not voting, when it last asked.
 	Absent []keys.ID
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
@@ -66,7 +68,7 @@ func (a *authority) status() Status {
 		Withheld: text(withheld), Unfollowed: a.unfollowed(state.State), Retired: !slices.Contains(slices.Concat(members, a.charter.memberKeys()), a.identity.ID()),
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
 		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
-		Unwitnessed: a.surveyor.unwitnessed(),
+		Unwitnessed: a.surveyor.unwitnessed(), Addresses: a.wantedAddresses(state.State), Moves: a.wantedMoves(state.State),
 	}
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)
@@ -180,7 +182,17 @@ func (c Charter) CallRoll(ctx context.Context) RollCall {
 		})
 	}
 	asking.Wait()
+	for i := range answers {
+		status := &answers[i].Status
+		status.Unfollowed = status.Unfollowed || slices.ContainsFunc(status.Moves, answers.backs)
+	}
 	return answers
+}
+
+// backs reports whether a quorum names an address, so that it will be agreed. No member can tell that
+// alone, since charters may differ in their addresses for good.
+func (r RollCall) backs(move consensus.Authority) bool {
+	return r.count(func(s Status) bool { return slices.Contains(s.Addresses, move) }) >= consensus.Quorum(len(r.inForce()))
 }
 
 // Absent returns the members that do not count towards a quorum.

@@ -180,6 +180,11 @@ func (l *Log) note(seen *survey, got answer) (claim int64) {
 // QuorumAnswers asks the other members, and reports whether those that answer are a quorum with this one.
 func (l *Log) QuorumAnswers(ctx context.Context) bool { return l.survey(ctx, false).quorate }
 
+// OthersAreAhead asks the other members, and reports whether they have agreed on more than this one holds.
+func (l *Log) OthersAreAhead(ctx context.Context) bool {
+	return l.survey(ctx, true).height > l.Height()
+}
+
 // proves reports whether a commit shows that a block of this height was agreed.
 func (l *Log) proves(encoded []byte, height int64) bool {
 	commit, err := decodeCommit(encoded)
