@@ -65,8 +65,8 @@ func TestCommandsThatOverlap(t *testing.T) {
 			r.write("small", []byte("small"))
 			upload := r.command("send", "--file", "big")
 			if said := r.across(upload, func() {
-				r.run("Saved", "send", "--file", "small")
 				r.stall.Store(true) // so that it cannot finish before the loss is told
+				r.run("Saved", "send", "--file", "small")
 				r.restore()
 				r.run("error.*the last file", "replies")
 				r.stall.Store(false)
@@ -123,6 +123,9 @@ func TestCommandsThatOverlap(t *testing.T) {
 				r.check(ctx.Err())
 			}
 			unlock := testkit.Must(config.Lock(r.Context(), path, "update")) // so that it cannot record the file's end
+			if strings.Contains(r.run(".*", "inbox", "read", r.stream)[0], "big") {
+				r.Error("the upload became its own only at its end")
+			}
 			r.restart(func() {})
 			for ctx := testkit.Context(r); !strings.Contains(r.run(".*", "inbox", "read", r.stream)[0], "big"); time.Sleep(50 * time.Millisecond) {
 				r.check(ctx.Err())
