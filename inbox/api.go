@@ -94,8 +94,8 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 	route("GET /v1/messages", in.serveMessages)
 	route("DELETE /v1/messages", func(r *request) (any, error) {
-		through := Cursor(r.required("through"))
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Trim(ctx, through) })
+		through, reader := Cursor(r.required("through")), r.reader()
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.trim(ctx, reader, through) })
 	})
 	route("DELETE /v1/messages/{cursor}", func(r *request) (any, error) {
 		cursor := Cursor(r.required("cursor"))
@@ -168,9 +168,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 }
 
 func (in *Inbox) serveMessages(r *request) (any, error) {
-	after, limit, seconds := Cursor(r.number("after", 0)), r.limit(), r.number("wait", 0)
-	reader := store.Reader{Aside: r.unread.Has("restored")}
-	reader.Restored = Cursor(r.number("restored", 0))
+	after, limit, seconds, reader := Cursor(r.number("after", 0)), r.limit(), r.number("wait", 0), r.reader()
 	return r.unlessBad(func(ctx context.Context) (any, error) {
 		read := func() ([]Message, error) {
 			if err := r.pages.reserve(ctx, in.transit, in.store.Databases()); err != nil {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
 )
 
@@ -62,6 +63,13 @@ func (r *request) number(name string, otherwise uint64) uint64 {
 }
 
 func (r *request) limit() int { return int(min(r.number("limit", 0), MaxPage)) }
+
+func (r *request) reader() store.Reader {
+	if !r.unread.Has("restored") {
+		return store.Reader{}
+	}
+	return store.Reader{Exact: true, Restored: Cursor(r.required("restored"))}
+}
 
 func (r *request) stream(name string) (id StreamID) {
 	if text := r.value(name); text != "" {

@@ -58,6 +58,8 @@ func (b *Bookmark) Pass(cursor Cursor) (isNew bool) {
 // Rewind takes the bookmark back to where the store may first hold something that has not been read.
 func (b *Bookmark) Rewind(lost *LostError) { b.After, b.Restored = lost.Resume, lost.Restored }
 
+func (b *Bookmark) reader() store.Reader { return store.Reader{Exact: true, Restored: b.Restored} }
+
 // Several databases take turns within a stretch, and one may have been an older copy while the stretch was
 // read. Each issues the cursors with one remainder by their number, which a Bookmark does not know. So a
 // stretch's ends are the last cursors read with each remainder, for every number. The same goes for

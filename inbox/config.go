@@ -33,6 +33,7 @@ const (
 	successionFile = "succession.pem"
 	tokenFile      = "api.token"
 	storeDir       = "store"
+	ledgerFile     = "cursors.json"
 )
 
 const (
@@ -99,6 +100,8 @@ type Config struct {
 	Identity ed25519.PrivateKey `toml:"-"`
 	// Logger is quiet by default. It never gets a message, a stream or an address.
 	Logger *slog.Logger `toml:"-"`
+
+	ledger string // see store.Options
 }
 
 // LoadConfig reads an inbox.toml. The file's folder becomes Dir.

@@ -2,26 +2,18 @@
 
 package inbox
 
-import (
-	"testing"
-
-	"lanternpost/internal/base/kv"
-)
+import "testing"
 
 // See journal/bug-databases-skip.md.
 func TestKnownBugDatabasesSkip(t *testing.T) {
-	t.Run("a second reader shows a bare cursor", func(t *testing.T) {
+	t.Run("two readers show bare cursors", func(t *testing.T) {
 		s := newDatabasesStory(t, "two readers", true, restorableDisk(), restorableDisk())
 		s.hideAndBringBack(false)
 		s.all()
 		s.readAll()
 	})
-	t.Run("all servers come back from their own files", func(t *testing.T) {
-		databases := []restorableDatabase{restorableDisk(), restorableDisk()}
-		for i, named := range databases {
-			databases[i].open = func() (kv.DB, error) { return must(named.open()).(namedCopy).DB, nil }
-		}
-		s := newDatabasesStory(t, "from their own files", true, databases...)
+	t.Run("the folder and all servers come back from their own files", func(t *testing.T) {
+		s := newDatabasesStory(t, "from their own files", true, fromOwnFiles(2)...)
 		s.hideAndBringBack(true)
 		s.readAll()
 	})

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"lanternpost/inbox/internal/store"
 )
 
 // Remote reaches a running inbox through its HTTP API. Its methods are those of [Inbox].
@@ -134,9 +136,21 @@ func (r *Remote) delete(ctx context.Context, format string, args ...any) error {
 	return err
 }
 
+// messages gets a page. An inbox that has yet to be upgraded gives no IDs, and a service would
+// take all its messages for the same one. So they get those that it will give them later.
+func (r *Remote) messages(ctx context.Context, format string, args ...any) ([]Message, error) {
+	page, err := get[[]Message](ctx, r, format, args...)
+	for i, m := range page {
+		if m.ID == (MessageID{}) {
+			page[i].ID = store.IDByCursor(m.Stream, m.Cursor)
+		}
+	}
+	return page, err
+}
+
 // Read is [Inbox.Read].
 func (r *Remote) Read(ctx context.Context, after Cursor, limit int) ([]Message, error) {
-	return get[[]Message](ctx, r, "messages?after=%d&limit=%d", after, page(limit))
+	return r.messages(ctx, "messages?after=%d&limit=%d", after, page(limit))
 }
 
 // Wait is [Inbox.Wait].
@@ -151,14 +165,14 @@ func (r *Remote) Follow(ctx context.Context, at Bookmark, limit int) ([]Message,
 
 func (r *Remote) await(ctx context.Context, query string) (messages []Message, err error) {
 	for len(messages) == 0 && err == nil {
-		messages, err = get[[]Message](ctx, r, "messages?%s&wait=60", query)
+		messages, err = r.messages(ctx, "messages?%s&wait=60", query)
 	}
 	return messages, err
 }
 
 // ReadStream is [Inbox.ReadStream].
 func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Cursor, limit int) ([]Message, error) {
-	return get[[]Message](ctx, r, "streams/%s/messages?after=%d&limit=%d", stream, after, page(limit))
+	return r.messages(ctx, "streams/%s/messages?after=%d&limit=%d", stream, after, page(limit))
 }
 
 // OpenAttachment is [Inbox.OpenAttachment].
@@ -289,6 +303,11 @@ func (r *Remote) Delete(ctx context.Context, cursor Cursor) error {
 // Trim is [Inbox.Trim].
 func (r *Remote) Trim(ctx context.Context, through Cursor) error {
 	return r.delete(ctx, "messages?through=%d", through)
+}
+
+// TrimFollowed is [Inbox.TrimFollowed].
+func (r *Remote) TrimFollowed(ctx context.Context, at Bookmark) error {
+	return r.delete(ctx, "messages?through=%d&restored=%d", at.After, at.Restored)
 }
 
 // DeleteStream is [Inbox.DeleteStream].

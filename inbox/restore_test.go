@@ -3,6 +3,7 @@ package inbox
 import (
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -20,9 +21,11 @@ type restorable struct {
 	restore func()
 }
 
-func newRestorable(t *testing.T) *restorable {
+func newRestorable(t *testing.T) *restorable { return newRestorableWith(t, Config{}) }
+
+func newRestorableWith(t *testing.T, c Config) *restorable {
 	r := &restorable{disk: vfs.NewCrashableMem()}
-	r.rig = newRig(t, func() (kv.DB, error) { return onDisk(r.disk)() }, Config{})
+	r.rig = newRig(t, func() (kv.DB, error) { return onDisk(r.disk)() }, c)
 	return r
 }
 
@@ -55,8 +58,17 @@ func textsAfterLoss(r *rig, cursor Cursor, acted ...Message) (texts string) {
 
 // Restarts and clock errors fall at random, before the loss and after it.
 func TestALostCursorSkipsNothingWhateverTheClock(t *testing.T) {
+	t.Run("the folder is kept", func(t *testing.T) { loseACursor(t, true) })
+	t.Run("the folder is lost too", func(t *testing.T) { loseACursor(t, false) })
+}
+
+func loseACursor(t *testing.T, folderKept bool) {
 	for seed := range uint64(30) {
-		random, r := rand.New(rand.NewPCG(seed, 1)), newRestorable(t)
+		var c Config
+		if folderKept {
+			c.ledger = filepath.Join(t.TempDir(), ledgerFile)
+		}
+		random, r := rand.New(rand.NewPCG(seed, 1)), newRestorableWith(t, c)
 		write := func(texts string) {
 			for _, text := range texts {
 				r.passed.Add(int64(random.IntN(60)) * int64(time.Minute))
@@ -81,6 +93,9 @@ func TestALostCursorSkipsNothingWhateverTheClock(t *testing.T) {
 
 		if err := r.DeleteStream(r.ctx, must(r.Streams(r.ctx, StreamID{}, 1))[0].ID, seen); err == nil {
 			t.Errorf("seed %d: deleted by a lost cursor", seed)
+		}
+		if folderKept && slowBy == 0 {
+			acted = nil // a service that stores only its cursor
 		}
 		got := textsAfterLoss(r.rig, seen, acted...)
 		if got != "abcdefgh" {

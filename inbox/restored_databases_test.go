@@ -59,6 +59,7 @@ type databasesStory struct {
 	made      int
 	place     Bookmark
 	bare      bool // it keeps only place.After
+	follows   bool // it uses Follow and TrimFollowed
 	given     map[string]bool
 }
 
@@ -102,9 +103,16 @@ func (s *databasesStory) held() map[string]bool {
 	return texts
 }
 
+func (s *databasesStory) reader() store.Reader {
+	if s.follows {
+		return s.place.reader()
+	}
+	return store.Reader{}
+}
+
 // readPage reports whether the service may have more to read.
 func (s *databasesStory) readPage(limit int) (more bool) {
-	page, err := s.Read(s.ctx, s.place.After, limit)
+	page, err := s.read(s.ctx, s.reader(), s.place.After, limit)
 	if lost, ok := errors.AsType[*LostError](err); ok {
 		if s.place.After = lost.Resume; !s.bare {
 			s.place.Rewind(lost)
@@ -133,7 +141,7 @@ func (s *databasesStory) readAll() {
 
 func (s *databasesStory) trim() {
 	before := s.held()
-	if err := s.Trim(s.ctx, s.place.After); !errors.As(err, new(*LostError)) {
+	if err := s.Inbox.trim(s.ctx, s.reader(), s.place.After); !errors.As(err, new(*LostError)) {
 		check(err)
 	}
 	after := s.held()
@@ -240,10 +248,7 @@ func TestAMessageThatComesBackBehindTheServiceIsRead(t *testing.T) {
 
 // A server that comes back from its own files cannot tell that it has.
 func TestTheOtherDatabasesNoticeARestore(t *testing.T) {
-	unaware := restorableDisk()
-	named := unaware.open
-	unaware.open = func() (kv.DB, error) { return must(named()).(namedCopy).DB, nil }
-	s := newDatabasesStory(t, "from its own files", true, restorableDisk(), unaware)
+	s := newDatabasesStory(t, "from its own files", true, restorableDisk(), fromOwnFiles(1)[0])
 	s.hideAndBringBack(false)
 	s.trim()
 	s.readAll()

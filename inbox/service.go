@@ -112,11 +112,11 @@ func (in *Inbox) Wait(ctx context.Context, after Cursor, limit int) ([]Message, 
 	return in.await(ctx, nil, func() ([]Message, error) { return in.Read(ctx, after, limit) })
 }
 
-// Follow is Wait for a reader beside the service, which does not call Trim. With several databases,
-// the inbox keeps track of how far the service has read since a restore, and Follow leaves that alone.
+// Follow is Wait for a reader with a Bookmark. Use it with several databases. The inbox can follow
+// only one reader of bare cursors through a restore, whereas those that use Follow cannot disturb each other.
 func (in *Inbox) Follow(ctx context.Context, at Bookmark, limit int) ([]Message, error) {
 	return in.await(ctx, nil, func() ([]Message, error) {
-		return in.read(ctx, store.Reader{Aside: true, Restored: at.Restored}, at.After, limit)
+		return in.read(ctx, at.reader(), at.After, limit)
 	})
 }
 
@@ -204,7 +204,16 @@ func (in *Inbox) Delete(ctx context.Context, cursor Cursor) error {
 // replies that were made before the next one. A reply that its source has yet to
 // take is deleted as soon as it is taken.
 func (in *Inbox) Trim(ctx context.Context, through Cursor) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Trim(ctx, through) })
+	return in.trim(ctx, store.Reader{}, through)
+}
+
+// TrimFollowed is Trim, through a Bookmark's place, for a reader that uses Follow.
+func (in *Inbox) TrimFollowed(ctx context.Context, at Bookmark) error {
+	return in.trim(ctx, at.reader(), at.After)
+}
+
+func (in *Inbox) trim(ctx context.Context, reader store.Reader, through Cursor) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.TrimAs(ctx, reader, through) })
 }
 
 // DeleteStream deletes a stream's messages up to and including a cursor, its

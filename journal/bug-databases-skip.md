@@ -13,17 +13,24 @@ Status: partly fixed
    Every older cursor is then refused until the log has been given that far again from 0.
 4. A Bookmark's stretch stood for every database's cursors. It now keeps the last cursor with each remainder, for every possible number of databases.
 
-**What did not work.** A `place` with a cursor for each database is exact, but does nothing for a service that sends a number. Moving the returned messages to the log's end gives them new
+The tester of that fix then lost a message in three more ways.
+
+5. The page that cleared the doubt never reached the service, which showed its old cursor again (the script break-reading/02). A refused cursor now stays in doubt until the reader has asked for the page that begins with it.
+6. The server came back from its own files, so no database recalled the older copy's run (break-reading/04). The folder's ledger now recalls the terms too.
+7. An operator looked at the log first, which cleared the doubt (break-reading/05). Only a second reader could pass `restored`, since a trim did not take it. Now every reader can, and the manual's steps do.
+
+**What did not work.** A `place` with a cursor for each database was not built. It does nothing for a service that sends a number, and the cursor with `restored` is as exact wherever the restore is noticed. Moving the returned messages to the log's end gives them new
 cursors, and breaks a stream's order. Comparing floors takes a crash between two databases' commits for a restore.
 
 **What is left.**
 
-- Two programs that both show a bare cursor cannot be told apart, so the first to read again from 0 clears the doubt for both. A second reader must pass `restored`, as `inbox follow` does.
-- If every database comes back from its server's own files, from the same term, nothing records that anything happened in between. Dumps are noticed.
+- Two programs that both show a bare cursor cannot be told apart. A look from 0 and then the service's old cursor are the very requests of one reader that has gone back. To refuse them once would fail every program that pages from 0. The script break-reading/05 still shows it.
+- If the folder goes back too, and every database comes back from its server's own files or from dumps made by fde07fa, nothing records that anything happened in between. Only a `place` would cover that.
 - Under wrong clocks, two copies' terms can overlap by chance.
 - By reading: a dump under load can hold a message and lack another lane's earlier one. A bare cursor on one database skips that one if the service was behind the dump, reads its end after a restore and nothing newer, and a later dump is then restored.
 
 **Tests.** `TestAServiceSkipsNothingWhicheverDatabasesAreRestored` restores any of up to three databases at random. On fde07fa it fails for two and for three, with a cursor and with a Bookmark.
-`TestAMessageThatComesBackBehindTheServiceIsRead` and `TestADatabaseDoesNotKnowTheCursorsThatItLeaptOver` fail there too. `TestTheOtherDatabasesNoticeARestore` and `TestAnotherReaderDoesNotHideARestoreFromTheService` cover the rest.
+`TestAMessageThatComesBackBehindTheServiceIsRead` and `TestADatabaseDoesNotKnowTheCursorsThatItLeaptOver` fail there too. `TestTheOtherDatabasesNoticeARestore` and `TestAnotherReaderDoesNotHideARestoreFromTheService` cover the rest of the first fix.
+`TestAPageThatIsLostClearsNoDoubt`, `TestTheFolderNoticesThatEveryServerHasGoneBack` and `TestNoOtherReaderMisleadsAServiceThatFollows` cover the last three. `TestKnownBugDatabasesSkip` shows the first two that are left.
 
-**Cost.** One more row in each of several databases. The first read of a term makes up to two more commits in each, and each page that is read again makes one. Restoring any database has the service read from 0.
+**Cost.** One more row in each of several databases. The first read of a term makes up to two more commits in each, and writes the ledger. Each page that is read again, and each refusal of a bare cursor, makes one. Restoring any database has the service read from 0.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** For a page that may have been begun before, the service asks whether each bounce's key has been used, and leaves those letters alone.
 
-**Test.** `TestDoingALetterAgainChangesNothing`.
+**Test.** `TestDoingALetterAgainChangesNothing`. It calls a function that fde07fa lacks. With that release's bounce in its place, it fails there: the letter is delivered too.
 
 **Cost.** One more call after each start. Bounces are posted one by one.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Such a letter is also stored as bytes.
 
-**Test.** `TestDoingALetterAgainChangesNothing` stores and loads one.
+**Test.** `TestDoingALetterAgainChangesNothing` stores and loads one. Run alone on fde07fa, that part fails with the bytes replaced.
 
 **Cost.** None.

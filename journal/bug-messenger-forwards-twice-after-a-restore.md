@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A forwarded letter carries its `id`, and the recipient keeps one letter for each.
 
-**Test.** `TestDoingALetterAgainChangesNothing`.
+**Test.** `TestDoingALetterAgainChangesNothing`. Run alone on fde07fa with a text in UTF-8, its restore fails: the letter comes twice.
 
 **Cost.** A letter grows by 33 bytes. So one within that of the largest size is bounced, and a file's name keeps at most 189 bytes.

@@ -9,6 +9,6 @@ Status: fixed
 **Fix.** When the inbox is full, the service moves letters to a synced file, deletes them and the replies that were taken, and forwards the file in order before anything else.
 A reserve for replies would not do, since a letter can be larger than any share of a small store.
 
-**Test.** `TestLettersLeaveAFullInboxInOrder` fails on fde07fa.
+**Test.** `TestLettersLeaveAFullInboxInOrder` fails on fde07fa, where the short letters overtake and the service ends.
 
 **Cost.** While the inbox is full, letters are in a plain file, which the inbox's capacity does not bound.

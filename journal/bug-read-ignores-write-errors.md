@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Every `inbox` command fails when it cannot write a line. `reply` then prints its key, since the reply is saved.
 
-**Test.** `TestAReportersCommandFailsIfItsOutputDoes` fails on fde07fa.
+**Test.** `TestAReportersCommandFailsIfItsOutputDoes` fails on fde07fa, where the commands exit with 0, and `follow` and `events` run on.
 
 **Cost.** None.

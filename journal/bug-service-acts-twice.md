@@ -10,6 +10,9 @@ Status: fixed
 
 A service that stores only a cursor cannot be helped: the restored store equals one that never had the message. So stores/k10 passes only with the mended recipe.
 
+The fix brought a bug, which its tester showed with the script break-reading/03. An inbox that was not yet upgraded gave no `id`, so the new messenger took every letter for the first, and deleted it undelivered.
+`Remote` now gives such a message the ID that the upgraded inbox will. `TestAnEarlierInboxsMessagesGetTheirIDs` fails without that.
+
 **Tests.** `TestTheRecipeActsOnceAcrossRestores` runs the recipe, which with the cursor on fde07fa acts three times. `TestABookmarkKnowsExactlyWhatItHasPassed` fails there too.
 `TestABookmarkStaysSmall` demanded the limit of 256, and now bounds the size of one run.
 

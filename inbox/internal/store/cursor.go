@@ -121,7 +121,7 @@ func (t *txn) checkCursor(cursor Cursor) error {
 	switch {
 	case cursor <= gap.Before:
 		return nil
-	case cursor-gap.Before < sameTerm && t.place.Count == 1:
+	case t.place.Count == 1 && (cursor-gap.Before < sameTerm || t.ledger.follows(cursor, gap.Before)):
 		return &LostError{Resume: gap.Before}
 	}
 	// The cursor may be from an empty or an older copy, whose reader has had nothing of this one.

@@ -31,8 +31,13 @@ func (store *Store) Delete(ctx context.Context, cursor Cursor) error {
 // Trim deletes every entry up to and including a cursor, and dismisses the replies that
 // were made before any later entry.
 func (store *Store) Trim(ctx context.Context, through Cursor) error {
+	return store.TrimAs(ctx, Reader{}, through)
+}
+
+// TrimAs is Trim for any reader.
+func (store *Store) TrimAs(ctx context.Context, reader Reader, through Cursor) error {
 	for {
-		log, err := store.settled(ctx, through, Reader{})
+		log, err := store.settled(ctx, through, reader)
 		if err != nil {
 			return err
 		}

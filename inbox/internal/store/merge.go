@@ -15,6 +15,7 @@ import (
 // can later add an entry behind it.
 type mergedLog struct {
 	dbs      []kv.DB
+	ledger   *ledger
 	surveyed atomic.Bool // this process has seen every database's place and head
 
 	mu     sync.Mutex
@@ -113,12 +114,18 @@ func (store *Store) settled(ctx context.Context, after Cursor, reader Reader) (l
 	}
 	if len(seen) == 1 {
 		log.head = seen[0].to
+		return log, cmp.Or(seen[0].lost, store.shards[0].recordTerms(ctx, seen[0].span))
 	}
-	lost := seen[store.issuer(after).place.Index].lost
-	if len(seen) > 1 && (lost != nil || log.restore.doubts(after, reader)) {
-		lost = &LostError{Restored: log.restore.Restored}
+	lost := &LostError{Restored: log.restore.Restored}
+	switch {
+	case seen[store.issuer(after).place.Index].lost != nil:
+		return log, lost
+	case !log.restore.doubts(after, reader):
+		return log, nil
+	case reader.Exact:
+		return log, lost
 	}
-	return log, lost
+	return log, cmp.Or[error](store.changeDoubt(ctx, lost.Restored, func(r *copyRecord) { r.Refused = after }), lost)
 }
 
 // endOfAll returns how far every shard is settled.
@@ -166,10 +173,8 @@ func (store *Store) ReadAs(ctx context.Context, reader Reader, after Cursor, lim
 		s.mu.Unlock()
 	}
 	entries, _, err := store.readBetween(ctx, after, endOfAll(log.spans), limit)
-	if len(entries) > 0 && after < restored && !reader.Aside && entries[len(entries)-1].Cursor > log.restore.Given {
-		if err := store.issuer(restored).noteGiven(ctx, restored, entries[len(entries)-1].Cursor); err != nil {
-			return nil, err
-		}
+	if len(entries) > 0 && after < restored && !reader.Exact {
+		return store.giveAgain(ctx, log.restore, entries)
 	}
 	return entries, err
 }

@@ -24,7 +24,12 @@ func (r entryRecord) id(cursor Cursor) MessageID {
 	if r.ID != (MessageID{}) {
 		return r.ID
 	}
-	return newMessageID(r.Stream, message.AttachmentID{}, message.Position{Number: uint64(cursor)})
+	return IDByCursor(r.Stream, cursor)
+}
+
+// IDByCursor returns the ID of a message that an earlier release saved.
+func IDByCursor(stream message.StreamID, cursor Cursor) MessageID {
+	return newMessageID(stream, message.AttachmentID{}, message.Position{Number: uint64(cursor)})
 }
 
 func (id MessageID) String() string { return hex.EncodeToString(id[:]) }

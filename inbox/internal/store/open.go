@@ -21,7 +21,7 @@ var errUnsurveyed = fmt.Errorf("%w: it has restarted or been restored, and must 
 // They must be the same, in the same order, as when they were empty. If only some
 // are unavailable, it serves the others' streams, and takes them in when they are back.
 func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
-	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs}}
+	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs, ledger: openLedger(options.Ledger, options.Logger)}}
 	for i, db := range dbs {
 		store.shards[i] = startShard(db, options, shardPlace{uint8(i), uint8(len(dbs))}, &store.log)
 	}

@@ -66,7 +66,9 @@ const entriesAtOnce = 4 * kv.ScanBytes / message.ChunkSize
 // cursorsOf returns the first cursors of a stream's entries that are after one and up to
 // another, having checked the first.
 func (s *shard) cursorsOf(ctx context.Context, id message.StreamID, after, through Cursor, limit int) ([]Cursor, error) {
-	return onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (cursors []Cursor, _ error) {
+	var term span
+	cursors, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (cursors []Cursor, _ error) {
+		term = span{t.Term.Start, t.Head}
 		if err := t.checkCursor(after); err != nil {
 			return nil, err
 		} else if !stream.exists() {
@@ -85,6 +87,10 @@ func (s *shard) cursorsOf(ctx context.Context, id message.StreamID, after, throu
 		}
 		return cursors, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return cursors, s.recordTerms(ctx, term)
 }
 
 // page returns the first entries that next finds in the log after a cursor, with their bodies. Both report

@@ -11,8 +11,8 @@ import (
 // the log looks as if it had been read. So once any database is seen to have been restored, every cursor from
 // before is in doubt, until it has been given again to a reader that has gone back to 0.
 //
-// A restore shows in two ways. A database may know that it has been loaded anew. Or another
-// database may recall that it was read in a later term than it recalls itself.
+// A restore shows in two ways. A database may know that it has been loaded anew. Or the ledger or
+// another database may recall that it was read in a later term than it recalls itself.
 
 // copyNamer is a database that can tell when it has been loaded from a backup.
 type copyNamer interface {
@@ -28,13 +28,15 @@ type copyRecord struct {
 	// Restored is a cursor without an entry, issued when the last restore was noticed. Those
 	// after Given and before Restored are in doubt.
 	Given, Restored Cursor
+	// Refused is the last cursor that was shown while in doubt. It stays so until it begins a page.
+	Refused Cursor
 	// Terms are the last in which each database was read. Each records its own before any other does.
 	Terms [MaxDatabases]Cursor
 }
 
 func (r *copyRecord) fields(c *codec) {
 	c.array(r.Name[:])
-	numbers(c, &r.Given, &r.Restored)
+	numbers(c, &r.Given, &r.Restored, &r.Refused)
 	for i := range r.Terms {
 		numbers(c, &r.Terms[i])
 	}
@@ -90,8 +92,8 @@ func (store *Store) noticeRestores(ctx context.Context, seen []settlement) (stal
 	if len(seen) == 1 {
 		return false, nil
 	}
-	var terms [MaxDatabases]Cursor
-	changed := make([]bool, len(seen))
+	recorded := store.log.ledger.lastRead()
+	terms, changed := recorded, make([]bool, len(seen))
 	for _, part := range seen {
 		terms = latest(terms, part.copy.Terms)
 	}
@@ -101,6 +103,8 @@ func (store *Store) noticeRestores(ctx context.Context, seen []settlement) (stal
 		return err
 	}); err != nil || slices.Contains(changed, true) {
 		return true, err
+	} else if terms != recorded {
+		store.log.ledger.add(ledgerRecord{Read: terms})
 	}
 	return false, store.inAll(func(i int, s *shard) error {
 		if seen[i].copy.Terms == terms {
@@ -132,22 +136,24 @@ func (s *shard) noticeRestore(ctx context.Context, seen settlement, recalled Cur
 	}
 	return transact(ctx, s.lanes[0], operation{expect: []key{in(tableCopy)}}, func(t *txn) (copyRecord, error) {
 		record := t.copy()
+		term := max(record.Terms[own], recalled, seen.from)
 		if record.Name != seen.copy.Name {
 			return record, nil // another has been here, and may know a newer name
 		} else if recalled > record.Terms[own] || record.Name != name && record.Name != (copyName{}) {
-			record.Given, record.Restored = 0, t.nextCursor()
+			record.Given, record.Restored, record.Refused = 0, t.nextCursor(), 0
+			term = max(term, recalled+1) // so that the copy which was left is noticed too, whatever the clock says
 		}
-		record.Name, record.Terms[own] = name, max(record.Terms[own], recalled, seen.from)
+		record.Name, record.Terms[own] = name, term
 		t.save(in(tableCopy), &record)
 		return record, nil
 	})
 }
 
-// Reader says what is known of whoever shows a cursor. The zero Reader is the service, whose
-// progress after a restore the store keeps, since it shows nothing but the cursor.
+// Reader says what is known of whoever shows a cursor. The zero Reader shows nothing else, so the
+// store keeps its progress after a restore, and cannot tell it from another such reader.
 type Reader struct {
-	// Aside marks another reader, which says itself which restore it has gone back for.
-	Aside    bool
+	// Exact marks a reader that says itself which restore it has gone back for.
+	Exact    bool
 	Restored Cursor
 }
 
@@ -155,17 +161,38 @@ type Reader struct {
 func (r copyRecord) doubts(cursor Cursor, reader Reader) bool {
 	if cursor == 0 || cursor >= r.Restored {
 		return false
-	} else if reader.Aside {
+	} else if reader.Exact {
 		return reader.Restored != r.Restored
 	}
-	return cursor > r.Given
+	return cursor > r.Given || cursor == r.Refused
 }
 
-// noteGiven takes the cursors up to last out of the doubt that a restore has left.
-func (s *shard) noteGiven(ctx context.Context, restored, last Cursor) error {
-	return s.lanes[0].change(ctx, operation{expect: []key{in(tableCopy)}}, func(t *txn) {
-		if record := t.copy(); record.Restored == restored && last > record.Given {
-			record.Given = last
+// giveAgain takes a page out of the doubt that a restore has left. The page may never arrive, and the
+// reader would then show the refused cursor again. So a page stops before that one, and it is
+// trusted only once the reader has asked for the next.
+func (store *Store) giveAgain(ctx context.Context, doubt copyRecord, page []Entry) ([]Entry, error) {
+	refusedAt := slices.IndexFunc(page, func(entry Entry) bool { return entry.Cursor == doubt.Refused })
+	if refusedAt > 0 {
+		page = page[:refusedAt]
+	}
+	first, last := page[0].Cursor, page[len(page)-1].Cursor
+	if last <= doubt.Given && refusedAt != 0 {
+		return page, nil
+	} else if err := store.changeDoubt(ctx, doubt.Restored, func(r *copyRecord) {
+		if r.Given = max(r.Given, last); r.Refused == first {
+			r.Refused = 0
+		}
+	}); err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// changeDoubt changes the record of a restore, unless another has followed.
+func (store *Store) changeDoubt(ctx context.Context, restored Cursor, change func(*copyRecord)) error {
+	return store.issuer(restored).lanes[0].change(ctx, operation{expect: []key{in(tableCopy)}}, func(t *txn) {
+		if record := t.copy(); record.Restored == restored {
+			change(&record)
 			t.save(in(tableCopy), &record)
 		}
 	})

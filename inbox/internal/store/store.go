@@ -40,6 +40,8 @@ type Options struct {
 	Limits
 	Clocks
 	Logger *slog.Logger
+	// Ledger, if set, is a file outside the databases in which to keep what a restore makes them forget.
+	Ledger string
 	// OnEvent hears what sources do.
 	OnEvent func(Event)
 	// OnReply hears that a stream may have a new reply, or with the zero ID that

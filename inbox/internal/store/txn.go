@@ -67,6 +67,7 @@ type txn struct {
 	tallies, tally int // how many rows of totals there are, and which is its own
 	place          shardPlace
 	elsewhere      Cursor // the newest that this process has seen any other database issue
+	ledger         *ledger
 	names          *names
 	seriesSalt     *[16]byte
 	limits         Limits
