@@ -12,4 +12,4 @@ Status: partly fixed
 
 **Cost.** Whoever keeps most exits full can keep the streams that its own exit has. It would get all newcomers that are served anyway.
 
-**Still open.** If it is the entry that is full, the stream loses its circuit as before. To keep it on an entry's word would hand that entry the choice of exit.
+**Still open.** If it is the entry that is full, the stream loses its circuit as before. To keep it on an entry's word would hand that entry the choice of exit. `TestKnownBugTermEndLosesCircuit` shows it.

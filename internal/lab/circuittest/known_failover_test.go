@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/lab/memnet"
 )
 
@@ -77,4 +78,12 @@ func TestKnownBugWrongCauseNamed(t *testing.T) {
 			t.Errorf("the dial was told: %v", err)
 		}
 	})
+}
+
+// The entry has no room for a second circuit. That looks just like an entry that wants to keep the stream on its exit.
+func TestKnownBugTermEndLosesCircuit(t *testing.T) {
+	t.Parallel()
+	if fate, _ := chatThroughAFullEntry(t); fate != client.Open {
+		t.Errorf("the stream's working circuit is %v", fate)
+	}
 }

@@ -86,9 +86,16 @@ func TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull(t *testing.T) {
 	})
 }
 
-// Only the exit's own word counts. The entry refuses every circuit after the first for load, to keep the stream on its exit.
+// Only the exit's own word counts, or an entry could keep the stream on its exit.
 func TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad(t *testing.T) {
 	t.Parallel()
+	if fate, after := chatThroughAFullEntry(t); after < shortestTerm || fate == client.Open {
+		t.Errorf("after %v the first circuit is %v", after, fate)
+	}
+}
+
+// chatThroughAFullEntry has the entry refuse every circuit but the first for load, and returns what becomes of that one.
+func chatThroughAFullEntry(t *testing.T) (fate client.Fate, after time.Duration) {
 	specs := spread(Standard(20, 1))
 	specs[0].Absent = true
 	Simulate(t, specs, func(t *testing.T, n *Network) {
@@ -103,8 +110,7 @@ func TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad(t *testing.T) {
 		for time.Since(began) < 14*time.Minute && s.send(t, time.Minute) {
 			time.Sleep(2 * time.Second)
 		}
-		if time.Since(began) < shortestTerm || s.circuits()[0].Fate() == client.Open {
-			t.Errorf("after %v the first circuit is %v", time.Since(began), s.circuits()[0].Fate())
-		}
+		fate, after = s.circuits()[0].Fate(), time.Since(began)
 	})
+	return fate, after
 }
