@@ -6,7 +6,7 @@ Status: fixed
 
 | Script | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| overload/03 | An exit takes back credit when its destination pauses, and discards what was in flight. The client counted those cells as an answer that was owed, so it changed entries and ran out its lease. | Such cells are not owed. Their repeats still are, so a dead path is found. | `TestADestinationThatPausesIsNoFaultOfThePath` |
+| overload/03 | An exit takes back credit when its destination pauses, and discards what was in flight. The client counted those cells as an answer that was owed, so it changed entries and ran out its lease. | Such cells are not owed. Their repeats still are, so a dead path is found. They are sent again as soon as credit returns, since on one seed the backed-off timer still made the path look stalled. | `TestADestinationThatPausesIsNoFaultOfThePath` |
 | sources/10 | An exit that had read a download's end gave the client a fixed time to take it. | It waits for as long as the client answers: see [close-loses-last-bytes](bug-close-loses-last-bytes.md). | `TestAReaderThatPausesGetsTheEndOfADownload` |
 | sources/11 | Linux applies `TCP_USER_TIMEOUT` to a closed window, even if the destination answers. | The exit lifts the limit while the window is closed. | `TestADestinationMayPauseForLongerThanAnOutage` |
 

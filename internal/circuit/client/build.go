@@ -233,6 +233,9 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 	l := &c.legs[slot]
 	l.state, l.why = joined, reason.None
 	c.Stream.Joined(slot)
+	if c.monitor.routedAt != 0 { // it may be the only way, and the resends have backed off
+		c.Stream.Rewind()
+	}
 	c.surveyFrom = c.client.endpoint.Now() + surveyDelay
 }
 

@@ -17,8 +17,8 @@ import (
 func TestAFormerEntryIsNeverAMiddle(t *testing.T) {
 	t.Parallel()
 	specs := append(withEntries(40), middles(8, 100)...)
-	Simulate(t, specs, func(t *testing.T, n *Network) {
-		for range 4 {
+	for range 4 {
+		Simulate(t, specs, func(t *testing.T, n *Network) {
 			v := n.newTraveller(t, n.Nodes[0], n.Nodes[6])
 			socket, _ := n.Socket(100)
 			v.watcher, v.client = n.watch(socket.LocalAddr()), n.Client(socket)
@@ -40,17 +40,15 @@ func TestAFormerEntryIsNeverAMiddle(t *testing.T) {
 			n.Node(dead.ID).Cut()
 			chatTrips(t, conn, 8)
 			if conn.Path().Entry.Addr != v.first || conn.Legs()[3].Middle == dead.ID {
-				t.Fatal("the circuit has not moved back, or has kept its dead middle")
+				t.Fatalf("the circuit has moved back: %v; its legs are %+v", conn.Path().Entry.Addr == v.first, conn.Legs())
 			}
 			for _, c := range []*client.Conn{conn, dial(t, session, v.address)} {
 				if slices.ContainsFunc(c.Legs(), func(l client.LegStats) bool { return l.Middle == former }) {
 					t.Error("the former entry is a middle")
 				}
 			}
-			n.Node(dead.ID).Heal()
-			v.client.Close()
-		}
-	})
+		})
+	}
 }
 
 // The network delays two heartbeats, so that the link expects uneven answers. It then holds a request for just over the

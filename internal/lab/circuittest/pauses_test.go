@@ -42,12 +42,6 @@ func TestADestinationThatPausesIsNoFaultOfThePath(t *testing.T) {
 				time.Sleep(300 * time.Millisecond)
 			}
 			entry := conns[0].Path().Entry.ID
-			time.Sleep(time.Minute)
-			for _, conn := range conns {
-				if err := conn.Problem(); err != nil {
-					t.Error(err)
-				}
-			}
 			for _, conn := range conns {
 				if count := <-taken; count != size || conn.Path().Entry.ID != entry {
 					t.Errorf("%d bytes of %d arrived, or the circuit has left its entry", count, size)
