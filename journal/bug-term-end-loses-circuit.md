@@ -7,6 +7,7 @@ Status: partly fixed
 **Cause.** After the term, the next message starts a new circuit, and the old one ended even if the new one failed. That is deliberate, since an entry could otherwise keep a stream on an exit of its choice by failing every successor.
 
 **Fix.** A circuit now says whether its exit has refused it for load under seal, which no other relay can feign. While that is so, the old circuit goes on, and the stream asks again with the same draw (`internal/message/term.go`).
+That alone left the tester's script failing. An exit that has refused many has no room to seal more refusals, so two middles' word of one now counts too.
 
 **Tests.** `TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull` fails without the fix. `TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad` holds the old rule.
 

@@ -7,7 +7,7 @@ import (
 )
 
 // offerNext sends a connection of the next term, or nil if none could be made. While that term's exit itself refuses
-// for load, this connection goes on, and the same draw is tried again. No other relay can feign that refusal.
+// for load, this connection goes on, and the same draw is tried again. No one other relay can feign that refusal.
 func (c *connection) offerNext(to chan<- *connection) {
 	s := c.stream
 	var attempt atomic.Pointer[connection]
@@ -53,7 +53,7 @@ func (c *connection) setDraining(draining bool) {
 	c.stream.wakeWriter()
 }
 
-// exitIsFull reports whether a connection's exit has refused it for load, under its seal. It is false of nil.
+// exitIsFull reports whether a connection's exit has refused it for load. It is false of nil.
 func (c *connection) exitIsFull() bool {
 	if c == nil {
 		return false

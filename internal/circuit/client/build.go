@@ -218,6 +218,9 @@ func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
 		c.monitor.testify(now, slot)
 		c.reviewBy(now)
 	}
+	if verdict.Code == reason.Overloaded && c.legs[slot].state == created && !c.path.Legs[slot].Standby {
+		c.fullFor |= 1 << slot
+	}
 	if exitGone && c.monitor.waiting {
 		c.monitor.severed |= 1 << slot
 	}

@@ -43,6 +43,8 @@ type Conn struct {
 	restartAt clock.Time   // when a refused circuit starts again
 	restarts  int
 	exitFull  bool // the exit itself has refused it for load
+	// fullFor has a bit for each slot whose middle has passed on such a refusal. An exit that is very full seals none.
+	fullFor uint8
 
 	monitor       monitor
 	missingBefore int   // missingFrames, at the last progress

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"time"
 
 	"lanternpost/internal/base/keys"
@@ -84,9 +85,9 @@ func (c *Conn) Expired() (expired bool) {
 	return expired
 }
 
-// ExitIsFull reports whether the exit has refused the circuit for load, under its seal, and has not taken it since.
+// ExitIsFull reports whether the exit has refused the circuit for load, under its own seal or those of two middles, and has not taken it since.
 func (c *Conn) ExitIsFull() (full bool) {
-	c.client.locked(func() { full = c.exitFull && !c.accepted })
+	c.client.locked(func() { full = !c.accepted && (c.exitFull || bits.OnesCount8(c.fullFor) >= c.quorum()) })
 	return full
 }
 

@@ -123,6 +123,9 @@ func (c *Conn) choose(doc *consensus.Document) error {
 	if err != nil {
 		return &reason.Error{Code: reason.NoPath}
 	}
+	if p.Exit.ID != c.path.Exit.ID {
+		c.exitFull, c.fullFor = false, 0
+	}
 	c.guard, c.firstGuard, c.path, c.pinned = g, g, p, c.term.onTrial
 	c.term.Entered(&g.relay)
 	return nil

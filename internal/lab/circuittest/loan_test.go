@@ -86,6 +86,31 @@ func TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull(t *testing.T) {
 	})
 }
 
+// A crowd uses up the exit's room for sealed refusals, so that only the middles pass on its word.
+func TestAStreamKeepsItsCircuitAfterItsTermWhileACrowdBesiegesTheExit(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(20, 1))
+	specs[1].Sockets, specs[1].Memory = 1, 400<<10
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		s.send(t, time.Minute)
+		time.Sleep(12 * time.Minute)
+		crowd, _ := n.newSession()
+		address, until := n.Host(echoStream), time.Now().Add(2*time.Minute)
+		var dialling sync.WaitGroup
+		defer dialling.Wait()
+		dialling.Go(func() {
+			for ; time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
+				_, _ = crowd.Dial(t.Context(), address)
+			}
+		})
+		time.Sleep(10 * time.Second)
+		if longest := s.chat(t, 100*time.Second, 2*time.Second, time.Minute, func() {}); longest > time.Second || !s.keptFirstCircuit() {
+			t.Errorf("a message took %v, and the first circuit is %v", longest, s.circuits()[0].Fate())
+		}
+	})
+}
+
 // Only the exit's own word counts, or an entry could keep the stream on its exit.
 func TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad(t *testing.T) {
 	t.Parallel()
