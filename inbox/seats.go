@@ -46,6 +46,11 @@ func (s *seat) busyFor(d time.Duration) {
 	s.busyUntil.Store(max(s.busyUntil.Load(), time.Now().Add(d).UnixNano()))
 }
 
+// rest ends what busyFor has allowed for data on its way to the source.
+func (s *seat) rest() {
+	s.busyUntil.Store(min(s.busyUntil.Load(), time.Now().Add(idleTenure).UnixNano()))
+}
+
 func newSeats(connections int) *seats {
 	leaving := max(1, connections/leavingPart)
 	return &seats{max: max(1, connections-leaving), maxLeaving: leaving}

@@ -357,6 +357,8 @@ func (s *session) readProgress(size int) error {
 	}
 	if s.side {
 		s.seat.busyFor(stallTimeout)
+	} else if s.out.takenBytes == s.out.sentBytes {
+		s.seat.rest()
 	}
 	changed := marks.Kept != s.batch.Kept || marks.File != s.batch.File
 	s.batch.Marks, s.confirm = marks, s.confirm || progress.Confirm
@@ -373,6 +375,7 @@ func (s *session) onPing() {
 	if time.Since(s.checkedAt) > recheckInterval {
 		s.save()
 	}
+	s.seat.rest() // a source pings only once nothing more arrives
 	s.out.pong = true
 	s.startSender()
 }

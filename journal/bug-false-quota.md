@@ -19,3 +19,7 @@ A session tells the store every 15 s that a slow piece is still coming. The embe
 **Cost.** Up to a minute of `busy`, and two scans for each call near a limit. A paused upload can lose its start to another of its stream, or in a full store to anyone. If its connection is still open, that counts in `loss_claims`.
 
 **Wrong guesses.** Reserving declared sizes for good would let a paused upload block its stream. Evicting other streams' uploads at any refusal would let one frame that declares a huge file undo them all. Evicting at every retry makes racing connections undo each other. Adding freed bytes to the room of PostgreSQL's unseen disk overflowed, which the new tests caught.
+
+**Found by the fix's tester.** The fix brought a hang. If two uploads both fitted as they began, and others then took some room, each got `busy` for the other. On a slow line each retry's piece took over 15 s, which counted as a sign of life, so neither ever paused. At 40 kbit/s they filled the line for seven minutes and stored nothing more.
+Now the upload that is nearest to its end takes the others' room, and they begin again behind it (`TestOfTwoMovingUploadsThatNoLongerBothFitOneFinishes`).
+The fix had also missed copies between databases: after a kill during one, the retry got `full` until a sweep, ten minutes later. Copies now go through `makeRoom` too (`TestABrokenCopyGivesItsRoomToTheRetry`).

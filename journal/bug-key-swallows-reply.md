@@ -14,6 +14,9 @@ A batch with a lone surrogate gets 400. Keys have a trail of their own, so repli
 **Tests.** `TestAKeyStandsForOneContentWhetherOrNotItsReplyIsHeld`, `TestRepliesWithoutKeysPushNoKeyOut`, `TestKeysThatWouldDecodeAlikeAreRefused`.
 
 **Cost.** Store format 4, a hash of each keyed reply, and about 70 more bytes for each remembered key. The digest outlasts the reply. It is keyed with the key's text, which is not stored, so a guess at deleted content can be tested only with a guess at its key.
-A key that an earlier release stored has no digest, and is judged as it was then.
+A key that an earlier release stored has no digest, so it is judged by its reply, for as long as that is held.
 
 **Wrong guess.** Judging stored files by their reference alone fails after a restore, which gives an attachment a new cursor and reuses replies' numbers.
+
+**Found by the fix's tester.** Under a key of faa8cd6 or fde07fa, another file of the same name and size was still confirmed and dropped, in both stores. The held file is now read and compared, and a stored file must be the very one that the reply shares (`TestAKeyOfFormat3RefusesAnotherFileOfTheSameNameAndSize`).
+Such a key still takes any content once its reply is deleted, and a stored file from another database still goes by its name and size.

@@ -22,3 +22,5 @@ A later run, without logging, showed the like at 96 kbit/s: up to 2.9 times a re
 **Wrong guesses.** A small send buffer would also make room show sooner, but limits fast paths. Giving the seats to a stream's two oldest transfers starves it, since those are the next to be displaced.
 
 **The library's side.** A stream moves eight uploads and eight downloads at once, and an upload that waits over a second for its content lends its turn (`TestTransfersTakeTurns`, `TestUploadsThatWaitForTheirContentLetOthersPass`). With real processes, 64 simultaneous `Attach` calls of 20 kB were saved in 338 s at 64 kbit/s, and 8 of 150 kB in 230 s at 56 kbit/s. Many small files now take longer on a fast line. [bug-large-message-loops.md](bug-large-message-loops.md) has the library's deadlines.
+
+**Found by the fix's tester.** Any reply over 4 KiB kept its seat busy for eight minutes, however soon it arrived. So after a notice to every stream, a crowded inbox refused newcomers while all its connections were idle. The seat now rests once the source has confirmed all that was sent, or pings (`TestAConnectionIsIdleOnceItsLongReplyHasArrived`).

@@ -13,4 +13,6 @@ Status: fixed
 **Tests.** `TestAReplyIsTakenOnlyIfItsSourceConfirmedItBeforeItWasDeleted`, `TestArrivalsStayBoundedAndNeverOverstate`.
 
 **Cost.** A row is written for each file reply, and for each deletion of an untaken reply. Beyond 1,024 separate runs the oldest merge, so a very old deleted reply can show as not taken.
-Nothing records what became of replies that an earlier release deleted, and `replies_received` counts a file that format 3 held once the source has its name.
+Nothing records what became of replies that an earlier release deleted.
+
+**Found by the fix's tester.** After an upgrade from fde07fa, `replies_received` counted a held file that the source had never fetched. The first start now reads through the held replies and lists such files, and a row marks that work until it is done (`TestAFileOfFormat3IsReceivedOnlyOnceItIsFetched`).

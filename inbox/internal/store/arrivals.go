@@ -2,7 +2,11 @@ package store
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"slices"
+
+	"lanternpost/internal/base/kv"
 )
 
 // arrivals says where a stream's Kept misleads about what its source has. That passes a file as
@@ -67,6 +71,29 @@ func (t *txn) changeArrivals(s *stream, change func(*arrivals)) {
 	} else if before > 0 {
 		t.delete(arrivalsKey(s.alias))
 	}
+}
+
+// listOldFiles adds to the arrivals the files that a store of format 3 held unfetched, unless that is done.
+func (s *shard) listOldFiles(ctx context.Context) error {
+	if _, err := s.need(ctx, in(tableUnlisted)); errors.Is(err, ErrNotFound) || errors.Is(err, kv.ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	unfetched := func(r replyRecord) bool { return r.File && !r.taken(0, 0) }
+	if err := s.each(ctx, in(tableReply), in(tableReply).end(), nil, func(pair kv.Pair) (task, error) {
+		if record, err := decode[replyRecord](pair.Value); err != nil || !unfetched(record) {
+			return task{}, err
+		}
+		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
+			if record, _ := t.reply(stream, lastNumber(pair.Key)); unfetched(record) {
+				t.changeArrivals(stream, func(a *arrivals) { a.Lacked.add(lastNumber(pair.Key)) })
+			}
+		}), nil
+	}); err != nil && !errors.Is(err, kv.ErrDamaged) { // the database logs damage, and the rest of it must open
+		return err
+	}
+	return s.lanes[0].change(ctx, operation{}, func(t *txn) { t.delete(in(tableUnlisted)) })
 }
 
 // numberSet holds numbers as runs, which are in order and do not touch.

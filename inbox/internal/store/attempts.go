@@ -36,12 +36,14 @@ type need struct {
 type attempt struct {
 	held, owed int64 // what it has been charged, and still will be
 	active     int64 // 0 if it has been replaced
+	behind     bool  // it has further to go than the upload that needs its room
 	evict      func()
 }
 
 // makeRoom reports why a need cannot be met, or 0. Only saved data, and other streams, can be a
 // cause of ErrQuota or ErrFull. The stream's own attempts give way if they have been replaced or
-// have paused, and while they move the answer is ErrBusy.
+// have paused, and while they move the answer is ErrBusy. But of uploads under way, the nearest
+// to its end goes on, or each would wait for the others.
 func (t *txn) makeRoom(s *stream, n need) message.Code {
 	if n.begins && t.meetsAfter(s, n, 0, s.Declared) == 0 || !n.begins && t.meets(s, n) == 0 {
 		return 0
@@ -51,7 +53,7 @@ func (t *txn) makeRoom(s *stream, n need) message.Code {
 	var idle []attempt
 	var unfinished, yielding, owed int64
 	for _, a := range attempts {
-		if unfinished += a.held; t.hasPaused(a.active) {
+		if unfinished += a.held; a.behind || t.hasPaused(a.active) {
 			idle, yielding = append(idle, a), yielding+a.held
 		} else if n.begins {
 			owed += a.owed
@@ -104,7 +106,7 @@ func (t *txn) meetsAfter(s *stream, n need, freed, more int64) message.Code {
 
 // attempts returns what else is unfinished in a need's account, and whether that is all.
 func (t *txn) attempts(s *stream, n need) (attempts []attempt, all bool) {
-	if n.account.Bytes == 0 {
+	if n.account.Bytes == 0 && s.id != nobody {
 		return nil, true
 	}
 	spools, all := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
@@ -112,8 +114,8 @@ func (t *txn) attempts(s *stream, n need) (attempts []attempt, all bool) {
 		if n.replaces != nil && n.replaces(spool) {
 			spool.Active = 0
 		}
-		if spool.account(s) == n.account {
-			attempts = append(attempts, attempt{spool.Size + entryCost, 0, spool.Active, func() { t.discard(s, body) }})
+		if spool.account(s) == n.account && !spool.Shared {
+			attempts = append(attempts, attempt{spool.Size + entryCost, 0, spool.Active, false, func() { t.discard(s, body) }})
 		}
 	}
 	if n.account != &s.Sent {
@@ -122,7 +124,8 @@ func (t *txn) attempts(s *stream, n need) (attempts []attempt, all bool) {
 	uploads, allUploads := rowsOf[uploadRecord](t, in(tableUpload).id(s.alias))
 	delete(uploads, n.upload)
 	for id, upload := range uploads {
-		attempts = append(attempts, attempt{upload.held(), upload.owed(), upload.Active, func() { t.evict(s, id, &upload) }})
+		behind := n.upload != message.AttachmentID{} && cmp.Or(cmp.Compare(upload.owed(), n.size), bytes.Compare(id[:], n.upload[:])) > 0
+		attempts = append(attempts, attempt{upload.held(), upload.owed(), upload.Active, behind, func() { t.evict(s, id, &upload) }})
 	}
 	return attempts, all && allUploads
 }

@@ -81,7 +81,7 @@ func (c fileCopies) copy(ctx context.Context, file *foreignFile) {
 	copied := content{Body: NewBodyID(), Size: file.original.Size}
 	file.copy = copied.Body
 	if file.err = c.to.update(ctx, nobody, operation{}, func(t *txn, s *stream) error {
-		if refusal := t.fitsStore(s, &s.Received, copied.Size+entryCost); refusal != 0 {
+		if refusal := t.makeRoom(s, need{account: &s.Received, size: copied.Size + entryCost}); refusal != 0 {
 			return refusal
 		}
 		t.openSpool(s, copied.Body, spoolRecord{Size: copied.Size, Reply: true})

@@ -58,7 +58,7 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 	}
 	asked := fileRequest(d.Key, *d.File, file)
 	earlier, err := t.checkDraft(s, digest, asked, func(held replyRecord) bool {
-		return held.File && string(held.Tail) == d.File.Name && (file == nil || held.Size == file.Size)
+		return held.File && string(held.Tail) == d.File.Name && (file == nil || held.Size == file.Size && (d.foreign != nil || held.Body == file.Body))
 	})
 	switch {
 	case errors.Is(err, ErrConflict) && file == nil:
@@ -89,25 +89,25 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 	}
 	file := replyRecord{File: true, content: content{Body: NewBodyID(), Size: size}, Tail: []byte(name)}
 	defer s.discard(context.WithoutCancel(ctx), id, file.Body) //nolint:errcheck // else a sweep does
-	repeat, err := onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (bool, error) {
+	used, err := onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (keyRecord, error) {
 		digest := t.names.idempotency(id, idempotency)
 		if used, err := t.usedKey(stream, digest); used.Number != 0 || err != nil {
-			return true, err
+			return used, err
 		}
 		if refusal := t.makeRoom(stream, need{
 			account: &stream.Received, size: min(size, math.MaxInt64/2) + int64(len(name)) + entryCost,
 			replaces: func(spool spoolRecord) bool { return idempotency != "" && spool.Key == digest },
 		}); refusal != 0 {
-			return false, refusal
+			return keyRecord{}, refusal
 		}
 		t.openSpool(stream, file.Body, spoolRecord{Size: size, Reply: true, Key: digest})
-		return false, nil
+		return keyRecord{}, nil
 	})
 	if err != nil {
 		return 0, err
 	}
 	sum := sha256.New()
-	if from = io.TeeReader(from, sum); repeat {
+	if from = io.TeeReader(from, sum); used.Number != 0 {
 		err = readFile(from, size, func(int64, []byte) error { return nil })
 	} else {
 		err = s.spoolFile(ctx, id, file.content, from)
@@ -116,6 +116,11 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 		return 0, err
 	}
 	file.Origin = origin(sum.Sum(nil))
+	if used.Number != 0 && used.request == (request{}) {
+		if err := s.compareHeld(ctx, id, used.Number, file); err != nil {
+			return 0, err
+		}
+	}
 	return onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (uint64, error) {
 		// The same reply can be asked for again by naming it as a stored file.
 		record, asked := file, fileRequest(idempotency, FileRef{Name: name, Stream: id, Number: stream.Replies.Count + 1}, &storedFile{origin: file.Origin})
@@ -132,6 +137,21 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 		t.count(&stream.Received, int64(len(name)))
 		return t.addReply(stream, record, asked), nil
 	})
+}
+
+// compareHeld returns ErrConflict if a reply is held, and has other content than a file that was posted.
+func (s *shard) compareHeld(ctx context.Context, id message.StreamID, number uint64, posted replyRecord) error {
+	sum := sha256.New()
+	held, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), number))
+	if err == nil && held.File && held.Size == posted.Size {
+		_, err = io.Copy(sum, &bodyReader{ctx: ctx, from: s, content: held.content})
+	}
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err == nil && origin(sum.Sum(nil)) != posted.Origin {
+		return ErrConflict
+	}
+	return err
 }
 
 func (s *shard) spoolFile(ctx context.Context, id message.StreamID, file content, from io.Reader) error {
