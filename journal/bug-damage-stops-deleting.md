@@ -13,6 +13,10 @@ Each part of a sweep runs whatever became of the others. Reclaiming takes a fail
 
 **Cost.** None without damage. With it, each sweep meets it again.
 
+**A case that the fix missed.** The tester of the fix damaged a table that was still in level 0. Pebble steers round damage only in the other levels, so it repeated that compaction for ever, ahead of any that reclaiming asked for.
+The sweep never returned, so retention and erasing stopped, and at 64 tables deep every commit would hang. Now the process reopens the store without Pebble's own compactions and without that limit.
+Each reclaiming adds a table to the pile, so from 64 on it runs only once an hour, and reads of that table get slower. The tests are `TestADamagedNewTableStopsNoErasing` and `TestADamagedNewTableHoldsNoCommit`.
+
 **What stays.** Pebble cannot rewrite a table that it cannot read, so deleted rows that have to be merged with that table stay in the files. If it holds attachments, so may attachments that are deleted later.
 Cutting the block out would make its rows count as absent, and a retry as new. `TestKnownBugDamageStopsDeleting` shows it.
 

@@ -13,5 +13,9 @@ A jump is left out until it is as old as the retention. By then all that was dat
 
 **Cost.** One more row in format 4, written at each sweep if there is a retention. A machine that starts with its clock behind and then corrects it keeps older messages longer by that much, and by at most one retention.
 
+**A case that the fix missed.** The tester of the fix set the inbox's clock a day back for 35 s, and then put it right. A message with a retention of ten minutes was deleted after 4 s.
+The store dates by a clock that follows a jump back at a day an hour, and the two jumps cancelled. Now the retention watches that clock, and a jump back cancels only earlier ones: `TestCorrectingASlowClockDeletesNothingEarly`.
+Older messages are then kept longer, by 23 times as long as the clock was behind and by at most one retention. That clock is read at each sweep, so a message from the last 10 s before the correction can go up to four minutes early.
+
 **What stays.** A machine that starts with its clock a year ahead looks exactly like one that was off for a year. Never counting such time would let an inbox that is often off keep messages for many times its retention.
 So it is still made up at a day an hour. `TestKnownBugFastClockDeletes` and `TestKnownBugRetentionLate` are those two histories, and at most one can pass.

@@ -22,10 +22,12 @@ type Boot struct {
 //
 // Within one boot it sees each jump, and leaves that out until it is as old as the retention. By then all
 // that was dated before the jump is due anyway, and nothing that was dated after it has been due yet.
+// The clock is the one that dates things, which follows a jump back only gradually. What it dates while it
+// is behind seems too old once it is put right, so no jump back makes up for a later one ahead.
 // Between boots a jump looks like time spent stopped, so that is made up as by the steadyClock.
 type ageing struct {
 	Boot  Boot
-	Wall  int64         // the machine's clock at that reading
+	Wall  int64         // the date that was given at that reading
 	Lag   time.Duration // between boots, and not yet made up
 	Jumps []jump        // the oldest first
 }
@@ -68,20 +70,22 @@ func (a ageing) at(boot Boot, wall time.Time, lag, retention time.Duration) agei
 			next.Jumps = append(next.Jumps, j)
 		}
 	}
-	if moved.Abs() >= leastJump {
+	if last := len(next.Jumps) - 1; moved < 0 && last >= 0 && next.Jumps[last].By < 0 {
+		next.Jumps[last].By += moved
+	} else if moved.Abs() >= leastJump {
 		next.Jumps = append(next.Jumps, jump{By: moved})
 	}
 	next.Jumps = slices.Delete(next.Jumps, 0, max(0, len(next.Jumps)-maxJumps))
 	return next
 }
 
-// now returns the time by which ages are judged. It is never ahead of the machine's clock.
+// now returns the time by which ages are judged.
 func (a ageing) now() time.Time {
 	var doubted time.Duration
 	for _, j := range a.Jumps {
-		doubted += j.By
+		doubted = max(0, doubted+j.By)
 	}
-	return time.UnixMilli(a.Wall).Add(-a.Lag).Add(-max(0, doubted))
+	return time.UnixMilli(a.Wall).Add(-a.Lag).Add(-doubted)
 }
 
 // age takes a reading for the retention, and keeps it for the next process.
@@ -90,11 +94,11 @@ func (s *shard) age(t *txn) ageing {
 	if last.Wall == 0 {
 		last, _ = load[ageing](t, in(tableAgeing))
 	}
-	boot, wall := Boot{s.origin, s.Uptime()}, s.Now()
+	boot := Boot{s.origin, s.Uptime()}
 	if s.Boot != nil {
 		boot = s.Boot()
 	}
-	next := last.at(boot, wall, s.clockLag(), s.Retention)
+	next := last.at(boot, t.now, s.clockLag(), s.Retention)
 	if t.hasRoom(0) {
 		t.save(in(tableAgeing), &next)
 	}

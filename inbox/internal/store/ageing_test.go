@@ -88,6 +88,25 @@ func TestRetentionKeepsTimeWithinOneBoot(t *testing.T) {
 	}
 }
 
+func TestCorrectingASlowClockDeletesNothingEarly(t *testing.T) {
+	for _, wrongFor := range []int{1, 60, 600} {
+		m := newMachine(t, aDay)
+		m.wrongBy.Store(int64(-365 * aDay))
+		for range wrongFor {
+			m.run(time.Minute)
+		}
+		s := m.newMessage(1)
+		m.wrongBy.Store(0)
+		m.run(0)
+		if m.run(aDay - time.Minute); !m.holds(s) {
+			t.Errorf("after %d minutes of a slow clock, a message went early", wrongFor)
+		}
+		if m.run(2 * time.Minute); m.holds(s) {
+			t.Errorf("after %d minutes of a slow clock, a message is late", wrongFor)
+		}
+	}
+}
+
 func TestTimeBetweenBootsIsMadeUpGradually(t *testing.T) {
 	m := newMachine(t, 2*aDay)
 	s := m.newMessage(1)

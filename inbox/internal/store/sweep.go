@@ -78,7 +78,8 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 	if latest.Sub(earliest) >= clockTolerance {
 		clockError = latest.Sub(earliest)
 	}
-	due := deadlines{s, earliest, aged.now().Add(-s.Retention).UnixMilli(), latest.Add(clockTolerance).UnixMilli()}
+	kept := min(aged.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
+	due := deadlines{s, earliest, kept, latest.Add(clockTolerance).UnixMilli()}
 	return clockError, due.apply(ctx)
 }
 

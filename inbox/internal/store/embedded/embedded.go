@@ -40,6 +40,7 @@ type database struct {
 	workspace atomic.Int64
 	unflushed atomic.Pointer[error] // why the last flush failed
 	records   recordCache           // Update's
+	jam       jam
 
 	mu     sync.RWMutex // held for writing to replace db
 	db     *pebble.DB
@@ -52,6 +53,7 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 	d := &database{records: recordCache{}}
 	d.disk = &disk{FS: files, dir: dir, logger: logger, witness: witness{files: files, dir: dir}, fullWarnings: rate.Sometimes{Interval: logEvery}}
 	d.reshaped.Store(true)
+	d.watchForJam()
 	options := &pebble.Options{
 		FS:                          d.disk,
 		Logger:                      pebbleLogger{logger},
@@ -169,7 +171,7 @@ func (d *database) reopen() (err error) {
 	}
 	if err == nil {
 		d.disk.opening.Store(true)
-		d.db, err = pebble.Open(d.disk.dir, d.options)
+		d.db, err = d.openPebble()
 		d.disk.opening.Store(false)
 	}
 	if err != nil {

@@ -23,7 +23,7 @@ func (d *database) events(logger *slog.Logger) *pebble.EventListener {
 	failed, damaged := &rate.Sometimes{Interval: logEvery}, &rate.Sometimes{Interval: logEvery}
 	return &pebble.EventListener{
 		FlushEnd:      d.flushEnded,
-		CompactionEnd: func(pebble.CompactionInfo) { d.reshaped.Store(true) },
+		CompactionEnd: d.compactionEnded,
 		BackgroundError: func(err error) {
 			if !pebble.IsCorruptionError(err) {
 				failed.Do(func() { logger.Error("the store cannot rewrite its files, and keeps trying", "error", err.Error()) })
@@ -35,6 +35,11 @@ func (d *database) events(logger *slog.Logger) *pebble.EventListener {
 			damaged.Do(func() { logger.Error("part of a file of the store is damaged", "file", info.Path) })
 		},
 	}
+}
+
+func (d *database) compactionEnded(info pebble.CompactionInfo) {
+	d.reshaped.Store(true)
+	d.jam.notice(info)
 }
 
 func (d *database) flushEnded(info pebble.FlushInfo) {

@@ -22,6 +22,21 @@ const reclaimStep = 32 << 20
 // and last key of every table that there has been since it was begun, and the only way to make
 // Pebble begin another is to open the database anew.
 func (d *database) Reclaim(ctx context.Context) error {
+	attempt, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if d.jam.met.Err() == nil {
+		defer context.AfterFunc(d.jam.met, cancel)()
+		if err := d.reclaim(attempt); d.jam.met.Err() == nil {
+			return err
+		}
+	}
+	if err := d.prepareJammed(); err != nil {
+		return err
+	}
+	return d.reclaim(ctx)
+}
+
+func (d *database) reclaim(ctx context.Context) error {
 	failure := d.use(func(db *pebble.DB) error { return d.compact(ctx, db) })
 	// Commits wait while it is closed, so little should be left to recover from the log.
 	if err := d.use(func(db *pebble.DB) error { return d.flush(ctx, db) }); err != nil || ctx.Err() != nil {

@@ -2,8 +2,6 @@ package embedded
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -81,7 +79,7 @@ func (w *witness) open() (err error) {
 	if w.file, err = w.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	return w.save(true)
+	return w.save()
 }
 
 // recall reads the file. An earlier release keeps none, and may have opened the store since.
@@ -101,28 +99,6 @@ func (w *witness) recall(path string) (lengths, error) {
 		}
 	}
 	return w.infer(manifest)
-}
-
-// infer does without the file: if the newest log was closed, no write was torn.
-func (w *witness) infer(manifest string) (lengths, error) {
-	names, err := w.files.List(w.dir)
-	logs, inferred := slices.DeleteFunc(names, func(name string) bool { return !isLog(name) }), lengths{}
-	if len(logs) == 0 || manifest == "" {
-		return inferred, err
-	}
-	newest := slices.MaxFunc(logs, func(a, b string) int { return cmp.Compare(fileNumber(a), fileNumber(b)) })
-	end, err := w.tail(w.files.PathJoin(w.dir, newest), trailerBytes)
-	if len(end) < trailerBytes || [6]byte(end) != [6]byte{} || binary.LittleEndian.Uint32(end[7:]) != uint32(fileNumber(newest)+1) {
-		return inferred, err
-	}
-	for _, name := range []string{newest, manifest} {
-		info, err := w.files.Stat(w.files.PathJoin(w.dir, name))
-		if err != nil {
-			return nil, err
-		}
-		inferred[name] = info.Size()
-	}
-	return inferred, nil
 }
 
 // tail returns up to size bytes from the end of a file.
@@ -212,12 +188,12 @@ func withNumber[N ~uint64](newReader func(io.Reader, N) *record.Reader, file io.
 	return newReader(file, N(number))
 }
 
-// synced notes a file's length. A commit does not wait for the note to reach the disk.
+// synced notes a file's length. A commit waits for this, so no power cut can hide what was acknowledged.
 func (w *witness) synced(name string, length int64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.lengths[name] = length
-	return w.save(isManifest(name))
+	return w.save()
 }
 
 // forget comes before a file is removed.
@@ -228,20 +204,19 @@ func (w *witness) forget(name string) error {
 		return nil
 	}
 	delete(w.lengths, name)
-	return w.save(true)
+	return w.save()
 }
 
-func (w *witness) save(durably bool) error {
-	_, err := w.file.WriteAt(w.lengths.encode(), 0)
-	if err == nil && durably {
-		err = w.file.SyncData()
+func (w *witness) save() error {
+	if _, err := w.file.WriteAt(w.lengths.encode(), 0); err != nil {
+		return err
 	}
-	return err
+	return w.file.SyncData()
 }
 
 func (w *witness) close() error {
 	if w.file == nil {
 		return nil
 	}
-	return errors.Join(w.file.SyncData(), w.file.Close())
+	return w.file.Close()
 }

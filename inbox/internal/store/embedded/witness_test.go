@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -191,6 +192,21 @@ func TestAPowerCutIsNotTakenForDamage(t *testing.T) {
 		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
 		testkit.Must(0, errors.Join(<-reclaimed, db.Close()))
 	}
+}
+
+func TestDamageAfterAPowerCutIsRefused(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	db := testkit.Must(Open(roomyDisk{disk}, "", MaxMemory, slog.New(slog.DiscardHandler)))
+	testkit.Must(0, put(t, db, "m", []byte("the last tip")))
+	cut, f := disk.CrashClone(vfs.CrashCloneCfg{}), folder{}
+	testkit.Must(0, db.Close())
+	for _, name := range testkit.Must(cut.List("")) {
+		file := testkit.Must(cut.Open(name))
+		f[name] = testkit.Must(io.ReadAll(file))
+		testkit.Must(0, file.Close())
+	}
+	log := f.newest(isLog)
+	wantWholeOrRefused(t, f.with(log, flipped(f[log], bytes.Index(f[log], []byte("the last tip")))), log)
 }
 
 // These are the steps of "A damaged store" in docs/database.md.
