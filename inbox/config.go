@@ -205,6 +205,9 @@ func (c Config) identity() (_ *keys.Identity, made bool, _ error) {
 			return nil, false, fmt.Errorf("%s is missing; restore it from a backup, since sources accept no other key", path)
 		}
 	}
+	if err := c.noteBeganSealed(); err != nil {
+		return nil, false, err
+	}
 	identity = keys.Generate()
 	return identity, true, identity.Save(path)
 }

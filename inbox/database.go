@@ -24,8 +24,12 @@ import (
 	"lanternpost/internal/message"
 )
 
-// countFile says how many PostgreSQL databases the inbox has, which empty ones cannot.
-const countFile = "database.count"
+const (
+	// countFile says how many PostgreSQL databases the inbox has, which empty ones cannot.
+	countFile = "database.count"
+	// sealedFile is made with an inbox's first key, and so shows that no store from before there were seals is its own.
+	sealedFile = "database.sealed"
+)
 
 var errTaken = errors.New("the database holds an inbox of an earlier release, which a new key would lock out: " +
 	"run that inbox from its own folder, or name an empty database")
@@ -73,6 +77,19 @@ func (c Config) refuseEarlierStores(ctx context.Context) error {
 	return nil
 }
 
+func (c Config) noteBeganSealed() error {
+	return config.WriteAtomic(filepath.Join(c.Dir, sealedFile), nil, 0o600)
+}
+
+// mayOwnEarlierStore fails if the inbox is too new for a store without seals.
+func (c Config) mayOwnEarlierStore() error {
+	path := filepath.Join(c.Dir, sealedFile)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return fmt.Errorf("%w; if an earlier release has used this folder for it, delete %s", errTaken, path)
+}
+
 func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs []kv.DB, _ error) {
 	if c.Postgres == "" {
 		dir := filepath.Join(c.Dir, storeDir)
@@ -111,7 +128,7 @@ func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) er
 	var checks sync.WaitGroup
 	for i, db := range servers {
 		checks.Go(func() {
-			placed[i], failures[i] = checkDatabase(ctx, db, i, len(servers))
+			placed[i], failures[i] = c.checkDatabase(ctx, db, i, len(servers))
 			failures[i] = c.ofDatabase(i, failures[i])
 		})
 	}
@@ -137,7 +154,7 @@ func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) er
 }
 
 // checkDatabase changes nothing. placed means that the database confirms the list's length.
-func checkDatabase(ctx context.Context, db *postgres.DB, index, count int) (placed bool, _ error) {
+func (c Config) checkDatabase(ctx context.Context, db *postgres.DB, index, count int) (placed bool, _ error) {
 	switch contents, err := db.Inspect(ctx); {
 	case err != nil || contents == postgres.Nothing:
 		return false, err
@@ -146,7 +163,7 @@ func checkDatabase(ctx context.Context, db *postgres.DB, index, count int) (plac
 	case count > 1:
 		return false, errors.New("it holds a store of an earlier release, which can only be an inbox's one database")
 	}
-	return true, nil
+	return true, c.mayOwnEarlierStore()
 }
 
 // checkCount refuses a list that is not as long as when the folder was last used.

@@ -54,6 +54,35 @@ func TestANewInboxLeavesAnEarlierReleasesStoreAlone(t *testing.T) {
 	checkFormat2(t, "postgres.json", inPostgres(c.Postgres))
 }
 
+func TestAnInboxThatBeganSealedLeavesAnEarlierReleasesStoreAlone(t *testing.T) {
+	t.Parallel()
+	url := pgtest.URL("postgres", oldPostgresStore(t, 2)) + alone
+	c := Config{Dir: t.TempDir()}
+	check(openAndClose(t, c))
+	if c.Postgres = url; openAndClose(t, c) == nil {
+		t.Fatal("an inbox took the store when its URL was changed")
+	}
+	checkFormat2(t, "postgres.json", inPostgres(url))
+}
+
+func TestADatabaseThatComesBackWithAnEarlierReleasesStoreIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	own, other := pgtest.Start(t), oldPostgresStore(t, 2)
+	own.SQL("create database second")
+	url := pgtest.URL("postgres", other) + alone
+	c := Config{Dir: t.TempDir(), Postgres: pgtest.URL("postgres", own) + alone, MorePostgres: []string{pgtest.URL("second", own) + alone}}
+	check(openAndClose(t, c))
+	other.Stop()
+	c.MorePostgres = []string{url}
+	in := must(Open(t.Context(), c))
+	other.Resume()
+	_, err := in.Status(t.Context())
+	if check(in.Close()); err == nil {
+		t.Error("the inbox took the store")
+	}
+	checkFormat2(t, "postgres.json", inPostgres(url))
+}
+
 // Restoring an earlier release's dump leaves the table of keys, which that release does not know.
 func TestAKeyThatARestoreLeftBehindDoesNoHarm(t *testing.T) {
 	t.Parallel()

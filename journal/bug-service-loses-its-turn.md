@@ -10,9 +10,12 @@ Status: partly fixed
 
 **Fix.** While it has a turn, a process names that session four times a second in a statement on its listening connection. The others give such a session 5 s, and any other still 1 s.
 
-**Test.** `TestAProcessThatLivesKeepsItsTurnForLonger`.
+**Found in the fix** by its tester, a model: any failure closed the listening connection for half a second, so one lost turn could still cost the next. A failure now only has that connection tested.
+
+**Test.** `TestAProcessThatLivesKeepsItsTurnForLonger` and `TestAFailureInOneLaneCostsNoSlowTurnInAnother`.
 
 **Cost.** Up to four small statements a second for each process and database. A turn whose own connection is stuck, in a process that lives, holds up its lane for 5 s.
+A listening connection that has gone silent is replaced 5 s after another has failed, and not at once.
 
 **Left.** The runs on many machines have not been repeated, so the fix is shown only with a turn that a test holds. The commit that timed out there is still unexplained.
-Processes that are 97% full still push streams out as others dial again.
+Processes that are 97% full still push streams out as others dial again. No test or script on one machine shows what is left: the timeout has no known trigger, and a full process gives an idle stream's seat to a newcomer by design.

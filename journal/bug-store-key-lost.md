@@ -1,6 +1,6 @@
 # Several ways led to a database that no key opened
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the testers of the operator's tools and of the stores, both models (the scripts operator/03, operator/08, operator/09 and stores/06).
 
@@ -13,8 +13,14 @@ And opening an unsealed store sealed it under any key.
 **Fix.** Every start writes `store.key` if it is missing, once every database has accepted the key. `rotate-key` asks for a copy of the whole folder. A stored key that does not open is skipped.
 `init`, and `Open` on a folder with no identity, look at the databases before they make a key, and refuse an earlier release's store.
 
-**Test.** `TestAStoreOutlivesTheIdentityThatItBeganWith`, `TestAKeyThatARestoreLeftBehindDoesNoHarm` and `TestANewInboxLeavesAnEarlierReleasesStoreAlone`.
+The fix's tester, a model, closed two more ways. A folder whose key this release made has `database.sealed`, and refuses such a store whatever its URL is changed to.
+And only a start seals a store: a running process did so too, unchecked, when a database that had been down at its start came back.
+
+**Test.** `TestAStoreOutlivesTheIdentityThatItBeganWith`, `TestAKeyThatARestoreLeftBehindDoesNoHarm`, `TestANewInboxLeavesAnEarlierReleasesStoreAlone`,
+`TestAnInboxThatBeganSealedLeavesAnEarlierReleasesStoreAlone` and `TestADatabaseThatComesBackWithAnEarlierReleasesStoreIsLeftAlone`.
 
 **Cost.** A service that sets `Config.Identity` now has `store.key` in its folder. If the folder cannot be written, it gets a warning.
 
-**Left.** An unsealed store has no sign of its owner. So an existing inbox whose URL is changed to another inbox's old database still seals it, under a key that its own folder keeps.
+**Left.** An unsealed store has no sign of its owner. So an inbox from an earlier release, or one with `Config.Identity`, whose URL is changed to another inbox's old database still seals it.
+That looks just like its own upgrade, or the restore of its own old dump, which must open. Nothing is lost while its folder is kept: a copy of its `store.key` in the owner's folder opens the store.
+`TestKnownBugStoreKeyLost` shows the refusal, and that remedy.

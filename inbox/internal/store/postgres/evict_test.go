@@ -3,6 +3,7 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -69,6 +70,29 @@ func TestAProcessThatLivesKeepsItsTurnForLonger(t *testing.T) {
 	if err := writeWithin(t, 10*time.Second, other, kv.Changes{}); err != nil {
 		t.Errorf("behind a turn without end, the other process got %v", err)
 	}
+}
+
+// Otherwise each turn that a slow process loses would cost it the next.
+func TestAFailureInOneLaneCostsNoSlowTurnInAnother(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	slow, other := open(t, server), open(t, server)
+	alarms := listen(t, slow)
+	release := make(chan struct{})
+	outcome := holdTurn(t, slow, release)
+	go func() {
+		defer close(release)
+		late, cancel := context.WithCancel(t.Context())
+		cancel()
+		for range 10 {
+			_ = slow.Update(late, kv.Turn{Lane: 1}, nil, nil)
+			time.Sleep(250 * time.Millisecond)
+		}
+	}()
+	if err := errors.Join(writeWithin(t, testkit.Patience, other, kv.Changes{}), <-outcome); err != nil {
+		t.Errorf("a slow turn gave %v", err)
+	}
+	testkit.Eventually(t, "the process to hear that anything may have happened", func() bool { return alarms.Load() > 1 })
 }
 
 func TestAFullDiskCostsNoSession(t *testing.T) {

@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"encoding/base64"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -16,30 +15,22 @@ const (
 	busyNews = 4
 	// quietTest is how often a connection that only listens is tested, since nothing else shows that it is dead.
 	quietTest = 5 * time.Second
+	// listenPause is the least time between two alarms that anything may have happened.
+	listenPause = 500 * time.Millisecond
 )
 
 func (d *DB) Listen(ctx context.Context, heard func([]byte)) {
 	for ctx.Err() == nil {
-		attempt, stop := context.WithCancel(ctx)
-		var listening sync.WaitGroup
-		listening.Go(func() {
-			defer stop()
-			d.listen(attempt, heard)
-		})
+		d.listen(ctx, heard)
 		select {
-		case <-d.failed:
-		case <-attempt.Done():
-		}
-		stop()
-		listening.Wait()
-		select {
-		case <-time.After(500 * time.Millisecond):
+		case <-time.After(listenPause):
 		case <-ctx.Done():
 		}
 	}
 }
 
-// listen returns when its connection fails. Update reports such failures.
+// listen returns when its connection fails. Update reports such failures. Another connection's failure
+// only has this one tested, since the process must go on vouching for its turns.
 func (d *DB) listen(ctx context.Context, heard func([]byte)) {
 	count := 0
 	onNews := func(_ *pgconn.PgConn, notice *pgconn.Notification) {
@@ -54,20 +45,26 @@ func (d *DB) listen(ctx context.Context, heard func([]byte)) {
 		return
 	}
 	defer conn.Close(ctx)
-	var asked time.Time
+	var asked, alarmed time.Time
 	ask := func(statement string) error {
-		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		ctx, cancel := context.WithTimeout(ctx, d.finder.config.ConnectTimeout)
 		defer cancel()
 		asked = time.Now()
 		return conn.PgConn().Exec(ctx, statement).Close()
 	}
+	failures := d.failures.Load()
 	if ask("listen "+channel) != nil {
 		return
 	}
 	heard(nil)
 	for since, pause := time.Now(), time.Duration(0); err == nil; {
 		statement, needed := d.vouch(pause)
-		if quiet := time.Since(asked); pause > 0 || needed && quiet >= vouchInterval || quiet >= quietTest {
+		if quiet := time.Since(asked); failures != d.failures.Load() && time.Since(alarmed) >= listenPause {
+			failures, alarmed = d.failures.Load(), time.Now()
+			if err = ask(statement); err == nil {
+				heard(nil) // the failure may have been a restore
+			}
+		} else if pause > 0 || needed && quiet >= vouchInterval || quiet >= quietTest {
 			err = ask(statement)
 		} else {
 			err = awaitNews(ctx, conn)

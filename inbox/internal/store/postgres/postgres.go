@@ -68,7 +68,6 @@ type DB struct {
 	keys     *keyring
 	finder   *finder
 	pool     *pgxpool.Pool
-	failed   chan struct{} // tells Listen that its connection may be dead too
 	failures atomic.Uint64
 	newsLost atomic.Bool  // a commit may have taken effect, and told nobody, so the next in any lane must
 	movable  atomic.Int64 // rows, before Reuse frees their space
@@ -105,7 +104,7 @@ func New(url string, key [32]byte) (*DB, error) {
 			conn.CustomData()[lastWarning] = notice.Message
 		}
 	}
-	d := &DB{keys: newKeyring(key), failed: make(chan struct{}, 1), alone: alone}
+	d := &DB{keys: newKeyring(key), alone: alone}
 	d.finder = newFinder(config.ConnConfig.Copy(), d.dropIdle)
 	config.PingTimeout = connectTimeout
 	config.BeforeConnect = func(ctx context.Context, config *pgx.ConnConfig) error {
@@ -143,10 +142,6 @@ func (d *DB) connectWriter(ctx context.Context) (*pgx.Conn, error) {
 func (d *DB) dropIdle() {
 	d.failures.Add(1)
 	d.pool.Reset()
-	select {
-	case d.failed <- struct{}{}:
-	default:
-	}
 }
 
 func (*DB) Shared() bool { return true }

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
@@ -23,6 +24,8 @@ const (
 	askFormat = `select (select get_byte(value, 0) from lanternpost_data where key = 'A'), (select value from lanternpost_data where key = '\xff')`
 	askTable  = "select to_regclass('lanternpost_data') is not null"
 )
+
+var errUnsealed = errors.New("the database holds a store of an earlier release, which only a starting inbox upgrades")
 
 // Contents is what a database holds.
 type Contents int
@@ -60,7 +63,7 @@ func (d *DB) Inspect(ctx context.Context) (contents Contents, _ error) {
 
 // Prepare creates the table if need be. It may take long, since it seals all that an earlier release has stored.
 func (d *DB) Prepare(ctx context.Context) error {
-	return d.onNewWriter(ctx, func(conn *pgx.Conn) error { return prepareTable(ctx, conn, d.keys) })
+	return d.onNewWriter(ctx, func(conn *pgx.Conn) error { return prepareTable(ctx, conn, d.keys, true) })
 }
 
 // onNewWriter does a step of opening, for as long as the server stays the primary.
@@ -77,8 +80,8 @@ func (d *DB) onNewWriter(ctx context.Context, step func(*pgx.Conn) error) error 
 	return nil
 }
 
-// prepareTable creates whatever is missing, and seals a table that is from before there were seals.
-func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring) error {
+// prepareTable creates whatever is missing. It seals a table that is from before there were seals, or else refuses it.
+func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring, maySeal bool) error {
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "set local lock_timeout = 0; select pg_advisory_xact_lock(hashtext('lanternpost'));"+createKeys); err != nil {
 			return err
@@ -100,6 +103,9 @@ func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring) error {
 		batch.Queue(markTable)
 		if key == nil {
 			if seals := keys.queueNewKey(&batch); version != nil && *version < sealVersion {
+				if !maySeal {
+					return errUnsealed
+				}
 				if err := sealTable(ctx, tx, seals); err != nil {
 					return err
 				}

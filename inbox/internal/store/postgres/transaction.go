@@ -151,7 +151,7 @@ func (w *writer) begin(ctx context.Context, turn kv.Turn, expect [][]byte) (tx k
 		}
 	}
 	if !w.missing.IsZero() && time.Since(w.missing) > recreateAfter {
-		if err := prepareTable(ctx, w.conn, w.keys); err != nil {
+		if err := prepareTable(ctx, w.conn, w.keys, false); err != nil {
 			return tx, table, err
 		}
 	}
@@ -163,7 +163,7 @@ func (w *writer) begin(ctx context.Context, turn kv.Turn, expect [][]byte) (tx k
 		case hasCode(err, lockTimeout):
 			remedy = func() (err error) { suspects, err = w.evict(ctx, suspects); return err }
 		case errors.Is(err, errUnmarked):
-			remedy = func() error { return prepareTable(ctx, w.conn, w.keys) }
+			remedy = func() error { return prepareTable(ctx, w.conn, w.keys, false) }
 		case !hasCode(err, undefinedTable):
 			w.missing = time.Time{}
 		case w.missing.IsZero():
