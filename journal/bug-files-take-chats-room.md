@@ -12,6 +12,7 @@ Status: fixed
 
 **Test.** `TestLargeMessagesUnderWayLeaveTheDisksReserveForChat`.
 
-**Seen once.** In one of the script's runs, its control had one small message of 432 refused. On that disk of 1,000 MB the embedded store's estimate of its own workspace jumps by 68 MB, and a compaction takes up to 31 MB more, against a reserve of 80 MB. That is the likely cause, but the refusal did not come again under logging.
+**A second cause.** In about one run of three, the script's control still had a small message refused. With logging, the room fell from 68 MB to 0 within ten seconds in which 2 MB were written. The embedded store set space aside for rewriting a table only once its log had become one, which took 33 MB at a stroke. And while a compaction used that space, the same bytes were also missing from the disk, which took 33 MB more.
+The store now counts a log as the table that it will be, and gives back to the room whatever its own unfinished or obsolete files take of the workspace (`TestFlushesAndCompactionsTakeNoRoom`).
 
-**Cost.** `room` in the status falls by a body's whole size as it begins.
+**Cost.** `room` in the status falls by a body's whole size as it begins. On a disk that is the limit, each byte counts twice from when it is written until it is compacted, where it did so only from its flush.

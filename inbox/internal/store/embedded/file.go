@@ -17,6 +17,7 @@ var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, w
 
 // Create implements vfs.FS.
 func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	d.countFiles()
 	if isTable(path) {
 		file, err := d.FS.Create(path, category)
 		if err != nil {
@@ -41,7 +42,13 @@ func (d *disk) Remove(path string) error {
 	if err := d.untilItFits(func() error { return d.witness.forget(d.PathBase(path)) }); err != nil {
 		return err
 	}
-	return d.FS.Remove(path)
+	d.countFiles()
+	size := d.dataSize(path)
+	err := d.FS.Remove(path)
+	if err == nil {
+		d.usage.files.Add(-size)
+	}
+	return err
 }
 
 // vitalFile is one whose writes Pebble cannot do without, such as a log or a manifest.
@@ -54,7 +61,10 @@ type vitalFile struct {
 
 func (f *vitalFile) Write(p []byte) (int, error) {
 	n, err := f.disk.writeAll(f.File, p)
-	f.written.Add(int64(n))
+	if f.written.Add(int64(n)); isLog(f.name) {
+		f.disk.usage.files.Add(int64(n))
+		f.disk.usage.logged.Add(int64(n))
+	}
 	return n, err
 }
 
@@ -87,6 +97,7 @@ func (f tableFile) Write(p []byte) (n int, err error) {
 	} else {
 		n, err = f.File.Write(p)
 	}
+	f.disk.usage.files.Add(int64(n))
 	return n, fatalUnlessFull(err)
 }
 

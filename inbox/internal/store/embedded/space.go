@@ -34,6 +34,7 @@ type disk struct {
 	logger       *slog.Logger
 	witness      witness
 	ballast      ballast
+	usage        usage
 	seen         atomic.Pointer[freeSpace]
 	opening      atomic.Bool
 	fullWarnings rate.Sometimes
@@ -80,7 +81,8 @@ func (d *disk) needFlush() error {
 	return d.need(size)
 }
 
-// Free leaves out the space that Pebble needs to work in.
+// Free leaves out the space that Pebble needs to work in, whether or not that is in use. It counts a log
+// as the table that it will be. So the answer falls with what is written, and not with a flush or a compaction.
 func (d *database) Free() (int64, error) {
 	if d.reshaped.Swap(false) {
 		var top, total int64 // top is level 0, and the first below it unless that is the last
@@ -98,7 +100,11 @@ func (d *database) Free() (int64, error) {
 			}
 		}
 		d.workspace.Store(tableFloor + flushSpace + min(total, top+compactionSpace))
+		d.disk.usage.settle(total, int64(metrics.WAL.Size))
 	}
+	_, before := d.disk.inUse()
 	available, err := d.disk.available()
-	return available - d.workspace.Load(), err
+	logs, after := d.disk.inUse() // files may have come or gone meanwhile
+	workspace := d.workspace.Load()
+	return available + min(max(before, after), workspace-tableFloor) - workspace - logs, err
 }
