@@ -12,4 +12,12 @@ Status: partly fixed
 
 **Cost.** A commit may take 1 MiB more.
 
-**What stays.** The surge was not played again, so the gain there is not measured, and why its commits took 300 to 600 ms is still not known. K16 was only a delay: with the script overload/11 every attachment was answered.
+**What stays.** The gain in a surge is not shown, and why its commits took 300 to 600 ms is still not known. The tester of the fix played the surge of the script overload/11 twice.
+Other work left it only about three of its eight cores, and the senders themselves ran minutes late, so the waits say little about the queue.
+
+| Run | Chat's median wait | Attachments' median wait | Unanswered after the drain of 400 s, of 572,522 |
+| --- | --- | --- | --- |
+| 1 | 116 s | 310 s | 948, of which 926 were small, so the script failed |
+| 2, with the witness synced | 207 s | 307 s | None, and nothing was lost, repeated or out of order |
+
+In the first run the consensus listed 91 of the 100 relays, most at under a tenth of their capacity, and 567 circuits were refused as overloaded. Its journals were not kept, so it is not known whether those messages were late or stuck.
