@@ -14,3 +14,6 @@ Status: fixed
 
 **What failed.** At first only those relays were called again, once. They and their peers were then founded at half of their capacity, so the climb now goes on until all have settled.
 The others keep their readings meanwhile, or one bad relay could keep a quorum from ever having any at the same time.
+
+**A second cause** showed when `TestRelaysFollowTheOnlyAuthorityToANewAddress` timed out on a very busy machine, and in one of 48 runs that shared two cores. The claims' drills had proved next to nothing, so every
+fresh start asked for the least size, of which late starts lost a third. A founding that can list nobody now begins again from the claims. `TestAFoundingThatListsNobodyBeginsAgainFromTheClaims` fails without that.

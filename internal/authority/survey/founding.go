@@ -107,6 +107,9 @@ func (s *Survey) Recall() {
 	if !slices.ContainsFunc(s.current, unlistable) {
 		return
 	}
+	if !slices.ContainsFunc(s.current, func(r *subject) bool { return !unlistable(r) }) {
+		s.founding = founding{} // the claims' drills may have met the same trouble, and every climb starts from those
+	}
 	s.repeated, s.climb, s.still = 0, 0, 0
 	for _, r := range s.current {
 		if unlistable(r) {
