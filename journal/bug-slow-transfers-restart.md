@@ -15,9 +15,13 @@ Two of a stream's transfers may hold known seats, and one whose bytes move is no
 
 **Cost.** A connection that stalls within a frame keeps its seat and its piece for eight minutes, unless a newcomer needs the seat. A stream can hold four known seats, where it could hold two.
 
-**Still open.** The script sources/09 still fails at 64 kbit/s. With both ends logged, the inbox never hung up and no stream dialled again. But four of six downloads got only 40 to 55% of a full line, with stalls of up to 16 s.
-So the waste lies below the stream, perhaps in needless resends behind a queue of 4 s. Such a reply of 2 MB takes about twelve minutes in place of five.
-A later run, without logging, showed the like at 96 kbit/s: up to 2.9 times a reply's size on the line, and 1.5 times for the file that is the script's control. A stall of 28 s would also make the source race a successor and start the reply again, which that run does not rule out.
+**Two causes below the stream.** After that fix, the script sources/09 still failed. About one download in four at 64 to 96 kbit/s got half of its line or less, with up to 2.9 times its size on the line. Logging each link's rounds and each circuit's timeouts showed two loops.
+
+- A change between UDP and TLS starts the link's controller afresh, with 80 packets at once. That is 14 s of such a line, so the link fell silent, which caused the next change. For a minute after its line was full, a client's link now starts with a second's worth of it (`TestANewPathDoesNotFloodALineThatWasJustFull`).
+- A circuit's first window of 256 cells is 45 s of such a line. Reported delays wrap round at 32 s, and a receiver does not time a frame that others have passed by 30 s. So the sender saw a quick path, grew its window without end, and sent queued cells again. Once a cell that was sent once takes over 16 s, the sender now goes by its own times and closes its window (`TestAFirstWindowOnASlowLineDrainsAndIsNotSentAgain`).
+
+About one download in six still has part of its first window sent twice, up to 300 kB, and then runs clean. After a change of network, a link that was slow takes a few more round trips to reach a fast line's rate, and its first burst tells the new network roughly how slow the old one was.
+Ignoring the cells that pass the queue as chat when judging gaps gained nothing, and was left out.
 
 **Wrong guesses.** A small send buffer would also make room show sooner, but limits fast paths. Giving the seats to a stream's two oldest transfers starves it, since those are the next to be displaced.
 

@@ -27,6 +27,8 @@ type legs struct {
 	lastSlowest               time.Duration // in the last report alone
 	// inLines is the part of queue that chat meets too, as where TCP keeps a line full.
 	inLines time.Duration
+	// backlogged says that the reports are not believed: see longestReported.
+	backlogged bool
 
 	lostSize int // of the last chat frame that timed out
 	tests    int // since a leg last became suspect
@@ -48,6 +50,9 @@ func (l *leg) queueAt(now clock.Time) time.Duration {
 
 // report takes the delays in an acknowledgement, which itself took back.
 func (ls *legs) report(now clock.Time, a *ack, back uint16) {
+	if ls.backlogged {
+		return
+	}
 	var queues, trips, slowest, count time.Duration
 	for slot := range ls.each {
 		if a.timed>>slot&1 == 0 {

@@ -29,6 +29,7 @@ type segment struct {
 	bulk, lost, last bool
 	covered          bool
 	repeated         bool // its last sending was out of turn
+	queues           bool // its last sending was as bulk
 	continues        bool // a write that filled the segment before
 	tries            uint8
 	route            split.Route // of its last sending
@@ -138,7 +139,7 @@ func (s *Stream) Rewind() {
 		s.send.segments.At(i).lost = false
 	}
 	s.send.sent, s.send.lost, s.send.timeouts, s.send.tail, s.send.covered = 0, 0, 0, tail{}, false
-	s.send.window.cells = max(s.send.window.cells, chatBurst/MaxSegment)
+	s.send.window.cells, s.legs.backlogged = max(s.send.window.cells, chatBurst/MaxSegment), false
 }
 
 // Postpone restarts the wait for an acknowledgement, while the first hop is known to hold everything up.
@@ -182,7 +183,8 @@ func (s *Stream) nextSegment(now clock.Time, room bool, f *frame) (_ *segment, b
 		s.askIfSpent(f)
 	}
 	scout := f.seq%scoutGap == 0 && s.legs.queue > targetQueue
-	return seg, seg.bulk && !urgent && !scout
+	seg.queues = seg.bulk && !urgent && !scout
+	return seg, seg.queues
 }
 
 func (s *Stream) onAck(now clock.Time, a *ack) bool {
@@ -195,6 +197,7 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 		return false // it acknowledges what was never sent
 	}
 	discarded := s.Paused() && snd.timeouts > 0 // all that is in flight, by a peer that took its credit back
+	s.timeBacklog(now, a, n)
 	for i := range n {
 		seg := snd.segments.Pop()
 		s.memory.Cells.Free(seg.data)

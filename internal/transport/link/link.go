@@ -52,11 +52,12 @@ type Link struct {
 
 	guessDueAt uint64 // a stranger's: see identity
 
-	in      receiver
-	out     sender
-	repair  repair
-	path    path
-	traffic Traffic
+	in       receiver
+	out      sender
+	repair   repair
+	path     path
+	lastFull fullLine // which outlasts a change of path
+	traffic  Traffic
 }
 
 // A Challenge is no larger than the packet that earns it, so every packet of a client has a cell of this size.

@@ -39,6 +39,22 @@ type path struct {
 	after      uint64 // the last packet sent the old way, which says nothing of this one (RFC 9000, section 9.4)
 }
 
+// fullLine is what a link delivered when its line was last full, in bytes a second.
+type fullLine struct {
+	rate float64
+	at   clock.Time
+}
+
+// unprovenWindow returns the bytes that a client's link may have in flight beyond what it has proved. A change between
+// UDP and TLS starts a new path on the same line. If that is slow, a whole clientWindow would silence it, and so cause the next change.
+func (l *Link) unprovenWindow() float64 {
+	const memory, queue, leastPackets = time.Minute, time.Second, 4
+	if l.lastFull.at == 0 || l.endpoint.now-l.lastFull.at > memory {
+		return clientWindow * MaxPacket
+	}
+	return min(max(l.lastFull.rate*queue.Seconds(), leastPackets*MaxPacket), clientWindow*MaxPacket)
+}
+
 // Traffic is a link's running totals.
 type Traffic struct {
 	// Sent packets had cells, and Lost ones never arrived. Missed ones are gaps in the peer's count.
@@ -199,5 +215,8 @@ func (l *Link) endRound() {
 		r.Queue = pace.Unknown
 	}
 	l.controller().Update(now, r)
+	if l.path.Full() {
+		l.lastFull = fullLine{l.path.Delivered(), now}
+	}
 	l.path.round, l.path.roundAt = pace.Round{Queue: pace.Unknown}, now
 }

@@ -278,7 +278,7 @@ func (l *Link) windowFull(class Class) bool {
 		bulk += l.path.Rate() * busyBulkDelay.Seconds()
 	}
 	if l.Whole { // no node slows down for clients, so a crowd of them must each start slowly
-		bulk = min(bulk, clientWindow*MaxPacket+2*(l.path.Proven()+float64(l.path.round.Delivered)))
+		bulk = min(bulk, l.unprovenWindow()+2*(l.path.Proven()+float64(l.path.round.Delivered)))
 	}
 	if l.in.peerIsBusy && l.endpoint.now-l.out.grantedAt > grantLife && !l.Measuring {
 		bulk = min(bulk, busyWindow*MaxPacket)

@@ -118,6 +118,9 @@ func (c *Controller) Full() bool { return c.held && c.all.pressure > 0 }
 // Policed reports whether the line has lately lost packets with no long queue before them.
 func (c *Controller) Policed() bool { return c.loss.policed }
 
+// Delivered is the bytes a second that the line has lately delivered.
+func (c *Controller) Delivered() float64 { return c.delivered }
+
 // Proven is the bytes that the line has lately delivered in one round trip.
 func (c *Controller) Proven() float64 { return c.proven }
 
