@@ -19,4 +19,4 @@ A key that an earlier release stored has no digest, so it is judged by its reply
 **Wrong guess.** Judging stored files by their reference alone fails after a restore, which gives an attachment a new cursor and reuses replies' numbers.
 
 **Found by the fix's tester.** Under a key of faa8cd6 or fde07fa, another file of the same name and size was still confirmed and dropped, in both stores. The held file is now read and compared, and a stored file must be the very one that the reply shares (`TestAKeyOfFormat3RefusesAnotherFileOfTheSameNameAndSize`).
-Such a key still takes any content once its reply is deleted, and a stored file from another database still goes by its name and size.
+Such a key still takes any content once its reply is deleted, and a stored file from another database still goes by its name and size (`TestKnownBugKeySwallowsReply` shows the first).
