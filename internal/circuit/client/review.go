@@ -13,6 +13,8 @@ import (
 const (
 	// A dial is refused if it has not reached its exit in this time, unless its caller races circuits itself.
 	buildPatience = 15 * time.Second
+	// Such a dial tries another entry by this time, however slow its own has been.
+	latestDialTest = 10 * time.Second
 	// This many frames from the exit that went missing, with no progress since, are data that is being held up.
 	heldFrames = 3
 	// A circuit whose destination has hung up is likely one of a crowd that comes back, and is expected to answer in this time.
@@ -117,6 +119,11 @@ func (c *Conn) review(now clock.Time) {
 			return
 		}
 		c.reviewBy(limit)
+		if latest := c.dialledAt + latestDialTest; now < latest {
+			c.reviewBy(latest)
+		} else if c.monitor.condition < doubted {
+			c.monitor.testAt = min(c.monitor.testAt, now)
+		}
 	}
 	c.checkLegs(now)
 	c.seekRoute(now)

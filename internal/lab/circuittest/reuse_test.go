@@ -226,6 +226,7 @@ func TestAHangUpDuringAPauseOfAllExitsCostsNoCircuit(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		first, held := s.circuits()[0].Path().Exit.Addr, atomic.Bool{}
 		held.Store(true)
+		s.mutesSuccessors.Store(true) // One may have drawn the same exit, which comes back.
 		n.Wire.Filter(func(p memnet.Packet) bool {
 			isExit := func(node *Node) bool { return node.Side == consensus.Exit && node.Listed.Addr == p.From }
 			return !slices.ContainsFunc(n.Nodes, isExit) || p.From == first && !held.Load()

@@ -68,6 +68,8 @@ type source struct {
 	lastExit    atomic.Pointer[keys.ID]
 	lastCircuit atomic.Pointer[client.Conn]
 	connections atomic.Int32
+	// mutesSuccessors drops all that is written to any circuit but the first, and keeps none as a spare, so that none can take its place.
+	mutesSuccessors atomic.Bool
 
 	mu      sync.Mutex
 	dialled []*client.Conn
@@ -85,6 +87,23 @@ func (c notedConn) Read(p []byte) (int, error) {
 		c.source.lastCircuit.Store(c.Conn)
 	}
 	return n, err
+}
+
+func (c notedConn) muted() bool {
+	return c.source.mutesSuccessors.Load() && c.Conn != c.source.circuits()[0]
+}
+
+func (c notedConn) Keep(ctx context.Context) {
+	if !c.muted() {
+		c.Connection.Keep(ctx)
+	}
+}
+
+func (c notedConn) Write(p []byte) (int, error) {
+	if c.muted() {
+		return len(p), nil
+	}
+	return c.Connection.Write(p)
 }
 
 func (n *Network) newSource(t *testing.T, inbox message.Address) *source {
