@@ -1,6 +1,6 @@
 # `send` gave up on a moving text, and `replies` never gave up
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the testers of the core, the clients and overload (the scripts core/07, clients/12, overload/09 and clients/07).
 
@@ -16,5 +16,6 @@ The timer counts its own looks, so a laptop that wakes does not give up at once.
 
 **What remains.** A source sees a text move only as far as the exit. The test first slowed the line behind the exit, and failed once the exit's socket had taken all 4 MiB.
 It now slows the source's own line, with the same ratio of time to timeout. An inbox whose own line needs over five minutes for what that socket holds still looks stalled.
+`TestKnownBugCommandTimeouts` shows that with a timeout of 8 s: 4 MiB that take a minute behind the exit fail, and the first case, of 12 s, depends on the sockets' buffers.
 
 **Cost.** One look a second while a command waits.

@@ -96,13 +96,17 @@ func TestLiarCannotFoundTheNetworkOnItsOwnRelays(t *testing.T) {
 	}
 }
 
-// The liars also propose, so they choose which honest votes join theirs.
 func TestLiarsChangeNothingThatTheHonestAgreeOn(t *testing.T) {
+	checkLiars(t, func(c *council) *State { return c.epoch(c.epoch(c.genesis)) }) // by when the seed of stand-ins is drawn
+}
+
+// The liars also propose, so they choose which honest votes join theirs.
+func checkLiars(t *testing.T, start func(*council) *State) {
 	councils := []*council{newCouncil(4, 9), newCouncil(7, 9)}
 	rapid.Check(t, func(t *rapid.T) {
 		faulty := rapid.IntRange(1, 2).Draw(t, "faulty")
 		c := councils[faulty-1]
-		state := c.epoch(c.epoch(c.genesis)) // by when the seed is drawn, which goes faster with more votes
+		state := start(c)
 		list := c.ballots(state)[:rapid.IntRange(2*faulty+1, 3*faulty+1).Draw(t, "ballots")]
 		for i := range faulty {
 			sybil := keys.FromSeed([32]byte{9, 9, 9})

@@ -44,20 +44,23 @@ func TestARelayThatChokesOnItsClaimIsFoundedNearWhatItCarries(t *testing.T) {
 }
 
 func TestAFoundingSurvivesFalseClaims(t *testing.T) {
-	eachWay(t, 600, func(t *testing.T, b *bench) {
-		boast, least := int64(10), 0.95
-		if b.named == nil { // A private network bounds no cheat whose claims outweigh the rest, unless all claims are past belief.
-			boast, least = 30, 0.93
-		}
-		for i := range 200 {
-			b.candidates[3*i].Bandwidth *= boast
-		}
-		cheats := b.addCheats(60, 500)
-		b.found()
-		if got, honest := b.counts(cheats...), b.counts(b.ids(0, 600)...); got > 1.2 || honest < least {
-			t.Errorf("the cheats' link counts %.2f times, and the others %.2f", got, honest)
-		}
-	})
+	eachWay(t, 600, func(_ *testing.T, b *bench) { b.foundWithFalseClaims(10) })
+	t.Run("past belief", func(t *testing.T) { newBench(t).addHonest(600).foundWithFalseClaims(30) })
+}
+
+func (b *bench) foundWithFalseClaims(boast int64) {
+	for i := range 200 {
+		b.candidates[3*i].Bandwidth *= boast
+	}
+	cheats := b.addCheats(60, 500)
+	b.found()
+	least := 0.95
+	if b.named == nil { // only a private network is founded so
+		least = 0.93
+	}
+	if got, honest := b.counts(cheats...), b.counts(b.ids(0, 600)...); got > 1.2 || honest < least {
+		b.t.Errorf("with boasts of %d times, the cheats' link counts %.2f times, and the others %.2f", boast, got, honest)
+	}
 }
 
 func TestNamedWitnessesBoundACrowdedFounding(t *testing.T) {

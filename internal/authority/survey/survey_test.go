@@ -245,6 +245,20 @@ func TestLyingWitnessesCutNoMoreThanTheyWithhold(t *testing.T) {
 	}
 }
 
+// A relay holds its chat to a sixth of its link for the drill, and gets no credit for it.
+func TestARiseInEveryonesChatMovesNoShare(t *testing.T) {
+	eachWay(t, 100, func(t *testing.T, b *bench) {
+		b.found().run(4)
+		for _, link := range b.links {
+			*link *= 1 - min(0.4, drill.MostChat)
+		}
+		drills := b.drills
+		if b.run(100).checkNear(100, 0.03); b.drills != drills+100 || b.counts(b.ids(0, 100)...) < 0.98 {
+			t.Errorf("chat was held back in %d drills, and the links count %.2f times", b.drills-drills, b.counts(b.ids(0, 100)...))
+		}
+	})
+}
+
 func TestARiseInEveryonesChatIsHeldBackForOneDrill(t *testing.T) {
 	for before := range restDrills {
 		eachWay(t, 100, func(t *testing.T, b *bench) {

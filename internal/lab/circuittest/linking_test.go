@@ -1,16 +1,19 @@
 package circuittest
 
 import (
+	"fmt"
 	"io"
 	"maps"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/lab/testkit"
@@ -51,9 +54,10 @@ func TestTwoIdentitiesNeverShareADraw(t *testing.T) {
 // What two such networks both see is the one entry that any working network sees too.
 func TestAnOutageShowsOnlyOneOfAUsersEntries(t *testing.T) {
 	t.Parallel()
-	specs := append(Standard(100, 1), slices.Repeat([]Spec{{Side: consensus.Entry, Mbit: 100}}, 59)...)
+	// Beacons are drawn by weight from all entries. The users' second is so light that chance never picks it.
+	specs := append(Standard(100, 1), slices.Repeat([]Spec{{Side: consensus.Entry, Mbit: 100_000}}, 58)...)
 	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
-		address := n.Host(echoStream)
+		address, second := n.Host(echoStream), n.Nodes[0].Listed.ID
 		portal := func(file string, worksFirst bool) []netip.AddrPort {
 			socket, _ := n.Socket(100)
 			var mu sync.Mutex
@@ -84,19 +88,20 @@ func TestAnOutageShowsOnlyOneOfAUsersEntries(t *testing.T) {
 			maps.DeleteFunc(seen, func(_ netip.AddrPort, fromUser bool) bool { return !fromUser })
 			return slices.Collect(maps.Keys(seen))
 		}
-		const users = 12
-		shown := [2]int{}
-		for user := range users {
-			file := filepath.Join(t.TempDir(), "entry")
+		for user := range 12 {
+			file, entries := filepath.Join(t.TempDir(), "entry"), []keys.ID{n.Nodes[len(n.Nodes)-1-user].Listed.ID, second}
+			until := time.Now().Add(24 * time.Hour).Format(time.RFC3339)
+			state := fmt.Appendf(nil, `{"version":3,"entries":[{"id":"%s","until":%q},{"id":"%s","until":%[2]q}]}`, entries[0], until, entries[1])
+			testkit.Must(0, os.WriteFile(file, state, 0o600))
 			seen := slices.Concat(portal(file, user%2 == 0), portal(file, user%3 == 0))
-			for place, id := range entriesIn(file) {
-				if slices.Contains(seen, n.Node(id).Listed.Addr) {
-					shown[place]++
+			if !slices.Equal(entriesIn(file), entries) {
+				t.Fatalf("user %d has left its entries", user)
+			}
+			for place, id := range entries {
+				if shown := slices.Contains(seen, n.Node(id).Listed.Addr); shown != (place == 0) {
+					t.Fatalf("entry %d of user %d: shown is %v", place+1, user, shown)
 				}
 			}
-		}
-		if shown[0] != users || shown[1] > users/3 { // a beacon is any entry, so it is the second for one user in fifteen
-			t.Errorf("of %d users, %d showed their first entry and %d their second", users, shown[0], shown[1])
 		}
 	})
 }

@@ -168,16 +168,21 @@ func TestANetworkThatBlocksEntriesLearnsOnlyTheFirst(t *testing.T) {
 // The network blocks the first entry, and feigns a move again and again, in the hope of an accomplice.
 func TestANetworkThatFeignsMovesGetsFewDraws(t *testing.T) {
 	t.Parallel()
+	feignMoves(t, 8, 8, 8, 8, 8, 8, 8)
+}
+
+// feignMoves takes, for each hour, the most entries that the user may have met by then.
+func feignMoves(t *testing.T, limits ...int) {
 	Simulate(t, withEntries(60), func(t *testing.T, n *Network) {
 		v := &visitor{n: n, file: filepath.Join(t.TempDir(), "entry"), contacted: map[netip.AddrPort]bool{}}
 		first, _ := v.visit(t, func(*consensus.Relay) bool { return true })
 		met := map[keys.ID]bool{}
-		for hour := range 7 {
+		for hour, most := range limits {
 			for range 8 {
 				entry, _ := v.visit(t, func(r *consensus.Relay) bool { return r.ID != first })
 				met[entry] = true
 			}
-			if len(met) > 8 || len(met) < 2 || met[keys.ID{}] {
+			if len(met) > most || len(met) < 2 || met[keys.ID{}] {
 				t.Fatalf("in hour %d the user has met %d entries, or none", hour, len(met))
 			}
 			time.Sleep(58 * time.Minute)

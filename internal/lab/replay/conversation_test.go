@@ -28,14 +28,10 @@ func conversations(seed uint64, busy, light int) *scenario.Scenario {
 
 // The line is a few hundredths too narrow. That must not all fall on the busy users' downloads.
 func TestBusyConversationsShareAFullExitBothWays(t *testing.T) {
-	const plays = 3
-	mean := 0.0
-	for play := range uint64(plays) {
-		s := conversations(exact.Seed(t)+play, 2, 40)
-		s.Hosts[1].Mbit = 9.3 // the exit
-		mean += float64(Play(t, Config{Scenario: s}).Small.P90) / plays
-	}
-	within(t, "the p90", mean, 0, 5700)
+	s := conversations(exact.Seed(t), 2, 40)
+	s.Hosts[1].Mbit = 9.3 // the exit
+	r := Play(t, Config{Scenario: s})
+	within(t, "the p90", float64(r.Small.P90), 0, 5700)
 }
 
 func TestBusyConversationPassesANearMiddleThatItWouldFill(t *testing.T) {

@@ -10,8 +10,13 @@ import (
 // The relays' uplinks carry about two thirds of what they claim, and no relay is told. Users come for the last drills, after the founding.
 func TestPaddingGivesWayToChatInSharedUplinks(t *testing.T) {
 	t.Parallel()
-	const drills, watched = 15, 4
-	const first, end = (drills - watched) * drillGap, drills * drillGap
+	watchChatBesidePadding(t, 4)
+}
+
+func watchChatBesidePadding(t *testing.T, watched int) {
+	const unwatched = 11
+	drills := unwatched + watched
+	first, end := unwatched*drillGap, time.Duration(drills)*drillGap
 	chat, uploads := Chat(60, end), Uploads(10, 5, end)
 	chat.From, uploads.From = first-time.Second, first-time.Second
 	r := Play(t, Config{
@@ -23,7 +28,7 @@ func TestPaddingGivesWayToChatInSharedUplinks(t *testing.T) {
 	})
 	before, during := r.Between(first, first+2*time.Second).Small.P50, figures.Wait(0)
 	for start := first + DrillNotice; start < end; start += drillGap {
-		during += r.Between(start, start+time.Second).Small.P50 / watched
+		during += r.Between(start, start+time.Second).Small.P50 / figures.Wait(watched)
 	}
 	readings := r.Drills[drills-1].Readings
 	t.Logf("chat's median is %.0f ms, and %.0f in the drills; the votes are %.2f", before, during, readings)

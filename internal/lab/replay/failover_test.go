@@ -223,6 +223,11 @@ func TestSuddenBottlenecksEndNoOpenCircuit(t *testing.T) {
 	if *peakSeed == 0 {
 		t.Skip("a measurement: set -failover-seed")
 	}
+	narrowSuddenly(t, *peakSeed, "a circuit has failed true")
+}
+
+// narrowSuddenly fails on any event of a circuit that begins as the forbidden one does.
+func narrowSuddenly(t *testing.T, seed uint64, forbidden string) {
 	const end = 25 * time.Second
 	formats := maps.Clone(places)
 	formats["exit"], formats["exits"] = "%s exit0 mbit=1.34 %s", "%s exit* mbit=1.34 %s"
@@ -236,18 +241,18 @@ func TestSuddenBottlenecksEndNoOpenCircuit(t *testing.T) {
 			} {
 				t.Run(place+"-"+line+"-"+load, func(t *testing.T) {
 					t.Parallel()
-					network := Small{Entries: 3, Exits: 3, Middles: 8, Mbit: 40, OneWay: 30 * time.Millisecond, Seed: *peakSeed}
+					network := Small{Entries: 3, Exits: 3, Middles: 8, Mbit: 40, OneWay: 30 * time.Millisecond, Seed: seed}
 					if place == "carrier" {
 						network.Clients = 20
 					}
 					log := newCircuitLog(0)
 					PlayMessages(t, Config{
-						Scenario: network.With(Flow{Users: 60, Bytes: 300, Gap: 3 * time.Second, To: end + 10*time.Second}, flow), Seed: *peakSeed, Log: log,
+						Scenario: network.With(Flow{Users: 60, Bytes: 300, Gap: 3 * time.Second, To: end + 10*time.Second}, flow), Seed: seed, Log: log,
 						Changes: strings.Split(fmt.Sprintf(format, fmt.Sprint(narrowFrom, "-", end), setting), ";"),
 					})
 					t.Log(log.events)
 					for event := range log.events {
-						if strings.HasPrefix(event, "a circuit has failed true") {
+						if strings.HasPrefix(event, forbidden) {
 							t.Fail()
 						}
 					}

@@ -46,11 +46,13 @@ func TestWeightsBalanceLoadAndHoldStill(t *testing.T) {
 	}
 }
 
-func TestANewcomerIsNeverOverloaded(t *testing.T) {
+func TestANewcomerIsNeverOverloaded(t *testing.T) { checkNewcomer(t, 9) }
+
+func checkNewcomer(t *testing.T, epochs int) {
 	s := small(spec.Lanternpost)
 	s.Events = []spec.Event{{Kind: spec.Join, Epoch: 2, Capacity: 100e6}}
 	run := simulate(t, s)[0]
-	if n := run.Newcomers[0]; n.Full < 6 || n.Full > 9 || n.PeakUse > 0.9 {
+	if n := run.Newcomers[0]; n.Full < 6 || n.Full > epochs || n.PeakUse > 0.9 {
 		t.Errorf("the newcomer took %d epochs, with a peak use of %.2f", n.Full, n.PeakUse)
 	}
 }

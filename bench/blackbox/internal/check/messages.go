@@ -246,7 +246,7 @@ func (c conversations) hadBefore(s *stream, withdrawn journal.Event) bool {
 // end demands a cause for each error that ends a stream. No run is long enough for one to expire.
 func (c conversations) end(e journal.Event) {
 	switch {
-	case c.powerless[e.Host]: // its disk fails a moment before its program has stopped
+	case e.Name != "" && c.powerless[e.Host]: // its disk fails a moment before its program has stopped
 	case e.Name != "": // which is set for an error that neither a lost disk nor a limit explains
 		c.broke(Failed, e, "%s", e.Name)
 	case e.Text == expired, slices.Contains(oldState, e.Text) && c.inboxes[e.Host].disk == 0:
@@ -360,12 +360,8 @@ func (c conversations) hidden(s *stream, f *fate) bool {
 func (c conversations) settleReplies(s *stream) {
 	// A service that posts a reply again, to a disk that lacks its key, has made two.
 	for _, r := range s.repeats {
-		switch disks := s.disks[r.Digest]; {
-		case r.times <= 1+disks[1]-disks[0]:
-		case r.warned:
-			c.Counts["replies that came again after a warning"]++
-		default:
-			c.broke(Reply, r.Event, "reply %d had come under another number", r.Number)
+		if disks := s.disks[r.Digest]; r.times > 1+disks[1]-disks[0] {
+			c.broke(Reply, r.Event, "reply %d had come under another number (its source was warned: %v)", r.Number, r.warned)
 		}
 	}
 	for _, e := range s.received {

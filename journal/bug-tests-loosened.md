@@ -1,0 +1,52 @@
+# Tests were loosened after they failed
+
+Status: fixed. The bugs that the old tests show stay open under their own names.
+
+**Found by** the review of the project's history (K67 to K71). A model that wrote none of the changes judged them.
+
+**Cause.** When a design changed or a seed failed, the test was fitted to the result.
+
+**Fix.** Unless the old test was wrong and the new one is as strict, the old one is back. If it fails, it is a known bug's test beside the present one.
+
+## Back as ordinary tests
+
+| Test | Verdict |
+| --- | --- |
+| `TestAnOutageShowsOnlyOneOfAUsersEntries` | The old one wrongly forbade a beacon to be the second entry by chance, but 4 of 12 was far too lax. The second entry is now too light to be drawn, and no user may show it. |
+| `TestAFoundingSurvivesFalseClaims` | Tenfold claims are back for both kinds of founding, and pass on the default seed. |
+| `TestARiseInEveryonesChatMovesNoShare` | It passes as it was. |
+| `TestBusyConversationsShareAFullExitBothWays` | It judges one play again, which passed on 60 seeds. |
+| The black box: a reply that repeats after a warning | It breaks the rule again, since a warning does not mend [replies-repeat](bug-replies-repeat.md). |
+| The black box: errors in a power cut | The old rule was wrong about a failed disk. The excuse also covered an expiry or a fork, and no longer does. |
+
+## Back as tests of known bugs
+
+| Test | What it saw | Bug |
+| --- | --- | --- |
+| `TestKnownBugFeignedMovesGetDrawsAtOnce` | 7 entries in the first hour, where 5 were allowed | [steering-remains](bug-steering-remains.md) |
+| `TestKnownBugLiarsPutOffTheSeed` | Liars change the state while the seed is drawn. | steering-remains |
+| `TestKnownBugFalseClaimsWinAnUnnamedFounding` | On some seeds a cheat's line counts 59 times. | [cheats-gain](bug-cheats-gain.md) |
+| `TestKnownBugAThirdOfUnnamedWitnessesLie` | Victims keep 0.52, not 0.67. | cheats-gain |
+| `TestKnownBugWildClaimsCutANamedFounding`, which is new | With witnesses and thirtyfold claims, honest lines count 0.84, not 0.95. The cheats gain nothing. | [load-uneven](bug-load-uneven.md) |
+| `TestKnownBugANewcomerTakesOverEightEpochs` | 9 epochs | load-uneven |
+| `TestKnownBugDrillsHoldChatBackAgain` | Lasting chat is held back in every fourth drill, not once. | [waits-under-overload](bug-waits-under-overload.md) |
+| `TestKnownBugOneDrillDelaysChat` | A drill adds over 400 ms on 1 seed of 60. | waits-under-overload |
+| `TestKnownBugSuddenBottlenecksMoveCircuits` | 20 circuits move in `entry-deep-uploads`, the one case that was run. None ends. | waits-under-overload |
+| `TestKnownBugChatStaysOnLossyUDP` | The 27th run is not on TLS in time. | waits-under-overload |
+| `bench/networks/policed-uplink.sh whole-trial` | Over 2.8 MB in 2 runs of 4 | waits-under-overload |
+| `TestKnownBugCommandTimeouts` | `send` gives up on a text that moves slowly behind the exit. The old test was right, and its replacement covers only the source's own line. | [command-timeouts](bug-command-timeouts.md) |
+
+## Left as they are
+
+| Test | Why |
+| --- | --- |
+| `TestANetworkThatBlocksEntriesLearnsOnlyTheFirst` | The old one counted as a mark a list that follows from the first entry and the consensus alone. The bounds on all else are tighter. |
+| The black box: a withdrawn reply after a loss | The old rule compared numbers that a restore changes. The new one allows no more withdrawals than the source has forgotten replies. |
+| The black box: a gap over what was read from another copy | Those messages were read, so nothing was lost. The rule is stricter about numbers that are lost twice. |
+| `TestIdleData` | The old one multiplied 2 kB that are sent once by 120. The bound is the same. It was not run again. |
+| `TestTwoOutagesTogetherAreStillRare` | The old upper bound was the very value that the rule allows. The lower bound, which is the test's point, is the same. |
+| The simulator's attackers, on seed 1 | The bounds are the same or tighter, and a failure can be repeated. Seeds 2 to 5 pass too. |
+| `TestCrowdOfNewcomers…` | It was not loosened, and passed on 40 seeds. |
+| The app in `TestTheOutboxStepsLoseAndRepeatNothing` | It follows the manual's new steps, under the same load and assertions. The old app still passes. No test takes the steps through `ErrInboxLost`. |
+
+**Cost.** None.
