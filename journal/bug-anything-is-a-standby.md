@@ -15,7 +15,7 @@ A role with `pg_read_all_stats` sees each client's positions, and needs neither 
 **Found in the fix** by its tester, a model.
 
 - On servers that were set up by the earlier manual, a promotion by the new one stopped all receipts: the copied standby now had a name of its own, which a `*` did not let the inbox trust.
-  The manual's names now start with `standby_`, and those count.
+  The manual's names, `db` and a number, now count.
 - With a standby that has no slot, a client could end a commit's wait and leave before the inbox looked. The inbox now waits a second time there, and looks before and after.
 
 **Test.** `TestAnArchiverIsNoStandby`, `TestAnArchiverThatHasLeftIsNoStandby`, and `TestTheManualsStepsForPostgresLoseNothing` for the manual's setting.

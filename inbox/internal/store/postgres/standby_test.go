@@ -93,7 +93,7 @@ func TestAnArchiverIsNoStandby(t *testing.T) {
 			server, standby := admitAnyClient(t)
 			switch shownBy {
 			case "named slot": // as the manual makes a new one
-				standby.SQL("alter system set cluster_name = 'standby_db2'")
+				standby.SQL("alter system set cluster_name = 'db2'")
 				fallthrough
 			case "slot":
 				server.SQL("select pg_create_physical_replication_slot('copy', true)")
