@@ -11,3 +11,8 @@ The tester of clients, a model, found it (the script clients/04). A destination 
 **Tests.** `TestCloseDeliversHoweverTheDestinationReads`, `TestAnExitSoonStopsADownloadThatWasClosed`.
 
 **Cost.** A closed connection holds its place at the exit until its destination ends, and a closed download runs on for 256 KiB or more. Discarding without a bound was rejected, since any client could then make an exit download for nobody. So a destination that stops for 15 minutes, or answers over 256 times what it was sent, can still miss the end.
+
+**Two cases that this fix left.** A second tester, also a model, found them on real processes, and they are fixed too.
+
+- The client stopped discarding once nothing had been taken for a minute. A destination that paused for 90 s, and then wrote 8 MB before it read, never got the end (the script break-relay/01). The client now discards for the whole 15 minutes, which is how long it may download for nothing. The test is the case "it pauses and answers much" of `TestCloseDeliversHoweverTheDestinationReads`.
+- The exit could close a socket whose last few kilobytes the kernel still held. Linux resets such a socket after a pause of between 300 and 400 s, so the destination lost up to 8 kB (the script break-relay/02). The exit now waits until the kernel has sent everything, at the cost of two system calls for each connection. The test is `TestAnUploadEndsOnlyOnceTheKernelHasSentItAll`.

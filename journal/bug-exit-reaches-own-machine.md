@@ -11,3 +11,5 @@ The tester of privacy, a model, found it (the script privacy/02). With a `*` des
 **Test.** `TestExitKnowsItsMachineUnderAnyZoneOrRoute`, in a network namespace of its own.
 
 **Cost.** One netlink request for each connection.
+
+**A case that this fix left.** A second tester, also a model, reached the exit's service through a local route that a rule picks for TCP and a port (the script break-relay/03). The request now names both, and the same test covers it. A firewall that redirects the exit's own connections is no route, and is not seen.

@@ -11,5 +11,6 @@ The tester of overload, a model, found it (the scripts overload/10 and overload/
 **Tests.** `TestUploadsKeepAnEntryWithinItsMemory`, `TestUnreadDownloadsShareABudgetOfSocketBuffers`.
 
 **Still open.** Sockets are bounded beside the budget, and not within it. In overload/05 they held 44 MiB beside a process of 121 MiB with a budget of 128 MiB, where they had held 173 MiB. Taking that from the process would cut what every exit admits.
+A destination on loopback costs more, since a buffer must hold a few segments and those are 64 KiB there: 600 unread downloads held 333 MiB. `TestKnownBugRelayPassesMemory` shows the bug with such a destination.
 
 **Cost.** An entry that is out of cells makes clients resend more. On a small exit, a far destination's window is smaller.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -48,5 +49,24 @@ func (c *outlastingConn) look() {
 	c.setTimeLimit(limit)
 	if info.Notsent_bytes > 0 {
 		c.watch()
+	}
+}
+
+// CloseWrite first waits until the kernel has sent everything. It would give up on a
+// destination that pauses for five minutes, if the socket were closed with bytes left.
+func (c *outlastingConn) CloseWrite() error {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Write(sentAll) // the end meets the same error
+	}
+	return c.kernelConn.CloseWrite()
+}
+
+// sentAll reports whether a socket has nothing left to send, or has failed. It becomes writable only then.
+func sentAll(fd uintptr) bool {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1)
+	for {
+		if ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0); !errors.Is(err, unix.EINTR) {
+			return ready != 0
+		}
 	}
 }

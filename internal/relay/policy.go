@@ -56,13 +56,13 @@ func OwnAddresses(published ...netip.AddrPort) ([]netip.Addr, error) {
 	return own, err
 }
 
-// isLocal reports whether addr may be this machine's. Sandboxes often forbid asking for
+// isLocal reports whether an address may be this machine's. Sandboxes often forbid asking for
 // its route, and then an address counts as local unless it cannot be bound.
-func isLocal(addr netip.Addr, routedHere func(netip.Addr) (bool, error)) bool {
-	if local, err := routedHere(addr); err == nil {
+func isLocal(to netip.AddrPort, routedHere func(netip.AddrPort) (bool, error)) bool {
+	if local, err := routedHere(to); err == nil {
 		return local
 	}
-	probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, 0)))
+	probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(to.Addr(), 0)))
 	if err == nil {
 		_ = probe.Close()
 	}
@@ -82,7 +82,7 @@ func (r *Relay) checkAddress(destination string) func(_, address string, _ sysca
 			if self := r.config.Directory.Lookup(r.responder.ID); self != nil {
 				own = []netip.Addr{self.Addr.Addr().Unmap(), self.Addr6.Addr()}
 			}
-			if addr := to.Addr().Unmap().WithZone(""); Public(addr) && isLocal(addr, routedHere) {
+			if addr := to.Addr().Unmap().WithZone(""); Public(addr) && isLocal(netip.AddrPortFrom(addr, to.Port()), routedHere) {
 				own = append(own, addr)
 			}
 		}

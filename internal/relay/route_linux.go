@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// routedHere asks the kernel whether it would deliver addr's packets to this machine. A local
-// route makes it do so for a whole prefix, which no list of addresses shows.
-func routedHere(addr netip.Addr) (bool, error) {
+// routedHere asks the kernel whether it would deliver a TCP connection to this machine. A local route makes
+// it do so for a whole prefix, which no list of addresses shows, and a rule can pick such a route by protocol and port.
+func routedHere(to netip.AddrPort) (bool, error) {
 	const loopbackIndex = 1
-	answer, err := askRoute(addr)
+	answer, err := askRoute(to)
 	if err != nil {
 		return false, err
 	}
@@ -28,13 +28,13 @@ func routedHere(addr netip.Addr) (bool, error) {
 	}), err
 }
 
-func askRoute(addr netip.Addr) (*syscall.NetlinkMessage, error) {
+func askRoute(to netip.AddrPort) (*syscall.NetlinkMessage, error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(fd)
-	if _, err := unix.Write(fd, routeRequest(addr)); err != nil {
+	if _, err := unix.Write(fd, routeRequest(to)); err != nil {
 		return nil, err
 	}
 	buffer := make([]byte, 1<<10)
@@ -49,19 +49,22 @@ func askRoute(addr netip.Addr) (*syscall.NetlinkMessage, error) {
 	return &answers[0], nil
 }
 
-func routeRequest(addr netip.Addr) []byte {
-	family, size := uint8(unix.AF_INET6), uint16(unix.SizeofRtAttr+addr.BitLen()/8)
-	if addr.Is4() {
-		family = unix.AF_INET
+func routeRequest(to netip.AddrPort) []byte {
+	route := unix.RtMsg{Family: unix.AF_INET6, Dst_len: uint8(to.Addr().BitLen())}
+	if to.Addr().Is4() {
+		route.Family = unix.AF_INET
 	}
-	head, _ := binary.Append(nil, binary.NativeEndian, struct { // its size is fixed
-		Header      unix.NlMsghdr
-		Route       unix.RtMsg
-		Destination unix.RtAttr
-	}{
-		unix.NlMsghdr{Len: unix.SizeofNlMsghdr + unix.SizeofRtMsg + uint32(size), Type: unix.RTM_GETROUTE, Flags: unix.NLM_F_REQUEST},
-		unix.RtMsg{Family: family, Dst_len: uint8(addr.BitLen())},
-		unix.RtAttr{Len: size, Type: unix.RTA_DST},
-	})
-	return append(head, addr.AsSlice()...)
+	body := slices.Concat(native(route), routeAttr(unix.RTA_DST, to.Addr().AsSlice()...),
+		routeAttr(unix.RTA_IP_PROTO, unix.IPPROTO_TCP), routeAttr(unix.RTA_DPORT, binary.BigEndian.AppendUint16(nil, to.Port())...))
+	return append(native(unix.NlMsghdr{Len: uint32(unix.SizeofNlMsghdr + len(body)), Type: unix.RTM_GETROUTE, Flags: unix.NLM_F_REQUEST}), body...)
+}
+
+func routeAttr(kind uint16, value ...byte) []byte {
+	padding := make([]byte, -len(value)&(unix.RTA_ALIGNTO-1))
+	return slices.Concat(native(unix.RtAttr{Len: uint16(unix.SizeofRtAttr + len(value)), Type: kind}), value, padding)
+}
+
+func native(header any) []byte {
+	encoded, _ := binary.Append(nil, binary.NativeEndian, header) // its size is fixed
+	return encoded
 }

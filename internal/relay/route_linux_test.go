@@ -30,6 +30,10 @@ addr add 203.0.113.5/24 dev wan
 route add local 198.51.100.0/24 dev lo
 route add local 2001:db8:8::/64 dev lo
 route add 192.0.2.0/24 dev lo
+route add local 203.0.113.80 dev lo table 80
+route add local 203.0.113.81 dev lo table 81
+rule add ipproto tcp dport 80 lookup 80
+rule add ipproto tcp dport 81 lookup 81
 `)
 	if out, err := setUp.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -39,6 +43,7 @@ route add 192.0.2.0/24 dev lo
 		"203.0.113.6": true, "[2001:db8:7::6]": true,
 		"203.0.113.5": false, "[2001:db8:7::5]": false, "[2001:db8:7::5%1]": false, "[::ffff:203.0.113.5%lo]": false,
 		"198.51.100.9": false, "[2001:db8:8::9]": false, "[2001:db8:8::9%wan]": false, "192.0.2.1": false,
+		"203.0.113.80": false, "203.0.113.81": true,
 	} {
 		if err := r.checkAddress(host+":80")("tcp", host+":80", nil); (err == nil) != allowed {
 			t.Errorf("%s: %v", host, err)

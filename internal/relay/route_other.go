@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-func routedHere(addr netip.Addr) (bool, error) {
+func routedHere(to netip.AddrPort) (bool, error) {
 	own, err := OwnAddresses()
-	return slices.Contains(own, addr), err
+	return slices.Contains(own, to.Addr()), err
 }

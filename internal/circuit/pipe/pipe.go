@@ -21,9 +21,6 @@ const readBatch, readDelay = 24, 30 * time.Millisecond
 // A peer that is silent has its circuit ended sooner.
 const Linger = 15 * time.Minute
 
-// A closed Pipe discards what arrives, since the peer may not read before it has written. It stops once nothing has been taken for this long.
-const discardPatience = time.Minute
-
 // Carrier is the circuit under a Pipe. It is called under the Endpoint's lock.
 type Carrier interface {
 	// Room reports whether Carry should be given bulk. When that becomes true, the
@@ -149,12 +146,13 @@ func (p *Pipe) Update() {
 	p.wakeBy(p.carrier.OnUpdate(now))
 }
 
+// linger discards what arrives, since the peer may not read before it has written.
 func (p *Pipe) linger(now clock.Time) {
 	if left := p.Stream.Unacknowledged(); left != p.left {
 		p.left, p.takenAt = left, now
 	}
 	var unwanted [flow.MaxSegment]byte
-	for now-p.takenAt < discardPatience && p.Stream.Read(now, unwanted[:]) > 0 {
+	for p.Stream.Read(now, unwanted[:]) > 0 {
 		continue
 	}
 }

@@ -18,6 +18,7 @@ import (
 type slowReader struct {
 	pause, gap time.Duration // before the first read, and between reads
 	answer     int           // bytes
+	greeting   int           // bytes that it writes after the pause, before it reads
 }
 
 func (r slowReader) host(n *Network) (address string, taken chan int) {
@@ -25,6 +26,7 @@ func (r slowReader) host(n *Network) (address string, taken chan int) {
 	return n.Host(func(c net.Conn) {
 		total, buffer, answer := 0, make([]byte, 16<<10), make([]byte, r.answer)
 		time.Sleep(r.pause)
+		_, _ = c.Write(make([]byte, r.greeting))
 		for err := error(nil); err == nil; time.Sleep(r.gap) {
 			var count int
 			if count, err = c.Read(buffer); err == nil {
@@ -45,6 +47,7 @@ func TestCloseDeliversHoweverTheDestinationReads(t *testing.T) {
 		"it answers each read":       {slowReader{gap: 10 * time.Millisecond, answer: 2}, 1_000_000},
 		"it answers much":            {slowReader{gap: 10 * time.Millisecond, answer: 1 << 20}, 300_000},
 		"it pauses":                  {slowReader{pause: 12 * time.Minute, answer: 2}, 4_300_000},
+		"it pauses and answers much": {slowReader{pause: 12 * time.Minute, greeting: 20 << 20}, 9_000_000},
 		"it takes longer than hours": {slowReader{gap: 2 * time.Minute}, 4_500_000},
 	} {
 		t.Run(name, func(t *testing.T) {

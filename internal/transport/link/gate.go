@@ -22,6 +22,13 @@ const (
 	sources    = 1024
 )
 
+// A flood alone must not overload a node that is short of CPU. So a Hello that has lain unread for lateForHandshake
+// needs a cookie, and after lateForCookie it is sent one only if its source has asked for few.
+const (
+	lateForHandshake, lateForCookie = lateForChat / 4, lateForChat / 2
+	lateCookieRate, lateCookieBurst = 1, 4
+)
+
 // gate decides which Hellos are worth a handshake. Anyone can forge their source, so
 // those that have not proved it share a budget of their own. When that is spent, a
 // sender must return a cookie, and then has a small budget for its address.
@@ -30,6 +37,7 @@ type gate struct {
 	seed             maphash.Seed
 	unproven, proven pace.Bucket
 	bySource         [sources]pace.Bucket
+	lateCookies      [sources]pace.Bucket
 	answers          [sources]pace.Bucket // see mayAnswer
 }
 
@@ -40,23 +48,25 @@ func (g *gate) cookie(now clock.Time, from netip.AddrPort) []byte {
 	return cookie[:cookieSize]
 }
 
-// admit reports whether to answer a Hello. If not, it may give a cookie to ask for.
-func (g *gate) admit(now clock.Time, from netip.AddrPort, shown []byte) (ok bool, cookie []byte) {
-	if g.unproven.Allow(now, unprovenRate, unprovenBurst, 1) {
+// admit reports whether to answer a Hello, which has lain unread for a time. If not, it may give a cookie to ask for.
+func (g *gate) admit(now clock.Time, unread time.Duration, from netip.AddrPort, shown []byte) (ok bool, cookie []byte) {
+	if unread < lateForHandshake && g.unproven.Allow(now, unprovenRate, unprovenBurst, 1) {
 		return true, nil
 	}
 	cookie = g.cookie(now, from)
-	if subtle.ConstantTimeCompare(shown, cookie) != 1 {
+	switch {
+	case subtle.ConstantTimeCompare(shown, cookie) == 1:
+		return g.allowSource(&g.bySource, now, from, sourceRate, sourceBurst) && g.proven.Allow(now, provenRate, provenBurst, 1), nil
+	case unread < lateForCookie || g.allowSource(&g.lateCookies, now, from, lateCookieRate, lateCookieBurst):
 		return false, cookie
 	}
-	// A source has two buckets, so an honest one is shut out only if it shares both with floods.
-	hash := maphash.Comparable(g.seed, source(from))
-	for _, own := range [...]*pace.Bucket{&g.bySource[hash%sources], &g.bySource[hash>>32%sources]} {
-		if own.Allow(now, sourceRate/2, sourceBurst/2, 1) {
-			return g.proven.Allow(now, provenRate, provenBurst, 1), nil
-		}
-	}
 	return false, nil
+}
+
+// allowSource gives a source two buckets, so an honest one is shut out only if it shares both with floods.
+func (g *gate) allowSource(buckets *[sources]pace.Bucket, now clock.Time, from netip.AddrPort, rate, burst float64) bool {
+	hash := maphash.Comparable(g.seed, source(from))
+	return buckets[hash%sources].Allow(now, rate/2, burst/2, 1) || buckets[hash>>32%sources].Allow(now, rate/2, burst/2, 1)
 }
 
 // source is what one sender cannot cheaply have many of. Tunnelled clients all come

@@ -120,7 +120,7 @@ func (e *Endpoint) onHello(from netip.AddrPort, id uint32, packet []byte) bool {
 		return true
 	}
 	message, shown := packet[prefixSize:len(packet)-cookieSize], packet[len(packet)-cookieSize:]
-	if ok, cookie := e.gate.admit(e.now, from, shown); !ok {
+	if ok, cookie := e.gate.admit(e.now, e.now-e.readUntil, from, shown); !ok {
 		e.Counters.HandshakesShed++
 		if cookie != nil {
 			e.answer(from, append(appendPrefix(e.packet(), typeCookie, id), cookie...))
