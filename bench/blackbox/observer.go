@@ -46,8 +46,11 @@ func observe(plan *lab.Plan, log journal.Log) (*observer, error) {
 		go w.Run(o.ctx)
 		o.watchers = append(o.watchers, w)
 	}
-	for _, h := range lab.With(plan.Hosts, lab.Inbox) {
-		service := actor.Service{Token: plan.Token(), Log: log.For(h.Name)}
+	for i, h := range lab.With(plan.Hosts, lab.Inbox) {
+		service := actor.Service{Token: plan.Token(), Pause: 50 * time.Millisecond, Log: log.For(h.Name)}
+		if i == 1 && plan.Restores > 0 { // so that restores take away, and bring back, what it has yet to read
+			service.Pause = time.Second
+		}
 		for _, process := range h.Processes() {
 			service.Addresses = append(service.Addresses, process.SecondAddress())
 		}

@@ -99,17 +99,19 @@ func printLoad(plan *lab.Plan, work func() error) error {
 	return nil
 }
 
-// await returns once the record has kept the rules twice in a row, or the drain is over.
+// await returns once the record has kept the rules twice in a row and the services have caught up, or the drain is over.
 func await(plan *lab.Plan, rules ...check.Rule) error {
+	read := 0
 	for start, kept := time.Now(), 0; kept < 2 && time.Since(start) < plan.Drain; {
 		time.Sleep(2 * time.Second)
 		events, err := journal.Load(plan.Record(0))
 		if err != nil {
 			return err
 		}
-		broken := check.Record(events).Violations
+		verdict, before := check.Record(events), read
+		read = verdict.Counts["message and attachment bytes checked"]
 		kept++
-		if slices.ContainsFunc(rules, func(rule check.Rule) bool { return broken[rule] != nil }) {
+		if read != before || slices.ContainsFunc(rules, func(rule check.Rule) bool { return verdict.Violations[rule] != nil }) {
 			kept = 0
 		}
 	}

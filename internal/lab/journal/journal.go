@@ -40,9 +40,9 @@ const (
 	Sent      Kind = "sent"
 	Saved     Kind = "saved" // Span is the round trip that the path's distance alone would take
 	Refused   Kind = "refused"
-	Received  Kind = "received" // a reply. Span is when it was posted, from time zero
-	Ended     Kind = "ended"    // Text is the stream's error
-	ToldLost  Kind = "told-lost"
+	Received  Kind = "received"  // a reply. Span is when it was posted, from time zero
+	Ended     Kind = "ended"     // Text is the stream's error
+	ToldLost  Kind = "told-lost" // Files is the most files that it can mean
 	Finished  Kind = "finished"
 	InEpoch   Kind = "in-epoch"  // Number is the epoch, Began its start, Digest its hash
 	Abandoned Kind = "abandoned" // the source no longer knows of the message, or cannot retry it
@@ -55,7 +55,8 @@ const (
 	NotBuilt Kind = "not-built"
 
 	// Of the service behind an inbox.
-	Read    Kind = "read"    // Cursor is the message's
+	Read    Kind = "read"    // Cursor is the message's, and Key its ID
+	Trimmed Kind = "trimmed" // a trim took a message that was never given, which a look at Began had shown
 	Rewound Kind = "rewound" // the inbox did not know the cursor
 	Offered Kind = "offered" // a reply is about to be posted
 	Posted  Kind = "posted"
@@ -112,6 +113,7 @@ type Event struct {
 	Span   time.Duration `json:"span,omitzero"`
 	Began  time.Time     `json:"began,omitzero"`
 	Cursor uint64        `json:"cursor,omitzero"`
+	Files  uint32        `json:"files,omitzero"`
 }
 
 // Tag is what a message or a reply says of itself in its content. It is the run's own

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/internal/lab/journal"
+	"lanternpost/internal/lab/traffic"
 	"lanternpost/internal/lab/traffic/messages"
 )
 
@@ -35,22 +37,27 @@ func call(ctx context.Context, method, url, token string, body []byte) (int, []b
 	return response.StatusCode, answer, err
 }
 
-// Service reads an inbox by cursor, answers some messages, and deletes what it has read.
+// Service reads an inbox by the three steps of docs/inbox.md, answers some messages, and deletes what it has read.
 type Service struct {
 	Addresses []string // of the inbox's processes. Each request goes to one at random.
 	Token     string
+	Pause     time.Duration // the mean time between pages
 	Log       journal.Log
+	acted     map[string]bool
 }
 
 // KeyPrefix starts each reply's key, so that a search of a disk can find it.
-const KeyPrefix = "answer-to-cursor-"
+const KeyPrefix = "answer-to-message-"
 
 type message struct {
 	Cursor, Number uint64
-	Stream         string
+	Stream, ID     string
 	Body           []byte
 	Attachment     *struct{ Name string }
 }
+
+// key is the message's ID. An earlier release has none, and its manual has a service go by the cursor.
+func (m message) key() string { return cmp.Or(m.ID, fmt.Sprint(m.Cursor)) }
 
 // insist repeats a request until the inbox gives a definite answer. It returns status 0 once ctx has ended.
 func (s Service) insist(ctx context.Context, method, path string, body []byte) (int, []byte) {
@@ -65,54 +72,88 @@ func (s Service) insist(ctx context.Context, method, path string, body []byte) (
 	}
 }
 
+// place is what a service stores of where it is in the log.
+type place struct {
+	Cursor   uint64 `json:"resume"`
+	Restored uint64
+	earlier  bool // the inbox is of an earlier release, which refuses `restored`
+}
+
+func (p place) query(name string, cursor uint64) string {
+	if p.earlier {
+		return fmt.Sprintf("messages?%s=%d", name, cursor)
+	}
+	return fmt.Sprintf("messages?%s=%d&restored=%d", name, cursor, p.Restored)
+}
+
 // Run serves until ctx ends.
 func (s Service) Run(ctx context.Context) error {
-	var cursor uint64
-	for pause(ctx, 50*time.Millisecond) {
+	_, status := s.insist(ctx, http.MethodGet, "status", nil)
+	at := place{earlier: !bytes.Contains(status, []byte(`"restored"`))}
+	s.acted = map[string]bool{}
+	for traffic.Sleep(ctx, rand.N(2*s.Pause)) {
 		var page []message
-		var lost struct{ Resume uint64 }
 		var err error
-		switch status, answer := s.insist(ctx, http.MethodGet, fmt.Sprintf("messages?after=%d&wait=1", cursor), nil); status {
+		switch status, answer := s.insist(ctx, http.MethodGet, at.query("after", at.Cursor)+"&wait=1", nil); status {
 		case 0:
 		case http.StatusOK:
 			err = json.Unmarshal(answer, &page)
 		case http.StatusConflict:
 			s.Log.Add(journal.Event{Kind: journal.Rewound})
-			err = json.Unmarshal(answer, &lost)
-			cursor = lost.Resume
+			at = place{earlier: at.earlier}
+			err = json.Unmarshal(answer, &at)
 		default:
 			err = fmt.Errorf("status %d: %s", status, answer)
 		}
-		if err := errors.Join(err, s.take(ctx, page)); err != nil {
-			return fmt.Errorf("the inbox at %s: %w", s.Addresses[0], err)
+		if err == nil && len(page) > 0 {
+			err = errors.Join(s.take(ctx, page, &at), s.trim(ctx, at))
 		}
-		if len(page) > 0 {
-			cursor = page[len(page)-1].Cursor
-			s.insist(ctx, http.MethodDelete, fmt.Sprint("messages?through=", cursor), nil)
+		if err != nil {
+			return fmt.Errorf("the inbox at %s: %w", s.Addresses[0], err)
 		}
 	}
 	return nil
 }
 
-func (s Service) take(ctx context.Context, page []message) error {
+// take moves at past each message that it has whole, and answers those whose IDs are new.
+func (s Service) take(ctx context.Context, page []message, at *place) error {
 	var replies errgroup.Group
 	replies.SetLimit(16)
 	for _, m := range page {
-		read := journal.Event{Kind: journal.Read, Stream: m.Stream, Number: m.Number}
+		read := journal.Event{Kind: journal.Read, Stream: m.Stream, Number: m.Number, Cursor: m.Cursor, Key: m.key()}
 		if m.Attachment != nil {
 			var status int
 			status, m.Body = s.insist(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", m.Cursor), nil)
 			if status != http.StatusOK {
-				continue // The checker calls it lost, unless the disk was.
+				break // It went with the disk, or else the next page has it again.
 			}
 			read.Name = m.Attachment.Name
-		} else if f, intact := messages.ParseFrame(m.Body); intact && f.ReplyBytes > 0 {
+		} else if f, intact := messages.ParseFrame(m.Body); intact && f.ReplyBytes > 0 && !s.acted[m.key()] {
 			replies.Go(func() error { return s.reply(ctx, m, f.Answer(0)) })
 		}
 		read.Digest, read.Size = journal.Digest(m.Body), uint64(len(m.Body))
 		s.Log.Add(read)
+		s.acted[m.key()], at.Cursor = true, m.Cursor
 	}
 	return replies.Wait()
+}
+
+// trim first looks at the start of the log, and records each message there that the trim took unread.
+func (s Service) trim(ctx context.Context, at place) error {
+	var held []message
+	looked := time.Now()
+	if status, answer := s.insist(ctx, http.MethodGet, at.query("after", 0), nil); status == http.StatusOK {
+		if err := json.Unmarshal(answer, &held); err != nil {
+			return err
+		}
+	}
+	status, _ := s.insist(ctx, http.MethodDelete, at.query("through", at.Cursor), nil)
+	for _, m := range held {
+		if status/100 == 2 && m.Cursor <= at.Cursor && !s.acted[m.key()] {
+			s.Log.Add(journal.Event{Kind: journal.Trimmed, Stream: m.Stream, Number: m.Number, Cursor: m.Cursor, Began: looked})
+		}
+	}
+	return nil
 }
 
 // reply posts twice under one key, which must make one reply.
@@ -120,7 +161,7 @@ func (s Service) reply(ctx context.Context, m message, body []byte) error {
 	reply := journal.Event{Kind: journal.Offered, Stream: m.Stream, Digest: journal.Digest(body)}
 	s.Log.Add(reply)
 	for range 2 {
-		status, answer := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/replies?key=%s%d", m.Stream, KeyPrefix, m.Cursor), body)
+		status, answer := s.insist(ctx, http.MethodPost, fmt.Sprintf("streams/%s/replies?key=%s%s", m.Stream, KeyPrefix, m.key()), body)
 		if status == 0 || status == http.StatusNotFound { // the stream went with the disk
 			return nil
 		}

@@ -20,6 +20,7 @@ const (
 	Lost         Rule = "lost"
 	Duplicate    Rule = "duplicate"
 	Disorder     Rule = "disorder"
+	Skipped      Rule = "skipped"
 	Invented     Rule = "invented"
 	FalseReceipt Rule = "false receipt"
 	FalseRefusal Rule = "false refusal"
@@ -79,6 +80,8 @@ func Record(events []journal.Event) Verdict {
 		v.broke(Incomplete, e, "its machine's record is missing, or stops early")
 	}
 	v.messages(events)
+	v.service(events)
+	v.files(events)
 	v.connections(events)
 	v.directory(events)
 	return v

@@ -40,7 +40,7 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 		Count: int(p.For / max(p.Gap, time.Millisecond)), Length: p.For, Kinds: []fault.Kind{kill, stop, pause, cut, restore, wipe},
 		Authorities: deck(Authority),
 		Allow: func(e fault.Episode) bool {
-			return p.mayStrike(e) && (p.Restores == 0 || p.Hosts[e.Host] != p.restored())
+			return p.mayStrike(e) && (p.Restores == 0 || !p.Hosts[e.Host].restored())
 		},
 		Lasts: func(rng *rand.Rand) time.Duration {
 			if rng.IntN(12) == 0 { // long enough to be delisted, and for a client to give up
@@ -63,7 +63,8 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 	rng, add := rand.New(rand.NewPCG(p.Seed, 0)), func(e fault.Episode) { episodes = append(episodes, e) }
 	_ = storm.Draw(rng, add) // as many as there is room for
 	if p.Restores > 0 {
-		storm.Count, storm.Decks, storm.Allow = 2*p.Restores, [][]int{{slices.Index(p.Hosts, p.restored())}}, p.mayStrike
+		stores := slices.DeleteFunc(append(deck(Inbox), deck(Database)...), func(i int) bool { return !p.Hosts[i].restored() })
+		storm.Count, storm.Decks, storm.Allow = 2*p.Restores, [][]int{stores}, p.mayStrike
 		storm.Kinds = []fault.Kind{kill, kill, kill, kill, restore, restore, restore, wipe}
 		storm.Lasts = func(rng *rand.Rand) time.Duration { return time.Duration(rng.Int64N(int64(time.Second))) }
 		_ = storm.Draw(rng, add)
@@ -72,12 +73,12 @@ func (p *Plan) schedule() (episodes []fault.Episode) {
 	return episodes
 }
 
-// restored returns the host that holds the second inbox's store.
-func (p *Plan) restored() *Host {
-	if p.Postgres != "" {
-		return p.databases().lone
+// restored reports whether the host holds the second inbox's store, or a part of it.
+func (h *Host) restored() bool {
+	if h.plan.Postgres != "" {
+		return slices.Contains(h.plan.databases().lone, h)
 	}
-	return With(p.Hosts, Inbox)[1]
+	return h == With(h.plan.Hosts, Inbox)[1]
 }
 
 // mayStrike spares the exits and proxies for the first third, so that no SOCKS connection may
@@ -95,7 +96,7 @@ func (p *Plan) mayStrike(e fault.Episode) bool {
 	case (h.Role == Inbox || h.Role == Process) && e.LosesDisk():
 		return p.Postgres == "" && h != With(p.Hosts, Inbox)[0]
 	case h.Role == Database:
-		return e.Kind != stop && (!e.LosesDisk() || e.Kind == restore && h == p.databases().lone)
+		return e.Kind != stop && (!e.LosesDisk() || e.Kind == restore && h.restored())
 	}
 	return true
 }
@@ -138,18 +139,26 @@ func (h *Host) backUpOnce() error {
 	return h.do(scenario.Backup)
 }
 
-// chooseBackup has the host of Options.Restores keep every backup, and go back to any of them.
-func (h *Host) chooseBackup(kind fault.Kind) {
-	if h.plan.Restores == 0 || h != h.plan.restored() {
-		return
-	}
-	if kind == kill {
+// backUp makes a newer old disk. A host of Options.Restores keeps the earlier ones too.
+func (h *Host) backUp() error {
+	if h.plan.Restores > 0 && h.restored() {
 		h.backups++
 		h.Backup = h.backupPath(h.backups)
-	} else {
-		h.restores++
-		h.Backup = h.backupPath(rand.New(rand.NewPCG(h.plan.Seed, h.restores)).IntN(h.backups + 1))
 	}
+	return h.do(scenario.Backup)
+}
+
+// chooseBackup has a host of Options.Restores go back to any of its backups. The store that it
+// gives up is set aside as one more, so that what nobody has read can come back.
+func (h *Host) chooseBackup() error {
+	if h.plan.Restores == 0 {
+		return nil
+	}
+	h.restores++
+	chosen := rand.New(rand.NewPCG(h.plan.Seed, h.restores)).IntN(h.backups + 1)
+	err := h.backUp()
+	h.Backup = h.backupPath(chosen)
+	return err
 }
 
 // struck records a fault, and returns a function that records its end.
@@ -169,11 +178,10 @@ func (h *Host) suffer(kind fault.Kind, until time.Time) error {
 		h.Log.Add(journal.Event{Kind: journal.Crashed, Text: err.Error()})
 		err = nil
 	case kind == kill:
-		h.chooseBackup(kind)
-		err = h.do(scenario.Backup)
-	case kind.LosesDisk() && h == h.plan.restored():
-		h.chooseBackup(kind)
+		err = h.backUp()
+	case kind.LosesDisk() && h.restored():
 		h.Log.For(With(h.plan.Hosts, Inbox)[1].Name).Add(journal.Event{Kind: journal.DiskLost})
+		err = h.chooseBackup()
 	case kind.LosesDisk():
 		h.Log.Add(journal.Event{Kind: journal.DiskLost})
 	}

@@ -65,7 +65,7 @@ type Options struct {
 	Restores int `placeholder:"N" help:"About how often the second inbox's store goes back to any of its backups, or starts empty. It then has no other faults but kills."`
 
 	Postgres string `type:"existingdir" help:"The folder of PostgreSQL's programs, to use that store, and several processes for each inbox."`
-	Spread   bool   `help:"With --postgres, spread the first inbox's streams over two databases."`
+	Spread   bool   `help:"With --postgres, spread each inbox's streams over two databases. Either of the second's is restored alone."`
 }
 
 // Conditions make a run on one machine harder. They are also its flags.
@@ -139,7 +139,7 @@ func (p *Plan) layOut() error {
 	p.add(Proxy, 0, 0)
 	if p.Postgres != "" {
 		if p.Spread {
-			p.add(Database, 0, 0, 0, 0)
+			p.add(Database, 0, 0, 0, 0, 0)
 		} else {
 			p.add(Database, 0, 0, 0)
 		}

@@ -22,15 +22,18 @@ import (
 )
 
 // databases are the PostgreSQL servers. The first inbox uses a primary with a
-// synchronous standby, and any others. The second uses a lone server, which can get an old disk.
+// synchronous standby, and any others. The second uses lone servers, which can get old disks.
 type databases struct {
-	primary, standby, lone *Host
-	others                 []*Host
+	primary, standby *Host
+	others, lone     []*Host
 }
 
 func (p *Plan) databases() databases {
 	hosts := With(p.Hosts, Database)
-	return databases{hosts[0], hosts[1], hosts[2], hosts[3:]}
+	if p.Spread {
+		return databases{hosts[0], hosts[1], hosts[3:4], []*Host{hosts[2], hosts[4]}}
+	}
+	return databases{hosts[0], hosts[1], nil, hosts[2:]}
 }
 
 func (d databases) paired(h *Host) bool { return h == d.primary || h == d.standby }
@@ -45,14 +48,15 @@ func (p *Plan) databaseSettings(inbox *Host) []byte {
 		return strconv.Quote(postgres.URL("postgres", servers...) + "&sslmode=disable&standby=none") // a promoted standby has none of its own
 	}
 	d := p.databases()
+	first, others := url(d.primary.server(), d.standby.server()), d.others
 	if inbox != With(p.Hosts, Inbox)[0] {
-		return fmt.Appendf(nil, "postgres = %s", url(d.lone.server()))
+		first, others = url(d.lone[0].server()), d.lone[1:]
 	}
 	var more []string
-	for _, h := range d.others {
+	for _, h := range others {
 		more = append(more, url(h.server()))
 	}
-	return fmt.Appendf(nil, "postgres = %s\nmore_postgres = [%s]", url(d.primary.server(), d.standby.server()), strings.Join(more, ", "))
+	return fmt.Appendf(nil, "postgres = %s\nmore_postgres = [%s]", first, strings.Join(more, ", "))
 }
 
 // useDatabase points an inbox's settings at its servers, if the run has any.

@@ -336,7 +336,10 @@ func (s *sender) conclude(cause error) {
 func toldLost(cause error) journal.Event {
 	told := journal.Event{Kind: journal.ToldLost}
 	if loss, detailed := errors.AsType[*lanternpost.LossError](cause); detailed {
-		told.Number, told.Size = loss.FirstMessage, loss.LastMessage
+		told.Number, told.Size, told.Files = loss.FirstMessage, loss.LastMessage, uint32(loss.Files)
+		if loss.EarlierFiles {
+			told.Files = math.MaxUint32
+		}
 		if loss.RepliesMayRepeat {
 			told.Text = "replies may repeat"
 		}
