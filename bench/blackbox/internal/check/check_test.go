@@ -92,7 +92,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a gap that was told":           {[]Event{diskLost, rewound, told(2, 2), message(Read, 3, "c")}, nil},
 		"a gap that was half told":      {[]Event{diskLost, rewound, told(2, 2), message(Sent, 4, "d"), message(Read, 4, "d")}, []Rule{SilentLoss}},
 		"a file lost in silence":        {fileLost(), []Rule{SilentLoss}},
-		"a file whose loss was told":    {fileLost(told(0, 0)), nil},
+		"a file whose loss was told":    {fileLost(Event{Kind: ToldLost, Stream: "s", Files: 1}), nil},
 		"a file that its source forgot": {fileLost(Event{Kind: DiskLost, Host: "source"}), nil},
 		"a failure in a power cut":      {[]Event{struck("source", "power cut"), {Kind: Ended, Host: "source", Stream: "s", Name: "no disk"}}, nil},
 		"an early expiry":               {[]Event{{Kind: Ended, Stream: "s", Text: expired}}, []Rule{Failed}},

@@ -5,6 +5,7 @@ package lab
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -142,6 +143,9 @@ func (h *Host) backUpOnce() error {
 // backUp makes a newer old disk. A host of Options.Restores keeps the earlier ones too.
 func (h *Host) backUp() error {
 	if h.plan.Restores > 0 && h.restored() {
+		if _, err := os.Stat(h.Disk); errors.Is(err, fs.ErrNotExist) { // it was struck before it could begin a new store
+			return nil
+		}
 		h.backups++
 		h.Backup = h.backupPath(h.backups)
 	}
