@@ -18,9 +18,13 @@ Two of a stream's transfers may hold known seats, and one whose bytes move is no
 **Two causes below the stream.** After that fix, the script sources/09 still failed. About one download in four at 64 to 96 kbit/s got half of its line or less, with up to 2.9 times its size on the line. Logging each link's rounds and each circuit's timeouts showed two loops.
 
 - A change between UDP and TLS starts the link's controller afresh, with 80 packets at once. That is 14 s of such a line, so the link fell silent, which caused the next change. For a minute after its line was full, a client's link now starts with a second's worth of it (`TestANewPathDoesNotFloodALineThatWasJustFull`).
-- A circuit's first window of 256 cells is 45 s of such a line. Reported delays wrap round at 32 s, and a receiver does not time a frame that others have passed by 30 s. So the sender saw a quick path, grew its window without end, and sent queued cells again. Once a cell that was sent once takes over 16 s, the sender now goes by its own times and closes its window (`TestAFirstWindowOnASlowLineDrainsAndIsNotSentAgain`).
+- A circuit's first window of 256 cells is 45 s of such a line. Reported delays wrap round at 32 s, and a receiver does not time a frame that others have passed by 30 s. So the sender saw a quick path, grew its window without end, and sent queued cells again. Once a cell takes over 16 s, the sender now goes by its own times and closes its window (`TestAFirstWindowOnASlowLineDrainsAndIsNotSentAgain`, `TestABacklogDrainsThoughItsCircuitHasMoved`).
 
-About one download in six still has part of its first window sent twice, up to 300 kB, and then runs clean. After a change of network, a link that was slow takes a few more round trips to reach a fast line's rate, and its first burst tells the new network roughly how slow the old one was.
+A first version timed only cells that were sent once, and only after reports had shown a long queue. A move to the other entry escaped both, and one of three runs of the script still had its control take 8.3 MB for 3 MB. The other two passed.
+
+**What remains.** With the last version, all 48 logged downloads at 96 kbit/s ran clean by their 140th second. But 18 had first had cells sent twice, up to 600 kB. The script has not been run on that version.
+
+**Cost of those two.** Bulk that sat out an outage of over 16 s starts again from the least window. After a change of network, a link that was slow takes a few more round trips to reach a fast line's rate, and its first burst tells the new network roughly how slow the old one was.
 Ignoring the cells that pass the queue as chat when judging gaps gained nothing, and was left out.
 
 **Wrong guesses.** A small send buffer would also make room show sooner, but limits fast paths. Giving the seats to a stream's two oldest transfers starves it, since those are the next to be displaced.

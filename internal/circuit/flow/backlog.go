@@ -22,15 +22,16 @@ func (s *Stream) timeBacklog(now clock.Time, a *ack, n int) {
 	for i := range min(snd.sent, end) {
 		seg := snd.segments.At(i)
 		isNew := (i < n || a.cached(i-n)) && (i >= sackCells || !snd.peer.cached(i))
-		if isNew && seg.tries == 1 && seg.queues {
-			longest = max(longest, now-seg.sentAt)
+		// An earlier copy may be what has arrived, so a repeat can only show that the way is long.
+		if wait := now - seg.sentAt; isNew && seg.queues && (seg.tries == 1 || wait > longestReported) {
+			longest = max(longest, wait)
 		}
 	}
 	switch {
 	case n >= snd.sent:
 		ls.backlogged = false
-	case longest > 0: // cells that sat out an outage follow no long queue
-		if ls.backlogged = longest > longestReported && ls.slowest > longWait; ls.backlogged {
+	case longest > 0:
+		if ls.backlogged = longest > longestReported; ls.backlogged {
 			ls.queue, ls.roundTrip, ls.slowest, ls.lastSlowest = longest, longest, longest, longest
 			snd.window.cells = minWindow
 		}

@@ -22,3 +22,13 @@ func TestAFirstWindowOnASlowLineDrainsAndIsNotSentAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogDrainsThoughItsCircuitHasMoved(t *testing.T) {
+	p := newPath()
+	p.cellTime, p.unwritten = 180*ms, 100_000
+	p.run(5 * time.Second)
+	p.from.Rewind()
+	p.run(4 * time.Minute)
+	within(t, "the cells sent again in the end", p.run(time.Minute).count(resent), 0, 5)
+	within(t, "the seconds of backlog", int((p.freeAt-p.now)/time.Second), -1, 3)
+}
