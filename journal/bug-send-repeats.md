@@ -1,6 +1,6 @@
 # A repeated `send` can deliver twice
 
-Status: open, and no fix is possible. The source is now told.
+Status: open, and no fix is possible. The source is now told, but for the last instant.
 
 **Found by** the project's own measurement (K5) and the manual (K6, the script sources/k6).
 
@@ -11,8 +11,11 @@ No rule can deliver once in the first case and twice in the second. A duplicate 
 If it does not, a kill between the two leaves a command that looks unfinished and has no record.
 
 **What was done.** In both cases the next `send` now says that something may arrive twice. A reply leaves a flag in the conversation, and a kill during the last sync leaves a note of zeros. Neither allows a guess at the text.
-Only a kill between the note's removal and the exit goes untold. On a busy machine, a later tester met that with 2 of 288 kills at random times.
+A kill between the note's removal and the exit goes untold.
+
+**What failed.** Two later testers ran several commands at once on busy machines, and got untold repeats from 2 of 288 and 6 of 647 kills. Two causes were found by reading: the first `send` to come used up the warning,
+and the program waited for its signal handlers after the removal. The note of zeros now warns every `send` for an hour, and that wait is gone. The rates were not measured again.
 
 **Cost.** The erasing must outlast a power cut ([saved-but-not-sent](bug-saved-but-not-sent.md)), so the gap is now one sync long. Of 298 sends that were killed within 20 ms of "Saved", 3 came twice. That was on a machine with a load of 160, where most kills come before the gap, so it does not compare with the earlier 1 of 302.
 
-**Test.** The script sources/k6 shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
+**Test.** `TestKnownBugSendRepeats` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.

@@ -42,8 +42,7 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))...)
 
-	ctx, stop := handleSignals(parsed.Selected().Target.Addr().Interface())
-	defer stop()
+	ctx := handleSignals(parsed.Selected().Target.Addr().Interface())
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cli.LogLevel}))
 	parsed.FatalIfErrorf(parsed.Run(logger))

@@ -8,7 +8,7 @@ import (
 )
 
 // handleSignals returns a context that ends at the first signal to stop the command. A second ends the process at once.
-func handleSignals(command any) (context.Context, context.CancelFunc) {
+func handleSignals(command any) context.Context {
 	stops := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	switch command.(type) {
 	case *relayRunCommand, *authorityRunCommand, *inboxRunCommand, *proxyCommand:
@@ -20,5 +20,5 @@ func handleSignals(command any) (context.Context, context.CancelFunc) {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), stops...)
 	context.AfterFunc(ctx, stop)
-	return ctx, stop
+	return ctx
 }

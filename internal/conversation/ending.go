@@ -6,10 +6,14 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
 )
+
+// warnFor is how long a blank note is kept, so that other sends do not use up the warning that its command's repeat needs.
+const warnFor = time.Hour
 
 func (c *Conversation) noteKey(name string) *crypt.Key {
 	return new(crypt.NewKey(crypt.Secret(c.State.Secret).Derive("lanternpost note " + name)))
@@ -96,7 +100,7 @@ func (f *File) hasDied(id string) (bool, error) {
 	return unlock != nil, err
 }
 
-// recoverNotes adds the records in the notes of dead commands to the conversation, and returns those notes.
+// recoverNotes adds the records in the notes of dead commands to the conversation, and returns the notes to erase.
 func (f *File) recoverNotes() (left []config.Note, _ error) {
 	for _, note := range config.Notes(f.path) {
 		if died, err := f.hasDied(note.Name); err != nil {
@@ -110,13 +114,12 @@ func (f *File) recoverNotes() (left []config.Note, _ error) {
 		} else if err != nil {
 			return nil, err
 		}
-		left = append(left, note)
 		if f.record(note.Name) != nil { // it died in End
-			continue
+			left = append(left, note)
 		} else if r, err := f.openNote(note.Name, sealed); err == nil {
-			f.sends = append(f.sends, r)
-		} else { // it died in Finish, or the power went just after that
-			f.unrepeatable = true
+			f.sends, left = append(f.sends, r), append(left, note)
+		} else if f.unrepeatable = true; note.Age() > warnFor { // it died in Finish, or the power went just after that
+			left = append(left, note)
 		}
 	}
 	return left, nil

@@ -151,6 +151,7 @@ func TestAFinishedSendIsNeverRepeatedAfterAPowerCut(t *testing.T) {
 	if left := testkit.Must(os.ReadFile(note)); !config.Erased(left) {
 		t.Errorf("the note's blocks hold %q", left)
 	}
+	beginFiles(t, file, "another command comes first")
 	if second, uploads := beginFiles(t, file, "minutes"); second.Repeats || !second.MayDouble || slices.Equal(uploads, begun) {
 		t.Errorf("the next command: %+v", second)
 	}

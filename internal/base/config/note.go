@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 const noteSuffix = ".note"
@@ -39,6 +40,15 @@ func (n Note) Write(content []byte) error {
 
 // Read returns what the note holds.
 func (n Note) Read() ([]byte, error) { return os.ReadFile(n.path()) }
+
+// Age returns how far the note's last write is from now, either way, since the clock may have been set.
+func (n Note) Age() time.Duration {
+	info, err := os.Stat(n.path())
+	if err != nil {
+		return 0
+	}
+	return time.Since(info.ModTime()).Abs()
+}
 
 // Blank returns once zeros are on disk in place of the note.
 func (n Note) Blank() error { return blank(n.path()) }
