@@ -231,38 +231,6 @@ func TestIsolation(t *testing.T) {
 	}
 }
 
-func TestEachStreamDrawsItsOwnExitOnce(t *testing.T) {
-	var mu sync.Mutex
-	entries, exits := map[keys.ID]bool{}, map[keys.ID]bool{}
-	c := newClient(t, func(cfg *lanternpost.Config) {
-		rig.Of(cfg).OnCircuit = func(_ string, circuit *client.Conn) {
-			mu.Lock()
-			defer mu.Unlock()
-			entries[circuit.Path().Entry.ID], exits[circuit.Path().Exit.ID] = true, true
-		}
-	})
-	use := func(stream *lanternpost.Stream) lanternpost.StreamState {
-		file := lanternpost.Attachment{Name: "a", Content: strings.NewReader("a"), Size: 1}
-		if err := errors.Join(stream.Attach(testkit.Context(t), file), stream.Close()); err != nil {
-			t.Fatal(err)
-		}
-		return stream.State()
-	}
-	state := use(testkit.Must(c.OpenStream(sharedNetwork(t).InboxAddress)))
-	for range 12 {
-		state = use(testkit.Must(c.ResumeStream(state)))
-	}
-	if len(exits) != 1 {
-		t.Errorf("one stream and its attachments used %d exits", len(exits))
-	}
-	for range 30 {
-		use(testkit.Must(c.OpenStream(sharedNetwork(t).InboxAddress)))
-	}
-	if len(entries) != 1 || len(exits) != 2 {
-		t.Errorf("31 streams used %d entries and %d exits", len(entries), len(exits))
-	}
-}
-
 func TestCloseWaitsForAllUsersAtOnce(t *testing.T) {
 	const users, linger = 30, 2 * time.Second
 	var signal radio

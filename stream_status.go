@@ -34,6 +34,9 @@ type StreamStatus struct {
 }
 
 func publicStatus(status message.Status) StreamStatus {
+	if _, public := errors.AsType[*Error](status.Problem); !public && !status.Ended { // as during a loan to a transfer
+		status.Problem = publicError(status.Problem)
+	}
 	public := StreamStatus{InboxDown, status.Problem}
 	failure, ofCircuit := errors.AsType[*Error](status.Problem)
 	switch {

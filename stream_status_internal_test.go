@@ -1,6 +1,7 @@
 package lanternpost
 
 import (
+	"errors"
 	"io"
 	"testing"
 
@@ -18,5 +19,13 @@ func TestAStreamTellsItsPathFromItsInbox(t *testing.T) {
 				t.Errorf("after %v it is %s", problem, got)
 			}
 		}
+	}
+}
+
+// No circuit makes that problem, so none has made it public.
+func TestAStreamThatHasLentItsCircuitDoesNotBlameItsInbox(t *testing.T) {
+	status := publicStatus(message.Status{Problem: &reason.Error{Code: reason.Overloaded}})
+	if status.Connection != PathDown || !errors.Is(status.Problem, ErrOverloaded) {
+		t.Errorf("it is %s, since %v", status.Connection, status.Problem)
 	}
 }

@@ -9,6 +9,10 @@ Status: fixed
 **Fix.** A transfer that has been refused for load at two looks in a row borrows its idle stream's circuit (`internal/message/loan.go`). The stream takes it back when the transfer ends, when it has something to send, or after a minute.
 It needs no change in relays, and so serves for a full entry or middle too.
 
+The model that tried the fix found two faults on real processes. A transfer stopped looking for a loan after 28 s, so the tenth of twelve files, or one behind a busy chat, waited for ever.
+That took an exit that is nearly full, whose refusals come through the middles and never end a dial. It now goes on looking, which `TestFilesThatHaveWaitedLongStillBorrow` checks.
+And a stream that had lent its circuit called its inbox down, which `TestAStreamThatHasLentItsCircuitDoesNotBlameItsInbox` checks.
+
 **Not taken.** To try another exit would let load steer. To close the stream's circuit could lose the conversation its place.
 
 **Tests.** `TestUsersWithFilesDoNotDeadlockAFullExit` and `TestAMessageTakesItsCircuitBackFromAFile` fail without the fix.

@@ -12,4 +12,4 @@ Status: partly fixed
 
 **Cost.** A look takes a few system calls, and up to about a tenth of a core in a very busy gateway. A move loses a packet or so, which the link resends.
 
-**Still open.** A route that changes between the look and the sending still lets one batch out. To fix the source address would be worse, since the old address would then appear on the new network. To pin the interface needs code for each system.
+**Still open.** A route that changes between the look and the sending still lets one batch out. To fix the source address would be worse, since the old address would then appear on the new network. To pin the interface needs code for each system. `TestKnownBugMoveKeepsPort` shows it.

@@ -44,6 +44,9 @@ type connection struct {
 	helpers sync.WaitGroup
 	// draining says that it takes no new messages, since its term has been over for longer than overlap.
 	draining atomic.Bool
+	// outstays says that it has lately gone on after its term, since the next exit was full.
+	outstays atomic.Bool
+	borrowed bool // its circuit is on loan from the transfer's stream
 	// described and converses are the writer's: whether it has told the circuit what it writes, and what.
 	described, converses bool
 

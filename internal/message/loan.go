@@ -36,7 +36,7 @@ type lendable interface{ Lend() }
 // found refused for load, it gives way to one on the stream's circuit. It reports whether it has.
 func (c *connection) borrow(problem error) bool {
 	s := c.stream
-	if s.parent == nil || c.welcomed || c.challenger || !errors.Is(problem, reason.Overloaded) || !errors.Is(s.trouble, reason.Overloaded) {
+	if !c.mayBorrow() || !errors.Is(problem, reason.Overloaded) || !errors.Is(s.trouble, reason.Overloaded) {
 		return false
 	}
 	if s.loan = s.parent.lend(s.ctx); s.loan != nil {
@@ -44,6 +44,8 @@ func (c *connection) borrow(problem error) bool {
 	}
 	return s.loan != nil
 }
+
+func (c *connection) mayBorrow() bool { return c.stream.parent != nil && !c.welcomed && !c.challenger }
 
 // lend gives up the stream's connection and returns its circuit, or nil if the stream needs that.
 func (s *Stream) lend(borrower context.Context) *loan {

@@ -162,7 +162,7 @@ func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*c
 	s.mu.Lock()
 	c.keeping = s.keepingContext()
 	if l, ok := ctx.Value(loanKey{}).(*loan); ok { // the circuit stays the lender's, and no successor may take it
-		c.keeping, c.spent = l.keeping, true
+		c.keeping, c.borrowed = l.keeping, true
 	}
 	if place.hostPort == s.hungUpAt {
 		c.place.prekey = nil

@@ -52,10 +52,11 @@ func (c *connection) noteDelivery() {
 
 // predecessor returns the circuit whose term a successor keeps. A term that has delivered after its
 // time is not passed on, or an exit could keep a stream for good by hanging up after each receipt.
+// The exception is again a next exit that is full.
 func (c *connection) predecessor() Circuit {
 	c.stream.mu.Lock()
 	defer c.stream.mu.Unlock()
-	if c.spent {
+	if c.borrowed || c.spent && !c.outstays.Load() {
 		return direct{}
 	}
 	return c.circuit

@@ -28,7 +28,9 @@ func (c *connection) offerNext(to chan<- *connection) {
 		if attempt.Store(dialled); err == nil {
 			next, err = dialled.shakeHands(c.ctx, false)
 		}
-		if err == nil || !dialled.exitIsFull() {
+		full := dialled.exitIsFull()
+		cutShort := c.ctx.Err() != nil && !c.draining.Load()
+		if c.outstays.Store(full || cutShort && c.outstays.Load()); err == nil || !full {
 			break
 		}
 		pause := backoff(err, failures, maxBackoff, rand.Float64())

@@ -133,6 +133,9 @@ func (c *connection) onSilence() {
 		c.noteTrouble(problem)
 		c.reportFailure()
 		c.doubt(cmp.Or(problem, errSilent))
+		if c.mayBorrow() { // the stream may yet fall idle
+			w.timer.Reset(watchPeriod)
+		}
 	}
 }
 

@@ -49,7 +49,11 @@ func useEverything(t *testing.T, n *Network, restartEntry func()) (s secrets) {
 	echo(t, conn, len(bare), nil)
 	s.bareText, s.destination = [][]byte{bare}, [][]byte{[]byte(address)}
 	for address, want := range map[string]reason.Code{"not-allowed.example:1": reason.NotAllowed, testkit.UnusedAddress(): reason.Unreachable} {
-		if err := testkit.Must(user.DialPath(ctx, conn.Path(), address)).Established(ctx); !errors.Is(err, want) {
+		err := error(reason.ExitLost)
+		for errors.Is(err, reason.ExitLost) && ctx.Err() == nil { // a given path is given up at once if its spy holds the exit up for half a second
+			err = testkit.Must(user.DialPath(ctx, conn.Path(), address)).Established(ctx)
+		}
+		if !errors.Is(err, want) {
 			t.Fatalf("got %v, want %v", err, want)
 		}
 		s.destination = append(s.destination, []byte(address))

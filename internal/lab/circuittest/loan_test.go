@@ -73,6 +73,57 @@ func TestAMessageTakesItsCircuitBackFromAFile(t *testing.T) {
 	})
 }
 
+// The files have waited for so long that successors are sought for them.
+func TestFilesThatHaveWaitedLongStillBorrow(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(20, 1))
+	specs[1].Sockets, specs[1].Memory = 1, 400<<10
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		s := n.newSource(t, n.hostInboxBehind(func(conn net.Conn) net.Conn { return conn }))
+		s.send(t, time.Minute)
+		defer n.besiege(t, 150*time.Second)()
+		var attaching sync.WaitGroup
+		for range message.MaxTransfers {
+			attaching.Go(func() {
+				if err := s.attach(t, 10_000, 2*time.Minute); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		for began := time.Now(); time.Since(began) < 35*time.Second; { // a stream that is busy lends nothing
+			s.send(t, time.Minute)
+		}
+		attaching.Wait()
+	})
+}
+
+// The exit has one place, which the stream has kept after its term.
+func TestAKeptCircuitOutlivesItsConnection(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []string{"loan", "hang-up"} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			specs := spread(Standard(20, 1))
+			specs[1].Sockets = 1
+			Simulate(t, specs, func(t *testing.T, n *Network) {
+				var newest atomic.Pointer[net.Conn]
+				s := n.newSource(t, n.hostInboxBehind(func(conn net.Conn) net.Conn { newest.Store(&conn); return conn }))
+				s.chat(t, 13*time.Minute, 5*time.Second, time.Minute, func() {})
+				for range 3 {
+					if cause == "hang-up" {
+						_ = (*newest.Load()).Close()
+					} else if err := s.attach(t, 100_000, 30*time.Second); err != nil {
+						t.Error(err)
+					}
+					if longest := s.chat(t, 45*time.Second, 2*time.Second, time.Minute, func() {}); longest > 2*time.Second || !s.keptFirstCircuit() {
+						t.Fatalf("a message took %v, and the first circuit is %v", longest, s.circuits()[0].Fate())
+					}
+				}
+			})
+		})
+	}
+}
+
 // The exit has one place, which the stream holds for over two terms.
 func TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull(t *testing.T) {
 	t.Parallel()
@@ -86,7 +137,20 @@ func TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull(t *testing.T) {
 	})
 }
 
-// A crowd uses up the exit's room for sealed refusals, so that only the middles pass on its word.
+// besiege has a crowd use up a small exit's room for sealed refusals, so that only the middles pass on its word.
+func (n *Network) besiege(t *testing.T, length time.Duration) (wait func()) {
+	crowd, _ := n.newSession()
+	address, until := n.Host(echoStream), time.Now().Add(length)
+	var dialling sync.WaitGroup
+	dialling.Go(func() {
+		for ; time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
+			_, _ = crowd.Dial(t.Context(), address)
+		}
+	})
+	time.Sleep(10 * time.Second)
+	return dialling.Wait
+}
+
 func TestAStreamKeepsItsCircuitAfterItsTermWhileACrowdBesiegesTheExit(t *testing.T) {
 	t.Parallel()
 	specs := spread(Standard(20, 1))
@@ -95,16 +159,7 @@ func TestAStreamKeepsItsCircuitAfterItsTermWhileACrowdBesiegesTheExit(t *testing
 		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
 		s.send(t, time.Minute)
 		time.Sleep(12 * time.Minute)
-		crowd, _ := n.newSession()
-		address, until := n.Host(echoStream), time.Now().Add(2*time.Minute)
-		var dialling sync.WaitGroup
-		defer dialling.Wait()
-		dialling.Go(func() {
-			for ; time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
-				_, _ = crowd.Dial(t.Context(), address)
-			}
-		})
-		time.Sleep(10 * time.Second)
+		defer n.besiege(t, 2*time.Minute)()
 		if longest := s.chat(t, 100*time.Second, 2*time.Second, time.Minute, func() {}); longest > time.Second || !s.keptFirstCircuit() {
 			t.Errorf("a message took %v, and the first circuit is %v", longest, s.circuits()[0].Fate())
 		}
