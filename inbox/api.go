@@ -113,16 +113,16 @@ func (in *Inbox) Handler(token string) http.Handler {
 		})
 	})
 	route("DELETE /v1/streams/{stream}", func(r *request) (any, error) {
-		stream, through := r.stream("stream"), Cursor(r.number("through", uint64(Newest)))
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.DeleteStream(ctx, stream, through) })
+		stream, through, reader := r.stream("stream"), Cursor(r.number("through", uint64(Newest))), r.reader()
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.deleteStream(ctx, reader, stream, through) })
 	})
 	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
-		stream, after, limit := r.stream("stream"), Cursor(r.number("after", 0)), r.limit()
+		stream, after, limit, reader := r.stream("stream"), Cursor(r.number("after", 0)), r.limit(), r.reader()
 		return r.unlessBad(func(ctx context.Context) (any, error) {
 			if err := r.pages.reserve(ctx, in.transit, 1); err != nil {
 				return nil, err
 			}
-			return in.ReadStream(ctx, stream, after, limit)
+			return in.readStream(ctx, reader, stream, after, limit)
 		})
 	})
 	route("GET /v1/streams/{stream}/replies", func(r *request) (any, error) {

@@ -142,8 +142,12 @@ func (in *Inbox) await(ctx context.Context, timeUp <-chan time.Time, read func()
 
 // ReadStream is Read for one stream. It returns ErrNotFound if the inbox does not know the stream.
 func (in *Inbox) ReadStream(ctx context.Context, stream StreamID, after Cursor, limit int) ([]Message, error) {
+	return in.readStream(ctx, store.Reader{}, stream, after, limit)
+}
+
+func (in *Inbox) readStream(ctx context.Context, reader store.Reader, stream StreamID, after Cursor, limit int) ([]Message, error) {
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
-		return toMessages(in.store.ReadStream(ctx, stream, after, page(limit)))
+		return toMessages(in.store.ReadStreamAs(ctx, reader, stream, after, page(limit)))
 	})
 }
 
@@ -220,7 +224,11 @@ func (in *Inbox) trim(ctx context.Context, reader store.Reader, through Cursor) 
 // unfinished attachments, and its replies. A reply that the source has yet to take is
 // deleted as soon as it is taken. The source can write again.
 func (in *Inbox) DeleteStream(ctx context.Context, stream StreamID, through Cursor) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStream(ctx, stream, through) })
+	return in.deleteStream(ctx, store.Reader{}, stream, through)
+}
+
+func (in *Inbox) deleteStream(ctx context.Context, reader store.Reader, stream StreamID, through Cursor) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStreamAs(ctx, reader, stream, through) })
 }
 
 // Ban refuses all of a stream's connections, those that are open too, or lifts that. It

@@ -21,6 +21,9 @@ A repeat can be recognised and a skip cannot, so it repeats. The service recogni
 The argument forgot that an inbox is more than its store. Both of the manual's restores keep its folder. So the ledger, `cursors.json`, now keeps there the tree of terms: each one's span, its parent, and where it left that parent.
 A cursor that descends from the backup's end resumes there. A ledger that is missing, old or damaged gives 0, as before.
 
+**The ledger brought a bug too** (the script second-inbox/03). Each first read scans the store's earlier terms for it, so a damaged block among those failed every read and the status.
+The ledger now does without them. `TestDamageToTheEarlierTermsStopsNoRead` fails otherwise.
+
 **What is left.** If the folder is lost or put back too, as the manual of fde07fa had it for the embedded store, the argument holds, and a service without IDs repeats.
 So it does if another machine's process gave it the cursor.
 

@@ -19,6 +19,9 @@ The tester of that fix then lost a message in three more ways.
 6. The server came back from its own files, so no database recalled the older copy's run (break-reading/04). The folder's ledger now recalls the terms too.
 7. An operator looked at the log first, which cleared the doubt (break-reading/05). Only a second reader could pass `restored`, since a trim did not take it. Now every reader can, and the manual's steps do.
 
+The tester of those repairs found a gap in 5 (the script second-inbox/02). Only the last refused cursor was kept, so a trim through an earlier one took its place, and a lost page cleared the doubt again.
+The last 32 are now kept, which `TestARefusedTrimLeavesTheReadersCursorInDoubt` needs. Repair 7 brought [a false refusal](bug-stream-cursor-refused.md).
+
 **What did not work.** A `place` with a cursor for each database was not built. It does nothing for a service that sends a number, and the cursor with `restored` is as exact wherever the restore is noticed. Moving the returned messages to the log's end gives them new
 cursors, and breaks a stream's order. Comparing floors takes a crash between two databases' commits for a restore.
 
@@ -26,6 +29,7 @@ cursors, and breaks a stream's order. Comparing floors takes a crash between two
 
 - Two programs that both show a bare cursor cannot be told apart. A look from 0 and then the service's old cursor are the very requests of one reader that has gone back. To refuse them once would fail every program that pages from 0. The script break-reading/05 still shows it.
 - If the folder goes back too, and every database comes back from its server's own files or from dumps made by fde07fa, nothing records that anything happened in between. Only a `place` would cover that.
+- A program without `restored` can skip if it loses a page after 32 other cursors have been refused since its own.
 - Under wrong clocks, two copies' terms can overlap by chance.
 - By reading: a dump under load can hold a message and lack another lane's earlier one. A bare cursor on one database skips that one if the service was behind the dump, reads its end after a restore and nothing newer, and a later dump is then restored.
 

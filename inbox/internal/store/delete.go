@@ -109,9 +109,14 @@ func (s *shard) dismissal(pair kv.Pair) (task, error) {
 // DeleteStream deletes a stream's entries up to and including a cursor, and its
 // unfinished attachments. It dismisses its replies. The cursor may be Newest.
 func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) error {
+	return store.DeleteStreamAs(ctx, Reader{}, id, through)
+}
+
+// DeleteStreamAs is DeleteStream for any reader.
+func (store *Store) DeleteStreamAs(ctx context.Context, reader Reader, id message.StreamID, through Cursor) error {
 	s := store.of(id)
 	if through != Newest {
-		if err := store.checkElsewhere(ctx, s, through); err != nil {
+		if err := store.checkElsewhere(ctx, s, reader, through); err != nil {
 			return err
 		}
 	}

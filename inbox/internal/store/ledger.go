@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/base/kv"
 )
 
 // maxLedgerTerms is how many of the newest terms a ledger keeps.
@@ -143,10 +144,13 @@ func (s *shard) recordTerms(ctx context.Context, newest span) error {
 		return nil
 	}
 	terms, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (map[Cursor]ledgerTerm, error) { return t.terms(), nil })
-	if err == nil {
-		l.add(ledgerRecord{Terms: terms})
+	if errors.Is(err, kv.ErrDamaged) { // the read does not need the earlier terms
+		terms = map[Cursor]ledgerTerm{newest.from: {End: ledgerEnd(newest)}}
+	} else if err != nil {
+		return err
 	}
-	return err
+	l.add(ledgerRecord{Terms: terms})
+	return nil
 }
 
 // ledgerEnd is some way past a term's head, so that the file is seldom written, and dates few messages.

@@ -125,7 +125,7 @@ func (store *Store) settled(ctx context.Context, after Cursor, reader Reader) (l
 	case reader.Exact:
 		return log, lost
 	}
-	return log, cmp.Or[error](store.changeDoubt(ctx, lost.Restored, func(r *copyRecord) { r.Refused = after }), lost)
+	return log, cmp.Or[error](store.changeDoubt(ctx, lost.Restored, func(r *copyRecord) { r.refuse(after) }), lost)
 }
 
 // endOfAll returns how far every shard is settled.
@@ -134,11 +134,11 @@ func endOfAll(spans []span) Cursor {
 }
 
 // checkElsewhere checks a cursor that s is going to use, if it is another shard's.
-func (store *Store) checkElsewhere(ctx context.Context, s *shard, cursor Cursor) error {
+func (store *Store) checkElsewhere(ctx context.Context, s *shard, reader Reader, cursor Cursor) error {
 	if store.issuer(cursor) == s || cursor == 0 {
 		return nil
 	}
-	_, err := store.settled(ctx, cursor, Reader{})
+	_, err := store.settled(ctx, cursor, reader)
 	return err
 }
 

@@ -38,8 +38,13 @@ func (r entryRecord) at(cursor Cursor) Entry {
 
 // ReadStream is Read for one stream.
 func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after Cursor, limit int) ([]Entry, error) {
+	return store.ReadStreamAs(ctx, Reader{}, id, after, limit)
+}
+
+// ReadStreamAs is ReadStream for any reader.
+func (store *Store) ReadStreamAs(ctx context.Context, reader Reader, id message.StreamID, after Cursor, limit int) ([]Entry, error) {
 	s := store.of(id)
-	if err := store.checkElsewhere(ctx, s, after); err != nil {
+	if err := store.checkElsewhere(ctx, s, reader, after); err != nil {
 		return nil, err
 	}
 	entries, _, err := s.page(ctx, after, func(after Cursor) (pairs []kv.Pair, _ bool, _ error) {

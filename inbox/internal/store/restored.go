@@ -22,21 +22,27 @@ type copyNamer interface {
 
 type copyName [sha256.Size]byte
 
+const maxRefused = 32
+
 // copyRecord is written only in lane 0's turn, and only by one of several databases.
 type copyRecord struct {
 	Name copyName
 	// Restored is a cursor without an entry, issued when the last restore was noticed. Those
 	// after Given and before Restored are in doubt.
 	Given, Restored Cursor
-	// Refused is the last cursor that was shown while in doubt. It stays so until it begins a page.
-	Refused Cursor
+	// Refused are the last cursors that were shown while in doubt, the latest first, or 0. A service
+	// may read from one and trim through another. Each stays in doubt until it begins a page.
+	Refused [maxRefused]Cursor
 	// Terms are the last in which each database was read. Each records its own before any other does.
 	Terms [MaxDatabases]Cursor
 }
 
 func (r *copyRecord) fields(c *codec) {
 	c.array(r.Name[:])
-	numbers(c, &r.Given, &r.Restored, &r.Refused)
+	numbers(c, &r.Given, &r.Restored)
+	for i := range r.Refused {
+		numbers(c, &r.Refused[i])
+	}
 	for i := range r.Terms {
 		numbers(c, &r.Terms[i])
 	}
@@ -140,7 +146,7 @@ func (s *shard) noticeRestore(ctx context.Context, seen settlement, recalled Cur
 		if record.Name != seen.copy.Name {
 			return record, nil // another has been here, and may know a newer name
 		} else if recalled > record.Terms[own] || record.Name != name && record.Name != (copyName{}) {
-			record.Given, record.Restored, record.Refused = 0, t.nextCursor(), 0
+			record.Given, record.Restored, record.Refused = 0, t.nextCursor(), [maxRefused]Cursor{}
 			term = max(term, recalled+1) // so that the copy which was left is noticed too, whatever the clock says
 		}
 		record.Name, record.Terms[own] = name, term
@@ -164,24 +170,34 @@ func (r copyRecord) doubts(cursor Cursor, reader Reader) bool {
 	} else if reader.Exact {
 		return reader.Restored != r.Restored
 	}
-	return cursor > r.Given || cursor == r.Refused
+	return cursor > r.Given || r.hasRefused(cursor)
+}
+
+func (r *copyRecord) hasRefused(cursor Cursor) bool { return slices.Contains(r.Refused[:], cursor) }
+
+func (r *copyRecord) refuse(cursor Cursor) {
+	r.forgive(cursor)
+	copy(r.Refused[1:], r.Refused[:])
+	r.Refused[0] = cursor
+}
+
+func (r *copyRecord) forgive(cursor Cursor) {
+	_ = slices.DeleteFunc(r.Refused[:], func(refused Cursor) bool { return refused == cursor }) // which zeroes the end
 }
 
 // giveAgain takes a page out of the doubt that a restore has left. The page may never arrive, and the
-// reader would then show the refused cursor again. So a page stops before that one, and it is
+// reader would then show a refused cursor again. So a page stops before one, and it is
 // trusted only once the reader has asked for the next.
 func (store *Store) giveAgain(ctx context.Context, doubt copyRecord, page []Entry) ([]Entry, error) {
-	refusedAt := slices.IndexFunc(page, func(entry Entry) bool { return entry.Cursor == doubt.Refused })
-	if refusedAt > 0 {
-		page = page[:refusedAt]
+	if next := slices.IndexFunc(page[1:], func(entry Entry) bool { return doubt.hasRefused(entry.Cursor) }); next >= 0 {
+		page = page[:1+next]
 	}
 	first, last := page[0].Cursor, page[len(page)-1].Cursor
-	if last <= doubt.Given && refusedAt != 0 {
+	if last <= doubt.Given && !doubt.hasRefused(first) {
 		return page, nil
 	} else if err := store.changeDoubt(ctx, doubt.Restored, func(r *copyRecord) {
-		if r.Given = max(r.Given, last); r.Refused == first {
-			r.Refused = 0
-		}
+		r.Given = max(r.Given, last)
+		r.forgive(first)
 	}); err != nil {
 		return nil, err
 	}
