@@ -13,3 +13,5 @@ Status: open
 It would also leave on the source's device a record of which files it has fetched. Nobody has tried it.
 
 **Test.** None but the script.
+
+`TestKnownBugFetchedFileWaitsAfterRestore` shows what stays open.

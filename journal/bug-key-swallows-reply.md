@@ -1,6 +1,6 @@
 # A different reply under a used key was confirmed and dropped
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the testers of the service's API, of public bug reports and of the stores (the scripts service/04, reports/09 and stores/04).
 

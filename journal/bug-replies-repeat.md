@@ -13,3 +13,5 @@ Status: open
 **Cost.** None.
 
 **Tried or rejected.** A Bloom filter would bound the state, but each false match would skip a reply. A higher limit only moves the bug, and the state must stay under 4 kB.
+
+`TestKnownBugRepliesRepeat` shows what stays open.

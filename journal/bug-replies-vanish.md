@@ -12,3 +12,5 @@ Numbers could leap at each start, but sources count replies without gaps, and th
 **Test.** `TestRepliesThatTheServiceKeepsOutlastARestore` runs the steps. It passes on fde07fa too, since the steps were what was missing. The script stores/k3 passes only with them.
 
 **What is left.** A service that keeps nothing, and `inbox reply`, still lose such replies. `inbox read` shows which are there.
+
+`TestKnownBugRepliesVanish` shows what stays open.

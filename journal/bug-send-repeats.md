@@ -19,3 +19,6 @@ and the program waited for its signal handlers after the removal. The note of ze
 **Cost.** The erasing must outlast a power cut ([saved-but-not-sent](bug-saved-but-not-sent.md)), so the gap is now one sync long. Of 298 sends that were killed within 20 ms of "Saved", 3 came twice. That was on a machine with a load of 160, where most kills come before the gap, so it does not compare with the earlier 1 of 302.
 
 **Test.** `TestKnownBugSendRepeats` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
+
+**How often it matters.** The load script of the clients kills commands at random while a service answers every message and another command reads the replies. Its check, which passed on fde07fa, now finds dozens of repeats in 374 kills.
+They fit the first case, since there a reply is nearly always read between a kill and its repeat. The earlier rule avoided them only by also swallowing true answers.

@@ -1,6 +1,6 @@
 # After a restore, a service acted twice
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the testers of the stores and of PostgreSQL (the scripts stores/k10 and postgres/11).
 
@@ -17,3 +17,5 @@ The fix brought a bug, which its tester showed with the script break-reading/03.
 `TestABookmarkStaysSmall` demanded the limit of 256, and now bounds the size of one run.
 
 **Cost.** A service stores an ID for each message. A Bookmark grows with each run of the inbox, without limit.
+
+`TestKnownBugServiceActsTwice` shows what stays open.

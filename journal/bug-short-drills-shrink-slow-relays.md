@@ -10,4 +10,4 @@ since the next size is 1.2 times the result.
 
 **Not tried.** A floor under the time for which padding goes on. A founding's turns are only a quarter longer than a drill, and a relay of an earlier release would still stop early, so both would need care.
 
-**Test.** The script tester-operator/07.
+**Test.** The script tester-operator/07 shows it on real processes. `TestKnownBugShortDrillsShrinkSlowRelays` shows how a quarter that is lost in every drill compounds.
