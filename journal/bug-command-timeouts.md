@@ -19,3 +19,6 @@ It now slows the source's own line, with the same ratio of time to timeout. An i
 `TestKnownBugCommandTimeouts` shows that with a timeout of 8 s: 4 MiB that take a minute behind the exit fail, and the first case, of 12 s, depends on the sockets' buffers.
 
 **Cost.** One look a second while a command waits.
+
+**Found after the fix.** A model that tested it on a line of 64 kbit/s saw `send --file` and `replies --into` give up after 7 s, while a text of the same size went through.
+A file counted as moving only with each whole chunk of 64 KiB. Each transfer now has a `Headway` too (`TestAFileThatMovesWithinAChunkIsNotGivenUp`).

@@ -32,3 +32,6 @@ The gap of [send-repeats](bug-send-repeats.md) has grown from a removal to a syn
   A command that carries on one of its uploads now repeats the text too (`TestATextOfVersion1IsRepeatedWithItsFiles`). With no upload to go by, `send` delivers again, and says so if the inbox's last message has the same text.
 - If fde07fa was killed with a file in both its note and the conversation, one copy outlived the repeat, and swallowed the next `send` of that file (`TestAPartThatVersion3LeftTwiceIsRepeatedOnce`).
 - A command that carried on another's upload did not record it as its own. Killed at the file's end and run again, it delivered the file twice (a case of `TestCommandsThatOverlap`).
+
+A second model showed that the first of these guesses can be wrong. If 8b727a2 sent another text after the interrupted command, it kept no trace of the first, and the repeat delivers that again, as 8b727a2 itself would.
+`send` then said that the inbox had it once. It now says in which case the text arrives twice (`TestATextOfVersion1IsRepeatedWithItsFiles`).

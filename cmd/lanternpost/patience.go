@@ -15,7 +15,7 @@ type patience struct {
 
 func (p *patience) moved() { p.moves.Add(1) }
 
-// limit runs wait. It asks moved now and then, unless that is nil, for progress that nobody reports.
+// limit runs wait. It asks moved now and then for progress that nobody reports.
 func (p *patience) limit(ctx context.Context, moved func() bool, wait func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	stalled := make(chan bool)
@@ -40,7 +40,7 @@ func (p *patience) watch(ctx context.Context, moved func() bool) bool {
 		case <-ctx.Done():
 			return false
 		}
-		if moved != nil && moved() {
+		if moved() {
 			p.moved()
 		}
 		if still += period; p.moves.Load() != moves {

@@ -10,13 +10,13 @@ import (
 )
 
 // transfer moves a file for as long as the command makes progress. Of a large one, it shows how far it has got.
-func (s source) transfer(ctx context.Context, name string, size int64, move func(ctx context.Context, report func(done int64)) error) error {
+func (l *line) transfer(ctx context.Context, name string, size int64, move func(ctx context.Context, report func(done int64)) error) error {
 	shown := size > smallFile
 	meter := progress{name: inert.Line(name), size: size, terminal: shown && isTerminal(os.Stderr)}
 	defer meter.clear()
-	return s.patience.limit(ctx, nil, func(ctx context.Context) error {
+	return l.patience.limit(ctx, l.inner.TransfersMoved, func(ctx context.Context) error {
 		return move(ctx, func(done int64) {
-			s.patience.moved()
+			l.patience.moved()
 			if shown {
 				meter.show(done, time.Now())
 			}

@@ -84,6 +84,8 @@ func (s source) deliver(ctx context.Context, text []byte, attempt conversation.A
 		fmt.Fprintln(os.Stderr, "The inbox's last message has the same text, from an earlier release. This one counts as new, so the text arrives twice.")
 	} else if behind && err == nil {
 		fmt.Fprintln(os.Stderr, "An earlier run had delivered this text, so it was not delivered again."+toHaveItTwice)
+	} else if attempt.Guessed && err == nil {
+		fmt.Fprintln(os.Stderr, "An earlier release left this upload unfinished. If it sent this text with it, and another text later, this one arrives twice.")
 	} else if attempt.Again && err == nil {
 		fmt.Fprintln(os.Stderr, "An earlier run was interrupted as it sent this text, and the inbox has it once."+toHaveItTwice)
 	}

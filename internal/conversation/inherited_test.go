@@ -25,6 +25,9 @@ func TestATextOfVersion1IsRepeatedWithItsFiles(t *testing.T) {
 			if (a.From.Saved == after) != repeats || (a.Salt == message.Salt{}) != repeats {
 				t.Errorf("with %s, the text follows message %d with the salt %x", file, a.From.Saved.Number, a.Salt)
 			}
+			if a.Guessed != repeats {
+				t.Errorf("with %s, Guessed is %v", file, a.Guessed)
+			}
 			return nil
 		}))
 		sending.Close()

@@ -32,7 +32,7 @@ type part struct {
 	Salt      message.Salt     // keeps a text apart from another command's equal one
 	ResumeKey string           // a file's, and empty for a text
 	Saved     bool             // the inbox has had all of the file
-	Inherited bool             // the key was another command's, which may have finished the file
+	Inherited bool             // the key was another command's, which may have finished the file; or a text's place is that of anyText
 }
 
 func (p part) isText() bool { return p.ResumeKey == "" }

@@ -80,7 +80,7 @@ func (s *Sending) claim(c *Conversation, dead, names []string) {
 				other.drop(name)
 			}
 			if text := other.part(anyText); text != nil && s.textName != "" {
-				own.set(part{Name: s.textName, After: text.After})
+				own.set(part{Name: s.textName, After: text.After, Inherited: true})
 			}
 			other.drop(anyText)
 			s.Repeats, s.MayDouble = s.Repeats || nameless, s.MayDouble || !nameless
@@ -104,6 +104,8 @@ type Attempt struct {
 	From  message.State // which is just before the text's place
 	Salt  message.Salt
 	Again bool // an earlier run may have sent it
+	// Guessed is set if version 1 left only the place, which it moved on with any text that it sent later.
+	Guessed bool
 }
 
 // SendText gives the text its place in the stream, on disk, and has deliver send it and store
@@ -141,7 +143,8 @@ func (s *Sending) place(c *Conversation) Attempt {
 		rand.Read(attempt.Salt[:])
 		own.set(part{Name: s.textName, After: c.State.Saved, Salt: attempt.Salt})
 	}
-	attempt.From.Saved, attempt.Salt = own.part(s.textName).After, own.part(s.textName).Salt
+	text := own.part(s.textName)
+	attempt.From.Saved, attempt.Salt, attempt.Guessed = text.After, text.Salt, text.Inherited
 	return attempt
 }
 

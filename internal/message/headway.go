@@ -1,6 +1,9 @@
 package message
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 const (
 	// headwayStep is more than heartbeats add up to between two looks.
@@ -46,6 +49,17 @@ func (h *Headway) Made(s *Stream) bool {
 	}
 	h.furthest = bytes
 	return true
+}
+
+// TransfersMoved reports whether an upload or a download has got further since the last call, if only within a chunk.
+func (s *Stream) TransfersMoved() (moved bool) {
+	s.mu.Lock()
+	transfers := slices.Clone(s.transfers) // their locks come before this one
+	s.mu.Unlock()
+	for _, transfer := range transfers {
+		moved = transfer.headway.Made(transfer) || moved
+	}
+	return moved
 }
 
 // AwaitMove waits until the stream knows its inbox by another key or place than known does.

@@ -64,6 +64,8 @@ type Stream struct {
 	untold      *Remains    // of that loss, until a call has returned it
 	finishing   []*Position // the attachments that the inbox has whole, and that the state has yet to show
 	foundBeside Position    // the attachment that the latest welcome shows the inbox to hold
+	transfers   []*Stream   // that are running
+	headway     Headway     // of a transfer
 }
 
 // Delivery follows one message to its outcome.

@@ -3,6 +3,7 @@ package message
 import (
 	"context"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -76,7 +77,13 @@ func (s *Stream) openSide(ctx context.Context, state State) *Stream {
 	route.Sleep = nil // a transfer goes on to its end
 	side := newStream(ctx, state, route)
 	side.parent, side.places = s, known
-	go side.run()
+	s.transfers = append(s.transfers, side)
+	go func() {
+		side.run()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.transfers = slices.DeleteFunc(s.transfers, func(other *Stream) bool { return other == side })
+	}()
 	return side
 }
 
