@@ -20,5 +20,5 @@ and the program waited for its signal handlers after the removal. The note of ze
 
 **Test.** `TestKnownBugSendRepeats` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
 
-**How often it matters.** The load script of the clients kills commands at random while a service answers every message and another command reads the replies. Its check, which passed on fde07fa, now finds dozens of repeats in 374 kills.
+**How often it matters.** The load script of the clients kills commands at random while a service answers every message and another command reads the replies. Its check, which passed on fde07fa, found 44 repeats and nothing missing in a run of 100 s.
 They fit the first case, since there a reply is nearly always read between a kill and its repeat. The earlier rule avoided them only by also swallowing true answers.
