@@ -123,6 +123,7 @@ func (c *Conn) review(now clock.Time) {
 			c.reviewBy(latest)
 		} else if c.monitor.condition < doubted {
 			c.monitor.testAt = min(c.monitor.testAt, now)
+			c.monitor.expected = min(c.monitor.expected, (now-c.monitor.since)*4/5) // so that it is late by now
 		}
 	}
 	c.checkLegs(now)

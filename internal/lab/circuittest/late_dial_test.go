@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package circuittest
 
 import (
@@ -10,8 +8,8 @@ import (
 	"lanternpost/internal/transport/cell"
 )
 
-// The test of another entry comes due after 10 s, but is not made for 2.5 s more. The client's timer fires all that time.
-func TestKnownBugLateDialSpins(t *testing.T) {
+// A silence at the start lengthens the expected answer, which must not put off the test of another entry that is due after 10 s.
+func TestALateDialTriesAnotherEntryOnTime(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withPlayedEntry(), func(t *testing.T, n *Network) {
 		n.playEntry(n.Nodes[0], func(*playedCircuit, *cell.Cell, bool) bool { return false })
