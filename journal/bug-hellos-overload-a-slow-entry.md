@@ -13,3 +13,6 @@ Status: fixed
 **What failed.** Sparing only the handshakes was not enough, since sending 12,000 Cookies a second cost more.
 
 **Cost.** A new link to a late relay takes one more round trip. While a relay is very late, a user who shares both of its buckets with a flood may have to ask several times, and so may everyone under a flood from many forged sources. An entry that cannot even read the flood is still overloaded.
+
+**A bug that the fix brought out.** Replays with slow processors stopped repeating: 7 of 120 plays of seed 25 had another trace. The buckets were chosen by `maphash.Comparable` of an address, which holds a pointer,
+so two sources shared one in some processes and not in others. The late cookies' small budget made that matter. They now go by the address's bytes. Interned stream states and the collector were wrong guesses: without either, as many plays differed.

@@ -22,7 +22,7 @@ Two of a stream's transfers may hold known seats, and one whose bytes move is no
 
 A first version timed only cells that were sent once, and only after reports had shown a long queue. A move to the other entry escaped both, and one of three runs of the script still had its control take 8.3 MB for 3 MB. The other two passed.
 
-**What remains.** With the last version, all 48 logged downloads at 96 kbit/s ran clean by their 140th second. But 18 had first had cells sent twice, up to 600 kB. The script has not been run on that version.
+**What remains.** With the last version, all 48 logged downloads at 96 kbit/s ran clean by their 140th second. But 18 had first had cells sent twice, up to 600 kB.
 
 **Cost of those two.** Bulk that sat out an outage of over 16 s starts again from the least window. After a change of network, a link that was slow takes a few more round trips to reach a fast line's rate, and its first burst tells the new network roughly how slow the old one was.
 Ignoring the cells that pass the queue as chat when judging gaps gained nothing, and was left out.
@@ -32,3 +32,5 @@ Ignoring the cells that pass the queue as chat when judging gaps gained nothing,
 **The library's side.** A stream moves eight uploads and eight downloads at once, and an upload that waits over a second for its content lends its turn (`TestTransfersTakeTurns`, `TestUploadsThatWaitForTheirContentLetOthersPass`). With real processes, 64 simultaneous `Attach` calls of 20 kB were saved in 338 s at 64 kbit/s, and 8 of 150 kB in 230 s at 56 kbit/s. Many small files now take longer on a fast line. [bug-large-message-loops.md](bug-large-message-loops.md) has the library's deadlines.
 
 **Found by the fix's tester.** Any reply over 4 KiB kept its seat busy for eight minutes, however soon it arrived. So after a notice to every stream, a crowded inbox refused newcomers while all its connections were idle. The seat now rests once the source has confirmed all that was sent, or pings (`TestAConnectionIsIdleOnceItsLongReplyHasArrived`).
+
+**Later runs.** On the last version the script sources/09 passed one run of two. In the other, all eight downloads arrived, but one of 2 MB at 64 kbit/s took 3.04 MB on the line, where the script allows 3. `bench/bugs/slow-line.sh` plays that case.

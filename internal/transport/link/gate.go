@@ -65,8 +65,17 @@ func (g *gate) admit(now clock.Time, unread time.Duration, from netip.AddrPort, 
 
 // allowSource gives a source two buckets, so an honest one is shut out only if it shares both with floods.
 func (g *gate) allowSource(buckets *[sources]pace.Bucket, now clock.Time, from netip.AddrPort, rate, burst float64) bool {
-	hash := maphash.Comparable(g.seed, source(from))
+	hash := g.hashSource(from)
 	return buckets[hash%sources].Allow(now, rate/2, burst/2, 1) || buckets[hash>>32%sources].Allow(now, rate/2, burst/2, 1)
+}
+
+// hashSource goes by the source's bytes. An address also holds a pointer, whose hash would differ between replays of one seed.
+func (g *gate) hashSource(from netip.AddrPort) uint64 {
+	from = source(from)
+	return maphash.Comparable(g.seed, struct {
+		addr [16]byte
+		port uint16
+	}{from.Addr().As16(), from.Port()})
 }
 
 // source is what one sender cannot cheaply have many of. Tunnelled clients all come

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"hash/maphash"
 	"net/netip"
 )
 
@@ -42,6 +41,6 @@ func (l *Link) spendGuess() bool {
 // bidding, to a twentieth of the outbound link. One address gets half of that.
 func (e *Endpoint) mayAnswer(to netip.AddrPort) bool {
 	const size, burst = 100, 50 << 10
-	rate, own := e.access.out.Rate()/20, &e.gate.answers[maphash.Comparable(e.gate.seed, source(to))%sources]
+	rate, own := e.access.out.Rate()/20, &e.gate.answers[e.gate.hashSource(to)%sources]
 	return own.Allow(e.now, rate/2, burst/2, size) && e.answers.Allow(e.now, rate, burst, size)
 }

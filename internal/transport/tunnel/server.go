@@ -106,7 +106,7 @@ func (s *Server) allowHello(from netip.Prefix) bool {
 	site := netip.PrefixFrom(from.Addr(), min(from.Bits(), 48)).Masked()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.hellos[maphash.Comparable(s.seed, site)%helloBudgets].Allow(time.Since(s.started), helloRate, helloBurst, 1)
+	return s.hellos[maphash.Comparable(s.seed, site.Addr().As16())%helloBudgets].Allow(time.Since(s.started), helloRate, helloBurst, 1)
 }
 
 // bridge keeps a tunnel only while the relay answers it, so bytes that are not
