@@ -33,4 +33,4 @@ Ignoring the cells that pass the queue as chat when judging gaps gained nothing,
 
 **Found by the fix's tester.** Any reply over 4 KiB kept its seat busy for eight minutes, however soon it arrived. So after a notice to every stream, a crowded inbox refused newcomers while all its connections were idle. The seat now rests once the source has confirmed all that was sent, or pings (`TestAConnectionIsIdleOnceItsLongReplyHasArrived`).
 
-**Later runs.** On the last version the script sources/09 passed one run of two. In the other, all eight downloads arrived, but one of 2 MB at 64 kbit/s took 3.04 MB on the line, where the script allows 3. `bench/bugs/slow-line.sh` plays that case.
+**Later runs.** On the last version the script sources/09 passed one run of two. In the other, all eight downloads arrived, but one of 2 MB at 64 kbit/s took 3.04 MB on the line, where the script allows 3. `bench/bugs/slow-line.sh` plays a shorter form of that case, which shows only in some runs.
