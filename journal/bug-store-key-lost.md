@@ -1,6 +1,6 @@
 # Several ways led to a database that no key opened
 
-Status: partly fixed
+Status: partly fixed, and no fix is possible for the rest
 
 **Found by** the testers of the operator's tools and of the stores, both models (the scripts operator/03, operator/08, operator/09 and stores/06).
 
@@ -22,5 +22,7 @@ And only a start seals a store: a running process did so too, unchecked, when a 
 **Cost.** A service that sets `Config.Identity` now has `store.key` in its folder. If the folder cannot be written, it gets a warning.
 
 **Left.** An unsealed store has no sign of its owner. So an inbox from an earlier release, or one with `Config.Identity`, whose URL is changed to another inbox's old database still seals it.
-That looks just like its own upgrade, or the restore of its own old dump, which must open. Nothing is lost while its folder is kept: a copy of its `store.key` in the owner's folder opens the store.
+That looks just like its own upgrade, or the restore of its own old dump, which must open. The first two releases wrote nothing about their database into the folder, and nothing made from their key into the database, so the inbox has the same bytes before it in both cases.
+A question at the first start would stop every unattended upgrade, and sealing under a key that anyone can find is no seal.
+Nothing is lost while its folder is kept: a copy of its `store.key` in the owner's folder opens the store.
 `TestKnownBugStoreKeyLost` shows the refusal, and that remedy.

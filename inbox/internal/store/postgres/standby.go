@@ -18,11 +18,10 @@ const watchForWait = `select exists (select from generate_series(1, 2000) look,
 // A * in synchronous_standby_names lets any client of the log end a commit's wait, such as a backup or an
 // archiver. askHolder then tells whether a standby has the commit too. A role with pg_read_all_stats sees which
 // clients replay the log, and how far each is. For any other, a standby is one with the name walreceiver, its cluster's, or one as the
-// manual gives. Its slot shows how far it is. One without a slot counts only if nothing else is connected before or after a wait.
+// manual gives. Its slot shows how far it is. One without a slot never counts, since another client may have ended the wait and left.
 const (
 	askHolder = `select case
 			when bool_or(standby and held >= nullif(current_setting('` + awaited + `', true), '')::pg_lsn) then '` + heldByStandby + `'
-			when bool_and(standby) and bool_or(held is null) then '` + onlyStandbys + `'
 			when bool_or(standby and held is not null) then '` + standbyBehind + `'
 			else '' end
 		from (select coalesce(flush_lsn, restart_lsn) as held, activity.datid is null and
@@ -31,7 +30,7 @@ const (
 			from pg_stat_get_wal_senders() sender cross join pg_stat_get_activity(sender.pid) activity
 			left join pg_get_replication_slots() on active_pid = sender.pid) senders`
 
-	heldByStandby, onlyStandbys, standbyBehind = "held", "only standbys", "behind"
+	heldByStandby, standbyBehind = "held", "behind"
 
 	slotPause = 2 * time.Millisecond
 )
@@ -44,7 +43,7 @@ var (
 
 // awaitStandby returns once a standby is known to have the commit for which this session has just waited.
 func (w *writer) awaitStandby(ctx context.Context, holder string) error {
-	if w.alone || holder == onlyStandbys {
+	if w.alone {
 		return nil
 	}
 	for pause := time.Duration(0); holder == standbyBehind; pause += slotPause {

@@ -4,6 +4,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,7 +48,7 @@ func pause(t *testing.T, pid string) (resume func()) {
 func commitPastArchivers(t *testing.T, archivers int) {
 	server, standby := admitAnyClient(t)
 	db := openURL(t, pgtest.URL("postgres", server)+"&user=plain")
-	write(t, db, row(1, 0))
+	t.Logf("a commit before the pause: %v", writeWithin(t, time.Minute, db, kv.Changes{}))
 	pause(t, standby.SQL("select pid from pg_stat_wal_receiver"))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -84,6 +85,23 @@ func TestAnArchiverThatHasLeftIsNoStandby(t *testing.T) {
 	commitPastArchivers(t, 1)
 }
 
+func TestTwoArchiversInTurnAreNoStandby(t *testing.T) {
+	t.Parallel()
+	commitPastArchivers(t, 2)
+}
+
+func TestAStandbyThatShowsNoPositionCountsOnceItIsNamed(t *testing.T) {
+	t.Parallel()
+	server, _ := admitAnyClient(t)
+	db := openURL(t, pgtest.URL("postgres", server)+"&user=plain")
+	if err := writeWithin(t, time.Minute, db, kv.Changes{}); !errors.Is(err, errAnyClient) {
+		t.Errorf("a commit with a * gave %v", err)
+	}
+	server.SQL("alter system set synchronous_standby_names = 'ANY 1 (walreceiver)'")
+	server.SQL("select pg_reload_conf()")
+	testkit.Eventually(t, "a commit to count", func() bool { return writeWithin(t, time.Minute, db, kv.Changes{}) == nil })
+}
+
 // The server's setting is *, with which it takes an archiver's word for a standby's.
 func TestAnArchiverIsNoStandby(t *testing.T) {
 	t.Parallel()
@@ -106,7 +124,9 @@ func TestAnArchiverIsNoStandby(t *testing.T) {
 			standby.Resume()
 			testkit.Eventually(t, "the standby to follow", func() bool { return server.SQL("select state from pg_stat_replication") == "streaming" })
 			db := openURL(t, pgtest.URL("postgres", server)+"&user=plain")
-			write(t, db, row(1, 0))
+			if shownBy != "nothing" {
+				write(t, db, row(1, 0))
+			}
 
 			defer startArchiver(t, server).End(syscall.SIGKILL)
 			testkit.Eventually(t, "the archiver to follow", func() bool { return server.SQL("select count(flush_lsn) from pg_stat_replication") == "2" })

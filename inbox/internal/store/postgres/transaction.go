@@ -65,7 +65,7 @@ const (
 var (
 	errNoSync    = errors.New("the server runs with fsync off, so a power cut would lose acknowledged messages")
 	errNoStandby = errors.New("the server has no synchronous standby, so the loss of its disk would lose acknowledged messages: " +
-		"set synchronous_standby_names on it, or accept that by adding standby=none to the URL")
+		"name its standbys in synchronous_standby_names, or accept that by adding standby=none to the URL")
 	errStandbyGone = errors.New("no standby is connected to the server")
 	errUnmarked    = errors.New("the table is being emptied")
 )
@@ -218,7 +218,7 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 	if err != nil {
 		return err
 	}
-	for before := (settings{loaded: table.loaded}); ; {
+	for loaded := table.loaded; ; {
 		var keys, values, deleted [][]byte
 		slices.SortFunc(changes.Writes, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
 		for _, pair := range changes.Writes {
@@ -269,13 +269,12 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 				return err
 			}
 			w.heeded = now.loaded
-		case !w.alone && now.holder == onlyStandbys && before.holder != onlyStandbys: // another client may have ended the wait, and left
-		case now.loaded.Equal(before.loaded):
+		case now.loaded.Equal(loaded):
 			return w.awaitStandby(ctx, now.holder)
 		}
 		// The wait proves nothing. Settings that are new to this session may have been different for a
 		// moment, which ends every wait with success. Another commit waits for this one too.
-		changes, before = kv.Changes{}, now
+		changes, loaded = kv.Changes{}, now.loaded
 	}
 }
 
