@@ -19,4 +19,14 @@ A key that an earlier release stored has no digest, so it is judged by its reply
 **Wrong guess.** Judging stored files by their reference alone fails after a restore, which gives an attachment a new cursor and reuses replies' numbers.
 
 **Found by the fix's tester.** Under a key of faa8cd6 or fde07fa, another file of the same name and size was still confirmed and dropped, in both stores. The held file is now read and compared, and a stored file must be the very one that the reply shares (`TestAKeyOfFormat3RefusesAnotherFileOfTheSameNameAndSize`).
-Such a key still takes any content once its reply is deleted, and a stored file from another database still goes by its name and size (`TestKnownBugKeySwallowsReply` shows the first).
+
+**Keys of earlier releases.** A stored file in another database is now read and compared too (`TestAKeyOfFormat3IsComparedWithAFileInAnyDatabase`).
+A reply that is deleted after the upgrade leaves an outline: a digest of a text of up to 4 KiB, or else of the size and the name, since a deletion cannot read a whole file (`TestAKeyOfFormat3OutlastsItsReplyAsAnOutline`).
+The outline is keyed with the key's digest, and its row moves to a hash of that, so the store alone still confirms no guess.
+
+**Replies that an earlier release deleted unread** came to show as taken as soon as the source passed them. The upgrade now lists them as lacked (`TestAReplyThatAnEarlierReleaseDeletedUnreadIsNeverTaken`), for which it reads every stream and its waiting replies once.
+
+**What stays, with no fix possible.** An earlier release kept nothing of a reply that it deleted. So "A was posted, and A comes again" and "A was posted, and B comes" leave the same rows (`TestKnownBugKeySwallowsReply`).
+Refusing both was written and undone. Those releases promise that a repeat succeeds, the test of upgrades and the testers' check of them both failed, and a service such as the messenger would retry the refusal for ever.
+Delivering both would double a reply, or bring back one that was withdrawn. So it counts as a repeat, as it did before the upgrade, and the log and `inbox reply` say so.
+Likewise a reply that the source had passed before the upgrade looks the same whether it was deleted first or read first, and keeps the answer that its release gave.

@@ -63,6 +63,8 @@ func showSaved(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, num
 		return fmt.Sprintf("Reply %d is saved", number)
 	case replies[0].Withdrawn && !replies[0].Taken:
 		return fmt.Sprintf("Reply %d was saved earlier, and was deleted before the source confirmed it. To send it again, use another key", number)
+	case replies[0].Withdrawn:
+		return fmt.Sprintf("Reply %d has reached the source, and is deleted. To send anything more, use another key", number)
 	}
 	return fmt.Sprintf("Reply %d is saved, and waits for the source", number)
 }

@@ -73,15 +73,54 @@ func (t *txn) changeArrivals(s *stream, change func(*arrivals)) {
 	}
 }
 
-// listOldFiles adds to the arrivals the files that a store of format 3 held unfetched, unless that is done.
-func (s *shard) listOldFiles(ctx context.Context) error {
+// lackUnlessKept notes a reply that an earlier release has deleted. Of one that Kept has passed, nothing says which came first.
+func (t *txn) lackUnlessKept(s *stream, number uint64) {
+	if number > s.Kept && !t.arrivals(s).Fetched.has(number) {
+		t.changeArrivals(s, func(a *arrivals) { a.Lacked.add(number) })
+	}
+}
+
+// listOldArrivals fills in the arrivals, which a store of format 3 lacks, unless that is done.
+func (s *shard) listOldArrivals(ctx context.Context) error {
 	if _, err := s.need(ctx, in(tableUnlisted)); errors.Is(err, ErrNotFound) || errors.Is(err, kv.ErrDamaged) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	for _, list := range []func(context.Context) error{s.listUnfetched, s.listDeletedUnread} {
+		if err := list(ctx); err != nil && !errors.Is(err, kv.ErrDamaged) { // the database logs damage, and the rest of it must open
+			return err
+		}
+	}
+	return s.lanes[0].change(ctx, operation{}, func(t *txn) { t.delete(in(tableUnlisted)) })
+}
+
+func (s *shard) listDeletedUnread(ctx context.Context) error {
+	return s.each(ctx, in(tableStream), in(tableStream).end(), nil, func(pair kv.Pair) (task, error) {
+		record, err := decode[streamRecord](pair.Value)
+		var steps []task
+		for after := record.Kept; after < record.Replies.Count; after += deleteStep {
+			last := min(after+deleteStep, record.Replies.Count)
+			step := s.streamTask(pair.Key, func(t *txn, stream *stream) {
+				for number := after + 1; number <= min(last, stream.Replies.Count); number++ {
+					if _, held := t.reply(stream, number); !held {
+						t.lackUnlessKept(stream, number)
+					}
+				}
+			})
+			step.size = int(last - after)
+			steps = append(steps, step)
+		}
+		if len(steps) == 0 {
+			return task{}, err
+		}
+		return steps[0], steps[0].lane.perform(ctx, steps[1:], nil) // most streams have one, which shares a commit
+	})
+}
+
+func (s *shard) listUnfetched(ctx context.Context) error {
 	unfetched := func(r replyRecord) bool { return r.File && !r.taken(0, 0) }
-	if err := s.each(ctx, in(tableReply), in(tableReply).end(), nil, func(pair kv.Pair) (task, error) {
+	return s.each(ctx, in(tableReply), in(tableReply).end(), nil, func(pair kv.Pair) (task, error) {
 		if record, err := decode[replyRecord](pair.Value); err != nil || !unfetched(record) {
 			return task{}, err
 		}
@@ -90,10 +129,7 @@ func (s *shard) listOldFiles(ctx context.Context) error {
 				t.changeArrivals(stream, func(a *arrivals) { a.Lacked.add(lastNumber(pair.Key)) })
 			}
 		}), nil
-	}); err != nil && !errors.Is(err, kv.ErrDamaged) { // the database logs damage, and the rest of it must open
-		return err
-	}
-	return s.lanes[0].change(ctx, operation{}, func(t *txn) { t.delete(in(tableUnlisted)) })
+	})
 }
 
 // numberSet holds numbers as runs, which are in order and do not touch.

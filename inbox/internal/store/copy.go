@@ -24,6 +24,7 @@ type foreignFile struct {
 	from     *shard
 	original *storedFile // nil if it has been deleted, or could not be looked for
 	copy     BodyID      // zero until a copy is begun
+	digest   origin      // zero until it is compared
 	err      error       // of the looking or the copying
 }
 
@@ -45,18 +46,36 @@ func (c fileCopies) find(ctx context.Context, drafts []Draft, places []int) map[
 	if len(foreign) == 0 {
 		return nil
 	}
-	needed, err := transact(ctx, c.to.onlooker, operation{looks: true}, func(t *txn) (map[int]bool, error) {
-		needed := map[int]bool{}
+	keys, err := transact(ctx, c.to.onlooker, operation{looks: true}, func(t *txn) (map[int]keyRecord, error) {
+		keys := map[int]keyRecord{}
 		for i, d := range foreign {
-			used, err := t.usedKey(t.stream(d.Stream), t.names.idempotency(d.Stream, d.Key))
-			needed[i] = used.Number == 0 && err == nil
+			if used, err := t.usedKey(t.stream(d.Stream), t.names.idempotency(d.Stream, d.Key)); err == nil {
+				keys[i] = used
+			}
 		}
-		return needed, nil
+		return keys, nil
 	})
 	for _, file := range c.files {
 		file.err = cmp.Or(file.err, err)
 	}
+	needed := map[int]bool{}
+	for i, used := range keys {
+		if needed[i] = used.Number == 0; used.isBare() {
+			c.compare(ctx, &drafts[i], used.Number)
+		}
+	}
 	return needed
+}
+
+// compare reads a draft's foreign file, and the reply that an earlier release stored under its key.
+func (c fileCopies) compare(ctx context.Context, d *Draft, number uint64) {
+	file := d.foreign
+	if file.original != nil && file.err == nil && file.digest == (origin{}) {
+		file.digest, file.err = file.from.digestOf(ctx, file.original.content)
+	}
+	if file.original != nil && file.err == nil {
+		d.alike, file.err = c.to.bodyIfAlike(ctx, d.Stream, number, file.digest)
+	}
 }
 
 // lookUp returns nil for a file of the recipients' own database.

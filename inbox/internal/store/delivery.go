@@ -206,10 +206,8 @@ func (store *Store) WithdrawKeyed(ctx context.Context, id message.StreamID, numb
 		if number == 0 || number > stream.Replies.Count {
 			return ErrNotFound
 		}
-		if idempotency != "" {
-			if used, _ := load[keyRecord](t, idempotencyKey(t.names.idempotency(id, idempotency))); used.Number != number {
-				return ErrNotFound
-			}
+		if idempotency != "" && t.keyOf(stream, t.names.idempotency(id, idempotency)).Number != number {
+			return ErrNotFound
 		}
 		t.withdraw(stream, number)
 		return nil

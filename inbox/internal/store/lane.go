@@ -357,6 +357,11 @@ func (l *lane) committed(t *txn, before, now sight) {
 	if t.crowded {
 		l.sweeper.crowded.Store(true)
 	}
+	if t.uncompared {
+		l.doubts.Do(func() {
+			l.Logger.Warn("a reply was taken for a repeat of one from before the upgrade, though too little is left of that to compare them; new content needs a new key")
+		})
+	}
 	if t.short {
 		l.short.Store(true)
 	}

@@ -42,7 +42,7 @@ const (
 	tableArrivals  = 'o' // alias → arrivals, unless the stream's Kept says it all
 	tableLeftover  = 'p' // body → leftoverRecord, while a deleted body still has pieces
 	tableSpared    = 'q' // alias → sparedFiles, if it has any
-	tableUnlisted  = 'r' // → 1, until the arrivals have the files that format 3 held
+	tableUnlisted  = 'r' // → 1, until the arrivals have what format 3 held or had deleted
 	tableInstance  = 'z' // → a digest of the last kv.Tx.Instance in which a term began with all databases in sight
 )
 

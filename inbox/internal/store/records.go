@@ -60,6 +60,7 @@ type account struct {
 type streamRecord struct {
 	Expiry       message.Day // the end of a period, so that it does not date the stream
 	Late, Banned bool        // Late means that it began while space was short
+	Outlined     bool        // some key of its has an outline
 	Lost         uint64      // messages that a restore took, and that the source has gone on after
 
 	Sent, Received account // from the source, and for it
@@ -90,7 +91,7 @@ func (r *indexRecord) fields(c *codec) { numbers(c, &r.Time) }
 func (r *streamRecord) fields(c *codec) {
 	numbers(c, &r.Expiry)
 	hasKeys, uploading := r.Keys.Count > 0, r.Declared != 0
-	c.flags(&r.Late, &r.Banned, &hasKeys, &uploading)
+	c.flags(&r.Late, &r.Banned, &hasKeys, &uploading, &r.Outlined)
 	numbers(c, &r.Sent.Bytes, &r.Sent.Borrowed, &r.Received.Bytes, &r.Received.Borrowed, &r.Entries)
 	numbers(c, &r.Lost, &r.Kept, &r.Dismissed)
 	c.positions(&r.LastFile)
@@ -187,7 +188,9 @@ func (r *replyRecord) fields(c *codec) {
 
 type keyRecord struct {
 	Number  uint64
-	request // zero if the key was used before format 4
+	request // zero if the key was used before format 4, or then its reply's outline
+
+	outlined bool // which its place says
 }
 
 func (r *keyRecord) fields(c *codec) {

@@ -22,6 +22,7 @@ type Draft struct {
 
 	request request      // for a Body
 	foreign *foreignFile // File, if that is in another database
+	alike   BodyID       // of the reply under a bare Key, if that has been seen to equal the foreign file
 }
 
 // FileRef names a file that the store holds already: a source's attachment by its Cursor, or
@@ -70,7 +71,7 @@ func (t *txn) addDraft(s *stream, d Draft, digest [16]byte, ahead error) (uint64
 		return 0, message.ErrTooLarge
 	}
 	record := replyRecord{Key: digest, content: content{Size: int64(len(d.Body))}, Tail: d.Body}
-	if earlier, err := t.checkDraft(s, digest, d.request, func(held replyRecord) bool { return t.says(held, d.Body) }); earlier != 0 || err != nil {
+	if earlier, err := t.checkDraft(s, record, d.request, func(held replyRecord) error { return conflictUnless(t.says(held, d.Body)) }); earlier != 0 || err != nil {
 		return earlier, err
 	} else if ahead != nil {
 		return 0, ahead
@@ -105,7 +106,7 @@ func (t *txn) addReply(s *stream, record replyRecord, asked request) uint64 {
 	number := s.Replies.Count + 1
 	record.Tag, record.Time, record.List = t.newTag(s), t.now.UnixMilli(), t.enlist(s, number, max(t.reach(), t.elsewhere))
 	t.replies(s).add(slices.Concat(record.Tag[:], make([]byte, len(record.Key))))
-	record.KeyPlace = t.addKey(s, record.Key, keyRecord{number, asked})
+	record.KeyPlace = t.addKey(s, record.Key, keyRecord{Number: number, request: asked})
 	t.save(replyKey(s.alias, number), &record)
 	if record.File {
 		t.changeArrivals(s, func(a *arrivals) { a.Lacked.add(number) })

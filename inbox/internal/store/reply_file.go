@@ -57,8 +57,22 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 		file, save, unavailable = t.copyOf(d.foreign)
 	}
 	asked := fileRequest(d.Key, *d.File, file)
-	earlier, err := t.checkDraft(s, digest, asked, func(held replyRecord) bool {
-		return held.File && string(held.Tail) == d.File.Name && (file == nil || held.Size == file.Size && (d.foreign != nil || held.Body == file.Body))
+	record := replyRecord{Key: digest, File: true, content: content{Size: unknownSize}, Tail: []byte(d.File.Name)}
+	if file != nil {
+		record.content, record.Origin = file.content, file.origin
+	}
+	earlier, err := t.checkDraft(s, record, asked, func(held replyRecord) error {
+		switch {
+		case !held.File || string(held.Tail) != d.File.Name:
+			return ErrConflict
+		case file == nil:
+			return unavailable
+		case held.Body == file.Body || held.Body == d.alike:
+			return nil
+		case d.foreign != nil && d.foreign.err != nil:
+			return d.foreign.err
+		}
+		return ErrConflict
 	})
 	switch {
 	case errors.Is(err, ErrConflict) && file == nil:
@@ -68,7 +82,6 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 	case file == nil || ahead != nil:
 		return 0, cmp.Or(ahead, unavailable, ErrNotFound)
 	}
-	record := replyRecord{Key: digest, File: true, content: file.content, Origin: file.origin, Tail: []byte(d.File.Name)}
 	if refusal := t.makeRoom(s, need{account: &s.Received, size: record.cost(), shared: record.Size}); refusal != 0 {
 		return 0, refusal
 	} else if unavailable != nil {
@@ -116,8 +129,9 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 		return 0, err
 	}
 	file.Origin = origin(sum.Sum(nil))
-	if used.Number != 0 && used.request == (request{}) {
-		if err := s.compareHeld(ctx, id, used.Number, file); err != nil {
+	var alike BodyID
+	if used.isBare() {
+		if alike, err = s.bodyIfAlike(ctx, id, used.Number, file.Origin); err != nil {
 			return 0, err
 		}
 	}
@@ -125,8 +139,8 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 		// The same reply can be asked for again by naming it as a stored file.
 		record, asked := file, fileRequest(idempotency, FileRef{Name: name, Stream: id, Number: stream.Replies.Count + 1}, &storedFile{origin: file.Origin})
 		record.Key = t.names.idempotency(id, idempotency)
-		if earlier, err := t.checkDraft(stream, record.Key, asked, func(held replyRecord) bool {
-			return held.File && held.Size == size && string(held.Tail) == name
+		if earlier, err := t.checkDraft(stream, record, asked, func(held replyRecord) error {
+			return conflictUnless(held.File && held.Body == alike && string(held.Tail) == name)
 		}); earlier != 0 || err != nil {
 			return earlier, err
 		}
@@ -139,19 +153,25 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 	})
 }
 
-// compareHeld returns ErrConflict if a reply is held, and has other content than a file that was posted.
-func (s *shard) compareHeld(ctx context.Context, id message.StreamID, number uint64, posted replyRecord) error {
-	sum := sha256.New()
+// bodyIfAlike returns the body of a reply that is held and is a file with the given digest, or else zero.
+func (s *shard) bodyIfAlike(ctx context.Context, id message.StreamID, number uint64, digest origin) (BodyID, error) {
+	var own origin
 	held, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), number))
-	if err == nil && held.File && held.Size == posted.Size {
-		_, err = io.Copy(sum, &bodyReader{ctx: ctx, from: s, content: held.content})
+	if err == nil && held.File {
+		own, err = s.digestOf(ctx, held.content)
 	}
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	} else if err == nil && origin(sum.Sum(nil)) != posted.Origin {
-		return ErrConflict
+	if err == nil && own == digest {
+		return held.Body, nil
+	} else if errors.Is(err, ErrNotFound) {
+		err = nil
 	}
-	return err
+	return BodyID{}, err
+}
+
+func (s *shard) digestOf(ctx context.Context, c content) (origin, error) {
+	sum := sha256.New()
+	_, err := io.Copy(sum, &bodyReader{ctx: ctx, from: s, content: c})
+	return origin(sum.Sum(nil)), err
 }
 
 func (s *shard) spoolFile(ctx context.Context, id message.StreamID, file content, from io.Reader) error {

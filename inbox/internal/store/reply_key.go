@@ -54,10 +54,8 @@ func (t *txn) usedKey(s *stream, digest [16]byte) (keyRecord, error) {
 	if !s.exists() {
 		return keyRecord{}, ErrNotFound
 	}
-	if digest != [16]byte{} {
-		if used, found := load[keyRecord](t, idempotencyKey(digest)); found {
-			return used, nil
-		}
+	if used := t.keyOf(s, digest); used.Number != 0 {
+		return used, nil
 	}
 	if refusal := t.standing(s); refusal != 0 {
 		return keyRecord{}, refusal
@@ -65,22 +63,42 @@ func (t *txn) usedKey(s *stream, digest [16]byte) (keyRecord, error) {
 	return keyRecord{}, nil
 }
 
+// keyOf returns the zero record for a key that is new, or for none.
+func (t *txn) keyOf(s *stream, digest [16]byte) keyRecord {
+	if digest == [16]byte{} {
+		return keyRecord{}
+	}
+	used, found := load[keyRecord](t, idempotencyKey(digest))
+	if !found && s.Outlined {
+		used, found = load[keyRecord](t, idempotencyKey(outlinePlace(digest)))
+		used.outlined = found
+	}
+	return used
+}
+
 // checkDraft returns the number of the reply that a request repeats, if any, or why it can have none.
-// A key from before format 4 has no request, so same judges its reply, for as long as that is held.
-func (t *txn) checkDraft(s *stream, digest [16]byte, asked request, same func(held replyRecord) bool) (earlier uint64, _ error) {
-	used, err := t.usedKey(s, digest)
-	if used.Number == 0 {
+// Only a key from before format 4 needs the draft itself.
+func (t *txn) checkDraft(s *stream, draft replyRecord, asked request, compare func(held replyRecord) error) (earlier uint64, _ error) {
+	used, err := t.usedKey(s, draft.Key)
+	switch {
+	case used.Number == 0:
+		return 0, err
+	case used.isBare() || used.outlined:
+		err = t.checkOldKey(s, used, draft, compare)
+	default:
+		err = conflictUnless(asked.repeats(used.request))
+	}
+	if err != nil {
 		return 0, err
 	}
-	repeats := asked.repeats(used.request)
-	if used.request == (request{}) {
-		record, held := t.reply(s, used.Number)
-		repeats = !held || same(record)
-	}
-	if !repeats {
-		return 0, ErrConflict
-	}
 	return used.Number, nil
+}
+
+func conflictUnless(same bool) error {
+	if same {
+		return nil
+	}
+	return ErrConflict
 }
 
 // keys returns the trail of a stream's keys. A key is recognised while it is in the trail, and
@@ -130,6 +148,8 @@ func (t *txn) releaseKey(s *stream, number uint64, record replyRecord) {
 	}
 	if forgotten && record.Key != [16]byte{} {
 		t.dropKey(record.Key)
+	} else if record.KeyPlace == 0 && record.Key != [16]byte{} {
+		t.leaveOutline(s, number, record)
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -31,6 +34,7 @@ type shard struct {
 	fresh      bool
 	deleted    atomic.Bool // since the last Reclaim, something was deleted
 	short      atomic.Bool // and something was refused for want of disk
+	doubts     rate.Sometimes
 
 	sweeping sync.Mutex
 	sweeper  sweeper
@@ -49,6 +53,7 @@ type shard struct {
 func startShard(db kv.DB, options Options, place shardPlace, log *mergedLog) *shard {
 	options.Capacity, options.Burst = options.Capacity/int64(place.Count), options.Burst/int(place.Count)
 	s := &shard{Options: options, place: place, log: log, db: db, origin: randomID(), seriesSalt: randomID(), lanes: make([]*lane, 1)}
+	s.doubts.Interval = time.Minute
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	var secret [32]byte // in case the store has none yet
 	rand.Read(secret[:])
@@ -81,7 +86,7 @@ func (s *shard) open(ctx context.Context) error {
 		s.fresh = s.fresh || fresh
 	}
 	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
-	if err := s.listOldFiles(ctx); err != nil {
+	if err := s.listOldArrivals(ctx); err != nil {
 		return err
 	}
 	if err := s.nameCopy(ctx); err != nil || s.db.Shared() {

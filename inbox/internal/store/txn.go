@@ -95,6 +95,8 @@ type txn struct {
 	short     bool
 	crowded   bool
 	err       error
+
+	uncompared bool // it has taken a draft for a repeat without being sure
 }
 
 // stream is a record that the transaction writes back if it has changed.

@@ -285,6 +285,7 @@ func (t *txn) upgradeReplyV2(pair kv.Pair) {
 func (t *txn) moveReply(s *stream, number uint64, old replyRecordV2, tail []byte) {
 	t.replies(s).set(number, 0, old.Tag)
 	if old.Withdrawn {
+		t.lackUnlessKept(s, number)
 		return
 	}
 	record := replyRecord{Tag: old.Tag, Time: old.Time, Fetched: old.Fetched, File: old.File, content: content{Size: old.Size}, Tail: tail}
