@@ -53,8 +53,9 @@ var (
 	ErrBanned error = message.ErrBanned
 	// ErrTooLarge means that a message is longer than MaxMessageSize.
 	ErrTooLarge error = message.ErrTooLarge
-	// ErrWrongInbox means that the destination does not hold the address's key. It ends only a stream that has never
-	// reached its inbox, after three tries through at least two exits, if the network has two.
+	// ErrWrongInbox means that the destination does not hold the address's key. Exits can fake that, so it ends only
+	// a stream that has never reached its inbox, and whose key the consensus does not list. That takes three tries
+	// through at least two exits, if the network has two. Any other stream shows it in its Status, and tries on.
 	ErrWrongInbox = message.ErrWrongInbox
 	// ErrStreamClosed means that Close was called.
 	ErrStreamClosed = message.ErrClosed

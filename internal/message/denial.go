@@ -3,13 +3,15 @@ package message
 import (
 	"cmp"
 	"errors"
+	"slices"
+	"time"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
 )
 
-// One exit can fake a wrong key, so a stream gives up only after this many such failures,
-// through two exits, and only if it has never reached its inbox.
+// Exits can fake a wrong key, so their word ends no stream that has reached its inbox, or whose inbox the
+// consensus lists. Any other gives up after this many such failures, through two exits.
 const wrongKeyTries = 3
 
 // exiting is a connection that passes through an exit.
@@ -18,10 +20,13 @@ type exiting interface {
 	Exit() (id keys.ID, only bool)
 }
 
-// hearsay is a failure that came through an exit which is not the network's only one.
+// hearsay is a failure that came through an exit.
 type hearsay struct {
 	error
 	exit keys.ID
+	only bool // the network has no other exit
+	// refuted says that the inbox is known to exist, from someone other than exits.
+	refuted bool
 }
 
 func (h hearsay) Unwrap() error { return h.error }
@@ -29,11 +34,23 @@ func (h hearsay) Unwrap() error { return h.error }
 // attribute notes in a connection's failure whose word it may be.
 func (c *connection) attribute(err error) error {
 	if circuit, ok := c.raw.(exiting); ok && err != nil {
-		if exit, only := circuit.Exit(); !only {
-			return hearsay{err, exit}
-		}
+		exit, only := circuit.Exit()
+		return hearsay{err, exit, only, c.stream.knowsInbox() || c.place.listed()}
 	}
 	return err
+}
+
+// knowsInbox reports whether the inbox has ever answered the stream, or the stream of a transfer.
+func (s *Stream) knowsInbox() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	answered := s.welcome != nil || s.state.Saved.Number != 0 || s.state.Marks != Marks{} || s.state.Losses != 0 || s.state.Download.Number != 0
+	return answered || s.parent != nil && s.parent.knowsInbox()
+}
+
+// listsInbox reports whether a consensus has a prekey that an inbox has signed, with this key or a later one.
+func listsInbox(prekeys [][]byte, inbox keys.ID, now time.Time) bool {
+	return slices.ContainsFunc(append(prekeysOf(prekeys, inbox), successorsPrekeys(prekeys, inbox)...), func(p *Prekey) bool { return p.valid(now) })
 }
 
 // denials counts the failures that, unless an exit faked them, will never pass.
@@ -44,11 +61,11 @@ type denials struct {
 
 // conclusive takes a failure, and reports whether such failures are now more than one exit's word.
 func (d *denials) conclusive(err error) bool {
-	if !errors.Is(err, ErrWrongInbox) && !errors.Is(err, reason.NotAllowed) {
+	told, doubtful := errors.AsType[hearsay](err)
+	if !errors.Is(err, ErrWrongInbox) && !errors.Is(err, reason.NotAllowed) || told.refuted {
 		return false
 	}
 	d.count++
-	told, doubtful := errors.AsType[hearsay](err)
 	d.firstExit = cmp.Or(d.firstExit, told.exit)
-	return d.count >= wrongKeyTries && (!doubtful || told.exit != d.firstExit)
+	return d.count >= wrongKeyTries && (!doubtful || told.only || told.exit != d.firstExit)
 }

@@ -29,6 +29,8 @@ type Route struct {
 type place struct {
 	hostPort string
 	prekey   *Prekey // for early data, or nil
+	// listed reports whether the consensus listed the inbox at the dial.
+	listed func() bool
 }
 
 // places chooses among an inbox's processes, which are all alike. A stream stays with one
@@ -78,7 +80,9 @@ func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
 	}
 	s.mu.Lock()
 	s.shareInbox()
-	prekeys := prekeysOf(encoded, s.state.Inbox.Key)
+	inbox := s.state.Inbox.Key
+	prekeys := prekeysOf(encoded, inbox)
+	to.listed = func() bool { return listsInbox(encoded, inbox, now) }
 	to.hostPort = s.places.next(&s.state, s.trouble != nil, func(wanted func(string) bool) string {
 		anyOf := func(prekeys []*Prekey) string {
 			for _, i := range rand.Perm(len(prekeys)) {
@@ -91,7 +95,7 @@ func (s *Stream) dial(ctx context.Context) (_ net.Conn, to place, err error) {
 		if place := anyOf(prekeys); place != "" {
 			return place
 		}
-		return anyOf(successorsPrekeys(encoded, s.state.Inbox.Key))
+		return anyOf(successorsPrekeys(encoded, inbox))
 	})
 	// The hello of an older stream holds its secret, which early data would not protect for good.
 	early := !s.route.NoEarlyData && s.state.Signs()

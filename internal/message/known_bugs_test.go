@@ -1,0 +1,12 @@
+//go:build knownbugs
+
+package message
+
+import (
+	"testing"
+	"testing/synctest"
+)
+
+func TestKnownBugExitsEndANewStream(t *testing.T) {
+	synctest.Test(t, (&lyingExits{lie: ErrWrongInbox}).outlast)
+}
