@@ -3,25 +3,12 @@
 package lanternpost_test
 
 import (
-	"bytes"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"lanternpost"
 	"lanternpost/internal/lab/testkit"
 )
-
-func TestKnownBugSecretPrinted(t *testing.T) {
-	network := sharedNetwork(t)
-	state := openStream(t, network.NewClient(t), network.InboxAddress).State()
-	var log bytes.Buffer
-	slog.New(slog.NewJSONHandler(&log, nil)).Info("signed in", "user", struct{ State lanternpost.StreamState }{state})
-	if bytes.Contains(log.Bytes(), testkit.Must(state.MarshalText())) {
-		t.Error("the log has the stream's secret")
-	}
-}
 
 func TestKnownBugSpoiltDownload(t *testing.T) {
 	ctx := testkit.Context(t)

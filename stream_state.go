@@ -13,7 +13,7 @@ import (
 // StreamState is what an application stores to carry on a stream later. It holds
 // no message text, but whoever has it can write as the source and read the
 // replies, so keep it as you would a key. Only MarshalText shows it, and so
-// does whatever encodes a struct that has it in an exported field, such as a JSON log handler.
+// does json.Marshal of a struct that has it in an exported field, unless that is the doing of slog, zap, zerolog or logrus.
 type StreamState struct {
 	// In another struct's unexported field, package fmt skips Format and prints by reflection. It never follows
 	// a pointer to an interface, and a handle is one that equal states share.
@@ -67,7 +67,12 @@ func (s StreamState) Format(f fmt.State, verb rune) { s.inner().Secret.Format(f,
 func (s StreamState) LogValue() slog.Value { return s.inner().Secret.LogValue() }
 
 // MarshalText implements encoding.TextMarshaler.
-func (s StreamState) MarshalText() ([]byte, error) { return []byte(s.inner().Text()), nil }
+func (s StreamState) MarshalText() ([]byte, error) {
+	if encodedForLog() {
+		return []byte(s.LogValue().String()), nil
+	}
+	return []byte(s.inner().Text()), nil
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *StreamState) UnmarshalText(text []byte) error {

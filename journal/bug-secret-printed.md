@@ -1,6 +1,6 @@
 # Printing a struct showed a stream's secret
 
-Status: partly fixed
+Status: fixed for fmt, slog, zap, zerolog and logrus, and no fix is possible for other JSON loggers
 
 **Found by** the model that tested clients (the script clients/05) and the model that tested privacy (privacy/05).
 
@@ -8,10 +8,14 @@ Status: partly fixed
 
 **Fix.** A `StreamState` holds a handle, which prints as an address. `Client`, `Stream` and `Delivery` hide themselves too, since a wrong verb such as `%s` followed their pointers.
 
-**Test.** `TestNoWayOfPrintingShowsAStreamsSecret`.
+A JSON logger calls `json.Marshal` on a struct with an exported state, which is the very call by which apps store it. So `MarshalText` looks up the stack for the first caller outside encoding/json.
+If that is one of the four loggers, it gives `[secret]`. With any of the app's own code in between, it gives the state, so an app never stores the placeholder.
 
-**Cost.** `State` interns its result, which takes a hash and an allocation.
+**Tests.** `TestNoWayOfPrintingShowsAStreamsSecret`, `TestAJSONLogHasNoStreamsSecret` and `TestAStateThatIsStoredAsJSONKeepsItsSecret`. They use slog. A small program outside the module showed the same for the other three.
 
-**Tried or rejected.** A plain pointer is not enough, since fmt follows one to a struct when it reports a wrong verb. One case of privacy/05 stays: a JSON log handler calls `json.Marshal` on a struct with an exported state, which is the very call by which apps store it.
+**Cost.** `State` interns its result, which takes a hash and an allocation. `MarshalText` walks a few frames of the stack.
 
-`TestKnownBugSecretPrinted` shows it. To hide the state from JSON would have those apps store a placeholder in place of their only copy, which is worse.
+**Tried or rejected.** A plain pointer is not enough, since fmt follows one to a struct when it reports a wrong verb. To hide the state from all JSON would have apps store a placeholder in place of their only copy, and to refuse
+JSON would break them. A search of the whole stack for a logger would give the placeholder to a log's writer that stores a state.
+
+**What remains.** An app that calls `json.Marshal` itself and logs the result, or whose logger is another, cannot be told from one that stores it.
