@@ -1,14 +1,16 @@
-# While one command uploads, each other command is stopped by the same loss
+# While one command uploaded, each other command was stopped by the same loss
 
-Status: open
+Status: fixed
 
 **Found by** the model that tested the whole system, with `bench/blackbox/restores.sh`. After a restore, a `send` failed three times in a row with one loss, while another `send` on the same conversation was saving files.
-Nothing is lost or hidden, and the conversation goes on once the upload has ended.
 
 **Cause.** The uploading command has not met the loss, so the restored store takes its files. `Conversation.Advance` stores a loss only if the command that met it knew all that the conversation's file now does.
-The upload saves a file between nearly every other command's start and its refusal, so the loss is told and not stored. That condition came with the fix of [merge-skips-a-later-loss](bug-merge-skips-a-later-loss.md).
+The upload saves a file between nearly every other command's start and its refusal, so the loss was told and not stored. That condition came with the fix of [merge-skips-a-later-loss](bug-merge-skips-a-later-loss.md), and it stays.
 
-**No fix was tried.** The command cannot tell whether the newer file went to the restored store or the lost one, and storing the loss on a wrong guess would hide a lost file.
-It could ask the inbox again from the file's present state, while it holds back other commands' updates.
+**Fix.** A command whose loss was not stored holds back the other commands' progress, and asks the inbox again from the file's present state. It tells that loss too, if it differs, and stores it.
+The others wait for at most 30 s, in case it has been suspended. The condition in `Advance` keeps that safe.
 
-**Test.** `bench/bugs/loss-told-again.sh`. In four runs, six of eight sources were stopped three to eight times. Without the upload, each was stopped once.
+**Tests.** `TestALossIsToldOnceThoughAnotherCommandHasMovedOn`, and `bench/bugs/loss-told-again.sh`, in which each source is now stopped once. Before, six of eight were stopped three to eight times.
+A case of `TestCommandsThatOverlap` expected the next command to tell a loss again. It now demands that the first tells it and the next does not.
+
+**Cost.** Such a command makes one more connection, and an upload pauses between two files for that long.

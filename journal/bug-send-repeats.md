@@ -1,24 +1,38 @@
 # A repeated `send` can deliver twice
 
-Status: open, and no fix is possible. The source is now told, but for the last instant.
+Status: partly fixed. For what remains no fix is possible, and the source is told, but for the last instant.
 
-**Found by** the project's own measurement (K5) and the manual (K6, the script sources/k6).
+**Found by** the project's own measurement (K5), the manual (K6, the script sources/k6), and the script clients/load.
 
-**After a reply.** `send --wait yes` is stopped, a reply is read, and `send yes` is run. That is step for step the history in which the second "yes" answers the reply.
-No rule can deliver once in the first case and twice in the second. A duplicate shows and a loss does not, so it delivers.
+## Beside a command that reads replies: fixed
+
+The script clients/load kills commands within 0.4 s and runs them again at once, while a service answers every message and another command reads the replies. After the fix of [saved-but-not-sent](bug-saved-but-not-sent.md) it found 44 repeats in 100 s.
+
+**Cause.** A reply was nearly always shown between a send's start and its repeat. That closes the send's record, since the same words may be the answer.
+
+**Fix.** The rule stays, and the history changes. A new reply waits for up to two seconds while a send is unfinished, alive or dead, and new sends wait behind the reply. A prompt repeat thus comes before the reply, and is surely a repeat.
+The record is also closed just before each reply is printed. It was closed once before a batch's downloads, so a send that was interrupted during those could swallow the answer, and say "Saved".
+
+**Rules that were rejected.** Each lets some reply leave the record open: one shown while the send was alive, or before its receipt or its "Saved", or by a command that began earlier.
+Each has a history in which the source reads a question in a second terminal, stops a `send yes` that hangs, and answers `send yes`. "Saved" would then be false.
+A mark by which the inbox drops a possible repeat loses the same answer, and the service already sees two equal texts in one stream.
+
+**Tests.** `TestAReplyWaitsForASendThatIsRunAgainAtOnce`, the others in its file, and `TestTheSameWordsAnswerAReplyThatWasShownAfterALongDownload`. The scripts clients/load, clients/01, clients/02, reports/03 and sources/07 pass.
+
+**Cost.** A reply can come two seconds late, once for each unfinished send, and a send as much later. Behind a suspended command either waits four seconds more.
+
+## What remains
+
+**After a reply.** `send --wait yes` is stopped, a reply is read, and `send yes` is run. The script sources/k6 wants one "yes" from those steps, and the control of clients/01 wants two.
+A duplicate shows and a loss does not, so it delivers. The same goes for a long upload during which a reply is read.
 
 **At the exit.** The caller learns of success from the exit status, and no process can change its disk and exit in one step. If the record outlives the exit, the next equal message is lost.
-If it does not, a kill between the two leaves a command that looks unfinished and has no record.
+If it does not, a kill between the two leaves a command that looks unfinished and has no record. The erasing must outlast a power cut, so the gap is one sync long.
+Of 298 sends that were killed within 20 ms of "Saved", 3 came twice, on a machine with a load of 160.
 
-**What was done.** In both cases the next `send` now says that something may arrive twice. A reply leaves a flag in the conversation, and a kill during the last sync leaves a note of zeros. Neither allows a guess at the text.
-A kill between the note's removal and the exit goes untold.
-
-**What failed.** Two later testers ran several commands at once on busy machines, and got untold repeats from 2 of 288 and 6 of 647 kills. Two causes were found by reading: the first `send` to come used up the warning,
-and the program waited for its signal handlers after the removal. The note of zeros now warns every `send` for an hour, and that wait is gone. The rates were not measured again.
-
-**Cost.** The erasing must outlast a power cut ([saved-but-not-sent](bug-saved-but-not-sent.md)), so the gap is now one sync long. Of 298 sends that were killed within 20 ms of "Saved", 3 came twice. That was on a machine with a load of 160, where most kills come before the gap, so it does not compare with the earlier 1 of 302.
+**Who is told.** Whatever let a command recognise itself as the repeat would let the file's holder test guesses at the text. So a closed record, or a note of zeros, leaves one flag, and every later `send` says that something may arrive twice.
+At first the next `send` used the flag up, and two testers got untold repeats from 2 of 288 and 6 of 647 kills. An hour's limit on the note had the same fault.
+The second run of a command that was warned is now warned too (`TestEveryRunThatMayDoubleIsTold`). A kill between the note's removal and the exit goes untold.
+The cost is a line of warning from each `send`, for the rest of such a conversation.
 
 **Test.** `TestKnownBugSendRepeats` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
-
-**How often it matters.** The load script of the clients kills commands at random while a service answers every message and another command reads the replies. Its check, which passed on fde07fa, found 44 repeats and nothing missing in a run of 100 s.
-They fit the first case, since there a reply is nearly always read between a kill and its repeat. The earlier rule avoided them only by also swallowing true answers.

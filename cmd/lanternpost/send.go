@@ -35,8 +35,13 @@ func (c *sendCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	// This is the last act, since a command that is killed after it looks unfinished to its caller alone.
-	if err := sending.Finish(); err != nil {
+	if !c.Wait {
+		err = sending.End() // only now, since no reply waits for a send that has ended
+	}
+	if err == nil {
+		err = sending.Finish() // the last act, since a command that is killed after it looks unfinished to its caller alone
+	}
+	if err != nil {
 		return fmt.Errorf("all was saved, but the record of this command is not erased: %w", err)
 	}
 	return nil
@@ -80,7 +85,9 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversati
 	if err != nil || !c.Wait {
 		return sending, s.advise(ctx, err, sendAgain)
 	}
-	err = s.showReplies(ctx, false, true, "")
+	if err = sending.End(); err == nil {
+		err = s.showReplies(ctx, false, true, "")
+	}
 	if errors.Is(err, lanternpost.ErrInboxLost) {
 		return sending, s.advise(ctx, err, "Come back with `lanternpost replies`")
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -59,7 +58,7 @@ func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
 	}
 	if waiting, err = l.waiting(ctx); err == nil {
 		welcome, _ := l.inner.Welcome(ctx) // it has come
-		err = l.store(s.file, func(c *conversation.Conversation, began, reached message.State) error {
+		err = l.progress(func(c *conversation.Conversation, began, reached message.State) error {
 			if welcome.Held.Number > reached.Saved.Number {
 				reached.Adopt(welcome.Held)
 			}
@@ -68,7 +67,7 @@ func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
 	}
 	if err != nil {
 		defer l.close()
-		return nil, 0, l.acceptLoss(err)
+		return nil, 0, l.acceptLoss(ctx, err)
 	}
 	return l, waiting, nil
 }
@@ -115,17 +114,15 @@ func (l *line) follow(file *conversation.File) error {
 	return l.store(file, (*conversation.Conversation).Follow)
 }
 
-// advance stores how far the stream has got.
-func (l *line) advance() error { return l.store(l.file, (*conversation.Conversation).Advance) }
-
-// acceptLoss lets the conversation go on, if err says that the inbox has lost some of it.
-// No later command will tell of that loss, so it counts as told only once it is printed. It returns err.
-func (l *line) acceptLoss(err error) error {
-	loss, ok := errors.AsType[*message.LossError](err)
-	if !ok {
+// progress is store for a change that moves the file's positions, which waits while another command settles a loss.
+func (l *line) progress(change func(c *conversation.Conversation, began, reached message.State) error) error {
+	done, err := l.file.AskTurn(context.Background(), progressJob, settleTime) // an interrupted command stores too
+	if err != nil {
 		return err
-	} else if _, printErr := fmt.Fprintf(os.Stderr, "Warning: %v.\n", loss); printErr != nil {
-		return errors.Join(err, printErr)
 	}
-	return errors.Join(err, l.advance())
+	defer done()
+	return l.store(l.file, change)
 }
+
+// advance stores how far the stream has got.
+func (l *line) advance() error { return l.progress((*conversation.Conversation).Advance) }

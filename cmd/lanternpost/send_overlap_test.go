@@ -92,11 +92,12 @@ func TestCommandsThatOverlap(t *testing.T) {
 		"a reply that was read during an upload is not new again": func(r *restorable) {
 			r.run("is saved", "inbox", "reply", r.stream, "thanks")
 			r.backUp()
-			r.across(r.command("send", "two", "--file", "big"), func() {
+			if said := r.across(r.command("send", "two", "--file", "big"), func() {
 				r.run("thanks", "replies")
 				r.restore()
-			})
-			r.run("error.*message 2", "replies")
+			}); !strings.Contains(said, "message 2") {
+				r.Error(said)
+			}
 			r.run("^No new replies", "replies")
 		},
 		"a loss passes no reply that could not be shown": func(r *restorable) {

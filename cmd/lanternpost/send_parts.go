@@ -19,7 +19,7 @@ const toHaveItTwice = " To send the same anew, run this once more when it has su
 // interrupted command sends what the inbox recognises, whatever was sent in between.
 func (s source) send(ctx context.Context, sending *conversation.Sending, text []byte, files []steady.File) error {
 	if sending.MayDouble {
-		fmt.Fprintln(os.Stderr, "A send was interrupted, and this one counts as new. If both have the same text or file, that may arrive twice.")
+		fmt.Fprintln(os.Stderr, "Another send of this conversation was once interrupted. If this one has the same text or file, that may arrive twice.")
 	}
 	if text != nil {
 		if err := s.sendText(ctx, sending, text); err != nil {
@@ -27,15 +27,12 @@ func (s source) send(ctx context.Context, sending *conversation.Sending, text []
 		}
 		fmt.Println("Saved: your message.")
 	}
-	if len(files) > 0 {
-		if sending.Repeats {
-			fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. The files that it delivered are not delivered again."+toHaveItTwice)
-		}
-		if err := s.sendFiles(ctx, sending, files); err != nil {
-			return err
-		}
+	if len(files) == 0 {
+		return nil
+	} else if sending.Repeats {
+		fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. The files that it delivered are not delivered again."+toHaveItTwice)
 	}
-	return sending.End()
+	return s.sendFiles(ctx, sending, files)
 }
 
 func (s source) sendText(ctx context.Context, sending *conversation.Sending, text []byte) error {
@@ -75,7 +72,7 @@ func (s source) deliver(ctx context.Context, text []byte, attempt conversation.A
 	case behind && errors.Is(err, message.ErrLost): // the place is among those that the source was told of
 		return message.ErrForked
 	case err != nil && !errors.Is(err, message.ErrForked):
-		return l.acceptLoss(err)
+		return l.acceptLoss(ctx, err)
 	}
 	if err := l.advance(); err != nil {
 		return err
@@ -105,7 +102,7 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, fi
 	}
 	for i, file := range files {
 		if err := l.sendFile(ctx, sending, file, uploads[i]); err != nil {
-			return l.acceptLoss(err)
+			return l.acceptLoss(ctx, err)
 		}
 		fmt.Printf("Saved: %s.\n", showFile(file.Name(), file.Size()))
 	}
@@ -129,7 +126,7 @@ func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file
 	if err != nil {
 		return err
 	}
-	return l.store(l.file, func(c *conversation.Conversation, began, reached message.State) error {
+	return l.progress(func(c *conversation.Conversation, began, reached message.State) error {
 		sending.FileSaved(c, file.Path())
 		return c.Advance(began, reached)
 	})

@@ -75,14 +75,14 @@ func (s source) showReplies(ctx context.Context, all, wait bool, into string) er
 		if showErr := l.showNew(ctx, replies, into); showErr != nil {
 			return showErr // the stream's state is past these replies, so the next command tells of any loss
 		} else if err != nil {
-			return l.acceptLoss(err)
+			return l.acceptLoss(ctx, err)
 		}
 		left -= len(replies)
 	}
 	brief, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	if err := l.Flush(brief); errors.Is(err, lanternpost.ErrInboxLost) { // after any other failure, the next command tells the inbox
-		return l.acceptLoss(err)
+		return l.acceptLoss(ctx, err)
 	}
 	return nil
 }
@@ -93,10 +93,13 @@ func (l *line) showNew(ctx context.Context, replies []received, into string) err
 		return nil
 	} else if err := l.follow(l.file); err != nil {
 		return err
-	} else if err := l.file.BeforeReply(ctx); err != nil {
-		return err
 	}
-	shown, err := l.showBatch(ctx, replies, into)
+	shown, err := l.showBatch(ctx, replies, into, func(reply received, paths []string) error {
+		if err := l.file.BeforeReply(ctx, conversation.ReplyWait); err != nil {
+			return err
+		}
+		return printForSource(reply, paths)
+	})
 	return errors.Join(err, l.record(shown))
 }
 
@@ -113,7 +116,7 @@ func (s source) showAgain(ctx context.Context, state message.State, into string)
 		for i := range replies {
 			replies[i].Number = state.NumberOf(replies[i].state.Taken)
 		}
-		_, err = l.showBatch(ctx, replies, into)
+		_, err = l.showBatch(ctx, replies, into, printForSource)
 		err, left = errors.Join(err, receiveErr), left-len(replies)
 	}
 	return err
@@ -148,8 +151,8 @@ func (l *line) receiveSome(ctx context.Context, most int, announced bool) (repli
 	return replies, err
 }
 
-// showBatch saves the replies' files if into names a folder, prints the replies in order, and returns the last that it printed.
-func (l *line) showBatch(ctx context.Context, replies []received, into string) (shown *received, _ error) {
+// showBatch saves the replies' files if into names a folder, has show print the replies in order, and returns the last that it printed.
+func (l *line) showBatch(ctx context.Context, replies []received, into string, show func(received, []string) error) (shown *received, _ error) {
 	if into != "" && slices.ContainsFunc(replies, func(r received) bool { return r.File != nil || r.Withdrawn }) {
 		done, err := l.takeTurn(ctx, "download")
 		if err != nil {
@@ -171,7 +174,7 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string) (
 		}
 		jobs = append(jobs, job{reply.File != nil && reply.File.Size > smallFile, move, func(err error) error {
 			if err == nil || paths != nil {
-				err = errors.Join(err, printForSource(reply, paths))
+				err = errors.Join(err, show(reply, paths))
 			}
 			if err == nil {
 				shown = &reply
@@ -212,7 +215,7 @@ func (l *line) record(shown *received) error {
 			return err
 		}
 	}
-	err := l.store(l.file, func(c *conversation.Conversation, began, now message.State) error {
+	err := l.progress(func(c *conversation.Conversation, began, now message.State) error {
 		reached := shown.state
 		reached.Inbox, reached.Former = now.Inbox, now.Former
 		return c.Advance(began, reached)

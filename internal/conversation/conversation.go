@@ -18,7 +18,7 @@ type Conversation struct {
 	sends []record
 	// round goes up when a reply is shown while a send is unfinished. A send is repeated only within its round.
 	round uint64
-	// unrepeatable is set once the record of an interrupted send is gone, until the next send has said so.
+	// unrepeatable is set once the record of an interrupted send is gone. It stays set, since nothing is left to show which later send is its repeat.
 	unrepeatable bool
 }
 
@@ -38,7 +38,7 @@ func (c *Conversation) Advance(began, reached message.State) error {
 	if err := c.Follow(began, reached); err != nil {
 		return err
 	}
-	// The loss was worked out from began, which lacks what other commands have done since. The next command tells it all.
+	// The loss was worked out from began, which lacks what other commands have done since. A stream that is opened afresh tells it all.
 	if reached.Losses > c.State.Losses && !began.Covers(c.State) {
 		return nil
 	}

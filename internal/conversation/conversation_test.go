@@ -124,7 +124,7 @@ func TestALossIsPassedOnlyIfAllOfItWasTold(t *testing.T) {
 }
 
 func FuzzDocument(f *testing.F) {
-	seed := Conversation{State: newState(), round: 1, sends: []record{{"ID", "command", 1, []part{{Name: "text"}, {Name: "file", ResumeKey: "key", Saved: true}}}}}
+	seed := Conversation{State: newState(), round: 1, sends: []record{{ID: "ID", Command: "command", Round: 1, Parts: []part{{Name: "text"}, {Name: "file", ResumeKey: "key", Saved: true}}}}}
 	f.Add(string(testkit.Must(seed.encode())))
 	f.Add(string(testkit.Must(os.ReadFile("testdata/version1.toml"))))
 	decode := func(text string) (Conversation, error) {

@@ -5,15 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"slices"
-	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
 )
-
-// warnFor is how long a blank note is kept, so that other sends do not use up the warning that its command's repeat needs.
-const warnFor = time.Hour
 
 func (c *Conversation) noteKey(name string) *crypt.Key {
 	return new(crypt.NewKey(crypt.Secret(c.State.Secret).Derive("lanternpost note " + name)))
@@ -37,28 +32,16 @@ func (s *Sending) End() error {
 }
 
 // Finish follows End, and the command must then exit at once. Not even a power cut lets a later
-// command pass for a repeat of this one. If this one is killed in Finish, the next is told that it MayDouble.
+// command pass for a repeat of this one. If this one is killed in Finish, every later one is told that it MayDouble.
 func (s *Sending) Finish() error {
 	err := s.note().Blank()
 	s.Close()
 	return errors.Join(err, s.note().Remove())
 }
 
-// BeforeReply must return before a new reply is shown. The same words or file may be the answer to
-// that reply, so from then on they are a new message, whatever became of an earlier send.
-func (f *File) BeforeReply(ctx context.Context) error {
-	if err := f.Reload(); err != nil {
-		return err
-	}
-	if len(config.Notes(f.path)) == 0 && !slices.ContainsFunc(f.sends, func(r record) bool { return r.Round == f.round }) {
-		return nil
-	}
-	return f.withDead(ctx, true, func(*Conversation, []string) error { return nil })
-}
-
 // withDead makes a change that is given the IDs of the records whose commands have died. Their notes
 // are back in the file by then, and those of earlier rounds are closed.
-func (f *File) withDead(ctx context.Context, nextRound bool, change func(c *Conversation, dead []string) error) error {
+func (f *File) withDead(ctx context.Context, change func(c *Conversation, dead []string) error) error {
 	done, err := f.TakeTurn(ctx, "records")
 	if err != nil {
 		return err
@@ -66,22 +49,18 @@ func (f *File) withDead(ctx context.Context, nextRound bool, change func(c *Conv
 	defer done()
 	var left []config.Note
 	err = f.Try(func(c *Conversation) (err error) {
-		if nextRound {
-			c.round++
-		}
 		if left, err = f.recoverNotes(); err != nil {
 			return err
 		}
 		var dead []string
-		for i := range c.sends {
-			r := &c.sends[i]
+		for _, r := range c.sends {
 			if died, err := f.hasDied(r.ID); err != nil {
 				return err
 			} else if died {
 				dead = append(dead, r.ID)
-				c.unrepeatable = r.Round != c.round && r.close() || c.unrepeatable
 			}
 		}
+		c.closeEarlier(dead)
 		return change(c, dead)
 	})
 	for _, note := range left {
@@ -102,7 +81,11 @@ func (f *File) hasDied(id string) (bool, error) {
 
 // recoverNotes adds the records in the notes of dead commands to the conversation, and returns the notes to erase.
 func (f *File) recoverNotes() (left []config.Note, _ error) {
-	for _, note := range config.Notes(f.path) {
+	notes, err := config.Notes(f.path)
+	if err != nil {
+		return nil, err
+	}
+	for _, note := range notes {
 		if died, err := f.hasDied(note.Name); err != nil {
 			return nil, err
 		} else if !died {
@@ -114,12 +97,12 @@ func (f *File) recoverNotes() (left []config.Note, _ error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if f.record(note.Name) != nil { // it died in End
-			left = append(left, note)
+		if left = append(left, note); f.record(note.Name) != nil { // it died in End
+			continue
 		} else if r, err := f.openNote(note.Name, sealed); err == nil {
-			f.sends, left = append(f.sends, r), append(left, note)
-		} else if f.unrepeatable = true; note.Age() > warnFor { // it died in Finish, or the power went just after that
-			left = append(left, note)
+			f.sends = append(f.sends, r)
+		} else { // it died in Finish, or the power went just after that
+			f.unrepeatable = true
 		}
 	}
 	return left, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
@@ -160,6 +161,27 @@ func (f *File) SetKey(key *Key) error {
 // TakeTurn waits until no other command is doing that job on the file.
 func (f *File) TakeTurn(ctx context.Context, job string) (done func(), err error) {
 	return config.Lock(ctx, f.path, job)
+}
+
+// AskTurn is TakeTurn for a job that is safe without its turn, and only goes better with it.
+// It goes ahead after limit, since the other command may have been suspended.
+func (f *File) AskTurn(ctx context.Context, job string, limit time.Duration) (done func(), _ error) {
+	brief, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	done, err := f.TakeTurn(brief, job)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return func() {}, ctx.Err()
+	}
+	return done, err
+}
+
+// GiveWay waits, for at most limit, until no other command is doing that job.
+func (f *File) GiveWay(ctx context.Context, job string, limit time.Duration) error {
+	done, err := f.AskTurn(ctx, job, limit)
+	if err == nil {
+		done()
+	}
+	return err
 }
 
 // EraseIfUnused erases the file if it is certain that no inbox has any of its texts or files.

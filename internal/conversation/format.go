@@ -32,10 +32,11 @@ type document struct {
 }
 
 type savedRecord struct {
-	ID      string      `toml:"id"`
-	Command string      `toml:"command,omitempty"`
-	Round   uint64      `toml:"round,omitzero"`
-	Parts   []savedPart `toml:"part"`
+	ID        string      `toml:"id"`
+	Command   string      `toml:"command,omitempty"`
+	Round     uint64      `toml:"round,omitzero"`
+	MayDouble bool        `toml:"may_double,omitempty"`
+	Parts     []savedPart `toml:"part"`
 }
 
 type savedPart struct {
@@ -96,7 +97,7 @@ func (saved savedRecord) load() (r record, err error) {
 	if saved.ID == "" || strings.ContainsAny(saved.ID, `./\`) { // it becomes part of a file's name
 		return r, errDamagedRecord
 	}
-	r = record{ID: saved.ID, Command: saved.Command, Round: saved.Round}
+	r = record{ID: saved.ID, Command: saved.Command, Round: saved.Round, MayDouble: saved.MayDouble}
 	for _, s := range saved.Parts {
 		p := part{Name: s.Name, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
 		if p.isText() {
@@ -115,7 +116,7 @@ func (saved savedRecord) load() (r record, err error) {
 }
 
 func (r record) save() savedRecord {
-	saved := savedRecord{ID: r.ID, Command: r.Command, Round: r.Round}
+	saved := savedRecord{ID: r.ID, Command: r.Command, Round: r.Round, MayDouble: r.MayDouble}
 	for _, p := range r.Parts {
 		s := savedPart{Name: p.Name, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
 		if p.isText() {

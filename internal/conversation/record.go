@@ -21,8 +21,11 @@ type record struct {
 	// Command is a digest of the text and the paths. It is empty if a version before 4
 	// wrote the parts, or if a reply has closed the record.
 	Command string
-	Round   uint64
-	Parts   []part
+	// Round is the one in which its first part was recorded, before which nothing of it had left.
+	Round uint64
+	// MayDouble is set if its first run had a part in common with another command that had died.
+	MayDouble bool
+	Parts     []part
 }
 
 // part is a text or a file of a send. Sent again in the same way, it is one that the inbox recognises.
@@ -58,6 +61,15 @@ func (r *record) close() bool {
 	command, parts := r.Command, len(r.Parts)
 	r.Command, r.Parts = "", slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() || p.Saved })
 	return command != "" || len(r.Parts) < parts
+}
+
+// closeEarlier closes those of the records that are from an earlier round.
+func (c *Conversation) closeEarlier(ids []string) {
+	for _, id := range ids {
+		if r := c.record(id); r.Round != c.round && r.close() {
+			c.unrepeatable = true
+		}
+	}
 }
 
 func (c *Conversation) record(id string) *record {

@@ -12,11 +12,11 @@ import (
 )
 
 // Sending is one run of a send. It is a repeat only if a command with the same text and paths has died
-// unfinished, and no reply has been shown since that began. Any other run is new, and so are all its parts.
+// unfinished, and no reply has been shown since that began to deliver. Any other run is new, and so are all its parts.
 type Sending struct {
 	// Repeats is set if it carries on a command that died.
 	Repeats bool
-	// MayDouble is set if it is new, although a command that died may have delivered some of the same.
+	// MayDouble is set if a command that died, and that it does not carry on, may have delivered some of the same.
 	MayDouble bool
 
 	file     *File
@@ -37,15 +37,15 @@ func (f *File) Begin(ctx context.Context, text []byte, paths []string) (*Sending
 		names = append(names, f.digest(path))
 	}
 	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), ""))}
-	err := f.withDead(ctx, false, func(c *Conversation, dead []string) (err error) {
-		s.head.Round = c.round
+	err := f.withDead(ctx, func(c *Conversation, dead []string) (err error) {
 		s.claim(c, dead, names)
-		if !s.Repeats {
-			s.MayDouble, c.unrepeatable = s.MayDouble || c.unrepeatable, false
-		}
+		s.MayDouble = s.head.MayDouble || c.unrepeatable
 		s.unlock, err = config.Lock(ctx, f.path, s.head.ID)
 		return err
 	})
+	if err == nil && f.record(s.head.ID) == nil { // a reply may be waiting for one that has a record
+		err = f.GiveWay(ctx, replyJob, 2*ReplyWait)
+	}
 	if err != nil {
 		s.Close()
 		return nil, err
@@ -56,8 +56,8 @@ func (f *File) Begin(ctx context.Context, text []byte, paths []string) (*Sending
 // claim takes over the record of the dead command that this one repeats. Without one, it takes over unfinished uploads of its files.
 func (s *Sending) claim(c *Conversation, dead, names []string) {
 	for _, id := range dead {
-		if c.record(id).Command == s.head.Command {
-			s.head.ID, s.Repeats = id, true
+		if r := c.record(id); r.Command == s.head.Command {
+			s.head.ID, s.head.MayDouble, s.Repeats = id, r.MayDouble, true
 			return
 		}
 	}
@@ -83,7 +83,8 @@ func (s *Sending) claim(c *Conversation, dead, names []string) {
 				own.set(part{Name: s.textName, After: text.After, Inherited: true})
 			}
 			other.drop(anyText)
-			s.Repeats, s.MayDouble = s.Repeats || nameless, s.MayDouble || !nameless
+			s.Repeats, s.head.MayDouble = s.Repeats || nameless, s.head.MayDouble || !nameless
+			own.MayDouble = s.head.MayDouble
 		}
 	}
 }
@@ -91,6 +92,7 @@ func (s *Sending) claim(c *Conversation, dead, names []string) {
 // record returns the send's own, which the file holds only while it has parts.
 func (s *Sending) record(c *Conversation) *record {
 	if c.record(s.head.ID) == nil {
+		s.head.Round = c.round
 		c.sends = append(c.sends, s.head)
 	}
 	return c.record(s.head.ID)

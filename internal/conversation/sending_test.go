@@ -94,7 +94,7 @@ func TestEachFinishedSendDeliversItsTextOnce(t *testing.T) {
 				rapid.SampledFrom(underWay).Draw(r, "which")()
 			}
 			if rapid.IntRange(0, 7).Draw(r, "a reply") == 7 {
-				testkit.Must(0, testkit.Must(Open(path, nil)).BeforeReply(t.Context()))
+				testkit.Must(0, testkit.Must(Open(path, nil)).BeforeReply(t.Context(), 0))
 				beforeReply, replied = uint64(len(in.texts)), true
 			}
 		}
@@ -133,7 +133,7 @@ func TestOnlyADeadCommandsUnfinishedUploadPassesToAnother(t *testing.T) {
 		t.Errorf("beside a running command: %+v", beside)
 	}
 	first.Close()
-	testkit.Must(0, file.BeforeReply(t.Context()))
+	testkit.Must(0, file.BeforeReply(t.Context(), 0))
 	later, uploads := beginFiles(t, file, "saved", "big")
 	if later.Repeats || !later.MayDouble || uploads[0].ResumeKey == begun[0].ResumeKey || uploads[1] != (Upload{begun[1].ResumeKey, true}) {
 		t.Errorf("after a reply: %+v with %v, which were %v", later, uploads, begun)
@@ -164,7 +164,7 @@ func TestSendsThatVersion3LeftAreRepeatedUntilAReply(t *testing.T) {
 		testkit.Must(0, os.CopyFS(dir, os.DirFS("testdata/version3")))
 		file := testkit.Must(Open(filepath.Join(dir, "conversation.toml"), nil))
 		if replied {
-			testkit.Must(0, file.BeforeReply(t.Context()))
+			testkit.Must(0, file.BeforeReply(t.Context(), 0))
 		}
 		for number, send := range [][2]string{{"ended", "7ZTTFDYMHMUAKPWLDEMJ54O25G"}, {"stopped", "HCWQNNBYJPCQ55HI2E2CZQ3CT3"}} {
 			sending := testkit.Must(file.Begin(t.Context(), []byte(send[0]), []string{"/tip/" + send[0]}))

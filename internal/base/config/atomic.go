@@ -137,7 +137,8 @@ func place(path string, content io.WriterTo, perm fs.FileMode, move func(tempora
 // removeUnfinished removes what crashes left of earlier writes, which may hold a key
 // that was since erased. It spares a write that may be in progress.
 func removeUnfinished(path string) {
-	for _, leftover := range hiddenFiles(path, unfinished) {
+	leftovers, _ := hiddenFiles(path, unfinished) // Erase fails for any that stay
+	for _, leftover := range leftovers {
 		if info, err := os.Stat(leftover); err == nil && time.Since(info.ModTime()) > time.Minute {
 			_ = wipeLeftover(leftover, path)
 		}

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 )
 
@@ -39,9 +38,9 @@ func EraseIf(path string, wanted func() bool) (erased bool, _ error) {
 	if !wanted() {
 		return false, nil
 	}
-	err = wipeAll(slices.Concat(hiddenFiles(target, unfinished), hiddenFiles(target, noteSuffix), []string{target}))
+	err = errors.Join(wipeHidden(target, unfinished), wipeHidden(target, noteSuffix), wipe(target))
 	unlock()
-	return true, errors.Join(err, remove(path), wipeAll(hiddenFiles(target, "."+lockSuffix)), SyncDir(filepath.Dir(target)))
+	return true, errors.Join(err, remove(path), wipeHidden(target, "."+lockSuffix), SyncDir(filepath.Dir(target)))
 }
 
 // Erased reports whether content is that of a missing file, or of one whose erasing a crash cut short.
@@ -65,14 +64,16 @@ func EraseUnfinished(path string) error {
 	return wipeLeftovers(path)
 }
 
-func wipeLeftovers(path string) (err error) {
-	for _, leftover := range hiddenFiles(path, unfinished) {
+func wipeLeftovers(path string) error {
+	leftovers, err := hiddenFiles(path, unfinished)
+	for _, leftover := range leftovers {
 		err = errors.Join(err, wipeLeftover(leftover, path))
 	}
 	return err
 }
 
-func wipeAll(paths []string) (err error) {
+func wipeHidden(beside, suffix string) error {
+	paths, err := hiddenFiles(beside, suffix)
 	for _, path := range paths {
 		err = errors.Join(err, wipe(path))
 	}
@@ -149,13 +150,13 @@ func notOverwritten(err error) error {
 func hiddenPrefix(path string) string { return "." + filepath.Base(path) + "." }
 
 // hiddenFiles lists those of them that are named prefix, one word and suffix.
-func hiddenFiles(path, suffix string) (paths []string) {
+func hiddenFiles(path, suffix string) (paths []string, _ error) {
 	folder, err := os.Open(filepath.Dir(path))
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer folder.Close()
-	names, _ := folder.Readdirnames(0)
+	names, err := folder.Readdirnames(0)
 	for _, name := range names {
 		word, hasPrefix := strings.CutPrefix(name, hiddenPrefix(path))
 		word, hasSuffix := strings.CutSuffix(word, suffix)
@@ -163,5 +164,5 @@ func hiddenFiles(path, suffix string) (paths []string) {
 			paths = append(paths, filepath.Join(filepath.Dir(path), name))
 		}
 	}
-	return paths
+	return paths, err
 }

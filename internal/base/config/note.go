@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 )
 
 const noteSuffix = ".note"
@@ -21,11 +20,12 @@ func (n Note) path() string {
 }
 
 // Notes lists the notes beside path.
-func Notes(path string) (notes []Note) {
-	for _, file := range hiddenFiles(path, noteSuffix) {
+func Notes(path string) (notes []Note, _ error) {
+	files, err := hiddenFiles(path, noteSuffix)
+	for _, file := range files {
 		notes = append(notes, Note{strings.TrimSuffix(strings.TrimPrefix(filepath.Base(file), hiddenPrefix(path)), noteSuffix), path})
 	}
-	return notes
+	return notes, err
 }
 
 // Write returns once a new note is on disk. A crash can leave only the start of it.
@@ -40,15 +40,6 @@ func (n Note) Write(content []byte) error {
 
 // Read returns what the note holds.
 func (n Note) Read() ([]byte, error) { return os.ReadFile(n.path()) }
-
-// Age returns how far the note's last write is from now, either way, since the clock may have been set.
-func (n Note) Age() time.Duration {
-	info, err := os.Stat(n.path())
-	if err != nil {
-		return 0
-	}
-	return time.Since(info.ModTime()).Abs()
-}
 
 // Blank returns once zeros are on disk in place of the note.
 func (n Note) Blank() error { return blank(n.path()) }
