@@ -20,17 +20,34 @@ import (
 type File struct {
 	Name string // whatever the service chose, so not a safe path
 	Size int64
-	ID   string // names it within its stream
+	ID   string // names it within its stream, and may hold a digest of its content
 }
 
 func publicFile(file *message.File) *File {
 	if file == nil {
 		return nil
 	}
-	return &File{file.Name, file.Size, hex.EncodeToString(message.Encode(nil, file.Reply))}
+	id := message.Encode(nil, file.Reply)
+	if file.Digest != (message.Digest{}) {
+		id = append(id, file.Digest[:]...)
+	}
+	return &File{file.Name, file.Size, hex.EncodeToString(id)}
+}
+
+func (f File) inner() (message.File, error) {
+	file := message.File{Name: f.Name, Size: f.Size}
+	raw, badText := hex.DecodeString(f.ID)
+	reply, digest, err := message.Decode[message.Position](raw)
+	if badText != nil || err != nil || reply.Number == 0 || len(digest) != 0 && len(digest) != len(file.Digest) {
+		return file, errors.New("the file's ID is not one that Receive gave")
+	}
+	file.Reply = reply
+	copy(file.Digest[:], digest)
+	return file, nil
 }
 
 // Destination is where a download goes. An *os.File is one, unless it was opened to append.
+// It is best if it is an io.ReaderAt too, as a file that was opened with O_RDWR is: see ErrUnchecked.
 type Destination interface {
 	io.WriteSeeker
 	// Sync returns once what was written would survive a crash.
@@ -43,24 +60,24 @@ type Destination interface {
 //
 // It returns nil once to is whole and synced. Only then does the service see the file as
 // taken, whatever Keep was told. If to is not whole, it returns ErrRemoved when the service has
-// deleted the file, and ErrInboxLost when a restore has. After any other error, call it again,
-// even if to is whole. A destination of full length counts as whole once the file is gone, so
-// after a power cut, truncate one whose last Sync may not have returned. DownloadFile sees to that.
+// deleted the file, and ErrInboxLost when a restore has. If the file is gone and an earlier call has left
+// to at full length, it reads to and compares it with the file's digest. It returns ErrUnchecked if to
+// cannot be read or there is no digest, as for a source's file that the service has sent on.
+// After any other error, call it again, even if to is whole.
 //
 // Eight of a stream's downloads move at once, and the others wait their turn.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
-	raw, _ := hex.DecodeString(file.ID)
-	reply, extra, err := message.Decode[message.Position](raw)
-	if err != nil || len(extra) > 0 || reply.Number == 0 {
-		return errors.New("the file's ID is not one that Receive gave")
+	inner, err := file.inner()
+	if err != nil {
+		return err
 	}
 	s.client.core.health.setAsleep(false)
-	return s.inner.Download(ctx, message.File{Reply: reply, Name: file.Name, Size: file.Size}, to, progress)
+	return s.inner.Download(ctx, inner, to, progress)
 }
 
 // DownloadFile is Download to the file at path, which it creates if need be. Use one path
 // for each File; calls with the same path take turns. Until the file is whole, a hidden, empty one
-// marks it. After ErrRemoved it deletes the part that it had.
+// marks it, so there is no ErrUnchecked. After ErrRemoved it deletes the part that it had.
 func (s *Stream) DownloadFile(ctx context.Context, file File, path string, progress func(have int64)) error {
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		return err // before the lock makes the folder
@@ -76,7 +93,9 @@ func (s *Stream) DownloadFile(ctx context.Context, file File, path string, progr
 	}
 	defer to.Close() // Download syncs it
 	err = s.Download(ctx, file, to, progress)
-	if errors.Is(err, ErrRemoved) {
+	if errors.Is(err, ErrUnchecked) { // it would have been shortened, had it been marked
+		return to.Sync()
+	} else if errors.Is(err, ErrRemoved) {
 		return errors.Join(err, to.Close(), os.Remove(path), to.unmark())
 	}
 	return err

@@ -49,6 +49,9 @@ var (
 	// ErrRemoved means that the inbox deleted an unfinished attachment, which can be sent
 	// under a new ResumeKey, or a file that was to be downloaded.
 	ErrRemoved error = message.ErrRemoved
+	// ErrUnchecked means that Download found its destination at full length and the file gone from the inbox, and could
+	// not check the content. Keep it, and do not call again. It is whole, unless power failed before its last Sync returned.
+	ErrUnchecked = message.ErrUnchecked
 	// ErrBanned means that the service refuses this stream.
 	ErrBanned error = message.ErrBanned
 	// ErrTooLarge means that a message is longer than MaxMessageSize.

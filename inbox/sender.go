@@ -288,6 +288,9 @@ func (s *session) takeReplies(replies []store.Reply) (frames []message.Frame, la
 		case reply.Withdrawn:
 			frame.Kind = message.KindWithdrawn
 		case reply.File:
+			if reply.Digest != (message.Digest{}) {
+				frames = append(frames, message.Frame{Kind: message.KindDigest, Fields: message.FileDigest{Reply: reply.Position, Digest: reply.Digest}})
+			}
 			frame.Kind, frame.Payload = message.KindFile, append(message.Encode(nil, reply.Size), reply.Body...)
 			reply.Size = 0
 		case reply.InPieces:

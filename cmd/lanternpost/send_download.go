@@ -45,7 +45,8 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 		return l.Download(ctx, file, to, report)
 	})
 	_ = closePart() // a finished one is closed already
-	if err == nil || errors.Is(err, lanternpost.ErrRemoved) {
+	// Only a whole file has its final name, so an unchecked one is either that or a spoilt part.
+	if err == nil || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrUnchecked) {
 		err = dropPart(path)
 	}
 	if !exists(path) {

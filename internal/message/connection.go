@@ -58,8 +58,9 @@ type connection struct {
 	asked       uint64 // the Kept that it was last asked to confirm
 	polled      bool   // it has asked for a welcome, and had none since
 	lastReply   uint64
-	replyBytes  uint64 // of all the replies that arrived on this connection
-	lastWaiting uint64 // the last reply that the inbox has announced
+	replyBytes  uint64     // of all the replies that arrived on this connection
+	lastWaiting uint64     // the last reply that the inbox has announced
+	digest      FileDigest // the latest
 	welcomed    bool
 	repeats     bool // it sends again what it sent as early data
 	retiring    bool // it ends at the next lull

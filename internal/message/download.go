@@ -3,6 +3,7 @@ package message
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -13,10 +14,14 @@ const syncChunks = 16
 
 // File is a reply that has to be downloaded.
 type File struct {
-	Reply Position
-	Name  string
-	Size  int64
+	Reply  Position
+	Name   string
+	Size   int64
+	Digest Digest
 }
+
+// Digest is how the SHA-256 of a file's content begins. It is zero if the inbox does not know it.
+type Digest [16]byte
 
 // Chunks returns how many chunks hold size bytes.
 func Chunks(size int64) int64 { return size/ChunkSize + min(size%ChunkSize, 1) }
@@ -31,8 +36,8 @@ type Destination interface {
 	Sync() error
 }
 
-// Download fetches what to lacks of file, on a circuit of its own. It returns nil once all is
-// synced, and the inbox has recorded that or no longer has the file. An error is the download's own.
+// Download fetches what to lacks of file, on a circuit of its own. It returns nil once all is known
+// to be synced, and the inbox has recorded that or no longer has the file. An error is the download's own.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
 	turn := &turn{ctx: ctx, stream: s, places: s.downloads}
 	if err := turn.take(); err != nil {
@@ -63,16 +68,29 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 	} else if copied {
 		return nil
 	}
-	if have < file.Size { // another call may have finished it meanwhile
-		var seekErr error
-		if have, seekErr = to.Seek(0, io.SeekEnd); seekErr != nil {
-			return seekErr
+	return settleWithout(file, to, err)
+}
+
+// settleWithout returns the outcome of a download whose file is gone, for the reason given. Another call may
+// have finished it. The length does not show that, since a length can reach the disk before the content.
+func settleWithout(file File, to Destination, gone error) error {
+	have, err := to.Seek(0, io.SeekEnd)
+	if err != nil || have != file.Size {
+		return cmp.Or(err, gone)
+	}
+	if file.Size > 0 {
+		content, readable := to.(io.ReaderAt)
+		if !readable || file.Digest == (Digest{}) {
+			return ErrUnchecked
+		}
+		sum := sha256.New()
+		if _, err := io.Copy(sum, io.NewSectionReader(content, 0, file.Size)); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnchecked, err)
+		} else if Digest(sum.Sum(nil)) != file.Digest {
+			return gone
 		}
 	}
-	if have == file.Size {
-		return to.Sync()
-	}
-	return err
+	return to.Sync()
 }
 
 // copyChunks writes the chunks that follow the first few, and syncs the last.

@@ -77,6 +77,7 @@ var (
 
 	ErrClosed     = errors.New("the stream is closed")
 	ErrWrongInbox = errors.New("the destination does not hold the inbox's key")
+	ErrUnchecked  = errors.New("the inbox no longer has the file, and the copy of it could not be checked")
 )
 
 func refused(cause error) error { return fmt.Errorf("%w: %w", ErrRefused, cause) }

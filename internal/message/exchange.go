@@ -110,6 +110,8 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 		err = c.onReceipt(body)
 	case KindReply, KindWithdrawn, KindFile:
 		err = c.onReply(kind, body)
+	case KindDigest:
+		c.digest, _, err = Decode[FileDigest](body)
 	case KindRefusal:
 		return c.onRefusal(body)
 	case KindPong:

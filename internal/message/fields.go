@@ -42,6 +42,12 @@ type Welcome struct {
 	Expires Day
 }
 
+// FileDigest gives the digest of the file in a reply.
+type FileDigest struct {
+	Reply  Position
+	Digest Digest
+}
+
 // Refusal is the inbox's last frame. Nothing that followed the last receipt on
 // this connection was saved by it, unless Code is temporary.
 type Refusal struct {

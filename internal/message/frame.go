@@ -48,10 +48,13 @@ const (
 	// KindPing asks the inbox for a sign of life, which KindPong is.
 	KindPing
 	KindPong
+
+	// KindDigest comes from the inbox, just before a KindFile.
+	KindDigest
 )
 
 // Known reports whether this version has the kind. A reader skips any other frame.
-func (k Kind) Known() bool { return k >= KindHello && k <= KindPong || k == KindProbe }
+func (k Kind) Known() bool { return k >= KindHello && k <= KindDigest || k == KindProbe }
 
 const (
 	// HeaderSize is that of a frame's kind and length.

@@ -138,7 +138,10 @@ func (c *connection) onReply(kind Kind, body []byte) error {
 		if err != nil || size < 0 || len(name) > MaxNameSize {
 			return fmt.Errorf("%w: a file without a proper size and name", ErrProtocol)
 		}
-		reply.File = &File{position, string(name), size}
+		reply.File = &File{Reply: position, Name: string(name), Size: size}
+		if c.digest.Reply == position {
+			reply.File.Digest = c.digest.Digest
+		}
 	}
 	c.lastReply = position.Number
 	c.noteDelivery()

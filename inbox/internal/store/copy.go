@@ -132,7 +132,7 @@ func (t *txn) copyOf(file *foreignFile) (_ *storedFile, save func(content), _ er
 	if !found || spool.Received != spool.Size {
 		return file.original, nil, message.ErrBusy // a sweep or a restore has taken the copy, or the key that spared it
 	}
-	return &storedFile{content{file.copy, spool.Size, spool.Shared}, file.original.origin}, func(c content) {
+	return &storedFile{content{file.copy, spool.Size, spool.Shared}, file.original.origin, file.original.digested}, func(c content) {
 		spool.Shared = c.Shared
 		t.save(k, &spool)
 	}, nil

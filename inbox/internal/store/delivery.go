@@ -16,8 +16,9 @@ type Reply struct {
 	Size      int64
 	InPieces  bool // the content is not in Body, and Piece returns it
 	File      bool
-	Fetched   int64 // bytes of a file that the source has stored
-	Taken     bool  // the source confirmed it while it was held
+	Digest    message.Digest // of a file
+	Fetched   int64          // bytes of a file that the source has stored
+	Taken     bool           // the source confirmed it while it was held
 	Withdrawn bool
 
 	content content
@@ -84,12 +85,19 @@ func (t *txn) repliesAfter(s *stream, after uint64, limit int) (replies []Reply)
 		}
 		replies = append(replies, Reply{
 			Position: message.Position{Number: number, Hash: record.Tag}, Time: timeOf(record.Time),
-			Body: append([]byte{}, record.Tail...), Size: record.Size, InPieces: record.inPieces(), File: record.File,
+			Body: append([]byte{}, record.Tail...), Size: record.Size, InPieces: record.inPieces(), File: record.File, Digest: record.digest(),
 			Fetched: min(record.Size, int64(record.Fetched)*message.ChunkSize),
 			Taken:   taken, Withdrawn: !held, content: record.content,
 		})
 	}
 	return replies
+}
+
+func (r replyRecord) digest() message.Digest {
+	if !r.Digested {
+		return message.Digest{}
+	}
+	return message.Digest(r.Origin)
 }
 
 // taken reports whether the source has stored a reply that is held, or for a file its content.

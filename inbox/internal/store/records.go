@@ -165,6 +165,7 @@ type replyRecord struct {
 	// These two are zero if it was made before format 4.
 	KeyPlace uint64 // in the stream's Keys
 	Origin   origin // of a file
+	Digested bool   // Origin is the digest of the content
 	Tail     []byte // a reply that is not in pieces, or a file's name
 }
 
@@ -175,7 +176,7 @@ func (r *replyRecord) fields(c *codec) {
 	c.array(r.List[:])
 	numbers(c, &r.Fetched)
 	hasPlace, hasOrigin := r.KeyPlace != 0, r.Origin != origin{}
-	c.flags(&r.File, &hasPlace, &hasOrigin)
+	c.flags(&r.File, &hasPlace, &hasOrigin, &r.Digested)
 	r.content.fields(c)
 	if hasPlace {
 		numbers(c, &r.KeyPlace)

@@ -15,7 +15,8 @@ import (
 // storedFile is an attachment, or the file in a reply.
 type storedFile struct {
 	content
-	origin origin
+	origin   origin
+	digested bool // origin is the digest of the content
 }
 
 // original returns the file that a FileRef names, or nil, and what saves a change to its content.
@@ -25,7 +26,7 @@ func (t *txn) original(ref FileRef) (_ *storedFile, save func(content)) {
 		if !found || entry.Number != 0 {
 			return nil, nil
 		}
-		return &storedFile{entry.content, origin(entry.id(ref.Cursor))}, func(c content) {
+		return &storedFile{entry.content, origin(entry.id(ref.Cursor)), false}, func(c content) {
 			entry.content = c
 			t.save(logKey(ref.Cursor), &entry)
 		}
@@ -35,7 +36,7 @@ func (t *txn) original(ref FileRef) (_ *storedFile, save func(content)) {
 	if !reply.File || ref.Key != "" && reply.Key != t.names.idempotency(ref.Stream, ref.Key) {
 		return nil, nil
 	}
-	return &storedFile{reply.content, cmp.Or(reply.Origin, origin(reply.Tag))}, func(c content) {
+	return &storedFile{reply.content, cmp.Or(reply.Origin, origin(reply.Tag)), reply.Digested}, func(c content) {
 		reply.content = c
 		t.save(k, &reply)
 	}
@@ -59,7 +60,7 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 	asked := fileRequest(d.Key, *d.File, file)
 	record := replyRecord{Key: digest, File: true, content: content{Size: unknownSize}, Tail: []byte(d.File.Name)}
 	if file != nil {
-		record.content, record.Origin = file.content, file.origin
+		record.content, record.Origin, record.Digested = file.content, file.origin, file.digested
 	}
 	earlier, err := t.checkDraft(s, record, asked, func(held replyRecord) error {
 		switch {
@@ -128,7 +129,7 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 	if err != nil {
 		return 0, err
 	}
-	file.Origin = origin(sum.Sum(nil))
+	file.Origin, file.Digested = origin(sum.Sum(nil)), true
 	var alike BodyID
 	if used.isBare() {
 		if alike, err = s.bodyIfAlike(ctx, id, used.Number, file.Origin); err != nil {

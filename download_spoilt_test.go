@@ -1,0 +1,48 @@
+package lanternpost_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost"
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
+	t.Parallel()
+	content, ctx := testkit.Random(200_000), testkit.Context(t)
+	stream, file := offer(t, content)
+	testkit.Must(0, sharedNetwork(t).Inbox.Withdraw(ctx, streamID(stream), 1))
+	earlierRelease := lanternpost.File{Name: file.Name, Size: file.Size, ID: file.ID[:48]}
+	zeros := make([]byte, len(content)) // the length has reached the disk, and not the content
+	lastByteSpoilt := append(bytes.Clone(content[:len(content)-1]), ^content[len(content)-1])
+	for name, test := range map[string]struct {
+		file lanternpost.File
+		has  []byte
+		flag int
+		want error
+	}{
+		"whole":                 {file, content, os.O_RDWR, nil},
+		"zeros":                 {file, zeros, os.O_RDWR, lanternpost.ErrRemoved},
+		"the last byte spoilt":  {file, lastByteSpoilt, os.O_RDWR, lanternpost.ErrRemoved},
+		"open only for writing": {file, zeros, os.O_WRONLY, lanternpost.ErrUnchecked},
+		"without a digest":      {earlierRelease, zeros, os.O_RDWR, lanternpost.ErrUnchecked},
+	} {
+		path := filepath.Join(t.TempDir(), "a.pdf")
+		testkit.Must(0, os.WriteFile(path, test.has, 0o600))
+		to := testkit.Must(os.OpenFile(path, test.flag, 0))
+		err := stream.Download(ctx, test.file, to, nil)
+		if to.Close(); !errors.Is(err, test.want) || errors.Is(err, lanternpost.ErrUnchecked) && errors.Is(err, lanternpost.ErrRemoved) {
+			t.Errorf("%s: got %v, want %v", name, err, test.want)
+		}
+	}
+
+	path := filepath.Join(t.TempDir(), "a.pdf")
+	testkit.Must(0, os.WriteFile(path, content, 0o600))
+	if err := stream.DownloadFile(ctx, earlierRelease, path, nil); err != nil {
+		t.Errorf("a finished file without a digest gave %v", err)
+	}
+}
