@@ -1,6 +1,6 @@
 # Damage in a log or a manifest opened silently
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the testers of the service's side and of public bug reports, with the scripts service/05, service/06 and reports/04. One changed bit dropped all later messages, or every table, and the start then deleted the evidence.
 
@@ -14,7 +14,11 @@ An earlier release keeps no witness. If its newest log has the trailer of a clea
 
 **Cost.** A second sync for each commit, of 2 KiB. On a busy disk, three pairs of runs went from 1.2, 2.8 and 2.7 ms a commit to 1.5, 3.1 and 6.8 ms. The logs are read twice at a start. A store with such damage does not start until its operator acts.
 
-**What stays.** In a store that an earlier release left after a crash, damage that reaches a file's end leaves the same bytes as the crash could, and a missing log goes unnoticed. That concerns only the first start after the upgrade: `TestKnownBugDamageOpensSilently`.
+**The last write of an earlier release that crashed.** Damage there still passed for a torn write, and a missing log went unnoticed. But a kill only cuts a file short. So the rest must now be the right start of a record,
+with a length that the checksum does not contradict, and a store needs a log (`TestDamageToTheLastWriteOfAnEarlierReleaseIsRefused`, `TestNoStartOfAFileIsTakenForDamage`).
+A store's first log has shorter headers, which the search for a later record did not know, so there any damage passed (`TestDamageToTheFirstLogOfAnEarlierReleaseIsRefused`).
+The cost is that a write which a power cut garbled just before the upgrade is refused too, until the operator cuts it off.
+A file that something else has cut short has the very bytes that a kill leaves. Such a store opens, and says so in the log (`TestAStoreThatMayHaveBeenCutShortSaysSo`).
 
 **What failed.** The first fix did not sync the witness. The tester of the fix cut the power, changed one bit, and got 5 of 7 saved messages. It also opened a killed store of each release silently with one bit changed.
 A count of commits, which was the first proposal, passes when the manifest is damaged and the log is whole.

@@ -90,6 +90,9 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), d.Close())
 	}
+	if d.disk.witness.unchecked {
+		logger.Warn("the store was not stopped cleanly and has no " + witnessName + ", so if its files have been cut short since, the last messages are lost; the sources are then told")
+	}
 	return d, nil
 }
 

@@ -3,6 +3,9 @@ package embedded
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
 	"testing"
 
 	"lanternpost/internal/lab/testkit"
@@ -18,6 +21,78 @@ func TestDamageIsRefusedAfterAnEarlierReleaseWasKilled(t *testing.T) {
 		}
 		for at := 0; at < end; at += 3 {
 			wantWholeOrRefused(t, f.with(name, flipped(f[name], at)), name)
+		}
+	}
+}
+
+func TestDamageToTheLastWriteOfAnEarlierReleaseIsRefused(t *testing.T) {
+	killed, _ := savedFolders(t)
+	f := killed.with(witnessName, nil)
+	for _, name := range []string{f.newest(isLog), f.newest(isManifest)} {
+		size := len(f[name])
+		for at := size - 120; at < size; at++ {
+			wantWholeOrRefused(t, f.with(name, flipped(f[name], at)), name)
+		}
+		for _, zeros := range []int{1, 40, size} {
+			wantWholeOrRefused(t, f.with(name, append(bytes.Clone(f[name][:size-zeros]), make([]byte, zeros)...)), name)
+		}
+	}
+	wantWholeOrRefused(t, f.with(f.newest(isLog), nil), ".log")
+}
+
+// The last step is that of "A damaged store" in docs/database.md.
+func TestAStoreThatMayHaveBeenCutShortSaysSo(t *testing.T) {
+	killed, stopped := savedFolders(t)
+	log := killed.newest(isLog)
+	for how, c := range map[string]struct {
+		folder
+		warns bool
+	}{
+		"killed":                        {killed, false},
+		"stopped by an earlier release": {stopped.with(witnessName, nil), false},
+		"cut short":                     {killed.with(witnessName, nil).with(log, killed[log][:len(killed[log])-1]), true},
+		"given an empty log":            {killed.with(witnessName, nil).with(log, nil).with("000001.log", []byte{}), true},
+	} {
+		var said strings.Builder
+		disk := c.disk(t)
+		db := testkit.Must(Open(disk, disk.dir, MaxMemory, slog.New(slog.NewTextHandler(&said, nil))))
+		if testkit.Must(0, db.Close()); strings.Contains(said.String(), "cut short") != c.warns {
+			t.Errorf("a store that was %s logged %q", how, said.String())
+		}
+	}
+}
+
+// A store's first log has shorter headers than the later ones.
+func TestDamageToTheFirstLogOfAnEarlierReleaseIsRefused(t *testing.T) {
+	disk := newDisk(t, 1<<30)
+	db := testkit.Must(disk.open())
+	for row := range savedRows {
+		testkit.Must(0, put(t, db, fmt.Sprint("m", row), []byte("a tip")))
+	}
+	f := folderOf(disk).with(witnessName, nil)
+	testkit.Must(0, db.Close())
+	for log, at := f.newest(isLog), 0; at < len(f[log]); at += 2 {
+		wantWholeOrRefused(t, f.with(log, flipped(f[log], at)), log)
+	}
+}
+
+// A kill can end a file after any byte. Each pair of rounds ends a record at another distance from the end of a block.
+func TestNoStartOfAFileIsTakenForDamage(t *testing.T) {
+	for round := range 2 * 30 {
+		disk := newDisk(t, 1<<30)
+		db := testkit.Must(disk.open())
+		if round%2 == 1 {
+			testkit.Must(0, errors.Join(put(t, db, "a", []byte{1}), flushNow(db)))
+		}
+		testkit.Must(0, errors.Join(put(t, db, "m", make([]byte, blockBytes-58+round/2)), put(t, db, "z", make([]byte, 40<<10)), put(t, db, "z", []byte{1})))
+		f := folderOf(disk)
+		testkit.Must(0, db.Close())
+		for _, name := range []string{f.newest(isLog), f.newest(isManifest)} {
+			for size := range len(f[name]) + 1 {
+				if near := (size+30)%blockBytes < 60 || len(f[name])-size < 60; near && !isCutShort(name, 0, f[name][:size]) {
+					t.Fatalf("in round %d, %d bytes of %s count as damaged", round, size, name)
+				}
+			}
 		}
 	}
 }
@@ -43,8 +118,11 @@ func FuzzHoldsLaterRecord(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{1, 0, 9}, 100))
 	f.Fuzz(func(t *testing.T, rest []byte) {
 		for _, name := range []string{"000001.log", "MANIFEST-000001"} {
-			if holdsLaterRecord(name, rest) && !holdsLaterRecord(name, append(bytes.Clone(rest), 0)) {
+			if holdsLaterRecord(name, 0, rest) && !holdsLaterRecord(name, 0, append(bytes.Clone(rest), 0)) {
 				t.Error("a further byte hides a record")
+			}
+			if isCutShort(name, 0, append(bytes.Clone(rest), 0)) && !isCutShort(name, 0, rest) {
+				t.Error("a further byte mends a record")
 			}
 		}
 	})

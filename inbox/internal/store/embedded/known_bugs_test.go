@@ -10,13 +10,6 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-// A crash of an earlier release can leave the same bytes, with a write that was never acknowledged.
-func TestKnownBugDamageOpensSilently(t *testing.T) {
-	killed, _ := savedFolders(t)
-	log := killed.newest(isLog)
-	wantWholeOrRefused(t, killed.with(witnessName, nil).with(log, flipped(killed[log], len(killed[log])-1)), log)
-}
-
 func TestKnownBugDamageStopsDeleting(t *testing.T) {
 	disk, secret := newDisk(t, 1<<30), testkit.Random(40)
 	db := testkit.Must(disk.open())

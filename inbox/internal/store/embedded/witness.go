@@ -62,6 +62,8 @@ func decodeLengths(content []byte) (l lengths) {
 type witness struct {
 	files vfs.FS
 	dir   string
+	// unchecked says that it opened without its file, and that the newest log had not been closed.
+	unchecked bool
 
 	mu      sync.Mutex
 	lengths lengths
