@@ -57,6 +57,7 @@ type connection struct {
 	toldFile    Position
 	asked       uint64 // the Kept that it was last asked to confirm
 	polled      bool   // it has asked for a welcome, and had none since
+	poll        uint64 // the stream's lastPoll at that request, or at the hello
 	lastReply   uint64
 	replyBytes  uint64     // of all the replies that arrived on this connection
 	lastWaiting uint64     // the last reply that the inbox has announced

@@ -16,7 +16,7 @@ func (c *connection) greet() Frame {
 		s.state.File = s.parent.State().File
 	}
 	c.told, c.toldFile = Progress{Taken: s.state.Taken, Kept: s.state.Kept}, s.state.File
-	c.lastReply, s.carrier = s.state.Taken.Number, c
+	c.lastReply, c.poll, s.carrier = s.state.Taken.Number, s.lastPoll, c
 	state, recalling := s.state, s.recalling
 	s.mu.Unlock()
 	return state.helloFrame(c.secure, recalling)
@@ -32,7 +32,7 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 	if due {
 		c.told = progress
 		if progress.Confirm {
-			c.asked, c.polled = progress.Kept, true
+			c.asked, c.polled, c.poll = progress.Kept, true, s.lastPoll
 		}
 		var file Additions
 		if c.fileDue() {
@@ -140,6 +140,7 @@ func (c *connection) onWelcome(body []byte) error {
 		s.askingAgain, s.recalling, c.watchdog.askedAt = false, false, time.Time{}
 	}
 	c.welcomed, c.polled, c.lastWaiting, s.foundBeside = true, false, welcome.Replies, c.toldFile
+	s.answeredPoll = max(s.answeredPoll, c.poll)
 	s.welcome, s.trouble, s.state.Expires, s.state.Work, s.state.Rejoin = &welcome, nil, welcome.Expires, 0, 0
 	if _, due := c.progress(); due {
 		s.wakeWriter()

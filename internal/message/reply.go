@@ -54,11 +54,11 @@ func (s *Stream) Waiting(ctx context.Context) (_ uint64, err error) {
 	defer func() { err = s.Tell(err) }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	before := s.welcome
-	s.polls, s.polled = s.polls+1, before
+	s.polls, s.lastPoll = s.polls+1, s.lastPoll+1
+	own := s.lastPoll
 	s.announce() // for a stream that sleeps
 	s.wakeWriter()
-	err = s.await(ctx, func() bool { return s.welcome != before })
+	err = s.await(ctx, func() bool { return s.answeredPoll >= own })
 	s.polls--
 	s.doze()
 	if err != nil {
@@ -68,7 +68,7 @@ func (s *Stream) Waiting(ctx context.Context) (_ uint64, err error) {
 }
 
 // polling reports whether a call of Waiting needs a new welcome.
-func (s *Stream) polling() bool { return s.polls > 0 && s.polled == s.welcome }
+func (s *Stream) polling() bool { return s.polls > 0 && s.answeredPoll < s.lastPoll }
 
 // toConfirm returns the last reply of which the stream must know that the inbox has recorded it as kept.
 // Before it sleeps, that is all that it has been told to keep.
@@ -108,7 +108,8 @@ func (s *Stream) confirmed() uint64 {
 func (c *connection) progress() (_ Progress, due bool) {
 	s := c.stream
 	now := Progress{Taken: s.state.Taken, Kept: s.state.Kept, Bytes: c.replyBytes - uint64(s.replyBytes)}
-	now.Confirm = s.toConfirm() > max(c.asked, s.confirmed()) || s.polling() && c.welcomed && !c.polled
+	// One question is out at a time, since the inbox may answer two with one welcome, and nothing would show which.
+	now.Confirm = c.welcomed && !c.polled && (s.toConfirm() > max(c.asked, s.confirmed()) || s.polling())
 	wide := !WindowOpen(4*int(now.Taken.Number-c.told.Taken.Number), 4*int(now.Bytes-c.told.Bytes))
 	return now, now.Confirm || wide || now.Kept != c.told.Kept || c.fileDue()
 }

@@ -43,13 +43,14 @@ type Stream struct {
 	queueBytes int
 	replies    []Reply // arrived and not yet taken
 	replyBytes int
-	keeping    uint64     // the highest number given to Keep
-	confirming uint64     // the highest that Flush has waited for
-	polls      int        // the calls of Waiting that are under way
-	polled     *Welcome   // which was the latest as the last of them began
-	challenge  *Challenge // what the next hello must answer
-	places     places
-	loan       *loan // that the stream has made or the transfer has got, until its next dial
+	keeping    uint64 // the highest number given to Keep
+	confirming uint64 // the highest that Flush has waited for
+	polls      int    // the calls of Waiting that are under way
+	// Those calls are numbered. answeredPoll is the last that began before the latest welcome was asked for.
+	lastPoll, answeredPoll uint64
+	challenge              *Challenge // what the next hello must answer
+	places                 places
+	loan                   *loan // that the stream has made or the transfer has got, until its next dial
 	// hungUpAt is a place that has ended a connection without a word, until another has worked. Its process has
 	// likely restarted and lost its prekey, so early data would only double the cost of coming back.
 	hungUpAt    string
