@@ -51,7 +51,7 @@ func testRetentionOutlastsAWrongClock(_ *testing.T, r *rig) {
 		r.wantEmpty()
 	}
 
-	// Time spent stopped looks like a jump, and is made up at a day an hour.
+	// Time spent stopped counts, since the clock is synchronised.
 	check(r.send(source, "old"))
 	check(r.Close())
 	r.passed.Add(int64(31 * day))

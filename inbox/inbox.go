@@ -230,7 +230,7 @@ func (in *Inbox) sweep() {
 		in.metrics.clockError.Set(clockError.Seconds())
 		if clockError > 0 {
 			clockWarnings.Do(func() {
-				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock, since the retention may follow it by a day an hour", "by", clockError.Round(time.Minute))
+				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock, and keep it synchronised, or the retention leaves out the time for which the machine was off", "by", clockError.Round(time.Minute))
 			})
 		}
 		select {

@@ -100,6 +100,8 @@ func (r *rig) start() {
 	in := must(start(r.ctx, must(r.config.complete()), r.identity, r.databases(), store.Clocks{
 		Now:    func() time.Time { return system.Now().Add(time.Duration(r.passed.Load() + r.wrongBy.Load())) },
 		Uptime: func() time.Duration { return system.Uptime() + time.Duration(r.passed.Load()) },
+
+		Synchronised: func() bool { return r.wrongBy.Load() == 0 },
 	}))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	r.Inbox = in

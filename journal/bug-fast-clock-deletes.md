@@ -1,6 +1,6 @@
 # A clock that was ahead deleted unread messages early
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the review of what the project had admitted (K12). With `retention`, a clock that was set ahead aged the store by a day an hour.
 
@@ -17,5 +17,8 @@ A jump is left out until it is as old as the retention. By then all that was dat
 The store dates by a clock that follows a jump back at a day an hour, and the two jumps cancelled. Now the retention watches that clock, and a jump back cancels only earlier ones: `TestCorrectingASlowClockDeletesNothingEarly`.
 Older messages are then kept longer, by 23 times as long as the clock was behind and by at most one retention. That clock is read at each sweep, so a message from the last 10 s before the correction can go up to four minutes early.
 
-**What stays.** A machine that starts with its clock a year ahead looks exactly like one that was off for a year. Never counting such time would let an inbox that is often off keep messages for many times its retention.
-So it is still made up at a day an hour. `TestKnownBugFastClockDeletes` and `TestKnownBugRetentionLate` are those two histories, and at most one can pass.
+**Between boots.** A machine that starts with its clock a year ahead looks like one that was off for a year, and that time was still made up at a day an hour. Now it is left out like any other jump.
+It is believed, and then at once, only if Linux calls the clock synchronised both before and after. Of more than 64 jumps the least is believed. It was the oldest, so that many restarts would have let a year through.
+The tests are `TestAMachineThatStartsWithItsClockAheadDeletesNothingEarly`, `TestManyStartsDoNotMakeAWrongClockBelieved` and `TestNoSequenceOfBootsDeletesEarly`. They replace the test that wanted the gradual making up.
+
+The cost is that [the retention is later](bug-retention-late.md) on a machine without such a clock. And a time server that is wrong just after a boot is believed at once, where it took an hour for each day.

@@ -6,10 +6,11 @@ Status: partly fixed
 
 **Causes.** Time spent stopped was made up at a day an hour. And a sweep looked at only 2,048 replies unless many were due, so a round of a million took over an hour.
 
-**Fix.** Within one boot of Linux the retention [knows how long a stop was](bug-fast-clock-deletes.md), and applies at the first sweep. A sweep goes on through the replies for half a second.
+**Fix.** Within one boot of Linux the retention [knows how long a stop was](bug-fast-clock-deletes.md), and applies at the first sweep. So it does after a boot, once the clock is synchronised. A sweep goes on through the replies for half a second.
 
-**Tests.** `TestRetentionKeepsTimeWithinOneBoot` and `TestASweepFindsAnOldReplyAmongMany`.
+**Tests.** `TestRetentionKeepsTimeWithinOneBoot`, `TestTimeSpentOffCountsOnceTheClockIsSynchronised` and `TestASweepFindsAnOldReplyAmongMany`.
 
 **Cost.** With a retention and many replies, up to a twentieth of the time goes to reading them.
 
-**What stays.** Time between boots is still made up gradually, as is any stop outside Linux: `TestKnownBugRetentionLate`. A reply can be late by about twenty times as long as it takes to read all replies.
+**What stays.** Without a synchronised clock, time between boots is not counted, and nor is any stop outside Linux: `TestKnownBugRetentionLate`. No fix is possible there, since a year off and a clock that starts a year ahead look alike, and deleting cannot be undone.
+Under a filter of system calls the inbox does not ask about the clock, since systemd's usual filter would kill it for that. A reply can be late by about twenty times as long as it takes to read all replies.

@@ -1,13 +1,15 @@
 package store
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
 
 const (
 	// A smaller change of the machine's clock than leastJump is followed at once, and so is
-	// the oldest of more than maxJumps.
+	// the least of more than maxJumps.
 	leastJump = 5 * time.Second
 	maxJumps  = 64
 )
@@ -24,48 +26,57 @@ type Boot struct {
 // that was dated before the jump is due anyway, and nothing that was dated after it has been due yet.
 // The clock is the one that dates things, which follows a jump back only gradually. What it dates while it
 // is behind seems too old once it is put right, so no jump back makes up for a later one ahead.
-// Between boots a jump looks like time spent stopped, so that is made up as by the steadyClock.
+//
+// Time between boots looks like a jump, and counts as one unless the clock is synchronised both before and after.
 type ageing struct {
 	Boot  Boot
-	Wall  int64         // the date that was given at that reading
-	Lag   time.Duration // between boots, and not yet made up
-	Jumps []jump        // the oldest first
+	Wall  int64  // the date that was given at that reading
+	Jumps []jump // the oldest first
+	Sure  bool   // that date was a synchronised clock's
 }
 
-type jump struct{ By, Age time.Duration }
+type jump struct {
+	By, Age time.Duration
+	Off     bool // it is between boots, and from a date that was sure
+}
 
 func (a *ageing) fields(c *codec) {
 	count := uint8(len(a.Jumps))
 	c.array(a.Boot.ID[:])
 	numbers(c, &a.Wall)
-	numbers(c, &a.Boot.Up, &a.Lag)
+	var lag time.Duration // time between boots, which was once made up gradually
+	numbers(c, &a.Boot.Up, &lag)
 	if c.byte(&count); c.reading {
 		a.Jumps = make([]jump, count)
 	}
 	for i := range a.Jumps {
 		numbers(c, &a.Jumps[i].By, &a.Jumps[i].Age)
 	}
+	if !c.reading || len(c.data) > 0 {
+		c.flags(&a.Sure)
+		for i := range a.Jumps {
+			c.flags(&a.Jumps[i].Off)
+		}
+	}
+	if lag > 0 {
+		a.Jumps = append(a.Jumps, jump{By: lag})
+	}
 }
 
-// at returns what is known after another reading, at which the steadyClock is behind by lag.
-func (a ageing) at(boot Boot, wall time.Time, lag, retention time.Duration) ageing {
-	next := ageing{Boot: boot, Wall: wall.UnixMilli(), Lag: lag}
-	if a.Wall == 0 {
-		return next
-	}
+// at returns what is known after another reading.
+func (a ageing) at(boot Boot, wall time.Time, sure bool, retention time.Duration) ageing {
+	next := ageing{Boot: boot, Wall: wall.UnixMilli(), Sure: sure}
 	moved, elapsed := time.UnixMilli(next.Wall).Sub(time.UnixMilli(a.Wall)), time.Duration(0)
-	if boot.ID == a.Boot.ID && boot.Up >= a.Boot.Up {
+	sameBoot := boot.ID == a.Boot.ID && boot.Up >= a.Boot.Up
+	if sameBoot {
 		elapsed = boot.Up - a.Boot.Up
 		moved -= elapsed
-	} else if moved > 0 {
-		a.Lag, moved = a.Lag+moved, 0
 	}
-	if moved < 0 { // a clock that is set back first takes back what was not believed
-		back := min(a.Lag, -moved)
-		a.Lag, moved = a.Lag-back, moved+back
-	}
-	next.Lag = max(0, min(a.Lag, lag))
 	for _, j := range a.Jumps {
+		if j.Off && moved < 0 { // a clock that is set back first takes back what may be believed later
+			back := min(j.By, -moved)
+			j.By, moved = j.By-back, moved+back
+		}
 		if j.Age += elapsed; j.Age < retention {
 			next.Jumps = append(next.Jumps, j)
 		}
@@ -73,9 +84,13 @@ func (a ageing) at(boot Boot, wall time.Time, lag, retention time.Duration) agei
 	if last := len(next.Jumps) - 1; moved < 0 && last >= 0 && next.Jumps[last].By < 0 {
 		next.Jumps[last].By += moved
 	} else if moved.Abs() >= leastJump {
-		next.Jumps = append(next.Jumps, jump{By: moved})
+		next.Jumps = append(next.Jumps, jump{By: moved, Off: !sameBoot && a.Sure && moved > 0})
 	}
-	next.Jumps = slices.Delete(next.Jumps, 0, max(0, len(next.Jumps)-maxJumps))
+	next.Jumps = slices.DeleteFunc(next.Jumps, func(j jump) bool { return j.Off && sure })
+	for len(next.Jumps) > maxJumps {
+		least := slices.Index(next.Jumps, slices.MinFunc(next.Jumps, func(a, b jump) int { return cmp.Compare(a.By.Abs(), b.By.Abs()) }))
+		next.Jumps = slices.Delete(next.Jumps, least, least+1)
+	}
 	return next
 }
 
@@ -85,7 +100,7 @@ func (a ageing) now() time.Time {
 	for _, j := range a.Jumps {
 		doubted = max(0, doubted+j.By)
 	}
-	return time.UnixMilli(a.Wall).Add(-a.Lag).Add(-doubted)
+	return time.UnixMilli(a.Wall).Add(-doubted)
 }
 
 // age takes a reading for the retention, and keeps it for the next process.
@@ -94,11 +109,15 @@ func (s *shard) age(t *txn) ageing {
 	if last.Wall == 0 {
 		last, _ = load[ageing](t, in(tableAgeing))
 	}
+	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
+		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli(), Sure: true}
+	}
 	boot := Boot{s.origin, s.Uptime()}
 	if s.Boot != nil {
 		boot = s.Boot()
 	}
-	next := last.at(boot, t.now, s.clockLag(), s.Retention)
+	sure := s.Synchronised != nil && s.Synchronised() && t.now.Sub(s.Now()).Abs() < leastJump // in this order, since it may be set meanwhile
+	next := last.at(boot, t.now, sure, s.Retention)
 	if t.hasRoom(0) {
 		t.save(in(tableAgeing), &next)
 	}

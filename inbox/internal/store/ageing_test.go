@@ -20,6 +20,7 @@ type machine struct {
 	retention       time.Duration
 	passed, wrongBy atomic.Int64
 	boot            [16]byte
+	synchronised    atomic.Bool
 }
 
 func newMachine(t *testing.T, retention time.Duration) *machine {
@@ -36,6 +37,8 @@ func (m *machine) start() {
 		Now:    func() time.Time { return time.Unix(1.8e9, m.passed.Load()+m.wrongBy.Load()) },
 		Uptime: func() time.Duration { return time.Duration(m.passed.Load() - began) },
 		Boot:   func() Boot { return Boot{boot, time.Duration(m.passed.Load())} },
+
+		Synchronised: m.synchronised.Load,
 	}}))
 	m.run(0)
 }
@@ -104,19 +107,6 @@ func TestCorrectingASlowClockDeletesNothingEarly(t *testing.T) {
 		if m.run(2 * time.Minute); m.holds(s) {
 			t.Errorf("after %d minutes of a slow clock, a message is late", wrongFor)
 		}
-	}
-}
-
-func TestTimeBetweenBootsIsMadeUpGradually(t *testing.T) {
-	m := newMachine(t, 2*aDay)
-	s := m.newMessage(1)
-	m.boot = randomID()
-	m.stopFor(3 * aDay)
-	if m.run(time.Hour); !m.holds(s) {
-		t.Error("the clock was believed at once")
-	}
-	if m.run(90 * time.Minute); m.holds(s) {
-		t.Error("the time was not made up")
 	}
 }
 
