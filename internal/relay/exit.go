@@ -131,7 +131,8 @@ func (r *Relay) startExit(j *onion.Join, starter *account) reason.Code {
 		opener: onion.NewOpener(keys.Forward), sealer: onion.NewSealer(keys.Backward),
 	}
 	x.Init(r.endpoint, &r.memory, x)
-	x.Stream.Answers, x.Stream.TakesSignals, x.Stream.FirstHop = true, request.Reusable, x
+	x.Stream.StartAtExit()
+	x.Stream.TakesSignals, x.Stream.FirstHop = request.Reusable, x
 	x.fan = fan.Fan{Endpoint: r.endpoint, Source: x}
 	r.streams++
 	starter.circuits++

@@ -10,6 +10,9 @@ const (
 	// Links pace every hop, so a stream can start with a typical attachment's worth.
 	initialWindow        = 256 // cells
 	minWindow, maxWindow = 2, 2048
+	// But an exit cannot feel the client's line, so all that it sends waits at the entry. At 64 kbit/s
+	// a whole initialWindow would wait there for 45 s, and be taken for lost.
+	initialExitWindow = 32
 	// leastCalmWindow lets a conversation send again without waiting, once a queue has gone.
 	leastCalmWindow = 8
 	// targetQueue is how long the stream's bulk should wait in relays: enough to
@@ -29,9 +32,20 @@ type window struct {
 	usedAt clock.Time
 	lowest clock.Floor
 	full   bool // it has held a cell back since the last adjustment
+	atExit bool
 }
 
-func (w *window) reset() { w.cells = initialWindow }
+func (w *window) reset() {
+	if w.cells = initialWindow; w.atExit {
+		w.cells = initialExitWindow
+	}
+}
+
+// StartAtExit makes a new stream the exit's end.
+func (s *Stream) StartAtExit() {
+	s.Answers, s.send.window.atExit = true, true
+	s.send.window.reset()
+}
 
 func (w *window) admits(now clock.Time, inFlight int) bool {
 	if inFlight == 0 && now-w.usedAt > windowLife {
