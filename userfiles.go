@@ -47,11 +47,14 @@ func (u *userFiles) path(name string) (string, error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.salt == nil {
-		if err := config.UpdateSecret(u.dir+saltSuffix, u.open); err != nil {
+		err := config.UpdateSecret(u.dir+saltSuffix, u.open)
+		if err == nil {
+			err = u.saltOldNames()
+		}
+		if err != nil {
 			u.salt = nil
 			return "", err
 		}
-		u.saltOldNames()
 	}
 	digest := sha256.Sum256([]byte(name))
 	return u.salted(digest[:digestSize]), nil
@@ -79,13 +82,36 @@ func (u *userFiles) salted(digest []byte) string {
 
 // saltOldNames renames the files that are named by a bare digest. Another process
 // may get to one first.
-func (u *userFiles) saltOldNames() {
-	files, _ := os.ReadDir(u.dir)
+func (u *userFiles) saltOldNames() error {
+	files, err := readFolder(u.dir)
 	for _, file := range files {
-		if digest, err := hex.DecodeString(file.Name()); err == nil && len(digest) == digestSize && isUserFile(filepath.Join(u.dir, file.Name())) {
-			_ = os.Rename(filepath.Join(u.dir, file.Name()), u.salted(digest))
+		digest, notHex := hex.DecodeString(file.Name())
+		if notHex != nil || len(digest) != digestSize {
+			continue
 		}
+		path := filepath.Join(u.dir, file.Name())
+		own, failed := isUserFile(path)
+		if own {
+			failed = unlessMissing(os.Rename(path, u.salted(digest)))
+		}
+		err = errors.Join(err, failed)
 	}
+	return err
+}
+
+// readFolder lists nothing if there is no such folder, as when the app keeps a file of that name.
+func readFolder(dir string) ([]os.DirEntry, error) {
+	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+		return nil, unlessMissing(err)
+	}
+	return os.ReadDir(dir)
+}
+
+func unlessMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // keepPruned removes expired files once a day, until ctx ends. It goes by the consensus's
@@ -113,7 +139,11 @@ func (u *userFiles) prune(ctx context.Context, now time.Time) {
 		// A hidden file goes only with its user's, and under that one's lock, since it may be a write in progress.
 		if match := userFileName.FindStringSubmatch(file.Name()); match != nil && ctx.Err() == nil {
 			path := filepath.Join(u.dir, match[1])
-			if expired := func() bool { return isUserFile(path) && client.Expired(path, now) }; expired() {
+			expired := func() bool {
+				own, _ := isUserFile(path) // tomorrow tries again
+				return own && client.Expired(path, now)
+			}
+			if expired() {
 				_, _ = config.EraseIf(path, expired)
 			}
 		}
@@ -124,22 +154,25 @@ func (u *userFiles) prune(ctx context.Context, now time.Time) {
 var userFileName = regexp.MustCompile(`^\.?([0-9a-f]{32,40})(\.|$)`)
 
 // isUserFile tells a user's file from one that the app keeps under such a name. What a crash has left of one counts too.
-func isUserFile(path string) bool {
+func isUserFile(path string) (bool, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return false, nil
+	}
 	content, err := config.ReadFile(path)
-	return errors.Is(err, fs.ErrNotExist) || err == nil && (config.Erased(content) || client.IsState(content))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && (config.Erased(content) || client.IsState(content)), unlessMissing(err)
 }
 
 // eraseUserFiles removes the folder too, unless it holds something else.
-func eraseUserFiles(dir string) (err error) {
-	files, _ := os.ReadDir(dir)
+func eraseUserFiles(dir string) error {
+	files, err := readFolder(dir)
 	for _, file := range files {
 		if match := userFileName.FindStringSubmatch(file.Name()); match != nil {
 			path := filepath.Join(dir, match[1])
-			if _, unread := config.ReadFile(path); errors.Is(unread, fs.ErrPermission) {
-				err = errors.Join(err, unread)
-			} else if isUserFile(path) {
-				err = errors.Join(err, config.Erase(path))
+			own, failed := isUserFile(path)
+			if own {
+				failed = config.Erase(path)
 			}
+			err = errors.Join(err, failed)
 		}
 	}
 	if files != nil {
