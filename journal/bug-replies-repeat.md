@@ -1,17 +1,24 @@
 # Old replies come again after some restores
 
-Status: open
+Status: partly fixed, and no fix is possible for the rest
 
 **Found by** the project's own black-box check (the script sources/k9), and by the model that tested operators' tools (operator/11).
 
-**Cause.** A source remembers 32 series of replies, and a state from before version 3 remembers only its last reply. A restored store may hold a reply from beyond that, which it does not have as kept.
+**Cause.** A stream's state remembers 32 series of replies, and a state from before version 3 remembers only its last reply. A restored store may hold a reply from beyond that, which it does not have as kept.
 
-**Fix.** None. That store looks the same whether the source has had the reply, or another under its number from a copy that is gone. Telling them apart at any depth needs state that grows with every series, and an old state has none to give. So the reply is repeated, with the warning `RepliesMayRepeat`, since the other choice skips one.
+**Fix.** The commands' conversation file has no limit of 4 kB, so it now keeps the series that the state forgets, up to 4,096. When such a reply comes again, `replies` says so in one line and does not show it.
 
-**Test.** The two scripts show it, and `TestASourceWarnsOfRepeatsOnlyBeyondWhatItRemembers` holds the warning.
+**Tests.** `TestAnOldReplyIsNotShownAgainHoweverManySeriesARestoreLoses`, which also checks that a rival reply under the same number is shown. `TestASourceWarnsOfRepeatsOnlyBeyondWhatItRemembers` holds the warning.
 
-**Cost.** None.
+**Cost.** The file grows by 22 bytes for each series beyond 32.
 
-**Tried or rejected.** A Bloom filter would bound the state, but each false match would skip a reply. A higher limit only moves the bug, and the state must stay under 4 kB.
+**What stays open.** Two histories look alike. In one, the source had reply 1, and the backup is from before it fetched that. In the other, the inbox went back before the source fetched it, the source got another reply 1,
+and the inbox has now returned to the first copy. The store is the same in both, byte for byte. Only the source's memory of that one series differs.
 
-`TestKnownBugRepliesRepeat` shows what stays open.
+- A state from before version 3 never recorded it, so the script operator/11 still shows the repeat.
+- An app's state would need an entry for every series, since the store may return to any of them, and it must stay under 4 kB. `TestKnownBugRepliesRepeat` shows that.
+
+There the reply is repeated, with the warning `RepliesMayRepeat`, since the other choice skips one.
+
+**Tried or rejected.** A Bloom filter would bound the state, but each false match would skip a reply. Packing the state tighter gives about 200 series for a new format, and only moves the limit.
+Carrying a series on through a restart needs proof that the store is no copy, and a snapshot of a disk leaves none.

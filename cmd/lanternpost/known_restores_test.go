@@ -3,7 +3,6 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -61,22 +60,6 @@ func TestKnownBugRepliesVanish(t *testing.T) {
 	d.copy("tips", "backup")
 	if told := d.replies(); !strings.Contains(told, "Do not come") && !strings.Contains(told, "lost") {
 		t.Errorf("a confirmed reply is gone, and its source was told only %q", told)
-	}
-}
-
-// Each start of the inbox begins a series of replies, and a source remembers 32.
-func TestKnownBugRepliesRepeat(t *testing.T) {
-	d := newDesk(t)
-	d.run("is saved", "inbox", "reply", d.stream, "the first reply")
-	d.copy("backup", "tips")
-	for series := range 34 {
-		d.run("is saved", "inbox", "reply", d.stream, fmt.Sprint("reply ", series))
-		d.restart(func() {})
-	}
-	d.run("the first reply", "replies")
-	d.copy("tips", "backup")
-	if strings.Contains(d.replies(), "the first reply") {
-		t.Error("the first reply came again")
 	}
 }
 

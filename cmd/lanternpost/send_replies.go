@@ -94,13 +94,19 @@ func (l *line) showNew(ctx context.Context, replies []received, into string) err
 	} else if err := l.follow(l.file); err != nil {
 		return err
 	}
+	var printed []message.Position
 	shown, err := l.showBatch(ctx, replies, into, func(reply received, paths []string) error {
 		if err := l.file.BeforeReply(ctx, conversation.ReplyWait); err != nil {
 			return err
 		}
-		return printForSource(reply, paths)
+		reply.repeated = l.file.WasShown(reply.state)
+		err := printForSource(reply, paths)
+		if err == nil {
+			printed = append(printed, reply.state.Taken)
+		}
+		return err
 	})
-	return errors.Join(err, l.record(shown))
+	return errors.Join(err, l.record(shown, printed))
 }
 
 // showAgain prints the replies that state has had, under the numbers that they had then. The inbox has accepted state.
@@ -125,7 +131,8 @@ func (s source) showAgain(ctx context.Context, state message.State, into string)
 // received is a reply, with the stream's state just after it.
 type received struct {
 	lanternpost.Reply
-	state message.State
+	state    message.State
+	repeated bool // it has been shown before, under another number
 }
 
 // receiveSome takes up to most replies, and ends with the first text, so that it holds little and keeps no text waiting.
@@ -137,7 +144,7 @@ func (l *line) receiveSome(ctx context.Context, most int, announced bool) (repli
 			if err != nil {
 				return err
 			}
-			if replies = append(replies, received{reply, l.state()}); reply.File == nil {
+			if replies = append(replies, received{Reply: reply, state: l.state()}); reply.File == nil {
 				break
 			}
 		}
@@ -189,7 +196,9 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string, s
 // printForSource prints a reply. paths has where its file is saved, if it is.
 func printForSource(reply received, paths []string) error {
 	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, quote(reply.Body))
-	if reply.Withdrawn {
+	if reply.repeated {
+		text = fmt.Sprintf("Reply %d is one that you have seen, which the restored inbox has sent again.\n", reply.Number)
+	} else if reply.Withdrawn {
 		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.Number)
 	} else if reply.File != nil {
 		text += fileLine(reply.File.Name, reply.File.Size) + "\n"
@@ -199,7 +208,7 @@ func printForSource(reply received, paths []string) error {
 	}
 	if paths != nil && isForgotten(reply.state.Taken) {
 		text += "  Only the number shows that, so it may be another conversation's file.\n"
-	} else if paths == nil && reply.File != nil && !reply.Withdrawn {
+	} else if paths == nil && reply.File != nil && !reply.Withdrawn && !reply.repeated {
 		text += "  To save it, run `lanternpost replies --all --into FOLDER`.\n"
 	}
 	_, err := fmt.Println(text)
@@ -207,7 +216,7 @@ func printForSource(reply received, paths []string) error {
 }
 
 // record stores that the replies up to one, if any, were shown, once they are on disk if the output is a file.
-func (l *line) record(shown *received) error {
+func (l *line) record(shown *received, printed []message.Position) error {
 	if shown == nil {
 		return nil
 	} else if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
@@ -216,6 +225,9 @@ func (l *line) record(shown *received) error {
 		}
 	}
 	err := l.progress(func(c *conversation.Conversation, began, now message.State) error {
+		for _, reply := range printed {
+			c.NoteShown(reply)
+		}
 		reached := shown.state
 		reached.Inbox, reached.Former = now.Inbox, now.Former
 		return c.Advance(began, reached)

@@ -20,6 +20,7 @@ type Conversation struct {
 	round uint64
 	// unrepeatable is set once the record of an interrupted send is gone. It stays set, since nothing is left to show which later send is its repeat.
 	unrepeatable bool
+	shown        shownReplies
 }
 
 func (c *Conversation) digest(of string) string {

@@ -25,6 +25,7 @@ type document struct {
 	FormerKeys   []string      `toml:"former_keys,omitempty"`
 	Round        uint64        `toml:"round,omitzero"`
 	Unrepeatable bool          `toml:"unrepeatable,omitempty"`
+	Shown        string        `toml:"shown,omitempty"`
 	Sends        []savedRecord `toml:"send,omitempty"`
 
 	Unfinished []savedPart       `toml:"unfinished,omitempty"` // of versions 2 and 3, which name no command
@@ -65,6 +66,9 @@ func (d document) conversation() (c Conversation, err error) {
 	if c.State, err = message.ParseState(d.Stream); err != nil {
 		return c, err
 	}
+	if c.shown, err = parseShown(d.Shown, c.State); err != nil {
+		return c, err
+	}
 	c.former, c.formerKeys, c.round, c.unrepeatable = d.Former, d.FormerKeys, d.Round, d.Unrepeatable
 	earlier := savedRecord{ID: "EARLIER"}
 	for _, name := range slices.Sorted(maps.Keys(d.Uploads)) {
@@ -87,6 +91,7 @@ func (d document) conversation() (c Conversation, err error) {
 
 func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable}
+	d.Shown = c.shown.beyond(c.State)
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}

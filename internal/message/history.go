@@ -96,7 +96,7 @@ func (s *State) take(reply Position) {
 	if s.Taken = reply; reply.Hash == (Hash{}) {
 		return // a piece of a file, or a reply that the inbox deleted long ago
 	}
-	taken := takenSeries{Series{seriesOf(reply), reply.Number}, s.Shift}
+	taken := takenSeries{SeriesUpTo(reply), s.Shift}
 	all := slices.DeleteFunc(s.series.items(), func(old takenSeries) bool { return old.ID == taken.ID && old.Shift == taken.Shift })
 	if all = append(all, taken); len(all) > MaxSeries {
 		s.forgotten, all = max(s.forgotten, all[0].Last), all[1:]

@@ -8,6 +8,9 @@ type Series struct {
 	Last uint64
 }
 
+// SeriesUpTo returns the series that ends with a reply.
+func SeriesUpTo(reply Position) Series { return Series{seriesOf(reply), reply.Number} }
+
 func (s Series) has(reply Position) bool { return s.ID == seriesOf(reply) && reply.Number <= s.Last }
 
 // Recall is what a hello tells of the source's past, so that the inbox can find where its store parts from that.
@@ -41,6 +44,12 @@ func (r Recall) Furthest() uint64 {
 	}
 	return furthest
 }
+
+// Series returns those that the state remembers.
+func (s State) Series() []Series { return s.recall(true).Series }
+
+// MayHaveForgotten reports whether a reply is so far back that the state may have had it, and no longer know.
+func (s State) MayHaveForgotten(reply Position) bool { return reply.Number <= s.forgotten }
 
 func (s State) recall(whole bool) Recall {
 	r := Recall{Whole: whole, Forgotten: s.forgotten, Unchecked: s.unchecked.items()}
