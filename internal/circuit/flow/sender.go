@@ -196,7 +196,6 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	if n > snd.segments.Len() || n > 0 && snd.segments.At(n-1).tries == 0 {
 		return false // it acknowledges what was never sent
 	}
-	discarded := s.Paused() && snd.timeouts > 0 // all that is in flight, by a peer that took its credit back
 	s.timeBacklog(now, a, n)
 	for i := range n {
 		seg := snd.segments.Pop()
@@ -225,10 +224,6 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 		snd.markLost(snd.peer.gapsEnd(), false)
 	}
 	s.repairTail(now, a)
-	if discarded && !s.Paused() {
-		s.Rewind()
-		s.Postpone(now)
-	}
 	return true
 }
 

@@ -55,6 +55,9 @@ func (s *Stream) checkTimeout(now clock.Time) {
 		return
 	}
 	snd := &s.send
+	if snd.sent > 0 && s.Paused() { // the peer has discarded them, as it would any repeat, so they wait for credit
+		s.Rewind()
+	}
 	if snd.sent > 0 {
 		s.resendOldest(now)
 	} else {

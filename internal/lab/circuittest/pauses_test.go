@@ -42,6 +42,14 @@ func TestADestinationThatPausesIsNoFaultOfThePath(t *testing.T) {
 				time.Sleep(300 * time.Millisecond)
 			}
 			entry := conns[0].Path().Entry.ID
+			for second := 1; second <= 360; second++ {
+				time.Sleep(time.Second)
+				for _, conn := range conns { // while the exit's buffers fill, it discards cells for which it has given credit
+					if err := conn.Problem(); err != nil && (second == 60 || second >= 120) {
+						t.Errorf("after %d s: %v", second, err)
+					}
+				}
+			}
 			for _, conn := range conns {
 				if count := <-taken; count != size || conn.Path().Entry.ID != entry {
 					t.Errorf("%d bytes of %d arrived, or the circuit has left its entry", count, size)
