@@ -1,15 +1,15 @@
 # A connection died once its exit was unlisted
 
-Status: partly fixed
+Status: fixed
 
 The tester of the core, a model, found it (the script core/05). A connection whose running exit had left the consensus hung at its entry's next restart.
 
 **Cause.** A middle could not look the exit up, and the exit refused every Join, even for a circuit that it held.
 
 **Fix.** The exit takes repairs while unlisted. A relay's tracker remembers exits that leave for 30 days, for repairs alone. It never takes an address from a client.
+At first that memory was not stored, so the connection still ended once all its middles had restarted. It is now the file `departed-exits` in the state folder, which is written before the consensus that drops them.
 
-**Tests.** `TestACircuitOutlivesItsExitsListing`.
+**Tests.** `TestACircuitOutlivesItsExitsListing`, and `TestACircuitToAnUnlistedExitOutlivesItsMiddlesRestarts`, which fails without the file.
+It replaces a test that restarted the middles with no state folder. Such a middle says that it cannot reach the exit, and the client replaces it.
 
-**Still open.** The memory is not stored, so a middle that has started since the exit left cannot reach it. The connection ends, with an error, once that holds for all its middles (`TestKnownBugUnlistedExit`).
-
-**Cost.** A relay holds up to 4,096 more lines.
+**Cost.** A relay holds up to 4,096 more lines, and writes one more small file when they change.

@@ -33,6 +33,8 @@ type follower struct {
 	compared  time.Time // when the entry was last asked only for its clock
 	saved     savedState
 
+	savedDeparted []departure
+
 	steady, local time.Time // the monotonic and the local clock, read together
 }
 

@@ -51,6 +51,9 @@ func (f *follower) save() {
 		return
 	}
 	f.saved = state
+	if err := f.saveDeparted(v); err != nil {
+		f.cfg.Logger.Warn("cannot save the exits that have left the consensus", "error", err)
+	}
 	content := savedUpdate{v, time.Unix(0, state.offset)}
 	err := config.UpdateLarge(filepath.Join(f.cfg.StateDir, savedFile), 0o600, content, func(old io.Reader) bool {
 		return f.newestIn(old) <= v.newestEpoch() // another process may share the folder, and be ahead

@@ -81,6 +81,9 @@ func NewTracker(cfg TrackerConfig) (*Tracker, error) {
 		return nil, fmt.Errorf("directory: want 1 to %d authorities, not %d", consensus.MaxAuthorities, n)
 	}
 	t := newTracker(cfg)
+	if err := t.loadDeparted(); err != nil {
+		t.cfg.Logger.Warn("ignoring the saved exits that have left the consensus", "error", err)
+	}
 	if err := t.load(); err != nil {
 		t.cfg.Logger.Warn("ignoring the saved consensus", "error", err)
 	}

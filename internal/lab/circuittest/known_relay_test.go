@@ -9,7 +9,6 @@ import (
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/onion"
-	"lanternpost/internal/directory"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
@@ -57,21 +56,6 @@ func TestKnownBugExitConfirmsEntry(t *testing.T) {
 				t.Errorf("the legs through the guessed entry and through the other are marked %v", marked)
 			}
 		})
-	})
-}
-
-func TestKnownBugUnlistedExit(t *testing.T) {
-	t.Parallel()
-	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
-		conn := n.dialHosted(t)
-		n.unlistExit()
-		shared := n.Directory
-		n.Directory = directory.Fixed(shared.Current()) // all that a relay knows when it starts
-		for _, middle := range n.Nodes[2:] {
-			middle.Restart()
-		}
-		n.Directory = shared
-		echo(t, conn, 3000, nil)
 	})
 }
 
