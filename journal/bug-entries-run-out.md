@@ -13,5 +13,7 @@ The test now has eight deaths for each consensus, with the same limit of 3 s, an
 
 **Cost.** A network that blocks entries can lead a user through the whole list in one visit. It could already do that by feigning moves.
 
-**Still open.** If the first entry and all its stand-ins die before the consensus drops any, the connection ends. A dead entry looks like a blocked one, so to draw on would let a network block until its accomplice came up.
-`TestKnownBugEntriesRunOut` shows it.
+**Still open, and no fix is possible with today's protocol.** If the first entry and all its stand-ins die before the consensus drops any, the connection ends, and the user is told that no entry answers. `TestKnownBugEntriesRunOut` shows it.
+
+In one history those nine are dead. In another the user's network drops their packets, and passes only those of its accomplice. The client sees the same, so a rule that reaches a tenth entry in the first reaches the accomplice in the second.
+To ration further draws only slows that network down, and a stand-in that worked before it died proves nothing, since the network can block it later. Only a third party can tell the two apart. The next consensus does, and a signed word before it would be a new protocol.

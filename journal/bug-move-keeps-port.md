@@ -12,4 +12,6 @@ Status: partly fixed
 
 **Cost.** A look takes a few system calls, and up to about a tenth of a core in a very busy gateway. A move loses a packet or so, which the link resends.
 
-**Still open.** A route that changes between the look and the sending still lets one batch out. To fix the source address would be worse, since the old address would then appear on the new network. To pin the interface needs code for each system. `TestKnownBugMoveKeepsPort` shows it.
+**Still open, and no full fix is possible.** A route that changes between the look and the sending still lets one batch out. `TestKnownBugMoveKeepsPort` shows it. To look before every batch would pass that test, and leave the same race in the microseconds after the look.
+To fix the source address would be worse, since the old address would then appear on the new network. To pin the interface, with code for each system, would cover only a move to another interface.
+A radio that joins another network keeps its interface, and the system its address, until it has learnt a new one. No program can tell that moment from the one before.

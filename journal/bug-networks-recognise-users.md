@@ -1,6 +1,6 @@
 # A network can sometimes recognise a user
 
-Status: open
+Status: open, no fix is possible
 
 **Found by** the review of what the project's own journal and manual admit (K28, K29, K44).
 
@@ -8,6 +8,12 @@ Status: open
 
 **Does it break a promise?** Yes: that a network learns only the first entry.
 
-**Why it stays.** No fix was tried. A fallback is either lasting, and so recognisable, or changing, and so meets more entries. A client cannot notice a new NAT before it has sent through it.
+**Why it stays.** Each case has a twin that looks the same to the client, and needs the opposite.
+
+| Case | Its twin | What a change would give away |
+| --- | --- | --- |
+| An exit or an inbox stalls a circuit, and the second entry is shown. | The first entry stalls it. | To stay would let that entry hold its users. To use stand-ins would let any exit lead a user through eight more entries, which `TestAStallBeyondTheUsersNetworkDrawsNoStandIn` forbids. |
+| A network stalls a circuit, and the next run begins at a stand-in. | The first entry stalls it, and feigns a bad line. | To forget at a restart would give that entry a new draw in every short run, and not in one of nine. |
+| A NAT changes unseen. | Nothing changes. | Only a new port for each packet would help, and the link's id would still be the same. |
 
 **Test.** `TestKnownBugNetworksRecogniseUsers`.

@@ -10,4 +10,10 @@ Status: open
 | A user whose entry and first beacon are both dead moves after 11 s. | That looks just like entries that are seconds behind, where each further beacon adds to their work. |
 | After three middles have crashed in one term, a dead exit costs 56 s. | The entry could have forced their replacements, so those are no witnesses. |
 
-No fix was tried for these. **Test.** `TestKnownBugSlowFailover` shows the second.
+Each remedy that we weighed breaks a rule that a test holds, so none was built.
+
+- To ask a second beacon within 4 s fails `TestEntriesThatAreSecondsBehindAreAskedForOneBeacon`. For its first 7 s that history is the same, packet for packet. A beacon that is no entry would spare the entries, but its answer would then move all their users to stand-ins that are just as far behind.
+- To count standbys as witnesses would let an entry fail middles until two accomplices could desert any exit.
+- Nobody sends anything on an idle stream's path, so nobody notices its exit's death. Only more heartbeats would.
+
+**Test.** `TestKnownBugSlowFailover` shows the second.
