@@ -1,6 +1,6 @@
 # Under overload, a stream gave up a working circuit at its term's end
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the model that tested the core. With both exits full, conversations stopped for minutes after 8 to 12 minutes of working.
 
@@ -12,9 +12,11 @@ That alone left the tester's script failing. An exit that has refused many has n
 The model that tried the fix found that the kept circuit was still lost when its connection ended, as when it was lent to a file or the inbox restarted. A connection that had delivered after its term never passed its circuit on.
 It now does if the next exit was full at that time, which `TestAKeptCircuitOutlivesItsConnection` checks.
 
-**Tests.** `TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull` fails without the fix. `TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad` holds the old rule.
+A full entry, or four full middles, still cost the stream its place. To keep the old circuit on an entry's word would hand that entry the choice of exit. So the next circuit now says that it is an *heir*, and an honest entry or middle admits it though full,
+since the old one is about to end. A hostile entry gains nothing, because the old circuit ends either way. Entries of the last release take an heir for a repair, and so admit it too. Its middles ignore the flag.
 
-**Cost.** Whoever keeps most exits full can keep the streams that its own exit has. It would get all newcomers that are served anyway.
+**Tests.** `TestAStreamKeepsItsPlaceAtAFullEntryFromTermToTerm` and `TestAStreamKeepsItsPlaceAmongFullMiddlesFromTermToTerm` fail without heirs. They replace a test whose entry refused every second circuit, which is just the hostile one. `TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull` fails without the fix. `TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad` holds the old rule.
 
-**Still open.** If it is the entry that is full, the stream loses its circuit as before. To keep it on an entry's word would hand that entry the choice of exit. `TestKnownBugTermEndLosesCircuit` shows it.
-By reading alone, an entry that floods an exit through a user's middles could also make two of them say that it is full.
+**Cost.** Whoever keeps most exits full can keep the streams that its own exit has. It would get all newcomers that are served anyway. Heirs may use half of a relay's memory for repairs, and pass one whose line is full. The entry learns which circuits they are, and any client can claim to have one.
+
+**Limits.** A relay that has spent that memory too refuses an heir. By reading alone, an entry that floods an exit through a user's middles could also make two of them say that it is full.

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -23,8 +24,14 @@ func (c *connection) offerNext(to chan<- *connection) {
 		}
 	})
 	var next *connection
+	ctx := c.ctx
+	if circuit, ok := c.raw.(interface {
+		Handover(context.Context) context.Context
+	}); ok {
+		ctx = circuit.Handover(ctx)
+	}
 	for failures := 1; c.ctx.Err() == nil; failures++ {
-		dialled, err := s.connect(c.ctx, 0, true)
+		dialled, err := s.connect(ctx, 0, true)
 		if attempt.Store(dialled); err == nil {
 			next, err = dialled.shakeHands(c.ctx, false)
 		}

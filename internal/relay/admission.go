@@ -61,27 +61,31 @@ type standing uint8
 
 const (
 	newcomer standing = iota
+	// heir is a new circuit for which its client will give up an open one. An exit is never told so.
+	heir
 	// repair is a leg of a circuit that is open at its exit. That is only its client's word, but
 	// an exit starts no circuit for such a leg.
 	repair
 	held // a leg of a circuit that this relay already holds
 )
 
-func standingOf(isHeld, again bool) standing {
+func standingOf(isHeld, isRepair, isHeir bool) standing {
 	switch {
 	case isHeld:
 		return held
-	case again:
+	case isRepair:
 		return repair
+	case isHeir:
+		return heir
 	}
 	return newcomer
 }
 
 // judge decides on a build that names epoch. Only new circuits are refused for load or for their
-// epoch, so none ends for want of a leg. Repairs have some memory beyond what fills the relay for newcomers.
+// epoch, so none ends for want of a leg.
 func (r *Relay) judge(epoch uint64, build standing) onion.Verdict {
 	refusals := &r.stats.Refusals
-	if header, ok := r.config.Directory.Admit(epoch); !ok && build == newcomer {
+	if header, ok := r.config.Directory.Admit(epoch); !ok && build < repair {
 		refusals.StaleEpoch++
 		return onion.Verdict{Code: reason.StaleEpoch, Header: header}
 	}
@@ -89,10 +93,24 @@ func (r *Relay) judge(epoch uint64, build standing) onion.Verdict {
 	case build != held && r.draining:
 		refusals.Draining++
 		return onion.Verdict{Code: reason.Draining}
-	case build == newcomer && r.overloaded(), build == repair && r.stateBytes() >= r.part*17/16:
+	case r.lacksRoom(build):
 		return r.refuseForLoad()
 	}
 	return onion.Verdict{}
+}
+
+// lacksRoom gives repairs some memory beyond what fills the relay for newcomers, and heirs half of that.
+func (r *Relay) lacksRoom(build standing) bool {
+	switch build {
+	case newcomer:
+		return r.overloaded()
+	case heir:
+		return r.stateBytes() >= r.part*33/32
+	case repair:
+		return r.stateBytes() >= r.part*17/16
+	default:
+		return false
+	}
 }
 
 func (r *Relay) refuseForLoad() onion.Verdict {

@@ -63,7 +63,7 @@ func (r *Relay) extend(from *peer, c *cell.Cell) bool {
 	if known && circuit.legs[request.Slot] != nil && !request.Replaces(circuit.legs[request.Slot].name.Generation) {
 		return true // a repeat
 	}
-	verdict := r.judgeExtend(from, request.Epoch, standingOf(known, request.Again))
+	verdict := r.judgeExtend(from, request.Epoch, standingOf(known, request.Again && onion.IsRepair(request.Create), request.Again))
 	var middle *peer
 	if verdict.Code == reason.None {
 		middle = r.dial(r.config.Directory.Lookup(request.Middle))

@@ -24,15 +24,16 @@ type middleLeg struct {
 	warnedAt        clock.Time
 	lost            reason.Code // what the client has yet to hear of the end of the exit's link
 	answered        bool        // by the exit
+	repairs         bool        // a circuit that the exit has answered before
 }
 
 func (r *Relay) create(from *peer, c *cell.Cell) bool {
 	// These refusals take no cryptography. The word that a leg is a repair is checked again under the seal.
-	switch repair := onion.IsRepair(c.Body()); {
-	case !repair && r.overloaded():
+	switch claim := standingOf(false, onion.IsRepair(c.Body()), onion.IsHeir(c.Body())); {
+	case claim != repair && r.lacksRoom(claim):
 		from.send(cell.Destroy, c.Circuit, byte(r.refuseForLoad().Code))
 		return true
-	case !repair && r.hoards(from.account, hopCost) || !r.mayHandshake(from.account):
+	case claim == newcomer && r.hoards(from.account, hopCost) || !r.mayHandshake(from.account):
 		from.refusePart(c.Circuit)
 		return true
 	}
@@ -42,7 +43,7 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 		return false
 	}
 	join, _ := onion.ParseJoin(order.Join) // the exit refuses one that is malformed
-	verdict := r.judge(order.Epoch, standingOf(false, join.Again))
+	verdict := r.judge(order.Epoch, standingOf(false, join.Again, order.Heir))
 	var exit *peer
 	if verdict.Code == reason.None {
 		exit = r.dial(r.exitFor(order.Exit, join.Again))
@@ -59,7 +60,7 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 		return true
 	}
 	m := &middleLeg{
-		entry: from, entryID: c.Circuit, exit: exit, renewedAt: r.endpoint.Now(),
+		entry: from, entryID: c.Circuit, exit: exit, renewedAt: r.endpoint.Now(), repairs: join.Again && !join.Test,
 		opener: onion.NewOpener(order.Forward), sealer: onion.NewSealer(keys.Backward),
 	}
 	from.setHop(c.Circuit, m)
@@ -180,6 +181,9 @@ func (m *middleLeg) checkSilence() {
 	if heardAt := m.exit.HeardAt(); m.warnedAt <= heardAt && m.exit.silentFor(exitSilence) {
 		m.warnedAt = m.exit.relay.endpoint.Now()
 		m.notify(reason.ExitSilent)
+	}
+	if m.ofOpenCircuit() {
+		m.exit.knock()
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -317,6 +318,15 @@ func (c *Conn) whyUnbuilt() *reason.Error {
 		return &reason.Error{Code: reason.PathLost}
 	}
 	return &reason.Error{Code: reason.Overloaded}
+}
+
+// whyDialFailed puts a refusal for load before a later silence, since an overloaded entry may fall seconds behind.
+func (c *Conn) whyDialFailed() *reason.Error {
+	why := cmp.Or(c.problem(), &reason.Error{Code: reason.PathLost})
+	if why.Code == reason.EntryLost && c.refusal.Code == reason.Overloaded {
+		return new(c.refusal)
+	}
+	return why
 }
 
 // beTentative follows a refusal for load, and holds for the term's next circuits too.

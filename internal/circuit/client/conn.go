@@ -29,6 +29,7 @@ type Conn struct {
 	path      path.Path
 	address   string
 	persists  bool // the exit is asked to keep trying the destination
+	inherits  bool // the place of the last term's circuit: see Handover
 	dialledAt clock.Time
 	lingering bool
 	// tentative says that a relay has lately refused for load. Asking again then takes one

@@ -99,10 +99,11 @@ func (c *Conn) eligible(slot int) bool {
 func (c *Conn) sendExtend(g *guard, circuit uint32, l *leg, slot int, test bool) bool {
 	epoch, drawn := c.client.directory.Current().Epoch, &c.path.Legs[slot]
 	middle, name := c.client.listed(&drawn.Middle), onion.Leg{Slot: uint8(slot), Generation: l.generation}
-	request := onion.Extend{Leg: name, Share: drawn.Share, Again: c.built(), Epoch: epoch, Middle: middle.ID}
+	request := onion.Extend{Leg: name, Share: drawn.Share, Again: c.built() || c.inherits, Epoch: epoch, Middle: middle.ID}
 	join := onion.Join{Leg: name, Share: drawn.Share, Again: c.built(), Moved: l.moved, Test: test}
+	terms := onion.Terms{Epoch: epoch, Heir: c.inherits && c.tentative} // a middle is told only after a refusal
 	var err error
-	request.Create, l.pending, err = c.build.Create(middle.ID, middle.OnionKey, onion.Terms{Epoch: epoch}, join)
+	request.Create, l.pending, err = c.build.Create(middle.ID, middle.OnionKey, terms, join)
 	if err != nil || g.connect() != nil {
 		return false
 	}
@@ -165,7 +166,10 @@ func (c *Conn) legsDue(now clock.Time) clock.Time {
 func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 	now, l := c.client.endpoint.Now(), &c.legs[slot]
 	reached := l.state >= created
-	l.state, l.why, l.opener, l.pending = down, verdict.Code, nil, onion.Pending{}
+	if l.why != reason.Expired || verdict.Code != reason.ExitLost { // the exit's silence does not undo its having forgotten
+		l.why = verdict.Code
+	}
+	l.state, l.opener, l.pending = down, nil, onion.Pending{}
 	l.failures++
 	l.retryAt = now + c.backoff(l.failures, verdict)
 	c.Stream.ForgetLeg(slot)
@@ -237,7 +241,7 @@ func (c *Conn) seekRoute(now clock.Time) {
 		return
 	}
 	for slot := range slices.Backward(c.path.Legs) {
-		if m.severed&(1<<slot) != 0 && c.replaceMiddle(slot, path.Severed) {
+		if m.severed&(1<<slot) != 0 && c.legs[slot].why != reason.Expired && c.replaceMiddle(slot, path.Severed) {
 			m.severed &^= 1 << slot
 			c.legs[slot] = leg{generation: c.legs[slot].generation, moved: c.legs[slot].moved}
 			c.Stream.ForgetLeg(slot)

@@ -68,8 +68,8 @@ type monitor struct {
 	proof     proof      // which the circuit makes
 	// cutOff is set by the circuit while its entry is silent. The user's own network may be why, so no test is made.
 	cutOff bool
-	// fedAt is set by the circuit to when new data last came from the exit.
-	fedAt clock.Time
+	// The circuit sets these to when new data last came from the exit, and when the exit last said that it had heard the client.
+	fedAt, reachedAt clock.Time
 
 	slow slowness // of the exit's answers
 }
@@ -176,8 +176,10 @@ func (m *monitor) due(quorum int) clock.Time {
 	return min(m.testAt, m.lapsesAt())
 }
 
-// lapsesAt counts from the exit's last new data too. An exit that sends it has not forgotten the circuit.
-func (m *monitor) lapsesAt() clock.Time { return max(m.since, m.fedAt) + onion.Lease }
+// lapsesAt counts from the exit's last new data too. An exit that sends it has not forgotten the circuit, but one that hears nothing will.
+func (m *monitor) lapsesAt() clock.Time {
+	return min(max(m.since, m.fedAt)+onion.Lease, max(m.since, m.reachedAt)+onion.Hold)
+}
 
 func (m *monitor) witnessed(quorum int) bool { return bits.OnesCount8(m.witnesses) >= quorum }
 

@@ -79,6 +79,14 @@ func (c *Conn) Succession(ctx context.Context) context.Context {
 	return context.WithValue(ctx, predecessorKey{}, c)
 }
 
+type handoverKey struct{}
+
+// Handover returns a context for the dial of the next term's circuit, for which the caller will give this one up.
+// That adds no user, so an entry or a middle that is full admits it.
+func (c *Conn) Handover(ctx context.Context) context.Context {
+	return context.WithValue(ctx, handoverKey{}, true)
+}
+
 // Expired reports whether the circuit's term is over, so that new traffic belongs on another.
 func (c *Conn) Expired() (expired bool) {
 	c.client.locked(func() { expired = c.term != nil && c.term.Over(c.client.directory.Now()) })

@@ -77,7 +77,7 @@ func (c *Conn) answered(now clock.Time) {
 
 // update keeps the monitor and the timer in step with the stream. It runs after every event.
 func (c *Conn) update(now clock.Time) clock.Time {
-	c.monitor.cutOff, c.monitor.fedAt = c.guard.silent(), c.Stream.DeliveredAt()
+	c.monitor.cutOff, c.monitor.fedAt, c.monitor.reachedAt = c.guard.silent(), c.Stream.DeliveredAt(), c.Stream.ReachedAt()
 	if c.monitor.waiting && now-c.monitor.since > slowestAnswer { // what went missing may have needed no repeat
 		c.missingBefore = c.missingFrames()
 	}
@@ -115,7 +115,7 @@ func (c *Conn) review(now clock.Time) {
 	if limit := c.dialledAt + buildPatience; !c.built() && !c.reusable {
 		if now >= limit {
 			c.failed()
-			c.Fail(cmp.Or(c.problem(), &reason.Error{Code: reason.PathLost}))
+			c.Fail(c.whyDialFailed())
 			return
 		}
 		c.reviewBy(limit)

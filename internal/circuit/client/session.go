@@ -56,7 +56,7 @@ func (s *Session) newConn(ctx context.Context, doc *consensus.Document, address 
 	if !doc.Allows(address) || len(address) > onion.MaxDestination {
 		return nil, &reason.Error{Code: reason.NotAllowed}
 	}
-	conn := &Conn{client: s.user.client, user: s.user, session: s, address: address}
+	conn := &Conn{client: s.user.client, user: s.user, session: s, address: address, inherits: ctx.Value(handoverKey{}) != nil}
 	if before := s.predecessor(ctx); before != nil && before.passesTermOn() {
 		conn.term, conn.spares, conn.persists = before.term, before.spares, before.address == address
 	} else {

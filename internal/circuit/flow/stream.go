@@ -52,6 +52,7 @@ type Stream struct {
 	ping, survey, ask bool       // to be sent
 	pingAt            clock.Time // the earliest time for the next
 	heardAt           clock.Time
+	reachedAt         clock.Time  // see ReachedAt
 	askedAt           clock.Time  // when we first sent something since heardAt that needs an answer
 	askedBy           split.Route // of the last question
 	newestStamp       uint32
@@ -147,6 +148,9 @@ func (s *Stream) accept(now clock.Time, f *frame) bool {
 	s.ackStamp = f.stamp
 	for slot, count := range f.ack.counts {
 		s.delivered[slot] += uint64(max(int8(count-uint8(s.delivered[slot])), 0))
+	}
+	if f.ack.timed != 0 && f.flags&hasData == 0 { // a report that rides with data may be of a frame long past
+		s.reachedAt = now
 	}
 	return s.onAck(now, &f.ack)
 }
@@ -252,6 +256,9 @@ func (s *Stream) ClosedBy() reason.Code { return s.closedBy }
 
 // HeardAt returns when the peer's last frame came.
 func (s *Stream) HeardAt() clock.Time { return s.heardAt }
+
+// ReachedAt returns when the peer last reported that a frame had reached it.
+func (s *Stream) ReachedAt() clock.Time { return s.reachedAt }
 
 // Awaiting reports whether the peer owes an answer.
 func (s *Stream) Awaiting() bool { return s.askedAt != 0 }

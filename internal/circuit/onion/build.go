@@ -83,7 +83,7 @@ type Tag [crypt.PublicSize]byte
 // Tag returns the name of the circuit to join.
 func (j *Join) Tag() Tag { return Tag(j.hello) }
 
-const againFlag, movedFlag, testFlag, persistFlag, reusableFlag = 1, 2, 4, 1, 4
+const againFlag, movedFlag, testFlag, heirFlag, persistFlag, reusableFlag = 1, 2, 4, 2, 1, 4
 
 func flag(set bool, bit byte) byte {
 	if set {
@@ -158,7 +158,7 @@ func (c *Circuit) Create(middle keys.ID, onionKey [32]byte, terms Terms, j Join)
 	token := c.request.token(&j)
 	order := appendAdditions(slices.Concat(be.AppendUint64(nil, terms.Epoch), c.forward[:], c.exit[:]))
 	handshake := crypt.Initiate(prologue("middle", middle), nil, onionKey)
-	body, err := handshake.Write([]byte{again}, slices.Concat(order, j.head, token[:], c.hello))
+	body, err := handshake.Write([]byte{again | flag(terms.Heir, heirFlag)}, slices.Concat(order, j.head, token[:], c.hello))
 	return body, Pending{handshake}, err
 }
 
@@ -166,9 +166,14 @@ func (c *Circuit) Create(middle keys.ID, onionKey [32]byte, terms Terms, j Join)
 // A middle can so refuse a newcomer without a handshake.
 func IsRepair(create []byte) bool { return len(create) > 0 && create[0]&againFlag != 0 }
 
+// IsHeir reports whether a Create has Terms.Heir.
+func IsHeir(create []byte) bool { return len(create) > 0 && create[0]&heirFlag != 0 }
+
 // Terms are what a client says to a middle about its leg.
 type Terms struct {
 	Epoch uint64
+	// Heir says, outside the seal, that the client will give up an open circuit for this new one.
+	Heir bool
 }
 
 // Order is what a middle is told.
@@ -196,7 +201,7 @@ func (r *Responder) OpenCreate(body []byte) (Order, Answer, error) {
 	if err != nil || !ok {
 		return Order{}, answer, ErrMalformed
 	}
-	return Order{Terms{Epoch: be.Uint64(text)}, crypt.Secret(text[8:]), keys.ID(text[40:]), join}, answer, nil
+	return Order{Terms{Epoch: be.Uint64(text), Heir: IsHeir(body)}, crypt.Secret(text[8:]), keys.ID(text[40:]), join}, answer, nil
 }
 
 // OpenJoin reads the Request in a circuit's first Join.

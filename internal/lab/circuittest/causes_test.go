@@ -8,6 +8,7 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/lab/netem"
 	"lanternpost/internal/transport/cell"
 )
 
@@ -51,4 +52,23 @@ func TestADialThatFailsNamesItsCause(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADialThatWasRefusedForLoadSaysSoThoughItsEntryThenFallsBehind(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(20, 1))
+	specs[0].Absent = true
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		entry := n.playEntry(n.Nodes[0], func(circuit *playedCircuit, _ *cell.Cell, _ bool) bool {
+			circuit.sayLegsDown(reason.Overloaded)
+			return false
+		})
+		s, _ := n.newSession()
+		conn := dial(t, s, n.Host(echoStream))
+		time.Sleep(3 * time.Second)
+		entry.line.Set(netem.Settings{Mbit: 20, CutIn: true})
+		if err := conn.Established(t.Context()); !errors.Is(err, reason.Overloaded) {
+			t.Errorf("the dial was told: %v", err)
+		}
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lanternpost/internal/base/reason"
-	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/lab/memnet"
 )
 
@@ -30,6 +29,7 @@ func TestKnownBugEntriesRunOut(t *testing.T) {
 	})
 }
 
+// The exit's whole host falls silent. That looks just like the cut in TestNoSilenceShorterThanTheLeaseEndsACircuit.
 func TestKnownBugDeadExitHangsMinutes(t *testing.T) {
 	t.Parallel()
 	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
@@ -78,12 +78,4 @@ func TestKnownBugWrongCauseNamed(t *testing.T) {
 			t.Errorf("the dial was told: %v", err)
 		}
 	})
-}
-
-// The entry has no room for a second circuit. That looks just like an entry that wants to keep the stream on its exit.
-func TestKnownBugTermEndLosesCircuit(t *testing.T) {
-	t.Parallel()
-	if fate, _ := chatThroughAFullEntry(t); fate != client.Open {
-		t.Errorf("the stream's working circuit is %v", fate)
-	}
 }

@@ -4,6 +4,7 @@ package circuittest
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -90,6 +91,7 @@ type Node struct {
 	identity *keys.Identity
 	onion    crypt.Pair
 	stop     func()
+	killed   atomic.Bool
 }
 
 // Simulate runs test in virtual time, with a relay for each spec. Its destinations must come from Host.
@@ -160,6 +162,9 @@ func (node *Node) run() {
 	n := node.network
 	node.Relay, node.stop = n.RunRelay(node.index, func(c *relay.Config) {
 		c.Memory, c.Sockets = cmp.Or(node.Memory, 256<<20), node.Sockets
+		c.Vacant = func(_ context.Context, addr netip.AddrPort) bool {
+			return slices.ContainsFunc(n.Nodes, func(other *Node) bool { return other.Listed.Addr == addr && other.killed.Load() })
+		}
 		if n.kernel.udp {
 			c.Socket = node.Link.WrapSocket(testkit.Must(udp.Listen(node.Listed.Addr)))
 		}
@@ -205,6 +210,12 @@ func (n *Network) Socket(mbit float64) (udp.Socket, *netem.Link) {
 // Cut drops all the relay's packets from now on.
 func (node *Node) Cut() { node.Link.Set(netem.Settings{Mbit: node.Mbit, CutIn: true, CutOut: true}) }
 
+// Kill is Cut, on a host that runs on and says that the relay's port is closed.
+func (node *Node) Kill() {
+	node.Cut()
+	node.killed.Store(true)
+}
+
 // Heal undoes Cut.
 func (node *Node) Heal() { node.Link.Set(netem.Settings{Mbit: node.Mbit}) }
 
@@ -213,6 +224,7 @@ func (node *Node) Restart() {
 	node.Cut()
 	node.stop()
 	node.Heal()
+	node.killed.Store(false)
 	node.run()
 }
 

@@ -1,0 +1,56 @@
+package circuittest
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// chatInACrowd has a stream chat for over two terms, while a crowd keeps a relay full. It returns the longest wait.
+func (n *Network) chatInACrowd(t *testing.T, full *Node) time.Duration {
+	s, address := n.newSource(t, n.hostInbox(new(atomic.Bool))), n.Host(echoStream)
+	s.send(t, time.Minute)
+	newcomer := func() {
+		crowd, _ := n.newSession()
+		_, _ = crowd.Dial(t.Context(), address)
+	}
+	for full.Stats().Refusals.Overloaded == 0 {
+		newcomer()
+		time.Sleep(500 * time.Millisecond)
+	}
+	before := full.Stats().EntryCircuits
+	var receipts atomic.Int32
+	longest := s.chat(t, 25*time.Minute, 2*time.Second, time.Minute, func() {
+		if receipts.Add(1)%5 == 0 {
+			newcomer()
+		}
+	})
+	if after := full.Stats().EntryCircuits; after > before+1 || len(s.circuits()) < 3 {
+		t.Errorf("the relay was full with %d circuits and has %d, and the stream has had %d", before, after, len(s.circuits()))
+	}
+	return longest
+}
+
+func TestAStreamKeepsItsPlaceAtAFullEntryFromTermToTerm(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(100, 1))
+	specs[0].Memory = 4 << 20
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		if longest := n.chatInACrowd(t, n.Nodes[0]); longest > 2*time.Second {
+			t.Errorf("a message took %v", longest)
+		}
+	})
+}
+
+func TestAStreamKeepsItsPlaceAmongFullMiddlesFromTermToTerm(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(100, 1))
+	for i := range specs[2:] {
+		specs[2+i].Memory = 2 << 20
+	}
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		if longest := n.chatInACrowd(t, n.Nodes[2]); longest > 2*time.Second {
+			t.Errorf("a message took %v", longest)
+		}
+	})
+}
