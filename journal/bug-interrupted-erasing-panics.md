@@ -1,6 +1,6 @@
 # A stop could make the embedded store panic
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the PostgreSQL fixes, a model, in an ordinary run of the inbox's tests on a busy machine. It was not shown on the real program.
 
@@ -8,10 +8,10 @@ Status: partly fixed
 
 **Cause.** A stop cancels the sweep's compaction. Pebble 2.1.7, the newest release, may have picked that compaction already, and panics as it starts it. The window is the instant after another compaction ends.
 
-**Fix.** A compaction is cancelled only 5 s after its caller has given up. It has usually ended by then, and the loop around it stops between two steps.
+**Fix.** No compaction is cancelled while Pebble is open. A caller that gives up leaves its compaction to go on, and closing cancels what is left, once Pebble can start nothing more.
 
-**Test.** `TestARewriteThatIsInterruptedAsItStartsDoesNotPanic`, which panicked in four runs of four without the fix. A first guess, that the compaction ahead has to fail, was wrong.
+**Tests.** `TestARewriteThatIsInterruptedAsItStartsDoesNotPanic` holds the scheduler at that instant, and panics without the fix. It replaces a loop that met the instant by chance. `TestAStoreMayCloseAtAnyMomentOfItsReclaiming` closes under compactions that were left.
 
-**Cost.** A stop waits for the step that is under way, for up to 5 s.
+**Cost.** None. It relies on Pebble's `Compact` needing an open database only up to its first wait.
 
-**Left.** A step that is still waiting after 5 s is cancelled as before, and could meet that instant. Never cancelling would hang a stop on a full disk. No test shows it, since each try takes 5 s.
+**What failed.** The first fix cancelled 5 s late, which only moved the instant. Never cancelling, and waiting, would hang a stop on a full disk.

@@ -42,9 +42,10 @@ type database struct {
 	records   recordCache           // Update's
 	jam       jam
 
-	mu     sync.RWMutex // held for writing to replace db
-	db     *pebble.DB
-	closed bool
+	mu       sync.RWMutex // held for writing to replace db
+	db       *pebble.DB
+	rewrites *rewrites // db's
+	closed   bool
 }
 
 // Open opens or creates the database in the folder dir, on files (vfs.Default for the real disk).
@@ -169,10 +170,8 @@ func (d *database) reopen() (err error) {
 	if err := d.disk.witness.check(); err != nil { // while it stays open, all can still be read
 		return err
 	}
-	if d.db != nil {
-		err, d.db = d.db.Close(), nil
-	}
-	if err == nil {
+	if err = d.closePebble(); err == nil {
+		d.rewrites = newRewrites()
 		d.disk.opening.Store(true)
 		d.db, err = d.openPebble()
 		d.disk.opening.Store(false)
@@ -183,16 +182,24 @@ func (d *database) reopen() (err error) {
 	return d.removeOldManifests()
 }
 
-func (d *database) Close() (err error) {
+func (d *database) closePebble() error {
+	db := d.db
+	if db == nil {
+		return nil
+	}
+	d.db = nil
+	defer d.rewrites.end()
+	return db.Close()
+}
+
+func (d *database) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closed {
 		return nil
-	} else if d.db != nil {
-		err = d.db.Close()
 	}
-	d.db, d.closed = nil, true
-	return errors.Join(err, d.disk.witness.close(), d.options.Lock.Close())
+	d.closed = true
+	return errors.Join(d.closePebble(), d.disk.witness.close(), d.options.Lock.Close())
 }
 
 func (d *database) Get(_ context.Context, keys ...[]byte) ([][]byte, error) {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,8 +17,6 @@ import (
 // reclaimStep is about how much one manual compaction covers. Pebble frees a
 // compaction's input only at its end, so one over all keys would need the disk half empty.
 const reclaimStep = 32 << 20
-
-const rewriteGrace = 5 * time.Second
 
 // Reclaim rewrites the tables, and then the manifest. That lists the time, the size and the first
 // and last key of every table that there has been since it was begun, and the only way to make
@@ -84,7 +81,7 @@ func (d *database) compact(ctx context.Context, db *pebble.DB) error {
 			return cmp.Or(failure, err)
 		}
 		end := append(bytes.Clone(last), 0)
-		if err := rewrite(ctx, db, first, end); isDamage(err) && step > 1 {
+		if err := d.rewrites.run(ctx, db, first, end); isDamage(err) && step > 1 {
 			damagedTo = end
 			continue
 		} else if isDamage(err) {
@@ -95,15 +92,6 @@ func (d *database) compact(ctx context.Context, db *pebble.DB) error {
 		from = end
 	}
 	return ctx.Err()
-}
-
-// rewrite compacts some keys. Pebble 2.1.7 panics if it is about to start a compaction that has just
-// been cancelled, so this one is left rewriteGrace in which to have its turn.
-func rewrite(ctx context.Context, db *pebble.DB, first, end []byte) error {
-	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(rewriteGrace, cancel) })()
-	return db.Compact(later, first, end, false)
 }
 
 func (d *database) flush(ctx context.Context, db *pebble.DB) error {

@@ -2,45 +2,58 @@ package embedded
 
 import (
 	"context"
-	"log/slog"
-	"runtime"
-	"sync"
+	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/lab/testkit"
 )
 
-// A stop interrupts the sweep's reclaiming just as one compaction ends and the next is to start. That takes many tries to meet.
+// busyScheduler has no turn for a compaction that Pebble has picked.
+type busyScheduler struct {
+	*pebble.ConcurrencyLimitScheduler
+	picked func()
+}
+
+func (s busyScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	s.picked()
+	return false, nil
+}
+
+// A stop interrupts the sweep's reclaiming while a compaction waits, which then gets its turn, or never does.
 func TestARewriteThatIsInterruptedAsItStartsDoesNotPanic(t *testing.T) {
-	stopped, stop := context.WithCancel(t.Context())
-	stop()
-	const keys = 4
-	options := &pebble.Options{FS: vfs.NewMem(), DisableAutomaticCompactions: true, L0StopWritesThreshold: 1 << 20, Logger: pebbleLogger{slog.New(slog.DiscardHandler)}}
-	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) { // a file for each key
-		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
-	}
-	db := testkit.Must(pebble.Open("", options))
-	writing, written := context.WithCancel(t.Context())
-	var rewrites sync.WaitGroup
-	for key := range byte(keys) {
-		rewrites.Go(func() {
-			for writing.Err() == nil {
-				_ = rewrite(stopped, db, []byte{key}, []byte{key, 0}) // which may well be cancelled
-				runtime.Gosched()
-			}
-		})
-	}
-	for began := time.Now(); time.Since(began) < 2*time.Second; {
-		for key := range byte(keys) {
-			testkit.Must(0, db.Set([]byte{key}, nil, nil))
+	for _, getsItsTurn := range []bool{true, false} {
+		running, stop := context.WithCancel(t.Context())
+		d := testkit.Must(newDisk(t, 1<<30).open()).(*database)
+		scheduler := busyScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), stop}
+		d.options.Experimental.CompactionScheduler, d.options.DisableAutomaticCompactions = scheduler, true
+		testkit.Must(0, errors.Join(d.reopen(), put(t, d, "m", []byte{1})))
+		if err := d.Reclaim(running); !errors.Is(err, context.Canceled) {
+			t.Errorf("reclaiming gave %v", err)
 		}
-		testkit.Must(0, db.Flush())
+		if getsItsTurn && !d.db.Schedule(scheduler) {
+			t.Error("no compaction was waiting")
+		}
+		testkit.Must(0, d.Close())
 	}
-	written()
-	rewrites.Wait()
-	testkit.Must(0, db.Close())
+}
+
+func TestAStoreMayCloseAtAnyMomentOfItsReclaiming(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(1, 2)), newDisk(t, 1<<30)
+	for round := range 60 {
+		db := testkit.Must(disk.open())
+		if rows := countRows(t, db); rows != round {
+			t.Fatalf("%d rows of %d are left", rows, round)
+		}
+		testkit.Must(0, errors.Join(put(t, db, string([]byte{'m', byte(round)}), []byte{1}), put(t, db, "a", []byte{1})))
+		running, stop := context.WithTimeout(t.Context(), time.Duration(random.Int64N(int64(10*time.Millisecond))))
+		if err := db.Reclaim(running); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			t.Error(err)
+		}
+		stop()
+		testkit.Must(0, db.Close())
+	}
 }
