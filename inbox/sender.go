@@ -25,11 +25,12 @@ type outbox struct {
 	receipt message.Position // or zero
 	refusal *message.Frame
 	// cut says that a reply under way is not finished first, and linger hangs up after the refusal.
-	cut     bool
-	linger  *time.Timer
-	pong    bool
-	edition uint32 // of the peers, when the source last heard of them
-	running bool   // the sender
+	cut      bool
+	linger   *time.Timer
+	pong     bool
+	arriving bool   // more of a slow message has been read
+	edition  uint32 // of the peers, when the source last heard of them
+	running  bool   // the sender
 
 	// Replies, which in a download are the file's chunks.
 	welcomed              bool
@@ -140,7 +141,7 @@ func (s *session) mayReply() bool {
 }
 
 func (s *session) hasAnswer() bool {
-	return s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.pong && s.in.peers.storeAnswers(s.stream)
+	return s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.arriving || s.out.pong && s.in.peers.storeAnswers(s.stream)
 }
 
 // claimSender is called with the lock held. If it returns true, the caller must run send.
@@ -202,7 +203,10 @@ func (s *session) takeAnswer() (frames []message.Frame) {
 	if s.out.pong && len(frames) == 0 || spares != nil {
 		frames = append(frames, message.Frame{Kind: message.KindPong, Payload: spares})
 	}
-	s.out.welcome, s.out.receipt, s.out.pong = nil, message.Position{}, false
+	if s.out.arriving && s.out.receipt.Number == 0 {
+		frames = append(frames, message.Frame{Kind: message.KindArriving})
+	}
+	s.out.welcome, s.out.receipt, s.out.pong, s.out.arriving = nil, message.Position{}, false, false
 	return frames
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	refusalLinger = 10 * time.Second
 	// readAhead is how much a connection reads while its last batch is being saved.
 	readAhead = 512 << 10
+	// arrivalInterval is how often a source hears that its message is still coming in.
+	arrivalInterval = 2 * time.Second
 	// recheckInterval is how often the store hears of a connection that only pings, which keeps its stream from expiring.
 	recheckInterval = 24 * time.Hour
 )
@@ -52,6 +55,9 @@ type session struct {
 	stream   StreamID
 	side     bool             // it carries an attachment or a download
 	download message.Position // the reply whose file it sends
+
+	// untoldSince is the reader's: when the message began, or its source last heard that it is arriving.
+	untoldSince time.Time
 
 	mu        sync.Mutex
 	progress  sync.Cond   // the saver took the batch or stopped, or the session ended
@@ -272,6 +278,7 @@ func (s *session) readMessage(number uint64, size int) error {
 	if _, err := io.ReadFull(s.frames, hash[:]); err != nil {
 		return err
 	}
+	s.untoldSince = time.Now()
 	incoming := store.Incoming{Position: message.Position{Number: number}}
 	if size > message.ChunkSize {
 		incoming.Of, incoming.Size = store.NewBodyID(), int64(size)
@@ -298,11 +305,23 @@ func (s *session) readPiece(size int) ([]byte, loan, error) {
 		defer s.expectWithin(0)
 	}
 	body := newBody(size)
-	if _, err := io.ReadFull(s.frames, body); err != nil {
-		return nil, loan{}, err
+	for step := range slices.Chunk(body, message.ArrivalStep) {
+		if _, err := io.ReadFull(s.frames, step); err != nil {
+			return nil, loan{}, err
+		} else if len(step) == message.ArrivalStep && time.Since(s.untoldSince) >= arrivalInterval {
+			s.tellArriving()
+		}
 	}
 	borrowed, err := s.in.transit.borrow(s.ctx, size)
 	return body, borrowed, err
+}
+
+// tellArriving keeps a source from giving up on a message that is slow only behind the exit, where it cannot see.
+func (s *session) tellArriving() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.untoldSince, s.out.arriving = time.Now(), s.out.welcomed && !s.ended
+	s.startSender()
 }
 
 // onRead sees to it that a transfer which moves is never taken for idle, however long a piece takes.

@@ -99,12 +99,22 @@ func awaitFrame(conn net.Conn, want message.Kind) error {
 	}
 }
 
+// sendAndAwaitReceipt reads as it writes, as every source does. These lines hold nothing, and the inbox reports on a slow message.
+func sendAndAwaitReceipt(conn net.Conn, body []byte) error {
+	written := make(chan error, 1)
+	go func() { written <- message.WriteFrames(conn, messageFrame(body)) }()
+	if err := awaitFrame(conn, message.KindReceipt); err != nil {
+		return err
+	}
+	return <-written
+}
+
 func TestALargeMessageAndALargeReplyCrossASlowLine(t *testing.T) {
 	onFakeTime(t, Config{}, func(r *rig, l lines) {
 		state, body := r.newState(), noise(150_000)
 		conn := r.greet(l.line(8*time.Second), state)
 		defer conn.Close()
-		if err := errors.Join(message.WriteFrames(conn, messageFrame(body)), awaitFrame(conn, message.KindReceipt)); err != nil {
+		if err := sendAndAwaitReceipt(conn, body); err != nil {
 			r.t.Fatal("the message: ", err)
 		}
 		must(r.Reply(r.ctx, state.ID(), body, ""))
@@ -121,10 +131,10 @@ func TestASlowUploadKeepsItsSeatAndItsRoom(t *testing.T) {
 		conn := r.greet(l.line(4*time.Second), state)
 		defer conn.Close()
 		header := message.Encode(nil, int64(message.ChunkSize))
-		check(errors.Join(message.WriteFrames(conn, messageFrame(header)), awaitFrame(conn, message.KindReceipt)))
+		check(sendAndAwaitReceipt(conn, header))
 		saved := make(chan error, 1)
 		go func() {
-			saved <- errors.Join(message.WriteFrames(conn, messageFrame(noise(message.ChunkSize))), awaitFrame(conn, message.KindReceipt))
+			saved <- sendAndAwaitReceipt(conn, noise(message.ChunkSize))
 		}()
 		rival := store.Batch{Stream: state.ID(), Attachment: message.AttachmentID{2}, Messages: []store.Incoming{{Position: message.Position{Number: 1}, Body: header}}}
 		for range 2 {

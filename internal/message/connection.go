@@ -62,6 +62,7 @@ type connection struct {
 	replyBytes  uint64     // of all the replies that arrived on this connection
 	lastWaiting uint64     // the last reply that the inbox has announced
 	digest      FileDigest // the latest
+	arrived     uint64     // the least that the inbox has said it has read of slow messages
 	welcomed    bool
 	repeats     bool // it sends again what it sent as early data
 	retiring    bool // it ends at the next lull
@@ -182,6 +183,9 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 		}
 	}
 }
+
+// carried grows while bytes move. The circuit sees them only as far as the exit, whose socket may take a whole message.
+func (c *connection) carried() uint64 { return c.circuit.Carried() + c.arrived }
 
 // isTraffic reports whether a frame is the user's doing. A relay can bring about a hello, so that must start no new draw.
 func isTraffic(f Frame) bool { return f.Kind != KindHello && f.Kind != KindPing }

@@ -116,6 +116,8 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 		return c.onRefusal(body)
 	case KindPong:
 		s.noteSpares(body)
+	case KindArriving:
+		c.arrived = min(c.arrived+ArrivalStep, c.circuit.Carried())
 	default:
 		if kind.Known() {
 			return fmt.Errorf("%w: frame of kind %d", ErrProtocol, kind)

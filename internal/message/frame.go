@@ -19,6 +19,8 @@ const (
 	MaxNameSize = 255
 	// ChunkSize is the size of every chunk of an attachment but the last.
 	ChunkSize = 64 << 10
+	// ArrivalStep is the least that one KindArriving stands for.
+	ArrivalStep = 16 << 10
 
 	// A side sends a further message or reply only while those that are not yet
 	// acknowledged are below both limits.
@@ -51,10 +53,12 @@ const (
 
 	// KindDigest comes from the inbox, just before a KindFile.
 	KindDigest
+	// KindArriving tells a source that the inbox has read another ArrivalStep, or more, of a message that is taking long.
+	KindArriving
 )
 
 // Known reports whether this version has the kind. A reader skips any other frame.
-func (k Kind) Known() bool { return k >= KindHello && k <= KindDigest || k == KindProbe }
+func (k Kind) Known() bool { return k >= KindHello && k <= KindArriving || k == KindProbe }
 
 const (
 	// HeaderSize is that of a frame's kind and length.

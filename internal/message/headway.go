@@ -30,7 +30,7 @@ func (h *Headway) Made(s *Stream) bool {
 	if c == nil || !c.welcomed {
 		return false
 	}
-	carried := c.circuit.Carried()
+	carried := c.carried()
 	if whole := s.state.Saved.Number + c.lastReply; whole > h.whole {
 		*h = Headway{whole: whole, carrier: c, base: carried}
 		return true
@@ -41,8 +41,8 @@ func (h *Headway) Made(s *Stream) bool {
 		}
 	}
 	bytes := carried - h.base
-	if !s.midFrame { // then only the queue can be on its way
-		bytes = min(bytes, 2*uint64(s.queueBytes))
+	if !s.midFrame { // then only the queue can be on its way, to the exit and then from there
+		bytes = min(bytes, 3*uint64(s.queueBytes))
 	}
 	if bytes < h.furthest+headwayStep {
 		return false

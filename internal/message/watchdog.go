@@ -69,7 +69,7 @@ func (c *connection) prove() {
 func (c *connection) setWatch(on bool) {
 	w, answers := &c.watchdog, c.stream.state.Saved.Number+c.lastReply
 	if !w.running || c.written == 0 || answers != w.answers {
-		w.restart(c.circuit.Carried())
+		w.restart(c.carried())
 	}
 	w.running, w.answers = on, answers
 	wait, crowded := watchPeriod, c.place.hostPort == c.stream.hungUpAt
@@ -104,7 +104,7 @@ func (c *connection) onSilence() {
 	case waited < watchPeriod:
 		return
 	}
-	carried, problem := c.circuit.Carried(), c.circuit.Problem()
+	carried, problem := c.carried(), c.circuit.Problem()
 	if c.borrow(problem) {
 		return
 	}

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package main
 
 import (
@@ -14,7 +12,8 @@ import (
 )
 
 // The line behind the exit is slow, and a source sees its text move only as far as the exit's socket.
-func TestKnownBugCommandTimeouts(t *testing.T) {
+func TestATextThatMovesIntoASlowInboxIsNotGivenUp(t *testing.T) {
+	t.Parallel()
 	for _, transfer := range []time.Duration{12 * time.Second, time.Minute} {
 		t.Run(transfer.String(), func(t *testing.T) {
 			t.Parallel()
