@@ -19,5 +19,6 @@ Each reclaiming adds a table to the pile, so from 64 on it runs only once an hou
 
 **What stays.** Pebble cannot rewrite a table that it cannot read, so deleted rows that have to be merged with that table stay in the files. If it holds attachments, so may attachments that are deleted later.
 Cutting the block out would make its rows count as absent, and a retry as new. `TestKnownBugDamageStopsDeleting` shows it.
+Copying out the whole blocks, dropping the table and marking its gap was considered, and not written. Newer rows within the gap can be read now, and would go with it. A read error that passes would become a loss, and the evidence would be gone.
 
 **A wrong guess.** Walking back to the damage seemed to find the first whole row after it. It stops one short, so a bisection finds that row.

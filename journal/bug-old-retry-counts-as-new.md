@@ -1,6 +1,6 @@
 # A retry from over 1,024 back counts as new
 
-Status: partly fixed
+Status: open, no fix is possible
 
 **Found by** the project's own notes on what deleting leaves, and shown by the tester of the stores (the script stores/k11).
 
@@ -10,6 +10,8 @@ Status: partly fixed
 
 **Why no bounded store can mend it.** A key is any text, and carries no order. Two histories with different sets of keys need different answers, so an exact store grows with every key, and deleting could never free that.
 faa8cd6 did so, at about 40 GB a day for a busy service, and an anonymous source could grow it with empty files. A filter of fixed size fills up, and then confirms and drops new replies, which is worse. A larger number only moves the edge.
+The two histories are a stream that used this key long ago, and one that used another in its place. Refusing both would refuse every new key of a stream that has had over 1,024.
+Keeping older keys while a store has room would break the promise that deleting leaves at most 300 kB of a stream, and keep a digest of every reply that was deleted.
 
 **What was done.** The limit is now what the manual says: replies without keys, and uploads that were removed, push nothing out. A file that comes again has the same `id` as before, so a service that records it acts once.
 `keys_forgotten` in `GET streams` says how many of a stream's first keys may no longer be recognised, so a service can tell whether an old retry is safe.

@@ -88,7 +88,7 @@ func (s *shard) listOldArrivals(ctx context.Context) error {
 		return err
 	}
 	for _, list := range []func(context.Context) error{s.listUnfetched, s.listDeletedUnread} {
-		if err := list(ctx); err != nil && !errors.Is(err, kv.ErrDamaged) { // the database logs damage, and the rest of it must open
+		if err := unlessDamage(list(ctx)); err != nil {
 			return err
 		}
 	}

@@ -32,3 +32,11 @@ func (o *outcome) note(err error) bool {
 }
 
 func (o *outcome) err() error { return cmp.Or(o.failure, o.damage) }
+
+// unlessDamage is for the tidying at a start. The database logs damage, and the rest of it must open.
+func unlessDamage(err error) error {
+	if errors.Is(err, kv.ErrDamaged) {
+		return nil
+	}
+	return err
+}

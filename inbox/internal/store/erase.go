@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -33,7 +35,9 @@ func (t *txn) erase(c content) bool {
 func (s *shard) eraseLeftovers(ctx context.Context) error {
 	for {
 		_, count, err := s.onePage(ctx, in(tableLeftover), in(tableLeftover).end(), deleteStep, nil, s.erasing)
-		if count == 0 || err != nil {
+		if errors.Is(err, kv.ErrFull) { // which would tell a caller that its own commit was refused
+			return fmt.Errorf("%w: it has no room to erase what was deleted", kv.ErrUnavailable)
+		} else if count == 0 || err != nil {
 			return err
 		}
 	}
