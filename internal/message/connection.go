@@ -69,6 +69,7 @@ type connection struct {
 	delivered   bool // a receipt or a reply arrived
 	spent       bool // and one did after the circuit's term was over
 	watchdog    watchdog
+	meter       meter
 	challenger  bool               // another connection still carries the stream
 	seeking     context.CancelFunc // ends the search for a successor, if there is one
 	desertedAt  time.Time          // when that began, if the exit seemed gone
@@ -183,9 +184,6 @@ func (c *connection) write(hello []Frame) (*connection, error) {
 		}
 	}
 }
-
-// carried grows while bytes move. The circuit sees them only as far as the exit, whose socket may take a whole message.
-func (c *connection) carried() uint64 { return c.circuit.Carried() + c.arrived }
 
 // isTraffic reports whether a frame is the user's doing. A relay can bring about a hello, so that must start no new draw.
 func isTraffic(f Frame) bool { return f.Kind != KindHello && f.Kind != KindPing }

@@ -180,12 +180,12 @@ func (s *Stream) connect(ctx context.Context, failures int, challenger bool) (*c
 
 // encrypt completes the TLS handshake, unless the connection may and can use early data.
 func (c *connection) encrypt(early bool) (err error) {
-	inbox := c.stream.State().Inbox.Key
+	inbox, raw := c.stream.State().Inbox.Key, meteredConn{c.raw, &c.meter}
 	if early && c.place.prekey != nil {
-		c.secure, err = startEarly(c.raw, inbox, c.place.prekey, c.onDeclined)
+		c.secure, err = startEarly(raw, inbox, c.place.prekey, c.onDeclined)
 		return err
 	}
-	secure, err := Handshake(context.WithoutCancel(c.ctx), c.raw, inbox) // close ends it
+	secure, err := Handshake(context.WithoutCancel(c.ctx), raw, inbox) // close ends it
 	if err != nil {
 		return cmp.Or(context.Cause(c.ctx), err)
 	}

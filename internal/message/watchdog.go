@@ -68,6 +68,9 @@ func (c *connection) prove() {
 // its time afresh, since an exit could hold back each other frame in turn.
 func (c *connection) setWatch(on bool) {
 	w, answers := &c.watchdog, c.stream.state.Saved.Number+c.lastReply
+	if oldest := c.oldestWritten(); oldest != c.meter.of {
+		c.meterOldest(oldest)
+	}
 	if !w.running || c.written == 0 || answers != w.answers {
 		w.restart(c.carried())
 	}

@@ -1,0 +1,67 @@
+package message
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternpost/internal/base/keys"
+)
+
+// ackingCircuit has an exit that takes each write at once, in cells that count as full.
+type ackingCircuit struct {
+	net.Conn
+	direct
+	carried atomic.Uint64
+}
+
+func (c *ackingCircuit) Carried() uint64 { return c.carried.Load() }
+
+func (c *ackingCircuit) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.carried.Add(uint64(n))
+	return n, err
+}
+
+func (c *ackingCircuit) Write(p []byte) (int, error) {
+	const cell = 1350
+	n, err := c.Conn.Write(p)
+	c.carried.Add(uint64((n + cell - 1) / cell * cell))
+	return n, err
+}
+
+func TestLaterMessagesDoNotHoldAStreamOnAHungInbox(t *testing.T) {
+	for _, size := range []int{5, 2000, 20_000} {
+		synctest.Test(t, func(t *testing.T) {
+			identity := keys.Generate()
+			server, _ := newServer(t, identity)
+			inbox := &script{answer: func(circuit int, position Position) []Frame {
+				if circuit == 1 && position.Number > 1 {
+					return nil
+				}
+				return receipt(circuit, position)
+			}}
+			var dials atomic.Int32
+			stream := Open(t.Context(), NewState(Address{identity.ID(), "inbox.test:1"}, time.Now()), func(context.Context) (net.Conn, error) {
+				near, far := net.Pipe()
+				go inbox.serve(server, delay(far), int(dials.Add(1)))
+				return &ackingCircuit{Conn: near}, nil
+			})
+			defer time.Sleep(time.Minute) // for the writes in flight
+			defer stream.Close()
+			timeToSave(t, stream)
+			for second := range 45 {
+				_, _ = stream.Send(t.Context(), make([]byte, size))
+				if time.Sleep(time.Second); second == 15 && connected(stream) {
+					t.Errorf("with messages of %d bytes, the stream claims to be connected", size)
+				}
+			}
+			if saved := stream.State().Saved.Number; saved < 40 {
+				t.Errorf("of the messages of %d bytes, %d are saved", size, saved)
+			}
+		})
+	}
+}
