@@ -74,6 +74,19 @@ func (s *State) Saved() int64 { return int64(s.inner.Saved()) }
 // Received is the number of the last reply that Receive returned.
 func (s *State) Received() int64 { return int64(s.inner.Received()) }
 
+// Address is the inbox's. Store the State when it has changed.
+func (s *State) Address() string { return s.inner.Address() }
+
+// WithAddress returns the State for an inbox that moved while the user was away. Whoever
+// holds that address's key reads what is sent from then on, so trust it as you did the first.
+func (s *State) WithAddress(address string) (*State, error) {
+	moved, err := s.inner.WithAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	return &State{moved}, nil
+}
+
 // ExpiresMillis is when the inbox stops taking the stream, in milliseconds since 1970.
 func (s *State) ExpiresMillis() int64 { return s.inner.Expires().UnixMilli() }
 

@@ -1,0 +1,53 @@
+package mobile
+
+import (
+	"errors"
+
+	"lanternpost"
+)
+
+// StreamStatus is how a Stream's connection stands.
+type StreamStatus struct {
+	// Connection is "connecting", "connected", "path down", "inbox down", "sleeping" or "ended".
+	Connection string
+	// Problem says why it is down or has ended, or is empty.
+	Problem string
+	// Cause is what Mobile.cause gives for that, or is empty.
+	Cause string
+	// Loss is null unless the Stream has ended because the inbox has lost something.
+	Loss *Loss
+}
+
+// Status returns a snapshot. If its Cause is CauseForked or CauseInboxLost, the State may have leapt.
+// The State passes a Loss once Status has returned it, so tell the user.
+func (s *Stream) Status() *StreamStatus {
+	inner := s.inner.Status()
+	status := &StreamStatus{Connection: string(inner.Connection), Problem: describe(inner.Problem), Loss: LossOf(inner.Problem)}
+	if inner.Problem != nil {
+		status.Cause = Cause(inner.Problem)
+	}
+	return status
+}
+
+// Loss says what a restored inbox has lost. Package lanternpost's LossError explains the fields.
+type Loss struct {
+	FirstMessage     int64
+	LastMessage      int64
+	Files            int64
+	SomeMayRemain    bool
+	EarlierMessages  bool
+	EarlierFiles     bool
+	RepliesMayRepeat bool
+}
+
+// LossOf returns the Loss that an exception or an NSError tells of, or null.
+func LossOf(err error) *Loss {
+	loss, ok := errors.AsType[*lanternpost.LossError](err)
+	if !ok {
+		return nil
+	}
+	return &Loss{
+		FirstMessage: int64(loss.FirstMessage), LastMessage: int64(loss.LastMessage), Files: int64(loss.Files), SomeMayRemain: loss.SomeMayRemain,
+		EarlierMessages: loss.EarlierMessages, EarlierFiles: loss.EarlierFiles, RepliesMayRepeat: loss.RepliesMayRepeat,
+	}
+}
