@@ -2,7 +2,6 @@ package lanternpost
 
 import (
 	"context"
-	"fmt"
 	"io"
 
 	"lanternpost/internal/base/steady"
@@ -43,7 +42,7 @@ func (s *Stream) Attach(ctx context.Context, attachment Attachment) error {
 func (s *Stream) AttachFile(ctx context.Context, path string, attachment Attachment) error {
 	file, err := steady.Open(path)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrRefused, err)
+		return s.inner.RefuseAttachment(attachment.ResumeKey, err)
 	}
 	defer file.Close()
 	attachment.Content, attachment.Size = file, file.Size()

@@ -19,7 +19,8 @@ const MaxMessageSize = message.MaxSize
 // A send has one of three outcomes: nil, which means saved, or an error that
 // wraps one of these two together with its cause.
 var (
-	// ErrRefused means that this send did not save the message, and never will.
+	// ErrRefused means that this send did not save the message, and never will. A resumed stream returns it
+	// only once the inbox has shown that no earlier run had the message saved either. So does a repeated ResumeKey.
 	ErrRefused = message.ErrRefused
 	// ErrUnknown means that the message may be saved or not. See
 	// [Client.ResumeStream] for the safe way to send it again.
@@ -95,7 +96,7 @@ func (c *Client) OpenStream(address string) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.ResumeStream(publicState(message.NewState(inbox, c.now())))
+	return c.startStream(message.NewState(inbox, c.now()), false)
 }
 
 // ResumeStream carries on a stream from a state that [Stream.State] returned.
@@ -108,8 +109,14 @@ func (c *Client) ResumeStream(state StreamState) (*Stream, error) {
 	if state == (StreamState{}) {
 		return nil, errEmptyState
 	}
+	return c.startStream(state.inner(), true)
+}
+
+func (c *Client) startStream(state message.State, resumed bool) (*Stream, error) {
 	c.core.health.setAsleep(false)
-	inner := message.OpenAt(context.Background(), state.inner(), c.route(state.inner()))
+	route := c.route(state)
+	route.Resumed = resumed
+	inner := message.OpenAt(context.Background(), state, route)
 	release, err := c.adopt(inner)
 	if err != nil {
 		inner.Close()
@@ -144,7 +151,7 @@ func (s *Stream) ID() string { return s.inner.State().ID().String() }
 
 // Send queues a copy of body, and returns without waiting for the receipt. It
 // blocks only while 1,024 messages or 4 MiB are waiting for theirs. An error
-// from Send itself wraps ErrRefused.
+// from Send itself wraps ErrRefused, or ErrUnknown if an earlier run may have had this number saved.
 func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
 	s.client.core.health.setAsleep(false)
 	delivery, err := s.inner.Send(ctx, body)

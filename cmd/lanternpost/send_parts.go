@@ -60,7 +60,9 @@ func (s source) deliver(ctx context.Context, text []byte, attempt conversation.A
 		return err
 	}
 	defer l.close()
-	l.inner.SetSalt(attempt.Salt)
+	if l.inner.SetSalt(attempt.Salt); !attempt.Again {
+		l.inner.FirstTry()
+	}
 	err = l.await(ctx, func(ctx context.Context) error {
 		delivery, err := l.Send(ctx, text)
 		if err != nil {

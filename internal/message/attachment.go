@@ -87,10 +87,10 @@ func (a Attachment) report(saved uint64) {
 // Attach sends a on a circuit of its own, and returns nil once all of it is saved. An
 // error's cause is the upload's own, unless it is ErrClosed or the stream's LossError.
 func (s *Stream) Attach(ctx context.Context, a Attachment) (err error) {
-	defer func() { err = s.Tell(err) }()
 	if err := a.check(); err != nil {
 		return refused(err)
 	}
+	defer func() { err = s.Tell(s.unattached(a.ResumeKey, err)) }()
 	turn := &turn{ctx: ctx, stream: s, places: s.uploads}
 	if err := turn.take(); err != nil {
 		return refused(err)

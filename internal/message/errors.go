@@ -80,5 +80,11 @@ var (
 	ErrUnchecked  = errors.New("the inbox no longer has the file, and the copy of it could not be checked")
 )
 
-func refused(cause error) error { return fmt.Errorf("%w: %w", ErrRefused, cause) }
+// refusedError is ErrRefused with its cause.
+type refusedError struct{ cause error }
+
+func (e refusedError) Error() string   { return fmt.Sprintf("%v: %v", ErrRefused, e.cause) }
+func (e refusedError) Unwrap() []error { return []error{ErrRefused, e.cause} }
+
+func refused(cause error) error { return refusedError{cause} }
 func unknown(cause error) error { return fmt.Errorf("%w: %w", ErrUnknown, cause) }

@@ -23,6 +23,8 @@ type Route struct {
 	// KeepAlive is how long the inbox may be quiet before it is pinged. Zero is never.
 	KeepAlive time.Duration
 	Sleep     *Sleep
+	// Resumed says that an earlier run may have sent messages beyond the state's Saved, and files.
+	Resumed bool
 }
 
 // place is where a connection goes: the inbox's address, or one of its processes.

@@ -54,19 +54,20 @@ type Stream struct {
 	// hungUpAt is a place that has ended a connection without a word, until another has worked. Its process has
 	// likely restarted and lost its prekey, so early data would only double the cost of coming back.
 	hungUpAt    string
-	welcome     *Welcome    // the latest
-	askingAgain bool        // a transfer has met a loss, and no new connection has been welcomed since
-	recalling   bool        // the inbox has asked for a whole Recall
-	midFrame    bool        // a frame has begun to arrive, and neither it nor a later one has ended
-	crawls      uint        // how often a message or reply has been given up as too slow, since the last that got through
-	trouble     error       // why the last connection failed; nil once one works
-	unsaved     error       // the outcome of the oldest message that the stream's end left without a receipt
-	loss        *LossError  // that ended the stream
-	untold      *Remains    // of that loss, until a call has returned it
-	finishing   []*Position // the attachments that the inbox has whole, and that the state has yet to show
-	foundBeside Position    // the attachment that the latest welcome shows the inbox to hold
-	transfers   []*Stream   // that are running
-	headway     Headway     // of a transfer
+	welcome     *Welcome        // the latest
+	askingAgain bool            // a transfer has met a loss, and no new connection has been welcomed since
+	recalling   bool            // the inbox has asked for a whole Recall
+	midFrame    bool            // a frame has begun to arrive, and neither it nor a later one has ended
+	crawls      uint            // how often a message or reply has been given up as too slow, since the last that got through
+	trouble     error           // why the last connection failed; nil once one works
+	unsaved     error           // the outcome of the oldest message that the stream's end left without a receipt
+	loss        *LossError      // that ended the stream
+	untold      *Remains        // of that loss, until a call has returned it
+	finishing   []*Position     // the attachments that the inbox has whole, and that the state has yet to show
+	foundBeside Position        // the attachment that the latest welcome shows the inbox to hold
+	transfers   []*Stream       // that are running
+	unsettled   map[string]bool // the resume keys of the uploads whose outcome was unknown
+	headway     Headway         // of a transfer
 }
 
 // Delivery follows one message to its outcome.
@@ -100,11 +101,12 @@ func OpenAt(ctx context.Context, state State, route Route) *Stream {
 func newStream(ctx context.Context, state State, route Route) *Stream {
 	state.Kept = min(state.Kept, state.Taken.Number)
 	s := &Stream{
-		route:   route,
-		stopped: make(chan struct{}),
-		wake:    make(chan struct{}, 1),
-		state:   state,
-		chain:   NewChain(state.Secret, state.Attachment),
+		route:     route,
+		stopped:   make(chan struct{}),
+		wake:      make(chan struct{}, 1),
+		state:     state,
+		unsettled: map[string]bool{},
+		chain:     NewChain(state.Secret, state.Attachment),
 	}
 	s.life, s.endLife = context.WithCancelCause(ctx)
 	s.ctx, s.cancel = context.WithCancelCause(s.life)
@@ -126,7 +128,7 @@ func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
 	if err := s.await(ctx, func() bool {
 		return ctx.Err() == nil && s.ctx.Err() == nil && WindowOpen(len(s.queue), s.queueBytes)
 	}); err != nil {
-		return nil, refused(err)
+		return nil, s.unsent(s.state.Saved.Number+uint64(len(s.queue))+1, err)
 	}
 	last := s.state.Saved
 	if len(s.queue) > 0 {
@@ -281,7 +283,7 @@ func (s *Stream) end(cause error, refusedOn *connection) {
 	for len(s.queue) > 0 {
 		outcome := unknown(cause)
 		if sent := s.queue[0].firstSent; sent == nil || sent == refusedOn {
-			outcome = refused(cause)
+			outcome = s.unsent(s.queue[0].position.Number, cause)
 		}
 		if s.unsaved == nil {
 			s.unsaved = outcome

@@ -74,7 +74,8 @@ func (s *Stream) openSide(ctx context.Context, state State) *Stream {
 		known.current, known.works = s.places.current, true
 	}
 	route := s.route
-	route.Sleep = nil // a transfer goes on to its end
+	route.Sleep = nil     // a transfer goes on to its end
+	route.Resumed = false // Attach allows for that
 	side := newStream(ctx, state, route)
 	side.parent, side.places = s, known
 	s.transfers = append(s.transfers, side)

@@ -1,0 +1,15 @@
+# A stream that kept sending never left a hung inbox
+
+Status: fixed
+
+**Found by** the model that tested the core. With a message every second, a stream had no receipt for minutes from a stopped process, and its status said "connected".
+
+**Cause.** The watchdog took all that the exit acknowledged for progress, and an exit goes on taking bytes however dead the inbox is. So later messages and progress frames counted for the oldest message. A hostile exit could use that too.
+
+**Fix.** Only two things count: bytes from the inbox, and the bytes of the oldest message without a receipt, if that is longer than chat.
+
+**Test.** `TestLaterMessagesDoNotHoldAStreamOnAHungInbox`.
+
+**Cost.** A busy stream now races a successor when an overloaded inbox keeps it waiting for 28 s, as a quiet one always did.
+
+**Tried or rejected.** Counting true bytes in place of whole cells would not do, since messages of 2 kB reach the same count.
