@@ -4,12 +4,10 @@ package inbox
 
 import (
 	"context"
-	"errors"
 	"net"
 	"testing"
 
 	"lanternpost/inbox/internal/store"
-	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/pgtest"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
@@ -50,12 +48,24 @@ func TestAProcessStartsWhileOneDatabaseIsDown(t *testing.T) {
 	})
 	check(in.Close())
 
-	// One that may have been restored could issue cursors which a reader has passed.
+	// One that has been restored starts too.
 	servers[0].Stop()
 	backUp(servers[1])()
-	if err := openAndClose(t, c); !errors.Is(err, kv.ErrUnavailable) {
-		t.Errorf("a restored database, with the other down, gave %v", err)
-	}
+	check(openAndClose(t, c))
 	servers[0].Resume()
 	check(openAndClose(t, c))
+}
+
+// Everything stops, and only one of two databases comes back. Its sources should get receipts.
+func TestAProcessStartsOnTheOneDatabaseThatIsBack(t *testing.T) {
+	t.Parallel()
+	first, second := pgtest.Start(t), pgtest.Start(t)
+	c := Config{Dir: t.TempDir(), Postgres: pgtest.URL("postgres", first) + alone, MorePostgres: []string{pgtest.URL("postgres", second) + alone}}
+	check(openAndClose(t, c))
+	first.Stop()
+	second.Stop()
+	first.Resume()
+	if err := openAndClose(t, c); err != nil {
+		t.Error(err)
+	}
 }

@@ -94,8 +94,8 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 	route("GET /v1/messages", in.serveMessages)
 	route("DELETE /v1/messages", func(r *request) (any, error) {
-		through, reader := Cursor(r.required("through")), r.reader()
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.trim(ctx, reader, through) })
+		through := r.cursor("through", Cursor(r.required("through")))
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Trim(ctx, through) })
 	})
 	route("DELETE /v1/messages/{cursor}", func(r *request) (any, error) {
 		cursor := Cursor(r.required("cursor"))
@@ -113,16 +113,16 @@ func (in *Inbox) Handler(token string) http.Handler {
 		})
 	})
 	route("DELETE /v1/streams/{stream}", func(r *request) (any, error) {
-		stream, through, reader := r.stream("stream"), Cursor(r.number("through", uint64(Newest))), r.reader()
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.deleteStream(ctx, reader, stream, through) })
+		stream, through := r.stream("stream"), r.cursor("through", Newest)
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.DeleteStream(ctx, stream, through) })
 	})
 	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
-		stream, after, limit, reader := r.stream("stream"), Cursor(r.number("after", 0)), r.limit(), r.reader()
+		stream, after, limit := r.stream("stream"), r.cursor("after", 0), r.limit()
 		return r.unlessBad(func(ctx context.Context) (any, error) {
 			if err := r.pages.reserve(ctx, in.transit, 1); err != nil {
 				return nil, err
 			}
-			return in.readStream(ctx, reader, stream, after, limit)
+			return in.ReadStream(ctx, stream, after, limit)
 		})
 	})
 	route("GET /v1/streams/{stream}/replies", func(r *request) (any, error) {
@@ -168,13 +168,13 @@ func (in *Inbox) Handler(token string) http.Handler {
 }
 
 func (in *Inbox) serveMessages(r *request) (any, error) {
-	after, limit, seconds, reader := Cursor(r.number("after", 0)), r.limit(), r.number("wait", 0), r.reader()
+	after, limit, seconds := r.cursor("after", 0), r.limit(), r.number("wait", 0)
 	return r.unlessBad(func(ctx context.Context) (any, error) {
 		read := func() ([]Message, error) {
 			if err := r.pages.reserve(ctx, in.transit, in.store.Databases()); err != nil {
 				return nil, err
 			}
-			messages, err := in.read(ctx, reader, after, limit)
+			messages, err := in.Read(ctx, after, limit)
 			if len(messages) == 0 {
 				r.pages.keep(0)
 			}

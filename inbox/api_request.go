@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"time"
 
-	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
 )
 
@@ -64,11 +63,10 @@ func (r *request) number(name string, otherwise uint64) uint64 {
 
 func (r *request) limit() int { return int(min(r.number("limit", 0), MaxPage)) }
 
-func (r *request) reader() store.Reader {
-	if !r.unread.Has("restored") {
-		return store.Reader{}
-	}
-	return store.Reader{Exact: true, Restored: Cursor(r.required("restored"))}
+// cursor reads a place in the log. A reader may send back the `restored` of an error with it, which the cursor itself shows.
+func (r *request) cursor(name string, otherwise Cursor) Cursor {
+	r.number("restored", 0)
+	return Cursor(r.number(name, uint64(otherwise)))
 }
 
 func (r *request) stream(name string) (id StreamID) {

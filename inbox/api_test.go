@@ -63,9 +63,6 @@ func testAPI(t *testing.T, r *rig) {
 		t.Errorf("replies %+v", replies)
 	}
 	resume := must(remote.Status(r.ctx)).Head
-	if len(r.databases()) > 1 { // it says nothing of the others
-		resume = 0
-	}
 	_, err = remote.Read(r.ctx, all[3].Cursor+3, 0) // of the same database, if there are three
 	if lost, ok := errors.AsType[*LostError](err); !ok || lost.Resume != resume {
 		t.Errorf("a cursor from the future gave %v", err)

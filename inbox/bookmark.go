@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"lanternpost/inbox/internal/store"
@@ -21,9 +22,10 @@ const cursorsApart = 1 << 16
 type Bookmark struct {
 	// After is the cursor to read on from.
 	After Cursor `json:"after"`
-	// Restored is as in [Status], for the restore that the reader last went back for.
+	// Restored is as in [Status], so the rest outlasts a renumbering of the log. [Inbox.Follow] has Rewind
+	// keep it right. A reader that uses Read instead takes it from the status whenever After is 0.
 	Restored Cursor `json:"restored,omitzero"`
-	// Read has the first and last cursors of the stretches that have been read, in order.
+	// Read has the first and last cursors of the stretches that have been read, in order, less Restored.
 	Read [][2]Cursor `json:"read"`
 	// Ends has, for the stretch with each first cursor, how far after that its ends are, the latest first.
 	// A stretch that is not listed was read whole.
@@ -34,6 +36,10 @@ type Bookmark struct {
 func (b *Bookmark) Pass(cursor Cursor) (isNew bool) {
 	before := b.After
 	b.After = cursor
+	if cursor < b.Restored { // so that is not the inbox's
+		b.Restored = 0
+	}
+	before, cursor = before-b.Restored, cursor-b.Restored
 	byFirst := func(a, b [2]Cursor) int { return cmp.Compare(a[0], b[0]) }
 	if len(b.Ends) == 0 {
 		b.Ends = map[Cursor][]Cursor{}
@@ -58,7 +64,20 @@ func (b *Bookmark) Pass(cursor Cursor) (isNew bool) {
 // Rewind takes the bookmark back to where the store may first hold something that has not been read.
 func (b *Bookmark) Rewind(lost *LostError) { b.After, b.Restored = lost.Resume, lost.Restored }
 
-func (b *Bookmark) reader() store.Reader { return store.Reader{Exact: true, Restored: b.Restored} }
+// checked returns a page that follows the bookmark, unless its cursors are in another numbering.
+// The inbox itself refuses any place but 0 then.
+func (b *Bookmark) checked(ctx context.Context, page []Message, err error, status func(context.Context) (Status, error)) ([]Message, error) {
+	if err != nil || b.After != 0 {
+		return page, err
+	}
+	now, err := status(ctx)
+	if err != nil {
+		return nil, err
+	} else if now.Restored != b.Restored {
+		return nil, &LostError{Resume: now.Restored, Restored: now.Restored}
+	}
+	return page, nil
+}
 
 // Several databases take turns within a stretch, and one may have been an older copy while the stretch was
 // read. Each issues the cursors with one remainder by their number, which a Bookmark does not know. So a

@@ -95,7 +95,6 @@ func TestTheFoldersRecordMakesNoServiceSkip(t *testing.T) {
 			t.Parallel()
 			for seed := range *restoreSeeds {
 				s := newDatabasesStory(t, fmt.Sprint("seed ", seed), seed%3 == 0, fromOwnFiles(count)...).keepFolder()
-				s.follows = seed%3 == 1
 				s.play(seed, 60)
 			}
 		})
@@ -141,7 +140,6 @@ func TestAPageThatIsLostClearsNoDoubt(t *testing.T) {
 
 func TestNoOtherReaderMisleadsAServiceThatFollows(t *testing.T) {
 	s := newDatabasesStory(t, "another reader", false, restorableDisk(), restorableDisk())
-	s.follows = true
 	s.hideAndBringBack(false)
 	s.all()
 	_, remote := s.serveAPI()

@@ -85,7 +85,8 @@ func TestAnotherReaderDoesNotHideARestoreFromTheService(t *testing.T) {
 	s := newDatabasesStory(t, "two readers", true, restorableDisk(), restorableDisk())
 	s.hideAndBringBack(false)
 	_, remote := s.serveAPI()
-	other, texts := Bookmark{After: s.place.After}, ""
+	old := s.place.After
+	other, texts := Bookmark{After: old}, ""
 	for len(texts) < s.made {
 		page, err := remote.Follow(s.ctx, other, 1)
 		if lost, ok := errors.AsType[*LostError](err); ok {
@@ -95,7 +96,7 @@ func TestAnotherReaderDoesNotHideARestoreFromTheService(t *testing.T) {
 		}
 	}
 	s.readAll()
-	if _, err := remote.Follow(s.ctx, Bookmark{After: s.place.After}, 1); texts != "1234" || !errors.As(err, new(*LostError)) {
+	if _, err := remote.Follow(s.ctx, Bookmark{After: old}, 1); texts != "1234" || !errors.As(err, new(*LostError)) {
 		t.Errorf("one reader got %q, and a later one %v", texts, err)
 	}
 }

@@ -25,30 +25,26 @@ func TestARefusedTrimLeavesTheReadersCursorInDoubt(t *testing.T) {
 	s.readAll()
 }
 
-// newRereadStory returns a service that follows and has read all again since a restore, and a stream
-// of another database than the one that issued its cursor.
-func newRereadStory(t *testing.T) (*databasesStory, StreamID) {
-	s := newDatabasesStory(t, "read again", false, restorableDisk(), restorableDisk())
-	s.follows = true
-	s.hideAndBringBack(false)
-	s.readAll()
-	return s, must(s.read(s.ctx, s.reader(), 0, 1))[0].Stream
-}
-
-func TestAStreamsRequestsTakeRestored(t *testing.T) {
-	s, stream := newRereadStory(t)
-	_, remote := s.serveAPI()
-	before := len(s.held())
-	for _, restored := range []Cursor{0, s.place.Restored} {
-		place := fmt.Sprintf("%d&restored=%d", s.place.After, restored)
-		_, err := remote.messages(s.ctx, "streams/%s/messages?after=%s", stream, place)
-		for _, err := range []error{err, remote.delete(s.ctx, "streams/%s?through=%s", stream, place)} {
-			if restored == 0 && !errors.As(err, new(*LostError)) || restored != 0 && err != nil {
-				t.Errorf("restored=%d gave %v", restored, err)
+// The service has read all again since a restore, and its cursor is another database's than the stream's.
+func TestAStreamsRequestsTakeOnlyTheCursorsSinceARenumbering(t *testing.T) {
+	for _, suffix := range []string{"", "&restored=1"} {
+		s := newDatabasesStory(t, "read again", false, restorableDisk(), restorableDisk())
+		s.hideAndBringBack(false)
+		old := s.place.After
+		s.readAll()
+		_, remote := s.serveAPI()
+		before, stream := len(s.held()), s.all()[0].Stream
+		for _, cursor := range []Cursor{old, s.place.After} {
+			place := fmt.Sprint(cursor, suffix)
+			_, err := remote.messages(s.ctx, "streams/%s/messages?after=%s", stream, place)
+			for _, err := range []error{err, remote.delete(s.ctx, "streams/%s?through=%s", stream, place)} {
+				if cursor == old && !errors.As(err, new(*LostError)) || cursor != old && err != nil {
+					t.Errorf("%s gave %v", place, err)
+				}
 			}
 		}
-	}
-	if left := len(s.held()); left != before-1 {
-		t.Errorf("%d of %d messages are left", left, before)
+		if left := len(s.held()); left != before-1 {
+			t.Errorf("%d of %d messages are left", left, before)
+		}
 	}
 }

@@ -154,20 +154,17 @@ func (r *Remote) Read(ctx context.Context, after Cursor, limit int) ([]Message, 
 }
 
 // Wait is [Inbox.Wait].
-func (r *Remote) Wait(ctx context.Context, after Cursor, limit int) ([]Message, error) {
-	return r.await(ctx, fmt.Sprintf("after=%d&limit=%d", after, page(limit)))
+func (r *Remote) Wait(ctx context.Context, after Cursor, limit int) (messages []Message, err error) {
+	for len(messages) == 0 && err == nil {
+		messages, err = r.messages(ctx, "messages?after=%d&limit=%d&wait=60", after, page(limit))
+	}
+	return messages, err
 }
 
 // Follow is [Inbox.Follow].
 func (r *Remote) Follow(ctx context.Context, at Bookmark, limit int) ([]Message, error) {
-	return r.await(ctx, fmt.Sprintf("after=%d&limit=%d&restored=%d", at.After, page(limit), at.Restored))
-}
-
-func (r *Remote) await(ctx context.Context, query string) (messages []Message, err error) {
-	for len(messages) == 0 && err == nil {
-		messages, err = r.messages(ctx, "messages?%s&wait=60", query)
-	}
-	return messages, err
+	messages, err := r.Wait(ctx, at.After, limit)
+	return at.checked(ctx, messages, err, r.Status)
 }
 
 // ReadStream is [Inbox.ReadStream].
@@ -289,7 +286,16 @@ func (r *Remote) Replies(ctx context.Context, stream StreamID, after uint64, lim
 
 // Streams is [Inbox.Streams].
 func (r *Remote) Streams(ctx context.Context, after StreamID, limit int) ([]Stream, error) {
-	return get[[]Stream](ctx, r, "streams?after=%s&limit=%d", after, page(limit))
+	listed, err := get[[]struct {
+		Stream
+		Received *uint64 `json:"replies_received"`
+	}](ctx, r, "streams?after=%s&limit=%d", after, page(limit))
+	streams := make([]Stream, len(listed))
+	for i, one := range listed {
+		streams[i] = one.Stream
+		streams[i].RepliesReceived = *cmp.Or(one.Received, &one.RepliesTaken) // all that an inbox knows until it is upgraded
+	}
+	return streams, err
 }
 
 // Status is [Inbox.Status].
@@ -306,9 +312,7 @@ func (r *Remote) Trim(ctx context.Context, through Cursor) error {
 }
 
 // TrimFollowed is [Inbox.TrimFollowed].
-func (r *Remote) TrimFollowed(ctx context.Context, at Bookmark) error {
-	return r.delete(ctx, "messages?through=%d&restored=%d", at.After, at.Restored)
-}
+func (r *Remote) TrimFollowed(ctx context.Context, at Bookmark) error { return r.Trim(ctx, at.After) }
 
 // DeleteStream is [Inbox.DeleteStream].
 func (r *Remote) DeleteStream(ctx context.Context, stream StreamID, through Cursor) error {

@@ -59,7 +59,8 @@ type databasesStory struct {
 	made      int
 	place     Bookmark
 	bare      bool // it keeps only place.After
-	follows   bool // it uses Follow and TrimFollowed
+	once      bool // it must be given nothing twice
+	disturbed bool // before each step, another may read the log, or a page may be lost
 	given     map[string]bool
 }
 
@@ -103,16 +104,12 @@ func (s *databasesStory) held() map[string]bool {
 	return texts
 }
 
-func (s *databasesStory) reader() store.Reader {
-	if s.follows {
-		return s.place.reader()
-	}
-	return store.Reader{}
-}
-
 // readPage reports whether the service may have more to read.
 func (s *databasesStory) readPage(limit int) (more bool) {
-	page, err := s.read(s.ctx, s.reader(), s.place.After, limit)
+	if s.place.After == 0 && !s.bare {
+		s.place.Restored = must(s.Status(s.ctx)).Restored
+	}
+	page, err := s.Read(s.ctx, s.place.After, limit)
 	if lost, ok := errors.AsType[*LostError](err); ok {
 		if s.place.After = lost.Resume; !s.bare {
 			s.place.Rewind(lost)
@@ -121,7 +118,7 @@ func (s *databasesStory) readPage(limit int) (more bool) {
 	}
 	for _, m := range must(page, err) {
 		text := string(m.Body)
-		if isNew := s.place.Pass(m.Cursor); isNew == s.given[text] && !s.bare {
+		if isNew := s.place.Pass(m.Cursor); isNew == s.given[text] && !s.bare || s.once && s.given[text] {
 			s.t.Fatalf("%s: the bookmark says of message %s that new is %v", s.name, text, isNew)
 		}
 		s.given[text] = true
@@ -141,7 +138,7 @@ func (s *databasesStory) readAll() {
 
 func (s *databasesStory) trim() {
 	before := s.held()
-	if err := s.Inbox.trim(s.ctx, s.reader(), s.place.After); !errors.As(err, new(*LostError)) {
+	if err := s.Trim(s.ctx, s.place.After); !errors.As(err, new(*LostError)) {
 		check(err)
 	}
 	after := s.held()
@@ -158,7 +155,13 @@ func (s *databasesStory) play(seed uint64, steps int) {
 	for i, database := range s.databases {
 		backups[i] = []func(){database.wipe}
 	}
+	others := rand.New(rand.NewPCG(seed, 41))
 	for range steps {
+		if s.disturbed && others.IntN(3) == 0 {
+			s.all()
+		} else if s.disturbed {
+			_, _ = s.Read(s.ctx, s.place.After, 0)
+		}
 		switch step, some := random.IntN(24), 1+random.IntN(1<<len(s.databases)-1); {
 		case step < 9:
 			s.write(random.IntN(len(s.databases)))

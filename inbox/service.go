@@ -98,12 +98,8 @@ func toMessages(entries []store.Entry, err error) ([]Message, error) {
 // its Resume. To act on each message exactly once, store its ID and its cursor in the same
 // transaction as the action, and skip one whose ID is stored already.
 func (in *Inbox) Read(ctx context.Context, after Cursor, limit int) ([]Message, error) {
-	return in.read(ctx, store.Reader{}, after, limit)
-}
-
-func (in *Inbox) read(ctx context.Context, reader store.Reader, after Cursor, limit int) ([]Message, error) {
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
-		return in.nextMessages(in.store.ReadAs(ctx, reader, after, page(limit)))
+		return in.nextMessages(in.store.Read(ctx, after, page(limit)))
 	})
 }
 
@@ -112,12 +108,11 @@ func (in *Inbox) Wait(ctx context.Context, after Cursor, limit int) ([]Message, 
 	return in.await(ctx, nil, func() ([]Message, error) { return in.Read(ctx, after, limit) })
 }
 
-// Follow is Wait for a reader with a Bookmark. Use it with several databases. The inbox can follow
-// only one reader of bare cursors through a restore, whereas those that use Follow cannot disturb each other.
+// Follow is Wait for a reader with a Bookmark. It also returns a [LostError] if the Bookmark
+// has yet to hear that the log has been renumbered.
 func (in *Inbox) Follow(ctx context.Context, at Bookmark, limit int) ([]Message, error) {
-	return in.await(ctx, nil, func() ([]Message, error) {
-		return in.read(ctx, at.reader(), at.After, limit)
-	})
+	messages, err := in.Wait(ctx, at.After, limit)
+	return at.checked(ctx, messages, err, in.Status)
 }
 
 // await reads until there is a message. Once the time is up, it returns what one more read finds,
@@ -142,12 +137,8 @@ func (in *Inbox) await(ctx context.Context, timeUp <-chan time.Time, read func()
 
 // ReadStream is Read for one stream. It returns ErrNotFound if the inbox does not know the stream.
 func (in *Inbox) ReadStream(ctx context.Context, stream StreamID, after Cursor, limit int) ([]Message, error) {
-	return in.readStream(ctx, store.Reader{}, stream, after, limit)
-}
-
-func (in *Inbox) readStream(ctx context.Context, reader store.Reader, stream StreamID, after Cursor, limit int) ([]Message, error) {
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
-		return toMessages(in.store.ReadStreamAs(ctx, reader, stream, after, page(limit)))
+		return toMessages(in.store.ReadStream(ctx, stream, after, page(limit)))
 	})
 }
 
@@ -208,27 +199,17 @@ func (in *Inbox) Delete(ctx context.Context, cursor Cursor) error {
 // replies that were made before the next one. A reply that its source has yet to
 // take is deleted as soon as it is taken.
 func (in *Inbox) Trim(ctx context.Context, through Cursor) error {
-	return in.trim(ctx, store.Reader{}, through)
+	return in.do(ctx, func(ctx context.Context) error { return in.store.Trim(ctx, through) })
 }
 
-// TrimFollowed is Trim, through a Bookmark's place, for a reader that uses Follow.
-func (in *Inbox) TrimFollowed(ctx context.Context, at Bookmark) error {
-	return in.trim(ctx, at.reader(), at.After)
-}
-
-func (in *Inbox) trim(ctx context.Context, reader store.Reader, through Cursor) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.TrimAs(ctx, reader, through) })
-}
+// TrimFollowed is Trim, through a Bookmark's place.
+func (in *Inbox) TrimFollowed(ctx context.Context, at Bookmark) error { return in.Trim(ctx, at.After) }
 
 // DeleteStream deletes a stream's messages up to and including a cursor, its
 // unfinished attachments, and its replies. A reply that the source has yet to take is
 // deleted as soon as it is taken. The source can write again.
 func (in *Inbox) DeleteStream(ctx context.Context, stream StreamID, through Cursor) error {
-	return in.deleteStream(ctx, store.Reader{}, stream, through)
-}
-
-func (in *Inbox) deleteStream(ctx context.Context, reader store.Reader, stream StreamID, through Cursor) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStreamAs(ctx, reader, stream, through) })
+	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStream(ctx, stream, through) })
 }
 
 // Ban refuses all of a stream's connections, those that are open too, or lifts that. It

@@ -1,40 +1,36 @@
 # With several databases, a restore made a reader skip a message
 
-Status: partly fixed
+Status: partly fixed; for the rest no fix is possible
 
-**Found by** the testers of the stores and of PostgreSQL (the scripts stores/01, stores/k4 and postgres/10). A saved message was never given to the service, and its next trim deleted it.
+**Found by** the testers of the stores and of PostgreSQL (the scripts stores/01, stores/k4 and postgres/10), and again by the testers of each repair. A saved message was never given to the service, and its next trim deleted it.
 
-**Causes and fixes.**
+**Causes.**
 
-1. A restored database started after the others' heads, though only their floors showed how far the reader had been. It now heeds both.
-2. A term covered the cursors that it leapt over while it followed another database, so a lost cursor passed for known. A leap of over 2^20 now ends the term.
-3. The service could read past a message while an older copy lacked it. When it came back, every database knew the cursor.
-   The inbox now notices a restore: PostgreSQL names its copy of the table, and each database records the terms in which the others were read.
-   Every older cursor is then refused until the log has been given that far again from 0.
-4. A Bookmark's stretch stood for every database's cursors. It now keeps the last cursor with each remainder, for every possible number of databases.
+1. A restored database started after the others' heads, though only their floors showed how far the reader had been. It now heeds both, and the ledger in `cursors.json`.
+2. A term covered the cursors that it leapt over while it followed another database. A leap of over 2^20 now ends the term.
+3. A Bookmark's stretch stood for every database's cursors. It now keeps the last cursor with each remainder.
+4. The service could read past a message while an older copy lacked it. When the message came back, every database knew the cursor. [One database](bug-one-database-skips.md) can do that too.
 
-The tester of that fix then lost a message in three more ways.
+**What did not work for the fourth.** The inbox put all older cursors in doubt after any restore, until they had been given again. But a reader that has gone back shows the same cursors as one that has not.
+So a lost page, a trim or an operator's look cleared the doubt (the scripts break-reading/02 and 05, and second-inbox/02). A list of refused cursors and a parameter `restored` each mended one case.
+Moving the returned messages to the log's end breaks a stream's order, and fools a Bookmark. A `place` with a cursor for each database does nothing for a service that sends a number.
 
-5. The page that cleared the doubt never reached the service, which showed its old cursor again (the script break-reading/02). A refused cursor now stays in doubt until the reader has asked for the page that begins with it.
-6. The server came back from its own files, so no database recalled the older copy's run (break-reading/04). The folder's ledger now recalls the terms too.
-7. An operator looked at the log first, which cleared the doubt (break-reading/05). Only a second reader could pass `restored`, since a trim did not take it. Now every reader can, and the manual's steps do.
+**Fix.** The doubts are gone, and the inbox keeps nothing about any one reader.
 
-The tester of those repairs found a gap in 5 (the script second-inbox/02). Only the last refused cursor was kept, so a trim through an earlier one took its place, and a lost page cleared the doubt again.
-The last 32 are now kept, which `TestARefusedTrimLeavesTheReadersCursorInDoubt` needs. Repair 7 brought [a false refusal](bug-stream-cursor-refused.md).
+- When a restore shows, the ledger's tree of terms says whether the copy lies in the past of the one that was last read. If so, every cursor stays true, and nothing is refused or repeated.
+- Otherwise the log is *renumbered*: a random number of over 2^46 is added to every cursor that a reader sees. No old cursor falls in a term, so it is refused for good, whoever shows it. A Bookmark subtracts the number.
+- Each of several databases records how far the log has been given, before a page leaves. If all go back unnoticed, a cursor past that mark is refused, in a trim too. So a trim deletes no message that no reader has come to.
+- A term starts after all that the ledger knows, so two copies' terms no longer overlap under a wrong clock.
 
-**What did not work.** A `place` with a cursor for each database was not built. It does nothing for a service that sends a number, and the cursor with `restored` is as exact wherever the restore is noticed. Moving the returned messages to the log's end gives them new
-cursors, and breaks a stream's order. Comparing floors takes a crash between two databases' commits for a restore.
+**What is left, and why.** Take backups of the folder and all databases, holding a1, b1 and a2. In one history the service then reads all three. In the other it reads a1 and a2 beside an older copy of b. Restore all the backups, and let another program read the log.
+The stores, the folder and the service's cursor are now the same in both. The cursors could differ only if the first, ordinary restore had renumbered, and a service written for fde07fa would then act twice after every restore.
+The same holds if the other reader, or a page that the service lost, came before the backups. Backups by earlier releases and lone databases have no mark, so there it takes no other reader.
+The mark recalls one stretch that a reader leapt by starting from `head`, and a second leap counts as given. With several folders, one that saw nothing of the restore in between is like one that went back.
+Without the ledger, two copies' terms can still overlap by chance under a wrong clock, since a cursor has no bits to spare.
 
-**What is left.**
+**Tests.** `TestAServiceSkipsNothingWhicheverDatabasesAreRestored` and `TestOtherReadersAndLostPagesMakeNoServiceSkip` restore any of up to three databases at random.
+`TestOneReaderOfBareCursorsMisleadsNoOther`, `TestAServiceSkipsNothingIfTheFolderAndAllServersGoBack` and `TestCopiesThatStartAtOneInstantIssueDifferentCursors` fail with the doubts.
+`TestAFilesCursorOutlastsRenumberings` and `TestABookmarkThatBeginsAfterARenumberingOutlastsTheNext` cover the renumbering. `TestKnownBugDatabasesSkip` shows what is left.
 
-- Two programs that both show a bare cursor cannot be told apart. A look from 0 and then the service's old cursor are the very requests of one reader that has gone back. To refuse them once would fail every program that pages from 0. The script break-reading/05 still shows it.
-- If the folder goes back too, and every database comes back from its server's own files or from dumps made by fde07fa, nothing records that anything happened in between. Only a `place` would cover that.
-- A program without `restored` can skip if it loses a page after 32 other cursors have been refused since its own.
-- Under wrong clocks, two copies' terms can overlap by chance.
-- By reading: a dump under load can hold a message and lack another lane's earlier one. A bare cursor on one database skips that one if the service was behind the dump, reads its end after a restore and nothing newer, and a later dump is then restored.
-
-**Tests.** `TestAServiceSkipsNothingWhicheverDatabasesAreRestored` restores any of up to three databases at random. On fde07fa it fails for two and for three, with a cursor and with a Bookmark.
-`TestAMessageThatComesBackBehindTheServiceIsRead` and `TestADatabaseDoesNotKnowTheCursorsThatItLeaptOver` fail there too. `TestTheOtherDatabasesNoticeARestore` and `TestAnotherReaderDoesNotHideARestoreFromTheService` cover the rest of the first fix.
-`TestAPageThatIsLostClearsNoDoubt`, `TestTheFolderNoticesThatEveryServerHasGoneBack` and `TestNoOtherReaderMisleadsAServiceThatFollows` cover the last three. `TestKnownBugDatabasesSkip` shows the first two that are left.
-
-**Cost.** One more row in each of several databases. The first read of a term makes up to two more commits in each, and writes the ledger. Each page that is read again, and each refusal of a bare cursor, makes one. Restoring any database has the service read from 0.
+**Cost.** Each page makes one more commit in each of several databases. After a renumbering, a service that knows messages only by a set of cursors acts on them again, and so does a Bookmark that is used with `Read` and was not told `restored`.
+Cursors can fall at about one renumbering in twenty. A cursor from a stream's page can be refused for the log after a restart, if no reader of the log has come so far.

@@ -1,6 +1,6 @@
 # After a restore, a service acted twice
 
-Status: partly fixed
+Status: partly fixed; for the rest no fix is possible
 
 **Found by** the testers of the stores and of PostgreSQL (the scripts stores/k10 and postgres/11).
 
@@ -8,12 +8,17 @@ Status: partly fixed
 
 **Fix.** Each message has an `id`, from its place in its stream's chain. The recipe stores that with the action, and uses it as the reply's key. A Bookmark keeps all its stretches.
 
-A service that stores only a cursor cannot be helped: the restored store equals one that never had the message. So stores/k10 passes only with the mended recipe.
+A service that stores only a cursor is given nothing again after an ordinary restore, of one database or of several, if the inbox's folder stays. Its `cursors.json` shows that the lost cursor descends from the backup.
+
+**What cannot be mended.** Two cases, both in the first half of stores/k10, which passes only with the mended recipe.
+
+- A message whose receipt was lost is saved again. The restored store equals one that never had it, so it cannot know the cursor that it had.
+- The folder goes back with the store. The lost cursor may then be from the backup's own future, where the service has had everything, or from an empty start, where it has had nothing (the script stores/k1). The store and the request are the same in both. fde07fa guessed the first, and skipped.
 
 The fix brought a bug, which its tester showed with the script break-reading/03. An inbox that was not yet upgraded gave no `id`, so the new messenger took every letter for the first, and deleted it undelivered.
 `Remote` now gives such a message the ID that the upgraded inbox will. `TestAnEarlierInboxsMessagesGetTheirIDs` fails without that.
 
-**Tests.** `TestTheRecipeActsOnceAcrossRestores` runs the recipe, which with the cursor on fde07fa acts three times. `TestABookmarkKnowsExactlyWhatItHasPassed` fails there too.
+**Tests.** `TestOrdinaryRestoresRepeatNothing` and `TestOrdinaryRestoresOfSeveralDatabasesRepeatNothing` keep only a cursor. `TestTheRecipeActsOnceAcrossRestores` runs the recipe, which with the cursor on fde07fa acts three times. `TestABookmarkKnowsExactlyWhatItHasPassed` fails there too.
 `TestABookmarkStaysSmall` demanded the limit of 256, and now bounds the size of one run.
 
 **Cost.** A service stores an ID for each message. A Bookmark grows with each run of the inbox, without limit.

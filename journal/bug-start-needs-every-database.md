@@ -1,6 +1,6 @@
 # An inbox did not start while a database was down or recovering
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the testers of the stores and of the operator's tools, both models (the scripts stores/05 and operator/12).
 
@@ -9,13 +9,11 @@ Status: partly fixed
 **Cause.** Opening needed every database, because a restored one must issue its cursors after the others' heads. The driver joins the errors of all its attempts,
 and "server refused TLS" among them was taken for the cause.
 
-**Fix.** Each attempt is judged by itself, and a failure is final only if every host's is. With several databases, a process that has seen them all notes in each which run of the server and which copy
-of the table it is using. A process that cannot reach them all serves those whose note still holds, since they cannot have been restored, and takes in the rest when they are back.
+**Fix.** Each attempt is judged by itself, and a failure is final only if every host's is. A process serves each database that it reaches, and takes in the rest when they are back.
+If one had been restored, and has saved messages behind a reader meanwhile, the log is [renumbered](bug-databases-skip.md) before it is read. An empty database still waits, since it would get its place for good.
 
-**Test.** `TestAServerThatIsNotReadyIsNoWrongSetting` and `TestAProcessStartsWhileOneDatabaseIsDown`.
+**What did not work.** At first a process served only those databases that could not have been restored. A restart looks like a return from an old disk, so that left out every server that had restarted.
 
-**Cost.** One row in each of several databases. `Open` now succeeds with some databases down. A wrong password with one host down makes `run` wait, with both errors in its log, where it used to exit.
+**Tests.** `TestAServerThatIsNotReadyIsNoWrongSetting`, `TestAProcessStartsWhileOneDatabaseIsDown`, `TestAProcessStartsOnTheOneDatabaseThatIsBack` and `TestADatabaseThatStartsAloneMakesNoReaderSkip`.
 
-**Left.** A database that has restarted while no process with all in sight was running still waits for the others. A restart looks like a return from an old disk,
-and serving it could put a message behind the service's cursor.
-`TestKnownBugStartNeedsEveryDatabase` shows it.
+**Cost.** `Open` now succeeds with some databases down. A wrong password with one host down makes `run` wait, with both errors in its log, where it used to exit.

@@ -1,13 +1,14 @@
 # After a restore, a stream's requests refused the service's cursor
 
-Status: partly fixed
+Status: fixed
 
-**Found by** the tester of the inbox's later repairs (the script second-inbox/01). One of several databases is restored, and a service that sends `restored` reads the whole log again.
-Reading a stream after its cursor, or deleting one through it, still got `unknown_cursor` if another database had issued that cursor. That lasted until the service had a newer one. Nothing was lost.
+**Found by** the tester of the inbox's later repairs (the script second-inbox/01). One of several databases was restored, and a service read the whole log again.
+Reading a stream after its cursor, or deleting one through it, still got `unknown_cursor` if another database had issued that cursor. Nothing was lost.
 
-**Cause.** Only a reader without `restored` clears the [doubt about older cursors](bug-databases-skip.md), and a stream's requests did not take `restored`.
+**Cause.** Older cursors were in doubt unless a request carried `restored`. Adding that parameter to the HTTP requests left out the Go methods and `inbox delete`.
 
-**Fix.** Both HTTP requests take it. `TestAStreamsRequestsTakeRestored` fails without that.
+**Fix.** [No cursor is in doubt any more](bug-databases-skip.md), so a cursor that the log has just given works in every request.
 
-**What is left.** `ReadStream` and `DeleteStream` in Go, and `inbox delete --through`, have no way to give it. That takes new methods, which nobody has written.
-A cursor of the stream's own messages always works. `TestKnownBugStreamCursorRefused` shows the rest.
+**Test.** `TestAStreamsRequestsTakeOnlyTheCursorsSinceARenumbering`.
+
+**Cost.** None of its own.

@@ -206,10 +206,8 @@ func (c *inboxFollowCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	if err != nil {
 		return err
 	}
-	var place inbox.Bookmark
-	if place.Pass(*cmp.Or(c.After, &status.Head)); place.After == 0 {
-		place.Restored = status.Restored
-	}
+	place := inbox.Bookmark{Restored: status.Restored}
+	place.Pass(*cmp.Or(c.After, &status.Head))
 	for said := ""; ; {
 		messages, err := remote.Follow(ctx, place, 0)
 		if ctx.Err() != nil {

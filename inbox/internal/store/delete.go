@@ -16,7 +16,7 @@ const deleteStep = 1024
 // Delete deletes the entry at a cursor. A retry of it is still recognised.
 func (store *Store) Delete(ctx context.Context, cursor Cursor) error {
 	s := store.issuer(cursor)
-	entry, err := s.entry(ctx, cursor)
+	entry, cursor, err := s.entry(ctx, cursor)
 	if err != nil {
 		return err
 	}
@@ -31,17 +31,12 @@ func (store *Store) Delete(ctx context.Context, cursor Cursor) error {
 // Trim deletes every entry up to and including a cursor, and dismisses the replies that
 // were made before any later entry.
 func (store *Store) Trim(ctx context.Context, through Cursor) error {
-	return store.TrimAs(ctx, Reader{}, through)
-}
-
-// TrimAs is Trim for any reader.
-func (store *Store) TrimAs(ctx context.Context, reader Reader, through Cursor) error {
 	for {
-		log, err := store.settled(ctx, through, reader)
+		log, err := store.settled(ctx, through)
 		if err != nil {
 			return err
 		}
-		if err := store.inAll(func(i int, s *shard) error { return s.trim(ctx, through, log.spans[i]) }); !errors.Is(err, errNewTerm) {
+		if err := store.inAll(func(i int, s *shard) error { return s.trim(ctx, log.after, log.spans[i]) }); !errors.Is(err, errNewTerm) {
 			return err
 		}
 	}
@@ -68,8 +63,13 @@ func (s *shard) trim(ctx context.Context, through Cursor, settled span) error {
 		from = 0
 	}
 	s.mu.Unlock()
-	// A cursor from before a restore must not delete what came after it, so each commit checks it again.
-	check := func(t *txn) error { return t.checkCursor(through) }
+	// A cursor from before a restore must not delete what came with it or after it.
+	check := func(t *txn) error {
+		if t.Term.Start != settled.from {
+			return errNewTerm
+		}
+		return nil
+	}
 	sweeps := []func() error{
 		func() error {
 			return s.each(ctx, logKey(from+1), logKey(through+1), check, func(pair kv.Pair) (task, error) {
@@ -109,26 +109,23 @@ func (s *shard) dismissal(pair kv.Pair) (task, error) {
 // DeleteStream deletes a stream's entries up to and including a cursor, and its
 // unfinished attachments. It dismisses its replies. The cursor may be Newest.
 func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) error {
-	return store.DeleteStreamAs(ctx, Reader{}, id, through)
-}
-
-// DeleteStreamAs is DeleteStream for any reader.
-func (store *Store) DeleteStreamAs(ctx context.Context, reader Reader, id message.StreamID, through Cursor) error {
 	s := store.of(id)
 	if through != Newest {
-		if err := store.checkElsewhere(ctx, s, reader, through); err != nil {
+		if err := store.checkElsewhere(ctx, s, through); err != nil {
 			return err
 		}
 	}
 	// What comes during the call is spared, so that it ends.
-	last, err := onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (extent, error) {
-		last := extent{min(through, t.Head), stream.Replies.Count, t.Term.Start}
+	last, err := onStream(ctx, s, id, operation{expect: []key{in(tableCopy)}}, func(t *txn, stream *stream) (extent, error) {
+		last := extent{t.copy().Numbering, t.Head, stream.Replies.Count, t.Term.Start}
 		if !stream.exists() {
 			return last, ErrNotFound
 		} else if through == Newest {
 			return last, nil
 		}
-		return last, t.checkCursor(through)
+		_, cursor, err := t.stored(through)
+		last.cursor = min(cursor, t.Head)
+		return last, err
 	})
 	for term := Cursor(0); err == nil && term != last.term; { // see confirmScans
 		term = last.term
@@ -139,6 +136,7 @@ func (store *Store) DeleteStreamAs(ctx context.Context, reader Reader, id messag
 
 // extent is how far a stream had come, and in which term.
 type extent struct {
+	numbering
 	cursor Cursor
 	reply  uint64
 	term   Cursor
@@ -146,7 +144,7 @@ type extent struct {
 
 // deleteStream returns the term of its last commit, which follows all its scans.
 func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last extent) (term Cursor, _ error) {
-	check := func(t *txn) error { return t.checkCursor(last.cursor) }
+	check := func(t *txn) error { return t.checkCursor(last.numbering, last.cursor) }
 	uploads := in(tableUpload).id(s.alias(id))
 	if err := s.each(ctx, uploads, uploads.end(), check, func(pair kv.Pair) (task, error) {
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.abandon(stream, [16]byte(pair.Key[17:]), math.MaxInt64) }), nil
@@ -157,7 +155,7 @@ func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last exte
 		return 0, err
 	}
 	for term == 0 {
-		cursors, err := s.cursorsOf(ctx, id, 0, last.cursor, deleteStep)
+		cursors, err := s.cursorsOf(ctx, id, func(*txn) (Cursor, error) { return 0, nil }, last.cursor, deleteStep)
 		if err != nil {
 			return 0, err
 		}

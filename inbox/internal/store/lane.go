@@ -251,7 +251,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 				t.needAllLanes() // the claims name no stream
 			}
 			if now.head = t.Head; !l.unbroken || now.replaces(before) {
-				l.checkInstance(t, now.instance)
+				l.checkInstance(t)
 			}
 			upgrading = l.run(t, now.replaces(before), group)
 			var writes []kv.Pair

@@ -43,7 +43,7 @@ const (
 	tableLeftover  = 'p' // body → leftoverRecord, while a deleted body still has pieces
 	tableSpared    = 'q' // alias → sparedFiles, if it has any
 	tableUnlisted  = 'r' // → 1, until the arrivals have what format 3 held or had deleted
-	tableInstance  = 'z' // → a digest of the last kv.Tx.Instance in which a term began with all databases in sight
+	// Earlier versions may have left one row in table 'z'.
 )
 
 type key = []byte

@@ -15,8 +15,8 @@ import (
 	"lanternpost/internal/base/kv"
 )
 
-// maxLedgerTerms is how many of the newest terms a ledger keeps.
-const maxLedgerTerms = 4096
+// maxLedgerTerms is how many of the newest terms a ledger keeps, and maxLedgerHeads how many with their Heads.
+const maxLedgerTerms, maxLedgerHeads = 4096, 256
 
 // ledger recalls the terms in which cursors were given out. It is kept outside the databases, so it
 // knows what a restore has made them forget. It may lack any term, and is then no help with that one.
@@ -29,16 +29,29 @@ type ledger struct {
 }
 
 type ledgerRecord struct {
-	// Terms are a lone database's, by their starts. Those of all its copies form a tree.
-	Terms map[Cursor]ledgerTerm `json:"terms,omitempty"`
-	// Read is as copyRecord.Terms, for several databases.
+	// Terms are the first database's, and Others those of the rest.
+	Terms  termTree                   `json:"terms,omitempty"`
+	Others [MaxDatabases - 1]termTree `json:"others,omitzero"`
+	// Read is as copyRecord.Terms, for several databases. Their progress is written only with other news, and at a stop.
 	Read [MaxDatabases]Cursor `json:"read,omitzero"`
+	progress
 }
 
+// termTree has the terms of all copies of a database, by their starts.
+type termTree map[Cursor]ledgerTerm
+
 type ledgerTerm struct {
-	End    Cursor `json:"end"`    // a little past its last cursor that was given out
-	Parent Cursor `json:"parent"` // the start of the term before it in its copy, or 0
-	Before Cursor `json:"before"` // where that one ended in this copy
+	End    Cursor   `json:"end"`             // a little past its last cursor that was given out
+	Parent Cursor   `json:"parent"`          // the start of the term before it in its copy, or 0
+	Before Cursor   `json:"before"`          // where that one ended in this copy
+	Heads  []Cursor `json:"heads,omitempty"` // and where each of its tallies did
+}
+
+func (r *ledgerRecord) tree(database int) *termTree {
+	if database == 0 {
+		return &r.Terms
+	}
+	return &r.Others[database-1]
 }
 
 func openLedger(path string, logger *slog.Logger) *ledger {
@@ -69,15 +82,44 @@ func (r *ledgerRecord) mergeText(text []byte) error {
 }
 
 func (r *ledgerRecord) merge(other ledgerRecord) {
-	if r.Read = latest(r.Read, other.Read); r.Terms == nil {
-		r.Terms = map[Cursor]ledgerTerm{}
+	r.Read, r.progress = latest(r.Read, other.Read), r.latest(other.progress)
+	for database := range MaxDatabases {
+		r.tree(database).merge(*other.tree(database))
 	}
-	for start, term := range other.Terms {
-		term.End = max(term.End, r.Terms[start].End)
-		r.Terms[start] = term
+}
+
+func (tree *termTree) merge(other termTree) {
+	if len(other) == 0 {
+		return
+	} else if *tree == nil {
+		*tree = termTree{}
 	}
-	for _, start := range slices.Sorted(maps.Keys(r.Terms))[:max(0, len(r.Terms)-maxLedgerTerms)] {
-		delete(r.Terms, start)
+	for start, term := range other {
+		term.End = max(term.End, (*tree)[start].End)
+		(*tree)[start] = term
+	}
+	starts := slices.Sorted(maps.Keys(*tree))
+	for i, start := range starts {
+		if term, newer := (*tree)[start], len(starts)-1-i; newer >= maxLedgerTerms {
+			delete(*tree, start)
+		} else if newer >= maxLedgerHeads {
+			term.Heads = nil
+			(*tree)[start] = term
+		}
+	}
+}
+
+// note records progress in memory, until the file is next written.
+func (l *ledger) note(read progress) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.known.progress = l.known.latest(read)
+}
+
+// flush writes the progress, if there is any.
+func (l *ledger) flush() {
+	if _, read := l.lastRead(); read != (progress{}) {
+		l.add(ledgerRecord{})
 	}
 }
 
@@ -97,19 +139,41 @@ func (l *ledger) add(more ledgerRecord) {
 	}))
 }
 
-func (l *ledger) lastRead() [MaxDatabases]Cursor {
+func (l *ledger) lastRead() ([MaxDatabases]Cursor, progress) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.known.Read
+	return l.known.Read, l.known.progress
+}
+
+// furthest returns a cursor that is past all that are known to have been given out.
+func (l *ledger) furthest() (end Cursor) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for database := range MaxDatabases {
+		for _, term := range *l.known.tree(database) {
+			end = max(end, term.End)
+		}
+	}
+	return end
+}
+
+// termsAfter returns a database's terms that start after a cursor.
+func (l *ledger) termsAfter(database int, cursor Cursor) termTree {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	later := maps.Clone(*l.known.tree(database))
+	maps.DeleteFunc(later, func(start Cursor, _ ledgerTerm) bool { return start <= cursor })
+	return later
 }
 
 // follows reports whether a cursor is known to come from a copy that had issued an earlier one.
-func (l *ledger) follows(cursor, earlier Cursor) (known bool) {
+func (l *ledger) follows(database int, cursor, earlier Cursor) (known bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for start, term := range l.known.Terms {
+	tree := *l.known.tree(database)
+	for start, term := range tree {
 		if start <= cursor && cursor <= term.End {
-			if known = l.known.holds(span{start, cursor}, earlier); !known {
+			if known = tree.holds(span{start, cursor}, earlier); !known {
 				return false
 			}
 		}
@@ -117,10 +181,17 @@ func (l *ledger) follows(cursor, earlier Cursor) (known bool) {
 	return known
 }
 
-// holds reports whether a cursor is in a part of a term, or in the terms that led to it.
-func (r *ledgerRecord) holds(part span, cursor Cursor) bool {
-	for cursor < part.from {
-		term := r.Terms[part.from]
+// leadsTo reports whether a cursor is known to be in the past of the copy that had a term.
+func (l *ledger) leadsTo(database int, cursor, term Cursor) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.known.tree(database).holds(span{term, maxCursor}, cursor)
+}
+
+// holds reports whether a cursor is in a part of a term, or in the terms that led to it. Every copy has had 0.
+func (tree termTree) holds(part span, cursor Cursor) bool {
+	for cursor < part.from && cursor != 0 {
+		term := tree[part.from]
 		if term.Parent == 0 || term.Parent >= part.from {
 			return false
 		}
@@ -129,27 +200,29 @@ func (r *ledgerRecord) holds(part span, cursor Cursor) bool {
 	return cursor <= part.to
 }
 
-// recordTerms brings the ledger up to date before a lone database gives out cursors, up to the end
+// recordTerms brings the ledger up to date before a database gives out cursors, up to the end
 // of its newest term. Only a new term takes a look at the database.
 func (s *shard) recordTerms(ctx context.Context, newest span) error {
-	l := s.log.ledger
+	l, database := s.log.ledger, int(s.place.Index)
 	l.mu.Lock()
-	term, known := l.known.Terms[newest.from]
+	term, known := (*l.known.tree(database))[newest.from]
 	l.mu.Unlock()
-	if s.place.Count > 1 || known && newest.to <= term.End {
-		return nil
-	} else if known {
-		term.End = ledgerEnd(newest)
-		l.add(ledgerRecord{Terms: map[Cursor]ledgerTerm{newest.from: term}})
+	if known && newest.to <= term.End {
 		return nil
 	}
-	terms, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (map[Cursor]ledgerTerm, error) { return t.terms(), nil })
-	if errors.Is(err, kv.ErrDamaged) { // the read does not need the earlier terms
-		terms = map[Cursor]ledgerTerm{newest.from: {End: ledgerEnd(newest)}}
-	} else if err != nil {
-		return err
+	term.End = ledgerEnd(newest)
+	terms := termTree{newest.from: term}
+	if !known {
+		all, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (termTree, error) { return t.terms(), nil })
+		if err == nil {
+			terms = all
+		} else if !errors.Is(err, kv.ErrDamaged) { // the read does not need the earlier terms
+			return err
+		}
 	}
-	l.add(ledgerRecord{Terms: terms})
+	var more ledgerRecord
+	*more.tree(database) = terms
+	l.add(more)
 	return nil
 }
 
@@ -160,8 +233,8 @@ func ledgerEnd(term span) Cursor {
 }
 
 // terms returns the database's terms, each of which follows a gap.
-func (t *txn) terms() map[Cursor]ledgerTerm {
-	terms, last := map[Cursor]ledgerTerm{}, Cursor(0)
+func (t *txn) terms() termTree {
+	terms, last := termTree{}, Cursor(0)
 	for gaps := t.scan(in(tableGap), in(tableGap).end(), deleteStep); len(gaps) > 0; gaps = t.scan(in(tableGap).cursor(last+1), in(tableGap).end(), deleteStep) {
 		for _, pair := range gaps {
 			gap, err := decode[gapRecord](pair.Value)
@@ -171,7 +244,7 @@ func (t *txn) terms() map[Cursor]ledgerTerm {
 				terms[last] = parent
 			}
 			start := Cursor(lastNumber(pair.Key))
-			terms[start], last = ledgerTerm{End: ledgerEnd(span{start, t.Head}), Parent: last, Before: gap.Before}, start
+			terms[start], last = ledgerTerm{End: ledgerEnd(span{start, t.Head}), Parent: last, Before: gap.Before, Heads: gap.Heads}, start
 		}
 	}
 	return terms

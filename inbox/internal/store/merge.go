@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,8 @@ import (
 type mergedLog struct {
 	dbs      []kv.DB
 	ledger   *ledger
-	surveyed atomic.Bool // this process has seen every database's place and head
+	surveyed atomic.Bool                // this process has seen every database's place and head
+	readable atomic.Pointer[settledLog] // the last that Read has seen
 
 	mu     sync.Mutex
 	newest Cursor        // that this process has seen
@@ -82,50 +84,97 @@ func (store *Store) Grown() <-chan struct{} {
 	return m.grown
 }
 
-// settledLog is how far the whole log can be read.
+// settledLog is how far the whole log can be read, in stored cursors.
 type settledLog struct {
-	spans   []span     // of each shard
-	head    Cursor     // the newest cursor that was issued before it was settled
-	restore copyRecord // of the database that was restored last
+	progress
+	spans     []span // of each shard
+	head      Cursor // the newest cursor that was issued before it was settled
+	after     Cursor // the reader's
+	inherited Cursor // see copyRecord
 }
 
 // settled is shard.settled for each shard, and checks a reader's cursor. All the spans
 // end after all that any shard had saved before the call.
-func (store *Store) settled(ctx context.Context, after Cursor, reader Reader) (log settledLog, _ error) {
-	seen := make([]settlement, len(store.shards))
+func (store *Store) settled(ctx context.Context, shown Cursor) (log settledLog, err error) {
+	seen, issuer := make([]settlement, len(store.shards)), store.issuer(shown).place.Index
 	for stale := true; stale; {
-		var err error
 		if log.head, err = store.log.lookAtHeads(ctx); err != nil {
 			return log, err
 		} else if err := store.inAll(func(i int, s *shard) (err error) {
-			seen[i], err = s.settled(ctx, after, log.head)
+			seen[i], err = s.settled(ctx, shown, log.head)
 			return err
 		}); err != nil {
 			return log, err
-		} else if stale, err = store.noticeRestores(ctx, seen); err != nil {
+		} else if log.progress, stale, err = store.noticeRestores(ctx, seen); err != nil {
 			return log, err
 		}
-		stale = stale || seen[store.issuer(log.head).place.Index].lostHead != nil
+		stale = stale || seen[store.issuer(log.head).place.Index].lostHead || seen[issuer].copy.Numbering != log.Numbering
 	}
 	for _, part := range seen {
-		if log.spans = append(log.spans, part.span); part.copy.Restored > log.restore.Restored {
-			log.restore = part.copy
+		if log.spans = append(log.spans, part.span); part.copy.Numbering == log.Numbering {
+			log.inherited = max(log.inherited, part.copy.Inherited)
 		}
 	}
 	if len(seen) == 1 {
 		log.head = seen[0].to
-		return log, cmp.Or(seen[0].lost, store.shards[0].recordTerms(ctx, seen[0].span))
 	}
-	lost := &LostError{Restored: log.restore.Restored}
+	if err := store.inAll(func(i int, s *shard) error { return s.recordTerms(ctx, span{seen[i].from, seen[i].head}) }); err != nil {
+		return log, err
+	} else if log.after, err = log.Numbering.stored(shown); err != nil {
+		return log, err
+	}
 	switch {
-	case seen[store.issuer(after).place.Index].lost != nil:
-		return log, lost
-	case !log.restore.doubts(after, reader):
-		return log, nil
-	case reader.Exact:
-		return log, lost
+	case seen[issuer].unsure:
+		return log, log.Numbering.lost(0)
+	case seen[issuer].lost && len(seen) == 1:
+		return log, store.resumeAt(ctx, log.Numbering, log.after)
+	case seen[issuer].lost:
+		return log, store.resumeAt(ctx, log.Numbering, log.reached(log.after))
+	case log.outruns(log.after):
+		if passed, _, err := store.readBetween(ctx, log.reached(log.after), log.after, 1); len(passed) > 0 || err != nil {
+			return log, cmp.Or(err, store.resumeAt(ctx, log.Numbering, log.reached(log.after)))
+		}
 	}
-	return log, cmp.Or[error](store.changeDoubt(ctx, lost.Restored, func(r *copyRecord) { r.refuse(after) }), lost)
+	return log, nil
+}
+
+// reached returns how far on the way to a cursor the readers of several databases are known to have come.
+func (log settledLog) reached(cursor Cursor) Cursor {
+	return max(log.givenBefore(cursor), min(cursor, log.inherited))
+}
+
+// outruns reports whether a cursor could be from other copies of several databases, which have all
+// been replaced since: these recall no reader that has come so far, and each has begun a term after it.
+func (log settledLog) outruns(cursor Cursor) bool {
+	return len(log.spans) > 1 && log.reached(cursor) < cursor && !slices.ContainsFunc(log.spans, func(part span) bool { return part.from <= cursor })
+}
+
+// resumeAt returns the LostError for a reader that has had all up to a cursor. It resumes from one that its
+// issuer knows, with no entry in between.
+func (store *Store) resumeAt(ctx context.Context, n numbering, had Cursor) error {
+	known := make([]Cursor, len(store.shards))
+	if err := store.inAll(func(i int, s *shard) (err error) {
+		count := Cursor(len(known))
+		own := had - min(had, (had+count-Cursor(i))%count)
+		known[i], err = transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (Cursor, error) { return t.lastKnown(own), nil })
+		return err
+	}); err != nil {
+		return err
+	}
+	return n.lost(slices.Max(known))
+}
+
+// newestCursor is settled, with a head that any reader may start from.
+func (store *Store) newestCursor(ctx context.Context) (settledLog, error) {
+	log, err := store.settled(ctx, 0)
+	if err != nil || !log.outruns(log.head) {
+		return log, err
+	} else if err := store.shards[0].lanes[0].change(ctx, operation{}, func(t *txn) { t.nextCursor() }); errors.Is(err, kv.ErrFull) {
+		return log, nil
+	} else if err != nil {
+		return log, err
+	}
+	return store.settled(ctx, 0)
 }
 
 // endOfAll returns how far every shard is settled.
@@ -134,49 +183,60 @@ func endOfAll(spans []span) Cursor {
 }
 
 // checkElsewhere checks a cursor that s is going to use, if it is another shard's.
-func (store *Store) checkElsewhere(ctx context.Context, s *shard, reader Reader, cursor Cursor) error {
+func (store *Store) checkElsewhere(ctx context.Context, s *shard, cursor Cursor) error {
 	if store.issuer(cursor) == s || cursor == 0 {
 		return nil
 	}
-	_, err := store.settled(ctx, cursor, reader)
+	_, err := store.settled(ctx, cursor)
 	return err
 }
 
 // Read returns the next entries after a cursor to the service: at most limit, and about 4 MiB.
 func (store *Store) Read(ctx context.Context, after Cursor, limit int) ([]Entry, error) {
-	return store.ReadAs(ctx, Reader{}, after, limit)
+	for {
+		log, entries, err := store.nextPage(ctx, after, limit)
+		if err == nil && len(log.spans) > 1 && len(entries) > 0 {
+			err = store.noteGiven(ctx, log, span{log.after, entries[len(entries)-1].Cursor})
+		} else if err == nil && len(log.spans) > 1 && log.after > log.Given {
+			err = store.noteGiven(ctx, log, span{log.after, log.after})
+		}
+		if err == nil {
+			return log.Numbering.show(entries), nil
+		} else if !errors.Is(err, errNewTerm) {
+			return nil, err
+		}
+		store.log.readable.Store(nil)
+	}
 }
 
-// ReadAs is Read for any reader.
-func (store *Store) ReadAs(ctx context.Context, reader Reader, after Cursor, limit int) ([]Entry, error) {
+func (store *Store) nextPage(ctx context.Context, shown Cursor, limit int) (settledLog, []Entry, error) {
 	// A reader that is a page behind what is known to be settled need not wait for the lanes.
-	known, least := make([]span, len(store.shards)), Cursor(0)
-	for i, s := range store.shards {
-		s.mu.Lock()
-		known[i], least = s.readable, max(least, s.restored)
-		s.mu.Unlock()
-	}
-	least = max(least, known[store.issuer(after).place.Index].from)
-	if to := endOfAll(known); after >= least && after < to && to-after >= Cursor(limit) {
-		if entries, full, err := store.readBetween(ctx, after, to, limit); full || err != nil {
-			return entries, err
+	if known := store.log.readable.Load(); known != nil {
+		after, err := known.Numbering.stored(shown)
+		issuer, to := store.issuer(after), endOfAll(known.spans)
+		issuer.mu.Lock()
+		term := issuer.readable
+		issuer.mu.Unlock()
+		if err == nil && term == known.spans[issuer.place.Index] && after >= term.from && after < to && to-after >= Cursor(limit) {
+			if entries, full, err := store.readBetween(ctx, after, to, limit); full || err != nil {
+				log := *known
+				log.after = after
+				return log, entries, err
+			}
 		}
 	}
-	log, err := store.settled(ctx, after, reader)
+	log, err := store.settled(ctx, shown)
 	if err != nil {
-		return nil, err
+		return log, nil, err
 	}
-	restored := log.restore.Restored
+	store.log.readable.Store(&log)
 	for i, s := range store.shards {
 		s.mu.Lock()
-		s.readable, s.restored = log.spans[i], restored
+		s.readable = log.spans[i]
 		s.mu.Unlock()
 	}
-	entries, _, err := store.readBetween(ctx, after, endOfAll(log.spans), limit)
-	if len(entries) > 0 && after < restored && !reader.Exact {
-		return store.giveAgain(ctx, log.restore, entries)
-	}
-	return entries, err
+	entries, _, err := store.readBetween(ctx, log.after, endOfAll(log.spans), limit)
+	return log, entries, err
 }
 
 // readBetween returns the first entries after one cursor and up to another. full means that there may be more.

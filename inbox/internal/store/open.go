@@ -1,10 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +13,7 @@ import (
 
 const catchUpPause = 500 * time.Millisecond
 
-var errUnsurveyed = fmt.Errorf("%w: it has restarted or been restored, and must wait until this process has reached all the others", kv.ErrUnavailable)
+var errUnsurveyed = fmt.Errorf("%w: it is empty, and must wait until this process has reached all the others", kv.ErrUnavailable)
 
 // Open starts a store on its databases, which it closes when it is closed or fails to open.
 // They must be the same, in the same order, as when they were empty. If only some
@@ -82,26 +80,12 @@ func (store *Store) catchUp(s *shard, opened bool) {
 	}
 }
 
-// checkInstance comes before a lane's first transaction since the database could have been restored.
-//
-// A restored database must issue its cursors after all that a reader has passed, which only the others show.
-// So a process that has not seen them all may use it only if it has run on since one that had began a term.
-func (l *lane) checkInstance(t *txn, instance string) {
-	if l.place.Count == 1 {
-		return
-	}
-	digest := sha256.Sum256([]byte(instance))
-	unchanged := bytes.Equal(t.get(in(tableInstance)), digest[:])
-	switch {
-	case l.log.surveyed.Load():
+// checkInstance comes before a lane's first transaction since the database could have been restored. An empty
+// one gets its place for good, so it waits until the process has checked the list against all the others.
+func (l *lane) checkInstance(t *txn) {
+	if l.log.surveyed.Load() {
 		t.elsewhere = max(t.elsewhere, l.log.newestSeen()) // the survey may have only just ended
-		if !unchanged && instance != "" {
-			t.needAllLanes()
-			t.put(in(tableInstance), digest[:])
-		}
-	case unchanged:
-		t.elsewhere = max(t.elsewhere, t.Term.Start) // that term may still be empty
-	default:
+	} else if l.place.Count > 1 && t.headerBefore.Version == 0 {
 		t.note(errUnsurveyed)
 	}
 }

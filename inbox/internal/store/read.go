@@ -38,17 +38,16 @@ func (r entryRecord) at(cursor Cursor) Entry {
 
 // ReadStream is Read for one stream.
 func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after Cursor, limit int) ([]Entry, error) {
-	return store.ReadStreamAs(ctx, Reader{}, id, after, limit)
-}
-
-// ReadStreamAs is ReadStream for any reader.
-func (store *Store) ReadStreamAs(ctx context.Context, reader Reader, id message.StreamID, after Cursor, limit int) ([]Entry, error) {
 	s := store.of(id)
-	if err := store.checkElsewhere(ctx, s, reader, after); err != nil {
+	if err := store.checkElsewhere(ctx, s, after); err != nil {
 		return nil, err
 	}
-	entries, _, err := s.page(ctx, after, func(after Cursor) (pairs []kv.Pair, _ bool, _ error) {
-		cursors, err := s.cursorsOf(ctx, id, after, maxCursor, limit)
+	var n numbering
+	entries, _, err := s.page(ctx, 0, func(deleted Cursor) (pairs []kv.Pair, _ bool, _ error) {
+		cursors, err := s.cursorsOf(ctx, id, func(t *txn) (from Cursor, err error) {
+			n, from, err = t.stored(after)
+			return max(from, deleted), err
+		}, maxCursor, limit)
 		for size := 0; err == nil && len(pairs) < len(cursors) && size < kv.ScanBytes; {
 			var keys []key
 			for _, cursor := range cursors[len(pairs):min(len(cursors), len(pairs)+entriesAtOnce)] {
@@ -62,19 +61,19 @@ func (store *Store) ReadStreamAs(ctx context.Context, reader Reader, id message.
 		}
 		return pairs, true, err
 	})
-	return entries, err
+	return n.show(entries), err
 }
 
 // entriesAtOnce bounds the memory of ReadStream, since each entry may be as large as a chunk.
 const entriesAtOnce = 4 * kv.ScanBytes / message.ChunkSize
 
-// cursorsOf returns the first cursors of a stream's entries that are after one and up to
-// another, having checked the first.
-func (s *shard) cursorsOf(ctx context.Context, id message.StreamID, after, through Cursor, limit int) ([]Cursor, error) {
+// cursorsOf returns the first cursors of a stream's entries that are after the one that from returns, and up to another.
+func (s *shard) cursorsOf(ctx context.Context, id message.StreamID, from func(*txn) (Cursor, error), through Cursor, limit int) ([]Cursor, error) {
 	var term span
-	cursors, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (cursors []Cursor, _ error) {
+	cursors, err := onStream(ctx, s, id, operation{looks: true, expect: []key{in(tableCopy)}}, func(t *txn, stream *stream) (cursors []Cursor, _ error) {
 		term = span{t.Term.Start, t.Head}
-		if err := t.checkCursor(after); err != nil {
+		after, err := from(t)
+		if err != nil {
 			return nil, err
 		} else if !stream.exists() {
 			return nil, ErrNotFound
@@ -135,26 +134,34 @@ func (s *shard) page(ctx context.Context, after Cursor, next func(after Cursor) 
 	return entries, more, nil
 }
 
-// entry returns the entry at a cursor. A deletion must be durable before it is reported.
-func (s *shard) entry(ctx context.Context, cursor Cursor) (entryRecord, error) {
-	if entry, err := fetch[entryRecord](ctx, s, logKey(cursor)); !errors.Is(err, ErrNotFound) {
-		return entry, err
+// entry returns the entry that a reader names, and its stored cursor. A deletion must be durable before it is reported.
+func (s *shard) entry(ctx context.Context, shown Cursor) (entry entryRecord, stored Cursor, err error) {
+	if entry, err = fetch[entryRecord](ctx, s, logKey(shown)); !errors.Is(err, ErrNotFound) {
+		return entry, shown, err
 	}
-	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (entryRecord, error) {
-		if entry, found := load[entryRecord](t, logKey(cursor)); found {
-			return entry, nil
+	type named struct {
+		entry  entryRecord
+		stored Cursor
+	}
+	found, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (named, error) {
+		stored := t.entryNamed(shown)
+		if entry, found := load[entryRecord](t, logKey(stored)); found {
+			return named{entry, stored}, nil
 		}
-		return entryRecord{}, ErrNotFound
+		return named{}, ErrNotFound
 	})
+	return found.entry, found.stored, err
 }
 
 // Attachment returns the attachment at a cursor.
 func (store *Store) Attachment(ctx context.Context, cursor Cursor) (Entry, error) {
-	record, err := store.issuer(cursor).entry(ctx, cursor)
+	record, stored, err := store.issuer(cursor).entry(ctx, cursor)
 	if err == nil && record.Number != 0 {
 		err = ErrNotFound
 	}
-	return record.at(cursor), err
+	entry := record.at(stored)
+	entry.Cursor = cursor
+	return entry, err
 }
 
 // Chunk returns one piece of an attachment's content, or io.EOF after the last.
@@ -231,7 +238,7 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 // Status describes the whole store.
 type Status struct {
 	Head Cursor `json:"head"` // the newest cursor
-	// Restored changes whenever one of several databases is restored. It is 0 until then.
+	// Restored is 0 until a restore makes the inbox renumber its log, and then what it has added to every cursor.
 	Restored Cursor `json:"restored"`
 	Bytes    int64  `json:"bytes"` // all that is stored, which counts against the capacity
 	// Remembered is the part of Bytes that deleting does not free: the streams' own records, and
@@ -247,11 +254,11 @@ type Status struct {
 
 // Status returns the store's totals.
 func (store *Store) Status(ctx context.Context) (Status, error) {
-	log, err := store.settled(ctx, 0, Reader{})
+	log, err := store.newestCursor(ctx)
 	if err != nil {
 		return Status{}, err
 	}
-	sum := Status{Head: log.head, Restored: log.restore.Restored}
+	sum := Status{Head: log.head + log.Numbering.shift(), Restored: log.Numbering.shift()}
 	for _, s := range store.shards {
 		part, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (Status, error) {
 			return Status{0, 0, t.Bytes, t.Remembered, t.free(), t.LossClaims, s.price(t)}, nil

@@ -22,6 +22,7 @@ type storedFile struct {
 // original returns the file that a FileRef names, or nil, and what saves a change to its content.
 func (t *txn) original(ref FileRef) (_ *storedFile, save func(content)) {
 	if ref.Cursor != 0 {
+		ref.Cursor = t.entryNamed(ref.Cursor)
 		entry, found := load[entryRecord](t, logKey(ref.Cursor))
 		if !found || entry.Number != 0 {
 			return nil, nil

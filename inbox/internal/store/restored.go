@@ -1,18 +1,21 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
+
+	"lanternpost/internal/base/kv"
 )
 
-// One cursor stands for a place in each of several databases, but only its issuer can judge it. A reader
-// may have passed an entry while an older copy of another database lacked it. When that entry comes back,
-// the log looks as if it had been read. So once any database is seen to have been restored, every cursor from
-// before is in doubt, until it has been given again to a reader that has gone back to 0.
+// A cursor stands for all the entries before it, in every database. A restore that only takes entries away
+// leaves that true. One that may have brought an entry back behind a reader does not, so the log is renumbered.
 //
-// A restore shows in two ways. A database may know that it has been loaded anew. Or the ledger or
-// another database may recall that it was read in a later term than it recalls itself.
+// A restore shows in two ways. A database may know that it has been loaded anew. Or the ledger or another
+// database may recall that it was read in a later term than it recalls itself. Where the ledger and all
+// databases go back together and it does not show, a reader's cursor is past what they recall to have given.
 
 // copyNamer is a database that can tell when it has been loaded from a backup.
 type copyNamer interface {
@@ -22,37 +25,103 @@ type copyNamer interface {
 
 type copyName [sha256.Size]byte
 
-const maxRefused = 32
+// progress is how far the log has been read.
+type progress struct {
+	Numbering numbering `json:"numbering,omitzero"`
+	// Given is the furthest cursor that any reader has come to in that numbering. Only several databases keep it.
+	Given Cursor `json:"given,omitzero"`
+	// A reader has started from SkipTo, and none has come to the cursors between SkipFrom and that.
+	SkipFrom Cursor `json:"skip_from,omitzero"`
+	SkipTo   Cursor `json:"skip_to,omitzero"`
+}
 
-// copyRecord is written only in lane 0's turn, and only by one of several databases.
+func (p progress) before(other progress) bool {
+	return cmp.Or(cmp.Compare(p.Numbering, other.Numbering), cmp.Compare(p.Given, other.Given), cmp.Compare(p.SkipFrom, other.SkipFrom)) < 0
+}
+
+// give takes in a page, from the reader's cursor to its last.
+func (p *progress) give(page span) {
+	if page.from > p.Given && p.SkipFrom >= p.SkipTo {
+		p.SkipFrom, p.SkipTo = p.Given, page.from
+	} else if page.from <= p.SkipFrom {
+		p.SkipFrom = max(p.SkipFrom, page.to)
+	}
+	p.Given = max(p.Given, page.to)
+}
+
+// givenBefore returns a cursor if a reader may have come to it, or else the last before it that one has.
+func (p progress) givenBefore(cursor Cursor) Cursor {
+	if p.SkipFrom < cursor && cursor < p.SkipTo {
+		return p.SkipFrom
+	}
+	return min(cursor, p.Given)
+}
+
+func (p progress) latest(other progress) progress {
+	if p.before(other) {
+		return other
+	}
+	return p
+}
+
+// copyRecord is written only in lane 0's turn.
 type copyRecord struct {
 	Name copyName
-	// Restored is a cursor without an entry, issued when the last restore was noticed. Those
-	// after Given and before Restored are in doubt.
-	Given, Restored Cursor
-	// Refused are the last cursors that were shown while in doubt, the latest first, or 0. A service
-	// may read from one and trim through another. Each stays in doubt until it begins a page.
-	Refused [maxRefused]Cursor
+	progress
+	Former [32]numbering // the latest first
 	// Terms are the last in which each database was read. Each records its own before any other does.
 	Terms [MaxDatabases]Cursor
+	// Inherited is the head that an earlier release left, all up to which it may have given.
+	Inherited Cursor
+	current   bool // it was stored, and not by such a release
 }
 
 func (r *copyRecord) fields(c *codec) {
 	c.array(r.Name[:])
-	numbers(c, &r.Given, &r.Restored)
-	for i := range r.Refused {
-		numbers(c, &r.Refused[i])
+	numbers(c, &r.Given)
+	numbers(c, &r.Numbering)
+	for i := range r.Former {
+		numbers(c, &r.Former[i])
 	}
 	for i := range r.Terms {
 		numbers(c, &r.Terms[i])
 	}
+	if r.current = !c.reading || len(c.data) > 0; r.current {
+		numbers(c, &r.SkipFrom, &r.SkipTo, &r.Inherited)
+	}
+}
+
+// advance takes in a later progress.
+func (r *copyRecord) advance(to progress) {
+	if r.Numbering < to.Numbering {
+		copy(r.Former[1:], r.Former[:])
+		r.Former[0], r.Inherited = r.Numbering, 0
+	}
+	r.progress = r.latest(to)
 }
 
 func (t *txn) copy() (record copyRecord) {
-	if t.place.Count > 1 {
-		record, _ = load[copyRecord](t, in(tableCopy))
+	if t.place.Count == 1 && t.lanes == 1 {
+		return record
+	}
+	if record, _ = load[copyRecord](t, in(tableCopy)); !record.current {
+		clear(record.Former[:])
+		record.Given, record.Inherited = 0, t.Head
 	}
 	return record
+}
+
+// changeCopy runs change in the turn in which the record may be written.
+func (s *shard) changeCopy(ctx context.Context, change func(*txn, *copyRecord) error) (copyRecord, error) {
+	return transact(ctx, s.lanes[0], operation{expect: []key{in(tableCopy)}}, func(t *txn) (copyRecord, error) {
+		before := t.copy()
+		record := before
+		err := change(t, &record)
+		if err == nil && (record != before || !record.current) {
+			t.save(in(tableCopy), &record)
+		}
+		return record, err
+	})
 }
 
 // namedTerm is a database's name during one term. A restore always ends the term.
@@ -78,51 +147,74 @@ func (s *shard) copyName(ctx context.Context, term Cursor) (copyName, error) {
 	return known.name, nil
 }
 
-// nameCopy records the name of a database that has none yet, so that every backup holds one.
+// nameCopy gives one of several databases its record, so that every backup holds one.
 func (s *shard) nameCopy(ctx context.Context) error {
 	name, err := s.copyName(ctx, 0)
-	if s.named.Store(nil); name == (copyName{}) {
+	if s.named.Store(nil); err != nil || s.place.Count == 1 {
 		return err
 	}
-	return s.lanes[0].change(ctx, operation{}, func(t *txn) {
-		if record := t.copy(); record.Name == (copyName{}) {
+	_, err = s.changeCopy(ctx, func(_ *txn, record *copyRecord) error {
+		if record.Name == (copyName{}) {
 			record.Name = name
-			t.save(in(tableCopy), &record)
 		}
+		return nil
 	})
+	return err
 }
 
-// noticeRestores brings the records of several databases up to date, before anything is read in a new
-// term. It reports whether the settlements are out of date. The process must have looked at every head.
-func (store *Store) noticeRestores(ctx context.Context, seen []settlement) (stale bool, _ error) {
+// recollection is what the ledger and all databases recall between them.
+type recollection struct {
+	progress
+	terms [MaxDatabases]Cursor
+	// witnessed means that a database shows no sign of a restore, or that the ledger is newer than them all.
+	witnessed bool
+}
+
+// noticeRestores brings the records of several databases up to date, before anything is read in a new term. It
+// returns the log's progress, and whether the settlements are out of date. The process must have looked at every head.
+func (store *Store) noticeRestores(ctx context.Context, seen []settlement) (_ progress, stale bool, _ error) {
 	if len(seen) == 1 {
-		return false, nil
+		return store.shards[0].noticeFilledHoles(ctx, seen[0])
 	}
-	recorded := store.log.ledger.lastRead()
-	terms, changed := recorded, make([]bool, len(seen))
+	var all recollection
 	for _, part := range seen {
-		terms = latest(terms, part.copy.Terms)
+		all.progress, all.terms = all.latest(part.copy.progress), latest(all.terms, part.copy.Terms)
 	}
+	recorded, read := store.log.ledger.lastRead()
+	all.witnessed = all.before(read) || all.terms != latest(all.terms, recorded)
+	all.progress, all.terms = all.latest(read), latest(all.terms, recorded)
+	names, changed := make([]copyName, len(seen)), make([]bool, len(seen))
+	if err := store.inAll(func(i int, s *shard) (err error) {
+		names[i], err = s.copyName(ctx, seen[i].from)
+		return err
+	}); err != nil {
+		return all.progress, true, err
+	}
+	for i, part := range seen {
+		all.witnessed = all.witnessed || !part.copy.restored(i, names[i], all.terms[i])
+	}
+	terms := all.terms
 	if err := store.inAll(func(i int, s *shard) error {
-		own, err := s.noticeRestore(ctx, seen[i], terms[i])
-		terms[i], changed[i] = own.Terms[i], own.Restored != seen[i].copy.Restored || own.Terms[i] < seen[i].from
+		own, err := s.noticeRestore(ctx, seen[i], names[i], all)
+		terms[i], changed[i] = own.Terms[i], own.Numbering > all.Numbering || own.Terms[i] < seen[i].from
 		return err
 	}); err != nil || slices.Contains(changed, true) {
-		return true, err
-	} else if terms != recorded {
-		store.log.ledger.add(ledgerRecord{Read: terms})
+		return all.progress, true, err
+	} else if terms != recorded || read.Numbering != all.Numbering {
+		store.log.ledger.add(ledgerRecord{Read: terms, progress: all.progress})
 	}
-	return false, store.inAll(func(i int, s *shard) error {
-		if seen[i].copy.Terms == terms {
+	return all.progress, false, store.inAll(func(i int, s *shard) error {
+		if seen[i].copy.Terms == terms && seen[i].copy.Numbering == all.Numbering {
 			return nil
 		}
-		return s.lanes[0].change(ctx, operation{expect: []key{in(tableCopy)}}, func(t *txn) {
-			record := t.copy()
+		_, err := s.changeCopy(ctx, func(_ *txn, record *copyRecord) error {
 			own := record.Terms[i]
 			record.Terms = latest(record.Terms, terms)
 			record.Terms[i] = own
-			t.save(in(tableCopy), &record)
+			record.advance(all.progress)
+			return nil
 		})
+		return err
 	})
 }
 
@@ -133,83 +225,60 @@ func latest(terms, others [MaxDatabases]Cursor) [MaxDatabases]Cursor {
 	return terms
 }
 
-// noticeRestore records a database's name and term, given the last term that any recalls of it, and returns its record.
-func (s *shard) noticeRestore(ctx context.Context, seen settlement, recalled Cursor) (copyRecord, error) {
-	own := s.place.Index
-	name, err := s.copyName(ctx, seen.from)
-	if err != nil || name == seen.copy.Name && max(recalled, seen.from) <= seen.copy.Terms[own] {
-		return seen.copy, err
+// restored reports whether a database shows a restore, given its present name and the last term that any recalls of it.
+func (r *copyRecord) restored(own int, name copyName, recalled Cursor) bool {
+	return recalled > r.Terms[own] || r.Name != name && r.Name != (copyName{})
+}
+
+// noticeRestore records a database's name and term, renumbers the log if need be, and returns the record.
+func (s *shard) noticeRestore(ctx context.Context, seen settlement, name copyName, all recollection) (copyRecord, error) {
+	own := int(s.place.Index)
+	recalled := all.terms[own]
+	if name == seen.copy.Name && max(recalled, seen.from) <= seen.copy.Terms[own] {
+		return seen.copy, nil
 	}
-	return transact(ctx, s.lanes[0], operation{expect: []key{in(tableCopy)}}, func(t *txn) (copyRecord, error) {
-		record := t.copy()
-		term := max(record.Terms[own], recalled, seen.from)
+	return s.changeCopy(ctx, func(t *txn, record *copyRecord) error {
 		if record.Name != seen.copy.Name {
-			return record, nil // another has been here, and may know a newer name
-		} else if recalled > record.Terms[own] || record.Name != name && record.Name != (copyName{}) {
-			record.Given, record.Restored, record.Refused = 0, t.nextCursor(), [maxRefused]Cursor{}
-			term = max(term, recalled+1) // so that the copy which was left is noticed too, whatever the clock says
+			return nil // another has been here, and may know a newer name
 		}
-		record.Name, record.Terms[own] = name, term
-		t.save(in(tableCopy), &record)
-		return record, nil
+		restored, last := record.restored(own, name, recalled), max(record.Terms[own], recalled)
+		gap, next := t.gapAfter(last)
+		// A term that began out of sight of the others, or under a wrong clock, may have begun too early.
+		behind := next != 0 && next <= all.Given && len(t.scan(logKey(next), logKey(all.Given+1), 1)) > 0
+		if restored && gap.Before != 0 {
+			wasRead := record.Terms[own] == last || t.ledger.leadsTo(own, gap.Before, last)
+			behind = behind || !wasRead || !all.witnessed || record.Numbering < all.Numbering || t.hasFilledHoles(record.Terms[own])
+		}
+		if record.advance(all.progress); behind {
+			record.advance(progress{Numbering: record.Numbering.next()})
+		}
+		if record.Name, record.Terms[own] = name, max(last, seen.from); restored {
+			record.Terms[own] = max(record.Terms[own], recalled+1) // so that the copy which was left is noticed too, whatever the clock says
+		}
+		return nil
 	})
 }
 
-// Reader says what is known of whoever shows a cursor. The zero Reader shows nothing else, so the
-// store keeps its progress after a restore, and cannot tell it from another such reader.
-type Reader struct {
-	// Exact marks a reader that says itself which restore it has gone back for.
-	Exact    bool
-	Restored Cursor
-}
-
-// doubts reports whether a reader may have passed entries that have come back since.
-func (r copyRecord) doubts(cursor Cursor, reader Reader) bool {
-	if cursor == 0 || cursor >= r.Restored {
-		return false
-	} else if reader.Exact {
-		return reader.Restored != r.Restored
+// noteGiven records that a reader has come to a cursor, before it is told. It returns
+// errNewTerm if a database could have been replaced since the log was settled.
+func (store *Store) noteGiven(ctx context.Context, log settledLog, page span) error {
+	if page.from <= log.inherited {
+		page.from = 0
 	}
-	return cursor > r.Given || r.hasRefused(cursor)
-}
-
-func (r *copyRecord) hasRefused(cursor Cursor) bool { return slices.Contains(r.Refused[:], cursor) }
-
-func (r *copyRecord) refuse(cursor Cursor) {
-	r.forgive(cursor)
-	copy(r.Refused[1:], r.Refused[:])
-	r.Refused[0] = cursor
-}
-
-func (r *copyRecord) forgive(cursor Cursor) {
-	_ = slices.DeleteFunc(r.Refused[:], func(refused Cursor) bool { return refused == cursor }) // which zeroes the end
-}
-
-// giveAgain takes a page out of the doubt that a restore has left. The page may never arrive, and the
-// reader would then show a refused cursor again. So a page stops before one, and it is
-// trusted only once the reader has asked for the next.
-func (store *Store) giveAgain(ctx context.Context, doubt copyRecord, page []Entry) ([]Entry, error) {
-	if next := slices.IndexFunc(page[1:], func(entry Entry) bool { return doubt.hasRefused(entry.Cursor) }); next >= 0 {
-		page = page[:1+next]
-	}
-	first, last := page[0].Cursor, page[len(page)-1].Cursor
-	if last <= doubt.Given && !doubt.hasRefused(first) {
-		return page, nil
-	} else if err := store.changeDoubt(ctx, doubt.Restored, func(r *copyRecord) {
-		r.Given = max(r.Given, last)
-		r.forgive(first)
-	}); err != nil {
-		return nil, err
-	}
-	return page, nil
-}
-
-// changeDoubt changes the record of a restore, unless another has followed.
-func (store *Store) changeDoubt(ctx context.Context, restored Cursor, change func(*copyRecord)) error {
-	return store.issuer(restored).lanes[0].change(ctx, operation{expect: []key{in(tableCopy)}}, func(t *txn) {
-		if record := t.copy(); record.Restored == restored {
-			change(&record)
-			t.save(in(tableCopy), &record)
+	return store.inAll(func(i int, s *shard) error {
+		record, err := s.changeCopy(ctx, func(t *txn, record *copyRecord) error {
+			if t.Term.Start != log.spans[i].from || record.Numbering != log.Numbering {
+				return errNewTerm
+			}
+			record.advance(log.progress)
+			record.give(page)
+			return nil
+		})
+		if err == nil {
+			store.log.ledger.note(record.progress)
+		} else if errors.Is(err, kv.ErrFull) { // reading makes room, and a mark that lags only repeats
+			return nil
 		}
+		return err
 	})
 }

@@ -42,11 +42,10 @@ type shard struct {
 	mu        sync.Mutex
 	clock     steadyClock
 	admission admission
-	seen      sight  // by the last commits
-	failing   int    // lanes whose last commit failed
-	readable  span   // cursors that Read may follow without asking
-	restored  Cursor // but only from this one on
-	trimmed   span   // no entry is left up to its end, if the term that it starts with goes on
+	seen      sight // by the last commits
+	failing   int   // lanes whose last commit failed
+	readable  span  // cursors that Read may follow without asking
+	trimmed   span  // no entry is left up to its end, if the term that it starts with goes on
 }
 
 // startShard closes db when it is closed.

@@ -88,6 +88,7 @@ func (p shardPlace) String() string { return fmt.Sprintf("database %d of %d", p.
 
 // Close stops the store. No other call may be in progress.
 func (store *Store) Close() error {
+	store.log.ledger.flush()
 	return store.inAll(func(_ int, s *shard) error { return s.Close() })
 }
 

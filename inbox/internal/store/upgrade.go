@@ -143,7 +143,7 @@ func (t *txn) upgrade(from key, wall time.Time) {
 	}
 	for gaps := t.scan(in(tableGap), in(tableGap).end(), deleteStep); len(gaps) > 0; gaps = t.scan(after(gaps[len(gaps)-1].Key), in(tableGap).end(), deleteStep) {
 		for _, gap := range gaps {
-			t.put(gap.Key, padded(gap.Value, binary.Size(gapRecord{})))
+			t.put(gap.Key, padded(gap.Value, len(encode(&gapRecord{}))))
 		}
 	}
 	if t.Clock.Time == 0 {

@@ -74,33 +74,22 @@ func (s Service) insist(ctx context.Context, method, path string, body []byte) (
 
 // place is what a service stores of where it is in the log.
 type place struct {
-	Cursor   uint64 `json:"resume"`
-	Restored uint64
-	earlier  bool // the inbox is of an earlier release, which refuses `restored`
-}
-
-func (p place) query(name string, cursor uint64) string {
-	if p.earlier {
-		return fmt.Sprintf("messages?%s=%d", name, cursor)
-	}
-	return fmt.Sprintf("messages?%s=%d&restored=%d", name, cursor, p.Restored)
+	Cursor uint64 `json:"resume"`
 }
 
 // Run serves until ctx ends.
 func (s Service) Run(ctx context.Context) error {
-	_, status := s.insist(ctx, http.MethodGet, "status", nil)
-	at := place{earlier: !bytes.Contains(status, []byte(`"restored"`))}
+	var at place
 	s.acted = map[string]bool{}
 	for traffic.Sleep(ctx, rand.N(2*s.Pause)) {
 		var page []message
 		var err error
-		switch status, answer := s.insist(ctx, http.MethodGet, at.query("after", at.Cursor)+"&wait=1", nil); status {
+		switch status, answer := s.insist(ctx, http.MethodGet, fmt.Sprint("messages?after=", at.Cursor)+"&wait=1", nil); status {
 		case 0:
 		case http.StatusOK:
 			err = json.Unmarshal(answer, &page)
 		case http.StatusConflict:
 			s.Log.Add(journal.Event{Kind: journal.Rewound})
-			at = place{earlier: at.earlier}
 			err = json.Unmarshal(answer, &at)
 		default:
 			err = fmt.Errorf("status %d: %s", status, answer)
@@ -142,12 +131,12 @@ func (s Service) take(ctx context.Context, page []message, at *place) error {
 func (s Service) trim(ctx context.Context, at place) error {
 	var held []message
 	looked := time.Now()
-	if status, answer := s.insist(ctx, http.MethodGet, at.query("after", 0), nil); status == http.StatusOK {
+	if status, answer := s.insist(ctx, http.MethodGet, "messages?after=0", nil); status == http.StatusOK {
 		if err := json.Unmarshal(answer, &held); err != nil {
 			return err
 		}
 	}
-	status, _ := s.insist(ctx, http.MethodDelete, at.query("through", at.Cursor), nil)
+	status, _ := s.insist(ctx, http.MethodDelete, fmt.Sprint("messages?through=", at.Cursor), nil)
 	for _, m := range held {
 		if status/100 == 2 && m.Cursor <= at.Cursor && !s.acted[m.key()] {
 			s.Log.Add(journal.Event{Kind: journal.Trimmed, Stream: m.Stream, Number: m.Number, Cursor: m.Cursor, Began: looked})

@@ -53,6 +53,8 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		message(Offered, 0, "r"), message(Posted, 1, "r"), message(Received, 1, "r"), message(Finished, 0, ""),
 		{Kind: Left, Host: "authority"}, {Kind: Left, Host: "exit"},
 	}
+	anew := message(Read, 1, "a")
+	anew.Cursor = 2
 	diskLost, rewound := Event{Kind: DiskLost, Host: "inbox"}, Event{Kind: Rewound, Host: "inbox"}
 	dialled, accepted := Event{Kind: Dialled, Stream: "c"}, Event{Kind: Accepted, Stream: "c", Peer: "10.0.0.2"}
 	end := func(size uint64, how Ending) Event {
@@ -85,6 +87,8 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a receipt just before that":    {[]Event{at(0, diskLost), at(40, message(Sent, 4, "d")), at(45, message(Saved, 4, "d"))}, nil},
 		"a loss on the next disk":       {[]Event{at(0, diskLost), at(60, message(Sent, 4, "d")), at(65, message(Saved, 4, "d"))}, []Rule{Lost}},
 		"a repeat":                      {[]Event{message(Read, 1, "a")}, []Rule{Duplicate}},
+		"saved anew after a lost disk":  {[]Event{diskLost, anew}, nil},
+		"saved anew on the same disk":   {[]Event{anew}, []Rule{Duplicate}},
 		"a repeat after a lost disk":    {[]Event{diskLost, message(Read, 1, "a")}, []Rule{Duplicate}},
 		"a repeat that was announced":   {[]Event{diskLost, rewound, message(Read, 1, "a")}, nil},
 		"a swap":                        {[]Event{message(Read, 3, "c"), message(Read, 2, "b")}, []Rule{Disorder}},

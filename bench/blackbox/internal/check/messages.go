@@ -42,6 +42,7 @@ type stream struct {
 	opened    time.Time
 	resumed   time.Time // its latest opening
 	fates     map[version]*fate
+	lastRead  map[place]journal.Event
 	readIn    map[place]int // how often the inbox had been rewound, plus one, when it was read
 	last      uint64
 	lastIn    int // the same for last, without the one
@@ -139,7 +140,7 @@ func (c conversations) declare(e journal.Event) {
 	switch s := c.streams[e.Stream]; {
 	case e.Kind == journal.Opened && s == nil:
 		c.streams[e.Stream] = &stream{
-			inbox: e.Peer, opened: e.Time, fates: map[version]*fate{}, readIn: map[place]int{}, owed: map[uint64]journal.Event{},
+			inbox: e.Peer, opened: e.Time, fates: map[version]*fate{}, readIn: map[place]int{}, lastRead: map[place]journal.Event{}, owed: map[uint64]journal.Event{},
 			offered: map[string]time.Time{}, posted: map[uint64]string{}, numbered: map[string]uint64{}, disks: map[string][2]int{},
 		}
 	case e.Kind == journal.Sent:
@@ -290,12 +291,13 @@ func (c conversations) tell(s *stream, e journal.Event) {
 	maps.DeleteFunc(s.owed, func(number uint64, _ journal.Event) bool { return told.covers(number) })
 }
 
-// read allows a repeat only after the inbox has said that it lost the service's cursor,
-// and a gap only where maySkip does.
+// read allows a repeat only after the inbox has said that it lost the service's cursor, or of what was
+// saved anew, and a gap only where maySkip does.
 func (c conversations) read(s *stream, e journal.Event) {
 	at, rewinds := place{e.Number, e.Name}, c.inboxes[s.inbox].rewinds
-	repeated := s.readIn[at] == rewinds+1
-	s.readIn[at] = rewinds + 1
+	anew := c.savedAnew(s, e)
+	repeated := s.readIn[at] == rewinds+1 && !anew
+	s.readIn[at], s.lastRead[at] = rewinds+1, e
 	if repeated {
 		c.broke(Duplicate, e, "%v was read again", at)
 	}
@@ -307,10 +309,19 @@ func (c conversations) read(s *stream, e journal.Event) {
 		c.Counts["streams that went on past a loss"]++
 	case e.Number > s.last+1 && !c.intact(s):
 		c.broke(SilentLoss, e, "%d was read after %d", e.Number, s.last)
-	case e.Number > s.last+1, e.Number <= s.last && s.lastIn == rewinds:
+	case e.Number > s.last+1, e.Number <= s.last && s.lastIn == rewinds && !anew:
 		c.broke(Disorder, e, "%d was read after %d", e.Number, s.last)
 	}
 	s.last, s.lastIn = e.Number, rewinds
+}
+
+// savedAnew reports whether a message has a later cursor than at its last reading, and a restore may have taken the earlier.
+// A service whose own cursor is another database's is not sent back for that.
+func (c conversations) savedAnew(s *stream, e journal.Event) bool {
+	at := place{e.Number, e.Name}
+	earlier, read := s.lastRead[at]
+	fate := s.fates[version{at, earlier.Digest}]
+	return read && e.Cursor > earlier.Cursor && fate != nil && !c.inboxes[s.inbox].keptDiskSince(fate.firstSent)
 }
 
 func (c conversations) post(s *stream, e journal.Event) {
