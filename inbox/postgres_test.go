@@ -474,9 +474,9 @@ func TestNoCommitCountsBeforeTheServerHeedsItsStandby(t *testing.T) {
 	resumeStandby, resumeCheckpointer := pause(standby, "walreceiver"), pause(server, "checkpointer")
 	defer resumeStandby()
 	defer resumeCheckpointer()
-	server.SQL("alter system set synchronous_standby_names = '*'")
+	server.SQL("alter system set synchronous_standby_names = 'walreceiver'")
 	server.SQL("select pg_reload_conf()")
-	testkit.Eventually(t, "the setting to show", func() bool { return server.SQL("show synchronous_standby_names") == "*" })
+	testkit.Eventually(t, "the setting to show", func() bool { return server.SQL("show synchronous_standby_names") == "walreceiver" })
 
 	db := must(inPostgres(strings.Replace(pgtest.URL("postgres", server), "user=postgres", "user=plain", 1))())
 	defer db.Close()

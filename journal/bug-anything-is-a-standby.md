@@ -27,3 +27,6 @@ A role with `pg_read_all_stats` sees each client's positions, and needs neither 
 The manual of fde07fa gives each standby a slot. Those of the first two releases did not say, so the changelog has the step.
 
 **Not done.** Refusing `*` would have stopped every inbox that was set up by the manual. `ANY 1 (walreceiver)` would count a further copy, which the steps for a promotion do not ask.
+
+**A test changed.** `TestNoCommitCountsBeforeTheServerHeedsItsStandby` used just such a server, and failed on main for half an hour, since only the PostgreSQL package had been run before the merge.
+It now names its standby, as a refusal for the `*` would hide what it looks for. It still fails without the rule that it guards.
