@@ -105,6 +105,9 @@ func (c *Client) OpenStream(address string) (*Stream, error) {
 // message whose number is above state.Saved(). The inbox recognises those that it
 // has and acknowledges them without storing them twice, if they are among the stream's last 1,024.
 // They always are if the state is stored at least once for every 1,024 messages sent.
+//
+// If this Client has an ended Stream of the same state whose transfers are still going, they fail with
+// ErrStreamClosed. Repeat them on the new Stream, each upload under its ResumeKey.
 func (c *Client) ResumeStream(state StreamState) (*Stream, error) {
 	if state == (StreamState{}) {
 		return nil, errEmptyState
@@ -116,13 +119,14 @@ func (c *Client) startStream(state message.State, resumed bool) (*Stream, error)
 	c.core.health.setAsleep(false)
 	route := c.route(state)
 	route.Resumed = resumed
-	inner := message.OpenAt(context.Background(), state, route)
+	inner, forget := c.streams.latest.start(state, func(state message.State) *message.Stream { return message.OpenAt(context.Background(), state, route) })
 	release, err := c.adopt(inner)
 	if err != nil {
 		inner.Close()
+		forget()
 		return nil, err
 	}
-	return &Stream{inner: inner, client: c, release: sync.OnceFunc(release)}, nil
+	return &Stream{inner: inner, client: c, release: sync.OnceFunc(func() { release(); forget() })}, nil
 }
 
 func (c *Client) route(state message.State) message.Route {

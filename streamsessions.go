@@ -18,6 +18,8 @@ type streamSessions struct {
 	mu      sync.Mutex
 	byID    map[message.StreamID]streamSession
 	sweptAt time.Time
+
+	latest latestStreams
 }
 
 type streamSession struct {

@@ -48,6 +48,8 @@ func (s *Stream) finish(ctx context.Context, upload *Stream, last Position) erro
 	}
 	if s.loss != nil {
 		return unknown(s.loss)
+	} else if s.life.Err() != nil { // the application may have taken its last state
+		return unknown(context.Cause(s.life))
 	}
 	s.state.fileSaved(file)
 	s.wakeWriter()
@@ -75,4 +77,18 @@ func (s *Stream) findBeside(ctx context.Context, other Position) (Welcome, error
 		return Welcome{}, err
 	}
 	return *s.welcome, nil
+}
+
+// GiveWay is for a stream that is being resumed from state. If it has ended, it stops its transfers, since no state that the
+// application goes on with would show a file that it finished later. It returns state with the files that it has finished.
+func (s *Stream) GiveWay(state State) State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil {
+		return state
+	}
+	if s.endLife(ErrClosed); s.loss == nil && s.state.Losses == state.Losses {
+		state.mergeFiles(s.state)
+	}
+	return state
 }
