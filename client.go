@@ -77,6 +77,7 @@ func (c *Client) NewUser(name string) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lanternpost: %w", err)
 	}
+	user.BeforeDraws = func() { c.core.inherit(func(former string) error { return c.core.inheritUser(former, name, file) }) }
 	return c.child(user, name, func() { user.Close() }), nil
 }
 

@@ -31,9 +31,10 @@ type core struct {
 	// openCircuits counts those of all Clients, for streams and for connections.
 	openCircuits atomic.Int64
 
-	releaseState func() error
-	cancel       context.CancelFunc
-	workers      sync.WaitGroup
+	formerFolders func() ([]string, error)
+	releaseState  func() error
+	cancel        context.CancelFunc
+	workers       sync.WaitGroup
 }
 
 func startCore(cfg Config) (_ *core, err error) {
@@ -82,6 +83,8 @@ func startCore(cfg Config) (_ *core, err error) {
 		c.circuits.Close()
 		return nil, err
 	}
+	c.formerFolders = sync.OnceValues(c.findFormerFolders)
+	c.user.BeforeDraws = func() { c.inherit(c.inheritEntries) }
 	if cfg.hooks.OnTracker != nil {
 		cfg.hooks.OnTracker(c.tracker)
 	}

@@ -39,7 +39,7 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		if err != nil {
 			return adviseReply(err, key)
 		}
-		if err := printLine("%s.", showSaved(ctx, remote, id, number)); err != nil {
+		if err := printSaved(ctx, remote, id, number, ""); err != nil {
 			return adviseReply(err, key)
 		}
 	}
@@ -49,16 +49,24 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		if err != nil {
 			return adviseReply(err, key)
 		}
-		if err := printLine("%s: %s.", showSaved(ctx, remote, id, number), showFile(attachment.Name, attachment.Size)); err != nil {
+		if err := printSaved(ctx, remote, id, number, ": "+showFile(attachment.Name, attachment.Size)); err != nil {
 			return adviseReply(err, key)
 		}
 	}
 	return nil
 }
 
-// showSaved tells of a reply that is saved. If its key was used before, it may be long gone.
-func showSaved(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, number uint64) string {
-	switch replies, _ := remote.Replies(ctx, id, number-1, 1); {
+// printSaved tells of a reply that is saved. If its key was used before, it may be long gone.
+func printSaved(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, number uint64, detail string) error {
+	replies, err := remote.Replies(ctx, id, number-1, 1)
+	if err != nil {
+		return fmt.Errorf("reply %d was saved, but the inbox did not say whether it still has it: %w", number, err)
+	}
+	return printLine("%s%s.", showSaved(number, replies), detail)
+}
+
+func showSaved(number uint64, replies []inbox.Reply) string {
+	switch {
 	case len(replies) == 0:
 		return fmt.Sprintf("Reply %d is saved", number)
 	case replies[0].Withdrawn && !replies[0].Taken:

@@ -35,8 +35,9 @@ func main() {
 	case len(args) == 4 && args[0] == "send":
 		err = u.act(ctx, "", letter{Peer: args[2], Text: args[3]})
 	case len(args) == 4 && args[0] == "file":
-		path, _ := filepath.Abs(args[3])
-		err = u.act(ctx, "", letter{Peer: args[2], File: path, Key: rand.Text()})
+		if args[3], err = filepath.Abs(args[3]); err == nil {
+			err = u.act(ctx, "", letter{Peer: args[2], File: args[3], Key: rand.Text()})
+		}
 	case len(args) == 2 && args[0] == "sync":
 		err = u.act(ctx, "")
 	default:

@@ -53,7 +53,9 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 	err = u.sync(ctx, stream)
 	// An inbox that is back from a backup says what it lacks, and the user goes on under the same address.
 	if loss, lost := errors.AsType[*lanternpost.LossError](err); lost {
-		fmt.Println("warning:", loss)
+		if _, err := fmt.Println("warning:", loss); err != nil {
+			return errors.Join(loss, err) // so that the next run tells it
+		}
 		u.State = stream.State()
 		if stream, err = client.ResumeStream(u.State); err == nil {
 			err = cmp.Or(u.store(), u.sync(ctx, stream))
@@ -96,7 +98,9 @@ func (u *user) fetch(ctx context.Context, stream *lanternpost.Stream) error {
 			err = stream.DownloadFile(ctx, *l.Due, l.File, nil)
 			if err == nil || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrInboxLost) {
 				if err != nil {
-					fmt.Printf("warning: %s cannot be fetched: %v\n", l.File, err)
+					if _, printErr := fmt.Printf("warning: %s cannot be fetched: %v\n", l.File, err); printErr != nil {
+						return errors.Join(fmt.Errorf("%s cannot be fetched", l.File), printErr)
+					}
 				}
 				l.Due = nil
 				err = u.store()

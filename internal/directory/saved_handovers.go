@@ -4,12 +4,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 )
 
 // SavedHandovers returns the authorities' keys after each handover in the consensus that a state
 // folder holds, or nothing if that cannot be read. The tracker that saved it has verified it.
-func SavedHandovers(stateDir string) (editions [][]string) {
+func SavedHandovers(stateDir string) [][]string {
 	data, _ := os.ReadFile(filepath.Join(stateDir, savedFile))
 	saved, err := decodeUpdate(data)
 	if err != nil || len(saved.items) == 0 {
@@ -24,12 +25,31 @@ func SavedHandovers(stateDir string) (editions [][]string) {
 			doc = next
 		}
 	}
+	return Editions(doc)
+}
+
+// Editions returns the authorities' keys after each handover that a consensus recalls.
+func Editions(doc *consensus.Document) (editions [][]string) {
 	for _, handover := range doc.Handovers {
-		var keys []string
+		var ids []string
 		for _, member := range handover.Members {
-			keys = append(keys, member.ID.String())
+			ids = append(ids, member.ID.String())
 		}
-		editions = append(editions, keys)
+		editions = append(editions, ids)
 	}
 	return editions
+}
+
+// DescendsFrom reports whether a client that knew only these authorities' keys would accept the consensus in force.
+func (t *Tracker) DescendsFrom(authorityKeys []string) bool {
+	var known []consensus.Authority
+	for _, key := range authorityKeys {
+		id, err := keys.ParseID(key)
+		if err != nil {
+			return false
+		}
+		known = append(known, consensus.Authority{ID: id})
+	}
+	current := t.inForce(t.view.Load())
+	return current != nil && len(known) > 0 && current.Document.Verify(current.Header, consensus.RosterOf(0, known)) == nil
 }

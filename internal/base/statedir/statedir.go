@@ -24,6 +24,9 @@ const (
 	authoritiesFile = "authorities"
 )
 
+// ErrInUse is why a folder was not erased.
+var ErrInUse = errors.New("another lanternpost command or app is using")
+
 // defaultRoot holds the default state folders.
 func defaultRoot() (string, error) {
 	home, err := os.UserConfigDir()
@@ -34,7 +37,7 @@ func defaultRoot() (string, error) {
 func listDefaults(root string) (dirs []string, _ error) {
 	entries, err := os.ReadDir(root)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefix) {
+		if strings.HasPrefix(entry.Name(), prefix) && !entry.Type().IsRegular() {
 			dirs = append(dirs, filepath.Join(root, entry.Name()))
 		}
 	}
@@ -64,15 +67,19 @@ func Default(authorityKeys []string, networkFile string, handovers func(dir stri
 	}
 	dir := named(list, 8)
 	sameNetwork := func(known []string) bool { return mostlySame(known, keys) }
+	var unread error
 	i := slices.IndexFunc(dirs, func(dir string) bool {
-		known, _ := os.ReadFile(filepath.Join(dir, authoritiesFile))
-		return sameNetwork(strings.Fields(string(known)))
+		known, err := keysOf(dir)
+		unread = errors.Join(unread, err)
+		return sameNetwork(known)
 	})
 	if i < 0 {
 		i = slices.IndexFunc(dirs, func(dir string) bool { return slices.ContainsFunc(handovers(dir), sameNetwork) })
 	}
 	if i >= 0 {
 		dir = dirs[i]
+	} else if unread != nil { // it may be this network's
+		return "", unread
 	} else if err := os.Rename(named(networkFile, 6), dir); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
 		return "", err
 	}
@@ -80,6 +87,34 @@ func Default(authorityKeys []string, networkFile string, handovers func(dir stri
 		return dir, nil
 	}
 	return dir, config.WriteAtomic(filepath.Join(dir, authoritiesFile), []byte(list), 0o600)
+}
+
+// keysOf returns those of the last network file that was used with a default folder, if it has them.
+func keysOf(dir string) ([]string, error) {
+	known, err := os.ReadFile(filepath.Join(dir, authoritiesFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return strings.Fields(string(known)), err
+}
+
+// Former returns the other default folders of dir's network, which Default could not recognise by its file alone.
+// editions has the keys after each handover in the network's consensus, and signedFor says whether keys lead to that
+// consensus. The first keeps a false network's folder from passing for the true one's, and the second does the reverse.
+func Former(dir string, editions [][]string, signedFor func(keys []string) bool) (former []string, _ error) {
+	root, err := defaultRoot()
+	if err != nil || filepath.Dir(dir) != root || len(editions) == 0 {
+		return nil, nil // it is no default folder, or the network has never changed
+	}
+	dirs, err := listDefaults(root)
+	for _, other := range dirs {
+		known, unread := keysOf(other)
+		err = errors.Join(err, unread)
+		if other != dir && slices.ContainsFunc(editions, func(keys []string) bool { return mostlySame(known, keys) }) && signedFor(known) {
+			former = append(former, other)
+		}
+	}
+	return former, err
 }
 
 // mostlySame asks for most authorities to be the same, since a network replaces one at a time.
@@ -112,13 +147,20 @@ func Erase(dir string, eraseState func(dir string) error) error {
 	if free, err := lock.TryLock(); err != nil {
 		return err
 	} else if !free {
-		return fmt.Errorf("another lanternpost command or app is using %s: stop it, and run this again", dir)
+		return fmt.Errorf("%w %s: stop it, and run this again", ErrInUse, dir)
 	}
 	if err := errors.Join(eraseState(dir), lock.Unlock(), os.Remove(lock.Path())); err != nil {
 		return err
 	}
 	_ = os.Remove(dir) // it fails while anything is left inside
 	return nil
+}
+
+// EraseDefault is Erase for a default folder.
+func EraseDefault(dir string, eraseState func(dir string) error) error {
+	return Erase(dir, func(dir string) error {
+		return errors.Join(eraseState(dir), config.Erase(filepath.Join(dir, authoritiesFile)))
+	})
 }
 
 // EraseDefaults takes those of every network, since each shows that Lanternpost was used.
@@ -129,9 +171,7 @@ func EraseDefaults(eraseState func(dir string) error) error {
 	}
 	dirs, err := listDefaults(root)
 	for _, dir := range dirs {
-		err = errors.Join(err, Erase(dir, func(dir string) error {
-			return errors.Join(eraseState(dir), config.Erase(filepath.Join(dir, authoritiesFile)))
-		}))
+		err = errors.Join(err, EraseDefault(dir, eraseState))
 	}
 	_ = os.Remove(root) // it fails while anything is left inside
 	return err

@@ -1,6 +1,9 @@
 package statedir
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -39,5 +42,17 @@ func TestAnEditionThatTheClientHasFollowedKeepsTheStateFolder(t *testing.T) {
 	followed[first] = [][]string{strings.Split("abce", ""), strings.Split("abef", "")}
 	if dirOf("abef") != first || dirOf("abcd") != first || dirOf("abxy") == first {
 		t.Error("the folder is not that of just the editions that were followed")
+	}
+}
+
+func TestAFolderThatCannotBeReadIsNotPassedOver(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	t.Setenv("XDG_CONFIG_HOME", home)
+	none := func(string) [][]string { return nil }
+	list := filepath.Join(testkit.Must(Default(strings.Split("abcd", ""), "network.toml", none)), authoritiesFile)
+	testkit.Must(0, errors.Join(os.Remove(list), os.Mkdir(list, 0o700)))
+	if dir, err := Default(strings.Split("abce", ""), "network.toml", none); err == nil {
+		t.Errorf("it draws new entries in %s", dir)
 	}
 }

@@ -18,6 +18,9 @@ import (
 // User is one person's place in the network: two entries that are kept for months,
 // stand-ins for the network that it is on, and the count of its draws.
 type User struct {
+	// BeforeDraws, if set before the user is shared, is called once there is a consensus. It may fill in the user's file.
+	BeforeDraws func()
+
 	client    *Client
 	stateFile string
 
@@ -61,7 +64,12 @@ func (u *User) current(ctx context.Context, work func(*consensus.Document) error
 	if _, err := u.client.directory.InForce(ctx); err != nil {
 		return err
 	}
-	u.firstSave.Do(u.save) // to agree with other processes on the first entry
+	u.firstSave.Do(func() {
+		if u.BeforeDraws != nil {
+			u.BeforeDraws()
+		}
+		u.save() // to agree with other processes on the first entry
+	})
 	var err error = &reason.Error{Code: reason.Closed}
 	u.client.locked(func() {
 		if !u.closed {
