@@ -1,17 +1,17 @@
-# After a restore, a file that the source has stays "waiting"
+# After a restore, a file that the source has stayed "waiting"
 
-Status: open
+Status: partly fixed
 
-**Found by** the tester of the operator's tools (the script tester-operator/09, which still shows it). A source downloads a file, and a backup from before that is restored.
-`inbox read` shows the file as waiting for good, and `inbox delete` spares it. `inbox withdraw` removes it.
+**Found by** the tester of the operator's tools (the script tester-operator/09). A source downloaded a file, and a backup from before that was restored.
+`inbox read` showed the file as waiting for good, and `inbox delete` spared it.
 
-**Cause.** Each hello repeats how many replies the source has kept, but only a download's own connection says that a file was fetched. The source has no reason to open another.
+**Cause.** Only a download's own connection said that a file was fetched, and the source had no reason to open another. The inbox alone cannot tell, since a source may have the file's name and have yet to download it.
 
-**No fix in the inbox is possible.** The restored store, and the source's hello, are the same as if the source had stored the file's name and had yet to download it. To take the file for fetched would delete one that a source still needs.
+**Fix.** A stream's state recalls its last 12 downloads, and each hello names the last. If the store holds that file unfetched, it asks for the whole recall, and records them all. So an ordinary connection takes no further dial.
 
-**What is left to try.** A stream's state could list its last downloads, and a hello could repeat them. That changes the state's format and the hello, and an app would have to store its state after each download.
-It would also leave on the source's device a record of which files it has fetched. Nobody has tried it.
+**What is left.** A file stays waiting if 12 others were downloaded after it, if the app stored no state after the download, or if the source downloads another file before its stream connects to the restored inbox. `inbox withdraw` removes it.
+A state has a bounded size, and nothing else recalls the download.
 
-**Test.** None but the script.
+**Tests.** `TestASourceRecallsTheDownloadsThatARestoreForgot` and `TestAFetchedFileShowsAsReceivedAfterARestore`. `TestKnownBugFetchedFileWaitsAfterRestore` shows the thirteenth file.
 
-`TestKnownBugFetchedFileWaitsAfterRestore` shows what stays open.
+**Cost.** The stream state is at version 5. It shows which of the last replies were files that the source downloaded, but nothing of their names or content. A hello is 18 bytes longer after the first download.

@@ -230,6 +230,7 @@ func (l *line) record(shown *received, printed []message.Position) error {
 		}
 		reached := shown.state
 		reached.Inbox, reached.Former = now.Inbox, now.Former
+		reached.LearnFetched(now.History)
 		return c.Advance(began, reached)
 	})
 	if err == nil {

@@ -39,6 +39,16 @@ type Destination interface {
 // Download fetches what to lacks of file, on a circuit of its own. It returns nil once all is known
 // to be synced, and the inbox has recorded that or no longer has the file. An error is the download's own.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
+	err := s.download(ctx, file, to, progress)
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.state.noteFetched(SeriesUpTo(file.Reply))
+	}
+	return err
+}
+
+func (s *Stream) download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
 	turn := &turn{ctx: ctx, stream: s, places: s.downloads}
 	if err := turn.take(); err != nil {
 		return err

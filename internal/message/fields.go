@@ -74,4 +74,6 @@ const (
 	tagSeries, tagFirstFiles, tagUnchecked = 8, 9, 10
 	// tagSuccession is a prekey's newest certificates from Endorse, one after another.
 	tagSuccession = 11
+	// tagFetched is the Fetched of a hello's Recall.
+	tagFetched = 12
 )

@@ -64,6 +64,7 @@ type History struct {
 	fileAtLoss  uint64 // the number of the last file as the latest loss was met
 	// unchecked has files that other copies of the state had as their last, until a store has been found to hold them too.
 	unchecked packed[Position]
+	fetched   packed[Series] // the replies whose files it has downloaded, the latest last
 }
 
 // Received returns the application's number for the last reply that it was handed.

@@ -23,6 +23,8 @@ type Recall struct {
 	FirstFiles []Position
 	// Unchecked has attachments that the inbox must hold as well as the hello's File. Any hello may have them.
 	Unchecked []Position
+	// Fetched has the replies whose files the source has downloaded: the last few if it is Whole, and otherwise the last.
+	Fetched []Series
 }
 
 // recallHead precedes the series in a hello.
@@ -52,14 +54,17 @@ func (s State) Series() []Series { return s.recall(true).Series }
 func (s State) MayHaveForgotten(reply Position) bool { return reply.Number <= s.forgotten }
 
 func (s State) recall(whole bool) Recall {
-	r := Recall{Whole: whole, Forgotten: s.forgotten, Unchecked: s.unchecked.items()}
+	r := Recall{Whole: whole, Forgotten: s.forgotten, Unchecked: s.unchecked.items(), Fetched: s.fetched.items()}
+	if !whole {
+		r.Fetched = r.Fetched[max(0, len(r.Fetched)-1):]
+	}
 	for _, series := range s.series.items() {
 		if whole || series.Last > s.Taken.Number {
 			r.Series = append(r.Series, series.Series)
 		}
 	}
 	if !whole && r.Furthest() <= s.Taken.Number {
-		return Recall{Unchecked: r.Unchecked}
+		return Recall{Unchecked: r.Unchecked, Fetched: r.Fetched}
 	}
 	for _, start := range s.freshStarts.items() {
 		if whole && start.First.Number != 0 {
@@ -70,7 +75,7 @@ func (s State) recall(whole bool) Recall {
 }
 
 func (a Additions) withRecall(r Recall) Additions {
-	if a = a.With(tagUnchecked, Encode(nil, r.Unchecked)); !r.Whole && r.Furthest() == 0 {
+	if a = a.With(tagUnchecked, Encode(nil, r.Unchecked)).With(tagFetched, Encode(nil, r.Fetched)); !r.Whole && r.Furthest() == 0 {
 		return a
 	}
 	return a.With(tagSeries, Encode(Encode(nil, recallHead{r.Whole, r.Forgotten}), r.Series)).With(tagFirstFiles, Encode(nil, r.FirstFiles))
@@ -82,11 +87,16 @@ func (a Additions) recall() Recall {
 		unchecked = packed[Position](value).items()
 		unchecked = unchecked[:min(len(unchecked), maxUnchecked)]
 	}
+	var fetched []Series
+	if value := a.Get(tagFetched); value != nil {
+		fetched = packed[Series](value).items()
+		fetched = fetched[:min(len(fetched), maxFetched)]
+	}
 	value := a.Get(tagSeries)
 	if value == nil {
-		return Recall{Unchecked: unchecked}
+		return Recall{Unchecked: unchecked, Fetched: fetched}
 	}
 	head, rest, _ := Decode[recallHead](value) // one that is cut short tells nothing
 	series, files := packed[Series](rest).items(), packed[Position](a.Get(tagFirstFiles)).items()
-	return Recall{head.Whole, head.Forgotten, series[:min(len(series), MaxSeries)], files[:min(len(files), maxFreshStarts)], unchecked}
+	return Recall{head.Whole, head.Forgotten, series[:min(len(series), MaxSeries)], files[:min(len(files), maxFreshStarts)], unchecked, fetched}
 }

@@ -99,6 +99,8 @@ func (s State) ID() StreamID {
 // positions and the newer address of the two.
 func (s State) Merge(other State) State {
 	merged := other
+	downloads := s.History
+	downloads.LearnFetched(other.History)
 	if s.Losses == other.Losses {
 		if s.Taken.Number > other.Taken.Number {
 			merged.Taken, merged.Shift, merged.series, merged.forgotten = s.Taken, s.Shift, s.series, s.forgotten
@@ -120,6 +122,7 @@ func (s State) Merge(other State) State {
 		other = s
 	}
 	merged.Saved, merged.messages, merged.Rejoin = other.Saved, other.messages, other.Rejoin
+	merged.fetched = downloads.fetched
 	merged.learnInbox(&s)
 	return merged
 }

@@ -100,6 +100,9 @@ func (t *txn) messages(s *stream) openTrail {
 }
 
 func (t *txn) append(s *stream, batch Batch) Outcome {
+	if refusal := t.recallFetched(s, batch.Recall); refusal != 0 {
+		return Outcome{Saved: batch.After, Refusal: refusal}
+	}
 	switch {
 	case !t.holdsFile(s, batch.File), !t.holdsFiles(s, batch.Recall.Unchecked):
 		return t.lost(s, batch)

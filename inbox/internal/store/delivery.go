@@ -153,15 +153,7 @@ func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 		return Outcome{Saved: batch.After, Refusal: message.ErrProtocol}
 	}
 	if batch.Kept > record.Fetched {
-		record.Fetched = batch.Kept
-		t.save(replyKey(s.alias, number), &record)
-		if record.Fetched == length {
-			t.changeArrivals(s, func(a *arrivals) { a.fetched(number) })
-			t.announce(noticeFetched, s, number)
-		}
-		if record.Fetched == length && number <= s.Dismissed {
-			t.withdraw(s, number)
-		}
+		t.setFetched(s, number, record, batch.Kept)
 	}
 	return Outcome{Welcome: message.Welcome{Replies: length, Kept: batch.Kept}, Saved: batch.After}
 }

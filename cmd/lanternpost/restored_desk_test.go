@@ -1,0 +1,51 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+// desk is an inbox with one conversation, whose whole folder can be backed up and put back.
+type desk struct {
+	newsroom
+	stream  string
+	restart func(meanwhile func())
+}
+
+func newDesk(t *testing.T) desk {
+	t.Parallel()
+	n, address, restart := ownInbox(t)
+	n.run("Saved", "send", "--to", address, "hello")
+	return desk{n, n.run(`\n([0-9a-f]{16}) `, "inbox", "list")[1], restart}
+}
+
+func (d desk) copy(to, from string) {
+	d.restart(func() {
+		d.check(os.RemoveAll(filepath.Join(d.dir, to)))
+		d.check(os.CopyFS(filepath.Join(d.dir, to), os.DirFS(filepath.Join(d.dir, from))))
+		d.check(os.Chmod(filepath.Join(d.dir, to, "identity.key"), 0o600))
+	})
+}
+
+// replies returns all that the command prints, whether or not it tells of a loss.
+func (d desk) replies() string {
+	first, _ := d.command("replies").CombinedOutput()
+	return string(first) + d.run(".*", "replies")[0]
+}
+
+func TestAFetchedFileShowsAsReceivedAfterARestore(t *testing.T) {
+	d := newDesk(t)
+	d.check(os.WriteFile(filepath.Join(d.dir, "form.pdf"), testkit.Random(1000), 0o600))
+	d.run("is saved", "inbox", "reply", d.stream, "--file", "form.pdf")
+	d.copy("backup", "tips")
+	d.run("Saved as", "replies", "--into", "saved")
+	d.copy("tips", "backup")
+	d.replies()
+	if shown := d.run(`reply 1, \w+`, "inbox", "read", d.stream)[0]; !strings.HasSuffix(shown, "received") {
+		t.Errorf("the source has the file, and the inbox shows %q", shown)
+	}
+}

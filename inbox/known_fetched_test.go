@@ -1,0 +1,13 @@
+//go:build knownbugs
+
+package inbox
+
+import (
+	"slices"
+	"testing"
+)
+
+// See journal/bug-fetched-file-waits-after-restore.md.
+func TestKnownBugFetchedFileWaitsAfterRestore(t *testing.T) {
+	checkDownloadsAfterRestore(t, slices.Repeat([]bool{true}, 13))
+}
