@@ -8,13 +8,12 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/statedir"
 	"lanternpost/internal/circuit/client"
-	"lanternpost/internal/directory"
 )
 
 // findFormerFolders needs a consensus. Only its handovers tie a network file to the default
 // folder of a client that was away while half of the authorities were replaced.
 func (c *core) findFormerFolders() ([]string, error) {
-	return statedir.Former(c.cfg.StateDir, directory.Editions(c.tracker.Current()), c.tracker.DescendsFrom)
+	return statedir.Former(c.cfg.StateDir, c.tracker.DescendsFrom)
 }
 
 // inherit has take bring a user's entries over from each former folder.

@@ -117,6 +117,14 @@ func TestAClientThatMissedTheHandoversKeepsItsEntries(t *testing.T) {
 	}
 }
 
+func TestAClientKeepsItsEntriesAsANetworkGrowsFromOneAuthority(t *testing.T) {
+	l := newLineage(t)
+	before := l.entries(false, "a")
+	if after := l.entries(false, "abcd", "a", "abcd"); !slices.Equal(before, after) {
+		t.Errorf("the entries were %q and are %q", before, after)
+	}
+}
+
 // A folder that is taken over is erased.
 func TestAFalseNetworkAndTheTrueOneShareNoEntries(t *testing.T) {
 	l := newLineage(t)

@@ -11,10 +11,9 @@ Status: fixed
 **Test.** `TestAnEditionThatTheClientHasFollowedKeepsTheStateFolder`.
 
 **A source that was away.** If half of the authorities were replaced meanwhile, nothing on its disk ties the newest file to its folder, and to match on fewer keys would let a false file reach the true network's folder.
-So it starts in a new folder. Once it has a consensus, and before any draw, it looks for default folders whose keys lead to that consensus by signed handovers, and are mostly those of one of them.
+So it starts in a new folder. Once it has a consensus, and before any draw, it looks for default folders whose keys lead to that consensus by signed handovers, and are mostly those of one of them or include all who signed the first.
 Each user without entries takes those of such a folder, which is then erased unless it holds a gateway's users. The second condition keeps one hostile authority's own network from lending its entries to the true one.
 
 **Tests.** `TestAClientThatMissedTheHandoversKeepsItsEntries` replaces the known-bug test, which asked the same of two lists of keys alone. `TestAFalseNetworkAndTheTrueOneShareNoEntries` tries both conditions.
 
 **Cost.** The first consensus comes from the entries in the network file, as on a first start. A gateway keeps its former folder until `EraseState`.
-The consensus does not recall the founders, so a file that still names them is not recognised if the very first handover changed half of them at once.

@@ -12,6 +12,7 @@ The script clients/load kills commands within 0.4 s and runs them again at once,
 
 **Fix.** The rule stays, and the history changes. A new reply waits for up to two seconds while a send is unfinished, alive or dead, and new sends wait behind the reply. A prompt repeat thus comes before the reply, and is surely a repeat.
 The record is also closed just before each reply is printed. It was closed once before a batch's downloads, so a send that was interrupted during those could swallow the answer, and say "Saved".
+The model that tested the clients found that too, and that a download which showed nothing closed the record.
 
 **Rules that were rejected.** Each lets some reply leave the record open: one shown while the send was alive, or before its receipt or its "Saved", or by a command that began earlier.
 Each has a history in which the source reads a question in a second terminal, stops a `send yes` that hangs, and answers `send yes`. "Saved" would then be false.

@@ -3,6 +3,7 @@ package directory
 import (
 	"os"
 	"path/filepath"
+	"slices"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
@@ -25,11 +26,11 @@ func SavedHandovers(stateDir string) [][]string {
 			doc = next
 		}
 	}
-	return Editions(doc)
+	return editionsOf(doc)
 }
 
-// Editions returns the authorities' keys after each handover that a consensus recalls.
-func Editions(doc *consensus.Document) (editions [][]string) {
+// editionsOf returns the authorities' keys after each handover that a consensus recalls.
+func editionsOf(doc *consensus.Document) (editions [][]string) {
 	for _, handover := range doc.Handovers {
 		var ids []string
 		for _, member := range handover.Members {
@@ -40,8 +41,10 @@ func Editions(doc *consensus.Document) (editions [][]string) {
 	return editions
 }
 
-// DescendsFrom reports whether a client that knew only these authorities' keys would accept the consensus in force.
-func (t *Tracker) DescendsFrom(authorityKeys []string) bool {
+// DescendsFrom reports whether these keys were once the network's authorities. They must lead to the consensus in
+// force, which no false network can bring about. They must also be like a roster that it recalls, or include all who
+// signed its first handover, since one authority's key alone leads to any consensus that it has signed.
+func (t *Tracker) DescendsFrom(authorityKeys []string, alike func(a, b []string) bool) bool {
 	var known []consensus.Authority
 	for _, key := range authorityKeys {
 		id, err := keys.ParseID(key)
@@ -51,5 +54,11 @@ func (t *Tracker) DescendsFrom(authorityKeys []string) bool {
 		known = append(known, consensus.Authority{ID: id})
 	}
 	current := t.inForce(t.view.Load())
-	return current != nil && len(known) > 0 && current.Document.Verify(current.Header, consensus.RosterOf(0, known)) == nil
+	if current == nil || len(known) == 0 || len(current.Document.Handovers) == 0 {
+		return false
+	}
+	doc := current.Document
+	all, found := doc.Handovers[0].Signers(known)
+	listed := slices.ContainsFunc(editionsOf(doc), func(edition []string) bool { return alike(authorityKeys, edition) })
+	return (listed || found == all) && doc.Verify(current.Header, consensus.RosterOf(0, known)) == nil
 }

@@ -99,18 +99,16 @@ func keysOf(dir string) ([]string, error) {
 }
 
 // Former returns the other default folders of dir's network, which Default could not recognise by its file alone.
-// editions has the keys after each handover in the network's consensus, and signedFor says whether keys lead to that
-// consensus. The first keeps a false network's folder from passing for the true one's, and the second does the reverse.
-func Former(dir string, editions [][]string, signedFor func(keys []string) bool) (former []string, _ error) {
+// descendsFrom says whether some keys were once that network's, and is given the rule by which two lists are alike.
+func Former(dir string, descendsFrom func(keys []string, alike func(a, b []string) bool) bool) (former []string, _ error) {
 	root, err := defaultRoot()
-	if err != nil || filepath.Dir(dir) != root || len(editions) == 0 {
-		return nil, nil // it is no default folder, or the network has never changed
+	if err != nil || filepath.Dir(dir) != root {
+		return nil, nil // it is no default folder
 	}
 	dirs, err := listDefaults(root)
 	for _, other := range dirs {
-		known, unread := keysOf(other)
-		err = errors.Join(err, unread)
-		if other != dir && slices.ContainsFunc(editions, func(keys []string) bool { return mostlySame(known, keys) }) && signedFor(known) {
+		known, _ := keysOf(other) // Default has failed for that, unless it found the network's own folder
+		if other != dir && descendsFrom(known, mostlySame) {
 			former = append(former, other)
 		}
 	}

@@ -95,6 +95,12 @@ func (d *Document) Verify(header SignedHeader, trusted Roster) error {
 	return header.Verify(trusted.Authorities())
 }
 
+// Signers counts the handover's signatures, and how many of them these authorities made.
+func (h Handover) Signers(among []Authority) (all, found int) {
+	all = len(h.signatures) / signatureSize
+	return all, h.statement().signers(distinctIDs(among), h.signatures, all)
+}
+
 // Roster returns the later of known and the document's last handover.
 func (d *Document) Roster(known Roster) Roster {
 	if last := len(d.Handovers) - 1; last >= 0 && d.Handovers[last].Epoch > known.Epoch {
