@@ -21,3 +21,6 @@ Other work left it only about three of its eight cores, and the senders themselv
 | 2, with the witness synced | 207 s | 307 s | None, and nothing was lost, repeated or out of order |
 
 In the first run the consensus listed 91 of the 100 relays, most at under a tenth of their capacity, and 567 circuits were refused as overloaded. Its journals were not kept, so it is not known whether those messages were late or stuck.
+
+A later run of `bench/bugs/surge.sh`, on three cores that other work also used, left 191,883 small messages unanswered after its minute. The cores were 99% busy, the senders ran 44 s late, and the inbox had a sixth of the time.
+The store had saved 566,085 of the 572,522 messages, while only 382,547 receipts had reached their senders. So most of those were waiting for a receipt to arrive, and not in its queue.
