@@ -33,6 +33,7 @@ type streamCircuit interface {
 	message.Circuit
 	Expired() bool
 	ExitIsFull() bool
+	Severed() bool
 	Lend()
 	Converse(small bool)
 	Exit() (id keys.ID, only bool)

@@ -1,6 +1,6 @@
 # Transfers on a slow line missed a fixed minute, and never arrived
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the testers of the core, of overload and of sources (the scripts core/06, overload/01, sources/09 and sources/20).
 
@@ -22,8 +22,6 @@ Two of a stream's transfers may hold known seats, and one whose bytes move is no
 
 A first version timed only cells that were sent once, and only after reports had shown a long queue. A move to the other entry escaped both, and one of three runs of the script still had its control take 8.3 MB for 3 MB. The other two passed.
 
-**What remains.** With the last version, all 48 logged downloads at 96 kbit/s ran clean by their 140th second. But 18 had first had cells sent twice, up to 600 kB.
-
 **Cost of those two.** Bulk that sat out an outage of over 16 s starts again from the least window. After a change of network, a link that was slow takes a few more round trips to reach a fast line's rate, and its first burst tells the new network roughly how slow the old one was.
 Ignoring the cells that pass the queue as chat when judging gaps gained nothing, and was left out.
 
@@ -33,4 +31,26 @@ Ignoring the cells that pass the queue as chat when judging gaps gained nothing,
 
 **Found by the fix's tester.** Any reply over 4 KiB kept its seat busy for eight minutes, however soon it arrived. So after a notice to every stream, a crowded inbox refused newcomers while all its connections were idle. The seat now rests once the source has confirmed all that was sent, or pings (`TestAConnectionIsIdleOnceItsLongReplyHasArrived`).
 
-**Later runs.** On the last version the script sources/09 passed one run of two. In the other, all eight downloads arrived, but one of 2 MB at 64 kbit/s took 3.04 MB on the line, where the script allows 3. `bench/bugs/slow-line.sh` plays a shorter form of that case, which shows only in some runs.
+**The last cause.** The script sources/09 still passed only one run of two. Logging each resent cell showed why. The exit's first window of 256 cells waited at the entry. Cells that passed it, as chat or by another leg, looked like gaps,
+so one timeout sent up to 200 of them again. An exit's window now starts at 32 cells (`TestAnExitsFirstWindowDoesNotSwampASlowLine`). That costs a long download about two more round trips.
+
+Of 20 downloads at 64 and 96 kbit/s, 8 had from 63 to 339 cells arrive twice before the change, and none had over 2 after it. A download at 200 kbit/s with `--timeout 6s` gave up in 1 run of 4 before, and in none of 28 after.
+The script then passed both of two runs, with at most 1.22 times each reply's size on the line. `bench/bugs/slow-line.sh` plays a shorter form of it.
+
+These ran twice each through the commands, on real processes, and all finished.
+
+| Transfer | Line in kbit/s | Seconds | Bytes on the line for each byte |
+| --- | --- | --- | --- |
+| A message of 4 MiB | 64, 48 | 602, 806 | 1.14, 1.15 |
+| A reply of 4 MiB | 64, 48 | 641, 882 | 1.19, 1.23 |
+| The same, on a stream that is 13 minutes old | 64 | about 600 and 680 | 1.15, 1.25 |
+| 64 files of 20 kB up | 64 | 249, 264 | 1.6 |
+| 64 files of 70 kB up | 64 | 726, 779 | 1.3 |
+| 64 files of 20 kB down | 64 | 381, 424 | 2.4, 2.6 |
+| 64 files of 70 kB down | 64 | 988, 1,321 | 1.8, 2.3 |
+| 8 files of 300 kB down | 64 | 428, 461 | 1.4, 1.5 |
+
+Eight downloads at once still waste much of such a line, on handshakes and repeats, and a few start a piece again.
+
+**A trickling exit** is bounded by a reading of the code, and not by a run. Only bytes from the inbox and those of the oldest message count as progress, and after the circuit's term they must keep [a least pace](bug-large-message-loops.md).
+So it can stretch a message of 4 MiB to hours, but must deliver it or lose the stream.

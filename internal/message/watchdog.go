@@ -149,7 +149,13 @@ func (c *connection) onlySlow(moved uint64, problem error) bool {
 	if c.expired() {
 		return c.carriesBulk() && moved >= leastProgress>>c.stream.crawls
 	}
-	return moved >= leastProgress || c.carriesBulk() && moved > 0 || c.transfers() && errors.Is(problem, reason.PathLost)
+	return moved >= leastProgress || c.carriesBulk() && moved > 0 || c.transfers() && errors.Is(problem, reason.PathLost) && !c.severed()
+}
+
+// severed reports whether the circuit's middles say that they cannot reach its exit.
+func (c *connection) severed() bool {
+	circuit, ok := c.raw.(interface{ Severed() bool })
+	return ok && circuit.Severed()
 }
 
 // transfers reports whether the connection is known to wait for more than chat.

@@ -224,6 +224,22 @@ func (c *Conn) routeDue() clock.Time {
 	return clock.Never
 }
 
+// severed reports whether every middle that the circuit still has says that the exit is gone. If not, it may only be slow.
+func (c *Conn) severed() bool {
+	for slot := range c.path.Legs {
+		if c.legs[slot].state == joined && c.monitor.severed&(1<<slot) == 0 {
+			return false
+		}
+	}
+	return c.monitor.severed != 0
+}
+
+// Severed reports whether a wait is not for load, by the word of all the circuit's middles. Standbys count, though they are no witnesses.
+func (c *Conn) Severed() (severed bool) {
+	c.client.locked(func() { severed = c.severed() })
+	return severed
+}
+
 // seekRoute replaces one middle that cannot reach the exit, when no leg has served the circuit for long.
 // Others may still reach it. A stream takes another exit instead, if there is one.
 func (c *Conn) seekRoute(now clock.Time) {
@@ -232,12 +248,7 @@ func (c *Conn) seekRoute(now clock.Time) {
 		return
 	}
 	m.routedAt = now
-	for slot := range c.path.Legs {
-		if c.legs[slot].state == joined && m.severed&(1<<slot) == 0 { // the exit is only slow
-			return
-		}
-	}
-	if !c.built() || c.spare() || c.guard.silent() || c.reusable && c.hasOtherExit() {
+	if !c.severed() || !c.built() || c.spare() || c.guard.silent() || c.reusable && c.hasOtherExit() {
 		return
 	}
 	for slot := range slices.Backward(c.path.Legs) {
