@@ -68,8 +68,19 @@ func forward(ctx context.Context, in *inbox.Remote, page []inbox.Message, again 
 	} else if err != nil {
 		return 0, err
 	}
+	overQuota := map[inbox.StreamID]bool{}
 	for i, result := range results {
 		m, err := page[i], result.Err
+		if to := letters[i].Stream; errors.Is(err, inbox.ErrQuota) {
+			if overQuota[to] { // it was refused only so as not to overtake an earlier one, and may fit
+				alone, callErr := in.ReplyAll(ctx, letters[i:i+1])
+				if callErr != nil {
+					return i, callErr
+				}
+				err = alone[0].Err
+			}
+			overQuota[to] = true
+		}
 		if refused(err) && !bounced[m.ID] {
 			_, err = in.Reply(ctx, m.Stream, fmt.Appendf(nil, "service/%s not delivered: %v", m.ID, err), bounceKey(m))
 		}

@@ -132,13 +132,17 @@ func (u *user) take(ctx context.Context, stream *lanternpost.Stream) error {
 	l.Peer, l.Key, _ = strings.Cut(l.Peer, "/")
 	// A restored inbox forwards some letters again. A file is then fetched anew, since its first copy may be gone.
 	had := slices.IndexFunc(u.Received, func(earlier letter) bool { return l.Key != "" && earlier.Key == l.Key })
+	shown := false
 	if u.State = stream.State(); had < 0 {
 		u.Received = append(u.Received, l)
 	} else {
-		u.Received[had] = l
+		if u.Received[had].Due != nil { // the same content goes on where it was begun
+			l.File = u.Received[had].File
+		}
+		shown, u.Received[had] = u.Received[had].File == l.File, l
 	}
 	if err = u.store(); err == nil {
-		if stream.Keep(reply.Number); had < 0 {
+		if stream.Keep(reply.Number); !shown {
 			fmt.Printf("%q: %q %s\n", l.Peer, l.Text, l.File)
 		}
 	}

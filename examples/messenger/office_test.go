@@ -1,0 +1,96 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/lanterntest"
+)
+
+// office is an inbox with two users, whose service forwards only when it is told to.
+type office struct {
+	*testing.T
+	dir      string
+	cfg      inbox.Config
+	remote   *inbox.Remote
+	ann, bob person
+	stop     func()
+}
+
+// newOffice has room for one of writeFile's files in each direction of a stream.
+func newOffice(t *testing.T) *office {
+	network, o := lanterntest.New(t), &office{T: t, dir: t.TempDir()}
+	address := testkit.Must(inbox.Init(o.dir, inbox.InitOptions{Listen: testkit.ServerAddress(), API: testkit.ServerAddress()}))
+	o.cfg = testkit.Must(inbox.LoadConfig(filepath.Join(o.dir, inbox.ConfigFile)))
+	o.cfg.Quota = 500_000
+	o.start()
+	t.Cleanup(func() { o.remote.Close() })
+	o.ann, o.bob = join(t, network.NetworkFile, address), join(t, network.NetworkFile, address)
+	return o
+}
+
+func (o *office) start() {
+	o.stop = daemon(o.T, func(ctx context.Context) error { return inbox.Run(ctx, o.cfg) })
+	testkit.Eventually(o, "the inbox", func() bool {
+		var err error
+		if o.remote, err = inbox.Connect(o.cfg); err == nil {
+			_, err = o.remote.Status(o.Context())
+		}
+		return err == nil
+	})
+}
+
+func (o *office) forwardAll() {
+	page := testkit.Must(o.remote.Read(o.Context(), 0, 0))
+	done := testkit.Must(forward(o.Context(), o.remote, page, false))
+	testkit.Must(0, o.remote.Trim(o.Context(), page[done-1].Cursor))
+}
+
+func TestALetterThatFitsFollowsAFileThatDoesNot(t *testing.T) {
+	o := newOffice(t)
+	testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, "first"))
+	o.forwardAll()
+	testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, "second"))
+	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "Hello, Bob."}))
+	o.forwardAll()
+	if replies := testkit.Must(o.remote.Replies(t.Context(), o.streamOf(o.bob), 0, 0)); len(replies) != 2 {
+		t.Fatalf("Bob has %d letters waiting", len(replies))
+	}
+	o.bob.expect(o.ann.address+" first", o.ann.address+" Hello, Bob.")
+	o.ann.expect("service not delivered: " + inbox.ErrQuota.Error())
+}
+
+func (o *office) streamOf(p person) (id inbox.StreamID) {
+	testkit.Must(0, id.UnmarshalText([]byte(p.address)))
+	return id
+}
+
+func TestAFileThatComesAgainFinishesUnderThePathThatWasShown(t *testing.T) {
+	o, backup := newOffice(t), t.TempDir()
+	photo := testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, "photo"))
+	o.stop()
+	testkit.Must(0, os.CopyFS(backup, os.DirFS(filepath.Join(o.dir, "store"))))
+	o.start()
+	o.forwardAll()
+	// A folder in its place stops the download.
+	shown := filepath.Join(o.bob.dir, "file-1")
+	testkit.Must(0, os.Mkdir(shown, 0o700))
+	if (&user{dir: o.bob.dir}).act(testkit.Context(t), "") == nil {
+		t.Fatal("the download was not stopped")
+	}
+	testkit.Must(0, os.Remove(shown))
+	o.stop()
+	testkit.Must(0, os.RemoveAll(filepath.Join(o.dir, "store")))
+	testkit.Must(0, os.CopyFS(filepath.Join(o.dir, "store"), os.DirFS(backup)))
+	o.start()
+	o.forwardAll()
+	o.bob.expect(o.ann.address + " photo")
+	if got, err := os.ReadFile(shown); !bytes.Equal(got, photo) {
+		t.Errorf("the path that was shown holds %d bytes: %v", len(got), err)
+	}
+}
