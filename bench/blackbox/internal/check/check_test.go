@@ -92,6 +92,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a repeat after a lost disk":    {[]Event{diskLost, message(Read, 1, "a")}, []Rule{Duplicate}},
 		"a repeat that was announced":   {[]Event{diskLost, rewound, message(Read, 1, "a")}, nil},
 		"a swap":                        {[]Event{message(Read, 3, "c"), message(Read, 2, "b")}, []Rule{Disorder}},
+		"a swap after a lost disk":      {[]Event{message(Read, 3, "c"), diskLost, message(Read, 2, "b")}, []Rule{Disorder}},
 		"a gap after a lost disk":       {[]Event{diskLost, rewound, message(Read, 3, "c")}, []Rule{SilentLoss}},
 		"a gap that was told":           {[]Event{diskLost, rewound, told(2, 2), message(Read, 3, "c")}, nil},
 		"a gap that was half told":      {[]Event{diskLost, rewound, told(2, 2), message(Sent, 4, "d"), message(Read, 4, "d")}, []Rule{SilentLoss}},

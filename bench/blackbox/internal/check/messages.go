@@ -32,9 +32,9 @@ type version struct {
 }
 
 type fate struct {
-	firstSent        time.Time
-	sends, refusals  int
-	receipt, reading *journal.Event
+	firstSent, lastSent time.Time
+	sends, refusals     int
+	receipt, reading    *journal.Event
 }
 
 type stream struct {
@@ -149,6 +149,7 @@ func (c conversations) declare(e journal.Event) {
 			s.fates[content] = &fate{firstSent: e.Time}
 		}
 		s.fates[content].sends++
+		s.fates[content].lastSent = e.Time
 	}
 }
 
@@ -309,7 +310,7 @@ func (c conversations) read(s *stream, e journal.Event) {
 		c.Counts["streams that went on past a loss"]++
 	case e.Number > s.last+1 && !c.intact(s):
 		c.broke(SilentLoss, e, "%d was read after %d", e.Number, s.last)
-	case e.Number > s.last+1, e.Number <= s.last && s.lastIn == rewinds && !anew:
+	case e.Number > s.last+1, e.Number <= s.last && s.lastIn == rewinds && !anew && !c.startedOver(s, e):
 		c.broke(Disorder, e, "%d was read after %d", e.Number, s.last)
 	}
 	s.last, s.lastIn = e.Number, rewinds
@@ -322,6 +323,14 @@ func (c conversations) savedAnew(s *stream, e journal.Event) bool {
 	earlier, read := s.lastRead[at]
 	fate := s.fates[version{at, earlier.Digest}]
 	return read && e.Cursor > earlier.Cursor && fate != nil && !c.inboxes[s.inbox].keptDiskSince(fate.firstSent)
+}
+
+// startedOver reports whether a message was sent after the last that was read, which a restore may have taken.
+// A source with an old state can then use its number.
+func (c conversations) startedOver(s *stream, e journal.Event) bool {
+	last := place{number: s.last}
+	earlier, later := s.fates[version{last, s.lastRead[last].Digest}], s.fates[version{place{number: e.Number}, e.Digest}]
+	return earlier != nil && later != nil && later.lastSent.After(earlier.firstSent) && !c.inboxes[s.inbox].keptDiskSince(earlier.firstSent)
 }
 
 func (c conversations) post(s *stream, e journal.Event) {
