@@ -111,7 +111,9 @@ func (s *shard) dismissal(pair kv.Pair) (task, error) {
 func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) error {
 	s := store.of(id)
 	if through != Newest {
-		if err := store.checkElsewhere(ctx, s, through); err != nil {
+		if err := store.checkForHoles(ctx, s, through); err != nil {
+			return err
+		} else if err := store.checkElsewhere(ctx, s, through); err != nil {
 			return err
 		}
 	}

@@ -88,3 +88,19 @@ func (s *shard) noticeFilledHoles(ctx context.Context, seen settlement) (_ progr
 	}
 	return known, stale, err
 }
+
+// checkForHoles has the log renumbered before a cursor deletes from a stream, if the stream's database has
+// filled a hole. Otherwise it asks no other database, since one may be down.
+func (store *Store) checkForHoles(ctx context.Context, s *shard, cursor Cursor) error {
+	if cursor == 0 || !s.mayRenumber() {
+		return nil
+	}
+	filled, err := transact(ctx, s.onlooker, operation{looks: true, expect: []key{in(tableCopy)}}, func(t *txn) (bool, error) {
+		read := t.copy().Terms[s.place.Index]
+		return read < t.Term.Start && t.hasFilledHoles(read), nil
+	})
+	if filled {
+		_, err = store.settled(ctx, 0)
+	}
+	return err
+}

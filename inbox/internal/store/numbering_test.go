@@ -66,6 +66,9 @@ func TestAHoleInADumpMakesNoReaderSkip(t *testing.T) {
 			testkit.Must(0, p.Close())
 			db.rows, now = step.dump, now.Add(time.Hour)
 			p = startWithLedger(t, dbs, ledger, now)
+			if step.want && p.DeleteStream(t.Context(), slow.id, cursor) == nil {
+				t.Errorf("with %d databases a stream was deleted through the cursor that passed its message", count)
+			}
 			var texts []string
 			if texts, cursor = p.serve(cursor); slices.Contains(texts, "hidden") != step.want || !slices.Contains(texts, "later") {
 				t.Errorf("with %d databases the reader got %q", count, texts)
