@@ -26,16 +26,17 @@ const (
 	ErrMoved
 	ErrForgotten
 	ErrRecall
+	ErrStale
 
 	// LastCode is the highest that this version knows.
-	LastCode = ErrRecall
+	LastCode = ErrStale
 	// firstTemporary starts the codes that later versions may add, and after which a source tries again.
 	firstTemporary Code = 128
 )
 
 // Temporary reports whether a source tries again by itself after this refusal.
 func (c Code) Temporary() bool {
-	return c == ErrBusy || c == ErrCrowded || c == ErrWork || c == ErrMoved || c == ErrRecall || c >= firstTemporary
+	return c == ErrBusy || c == ErrCrowded || c == ErrWork || c == ErrMoved || c == ErrRecall || c == ErrStale || c >= firstTemporary
 }
 
 var codes = map[Code]struct{ name, text string }{
@@ -55,6 +56,7 @@ var codes = map[Code]struct{ name, text string }{
 	ErrMoved:     {"moved", "the inbox has sent the stream to another of its processes"},
 	ErrForgotten: {"forgotten", "the message's number is too far back for the inbox to tell whether it is a repeat"},
 	ErrRecall:    {"recall", "the inbox has another copy of its store, and asks what the source has had"},
+	ErrStale:     {"stale", "the upload was begun so many files ago that it may be a late copy of one that is saved"},
 }
 
 // Is lets ErrForgotten pass for ErrForked, since a source goes on from both in the same way.

@@ -17,9 +17,9 @@ func (c *connection) greet() Frame {
 	}
 	c.told, c.toldFile = Progress{Taken: s.state.Taken, Kept: s.state.Kept}, s.state.File
 	c.lastReply, c.poll, s.carrier = s.state.Taken.Number, s.lastPoll, c
-	state, recalling := s.state, s.recalling
+	state, recalling, finished := s.state, s.recalling, s.finished
 	s.mu.Unlock()
-	return state.helloFrame(c.secure, recalling)
+	return state.helloFrame(c.secure, recalling, finished)
 }
 
 // collect appends what is due to frames, and counts the messages in flight.
@@ -190,6 +190,8 @@ func (c *connection) onRefusal(body []byte) error {
 		if s.recalling = true; !c.repeats && !c.welcomed {
 			c.reassign(nil) // no copy is on its way
 		}
+	case ErrStale:
+		s.finished = refusal.Held.Number
 	case ErrMoved:
 		if named := hostPorts(additions.Get(TagPlaces)); len(named) > 0 {
 			s.places.sentTo = named[0]

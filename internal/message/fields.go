@@ -52,7 +52,7 @@ type FileDigest struct {
 // this connection was saved by it, unless Code is temporary.
 type Refusal struct {
 	Code Code
-	Held Position // with ErrForked, the inbox's last message
+	Held Position // with ErrForked, the inbox's last message, and with ErrStale its last attachment
 }
 
 // The tags of additions, which follow a frame's fixed fields. A reader skips those that it does not know.
@@ -76,4 +76,6 @@ const (
 	tagSuccession = 11
 	// tagFetched is the Fetched of a hello's Recall.
 	tagFetched = 12
+	// tagFinished dates an upload's hello, by how many attachments the source has been told are finished.
+	tagFinished = 13
 )

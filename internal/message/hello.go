@@ -34,9 +34,9 @@ type secretProof struct {
 }
 
 // HelloFrame returns the hello for a connection that Handshake has secured, or that may use early data.
-func (s State) HelloFrame(secure net.Conn) Frame { return s.helloFrame(secure, false) }
+func (s State) HelloFrame(secure net.Conn) Frame { return s.helloFrame(secure, false, 0) }
 
-func (s State) helloFrame(secure net.Conn, wholeRecall bool) Frame {
+func (s State) helloFrame(secure net.Conn, wholeRecall bool, finished uint64) Frame {
 	var proof Additions
 	if s.Signs() {
 		key := s.Secret.signingKey()
@@ -44,6 +44,9 @@ func (s State) helloFrame(secure net.Conn, wholeRecall bool) Frame {
 		proof = proof.With(tagSignature, Encode(nil, signatureProof{key.ID(), signature}))
 	} else {
 		proof = proof.With(tagSecret, Encode(nil, secretProof{s.Secret, s.Expiry}))
+	}
+	if s.Attachment != (AttachmentID{}) {
+		proof = proof.With(tagFinished, Encode(nil, max(finished, s.File.Number)))
 	}
 	return Frame{Kind: KindHello, Fields: s.Hello, Payload: proof.withRecall(s.recall(wholeRecall))}
 }
@@ -54,6 +57,8 @@ type Greeting struct {
 	Stream StreamID
 	Expiry Day // zero, unless version 1 began the stream
 	Recall Recall
+	// Finished is how many attachments an upload's source has heard of. It is nil if that cannot take ErrStale.
+	Finished *uint64
 }
 
 // ParseHello reads the body of a hello that arrived on secure, which Server.Accept returned.
@@ -65,14 +70,20 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 	if err != nil {
 		return Greeting{}, err
 	}
+	greeting := Greeting{Hello: hello, Recall: additions.recall()}
+	if finished, _, err := Decode[uint64](additions.Get(tagFinished)); err == nil {
+		greeting.Finished = &finished
+	}
 	if old, _, err := Decode[secretProof](additions.Get(tagSecret)); err == nil {
-		return Greeting{hello, IDOf(old.Secret, old.Expiry), old.Expiry, additions.recall()}, nil
+		greeting.Stream, greeting.Expiry = IDOf(old.Secret, old.Expiry), old.Expiry
+		return greeting, nil
 	}
 	proof, _, err := Decode[signatureProof](additions.Get(tagSignature))
 	if bound := binding(secure); err != nil || bound == nil || !proof.Key.Verify(helloPurpose, bound, proof.Signature[:]) {
 		return Greeting{}, errUnsigned
 	}
-	return Greeting{Hello: hello, Stream: idOfKey(proof.Key), Recall: additions.recall()}, nil
+	greeting.Stream = idOfKey(proof.Key)
+	return greeting, nil
 }
 
 // binding returns what both ends of a connection know, and nobody can bring to another. It is

@@ -57,6 +57,7 @@ type Stream struct {
 	welcome     *Welcome        // the latest
 	askingAgain bool            // a transfer has met a loss, and no new connection has been welcomed since
 	recalling   bool            // the inbox has asked for a whole Recall
+	finished    uint64          // the attachments that ErrStale has told an upload of
 	midFrame    bool            // a frame has begun to arrive, and neither it nor a later one has ended
 	crawls      uint            // how often a message or reply has been given up as too slow, since the last that got through
 	trouble     error           // why the last connection failed; nil once one works

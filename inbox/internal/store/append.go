@@ -22,6 +22,7 @@ type Batch struct {
 	Rejoin *uint64
 	message.Marks
 	Recall   message.Recall // of a connection's first
+	Finished *uint64        // as in message.Greeting
 	Messages []Incoming
 	// Arriving says that more of the attachment, or else of the body Spool, is slowly coming in.
 	Arriving bool

@@ -29,6 +29,12 @@ func (t *txn) holdsFile(s *stream, file message.Position) bool {
 	return closed.Place == file.Number || !found && s.Files.Count >= remembered && file.Number < s.LastFile.Number
 }
 
+// isStale reports whether an upload's hello is so old that its file may have been saved by another
+// connection, and forgotten. Half of what is remembered is left for a file that was saved before that hello.
+func (s *stream) isStale(batch Batch) bool {
+	return batch.Finished != nil && s.LastFile.Number >= remembered && *batch.Finished <= s.LastFile.Number-remembered/2
+}
+
 func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	upload, begun := load[uploadRecord](t, uploadKey(s.alias, batch.Attachment))
 	if !begun {
@@ -40,6 +46,9 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	chunks := t.chunks(&upload)
 	if !chunks.holds(batch.After) {
 		return t.lost(s, batch)
+	}
+	if !begun && len(batch.Messages) > 0 && s.isStale(batch) {
+		return Outcome{Welcome: message.Welcome{Held: s.LastFile}, Saved: batch.After, Refusal: message.ErrStale}
 	}
 	before := chunks.Count
 	outcome := t.extend(s, chunks, batch, func(incoming Incoming) message.Code { return t.saveChunk(s, batch.Attachment, &upload, incoming) })
