@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 type tombstone struct {
 	until   clock.Time
 	refusal []byte
+	// A client that has missed the exit's farewell gets it on its next leg, after the reply.
+	reply, farewell []byte
 }
 
 // exitCircuit merges a circuit's legs into a connection to its destination.
@@ -76,9 +79,12 @@ func (r *Relay) join(from *peer, c *cell.Cell) bool {
 		}
 	}
 	x := r.exits[tag]
-	switch refusal := r.buried[tag].refusal; {
-	case refusal != nil:
-		from.send(cell.Joined, c.Circuit, refusal...)
+	switch grave := r.buried[tag]; {
+	case grave.refusal != nil:
+		from.send(cell.Joined, c.Circuit, grave.refusal...)
+	case grave.farewell != nil:
+		from.send(cell.Joined, c.Circuit, grave.reply...)
+		from.send(cell.Data, c.Circuit, grave.farewell...)
 	case x == nil || x.foreign[j.Slot] && !x.begun:
 		from.send(cell.Destroy, c.Circuit, byte(reason.Expired))
 	case !x.request.Admits(&j) || !j.Test && x.used[j.Slot] && !j.Replaces(x.generations[j.Slot]):
@@ -122,7 +128,7 @@ func (r *Relay) startExit(j *onion.Join, starter *account) reason.Code {
 		return reason.Protocol
 	}
 	if verdict.Code != reason.None {
-		r.buried[j.Tag()] = tombstone{r.endpoint.Now() + onion.ExitMemory, reply}
+		r.buried[j.Tag()] = tombstone{until: r.endpoint.Now() + onion.ExitMemory, refusal: reply}
 		r.refusals++
 		return reason.None
 	}
@@ -227,18 +233,36 @@ func (x *exitCircuit) OnUpdate(now clock.Time) clock.Time {
 		}
 		return due
 	}
+	grave, word := tombstone{until: now + onion.ExitMemory}, reason.Expired
+	if grave.farewell = x.lastWord(now); grave.farewell != nil {
+		grave.reply, word = x.reply, reason.Closed // which has the client build the leg again
+	}
 	for slot, leg := range x.legs {
 		if leg != nil && x.Stream.ClosedBy() != reason.None {
 			leg.middle.hops[leg.Circuit], x.legs[slot] = &closedLeg{middle: leg.middle, id: leg.Circuit, at: now}, nil
 			x.fan.Set(slot, nil)
 		}
-		x.detach(slot, reason.Expired)
+		x.detach(slot, word)
 	}
 	x.fan.Clear()
 	delete(r.exits, x.tag)
-	r.buried[x.tag] = tombstone{until: now + onion.ExitMemory}
+	r.buried[x.tag] = grave
 	x.hangUp()
 	return clock.Never
+}
+
+// lastWord seals the farewell of an ended circuit once more. It returns nil if the client has said its own or is gone, or if this relay is leaving.
+func (x *exitCircuit) lastWord(now clock.Time) []byte {
+	why, ok := errors.AsType[reason.Code](x.Err())
+	if !ok || x.Stream.ClosedBy() != reason.None || why == reason.Expired || why == reason.Draining {
+		return nil
+	}
+	c := x.Stream.Farewell(now, why)
+	defer x.relay.endpoint.Cells.Free(c)
+	if !x.sealer.Seal(c) {
+		return nil
+	}
+	return slices.Clone(c.Body())
 }
 
 func (r *Relay) sweepExits(now clock.Time) {
