@@ -32,3 +32,13 @@ func TestABacklogDrainsThoughItsCircuitHasMoved(t *testing.T) {
 	within(t, "the cells sent again in the end", p.run(time.Minute).count(resent), 0, 5)
 	within(t, "the seconds of backlog", int((p.freeAt-p.now)/time.Second), -1, 3)
 }
+
+// The line is quick again, and what was queued for it is gone.
+func TestABacklogThatIsDroppedIsSentAgain(t *testing.T) {
+	p := newPath()
+	p.cellTime, p.unwritten = 180*ms, 250
+	p.run(20 * time.Second)
+	p.cellTime, p.freeAt, p.flying = 0, 0, nil
+	p.run(time.Minute)
+	within(t, "the cells that have arrived", p.arrived(), 250, 250)
+}

@@ -29,6 +29,7 @@ type legs struct {
 	inLines time.Duration
 	// backlogged says that the reports are not believed: see longestReported.
 	backlogged bool
+	drainedAt  clock.Time // when a cell of that backlog last arrived
 
 	lostSize int // of the last chat frame that timed out
 	tests    int // since a leg last became suspect
