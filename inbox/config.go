@@ -190,6 +190,15 @@ func (c Config) limits() store.Limits {
 	}
 }
 
+// syncFolder makes a folder that has just been restored outlast a power cut. The embedded store syncs its own files.
+func (c Config) syncFolder() error {
+	var paths []string
+	for _, name := range []string{ConfigFile, keyFile, successionFile, tokenFile, storeDir, ledgerFile, storeKeyFile, countFile, sealedFile} {
+		paths = append(paths, filepath.Join(c.Dir, name))
+	}
+	return config.SyncFound(paths...)
+}
+
 // identity returns the inbox's key, and makes one only for a folder that has never held an inbox.
 func (c Config) identity() (_ *keys.Identity, made bool, _ error) {
 	if c.Identity != nil {

@@ -68,6 +68,9 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c.syncFolder(); err != nil {
+		return nil, err
+	}
 	if !c.hasIdentity() {
 		if err := c.refuseEarlierStores(ctx); err != nil {
 			return nil, err

@@ -14,6 +14,9 @@ import (
 	"lanternpost/internal/message"
 )
 
+// maxSuccession is how many certificates fit in a handshake. Each has 183 bytes, and crypto/tls takes 256 KiB.
+const maxSuccession = 1400
+
 // succession returns the certificates by which earlier keys have handed over to key, newest first.
 func (c Config) succession(key keys.ID) (chain [][]byte, _ error) {
 	path := filepath.Join(c.Dir, successionFile)
@@ -45,6 +48,10 @@ func (c Config) server(identity *keys.Identity, now func() time.Time) (*message.
 	chain, err := c.succession(identity.ID())
 	if err != nil {
 		return nil, err
+	}
+	if len(chain) > maxSuccession {
+		c.Logger.Warn("a handshake has no room for all of "+successionFile+", so sources that know only its oldest keys need the new address", "room", maxSuccession)
+		chain = chain[:maxSuccession]
 	}
 	return message.NewServer(identity, now, chain...)
 }
@@ -85,6 +92,10 @@ func (c Config) handOver(next keys.ID) error {
 		return err
 	}
 	chain, chainErr := c.succession(old.ID())
+	if len(chain) >= maxSuccession {
+		return fmt.Errorf("a handshake has room for only %d changes of key; delete the last certificates from %s, which shuts out sources that know only the oldest keys",
+			maxSuccession, filepath.Join(c.Dir, successionFile))
+	}
 	certificate, err := message.Endorse(old, next)
 	if err := errors.Join(chainErr, err, c.keepStoreKey(old)); err != nil {
 		return err

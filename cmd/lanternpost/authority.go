@@ -46,6 +46,9 @@ func (c *authorityRunCommand) Run(ctx context.Context, logger *slog.Logger) erro
 	if err != nil {
 		return err
 	}
+	if err := config.SyncFound(c.Config); err != nil {
+		return err
+	}
 	cfg.TrustDisk = c.TrustDisk
 	return authority.Run(ctx, cfg, authority.Hooks{Logger: logger})
 }

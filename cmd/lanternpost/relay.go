@@ -82,6 +82,9 @@ func (c *relayRunCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	if err := config.SyncFound(c.Config); err != nil {
+		return err
+	}
 	if err := relayd.TuneRuntime(cfg); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"lanternpost/internal/authority/health"
 	"lanternpost/internal/authority/ledger"
 	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
@@ -113,6 +114,10 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 		return err
 	}
 	defer unlock()
+	// A vote must not rest on a checkpoint or a state that has been copied in, and that a power cut would take away.
+	if err := config.SyncFound(append(config.Tree(cfg.StateDir), cfg.Key, cfg.Charter)...); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
@@ -117,6 +118,9 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	d.setup, err = prepare(cfg)
 	if err != nil {
 		return err
+	}
+	if err := config.SyncFound(append(config.Tree(cfg.StateDir), cfg.FamilyKey, cfg.Network)...); err != nil {
+		d.warn("cannot make its files outlast a power cut", err)
 	}
 	for _, warning := range d.warnings {
 		d.log.Warn(warning)

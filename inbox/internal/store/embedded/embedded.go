@@ -85,7 +85,10 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 		return nil, fmt.Errorf("opening the store in %s (is another inbox using it?): %w", dir, err)
 	}
 	d.options = options
-	if err = d.disk.witness.open(); err == nil {
+	if err = syncFound(files, dir); err == nil {
+		err = d.disk.witness.open()
+	}
+	if err == nil {
 		err = d.reopen()
 	}
 	if err != nil {

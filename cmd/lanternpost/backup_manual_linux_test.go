@@ -1,0 +1,61 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+// stoppedWith returns an operator whose embedded store has one message.
+func stoppedWith(t *testing.T, text string) *operator {
+	o := newOperator(t)
+	o.makeInbox()
+	o.send(text)
+	o.stopInbox()
+	return o
+}
+
+func TestTheManualsBackupFollowsLinks(t *testing.T) {
+	t.Parallel()
+	for _, linked := range []string{"tips", "tips/store", "tips/identity.key"} {
+		t.Run(linked, func(t *testing.T) {
+			t.Parallel()
+			o := stoppedWith(t, "one")
+			o.shell(`mkdir disk && mv ` + linked + ` disk/there && ln -s "$PWD/disk/there" ` + linked)
+			o.shell(o.says("tar -cf"))
+			o.shell(o.says("tar -xf"))
+			o.shell("test -L " + linked) // so the texts are still on that disk
+			o.shell("rm -r tips disk && tar -xf tips-backup.tar")
+			o.startInbox()
+			o.wantTexts("one")
+		})
+	}
+}
+
+func TestTheManualsBackupIsPrivate(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	o.shell("umask 022; touch tips-backup.new", o.says("tar -cf"))
+	if mode := testkit.Must(os.Stat(filepath.Join(o.dir, "tips-backup.tar"))).Mode(); mode != 0o600 {
+		t.Errorf("the backup has mode %v", mode)
+	}
+}
+
+func TestTheManualsRestoreChangesNothingUntilItIsWhole(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	o.shell("tar -cf whole.tar --sort=name tips/store && head -c 2000 whole.tar >tips-backup.tar")
+	o.shell("! {", o.says("tar -xf"), "}")
+	o.startInbox()
+	o.wantTexts("one")
+	o.stopInbox()
+
+	// A store that is gone is restored too, and what a restore has set aside stays out of later backups.
+	o.shell("rm -r tips/store && mv whole.tar tips-backup.tar", o.says("tar -xf"))
+	o.shell(o.says("tar -cf"))
+	o.shell("! tar -tf tips-backup.tar | grep tips-store")
+	o.startInbox()
+	o.wantTexts("one")
+}
