@@ -148,6 +148,8 @@ func (c Config) prepareDatabases(ctx context.Context, servers []*postgres.DB) er
 			c.Logger.Warn("a database is unavailable, so its streams and the log must wait", "error", failures[i])
 		} else if err := db.Prepare(ctx); err != nil {
 			return c.ofDatabase(i, err)
+		} else if err := db.EraseStatistics(ctx); err != nil {
+			c.Logger.Warn("could not erase the database's old statistics", "error", c.ofDatabase(i, err))
 		}
 	}
 	return nil

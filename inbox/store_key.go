@@ -57,7 +57,7 @@ func (in *Inbox) renewKeys(db *postgres.DB) {
 			return
 		}
 		if err := db.RenewKey(in.ctx, keyLifetime); err != nil && in.ctx.Err() == nil {
-			in.logger.Warn("could not replace the key of the database's rows, and will try again", "error", err)
+			in.logger.Warn("could not replace the key of the database's rows, or erase what is old", "error", err)
 		}
 	}
 }

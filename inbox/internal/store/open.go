@@ -74,7 +74,8 @@ func (store *Store) catchUp(s *shard, opened bool) {
 		case <-s.ctx.Done():
 			return
 		}
-		if store.survey(s.ctx) == nil && (opened || s.open(s.ctx) == nil) {
+		unseen := store.survey(s.ctx)
+		if opened = opened || s.open(s.ctx) == nil; opened && unseen == nil {
 			return
 		}
 	}

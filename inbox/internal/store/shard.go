@@ -73,12 +73,7 @@ func startShard(db kv.DB, options Options, place shardPlace, log *mergedLog) *sh
 // open makes a first commit in every lane.
 func (s *shard) open(ctx context.Context) error {
 	for _, l := range append([]*lane{s.lanes[0], s.onlooker}, s.lanes[1:]...) {
-		fresh, err := transact(ctx, l, operation{}, func(t *txn) (bool, error) {
-			if t.headerBefore.Version == oldestInPlace {
-				t.put(in(tableUnlisted), []byte{1})
-			}
-			return t.headerBefore.Version == 0, nil
-		})
+		fresh, err := transact(ctx, l, operation{}, func(t *txn) (bool, error) { return t.headerBefore.Version == 0, nil })
 		if err != nil {
 			return err
 		}

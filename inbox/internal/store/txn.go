@@ -131,7 +131,9 @@ func (t *txn) begin(size int) {
 		t.upgradeHeader(value)
 	default:
 		t.header, _ = load[header](t, in(tableHeader))
-		t.headerBefore, t.Version = t.header, formatVersion
+		if t.headerBefore, t.Version = t.header, formatVersion; value[0] == oldestInPlace {
+			t.put(in(tableUnlisted), []byte{1})
+		}
 	}
 	t.note(t.place.check(t.Place))
 	if t.headerBefore.Version == 0 {

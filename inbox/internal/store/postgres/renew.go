@@ -38,6 +38,16 @@ const (
 // the old key, and with it all that the server still has of deleted rows. It goes on where an
 // interrupted call has stopped, and does nothing while another process is at it.
 func (d *DB) RenewKey(ctx context.Context, age time.Duration) error {
+	return d.asRenewer(ctx, func(conn *pgx.Conn) error {
+		if err := d.replaceKey(ctx, conn, age); err != nil {
+			return err
+		}
+		return inTime(ctx, func(ctx context.Context) error { return eraseDeletedKeys(ctx, conn) })
+	})
+}
+
+// asRenewer does some work and erases old statistics, unless another process is at either. It leaves to a later call what a backup is in the way of.
+func (d *DB) asRenewer(ctx context.Context, work func(*pgx.Conn) error) error {
 	conn, err := d.connectWriter(ctx)
 	if err != nil {
 		return err
@@ -46,10 +56,12 @@ func (d *DB) RenewKey(ctx context.Context, age time.Duration) error {
 	var locked bool
 	if err := inTime(ctx, func(ctx context.Context) error { return conn.QueryRow(ctx, lockRenewal).Scan(&locked, nil) }); err != nil || !locked {
 		return err
-	} else if err := d.replaceKey(ctx, conn, age); err != nil {
+	} else if err := work(conn); err != nil {
+		return err
+	} else if err := inTime(ctx, func(ctx context.Context) error { return eraseStatistics(ctx, conn) }); !hasCode(err, lockTimeout) {
 		return err
 	}
-	return inTime(ctx, func(ctx context.Context) error { return eraseDeletedKeys(ctx, conn) })
+	return nil
 }
 
 func inTime(ctx context.Context, step func(context.Context) error) error {
@@ -145,20 +157,26 @@ func deleteOldKeys(ctx context.Context, conn *pgx.Conn, resealed tableState) err
 	})
 }
 
-// eraseDeletedKeys writes the table of keys anew, since a deleted row would stay in its file. The server keeps
-// such a row for any transaction that began before, so a later call may have to do it again.
+// eraseDeletedKeys may have to be called again.
 func eraseDeletedKeys(ctx context.Context, conn *pgx.Conn) error {
-	var erasing, erased bool
+	var erasing bool
 	if err := conn.QueryRow(ctx, askErasing).Scan(&erasing); err != nil || !erasing {
 		return err
-	} else if _, err := conn.Exec(ctx, "vacuum full lanternpost_keys"); hasCode(err, lockTimeout) {
-		return nil // a backup is running
-	} else if err != nil {
-		return err
-	}
-	if err := conn.QueryRow(ctx, askErased).Scan(&erased); err != nil || !erased {
+	} else if erased, err := rewriteKeys(ctx, conn); err != nil || !erased {
 		return err
 	}
 	_, err := conn.Exec(ctx, "comment on table lanternpost_keys is null")
 	return err
+}
+
+// rewriteKeys writes the table of keys anew, since a deleted row would stay in its file. The server keeps
+// such a row for any transaction that began before, and erased says that it has kept none.
+func rewriteKeys(ctx context.Context, conn *pgx.Conn) (erased bool, _ error) {
+	if _, err := conn.Exec(ctx, "vacuum full lanternpost_keys"); hasCode(err, lockTimeout) {
+		return false, nil // a backup is running
+	} else if err != nil {
+		return false, err
+	}
+	err := conn.QueryRow(ctx, askErased).Scan(&erased)
+	return erased, err
 }

@@ -90,7 +90,7 @@ func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring, maySeal bo
 		if err := tx.QueryRow(ctx, askTable).Scan(&exists); err != nil {
 			return err
 		} else if !exists {
-			if _, err := tx.Exec(ctx, createTable); err != nil {
+			if _, err := tx.Exec(ctx, createTable+";"+stopSampling); err != nil {
 				return err
 			}
 		}
@@ -136,7 +136,7 @@ func sealTable(ctx context.Context, tx pgx.Tx, seals sealer) error {
 			return err
 		}
 		if len(keys) == 0 {
-			_, err := tx.Exec(ctx, "drop table lanternpost_clear; alter table lanternpost_data set (fillfactor = "+fillFactor+")")
+			_, err := tx.Exec(ctx, doubtSamples+"; drop table lanternpost_clear; alter table lanternpost_data set (fillfactor = "+fillFactor+")")
 			return err
 		}
 		if _, err := tx.Exec(ctx, writeRows, keys, values, nil); err != nil {
