@@ -8,6 +8,9 @@ Status: open
 
 **Does it break a promise?** Yes: the brief says that a claim of capacity must attract no circuits.
 
-**Why it stays.** No fix was tried, and the review of the causes sees none.
+**Why it stays.** A relay that has capacity whenever it is measured looks like one that always has it, until circuits fail. The review of the causes sees no fix, and none was tried.
 
-**Test.** `TestKnownBugCheatsGain`, in which cheats reach 2.45 times their due.
+In a founding without witnesses, a hundred identities on one host that confirm each other's padding and deny the rest's look exactly like a hundred honest relays among a few liars. Only a trusted party tells them apart, which is what a witness is.
+A public network must name some. A private one admits only hosts at private addresses until it does, and `authority found` says what such a network trusts.
+
+**Test.** `TestKnownBugCheatsGain`, in which cheats reach 2.45 times their due. `TestKnownBugFalseClaimsWinAnUnnamedFounding` shows the founding.

@@ -10,4 +10,7 @@ Status: open
 
 **Why it stays.** No fix was tried. The last two are inherent. Turning early data off by default would close the first, at a round trip for each cold message.
 
+For the retired keys, a new client sees the same in two histories: the founders are still in charge, or a thief of a quorum of their keys signs on. Asking more entries does not settle it, since the thief can sign a rival handover too.
+An end date in the network file would, but would lock out every source whose file is old. The manual has an outgoing authority destroy its key, and the file renewed.
+
 **Test.** `TestKnownBugStolenKeys` shows the retired keys.

@@ -20,6 +20,7 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
+	"lanternpost/internal/relay/relayd"
 )
 
 type authorityCommand struct {
@@ -61,9 +62,13 @@ type authorityInitCommand struct {
 }
 
 func (c *authorityInitCommand) Run() error {
+	_, absent := os.Stat(filepath.Join(c.Dir, authority.Defaults().Key))
 	member, err := authority.Init(authority.Seat{Dir: c.Dir, Address: c.Address, PeerAddress: c.PeerAddress, Bandwidth: c.Bandwidth})
 	if err != nil {
 		return err
+	}
+	if absent == nil {
+		fmt.Println("Kept the key that was in the folder.")
 	}
 	fmt.Printf("Wrote authority %s to %s.\nHand %s to whoever writes the charter, and put their %s beside it.\n",
 		member.Key, c.Dir, filepath.Join(c.Dir, authority.MemberFile), authority.CharterFile)
@@ -107,6 +112,8 @@ func (c *authorityFoundCommand) Run(ctx context.Context) error {
 	fmt.Printf("Give %s to relays.\n", filepath.Join(c.Dir, authority.NetworkFile))
 	if charter.LacksWitnesses() {
 		fmt.Println("Collect the keys that `relay init` prints from the operators whom you trust, and run `lanternpost authority witness KEY...`.")
+	} else {
+		fmt.Println("Any host of this private network can take most of the weight, unless you name witnesses with `lanternpost authority witness KEY...`.")
 	}
 	fmt.Printf("Then give %s to every authority.\n"+
 		"Once there is a consensus, run `lanternpost network-file`, and give sources the file that it writes.\n", filepath.Join(c.Dir, authority.CharterFile))
@@ -182,7 +189,7 @@ func (c *authorityReplaceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Give %s to every authority. Relays and sources follow the change by themselves.\n", filepath.Join(c.Dir, authority.CharterFile))
+	fmt.Printf("Give %s to every authority.\n", filepath.Join(c.Dir, authority.CharterFile))
 	return renewNetworkFile(ctx, filepath.Join(c.Dir, authority.NetworkFile), outgoing, incoming)
 }
 
@@ -200,15 +207,17 @@ func renewNetworkFile(ctx context.Context, path string, outgoing, incoming []con
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	switch renewed, err := directory.Renew(ctx, file); {
+	switch renewed, err := directory.Renew(ctx, file, relayd.DialEntry); {
 	case err == nil:
 		file = renewed
 	case len(file.Entries) == 0:
 		fmt.Fprintf(os.Stderr, "Warning: %s names no entries, so give it to no source until `lanternpost network-file` has added some: %v.\n", path, err)
+		fmt.Printf("No consensus was found. If the network is yet to be founded, give the new %s to every relay, and restart it, or the founding may never end. "+
+			"If it has been founded, relays and sources follow the change by themselves.\n", path)
 		file.Authorities = incoming
 		return file.Save(path)
 	}
-	fmt.Printf("%s names %d entries, and works before and after the change. Run `lanternpost network-file` an epoch after the new authority is voting, "+
+	fmt.Printf("Relays and sources follow the change by themselves.\n%s names %d entries, and works before and after the change.\nRun `lanternpost network-file` an epoch after the new authority is voting, "+
 		"so that those who join later never trust the old key.\n", path, len(file.Entries))
 	return file.Save(path)
 }
@@ -228,6 +237,9 @@ func (c *authorityCheckCommand) Run() error {
 		"listen        %s, and %s for authorities\ncalls         up to %v\nstate         %s\n",
 		c.Config, identity.ID(), charter.Name, len(charter.Members), consensus.Quorum(len(charter.Members)), charter.Epoch,
 		charter.Destinations, cfg.Listen, cfg.PeerListen, cfg.Bandwidth, cfg.StateDir)
+	if cfg.CircuitListen == "" && !charter.PrivateNetwork {
+		fmt.Println("probes        from its own address, so an entry can recognise them and serve only those; see circuit_listen")
+	}
 	printCharterWarnings(charter)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/network"
+	"lanternpost/internal/relay/relayd"
 )
 
 type networkFileCommand struct {
@@ -23,7 +24,7 @@ func (c *networkFileCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	file, err := directory.Renew(ctx, old)
+	file, err := directory.Renew(ctx, old, relayd.DialEntry)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ bandwidth = %q
 `
 
 // Init writes a new authority's key, its configuration and the member file that
-// its operator hands to the others. It replaces nothing.
+// its operator hands to the others. It replaces nothing, and keeps a key that has been restored.
 func Init(seat Seat) (Member, error) {
 	cfg := Defaults()
 	cfg.Listen = cmp.Or(seat.Listen, listenFor(seat.Address))
@@ -58,16 +58,15 @@ func Init(seat Seat) (Member, error) {
 	if err := cmp.Or(checkAddress("address", seat.Address), checkAddress("peer address", seat.PeerAddress), cfg.validate()); err != nil {
 		return Member{}, err
 	}
-	for _, name := range []string{keyFile, ConfigFile} {
-		if _, err := os.Stat(filepath.Join(seat.Dir, name)); err == nil {
-			return Member{}, fmt.Errorf("%s: %w", filepath.Join(seat.Dir, name), fs.ErrExist)
-		}
+	if _, err := os.Stat(filepath.Join(seat.Dir, ConfigFile)); err == nil {
+		return Member{}, fmt.Errorf("%s: %w", filepath.Join(seat.Dir, ConfigFile), fs.ErrExist)
 	}
-	identity := seat.Identity
-	if identity == nil {
-		identity = keys.Generate()
+	identity, err := keys.Load(filepath.Join(seat.Dir, keyFile))
+	if seat.Identity != nil || errors.Is(err, fs.ErrNotExist) {
+		identity = cmp.Or(seat.Identity, keys.Generate())
+		err = identity.Save(filepath.Join(seat.Dir, keyFile))
 	}
-	if err := identity.Save(filepath.Join(seat.Dir, keyFile)); err != nil {
+	if err != nil {
 		return Member{}, err
 	}
 	member := Member{Key: identity.ID(), Address: seat.Address, PeerAddress: seat.PeerAddress}

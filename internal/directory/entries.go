@@ -103,12 +103,13 @@ func RestrictedSpares(doc *consensus.Document, draw func(avoid ...keys.ID) (cons
 
 // NetworkFile asks the authorities for the consensus, and returns a network file that names entries from it.
 func NetworkFile(ctx context.Context, authorities []consensus.Authority) (network.File, error) {
-	return Renew(ctx, network.File{Authorities: authorities})
+	return Renew(ctx, network.File{Authorities: authorities}, nil)
 }
 
 // Renew returns a network file with the authorities of the consensus in force, and with entries from it.
-func Renew(ctx context.Context, old network.File) (network.File, error) {
-	tracker, doc, err := Ask(ctx, TrackerConfig{Authorities: old.Authorities, Epoch: old.Epoch})
+// It asks the old file's entries if none of its authorities answers, since they may all have moved.
+func Renew(ctx context.Context, old network.File, lastResort EntryDialer) (network.File, error) {
+	tracker, doc, err := Ask(ctx, TrackerConfig{Authorities: old.Authorities, Epoch: old.Epoch, Entries: old.Entries, LastResort: lastResort})
 	if err != nil {
 		return network.File{}, err
 	}

@@ -170,7 +170,7 @@ func TestARelayWhoseAuthoritiesAreAllGoneAsksAnEntry(t *testing.T) {
 	relay, _, err := Ask(testkit.Context(t), TrackerConfig{
 		Authorities: d.authorities(1), Entries: []consensus.Relay{{ID: ownEntry}}, Clock: entry.cfg.Clock,
 		Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("gone") },
-		LastResort: func(context.Context, *consensus.Relay) (net.Conn, error) {
+		LastResort: func(context.Context, *Tracker, *consensus.Relay) (net.Conn, error) {
 			near, far := net.Pipe()
 			go entry.ServeMirror(far)
 			return near, nil

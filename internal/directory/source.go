@@ -65,7 +65,9 @@ type entrySource struct {
 func (s entrySource) request(ctx context.Context, kind uint8, body any) (net.Conn, error) {
 	open := s.tracker.cfg.Mirror
 	if open == nil {
-		open = s.tracker.cfg.LastResort
+		open = func(ctx context.Context, entry *consensus.Relay) (net.Conn, error) {
+			return s.tracker.cfg.LastResort(ctx, s.tracker, entry)
+		}
 	}
 	conn, err := open(ctx, s.entry)
 	if err != nil {

@@ -23,6 +23,9 @@ import (
 // ErrExpired means that a consensus ended more than MaxStaleness ago.
 var ErrExpired = errors.New("the consensus has expired")
 
+// An EntryDialer opens a stream to an entry for a tracker that is no client's. It lasts until ctx ends.
+type EntryDialer func(ctx context.Context, t *Tracker, entry *consensus.Relay) (net.Conn, error)
+
 // TrackerConfig describes a Tracker. Only Authorities is required.
 type TrackerConfig struct {
 	Authorities []consensus.Authority
@@ -35,8 +38,8 @@ type TrackerConfig struct {
 	// Mirror makes this a client's tracker. It opens a stream to an entry, or for nil to
 	// the client's own, which it may draw: the tracker is not Overdue then.
 	Mirror func(ctx context.Context, entry *consensus.Relay) (net.Conn, error)
-	// LastResort opens a stream to an entry for a relay that has long had no consensus from the authorities that it knows.
-	LastResort func(ctx context.Context, entry *consensus.Relay) (net.Conn, error)
+	// LastResort is for a tracker that has long had no consensus from the authorities that it knows.
+	LastResort EntryDialer
 	// KeptEntries lists the entries that the client has drawn, best first.
 	KeptEntries func() []keys.ID
 	// Entries are to start from. With any, a client never contacts an authority.

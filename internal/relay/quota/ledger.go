@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"lanternpost/internal/base/config"
 )
@@ -26,6 +27,7 @@ type Ledger struct {
 	Usage
 	path  string
 	saved Usage
+	wrote bool // since it was opened
 }
 
 // OpenLedger reads the file at path, or starts from nothing if there is none.
@@ -38,7 +40,7 @@ func OpenLedger(path string) (*Ledger, error) {
 	case stored.Version != fileVersion:
 		return nil, fmt.Errorf("%s has version %d, and this program reads version %d", path, stored.Version, fileVersion)
 	}
-	return &Ledger{Usage: stored.Usage, path: path}, nil
+	return &Ledger{Usage: stored.Usage, path: path, saved: stored.Usage}, nil
 }
 
 // Reserve makes sure that the file covers the use until the next check, and no more than twice that margin, even if the rule has changed.
@@ -48,10 +50,31 @@ func (l *Ledger) Reserve(r Rule) error {
 	switch {
 	case slice == 0 && l.saved.In <= l.In && l.saved.Out <= l.Out: // no quota, and no margin of an earlier one
 		return nil
-	case l.saved.Since.Equal(l.Since) && fits(l.In, l.saved.In) && fits(l.Out, l.saved.Out):
+	case l.saved.Since.Equal(l.Since) && l.saved.ResetDay == l.ResetDay && fits(l.In, l.saved.In) && fits(l.Out, l.saved.Out):
 		return nil
 	}
-	return l.save(Usage{Since: l.Since, In: l.In + 2*slice, Out: l.Out + 2*slice})
+	return l.save(Usage{Since: l.Since, ResetDay: l.ResetDay, In: l.In + 2*slice, Out: l.Out + 2*slice})
+}
+
+// Plan is the rule's plan, within what the file covers. It holds even with an error, which is Reserve's.
+func (l *Ledger) Plan(r Rule, now time.Time, bandwidth int64) (Plan, error) {
+	plan, err := r.Plan(l.Usage, now, bandwidth), l.Reserve(r)
+	next := int64(float64(plan.Rate) / 8 * plan.CheckIn.Seconds())
+	if err != nil && r.Monthly != 0 && plan.Phase < Spent && r.billed(l.In+next, l.Out+next) > l.covered(r) {
+		plan.Phase, plan.CheckIn = Unrecorded, maxCheck
+	}
+	return plan, err
+}
+
+// covered returns the use that may be reached without another write. A relay that starts on a full disk gets the usual margin on trust.
+func (l *Ledger) covered(r Rule) (billed int64) {
+	if !r.nextReset(l.saved.Since).Before(r.nextReset(l.Since)) {
+		billed = r.billed(l.saved.In, l.saved.Out)
+	}
+	if !l.wrote {
+		billed += 2 * int64(r.Monthly) / slices
+	}
+	return billed
 }
 
 // Close records the exact use.
@@ -72,7 +95,7 @@ func (l *Ledger) save(u Usage) error {
 		err = f.Truncate(sectorBytes)
 	}
 	if err = errors.Join(err, f.Sync(), f.Close(), config.SyncDir(filepath.Dir(l.path))); err == nil {
-		l.saved = u
+		l.saved, l.wrote = u, true
 	}
 	return err
 }

@@ -61,8 +61,10 @@ func (r Rule) nextReset(t time.Time) time.Time {
 type Usage struct {
 	// Since is a moment in the period. It is zero until the first Advance.
 	Since time.Time `toml:"since"`
-	In    int64     `toml:"in"`
-	Out   int64     `toml:"out"`
+	// ResetDay is that of the rule under which the period began, if that is known.
+	ResetDay int   `toml:"reset_day,omitzero"`
+	In       int64 `toml:"in"`
+	Out      int64 `toml:"out"`
 }
 
 // Advance starts a new period if one is due. Give it only a time that can be trusted.
@@ -70,9 +72,16 @@ func (u *Usage) Advance(r Rule, now time.Time) {
 	if u.Since.IsZero() {
 		u.Since = now.UTC()
 	}
+	if u.ResetDay != 0 && u.ResetDay != r.ResetDay { // any of the use may be from the last moment that the old period has reached
+		u.Since = Rule{ResetDay: u.ResetDay}.nextReset(u.Since).Add(-time.Second)
+		if now.Before(u.Since) {
+			u.Since = now.UTC()
+		}
+	}
 	if !now.Before(r.nextReset(u.Since)) {
 		*u = Usage{Since: now.UTC()}
 	}
+	u.ResetDay = r.ResetDay
 }
 
 // Phase is how near a relay is to the end of its allowance.
@@ -87,9 +96,13 @@ const (
 	Closing
 	// Spent must be silent.
 	Spent
+	// Unrecorded must be silent too, since a restart would forget any further use.
+	Unrecorded
 )
 
-func (p Phase) String() string { return [...]string{"open", "leaving", "closing", "spent"}[p] }
+func (p Phase) String() string {
+	return [...]string{"open", "leaving", "closing", "spent", "unrecorded"}[p]
+}
 
 const (
 	// floorRate is the slowest useful relay. Rather than pace below it, a relay

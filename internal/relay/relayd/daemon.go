@@ -82,9 +82,6 @@ func (d *daemon) step(stopping bool) error {
 	d.replan()
 	d.status() // which notes when work is turned away
 	// A relay whose disk is full carries on with what it holds.
-	if err := d.ledger.Reserve(d.cfg.Quota); err != nil {
-		d.warn("cannot record the quota's use", err)
-	}
 	if err := d.rotateOnionKeys(); err != nil {
 		d.warn("cannot save a new onion key", err)
 	}
@@ -96,7 +93,7 @@ func (d *daemon) step(stopping bool) error {
 	switch wanted := !stopping && d.plan.Phase < quota.Closing; {
 	case wanted && d.service == nil:
 		err = d.startService()
-	case d.plan.Phase == quota.Spent:
+	case d.plan.Phase >= quota.Spent:
 		err = d.stopService()
 	case !wanted && d.service != nil:
 		d.service.drain(time.Duration(d.cfg.Drain), d.log)
@@ -136,7 +133,10 @@ func (d *daemon) replan() {
 	if d.tracker.Timely() { // or this machine's clock alone could renew the allowance
 		d.ledger.Advance(d.cfg.Quota, now)
 	}
-	plan := d.cfg.Quota.Plan(d.ledger.Usage, now, int64(d.cfg.Bandwidth))
+	plan, err := d.ledger.Plan(d.cfg.Quota, now, int64(d.cfg.Bandwidth))
+	if err != nil {
+		d.warn("cannot record the quota's use", err)
+	}
 	if plan.Phase != d.plan.Phase {
 		d.log.Info("quota", "phase", plan.Phase, "used", config.Size(plan.Used).String(), "reset", plan.ResetAt)
 	}

@@ -6,24 +6,30 @@ import (
 	"net/netip"
 
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/transport/udp"
 )
 
-// dialEntry opens a stream for the consensus to an entry, as a client would. It lasts until ctx ends.
+// DialEntry is a directory.EntryDialer, which asks as a client would.
 // That is how a relay finds the authorities again once all that it knew of have gone.
-func (d *daemon) dialEntry(ctx context.Context, entry *consensus.Relay) (net.Conn, error) {
+func DialEntry(ctx context.Context, tracker *directory.Tracker, entry *consensus.Relay) (net.Conn, error) {
 	socket, err := udp.Listen(netip.AddrPort{})
 	if err != nil {
 		return nil, err
 	}
-	visitor := client.New(client.Config{Socket: socket, Directory: d.tracker})
+	visitor := client.New(client.Config{Socket: socket, Directory: tracker})
 	context.AfterFunc(ctx, visitor.Close)
 	user, err := visitor.NewUser("")
 	if err != nil {
 		return nil, err
 	}
-	conn, err := user.DialMirrorAt(*entry)
+	return user.DialMirrorAt(*entry)
+}
+
+// dialEntry counts the traffic too.
+func (d *daemon) dialEntry(ctx context.Context, tracker *directory.Tracker, entry *consensus.Relay) (net.Conn, error) {
+	conn, err := DialEntry(ctx, tracker, entry)
 	if err != nil {
 		return nil, err
 	}

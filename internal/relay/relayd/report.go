@@ -226,6 +226,8 @@ func (f findings) verdict() (text string, serving bool) {
 		return "The relay is out of service: " + directory.OutdatedNetwork + ".", false
 	case f.localErr == nil && f.local.Version < directory.Version:
 		return "The running relay is of an older release, which the network no longer takes. Restart it with this program to upgrade it.", false
+	case f.localErr == nil && f.local.QuotaPhase == quota.Unrecorded.String():
+		return "The relay cannot record its use of the quota, and has paused. Free some space in " + f.cfg.StateDir + ", and it comes back by itself.", false
 	case f.localErr == nil && f.local.QuotaPhase != quota.Open.String():
 		return "The quota is nearly or wholly spent. The relay comes back by itself at " + formatTime(f.local.QuotaReset) + ".", false
 	case f.local.State == "draining":
