@@ -1,16 +1,20 @@
 # Queues and socket buffers took a relay past its memory
 
-Status: partly fixed
+Status: fixed
 
 The tester of overload, a model, found it (the scripts overload/10 and overload/05). Uploads on admitted circuits took an entry's cells to four times their share, and unread downloads made an exit's sockets hold more than its whole budget.
 
-**Cause.** The floor of four cells applied to each of a circuit's six queues. Every socket that had been read had a buffer of at least 128 KiB.
+**Cause.** The floor of four cells applied to each of a circuit's six queues. An exit's TCP buffers were outside its budget, and each was at least 128 KiB.
 
-**Fix.** Once its cells are spent, an entry or middle holds one cell of bulk each way for a circuit. Dropping all bulk was rejected, since some circuits would then starve. Downloads that lag share a budget for their buffers, and shrink to 12 KiB when it is spent.
+**Fix.** Once its cells are spent, an entry or middle holds one cell of bulk each way for a circuit. Dropping all bulk was rejected, since some circuits would then starve.
+An exit sets a third of its memory aside for sockets. That covers a small buffer each way for every circuit that it can admit, and two shared budgets from which busy connections claim more. A socket connects with the small buffer, since a first window cannot be taken back, and has small segments on loopback too.
 
-**Tests.** `TestUploadsKeepAnEntryWithinItsMemory`, `TestUnreadDownloadsShareABudgetOfSocketBuffers`.
+**Tests.** `TestUploadsKeepAnEntryWithinItsMemory`, `TestAnExitAndItsSocketsKeepToItsMemory`, `TestAllSocketsOfAFullExitFitTheirMemory`. With 150 unread downloads from loopback, sockets hold 6 MiB, where they held 82. In overload/05 the process has 89 MiB and its sockets 26, of a budget of 128.
 
-**Still open.** Sockets are bounded beside the budget, and not within it. In overload/05 they held 44 MiB beside a process of 121 MiB with a budget of 128 MiB, where they had held 173 MiB. Taking that from the process would cut what every exit admits.
-A destination on loopback costs more, since a buffer must hold a few segments and those are 64 KiB there: 600 unread downloads held 333 MiB. `TestKnownBugRelayPassesMemory` shows the bug with such a destination.
+**What failed.** A first fix counted a buffer only while its download lagged. Downloads that rested and then resumed together passed that bound, and uploads were not counted at all.
+Setting a small send buffer is not enough, since Linux adds to its last segment however full the buffer is. So the writer waits by itself.
 
-**Cost.** An entry that is out of cells makes clients resend more. On a small exit, a far destination's window is smaller.
+**Limits.** Other systems than Linux keep their own first window and send buffer.
+
+**Cost.** An entry that is out of cells makes clients resend more. For the same `memory`, an exit admits a third fewer circuits and has a third fewer cells, or two fifths fewer at 128 MiB.
+With a destination 50 ms away, transfers of 100 kB to 20 MB took about as long as before. When the shared budget is short, a long answer after a pause can lose segments, which TCP sends again. Before Linux 5.14, a download's window stays under 64 KiB.

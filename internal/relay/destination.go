@@ -76,7 +76,7 @@ func (x *exitCircuit) connected(conn TCPConn, err error) {
 	// is a reset, so that a cut stream cannot pass for a whole one.
 	_ = d.tcp.SetLinger(0)
 	d.tcp.SetPacingRate(pacingShare * r.endpoint.Bandwidth())
-	d.window.start(d.tcp, &r.backlogs)
+	d.window.start(d.tcp, r.readBuffers)
 	if r.config.WrapDestination != nil {
 		d.conn = r.config.WrapDestination(conn)
 	}
@@ -102,6 +102,7 @@ func (d *destination) interrupt(r *Relay) {
 		d.cancel()
 	} else if d.conn != nil && !d.closed {
 		d.closed = true
+		d.window.resize(0, 0)
 		r.workers.Go(func() { _ = d.conn.Close() }) // it waits for reads and writes
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/base/clock"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/transport/cell"
@@ -123,11 +124,9 @@ func (x *exitCircuit) download(d *destination) {
 	e.Lock()
 	defer e.Unlock()
 	defer buffer.shrink()
-	defer window.book(false)
 	for {
 		if x.Stream.Writable() == 0 {
 			buffer.shrink() // the wait is for the client, and may be long
-			window.book(true)
 		}
 		room, err := x.AwaitRoom()
 		if err != nil {
@@ -139,6 +138,7 @@ func (x *exitCircuit) download(d *destination) {
 			buffer.grow()
 		}
 		chunk := buffer.upTo(min(room, downloadCells(grant)*flow.MaxSegment))
+		window.readingSince = e.Now()
 		e.Unlock()
 		n, err := d.conn.Read(chunk)
 		e.Lock()
@@ -153,8 +153,10 @@ func (x *exitCircuit) download(d *destination) {
 		size, acks := withHeaders(n)
 		d.external.In = x.Stream.WritePrecedence(e.Now())
 		grant, wait = e.ReceivedExternal(&d.external, size, acks)
-		window.follow(d.tcp, e.Now(), n, grant)
-		window.book(n == len(chunk))
+		if err == nil && !d.closed {
+			window.readingSince = clock.Never
+			window.follow(d.tcp, e.Now(), n, n > 0 && n < len(chunk), grant)
+		}
 		_, _ = x.WriteLocked(chunk[:n]) // AwaitRoom meets the same error
 		if err != nil {
 			x.endDownload(err)

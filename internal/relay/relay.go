@@ -30,7 +30,7 @@ type Config struct {
 	Socket   udp.Socket
 	// Bandwidth is the access link's rate in bits a second, each way.
 	Bandwidth int64
-	// Memory is the budget of the whole process, in bytes.
+	// Memory is the budget of the whole process, in bytes. See SocketMemory for what an exit needs beside it.
 	Memory    int64
 	Directory *directory.Tracker
 	MayExit   bool
@@ -79,7 +79,8 @@ type Relay struct {
 	unsentLegs      int         // that wait for their client's turn
 	streams         int         // exit circuits and mirrors, until their goroutines and sockets are gone
 	knocks          int         // that are under way
-	backlogs        socketBudget
+	readBuffers     *socketBudget
+	writeBuffers    *socketBudget
 	crowding        crowding
 	draining        bool
 	stats           Stats
@@ -106,7 +107,7 @@ func New(config Config) (*Relay, error) {
 		Socket: config.Socket, Handler: (*handler)(r), Key: new(crypt.NewPair(config.Identity.LinkSecret())),
 		Bandwidth: config.Bandwidth, Memory: r.part,
 	})
-	r.backlogs.free = int(r.part / 2)
+	r.readBuffers, r.writeBuffers = newSocketBudgets(r.part)
 	r.memory.Cells = &r.endpoint.Cells
 	r.drills = drill.New(r.endpoint, config.Directory, config.Identity.ID(), r.dialForDrill)
 	return r, nil

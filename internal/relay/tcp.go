@@ -1,8 +1,10 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"syscall"
 	"time"
 
 	"lanternpost/internal/circuit/onion"
@@ -48,11 +50,15 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: onion.Renewal, Interval:
 type kernelConn struct{ *tcp.Conn }
 
 func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error) {
-	dialer := net.Dialer{Control: tcp.Limit(r.checkAddress(address)), KeepAliveConfig: keepAlive}
+	check := r.checkAddress(address)
+	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: func(network, address string, socket syscall.RawConn) error {
+		return cmp.Or(check(network, address, socket), tcp.Limit(socket), socket.Control(startSmall))
+	}}
 	dialer.SetMultipathTCP(false)
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return kernelConn{tcp.Wrap(conn.(*net.TCPConn))}.outlasting(onion.Hold), nil
+	kernel := kernelConn{tcp.Wrap(conn.(*net.TCPConn))}
+	return kernel.budgeted(kernel.outlasting(onion.Hold), r.writeBuffers), nil
 }

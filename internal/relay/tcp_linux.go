@@ -18,6 +18,13 @@ func (c kernelConn) control(work func(fd int)) {
 	}
 }
 
+// startSmall keeps a socket's first window within the least buffer, since a window cannot be taken back.
+// A size that stayed locked while it connects would also keep all later windows under 64 KiB.
+func startSmall(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, leastReadBuffer/2)
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
+}
+
 func (c kernelConn) SetPacingRate(rate float64) {
 	c.control(func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(rate, math.MaxInt32)))

@@ -10,6 +10,10 @@ import (
 
 // Only Linux lets an exit pace its TCP connections.
 
+func startSmall(uintptr) {}
+
+func (kernelConn) budgeted(conn TCPConn, _ *socketBudget) TCPConn { return conn }
+
 func (c kernelConn) outlasting(time.Duration) TCPConn { return c }
 func (kernelConn) SetPacingRate(float64)              {}
 func (kernelConn) Path() (time.Duration, int)         { return 0, 0 }

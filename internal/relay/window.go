@@ -6,53 +6,75 @@ import (
 	"lanternpost/internal/base/clock"
 )
 
-// A socket's buffer is at least usualBuffer while there is memory for that, and never under leastBuffer.
-// These are bytes of the kernel's memory, of which about a third holds data.
-const leastBuffer, usualBuffer = 12 << 10, 128 << 10
-
-// socketBudget is the kernel's memory for the downloads whose buffers fill. The others hold next to nothing.
-type socketBudget struct{ free int }
-
-func (b *socketBudget) allowance() int { return max(b.free/4, leastBuffer) }
+const (
+	// usualBuffer is what a download wants at least, in bytes of the kernel's memory. About a third of that holds data.
+	usualBuffer = 128 << 10
+	// A buffer grows to bufferGrowth times what has been read in the last one or two usePeriods.
+	bufferGrowth, usePeriod = 8, time.Second
+)
 
 // receiveWindow holds a destination to its grant of the inbound link, and to its part of the memory.
+// The whole buffer is counted even while it is empty, since the destination can fill it at any time.
 type receiveWindow struct {
-	budget *socketBudget
-	setAt  clock.Time
-	due    int // bytes until it is worth three system calls again
-	buffer int
-	booked int
+	claim
+	setAt        clock.Time
+	due          int // bytes until it is worth three system calls again
+	buffer       int
+	leftover     int // at most this is unread from when the buffer was larger
+	used         [2]int
+	usedSince    clock.Time
+	readingSince clock.Time // or clock.Never
 }
 
-// start shrinks a new socket's buffer if memory is short.
 func (w *receiveWindow) start(conn TCPConn, budget *socketBudget) {
-	w.budget, w.buffer = budget, min(usualBuffer, budget.allowance())
-	if w.buffer < usualBuffer {
-		_ = conn.SetReadBuffer(w.buffer / 2)
+	w.budget, w.readingSince = budget, clock.Never
+	w.fit(conn, 0)
+}
+
+func (w *receiveWindow) fit(conn TCPConn, want int) {
+	if size := w.resize(want, w.leftover); size != w.buffer {
+		w.buffer = size
+		_ = conn.SetReadBuffer(size / 2) // which also stops the kernel from raising the window again
 	}
 }
 
-// book counts the buffer for as long as the download lags behind its destination.
-func (w *receiveWindow) book(lags bool) {
-	w.budget.free += w.booked
-	if w.booked = 0; lags {
-		w.booked = w.buffer
+// count notes a read. One that emptied the socket has left nothing over.
+func (w *receiveWindow) count(now clock.Time, received int, emptied bool) {
+	if age := now - w.usedSince; age > 2*usePeriod {
+		w.used, w.usedSince = [2]int{}, now
+	} else if age > usePeriod {
+		w.used, w.usedSince = [2]int{0, w.used[0]}, now
 	}
-	w.budget.free -= w.booked
+	w.used[0], w.due = min(w.used[0]+received, 1<<24), w.due-received
+	if w.leftover = max(w.leftover-received, w.buffer); emptied {
+		w.leftover = 0
+	}
 }
 
-func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, rate float64) {
+// follow takes a read of so many bytes, and the download's grant.
+func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, emptied bool, rate float64) {
 	const period, slack, most = 40 * time.Millisecond, 4 * time.Millisecond, 2 << 20
-	w.due -= received
+	w.count(now, received, emptied)
 	if now-w.setAt < period || w.due > 0 {
 		return
 	}
 	w.setAt, w.due = now, 3*tcpSegment
-	if roundTrip, segment := conn.Path(); segment > 0 {
-		w.book(false)
-		window := max(min(int(rate*(roundTrip+slack).Seconds()), most, w.budget.allowance()/3), 3*segment)
-		w.buffer = max(3*window, min(usualBuffer, w.budget.allowance()))
-		_ = conn.SetReadBuffer(w.buffer / 2) // which also stops the kernel from raising the window again
+	roundTrip, segment := conn.Path()
+	window := max(min(int(rate*(roundTrip+slack).Seconds()), most, w.most()/3), 3*segment)
+	earned := bufferGrowth * (w.used[0] + w.used[1])
+	if !w.budget.short() {
+		earned = max(earned, w.buffer)
+	}
+	w.fit(conn, min(max(3*window, usualBuffer), earned))
+	if segment > 0 {
 		conn.SetReceiveWindow(window)
+	}
+}
+
+// rest takes back the buffer of a download that has nothing to read, if others need it.
+func (w *receiveWindow) rest(conn TCPConn, now clock.Time) {
+	if w.extra > 0 && now-usePeriod > w.readingSince && w.budget.short() {
+		w.leftover = 0
+		w.fit(conn, 0)
 	}
 }

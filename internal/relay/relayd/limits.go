@@ -35,9 +35,9 @@ type machine struct {
 
 // limits are a relay's shares of a machine.
 type limits struct {
-	// memory is the whole budget, of which the relay gets what tunnels do not.
-	memory, relay         int64
-	tunnels, destinations int
+	// memory is the whole budget, of which the relay gets what tunnels and an exit's sockets do not.
+	memory, relay, sockets int64
+	tunnels, destinations  int
 }
 
 func thisMachine() (machine, error) {
@@ -74,6 +74,10 @@ func (m machine) share(cfg Config) (limits, error) {
 	}
 	l.destinations = int(free) - 2*l.tunnels
 	l.relay = l.memory - int64(l.tunnels)*tunnelBytes
+	if cfg.Exit {
+		l.sockets = relay.SocketMemory(l.relay)
+		l.relay -= l.sockets
+	}
 	return l, nil
 }
 
@@ -99,8 +103,8 @@ func TuneRuntime(cfg Config) error {
 	if err != nil {
 		return err
 	}
-	hugepages.Use(l.memory)
-	debug.SetMemoryLimit(relay.RuntimeMemory(l.memory))
+	hugepages.Use(l.memory - l.sockets)
+	debug.SetMemoryLimit(relay.RuntimeMemory(l.memory - l.sockets))
 	// Forwarding is one loop. More threads only spin, until there is enough garbage
 	// collection and TCP to keep one busy.
 	const bitsPerThread = 400e6

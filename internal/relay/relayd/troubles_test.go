@@ -38,3 +38,12 @@ func TestTheBudgetFitsA32BitAddressSpace(t *testing.T) {
 		t.Errorf("%d bytes by default and %d when set higher, with the warnings %q", byDefault, set, narrow.warnings(cfg))
 	}
 }
+
+func TestAnExitsSocketsComeOutOfItsMemory(t *testing.T) {
+	cfg := Defaults()
+	cfg.Exit, cfg.Memory = true, 128<<20
+	l := testkit.Must(machine{memory: 1 << 30, descriptors: 1 << 16}.share(cfg))
+	if l.sockets < l.relay/2-1 || l.relay+l.sockets+int64(l.tunnels)*tunnelBytes != int64(cfg.Memory) {
+		t.Errorf("got %+v", l)
+	}
+}

@@ -13,8 +13,8 @@ func TestBothEndsSendSmallSegments(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	asRemote := func(network, _ string, socket syscall.RawConn) error {
-		return limit(network, "192.0.2.1:443", socket)
+	asRemote := func(_, _ string, socket syscall.RawConn) error {
+		return Limit(socket)
 	}
 	client, err := (&net.Dialer{Control: asRemote}).Dial("tcp", listener.Addr().String())
 	if err != nil {

@@ -3,7 +3,6 @@
 package tcp
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -13,24 +12,16 @@ import (
 // maxSegment leaves room for the headers of IPv6 and TCP. It holds in both directions.
 const maxSegment = 1280 - 40 - 20
 
-// Control is the type of net.Dialer.Control.
-type Control = func(network, address string, socket syscall.RawConn) error
-
-// Dial opens a connection with small packets.
+// Dial opens a connection with small packets, unless it is on loopback.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: limit}).DialContext(ctx, network, address)
+	dialer := net.Dialer{Control: func(_, address string, socket syscall.RawConn) error {
+		if to, _ := netip.ParseAddrPort(address); to.Addr().IsLoopback() {
+			return nil
+		}
+		return Limit(socket)
+	}}
+	return dialer.DialContext(ctx, network, address)
 }
 
-// Limit returns a Control that does what Dial's does, and then calls next.
-func Limit(next Control) Control {
-	return func(network, address string, socket syscall.RawConn) error {
-		return cmp.Or(limit(network, address, socket), next(network, address, socket))
-	}
-}
-
-func limit(_, address string, socket syscall.RawConn) error {
-	if to, _ := netip.ParseAddrPort(address); to.Addr().IsLoopback() {
-		return nil
-	}
-	return socket.Control(setMaxSegment)
-}
+// Limit gives small packets to a socket that has yet to connect.
+func Limit(socket syscall.RawConn) error { return socket.Control(setMaxSegment) }

@@ -1,0 +1,59 @@
+package relay
+
+import "sync"
+
+// Each connection to a destination may always have this much of the kernel's memory, which is enough to
+// receive TCP's first window. What it has beyond that comes from a socketBudget.
+const leastReadBuffer, leastWriteBuffer = 16 << 10, 8 << 10
+
+// SocketMemory returns how much of an exit's budget is for its sockets, which leaves the rest for Config.Memory.
+// That is twice the rest's memoryPart or more. It covers the least buffers of all circuits, and both socketBudgets.
+func SocketMemory(budget int64) int64 { return budget / 3 }
+
+// socketBudget is the kernel's memory for one direction's buffers. It needs no other lock.
+type socketBudget struct {
+	least, size int
+
+	mu   sync.Mutex
+	used int
+}
+
+func newSocketBudgets(part int64) (reading, writing *socketBudget) {
+	return &socketBudget{least: leastReadBuffer, size: int(part / 2)}, &socketBudget{least: leastWriteBuffer, size: int(part / 8)}
+}
+
+// short reports whether those who have no use for their claims should give them up.
+func (b *socketBudget) short() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used > b.size/2
+}
+
+// claim is one buffer's part of a socketBudget.
+type claim struct {
+	budget *socketBudget
+	extra  int // beyond the least
+}
+
+// most returns the largest buffer that the claim could have now.
+func (c *claim) most() int {
+	b := c.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return c.mostLocked()
+}
+
+func (c *claim) mostLocked() int {
+	return c.budget.least + max(c.budget.size-c.budget.used+c.extra, 0)/4
+}
+
+// resize returns how large the buffer may be. What it still holds from a larger size stays counted.
+func (c *claim) resize(want, held int) (size int) {
+	b := c.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	size = min(max(want, b.least), c.mostLocked())
+	extra := max(size, held) - b.least
+	b.used, c.extra = b.used-c.extra+extra, extra
+	return size
+}
