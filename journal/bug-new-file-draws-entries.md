@@ -17,3 +17,6 @@ Each user without entries takes those of such a folder, which is then erased unl
 **Tests.** `TestAClientThatMissedTheHandoversKeepsItsEntries` replaces the known-bug test, which asked the same of two lists of keys alone. `TestAFalseNetworkAndTheTrueOneShareNoEntries` tries both conditions.
 
 **Cost.** The first consensus comes from the entries in the network file, as on a first start. A gateway keeps its former folder until `EraseState`.
+
+**Found after the fix.** A model that tested it named a state folder beside the default ones, with `--state-dir ~/.config/lanternpost/second`. Once the network had had any handover, each command there erased the default folder,
+whose next user drew new entries. Any folder in that place had passed for a default one. It must now have their list of authorities too (`TestANamedFolderTakesOverNoDefaultOne`).

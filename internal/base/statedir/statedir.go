@@ -104,6 +104,8 @@ func Former(dir string, descendsFrom func(keys []string, alike func(a, b []strin
 	root, err := defaultRoot()
 	if err != nil || filepath.Dir(dir) != root {
 		return nil, nil // it is no default folder
+	} else if own, err := keysOf(dir); len(own) == 0 {
+		return nil, err // nor is one that its user has put beside them
 	}
 	dirs, err := listDefaults(root)
 	for _, other := range dirs {

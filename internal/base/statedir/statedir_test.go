@@ -56,3 +56,24 @@ func TestAFolderThatCannotBeReadIsNotPassedOver(t *testing.T) {
 		t.Errorf("it draws new entries in %s", dir)
 	}
 }
+
+func TestANamedFolderTakesOverNoDefaultOne(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	t.Setenv("XDG_CONFIG_HOME", home)
+	dirOf := func(keys string) string {
+		return testkit.Must(Default(strings.Split(keys, ""), "network.toml", func(string) [][]string { return nil }))
+	}
+	formerOf := func(dir string) []string {
+		return testkit.Must(Former(dir, func([]string, func(a, b []string) bool) bool { return true }))
+	}
+	first := dirOf("abcd")
+	for _, name := range []string{"second", prefix + "2"} {
+		if former := formerOf(filepath.Join(filepath.Dir(first), name)); former != nil {
+			t.Errorf("%s takes over %q", name, former)
+		}
+	}
+	if former := formerOf(dirOf("abef")); len(former) != 1 || former[0] != first {
+		t.Errorf("a default folder takes over %q", former)
+	}
+}
