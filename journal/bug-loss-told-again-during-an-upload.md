@@ -14,3 +14,4 @@ The others wait for at most 30 s, in case it has been suspended. The condition i
 A case of `TestCommandsThatOverlap` expected the next command to tell a loss again. It now demands that the first tells it and the next does not.
 
 **Cost.** Such a command makes one more connection, and an upload pauses between two files for that long.
+`restores.sh` is back from 30 tries to three, and repeats only a run that itself ended with a loss.

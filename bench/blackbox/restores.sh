@@ -7,12 +7,13 @@ wrong() { cat "$1.log"; fail "$1: ${*:2}"; }
 reporter() { on inbox lanternpost inbox --dir tips "$@"; }
 stop_inbox() { kill "-$1" "$(cat inbox.pid)" && tail --pid "$(cat inbox.pid)" -s 0.05 -f /dev/null; }
 start_inbox() { start inbox inbox lanternpost inbox --dir tips run; }
-as() { on cl timeout 200 lanternpost "$2" --conversation "$1.toml" --state-dir "state-${1#*-}" "${@:3}" >>"$1.log" 2>&1; }
-# insist repeats a command that stops at a loss, as its error advises. It is told again while another command uploads.
+as() { on cl timeout 200 lanternpost "$2" --conversation "$1.toml" --state-dir "state-${1#*-}" "${@:3}" 2>&1 | tee -a "$1.log"; return "${PIPESTATUS[0]}"; }
+# insist repeats a command that stops at a loss, as its error advises.
 insist() {
-	for _ in $(seq 30); do
-		as "$@" && return
-		grep -q 'error: .*the inbox has lost' "$1.log" || break
+	local said
+	for _ in 1 2 3; do
+		said=$(as "$@") && return
+		grep -q 'error: .*the inbox has lost' <<<"$said" || break
 	done
 	wrong "$1" "$2 keeps failing"
 }
