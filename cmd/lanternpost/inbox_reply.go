@@ -73,6 +73,8 @@ func showSaved(number uint64, replies []inbox.Reply) string {
 		return fmt.Sprintf("Reply %d was saved earlier, and was deleted before the source confirmed it. To send it again, use another key", number)
 	case replies[0].Withdrawn:
 		return fmt.Sprintf("Reply %d has reached the source, and is deleted. To send anything more, use another key", number)
+	case replies[0].Taken:
+		return fmt.Sprintf("Reply %d is saved, and has reached the source", number)
 	}
 	return fmt.Sprintf("Reply %d is saved, and waits for the source", number)
 }
