@@ -37,3 +37,17 @@ The second run of a command that was warned is now warned too (`TestEveryRunThat
 The cost is a line of warning from each `send`, for the rest of such a conversation.
 
 **Test.** `TestKnownBugSendRepeats` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
+
+## Found after the fix
+
+A model that tested it on real processes found these. All are fixed.
+
+| What it saw | Cause | Now | Test |
+| --- | --- | --- | --- |
+| "Saved" for an answer that never arrived. | The record was closed only before a reply was printed. A pager or a paused terminal can hold that up while a send is interrupted. | A print that takes 2 s closes it again. | `TestTheSameWordsAnswerAReplyWhosePrintingWasHeldUp` |
+| The warning for good, though no send was interrupted. It took 8 s and 21 s of sends beside `replies`. | A finishing send frees its lock and then removes its blank note. A waiting reply wakes just then, and took it for dead. | A blank note is given a second to go. To remove it first would lengthen the untold instant. | `TestOnlyASendThatDiesInFinishLeavesANotice` |
+| The same after a file was refused for quota. | Closing any record set the flag. | Only a lost part does, since an unfinished upload is still recognised. | `TestAnUploadThatFailedIsToldOnlyToASendOfThatFile` |
+| "Nothing will arrive twice" from a stopped upload, whose text then did. | A reply had been read during it. | The advice says that it may. | `TestAFailedSendPromisesOnceOnlyIfNoReplyWasReadMeanwhile` |
+
+The warning still never ends, even after a `send --wait` that was stopped as it invites. A limit in days or in sends was rejected, since a later repeat would go untold.
+A reply that a pipe or a file takes at once, and that is read later, counts as read when it is written.

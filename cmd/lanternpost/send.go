@@ -15,7 +15,10 @@ import (
 	"lanternpost/internal/message"
 )
 
-const sendAgain = "Run the same command again to carry on; until you read a reply, nothing will arrive twice"
+const (
+	sendAgain      = "Run the same command again to carry on; until you read a reply, nothing will arrive twice"
+	sendAfterReply = "Run the same command again to carry on; since you have read a reply meanwhile, what it has delivered may arrive twice"
+)
 
 type sendCommand struct {
 	sourceFlags
@@ -82,7 +85,9 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversati
 	if started && isWrongAddress(err) && !file.Answered() {
 		return sending, c.wrongAddress(s.advise(ctx, err, sendAgain), file)
 	}
-	if err != nil || !c.Wait {
+	if err != nil && sending != nil && sending.Overtaken() {
+		return sending, s.advise(ctx, err, sendAfterReply)
+	} else if err != nil || !c.Wait {
 		return sending, s.advise(ctx, err, sendAgain)
 	}
 	if err = sending.End(); err == nil {

@@ -19,7 +19,7 @@ const toHaveItTwice = " To send the same anew, run this once more when it has su
 // interrupted command sends what the inbox recognises, whatever was sent in between.
 func (s source) send(ctx context.Context, sending *conversation.Sending, text []byte, files []steady.File) error {
 	if sending.MayDouble {
-		fmt.Fprintln(os.Stderr, "Another send of this conversation was once interrupted. If this one has the same text or file, that may arrive twice.")
+		fmt.Fprintln(os.Stderr, "Another send of this conversation was once interrupted, or failed. If this one has the same text or file, that may arrive twice.")
 	}
 	if text != nil {
 		if err := s.sendText(ctx, sending, text); err != nil {

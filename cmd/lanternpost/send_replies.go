@@ -100,7 +100,11 @@ func (l *line) showNew(ctx context.Context, replies []received, into string) err
 			return err
 		}
 		reply.repeated = l.file.WasShown(reply.state)
+		began := time.Now()
 		err := printForSource(reply, paths)
+		if err == nil && time.Since(began) >= conversation.ReplyWait { // a pager or a paused terminal shows it only now
+			err = l.file.BeforeReply(ctx, 0)
+		}
 		if err == nil {
 			printed = append(printed, reply.state.Taken)
 		}

@@ -5,10 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
 )
+
+// finishTime is how long a command in Finish may take from giving up its lock to removing its note.
+const finishTime = time.Second
 
 func (c *Conversation) noteKey(name string) *crypt.Key {
 	return new(crypt.NewKey(crypt.Secret(c.State.Secret).Derive("lanternpost note " + name)))
@@ -91,7 +95,7 @@ func (f *File) recoverNotes() (left []config.Note, _ error) {
 		} else if !died {
 			continue
 		}
-		sealed, err := note.Read()
+		sealed, err := readLeft(note)
 		if errors.Is(err, fs.ErrNotExist) { // it has just finished
 			continue
 		} else if err != nil {
@@ -106,6 +110,15 @@ func (f *File) recoverNotes() (left []config.Note, _ error) {
 		}
 	}
 	return left, nil
+}
+
+// readLeft reads a note whose lock is free. A command that lives is about to remove a blank one.
+func readLeft(note config.Note) ([]byte, error) {
+	for start := time.Now(); ; time.Sleep(replyPoll) {
+		if sealed, err := note.Read(); err != nil || !config.Erased(sealed) || time.Since(start) >= finishTime {
+			return sealed, err
+		}
+	}
 }
 
 func (c *Conversation) openNote(name string, sealed []byte) (record, error) {

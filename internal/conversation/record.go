@@ -56,11 +56,11 @@ func (r *record) set(p part) {
 	r.Parts = append(r.Parts, p)
 }
 
-// close leaves only the uploads that a new command could carry on, and reports whether that lost anything.
+// close leaves only the uploads that a new command could carry on, and reports whether that lost a part.
 func (r *record) close() bool {
-	command, parts := r.Command, len(r.Parts)
+	parts := len(r.Parts)
 	r.Command, r.Parts = "", slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() || p.Saved })
-	return command != "" || len(r.Parts) < parts
+	return len(r.Parts) < parts
 }
 
 // closeEarlier closes those of the records that are from an earlier round.

@@ -54,6 +54,13 @@ func (f *File) BeforeReply(ctx context.Context, wait time.Duration) error {
 	return err
 }
 
+// Overtaken reports whether a reply has been shown since the send began to deliver, so that its next run is new.
+func (s *Sending) Overtaken() bool {
+	_ = s.file.Reload() // or else what it last read is all that is known
+	own := s.file.record(s.head.ID)
+	return own != nil && own.Round != s.file.round
+}
+
 func (c *Conversation) roundHasSends() bool {
 	return slices.ContainsFunc(c.sends, func(r record) bool { return r.Round == c.round })
 }

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestAFailedSendPromisesOnceOnlyIfNoReplyWasReadMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, replied := range []bool{false, true} {
+		r := newRestorable(t)
+		r.run("is saved", "inbox", "reply", r.stream, "thanks")
+		r.write("spoilt", []byte("first"))
+		said := r.across(r.command("send", "yes", "--file", "big", "--file", "spoilt"), func() {
+			r.stall.Store(true) // so that it cannot end before the reply
+			if replied {
+				r.run("thanks", "replies")
+			}
+			r.write("spoilt", []byte("changed"))
+			r.stall.Store(false)
+			r.restart(func() {})
+		})
+		if strings.Contains(said, "nothing will arrive twice") == replied || strings.Contains(said, "may arrive twice") != replied {
+			t.Errorf("a reply was read: %v, and it said: %s", replied, said)
+		}
+	}
+}
+
+func TestARepeatedReplyIsNotSaidToWaitOnceItIsReceived(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	reply := []string{"inbox", "reply", r.stream, "--key", "k", "thanks"}
+	r.run("waits for the source", reply...)
+	r.run("thanks", "replies")
+	r.run("^Reply 1 is saved, and has reached the source", reply...)
+}
+
+func TestTheSameWordsAnswerAReplyWhosePrintingWasHeldUp(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	long := r.command("inbox", "reply", r.stream)
+	long.Stdin = strings.NewReader(strings.Repeat("long\n", 300_000)) // more than a pipe holds
+	r.check(long.Run())
+	replies, send := r.command("replies"), []string{"send", "yes", "--file", "big"}
+	pager := testkit.Must(replies.StdoutPipe())
+	r.check(replies.Start())
+	testkit.Must(pager.Read(make([]byte, 1)))
+	r.startStalled(send...)()
+	time.Sleep(conversation.ReplyWait)
+	testkit.Must(io.Copy(io.Discard, pager))
+	r.check(replies.Wait())
+	r.run("may arrive twice.*Saved: big", send...)
+	if held := r.run(".*", "inbox", "read", r.stream)[0]; strings.Count(held, "| yes") != 2 {
+		t.Error("the answer did not arrive")
+	}
+}

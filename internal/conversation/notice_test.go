@@ -1,0 +1,36 @@
+package conversation
+
+import (
+	"testing"
+	"time"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestOnlyASendThatDiesInFinishLeavesANotice(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		withCommands(t, func(c commands) {
+			first := c.send("a")
+			testkit.Must(0, first.End())
+			testkit.Must(0, first.note().Blank())
+			first.Close()
+			if !dies {
+				time.AfterFunc(finishTime/2, func() { testkit.Must(0, first.note().Remove()) })
+			}
+			<-c.reply()
+			if next := c.send("b"); next.MayDouble != dies {
+				t.Errorf("it died: %v, and the next is %+v", dies, next)
+			}
+		})
+	}
+}
+
+func TestAnUploadThatFailedIsToldOnlyToASendOfThatFile(t *testing.T) {
+	withCommands(t, func(c commands) {
+		c.send("refused").Close()
+		<-c.reply()
+		if other, same := c.send("other"), c.send("refused"); other.MayDouble || !same.MayDouble {
+			t.Errorf("another file: %+v, and the same: %+v", other, same)
+		}
+	})
+}
