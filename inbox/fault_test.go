@@ -186,24 +186,27 @@ func TestFullDiskRefusesAndStillDeletes(t *testing.T) {
 	r.wantEmpty()
 }
 
+// copiesIn counts the copies of text in an embedded store's files.
+func copiesIn(disk vfs.FS, text []byte) (count int) {
+	list := func() []string { return slices.Sorted(slices.Values(must(disk.List("store")))) }
+	for names := []string(nil); !slices.Equal(names, list()); { // again if a compaction moved the text meanwhile
+		names, count = list(), 0
+		for _, name := range names {
+			if file, err := disk.Open("store/" + name); err == nil {
+				content, _ := io.ReadAll(file)
+				count += bytes.Count(content, text)
+				file.Close()
+			}
+		}
+	}
+	return count
+}
+
 func TestDeletedTextLeavesTheFiles(t *testing.T) {
 	disk := vfs.NewMem()
 	r := newRig(t, onDisk(disk), Config{})
 	source, secret := r.source(), noise(40)
-	holders := func() (count int) {
-		list := func() []string { return slices.Sorted(slices.Values(must(disk.List("store")))) }
-		for names := []string(nil); !slices.Equal(names, list()); { // again if a compaction moved the text meanwhile
-			names, count = list(), 0
-			for _, name := range names {
-				if file, err := disk.Open("store/" + name); err == nil {
-					content, _ := io.ReadAll(file)
-					count += bytes.Count(content, secret[10:30])
-					file.Close()
-				}
-			}
-		}
-		return count
-	}
+	holders := func() int { return copiesIn(disk, secret[10:30]) }
 	for _, restart := range []bool{false, true} {
 		check(r.send(source, string(secret)))
 		check(source.Attach(r.ctx, file(string(secret), append(noise(3<<20), secret...), "")))

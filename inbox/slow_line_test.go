@@ -64,13 +64,17 @@ func (l lines) line(interval time.Duration) net.Conn {
 
 // onFakeTime runs a test on an inbox whose minutes take no time.
 func onFakeTime(t *testing.T, c Config, test func(*rig, lines)) {
+	onFakeTimeWith(t, vfs.NewMem(), c, test)
+}
+
+func onFakeTimeWith(t *testing.T, disk vfs.FS, c Config, test func(*rig, lines)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 		defer cancel()
 		c.Dir = "."
 		r, began := &rig{t: t, ctx: ctx, identity: keys.FromSeed([32]byte{1})}, time.Now()
 		clocks := store.Clocks{Now: time.Now, Uptime: func() time.Duration { return time.Since(began) }}
-		r.Inbox = must(start(ctx, must(c.complete()), r.identity, []kv.DB{must(onDisk(vfs.NewMem())())}, clocks))
+		r.Inbox = must(start(ctx, must(c.complete()), r.identity, []kv.DB{must(onDisk(disk)())}, clocks))
 		listener := lines{conns: make(chan net.Conn)}
 		listener.ctx, listener.stop = context.WithCancel(ctx)
 		go func() { _ = r.Serve(listener) }()

@@ -50,6 +50,38 @@ func TestTwoIdentitiesNeverShareADraw(t *testing.T) {
 	})
 }
 
+// portal runs the user of a state file on a network that drops everything for 20 s, and returns whom it tried.
+func (n *Network) portal(t *testing.T, address, file string, worksFirst bool) []netip.AddrPort {
+	socket, _ := n.Socket(100)
+	var mu sync.Mutex
+	seen, blocked := map[netip.AddrPort]bool{}, !worksFirst
+	n.Wire.Filter(func(p memnet.Packet) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		seen[p.To] = seen[p.To] || p.From == socket.LocalAddr()
+		return !blocked || p.From != socket.LocalAddr()
+	})
+	block := func(on bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		blocked = on
+	}
+	c := n.Client(socket)
+	conn := connect(t, testkit.Must(c.NewUser(file)).NewSession(), address)
+	time.Sleep(time.Second)
+	block(true)
+	_, _ = conn.Write([]byte("hello"))
+	time.Sleep(20 * time.Second)
+	block(false)
+	testkit.Must(io.ReadFull(conn, make([]byte, 5)))
+	c.Close()
+	n.Wire.Filter(nil)
+	mu.Lock()
+	defer mu.Unlock()
+	maps.DeleteFunc(seen, func(_ netip.AddrPort, fromUser bool) bool { return !fromUser })
+	return slices.Collect(maps.Keys(seen))
+}
+
 // A captive portal, or any network that drops everything for a while, sees whom the client tries.
 // What two such networks both see is the one entry that any working network sees too.
 func TestAnOutageShowsOnlyOneOfAUsersEntries(t *testing.T) {
@@ -58,42 +90,12 @@ func TestAnOutageShowsOnlyOneOfAUsersEntries(t *testing.T) {
 	specs := append(Standard(100, 1), slices.Repeat([]Spec{{Side: consensus.Entry, Mbit: 100_000}}, 58)...)
 	Simulate(t, spread(specs), func(t *testing.T, n *Network) {
 		address, second := n.Host(echoStream), n.Nodes[0].Listed.ID
-		portal := func(file string, worksFirst bool) []netip.AddrPort {
-			socket, _ := n.Socket(100)
-			var mu sync.Mutex
-			seen, blocked := map[netip.AddrPort]bool{}, !worksFirst
-			n.Wire.Filter(func(p memnet.Packet) bool {
-				mu.Lock()
-				defer mu.Unlock()
-				seen[p.To] = seen[p.To] || p.From == socket.LocalAddr()
-				return !blocked || p.From != socket.LocalAddr()
-			})
-			block := func(on bool) {
-				mu.Lock()
-				defer mu.Unlock()
-				blocked = on
-			}
-			c := n.Client(socket)
-			conn := connect(t, testkit.Must(c.NewUser(file)).NewSession(), address)
-			time.Sleep(time.Second)
-			block(true)
-			_, _ = conn.Write([]byte("hello"))
-			time.Sleep(20 * time.Second)
-			block(false)
-			testkit.Must(io.ReadFull(conn, make([]byte, 5)))
-			c.Close()
-			n.Wire.Filter(nil)
-			mu.Lock()
-			defer mu.Unlock()
-			maps.DeleteFunc(seen, func(_ netip.AddrPort, fromUser bool) bool { return !fromUser })
-			return slices.Collect(maps.Keys(seen))
-		}
 		for user := range 12 {
 			file, entries := filepath.Join(t.TempDir(), "entry"), []keys.ID{n.Nodes[len(n.Nodes)-1-user].Listed.ID, second}
 			until := time.Now().Add(24 * time.Hour).Format(time.RFC3339)
 			state := fmt.Appendf(nil, `{"version":3,"entries":[{"id":"%s","until":%q},{"id":"%s","until":%[2]q}]}`, entries[0], until, entries[1])
 			testkit.Must(0, os.WriteFile(file, state, 0o600))
-			seen := slices.Concat(portal(file, user%2 == 0), portal(file, user%3 == 0))
+			seen := slices.Concat(n.portal(t, address, file, user%2 == 0), n.portal(t, address, file, user%3 == 0))
 			if !slices.Equal(entriesIn(file), entries) {
 				t.Fatalf("user %d has left its entries", user)
 			}
@@ -102,6 +104,28 @@ func TestAnOutageShowsOnlyOneOfAUsersEntries(t *testing.T) {
 					t.Fatalf("entry %d of user %d: shown is %v", place+1, user, shown)
 				}
 			}
+		}
+	})
+}
+
+// These users draw their entries during the outage, or just before it. So a beacon is the second entry by chance, for about one in fifty.
+func TestAnOutageInAUsersFirstRunShowsOnlyOneOfItsEntries(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(120), func(t *testing.T, n *Network) {
+		const users = 48
+		address, shown := n.Host(echoStream), [2]int{}
+		for user := range users {
+			file := filepath.Join(t.TempDir(), "entry")
+			seen := n.portal(t, address, file, user%2 == 0)
+			for place, id := range entriesIn(file) {
+				if slices.Contains(seen, n.Node(id).Listed.Addr) {
+					shown[place]++
+				}
+			}
+		}
+		t.Logf("of %d users, %d showed their first entry and %d their second", users, shown[0], shown[1])
+		if shown[0] != users || shown[1] > users/8 {
+			t.Fail()
 		}
 	})
 }

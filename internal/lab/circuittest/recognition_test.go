@@ -224,15 +224,21 @@ func TestAnEntryThatServesOnlyProbesIsGivenFewTerms(t *testing.T) {
 				entry.line.Set(netem.Settings{Mbit: 1000, LossPercent: loss})
 				socket, _ := n.Socket(100)
 				user, address, given := testkit.Must(n.Client(socket).NewUser("")), n.Host(echoStream), 0
+				// If the link's handshake is lost, a circuit leaves the entry before that has seen it, and so without a stall.
+				shown := func() (count int) {
+					entry.do(func() { count = len(entry.circuits) })
+					return count
+				}
 				for range 250 {
-					conn := dial(t, user.NewSession(), address)
-					if conn.Path().Entry.ID == n.Nodes[0].Listed.ID {
-						given++
-					}
+					before, conn := shown(), dial(t, user.NewSession(), address)
+					named := conn.Path().Entry.ID == n.Nodes[0].Listed.ID
 					echo(t, conn, 100, nil)
 					conn.Abort()
+					if named && shown() > before {
+						given++
+					}
 				}
-				if given > 5 {
+				if given == 0 || given > 5 {
 					t.Errorf("it was given %d terms of 250", given)
 				}
 			})

@@ -100,6 +100,13 @@ func (l *circuitLog) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
+const openCircuitFailed = "a circuit has failed true"
+
+// saw reports whether any event begins with prefix.
+func (l *circuitLog) saw(prefix string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(l.events)), func(event string) bool { return strings.HasPrefix(event, prefix) })
+}
+
 // largestUnder returns the largest of some relays that has at most a share of their capacity.
 func largestUnder(s *scenario.Scenario, share float64, among func(scenario.Host) bool) string {
 	hosts, total := slices.DeleteFunc(slices.Clone(s.Hosts), func(h scenario.Host) bool { return !among(h) }), 0.0
@@ -134,7 +141,7 @@ func TestFailoverAtPeak(t *testing.T) {
 	if *peakSeed == 0 {
 		t.Skip("a measurement: set -failover-seed")
 	}
-	const faultAt = 6 * time.Second
+	const faultAt, slowestFailover = 6 * time.Second, 5 * time.Second
 	for name, victims := range map[string]func(*scenario.Scenario) []string{
 		"exit": func(s *scenario.Scenario) []string {
 			return []string{largestUnder(s, 0.2, func(h scenario.Host) bool { return h.Exit })}
@@ -176,15 +183,15 @@ func TestFailoverAtPeak(t *testing.T) {
 					}
 				}
 				t.Logf("%s: senders %s; idle recipients %s; all %s; %v", t.Name(), quantiles(senders), quantiles(recipients), quantiles(all), log.events)
-				if len(r.Violations) > 0 {
-					t.Errorf("violations: %v", r.Violations)
+				if len(senders) == 0 || slices.Max(senders) > slowestFailover || len(r.Violations) > 0 {
+					t.Errorf("%d senders were hit; violations: %v", len(senders), r.Violations)
 				}
 			})
 		}
 	}
 }
 
-// Nothing dies in these. It logs the circuits that fail or move.
+// Nothing dies in these, so no open circuit may end and no message be lost. It logs the waits, and the circuits that move.
 func TestCongestionAtFullLoad(t *testing.T) {
 	if *peakSeed == 0 {
 		t.Skip("a measurement: set -failover-seed")
@@ -214,6 +221,9 @@ func TestCongestionAtFullLoad(t *testing.T) {
 			r := PlayMessages(t, Config{Scenario: testkit.Must(generate.Scenario(params)), Seed: *peakSeed, Log: log, Changes: test.changes})
 			t.Logf("%s: small p99 %v, %d never; first p99 %v; %.0f of %.0f Mbit/s; %d refusals; %v", t.Name(),
 				r.Small.P99, r.Small.Never, r.ColdFirst.P99, r.Sending().CarriedMbit, r.Sending().OfferedMbit, r.Relays.Refusals, log.events)
+			if log.saw(openCircuitFailed) || len(r.Violations) > 0 {
+				t.Errorf("violations: %v", r.Violations)
+			}
 		})
 	}
 }
@@ -223,7 +233,7 @@ func TestSuddenBottlenecksEndNoOpenCircuit(t *testing.T) {
 	if *peakSeed == 0 {
 		t.Skip("a measurement: set -failover-seed")
 	}
-	narrowSuddenly(t, *peakSeed, "a circuit has failed true")
+	narrowSuddenly(t, *peakSeed, openCircuitFailed)
 }
 
 // narrowSuddenly fails on any event of a circuit that begins as the forbidden one does.
@@ -251,10 +261,8 @@ func narrowSuddenly(t *testing.T, seed uint64, forbidden string) {
 						Changes: strings.Split(fmt.Sprintf(format, fmt.Sprint(narrowFrom, "-", end), setting), ";"),
 					})
 					t.Log(log.events)
-					for event := range log.events {
-						if strings.HasPrefix(event, forbidden) {
-							t.Fail()
-						}
+					if log.saw(forbidden) {
+						t.Fail()
 					}
 				})
 			}

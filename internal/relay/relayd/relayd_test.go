@@ -52,6 +52,7 @@ func TestVolunteers(t *testing.T) {
 		"status and metrics": testStatus, "unreachable": testUnreachable, "family": testFamily, "IPv6": testIPv6,
 		"new address": testNewAddress, "drain and restart": testDrainAndRestart, "cap and quota": testCapAndQuota,
 		"exit without allow_private": testExitWithoutAllowPrivate, "outdated network file": testOutdatedNetworkFile,
+		"quota of what is received": testQuotaCountsWhatIsReceived, "the ends' metrics": testEndsShowNothingOfTheirUsers,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { test(t, w) }) })
 	}
@@ -67,7 +68,8 @@ type volunteer struct {
 	reload chan relayd.Config
 	stop   context.CancelFunc
 	wait   func() error
-	sent   atomic.Int64 // counted at the socket, with headers
+	// These are counted at the socket, with headers.
+	sent, received atomic.Int64
 }
 
 func (w world) join(t *testing.T, change func(*relayd.Config)) *volunteer {
@@ -87,7 +89,7 @@ func (v *volunteer) start() {
 	done, cfg := make(chan error, 1), v.cfg
 	go func() {
 		done <- relayd.Run(ctx, cfg, relayd.Hooks{
-			Reload: v.reload, WrapSocket: func(s udp.Socket) udp.Socket { return countingSocket{s, &v.sent} },
+			Reload: v.reload, WrapSocket: func(s udp.Socket) udp.Socket { return countingSocket{s, &v.sent, &v.received} },
 		})
 	}()
 	wait := sync.OnceValue(func() error { return <-done })
@@ -101,7 +103,15 @@ func (v *volunteer) start() {
 
 type countingSocket struct {
 	udp.Socket
-	sent *atomic.Int64
+	sent, received *atomic.Int64
+}
+
+func (s countingSocket) Read(batch []udp.Datagram) (int, error) {
+	count, err := s.Socket.Read(batch)
+	for _, d := range batch[:count] {
+		s.received.Add(int64(len(d.Data)) + 28)
+	}
+	return count, err
 }
 
 func (s countingSocket) Write(batch []udp.Datagram) {
