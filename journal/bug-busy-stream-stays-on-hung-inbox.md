@@ -13,3 +13,6 @@ Status: fixed
 **Cost.** A busy stream now races a successor when an overloaded inbox keeps it waiting for 28 s, as a quiet one always did.
 
 **Tried or rejected.** Counting true bytes in place of whole cells would not do, since messages of 2 kB reach the same count.
+
+**Found by the fix's tester.** A long message was allowed an eighth more than its size, and 8 kB, since cells count as full. Later chat used up that slack, at one cell for each 28 s of patience.
+So 10 kB and then a message every 15 s had no receipt in two minutes, where the long message alone had one in 32 s. The allowance now ends at what the circuit holds once the message is written (`TestSlowChatDoesNotHoldALongMessageOnAHungInbox`).

@@ -48,6 +48,15 @@ func (c *connection) meterOldest(oldest *Delivery) {
 	}
 }
 
+// sealOldest is called with the lock held, between two writes. The circuit then has all of the oldest message, so nothing
+// that is written later counts for it.
+func (c *connection) sealOldest() {
+	if m := &c.meter; m.most > m.current && c.welcomed { // before a welcome, early data may yet be written again
+		outstanding := int64(c.circuit.Outstanding()) // first, so that an acknowledgement meanwhile is not missed
+		m.most = min(m.most, c.taken()+outstanding-m.base)
+	}
+}
+
 // carried is called with the lock held, and returns the meter's count. It adds what the inbox says has arrived,
 // since the circuit sees bytes only as far as the exit, whose socket may take a whole message.
 func (c *connection) carried() uint64 {

@@ -28,6 +28,7 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c.retiring = retiring
+	c.sealOldest()
 	progress, due := c.progress()
 	if due {
 		c.told = progress

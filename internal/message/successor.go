@@ -15,6 +15,8 @@ import (
 type Circuit interface {
 	// Carried counts the bytes that have reached the exit or come from it.
 	Carried() uint64
+	// Outstanding is how much that will grow by once the exit has all that is written.
+	Outstanding() int
 	// Problem says what the circuit is waiting for, or is nil if its path works.
 	Problem() error
 	// Ask tests the path, which may have died with nothing of ours on it.
@@ -35,6 +37,7 @@ type Circuit interface {
 type direct struct{}
 
 func (direct) Carried() uint64                                { return 0 }
+func (direct) Outstanding() int                               { return 0 }
 func (direct) Problem() error                                 { return nil }
 func (direct) OnDeserted(func())                              {}
 func (direct) Worked()                                        {}

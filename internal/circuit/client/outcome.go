@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/flow"
 	"lanternpost/internal/directory/path"
 )
 
@@ -112,6 +113,12 @@ func (c *Conn) hasOtherExit() bool {
 
 // Carried counts the bytes that the user has read, and those that the exit has acknowledged, as if each cell were full.
 func (c *Conn) Carried() uint64 { return c.carried.Load() }
+
+// Outstanding counts in the same way what the exit has yet to acknowledge.
+func (c *Conn) Outstanding() (bytes int) {
+	c.client.locked(func() { bytes = c.Stream.Unacknowledged() * flow.MaxSegment })
+	return bytes
+}
 
 // Ask tests the path. It is for a user who expects bytes, since the circuit cannot know that.
 func (c *Conn) Ask() {
