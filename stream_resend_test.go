@@ -48,3 +48,17 @@ func TestWhatAnEarlierRunHadSavedIsNeverCalledRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatThisStreamHasSavedIsNeverCalledRefused(t *testing.T) {
+	t.Parallel()
+	network, ctx := sharedNetwork(t), testkit.Context(t)
+	stream := openStream(t, network.NewClient(t), network.InboxAddress)
+	file := lanternpost.Attachment{Name: "a", Content: strings.NewReader("scan"), Size: 4, ResumeKey: "key"}
+	if err := stream.AttachFile(ctx, "gone", file); !errors.Is(err, lanternpost.ErrRefused) {
+		t.Errorf("a first try gave: %v", err)
+	}
+	testkit.Must(0, stream.Attach(ctx, file))
+	if err := stream.AttachFile(ctx, "gone", file); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("a repeat gave: %v", err)
+	}
+}

@@ -12,3 +12,5 @@ or under one whose last outcome was unknown. `send` knows whether its text is a 
 **Test.** `TestWhatAnEarlierRunHadSavedIsNeverCalledRefused`.
 
 **Cost.** A resumed stream that never connects gives `ErrUnknown` for messages that really are new. `Send` itself can now return that. A file that `send` could not deliver is mostly called "not known to be saved".
+
+**Found by the fix's tester.** A stream forgot a key once its upload was saved. So a repeat on the same stream, after the app had deleted the file, was called "not saved". It now keeps the key (`TestAFileThatThisStreamHasSavedIsNeverCalledRefused`).

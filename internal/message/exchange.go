@@ -31,7 +31,9 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 	c.sealOldest()
 	progress, due := c.progress()
 	if due {
-		c.told = progress
+		if c.told = progress; c.welcomed {
+			s.toldKept = progress.Kept
+		}
 		if progress.Confirm {
 			c.asked, c.polled, c.poll = progress.Kept, true, s.lastPoll
 		}
@@ -143,7 +145,7 @@ func (c *connection) onWelcome(body []byte) error {
 		s.askingAgain, s.recalling, c.watchdog.askedAt = false, false, time.Time{}
 	}
 	c.welcomed, c.polled, c.lastWaiting, s.foundBeside = true, false, welcome.Replies, c.toldFile
-	s.answeredPoll = max(s.answeredPoll, c.poll)
+	s.answeredPoll, s.toldKept = max(s.answeredPoll, c.poll), c.told.Kept
 	s.welcome, s.trouble, s.state.Expires, s.state.Work, s.state.Rejoin = &welcome, nil, welcome.Expires, 0, 0
 	if _, due := c.progress(); due {
 		s.wakeWriter()

@@ -130,7 +130,7 @@ func (s *Stream) activity() (waiting, inUse bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	waiting = len(s.queue) > 0 || s.midFrame || s.askingAgain || s.parent != nil || s.polling() ||
-		s.toConfirm() > s.confirmed() || s.welcome == nil || s.welcome.Replies > s.state.Taken.Number
+		s.keepDue() || s.welcome == nil || s.welcome.Replies > s.state.Taken.Number
 	return waiting, len(s.queue) > 0 || time.Since(s.sentAt) < inUseFor
 }
 

@@ -79,6 +79,11 @@ func (s *Stream) toConfirm() uint64 {
 	return s.confirming
 }
 
+// keepDue reports whether the stream needs a connection for what it has been told to keep.
+func (s *Stream) keepDue() bool {
+	return s.toConfirm() > s.confirmed() || s.keeping > max(s.toldKept, s.confirmed())
+}
+
 func (s *Stream) flushKept(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

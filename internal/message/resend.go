@@ -29,13 +29,11 @@ func (s *Stream) unsent(number uint64, cause error) error {
 func (s *Stream) unattached(resumeKey string, err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if refusal, ok := errors.AsType[refusedError](err); ok && resumeKey != "" && !showsLack(err) && (s.route.Resumed || s.unsettled[resumeKey]) {
+	if refusal, ok := errors.AsType[refusedError](err); ok && resumeKey != "" && !showsLack(err) && (s.route.Resumed || s.tried[resumeKey]) {
 		err = unknown(refusal.cause)
 	}
-	if !errors.Is(err, ErrUnknown) {
-		delete(s.unsettled, resumeKey)
-	} else if resumeKey != "" {
-		s.unsettled[resumeKey] = true
+	if resumeKey != "" && !errors.Is(err, ErrRefused) {
+		s.tried[resumeKey] = true
 	}
 	return err
 }

@@ -44,6 +44,7 @@ type Stream struct {
 	replies    []Reply // arrived and not yet taken
 	replyBytes int
 	keeping    uint64 // the highest number given to Keep
+	toldKept   uint64 // the highest that has gone out on a connection which the inbox has welcomed
 	confirming uint64 // the highest that Flush has waited for
 	polls      int    // the calls of Waiting that are under way
 	// Those calls are numbered. answeredPoll is the last that began before the latest welcome was asked for.
@@ -67,7 +68,7 @@ type Stream struct {
 	finishing   []*Position     // the attachments that the inbox has whole, and that the state has yet to show
 	foundBeside Position        // the attachment that the latest welcome shows the inbox to hold
 	transfers   []*Stream       // that are running
-	unsettled   map[string]bool // the resume keys of the uploads whose outcome was unknown
+	tried       map[string]bool // the resume keys of the uploads that are saved, or may be
 	headway     Headway         // of a transfer
 }
 
@@ -102,12 +103,12 @@ func OpenAt(ctx context.Context, state State, route Route) *Stream {
 func newStream(ctx context.Context, state State, route Route) *Stream {
 	state.Kept = min(state.Kept, state.Taken.Number)
 	s := &Stream{
-		route:     route,
-		stopped:   make(chan struct{}),
-		wake:      make(chan struct{}, 1),
-		state:     state,
-		unsettled: map[string]bool{},
-		chain:     NewChain(state.Secret, state.Attachment),
+		route:   route,
+		stopped: make(chan struct{}),
+		wake:    make(chan struct{}, 1),
+		state:   state,
+		tried:   map[string]bool{},
+		chain:   NewChain(state.Secret, state.Attachment),
 	}
 	s.life, s.endLife = context.WithCancelCause(ctx)
 	s.ctx, s.cancel = context.WithCancelCause(s.life)
