@@ -13,7 +13,8 @@ import (
 // StreamState is what an application stores to carry on a stream later. It holds
 // no message text, but whoever has it can write as the source and read the
 // replies, so keep it as you would a key. Only MarshalText shows it, and so
-// does json.Marshal of a struct that has it in an exported field, unless that is the doing of slog, zap, zerolog or logrus.
+// does json.Marshal of a struct that has it in an exported field, unless the JSON encoder of slog,
+// zap, zerolog or logrus makes that call with none of the application's code, such as a MarshalJSON, in between.
 type StreamState struct {
 	// In another struct's unexported field, package fmt skips Format and prints by reflection. It never follows
 	// a pointer to an interface, and a handle is one that equal states share.

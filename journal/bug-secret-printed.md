@@ -19,3 +19,6 @@ If that is one of the four loggers, it gives `[secret]`. With any of the app's o
 JSON would break them. A search of the whole stack for a logger would give the placeholder to a log's writer that stores a state.
 
 **What remains.** An app that calls `json.Marshal` itself and logs the result, or whose logger is another, cannot be told from one that stores it.
+
+**Found by the fix's tester.** The same holds if the logged struct has a `MarshalJSON` of its own, or slog has another package's handler. The manual said that slog hides the state, and now names those cases.
+To look past the app's `MarshalJSON` would give the placeholder to one that caches its result for storing.
