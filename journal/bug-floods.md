@@ -8,6 +8,7 @@ Status: open
 
 **Does it break a promise?** Yes: that one peer cannot slow a relay or shut others out.
 
-**Why it stays.** No fix was tried. Counting by address would shut out the users of one NAT or gateway instead.
+**Why it stays.** No fix was tried. One sender with 600 links, and 600 users behind one NAT or gateway who each dial ten times a second, send an entry the same packets, and only the next relay can tell that a build is junk.
+Counting by address would shut those users out, and one IPv6 prefix would still bring many addresses. A price for each link, such as a proof of work, would be a new protocol, and would cost phones more than it costs a sender with a server.
 
 **Test.** `TestKnownBugFloods`, in which 600 links of one sender delay other users' dials.

@@ -14,7 +14,7 @@ An exit sets a third of its memory aside for sockets. That covers a small buffer
 **What failed.** A first fix counted a buffer only while its download lagged. Downloads that rested and then resumed together passed that bound, and uploads were not counted at all.
 Setting a small send buffer is not enough, since Linux adds to its last segment however full the buffer is. So the writer waits by itself.
 
-**Limits.** Other systems than Linux keep their own first window and send buffer.
+**Limits.** Other systems than Linux keep their own first window and send buffer. An entry counts 64 KiB for each TLS tunnel, and sets no limit on that tunnel's kernel buffers. The link's window bounds what an honest client leaves there. What a hostile one can leave has not been measured.
 
 **Cost.** An entry that is out of cells makes clients resend more. For the same `memory`, an exit admits a third fewer circuits and has a third fewer cells, or two fifths fewer at 128 MiB.
 With a destination 50 ms away, transfers of 100 kB to 20 MB took about as long as before. When the shared budget is short, a long answer after a pause can lose segments, which TCP sends again. Before Linux 5.14, a download's window stays under 64 KiB.

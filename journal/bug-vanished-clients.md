@@ -10,6 +10,10 @@ The journal admitted it, and the tester of overload, a model, showed it (the scr
 
 **Test.** `TestAnExitOutlastsClientsThatVanishInMidDownload`: after 70 have vanished from an exit of 64 MiB, a megabyte takes 2 s, where it took 44 s.
 
-**Still open.** After 200, it takes 14 s (`TestKnownBugVanishedClients`). No cure keeps the lease, since a vanished client looks like one in a tunnel. Reporting an overload was rejected: it would shut chat out for eight minutes, and four cells serve chat well.
+**Still open.** After 200, it takes 14 s (`TestKnownBugVanishedClients`), until their eight minutes are over. Nothing is lost, and the exit keeps to its memory.
 
-**Cost.** An exit's large windows share a third less memory.
+**Why it stays.** A client that has vanished and one that is in a tunnel for four minutes look alike, and the second is owed every unacknowledged cell, of which the exit has the only copy. So each window that was given stays taken for the lease.
+An exit with 64 MiB for its process has cells for about 13 in each of the 680 circuits that it admits. It can give everyone that little from the start, which is slow on every day, or more to those who come first, which is slow after such a day. Another taper only moves the number of clients that it takes.
+Reporting an overload was rejected: it would shut chat out for eight minutes, and four cells serve chat well.
+
+**Cost.** An exit's large windows share a third less memory. The sizes here are the process's, and a relay's `memory` is half as much again, since it [covers an exit's sockets](bug-relay-passes-memory.md) too.

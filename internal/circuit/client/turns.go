@@ -1,9 +1,15 @@
 package client
 
-// An entry link has at most this many legs that were asked for and are unanswered, of circuits that
-// someone waits for and of idle ones. So a gateway's thousands of circuits are rebuilt as fast as
+import "lanternpost/internal/transport/link"
+
+// An entry link has at most this many legs that were asked for and are unanswered, and half as many
+// unless someone waits for their circuits. So a gateway's thousands of circuits are rebuilt as fast as
 // the entry answers and no faster, and those with something to send go first.
-const urgentLegs, idleLegs = 128, 64
+const urgentLegs = 128
+
+// A slow link has one for each legRate, which is half a second of requests, down to leastLegs. Requests go ahead of
+// all data, so more would make every circuit late, and each that then moved would add its own.
+const legRate, leastLegs = 1000, 16 // bytes a second, and legs
 
 // place says in which of its entry's queues a circuit waits for its turn to build legs.
 type place uint8
@@ -15,7 +21,11 @@ const (
 )
 
 func (g *guard) hasRoom(p place) bool {
-	return g.askedLegs < idleLegs || p == queuedUrgent && g.askedLegs < urgentLegs
+	most := urgentLegs
+	if g.link != nil {
+		most = int(min(max(g.link.Rate(link.Chat)/legRate, leastLegs), urgentLegs))
+	}
+	return g.askedLegs < most/2 || p == queuedUrgent && g.askedLegs < most
 }
 
 // claim returns the queue for a circuit's next leg. One leg is urgent, and more only if that one is late.
