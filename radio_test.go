@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -188,4 +189,7 @@ func TestRepliesToIdlePhonesBehindANAT(t *testing.T) {
 	}
 	phones.Wait()
 	t.Logf("behind a NAT that forgets a port in 30 s, replies took %v", waits)
+	if slices.Max(waits) > 30*time.Second {
+		t.Error("a reply waited for longer than the next test of the path")
+	}
 }

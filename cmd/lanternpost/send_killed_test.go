@@ -61,11 +61,15 @@ func TestKillsAroundTheEndOfASend(t *testing.T) {
 	p, killed, twice := newTips(t, lanterntest.New(t)), 0, 0
 	for i := range *kills {
 		send := []string{"send", "--to", p.address, fmt.Sprint("text ", i)}
+		runs := 1
 		if p.killAfter("Saved", rand.N(20*time.Millisecond), send...) {
-			killed++
+			killed, runs = killed+1, 2
 			p.run("Saved", send...)
 		}
 		texts, _ := p.arrived()
+		if len(texts) == 0 || len(texts) > runs {
+			t.Fatalf("%d runs of one send delivered %q", runs, texts)
+		}
 		twice += len(texts) - 1
 	}
 	t.Logf("%d sends were killed after they said Saved, and %d of those were delivered twice", killed, twice)

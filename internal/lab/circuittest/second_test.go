@@ -53,7 +53,9 @@ func TestWhatTheSecondEntryCosts(t *testing.T) {
 					time.Sleep(time.Hour)
 				}
 				began := time.Now()
-				s.send(t, time.Minute)
+				if !s.send(t, time.Minute) {
+					t.Errorf("the first entry's fault: %s; the message of user %d was not saved", fault, sample)
+				}
 				waits = append(waits, time.Since(began))
 				for _, node := range n.Nodes[1:] {
 					if node.Side == consensus.Entry && node.Stats().BytesIn > 0 {
