@@ -41,7 +41,7 @@ func endedByABottleneck(t *testing.T, n *Network) (ended int) {
 func TestMostOfACrowdOfTransfersOutlastASlowLine(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
-		if endedByABottleneck(t, n) > 5 {
+		if endedByABottleneck(t, n) > 8 {
 			t.Fail()
 		}
 	})

@@ -63,6 +63,7 @@ func TestAnExitAndItsSocketsKeepToItsMemory(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			specs, opened := Standard(1000, 1), make(chan struct{})
 			specs[1].Absent, specs[1].Memory = true, memory-relay.SocketMemory(memory)
 			n := Start(t, specs)
