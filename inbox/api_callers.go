@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"lanternpost/inbox/internal/store"
 )
 
 const (
@@ -35,6 +38,9 @@ type callers struct {
 func serveCallers(server *http.Server, listener net.Listener, most int) error {
 	c := &callers{Listener: listener, most: most, freed: make(chan struct{}, 1), open: map[net.Conn]bool{}}
 	server.ConnState = c.note
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return store.WithCaller(ctx, func() bool { return hasHungUp(conn) })
+	}
 	return server.Serve(c)
 }
 

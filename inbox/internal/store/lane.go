@@ -71,7 +71,9 @@ func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn
 	var leftovers bool
 	op.apply = func(t *txn) {
 		before := t.leftovers
-		result, refusal = apply(t)
+		if result, refusal = *new(T), op.abandoned(ctx); refusal == nil {
+			result, refusal = apply(t)
+		}
 		leftovers = t.leftovers > before
 	}
 	if err := l.submit(ctx, &op); err != nil {
