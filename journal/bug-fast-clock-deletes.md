@@ -22,3 +22,5 @@ It is believed, and then at once, only if Linux calls the clock synchronised bot
 The tests are `TestAMachineThatStartsWithItsClockAheadDeletesNothingEarly`, `TestManyStartsDoNotMakeAWrongClockBelieved` and `TestNoSequenceOfBootsDeletesEarly`. They replace the test that wanted the gradual making up.
 
 The cost is that [the retention is later](bug-retention-late.md) on a machine without such a clock. And a time server that is wrong just after a boot is believed at once, where it took an hour for each day.
+
+**Found by the tester of that fix.** One damaged bit in the row with the last reading failed every sweep after a restart, so nothing expired again. Now all earlier time is then in doubt, once (`TestADamagedReadingOfTheClockDelaysTheRetentionOnce`).

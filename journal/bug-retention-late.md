@@ -14,3 +14,9 @@ Status: partly fixed
 
 **What stays.** Without a synchronised clock, time between boots is not counted, and nor is any stop outside Linux: `TestKnownBugRetentionLate`. No fix is possible there, since a year off and a clock that starts a year ahead look alike, and deleting cannot be undone.
 Under a filter of system calls the inbox does not ask about the clock, since systemd's usual filter would kill it for that. A reply can be late by about twenty times as long as it takes to read all replies.
+
+**Found by the tester of that fix.** A stop that was in doubt aged only while the machine ran. So after one month off, a machine that was on briefly each day kept a message for a week and more with a retention of two days, though its clock was synchronised.
+Time that is believed now ages earlier jumps too (`TestTimeSpentOffAlsoEndsTheDoubtOfAnEarlierStop`).
+
+What stays is worse than in fde07fa for a machine that is often off. That release deleted an expired message within 45 s of a stop of 20 minutes, and this one still served it.
+A machine that is on for a third of each day keeps messages up to three times as long, and late by at most its 64 longest stops. The old bug was worse, since it deleted unread messages.

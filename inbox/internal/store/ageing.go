@@ -2,9 +2,12 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
+
+	"lanternpost/internal/base/kv"
 )
 
 const (
@@ -86,12 +89,25 @@ func (a ageing) at(boot Boot, wall time.Time, sure bool, retention time.Duration
 	} else if moved.Abs() >= leastJump {
 		next.Jumps = append(next.Jumps, jump{By: moved, Off: !sameBoot && a.Sure && moved > 0})
 	}
-	next.Jumps = slices.DeleteFunc(next.Jumps, func(j jump) bool { return j.Off && sure })
+	if sure {
+		next.believeTimeOff(retention)
+	}
 	for len(next.Jumps) > maxJumps {
 		least := slices.Index(next.Jumps, slices.MinFunc(next.Jumps, func(a, b jump) int { return cmp.Compare(a.By.Abs(), b.By.Abs()) }))
 		next.Jumps = slices.Delete(next.Jumps, least, least+1)
 	}
 	return next
+}
+
+// believeTimeOff counts the time between boots that a synchronised clock vouches for. It also ages the jumps before it.
+func (a *ageing) believeTimeOff(retention time.Duration) {
+	var since time.Duration
+	for i, j := range slices.Backward(a.Jumps) {
+		if a.Jumps[i].Age += since; j.Off {
+			since += j.By
+		}
+	}
+	a.Jumps = slices.DeleteFunc(a.Jumps, func(j jump) bool { return j.Off || j.Age >= retention })
 }
 
 // now returns the time by which ages are judged.
@@ -107,7 +123,7 @@ func (a ageing) now() time.Time {
 func (s *shard) age(t *txn) ageing {
 	last := s.sweeper.ageing
 	if last.Wall == 0 {
-		last, _ = load[ageing](t, in(tableAgeing))
+		last = t.savedAgeing()
 	}
 	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
 		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli(), Sure: true}
@@ -122,6 +138,17 @@ func (s *shard) age(t *txn) ageing {
 		t.save(in(tableAgeing), &next)
 	}
 	return next
+}
+
+// savedAgeing returns the last reading of an earlier process, or zero. If that is damaged, all earlier time is in doubt.
+func (t *txn) savedAgeing() ageing {
+	_, err := t.snapshot.get(in(tableAgeing))
+	if errors.Is(err, kv.ErrDamaged) {
+		return ageing{Boot: Boot{Up: math.MaxInt64}, Wall: 1}
+	}
+	t.note(err)
+	saved, _ := load[ageing](t, in(tableAgeing))
+	return saved
 }
 
 // clockLag returns how far the steadyClock was behind the machine's when it was last read.

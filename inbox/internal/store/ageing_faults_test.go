@@ -1,0 +1,52 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestTimeSpentOffAlsoEndsTheDoubtOfAnEarlierStop(t *testing.T) {
+	m := newMachine(t, 2*aDay)
+	old := m.newMessage(1)
+	m.synchronised.Store(true)
+	m.offFor(30 * aDay)
+	recent := m.newMessage(2)
+	if m.offFor(2*aDay - time.Minute); !m.holds(old) || !m.holds(recent) {
+		t.Error("a message went early")
+	}
+	if m.offFor(2 * time.Minute); m.holds(old) || m.holds(recent) {
+		t.Error("a message is late")
+	}
+}
+
+func TestADamagedReadingOfTheClockDelaysTheRetentionOnce(t *testing.T) {
+	dir := t.TempDir()
+	m := &machine{process: process{t: t}, db: openFolder(dir), retention: aDay, boot: randomID()}
+	m.start()
+	t.Cleanup(func() { m.Close() })
+	s := m.newMessage(1)
+	testkit.Must(0, m.db.Reclaim(t.Context()))
+	testkit.Must(0, m.Close())
+	table := slices.DeleteFunc(holders(dir, m.boot[:]), func(path string) bool { return filepath.Ext(path) != ".sst" })[0]
+	content := testkit.Must(os.ReadFile(table))
+	content[bytes.Index(content, m.boot[:])] ^= 1
+	testkit.Must(0, os.WriteFile(table, content, 0o600))
+
+	m.db = openFolder(dir)
+	m.wrongBy.Store(int64(365 * aDay))
+	m.Store = testkit.Must(Open(t.Context(), []kv.DB{m.db}, m.Options))
+	for _, step := range []time.Duration{0, aDay - time.Minute, 2 * time.Minute} {
+		m.passed.Add(int64(step))
+		_, _ = m.Sweep(t.Context()) // which may tell of the damage
+		if held := m.holds(s); held != (m.passed.Load() < int64(aDay)) {
+			t.Errorf("a message of %v is held: %t", time.Duration(m.passed.Load()), held)
+		}
+	}
+}
