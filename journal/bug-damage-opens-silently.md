@@ -22,3 +22,6 @@ A file that something else has cut short has the very bytes that a kill leaves. 
 
 **What failed.** The first fix did not sync the witness. The tester of the fix cut the power, changed one bit, and got 5 of 7 saved messages. It also opened a killed store of each release silently with one bit changed.
 A count of commits, which was the first proposal, passes when the manifest is damaged and the log is whole.
+
+**What real crashes leave.** The tester of that fix killed the three releases under load 390 times, and each store opened whole. Of 1,473 power cuts on ext4, five left a log that was refused. The two that were looked at ended in zeros.
+Zeros could as well hide writes that were acknowledged, so that stays. But the error sent the operator to a backup, which loses more. It now names this cause, and the manual's steps lost nothing.

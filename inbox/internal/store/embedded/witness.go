@@ -75,7 +75,9 @@ func (w *witness) open() (err error) {
 	path := w.files.PathJoin(w.dir, witnessName)
 	if w.lengths, err = w.recall(path); err != nil {
 		return err
-	} else if err := w.check(); err != nil {
+	} else if err := w.check(); err != nil && w.unchecked {
+		return fmt.Errorf("%w. If an earlier release lost its power, this may be only a write that it never acknowledged, so see there before you restore a backup", err)
+	} else if err != nil {
 		return err
 	}
 	if w.file, err = w.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
