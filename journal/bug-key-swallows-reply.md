@@ -24,6 +24,10 @@ A key that an earlier release stored has no digest, so it is judged by its reply
 A reply that is deleted after the upgrade leaves an outline: a digest of a text of up to 4 KiB, or else of the size and the name, since a deletion cannot read a whole file (`TestAKeyOfFormat3OutlastsItsReplyAsAnOutline`).
 The outline is keyed with the key's digest, and its row moves to a hash of that, so the store alone still confirms no guess.
 
+The tester of that fix withdrew a text of 5 kB after the upgrade, and a corrected one of the same size was confirmed and dropped. A deletion cannot read a whole file, but the upgrade can.
+It now reads each long text and file that has a key, once, and the outline keeps a keyed digest (`TestAKeyOfFormat3RefusesOtherContentOfTheSameSizeOnceItsReplyIsDeleted`). The first start takes that much longer.
+A stored file that is sent on under such a key is still judged by its name and size, unless the service posted it after the upgrade.
+
 **Replies that an earlier release deleted unread** came to show as taken as soon as the source passed them. The upgrade now lists them as lacked (`TestAReplyThatAnEarlierReleaseDeletedUnreadIsNeverTaken`), for which it reads every stream and its waiting replies once.
 
 **What stays, with no fix possible.** An earlier release kept nothing of a reply that it deleted. So "A was posted, and A comes again" and "A was posted, and B comes" leave the same rows (`TestKnownBugKeySwallowsReply`).

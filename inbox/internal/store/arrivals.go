@@ -80,14 +80,14 @@ func (t *txn) lackUnlessKept(s *stream, number uint64) {
 	}
 }
 
-// listOldArrivals fills in the arrivals, which a store of format 3 lacks, unless that is done.
+// listOldArrivals fills in the arrivals and the digests for old keys, which an earlier format lacks, unless that is done.
 func (s *shard) listOldArrivals(ctx context.Context) error {
 	if _, err := s.need(ctx, in(tableUnlisted)); errors.Is(err, ErrNotFound) || errors.Is(err, kv.ErrDamaged) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	for _, list := range []func(context.Context) error{s.listUnfetched, s.listDeletedUnread} {
+	for _, list := range []func(context.Context) error{s.listUnfetched, s.listDeletedUnread, s.digestOldReplies} {
 		if err := unlessDamage(list(ctx)); err != nil {
 			return err
 		}

@@ -54,6 +54,7 @@ func oldStoreWithAKey(t *testing.T, s *source, post func(process) (uint64, error
 		digest, record.KeyPlace, record.Origin, stream.Keys = record.Key, 0, origin{}, trail{}
 		t.save(replyKey(stream.alias, 1), &record)
 		t.replies(stream).set(1, len(record.Tag), digest)
+		stream.Inherited = 1
 		return nil
 	}))
 	return asFormat3(db), digest

@@ -220,7 +220,7 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 			for _, pair := range roster {
 				if r := t.stream(message.StreamID(pair.Key[1:])); r.exists() {
 					page = append(page, Summary{
-						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.Keys.forgotten(), r.Lost,
+						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.keysForgotten(), r.Lost,
 						timeOf(r.active()), r.Expiry.Start(), r.Banned,
 					})
 				}

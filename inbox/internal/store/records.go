@@ -69,6 +69,7 @@ type streamRecord struct {
 	Newest         []indexed // the last of its entries, which are not in tableIndex
 
 	Kept      uint64           // replies that the source's application has stored
+	Inherited uint64           // replies from before format 4
 	Dismissed uint64           // replies up to this one are deleted as soon as they are taken
 	LastFile  message.Position // the last finished attachment: its place, and its ID
 
@@ -90,8 +91,8 @@ func (r *indexRecord) fields(c *codec) { numbers(c, &r.Time) }
 
 func (r *streamRecord) fields(c *codec) {
 	numbers(c, &r.Expiry)
-	hasKeys, uploading := r.Keys.Count > 0, r.Declared != 0
-	c.flags(&r.Late, &r.Banned, &hasKeys, &uploading, &r.Outlined)
+	hasKeys, uploading, answered := r.Keys.Count > 0, r.Declared != 0, r.Inherited != r.Replies.Count
+	c.flags(&r.Late, &r.Banned, &hasKeys, &uploading, &r.Outlined, &answered)
 	numbers(c, &r.Sent.Bytes, &r.Sent.Borrowed, &r.Received.Bytes, &r.Received.Borrowed, &r.Entries)
 	numbers(c, &r.Lost, &r.Kept, &r.Dismissed)
 	c.positions(&r.LastFile)
@@ -105,6 +106,12 @@ func (r *streamRecord) fields(c *codec) {
 	if uploading {
 		numbers(c, &r.Declared)
 		c.damaged = c.damaged || r.Declared == 0
+	}
+	if answered {
+		numbers(c, &r.Inherited)
+		c.damaged = c.damaged || r.Inherited == r.Replies.Count
+	} else {
+		r.Inherited = r.Replies.Count
 	}
 	count := uint8(len(r.Newest))
 	if c.byte(&count); c.reading {
@@ -155,16 +162,15 @@ func (r *entryRecord) fields(c *codec) {
 }
 
 type replyRecord struct {
-	Tag     message.Hash // its series and random bytes, so that a restored inbox cannot repeat a position
-	Key     [16]byte     // the digest of its idempotency key, or zero
-	Time    int64
-	List    listID // where it is until it is dismissed
-	Fetched uint64 // the chunks of a file that the source has stored
-	File    bool
-	content // only its Size, for a reply that is not in pieces
-	// These two are zero if it was made before format 4.
-	KeyPlace uint64 // in the stream's Keys
-	Origin   origin // of a file
+	Tag      message.Hash // its series and random bytes, so that a restored inbox cannot repeat a position
+	Key      [16]byte     // the digest of its idempotency key, or zero
+	Time     int64
+	List     listID // where it is until it is dismissed
+	Fetched  uint64 // the chunks of a file that the source has stored
+	File     bool
+	content         // only its Size, for a reply that is not in pieces
+	KeyPlace uint64 // in the stream's Keys, or zero if it was made before format 4
+	Origin   origin // of a file; for a reply from before format 4, zero or the digest that its outline will need
 	Digested bool   // Origin is the digest of the content
 	Tail     []byte // a reply that is not in pieces, or a file's name
 }
@@ -189,7 +195,8 @@ func (r *replyRecord) fields(c *codec) {
 
 type keyRecord struct {
 	Number  uint64
-	request // zero if the key was used before format 4, or then its reply's outline
+	request          // zero if the key was used before format 4, or then its reply's outline
+	Whole   [16]byte // with an outline of a reply in pieces, a digest of all its content, if that is known
 
 	outlined bool // which its place says
 }
@@ -198,6 +205,9 @@ func (r *keyRecord) fields(c *codec) {
 	if numbers(c, &r.Number); !c.reading || len(c.data) > 0 {
 		c.array(r.Content[:])
 		c.array(r.Ref[:])
+	}
+	if r.Whole != [16]byte{} || c.reading && len(c.data) > 0 {
+		c.array(r.Whole[:])
 	}
 }
 

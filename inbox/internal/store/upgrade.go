@@ -149,6 +149,7 @@ func (t *txn) upgrade(from key, wall time.Time) {
 	if t.Clock.Time == 0 {
 		t.Clock.Time = wall.UnixMilli()
 	}
+	t.put(in(tableUnlisted), []byte{1})
 	t.Upgrading, t.Seeds = false, [2][16]byte{randomID(), randomID()}
 }
 
@@ -186,7 +187,7 @@ func (t *txn) upgradeStreamV2(pair kv.Pair) {
 }
 
 func (t *txn) moveStream(s *stream, old streamRecordV2) {
-	s.streamRecord = streamRecord{Late: old.Late, Banned: old.Banned, Kept: old.Kept, LastFile: old.LastFile}
+	s.streamRecord = streamRecord{Late: old.Late, Banned: old.Banned, Kept: old.Kept, LastFile: old.LastFile, Inherited: old.LastReply.Number}
 	s.lastUntil(old.Expiry)
 	t.enrol(s)
 	t.messages(s).restart(old.Last.Number)
