@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,18 @@ func TestTimeSpentOffAlsoEndsTheDoubtOfAnEarlierStop(t *testing.T) {
 		t.Error("a message went early")
 	}
 	if m.offFor(2 * time.Minute); m.holds(old) || m.holds(recent) {
+		t.Error("a message is late")
+	}
+}
+
+func TestTimeWithoutARetentionIsNotTakenForTimeSpentOff(t *testing.T) {
+	m := newMachine(t, 2*aDay)
+	m.retention = math.MaxInt64
+	m.stopFor(0)
+	s := m.newMessage(1)
+	m.run(30 * aDay)
+	m.retention = 2 * aDay
+	if m.offFor(time.Minute); m.holds(s) {
 		t.Error("a message is late")
 	}
 }
