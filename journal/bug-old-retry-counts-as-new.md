@@ -16,5 +16,6 @@ Keeping older keys while a store has room would break the promise that deleting 
 **What was done.** The limit is now what the manual says: replies without keys, and uploads that were removed, push nothing out. A file that comes again has the same `id` as before, so a service that records it acts once.
 `keys_forgotten` in `GET streams` says how many of a stream's first keys may no longer be recognised, so a service can tell whether an old retry is safe.
 It left out the keys of earlier releases, which any later replies push out, and so said 0 of a stream whose only key was gone. It now counts every reply from before the upgrade that is that old, for 8 more bytes in a stream's record.
+The commands still told nobody. A `send` that was repeated after 1,080 other files delivered its ten again, and said that it would not. One of 970 delivered all again after only 100 others, since each pushed out the next. It now warns in a conversation of over 1,000 files, and `inbox reply --key` does in a stream that has forgotten keys.
 
-**Tests.** `TestAStoreSaysThatItHasForgottenAKeyOfFormat3`, `TestRepliesWithoutKeysPushNoKeyOut` and `TestAStoreSaysWhatItNoLongerRecognises`. `TestKnownBugOldRetryCountsAsNew` shows what remains.
+**Tests.** `TestAnOldRetryIsWarnedOf`, `TestAStoreSaysThatItHasForgottenAKeyOfFormat3`, `TestRepliesWithoutKeysPushNoKeyOut` and `TestAStoreSaysWhatItNoLongerRecognises`. `TestKnownBugOldRetryCountsAsNew` shows what remains.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 
 	"lanternpost/inbox"
 )
@@ -34,6 +35,9 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		return err
 	}
 	key := cmp.Or(c.Key, rand.Text()[:10])
+	if c.Key != "" {
+		warnOfForgottenKeys(ctx, remote, id)
+	}
 	if text != nil {
 		number, err := remote.Reply(ctx, id, text, key)
 		if err != nil {
@@ -54,6 +58,17 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		}
 	}
 	return nil
+}
+
+// warnOfForgottenKeys tells whoever gives a key that it may be too old for the inbox to recognise.
+func warnOfForgottenKeys(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) {
+	before := id
+	clear(before[len(id)/2:])                                       // the first half is all that `list` shows
+	if streams, err := remote.Streams(ctx, before, 1); err != nil { // as when another stream's database is down
+		fmt.Fprintln(os.Stderr, "The inbox did not say which keys it has forgotten. If the stream has had 1,024 since yours, this arrives twice.")
+	} else if len(streams) > 0 && streams[0].ID == id && streams[0].KeysForgotten > 0 {
+		fmt.Fprintf(os.Stderr, "The inbox may have forgotten this stream's first %d keys. If yours is one of those, this arrives twice.\n", streams[0].KeysForgotten)
+	}
 }
 
 // printSaved tells of a reply that is saved. If its key was used before, it may be long gone.

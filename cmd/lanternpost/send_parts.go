@@ -29,6 +29,8 @@ func (s source) send(ctx context.Context, sending *conversation.Sending, text []
 	}
 	if len(files) == 0 {
 		return nil
+	} else if sending.Repeats && s.file.State.File.Number > conversation.MaxFiles { // which leaves room for files that it has not heard of
+		fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. The inbox recognises only a conversation's last 1,024 files, so if more have been sent since that run began, all that it delivered may arrive twice.")
 	} else if sending.Repeats {
 		fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. The files that it delivered are not delivered again."+toHaveItTwice)
 	}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestAnOldRetryIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	remote := testkit.Must((&inboxCommand{Dir: filepath.Join(r.dir, "tips")}).connect())
+	defer remote.Close()
+	id := testkit.Must(remote.Streams(t.Context(), inbox.StreamID{}, 1))[0].ID
+	reply := []string{"inbox", "reply", r.stream, "--key", "k", "thanks"}
+	for round := range 2 {
+		r.run("^Reply 1 is saved", reply...)
+		later := make([]inbox.Outgoing, 520)
+		for i := range later {
+			later[i] = inbox.Outgoing{Stream: id, Key: fmt.Sprint(round, " ", i)}
+		}
+		testkit.Must(remote.ReplyAll(t.Context(), later))
+	}
+	r.run("first 16 keys.*arrives twice", reply...)
+
+	send := []string{"send", "--file", "big"}
+	r.startStalled(send...)()
+	file := testkit.Must(conversation.Open(filepath.Join(r.dir, "conversation.toml"), nil))
+	r.check(file.Update(func(c *conversation.Conversation) { c.State.File.Number = 1100 }))
+	if said, _ := r.command(send...).CombinedOutput(); !strings.Contains(string(said), "all that it delivered may arrive twice") { // the inbox lacks those files
+		t.Errorf("the repeat said: %s", said)
+	}
+}
