@@ -1,6 +1,6 @@
 # Printing a struct showed a stream's secret
 
-Status: fixed for fmt, slog, zap, zerolog and logrus, and no fix is possible for other JSON loggers
+Status: partly fixed, and no fix is possible for the rest
 
 **Found by** the model that tested clients (the script clients/05) and the model that tested privacy (privacy/05).
 
@@ -21,4 +21,4 @@ JSON would break them. A search of the whole stack for a logger would give the p
 **What remains.** An app that calls `json.Marshal` itself and logs the result, or whose logger is another, cannot be told from one that stores it.
 
 **Found by the fix's tester.** The same holds if the logged struct has a `MarshalJSON` of its own, or slog has another package's handler. The manual said that slog hides the state, and now names those cases.
-To look past the app's `MarshalJSON` would give the placeholder to one that caches its result for storing.
+To look past the app's `MarshalJSON` would give the placeholder to one that caches its result for storing. `TestKnownBugSecretPrinted` shows it.
