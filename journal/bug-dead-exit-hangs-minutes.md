@@ -6,15 +6,16 @@ Status: partly fixed
 
 **Cause.** A plain connection cannot change its exit, and the client took silence for the only sign of death. Silence must not end a circuit before its lease, since the exit may be paused or cut off.
 
-**Fix.** A host that outlives the process says that its port is closed. A middle asks after 20 s of silence, and then tells the circuits what a restarted exit would (`internal/relay/vacancy.go`). Clients of the last release understand that word too.
-The refusal must quote a random datagram, which rules out forgers off the path, and TCP must be reset, which rules out a firewall that rejects everything. Two middles' word of silence has long since given the exit up, so nobody gains a draw.
+**A fix that was undone.** A middle asked the host of an exit that had been silent for 20 s whether its port was closed, and then told the circuits what a restarted exit would. It wanted both an ICMP error for UDP and a reset for TCP.
+The model that tried that fix, with the script break-client/01, had a running exit lose its connections after 21 s in three ways: a firewall that rejects UDP, one that rejects everything and resets TCP, and another host that had the exit's address for a while.
+The third release carried all three through a cut of 50 s. A TCP listener on exits would mend only the first, since the other two give a dead exit's answers.
+The old bug only delays an error. The new one ended connections that would have lived, and broke the promise about silences.
 
 **A second case.** Data from the exit put off the lease even if the exit heard nothing. A one-way cut with a trickling destination so took 12 minutes to end. It now takes eight at most, after which that exit has forgotten the circuit anyway.
 
-**Tests.** `TestAConnectionEndsSoonAfterItsExitsProcess` and `TestDataFromAnExitThatHearsNothingDoesNotPutOffTheEnd` fail without the fixes. `TestAFirewallThatRejectsDoesNotMakeAPortVacant` asks a real kernel.
+**Tests.** `TestDataFromAnExitThatHearsNothingDoesNotPutOffTheEnd` fails without that fix. `TestACircuitOutlivesAClosedPortInFrontOfItsExit` fails with the fix that was undone.
 
-**Cost.** A firewall that imitates a closed port in both ways for 20 s, or rejects only UDP, now ends the circuits of an exit that runs, with an error.
+**Still open.** In one history the exit's host loses its power, and in another it is cut off for four minutes. No relay sees any difference until the second comes back, and its connections must still be open then. So no fix is possible for a dead host.
+`TestKnownBugDeadExitHangsMinutes` shows the first, and `TestNoSilenceShorterThanTheLeaseEndsACircuit` holds the second. An idle connection also learns of any death only when it renews its lease, within three minutes.
 
-**Still open, and no fix is possible.** In one history the exit's host loses its power, and in another it is cut off for four minutes. No relay sees any difference until the second comes back, and its connections must still be open then.
-`TestKnownBugDeadExitHangsMinutes` shows the first, and `TestNoSilenceShorterThanTheLeaseEndsACircuit` holds the second. A firewall that hides closed ports makes a dead process look the same.
-An idle connection also learns of any death only when it renews its lease, within three minutes.
+**Not tried.** The kernel of a process that dies sends a FIN on its TCP connections, which no firewall's refusal imitates. A middle could hold one open to each exit for that alone. That is a new protocol, and would cost an exit a socket for each of thousands of middles.

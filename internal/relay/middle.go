@@ -24,7 +24,6 @@ type middleLeg struct {
 	warnedAt        clock.Time
 	lost            reason.Code // what the client has yet to hear of the end of the exit's link
 	answered        bool        // by the exit
-	repairs         bool        // a circuit that the exit has answered before
 }
 
 func (r *Relay) create(from *peer, c *cell.Cell) bool {
@@ -60,7 +59,7 @@ func (r *Relay) create(from *peer, c *cell.Cell) bool {
 		return true
 	}
 	m := &middleLeg{
-		entry: from, entryID: c.Circuit, exit: exit, renewedAt: r.endpoint.Now(), repairs: join.Again && !join.Test,
+		entry: from, entryID: c.Circuit, exit: exit, renewedAt: r.endpoint.Now(),
 		opener: onion.NewOpener(order.Forward), sealer: onion.NewSealer(keys.Backward),
 	}
 	from.setHop(c.Circuit, m)
@@ -181,9 +180,6 @@ func (m *middleLeg) checkSilence() {
 	if heardAt := m.exit.HeardAt(); m.warnedAt <= heardAt && m.exit.silentFor(exitSilence) {
 		m.warnedAt = m.exit.relay.endpoint.Now()
 		m.notify(reason.ExitSilent)
-	}
-	if m.ofOpenCircuit() {
-		m.exit.knock()
 	}
 }
 

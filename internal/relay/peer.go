@@ -78,7 +78,6 @@ type peer struct {
 	meter      pace.Meter  // a client's
 	mirrors    int
 	disownedAt clock.Time
-	knockAt    clock.Time // the earliest time for the next
 	// newcomers is where the chat of all legs waits until their builds are answered. It has the
 	// turn of one circuit, so a crowd goes ahead of bulk, and holds up nobody who was there.
 	newcomers link.Queue

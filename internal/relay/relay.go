@@ -43,8 +43,6 @@ type Config struct {
 	FirstRun bool
 	// Dial connects an exit to a destination. The default uses the kernel, and keeps to AllowPrivate.
 	Dial func(ctx context.Context, address string) (TCPConn, error)
-	// Vacant, if set, reports whether a host says that no process has a relay's port. See PortIsVacant.
-	Vacant func(context.Context, netip.AddrPort) bool
 	// WrapDestination, if set, wraps each connection to a destination.
 	WrapDestination func(net.Conn) net.Conn
 	// Lanes is for test networks. Each leg takes one of this many links to its next relay, at
@@ -78,7 +76,6 @@ type Relay struct {
 	builds          pace.Bucket // what all accounts share
 	unsentLegs      int         // that wait for their client's turn
 	streams         int         // exit circuits and mirrors, until their goroutines and sockets are gone
-	knocks          int         // that are under way
 	readBuffers     *socketBudget
 	writeBuffers    *socketBudget
 	crowding        crowding

@@ -166,10 +166,7 @@ func (c *Conn) legsDue(now clock.Time) clock.Time {
 func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 	now, l := c.client.endpoint.Now(), &c.legs[slot]
 	reached := l.state >= created
-	if l.why != reason.Expired || verdict.Code != reason.ExitLost { // the exit's silence does not undo its having forgotten
-		l.why = verdict.Code
-	}
-	l.state, l.opener, l.pending = down, nil, onion.Pending{}
+	l.state, l.why, l.opener, l.pending = down, verdict.Code, nil, onion.Pending{}
 	l.failures++
 	l.retryAt = now + c.backoff(l.failures, verdict)
 	c.Stream.ForgetLeg(slot)
@@ -252,7 +249,7 @@ func (c *Conn) seekRoute(now clock.Time) {
 		return
 	}
 	for slot := range slices.Backward(c.path.Legs) {
-		if m.severed&(1<<slot) != 0 && c.legs[slot].why != reason.Expired && c.replaceMiddle(slot, path.Severed) {
+		if m.severed&(1<<slot) != 0 && c.replaceMiddle(slot, path.Severed) {
 			m.severed &^= 1 << slot
 			c.legs[slot] = leg{generation: c.legs[slot].generation, moved: c.legs[slot].moved}
 			c.Stream.ForgetLeg(slot)

@@ -13,55 +13,13 @@ import (
 	"lanternpost/internal/transport/cell"
 )
 
-func TestAConnectionEndsSoonAfterItsExitsProcess(t *testing.T) {
-	t.Parallel()
-	const soon = 40 * time.Second
-	for name, test := range map[string]struct {
-		perTier          int
-		writes, download bool
-		deadMiddle       bool
-		limit            time.Duration
-	}{
-		"it writes":                   {perTier: 1, writes: true, limit: soon},
-		"it replaces its middles":     {perTier: 8, writes: true, limit: soon},
-		"one of its middles dies too": {perTier: 1, writes: true, deadMiddle: true, limit: soon},
-		"it downloads":                {perTier: 2, download: true, limit: soon},
-		"it is idle":                  {perTier: 2, limit: onion.Renewal + soon},
-	} {
-		t.Run(name, func(t *testing.T) {
-			Simulate(t, spread(Standard(5, test.perTier)), func(t *testing.T, n *Network) {
-				s, _ := n.newSession()
-				conn := dial(t, s, n.Host(func(conn net.Conn) {
-					for err := error(nil); test.download && err == nil; {
-						_, err = conn.Write(make([]byte, 10_000))
-					}
-					echoStream(conn)
-				}))
-				_ = conn.SetDeadline(time.Now().Add(3*time.Second + test.limit))
-				time.AfterFunc(3*time.Second, func() {
-					if n.Nodes[1].Kill(); test.deadMiddle {
-						n.Nodes[2].Kill()
-					}
-					if test.writes {
-						_, _ = conn.Write([]byte("hello"))
-					}
-				})
-				if _, err := io.Copy(io.Discard, conn); !errors.Is(err, reason.ExitLost) {
-					t.Errorf("got %v, want %v", err, reason.ExitLost)
-				}
-			})
-		})
-	}
-}
-
-// The word that a port was closed must not count against the circuits of the exit's next run.
 func TestAStreamComesBackWithItsOnlyExit(t *testing.T) {
 	t.Parallel()
 	for _, away := range []time.Duration{19 * time.Second, 22 * time.Second, 35 * time.Second, 3 * time.Minute} {
 		Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
 			s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
 			s.send(t, time.Minute)
-			n.Nodes[1].Kill()
+			n.Nodes[1].Cut()
 			time.AfterFunc(away, n.Nodes[1].Restart)
 			if !s.send(t, away+20*time.Second) {
 				t.Errorf("the exit was away for %v, and the message is not saved 20 s later", away)

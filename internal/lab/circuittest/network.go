@@ -4,7 +4,6 @@ package circuittest
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"net"
@@ -91,7 +90,6 @@ type Node struct {
 	identity *keys.Identity
 	onion    crypt.Pair
 	stop     func()
-	killed   atomic.Bool
 }
 
 // Simulate runs test in virtual time, with a relay for each spec. Its destinations must come from Host.
@@ -162,9 +160,6 @@ func (node *Node) run() {
 	n := node.network
 	node.Relay, node.stop = n.RunRelay(node.index, func(c *relay.Config) {
 		c.Memory, c.Sockets = cmp.Or(node.Memory, 256<<20), node.Sockets
-		c.Vacant = func(_ context.Context, addr netip.AddrPort) bool {
-			return slices.ContainsFunc(n.Nodes, func(other *Node) bool { return other.Listed.Addr == addr && other.killed.Load() })
-		}
 		if n.kernel.udp {
 			c.Socket = node.Link.WrapSocket(testkit.Must(udp.Listen(node.Listed.Addr)))
 		}
@@ -210,12 +205,6 @@ func (n *Network) Socket(mbit float64) (udp.Socket, *netem.Link) {
 // Cut drops all the relay's packets from now on.
 func (node *Node) Cut() { node.Link.Set(netem.Settings{Mbit: node.Mbit, CutIn: true, CutOut: true}) }
 
-// Kill is Cut, on a host that runs on and says that the relay's port is closed.
-func (node *Node) Kill() {
-	node.Cut()
-	node.killed.Store(true)
-}
-
 // Heal undoes Cut.
 func (node *Node) Heal() { node.Link.Set(netem.Settings{Mbit: node.Mbit}) }
 
@@ -224,7 +213,6 @@ func (node *Node) Restart() {
 	node.Cut()
 	node.stop()
 	node.Heal()
-	node.killed.Store(false)
 	node.run()
 }
 

@@ -2,8 +2,6 @@ package replay
 
 import (
 	"context"
-	"net/netip"
-	"slices"
 	"time"
 
 	"lanternpost/internal/directory"
@@ -61,7 +59,6 @@ func (h *host) relayConfig(tracker *directory.Tracker) relay.Config {
 	return relay.Config{
 		Identity: h.identity, Socket: h.machine.ListenUDP(port), Bandwidth: int64(h.Mbit * 1e6), Memory: h.memory.Load(),
 		Directory: tracker, FirstRun: h.starts == 1, MayExit: h.Exit, Lanes: w.config.Lanes,
-		Vacant: w.portIsVacant,
 		Dial: func(ctx context.Context, address string) (relay.TCPConn, error) {
 			if w.witness != nil {
 				w.witness.dialledFrom(h)
@@ -82,13 +79,4 @@ func (h *host) serveRelay(ctx context.Context, r *relay.Relay) {
 	if err := r.Run(ctx); err != nil {
 		h.world.t.Errorf("%s: %v", h.Name, err)
 	}
-}
-
-// portIsVacant has every other host outlive its program. The rest die with theirs, and say nothing.
-func (w *world) portIsVacant(_ context.Context, addr netip.AddrPort) bool {
-	return slices.ContainsFunc(w.hosts, func(h *host) bool {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		return h.index%2 == 0 && h.stop == nil && h.addr() == addr
-	})
 }

@@ -37,7 +37,7 @@ type world struct {
 	user        *client.User
 }
 
-func TestVolunteers(t *testing.T) {
+func newWorld(t *testing.T) world {
 	w := world{networkFile: lanterntest.New(t).NetworkFile}
 	w.tracker = testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: testkit.Must(network.Load(w.networkFile))}))
 	go func() { _ = w.tracker.Run(t.Context()) }()
@@ -45,7 +45,11 @@ func TestVolunteers(t *testing.T) {
 	circuits := client.New(client.Config{Socket: testkit.Must(udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))), Directory: w.tracker})
 	t.Cleanup(func() { circuits.Close() })
 	w.user = testkit.Must(circuits.NewUser(""))
+	return w
+}
 
+func TestVolunteers(t *testing.T) {
+	w := newWorld(t)
 	// These mostly wait for epochs, so they overlap however few the CPUs.
 	var running sync.WaitGroup
 	for name, test := range map[string]func(*testing.T, world){
@@ -279,7 +283,11 @@ func testIPv6(t *testing.T, w world) {
 
 // forward is a router's port forward. It returns its outside address.
 func forward(t *testing.T, inside string) (outside string, unplug func()) {
-	router := testkit.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	return forwardFrom(t, "127.0.0.1:0", inside)
+}
+
+func forwardFrom(t *testing.T, listen, inside string) (outside string, unplug func()) {
+	router := testkit.Must(net.ListenPacket("udp", listen))
 	go func() {
 		mappings, packet := map[string]net.Conn{}, make([]byte, 1500)
 		for n, peer, err := router.ReadFrom(packet); err == nil; n, peer, err = router.ReadFrom(packet) {

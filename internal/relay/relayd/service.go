@@ -50,7 +50,7 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 	}
 	s.relay, err = relay.New(relay.Config{
 		Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
-		Directory: tracker, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate, Vacant: relay.PortIsVacant,
+		Directory: tracker, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
 		FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination, Lanes: hooks.Lanes,
 	})
 	if err != nil {
