@@ -3,6 +3,7 @@ package inbox
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"lanternpost/inbox/internal/store"
@@ -33,6 +34,7 @@ type Bookmark struct {
 }
 
 // Pass moves the bookmark past the next message's cursor, and reports whether that message is new.
+// It changes no copy of the bookmark, so a reader can go back to one if it fails to store what it has done.
 func (b *Bookmark) Pass(cursor Cursor) (isNew bool) {
 	before := b.After
 	b.After = cursor
@@ -43,22 +45,28 @@ func (b *Bookmark) Pass(cursor Cursor) (isNew bool) {
 	byFirst := func(a, b [2]Cursor) int { return cmp.Compare(a[0], b[0]) }
 	if len(b.Ends) == 0 {
 		b.Ends = map[Cursor][]Cursor{}
-		slices.SortFunc(b.Read, byFirst) // earlier releases kept them in the order of reading
+		b.Read = slices.SortedFunc(slices.Values(b.Read), byFirst) // earlier releases kept them in the order of reading
 	}
 	next, _ := slices.BinarySearchFunc(b.Read, [2]Cursor{cursor + 1}, byFirst)
 	if next > 0 {
-		read := &b.Read[next-1]
+		read := b.Read[next-1]
 		ends, listed := b.Ends[read[0]]
 		inside := cursor <= read[1]
 		if inside && (!listed || covers(read[0], ends, cursor)) {
 			return false
 		} else if listed && (inside || read[1] == before && cursor-before < cursorsApart) {
-			read[1], b.Ends[read[0]] = max(read[1], cursor), withEnd(read[0], ends, cursor)
+			b.replace(next-1, next, [2]Cursor{read[0], max(read[1], cursor)}, withEnd(read[0], ends, cursor))
 			return true
 		}
 	}
-	b.Read, b.Ends[cursor] = slices.Insert(b.Read, next, [2]Cursor{cursor, cursor}), []Cursor{0}
+	b.replace(next, next, [2]Cursor{cursor, cursor}, []Cursor{0})
 	return true
+}
+
+// replace puts a stretch in the place of Read[from:to]. It writes to nothing that a copy shares.
+func (b *Bookmark) replace(from, to int, stretch [2]Cursor, ends []Cursor) {
+	b.Read, b.Ends = slices.Concat(b.Read[:from], [][2]Cursor{stretch}, b.Read[to:]), maps.Clone(b.Ends)
+	b.Ends[stretch[0]] = ends
 }
 
 // Rewind takes the bookmark back to where the store may first hold something that has not been read.
