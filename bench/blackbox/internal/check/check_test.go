@@ -53,8 +53,12 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		message(Offered, 0, "r"), message(Posted, 1, "r"), message(Received, 1, "r"), message(Finished, 0, ""),
 		{Kind: Left, Host: "authority"}, {Kind: Left, Host: "exit"},
 	}
-	anew := message(Read, 1, "a")
-	anew.Cursor = 2
+	readAt := func(cursor, number uint64, digest string) Event {
+		e := message(Read, number, digest)
+		e.Cursor = cursor
+		return e
+	}
+	anew := readAt(2, 1, "a")
 	diskLost, rewound := Event{Kind: DiskLost, Host: "inbox"}, Event{Kind: Rewound, Host: "inbox"}
 	dialled, accepted := Event{Kind: Dialled, Stream: "c"}, Event{Kind: Accepted, Stream: "c", Peer: "10.0.0.2"}
 	end := func(size uint64, how Ending) Event {
@@ -89,6 +93,11 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a repeat":                      {[]Event{message(Read, 1, "a")}, []Rule{Duplicate}},
 		"saved anew after a lost disk":  {[]Event{diskLost, anew}, nil},
 		"saved anew on the same disk":   {[]Event{anew}, []Rule{Duplicate}},
+		"saved anew twice":              {[]Event{diskLost, anew, readAt(3, 1, "a")}, []Rule{Duplicate}},
+		"saved anew after each loss":    {[]Event{diskLost, anew, diskLost, readAt(3, 1, "a")}, nil},
+		"two saved anew":                {[]Event{readAt(2, 2, "b"), diskLost, readAt(3, 1, "a"), readAt(4, 2, "b")}, nil},
+		"two saved anew and swapped":    {[]Event{readAt(2, 2, "b"), diskLost, readAt(3, 2, "b"), readAt(4, 1, "a")}, []Rule{Disorder}},
+		"a source that starts over":     {[]Event{readAt(2, 2, "b"), diskLost, message(Sent, 1, "x"), readAt(3, 1, "x")}, nil},
 		"a repeat after a lost disk":    {[]Event{diskLost, message(Read, 1, "a")}, []Rule{Duplicate}},
 		"a repeat that was announced":   {[]Event{diskLost, rewound, message(Read, 1, "a")}, nil},
 		"a swap":                        {[]Event{message(Read, 3, "c"), message(Read, 2, "b")}, []Rule{Disorder}},
@@ -107,6 +116,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a dial without an answer":      {[]Event{dialled, {Kind: Declined, Stream: "c", Text: noReply}}, []Rule{Dropped}},
 		"a gap that was read before":    {[]Event{message(Read, 2, "b"), diskLost, rewound, message(Read, 1, "a"), message(Read, 3, "c")}, nil},
 		"a number lost again untold":    {[]Event{diskLost, told(2, 2), {Kind: Saved, Host: "source", Stream: "s", Number: 2, Digest: "b"}, diskLost, rewound, message(Read, 3, "c")}, []Rule{SilentLoss}},
+		"an older copy's gap":           {[]Event{diskLost, told(2, 2), message(Saved, 3, "c"), {Kind: Saved, Host: "source", Stream: "s", Number: 2, Digest: "b"}, diskLost, rewound, message(Read, 3, "c")}, nil},
 		"a repeat after a warning":      {[]Event{diskLost, {Kind: ToldLost, Stream: "s", Text: "replies may repeat"}, message(Received, 2, "r")}, []Rule{Reply}},
 		"an expiry in a power cut":      {[]Event{struck("source", "power cut"), {Kind: Ended, Host: "source", Stream: "s", Text: expired}}, []Rule{Failed}},
 		"a loss told twice":             {[]Event{diskLost, opened, told(1, 1), opened, told(1, 1), finished}, []Rule{FalseAlarm}},

@@ -33,7 +33,9 @@ type version struct {
 
 type fate struct {
 	firstSent, lastSent time.Time
+	firstKept           time.Time // its first receipt or reading
 	sends, refusals     int
+	readings            int
 	receipt, reading    *journal.Event
 }
 
@@ -43,6 +45,8 @@ type stream struct {
 	resumed   time.Time // its latest opening
 	fates     map[version]*fate
 	lastRead  map[place]journal.Event
+	redoneBy  map[place]int // how many of the inbox's losses can explain no further repeat of it
+	turnedBy  int           // and no further step back in the numbers
 	readIn    map[place]int // how often the inbox had been rewound, plus one, when it was read
 	last      uint64
 	lastIn    int // the same for last, without the one
@@ -77,10 +81,15 @@ type loss struct {
 
 func (l loss) covers(number uint64) bool { return l.first <= number && number <= l.last }
 
-// maySkip reports whether each of these numbers has been told lost or read, and has had no receipt since that its source remembers.
-func (c conversations) maySkip(s *stream, first, last uint64) bool {
-	for n := first; n <= last; n++ {
+// maySkip reports whether each number between the last that was read and another has been told lost or read, and has had no
+// receipt since that its source remembers. A restore can bring back a gap that is older than such a receipt, before the source can be told.
+func (c conversations) maySkip(s *stream, next journal.Event) bool {
+	kept := s.fates[version{place{number: next.Number}, next.Digest}].firstKept
+	for n := s.last + 1; n < next.Number; n++ {
 		receipt, owed := s.owed[n]
+		if owed && kept.Add(clockError).Before(receipt.Time) {
+			owed = c.inboxes[s.inbox].keptDiskSince(s.fates[version{place{number: n}, receipt.Digest}].firstSent)
+		}
 		told := slices.ContainsFunc(s.told, func(l loss) bool { return l.covers(n) })
 		if owed && c.inboxes[receipt.Host].keptDiskSince(receipt.Time) || !told && s.readIn[place{number: n}] == 0 {
 			return false
@@ -91,12 +100,18 @@ func (c conversations) maySkip(s *stream, first, last uint64) bool {
 
 type inbox struct {
 	diskLost time.Time
-	disk     int // how many it has lost
+	losses   []time.Time // of each disk
 	rewinds  int
 }
 
 // keptDiskSince reports whether the inbox surely kept its disk since a time on another machine's clock.
 func (b inbox) keptDiskSince(t time.Time) bool { return b.diskLost.Before(t.Add(-clockError)) }
+
+// explains reports whether a disk was lost since a time, leaving out the first few, and then how many to leave out next.
+func (b inbox) explains(since time.Time, used int) (int, bool) {
+	at := slices.IndexFunc(b.losses[used:], func(loss time.Time) bool { return !(inbox{diskLost: loss}).keptDiskSince(since) })
+	return used + at + 1, at >= 0
+}
 
 type conversations struct {
 	Verdict
@@ -140,7 +155,7 @@ func (c conversations) declare(e journal.Event) {
 	switch s := c.streams[e.Stream]; {
 	case e.Kind == journal.Opened && s == nil:
 		c.streams[e.Stream] = &stream{
-			inbox: e.Peer, opened: e.Time, fates: map[version]*fate{}, readIn: map[place]int{}, lastRead: map[place]journal.Event{}, owed: map[uint64]journal.Event{},
+			inbox: e.Peer, opened: e.Time, fates: map[version]*fate{}, readIn: map[place]int{}, lastRead: map[place]journal.Event{}, redoneBy: map[place]int{}, owed: map[uint64]journal.Event{},
 			offered: map[string]time.Time{}, posted: map[uint64]string{}, numbered: map[string]uint64{}, disks: map[string][2]int{},
 		}
 	case e.Kind == journal.Sent:
@@ -156,7 +171,7 @@ func (c conversations) declare(e journal.Event) {
 func (c conversations) apply(e journal.Event) {
 	switch box := c.inboxes[e.Host]; e.Kind {
 	case journal.DiskLost:
-		box.diskLost, box.disk = e.Time, box.disk+1
+		box.diskLost, box.losses = e.Time, append(box.losses, e.Time)
 		c.inboxes[e.Host] = box
 	case journal.Rewound:
 		if box.diskLost.IsZero() {
@@ -181,6 +196,9 @@ func (c conversations) apply(e journal.Event) {
 func (c conversations) applyToStream(s *stream, e journal.Event) {
 	content := version{place{e.Number, e.Name}, e.Digest}
 	f := s.fates[content]
+	if f != nil && f.firstKept.IsZero() && (e.Kind == journal.Saved || e.Kind == journal.Read) {
+		f.firstKept = e.Time
+	}
 	switch e.Kind {
 	case journal.Opened:
 		s.taken, s.finished, s.resumed = e.Number, false, e.Time
@@ -210,7 +228,7 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 			c.broke(Invented, e, "%v was never sent", content)
 			return
 		}
-		f.reading = &e
+		f.reading, f.readings = &e, f.readings+1
 		delete(s.owed, e.Number)
 		c.Counts["message and attachment bytes checked"] += int(e.Size)
 		c.read(s, e)
@@ -251,13 +269,13 @@ func (c conversations) end(e journal.Event) {
 	case e.Name != "" && c.powerless[e.Host]: // its disk fails a moment before its program has stopped
 	case e.Name != "": // which is set for an error that neither a lost disk nor a limit explains
 		c.broke(Failed, e, "%s", e.Name)
-	case e.Text == expired, slices.Contains(oldState, e.Text) && c.inboxes[e.Host].disk == 0:
+	case e.Text == expired, slices.Contains(oldState, e.Text) && len(c.inboxes[e.Host].losses) == 0:
 		c.broke(Failed, e, "%s", e.Text)
 	}
 }
 
 func (c conversations) noteDisk(s *stream, reply string) {
-	disk := c.inboxes[s.inbox].disk
+	disk := len(c.inboxes[s.inbox].losses)
 	disks, known := s.disks[reply]
 	if !known {
 		disks[0] = disk
@@ -296,8 +314,9 @@ func (c conversations) tell(s *stream, e journal.Event) {
 // saved anew, and a gap only where maySkip does.
 func (c conversations) read(s *stream, e journal.Event) {
 	at, rewinds := place{e.Number, e.Name}, c.inboxes[s.inbox].rewinds
-	anew := c.savedAnew(s, e)
-	repeated := s.readIn[at] == rewinds+1 && !anew
+	again := s.readIn[at] == rewinds+1
+	repeated := again && !c.savedAnew(s, e)
+	lastRead := s.lastRead[place{number: s.last}]
 	s.readIn[at], s.lastRead[at] = rewinds+1, e
 	if repeated {
 		c.broke(Duplicate, e, "%v was read again", at)
@@ -306,31 +325,35 @@ func (c conversations) read(s *stream, e journal.Event) {
 		return
 	}
 	switch {
-	case e.Number > s.last+1 && !c.intact(s) && c.maySkip(s, s.last+1, e.Number-1):
+	case e.Number > s.last+1 && !c.intact(s) && c.maySkip(s, e):
 		c.Counts["streams that went on past a loss"]++
 	case e.Number > s.last+1 && !c.intact(s):
 		c.broke(SilentLoss, e, "%d was read after %d", e.Number, s.last)
-	case e.Number > s.last+1, e.Number <= s.last && s.lastIn == rewinds && !anew && !c.startedOver(s, e):
+	case e.Number > s.last+1, e.Number <= s.last && s.lastIn == rewinds && !c.startedOver(s, lastRead, e):
 		c.broke(Disorder, e, "%d was read after %d", e.Number, s.last)
 	}
 	s.last, s.lastIn = e.Number, rewinds
 }
 
 // savedAnew reports whether a message has a later cursor than at its last reading, and a restore may have taken the earlier.
-// A service whose own cursor is another database's is not sent back for that.
-func (c conversations) savedAnew(s *stream, e journal.Event) bool {
+// A service whose own cursor is another database's is not sent back for that. A restore explains it only once.
+func (c conversations) savedAnew(s *stream, e journal.Event) (anew bool) {
 	at := place{e.Number, e.Name}
-	earlier, read := s.lastRead[at]
-	fate := s.fates[version{at, earlier.Digest}]
-	return read && e.Cursor > earlier.Cursor && fate != nil && !c.inboxes[s.inbox].keptDiskSince(fate.firstSent)
+	earlier := s.lastRead[at]
+	if fate := s.fates[version{at, earlier.Digest}]; fate != nil && e.Cursor > earlier.Cursor {
+		s.redoneBy[at], anew = c.inboxes[s.inbox].explains(fate.firstSent, s.redoneBy[at])
+	}
+	return anew
 }
 
-// startedOver reports whether a message was sent after the last that was read, which a restore may have taken.
-// A source with an old state can then use its number.
-func (c conversations) startedOver(s *stream, e journal.Event) bool {
-	last := place{number: s.last}
-	earlier, later := s.fates[version{last, s.lastRead[last].Digest}], s.fates[version{place{number: e.Number}, e.Digest}]
-	return earlier != nil && later != nil && later.lastSent.After(earlier.firstSent) && !c.inboxes[s.inbox].keptDiskSince(earlier.firstSent)
+// startedOver reports whether a restore may have taken the last message that was read, and its source has then sent one with no
+// higher number. That was either read before, or sent after the last. A restore explains only one such step back.
+func (c conversations) startedOver(s *stream, last, e journal.Event) (explained bool) {
+	earlier, later := s.fates[version{place{number: last.Number}, last.Digest}], s.fates[version{place{number: e.Number}, e.Digest}]
+	if earlier != nil && e.Cursor > last.Cursor && (later.readings > 1 || later.lastSent.After(earlier.firstSent)) {
+		s.turnedBy, explained = c.inboxes[s.inbox].explains(earlier.firstSent, s.turnedBy)
+	}
+	return explained
 }
 
 func (c conversations) post(s *stream, e journal.Event) {
