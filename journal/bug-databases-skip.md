@@ -22,15 +22,27 @@ Moving the returned messages to the log's end breaks a stream's order, and fools
 - Each of several databases records how far the log has been given, before a page leaves. If all go back unnoticed, a cursor past that mark is refused, in a trim too. So a trim deletes no message that no reader has come to.
 - A term starts after all that the ledger knows, so two copies' terms no longer overlap under a wrong clock.
 
+**Found in the fix** by its tester, a model. All four are fixed.
+
+| Script | What happened | Cause | Fix |
+| --- | --- | --- | --- |
+| break-reading/03 | Dumping and restoring every database, as for a move, renumbered. A service written for fde07fa then acted twice on everything. | Only a ledger newer than the dumps counted as having stayed. | `cursors.json.stamp` has the ledger's inode and time of change, which no copy inherits. It is made only once the databases have been compared with the ledger. |
+| break-reading/02 | An ordinary restore renumbered if a process that serves no reader started first. | Its ledger knew only the terms of its own starts. | Each sweep records the terms. |
+| break-reading/04 | A backup from before a renumbering renumbered again. | Its older numbering counted against it. | It does not if the ledger is up to date. |
+| break-reading/05 | With two folders, neither restored, a service skipped a message. | The first process to start judged the restore for all, though it had missed the one before. | A database records when a restore was noticed, and every process compares it with its own ledger. |
+
+The stamp cannot see a folder that comes back by a snapshot, or by moving it back whole. With dumps that used to renumber, and now has only the mark, as servers' own files do. Outside Linux there is no stamp.
+
 **What is left, and why.** Take backups of the folder and all databases, holding a1, b1 and a2. In one history the service then reads all three. In the other it reads a1 and a2 beside an older copy of b. Restore all the backups, and let another program read the log.
 The stores, the folder and the service's cursor are now the same in both. The cursors could differ only if the first, ordinary restore had renumbered, and a service written for fde07fa would then act twice after every restore.
 The same holds if the other reader, or a page that the service lost, came before the backups. Backups by earlier releases and lone databases have no mark, so there it takes no other reader.
-The mark recalls one stretch that a reader leapt by starting from `head`, and a second leap counts as given. With several folders, one that saw nothing of the restore in between is like one that went back.
+The mark recalls one stretch that a reader leapt by starting from `head`, and a second leap counts as given. A folder that saw nothing of the restore in between is like one that went back, until a process starts whose folder did.
 Without the ledger, two copies' terms can still overlap by chance under a wrong clock, since a cursor has no bits to spare.
 
 **Tests.** `TestAServiceSkipsNothingWhicheverDatabasesAreRestored` and `TestOtherReadersAndLostPagesMakeNoServiceSkip` restore any of up to three databases at random.
 `TestOneReaderOfBareCursorsMisleadsNoOther`, `TestAServiceSkipsNothingIfTheFolderAndAllServersGoBack` and `TestCopiesThatStartAtOneInstantIssueDifferentCursors` fail with the doubts.
 `TestAFilesCursorOutlastsRenumberings` and `TestABookmarkThatBeginsAfterARenumberingOutlastsTheNext` cover the renumbering. `TestKnownBugDatabasesSkip` shows what is left.
+The tester's finds have `TestRestoringEveryDatabaseBesideItsFolderRepeatsNothing`, `TestAProcessThatServesNoReaderKnowsAnOrdinaryRestore`, `TestABackupFromBeforeARenumberingRepeatsNothing` and `TestAProcessThatMissedARestoreHidesNoMessage`.
 
-**Cost.** Each page makes one more commit in each of several databases. After a renumbering, a service that knows messages only by a set of cursors acts on them again, and so does a Bookmark that is used with `Read` and was not told `restored`.
+**Cost.** Each page makes one more commit in each of several databases, and each sweep one more look. An older dump that the inbox has started on makes a newer one renumber, even if nobody read it. After a renumbering, a service that knows messages only by a set of cursors acts on them again, and so does a Bookmark that is used with `Read` and was not told `restored`.
 Cursors can fall at about one renumbering in twenty. A cursor from a stream's page can be refused for the log after a restart, if no reader of the log has come so far.

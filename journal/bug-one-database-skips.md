@@ -8,7 +8,13 @@ Status: partly fixed
 
 **Fix.** Each term records how far every tally had come as it began, and the ledger keeps that. A copy that has an entry in the hole of another is [renumbered](bug-databases-skip.md).
 
-**What is left.** If the folder goes back with the second dump, nothing recalls the first. That is the rest of [databases-skip](bug-databases-skip.md).
+**Found in the fix** by its tester, a model, with the script break-reading/06. The lane that starts a term recorded the database's head as its own, which hid any hole in that lane. It now records its own row.
+A process with another folder could also accept the later dump for all. Each now compares it with its own ledger.
+
+**What is left.** With several databases, a `Bookmark` can take the returned message for read, if a few dozen others followed it in the first dump. It tells up to 20 writers apart, and each database has 16.
+This was found by reading, and only `TestKnownBugOneDatabaseSkips` has shown it. Telling 256 apart would take about ten times the room. The inbox could instead name the hole in its error, which was not tried. A service that goes by `id` is safe.
+
+If the folder goes back with the second dump, nothing recalls the first. That is the rest of [databases-skip](bug-databases-skip.md).
 
 **Test.** `TestAHoleInADumpMakesNoReaderSkip`.
 

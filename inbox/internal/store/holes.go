@@ -18,7 +18,7 @@ func (t *txn) tallyHeads() (heads []Cursor) {
 	}
 	for tally := range t.tallies {
 		row, _ := load[laneRecord](t, laneKey(tally))
-		if heads = append(heads, row.Head); tally == t.tally {
+		if heads = append(heads, row.Head); tally == t.tally && t.Head != t.sumBefore.Head {
 			heads[tally] = t.Head // with what this transaction has issued
 		}
 	}
@@ -29,24 +29,29 @@ func (t *txn) tallyHeads() (heads []Cursor) {
 // one of the same term. It considers the copies whose own terms began after the given one.
 func (t *txn) hasFilledHoles(since Cursor) bool {
 	for start, fork := range t.ledger.termsAfter(int(t.place.Index), since) {
-		if len(fork.Heads) != t.tallies {
-			continue
-		}
-		own, next := t.gapAfter(fork.Parent)
-		if next == start || own.Before < fork.Before {
-			continue
-		}
-		from := fork.Before + 1
-		for tally, head := range fork.Heads {
-			if tally >= len(own.Heads) || own.Heads[tally] > head {
-				from = min(from, max(head+1, fork.Parent))
-			}
-		}
-		if t.hasEntryBeyond(fork.Heads, span{from, fork.Before}) {
+		if _, filled := t.compareWith(start, fork); filled {
 			return true
 		}
 	}
 	return false
+}
+
+// compareWith reports whether the database has a term of some copy's, or else an entry in a hole that the term began with.
+func (t *txn) compareWith(start Cursor, fork ledgerTerm) (shared, filled bool) {
+	if len(fork.Heads) != t.tallies {
+		return false, false
+	}
+	own, next := t.gapAfter(fork.Parent)
+	if next == start || own.Before < fork.Before {
+		return next == start, false
+	}
+	from := fork.Before + 1
+	for tally, head := range fork.Heads {
+		if tally >= len(own.Heads) || own.Heads[tally] > head {
+			from = min(from, max(head+1, fork.Parent))
+		}
+	}
+	return false, t.hasEntryBeyond(fork.Heads, span{from, fork.Before})
 }
 
 // hasEntryBeyond reports whether an entry in a part of the log is after its tally's head, or there are too many to tell.
@@ -73,7 +78,14 @@ func (t *txn) hasEntryBeyond(heads []Cursor, part span) bool {
 // noticeFilledHoles is noticeRestores for a lone database, whose terms vouch for all else.
 func (s *shard) noticeFilledHoles(ctx context.Context, seen settlement) (_ progress, stale bool, _ error) {
 	known := progress{Numbering: seen.copy.Numbering}
-	if !s.mayRenumber() || seen.copy.Terms[0] >= seen.from {
+	if !s.mayRenumber() {
+		return known, false, nil
+	}
+	recorded, read := s.log.ledger.lastRead()
+	if stale, err := s.lookAgain(ctx, seen.copy, recorded[0], read.Numbering); stale || err != nil {
+		return known, true, err
+	} else if seen.copy.Terms[0] >= seen.from {
+		s.log.ledger.noteRead(seen.copy.Terms[0], known)
 		return known, false, nil
 	}
 	_, err := s.changeCopy(ctx, func(t *txn, record *copyRecord) error {
@@ -85,6 +97,9 @@ func (s *shard) noticeFilledHoles(ctx context.Context, seen settlement) (_ progr
 	})
 	if errors.Is(err, kv.ErrFull) && !stale { // reading makes room
 		err = nil
+	}
+	if err == nil && !stale {
+		s.log.ledger.noteRead(seen.from, known)
 	}
 	return known, stale, err
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
@@ -24,6 +25,9 @@ type ledger struct {
 	path   string // empty if it is only in memory
 	logger *slog.Logger
 
+	stamped, stayed bool // the file is to have a stamp, and that was true as the process began
+	vouched         atomic.Bool
+
 	mu    sync.Mutex
 	known ledgerRecord
 }
@@ -32,7 +36,7 @@ type ledgerRecord struct {
 	// Terms are the first database's, and Others those of the rest.
 	Terms  termTree                   `json:"terms,omitempty"`
 	Others [MaxDatabases - 1]termTree `json:"others,omitzero"`
-	// Read is as copyRecord.Terms, for several databases. Their progress is written only with other news, and at a stop.
+	// Read is as copyRecord.Terms. The progress of several databases is written only with other news, and at a stop.
 	Read [MaxDatabases]Cursor `json:"read,omitzero"`
 	progress
 }
@@ -82,7 +86,12 @@ func (r *ledgerRecord) mergeText(text []byte) error {
 }
 
 func (r *ledgerRecord) merge(other ledgerRecord) {
-	r.Read, r.progress = latest(r.Read, other.Read), r.latest(other.progress)
+	if r.Read[1] != 0 || other.Read[1] != 0 {
+		r.progress = r.latest(other.progress)
+	} else if other.Read[0] > r.Read[0] { // a lone database's numbering goes back with it
+		r.progress = other.progress
+	}
+	r.Read = latest(r.Read, other.Read)
 	for database := range MaxDatabases {
 		r.tree(database).merge(*other.tree(database))
 	}
@@ -116,6 +125,13 @@ func (l *ledger) note(read progress) {
 	l.known.progress = l.known.latest(read)
 }
 
+// noteRead records the term and the numbering in which a lone database is read.
+func (l *ledger) noteRead(term Cursor, read progress) {
+	if recorded, _ := l.lastRead(); term > recorded[0] {
+		l.add(ledgerRecord{Read: [MaxDatabases]Cursor{term}, progress: read})
+	}
+}
+
 // flush writes the progress, if there is any.
 func (l *ledger) flush() {
 	if _, read := l.lastRead(); read != (progress{}) {
@@ -131,12 +147,16 @@ func (l *ledger) add(more ledgerRecord) {
 	if l.path == "" {
 		return
 	}
-	l.warn(config.UpdateSecret(l.path, func(old []byte) ([]byte, error) {
+	l.warn(l.restamp(l.write))
+}
+
+func (l *ledger) write() error {
+	return config.UpdateSecret(l.path, func(old []byte) ([]byte, error) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		_ = l.known.mergeText(old) // one that is missing or damaged is replaced
 		return json.Marshal(l.known)
-	}))
+	})
 }
 
 func (l *ledger) lastRead() ([MaxDatabases]Cursor, progress) {
@@ -188,6 +208,16 @@ func (l *ledger) leadsTo(database int, cursor, term Cursor) bool {
 	return l.known.tree(database).holds(span{term, maxCursor}, cursor)
 }
 
+// leadsToAllAfter reports whether a cursor is in the past of every known term that starts after another.
+func (l *ledger) leadsToAllAfter(database int, cursor, term Cursor) bool {
+	for start := range l.termsAfter(database, term) {
+		if !l.leadsTo(database, cursor, start) {
+			return false
+		}
+	}
+	return true
+}
+
 // holds reports whether a cursor is in a part of a term, or in the terms that led to it. Every copy has had 0.
 func (tree termTree) holds(part span, cursor Cursor) bool {
 	for cursor < part.from && cursor != 0 {
@@ -224,6 +254,18 @@ func (s *shard) recordTerms(ctx context.Context, newest span) error {
 	*more.tree(database) = terms
 	l.add(more)
 	return nil
+}
+
+// keepLedger records the terms in which other processes serve readers. After a restore, this one may be the first to be asked.
+func (s *shard) keepLedger(ctx context.Context) error {
+	if !s.db.Shared() || s.log.ledger.path == "" {
+		return nil
+	}
+	newest, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (span, error) { return span{t.Term.Start, t.Head}, nil })
+	if err != nil {
+		return err
+	}
+	return s.recordTerms(ctx, newest)
 }
 
 // ledgerEnd is some way past a term's head, so that the file is seldom written, and dates few messages.

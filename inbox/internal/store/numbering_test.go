@@ -33,7 +33,8 @@ func (p process) serve(after Cursor) (texts []string, last Cursor) {
 
 // One dump is made while a lane's commit is under way and a later one has ended, and another dump afterwards.
 func TestAHoleInADumpMakesNoReaderSkip(t *testing.T) {
-	for count := 1; count <= 2; count++ {
+	for variant := range 5 {
+		count, strangerFirst, ownTurn := 1+variant%2, variant == 2, variant > 2
 		dbs, ledger, now := memories(count), filepath.Join(t.TempDir(), "ledger"), time.Now()
 		p, db := startWithLedger(t, dbs, ledger, now), dbs[0].(*memory)
 		slow, quick := sourceIn(0, 0), sourceIn(0, 1)
@@ -53,7 +54,14 @@ func TestAHoleInADumpMakesNoReaderSkip(t *testing.T) {
 				}
 			}))
 			go func() { <-begun; p.send(quick, repeated(2, "later")...); close(ended) }()
-			p.send(slow, []byte("hidden"))
+			if ownTurn { // as beside the service's operations, in the lane that also starts each term
+				testkit.Must(0, p.shards[0].update(t.Context(), slow.id, operation{}, func(t *txn, s *stream) error {
+					t.publish(s, entryRecord{Number: 1, Tail: []byte("hidden")})
+					return nil
+				}))
+			} else {
+				p.send(slow, []byte("hidden"))
+			}
 			if <-ended; early == nil {
 				_, cursor = p.serve(cursor)
 			}
@@ -65,8 +73,13 @@ func TestAHoleInADumpMakesNoReaderSkip(t *testing.T) {
 		}{{early, false}, {late, true}} {
 			testkit.Must(0, p.Close())
 			db.rows, now = step.dump, now.Add(time.Hour)
+			if strangerFirst && step.want { // whose folder knows nothing of the first dump
+				stranger := startWithLedger(t, dbs, "", now.Add(-time.Minute))
+				stranger.status()
+				testkit.Must(0, stranger.Close())
+			}
 			p = startWithLedger(t, dbs, ledger, now)
-			if step.want && p.DeleteStream(t.Context(), slow.id, cursor) == nil {
+			if step.want && !strangerFirst && p.DeleteStream(t.Context(), slow.id, cursor) == nil {
 				t.Errorf("with %d databases a stream was deleted through the cursor that passed its message", count)
 			}
 			var texts []string

@@ -73,7 +73,9 @@ type copyRecord struct {
 	Terms [MaxDatabases]Cursor
 	// Inherited is the head that an earlier release left, all up to which it may have given.
 	Inherited Cursor
-	current   bool // it was stored, and not by such a release
+	// RestoredIn is Terms' own as a restore was last noticed.
+	RestoredIn Cursor
+	current    bool // it was stored, and not by such a release
 }
 
 func (r *copyRecord) fields(c *codec) {
@@ -88,6 +90,9 @@ func (r *copyRecord) fields(c *codec) {
 	}
 	if r.current = !c.reading || len(c.data) > 0; r.current {
 		numbers(c, &r.SkipFrom, &r.SkipTo, &r.Inherited)
+	}
+	if r.RestoredIn != 0 || c.reading && len(c.data) > 0 {
+		numbers(c, &r.RestoredIn)
 	}
 }
 
@@ -166,8 +171,10 @@ func (s *shard) nameCopy(ctx context.Context) error {
 type recollection struct {
 	progress
 	terms [MaxDatabases]Cursor
-	// witnessed means that a database shows no sign of a restore, or that the ledger is newer than them all.
+	// witnessed means that a database shows no sign of a restore, or that the ledger has not come back with them all.
 	witnessed bool
+	// recorded means that the ledger has the latest numbering and terms.
+	recorded bool
 }
 
 // noticeRestores brings the records of several databases up to date, before anything is read in a new term. It
@@ -183,6 +190,8 @@ func (store *Store) noticeRestores(ctx context.Context, seen []settlement) (_ pr
 	recorded, read := store.log.ledger.lastRead()
 	all.witnessed = all.before(read) || all.terms != latest(all.terms, recorded)
 	all.progress, all.terms = all.latest(read), latest(all.terms, recorded)
+	all.recorded = read.Numbering == all.Numbering && recorded == all.terms
+	all.witnessed = all.witnessed || all.recorded && store.log.ledger.stayed
 	names, changed := make([]copyName, len(seen)), make([]bool, len(seen))
 	if err := store.inAll(func(i int, s *shard) (err error) {
 		names[i], err = s.copyName(ctx, seen[i].from)
@@ -194,15 +203,19 @@ func (store *Store) noticeRestores(ctx context.Context, seen []settlement) (_ pr
 		all.witnessed = all.witnessed || !part.copy.restored(i, names[i], all.terms[i])
 	}
 	terms := all.terms
-	if err := store.inAll(func(i int, s *shard) error {
+	if err := store.inAll(func(i int, s *shard) (err error) {
+		if changed[i], err = s.lookAgain(ctx, seen[i].copy, recorded[i], read.Numbering); changed[i] || err != nil {
+			return err
+		}
 		own, err := s.noticeRestore(ctx, seen[i], names[i], all)
-		terms[i], changed[i] = own.Terms[i], own.Numbering > all.Numbering || own.Terms[i] < seen[i].from
+		terms[i], changed[i] = own.Terms[i], own.Numbering > all.Numbering || own.Terms[i] < seen[i].from || own.RestoredIn != seen[i].copy.RestoredIn
 		return err
 	}); err != nil || slices.Contains(changed, true) {
 		return all.progress, true, err
 	} else if terms != recorded || read.Numbering != all.Numbering {
 		store.log.ledger.add(ledgerRecord{Read: terms, progress: all.progress})
 	}
+	store.log.ledger.vouch()
 	return all.progress, false, store.inAll(func(i int, s *shard) error {
 		if seen[i].copy.Terms == terms && seen[i].copy.Numbering == all.Numbering {
 			return nil
@@ -247,13 +260,17 @@ func (s *shard) noticeRestore(ctx context.Context, seen settlement, name copyNam
 		behind := next != 0 && next <= all.Given && len(t.scan(logKey(next), logKey(all.Given+1), 1)) > 0
 		if restored && gap.Before != 0 {
 			wasRead := record.Terms[own] == last || t.ledger.leadsTo(own, gap.Before, last)
-			behind = behind || !wasRead || !all.witnessed || record.Numbering < all.Numbering || t.hasFilledHoles(record.Terms[own])
+			// Another folder's process may have served a reader in any later term.
+			wasRead = wasRead && t.ledger.leadsToAllAfter(own, gap.Before, last)
+			vouched := all.witnessed && (all.recorded || record.Numbering >= all.Numbering)
+			behind = behind || !wasRead || !vouched || t.hasFilledHoles(record.Terms[own])
 		}
 		if record.advance(all.progress); behind {
 			record.advance(progress{Numbering: record.Numbering.next()})
 		}
 		if record.Name, record.Terms[own] = name, max(last, seen.from); restored {
 			record.Terms[own] = max(record.Terms[own], recalled+1) // so that the copy which was left is noticed too, whatever the clock says
+			record.RestoredIn = record.Terms[own]
 		}
 		return nil
 	})

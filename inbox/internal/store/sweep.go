@@ -49,7 +49,7 @@ func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error)
 	if clockError, err = s.expire(ctx); err != nil && s.db.Shared() {
 		return clockError, err
 	}
-	return clockError, errors.Join(err, s.reclaim(ctx))
+	return clockError, errors.Join(err, s.keepLedger(ctx), s.reclaim(ctx))
 }
 
 // expire deletes what is too old.

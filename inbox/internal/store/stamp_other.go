@@ -1,0 +1,5 @@
+//go:build !linux
+
+package store
+
+func stampOf(string) []byte { return nil }
