@@ -12,7 +12,7 @@ Status: fixed. The bugs that the old tests show stay open under their own names.
 
 | Test | Verdict |
 | --- | --- |
-| `TestAnOutageShowsOnlyOneOfAUsersEntries` | The old one wrongly forbade a beacon to be the second entry by chance, but 4 of 12 was far too lax. The second entry is now too light to be drawn, and no user may show it. |
+| `TestAnOutageShowsOnlyOneOfAUsersEntries` | The old one wrongly forbade a beacon to be the second entry by chance, but 4 of 12 was far too lax. The second entry is now too light to be drawn, and no user may show it. Those users begin with stored entries, so `TestAnOutageInAUsersFirstRunShowsOnlyOneOfItsEntries` has 48 who draw theirs. At most 6 may show the second by chance, and 0 to 2 did on 16 seeds. |
 | `TestAFoundingSurvivesFalseClaims` | Tenfold claims are back for both kinds of founding, and pass on the default seed. |
 | `TestARiseInEveryonesChatMovesNoShare` | It passes as it was. |
 | `TestBusyConversationsShareAFullExitBothWays` | It judges one play again, which passed on 60 seeds. |
@@ -34,7 +34,7 @@ Status: fixed. The bugs that the old tests show stay open under their own names.
 | `TestKnownBugSuddenBottlenecksMoveCircuits` | 20 circuits move in `entry-deep-uploads`, the one case that was run. None ends. | waits-under-overload |
 | `TestKnownBugChatStaysOnLossyUDP` | The 27th run is not on TLS in time. | waits-under-overload |
 | `bench/networks/policed-uplink.sh whole-trial` | Over 2.8 MB in 2 runs of 4 | waits-under-overload |
-| `TestKnownBugCommandTimeouts` | `send` gives up on a text that moves slowly behind the exit. The old test was right, and its replacement covers only the source's own line. | [command-timeouts](bug-command-timeouts.md) |
+| Since the fix, `TestATextThatMovesIntoASlowInboxIsNotGivenUp` | `send` gave up on a text that moves slowly behind the exit. The old test was right, and its replacement covered only the source's own line. | [command-timeouts](bug-command-timeouts.md) |
 
 ## Left as they are
 
@@ -46,6 +46,8 @@ Status: fixed. The bugs that the old tests show stay open under their own names.
 | `TestIdleData` | The old one multiplied 2 kB that are sent once by 120. The bound is the same. It was not run again. |
 | `TestTwoOutagesTogetherAreStillRare` | The old upper bound was the very value that the rule allows. The lower bound, which is the test's point, is the same. |
 | The simulator's attackers, on seed 1 | The bounds are the same or tighter, and a failure can be repeated. Seeds 2 to 5 pass too. |
+| `TestNoRelayLearnsBothEnds` | It dials again if a busy machine has made the exit seem lost. It must still get each refusal, and its searches are the same, over more traffic. |
+| `TestEachStreamDrawsItsOwnExitOnce` | It has moved to virtual time, with the same public calls, counts and assertions. |
 | `TestCrowdOfNewcomers…` | It was not loosened, and passed on 40 seeds. |
 | The app in `TestTheOutboxStepsLoseAndRepeatNothing` | It follows the manual's new steps, under the same load and assertions. The old app still passes. No test takes the steps through `ErrInboxLost`. |
 
