@@ -14,4 +14,5 @@ Status: partly fixed
 
 **Still open, and no full fix is possible.** A route that changes between the look and the sending still lets one batch out. `TestKnownBugMoveKeepsPort` shows it. To look before every batch would pass that test, and leave the same race in the microseconds after the look.
 To fix the source address would be worse, since the old address would then appear on the new network. To pin the interface, with code for each system, would cover only a move to another interface.
+To pin both would close the race on Linux, but was not built: a pinned packet can pass by a VPN or a policy route that comes later, which is the worse leak.
 A radio that joins another network keeps its interface, and the system its address, until it has learnt a new one. No program can tell that moment from the one before.

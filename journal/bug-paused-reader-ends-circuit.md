@@ -12,6 +12,7 @@ Status: fixed
 
 **A wrong step.** The first fix went on repeating those cells. The exit discarded the repeats and answered them late, so the circuit still reported "no middle relay answers" now and then, on two seeds of eight.
 That check was then taken out of the test. It is back, and now looks every second for four minutes too.
+It leaves out the time in which the exit's buffers fill. The model that checked the test looked there too, and on seed 1 saw one such report, after 30 s. That circuit kept its entry and its bytes.
 
 **Not taken.** To count every acknowledgement as progress would hide an entry that drops only data. To drop the TCP limit altogether would bring back the kernel's count of retries, which an exit's own full line uses up in seconds.
 
