@@ -18,4 +18,4 @@ just before each vote, and whenever it repeats its descriptor, so the back-off n
 
 **A case that the fix missed.** The tester of these fixes cut off the machine of a network's only authority, which also ran a relay, and 1 of 7 relays stayed listed (the script break-authorities/03).
 The control must now be on another machine, if most relays are. `TestTheOnlyAuthorityBlamesNoRelayWhenItsMachineIsCutOff` shows it.
-A quorum that is cut off together with relays on other machines still unlists the rest, since it cannot tell that from their death.
+A quorum that is cut off together with relays on other machines [can still unlist the rest](bug-cut-off-quorum-unlists.md).

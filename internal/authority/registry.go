@@ -20,6 +20,8 @@ const (
 	forgetAfter = 2 * time.Hour
 	// A relay counts as unreachable only after this many handshakes in a row were unanswered. The first may have begun in an outage.
 	leastUnanswered = 2
+	// cutAbsences is how many absences a relay gets if it may be beyond a cut. With hourly epochs that is two hours.
+	cutAbsences = 24
 )
 
 var errRegistryFull = errors.New("this authority holds as many descriptors as it can")
@@ -66,6 +68,7 @@ type registered struct {
 	answered     bool  // since this authority started
 	shown        shown // at its last answer
 	unanswered   int   // handshakes in a row
+	answeredAt   time.Time
 	checkAt      time.Time
 	closedPorts  []Port
 	failingSince time.Time // zero if the last handshake worked
@@ -197,6 +200,23 @@ func (g *registry) atStake(id keys.ID, now time.Time) bool {
 	return held.reachable && !held.failingSince.IsZero() && now.Sub(held.failingSince) >= g.absence/2
 }
 
+// mayBeBeyondACut reports whether most of the capacity that doc lists has been silent for as long as a relay has, and that is not yet long.
+func (g *registry) mayBeBeyondACut(id keys.ID, doc *consensus.Document, now time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	silent := g.relays[id]
+	if silent == nil || doc == nil || now.Sub(silent.failingSince) >= cutAbsences*g.absence {
+		return false
+	}
+	var heard, all uint64
+	for i := range doc.Relays {
+		if held, capacity := g.relays[doc.Relays[i].ID], uint64(doc.Relays[i].CapacityKbit); held != nil && held.available() {
+			all, heard = all+capacity, heard+capacity*uint64(count(held.answeredAt.After(silent.failingSince)))
+		}
+	}
+	return 2*heard < all
+}
+
 func (g *registry) afar(addr netip.AddrPort) bool {
 	return !slices.Contains(g.own, addr.Addr().Unmap())
 }
@@ -231,6 +251,7 @@ func (g *registry) checked(tried weights.Candidate, result outcome, now time.Tim
 	was, wait := held.reachable, g.checkEvery
 	if result == answered {
 		held.reachable, held.answered, held.failingSince, held.unanswered = true, true, time.Time{}, 0
+		held.answeredAt = now
 		if g.heard = (hearing{tried, now}); g.afar(tried.Addr) {
 			g.heardAfar = g.heard
 		}
