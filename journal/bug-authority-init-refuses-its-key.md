@@ -10,4 +10,6 @@ Status: fixed
 
 **Test.** `TestAnAuthorityIsRestoredFromItsKey`.
 
+**A bug that the fix brought.** The tester of these fixes ran it in an inbox's folder, and it took the inbox's key, which `rotate-key` would later erase. It refuses that again, as `TestAnAuthorityDoesNotTakeAnInboxsKey` shows.
+
 **Cost.** None.

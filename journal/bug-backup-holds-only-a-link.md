@@ -10,4 +10,8 @@ Status: fixed
 
 **Test.** `TestTheManualsBackupFollowsLinks` runs the manual's commands with each of the three links.
 
-**Cost.** None. A backup that was made through a link must be made again.
+**A bug that the fix brought.** The tester of these fixes linked the store to the top of a disk (the script break-operator/01). The restore unpacked the texts beside that disk, in the clear, and then failed to move it.
+With the disk inside the inbox's folder, `tar` kept the store's files as hard links, which it could not unpack alone. The backup now holds each file whole, and the restore works within the store's folder.
+That takes more than one rename, so the file `RESTORING` keeps the inbox and the backup off meanwhile. `TestTheManualsRestoreKeepsToTheStoresDisk` and `TestAnInterruptedRestoreIsNeitherOpenedNorBackedUp` show it.
+
+**Cost.** The commands need GNU's tools. A backup that was made through a link must be made again.

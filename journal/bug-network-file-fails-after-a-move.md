@@ -10,4 +10,7 @@ Status: fixed
 
 **Test.** `TestANetworkFileIsRenewedAfterEveryAuthorityHasMoved`.
 
-**Cost.** None. A file that names no entries still needs one authority at its old address.
+**A case that the fix missed.** The tester of these fixes moved seven authorities, and left their old addresses silent (the script break-operator/02). Waiting for each took longer than the command's 30 s.
+The entries are now asked once 5 s have gone on authorities. `TestEntriesAreAskedBeforeEverySilentAuthorityHasBeen` shows it.
+
+**Cost.** None. A file that names no entries still needs one authority at its old address. So does a relay that is restored from its key with such a file, since it knows no other host. The manual has it use the current file.

@@ -11,9 +11,10 @@ Status: partly fixed
 **Tests.** `TestACrashAddsOnlyTheMarginOfThePresentRule`, `TestRecordingUseTakesNoMoreSpace`.
 
 **Later fixes.** A full file system that copies on write, such as Btrfs or ZFS, can refuse even that write, and so can a disk that was full before the file existed. The relay now pauses once it has used what the file covers.
-A tester also saw, by reading, that a new `reset_day` between the period's start and today forgot the use since that day. The file now names the day, and after a change the use counts until the new day next comes.
+A tester also saw, by reading, that a new `reset_day` between the period's start and today forgot the use since that day. The file now names the period's last second, and after a change the use counts until the new day next comes.
 `TestUseThatCannotBeRecordedIsNotAllowed` and `TestANewResetDayForgetsNoUse` show both.
+The first form of that fix added a key to the file, with which a relay of fde07fa did not start (the script break-operator/04, by the tester of these fixes). `TestTheFileHasOnlyTheKeysOfItsVersion` guards against that.
 
 **Still open.** A relay must start on a full disk, so one that can write nothing gets a margin of 0.5% on trust, and a restart forgets that. `TestKnownBugQuotaMiscounted` shows it. Packets that others send to a relay cannot be capped by it.
 
-**Cost.** The file is 512 bytes, and has one more key. A relay with a quota pauses, and ends its circuits, a few hours of full use after its disk stops taking writes. After a change of `reset_day`, one period may count too much.
+**Cost.** The file is 512 bytes, in the same format. A relay with a quota pauses, and ends its circuits, a few hours of full use after its disk stops taking writes. After a change of `reset_day`, one period may count too much.

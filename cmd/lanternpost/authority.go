@@ -13,6 +13,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"lanternpost/inbox"
 	"lanternpost/internal/authority"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/inert"
@@ -63,6 +64,9 @@ type authorityInitCommand struct {
 
 func (c *authorityInitCommand) Run() error {
 	_, absent := os.Stat(filepath.Join(c.Dir, authority.Defaults().Key))
+	if _, err := os.Stat(filepath.Join(c.Dir, inbox.ConfigFile)); err == nil && absent == nil {
+		return fmt.Errorf("the key in %s is an inbox's; give the authority a folder of its own with --dir", c.Dir)
+	}
 	member, err := authority.Init(authority.Seat{Dir: c.Dir, Address: c.Address, PeerAddress: c.PeerAddress, Bandwidth: c.Bandwidth})
 	if err != nil {
 		return err

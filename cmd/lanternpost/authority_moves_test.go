@@ -51,3 +51,10 @@ func TestAnAuthorityIsRestoredFromItsKey(t *testing.T) {
 	}
 	n.run("Wrote authority "+key, initialize...)
 }
+
+func TestAnAuthorityDoesNotTakeAnInboxsKey(t *testing.T) {
+	t.Parallel()
+	n := newsroom{T: t, dir: t.TempDir()}
+	n.run("@", "inbox", "--dir", "tips", "init", "--address", "127.0.0.1:1")
+	n.run("error.*is an inbox's", "authority", "init", "--dir", "tips", "--address", "127.0.0.1:2", "--peer-address", "127.0.0.1:3")
+}

@@ -59,3 +59,34 @@ func TestTheManualsRestoreChangesNothingUntilItIsWhole(t *testing.T) {
 	o.startInbox()
 	o.wantTexts("one")
 }
+
+func TestTheManualsRestoreKeepsToTheStoresDisk(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	// The disk is within the inbox's folder, so the backup meets each file twice.
+	o.shell("mv tips/store tips/disk && ln -s disk tips/store", "export TAR_OPTIONS=--sort=name", o.says("tar -cf"))
+	o.startInbox()
+	o.send("two")
+	o.stopInbox()
+	const outside = "stat -c %i tips/disk; find . -path ./tips/disk -prune -o -print | sort"
+	before := o.shell(outside)
+	o.shell(o.says("tar -xf"))
+	if after := o.shell(outside); after != before { // the top of a disk cannot be moved
+		t.Errorf("the store's folder and what is outside it went from\n%s\nto\n%s", before, after)
+	}
+	o.startInbox()
+	o.wantTexts("one")
+}
+
+func TestAnInterruptedRestoreIsNeitherOpenedNorBackedUp(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	o.shell(o.says("tar -cf"))
+	// The old files go, and the new ones fail to come.
+	o.shell(`find() { command find "$@"; find() { false; }; }`, "! {", o.says("tar -xf"), "}")
+	o.run("error.*restore.*interrupted", "inbox", "run")
+	o.shell("! {", o.says("tar -cf"), "}")
+	o.shell(o.says("tar -xf"))
+	o.startInbox()
+	o.wantTexts("one")
+}

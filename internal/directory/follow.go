@@ -17,6 +17,9 @@ var (
 	errUnprovedTime = errors.New("this clock disagrees with the network's, and too few authorities told the time")
 )
 
+// lastResortAfter is how long silent authorities are asked in turn before a last resort is.
+const lastResortAfter = 5 * time.Second
+
 // follower is Run's own state.
 type follower struct {
 	*Tracker
@@ -178,13 +181,17 @@ func (f *follower) fetch(ctx context.Context) error {
 		return f.askEntries(ctx, hold)
 	}
 	err := f.askAuthorities(ctx, hold)
-	if err != nil && !errors.Is(err, errNothingNewer) && f.cfg.LastResort != nil && f.longWithout() {
+	if err != nil && !errors.Is(err, errNothingNewer) && f.hasLastResort() {
 		// The authorities may all have been replaced meanwhile. A newer consensus names their successors.
 		if c := f.canvass(ctx, f.candidates()); c.heard && c.err == nil {
 			return nil
 		}
 	}
 	return err
+}
+
+func (f *follower) hasLastResort() bool {
+	return f.cfg.LastResort != nil && f.longWithout() && len(f.candidates()) > 0
 }
 
 // longWithout reports whether the tracker has no consensus, or one that ended a day ago. Relays
@@ -207,6 +214,7 @@ func (f *follower) askAuthorities(ctx context.Context, hold time.Duration) error
 }
 
 func (f *follower) askAt(ctx context.Context, addresses []string, hold time.Duration) (err error) {
+	began := time.Now()
 	for range addresses {
 		f.authority %= len(addresses)
 		address := addresses[f.authority]
@@ -223,6 +231,9 @@ func (f *follower) askAt(ctx context.Context, addresses []string, hold time.Dura
 			return err
 		}
 		err = fmt.Errorf("authority at %s: %w", address, err)
+		if time.Since(began) > lastResortAfter && f.hasLastResort() {
+			break // the next round begins with the rest
+		}
 	}
 	return err
 }

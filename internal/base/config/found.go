@@ -50,7 +50,7 @@ func withParents(paths []string) map[string]bool {
 func syncFound(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {
-		return err
+		return nil //nolint:nilerr // whatever is wrong shows at its use
 	} else if info.IsDir() {
 		return SyncDir(path)
 	} else if !info.Mode().IsRegular() {

@@ -14,7 +14,7 @@ func TestAllThatLeadsToAFoundFileIsSynced(t *testing.T) {
 	dir, err := filepath.EvalSymlinks(t.TempDir())
 	in := func(name string) string { return filepath.Join(dir, name) }
 	if err := errors.Join(err, WriteNew(in("disk/state/log/votes"), nil, 0o600), MakeDir(in("folder")),
-		os.Symlink("../disk/state", in("folder/state")), syscall.Mkfifo(in("pipe"), 0o600)); err != nil {
+		os.Symlink("../disk/state", in("folder/state")), os.Symlink("loop", in("disk/state/loop")), syscall.Mkfifo(in("pipe"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	paths := append(Tree(in("folder/state")), "", in("missing"), in("pipe"))

@@ -50,10 +50,10 @@ func (l *Ledger) Reserve(r Rule) error {
 	switch {
 	case slice == 0 && l.saved.In <= l.In && l.saved.Out <= l.Out: // no quota, and no margin of an earlier one
 		return nil
-	case l.saved.Since.Equal(l.Since) && l.saved.ResetDay == l.ResetDay && fits(l.In, l.saved.In) && fits(l.Out, l.saved.Out):
+	case l.saved.Since.Equal(l.Since) && fits(l.In, l.saved.In) && fits(l.Out, l.saved.Out):
 		return nil
 	}
-	return l.save(Usage{Since: l.Since, ResetDay: l.ResetDay, In: l.In + 2*slice, Out: l.Out + 2*slice})
+	return l.save(Usage{Since: l.Since, In: l.In + 2*slice, Out: l.Out + 2*slice})
 }
 
 // Plan is the rule's plan, within what the file covers. It holds even with an error, which is Reserve's.

@@ -57,31 +57,28 @@ func (r Rule) nextReset(t time.Time) time.Time {
 	}
 }
 
+// lastSecond returns that of the period in which t lies.
+func (r Rule) lastSecond(t time.Time) time.Time { return r.nextReset(t).Add(-time.Second) }
+
 // Usage is the bytes moved in one period.
 type Usage struct {
-	// Since is a moment in the period. It is zero until the first Advance.
+	// Since is a moment in the period. It is zero until the first Advance, which makes it
+	// the period's last second, so that the use is known to be no later if the rule changes.
 	Since time.Time `toml:"since"`
-	// ResetDay is that of the rule under which the period began, if that is known.
-	ResetDay int   `toml:"reset_day,omitzero"`
-	In       int64 `toml:"in"`
-	Out      int64 `toml:"out"`
+	In    int64     `toml:"in"`
+	Out   int64     `toml:"out"`
 }
 
 // Advance starts a new period if one is due. Give it only a time that can be trusted.
 func (u *Usage) Advance(r Rule, now time.Time) {
-	if u.Since.IsZero() {
-		u.Since = now.UTC()
-	}
-	if u.ResetDay != 0 && u.ResetDay != r.ResetDay { // any of the use may be from the last moment that the old period has reached
-		u.Since = Rule{ResetDay: u.ResetDay}.nextReset(u.Since).Add(-time.Second)
-		if now.Before(u.Since) {
-			u.Since = now.UTC()
-		}
+	changed := !u.Since.Equal(r.lastSecond(u.Since))
+	if u.Since.IsZero() || changed && now.Before(u.Since) {
+		u.Since = now
 	}
 	if !now.Before(r.nextReset(u.Since)) {
-		*u = Usage{Since: now.UTC()}
+		*u = Usage{Since: now}
 	}
-	u.ResetDay = r.ResetDay
+	u.Since = r.lastSecond(u.Since)
 }
 
 // Phase is how near a relay is to the end of its allowance.

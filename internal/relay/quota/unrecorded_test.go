@@ -3,7 +3,9 @@ package quota
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -62,5 +64,20 @@ func TestANewResetDayForgetsNoUse(t *testing.T) {
 		if usage.Advance(rule, date(4, 10)); usage.Out != 0 {
 			t.Errorf("from %v on, the new day began no period", first)
 		}
+	}
+}
+
+// A relay may go back to the release before, which refuses a key that it does not know.
+func TestTheFileHasOnlyTheKeysOfItsVersion(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "quota.toml")
+	ledger := testkit.Must(OpenLedger(path))
+	ledger.Advance(Rule{ResetDay: 10}, date(3, 1))
+	testkit.Must(0, ledger.Close())
+	var earlier struct {
+		Version, In, Out int64
+		Since            time.Time
+	}
+	if err := config.Read(path, &earlier); err != nil || !(Rule{ResetDay: 10}).nextReset(earlier.Since).Equal(date(3, 10)) {
+		t.Errorf("it reads %+v, %v", earlier, err)
 	}
 }

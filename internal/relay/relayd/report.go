@@ -200,7 +200,11 @@ func (f findings) describeStanding(r *report) {
 	s := f.standing
 	kbit := func(n uint32) config.Rate { return config.Rate(n) * 1000 }
 	r.line("reachable", "%s, by %d of %d authorities (%d answered)", choose(s.Reachable > 0, "yes", "no"), s.Reachable, f.authorities, s.Answered)
-	r.line("measured", "%s, by %d of %d authorities", choose(s.MeasuredKbit > 0, kbit(s.MeasuredKbit).String(), "not yet"), s.Measured, f.authorities)
+	if s.MeasuredKbit > 0 && s.Measured <= consensus.Faulty(f.authorities) { // a restart or an outage has cost them their readings
+		r.line("measured", "%v in an earlier epoch; %d of %d authorities have a reading now", kbit(s.MeasuredKbit), s.Measured, f.authorities)
+	} else {
+		r.line("measured", "%s, by %d of %d authorities", choose(s.MeasuredKbit > 0, kbit(s.MeasuredKbit).String(), "not yet"), s.Measured, f.authorities)
+	}
 	if !s.Listed {
 		r.line("listed", "no")
 		return

@@ -2,10 +2,17 @@ package embedded
 
 import (
 	"errors"
+	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// restoringName is a file that the manual's restore keeps in the folder while it exchanges the others.
+const restoringName = "RESTORING"
+
+var errRestoring = errors.New("a restore is under way or was interrupted, as the file " + restoringName + " says; run its commands again, from docs/database.md")
 
 // syncFound makes the database's files outlast a power cut. They may have just been copied in, and
 // Pebble takes all that it finds for saved. It leaves the lock's file alone, since closing that would free the lock.
@@ -13,15 +20,27 @@ func syncFound(files vfs.FS, dir string) error {
 	names, err := files.List(dir)
 	if err != nil {
 		return err
+	} else if slices.Contains(names, restoringName) {
+		return errRestoring
 	}
 	for _, name := range names {
 		if isTable(name) || isLog(name) || isManifest(name) || strings.HasPrefix(name, "OPTIONS-") || strings.HasPrefix(name, "marker.") {
-			if err := syncAndClose(files.OpenReadWrite(files.PathJoin(dir, name), vfs.WriteCategoryUnspecified)); err != nil {
+			if err := syncFile(files, files.PathJoin(dir, name)); err != nil {
 				return err
 			}
 		}
 	}
 	return syncAndClose(files.OpenDir(dir))
+}
+
+// syncFile takes a read-only file too, as Pebble does, though Windows cannot sync one.
+func syncFile(files vfs.FS, path string) error {
+	if err := syncAndClose(files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)); !errors.Is(err, fs.ErrPermission) {
+		return err
+	} else if err := syncAndClose(files.Open(path)); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
 }
 
 func syncAndClose(file vfs.File, err error) error {

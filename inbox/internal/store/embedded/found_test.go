@@ -2,6 +2,8 @@ package embedded
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"testing"
 
@@ -10,14 +12,19 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-func TestAPowerCutAfterARestoreLosesNothing(t *testing.T) {
+func restored(t *testing.T) *vfs.MemFS {
 	_, backup := savedFolders(t)
-	memory, quiet := vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
+	memory := vfs.NewCrashableMem()
 	for name, content := range backup { // as tar does, with no sync
 		file := testkit.Must(memory.Create(name, vfs.WriteCategoryUnspecified))
 		testkit.Must(file.Write(bytes.Clone(content)))
 		testkit.Must(0, file.Close())
 	}
+	return memory
+}
+
+func TestAPowerCutAfterARestoreLosesNothing(t *testing.T) {
+	memory, quiet := restored(t), slog.New(slog.DiscardHandler)
 	db := testkit.Must(Open(roomyDisk{memory}, "/", MaxMemory, quiet))
 	defer db.Close()
 	testkit.Must(0, put(t, db, "m99", []byte("since the restore")))
@@ -28,5 +35,33 @@ func TestAPowerCutAfterARestoreLosesNothing(t *testing.T) {
 	defer after.Close()
 	if rows := countRows(t, after); rows != savedRows+1 {
 		t.Errorf("%d rows are left of %d", rows, savedRows+1)
+	}
+}
+
+// readOnlyTables is what a user other than root sees of tables with the mode 0400.
+type readOnlyTables struct{ vfs.FS }
+
+func (r readOnlyTables) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if isTable(name) {
+		return nil, fs.ErrPermission
+	}
+	return r.FS.OpenReadWrite(name, category, options...)
+}
+
+func TestReadOnlyTablesAreSyncedAndOpened(t *testing.T) {
+	memory, quiet := restored(t), slog.New(slog.DiscardHandler)
+	defer testkit.Must(Open(roomyDisk{readOnlyTables{memory}}, "/", MaxMemory, quiet)).Close()
+	after := testkit.Must(Open(roomyDisk{memory.CrashClone(vfs.CrashCloneCfg{})}, "/", MaxMemory, quiet))
+	defer after.Close()
+	if rows := countRows(t, after); rows != savedRows {
+		t.Errorf("%d rows are left of %d", rows, savedRows)
+	}
+}
+
+func TestAStoreInMidRestoreIsRefused(t *testing.T) {
+	memory := vfs.NewMem()
+	testkit.Must(0, testkit.Must(memory.Create(restoringName, vfs.WriteCategoryUnspecified)).Close())
+	if _, err := Open(roomyDisk{memory}, "/", MaxMemory, slog.New(slog.DiscardHandler)); !errors.Is(err, errRestoring) {
+		t.Errorf("opening it gave %v", err)
 	}
 }
