@@ -47,13 +47,17 @@ func (t *Tracker) Run(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	}
+	t.followUntil(ctx, func() bool { return false })
+	return nil
+}
+
+func (t *Tracker) followUntil(ctx context.Context, done func() bool) {
 	f := follower{Tracker: t, random: rand.New(rand.NewChaCha8(crypt.NewSecret())), saved: t.state(t.view.Load())}
 	f.authority = f.random.Int()
 	if t.cfg.Mirror == nil && t.Current() != nil { // nothing has vouched for the clock since it was saved
 		t.doubtsClock.Store(true)
 	}
-	for ctx.Err() == nil {
-		changed := t.Changed()
+	for changed := t.Changed(); ctx.Err() == nil && !done(); changed = t.Changed() {
 		wait := f.step(ctx)
 		f.save()
 		if wait <= 0 {
@@ -69,7 +73,6 @@ func (t *Tracker) Run(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-	return nil
 }
 
 // Ask runs a new tracker until it has a consensus. The tracker is nil only if cfg is wrong.
@@ -82,8 +85,12 @@ func Ask(ctx context.Context, cfg TrackerConfig) (*Tracker, *consensus.Document,
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	running.Go(func() { _ = tracker.Run(ctx) }) // it returns nil
+	running.Go(func() { tracker.followUntil(ctx, func() bool { return tracker.Current() != nil }) })
 	doc, err := tracker.Wait(ctx)
+	if err == nil && !tracker.Timely() { // it may be from one entry that is behind, while others are being asked
+		running.Wait()
+		doc = tracker.Current()
+	}
 	return tracker, doc, err
 }
 
