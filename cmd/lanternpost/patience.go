@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -14,6 +15,34 @@ type patience struct {
 }
 
 func (p *patience) moved() { p.moves.Add(1) }
+
+// onProgress calls tell now and then if the command has moved, until stop returns.
+func (p *patience) onProgress(tell func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var telling sync.WaitGroup
+	told := p.moves.Load()
+	telling.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case <-time.After(p.period()):
+			case <-ctx.Done():
+			}
+			if moves := p.moves.Load(); moves != told {
+				told = moves
+				tell()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		telling.Wait()
+	}
+}
+
+// period is the time between two looks.
+func (p *patience) period() time.Duration {
+	return max(min(p.timeout/20, time.Second), time.Millisecond)
+}
 
 // limit runs wait. It asks moved now and then for progress that nobody reports.
 func (p *patience) limit(ctx context.Context, moved func() bool, wait func(context.Context) error) error {
@@ -33,7 +62,7 @@ func (p *patience) limit(ctx context.Context, moved func() bool, wait func(conte
 
 // watch reports whether the timeout passed before ctx ended. It counts its own looks, so a command that was suspended has its time still.
 func (p *patience) watch(ctx context.Context, moved func() bool) bool {
-	period := max(min(p.timeout/20, time.Second), time.Millisecond)
+	period := p.period()
 	for still, moves := time.Duration(0), p.moves.Load(); still < p.timeout; {
 		select {
 		case <-time.After(period):

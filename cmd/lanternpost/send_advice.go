@@ -73,8 +73,10 @@ func isLocal(err error) bool {
 // adviceFor says what to do about err. answered is whether the conversation has ever reached its inbox.
 func adviceFor(err error, answered bool, again string) string {
 	then := "Then " + strings.ToLower(again[:1]) + again[1:]
-	switch {
-	case errors.As(err, new(*message.LossError)):
+	switch loss, lost := errors.AsType[*message.LossError](err); {
+	case lost && loss.LastMessage == 0 && loss.Files == 0 && !loss.EarlierFiles:
+		return "Nothing that you sent is gone. The conversation itself goes on, but this command stopped short. " + then
+	case lost:
 		return "If you need what is gone to arrive, send it again. The conversation itself goes on, but this command stopped short. " + then
 	case errors.Is(err, message.ErrForgotten):
 		return "An earlier run has probably delivered this text. The same command would now send it as a new message"

@@ -92,15 +92,21 @@ type source struct {
 
 var errBusyConversation = errors.New("another command is still using this conversation")
 
-// takeTurn waits for other commands to finish a job, and says so if that takes long.
+// takeTurn waits for other commands to finish a job, and says so if that takes long. Their progress counts as its own.
 func (s source) takeTurn(ctx context.Context, job string) (done func(), _ error) {
 	notice := time.AfterFunc(2*time.Second, func() { fmt.Fprintln(os.Stderr, "Waiting for another command that is using this conversation.") })
 	defer notice.Stop()
-	ctx, cancel := context.WithTimeout(ctx, s.patience.timeout)
-	defer cancel()
-	done, err := s.file.TakeTurn(ctx, job)
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = errBusyConversation
+	pulse := s.file.PulseOf(job)
+	var unlock func()
+	err := s.patience.limit(ctx, pulse.Heard, func(ctx context.Context) (err error) {
+		unlock, err = s.file.TakeTurn(ctx, job)
+		return err
+	})
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		return nil, errBusyConversation
+	} else if err != nil {
+		return nil, err
 	}
-	return done, err
+	stop := s.patience.onProgress(pulse.Beat)
+	return func() { stop(); unlock() }, nil
 }

@@ -96,14 +96,14 @@ func (l *line) showNew(ctx context.Context, replies []received, into string) err
 	}
 	var printed []message.Position
 	shown, err := l.showBatch(ctx, replies, into, func(reply received, paths []string) error {
-		if err := l.file.BeforeReply(ctx, conversation.ReplyWait); err != nil {
+		if err := l.file.BeforeShowing(ctx, reply.state, conversation.ReplyWait); err != nil {
 			return err
 		}
 		reply.repeated = l.file.WasShown(reply.state)
 		began := time.Now()
 		err := printForSource(reply, paths)
 		if err == nil && time.Since(began) >= conversation.ReplyWait { // a pager or a paused terminal shows it only now
-			err = l.file.BeforeReply(ctx, 0)
+			err = l.file.BeforeShowing(ctx, reply.state, 0)
 		}
 		if err == nil {
 			printed = append(printed, reply.state.Taken)

@@ -163,6 +163,9 @@ func (f *File) TakeTurn(ctx context.Context, job string) (done func(), err error
 	return config.Lock(ctx, f.path, job)
 }
 
+// PulseOf returns how the command that is doing a job shows the others that it is getting on.
+func (f *File) PulseOf(job string) *config.Pulse { return config.PulseOf(f.path, job) }
+
 // AskTurn is TakeTurn for a job that is safe without its turn, and only goes better with it.
 // It goes ahead after limit, since the other command may have been suspended.
 func (f *File) AskTurn(ctx context.Context, job string, limit time.Duration) (done func(), _ error) {

@@ -44,7 +44,7 @@ func TryLock(path, name string) (unlock func(), err error) {
 	if err := MakeDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	lock := flock.New(filepath.Join(filepath.Dir(path), hiddenPrefix(path)+name+"."+lockSuffix))
+	lock := flock.New(lockPath(path, name))
 	for {
 		if locked, err := lock.TryLock(); err != nil {
 			return nil, fmt.Errorf("locking %s: %w", path, err)
@@ -55,6 +55,10 @@ func TryLock(path, name string) (unlock func(), err error) {
 		}
 		_ = lock.Unlock() // its last holder has removed it
 	}
+}
+
+func lockPath(target, name string) string {
+	return filepath.Join(filepath.Dir(target), hiddenPrefix(target)+name+"."+lockSuffix)
 }
 
 func isInPlace(lock *flock.Flock) bool {
