@@ -77,7 +77,8 @@ func (s *Stream) Download(ctx context.Context, file File, to Destination, progre
 
 // DownloadFile is Download to the file at path, which it creates if need be. Use one path
 // for each File; calls with the same path take turns. Until the file is whole, a hidden, empty one
-// marks it, so there is no ErrUnchecked. After ErrRemoved it deletes the part that it had.
+// marks it, so there is no ErrUnchecked unless path cannot be read. After ErrRemoved it deletes the part
+// that it had, but leaves a file of full length that does not match the digest.
 func (s *Stream) DownloadFile(ctx context.Context, file File, path string, progress func(have int64)) error {
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		return err // before the lock makes the folder
@@ -93,9 +94,9 @@ func (s *Stream) DownloadFile(ctx context.Context, file File, path string, progr
 	}
 	defer to.Close() // Download syncs it
 	err = s.Download(ctx, file, to, progress)
-	if errors.Is(err, ErrUnchecked) { // it would have been shortened, had it been marked
-		return to.Sync()
-	} else if errors.Is(err, ErrRemoved) {
+	if inner, _ := file.inner(); errors.Is(err, ErrUnchecked) && inner.Digest == (message.Digest{}) {
+		return nil // it would have been shortened, had it been marked
+	} else if errors.Is(err, ErrRemoved) && to.isShort() {
 		return errors.Join(err, to.Close(), os.Remove(path), to.unmark())
 	}
 	return err
@@ -109,7 +110,7 @@ type markedFile struct {
 }
 
 func openMarked(path string, size int64) (markedFile, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return markedFile{}, err
 	}
@@ -124,6 +125,11 @@ func openMarked(path string, size int64) (markedFile, error) {
 func shortName(path string) string {
 	digest := sha256.Sum256([]byte(filepath.Base(path)))
 	return filepath.Join(filepath.Dir(path), fmt.Sprintf(".lanternpost-%x", digest[:8]))
+}
+
+func (f markedFile) isShort() bool {
+	info, err := f.Stat()
+	return err == nil && info.Size() < f.size
 }
 
 func (f markedFile) markPath() string { return shortName(f.Name()) + ".unfinished" }

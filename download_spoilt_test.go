@@ -45,4 +45,24 @@ func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
 	if err := stream.DownloadFile(ctx, earlierRelease, path, nil); err != nil {
 		t.Errorf("a finished file without a digest gave %v", err)
 	}
+	if err := stream.DownloadFile(ctx, file, path, nil); err != nil {
+		t.Errorf("a finished file gave %v", err)
+	}
+	testkit.Must(0, os.WriteFile(path, lastByteSpoilt, 0o600))
+	err := stream.DownloadFile(ctx, file, path, nil)
+	if left, _ := os.ReadFile(path); !errors.Is(err, lanternpost.ErrRemoved) || !bytes.Equal(left, lastByteSpoilt) {
+		t.Errorf("a spoilt file without a mark gave %v, and %d bytes are left", err, len(left))
+	}
+
+	failing := unsyncable{testkit.Must(os.Open(path))}
+	defer failing.Close()
+	if err := stream.Download(ctx, earlierRelease, failing, nil); !errors.Is(err, errUnsynced) || errors.Is(err, lanternpost.ErrUnchecked) {
+		t.Errorf("an unchecked copy that cannot be synced gave %v", err)
+	}
 }
+
+var errUnsynced = errors.New("the disk has failed")
+
+type unsyncable struct{ *os.File }
+
+func (unsyncable) Sync() error { return errUnsynced }

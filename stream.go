@@ -20,7 +20,8 @@ const MaxMessageSize = message.MaxSize
 // wraps one of these two together with its cause.
 var (
 	// ErrRefused means that this send did not save the message, and never will. A resumed stream returns it
-	// only once the inbox has shown that no earlier run had the message saved either. So does a repeated ResumeKey.
+	// only once the inbox has shown that no earlier run's copy is saved or can still arrive, as it does
+	// with ErrQuota, ErrForked and mostly ErrInboxFull. So does a repeated ResumeKey.
 	ErrRefused = message.ErrRefused
 	// ErrUnknown means that the message may be saved or not. See
 	// [Client.ResumeStream] for the safe way to send it again.
@@ -155,7 +156,7 @@ func (s *Stream) ID() string { return s.inner.State().ID().String() }
 
 // Send queues a copy of body, and returns without waiting for the receipt. It
 // blocks only while 1,024 messages or 4 MiB are waiting for theirs. An error
-// from Send itself wraps ErrRefused, or ErrUnknown if an earlier run may have had this number saved.
+// from Send itself wraps ErrRefused, or ErrUnknown if an earlier run may have sent this number.
 func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
 	s.client.core.health.setAsleep(false)
 	delivery, err := s.inner.Send(ctx, body)

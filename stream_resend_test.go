@@ -22,11 +22,11 @@ func TestWhatAnEarlierRunHadSavedIsNeverCalledRefused(t *testing.T) {
 	ended, end := context.WithCancel(ctx)
 	end()
 
-	// Once the inbox has shown what it holds, a later message can be refused.
+	// The inbox has shown what it holds, but the first run may have left a later message on its way.
 	again := testkit.Must(client.ResumeStream(stored))
 	testkit.Must(again.Send(ctx, []byte("tip")))
 	testkit.Must(0, errors.Join(again.Flush(ctx), again.Close()))
-	if _, err := again.Send(ctx, []byte("new")); !errors.Is(err, lanternpost.ErrRefused) {
+	if _, err := again.Send(ctx, []byte("new")); !errors.Is(err, lanternpost.ErrUnknown) || errors.Is(err, lanternpost.ErrRefused) {
 		t.Errorf("a new message on a closed stream gave: %v", err)
 	}
 

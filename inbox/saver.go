@@ -75,8 +75,14 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 			s.spools = slices.DeleteFunc(s.spools, func(body store.BodyID) bool { return body == incoming.Of })
 		}
 	}
+	if batch.First && batch.Age.Undated { // it is at least older than any later refusal
+		s.batch.Age.Heard = outcome.Fences
+	}
 	if outcome.Refusal == 0 && (confirm || outcome.File != 0) {
-		s.out.welcome = new(outcome.Welcome)
+		s.out.welcome, s.out.found = new(outcome.Welcome), nil
+		if outcome.File != 0 {
+			s.out.found = s.out.found.With(message.TagFile, message.Encode(nil, batch.File))
+		}
 		s.out.welcomed, s.out.last = true, outcome.Replies
 		s.out.due = s.out.due || outcome.Replies > s.out.sent.Number
 	}
@@ -90,6 +96,8 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 			additions = additions.With(message.TagChallenge, message.Encode(nil, outcome.Challenge))
 		} else if outcome.Refusal == message.ErrLost && !s.side {
 			additions = additions.With(message.TagRemains, message.Encode(nil, outcome.Remains))
+		} else if outcome.Refusal == message.ErrFenced || outcome.Fenced {
+			additions = additions.With(message.TagFence, message.Encode(nil, outcome.Fences))
 		}
 		s.refuse(message.Refusal{Code: outcome.Refusal, Held: outcome.Held}, additions)
 	}

@@ -22,7 +22,8 @@ const (
 // outbox is what a session has to send. It is under the session's lock.
 type outbox struct {
 	welcome *message.Welcome
-	receipt message.Position // or zero
+	found   message.Additions // of a finished upload's welcome: the other attachment that its commit found
+	receipt message.Position  // or zero
 	refusal *message.Frame
 	// cut says that a reply under way is not finished first, and linger hangs up after the refusal.
 	cut      bool
@@ -194,7 +195,7 @@ func (s *session) takeAnswer() (frames []message.Frame) {
 		s.out.edition, spares = edition, s.in.peers.spares(message.MaxSpares)
 	}
 	if s.out.welcome != nil {
-		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: s.out.welcome, Payload: spares.With(message.TagMoveTo, s.in.moveTo)})
+		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: s.out.welcome, Payload: append(spares.With(message.TagMoveTo, s.in.moveTo), s.out.found...)})
 		spares = nil
 	}
 	if s.out.receipt.Number != 0 {

@@ -216,7 +216,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 	if err == nil {
 		s.batch = store.Batch{
 			Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, Download: hello.Download,
-			Work: hello.Work, First: true, After: hello.Saved, Marks: hello.Marks, Recall: hello.Recall, Finished: hello.Finished,
+			Work: hello.Work, First: true, After: hello.Saved, Marks: hello.Marks, Recall: hello.Recall, Finished: hello.Finished, Age: hello.Age,
 		}
 		if hello.Rejoin != 0 {
 			s.batch.Rejoin = new(hello.Rejoin - 1)

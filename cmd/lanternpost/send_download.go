@@ -33,18 +33,24 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 		return nil, err
 	}
 	var to lanternpost.Destination = &savedFile{size: file.Size}
-	closePart := func() error { return nil }
+	var part *partialFile
 	if !exists(path) {
-		part, err := os.OpenFile(path+partSuffix, os.O_RDWR|os.O_CREATE, 0o600)
+		opened, err := os.OpenFile(path+partSuffix, os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
 			return nil, err
 		}
-		to, closePart = partialFile{part, path, file.Size}, part.Close
+		part = &partialFile{File: opened, final: path, size: file.Size}
+		to = part
 	}
 	err := l.transfer(ctx, file.Name, file.Size, func(ctx context.Context, report func(int64)) error {
 		return l.Download(ctx, file, to, report)
 	})
-	_ = closePart() // a finished one is closed already
+	if part != nil {
+		if err == nil && !part.ended { // an earlier run's, which matches the inbox's digest
+			err = part.finish()
+		}
+		_ = part.Close() // a finished one is closed already
+	}
 	// Only a whole file has its final name, so an unchecked one is either that or a spoilt part.
 	if err == nil || errors.Is(err, lanternpost.ErrRemoved) || errors.Is(err, lanternpost.ErrUnchecked) {
 		err = dropPart(path)

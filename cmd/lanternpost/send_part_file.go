@@ -22,6 +22,7 @@ type partialFile struct {
 	*os.File
 	final string
 	size  int64
+	ended bool // this run has written its last byte. The length may be that of a spoilt copy.
 }
 
 func digestPath(final string) string {
@@ -35,7 +36,7 @@ func digestOf(content io.Reader) ([]byte, error) {
 }
 
 // Write implements lanternpost.Destination.
-func (p partialFile) Write(piece []byte) (int, error) {
+func (p *partialFile) Write(piece []byte) (int, error) {
 	offset, err := p.Seek(0, io.SeekCurrent)
 	if err == nil && offset+int64(len(piece)) == p.size {
 		var digest []byte
@@ -46,13 +47,22 @@ func (p partialFile) Write(piece []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return p.File.Write(piece)
+	written, err := p.File.Write(piece)
+	p.ended = offset+int64(written) == p.size
+	return written, err
 }
 
 // Sync implements lanternpost.Destination.
-func (p partialFile) Sync() error {
-	written, err := p.Seek(0, io.SeekCurrent)
-	if err := errors.Join(err, p.File.Sync()); err != nil || written < p.size {
+func (p *partialFile) Sync() error {
+	if !p.ended {
+		return p.File.Sync()
+	}
+	return p.finish()
+}
+
+// finish gives a part that is known to be whole its final name.
+func (p *partialFile) finish() error {
+	if err := p.File.Sync(); err != nil {
 		return err
 	}
 	if err := errors.Join(p.Close(), os.Rename(p.Name(), p.final), config.SyncDir(filepath.Dir(p.final))); err != nil {
@@ -75,7 +85,7 @@ func finishIfWhole(final string) error {
 	if got, err := digestOf(part); err != nil || !bytes.Equal(got, want) {
 		return err
 	}
-	return partialFile{File: part, final: final}.Sync()
+	return (&partialFile{File: part, final: final}).finish()
 }
 
 // dropPart removes what is left of an unfinished download.

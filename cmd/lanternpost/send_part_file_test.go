@@ -26,7 +26,7 @@ func TestAWholeDownloadIsFoundAfterItsReplyIsDeleted(t *testing.T) {
 	} {
 		into := t.TempDir()
 		final := filepath.Join(into, savedPrefix(reply)+"-minutes")
-		part := partialFile{testkit.Must(os.Create(final + partSuffix)), final, int64(len("minutes"))}
+		part := &partialFile{File: testkit.Must(os.Create(final + partSuffix)), final: final, size: int64(len("minutes"))}
 		for _, piece := range c.written {
 			testkit.Must(part.Write([]byte(piece)))
 		}

@@ -131,7 +131,10 @@ func (s *Stream) attach(ctx context.Context, a Attachment, state State, begun bo
 	stopAtLoss()
 	defer context.AfterFunc(s.ctx, stopAtLoss)()
 	state.File = s.State().File
-	upload := s.openSide(untilLoss, state)
+	s.mu.Lock()
+	repeated := s.mayRepeat(a.ResumeKey)
+	s.mu.Unlock()
+	upload := s.openSide(untilLoss, state, repeated)
 	defer func() { upload.Close() }()
 
 	if begun && a.Size > resendBytes {
@@ -157,7 +160,7 @@ func (s *Stream) attach(ctx context.Context, a Attachment, state State, begun bo
 		if welcome.File != 0 {
 			return s.finish(ctx, upload, held)
 		} else if held.Number > 0 {
-			upload = s.openSide(untilLoss, state)
+			upload = s.openSide(untilLoss, state, repeated)
 		}
 	}
 	if err := a.send(ctx, upload, state.Saved.Number); err != nil {

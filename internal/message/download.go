@@ -63,7 +63,7 @@ func (s *Stream) download(ctx context.Context, file File, to Destination, progre
 	// What followed the last sync comes again, since a power cut may have spoilt it.
 	state := s.sideState()
 	state.Download, state.Taken.Number = file.Reply, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks)
-	download := s.openSide(s.life, state)
+	download := s.openSide(s.life, state, false)
 	defer download.Close()
 
 	err = download.copyChunks(ctx, file, state.Taken.Number, to, progress)
@@ -91,11 +91,11 @@ func settleWithout(file File, to Destination, gone error) error {
 	if file.Size > 0 {
 		content, readable := to.(io.ReaderAt)
 		if !readable || file.Digest == (Digest{}) {
-			return ErrUnchecked
+			return cmp.Or(to.Sync(), ErrUnchecked) // the copy is kept, so it must last
 		}
 		sum := sha256.New()
 		if _, err := io.Copy(sum, io.NewSectionReader(content, 0, file.Size)); err != nil {
-			return fmt.Errorf("%w: %w", ErrUnchecked, err)
+			return cmp.Or(to.Sync(), fmt.Errorf("%w: %w", ErrUnchecked, err))
 		} else if Digest(sum.Sum(nil)) != file.Digest {
 			return gone
 		}

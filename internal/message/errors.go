@@ -27,16 +27,17 @@ const (
 	ErrForgotten
 	ErrRecall
 	ErrStale
+	ErrFenced
 
 	// LastCode is the highest that this version knows.
-	LastCode = ErrStale
+	LastCode = ErrFenced
 	// firstTemporary starts the codes that later versions may add, and after which a source tries again.
 	firstTemporary Code = 128
 )
 
 // Temporary reports whether a source tries again by itself after this refusal.
 func (c Code) Temporary() bool {
-	return c == ErrBusy || c == ErrCrowded || c == ErrWork || c == ErrMoved || c == ErrRecall || c == ErrStale || c >= firstTemporary
+	return c == ErrBusy || c == ErrCrowded || c == ErrWork || c == ErrMoved || c == ErrRecall || c == ErrStale || c == ErrFenced || c >= firstTemporary
 }
 
 var codes = map[Code]struct{ name, text string }{
@@ -57,6 +58,7 @@ var codes = map[Code]struct{ name, text string }{
 	ErrForgotten: {"forgotten", "the message's number is too far back for the inbox to tell whether it is a repeat"},
 	ErrRecall:    {"recall", "the inbox has another copy of its store, and asks what the source has had"},
 	ErrStale:     {"stale", "the upload was begun so many files ago that it may be a late copy of one that is saved"},
+	ErrFenced:    {"fenced", "the inbox has refused this before, and asks whether it is being sent anew"},
 }
 
 // Is lets ErrForgotten pass for ErrForked, since a source goes on from both in the same way.
@@ -83,10 +85,13 @@ var (
 )
 
 // refusedError is ErrRefused with its cause.
-type refusedError struct{ cause error }
+type refusedError struct {
+	cause  error
+	fenced bool // the inbox has said that no other copy can arrive either
+}
 
 func (e refusedError) Error() string   { return fmt.Sprintf("%v: %v", ErrRefused, e.cause) }
 func (e refusedError) Unwrap() []error { return []error{ErrRefused, e.cause} }
 
-func refused(cause error) error { return refusedError{cause} }
+func refused(cause error) error { return refusedError{cause: cause} }
 func unknown(cause error) error { return fmt.Errorf("%w: %w", ErrUnknown, cause) }

@@ -17,9 +17,9 @@ func (c *connection) greet() Frame {
 	}
 	c.told, c.toldFile = Progress{Taken: s.state.Taken, Kept: s.state.Kept}, s.state.File
 	c.lastReply, c.poll, s.carrier = s.state.Taken.Number, s.lastPoll, c
-	state, recalling, finished := s.state, s.recalling, s.finished
+	state, recalling, finished, age := s.state, s.recalling, s.finished, s.age()
 	s.mu.Unlock()
-	return state.helloFrame(c.secure, recalling, finished)
+	return age.addTo(state.helloFrame(c.secure, recalling, finished))
 }
 
 // collect appends what is due to frames, and counts the messages in flight.
@@ -145,6 +145,9 @@ func (c *connection) onWelcome(body []byte) error {
 		s.askingAgain, s.recalling, c.watchdog.askedAt = false, false, time.Time{}
 	}
 	c.welcomed, c.polled, c.lastWaiting, s.foundBeside = true, false, welcome.Replies, c.toldFile
+	if found, _, err := Decode[Position](additions.Get(TagFile)); err == nil { // it may have crossed a progress frame
+		s.foundBeside = found
+	}
 	s.answeredPoll, s.toldKept = max(s.answeredPoll, c.poll), c.told.Kept
 	s.welcome, s.trouble, s.state.Expires, s.state.Work, s.state.Rejoin = &welcome, nil, welcome.Expires, 0, 0
 	if _, due := c.progress(); due {
@@ -195,6 +198,14 @@ func (c *connection) onRefusal(body []byte) error {
 		}
 	case ErrStale:
 		s.finished = refusal.Held.Number
+	case ErrFenced:
+		if s.heardFences, _, err = Decode[uint64](additions.Get(TagFence)); err != nil {
+			return err
+		} else if !c.repeats {
+			c.reassign(nil) // no copy is on its way
+		}
+	case ErrQuota, ErrFull:
+		s.fenced = additions.Get(TagFence) != nil
 	case ErrMoved:
 		if named := hostPorts(additions.Get(TagPlaces)); len(named) > 0 {
 			s.places.sentTo = named[0]

@@ -59,7 +59,7 @@ type Refusal struct {
 const (
 	tagSignature = 1 // in a hello: the stream's public key, and its signature
 	tagSecret    = 2 // in the hello of a stream that an earlier version began: its secret and expiry
-	// TagFile is a progress's Position of the last finished attachment.
+	// TagFile is a progress's Position of the last finished attachment. A finished upload's welcome names the one that it answers.
 	TagFile = 3
 	// TagMoveTo is a welcome's HOST:PORT that is to be the inbox's address from now on.
 	TagMoveTo = 4
@@ -78,4 +78,8 @@ const (
 	tagFetched = 12
 	// tagFinished dates an upload's hello, by how many attachments the source has been told are finished.
 	tagFinished = 13
+	// tagWantsFence is in each hello of a source that can take ErrFenced, and holds its Age's WantsFence.
+	tagWantsFence = 14
+	// TagFence counts the refusals that the inbox has fenced. It is in those, in ErrFenced, and in the hellos after that.
+	TagFence = 15
 )

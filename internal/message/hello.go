@@ -59,6 +59,7 @@ type Greeting struct {
 	Recall Recall
 	// Finished is how many attachments an upload's source has heard of. It is nil if that cannot take ErrStale.
 	Finished *uint64
+	Age      Age
 }
 
 // ParseHello reads the body of a hello that arrived on secure, which Server.Accept returned.
@@ -74,6 +75,7 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 	if finished, _, err := Decode[uint64](additions.Get(tagFinished)); err == nil {
 		greeting.Finished = &finished
 	}
+	greeting.Age = greeting.age(additions)
 	if old, _, err := Decode[secretProof](additions.Get(tagSecret)); err == nil {
 		greeting.Stream, greeting.Expiry = IDOf(old.Secret, old.Expiry), old.Expiry
 		return greeting, nil

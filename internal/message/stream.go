@@ -19,14 +19,15 @@ type DialAt func(ctx context.Context, hostPort string) (net.Conn, error)
 // safe for concurrent use.
 type Stream struct {
 	// Fixed at construction.
-	route   Route
-	parent  *Stream         // of a transfer; its lock may be taken under the transfer's
-	life    context.Context // ends with Close. Transfers last that long, since a refusal of the stream is none of theirs.
-	endLife context.CancelCauseFunc
-	ctx     context.Context // ends with the stream, and holds the reason
-	cancel  context.CancelCauseFunc
-	stopped chan struct{} // closed once every goroutine has returned
-	wake    chan struct{} // tells the writer to look again
+	route    Route
+	repeated bool            // an earlier upload had this one's key
+	parent   *Stream         // of a transfer; its lock may be taken under the transfer's
+	life     context.Context // ends with Close. Transfers last that long, since a refusal of the stream is none of theirs.
+	endLife  context.CancelCauseFunc
+	ctx      context.Context // ends with the stream, and holds the reason
+	cancel   context.CancelCauseFunc
+	stopped  chan struct{} // closed once every goroutine has returned
+	wake     chan struct{} // tells the writer to look again
 	// These hold a token for each transfer whose turn it is.
 	uploads, downloads chan struct{}
 
@@ -59,6 +60,8 @@ type Stream struct {
 	askingAgain bool            // a transfer has met a loss, and no new connection has been welcomed since
 	recalling   bool            // the inbox has asked for a whole Recall
 	finished    uint64          // the attachments that ErrStale has told an upload of
+	heardFences uint64          // the count that ErrFenced last gave
+	fenced      bool            // the refusal that ended the stream stops every copy of what it refused
 	midFrame    bool            // a frame has begun to arrive, and neither it nor a later one has ended
 	crawls      uint            // how often a message or reply has been given up as too slow, since the last that got through
 	trouble     error           // why the last connection failed; nil once one works
@@ -130,7 +133,7 @@ func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
 	if err := s.await(ctx, func() bool {
 		return ctx.Err() == nil && s.ctx.Err() == nil && WindowOpen(len(s.queue), s.queueBytes)
 	}); err != nil {
-		return nil, s.unsent(s.state.Saved.Number+uint64(len(s.queue))+1, err)
+		return nil, s.unsent(err)
 	}
 	last := s.state.Saved
 	if len(s.queue) > 0 {
@@ -277,15 +280,15 @@ func (s *Stream) settle(outcome error) {
 }
 
 // end settles the whole queue. A message is refused only if no copy of it can
-// still arrive: it never left, or left only by refusedOn, where the inbox refused it.
+// still arrive: it never left, or left only by refusedOn, where the inbox refused it, or is fenced off.
 func (s *Stream) end(cause error, refusedOn *connection) {
 	s.cancel(cause)
 	s.announce()
 	cause = context.Cause(s.ctx)
 	for len(s.queue) > 0 {
 		outcome := unknown(cause)
-		if sent := s.queue[0].firstSent; sent == nil || sent == refusedOn {
-			outcome = s.unsent(s.queue[0].position.Number, cause)
+		if sent := s.queue[0].firstSent; sent == nil || sent == refusedOn || s.fenced {
+			outcome = s.unsent(cause)
 		}
 		if s.unsaved == nil {
 			s.unsaved = outcome

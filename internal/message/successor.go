@@ -172,7 +172,7 @@ func (c *connection) sendAhead() error {
 	}
 	s := c.stream
 	s.mu.Lock()
-	state, finished, frames, size := s.state, s.finished, []Frame{{}}, 0
+	state, finished, age, frames, size := s.state, s.finished, s.age(), []Frame{{}}, 0
 	c.ahead, c.lastReply = &state, state.Taken.Number
 	c.told, c.toldFile = Progress{Taken: state.Taken, Kept: state.Kept}, state.File
 	for _, delivery := range s.queue {
@@ -184,7 +184,7 @@ func (c *connection) sendAhead() error {
 		c.written++
 	}
 	s.mu.Unlock()
-	frames[0] = state.helloFrame(c.secure, false, finished)
+	frames[0] = age.addTo(state.helloFrame(c.secure, false, finished))
 	err := WriteFrames(c.secure, frames...)
 	if err == nil {
 		err = c.secure.(*earlySource).awaitHandshake()

@@ -66,7 +66,8 @@ func (s *Stream) sideState() State {
 }
 
 // openSide starts such a sequence, at the process that the stream itself uses. It ends with ctx.
-func (s *Stream) openSide(ctx context.Context, state State) *Stream {
+// repeated says that an earlier upload may have had its key.
+func (s *Stream) openSide(ctx context.Context, state State, repeated bool) *Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	known := places{spares: s.places.spares}
@@ -77,7 +78,7 @@ func (s *Stream) openSide(ctx context.Context, state State) *Stream {
 	route.Sleep = nil     // a transfer goes on to its end
 	route.Resumed = false // Attach allows for that
 	side := newStream(ctx, state, route)
-	side.parent, side.places = s, known
+	side.parent, side.places, side.repeated = s, known, repeated
 	s.transfers = append(s.transfers, side)
 	go func() {
 		side.run()

@@ -23,6 +23,7 @@ type Batch struct {
 	message.Marks
 	Recall   message.Recall // of a connection's first
 	Finished *uint64        // as in message.Greeting
+	Age      message.Age
 	Messages []Incoming
 	// Arriving says that more of the attachment, or else of the body Spool, is slowly coming in.
 	Arriving bool
@@ -47,6 +48,8 @@ type Outcome struct {
 	message.Welcome
 	Saved     message.Position // how far the batch is saved, now or earlier
 	Refusal   message.Code     // why no further, or 0
+	Fenced    bool             // no connection that exists by now can save what it refuses
+	Fences    uint64           // how many refusals of the stream have been fenced
 	Challenge message.Challenge
 	Remains   message.Remains // with ErrLost
 	Known     bool            // the stream has exchanged something or begun to, and did not come with a flood
@@ -69,6 +72,7 @@ func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 		stream.Late = stream.Late && t.spaceIsShort()
 		stream.lastUntil(message.DayOf(t.earliest.Add(message.Lifetime)) + 1)
 		outcome := t.append(stream, batch)
+		outcome.Fences = stream.Fences.count()
 		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)
 		return outcome, nil
 	})
@@ -177,7 +181,7 @@ func (t *txn) extend(s *stream, hashes openTrail, batch Batch, save func(Incomin
 		isNew := incoming.Number > hashes.Count
 		switch {
 		case isNew:
-			outcome.Refusal = save(incoming)
+			outcome.Refusal, outcome.Fenced = s.saveUnlessFenced(batch, func() message.Code { return save(incoming) })
 		case !hashes.knows(incoming.Number):
 			outcome.Refusal = message.ErrForgotten
 		case incoming.Ends() && !hashes.holds(incoming.Position):

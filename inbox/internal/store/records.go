@@ -72,6 +72,7 @@ type streamRecord struct {
 	Inherited uint64           // replies from before format 4
 	Dismissed uint64           // replies up to this one are deleted as soon as they are taken
 	LastFile  message.Position // the last finished attachment: its place, and its ID
+	Fences    fences
 
 	Messages trail // their hashes
 	Replies  trail // their tags, each with the digest of its key if it is from before format 4
@@ -92,7 +93,8 @@ func (r *indexRecord) fields(c *codec) { numbers(c, &r.Time) }
 func (r *streamRecord) fields(c *codec) {
 	numbers(c, &r.Expiry)
 	hasKeys, uploading, answered := r.Keys.Count > 0, r.Declared != 0, r.Inherited != r.Replies.Count
-	c.flags(&r.Late, &r.Banned, &hasKeys, &uploading, &r.Outlined, &answered)
+	fenced := len(r.Fences.Latest) > 0
+	c.flags(&r.Late, &r.Banned, &hasKeys, &uploading, &r.Outlined, &answered, &fenced)
 	numbers(c, &r.Sent.Bytes, &r.Sent.Borrowed, &r.Received.Bytes, &r.Received.Borrowed, &r.Entries)
 	numbers(c, &r.Lost, &r.Kept, &r.Dismissed)
 	c.positions(&r.LastFile)
@@ -112,6 +114,9 @@ func (r *streamRecord) fields(c *codec) {
 		c.damaged = c.damaged || r.Inherited == r.Replies.Count
 	} else {
 		r.Inherited = r.Replies.Count
+	}
+	if fenced {
+		r.Fences.fields(c)
 	}
 	count := uint8(len(r.Newest))
 	if c.byte(&count); c.reading {

@@ -1,0 +1,41 @@
+package message
+
+// Age shows an inbox whether a hello was made after a refusal. One that was not may be a crashed run's, which an
+// exit delivers late. The order of arrival cannot show that, since a hello can be as late as its messages.
+type Age struct {
+	// Heard is how many fenced refusals the inbox has told this run of.
+	Heard uint64
+	// Reached is how many messages the source knew to be saved, or for an upload how many files.
+	Reached uint64
+	// WantsFence says that other copies of what follows may be on their way, which a refusal must stop.
+	WantsFence bool
+	// Undated is set for a source of an earlier release, which cannot take ErrFenced.
+	Undated bool
+}
+
+// age is called with the lock held. It leaves out what the rest of a hello says.
+func (s *Stream) age() Age {
+	return Age{Heard: s.heardFences, WantsFence: s.route.Resumed || s.repeated}
+}
+
+func (a Age) addTo(hello Frame) Frame {
+	additions := Additions(hello.Payload).With(tagWantsFence, Encode(nil, a.WantsFence))
+	if a.Heard != 0 {
+		additions = additions.With(TagFence, Encode(nil, a.Heard))
+	}
+	hello.Payload = additions
+	return hello
+}
+
+func (g Greeting) age(additions Additions) Age {
+	wants, _, absent := Decode[bool](additions.Get(tagWantsFence))
+	age := Age{Reached: g.Saved.Number, WantsFence: wants, Undated: absent != nil}
+	age.Heard, _, _ = Decode[uint64](additions.Get(TagFence)) // or else zero
+	if g.Side() {
+		age.Reached = 0
+		if g.Finished != nil {
+			age.Reached = *g.Finished
+		}
+	}
+	return age
+}

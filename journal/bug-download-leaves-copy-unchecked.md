@@ -1,0 +1,16 @@
+# `DownloadFile` did not check a copy that it could have, and `Download` did not sync one that it could not
+
+Status: fixed
+
+**Found by** the model that tried the fix of [spoilt-download](bug-spoilt-download.md), from reading.
+
+**How it showed.** With the file gone from the inbox, `DownloadFile` returned nil for a spoilt file of full length that had no mark, although the ID held a digest. `Download` told the app to keep an unchecked copy that it had not synced.
+
+**Cause.** `DownloadFile` opened its file only for writing, and took every `ErrUnchecked` for success. `Download` synced only before it returned nil.
+
+**Fix.** `DownloadFile` reads the file. One that does not match gives `ErrRemoved` and stays, since its user may have edited it. `Download` syncs before `ErrUnchecked`.
+That sync alone would have given a spoilt part of `replies --into` its final name, so a part now takes that only once this run has written its end, or a digest has confirmed it.
+
+**Tests.** `TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked` and `TestASyncAloneGivesNoPartItsFinalName`.
+
+**Rejected.** A program that follows the third release's manual repeats `Download` on `ErrUnchecked`, until it takes the upgrade step. The only answers that stop it are nil, which may be false, and `ErrRemoved`, on which it deletes what may be the only copy.
