@@ -10,7 +10,7 @@ The upload saves a file between nearly every other command's start and its refus
 **Fix.** A command whose loss was not stored holds back the other commands' progress, and asks the inbox again from the file's present state. It tells that loss too, if it differs, and stores it.
 The others wait for at most 30 s, in case it has been suspended. The condition in `Advance` keeps that safe.
 
-**Tests.** `TestALossIsToldOnceThoughAnotherCommandHasMovedOn`, and `bench/bugs/loss-told-again.sh`, in which each source is now stopped once. Before, six of eight were stopped three to eight times.
+**Tests.** `TestALossIsToldOnceThoughAnotherCommandHasMovedOn`, and `bench/blackbox/loss-told-again.sh`, in which each source is now stopped once. Before, six of eight were stopped three to eight times.
 A case of `TestCommandsThatOverlap` expected the next command to tell a loss again. It now demands that the first tells it and the next does not.
 
 **Cost.** Such a command makes one more connection, and an upload pauses between two files for that long.

@@ -35,7 +35,7 @@ Ignoring the cells that pass the queue as chat when judging gaps gained nothing,
 so one timeout sent up to 200 of them again. An exit's window now starts at 32 cells (`TestAnExitsFirstWindowDoesNotSwampASlowLine`). That costs a long download about two more round trips.
 
 Of 20 downloads at 64 and 96 kbit/s, 8 had from 63 to 339 cells arrive twice before the change, and none had over 2 after it. A download at 200 kbit/s with `--timeout 6s` gave up in 1 run of 4 before, and in none of 28 after.
-The script then passed both of two runs, with at most 1.22 times each reply's size on the line. `bench/bugs/slow-line.sh` plays a shorter form of it.
+The script then passed both of two runs, with at most 1.22 times each reply's size on the line. `bench/blackbox/slow-line.sh` plays a shorter form of it.
 
 These ran twice each through the commands, on real processes, and all finished.
 
