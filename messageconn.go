@@ -31,8 +31,8 @@ func (c *Client) streamDialer(state message.State) message.Dial {
 // streamCircuit is what a stream asks of its circuit besides its bytes.
 type streamCircuit interface {
 	message.Circuit
+	message.Outgoing
 	Expired() bool
-	ExitIsFull() bool
 	Severed() bool
 	Lend()
 	Converse(small bool)

@@ -15,6 +15,9 @@ It now does if the next exit was full at that time, which `TestAKeptCircuitOutli
 A full entry, or four full middles, still cost the stream its place. To keep the old circuit on an entry's word would hand that entry the choice of exit. So the next circuit now says that it is an *heir*, and an honest entry or middle admits it though full,
 since the old one is about to end. A hostile entry gains nothing, because the old circuit ends either way. Entries of the last release take an heir for a repair, and so admit it too. Its middles ignore the flag.
 
+At first no app had heirs. The library's wrapper of a circuit lacked the method `Handover`, which the stream only looked for at run time, and the tests went around that wrapper.
+The model that tried the fix on real processes, with the script break-client/02, saw all three sources stop at their term's end. The wrapper now embeds the interface that the stream looks for, and the two tests use the public client, and fail without that.
+
 **Tests.** `TestAStreamKeepsItsPlaceAtAFullEntryFromTermToTerm` and `TestAStreamKeepsItsPlaceAmongFullMiddlesFromTermToTerm` fail without heirs. They replace a test whose entry refused every second circuit, which is just the hostile one. `TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull` fails without the fix. `TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad` holds the old rule.
 
 **Cost.** Whoever keeps most exits full can keep the streams that its own exit has. It would get all newcomers that are served anyway. Heirs may use half of a relay's memory for repairs, and pass one whose line is full. The entry learns which circuits they are, and any client can claim to have one.

@@ -7,6 +7,14 @@ import (
 	"time"
 )
 
+// Outgoing is what a stream asks of its circuits when a term ends.
+type Outgoing interface {
+	// Handover returns the context in which to dial the circuit for which this one will be given up.
+	Handover(context.Context) context.Context
+	// ExitIsFull reports whether the exit has refused the circuit for load.
+	ExitIsFull() bool
+}
+
 // offerNext sends a connection of the next term, or nil if none could be made. While that term's exit itself refuses
 // for load, this connection goes on, and the same draw is tried again. No one other relay can feign that refusal.
 func (c *connection) offerNext(to chan<- *connection) {
@@ -25,9 +33,7 @@ func (c *connection) offerNext(to chan<- *connection) {
 	})
 	var next *connection
 	ctx := c.ctx
-	if circuit, ok := c.raw.(interface {
-		Handover(context.Context) context.Context
-	}); ok {
+	if circuit, ok := c.raw.(Outgoing); ok {
 		ctx = circuit.Handover(ctx)
 	}
 	for failures := 1; c.ctx.Err() == nil; failures++ {
@@ -67,6 +73,6 @@ func (c *connection) exitIsFull() bool {
 	if c == nil {
 		return false
 	}
-	circuit, ok := c.raw.(interface{ ExitIsFull() bool })
+	circuit, ok := c.raw.(Outgoing)
 	return ok && circuit.ExitIsFull()
 }

@@ -4,11 +4,19 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/rig"
 )
 
 // chatInACrowd has a stream chat for over two terms, while a crowd keeps a relay full. It returns the longest wait.
 func (n *Network) chatInACrowd(t *testing.T, full *Node) time.Duration {
-	s, address := n.newSource(t, n.hostInbox(new(atomic.Bool))), n.Host(echoStream)
+	var circuits atomic.Int32
+	app := n.libraryClient(func(string, *client.Conn) { circuits.Add(1) })
+	defer app.Close()
+	stream := testkit.Must(app.OpenStream(n.hostInbox(new(atomic.Bool)).String()))
+	s, address := &source{stream: rig.Inside(stream)}, n.Host(echoStream)
 	s.send(t, time.Minute)
 	newcomer := func() {
 		crowd, _ := n.newSession()
@@ -25,8 +33,8 @@ func (n *Network) chatInACrowd(t *testing.T, full *Node) time.Duration {
 			newcomer()
 		}
 	})
-	if after := full.Stats().EntryCircuits; after > before+1 || len(s.circuits()) < 3 {
-		t.Errorf("the relay was full with %d circuits and has %d, and the stream has had %d", before, after, len(s.circuits()))
+	if after := full.Stats().EntryCircuits; after > before+1 || circuits.Load() < 3 {
+		t.Errorf("the relay was full with %d circuits and has %d, and the stream has had %d", before, after, circuits.Load())
 	}
 	return longest
 }

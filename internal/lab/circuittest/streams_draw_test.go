@@ -15,24 +15,29 @@ import (
 	"lanternpost/internal/rig"
 )
 
+// libraryClient returns a client as an app has it. The first node must be an entry.
+func (n *Network) libraryClient(onCircuit func(user string, circuit *client.Conn)) *lanternpost.Client {
+	entry := n.Nodes[0].Listed
+	cfg := lanternpost.Config{Entries: []lanternpost.Entry{{Key: entry.ID.String(), Address: entry.Addr.String()}}, MemoryOnly: true, Proxy: "direct"}
+	for _, a := range n.Authorities {
+		cfg.Authorities = append(cfg.Authorities, lanternpost.Authority{Key: a.ID.String(), Address: a.Address})
+	}
+	socket, _ := n.Socket(100)
+	*rig.Of(&cfg) = rig.Hooks{Socket: socket, NoTunnel: true, OnCircuit: onCircuit}
+	return testkit.Must(lanternpost.New(cfg))
+}
+
 // It runs in virtual time, since a relay that a busy machine holds up is rightly left for another.
 func TestEachStreamDrawsItsOwnExitOnce(t *testing.T) {
 	t.Parallel()
 	Simulate(t, append(withEntries(2), Spec{Side: consensus.Exit, Mbit: 100}), func(t *testing.T, n *Network) {
-		entry := n.Nodes[0].Listed
-		cfg := lanternpost.Config{Entries: []lanternpost.Entry{{Key: entry.ID.String(), Address: entry.Addr.String()}}, MemoryOnly: true, Proxy: "direct"}
-		for _, a := range n.Authorities {
-			cfg.Authorities = append(cfg.Authorities, lanternpost.Authority{Key: a.ID.String(), Address: a.Address})
-		}
 		var mu sync.Mutex
 		entries, exits := map[keys.ID]bool{}, map[keys.ID]bool{}
-		socket, _ := n.Socket(100)
-		*rig.Of(&cfg) = rig.Hooks{Socket: socket, NoTunnel: true, OnCircuit: func(_ string, circuit *client.Conn) {
+		c := n.libraryClient(func(_ string, circuit *client.Conn) {
 			mu.Lock()
 			defer mu.Unlock()
 			entries[circuit.Path().Entry.ID], exits[circuit.Path().Exit.ID] = true, true
-		}}
-		c := testkit.Must(lanternpost.New(cfg))
+		})
 		defer c.Close()
 		inbox := n.hostInboxBehind(func(conn net.Conn) net.Conn { return conn }).String()
 		use := func(stream *lanternpost.Stream) lanternpost.StreamState {
