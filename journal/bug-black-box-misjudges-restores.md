@@ -12,3 +12,6 @@ The service read the rest before the source had reconnected, and the source was 
 A source that goes on untold is still reported at the end.
 
 **Test.** New cases in `TestEachPlantedFaultIsFoundAndNothingElse`, whose earlier cases are unchanged.
+
+**Checked** by a second tester, a model, who planted losses and repeats in records. `maySkip` hid none of four losses. But a restore excused one repeat of every message that had been sent before it, so a whole log could come again under new cursors unreported.
+The excuse now needs a restore before the message's receipt, or another sending. One repeat is still excused wrongly: that of a message which was in flight during a restore, and which the restored store then saves twice.

@@ -58,7 +58,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		e.Cursor = cursor
 		return e
 	}
-	anew := readAt(2, 1, "a")
+	resent, anew := message(Sent, 1, "a"), readAt(2, 1, "a")
 	diskLost, rewound := Event{Kind: DiskLost, Host: "inbox"}, Event{Kind: Rewound, Host: "inbox"}
 	dialled, accepted := Event{Kind: Dialled, Stream: "c"}, Event{Kind: Accepted, Stream: "c", Peer: "10.0.0.2"}
 	end := func(size uint64, how Ending) Event {
@@ -91,12 +91,13 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a receipt just before that":    {[]Event{at(0, diskLost), at(40, message(Sent, 4, "d")), at(45, message(Saved, 4, "d"))}, nil},
 		"a loss on the next disk":       {[]Event{at(0, diskLost), at(60, message(Sent, 4, "d")), at(65, message(Saved, 4, "d"))}, []Rule{Lost}},
 		"a repeat":                      {[]Event{message(Read, 1, "a")}, []Rule{Duplicate}},
-		"saved anew after a lost disk":  {[]Event{diskLost, anew}, nil},
+		"saved anew after a lost disk":  {[]Event{diskLost, resent, anew}, nil},
 		"saved anew on the same disk":   {[]Event{anew}, []Rule{Duplicate}},
-		"saved anew twice":              {[]Event{diskLost, anew, readAt(3, 1, "a")}, []Rule{Duplicate}},
-		"saved anew after each loss":    {[]Event{diskLost, anew, diskLost, readAt(3, 1, "a")}, nil},
-		"two saved anew":                {[]Event{readAt(2, 2, "b"), diskLost, readAt(3, 1, "a"), readAt(4, 2, "b")}, nil},
-		"two saved anew and swapped":    {[]Event{readAt(2, 2, "b"), diskLost, readAt(3, 2, "b"), readAt(4, 1, "a")}, []Rule{Disorder}},
+		"again, and not sent again":     {[]Event{diskLost, anew}, []Rule{Duplicate}},
+		"saved anew twice":              {[]Event{diskLost, resent, anew, readAt(3, 1, "a")}, []Rule{Duplicate}},
+		"saved anew after each loss":    {[]Event{diskLost, resent, anew, diskLost, readAt(3, 1, "a")}, nil},
+		"two saved anew":                {[]Event{readAt(2, 2, "b"), diskLost, resent, readAt(3, 1, "a"), readAt(4, 2, "b")}, nil},
+		"two saved anew and swapped":    {[]Event{readAt(2, 2, "b"), diskLost, resent, readAt(3, 2, "b"), readAt(4, 1, "a")}, []Rule{Disorder}},
 		"a source that starts over":     {[]Event{readAt(2, 2, "b"), diskLost, message(Sent, 1, "x"), readAt(3, 1, "x")}, nil},
 		"a repeat after a lost disk":    {[]Event{diskLost, message(Read, 1, "a")}, []Rule{Duplicate}},
 		"a repeat that was announced":   {[]Event{diskLost, rewound, message(Read, 1, "a")}, nil},

@@ -34,6 +34,7 @@ type version struct {
 type fate struct {
 	firstSent, lastSent time.Time
 	firstKept           time.Time // its first receipt or reading
+	settled             time.Time // its first receipt since it was last sent, after which nothing saves it anew
 	sends, refusals     int
 	readings            int
 	receipt, reading    *journal.Event
@@ -211,6 +212,9 @@ func (c conversations) applyToStream(s *stream, e journal.Event) {
 			return
 		}
 		f.receipt, s.savedSent = &e, f.firstSent
+		if f.settled.IsZero() && !e.Time.Before(f.lastSent) {
+			f.settled = e.Time
+		}
 		if f.reading == nil && e.Name == "" {
 			s.owed[e.Number] = e
 		}
@@ -335,13 +339,16 @@ func (c conversations) read(s *stream, e journal.Event) {
 	s.last, s.lastIn = e.Number, rewinds
 }
 
-// savedAnew reports whether a message has a later cursor than at its last reading, and a restore may have taken the earlier.
+// savedAnew reports whether a message has a later cursor than at its last reading, and a restore may have taken the earlier
+// while its source was still sending it.
 // A service whose own cursor is another database's is not sent back for that. A restore explains it only once.
 func (c conversations) savedAnew(s *stream, e journal.Event) (anew bool) {
 	at := place{e.Number, e.Name}
 	earlier := s.lastRead[at]
 	if fate := s.fates[version{at, earlier.Digest}]; fate != nil && e.Cursor > earlier.Cursor {
-		s.redoneBy[at], anew = c.inboxes[s.inbox].explains(fate.firstSent, s.redoneBy[at])
+		box := c.inboxes[s.inbox]
+		s.redoneBy[at], anew = box.explains(fate.firstSent, s.redoneBy[at])
+		anew = anew && (e.Digest != earlier.Digest || fate.settled.IsZero() || box.losses[s.redoneBy[at]-1].Before(fate.settled.Add(clockError)))
 	}
 	return anew
 }
