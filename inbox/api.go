@@ -45,6 +45,7 @@ var apiErrors = []struct {
 	{errUnauthorized, "unauthorized", http.StatusUnauthorized},
 	{ErrNotFound, "not_found", http.StatusNotFound},
 	{ErrConflict, "conflict", http.StatusConflict},
+	{ErrNumberReused, "number_reused", http.StatusConflict},
 	{ErrExpired, "expired", http.StatusGone},
 	{ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{ErrFull, "full", http.StatusInsufficientStorage},

@@ -5,9 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-
-	"lanternpost/inbox/internal/store"
-	"lanternpost/internal/base/kv"
 )
 
 // One run of an inbox issues cursors closer together than this. Another copy of its store
@@ -18,8 +15,8 @@ const cursorsApart = 1 << 16
 // knows the cursors that come again, so the reader need not store an ID for each message. It cannot know
 // a message that was saved anew, because its source never got the receipt: only the ID shows that.
 //
-// Its zero value is before everything, and it can be stored as JSON. It grows by up to a
-// kilobyte whenever the inbox restarts or reconnects to a database.
+// Its zero value is before everything, and it can be stored as JSON. It grows by up to two
+// kilobytes whenever the inbox restarts or reconnects to a database.
 type Bookmark struct {
 	// After is the cursor to read on from.
 	After Cursor `json:"after"`
@@ -28,9 +25,9 @@ type Bookmark struct {
 	Restored Cursor `json:"restored,omitzero"`
 	// Read has the first and last cursors of the stretches that have been read, in order, less Restored.
 	Read [][2]Cursor `json:"read"`
-	// Ends has, for the stretch with each first cursor, how far after that its ends are, the latest first.
+	// Ends has, for the stretch with each first cursor, how far each of the store's writers was read.
 	// A stretch that is not listed was read whole.
-	Ends map[Cursor][]Cursor `json:"ends,omitempty"`
+	Ends map[Cursor]stretchEnds `json:"ends,omitempty"`
 }
 
 // Pass moves the bookmark past the next message's cursor, and reports whether that message is new.
@@ -44,7 +41,7 @@ func (b *Bookmark) Pass(cursor Cursor) (isNew bool) {
 	before, cursor = before-b.Restored, cursor-b.Restored
 	byFirst := func(a, b [2]Cursor) int { return cmp.Compare(a[0], b[0]) }
 	if len(b.Ends) == 0 {
-		b.Ends = map[Cursor][]Cursor{}
+		b.Ends = map[Cursor]stretchEnds{}
 		b.Read = slices.SortedFunc(slices.Values(b.Read), byFirst) // earlier releases kept them in the order of reading
 	}
 	next, _ := slices.BinarySearchFunc(b.Read, [2]Cursor{cursor + 1}, byFirst)
@@ -52,19 +49,19 @@ func (b *Bookmark) Pass(cursor Cursor) (isNew bool) {
 		read := b.Read[next-1]
 		ends, listed := b.Ends[read[0]]
 		inside := cursor <= read[1]
-		if inside && (!listed || covers(read[0], ends, cursor)) {
+		if inside && (!listed || ends.covers(cursor-read[0])) {
 			return false
 		} else if listed && (inside || read[1] == before && cursor-before < cursorsApart) {
-			b.replace(next-1, next, [2]Cursor{read[0], max(read[1], cursor)}, withEnd(read[0], ends, cursor))
+			b.replace(next-1, next, [2]Cursor{read[0], max(read[1], cursor)}, ends.with(cursor-read[0]))
 			return true
 		}
 	}
-	b.replace(next, next, [2]Cursor{cursor, cursor}, []Cursor{0})
+	b.replace(next, next, [2]Cursor{cursor, cursor}, packEnds(byWriter, []Cursor{0}))
 	return true
 }
 
 // replace puts a stretch in the place of Read[from:to]. It writes to nothing that a copy shares.
-func (b *Bookmark) replace(from, to int, stretch [2]Cursor, ends []Cursor) {
+func (b *Bookmark) replace(from, to int, stretch [2]Cursor, ends stretchEnds) {
 	b.Read, b.Ends = slices.Concat(b.Read[:from], [][2]Cursor{stretch}, b.Read[to:]), maps.Clone(b.Ends)
 	b.Ends[stretch[0]] = ends
 }
@@ -85,40 +82,4 @@ func (b *Bookmark) checked(ctx context.Context, page []Message, err error, statu
 		return nil, &LostError{Resume: now.Restored, Restored: now.Restored}
 	}
 	return page, nil
-}
-
-// Several databases take turns within a stretch, and one may have been an older copy while the stretch was
-// read. Each issues the cursors with one remainder by their number, which a Bookmark does not know. So a
-// stretch's ends are the last cursors read with each remainder, for every number. The same goes for
-// the writers of one database. One of these divisors is a multiple of any such number.
-const (
-	greatestDivisor = max(store.MaxDatabases, kv.Lanes+kv.Seats)
-	leastDivisor    = greatestDivisor/2 + 1
-)
-
-// covers reports whether a cursor's database, whichever that is, was read at least as far.
-func covers(first Cursor, ends []Cursor, cursor Cursor) bool {
-	for divisor := Cursor(leastDivisor); divisor <= greatestDivisor; divisor++ {
-		if !slices.ContainsFunc(ends, func(end Cursor) bool { return first+end >= cursor && (first+end-cursor)%divisor == 0 }) {
-			return false
-		}
-	}
-	return true
-}
-
-// withEnd adds a cursor to a stretch's ends, and drops those that it replaces.
-func withEnd(first Cursor, ends []Cursor, cursor Cursor) []Cursor {
-	at, _ := slices.BinarySearchFunc(ends, cursor-first, func(a, b Cursor) int { return cmp.Compare(b, a) })
-	var seen [greatestDivisor + 1][greatestDivisor]bool
-	kept := make([]Cursor, 0, len(ends)+1)
-	for _, end := range slices.Concat(ends[:at], []Cursor{cursor - first}, ends[at:]) {
-		latest := false
-		for divisor := Cursor(leastDivisor); divisor <= greatestDivisor; divisor++ {
-			latest, seen[divisor][end%divisor] = latest || !seen[divisor][end%divisor], true
-		}
-		if latest {
-			kept = append(kept, end)
-		}
-	}
-	return kept
 }

@@ -2,13 +2,9 @@
 
 package inbox
 
-import (
-	"testing"
+import "testing"
 
-	"lanternpost/internal/base/kv"
-)
-
-// See journal/bug-undeleted-message-is-skipped.md.
+// Another reader has followed the log past the message. See journal/bug-undeleted-message-is-skipped.md.
 func TestKnownBugUndeletedMessageIsSkipped(t *testing.T) {
 	database := restorableDisk()
 	s := newDatabasesStory(t, "deleted by mistake", true, database).keepFolder()
@@ -19,18 +15,4 @@ func TestKnownBugUndeletedMessageIsSkipped(t *testing.T) {
 	s.readAll()
 	s.stopped(backup)
 	s.readAll()
-}
-
-// Each writer of two databases has a remainder of its own, and a dump lacks one writer's last commit. See journal/bug-one-database-skips.md.
-func TestKnownBugOneDatabaseSkips(t *testing.T) {
-	const writers, hidden = 2 * (kv.Lanes/2 + kv.Seats), Cursor(1<<50 + 100)
-	var place Bookmark
-	for cursor := hidden - 100; cursor < hidden+100; cursor++ {
-		if cursor < hidden || cursor%writers != hidden%writers {
-			place.Pass(cursor)
-		}
-	}
-	if place.Rewind(&LostError{}); !place.Pass(hidden) {
-		t.Error("the bookmark takes a message that it never had for read")
-	}
 }

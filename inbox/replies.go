@@ -39,7 +39,7 @@ type StoredFile struct {
 	Cursor Cursor   `json:"cursor,omitzero"`
 	Stream StreamID `json:"stream,omitzero"`
 	Number uint64   `json:"number,omitzero"`
-	// Key is that reply's, if it has one. Give it, since after a restore the number can be another's.
+	// Key is that reply's, if it has one. Give it, since after a restore the number alone can get ErrNumberReused.
 	Key string `json:"key,omitzero"`
 }
 
@@ -153,7 +153,8 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 }
 
 // Withdraw deletes a reply. A source that has yet to fetch it sees only that there was
-// one. What has already left the inbox cannot be called back.
+// one. What has already left the inbox cannot be called back. It returns ErrNumberReused
+// if a restore has lost another reply that had the number.
 func (in *Inbox) Withdraw(ctx context.Context, stream StreamID, number uint64) error {
 	return in.WithdrawKeyed(ctx, stream, number, "")
 }

@@ -17,6 +17,8 @@ const (
 	MaxPage = 1000
 	// Newest is past every cursor, for DeleteStream.
 	Newest = store.Newest
+	// PresentReply stands in for a reply's key after [ErrNumberReused], and names whichever reply has the number now.
+	PresentReply = store.PresentReply
 )
 
 type (
@@ -40,14 +42,15 @@ type (
 
 // Errors of the service's calls.
 var (
-	ErrNotFound       = store.ErrNotFound
-	ErrConflict       = store.ErrConflict
-	ErrClosed         = store.ErrClosed
-	ErrTooLarge error = message.ErrTooLarge
-	ErrFull     error = message.ErrFull
-	ErrQuota    error = message.ErrQuota
-	ErrExpired  error = message.ErrExpired
-	ErrBanned   error = message.ErrBanned
+	ErrNotFound           = store.ErrNotFound
+	ErrConflict           = store.ErrConflict
+	ErrNumberReused       = store.ErrNumberReused
+	ErrClosed             = store.ErrClosed
+	ErrTooLarge     error = message.ErrTooLarge
+	ErrFull         error = message.ErrFull
+	ErrQuota        error = message.ErrQuota
+	ErrExpired      error = message.ErrExpired
+	ErrBanned       error = message.ErrBanned
 )
 
 // Message is a saved message or attachment. Body and the attachment's name are

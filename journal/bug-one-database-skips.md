@@ -11,11 +11,12 @@ Status: partly fixed
 **Found in the fix** by its tester, a model, with the script break-reading/06. The lane that starts a term recorded the database's head as its own, which hid any hole in that lane. It now records its own row.
 A process with another folder could also accept the later dump for all. Each now compares it with its own ledger.
 
-**What is left.** With several databases, a `Bookmark` can take the returned message for read, if a few dozen others followed it in the first dump. It tells up to 20 writers apart, and each database has 16.
-This was found by reading, and only `TestKnownBugOneDatabaseSkips` has shown it. Telling 256 apart would take about ten times the room. The inbox could instead name the hole in its error, which was not tried. A service that goes by `id` is safe.
+**The Bookmark.** With several databases, a `Bookmark` took the returned message for read, if a few dozen others followed it in the first dump. It told up to 20 writers apart, and each database has 16.
+It now keeps the last cursor with each remainder by 144, 160 and so on to 256, packed as varints. A stretch that was stored as a list keeps the old divisors, since the new ones would make it repeat. This was found by reading, and has been shown only in a unit test.
 
-If the folder goes back with the second dump, nothing recalls the first. That is the rest of [databases-skip](bug-databases-skip.md).
+**What is left.** If the folder goes back with the second dump, nothing recalls the first. That is the rest of [databases-skip](bug-databases-skip.md).
 
-**Test.** `TestAHoleInADumpMakesNoReaderSkip`.
+**Tests.** `TestAHoleInADumpMakesNoReaderSkip` and `TestABookmarkKnowsAHoleInAnyWritersCursors`.
 
 **Cost.** One row, one commit at the first read of each term, and 160 bytes for each term. If the search for a hole passes 32 pages, the log is renumbered without proof.
+A Bookmark grows by up to two kilobytes at a restart, where it grew by one, so the limit in `TestABookmarkStaysSmall` is doubled.

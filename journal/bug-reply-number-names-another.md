@@ -8,12 +8,16 @@ Status: partly fixed
 
 **Cause.** A reply was named by its number alone, and a restored store gives lost numbers out again.
 
-**Why a bare number is not mended.** A restored store has the same bytes as one that was only restarted. The same calls then mean the new reply in one history, and the lost one in the other. Numbers cannot leap either, since sources count them without gaps.
-The folder can show that a restore happened, but not which reply a caller means. To refuse every bare number from then on would leave a reply without a key beyond withdrawing.
-Where the folder shows the restore, the numbers that the service sees could leap while the source's stay without gaps. That was not built: `replies` would then be either no count or no match for `replies_taken`, and services written for fde07fa may use it as both.
-
 **Fix.** A stored file and a withdrawal also take the reply's key, which the service chose and no restore changes. With another key the answer is `not_found`. The manual's example gives it.
 
-**Tests.** `TestANumberWithItsKeyNamesNoOtherReplyAfterARestore`. `TestKnownBugReplyNumberNamesAnother` shows the bare number.
+For a bare number, `cursors.json.replies` in the folder is a hash table of which replies have had each number. A number that two have had gets `number_reused`, and every other works as before. A reply that is posted again under its key, and gets its old number, is the same reply.
+The key `(present)`, or `withdraw --present`, names the reply that has the number now, so one without a key can still be withdrawn. The answer is not `not_found`, which a caller who meant the new reply would take for success.
 
-**Cost.** One more field, and the method `WithdrawKeyed`.
+**What was rejected.** Numbers cannot leap, since sources count them without gaps, and services may use `replies` as a count. To refuse every bare number after a restore would break services that were written for fde07fa for good.
+
+**What is left.** The folder may not know the lost reply. It may have gone back with the store, or another machine or an earlier release may have posted the reply. The table also forgets the oldest once a bucket of 16 is full, and is not synced.
+A restored store has the same bytes as one that was only restarted, so the same call then means the new reply in one history, and the lost one in the other.
+
+**Tests.** `TestANumberWithItsKeyNamesNoOtherReplyAfterARestore` and `TestANumberThatTwoRepliesHaveHadNamesNeither`. `TestKnownBugReplyNumberNamesAnother` shows a bare number with no folder.
+
+**Cost.** One more field, the method `WithdrawKeyed`, and a file of up to 4 MiB, with a read and a write for each reply. After a restore, a service that gives no keys is refused for the new replies that took lost numbers.

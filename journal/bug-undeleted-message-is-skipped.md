@@ -1,6 +1,6 @@
 # A service skips a message whose deletion a restore undid
 
-Status: open
+Status: partly fixed
 
 **Found by** the tester of the fixes to reading, a model, with the script break-reading/01. It shows on fde07fa too.
 
@@ -8,9 +8,20 @@ Status: open
 
 **Cause.** A backup from the past of the copy that was read counts as read. That leaves out what was deleted in between.
 
-**What was considered, and not built.** The ledger could record each deletion of a message that no reader has had, and a restore that brings one back could renumber.
-But the inbox cannot tell the service from a reporter who looked at the message before deleting it, which is the usual case. Counting every deletion would make a service that keeps only a cursor act twice on everything after most ordinary restores. A `Bookmark` would take the message for read either way.
+**Fix.** A look at a message proves nothing, but a reader that goes on from its cursor has taken it. The ledger lists each message that is deleted ahead of all such readers, and marks it before a page passes over it.
+In each new term, before any read or trim, the inbox moves the marked messages that exist again to the end of the log. Each keeps its ID and time. Nothing else comes again, and a Bookmark sees a new cursor.
 
-**Way round.** After such a restore, start the service from cursor 0, and let it go by `id`.
+**What was rejected.** Renumbering would repeat everything, and a Bookmark would take the message for read. To move every deleted message that some page has passed over would make a service act twice after one `follow --after 0` and an ordinary restore.
 
-`TestKnownBugUndeletedMessageIsSkipped` shows it.
+**What is left.**
+
+- A second reader that followed the log past the message looks just like the service. One of the two had the message and the other did not, and both show the same cursor afterwards. To repeat here would make a service that deletes what it has read act twice after an ordinary restore.
+- A deletion counts for nothing while other processes run, since one cannot know how far their readers have come. The databases could record that, at a commit for each page. That was not tried.
+- A trim is taken at its word, and the ledger keeps between 3,072 and 4,096 deletions.
+
+In these cases, start the service from cursor 0 after the restore, and let it go by `id`.
+
+**Tests.** `TestAMessageThatWasDeletedUnreadComesOnceAfterARestore`, `TestAMovedMessageLeavesItsStreamWhole` and `TestAMessageThatWasReadAndDeletedDoesNotComeAgain`. `TestKnownBugUndeletedMessageIsSkipped` shows the second reader.
+
+**Cost.** Deleting a message that was in no page writes the ledger. A moved message follows later ones of its stream, its old cursor no longer names it, and `retention` reaches it late.
+A kill can make the ledger forget how far the service had come. If a message is then deleted and another reader passes it before the service is back, a restore gives it to the service again.

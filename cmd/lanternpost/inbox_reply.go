@@ -105,8 +105,9 @@ func adviseReply(err error, key string) error {
 }
 
 type inboxWithdrawCommand struct {
-	Stream string `arg:"" help:"The start of the stream's ID."`
-	Number uint64 `arg:"" help:"The reply's number."`
+	Stream  string `arg:"" help:"The start of the stream's ID."`
+	Number  uint64 `arg:"" help:"The reply's number."`
+	Present bool   `help:"Withdraw the reply that has the number now, though a restore has lost another that had it."`
 }
 
 func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) error {
@@ -114,7 +115,13 @@ func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) er
 	if err != nil {
 		return err
 	}
-	if err := remote.Withdraw(ctx, id, c.Number); errors.Is(err, inbox.ErrNotFound) {
+	key := ""
+	if c.Present {
+		key = inbox.PresentReply
+	}
+	if err := remote.WithdrawKeyed(ctx, id, c.Number, key); errors.Is(err, inbox.ErrNumberReused) {
+		return fmt.Errorf("nothing was withdrawn: a restore has lost another reply that had number %d. If 'inbox read %s' shows the one that you mean, add --present", c.Number, shortID(id))
+	} else if errors.Is(err, inbox.ErrNotFound) {
 		return fmt.Errorf("stream %s has no reply %d", shortID(id), c.Number)
 	} else if err != nil {
 		return err

@@ -89,8 +89,8 @@ func (c fileCopies) lookUp(ctx context.Context, ref FileRef) *foreignFile {
 	}
 	file := &foreignFile{from: from}
 	file.original, file.err = transact(ctx, from.onlooker, operation{looks: true}, func(t *txn) (*storedFile, error) {
-		original, _ := t.original(ref)
-		return original, nil
+		original, _, err := t.original(ref)
+		return original, err
 	})
 	c.files[ref] = file
 	return file

@@ -20,6 +20,7 @@ func (store *Store) Delete(ctx context.Context, cursor Cursor) error {
 	if err != nil {
 		return err
 	}
+	s.noteDeleting(cursor)
 	return s.update(ctx, entry.Stream, operation{expect: []key{logKey(cursor)}}, func(t *txn, _ *stream) error {
 		if !t.remove(cursor) {
 			return ErrNotFound
@@ -161,6 +162,7 @@ func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last exte
 		if err != nil {
 			return 0, err
 		}
+		s.noteDeleting(cursors...)
 		if term, err = onStream(ctx, s, id, operation{bytes: groupBytes / 4}, func(t *txn, stream *stream) (Cursor, error) {
 			if err := check(t); err != nil {
 				return 0, err

@@ -206,7 +206,11 @@ func (store *Store) WithdrawKeyed(ctx context.Context, id message.StreamID, numb
 		if number == 0 || number > stream.Replies.Count {
 			return ErrNotFound
 		}
-		if idempotency != "" && t.keyOf(stream, t.names.idempotency(id, idempotency)).Number != number {
+		if reply, held := t.reply(stream, number); idempotency == "" && held {
+			if err := t.numbers.check(markOf(id, number, reply)); err != nil {
+				return err
+			}
+		} else if idempotency != "" && idempotency != PresentReply && t.keyOf(stream, t.names.idempotency(id, idempotency)).Number != number {
 			return ErrNotFound
 		}
 		t.withdraw(stream, number)

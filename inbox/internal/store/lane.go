@@ -247,7 +247,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 		read.add(expect, tx.Expected)
 		now.instance, l.unbroken = tx.Instance, l.unbroken && !tx.Interrupted
 		for {
-			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, elsewhere: l.log.newestSeen(), ledger: l.log.ledger, names: l.names.Load(), seriesSalt: &l.seriesSalt, limits: l.Limits, room: free - l.Reserve - l.unwritten}
+			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, elsewhere: l.log.newestSeen(), ledger: l.log.ledger, numbers: &l.log.numbers, names: l.names.Load(), seriesSalt: &l.seriesSalt, limits: l.Limits, room: free - l.Reserve - l.unwritten}
 			t.begin(max(len(group), len(expect)/2))
 			if len(turn.Claims) > 0 && t.names.secret != named.secret {
 				t.needAllLanes() // the claims name no stream
@@ -352,6 +352,7 @@ func (l *lane) committed(t *txn, before, now sight) {
 		l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
 	}
 	l.log.see(t.Head)
+	l.log.numbers.record(t.told)
 	l.names.Store(t.names)
 	if t.deleted {
 		l.deleted.Store(true)

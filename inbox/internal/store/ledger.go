@@ -25,7 +25,8 @@ type ledger struct {
 	path   string // empty if it is only in memory
 	logger *slog.Logger
 
-	stamped, stayed bool // the file is to have a stamp, and that was true as the process began
+	stamped, stayed bool                 // the file is to have a stamp, and that was true as the process began
+	sawUntil        [MaxDatabases]Cursor // the newest terms that it had then
 	vouched         atomic.Bool
 
 	mu    sync.Mutex
@@ -39,6 +40,7 @@ type ledgerRecord struct {
 	// Read is as copyRecord.Terms. The progress of several databases is written only with other news, and at a stop.
 	Read [MaxDatabases]Cursor `json:"read,omitzero"`
 	progress
+	Unread unread `json:"unread,omitzero"`
 }
 
 // termTree has the terms of all copies of a database, by their starts.
@@ -92,6 +94,7 @@ func (r *ledgerRecord) merge(other ledgerRecord) {
 		r.progress = other.progress
 	}
 	r.Read = latest(r.Read, other.Read)
+	r.Unread.merge(other.Unread)
 	for database := range MaxDatabases {
 		r.tree(database).merge(*other.tree(database))
 	}
@@ -134,7 +137,10 @@ func (l *ledger) noteRead(term Cursor, read progress) {
 
 // flush writes the progress, if there is any.
 func (l *ledger) flush() {
-	if _, read := l.lastRead(); read != (progress{}) {
+	l.mu.Lock()
+	read := l.known.progress != progress{} || l.known.Unread.Paged != 0 || l.known.Unread.Shown != 0
+	l.mu.Unlock()
+	if read {
 		l.add(ledgerRecord{})
 	}
 }

@@ -43,6 +43,16 @@ func (t *txn) remove(cursor Cursor) bool {
 		return false
 	}
 	s := t.stream(entry.Stream)
+	t.unlist(s, cursor)
+	if entry.Body != (BodyID{}) {
+		t.release(entry.content)
+	}
+	t.refund(&s.Sent, entry.cost())
+	return true
+}
+
+// unlist undoes enter.
+func (t *txn) unlist(s *stream, cursor Cursor) {
 	s.Entries--
 	t.delete(logKey(cursor))
 	if place := s.placeInRecord(cursor); place < 0 {
@@ -50,11 +60,6 @@ func (t *txn) remove(cursor Cursor) bool {
 	} else if s.Newest = slices.Delete(s.Newest, place, place+1); len(s.Newest) == 0 && s.Entries > 0 {
 		t.refillNewest(s)
 	}
-	if entry.Body != (BodyID{}) {
-		t.release(entry.content)
-	}
-	t.refund(&s.Sent, entry.cost())
-	return true
 }
 
 func (r entryRecord) cost() int64 {

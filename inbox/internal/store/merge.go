@@ -17,6 +17,7 @@ import (
 type mergedLog struct {
 	dbs      []kv.DB
 	ledger   *ledger
+	numbers  replyNumbers
 	surveyed atomic.Bool                // this process has seen every database's place and head
 	readable atomic.Pointer[settledLog] // the last that Read has seen
 
@@ -109,6 +110,12 @@ func (store *Store) settled(ctx context.Context, shown Cursor) (log settledLog, 
 			return log, err
 		}
 		stale = stale || seen[store.issuer(log.head).place.Index].lostHead || seen[issuer].copy.Numbering != log.Numbering
+		for i, s := range store.shards {
+			moved, err := s.moveUndeleted(ctx, seen[i].from)
+			if stale = stale || moved; err != nil {
+				return log, err
+			}
+		}
 	}
 	for _, part := range seen {
 		if log.spans = append(log.spans, part.span); part.copy.Numbering == log.Numbering {
@@ -201,6 +208,7 @@ func (store *Store) Read(ctx context.Context, after Cursor, limit int) ([]Entry,
 			err = store.noteGiven(ctx, log, span{log.after, log.after})
 		}
 		if err == nil {
+			store.log.ledger.notePage(log.after, entries)
 			return log.Numbering.show(entries), nil
 		} else if !errors.Is(err, errNewTerm) {
 			return nil, err

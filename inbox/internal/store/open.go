@@ -20,6 +20,9 @@ var errUnsurveyed = fmt.Errorf("%w: it is empty, and must wait until this proces
 // are unavailable, it serves the others' streams, and takes them in when they are back.
 func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs, ledger: openLedger(options.Ledger, options.Logger)}}
+	if options.Ledger != "" {
+		store.log.numbers.path, store.log.numbers.logger = options.Ledger+".replies", options.Logger
+	}
 	if len(dbs) > 1 {
 		store.log.ledger.checkStamp()
 	}

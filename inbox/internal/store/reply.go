@@ -112,5 +112,6 @@ func (t *txn) addReply(s *stream, record replyRecord, asked request) uint64 {
 		t.changeArrivals(s, func(a *arrivals) { a.Lacked.add(number) })
 	}
 	t.announce(noticeReply, s, number)
+	t.tellNumber(s, number, record)
 	return number
 }

@@ -95,7 +95,7 @@ func (b replyBatch) addStep(ctx context.Context, l *lane, places []int) error {
 
 // stallAfter returns what a stream's later drafts fail with, or nil if they overtake nothing.
 func stallAfter(err error) error {
-	for _, final := range []error{nil, ErrNotFound, ErrConflict, ErrInvalid, message.ErrTooLarge, message.ErrBanned, message.ErrExpired} {
+	for _, final := range []error{nil, ErrNotFound, ErrConflict, ErrNumberReused, ErrInvalid, message.ErrTooLarge, message.ErrBanned, message.ErrExpired} {
 		if errors.Is(err, final) {
 			return nil
 		}

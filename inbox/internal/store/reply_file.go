@@ -20,27 +20,31 @@ type storedFile struct {
 }
 
 // original returns the file that a FileRef names, or nil, and what saves a change to its content.
-func (t *txn) original(ref FileRef) (_ *storedFile, save func(content)) {
+func (t *txn) original(ref FileRef) (_ *storedFile, save func(content), _ error) {
 	if ref.Cursor != 0 {
 		ref.Cursor = t.entryNamed(ref.Cursor)
 		entry, found := load[entryRecord](t, logKey(ref.Cursor))
 		if !found || entry.Number != 0 {
-			return nil, nil
+			return nil, nil, nil
 		}
 		return &storedFile{entry.content, origin(entry.id(ref.Cursor)), false}, func(c content) {
 			entry.content = c
 			t.save(logKey(ref.Cursor), &entry)
-		}
+		}, nil
 	}
 	k := replyKey(t.names.alias(ref.Stream), ref.Number)
 	reply, _ := load[replyRecord](t, k)
-	if !reply.File || ref.Key != "" && reply.Key != t.names.idempotency(ref.Stream, ref.Key) {
-		return nil, nil
+	if !reply.File || ref.Key != "" && ref.Key != PresentReply && reply.Key != t.names.idempotency(ref.Stream, ref.Key) {
+		return nil, nil, nil
+	} else if ref.Key == "" {
+		if err := t.numbers.check(markOf(ref.Stream, ref.Number, reply)); err != nil {
+			return nil, nil, err
+		}
 	}
 	return &storedFile{reply.content, cmp.Or(reply.Origin, origin(reply.Tag)), reply.Digested}, func(c content) {
 		reply.content = c
 		t.save(k, &reply)
-	}
+	}, nil
 }
 
 // forward is addDraft, for a reply that shares a stored file. A repeat succeeds even if that file
@@ -54,7 +58,7 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 	var save func(content)
 	var unavailable error
 	if d.foreign == nil {
-		file, save = t.original(*d.File)
+		file, save, unavailable = t.original(*d.File)
 	} else {
 		file, save, unavailable = t.copyOf(d.foreign)
 	}

@@ -91,6 +91,7 @@ func (t *txn) checkDraft(s *stream, draft replyRecord, asked request, compare fu
 	if err != nil {
 		return 0, err
 	}
+	t.tellNumber(s, used.Number, draft)
 	return used.Number, nil
 }
 

@@ -191,7 +191,7 @@ func (store *Store) noticeRestores(ctx context.Context, seen []settlement) (_ pr
 	all.witnessed = all.before(read) || all.terms != latest(all.terms, recorded)
 	all.progress, all.terms = all.latest(read), latest(all.terms, recorded)
 	all.recorded = read.Numbering == all.Numbering && recorded == all.terms
-	all.witnessed = all.witnessed || all.recorded && store.log.ledger.stayed
+	all.witnessed = all.witnessed || read.Numbering == all.Numbering && store.log.ledger.stayedThrough(all.terms)
 	names, changed := make([]copyName, len(seen)), make([]bool, len(seen))
 	if err := store.inAll(func(i int, s *shard) (err error) {
 		names[i], err = s.copyName(ctx, seen[i].from)

@@ -36,6 +36,9 @@ type shard struct {
 	short      atomic.Bool // and something was refused for want of disk
 	doubts     rate.Sometimes
 
+	undeleting  sync.Mutex
+	undeletedIn Cursor // see moveUndeleted
+
 	sweeping sync.Mutex
 	sweeper  sweeper
 

@@ -17,12 +17,24 @@ func (l *ledger) matches(stamp []byte) bool {
 
 // checkStamp notes whether the file is the very one that a process last wrote.
 func (l *ledger) checkStamp() {
+	for database := range l.sawUntil {
+		for start := range l.termsAfter(database, 0) {
+			l.sawUntil[database] = max(l.sawUntil[database], start)
+		}
+	}
 	if l.stamped = l.path != ""; l.stamped {
 		l.warn(config.UpdateSecret(l.stampPath(), func(stamp []byte) ([]byte, error) {
 			l.stayed = l.matches(stamp)
 			return nil, nil
 		}))
 	}
+}
+
+// stayedThrough reports whether the file has stayed, and its processes saw the databases in these terms or later ones.
+func (l *ledger) stayedThrough(terms [MaxDatabases]Cursor) bool {
+	read, _ := l.lastRead()
+	saw := latest(read, l.sawUntil)
+	return l.stayed && latest(saw, terms) == saw
 }
 
 // restamp keeps a stamp true across a write of the file. One that was false stays so.

@@ -17,6 +17,9 @@ import (
 // MaxDatabases bounds how far cursors, which step over those of every other lane, can outrun the clock.
 const MaxDatabases = 16
 
+// WritersOfSeveral is how many tallies each of several shared databases has. It is a power of two.
+const WritersOfSeveral = kv.Lanes/2 + kv.Seats
+
 // Errors that the service may meet.
 var (
 	ErrNotFound = errors.New("no such stream, message, reply or attachment")
@@ -88,6 +91,11 @@ func (p shardPlace) String() string { return fmt.Sprintf("database %d of %d", p.
 
 // Close stops the store. No other call may be in progress.
 func (store *Store) Close() error {
+	if store.log.ledger.stamped && store.log.surveyed.Load() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = store.inAll(func(_ int, s *shard) error { return s.keepLedger(ctx) }) // a ledger may lack any term
+	}
 	store.log.ledger.flush()
 	return store.inAll(func(_ int, s *shard) error { return s.Close() })
 }
