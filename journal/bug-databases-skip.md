@@ -31,14 +31,16 @@ Moving the returned messages to the log's end breaks a stream's order, and fools
 | break-reading/04 | A backup from before a renumbering renumbered again. | Its older numbering counted against it. | It does not if the ledger is up to date. |
 | break-reading/05 | With two folders, neither restored, a service skipped a message. | The first process to start judged the restore for all, though it had missed the one before. | A database records when a restore was noticed, and every process compares it with its own ledger. |
 
-A second tester, also a model, found two more needless renumberings in these repairs.
+A second tester, also a model, found three more repeats after ordinary restores.
 
 | Script | What happened | Fix |
 | --- | --- | --- |
 | second-reading/01 | A `chown` or `chmod` of the folder spoilt the stamp, so a move of every database renumbered. | The stamp has the file's birth and time of writing, where the file system records births. |
 | second-reading/02 | Another process had restarted since the service's last read. The ledger then knew less than the databases, and counted for nothing. | A stamped ledger counts if it had seen those terms when its process began. A stop records the terms too. |
+| second-reading/03 | The ledger got the mark only at a clean stop. After a kill and a restore of every database, all that the dumps held unread came again. | A page writes it at most once a second, and so does each sweep. |
 
 A process that is killed within 10 s of another's start, with no read in between, lacks that term, and an ordinary restore then renumbers. It cannot tell that term from one of another copy.
+A kill can also take the last 10 s of the mark, which matters only if those pages were in the backups. A copy of a running folder that is newer than the dumps now vouches for them, as one made after a stop did.
 Kills after each of the packets of a renumbering made no service skip.
 
 The stamp cannot see a folder that comes back by a snapshot, or by moving it back whole. With dumps that used to renumber, and now has only the mark, as servers' own files do. Outside Linux there is no stamp.
@@ -53,7 +55,7 @@ Without the ledger, two copies' terms can still overlap by chance under a wrong 
 `TestOneReaderOfBareCursorsMisleadsNoOther`, `TestAServiceSkipsNothingIfTheFolderAndAllServersGoBack` and `TestCopiesThatStartAtOneInstantIssueDifferentCursors` fail with the doubts.
 `TestAFilesCursorOutlastsRenumberings` and `TestABookmarkThatBeginsAfterARenumberingOutlastsTheNext` cover the renumbering. `TestKnownBugDatabasesSkip` shows what is left.
 The tester's finds have `TestRestoringEveryDatabaseBesideItsFolderRepeatsNothing`, `TestAProcessThatServesNoReaderKnowsAnOrdinaryRestore`, `TestABackupFromBeforeARenumberingRepeatsNothing` and `TestAProcessThatMissedARestoreHidesNoMessage`.
-The second's have `TestAMoveRepeatsNothingIfTheFoldersPermissionsAreSetAgain` and `TestAMoveRepeatsNothingIfAnotherProcessRestartedSinceTheLastRead`.
+The second's have `TestAKillDoesNotMakeARestoreRepeatWhatWasRead`, `TestAMoveRepeatsNothingIfTheFoldersPermissionsAreSetAgain` and `TestAMoveRepeatsNothingIfAnotherProcessRestartedSinceTheLastRead`.
 
 **Cost.** Each page makes one more commit in each of several databases, and each sweep and stop one more look. An older dump that the inbox has started on makes a newer one renumber, even if nobody read it. After a renumbering, a service that knows messages only by a set of cursors acts on them again, and so does a Bookmark that is used with `Read` and was not told `restored`.
 Cursors can fall at about one renumbering in twenty. A cursor from a stream's page can be refused for the log after a restart, if no reader of the log has come so far.

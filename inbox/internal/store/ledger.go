@@ -11,6 +11,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
@@ -29,15 +32,18 @@ type ledger struct {
 	sawUntil        [MaxDatabases]Cursor // the newest terms that it had then
 	vouched         atomic.Bool
 
-	mu    sync.Mutex
-	known ledgerRecord
+	mu      sync.Mutex
+	known   ledgerRecord
+	written progress
+
+	paging rate.Sometimes
 }
 
 type ledgerRecord struct {
 	// Terms are the first database's, and Others those of the rest.
 	Terms  termTree                   `json:"terms,omitempty"`
 	Others [MaxDatabases - 1]termTree `json:"others,omitzero"`
-	// Read is as copyRecord.Terms. The progress of several databases is written only with other news, and at a stop.
+	// Read is as copyRecord.Terms. The progress of several databases is written with other news, and by keepUp.
 	Read [MaxDatabases]Cursor `json:"read,omitzero"`
 	progress
 	Unread unread `json:"unread,omitzero"`
@@ -61,7 +67,7 @@ func (r *ledgerRecord) tree(database int) *termTree {
 }
 
 func openLedger(path string, logger *slog.Logger) *ledger {
-	l := &ledger{path: path, logger: logger}
+	l := &ledger{path: path, logger: logger, paging: rate.Sometimes{Interval: time.Second}}
 	text, err := os.ReadFile(path)
 	if err == nil {
 		err = l.known.mergeText(text)
@@ -135,6 +141,16 @@ func (l *ledger) noteRead(term Cursor, read progress) {
 	}
 }
 
+// keepUp writes the progress if it has changed. What a kill makes the file lack can come again after a restore.
+func (l *ledger) keepUp() {
+	l.mu.Lock()
+	behind := l.known.progress != l.written
+	l.mu.Unlock()
+	if behind {
+		l.add(ledgerRecord{})
+	}
+}
+
 // flush writes the progress, if there is any.
 func (l *ledger) flush() {
 	l.mu.Lock()
@@ -161,6 +177,7 @@ func (l *ledger) write() error {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		_ = l.known.mergeText(old) // one that is missing or damaged is replaced
+		l.written = l.known.progress
 		return json.Marshal(l.known)
 	})
 }

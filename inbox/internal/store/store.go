@@ -125,6 +125,7 @@ func (store *Store) Announce(ctx context.Context, text string) error {
 // Sweep applies the retention, forgets expired streams, and frees the space of
 // what was deleted. It returns how far the machine's clock is from the store's.
 func (store *Store) Sweep(ctx context.Context) (clockError time.Duration, _ error) {
+	store.log.ledger.keepUp()
 	clockErrors := make([]time.Duration, len(store.shards))
 	err := store.inAll(func(i int, s *shard) (err error) {
 		clockErrors[i], err = s.sweep(ctx)
