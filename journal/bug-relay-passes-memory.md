@@ -1,6 +1,6 @@
 # Queues and socket buffers took a relay past its memory
 
-Status: fixed
+Status: partly fixed
 
 The tester of overload, a model, found it (the scripts overload/10 and overload/05). Uploads on admitted circuits took an entry's cells to four times their share, and unread downloads made an exit's sockets hold more than its whole budget.
 
@@ -14,7 +14,13 @@ An exit sets a third of its memory aside for sockets. That covers a small buffer
 **What failed.** A first fix counted a buffer only while its download lagged. Downloads that rested and then resumed together passed that bound, and uploads were not counted at all.
 Setting a small send buffer is not enough, since Linux adds to its last segment however full the buffer is. So the writer waits by itself.
 
-**Limits.** Other systems than Linux keep their own first window and send buffer. An entry counts 64 KiB for each TLS tunnel, and sets no limit on that tunnel's kernel buffers. The link's window bounds what an honest client leaves there. What a hostile one can leave has not been measured.
+**Small budgets.** A tester of this fix, a model, filled an exit of 64 MiB, and its process and sockets took 65 to 68. The program's file keeps 31 MiB or more resident, and a small budget left too little room for that.
+An exit now gives its circuits at most what 32 MiB leave (`TestASmallExitLeavesRoomForTheProgram`). The same load takes 60 MiB, with 299 circuits where there were 399. Exits of 96 MiB or more are unchanged.
+
+**Still open.** With `memory` at 32 MiB an idle relay has 42 to 50 resident (`bench/bugs/small-relay.sh`), so no way of sharing it can fit. Most of that is the program's file, which the kernel can drop under pressure.
+`check`, `status` and the log warn under 64 MiB. Raising the least setting was rejected, since such relays would then not start.
+
+**Limits.** Other systems than Linux keep their own first window and send buffer. An entry counts 64 KiB for each TLS tunnel, and sets no limit on that tunnel's kernel buffers. The link's window bounds what an honest client leaves there: 128 busy tunnels left at most 5 MiB when the entry was paused or their line was cut, beside a process of 61 MiB with `memory` at 64. What a hostile one can leave has not been measured.
 
 **Cost.** An entry that is out of cells makes clients resend more. For the same `memory`, an exit admits a third fewer circuits and has a third fewer cells, or two fifths fewer at 128 MiB.
 With a destination 50 ms away, transfers of 100 kB to 20 MB took about as long as before. When the shared budget is short, a long answer after a pause can lose segments, which TCP sends again. Before Linux 5.14, a download's window stays under 64 KiB.

@@ -1,6 +1,7 @@
 package relayd
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"runtime"
@@ -19,6 +20,10 @@ const (
 	maxDefaultMemory = 4 << 30
 	// narrowMemory is the largest budget that fits, with the program, in a 32-bit process's 2 GiB of addresses.
 	narrowMemory = 3 << 29
+	// programMemory is the resident part of the program's file, which a small budget must leave room for.
+	programMemory = 32 << 20
+	// keptMemory is the least budget that a busy relay keeps to.
+	keptMemory = 64 << 20
 	// spareDescriptors are kept for files, authorities and metrics.
 	spareDescriptors = 64
 	// circuitsPerMbit is twice what an exit holds at the network's planned peak.
@@ -75,7 +80,9 @@ func (m machine) share(cfg Config) (limits, error) {
 	l.destinations = int(free) - 2*l.tunnels
 	l.relay = l.memory - int64(l.tunnels)*tunnelBytes
 	if cfg.Exit {
-		l.sockets = relay.SocketMemory(l.relay)
+		// A small exit's heap and its sockets each take about half as much as the relay is given.
+		most := max(l.memory-programMemory, minMemory-relay.SocketMemory(minMemory))
+		l.sockets = max(relay.SocketMemory(l.relay), l.relay-most)
 		l.relay -= l.sockets
 	}
 	return l, nil
@@ -85,6 +92,10 @@ func (m machine) share(cfg Config) (limits, error) {
 func (m machine) warnings(cfg Config) (list []string) {
 	if m.narrow && cfg.Memory > narrowMemory {
 		list = append(list, fmt.Sprintf("`memory` is more than a 32-bit program can use, so the budget is %v; run the 64-bit one for more", config.Size(narrowMemory)))
+	}
+	if cmp.Or(int64(cfg.Memory), m.memory/2) < keptMemory {
+		list = append(list, fmt.Sprintf("`memory` is under %v, so the relay may pass it: the program's file alone keeps about %v resident",
+			config.Size(keptMemory), config.Size(programMemory)))
 	}
 	if want := spareDescriptors + circuitsPerMbit*int64(cfg.Bandwidth)/1e6; cfg.Exit && m.descriptors < want {
 		list = append(list, fmt.Sprintf("only %d files may be open, and an exit of %v wants %d; raise the limit with ulimit -n or LimitNOFILE",

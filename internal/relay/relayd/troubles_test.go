@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/relay"
 )
 
 func TestWorkThatIsTurnedAwayIsAProblemForAnHour(t *testing.T) {
@@ -45,5 +47,18 @@ func TestAnExitsSocketsComeOutOfItsMemory(t *testing.T) {
 	l := testkit.Must(machine{memory: 1 << 30, descriptors: 1 << 16}.share(cfg))
 	if l.sockets < l.relay/2-1 || l.relay+l.sockets+int64(l.tunnels)*tunnelBytes != int64(cfg.Memory) {
 		t.Errorf("got %+v", l)
+	}
+}
+
+func TestASmallExitLeavesRoomForTheProgram(t *testing.T) {
+	cfg, host := Defaults(), machine{memory: 1 << 30, descriptors: 1 << 16}
+	cfg.Entry, cfg.Exit = false, true
+	for memory := int64(minMemory); memory <= 80<<20; memory += 4 << 20 {
+		cfg.Memory = config.Size(memory)
+		l, warned := testkit.Must(host.share(cfg)), len(host.warnings(cfg)) > 0
+		fits := programMemory+relay.RuntimeMemory(l.relay)+l.relay/2 <= memory
+		if l.relay < 21<<20 || warned != (memory < keptMemory) || !fits && !warned {
+			t.Errorf("got %+v, with the warnings %q", l, host.warnings(cfg))
+		}
 	}
 }

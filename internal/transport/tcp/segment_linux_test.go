@@ -13,8 +13,8 @@ func TestBothEndsSendSmallSegments(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	asRemote := func(_, _ string, socket syscall.RawConn) error {
-		return Limit(socket)
+	asRemote := func(network, _ string, socket syscall.RawConn) error {
+		return limitUnlessLoopback(network, "192.0.2.1:443", socket)
 	}
 	client, err := (&net.Dialer{Control: asRemote}).Dial("tcp", listener.Addr().String())
 	if err != nil {

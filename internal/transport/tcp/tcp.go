@@ -14,13 +14,14 @@ const maxSegment = 1280 - 40 - 20
 
 // Dial opens a connection with small packets, unless it is on loopback.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: func(_, address string, socket syscall.RawConn) error {
-		if to, _ := netip.ParseAddrPort(address); to.Addr().IsLoopback() {
-			return nil
-		}
-		return Limit(socket)
-	}}
-	return dialer.DialContext(ctx, network, address)
+	return (&net.Dialer{Control: limitUnlessLoopback}).DialContext(ctx, network, address)
+}
+
+func limitUnlessLoopback(_, address string, socket syscall.RawConn) error {
+	if to, _ := netip.ParseAddrPort(address); to.Addr().IsLoopback() {
+		return nil
+	}
+	return Limit(socket)
 }
 
 // Limit gives small packets to a socket that has yet to connect.
