@@ -90,3 +90,27 @@ func TestAnInterruptedRestoreIsNeitherOpenedNorBackedUp(t *testing.T) {
 	o.startInbox()
 	o.wantTexts("one")
 }
+
+// The release before had no -h, so its backup of a store that was a link holds only the link.
+func TestTheManualsRestoreRefusesABackupWithoutAStore(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	for _, instead := range []string{`ln -s "$PWD/tips/store"`, "ln -s ../gone", `mkdir empty && ln -s "$PWD/empty"`, "mkdir"} {
+		o.shell("rm -rf then && mkdir -p then/tips && " + instead + " then/tips/store && tar -cf tips-backup.tar -C then tips")
+		o.shell("! {", o.says("tar -xf"), "}")
+		o.shell("test -e tips/store/WITNESS")
+	}
+	o.startInbox()
+	o.wantTexts("one")
+}
+
+func TestTheManualsBackupIsNotReplacedByAnEmptyFolder(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	o.shell(o.says("tar -cf"))
+	o.shell("rm -r tips/store && mkdir tips/store") // as when its disk is not mounted
+	o.shell("! {", o.says("tar -cf"), "}")
+	o.shell(o.says("tar -xf"))
+	o.startInbox()
+	o.wantTexts("one")
+}
