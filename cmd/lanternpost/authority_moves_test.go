@@ -58,3 +58,15 @@ func TestAnAuthorityDoesNotTakeAnInboxsKey(t *testing.T) {
 	n.run("@", "inbox", "--dir", "tips", "init", "--address", "127.0.0.1:1")
 	n.run("error.*is an inbox's", "authority", "init", "--dir", "tips", "--address", "127.0.0.1:2", "--peer-address", "127.0.0.1:3")
 }
+
+func TestAnInboxNeitherTakesNorErasesAnAuthoritysKey(t *testing.T) {
+	t.Parallel()
+	n := newsroom{T: t, dir: t.TempDir()}
+	n.run("Wrote authority", "authority", "init", "--dir", "host", "--address", "127.0.0.1:2", "--peer-address", "127.0.0.1:3")
+	n.run("error.*is an authority's", "inbox", "--dir", "host", "init", "--address", "127.0.0.1:1")
+
+	// An earlier release let the two share a folder.
+	n.run("@", "inbox", "--dir", "tips", "init", "--address", "127.0.0.1:1")
+	testkit.Must(0, os.Rename(filepath.Join(n.dir, "host", "authority.toml"), filepath.Join(n.dir, "tips", "authority.toml")))
+	n.run("error.*is an authority's", "inbox", "--dir", "tips", "rotate-key")
+}

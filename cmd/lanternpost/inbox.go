@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/authority"
 )
 
 type inboxCommand struct {
@@ -58,6 +59,9 @@ type inboxInitCommand struct {
 }
 
 func (c *inboxInitCommand) Run(parent *inboxCommand) error {
+	if parent.hasAuthoritysKey() {
+		return fmt.Errorf("the key in %s is an authority's; give the inbox a folder of its own with --dir", parent.Dir)
+	}
 	address, err := inbox.Init(parent.Dir, inbox.InitOptions{Listen: c.Listen, Address: c.Address, API: c.API, Postgres: c.Postgres, MorePostgres: c.MorePostgres})
 	if err == nil {
 		err = printLine("%s", address)
@@ -65,11 +69,25 @@ func (c *inboxInitCommand) Run(parent *inboxCommand) error {
 	return err
 }
 
+// hasAuthoritysKey reports whether an authority in the folder uses the key's file, which has the same name for both.
+func (c *inboxCommand) hasAuthoritysKey() bool {
+	cfg, err := authority.Load(filepath.Join(c.Dir, authority.ConfigFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	own, ownErr := os.Stat(filepath.Join(c.Dir, authority.Defaults().Key))
+	theirs, _ := os.Stat(cfg.Key)
+	return ownErr == nil && (err != nil || os.SameFile(own, theirs))
+}
+
 type inboxRotateKeyCommand struct{}
 
 func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
 	if _, err := parent.load(); err != nil {
 		return err
+	}
+	if parent.hasAuthoritysKey() {
+		return fmt.Errorf("the key in %s is an authority's too, and would be erased; first copy it, and name the copy as `key` in %s", parent.Dir, authority.ConfigFile)
 	}
 	address, err := inbox.RotateKey(parent.Dir)
 	if err == nil {
