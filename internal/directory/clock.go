@@ -57,6 +57,8 @@ func (f *follower) proveTime(ctx context.Context, via source) bool {
 	if f.epoch > 0 && time.Since(f.provedAt) <= 2*Grace(f.length()) {
 		return true
 	}
+	f.proving.Lock()
+	defer f.proving.Unlock()
 	f.watchSteps()
 	authorities := f.Authorities()
 	readings, faulty := f.readClocks(ctx, via, authorities), consensus.Faulty(len(authorities))

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
@@ -107,13 +106,13 @@ func NetworkFile(ctx context.Context, authorities []consensus.Authority) (networ
 }
 
 // Renew returns a network file with the authorities of the consensus in force, and with entries from it.
-// It asks the old file's entries if none of its authorities answers, since they may all have moved.
+// It asks the old file's entries if none of its authorities has a timely one, since they may all have moved.
 func Renew(ctx context.Context, old network.File, lastResort EntryDialer) (network.File, error) {
 	tracker, doc, err := Ask(ctx, TrackerConfig{Authorities: old.Authorities, Epoch: old.Epoch, Entries: old.Entries, LastResort: lastResort})
 	if err != nil {
 		return network.File{}, err
 	}
-	entries := StartingEntries(doc, rand.New(rand.NewChaCha8(crypt.NewSecret())))
+	entries := StartingEntries(doc, newRandom())
 	if len(entries) == 0 {
 		return network.File{}, errors.New("the consensus lists no entry; `lanternpost authority status` says why")
 	}

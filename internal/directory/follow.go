@@ -17,8 +17,12 @@ var (
 	errUnprovedTime = errors.New("this clock disagrees with the network's, and too few authorities told the time")
 )
 
-// lastResortAfter is how long silent authorities are asked in turn before a last resort is.
-const lastResortAfter = 5 * time.Second
+const (
+	// lastResortAfter is how long silent authorities are asked in turn before a last resort is.
+	lastResortAfter = 5 * time.Second
+	// everyAuthorityAfter is how long Ask waits for a consensus before it asks all of them at once.
+	everyAuthorityAfter = 15 * time.Second
+)
 
 // follower is Run's own state.
 type follower struct {
@@ -51,8 +55,10 @@ func (t *Tracker) Run(ctx context.Context) error {
 	return nil
 }
 
+func newRandom() *rand.Rand { return rand.New(rand.NewChaCha8(crypt.NewSecret())) }
+
 func (t *Tracker) followUntil(ctx context.Context, done func() bool) {
-	f := follower{Tracker: t, random: rand.New(rand.NewChaCha8(crypt.NewSecret())), saved: t.state(t.view.Load())}
+	f := follower{Tracker: t, random: newRandom(), saved: t.state(t.view.Load())}
 	f.authority = f.random.Int()
 	if t.cfg.Mirror == nil && t.Current() != nil { // nothing has vouched for the clock since it was saved
 		t.doubtsClock.Store(true)
@@ -86,12 +92,42 @@ func Ask(ctx context.Context, cfg TrackerConfig) (*Tracker, *consensus.Document,
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() { tracker.followUntil(ctx, func() bool { return tracker.Current() != nil }) })
-	doc, err := tracker.Wait(ctx)
-	if err == nil && !tracker.Timely() { // it may be from one entry that is behind, while others are being asked
-		running.Wait()
-		doc = tracker.Current()
+	running.Go(func() { // silent entries must not use up the time, if one authority still answers
+		if sleep(ctx, everyAuthorityAfter) == nil {
+			tracker.askEveryAuthority(ctx)
+		}
+	})
+	if _, err := tracker.Wait(ctx); err != nil {
+		return tracker, nil, err
 	}
-	return tracker, doc, err
+	if !tracker.Timely() { // it may be from one authority or entry that is behind
+		tracker.askEveryAuthority(ctx)
+	}
+	if !tracker.Timely() && cfg.LastResort != nil {
+		f := tracker.asker()
+		f.canvass(ctx, f.candidates())
+	}
+	return tracker, tracker.Current(), nil
+}
+
+// asker returns a follower for one round of questions, beside the one that runs.
+func (t *Tracker) asker() *follower {
+	return &follower{Tracker: t, random: newRandom(), epoch: t.view.Load().newestEpoch()}
+}
+
+// askEveryAuthority asks them all at once, until the consensus is timely or each has had its turn.
+func (t *Tracker) askEveryAuthority(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, authority := range t.Authorities() {
+		asking.Go(func() {
+			if t.asker().askAt(ctx, []string{authority.Address}, 0) == nil && t.Timely() {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
 }
 
 // step does what is due, and returns how long until more is.

@@ -74,6 +74,7 @@ type Tracker struct {
 	moved       atomic.Bool // to another network, since the last canvass
 	asked       chan struct{}
 
+	proving   sync.Mutex // held to correct the offset, so that no correction is made twice
 	mu        sync.Mutex // held to replace the view
 	promotion *time.Timer
 }
