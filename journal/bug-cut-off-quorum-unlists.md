@@ -15,6 +15,7 @@ In the script, all seven relays now stay listed, at their weights.
 **Cost.** If most of the capacity really dies while an authority is down, it stays listed for those two hours. While an authority is down, one dead relay stays listed until half of the others have been tried, which can take ten minutes more.
 
 **Still open.** The others are still unlisted if the cut lasts longer, if the quorum hears every authority, or if it hears half of the capacity. They are listed again at the first vote after the cut. So host no quorum of the authorities with one provider.
+They are unlisted too unless more than f of the quorum have this fix: a second tester saw all seven stay with one authority of fde07fa among the three, and six go with two.
 No fix for all cuts is possible. In one history the relays have died, and in the other they are beyond a cut. The quorum hears the same in both, and in the first it must unlist them in the end, or clients would keep drawing dead relays.
 An earlier argument went from there to no fix at all, but it says nothing of how soon. The wait could cover a quorum that hears every authority too, at the cost of delaying every network's recovery from the death of most relays. That was not tried.
 `TestKnownBugCutOffQuorumUnlists` shows that case.
