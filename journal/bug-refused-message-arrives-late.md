@@ -16,6 +16,7 @@ The first replaces the expected-fail test, whose "crashed" run could still dial 
 
 **Cost.** Three bytes in each hello, at most 273 in the record of a stream that has been refused, and one more connection for the first try after a refusal.
 A resumed stream now gives `ErrUnknown` where it gave `ErrRefused` if it is closed, cancelled, banned or meets a loss, if the disk is too full for any commit, and if the inbox is of an earlier release.
+An app that keeps trying more than eight refused files makes its other uploads dial again too. With 12 that were each tried after a pause of a second, a tester saw a file of 3 MB take 16 s, against 4.5 s before (one run each).
 
 **Limits.** A restore of an older backup takes the fence with it. A run of an earlier release cannot date its hello, so it is stopped only if that hello had arrived before the refusal.
 
