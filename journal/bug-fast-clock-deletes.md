@@ -11,7 +11,7 @@ A jump is left out until it is as old as the retention. By then all that was dat
 
 **Test.** `TestRetentionKeepsTimeWithinOneBoot`.
 
-**Cost.** One more row in format 4, written at each sweep if there is a retention. A machine that starts with its clock behind and then corrects it keeps older messages longer by that much, and by at most one retention.
+**Cost.** One more row in format 4, written at each sweep. A machine that starts with its clock behind and then corrects it keeps older messages longer by that much, and by at most one retention.
 
 **A case that the fix missed.** The tester of the fix set the inbox's clock a day back for 35 s, and then put it right. A message with a retention of ten minutes was deleted after 4 s.
 The store dates by a clock that follows a jump back at a day an hour, and the two jumps cancelled. Now the retention watches that clock, and a jump back cancels only earlier ones: `TestCorrectingASlowClockDeletesNothingEarly`.
@@ -24,3 +24,7 @@ The tests are `TestAMachineThatStartsWithItsClockAheadDeletesNothingEarly`, `Tes
 The cost is that [the retention is later](bug-retention-late.md) on a machine without such a clock. And a time server that is wrong just after a boot is believed at once, where it took an hour for each day.
 
 **Found by the tester of that fix.** One damaged bit in the row with the last reading failed every sweep after a restart, so nothing expired again. Now all earlier time is then in doubt, once (`TestADamagedReadingOfTheClockDelaysTheRetentionOnce`).
+
+**Without a retention.** Another tester, a model, took the retention out after the clock had jumped a day ahead, and put it back 12 s later. A message with a retention of five minutes was gone after 36 s, on the real programs.
+A remedy for [a late retention](bug-retention-late.md) had dropped the last reading, and with it the jump. A retention that was set for the first time did the same, since nothing had watched the clock until then.
+Now every sweep takes a reading, whatever the setting (`TestAClockThatLeaptWithoutARetentionDeletesNothingEarlyOnceOneIsSet`). So every store holds a digest of the machine's boot ID, and the lengths of up to 64 jumps or stops.

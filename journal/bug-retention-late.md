@@ -17,7 +17,8 @@ Under a filter of system calls the inbox does not ask about the clock, since sys
 
 **Found by the tester of that fix.** A stop that was in doubt aged only while the machine ran. So after one month off, a machine that was on briefly each day kept a message for a week and more with a retention of two days, though its clock was synchronised.
 Time that is believed now ages earlier jumps too (`TestTimeSpentOffAlsoEndsTheDoubtOfAnEarlierStop`).
-And if the retention was taken out and later put back after a boot, all the time between counted as time spent off. A store without one now drops its last reading (`TestTimeWithoutARetentionIsNotTakenForTimeSpentOff`).
+And if the retention was taken out and later put back after a boot, all the time between counted as time spent off. A store now takes its readings without one too (`TestTimeWithoutARetentionIsNotTakenForTimeSpentOff`).
+The first remedy was to drop the last reading, which [deleted messages early](bug-fast-clock-deletes.md).
 
 What stays is worse than in fde07fa for a machine that is often off. That release deleted an expired message within 45 s of a stop of 20 minutes, and this one still served it.
 A machine that is on for a third of each day keeps messages up to three times as long, and late by at most its 64 longest stops. The old bug was worse, since it deleted unread messages.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"math"
 	"slices"
@@ -120,7 +119,7 @@ func (a ageing) now() time.Time {
 	return time.UnixMilli(a.Wall).Add(-doubted)
 }
 
-// age takes a reading for the retention, and keeps it for the next process.
+// age takes a reading, and keeps it for the next process. It does so without a retention too, since one may be set later.
 func (s *shard) age(t *txn) ageing {
 	last := s.sweeper.ageing
 	if last.Wall == 0 {
@@ -150,22 +149,6 @@ func (t *txn) savedAgeing() ageing {
 	t.note(err)
 	saved, _ := load[ageing](t, in(tableAgeing))
 	return saved
-}
-
-// dropIdleAgeing deletes the last reading if there is no retention to renew it. A later one would take all the time since for time spent off.
-func (s *shard) dropIdleAgeing(ctx context.Context) error {
-	if s.Retention != math.MaxInt64 {
-		return nil
-	}
-	err := s.lanes[0].change(ctx, operation{}, func(t *txn) {
-		if t.savedAgeing().Wall != 0 {
-			t.delete(in(tableAgeing))
-		}
-	})
-	if errors.Is(err, kv.ErrFull) { // which must not keep the store shut
-		return nil
-	}
-	return err
 }
 
 // clockLag returns how far the steadyClock was behind the machine's when it was last read.

@@ -39,6 +39,26 @@ func TestTimeWithoutARetentionIsNotTakenForTimeSpentOff(t *testing.T) {
 	}
 }
 
+func TestAClockThatLeaptWithoutARetentionDeletesNothingEarlyOnceOneIsSet(t *testing.T) {
+	for _, atFirst := range []time.Duration{2 * aDay, math.MaxInt64} {
+		m := newMachine(t, atFirst)
+		s := m.newMessage(1)
+		m.wrongBy.Store(int64(365 * aDay))
+		m.run(0)
+		m.retention = math.MaxInt64
+		m.stopFor(0)
+		m.run(aDay)
+		m.retention = 2 * aDay
+		m.stopFor(0)
+		if m.run(aDay - time.Minute); !m.holds(s) {
+			t.Errorf("after a first retention of %v, a message went early", atFirst)
+		}
+		if m.run(2 * time.Minute); m.holds(s) {
+			t.Errorf("after a first retention of %v, a message is late", atFirst)
+		}
+	}
+}
+
 func TestADamagedReadingOfTheClockDelaysTheRetentionOnce(t *testing.T) {
 	dir := t.TempDir()
 	m := &machine{process: process{t: t}, db: openFolder(dir), retention: aDay, boot: randomID()}

@@ -132,7 +132,7 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 		rows := 0
 		for _, db := range dbs {
 			all, _ := db.(*memory).size()
-			fixed, _ := db.(*memory).size(tableHeader, tableGap, tableCopy, tableLane)
+			fixed, _ := db.(*memory).size(tableHeader, tableGap, tableCopy, tableAgeing, tableLane)
 			rows += all - fixed
 		}
 		if status := p.status(); rows != len(sources) || status.Bytes != int64(len(sources))*rowCost || status.Remembered != status.Bytes {

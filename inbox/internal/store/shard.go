@@ -85,8 +85,6 @@ func (s *shard) open(ctx context.Context) error {
 	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
 	if err := s.listOldArrivals(ctx); err != nil {
 		return err
-	} else if err := s.dropIdleAgeing(ctx); err != nil {
-		return err
 	}
 	if err := s.nameCopy(ctx); err != nil || s.db.Shared() {
 		return err

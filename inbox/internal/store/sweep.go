@@ -63,9 +63,7 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 				t.Seeds = [2][16]byte{randomID(), t.Seeds[0]}
 			}
 		}
-		if s.Retention != math.MaxInt64 {
-			aged = s.age(t)
-		}
+		aged = s.age(t)
 		return [2]time.Time{t.earliest, t.now}, nil
 	})
 	if err != nil {
