@@ -276,6 +276,7 @@ func (r *Relay) sweepExits(now clock.Time) {
 	}
 	for _, x := range r.exits {
 		x.Stream.Shrink(now)
+		x.destination.window.pause(x.destination.tcp, now)
 		x.destination.window.rest(x.destination.tcp, now)
 		switch idle := now - x.Stream.HeardAt(); {
 		case idle > onion.Hold:

@@ -24,6 +24,8 @@ type receiveWindow struct {
 	used         [2]int
 	usedSince    clock.Time
 	readingSince clock.Time // or clock.Never
+	largest      int        // of the buffers that its grants have called for
+	paused       bool
 }
 
 func (w *receiveWindow) start(conn TCPConn, budget *socketBudget) {
@@ -58,7 +60,7 @@ func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, empti
 	if now-w.setAt < period || w.due > 0 {
 		return
 	}
-	w.setAt, w.due = now, 3*tcpSegment
+	w.setAt, w.due, w.paused = now, 3*tcpSegment, false
 	roundTrip, segment := conn.Path()
 	window := max(min(int(rate*(roundTrip+slack).Seconds()), most, w.most()/3), 3*segment)
 	earned := bufferGrowth * (w.used[0] + w.used[1])
@@ -66,6 +68,7 @@ func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, empti
 		earned = max(earned, w.buffer)
 	}
 	w.fit(conn, min(max(3*window, usualBuffer), earned))
+	w.largest = max(w.largest, w.buffer)
 	if segment > 0 {
 		conn.SetReceiveWindow(window)
 	}
@@ -76,5 +79,19 @@ func (w *receiveWindow) rest(conn TCPConn, now clock.Time) {
 	if w.extra > 0 && now-usePeriod > w.readingSince && w.budget.short() {
 		w.leftover = 0
 		w.fit(conn, 0)
+	}
+}
+
+// pause makes room for all that a destination was offered, once its client has stopped reading. A buffer that was made
+// smaller, or that loss has filled with small pieces, drops some of that. The destination would resend it in vain, and
+// give up after about a minute if it has closed its socket.
+func (w *receiveWindow) pause(conn TCPConn, now clock.Time) {
+	if w.extra == 0 || w.paused || w.readingSince != clock.Never || now-w.setAt < 2*usePeriod || w.most() <= w.buffer {
+		return
+	}
+	if kernel, ok := conn.(interface{ hasDropped() bool }); ok && kernel.hasDropped() {
+		w.paused = true
+		w.fit(conn, w.largest+w.largest/2)
+		conn.SetReceiveWindow(3 * tcpSegment) // so that the new room fills in small steps, and the window closes before it is full
 	}
 }

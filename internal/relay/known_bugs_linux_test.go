@@ -1,0 +1,12 @@
+//go:build knownbugs
+
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+func TestKnownBugPausedDownloadIsReset(t *testing.T) {
+	pauseDownload(t, 10*time.Second, func(b *socketBudget) { b.used = b.size }) // others have taken the budget
+}
