@@ -16,6 +16,7 @@ Our wrong guess was that muting would be enough: 4 seeds of 120 still failed, th
 **Six terms in place of five (the rest of K63), on 1 seed of 200.** The test counted a term as the entry's if the dial named it. On seed 55 the feigned loss took the link's first handshakes, so the first circuit left an entry that had not seen it.
 That is an absence, which the user's own network can cause, and rightly counts as no stall. The five stalls that followed came exactly as the rule says. The test now counts a term only if the entry has seen a circuit in it, under the same bound.
 Our wrong guess was that any term in which the entry sees a circuit should count. When the link opened at last, it still delivered that first circuit's build, seven terms late.
+Two others checked the change. The first found that it counts less than before. The second logged seed 55, and saw that the entry had no circuit at all when the first of the six terms ended. So the old count was wrong.
 
 **A policed uplink keeps TLS (K66).** With each verdict printed, `policed-uplink.sh all` failed 3 runs of 240, all by one rule. If UDP's first second loses much, it counts twice, so UDP's rate is taken from a single period of 1.1 s.
 That rate has a median of 120 kB a second, but was 70 to 74 in those runs. TLS then carried 132 to 147, which is over the margin of 1.75, and was kept. The file arrived, with 3.0 to 3.4 MB on the wire.
