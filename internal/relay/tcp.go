@@ -52,7 +52,7 @@ type kernelConn struct{ *tcp.Conn }
 func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error) {
 	check := r.checkAddress(address)
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: func(network, address string, socket syscall.RawConn) error {
-		return cmp.Or(check(network, address, socket), tcp.Limit(socket), socket.Control(startSmall))
+		return cmp.Or(check(network, address, socket), tcp.ResetOnClose(socket), tcp.Limit(socket), socket.Control(startSmall))
 	}}
 	dialer.SetMultipathTCP(false)
 	conn, err := dialer.DialContext(ctx, "tcp", address)
