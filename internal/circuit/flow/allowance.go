@@ -1,6 +1,6 @@
 package flow
 
-// modestWindow is the most that an exit's stream may hold once only a third of the streams' memory is free. An exit
+// modestWindow is the most that an exit's stream may hold once only half of the streams' memory is free. An exit
 // cannot drop the cells of clients that have vanished, so a few large windows must not leave the others with the least.
 const modestWindow = 32
 
@@ -10,7 +10,13 @@ func (s *Stream) sendAllowance() int {
 	if !s.Answers {
 		return cells.Allowance()
 	}
-	return min(cells.Allowance(), max(cells.AllowanceAbove(cells.Limit/4), modestWindow))
+	return min(cells.Allowance(), max(cells.AllowanceAbove(cells.Limit*3/8), modestWindow))
+}
+
+// spent reports whether an exit's stream has filled a window that memory keeps too small to earn a prompt acknowledgement.
+func (s *Stream) spent() bool {
+	allowance := s.sendAllowance()
+	return s.Answers && allowance < ackCells && s.send.segments.Len() >= allowance
 }
 
 // askIfSpent asks for an acknowledgement once in each window that memory keeps too small to earn a prompt one.

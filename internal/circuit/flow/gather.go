@@ -23,6 +23,9 @@ func (s *Stream) flushAt(now clock.Time) (at clock.Time) {
 	if snd.unsent() != 1 || snd.back().last || snd.back().tries > 0 || snd.back().data.Len() == MaxSegment {
 		return 0
 	}
+	if s.spent() { // no write can fill the cell, and the acknowledgement waits for it
+		return 0
+	}
 	switch {
 	case snd.back().bulk:
 		at = snd.wroteAt + bulkFlush

@@ -88,3 +88,12 @@ func TestAnExitOutlastsClientsThatVanishInMidDownload(t *testing.T) {
 		}
 	})
 }
+
+func TestALatecomerKeepsItsWindowAfterMoreHaveVanished(t *testing.T) {
+	t.Parallel()
+	Simulate(t, smallExit(), func(t *testing.T, n *Network) {
+		if downloadAfterVanishings(t, n, 120) > 5*time.Second {
+			t.Error("the newcomer is slow")
+		}
+	})
+}
