@@ -1,6 +1,6 @@
 # A hung process saved replies a second time
 
-Status: partly fixed
+Status: partly fixed. The rest is [old-retry-counts-as-new](bug-old-retry-counts-as-new.md).
 
 **Found by** the tester of the fix for [late copies of files](bug-hung-process-repeats-files.md), a model, on the real programs.
 

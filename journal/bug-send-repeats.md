@@ -51,3 +51,5 @@ A model that tested it on real processes found these. All are fixed.
 
 The warning still never ends, even after a `send --wait` that was stopped as it invites. A limit in days or in sends was rejected, since a later repeat would go untold.
 A reply that a pipe or a file takes at once, and that is read later, counts as read when it is written.
+
+**Seen since.** The script sources/power-cuts once had a whole `send` arrive twice, in 66 cuts, and passed its next run. That fits a cut between the erasing and the exit, but the command's output was not kept.
