@@ -25,3 +25,6 @@ In these cases, start the service from cursor 0 after the restore, and let it go
 
 **Cost.** Deleting a message that was in no page writes the ledger. A moved message follows later ones of its stream, its old cursor no longer names it, and `retention` reaches it late.
 A kill can make the ledger forget how far the service had come. If a message is then deleted and another reader passes it before the service is back, a restore gives it to the service again.
+
+**Found since** by the tester of that fix, a model, on both stores. The message is still skipped if a trim deleted it, if the inbox was killed after the deletion, or, after a second deletion, at a second restore. On the embedded store it also showed with `retention`.
+`bench/bugs/undeleted/trimmed.sh` and `forgotten.sh` show those. The fix also brought [a bug of its own](bug-moved-message-is-out-of-place.md).

@@ -1,0 +1,14 @@
+# A message that a restore brings back can move when it should not
+
+Status: open
+
+**Found by** the tester of the fix of [undeleted-message-is-skipped](bug-undeleted-message-is-skipped.md), a model, on both stores. That fix brought it.
+
+**How it showed.** A message was deleted, someone looked at the log once, and a backup was restored. A service that had passed nothing read the stream as first, third, second.
+In another history the service had read and deleted a message, and a reporter followed the log from an earlier cursor. After the restore the service got the message again, under a new cursor.
+
+**Cause.** The inbox moves a restored message to the log's end if it believes that the service passed it unread. Another reader misleads that belief.
+
+**Not tried.** It was found too late for a repair. The choice is to mend the belief, or to undo the move, which would bring back a skip in the plainest case.
+
+**Tests.** `bench/bugs/undeleted/disorder.sh` and `repeat.sh`.
