@@ -8,29 +8,40 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-// Three authorities hear each other and one relay, and neither the fourth nor the other relays.
-func TestACutOffQuorumKeepsTheOthersListedForAWhile(t *testing.T) {
-	n := newNetwork(t, 4)
-	inside, prober := n.members[:3], &cutProber{testNetwork: n, spared: n.relays[0].identity.ID()}
+// cutQuorum founds a network, and has three of its four authorities hear only one relay from then on.
+func cutQuorum(t *testing.T, hearsTheFourth bool) (n *testNetwork, inside []*testMember, cutAt time.Time) {
+	n = newNetwork(t, 4)
+	inside = n.members[:3]
+	prober := &cutProber{testNetwork: n, spared: n.relays[0].identity.ID()}
 	for _, m := range inside {
 		m.prober = prober
 	}
 	n.start(n.members...)
 	n.found()
-	n.members[3].frozen.set(true)
-	defer n.members[3].frozen.set(false)
+	n.members[3].frozen.set(!hearsTheFourth)
+	t.Cleanup(func() { n.members[3].frozen.set(false) })
+	cutAt = time.Now()
 	prober.cut.Store(true)
-	cutAt := time.Now()
 	for _, m := range inside {
 		m.hurry()
 	}
-	for _, m := range inside {
-		testkit.Eventually(t, "a relay to be given up", func() bool { return m.running.Load().status().Reachable < testRelays })
-		if waited := time.Since(cutAt); waited < cutAbsences*testAbsence {
-			t.Fatalf("it gave a relay up after %v", waited)
-		}
+	return n, inside, cutAt
+}
+
+func TestACutOffQuorumKeepsTheOthersListedForAWhile(t *testing.T) {
+	t.Parallel()
+	for name, hearsTheFourth := range map[string]bool{"one authority is beyond the cut": false, "no authority is": true} {
+		t.Run(name, func(t *testing.T) {
+			n, inside, cutAt := cutQuorum(t, hearsTheFourth)
+			for _, m := range inside {
+				testkit.Eventually(t, "a relay to be given up", func() bool { return m.running.Load().status().Reachable < testRelays })
+				if waited := time.Since(cutAt); waited < cutAbsences*testAbsence {
+					t.Fatalf("it gave a relay up after %v", waited)
+				}
+			}
+			n.until("the silent relays to go", func(doc *consensus.Document) bool { return len(doc.Relays) == 1 })
+		})
 	}
-	n.until("the silent relays to go", func(doc *consensus.Document) bool { return len(doc.Relays) == 1 })
 }
 
 func TestADeadRelayIsNotWaitedForWhileMostAnswer(t *testing.T) {
@@ -50,5 +61,19 @@ func TestADeadRelayIsNotWaitedForWhileMostAnswer(t *testing.T) {
 	}
 	if g.mayBeBeyondACut(dead.ID, doc, start.Add(time.Minute)) {
 		t.Error("it is waited for, though most have answered")
+	}
+}
+
+func TestARelayThatAloneIsSilentIsNotWaitedForHoweverLarge(t *testing.T) {
+	g, doc, start := newRegistry(time.Hour), &consensus.Document{}, time.Now()
+	for i, capacity := range []uint32{9000, 1000, 1000} {
+		relay := &registered{reachable: true, answeredAt: start.Add(time.Second)}
+		relay.ID[0] = byte(i)
+		g.relays[relay.ID], doc.Relays = relay, append(doc.Relays, consensus.Relay{ID: relay.ID, CapacityKbit: capacity})
+	}
+	dead := g.relays[doc.Relays[0].ID]
+	dead.answeredAt, dead.failingSince = time.Time{}, start
+	if g.mayBeBeyondACut(dead.ID, doc, start.Add(time.Minute)) {
+		t.Error("it is waited for, though all others have answered")
 	}
 }

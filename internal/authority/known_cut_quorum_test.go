@@ -2,28 +2,20 @@
 
 package authority
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
-// Three authorities still hear each other and one relay. All the other relays run.
+// Three authorities hear each other and one relay, for longer than they wait. All the other relays run.
 func TestKnownBugCutOffQuorumUnlists(t *testing.T) {
-	n := newNetwork(t, 4)
-	away, prober := n.members[:3], &cutProber{testNetwork: n, spared: n.relays[0].identity.ID()}
-	for _, m := range away {
-		m.prober = prober
+	n, _, cutAt := cutQuorum(t, false)
+	for time.Since(cutAt) < 2*cutAbsences*testAbsence {
+		n.advance(1)
 	}
-	n.start(n.members...)
-	n.found()
-	prober.cut.Store(true)
-	for _, m := range away {
-		m.hurry()
-	}
-	for _, m := range away {
-		n.failedFor(m, n.relays[1])
-	}
-	n.advance(3)
 	for epoch, doc := range n.seen {
 		if len(doc.Relays) != testRelays {
-			t.Errorf("epoch %d lists %d of %d relays", epoch, len(doc.Relays), testRelays)
+			t.Fatalf("epoch %d lists %d of %d relays", epoch, len(doc.Relays), testRelays)
 		}
 	}
 }

@@ -34,10 +34,9 @@ func (s *surveyor) reach(ctx context.Context) {
 func (s *surveyor) greet(ctx context.Context, relay weights.Candidate) {
 	began := time.Now()
 	result := s.handshake(ctx, relay)
-	if result == failed && s.registry.atStake(relay.ID, time.Now()) {
-		if works, whole := s.connected(ctx, began); works && (whole || !s.registry.mayBeBeyondACut(relay.ID, s.tracker.Current(), time.Now())) {
-			result = unanswered
-		}
+	if result == failed && s.registry.atStake(relay.ID, time.Now()) &&
+		s.connected(ctx, began) && !s.registry.mayBeBeyondACut(relay.ID, s.tracker.Current(), time.Now()) {
+		result = unanswered
 	}
 	s.registry.checked(relay, result, time.Now())
 	if result == answered {
@@ -61,21 +60,18 @@ type connection struct {
 	sync.Mutex
 	testedAt time.Time
 	works    bool
-	whole    bool
 }
 
 // connected reports whether some relay and a quorum of the authorities have answered since a moment. If not, a relay's
-// silence says nothing about the relay. whole says that every authority has.
-func (s *surveyor) connected(ctx context.Context, since time.Time) (works, whole bool) {
+// silence says nothing about the relay.
+func (s *surveyor) connected(ctx context.Context, since time.Time) bool {
 	c := &s.connection
 	c.Lock()
 	defer c.Unlock()
 	if c.testedAt.Before(since) {
 		c.testedAt = time.Now()
 		control, heardAt := s.registry.lastHeard()
-		if c.works = heardAt.After(since) || !heardAt.IsZero() && s.handshake(ctx, control) != failed; c.works {
-			c.works, c.whole = s.log.WhoAnswers(ctx)
-		}
+		c.works = (heardAt.After(since) || !heardAt.IsZero() && s.handshake(ctx, control) != failed) && s.log.QuorumAnswers(ctx)
 	}
-	return c.works, c.whole
+	return c.works
 }

@@ -200,7 +200,7 @@ func (g *registry) atStake(id keys.ID, now time.Time) bool {
 	return held.reachable && !held.failingSince.IsZero() && now.Sub(held.failingSince) >= g.absence/2
 }
 
-// mayBeBeyondACut reports whether most of the capacity that doc lists has been silent for as long as a relay has, and that is not yet long.
+// mayBeBeyondACut reports whether a relay's silence is shared, by another relay and by most of the capacity that doc lists, and is not yet long.
 func (g *registry) mayBeBeyondACut(id keys.ID, doc *consensus.Document, now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -209,12 +209,14 @@ func (g *registry) mayBeBeyondACut(id keys.ID, doc *consensus.Document, now time
 		return false
 	}
 	var heard, all uint64
+	shared := false
 	for i := range doc.Relays {
 		if held, capacity := g.relays[doc.Relays[i].ID], uint64(doc.Relays[i].CapacityKbit); held != nil && held.available() {
-			all, heard = all+capacity, heard+capacity*uint64(count(held.answeredAt.After(silent.failingSince)))
+			answered := held.answeredAt.After(silent.failingSince)
+			all, heard, shared = all+capacity, heard+capacity*uint64(count(answered)), shared || !answered && held != silent
 		}
 	}
-	return 2*heard < all
+	return shared && 2*heard < all
 }
 
 func (g *registry) afar(addr netip.AddrPort) bool {

@@ -96,7 +96,6 @@ type survey struct {
 	own       []signature        // what they have seen this member sign
 	addresses map[keys.ID]string // each one's word for its own
 
-	allAnswered  bool
 	allSkip      bool  // every one answered, with Skips
 	highestClaim int64 // proved or not
 }
@@ -144,7 +143,7 @@ func (l *Log) survey(ctx context.Context, thorough bool) survey {
 			defer time.AfterFunc(l.cfg.Timeout/2, cancel).Stop()
 		}
 	}
-	seen.allAnswered, seen.allSkip = len(claims) == len(others), skippers == len(others)
+	seen.allSkip = skippers == len(others)
 	for _, claim := range claims {
 		seen.highestClaim = max(seen.highestClaim, claim)
 		if l.vouch(slices.DeleteFunc(slices.Clone(heard[1:]), func(id keys.ID) bool { return claims[id] < claim })) {
@@ -178,11 +177,8 @@ func (l *Log) note(seen *survey, got answer) (claim int64) {
 	return claim
 }
 
-// WhoAnswers asks the other members, and reports whether those that answer are a quorum with this one, and whether they are all.
-func (l *Log) WhoAnswers(ctx context.Context) (quorum, all bool) {
-	seen := l.survey(ctx, false)
-	return seen.quorate, seen.allAnswered
-}
+// QuorumAnswers asks the other members, and reports whether those that answer are a quorum with this one.
+func (l *Log) QuorumAnswers(ctx context.Context) bool { return l.survey(ctx, false).quorate }
 
 // OthersAreAhead asks the other members, and reports whether they have agreed on more than this one holds.
 func (l *Log) OthersAreAhead(ctx context.Context) bool {
