@@ -12,7 +12,7 @@ import (
 
 // The kinds of [Error]. Test for them with errors.Is.
 var (
-	// ErrOverloaded means that a relay takes no new circuits for now.
+	// ErrOverloaded means that a relay takes no new circuits for now, or that a dial had no answer from beyond a sound link to its entry.
 	ErrOverloaded = errors.New("the network is overloaded")
 	// ErrNotAllowed means that exits may not connect to the destination.
 	ErrNotAllowed = errors.New("the destination is not allowed")

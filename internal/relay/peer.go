@@ -273,7 +273,7 @@ func (h *handler) Closed(l *link.Link, why reason.Code) {
 	if p.role == downstream {
 		delete(h.dialled, p.lane)
 	}
-	if why == reason.Reset && !p.served { // only a relay that has no room says goodbye before anything else
+	if why == reason.Reset && !p.served && !l.Forgotten() { // only a relay that has no room says goodbye before anything else
 		why = reason.Overloaded
 	}
 	for _, target := range p.hops {

@@ -2,6 +2,7 @@
 package reason
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -38,7 +39,7 @@ var texts = [...]string{
 	NotAllowed:  "the network does not allow this destination",
 	Unreachable: "the exit cannot reach the destination",
 	StaleEpoch:  "the consensus is out of date",
-	EntryLost:   "the entry relay does not answer",
+	EntryLost:   "the entry relay does not answer: it is down, overloaded or out of reach",
 	ExitLost:    "the exit relay does not answer",
 	PathLost:    "no middle relay answers",
 	Reset:       "the other end reset the connection",
@@ -63,13 +64,16 @@ func (c Code) Error() string {
 type Error struct {
 	Code       Code
 	RetryAfter time.Duration // zero if the relay gave none
+	// Text, if set, is said in place of the Code's own, which would claim more than is known. It never travels.
+	Text string
 }
 
 func (e *Error) Error() string {
+	text := cmp.Or(e.Text, e.Code.Error())
 	if e.RetryAfter > 0 {
-		return fmt.Sprintf("%v; retry in %v", e.Code, e.RetryAfter.Round(100*time.Millisecond))
+		return fmt.Sprintf("%v; retry in %v", text, e.RetryAfter.Round(100*time.Millisecond))
 	}
-	return e.Code.Error()
+	return text
 }
 
 // Unwrap lets errors.Is match the Code.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -61,7 +60,7 @@ func allShort(patterns []string) bool {
 
 func (c *Conn) joinEntry() {
 	c.id, c.queue = c.guard.nextID(), &link.Queue{Source: c}
-	c.guard.circuits[c.id] = c
+	c.guard.circuits[c.id], c.packetsBefore = c, c.guard.packets()
 	c.guard.wakeBy(c.client.endpoint.Now() + entryPoll)
 }
 
@@ -252,7 +251,7 @@ func (c *Conn) openReply(reply []byte) bool {
 	}
 	c.answered(now)
 	if !verdict.Early && c.sentData && c.age() > min(verdict.Uptime, onion.ExitMemory) {
-		c.fail(reason.ExitLost) // it may have forgotten the data, and sending again might deliver twice
+		c.failForgotten() // it may have forgotten the data, and sending again might deliver twice
 		return false
 	}
 	if verdict.Code != reason.None {
@@ -304,29 +303,6 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 
 func (c *Conn) noteRefusal(verdict onion.Verdict) {
 	c.refusal, c.refusedIn = reason.Error{Code: verdict.Code, RetryAfter: verdict.RetryAfter}, c.epoch
-}
-
-// whyUnbuilt says why a build is late, if its entry answers and its exit is not known to be gone.
-// Relays report a next hop that is silent, so a build of which nothing is heard lies in a queue. If it
-// is refused for an epoch that its client has left meanwhile, that queue is the cause too.
-func (c *Conn) whyUnbuilt() *reason.Error {
-	switch code := c.refusal.Code; {
-	case code == reason.StaleEpoch && c.refusedIn != c.client.directory.Current().Epoch:
-	case code != reason.None:
-		return new(c.refusal)
-	case c.count(created) == 0 && slices.ContainsFunc(c.legs[:], func(l leg) bool { return l.why != reason.None }):
-		return &reason.Error{Code: reason.PathLost}
-	}
-	return &reason.Error{Code: reason.Overloaded}
-}
-
-// whyDialFailed puts a refusal for load before a later silence, since an overloaded entry may fall seconds behind.
-func (c *Conn) whyDialFailed() *reason.Error {
-	why := cmp.Or(c.problem(), &reason.Error{Code: reason.PathLost})
-	if why.Code == reason.EntryLost && c.refusal.Code == reason.Overloaded {
-		return new(c.refusal)
-	}
-	return why
 }
 
 // beTentative follows a refusal for load, and holds for the term's next circuits too.

@@ -78,6 +78,8 @@ type attempt struct {
 	opener    onion.Opener
 	legs      [onion.MaxLegs]leg
 	queue     *link.Queue
+	// packetsBefore are those that its entry's link had carried when the attempt began to use it.
+	packetsBefore packets
 }
 
 // age is the attempt's, by whichever clock has run on: one stands still in sleep, and the other can be set back.

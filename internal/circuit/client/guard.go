@@ -223,7 +223,7 @@ func (g *guard) receive(c *cell.Cell) {
 func (g *guard) linkClosed(why reason.Code) {
 	now := g.user.client.endpoint.Now()
 	g.route.stop()
-	full := why == reason.Reset && !g.served // an entry that has no room for a link says goodbye at once
+	full := why == reason.Reset && !g.served && !g.link.Forgotten() // an entry that has no room for a link says goodbye at once
 	g.route, g.link, g.closedFor, g.served = nil, nil, why, false
 	if why != reason.Silent && why != reason.Version {
 		g.absence = absence{}

@@ -192,7 +192,7 @@ func (c *Conn) loseLeg(slot int, verdict onion.Verdict) {
 	case reason.Expired: // the exit no longer has the circuit
 		// The exit's reason may still be on its way, on the leg that reached it first.
 		if c.count(joined) == 0 && c.blaming(reason.Expired) > len(c.path.Legs)/2 && (c.built() || !c.hasLeg()) {
-			c.fail(reason.ExitLost)
+			c.failForgotten()
 		} else if c.count(joined) > 0 { // the other legs learn of it only when they are used
 			c.Stream.Ping()
 		}
@@ -285,7 +285,7 @@ func (c *Conn) blaming(why reason.Code) (n int) {
 func (c *Conn) loseEntry() {
 	now, failures := c.client.endpoint.Now(), c.legs[0].failures+1
 	c.client.endpoint.Discard(c.queue)
-	c.queue = &link.Queue{Source: c}
+	c.queue, c.packetsBefore = &link.Queue{Source: c}, c.guard.packets()
 	c.resetLegs(now)
 	retryAt := now + c.backoff(failures, onion.Verdict{})
 	if failures == 1 && !c.urgent() { // Those that were in use last are the likeliest to have an answer on its way, so they queue first.

@@ -180,7 +180,7 @@ func (c *Conn) take(s step, now clock.Time) bool {
 			c.desert()
 		}
 	case end:
-		c.fail(cmp.Or(c.problem(), &reason.Error{Code: reason.PathLost}).Code)
+		c.AbortWith(cmp.Or(c.problem(), &reason.Error{Code: reason.PathLost}))
 	}
 	return true
 }
@@ -217,19 +217,4 @@ func (c *Conn) renew(now clock.Time) {
 		}
 	}
 	c.reviewBy(c.renewAt)
-}
-
-// problem names what the circuit is waiting for, or returns nil if its path is not at fault.
-func (c *Conn) problem() *reason.Error {
-	switch {
-	case c.guard.strandsCircuits():
-		return &reason.Error{Code: c.guard.problem()}
-	case c.monitor.witnessed(c.quorum()):
-		return &reason.Error{Code: reason.ExitLost}
-	case !c.built() && (c.refusal.Code != reason.None || c.monitor.condition >= late):
-		return c.whyUnbuilt()
-	case c.monitor.condition >= late:
-		return &reason.Error{Code: reason.PathLost}
-	}
-	return nil
 }

@@ -179,10 +179,13 @@ func (p *Pipe) Wake(now clock.Time) {
 }
 
 // Abort tells the peer why, and ends the stream.
-func (p *Pipe) Abort(why reason.Code) {
+func (p *Pipe) Abort(why reason.Code) { p.AbortWith(&reason.Error{Code: why}) }
+
+// AbortWith is Abort with the error that the user gets. The peer learns only its Code.
+func (p *Pipe) AbortWith(err *reason.Error) {
 	if p.err == nil {
-		p.carrier.Carry(p.Stream.Farewell(p.endpoint.Now(), why))
-		p.Fail(&reason.Error{Code: why})
+		p.carrier.Carry(p.Stream.Farewell(p.endpoint.Now(), err.Code))
+		p.Fail(err)
 	}
 }
 

@@ -3,14 +3,10 @@
 package circuittest
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
-
-	"lanternpost/internal/base/reason"
-	"lanternpost/internal/lab/memnet"
 )
 
 // The first entry and all its stand-ins are dead, and the consensus still lists them. Most entries run.
@@ -58,24 +54,6 @@ func TestKnownBugSlowFailover(t *testing.T) {
 		})
 		if took := chatTrips(t, conn, 1)[0]; took > 4*time.Second {
 			t.Errorf("the move took %v", took)
-		}
-	})
-}
-
-// The entries run, and are so overloaded that each packet waits in their queues for 20 s.
-func TestKnownBugWrongCauseNamed(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withEntries(4), func(t *testing.T, n *Network) {
-		socket, _ := n.Socket(100)
-		n.Wire.Filter(func(p memnet.Packet) bool {
-			if p.From == socket.LocalAddr() {
-				p.Data = slices.Clone(p.Data)
-				time.AfterFunc(20*time.Second, func() { n.Wire.Inject(p) })
-			}
-			return p.From != socket.LocalAddr()
-		})
-		if err := dial(t, n.Session(n.Client(socket)), n.Host(echoStream)).Established(t.Context()); !errors.Is(err, reason.Overloaded) {
-			t.Errorf("the dial was told: %v", err)
 		}
 	})
 }

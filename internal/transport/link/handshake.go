@@ -264,8 +264,8 @@ func (l *Link) onReset(echo []byte) bool {
 	return true
 }
 
-// forgotten reports whether a Reset has been borne out by missed round trips.
-func (l *Link) forgotten() bool {
+// Forgotten reports whether a Reset has been borne out by missed round trips. A link that ends so has had no goodbye.
+func (l *Link) Forgotten() bool {
 	least := 2
 	if l.opening != nil { // a cell can overtake its link's ticket, which is sent again with each probe
 		least = 4

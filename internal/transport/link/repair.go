@@ -259,7 +259,7 @@ func (l *Link) lostLately() bool {
 
 func (l *Link) missRoundTrip() {
 	l.repair.probes++
-	if l.forgotten() {
+	if l.Forgotten() {
 		l.end(reason.Reset)
 		return
 	}
