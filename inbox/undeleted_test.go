@@ -62,7 +62,7 @@ func TestAMessageThatWasReadAndDeletedDoesNotComeAgain(t *testing.T) {
 	s.readAll()
 }
 
-func TestAMovedMessageLeavesItsStreamWhole(t *testing.T) {
+func TestAMessageThatComesLateLeavesItsStreamInOrder(t *testing.T) {
 	database := restorableDisk()
 	s := newDatabasesStory(t, "a long stream", true, database).keepFolder()
 	source := s.source()
@@ -76,7 +76,7 @@ func TestAMovedMessageLeavesItsStreamWhole(t *testing.T) {
 	s.readAll()
 	s.stopped(backup)
 	s.readAll()
-	if after := must(s.ReadStream(s.ctx, id, 0, 0)); len(after) != 12 || after[10].ID != held[1].ID || after[11].ID != held[10].ID {
+	if after := must(s.ReadStream(s.ctx, id, 0, 0)); len(after) != 12 || after[1].ID != held[1].ID || after[10].ID != held[10].ID {
 		t.Errorf("the stream holds %v", after)
 	}
 	if s.trim(); len(s.held()) != 0 || must(s.Streams(s.ctx, StreamID{}, 0))[0].Bytes != 0 {

@@ -37,10 +37,10 @@ A second tester, also a model, found three more repeats after ordinary restores.
 | --- | --- | --- |
 | second-reading/01 | A `chown` or `chmod` of the folder spoilt the stamp, so a move of every database renumbered. | The stamp has the file's birth and time of writing, where the file system records births. |
 | second-reading/02 | Another process had restarted since the service's last read. The ledger then knew less than the databases, and counted for nothing. | A stamped ledger counts if it had seen those terms when its process began. A stop records the terms too. |
-| second-reading/03 | The ledger got the mark only at a clean stop. After a kill and a restore of every database, all that the dumps held unread came again. | A page writes it at most once a second, and so does each sweep. |
+| second-reading/03 | The ledger got the mark only at a clean stop. After a kill and a restore of every database, all that the dumps held unread came again. | Each page writes it before it leaves. At first only one a second did, and a kill took the rest. |
 
 A process that is killed within 10 s of another's start, with no read in between, lacks that term, and an ordinary restore then renumbers. It cannot tell that term from one of another copy.
-A kill can also take the last 10 s of the mark, which matters only if those pages were in the backups. A copy of a running folder that is newer than the dumps now vouches for them, as one made after a stop did.
+A copy of a running folder that is newer than the dumps now vouches for them, as one made after a stop did.
 Kills after each of the packets of a renumbering made no service skip.
 
 The stamp cannot see a folder that comes back by a snapshot, or by moving it back whole. With dumps that used to renumber, and now has only the mark, as servers' own files do. Outside Linux there is no stamp.
@@ -57,5 +57,5 @@ Without the ledger, two copies' terms can still overlap by chance under a wrong 
 The tester's finds have `TestRestoringEveryDatabaseBesideItsFolderRepeatsNothing`, `TestAProcessThatServesNoReaderKnowsAnOrdinaryRestore`, `TestABackupFromBeforeARenumberingRepeatsNothing` and `TestAProcessThatMissedARestoreHidesNoMessage`.
 The second's have `TestAKillDoesNotMakeARestoreRepeatWhatWasRead`, `TestAMoveRepeatsNothingIfTheFoldersPermissionsAreSetAgain` and `TestAMoveRepeatsNothingIfAnotherProcessRestartedSinceTheLastRead`.
 
-**Cost.** Each page makes one more commit in each of several databases, and each sweep and stop one more look. An older dump that the inbox has started on makes a newer one renumber, even if nobody read it. After a renumbering, a service that knows messages only by a set of cursors acts on them again, and so does a Bookmark that is used with `Read` and was not told `restored`.
+**Cost.** Each page makes one more commit in each of several databases and writes the ledger, and each sweep and stop one more look. An older dump that the inbox has started on makes a newer one renumber, even if nobody read it. After a renumbering, a service that knows messages only by a set of cursors acts on them again, and so does a Bookmark that is used with `Read` and was not told `restored`.
 Cursors can fall at about one renumbering in twenty. A cursor from a stream's page can be refused for the log after a restart, if no reader of the log has come so far.

@@ -1,6 +1,6 @@
 # A message that a restore brings back can move when it should not
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the fix of [undeleted-message-is-skipped](bug-undeleted-message-is-skipped.md), a model, on both stores. That fix brought it.
 
@@ -9,6 +9,6 @@ In another history the service had read and deleted a message, and a reporter fo
 
 **Cause.** The inbox moves a restored message to the log's end if it believes that the service passed it unread. Another reader misleads that belief.
 
-**Not tried.** It was found too late for a repair. The choice is to mend the belief, or to undo the move, which would bring back a skip in the plainest case.
+**Fix.** Nothing moves any more. The message stays in its place, and only a reader that is past that place is offered it under a new cursor. One that a reader has had is offered to nobody. [The other bug's entry](bug-undeleted-message-is-skipped.md) has the design, and the one history that still repeats.
 
-**Tests.** `bench/bugs/undeleted/disorder.sh` and `repeat.sh`.
+**Tests.** `TestDeletionsAndRestoresMisleadNoReader` and `TestAMessageThatComesLateLeavesItsStreamInOrder`, and on real processes `bench/bugs/undeleted/disorder.sh` and `repeat.sh`.

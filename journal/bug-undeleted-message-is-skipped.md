@@ -8,23 +8,30 @@ Status: partly fixed
 
 **Cause.** A backup from the past of the copy that was read counts as read. That leaves out what was deleted in between.
 
-**Fix.** A look at a message proves nothing, but a reader that goes on from its cursor has taken it. The ledger lists each message that is deleted ahead of all such readers, and marks it before a page passes over it.
-In each new term, before any read or trim, the inbox moves the marked messages that exist again to the end of the log. Each keeps its ID and time. Nothing else comes again, and a Bookmark sees a new cursor.
+**The first fix** moved the message to the log's end, if the inbox believed that the service had passed it. Its tester, a model, showed that a trim, `retention`, a kill and a second restore still made the service skip, and that the move [brought a bug of its own](bug-moved-message-is-out-of-place.md).
 
-**What was rejected.** Renumbering would repeat everything, and a Bookmark would take the message for read. To move every deleted message that some page has passed over would make a service act twice after one `follow --after 0` and an ordinary restore.
+**Fix.** The inbox no longer guesses which reader is the service.
+
+- `cursors.json.unread` has how far pages have come, and the stretches beyond that which were deleted. Every way of deleting writes it first.
+- In each new term, the inbox issues a new cursor for each such message that exists again and that a page has passed. The message does not move. It is *offered* under that cursor to any reader that is past its place, and a trim spares it until then.
+- Once a page has held the message in its place, the offer is withdrawn. So a reader that has passed nothing gets it once, and in order.
+- In any doubt a message counts as read, which is what fde07fa did. The file is marked inexact before a page goes further than it says, and is made exact by the next sweep, deletion or stop.
+
+**What was rejected.** Renumbering, or `unknown_cursor` with a `resume` before the message, repeats all that follows it, and a Bookmark takes the message for read. A move that waits until a reader shows an old cursor is still out of order for a service that is behind, if that reader is another.
+
+**What the model found in the fix.** A `resume` can equal the message's own cursor. A message can be deleted again, and its offer passed too. To drop the unused cursors between two messages of a page also dropped a third that was deleted again.
 
 **What is left.**
 
-- A second reader that followed the log past the message looks just like the service. One of the two had the message and the other did not, and both show the same cursor afterwards. To repeat here would make a service that deletes what it has read act twice after an ordinary restore.
-- A deletion counts for nothing while other processes run, since one cannot know how far their readers have come. The databases could record that, at a commit for each page. That was not tried.
-- A trim is taken at its word, and the ledger keeps between 3,072 and 4,096 deletions.
+- Another reader has had the message, before the deletion or after the restore. One of the two had it and the other did not, and both show the same cursor afterwards. To repeat here would make a service that deletes what it has read act twice after an ordinary restore. A reader that starts from `head` counts as having had all before.
+- One such pair of histories is decided the other way. Once any reader has shown a cursor, a page from 0 is only a look until someone reads on from it, since that is how an operator finds what to delete. If it was a new service's first page, the service deletes from it, and another reader passes the gap before the service's next call, a restore gives it that message again, with the same `id`. On fde07fa the other reader skips it.
+- A process cannot know how far the readers of others have come, so it forgets all while others run. The databases could record that, at a commit for each page. That was not tried. Pages that another folder served while this one was down, and a folder that was put back, are unknown too. With a second reader, that can repeat a message in the same way.
+- After a kill within 10 s of a page, all that the store then holds counts as read. Deletions before the kill are kept.
+- The file keeps 4,096 stretches and 131,072 offers.
 
 In these cases, start the service from cursor 0 after the restore, and let it go by `id`.
 
-**Tests.** `TestAMessageThatWasDeletedUnreadComesOnceAfterARestore`, `TestAMovedMessageLeavesItsStreamWhole` and `TestAMessageThatWasReadAndDeletedDoesNotComeAgain`. `TestKnownBugUndeletedMessageIsSkipped` shows the second reader.
+**Tests.** `TestDeletionsAndRestoresMisleadNoReader` plays seeded histories of readers, lost pages, every way of deleting, kills and restores, and `-histories 1500` passes too. There are also `TestAMessageThatWasDeletedUnreadComesOnceAfterARestore`, `TestAMessageThatWasReadAndDeletedDoesNotComeAgain`, `TestWhatIsOfferedGoesByItsNewCursor` and `TestWhatAnotherProcessMayHaveGivenIsNotOffered`.
+`bench/bugs/undeleted/trimmed.sh` and `forgotten.sh` now pass on both stores. `TestKnownBugUndeletedMessageIsSkipped` shows the second reader.
 
-**Cost.** Deleting a message that was in no page writes the ledger. A moved message follows later ones of its stream, its old cursor no longer names it, and `retention` reaches it late.
-A kill can make the ledger forget how far the service had come. If a message is then deleted and another reader passes it before the service is back, a restore gives it to the service again.
-
-**Found since** by the tester of that fix, a model, on both stores. The message is still skipped if a trim deleted it, if the inbox was killed after the deletion, or, after a second deletion, at a second restore. On the embedded store it also showed with `retention`.
-`bench/bugs/undeleted/trimmed.sh` and `forgotten.sh` show those. The fix also brought [a bug of its own](bug-moved-message-is-out-of-place.md).
+**Cost.** One more small file. It is written twice in each 10 s in which the log is read, and before each deletion of a message that was in no page. A reader that has passed a message gets it after later ones of its stream.

@@ -20,7 +20,7 @@ func (store *Store) Delete(ctx context.Context, cursor Cursor) error {
 	if err != nil {
 		return err
 	}
-	s.noteDeleting(cursor)
+	s.log.ledger.unread.noteDeleting(span{cursor, cursor})
 	return s.update(ctx, entry.Stream, operation{expect: []key{logKey(cursor)}}, func(t *txn, _ *stream) error {
 		if !t.remove(cursor) {
 			return ErrNotFound
@@ -30,7 +30,7 @@ func (store *Store) Delete(ctx context.Context, cursor Cursor) error {
 }
 
 // Trim deletes every entry up to and including a cursor, and dismisses the replies that
-// were made before any later entry.
+// were made before any later entry. It spares one that is offered under a later cursor.
 func (store *Store) Trim(ctx context.Context, through Cursor) error {
 	for {
 		log, err := store.settled(ctx, through)
@@ -38,6 +38,9 @@ func (store *Store) Trim(ctx context.Context, through Cursor) error {
 			return err
 		}
 		if err := store.inAll(func(i int, s *shard) error { return s.trim(ctx, log.after, log.spans[i]) }); !errors.Is(err, errNewTerm) {
+			if err == nil {
+				store.log.ledger.unread.noteTrimmed(log.after)
+			}
 			return err
 		}
 	}
@@ -64,6 +67,10 @@ func (s *shard) trim(ctx context.Context, through Cursor, settled span) error {
 		from = 0
 	}
 	s.mu.Unlock()
+	spared, emptied := map[Cursor]bool{}, min(through, settled.to)
+	for _, o := range s.log.ledger.unread.owed(through) {
+		spared[o.Own], emptied = true, min(emptied, o.Own-1)
+	}
 	// A cursor from before a restore must not delete what came with it or after it.
 	check := func(t *txn) error {
 		if t.Term.Start != settled.from {
@@ -74,8 +81,11 @@ func (s *shard) trim(ctx context.Context, through Cursor, settled span) error {
 	sweeps := []func() error{
 		func() error {
 			return s.each(ctx, logKey(from+1), logKey(through+1), check, func(pair kv.Pair) (task, error) {
+				if spared[Cursor(lastNumber(pair.Key))] {
+					return task{}, nil
+				}
 				entry, err := decode[entryRecord](pair.Value)
-				return s.entryTask(pair.Key, entry, func(t *txn, cursor Cursor) { t.remove(cursor) }), err
+				return s.removal(pair.Key, entry), err
 			})
 		},
 		func() error { return s.each(ctx, untrimmedFrom(from), untrimmedFrom(through+1), check, s.dismissal) },
@@ -86,7 +96,7 @@ func (s *shard) trim(ctx context.Context, through Cursor, settled span) error {
 		return err
 	}
 	s.mu.Lock()
-	s.trimmed = span{settled.from, max(from, min(through, settled.to))}
+	s.trimmed = span{settled.from, max(from, emptied)}
 	s.mu.Unlock()
 	return nil
 }
@@ -162,7 +172,11 @@ func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last exte
 		if err != nil {
 			return 0, err
 		}
-		s.noteDeleting(cursors...)
+		spans := make([]span, len(cursors))
+		for i, cursor := range cursors {
+			spans[i] = span{cursor, cursor}
+		}
+		s.log.ledger.unread.noteDeleting(spans...)
 		if term, err = onStream(ctx, s, id, operation{bytes: groupBytes / 4}, func(t *txn, stream *stream) (Cursor, error) {
 			if err := check(t); err != nil {
 				return 0, err
@@ -188,6 +202,7 @@ type task struct {
 	size   int   // how many things it deletes, if more than one
 	expect []key
 	apply  func(*txn)
+	clears Cursor // the log is deleted up to here
 }
 
 // streamTask returns a task for a row whose key has an alias after the table's byte.
@@ -203,6 +218,13 @@ func (s *shard) entryTask(k key, entry entryRecord, apply func(*txn, Cursor)) ta
 		lane: s.laneOf(entry.Stream), size: int(message.Chunks(entry.Size) / piecesAsOne),
 		expect: []key{k, streamKey(s.alias(entry.Stream))}, apply: func(t *txn) { apply(t, Cursor(lastNumber(k))) },
 	}
+}
+
+// removal returns the task that deletes the oldest row of the log.
+func (s *shard) removal(k key, entry entryRecord) task {
+	work := s.entryTask(k, entry, func(t *txn, cursor Cursor) { t.remove(cursor) })
+	work.clears = Cursor(lastNumber(k))
+	return work
 }
 
 // each performs the tasks for all the rows in [from, to), a page at a time. check may be nil.
@@ -231,13 +253,15 @@ func (s *shard) onePage(ctx context.Context, from, to key, limit int, check func
 		next = after(pairs[len(pairs)-1].Key)
 	}
 	var tasks []task
+	var cleared span
 	for _, pair := range pairs {
 		if work, err := taskOf(pair); !result.note(err) {
 			return nil, 0, result.err()
 		} else if work.lane != nil {
-			tasks = append(tasks, work)
+			tasks, cleared.to = append(tasks, work), max(cleared.to, work.clears)
 		}
 	}
+	s.log.ledger.unread.noteDeleting(cleared)
 	result.note(inLanes(s, tasks, func(work task) *lane { return work.lane }, func(l *lane, tasks []task) error {
 		return l.perform(ctx, tasks, check)
 	}))

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -22,7 +23,7 @@ func (d *dumped) CopyName(context.Context) (string, error) { return fmt.Sprint(d
 
 func (d *dumped) dump() (load func()) {
 	rows := d.copy()
-	return func() { d.rows, d.loads = rows, d.loads+1 }
+	return func() { d.rows, d.loads = maps.Clone(rows), d.loads+1 }
 }
 
 // twoFolders is an inbox on two databases. The service's process has one folder, and a spare process another.

@@ -20,9 +20,6 @@ func TestAKillDoesNotMakeARestoreRepeatWhatWasRead(t *testing.T) {
 		for range pages {
 			cursor = testkit.Must(f.service.Read(t.Context(), cursor, 1))[0].Cursor
 		}
-		if pages > 1 {
-			testkit.Must(f.service.Sweep(t.Context()))
-		}
 		path := filepath.Join(f.dir, "service")
 		left := testkit.Must(os.ReadFile(path))
 		f.restart(first, second, func() { testkit.Must(0, os.WriteFile(path, left, 0o600)) })

@@ -11,9 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
@@ -36,7 +33,7 @@ type ledger struct {
 	known   ledgerRecord
 	written progress
 
-	paging rate.Sometimes
+	unread unread
 }
 
 type ledgerRecord struct {
@@ -46,7 +43,6 @@ type ledgerRecord struct {
 	// Read is as copyRecord.Terms. The progress of several databases is written with other news, and by keepUp.
 	Read [MaxDatabases]Cursor `json:"read,omitzero"`
 	progress
-	Unread unread `json:"unread,omitzero"`
 }
 
 // termTree has the terms of all copies of a database, by their starts.
@@ -67,7 +63,7 @@ func (r *ledgerRecord) tree(database int) *termTree {
 }
 
 func openLedger(path string, logger *slog.Logger) *ledger {
-	l := &ledger{path: path, logger: logger, paging: rate.Sometimes{Interval: time.Second}}
+	l := &ledger{path: path, logger: logger}
 	text, err := os.ReadFile(path)
 	if err == nil {
 		err = l.known.mergeText(text)
@@ -100,7 +96,6 @@ func (r *ledgerRecord) merge(other ledgerRecord) {
 		r.progress = other.progress
 	}
 	r.Read = latest(r.Read, other.Read)
-	r.Unread.merge(other.Unread)
 	for database := range MaxDatabases {
 		r.tree(database).merge(*other.tree(database))
 	}
@@ -154,7 +149,7 @@ func (l *ledger) keepUp() {
 // flush writes the progress, if there is any.
 func (l *ledger) flush() {
 	l.mu.Lock()
-	read := l.known.progress != progress{} || l.known.Unread.Paged != 0 || l.known.Unread.Shown != 0
+	read := l.known.progress != progress{}
 	l.mu.Unlock()
 	if read {
 		l.add(ledgerRecord{})

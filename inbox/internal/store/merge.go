@@ -111,8 +111,8 @@ func (store *Store) settled(ctx context.Context, shown Cursor) (log settledLog, 
 		}
 		stale = stale || seen[store.issuer(log.head).place.Index].lostHead || seen[issuer].copy.Numbering != log.Numbering
 		for i, s := range store.shards {
-			moved, err := s.moveUndeleted(ctx, seen[i].from)
-			if stale = stale || moved; err != nil {
+			issued, err := s.offerUndeleted(ctx, seen[i].from)
+			if stale = stale || issued; err != nil {
 				return log, err
 			}
 		}
@@ -208,7 +208,7 @@ func (store *Store) Read(ctx context.Context, after Cursor, limit int) ([]Entry,
 			err = store.noteGiven(ctx, log, span{log.after, log.after})
 		}
 		if err == nil {
-			store.log.ledger.notePage(log.after, entries)
+			store.log.ledger.unread.notePage(log.after, entries)
 			return log.Numbering.show(entries), nil
 		} else if !errors.Is(err, errNewTerm) {
 			return nil, err
@@ -226,7 +226,7 @@ func (store *Store) nextPage(ctx context.Context, shown Cursor, limit int) (sett
 		term := issuer.readable
 		issuer.mu.Unlock()
 		if err == nil && term == known.spans[issuer.place.Index] && after >= term.from && after < to && to-after >= Cursor(limit) {
-			if entries, full, err := store.readBetween(ctx, after, to, limit); full || err != nil {
+			if entries, full, err := store.readOffering(ctx, after, to, limit); full || err != nil {
 				log := *known
 				log.after = after
 				return log, entries, err
@@ -243,7 +243,7 @@ func (store *Store) nextPage(ctx context.Context, shown Cursor, limit int) (sett
 		s.readable = log.spans[i]
 		s.mu.Unlock()
 	}
-	entries, _, err := store.readBetween(ctx, log.after, endOfAll(log.spans), limit)
+	entries, _, err := store.readOffering(ctx, log.after, endOfAll(log.spans), limit)
 	return log, entries, err
 }
 

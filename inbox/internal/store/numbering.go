@@ -60,13 +60,10 @@ func (s *shard) mayRenumber() bool { return s.place.Count > 1 || len(s.lanes) > 
 // any numbering that the database recalls. A service may have put a file off until later.
 func (t *txn) entryNamed(shown Cursor) Cursor {
 	record := t.copy()
-	for _, n := range record.Former {
-		if stored := shown - n.shift(); n != 0 && shown > n.shift() && t.get(logKey(stored)) != nil {
+	for _, n := range append(record.Former[:], record.Numbering) {
+		if stored := t.ledger.unread.own(shown - n.shift()); n != 0 && shown > n.shift() && t.get(logKey(stored)) != nil {
 			return stored
 		}
 	}
-	if shift := record.Numbering.shift(); shift != 0 && shown > shift && t.get(logKey(shown-shift)) != nil {
-		return shown - shift
-	}
-	return shown
+	return t.ledger.unread.own(shown)
 }

@@ -22,6 +22,7 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs, ledger: openLedger(options.Ledger, options.Logger)}}
 	if options.Ledger != "" {
 		store.log.numbers.path, store.log.numbers.logger = options.Ledger+".replies", options.Logger
+		store.log.ledger.unread.open(options)
 	}
 	if len(dbs) > 1 {
 		store.log.ledger.checkStamp()
@@ -39,6 +40,9 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 		return nil, errors.Join(failures[i], store.Close())
 	} else if !slices.Contains(failures, nil) {
 		return nil, errors.Join(cmp.Or(unseen, failures[0]), store.Close())
+	}
+	if unseen == nil && cmp.Or(failures...) == nil {
+		store.settleUnread()
 	}
 	store.fresh = slices.ContainsFunc(store.shards, func(s *shard) bool { return s.fresh })
 	for i, s := range store.shards {

@@ -282,7 +282,7 @@ func (store *Store) noteGiven(ctx context.Context, log settledLog, page span) er
 	if page.from <= log.inherited {
 		page.from = 0
 	}
-	defer store.log.ledger.paging.Do(store.log.ledger.keepUp)
+	defer store.log.ledger.keepUp()
 	return store.inAll(func(i int, s *shard) error {
 		record, err := s.changeCopy(ctx, func(t *txn, record *copyRecord) error {
 			if t.Term.Start != log.spans[i].from || record.Numbering != log.Numbering {

@@ -37,7 +37,7 @@ type shard struct {
 	doubts     rate.Sometimes
 
 	undeleting  sync.Mutex
-	undeletedIn Cursor // see moveUndeleted
+	undeletedIn Cursor // see offerUndeleted
 
 	sweeping sync.Mutex
 	sweeper  sweeper

@@ -97,6 +97,7 @@ func (store *Store) Close() error {
 		_ = store.inAll(func(_ int, s *shard) error { return s.keepLedger(ctx) }) // a ledger may lack any term
 	}
 	store.log.ledger.flush()
+	store.log.ledger.unread.flush()
 	return store.inAll(func(_ int, s *shard) error { return s.Close() })
 }
 
@@ -131,5 +132,8 @@ func (store *Store) Sweep(ctx context.Context) (clockError time.Duration, _ erro
 		clockErrors[i], err = s.sweep(ctx)
 		return err
 	})
+	if err == nil {
+		store.settleUnread()
+	}
 	return slices.Max(clockErrors), err
 }

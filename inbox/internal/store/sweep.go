@@ -143,7 +143,7 @@ func (d deadlines) sweepLog(ctx context.Context) (err error) {
 			case reached:
 				return task{}, err
 			case entry.Time < d.kept:
-				return d.entryTask(pair.Key, entry, func(t *txn, cursor Cursor) { t.remove(cursor) }), err
+				return d.removal(pair.Key, entry), err
 			}
 			return d.entryTask(pair.Key, entry, (*txn).redate), err
 		})
