@@ -2,9 +2,12 @@ package lanternpost
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/circuit/client"
@@ -20,6 +23,9 @@ type Conn struct {
 	circuit circuitConn
 	health  *health
 	release func()
+
+	used       atomic.Bool  // the app has learnt that the dial succeeded, or has sent something
+	unfinished atomic.Int32 // calls of Write and Established that are under way
 }
 
 var _ net.Conn = (*Conn)(nil)
@@ -78,26 +84,55 @@ func (c *Client) dial(ctx context.Context, address string, open func() (circuitC
 	if onCircuit := c.core.cfg.hooks.OnCircuit; onCircuit != nil && built != nil {
 		onCircuit(c.userName, built)
 	}
-	release, err := c.adopt(circuit)
+	conn := &Conn{circuit: circuit, health: &c.core.health}
+	var closer io.Closer = circuit
+	if _, plain := circuit.(*client.Conn); plain {
+		closer = adoptedConn{conn}
+	}
+	release, err := c.adopt(closer)
 	if err != nil {
-		_ = circuit.Close()
+		_ = closer.Close()
 		return nil, err
 	}
 	c.core.openCircuits.Add(1)
-	return &Conn{circuit, &c.core.health, sync.OnceFunc(func() {
+	conn.release = sync.OnceFunc(func() {
 		release()
 		c.core.openCircuits.Add(-1)
-	})}, nil
+	})
+	return conn, nil
+}
+
+// adoptedConn is a plain connection as its Client closes it.
+type adoptedConn struct{ conn *Conn }
+
+// Close resets a connection whose dial or write it cuts short, which a clean end would pass off as whole.
+func (a adoptedConn) Close() error {
+	if c := a.conn; c.unfinished.Load() > 0 || !c.used.Load() {
+		c.circuit.Abort()
+		return nil
+	}
+	return a.conn.circuit.Close()
 }
 
 // Established waits until the exit has reached the destination.
 func (c *Conn) Established(ctx context.Context) error {
-	return c.observed(c.circuit.Established(ctx))
+	c.unfinished.Add(1)
+	defer c.unfinished.Add(-1)
+	err := c.circuit.Established(ctx)
+	c.noteUse(err == nil)
+	return c.observed(err)
+}
+
+func (c *Conn) noteUse(used bool) {
+	if used {
+		c.used.Store(true)
+	}
 }
 
 // Read implements net.Conn. A circuit that breaks gives an [*Error], never io.EOF.
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.circuit.Read(p)
+	c.noteUse(n > 0 || errors.Is(err, io.EOF))
 	return n, c.observed(err)
 }
 
@@ -109,12 +144,18 @@ func (c *Conn) observed(err error) error {
 
 // Write implements net.Conn. It blocks while the circuit's bounded queue is full.
 func (c *Conn) Write(p []byte) (int, error) {
+	c.unfinished.Add(1)
+	defer c.unfinished.Add(-1)
 	n, err := c.circuit.Write(p)
+	c.noteUse(n > 0)
 	return n, publicError(err)
 }
 
 // CloseWrite ends the sending half, after all that was written.
-func (c *Conn) CloseWrite() error { return publicError(c.circuit.CloseWrite()) }
+func (c *Conn) CloseWrite() error {
+	c.noteUse(true)
+	return publicError(c.circuit.CloseWrite())
+}
 
 // Abort closes the connection at once, and the destination sees a reset.
 func (c *Conn) Abort() {

@@ -8,10 +8,14 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"lanternpost"
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/rig"
 	"lanternpost/lanterntest"
 )
 
@@ -58,5 +62,44 @@ func TestAProgramThatOnlyWritesIsResetWithItsCircuit(t *testing.T) {
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the write hangs")
+	}
+}
+
+// Both programs end their side before the reply, and only the one that half-closes is there to get it.
+func TestAProgramThatGivesUpBeforeTheReplyIsNoCleanEnd(t *testing.T) {
+	network := lanterntest.New(t)
+	for _, givesUp := range []bool{true, false} {
+		ended := make(chan error, 1)
+		address := netip.MustParseAddrPort(testkit.Serve(t, func(conn *net.TCPConn) {
+			_ = conn.SetDeadline(time.Now().Add(testkit.Patience))
+			_, err := io.Copy(io.Discard, conn)
+			ended <- err
+		}))
+		gone := make(chan struct{})
+		cfg, served := network.Config, make(chan struct{})
+		rig.Of(&cfg).OnCircuit = func(string, *client.Conn) { <-gone }
+		c := testkit.Must(lanternpost.New(cfg))
+		defer c.Close()
+		server := &Server{Client: c}
+		defer server.identities.closeAll()
+		proxy := testkit.Serve(t, func(conn *net.TCPConn) {
+			defer close(served)
+			_ = server.serve(t.Context(), conn)
+		})
+
+		conn := testkit.Must(net.Dial("tcp", proxy)).(*net.TCPConn)
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "\x05\x01\x00")
+		testkit.Must(io.ReadFull(conn, make([]byte, 2)))
+		_, _ = fmt.Fprintf(conn, "\x05\x01\x00\x01%s%s", address.Addr().AsSlice(), []byte{byte(address.Port() >> 8), byte(address.Port())})
+		if _ = conn.CloseWrite(); givesUp {
+			_ = conn.Close()
+		}
+		time.Sleep(300 * time.Millisecond) // the exit connects meanwhile, so the reply and the end meet
+		close(gone)
+		if err := <-ended; errors.Is(err, syscall.ECONNRESET) != givesUp || (err == nil) == givesUp {
+			t.Errorf("gives up: %v, and the destination saw %v", givesUp, err)
+		}
+		<-served
 	}
 }

@@ -26,6 +26,8 @@ const (
 	// lastWrite is how long a program that has written to a broken circuit gets for each piece of the answer.
 	// It may be blocked in that write, and read nothing until it is reset.
 	lastWrite = 3 * time.Second
+	// resetWait is how long a program's host gets to reset a reply that came too late.
+	resetWait = 100 * time.Millisecond
 	// copyBytes is large because a circuit tells bulk from chat by the size of writes.
 	copyBytes = 32 << 10
 	// warnEvery spaces out warnings.
@@ -107,7 +109,42 @@ func (s *Server) identify(req request, now time.Time) (_ *lanternpost.Client, re
 // programConn is the connection of a program whose request has been read.
 type programConn struct {
 	*tcp.Conn
-	hurried atomic.Bool
+	hurried, ended atomic.Bool
+}
+
+func (p *programConn) CloseWrite() error {
+	p.ended.Store(true)
+	return p.Conn.CloseWrite()
+}
+
+// gone reports whether the program's host has answered what was written so far with a reset.
+func (p *programConn) gone() bool {
+	time.Sleep(resetWait)
+	_, err := p.TCPConn.Write(nil)
+	return err != nil && !p.ended.Load()
+}
+
+// uploadConn is a circuit that takes what a program sends.
+type uploadConn struct {
+	*lanternpost.Conn
+	program *programConn
+	replied <-chan struct{}
+	sent    bool
+}
+
+func (u *uploadConn) Write(b []byte) (int, error) {
+	u.sent = true
+	return u.Conn.Write(b)
+}
+
+// CloseWrite tells a half-close from a dial that the program gave up. Both begin as an end with no data, but only the first takes the reply.
+func (u *uploadConn) CloseWrite() error {
+	if !u.sent {
+		if <-u.replied; u.program.gone() {
+			u.Abort()
+		}
+	}
+	return u.Conn.CloseWrite()
 }
 
 // hurry limits the write that is under way, and each later one.
@@ -129,8 +166,9 @@ func splice(connecting context.Context, local *programConn, circuit *lanternpost
 	// Uploading starts before the reply, so that early data rides with the build.
 	var upload sync.WaitGroup
 	var uploadErr error
+	replied := make(chan struct{})
 	upload.Go(func() {
-		readErr, writeErr := pump(circuit, local)
+		readErr, writeErr := pump(&uploadConn{Conn: circuit, program: local, replied: replied}, local)
 		if readErr != nil {
 			circuit.Abort()
 		} else if writeErr != nil {
@@ -145,11 +183,14 @@ func splice(connecting context.Context, local *programConn, circuit *lanternpost
 	}
 
 	if err := circuit.Established(connecting); err != nil {
+		circuit.Abort()
+		close(replied)
 		stopUpload()
 		return refuse(local.TCPConn, err)
 	}
 	_ = local.SetLinger(0)      // from here, even this process's death is a reset
 	_ = reply(local, succeeded) // a failure shows again in the copy
+	close(replied)
 	if readErr, writeErr := pump(local, circuit); readErr != nil || writeErr != nil {
 		stopUpload()
 		if errors.Is(readErr, lanternpost.ErrClosed) || errors.Is(readErr, lanternpost.ErrReset) {

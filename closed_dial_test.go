@@ -1,0 +1,86 @@
+package lanternpost_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"lanternpost"
+	"lanternpost/internal/lab/testkit"
+)
+
+// watchEnd serves one connection. It reads nothing until told, and then reports how the connection ended.
+func watchEnd(t *testing.T) (address string, accepted <-chan struct{}, end func() error) {
+	connected, read, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	address = testkit.Serve(t, func(conn *net.TCPConn) {
+		close(connected)
+		select {
+		case <-read:
+		case <-t.Context().Done():
+		}
+		_ = conn.SetDeadline(time.Now().Add(testkit.Patience))
+		_, err := io.Copy(io.Discard, conn)
+		ended <- err
+	})
+	return address, connected, func() error {
+		close(read)
+		return <-ended
+	}
+}
+
+func TestAClientThatIsClosedInMidDialResetsTheDestination(t *testing.T) {
+	t.Parallel()
+	address, accepted, end := watchEnd(t)
+	c := sharedNetwork(t).NewClient(t)
+	testkit.Must(c.DialEarly(testkit.Context(t), address)) // as DialContext does before it waits
+	<-accepted
+	_ = c.Close()
+	if err := end(); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the destination saw %v", err)
+	}
+}
+
+func TestAClientThatIsClosedInMidWriteResetsTheDestination(t *testing.T) {
+	t.Parallel()
+	c := sharedNetwork(t).NewClient(t)
+	child, ended := c.Isolate(), make(chan error, 1)
+	address := testkit.Serve(t, func(conn *net.TCPConn) {
+		_, _ = conn.Read(make([]byte, 1))
+		_ = child.Close()
+		_ = conn.SetDeadline(time.Now().Add(testkit.Patience))
+		_, err := io.Copy(io.Discard, conn)
+		ended <- err
+	})
+	conn := testkit.Must(child.DialContext(testkit.Context(t), "tcp", address))
+	if _, err := conn.Write(make([]byte, 64<<20)); !errors.Is(err, lanternpost.ErrClosed) {
+		t.Errorf("the write returned %v", err)
+	}
+	_ = conn.Close()
+	if err := <-ended; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the destination saw %v", err)
+	}
+}
+
+func TestAClosedClientEndsTheConnectionsInUseCleanly(t *testing.T) {
+	t.Parallel()
+	for name, use := range map[string]func(*lanternpost.Conn) error{
+		"established": func(conn *lanternpost.Conn) error { return conn.Established(testkit.Context(t)) },
+		"half-closed": (*lanternpost.Conn).CloseWrite,
+		"written to":  func(conn *lanternpost.Conn) error { _, err := conn.Write([]byte("x")); return err },
+	} {
+		address, accepted, end := watchEnd(t)
+		c := sharedNetwork(t).NewClient(t)
+		child := c.Isolate()
+		if err := use(testkit.Must(child.DialEarly(testkit.Context(t), address))); err != nil {
+			t.Fatal(err)
+		}
+		<-accepted
+		_ = child.Close()
+		if err := end(); err != nil {
+			t.Errorf("%s: the destination saw %v", name, err)
+		}
+	}
+}
