@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -52,33 +51,8 @@ func (c *outlastingConn) look() {
 	}
 }
 
-// CloseWrite first waits until the kernel has sent everything. It would give up on a
-// destination that pauses for five minutes, if the socket were closed with bytes left.
+// CloseWrite first waits until the kernel has sent everything.
 func (c *outlastingConn) CloseWrite() error {
-	_ = c.await(sentAll) // the end meets the same error
+	_ = c.Flush() // the end meets the same error
 	return c.kernelConn.CloseWrite()
-}
-
-// sentAll reports whether a socket has nothing left to send, or has failed. It becomes writable only then.
-func sentAll(fd uintptr) bool {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1)
-	return writable(fd)
-}
-
-// await blocks as a write does, until ready.
-func (c kernelConn) await(ready func(fd uintptr) bool) error {
-	raw, err := c.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return raw.Write(ready)
-}
-
-// writable reports whether a socket has room, or has failed.
-func writable(fd uintptr) bool {
-	for {
-		if ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0); !errors.Is(err, unix.EINTR) {
-			return ready != 0
-		}
-	}
 }

@@ -31,7 +31,7 @@ func (c *budgetedConn) Write(p []byte) (n int, err error) {
 		piece := c.reserve(len(p) - n)
 		if piece == 0 {
 			// A write would not wait, since the kernel adds to its last segment however full the buffer is.
-			err = c.kernel.await(writable)
+			err = c.kernel.AwaitRoom()
 			piece = max(c.reserve(len(p)-n), min(len(p)-n, tcpSegment)) // a socket that has failed needs a write to say so
 		}
 		if err == nil {

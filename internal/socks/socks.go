@@ -112,7 +112,9 @@ type programConn struct {
 	hurried, ended atomic.Bool
 }
 
+// CloseWrite first waits for a program that has paused, since the socket may be closed next.
 func (p *programConn) CloseWrite() error {
+	_ = p.Flush() // the end meets the same error
 	p.ended.Store(true)
 	return p.Conn.CloseWrite()
 }
