@@ -94,3 +94,23 @@ func TestAFileThatComesAgainFinishesUnderThePathThatWasShown(t *testing.T) {
 		t.Errorf("the path that was shown holds %d bytes: %v", len(got), err)
 	}
 }
+
+func TestAReplyThatTookALostOnesNumberIsFreed(t *testing.T) {
+	o, backup := newOffice(t), t.TempDir()
+	bob, store := o.streamOf(o.bob), filepath.Join(o.dir, "store")
+	o.stop()
+	testkit.Must(0, os.CopyFS(backup, os.DirFS(store)))
+	o.start()
+	testkit.Must(o.remote.Reply(t.Context(), bob, []byte("lost"), ""))
+	o.stop()
+	testkit.Must(0, os.RemoveAll(store))
+	testkit.Must(0, os.CopyFS(store, os.DirFS(backup)))
+	o.start()
+	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "Hello, Bob."}))
+	testkit.Must(forward(t.Context(), o.remote, testkit.Must(o.remote.Read(t.Context(), 0, 0)), false))
+	o.bob.expect(o.ann.address + " Hello, Bob.")
+	testkit.Eventually(t, "the reply to be freed", func() bool {
+		testkit.Must(0, overflow{in: o.remote}.freeReplies(t.Context()))
+		return testkit.Must(o.remote.Replies(t.Context(), bob, 0, 1))[0].Withdrawn
+	})
+}

@@ -104,7 +104,11 @@ func (o overflow) freeRepliesOf(ctx context.Context, stream inbox.Stream) error 
 		}
 		for _, reply := range replies {
 			if last = reply.Number; reply.Taken && !reply.Withdrawn {
-				if err := o.in.Withdraw(ctx, stream.ID, reply.Number); err != nil {
+				err := o.in.Withdraw(ctx, stream.ID, reply.Number)
+				if errors.Is(err, inbox.ErrNumberReused) { // it has just been listed. An earlier inbox knows no such key.
+					err = o.in.WithdrawKeyed(ctx, stream.ID, reply.Number, inbox.PresentReply)
+				}
+				if err != nil {
 					return err
 				}
 			}

@@ -76,9 +76,14 @@ func (s *shard) announce(ctx context.Context, text string) error {
 	if len(text) > MaxAnnouncement {
 		return fmt.Errorf("%w: an announcement has at most %d bytes", ErrInvalid, MaxAnnouncement)
 	}
-	return s.lanes[0].change(ctx, operation{}, func(t *txn) {
+	newest, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) (span, error) {
 		t.notices = append(t.notices, notice{kind: noticeText, text: []byte(text)})
+		return span{t.Term.Start, t.Head}, nil
 	})
+	if err != nil || s.place.Count == 1 {
+		return err
+	}
+	return s.recordTerms(ctx, newest) // another process may have begun one, and a kill may come before the next sweep
 }
 
 // inDoubt returns what is safe to say of commits that may or may not have taken effect.

@@ -7,10 +7,10 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/kv"
@@ -18,6 +18,8 @@ import (
 
 // maxLedgerTerms is how many of the newest terms a ledger keeps, and maxLedgerHeads how many with their Heads.
 const maxLedgerTerms, maxLedgerHeads = 4096, 256
+
+const lockPatience = 2 * time.Second
 
 // ledger recalls the terms in which cursors were given out. It is kept outside the databases, so it
 // knows what a restore has made them forget. It may lack any term, and is then no help with that one.
@@ -32,6 +34,9 @@ type ledger struct {
 	mu      sync.Mutex
 	known   ledgerRecord
 	written progress
+
+	turn    chan struct{} // holds a token while this process changes the files
+	blocked atomic.Bool   // another process held them at the last try
 
 	unread unread
 }
@@ -63,8 +68,8 @@ func (r *ledgerRecord) tree(database int) *termTree {
 }
 
 func openLedger(path string, logger *slog.Logger) *ledger {
-	l := &ledger{path: path, logger: logger}
-	text, err := os.ReadFile(path)
+	l := &ledger{path: path, logger: logger, turn: make(chan struct{}, 1)}
+	text, err := config.ReadFile(path)
 	if err == nil {
 		err = l.known.mergeText(text)
 	}
@@ -141,7 +146,7 @@ func (l *ledger) keepUp() {
 	l.mu.Lock()
 	behind := l.known.progress != l.written
 	l.mu.Unlock()
-	if behind {
+	if behind || l.blocked.Load() {
 		l.add(ledgerRecord{})
 	}
 }
@@ -151,7 +156,7 @@ func (l *ledger) flush() {
 	l.mu.Lock()
 	read := l.known.progress != progress{}
 	l.mu.Unlock()
-	if read {
+	if read || l.blocked.Load() {
 		l.add(ledgerRecord{})
 	}
 }
@@ -164,7 +169,27 @@ func (l *ledger) add(more ledgerRecord) {
 	if l.path == "" {
 		return
 	}
-	l.warn(l.restamp(l.write))
+	l.locked(func() error { return l.restamp(l.write) })
+}
+
+// locked changes the ledger's files. A process that hangs in the middle of that holds another up only once, for lockPatience.
+func (l *ledger) locked(change func() error) {
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
+	patience := lockPatience
+	if l.blocked.Load() {
+		patience = 0
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	unlock, err := config.Lock(ctx, l.path, "ledger")
+	if blocked := errors.Is(err, context.DeadlineExceeded); l.blocked.Swap(blocked) && blocked {
+		return
+	} else if err == nil {
+		defer unlock()
+		err = change()
+	}
+	l.warn(err)
 }
 
 func (l *ledger) write() error {

@@ -23,10 +23,12 @@ func (l *ledger) checkStamp() {
 		}
 	}
 	if l.stamped = l.path != ""; l.stamped {
-		l.warn(config.UpdateSecret(l.stampPath(), func(stamp []byte) ([]byte, error) {
-			l.stayed = l.matches(stamp)
-			return nil, nil
-		}))
+		l.locked(func() error {
+			return config.UpdateSecret(l.stampPath(), func(stamp []byte) ([]byte, error) {
+				l.stayed = l.matches(stamp)
+				return nil, nil
+			})
+		})
 	}
 }
 
@@ -60,6 +62,8 @@ func (l *ledger) restamp(write func() error) error {
 // vouch stamps the file. The databases must have been compared with it, so that it can hide no restore of theirs.
 func (l *ledger) vouch() {
 	if l.stamped && !l.stayed && !l.vouched.Swap(true) {
-		l.warn(config.UpdateSecret(l.stampPath(), func([]byte) ([]byte, error) { return stampOf(l.path), nil }))
+		l.locked(func() error {
+			return config.UpdateSecret(l.stampPath(), func([]byte) ([]byte, error) { return stampOf(l.path), nil })
+		})
 	}
 }

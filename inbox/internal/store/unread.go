@@ -40,7 +40,7 @@ type unreadRecord struct {
 
 func (u *unread) open(options Options) {
 	u.path, u.logger, u.others = options.Ledger+".unread", options.Logger, options.Others
-	if text, err := os.ReadFile(u.path); err != nil || json.Unmarshal(text, &u.unreadRecord) != nil {
+	if text, err := config.ReadFile(u.path); err != nil || json.Unmarshal(text, &u.unreadRecord) != nil {
 		u.unreadRecord = unreadRecord{}
 	}
 	u.unsure = !u.Exact
@@ -65,7 +65,8 @@ func (u *unread) change(apply func() (write bool)) {
 		return
 	}
 	u.Deleted = u.Deleted[max(0, len(u.Deleted)-maxDeletions):]
-	if err := config.UpdateSecret(u.path, func([]byte) ([]byte, error) { return json.Marshal(u.unreadRecord) }); err != nil {
+	text, _ := json.Marshal(u.unreadRecord) // it has only numbers and flags
+	if err := config.WriteSecret(u.path, text); err != nil {
 		u.logger.Warn("the record of unread deletions cannot be kept, so after a restore the service may have to read from 0", "error", errors.Join(err, os.Remove(u.path)))
 	}
 }
