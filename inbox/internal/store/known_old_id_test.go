@@ -8,7 +8,7 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-// See journal/bug-old-message-changes-its-id.md.
+// The folder goes back with the store. See journal/bug-old-message-changes-its-id.md.
 func TestKnownBugOldMessageChangesItsID(t *testing.T) {
 	upgraded, restored := newMemory(), start(t, newMemory(), roomy)
 	p := start(t, upgraded, roomy)

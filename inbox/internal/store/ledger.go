@@ -39,6 +39,7 @@ type ledger struct {
 	blocked atomic.Bool   // another process held them at the last try
 
 	unread unread
+	old    oldIDs
 }
 
 type ledgerRecord struct {

@@ -208,8 +208,11 @@ func (store *Store) Read(ctx context.Context, after Cursor, limit int) ([]Entry,
 			err = store.noteGiven(ctx, log, span{log.after, log.after})
 		}
 		if err == nil {
+			err = store.pairOldIDs(ctx, entries)
+		}
+		if err == nil {
 			store.log.ledger.unread.notePage(log.after, entries)
-			return log.Numbering.show(entries), nil
+			return log.Numbering.show(store.log.ledger.old.keep(entries)), nil
 		} else if !errors.Is(err, errNewTerm) {
 			return nil, err
 		}

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 )
@@ -59,5 +62,31 @@ func TestEntriesOfFormat3GoByTheirCursors(t *testing.T) {
 	}
 	if version := db.copy()[string(in(tableHeader))][0]; version != formatVersion {
 		t.Fatalf("the store has format %d, so an older process would go on using it", version)
+	}
+}
+
+// The third text takes a lost one's place, and is another message.
+func TestAnOldTextKeepsItsIDWhenARestoreLosesIt(t *testing.T) {
+	ledger, upgraded := filepath.Join(t.TempDir(), "ledger"), newMemory()
+	p := startWithLedger(t, []kv.DB{upgraded}, ledger, time.Now())
+	p.send(newSource(1), repeated(20, "pay")...)
+	for k, value := range upgraded.copy() {
+		if k[0] == tableLog {
+			entry := testkit.Must(decode[entryRecord](value))
+			entry.ID = MessageID{} // as an earlier release saved it
+			upgraded.rows[k] = encode(&entry)
+		}
+	}
+	first := p.ids()
+	p.trimAll()
+	testkit.Must(0, p.Close())
+	p = startWithLedger(t, memories(1), ledger, time.Now().Add(time.Hour))
+	p.send(newSource(1), []byte("pay"), []byte("pay"), []byte("other"), []byte("pay"))
+	again := p.ids()
+	if !slices.Equal(again[:2], first[:2]) || slices.Contains(first, again[2]) || slices.Contains(first, again[3]) {
+		t.Errorf("the IDs were %v, and then %v", first, again)
+	}
+	if inStream := testkit.Must(p.ReadStream(t.Context(), newSource(1).id, 0, 1))[0].ID; inStream != first[0] {
+		t.Errorf("its stream shows the ID %v, and not %v", inStream, first[0])
 	}
 }

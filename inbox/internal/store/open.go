@@ -23,6 +23,7 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	if options.Ledger != "" {
 		store.log.numbers.path, store.log.numbers.logger = options.Ledger+".replies", options.Logger
 		store.log.ledger.unread.open(options)
+		store.log.ledger.loadOldIDs()
 	}
 	if len(dbs) > 1 {
 		store.log.ledger.checkStamp()

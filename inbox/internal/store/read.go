@@ -22,6 +22,8 @@ type Entry struct {
 	Body   []byte // for an attachment, its name
 	Size   int64  // of an attachment, or of a message that is stored in pieces
 	parts  BodyID
+
+	byCursor bool // its ID is
 }
 
 // timeOf turns a stored time into a time.Time, and 0 into the zero Time.
@@ -33,7 +35,7 @@ func timeOf(stored int64) time.Time {
 }
 
 func (r entryRecord) at(cursor Cursor) Entry {
-	return Entry{cursor, r.id(cursor), r.Stream, timeOf(r.Time), r.Number, r.Tail, r.Size, r.Body}
+	return Entry{cursor, r.id(cursor), r.Stream, timeOf(r.Time), r.Number, r.Tail, r.Size, r.Body, r.ID == MessageID{}}
 }
 
 // ReadStream is Read for one stream.
@@ -61,7 +63,7 @@ func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after C
 		}
 		return pairs, true, err
 	})
-	return n.show(entries), err
+	return n.show(store.log.ledger.old.keep(entries)), err
 }
 
 // entriesAtOnce bounds the memory of ReadStream, since each entry may be as large as a chunk.
