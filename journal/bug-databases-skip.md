@@ -39,7 +39,7 @@ A second tester, also a model, found three more repeats after ordinary restores.
 | second-reading/02 | Another process had restarted since the service's last read. The ledger then knew less than the databases, and counted for nothing. | A stamped ledger counts if it had seen those terms when its process began. A stop records the terms too. |
 | second-reading/03 | The ledger got the mark only at a clean stop. After a kill and a restore of every database, all that the dumps held unread came again. | Each page writes it before it leaves. At first only one a second did, and a kill took the rest. |
 
-A process that is killed within 10 s of another's start, with no read in between, lacks that term, and an ordinary restore then renumbers. It cannot tell that term from one of another copy.
+A process records the others' terms whenever it announces itself, which is every 2 s. One that is killed sooner after another's start, with no read in between, lacks that term, and a restore of later dumps then renumbers. It cannot tell that term from one of another copy.
 A copy of a running folder that is newer than the dumps now vouches for them, as one made after a stop did.
 Kills after each of the packets of a renumbering made no service skip.
 

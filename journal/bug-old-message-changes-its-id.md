@@ -1,15 +1,21 @@
 # A message that an earlier release saved gets another `id` after a restore
 
-Status: open
+Status: partly fixed
 
-**Found by** the tester of the operator's tools. An earlier release saves a message whose receipt is lost. After the upgrade the service reads it, a backup from before it is restored, and its source sends it again. It then has another `id`, so the service acts twice.
+**Found by** the tester of the operator's tools, a model. An earlier release saves a message whose receipt is lost. After the upgrade the service reads it, a backup from before it is restored, and its source sends it again. It then has another `id`, so the service acts twice.
 
 **Cause.** An old entry has no hash, so its `id` comes from its cursor. The restored store has no trace of that cursor.
 
-**What was considered, and not built.** The upgrade could give a stream's last 1,024 texts their true IDs, from its trail. It cannot do so for files.
-But a store that fb9c67c has upgraded, and a `Remote` that reads an inbox before its upgrade, have already given out IDs by cursor. Any restore of an older backup would change those, and the service would act twice on all of them in place of one.
-An `id` from the stream, number and text needs no trail, but two different messages of forked histories could share it, and the service would skip one.
+**Fix.** Before a page gives out an old text, the inbox looks up its hash in the stream's trail, and pairs the two IDs in `cursors.json.ids`. If the text is saved again, it is shown under the ID that it had. No ID that was given out changes.
 
-**Way round.** Make a new backup as soon as the last old process has stopped.
+**What was rejected.**
 
-`TestKnownBugOldMessageChangesItsID` shows it.
+- The upgrade could give a stream's last 1,024 texts the IDs of their hashes. But which texts those are depends on the backup that is upgraded, so a restore would change the IDs of up to 1,024 others. A `Remote` that reads an inbox before its upgrade cannot know them either.
+- An `id` from the stream, number and text needs no trail. But two different messages of forked histories could share it, so the service would skip one, and it would confirm a guess at a deleted text.
+
+**What is left.** An old file's entry does not say which upload it came from, so it has no pair. Nor has a text that the service read before the upgrade, or through another folder, or that 65,536 later ones have followed. If the folder goes back too, nothing recalls the first ID.
+Make a new backup as soon as the last old process has stopped.
+
+**Tests.** `TestAnOldTextKeepsItsIDWhenARestoreLosesIt` fails without the fix. `TestKnownBugOldMessageChangesItsID` shows the case with no folder.
+
+**Cost.** A page with old texts takes one more look at the store, and a write of a file of up to 2 MiB.

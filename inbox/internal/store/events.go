@@ -56,6 +56,7 @@ const (
 	noticeConnected
 	noticeTaken
 	noticeFetched
+	noticeNumbers
 )
 
 var eventKinds = map[uint8]EventKind{noticeMissed: Missed, noticeConnected: Connected, noticeTaken: Taken, noticeFetched: Fetched}
@@ -106,11 +107,11 @@ func inDoubt(notices []notice) (safe []notice) {
 }
 
 // news packs notices for a shared database. Each item starts with this process's origin.
-func (s *shard) news(notices []notice) (items [][]byte) {
+func (s *shard) news(notices []notice, told []numberMark) (items [][]byte) {
 	if !s.db.Shared() {
 		return nil
 	}
-	for _, n := range notices {
+	for _, n := range append(numberNotices(told), notices...) {
 		if len(items) == 0 || len(items[len(items)-1]) > kv.MaxNews-2*MaxAnnouncement {
 			items = append(items, bytes.Clone(s.origin[:]))
 		}
@@ -156,6 +157,8 @@ func (s *shard) heard(n notice) {
 		tell(s.OnReply, n.stream)
 	case noticeChange:
 		tell(s.OnChange, n.stream)
+	case noticeNumbers:
+		s.log.numbers.record(marksOf(n))
 	case noticeText:
 		if s.OnAnnounce != nil {
 			s.OnAnnounce(int(s.place.Index), string(n.text))

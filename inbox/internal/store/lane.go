@@ -268,7 +268,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 				return kv.Changes{}, t.err
 			} else {
 				l.owed = append(l.owed, t.notices...)
-				return kv.Changes{Writes: writes, News: l.news(l.owed)}, nil
+				return kv.Changes{Writes: writes, News: l.news(l.owed, t.told)}, nil
 			}
 		}
 	})

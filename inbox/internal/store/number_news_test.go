@@ -1,0 +1,61 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
+)
+
+func TestANumberThatAnotherMachineGaveOutNamesNoOtherReply(t *testing.T) {
+	const lost = 3 * marksInNotice
+	db, dir, ann := &dumped{memory: newMemory()}, t.TempDir(), newSource(1)
+	start := func(folder string) process {
+		return startWithLedger(t, []kv.DB{db}, filepath.Join(dir, folder), time.Now())
+	}
+	post := func(p process, count int) {
+		drafts := make([]Draft, count)
+		for i := range drafts {
+			drafts[i] = Draft{Stream: ann.id, Body: []byte("text")}
+		}
+		p.ReplyAll(t.Context(), drafts)
+	}
+	poster, other := start("poster"), start("other")
+	db.beforeCommit.Store(new(func(changes kv.Changes) {
+		for _, item := range changes.News {
+			other.shards[0].heardNews(item)
+		}
+	}))
+	poster.send(ann, []byte("hello"))
+	post(poster, 1)
+	restore := db.dump()
+	post(poster, lost)
+	testkit.Must(0, errors.Join(poster.Close(), other.Close()))
+	db.beforeCommit.Store(nil)
+	restore()
+	other = start("other")
+	post(other, lost+1)
+	for number := uint64(1); number <= lost+2; number++ {
+		var want error
+		if number != 1 && number != lost+2 {
+			want = ErrNumberReused
+		}
+		if err := other.Withdraw(t.Context(), ann.id, number); !errors.Is(err, want) {
+			t.Errorf("withdrawing reply %d gave %v", number, err)
+		}
+	}
+}
+
+func FuzzMarks(f *testing.F) {
+	f.Add(numberNotices([]numberMark{{1, 2, 3}})[0].text)
+	f.Fuzz(func(t *testing.T, text []byte) {
+		for _, mark := range marksOf(notice{text: text}) {
+			if mark.bucket < 0 || mark.bucket >= numberBuckets {
+				t.Errorf("%v lies outside the file", mark)
+			}
+		}
+	})
+}
