@@ -34,7 +34,7 @@ Of 298 sends that were killed within 20 ms of "Saved", 3 came twice, on a machin
 **Who is told.** Whatever let a command recognise itself as the repeat would let the file's holder test guesses at the text. So a closed record, or a note of zeros, leaves one flag, and every later `send` says that something may arrive twice.
 At first the next `send` used the flag up, and two testers got untold repeats from 2 of 288 and 6 of 647 kills. An hour's limit on the note had the same fault.
 The second run of a command that was warned is now warned too (`TestEveryRunThatMayDoubleIsTold`). A kill between the note's removal and the exit goes untold.
-The cost is a line of warning from each `send`, for the rest of such a conversation.
+The cost was a line of warning from each `send`, for the rest of such a conversation. [Hints](#the-warning-went-to-every-send) have since ended that, but for a note of zeros.
 
 **Test.** `TestKnownBugSendRepeats` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
 
@@ -49,7 +49,17 @@ A model that tested it on real processes found these. All are fixed.
 | The same after a file was refused for quota. | Closing any record set the flag. | Only a lost part does, since an unfinished upload is still recognised. | `TestAnUploadThatFailedIsToldOnlyToASendOfThatFile` |
 | "Nothing will arrive twice" from a stopped upload, whose text then did. | A reply had been read during it. | The advice says that it may. | `TestAFailedSendPromisesOnceOnlyIfNoReplyWasReadMeanwhile` |
 
-The warning still never ends, even after a `send --wait` that was stopped as it invites. A limit in days or in sends was rejected, since a later repeat would go untold.
 A reply that a pipe or a file takes at once, and that is read later, counts as read when it is written.
+
+## The warning went to every send
+
+After a `send --wait` that was stopped as it invites, and one reply, every later `send` warned. A limit in days or in sends was rejected, since a later repeat would go untold.
+
+**Fix.** A closed record leaves one byte of each part's digest. Every true repeat still matches, and so does one other text in 256. Texts and files have separate hints, so a send of 1,000 files does not make every text match.
+A hint stays after its repeat has succeeded, since that match may have been chance. `TestOnlyASendThatMayRepeatAClosedOneIsTold` failed before, with 40 of 40 other texts warned.
+
+**Cost.** Whoever holds the conversation file can rule out 255 of 256 wrong guesses at an interrupted text, also after a reply. The holder can do whatever the command can, so any narrowing leaks as much as it narrows. The file has a new key, `hints`.
+
+**Not narrowed.** A kill between blanking the note and removing it still makes every later `send` warn. A hint in the note's name would mend that, but would leave one in the folder's freed entries for every send that succeeds.
 
 **Seen since.** The script sources/power-cuts once had a whole `send` arrive twice, in 66 cuts, and passed its next run. That fits a cut between the erasing and the exit, but the command's output was not kept.
