@@ -10,12 +10,16 @@ import (
 )
 
 func TestASourceRecallsTheDownloadsThatARestoreForgot(t *testing.T) {
-	checkDownloadsAfterRestore(t, []bool{true, false, true})
+	checkDownloadsAfterRestore(t, newRestorable(t), []bool{true, false, true})
+}
+
+func TestTheFolderRecallsMoreDownloadsThanASourceDoes(t *testing.T) {
+	r := newRestorableWith(t, Config{ledger: filepath.Join(t.TempDir(), ledgerFile)})
+	checkDownloadsAfterRestore(t, r, slices.Repeat([]bool{true, true, false}, 10))
 }
 
 // checkDownloadsAfterRestore has a source download some of its files, and then restores a backup from before that.
-func checkDownloadsAfterRestore(t *testing.T, downloads []bool) {
-	r := newRestorable(t)
+func checkDownloadsAfterRestore(t *testing.T, r *restorable, downloads []bool) {
 	source := r.source()
 	check(r.send(source, "hello"))
 	id := source.State().ID()

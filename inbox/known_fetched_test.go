@@ -9,5 +9,5 @@ import (
 
 // See journal/bug-fetched-file-waits-after-restore.md.
 func TestKnownBugFetchedFileWaitsAfterRestore(t *testing.T) {
-	checkDownloadsAfterRestore(t, slices.Repeat([]bool{true}, 13))
+	checkDownloadsAfterRestore(t, newRestorable(t), slices.Repeat([]bool{true}, 13))
 }

@@ -9,9 +9,14 @@ Status: partly fixed
 
 **Fix.** A stream's state recalls its last 12 downloads, and each hello names the last. If the store holds that file unfetched, it asks for the whole recall, and records them all. So an ordinary connection takes no further dial.
 
-**What is left.** A file stays waiting if 12 others were downloaded after it, if the app stored no state after the download, or if the source downloads another file before its stream connects to the restored inbox. `inbox withdraw` removes it.
-A state has a bounded size, and nothing else recalls the download.
+**The folder.** `cursors.json.replies` now marks each finished download too, by the reply's tag. When a stream connects, the inbox checks up to 1,024 of its unfetched files against those marks.
+That needs nothing of the source's state, so it also covers the earlier releases' sources (`TestTheFolderRecallsMoreDownloadsThanASourceDoes`). It costs a read of that file for each connection of a stream that holds replies, and shows the folder's holder which replies of a known stream were downloaded.
 
-**Tests.** `TestASourceRecallsTheDownloadsThatARestoreForgot` and `TestAFetchedFileShowsAsReceivedAfterARestore`. `TestKnownBugFetchedFileWaitsAfterRestore` shows the thirteenth file.
+**Found by the clients' tester.** `replies --all --into` downloads on a second stream, whose recall was never stored. It now is (`TestAFileThatWasSavedOnlyLaterShowsAsReceivedAfterARestore`).
+
+**What is left.** If the folder went back too, or another machine served the download, only the source recalls it. A file then stays waiting if 12 others were downloaded after it, if the app stored no state after the download, or if the source downloads another file before its stream connects to the restored inbox. `inbox withdraw` removes it.
+A state could also say "I await no file below number N". That was not tried: it needs a new format, and one file that the user never wants would stop N for good.
+
+**Tests.** `TestASourceRecallsTheDownloadsThatARestoreForgot` and `TestAFetchedFileShowsAsReceivedAfterARestore`. `TestKnownBugFetchedFileWaitsAfterRestore` shows the thirteenth file, with no folder.
 
 **Cost.** The stream state is at version 5. It shows which of the last replies were files that the source downloaded, but nothing of their names or content. A hello is 18 bytes longer after the first download.

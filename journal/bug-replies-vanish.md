@@ -1,19 +1,27 @@
-# A restore loses confirmed replies, and the inbox cannot say which
+# A restore loses confirmed replies, and nobody was told
 
-Status: partly fixed; for the rest no fix is possible
+Status: partly fixed. The service and the operator are told, unless the inbox's folder has no record.
 
 **Found** by reading, and shown by the stores' tester (the script stores/k3). A reply that was posted after the backup is gone, and the next one gets its number.
 
-**No fix in the inbox is possible.** A store that is restored from before a reply has the same bytes as one that never got it, and a source that was away has the same state. Only the service knows.
-Numbers could leap at each start, but sources count replies without gaps, and the inbox would still not know whether any was lost.
+**Cause.** A store that is restored from before a reply has the same bytes as one that never got it, and a source that was away has the same state.
 
-The folder cannot stand in. The script stores/k3 puts it back too, and each machine has its own. To name the lost replies it would need a synced record of every reply, with its stream, outside the store's sealing and erasing.
-A source knows only the replies that it has had, and those are not lost.
+**The loss.** The manual gives the steps: keep each reply until it is taken, and post the rest again under their keys after `missed`. `TestRepliesThatTheServiceKeepsOutlastARestore` runs them.
 
-**What was done.** The manual gives the steps: keep each reply until it is taken, and post the rest again under their keys after `missed`. That needed `taken` to be true of deleted replies, which was mended separately.
+**The silence.** The manual's restore leaves the folder in place, and `cursors.json.replies` already had a mark for each reply. It now also keeps each stream's highest number, and counts the numbers that another reply has taken.
+A reply is lost if its number is beyond the store's count, or was taken so. `GET streams` gives `replies_lost` and `first_reply_lost`, and `inbox list` shows them, as both already did for lost messages.
+The marks are written after a commit and read before the store, so a reply that is being added never looks lost.
 
-**Test.** `TestRepliesThatTheServiceKeepsOutlastARestore` runs the steps. It passes on fde07fa too, since the steps were what was missing. The script stores/k3 passes only with them.
+**Wrong guess.** This file once said that the folder could not stand in, since it would need a synced record with each stream's ID. The store has the IDs, so a table under their hashes is enough, and a record that misses half a minute tells more than none.
 
-**What is left.** A service that keeps nothing, and `inbox reply`, still lose such replies. `inbox read` shows which are there.
+**Rejected.** To fill the lost numbers with withdrawn replies would tell the source too. But a source that had fetched them would be shown deletions that never were.
 
-`TestKnownBugRepliesVanish` shows what stays open.
+**Can `taken` be wrong?** By reading, a hello counts for `kept` only once the store has been found to hold its last reply, by tag, so a lost reply never makes its successor taken.
+A service that goes by number alone can take the successor's `taken` for the lost reply's. `first_reply_lost` now says from which number on.
+
+**Tests.** `TestAStreamSaysWhichRepliesARestoreLost`, `TestAReplyThatIsBeingAddedNeverLooksLost` and `TestTheListNamesTheRepliesThatARestoreLost`.
+
+**Cost.** Each reply takes two more reads and one more write of the unsynced file, and each listed stream up to four reads.
+
+**What is left.** Nothing is told if the folder goes back too, if another machine posted the reply, or of the last half minute before a power cut. A stream that began after the backup is listed only once its source connects.
+No fix is possible when the folder goes back, since every byte is then as it was. `TestKnownBugRepliesVanish` shows that.

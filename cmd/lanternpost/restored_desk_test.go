@@ -37,12 +37,35 @@ func (d desk) replies() string {
 	return string(first) + d.run(".*", "replies")[0]
 }
 
+func TestTheListNamesTheRepliesThatARestoreLost(t *testing.T) {
+	d := newDesk(t)
+	d.run("is saved", "inbox", "reply", d.stream, "Come at noon.")
+	d.copy("backup", "tips")
+	d.run("is saved", "inbox", "reply", d.stream, "Do not come.")
+	d.restart(func() {
+		d.check(os.RemoveAll(filepath.Join(d.dir, "tips", "store")))
+		d.check(os.Rename(filepath.Join(d.dir, "backup", "store"), filepath.Join(d.dir, "tips", "store")))
+	})
+	d.run("1 of your replies lost in a restore, from number 2", "inbox", "list")
+}
+
 func TestAFetchedFileShowsAsReceivedAfterARestore(t *testing.T) {
+	checkFetchedAfterRestore(t, func(d desk) { d.run("Saved as", "replies", "--into", "saved") })
+}
+
+func TestAFileThatWasSavedOnlyLaterShowsAsReceivedAfterARestore(t *testing.T) {
+	checkFetchedAfterRestore(t, func(d desk) {
+		d.run("To save it", "replies")
+		d.run("Saved as", "replies", "--all", "--into", "saved")
+	})
+}
+
+func checkFetchedAfterRestore(t *testing.T, fetch func(desk)) {
 	d := newDesk(t)
 	d.check(os.WriteFile(filepath.Join(d.dir, "form.pdf"), testkit.Random(1000), 0o600))
 	d.run("is saved", "inbox", "reply", d.stream, "--file", "form.pdf")
 	d.copy("backup", "tips")
-	d.run("Saved as", "replies", "--into", "saved")
+	fetch(d)
 	d.copy("tips", "backup")
 	d.replies()
 	if shown := d.run(`reply 1, \w+`, "inbox", "read", d.stream)[0]; !strings.HasSuffix(shown, "received") {

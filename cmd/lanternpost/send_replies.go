@@ -129,7 +129,13 @@ func (s source) showAgain(ctx context.Context, state message.State, into string)
 		_, err = l.showBatch(ctx, replies, into, printForSource)
 		err, left = errors.Join(err, receiveErr), left-len(replies)
 	}
-	return err
+	if into == "" {
+		return err
+	}
+	return errors.Join(err, l.progress(func(c *conversation.Conversation, _, now message.State) error {
+		c.State.LearnFetched(now.History)
+		return nil
+	}))
 }
 
 // received is a reply, with the stream's state just after it.

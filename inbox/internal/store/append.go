@@ -132,6 +132,7 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 	}
 	if batch.First {
 		t.announce(noticeConnected, s, 0)
+		t.restoreFetched(s)
 	}
 	if batch.Arriving {
 		t.touchSpool(s, batch.Spool)

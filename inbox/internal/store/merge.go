@@ -17,7 +17,7 @@ import (
 type mergedLog struct {
 	dbs      []kv.DB
 	ledger   *ledger
-	numbers  replyNumbers
+	numbers  markFile
 	surveyed atomic.Bool                // this process has seen every database's place and head
 	readable atomic.Pointer[settledLog] // the last that Read has seen
 

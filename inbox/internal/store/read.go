@@ -190,6 +190,10 @@ type Summary struct {
 	Active          time.Time `json:"active"`         // of the newest message held, or zero
 	Expires         time.Time `json:"expires"`
 	Banned          bool      `json:"banned"`
+	// RepliesLost counts the confirmed replies that restores took, as far as this machine's folder recalls them.
+	// One that has been posted again under its key, and has its old number, does not count.
+	RepliesLost    uint64 `json:"replies_lost"`
+	FirstReplyLost uint64 `json:"first_reply_lost"` // the lowest number that one of those had
 }
 
 // Streams returns the next streams in the order of their IDs.
@@ -213,17 +217,20 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 			return summaries, err
 		}
 		from = after(roster[len(roster)-1].Key)
-		op := operation{looks: true}
-		for _, pair := range roster {
-			a := s.alias(message.StreamID(pair.Key[1:]))
+		op, ids := operation{looks: true}, make([]message.StreamID, len(roster))
+		for i, pair := range roster {
+			ids[i] = message.StreamID(pair.Key[1:])
+			a := s.alias(ids[i])
 			op.expect = append(op.expect, streamKey(a), arrivalsKey(a))
 		}
+		pasts := s.log.numbers.pastOf(ids)
 		page, err := transact(ctx, s.onlooker, op, func(t *txn) (page []Summary, _ error) {
-			for _, pair := range roster {
-				if r := t.stream(message.StreamID(pair.Key[1:])); r.exists() {
+			for i, id := range ids {
+				if r := t.stream(id); r.exists() {
+					lost, firstLost := pasts[i].lost(r.Replies.Count)
 					page = append(page, Summary{
 						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.keysForgotten(), r.Lost,
-						timeOf(r.active()), r.Expiry.Start(), r.Banned,
+						timeOf(r.active()), r.Expiry.Start(), r.Banned, lost, firstLost,
 					})
 				}
 			}

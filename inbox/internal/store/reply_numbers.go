@@ -1,21 +1,16 @@
 package store
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"io"
-	"io/fs"
-	"log/slog"
-	"os"
 	"slices"
-	"sync"
 
 	"lanternpost/internal/message"
 )
 
-// A restored store gives the numbers of lost replies to new ones, so a number alone could then name either. A file
-// beside the ledger recalls which replies have had each number, and a number that several have had needs a key.
+// A restored store gives the numbers of lost replies to new ones, so a number alone could then name either. The
+// marks recall which replies have had each number. So they show what is lost, and a number that several have had needs a key.
 
 // ErrNumberReused is the answer to such a number.
 var ErrNumberReused = errors.New("a restore has lost another reply that had this number, so give the reply's key, or the key " + PresentReply)
@@ -23,105 +18,91 @@ var ErrNumberReused = errors.New("a restore has lost another reply that had this
 // PresentReply stands in for a key, and names whichever reply has the number now.
 const PresentReply = "(present)"
 
-// The file is a hash table of 4 MiB, in which a full bucket forgets its oldest mark.
-const numberBuckets, marksInBucket, markSize = 1 << 15, 16, 8
-
-// numberMark has short digests of a stream and a number, and of the reply that had them.
-type numberMark struct {
-	bucket      int64
-	name, reply uint32
+// replyMark is a mark of one number of a stream.
+type replyMark struct {
+	kind   markKind
+	stream message.StreamID
+	number uint64
+	reply  uint32
 }
 
-// markOf uses no secret of the store's for the name, since the store may start again from empty. A reply that
-// is posted again under its key is the same reply.
-func markOf(id message.StreamID, number uint64, reply replyRecord) numberMark {
-	name, own := sha256.Sum256(in(tableReply).id(id).number(number)), reply.Key
-	if own == [16]byte{} {
-		own = reply.Tag
-	}
-	return numberMark{
-		int64(binary.BigEndian.Uint32(name[:]) % numberBuckets), binary.BigEndian.Uint32(name[4:]) | 1, binary.BigEndian.Uint32(own[12:]),
-	}
+func (r replyMark) name() markName { return nameOf(r.kind, r.stream, r.number) }
+
+// markOf takes a reply that is posted again under its key for the same reply.
+func markOf(id message.StreamID, number uint64, reply replyRecord) replyMark {
+	own := cmp.Or(reply.Key, [16]byte(reply.Tag))
+	return replyMark{markReply, id, number, binary.BigEndian.Uint32(own[12:])}
 }
 
-// replyNumbers is that file. It is not synced, so a power cut can take its last marks.
-type replyNumbers struct {
-	path   string // empty if there is none
-	logger *slog.Logger
-	warned sync.Once
-	mu     sync.Mutex
-}
-
-func readBucket(file *os.File, bucket int64) (marks []numberMark, _ error) {
-	var data [marksInBucket * markSize]byte
-	if _, err := file.ReadAt(data[:], bucket*int64(len(data))); err != nil && err != io.EOF {
-		return nil, err
-	}
-	for slot := range slices.Chunk(data[:], markSize) {
-		marks = append(marks, numberMark{bucket, binary.BigEndian.Uint32(slot), binary.BigEndian.Uint32(slot[4:])})
-	}
-	return marks, nil
+// tellNumber notes that a caller is about to hear a reply's number.
+func (t *txn) tellNumber(s *stream, number uint64, reply replyRecord) {
+	t.told = append(t.told, markOf(s.id, number, reply))
 }
 
 // record comes after a commit, and before its numbers are told.
-func (r *replyNumbers) record(marks []numberMark) {
-	if r.path == "" || len(marks) == 0 {
+func (f *markFile) record(told []replyMark) {
+	if len(told) == 0 {
 		return
-	} else if err := r.write(marks); err != nil {
-		r.warned.Do(func() {
-			r.logger.Warn("the record of replies' numbers cannot be kept, so after a restore a number without its key may name another reply", "error", err)
-		})
 	}
+	f.carryOn(f.write(func(m *openMarks) {
+		for _, r := range told {
+			if r.kind == markFetched {
+				m.addFetched(r)
+			} else {
+				m.addReply(r)
+			}
+		}
+	}))
 }
 
-func (r *replyNumbers) write(marks []numberMark) (err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	file, err := os.OpenFile(r.path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
+func (m *openMarks) addReply(r replyMark) {
+	others := m.values(r.name())
+	if slices.Contains(others, r.reply) {
+		return
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	for _, mark := range marks {
-		held, err := readBucket(file, mark.bucket)
-		if err != nil {
-			return err
-		} else if slices.Contains(held, mark) {
-			continue
-		}
-		var data []byte
-		for _, kept := range append(held[1:], mark) {
-			data = binary.BigEndian.AppendUint64(data, uint64(kept.name)<<32|uint64(kept.reply))
-		}
-		if _, err := file.WriteAt(data, mark.bucket*int64(len(data))); err != nil {
-			return err
-		}
+	m.add(r.name(), r.reply)
+	if r.number > m.number(markHighest, r.stream) {
+		m.setNumber(markHighest, r.stream, r.number)
+	} else if len(others) > 0 {
+		m.setNumber(markReused, r.stream, m.number(markReused, r.stream)+1)
+		m.setNumber(markFirstReused, r.stream, min(r.number, cmp.Or(m.number(markFirstReused, r.stream), r.number)))
 	}
-	return nil
 }
 
 // check returns ErrNumberReused if another reply is known to have had a mark's number.
-func (r *replyNumbers) check(mark numberMark) error {
-	if r.path == "" {
-		return nil
-	}
-	file, err := os.Open(r.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	held, err := readBucket(file, mark.bucket)
-	if slices.ContainsFunc(held, func(other numberMark) bool { return other.name == mark.name && other.reply != mark.reply }) {
+func (f *markFile) check(r replyMark) error {
+	var replies []uint32
+	err := f.read(func(m *openMarks) { replies = m.values(r.name()) })
+	if slices.ContainsFunc(replies, func(other uint32) bool { return other != r.reply }) {
 		return ErrNumberReused
 	}
 	return err
 }
 
-// tellNumber notes that a caller is about to hear a reply's number.
-func (t *txn) tellNumber(s *stream, number uint64, reply replyRecord) {
-	if t.numbers.path != "" {
-		t.told = append(t.told, markOf(s.id, number, reply))
+// pastReplies is what the marks recall of a stream's numbers.
+type pastReplies struct{ highest, reused, firstReused uint64 }
+
+// pastOf must come before the store is read, so that no reply which is added meanwhile looks lost.
+func (f *markFile) pastOf(streams []message.StreamID) []pastReplies {
+	pasts := make([]pastReplies, len(streams))
+	f.carryOn(f.read(func(m *openMarks) {
+		for i, id := range streams {
+			// The second mark rules out another stream's with the same short name.
+			if highest := m.number(markHighest, id); highest > 0 && len(m.values(nameOf(markReply, id, highest))) > 0 {
+				pasts[i].highest = highest
+			}
+			if first := m.number(markFirstReused, id); first > 0 {
+				pasts[i].reused, pasts[i].firstReused = m.number(markReused, id), first
+			}
+		}
+	}))
+	return pasts
+}
+
+// lost returns how many replies are gone from a stream that now has had count, and the lowest of their numbers.
+func (p pastReplies) lost(count uint64) (lost, first uint64) {
+	if p.highest <= count {
+		return p.reused, p.firstReused
 	}
+	return p.reused + p.highest - count, min(count+1, cmp.Or(p.firstReused, count+1))
 }

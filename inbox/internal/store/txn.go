@@ -68,7 +68,7 @@ type txn struct {
 	place          shardPlace
 	elsewhere      Cursor // the newest that this process has seen any other database issue
 	ledger         *ledger
-	numbers        *replyNumbers
+	numbers        *markFile
 	names          *names
 	seriesSalt     *[16]byte
 	limits         Limits
@@ -87,7 +87,7 @@ type txn struct {
 	writes    []kv.Pair
 	written   map[string]int // where a key is in writes
 	notices   []notice
-	told      []numberMark
+	told      []replyMark
 	admitted  int   // new streams
 	lastMoved key   // by an upgrade
 	unwritten int64 // how much more the open spools are yet to write

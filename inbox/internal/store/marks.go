@@ -1,0 +1,149 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+
+	"lanternpost/internal/message"
+)
+
+// A file beside the ledger outlives a restore, and so recalls what the store no longer can of its replies.
+// It is a hash table of 4 MiB, in which a full bucket forgets its oldest mark.
+const markBuckets, marksInBucket, markSize = 1 << 15, 16, 8
+
+// markKind says what a mark's value is.
+type markKind string
+
+const (
+	// These are of one number of a stream.
+	markReply   markKind = ""        // a short digest of a reply that has had it
+	markFetched markKind = "fetched" // the same, of a file that its source has stored
+
+	// A stream has at most one of each of these, under the number 0.
+	markHighest        markKind = "highest"         // the highest number that a reply has had
+	markHighestFetched markKind = "highest fetched" // the same, of its fetched files
+	markReused         markKind = "reused"          // how often a reply has taken another's number
+	markFirstReused    markKind = "first reused"    // the lowest such number
+)
+
+// markName is a short digest of what a mark is about.
+type markName struct {
+	bucket int64
+	digest uint32 // never 0, which is a free slot's
+}
+
+// nameOf uses no secret of the store's, since the store may start again from empty.
+func nameOf(kind markKind, id message.StreamID, number uint64) markName {
+	sum := sha256.Sum256(append(in(tableReply).id(id).number(number), kind...))
+	return markName{int64(binary.BigEndian.Uint32(sum[:]) % markBuckets), binary.BigEndian.Uint32(sum[4:]) | 1}
+}
+
+type mark struct{ Digest, Value uint32 }
+
+// markFile is that file. It is not synced, so a power cut can take its last marks.
+type markFile struct {
+	path   string // empty if there is none
+	logger *slog.Logger
+	warned sync.Once
+	mu     sync.Mutex // for writers
+}
+
+// read calls look unless there is no file yet.
+func (f *markFile) read(look func(*openMarks)) error {
+	if err := f.open(os.O_RDONLY, look); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (f *markFile) write(change func(*openMarks)) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.open(os.O_RDWR|os.O_CREATE, change)
+}
+
+func (f *markFile) open(flag int, use func(*openMarks)) error {
+	if f.path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(f.path, flag, 0o600)
+	if err != nil {
+		return err
+	}
+	marks := openMarks{file: file}
+	use(&marks)
+	return errors.Join(marks.err, file.Close())
+}
+
+// carryOn takes a failure of the file, without which the store still serves.
+func (f *markFile) carryOn(err error) {
+	if err != nil {
+		f.warned.Do(func() {
+			f.logger.Warn("the record of replies' numbers cannot be kept, so after a restore lost replies may go untold, and a number without its key may name another reply", "error", err)
+		})
+	}
+}
+
+// openMarks reads as empty and writes nothing once it has failed.
+type openMarks struct {
+	file *os.File
+	err  error
+}
+
+func (m *openMarks) bucket(name markName) (marks []mark) {
+	var data [marksInBucket * markSize]byte
+	if m.err != nil {
+		return nil
+	} else if _, err := m.file.ReadAt(data[:], name.bucket*int64(len(data))); err != nil && err != io.EOF {
+		m.err = err
+		return nil
+	}
+	for slot := range slices.Chunk(data[:], markSize) {
+		marks = append(marks, mark{binary.BigEndian.Uint32(slot), binary.BigEndian.Uint32(slot[4:])})
+	}
+	return marks
+}
+
+func (m *openMarks) values(name markName) (values []uint32) {
+	for _, held := range m.bucket(name) {
+		if held.Digest == name.digest {
+			values = append(values, held.Value)
+		}
+	}
+	return values
+}
+
+// number returns the value of a stream's one mark of a kind, or 0.
+func (m *openMarks) number(kind markKind, id message.StreamID) uint64 {
+	return uint64(slices.Max(append(m.values(nameOf(kind, id, 0)), 0)))
+}
+
+func (m *openMarks) setNumber(kind markKind, id message.StreamID, number uint64) {
+	name := nameOf(kind, id, 0)
+	m.put(name, uint32(number), func(old mark) bool { return old.Digest == name.digest })
+}
+
+func (m *openMarks) add(name markName, value uint32) {
+	m.put(name, value, func(old mark) bool { return old == mark{name.digest, value} })
+}
+
+// put adds a bucket's newest mark, in place of the one that it replaces, or else of the oldest.
+func (m *openMarks) put(name markName, value uint32, replaces func(mark) bool) {
+	held := m.bucket(name)
+	if m.err != nil {
+		return
+	}
+	var data []byte
+	old := max(0, slices.IndexFunc(held, replaces))
+	for _, kept := range append(slices.Delete(held, old, old+1), mark{name.digest, value}) {
+		data = binary.BigEndian.AppendUint64(data, uint64(kept.Digest)<<32|uint64(kept.Value))
+	}
+	_, m.err = m.file.WriteAt(data, name.bucket*int64(len(data)))
+}
