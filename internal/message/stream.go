@@ -201,7 +201,9 @@ func (s *Stream) State() State {
 // the oldest message without a receipt, or else a loss that no call has returned.
 // Its result is often dropped, so the state stays before that loss.
 func (s *Stream) Close() error {
+	s.mu.Lock() // so that a refusal which is moving the state is also the cause of the stream's end
 	s.endLife(ErrClosed)
+	s.mu.Unlock()
 	<-s.stopped
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,32 @@
+package message
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/keys"
+)
+
+// The test holds the lock as handle does, which has found the stream open.
+func TestACloseDoesNotHideTheRefusalThatMovedTheState(t *testing.T) {
+	stream := Open(t.Context(), NewState(Address{keys.Generate().ID(), "inbox.test:1"}, time.Now()), func(ctx context.Context) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	closed := make(chan error)
+	stream.mu.Lock()
+	go func() { closed <- stream.Close() }()
+	select {
+	case <-stream.ctx.Done():
+	case <-time.After(100 * time.Millisecond):
+	}
+	_ = (&connection{stream: stream}).onRefusal(Encode(nil, Refusal{Code: ErrForked, Held: Position{Number: 3}}))
+	stream.mu.Unlock()
+	<-closed
+	if status, _ := stream.Status(); !errors.Is(status.Problem, ErrForked) {
+		t.Errorf("the state has leapt to message %d, and the status says only: %v", stream.State().Saved.Number, status.Problem)
+	}
+}
