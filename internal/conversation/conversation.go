@@ -42,7 +42,7 @@ func (c *Conversation) Advance(began, reached message.State) error {
 		return err
 	}
 	// The loss was worked out from began, which lacks what other commands have done since. A stream that is opened afresh tells it all.
-	if reached.Losses > c.State.Losses && !began.Covers(c.State) {
+	if reached.Losses > min(began.Losses, c.State.Losses) && !began.Covers(c.State) {
 		return nil
 	}
 	reached.Inbox, reached.Former = c.State.Inbox, c.State.Former

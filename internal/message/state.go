@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -102,7 +103,8 @@ func (s State) Merge(other State) State {
 	downloads := s.History
 	downloads.LearnFetched(other.History)
 	if s.Losses == other.Losses {
-		if s.Taken.Number > other.Taken.Number {
+		// Each may have met the loss by itself, which leaves their replies in Shift and not in Taken.
+		if cmp.Or(cmp.Compare(s.Received(), other.Received()), cmp.Compare(s.Taken.Number, other.Taken.Number)) > 0 {
 			merged.Taken, merged.Shift, merged.series, merged.forgotten = s.Taken, s.Shift, s.series, s.forgotten
 		}
 		merged.mergeFiles(s)

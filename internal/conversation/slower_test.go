@@ -1,0 +1,20 @@
+package conversation
+
+import (
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// The slower command's loss is a second restore, which has taken the other's message too.
+func TestASlowerCommandsLossPassesNoMessageThatItNeverKnew(t *testing.T) {
+	began := newState()
+	c, reached := Conversation{State: began}, began
+	own := message.Position{Number: 2, Hash: message.Hash{1}}
+	c.State.Losses, c.State.Saved = 1, own
+	reached.Losses, reached.Saved = 1, message.Position{Number: 7, Hash: message.Hash{2}}
+	if testkit.Must(0, c.Advance(began, reached)); c.State.Saved != own {
+		t.Errorf("the conversation has gone on to message %d", c.State.Saved.Number)
+	}
+}
