@@ -16,9 +16,9 @@ func TestACloseDoesNotHideTheRefusalThatMovedTheState(t *testing.T) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
-	closed := make(chan error)
+	closed := make(chan struct{})
 	stream.mu.Lock()
-	go func() { closed <- stream.Close() }()
+	go func() { _ = stream.Close(); close(closed) }()
 	select {
 	case <-stream.ctx.Done():
 	case <-time.After(100 * time.Millisecond):
