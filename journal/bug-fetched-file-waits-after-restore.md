@@ -14,7 +14,7 @@ That needs nothing of the source's state, so it also covers the earlier releases
 
 **Found by the clients' tester.** `replies --all --into` downloads on a second stream, whose recall was never stored. It now is (`TestAFileThatWasSavedOnlyLaterShowsAsReceivedAfterARestore`).
 
-**What is left.** If the folder went back too, or another machine served the download, only the source recalls it. A file then stays waiting if 12 others were downloaded after it, if the app stored no state after the download, or if the source downloads another file before its stream connects to the restored inbox. `inbox withdraw` removes it.
+**What is left.** If the folder went back too, or its machine was down while another served the download, only the source recalls it. A file then stays waiting if 12 others were downloaded after it, if the app stored no state after the download, or if the source downloads another file before its stream connects to the restored inbox. `inbox withdraw` removes it.
 A state could also say "I await no file below number N". That was not tried: it needs a new format, and one file that the user never wants would stop N for good.
 
 **Tests.** `TestASourceRecallsTheDownloadsThatARestoreForgot` and `TestAFetchedFileShowsAsReceivedAfterARestore`. `TestKnownBugFetchedFileWaitsAfterRestore` shows the thirteenth file, with no folder.

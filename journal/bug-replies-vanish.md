@@ -23,5 +23,5 @@ A service that goes by number alone can take the successor's `taken` for the los
 
 **Cost.** Each reply takes two more reads and one more write of the unsynced file, and each listed stream up to four reads.
 
-**What is left.** Nothing is told if the folder goes back too, if another machine posted the reply, or of the last half minute before a power cut. A stream that began after the backup is listed only once its source connects.
+**What is left.** Nothing is told if the folder goes back too, if this machine was down or cut off while another posted the reply, or of the last half minute before a power cut. A stream that began after the backup is listed only once its source connects.
 No fix is possible when the folder goes back, since every byte is then as it was. `TestKnownBugRepliesVanish` shows that.

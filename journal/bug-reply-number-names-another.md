@@ -22,4 +22,4 @@ A restored store has the same bytes as one that was only restarted, so the same 
 
 **Tests.** `TestANumberWithItsKeyNamesNoOtherReplyAfterARestore`, `TestANumberThatTwoRepliesHaveHadNamesNeither` and `TestANumberThatAnotherMachineGaveOutNamesNoOtherReply`. `TestKnownBugReplyNumberNamesAnother` shows a bare number with no folder.
 
-**Cost.** One more field, the method `WithdrawKeyed`, and a file of up to 4 MiB, with a read and a write for each reply in each process, and 24 bytes of news. After a restore, a service that gives no keys is refused for the new replies that took lost numbers.
+**Cost.** One more field, the method `WithdrawKeyed`, and a file of up to 4 MiB, with a read and a write for each reply in each process, and under 40 bytes of news. After a restore, a service that gives no keys is refused for the new replies that took lost numbers.

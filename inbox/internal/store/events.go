@@ -107,7 +107,7 @@ func inDoubt(notices []notice) (safe []notice) {
 }
 
 // news packs notices for a shared database. Each item starts with this process's origin.
-func (s *shard) news(notices []notice, told []numberMark) (items [][]byte) {
+func (s *shard) news(notices []notice, told []replyMark) (items [][]byte) {
 	if !s.db.Shared() {
 		return nil
 	}

@@ -5,14 +5,16 @@ import "slices"
 // Every process of a shared database records the replies' numbers, since after a restore the service may call any.
 // They go only with their own commit's news: a mark for a commit that failed would make a number count as reused.
 
-const marksInNotice = MaxAnnouncement / 24
+const marksInNotice = MaxAnnouncement / 40
 
-func (m *numberMark) fields(c *codec) {
-	numbers(c, &m.bucket)
-	numbers(c, &m.name, &m.reply)
+func (r *replyMark) fields(c *codec) {
+	c.flags(&r.fetched)
+	c.array(r.stream[:])
+	numbers(c, &r.number)
+	numbers(c, &r.reply)
 }
 
-func numberNotices(marks []numberMark) (notices []notice) {
+func numberNotices(marks []replyMark) (notices []notice) {
 	for part := range slices.Chunk(marks, marksInNotice) {
 		var c codec
 		for _, mark := range part {
@@ -23,10 +25,10 @@ func numberNotices(marks []numberMark) (notices []notice) {
 	return notices
 }
 
-func marksOf(n notice) (marks []numberMark) {
+func marksOf(n notice) (marks []replyMark) {
 	for c := (codec{data: n.text, reading: true}); len(c.data) > 0; {
-		var mark numberMark
-		if mark.fields(&c); c.damaged || mark.bucket < 0 || mark.bucket >= numberBuckets {
+		var mark replyMark
+		if mark.fields(&c); c.damaged {
 			break
 		}
 		marks = append(marks, mark)

@@ -8,6 +8,7 @@ import (
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
 )
 
 func TestANumberThatAnotherMachineGaveOutNamesNoOtherReply(t *testing.T) {
@@ -38,6 +39,9 @@ func TestANumberThatAnotherMachineGaveOutNamesNoOtherReply(t *testing.T) {
 	restore()
 	other = start("other")
 	post(other, lost+1)
+	if got := testkit.Must(other.Streams(t.Context(), message.StreamID{}, 1))[0]; got.RepliesLost != lost || got.FirstReplyLost != 2 {
+		t.Errorf("the other machine tells of %+v", got)
+	}
 	for number := uint64(1); number <= lost+2; number++ {
 		var want error
 		if number != 1 && number != lost+2 {
@@ -50,10 +54,10 @@ func TestANumberThatAnotherMachineGaveOutNamesNoOtherReply(t *testing.T) {
 }
 
 func FuzzMarks(f *testing.F) {
-	f.Add(numberNotices([]numberMark{{1, 2, 3}})[0].text)
+	f.Add(numberNotices([]replyMark{{true, newSource(1).id, 2, 3}})[0].text)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		for _, mark := range marksOf(notice{text: text}) {
-			if mark.bucket < 0 || mark.bucket >= numberBuckets {
+			if bucket := mark.name().bucket; bucket < 0 || bucket >= markBuckets {
 				t.Errorf("%v lies outside the file", mark)
 			}
 		}

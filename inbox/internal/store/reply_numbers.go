@@ -20,18 +20,23 @@ const PresentReply = "(present)"
 
 // replyMark is a mark of one number of a stream.
 type replyMark struct {
-	kind   markKind
-	stream message.StreamID
-	number uint64
-	reply  uint32
+	fetched bool // it says that the source has the reply's file
+	stream  message.StreamID
+	number  uint64
+	reply   uint32
 }
 
-func (r replyMark) name() markName { return nameOf(r.kind, r.stream, r.number) }
+func (r replyMark) name() markName {
+	if r.fetched {
+		return nameOf(markFetched, r.stream, r.number)
+	}
+	return nameOf(markReply, r.stream, r.number)
+}
 
 // markOf takes a reply that is posted again under its key for the same reply.
 func markOf(id message.StreamID, number uint64, reply replyRecord) replyMark {
 	own := cmp.Or(reply.Key, [16]byte(reply.Tag))
-	return replyMark{markReply, id, number, binary.BigEndian.Uint32(own[12:])}
+	return replyMark{false, id, number, binary.BigEndian.Uint32(own[12:])}
 }
 
 // tellNumber notes that a caller is about to hear a reply's number.
@@ -46,7 +51,7 @@ func (f *markFile) record(told []replyMark) {
 	}
 	f.carryOn(f.write(func(m *openMarks) {
 		for _, r := range told {
-			if r.kind == markFetched {
+			if r.fetched {
 				m.addFetched(r)
 			} else {
 				m.addReply(r)
@@ -57,13 +62,13 @@ func (f *markFile) record(told []replyMark) {
 
 func (m *openMarks) addReply(r replyMark) {
 	others := m.values(r.name())
-	if slices.Contains(others, r.reply) {
-		return
+	known := slices.Contains(others, r.reply)
+	if !known {
+		m.add(r.name(), r.reply)
 	}
-	m.add(r.name(), r.reply)
 	if r.number > m.number(markHighest, r.stream) {
 		m.setNumber(markHighest, r.stream, r.number)
-	} else if len(others) > 0 {
+	} else if !known && len(others) > 0 {
 		m.setNumber(markReused, r.stream, m.number(markReused, r.stream)+1)
 		m.setNumber(markFirstReused, r.stream, min(r.number, cmp.Or(m.number(markFirstReused, r.stream), r.number)))
 	}
