@@ -12,7 +12,18 @@ Status: partly fixed
 
 **Cost.** A look takes a few system calls, and up to about a tenth of a core in a very busy gateway. A move loses a packet or so, which the link resends.
 
-**Still open, and no full fix is possible.** A route that changes between the look and the sending still lets one batch out. `TestKnownBugMoveKeepsPort` shows it. To look before every batch would pass that test, and leave the same race in the microseconds after the look.
-To fix the source address would be worse, since the old address would then appear on the new network. To pin the interface, with code for each system, would cover only a move to another interface.
-To pin both would close the race on Linux, but was not built: a pinned packet can pass by a VPN or a policy route that comes later, which is the worse leak.
+**The race after the look.** A route that changed between the look and the sending still let one batch out. On Linux the socket now asks the kernel for each destination's route, once a second, and names its interface on each datagram, and for IPv4 its source too.
+After a change the kernel sends those the old way, or drops them. `TestARouteThatChangesAfterTheLastLookTakesNoDatagram` changes the routes of a real kernel in six ways, just before the system call. All six fail without the pins.
+
+| What was tried | Result in that test |
+| --- | --- |
+| Only the source, as a bound socket has | Four fail. Linux sends the old address out through the new interface, which shows more than before. |
+| Source and interface for IPv6 too | One fails. With a source, the kernel takes the interface for a hint. |
+
+We had feared that a pin could pass by a VPN. One that comes later changes the source, which the next look sees within 0.2 ms, and that drops the pins.
+A route is pinned only if its source is the one that a socket of this process gets, which leaves out a VPN for one app. A firewall's mark still reroutes a pinned datagram.
+
+**Its cost.** One netlink request a second for each entry in use. A change of interface that keeps the address, or that concerns only some entries, is followed up to a second late.
+
+**Still open.** Nothing is pinned on other systems, for which we could not test any code, or where the kernel refuses the request or names another source. Nor does a pin help if an interface swaps its IPv6 address in one step. `TestKnownBugMoveKeepsPort` shows the race without pins.
 A radio that joins another network keeps its interface, and the system its address, until it has learnt a new one. No program can tell that moment from the one before.

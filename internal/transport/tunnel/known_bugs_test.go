@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// The route changes just after the socket has looked at it.
+// The route changes just after the socket has looked at it, on a system that cannot pin a datagram to the old one.
 func TestKnownBugMoveKeepsPort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, entry := newPaperNetwork(t), netip.MustParseAddrPort("[2001:db8::7]:443")

@@ -20,11 +20,12 @@ func (s *Socket) Resume() {
 }
 
 // followNetwork notices such a change without being told. It needs mu.
-func (s *Socket) followNetwork(now time.Time) {
-	if s.network != nil && s.network.changed(now) {
+func (s *Socket) followNetwork(now time.Time, life time.Duration) (moved bool) {
+	if moved = s.network != nil && s.network.changed(now, life); moved {
 		s.leaveNetwork()
 		s.announceMove(true)
 	}
+	return moved
 }
 
 // leaveNetwork starts again as a new client would, with only what the consensus says of each
@@ -34,7 +35,7 @@ func (s *Socket) leaveNetwork() {
 	s.visit = new(visit)
 	if s.roaming != nil {
 		s.roaming.changePort()
-		s.network.witnesses, s.network.checkedAt = [2]witness{}, time.Now().Round(0)
+		s.network.witnesses, s.network.pins, s.network.checkedAt = [2]witness{}, pins{}, time.Now().Round(0)
 	}
 	for _, p := range s.peers {
 		p.close()

@@ -82,6 +82,7 @@ func (n *paperNetwork) Read(batch []udp.Datagram) (int, error) {
 }
 
 func (*paperNetwork) SetReadDeadline(time.Time) error { return nil }
+func (*paperNetwork) LocalAddr() netip.AddrPort       { return netip.AddrPort{} }
 func (*paperNetwork) Close() error                    { return nil }
 
 const paperGap = 100 * time.Millisecond

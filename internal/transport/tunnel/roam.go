@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/transport/routing"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -22,10 +23,12 @@ const (
 // networkWatch notices that the device may be on another network, without being told.
 type networkWatch struct {
 	sourceTo     func(netip.AddrPort) netip.Addr
+	routeTo      func(to netip.AddrPort, protocol byte) (routing.Route, error)
 	longestPause time.Duration
 
 	witnesses [2]witness // for IPv4 and IPv6
 	checkedAt time.Time  // by the wall clock, which runs while a device sleeps
+	pins      pins
 }
 
 // witness is a destination, and the host's own address on the route to it.
@@ -44,22 +47,25 @@ func sourceTo(to netip.AddrPort) netip.Addr {
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
 }
 
+func (w *networkWatch) witnessFor(to netip.AddrPort) *witness {
+	if to.Addr().Is6() {
+		return &w.witnesses[1]
+	}
+	return &w.witnesses[0]
+}
+
 // watch is told of each address that is used, and keeps the first of each family.
 func (w *networkWatch) watch(to netip.AddrPort) {
-	family := &w.witnesses[0]
-	if to.Addr().Is6() {
-		family = &w.witnesses[1]
-	}
-	if !family.to.IsValid() {
+	if family := w.witnessFor(to); !family.to.IsValid() {
 		*family = witness{to, w.sourceTo(to)}
 	}
 }
 
-// changed reports whether the network may have changed since the last call.
-func (w *networkWatch) changed(now time.Time) (changed bool) {
+// changed reports whether the network may have changed since the last call. It looks unless it did within life.
+func (w *networkWatch) changed(now time.Time, life time.Duration) (changed bool) {
 	now = now.Round(0)
 	pause := now.Sub(w.checkedAt).Abs()
-	if pause < sourceLife {
+	if pause < life {
 		return false
 	}
 	w.checkedAt = now

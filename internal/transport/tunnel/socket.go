@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternpost/internal/transport/routing"
 	"lanternpost/internal/transport/udp"
 )
 
@@ -36,6 +37,7 @@ type Socket struct {
 	udp.Socket
 	config   Config
 	roaming  *roamingSocket    // the inner socket, or nil without Config.Listen
+	pinned   bool              // its datagrams are, since the system picks their address
 	received chan udp.Datagram // from every tunnel
 	direct   []udp.Datagram    // Write's scratch space
 	ctx      context.Context
@@ -68,8 +70,8 @@ func Wrap(inner udp.Socket, config Config) *Socket {
 	}
 	if config.Listen != nil {
 		s.roaming = &roamingSocket{socket: inner, listen: config.Listen}
-		s.network = &networkWatch{sourceTo: sourceTo, longestPause: config.KeepAlive + sleepPause}
-		s.Socket = s.roaming
+		s.network = &networkWatch{sourceTo: sourceTo, routeTo: routing.To, longestPause: config.KeepAlive + sleepPause}
+		s.Socket, s.pinned = s.roaming, inner.LocalAddr().Addr().IsUnspecified()
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -123,7 +125,7 @@ func (s *Socket) unindex(p *peer) {
 func (s *Socket) Introduce(addr, addr6 netip.AddrPort) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.followNetwork(time.Now())
+	s.followNetwork(time.Now(), sourceLife)
 	p := s.peer(addr, time.Now())
 	p.addr6 = addr6
 	p.muted = p.muted && time.Since(p.writtenAt) < s.config.KeepAlive+sleepPause // or no link is left from before the move
@@ -136,7 +138,7 @@ func (s *Socket) Report(addr netip.AddrPort, report Report) (route int) {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.followNetwork(now)
+	s.followNetwork(now, sourceLife)
 	p := s.peer(addr, now)
 	if report.Silence == 0 && !p.tunnelled {
 		s.visit.udpAt, p.crowded = now, false
@@ -181,10 +183,13 @@ func (s *Socket) Write(batch []udp.Datagram) {
 	now := time.Now()
 	s.direct = s.direct[:0]
 	s.mu.Lock()
-	s.followNetwork(now)
+	s.followNetwork(now, sourceLife)
 	s.sweep(now)
 	for _, d := range batch {
 		s.send(s.peer(d.Addr, now), d.Data, d.Train, now)
+	}
+	if s.pinned && s.network.pin(s.direct, now) && s.followNetwork(now, 0) {
+		s.direct = s.direct[:0]
 	}
 	s.mu.Unlock()
 	if len(s.direct) > 0 {

@@ -198,7 +198,7 @@ func (b *batcher) lay(batch []Datagram, alone int) {
 		}
 		h := v.message(messages, i, count)
 		v.addrs[messages].set(d.Addr, b.ipv4)
-		leaveFrom(h, d.Local, b.ipv4)
+		leaveFrom(h, d, b.ipv4)
 		if count > 1 {
 			binary.NativeEndian.PutUint16(addControl(h, unix.SOL_UDP, unix.UDP_SEGMENT, 2), uint16(len(d.Data)))
 		}

@@ -63,12 +63,16 @@ func addControl(message *unix.Msghdr, level, kind int32, size int) []byte {
 	return room[unix.CmsgLen(0):]
 }
 
-func leaveFrom(message *unix.Msghdr, local netip.Addr, ipv4 bool) {
-	switch ip := local.As16(); {
-	case !local.IsValid():
+func leaveFrom(message *unix.Msghdr, d *Datagram, ipv4 bool) {
+	switch ip := d.Local.As16(); {
+	case !d.Local.IsValid() && d.Interface == 0:
 	case ipv4:
-		copy(addControl(message, unix.IPPROTO_IP, unix.IP_PKTINFO, unix.SizeofInet4Pktinfo)[4:], ip[12:])
+		info := addControl(message, unix.IPPROTO_IP, unix.IP_PKTINFO, unix.SizeofInet4Pktinfo)
+		binary.NativeEndian.PutUint32(info, d.Interface)
+		copy(info[4:], ip[12:])
 	default:
-		copy(addControl(message, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.SizeofInet6Pktinfo), ip[:])
+		info := addControl(message, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.SizeofInet6Pktinfo)
+		copy(info, ip[:])
+		binary.NativeEndian.PutUint32(info[len(ip):], d.Interface)
 	}
 }

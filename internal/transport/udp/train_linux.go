@@ -10,7 +10,7 @@ func trainLength(batch []Datagram) int {
 	first, n := &batch[0], 1
 	size := len(first.Data)
 	for ; first.Train && n < min(len(batch), maxSegments) && (n+1)*size <= maxMessage && len(batch[n-1].Data) == size; n++ {
-		if d := &batch[n]; !d.Train || d.Addr != first.Addr || d.Local != first.Local || len(d.Data) > size || len(d.Data) == 0 {
+		if d := &batch[n]; !d.Train || d.Addr != first.Addr || d.Local != first.Local || d.Interface != first.Interface || len(d.Data) > size || len(d.Data) == 0 {
 			break
 		}
 	}
