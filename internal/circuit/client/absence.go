@@ -210,10 +210,16 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 		u.drawBeacons(now)
 	}
 	for i, g := range u.beacons {
-		if i == 0 || waited {
+		if i == 0 || waited || i == 1 && u.beacons[0].refused() {
 			g.askSince(since)
 		}
 	}
+}
+
+// refused reports whether the relay seems not to run at all, and so is not merely behind with its work.
+func (g *guard) refused() bool {
+	routes := g.user.client.routes
+	return routes != nil && routes.Refused(g.relay.Addr)
 }
 
 // silentEntries lists those that the user's network has seen it call in vain.

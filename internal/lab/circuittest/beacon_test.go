@@ -1,13 +1,18 @@
 package circuittest
 
 import (
+	"context"
 	"maps"
+	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/lab/memnet"
+	"lanternpost/internal/transport/tunnel"
 )
 
 // Every client of such entries finds its own silent, and each beacon that it asks adds to their backlog.
@@ -51,6 +56,32 @@ func TestADeadBeaconDelaysAMoveByTenSeconds(t *testing.T) {
 		})
 		if echo(t, conn, 300, nil); time.Since(began) > 12*time.Second {
 			t.Errorf("the move took %v", time.Since(began))
+		}
+	})
+}
+
+// The entry's process and the first beacon's have ended, and their hosts say so.
+func TestABeaconWhoseHostRefusesIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(20), func(t *testing.T, n *Network) {
+		socket, _ := n.Socket(100)
+		routes := tunnel.Wrap(socket, tunnel.Config{Changed: func() {}, Dial: func(context.Context, string, string) (net.Conn, error) {
+			return nil, syscall.ECONNREFUSED // only a relay that is silent is dialled
+		}})
+		c := client.New(client.Config{Socket: routes, Routes: routes, Directory: n.Directory})
+		t.Cleanup(c.Close)
+		conn := dial(t, n.Session(c), n.Host(echoStream))
+		echo(t, conn, 300, nil)
+		entry, w := conn.Path().Entry.Addr, n.watch(socket.LocalAddr())
+		var beacon netip.AddrPort
+		w.meddle(func(relay netip.AddrPort, _ bool, _ int) bool {
+			if !beacon.IsValid() && relay != entry {
+				beacon = relay
+			}
+			return relay != entry && (relay != beacon || len(w.tried) > 2) // by chance it may be the stand-in too
+		})
+		if took := chatTrips(t, conn, 1)[0]; took > 4*time.Second {
+			t.Errorf("the move took %v", took)
 		}
 	})
 }

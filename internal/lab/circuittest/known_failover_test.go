@@ -38,7 +38,7 @@ func TestKnownBugDeadExitHangsMinutes(t *testing.T) {
 	})
 }
 
-// The entry dies, and the first beacon is dead too.
+// The entry dies, and the first beacon's whole host is silent too.
 func TestKnownBugSlowFailover(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withEntries(20), func(t *testing.T, n *Network) {
