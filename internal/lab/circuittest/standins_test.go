@@ -11,6 +11,7 @@ import (
 
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -131,6 +132,28 @@ func TestANetworkThatFeignsMovesIsShownEveryEntryAsABeacon(t *testing.T) {
 			if tried := v.forget(); len(tried) != entries {
 				t.Fatalf("the user tried %d entries of %d", len(tried), entries)
 			}
+		}
+	})
+}
+
+// To the client this is the history of TestKnownBugEntriesRunOut, but here its network picks which entries pass.
+func TestANetworkThatBlocksEveryStandInGetsNoFurtherEntry(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(40), func(t *testing.T, n *Network) {
+		socket, _ := n.Socket(100)
+		conn := dial(t, n.Session(n.Client(socket)), n.Host(echoStream))
+		echo(t, conn, 100, nil)
+		first := conn.Path().Entry
+		blocked := append(n.standInsOf(first.ID), first.Addr)
+		for place := range path.StandInPlaces { // where two places draw one entry, the order decides which of them draws again
+			for _, r := range path.StandInsOf(n.Directory.Current(), &first).From(place, path.StandInPlaces) {
+				blocked = append(blocked, r.Addr)
+			}
+		}
+		n.watch(socket.LocalAddr()).meddle(func(relay netip.AddrPort, _ bool, _ int) bool { return !slices.Contains(blocked, relay) })
+		_, _ = conn.Write([]byte("hello"))
+		if time.Sleep(4 * time.Minute); !slices.Contains(blocked, conn.Path().Entry.Addr) {
+			t.Error("the circuit has moved to an entry of the network's choice")
 		}
 	})
 }
