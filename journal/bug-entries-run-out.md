@@ -17,3 +17,12 @@ The test now has eight deaths for each consensus, with the same limit of 3 s, an
 
 In one history those nine are dead. In another the user's network drops their packets, and passes only those of its accomplice. The client sees the same, so a rule that reaches a tenth entry in the first reaches the accomplice in the second.
 To ration further draws only slows that network down, and a stand-in that worked before it died proves nothing, since the network can block it later. Only a third party can tell the two apart. The next consensus does, and a signed word before it would be a new protocol.
+
+**Two attempts in code.** Each passes `TestKnownBugEntriesRunOut`, and was undone.
+
+| Once all stand-ins have failed | What broke |
+| --- | --- |
+| Use the second entry. | In `TestANetworkThatBlocksEntriesLearnsOnlyTheFirst`, 23 of 24 users showed their second entry to the network. |
+| Go on drawing shared spares. | A network leads the circuit to whichever entry it lets pass. No test held that, so `TestANetworkThatBlocksEveryStandInGetsNoFurtherEntry` now does. |
+
+That test first failed on 8 of 40 seeds with the code unchanged. Where two places of a list draw one entry, the visit's order decides which draws again, so the users of a small network can meet a few more than eight. Those are shared too, and the test now blocks them.
