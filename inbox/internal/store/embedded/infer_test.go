@@ -33,11 +33,14 @@ func TestDamageToTheLastWriteOfAnEarlierReleaseIsRefused(t *testing.T) {
 		for at := size - 120; at < size; at++ {
 			wantWholeOrRefused(t, f.with(name, flipped(f[name], at)), name)
 		}
-		for _, zeros := range []int{1, 40, size} {
+		for _, zeros := range []int{1, 40} {
 			wantWholeOrRefused(t, f.with(name, append(bytes.Clone(f[name][:size-zeros]), make([]byte, zeros)...)), name)
 		}
 	}
 	wantWholeOrRefused(t, f.with(f.newest(isLog), nil), ".log")
+	// A log that is all zeros is in TestAPowerCutUnderAnEarlierReleaseOpensWholeAndIsTold.
+	manifest := f.newest(isManifest)
+	wantWholeOrRefused(t, f.with(manifest, make([]byte, len(f[manifest]))), manifest)
 }
 
 // The last step is that of "A damaged store" in docs/database.md.
@@ -89,7 +92,7 @@ func TestNoStartOfAFileIsTakenForDamage(t *testing.T) {
 		testkit.Must(0, db.Close())
 		for _, name := range []string{f.newest(isLog), f.newest(isManifest)} {
 			for size := range len(f[name]) + 1 {
-				if near := (size+30)%blockBytes < 60 || len(f[name])-size < 60; near && !isCutShort(name, 0, f[name][:size]) {
+				if near := (size+30)%blockBytes < 60 || len(f[name])-size < 60; near && endingOf(name, 0, f[name][:size]) != cutShort {
 					t.Fatalf("in round %d, %d bytes of %s count as damaged", round, size, name)
 				}
 			}
@@ -121,7 +124,7 @@ func FuzzHoldsLaterRecord(f *testing.F) {
 			if holdsLaterRecord(name, 0, rest) && !holdsLaterRecord(name, 0, append(bytes.Clone(rest), 0)) {
 				t.Error("a further byte hides a record")
 			}
-			if isCutShort(name, 0, append(bytes.Clone(rest), 0)) && !isCutShort(name, 0, rest) {
+			if endingOf(name, 0, append(bytes.Clone(rest), 0)) == cutShort && endingOf(name, 0, rest) != cutShort {
 				t.Error("a further byte mends a record")
 			}
 		}
