@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"math"
 	"slices"
@@ -30,12 +31,21 @@ type Boot struct {
 // The clock is the one that dates things, which follows a jump back only gradually. What it dates while it
 // is behind seems too old once it is put right, so no jump back makes up for a later one ahead.
 //
-// Time between boots looks like a jump, and counts as one unless the clock is synchronised both before and after.
+// Time between boots looks like a jump, and counts as one unless the clock is synchronised both before and after,
+// or a second clock has seen it too.
 type ageing struct {
 	Boot  Boot
 	Wall  int64  // the date that was given at that reading
 	Jumps []jump // the oldest first
 	Sure  bool   // that date was a synchronised clock's
+	Check crossCheck
+}
+
+// crossCheck is the machine's clock, where a database's server gives the dates. If the server runs on
+// through a boot of the machine, then the two clocks are not the same one.
+type crossCheck struct {
+	Run     [16]byte // the server's, or zero
+	Machine int64
 }
 
 type jump struct {
@@ -61,20 +71,26 @@ func (a *ageing) fields(c *codec) {
 			c.flags(&a.Jumps[i].Off)
 		}
 	}
+	if c.reading && len(c.data) > 0 || a.Check != (crossCheck{}) {
+		c.array(a.Check.Run[:])
+		numbers(c, &a.Check.Machine)
+	}
 	if lag > 0 {
 		a.Jumps = append(a.Jumps, jump{By: lag})
 	}
 }
 
 // at returns what is known after another reading.
-func (a ageing) at(boot Boot, wall time.Time, sure bool, retention time.Duration) ageing {
-	next := ageing{Boot: boot, Wall: wall.UnixMilli(), Sure: sure}
+func (a ageing) at(boot Boot, wall time.Time, sure bool, check crossCheck, retention time.Duration) ageing {
+	next := ageing{Boot: boot, Wall: wall.UnixMilli(), Sure: sure, Check: check}
 	moved, elapsed := time.UnixMilli(next.Wall).Sub(time.UnixMilli(a.Wall)), time.Duration(0)
 	sameBoot := boot.ID == a.Boot.ID && boot.Up >= a.Boot.Up
 	if sameBoot {
 		elapsed = boot.Up - a.Boot.Up
-		moved -= elapsed
+	} else if check.Run == a.Check.Run { // and if neither reading has a check, no time has passed by it
+		elapsed = max(0, min(moved, time.UnixMilli(check.Machine).Sub(time.UnixMilli(a.Check.Machine))))
 	}
+	moved -= elapsed
 	for _, j := range a.Jumps {
 		if j.Off && moved < 0 { // a clock that is set back first takes back what may be believed later
 			back := min(j.By, -moved)
@@ -129,15 +145,26 @@ func (s *shard) age(t *txn) ageing {
 		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli(), Sure: true}
 	}
 	boot := Boot{s.origin, s.Uptime()}
+	var check crossCheck
 	if s.Boot != nil {
-		boot = s.Boot()
+		boot, check = s.Boot(), s.crossCheck()
 	}
-	sure := s.Synchronised != nil && s.Synchronised() && t.now.Sub(s.Now()).Abs() < leastJump // in this order, since it may be set meanwhile
-	next := last.at(boot, t.now, sure, s.Retention)
+	sure := s.Synchronised != nil && s.Synchronised() && t.now.Sub(s.machineNow()).Abs() < leastJump // in this order, since it may be set meanwhile
+	next := last.at(boot, t.now, sure, check, s.Retention)
 	if t.hasRoom(0) {
 		t.save(in(tableAgeing), &next)
 	}
 	return next
+}
+
+func (s *shard) crossCheck() crossCheck {
+	server, ok := s.db.(kv.Timekeeper)
+	if !ok {
+		return crossCheck{}
+	}
+	_, run := server.Clock()
+	digest := sha256.Sum256([]byte(run))
+	return crossCheck{[16]byte(digest[:]), s.machineNow().UnixMilli()}
 }
 
 // savedAgeing returns the last reading of an earlier process, or zero. If that is damaged, all earlier time is in doubt.

@@ -70,7 +70,7 @@ func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 			return Outcome{Saved: batch.After, Refusal: refusal, Challenge: challenge}, nil
 		}
 		stream.Late = stream.Late && t.spaceIsShort()
-		stream.lastUntil(message.DayOf(t.earliest.Add(message.Lifetime)) + 1)
+		stream.lastUntil(message.DayOf(t.now.Add(message.Lifetime)) + 1)
 		outcome := t.append(stream, batch)
 		outcome.Fences = stream.Fences.count()
 		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)

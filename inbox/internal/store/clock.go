@@ -1,6 +1,10 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"lanternpost/internal/base/kv"
+)
 
 const (
 	// maxSlew is how much faster than real time the steady clock moves toward the
@@ -29,6 +33,17 @@ func SystemClocks() Clocks {
 		clocks.Boot, clocks.Synchronised = func() Boot { return Boot{id, sinceBoot()} }, synchronised
 	}
 	return clocks
+}
+
+// takeServersClock makes all processes of a database date things, and judge their age, by one clock.
+func (s *shard) takeServersClock() {
+	s.machineNow = s.Now
+	if server, ok := s.db.(kv.Timekeeper); ok {
+		s.Now = func() time.Time {
+			ahead, _ := server.Clock()
+			return s.machineNow().Add(ahead).Round(0)
+		}
+	}
 }
 
 // clockRecord is a steadyClock between runs.

@@ -39,6 +39,8 @@ type shard struct {
 	undeleting  sync.Mutex
 	undeletedIn Cursor // see offerUndeleted
 
+	machineNow func() time.Time // whereas Now is the database's, if it has a clock
+
 	sweeping sync.Mutex
 	sweeper  sweeper
 
@@ -56,6 +58,7 @@ func startShard(db kv.DB, options Options, place shardPlace, log *mergedLog) *sh
 	options.Capacity, options.Burst = options.Capacity/int64(place.Count), options.Burst/int(place.Count)
 	s := &shard{Options: options, place: place, log: log, db: db, origin: randomID(), seriesSalt: randomID(), lanes: make([]*lane, 1)}
 	s.doubts.Interval = time.Minute
+	s.takeServersClock()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	var secret [32]byte // in case the store has none yet
 	rand.Read(secret[:])

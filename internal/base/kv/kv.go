@@ -6,6 +6,7 @@ package kv
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 const (
@@ -107,4 +108,11 @@ type DB interface {
 	// Reclaim takes deleted values out of the database's files.
 	Reclaim(ctx context.Context) error
 	Close() error
+}
+
+// Timekeeper is a DB on a server with a clock of its own.
+type Timekeeper interface {
+	// Clock returns how far that is ahead of this machine's, and a name for the server's run, as of
+	// the last transaction to begin. Both are zero before the first.
+	Clock() (ahead time.Duration, run string)
 }

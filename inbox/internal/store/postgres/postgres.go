@@ -73,6 +73,8 @@ type DB struct {
 	movable  atomic.Int64 // rows, before Reuse frees their space
 	alone    bool         // no standby is required
 	writers  [kv.Onlooker + 1]writer
+
+	lastBegun atomic.Pointer[tableState]
 }
 
 // Open is New and then Prepare.

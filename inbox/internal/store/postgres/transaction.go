@@ -36,7 +36,7 @@ const (
 
 	// beginTurn returns a tableState. The row with the key 0 is never changed, so its xmin changes
 	// only when the table is loaded from a dump. That with the key 255 holds a keyID.
-	beginTurn = `select pg_postmaster_start_time() || ' ' || mark.xmin, pg_conf_load_time(), newest.value
+	beginTurn = `select pg_postmaster_start_time() || ' ' || mark.xmin, pg_conf_load_time(), newest.value, clock_timestamp()
 		from lanternpost_data mark, lanternpost_data newest where mark.key = '\x00' and newest.key = '\xff'`
 
 	writeRows = `with deleted as (delete from lanternpost_data where key = any($3))
@@ -75,15 +75,27 @@ type tableState struct {
 	instance string    // the server's run, and its copy of the table
 	loaded   time.Time // when the session last read the server's settings
 	key      keyID     // under which rows are to be sealed
+	clock    time.Time // the server's
+	seen     time.Time // this machine's, as that arrived
 }
 
 func (s *tableState) scan(row pgx.Row) error {
 	var key []byte
-	err := row.Scan(&s.instance, &s.loaded, &key)
+	err := row.Scan(&s.instance, &s.loaded, &key, &s.clock)
+	s.seen = time.Now()
 	if s.key = idAt(key, 0); errors.Is(err, pgx.ErrNoRows) {
 		return errUnmarked
 	}
 	return err
+}
+
+// Clock implements kv.Timekeeper. It holds even if this machine's clock has been set since.
+func (d *DB) Clock() (ahead time.Duration, run string) {
+	last, now := d.lastBegun.Load(), time.Now()
+	if last == nil {
+		return 0, ""
+	}
+	return last.clock.Add(now.Sub(last.seen)).Sub(now), last.instance
 }
 
 // writer is one lane's connection.
@@ -207,6 +219,7 @@ func (w *writer) tryTurn(ctx context.Context, turn kv.Turn, expect [][]byte) (_ 
 	})
 	from, err := reader{w.keys, w.conn}, w.conn.SendBatch(ctx, &batch).Close()
 	if err == nil {
+		w.lastBegun.Store(new(table))
 		err = from.open(ctx, pairs)
 	}
 	return kv.Tx{Reader: from, Expected: valuesOf(expect, pairs), Interrupted: !w.proven, Instance: table.instance}, table, err

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// withClock is one process's view of a database whose server has a clock.
+type withClock struct {
+	kv.DB
+	clock func() (time.Duration, string)
+}
+
+func (w withClock) Clock() (time.Duration, string) { return w.clock() }
+
+// server runs on while its machines come and go.
+type server struct {
+	db      kv.DB
+	wrongBy time.Duration
+	run     string
+}
+
+func (s *server) newMachine(t *testing.T, retention time.Duration) *machine {
+	m := &machine{process: process{t: t}, retention: retention, boot: randomID()}
+	m.db = withClock{s.db, func() (time.Duration, string) { return s.wrongBy - time.Duration(m.wrongBy.Load()), s.run }}
+	m.start()
+	t.Cleanup(func() { m.Close() })
+	return m
+}
+
+func TestOneProcessesWrongClockMakesNoMessageEarlyOrLate(t *testing.T) {
+	for _, wrongBy := range []time.Duration{30 * aDay, -30 * aDay} {
+		shared := &server{db: newMemory()}
+		wrong, right := shared.newMachine(t, aDay), shared.newMachine(t, aDay)
+		run := func(d time.Duration) {
+			right.passed.Add(int64(d))
+			wrong.run(d)
+			right.run(0)
+		}
+		wrong.wrongBy.Store(int64(wrongBy))
+		run(time.Minute)
+		run(2 * aDay)
+		for number, m := range []*machine{wrong, right} {
+			s := m.newMessage(number)
+			if run(aDay - time.Minute); !m.holds(s) {
+				t.Errorf("with a clock wrong by %v, message %d went early", wrongBy, number)
+			}
+			if run(2 * time.Minute); m.holds(s) {
+				t.Errorf("with a clock wrong by %v, message %d is late", wrongBy, number)
+			}
+		}
+	}
+}
+
+func TestTimeSpentOffCountsIfTheServerHasSeenItToo(t *testing.T) {
+	for _, c := range []struct{ machineWrongBy, serverWrongBy time.Duration }{{}, {machineWrongBy: 365 * aDay}, {serverWrongBy: 365 * aDay}} {
+		shared := &server{db: newMemory()}
+		m := shared.newMachine(t, 10*aDay)
+		old := m.newMessage(1)
+		m.run(5 * aDay)
+		recent := m.newMessage(2)
+		testkit.Must(0, m.Close())
+		m.wrongBy.Store(int64(c.machineWrongBy))
+		shared.wrongBy, m.boot = c.serverWrongBy, randomID()
+		m.passed.Add(int64(6 * aDay))
+		if m.start(); m.holds(old) || !m.holds(recent) {
+			t.Errorf("with %+v, a message of 11 days is held: %t, and one of 6: %t", c, m.holds(old), m.holds(recent))
+		}
+	}
+}
+
+func TestAServerOnTheSameMachineIsNoSecondClock(t *testing.T) {
+	for _, boots := range []bool{false, true} {
+		shared := &server{db: newMemory()}
+		m := shared.newMachine(t, 2*aDay)
+		s := m.newMessage(1)
+		testkit.Must(0, m.Close())
+		shared.wrongBy = 365 * aDay
+		if m.wrongBy.Store(int64(shared.wrongBy)); boots {
+			shared.run, m.boot = "another", randomID()
+		}
+		if m.start(); !m.holds(s) {
+			t.Errorf("a message went early, with a boot: %t", boots)
+		}
+	}
+}
+
+func TestAStreamInUseOutlastsTheCorrectionOfASlowClock(t *testing.T) {
+	m := newMachine(t, math.MaxInt64)
+	s := m.newMessage(1)
+	m.wrongBy.Store(int64(1000 * aDay))
+	for day := range 10 {
+		m.run(aDay)
+		if outcome := m.send(s, []byte("daily")); outcome.Refusal == message.ErrExpired {
+			t.Fatalf("it expired on day %d", day)
+		}
+	}
+}
