@@ -29,6 +29,8 @@ const (
 	countFile = "database.count"
 	// sealedFile is made with an inbox's first key, and so shows that no store from before there were seals is its own.
 	sealedFile = "database.sealed"
+	// lastFile says where the store was when the inbox last started. An upgrade finds its own in the same place.
+	lastFile = "database.last"
 )
 
 var errTaken = errors.New("the database holds an inbox of an earlier release, which a new key would lock out: " +
@@ -81,13 +83,15 @@ func (c Config) noteBeganSealed() error {
 	return config.WriteAtomic(filepath.Join(c.Dir, sealedFile), nil, 0o600)
 }
 
-// mayOwnEarlierStore fails if the inbox is too new for a store without seals.
-func (c Config) mayOwnEarlierStore() error {
-	path := filepath.Join(c.Dir, sealedFile)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
+// mayOwnEarlierStore fails if the inbox is too new for a store without seals, or has had its own in another place.
+func (c Config) mayOwnEarlierStore(place string) error {
+	sealed, last := filepath.Join(c.Dir, sealedFile), filepath.Join(c.Dir, lastFile)
+	if _, err := os.Stat(sealed); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; if an earlier release has used this folder for it, delete %s", errTaken, sealed)
+	} else if text, err := config.ReadText(last); !errors.Is(err, fs.ErrNotExist) && strings.TrimSpace(text) != place {
+		return fmt.Errorf("%w; this inbox last used another database, so if its own store has been moved here, delete %s", errTaken, last)
 	}
-	return fmt.Errorf("%w; if an earlier release has used this folder for it, delete %s", errTaken, path)
+	return nil
 }
 
 func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs []kv.DB, _ error) {
@@ -97,6 +101,9 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 			return nil, err
 		}
 		db, err := embedded.Open(vfs.Default, dir, c.budget().store, c.Logger)
+		if err == nil {
+			_ = c.keepLine(lastFile, storeDir) // a full disk must not keep it from starting
+		}
 		return []kv.DB{db}, err
 	}
 	key, err := c.storeKey(identity)
@@ -115,7 +122,7 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 		return nil, errors.Join(err, closeAll(dbs))
 	}
 	// Only now is it known to be the right key.
-	if err := errors.Join(c.keepStoreKey(identity), c.keepCount()); err != nil {
+	if err := errors.Join(c.keepStoreKey(identity), c.keepLine(countFile, len(servers)), c.keepLine(lastFile, servers[0].Place())); err != nil {
 		c.Logger.Warn("could not write to the inbox's folder; without store.key, keep the inbox's first key for good", "error", err)
 	}
 	return dbs, nil
@@ -165,7 +172,7 @@ func (c Config) checkDatabase(ctx context.Context, db *postgres.DB, index, count
 	case count > 1:
 		return false, errors.New("it holds a store of an earlier release, which can only be an inbox's one database")
 	}
-	return true, c.mayOwnEarlierStore()
+	return true, c.mayOwnEarlierStore(db.Place())
 }
 
 // checkCount refuses a list that is not as long as when the folder was last used.
@@ -181,8 +188,9 @@ func (c Config) checkCount() error {
 	return err
 }
 
-func (c Config) keepCount() error {
-	path, text := filepath.Join(c.Dir, countFile), fmt.Sprintln(len(c.urls()))
+// keepLine makes a value the only line of a file in the folder.
+func (c Config) keepLine(name string, value any) error {
+	path, text := filepath.Join(c.Dir, name), fmt.Sprintln(value)
 	if kept, _ := config.ReadText(path); kept == text { // one that cannot be read is replaced
 		return nil
 	}

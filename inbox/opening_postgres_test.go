@@ -65,6 +65,21 @@ func TestAnInboxThatBeganSealedLeavesAnEarlierReleasesStoreAlone(t *testing.T) {
 	checkFormat2(t, "postgres.json", inPostgres(url))
 }
 
+func TestAnInboxThatHasRunElsewhereLeavesAnEarlierReleasesStoreAlone(t *testing.T) {
+	t.Parallel()
+	own, other := pgtest.URL("postgres", oldPostgresStore(t, 2))+alone, pgtest.URL("postgres", oldPostgresStore(t, 2))+alone
+	var c Config
+	for _, first := range []string{"", own} {
+		c = Config{Dir: t.TempDir(), Postgres: first, Identity: keys.Generate().Ed25519()}
+		check(openAndClose(t, c))
+		if c.Postgres = other; openAndClose(t, c) == nil {
+			t.Fatal("an inbox took the store when its URL was changed")
+		}
+	}
+	check(os.Remove(filepath.Join(c.Dir, lastFile))) // as the error says, for a store that is its own
+	check(openAndClose(t, c))
+}
+
 func TestADatabaseThatComesBackWithAnEarlierReleasesStoreIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	own, other := pgtest.Start(t), oldPostgresStore(t, 2)

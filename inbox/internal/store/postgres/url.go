@@ -1,10 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -32,6 +35,16 @@ func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
 		verifyTLS(&config.ConnConfig.Config)
 	}
 	return config, given, nil
+}
+
+// Place says which database the URL names, without its password or its options.
+func (d *DB) Place() string {
+	var hosts []string
+	for _, host := range waysOf(&d.finder.config.Config) {
+		hosts = append(hosts, fmt.Sprintf("%s:%d", host.Host, host.Port))
+	}
+	slices.Sort(hosts)
+	return fmt.Sprintf("%s/%s/%s", strings.Join(slices.Compact(hosts), ","), cmp.Or(d.finder.config.Database, d.finder.config.User), d.finder.config.RuntimeParams["search_path"])
 }
 
 // verifyTLS gives every host on another machine the sslmode verify-full. The default,
