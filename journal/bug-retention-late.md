@@ -12,8 +12,8 @@ Status: partly fixed
 
 **Cost.** With a retention and many replies, up to a twentieth of the time goes to reading them.
 
-**What stays.** Without a synchronised clock, time between boots is not counted, and nor is any stop outside Linux: `TestKnownBugRetentionLate`. No fix is possible there, since a year off and a clock that starts a year ahead look alike, and deleting cannot be undone.
-Under a filter of system calls the inbox does not ask about the clock, since systemd's usual filter would kill it for that. A reply can be late by about twenty times as long as it takes to read all replies.
+**What stays.** With neither a synchronised clock nor a second one, time between boots is not counted, and nor is any stop outside Linux: `TestKnownBugRetentionLate`. No fix is possible there, since a year off and a clock that starts a year ahead look alike, and deleting cannot be undone.
+A reply can be late by about twenty times as long as it takes to read all replies.
 
 **Found by the tester of that fix.** A stop that was in doubt aged only while the machine ran. So after one month off, a machine that was on briefly each day kept a message for a week and more with a retention of two days, though its clock was synchronised.
 Time that is believed now ages earlier jumps too (`TestTimeSpentOffAlsoEndsTheDoubtOfAnEarlierStop`).
@@ -22,3 +22,13 @@ The first remedy was to drop the last reading, which [deleted messages early](bu
 
 What stays is worse than in fde07fa for a machine that is often off. That release deleted an expired message within 45 s of a stop of 20 minutes, and this one still served it.
 A machine that is on for a third of each day keeps messages up to three times as long, and late by at most its 64 longest stops. The old bug was worse, since it deleted unread messages.
+
+**Containers.** The inbox did not ask about the clock under any filter of system calls, since systemd's usual one kills a process for that. But a container's filter allows the call, or only refuses it.
+Now the process forks once, and the copy asks first. If the copy lives, the inbox asks too (`TestTheClockIsAskedAboutUnlessAFilterWouldKillForThat`).
+The copy makes three raw calls and dumps no core. Running the program again would be plainer, but the inbox is also a library in other people's programs. Under a filter that kills, the system's log gets one line about that copy.
+
+**A second clock.** On PostgreSQL the [dates are the server's](bug-processes-keep-own-clocks.md). If the server has run on while the inbox's machine booted, the two are different machines.
+Then the lesser of their two measures of the stop counts at once, so both clocks would have to leap ahead (`TestTimeSpentOffCountsIfTheServerHasSeenItToo`, `TestAServerOnTheSameMachineIsNoSecondClock`).
+
+**Witnesses that do not serve.** An inbox has no network file, so it cannot check a consensus, and anyone can pose as an exit or a source. The hardware clock is where a boot's clock comes from.
+A clock that is a year ahead runs on as steadily as a right one. So an embedded store on a machine with no time server has one witness, and is late rather than early.

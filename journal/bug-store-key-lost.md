@@ -21,7 +21,10 @@ And only a start seals a store: a running process did so too, unchecked, when a 
 
 **Cost.** A service that sets `Config.Identity` now has `store.key` in its folder. If the folder cannot be written, it gets a warning.
 
-**Left.** An unsealed store has no sign of its owner. So an inbox from an earlier release, or one with `Config.Identity`, whose URL is changed to another inbox's old database still seals it.
+**A changed URL.** An inbox from an earlier release, or one with `Config.Identity`, sealed another inbox's old database whenever its URL was changed to that. Now each start writes the hosts and the database's name to `database.last`,
+and an unsealed store anywhere else is refused (`TestAnInboxThatHasRunElsewhereLeavesAnEarlierReleasesStoreAlone`). The cost is that its own dump of the first two releases, restored on new servers, opens only once that file is deleted. The error says so.
+
+**Left.** An unsealed store has no sign of its owner. So such an inbox still seals another's if the URL is wrong at its very first start with this release, or if the other's dump is loaded into its own database.
 That looks just like its own upgrade, or the restore of its own old dump, which must open. The first two releases wrote nothing about their database into the folder, and nothing made from their key into the database, so the inbox has the same bytes before it in both cases.
 A question at the first start would stop every unattended upgrade, and sealing under a key that anyone can find is no seal.
 Nothing is lost while its folder is kept: a copy of its `store.key` in the owner's folder opens the store.

@@ -1,0 +1,16 @@
+# One process's wrong clock deleted the others' messages early
+
+Status: fixed
+
+**Found by** the tester of the operator's tools, a model, on the real programs, in two ways. fde07fa shows both.
+
+**How it showed.** Two processes shared a PostgreSQL database, with a retention of 60 s, and one's clock was a day ahead. A message that the other saved was deleted unread after 5 s.
+With a clock that was 15 minutes ahead, every file that took 25 s to post was refused as busy, since the sweeps discarded its spool.
+
+**Cause.** Each process dated rows by its own clock, and judged all rows by it.
+
+**Fix.** Each transaction also reads the server's clock, and all processes date and judge by that. The guards against jumps now watch that clock.
+
+**Test.** `TestOneProcessesWrongClockMakesNoMessageEarlyOrLate` and `TestTheClockIsTheServers`.
+
+**Cost.** On PostgreSQL a message's time is the server's, so that is the clock to keep right. Processes of an earlier release still go by their own.
