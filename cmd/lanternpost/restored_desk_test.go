@@ -72,3 +72,23 @@ func checkFetchedAfterRestore(t *testing.T, fetch func(desk)) {
 		t.Errorf("the source has the file, and the inbox shows %q", shown)
 	}
 }
+
+func TestACommandSaysThatNothingIsGoneOnlyIfItKnowsAllThatWasSent(t *testing.T) {
+	for name, beside := range map[string]bool{"alone": false, "beside a send": true} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.copy("backup", "tips")
+			d.run("is saved", "inbox", "reply", d.stream, "Send the rest.")
+			d.run("the rest", "replies")
+			kill, rest := d.startWaiting("replies", "--wait")
+			defer kill()
+			if beside {
+				d.run("Saved", "send", "the rest")
+			}
+			d.copy("tips", "backup")
+			if said := rest(); strings.Contains(said, "Nothing that you sent is gone") == beside || strings.Contains(said, "send it again") != beside {
+				t.Errorf("it said: %s", said)
+			}
+		})
+	}
+}

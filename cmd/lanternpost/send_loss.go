@@ -18,6 +18,11 @@ const (
 	settleTime = 30 * time.Second
 )
 
+// partialLoss holds a loss that was worked out without what other commands have done since, so more may be gone.
+type partialLoss struct{ error }
+
+func (p partialLoss) Unwrap() error { return p.error }
+
 // acceptLoss lets the conversation go on, if err says that the inbox has lost some of it.
 // No later command will tell of that loss, so it counts as told only once it is printed. It returns err.
 func (l *line) acceptLoss(ctx context.Context, err error) error {
@@ -25,9 +30,15 @@ func (l *line) acceptLoss(ctx context.Context, err error) error {
 	if !ok {
 		return err
 	}
-	failure := printLoss(loss)
+	failure, whole := printLoss(loss), false
 	if failure == nil {
-		failure = l.advance()
+		failure = l.progress(func(c *conversation.Conversation, began, reached message.State) error {
+			whole = began.Losses == c.State.Losses && began.Covers(c.State)
+			return c.Advance(began, reached)
+		})
+	}
+	if !whole {
+		err = partialLoss{err}
 	}
 	if failure == nil && l.file.State.Losses < l.state().Losses {
 		failure = l.settleLoss(ctx, loss)
