@@ -18,3 +18,6 @@ A destination that the consensus itself forbids still ends a new stream at once.
 
 **What stays open.** An inbox that the charter allows only by a pattern has no prekey listed. Two histories then look alike: the user mistyped the key, or the exits lie. All that the source sees comes through those exits.
 To try on for ever would hang every app that waits on a mistyped address without a deadline, and to ask every exit would show each of them the user's attempt. `TestKnownBugExitsEndANewStream` shows it. Resuming the stream tries again.
+
+**Checked again, and not built.** The waiting calls could return `ErrWrongInbox` while the stream tries on. The same two exits would then still have the user told that the address is wrong, which is all the harm there is.
+It would add new harm: a mistyped address would be shown to one exit after another, and an app that waits on `Done` would hang. The source has no evidence but the exits' word, so any rule that reports a mistyped key in bounded time also believes that many lies.

@@ -12,3 +12,6 @@ Status: open
 Counting by address would shut those users out, and one IPv6 prefix would still bring many addresses. A price for each link, such as a proof of work, would be a new protocol, and would cost phones more than it costs a sender with a server.
 
 **Test.** `TestKnownBugFloods`, in which 600 links of one sender delay other users' dials.
+
+**The space for files.** One sender with a thousand streams and a thousand sources with one file each show the inbox the same uploads, and have paid the same work. A file that has a receipt cannot be dropped to make room, and to refuse earlier would refuse the honest thousand.
+So no rule in the inbox ends this. The reserve already keeps half of its room for streams that the service has answered, which is the only evidence that there is.

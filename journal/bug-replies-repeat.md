@@ -1,6 +1,6 @@
 # Old replies come again after some restores
 
-Status: partly fixed, and no fix is possible for the rest
+Status: partly fixed. No fix is possible if the inbox's folder goes back too, and one is left to try if it does not.
 
 **Found by** the project's own black-box check (the script sources/k9), and by the model that tested operators' tools (operator/11).
 
@@ -22,3 +22,6 @@ There the reply is repeated, with the warning `RepliesMayRepeat`, since the othe
 
 **Tried or rejected.** A Bloom filter would bound the state, but each false match would skip a reply. Packing the state tighter gives about 200 series for a new format, and only moves the limit.
 Carrying a series on through a restart needs proof that the store is no copy, and a snapshot of a disk leaves none.
+
+**Left to try.** The two histories leave the same store, but not the same folder. `cursors.json.replies` could mark how far each series was kept, and `lastHad` could take such a mark as it takes the store's own `Kept`.
+That was not built. It needs the tag of every series that a confirmation passes, which is a further read of the store for each one, and a wrong mark would skip a reply where today one is repeated with a warning.

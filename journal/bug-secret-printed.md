@@ -22,3 +22,6 @@ JSON would break them. A search of the whole stack for a logger would give the p
 
 **Found by the fix's tester.** The same holds if the logged struct has a `MarshalJSON` of its own, or slog has another package's handler. The manual said that slog hides the state, and now names those cases.
 To look past the app's `MarshalJSON` would give the placeholder to one that caches its result for storing. `TestKnownBugSecretPrinted` shows it.
+
+**A form that no printer can reach** was looked for, in place of the look at the stack. Against fmt the handle is one. Against JSON there is none: the messenger of fde07fa stores its state by `json.Marshal` of a struct, so that call must give all that resumes the stream in another process.
+Sealing the text under a key in the state folder would make a log harmless. But a stored state would then be lost with that folder, which the manual lets an app do without, and `UnmarshalText` has no client to ask for the key.

@@ -62,4 +62,6 @@ A hint stays after its repeat has succeeded, since that match may have been chan
 
 **Not narrowed.** A kill between blanking the note and removing it still makes every later `send` warn. A hint in the note's name would mend that, but would leave one in the folder's freed entries for every send that succeeds.
 
-**Seen since.** The script sources/power-cuts once had a whole `send` arrive twice, in 66 cuts, and passed its next run. That fits a cut between the erasing and the exit, but the command's output was not kept.
+**Seen since.** The script sources/power-cuts once had a whole `send` arrive twice, in 66 cuts, and passed its next run. That run's output was not kept, so 136 further cuts were aimed at the 30 ms after "Saved", with each exit status recorded.
+Eight delivered twice, and each of those repeats was warned. Six fell between the erasing and the exit. In two the command had exited with 0 all the same, since a process that is already exiting ignores the stop signal and is not yet a zombie. The script does not look at that status, and runs it again.
+None of the 127 cuts from before the erasing delivered twice.
