@@ -16,6 +16,6 @@ Status: partly fixed
 **What is left.** An old file's entry does not say which upload it came from, so it has no pair. Nor has a text that the service read before the upgrade, or through another folder, or that 65,536 later ones have followed. If the folder goes back too, nothing recalls the first ID.
 Make a new backup as soon as the last old process has stopped.
 
-**Tests.** `TestAnOldTextKeepsItsIDWhenARestoreLosesIt` fails without the fix. `TestKnownBugOldMessageChangesItsID` shows the case with no folder.
+**Tests.** `TestAnOldTextKeepsItsIDWhenARestoreLosesIt` fails without the fix. On real processes, a text that fde07fa saved without a receipt kept its `id`, and did not on 7c3c859. `TestKnownBugOldMessageChangesItsID` shows the case with no folder.
 
 **Cost.** A page with old texts takes one more look at the store, and a write of a file of up to 2 MiB.

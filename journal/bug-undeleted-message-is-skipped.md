@@ -24,7 +24,7 @@ Status: partly fixed
 **What is left.**
 
 - Another reader has had the message, before the deletion or after the restore. One of the two had it and the other did not, and both show the same cursor afterwards. To repeat here would make a service that deletes what it has read act twice after an ordinary restore. A reader that starts from `head` counts as having had all before.
-- One such pair of histories is decided the other way. Once any reader has shown a cursor, a page from 0 is only a look until someone reads on from it, since that is how an operator finds what to delete. If it was a new service's first page, the service deletes from it, and another reader passes the gap before the service's next call, a restore gives it that message again, with the same `id`. On fde07fa the other reader skips it.
+- One such pair of histories is decided the other way. Once any reader has shown a cursor, a page from 0 is only a look until someone reads on from it, since that is how an operator finds what to delete. If it was the service's page, the service deletes from it, and another reader passes the gap before the service's next call, a restore gives it that message again, with the same `id`. On fde07fa the other reader skips it.
 - A process cannot know how far the readers of others have come, so it forgets all while others run. The databases could record that, at a commit for each page. That was not tried. Pages that another folder served while this one was down, and a folder that was put back, are unknown too. With a second reader, that can repeat a message in the same way.
 - After a kill within 10 s of a page, all that the store then holds counts as read. Deletions before the kill are kept.
 - The file keeps 4,096 stretches and 131,072 offers.
