@@ -57,8 +57,8 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 }
 
 // DialEarly is DialContext without the wait for the exit. What is written at once
-// travels with the circuit's build, which saves a round trip. A refusal shows in
-// [Conn.Established], and in Read and Write.
+// travels with the circuit's build, which saves a round trip. A failure shows in
+// [Conn.Established], and in Read and Write. It wraps [ErrMayHaveArrived] unless those bytes are known to have gone nowhere.
 func (c *Client) DialEarly(ctx context.Context, address string) (*Conn, error) {
 	c.core.health.setAsleep(false)
 	return c.dial(ctx, address, func() (circuitConn, *client.Conn, error) {
@@ -137,8 +137,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 func (c *Conn) observed(err error) error {
+	c.health.observe(publicError(err))
+	return c.public(err)
+}
+
+// public is publicError, and says if a failed dial may have delivered.
+func (c *Conn) public(err error) error {
 	err = publicError(err)
-	c.health.observe(err)
+	failure, failed := errors.AsType[*Error](err)
+	if plain, ok := c.circuit.(*client.Conn); ok && failed && plain.MayHaveDelivered() {
+		failure.cause = withCause(failure.cause, ErrMayHaveArrived)
+	}
 	return err
 }
 
@@ -148,13 +157,13 @@ func (c *Conn) Write(p []byte) (int, error) {
 	defer c.unfinished.Add(-1)
 	n, err := c.circuit.Write(p)
 	c.noteUse(n > 0)
-	return n, publicError(err)
+	return n, c.public(err)
 }
 
 // CloseWrite ends the sending half, after all that was written.
 func (c *Conn) CloseWrite() error {
 	c.noteUse(true)
-	return publicError(c.circuit.CloseWrite())
+	return c.public(c.circuit.CloseWrite())
 }
 
 // Abort closes the connection at once, and the destination sees a reset.

@@ -134,7 +134,9 @@ type uploadConn struct {
 	sent    bool
 }
 
+// Write waits for the reply. A program takes a refusal to mean that nothing has arrived, which is not known of data that rides with the build.
 func (u *uploadConn) Write(b []byte) (int, error) {
+	<-u.replied
 	u.sent = true
 	return u.Conn.Write(b)
 }
@@ -165,7 +167,7 @@ func (p *programConn) Write(b []byte) (int, error) {
 // splice copies both ways. Only a stream that ended cleanly both ways is closed
 // in order: either end sees anything else as a reset.
 func splice(connecting context.Context, local *programConn, circuit *lanternpost.Conn) error {
-	// Uploading starts before the reply, so that early data rides with the build.
+	// Uploading starts before the reply, to notice a program that is reset meanwhile.
 	var upload sync.WaitGroup
 	var uploadErr error
 	replied := make(chan struct{})

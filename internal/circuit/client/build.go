@@ -276,6 +276,7 @@ func (c *Conn) openReply(reply []byte) bool {
 // the circuit can start again with all that was written.
 func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 	c.detach()
+	c.sentData = false
 	c.restarts++
 	c.user.waiting = append(c.user.waiting, c)
 	c.noteRefusal(verdict)

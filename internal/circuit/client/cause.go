@@ -80,3 +80,9 @@ func (p packets) lossy() bool { return p.lost >= max(p.all/6, 3) }
 func (c *Conn) failForgotten() {
 	c.AbortWith(&reason.Error{Code: reason.ExitLost, Text: forgottenText})
 }
+
+// MayHaveDelivered reports whether a dial that has failed had sent data, of which the exit has not said that it went nowhere.
+func (c *Conn) MayHaveDelivered() (may bool) {
+	c.client.locked(func() { may = c.sentData && !c.Stream.Begun() && !unreached(c.Stream.ClosedBy()) })
+	return may
+}
