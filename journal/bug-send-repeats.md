@@ -34,7 +34,7 @@ Of 298 sends that were killed within 20 ms of "Saved", 3 came twice, on a machin
 **Who is told.** Whatever let a command recognise itself as the repeat would let the file's holder test guesses at the text. So a closed record, or a note of zeros, leaves one flag, and every later `send` says that something may arrive twice.
 At first the next `send` used the flag up, and two testers got untold repeats from 2 of 288 and 6 of 647 kills. An hour's limit on the note had the same fault.
 The second run of a command that was warned is now warned too (`TestEveryRunThatMayDoubleIsTold`). A kill between the note's removal and the exit goes untold.
-The cost was a line of warning from each `send`, for the rest of such a conversation. [Hints](#the-warning-went-to-every-send) have since ended that, but for a note of zeros.
+The cost is a line of warning from each `send`, for the rest of such a conversation. [Hints](#the-warning-goes-to-every-send) would end that, at too high a price.
 
 **Test.** `TestKnownBugSendRepeats` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
 
@@ -51,16 +51,13 @@ A model that tested it on real processes found these. All are fixed.
 
 A reply that a pipe or a file takes at once, and that is read later, counts as read when it is written.
 
-## The warning went to every send
+## The warning goes to every send
 
-After a `send --wait` that was stopped as it invites, and one reply, every later `send` warned. A limit in days or in sends was rejected, since a later repeat would go untold.
+After a `send --wait` that was stopped as it invites, and one reply, every later `send` warns. A limit in days or in sends was rejected, since a later repeat would go untold.
 
-**Fix.** A closed record leaves one byte of each part's digest. Every true repeat still matches, and so does one other text in 256. Texts and files have separate hints, so a send of 1,000 files does not make every text match.
-A hint stays after its repeat has succeeded, since that match may have been chance. `TestOnlyASendThatMayRepeatAClosedOneIsTold` failed before, with 40 of 40 other texts warned.
-
-**Cost.** Whoever holds the conversation file can rule out 255 of 256 wrong guesses at an interrupted text, also after a reply. The holder can do whatever the command can, so any narrowing leaks as much as it narrows. The file has a new key, `hints`.
-
-**Not narrowed.** A kill between blanking the note and removing it still makes every later `send` warn. A hint in the note's name would mend that, but would leave one in the folder's freed entries for every send that succeeds.
+**Tried, and undone.** In f3be253c a closed record left one byte of each part's digest. Every true repeat still matched, and so did one other text in 256, where 40 of 40 other texts had been warned.
+But whoever seized the conversation file could then rule out 255 of 256 wrong guesses at an interrupted text or file, for good. The manual allows such a test only while a `send` is unfinished, and a needless warning does a source less harm.
+The holder of the file can do whatever the command can, so any narrowing of the warning leaks as much as it narrows.
 
 **Seen since.** The script sources/power-cuts once had a whole `send` arrive twice, in 66 cuts, and passed its next run. That run's output was not kept, so 136 further cuts were aimed at the 30 ms after "Saved", with each exit status recorded.
 Eight delivered twice, and each of those repeats was warned. Six fell between the erasing and the exit. In two the command had exited with 0 all the same, since a process that is already exiting ignores the stop signal and is not yet a zombie. The script does not look at that status, and runs it again.

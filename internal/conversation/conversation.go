@@ -18,9 +18,7 @@ type Conversation struct {
 	sends []record
 	// round goes up when a reply is shown while a send is unfinished. A send is repeated only within its round.
 	round uint64
-	// hints has what is left of the parts that interrupted sends may have delivered, once their records are gone.
-	hints []string
-	// unrepeatable is set once such a send has left no hint. It stays set, since nothing shows which later send is its repeat.
+	// unrepeatable is set once the record of an interrupted send is gone. It stays set, since nothing is left to show which later send is its repeat.
 	unrepeatable bool
 	shown        shownReplies
 }

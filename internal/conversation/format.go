@@ -25,7 +25,6 @@ type document struct {
 	FormerKeys   []string      `toml:"former_keys,omitempty"`
 	Round        uint64        `toml:"round,omitzero"`
 	Unrepeatable bool          `toml:"unrepeatable,omitempty"`
-	Hints        []string      `toml:"hints,omitempty"`
 	Shown        string        `toml:"shown,omitempty"`
 	Sends        []savedRecord `toml:"send,omitempty"`
 
@@ -70,7 +69,7 @@ func (d document) conversation() (c Conversation, err error) {
 	if c.shown, err = parseShown(d.Shown, c.State); err != nil {
 		return c, err
 	}
-	c.former, c.formerKeys, c.round, c.unrepeatable, c.hints = d.Former, d.FormerKeys, d.Round, d.Unrepeatable, d.Hints
+	c.former, c.formerKeys, c.round, c.unrepeatable = d.Former, d.FormerKeys, d.Round, d.Unrepeatable
 	earlier := savedRecord{ID: "EARLIER"}
 	for _, name := range slices.Sorted(maps.Keys(d.Uploads)) {
 		earlier.Parts = append(earlier.Parts, savedPart{Name: name, ResumeKey: d.Uploads[name]})
@@ -92,7 +91,7 @@ func (d document) conversation() (c Conversation, err error) {
 
 func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable}
-	d.Shown, d.Hints = c.shown.beyond(c.State), c.hints
+	d.Shown = c.shown.beyond(c.State)
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}

@@ -1,9 +1,6 @@
 package conversation
 
 import (
-	"os"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -34,37 +31,6 @@ func TestAnUploadThatFailedIsToldOnlyToASendOfThatFile(t *testing.T) {
 		<-c.reply()
 		if other, same := c.send("other"), c.send("refused"); other.MayDouble || !same.MayDouble {
 			t.Errorf("another file: %+v, and the same: %+v", other, same)
-		}
-	})
-}
-
-func TestOnlyASendThatMayRepeatAClosedOneIsTold(t *testing.T) {
-	withCommands(t, func(c commands) {
-		send := func(text string, paths ...string) *Sending {
-			return testkit.Must(testkit.Must(Open(c.path, nil)).Begin(c.Context(), []byte(text), paths))
-		}
-		first := send("the tip", "minutes")
-		testkit.Must(0, first.SendText(func(Attempt) error { return nil }))
-		testkit.Must(first.BeginFiles("minutes"))
-		testkit.Must(0, first.file.Update(func(c *Conversation) { first.FileSaved(c, "minutes") }))
-		first.Close()
-		<-c.reply()
-		told := func(s *Sending) bool { s.Close(); return s.MayDouble }
-		if !told(send("the tip")) || !told(c.send("minutes")) {
-			t.Error("a repeat is not told")
-		}
-		// One in 256 shares a hint by chance, so the odds of failing are below one in 10^12.
-		others := 0
-		for i := range 40 {
-			if told(send(strconv.Itoa(i))) {
-				others++
-			}
-		}
-		if others > 8 {
-			t.Errorf("%d of 40 other texts are told that they may arrive twice", others)
-		}
-		if kept := string(testkit.Must(os.ReadFile(c.path))); strings.Contains(kept, first.textName[:12]) {
-			t.Errorf("the file confirms a guess at the text:\n%s", kept)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package conversation
 
 import (
-	"fmt"
 	"slices"
 
 	"lanternpost/internal/message"
@@ -57,30 +56,18 @@ func (r *record) set(p part) {
 	r.Parts = append(r.Parts, p)
 }
 
-// hintOf keeps one byte of a part's name. That clears most other sends of being its repeat, and
-// proves no guess at it, since one in 256 fits. Texts and files are apart, since a send can have many files.
-func hintOf(name string, isText bool) string {
-	if isText {
-		return fmt.Sprintf("text %.2s", name)
-	}
-	return fmt.Sprintf("file %.2s", name)
+// close leaves only the uploads that a new command could carry on, and reports whether that lost a part.
+func (r *record) close() bool {
+	parts := len(r.Parts)
+	r.Command, r.Parts = "", slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() || p.Saved })
+	return len(r.Parts) < parts
 }
 
-// forget drops a record's parts that are done with, but for their hints.
-func (c *Conversation) forget(r *record, done func(part) bool) {
-	for _, p := range r.Parts {
-		if hint := hintOf(p.Name, p.isText()); done(p) && !slices.Contains(c.hints, hint) {
-			c.hints, c.unrepeatable = append(c.hints, hint), c.unrepeatable || p.Name == anyText
-		}
-	}
-	r.Command, r.Parts = "", slices.DeleteFunc(r.Parts, done)
-}
-
-// closeEarlier closes those of the records that are from an earlier round. That leaves only the uploads that a new command could carry on.
+// closeEarlier closes those of the records that are from an earlier round.
 func (c *Conversation) closeEarlier(ids []string) {
 	for _, id := range ids {
-		if r := c.record(id); r.Round != c.round {
-			c.forget(r, func(p part) bool { return p.isText() || p.Saved })
+		if r := c.record(id); r.Round != c.round && r.close() {
+			c.unrepeatable = true
 		}
 	}
 }
@@ -107,10 +94,7 @@ func (c *Conversation) prune() {
 	parts := 0
 	for i, r := range slices.Backward(c.sends) {
 		if parts += len(r.Parts); parts > maxParts {
-			for old := range i + 1 {
-				c.forget(&c.sends[old], func(part) bool { return true })
-			}
-			c.sends = c.sends[i+1:]
+			c.sends, c.unrepeatable = c.sends[i+1:], true
 			return
 		}
 	}

@@ -39,9 +39,7 @@ func (f *File) Begin(ctx context.Context, text []byte, paths []string) (*Sending
 	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), ""))}
 	err := f.withDead(ctx, func(c *Conversation, dead []string) (err error) {
 		s.claim(c, dead, names)
-		s.MayDouble = s.head.MayDouble || c.unrepeatable || slices.ContainsFunc(names, func(name string) bool {
-			return slices.Contains(c.hints, hintOf(name, name == s.textName))
-		})
+		s.MayDouble = s.head.MayDouble || c.unrepeatable
 		s.unlock, err = config.Lock(ctx, f.path, s.head.ID)
 		return err
 	})
