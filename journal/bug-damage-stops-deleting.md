@@ -17,8 +17,15 @@ Each part of a sweep runs whatever became of the others. Reclaiming takes a fail
 The sweep never returned, so retention and erasing stopped, and at 64 tables deep every commit would hang. Now the process reopens the store without Pebble's own compactions and without that limit.
 Each reclaiming adds a table to the pile, so from 64 on it runs only once an hour, and reads of that table get slower. The tests are `TestADamagedNewTableStopsNoErasing` and `TestADamagedNewTableHoldsNoCommit`.
 
-**What stays.** Pebble cannot rewrite a table that it cannot read, so deleted rows that have to be merged with that table stay in the files. If it holds attachments, so may attachments that are deleted later.
-Cutting the block out would make its rows count as absent, and a retry as new. `TestKnownBugDamageStopsDeleting` shows it.
-Copying out the whole blocks, dropping the table and marking its gap was considered, and not written. Newer rows within the gap can be read now, and would go with it. A read error that passes would become a loss, and the evidence would be gone.
+**Rows around the damage.** A new table that overlapped the damaged one could never be merged down, and it held up all that overlapped it in turn. So deleted rows of whole tables stayed, and in a small store so did rows that were written later.
+Now the ends of a damaged table are fences, which no new table crosses. An older one that does is made to merge, by a deletion of a key that cannot exist, and that splits it. A small store also gets a level above its last, in which newer rows meet their deletions.
+This only changes where Pebble cuts its files, and drops nothing. `TestADamagedTableStopsNoErasingAroundIt` tries a wrong bit and a bad sector. The cost is a second reclaiming when a process first meets the damage.
+
+**What stays.** Pebble cannot rewrite a table that it cannot read. So the deleted rows of that table, which holds up to about 8 MB, stay in the files, with older rows in its range. If it is in level 0, so may newer ones. `TestKnownBugDamageStopsDeleting` shows it.
+
+**What failed.** The next step was to split the table itself around the bad block, with Pebble's `Excise` of a span that holds no key, and then to blank the rest of its file.
+But Pebble 2.1.7 does not check for a failed read at the cut, and takes it for the end of the table. In a trial with 16 saved rows and one bad block, a cut beside that block made all 16 absent, and a cut after it two. Neither returned an error.
+A cut that is further off lost nothing, but one more bad block, or a read that fails once, would lose saved messages in silence. That is worse than this bug, so it was dropped.
+Copying out the whole blocks and dropping the table was not written. It needs a lasting record of the gap, or a retry would count as new. And a read error that passes would become a loss, with the evidence gone.
 
 **A wrong guess.** Walking back to the damage seemed to find the first whole row after it. It stops one short, so a bisection finds that row.

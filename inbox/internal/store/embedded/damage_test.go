@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
@@ -62,4 +66,84 @@ func TestADamagedNewTableHoldsNoCommit(t *testing.T) {
 	}
 	testkit.Must(0, db.Close())
 	wantErasedDespiteDamage(t, disk, testkit.Must(disk.open()))
+}
+
+// badSector is a disk that cannot return one place of one file.
+type badSector struct {
+	*smallDisk
+	name string
+	at   int64
+}
+
+func (d badSector) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.smallDisk.Open(path, options...)
+	if err == nil && d.PathBase(path) == d.name {
+		file = fileWithBadSector{file, path, d.at}
+	}
+	return file, err
+}
+
+type fileWithBadSector struct {
+	vfs.File
+	path string
+	at   int64
+}
+
+func (f fileWithBadSector) ReadAt(p []byte, from int64) (int, error) {
+	if from <= f.at && f.at < from+int64(len(p)) {
+		return 0, &fs.PathError{Op: "read", Path: f.path, Err: syscall.EIO}
+	}
+	return f.File.ReadAt(p, from)
+}
+
+// Only the damaged table's own rows stay. The deletions lie on both sides of it, and in one commit.
+func TestADamagedTableStopsNoErasingAroundIt(t *testing.T) {
+	t.Run("a wrong bit", func(t *testing.T) { testErasingAroundDamage(t, false) })
+	t.Run("a bad sector", func(t *testing.T) { testErasingAroundDamage(t, true) })
+}
+
+func testErasingAroundDamage(t *testing.T, unreadable bool) {
+	t.Parallel()
+	const rows, damagedRow = 400, 200 // which are several tables
+	keyOf := func(row int) []byte { return fmt.Appendf(nil, "I%04d", row) }
+	disk, values := newDisk(t, 1<<30), make([][]byte, rows)
+	db := testkit.Must(disk.open())
+	for row := range rows {
+		values[row] = testkit.Random(64 << 10)
+		testkit.Must(0, put(t, db, string(keyOf(row)), values[row]))
+	}
+	testkit.Must(0, errors.Join(db.Reclaim(t.Context()), db.Close()))
+	files, sector := folderOf(disk), badSector{}
+	for name, content := range files {
+		if at := bytes.Index(content, values[damagedRow][1000:1040]); at >= 0 && unreadable {
+			sector.name, sector.at = name, int64(at)
+		} else if at >= 0 {
+			files[name] = flipped(content, at)
+		}
+	}
+	disk = files.disk(t)
+	sector.smallDisk = disk
+	for round := range 3 {
+		db = testkit.Must(Open(sector, disk.dir, MaxMemory, slog.New(slog.DiscardHandler)))
+		first, last, amid, newer := round, rows-1-round, append(keyOf(damagedRow), 'x'), testkit.Random(2000)
+		testkit.Must(0, errors.Join(put(t, db, string(amid), newer), flushNow(db), db.Update(t.Context(), kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) {
+			return kv.Changes{Writes: []kv.Pair{{Key: keyOf(first)}, {Key: amid}, {Key: keyOf(last)}}}, nil
+		})))
+		if err := db.Reclaim(t.Context()); !errors.Is(err, kv.ErrDamaged) {
+			t.Errorf("reclaiming gave %v", err)
+		}
+		for row := first + 1; row < last; row++ {
+			if got, err := db.Get(t.Context(), keyOf(row)); errors.Is(err, kv.ErrDamaged) != (row == damagedRow) || err == nil && !bytes.Equal(got[0], values[row]) {
+				t.Fatalf("row %d has changed: %v", row, err)
+			}
+		}
+		testkit.Must(0, db.Close())
+		for name, content := range folderOf(disk) {
+			for which, value := range map[string][]byte{"first": values[first], "last": values[last], "newer": newer} {
+				if bytes.Contains(content, value[1000:1040]) {
+					t.Errorf("in round %d, the %s row is still in %s", round, which, name)
+				}
+			}
+		}
+	}
 }

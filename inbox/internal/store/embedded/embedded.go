@@ -41,6 +41,7 @@ type database struct {
 	unflushed atomic.Pointer[error] // why the last flush failed
 	records   recordCache           // Update's
 	jam       jam
+	fences    fences
 
 	mu       sync.RWMutex // held for writing to replace db
 	db       *pebble.DB
@@ -72,11 +73,7 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 		options.TargetFileSizes[level] = min(int64(2<<20)<<level, tableBytes)
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// With each table in files of its own, the log, which is written in order, moves
-	// down the levels without being rewritten.
-	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
-	}
+	options.Experimental.SpanPolicyFunc = d.fences.spanFrom
 	err := files.MkdirAll(dir, 0o700)
 	if err == nil {
 		options.Lock, err = pebble.LockDirectory(dir, files) // held while Reclaim has the database closed, too
@@ -177,6 +174,7 @@ func (d *database) reopen() (err error) {
 	if err := d.disk.witness.check(); err != nil { // while it stays open, all can still be read
 		return err
 	}
+	d.makeLevelAboveDamage()
 	if err = d.closePebble(); err == nil {
 		d.rewrites = newRewrites()
 		d.disk.opening.Store(true)

@@ -32,6 +32,7 @@ func (d *database) events(logger *slog.Logger) *pebble.EventListener {
 		},
 		// The default ends the process, and prints keys, which name streams.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			d.fences.surround(info.Bounds.Start, info.Bounds.End.Key)
 			damaged.Do(func() { logger.Error("part of a file of the store is damaged", "file", info.Path) })
 		},
 	}
@@ -39,6 +40,7 @@ func (d *database) events(logger *slog.Logger) *pebble.EventListener {
 
 func (d *database) compactionEnded(info pebble.CompactionInfo) {
 	d.reshaped.Store(true)
+	d.fences.noteUnreadable(info)
 	d.jam.notice(info)
 }
 

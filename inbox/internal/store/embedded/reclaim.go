@@ -26,7 +26,11 @@ func (d *database) Reclaim(ctx context.Context) error {
 	defer cancel()
 	if d.jam.met.Err() == nil {
 		defer context.AfterFunc(d.jam.met, cancel)()
-		if err := d.reclaim(attempt); d.jam.met.Err() == nil {
+		err := d.reclaim(attempt)
+		if errors.Is(err, kv.ErrDamaged) && d.jam.met.Err() == nil && d.prepareFenced() {
+			err = d.reclaim(attempt)
+		}
+		if d.jam.met.Err() == nil {
 			return err
 		}
 	}
