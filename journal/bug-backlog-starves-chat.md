@@ -24,3 +24,6 @@ In the first run the consensus listed 91 of the 100 relays, most at under a tent
 
 A later run of `bench/bugs/surge.sh`, on three cores that other work also used, left 191,883 small messages unanswered after its minute. The cores were 99% busy, the senders ran 44 s late, and the inbox had a sixth of the time.
 The store had saved 566,085 of the 572,522 messages, while only 382,547 receipts had reached their senders. So most of those were waiting for a receipt to arrive, and not in its queue.
+
+**A shorter test.** That script took five and a half minutes. It now plays a surge of 5 s with eight relays on one core, and took 75 s on a busy machine. Of 95,362 small messages, 35,052 were unanswered 15 s after the last. Without the surge none was.
+The inbox had under a third of the core. With a surge of 8 s, the store had saved 102,785 messages while 25,595 receipts had reached their senders, so once more most of the wait was not in the store's queue. No further fix was tried.

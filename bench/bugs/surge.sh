@@ -1,10 +1,13 @@
 #!/bin/bash
-# Plays a sudden surge on three cores, and exits with 1 if a message is still unanswered a minute after it. It needs root.
+# Plays a sudden surge of 5 s on one core, and exits with 1 if a message is still unanswered 15 s after the last. It needs root.
+# With CALM=1 there is no surge, and it should pass.
 set -eu
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
-go build -C "$(dirname "$0")/../.." -o "$dir/" ./cmd/lanternpost ./bench/scenarios || exit 2
+go build -C "$(dirname "$0")/../.." -o "$dir/" ./cmd/lanternpost || exit 2
 cd "$dir"
-./scenarios sudden-surge case/ --users 4000 --seed 24701 || exit 2
-HOME=$dir taskset -c 0-2 unshare --net --pid --fork --kill-child --mount-proc \
-	sh -c 'ip link set lo up && ./lanternpost testnet run case/ --epoch 1h --warm-up 15s --drain 60s --dir run' || exit $(($? == 3 ? 1 : 2))
+flags=(--seed 24701 --relays 8 --median 200Mbit/s --authorities 1 --clients 1 --inboxes 1 --users 300 --small-per-attachment 128
+	--load 0.02 --duration 8s --epoch 1h --warm-up 2s --drain 15s --dir run)
+[ "${CALM:-}" ] || flags+=(--surge 0.88 --steady 2s --surge-for 5s)
+HOME=$dir taskset -c 0 unshare --net --pid --fork --kill-child --mount-proc \
+	sh -c 'ip link set lo up && ./lanternpost testnet run calm "$@"' - "${flags[@]}" || exit $(($? == 3 ? 1 : 2))
