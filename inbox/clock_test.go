@@ -9,7 +9,9 @@ import (
 
 func testAClockFarAheadDeletesNothing(t *testing.T, r *rig) {
 	start, source := r.newState(), r.source()
-	check(r.send(r.resume(start), "deleted"))
+	first := r.resume(start)
+	check(r.send(first, "deleted"))
+	first.Close() // or it may reconnect under the wrong clock, which renews it by that
 	check(r.DeleteStream(r.ctx, start.ID(), Newest))
 	check(r.send(source, "unread"))
 	must(r.Reply(r.ctx, source.State().ID(), []byte("waiting"), ""))
