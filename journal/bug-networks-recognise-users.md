@@ -16,7 +16,7 @@ Status: open, no fix is possible
 | A network stalls a circuit, and the next run begins at a stand-in. | The first entry stalls it, and feigns a bad line. | To forget at a restart would give that entry a new draw in every short run, and not in one of nine. |
 | A NAT changes unseen. | Nothing changes. | Only a new port for each packet would help, and the link's id would still be the same. |
 
-**An attempt in code.** We showed the second entry only when the first is leaving, and used stand-ins after every stall. That passes the test below, and was undone:
-an inbox then led users to a third entry in `TestASearchingInboxMovesNobodyFromTheirEntries` and `TestInboxCannotMakeASourceLeaveItsEntries`.
+**An attempt in code.** We showed the second entry only when the first is leaving, and used stand-ins after every stall. The test below still failed, for a reason that we did not trace, and the change was undone:
+an inbox also led users to a third entry in `TestASearchingInboxMovesNobodyFromTheirEntries` and `TestInboxCannotMakeASourceLeaveItsEntries`.
 
 **Test.** `TestKnownBugNetworksRecogniseUsers`.
