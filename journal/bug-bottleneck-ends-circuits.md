@@ -12,7 +12,11 @@ A link has no more unanswered requests for legs than it sends in half a second, 
 
 **Test.** `TestMostOfACrowdOfTransfersOutlastASlowLine`. Before the limit on requests, 5 to 35 of the 120 ended within ten minutes, over eight seeds. Now none does in 21 of 24 seeds, and at most 4 in the others.
 
-**Still open.** Those few (`TestKnownBugBottleneckEndsCircuits` with `-seed 1-24`). They too have moved, and got no leg in time.
+**Answers that waited.** Those few had moved, and got no leg in time. The entry queued a middle's answer with the circuit's data, where one in ten waited for a minute or more. The client gave the leg up after 30 s, and asked again.
+The answer now goes first, as its request does. Over 24 seeds, the legs given up fell from about 4,900 to 1,400, and circuits ended in none of them, where they had in two. Sending it as the circuit's chat gained nothing.
+No ordinary test holds this: three tries with a scripted client built no such queue, and the crowd's figures vary too much from seed to seed.
+
+**Still open.** One circuit ended in one of 64 seeds (`TestKnownBugBottleneckEndsCircuits` with `-seed 1-64`). It had its legs and heard its exit, but none of its cells was acknowledged for four minutes, and two moves then took the rest of its lease.
 
 **What failed.** Putting off a timeout while the circuit's own cells were queued ended 114, since the oldest cell then starved. Stopping the moves on a crowded link left 1 to 3, but an entry can make its link look crowded, and could so keep its users' transfers.
 More patience with unanswered requests gained nothing. Beside the limit, neither did fewer tests of the other entry, nor none while both links are crowded. One leg for each circuit on a crowded link did about as well as the limit, but one middle could then end a circuit.

@@ -218,8 +218,13 @@ func (l *entryLeg) receive(_ *peer, c *cell.Cell) bool {
 		r.endpoint.Cells.Free(c)
 		return false
 	}
-	l.answered, c.Prepend(1)[0] = true, l.name.Label()
-	e.back.forward(e.client, e.id, c)
+	opens := c.Kind == cell.Created && !l.answered
+	l.answered, c.Circuit, c.Prepend(1)[0] = true, e.id, l.name.Label()
+	if opens { // like its request it goes first, or a slow line's queue would outlast the client's patience with the leg
+		e.client.Send(c)
+	} else {
+		e.back.forward(e.client, e.id, c)
+	}
 	return true
 }
 
