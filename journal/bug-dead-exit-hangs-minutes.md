@@ -18,4 +18,6 @@ The old bug only delays an error. The new one ended connections that would have 
 **Still open.** In one history the exit's host loses its power, and in another it is cut off for four minutes. No relay sees any difference until the second comes back, and its connections must still be open then. So no fix is possible for a dead host.
 `TestKnownBugDeadExitHangsMinutes` shows the first, and `TestNoSilenceShorterThanTheLeaseEndsACircuit` holds the second. An idle connection also learns of any death only when it renews its lease, within three minutes.
 
-**Not tried.** The kernel of a process that dies sends a FIN on its TCP connections, which no firewall's refusal imitates. A middle could hold one open to each exit for that alone. That is a new protocol, and would cost an exit a socket for each of thousands of middles.
+**No other proof of death.** An exit that is restarted already disowns its old circuits, which ends them as soon as they are used. That leaves a process that dies and stays dead.
+Its kernel sends a FIN on its TCP connections, but a middle holds none to an exit, and one held for this alone would prove nothing. A port forwarder that is restarted in front of a running exit sends the same FIN and closes the same port,
+which is the history that `TestACircuitOutlivesAClosedPortInFrontOfItsExit` holds. Anyone on the path can also forge a FIN. Only a sealed word is proof, and a dead process seals none. This is an argument, and was not tried in code.

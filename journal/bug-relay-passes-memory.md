@@ -18,7 +18,8 @@ Setting a small send buffer is not enough, since Linux adds to its last segment 
 An exit now gives its circuits at most what 32 MiB leave (`TestASmallExitLeavesRoomForTheProgram`). The same load takes 60 MiB, with 299 circuits where there were 399. Exits of 96 MiB or more are unchanged.
 
 **Still open.** With `memory` at 32 MiB an idle relay has 42 to 50 resident (`bench/bugs/small-relay.sh`), so no way of sharing it can fit. Most of that is the program's file, which the kernel can drop under pressure.
-`check`, `status` and the log warn under 64 MiB. Raising the least setting was rejected, since such relays would then not start.
+`check`, `status` and the log warn under 64 MiB. Raising the least setting was rejected, since the third release's manual allows 32 MiB and such relays would then not start.
+Giving the file's pages back after the start, with `madvise`, failed: the kernel mapped most of them again within seconds, and an idle relay had 47 MiB where it had 51.
 
 **Limits.** Other systems than Linux keep their own first window and send buffer. An entry counts 64 KiB for each TLS tunnel, and sets no limit on that tunnel's kernel buffers. The link's window bounds what an honest client leaves there: 128 busy tunnels left at most 5 MiB when the entry was paused or their line was cut, beside a process of 61 MiB with `memory` at 64. What a hostile one can leave has not been measured.
 
