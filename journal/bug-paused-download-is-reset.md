@@ -7,12 +7,24 @@ It is older than the budget for sockets: before that, 3 of 40 ended after 60 s a
 
 **Cause.** An exit fixes the size of each receive buffer, and lowers it with the grant. A window cannot be taken back, so the kernel drops what no longer fits, and the destination resends that for as long as the client pauses. Linux gives up on a socket that its program has closed after about eight such tries.
 
-**Fix.** Once a download has paused for 2 s and its socket has dropped something, the exit raises the buffer to one and a half times its largest size, within the shared budget. It also narrows the window, so that the new room fills in small steps and the window closes cleanly.
+**Fix.** Once a download has paused for 2 s, the exit watches for data that arrives and is not kept. With memory to spare, it then raises the buffer to one and a half times its largest size.
+Otherwise it adds 5 KiB each time. That lets in a segment or two, and any progress starts the destination's count of tries again. Ordinary claims leave a quarter of the shared budget for these steps.
 
-**Test.** `TestAPausedDownloadTakesAllThatItWasOffered`. Through exits of 2 and 4 GiB, all 40 now finish after a pause of 110 s.
+**Tests.** `TestAPausedDownloadTakesAllThatItWasOffered`, and `TestAPausedDownloadMakesProgressAtAnExitThatIsShortOfMemory`, which fails without the steps. On real processes, with the destination 60 ms away:
 
-**Still open.** An exit whose shared budget is taken has no room to give (`TestKnownBugPausedDownloadIsReset`). With `memory` at 128 or 512 MiB, some of the 40 still did not finish. A low `net.core.rmem_max` may leave no room either, and other systems than Linux do not report the drops. Neither was tried.
+| Downloads | Pause | `memory` | Whole without the steps | With them |
+| --- | --- | --- | --- | --- |
+| 40 | 140 s | 128 MiB | 34 | 40 |
+| 100 | 150 s | 64 MiB | 80 | 100 |
+| 100 | 150 s | 128 MiB | 87 | 100, also with 1% loss |
+| 100 | 290 s | 64 MiB | Not run | 100 |
 
-**What failed.** Shrinking a buffer only as its earlier window was used up still left 8 of 40 unfinished. A buffer that had not shrunk overflowed too, after losses.
+**Still open.** An exit that has spent that quarter too has no room to give (`TestKnownBugPausedDownloadIsReset`). At 128 MiB it holds about 500 steps, and a download takes one about every half minute until all that it was offered is in.
+A low `net.core.rmem_max` may leave no room either, and other systems than Linux do not report the drops. Neither was tried.
+A destination that has given up sends nothing, so a client that resumes can wait for the exit's keep-alive, up to three minutes, before it sees the reset.
 
-**Cost.** Such a paused download holds more of the shared budget.
+**What failed.** Shrinking a buffer only as its earlier window was used up still left 8 of 40 unfinished.
+So did never shrinking a plain connection's buffer, and counting half as much again for its pause: 4 to 13 of 100 did not finish, and the fortieth download ran four times as slowly. Linux rounds a window up to its scale, so even a buffer that never shrank can drop its last segment.
+The first fix went by the socket's count of drops. That includes the probes of a closed window, so every paused download took more memory, and only once.
+
+**Cost.** Such a paused download holds more of the shared budget. Other downloads get no more than the least buffer once three quarters of that budget are taken.

@@ -6,13 +6,25 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hasDropped reports whether the kernel has ever discarded a segment of the download.
-func (c *budgetedConn) hasDropped() bool {
+// arrivals counts a download's segments of data, and the bytes that the kernel has kept of them in order.
+type arrivals struct {
+	segments uint32
+	bytes    uint64
+}
+
+// refusing reports whether data has come since the last call and none was kept. It also returns the memory that the download holds.
+// The kernel's own count of drops will not do, since it includes the probes of a window that closed cleanly.
+func (c *budgetedConn) refusing() (held int, yes bool) {
+	before, now := c.arrived, c.kernel.info()
+	c.arrived = arrivals{now.Data_segs_in, now.Bytes_received}
+	if c.arrived.segments == before.segments || c.arrived.bytes != before.bytes {
+		return 0, false
+	}
 	var info [unix.SK_MEMINFO_VARS]uint32
 	size := uint32(unsafe.Sizeof(info))
 	c.kernel.control(func(fd int) {
 		_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
 			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
-	return info[unix.SK_MEMINFO_DROPS] > 0
+	return int(info[unix.SK_MEMINFO_RMEM_ALLOC]), true
 }

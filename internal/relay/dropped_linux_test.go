@@ -19,8 +19,37 @@ func TestAPausedDownloadTakesAllThatItWasOffered(t *testing.T) {
 	pauseDownload(t, 30*time.Second, func(*socketBudget) {})
 }
 
-// pauseDownload lets a download's grant fall after a rest, and then its client pause. The destination should meet a closed window, and have nothing to resend.
+// The destination gives up only after a minute without progress, so a little room at a time is enough.
+func TestAPausedDownloadMakesProgressAtAnExitThatIsShortOfMemory(t *testing.T) {
+	destination, sweep := stalledDownload(t, func(b *socketBudget) {
+		for range 1000 {
+			(&claim{budget: b}).resize(b.size, 0)
+		}
+	})
+	time.Sleep(time.Second)
+	stalledAt := destination.info().Bytes_acked
+	for limit := time.Now().Add(time.Minute); destination.info().Unacked > 0 && destination.info().Bytes_acked == stalledAt; sweep() {
+		if time.Sleep(200 * time.Millisecond); time.Now().After(limit) {
+			t.Fatal("the destination resends in vain")
+		}
+	}
+}
+
+// pauseDownload checks that a stalled download's destination meets a closed window, and has nothing to resend.
 func pauseDownload(t *testing.T, patience time.Duration, meanwhile func(*socketBudget)) {
+	destination, sweep := stalledDownload(t, meanwhile)
+	for limit := time.Now().Add(patience); ; sweep() {
+		time.Sleep(time.Second)
+		if info := destination.info(); info.Unacked == 0 {
+			return
+		} else if time.Now().After(limit) {
+			t.Fatalf("the exit has dropped %d segments that its window had let in", info.Unacked)
+		}
+	}
+}
+
+// stalledDownload lets a download's grant fall after a rest, and then its client pause.
+func stalledDownload(t *testing.T, meanwhile func(*socketBudget)) (destination kernelConn, sweep func()) {
 	exact.NeedsRealTime()
 	setting, _ := os.ReadFile("/proc/sys/net/core/rmem_max")
 	if most, _ := strconv.Atoi(strings.TrimSpace(string(setting))); most < 4<<20 {
@@ -37,7 +66,7 @@ func pauseDownload(t *testing.T, patience time.Duration, meanwhile func(*socketB
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error { return tcp.Limit(socket) }}
 	kernel := kernelConn{tcp.Wrap(testkit.Must(dialer.Dial("tcp", address)).(*net.TCPConn))}
 	conn := kernel.budgeted(kernel, new(socketBudget))
-	defer conn.Close()
+	t.Cleanup(func() { _ = conn.Close() })
 	var w receiveWindow
 	budget, _ := newSocketBudgets(1 << 30)
 	w.start(conn, budget)
@@ -46,15 +75,5 @@ func pauseDownload(t *testing.T, patience time.Duration, meanwhile func(*socketB
 	w.follow(conn, time.Minute, 4*tcpSegment, true, 1e3)
 	close(resume)
 	meanwhile(budget)
-	destination := <-sender
-	for limit := time.Now().Add(patience); ; {
-		time.Sleep(time.Second)
-		info := destination.info()
-		if info.Unacked == 0 {
-			return
-		} else if time.Now().After(limit) {
-			t.Fatalf("the exit has dropped %d segments that its window had let in", info.Unacked)
-		}
-		w.pause(conn, 2*time.Minute)
-	}
+	return <-sender, func() { w.pause(conn, 2*time.Minute) }
 }

@@ -276,7 +276,9 @@ func (r *Relay) sweepExits(now clock.Time) {
 	}
 	for _, x := range r.exits {
 		x.Stream.Shrink(now)
-		x.destination.window.pause(x.destination.tcp, now)
+		if d := x.destination; !d.closed && !d.downloaded {
+			d.window.pause(d.tcp, now)
+		}
 		x.destination.window.rest(x.destination.tcp, now)
 		switch idle := now - x.Stream.HeardAt(); {
 		case idle > onion.Hold:

@@ -13,13 +13,14 @@ func SocketMemory(budget int64) int64 { return budget / 3 }
 // socketBudget is the kernel's memory for one direction's buffers. It needs no other lock.
 type socketBudget struct {
 	least, size int
+	spare       int // of size, which only stretch takes
 
 	mu   sync.Mutex
 	used int
 }
 
 func newSocketBudgets(part int64) (reading, writing *socketBudget) {
-	return &socketBudget{least: leastReadBuffer, size: int(part / 2)}, &socketBudget{least: leastWriteBuffer, size: int(part / 8)}
+	return &socketBudget{least: leastReadBuffer, size: int(part / 2), spare: int(part / 8)}, &socketBudget{least: leastWriteBuffer, size: int(part / 8)}
 }
 
 // short reports whether those who have no use for their claims should give them up.
@@ -44,7 +45,22 @@ func (c *claim) most() int {
 }
 
 func (c *claim) mostLocked() int {
-	return c.budget.least + max(c.budget.size-c.budget.used+c.extra, 0)/4
+	b := c.budget
+	free := b.size - b.used + c.extra
+	return b.least + max(min(free/4, free-b.spare), 0)
+}
+
+// stretch makes the claim cover a size with whatever is free, and reports whether it could.
+func (c *claim) stretch(size int) bool {
+	b := c.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	more := max(size-b.least-c.extra, 0)
+	if more > max(b.size-b.used, 0) {
+		return false
+	}
+	b.used, c.extra = b.used+more, c.extra+more
+	return true
 }
 
 // resize returns how large the buffer may be. What it still holds from a larger size stays counted.

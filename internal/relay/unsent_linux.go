@@ -13,7 +13,8 @@ const recountPeriod = time.Second
 // budgetedConn keeps what the kernel holds of an upload within a claim. It has one writer.
 type budgetedConn struct {
 	TCPConn
-	kernel kernelConn
+	kernel  kernelConn
+	arrived arrivals // at the last call of refusing
 
 	mu       sync.Mutex
 	claim    claim

@@ -25,7 +25,6 @@ type receiveWindow struct {
 	usedSince    clock.Time
 	readingSince clock.Time // or clock.Never
 	largest      int        // of the buffers that its grants have called for
-	paused       bool
 }
 
 func (w *receiveWindow) start(conn TCPConn, budget *socketBudget) {
@@ -60,7 +59,7 @@ func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, empti
 	if now-w.setAt < period || w.due > 0 {
 		return
 	}
-	w.setAt, w.due, w.paused = now, 3*tcpSegment, false
+	w.setAt, w.due = now, 3*tcpSegment
 	roundTrip, segment := conn.Path()
 	window := max(min(int(rate*(roundTrip+slack).Seconds()), most, w.most()/3), 3*segment)
 	earned := bufferGrowth * (w.used[0] + w.used[1])
@@ -82,16 +81,26 @@ func (w *receiveWindow) rest(conn TCPConn, now clock.Time) {
 	}
 }
 
-// pause makes room for all that a destination was offered, once its client has stopped reading. A buffer that was made
-// smaller, or that loss has filled with small pieces, drops some of that. The destination would resend it in vain, and
-// give up after about a minute if it has closed its socket.
+// pause makes room for what a destination resends in vain, once its client has stopped reading. A full buffer can drop what
+// its window had let in, and a destination that has closed its socket gives up after about a minute without progress.
+// So if memory is short, each try gets room for only a segment or two, which starts that minute again.
 func (w *receiveWindow) pause(conn TCPConn, now clock.Time) {
-	if w.extra == 0 || w.paused || w.readingSince != clock.Never || now-w.setAt < 2*usePeriod || w.most() <= w.buffer {
+	const step = 5 << 10
+	kernel, ok := conn.(interface{ refusing() (held int, yes bool) })
+	if !ok || w.readingSince != clock.Never || now-w.setAt < 2*usePeriod {
 		return
 	}
-	if kernel, ok := conn.(interface{ hasDropped() bool }); ok && kernel.hasDropped() {
-		w.paused = true
-		w.fit(conn, w.largest+w.largest/2)
-		conn.SetReceiveWindow(3 * tcpSegment) // so that the new room fills in small steps, and the window closes before it is full
+	held, refusing := kernel.refusing()
+	if !refusing {
+		return
+	}
+	size := held + step
+	if !w.budget.short() {
+		size = max(size, min(w.largest+w.largest/2, w.most()))
+	}
+	if size > w.buffer && w.stretch(size) {
+		w.buffer = size
+		_ = conn.SetReadBuffer(size / 2)
+		conn.SetReceiveWindow(3 * tcpSegment) // so that the new room fills in small steps
 	}
 }
