@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -14,6 +15,8 @@ const (
 	MaxAnnouncement = 300
 	// maxOwed is the most notices that are kept for commits whose outcome is unknown.
 	maxOwed = 4 * maxGroup
+	// maxSilence is how many of its own announcements a process hears before it takes a silent one for gone.
+	maxSilence = 3
 )
 
 // EventKind says what an Event reports.
@@ -128,6 +131,9 @@ func (s *shard) heardNews(item []byte) {
 		return
 	}
 	own := bytes.HasPrefix(item, s.origin[:])
+	if !own {
+		s.others.hear([16]byte(item))
+	}
 	for c := (codec{data: item[len(s.origin):], reading: true}); len(c.data) > 0; {
 		var n notice
 		if n.fields(&c); c.damaged {
@@ -135,7 +141,39 @@ func (s *shard) heardNews(item []byte) {
 		} else if !own || n.kind == noticeText {
 			s.heard(n)
 		}
+		// News follows its commit, so a process that has gone may have committed without telling.
+		if own && n.kind == noticeText && s.others.someHaveGone() {
+			s.heard(notice{kind: noticeUnknown})
+		}
 	}
+}
+
+// silences counts, for each other process's origin, this one's announcements since its last news.
+type silences struct {
+	mu     sync.Mutex
+	counts map[[16]byte]int
+}
+
+func (s *silences) hear(origin [16]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.counts == nil {
+		s.counts = map[[16]byte]int{}
+	}
+	s.counts[origin] = 0
+}
+
+// someHaveGone counts an announcement, and forgets the processes that have been silent for too long.
+func (s *silences) someHaveGone() (gone bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for origin := range s.counts {
+		if s.counts[origin]++; s.counts[origin] > maxSilence {
+			delete(s.counts, origin)
+			gone = true
+		}
+	}
+	return gone
 }
 
 func tell[T any](listener func(T), news T) {

@@ -27,6 +27,7 @@ type shard struct {
 	names      atomic.Pointer[names] // as last seen
 	named      atomic.Pointer[namedTerm]
 	origin     [16]byte // marks this process's news
+	others     silences
 	seriesSalt [16]byte // see newTag
 	ctx        context.Context
 	stop       context.CancelFunc

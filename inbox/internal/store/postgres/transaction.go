@@ -58,7 +58,8 @@ const (
 		case when current_setting('synchronous_standby_names') like '%*%' then (` + askHolder + `) else '` + heldByStandby + `' end`
 
 	// News follows the commit, in a transaction of its own, because those that notify commit one at a
-	// time. It is sent along with the commit, so the server passes it on even if this process dies.
+	// time. It is sent along with the commit, so the server passes it on even if this process dies,
+	// unless that cuts the batch in two.
 	tellNews = "select pg_notify('" + channel + "', item) from unnest($1::text[]) item"
 )
 
