@@ -114,3 +114,34 @@ func TestAReplyThatTookALostOnesNumberIsFreed(t *testing.T) {
 		return testkit.Must(o.remote.Replies(t.Context(), bob, 0, 1))[0].Withdrawn
 	})
 }
+
+// A restore takes the letters that the service has set aside, and their cursors.
+func TestLettersThatAreSetAsideOutlastARestore(t *testing.T) {
+	o, backup := newOffice(t), t.TempDir()
+	store := filepath.Join(o.dir, "store")
+	o.stop()
+	testkit.Must(0, os.CopyFS(backup, os.DirFS(store)))
+	o.start()
+	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "one"}))
+	testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, "lost"))
+	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "two"}))
+	testkit.Must(0, overflow{o.remote, filepath.Join(o.dir, "overflow.json")}.add(t.Context(), nil))
+	o.stop()
+	testkit.Must(0, os.RemoveAll(store))
+	testkit.Must(0, os.CopyFS(store, os.DirFS(backup)))
+	o.start()
+	daemon(t, func(ctx context.Context) error { return serve(ctx, o.dir) })
+	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "three"}))
+	o.bob.expect(o.ann.address+" one", o.ann.address+" two", o.ann.address+" three")
+}
+
+func TestAUserGoesOnFromAnOldCopyOfTheirFile(t *testing.T) {
+	o := newOffice(t)
+	file := filepath.Join(o.ann.dir, "user.json")
+	old := testkit.Must(os.ReadFile(file))
+	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "one"}))
+	testkit.Must(0, os.WriteFile(file, old, 0o600))
+	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "two"}))
+	o.forwardAll()
+	o.bob.expect(o.ann.address+" one", o.ann.address+" two")
+}

@@ -24,26 +24,32 @@ func serve(ctx context.Context, dir string) error {
 		return err
 	}
 	aside := overflow{in, filepath.Join(dir, "overflow.json")}
-	again := true // the page may have been begun before
-	for err = aside.empty(ctx); err == nil; {
-		var page []inbox.Message
-		if page, err = in.Wait(ctx, 0, 0); err != nil {
-			break
+	// A page may have been begun before. Letters that are set aside come first, even after an error.
+	for again := true; ; {
+		if err = aside.empty(ctx); err == nil {
+			again, err = serveNext(ctx, in, aside, again)
 		}
-		done, failure := forward(ctx, in, page, again)
-		if errors.Is(failure, inbox.ErrFull) {
-			if err = aside.add(ctx, nil); err == nil {
-				err = aside.empty(ctx)
-			}
-		} else if err = failure; err == nil {
-			err = in.Trim(ctx, page[done-1].Cursor)
-		}
-		again = err != nil || done < len(page)
 		if errors.As(err, new(*inbox.LostError)) { // the inbox has been restored, so read it again
-			err = nil
+			again = true
+		} else if err != nil {
+			return err
 		}
 	}
-	return err
+}
+
+// serveNext forwards what it can of the next page, or sets that aside if the inbox is full.
+func serveNext(ctx context.Context, in *inbox.Remote, aside overflow, again bool) (unfinished bool, _ error) {
+	page, err := in.Wait(ctx, 0, 0)
+	if err != nil {
+		return true, err
+	}
+	done, err := forward(ctx, in, page, again)
+	if errors.Is(err, inbox.ErrFull) {
+		return true, aside.add(ctx, nil)
+	} else if err != nil {
+		return true, err
+	}
+	return done < len(page), in.Trim(ctx, page[done-1].Cursor)
 }
 
 // forward sends on the first letters, and tells the senders what could not be delivered. It returns how many are

@@ -50,18 +50,24 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 	if err := u.store(); err != nil {
 		return err
 	}
-	err = u.sync(ctx, stream)
-	// An inbox that is back from a backup says what it lacks, and the user goes on under the same address.
-	if loss, lost := errors.AsType[*lanternpost.LossError](err); lost {
-		if _, err := fmt.Println("warning:", loss); err != nil {
-			return errors.Join(loss, err) // so that the next run tells it
+	for {
+		err = u.sync(ctx, stream)
+		// An inbox that is back from a backup says what it lacks, and the user goes on under the same address.
+		// If it is user.json that is back from one, the state moves past what was sent since.
+		if loss, lost := errors.AsType[*lanternpost.LossError](err); lost {
+			if _, err := fmt.Println("warning:", loss); err != nil {
+				return errors.Join(loss, err) // so that the next run tells it
+			}
+		} else if !errors.Is(err, lanternpost.ErrForked) || !errors.Is(stream.Status().Problem, lanternpost.ErrForked) { // a file's own ends no stream
+			return err
 		}
 		u.State = stream.State()
-		if stream, err = client.ResumeStream(u.State); err == nil {
-			err = cmp.Or(u.store(), u.sync(ctx, stream))
+		if stream, err = client.ResumeStream(u.State); err != nil {
+			return err
+		} else if err := u.store(); err != nil {
+			return err
 		}
 	}
-	return err
 }
 
 // sync fetches first, so that a letter which cannot be sent keeps none from arriving.
