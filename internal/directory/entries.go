@@ -108,17 +108,27 @@ func NetworkFile(ctx context.Context, authorities []consensus.Authority) (networ
 // Renew returns a network file with the authorities of the consensus in force, and with entries from it.
 // It asks the old file's entries if none of its authorities has a timely one, since they may all have moved.
 func Renew(ctx context.Context, old network.File, lastResort EntryDialer) (network.File, error) {
-	tracker, doc, err := Ask(ctx, TrackerConfig{Authorities: old.Authorities, Epoch: old.Epoch, Entries: old.Entries, LastResort: lastResort})
+	tracker, _, err := Ask(ctx, TrackerConfig{Authorities: old.Authorities, Epoch: old.Epoch, Entries: old.Entries, LastResort: lastResort})
 	if err != nil {
 		return network.File{}, err
 	}
+	return tracker.networkFile()
+}
+
+// networkFile needs a consensus in force.
+func (t *Tracker) networkFile() (network.File, error) {
+	inForce := t.inForce(t.view.Load())
+	doc := inForce.Document
 	entries := StartingEntries(doc, newRandom())
 	if len(entries) == 0 {
 		return network.File{}, errors.New("the consensus lists no entry; `lanternpost authority status` says why")
 	}
-	roster := tracker.roster.Load()
+	roster := t.roster.Load()
 	if i := slices.IndexFunc(roster.authorities, func(a consensus.Authority) bool { return a.Address == "" }); i >= 0 {
 		return network.File{}, fmt.Errorf("the authorities have not agreed on an address for %s; try again in the next epoch, or give a quorum of them the same one", roster.authorities[i].ID)
+	}
+	if inForce.Header.Verify(roster.authorities) != nil && roster.Epoch > doc.Epoch { // entries serve this consensus first
+		return network.File{}, fmt.Errorf("the change of authorities is not in force until epoch %d, and a file that names them would not work before; try again in that epoch", roster.Epoch)
 	}
 	return network.File{Authorities: roster.authorities, Epoch: max(roster.Epoch, doc.Epoch), Entries: entries}, nil
 }

@@ -81,3 +81,27 @@ func TestSilentEntriesDoNotHideTheLastAuthority(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Entries serve the consensus in force, so a source with the incoming authorities could not start.
+func TestNoNetworkFileNamesAuthoritiesTooEarly(t *testing.T) {
+	t.Parallel()
+	d := newDynasty(1)
+	d.docs[1].Relays[ownEntry[0]].EndWeight = 1000
+	d.docs[1].TierShares = consensus.TierSharesOf(d.docs[1].Relays)
+	incoming := append(d.authorities(1)[:1], newDynasty(1).authorities(1)[1:]...)
+	roster := consensus.RosterOf(2, incoming)
+	next := document(d.docs[1], end(d.docs[1]))
+	next.Handovers = []consensus.Handover{testkit.Must(consensus.HandOver(roster, d.authorities(1), d.signatures(1, roster.Sign)))}
+	tracker := d.tracker(1, 1, "")
+	testkit.Must(0, tracker.apply([]item{d.item(d.docs[1], 1)}, fetched))
+	if _, err := tracker.networkFile(); err != nil {
+		t.Fatal(err)
+	}
+	testkit.Must(0, tracker.apply([]item{d.item(next, 1)}, fetched))
+	if file, err := tracker.networkFile(); err == nil {
+		source := testkit.Must(NewTracker(TrackerConfig{Authorities: file.Authorities, Epoch: file.Epoch, Clock: tracker.cfg.Clock}))
+		if err := source.apply([]item{d.item(d.docs[1], 1)}, fetched); err != nil {
+			t.Errorf("a new source is told: %v", err)
+		}
+	}
+}
