@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
@@ -34,6 +35,13 @@ type checkpoint struct {
 type checkpointFile struct {
 	Version                      int
 	Engine, State, Block, Commit []byte
+	// Sum covers the two parts that no signature does. An earlier release's file has none.
+	Sum []byte `json:",omitempty"`
+}
+
+func (f checkpointFile) sum() []byte {
+	engineHash, stateHash := sha256.Sum256(f.Engine), sha256.Sum256(f.State)
+	return append(engineHash[:], stateHash[:]...)
 }
 
 // standalone makes a state the same on every member, and stops its store from
@@ -72,7 +80,9 @@ func (c *checkpoint) encode() ([]byte, error) {
 	if err := cmp.Or(blockErr, commitErr); err != nil {
 		return nil, err
 	}
-	return json.Marshal(checkpointFile{checkpointVersion, c.engine.Bytes(), c.state, blockBytes, commitBytes})
+	file := checkpointFile{Version: checkpointVersion, Engine: c.engine.Bytes(), State: c.state, Block: blockBytes, Commit: commitBytes}
+	file.Sum = file.sum()
+	return json.Marshal(file)
 }
 
 // decodeCheckpoint checks that the parts fit each other, not that the members agreed on them.
@@ -88,6 +98,9 @@ func decodeCheckpoint(data []byte) (decoded *checkpoint, err error) {
 	}
 	if file.Version != checkpointVersion {
 		return nil, fmt.Errorf("checkpoint version %d, not %d", file.Version, checkpointVersion)
+	}
+	if file.Sum != nil && !bytes.Equal(file.Sum, file.sum()) {
+		return nil, errors.New("the checkpoint is damaged")
 	}
 	var engineProto stateproto.State
 	var blockProto cmtproto.Block

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
@@ -90,4 +91,22 @@ func FuzzCheckpoint(f *testing.F) {
 			t.Fatalf("the state %q has the genuine digest", got.state)
 		}
 	})
+}
+
+func TestADamagedStateIsNotOpened(t *testing.T) {
+	dir := t.TempDir()
+	commit(t, dir, "a", "b")
+	path := filepath.Join(dir, "checkpoint.json")
+	var file map[string]any
+	testkit.Must(0, json.Unmarshal(testkit.Must(os.ReadFile(path)), &file))
+	state := file["State"]
+	file["State"] = []byte("c")
+	testkit.Must(0, os.WriteFile(path, testkit.Must(json.Marshal(file)), 0o600))
+	if l, err := openLog(dir, "test"); err == nil {
+		t.Errorf("it opened with the state %q", l.current())
+	}
+	file["State"] = state
+	delete(file, "Sum") // as an earlier release wrote it
+	testkit.Must(0, os.WriteFile(path, testkit.Must(json.Marshal(file)), 0o600))
+	testkit.Must(openLog(dir, "test"))
 }
