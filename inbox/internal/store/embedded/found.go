@@ -1,11 +1,14 @@
 package embedded
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -24,7 +27,7 @@ func syncFound(files vfs.FS, dir string) error {
 		return errRestoring
 	}
 	for _, name := range names {
-		if isTable(name) || isLog(name) || isManifest(name) || strings.HasPrefix(name, "OPTIONS-") || strings.HasPrefix(name, "marker.") {
+		if isTable(name) || isLog(name) || isManifest(name) || isOptions(name) || strings.HasPrefix(name, "marker.") {
 			if err := syncFile(files, files.PathJoin(dir, name)); err != nil {
 				return err
 			}
@@ -48,4 +51,25 @@ func syncAndClose(file vfs.File, err error) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+func isOptions(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }
+
+// dropDamagedOptions removes a file of options that Pebble would refuse. It holds no data, and opening writes a new one.
+func dropDamagedOptions(files vfs.FS, dir string, options *pebble.Options) error {
+	names, err := files.List(dir)
+	options = options.Clone()
+	options.EnsureDefaults()
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !isOptions(name) }) {
+		path := files.PathJoin(dir, name)
+		file, openErr := files.Open(path)
+		if openErr != nil {
+			return openErr
+		}
+		text, readErr := io.ReadAll(file)
+		if cmp.Or(readErr, file.Close(), options.CheckCompatibility(dir, string(text))) != nil {
+			err = errors.Join(err, files.Remove(path))
+		}
+	}
+	return err
 }

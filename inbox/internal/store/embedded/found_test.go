@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,5 +64,21 @@ func TestAStoreInMidRestoreIsRefused(t *testing.T) {
 	testkit.Must(0, testkit.Must(memory.Create(restoringName, vfs.WriteCategoryUnspecified)).Close())
 	if _, err := Open(roomyDisk{memory}, "/", MaxMemory, slog.New(slog.DiscardHandler)); !errors.Is(err, errRestoring) {
 		t.Errorf("opening it gave %v", err)
+	}
+}
+
+func TestADamagedFileOfOptionsLosesNothing(t *testing.T) {
+	memory := restored(t)
+	names := testkit.Must(memory.List("/"))
+	file := testkit.Must(memory.Create(names[slices.IndexFunc(names, isOptions)], vfs.WriteCategoryUnspecified))
+	testkit.Must(file.Write([]byte("\x00\x00damaged\n")))
+	testkit.Must(0, file.Close())
+	db, err := Open(roomyDisk{memory}, "/", MaxMemory, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if rows := countRows(t, db); rows != savedRows {
+		t.Errorf("%d rows are left of %d", rows, savedRows)
 	}
 }

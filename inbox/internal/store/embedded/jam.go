@@ -69,6 +69,9 @@ func sublevels(db *pebble.DB) int { return int(db.Metrics().Levels[0].Sublevels)
 
 // openPebble leaves room in level 0, since a commit that Pebble holds would keep a jam from being avoided.
 func (d *database) openPebble() (*pebble.DB, error) {
+	if err := dropDamagedOptions(d.disk.FS, d.disk.dir, d.options); err != nil {
+		return nil, err
+	}
 	options, jammed := d.options.Clone(), d.jam.met.Err() != nil
 	if jammed {
 		options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, math.MaxInt32
