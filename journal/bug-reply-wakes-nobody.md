@@ -1,0 +1,21 @@
+# A confirmed reply never reached a waiting source, if the process that saved it died
+
+Status: fixed, but for one narrow case below
+
+**Found by** the tester of the core, a model.
+
+**How it showed.** Of two processes on PostgreSQL, one died as it sent a reply's commit, of which the server got all but 100 bytes. The service repeated the call at the other and got its number.
+`replies --wait` showed nothing until a further reply came. A message could hide from a waiting reader in the same way, and a ban from open connections.
+
+**Cause.** News follows the commit in the same batch, and the server commits without waiting for the batch's end. Only the process that lost the news made up for it.
+
+**Fix.** Each process counts its own announcements since the last news of each other, in each database. At the fourth, after 6 to 8 s, it acts as if anything had happened.
+It needs no clock, and a process that hears nothing itself counts nothing. A repeated reply also announces itself.
+
+**Left.** A process that has not yet heard of the dying one does not miss it. That takes the cut within 2 s of either's start, and for a reply also a call that is never repeated.
+
+**Not taken.** News inside the commit would make all commits wait for one lock, and would come before they are durable.
+
+**Test.** `TestWhatAProcessCommitsAsItDiesWakesTheOthers` and `TestARepeatedReplyWakesItsSource` both failed before. The tester's script now shows the reply at once.
+
+**Cost.** After any process has stopped, each other checks its connections against the store once, and sends a `missed` event.
