@@ -97,7 +97,9 @@ func (c Config) mayOwnEarlierStore(place string) error {
 func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs []kv.DB, _ error) {
 	if c.Postgres == "" {
 		dir := filepath.Join(c.Dir, storeDir)
-		if err := config.MakeDir(dir); err != nil {
+		if err := c.checkMounted(dir); err != nil {
+			return nil, err
+		} else if err := config.MakeDir(dir); err != nil {
 			return nil, err
 		}
 		db, err := embedded.Open(vfs.Default, dir, c.budget().store, c.Logger)

@@ -58,8 +58,8 @@ func (c Config) server(identity *keys.Identity, now func() time.Time) (*message.
 
 // RotateKey gives the inbox in dir a new key, which the old one vouches for, and deletes
 // the old one. It returns the new address. From the inbox's next start, every stream moves
-// to the new key as it connects, and the old address still works. Earlier copies of dir
-// are then out of date, and should be replaced whole.
+// to the new key as it connects, and the old address still works. Backups of dir are then
+// out of date, and the inbox's other machines need its store.key, succession.pem and identity.key.
 func RotateKey(dir string) (address string, _ error) {
 	c, err := LoadConfig(filepath.Join(dir, ConfigFile))
 	if err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lanternpost/internal/lab/testkit"
@@ -113,4 +114,35 @@ func TestTheManualsBackupIsNotReplacedByAnEmptyFolder(t *testing.T) {
 	o.shell(o.says("tar -xf"))
 	o.startInbox()
 	o.wantTexts("one")
+}
+
+func TestTheManualsBackupOfAnEmptyStoreSparesTheLast(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	o.shell(o.says("tar -cf"), "rm -r tips/store")
+	o.startInbox()
+	o.stopInbox()
+	o.shell(o.says("tar -cf"))
+	o.shell(o.says("tar -cf"))
+	o.shell(strings.Replace(o.says("tar -xf"), "tips-backup.tar", o.says("tips-backup.tar.~"), 1))
+	o.startInbox()
+	o.wantTexts("one")
+}
+
+// The store is a link to the top of a file system, and then an empty folder, as when its disk is not mounted.
+func TestAnInboxMakesNoStoreInPlaceOfItsDisk(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	o.shell("mv tips/store disk && ln -s /proc tips/store")
+	o.run("error.*opening the store", "inbox", "run")
+	o.shell("rm tips/store && mkdir tips/store")
+	o.shell("timeout 20 lanternpost inbox --dir tips run 2>&1 | grep 'not mounted'")
+
+	// A store that has moved to the folder's disk opens, and so does an empty one after it.
+	o.shell("rmdir tips/store && mv disk tips/store")
+	o.startInbox()
+	o.wantTexts("one")
+	o.stopInbox()
+	o.shell("rm -r tips/store")
+	o.startInbox()
 }

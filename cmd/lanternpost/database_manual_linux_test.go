@@ -304,6 +304,48 @@ func TestTheManualsBackupOfAServerWithoutAStandby(t *testing.T) {
 	o.wantTexts("one")
 }
 
+func TestTheManualsDumpAndRestoreDestroyNoOnlyCopy(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.url = pgtest.URL("postgres", pgtest.Start(t)) + "&standby=none"
+	restore := func(dump string) {
+		o.stopInbox()
+		o.shell(o.says("export PG"), strings.Replace(o.says("pg_restore"), "tips.dump", dump, 1))
+		o.startInbox()
+	}
+	o.makeInbox()
+	o.send("one")
+	o.backUpPostgres()
+	o.send("two")
+
+	// The restore is a mistake, and so is a backup after the database has been emptied.
+	o.shell(o.says("export PG"), o.says("tips-aside"))
+	restore("tips.dump")
+	o.stopInbox()
+	o.shell(o.says("export PG"), `psql -Xc 'drop table lanternpost_data' "$TOOLS_URL"`)
+	o.startInbox()
+	o.backUpPostgres()
+	restore("tips.dump.~1~")
+	o.wantTexts("one")
+	restore("tips-aside.*")
+	o.wantTexts("one two")
+}
+
+func TestTheFilesThatRotateKeyNamesAreAllThatAnotherMachineNeeds(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	o.shell("cp -Rp tips other")
+	advice := o.shell("lanternpost inbox --dir other rotate-key")
+	named := regexp.MustCompile(`Copy only (\S+), (\S+) and (\S+) to`).FindStringSubmatch(advice)
+	if named == nil || !strings.Contains(manualPages(t)["docs/inbox.md"], fmt.Sprintf("Copy only `%s`, `%s` and `%s`", named[1], named[2], named[3])) {
+		t.Fatalf("the command and the manual do not name the same three files: %s", advice)
+	}
+	o.shell("cd other && cp -p " + strings.Join(named[1:], " ") + " ../tips")
+	o.startInbox()
+	o.send("two")
+	o.wantTexts("one two")
+}
+
 func TestTheManualsRestoreOfAnEmbeddedStoreKeepsTheNewKey(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t)

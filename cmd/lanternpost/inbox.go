@@ -92,7 +92,7 @@ func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
 	address, err := inbox.RotateKey(parent.Dir)
 	if err == nil {
 		err = printLine("%s", address)
-		fmt.Fprintln(os.Stderr, "Back up the whole folder, with identity.key, succession.pem and store.key, and copy it to the inbox's other machines.\n"+
+		fmt.Fprintln(os.Stderr, "Back up the whole folder. Copy only store.key, succession.pem and identity.key to the inbox's other machines, in that order.\n"+
 			"Then restart the inbox, and publish this address. The old one goes on working.")
 	}
 	return err

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package inbox
+
+func isMountPoint(string) bool { return false }
