@@ -14,7 +14,7 @@ A link has no more unanswered requests for legs than it sends in half a second, 
 
 **Answers that waited.** Those few had moved, and got no leg in time. The entry queued a middle's answer with the circuit's data, where one in ten waited for a minute or more. The client gave the leg up after 30 s, and asked again.
 The answer now goes first, as its request does. Over 24 seeds, the legs given up fell from about 4,900 to 1,400, and circuits ended in none of them, where they had in two. Sending it as the circuit's chat gained nothing.
-No ordinary test holds this: three tries with a scripted client built no such queue, and the crowd's figures vary too much from seed to seed.
+`TestALegsAnswerPassesOtherCircuitsData` fails without that.
 
 **Still open.** One circuit ended in one of 64 seeds (`TestKnownBugBottleneckEndsCircuits` with `-seed 1-64`). It had its legs and heard its exit, but none of its cells was acknowledged for four minutes, and two moves then took the rest of its lease.
 
