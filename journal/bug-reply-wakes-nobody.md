@@ -16,6 +16,6 @@ It needs no clock, and a process that hears nothing itself counts nothing. A rep
 
 **Not taken.** News inside the commit would make all commits wait for one lock, and would come before they are durable.
 
-**Test.** `TestWhatAProcessCommitsAsItDiesWakesTheOthers` and `TestARepeatedReplyWakesItsSource` both failed before. The tester's script now shows the reply at once.
+**Test.** `TestWhatAProcessCommitsAsItDiesWakesTheOthers` and `TestARepeatedReplyWakesItsSource` both failed before. The tester's script now shows the reply at once, and after 5 s if the call is never repeated.
 
 **Cost.** After any process has stopped, each other checks its connections against the store once, and sends a `missed` event.

@@ -129,20 +129,16 @@ func TestTheManualsBackupOfAnEmptyStoreSparesTheLast(t *testing.T) {
 	o.wantTexts("one")
 }
 
-// The store is a link to the top of a file system, and then an empty folder, as when its disk is not mounted.
+// The store is a link to the top of a file system, and then an empty folder or an older store, as when its disk is not mounted.
 func TestAnInboxMakesNoStoreInPlaceOfItsDisk(t *testing.T) {
 	t.Parallel()
 	o := stoppedWith(t, "one")
 	o.shell("mv tips/store disk && ln -s /proc tips/store")
 	o.run("error.*opening the store", "inbox", "run")
-	o.shell("rm tips/store && mkdir tips/store")
-	o.shell("timeout 20 lanternpost inbox --dir tips run 2>&1 | grep 'not mounted'")
-
-	// A store that has moved to the folder's disk opens, and so does an empty one after it.
-	o.shell("rmdir tips/store && mv disk tips/store")
+	for _, beneath := range []string{"rm tips/store && mkdir tips/store", "rmdir tips/store && mv disk tips/store"} {
+		o.shell(beneath, "timeout 20 lanternpost inbox --dir tips run 2>&1 | grep 'not mounted'")
+	}
+	o.shell("rm tips/" + o.says("store.mounted"))
 	o.startInbox()
 	o.wantTexts("one")
-	o.stopInbox()
-	o.shell("rm -r tips/store")
-	o.startInbox()
 }
