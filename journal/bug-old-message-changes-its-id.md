@@ -19,3 +19,6 @@ Make a new backup as soon as the last old process has stopped.
 **Tests.** `TestAnOldTextKeepsItsIDWhenARestoreLosesIt` fails without the fix. On real processes, a text that fde07fa saved without a receipt kept its `id`, and did not on 7c3c859. `TestKnownBugOldMessageChangesItsID` shows the case with no folder.
 
 **Cost.** A page with old texts takes one more look at the store, and a write of a file of up to 2 MiB.
+
+**Found in the fix** by its tester, a model. A second process of the folder read the pairs only at its start, and so showed another `id`. Each page now checks whether the file has changed, at the cost of one `stat`.
+In `TestAnOldTextKeepsItsIDWhenARestoreLosesIt`, the process that serves after the restore now starts before the pairs are written.

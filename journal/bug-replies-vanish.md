@@ -25,3 +25,6 @@ A service that goes by number alone can take the successor's `taken` for the los
 
 **What is left.** Nothing is told if the folder goes back too, if this machine was down or cut off while another posted the reply, or of the last half minute before a power cut. A stream that began after the backup is listed only once its source connects.
 No fix is possible when the folder goes back, since every byte is then as it was. `TestKnownBugRepliesVanish` shows that.
+
+**Found in the fix** by its tester, a model. Two processes of one folder both counted a reused number, so 1,000 lost replies showed as up to 1,042. They now count under the ledger's lock, which only a reused number takes.
+`TestProcessesOfOneFolderCountAReusedNumberOnce` shows it. A process that hangs with the lock is not waited for, and may then count one commit's numbers again.

@@ -21,12 +21,24 @@ Status: partly fixed
 
 **What the model found in the fix.** A `resume` can equal the message's own cursor. A message can be deleted again, and its offer passed too. To drop the unused cursors between two messages of a page also dropped a third that was deleted again.
 
+**Found in the fix** by its tester, a model, on real processes.
+
+| What happened | Fix | Test |
+| --- | --- | --- |
+| Deleting a stream through the service's cursor deleted a message that was still to be offered. | It makes the offers first, and spares their messages until a page has held them. To spare them longer would keep them for good from a service that deletes by the cursors of a stream's pages. The `delete` command deletes all that it counted. | `TestDeletingAStreamSparesWhatIsStillOffered`, `TestDeletingAStreamAgainAfterARestoreLeavesNothing` |
+| A service that restarted from 0, or a `follow` from the head, made the inbox forget the deletions that it passed. | The file records how far looks have come. Only a deletion of what was in a look is forgotten. | `TestStartingFrom0OrTheHeadForgetsNoUnreadDeletion` |
+| A second restore sent a Bookmark back. It took the message in its place for read, and that page withdrew the offer. | Once a reader is sent back to before it, the log has the message only under the new cursor. To keep both places would give it twice. | `TestAReaderThatIsSentBackGetsWhatItPassedUnderANewCursor` |
+
+So a reader that started from `head` is offered what nobody has had, and after a reader was sent back, even one that had passed nothing gets the message late.
+
 **What is left.**
 
-- Another reader has had the message, before the deletion or after the restore. One of the two had it and the other did not, and both show the same cursor afterwards. To repeat here would make a service that deletes what it has read act twice after an ordinary restore. A reader that starts from `head` counts as having had all before.
+- Another reader has had the message, before the deletion or after the restore. One of the two had it and the other did not, and both show the same cursor afterwards. To repeat here would make a service that deletes what it has read act twice after an ordinary restore. A reader that starts from `head` counts as having had all that the store then holds.
 - One such pair of histories is decided the other way. Once any reader has shown a cursor, a page from 0 is only a look until someone reads on from it, since that is how an operator finds what to delete. If it was the service's page, the service deletes from it, and another reader passes the gap before the service's next call, a restore gives it that message again, with the same `id`. On fde07fa the other reader skips it.
 - A process cannot know how far the readers of others have come, so it forgets all while others run. The databases could record that, at a commit for each page. That was not tried. Pages that another folder served while this one was down, and a folder that was put back, are unknown too. With a second reader, that can repeat a message in the same way.
 - After a kill within 10 s of a page, all that the store then holds counts as read. Deletions before the kill are kept.
+- So does all that it holds at the upgrade, since an earlier release left no record of its pages. A reader that then shows an earlier cursor may be the service, or another reader behind a service that has had the message.
+- A reader of one stream's pages is offered nothing (`TestKnownBugStreamsReaderSkipsAnUndeletedMessage`). Those pages are also how a reporter looks, so they would need a record of their own for each stream. That was not tried.
 - The file keeps 4,096 stretches and 131,072 offers.
 
 In these cases, start the service from cursor 0 after the restore, and let it go by `id`.
@@ -34,4 +46,4 @@ In these cases, start the service from cursor 0 after the restore, and let it go
 **Tests.** `TestDeletionsAndRestoresMisleadNoReader` plays seeded histories of readers, lost pages, every way of deleting, kills and restores, and `-histories 1500` passes too. There are also `TestAMessageThatWasDeletedUnreadComesOnceAfterARestore`, `TestAMessageThatWasReadAndDeletedDoesNotComeAgain`, `TestWhatIsOfferedGoesByItsNewCursor` and `TestWhatAnotherProcessMayHaveGivenIsNotOffered`.
 `bench/bugs/undeleted/trimmed.sh` and `forgotten.sh` now pass on both stores. `TestKnownBugUndeletedMessageIsSkipped` shows the second reader.
 
-**Cost.** One more small file. It is written twice in each 10 s in which the log is read, and before each deletion of a message that was in no page. A reader that has passed a message gets it after later ones of its stream.
+**Cost.** One more small file. It is written twice in each 10 s in which the log is read, before each deletion of a message that was in no page, and before a look that comes further than any. A reader that has passed a message gets it after later ones of its stream.

@@ -73,6 +73,20 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent *inboxComm
 	}
 	if err := remote.DeleteStream(ctx, id, last); err != nil {
 		return err
+	} else if err := deleteSpared(ctx, remote, id, last); err != nil {
+		return err
 	}
 	return printLine("Deleted %s.", extent)
+}
+
+// deleteSpared deletes the messages that a restore has brought back, and that the inbox has kept for the log's reader.
+func deleteSpared(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, last inbox.Cursor) error {
+	for m, err := range messagesOf(ctx, remote, id) {
+		if err != nil || m.Cursor > last {
+			return err
+		} else if err := remote.Delete(ctx, m.Cursor); err != nil && !errors.Is(err, inbox.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }

@@ -42,11 +42,29 @@ func TestTheListNamesTheRepliesThatARestoreLost(t *testing.T) {
 	d.run("is saved", "inbox", "reply", d.stream, "Come at noon.")
 	d.copy("backup", "tips")
 	d.run("is saved", "inbox", "reply", d.stream, "Do not come.")
+	d.restoreStore()
+	d.run("1 of your replies lost in a restore, from number 2", "inbox", "list")
+}
+
+func (d desk) restoreStore() {
 	d.restart(func() {
 		d.check(os.RemoveAll(filepath.Join(d.dir, "tips", "store")))
 		d.check(os.Rename(filepath.Join(d.dir, "backup", "store"), filepath.Join(d.dir, "tips", "store")))
 	})
-	d.run("1 of your replies lost in a restore, from number 2", "inbox", "list")
+}
+
+func TestDeletingAStreamAgainAfterARestoreLeavesNothing(t *testing.T) {
+	d := newDesk(t)
+	d.copy("backup", "tips")
+	d.run("Deleted 1 message", "inbox", "delete", "--yes", d.stream)
+	d.run("Saved", "send", "later")
+	remote := testkit.Must((&inboxCommand{Dir: filepath.Join(d.dir, "tips")}).connect())
+	testkit.Must(remote.Read(t.Context(), 0, 0))
+	d.restoreStore()
+	d.run("Deleted 1 message", "inbox", "delete", "--yes", d.stream)
+	if shown := d.run("(?s).*", "inbox", "read", d.stream)[0]; strings.Contains(shown, "hello") {
+		t.Errorf("the stream still has %s", shown)
+	}
 }
 
 func TestAFetchedFileShowsAsReceivedAfterARestore(t *testing.T) {

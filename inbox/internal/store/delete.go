@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -119,6 +120,7 @@ func (s *shard) dismissal(pair kv.Pair) (task, error) {
 
 // DeleteStream deletes a stream's entries up to and including a cursor, and its
 // unfinished attachments. It dismisses its replies. The cursor may be Newest.
+// Any other spares an entry that is offered under a later cursor, until a page has held the offer.
 func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) error {
 	s := store.of(id)
 	if through != Newest {
@@ -142,7 +144,14 @@ func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, throu
 	})
 	for term := Cursor(0); err == nil && term != last.term; { // see confirmScans
 		term = last.term
-		last.term, err = s.deleteStream(ctx, id, last)
+		var spared map[Cursor]bool
+		if through != Newest {
+			if _, err := s.offerUndeleted(ctx, term); err != nil {
+				return err
+			}
+			spared = s.log.ledger.unread.unpaged(last.cursor)
+		}
+		last.term, err = s.deleteStream(ctx, id, last, spared)
 	}
 	return err
 }
@@ -156,7 +165,7 @@ type extent struct {
 }
 
 // deleteStream returns the term of its last commit, which follows all its scans.
-func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last extent) (term Cursor, _ error) {
+func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last extent, spared map[Cursor]bool) (term Cursor, _ error) {
 	check := func(t *txn) error { return t.checkCursor(last.numbering, last.cursor) }
 	uploads := in(tableUpload).id(s.alias(id))
 	if err := s.each(ctx, uploads, uploads.end(), check, func(pair kv.Pair) (task, error) {
@@ -167,11 +176,16 @@ func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last exte
 	if err := s.discardPaused(ctx, id); err != nil {
 		return 0, err
 	}
-	for term == 0 {
-		cursors, err := s.cursorsOf(ctx, id, func(*txn) (Cursor, error) { return 0, nil }, last.cursor, deleteStep)
+	for from := Cursor(0); term == 0; {
+		cursors, err := s.cursorsOf(ctx, id, func(*txn) (Cursor, error) { return from, nil }, last.cursor, deleteStep)
 		if err != nil {
 			return 0, err
 		}
+		more := len(cursors) == deleteStep
+		if more {
+			from = cursors[deleteStep-1]
+		}
+		cursors = slices.DeleteFunc(cursors, func(c Cursor) bool { return spared[c] })
 		spans := make([]span, len(cursors))
 		for i, cursor := range cursors {
 			spans[i] = span{cursor, cursor}
@@ -185,7 +199,7 @@ func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last exte
 				t.remove(cursor)
 			}
 			through := min(last.reply, stream.Replies.Count)
-			if t.dismiss(stream, min(through, stream.Dismissed+deleteStep)); len(cursors) == deleteStep || stream.Dismissed < through {
+			if t.dismiss(stream, min(through, stream.Dismissed+deleteStep)); more || stream.Dismissed < through {
 				return 0, nil
 			}
 			return t.Term.Start, nil

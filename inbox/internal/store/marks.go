@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"log/slog"
 	"os"
 	"slices"
 	"sync"
@@ -50,7 +49,7 @@ type mark struct{ Digest, Value uint32 }
 // markFile is that file. It is not synced, so a power cut can take its last marks.
 type markFile struct {
 	path   string // empty if there is none
-	logger *slog.Logger
+	ledger *ledger
 	warned sync.Once
 	mu     sync.Mutex // for writers
 }
@@ -86,7 +85,7 @@ func (f *markFile) open(flag int, use func(*openMarks)) error {
 func (f *markFile) carryOn(err error) {
 	if err != nil {
 		f.warned.Do(func() {
-			f.logger.Warn("the record of replies' numbers cannot be kept, so after a restore lost replies may go untold, and a number without its key may name another reply", "error", err)
+			f.ledger.logger.Warn("the record of replies' numbers cannot be kept, so after a restore lost replies may go untold, and a number without its key may name another reply", "error", err)
 		})
 	}
 }

@@ -97,6 +97,11 @@ type settledLog struct {
 // settled is shard.settled for each shard, and checks a reader's cursor. All the spans
 // end after all that any shard had saved before the call.
 func (store *Store) settled(ctx context.Context, shown Cursor) (log settledLog, err error) {
+	defer func() {
+		if lost, ok := errors.AsType[*LostError](err); ok {
+			store.log.ledger.unread.noteRewound(lost.Resume - lost.Restored)
+		}
+	}()
 	seen, issuer := make([]settlement, len(store.shards)), store.issuer(shown).place.Index
 	for stale := true; stale; {
 		if log.head, err = store.log.lookAtHeads(ctx); err != nil {
@@ -212,7 +217,7 @@ func (store *Store) Read(ctx context.Context, after Cursor, limit int) ([]Entry,
 		}
 		if err == nil {
 			store.log.ledger.unread.notePage(log.after, entries)
-			return log.Numbering.show(store.log.ledger.old.keep(entries)), nil
+			return log.Numbering.show(store.log.ledger.keepOldIDs(entries)), nil
 		} else if !errors.Is(err, errNewTerm) {
 			return nil, err
 		}

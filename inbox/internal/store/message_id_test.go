@@ -77,10 +77,11 @@ func TestAnOldTextKeepsItsIDWhenARestoreLosesIt(t *testing.T) {
 			upgraded.rows[k] = encode(&entry)
 		}
 	}
+	other := startWithLedger(t, memories(1), ledger, time.Now().Add(time.Hour))
 	first := p.ids()
 	p.trimAll()
 	testkit.Must(0, p.Close())
-	p = startWithLedger(t, memories(1), ledger, time.Now().Add(time.Hour))
+	p = other // it began before the pairs were written
 	p.send(newSource(1), []byte("pay"), []byte("pay"), []byte("other"), []byte("pay"))
 	again := p.ids()
 	if !slices.Equal(again[:2], first[:2]) || slices.Contains(first, again[2]) || slices.Contains(first, again[3]) {

@@ -53,6 +53,25 @@ func TestANumberThatAnotherMachineGaveOutNamesNoOtherReply(t *testing.T) {
 	}
 }
 
+func TestProcessesOfOneFolderCountAReusedNumberOnce(t *testing.T) {
+	const count = 2000
+	ledger, id := filepath.Join(t.TempDir(), "ledger"), newSource(1).id
+	files := []*markFile{
+		&startWithLedger(t, memories(1), ledger, time.Now()).log.numbers,
+		&startWithLedger(t, memories(1), ledger, time.Now()).log.numbers,
+	}
+	for reply := range uint32(2) {
+		var marks []replyMark
+		for number := range uint64(count) {
+			marks = append(marks, replyMark{false, id, number + 1, reply})
+		}
+		testkit.Must(0, together(len(files), func(i int) error { files[i].record(marks); return nil }))
+	}
+	if lost, first := files[0].pastOf([]message.StreamID{id})[0].lost(count); lost != count || first != 1 {
+		t.Errorf("%d count as lost, from %d", lost, first)
+	}
+}
+
 func FuzzMarks(f *testing.F) {
 	f.Add(numberNotices([]replyMark{{true, newSource(1).id, 2, 3}})[0].text)
 	f.Fuzz(func(t *testing.T, text []byte) {

@@ -12,6 +12,7 @@ import (
 // A restore undoes deletions. An entry that was deleted before it was in any page can so come back behind a reader.
 // It stays in its place, and is also offered under a new cursor, to those readers alone that are past that place.
 // Once a page has held it in its place, such a reader may have had it, and the offer is withdrawn.
+// But a reader that is sent back may skip the cursors that it has passed, so from then on the log has only the offer.
 
 // maxOffers bounds the file that holds them.
 const maxOffers = 1 << 17
@@ -20,6 +21,7 @@ type offer struct {
 	At        Cursor `json:"at"`
 	Own       Cursor `json:"own"`
 	Withdrawn bool   `json:"withdrawn,omitzero"` // At still names the entry
+	Moved     bool   `json:"moved,omitzero"`     // pages of the log leave out the entry's own place
 }
 
 func (o offer) stands() bool { return !o.Withdrawn }
@@ -42,13 +44,37 @@ func (u *unread) ownLocked(cursor Cursor) Cursor {
 func (u *unread) owed(after Cursor) (offers []offer) {
 	u.change(func() bool {
 		for _, o := range u.Offers {
-			if o.stands() && o.Own <= after && after < o.At {
+			if o.stands() && (o.Own <= after || o.Moved) && after < o.At {
 				offers = append(offers, o)
 			}
 		}
 		return false
 	})
 	return offers
+}
+
+// unpaged returns the entries that are owed at a cursor, and whose offers may not have been acted on. Once a page has
+// held an offer, the cursors of its stream's pages may delete it, since they never come as far as the offer.
+func (u *unread) unpaged(through Cursor) map[Cursor]bool {
+	offers, own := u.owed(through), map[Cursor]bool{}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, o := range offers {
+		own[o.Own] = o.At > u.Paged || u.ownLocked(through) != through
+	}
+	return own
+}
+
+// noteRewound comes before a reader is sent back to a cursor.
+func (u *unread) noteRewound(resume Cursor) {
+	u.change(func() (write bool) {
+		for i, o := range u.Offers {
+			if o.stands() && !o.Moved && o.Own > resume {
+				u.Offers[i].Moved, write = true, true
+			}
+		}
+		return write
+	})
 }
 
 // noteTrimmed forgets the offers whose entries a trim has deleted.
@@ -167,13 +193,13 @@ func (s *shard) makeOffers(ctx context.Context, passed stretches) (made []offer,
 
 // readOffering is readBetween, with what is offered to the reader. A page has only offers, or none.
 func (store *Store) readOffering(ctx context.Context, after, to Cursor, limit int) (_ []Entry, full bool, _ error) {
-	entries, full, err := store.readBetween(ctx, after, to, limit)
+	offers := store.log.ledger.unread.owed(after)
+	entries, full, err := store.readUnoffered(ctx, span{after, to}, limit, offers)
 	if err != nil {
 		return nil, false, err
 	} else if len(entries) > 0 {
 		to = entries[0].Cursor
 	}
-	offers := store.log.ledger.unread.owed(after)
 	for len(offers) > 0 && offers[0].At <= to {
 		s, count := store.issuer(offers[0].At), 1
 		for count < min(len(offers), limit, entriesAtOnce) && offers[count].At <= to && s.issues(offers[count].At) {
@@ -189,6 +215,22 @@ func (store *Store) readOffering(ctx context.Context, after, to Cursor, limit in
 		return entries[:count], full || count < len(entries), nil
 	}
 	return entries, full, nil
+}
+
+// readUnoffered is readBetween, without the entries of some offers.
+func (store *Store) readUnoffered(ctx context.Context, part span, limit int, offers []offer) (entries []Entry, full bool, err error) {
+	offered := map[Cursor]bool{}
+	for _, o := range offers {
+		offered[o.Own] = true
+	}
+	for full = true; full && len(entries) == 0; {
+		if entries, full, err = store.readBetween(ctx, part.from, part.to, limit); len(entries) == 0 {
+			break
+		}
+		part.from = entries[len(entries)-1].Cursor
+		entries = slices.DeleteFunc(entries, func(e Entry) bool { return offered[e.Cursor] })
+	}
+	return entries, full, err
 }
 
 // readOffers returns the first entries of some offers that still exist.

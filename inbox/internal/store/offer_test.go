@@ -288,6 +288,88 @@ func TestWhatIsOfferedGoesByItsNewCursor(t *testing.T) {
 	}
 }
 
+// hiding plays a history in which the service passes some messages that are deleted unread, and a restore brings them back.
+// pass returns the service's cursor, given the one that it had before them.
+func hiding(t *testing.T, kind uint64, count int, pass func(*readingModel, Cursor) Cursor) (_ *readingModel, stream message.StreamID, _ Cursor) {
+	m := newReadingModel(t, kind)
+	m.send(m.sources[0], []byte("first"))
+	_, cursor := m.serve(0)
+	testkit.Must(0, m.Trim(t.Context(), cursor))
+	m.send(m.sources[0], repeated(count, "hidden")...)
+	hidden := testkit.Must(m.ReadStream(t.Context(), m.sources[0].id, 0, count))
+	m.send(m.sources[0], []byte("last"))
+	for _, dump := range m.dumps {
+		m.backups = [][]func(){append(slices.Concat(m.backups...), dump())}
+	}
+	testkit.Must(0, m.DeleteStream(t.Context(), hidden[0].Stream, hidden[count-1].Cursor))
+	cursor = pass(m, cursor)
+	m.restart(false, true)
+	return m, hidden[0].Stream, cursor
+}
+
+func readOn(m *readingModel, after Cursor) Cursor {
+	_, cursor := m.serve(after)
+	return cursor
+}
+
+func TestDeletingAStreamSparesWhatIsStillOffered(t *testing.T) {
+	const count = deleteStep + 1
+	for kind := range uint64(3) {
+		m, stream, cursor := hiding(t, kind, count, readOn)
+		testkit.Must(0, m.DeleteStream(t.Context(), stream, cursor))
+		page := testkit.Must(m.Read(t.Context(), cursor, 2))
+		if len(page) != 2 {
+			t.Fatalf("the service got %v", page)
+		}
+		testkit.Must(0, m.DeleteStream(t.Context(), stream, page[0].Cursor))
+		if texts, _ := m.serve(page[0].Cursor); len(texts) != count-1 {
+			t.Errorf("the service got %d more", len(texts))
+		}
+		if testkit.Must(0, m.DeleteStream(t.Context(), stream, cursor)); len(m.held()) > 0 {
+			t.Errorf("%d messages are left after the service has had them", len(m.held()))
+		}
+	}
+}
+
+func TestStartingFrom0OrTheHeadForgetsNoUnreadDeletion(t *testing.T) {
+	for kind := range uint64(3) {
+		for name, pass := range map[string]func(*readingModel, Cursor) Cursor{
+			"from 0": func(m *readingModel, _ Cursor) Cursor {
+				cursor := testkit.Must(m.Read(t.Context(), 0, 1))[0].Cursor
+				testkit.Must(0, m.Trim(t.Context(), cursor))
+				return readOn(m, cursor)
+			},
+			"from the head": func(m *readingModel, cursor Cursor) Cursor {
+				readOn(m, testkit.Must(m.Status(t.Context())).Head)
+				return readOn(m, cursor)
+			},
+		} {
+			m, _, cursor := hiding(t, kind, 1, pass)
+			if texts, _ := m.serve(cursor); !slices.Equal(texts, []string{"hidden"}) {
+				t.Errorf("after a read %s, the service got %q", name, texts)
+			}
+		}
+	}
+}
+
+// A Bookmark skips the cursors that it has passed.
+func TestAReaderThatIsSentBackGetsWhatItPassedUnderANewCursor(t *testing.T) {
+	for kind := range uint64(3) {
+		m, _, cursor := hiding(t, kind, 3, readOn)
+		_, err := m.Read(t.Context(), maxCursor/4, 1)
+		lost, _ := errors.AsType[*LostError](err)
+		var got []string
+		for page := testkit.Must(m.Read(t.Context(), lost.Resume, 1)); len(page) > 0; page = testkit.Must(m.Read(t.Context(), page[0].Cursor, 1)) {
+			if string(page[0].Body) == "hidden" {
+				got = append(got, fmt.Sprint(page[0].Cursor > cursor))
+			}
+		}
+		if !slices.Equal(got, []string{"true", "true", "true"}) {
+			t.Errorf("whether their cursors were new: %v", got)
+		}
+	}
+}
+
 func TestWhatAnotherProcessMayHaveGivenIsNotOffered(t *testing.T) {
 	m, others := newReadingModel(t, 1), 1
 	m.log.ledger.unread.others = func() int { return others }

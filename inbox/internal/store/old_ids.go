@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 	"sync"
 
@@ -20,38 +21,34 @@ const maxOldIDs, pairSize = 1 << 16, 2 * len(MessageID{})
 type oldIDs struct {
 	mu    sync.Mutex
 	given map[MessageID]MessageID // by the ID from the hash
+	file  fs.FileInfo             // as it was when it was last read
 }
 
 func (l *ledger) oldIDsPath() string { return l.path + ".ids" }
 
-func (l *ledger) loadOldIDs() {
+// oldIDs returns the pairs that any process of the folder has written.
+func (l *ledger) oldIDs() map[MessageID]MessageID {
+	o := &l.old
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	file, err := os.Stat(l.oldIDsPath())
+	if err != nil || l.path == "" || os.SameFile(file, o.file) && file.Size() == o.file.Size() && file.ModTime().Equal(o.file.ModTime()) {
+		return o.given
+	}
 	pairs, err := config.ReadFile(l.oldIDsPath())
-	if l.old.take(pairs); !errors.Is(err, fs.ErrNotExist) {
-		l.warn(err)
-	}
-}
-
-func (o *oldIDs) take(pairs []byte) {
-	given := map[MessageID]MessageID{}
+	l.warn(err)
+	o.given, o.file = map[MessageID]MessageID{}, file
 	for pair := range slices.Chunk(pairs[:len(pairs)-len(pairs)%pairSize], pairSize) {
-		given[MessageID(pair)] = MessageID(pair[pairSize/2:])
+		o.given[MessageID(pair)] = MessageID(pair[pairSize/2:])
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.given = given
+	return o.given
 }
 
-func (o *oldIDs) find(byHash MessageID) (given MessageID, found bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	given, found = o.given[byHash]
-	return given, found
-}
-
-// keep gives the entries that were saved again the IDs that they had.
-func (o *oldIDs) keep(entries []Entry) []Entry {
+// keepOldIDs gives the entries that were saved again the IDs that they had.
+func (l *ledger) keepOldIDs(entries []Entry) []Entry {
+	old := l.oldIDs()
 	for i, entry := range entries {
-		if given, found := o.find(entry.ID); found {
+		if given, found := old[entry.ID]; found {
 			entries[i].ID = given
 		}
 	}
@@ -69,11 +66,12 @@ func (store *Store) pairOldIDs(ctx context.Context, page []Entry) error {
 	}
 	var pairs []byte
 	for s, entries := range old {
+		given := l.oldIDs()
 		more, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (pairs []byte, _ error) {
 			for _, entry := range entries {
 				position := t.messages(t.stream(entry.Stream)).position(entry.Number)
 				byHash := newMessageID(entry.Stream, [16]byte{}, position)
-				if _, paired := l.old.find(byHash); !paired && position.Hash != [16]byte{} {
+				if _, paired := given[byHash]; !paired && position.Hash != [16]byte{} {
 					pairs = append(append(pairs, byHash[:]...), entry.ID[:]...)
 				}
 			}
@@ -87,9 +85,7 @@ func (store *Store) pairOldIDs(ctx context.Context, page []Entry) error {
 		l.locked(func() error {
 			return config.UpdateSecret(l.oldIDsPath(), func(before []byte) ([]byte, error) {
 				all := append(before[:len(before)-len(before)%pairSize], pairs...)
-				all = all[max(0, len(all)-maxOldIDs*pairSize):]
-				l.old.take(all)
-				return all, nil
+				return all[max(0, len(all)-maxOldIDs*pairSize):], nil
 			})
 		})
 	}

@@ -21,9 +21,8 @@ var errUnsurveyed = fmt.Errorf("%w: it is empty, and must wait until this proces
 func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs, ledger: openLedger(options.Ledger, options.Logger)}}
 	if options.Ledger != "" {
-		store.log.numbers.path, store.log.numbers.logger = options.Ledger+".replies", options.Logger
+		store.log.numbers.path, store.log.numbers.ledger = options.Ledger+".replies", store.log.ledger
 		store.log.ledger.unread.open(options)
-		store.log.ledger.loadOldIDs()
 	}
 	if len(dbs) > 1 {
 		store.log.ledger.checkStamp()

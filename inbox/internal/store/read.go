@@ -63,7 +63,7 @@ func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after C
 		}
 		return pairs, true, err
 	})
-	return n.show(store.log.ledger.old.keep(entries)), err
+	return n.show(store.log.ledger.keepOldIDs(entries)), err
 }
 
 // entriesAtOnce bounds the memory of ReadStream, since each entry may be as large as a chunk.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"lanternpost/internal/message"
 )
@@ -50,14 +51,27 @@ func (f *markFile) record(told []replyMark) {
 		return
 	}
 	f.carryOn(f.write(func(m *openMarks) {
-		for _, r := range told {
-			if r.fetched {
-				m.addFetched(r)
-			} else {
-				m.addReply(r)
+		addAll := sync.OnceValue(func() error {
+			for _, r := range told {
+				if r.fetched {
+					m.addFetched(r)
+				} else {
+					m.addReply(r)
+				}
 			}
+			return nil
+		})
+		if slices.ContainsFunc(told, m.reuses) { // the folder's other processes hear of it too, and only one may count it
+			f.ledger.locked(addAll)
 		}
+		_ = addAll() // also if one of them hangs with the lock
 	}))
+}
+
+// reuses reports whether a mark is the first sign that its reply has taken another's number.
+func (m *openMarks) reuses(r replyMark) bool {
+	others := m.values(r.name())
+	return !r.fetched && len(others) > 0 && !slices.Contains(others, r.reply)
 }
 
 func (m *openMarks) addReply(r replyMark) {

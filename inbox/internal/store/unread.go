@@ -36,6 +36,9 @@ type unreadRecord struct {
 	Exact   bool      `json:"exact"`
 	Deleted stretches `json:"deleted,omitempty"`
 	Offers  []offer   `json:"offers,omitempty"` // in the order of At
+	// Looked is the furthest cursor that was in a look, and Unseen the part of Deleted beyond Paged that was in none.
+	Looked Cursor    `json:"looked,omitzero"`
+	Unseen stretches `json:"unseen,omitempty"`
 }
 
 func (u *unread) open(options Options) {
@@ -57,14 +60,15 @@ func (u *unread) change(apply func() (write bool)) {
 		if u.unsure = true; !u.Exact && len(u.Deleted) == 0 && !slices.ContainsFunc(u.Offers, offer.stands) {
 			return
 		}
-		u.Exact, u.Deleted = false, nil
+		u.Exact, u.Deleted, u.Unseen = false, nil, nil
 		for i := range u.Offers {
 			u.Offers[i].Withdrawn = true
 		}
 	} else if !apply() {
 		return
 	}
-	u.Deleted = u.Deleted[max(0, len(u.Deleted)-maxDeletions):]
+	u.Unseen.cut(1, u.Paged)
+	u.Deleted, u.Unseen = u.Deleted.newest(), u.Unseen.newest()
 	text, _ := json.Marshal(u.unreadRecord) // it has only numbers and flags
 	if err := config.WriteSecret(u.path, text); err != nil {
 		u.logger.Warn("the record of unread deletions cannot be kept, so after a restore the service may have to read from 0", "error", errors.Join(err, os.Remove(u.path)))
@@ -103,6 +107,9 @@ func (u *unread) noteDeleting(spans ...span) {
 			if deleted.to > u.Paged && !u.unsure {
 				u.Deleted.add(max(deleted.from, u.Paged+1), deleted.to)
 				u.Exact, write = true, true
+				if deleted.to > u.Looked {
+					u.Unseen.add(max(deleted.from, u.Looked+1), deleted.to)
+				}
 			}
 		}
 		return write
@@ -115,17 +122,24 @@ func (u *unread) notePage(after Cursor, page []Entry) {
 		if after != 0 && !u.Followed {
 			write, u.Followed = true, true
 		}
-		if after > u.Paged { // the reader has had all up to there, or has chosen to start there
+		if after > u.Paged { // the looks up to there may have been this reader's
+			u.Unseen.cut(1, u.Paged)
 			u.Deleted.cut(u.Paged+1, after)
+			for _, part := range u.Unseen {
+				u.Deleted.add(part[0], part[1])
+			}
 			write, u.Paged = true, after
 		}
 		if len(page) == 0 {
 			return write
 		} else if last := page[len(page)-1].Cursor; last > u.Paged && (after != 0 || !u.Followed) {
 			write, u.Paged, u.Exact = write || u.Exact, last, false
+		} else if last > max(u.Paged, u.Looked) {
+			write, u.Looked = true, last
 		}
 		for _, entry := range page {
 			own := u.ownLocked(entry.Cursor)
+			u.Unseen.cut(own, own)
 			write = u.Deleted.cut(own, own) || write
 		}
 		for i, o := range u.Offers {
@@ -149,6 +163,8 @@ func (s stretches) overlapping(from, to Cursor) (first, end int) {
 	return first, end
 }
 
+func (s stretches) newest() stretches { return s[max(0, len(s)-maxDeletions):] }
+
 func (s stretches) has(cursor Cursor) bool {
 	first, end := s.overlapping(cursor, cursor)
 	return first < end
@@ -165,7 +181,7 @@ func (s *stretches) add(from, to Cursor) {
 // cut takes some cursors out, and reports whether it had any.
 func (s *stretches) cut(from, to Cursor) bool {
 	first, end := s.overlapping(from, to)
-	if first >= end {
+	if first >= end || from > to {
 		return false
 	}
 	rests := stretches{{(*s)[first][0], from - 1}, {to + 1, (*s)[end-1][1]}}
