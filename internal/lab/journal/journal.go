@@ -80,6 +80,9 @@ const PrekeyRequest = "prekey request"
 // Unreachable is the fault of a host whose machine does not answer the first one.
 const Unreachable = "machine unreachable"
 
+// OneDatabase is the text of a DiskLost that took only one of an inbox's databases.
+const OneDatabase = "one database"
+
 // Ending is how one direction of a connection ended for its reader.
 type Ending string
 

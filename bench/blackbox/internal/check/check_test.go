@@ -60,6 +60,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 	}
 	resent, anew := message(Sent, 1, "a"), readAt(2, 1, "a")
 	diskLost, rewound := Event{Kind: DiskLost, Host: "inbox"}, Event{Kind: Rewound, Host: "inbox"}
+	databaseLost := Event{Kind: DiskLost, Host: "inbox", Text: OneDatabase}
 	dialled, accepted := Event{Kind: Dialled, Stream: "c"}, Event{Kind: Accepted, Stream: "c", Peer: "10.0.0.2"}
 	end := func(size uint64, how Ending) Event {
 		return Event{Kind: UserEnd, Stream: "c", Number: 10, Size: size, Ending: how}
@@ -91,14 +92,16 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a receipt just before that":    {[]Event{at(0, diskLost), at(40, message(Sent, 4, "d")), at(45, message(Saved, 4, "d"))}, nil},
 		"a loss on the next disk":       {[]Event{at(0, diskLost), at(60, message(Sent, 4, "d")), at(65, message(Saved, 4, "d"))}, []Rule{Lost}},
 		"a repeat":                      {[]Event{message(Read, 1, "a")}, []Rule{Duplicate}},
-		"saved anew after a lost disk":  {[]Event{diskLost, resent, anew}, nil},
+		"saved anew in one database":    {[]Event{databaseLost, resent, anew}, nil},
 		"saved anew on the same disk":   {[]Event{anew}, []Rule{Duplicate}},
-		"again, and not sent again":     {[]Event{diskLost, anew}, []Rule{Duplicate}},
-		"saved anew twice":              {[]Event{diskLost, resent, anew, readAt(3, 1, "a")}, []Rule{Duplicate}},
-		"saved anew after each loss":    {[]Event{diskLost, resent, anew, diskLost, readAt(3, 1, "a")}, nil},
-		"two saved anew":                {[]Event{readAt(2, 2, "b"), diskLost, resent, readAt(3, 1, "a"), readAt(4, 2, "b")}, nil},
-		"two saved anew and swapped":    {[]Event{readAt(2, 2, "b"), diskLost, resent, readAt(3, 2, "b"), readAt(4, 1, "a")}, []Rule{Disorder}},
-		"a source that starts over":     {[]Event{readAt(2, 2, "b"), diskLost, message(Sent, 1, "x"), readAt(3, 1, "x")}, nil},
+		"again, and not sent again":     {[]Event{databaseLost, anew}, []Rule{Duplicate}},
+		"saved anew twice":              {[]Event{databaseLost, resent, anew, readAt(3, 1, "a")}, []Rule{Duplicate}},
+		"saved anew after each loss":    {[]Event{databaseLost, resent, anew, databaseLost, readAt(3, 1, "a")}, nil},
+		"two saved anew":                {[]Event{readAt(2, 2, "b"), databaseLost, resent, readAt(3, 1, "a"), readAt(4, 2, "b")}, nil},
+		"two saved anew and swapped":    {[]Event{readAt(2, 2, "b"), databaseLost, resent, readAt(3, 2, "b"), readAt(4, 1, "a")}, []Rule{Disorder}},
+		"a source that starts over":     {[]Event{readAt(2, 2, "b"), databaseLost, message(Sent, 1, "x"), readAt(3, 1, "x")}, nil},
+		"saved anew in a whole store":   {[]Event{diskLost, resent, anew}, []Rule{Duplicate}},
+		"starting over in a whole one":  {[]Event{readAt(2, 2, "b"), diskLost, message(Sent, 1, "x"), readAt(3, 1, "x")}, []Rule{Duplicate}},
 		"a repeat after a lost disk":    {[]Event{diskLost, message(Read, 1, "a")}, []Rule{Duplicate}},
 		"a repeat that was announced":   {[]Event{diskLost, rewound, message(Read, 1, "a")}, nil},
 		"a swap":                        {[]Event{message(Read, 3, "c"), message(Read, 2, "b")}, []Rule{Disorder}},

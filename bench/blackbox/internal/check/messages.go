@@ -102,14 +102,19 @@ func (c conversations) maySkip(s *stream, next journal.Event) bool {
 type inbox struct {
 	diskLost time.Time
 	losses   []time.Time // of each disk
+	spread   bool        // over several databases, of which each loss took one
 	rewinds  int
 }
 
 // keptDiskSince reports whether the inbox surely kept its disk since a time on another machine's clock.
 func (b inbox) keptDiskSince(t time.Time) bool { return b.diskLost.Before(t.Add(-clockError)) }
 
-// explains reports whether a disk was lost since a time, leaving out the first few, and then how many to leave out next.
+// explains reports whether one of several databases was lost since a time, leaving out the first few, and then how many to leave out next.
+// The loss of a whole store explains nothing, since a service that has read what it took must be sent back.
 func (b inbox) explains(since time.Time, used int) (int, bool) {
+	if !b.spread {
+		return used, false
+	}
 	at := slices.IndexFunc(b.losses[used:], func(loss time.Time) bool { return !(inbox{diskLost: loss}).keptDiskSince(since) })
 	return used + at + 1, at >= 0
 }
@@ -172,7 +177,7 @@ func (c conversations) declare(e journal.Event) {
 func (c conversations) apply(e journal.Event) {
 	switch box := c.inboxes[e.Host]; e.Kind {
 	case journal.DiskLost:
-		box.diskLost, box.losses = e.Time, append(box.losses, e.Time)
+		box.diskLost, box.losses, box.spread = e.Time, append(box.losses, e.Time), e.Text == journal.OneDatabase
 		c.inboxes[e.Host] = box
 	case journal.Rewound:
 		if box.diskLost.IsZero() {

@@ -184,7 +184,11 @@ func (h *Host) suffer(kind fault.Kind, until time.Time) error {
 	case kind == kill:
 		err = h.backUp()
 	case kind.LosesDisk() && h.restored():
-		h.Log.For(With(h.plan.Hosts, Inbox)[1].Name).Add(journal.Event{Kind: journal.DiskLost})
+		loss := journal.Event{Kind: journal.DiskLost}
+		if h.plan.Spread {
+			loss.Text = journal.OneDatabase
+		}
+		h.Log.For(With(h.plan.Hosts, Inbox)[1].Name).Add(loss)
 		err = h.chooseBackup()
 	case kind.LosesDisk():
 		h.Log.Add(journal.Event{Kind: journal.DiskLost})
