@@ -26,15 +26,23 @@ func (n *Network) chatInACrowd(t *testing.T, full *Node) time.Duration {
 		newcomer()
 		time.Sleep(500 * time.Millisecond)
 	}
+	const gap = 2 * time.Second
 	before := full.Stats().EntryCircuits
-	var receipts atomic.Int32
-	longest := s.chat(t, 25*time.Minute, 2*time.Second, time.Minute, func() {
-		if receipts.Add(1)%5 == 0 {
+	var receipts, legsBefore atomic.Int32
+	longest := s.chat(t, 25*time.Minute, gap, time.Minute, func() {
+		count := receipts.Add(1)
+		if count%5 == 0 {
 			newcomer()
+		}
+		if count == int32(shortestTerm/2/gap) { // a middle still finds room for some after its first refusal
+			legsBefore.Store(int32(full.Stats().MiddleLegs))
 		}
 	})
 	if after := full.Stats().EntryCircuits; after > before+1 || circuits.Load() < 3 {
 		t.Errorf("the relay was full with %d circuits and has %d, and the stream has had %d", before, after, circuits.Load())
+	}
+	if before, after := int(legsBefore.Load()), full.Stats().MiddleLegs; after < before || after > before+1 {
+		t.Errorf("the relay was full with %d legs and has %d", before, after)
 	}
 	return longest
 }
