@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,12 +34,16 @@ func TestACutOffQuorumKeepsTheOthersListedForAWhile(t *testing.T) {
 	for name, hearsTheFourth := range map[string]bool{"one authority is beyond the cut": false, "no authority is": true} {
 		t.Run(name, func(t *testing.T) {
 			n, inside, cutAt := cutQuorum(t, hearsTheFourth)
-			for _, m := range inside {
-				testkit.Eventually(t, "a relay to be given up", func() bool { return m.running.Load().status().Reachable < testRelays })
-				if waited := time.Since(cutAt); waited < cutAbsences*testAbsence {
-					t.Fatalf("it gave a relay up after %v", waited)
-				}
+			gaveUp := func(m *testMember) bool { return m.running.Load().status().Reachable < testRelays }
+			testkit.Eventually(t, "a relay to be given up", func() bool {
+				return slices.ContainsFunc(inside, gaveUp) || len(n.tracker.Current().Relays) < testRelays
+			})
+			if waited := time.Since(cutAt); waited < cutAbsences*testAbsence {
+				t.Fatalf("a relay was given up after %v", waited)
 			}
+			testkit.Eventually(t, "each authority to give one up", func() bool {
+				return !slices.ContainsFunc(inside, func(m *testMember) bool { return !gaveUp(m) })
+			})
 			n.until("the silent relays to go", func(doc *consensus.Document) bool { return len(doc.Relays) == 1 })
 		})
 	}
