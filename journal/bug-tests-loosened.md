@@ -51,4 +51,20 @@ Status: fixed. The bugs that the old tests show stay open under their own names.
 | `TestCrowdOfNewcomers…` | It was not loosened, and passed on 40 seeds. |
 | The app in `TestTheOutboxStepsLoseAndRepeatNothing` | It follows the manual's new steps, under the same load and assertions. The old app still passes. No test takes the steps through `ErrInboxLost`. |
 
-**Cost.** None.
+## Later changes
+
+Another model, which wrote none of these changes either, judged them. A *planted fault* is an edit to the product in a scratch copy.
+
+| Test | Verdict | Now |
+| --- | --- | --- |
+| `TestABookmarkStaysSmall` | Its first bound, of 256 stretches, was wrong, since it made a service act twice. The bound of 1,000 bytes was not, and neither 2,000 nor the present 1,250 is as strict. | The old bound is `TestKnownBugBookmarkHasGrown`, which sees 1,202 bytes ([bookmark-has-grown](bug-bookmark-has-grown.md)). |
+| The two `TestAStreamKeepsItsPlace…` | The test that they replaced was wrong, since it demanded that a hostile entry can keep a stream. Both fail without heirs. But the bound on a middle counted an entry's circuits, and so compared 0 with 0. | A middle's legs are bounded too, from the middle of the first term, by when it is really full. A planted fault that lets it grow from 99 to 221 passed before, and now fails. Seeds 1 to 12 pass. |
+| The black box: a message that is saved anew, and a source that starts over | The old rule was wrong only with several databases. On real processes, a service whose cursor was the other database's got such a message with no `unknown_cursor`. The excuse covered a whole store too, where it is not needed. | It holds only with `--spread`. The old rule is back elsewhere, and passes on a run of 300 s with 961 losses told. Three runs with `--spread` did not use the excuse either. |
+| The black box: a gap in an older copy | The old rule was wrong, since the source cannot be told before it connects. One that goes on untold still breaks the rule. This was judged by reading. | Unchanged. |
+| `TestACommitThatTimesOutCostsOnlyTime` | It replaced no test, but it is weak. Its reply stalls before it has written anything. It passed twice with a planted fault that takes a commit which timed out for done. | `TestAReplyWhoseOwnCommitTimesOutArrivesOnce` holds the commit or its answer, before and after the retry. All three cases fail with that fault. |
+| `TestKnownBugCutOffQuorumUnlists` | The old one was right and now passes, so the new one rightly shows what is left. No test shows a quorum that still hears half of the capacity. | Unchanged. |
+| `TestACutOffQuorumKeepsTheOthersListedForAWhile` | It gained a case and lost nothing, and both cases fail without the wait. But it timed only the first authority, and did not take over the old known bug's check of the consensus. | It watches all three authorities and the consensus. |
+
+One run of the black box with `--spread` and `--hang-ups` broke the rule `reply`, and the rule was right. After a restore of the inbox and of a source's own state, 64 messages without receipts came again under new numbers and IDs, and the service answered them twice. The rule stays as it is.
+
+**Cost.** One more test, which waits about 12 s for PostgreSQL.
