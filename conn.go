@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,8 @@ type Conn struct {
 	health  *health
 	release func()
 
-	used       atomic.Bool  // the app has learnt that the dial succeeded, or has sent something
+	connected  atomic.Bool  // the app has learnt that the dial succeeded
+	sent       atomic.Bool  // it has written something, or its end
 	unfinished atomic.Int32 // calls of Write and Established that are under way
 }
 
@@ -58,7 +60,8 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 
 // DialEarly is DialContext without the wait for the exit. What is written at once
 // travels with the circuit's build, which saves a round trip. A failure shows in
-// [Conn.Established], and in Read and Write. It wraps [ErrMayHaveArrived] unless those bytes are known to have gone nowhere.
+// [Conn.Established], and in Read and Write. Until Established or Read has succeeded, every
+// error wraps [ErrMayHaveArrived], unless those bytes are known to go nowhere.
 func (c *Client) DialEarly(ctx context.Context, address string) (*Conn, error) {
 	c.core.health.setAsleep(false)
 	return c.dial(ctx, address, func() (circuitConn, *client.Conn, error) {
@@ -107,7 +110,7 @@ type adoptedConn struct{ conn *Conn }
 
 // Close resets a connection whose dial or write it cuts short, which a clean end would pass off as whole.
 func (a adoptedConn) Close() error {
-	if c := a.conn; c.unfinished.Load() > 0 || !c.used.Load() {
+	if c := a.conn; c.unfinished.Load() > 0 || !c.connected.Load() && !c.sent.Load() {
 		c.circuit.Abort()
 		return nil
 	}
@@ -119,20 +122,20 @@ func (c *Conn) Established(ctx context.Context) error {
 	c.unfinished.Add(1)
 	defer c.unfinished.Add(-1)
 	err := c.circuit.Established(ctx)
-	c.noteUse(err == nil)
+	raise(&c.connected, err == nil)
 	return c.observed(err)
 }
 
-func (c *Conn) noteUse(used bool) {
-	if used {
-		c.used.Store(true)
+func raise(flag *atomic.Bool, when bool) {
+	if when {
+		flag.Store(true)
 	}
 }
 
 // Read implements net.Conn. A circuit that breaks gives an [*Error], never io.EOF.
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.circuit.Read(p)
-	c.noteUse(n > 0 || errors.Is(err, io.EOF))
+	raise(&c.connected, n > 0 || errors.Is(err, io.EOF))
 	return n, c.observed(err)
 }
 
@@ -141,28 +144,40 @@ func (c *Conn) observed(err error) error {
 	return c.public(err)
 }
 
-// public is publicError, and says if a failed dial may have delivered.
+// public is publicError, and says if what the app takes for a failed dial may have delivered.
 func (c *Conn) public(err error) error {
 	err = publicError(err)
-	failure, failed := errors.AsType[*Error](err)
-	if plain, ok := c.circuit.(*client.Conn); ok && failed && plain.MayHaveDelivered() {
-		failure.cause = withCause(failure.cause, ErrMayHaveArrived)
+	plain, ok := c.circuit.(*client.Conn)
+	if err == nil || !ok || c.connected.Load() || !c.sent.Load() || !plain.MayDeliver() {
+		return err
 	}
-	return err
+	if failure, failed := errors.AsType[*Error](err); failed {
+		failure.cause = withCause(failure.cause, ErrMayHaveArrived)
+		return err
+	}
+	return impatientError{err}
 }
+
+// impatientError is a deadline's or a context's, which has ended the wait for an early dial. It is a net.Error.
+type impatientError struct{ cause error }
+
+func (e impatientError) Error() string   { return withCause(e.cause, ErrMayHaveArrived).Error() }
+func (e impatientError) Unwrap() []error { return []error{e.cause, ErrMayHaveArrived} }
+func (e impatientError) Timeout() bool   { return os.IsTimeout(e.cause) }
+func (e impatientError) Temporary() bool { return e.Timeout() }
 
 // Write implements net.Conn. It blocks while the circuit's bounded queue is full.
 func (c *Conn) Write(p []byte) (int, error) {
 	c.unfinished.Add(1)
 	defer c.unfinished.Add(-1)
 	n, err := c.circuit.Write(p)
-	c.noteUse(n > 0)
+	raise(&c.sent, n > 0)
 	return n, c.public(err)
 }
 
 // CloseWrite ends the sending half, after all that was written.
 func (c *Conn) CloseWrite() error {
-	c.noteUse(true)
+	c.sent.Store(true)
 	return c.public(c.circuit.CloseWrite())
 }
 

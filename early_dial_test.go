@@ -1,8 +1,12 @@
 package lanternpost_test
 
 import (
+	"context"
 	"errors"
+	"net"
+	"os"
 	"testing"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/lab/testkit"
@@ -29,10 +33,37 @@ func TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived(t *testing.T) {
 	r.noTCP.Store(true)
 	r.noUDP.Store(true)
 	written, empty := dial(address, "pay"), dial(address, "")
+	impatient := dial(address, "pay")
+	brief, cancel := context.WithTimeout(ctx, time.Millisecond)
+	defer cancel()
+	check("a context", impatient.Established(brief), context.DeadlineExceeded, true)
+	_ = impatient.SetReadDeadline(time.Now())
+	_, err := impatient.Read(make([]byte, 1))
+	check("a deadline", err, os.ErrDeadlineExceeded, true)
+	if timeout, ok := err.(net.Error); !ok || !timeout.Timeout() { //nolint:errorlint // as many programs ask
+		t.Errorf("%v is no timeout", err)
+	}
 	check("no answer", written.Established(ctx), lanternpost.ErrPathLost, true)
 	check("nothing was written", empty.Established(ctx), lanternpost.ErrPathLost, false)
-	_, err := written.Read(make([]byte, 1))
+	_, err = written.Read(make([]byte, 1))
 	check("a read", err, lanternpost.ErrPathLost, true)
 	_, err = written.Write([]byte("more"))
 	check("a write", err, lanternpost.ErrPathLost, true)
+}
+
+// An app that only reads cannot see that the exit has connected.
+func TestAnEarlyDialThatBreaksBeforeAnyAnswerMayHaveArrived(t *testing.T) {
+	t.Parallel()
+	c, ctx := newClient(t, func(*lanternpost.Config) {}), testkit.Context(t)
+	address := testkit.Serve(t, func(conn *net.TCPConn) {
+		_, _ = conn.Read(make([]byte, 1))
+		time.Sleep(200 * time.Millisecond)
+		_ = conn.SetLinger(0)
+	})
+	conn := testkit.Must(c.DialEarly(ctx, address))
+	defer conn.Abort()
+	testkit.Must(conn.Write([]byte("pay")))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, lanternpost.ErrReset) || !errors.Is(err, lanternpost.ErrMayHaveArrived) {
+		t.Error(err)
+	}
 }

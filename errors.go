@@ -39,7 +39,7 @@ var (
 	ErrProxy = tunnel.ErrProxy
 	// ErrCrowdedAddress means that the entry takes no more TLS tunnels from the client's address for now.
 	ErrCrowdedAddress = tunnel.ErrCrowded
-	// ErrMayHaveArrived means that [Client.DialEarly] has failed after its first bytes had left. To send them again may deliver them twice.
+	// ErrMayHaveArrived means that [Client.DialEarly] has failed, or was not waited for, after its first bytes were written. To send them again may deliver them twice.
 	ErrMayHaveArrived = errors.New("what was written may have reached the destination, or may yet")
 )
 

@@ -19,3 +19,6 @@ When a SOCKS5 program ends its side with nothing sent, the proxy holds that end 
 **Left as it is.** A SOCKS5 program that sends data and closes before the reply has its data delivered with a clean end, as over TCP. So has an app that closes its Client between two writes.
 
 **Cost.** A SOCKS5 program's half-close waits 100 ms if the program has sent nothing.
+
+**Found by the tester of that fix,** a model. The proxy's look for a reset is an empty write, which waited behind a download that was backed up. So a program that half-closed and did not read had its end held back.
+A write that waits for a second now counts as proof that the program is there (`TestAHalfCloseDoesNotWaitForItsProgramToRead`).

@@ -1,13 +1,12 @@
-# A request whose dial had failed reached its destination afterwards
+**Fix.** Until the app has seen the dial succeed, every error of `DialEarly`'s connection wraps `ErrMayHaveArrived`, unless nothing was written, nothing left before the end, or the exit has said under seal that it refused or could not connect.
+SOCKS has no reply for an unknown outcome, so in that case the proxy resets the program, as any connection that breaks with data under way does.
 
-Status: fixed
+**Wrong guesses,** found by the tester of the first fix, a model.
 
-**Found by** the tester of the core, a model, with the script tester-core/03. A SOCKS program sent its request right behind CONNECT while the exit was paused. The proxy answered with a failure, and half a second later the destination read the whole request. A retry would have delivered it twice.
+- The proxy first held a program's data until it had replied. A program that sent a note and closed then lost it, 19 times of 20, if the destination spoke first. That was undone.
+- Only an `*Error` got the cause, so a context's or a deadline's error hid it. So did a failure after the exit had connected, which an app that only reads cannot tell from an earlier one.
 
-**Cause.** Early data leaves with the build. A dial that ends without the exit's own refusal cannot know what became of it, and its error looked like any refusal. `DialEarly` had the same fault.
+**Tests.** `TestARefusedRequestHasNotLeft`, `TestDataBehindTheRequestArrivesThoughItsProgramHasClosed`, `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` and `TestAnEarlyDialThatBreaksBeforeAnyAnswerMayHaveArrived`.
 
-**Fix.** SOCKS has no reply for an unknown outcome, so the proxy holds a program's data until the exit has connected. `DialEarly` still sends at once, and its error wraps `ErrMayHaveArrived` unless nothing was sent, or the exit has said under seal that it refused or could not connect.
-
-**Tests.** `TestARefusedRequestHasNotLeft` and `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` fail without the fix. A first form of the former watched the destination, and passed without the fix too, so it now asks the circuit whether anything has left.
-
-**Cost.** A SOCKS program that sends before the reply waits one more round trip. The library's error errs on the safe side, and so also says "may" for bytes that never left a silent link.
+**Cost.** A SOCKS program that sends before the reply gets no code for a failure that the exit has not sealed, such as an entry's overload. A deadline's error on such a connection must be tested with `errors.Is` or `Timeout`.
+The library's error errs on the safe side, and so also says "may" for bytes that never left a silent link.

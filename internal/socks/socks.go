@@ -28,6 +28,8 @@ const (
 	lastWrite = 3 * time.Second
 	// resetWait is how long a program's host gets to reset a reply that came too late.
 	resetWait = 100 * time.Millisecond
+	// backedUp is how long a write must wait behind another to show that the program is there, and not reading.
+	backedUp = time.Second
 	// copyBytes is large because a circuit tells bulk from chat by the size of writes.
 	copyBytes = 32 << 10
 	// warnEvery spaces out warnings.
@@ -122,8 +124,17 @@ func (p *programConn) CloseWrite() error {
 // gone reports whether the program's host has answered what was written so far with a reset.
 func (p *programConn) gone() bool {
 	time.Sleep(resetWait)
-	_, err := p.TCPConn.Write(nil)
-	return err != nil && !p.ended.Load()
+	failed := make(chan bool, 1)
+	go func() {
+		_, err := p.TCPConn.Write(nil)
+		failed <- err != nil && !p.ended.Load()
+	}()
+	select {
+	case gone := <-failed:
+		return gone
+	case <-time.After(backedUp):
+		return false
+	}
 }
 
 // uploadConn is a circuit that takes what a program sends.
@@ -134,9 +145,7 @@ type uploadConn struct {
 	sent    bool
 }
 
-// Write waits for the reply. A program takes a refusal to mean that nothing has arrived, which is not known of data that rides with the build.
 func (u *uploadConn) Write(b []byte) (int, error) {
-	<-u.replied
 	u.sent = true
 	return u.Conn.Write(b)
 }
@@ -167,7 +176,7 @@ func (p *programConn) Write(b []byte) (int, error) {
 // splice copies both ways. Only a stream that ended cleanly both ways is closed
 // in order: either end sees anything else as a reset.
 func splice(connecting context.Context, local *programConn, circuit *lanternpost.Conn) error {
-	// Uploading starts before the reply, to notice a program that is reset meanwhile.
+	// Uploading starts before the reply, so that early data rides with the build.
 	var upload sync.WaitGroup
 	var uploadErr error
 	replied := make(chan struct{})
@@ -190,6 +199,11 @@ func splice(connecting context.Context, local *programConn, circuit *lanternpost
 		circuit.Abort()
 		close(replied)
 		stopUpload()
+		// A refusal would say that nothing has arrived. This is asked anew, since the upload may have written meanwhile.
+		if errors.Is(circuit.Established(connecting), lanternpost.ErrMayHaveArrived) {
+			_ = local.SetLinger(0)
+			return err
+		}
 		return refuse(local.TCPConn, err)
 	}
 	_ = local.SetLinger(0)      // from here, even this process's death is a reset

@@ -81,8 +81,8 @@ func (c *Conn) failForgotten() {
 	c.AbortWith(&reason.Error{Code: reason.ExitLost, Text: forgottenText})
 }
 
-// MayHaveDelivered reports whether a dial that has failed had sent data, of which the exit has not said that it went nowhere.
-func (c *Conn) MayHaveDelivered() (may bool) {
-	c.client.locked(func() { may = c.sentData && !c.Stream.Begun() && !unreached(c.Stream.ClosedBy()) })
+// MayDeliver reports whether what was written has left or still can, and the exit has not said that it went nowhere.
+func (c *Conn) MayDeliver() (may bool) {
+	c.client.locked(func() { may = (c.sentData || c.Stream.ClosedBy() == 0) && !unreached(c.Stream.ClosedBy()) })
 	return may
 }
