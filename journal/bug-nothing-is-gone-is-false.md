@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `TestACommandSaysThatNothingIsGoneOnlyIfItKnowsAllThatWasSent`. The tester's script passes.
 
 **Cost.** A command that ran beside another can withhold the assurance when nothing was lost.
+
+**Found in the fix** by its tester, a model. `replies --all` met a restore on its second stream, whose loss nobody had checked, and still gave the assurance. The assurance now needs a loss that was checked against the conversation, and that command asks again with the conversation's own state.
+`TestALossThatWasNotCheckedAgainstTheConversationBringsNoAssurance` holds the rule.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
 )
 
 // desk is an inbox with one conversation, whose whole folder can be backed up and put back.
@@ -88,6 +89,12 @@ func checkFetchedAfterRestore(t *testing.T, fetch func(desk)) {
 	d.replies()
 	if shown := d.run(`reply 1, \w+`, "inbox", "read", d.stream)[0]; !strings.HasSuffix(shown, "received") {
 		t.Errorf("the source has the file, and the inbox shows %q", shown)
+	}
+}
+
+func TestALossThatWasNotCheckedAgainstTheConversationBringsNoAssurance(t *testing.T) {
+	if advice := adviceFor(&message.LossError{}, true, "Try again"); strings.Contains(advice, "Nothing that you sent is gone") {
+		t.Error(advice)
 	}
 }
 

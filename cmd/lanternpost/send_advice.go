@@ -74,7 +74,7 @@ func isLocal(err error) bool {
 func adviceFor(err error, answered bool, again string) string {
 	then := "Then " + strings.ToLower(again[:1]) + again[1:]
 	switch loss, lost := errors.AsType[*message.LossError](err); {
-	case lost && loss.LastMessage == 0 && loss.Files == 0 && !loss.EarlierFiles && !errors.As(err, new(partialLoss)):
+	case lost && loss.LastMessage == 0 && loss.Files == 0 && !loss.EarlierFiles && errors.As(err, new(wholeLoss)):
 		return "Nothing that you sent is gone. The conversation itself goes on, but this command stopped short. " + then
 	case lost:
 		return "If you need what is gone to arrive, send it again. The conversation itself goes on, but this command stopped short. " + then

@@ -59,9 +59,7 @@ func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
 	if waiting, err = l.waiting(ctx); err == nil {
 		welcome, _ := l.inner.Welcome(ctx) // it has come
 		err = l.progress(func(c *conversation.Conversation, began, reached message.State) error {
-			if welcome.Held.Number > reached.Saved.Number {
-				reached.Adopt(welcome.Held)
-			}
+			c.AdoptInto(&reached, welcome.Held)
 			return c.Advance(began, reached)
 		})
 	}

@@ -18,10 +18,10 @@ const (
 	settleTime = 30 * time.Second
 )
 
-// partialLoss holds a loss that was worked out without what other commands have done since, so more may be gone.
-type partialLoss struct{ error }
+// wholeLoss holds a loss that was worked out from all that the conversation's commands have done, so no more is gone.
+type wholeLoss struct{ error }
 
-func (p partialLoss) Unwrap() error { return p.error }
+func (w wholeLoss) Unwrap() error { return w.error }
 
 // acceptLoss lets the conversation go on, if err says that the inbox has lost some of it.
 // No later command will tell of that loss, so it counts as told only once it is printed. It returns err.
@@ -37,13 +37,23 @@ func (l *line) acceptLoss(ctx context.Context, err error) error {
 			return c.Advance(began, reached)
 		})
 	}
-	if !whole {
-		err = partialLoss{err}
+	if whole {
+		err = wholeLoss{err}
 	}
 	if failure == nil && l.file.State.Losses < l.state().Losses {
 		failure = l.settleLoss(ctx, loss)
 	}
 	return errors.Join(err, failure)
+}
+
+// askWhatIsLost follows a loss that was met with a state other than the conversation's. It returns the conversation's own, if it has one.
+func (s source) askWhatIsLost(ctx context.Context, met error) error {
+	l, _, err := s.connect(ctx)
+	if err != nil {
+		return err
+	}
+	l.close()
+	return met
 }
 
 // settleLoss follows a loss that could not be stored, since another command has moved the file on, as a long upload keeps doing.

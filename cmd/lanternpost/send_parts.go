@@ -78,8 +78,10 @@ func (s source) deliver(ctx context.Context, text []byte, attempt conversation.A
 	case err != nil && !errors.Is(err, message.ErrForked):
 		return l.acceptLoss(ctx, err)
 	}
-	if err := l.advance(); err != nil {
-		return err
+	if !behind || err == nil { // a fork at an earlier place does not show that the inbox has the conversation's end
+		if err := l.advance(); err != nil {
+			return err
+		}
 	}
 	if unsalted := (message.Salt{}).Chain(attempt.From.Secret); err != nil && l.state().Saved == unsalted.Next(attempt.From.Saved, text) {
 		fmt.Fprintln(os.Stderr, "The inbox's last message has the same text, from an earlier release. This one counts as new, so the text arrives twice.")

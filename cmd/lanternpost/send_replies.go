@@ -60,7 +60,9 @@ func (s source) showReplies(ctx context.Context, all, wait bool, into string) er
 	}
 	defer l.close()
 	if state := l.state(); all && state.Taken.Number > 0 {
-		if err := s.showAgain(ctx, state, into); err != nil {
+		if err := s.showAgain(ctx, state, into); errors.Is(err, lanternpost.ErrInboxLost) {
+			return s.askWhatIsLost(ctx, err)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -44,7 +44,7 @@ func TestOnlyALossOfWhatWasSentAdvisesSendingAgain(t *testing.T) {
 		{}: false, {RepliesMayRepeat: true}: false,
 		{FirstMessage: 2, LastMessage: 2}: true, {Files: 1}: true, {EarlierFiles: true}: true,
 	} {
-		if advice := adviceFor(&loss, true, sendAgain); strings.Contains(advice, "send it again") != want {
+		if advice := adviceFor(wholeLoss{&loss}, true, sendAgain); strings.Contains(advice, "send it again") != want {
 			t.Errorf("for %q the advice is %q", &loss, advice)
 		}
 	}

@@ -33,6 +33,14 @@ func (c *Conversation) Answered() bool {
 	return c.State.Saved.Number > 0 || c.State.Taken.Number > 0 || c.State.File.Number > 0
 }
 
+// AdoptInto moves a state on to the inbox's last message, unless another command has saved one since. The inbox
+// has then not been asked for that one, and may have another in its place.
+func (c *Conversation) AdoptInto(reached *message.State, held message.Position) {
+	if held.Number > reached.Saved.Number && reached.Saved == c.State.Saved {
+		reached.Adopt(held)
+	}
+}
+
 // Advance takes from reached what is further on, since another command may have got further still.
 // began is the state that reached grew from, or an earlier reached that Advance has accepted.
 func (c *Conversation) Advance(began, reached message.State) error {

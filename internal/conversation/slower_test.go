@@ -18,3 +18,17 @@ func TestASlowerCommandsLossPassesNoMessageThatItNeverKnew(t *testing.T) {
 		t.Errorf("the conversation has gone on to message %d", c.State.Saved.Number)
 	}
 }
+
+func TestASlowerCommandAdoptsNoMessageInPlaceOfAnothers(t *testing.T) {
+	for number := uint64(2); number <= 3; number++ {
+		began := newState()
+		began.Saved.Number = 1
+		c, reached := Conversation{State: began}, began
+		own := message.Position{Number: 2, Hash: message.Hash{1}}
+		c.State.Adopt(own)
+		c.AdoptInto(&reached, message.Position{Number: number, Hash: message.Hash{2}})
+		if testkit.Must(0, c.Advance(began, reached)); c.State.Saved != own {
+			t.Errorf("the conversation has gone on to %v", c.State.Saved)
+		}
+	}
+}

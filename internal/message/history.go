@@ -99,10 +99,25 @@ func (s *State) take(reply Position) {
 	}
 	taken := takenSeries{SeriesUpTo(reply), s.Shift}
 	all := slices.DeleteFunc(s.series.items(), func(old takenSeries) bool { return old.ID == taken.ID && old.Shift == taken.Shift })
-	if all = append(all, taken); len(all) > MaxSeries {
-		s.forgotten, all = max(s.forgotten, all[0].Last), all[1:]
+	s.setSeries(append(all, taken))
+}
+
+// setSeries takes at most one too many.
+func (h *History) setSeries(all []takenSeries) {
+	if len(all) > MaxSeries {
+		h.forgotten, all = max(h.forgotten, all[0].Last), all[1:]
 	}
-	s.series = pack(all)
+	h.series = pack(all)
+}
+
+// learnSeries adds the replies that another copy of the state has had from another copy of the store.
+func (h *History) learnSeries(other History) {
+	for _, series := range other.series.items() {
+		all := h.series.items()
+		if series.Last > h.forgotten && !slices.ContainsFunc(all, func(own takenSeries) bool { return own.ID == series.ID && own.Last >= series.Last }) {
+			h.setSeries(slices.Insert(all, max(0, len(all)-1), series))
+		}
+	}
 }
 
 // Adopt moves the state on to a message of a store that holds its Saved. A receipt can come without a

@@ -119,6 +119,8 @@ func (s State) Merge(other State) State {
 	} else if s.File.Number > other.fileAtLoss { // Positions from before a loss count only beyond what it told of.
 		merged.mergeFiles(s)
 	}
+	merged.learnSeries(s.History)
+	merged.learnSeries(other.History)
 	// Rejoin stays with its Saved, since it would let the inbox skip to a later one, of whose loss nobody was told.
 	if s.Saved.Number > other.Saved.Number || s.Saved.Number == other.Saved.Number && s.Losses > other.Losses {
 		other = s
