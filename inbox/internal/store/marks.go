@@ -23,7 +23,8 @@ type markKind string
 const (
 	// These are of one number of a stream.
 	markReply   markKind = ""        // a short digest of a reply that has had it
-	markFetched markKind = "fetched" // the same, of a file that its source has stored
+	markKey     markKind = "key"     // the same, of its key alone
+	markFetched markKind = "fetched" // as markReply, of a file that its source has stored
 
 	// A stream has at most one of each of these, under the number 0.
 	markHighest        markKind = "highest"         // the highest number that a reply has had

@@ -11,7 +11,7 @@ func (r *replyMark) fields(c *codec) {
 	c.flags(&r.fetched)
 	c.array(r.stream[:])
 	numbers(c, &r.number)
-	numbers(c, &r.reply)
+	numbers(c, &r.reply, &r.key)
 }
 
 func numberNotices(marks []replyMark) (notices []notice) {

@@ -63,7 +63,7 @@ func TestProcessesOfOneFolderCountAReusedNumberOnce(t *testing.T) {
 	for reply := range uint32(2) {
 		var marks []replyMark
 		for number := range uint64(count) {
-			marks = append(marks, replyMark{false, id, number + 1, reply})
+			marks = append(marks, replyMark{false, id, number + 1, reply, 0})
 		}
 		testkit.Must(0, together(len(files), func(i int) error { files[i].record(marks); return nil }))
 	}
@@ -72,8 +72,26 @@ func TestProcessesOfOneFolderCountAReusedNumberOnce(t *testing.T) {
 	}
 }
 
+func TestAReplyThatIsPostedAgainToAnEmptyStoreIsNotLost(t *testing.T) {
+	ledger, id := filepath.Join(t.TempDir(), "ledger"), newSource(1).id
+	var p process
+	for _, keys := range [][]string{{"a", "b", "c"}, {"a", "b", "other"}} {
+		p = startWithLedger(t, memories(1), ledger, time.Now())
+		p.send(newSource(1), []byte("hello"))
+		for _, key := range keys {
+			testkit.Must(p.Reply(t.Context(), id, []byte("text"), key))
+		}
+	}
+	if got := testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1))[0]; got.RepliesLost != 1 || got.FirstReplyLost != 3 {
+		t.Errorf("the stream tells of %+v", got)
+	}
+	if again, other := p.Withdraw(t.Context(), id, 1), p.Withdraw(t.Context(), id, 3); again != nil || !errors.Is(other, ErrNumberReused) {
+		t.Errorf("withdrawing the same reply gave %v, and the other %v", again, other)
+	}
+}
+
 func FuzzMarks(f *testing.F) {
-	f.Add(numberNotices([]replyMark{{true, newSource(1).id, 2, 3}})[0].text)
+	f.Add(numberNotices([]replyMark{{true, newSource(1).id, 2, 3, 4}})[0].text)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		for _, mark := range marksOf(notice{text: text}) {
 			if bucket := mark.name().bucket; bucket < 0 || bucket >= markBuckets {

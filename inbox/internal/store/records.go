@@ -178,6 +178,8 @@ type replyRecord struct {
 	Origin   origin // of a file; for a reply from before format 4, zero or the digest that its outline will need
 	Digested bool   // Origin is the digest of the content
 	Tail     []byte // a reply that is not in pieces, or a file's name
+
+	keyMark uint32 // of a draft, and never stored
 }
 
 func (r *replyRecord) fields(c *codec) {

@@ -70,7 +70,7 @@ func (t *txn) addDraft(s *stream, d Draft, digest [16]byte, ahead error) (uint64
 	} else if len(d.Body) > message.MaxSize {
 		return 0, message.ErrTooLarge
 	}
-	record := replyRecord{Key: digest, content: content{Size: int64(len(d.Body))}, Tail: d.Body}
+	record := replyRecord{Key: digest, keyMark: keyMarkOf(s.id, d.Key), content: content{Size: int64(len(d.Body))}, Tail: d.Body}
 	if earlier, err := t.checkDraft(s, record, d.request, func(held replyRecord) error { return conflictUnless(t.says(held, d.Body)) }); earlier != 0 || err != nil {
 		return earlier, err
 	} else if ahead != nil {

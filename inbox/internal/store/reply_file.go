@@ -63,7 +63,7 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 		file, save, unavailable = t.copyOf(d.foreign)
 	}
 	asked := fileRequest(d.Key, *d.File, file)
-	record := replyRecord{Key: digest, File: true, content: content{Size: unknownSize}, Tail: []byte(d.File.Name)}
+	record := replyRecord{Key: digest, keyMark: keyMarkOf(s.id, d.Key), File: true, content: content{Size: unknownSize}, Tail: []byte(d.File.Name)}
 	if file != nil {
 		record.content, record.Origin, record.Digested = file.content, file.origin, file.digested
 	}
@@ -144,7 +144,7 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 	return onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (uint64, error) {
 		// The same reply can be asked for again by naming it as a stored file.
 		record, asked := file, fileRequest(idempotency, FileRef{Name: name, Stream: id, Number: stream.Replies.Count + 1}, &storedFile{origin: file.Origin})
-		record.Key = t.names.idempotency(id, idempotency)
+		record.Key, record.keyMark = t.names.idempotency(id, idempotency), keyMarkOf(id, idempotency)
 		if earlier, err := t.checkDraft(stream, record, asked, func(held replyRecord) error {
 			return conflictUnless(held.File && held.Body == alike && string(held.Tail) == name)
 		}); earlier != 0 || err != nil {

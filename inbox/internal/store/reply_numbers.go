@@ -25,6 +25,7 @@ type replyMark struct {
 	stream  message.StreamID
 	number  uint64
 	reply   uint32
+	key     uint32 // or 0
 }
 
 func (r replyMark) name() markName {
@@ -37,7 +38,13 @@ func (r replyMark) name() markName {
 // markOf takes a reply that is posted again under its key for the same reply.
 func markOf(id message.StreamID, number uint64, reply replyRecord) replyMark {
 	own := cmp.Or(reply.Key, [16]byte(reply.Tag))
-	return replyMark{false, id, number, binary.BigEndian.Uint32(own[12:])}
+	return replyMark{false, id, number, binary.BigEndian.Uint32(own[12:]), reply.keyMark}
+}
+
+// keyMarkOf still knows a key once the store has started again from empty, and so digests it under another secret.
+func keyMarkOf(id message.StreamID, key string) uint32 {
+	digest := digestUnder(key, 'm', id[:], nil)
+	return binary.BigEndian.Uint32(digest[:])
 }
 
 // tellNumber notes that a caller is about to hear a reply's number.
@@ -71,18 +78,25 @@ func (f *markFile) record(told []replyMark) {
 // reuses reports whether a mark is the first sign that its reply has taken another's number.
 func (m *openMarks) reuses(r replyMark) bool {
 	others := m.values(r.name())
-	return !r.fetched && len(others) > 0 && !slices.Contains(others, r.reply)
+	return !r.fetched && len(others) > 0 && !slices.Contains(others, r.reply) && !m.knowsKey(r)
+}
+
+func (m *openMarks) knowsKey(r replyMark) bool {
+	return r.key != 0 && slices.Contains(m.values(nameOf(markKey, r.stream, r.number)), r.key)
 }
 
 func (m *openMarks) addReply(r replyMark) {
-	others := m.values(r.name())
-	known := slices.Contains(others, r.reply)
-	if !known {
-		m.add(r.name(), r.reply)
+	name, reuses := r.name(), m.reuses(r)
+	if others := m.values(name); !slices.Contains(others, r.reply) {
+		same := len(others) == 1 && !reuses // as the only one that has had the number
+		m.put(name, r.reply, func(old mark) bool { return old.Digest == name.digest && (same || old.Value == r.reply) })
+		if r.key != 0 {
+			m.add(nameOf(markKey, r.stream, r.number), r.key)
+		}
 	}
 	if r.number > m.number(markHighest, r.stream) {
 		m.setNumber(markHighest, r.stream, r.number)
-	} else if !known && len(others) > 0 {
+	} else if reuses {
 		m.setNumber(markReused, r.stream, m.number(markReused, r.stream)+1)
 		m.setNumber(markFirstReused, r.stream, min(r.number, cmp.Or(m.number(markFirstReused, r.stream), r.number)))
 	}
