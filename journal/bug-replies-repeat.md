@@ -1,6 +1,6 @@
 # Old replies come again after some restores
 
-Status: partly fixed. No fix is possible if the inbox's folder goes back too, and one is left to try if it does not.
+Status: partly fixed. No fix is possible where the inbox's folder has no record, as when it goes back too.
 
 **Found by** the project's own black-box check (the script sources/k9), and by the model that tested operators' tools (operator/11).
 
@@ -12,7 +12,15 @@ Status: partly fixed. No fix is possible if the inbox's folder goes back too, an
 
 **Cost.** The file grows by 22 bytes for each series beyond 32.
 
-**What stays open.** Two histories look alike. In one, the source had reply 1, and the backup is from before it fetched that. In the other, the inbox went back before the source fetched it, the source got another reply 1,
+**The second fix,** for apps. `cursors.json.replies` marks how far each series was kept, and `lastHad` takes such a mark as it takes the store's own `Kept`, only for a reply that the source has forgotten.
+`TestTheFolderRecallsTheRepliesThatASourceHasHadAndForgotten` also checks that a later reply of the same series, which the source never had, still comes.
+
+- A mark is written after its commit, so a missing one only repeats a reply. Another's mark passes for it in at most 4 of 10^9 lookups, and only a source that has forgotten a series causes any.
+- It goes by the series' ID, which only the store and the source know. So the file alone, or with a stream's ID, shows nothing new. With an older copy of the store it shows which of that copy's replies were taken since, as the present store does.
+- One mark of the stream's highest kept number would need no reads, but would skip a rival reply that this folder never heard of.
+- The tags come from the trail, whose last 8 are in the stream's record. Each confirmation costs one unsynced write and about 30 bytes of news. One that passes more than the last 8 reads the trail's pages, and fails if one is damaged.
+
+**What stays open,** where the folder has no mark: it went back too, its process was down, or an earlier release took the confirmation. Two histories look alike. In one, the source had reply 1, and the backup is from before it fetched that. In the other, the inbox went back before the source fetched it, the source got another reply 1,
 and the inbox has now returned to the first copy. The store is the same in both, byte for byte. Only the source's memory of that one series differs.
 
 - A state from before version 3 never recorded it, so the script operator/11 still shows the repeat.
@@ -22,6 +30,3 @@ There the reply is repeated, with the warning `RepliesMayRepeat`, since the othe
 
 **Tried or rejected.** A Bloom filter would bound the state, but each false match would skip a reply. Packing the state tighter gives about 200 series for a new format, and only moves the limit.
 Carrying a series on through a restart needs proof that the store is no copy, and a snapshot of a disk leaves none.
-
-**Left to try.** The two histories leave the same store, but not the same folder. `cursors.json.replies` could mark how far each series was kept, and `lastHad` could take such a mark as it takes the store's own `Kept`.
-That was not built. It needs the tag of every series that a confirmation passes, which is a further read of the store for each one, and a wrong mark would skip a reply where today one is repeated with a warning.

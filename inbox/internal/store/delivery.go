@@ -130,6 +130,7 @@ func (t *txn) keep(s *stream, kept uint64) {
 	}
 	first := s.Kept + 1
 	s.Kept = kept
+	t.tellKept(s, first)
 	for number := first; number <= min(kept, s.Dismissed) && s.Received.Bytes > 0; number++ {
 		if record, held := t.reply(s, number); held && !record.File {
 			t.withdraw(s, number)

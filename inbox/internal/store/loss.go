@@ -32,7 +32,7 @@ func (t *txn) lastHad(s *stream, batch Batch) (had message.Position) {
 		}
 		reply := t.replyPosition(s, middle)
 		oneSideForgot := reply.Number <= batch.Recall.Forgotten || reply.Hash == message.Hash{}
-		if batch.Recall.Has(reply) || oneSideForgot && reply.Number <= s.Kept {
+		if batch.Recall.Has(reply) || oneSideForgot && (reply.Number <= s.Kept || t.numbers.wasKept(reply)) {
 			had = reply
 		} else {
 			most = reply.Number - 1

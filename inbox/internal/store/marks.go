@@ -31,6 +31,8 @@ const (
 	markHighestFetched markKind = "highest fetched" // the same, of its fetched files
 	markReused         markKind = "reused"          // how often a reply has taken another's number
 	markFirstReused    markKind = "first reused"    // the lowest such number
+
+	markKept markKind = "kept" // of a series in place of a stream: the last of its replies that the source has had
 )
 
 // markName is a short digest of what a mark is about.

@@ -63,7 +63,7 @@ func TestProcessesOfOneFolderCountAReusedNumberOnce(t *testing.T) {
 	for reply := range uint32(2) {
 		var marks []replyMark
 		for number := range uint64(count) {
-			marks = append(marks, replyMark{false, id, number + 1, reply, 0})
+			marks = append(marks, replyMark{stream: id, number: number + 1, reply: reply})
 		}
 		testkit.Must(0, together(len(files), func(i int) error { files[i].record(marks); return nil }))
 	}
@@ -91,7 +91,7 @@ func TestAReplyThatIsPostedAgainToAnEmptyStoreIsNotLost(t *testing.T) {
 }
 
 func FuzzMarks(f *testing.F) {
-	f.Add(numberNotices([]replyMark{{true, newSource(1).id, 2, 3, 4}})[0].text)
+	f.Add(numberNotices([]replyMark{{true, false, newSource(1).id, 2, 3, 4}})[0].text)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		for _, mark := range marksOf(notice{text: text}) {
 			if bucket := mark.name().bucket; bucket < 0 || bucket >= markBuckets {

@@ -22,6 +22,7 @@ const PresentReply = "(present)"
 // replyMark is a mark of one number of a stream.
 type replyMark struct {
 	fetched bool // it says that the source has the reply's file
+	kept    bool // it is a keptMark
 	stream  message.StreamID
 	number  uint64
 	reply   uint32
@@ -38,7 +39,7 @@ func (r replyMark) name() markName {
 // markOf takes a reply that is posted again under its key for the same reply.
 func markOf(id message.StreamID, number uint64, reply replyRecord) replyMark {
 	own := cmp.Or(reply.Key, [16]byte(reply.Tag))
-	return replyMark{false, id, number, binary.BigEndian.Uint32(own[12:]), reply.keyMark}
+	return replyMark{stream: id, number: number, reply: binary.BigEndian.Uint32(own[12:]), key: reply.keyMark}
 }
 
 // keyMarkOf still knows a key once the store has started again from empty, and so digests it under another secret.
@@ -60,9 +61,12 @@ func (f *markFile) record(told []replyMark) {
 	f.carryOn(f.write(func(m *openMarks) {
 		addAll := sync.OnceValue(func() error {
 			for _, r := range told {
-				if r.fetched {
+				switch {
+				case r.fetched:
 					m.addFetched(r)
-				} else {
+				case r.kept:
+					m.addKept(r)
+				default:
 					m.addReply(r)
 				}
 			}
@@ -77,8 +81,11 @@ func (f *markFile) record(told []replyMark) {
 
 // reuses reports whether a mark is the first sign that its reply has taken another's number.
 func (m *openMarks) reuses(r replyMark) bool {
+	if r.fetched || r.kept {
+		return false
+	}
 	others := m.values(r.name())
-	return !r.fetched && len(others) > 0 && !slices.Contains(others, r.reply) && !m.knowsKey(r)
+	return len(others) > 0 && !slices.Contains(others, r.reply) && !m.knowsKey(r)
 }
 
 func (m *openMarks) knowsKey(r replyMark) bool {
