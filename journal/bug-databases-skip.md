@@ -1,6 +1,6 @@
 # With several databases, a restore made a reader skip a message
 
-Status: partly fixed; for the rest no fix is possible
+Status: partly fixed. One more attempt failed, and no fix is possible if the other reader came before the backups.
 
 **Found by** the testers of the stores and of PostgreSQL (the scripts stores/01, stores/k4 and postgres/10), and again by the testers of each repair. A saved message was never given to the service, and its next trim deleted it.
 
@@ -50,6 +50,10 @@ The stores, the folder and the service's cursor are now the same in both. The cu
 The same holds if the other reader, or a page that the service lost, came before the backups. Backups by earlier releases and lone databases have no mark, so there it takes no other reader.
 The mark recalls one stretch that a reader leapt by starting from `head`, and a second leap counts as given. A folder that saw nothing of the restore in between is like one that went back, until a process starts whose folder did.
 Without the ledger, two copies' terms can still overlap by chance under a wrong clock, since a cursor has no bits to spare.
+
+**A further attempt,** by another model that checked this argument. The stamp does show that the folder is a copy, so it renumbered whenever a copied folder met messages beyond the mark. `TestKnownBugDatabasesSkip` then passed.
+But a folder that is only moved to another disk, with one message unread and no restore at all, then made a service that keeps a cursor act again on what it had read. So would every restart outside Linux, and a snapshot, which keeps the stamp, would still skip. It was not kept.
+To give new cursors to the unread messages alone would repeat nothing. That needs a shift for each restart, which a Bookmark cannot subtract, and was not built.
 
 **Tests.** `TestAServiceSkipsNothingWhicheverDatabasesAreRestored` and `TestOtherReadersAndLostPagesMakeNoServiceSkip` restore any of up to three databases at random.
 `TestOneReaderOfBareCursorsMisleadsNoOther`, `TestAServiceSkipsNothingIfTheFolderAndAllServersGoBack` and `TestCopiesThatStartAtOneInstantIssueDifferentCursors` fail with the doubts.

@@ -24,12 +24,6 @@ func (t *txn) tellKept(s *stream, first uint64) {
 	}
 }
 
-func (m *openMarks) addKept(r replyMark) {
-	if r.number > m.number(markKept, r.stream) {
-		m.setNumber(markKept, r.stream, r.number)
-	}
-}
-
 // wasKept reports whether the source is known to have had a reply.
 func (f *markFile) wasKept(reply message.Position) (kept bool) {
 	f.carryOn(f.read(func(m *openMarks) { kept = reply.Number <= m.number(markKept, keptMark(reply).stream) }))

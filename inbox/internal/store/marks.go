@@ -132,6 +132,14 @@ func (m *openMarks) setNumber(kind markKind, id message.StreamID, number uint64)
 	m.put(name, uint32(number), func(old mark) bool { return old.Digest == name.digest })
 }
 
+// raise reports whether it has changed a mark, which it does only for a higher number.
+func (m *openMarks) raise(kind markKind, id message.StreamID, number uint64) (raised bool) {
+	if raised = number > m.number(kind, id); raised {
+		m.setNumber(kind, id, number)
+	}
+	return raised
+}
+
 func (m *openMarks) add(name markName, value uint32) {
 	m.put(name, value, func(old mark) bool { return old == mark{name.digest, value} })
 }

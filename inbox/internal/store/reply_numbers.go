@@ -65,7 +65,7 @@ func (f *markFile) record(told []replyMark) {
 				case r.fetched:
 					m.addFetched(r)
 				case r.kept:
-					m.addKept(r)
+					m.raise(markKept, r.stream, r.number)
 				default:
 					m.addReply(r)
 				}
@@ -101,9 +101,7 @@ func (m *openMarks) addReply(r replyMark) {
 			m.add(nameOf(markKey, r.stream, r.number), r.key)
 		}
 	}
-	if r.number > m.number(markHighest, r.stream) {
-		m.setNumber(markHighest, r.stream, r.number)
-	} else if reuses {
+	if !m.raise(markHighest, r.stream, r.number) && reuses {
 		m.setNumber(markReused, r.stream, m.number(markReused, r.stream)+1)
 		m.setNumber(markFirstReused, r.stream, min(r.number, cmp.Or(m.number(markFirstReused, r.stream), r.number)))
 	}
