@@ -13,7 +13,11 @@ import (
 
 // rules numbers the way in which this program makes a document of votes. A program that changes
 // that way takes the next number, and keeps to the old way until a quorum of votes names the new.
-const rules = 3
+const rules = 4
+
+// hastyRules differ from the earlier ones only while a network's first seed is late. Only then does a vote
+// name them, so that no other network has to upgrade its last authorities for them.
+const hastyRules = 4
 
 // ErrLaterRules means that the other authorities make documents in a way that this program does not know.
 var ErrLaterRules = errors.New("a quorum of the authorities runs a later release with new rules; upgrade this one")
@@ -53,11 +57,16 @@ func readAbilities(s *cryptobyte.String, a *Abilities) bool {
 }
 
 func (s *State) checkRules(ballots []ballot) error {
-	later := func(b ballot) []uint32 { return []uint32{min(b.vote.Rules, rules+1)} }
-	if slices.Contains(backed(ballots, s.Quorum(), later), rules+1) {
+	if s.namesRules(ballots, rules+1) {
 		return ErrLaterRules
 	}
 	return nil
+}
+
+// namesRules reports whether a quorum of votes names these rules or later ones.
+func (s *State) namesRules(ballots []ballot, number uint32) bool {
+	named := func(b ballot) []uint32 { return []uint32{min(b.vote.Rules, number)} }
+	return slices.Contains(backed(ballots, s.Quorum(), named), number)
 }
 
 // carryAdditions gives doc and its relays the features and additions that a quorum backs.

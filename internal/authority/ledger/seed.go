@@ -73,14 +73,13 @@ func (d *seedDraw) with(ballots []ballot) *seedDraw {
 
 func (d *seedDraw) overdue(epoch uint64) bool { return epoch >= d.Epoch+seedPatience }
 
-// seed returns the seed once every secret is in. A draw that is overdue makes do with those that it has, if one is surely honest.
-func (d *seedDraw) seed(epoch uint64, faulty int) (seed [32]byte, drawn bool) {
+// seed returns the hash of the secrets that are in, and their number.
+func (d *seedDraw) seed() (seed [32]byte, revealed int) {
 	var secrets []byte
-	revealed := 0
 	for _, commit := range d.Commits {
 		if commit.Secret != nil {
 			secrets, revealed = append(secrets, commit.Secret...), revealed+1
 		}
 	}
-	return sha256.Sum256(secrets), revealed == len(d.Commits) || revealed > faulty && d.overdue(epoch)
+	return sha256.Sum256(secrets), revealed
 }

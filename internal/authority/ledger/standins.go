@@ -22,13 +22,23 @@ type standIns struct {
 	NextWeights map[keys.ID]uint32
 }
 
+// firstIsLate reports whether a network has no seed after the epoch that should have revealed it.
+func (s standIns) firstIsLate(epoch uint64) bool {
+	return s.Seed == [32]byte{} && s.Drawing != nil && epoch > s.Drawing.Epoch
+}
+
 // after returns what follows a bundle of votes, and writes the seed and the weights into their document.
-func (s standIns) after(doc *consensus.Document, ballots []ballot, faulty int) standIns {
+// A draw that is overdue makes do with the secrets that it has, if one is surely honest.
+func (s standIns) after(doc *consensus.Document, ballots []ballot, faulty int, hasty bool) standIns {
 	if s.Drawing != nil {
 		s.Drawing = s.Drawing.with(ballots)
-		if seed, drawn := s.Drawing.seed(doc.Epoch, faulty); drawn {
+		switch seed, revealed := s.Drawing.seed(); {
+		case revealed == len(s.Drawing.Commits) || revealed > faulty && s.Drawing.overdue(doc.Epoch):
 			s = standIns{Seed: seed, Start: doc.Start.UnixMilli(), Weights: s.NextWeights}
-		} else if s.Drawing.overdue(doc.Epoch) {
+		case revealed > faulty && hasty && s.Seed == [32]byte{}:
+			// Without a seed, clients use each document's hash, which a liar can steer freely. This one serves while the draw goes on.
+			s.Seed, s.Weights = seed, s.NextWeights
+		case s.Drawing.overdue(doc.Epoch):
 			s.Drawing, s.NextWeights = nil, nil
 		}
 	}

@@ -130,3 +130,41 @@ func TestANetworkThatHasDoubledDrawsANewSeed(t *testing.T) {
 		t.Errorf("stand-ins have %d of the entries' weight of %d", pools.StandIns.Total(), pools.Entries.Total())
 	}
 }
+
+// The liar holds its secret back, and leaves out an honest vote in every other epoch.
+func TestALiarCannotKeepANetworkWithoutASeed(t *testing.T) {
+	const liar = 3
+	c := newCouncil(4, 6)
+	c.honest.Abilities = OwnAbilities()
+	state, seeds := c.epoch(c.genesis), map[[32]byte]int{}
+	for range 2 * seedPatience {
+		votes := c.ballots(state)[:liar]
+		if state.Latest().Epoch%2 == 1 {
+			votes[0] = c.voteWith(state, liar, seedPart{})
+		}
+		state = c.epochOf(state, votes...)
+		seeds[state.Latest().StandInSeed]++
+	}
+	if without := seeds[[32]byte{}]; without > 1 || len(seeds) > 1+2 || state.Latest().Pools().StandIns.Total() == 0 {
+		t.Errorf("%d epochs had no seed, and there were %d seeds in all", without, len(seeds))
+	}
+}
+
+func TestOnlyALateFirstSeedAsksForTheRulesThatHastenIt(t *testing.T) {
+	c := newCouncil(4, 6)
+	c.honest.Abilities = OwnAbilities()
+	state := c.genesis
+	for range 4 {
+		if vote := testkit.Must(state.open(c.ballots(state)[0])).vote; vote.Rules >= hastyRules {
+			t.Errorf("after epoch %d, a vote would stop the authorities of earlier releases", state.Weights.Epoch)
+		}
+		state = c.epoch(state)
+	}
+	late := c.epoch(c.genesis)
+	late = c.epochOf(late, c.ballots(late)[:3]...)
+	votes := c.ballots(late)[:3]
+	c.honest.Rules = hastyRules - 1
+	if votes[2] = c.ballots(late)[2]; c.epochOf(late, votes...).Latest().StandInSeed != [32]byte{} {
+		t.Error("under a quorum of votes changed the rules")
+	}
+}

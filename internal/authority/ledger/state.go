@@ -194,7 +194,7 @@ func (s *State) decide(ballots []ballot) (*State, error) {
 	}
 	next.unsigned.Prekeys = agreedPrekeys(ballots, consensus.Faulty(len(s.Terms.Members)))
 	s.carryAdditions(next.unsigned, next.Relays, ballots)
-	next.standIns = s.standIns.after(next.unsigned, ballots, consensus.Faulty(len(s.Terms.Members)))
+	next.standIns = s.standIns.after(next.unsigned, ballots, consensus.Faulty(len(s.Terms.Members)), s.namesRules(ballots, hastyRules))
 	next.unsigned.Handovers = s.handovers()
 	next.handover = s.nextHandover(next.unsigned, next.Terms.Members, ballots)
 	if next.handover != nil {
