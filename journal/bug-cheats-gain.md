@@ -8,7 +8,12 @@ Status: open
 
 **Does it break a promise?** Yes: the brief says that a claim of capacity must attract no circuits.
 
-**Why it stays.** A relay that has capacity whenever it is measured looks like one that always has it, until circuits fail. The review of the causes sees no fix, and none was tried.
+**Why it stays.** A relay that has capacity whenever it is measured looks like one that always has it, until circuits fail. The review of the causes sees no fix. Two were then tried in the simulator, on one seed, and undone.
+
+| Change | Peak gain, from 2.47 | Against |
+| --- | --- | --- |
+| Service margins of 5 and 1 points, for 20 and 5 | 2.47 | The peak comes in the cheat's first epoch, before any probe. Its gain only falls sooner. |
+| A newcomer starts with 10% of its weight, for 21% | 2.43 | The cheat grows to the same peak four epochs later, since nothing fails until then. An honest newcomer takes 12 epochs, and fails `TestANewcomerIsNeverOverloaded`. |
 
 In a founding without witnesses, a hundred identities on one host that confirm each other's padding and deny the rest's look exactly like a hundred honest relays among a few liars. Only a trusted party tells them apart, which is what a witness is.
 A public network must name some. A private one admits only hosts at private addresses until it does, and `authority found` says what such a network trusts.

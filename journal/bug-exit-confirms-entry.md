@@ -6,7 +6,7 @@ The journal of vouching admitted it. An exit tells a middle that its part is spe
 
 **Cause.** The mark says that a leg's sender has lately sent few builds, and the exit can change that for one sender.
 
-**Why it stays.** We weighed five changes, and built none.
+**Why it stays.** We weighed five changes, and later built the first. With every build vouched for, the mark says nothing and the test passes. But all four tests of `passed_on_test.go` then fail, and 92 of their 160 dials fail or take over a second. That breaks the promise that one peer shuts nobody out, so it was undone.
 
 | Change | Against |
 | --- | --- |

@@ -21,3 +21,6 @@ To try on for ever would hang every app that waits on a mistyped address without
 
 **Checked again, and not built.** The waiting calls could return `ErrWrongInbox` while the stream tries on. The same two exits would then still have the user told that the address is wrong, which is all the harm there is.
 It would add new harm: a mistyped address would be shown to one exit after another, and an app that waits on `Done` would hang. The source has no evidence but the exits' word, so any rule that reports a mistyped key in bounded time also believes that many lies.
+
+**An attempt in code.** We let no exit's word end any stream. The test above then passed, and `Status` named the wrong key. But a mistyped key is never listed, so its stream no longer ended, and `TestAWrongKeyThroughEveryExitEndsANewStream` failed.
+A program that follows the manual, and waits without a deadline or on `Done`, would hang on a typing mistake. That is far likelier than two hostile exits and an unlisted inbox, so it was undone.

@@ -8,7 +8,8 @@ Status: open
 
 **Does it break a promise?** Yes: that deleted text is gone, and that a network file stays good.
 
-**Why it stays.** No fix was tried. The last two are inherent. Turning early data off by default would close the first, at a round trip for each cold message.
+**Why it stays.** The last two are inherent. We turned early data off, which closes the first, and undid that. It breaks the manual's promise that a first message and its reply take one round trip, and `TestRacesWithEarlyDataLoseNothingAndSaveARoundTrip` fails.
+Anything sent before the inbox has answered can be sealed only to a key that the inbox already holds, so ending this without the round trip takes single-use or puncturable keys, which is a new protocol. An app that prefers secrecy sets `NoEarlyData`.
 
 For the retired keys, a new client sees the same in two histories: the founders are still in charge, or a thief of a quorum of their keys signs on. Asking more entries does not settle it, since the thief can sign a rival handover too.
 An end date in the network file would, but would lock out every source whose file is old. The manual has an outgoing authority destroy its key, and the file renewed.
