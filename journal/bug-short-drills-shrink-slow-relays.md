@@ -1,6 +1,6 @@
 # With a short `probe_length`, a slow relay's capacity falls
 
-Status: open
+Status: partly fixed
 
 **Found by** the tester of the operator's tools. With drills of 150 ms, relays of 1 Mbit/s were founded at about half of their line and went on falling, even after `bandwidth` was raised. At the default of 1 s they held.
 
@@ -18,4 +18,19 @@ since the next size is 1.2 times the result. Fast relays lost a part too, but ke
 
 The count itself has to last many naps, as it does at the default. Counting a pair as whole if it lacks one nap's padding would give cheats that much too.
 
-**Test.** A script of that tester shows it on real processes. `TestKnownBugShortDrillsShrinkSlowRelays` shows how a quarter that is lost in every drill compounds.
+**Fix of the compounding.** A size no longer falls for a shortfall that 80 ms of lateness explains, up to two thirds of a drill. The rule raises no size and no reading. From 480 ms on, the usual margin is larger, so the default is unchanged.
+
+These are the slow relays' capacities in kbit/s, at 150 ms. Each is one run, with four slow relays, three of 20 Mbit/s and one authority on a single core, beside busy loops.
+
+| Case | At the founding | After 25 epochs |
+| --- | --- | --- |
+| 3 Mbit/s and three loops, before | 2,685 to 2,736 | 250 to 1,032 |
+| The same, now | 2,650 to 2,748 | 1,545 to 1,756 |
+| 1 Mbit/s and one loop, before | 289 to 331 | 250 to 260 |
+| The same, now | 372 to 425 | 250 |
+
+**Cost.** With short drills, a relay whose line has shrunk is still asked for up to three times that line. Its capacity follows the line as before. By arithmetic, cheats that hold a part *x* of the witnesses can keep 1/(1 − 3*x*) times their line, if they once proved that much.
+
+**What stays open.** Readings are still too low. A relay that loses more than the allowance, as those of 1 Mbit/s seem to, still falls to the least capacity.
+
+**Tests.** `TestWhatAShortDrillLosesDoesNotCompound` counted 2 to 3% of the line without the fix. `TestShortDrillsStillFindALineThatHasShrunk` guards the other side. `TestKnownBugShortDrillsShrinkSlowRelays` now loses 70% of each drill.

@@ -20,6 +20,6 @@ The liar can choose only which of the committed secrets count, and users meet tw
 
 This changes how a document is made, so it is number 4 of the rules. Votes name that number only while a first seed is late, and only in that case must the authorities that run an earlier release upgrade.
 Liars can hold the old rules in place while they propose, or while an honest authority is down. They can also still put off every finished seed by 24 epochs, and choose between two, which `TestKnownBugLiarsPutOffTheSeed` shows in part. Ending that takes verifiable secret sharing.
-The change was tested on the ledger's rules, and not with a lying process.
+On real processes, one of four authorities was killed after the first epoch. The seed came in the third epoch in three runs and in the second in one, and the killed authority caught up later. Before the change there was none by the fourth. No lying process was tried.
 
 **Test.** `TestKnownBugSteeringRemains`, in which one entry gains 3 draws in 27 runs. With a patience of 1 s all 27 failed, which showed only that an honest detour takes longer.

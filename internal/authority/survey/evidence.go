@@ -3,6 +3,7 @@ package survey
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lanternpost/internal/authority/weights"
 )
@@ -18,6 +19,8 @@ const (
 	climbMargin, leap, nearlyUsual, fade = 1.4, 1.1, 0.9, 0.9995
 	// A relay that is silent keeps this part of its size.
 	silenceKeeps = 0.75
+	// Late starts and a busy machine's naps may cost a pair this much of a drill, but are never blamed for more than mostSlipped of it.
+	slip, mostSlipped = 80 * time.Millisecond, 2.0 / 3
 )
 
 // finding is what one drill showed of one relay, in kbit/s.
@@ -139,6 +142,13 @@ func (c *capacity) note(f finding, afresh bool) {
 	}
 }
 
+// holdSize keeps a size whose shortfall may be only the slip. A short drill loses more to that than the margin
+// makes up, whatever its size, so each smaller size would bring a smaller reading. This never raises a size.
+func (c *capacity) holdSize(sizeKbit uint32, length time.Duration) {
+	through := 1 - min(slip.Seconds()/length.Seconds(), mostSlipped)
+	c.earned = max(c.earned, min(float64(sizeKbit), c.readings.level()/through))
+}
+
 // usual returns the median of a figure among the witnesses that took part, by their sizes.
 func (d *Drill) usual(findings []finding, figure func(call int) float64) float64 {
 	fills := []fill{{part: 1}}
@@ -174,6 +184,8 @@ func (s *Survey) RecordDrill(d *Drill, counts []Count) {
 			r.readings, r.peaked = steadyAt(float64(line.CapacityKbit)), true // this authority has restarted
 		}
 		r.readings.away = max(0, r.readings.away-1)
-		r.note(f, false)
+		if r.note(f, false); f.proved > 0 {
+			r.holdSize(call.SizeKbit, s.config.ProbeLength)
+		}
 	}
 }
