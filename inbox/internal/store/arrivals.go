@@ -1,10 +1,8 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"lanternpost/internal/base/kv"
 )
@@ -12,13 +10,21 @@ import (
 // arrivals says where a stream's Kept misleads about what its source has. That passes a file as
 // soon as the source has its name, and a deleted reply as soon as the source has word of that.
 type arrivals struct {
-	Lacked  numberSet // files that are yet to be fetched, and replies that were deleted before they were taken
-	Fetched numberSet // files that are, though Kept has yet to pass them
+	Lacked  runs[uint64] // files that are yet to be fetched, and replies that were deleted before they were taken
+	Fetched runs[uint64] // files that are, though Kept has yet to pass them
 }
 
 func (a *arrivals) fields(c *codec) {
-	a.Lacked.fields(c)
-	a.Fetched.fields(c)
+	for _, s := range []*runs[uint64]{&a.Lacked, &a.Fetched} {
+		count := uint64(len(*s))
+		if numbers(c, &count); c.reading {
+			c.damaged = c.damaged || count > remembered
+			*s = make(runs[uint64], min(count, remembered))
+		}
+		for i := range *s {
+			numbers(c, &(*s)[i][0], &(*s)[i][1])
+		}
+	}
 }
 
 // taken reports whether the source has a reply.
@@ -31,19 +37,21 @@ func (a arrivals) count(kept uint64) uint64 {
 	return kept - a.Lacked.countTo(kept) + a.Fetched.countTo(1<<63) - a.Fetched.countTo(kept)
 }
 
+func (a *arrivals) lack(number uint64) { a.Lacked.add(number, number) }
+
 func (a *arrivals) fetched(number uint64) {
-	a.Lacked.remove(number)
-	a.Fetched.add(number)
+	a.Lacked.cut(number, number)
+	a.Fetched.add(number, number)
 }
 
 // bound keeps each set to as many runs as a trail has items. It forgets the oldest, and in
 // such a way that no reply counts as taken that was not.
 func (a *arrivals) bound(kept uint64) {
 	if len(a.Lacked) > remembered {
-		a.Lacked[1].first = a.Lacked[0].first
+		a.Lacked[1][0] = a.Lacked[0][0]
 		a.Lacked = a.Lacked[1:]
 	}
-	for len(a.Fetched) > remembered || len(a.Fetched) > 0 && a.Fetched[0].last <= kept {
+	for len(a.Fetched) > remembered || len(a.Fetched) > 0 && a.Fetched[0][1] <= kept {
 		a.Fetched = a.Fetched[1:]
 	}
 }
@@ -76,7 +84,7 @@ func (t *txn) changeArrivals(s *stream, change func(*arrivals)) {
 // lackUnlessKept notes a reply that an earlier release has deleted. Of one that Kept has passed, nothing says which came first.
 func (t *txn) lackUnlessKept(s *stream, number uint64) {
 	if number > s.Kept && !t.arrivals(s).Fetched.has(number) {
-		t.changeArrivals(s, func(a *arrivals) { a.Lacked.add(number) })
+		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
 	}
 }
 
@@ -126,66 +134,8 @@ func (s *shard) listUnfetched(ctx context.Context) error {
 		}
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
 			if record, _ := t.reply(stream, lastNumber(pair.Key)); unfetched(record) {
-				t.changeArrivals(stream, func(a *arrivals) { a.Lacked.add(lastNumber(pair.Key)) })
+				t.changeArrivals(stream, func(a *arrivals) { a.lack(lastNumber(pair.Key)) })
 			}
 		}), nil
 	})
-}
-
-// numberSet holds numbers as runs, which are in order and do not touch.
-type numberSet []numberRun
-
-type numberRun struct{ first, last uint64 }
-
-func (s *numberSet) fields(c *codec) {
-	count := uint64(len(*s))
-	if numbers(c, &count); c.reading {
-		c.damaged = c.damaged || count > remembered
-		*s = make(numberSet, min(count, remembered))
-	}
-	for i := range *s {
-		numbers(c, &(*s)[i].first, &(*s)[i].last)
-	}
-}
-
-// find returns the place of the run that has a number, or else of the next.
-func (s numberSet) find(number uint64) (place int, found bool) {
-	place, _ = slices.BinarySearchFunc(s, number, func(run numberRun, number uint64) int { return cmp.Compare(run.last, number) })
-	return place, place < len(s) && s[place].first <= number
-}
-
-func (s numberSet) has(number uint64) bool {
-	_, found := s.find(number)
-	return found
-}
-
-func (s numberSet) countTo(last uint64) (count uint64) {
-	for _, run := range s {
-		if run.first <= last {
-			count += min(run.last, last) - run.first + 1
-		}
-	}
-	return count
-}
-
-func (s *numberSet) add(number uint64) {
-	from, found := s.find(number)
-	if found {
-		return
-	}
-	run, to := numberRun{number, number}, from
-	if to < len(*s) && (*s)[to].first == number+1 {
-		run.last, to = (*s)[to].last, to+1
-	}
-	if from > 0 && (*s)[from-1].last == number-1 {
-		run.first, from = (*s)[from-1].first, from-1
-	}
-	*s = slices.Replace(*s, from, to, run)
-}
-
-func (s *numberSet) remove(number uint64) {
-	if place, found := s.find(number); found {
-		rest := []numberRun{{(*s)[place].first, number - 1}, {number + 1, (*s)[place].last}}
-		*s = slices.Replace(*s, place, place+1, slices.DeleteFunc(rest, func(run numberRun) bool { return run.first > run.last })...)
-	}
 }

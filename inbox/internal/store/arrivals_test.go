@@ -73,7 +73,7 @@ func TestArrivalsStayBoundedAndNeverOverstate(t *testing.T) {
 	const last = 6 * remembered
 	var a arrivals
 	for number := uint64(2); number <= last; number += 2 {
-		a.Lacked.add(number)
+		a.lack(number)
 		a.bound(last)
 	}
 	a = testkit.Must(decode[arrivals](encode(&a)))

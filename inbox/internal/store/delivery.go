@@ -179,7 +179,7 @@ func (t *txn) withdraw(s *stream, number uint64) {
 	}
 	taken := record.taken(number, s.Kept)
 	if !taken {
-		t.changeArrivals(s, func(a *arrivals) { a.Lacked.add(number) })
+		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
 	}
 	if record.inPieces() {
 		t.release(record.content)

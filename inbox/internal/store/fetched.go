@@ -44,7 +44,7 @@ func (t *txn) restoreFetched(s *stream) {
 			return
 		}
 		for _, run := range slices.Backward(slices.Clone(t.arrivals(s).Lacked)) {
-			for number := min(run.last, highest); number >= max(run.first, 1) && left > 0; number, left = number-1, left-1 {
+			for number := min(run[1], highest); number >= max(run[0], 1) && left > 0; number, left = number-1, left-1 {
 				fetched := m.values(nameOf(markFetched, s.id, number))
 				if len(fetched) == 0 {
 					continue

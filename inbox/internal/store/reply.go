@@ -109,7 +109,7 @@ func (t *txn) addReply(s *stream, record replyRecord, asked request) uint64 {
 	record.KeyPlace = t.addKey(s, record.Key, keyRecord{Number: number, request: asked})
 	t.save(replyKey(s.alias, number), &record)
 	if record.File {
-		t.changeArrivals(s, func(a *arrivals) { a.Lacked.add(number) })
+		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
 	}
 	t.announce(noticeReply, s, number)
 	t.tellNumber(s, number, record)

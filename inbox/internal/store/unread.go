@@ -68,7 +68,7 @@ func (u *unread) change(apply func() (write bool)) {
 		return
 	}
 	u.Unseen.cut(1, u.Paged)
-	u.Deleted, u.Unseen = u.Deleted.newest(), u.Unseen.newest()
+	u.Deleted, u.Unseen = u.Deleted.last(maxDeletions), u.Unseen.last(maxDeletions)
 	text, _ := json.Marshal(u.unreadRecord) // it has only numbers and flags
 	if err := config.WriteSecret(u.path, text); err != nil {
 		u.logger.Warn("the record of unread deletions cannot be kept, so after a restore the service may have to read from 0", "error", errors.Join(err, os.Remove(u.path)))
@@ -153,38 +153,5 @@ func (u *unread) notePage(after Cursor, page []Entry) {
 
 func byCursor(e Entry, c Cursor) int { return cmp.Compare(e.Cursor, c) }
 
-// stretches are the first and last cursors of spans that do not touch, in order.
-type stretches [][2]Cursor
-
-// overlapping returns where those are that have a cursor from one to another.
-func (s stretches) overlapping(from, to Cursor) (first, end int) {
-	first, _ = slices.BinarySearchFunc(s, from, func(part [2]Cursor, c Cursor) int { return cmp.Compare(part[1], c) })
-	end, _ = slices.BinarySearchFunc(s, to+1, func(part [2]Cursor, c Cursor) int { return cmp.Compare(part[0], c) })
-	return first, end
-}
-
-func (s stretches) newest() stretches { return s[max(0, len(s)-maxDeletions):] }
-
-func (s stretches) has(cursor Cursor) bool {
-	first, end := s.overlapping(cursor, cursor)
-	return first < end
-}
-
-func (s *stretches) add(from, to Cursor) {
-	first, end := s.overlapping(from-1, to+1)
-	if first < end {
-		from, to = min(from, (*s)[first][0]), max(to, (*s)[end-1][1])
-	}
-	*s = slices.Replace(*s, first, end, [2]Cursor{from, to})
-}
-
-// cut takes some cursors out, and reports whether it had any.
-func (s *stretches) cut(from, to Cursor) bool {
-	first, end := s.overlapping(from, to)
-	if first >= end || from > to {
-		return false
-	}
-	rests := stretches{{(*s)[first][0], from - 1}, {to + 1, (*s)[end-1][1]}}
-	*s = slices.Replace(*s, first, end, slices.DeleteFunc(rests, func(part [2]Cursor) bool { return part[0] > part[1] })...)
-	return true
-}
+// stretches are spans of cursors.
+type stretches = runs[Cursor]

@@ -303,7 +303,7 @@ func (t *txn) moveReply(s *stream, number uint64, old replyRecordV2, tail []byte
 	t.count(&s.Received, record.cost())
 	t.save(replyKey(s.alias, number), &record)
 	if record.File && !record.taken(number, s.Kept) {
-		t.changeArrivals(s, func(a *arrivals) { a.Lacked.add(number) })
+		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
 	}
 	if old.Unwanted {
 		t.dismiss(s, number)
