@@ -20,3 +20,6 @@ Each other remedy that we weighed breaks a rule that a test holds, so none was b
 - Nobody sends anything on an idle stream's path, so nobody notices its exit's death. Only more heartbeats would.
 
 **Test.** `TestKnownBugSlowFailover` shows the second.
+
+**Two crashed beacons.** The model that tested the last changes to circuits killed 6 of 10 entries, and 5 of 30 users stood still for about 30 s. With 5 of 10 dead, one did for 93 s. A new pair is drawn only after `beaconLife`, even if both beacons have refused, and may repeat them.
+No fix was tried, for lack of time, and no test in the repository shows this case. A quicker draw needs a bound, since a network can feign refusals to see more beacons.

@@ -55,12 +55,15 @@ func (s lateSocket) Write(batch []udp.Datagram) {
 // The interfaces exist only in a namespace of the test's own, and lead nowhere.
 func TestARouteThatChangesAfterTheLastLookTakesNoDatagram(t *testing.T) {
 	const entry4, entry6 = "192.0.2.7:443", "[2001:db8::7]:443"
+	const split4, split6 = "route add 192.0.2.7 dev cell", "route add 2001:db8::7 dev cell"
 	for name, test := range map[string]struct{ entry, move, next string }{
 		"another interface":         {entry4, "route add default dev cell metric 1", "cell"},
 		"another interface, IPv6":   {entry6, "route add ::/0 dev cell metric 1", "cell"},
 		"the first goes down":       {entry4, "link set wifi down", "cell"},
 		"the first goes down, IPv6": {entry6, "link set wifi down", "cell"},
 		"a rule, as of a VPN":       {entry4, "route add default dev cell table 9\nrule add lookup 9", "cell"},
+		"for one entry":             {entry4, split4, "cell"},
+		"for one entry, IPv6":       {entry6, split6, "cell"},
 		"another address":           {entry4, "addr add 10.0.0.2/24 dev wifi\naddr del 192.168.7.2/24 dev wifi", "wifi"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -95,7 +98,12 @@ route add ::/0 dev cell metric 20`)
 				s.Write([]udp.Datagram{{Addr: netip.MustParseAddrPort(test.entry), Data: payload}})
 				return taps[name](payload)
 			}
-			first := s.LocalAddr()
+			first, notice := s.LocalAddr(), sourceLife
+			if test.move == split4 || test.move == split6 { // the looks go to another entry, whose route stays
+				other := netip.AddrPortFrom(netip.MustParseAddrPort(test.entry).Addr().Next(), 443)
+				s.Write([]udp.Datagram{{Addr: other, Data: []byte("another id")}})
+				notice = pinLife
+			}
 			if !reaches("wifi") {
 				t.Fatal("the first network has seen nothing")
 			}
@@ -104,7 +112,9 @@ route add ::/0 dev cell metric 20`)
 				t.Error("the new network has seen a datagram from the old port")
 			}
 			before = func() {}
-			time.Sleep(sourceLife)
+			if time.Sleep(notice); notice == pinLife && reaches(test.next) && s.LocalAddr() == first {
+				t.Error("once its pin was over, the entry has been sent a datagram from the old port")
+			}
 			if !reaches(test.next) || s.LocalAddr() == first {
 				t.Error("the next datagram has not gone to the new network from a new port")
 			}

@@ -68,7 +68,7 @@ func (w *networkWatch) changed(now time.Time, life time.Duration) (changed bool)
 	if pause < life {
 		return false
 	}
-	w.checkedAt = now
+	w.checkedAt, changed = now, w.pins.rerouted
 	for _, witness := range w.witnesses {
 		changed = changed || witness.to.IsValid() && (pause > w.longestPause || w.sourceTo(witness.to) != witness.source)
 	}
