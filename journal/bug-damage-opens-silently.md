@@ -17,11 +17,11 @@ An earlier release keeps no witness. If its newest log has the trailer of a clea
 **The last write of an earlier release that crashed.** Damage there still passed for a torn write, and a missing log went unnoticed. But a kill only cuts a file short. So the rest must now be the right start of a record,
 with a length that the checksum does not contradict, and a store needs a log (`TestDamageToTheLastWriteOfAnEarlierReleaseIsRefused`, `TestNoStartOfAFileIsTakenForDamage`).
 A store's first log has shorter headers, which the search for a later record did not know, so there any damage passed (`TestDamageToTheFirstLogOfAnEarlierReleaseIsRefused`).
-The cost is that a write which a power cut garbled with anything but zeros is refused too, until the operator cuts it off.
+The cost is that a write which a power cut garbled just before the upgrade is refused too, until the operator cuts it off.
 A file that something else has cut short has the very bytes that a kill leaves. Such a store opens, and says so in the log (`TestAStoreThatMayHaveBeenCutShortSaysSo`).
 
 **What failed.** The first fix did not sync the witness. The tester of the fix cut the power, changed one bit, and got 5 of 7 saved messages. It also opened a killed store of each release silently with one bit changed.
 A count of commits, which was the first proposal, passes when the manifest is damaged and the log is whole.
 
 **What real crashes leave.** The tester of that fix killed the three releases under load 390 times, and each store opened whole. Of 1,473 power cuts on ext4, five left a log that was refused. The two that were looked at ended in zeros.
-Such a store [now opens, and logs an error](bug-power-cut-called-damage.md).
+Zeros could as well hide writes that were acknowledged, so that stays. But the error sent the operator to a backup, which loses more. It now names this cause, and the manual's steps lost nothing.

@@ -13,4 +13,7 @@ With a clock that was 15 minutes ahead, every file that took 25 s to post was re
 
 **Test.** `TestOneProcessesWrongClockMakesNoMessageEarlyOrLate` and `TestTheClockIsTheServers`.
 
+**Found by the tester of that fix,** a model. The server's clock was behind for 45 s, while one process was paused or between two sweeps. It never saw the jump, and deleted what the other had dated meanwhile.
+A process that sees the dates go back now records how far in a row that all read (`TestAProcessThatMissedTheServersWrongClockDeletesNothingEarly`). What no process's sweep has seen stays uncovered, and sweeps are 20 s further apart for each further process.
+
 **Cost.** On PostgreSQL a message's time is the server's, so that is the clock to keep right. Processes of an earlier release still go by their own.

@@ -12,7 +12,7 @@ Status: partly fixed
 
 **Cost.** With a retention and many replies, up to a twentieth of the time goes to reading them.
 
-**What stays.** With neither a synchronised clock nor a second one, time between boots is not counted, and nor is any stop outside Linux: `TestKnownBugRetentionLate`. No fix is possible there, since a year off and a clock that starts a year ahead look alike, and deleting cannot be undone.
+**What stays.** Without a synchronised clock, time between boots is not counted, and nor is any stop outside Linux: `TestKnownBugRetentionLate`. No fix is possible there, since a year off and a clock that starts a year ahead look alike, and deleting cannot be undone.
 A reply can be late by about twenty times as long as it takes to read all replies.
 
 **Found by the tester of that fix.** A stop that was in doubt aged only while the machine ran. So after one month off, a machine that was on briefly each day kept a message for a week and more with a retention of two days, though its clock was synchronised.
@@ -27,8 +27,8 @@ A machine that is on for a third of each day keeps messages up to three times as
 Now the process forks once, and the copy asks first. If the copy lives, the inbox asks too (`TestTheClockIsAskedAboutUnlessAFilterWouldKillForThat`).
 The copy makes three raw calls and dumps no core. Running the program again would be plainer, but the inbox is also a library in other people's programs. Under a filter that kills, the system's log gets one line about that copy.
 
-**A second clock.** On PostgreSQL the [dates are the server's](bug-processes-keep-own-clocks.md). If the server has run on while the inbox's machine booted, the two are different machines.
-Then the lesser of their two measures of the stop counts at once, so both clocks would have to leap ahead (`TestTimeSpentOffCountsIfTheServerHasSeenItToo`, `TestAServerOnTheSameMachineIsNoSecondClock`).
+**A second clock, tried and undone.** On PostgreSQL the [dates are the server's](bug-processes-keep-own-clocks.md). If the server had run on while the inbox's machine booted, ddcae425 took them for two machines, and believed a stop that both had seen.
+But the last reading may be of another machine or container, and the new process may share the server's clock. The tester of that fix so had one wrong clock delete a message of 13 s (`TestAProcessThatStartsUnderTheServersWrongClockDeletesNothingEarly`).
 
 **Witnesses that do not serve.** An inbox has no network file, so it cannot check a consensus, and anyone can pose as an exit or a source. The hardware clock is where a boot's clock comes from.
 A clock that is a year ahead runs on as steadily as a right one. So an embedded store on a machine with no time server has one witness, and is late rather than early.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"math"
 	"slices"
@@ -31,21 +30,12 @@ type Boot struct {
 // The clock is the one that dates things, which follows a jump back only gradually. What it dates while it
 // is behind seems too old once it is put right, so no jump back makes up for a later one ahead.
 //
-// Time between boots looks like a jump, and counts as one unless the clock is synchronised both before and after,
-// or a second clock has seen it too.
+// Time between boots looks like a jump, and counts as one unless the clock is synchronised both before and after.
 type ageing struct {
 	Boot  Boot
 	Wall  int64  // the date that was given at that reading
 	Jumps []jump // the oldest first
 	Sure  bool   // that date was a synchronised clock's
-	Check crossCheck
-}
-
-// crossCheck is the machine's clock, where a database's server gives the dates. If the server runs on
-// through a boot of the machine, then the two clocks are not the same one.
-type crossCheck struct {
-	Run     [16]byte // the server's, or zero
-	Machine int64
 }
 
 type jump struct {
@@ -71,26 +61,20 @@ func (a *ageing) fields(c *codec) {
 			c.flags(&a.Jumps[i].Off)
 		}
 	}
-	if c.reading && len(c.data) > 0 || a.Check != (crossCheck{}) {
-		c.array(a.Check.Run[:])
-		numbers(c, &a.Check.Machine)
-	}
 	if lag > 0 {
 		a.Jumps = append(a.Jumps, jump{By: lag})
 	}
 }
 
 // at returns what is known after another reading.
-func (a ageing) at(boot Boot, wall time.Time, sure bool, check crossCheck, retention time.Duration) ageing {
-	next := ageing{Boot: boot, Wall: wall.UnixMilli(), Sure: sure, Check: check}
+func (a ageing) at(boot Boot, wall time.Time, sure bool, retention time.Duration) ageing {
+	next := ageing{Boot: boot, Wall: wall.UnixMilli(), Sure: sure}
 	moved, elapsed := time.UnixMilli(next.Wall).Sub(time.UnixMilli(a.Wall)), time.Duration(0)
 	sameBoot := boot.ID == a.Boot.ID && boot.Up >= a.Boot.Up
 	if sameBoot {
 		elapsed = boot.Up - a.Boot.Up
-	} else if check.Run == a.Check.Run { // and if neither reading has a check, no time has passed by it
-		elapsed = max(0, min(moved, time.UnixMilli(check.Machine).Sub(time.UnixMilli(a.Check.Machine))))
+		moved -= elapsed
 	}
-	moved -= elapsed
 	for _, j := range a.Jumps {
 		if j.Off && moved < 0 { // a clock that is set back first takes back what may be believed later
 			back := min(j.By, -moved)
@@ -135,8 +119,47 @@ func (a ageing) now() time.Time {
 	return time.UnixMilli(a.Wall).Add(-doubted)
 }
 
+// setBack returns how far the dates have gone back, in all the jumps that still count.
+func (a ageing) setBack() (back time.Duration) {
+	for _, j := range a.Jumps {
+		back += max(0, -j.By)
+	}
+	return back
+}
+
+// backdating tells a database's other processes of a clock that was behind, since they may have missed all of that.
+type backdating struct {
+	By    time.Duration
+	Until int64 // what was saved later is not affected
+}
+
+func (b *backdating) fields(c *codec) {
+	numbers(c, &b.By)
+	numbers(c, &b.Until)
+}
+
+// shareBackdating records what a process has seen between two readings, and returns how much more others have.
+func (s *shard) shareBackdating(t *txn, last, next ageing) (missed time.Duration) {
+	if _, shared := s.db.(kv.Timekeeper); !shared {
+		return 0
+	}
+	row := append(in(tableAgeing), 'b')
+	known, _ := load[backdating](t, row)
+	if next.now().Sub(time.UnixMilli(known.Until)) >= s.Retention {
+		known = backdating{}
+	}
+	seen := next.setBack()
+	if seen > last.setBack() {
+		if known = (backdating{max(known.By, seen), max(known.Until, next.Wall+seen.Milliseconds())}); t.hasRoom(0) {
+			t.save(row, &known)
+		}
+	}
+	return max(0, known.By-seen)
+}
+
 // age takes a reading, and keeps it for the next process. It does so without a retention too, since one may be set later.
-func (s *shard) age(t *txn) ageing {
+// It also returns the time by which ages are judged.
+func (s *shard) age(t *txn) (ageing, time.Time) {
 	last := s.sweeper.ageing
 	if last.Wall == 0 {
 		last = t.savedAgeing()
@@ -145,26 +168,15 @@ func (s *shard) age(t *txn) ageing {
 		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli(), Sure: true}
 	}
 	boot := Boot{s.origin, s.Uptime()}
-	var check crossCheck
 	if s.Boot != nil {
-		boot, check = s.Boot(), s.crossCheck()
+		boot = s.Boot()
 	}
 	sure := s.Synchronised != nil && s.Synchronised() && t.now.Sub(s.machineNow()).Abs() < leastJump // in this order, since it may be set meanwhile
-	next := last.at(boot, t.now, sure, check, s.Retention)
+	next := last.at(boot, t.now, sure, s.Retention)
 	if t.hasRoom(0) {
 		t.save(in(tableAgeing), &next)
 	}
-	return next
-}
-
-func (s *shard) crossCheck() crossCheck {
-	server, ok := s.db.(kv.Timekeeper)
-	if !ok {
-		return crossCheck{}
-	}
-	_, run := server.Clock()
-	digest := sha256.Sum256([]byte(run))
-	return crossCheck{[16]byte(digest[:]), s.machineNow().UnixMilli()}
+	return next, next.now().Add(-s.shareBackdating(t, last, next))
 }
 
 // savedAgeing returns the last reading of an earlier process, or zero. If that is damaged, all earlier time is in doubt.

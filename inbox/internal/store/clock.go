@@ -39,10 +39,7 @@ func SystemClocks() Clocks {
 func (s *shard) takeServersClock() {
 	s.machineNow = s.Now
 	if server, ok := s.db.(kv.Timekeeper); ok {
-		s.Now = func() time.Time {
-			ahead, _ := server.Clock()
-			return s.machineNow().Add(ahead).Round(0)
-		}
+		s.Now = func() time.Time { return s.machineNow().Add(server.Clock()).Round(0) }
 	}
 }
 

@@ -13,21 +13,20 @@ import (
 // withClock is one process's view of a database whose server has a clock.
 type withClock struct {
 	kv.DB
-	clock func() (time.Duration, string)
+	clock func() time.Duration
 }
 
-func (w withClock) Clock() (time.Duration, string) { return w.clock() }
+func (w withClock) Clock() time.Duration { return w.clock() }
 
 // server runs on while its machines come and go.
 type server struct {
 	db      kv.DB
 	wrongBy time.Duration
-	run     string
 }
 
 func (s *server) newMachine(t *testing.T, retention time.Duration) *machine {
 	m := &machine{process: process{t: t}, retention: retention, boot: randomID()}
-	m.db = withClock{s.db, func() (time.Duration, string) { return s.wrongBy - time.Duration(m.wrongBy.Load()), s.run }}
+	m.db = withClock{s.db, func() time.Duration { return s.wrongBy - time.Duration(m.wrongBy.Load()) }}
 	m.start()
 	t.Cleanup(func() { m.Close() })
 	return m
@@ -57,24 +56,8 @@ func TestOneProcessesWrongClockMakesNoMessageEarlyOrLate(t *testing.T) {
 	}
 }
 
-func TestTimeSpentOffCountsIfTheServerHasSeenItToo(t *testing.T) {
-	for _, c := range []struct{ machineWrongBy, serverWrongBy time.Duration }{{}, {machineWrongBy: 365 * aDay}, {serverWrongBy: 365 * aDay}} {
-		shared := &server{db: newMemory()}
-		m := shared.newMachine(t, 10*aDay)
-		old := m.newMessage(1)
-		m.run(5 * aDay)
-		recent := m.newMessage(2)
-		testkit.Must(0, m.Close())
-		m.wrongBy.Store(int64(c.machineWrongBy))
-		shared.wrongBy, m.boot = c.serverWrongBy, randomID()
-		m.passed.Add(int64(6 * aDay))
-		if m.start(); m.holds(old) || !m.holds(recent) {
-			t.Errorf("with %+v, a message of 11 days is held: %t, and one of 6: %t", c, m.holds(old), m.holds(recent))
-		}
-	}
-}
-
-func TestAServerOnTheSameMachineIsNoSecondClock(t *testing.T) {
+// The last process may have run on another machine, so another boot shows no second clock.
+func TestAProcessThatStartsUnderTheServersWrongClockDeletesNothingEarly(t *testing.T) {
 	for _, boots := range []bool{false, true} {
 		shared := &server{db: newMemory()}
 		m := shared.newMachine(t, 2*aDay)
@@ -82,11 +65,33 @@ func TestAServerOnTheSameMachineIsNoSecondClock(t *testing.T) {
 		testkit.Must(0, m.Close())
 		shared.wrongBy = 365 * aDay
 		if m.wrongBy.Store(int64(shared.wrongBy)); boots {
-			shared.run, m.boot = "another", randomID()
+			m.boot = randomID()
 		}
 		if m.start(); !m.holds(s) {
 			t.Errorf("a message went early, with a boot: %t", boots)
 		}
+	}
+}
+
+func TestAProcessThatMissedTheServersWrongClockDeletesNothingEarly(t *testing.T) {
+	shared := &server{db: newMemory()}
+	paused, other := shared.newMachine(t, aDay), shared.newMachine(t, aDay)
+	run := func(d time.Duration) {
+		other.passed.Add(int64(d))
+		paused.run(d)
+	}
+	shared.wrongBy = -30 * aDay
+	for range 3 {
+		paused.passed.Add(int64(10 * time.Minute))
+		other.run(10 * time.Minute)
+	}
+	s := other.newMessage(1)
+	shared.wrongBy = 0
+	if run(aDay - time.Minute); !paused.holds(s) {
+		t.Error("the message went early")
+	}
+	if run(time.Hour); paused.holds(s) {
+		t.Error("the message is late")
 	}
 }
 

@@ -112,7 +112,6 @@ type DB interface {
 
 // Timekeeper is a DB on a server with a clock of its own.
 type Timekeeper interface {
-	// Clock returns how far that is ahead of this machine's, and a name for the server's run, as of
-	// the last transaction to begin. Both are zero before the first.
-	Clock() (ahead time.Duration, run string)
+	// Clock returns how far that is ahead of this machine's, as of the last transaction to begin. It is zero before the first.
+	Clock() (ahead time.Duration)
 }

@@ -94,10 +94,6 @@ func Open(files vfs.FS, dir string, memory int64, logger *slog.Logger) (kv.DB, e
 	if d.disk.witness.unchecked {
 		logger.Warn("the store was not stopped cleanly and has no " + witnessName + ", so if its files have been cut short since, the last messages are lost; the sources are then told")
 	}
-	for _, end := range d.disk.witness.blanks {
-		logger.Error("the last write to a file of the store is blank, and is left out. After a power cut that is normal, and loses nothing. "+
-			"Otherwise the disk has lost the last messages, and their sources will be told", "file", end.path, "bytes", end.bytes)
-	}
 	return d, nil
 }
 

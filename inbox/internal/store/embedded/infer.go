@@ -9,13 +9,11 @@ import (
 	"io/fs"
 	"math/bits"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // infer does without the witness's file. No write was torn if the newest log was closed. Nor was
 // one that another follows, since each is synced before the next begins. A kill only cuts a write
-// short, and a power cut may also leave sectors of it blank. Whatever else is wrong counts as damage.
+// short. A power cut can also garble it, but so can damage, and that counts as damage.
 func (w *witness) infer(manifest string) (lengths, error) {
 	names, err := w.files.List(w.dir)
 	logs, inferred := slices.DeleteFunc(names, func(name string) bool { return !isLog(name) }), lengths{}
@@ -38,46 +36,20 @@ func (w *witness) infer(manifest string) (lengths, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		whole, err := w.readRecords(name, nil)
+		whole, err := w.wholeBytes(name)
 		if err != nil {
 			return nil, err
 		}
 		rest, err := w.tail(path, info.Size()-whole)
 		if err != nil {
 			return nil, err
-		}
-		switch how := endingOf(name, whole, rest); {
-		case closed || how == garbled || holdsLaterRecord(name, whole, rest):
+		} else if closed || holdsLaterRecord(name, whole, rest) || !isCutShort(name, whole, rest) {
 			inferred[name] = info.Size()
-		case how == blank && name == manifest && !w.holdsAllLogs(manifest, logs):
-			inferred[name] = info.Size()
-		case how == blank:
-			w.blanks = append(w.blanks, blankEnd{path, info.Size() - whole})
 		}
 	}
 	w.unchecked = !closed
 	return inferred, nil
 }
-
-// holdsAllLogs reports whether no log has been removed since the last edit of a manifest that can be read. If one
-// has, a later edit was synced. Pebble itself refuses a manifest whose tables have been removed.
-func (w *witness) holdsAllLogs(manifest string, logs []string) bool {
-	const logTag = 2 // an edit that names the oldest log in use begins with that, or with the comparer's name and then that
-	comparer := append([]byte{1, byte(len(pebble.DefaultComparer.Name))}, pebble.DefaultComparer.Name...)
-	var oldest uint64
-	whole, err := w.readRecords(manifest, func(edit []byte) {
-		if number, found := bytes.CutPrefix(bytes.TrimPrefix(edit, comparer), []byte{logTag}); found {
-			oldest, _ = binary.Uvarint(number)
-		}
-	})
-	return err == nil && whole > 0 && slices.ContainsFunc(logs, func(name string) bool { return fileNumber(name) == max(oldest, firstLog) })
-}
-
-const (
-	firstLog = 2
-	// sectorBytes is the least that a disk writes or leaves out.
-	sectorBytes = 512
-)
 
 // blockBytes is the size of a block of a log or a manifest. No chunk spans two, and less than a header may pad one.
 const blockBytes = 32 << 10
@@ -135,57 +107,27 @@ func holdsLaterRecord(name string, offset int64, rest []byte) bool {
 	return false
 }
 
-// ending is what follows the last whole record of a file.
-type ending int
-
-const (
-	cutShort ending = iota // it is right as far as it goes
-	blank                  // it is right up to a sector of zeros
-	garbled
-)
-
-// endingOf judges rest, which is a file from an offset on.
-func endingOf(name string, offset int64, rest []byte) ending {
+// isCutShort reports whether rest, which is a file from an offset on, is right as far as it goes.
+func isCutShort(name string, offset int64, rest []byte) bool {
 	for {
 		skip := padding(offset, rest)
 		if offset, rest = offset+int64(skip), rest[skip:]; len(rest) < mostHeader { // which no whole write is
-			return cutShort
-		}
-		switch c := (chunk{name, rest}); {
-		case c.isWhole():
-			offset, rest = offset+int64(c.end()), rest[c.end():]
-		case c.end() > roomInBlock(offset) || c.end() > len(rest) && c.endsAnywhere():
-			return garbled
-		case c.end() > len(rest):
-			return cutShort
-		case hasBlankSector(offset, rest, max(c.end(), mostHeader)):
-			return blank
-		default:
-			return garbled
-		}
-	}
-}
-
-// hasBlankSector reports whether a sector that holds some of the first size bytes of rest holds only zeros of rest.
-func hasBlankSector(offset int64, rest []byte, size int) bool {
-	for at := 0; at < size; {
-		end := min(len(rest), at+sectorBytes-int((offset+int64(at))%sectorBytes))
-		if isZeros(rest[at:end]) {
 			return true
 		}
-		at = end
+		c := chunk{name, rest}
+		if !c.isWhole() {
+			return c.end() > len(rest) && c.end() <= roomInBlock(offset) && !c.endsAnywhere()
+		}
+		offset, rest = offset+int64(c.end()), rest[c.end():]
 	}
-	return false
 }
-
-func isZeros(data []byte) bool { return len(bytes.Trim(data, "\x00")) == 0 }
 
 func roomInBlock(offset int64) int { return blockBytes - int(offset%blockBytes) }
 
 // padding returns how many zeros fill the block that rest begins in.
 func padding(offset int64, rest []byte) int {
 	end := rest[:min(roomInBlock(offset), len(rest))]
-	if roomInBlock(offset) >= mostHeader || !isZeros(end) {
+	if roomInBlock(offset) >= mostHeader || len(bytes.Trim(end, "\x00")) > 0 {
 		return 0
 	}
 	return len(end)

@@ -33,14 +33,11 @@ func TestDamageToTheLastWriteOfAnEarlierReleaseIsRefused(t *testing.T) {
 		for at := size - 120; at < size; at++ {
 			wantWholeOrRefused(t, f.with(name, flipped(f[name], at)), name)
 		}
-		for _, zeros := range []int{1, 40} {
+		for _, zeros := range []int{1, 40, size} {
 			wantWholeOrRefused(t, f.with(name, append(bytes.Clone(f[name][:size-zeros]), make([]byte, zeros)...)), name)
 		}
 	}
 	wantWholeOrRefused(t, f.with(f.newest(isLog), nil), ".log")
-	// A log that is all zeros is in TestAPowerCutUnderAnEarlierReleaseOpensWholeAndIsTold.
-	manifest := f.newest(isManifest)
-	wantWholeOrRefused(t, f.with(manifest, make([]byte, len(f[manifest]))), manifest)
 }
 
 // The last step is that of "A damaged store" in docs/database.md.
@@ -92,7 +89,7 @@ func TestNoStartOfAFileIsTakenForDamage(t *testing.T) {
 		testkit.Must(0, db.Close())
 		for _, name := range []string{f.newest(isLog), f.newest(isManifest)} {
 			for size := range len(f[name]) + 1 {
-				if near := (size+30)%blockBytes < 60 || len(f[name])-size < 60; near && endingOf(name, 0, f[name][:size]) != cutShort {
+				if near := (size+30)%blockBytes < 60 || len(f[name])-size < 60; near && !isCutShort(name, 0, f[name][:size]) {
 					t.Fatalf("in round %d, %d bytes of %s count as damaged", round, size, name)
 				}
 			}
@@ -124,9 +121,26 @@ func FuzzHoldsLaterRecord(f *testing.F) {
 			if holdsLaterRecord(name, 0, rest) && !holdsLaterRecord(name, 0, append(bytes.Clone(rest), 0)) {
 				t.Error("a further byte hides a record")
 			}
-			if endingOf(name, 0, append(bytes.Clone(rest), 0)) == cutShort && endingOf(name, 0, rest) != cutShort {
+			if isCutShort(name, 0, append(bytes.Clone(rest), 0)) && !isCutShort(name, 0, rest) {
 				t.Error("a further byte mends a record")
 			}
 		}
 	})
+}
+
+// Pebble gives another error if one bit explains a wrong checksum.
+func TestOneWrongBitInALongLogIsNamed(t *testing.T) {
+	disk := newDisk(t, 1<<30)
+	db := testkit.Must(disk.open())
+	testkit.Must(0, errors.Join(put(t, db, "a", []byte{1}), flushNow(db)))
+	for row := range savedRows {
+		testkit.Must(0, put(t, db, fmt.Sprint("m", row), testkit.Random(8<<10)))
+	}
+	f := folderOf(disk)
+	testkit.Must(0, db.Close())
+	log := f.newest(isLog)
+	for _, at := range []int{100, 9000, 40000} {
+		wantWholeOrRefused(t, f.with(log, flipped(f[log], at)), log)
+		wantWholeOrRefused(t, f.with(log, flipped(f[log], at)).with(witnessName, nil), log)
+	}
 }

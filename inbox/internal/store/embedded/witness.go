@@ -64,17 +64,10 @@ type witness struct {
 	dir   string
 	// unchecked says that it opened without its file, and that the newest log had not been closed.
 	unchecked bool
-	blanks    []blankEnd // that it then found
 
 	mu      sync.Mutex
 	lengths lengths
 	file    vfs.File
-}
-
-// blankEnd is a file's last write, of which a part is zeros.
-type blankEnd struct {
-	path  string
-	bytes int64
 }
 
 // open checks the folder, and changes nothing if that is damaged.
@@ -82,7 +75,9 @@ func (w *witness) open() (err error) {
 	path := w.files.PathJoin(w.dir, witnessName)
 	if w.lengths, err = w.recall(path); err != nil {
 		return err
-	} else if err := w.check(); err != nil {
+	} else if err := w.check(); err != nil && w.unchecked {
+		return fmt.Errorf("%w. If an earlier release lost its power, this may be only a write that it never acknowledged, so see there before you restore a backup", err)
+	} else if err != nil {
 		return err
 	}
 	if w.file, err = w.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
@@ -155,7 +150,7 @@ func (w *witness) check() error {
 		} else if name != manifest {
 			continue
 		}
-		switch whole, err := w.readRecords(name, nil); {
+		switch whole, err := w.wholeBytes(name); {
 		case errors.Is(err, fs.ErrNotExist):
 			return damaged(path, "is missing")
 		case err != nil:
@@ -171,26 +166,23 @@ func damaged(path, how string) error {
 	return fmt.Errorf("the store is damaged, and would lose what it has saved: %s %s; keep the folder, and see \"A damaged store\" in docs/database.md", path, how)
 }
 
-// readRecords returns where the first record that Pebble cannot read begins. It shows those before to see, unless that is nil.
-func (w *witness) readRecords(name string, see func([]byte)) (int64, error) {
+// wholeBytes returns where the first record that Pebble cannot read begins.
+func (w *witness) wholeBytes(name string) (int64, error) {
 	file, err := w.files.Open(w.files.PathJoin(w.dir, name))
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
-	var content bytes.Buffer
 	for records := withNumber(record.NewReader, file, fileNumber(name)); ; {
 		whole := records.Offset()
 		next, err := records.Next()
-		if content.Reset(); err == nil {
-			_, err = content.ReadFrom(next)
+		if err == nil {
+			_, err = io.Copy(io.Discard, next)
 		}
 		if errors.Is(err, io.EOF) || record.IsInvalidRecord(err) || errors.Is(err, record.ErrInvalidChunk) { // which is wrapped if one bit is wrong
 			return whole, nil
 		} else if err != nil {
 			return 0, err
-		} else if see != nil {
-			see(content.Bytes())
 		}
 	}
 }

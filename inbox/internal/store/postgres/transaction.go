@@ -91,12 +91,12 @@ func (s *tableState) scan(row pgx.Row) error {
 }
 
 // Clock implements kv.Timekeeper. It holds even if this machine's clock has been set since.
-func (d *DB) Clock() (ahead time.Duration, run string) {
+func (d *DB) Clock() (ahead time.Duration) {
 	last, now := d.lastBegun.Load(), time.Now()
 	if last == nil {
-		return 0, ""
+		return 0
 	}
-	return last.clock.Add(now.Sub(last.seen)).Sub(now), last.instance
+	return last.clock.Add(now.Sub(last.seen)).Sub(now)
 }
 
 // writer is one lane's connection.
