@@ -164,6 +164,7 @@ func TestRemoteFollowsNoRedirect(t *testing.T) {
 func TestSettingsThatCouldMeanTheOppositeAreRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), ConfigFile)
 	for line, taken := range map[string]bool{
+		`retention = "6\u00a0m"`: false, `retention = "+1 2m"`: false, `retention = "6ms"`: false,
 		`retention = "6m"`: false, `Retention = "3 M"`: false, `retention = "0d"`: false, `capacity = "0 GB"`: false, `connections = 0`: false,
 		"": false, "\ufeff\r\n# listen = \":1\"\r\n": false, `move_to = "example.org"`: false, `move_to = "example.org:1"`: true,
 		`retention = "0h30m"`: true, `retention = "90d"`: true, `capacity = "1 GB"`: true, `postgres = ""`: true,

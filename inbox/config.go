@@ -118,7 +118,7 @@ func LoadConfig(path string) (Config, error) {
 	return completed, nil
 }
 
-var bareMinutes = regexp.MustCompile(`(?i)^\s*[\d.]+\s*m\s*$`)
+var bareMinutes = regexp.MustCompile(`(?i)^\+?[\d.]+ms?$`)
 
 // checkWritten refuses the values in a file that could do the opposite of what they seem to say.
 func (c Config) checkWritten(written map[string]any) error {
@@ -135,7 +135,7 @@ func (c Config) checkWritten(written map[string]any) error {
 		switch {
 		case zero[key]:
 			return fmt.Errorf("%s = %#v could mean none or no limit: give more than zero, or leave it out", key, value)
-		case key == "retention" && bareMinutes.MatchString(fmt.Sprint(value)):
+		case key == "retention" && bareMinutes.MatchString(strings.Join(strings.Fields(fmt.Sprint(value)), "")): // as a Duration is read
 			return fmt.Errorf(`%s = %#v could mean minutes or months: write it like "180d" or "0h30m"`, key, value)
 		}
 	}

@@ -15,3 +15,5 @@ Commands treat SIGHUP as an interruption, unless it was ignored at their start. 
 **What remains.** An `inbox save` that meets SIGKILL or a power cut has not reported success, and leaves its hidden start until the same file is saved again.
 
 **Cost.** A secret that its writer can replace but not overwrite, such as another user's file, is now refused.
+
+**On Android,** a tester of the phone bindings, a model, saw by reading that `eraseState("")` looked under a home folder that an app lacks, and reported success. It now fails, and says where the default is (`TestErasingAFolderThatCannotBeFoundFails`). It was not run on Android.

@@ -18,3 +18,6 @@ The first form of that fix added a key to the file, with which a relay of fde07f
 **Still open.** A relay must start on a full disk, so one that can write nothing gets a margin of 0.5% on trust, and a restart forgets that. `TestKnownBugQuotaMiscounted` shows it. Packets that others send to a relay cannot be capped by it.
 
 **Cost.** The file is 512 bytes, in the same format. A relay with a quota pauses, and ends its circuits, a few hours of full use after its disk stops taking writes. After a change of `reset_day`, one period may count too much.
+
+**TLS handshakes were not counted.** A tester of quotas, a model, made 8,000 connections that sent nothing. They moved 15.2 MB past a quota of 10 MB, and the relay counted 0.26 MB, since it knew only the datagrams within tunnels.
+It now counts every connection, its bytes until the first frame, and the Hellos that it drops (`TestHandshakesAreCounted`).

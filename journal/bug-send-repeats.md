@@ -62,3 +62,9 @@ The holder of the file can do whatever the command can, so any narrowing of the 
 **Seen since.** The script sources/power-cuts once had a whole `send` arrive twice, in 66 cuts, and passed its next run. That run's output was not kept, so 136 further cuts were aimed at the 30 ms after "Saved", with each exit status recorded.
 Eight delivered twice, and each of those repeats was warned. Six fell between the erasing and the exit. In two the command had exited with 0 all the same, since a process that is already exiting ignores the stop signal and is not yet a zombie. The script does not look at that status, and runs it again.
 None of the 127 cuts from before the erasing delivered twice.
+
+## From a folder that has moved
+
+A tester of files as people move them, a model, renamed the folder of an interrupted `send`, and ran the same command there. A saved file arrived again with no warning, since a file is known by its absolute path. The text arrived again too, which it did not in fde07fa.
+Another file of the same name looks alike, and taking that for a repeat would leave its text unsent. So it still delivers again, but now says so: each part also has a digest of its file's name, until a reply closes the record (`TestASendFromAFolderThatHasMovedIsToldOfADouble`).
+Knowing the file by its device and inode, or by its content, could deliver once. That was not tried.

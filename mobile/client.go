@@ -5,6 +5,7 @@ package mobile
 
 import (
 	"context"
+	"errors"
 	"math"
 	"path/filepath"
 	"runtime"
@@ -12,6 +13,11 @@ import (
 
 	"lanternpost"
 )
+
+// An app on Android has no home folder, so its default StateDir is stateFolder, beside the network file.
+var hasNoHome = runtime.GOOS == "android"
+
+const stateFolder = "lanternpost-state"
 
 // Scope ends the calls that are given it. Where one is taken, null never ends.
 type Scope struct {
@@ -81,8 +87,8 @@ func Start(config *Config) (*Client, error) {
 		return nil, err
 	}
 	cfg.StateDir, cfg.MemoryOnly, cfg.NoEarlyData, cfg.Proxy = config.StateDir, config.MemoryOnly, config.NoEarlyData, config.Proxy
-	if runtime.GOOS == "android" && cfg.StateDir == "" && !cfg.MemoryOnly { // an app there has no home folder
-		cfg.StateDir = filepath.Join(filepath.Dir(config.NetworkFile), "lanternpost-state")
+	if hasNoHome && cfg.StateDir == "" && !cfg.MemoryOnly {
+		cfg.StateDir = filepath.Join(filepath.Dir(config.NetworkFile), stateFolder)
 	}
 	cfg.KeepAlive = duration(config.KeepAliveMillis)
 	inner, err := lanternpost.New(cfg)
@@ -92,8 +98,13 @@ func Start(config *Config) (*Client, error) {
 	return &Client{inner}, nil
 }
 
-// EraseState removes all that closed Clients have kept in a StateDir.
-func EraseState(stateDir string) error { return lanternpost.EraseState(stateDir) }
+// EraseState removes all that closed Clients have kept in a StateDir. On Android it must be named, even if it is the default.
+func EraseState(stateDir string) error {
+	if stateDir == "" && hasNoHome {
+		return errors.New("name the folder to erase: the default is " + stateFolder + ", beside the network file")
+	}
+	return lanternpost.EraseState(stateDir)
+}
 
 // NetworkChanged tells the Client that the device has a new address or network.
 func (c *Client) NetworkChanged() { c.inner.NetworkChanged() }

@@ -123,7 +123,8 @@ func (s *Stream) Flush(scope *Scope) error { return s.inner.Flush(scope.context(
 // Reply is a message or a file from the service.
 type Reply struct {
 	Number int64
-	Body   []byte
+	// Body is null if it is empty, as every empty array is in Java and Objective-C.
+	Body []byte
 	// File is null unless the reply is a file to Download.
 	File *RemoteFile
 	// Withdrawn means that the inbox deleted the reply before it was fetched.

@@ -42,6 +42,7 @@ type savedRecord struct {
 
 type savedPart struct {
 	Name      string `toml:"name"`
+	Base      string `toml:"base,omitempty"`
 	After     string `toml:"after,omitempty"`
 	Salt      string `toml:"salt,omitempty"`
 	ResumeKey string `toml:"resume_key,omitempty"`
@@ -104,7 +105,7 @@ func (saved savedRecord) load() (r record, err error) {
 	}
 	r = record{ID: saved.ID, Command: saved.Command, Round: saved.Round, MayDouble: saved.MayDouble}
 	for _, s := range saved.Parts {
-		p := part{Name: s.Name, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
+		p := part{Name: s.Name, Base: s.Base, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
 		if p.isText() {
 			raw, hexErr := hex.DecodeString(s.After)
 			if p.After, _, err = message.Decode[message.Position](raw); hexErr != nil || err != nil {
@@ -123,7 +124,7 @@ func (saved savedRecord) load() (r record, err error) {
 func (r record) save() savedRecord {
 	saved := savedRecord{ID: r.ID, Command: r.Command, Round: r.Round, MayDouble: r.MayDouble}
 	for _, p := range r.Parts {
-		s := savedPart{Name: p.Name, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
+		s := savedPart{Name: p.Name, Base: p.Base, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
 		if p.isText() {
 			s.After, s.Salt = hex.EncodeToString(message.Encode(nil, p.After)), hex.EncodeToString(p.Salt[:])
 		}

@@ -34,3 +34,12 @@ func TestAnUploadThatFailedIsToldOnlyToASendOfThatFile(t *testing.T) {
 		}
 	})
 }
+
+func TestASendFromAFolderThatHasMovedIsToldOfADouble(t *testing.T) {
+	withCommands(t, func(c commands) {
+		c.send("/old/a", "/old/b").Close()
+		if other, moved := c.send("/new/c"), c.send("/new/a", "/new/b"); other.MayDouble || !moved.MayDouble || moved.Repeats {
+			t.Errorf("another file: %+v, and those that may have moved: %+v", other, moved)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -28,17 +29,17 @@ type Sending struct {
 // Begin starts a send of text, which is nil if there is none, and of the files at paths. Call Close in the end.
 func (f *File) Begin(ctx context.Context, text []byte, paths []string) (*Sending, error) {
 	s := &Sending{file: f, unlock: func() {}}
-	var names []string
+	var names, bases []string
 	if text != nil {
 		s.textName = f.digest("\x00" + string(text)) // no path holds a zero byte
 		names = append(names, s.textName)
 	}
 	for _, path := range paths {
-		names = append(names, f.digest(path))
+		names, bases = append(names, f.digest(path)), append(bases, f.baseDigest(path))
 	}
 	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), ""))}
 	err := f.withDead(ctx, func(c *Conversation, dead []string) (err error) {
-		s.claim(c, dead, names)
+		s.claim(c, dead, names, bases)
 		s.MayDouble = s.head.MayDouble || c.unrepeatable
 		s.unlock, err = config.Lock(ctx, f.path, s.head.ID)
 		return err
@@ -53,13 +54,20 @@ func (f *File) Begin(ctx context.Context, text []byte, paths []string) (*Sending
 	return s, nil
 }
 
+func (c *Conversation) baseDigest(path string) string { return c.digest("\x02" + filepath.Base(path)) }
+
 // claim takes over the record of the dead command that this one repeats. Without one, it takes over unfinished uploads of its files.
-func (s *Sending) claim(c *Conversation, dead, names []string) {
+func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 	for _, id := range dead {
 		if r := c.record(id); r.Command == s.head.Command {
 			s.head.ID, s.head.MayDouble, s.Repeats = id, r.MayDouble, true
 			return
 		}
+	}
+	// Under another path, a file of the same name may be another, or may have moved.
+	moved := func(p part) bool { return slices.Contains(bases, p.Base) && !slices.Contains(names, p.Name) }
+	for _, id := range dead {
+		s.head.MayDouble = s.head.MayDouble || slices.ContainsFunc(c.record(id).Parts, moved)
 	}
 	for _, id := range dead {
 		for _, name := range names {
@@ -173,7 +181,7 @@ func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
 		for i, path := range paths {
 			name := c.digest(path)
 			if afresh || own.part(name) == nil {
-				own.set(part{Name: name, ResumeKey: rand.Text()})
+				own.set(part{Name: name, Base: c.baseDigest(path), ResumeKey: rand.Text()})
 			}
 			uploads[i] = Upload{own.part(name).ResumeKey, own.part(name).Inherited}
 		}

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 )
@@ -82,5 +84,34 @@ func TestAStoreSaysWhatItNoLongerRecognises(t *testing.T) {
 	}
 	if p.attach(s, message.AttachmentID{1}, []byte("x")); !slices.Equal(p.ids(), []MessageID{first}) {
 		t.Errorf("the first file had the ID %v, and its repeat has %v", first, p.ids())
+	}
+}
+
+// laggingStandby takes over, silently, with none of an upgrade's steps but the first.
+type laggingStandby struct {
+	*memory
+	commits, promotedAt int
+	received            map[string][]byte
+}
+
+func (l *laggingStandby) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+	if l.commits++; l.commits == 2 {
+		l.received = l.copy()
+	} else if l.commits == l.promotedAt {
+		l.rows = l.received
+	}
+	return l.memory.Update(ctx, turn, expect, func(tx kv.Tx) (kv.Changes, error) {
+		tx.Interrupted = l.commits == l.promotedAt
+		return change(tx)
+	})
+}
+
+func TestAnUpgradeThatMeetsAPromotionSkipsNoRow(t *testing.T) {
+	for promotedAt := 3; promotedAt <= 4; promotedAt++ {
+		db, _ := oldStoreWithFiles(2, newSource(1), 2*deleteStep)
+		start(t, &laggingStandby{memory: db, promotedAt: promotedAt}, roomy).Close()
+		if rows, _ := db.size('N', 'O'); rows != 0 {
+			t.Errorf("after a promotion at step %d, %d old rows are left", promotedAt, rows)
+		}
 	}
 }

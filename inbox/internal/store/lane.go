@@ -246,6 +246,9 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 		read := &snapshot{ctx: ctx, from: tx, shared: l.db.Shared(), values: make(map[string][]byte, len(expect))}
 		read.add(expect, tx.Expected)
 		now.instance, l.unbroken = tx.Instance, l.unbroken && !tx.Interrupted
+		if tx.Interrupted {
+			l.upgraded = nil // the database may have gone back to before that place
+		}
 		for {
 			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, elsewhere: l.log.newestSeen(), ledger: l.log.ledger, numbers: &l.log.numbers, names: l.names.Load(), seriesSalt: &l.seriesSalt, limits: l.Limits, room: free - l.Reserve - l.unwritten}
 			t.begin(max(len(group), len(expect)/2))

@@ -134,8 +134,10 @@ func (s *service) stop() error {
 // moved is the traffic so far, as a provider would count it.
 func (s *service) moved() bytesMoved {
 	stats, tunnelled := s.relay.Stats(), s.tunnels.Stats()
+	connections, in, out := s.tunnels.Unrelayed()
+	openings := connections * (tcpOpenClose + tlsOpenHeaders)
 	return bytesMoved{
-		in:  int64(stats.BytesIn + tunnelled.DatagramsIn*tunnelExtraBytes + tunnelled.DatagramsOut*ackBytes),
-		out: int64(stats.BytesOut + tunnelled.DatagramsOut*tunnelExtraBytes + tunnelled.DatagramsIn*ackBytes),
+		in:  int64(stats.BytesIn + openings + in + tunnelled.DatagramsIn*tunnelExtraBytes + tunnelled.DatagramsOut*ackBytes),
+		out: int64(stats.BytesOut + openings + out + tunnelled.DatagramsOut*tunnelExtraBytes + tunnelled.DatagramsIn*ackBytes),
 	}
 }

@@ -11,6 +11,8 @@ const (
 	tcpSegment     = 1448
 	// tcpOpenClose is each direction's packets that carry no data.
 	tcpOpenClose = 3 * tcpHeaderBytes
+	// tlsOpenHeaders is those of each direction's packets in a TLS handshake.
+	tlsOpenHeaders = 3 * tcpHeaderBytes
 	// A tunnelled datagram has TCP, TLS and frame headers in place of UDP's.
 	tunnelExtraBytes = tcpHeaderBytes + 22 + 3 - 28
 	// ackBytes flow back for each segment, as every second one is acknowledged.

@@ -39,6 +39,8 @@ type Server struct {
 	started                   time.Time
 	seats                     accept.Seats
 	refused, crowded, in, out atomic.Uint64
+	served                    atomic.Uint64
+	unrelayedIn, unrelayedOut atomic.Uint64
 
 	mu       sync.Mutex
 	bySource map[netip.Prefix]int // open tunnels
@@ -60,6 +62,11 @@ func (s *Server) Stats() Stats {
 	return Stats{Open: s.seats.Taken(), Refused: s.refused.Load(), RefusedCrowded: s.crowded.Load(), DatagramsIn: s.in.Load(), DatagramsOut: s.out.Load()}
 }
 
+// Unrelayed returns the traffic that the relay never sees: every connection, and the bytes of handshakes and of dropped Hellos.
+func (s *Server) Unrelayed() (connections, in, out uint64) {
+	return s.served.Load() + s.refused.Load(), s.unrelayedIn.Load(), s.unrelayedOut.Load()
+}
+
 // Serve bridges tunnels until ctx ends, and then closes them and the listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	config, err := throwawayTLS()
@@ -70,6 +77,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.started = time.Now().Add(-time.Second) // a Bucket takes zero for never
 	s.seats.Max, s.seats.OnFull = s.Max, func() { s.refused.Add(1) }
 	return s.seats.Serve(ctx, listener, func(conn net.Conn) {
+		s.served.Add(1)
 		from := accept.Source(conn)
 		if !s.admit(from) {
 			s.crowded.Add(1)
@@ -78,7 +86,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		}
 		defer s.release(from)
 		stopTCPKeepAlives(conn)
-		s.bridge(conn, accept.TLS(conn, config), from)
+		raw := &openingConn{Conn: conn, server: s}
+		s.bridge(raw, accept.TLS(raw, config), from)
 	})
 }
 
@@ -109,14 +118,38 @@ func (s *Server) allowHello(from netip.Prefix) bool {
 	return s.hellos[maphash.Comparable(s.seed, site.Addr().As16())%helloBudgets].Allow(time.Since(s.started), helloRate, helloBurst, 1)
 }
 
+// openingConn counts the bytes that come before a tunnel is open.
+type openingConn struct {
+	net.Conn
+	server *Server
+	open   bool
+}
+
+func (c *openingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if !c.open {
+		c.server.unrelayedIn.Add(uint64(n))
+	}
+	return n, err
+}
+
+func (c *openingConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if !c.open {
+		c.server.unrelayedOut.Add(uint64(n))
+	}
+	return n, err
+}
+
 // bridge keeps a tunnel only while the relay answers it, so bytes that are not
 // a link hold a place for handshakeTimeout at most.
-func (s *Server) bridge(raw, conn net.Conn, from netip.Prefix) {
+func (s *Server) bridge(raw *openingConn, conn net.Conn, from netip.Prefix) {
 	firstAnswer, frames := time.Now().Add(handshakeTimeout), newFrameReader(conn)
 	_ = raw.SetDeadline(firstAnswer)
 	if _, err := frames.Peek(1); err != nil {
 		return
 	}
+	raw.open = true
 	_ = raw.SetDeadline(time.Time{})
 	relay, err := s.DialRelay()
 	if err != nil {
@@ -133,6 +166,8 @@ func (s *Server) bridge(raw, conn net.Conn, from netip.Prefix) {
 			s.in.Add(1)
 			if !link.IsHello(datagram) || s.allowHello(from) {
 				_, _ = relay.Write(datagram) // the link repairs a loss
+			} else {
+				s.unrelayedIn.Add(uint64(len(datagram)))
 			}
 		}
 	})

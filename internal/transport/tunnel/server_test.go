@@ -2,9 +2,12 @@ package tunnel
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net"
 	"testing"
+
+	"lanternpost/internal/lab/testkit"
 )
 
 func TestACrowdBehindOneAddressGetsHalfThePlacesAndThenTheReason(t *testing.T) {
@@ -24,4 +27,35 @@ func TestAFrameOfALaterKindIsSkipped(t *testing.T) {
 	if datagram, err := readFrame(newFrameReader(bytes.NewReader(input))); string(datagram) != "known" {
 		t.Errorf("read %q, %v", datagram, err)
 	}
+}
+
+// countingConn adds up the bytes that a client sends and receives.
+type countingConn struct {
+	net.Conn
+	sent, received *uint64
+}
+
+func (c countingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	*c.received += uint64(n)
+	return n, err
+}
+
+func (c countingConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	*c.sent += uint64(n)
+	return n, err
+}
+
+func TestHandshakesAreCounted(t *testing.T) {
+	server, addr := startEntry(t, 8)
+	var sent, received uint64
+	for range 5 {
+		raw := countingConn{must(net.Dial("tcp", addr.String())), &sent, &received}
+		_ = must(connect(t.Context(), func(context.Context, string, string) (net.Conn, error) { return raw, nil }, addr)).NetConn().Close()
+	}
+	testkit.Eventually(t, "every byte to be counted", func() bool {
+		connections, in, out := server.Unrelayed()
+		return connections == 5 && in == sent && out >= received && received > 0
+	})
 }

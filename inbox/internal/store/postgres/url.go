@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,8 @@ import (
 
 // poolSize keeps a process within 16 connections, with its lanes', its listener's, a renewal's and a search's.
 const poolSize = 4
+
+var namesSSLMode = regexp.MustCompile(`(^|[?&\s])sslmode\s*=\s*'?(disable|allow|prefer|require|verify)`)
 
 // parseURL reads a database's URL. alone is its parameter standby=none.
 func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
@@ -31,7 +34,7 @@ func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
 	if !strings.Contains(url, "pool_max_conns") {
 		config.MaxConns = poolSize
 	}
-	if !strings.Contains(url, "sslmode") && os.Getenv("PGSSLMODE") == "" {
+	if !namesSSLMode.MatchString(url) && os.Getenv("PGSSLMODE") == "" {
 		verifyTLS(&config.ConnConfig.Config)
 	}
 	return config, given, nil

@@ -8,6 +8,9 @@ func TestTLSIsVerifiedUnlessTheURLSaysOtherwise(t *testing.T) {
 		"postgres://inbox@db1.example.org,db2.example.org/tips": true,
 		"host=192.0.2.1 dbname=tips standby=none":               true,
 		"postgres://inbox@db1.example.org/tips?sslmode=disable": false,
+		"postgres://inbox@db1.example.org/tips?sslmode=":        true,
+		"postgres://inbox:sslmode@db1.example.org/tips":         true,
+		"host=db1.example.org sslmode = 'require'":              false,
 		"postgres://inbox@127.0.0.1/tips":                       false,
 		"postgres:///tips?host=/run/postgresql":                 false,
 	} {
