@@ -1,6 +1,6 @@
 # A confirmed reply never reached a waiting source, if the process that saved it died
 
-Status: fixed, but for one narrow case below
+Status: partly fixed
 
 **Found by** the tester of the core, a model.
 
@@ -12,7 +12,7 @@ Status: fixed, but for one narrow case below
 **Fix.** Each process counts its own announcements since the last news of each other, in each database. At the fourth, after 6 to 8 s, it acts as if anything had happened.
 It needs no clock, and a process that hears nothing itself counts nothing. A repeated reply also announces itself.
 
-**Left.** A process that has not yet heard of the dying one does not miss it. That takes the cut within 2 s of either's start, and for a reply also a call that is never repeated.
+**Left.** A process that has not yet heard of the dying one does not miss it. That takes the cut within 2 s of either's start, and for a reply also a call that is never repeated. `TestKnownBugReplyWakesNobody` shows it.
 
 **Not taken.** News inside the commit would make all commits wait for one lock, and would come before they are durable.
 

@@ -28,3 +28,7 @@ With several databases, a kill within 10 s of a read or of another process's sta
 **Cost.** A service stores an ID for each message. A Bookmark grows with each run of the inbox, without limit.
 
 `TestKnownBugServiceActsTwice` shows what stays open.
+
+**A message that is renumbered gets another `id`.** The checker of the tests, a model, found this with the black-box check. A source's state goes back with the inbox, a receipt is lost, and the inbox then goes forward to a copy with other messages under those numbers.
+The source goes on from the inbox's last, so it sends its outbox under new numbers, and an `id` is a hash of the message's place in the chain. `ErrForked` renumbers an outbox too.
+An `id` from the content alone would make the service skip a source that says the same thing twice. One that the app stores with each entry of its outbox would do, but is a new part of the API and of the wire. That was not tried. `TestKnownBugServiceActsTwiceOnARenumberedMessage` shows it.

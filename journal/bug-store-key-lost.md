@@ -29,3 +29,5 @@ That looks just like its own upgrade, or the restore of its own old dump, which 
 A question at the first start would stop every unattended upgrade, and sealing under a key that anyone can find is no seal.
 Nothing is lost while its folder is kept: a copy of its `store.key` in the owner's folder opens the store.
 `TestKnownBugStoreKeyLost` shows the refusal, and that remedy.
+
+**Found by the tester of `database.last`,** a model. Two inboxes shared a database, each with its own role and schema, and the noted place was the same for both. It now includes the role and the URL's options (`TestURLsThatCanNameOtherSchemasAreOtherPlaces`).

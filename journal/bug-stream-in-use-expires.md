@@ -1,6 +1,6 @@
 # A stream in daily use expired a week after the clock was put right
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of the operator's tools, a model, on the real programs. fde07fa shows it too.
 
@@ -12,4 +12,7 @@ Status: fixed
 
 **Test.** `TestAStreamInUseOutlastsTheCorrectionOfASlowClock`. The tester's script passes too.
 
-**Cost.** A stream that is used while the clock is far ahead lasts longer by that much. One that is not used at all in the week after a correction of over a year still expires, as after a stop of that length.
+**Cost.** A stream that is used while the clock is far ahead lasts longer by that much.
+
+**What is left.** A stream that is not used at all in the week after a correction of over a year still expires, as the tester of this fix, a model, showed (`TestKnownBugIdleStreamExpiresEarly`).
+The store sees the same after a stop of that length, and a source is promised the date at which its stream ends. No code was tried for that.

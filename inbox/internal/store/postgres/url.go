@@ -40,14 +40,15 @@ func parseURL(url string) (_ *pgxpool.Config, alone bool, _ error) {
 	return config, given, nil
 }
 
-// Place says which database the URL names, without its password or its options.
+// Place says which table the URL names, without its password. The role and the options can choose the schema.
 func (d *DB) Place() string {
 	var hosts []string
 	for _, host := range waysOf(&d.finder.config.Config) {
 		hosts = append(hosts, fmt.Sprintf("%s:%d", host.Host, host.Port))
 	}
 	slices.Sort(hosts)
-	return fmt.Sprintf("%s/%s/%s", strings.Join(slices.Compact(hosts), ","), cmp.Or(d.finder.config.Database, d.finder.config.User), d.finder.config.RuntimeParams["search_path"])
+	c := d.finder.config
+	return fmt.Sprintf("%s@%s/%s/%s/%q", c.User, strings.Join(slices.Compact(hosts), ","), cmp.Or(c.Database, c.User), c.RuntimeParams["search_path"], c.RuntimeParams["options"])
 }
 
 // verifyTLS gives every host on another machine the sslmode verify-full. The default,

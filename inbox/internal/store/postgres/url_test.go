@@ -1,6 +1,10 @@
 package postgres
 
-import "testing"
+import (
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
 
 func TestTLSIsVerifiedUnlessTheURLSaysOtherwise(t *testing.T) {
 	t.Setenv("PGSSLMODE", "")
@@ -37,5 +41,17 @@ func TestAProcessKeepsToSixteenConnectionsWhateverItsCores(t *testing.T) {
 	config, _, err := parseURL("postgres:///tips")
 	if err != nil || int(config.MaxConns)+len(new(DB).writers)+others > 16 {
 		t.Errorf("the pool may take %d connections: %v", config.MaxConns, err)
+	}
+}
+
+func TestURLsThatCanNameOtherSchemasAreOtherPlaces(t *testing.T) {
+	places := map[string]string{}
+	for _, url := range []string{"postgres://a@db/tips", "postgres://b@db/tips", "postgres://a@db/tips?search_path=b", "postgres://a@db/tips?options=-csearch_path%3Db"} {
+		db := testkit.Must(New(url, [32]byte{}))
+		defer db.Close()
+		if other, taken := places[db.Place()]; taken {
+			t.Errorf("%s is taken for %s", url, other)
+		}
+		places[db.Place()] = url
 	}
 }
