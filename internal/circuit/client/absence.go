@@ -234,12 +234,24 @@ func (u *User) silentEntries() (ids []keys.ID) {
 
 // drawBeacons draws two by weight, and more for networks that have only IPv6 or only port 443.
 // It pays no regard to the second entry, or a network could find that as the one entry that never comes up.
+// Beacons that have just refused come up again only if no other entry is left.
 func (u *User) drawBeacons(now clock.Time) {
+	var refused []keys.ID
+	for _, g := range u.beacons {
+		if g.refused() {
+			refused = append(refused, g.ID)
+		}
+	}
 	u.closeBeacons(false)
 	doc, seed := u.client.directory.Current(), path.NewSeed(crypt.NewSecret())
 	u.beacons, u.beaconsAt = nil, now
 	silent := u.silentEntries()
-	draw := func(avoid ...keys.ID) (consensus.Relay, error) { return seed.Entry(doc, append(avoid, silent...)...) }
+	draw := func(avoid ...keys.ID) (consensus.Relay, error) {
+		if r, err := seed.Entry(doc, slices.Concat(avoid, silent, refused)...); err == nil {
+			return r, nil
+		}
+		return seed.Entry(doc, slices.Concat(avoid, silent)...)
+	}
 	first, err := draw()
 	if err != nil {
 		return

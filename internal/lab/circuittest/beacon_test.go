@@ -85,3 +85,29 @@ func TestABeaconWhoseHostRefusesIsNotWaitedFor(t *testing.T) {
 		}
 	})
 }
+
+// Of five entries, the user's own and the first two beacons have crashed. A blind draw repeats one of those five times in six.
+func TestBeaconsThatHaveRefusedAreNotDrawnAgain(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(5), func(t *testing.T, n *Network) {
+		address := n.Host(echoStream)
+		for range 6 {
+			socket, _ := n.Socket(100)
+			routes := tunnel.Wrap(socket, tunnel.Config{Changed: func() {}, Dial: func(context.Context, string, string) (net.Conn, error) {
+				return nil, syscall.ECONNREFUSED
+			}})
+			c := client.New(client.Config{Socket: routes, Routes: routes, Directory: n.Directory})
+			conn := dial(t, n.Session(c), address)
+			echo(t, conn, 300, nil)
+			w := n.watch(socket.LocalAddr())
+			w.meddle(func(netip.AddrPort, bool, int) bool { return false })
+			_, _ = conn.Write([]byte{1})
+			time.Sleep(40 * time.Second)
+			if tried := w.forget(); len(tried) != 5 {
+				t.Errorf("two draws of beacons reached %d other entries of 4", len(tried)-1)
+			}
+			n.Wire.Filter(nil)
+			c.Close()
+		}
+	})
+}
