@@ -22,5 +22,4 @@ Reporting an overload was rejected: it would shut chat out for eight minutes, an
 
 **Cost.** An exit's large windows share half as much memory. The sizes here are the process's, and a relay's `memory` is half as much again, since it [covers an exit's sockets](bug-relay-passes-memory.md) too.
 
-**A lost farewell.** The model that tested the last changes to circuits found that a client also vanishes if its reset is lost just before `Client.Close`. At 10% loss, 7 of 120 destinations stayed open, and two that it waited for were reset after eight minutes. None saw a clean end.
-From reading, an aborted circuit does not count as lingering, so its link closes before it can resend. No fix was tried, for lack of time, and no test in the repository shows this case.
+A client also vanished if its reset was lost: see [lost-reset](bug-lost-reset.md).

@@ -113,18 +113,18 @@ func (c *Client) locked(work func()) {
 // Close gives closed circuits a moment to deliver, ends all others, and closes the socket.
 func (c *Client) Close() {
 	c.closing.Do(func() {
-		c.linger(&c.lingering)
+		c.linger(func() bool { return c.lingering > 0 || slices.ContainsFunc(c.users, (*User).owesReset) })
 		c.locked(c.closeUsers)
 		_ = c.endpoint.Close() // nothing is left to lose
 		c.workers.Wait()
 	})
 }
 
-// linger waits a moment for a count of lingering circuits to reach zero.
-func (c *Client) linger(count *int) {
+// linger waits a moment while something has yet to be delivered.
+func (c *Client) linger(undelivered func() bool) {
 	for deadline := time.Now().Add(closeLinger); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		done := false
-		c.locked(func() { done = *count == 0 })
+		c.locked(func() { done = !undelivered() })
 		if done {
 			return
 		}

@@ -146,6 +146,9 @@ func (c *Conn) Abort() { c.client.locked(c.abortLocked) }
 func (c *Conn) abortLocked() {
 	c.noteClosing()
 	c.aborted = c.aborted || c.Pipe.Err() == nil
+	if c.build != nil {
+		c.guard.resetUntil = c.client.endpoint.Now() + closeLinger
+	}
 	c.Pipe.Abort(reason.Reset)
 	c.CloseLocked()
 }

@@ -49,6 +49,7 @@ type guard struct {
 	leavingUntil clock.Time  // follows the entry's word that it is shutting down
 	askedAt      clock.Time  // with a ping or a handshake
 	pingedAt     clock.Time
+	resetUntil   clock.Time // how long a Close waits for the latest reset
 	toldOffline  bool
 
 	askedLegs int

@@ -93,7 +93,7 @@ func (u *User) DialMirror(ctx context.Context) (conn net.Conn, err error) {
 
 // Close gives closed circuits a moment to deliver, and ends all circuits and links.
 func (u *User) Close() {
-	u.client.linger(&u.lingering)
+	u.client.linger(func() bool { return u.lingering > 0 || u.owesReset() })
 	due := false
 	u.client.locked(func() {
 		u.close()
@@ -102,6 +102,14 @@ func (u *User) Close() {
 	if due {
 		u.save()
 	}
+}
+
+// owesReset reports whether an entry has yet to acknowledge the end of a circuit that was just aborted.
+// If the link closed before that, the exit might keep the destination's connection until its lease ran out.
+func (u *User) owesReset() bool {
+	return slices.ContainsFunc(u.guards, func(g *guard) bool {
+		return u.client.endpoint.Now() < g.resetUntil && g.link != nil && g.link.Open() && g.link.Holds(cell.Destroy)
+	})
 }
 
 func (u *User) close() {

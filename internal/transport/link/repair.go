@@ -280,11 +280,12 @@ func (l *Link) missRoundTrip() {
 	}
 }
 
-// resend puts a lost packet's cells at the front of their classes.
+// resend puts a lost packet's cells at the front of their classes, in their order: a Destroy must not overtake its circuit's last word.
 func (l *Link) resend(p *sentPacket) {
 	e := l.endpoint
 	e.Counters.Resent++
 	l.repair.count(&p.cells, -1)
+	var lastFirst cell.FIFO
 	for p.cells.Len() > 0 {
 		c := p.cells.Pop()
 		c.Losses++
@@ -300,8 +301,11 @@ func (l *Link) resend(p *sentPacket) {
 		case c.Bulk:
 			l.out.first[Bulk].Push(c)
 		default:
-			l.out.first[Chat].PushFront(c)
+			lastFirst.PushFront(c)
 		}
+	}
+	for lastFirst.Len() > 0 {
+		l.out.first[Chat].PushFront(lastFirst.Pop())
 	}
 }
 
