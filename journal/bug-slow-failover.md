@@ -24,3 +24,4 @@ Each other remedy that we weighed breaks a rule that a test holds, so none was b
 **Two crashed beacons.** The model that tested the last changes to circuits killed 6 of 10 entries, and 5 of 30 users stood still for about 30 s. With 5 of 10 dead, one did for 93 s. A new pair was drawn only after `beaconLife`, even if both beacons had refused, and could repeat them.
 A draw now leaves out the last draw's beacons that have refused, unless no other entry is left. `TestBeaconsThatHaveRefusedAreNotDrawnAgain` fails without that. A network still sees one draw in 30 s.
 Each pair of dead beacons still costs those 30 s, and a third draw may repeat the first. A quicker draw was not tried, since a network could feign refusals to see entries sooner.
+`TestKnownBugTwoRefusedBeacons` shows that wait. In a rerun of the tester's script, 3 of 30 users stood still for 32 to 34 s, and none of them was held up by a second pair.
