@@ -34,3 +34,5 @@ These are the slow relays' capacities in kbit/s, at 150 ms. Each is one run, wit
 **What stays open.** Readings are still too low. A relay that loses more than the allowance, as those of 1 Mbit/s seem to, still falls to the least capacity.
 
 **Tests.** `TestWhatAShortDrillLosesDoesNotCompound` counted 2 to 3% of the line without the fix. `TestShortDrillsStillFindALineThatHasShrunk` guards the other side. `TestKnownBugShortDrillsShrinkSlowRelays` now loses 70% of each drill.
+
+**The replay did not tell its survey how long a drill is.** A length of zero looked like the shortest drill, so its sizes were held, and `TestTheSimulatorVotesAsTheRealRelaysDo` saw 0.66 where the simulator has 0.57. With the real length, the same commit gives 0.59.
