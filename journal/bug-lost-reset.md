@@ -1,6 +1,6 @@
 # A reset whose packet was lost reached the destination eight minutes late
 
-Status: fixed for one lost packet
+Status: partly fixed
 
 **Found by** the model that tested the last changes to circuits.
 
@@ -16,4 +16,4 @@ And a link resent a lost packet's chat in reverse order. The `Destroy` then came
 **Cost.** A `Close` just after an abort takes a round trip to the entry and its delay in acknowledging, or 2 s if the entry is silent.
 
 **What stays.** The exit does not acknowledge a farewell, so its lease is still the last resort. From reading, that is needed after an outage of over 2 s at `Close`, if a farewell and its `Destroy` travel in two packets and the first is lost,
-if a circuit has used up its allowance of chat, and after a dial that runs out of time, which sends no farewell. None of these was reproduced.
+if a circuit has used up its allowance of chat, and after a dial that runs out of time, which sends no farewell. `TestKnownBugLostReset` shows the first, and the others were not reproduced.

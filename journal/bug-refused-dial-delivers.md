@@ -1,3 +1,11 @@
+# A request whose dial had failed reached its destination afterwards
+
+Status: fixed
+
+**Found by** the tester of the core, a model, with the script tester-core/03. A SOCKS program sent its request right behind CONNECT while the exit was paused. The proxy answered with a failure, and half a second later the destination read the whole request. A retry would have delivered it twice.
+
+**Cause.** Early data leaves with the build. A dial that ends without the exit's own refusal cannot know what became of it, and its error looked like any refusal. `DialEarly` had the same fault.
+
 **Fix.** Until the app has seen the dial succeed, every error of `DialEarly`'s connection wraps `ErrMayHaveArrived`, unless nothing was written, nothing left before the end, or the exit has said under seal that it refused or could not connect.
 SOCKS has no reply for an unknown outcome, so in that case the proxy resets the program, as any connection that breaks with data under way does.
 
@@ -10,3 +18,4 @@ SOCKS has no reply for an unknown outcome, so in that case the proxy resets the 
 
 **Cost.** A SOCKS program that sends before the reply gets no code for a failure that the exit has not sealed, such as an entry's overload. A deadline's error on such a connection must be tested with `errors.Is` or `Timeout`.
 The library's error errs on the safe side, and so also says "may" for bytes that never left a silent link.
+The first tester's script still exits with 1, since it takes anything but a success for a refusal. Its own account names a reset as a fix.

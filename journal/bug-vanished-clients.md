@@ -16,6 +16,8 @@ It now leaves at once (`TestAShortCellWaitsOnlyIfAWriteCanFillIt`), and the scri
 
 **Still open.** After 200, it takes 14 s (`TestKnownBugVanishedClients`), until their eight minutes are over. Nothing is lost, and the exit keeps to its memory.
 
+The script's 120 clients are near that edge. On 7b45b276 it missed its 20 s once, beside CI and other loads, and that was not traced. Three runs just afterwards took 6 to 7 s, and three of 7c3c859 beside them 5 to 6 s.
+
 **Why it stays.** A client that has vanished and one that is in a tunnel for four minutes look alike, and the second is owed every unacknowledged cell, of which the exit has the only copy. So each window that was given stays taken for the lease.
 An exit with 64 MiB for its process has cells for about 13 in each of the 680 circuits that it admits. It can give everyone that little from the start, which is slow on every day, or more to those who come first, which is slow after such a day. Another taper only moves the number of clients that it takes.
 Reporting an overload was rejected: it would shut chat out for eight minutes, and four cells serve chat well.
