@@ -170,8 +170,8 @@ func (e impatientError) Temporary() bool { return e.Timeout() }
 func (c *Conn) Write(p []byte) (int, error) {
 	c.unfinished.Add(1)
 	defer c.unfinished.Add(-1)
+	raise(&c.sent, len(p) > 0) // before it can block with a part on its way
 	n, err := c.circuit.Write(p)
-	raise(&c.sent, n > 0)
 	return n, c.public(err)
 }
 

@@ -67,3 +67,21 @@ func TestAnEarlyDialThatBreaksBeforeAnyAnswerMayHaveArrived(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnEarlyDialMayDeliverWhileItsWriteIsBlocked(t *testing.T) {
+	t.Parallel()
+	var r radio
+	c, ctx, address := newClient(t, r.attach), testkit.Context(t), testkit.Serve(t, testkit.Echo)
+	testkit.Must(0, c.WaitDirectory(ctx))
+	r.noTCP.Store(true)
+	r.noUDP.Store(true)
+	conn := testkit.Must(c.DialEarly(ctx, address))
+	defer conn.Abort()
+	go func() { _, _ = conn.Write(make([]byte, 4<<20)) }()
+	testkit.Eventually(t, "the error to say so", func() bool {
+		brief, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
+		defer cancel()
+		err := conn.Established(brief)
+		return errors.Is(err, context.DeadlineExceeded) && errors.Is(err, lanternpost.ErrMayHaveArrived)
+	})
+}

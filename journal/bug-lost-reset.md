@@ -17,3 +17,6 @@ And a link resent a lost packet's chat in reverse order. The `Destroy` then came
 
 **What stays.** The exit does not acknowledge a farewell, so its lease is still the last resort. From reading, that is needed after an outage of over 2 s at `Close`, if a farewell and its `Destroy` travel in two packets and the first is lost,
 if a circuit has used up its allowance of chat, and after a dial that runs out of time, which sends no farewell. `TestKnownBugLostReset` shows the first, and the others were not reproduced.
+
+**Found by the tester of this fix,** a model, and in fde07fa too. A reset is also lost if the entry, or every middle, has crashed just before, although the client runs on: 12 of 12 destinations stayed open. One farewell goes to the present legs, and nothing sends it over new ones.
+Keeping an aborted circuit until the exit has answered, as `Close` does, should mend that. It was found too late to try.

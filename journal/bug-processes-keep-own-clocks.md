@@ -17,3 +17,7 @@ With a clock that was 15 minutes ahead, every file that took 25 s to post was re
 A process that sees the dates go back now records how far in a row that all read (`TestAProcessThatMissedTheServersWrongClockDeletesNothingEarly`). What no process's sweep has seen stays uncovered, and sweeps are 20 s further apart for each further process.
 
 **Cost.** On PostgreSQL a message's time is the server's, so that is the clock to keep right. Processes of an earlier release still go by their own.
+
+**That row brought two bugs,** which a further tester found. It took the correction of a clock that was ahead for one that was behind, so a single process deleted nothing for as long as the error had been large. And a process subtracted its own, unrelated jumps from the shared one, and deleted early.
+The row now holds only how far the dates are behind after the jumps ahead, its writer ignores it, and the others take it or their own doubt, whichever is larger (`TestAServersClockThatWasAheadMakesNothingLateAndHidesNoJumpBack`).
+By reading, a clock that is corrected after it was ahead for longer than the retention still makes other and restarted processes late. That belongs to [retention-late](bug-retention-late.md).

@@ -13,6 +13,7 @@ SOCKS has no reply for an unknown outcome, so in that case the proxy resets the 
 
 - The proxy first held a program's data until it had replied. A program that sent a note and closed then lost it, 19 times of 20, if the destination spoke first. That was undone.
 - Only an `*Error` got the cause, so a context's or a deadline's error hid it. So did a failure after the exit had connected, which an app that only reads cannot tell from an earlier one.
+- The second fix counted a write only once it had returned, so an error lacked the cause while a large one was blocked (`TestAnEarlyDialMayDeliverWhileItsWriteIsBlocked`).
 
 **Tests.** `TestARefusedRequestHasNotLeft`, `TestDataBehindTheRequestArrivesThoughItsProgramHasClosed`, `TestAFailedEarlyDialSaysWhetherItsBytesMayHaveArrived` and `TestAnEarlyDialThatBreaksBeforeAnyAnswerMayHaveArrived`.
 

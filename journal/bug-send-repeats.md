@@ -66,5 +66,6 @@ None of the 127 cuts from before the erasing delivered twice.
 ## From a folder that has moved
 
 A tester of files as people move them, a model, renamed the folder of an interrupted `send`, and ran the same command there. A saved file arrived again with no warning, since a file is known by its absolute path. The text arrived again too, which it did not in fde07fa.
-Another file of the same name looks alike, and taking that for a repeat would leave its text unsent. So it still delivers again, but now says so: each part also has a digest of its file's name, until a reply closes the record (`TestASendFromAFolderThatHasMovedIsToldOfADouble`).
+Another file of the same name looks alike, and taking that for a repeat would leave its text unsent. So it still delivers again, but now says so: each part also has a digest of its file's name (`TestASendFromAFolderThatHasMovedIsToldOfADouble`).
 Knowing the file by its device and inode, or by its content, could deliver once. That was not tried.
+At first a reply erased that digest, and the tester of this fix had a file arrive twice untold. It now stays for as long as the digest of the path does.

@@ -47,3 +47,6 @@ In these cases, start the service from cursor 0 after the restore, and let it go
 `bench/bugs/undeleted/trimmed.sh` and `forgotten.sh` now pass on both stores. `TestKnownBugUndeletedMessageIsSkipped` shows the second reader.
 
 **Cost.** One more small file. It is written twice in each 10 s in which the log is read, before each deletion of a message that was in no page, and before a look that comes further than any. A reader that has passed a message gets it after later ones of its stream.
+
+**Found by the tester of the repairs,** a model, too late to mend. `inbox follow` skips the message if too old a backup is restored just before the right one, with no message in between, since `noteRewound` marks only the offers that exist.
+And if a service dies after it has fetched the page with the offer, its repeated `DELETE streams/STREAM?through=CURSOR` deletes the message, where a trim spares it.

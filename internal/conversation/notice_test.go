@@ -42,4 +42,12 @@ func TestASendFromAFolderThatHasMovedIsToldOfADouble(t *testing.T) {
 			t.Errorf("another file: %+v, and those that may have moved: %+v", other, moved)
 		}
 	})
+	withCommands(t, func(c commands) {
+		c.send("/old/a").Close()
+		<-c.reply()
+		c.send("/new/c").Close() // which closes the record
+		if moved := c.send("/new/a"); !moved.MayDouble {
+			t.Errorf("after a reply: %+v", moved)
+		}
+	})
 }

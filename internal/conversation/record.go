@@ -31,7 +31,7 @@ type record struct {
 // part is a text or a file of a send. Sent again in the same way, it is one that the inbox recognises.
 type part struct {
 	Name      string           // a digest of the text, or of the file's path
-	Base      string           // a digest of the last element of a file's path, until the record is closed
+	Base      string           // a digest of the last element of a file's path
 	After     message.Position // what a text follows in the stream
 	Salt      message.Salt     // keeps a text apart from another command's equal one
 	ResumeKey string           // a file's, and empty for a text
@@ -61,9 +61,6 @@ func (r *record) set(p part) {
 func (r *record) close() bool {
 	parts := len(r.Parts)
 	r.Command, r.Parts = "", slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() || p.Saved })
-	for i := range r.Parts {
-		r.Parts[i].Base = ""
-	}
 	return len(r.Parts) < parts
 }
 

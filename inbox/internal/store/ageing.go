@@ -119,27 +119,29 @@ func (a ageing) now() time.Time {
 	return time.UnixMilli(a.Wall).Add(-doubted)
 }
 
-// setBack returns how far the dates have gone back, in all the jumps that still count.
-func (a ageing) setBack() (back time.Duration) {
+// setBack returns how far the dates have gone back in the jumps that still count, and how far beyond those ahead.
+func (a ageing) setBack() (back, net time.Duration) {
 	for _, j := range a.Jumps {
-		back += max(0, -j.By)
+		back, net = back+max(0, -j.By), net-j.By
 	}
-	return back
+	return back, net
 }
 
 // backdating tells a database's other processes of a clock that was behind, since they may have missed all of that.
 type backdating struct {
-	By    time.Duration
-	Until int64 // what was saved later is not affected
+	By     time.Duration
+	Until  int64    // what was saved later is not affected
+	SeenBy [16]byte // the process, which needs no telling
 }
 
 func (b *backdating) fields(c *codec) {
 	numbers(c, &b.By)
 	numbers(c, &b.Until)
+	c.array(b.SeenBy[:])
 }
 
-// shareBackdating records what a process has seen between two readings, and returns how much more others have.
-func (s *shard) shareBackdating(t *txn, last, next ageing) (missed time.Duration) {
+// shareBackdating records what a process has seen between two readings, and returns what another has.
+func (s *shard) shareBackdating(t *txn, last, next ageing) time.Duration {
 	if _, shared := s.db.(kv.Timekeeper); !shared {
 		return 0
 	}
@@ -148,13 +150,19 @@ func (s *shard) shareBackdating(t *txn, last, next ageing) (missed time.Duration
 	if next.now().Sub(time.UnixMilli(known.Until)) >= s.Retention {
 		known = backdating{}
 	}
-	seen := next.setBack()
-	if seen > last.setBack() {
-		if known = (backdating{max(known.By, seen), max(known.Until, next.Wall+seen.Milliseconds())}); t.hasRoom(0) {
+	before, _ := last.setBack()
+	if back, net := next.setBack(); back > before && net >= leastJump {
+		if known.Until = max(known.Until, next.Wall+net.Milliseconds()); net >= known.By {
+			known.By, known.SeenBy = net, s.origin
+		}
+		if t.hasRoom(0) {
 			t.save(row, &known)
 		}
 	}
-	return max(0, known.By-seen)
+	if known.SeenBy == s.origin {
+		return 0
+	}
+	return known.By
 }
 
 // age takes a reading, and keeps it for the next process. It does so without a retention too, since one may be set later.
@@ -176,7 +184,7 @@ func (s *shard) age(t *txn) (ageing, time.Time) {
 	if t.hasRoom(0) {
 		t.save(in(tableAgeing), &next)
 	}
-	return next, next.now().Add(-s.shareBackdating(t, last, next))
+	return next, time.UnixMilli(min(next.now().UnixMilli(), next.Wall-s.shareBackdating(t, last, next).Milliseconds()))
 }
 
 // savedAgeing returns the last reading of an earlier process, or zero. If that is damaged, all earlier time is in doubt.

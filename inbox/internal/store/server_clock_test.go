@@ -95,6 +95,35 @@ func TestAProcessThatMissedTheServersWrongClockDeletesNothingEarly(t *testing.T)
 	}
 }
 
+func TestAServersClockThatWasAheadMakesNothingLateAndHidesNoJumpBack(t *testing.T) {
+	shared := &server{db: newMemory()}
+	first, second := shared.newMachine(t, aDay), shared.newMachine(t, aDay)
+	run := func(awake, paused *machine, wrongBy, d time.Duration) {
+		shared.wrongBy = wrongBy
+		paused.passed.Add(int64(d))
+		awake.run(d)
+	}
+	aheadForAMoment := func() {
+		run(second, first, 30*aDay, time.Minute)
+		run(second, first, 0, time.Hour)
+	}
+	aheadForAMoment()
+	s := second.newMessage(1)
+	if run(second, first, 0, aDay+time.Minute); second.holds(s) {
+		t.Error("a message is late")
+	}
+	run(first, second, 0, 0)
+	aheadForAMoment()
+	run(first, second, 0, 0)
+	for range 3 {
+		run(first, second, -30*aDay, 10*time.Minute)
+	}
+	s = first.newMessage(2)
+	if run(second, first, 0, 20*time.Hour); !second.holds(s) {
+		t.Error("a message went early")
+	}
+}
+
 func TestAStreamInUseOutlastsTheCorrectionOfASlowClock(t *testing.T) {
 	m := newMachine(t, math.MaxInt64)
 	s := m.newMessage(1)

@@ -144,3 +144,15 @@ func TestOneWrongBitInALongLogIsNamed(t *testing.T) {
 		wantWholeOrRefused(t, f.with(log, flipped(f[log], at)).with(witnessName, nil), log)
 	}
 }
+
+func TestABlankSectorBeforeTheLastWriteIsRefused(t *testing.T) {
+	disk := newDisk(t, 1<<30)
+	db := testkit.Must(disk.open())
+	testkit.Must(0, errors.Join(put(t, db, "m1", testkit.Random(4000)), put(t, db, "m2", []byte("a tip"))))
+	f := folderOf(disk).with(witnessName, nil)
+	testkit.Must(0, db.Close())
+	log := f.newest(isLog)
+	blanked := bytes.Clone(f[log])
+	clear(blanked[512:1024])
+	wantWholeOrRefused(t, f.with(log, blanked), log)
+}
