@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 
 	"lanternpost/internal/lab/testnet/plan"
 )
@@ -19,6 +20,9 @@ const (
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
+// browsersRefuse are the Fetch standard's bad ports in that range. An authority's page would not open on one.
+var browsersRefuse = []int{2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697, 10080}
+
 // reservePorts finds count free loopback ports in a row, from wanted if that is not 0. Until release it holds a
 // port for each block of them, above those that nodes use, so that testnets side by
 // side keep out of each other's range even while their nodes are down.
@@ -27,6 +31,10 @@ func reservePorts(count, wanted int) (first int, release func(), err error) {
 	room := (plan.PortLimit-lowestPort)/blockPorts - blocks
 	for try := 0; try < portTries && room >= 0; try++ {
 		first = cmp.Or(wanted, lowestPort+rand.IntN(room+1)*blockPorts)
+		refused := slices.ContainsFunc(browsersRefuse, func(port int) bool { return first <= port && port < first+count })
+		if refused && try < portTries/2 { // a very large testnet, or one that wants its old ports, cannot avoid them
+			continue
+		}
 		release, held := hold(plan.PortLimit+first/blockPorts, blocks)
 		if held && free(first, count) {
 			return first, release, nil
