@@ -25,7 +25,7 @@ Status: partly fixed
 
 | What happened | Fix | Test |
 | --- | --- | --- |
-| Deleting a stream through the service's cursor deleted a message that was still to be offered. | It makes the offers first, and spares their messages until a page has held them. To spare them longer would keep them for good from a service that deletes by the cursors of a stream's pages. The `delete` command deletes all that it counted. | `TestDeletingAStreamSparesWhatIsStillOffered`, `TestDeletingAStreamAgainAfterARestoreLeavesNothing` |
+| Deleting a stream through the service's cursor deleted a message that was still to be offered. | It makes the offers first, and spares their messages. To spare them always would keep them for good from a service that deletes by the cursors of a stream's pages. The `delete` command deletes all that it counted. | `TestDeletingAStreamSparesWhatIsStillOffered`, `TestDeletingAStreamAgainAfterARestoreLeavesNothing` |
 | A service that restarted from 0, or a `follow` from the head, made the inbox forget the deletions that it passed. | The file records how far looks have come. Only a deletion of what was in a look is forgotten. | `TestStartingFrom0OrTheHeadForgetsNoUnreadDeletion` |
 | A second restore sent a Bookmark back. It took the message in its place for read, and that page withdrew the offer. | Once a reader is sent back to before it, the log has the message only under the new cursor. To keep both places would give it twice. | `TestAReaderThatIsSentBackGetsWhatItPassedUnderANewCursor` |
 
@@ -48,5 +48,17 @@ In these cases, start the service from cursor 0 after the restore, and let it go
 
 **Cost.** One more small file. It is written twice in each 10 s in which the log is read, before each deletion of a message that was in no page, and before a look that comes further than any. A reader that has passed a message gets it after later ones of its stream.
 
-**Found by the tester of the repairs,** a model, too late to mend. `inbox follow` skips the message if too old a backup is restored just before the right one, with no message in between, since `noteRewound` marks only the offers that exist.
-And if a service dies after it has fetched the page with the offer, its repeated `DELETE streams/STREAM?through=CURSOR` deletes the message, where a trim spares it.
+**Found by the tester of the repairs,** a model. Both are fixed.
+
+| What happened | Cause | Fix |
+| --- | --- | --- |
+| `inbox follow` skipped the message if too old a backup was restored just before the right one. | The reader was sent back while there was no offer to mark. It then met the message in its place, and its Bookmark took that for read. | The file records the parts of the log that a reader was sent back over, and a later offer from there is marked as it is made. An `unknown_cursor` from deleting a stream counts too. |
+| A service died with the page that had the offer, and its repeated `DELETE streams/STREAM?through=CURSOR` deleted the message. | A page counted as acted on once it had left. | The message is spared until a page of the log has had the offer, and a page of its stream has then had the message. Only a service that deletes by such pages needs an earlier cursor to delete it. |
+
+To spare it only until a reader has read on from the offer was rejected, since that reader may be a `follow` while the service is down.
+The last step of `TestDeletingAStreamSparesWhatIsStillOffered` demanded just that deletion. It now demands that the message stays, and that it goes after a page of its stream.
+The cost is that such a message stays until it is deleted by a later cursor or by the `delete` command. If someone reads the stream between the lost page and the repeated call, the message is still deleted.
+
+`TestABookmarkGetsAnUndeletedMessageThoughTooOldABackupCameFirst`, `TestARepeatedDeletionSparesAnOfferWhosePageWasLost` and `TestMistakenDeletionsAndRestoresMakeNoServiceSkip` fail without the fixes.
+The last plays seeded histories with a real Bookmark, restores in both directions and lost pages, and `-mistakes 100` passes too. `bench/bugs/undeleted/too-old.sh` and `lost-page.sh` show both on real processes.
+The first histories never found the first case, since a Bookmark takes a gap for read only once some 256 later messages have followed it.

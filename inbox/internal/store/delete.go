@@ -120,8 +120,9 @@ func (s *shard) dismissal(pair kv.Pair) (task, error) {
 
 // DeleteStream deletes a stream's entries up to and including a cursor, and its
 // unfinished attachments. It dismisses its replies. The cursor may be Newest.
-// Any other spares an entry that is offered under a later cursor, until a page has held the offer.
-func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) error {
+// Any other spares an entry that is offered under a later cursor, until pages of the log and then of the stream have held it.
+func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) (err error) {
+	defer func() { store.log.ledger.unread.noteRewound(err) }()
 	s := store.of(id)
 	if through != Newest {
 		if err := store.checkForHoles(ctx, s, through); err != nil {
@@ -149,7 +150,7 @@ func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, throu
 			if _, err := s.offerUndeleted(ctx, term); err != nil {
 				return err
 			}
-			spared = s.log.ledger.unread.unpaged(last.cursor)
+			spared = s.log.ledger.unread.spared(last.cursor)
 		}
 		last.term, err = s.deleteStream(ctx, id, last, spared)
 	}

@@ -97,11 +97,7 @@ type settledLog struct {
 // settled is shard.settled for each shard, and checks a reader's cursor. All the spans
 // end after all that any shard had saved before the call.
 func (store *Store) settled(ctx context.Context, shown Cursor) (log settledLog, err error) {
-	defer func() {
-		if lost, ok := errors.AsType[*LostError](err); ok {
-			store.log.ledger.unread.noteRewound(lost.Resume - lost.Restored)
-		}
-	}()
+	defer func() { store.log.ledger.unread.noteRewound(err) }()
 	seen, issuer := make([]settlement, len(store.shards)), store.issuer(shown).place.Index
 	for stale := true; stale; {
 		if log.head, err = store.log.lookAtHeads(ctx); err != nil {

@@ -13,6 +13,7 @@ import (
 // It stays in its place, and is also offered under a new cursor, to those readers alone that are past that place.
 // Once a page has held it in its place, such a reader may have had it, and the offer is withdrawn.
 // But a reader that is sent back may skip the cursors that it has passed, so from then on the log has only the offer.
+// That holds too if the entry comes back only later.
 
 // maxOffers bounds the file that holds them.
 const maxOffers = 1 << 17
@@ -22,6 +23,7 @@ type offer struct {
 	Own       Cursor `json:"own"`
 	Withdrawn bool   `json:"withdrawn,omitzero"` // At still names the entry
 	Moved     bool   `json:"moved,omitzero"`     // pages of the log leave out the entry's own place
+	Listed    bool   `json:"listed,omitzero"`    // a page of its stream has held the entry, since one of the log held the offer
 }
 
 func (o offer) stands() bool { return !o.Withdrawn }
@@ -53,21 +55,41 @@ func (u *unread) owed(after Cursor) (offers []offer) {
 	return offers
 }
 
-// unpaged returns the entries that are owed at a cursor, and whose offers may not have been acted on. Once a page has
-// held an offer, the cursors of its stream's pages may delete it, since they never come as far as the offer.
-func (u *unread) unpaged(through Cursor) map[Cursor]bool {
-	offers, own := u.owed(through), map[Cursor]bool{}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for _, o := range offers {
-		own[o.Own] = o.At > u.Paged || u.ownLocked(through) != through
+// spared returns the entries that deleting their stream through a cursor must leave. A page with the offer may have
+// been lost. But the cursors of a stream's pages never come as far as an offer, so they delete an entry that is Listed.
+func (u *unread) spared(through Cursor) map[Cursor]bool {
+	own, ofLog := map[Cursor]bool{}, u.own(through) != through
+	for _, o := range u.owed(through) {
+		own[o.Own] = !o.Listed || ofLog
 	}
 	return own
 }
 
-// noteRewound comes before a reader is sent back to a cursor.
-func (u *unread) noteRewound(resume Cursor) {
+// noteStreamPage comes before a page of one stream leaves.
+func (u *unread) noteStreamPage(page []Entry) {
 	u.change(func() (write bool) {
+		for i, o := range u.Offers {
+			if _, held := slices.BinarySearchFunc(page, o.Own, byCursor); held && o.stands() && !o.Listed && o.At <= u.Paged {
+				u.Offers[i].Listed, write = true, true
+			}
+		}
+		return write
+	})
+}
+
+// noteRewound comes before a call returns an error, which may send a reader back.
+func (u *unread) noteRewound(err error) {
+	lost, ok := errors.AsType[*LostError](err)
+	if !ok {
+		return
+	}
+	resume := lost.Resume - lost.Restored
+	u.change(func() (write bool) {
+		if first, end := u.Deleted.overlapping(resume+1, u.Paged); first < end && resume < u.Paged {
+			before := u.Rewound.countTo(maxCursor)
+			u.Rewound.add(resume+1, u.Paged)
+			write = u.Rewound.countTo(maxCursor) > before
+		}
 		for i, o := range u.Offers {
 			if o.stands() && !o.Moved && o.Own > resume {
 				u.Offers[i].Moved, write = true, true
@@ -120,7 +142,7 @@ func (s *shard) offerUndeleted(ctx context.Context, term Cursor) (issued bool, _
 			u.Offers[i].Withdrawn = o.Withdrawn || lost[o.At]
 		}
 		for _, o := range made {
-			if u.Deleted.has(o.Own) {
+			if o.Moved = u.Rewound.has(o.Own); u.Deleted.has(o.Own) {
 				u.Offers = append(u.Offers, o)
 			}
 		}

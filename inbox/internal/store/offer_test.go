@@ -325,6 +325,12 @@ func TestDeletingAStreamSparesWhatIsStillOffered(t *testing.T) {
 		if texts, _ := m.serve(page[0].Cursor); len(texts) != count-1 {
 			t.Errorf("the service got %d more", len(texts))
 		}
+		testkit.Must(0, m.DeleteStream(t.Context(), stream, cursor)) // the reader may have been another
+		if texts, _ := m.serve(page[0].Cursor); len(texts) != count-1 {
+			t.Errorf("after a repeated deletion, the service got %d more", len(texts))
+		}
+		listed := testkit.Must(m.ReadStream(t.Context(), stream, 0, count))
+		testkit.Must(m.ReadStream(t.Context(), stream, listed[len(listed)-1].Cursor, count))
 		if testkit.Must(0, m.DeleteStream(t.Context(), stream, cursor)); len(m.held()) > 0 {
 			t.Errorf("%d messages are left after the service has had them", len(m.held()))
 		}

@@ -63,6 +63,7 @@ func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after C
 		}
 		return pairs, true, err
 	})
+	store.log.ledger.unread.noteStreamPage(entries)
 	return n.show(store.log.ledger.keepOldIDs(entries)), err
 }
 

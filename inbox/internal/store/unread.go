@@ -39,6 +39,8 @@ type unreadRecord struct {
 	// Looked is the furthest cursor that was in a look, and Unseen the part of Deleted beyond Paged that was in none.
 	Looked Cursor    `json:"looked,omitzero"`
 	Unseen stretches `json:"unseen,omitempty"`
+	// Rewound has the parts of the log that a reader was sent back over, if it may have passed some of Deleted there.
+	Rewound stretches `json:"rewound,omitempty"`
 }
 
 func (u *unread) open(options Options) {
@@ -68,7 +70,7 @@ func (u *unread) change(apply func() (write bool)) {
 		return
 	}
 	u.Unseen.cut(1, u.Paged)
-	u.Deleted, u.Unseen = u.Deleted.last(maxDeletions), u.Unseen.last(maxDeletions)
+	u.Deleted, u.Unseen, u.Rewound = u.Deleted.last(maxDeletions), u.Unseen.last(maxDeletions), u.Rewound.last(maxDeletions)
 	text, _ := json.Marshal(u.unreadRecord) // it has only numbers and flags
 	if err := config.WriteSecret(u.path, text); err != nil {
 		u.logger.Warn("the record of unread deletions cannot be kept, so after a restore the service may have to read from 0", "error", errors.Join(err, os.Remove(u.path)))
