@@ -84,3 +84,30 @@ func TestAClosedClientEndsTheConnectionsInUseCleanly(t *testing.T) {
 		}
 	}
 }
+
+// As with TCP, the count is exact and the end is clean. A reset could destroy what earlier writes had reported as written.
+func TestAWriteThatCloseCutsShortCountsWhatArrives(t *testing.T) {
+	t.Parallel()
+	begun, closed, arrived := make(chan struct{}), make(chan struct{}), make(chan int64, 1)
+	address := testkit.Serve(t, func(conn *net.TCPConn) {
+		first, _ := conn.Read(make([]byte, 1))
+		close(begun)
+		<-closed
+		_ = conn.SetDeadline(time.Now().Add(testkit.Patience))
+		rest, err := io.Copy(io.Discard, conn)
+		if err != nil {
+			t.Errorf("the destination saw %v", err)
+		}
+		arrived <- int64(first) + rest
+	})
+	conn := testkit.Must(sharedNetwork(t).NewClient(t).DialContext(testkit.Context(t), "tcp", address))
+	go func() {
+		<-begun
+		_ = conn.Close()
+		close(closed)
+	}()
+	n, err := conn.Write(make([]byte, 64<<20))
+	if got := <-arrived; !errors.Is(err, lanternpost.ErrClosed) || got != int64(n) {
+		t.Errorf("the write returned %d and %v, and %d bytes arrived", n, err, got)
+	}
+}

@@ -28,6 +28,7 @@ type Conn struct {
 	connected  atomic.Bool  // the app has learnt that the dial succeeded
 	sent       atomic.Bool  // it has written something, or its end
 	unfinished atomic.Int32 // calls of Write and Established that are under way
+	disowned   atomic.Bool  // its Client is closing, and may have counted those already
 }
 
 var _ net.Conn = (*Conn)(nil)
@@ -110,6 +111,7 @@ type adoptedConn struct{ conn *Conn }
 
 // Close resets a connection whose dial or write it cuts short, which a clean end would pass off as whole.
 func (a adoptedConn) Close() error {
+	a.conn.disowned.Store(true)
 	if c := a.conn; c.unfinished.Load() > 0 || !c.connected.Load() && !c.sent.Load() {
 		c.circuit.Abort()
 		return nil
@@ -170,6 +172,9 @@ func (e impatientError) Temporary() bool { return e.Timeout() }
 func (c *Conn) Write(p []byte) (int, error) {
 	c.unfinished.Add(1)
 	defer c.unfinished.Add(-1)
+	if c.disowned.Load() {
+		return 0, c.public(net.ErrClosed)
+	}
 	raise(&c.sent, len(p) > 0) // before it can block with a part on its way
 	n, err := c.circuit.Write(p)
 	return n, c.public(err)
@@ -187,7 +192,8 @@ func (c *Conn) Abort() {
 	c.circuit.Abort()
 }
 
-// Close implements net.Conn. What was written is still delivered, in the background.
+// Close implements net.Conn. What was written is still delivered, in the background, and then a clean end.
+// That includes the bytes which a Write that it cuts short reports as written. Use Abort if they must not look whole.
 func (c *Conn) Close() error {
 	c.release()
 	return publicError(c.circuit.Close())
