@@ -22,6 +22,9 @@ Each other remedy that we weighed breaks a rule that a test holds, so none was b
 **Test.** `TestKnownBugSlowFailover` shows the second.
 
 **Two crashed beacons.** The model that tested the last changes to circuits killed 6 of 10 entries, and 5 of 30 users stood still for about 30 s. With 5 of 10 dead, one did for 93 s. A new pair was drawn only after `beaconLife`, even if both beacons had refused, and could repeat them.
-A draw now leaves out the last draw's beacons that have refused, unless no other entry is left. `TestBeaconsThatHaveRefusedAreNotDrawnAgain` fails without that. A network still sees one draw in 30 s.
-Each pair of dead beacons still costs those 30 s, and a third draw may repeat the first. A quicker draw was not tried, since a network could feign refusals to see entries sooner.
-`TestKnownBugTwoRefusedBeacons` shows that wait. In a rerun of the tester's script, 3 of 30 users stood still for 32 to 34 s, and none of them was held up by a second pair.
+A draw now leaves out up to 16 beacons that have lately refused, unless no other entry is left. `TestBeaconsThatHaveRefusedAreNotDrawnAgain` fails without that. In a rerun of the tester's script, 3 of 30 users then still stood still for 32 to 34 s.
+
+So the client now draws again as soon as all the beacons that it has asked have refused. That includes the spares for restricted networks, one of which may be the only one within reach.
+`TestTwoRefusedBeaconsAreReplacedAtOnce` takes 32 s without that, and under 6 s with it.
+A network can feign refusals, and a firewall that rejects everything gives them all day, so a user has four quick draws and gains one every 150 s. `TestANetworkThatFeignsRefusalsGetsFewQuickDraws` holds that.
+Beacons are drawn without regard to the second entry, so the network learns nothing of it. The cost is that up to eight more entries see the user's address in such an outage. A user whose first ten beacons are all dead still waits 30 s.

@@ -22,6 +22,10 @@ const (
 	beaconPatience = 10 * time.Second
 	// Others are drawn if none has answered in this time.
 	beaconLife = 3 * beaconPatience
+	// Beacons that all refuse are replaced at once. A network can feign that, so it holds only for this many draws in a term.
+	quickDraws = 4
+	// A draw leaves out this many beacons that have lately refused.
+	refusalsKept = 16
 	// The user is told when no entry has answered for this long. Its circuits wait.
 	offlineAfter = 3500 * time.Millisecond
 	// An entry that has said that it is leaving is avoided for this long.
@@ -206,7 +210,9 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 		return
 	}
 	unanswered := now-max(since, u.beaconsAt) > beaconLife // they may all be dead
-	if u.beaconsAt == 0 || now-u.beaconsAt > path.TermLife || unanswered || len(u.beacons) > 0 && slices.Contains(u.silentEntries(), u.beacons[0].ID) {
+	useless := unanswered || len(u.beacons) > 0 && slices.Contains(u.silentEntries(), u.beacons[0].ID)
+	if u.beaconsAt == 0 || now-u.beaconsAt > path.TermLife || useless ||
+		u.beaconsRefuse() && u.quickDraws.Allow(now, quickDraws/path.TermLife.Seconds(), quickDraws, 1) {
 		u.drawBeacons(now)
 	}
 	for i, g := range u.beacons {
@@ -214,6 +220,18 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 			g.askSince(since)
 		}
 	}
+}
+
+// beaconsRefuse reports whether the first two beacons have refused, and any other that is being asked.
+func (u *User) beaconsRefuse() bool {
+	for i, g := range u.beacons {
+		if g.link == nil && i >= 2 {
+			continue
+		} else if g.link == nil || !g.refused() { // one that is yet to be asked may be back
+			return false
+		}
+	}
+	return len(u.beacons) > 0
 }
 
 // refused reports whether the relay seems not to run at all, and so is not merely behind with its work.
@@ -234,14 +252,18 @@ func (u *User) silentEntries() (ids []keys.ID) {
 
 // drawBeacons draws two by weight, and more for networks that have only IPv6 or only port 443.
 // It pays no regard to the second entry, or a network could find that as the one entry that never comes up.
-// Beacons that have just refused come up again only if no other entry is left.
+// Beacons that have lately refused come up again only if no other entry is left.
 func (u *User) drawBeacons(now clock.Time) {
-	var refused []keys.ID
+	refused := u.refusedBeacons
+	if u.beaconsAt == 0 || now-u.beaconsAt > 2*beaconLife { // those were of another visit, or another silence
+		refused = nil
+	}
 	for _, g := range u.beacons {
 		if g.refused() {
-			refused = append(refused, g.ID)
+			refused = append(without(refused, g.ID), g.ID)
 		}
 	}
+	u.refusedBeacons = refused[max(len(refused)-refusalsKept, 0):]
 	u.closeBeacons(false)
 	doc, seed := u.client.directory.Current(), path.NewSeed(crypt.NewSecret())
 	u.beacons, u.beaconsAt = nil, now

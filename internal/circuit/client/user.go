@@ -13,6 +13,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/path"
 	"lanternpost/internal/transport/cell"
+	"lanternpost/internal/transport/pace"
 )
 
 // User is one person's place in the network: two entries that are kept for months,
@@ -37,6 +38,9 @@ type User struct {
 	lingering   int
 	saveDue     bool
 	closed      bool
+
+	refusedBeacons []keys.ID // oldest first
+	quickDraws     pace.Bucket
 
 	firstSave sync.Once
 	saving    sync.Mutex // held without the Endpoint's lock
@@ -104,7 +108,7 @@ func (u *User) Close() {
 	}
 }
 
-// owesReset reports whether an entry has yet to acknowledge the end of a circuit that was just aborted.
+// owesReset reports whether an entry has yet to acknowledge the end of a circuit that was just aborted and not kept.
 // If the link closed before that, the exit might keep the destination's connection until its lease ran out.
 func (u *User) owesReset() bool {
 	return slices.ContainsFunc(u.guards, func(g *guard) bool {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/lab/memnet"
 	"lanternpost/internal/transport/tunnel"
+	"lanternpost/internal/transport/udp"
 )
 
 // Every client of such entries finds its own silent, and each beacon that it asks adds to their backlog.
@@ -60,16 +62,22 @@ func TestADeadBeaconDelaysAMoveByTenSeconds(t *testing.T) {
 	})
 }
 
+// refusedClient returns a client whose every tunnel meets a closed port. It dials only a relay that is silent.
+func (n *Network) refusedClient() (udp.Socket, *client.Client) {
+	socket, _ := n.Socket(100)
+	routes := tunnel.Wrap(socket, tunnel.Config{Changed: func() {}, Dial: func(context.Context, string, string) (net.Conn, error) {
+		return nil, syscall.ECONNREFUSED
+	}})
+	c := client.New(client.Config{Socket: routes, Routes: routes, Directory: n.Directory})
+	n.t.Cleanup(c.Close)
+	return socket, c
+}
+
 // The entry's process and the first beacon's have ended, and their hosts say so.
 func TestABeaconWhoseHostRefusesIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withEntries(20), func(t *testing.T, n *Network) {
-		socket, _ := n.Socket(100)
-		routes := tunnel.Wrap(socket, tunnel.Config{Changed: func() {}, Dial: func(context.Context, string, string) (net.Conn, error) {
-			return nil, syscall.ECONNREFUSED // only a relay that is silent is dialled
-		}})
-		c := client.New(client.Config{Socket: routes, Routes: routes, Directory: n.Directory})
-		t.Cleanup(c.Close)
+		socket, c := n.refusedClient()
 		conn := dial(t, n.Session(c), n.Host(echoStream))
 		echo(t, conn, 300, nil)
 		entry, w := conn.Path().Entry.Addr, n.watch(socket.LocalAddr())
@@ -92,11 +100,7 @@ func TestBeaconsThatHaveRefusedAreNotDrawnAgain(t *testing.T) {
 	Simulate(t, withEntries(5), func(t *testing.T, n *Network) {
 		address := n.Host(echoStream)
 		for range 6 {
-			socket, _ := n.Socket(100)
-			routes := tunnel.Wrap(socket, tunnel.Config{Changed: func() {}, Dial: func(context.Context, string, string) (net.Conn, error) {
-				return nil, syscall.ECONNREFUSED
-			}})
-			c := client.New(client.Config{Socket: routes, Routes: routes, Directory: n.Directory})
+			socket, c := n.refusedClient()
 			conn := dial(t, n.Session(c), address)
 			echo(t, conn, 300, nil)
 			w := n.watch(socket.LocalAddr())
@@ -108,6 +112,42 @@ func TestBeaconsThatHaveRefusedAreNotDrawnAgain(t *testing.T) {
 			}
 			n.Wire.Filter(nil)
 			c.Close()
+		}
+	})
+}
+
+// The entry and both beacons have crashed, and their hosts say so.
+func TestTwoRefusedBeaconsAreReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(20), func(t *testing.T, n *Network) {
+		socket, c := n.refusedClient()
+		conn := dial(t, n.Session(c), n.Host(echoStream))
+		echo(t, conn, 300, nil)
+		dead := []netip.AddrPort{conn.Path().Entry.Addr}
+		n.watch(socket.LocalAddr()).meddle(func(relay netip.AddrPort, _ bool, _ int) bool {
+			if len(dead) < 3 && !slices.Contains(dead, relay) {
+				dead = append(dead, relay)
+			}
+			return !slices.Contains(dead, relay)
+		})
+		if took := chatTrips(t, conn, 1)[0]; took > 6*time.Second {
+			t.Errorf("the move took %v", took)
+		}
+	})
+}
+
+func TestANetworkThatFeignsRefusalsGetsFewQuickDraws(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(40), func(t *testing.T, n *Network) {
+		socket, c := n.refusedClient()
+		conn := dial(t, n.Session(c), n.Host(echoStream))
+		echo(t, conn, 300, nil)
+		w := n.watch(socket.LocalAddr())
+		w.meddle(func(netip.AddrPort, bool, int) bool { return false })
+		_, _ = conn.Write([]byte{1})
+		time.Sleep(35 * time.Second)
+		if beacons := len(w.forget()) - 1; beacons != 10 {
+			t.Errorf("the user asked %d beacons, and should have the two of five draws", beacons)
 		}
 	})
 }

@@ -3,16 +3,10 @@
 package circuittest
 
 import (
-	"context"
-	"net"
 	"net/netip"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
-
-	"lanternpost/internal/circuit/client"
-	"lanternpost/internal/transport/tunnel"
 )
 
 // The first entry and all its stand-ins are dead, and the consensus still lists them. Most entries run.
@@ -59,31 +53,6 @@ func TestKnownBugSlowFailover(t *testing.T) {
 			return !slices.Contains(dead, relay)
 		})
 		if took := chatTrips(t, conn, 1)[0]; took > 4*time.Second {
-			t.Errorf("the move took %v", took)
-		}
-	})
-}
-
-// The entry and both beacons have crashed, and their hosts say so.
-func TestKnownBugTwoRefusedBeacons(t *testing.T) {
-	t.Parallel()
-	Simulate(t, withEntries(20), func(t *testing.T, n *Network) {
-		socket, _ := n.Socket(100)
-		routes := tunnel.Wrap(socket, tunnel.Config{Changed: func() {}, Dial: func(context.Context, string, string) (net.Conn, error) {
-			return nil, syscall.ECONNREFUSED
-		}})
-		c := client.New(client.Config{Socket: routes, Routes: routes, Directory: n.Directory})
-		t.Cleanup(c.Close)
-		conn := dial(t, n.Session(c), n.Host(echoStream))
-		echo(t, conn, 300, nil)
-		dead := []netip.AddrPort{conn.Path().Entry.Addr}
-		n.watch(socket.LocalAddr()).meddle(func(relay netip.AddrPort, _ bool, _ int) bool {
-			if len(dead) < 3 && !slices.Contains(dead, relay) {
-				dead = append(dead, relay)
-			}
-			return !slices.Contains(dead, relay)
-		})
-		if took := chatTrips(t, conn, 1)[0]; took > 6*time.Second {
 			t.Errorf("the move took %v", took)
 		}
 	})
