@@ -15,8 +15,21 @@ And a link resent a lost packet's chat in reverse order. The `Destroy` then came
 
 **Cost.** A `Close` just after an abort takes a round trip to the entry and its delay in acknowledging, or 2 s if the entry is silent.
 
-**What stays.** The exit does not acknowledge a farewell, so its lease is still the last resort. From reading, that is needed after an outage of over 2 s at `Close`, if a farewell and its `Destroy` travel in two packets and the first is lost,
-if a circuit has used up its allowance of chat, and after a dial that runs out of time, which sends no farewell. `TestKnownBugLostReset` shows the first, and the others were not reproduced.
+**Found by the tester of this fix,** a model, and in fde07fa too. A reset was also lost if the entry, or every middle, had crashed just before, although the client ran on: 12 of 12 destinations stayed open. One farewell went to the present legs, and nothing sent it over new ones.
 
-**Found by the tester of this fix,** a model, and in fde07fa too. A reset is also lost if the entry, or every middle, has crashed just before, although the client runs on: 12 of 12 destinations stayed open. One farewell goes to the present legs, and nothing sends it over new ones.
-Keeping an aborted circuit until the exit has answered, as `Close` does, should mend that. It was found too late to try.
+**Second fix.** A plain circuit that is built outlives its `Abort`. Its user sees the same as before, but its stream repeats the farewell until a middle says Expired, or the lease runs out. That also covers a farewell that its `Destroy` overtook, or that went as bulk.
+An exit now destroys the legs of a circuit that was reset at once, where it waited for its next sweep. No format changes. An earlier exit gives the same answer after 5 to 10 s, and an earlier client ignores it.
+Such a circuit asks for no test leg, or every abort at an earlier exit would show the second entry and count as a stall. Nor does it spend the user's budget on other routes to a silent exit.
+
+**A dial that runs out of time** sent no farewell. Sending one was not enough, since a client without the exit's reply has only the early key, which the exit dropped after 5 s. It now keeps that key until the client has used the other.
+
+**Tests.** All five cases of `TestAResetOutlivesTheRelaysThatCarryIt` fail without the second fix, and so does `TestADialThatRunsOutOfTimeResetsItsDestination`. `TestAnAbortedCircuitIsGoneOnceItsExitHasAnswered` and `TestAnUnansweredResetShowsNoOtherEntryAndEndsAtTheLease` bound what is kept.
+
+**Cost.** An aborted circuit keeps its legs for one more round trip, or for up to five minutes if nothing answers. A `Close` just after an abort takes that round trip, or 2 s with an earlier exit. A middle can tell an abort from a close.
+
+**What stays.** The exit's lease is still the last resort in these cases.
+
+- The client closes, and no path works within its 2 s. `TestKnownBugLostReset` shows that. Nothing of the client may run after `Close`, and to the relays it looks like a cut, which must end no circuit.
+- The circuit was not yet built, and its one farewell is lost. Keeping it would have each abandoned dial go on building, which adds work under overload and could open the very connection that it is to reset.
+- The circuit was a stream's, whose inbox does not depend on the reset.
+- The entry answers and passes nothing on, or no middle that the circuit may use reaches the exit.

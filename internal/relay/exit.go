@@ -237,8 +237,10 @@ func (x *exitCircuit) OnUpdate(now clock.Time) clock.Time {
 	if grave.farewell = x.lastWord(now); grave.farewell != nil {
 		grave.reply, word = x.reply, reason.Closed // which has the client build the leg again
 	}
+	// A client repeats a reset until it hears that the circuit is gone.
+	unanswered := x.Stream.ClosedBy() != reason.None && x.Stream.ClosedBy() != reason.Reset
 	for slot, leg := range x.legs {
-		if leg != nil && x.Stream.ClosedBy() != reason.None {
+		if leg != nil && unanswered {
 			leg.middle.hops[leg.Circuit], x.legs[slot] = &closedLeg{middle: leg.middle, id: leg.Circuit, at: now}, nil
 			x.fan.Set(slot, nil)
 		}
@@ -284,7 +286,11 @@ func (r *Relay) sweepExits(now clock.Time) {
 		case idle > onion.Hold:
 			x.Abort(reason.Expired)
 		case idle > link.SweepPeriod:
-			x.early = nil
+			if x.confirmed {
+				x.early = nil
+			} else if x.early != nil { // a client that gives up without the reply has no other key for its farewell
+				x.early.Shrink()
+			}
 			x.opener.Shrink()
 			x.sealer.Shrink()
 		}

@@ -210,6 +210,10 @@ func (c *Conn) onCreated(slot int, reply []byte) {
 
 // onMiddleVerdict takes what a middle has sealed about its leg.
 func (c *Conn) onMiddleVerdict(slot int, verdict onion.Verdict) {
+	if verdict.Code == reason.Expired && c.Stream.Parting() { // which is all that the reset was to bring about
+		c.Fail(&reason.Error{Code: reason.Reset})
+		return
+	}
 	exitGone := verdict.Code == reason.ExitSilent || verdict.Code == reason.ExitLost
 	// A standby is no witness, since an entry can fail legs until its accomplices are the standbys.
 	if exitGone && !c.path.Legs[slot].Standby {
@@ -238,6 +242,9 @@ func (c *Conn) onJoined(slot int, reply []byte) {
 	c.Stream.Joined(slot)
 	if c.monitor.routedAt != 0 { // it may be the only way, and the resends have backed off
 		c.Stream.Rewind()
+	}
+	if c.Stream.Parting() {
+		c.Stream.Renew()
 	}
 	c.surveyFrom = c.client.endpoint.Now() + surveyDelay
 }

@@ -65,7 +65,7 @@ type Client struct {
 	random                 *rand.Rand
 	memory                 flow.Memory
 	users                  []*User
-	lingering              int // circuits that are closed, with bytes yet to deliver
+	lingering              int // circuits that are closed, with bytes or a reset yet to deliver
 	catchingUp, refreshing bool
 }
 

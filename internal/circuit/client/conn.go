@@ -132,20 +132,32 @@ func (c *Conn) Close() error {
 
 func (c *Conn) closeLocked() {
 	c.noteClosing()
-	if c.Pipe.Err() == nil && !c.lingering && !c.aborted {
+	c.linger()
+	c.CloseLocked()
+}
+
+// linger has a client or a user that is closed wait a moment for the circuit's end.
+func (c *Conn) linger() {
+	if c.Pipe.Err() == nil && !c.lingering {
 		c.lingering = true
 		c.client.lingering++
 		c.user.lingering++
 	}
-	c.CloseLocked()
 }
 
-// Abort closes the circuit at once, and resets the destination's connection.
+// Abort closes the connection at once, and resets the destination's. A plain circuit that is built
+// stays until its exit has the reset, since a relay may fail with it.
 func (c *Conn) Abort() { c.client.locked(c.abortLocked) }
 
 func (c *Conn) abortLocked() {
 	c.noteClosing()
 	c.aborted = c.aborted || c.Pipe.Err() == nil
+	if c.built() && !c.reusable {
+		c.linger()
+		c.dropTest()
+		c.Reset()
+		return
+	}
 	if c.build != nil {
 		c.guard.resetUntil = c.client.endpoint.Now() + closeLinger
 	}
@@ -155,7 +167,7 @@ func (c *Conn) abortLocked() {
 
 // Err returns why the circuit has ended, or nil.
 func (c *Conn) Err() (err error) {
-	c.client.locked(func() { err = c.Pipe.Err() })
+	c.client.locked(func() { err = c.Outcome() })
 	return err
 }
 

@@ -245,7 +245,7 @@ func (c *Conn) seekRoute(now clock.Time) {
 		return
 	}
 	m.routedAt = now
-	if !c.severed() || !c.built() || c.spare() || c.guard.silent() || c.reusable && c.hasOtherExit() {
+	if !c.severed() || !c.built() || c.spare() || c.aborted || c.guard.silent() || c.reusable && c.hasOtherExit() {
 		return
 	}
 	for slot := range slices.Backward(c.path.Legs) {

@@ -19,10 +19,10 @@ type test struct {
 
 // startTest replaces the last test, with the next middle. Without another entry that it may use,
 // it goes through the circuit's own, which mends a build that was lost on the way.
-// Nobody waits for a spare, so it is no reason to show the user to another entry.
+// Nobody waits for a spare or an aborted circuit, so neither is a reason to show the user to another entry.
 func (c *Conn) startTest(now clock.Time) {
 	c.dropTest()
-	if c.session == nil || c.spare() || c.client.endpoint.Overloaded() {
+	if c.session == nil || c.spare() || c.aborted || c.client.endpoint.Overloaded() {
 		return
 	}
 	if c.clearingNetwork(now); c.monitor.proof.pending() && !c.pinned {

@@ -115,7 +115,7 @@ func (c *Conn) review(now clock.Time) {
 	if limit := c.dialledAt + buildPatience; !c.built() && !c.reusable {
 		if now >= limit {
 			c.failed()
-			c.Fail(c.whyDialFailed())
+			c.AbortWith(c.whyDialFailed()) // the exit may have connected
 			return
 		}
 		c.reviewBy(limit)

@@ -58,6 +58,7 @@ type Stream struct {
 	newestStamp       uint32
 	ackStamp          uint32
 	closedBy          reason.Code
+	parting           reason.Code // see Part
 	delivered         [split.Legs]uint64
 }
 
@@ -75,6 +76,11 @@ func (s *Stream) stamp(now clock.Time) uint32 { return uint32((now - s.began) / 
 func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) bool {
 	var f frame
 	ok := f.decode(c)
+	if s.Parting() {
+		s.noteFarewell(&f)
+		s.memory.Cells.Free(c)
+		return ok
+	}
 	if ok {
 		s.timeLeg(now, &f, slot, first, s.recv.bulk && !c.Bulk)
 	}
@@ -130,9 +136,7 @@ func (s *Stream) timeLeg(now clock.Time, f *frame, slot int, first, passedBulk b
 
 func (s *Stream) accept(now clock.Time, f *frame) bool {
 	s.heardAt, s.askedAt = now, 0
-	if f.flags&isClose != 0 {
-		s.closedBy = cmp.Or(f.code, reason.Protocol)
-	}
+	s.noteFarewell(f)
 	s.survey = s.survey || f.flags&isPing != 0
 	if f.flags&isQuestion != 0 {
 		s.recv.ackWithin(now, 0)
@@ -159,6 +163,9 @@ func (s *Stream) accept(now clock.Time, f *frame) bool {
 // nil. It returns bulk only if there is room for it.
 func (s *Stream) Next(now clock.Time, room bool) *cell.Cell {
 	s.checkTimeout(now)
+	if s.Parting() {
+		return s.repeatFarewell(now)
+	}
 	f := frame{stamp: s.stamp(now)}
 	segment, bulk := s.nextSegment(now, room, &f)
 	everyLeg := (segment == nil || !bulk && s.survey) && s.addSurvey(now, &f)
@@ -222,6 +229,9 @@ func (s *Stream) emit(now clock.Time, f *frame, bulk, everyLeg bool) *cell.Cell 
 
 // Deadline returns when Next will have something to do without further input.
 func (s *Stream) Deadline(now clock.Time) clock.Time {
+	if s.Parting() {
+		return s.timeoutAt()
+	}
 	due := min(s.recv.ackBy, s.timeoutAt(), s.testAt())
 	if flush := s.flushAt(now); flush > now {
 		due = min(due, flush)
@@ -243,16 +253,6 @@ func (s *Stream) Ping() { s.ping = true }
 
 // Renew asks the peer for an answer, with one short frame on one leg. It is repeated until any frame comes.
 func (s *Stream) Renew() { s.ask = true }
-
-// Farewell returns the frame that tells the peer why the stream has ended.
-func (s *Stream) Farewell(now clock.Time, why reason.Code) *cell.Cell {
-	f := frame{flags: isClose, stamp: s.stamp(now), code: why}
-	s.acknowledge(now, &f)
-	return s.emit(now, &f, false, true)
-}
-
-// ClosedBy returns the reason in the peer's Farewell, or None.
-func (s *Stream) ClosedBy() reason.Code { return s.closedBy }
 
 // HeardAt returns when the peer's last frame came.
 func (s *Stream) HeardAt() clock.Time { return s.heardAt }

@@ -142,7 +142,7 @@ func (p *Pipe) CloseWrite() error {
 	p.endpoint.Lock()
 	defer p.endpoint.Unlock()
 	p.closeWrite()
-	return p.err
+	return p.Outcome()
 }
 
 func (p *Pipe) closeWrite() {

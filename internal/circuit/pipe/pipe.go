@@ -137,7 +137,7 @@ func (p *Pipe) Update() {
 	}
 	if p.closedAt != 0 {
 		giveUp := p.takenAt + Linger
-		if p.Stream.Unacknowledged() == 0 || now >= giveUp {
+		if p.Stream.Unacknowledged() == 0 && !p.Stream.Parting() || now >= giveUp {
 			p.Abort(reason.Closed)
 			return
 		}
@@ -187,6 +187,24 @@ func (p *Pipe) AbortWith(err *reason.Error) {
 		p.carrier.Carry(p.Stream.Farewell(p.endpoint.Now(), err.Code))
 		p.Fail(err)
 	}
+}
+
+// Reset closes the Pipe for its user, who sees what Abort would show. The stream
+// goes on telling the peer, until that has ended too or the Carrier calls Fail.
+func (p *Pipe) Reset() {
+	if p.Outcome() == nil {
+		p.Stream.Part(reason.Reset)
+		p.Update()
+	}
+	p.CloseLocked()
+}
+
+// Outcome is Err for the user, to whom a stream has ended once it is Reset.
+func (p *Pipe) Outcome() error {
+	if p.Stream.Parting() {
+		return &reason.Error{Code: reason.Reset}
+	}
+	return p.err
 }
 
 // Fail ends the stream without telling the peer. What has arrived in order can

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/circuit/onion"
+	"lanternpost/internal/directory/path"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -58,4 +61,121 @@ func TestAResetOutlivesTheLossOfItsPacket(t *testing.T) {
 			})
 		})
 	}
+}
+
+// dialWatched returns a connection to an echo, and how that ends. It has been idle for a while.
+func (n *Network) dialWatched(t *testing.T, session *client.Session) (*client.Conn, <-chan error) {
+	ended := make(chan error, 1)
+	conn := dial(t, session, n.Host(func(c net.Conn) {
+		_, err := io.Copy(struct{ io.Writer }{c}, struct{ io.Reader }{c})
+		ended <- err
+	}))
+	echo(t, conn, 300, nil)
+	time.Sleep(5 * time.Second)
+	return conn, ended
+}
+
+func awaitReset(t *testing.T, ended <-chan error, patience time.Duration) {
+	t.Helper()
+	select {
+	case err := <-ended:
+		if err == nil {
+			t.Error("the destination saw a clean end")
+		}
+	case <-time.After(patience):
+		t.Errorf("after %v the destination has seen no end", patience)
+	}
+}
+
+func TestAResetOutlivesTheRelaysThatCarryIt(t *testing.T) {
+	t.Parallel()
+	entry := func(p path.Path) []keys.ID { return []keys.ID{p.Entry.ID} }
+	exit := func(p path.Path) []keys.ID { return []keys.ID{p.Exit.ID} }
+	middles := func(p path.Path) (ids []keys.ID) {
+		for _, l := range p.Legs {
+			ids = append(ids, l.Middle.ID)
+		}
+		return ids
+	}
+	const outage = 2 * time.Minute
+	cutOff := func(node *Node) { node.Cut(); time.AfterFunc(outage, node.Heal) }
+	for name, c := range map[string]struct {
+		relays   func(path.Path) []keys.ID
+		fail     func(*Node)
+		patience time.Duration
+	}{
+		"the entry dies":        {entry, (*Node).Cut, 5 * time.Second},
+		"the entry restarts":    {entry, (*Node).Restart, 5 * time.Second},
+		"every middle dies":     {middles, (*Node).Cut, 10 * time.Second},
+		"every middle restarts": {middles, (*Node).Restart, 10 * time.Second},
+		"the exit is cut off":   {exit, cutOff, outage + time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Simulate(t, append(withEntries(4), Standard(20, 1)[2:]...), func(t *testing.T, n *Network) {
+				session, _ := n.newSession()
+				conn, ended := n.dialWatched(t, session)
+				for _, id := range c.relays(conn.Path()) {
+					c.fail(n.Node(id))
+				}
+				_, _ = conn.Write(make([]byte, 3000))
+				if conn.Abort(); conn.Err() == nil || conn.CloseWrite() == nil {
+					t.Error("an aborted connection seems open to its user")
+				}
+				awaitReset(t, ended, c.patience)
+			})
+		})
+	}
+}
+
+func TestAnAbortedCircuitIsGoneOnceItsExitHasAnswered(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
+		session, _ := n.newSession()
+		conn, ended := n.dialWatched(t, session)
+		conn.Abort()
+		awaitReset(t, ended, time.Second)
+		time.Sleep(time.Second)
+		for i, node := range n.Nodes {
+			if s := node.Stats(); s.EntryCircuits+s.MiddleLegs > 0 {
+				t.Errorf("relay %d still has %d circuits and %d legs", i, s.EntryCircuits, s.MiddleLegs)
+			}
+		}
+	})
+}
+
+// An exit of an earlier release is as silent as this one, for a while.
+func TestAnUnansweredResetShowsNoOtherEntryAndEndsAtTheLease(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
+		socket, _ := n.Socket(100)
+		conn, _ := n.dialWatched(t, n.Session(n.Client(socket)))
+		w := n.watch(socket.LocalAddr())
+		n.Node(conn.Path().Exit.ID).Cut()
+		conn.Abort()
+		time.Sleep(onion.Lease + time.Second)
+		if tried, kept := w.forget(), n.Node(conn.Path().Entry.ID).Stats().EntryCircuits; len(tried) != 1 || kept != 0 {
+			t.Errorf("the user has sent to %d entries, and its own still has %d circuits", len(tried), kept)
+		}
+	})
+}
+
+// The build gets through, and nothing comes back from the exit.
+func TestADialThatRunsOutOfTimeResetsItsDestination(t *testing.T) {
+	t.Parallel()
+	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+		socket, _ := n.Socket(100)
+		session := n.Session(n.Client(socket))
+		n.dialWatched(t, session)
+		n.watch(socket.LocalAddr()).meddle(func(_ netip.AddrPort, outbound bool, size int) bool { return outbound || size < 100 })
+		ended := make(chan error, 1)
+		conn := testkit.Must(session.Dial(t.Context(), n.Host(func(c net.Conn) {
+			_, err := io.Copy(io.Discard, c)
+			ended <- err
+		})))
+		if conn.Established(t.Context()) == nil {
+			t.Fatal("the dial has succeeded")
+		}
+		awaitReset(t, ended, 10*time.Second)
+	})
 }
