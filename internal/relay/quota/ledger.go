@@ -27,7 +27,6 @@ type Ledger struct {
 	Usage
 	path  string
 	saved Usage
-	wrote bool // since it was opened
 }
 
 // OpenLedger reads the file at path, or starts from nothing if there is none.
@@ -66,15 +65,13 @@ func (l *Ledger) Plan(r Rule, now time.Time, bandwidth int64) (Plan, error) {
 	return plan, err
 }
 
-// covered returns the use that may be reached without another write. A relay that starts on a full disk gets the usual margin on trust.
-func (l *Ledger) covered(r Rule) (billed int64) {
-	if !r.nextReset(l.saved.Since).Before(r.nextReset(l.Since)) {
-		billed = r.billed(l.saved.In, l.saved.Out)
+// covered returns the use that may be reached without another write. A start adds nothing
+// on trust, since a file that cannot be written does not say how many starts there were.
+func (l *Ledger) covered(r Rule) int64 {
+	if r.nextReset(l.saved.Since).Before(r.nextReset(l.Since)) {
+		return 0
 	}
-	if !l.wrote {
-		billed += 2 * int64(r.Monthly) / slices
-	}
-	return billed
+	return r.billed(l.saved.In, l.saved.Out)
 }
 
 // Close records the exact use.
@@ -95,7 +92,7 @@ func (l *Ledger) save(u Usage) error {
 		err = f.Truncate(sectorBytes)
 	}
 	if err = errors.Join(err, f.Sync(), f.Close(), config.SyncDir(filepath.Dir(l.path))); err == nil {
-		l.saved, l.wrote = u, true
+		l.saved = u
 	}
 	return err
 }

@@ -27,13 +27,13 @@ func TestUseThatCannotBeRecordedIsNotAllowed(t *testing.T) {
 		return plan
 	}
 	useAll()
-	for _, mayForget := range []int64{0, 500e9 / 200} { // as it runs, and after a start on that disk
+	for starts := range 3 { // on that disk
 		before := ledger.In
 		ledger.path = dir
 		plan, found := useAll(), testkit.Must(OpenLedger(path))
-		if plan.Phase != Unrecorded || found.In+found.Out+mayForget < ledger.In+ledger.Out {
+		if plan.Phase != Unrecorded || found.In+found.Out < ledger.In+ledger.Out {
 			t.Errorf("it is %v, and a restart counts %d of the %d bytes used", plan.Phase, found.In+found.Out, ledger.In+ledger.Out)
-		} else if ledger.In == before {
+		} else if starts == 0 && ledger.In == before {
 			t.Error("it paused at the first failure")
 		}
 		ledger = found
@@ -44,6 +44,15 @@ func TestUseThatCannotBeRecordedIsNotAllowed(t *testing.T) {
 	ledger.path, rule.Monthly = dir, 0
 	if plan := useAll(); plan.Phase != Open {
 		t.Errorf("with no quota it is %v", plan.Phase)
+	}
+}
+
+func TestARelayThatHasNeverRecordedItsUseWaits(t *testing.T) {
+	dir, rule := t.TempDir(), Rule{Monthly: 500e9, ResetDay: 1, Count: "sum"}
+	ledger := testkit.Must(OpenLedger(filepath.Join(dir, "quota.toml")))
+	ledger.path, ledger.In, ledger.Out = dir, 1e9, 1e9
+	if plan, err := ledger.Plan(rule, date(3, 1), 1e9); plan.Phase < Spent {
+		t.Errorf("it goes on after %d bytes that a restart would forget (%v)", plan.Used, err)
 	}
 }
 
