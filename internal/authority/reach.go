@@ -2,10 +2,12 @@ package authority
 
 import (
 	"context"
+	"net/netip"
 	"sync"
 	"time"
 
 	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/keys"
 )
 
 // Handshakes go in bursts of this many, a tick apart.
@@ -45,14 +47,23 @@ func (s *surveyor) greet(ctx context.Context, relay weights.Candidate) {
 }
 
 func (s *surveyor) handshake(ctx context.Context, relay weights.Candidate) outcome {
-	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
-	defer cancel()
-	header, err := s.prober.Reach(ctx, relay.ID, relay.Addr)
+	header, err := s.ask(ctx, relay.ID, relay.Addr)
 	if err != nil {
 		return failed
 	}
-	s.registry.setShown(relay.ID, s.witness(header))
+	s.registry.setShown(relay.ID, header)
 	return answered
+}
+
+// ask completes a handshake, and witnesses the header that the relay shows.
+func (s *surveyor) ask(ctx context.Context, id keys.ID, addr netip.AddrPort) (shown, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+	header, err := s.prober.Reach(ctx, id, addr)
+	if err != nil {
+		return shown{}, err
+	}
+	return s.witness(header), nil
 }
 
 // connection is the last test of whether this authority hears others.
