@@ -171,6 +171,9 @@ func (r *Relay) Drain(ctx context.Context) {
 	}
 }
 
+// Resume takes new circuits again, after Drain has returned.
+func (r *Relay) Resume() { r.locked(func() { r.draining = false }) }
+
 // faces reports whether the consensus puts this relay on a side.
 func (r *Relay) faces(side consensus.Side) bool {
 	self := r.config.Directory.Lookup(r.responder.ID)

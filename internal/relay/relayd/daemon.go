@@ -95,8 +95,13 @@ func (d *daemon) step(stopping bool) error {
 		err = d.startService()
 	case d.plan.Phase >= quota.Spent:
 		err = d.stopService()
-	case !wanted && d.service != nil:
+	case d.service == nil:
+	case wanted:
+		d.service.resume(d.log)
+	case stopping:
 		d.service.drain(time.Duration(d.cfg.Drain), d.log)
+	default:
+		d.service.drain(untilSpent, d.log)
 	}
 	if err != nil {
 		return err

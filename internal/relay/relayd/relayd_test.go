@@ -57,6 +57,7 @@ func TestVolunteers(t *testing.T) {
 		"new address": testNewAddress, "drain and restart": testDrainAndRestart, "cap and quota": testCapAndQuota,
 		"exit without allow_private": testExitWithoutAllowPrivate, "outdated network file": testOutdatedNetworkFile,
 		"quota of what is received": testQuotaCountsWhatIsReceived, "the ends' metrics": testEndsShowNothingOfTheirUsers,
+		"closing quota": testOpenCircuitsOutlastAClosingQuota,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { test(t, w) }) })
 	}

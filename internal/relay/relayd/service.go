@@ -31,9 +31,11 @@ type service struct {
 	workers sync.WaitGroup
 	errs    [2]error
 
-	draining  atomic.Bool
-	bandwidth int64
-	secrets   [][32]byte
+	draining    atomic.Bool
+	drainBy     time.Time
+	cancelDrain func() // returns once the drain has stopped
+	bandwidth   int64
+	secrets     [][32]byte
 }
 
 func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Tracker, bandwidth int64) (*service, error) {
@@ -111,18 +113,45 @@ func (s *service) adjust(bandwidth int64, onionKeys onionKeys) {
 	}
 }
 
-// drain ends the service once its circuits are gone, or after limit.
+// untilSpent is the limit of a drain for the quota, whose circuits may use all that is left.
+const untilSpent = 100 * 365 * 24 * time.Hour
+
+// drain ends the service once its circuits are gone, or after limit. Another call can only bring that forward.
 func (s *service) drain(limit time.Duration, log *slog.Logger) {
-	if s.draining.Swap(true) {
+	deadline := time.Now().Add(limit)
+	switch {
+	case !s.draining.Swap(true):
+		log.Info("draining")
+	case deadline.Before(s.drainBy):
+		s.cancelDrain()
+	default:
 		return
 	}
-	log.Info("draining", "at_most", limit)
+	ctx, cancel := context.WithDeadline(s.ctx, deadline)
+	done := make(chan struct{})
+	s.drainBy, s.cancelDrain = deadline, func() {
+		cancel()
+		<-done
+	}
 	s.workers.Go(func() {
-		defer s.cancel()
-		ctx, cancel := context.WithTimeout(s.ctx, limit)
+		defer close(done)
 		defer cancel()
-		s.relay.Drain(ctx)
+		if s.relay.Drain(ctx); !errors.Is(ctx.Err(), context.Canceled) {
+			s.cancel()
+		}
 	})
+}
+
+// resume takes new circuits again, unless a drain has already ended the service.
+func (s *service) resume(log *slog.Logger) {
+	if !s.draining.Load() {
+		return
+	}
+	if s.cancelDrain(); s.ctx.Err() == nil {
+		s.relay.Resume()
+		s.draining.Store(false)
+		log.Info("taking circuits again")
+	}
 }
 
 func (s *service) stop() error {
