@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// This inbox has no folder to recall the deletion.
 func TestKnownBugUndoneWithdrawalShowsAsReceived(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	r := newRig(t, onDisk(disk), Config{})

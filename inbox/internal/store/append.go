@@ -133,6 +133,7 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 	if batch.First {
 		t.announce(noticeConnected, s, 0)
 		t.restoreFetched(s)
+		t.withdrawPassed(s, batch.Marks)
 	}
 	if batch.Arriving {
 		t.touchSpool(s, batch.Spool)

@@ -180,6 +180,9 @@ func (t *txn) withdraw(s *stream, number uint64) {
 	taken := record.taken(number, s.Kept)
 	if !taken {
 		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
+		if !record.File { // a file counts as taken only by its download
+			t.told = append(t.told, withdrawnMark(s.id, number, record))
+		}
 	}
 	if record.inPieces() {
 		t.release(record.content)

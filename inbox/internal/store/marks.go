@@ -22,15 +22,17 @@ type markKind string
 
 const (
 	// These are of one number of a stream.
-	markReply   markKind = ""        // a short digest of a reply that has had it
-	markKey     markKind = "key"     // the same, of its key alone
-	markFetched markKind = "fetched" // as markReply, of a file that its source has stored
+	markReply     markKind = ""          // a short digest of a reply that has had it
+	markKey       markKind = "key"       // the same, of its key alone
+	markFetched   markKind = "fetched"   // as markReply, of a file that its source has stored
+	markWithdrawn markKind = "withdrawn" // the same, of a text that was deleted before it was taken
 
 	// A stream has at most one of each of these, under the number 0.
-	markHighest        markKind = "highest"         // the highest number that a reply has had
-	markHighestFetched markKind = "highest fetched" // the same, of its fetched files
-	markReused         markKind = "reused"          // how often a reply has taken another's number
-	markFirstReused    markKind = "first reused"    // the lowest such number
+	markHighest          markKind = "highest"           // the highest number that a reply has had
+	markHighestFetched   markKind = "highest fetched"   // the same, of its fetched files
+	markHighestWithdrawn markKind = "highest withdrawn" // the same, of those texts
+	markReused           markKind = "reused"            // how often a reply has taken another's number
+	markFirstReused      markKind = "first reused"      // the lowest such number
 
 	markKept markKind = "kept" // of a series in place of a stream: the last of its replies that the source has had
 )

@@ -8,7 +8,7 @@ import "slices"
 const marksInNotice = MaxAnnouncement / 40
 
 func (r *replyMark) fields(c *codec) {
-	c.flags(&r.fetched, &r.kept)
+	c.flags(&r.fetched, &r.kept, &r.withdrawn)
 	c.array(r.stream[:])
 	numbers(c, &r.number)
 	numbers(c, &r.reply, &r.key)

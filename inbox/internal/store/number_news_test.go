@@ -91,7 +91,7 @@ func TestAReplyThatIsPostedAgainToAnEmptyStoreIsNotLost(t *testing.T) {
 }
 
 func FuzzMarks(f *testing.F) {
-	f.Add(numberNotices([]replyMark{{true, false, newSource(1).id, 2, 3, 4}})[0].text)
+	f.Add(numberNotices([]replyMark{{true, false, false, newSource(1).id, 2, 3, 4}})[0].text)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		for _, mark := range marksOf(notice{text: text}) {
 			if bucket := mark.name().bucket; bucket < 0 || bucket >= markBuckets {

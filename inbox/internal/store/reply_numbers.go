@@ -21,17 +21,21 @@ const PresentReply = "(present)"
 
 // replyMark is a mark of one number of a stream.
 type replyMark struct {
-	fetched bool // it says that the source has the reply's file
-	kept    bool // it is a keptMark
-	stream  message.StreamID
-	number  uint64
-	reply   uint32
-	key     uint32 // or 0
+	fetched   bool // it says that the source has the reply's file
+	kept      bool // it is a keptMark
+	withdrawn bool // it says that the reply was deleted before it was taken
+	stream    message.StreamID
+	number    uint64
+	reply     uint32
+	key       uint32 // or 0
 }
 
 func (r replyMark) name() markName {
-	if r.fetched {
+	switch {
+	case r.fetched:
 		return nameOf(markFetched, r.stream, r.number)
+	case r.withdrawn:
+		return nameOf(markWithdrawn, r.stream, r.number)
 	}
 	return nameOf(markReply, r.stream, r.number)
 }
@@ -64,6 +68,8 @@ func (f *markFile) record(told []replyMark) {
 				switch {
 				case r.fetched:
 					m.addFetched(r)
+				case r.withdrawn:
+					m.addWithdrawn(r)
 				case r.kept:
 					m.raise(markKept, r.stream, r.number)
 				default:
@@ -81,7 +87,7 @@ func (f *markFile) record(told []replyMark) {
 
 // reuses reports whether a mark is the first sign that its reply has taken another's number.
 func (m *openMarks) reuses(r replyMark) bool {
-	if r.fetched || r.kept {
+	if r.fetched || r.kept || r.withdrawn {
 		return false
 	}
 	others := m.values(r.name())
