@@ -199,8 +199,8 @@ func splice(connecting context.Context, local *programConn, circuit *lanternpost
 		circuit.Abort()
 		close(replied)
 		stopUpload()
-		// A refusal would say that nothing has arrived. This is asked anew, since the upload may have written meanwhile.
-		if errors.Is(circuit.Established(connecting), lanternpost.ErrMayHaveArrived) {
+		// A refusal would say that nothing has arrived. This is asked anew, since the upload may have written, or the exit answered, meanwhile.
+		if again := circuit.Established(connecting); again == nil || errors.Is(again, lanternpost.ErrMayHaveArrived) {
 			_ = local.SetLinger(0)
 			return err
 		}
