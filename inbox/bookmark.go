@@ -15,8 +15,8 @@ const cursorsApart = 1 << 16
 // knows the cursors that come again, so the reader need not store an ID for each message. It cannot know
 // a message that was saved anew, because its source never got the receipt: only the ID shows that.
 //
-// Its zero value is before everything, and it can be stored as JSON. It grows by up to two
-// kilobytes whenever the inbox restarts or reconnects to a database.
+// Its zero value is before everything, and it can be stored as JSON. It grows by up to about one
+// kilobyte whenever the inbox restarts or reconnects to a database.
 type Bookmark struct {
 	// After is the cursor to read on from.
 	After Cursor `json:"after"`

@@ -1,9 +1,7 @@
 package inbox
 
 import (
-	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"slices"
 
 	"lanternpost/inbox/internal/store"
@@ -32,7 +30,7 @@ func (d divisors) all(yield func(Cursor) bool) {
 	}
 }
 
-// stretchEnds are counted from a stretch's first cursor. They are stored as varints: the grain, and then how far
+// stretchEnds are counted from a stretch's first cursor. They are kept as varints: the grain, and then how far
 // each end is after the one before.
 type stretchEnds []byte
 
@@ -59,17 +57,6 @@ func (e stretchEnds) unpack() (d divisors, ends []Cursor) {
 		rest, end = rest[size:], end+Cursor(step)
 		ends = append(ends, end)
 	}
-}
-
-// UnmarshalJSON also takes a list of the ends.
-func (e *stretchEnds) UnmarshalJSON(text []byte) error {
-	var list []Cursor
-	if json.Unmarshal(text, &list) != nil {
-		return json.Unmarshal(text, (*[]byte)(e))
-	}
-	slices.SortFunc(list, cmp.Compare)
-	*e = packEnds(byDatabase, list)
-	return nil
 }
 
 // covers reports whether the writer of a place in the stretch, whichever that is, was read at least as far.

@@ -47,7 +47,7 @@ func TestABookmarkStaysSmall(t *testing.T) {
 		cursor += 1 + Cursor(random.IntN(200))
 		place.Pass(cursor)
 	}
-	if text := must(json.Marshal(place)); len(text) > 1250 || place.Pass(cursor) {
+	if text := must(json.Marshal(place)); len(text) > 1000 || place.Pass(cursor) {
 		t.Errorf("one run of an inbox leaves %s", text)
 	}
 }

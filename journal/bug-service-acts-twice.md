@@ -20,7 +20,7 @@ The fix brought a bug, which its tester showed with the script break-reading/03.
 
 **Tests.** `TestOrdinaryRestoresRepeatNothing` and `TestOrdinaryRestoresOfSeveralDatabasesRepeatNothing` keep only a cursor. `TestTheRecipeActsOnceAcrossRestores` runs the recipe, which with the cursor on fde07fa acts three times. `TestABookmarkKnowsExactlyWhatItHasPassed` fails there too.
 `TestABookmarkStaysSmall` demanded the limit of 256, and now bounds the size of one run.
-That bound was 1,000 bytes until a Bookmark told the writers of several databases apart, and is now 1,250. The test's run keeps 539 ends in 1,202 bytes. By estimate even a coding in bits would need about 950, so none was built.
+That bound is 1,000 bytes, and was [raised for a while](bug-bookmark-has-grown.md).
 
 With several databases, a kill within 10 s of a read or of another process's start made an ordinary restore repeat. Each page now writes the folder's mark before it leaves, and each announcement records the terms, which leaves 2 s after another's start.
 `TestAKillDoesNotMakeARestoreRepeatWhatWasRead` and `TestAKillSoonAfterAnothersStartMakesNoRestoreRepeat` fail without that.
