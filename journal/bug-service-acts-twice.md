@@ -31,4 +31,9 @@ With several databases, a kill within 10 s of a read or of another process's sta
 
 **A message that is renumbered gets another `id`.** The checker of the tests, a model, found this with the black-box check. A source's state goes back with the inbox, a receipt is lost, and the inbox then goes forward to a copy with other messages under those numbers.
 The source goes on from the inbox's last, so it sends its outbox under new numbers, and an `id` is a hash of the message's place in the chain. `ErrForked` renumbers an outbox too.
-An `id` from the content alone would make the service skip a source that says the same thing twice. One that the app stores with each entry of its outbox would do, but is a new part of the API and of the wire. That was not tried. `TestKnownBugServiceActsTwiceOnARenumberedMessage` shows it.
+An `id` from the content alone would make the service skip a source that says the same thing twice. One that the app stores with each entry of its outbox would do, but is a new part of the API and of the wire. `TestKnownBugServiceActsTwiceOnARenumberedMessage` shows it.
+
+No fix is possible with the present calls. In the test the app resumes an old state, sends "tip", is told of the loss, and sends "tip" from its new state.
+Take an app that had stored the receipt, whose state then came back from a backup, and whose user says "tip" anew. It makes the same calls from the same state, and the inbox and its folder are the same too.
+The first needs the old `id`, and the second a new one, or the service would skip a saved message. So neither of two designs was built: a state that carries its old place across a renumbering, and a folder that recalls the `id` of each lost text.
+Only the app knows which history it is in. It can put a random key in each entry of its outbox, and have its service go by that.

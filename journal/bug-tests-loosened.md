@@ -57,7 +57,7 @@ Another model, which wrote none of these changes either, judged them. A *planted
 
 | Test | Verdict | Now |
 | --- | --- | --- |
-| `TestABookmarkStaysSmall` | Its first bound, of 256 stretches, was wrong, since it made a service act twice. The bound of 1,000 bytes was not, and neither 2,000 nor 1,250 is as strict. | The old bound is `TestKnownBugBookmarkHasGrown`, which sees 1,202 bytes ([bookmark-has-grown](bug-bookmark-has-grown.md)). |
+| `TestABookmarkStaysSmall` | Its first bound, of 256 stretches, was wrong, since it made a service act twice. The bound of 1,000 bytes was not, and neither 2,000 nor 1,250 is as strict. | The test has the old bound again, and a Bookmark keeps to it ([bookmark-has-grown](bug-bookmark-has-grown.md)). |
 | The two `TestAStreamKeepsItsPlace…` | The test that they replaced was wrong, since it demanded that a hostile entry can keep a stream. Both fail without heirs. But the bound on a middle counted an entry's circuits, and so compared 0 with 0. | A middle's legs are bounded too, from the middle of the first term, by when it is really full. A planted fault that lets it grow from 99 to 221 passed before, and now fails. Seeds 1 to 12 pass. |
 | The black box: a message that is saved anew, and a source that starts over | The old rule was wrong only with several databases. On real processes, a service whose cursor was the other database's got such a message with no `unknown_cursor`. The excuse covered a whole store too, where it is not needed. | It holds only with `--spread`. The old rule is back elsewhere, and passes on a run of 300 s with 961 losses told. Three runs with `--spread` did not use the excuse either. |
 | The black box: a gap in an older copy | The old rule was wrong, since the source cannot be told before it connects. One that goes on untold still breaks the rule. This was judged by reading. | Unchanged. |

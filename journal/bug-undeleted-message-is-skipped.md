@@ -35,10 +35,10 @@ So a reader that started from `head` is offered what nobody has had, and after a
 
 - Another reader has had the message, before the deletion or after the restore. One of the two had it and the other did not, and both show the same cursor afterwards. To repeat here would make a service that deletes what it has read act twice after an ordinary restore. A reader that starts from `head` counts as having had all that the store then holds.
 - One such pair of histories is decided the other way. Once any reader has shown a cursor, a page from 0 is only a look until someone reads on from it, since that is how an operator finds what to delete. If it was the service's page, the service deletes from it, and another reader passes the gap before the service's next call, a restore gives it that message again, with the same `id`. On fde07fa the other reader skips it.
-- A process cannot know how far the readers of others have come, so it forgets all while others run. The databases could record that, at a commit for each page. That was not tried. Pages that another folder served while this one was down, and a folder that was put back, are unknown too. With a second reader, that can repeat a message in the same way.
+- A process cannot know how far the readers of others have come, so it forgets all while others run. The databases cannot hold that record, since the restore takes it back with the deletion. Each page and each deletion would have to reach every machine's folder before it is answered, so one that is down would stop all reading. Without that, a process that offers what it has not seen in a page repeats all that the service read and deleted through another, after every ordinary restore. Neither was built. Pages that another folder served while this one was down, and a folder that was put back, are unknown too. With a second reader, that can repeat a message in the same way.
 - After a kill within 10 s of a page, all that the store then holds counts as read. Deletions before the kill are kept.
 - So does all that it holds at the upgrade, since an earlier release left no record of its pages. A reader that then shows an earlier cursor may be the service, or another reader behind a service that has had the message.
-- A reader of one stream's pages is offered nothing (`TestKnownBugStreamsReaderSkipsAnUndeletedMessage`). Those pages are also how a reporter looks, so they would need a record of their own for each stream. That was not tried.
+- A reader of one stream's pages is offered nothing (`TestKnownBugStreamsReaderSkipsAnUndeletedMessage`). Those pages are also how a reporter looks, and `inbox read` and `inbox delete STREAM` ask for just what such a reader does. So a message that is deleted by those means has always been in a page, as in the first case above. The test's requests are also those of a reader that has had all three messages and deleted one, and of another that then looks. A record for each stream would help only after a mistaken trim or `retention`, and was not built.
 - The file keeps 4,096 stretches and 131,072 offers.
 
 In these cases, start the service from cursor 0 after the restore, and let it go by `id`.

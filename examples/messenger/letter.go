@@ -10,7 +10,7 @@ import (
 // letter is a text or the path of a file, for Peer or from Peer.
 type letter struct {
 	Peer, Text, File string
-	Key              string            // names an upload, or a letter that has been received
+	Key              string            // tells a letter from an equal one
 	Due              *lanternpost.File // yet to be downloaded
 }
 

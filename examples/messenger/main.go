@@ -5,7 +5,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log"
 	"os"
@@ -36,7 +35,7 @@ func main() {
 		err = u.act(ctx, "", letter{Peer: args[2], Text: args[3]})
 	case len(args) == 4 && args[0] == "file":
 		if args[3], err = filepath.Abs(args[3]); err == nil {
-			err = u.act(ctx, "", letter{Peer: args[2], File: args[3], Key: rand.Text()})
+			err = u.act(ctx, "", letter{Peer: args[2], File: args[3]})
 		}
 	case len(args) == 2 && args[0] == "sync":
 		err = u.act(ctx, "")

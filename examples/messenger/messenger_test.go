@@ -55,7 +55,7 @@ func (p person) write(timeout time.Duration, l letter) error {
 func (p person) writeFile(timeout time.Duration, to person, name string) ([]byte, error) {
 	path, content := filepath.Join(p.dir, name), testkit.Random(300_000)
 	testkit.Must(0, os.WriteFile(path, content, 0o600))
-	return content, p.write(timeout, letter{Peer: to.address, File: path, Key: name})
+	return content, p.write(timeout, letter{Peer: to.address, File: path})
 }
 
 // expect syncs until the person has had as many letters as want, and returns them.

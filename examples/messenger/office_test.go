@@ -145,3 +145,42 @@ func TestAUserGoesOnFromAnOldCopyOfTheirFile(t *testing.T) {
 	o.forwardAll()
 	o.bob.expect(o.ann.address+" one", o.ann.address+" two")
 }
+
+func TestAnEqualLetterFromAnOldCopyOfTheFileIsNew(t *testing.T) {
+	o := newOffice(t)
+	file := filepath.Join(o.ann.dir, "user.json")
+	old := testkit.Must(os.ReadFile(file))
+	for range 2 {
+		testkit.Must(0, os.WriteFile(file, old, 0o600))
+		testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "yes"}))
+	}
+	o.forwardAll()
+	o.bob.expect(o.ann.address+" yes", o.ann.address+" yes")
+}
+
+func TestALetterThatWasLeftWithoutAKeyIsStillARepeat(t *testing.T) {
+	o := newOffice(t)
+	u := &user{dir: o.ann.dir}
+	testkit.Must(0, u.load())
+	u.Outbox = []letter{{Peer: o.bob.address, Text: "yes"}}
+	for range 2 {
+		testkit.Must(0, u.store())
+		o.ann.expect()
+	}
+	if page := testkit.Must(o.remote.Read(t.Context(), 0, 0)); len(page) != 1 || string(page[0].Body) != o.bob.address+" yes" {
+		t.Errorf("the inbox has %v", page)
+	}
+}
+
+func TestAReplyThatIsGoneIsNoEmptyLetter(t *testing.T) {
+	o := newOffice(t)
+	file := filepath.Join(o.bob.dir, "user.json")
+	old := testkit.Must(os.ReadFile(file))
+	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "one"}))
+	o.forwardAll()
+	o.bob.expect(o.ann.address + " one")
+	testkit.Must(0, os.WriteFile(file, old, 0o600))
+	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "two"}))
+	o.forwardAll()
+	o.bob.expect(o.ann.address + " two")
+}

@@ -124,6 +124,7 @@ func readdress(m inbox.Message) inbox.Outgoing {
 	}
 	letter := inbox.Outgoing{Key: m.ID.String()}
 	peer, text, spaced := strings.Cut(string(m.Body), " ")
+	peer, _, _ = strings.Cut(peer, "/") // the sender's key
 	if !spaced || letter.Stream.UnmarshalText([]byte(peer)) != nil {
 		return letter
 	}

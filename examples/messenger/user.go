@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,7 +47,11 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 	if err != nil {
 		return err
 	}
-	u.State, u.Address, u.Outbox = stream.State(), stream.ID(), append(u.Outbox, letters...)
+	u.State, u.Address = stream.State(), stream.ID()
+	for _, l := range letters {
+		l.Key = rand.Text()
+		u.Outbox = append(u.Outbox, l)
+	}
 	if err := u.store(); err != nil {
 		return err
 	}
@@ -120,6 +125,10 @@ func deliver(ctx context.Context, stream *lanternpost.Stream, l letter) error {
 	if l.File != "" {
 		return stream.AttachFile(ctx, l.File, lanternpost.Attachment{Name: l.Peer + " " + filepath.Base(l.File), ResumeKey: l.Key})
 	}
+	// The inbox takes equal bytes from an old copy of user.json for a repeat, so a text carries its key.
+	if l.Key != "" {
+		l.Peer += "/" + l.Key
+	}
 	_, err := stream.Send(ctx, []byte(l.Peer+" "+l.Text))
 	return errors.Join(err, stream.Flush(ctx))
 }
@@ -128,6 +137,16 @@ func deliver(ctx context.Context, stream *lanternpost.Stream, l letter) error {
 func (u *user) take(ctx context.Context, stream *lanternpost.Stream) error {
 	reply, err := stream.Receive(ctx)
 	if err != nil {
+		return err
+	}
+	if reply.Withdrawn { // as when an old copy of user.json asks for it again
+		if _, err := fmt.Printf("warning: the service no longer has letter %d\n", reply.Number); err != nil {
+			return err
+		}
+		u.State = stream.State()
+		if err = u.store(); err == nil {
+			stream.Keep(reply.Number)
+		}
 		return err
 	}
 	l := letter{Due: reply.File}
