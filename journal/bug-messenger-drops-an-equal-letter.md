@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the tester of the operator's tools, a model, on real processes.
+**Found by** the testers of the operator's tools and of the clients, both models, on real processes.
 
 **How it showed.** Ann backs up `user.json`, sends "yes", restores the file and writes "yes" anew. `messenger send` exits with 0, and Bob never gets the second.
 After such a restore, each reply that the service had deleted was also stored as an empty letter.
@@ -11,6 +11,7 @@ After such a restore, each reply that the service had deleted was also stored as
 
 **Fix.** Every letter gets a random key as it enters the outbox, and a text carries it after its recipient. An equal letter then gives `ErrForked`, and goes under a new number.
 A letter that an earlier build left in the outbox goes as it did. A reply that is gone gives a warning.
+The library cannot tell such a message from a retry, since both are the same calls on the same state, so its manual now tells apps to add a key.
 
 **Cost.** A text is 27 bytes longer. An earlier service bounces it as not delivered, so upgrade the service first.
 

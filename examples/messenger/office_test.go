@@ -76,9 +76,9 @@ func TestAFileThatComesAgainFinishesUnderThePathThatWasShown(t *testing.T) {
 	o.stop()
 	testkit.Must(0, os.CopyFS(backup, os.DirFS(filepath.Join(o.dir, "store"))))
 	o.start()
+	shown := (&user{dir: o.bob.dir}).pathFor(1, testkit.Must(o.remote.Read(t.Context(), 0, 1))[0].ID.String())
 	o.forwardAll()
 	// A folder in its place stops the download.
-	shown := filepath.Join(o.bob.dir, "file-1")
 	testkit.Must(0, os.Mkdir(shown, 0o700))
 	if (&user{dir: o.bob.dir}).act(testkit.Context(t), "") == nil {
 		t.Fatal("the download was not stopped")
@@ -183,4 +183,28 @@ func TestAReplyThatIsGoneIsNoEmptyLetter(t *testing.T) {
 	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "two"}))
 	o.forwardAll()
 	o.bob.expect(o.ann.address + " two")
+}
+
+func TestAFileThatTakesALostOnesNumberGetsAPathOfItsOwn(t *testing.T) {
+	o, backup := newOffice(t), t.TempDir()
+	store, file := filepath.Join(o.dir, "store"), filepath.Join(o.bob.dir, "user.json")
+	old := testkit.Must(os.ReadFile(file))
+	o.stop()
+	testkit.Must(0, os.CopyFS(backup, os.DirFS(store)))
+	sent := map[string][]byte{}
+	for _, name := range []string{"one", "two"} {
+		testkit.Must(0, os.RemoveAll(store))
+		testkit.Must(0, os.CopyFS(store, os.DirFS(backup)))
+		testkit.Must(0, os.WriteFile(file, old, 0o600))
+		o.start()
+		content := testkit.Must(o.ann.writeFile(testkit.Patience, o.bob, name))
+		o.forwardAll()
+		sent[o.bob.expect(o.ann.address + " " + name)[0].File] = content
+		o.stop()
+	}
+	for path, content := range sent {
+		if len(sent) != 2 || !bytes.Equal(testkit.Must(os.ReadFile(path)), content) {
+			t.Errorf("of %d paths, %s does not hold what was sent", len(sent), path)
+		}
+	}
 }

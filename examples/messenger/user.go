@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -151,10 +152,13 @@ func (u *user) take(ctx context.Context, stream *lanternpost.Stream) error {
 	}
 	l := letter{Due: reply.File}
 	if reply.File != nil {
-		l.File, reply.Body = filepath.Join(u.dir, fmt.Sprint("file-", reply.Number)), []byte(reply.File.Name)
+		reply.Body = []byte(reply.File.Name)
 	}
 	l.Peer, l.Text, _ = strings.Cut(string(reply.Body), " ")
 	l.Peer, l.Key, _ = strings.Cut(l.Peer, "/")
+	if reply.File != nil {
+		l.File = u.pathFor(reply.Number, cmp.Or(l.Key, reply.File.ID))
+	}
 	// A restored inbox forwards some letters again. A file is then fetched anew, since its first copy may be gone.
 	had := slices.IndexFunc(u.Received, func(earlier letter) bool { return l.Key != "" && earlier.Key == l.Key })
 	shown := false
@@ -172,6 +176,12 @@ func (u *user) take(ctx context.Context, stream *lanternpost.Stream) error {
 		}
 	}
 	return err
+}
+
+// pathFor names a reply's file. A download goes on from what is there, and after a restore the number may have been another's.
+func (u *user) pathFor(number uint64, key string) string {
+	sum := sha256.Sum256([]byte(key))
+	return filepath.Join(u.dir, fmt.Sprintf("file-%d-%x", number, sum[:8]))
 }
 
 func (u *user) load() error {
