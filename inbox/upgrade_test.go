@@ -165,7 +165,7 @@ func checkNotesOfFormat2(t *testing.T, name string, open func() (kv.DB, error)) 
 		}
 	}
 	for _, row := range r.rows() {
-		if row.Key[0] > 'B' && row.Key[0] <= 'Z' && string(row.Key) != "C" && string(row.Key) != "D" { // those two keys are today's, and name no stream
+		if row.Key[0] > 'B' && row.Key[0] <= 'Z' && string(row.Key) != "C" && string(row.Key) != "D" && string(row.Key) != "De" { // those three keys are today's, and name no stream
 			t.Fatalf("a row is left in table %c", row.Key[0])
 		}
 	}

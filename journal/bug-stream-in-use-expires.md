@@ -1,6 +1,6 @@
 # A stream in daily use expired a week after the clock was put right
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the operator's tools, a model, on the real programs. fde07fa shows it too.
 
@@ -14,5 +14,10 @@ Status: partly fixed
 
 **Cost.** A stream that is used while the clock is far ahead lasts longer by that much.
 
-**What is left.** A stream that is not used at all in the week after a correction of over a year still expires, as the tester of this fix, a model, showed (`TestKnownBugIdleStreamExpiresEarly`).
-The store sees the same after a stop of that length, and a source is promised the date at which its stream ends. No code was tried for that.
+**An idle stream too.** One that was not used in the week after the correction still expired, as the tester of this fix, a model, showed. A jump of 150 days likewise cut 150 days off every stream's year.
+This file first said that the store sees the same after a stop of that length. That was wrong within one boot, where the retention already tells the two apart.
+So a second reading of the same kind now doubts each jump for fifteen months, and a stream expires, or is forgotten, only by that reading too. A request loads it only once its stream's date has passed.
+All six cases of `TestAnIdleStreamLastsItsYearHoweverTheClockIsPutForward` fail without this.
+
+**What that costs.** Each sweep writes one more small row. Where the retention [is late](bug-retention-late.md), so is expiry, and the store keeps an idle stream's counts and hashes that much longer.
+The upgrade's test lists the keys of today's tables that look like an old release's, and has the new row's among them.

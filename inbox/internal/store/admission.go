@@ -78,7 +78,7 @@ func (t *txn) standing(s *stream) message.Code {
 	switch {
 	case s.Banned:
 		return message.ErrBanned
-	case !t.earliest.Before(s.Expiry.Start()):
+	case t.expired(s):
 		return message.ErrExpired
 	}
 	return 0

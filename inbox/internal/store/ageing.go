@@ -111,12 +111,14 @@ func (a *ageing) believeTimeOff(retention time.Duration) {
 }
 
 // now returns the time by which ages are judged.
-func (a ageing) now() time.Time {
-	var doubted time.Duration
+func (a ageing) now() time.Time { return time.UnixMilli(a.Wall).Add(-a.doubted()) }
+
+// doubted returns how far the clock has moved in time that may not have passed.
+func (a ageing) doubted() (doubted time.Duration) {
 	for _, j := range a.Jumps {
 		doubted = max(0, doubted+j.By)
 	}
-	return time.UnixMilli(a.Wall).Add(-doubted)
+	return doubted
 }
 
 // setBack returns how far the dates have gone back in the jumps that still count, and how far beyond those ahead.
@@ -165,12 +167,17 @@ func (s *shard) shareBackdating(t *txn, last, next ageing) time.Duration {
 	return known.By
 }
 
-// age takes a reading, and keeps it for the next process. It does so without a retention too, since one may be set later.
+// age takes the retention's reading, also if there is none, since one may be set later.
 // It also returns the time by which ages are judged.
 func (s *shard) age(t *txn) (ageing, time.Time) {
-	last := s.sweeper.ageing
-	if last.Wall == 0 {
-		last = t.savedAgeing()
+	last, next := s.takeReading(t, in(tableAgeing), s.sweeper.ageing, s.Retention)
+	return next, time.UnixMilli(min(next.now().UnixMilli(), next.Wall-s.shareBackdating(t, last, next).Milliseconds()))
+}
+
+// takeReading goes on from this process's last reading, or else from a row's, and keeps the new one there for the next process.
+func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration) (last, next ageing) {
+	if last = own; last.Wall == 0 {
+		last = t.savedAgeing(row)
 	}
 	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
 		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli(), Sure: true}
@@ -180,21 +187,20 @@ func (s *shard) age(t *txn) (ageing, time.Time) {
 		boot = s.Boot()
 	}
 	sure := s.Synchronised != nil && s.Synchronised() && t.now.Sub(s.machineNow()).Abs() < leastJump // in this order, since it may be set meanwhile
-	next := last.at(boot, t.now, sure, s.Retention)
-	if t.hasRoom(0) {
-		t.save(in(tableAgeing), &next)
+	if next = last.at(boot, t.now, sure, doubtFor); t.hasRoom(0) {
+		t.save(row, &next)
 	}
-	return next, time.UnixMilli(min(next.now().UnixMilli(), next.Wall-s.shareBackdating(t, last, next).Milliseconds()))
+	return last, next
 }
 
 // savedAgeing returns the last reading of an earlier process, or zero. If that is damaged, all earlier time is in doubt.
-func (t *txn) savedAgeing() ageing {
-	_, err := t.snapshot.get(in(tableAgeing))
+func (t *txn) savedAgeing(row key) ageing {
+	_, err := t.snapshot.get(row)
 	if errors.Is(err, kv.ErrDamaged) {
 		return ageing{Boot: Boot{Up: math.MaxInt64}, Wall: 1}
 	}
 	t.note(err)
-	saved, _ := load[ageing](t, in(tableAgeing))
+	saved, _ := load[ageing](t, row)
 	return saved
 }
 

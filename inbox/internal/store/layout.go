@@ -24,7 +24,7 @@ const (
 	tableHeader    = 'A' // → header
 	tableGap       = 'B' // the first cursor of a term → gapRecord
 	tableCopy      = 'C' // → copyRecord
-	tableAgeing    = 'D' // → ageing, and 'b' → backdating
+	tableAgeing    = 'D' // → ageing, 'e' → that of streams' expiry, and 'b' → backdating
 	tableLane      = 'a' // tally → laneRecord
 	tableRoster    = 'b' // stream ID → rosterRecord
 	tableStream    = 'c' // alias → streamRecord

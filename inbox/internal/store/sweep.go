@@ -40,6 +40,7 @@ type sweeper struct {
 	seeded      time.Duration // by Uptime, as is nextReclaim
 	nextReclaim time.Duration
 	ageing      ageing      // as last read
+	idling      ageing      // the same, of idlingKey
 	crowded     atomic.Bool // a commit has since refused something while space was short
 }
 
@@ -56,7 +57,7 @@ func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error)
 func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) {
 	// Old challenges are retired, so that work cannot be done far in advance.
 	reseed := s.Uptime()-s.sweeper.seeded > seedLifetime
-	var aged ageing
+	var aged, idled ageing
 	var judgedBy time.Time
 	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) ([2]time.Time, error) {
 		if t.hasRoom(0) {
@@ -65,6 +66,7 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 			}
 		}
 		aged, judgedBy = s.age(t)
+		_, idled = s.takeReading(t, idlingKey(), s.sweeper.idling, longestIdle)
 		return [2]time.Time{t.earliest, t.now}, nil
 	})
 	if err != nil {
@@ -73,7 +75,7 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 		s.sweeper.seeded = s.Uptime()
 	}
 	earliest, latest := now[0], now[1]
-	s.sweeper.ageing = aged
+	s.sweeper.ageing, s.sweeper.idling = aged, idled
 	if latest.Sub(earliest) >= clockTolerance {
 		clockError = latest.Sub(earliest)
 	}
@@ -191,8 +193,10 @@ func (d deadlines) spool(pair kv.Pair) (task, error) {
 
 // stream forgets an expired stream, once the service has deleted its messages.
 func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
+	idled := d.sweeper.idling.now()
 	over := func(r *streamRecord) bool {
-		return r.Expiry != 0 && r.Expiry.Start().Before(d.now.Add(-forgetAfter)) && r.Sent.Bytes == 0
+		due := r.Expiry.Start().Add(forgetAfter)
+		return r.Expiry != 0 && due.Before(d.now) && due.Before(idled) && r.Sent.Bytes == 0
 	}
 	return func(pair kv.Pair) (task, error) {
 		record, err := decode[streamRecord](pair.Value)
