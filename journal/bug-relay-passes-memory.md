@@ -17,9 +17,14 @@ Setting a small send buffer is not enough, since Linux adds to its last segment 
 **Small budgets.** A tester of this fix, a model, filled an exit of 64 MiB, and its process and sockets took 65 to 68. The program's file keeps 31 MiB or more resident, and a small budget left too little room for that.
 An exit now gives its circuits at most what 32 MiB leave (`TestASmallExitLeavesRoomForTheProgram`). The same load takes 60 MiB, with 299 circuits where there were 399. Exits of 96 MiB or more are unchanged.
 
-**Still open.** With `memory` at 32 MiB an idle relay has 42 to 50 resident (`bench/bugs/small-relay.sh`), so no way of sharing it can fit. Most of that is the program's file, which the kernel can drop under pressure.
+**The program's file.** With `memory` at 32 MiB an idle relay had 42 to 51 resident, nearly all of it the program's file, which Linux caches and maps in pieces of up to 2 MiB.
+Under 64 MiB a relay now has the kernel drop that file and read back single pages. It then has 19 MiB when idle. With 150 busy connections, entries and middles had 25 to 28, and the exit's process 31.
+`TestASmallRelayReadsItsProgramPageByPage` checks only that the advice is given. Such a relay waits for its disk the first time that it runs each page of its code.
+
+**Still open.** The kernel keeps the pages that another process has mapped, so a relay that shares the file still passes 32 MiB (`bench/bugs/small-relay.sh`). It also kept them in one of 17 starts of a lone relay, which was not traced.
+The start itself takes more for a moment, and a busy exit's sockets come on top of those 31 MiB.
 `check`, `status` and the log warn under 64 MiB. Raising the least setting was rejected, since the third release's manual allows 32 MiB and such relays would then not start.
-Giving the file's pages back after the start, with `madvise`, failed: the kernel mapped most of them again within seconds, and an idle relay had 47 MiB where it had 51.
+Only unmapping the file's pages failed, also with `MADV_NOHUGEPAGE`: the kernel mapped its large pieces again within seconds. Dropping them failed too until the file had been synced.
 
 **Limits.** Other systems than Linux keep their own first window and send buffer. An entry counts 64 KiB for each TLS tunnel, and sets no limit on that tunnel's kernel buffers. The link's window bounds what an honest client leaves there: 128 busy tunnels left at most 5 MiB when the entry was paused or their line was cut, beside a process of 61 MiB with `memory` at 64. What a hostile one can leave has not been measured.
 

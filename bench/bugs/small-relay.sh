@@ -1,5 +1,5 @@
 #!/bin/bash
-# Starts a relay with the least memory, and exits with 1 if it is past that while idle. It needs root.
+# Starts a relay with the least memory beside an authority of the same program file, and exits with 1 if it is past that while idle. It needs root.
 set -eu
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
@@ -12,6 +12,9 @@ resident=$(HOME=$dir unshare --net --pid --fork --kill-child --mount-proc sh -ec
 		./lanternpost authority found auth/member.toml --destination 127.0.0.1:8000 --relays 3 --private-network
 		./lanternpost relay init -c relay.toml --network network.toml --bandwidth 10Mbit/s --listen 127.0.0.1:9101 --address 127.0.0.1:9101
 		sed -i "1i memory = \"32 MiB\"" relay.toml
+		cp charter.toml auth/
+		./lanternpost authority --config auth/authority.toml &
+		sleep 2
 		./lanternpost relay run -c relay.toml &
 	} >&2
 	sleep 5

@@ -94,7 +94,7 @@ func (m machine) warnings(cfg Config) (list []string) {
 		list = append(list, fmt.Sprintf("`memory` is more than a 32-bit program can use, so the budget is %v; run the 64-bit one for more", config.Size(narrowMemory)))
 	}
 	if cmp.Or(int64(cfg.Memory), m.memory/2) < keptMemory {
-		list = append(list, fmt.Sprintf("`memory` is under %v, so the relay may pass it: the program's file alone keeps about %v resident",
+		list = append(list, fmt.Sprintf("`memory` is under %v, so the relay may pass it: the program's file alone can keep about %v resident",
 			config.Size(keptMemory), config.Size(programMemory)))
 	}
 	if want := spareDescriptors + circuitsPerMbit*int64(cfg.Bandwidth)/1e6; cfg.Exit && m.descriptors < want {
@@ -113,6 +113,9 @@ func TuneRuntime(cfg Config) error {
 	l, err := m.share(cfg)
 	if err != nil {
 		return err
+	}
+	if l.memory < keptMemory {
+		shrinkProgram()
 	}
 	hugepages.Use(l.memory - l.sockets)
 	debug.SetMemoryLimit(relay.RuntimeMemory(l.memory - l.sockets))
