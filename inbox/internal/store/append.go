@@ -30,6 +30,12 @@ type Batch struct {
 	Spool    BodyID
 }
 
+// opensStream reports whether a batch has the hello of a connection for messages and replies.
+func (b Batch) opensStream() bool {
+	own := message.Hello{Attachment: b.Attachment, Download: b.Download}
+	return b.First && !own.Side()
+}
+
 // Incoming is a message and its place in the chain, or one piece of a large message.
 // Only the last piece has the hash.
 type Incoming struct {
@@ -109,7 +115,7 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 		return Outcome{Saved: batch.After, Refusal: refusal}
 	}
 	switch {
-	case !t.holdsFile(s, batch.File), !t.holdsFiles(s, batch.Recall.Unchecked):
+	case !t.holdsLastFile(s, batch), !t.holdsFiles(s, batch.Recall.Unchecked):
 		return t.lost(s, batch)
 	case batch.Download.Number != 0:
 		return t.noteDownload(s, batch)

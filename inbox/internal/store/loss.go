@@ -22,7 +22,7 @@ func (t *txn) newTag(s *stream) message.Hash {
 
 // lastHad returns the last of the store's replies that the source has had. It has had all before that one too.
 func (t *txn) lastHad(s *stream, batch Batch) (had message.Position) {
-	if t.holdsReply(s, batch.Taken) {
+	if t.confirmsTaken(s, batch) {
 		had = batch.Taken
 	}
 	for most := min(s.Replies.Count, batch.Recall.Furthest()); had.Number < most; {
@@ -31,25 +31,51 @@ func (t *txn) lastHad(s *stream, batch Batch) (had message.Position) {
 			middle = forgotten + 1 // which can vouch for those before it
 		}
 		reply := t.replyPosition(s, middle)
+		if t.forgotUnkept(s, middle) {
+			if next := min(t.nextHeld(s, middle), s.Replies.forgotten()+1); next <= most {
+				reply = t.replyPosition(s, next) // which can vouch for it
+			}
+		}
 		oneSideForgot := reply.Number <= batch.Recall.Forgotten || reply.Hash == message.Hash{}
 		if batch.Recall.Has(reply) || oneSideForgot && (reply.Number <= s.Kept || t.numbers.wasKept(reply)) {
 			had = reply
 		} else {
-			most = reply.Number - 1
+			most = middle - 1
 		}
 	}
+	if taken := batch.Taken.Number; had.Number < taken && t.forgotUnkept(s, taken) && t.nextHeld(s, max(had.Number, s.Kept)) > taken {
+		return batch.Taken // nothing is left that it would pass
+	}
 	return had
+}
+
+// confirmsTaken reports whether the store holds a batch's last reply, so surely that the source has had all before it.
+func (t *txn) confirmsTaken(s *stream, batch Batch) bool {
+	return t.holdsReply(s, batch.Taken) && (!batch.opensStream() || !t.forgotUnkept(s, batch.Taken.Number))
+}
+
+// forgotUnkept reports whether the store has forgotten the tag of a reply that the source is not known to have had.
+func (t *txn) forgotUnkept(s *stream, number uint64) bool {
+	return s.Kept < number && number <= s.Replies.forgotten() && t.replyPosition(s, number).Hash == message.Hash{}
+}
+
+// nextHeld returns the number of the first reply after one that the store still holds, or of the next to come.
+func (t *txn) nextHeld(s *stream, number uint64) uint64 {
+	for _, pair := range t.scan(replyKey(s.alias, number+1), replyKey(s.alias, s.Replies.Count+1), 1) {
+		return lastNumber(pair.Key)
+	}
+	return s.Replies.Count + 1
 }
 
 // lost refuses a batch from a source that has been served from another copy of the store, and says what this one has.
 func (t *txn) lost(s *stream, batch Batch) Outcome {
 	remains := message.Remains{
-		HasSaved: t.messages(s).leadsTo(batch.After), HasFile: t.holdsFile(s, batch.File),
+		HasSaved: t.messages(s).leadsTo(batch.After), HasFile: t.holdsLastFile(s, batch),
 		Saved: t.messages(s).last(), File: s.LastFile, Had: t.lastHad(s, batch),
 	}
 	// Where the store parts from the source's past can be found only with all that the source recalls.
-	parted := s.Replies.Count > 0 && !t.holdsReply(s, batch.Taken) || s.LastFile.Number > 0 && !remains.HasFile
-	if own := (message.Hello{Attachment: batch.Attachment, Download: batch.Download}); parted && batch.First && !own.Side() && !batch.Recall.Whole {
+	parted := s.Replies.Count > 0 && !t.confirmsTaken(s, batch) || s.LastFile.Number > 0 && !remains.HasFile
+	if parted && batch.opensStream() && !batch.Recall.Whole {
 		return Outcome{Saved: batch.After, Refusal: message.ErrRecall}
 	}
 	if i := slices.IndexFunc(batch.Recall.FirstFiles, func(file message.Position) bool { return !t.holdsFile(s, file) }); i >= 0 {

@@ -25,8 +25,21 @@ func (t *txn) holdsFile(s *stream, file message.Position) bool {
 	if file.Number == 0 || file == s.LastFile {
 		return true
 	}
-	closed, found := load[closedRecord](t, closedKey(s.alias, file.Hash))
-	return closed.Place == file.Number || !found && s.Files.Count >= remembered && file.Number < s.LastFile.Number
+	closed, _ := load[closedRecord](t, closedKey(s.alias, file.Hash))
+	return closed.Place == file.Number || t.mayHaveForgottenFile(s, file)
+}
+
+func (t *txn) mayHaveForgottenFile(s *stream, file message.Position) bool {
+	return file.Number != 0 && !s.isRecentFile(file.Number) && t.get(closedKey(s.alias, file.Hash)) == nil
+}
+
+// holdsLastFile is holdsFile for a batch's own file. Places are used again after a loss, so a source that has had one
+// may have saved that file in another copy of the store. Only a hello that tells all can rule that out.
+func (t *txn) holdsLastFile(s *stream, batch Batch) bool {
+	if batch.opensStream() && t.mayHaveForgottenFile(s, batch.File) {
+		return batch.Recall.Whole && len(batch.Recall.FirstFiles) == 0
+	}
+	return t.holdsFile(s, batch.File)
 }
 
 // isStale reports whether an upload's hello is so old that its file may have been saved by another
