@@ -29,12 +29,22 @@ func testAClockFarAheadDeletesNothing(t *testing.T, r *rig) {
 		t.Errorf("got %+v", reply)
 	}
 
-	// A clock that stays wrong is believed in the end. Even then nothing is saved twice.
-	r.wrongBy.Store(int64(1000 * day))
-	r.pass(8 * day)
-	r.wrongBy.Store(0)
-	r.prekey.Store(nil) // it expired days ago
-	r.wantError(r.send(r.resume(start), "deleted"), message.ErrRefused, message.ErrExpired)
+	// A clock that stays wrong is believed in the end, but ends a stream only once its time has passed. Nothing is saved twice.
+	retryAfter := func(wait time.Duration) error {
+		r.wrongBy.Store(int64(1000 * day))
+		r.pass(8 * day)
+		r.pass(wait)
+		r.wrongBy.Store(0)
+		r.prekey.Store(nil) // it expired days ago
+		retry := r.resume(start)
+		defer retry.Close()
+		return r.send(retry, "deleted")
+	}
+	check(retryAfter(0))
+	if held := must(r.ReadStream(r.ctx, start.ID(), 0, 0)); len(held) > 0 {
+		t.Error("a retry was saved again")
+	}
+	r.wantError(retryAfter(message.Lifetime+100*day), message.ErrRefused, message.ErrExpired)
 }
 
 func testRetentionOutlastsAWrongClock(_ *testing.T, r *rig) {

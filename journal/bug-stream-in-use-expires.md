@@ -21,3 +21,5 @@ All six cases of `TestAnIdleStreamLastsItsYearHoweverTheClockIsPutForward` fail 
 
 **What that costs.** Each sweep writes one more small row. Where the retention [is late](bug-retention-late.md), so is expiry, and the store keeps an idle stream's counts and hashes that much longer.
 The upgrade's test lists the keys of today's tables that look like an old release's, and has the new row's among them.
+`AClockFarAheadDeletesNothing` expected the bug: that a stream has expired eight days after such a jump. It now expects its retry to be recognised then, and refused once a year has really passed.
+The fix was merged with that test failing, because only some of the inbox's tests had been run.
