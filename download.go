@@ -56,7 +56,8 @@ type Destination interface {
 
 // Download fetches a file on a circuit of its own, so that messages and replies do not
 // wait behind it, and carries on through broken circuits. If to already holds the file's
-// start, it goes on from there. progress, if set, is told how many bytes to holds.
+// start, it goes on from there. If it can then read to, and finds that it differs from the file's digest,
+// it fetches all of the file again. progress, if set, is told how many bytes to holds.
 //
 // It returns nil once to is whole and synced. Only then does the service see the file as
 // taken, whatever Keep was told. If to is not whole, it returns ErrRemoved when the service has

@@ -66,3 +66,21 @@ var errUnsynced = errors.New("the disk has failed")
 type unsyncable struct{ *os.File }
 
 func (unsyncable) Sync() error { return errUnsynced }
+
+func TestADownloadThatWentOnFromAWrongStartFetchesItAgain(t *testing.T) {
+	t.Parallel()
+	content := testkit.Random(2_500_000)
+	for name, has := range map[string][]byte{
+		"another file":    bytes.Repeat([]byte("other"), 300_000),
+		"room set aside":  make([]byte, len(content)),
+		"a damaged start": append([]byte{^content[0]}, content[1:2_200_000]...),
+	} {
+		stream, file := offer(t, content)
+		path := filepath.Join(t.TempDir(), "a.pdf")
+		testkit.Must(0, os.WriteFile(path, has, 0o600))
+		testkit.Must(0, stream.DownloadFile(testkit.Context(t), file, path, nil))
+		if !bytes.Equal(testkit.Must(os.ReadFile(path)), content) {
+			t.Errorf("%s: a wrong file was confirmed", name)
+		}
+	}
+}

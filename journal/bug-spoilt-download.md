@@ -17,3 +17,7 @@ or if the file is a source's attachment or from an earlier release.
 
 **Tried or rejected.** To sync before writing the last byte would still leave that byte in doubt. The inbox's word that the file was taken may be about another destination.
 A digest in the reply's position needs no frame, but outlasts the file in the store, and would confirm a guess at it.
+
+**A wrong start.** The tester of the clients, a model, showed with the example messenger that a download went on from another file's start, confirmed the mix, and so let the inbox delete the good copy. The digest was compared only once the inbox no longer had the file.
+A download that skipped anything now compares it before it writes its last piece, so that no kill leaves a wrong file that looks finished, and starts again from the first if it differs. All three cases of `TestADownloadThatWentOnFromAWrongStartFetchesItAgain` fail without that.
+It costs one reading of a resumed file. If the second attempt is interrupted, the next begins it anew. A destination that cannot be read, or a file without a digest, is still taken on the caller's word.

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -61,12 +62,23 @@ func (s *Stream) download(ctx context.Context, file File, to Destination, progre
 		return errors.New("the destination already holds more than the file")
 	}
 	// What followed the last sync comes again, since a power cut may have spoilt it.
+	err = s.downloadAfter(ctx, file, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks), to, progress)
+	if errors.Is(err, errWrongStart) {
+		return s.downloadAfter(ctx, file, 0, to, progress)
+	}
+	return err
+}
+
+// errWrongStart means that what a destination held before the download was not the start of its file.
+var errWrongStart = errors.New("the destination began with other content")
+
+func (s *Stream) downloadAfter(ctx context.Context, file File, skipped uint64, to Destination, progress func(have int64)) error {
 	state := s.sideState()
-	state.Download, state.Taken.Number = file.Reply, uint64(max(have-1, 0)/(syncChunks*ChunkSize)*syncChunks)
+	state.Download, state.Taken.Number = file.Reply, skipped
 	download := s.openSide(s.life, state, false)
 	defer download.Close()
 
-	err = download.copyChunks(ctx, file, state.Taken.Number, to, progress)
+	err := download.copyChunks(ctx, file, skipped, to, progress)
 	copied := err == nil
 	if copied {
 		err = download.Flush(ctx)
@@ -89,18 +101,27 @@ func settleWithout(file File, to Destination, gone error) error {
 		return cmp.Or(err, gone)
 	}
 	if file.Size > 0 {
-		content, readable := to.(io.ReaderAt)
-		if !readable || file.Digest == (Digest{}) {
-			return cmp.Or(to.Sync(), ErrUnchecked) // the copy is kept, so it must last
-		}
-		sum := sha256.New()
-		if _, err := io.Copy(sum, io.NewSectionReader(content, 0, file.Size)); err != nil {
-			return cmp.Or(to.Sync(), fmt.Errorf("%w: %w", ErrUnchecked, err))
-		} else if Digest(sum.Sum(nil)) != file.Digest {
+		if differs, err := file.differsFrom(to, nil); err != nil {
+			return cmp.Or(to.Sync(), err) // the copy is kept, so it must last
+		} else if differs {
 			return gone
 		}
 	}
 	return to.Sync()
+}
+
+// differsFrom compares the file's digest with what a destination holds before an end that it is yet to be given.
+// It fails with ErrUnchecked if it cannot.
+func (f File) differsFrom(to Destination, end []byte) (bool, error) {
+	content, readable := to.(io.ReaderAt)
+	if !readable || f.Digest == (Digest{}) {
+		return false, ErrUnchecked
+	}
+	sum := sha256.New()
+	if _, err := io.Copy(sum, io.MultiReader(io.NewSectionReader(content, 0, f.Size-int64(len(end))), bytes.NewReader(end))); err != nil {
+		return false, fmt.Errorf("%w: %w", ErrUnchecked, err)
+	}
+	return Digest(sum.Sum(nil)) != f.Digest, nil
 }
 
 // copyChunks writes the chunks that follow the first few, and syncs the last.
@@ -116,6 +137,12 @@ func (s *Stream) copyChunks(ctx context.Context, file File, skipped uint64, to D
 			return err
 		} else if int64(len(chunk.Body)) != min(file.Size-have, ChunkSize) {
 			return fmt.Errorf("%w: the file is not of the size given", ErrProtocol)
+		}
+		if number == length && skipped > 0 {
+			// A start that cannot be checked is taken on the caller's word.
+			if differs, _ := file.differsFrom(to, chunk.Body); differs {
+				return errWrongStart
+			}
 		}
 		if _, err := to.Write(chunk.Body); err != nil {
 			return err
