@@ -8,7 +8,7 @@ It is older than the budget for sockets: before that, 3 of 40 ended after 60 s a
 **Cause.** An exit fixes the size of each receive buffer, and lowers it with the grant. A window cannot be taken back, so the kernel drops what no longer fits, and the destination resends that for as long as the client pauses. Linux gives up on a socket that its program has closed after about eight such tries.
 
 **Fix.** Once a download has paused for 2 s, the exit watches for data that arrives and is not kept. With memory to spare, it then raises the buffer to one and a half times its largest size.
-Otherwise it adds 5 KiB each time. That lets in a segment or two, and any progress starts the destination's count of tries again. Ordinary claims leave a quarter of the shared budget for these steps.
+Otherwise it adds 5 KiB each time. That lets in a segment or two, which is all that most have to resend. Ordinary claims leave a quarter of the shared budget for these steps.
 
 **Tests.** `TestAPausedDownloadTakesAllThatItWasOffered`, and `TestAPausedDownloadMakesProgressAtAnExitThatIsShortOfMemory`, which fails without the steps. On real processes, with the destination 60 ms away:
 
@@ -19,7 +19,21 @@ Otherwise it adds 5 KiB each time. That lets in a segment or two, and any progre
 | 100 | 150 s | 128 MiB | 87 | 100, also with 1% loss |
 | 100 | 290 s | 64 MiB | Not run | 100 |
 
-**Still open.** An exit that has spent that quarter too has no room to give (`TestKnownBugPausedDownloadIsReset`). At 128 MiB it holds about 500 steps, and a download takes one about every half minute until all that it was offered is in.
+**Small steps were not enough.** With 300 downloads that rested, resumed and paused for 150 s at an exit of 128 MiB, 5 were reset. A trace showed destinations that had dozens of segments to resend, and got three in every 40 s.
+As many gave up after about 100 s in spite of that progress, so it seems that Linux counts from the first resending. And each step took two tries, since the first only learnt that the window was open.
+Each step is now four times the last, up to one and a half times the buffer's largest size, and the exit announces it with a peek. It peeks only at unread bytes, since it would otherwise swallow a reset.
+When the budget is spent, steps borrow the buffers of circuits that have not come, and the exit admits that many fewer. Large steps leave the last of the memory to those of 5 KiB.
+
+| Version | Whole of 300 |
+| --- | --- |
+| Steps of 5 KiB | 295 |
+| With the loan | 296 |
+| With the peek too | 297, 298 |
+| With growing steps too | 300 in four runs, two of them before large steps left room for small ones |
+
+Those runs do not show that the loan was needed. `TestAPausedDownloadGetsRoomInTimeAndByItsNeed`, `TestPausedDownloadsBorrowFromCircuitsThatHaveNotCome`, `TestLargeBacklogsLeaveRoomForSmallOnes` and `TestAnnouncingRoomDoesNotHideAReset` hold the rules.
+
+**Still open.** An exit that has spent its budget, and has three quarters of its places taken or lent, has no room to give (`TestKnownBugPausedDownloadIsReset`).
 A low `net.core.rmem_max` may leave no room either, and other systems than Linux do not report the drops. Neither was tried.
 A destination that has given up sends nothing, so a client that resumes can wait for the exit's keep-alive, up to three minutes, before it sees the reset.
 
@@ -27,4 +41,4 @@ A destination that has given up sends nothing, so a client that resumes can wait
 So did never shrinking a plain connection's buffer, and counting half as much again for its pause: 4 to 13 of 100 did not finish, and the fortieth download ran four times as slowly. Linux rounds a window up to its scale, so even a buffer that never shrank can drop its last segment.
 The first fix went by the socket's count of drops. That includes the probes of a closed window, so every paused download took more memory, and only once.
 
-**Cost.** Such a paused download holds more of the shared budget. Other downloads get no more than the least buffer once three quarters of that budget are taken.
+**Cost.** Such a paused download holds more of the shared budget. Other downloads get no more than the least buffer once three quarters of that budget are taken. While a loan lasts, the exit is full sooner.

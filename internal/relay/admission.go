@@ -33,7 +33,14 @@ func memoryPart(budget int64) int64 { return min(budget/4, RuntimeMemory(budget)
 // stateBytes is what circuits hold, with their links and that of the next to ask. It leaves out all others who wait for room.
 func (r *Relay) stateBytes() int64 {
 	s, links, ended := &r.stats, len(r.peers)-max(r.idle.Len()-1, 0), len(r.buried)-r.refusals
-	return int64(links*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + r.streams*exitCost + ended*tombstoneCost + r.unsentLegs*unsentLegCost)
+	return int64(links*linkCost+(s.EntryCircuits+s.MiddleLegs)*hopCost+r.streams*exitCost+ended*tombstoneCost+r.unsentLegs*unsentLegCost) +
+		int64(r.readBuffers.debt())*exitCost/leastBuffers
+}
+
+// lendable returns what paused downloads may still borrow of the buffers of circuits that have not come. The loan
+// takes those circuits' places, since an open circuit comes before a new one. It leaves the last quarter of them.
+func (r *Relay) lendable() int {
+	return int(max(r.part*3/4-r.stateBytes(), 0) * leastBuffers / exitCost)
 }
 
 // roomFor returns how many more circuits of a given cost the memory and an exit's sockets allow.

@@ -28,3 +28,13 @@ func (c *budgetedConn) refusing() (held int, yes bool) {
 	})
 	return int(info[unix.SK_MEMINFO_RMEM_ALLOC]), true
 }
+
+// announceRoom has the kernel tell the destination of a window that has opened, as it does after any read. Nothing else may be reading.
+func (c *budgetedConn) announceRoom() {
+	c.kernel.control(func(fd int) {
+		// With nothing unread, even a peek would take a reset's error, and the next read would see a clean end.
+		if unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ); unread > 0 {
+			_, _, _ = unix.Recvfrom(fd, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lanternpost/internal/lab/exact"
 	"lanternpost/internal/lab/testkit"
@@ -19,7 +22,7 @@ func TestAPausedDownloadTakesAllThatItWasOffered(t *testing.T) {
 	pauseDownload(t, 30*time.Second, func(*socketBudget) {})
 }
 
-// The destination gives up only after a minute without progress, so a little room at a time is enough.
+// A little room is enough for a destination that has only a segment or two to resend.
 func TestAPausedDownloadMakesProgressAtAnExitThatIsShortOfMemory(t *testing.T) {
 	destination, sweep := stalledDownload(t, func(b *socketBudget) {
 		for range 1000 {
@@ -76,4 +79,22 @@ func stalledDownload(t *testing.T, meanwhile func(*socketBudget)) (destination k
 	close(resume)
 	meanwhile(budget)
 	return <-sender, func() { w.pause(conn, 2*time.Minute) }
+}
+
+func TestAnnouncingRoomDoesNotHideAReset(t *testing.T) {
+	exact.NeedsRealTime()
+	dialled := make(chan struct{})
+	address := testkit.Serve(t, func(conn *net.TCPConn) {
+		<-dialled
+		_ = conn.SetLinger(0)
+		_ = conn.Close()
+	})
+	kernel := kernelConn{tcp.Wrap(testkit.Must(net.Dial("tcp", address)).(*net.TCPConn))}
+	t.Cleanup(func() { _ = kernel.Close() })
+	close(dialled)
+	testkit.Eventually(t, "the reset", func() bool { return kernel.info().State == unix.BPF_TCP_CLOSE })
+	(&budgetedConn{kernel: kernel}).announceRoom()
+	if _, err := kernel.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the read gives %v", err)
+	}
 }

@@ -8,5 +8,5 @@ import (
 )
 
 func TestKnownBugPausedDownloadIsReset(t *testing.T) {
-	pauseDownload(t, 10*time.Second, func(b *socketBudget) { b.used = b.size }) // others have taken the budget
+	pauseDownload(t, 10*time.Second, func(b *socketBudget) { b.used = b.size }) // others have taken the budget, and all that can be lent
 }

@@ -105,6 +105,7 @@ func New(config Config) (*Relay, error) {
 		Bandwidth: config.Bandwidth, Memory: r.part,
 	})
 	r.readBuffers, r.writeBuffers = newSocketBudgets(r.part)
+	r.readBuffers.lendable = r.lendable
 	r.memory.Cells = &r.endpoint.Cells
 	r.drills = drill.New(r.endpoint, config.Directory, config.Identity.ID(), r.dialForDrill)
 	return r, nil

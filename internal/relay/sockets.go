@@ -6,6 +6,8 @@ import "sync"
 // receive TCP's first window. What it has beyond that comes from a socketBudget.
 const leastReadBuffer, leastWriteBuffer = 16 << 10, 8 << 10
 
+const leastBuffers = leastReadBuffer + leastWriteBuffer
+
 // SocketMemory returns how much of an exit's budget is for its sockets, which leaves the rest for Config.Memory.
 // That is twice the rest's memoryPart or more. It covers the least buffers of all circuits, and both socketBudgets.
 func SocketMemory(budget int64) int64 { return budget / 3 }
@@ -14,6 +16,8 @@ func SocketMemory(budget int64) int64 { return budget / 3 }
 type socketBudget struct {
 	least, size int
 	spare       int // of size, which only stretch takes
+	// lendable returns how much more stretch may take once size is spent. It may be nil.
+	lendable func() int
 
 	mu   sync.Mutex
 	used int
@@ -28,6 +32,13 @@ func (b *socketBudget) short() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.used > b.size/2
+}
+
+// debt returns what has been taken beyond the size.
+func (b *socketBudget) debt() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(b.used-b.size, 0)
 }
 
 // claim is one buffer's part of a socketBudget.
@@ -50,13 +61,16 @@ func (c *claim) mostLocked() int {
 	return b.least + max(min(free/4, free-b.spare), 0)
 }
 
-// stretch makes the claim cover a size with whatever is free, and reports whether it could.
-func (c *claim) stretch(size int) bool {
-	b := c.budget
+// stretch makes the claim cover a size with whatever is free or lendable but for kept, and reports whether it could.
+func (c *claim) stretch(size, kept int) bool {
+	b, loan := c.budget, 0
+	if b.lendable != nil {
+		loan = b.lendable()
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	more := max(size-b.least-c.extra, 0)
-	if more > max(b.size-b.used, 0) {
+	if more > max(max(b.size-b.used, 0)+loan-kept, 0) {
 		return false
 	}
 	b.used, c.extra = b.used+more, c.extra+more

@@ -25,6 +25,7 @@ type receiveWindow struct {
 	usedSince    clock.Time
 	readingSince clock.Time // or clock.Never
 	largest      int        // of the buffers that its grants have called for
+	step         int        // the room that pause added last, since the last read
 }
 
 func (w *receiveWindow) start(conn TCPConn, budget *socketBudget) {
@@ -56,6 +57,7 @@ func (w *receiveWindow) count(now clock.Time, received int, emptied bool) {
 func (w *receiveWindow) follow(conn TCPConn, now clock.Time, received int, emptied bool, rate float64) {
 	const period, slack, most = 40 * time.Millisecond, 4 * time.Millisecond, 2 << 20
 	w.count(now, received, emptied)
+	w.step = 0
 	if now-w.setAt < period || w.due > 0 {
 		return
 	}
@@ -82,11 +84,14 @@ func (w *receiveWindow) rest(conn TCPConn, now clock.Time) {
 }
 
 // pause makes room for what a destination resends in vain, once its client has stopped reading. A full buffer can drop what
-// its window had let in, and a destination that has closed its socket gives up after about a minute without progress.
-// So if memory is short, each try gets room for only a segment or two, which starts that minute again.
+// its window had let in, and a destination that has closed its socket gives up unless all of that is in within about 100 s.
+// Most have only a segment or two to resend. So if memory is short, the room starts small and grows with each vain try.
 func (w *receiveWindow) pause(conn TCPConn, now clock.Time) {
-	const step = 5 << 10
-	kernel, ok := conn.(interface{ refusing() (held int, yes bool) })
+	const leastStep, stepGrowth = 5 << 10, 4
+	kernel, ok := conn.(interface {
+		refusing() (held int, yes bool)
+		announceRoom()
+	})
 	if !ok || w.readingSince != clock.Never || now-w.setAt < 2*usePeriod {
 		return
 	}
@@ -94,13 +99,18 @@ func (w *receiveWindow) pause(conn TCPConn, now clock.Time) {
 	if !refusing {
 		return
 	}
-	size := held + step
+	enough := w.largest + w.largest/2
+	w.step = max(min(stepGrowth*w.step, enough-held), leastStep)
 	if !w.budget.short() {
-		size = max(size, min(w.largest+w.largest/2, w.most()))
+		w.step = max(w.step, min(enough, w.most())-held)
 	}
-	if size > w.buffer && w.stretch(size) {
+	for w.step > leastStep && !w.stretch(held+w.step, w.budget.spare) { // the last of the memory is for the least steps
+		w.step = max(w.step/2, leastStep)
+	}
+	if size := held + w.step; size > w.buffer && w.stretch(size, 0) {
 		w.buffer = size
 		_ = conn.SetReadBuffer(size / 2)
 		conn.SetReceiveWindow(3 * tcpSegment) // so that the new room fills in small steps
+		kernel.announceRoom()                 // or the next try would only learn of it, and the one after may be too late
 	}
 }
