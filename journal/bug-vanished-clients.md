@@ -16,10 +16,13 @@ It now leaves at once (`TestAShortCellWaitsOnlyIfAWriteCanFillIt`), and the scri
 
 **Still open.** After 200, it takes 14 s (`TestKnownBugVanishedClients`), until their eight minutes are over. Nothing is lost, and the exit keeps to its memory.
 
-The script's 120 clients are near that edge. On 7b45b276 it missed its 20 s once, beside CI and other loads, and that was not traced. Three runs just afterwards took 6 to 7 s, and three of 7c3c859 beside them 5 to 6 s.
+**The script fails on a busy machine.** It missed its 20 s in three runs of three while the load on 32 cores rose to about 100, and took 6 to 8 s at a load of 35. The exit held 10.9 MB of cells either way, which leaves a newcomer its 32, so this is not the fall to four.
+10 MB are about 280 such windows, and the script fails once each takes over 70 ms. Whether waits for a core or late acknowledgements made them that slow was not separated.
 
 **Why it stays.** A client that has vanished and one that is in a tunnel for four minutes look alike, and the second is owed every unacknowledged cell, of which the exit has the only copy. So each window that was given stays taken for the lease.
 An exit with 64 MiB for its process has cells for about 13 in each of the 680 circuits that it admits. It can give everyone that little from the start, which is slow on every day, or more to those who come first, which is slow after such a day. Another taper only moves the number of clients that it takes.
+Two were tried in the simulator. Windows of a 96th of the free cells took 4.3 s for a megabyte after 120 clients, and 9.6 s after 200.
+A 160th, with a third of the cells for large windows, took 3.3 s and 4.9 s. That just passes the test, but it slows every busy exit and the case of 120, and fails again with more clients. Neither was kept.
 Reporting an overload was rejected: it would shut chat out for eight minutes, and four cells serve chat well.
 
 **Cost.** An exit's large windows share half as much memory. The sizes here are the process's, and a relay's `memory` is half as much again, since it [covers an exit's sockets](bug-relay-passes-memory.md) too.
