@@ -16,9 +16,22 @@ A link has no more unanswered requests for legs than it sends in half a second, 
 The answer now goes first, as its request does. Over 24 seeds, the legs given up fell from about 4,900 to 1,400, and circuits ended in none of them, where they had in two. Sending it as the circuit's chat gained nothing.
 `TestALegsAnswerPassesOtherCircuitsData` fails without that.
 
-**Still open.** One circuit ended in one of 64 seeds (`TestKnownBugBottleneckEndsCircuits` with `-seed 1-64`). It had its legs and heard its exit, but none of its cells was acknowledged for four minutes, and two moves then took the rest of its lease.
+**Heard, and ended.** One circuit still ended in 4 of 64 seeds. The two that we traced had heard their exits within the last 100 s, but none of their cells had been acknowledged for a lease.
+For a lease after its link was last seen crowded, a circuit now counts any frame from its exit as new data. An entry that feigns a crowd gains nothing, since the tests of the other entry go on.
+`TestACrowdedLineEndsNoCircuitWhoseExitIsHeard` fails without that in 5 of 8 seeds, and with it in none of 48. Counting only the frames that came while the link was crowded failed in one of those.
+
+**Moves that starved the others.** A circuit that moved sent its stale chat ahead of all others, with its `Destroy`. One that stayed then sent nothing for seven minutes, and its exit forgot it. A move now drops chat that would have waited over 10 s.
+
+| 160 circuits for 20 minutes, 26 seeds | Circuits that ended | Seeds in which any did |
+| --- | --- | --- |
+| Before both | 192 | 23 |
+| With the first form of the longer lease | 177 | 16 |
+| With the longer lease and the drop | 37 | 9 |
+
+**Still open.** The table's last row is `TestKnownBugBottleneckEndsCircuits` with `-seed 1-26`. Requests for legs still go ahead of all chat, and circuits keep moving between two entries behind one line.
 
 **What failed.** Putting off a timeout while the circuit's own cells were queued ended 114, since the oldest cell then starved. Stopping the moves on a crowded link left 1 to 3, but an entry can make its link look crowded, and could so keep its users' transfers.
 More patience with unanswered requests gained nothing. Beside the limit, neither did fewer tests of the other entry, nor none while both links are crowded. One leg for each circuit on a crowded link did about as well as the limit, but one middle could then end a circuit.
+Giving the circuits' chat every other packet of a crowded link, in turn with the requests, ended about eight times as many.
 
-**Cost.** On a crowded link, a middle that swallows a leg keeps it until the crowd has gone. Under about 1 Mbit/s, many circuits that are built at once take more round trips.
+**Cost.** On a crowded link, a middle that swallows a leg keeps it until the crowd has gone. Under about 1 Mbit/s, many circuits that are built at once take more round trips. A circuit on a crowded link does not end while it hears its exit and is heard, however little it carries.

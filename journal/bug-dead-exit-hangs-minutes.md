@@ -21,3 +21,6 @@ The old bug only delays an error. The new one ended connections that would have 
 **No other proof of death.** An exit that is restarted already disowns its old circuits, which ends them as soon as they are used. That leaves a process that dies and stays dead.
 Its kernel sends a FIN on its TCP connections, but a middle holds none to an exit, and one held for this alone would prove nothing. A port forwarder that is restarted in front of a running exit sends the same FIN and closes the same port,
 which is the history that `TestACircuitOutlivesAClosedPortInFrontOfItsExit` holds. Anyone on the path can also forge a FIN. Only a sealed word is proof, and a dead process seals none. This is an argument, and was not tried in code.
+
+**A word from a restarted exit, looked at again.** It adds nothing to what exists. That exit answers a repair with Expired, which each middle seals, and the circuit ends once no leg is joined and most middles say so. No one relay can forge that, and the circuit's end draws no new exit.
+An exit could also tell its middles as it starts, to spare an idle connection its wait of up to three minutes. But it has forgotten who they were, and an idle connection is not kept waiting. A watchdog that speaks for a dead process would need its keys, and the same supervisor may as well restart it.

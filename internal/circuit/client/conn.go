@@ -48,8 +48,9 @@ type Conn struct {
 	fullFor uint8
 
 	monitor       monitor
-	missingBefore int   // missingFrames, at the last progress
-	test          *test // nil unless one is under way
+	missingBefore int        // missingFrames, at the last progress
+	crowdedUntil  clock.Time // see fedAt
+	test          *test      // nil unless one is under way
 	tests, moves  int
 	firstGuard    *guard
 	// pinned keeps the circuit on its entry until it has worked, so that a failure says which entry it came through.

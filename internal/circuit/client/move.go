@@ -116,6 +116,9 @@ func (c *Conn) moveTo(g *guard) {
 		c.monitor.proof.restart()
 	}
 	c.dropTest()
+	if l := c.guard.link; l != nil && l.ChatBacklog(c.queue) > slowestAnswer {
+		l.DropChat(c.queue) // or each move would hold up the circuits that stay, until they moved too
+	}
 	c.leaveEntry()
 	c.guard, c.path.Entry = g, g.relay
 	c.joinEntry()

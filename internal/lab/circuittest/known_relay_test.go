@@ -71,7 +71,7 @@ func TestKnownBugVanishedClients(t *testing.T) {
 func TestKnownBugBottleneckEndsCircuits(t *testing.T) {
 	t.Parallel()
 	Simulate(t, withEntries(2), func(t *testing.T, n *Network) {
-		if endedByABottleneck(t, n) > 0 {
+		if endedByABottleneck(t, n, 160, 20*time.Minute) > 0 {
 			t.Fail()
 		}
 	})

@@ -89,6 +89,13 @@ func (q *Queue) flushChat() {
 	f.leave()
 }
 
+// DropChat drops q's chat, which Cancel would send ahead of all other circuits'.
+func (l *Link) DropChat(q *Queue) {
+	f := &q.flows[Chat]
+	l.release(&f.cells)
+	f.leave()
+}
+
 // Discard empties q.
 func (e *Endpoint) Discard(q *Queue) { e.Cells.FreeAll(new(q.Cancel())) }
 
