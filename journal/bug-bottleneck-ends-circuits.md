@@ -20,12 +20,12 @@ The answer now goes first, as its request does. Over 24 seeds, the legs given up
 For a lease after its link was last seen crowded, a circuit now counts any frame from its exit as new data. An entry that feigns a crowd gains nothing, since the tests of the other entry go on.
 `TestACrowdedLineEndsNoCircuitWhoseExitIsHeard` fails without that in 5 of 8 seeds, and with it in none of 48. Counting only the frames that came while the link was crowded failed in one of those.
 
-**Moves that starved the others.** A circuit that moved sent its stale chat ahead of all others, with its `Destroy`. One that stayed then sent nothing for seven minutes, and its exit forgot it. A move now drops chat that would have waited over 10 s.
+**Moves that starved the others.** A circuit that moved sent its stale chat ahead of all others, with its `Destroy`. The queue of one that stayed grew for seven minutes, and it ended eight after its exit had last reported a frame. A move now drops chat that would have waited over 10 s.
 
 | 160 circuits for 20 minutes, 26 seeds | Circuits that ended | Seeds in which any did |
 | --- | --- | --- |
-| Before both | 192 | 23 |
-| With the first form of the longer lease | 177 | 16 |
+| Before both | 192 | 24 |
+| With the first form of the longer lease | 177 | 15 |
 | With the longer lease and the drop | 37 | 9 |
 
 **Still open.** The table's last row is `TestKnownBugBottleneckEndsCircuits` with `-seed 1-26`. Requests for legs still go ahead of all chat, and circuits keep moving between two entries behind one line.
