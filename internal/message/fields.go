@@ -82,4 +82,6 @@ const (
 	tagWantsFence = 14
 	// TagFence counts the refusals that the inbox has fenced. It is in those, in ErrFenced, and in the hellos after that.
 	TagFence = 15
+	// tagFiles is the Files of a hello's Recall.
+	tagFiles = 16
 )

@@ -17,8 +17,9 @@ type Remains struct {
 	Had               Position // the last of its replies that the source has had
 	LacksFile         uint64   // the first of the recall's FirstFiles that it lacks, or zero
 	// An inbox of an earlier release sends none of the rest.
-	LacksUnchecked bool   // it lacks one of the recall's Unchecked
-	Messages       Prints // of its own, up to the number of the hello's Saved
+	LacksUnchecked bool    // it lacks one of the recall's Unchecked
+	Messages       Prints  // of its own, up to the number of the hello's Saved
+	LacksFiles     Lacking // of the recall's Files
 }
 
 // decodeRemains takes what the value lacks at its end for zero. It reports whether there was a value.
@@ -144,8 +145,12 @@ func (s *State) rejoin(remains Remains) *LossError {
 	if !remains.HasSaved && s.Saved.Number != 0 {
 		s.rejoinMessages(remains, loss)
 	}
+	lacked := s.files.drop(remains.LacksFiles)
 	if !remains.HasFile && s.File.Number != 0 {
 		s.rejoinFiles(remains, loss)
+	}
+	if lacked != 0 && lacked <= s.fileAtLoss-loss.Files {
+		loss.EarlierFiles = true
 	}
 	if remains.LacksUnchecked {
 		loss.EarlierFiles, s.unchecked = true, ""

@@ -49,3 +49,35 @@ func (p *Prints) has(position Position) bool {
 	own := p.at(position.Number)
 	return own != fingerprint{} && own == printOf(position)
 }
+
+// Lacking says which places of a Prints' Ring have a fingerprint that a store lacks.
+type Lacking [PrintsKept]bool
+
+// Check compares the fingerprints with the hashes that a store knows of. holds has the say on each that matches,
+// and forgotten on the number of each that is then left.
+func (p *Prints) Check(known []Hash, holds func(Hash) bool, forgotten func(number uint64) bool) (lacking Lacking) {
+	wanted := map[fingerprint]bool{}
+	for _, own := range p.Ring {
+		wanted[own] = own != fingerprint{}
+	}
+	for _, hash := range known {
+		if their := printOf(Position{Hash: hash}); wanted[their] && holds(hash) {
+			wanted[their] = false
+		}
+	}
+	for number := p.Last; p.covers(number); number-- {
+		lacking[number%PrintsKept] = wanted[p.at(number)] && !forgotten(number)
+	}
+	return lacking
+}
+
+// drop forgets the fingerprints that a store lacks, and returns the lowest of their numbers, or 0.
+func (p *Prints) drop(lacking Lacking) (first uint64) {
+	for number := p.Last; p.covers(number); number-- {
+		if lacking[number%PrintsKept] {
+			p.set(number, fingerprint{})
+			first = number
+		}
+	}
+	return first
+}

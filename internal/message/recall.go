@@ -25,6 +25,9 @@ type Recall struct {
 	Unchecked []Position
 	// Fetched has the replies whose files the source has downloaded: the last few if it is Whole, and otherwise the last.
 	Fetched []Series
+	// Files, unless it is nil, has the fingerprints of the last attachments, all of which the inbox must hold. The hello's
+	// File does not vouch for them, since a file that is sent again can have the same place in two copies of the store.
+	Files *Prints
 }
 
 // recallHead precedes the series in a hello.
@@ -55,6 +58,10 @@ func (s State) MayHaveForgotten(reply Position) bool { return reply.Number <= s.
 
 func (s State) recall(whole bool) Recall {
 	r := Recall{Whole: whole, Forgotten: s.forgotten, Unchecked: s.unchecked.items(), Fetched: s.fetched.items()}
+	if s.File.Number > 1 && !s.Side() {
+		r.Files = new(s.files)
+		r.Files.End(s.File)
+	}
 	if !whole {
 		r.Fetched = r.Fetched[max(0, len(r.Fetched)-1):]
 	}
@@ -64,7 +71,7 @@ func (s State) recall(whole bool) Recall {
 		}
 	}
 	if !whole && r.Furthest() <= s.Taken.Number {
-		return Recall{Unchecked: r.Unchecked, Fetched: r.Fetched}
+		return Recall{Unchecked: r.Unchecked, Fetched: r.Fetched, Files: r.Files}
 	}
 	for _, start := range s.freshStarts.items() {
 		if whole && start.First.Number != 0 {
@@ -75,6 +82,9 @@ func (s State) recall(whole bool) Recall {
 }
 
 func (a Additions) withRecall(r Recall) Additions {
+	if r.Files != nil {
+		a = a.With(tagFiles, Encode(nil, *r.Files))
+	}
 	if a = a.With(tagUnchecked, Encode(nil, r.Unchecked)).With(tagFetched, Encode(nil, r.Fetched)); !r.Whole && r.Furthest() == 0 {
 		return a
 	}
@@ -92,11 +102,15 @@ func (a Additions) recall() Recall {
 		fetched = packed[Series](value).items()
 		fetched = fetched[:min(len(fetched), maxFetched)]
 	}
+	var prints *Prints
+	if value, _, err := Decode[Prints](a.Get(tagFiles)); err == nil {
+		prints = &value
+	}
 	value := a.Get(tagSeries)
 	if value == nil {
-		return Recall{Unchecked: unchecked, Fetched: fetched}
+		return Recall{Unchecked: unchecked, Fetched: fetched, Files: prints}
 	}
 	head, rest, _ := Decode[recallHead](value) // one that is cut short tells nothing
 	series, files := packed[Series](rest).items(), packed[Position](a.Get(tagFirstFiles)).items()
-	return Recall{head.Whole, head.Forgotten, series[:min(len(series), MaxSeries)], files[:min(len(files), maxFreshStarts)], unchecked, fetched}
+	return Recall{head.Whole, head.Forgotten, series[:min(len(series), MaxSeries)], files[:min(len(files), maxFreshStarts)], unchecked, fetched, prints}
 }

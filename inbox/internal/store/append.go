@@ -115,7 +115,7 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 		return Outcome{Saved: batch.After, Refusal: refusal}
 	}
 	switch {
-	case !t.holdsLastFile(s, batch), !t.holdsFiles(s, batch.Recall.Unchecked):
+	case !t.holdsLastFile(s, batch), !t.holdsFiles(s, batch.Recall.Unchecked), t.lackedFiles(s, batch.Recall) != message.Lacking{}:
 		return t.lost(s, batch)
 	case batch.Download.Number != 0:
 		return t.noteDownload(s, batch)

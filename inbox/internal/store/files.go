@@ -56,3 +56,24 @@ func (t *txn) forgetFiles(s *stream) {
 	t.spareRecentFiles(s)
 	t.files(s).restart(0)
 }
+
+// lackedFiles returns which of a source's last attachments the store does not hold, in any place.
+func (t *txn) lackedFiles(s *stream, recall message.Recall) message.Lacking {
+	if recall.Files == nil {
+		return message.Lacking{}
+	}
+	var ended []message.Hash
+	for trail, number := t.files(s), s.Files.forgotten()+1; number <= s.Files.Count; number++ {
+		ended = append(ended, trail.position(number).Hash)
+	}
+	if s.Files.forgotten() > 0 {
+		spared, _ := load[sparedFiles](t, sparedKey(s.alias))
+		for _, file := range spared {
+			ended = append(ended, file.Hash)
+		}
+	}
+	return recall.Files.Check(ended, func(attachment message.Hash) bool {
+		closed, _ := load[closedRecord](t, closedKey(s.alias, attachment))
+		return closed.Place != 0
+	}, func(place uint64) bool { return !s.isRecentFile(place) })
+}

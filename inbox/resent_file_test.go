@@ -1,0 +1,63 @@
+package inbox
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/message"
+)
+
+// A file keeps its ID under its key, so two copies of the store can have it in one place, after different files.
+func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
+	for _, test := range []struct {
+		theirs, own   string
+		stateGoesBack bool // so that the source meets no loss at first
+		want          message.LossError
+	}{
+		{"draft photo", "minutes photo", false, message.LossError{EarlierFiles: true}},
+		{"draft photo", "minutes photo", true, message.LossError{EarlierFiles: true}},
+		{"cover draft photo", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
+		{"cover draft photo more", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
+		{"cover draft photo", "cover minutes photo last", false, message.LossError{Files: 1, EarlierFiles: true}},
+		{"cover photo", "cover photo last", false, message.LossError{Files: 1}},
+		{"cover draft photo", "draft cover photo", false, message.LossError{}},
+		{"draft photo", "draft photo", false, message.LossError{}},
+	} {
+		t.Run(fmt.Sprint(test.theirs, " for ", test.own), func(t *testing.T) {
+			checkResentFiles(t, test.theirs, test.own, test.stateGoesBack, test.want)
+		})
+	}
+}
+
+// checkResentFiles saves two lists of files from the same backup on, and then restores the store that has the first.
+func checkResentFiles(t *testing.T, theirs, own string, stateGoesBack bool, want message.LossError) {
+	r := newRestorable(t)
+	source := r.source()
+	attach := func(names string) {
+		for name := range strings.FieldsSeq(names) {
+			check(source.Attach(r.ctx, file(name, []byte(name), name)))
+		}
+		check(source.Close())
+	}
+	check(r.send(source, "hello"))
+	early, monday := stored(source), r.snapshot()
+	attach(theirs)
+	tuesday := r.snapshot()
+	monday()
+	if stateGoesBack {
+		source = r.resume(early)
+	} else {
+		source, _ = r.comeBack(stored(source))
+	}
+	attach(own)
+	tuesday()
+	source, loss := r.comeBack(stored(source))
+	if loss != want {
+		t.Errorf("the source was told %+v", loss)
+	}
+	attach("later")
+	if _, loss := r.comeBack(stored(source)); loss != (message.LossError{}) {
+		t.Errorf("the source was told again: %+v", loss)
+	}
+}
