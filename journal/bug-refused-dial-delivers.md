@@ -20,3 +20,5 @@ SOCKS has no reply for an unknown outcome, so in that case the proxy resets the 
 **Cost.** A SOCKS program that sends before the reply gets no code for a failure that the exit has not sealed, such as an entry's overload. A deadline's error on such a connection must be tested with `errors.Is` or `Timeout`.
 The library's error errs on the safe side, and so also says "may" for bytes that never left a silent link.
 The first tester's script still exits with 1, since it takes anything but a success for a refusal. Its own account names a reset as a fix.
+
+**A stop during a dial.** The tester of the clients, a model, twice saw the proxy end such a connection cleanly at SIGTERM, with no reply, although its data had arrived. The socket was set to reset only once the dial had an outcome. It now is from the end of the handshake, and a refusal undoes that. `TestAStoppingProxyResetsARequestThatMayHaveArrived` fails without it.

@@ -40,8 +40,8 @@ func (p *proxy) sendEarly(address, early string) *net.TCPConn {
 	return conn.(*net.TCPConn)
 }
 
-// The build has left, and the proxy gives up without an answer. It can vouch only for data that it has not sent.
-func TestARefusedRequestHasNotLeft(t *testing.T) {
+// startDeafProxy returns a proxy that has a link and hears nothing more on it, and a destination.
+func startDeafProxy(t *testing.T) (*proxy, string) {
 	network := lanterntest.New(t)
 	var deaf atomic.Bool
 	hooks := rig.Of(&network.Config)
@@ -50,6 +50,12 @@ func TestARefusedRequestHasNotLeft(t *testing.T) {
 	address := testkit.Serve(t, testkit.Echo)
 	p.connect(t, "u", "p", address, "") // which opens the link
 	deaf.Store(true)
+	return p, address
+}
+
+// The build has left, and the proxy gives up without an answer. It can vouch only for data that it has not sent.
+func TestARefusedRequestHasNotLeft(t *testing.T) {
+	p, address := startDeafProxy(t)
 	for _, early := range []string{"pay", ""} {
 		before := p.newest.Load()
 		conn := p.sendEarly(address, early)
@@ -100,5 +106,21 @@ func TestAHalfCloseDoesNotWaitForItsProgramToRead(t *testing.T) {
 	_ = conn.CloseWrite()
 	if err := <-ended; err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAStoppingProxyResetsARequestThatMayHaveArrived(t *testing.T) {
+	p, address := startDeafProxy(t)
+	var conns []*net.TCPConn
+	for range 10 {
+		conns = append(conns, p.sendEarly(address, "pay"))
+	}
+	time.Sleep(500 * time.Millisecond)
+	p.stop()
+	for _, conn := range conns {
+		if answer, err := io.ReadAll(conn); len(answer) == 0 && !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("with no answer, the connection ended with %v", err)
+		}
+		conn.Close()
 	}
 }

@@ -74,6 +74,7 @@ func (s *Server) serve(ctx context.Context, local *net.TCPConn) error {
 		return errHandshake
 	}
 	_ = local.SetDeadline(time.Time{})
+	_ = local.SetLinger(0) // until a refusal or a clean end, even this process's death is a reset
 
 	client, release, err := s.identify(req, time.Now())
 	if err != nil {
@@ -201,12 +202,10 @@ func splice(connecting context.Context, local *programConn, circuit *lanternpost
 		stopUpload()
 		// A refusal would say that nothing has arrived. This is asked anew, since the upload may have written, or the exit answered, meanwhile.
 		if again := circuit.Established(connecting); again == nil || errors.Is(again, lanternpost.ErrMayHaveArrived) {
-			_ = local.SetLinger(0)
 			return err
 		}
 		return refuse(local.TCPConn, err)
 	}
-	_ = local.SetLinger(0)      // from here, even this process's death is a reset
 	_ = reply(local, succeeded) // a failure shows again in the copy
 	close(replied)
 	if readErr, writeErr := pump(local, circuit); readErr != nil || writeErr != nil {
@@ -251,6 +250,7 @@ func pump(to halfCloser, from io.Reader) (readErr, writeErr error) {
 
 func refuse(local *net.TCPConn, err error) error {
 	_ = reply(local, replyFor(err))
+	_ = local.SetLinger(-1)
 	linger(local)
 	return err
 }
