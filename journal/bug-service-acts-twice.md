@@ -37,3 +37,7 @@ No fix is possible with the present calls. In the test the app resumes an old st
 Take an app that had stored the receipt, whose state then came back from a backup, and whose user says "tip" anew. It makes the same calls from the same state, and the inbox and its folder are the same too.
 The first needs the old `id`, and the second a new one, or the service would skip a saved message. So neither of two designs was built: a state that carries its old place across a renumbering, and a folder that recalls the `id` of each lost text.
 Only the app knows which history it is in. It can put a random key in each entry of its outbox, and have its service go by that.
+
+**Another process gave the whole log again.** The tester of the core, a model, found this on real processes with one PostgreSQL database. The service read through one process, both were stopped and a dump was restored, and the other process answered with `resume` 0.
+Its folder knew the term only as far as its last sweep, up to 10 s before. Only with several databases did a stop bring that up to date, and now every stop does. `TestAnOrdinaryRestoreRepeatsNothingThroughAnotherProcess` fails without that. A stop can take a second longer if the database is down.
+A process that is killed, or that stops before the others, still lacks the last cursors (`TestKnownBugAKilledProcessRepeatsWhatAnotherGave`). To take a cursor past its record for the same term would skip if the cursor is from an empty start, and only the clock tells the two apart. So it repeats.

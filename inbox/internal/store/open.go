@@ -44,6 +44,9 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	if unseen == nil && cmp.Or(failures...) == nil {
 		store.settleUnread()
 	}
+	if len(dbs) == 1 { // its place is checked as it is opened
+		store.log.surveyed.Store(true)
+	}
 	store.fresh = slices.ContainsFunc(store.shards, func(s *shard) bool { return s.fresh })
 	for i, s := range store.shards {
 		if unseen != nil || failures[i] != nil {

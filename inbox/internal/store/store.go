@@ -91,7 +91,7 @@ func (p shardPlace) String() string { return fmt.Sprintf("database %d of %d", p.
 
 // Close stops the store. No other call may be in progress.
 func (store *Store) Close() error {
-	if store.log.ledger.stamped && store.log.surveyed.Load() {
+	if store.log.surveyed.Load() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
 		_ = store.inAll(func(_ int, s *shard) error { return s.keepLedger(ctx) }) // a ledger may lack any term
