@@ -36,6 +36,9 @@ type ageing struct {
 	Wall  int64  // the date that was given at that reading
 	Jumps []jump // the oldest first
 	Sure  bool   // that date was a synchronised clock's
+	// Counted is the dates' advance without the jumps that a reading has measured. By it, the processes of a database
+	// tell where each other's readings fall on their own clocks.
+	Counted time.Duration
 }
 
 type jump struct {
@@ -61,6 +64,9 @@ func (a *ageing) fields(c *codec) {
 			c.flags(&a.Jumps[i].Off)
 		}
 	}
+	if a.Counted != 0 || c.reading && len(c.data) > 0 {
+		numbers(c, &a.Counted)
+	}
 	if lag > 0 {
 		a.Jumps = append(a.Jumps, jump{By: lag})
 	}
@@ -74,6 +80,9 @@ func (a ageing) at(boot Boot, wall time.Time, sure bool, retention time.Duration
 	if sameBoot {
 		elapsed = boot.Up - a.Boot.Up
 		moved -= elapsed
+	}
+	if next.Counted = a.Counted + elapsed; !sameBoot && moved > 0 || moved.Abs() < leastJump {
+		next.Counted += moved
 	}
 	for _, j := range a.Jumps {
 		if j.Off && moved < 0 { // a clock that is set back first takes back what may be believed later
@@ -93,10 +102,22 @@ func (a ageing) at(boot Boot, wall time.Time, sure bool, retention time.Duration
 		next.believeTimeOff(retention)
 	}
 	for len(next.Jumps) > maxJumps {
-		least := slices.Index(next.Jumps, slices.MinFunc(next.Jumps, func(a, b jump) int { return cmp.Compare(a.By.Abs(), b.By.Abs()) }))
-		next.Jumps = slices.Delete(next.Jumps, least, least+1)
+		next.Jumps = withOneFewer(next.Jumps)
 	}
 	return next
+}
+
+// withOneFewer joins a jump ahead with the jump back that follows it, which leaves the doubt as it is. There are many
+// such while several processes follow a clock back, each at its own pace. If there is none, it drops the least.
+func withOneFewer(jumps []jump) []jump {
+	for i := len(jumps) - 1; i > 0; i-- {
+		if ahead := &jumps[i-1]; ahead.By > 0 && !ahead.Off && jumps[i].By < 0 {
+			ahead.By += jumps[i].By
+			return slices.Delete(jumps, i, i+1)
+		}
+	}
+	least := slices.Index(jumps, slices.MinFunc(jumps, func(a, b jump) int { return cmp.Compare(a.By.Abs(), b.By.Abs()) }))
+	return slices.Delete(jumps, least, least+1)
 }
 
 // believeTimeOff counts the time between boots that a synchronised clock vouches for. It also ages the jumps before it.
@@ -121,76 +142,37 @@ func (a ageing) doubted() (doubted time.Duration) {
 	return doubted
 }
 
-// setBack returns how far the dates have gone back in the jumps that still count, and how far beyond those ahead.
-func (a ageing) setBack() (back, net time.Duration) {
-	for _, j := range a.Jumps {
-		back, net = back+max(0, -j.By), net-j.By
+// continuing returns the reading for a process to go on from, which is the saved one if other processes have taken any since
+// its own last. So all know of each jump that one has seen. It has that reading's place on this process's clock.
+func (a ageing) continuing(saved ageing) ageing {
+	if a.Wall == 0 {
+		return saved
+	} else if saved.Wall == 0 || saved.Counted < a.Counted-leastJump || saved.Boot == a.Boot {
+		return a
 	}
-	return back, net
+	saved.Boot = Boot{a.Boot.ID, a.Boot.Up + saved.Counted - a.Counted}
+	return saved
 }
 
-// backdating tells a database's other processes of a clock that was behind, since they may have missed all of that.
-type backdating struct {
-	By     time.Duration
-	Until  int64    // what was saved later is not affected
-	SeenBy [16]byte // the process, which needs no telling
-}
-
-func (b *backdating) fields(c *codec) {
-	numbers(c, &b.By)
-	numbers(c, &b.Until)
-	c.array(b.SeenBy[:])
-}
-
-// shareBackdating records what a process has seen between two readings, and returns what another has.
-func (s *shard) shareBackdating(t *txn, last, next ageing) time.Duration {
-	if _, shared := s.db.(kv.Timekeeper); !shared {
-		return 0
-	}
-	row := append(in(tableAgeing), 'b')
-	known, _ := load[backdating](t, row)
-	if next.now().Sub(time.UnixMilli(known.Until)) >= s.Retention {
-		known = backdating{}
-	}
-	before, _ := last.setBack()
-	if back, net := next.setBack(); back > before && net >= leastJump {
-		if known.Until = max(known.Until, next.Wall+net.Milliseconds()); net >= known.By {
-			known.By, known.SeenBy = net, s.origin
-		}
-		if t.hasRoom(0) {
-			t.save(row, &known)
-		}
-	}
-	if known.SeenBy == s.origin {
-		return 0
-	}
-	return known.By
-}
-
-// age takes the retention's reading, also if there is none, since one may be set later.
-// It also returns the time by which ages are judged.
-func (s *shard) age(t *txn) (ageing, time.Time) {
-	last, next := s.takeReading(t, in(tableAgeing), s.sweeper.ageing, s.Retention)
-	return next, time.UnixMilli(min(next.now().UnixMilli(), next.Wall-s.shareBackdating(t, last, next).Milliseconds()))
-}
-
-// takeReading goes on from this process's last reading, or else from a row's, and keeps the new one there for the next process.
-func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration) (last, next ageing) {
-	if last = own; last.Wall == 0 {
-		last = t.savedAgeing(row)
-	}
-	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
-		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli(), Sure: true}
-	}
+// takeReading goes on from the last reading of any process, and keeps the new one in a row for the next.
+func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration) ageing {
 	boot := Boot{s.origin, s.Uptime()}
 	if s.Boot != nil {
 		boot = s.Boot()
 	}
+	last := own
+	if own.Wall == 0 || s.db.Shared() {
+		last = own.continuing(t.savedAgeing(row))
+	}
+	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
+		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli(), Sure: true}
+	}
 	sure := s.Synchronised != nil && s.Synchronised() && t.now.Sub(s.machineNow()).Abs() < leastJump // in this order, since it may be set meanwhile
-	if next = last.at(boot, t.now, sure, doubtFor); t.hasRoom(0) {
+	next := last.at(boot, t.now, sure, doubtFor)
+	if t.hasRoom(0) {
 		t.save(row, &next)
 	}
-	return last, next
+	return next
 }
 
 // savedAgeing returns the last reading of an earlier process, or zero. If that is damaged, all earlier time is in doubt.

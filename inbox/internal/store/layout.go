@@ -24,7 +24,7 @@ const (
 	tableHeader    = 'A' // → header
 	tableGap       = 'B' // the first cursor of a term → gapRecord
 	tableCopy      = 'C' // → copyRecord
-	tableAgeing    = 'D' // → ageing, 'e' → that of streams' expiry, and 'b' → backdating
+	tableAgeing    = 'D' // → ageing, and 'e' → that of streams' expiry
 	tableLane      = 'a' // tally → laneRecord
 	tableRoster    = 'b' // stream ID → rosterRecord
 	tableStream    = 'c' // alias → streamRecord

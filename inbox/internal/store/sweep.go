@@ -58,15 +58,14 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 	// Old challenges are retired, so that work cannot be done far in advance.
 	reseed := s.Uptime()-s.sweeper.seeded > seedLifetime
 	var aged, idled ageing
-	var judgedBy time.Time
 	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) ([2]time.Time, error) {
 		if t.hasRoom(0) {
 			if t.Clock = s.clockRecord(); reseed {
 				t.Seeds = [2][16]byte{randomID(), t.Seeds[0]}
 			}
 		}
-		aged, judgedBy = s.age(t)
-		_, idled = s.takeReading(t, idlingKey(), s.sweeper.idling, longestIdle)
+		aged = s.takeReading(t, in(tableAgeing), s.sweeper.ageing, s.Retention) // also with no retention, since one may be set later
+		idled = s.takeReading(t, idlingKey(), s.sweeper.idling, longestIdle)
 		return [2]time.Time{t.earliest, t.now}, nil
 	})
 	if err != nil {
@@ -79,7 +78,7 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 	if latest.Sub(earliest) >= clockTolerance {
 		clockError = latest.Sub(earliest)
 	}
-	kept := min(judgedBy.Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
+	kept := min(aged.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
 	due := deadlines{s, earliest, kept, latest.Add(clockTolerance).UnixMilli()}
 	return clockError, due.apply(ctx)
 }
