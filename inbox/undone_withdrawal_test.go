@@ -61,9 +61,6 @@ func TestAReplyThatARestoreBringsBackCountsAsTakenOnlyIfItsSourceGotIt(t *testin
 				if !slices.Equal(got, c.taken) || !slices.Equal(taken, c.taken) {
 					t.Fatalf("after restore %d the source has %v and the inbox says %v, for %v", restore+1, got, taken, c.taken)
 				}
-				if c.taken[1] {
-					return // a second restore would make this look like the others
-				}
 			}
 		})
 	}

@@ -15,7 +15,10 @@ One that the source has not come to is left, and delivered, since a restore is a
 
 **A wrong guess.** The new test first failed with the fix too, because its rig gave the inbox no folder.
 
-**Cost.** A deletion of an untaken reply writes two marks, and a hello that passes replies reads one. If a source gets the restored reply and reconnects before it has kept it, or a second restore follows, the reply shows as deleted and not taken. The two histories look alike, and that is the safe answer.
+**Cost.** A deletion of an untaken reply writes two marks, and a hello that passes replies reads one. So does each page of replies that is sent.
+
+**A bug that the fix brought.** Its tester, a model, had an app get the restored reply and resume before it had kept it. The reply was then deleted, and not taken. I had accepted that as the safe answer to two histories that look alike, but they do not: the inbox had sent it.
+A process now drops the mark as it sends such a reply. Another machine's folder keeps it, and gives the safe answer. A reply that is sent and never arrives, and that the source then passes as deleted in a third copy of the store, could still count as taken.
 
 **What is left.** Without the marks, only the source knows. Its state and its hello would have to carry what it passed, and that was not tried.
 

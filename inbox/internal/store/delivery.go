@@ -29,7 +29,7 @@ type Reply struct {
 func (store *Store) Pending(ctx context.Context, id message.StreamID, sent message.Position, limit int) ([]Reply, error) {
 	s := store.of(id)
 	op := operation{looks: true, fromSource: true, expect: []key{replyKey(s.alias(id), sent.Number+1)}}
-	return onStream(ctx, s, id, op, func(t *txn, stream *stream) ([]Reply, error) {
+	replies, err := onStream(ctx, s, id, op, func(t *txn, stream *stream) ([]Reply, error) {
 		if stream.Banned {
 			return nil, message.ErrBanned
 		} else if !t.holdsReply(stream, sent) {
@@ -37,6 +37,8 @@ func (store *Store) Pending(ctx context.Context, id message.StreamID, sent messa
 		}
 		return t.repliesAfter(stream, sent.Number, limit), nil
 	})
+	s.log.numbers.noteSent(id, replies)
+	return replies, err
 }
 
 // Replies returns the next replies after the one numbered after, with their bodies: at
@@ -181,7 +183,7 @@ func (t *txn) withdraw(s *stream, number uint64) {
 	if !taken {
 		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
 		if !record.File { // a file counts as taken only by its download
-			t.told = append(t.told, withdrawnMark(s.id, number, record))
+			t.told = append(t.told, withdrawnMark(s.id, number, record.Tag))
 		}
 	}
 	if record.inPieces() {
