@@ -98,3 +98,24 @@ func TestAnnouncingRoomDoesNotHideAReset(t *testing.T) {
 		t.Errorf("the read gives %v", err)
 	}
 }
+
+func TestAnnouncedRoomIsUsedBeforeTheNextProbe(t *testing.T) {
+	exact.NeedsRealTime()
+	sender := make(chan kernelConn, 1)
+	address := testkit.Serve(t, func(conn *net.TCPConn) {
+		sender <- kernelConn{tcp.Wrap(conn)}
+		_, _ = conn.Write(make([]byte, 32<<20))
+	})
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error { return tcp.Limit(socket) }}
+	kernel := kernelConn{tcp.Wrap(testkit.Must(dialer.Dial("tcp", address)).(*net.TCPConn))}
+	conn, destination := kernel.budgeted(kernel, new(socketBudget)), <-sender
+	t.Cleanup(func() { _ = conn.Close() })
+	testkit.Eventually(t, "probes that are seconds apart", func() bool { return destination.info().Backoff >= 4 })
+	before := destination.info().Bytes_acked
+	testkit.Must(0, conn.SetReadBuffer(int(before)+100<<10))
+	conn.SetReceiveWindow(3 * tcpSegment)
+	(&budgetedConn{kernel: kernel}).announceRoom()
+	if time.Sleep(time.Second); destination.info().Bytes_acked == before {
+		t.Errorf("the destination has not heard of the room after %d bytes", before)
+	}
+}
