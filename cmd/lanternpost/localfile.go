@@ -45,6 +45,13 @@ func pathsOf(files []steady.File) (paths []string) {
 	return paths
 }
 
+func attachmentsOf(files []steady.File) (attachments []conversation.Attachment) {
+	for _, file := range files {
+		attachments = append(attachments, conversation.Attachment{Path: file.Path(), Identity: file.Identity()})
+	}
+	return attachments
+}
+
 func closeFiles(files []steady.File) {
 	for _, file := range files {
 		_ = file.Close() // it was only read

@@ -78,7 +78,7 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversati
 
 	s := source{client, file, &patience{timeout: c.Timeout}}
 	defer s.reportTrouble(ctx)()
-	sending, err := file.Begin(ctx, text, pathsOf(files))
+	sending, err := file.Begin(ctx, text, attachmentsOf(files))
 	if err == nil {
 		err = s.send(ctx, sending, text, files)
 	}

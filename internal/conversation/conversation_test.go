@@ -26,7 +26,7 @@ func TestVersion1OpensWhole(t *testing.T) {
 	testkit.Must(0, os.WriteFile(path, testkit.Must(os.ReadFile("testdata/version1.toml")), 0o600))
 	for range 2 { // the second time, from what the first wrote
 		file := testkit.Must(Open(path, nil))
-		sending := testkit.Must(file.Begin(t.Context(), nil, []string{"/tmp/tip/minutes.pdf"}))
+		sending := testkit.Must(file.Begin(t.Context(), nil, at("/tmp/tip/minutes.pdf")))
 		key := testkit.Must(sending.BeginFiles("/tmp/tip/minutes.pdf"))[0].ResumeKey
 		sending.Close()
 		state := file.State
@@ -63,7 +63,7 @@ func TestTheFileStaysReadableHoweverManySendsAreAbandoned(t *testing.T) {
 		for i := range MaxFiles {
 			paths = append(paths, fmt.Sprint(send, "/", i))
 		}
-		sending := testkit.Must(file.Begin(t.Context(), nil, paths))
+		sending := testkit.Must(file.Begin(t.Context(), nil, at(paths...)))
 		defer sending.Close()
 		return testkit.Must(sending.BeginFiles(paths...))
 	}

@@ -35,6 +35,7 @@ type document struct {
 type savedRecord struct {
 	ID        string      `toml:"id"`
 	Command   string      `toml:"command,omitempty"`
+	Anywhere  string      `toml:"anywhere,omitempty"`
 	Round     uint64      `toml:"round,omitzero"`
 	MayDouble bool        `toml:"may_double,omitempty"`
 	Parts     []savedPart `toml:"part"`
@@ -43,6 +44,7 @@ type savedRecord struct {
 type savedPart struct {
 	Name      string `toml:"name"`
 	Base      string `toml:"base,omitempty"`
+	Identity  string `toml:"identity,omitempty"`
 	After     string `toml:"after,omitempty"`
 	Salt      string `toml:"salt,omitempty"`
 	ResumeKey string `toml:"resume_key,omitempty"`
@@ -103,9 +105,9 @@ func (saved savedRecord) load() (r record, err error) {
 	if saved.ID == "" || strings.ContainsAny(saved.ID, `./\`) { // it becomes part of a file's name
 		return r, errDamagedRecord
 	}
-	r = record{ID: saved.ID, Command: saved.Command, Round: saved.Round, MayDouble: saved.MayDouble}
+	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, MayDouble: saved.MayDouble}
 	for _, s := range saved.Parts {
-		p := part{Name: s.Name, Base: s.Base, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
+		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
 		if p.isText() {
 			raw, hexErr := hex.DecodeString(s.After)
 			if p.After, _, err = message.Decode[message.Position](raw); hexErr != nil || err != nil {
@@ -122,9 +124,9 @@ func (saved savedRecord) load() (r record, err error) {
 }
 
 func (r record) save() savedRecord {
-	saved := savedRecord{ID: r.ID, Command: r.Command, Round: r.Round, MayDouble: r.MayDouble}
+	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, MayDouble: r.MayDouble}
 	for _, p := range r.Parts {
-		s := savedPart{Name: p.Name, Base: p.Base, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
+		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
 		if p.isText() {
 			s.After, s.Salt = hex.EncodeToString(message.Encode(nil, p.After)), hex.EncodeToString(p.Salt[:])
 		}

@@ -21,6 +21,8 @@ type record struct {
 	// Command is a digest of the text and the paths. It is empty if a version before 4
 	// wrote the parts, or if a reply has closed the record.
 	Command string
+	// Anywhere is Command with each file's identity in the place of its path, or empty if one has none.
+	Anywhere string
 	// Round is the one in which its first part was recorded, before which nothing of it had left.
 	Round uint64
 	// MayDouble is set if its first run had a part in common with another command that had died.
@@ -32,6 +34,7 @@ type record struct {
 type part struct {
 	Name      string           // a digest of the text, or of the file's path
 	Base      string           // a digest of the last element of a file's path
+	Identity  string           // a digest of that and of a file's identity, as the command's last run found it
 	After     message.Position // what a text follows in the stream
 	Salt      message.Salt     // keeps a text apart from another command's equal one
 	ResumeKey string           // a file's, and empty for a text
@@ -60,7 +63,11 @@ func (r *record) set(p part) {
 // close leaves only the uploads that a new command could carry on, and reports whether that lost a part.
 func (r *record) close() bool {
 	parts := len(r.Parts)
-	r.Command, r.Parts = "", slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() || p.Saved })
+	r.Command, r.Anywhere = "", ""
+	r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() || p.Saved })
+	for i := range r.Parts {
+		r.Parts[i].Identity = ""
+	}
 	return len(r.Parts) < parts
 }
 

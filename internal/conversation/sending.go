@@ -12,7 +12,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-// Sending is one run of a send. It is a repeat only if a command with the same text and paths has died
+// Sending is one run of a send. It is a repeat only if a command with the same text and files has died
 // unfinished, and no reply has been shown since that began to deliver. Any other run is new, and so are all its parts.
 type Sending struct {
 	// Repeats is set if it carries on a command that died.
@@ -23,23 +23,26 @@ type Sending struct {
 	file     *File
 	head     record // without its parts
 	textName string
+	files    []part // with only their digests
 	unlock   func()
 }
 
-// Begin starts a send of text, which is nil if there is none, and of the files at paths. Call Close in the end.
-func (f *File) Begin(ctx context.Context, text []byte, paths []string) (*Sending, error) {
+// Begin starts a send of text, which is nil if there is none, and of files. Call Close in the end.
+func (f *File) Begin(ctx context.Context, text []byte, files []Attachment) (*Sending, error) {
 	s := &Sending{file: f, unlock: func() {}}
 	var names, bases []string
 	if text != nil {
 		s.textName = f.digest("\x00" + string(text)) // no path holds a zero byte
 		names = append(names, s.textName)
 	}
-	for _, path := range paths {
-		names, bases = append(names, f.digest(path)), append(bases, f.baseDigest(path))
+	for _, file := range files {
+		p := f.partOf(file)
+		s.files, names, bases = append(s.files, p), append(names, p.Name), append(bases, p.Base)
 	}
-	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), ""))}
+	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), "")), Anywhere: s.anywhere()}
 	err := f.withDead(ctx, func(c *Conversation, dead []string) (err error) {
 		s.claim(c, dead, names, bases)
+		s.noteIdentities(c)
 		s.MayDouble = s.head.MayDouble || c.unrepeatable
 		s.unlock, err = config.Lock(ctx, f.path, s.head.ID)
 		return err
@@ -58,11 +61,9 @@ func (c *Conversation) baseDigest(path string) string { return c.digest("\x02" +
 
 // claim takes over the record of the dead command that this one repeats. Without one, it takes over unfinished uploads of its files.
 func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
-	for _, id := range dead {
-		if r := c.record(id); r.Command == s.head.Command {
-			s.head.ID, s.head.MayDouble, s.Repeats = id, r.MayDouble, true
-			return
-		}
+	if r := s.repeated(c, dead); r != nil {
+		s.head.ID, s.head.MayDouble, s.Repeats = r.ID, r.MayDouble, true
+		return
 	}
 	// Under another path, a file of the same name may be another, or may have moved.
 	moved := func(p part) bool { return slices.Contains(bases, p.Base) && !slices.Contains(names, p.Name) }
@@ -181,7 +182,7 @@ func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
 		for i, path := range paths {
 			name := c.digest(path)
 			if afresh || own.part(name) == nil {
-				own.set(part{Name: name, Base: c.baseDigest(path), ResumeKey: rand.Text()})
+				own.set(part{Name: name, Base: c.baseDigest(path), Identity: s.identityOf(name), ResumeKey: rand.Text()})
 			}
 			uploads[i] = Upload{own.part(name).ResumeKey, own.part(name).Inherited}
 		}

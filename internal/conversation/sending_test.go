@@ -120,7 +120,7 @@ func TestEachFinishedSendDeliversItsTextOnce(t *testing.T) {
 }
 
 func beginFiles(t *testing.T, file *File, paths ...string) (*Sending, []Upload) {
-	sending := testkit.Must(file.Begin(t.Context(), nil, paths))
+	sending := testkit.Must(file.Begin(t.Context(), nil, at(paths...)))
 	t.Cleanup(sending.Close)
 	return sending, testkit.Must(sending.BeginFiles(paths...))
 }
@@ -167,7 +167,7 @@ func TestSendsThatVersion3LeftAreRepeatedUntilAReply(t *testing.T) {
 			testkit.Must(0, file.BeforeReply(t.Context(), 0))
 		}
 		for number, send := range [][2]string{{"ended", "7ZTTFDYMHMUAKPWLDEMJ54O25G"}, {"stopped", "HCWQNNBYJPCQ55HI2E2CZQ3CT3"}} {
-			sending := testkit.Must(file.Begin(t.Context(), []byte(send[0]), []string{"/tip/" + send[0]}))
+			sending := testkit.Must(file.Begin(t.Context(), []byte(send[0]), at("/tip/"+send[0])))
 			var after uint64
 			var salted bool
 			testkit.Must(0, sending.SendText(func(a Attempt) error {

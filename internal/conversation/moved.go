@@ -1,0 +1,77 @@
+package conversation
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Attachment is a file of a send.
+type Attachment struct {
+	Path string
+	// Identity, unless it is empty, is that of no other file, nor of this one once it has changed.
+	Identity string
+}
+
+// partOf returns the digests by which a record knows a file.
+func (c *Conversation) partOf(file Attachment) part {
+	p := part{Name: c.digest(file.Path), Base: c.baseDigest(file.Path)}
+	if file.Identity != "" {
+		p.Identity = c.digest("\x03" + filepath.Base(file.Path) + "\x00" + file.Identity)
+	}
+	return p
+}
+
+// anywhere returns the record's Anywhere. There is none unless each file can be told from the others.
+func (s *Sending) anywhere() string {
+	var identities []string
+	for _, file := range s.files {
+		if file.Identity == "" || slices.Contains(identities, file.Identity) {
+			return ""
+		}
+		identities = append(identities, file.Identity)
+	}
+	if slices.Sort(identities); identities == nil {
+		return ""
+	}
+	return s.file.digest("\x04" + s.textName + "\x00" + strings.Join(identities, ""))
+}
+
+// repeated returns the record of a dead command with this one's text, and either its paths or its very files.
+// The record then has this one's paths.
+func (s *Sending) repeated(c *Conversation, dead []string) *record {
+	for _, id := range dead {
+		if r := c.record(id); r.Command == s.head.Command {
+			return r
+		}
+	}
+	for _, id := range dead {
+		if r := c.record(id); r.Anywhere != "" && r.Anywhere == s.head.Anywhere {
+			r.Command = s.head.Command
+			for _, file := range s.files {
+				if i := slices.IndexFunc(r.Parts, func(p part) bool { return p.Identity == file.Identity }); i >= 0 {
+					r.Parts[i].Name = file.Name
+				}
+			}
+			return r
+		}
+	}
+	return nil
+}
+
+// noteIdentities brings what the send has taken over up to date, since a file may have changed between two runs.
+func (s *Sending) noteIdentities(c *Conversation) {
+	if own := c.record(s.head.ID); own != nil {
+		own.Anywhere = s.head.Anywhere
+		for i, p := range own.Parts {
+			own.Parts[i].Identity = s.identityOf(p.Name)
+		}
+	}
+}
+
+func (s *Sending) identityOf(name string) string {
+	if i := slices.IndexFunc(s.files, func(p part) bool { return p.Name == name }); i >= 0 {
+		return s.files[i].Identity
+	}
+	return ""
+}

@@ -1,0 +1,84 @@
+package conversation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/base/config"
+	"lanternpost/internal/lab/testkit"
+)
+
+// at returns files that have no identity.
+func at(paths ...string) (files []Attachment) {
+	for _, path := range paths {
+		files = append(files, Attachment{Path: path})
+	}
+	return files
+}
+
+// interrupted begins a send of files, and dies.
+func (c commands) interrupted(text string, files ...Attachment) (*Sending, []Upload) {
+	sending := testkit.Must(testkit.Must(Open(c.path, nil)).Begin(c.Context(), []byte(text), files))
+	defer sending.Close()
+	var paths []string
+	for _, file := range files {
+		paths = append(paths, file.Path)
+	}
+	return sending, testkit.Must(sending.BeginFiles(paths...))
+}
+
+func TestOnlyTheVeryFilesRepeatASendFromAnotherFolder(t *testing.T) {
+	for name, next := range map[string]struct {
+		text    string
+		files   []Attachment
+		repeats bool
+	}{
+		"moved":            {"tip", []Attachment{{"/new/a", "1"}, {"/new/b", "2"}}, true},
+		"one moved":        {"tip", []Attachment{{"/old/a", "1"}, {"/new/b", "2"}}, true},
+		"another text":     {"top", []Attachment{{"/new/a", "1"}, {"/new/b", "2"}}, false},
+		"another file":     {"tip", []Attachment{{"/new/a", "1"}, {"/new/b", "3"}}, false},
+		"another name":     {"tip", []Attachment{{"/new/a", "1"}, {"/new/c", "2"}}, false},
+		"names swapped":    {"tip", []Attachment{{"/new/a", "2"}, {"/new/b", "1"}}, false},
+		"fewer files":      {"tip", []Attachment{{"/new/a", "1"}}, false},
+		"one of them more": {"tip", []Attachment{{"/new/a", "1"}, {"/new/b", "2"}, {"/link/b", "2"}}, false},
+		"no identity":      {"tip", at("/new/a", "/new/b"), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCommands(t, func(c commands) {
+				_, begun := c.interrupted("tip", Attachment{"/old/a", "1"}, Attachment{"/old/b", "2"})
+				again, uploads := c.interrupted(next.text, next.files...)
+				if again.Repeats != next.repeats || again.MayDouble == next.repeats || slices.Equal(uploads, begun) != next.repeats {
+					t.Errorf("%+v has %v after %v", again, uploads, begun)
+				}
+			})
+		})
+	}
+}
+
+func TestASendFollowsItsFileThroughChangesAndMoves(t *testing.T) {
+	withCommands(t, func(c commands) {
+		_, begun := c.interrupted("tip", Attachment{"/old/a", "1"})
+		for _, file := range []Attachment{{"/old/a", "changed"}, {"/new/a", "changed"}, {"/new/a", "again"}, {"/third/a", "again"}} {
+			if again, uploads := c.interrupted("tip", file); !again.Repeats || !slices.Equal(uploads, begun) {
+				t.Errorf("%v: %+v has %v after %v", file, again, uploads, begun)
+			}
+		}
+		if other, _ := c.interrupted("tip", Attachment{"/old/a", "other"}); other.Repeats {
+			t.Error("another file, at the path that the first has left, passes for a repeat")
+		}
+	})
+}
+
+func TestAReplyErasesTheIdentitiesOfASend(t *testing.T) {
+	withCommands(t, func(c commands) {
+		c.interrupted("tip", Attachment{"/old/a", "1"})
+		<-c.reply()
+		if text := testkit.Must(config.ReadText(c.path)); strings.Contains(text, "identity") || strings.Contains(text, "anywhere") {
+			t.Errorf("the file holds\n%s", text)
+		}
+		if again, _ := c.interrupted("tip", Attachment{"/new/a", "1"}); again.Repeats || !again.MayDouble {
+			t.Errorf("after a reply: %+v", again)
+		}
+	})
+}
