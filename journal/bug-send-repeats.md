@@ -67,5 +67,14 @@ None of the 127 cuts from before the erasing delivered twice.
 
 A tester of files as people move them, a model, renamed the folder of an interrupted `send`, and ran the same command there. A saved file arrived again with no warning, since a file is known by its absolute path. The text arrived again too, which it did not in fde07fa.
 Another file of the same name looks alike, and taking that for a repeat would leave its text unsent. So it still delivers again, but now says so: each part also has a digest of its file's name (`TestASendFromAFolderThatHasMovedIsToldOfADouble`).
-Knowing the file by its device and inode, or by its content, could deliver once. That was not tried.
 At first a reply erased that digest, and the tester of this fix had a file arrive twice untold. It now stays for as long as the digest of the path does.
+
+A record now also has a digest of each file's name, device, inode, size and times, so the very same files repeat a command from anywhere (`TestASendThatIsRepeatedFromAMovedFolder`). A reply erases those digests.
+A copy, a move to another disk, a move of the file itself, which changes its `ctime`, and any move on Windows still deliver again, with the warning.
+
+## After another command with the same file
+
+The tester of the clients, a model, killed a `send` once the inbox had its file, sent that file with another text, and repeated the first command. The file arrived a third time, and the command said that it had not. fde07fa did not do that.
+The second command had taken the upload's key from the first, and then dropped it because the upload was finished. It now only copies the key. Whichever comes first keeps it: the repeat as it starts, or the other command as it finds the upload unfinished (`TestADeadCommandKeepsItsUploadUntilAnotherCarriesItOn`).
+
+A further 202 power cuts during `send` alone doubled nothing, so the two doubles in 61 that the script sources/power-cuts once showed are still untraced.

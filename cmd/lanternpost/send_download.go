@@ -32,6 +32,9 @@ func (l *line) download(ctx context.Context, file lanternpost.File, prefix, into
 	if err := finishIfWhole(path); err != nil {
 		return nil, err
 	}
+	if exists(path) && !isFile(path) {
+		return nil, fmt.Errorf("%s is in the way, and is neither a file nor a link to one", inert.Line(path))
+	}
 	var to lanternpost.Destination = &savedFile{size: file.Size}
 	var part *partialFile
 	if !exists(path) {
@@ -66,6 +69,11 @@ func exists(path string) bool {
 	return err == nil
 }
 
+func isFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
+}
+
 // earlierCopies returns the paths of what an earlier run saved of a reply that has since been deleted. It removes a copy
 // that can now never be whole. If the inbox has forgotten the reply's code, they are those of any reply with its number.
 func earlierCopies(reply message.Position, into string) (paths []string, _ error) {
@@ -79,7 +87,7 @@ func earlierCopies(reply message.Position, into string) (paths []string, _ error
 			continue
 		}
 		path := filepath.Join(into, strings.TrimSuffix(entry.Name(), partSuffix))
-		if err = errors.Join(err, finishIfWhole(path)); exists(path) {
+		if err = errors.Join(err, finishIfWhole(path)); isFile(path) {
 			paths = append(paths, path)
 		} else if err == nil && !isForgotten(reply) {
 			err = dropPart(path)

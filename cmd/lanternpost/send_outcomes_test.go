@@ -61,6 +61,12 @@ func testSavedFileIsTaken(p *tips) {
 	p.run("Reply 2", "replies")
 	second := "new/folder/" + savedPrefix(testkit.Must(conversation.Open(filepath.Join(p.dir, "conversation.toml"), nil)).State.Taken) + "-form"
 	p.check(os.MkdirAll(filepath.Join(p.dir, "new", "folder"), 0o700))
+	p.check(os.Symlink("unplugged/form", filepath.Join(p.dir, second)))
+	p.run("error.*is in the way", "replies", "--all", "--into", "new/folder")
+	if testkit.Must(p.inbox.Replies(p.Context(), stream, 1, 1))[0].Taken {
+		p.Error("a link to nothing passed for the saved file")
+	}
+	p.check(os.Remove(filepath.Join(p.dir, second)))
 	p.write(second, []byte("the source has since filled it in"))
 
 	p.run("Saved as.*Saved as", "replies", "--all", "--into", "new/folder")

@@ -115,8 +115,6 @@ func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, fi
 	return nil
 }
 
-var errOthersUpload = errors.New("the upload is another command's")
-
 // sendFile returns nil once the conversation's file shows the file as saved.
 func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file steady.File, upload conversation.Upload) error {
 	err := l.upload(ctx, sending, file, upload)
@@ -124,7 +122,7 @@ func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file
 	if spoilt {
 		fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
 	}
-	if spoilt || errors.Is(err, errOthersUpload) {
+	if spoilt || errors.Is(err, conversation.ErrOthersUpload) {
 		if upload, err = sending.RestartFile(file.Path()); err == nil {
 			err = l.upload(ctx, sending, file, upload)
 		}
@@ -142,7 +140,7 @@ func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file
 func (l *line) upload(ctx context.Context, sending *conversation.Sending, file steady.File, upload conversation.Upload) error {
 	size := file.Size()
 	if upload.Inherited && size <= smallFile {
-		return errOthersUpload
+		return conversation.ErrOthersUpload
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -158,7 +156,7 @@ func (l *line) upload(ctx context.Context, sending *conversation.Sending, file s
 		}})
 	})
 	if err == nil && upload.Inherited {
-		return errOthersUpload
+		return conversation.ErrOthersUpload
 	}
 	return cmp.Or(unrecorded, err)
 }

@@ -96,6 +96,15 @@ func (c *Conversation) placeTaken(id string, after message.Position) {
 	}
 }
 
+// keepUpload leaves an upload to one send alone.
+func (c *Conversation) keepUpload(id, resumeKey string) {
+	for i := range c.sends {
+		if r := &c.sends[i]; r.ID != id {
+			r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.ResumeKey == resumeKey })
+		}
+	}
+}
+
 // prune drops the records that are empty, and the oldest that are too many.
 func (c *Conversation) prune() {
 	c.sends = slices.DeleteFunc(c.sends, func(r record) bool { return len(r.Parts) == 0 })

@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,6 +12,9 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
 )
+
+// ErrOthersUpload means that an inherited upload cannot count for this command.
+var ErrOthersUpload = errors.New("the upload is another command's")
 
 // Sending is one run of a send. It is a repeat only if a command with the same text and files has died
 // unfinished, and no reply has been shown since that began to deliver. Any other run is new, and so are all its parts.
@@ -63,6 +67,11 @@ func (c *Conversation) baseDigest(path string) string { return c.digest("\x02" +
 func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 	if r := s.repeated(c, dead); r != nil {
 		s.head.ID, s.head.MayDouble, s.Repeats = r.ID, r.MayDouble, true
+		for _, p := range r.Parts {
+			if !p.isText() && !p.Inherited {
+				c.keepUpload(r.ID, p.ResumeKey)
+			}
+		}
 		return
 	}
 	// Under another path, a file of the same name may be another, or may have moved.
@@ -84,9 +93,11 @@ func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 			}
 			p, nameless := *found, other.Command == "" && other.Round == c.round
 			if nameless || !p.isText() && !p.Saved {
+				if other.Command == "" || p.Inherited { // or else it may have delivered that, and its repeat needs the key
+					other.drop(name)
+				}
 				p.Inherited = p.Inherited || !nameless
 				own.set(p)
-				other.drop(name)
 			}
 			if text := other.part(anyText); text != nil && s.textName != "" {
 				own.set(part{Name: s.textName, After: text.After, Inherited: true})
@@ -190,12 +201,16 @@ func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
 }
 
 // CarriesOn records that the inbox holds an inherited upload unfinished. From then on it is this command's own.
+// It returns ErrOthersUpload if another command has kept it first.
 func (s *Sending) CarriesOn(path string) error {
-	return s.file.Update(func(c *Conversation) {
+	taken := ErrOthersUpload
+	err := s.file.Update(func(c *Conversation) {
 		if p := s.record(c).part(c.digest(path)); p != nil {
-			p.Inherited = false
+			p.Inherited, taken = false, nil
+			c.keepUpload(s.head.ID, p.ResumeKey)
 		}
 	})
+	return cmp.Or(err, taken)
 }
 
 // FileSaved is the change which records that the inbox has had the file at path from this command.

@@ -182,3 +182,24 @@ func TestSendsThatVersion3LeftAreRepeatedUntilAReply(t *testing.T) {
 		}
 	}
 }
+
+// The first command to show that the upload is its own keeps it: the dead one by its repeat, or the other by finding it unfinished.
+func TestADeadCommandKeepsItsUploadUntilAnotherCarriesItOn(t *testing.T) {
+	for _, carried := range []bool{false, true} {
+		file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), newState(), nil))
+		first, begun := beginFiles(t, file, "scan")
+		first.Close()
+		other, uploads := beginFiles(t, file, "scan", "more")
+		if uploads[0] != (Upload{begun[0].ResumeKey, true}) {
+			t.Fatalf("the other command has %v after %v", uploads, begun)
+		} else if carried {
+			testkit.Must(0, other.CarriesOn("scan"))
+		}
+		if _, again := beginFiles(t, file, "scan"); (again[0] == begun[0]) == carried {
+			t.Errorf("carried on: %t, and the repeat has %v after %v", carried, again, begun)
+		}
+		if err := other.CarriesOn("scan"); !carried && !errors.Is(err, ErrOthersUpload) {
+			t.Errorf("after the repeat has taken its upload back, the other command got %v", err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -30,6 +31,15 @@ type takenSeries struct {
 type freshStart struct {
 	After uint64
 	First Position // zero until a file has been saved
+}
+
+// disorder spans the places of the files that were confirmed after a file in a later place, and those later places.
+type disorder struct{ From, To uint64 }
+
+func (d *disorder) widen(other disorder) {
+	if other.From < other.To {
+		d.From, d.To = min(cmp.Or(d.From, other.From), other.From), max(d.To, other.To)
+	}
 }
 
 // packed is a list that a State can hold and still be copied and compared.
@@ -65,6 +75,7 @@ type History struct {
 	// unchecked has files that other copies of the state had as their last, until a store has been found to hold them too.
 	unchecked packed[Position]
 	fetched   packed[Series] // the replies whose files it has downloaded, the latest last
+	disorder  disorder
 }
 
 // Received returns the application's number for the last reply that it was handed.
@@ -149,6 +160,7 @@ func (s State) Covers(other State) bool {
 // too, unless the state that has the later knows of that one.
 func (s *State) mergeFiles(other State) {
 	earlier := other.File
+	s.disorder.widen(other.disorder)
 	if other.File.Number > s.File.Number {
 		earlier, s.File, s.freshStarts, s.files = s.File, other.File, other.freshStarts, other.files
 	}
@@ -164,6 +176,7 @@ func (s *State) mergeFiles(other State) {
 // fileSaved takes a file that one store has held together with the state's last.
 func (s *State) fileSaved(file Position) {
 	s.files.End(s.File)
+	s.disorder.widen(disorder{file.Number, s.File.Number})
 	s.File = furthest(s.File, file)
 	s.files.End(s.File)
 	s.files.set(file.Number, printOf(file))

@@ -40,7 +40,8 @@ type LossError struct {
 	// Files is how many attachments at least are gone. They are the last that were saved.
 	Files uint64
 	// EarlierMessages and EarlierFiles are set if the source could not make sure that the inbox has all
-	// before those. That takes a loss of about a hundred, or a state that missed some. With EarlierFiles
+	// before those. That takes a loss of about a hundred, a state that missed some, or files that were confirmed
+	// in another order than they were saved, as a retry's may be. With EarlierFiles
 	// and no Files, the last attachment is there, and at least one other is gone.
 	EarlierMessages, EarlierFiles bool
 	// RepliesMayRepeat is set if some replies that were received long ago may come again.
@@ -215,7 +216,10 @@ func (s *State) rejoinFiles(remains Remains, loss *LossError) {
 		s.files = Prints{}
 	}
 	s.files.End(remains.File)
-	loss.Files, loss.EarlierFiles = s.File.Number-held, held != 0 && !known
+	loss.Files, loss.EarlierFiles = s.File.Number-held, held != 0 && (!known || s.disorder.From <= held && held < s.disorder.To)
+	if s.disorder.To = min(s.disorder.To, held); s.disorder.To <= s.disorder.From {
+		s.disorder = disorder{}
+	}
 	starts := slices.DeleteFunc(s.freshStarts.items(), func(start freshStart) bool { return start.First.Number == 0 || start.First.Number > held })
 	s.File, s.freshStarts = remains.File, pushed(starts, freshStart{After: remains.File.Number}, maxFreshStarts)
 }
