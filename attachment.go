@@ -17,7 +17,8 @@ type Attachment struct {
 	// ResumeKey, if set, names the upload within its stream. Attach with the same
 	// key, even from another process, sends only what the inbox lacks, and the
 	// service gets the file once. That costs one round trip, so a file of up to 64 KiB
-	// is sent whole instead. If the content has changed since, Attach fails with ErrForked.
+	// is sent whole instead. If the content has changed since, Attach fails with ErrForked,
+	// unless a restore has lost the first. So give changed content a new key.
 	// The inbox recognises the keys of a stream's last 1,024 finished files, and takes an older one for new.
 	ResumeKey string
 

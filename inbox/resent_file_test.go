@@ -36,7 +36,8 @@ func checkResentFiles(t *testing.T, theirs, own string, stateGoesBack bool, want
 	source := r.source()
 	attach := func(names string) {
 		for name := range strings.FieldsSeq(names) {
-			check(source.Attach(r.ctx, file(name, []byte(name), name)))
+			key, _, _ := strings.Cut(name, "#") // what follows changes only the content
+			check(source.Attach(r.ctx, file(key, []byte(name), key)))
 		}
 		check(source.Close())
 	}

@@ -26,3 +26,5 @@ To ration further draws only slows that network down, and a stand-in that worked
 | Go on drawing shared spares. | A network leads the circuit to whichever entry it lets pass. No test held that, so `TestANetworkThatBlocksEveryStandInGetsNoFurtherEntry` now does. |
 
 That test first failed on 8 of 40 seeds with the code unchanged. Where two places of a list draw one entry, the visit's order decides which draws again, so the users of a small network can meet a few more than eight. Those are shared too, and the test now blocks them.
+
+**Seen since.** In the script core/02, which kills 8 of 12 entries in turn, the open connection stalled at the eighth death in 2 of 7 runs, while new ones worked. It was not traced. A guess is that the remaining stand-ins had been that circuit's middles, through which it may never enter.

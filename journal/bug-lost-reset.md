@@ -33,3 +33,8 @@ Such a circuit asks for no test leg, or every abort at an earlier exit would sho
 - The circuit was not yet built, and its one farewell is lost. Keeping it would have each abandoned dial go on building, which adds work under overload and could open the very connection that it is to reset.
 - The circuit was a stream's, whose inbox does not depend on the reset.
 - The entry answers and passes nothing on, or no middle that the circuit may use reaches the exit.
+
+**A bug that the fix brought.** Its tester, a model, reset 200 connections a second through exits of fde07fa, which answer only after 5 to 10 s. Over a thousand kept circuits filled the entry, and the user was moved to another.
+A user that opens a circuit now ends all but its last 128 aborted ones, with one more farewell (`TestUnansweredResetsDoNotPileUpAtTheEntry`). Connections that are aborted together, with no new dial, all stay.
+
+**Also left.** The same tester paused an exit for 53 s under 900 connections, and aborted them. Five destinations were still open two minutes later. By reading, the middles had dropped those legs' Joins, and an aborted circuit makes no test leg that would mend that. No code was tried.

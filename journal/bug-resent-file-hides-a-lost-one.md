@@ -20,3 +20,8 @@ A state from before the fix may be warned once more of a file that it was told h
 
 **What is left.** The loss goes untold if the last 96 files are all in both copies, the last in the same place (`TestKnownBugManyResentFilesHideALostOne`), or if either end is of an earlier release.
 The source is not told which file is gone, only that one or more are.
+
+**Found by the tester of this fix,** a model, and in fde07fa too. One file is enough if its content has changed under the same key, since a fingerprint covers only the ID (`TestKnownBugAnEditedFileHidesItsOwnLoss`).
+And files that are sent again in another order are called lost although the restored store has them (`TestKnownBugResentFilesAreCalledLost`). Neither was tried in code.
+A new ID for a file that is sent again would mend both, but a service would then act twice on it after any restore. The content could go into the fingerprint only with a second list in the state, since a refusal names the last file by its ID.
+By reading, the tester also saw that every hello would be refused if an earlier release had dropped the record of a stream's last file. The last file now always counts as held. No test shows that.

@@ -62,7 +62,7 @@ func (t *txn) lackedFiles(s *stream, recall message.Recall) message.Lacking {
 	if recall.Files == nil {
 		return message.Lacking{}
 	}
-	var ended []message.Hash
+	ended := []message.Hash{s.LastFile.Hash} // of which an earlier release may have kept nothing else
 	for trail, number := t.files(s), s.Files.forgotten()+1; number <= s.Files.Count; number++ {
 		ended = append(ended, trail.position(number).Hash)
 	}
@@ -74,6 +74,6 @@ func (t *txn) lackedFiles(s *stream, recall message.Recall) message.Lacking {
 	}
 	return recall.Files.Check(ended, func(attachment message.Hash) bool {
 		closed, _ := load[closedRecord](t, closedKey(s.alias, attachment))
-		return closed.Place != 0
+		return closed.Place != 0 || attachment == s.LastFile.Hash
 	}, func(place uint64) bool { return !s.isRecentFile(place) })
 }

@@ -25,7 +25,8 @@ func (t *txn) lastHad(s *stream, batch Batch) (had message.Position) {
 	if t.confirmsTaken(s, batch) {
 		had = batch.Taken
 	}
-	for most := min(s.Replies.Count, batch.Recall.Furthest()); had.Number < most; {
+	most := min(s.Replies.Count, batch.Recall.Furthest())
+	for had = t.surelyHad(s, batch.Recall, had, most); had.Number < most; {
 		middle := most - (most-had.Number)/2
 		if forgotten := batch.Recall.Forgotten; middle <= forgotten && forgotten < most {
 			middle = forgotten + 1 // which can vouch for those before it
@@ -45,6 +46,25 @@ func (t *txn) lastHad(s *stream, batch Batch) (had message.Position) {
 	}
 	if taken := batch.Taken.Number; had.Number < taken && t.forgotUnkept(s, taken) && t.nextHeld(s, max(had.Number, s.Kept)) > taken {
 		return batch.Taken // nothing is left that it would pass
+	}
+	return had
+}
+
+// surelyHad returns the last reply up to most that a recall names, if that is after had and is in the trail or ends a series.
+// Halving alone could stop before it, since a source does not recall a reply that came without its tag.
+func (t *txn) surelyHad(s *stream, recall message.Recall, had message.Position, most uint64) message.Position {
+	try := func(number uint64) {
+		if number <= had.Number {
+			return
+		} else if reply := t.replyPosition(s, number); recall.Has(reply) {
+			had = reply
+		}
+	}
+	for _, series := range recall.Series {
+		try(min(series.Last, most))
+	}
+	for number := most; number > max(had.Number, s.Replies.forgotten()); number-- {
+		try(number)
 	}
 	return had
 }

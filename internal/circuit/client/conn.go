@@ -97,6 +97,7 @@ func (c *Conn) open() error {
 	c.Stream.TakesSignals = c.reusable
 	if c.session != nil {
 		c.user.circuits++
+		c.user.shedResets()
 	}
 	c.start(e.Now())
 	c.Update()
@@ -156,6 +157,9 @@ func (c *Conn) abortLocked() {
 	if c.built() && !c.reusable {
 		c.linger()
 		c.dropTest()
+		if c.Outcome() == nil {
+			c.user.resetting = append(c.user.stillResetting(), c)
+		}
 		c.Reset()
 		return
 	}

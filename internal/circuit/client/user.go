@@ -35,6 +35,7 @@ type User struct {
 	entriesLeft int
 	circuits    int     // of its sessions
 	waiting     []*Conn // refused circuits, until they start again
+	resetting   []*Conn // aborted circuits that were kept, the oldest first
 	lingering   int
 	saveDue     bool
 	closed      bool

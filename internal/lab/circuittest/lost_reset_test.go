@@ -179,3 +179,27 @@ func TestADialThatRunsOutOfTimeResetsItsDestination(t *testing.T) {
 		awaitReset(t, ended, 10*time.Second)
 	})
 }
+
+// An exit of an earlier release answers no reset for seconds, and a dead one never.
+func TestUnansweredResetsDoNotPileUpAtTheEntry(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(1), func(t *testing.T, n *Network) {
+		session, _ := n.newSession()
+		address := n.Host(echoStream)
+		var conns []*client.Conn
+		for range 200 {
+			conns = append(conns, dial(t, session, address))
+			echo(t, conns[len(conns)-1], 10, nil)
+		}
+		path := conns[0].Path()
+		n.Node(path.Exit.ID).Cut()
+		for _, conn := range conns {
+			conn.Abort()
+		}
+		defer testkit.Must(session.Dial(t.Context(), address)).Abort()
+		time.Sleep(time.Second)
+		if kept := n.Node(path.Entry.ID).Stats().EntryCircuits; kept > 130 || kept < 128 {
+			t.Errorf("the entry has %d circuits", kept)
+		}
+	})
+}
