@@ -37,4 +37,5 @@ Such a circuit asks for no test leg, or every abort at an earlier exit would sho
 **A bug that the fix brought.** Its tester, a model, reset 200 connections a second through exits of fde07fa, which answer only after 5 to 10 s. Over a thousand kept circuits filled the entry, and the user was moved to another.
 A user that opens a circuit now ends all but its last 128 aborted ones, with one more farewell (`TestUnansweredResetsDoNotPileUpAtTheEntry`). Connections that are aborted together, with no new dial, all stay.
 
-**Also left.** The same tester paused an exit for 53 s under 900 connections, and aborted them. Five destinations were still open two minutes later. By reading, the middles had dropped those legs' Joins, and an aborted circuit makes no test leg that would mend that. No code was tried.
+**Also left.** The same tester paused an exit for 53 s under 900 connections, and aborted them. Five destinations were still open two minutes later. By reading, the middles had dropped those legs' Joins, and an aborted circuit makes no test leg that would mend that.
+That tester then let such a circuit make test legs, which cleared all within 60 s but shows the user to another entry, and a test through its own entry, which did not help. An aborted circuit whose exit is dead also keeps a sleeping client's radio busy until its lease, as a closed one does.
