@@ -113,8 +113,8 @@ func clonePath(p path.Path) path.Path {
 func (c *Conn) Established(ctx context.Context) error {
 	err := c.AwaitBegun(ctx)
 	c.client.locked(func() {
-		if err == nil && !c.connected && unreached(c.lastEnd) {
-			err = &reason.Error{Code: c.lastEnd}
+		if err == nil && !c.connected && unreached(c.lastWord) {
+			err = &reason.Error{Code: c.lastWord}
 		}
 	})
 	return err

@@ -33,6 +33,7 @@ type reuse struct {
 	// abandoned counts the connections that were closed here, and whose end the exit has yet to report.
 	abandoned int
 	lastEnd   reason.Code // as the exit reported it
+	lastWord  reason.Code // the same, also of a connection that was given up
 	connected bool        // one connection has ended for another reason than that it could not be made
 	// spares are those of its predecessors and successors in one term, oldest first. No other stream or transfer gets them.
 	spares *[]*Conn
@@ -142,7 +143,7 @@ func (c *Conn) followSignals() {
 			return
 		}
 		why := onion.ParseEndSignal(note)
-		c.connected = c.connected || !unreached(why)
+		c.connected, c.lastWord = c.connected || !unreached(why), why
 		if c.abandoned > 0 {
 			c.abandoned--
 		} else if c.connection != nil {

@@ -238,3 +238,21 @@ func TestAHangUpDuringAPauseOfAllExitsCostsNoCircuit(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionThatWasGivenUpAndNeverMadeEstablishesNoCircuit(t *testing.T) {
+	t.Parallel()
+	Simulate(t, Standard(20, 1), func(t *testing.T, n *Network) {
+		session, _ := n.newSession()
+		first := testkit.Must(session.Connect(t.Context(), "127.0.0.1:1"))
+		first.Abort()
+		conn := testkit.Must(session.Connect(first.Succession(t.Context()), "127.0.0.1:1")) // for which the exit keeps trying
+		established := make(chan error, 1)
+		go func() { established <- conn.Established(t.Context()) }()
+		conn.Keep(t.Context())
+		time.Sleep(3 * time.Second)
+		_ = conn.Close()
+		if err := <-established; !errors.Is(err, reason.Unreachable) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
