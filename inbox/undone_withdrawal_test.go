@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/internal/message"
 )
 
 func TestAReplyThatARestoreBringsBackCountsAsTakenOnlyIfItsSourceGotIt(t *testing.T) {
@@ -63,5 +65,28 @@ func TestAReplyThatARestoreBringsBackCountsAsTakenOnlyIfItsSourceGotIt(t *testin
 				}
 			}
 		})
+	}
+}
+
+// The reply is sent from one backup and not received, and then passed as deleted in another.
+func TestAReplyThatWasSentInVainAndThenPassedIsNotTaken(t *testing.T) {
+	r := newRestorableWith(t, Config{ledger: filepath.Join(t.TempDir(), ledgerFile)})
+	source := r.source()
+	check(errors.Join(r.send(source, "question"), source.Close()))
+	id := source.State().ID()
+	must(r.Reply(r.ctx, id, []byte("answer"), ""))
+	held := r.snapshot()
+	check(r.Withdraw(r.ctx, id, 1))
+	deleted := r.snapshot()
+	held()
+	must(r.store.Pending(r.ctx, id, message.Position{}, 1))
+	deleted()
+	source = r.resume(stored(source))
+	must(source.Receive(r.ctx))
+	check(source.Close())
+	held()
+	check(r.send(r.resume(stored(source)), "again"))
+	if must(r.Replies(r.ctx, id, 0, 1))[0].Taken {
+		t.Error("a reply that its source never saw counts as taken")
 	}
 }

@@ -20,3 +20,5 @@ A state could also say "I await no file below number N". That was not tried: it 
 **Tests.** `TestASourceRecallsTheDownloadsThatARestoreForgot` and `TestAFetchedFileShowsAsReceivedAfterARestore`. `TestKnownBugFetchedFileWaitsAfterRestore` shows the thirteenth file, with no folder.
 
 **Cost.** The stream state is at version 5. It shows which of the last replies were files that the source downloaded, but nothing of their names or content. A hello is 18 bytes longer after the first download.
+
+The last tester, a model, also met it after a power cut and a later restore, with the folder in place. The marks are never synced, so a cut can take the last of them.

@@ -32,3 +32,6 @@ But the last reading may be of another machine or container, and the new process
 
 **Witnesses that do not serve.** An inbox has no network file, so it cannot check a consensus, and anyone can pose as an exit or a source. The hardware clock is where a boot's clock comes from.
 A clock that is a year ahead runs on as steadily as a right one. So an embedded store on a machine with no time server has one witness, and is late rather than early.
+
+**A misdated message holds later ones back,** as a tester of the last changes, a model, showed on the real programs. fde07fa does that too. A sweep stops at the first entry that is not due, so it meets a misdated one a retention late, and dates it anew then (`TestKnownBugAMisdatedMessageHoldsLaterOnesBack`).
+It could take the date of the next entry that is not misdated. That was not tried, since no time was left for a tester to try a change that deletes sooner.

@@ -18,7 +18,10 @@ One that the source has not come to is left, and delivered, since a restore is a
 **Cost.** A deletion of an untaken reply writes two marks, and a hello that passes replies reads one. So does each page of replies that is sent.
 
 **A bug that the fix brought.** Its tester, a model, had an app get the restored reply and resume before it had kept it. The reply was then deleted, and not taken. I had accepted that as the safe answer to two histories that look alike, but they do not: the inbox had sent it.
-A process now drops the mark as it sends such a reply. Another machine's folder keeps it, and gives the safe answer. A reply that is sent and never arrives, and that the source then passes as deleted in a third copy of the store, could still count as taken.
+A process now turns the mark round as it sends such a reply.
+
+A further tester, a model, showed both gaps that this left: another machine's folder kept the mark, and a reply that was sent in vain and then passed as deleted in another copy of the store counted as taken.
+The change now goes to every process with a commit's news (`TestEveryMachineHearsThatAWithdrawnReplyHasBeenSentAfterAll`), and the mark is turned back when the reply goes out as deleted (`TestAReplyThatWasSentInVainAndThenPassedIsNotTaken`).
 
 **What is left.** Without the marks, only the source knows. Its state and its hello would have to carry what it passed, and that was not tried.
 

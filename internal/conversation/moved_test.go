@@ -1,6 +1,8 @@
 package conversation
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -81,4 +83,16 @@ func TestAReplyErasesTheIdentitiesOfASend(t *testing.T) {
 			t.Errorf("after a reply: %+v", again)
 		}
 	})
+}
+
+func TestASendThatVersion3LeftMayDoubleFromAnotherFolder(t *testing.T) {
+	for path, moved := range map[string]bool{"/tip/ended": false, "/moved/ended": true} {
+		dir := t.TempDir()
+		testkit.Must(0, os.CopyFS(dir, os.DirFS("testdata/version3")))
+		file := testkit.Must(Open(filepath.Join(dir, "conversation.toml"), nil))
+		sending := testkit.Must(file.Begin(t.Context(), []byte("ended"), at(path)))
+		if sending.Close(); !sending.Repeats || sending.MayDouble != moved {
+			t.Errorf("with %s: %+v", path, sending)
+		}
+	}
 }

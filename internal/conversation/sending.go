@@ -103,7 +103,9 @@ func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 				own.set(part{Name: s.textName, After: text.After, Inherited: true})
 			}
 			other.drop(anyText)
-			s.Repeats, s.head.MayDouble = s.Repeats || nameless, s.head.MayDouble || !nameless
+			// Before version 4 a part had no Base, so any other file of that command may be one of these.
+			unplaced := slices.ContainsFunc(other.Parts, func(p part) bool { return !p.isText() && p.Base == "" && !slices.Contains(names, p.Name) })
+			s.Repeats, s.head.MayDouble = s.Repeats || nameless, s.head.MayDouble || !nameless || unplaced && len(bases) > 0
 			own.MayDouble = s.head.MayDouble
 		}
 	}

@@ -37,8 +37,10 @@ func (store *Store) Pending(ctx context.Context, id message.StreamID, sent messa
 		}
 		return t.repliesAfter(stream, sent.Number, limit), nil
 	})
-	s.log.numbers.noteSent(id, replies)
-	return replies, err
+	if len(replies) == 0 || err != nil {
+		return replies, err
+	}
+	return replies, s.noteSent(ctx, id, replies)
 }
 
 // Replies returns the next replies after the one numbered after, with their bodies: at

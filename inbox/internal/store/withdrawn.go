@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 
@@ -14,8 +15,12 @@ func withdrawnMark(id message.StreamID, number uint64, tag message.Hash) replyMa
 	return replyMark{withdrawn: true, stream: id, number: number, reply: binary.BigEndian.Uint32(tag[12:])}
 }
 
+// addWithdrawn takes such a mark, or its inverse, which says that the reply has been sent since. Each replaces the other.
 func (m *openMarks) addWithdrawn(r replyMark) {
-	m.add(r.name(), r.reply)
+	name := r.name()
+	m.put(name, r.reply, func(old mark) bool {
+		return old.Digest == name.digest && (old.Value == r.reply || old.Value == ^r.reply)
+	})
 	m.raise(markHighestWithdrawn, r.stream, r.number)
 }
 
@@ -38,24 +43,27 @@ func (t *txn) withdrawPassed(s *stream, marks message.Marks) {
 	}))
 }
 
-// noteSent drops the marks of those that a restore has brought back, and that the source is about to be sent after all.
-func (f *markFile) noteSent(id message.StreamID, replies []Reply) {
-	if len(replies) == 0 {
-		return
-	}
-	var back []replyMark
-	f.carryOn(f.read(func(m *openMarks) {
+// noteSent tells every process of a marked reply that a restore has brought back, and that its source is about to be
+// sent after all. It does so again if the source is later to be told that the reply is deleted.
+func (s *shard) noteSent(ctx context.Context, id message.StreamID, replies []Reply) error {
+	var changed []replyMark
+	s.log.numbers.carryOn(s.log.numbers.read(func(m *openMarks) {
 		highest := m.number(markHighestWithdrawn, id)
 		for _, reply := range replies {
-			if r := withdrawnMark(id, reply.Number, reply.Hash); !reply.Withdrawn && r.number <= highest && slices.Contains(m.values(r.name()), r.reply) {
-				back = append(back, r)
+			r := withdrawnMark(id, reply.Number, reply.Hash)
+			if !reply.Withdrawn {
+				r.reply = ^r.reply
+			}
+			if r.number <= highest && slices.Contains(m.values(r.name()), ^r.reply) {
+				changed = append(changed, r)
 			}
 		}
 	}))
-	for _, r := range back {
-		f.carryOn(f.write(func(m *openMarks) {
-			// A mark with another value is as good as none.
-			m.put(r.name(), ^r.reply, func(old mark) bool { return old == mark{r.name().digest, r.reply} })
-		}))
+	if len(changed) == 0 {
+		return nil
 	}
+	return s.update(ctx, id, operation{}, func(t *txn, _ *stream) error {
+		t.told = append(t.told, changed...)
+		return nil
+	})
 }
