@@ -22,3 +22,5 @@ The library's error errs on the safe side, and so also says "may" for bytes that
 The first tester's script still exits with 1, since it takes anything but a success for a refusal. Its own account names a reset as a fix.
 
 **A stop during a dial.** The tester of the clients, a model, twice saw the proxy end such a connection cleanly at SIGTERM, with no reply, although its data had arrived. The socket was set to reset only once the dial had an outcome. It now is from the end of the handshake, and a refusal undoes that. `TestAStoppingProxyResetsARequestThatMayHaveArrived` fails without it.
+
+**The black box was not brought into line.** The last tester, a model, saw `--harsh --restores 12 --seed 7` report nine such resets as drops. The rule is unchanged, since one as strict would have to tell them from a reset in place of a refusal for load.
