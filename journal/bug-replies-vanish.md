@@ -33,6 +33,6 @@ A second tester, also a model, found two more.
 
 - After an empty start, a reply that was posted again under its key still counted as lost, and its number as reused. Its mark came from the key's digest, which depends on the store's secret. A second mark now has a short digest of the key alone (`TestAReplyThatIsPostedAgainToAnEmptyStoreIsNotLost`).
   So the file recalls half as many keyed replies, and lets its holder test a guess at a key. A digest with the content would have let them test a guess at that.
-- A process that was down while others took the lost numbers counts none of them. A listing on PostgreSQL now compares each stream's last marked reply with the store's, and the 1,024 before it if that differs (`TestALateProcessCountsTheLostRepliesWhoseNumbersOthersHaveUsed`, which fails without that). It costs one more row for each stream. A first try took two more round trips, which a test of their number refused.
-  It still misses the loss if that reply is deleted by then, or was posted again under its key (`TestKnownBugALateProcessCountsNoLostReply`). To compare every reply would mend only the second.
+- A process that was down while others took the lost numbers counts none of them. That is open (`TestKnownBugALateProcessCountsNoLostReply`). A listing would have to compare every reply that the store holds with its marks, and a reply that is deleted by then leaves no key to compare.
+  It was tried, and undone. A listing compared each stream's last marked reply with the store's, and those before it if that differed. Its tester, a model, then had replies that were posted again to an empty store counted as lost for good, since a stored reply lacks the digest by which a mark knows its key. A wrong count is worse than the narrow gain, and no time was left to store that digest.
   For the same reason the count is one too low between the commit of a reply that reuses a number and its mark, as a run under load showed.

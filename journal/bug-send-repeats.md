@@ -77,6 +77,6 @@ A copy, a move to another disk, a move of the file itself, which changes its `ct
 The tester of the clients, a model, killed a `send` once the inbox had its file, sent that file with another text, and repeated the first command. The file arrived a third time, and the command said that it had not. fde07fa did not do that.
 The second command had taken the upload's key from the first, and then dropped it because the upload was finished. It now only copies the key. Whichever comes first keeps it: the repeat as it starts, or the other command as it finds the upload unfinished (`TestADeadCommandKeepsItsUploadUntilAnotherCarriesItOn`).
 
-A further 202 power cuts during `send` alone doubled nothing, so the two doubles in 61 that the script sources/power-cuts once showed are still untraced.
+A further 202 power cuts during `send` alone doubled nothing, so the two doubles in 61 that the script sources/power-cuts once showed are still untraced. So is one in 108 in the last rerun, on a busy machine.
 
-A tester of these fixes, a model, moved the folder of a `send` that fde07fa had left unfinished. Its file doubled with no warning, since such a record has no digest of a name. It still doubles, but now says so (`TestASendThatVersion3LeftMayDoubleFromAnotherFolder`).
+A tester of these fixes, a model, moved the folder of a `send` that fde07fa had left unfinished. Its file doubled with no warning, since such a record has no digest of a name. It still doubles, but now says so (`TestASendThatVersion3LeftMayDoubleFromAnotherFolder`). The first form of that missed a `send` of files alone, as a further tester showed.

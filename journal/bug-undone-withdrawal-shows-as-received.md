@@ -23,6 +23,8 @@ A process now turns the mark round as it sends such a reply.
 A further tester, a model, showed both gaps that this left: another machine's folder kept the mark, and a reply that was sent in vain and then passed as deleted in another copy of the store counted as taken.
 The change now goes to every process with a commit's news (`TestEveryMachineHearsThatAWithdrawnReplyHasBeenSentAfterAll`), and the mark is turned back when the reply goes out as deleted (`TestAReplyThatWasSentInVainAndThenPassedIsNotTaken`).
 
-**What is left.** Without the marks, only the source knows. Its state and its hello would have to carry what it passed, and that was not tried.
+**What is left.** A process that is down as the reply is sent keeps its mark, as the last tester showed. If the source resumes through it before it has kept the reply, that is deleted and not taken (`TestKnownBugALateProcessDeletesAReplyThatItsSourceHas`). The fix brought that, and stays, since a false `taken` is worse. A flag in the reply's row would mend it, and was not tried.
+
+Without the marks, only the source knows. Its state and its hello would have to carry what it passed, and that was not tried.
 
 **Tests.** Three of the four cases of `TestAReplyThatARestoreBringsBackCountsAsTakenOnlyIfItsSourceGotIt` fail without the fix. `TestKnownBugUndoneWithdrawalShowsAsReceived` shows what is left.

@@ -94,5 +94,9 @@ func TestASendThatVersion3LeftMayDoubleFromAnotherFolder(t *testing.T) {
 		if sending.Close(); !sending.Repeats || sending.MayDouble != moved {
 			t.Errorf("with %s: %+v", path, sending)
 		}
+		alone := testkit.Must(file.Begin(t.Context(), nil, at("/moved/stopped")))
+		if alone.Close(); !alone.MayDouble {
+			t.Errorf("with a file alone: %+v", alone)
+		}
 	}
 }

@@ -103,11 +103,15 @@ func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 				own.set(part{Name: s.textName, After: text.After, Inherited: true})
 			}
 			other.drop(anyText)
-			// Before version 4 a part had no Base, so any other file of that command may be one of these.
-			unplaced := slices.ContainsFunc(other.Parts, func(p part) bool { return !p.isText() && p.Base == "" && !slices.Contains(names, p.Name) })
-			s.Repeats, s.head.MayDouble = s.Repeats || nameless, s.head.MayDouble || !nameless || unplaced && len(bases) > 0
+			s.Repeats, s.head.MayDouble = s.Repeats || nameless, s.head.MayDouble || !nameless
 			own.MayDouble = s.head.MayDouble
 		}
+	}
+	// Before version 4 a part had no Base, so any such file may be one of these that has found no upload.
+	unplaced := func(p part) bool { return !p.isText() && p.Base == "" }
+	if slices.ContainsFunc(dead, func(id string) bool { return slices.ContainsFunc(c.record(id).Parts, unplaced) }) &&
+		slices.ContainsFunc(s.files, func(p part) bool { return s.record(c).part(p.Name) == nil }) {
+		s.head.MayDouble, s.record(c).MayDouble = true, true
 	}
 }
 

@@ -102,6 +102,10 @@ func FuzzMarks(f *testing.F) {
 }
 
 func TestEveryMachineHearsThatAWithdrawnReplyHasBeenSentAfterAll(t *testing.T) {
+	checkSentAfterAll(t, true)
+}
+
+func checkSentAfterAll(t *testing.T, secondHears bool) {
 	db, dir, ann := &dumped{memory: newMemory()}, t.TempDir(), newSource(1)
 	startBoth := func() (first, second process) {
 		first = startWithLedger(t, []kv.DB{db}, filepath.Join(dir, "first"), time.Now())
@@ -121,6 +125,9 @@ func TestEveryMachineHearsThatAWithdrawnReplyHasBeenSentAfterAll(t *testing.T) {
 	db.beforeCommit.Store(nil)
 	restore()
 	first, second = startBoth()
+	if !secondHears {
+		db.beforeCommit.Store(nil)
+	}
 	got := testkit.Must(first.Pending(t.Context(), ann.id, message.Position{}, 1))[0].Position
 	testkit.Must(second.Append(t.Context(), Batch{Stream: ann.id, First: true, Marks: message.Marks{Taken: got, Kept: 1}}))
 	if reply := testkit.Must(second.Replies(t.Context(), ann.id, 0, 1))[0]; !reply.Taken || reply.Withdrawn {

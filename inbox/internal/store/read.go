@@ -218,47 +218,31 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 			return summaries, err
 		}
 		from = after(roster[len(roster)-1].Key)
-		ids := make([]message.StreamID, len(roster))
+		op, ids := operation{looks: true}, make([]message.StreamID, len(roster))
 		for i, pair := range roster {
 			ids[i] = message.StreamID(pair.Key[1:])
+			a := s.alias(ids[i])
+			op.expect = append(op.expect, streamKey(a), arrivalsKey(a))
 		}
-		page, unheard, err := s.summarise(ctx, ids)
-		if len(unheard) > 0 && err == nil {
-			s.log.numbers.record(unheard)
-			page, _, err = s.summarise(ctx, ids)
-		}
+		pasts := s.log.numbers.pastOf(ids)
+		page, err := transact(ctx, s.onlooker, op, func(t *txn) (page []Summary, _ error) {
+			for i, id := range ids {
+				if r := t.stream(id); r.exists() {
+					lost, firstLost := pasts[i].lost(r.Replies.Count)
+					page = append(page, Summary{
+						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.keysForgotten(), r.Lost,
+						timeOf(r.active()), r.Expiry.Start(), r.Banned, lost, firstLost,
+					})
+				}
+			}
+			return page, nil
+		})
 		if err != nil {
 			return nil, err
 		}
 		summaries = append(summaries, page...)
 	}
 	return summaries[:limit], nil
-}
-
-// summarise describes those of some streams that exist. It also returns the marks that this process lacks to count their lost replies.
-func (s *shard) summarise(ctx context.Context, ids []message.StreamID) (page []Summary, unheard []replyMark, err error) {
-	pasts := s.log.numbers.pastOf(ids)
-	op := operation{looks: true}
-	for i, id := range ids {
-		a := s.alias(id)
-		op.expect = append(op.expect, streamKey(a), arrivalsKey(a), replyKey(a, pasts[i].highest))
-	}
-	page, err = transact(ctx, s.onlooker, op, func(t *txn) (page []Summary, _ error) {
-		for i, id := range ids {
-			if r := t.stream(id); r.exists() {
-				lost, firstLost := pasts[i].lost(r.Replies.Count)
-				page = append(page, Summary{
-					r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.keysForgotten(), r.Lost,
-					timeOf(r.active()), r.Expiry.Start(), r.Banned, lost, firstLost,
-				})
-			}
-		}
-		if s.db.Shared() {
-			unheard = t.unheardReuses(ids, pasts)
-		}
-		return page, nil
-	})
-	return page, unheard, err
 }
 
 // Status describes the whole store.

@@ -150,25 +150,3 @@ func (p pastReplies) lost(count uint64) (lost, first uint64) {
 	}
 	return p.reused + p.highest - count, min(count+1, cmp.Or(p.firstReused, count+1))
 }
-
-// unheardReuses returns the marks of the replies that have taken lost ones' numbers while this process could not hear of them.
-func (t *txn) unheardReuses(streams []message.StreamID, pasts []pastReplies) (unheard []replyMark) {
-	t.numbers.carryOn(t.numbers.read(func(m *openMarks) {
-		for i, id := range streams {
-			unheard = append(unheard, t.reusesUpTo(m, t.stream(id), pasts[i].highest)...)
-		}
-	}))
-	return unheard
-}
-
-// reusesUpTo does that for one stream. A restore loses its last replies,
-// so it looks further, for a trail's length, only if the last is one.
-func (t *txn) reusesUpTo(m *openMarks, s *stream, highest uint64) (marks []replyMark) {
-	last := min(highest, s.Replies.Count)
-	for number := last; number > 0 && last-number < remembered && (number == last || len(marks) > 0); number-- {
-		if reply, held := t.reply(s, number); held && m.reuses(markOf(s.id, number, reply)) {
-			marks = append(marks, markOf(s.id, number, reply))
-		}
-	}
-	return marks
-}
