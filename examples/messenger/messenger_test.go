@@ -16,9 +16,10 @@ import (
 	"lanternpost/lanterntest"
 )
 
-// daemon runs until stop is called or the test ends.
+// daemon runs until stop is called or the test ends. The last to start is then the first to stop,
+// so a service never outlives its inbox. The test's own context would end them in any order.
 func daemon(t *testing.T, run func(context.Context) error) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -29,6 +30,17 @@ func daemon(t *testing.T, run func(context.Context) error) (stop func()) {
 	stop = func() { cancel(); <-done }
 	t.Cleanup(stop)
 	return stop
+}
+
+func TestADaemonOutlivesThoseThatStartedAfterIt(t *testing.T) {
+	first := make(chan context.Context, 1)
+	daemon(t, func(ctx context.Context) error { first <- ctx; <-ctx.Done(); return nil })
+	earlier := <-first
+	t.Cleanup(func() { // where a later daemon would be stopped
+		if earlier.Err() != nil {
+			t.Error("it was stopped before its turn")
+		}
+	})
 }
 
 type person struct {
