@@ -37,5 +37,14 @@ Such a circuit asks for no test leg, or every abort at an earlier exit would sho
 **A bug that the fix brought.** Its tester, a model, reset 200 connections a second through exits of fde07fa, which answer only after 5 to 10 s. Over a thousand kept circuits filled the entry, and the user was moved to another.
 A user that opens a circuit now ends all but its last 128 aborted ones, with one more farewell (`TestUnansweredResetsDoNotPileUpAtTheEntry`). Connections that are aborted together, with no new dial, all stay.
 
-**Also left.** The same tester paused an exit for 53 s under 900 connections, and aborted them. Five destinations were still open two minutes later. By reading, the middles had dropped those legs' Joins, and an aborted circuit makes no test leg that would mend that.
-That tester then let such a circuit make test legs, which cleared all within 60 s but shows the user to another entry, and a test through its own entry, which did not help. An aborted circuit whose exit is dead also keeps a sleeping client's radio busy until its lease, as a closed one does.
+**Third fix.** The same tester paused an exit for 53 s under 900 connections, and aborted them. Five destinations were still open two minutes later. The middles' queues had been full, so by their counters and by reading they had dropped Joins and notices of ended legs.
+The client held those legs for sound, since it judges a leg only against others that work, and an aborted circuit makes no test leg. In virtual time it shows only if the relays have little memory.
+An aborted circuit now builds a leg anew when that has brought no answer for 30 s, unless its entry is silent or its link crowded. It blames no relay for that, and draws none.
+
+`TestResetsReachAnExitThatWasSilentUnderHundredsOfThem` leaves 68 to 93 of 500 destinations open without the fix. In the tester's script, 11 of 900 were open 70 s after the pause, and with the fix none after 10 s and 29 s, in two runs.
+It costs a handshake for each leg every 30 s, until the reset is answered or the lease ends.
+
+**What failed.** The tester let such a circuit make test legs, which cleared all within 60 s but shows the user to another entry, and a test through its own entry, which did not help.
+The fix's first form also judged legs that were down, which put off their retry at each review, and no reset arrived at all.
+
+**Also left.** An aborted circuit whose exit is dead keeps a sleeping client's radio busy until its lease, as a closed one does.

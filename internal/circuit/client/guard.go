@@ -68,6 +68,8 @@ func (g *guard) sortedCircuits() []*Conn {
 
 func (g *guard) unused() bool { return g.link == nil && len(g.circuits) == 0 }
 
+func (g *guard) crowded() bool { return g.link != nil && g.link.Crowded() }
+
 func (g *guard) nextID() uint32 {
 	g.lastID++
 	return g.lastID

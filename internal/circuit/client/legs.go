@@ -113,12 +113,12 @@ func (c *Conn) sendExtend(g *guard, circuit uint32, l *leg, slot int, test bool)
 }
 
 // failsAt returns when a leg that is up counts as swallowed, and with which reason. A leg is
-// judged against the others, so only a request that the entry has ignored ends on a path that is not working.
+// judged against the others, so on a path that is not working only a request that the entry has ignored ends, or a leg of an aborted circuit.
 func (c *Conn) failsAt(slot int, now clock.Time) (clock.Time, reason.Code) {
 	l, slack, suspectSince := &c.legs[slot], 3*c.monitor.slow.recent(now), c.Stream.SuspectSince(slot)
 	switch works := c.monitor.condition == working && c.count(joined) > 0; {
 	case c.guard.silent():
-	case works && c.guard.link != nil && c.guard.link.Crowded(): // every leg is late, and new ones would only add to it
+	case works && c.guard.crowded(): // every leg is late, and new ones would only add to it
 	case l.state == asked && works:
 		return l.since + joinPatience + slack, reason.Silent
 	case l.state == asked:
@@ -127,6 +127,9 @@ func (c *Conn) failsAt(slot int, now clock.Time) (clock.Time, reason.Code) {
 		return l.since + joinPatience + slack, reason.PathLost
 	case l.state == joined && works && suspectSince != 0:
 		return max(suspectSince, l.since) + legPatience + slack, reason.PathLost
+	case l.state != down && c.aborted && c.monitor.waiting && !c.guard.crowded():
+		// A full relay may have dropped its Join, or the word of its end, and no test leg mends that.
+		return max(l.since, c.monitor.since) + 3*joinPatience, reason.EntryLost
 	}
 	return clock.Never, reason.None
 }

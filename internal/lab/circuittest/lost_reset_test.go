@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -200,6 +201,43 @@ func TestUnansweredResetsDoNotPileUpAtTheEntry(t *testing.T) {
 		time.Sleep(time.Second)
 		if kept := n.Node(path.Entry.ID).Stats().EntryCircuits; kept > 130 || kept < 128 {
 			t.Errorf("the entry has %d circuits", kept)
+		}
+	})
+}
+
+// The middles' queues are full, so they drop Joins, and notices of legs that have ended. The client holds those legs for sound.
+func TestResetsReachAnExitThatWasSilentUnderHundredsOfThem(t *testing.T) {
+	t.Parallel()
+	specs := withEntries(2)
+	for i := range specs {
+		if !isExit(specs[i]) {
+			specs[i].Memory = 32 << 20
+		}
+	}
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		var open atomic.Int32
+		address := n.Host(func(c net.Conn) {
+			open.Add(1)
+			defer open.Add(-1)
+			echoStream(c)
+		})
+		socket, _ := n.Socket(100)
+		session, w := n.Session(n.Client(socket)), n.watch(socket.LocalAddr())
+		conns := make([]*client.Conn, 500)
+		for i := range conns {
+			conns[i] = dial(t, session, address)
+			echo(t, conns[i], 10, nil)
+		}
+		exit := n.Node(conns[0].Path().Exit.ID)
+		exit.Cut()
+		for _, conn := range conns {
+			conn.Abort()
+		}
+		time.Sleep(53 * time.Second)
+		exit.Heal()
+		time.Sleep(time.Minute)
+		if tried := w.forget(); open.Load() > 0 || len(tried) != 1 {
+			t.Errorf("%d destinations have seen no end, and the user has sent to %d entries", open.Load(), len(tried))
 		}
 	})
 }
