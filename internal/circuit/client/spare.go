@@ -79,7 +79,7 @@ func (c *Conn) takeSpare(doc *consensus.Document, predecessor *Conn) *Conn {
 	}
 	if i < 0 {
 		for _, s := range slices.Clone(spares) {
-			if unreached(s.lastEnd) { // the term has left its exit, at that exit's own word
+			if unreached(s.lastEnd) && !s.connected { // it has never been of use, and the term has left its exit at that exit's own word
 				s.fail(s.lastEnd)
 			}
 		}

@@ -256,3 +256,31 @@ func TestAConnectionThatWasGivenUpAndNeverMadeEstablishesNoCircuit(t *testing.T)
 		}
 	})
 }
+
+// The destination is out of reach for a while, so the term tries another exit.
+func TestACircuitThatHasConnectedOutlivesAConnectionThatItsExitCannotMake(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withManyExits(), func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		address := n.Host(echoStream)
+		conn := testkit.Must(s.Connect(t.Context(), address))
+		testkit.Must(conn.Write([]byte{1}))
+		testkit.Must(conn.Read(make([]byte, 1)))
+		first := conn.Conn
+		conn = nextConnection(t, s, conn, "127.0.0.1:1")
+		if _, err := conn.Read(make([]byte, 1)); conn.Conn != first || !errors.Is(err, reason.Unreachable) {
+			t.Fatalf("the second connection has a new circuit, or has ended with %v", err)
+		}
+		if conn = nextConnection(t, s, conn, address); conn.Path().Exit.ID == first.Path().Exit.ID {
+			t.Error("the term has kept its exit")
+		}
+		time.Sleep(time.Minute)
+		if fate := first.Fate(); fate != client.Open {
+			t.Errorf("the first circuit is %v", fate)
+		}
+		time.Sleep(2 * path.TermLife)
+		if fate := first.Fate(); fate != client.Closed {
+			t.Errorf("after its term the first circuit is %v", fate)
+		}
+	})
+}
