@@ -59,6 +59,7 @@ func startBigNetwork(t *testing.T) *bigNetwork {
 		cfg.Network, cfg.StateDir, cfg.Listen = n.file, filepath.Join(dir, fmt.Sprint(i)), "127.0.0.1:0"
 		cfg.Bandwidth, cfg.Entry, cfg.Exit, cfg.Drain = 20e6, i == 0, i == 1, 0
 		cfg.AllowPrivate = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+		testkit.Must(relayd.LoadOrCreateKey(relayd.IdentityPath(cfg)))
 		daemons.Go(func() { testkit.Must(0, relayd.Run(t.Context(), cfg, relayd.Hooks{})) })
 		d := <-descriptors
 		line := consensus.Relay{ID: d.ID, OnionKey: d.OnionKey, Addr: d.Addr, CapacityKbit: 20000}

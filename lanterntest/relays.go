@@ -32,7 +32,12 @@ func (n *Network) startRelay(index int, logger *slog.Logger) {
 		cfg.Bandwidth, hooks.Started = middleBandwidth, m.relay.Store
 		hooks.WrapSocket = func(socket udp.Socket) udp.Socket { return mutedSocket{socket, &m.cut} }
 	}
-	n.run(func() error { return relayd.Run(n.ctx, cfg, hooks) })
+	n.run(func() error {
+		if _, err := relayd.LoadOrCreateKey(relayd.IdentityPath(cfg)); err != nil {
+			return err
+		}
+		return relayd.Run(n.ctx, cfg, hooks)
+	})
 }
 
 type middle struct {

@@ -1,6 +1,7 @@
 package relayd
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -97,6 +98,22 @@ func TestRunNeverReplacesAKey(t *testing.T) {
 	_ = os.Remove(IdentityPath(cfg))
 	if err := Run(t.Context(), cfg, Hooks{}); err == nil || !strings.Contains(err.Error(), "restore it") {
 		t.Errorf("with a lost key: %v", err)
+	}
+}
+
+// The folder may be on a volume that is not mounted.
+func TestRunMakesNoNewRelayWhenItsStateFolderIsMissing(t *testing.T) {
+	path, _ := initRelay(t)
+	cfg := testkit.Must(Load(path))
+	cfg.Listen = "127.0.0.1:0"
+	testkit.Must(0, os.RemoveAll(cfg.StateDir))
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	if err := Run(ctx, cfg, Hooks{}); err == nil || !strings.Contains(err.Error(), "identity.key is missing") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := os.Stat(cfg.StateDir); err == nil {
+		t.Error("it has made the folder")
 	}
 }
 

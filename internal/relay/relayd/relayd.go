@@ -53,13 +53,17 @@ type setup struct {
 	warnings  []string
 }
 
+func missingIdentity(cfg Config) error {
+	return fmt.Errorf("%s is missing; mount its volume, restore it from a backup, or make a new relay with `lanternpost relay init`", IdentityPath(cfg))
+}
+
 // prepare reads all that cfg names, changes nothing, and reports every problem.
 func prepare(cfg Config) (setup, error) {
 	var s setup
 	var errs [6]error
 	s.identity, errs[0] = keys.Load(IdentityPath(cfg))
 	if errors.Is(errs[0], fs.ErrNotExist) {
-		errs[0] = fmt.Errorf("%s is missing; restore it from a backup, or make a new relay with `lanternpost relay init`", IdentityPath(cfg))
+		errs[0] = missingIdentity(cfg)
 	}
 	if cfg.FamilyKey != "" {
 		s.family, errs[1] = keys.Load(cfg.FamilyKey)
@@ -92,15 +96,13 @@ const (
 )
 
 // Run serves until ctx ends, then drains for cfg.Drain at most and returns nil.
-// A state folder that does not exist yet gets a new identity.
+// It never makes an identity, since a missing state folder may be on a volume that is not mounted.
 func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
 	if _, err := os.Stat(cfg.StateDir); errors.Is(err, fs.ErrNotExist) {
-		if _, err := LoadOrCreateKey(IdentityPath(cfg)); err != nil {
-			return err
-		}
+		return missingIdentity(cfg)
 	}
 	lock := flock.New(cfg.statePath(lockFile))
 	waiting, stopWaiting := context.WithTimeout(context.WithoutCancel(ctx), time.Second) // `status` may be testing the lock
