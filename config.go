@@ -5,9 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"lanternpost/internal/directory/network"
@@ -117,11 +115,7 @@ var errNoEntries = errors.New("the network file names no entries, so an authorit
 
 // checkExposure refuses to show a device to an authority on the internet, unless the app has chosen that.
 func (cfg Config) checkExposure() error {
-	public := func(a Authority) bool {
-		host, _, _ := net.SplitHostPort(a.Address)
-		ip, _ := netip.ParseAddr(host)
-		return !ip.IsLoopback() && !ip.IsPrivate() && !strings.EqualFold(host, "localhost")
-	}
+	public := func(a Authority) bool { return !network.IsPrivate(a.Address) }
 	if len(cfg.Entries) == 0 && !cfg.AskAuthorities && slices.ContainsFunc(cfg.Authorities, public) {
 		return errNoEntries
 	}

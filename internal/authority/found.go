@@ -102,7 +102,7 @@ func NewCharter(members []Member, rules Rules, probing Probing) (Charter, error)
 // Warnings returns what is likely to leave the network without relays or paths, and what to do.
 func (c Charter) Warnings() (list []string) {
 	for _, member := range c.Members {
-		if isPrivate(member.Address) && !c.PrivateNetwork {
+		if network.IsPrivate(member.Address) && !c.PrivateNetwork {
 			list = append(list, "authority "+member.Address+" is at a private address, but relays at such addresses are refused; set private_network (--private-network)")
 			break
 		}
@@ -114,7 +114,7 @@ func (c Charter) Warnings() (list []string) {
 		list = append(list, "a path needs relays in three different /16 subnets, which a private network seldom has; set shared_subnets (--shared-subnets)")
 	}
 	for _, destination := range c.Destinations {
-		if isPrivate(destination) {
+		if network.IsPrivate(destination) {
 			list = append(list, "destination "+destination+" is a private address, which an exit reaches only with allow_private (relay init --allow-private)")
 		}
 	}
@@ -128,12 +128,6 @@ func (c Charter) Warnings() (list []string) {
 		list = append(list, "the first consensus may come before most relays, and the rest must grow into their weight; raise founding_relays (--relays)")
 	}
 	return list
-}
-
-func isPrivate(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	addr, _ := netip.ParseAddr(host)
-	return host == "localhost" || addr.IsPrivate() || addr.IsLoopback()
 }
 
 // Save writes the charter into dir, with the network file of a network that it founds.

@@ -112,6 +112,7 @@ func Renew(ctx context.Context, old network.File, lastResort EntryDialer) (netwo
 	if err != nil {
 		return network.File{}, err
 	}
+	tracker.CheckAddresses(ctx)
 	return tracker.networkFile()
 }
 

@@ -28,13 +28,18 @@ func (t *Tracker) learnRoster(doc *consensus.Document) {
 	if next.Epoch == known.Epoch {
 		return
 	}
-	// A network file may know a better way to an authority than the other authorities do, until it moves.
 	given := t.signers(nil)
 	for _, member := range next.Members {
-		if address := given.Lookup(member.ID).Address; address != "" && member.Moved <= given.Epoch {
-			member.Address = address
-		}
+		member.Address = addressBy(given, member)
 		next.authorities = append(next.authorities, member.Authority)
 	}
 	t.roster.Store(&next)
+}
+
+// addressBy returns where a network file has a member. It may know a better way than the other authorities do, until the member moves.
+func addressBy(file consensus.Roster, member consensus.Member) string {
+	if address := file.Lookup(member.ID).Address; address != "" && member.Moved <= file.Epoch {
+		return address
+	}
+	return member.Address
 }

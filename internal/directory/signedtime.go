@@ -66,14 +66,7 @@ func (t *Tracker) askTimes(ctx context.Context, batch ...nonce) signedTimes {
 		authorities := t.Authorities()
 		challenge, answers := challengeFor(batch), make(chan *signedTime, len(authorities))
 		for _, authority := range authorities {
-			asking.Go(func() {
-				body, err := fetch.Get(ctx, t.client, authority.Address, "/v1/time?nonce="+challenge, 1024)
-				if err != nil || len(body) < 8+ed25519.SignatureSize {
-					answers <- nil
-					return
-				}
-				answers <- &signedTime{authority.ID, int64(binary.BigEndian.Uint64(body)), [ed25519.SignatureSize]byte(body[8:])}
-			})
+			asking.Go(func() { answers <- t.askTime(ctx, authority, challenge) })
 		}
 		for range authorities {
 			if answer := <-answers; answer != nil && !yield(challenge, *answer) {
@@ -81,6 +74,15 @@ func (t *Tracker) askTimes(ctx context.Context, batch ...nonce) signedTimes {
 			}
 		}
 	}
+}
+
+// askTime returns one authority's answer, unchecked, or nil.
+func (t *Tracker) askTime(ctx context.Context, authority consensus.Authority, challenge string) *signedTime {
+	body, err := fetch.Get(ctx, t.client, authority.Address, "/v1/time?nonce="+challenge, 1024)
+	if err != nil || len(body) < 8+ed25519.SignatureSize {
+		return nil
+	}
+	return &signedTime{authority.ID, int64(binary.BigEndian.Uint64(body)), [ed25519.SignatureSize]byte(body[8:])}
 }
 
 // timeBatch is the clients of an entry that share one request to the authorities.

@@ -125,6 +125,13 @@ func SplitAddress(address string) (host string, port uint16, err error) {
 	return host, uint16(number), nil
 }
 
+// IsPrivate reports whether the host of a host:port is a loopback or private address.
+func IsPrivate(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	ip, _ := netip.ParseAddr(host)
+	return ip.IsLoopback() || ip.IsPrivate() || strings.EqualFold(host, "localhost")
+}
+
 // ParseEntries checks a list of starting entries. They have no names, since a
 // look-up would tell a resolver who uses the network.
 func ParseEntries(list []Entry) ([]consensus.Relay, error) {

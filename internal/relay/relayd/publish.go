@@ -141,6 +141,9 @@ func (p *publisher) describe(a announcement, address netip.AddrPort) directory.D
 func (p *publisher) publish(ctx context.Context, d directory.Descriptor, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	checking.Go(func() { p.tracker.CheckAddresses(ctx) }) // for the next time, so that this one does not wait
 	return directory.Publish(ctx, p.tracker.Authorities(), p.identity, d, p.dial)
 }
 

@@ -71,6 +71,7 @@ func Check(ctx context.Context, cfg Config) (string, error) {
 func (s setup) follow(ctx context.Context, cfg Config) ([]consensus.Authority, *consensus.Document) {
 	from := directory.TrackerConfig{Authorities: s.network.Authorities, Epoch: s.network.Epoch, StateDir: cfg.StateDir}
 	if saved, err := directory.NewTracker(from); err == nil && saved.Current() != nil {
+		saved.CheckAddresses(ctx)
 		from.Authorities, from.Epoch = saved.Authorities(), saved.Current().Epoch
 	}
 	from.StateDir = ""

@@ -1,0 +1,53 @@
+package directory
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/network"
+)
+
+// An authority that is up proves its key within this time.
+const addressPatience = 3 * time.Second
+
+// CheckAddresses chooses between the address that the network file gives an authority and the signed one, where
+// they differ and no move is on record. The file may know a better way, or be from before a move that came ahead of
+// the founding, or while the authority was no member. So an address that fails gives way to one that works.
+func (t *Tracker) CheckAddresses(ctx context.Context) {
+	known, given := t.roster.Load(), t.signers(nil)
+	next := roster{known.Roster, slices.Clone(known.authorities)}
+	var checking sync.WaitGroup
+	for i, member := range known.Members {
+		used, other := &next.authorities[i], member.Authority
+		filed := addressBy(given, member)
+		// A private address may work from here alone, and a renewed file would hand it to everyone.
+		if filed == member.Address || member.Address == "" || network.IsPrivate(member.Address) && !network.IsPrivate(filed) {
+			continue
+		}
+		if *used == other {
+			other.Address = filed
+		}
+		checking.Go(func() {
+			if !t.answers(ctx, *used) && t.answers(ctx, other) {
+				*used = other
+			}
+		})
+	}
+	checking.Wait()
+	t.roster.CompareAndSwap(known, &next)
+}
+
+// answers reports whether an authority proves its key at an address.
+func (t *Tracker) answers(ctx context.Context, authority consensus.Authority) bool {
+	ctx, cancel := context.WithTimeout(ctx, addressPatience)
+	defer cancel()
+	var own nonce
+	rand.Read(own[:])
+	challenge := challengeFor([]nonce{own})
+	signed := t.askTime(ctx, authority, challenge)
+	return signed != nil && signed.answers(challenge)
+}
