@@ -21,3 +21,8 @@ Dropping that condition made the code shorter. It would also have kept a dead re
 They are unlisted too unless more than f of the quorum have this fix: a second tester saw all seven stay with one authority of fde07fa among the three, and six go with two.
 No fix for all cuts is possible. In one history the relays have died, and in the other they are beyond a cut. The quorum hears the same in both, and in the first it must unlist them in the end, or clients would keep drawing dead relays.
 `TestKnownBugCutOffQuorumUnlists` shows a cut that outlasts the wait.
+
+**An attempt in code.** We blamed no relay, however long, while any other listed one had not answered since it fell silent. That covers both open cases, and the test above then passed.
+But relays that died together stayed listed for good, since each excused the others. `TestRelaysThatAreReallyGoneAreUnlistedUntilTheyReturn` failed, and so did both cases of `TestACutOffQuorumKeepsTheOthersListedForAWhile`. It was undone.
+
+**Not built.** Waiting without a limit only while an authority is silent too would pass the test as well. It does nothing where all the authorities are on one side, and one authority that is down or lies could then keep most of a dead network listed.

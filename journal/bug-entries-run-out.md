@@ -27,4 +27,6 @@ To ration further draws only slows that network down, and a stand-in that worked
 
 That test first failed on 8 of 40 seeds with the code unchanged. Where two places of a list draw one entry, the visit's order decides which draws again, so the users of a small network can meet a few more than eight. Those are shared too, and the test now blocks them.
 
-**Seen since.** In the script core/02, which kills 8 of 12 entries in turn, the open connection stalled at the eighth death in 2 of 7 runs, while new ones worked. It was not traced. A guess is that the remaining stand-ins had been that circuit's middles, through which it may never enter.
+**Seen since.** In the script core/02, which kills 8 of 12 entries in turn, the open connection stalled at the eighth death in 2 of 7 runs, while new ones worked. In virtual time, with entries that are middles too, it stalled on 55 of 100 seeds, at the sixth to eighth death.
+Each time, every stand-in on the list was dead or was one of that circuit's middles. A middle knows the exit, so the circuit may never enter there, while a new one draws other middles. The runs on real processes were not traced.
+`TestKnownBugEntriesRunOutSoonerInASmallNetwork` shows it. No fix was tried: going past the list is the second attempt above, and keeping all stand-ins out of every path would leave a small network few middles, and depart from the published weights.

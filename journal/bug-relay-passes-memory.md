@@ -19,7 +19,7 @@ An exit now gives its circuits at most what 32 MiB leave (`TestASmallExitLeavesR
 
 **The program's file.** With `memory` at 32 MiB an idle relay had 42 to 51 resident, nearly all of it the program's file, which Linux caches and maps in pieces of up to 2 MiB.
 Under 64 MiB a relay now has the kernel drop that file and read back single pages. It then has 19 MiB when idle. With 150 busy connections, entries and middles had 25 to 28, and the exit's process 31.
-`TestASmallRelayReadsItsProgramPageByPage` checks only that the advice is given. Such a relay waits for its disk the first time that it runs each page of its code.
+`TestASmallRelayReadsItsProgramPageByPage` checks only that the advice is given. With the call to `shrinkProgram` taken out it fails, saying that the code is not read page by page at 32 MiB. Such a relay waits for its disk the first time that it runs each page of its code.
 
 **Still open.** The kernel keeps the pages that another process has mapped, so a relay that shares the file still passes 32 MiB (`bench/bugs/small-relay.sh`). It also kept them in one of 17 starts of a lone relay, which was not traced.
 The start itself takes more for a moment, and a busy exit's sockets come on top of those 31 MiB.

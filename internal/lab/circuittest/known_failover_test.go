@@ -7,6 +7,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternpost/internal/directory/consensus"
+	"lanternpost/internal/directory/path"
 )
 
 // The first entry and all its stand-ins are dead, and the consensus still lists them. Most entries run.
@@ -54,6 +57,27 @@ func TestKnownBugSlowFailover(t *testing.T) {
 		})
 		if took := chatTrips(t, conn, 1)[0]; took > 4*time.Second {
 			t.Errorf("the move took %v", took)
+		}
+	})
+}
+
+// Entries are middles too. Eight of twelve die in turn, and the stand-ins that are left are the circuit's own middles.
+func TestKnownBugEntriesRunOutSoonerInASmallNetwork(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(12), func(t *testing.T, n *Network) {
+		entries := 0
+		n.handTo(n.Directory, n.edited(2, time.Now(), func(r *consensus.Relay) {
+			if r.Side == consensus.Entry {
+				r.MiddleWeight, r.Tier = 100*r.EndWeight, uint8(entries%consensus.MaxTiers)
+				entries++
+			}
+		}))
+		conn := n.dialHosted(t)
+		_ = conn.SetDeadline(time.Time{})
+		for range path.StandInPlaces {
+			n.Node(conn.Path().Entry.ID).Cut()
+			echo(t, conn, 300, nil)
+			time.Sleep(9 * time.Second)
 		}
 	})
 }
