@@ -80,3 +80,34 @@ The second command had taken the upload's key from the first, and then dropped i
 A further 202 power cuts during `send` alone doubled nothing, so the two doubles in 61 that the script sources/power-cuts once showed are still untraced. So is one in 108 in the last rerun, on a busy machine.
 
 A tester of these fixes, a model, moved the folder of a `send` that fde07fa had left unfinished. Its file doubled with no warning, since such a record has no digest of a name. It still doubles, but now says so (`TestASendThatVersion3LeftMayDoubleFromAnotherFolder`). The first form of that missed a `send` of files alone, as a further tester showed.
+
+## A text that the first release left unfinished
+
+The tester of upgrades, a model, killed a `send` of 8b727a2 once the inbox had its text, and before it had begun a file. The repeat with this release delivers the text again, and that with fde07fa did not.
+The double stays, since two histories look alike. 8b727a2 wrote nothing before it sent a text. These were run on the real programs, each after a first message "hello", and each ends with an upgrade and `send yes`.
+
+| History under 8b727a2 | Conversation file | Right | fde07fa | Now |
+| --- | --- | --- | --- | --- |
+| `send yes` is killed once the inbox has it. | As before that `send`, byte for byte | Once | Once | Twice, told |
+| `send yes` succeeds, a question is read, and an older copy of the file is put back. | The same | Twice | Once, and "Saved" | Twice, told |
+| `send yes` is killed once the inbox has it, and a question is read. | One more reply is taken, as if it had been read first | Twice | Once, and "Saved" | Twice, told |
+
+So the rule by which fde07fa delivered once is the one by which it [lost an answer](bug-saved-but-not-sent.md).
+
+Those runs also showed two doubles that were not told: after `replies`, which fde07fa did not double, and after a `send` of another text. Either moves the file on past the text, so that its repeat meets no fork.
+In a stream that the first release began, moving past a message that no record explains now sets the flag (`TestASendIsToldOfADoubleOnceATextOfVersion1IsPassedOver`), and both are told on the real programs.
+The cost is the line of warning from each later `send` of such a conversation.
+
+## An assurance beside the warning
+
+"The files that it delivered are not delivered again" was false of a file whose folder had moved, and "the inbox has it once" of a text that an unrecognised run had delivered too. Each now claims only what holds for the run that is carried on: a file from the same path, and one text from those two runs.
+
+## The double in the power cuts, traced
+
+A copy of the script sources/power-cuts kept each run's output, the states of its threads and the folder before and after the cut. It had one double in 487 cuts.
+That command had printed every "Saved", its record had left the conversation file, its note and its lock were still there, and one thread was waiting for the disk. After the cut the note was there but gave no record, and the repeat warned.
+That fits the sync which blanks the note, the gap [at the exit](#what-remains), though the note's bytes were not kept. The script takes any double for a failure, told or not, and a busy disk makes that sync long.
+
+## The test of a moved folder
+
+With the search by `Anywhere` taken out of `repeated`, the case "delivers once" of `TestASendThatIsRepeatedFromAMovedFolder` fails, and so do `TestOnlyTheVeryFilesRepeatASendFromAnotherFolder` and `TestASendFollowsItsFileThroughChangesAndMoves`. They came with d1eb86b8, and had not been seen to fail before.

@@ -32,7 +32,7 @@ func (s source) send(ctx context.Context, sending *conversation.Sending, text []
 	} else if sending.Repeats && s.file.State.File.Number > conversation.MaxFiles { // which leaves room for files that it has not heard of
 		fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. The inbox recognises only a conversation's last 1,024 files, so if more have been sent since that run began, all that it delivered may arrive twice.")
 	} else if sending.Repeats {
-		fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. The files that it delivered are not delivered again."+toHaveItTwice)
+		fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. A file that it delivered from the same path is not delivered again."+toHaveItTwice)
 	}
 	return s.sendFiles(ctx, sending, files)
 }
@@ -90,7 +90,7 @@ func (s source) deliver(ctx context.Context, text []byte, attempt conversation.A
 	} else if attempt.Guessed && err == nil {
 		fmt.Fprintln(os.Stderr, "An earlier release left this upload unfinished. If it sent this text with it, and another text later, this one arrives twice.")
 	} else if attempt.Again && err == nil {
-		fmt.Fprintln(os.Stderr, "An earlier run was interrupted as it sent this text, and the inbox has it once."+toHaveItTwice)
+		fmt.Fprintln(os.Stderr, "An earlier run was interrupted as it sent this text, and the two runs deliver it only once."+toHaveItTwice)
 	}
 	return err
 }

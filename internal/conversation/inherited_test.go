@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -31,6 +32,49 @@ func TestATextOfVersion1IsRepeatedWithItsFiles(t *testing.T) {
 			return nil
 		}))
 		sending.Close()
+	}
+}
+
+// Version 1 recorded nothing of a text that it sent alone. Once a command has moved on past it, its repeat meets no fork.
+func TestASendIsToldOfADoubleOnceATextOfVersion1IsPassedOver(t *testing.T) {
+	next := func(c *Conversation) message.Position { return message.Position{Number: c.State.Saved.Number + 1} }
+	replies := func(file *File) {
+		testkit.Must(0, file.Update(func(c *Conversation) { c.AdoptInto(&c.State, next(c)) }))
+	}
+	send := func(file *File, outcomes ...error) {
+		sending := testkit.Must(file.Begin(t.Context(), []byte("another"), nil))
+		defer sending.Close()
+		err := sending.SendText(func(Attempt) (err error) {
+			if err, outcomes = outcomes[0], outcomes[1:]; !errors.Is(err, context.Canceled) {
+				testkit.Must(0, file.Update(func(c *Conversation) { c.State.Saved = next(c) }))
+			}
+			return err
+		})
+		if err == nil {
+			testkit.Must(0, errors.Join(sending.End(), sending.Finish()))
+		}
+	}
+	for name, c := range map[string]struct {
+		between func(*File)
+		told    bool
+	}{
+		"by replies":             {replies, true},
+		"by another text":        {func(file *File) { send(file, message.ErrForked, nil) }, true},
+		"there was none":         {func(file *File) { send(file, nil) }, false},
+		"it is a recorded one's": {func(file *File) { send(file, context.Canceled); replies(file) }, false},
+	} {
+		for _, version1 := range []bool{true, false} {
+			state := newState()
+			if version1 {
+				state = testkit.Must(message.ParseState(testkit.Must(parseDocument(testkit.Must(config.ReadText("testdata/version1.toml")))).Stream))
+			}
+			file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
+			c.between(file)
+			sending := testkit.Must(file.Begin(t.Context(), []byte("tip"), nil))
+			if sending.Close(); sending.MayDouble != (c.told && version1) {
+				t.Errorf("%s, begun by version 1: %v, MayDouble: %v", name, version1, sending.MayDouble)
+			}
+		}
 	}
 }
 
