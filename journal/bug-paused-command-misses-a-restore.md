@@ -11,6 +11,6 @@ In another history a paused `replies --wait` showed the first reply of a restore
 
 **Fix.** A command adopts the inbox's last message only if its hello named the conversation's present end. That goes for a repeated send that meets a fork at its earlier place too. A merge keeps the series of both states.
 
-**Tests.** `TestASlowerCommandAdoptsNoMessageInPlaceOfAnothers` and `TestAMergeKeepsTheRepliesOfBothHistories`.
+**Tests.** `TestASlowerCommandAdoptsNoMessageInPlaceOfAnothers`, `TestARepeatThatMeetsAForkAtItsEarlierPlaceHidesNoLoss` and `TestAMergeKeepsTheRepliesOfBothHistories`.
 
 **Cost.** A send whose adoption was skipped connects once more.
