@@ -2,4 +2,4 @@
 
 package inbox
 
-func isMountPoint(string) bool { return false }
+func depthOnOwnDisk(_, _ string) (depth int, own bool) { return 0, false }

@@ -142,3 +142,19 @@ func TestAnInboxMakesNoStoreInPlaceOfItsDisk(t *testing.T) {
 	o.startInbox()
 	o.wantTexts("one")
 }
+
+// The store is a link to a folder within a file system. Without that, the link leads nowhere, or to what the manual's restore has put beneath it.
+func TestAnInboxMakesNoStoreBeneathTheDiskOfItsFolder(t *testing.T) {
+	t.Parallel()
+	o := stoppedWith(t, "one")
+	o.shell(o.says("tar -cf"), "rm -r tips/store && ln -s ../disk/store tips/store && mkdir disk")
+	o.run("error.*not there; mount its disk", "inbox", "run")
+	o.shell("ln -sfn /proc/sys tips/store")
+	o.run("error.*opening the store", "inbox", "run")
+	refused := "timeout 20 lanternpost inbox --dir tips run 2>&1 | grep 'not mounted'"
+	o.shell("ln -sfn /proc/sys/kernel tips/store", refused) // which is not on the file system of the inbox's folder either
+	o.shell("ln -sfn ../disk/store tips/store", o.says("tar -xf"), refused)
+	o.shell("rm tips/" + o.says("store.mounted"))
+	o.startInbox()
+	o.wantTexts("one")
+}
