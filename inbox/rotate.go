@@ -76,13 +76,26 @@ func RotateKey(dir string) (address string, _ error) {
 	} else if err != nil {
 		return "", err
 	}
-	if err := c.handOver(next.ID()); err != nil {
+	if err = c.handOver(next.ID()); err == nil {
+		err = c.eraseEarlierRotations(nextPath)
+	}
+	if err != nil {
 		return "", errors.Join(err, config.Erase(nextPath))
 	}
 	if err := config.MoveSecret(nextPath, keyPath); err != nil {
 		return "", err
 	}
 	return c.SourceAddress()
+}
+
+// eraseEarlierRotations erases the keys that killed ones were writing. It must follow handOver,
+// since only once store.key exists can no starting inbox be about to give that name to such a file.
+func (c Config) eraseEarlierRotations(nextPath string) error {
+	succession, err := config.Target(filepath.Join(c.Dir, successionFile))
+	if err != nil {
+		return err
+	}
+	return errors.Join(config.WipeLeftovers(nextPath), config.WipeLeftovers(filepath.Join(c.Dir, storeKeyFile)), config.WipeLeftovers(succession))
 }
 
 // handOver records that the present key vouches for the next.

@@ -54,6 +54,24 @@ func TestStreamsOutliveAChangeOfKey(t *testing.T) {
 	}
 }
 
+func TestARotationErasesWhatKilledOnesLeft(t *testing.T) {
+	dir := t.TempDir()
+	must(Init(dir, InitOptions{Address: "inbox.test:1"}))
+	must(RotateKey(dir))
+	storeKey := must(keys.Load(filepath.Join(dir, storeKeyFile)))
+	for _, name := range []string{keyFile + ".next", storeKeyFile, successionFile} {
+		check(os.WriteFile(filepath.Join(dir, "."+name+".1.unfinished"), []byte("a key"), 0o600))
+	}
+	check(os.Link(filepath.Join(dir, storeKeyFile), filepath.Join(dir, "."+storeKeyFile+".2.unfinished"))) // killed just as it had named it
+	must(RotateKey(dir))
+	if left := must(filepath.Glob(filepath.Join(dir, ".*"))); left != nil {
+		t.Errorf("left: %q", left)
+	}
+	if must(keys.Load(filepath.Join(dir, storeKeyFile))).ID() != storeKey.ID() {
+		t.Error("the store's key has changed")
+	}
+}
+
 func TestStreamsFollowAChangeOfAddress(t *testing.T) {
 	r := newRig(t, onDisk(vfs.NewMem()), Config{MoveTo: "New.test:2"})
 	var reachable atomic.Value

@@ -92,7 +92,7 @@ func CopyNew(path string, content io.Reader, perm fs.FileMode) error {
 		return err
 	}
 	defer unlock()
-	if err := wipeLeftovers(path); err != nil {
+	if err := WipeLeftovers(path); err != nil {
 		return err
 	}
 	return placeNew(path, bufio.NewReader(content), perm)

@@ -61,10 +61,11 @@ func EraseUnfinished(path string) error {
 		return err
 	}
 	defer unlock()
-	return wipeLeftovers(path)
+	return WipeLeftovers(path)
 }
 
-func wipeLeftovers(path string) error {
+// WipeLeftovers is EraseUnfinished for a caller that keeps other writers away itself.
+func WipeLeftovers(path string) error {
 	leftovers, err := hiddenFiles(path, unfinished)
 	for _, leftover := range leftovers {
 		err = errors.Join(err, wipeLeftover(leftover, path))

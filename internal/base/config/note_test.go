@@ -7,7 +7,7 @@ import (
 
 func TestAFolderThatCannotBeListedDoesNotPassForEmpty(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "unplugged", "file")
-	if _, err := Notes(path); err == nil || wipeLeftovers(path) == nil {
+	if _, err := Notes(path); err == nil || WipeLeftovers(path) == nil {
 		t.Error("it has no notes, or no leftovers")
 	}
 }
