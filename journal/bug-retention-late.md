@@ -33,5 +33,10 @@ But the last reading may be of another machine or container, and the new process
 **Witnesses that do not serve.** An inbox has no network file, so it cannot check a consensus, and anyone can pose as an exit or a source. The hardware clock is where a boot's clock comes from.
 A clock that is a year ahead runs on as steadily as a right one. So an embedded store on a machine with no time server has one witness, and is late rather than early.
 
-**A misdated message holds later ones back,** as a tester of the last changes, a model, showed on the real programs. fde07fa does that too. A sweep stops at the first entry that is not due, so it meets a misdated one a retention late, and dates it anew then (`TestKnownBugAMisdatedMessageHoldsLaterOnesBack`).
-It could take the date of the next entry that is not misdated. That was not tried, since no time was left for a tester to try a change that deletes sooner.
+**A misdated message holds later ones back,** as a tester of the last changes, a model, showed on the real programs. fde07fa does that too. A sweep stops at the first entry that is not due, so it met a misdated one a retention late, and gave it the present date then.
+It now gives it the date of the next entry that is not misdated, if there is one. That was saved later, so whenever it is due, the misdated one is too.
+`TestMessagesDatedInTheFutureGoWithTheNext` fails without that, and `TestNoRedatingDeletesEarly` sets the clock ahead and back at random. The cost is one more read of each run of misdated entries.
+
+A misdated message is still late by the time until the next was saved, up to one retention. And if the clock was ahead by less than the retention and an hour, its date can look right by the time that the sweep comes to it. It then holds later ones back by that error (`TestKnownBugAMisdatedMessageHoldsLaterOnesBack`).
+Two remedies were thought through and not built. To delete whatever lies before a due entry trusts dates that an earlier release may have given under a slow clock, so it could delete early.
+To redate the newest entries as soon as they lie in the future would spoil right dates whenever the clock is briefly behind.

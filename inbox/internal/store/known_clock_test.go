@@ -13,19 +13,7 @@ func TestKnownBugRetentionLate(t *testing.T) {
 	}
 }
 
-// The sweep comes to the misdated message only once the one before it is due, and then dates it anew.
+// By the time that the sweep comes to the misdated message, its date is in the past, and looks right.
 func TestKnownBugAMisdatedMessageHoldsLaterOnesBack(t *testing.T) {
-	m := newMachine(t, 10*aDay)
-	m.newMessage(1)
-	m.wrongBy.Store(int64(100 * aDay))
-	m.newMessage(2)
-	m.wrongBy.Store(0)
-	m.run(aDay)
-	s := m.newMessage(3)
-	for range 12 {
-		m.run(aDay)
-	}
-	if m.holds(s) {
-		t.Error("a rightly dated message of 12 days has outlasted a retention of 10")
-	}
+	checkAfterMisdated(t, 5*aDay, 1)
 }

@@ -99,13 +99,13 @@ func (t *txn) refillNewest(s *stream) {
 	t.delete(newest)
 }
 
-// redate gives an entry the present time.
-func (t *txn) redate(cursor Cursor) {
+// redate gives an entry that still has a wrong time the present one, or latest if that is earlier.
+func (t *txn) redate(cursor Cursor, wrong, latest int64) {
 	entry, found := load[entryRecord](t, logKey(cursor))
-	if !found {
+	if !found || entry.Time != wrong {
 		return
 	}
-	entry.Time = t.now.UnixMilli()
+	entry.Time = min(latest, t.now.UnixMilli())
 	t.save(logKey(cursor), &entry)
 	s := t.stream(entry.Stream)
 	if place := s.placeInRecord(cursor); place >= 0 {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -138,20 +139,52 @@ type deadlines struct {
 func (d deadlines) sweepLog(ctx context.Context) (err error) {
 	var result outcome
 	reached := false
+	var next dated
 	for from, limit := key(in(tableLog)), 1; from != nil && !reached && result.failure == nil; limit = min(8*limit, walkStep) {
 		from, _, err = d.onePage(ctx, from, in(tableLog).end(), limit, nil, func(pair kv.Pair) (task, error) {
 			entry, err := decode[entryRecord](pair.Value)
 			switch reached = reached || entry.Time >= d.kept && entry.Time <= d.misdated; {
-			case reached:
+			case reached || err != nil:
 				return task{}, err
 			case entry.Time < d.kept:
-				return d.removal(pair.Key, entry), err
+				return d.removal(pair.Key, entry), nil
+			case bytes.Compare(next.key, pair.Key) < 0:
+				if next, err = d.nextDated(ctx, pair.Key); err != nil {
+					return task{}, err
+				}
 			}
-			return d.entryTask(pair.Key, entry, (*txn).redate), err
+			latest := next.time
+			return d.entryTask(pair.Key, entry, func(t *txn, cursor Cursor) { t.redate(cursor, entry.Time, latest) }), nil
 		})
 		result.note(err)
 	}
 	return result.err()
+}
+
+// dated is a place in the log, and a date by which all before it had been saved.
+type dated struct {
+	key  key
+	time int64
+}
+
+// nextDated returns the log's first entry after k that is not misdated, or else the log's end with no date.
+// Whatever was saved before that entry is due when it is, so its date deletes nothing early.
+func (d deadlines) nextDated(ctx context.Context, k key) (dated, error) {
+	var result outcome
+	end := in(tableLog).end()
+	next := dated{end, math.MaxInt64}
+	for from, limit := after(k), 1; from != nil && next.time > d.misdated && result.failure == nil; limit = min(8*limit, walkStep) {
+		var err error
+		from, _, err = d.onePage(ctx, from, end, limit, nil, func(pair kv.Pair) (task, error) {
+			entry, err := decode[entryRecord](pair.Value)
+			if err == nil && next.time > d.misdated && entry.Time <= d.misdated {
+				next = dated{pair.Key, entry.Time}
+			}
+			return task{}, err
+		})
+		result.note(err)
+	}
+	return next, result.failure // the sweep itself comes to any damage
 }
 
 func (d deadlines) reply(pair kv.Pair) (task, error) {
