@@ -20,7 +20,7 @@ The answer now goes first, as its request does. Over 24 seeds, the legs given up
 For a lease after its link was last seen crowded, a circuit now counts any frame from its exit as new data. An entry that feigns a crowd gains nothing, since the tests of the other entry go on.
 `TestACrowdedLineEndsNoCircuitWhoseExitIsHeard` fails without that in 5 of 8 seeds, and with it in none of 48. Counting only the frames that came while the link was crowded failed in one of those.
 
-**Moves that starved the others.** A circuit that moved sent its stale chat ahead of all others, with its `Destroy`. The queue of one that stayed grew for seven minutes, and it ended eight after its exit had last reported a frame. A move now drops chat that would have waited over 10 s.
+**Moves that starved the others.** A circuit that moved sent its stale chat ahead of all others, with its `Destroy`. The queue of one that stayed grew for seven minutes, and it ended eight after its exit had last reported a frame. A move now drops chat that would have waited over 10 s (`TestAMoveDropsChatThatWouldWaitLong`). Counting such cells at the entry, in a crowd, did not tell the two builds apart in every run, so that test fills one queue itself.
 
 | 160 circuits for 20 minutes, 26 seeds | Circuits that ended | Seeds in which any did |
 | --- | --- | --- |
