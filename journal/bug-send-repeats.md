@@ -104,7 +104,7 @@ The cost is the line of warning from each later `send` of such a conversation.
 
 ## The double in the power cuts, traced
 
-A copy of the script sources/power-cuts kept each run's output, the states of its threads and the folder before and after the cut. It had one double in 487 cuts.
+A copy of the script sources/power-cuts kept each run's output, the states of its threads and the folder before and after the cut. It had one double in 589 cuts.
 That command had printed every "Saved", its record had left the conversation file, its note and its lock were still there, and one thread was waiting for the disk. After the cut the note was there but gave no record, and the repeat warned.
 That fits the sync which blanks the note, the gap [at the exit](#what-remains), though the note's bytes were not kept. The script takes any double for a failure, told or not, and a busy disk makes that sync long.
 
