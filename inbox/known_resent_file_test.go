@@ -16,11 +16,3 @@ func TestKnownBugManyResentFilesHideALostOne(t *testing.T) {
 	}
 	checkResentFiles(t, "draft"+resent, "minutes"+resent, false, message.LossError{EarlierFiles: true})
 }
-
-func TestKnownBugAnEditedFileHidesItsOwnLoss(t *testing.T) {
-	checkResentFiles(t, "report#first", "report#edited", false, message.LossError{Files: 1})
-}
-
-func TestKnownBugResentFilesAreCalledLost(t *testing.T) {
-	checkResentFiles(t, "draft photo", "photo draft", false, message.LossError{})
-}

@@ -115,36 +115,40 @@ func TestAReplyWithoutATagMakesNoLaterOneRepeat(t *testing.T) {
 	for _, c := range []struct{ unsaved, afterwards int }{{0, 0}, {0, 1}, {1, 0}, {1, 1}, {1, 5}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			r := newRestorable(t)
-			source := r.source()
-			check(errors.Join(r.send(source, "hello"), source.Close()))
-			id := source.State().ID()
-			post := func(count int, text string) {
-				for range count {
-					must(r.Reply(r.ctx, id, []byte(text), ""))
-				}
-			}
-			post(2, "first")
-			r.restart()
-			post(1, "third")
-			r.backUp()
-			if c.unsaved == 0 {
-				r.restart() // or else the backup ends within a series
-			}
-			check(r.Withdraw(r.ctx, id, 2))
-			post(beyondMemory, "lost")
-			source = r.resume(stored(source))
-			for range 3 + beyondMemory {
-				must(source.Receive(r.ctx))
-			}
-			check(source.Close())
-			r.restore()
-			post(c.afterwards, "new")
-			source, _ = r.comeBack(stored(source))
-			post(1, "new")
-			if reply := must(source.Receive(r.ctx)); string(reply.Body) != "new" || source.State().Taken.Number != 4 {
-				t.Errorf("the source goes on with reply %d, %q", source.State().Taken.Number, reply.Body)
-			}
+			checkReplyWithoutATag(t, c.unsaved, beyondMemory, c.afterwards)
 		})
+	}
+}
+
+func checkReplyWithoutATag(t *testing.T, unsaved, backlog, afterwards int) {
+	r := newRestorable(t)
+	source := r.source()
+	check(errors.Join(r.send(source, "hello"), source.Close()))
+	id := source.State().ID()
+	post := func(count int, text string) {
+		for range count {
+			must(r.Reply(r.ctx, id, []byte(text), ""))
+		}
+	}
+	post(2, "first")
+	r.restart()
+	post(1, "third")
+	r.backUp()
+	if unsaved == 0 {
+		r.restart() // or else the backup ends within a series
+	}
+	check(r.Withdraw(r.ctx, id, 2))
+	post(backlog, "lost")
+	source = r.resume(stored(source))
+	for range 3 + backlog {
+		must(source.Receive(r.ctx))
+	}
+	check(source.Close())
+	r.restore()
+	post(afterwards, "new")
+	source, _ = r.comeBack(stored(source))
+	post(1, "new")
+	if reply := must(source.Receive(r.ctx)); string(reply.Body) != "new" || source.State().Taken.Number != 4 {
+		t.Errorf("the source goes on with reply %d, %q", source.State().Taken.Number, reply.Body)
 	}
 }

@@ -23,10 +23,47 @@ func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
 		{"cover photo", "cover photo last", false, message.LossError{Files: 1}},
 		{"cover draft photo", "draft cover photo", false, message.LossError{}},
 		{"draft photo", "draft photo", false, message.LossError{}},
+		{"report#first", "report#edited", false, message.LossError{Files: 1}},
+		{"report#first", "report#edited", true, message.LossError{Files: 1}},
+		{"report#first photo", "report#edited photo", false, message.LossError{EarlierFiles: true}},
+		{"cover report#first", "report#edited", false, message.LossError{Files: 1}},
+		{"draft photo", "photo draft", false, message.LossError{}},
+		{"draft photo", "photo", false, message.LossError{}},
+		{"draft photo", "photo draft last", false, message.LossError{Files: 1}},
+		{"draft photo", "minutes photo draft", false, message.LossError{EarlierFiles: true}},
 	} {
 		t.Run(fmt.Sprint(test.theirs, " for ", test.own), func(t *testing.T) {
 			checkResentFiles(t, test.theirs, test.own, test.stateGoesBack, test.want)
 		})
+	}
+}
+
+// A file that was found in another place is still one that the source counts on.
+func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
+	r := newRestorable(t)
+	source := r.source()
+	check(r.send(source, "hello"))
+	empty := r.snapshot()
+	var backups []func()
+	for _, names := range [][]string{{"minutes", "photo"}, {"draft", "photo"}, {"photo", "draft"}} {
+		check(source.Close())
+		empty()
+		source, _ = r.comeBack(stored(source))
+		for _, name := range names {
+			check(source.Attach(r.ctx, file(name, []byte(name), name)))
+		}
+		backups = append(backups, r.snapshot())
+	}
+	for _, step := range []struct {
+		restore func()
+		want    message.LossError
+	}{{backups[1], message.LossError{}}, {backups[0], message.LossError{EarlierFiles: true}}} {
+		check(source.Close())
+		step.restore()
+		var loss message.LossError
+		if source, loss = r.comeBack(stored(source)); loss != step.want {
+			t.Errorf("the source was told %+v, want %+v", loss, step.want)
+		}
 	}
 }
 

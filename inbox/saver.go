@@ -81,7 +81,7 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 	if outcome.Refusal == 0 && (confirm || outcome.File != 0) {
 		s.out.welcome, s.out.found = new(outcome.Welcome), nil
 		if outcome.File != 0 {
-			s.out.found = s.out.found.With(message.TagFile, message.Encode(nil, batch.File))
+			s.out.found = s.out.found.With(message.TagFile, message.Encode(nil, batch.File)).With(message.TagSeal, outcome.Seal[:])
 		}
 		s.out.welcomed, s.out.last = true, outcome.Replies
 		s.out.due = s.out.due || outcome.Replies > s.out.sent.Number

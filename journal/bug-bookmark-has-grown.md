@@ -15,3 +15,4 @@ Status: fixed
 **Cost.** A program that is built with the code between fde07fa and this fix refuses the new form with an error. fde07fa ignores the ends.
 
 **Tests.** `TestABookmarkStaysSmall` has its limit of 1,000 again. There are also `TestABookmarkComesBackFromJSONUnchanged`, `TestEachStoredFormOfABookmarksEndsOpens` and `FuzzBookmarkEnds`.
+With that limit, the test fails on the code from just before the fix.

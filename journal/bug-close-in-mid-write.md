@@ -9,6 +9,6 @@ The fault was in the manual, which said that each `Write` stays whole, and meant
 
 **Fix.** The manual and the comment of `Conn.Close` now say what happens, and point to `Abort`. A reset would break the promise that `Close` delivers what was written, since it destroys earlier writes that have returned nil.
 
-**A race beside it,** found by reading. `Client.Close` resets a connection whose write it cuts short. A write that began between its look and its close could still be cut, and end cleanly. Such a write now fails before it queues anything. That window is a few instructions wide, and no test shows it.
+**A race beside it,** found by reading. `Client.Close` resets a connection whose write it cuts short. A write that began between its look and its close could still be cut, and end cleanly. Such a write now fails before it queues anything. `TestAWriteThatBeginsAsItsClientClosesQueuesNothing` writes in that window.
 
 **Test.** `TestAWriteThatCloseCutsShortCountsWhatArrives` holds the count and the clean end. It passes on the earlier code too.

@@ -32,4 +32,5 @@ There the reply is repeated, with the warning `RepliesMayRepeat`, since the othe
 Carrying a series on through a restart needs proof that the store is no copy, and a snapshot of a disk leaves none.
 
 **After a long backlog.** A tester of later fixes, a model, had a source get a reply twice with no warning after one restore, or hear of one loss twice. fde07fa does that too. A deleted reply that is 1,024 behind comes without its tag, so the source's recall has a hole there, at which the inbox's search by halving stopped.
-The search now starts from the last reply that the recall names, among the ends of its series and the store's last 1,024 (`TestAReplyWithoutATagMakesNoLaterOneRepeat`, which fails without that). By reading, it can still stop early if the backup ends within the series after the hole, and over 1,024 replies have been posted since the restore.
+The search now starts from the last reply that the recall names, among the ends of its series and the store's last 1,024 (`TestAReplyWithoutATagMakesNoLaterOneRepeat`, which fails without that). It can still stop early if the backup ends within the series after the hole, and over 1,024 replies have been posted since the restore.
+`TestKnownBugRepliesRepeatAfterTwoBacklogs` shows that with 1,600 each time. With 1,040 the halving steps over the hole. No fix was tried in code. A hole can be of any length and span whole series, so only a walk through all the held replies is sure to pass it, and each hello after a loss would then read a whole backlog.

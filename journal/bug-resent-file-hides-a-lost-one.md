@@ -21,7 +21,18 @@ A state from before the fix may be warned once more of a file that it was told h
 **What is left.** The loss goes untold if the last 96 files are all in both copies, the last in the same place (`TestKnownBugManyResentFilesHideALostOne`), or if either end is of an earlier release.
 The source is not told which file is gone, only that one or more are.
 
-**Found by the tester of this fix,** a model, and in fde07fa too. One file is enough if its content has changed under the same key, since a fingerprint covers only the ID (`TestKnownBugAnEditedFileHidesItsOwnLoss`).
-And files that are sent again in another order are called lost although the restored store has them (`TestKnownBugResentFilesAreCalledLost`). Neither was tried in code.
-A new ID for a file that is sent again would mend both, but a service would then act twice on it after any restore. The content could go into the fingerprint only with a second list in the state, since a refusal names the last file by its ID.
-By reading, the tester also saw that every hello would be refused if an earlier release had dropped the record of a stream's last file. The last file now always counts as held. No test shows that.
+**Found by the tester of this fix,** a model, and in fde07fa too. One file was enough if its content had changed under the same key, since a fingerprint covered only the ID.
+And files that were sent again in another order were called lost although the restored store had them, since the source counted by places.
+
+**The second fix.** A finished upload's welcome has a seal of two bytes, a digest of the content under the store's secret, which the source mixes into the second half of the file's fingerprint.
+A refusal also says in which place the inbox has found each file. The source counts as gone only the last files that were not found, and moves the others' fingerprints to their new places, so that a later loss of one is told.
+No stored format changes. `TestAFileThatIsSentAgainHidesNoLostOne` has both cases, which were known-bug tests before, and `TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost` has the third restore.
+
+**Its cost.** The hello has its 395 bytes from the first file on, and a refusal has 384 more. An edit goes unnoticed in 2 of 65,536 cases, and so the tests of edits can fail that often. The source itself knows a file by 16 bits and its place, where it had 32.
+A store that starts empty has another secret, as has each upgrade of a backup of the first two releases. A file that was sent again to such a store is called lost if an earlier backup returns, even one that holds the same content. To send it again under its key then adds nothing.
+A file that was confirmed before this fix, or by an earlier inbox, has no seal, so the loss of its edit still goes untold.
+
+**Not taken.** A fingerprint of the content's own hash needs no secret. But a state has the stream's secret and the last file's ID, so whoever seized it could confirm a guess at that file, which the manual rules out.
+A second ring would also take the largest state past 4 kB. A new ID for a file that is sent again would have a service act twice on it after any restore.
+
+By reading, the tester also saw that every hello would be refused if an earlier release had dropped the record of a stream's last file. The last file now always counts as held (`TestTheLastFileIsHeldEvenWithoutItsRecord`).

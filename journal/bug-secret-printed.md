@@ -25,3 +25,6 @@ To look past the app's `MarshalJSON` would give the placeholder to one that cach
 
 **A form that no printer can reach** was looked for, in place of the look at the stack. Against fmt the handle is one. Against JSON there is none: the messenger of fde07fa stores its state by `json.Marshal` of a struct, so that call must give all that resumes the stream in another process.
 Sealing the text under a key in the state folder would make a log harmless. But a stored state would then be lost with that folder, which the manual lets an app do without, and `UnmarshalText` has no client to ask for the key.
+
+**Why no fix can be whole.** Take two programs that call `json.Marshal` on a struct with a state. One writes the bytes to its file, as the messenger of fde07fa does, and the other to its log. Up to the call's return they do the same, so the library gives both the same bytes.
+The first must be able to resume from those bytes alone, in another process with no state folder. So whoever reads the second's log can too. Only a change that breaks the first program protects the second.

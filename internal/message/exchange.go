@@ -148,6 +148,7 @@ func (c *connection) onWelcome(body []byte) error {
 	if found, _, err := Decode[Position](additions.Get(TagFile)); err == nil { // it may have crossed a progress frame
 		s.foundBeside = found
 	}
+	s.seal, _, _ = Decode[Seal](additions.Get(TagSeal)) // zero if there is none
 	s.answeredPoll, s.toldKept = max(s.answeredPoll, c.poll), c.told.Kept
 	s.welcome, s.trouble, s.state.Expires, s.state.Work, s.state.Rejoin = &welcome, nil, welcome.Expires, 0, 0
 	if _, due := c.progress(); due {

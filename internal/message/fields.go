@@ -84,4 +84,6 @@ const (
 	TagFence = 15
 	// tagFiles is the Files of a hello's Recall.
 	tagFiles = 16
+	// TagSeal is the Seal in a finished upload's welcome.
+	TagSeal = 17
 )

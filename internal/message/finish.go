@@ -12,7 +12,7 @@ import (
 
 // finish adds a finished attachment to the state. last is the position of its last message.
 func (s *Stream) finish(ctx context.Context, upload *Stream, last Position) error {
-	welcome, beside, id := upload.lastFound()
+	welcome, beside, id, seal := upload.lastFound()
 	if welcome.File == 0 && welcome.Held.Number == 0 { // a later connection has found another store
 		return unknown(ErrLost)
 	} else if welcome.File == 0 {
@@ -52,18 +52,19 @@ func (s *Stream) finish(ctx context.Context, upload *Stream, last Position) erro
 		return unknown(context.Cause(s.life))
 	}
 	s.state.fileSaved(file)
+	s.state.files.setFile(file, seal)
 	s.wakeWriter()
 	return nil
 }
 
 // lastFound returns an upload's last welcome, and the other attachment that the same commit found.
-func (s *Stream) lastFound() (welcome Welcome, beside Position, _ AttachmentID) {
+func (s *Stream) lastFound() (welcome Welcome, beside Position, _ AttachmentID, _ Seal) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.welcome != nil {
 		welcome = *s.welcome
 	}
-	return welcome, s.foundBeside, s.state.Attachment
+	return welcome, s.foundBeside, s.state.Attachment, s.seal
 }
 
 // findBeside has the inbox look for a finished upload and another attachment in one commit.

@@ -150,7 +150,7 @@ func (s *State) filesChecked() {
 // Covers reports whether s is as far on as other in every way, and knows of its files.
 func (s State) Covers(other State) bool {
 	unknown := func(file Position) bool {
-		return file.Number != 0 && file != s.File && !s.files.has(file) && !slices.Contains(s.unchecked.items(), file)
+		return file.Number != 0 && file != s.File && !s.files.hasFile(file) && !slices.Contains(s.unchecked.items(), file)
 	}
 	return other.Saved.Number <= s.Saved.Number && other.Received() <= s.Received() &&
 		!slices.ContainsFunc(append(other.unchecked.items(), other.File), unknown)
@@ -167,7 +167,7 @@ func (s *State) mergeFiles(other State) {
 	candidates := slices.Concat(other.unchecked.items(), s.unchecked.items(), []Position{earlier})
 	s.unchecked = ""
 	for _, file := range candidates {
-		if unchecked := s.unchecked.items(); file.Number != 0 && file != s.File && !s.files.has(file) && !slices.Contains(unchecked, file) {
+		if unchecked := s.unchecked.items(); file.Number != 0 && file != s.File && !s.files.hasFile(file) && !slices.Contains(unchecked, file) {
 			s.unchecked = pushed(unchecked, file, maxUnchecked)
 		}
 	}
@@ -175,11 +175,11 @@ func (s *State) mergeFiles(other State) {
 
 // fileSaved takes a file that one store has held together with the state's last.
 func (s *State) fileSaved(file Position) {
-	s.files.End(s.File)
+	s.files.endFiles(s.File)
 	s.disorder.widen(disorder{file.Number, s.File.Number})
 	s.File = furthest(s.File, file)
-	s.files.End(s.File)
-	s.files.set(file.Number, printOf(file))
+	s.files.endFiles(s.File)
+	s.files.setFile(file, Seal{})
 	starts := s.freshStarts.items()
 	if len(starts) == 0 {
 		return

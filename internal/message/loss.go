@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -17,9 +16,9 @@ type Remains struct {
 	Had               Position // the last of its replies that the source has had
 	LacksFile         uint64   // the first of the recall's FirstFiles that it lacks, or zero
 	// An inbox of an earlier release sends none of the rest.
-	LacksUnchecked bool    // it lacks one of the recall's Unchecked
-	Messages       Prints  // of its own, up to the number of the hello's Saved
-	LacksFiles     Lacking // of the recall's Files
+	LacksUnchecked bool     // it lacks one of the recall's Unchecked
+	Messages       Prints   // of its own, up to the number of the hello's Saved
+	Files          Findings // of the recall's Files
 }
 
 // decodeRemains takes what the value lacks at its end for zero. It reports whether there was a value.
@@ -146,12 +145,8 @@ func (s *State) rejoin(remains Remains) *LossError {
 	if !remains.HasSaved && s.Saved.Number != 0 {
 		s.rejoinMessages(remains, loss)
 	}
-	lacked := s.files.drop(remains.LacksFiles)
-	if !remains.HasFile && s.File.Number != 0 {
+	if s.File.Number != 0 {
 		s.rejoinFiles(remains, loss)
-	}
-	if lacked != 0 && lacked <= s.fileAtLoss-loss.Files {
-		loss.EarlierFiles = true
 	}
 	if remains.LacksUnchecked {
 		loss.EarlierFiles, s.unchecked = true, ""
@@ -202,24 +197,4 @@ func (s *State) rejoinMessages(remains Remains, loss *LossError) {
 	}
 	s.Saved, s.Rejoin = held, 0
 	s.messages.End(held)
-}
-
-// rejoinFiles adopts the inbox's last attachment. The inbox's count alone does not tell how many are gone,
-// since it may hold others in their places.
-func (s *State) rejoinFiles(remains Remains, loss *LossError) {
-	held := min(remains.File.Number, s.File.Number-1)
-	if remains.LacksFile != 0 {
-		held = min(held, remains.LacksFile-1)
-	}
-	known := s.files.has(remains.File)
-	if !known {
-		s.files = Prints{}
-	}
-	s.files.End(remains.File)
-	loss.Files, loss.EarlierFiles = s.File.Number-held, held != 0 && (!known || s.disorder.From <= held && held < s.disorder.To)
-	if s.disorder.To = min(s.disorder.To, held); s.disorder.To <= s.disorder.From {
-		s.disorder = disorder{}
-	}
-	starts := slices.DeleteFunc(s.freshStarts.items(), func(start freshStart) bool { return start.First.Number == 0 || start.First.Number > held })
-	s.File, s.freshStarts = remains.File, pushed(starts, freshStart{After: remains.File.Number}, maxFreshStarts)
 }

@@ -58,9 +58,9 @@ func (s State) MayHaveForgotten(reply Position) bool { return reply.Number <= s.
 
 func (s State) recall(whole bool) Recall {
 	r := Recall{Whole: whole, Forgotten: s.forgotten, Unchecked: s.unchecked.items(), Fetched: s.fetched.items()}
-	if s.File.Number > 1 && !s.Side() {
+	if s.File.Number > 0 && !s.Side() {
 		r.Files = new(s.files)
-		r.Files.End(s.File)
+		r.Files.endFiles(s.File)
 	}
 	if !whole {
 		r.Fetched = r.Fetched[max(0, len(r.Fetched)-1):]

@@ -22,7 +22,7 @@ func TestPrintsKnowOnlyTheEndOfTheirOwnHistory(t *testing.T) {
 			prints.End(end)
 			known := 0
 			for _, position := range history {
-				if prints.has(position) {
+				if prints.at(position.Number) == printOf(position) {
 					known++
 				}
 			}
@@ -31,7 +31,7 @@ func TestPrintsKnowOnlyTheEndOfTheirOwnHistory(t *testing.T) {
 					known--
 				}
 			}
-			if known != 0 || !prints.has(end) {
+			if known != 0 || prints.at(end.Number) != printOf(end) {
 				t.Fatalf("after %v, %d fingerprints are of another history", history, -known)
 			}
 		}

@@ -69,6 +69,7 @@ type Stream struct {
 	loss        *LossError      // that ended the stream
 	untold      *Remains        // of that loss, until a call has returned it
 	finishing   []*Position     // the attachments that the inbox has whole, and that the state has yet to show
+	seal        Seal            // of the finished upload, from the latest welcome
 	foundBeside Position        // the attachment that the latest welcome shows the inbox to hold
 	transfers   []*Stream       // that are running
 	tried       map[string]bool // the resume keys of the uploads that are saved, or may be

@@ -57,6 +57,7 @@ type Outcome struct {
 	Fenced    bool             // no connection that exists by now can save what it refuses
 	Fences    uint64           // how many refusals of the stream have been fenced
 	Challenge message.Challenge
+	Seal      message.Seal    // of a finished attachment
 	Remains   message.Remains // with ErrLost
 	Known     bool            // the stream has exchanged something or begun to, and did not come with a flood
 }
@@ -115,7 +116,7 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 		return Outcome{Saved: batch.After, Refusal: refusal}
 	}
 	switch {
-	case !t.holdsLastFile(s, batch), !t.holdsFiles(s, batch.Recall.Unchecked), t.lackedFiles(s, batch.Recall) != message.Lacking{}:
+	case !t.holdsLastFile(s, batch), !t.holdsFiles(s, batch.Recall.Unchecked), t.findFiles(s, batch.Recall).Lacks != message.Lacking{}:
 		return t.lost(s, batch)
 	case batch.Download.Number != 0:
 		return t.noteDownload(s, batch)

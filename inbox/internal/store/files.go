@@ -57,10 +57,16 @@ func (t *txn) forgetFiles(s *stream) {
 	t.files(s).restart(0)
 }
 
-// lackedFiles returns which of a source's last attachments the store does not hold, in any place.
-func (t *txn) lackedFiles(s *stream, recall message.Recall) message.Lacking {
+// sealOf returns the seal of a finished attachment.
+func (t *txn) sealOf(s *stream, closed closedRecord) message.Seal {
+	digest := t.names.digest(tableClosed, s.id, closed.Hash)
+	return message.Seal(digest[:])
+}
+
+// findFiles looks for each of a source's last attachments, in any place.
+func (t *txn) findFiles(s *stream, recall message.Recall) message.Findings {
 	if recall.Files == nil {
-		return message.Lacking{}
+		return message.Findings{}
 	}
 	ended := []message.Hash{s.LastFile.Hash} // of which an earlier release may have kept nothing else
 	for trail, number := t.files(s), s.Files.forgotten()+1; number <= s.Files.Count; number++ {
@@ -72,8 +78,11 @@ func (t *txn) lackedFiles(s *stream, recall message.Recall) message.Lacking {
 			ended = append(ended, file.Hash)
 		}
 	}
-	return recall.Files.Check(ended, func(attachment message.Hash) bool {
+	return recall.Files.Check(ended, func(attachment message.Hash) (uint64, message.Seal) {
 		closed, _ := load[closedRecord](t, closedKey(s.alias, attachment))
-		return closed.Place != 0 || attachment == s.LastFile.Hash
+		if closed.Place == 0 && attachment == s.LastFile.Hash {
+			return s.LastFile.Number, message.Seal{}
+		}
+		return closed.Place, t.sealOf(s, closed)
 	}, func(place uint64) bool { return !s.isRecentFile(place) })
 }

@@ -60,6 +60,19 @@ func TestAnUpgradeKeepsAStreamsLastFilesForAsLongAsTheyAreItsLast(t *testing.T) 
 	}
 }
 
+// An earlier release dropped the record of a stream's last file once enough later uploads had been removed.
+func TestTheLastFileIsHeldEvenWithoutItsRecord(t *testing.T) {
+	s := newSource(1)
+	db, files := oldStoreWithFiles(2, s, 2)
+	delete(db.rows, string(in('O').id(s.id).id(files[1])))
+	last := message.Position{Number: 2, Hash: message.Hash(files[1])}
+	hello := Batch{Stream: s.id, First: true, Marks: message.Marks{File: last}, Recall: message.Recall{Files: new(message.Prints)}}
+	hello.Recall.Files.End(last)
+	if refusal := testkit.Must(start(t, db, roomy).Append(t.Context(), hello)).Refusal; refusal != 0 {
+		t.Errorf("the hello was refused: %v", refusal)
+	}
+}
+
 // outliveFirstKeyAndFile has a stream use, and the service delete, more keys and files than are
 // remembered. It returns the ID of the first file, which is attachment 1. The first key is "0".
 func (p process) outliveFirstKeyAndFile(s *source) MessageID {

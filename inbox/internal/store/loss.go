@@ -101,7 +101,7 @@ func (t *txn) lost(s *stream, batch Batch) Outcome {
 	if i := slices.IndexFunc(batch.Recall.FirstFiles, func(file message.Position) bool { return !t.holdsFile(s, file) }); i >= 0 {
 		remains.LacksFile = batch.Recall.FirstFiles[i].Number
 	}
-	remains.LacksUnchecked, remains.LacksFiles = !t.holdsFiles(s, batch.Recall.Unchecked), t.lackedFiles(s, batch.Recall)
+	remains.LacksUnchecked, remains.Files = !t.holdsFiles(s, batch.Recall.Unchecked), t.findFiles(s, batch.Recall)
 	if last := min(batch.After.Number, s.Messages.Count); !remains.HasSaved {
 		for number := last - min(last, message.PrintsKept) + 1; number <= last; number++ {
 			remains.Messages.End(t.messages(s).position(number))

@@ -52,7 +52,7 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	upload, begun := load[uploadRecord](t, uploadKey(s.alias, batch.Attachment))
 	if !begun {
 		if closed, ended := load[closedRecord](t, closedKey(s.alias, batch.Attachment)); ended {
-			return closed.repeated(batch)
+			return t.repeatedUpload(s, closed, batch)
 		}
 		upload.Body = NewBodyID()
 	}
@@ -68,8 +68,9 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	if chunks.Count > 0 && upload.Received == upload.Size {
 		t.publish(s, entryRecord{ID: newMessageID(s.id, batch.Attachment, chunks.last()), content: upload.content, Tail: upload.Name})
 		s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(batch.Attachment)}
-		outcome.File = s.LastFile.Number
-		t.closeUpload(s, batch.Attachment, &upload, closedRecord{Place: outcome.File, Hash: chunks.last().Hash})
+		closed := closedRecord{Place: s.LastFile.Number, Hash: chunks.last().Hash}
+		outcome.File, outcome.Seal = closed.Place, t.sealOf(s, closed)
+		t.closeUpload(s, batch.Attachment, &upload, closed)
 	} else if chunks.Count != before || begun && batch.Arriving {
 		upload.Active = t.now.UnixMilli()
 		t.save(uploadKey(s.alias, batch.Attachment), &upload)
@@ -106,13 +107,13 @@ func (t *txn) saveChunk(s *stream, id message.AttachmentID, upload *uploadRecord
 	return 0
 }
 
-// repeated answers a retry of an upload that has ended. Of a finished one only the last hash
+// repeatedUpload answers a retry of an upload that has ended. Of a finished one only the last hash
 // is left, which the source compares with its own before it calls the file saved.
-func (r closedRecord) repeated(batch Batch) Outcome {
+func (t *txn) repeatedUpload(s *stream, r closedRecord, batch Batch) Outcome {
 	if r.Removed {
 		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
 	}
-	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Place}, Saved: batch.After}
+	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Place}, Saved: batch.After, Seal: t.sealOf(s, r)}
 	if count := len(batch.Messages); count > 0 {
 		outcome.Saved = batch.Messages[count-1].Position
 	}
