@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternpost/internal/authority/weights"
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
@@ -42,7 +43,14 @@ func TestFoundingListsEveryRelayAtItsMeasuredCapacity(t *testing.T) {
 }
 
 func TestRelaysComeChangeAndGo(t *testing.T) {
-	n := startNetwork(t, 4)
+	n := newNetwork(t, 4)
+	// A drill is left out if its consensus is agreed late, and a busy machine is always late for the shortest epochs.
+	n.charter.Epoch = config.Duration(4 * testEpoch) // which is how far apart the drills are anyway
+	for _, m := range n.members {
+		check(t, n.charter.Save(m.seat.Dir))
+	}
+	n.start(n.members...)
+	n.found()
 	newcomer, throttled, leaver, rekeyed := n.relays[testRelays], n.relays[11], n.relays[5], n.relays[8]
 	explain := func(r *testRelay) directory.Standing {
 		return testkit.Must(directory.Explain(testkit.Context(t), n.charter.Authorities(), r.identity.ID()))

@@ -3,6 +3,7 @@ package authority
 import (
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +32,12 @@ func (n *testNetwork) startWith(witnesses []*testRelay) {
 	}
 	check(n.t, n.charter.Save(n.members[0].seat.Dir))
 	n.start(n.members...)
+	// The drills begin once the witnesses are reached, and would found the network without the others.
+	others := slices.DeleteFunc(slices.Clone(n.relays[:testRelays]), func(r *testRelay) bool { return slices.Contains(witnesses, r) })
+	for _, r := range others {
+		n.publish(r)
+	}
+	testkit.Eventually(n.t, "the others to be reached", func() bool { return n.members[0].running.Load().status().Reachable >= len(others) })
 	n.publishFounders()
 }
 
