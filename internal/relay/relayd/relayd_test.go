@@ -363,6 +363,8 @@ func testCapAndQuota(t *testing.T, w world) {
 	if rate := 8 * float64(v.sent.Load()-sentBefore) / time.Since(began).Seconds(); rate > 1.02*1e6 {
 		t.Errorf("sent %.0f bit/s", rate)
 	}
+	v.reload <- v.cfg // the status shows the last packets only from the next step on
+	v.reload <- v.cfg
 	sent, used := v.sent.Load(), v.status().QuotaUsed
 	if sent > used || used < 0.98*monthly || used > 1.02*monthly {
 		t.Errorf("sent %d bytes by UDP and booked %d, of %v", sent, used, monthly)
