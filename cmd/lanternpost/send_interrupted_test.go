@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/lab/testkit"
@@ -67,7 +68,7 @@ func (p *tips) startStalled(args ...string) (kill func()) {
 	kill = p.start(args...)
 	select {
 	case <-p.stalled:
-	case <-testkit.Context(p).Done():
+	case <-time.After(5 * testkit.Patience): // dozens of small files may come first, each with its syncs
 		p.Fatalf("%q moved no file", args)
 	}
 	return kill

@@ -46,7 +46,11 @@ func TestTheTestnetsPageSaysWhyInABrowser(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer stop()
-	testkit.Must(m.AwaitConsensus(testkit.Context(t)))
+	founding, cancel := context.WithTimeout(t.Context(), setUpLimit) // as in Serve, since a busy machine needs many more drills
+	defer cancel()
+	if _, err := m.AwaitConsensus(founding); err != nil {
+		t.Fatal(err)
+	}
 	b.Open(m.PageURL + "relay/" + m.Network.Identity(m.Network.Nodes[absent]).ID().String())
 	b.Expect("h1", "not listed")
 	testkit.Eventually(t, "a reason for the absence", shows(b, "#standing", "Left out because"))
