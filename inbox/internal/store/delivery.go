@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -28,19 +29,38 @@ type Reply struct {
 // message.ErrLost if the store no longer holds that one.
 func (store *Store) Pending(ctx context.Context, id message.StreamID, sent message.Position, limit int) ([]Reply, error) {
 	s := store.of(id)
-	op := operation{looks: true, fromSource: true, expect: []key{replyKey(s.alias(id), sent.Number+1)}}
-	replies, err := onStream(ctx, s, id, op, func(t *txn, stream *stream) ([]Reply, error) {
-		if stream.Banned {
-			return nil, message.ErrBanned
-		} else if !t.holdsReply(stream, sent) {
-			return nil, message.ErrLost
-		}
-		return t.repliesAfter(stream, sent.Number, limit), nil
-	})
-	if len(replies) == 0 || err != nil {
-		return replies, err
+	type page struct {
+		replies []Reply
+		sending
 	}
-	return replies, s.noteSent(ctx, id, replies)
+	read := func(looks bool) (page, error) {
+		op := operation{looks: looks, fromSource: true, expect: []key{replyKey(s.alias(id), sent.Number+1)}}
+		if !looks {
+			op.only = &id
+		}
+		return onStream(ctx, s, id, op, func(t *txn, stream *stream) (p page, _ error) {
+			if stream.Banned {
+				return p, message.ErrBanned
+			} else if !t.holdsReply(stream, sent) {
+				return p, message.ErrLost
+			}
+			p.replies = t.repliesAfter(stream, sent.Number, limit)
+			if p.sending = t.sendingOf(stream, p.replies); !looks {
+				t.noteSending(stream, p.sending)
+			}
+			return p, nil
+		})
+	}
+	seen, err := read(true)
+	if seen.isEmpty() {
+		return seen.replies, err
+	}
+	noted, err := read(false)
+	if errors.Is(err, kv.ErrFull) { // a source can still read
+		s.log.numbers.record(seen.marks)
+		return seen.replies, nil
+	}
+	return noted.replies, err
 }
 
 // Replies returns the next replies after the one numbered after, with their bodies: at
@@ -185,7 +205,7 @@ func (t *txn) withdraw(s *stream, number uint64) {
 	if !taken {
 		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
 		if !record.File { // a file counts as taken only by its download
-			t.told = append(t.told, withdrawnMark(s.id, number, record.Tag))
+			t.told = append(t.told, withdrawnMark(s.id, message.Position{Number: number, Hash: record.Tag}, max(t.termDate(), record.SentIn)))
 		}
 	}
 	if record.inPieces() {

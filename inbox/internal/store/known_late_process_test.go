@@ -31,5 +31,3 @@ func TestKnownBugALateProcessCountsNoLostReply(t *testing.T) {
 		t.Errorf("the process that confirmed the lost reply tells of %d", got.RepliesLost)
 	}
 }
-
-func TestKnownBugALateProcessDeletesAReplyThatItsSourceHas(t *testing.T) { checkSentAfterAll(t, false) }

@@ -11,9 +11,9 @@ import (
 )
 
 // formatVersion covers every key in this file and every record in records.go. upgrade.go
-// reads versions 1 and 2. Version 4 only adds to version 3, whose rows stay as they are.
+// reads versions 1 and 2. Versions 4 and 5 only add to version 3, whose rows stay as they are.
 const (
-	formatVersion = 4
+	formatVersion = 5
 	oldestInPlace = 3
 )
 

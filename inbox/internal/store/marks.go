@@ -22,10 +22,11 @@ type markKind string
 
 const (
 	// These are of one number of a stream.
-	markReply     markKind = ""          // a short digest of a reply that has had it
-	markKey       markKind = "key"       // the same, of its key alone
-	markFetched   markKind = "fetched"   // as markReply, of a file that its source has stored
-	markWithdrawn markKind = "withdrawn" // the same, of a text that was deleted before it was taken
+	markReply       markKind = ""             // a short digest of a reply that has had it
+	markKey         markKind = "key"          // the same, of its key alone
+	markFetched     markKind = "fetched"      // as markReply, of a file that its source has stored
+	markWithdrawn   markKind = "withdrawn"    // the same, of a text that was deleted before it was taken
+	markWithdrawnIn markKind = "withdrawn in" // the last termDate at which that was so
 
 	// A stream has at most one of each of these, under the number 0.
 	markHighest          markKind = "highest"           // the highest number that a reply has had
@@ -124,14 +125,20 @@ func (m *openMarks) values(name markName) (values []uint32) {
 	return values
 }
 
+// value returns that of a name's one mark, or 0.
+func (m *openMarks) value(name markName) uint32 { return slices.Max(append(m.values(name), 0)) }
+
+func (m *openMarks) set(name markName, value uint32) {
+	m.put(name, value, func(old mark) bool { return old.Digest == name.digest })
+}
+
 // number returns the value of a stream's one mark of a kind, or 0.
 func (m *openMarks) number(kind markKind, id message.StreamID) uint64 {
-	return uint64(slices.Max(append(m.values(nameOf(kind, id, 0)), 0)))
+	return uint64(m.value(nameOf(kind, id, 0)))
 }
 
 func (m *openMarks) setNumber(kind markKind, id message.StreamID, number uint64) {
-	name := nameOf(kind, id, 0)
-	m.put(name, uint32(number), func(old mark) bool { return old.Digest == name.digest })
+	m.set(nameOf(kind, id, 0), uint32(number))
 }
 
 // raise reports whether it has changed a mark, which it does only for a higher number.

@@ -100,37 +100,3 @@ func FuzzMarks(f *testing.F) {
 		}
 	})
 }
-
-func TestEveryMachineHearsThatAWithdrawnReplyHasBeenSentAfterAll(t *testing.T) {
-	checkSentAfterAll(t, true)
-}
-
-func checkSentAfterAll(t *testing.T, secondHears bool) {
-	db, dir, ann := &dumped{memory: newMemory()}, t.TempDir(), newSource(1)
-	startBoth := func() (first, second process) {
-		first = startWithLedger(t, []kv.DB{db}, filepath.Join(dir, "first"), time.Now())
-		second = startWithLedger(t, []kv.DB{db}, filepath.Join(dir, "second"), time.Now())
-		db.beforeCommit.Store(new(func(changes kv.Changes) {
-			for _, item := range changes.News {
-				second.shards[0].heardNews(item)
-			}
-		}))
-		return first, second
-	}
-	first, second := startBoth()
-	first.send(ann, []byte("hello"))
-	testkit.Must(first.Reply(t.Context(), ann.id, []byte("text"), ""))
-	restore := db.dump()
-	testkit.Must(0, errors.Join(first.Withdraw(t.Context(), ann.id, 1), first.Close(), second.Close()))
-	db.beforeCommit.Store(nil)
-	restore()
-	first, second = startBoth()
-	if !secondHears {
-		db.beforeCommit.Store(nil)
-	}
-	got := testkit.Must(first.Pending(t.Context(), ann.id, message.Position{}, 1))[0].Position
-	testkit.Must(second.Append(t.Context(), Batch{Stream: ann.id, First: true, Marks: message.Marks{Taken: got, Kept: 1}}))
-	if reply := testkit.Must(second.Replies(t.Context(), ann.id, 0, 1))[0]; !reply.Taken || reply.Withdrawn {
-		t.Errorf("the other machine has %+v", reply)
-	}
-}

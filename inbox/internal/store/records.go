@@ -173,11 +173,12 @@ type replyRecord struct {
 	List     listID // where it is until it is dismissed
 	Fetched  uint64 // the chunks of a file that the source has stored
 	File     bool
-	content         // only its Size, for a reply that is not in pieces
-	KeyPlace uint64 // in the stream's Keys, or zero if it was made before format 4
-	Origin   origin // of a file; for a reply from before format 4, zero or the digest that its outline will need
-	Digested bool   // Origin is the digest of the content
-	Tail     []byte // a reply that is not in pieces, or a file's name
+	content           // only its Size, for a reply that is not in pieces
+	KeyPlace uint64   // in the stream's Keys, or zero if it was made before format 4
+	Origin   origin   // of a file; for a reply from before format 4, zero or the digest that its outline will need
+	Digested bool     // Origin is the digest of the content
+	SentIn   termDate // when a text from an earlier term was last sent, or zero
+	Tail     []byte   // a reply that is not in pieces, or a file's name
 
 	keyMark uint32 // of a draft, and never stored
 }
@@ -188,14 +189,17 @@ func (r *replyRecord) fields(c *codec) {
 	numbers(c, &r.Time)
 	c.array(r.List[:])
 	numbers(c, &r.Fetched)
-	hasPlace, hasOrigin := r.KeyPlace != 0, r.Origin != origin{}
-	c.flags(&r.File, &hasPlace, &hasOrigin, &r.Digested)
+	hasPlace, hasOrigin, sent := r.KeyPlace != 0, r.Origin != origin{}, r.SentIn != 0
+	c.flags(&r.File, &hasPlace, &hasOrigin, &r.Digested, &sent)
 	r.content.fields(c)
 	if hasPlace {
 		numbers(c, &r.KeyPlace)
 	}
 	if hasOrigin {
 		c.array(r.Origin[:])
+	}
+	if sent {
+		numbers(c, &r.SentIn)
 	}
 	c.rest(&r.Tail)
 }

@@ -27,7 +27,7 @@ type replyMark struct {
 	stream    message.StreamID
 	number    uint64
 	reply     uint32
-	key       uint32 // or 0
+	key       uint32 // or 0; in a withdrawn mark, its termDate
 }
 
 func (r replyMark) name() markName {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
 
@@ -10,18 +9,40 @@ import (
 
 // A source passes a deleted reply just as it passes one that it gets. Only the store knows which it was,
 // and a restore makes it forget. So the marks recall the replies that were deleted before they were taken.
+//
+// A restored reply may be sent after all, and a process that is down does not hear of that. So in a shared
+// database a reply's row says in which term it was last sent, and that outweighs a mark from an earlier one.
 
-func withdrawnMark(id message.StreamID, number uint64, tag message.Hash) replyMark {
-	return replyMark{withdrawn: true, stream: id, number: number, reply: binary.BigEndian.Uint32(tag[12:])}
+// termDate is a term's start, to about a second.
+type termDate uint32
+
+func (t *txn) termDate() termDate { return termDate(t.Term.Start >> 20) }
+
+func withdrawnMark(id message.StreamID, reply message.Position, date termDate) replyMark {
+	return replyMark{withdrawn: true, stream: id, number: reply.Number, reply: binary.BigEndian.Uint32(reply.Hash[12:]), key: uint32(date)}
 }
 
-// addWithdrawn takes such a mark, or its inverse, which says that the reply has been sent since. Each replaces the other.
+// inverse says of a withdrawn mark's reply that it has been sent since.
+func (r replyMark) inverse() replyMark {
+	r.reply, r.key = ^r.reply, 0
+	return r
+}
+
+// addWithdrawn takes such a mark, or its inverse. Each replaces the other.
 func (m *openMarks) addWithdrawn(r replyMark) {
 	name := r.name()
 	m.put(name, r.reply, func(old mark) bool {
 		return old.Digest == name.digest && (old.Value == r.reply || old.Value == ^r.reply)
 	})
+	if dated := nameOf(markWithdrawnIn, r.stream, r.number); r.key != 0 {
+		m.set(dated, max(r.key, m.value(dated)))
+	}
 	m.raise(markHighestWithdrawn, r.stream, r.number)
+}
+
+// withdrawnSince reports whether a withdrawn mark is held, with its date or a later one.
+func (m *openMarks) withdrawnSince(r replyMark) bool {
+	return slices.Contains(m.values(r.name()), r.reply) && m.value(nameOf(markWithdrawnIn, r.stream, r.number)) >= r.key
 }
 
 // withdrawPassed deletes again those that a restore has brought back, and that a hello's source has passed.
@@ -33,37 +54,57 @@ func (t *txn) withdrawPassed(s *stream, marks message.Marks) {
 	}
 	t.numbers.carryOn(t.numbers.read(func(m *openMarks) {
 		for number := min(passed, m.number(markHighestWithdrawn, s.id)); number > s.Kept; number-- {
-			withdrawn := m.values(nameOf(markWithdrawn, s.id, number))
-			if len(withdrawn) == 0 {
+			if len(m.values(nameOf(markWithdrawn, s.id, number))) == 0 {
 				continue
-			} else if record, held := t.reply(s, number); held && slices.Contains(withdrawn, withdrawnMark(s.id, number, record.Tag).reply) {
+			}
+			record, held := t.reply(s, number)
+			if held && !record.File && m.withdrawnSince(withdrawnMark(s.id, message.Position{Number: number, Hash: record.Tag}, record.SentIn)) {
 				t.withdraw(s, number)
 			}
 		}
 	}))
 }
 
-// noteSent tells every process of a marked reply that a restore has brought back, and that its source is about to be
-// sent after all. It does so again if the source is later to be told that the reply is deleted.
-func (s *shard) noteSent(ctx context.Context, id message.StreamID, replies []Reply) error {
-	var changed []replyMark
-	s.log.numbers.carryOn(s.log.numbers.read(func(m *openMarks) {
-		highest := m.number(markHighestWithdrawn, id)
+// sending is what has to be recorded before a source is sent some replies.
+type sending struct {
+	marks []replyMark
+	rows  []uint64 // the numbers of texts from earlier terms, which a restore may have brought back
+}
+
+func (n sending) isEmpty() bool { return len(n.marks)+len(n.rows) == 0 }
+
+// sendingOf changes nothing.
+func (t *txn) sendingOf(s *stream, replies []Reply) (n sending) {
+	replies = slices.DeleteFunc(slices.Clone(replies), func(r Reply) bool {
+		return r.Number <= s.Kept || r.Taken || r.File || r.Hash == message.Hash{}
+	})
+	if len(replies) == 0 {
+		return n
+	}
+	for _, reply := range replies {
+		record, held := t.reply(s, reply.Number)
+		if held && t.snapshot.shared && reply.Time.UnixMicro() < int64(t.Term.Start) && record.SentIn < t.termDate() {
+			n.rows = append(n.rows, reply.Number)
+		}
+	}
+	t.numbers.carryOn(t.numbers.read(func(m *openMarks) {
+		highest := m.number(markHighestWithdrawn, s.id)
 		for _, reply := range replies {
-			r := withdrawnMark(id, reply.Number, reply.Hash)
-			if !reply.Withdrawn {
-				r.reply = ^r.reply
-			}
-			if r.number <= highest && slices.Contains(m.values(r.name()), ^r.reply) {
-				changed = append(changed, r)
+			if r := withdrawnMark(s.id, reply.Position, t.termDate()); reply.Withdrawn && !m.withdrawnSince(r) {
+				n.marks = append(n.marks, r)
+			} else if !reply.Withdrawn && r.number <= highest && slices.Contains(m.values(r.name()), r.reply) {
+				n.marks = append(n.marks, r.inverse())
 			}
 		}
 	}))
-	if len(changed) == 0 {
-		return nil
+	return n
+}
+
+func (t *txn) noteSending(s *stream, n sending) {
+	t.told = append(t.told, n.marks...)
+	for _, number := range n.rows {
+		record, _ := t.reply(s, number)
+		record.SentIn = t.termDate()
+		t.save(replyKey(s.alias, number), &record)
 	}
-	return s.update(ctx, id, operation{}, func(t *txn, _ *stream) error {
-		t.told = append(t.told, changed...)
-		return nil
-	})
 }
