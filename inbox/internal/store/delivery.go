@@ -179,6 +179,8 @@ func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 	}
 	if batch.Kept > record.Fetched {
 		t.setFetched(s, number, record, batch.Kept)
+	} else if batch.Kept == length { // the first commit's process may have died before it marked the file
+		t.told = append(t.told, fetchedMark(s.id, number, record))
 	}
 	return Outcome{Welcome: message.Welcome{Replies: length, Kept: batch.Kept}, Saved: batch.After}
 }

@@ -196,7 +196,8 @@ func (s *shard) heard(n notice) {
 	case noticeChange:
 		tell(s.OnChange, n.stream)
 	case noticeNumbers:
-		s.log.numbers.record(marksOf(n))
+		s.log.numbers.add(marksOf(n))
+		s.log.numbers.syncSoon(&s.running) // further news must not wait for the disk
 	case noticeText:
 		if s.OnAnnounce != nil {
 			s.OnAnnounce(int(s.place.Index), string(n.text))

@@ -9,7 +9,9 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
 )
 
@@ -52,12 +54,40 @@ func nameOf(kind markKind, id message.StreamID, number uint64) markName {
 
 type mark struct{ Digest, Value uint32 }
 
-// markFile is that file. It is not synced, so a power cut can take its last marks.
+// markFile is that file.
 type markFile struct {
 	path   string // empty if there is none
 	ledger *ledger
 	warned sync.Once
 	mu     sync.Mutex // for writers
+
+	syncFile func(*os.File) error // which a test replaces
+	named    atomic.Bool          // its name has been synced
+	behind   sync.Mutex           // held during a sync that nobody waits for
+	queued   atomic.Bool          // another of those has yet to begin
+}
+
+// sync makes all marks that have been written outlast a power cut. Writers do not wait for it.
+func (f *markFile) sync() {
+	f.carryOn(f.open(os.O_RDWR, func(m *openMarks) {
+		if m.err = f.syncFile(m.file); m.err == nil && !f.named.Load() {
+			m.err = config.SyncFound(f.path)
+			f.named.Store(m.err == nil)
+		}
+	}))
+}
+
+// syncSoon does not wait. All calls that come during one sync share the next.
+func (f *markFile) syncSoon(running *sync.WaitGroup) {
+	if f.path == "" || f.queued.Swap(true) {
+		return
+	}
+	running.Go(func() {
+		f.behind.Lock()
+		defer f.behind.Unlock()
+		f.queued.Store(false)
+		f.sync()
+	})
 }
 
 // read calls look unless there is no file yet.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs, ledger: openLedger(options.Ledger, options.Logger)}}
 	if options.Ledger != "" {
 		store.log.numbers.path, store.log.numbers.ledger = options.Ledger+".replies", store.log.ledger
+		store.log.numbers.syncFile = (*os.File).Sync
 		store.log.ledger.unread.open(options)
 	}
 	if len(dbs) > 1 {

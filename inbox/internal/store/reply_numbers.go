@@ -57,11 +57,15 @@ func (t *txn) tellNumber(s *stream, number uint64, reply replyRecord) {
 	t.told = append(t.told, markOf(s.id, number, reply))
 }
 
-// record comes after a commit, and before its numbers are told.
+// record comes after a commit, and before anything that it has done is confirmed. It returns once the marks are durable.
 func (f *markFile) record(told []replyMark) {
-	if len(told) == 0 {
-		return
+	if len(told) > 0 {
+		f.add(told)
+		f.sync()
 	}
+}
+
+func (f *markFile) add(told []replyMark) {
 	f.carryOn(f.write(func(m *openMarks) {
 		addAll := sync.OnceValue(func() error {
 			for _, r := range told {
