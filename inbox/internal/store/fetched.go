@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"lanternpost/internal/message"
@@ -24,7 +23,7 @@ func (t *txn) recallFetched(s *stream, recall message.Recall) message.Code {
 
 // fetchedMark goes by a reply's tag, since a file that is posted again under its key is downloaded again.
 func fetchedMark(id message.StreamID, number uint64, reply replyRecord) replyMark {
-	return replyMark{fetched: true, stream: id, number: number, reply: binary.BigEndian.Uint32(reply.Tag[12:])}
+	return replyMark{fetched: true, stream: id, number: number, reply: shortTag(reply.Tag)}
 }
 
 func (m *openMarks) addFetched(r replyMark) {

@@ -36,6 +36,7 @@ const (
 	markHighestWithdrawn markKind = "highest withdrawn" // the same, of those texts
 	markReused           markKind = "reused"            // how often a reply has taken another's number
 	markFirstReused      markKind = "first reused"      // the lowest such number
+	markCompared         markKind = "compared"          // a short tag of the reply up to which the store's have been compared with the marks
 
 	markKept markKind = "kept" // of a series in place of a stream: the last of its replies that the source has had
 )
@@ -53,6 +54,8 @@ func nameOf(kind markKind, id message.StreamID, number uint64) markName {
 }
 
 type mark struct{ Digest, Value uint32 }
+
+func shortTag(tag message.Hash) uint32 { return binary.BigEndian.Uint32(tag[12:]) }
 
 // markFile is that file.
 type markFile struct {

@@ -224,6 +224,9 @@ func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (
 			a := s.alias(ids[i])
 			op.expect = append(op.expect, streamKey(a), arrivalsKey(a))
 		}
+		if err := s.markUnheard(ctx, ids); err != nil {
+			return nil, err
+		}
 		pasts := s.log.numbers.pastOf(ids)
 		page, err := transact(ctx, s.onlooker, op, func(t *txn) (page []Summary, _ error) {
 			for i, id := range ids {

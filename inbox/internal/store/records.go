@@ -180,7 +180,7 @@ type replyRecord struct {
 	SentIn   termDate // when a text from an earlier term was last sent, or zero
 	Tail     []byte   // a reply that is not in pieces, or a file's name
 
-	keyMark uint32 // of a draft, and never stored
+	keyMark uint32 // of a draft, whose keyRecord stores it
 }
 
 func (r *replyRecord) fields(c *codec) {
@@ -208,6 +208,7 @@ type keyRecord struct {
 	Number  uint64
 	request          // zero if the key was used before format 4, or then its reply's outline
 	Whole   [16]byte // with an outline of a reply in pieces, a digest of all its content, if that is known
+	Mark    uint32   // see keyMarkOf; zero if the key was used before format 5
 
 	outlined bool // which its place says
 }
@@ -217,8 +218,11 @@ func (r *keyRecord) fields(c *codec) {
 		c.array(r.Content[:])
 		c.array(r.Ref[:])
 	}
-	if r.Whole != [16]byte{} || c.reading && len(c.data) > 0 {
+	if r.Whole != [16]byte{} || c.reading && len(c.data) >= len(r.Whole) {
 		c.array(r.Whole[:])
+	}
+	if r.Mark != 0 || c.reading && len(c.data) > 0 {
+		numbers(c, &r.Mark)
 	}
 }
 

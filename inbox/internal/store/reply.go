@@ -106,7 +106,7 @@ func (t *txn) addReply(s *stream, record replyRecord, asked request) uint64 {
 	number := s.Replies.Count + 1
 	record.Tag, record.Time, record.List = t.newTag(s), t.now.UnixMilli(), t.enlist(s, number, max(t.reach(), t.elsewhere))
 	t.replies(s).add(slices.Concat(record.Tag[:], make([]byte, len(record.Key))))
-	record.KeyPlace = t.addKey(s, record.Key, keyRecord{Number: number, request: asked})
+	record.KeyPlace = t.addKey(s, record.Key, keyRecord{Number: number, request: asked, Mark: record.keyMark})
 	t.save(replyKey(s.alias, number), &record)
 	if record.File {
 		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"lanternpost/internal/message"
@@ -19,7 +18,7 @@ type termDate uint32
 func (t *txn) termDate() termDate { return termDate(t.Term.Start >> 20) }
 
 func withdrawnMark(id message.StreamID, reply message.Position, date termDate) replyMark {
-	return replyMark{withdrawn: true, stream: id, number: reply.Number, reply: binary.BigEndian.Uint32(reply.Hash[12:]), key: uint32(date)}
+	return replyMark{withdrawn: true, stream: id, number: reply.Number, reply: shortTag(reply.Hash), key: uint32(date)}
 }
 
 // inverse says of a withdrawn mark's reply that it has been sent since.
