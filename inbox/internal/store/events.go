@@ -127,6 +127,7 @@ func (s *shard) news(notices []notice, told []replyMark) (items [][]byte) {
 
 func (s *shard) heardNews(item []byte) {
 	if len(item) < len(s.origin) {
+		s.others.hear([16]byte{}) // stands for any process whose news was missed, and that dies before its next
 		s.heard(notice{kind: noticeUnknown})
 		return
 	}

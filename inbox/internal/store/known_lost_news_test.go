@@ -8,18 +8,14 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-// The process dies in mid-commit before the other has heard any announcement of it.
+// The process has been silent for so long that the other has taken it for gone, and then dies in its first commit.
 func TestKnownBugReplyWakesNobody(t *testing.T) {
 	s := newSurvivor(t)
-	grown := s.Grown()
-	s.line.cut.Store(true)
-	s.dying.send(newSource(1), []byte("last"))
+	testkit.Must(0, s.dying.Announce(t.Context(), "alive"))
 	for range 10 {
 		testkit.Must(0, s.Announce(t.Context(), "alive"))
 	}
-	select {
-	case <-grown:
-	default:
+	if !s.wakesReaders() {
 		t.Error("no reader was woken")
 	}
 }

@@ -76,6 +76,39 @@ func TestWhatAProcessCommitsAsItDiesWakesTheOthers(t *testing.T) {
 	}
 }
 
+// wakesReaders has the dying process commit without news, and reports whether the survivor makes up for that.
+func (s survivor) wakesReaders() bool {
+	grown := s.Grown()
+	s.line.cut.Store(true)
+	s.dying.send(newSource(1), []byte("last"))
+	for range 10 {
+		testkit.Must(0, s.Announce(s.t.Context(), "alive"))
+	}
+	select {
+	case <-grown:
+		return true
+	default:
+		return false
+	}
+}
+
+func TestAProcessThatHasJustBegunToListenMakesUpForAnyThatDies(t *testing.T) {
+	s := newSurvivor(t)
+	s.shards[0].heardNews(nil) // as a database's Listen begins
+	<-s.woken
+	if !s.wakesReaders() || len(s.woken) != 1 {
+		t.Error("readers and sources were not all woken once")
+	}
+}
+
+func TestAProcessThatDiesBeforeItsFirstAnnouncementIsMissed(t *testing.T) {
+	s := newSurvivor(t)
+	s.dying = start(t, s.line, roomy)
+	if !s.wakesReaders() || len(s.woken) != 1 {
+		t.Error("readers and sources were not all woken once")
+	}
+}
+
 func TestARepeatedReplyWakesItsSource(t *testing.T) {
 	s, from := newSurvivor(t), newSource(1)
 	s.line.cut.Store(true)

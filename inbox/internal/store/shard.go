@@ -80,7 +80,12 @@ func startShard(db kv.DB, options Options, place shardPlace, log *mergedLog) *sh
 // open makes a first commit in every lane.
 func (s *shard) open(ctx context.Context) error {
 	for _, l := range append([]*lane{s.lanes[0], s.onlooker}, s.lanes[1:]...) {
-		fresh, err := transact(ctx, l, operation{}, func(t *txn) (bool, error) { return t.headerBefore.Version == 0, nil })
+		fresh, err := transact(ctx, l, operation{}, func(t *txn) (bool, error) {
+			if l.number == 0 && s.db.Shared() { // so that the others miss this process if it dies in a later commit
+				t.notices = append(t.notices, notice{kind: noticeLog, number: uint64(t.Head)})
+			}
+			return t.headerBefore.Version == 0, nil
+		})
 		if err != nil {
 			return err
 		}
