@@ -21,4 +21,7 @@ A state could also say "I await no file below number N". That was not tried: it 
 
 **Cost.** The stream state is at version 5. It shows which of the last replies were files that the source downloaded, but nothing of their names or content. A hello is 18 bytes longer after the first download.
 
-The last tester, a model, also met it after a power cut and a later restore, with the folder in place. The marks are never synced, so a cut can take the last of them.
+The last tester, a model, also met it after a power cut and a later restore, with the folder in place. The marks were never synced, so a cut took the last of them.
+A commit that has marks now syncs the file before it is confirmed, and a download that is reported again is marked again (`TestAPowerCutTakesNoMarkOfWhatWasConfirmed`). The test models the cut by putting the file back as it was at its last sync.
+Marks that come as news are synced in the background, since a process whose news waits for a disk would be taken for gone (`TestMarksThatAreHeardAreSyncedAndHoldUpNoNews`).
+That costs one more sync in each commit that adds, deletes or keeps a reply or ends a download, also on PostgreSQL, where a folder's slow disk now delays such commits. In the embedded store, on a busy shared disk, the median of one reply went from 2.9 to 4.6 ms, and that of 200 at once from 19 to 30 ms. With that disk badly overloaded, one reply went from 73 to 145 ms.

@@ -21,9 +21,9 @@ A service that goes by number alone can take the successor's `taken` for the los
 
 **Tests.** `TestAStreamSaysWhichRepliesARestoreLost`, `TestAReplyThatIsBeingAddedNeverLooksLost` and `TestTheListNamesTheRepliesThatARestoreLost`.
 
-**Cost.** Each reply takes two more reads and one more write of the unsynced file, and each listed stream up to four reads.
+**Cost.** Each reply takes two more reads and one more write of the file, which each commit [syncs](bug-fetched-file-waits-after-restore.md), and each listed stream up to four reads.
 
-**What is left.** Nothing is told if the folder goes back too, if this machine was down or cut off while another posted the reply, or of the last half minute before a power cut. A stream that began after the backup is listed only once its source connects.
+**What is left.** Nothing is told if the folder goes back too, if this machine was down or cut off while another posted the reply. A stream that began after the backup is listed only once its source connects.
 No fix is possible when the folder goes back, since every byte is then as it was. `TestKnownBugRepliesVanish` shows that.
 
 **Found in the fix** by its tester, a model. Two processes of one folder both counted a reused number, so 1,000 lost replies showed as up to 1,042. They now count under the ledger's lock, which only a reused number takes.
@@ -33,6 +33,8 @@ A second tester, also a model, found two more.
 
 - After an empty start, a reply that was posted again under its key still counted as lost, and its number as reused. Its mark came from the key's digest, which depends on the store's secret. A second mark now has a short digest of the key alone (`TestAReplyThatIsPostedAgainToAnEmptyStoreIsNotLost`).
   So the file recalls half as many keyed replies, and lets its holder test a guess at a key. A digest with the content would have let them test a guess at that.
-- A process that was down while others took the lost numbers counts none of them. That is open (`TestKnownBugALateProcessCountsNoLostReply`). A listing would have to compare every reply that the store holds with its marks, and a reply that is deleted by then leaves no key to compare.
-  It was tried, and undone. A listing compared each stream's last marked reply with the store's, and those before it if that differed. Its tester, a model, then had replies that were posted again to an empty store counted as lost for good, since a stored reply lacks the digest by which a mark knows its key. A wrong count is worse than the narrow gain, and no time was left to store that digest.
-  For the same reason the count is one too low between the commit of a reply that reuses a number and its mark, as a run under load showed.
+- A process that was down while others took the lost numbers counted none of them.
+  A first fix was undone. A listing compared each stream's last marked reply with the store's, and those before it if that differed. Its tester, a model, then had replies that were posted again to an empty store counted as lost for good, since a stored reply lacks the digest by which a mark knows its key. A wrong count is worse than the narrow gain. It also counted too few if the late process posted first.
+  A key's row now stores that digest. Before a listing on a shared database, the process compares the trails of tags and keys with its marks, back to the tag that it compared last. So it also sees replies that have been deleted (`TestALateProcessCountsTheLostRepliesWhoseNumbersOthersHaveUsed`, `TestALateProcessCountsNoReplyThatWasPostedAgainToAnEmptyStore`).
+  That costs 8 bytes for each key, a mark for each listed stream, and a transaction for each 64 listed streams that have marks. It passes over a reply that is not among its stream's last 1,024, and a keyed one from before format 5.
+  The count can still be one too low for a moment, between the commit of a reply that reuses a number and its mark.

@@ -12,10 +12,12 @@ Status: partly fixed
 **Fix.** Each process counts its own announcements since the last news of each other, in each database. At the fourth, after 6 to 8 s, it acts as if anything had happened.
 It needs no clock, and a process that hears nothing itself counts nothing. A repeated reply also announces itself.
 
-**Left.** A process that has not yet heard of the dying one does not miss it. That takes the cut within 2 s of either's start, and for a reply also a call that is never repeated. `TestKnownBugReplyWakesNobody` shows it.
+That first missed a process which died within 2 s of its own or the other's start. A process's first commit now carries news, and one that begins to listen assumes another that it has not heard of (`TestAProcessThatDiesBeforeItsFirstAnnouncementIsMissed`, `TestAProcessThatHasJustBegunToListenMakesUpForAnyThatDies`).
+
+**Left.** By reading, a process is not missed if it has been silent for over 6 s, as when it was paused or could not reach that database at its start, and then dies in its first commit. For a reply that also takes a call that is never repeated. `TestKnownBugReplyWakesNobody` shows it.
 
 **Not taken.** News inside the commit would make all commits wait for one lock, and would come before they are durable.
 
 **Test.** `TestWhatAProcessCommitsAsItDiesWakesTheOthers` and `TestARepeatedReplyWakesItsSource` both failed before. The tester's script now shows the reply at once, and after 5 s if the call is never repeated.
 
-**Cost.** After any process has stopped, each other checks its connections against the store once, and sends a `missed` event.
+**Cost.** After any process has stopped, each other checks its connections against the store once, and sends a `missed` event. A process also does so 6 to 8 s after it has connected.

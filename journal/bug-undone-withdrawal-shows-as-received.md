@@ -23,7 +23,13 @@ A process now turns the mark round as it sends such a reply.
 A further tester, a model, showed both gaps that this left: another machine's folder kept the mark, and a reply that was sent in vain and then passed as deleted in another copy of the store counted as taken.
 The change now goes to every process with a commit's news (`TestEveryMachineHearsThatAWithdrawnReplyHasBeenSentAfterAll`), and the mark is turned back when the reply goes out as deleted (`TestAReplyThatWasSentInVainAndThenPassedIsNotTaken`).
 
-**What is left.** A process that is down as the reply is sent keeps its mark, as the last tester showed. If the source resumes through it before it has kept the reply, that is deleted and not taken (`TestKnownBugALateProcessDeletesAReplyThatItsSourceHas`). The fix brought that, and stays, since a false `taken` is worse. A flag in the reply's row would mend it, and was not tried.
+The last tester, a model, showed that a process which is down as the reply is sent keeps its mark, and deletes the reply if the source resumes through it. So did one that ran, if the sender's folder had no mark.
+In a shared database, the row of a text from an earlier term now dates the term in which it was last sent, before it goes out. A mark dates its deletion, and counts only if that is no earlier (`TestALateProcessSparesARestoredReplyThatItsSourceHas`, which fails without the fix).
+A plain flag was rejected: a backup could hold it from a sending in vain, and a later deletion would then count as taken (`TestAReplyThatWasSentInVainBeforeItsBackupIsNotTaken`).
+By reading, a reply also went out although the commit that noted it had failed, and listing a taken and deleted reply marked it as untaken. Both are mended.
+It costs one more commit for each page of replies that waited through a process's start, a second mark for each deletion, and format 5, since a process of format 4 would misread such a row.
+
+**What is left.** A late process still deletes such a reply if the row could not be written for a full database, or a second restore took it back. A withdrawn file is not marked.
 
 Without the marks, only the source knows. Its state and its hello would have to carry what it passed, and that was not tried.
 
