@@ -24,12 +24,14 @@ A further tester, a model, showed both gaps that this left: another machine's fo
 The change now goes to every process with a commit's news (`TestEveryMachineHearsThatAWithdrawnReplyHasBeenSentAfterAll`), and the mark is turned back when the reply goes out as deleted (`TestAReplyThatWasSentInVainAndThenPassedIsNotTaken`).
 
 The last tester, a model, showed that a process which is down as the reply is sent keeps its mark, and deletes the reply if the source resumes through it. So did one that ran, if the sender's folder had no mark.
-In a shared database, the row of a text from an earlier term now dates the term in which it was last sent, before it goes out. A mark dates its deletion, and counts only if that is no earlier (`TestALateProcessSparesARestoredReplyThatItsSourceHas`, which fails without the fix).
+In a shared database, the row of a reply from an earlier term now dates the term in which it was last sent, before it goes out. A mark dates its deletion, and counts only if that is no earlier (`TestALateProcessSparesARestoredReplyThatItsSourceHas`, which fails without the fix).
 A plain flag was rejected: a backup could hold it from a sending in vain, and a later deletion would then count as taken (`TestAReplyThatWasSentInVainBeforeItsBackupIsNotTaken`).
 By reading, a reply also went out although the commit that noted it had failed, and listing a taken and deleted reply marked it as untaken. Both are mended.
 It costs one more commit for each page of replies that waited through a process's start, a second mark for each deletion, and format 5, since a process of format 4 would misread such a row.
 
-**What is left.** A late process still deletes such a reply if the row could not be written for a full database, or a second restore took it back. A withdrawn file is not marked.
+The tester of the core, a model, found that a restored file stayed waiting although its source had passed it as deleted, since only texts were marked. A file is now marked as its source is told of the deletion, and not before, since the source may have its name already (`TestARestoredFileIsDeletedAgainOnlyIfItsSourcePassedItAsDeleted`).
+
+**What is left.** A late process still deletes such a reply if the row could not be written for a full database, or a second restore took it back.
 
 Without the marks, only the source knows. Its state and its hello would have to carry what it passed, and that was not tried.
 

@@ -206,7 +206,7 @@ func (t *txn) withdraw(s *stream, number uint64) {
 	taken := record.taken(number, s.Kept)
 	if !taken {
 		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
-		if !record.File { // a file counts as taken only by its download
+		if !record.File { // a file is marked only as its source is told, since that may have its name already
 			t.told = append(t.told, withdrawnMark(s.id, message.Position{Number: number, Hash: record.Tag}, max(t.termDate(), record.SentIn)))
 		}
 	}

@@ -27,13 +27,13 @@ const (
 	markReply       markKind = ""             // a short digest of a reply that has had it
 	markKey         markKind = "key"          // the same, of its key alone
 	markFetched     markKind = "fetched"      // as markReply, of a file that its source has stored
-	markWithdrawn   markKind = "withdrawn"    // the same, of a text that was deleted before it was taken
+	markWithdrawn   markKind = "withdrawn"    // the same, of a reply that was deleted before it was taken
 	markWithdrawnIn markKind = "withdrawn in" // the last termDate at which that was so
 
 	// A stream has at most one of each of these, under the number 0.
 	markHighest          markKind = "highest"           // the highest number that a reply has had
 	markHighestFetched   markKind = "highest fetched"   // the same, of its fetched files
-	markHighestWithdrawn markKind = "highest withdrawn" // the same, of those texts
+	markHighestWithdrawn markKind = "highest withdrawn" // the same, of those deleted ones
 	markReused           markKind = "reused"            // how often a reply has taken another's number
 	markFirstReused      markKind = "first reused"      // the lowest such number
 	markCompared         markKind = "compared"          // a short tag of the reply up to which the store's have been compared with the marks

@@ -177,7 +177,7 @@ type replyRecord struct {
 	KeyPlace uint64   // in the stream's Keys, or zero if it was made before format 4
 	Origin   origin   // of a file; for a reply from before format 4, zero or the digest that its outline will need
 	Digested bool     // Origin is the digest of the content
-	SentIn   termDate // when a text from an earlier term was last sent, or zero
+	SentIn   termDate // when a reply from an earlier term was last sent, or zero
 	Tail     []byte   // a reply that is not in pieces, or a file's name
 
 	keyMark uint32 // of a draft, whose keyRecord stores it

@@ -57,7 +57,7 @@ func (t *txn) withdrawPassed(s *stream, marks message.Marks) {
 				continue
 			}
 			record, held := t.reply(s, number)
-			if held && !record.File && m.withdrawnSince(withdrawnMark(s.id, message.Position{Number: number, Hash: record.Tag}, record.SentIn)) {
+			if held && !record.taken(number, s.Kept) && m.withdrawnSince(withdrawnMark(s.id, message.Position{Number: number, Hash: record.Tag}, record.SentIn)) {
 				t.withdraw(s, number)
 			}
 		}
@@ -67,7 +67,7 @@ func (t *txn) withdrawPassed(s *stream, marks message.Marks) {
 // sending is what has to be recorded before a source is sent some replies.
 type sending struct {
 	marks []replyMark
-	rows  []uint64 // the numbers of texts from earlier terms, which a restore may have brought back
+	rows  []uint64 // the numbers of replies from earlier terms, which a restore may have brought back
 }
 
 func (n sending) isEmpty() bool { return len(n.marks)+len(n.rows) == 0 }
@@ -75,7 +75,7 @@ func (n sending) isEmpty() bool { return len(n.marks)+len(n.rows) == 0 }
 // sendingOf changes nothing.
 func (t *txn) sendingOf(s *stream, replies []Reply) (n sending) {
 	replies = slices.DeleteFunc(slices.Clone(replies), func(r Reply) bool {
-		return r.Number <= s.Kept || r.Taken || r.File || r.Hash == message.Hash{}
+		return r.Number <= s.Kept || r.Taken || r.Hash == message.Hash{}
 	})
 	if len(replies) == 0 {
 		return n

@@ -172,3 +172,23 @@ func TestAReplyGoesOutUnrecordedOnlyFromAFullDatabase(t *testing.T) {
 		t.Errorf("a full database gave %v, %v", replies, err)
 	}
 }
+
+func TestARestoredFileIsDeletedAgainOnlyIfItsSourcePassedItAsDeleted(t *testing.T) {
+	for _, namedAfterAll := range []bool{false, true} {
+		m := newMachines(t)
+		p := m.run(nil, "first", "late")
+		p.send(m.ann, []byte("hello"))
+		testkit.Must(p.replyFile(m.ann, "file", ""))
+		restore := m.db.dump()
+		m.withdraw()
+		got := m.deliver()
+		if m.run(restore, "first"); namedAfterAll {
+			got = m.deliver()
+		}
+		p = m.run(nil, "late")
+		testkit.Must(p.Append(t.Context(), Batch{Stream: m.ann.id, First: true, Marks: message.Marks{Taken: got.Position, Kept: 1}}))
+		if reply := testkit.Must(p.Replies(t.Context(), m.ann.id, 0, 1))[0]; reply.Taken || reply.Withdrawn == namedAfterAll {
+			t.Errorf("the source got %+v, and the inbox has %+v", got, reply)
+		}
+	}
+}
