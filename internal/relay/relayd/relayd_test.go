@@ -3,6 +3,7 @@ package relayd_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -350,8 +351,11 @@ func testDrainAndRestart(t *testing.T, w world) {
 }
 
 func testCapAndQuota(t *testing.T, w world) {
-	const monthly = 1e6
-	v := w.join(t, func(cfg *relayd.Config) { cfg.Bandwidth, cfg.Quota.Count = 1e6, "out" })
+	const monthly, earlier = 6e6, 5_000_000 // so that 2% is a second of traffic, and a slow sync does not use it up
+	v := w.join(t, func(cfg *relayd.Config) {
+		cfg.Bandwidth, cfg.Quota.Count = 1e6, "out"
+		testkit.Must(0, os.WriteFile(filepath.Join(cfg.StateDir, "quota.toml"), fmt.Appendf(nil, "version = 1\nout = %d\n", earlier), 0o600))
+	})
 	v.listed()
 	conn := v.dial(func(conn *net.TCPConn) { _, _ = io.Copy(io.Discard, conn) })
 	v.cfg.Quota.Monthly = monthly
@@ -366,7 +370,7 @@ func testCapAndQuota(t *testing.T, w world) {
 	v.reload <- v.cfg // the status shows the last packets only from the next step on
 	v.reload <- v.cfg
 	sent, used := v.sent.Load(), v.status().QuotaUsed
-	if sent > used || used < 0.98*monthly || used > 1.02*monthly {
+	if earlier+sent > used || used < 0.98*monthly || used > 1.02*monthly {
 		t.Errorf("sent %d bytes by UDP and booked %d, of %v", sent, used, monthly)
 	}
 	testkit.Eventually(t, "the relay to be left out", func() bool { return v.line() == nil })
