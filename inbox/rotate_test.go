@@ -94,3 +94,33 @@ func TestStreamsFollowAChangeOfAddress(t *testing.T) {
 		t.Errorf("the source knows %s and %q", state.Inbox.HostPort, state.Former)
 	}
 }
+
+func TestARefusedStreamLearnsTheNewAddress(t *testing.T) {
+	for _, refusal := range []message.Code{message.ErrLost, message.ErrQuota} {
+		t.Run(refusal.Error(), func(t *testing.T) {
+			r := newRestorable(t)
+			source := r.source()
+			check(r.send(source, "one"))
+			r.backUp()
+			check(r.send(source, string(noise(100_000))))
+			check(source.Close())
+			r.config.MoveTo, r.config.Quota = "new.test:2", 50_000
+			if refusal == message.ErrLost {
+				r.restore()
+			} else {
+				r.restart()
+			}
+			queued := make(chan struct{})
+			source = r.resumeVia(stored(source), func(ctx context.Context) (net.Conn, error) {
+				<-queued
+				return r.dial(ctx)
+			})
+			delivery := must(source.Send(r.ctx, []byte("two"))) // it travels with the hello, so no welcome comes first
+			close(queued)
+			r.wantError(delivery.Wait(r.ctx), refusal)
+			if state := stored(source); state.Inbox.HostPort != "new.test:2" || state.Former != "inbox.test:1" {
+				t.Errorf("the source knows %s and %q", state.Inbox.HostPort, state.Former)
+			}
+		})
+	}
+}

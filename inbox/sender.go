@@ -133,7 +133,7 @@ func (s *session) refuse(refusal message.Refusal, additions message.Additions) {
 	s.end()
 	s.in.noteRefusal(refusal.Code)
 	s.out.cut = refusal.Code == message.ErrBanned || refusal.Code == message.ErrMoved // the next hello gets an answer
-	s.out.refusal = &message.Frame{Kind: message.KindRefusal, Fields: refusal, Payload: additions}
+	s.out.refusal = &message.Frame{Kind: message.KindRefusal, Fields: refusal, Payload: additions.With(message.TagMoveTo, s.in.moveTo)}
 	s.startSender()
 }
 

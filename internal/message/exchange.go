@@ -184,6 +184,10 @@ func (c *connection) onRefusal(body []byte) error {
 	if err != nil {
 		return err
 	}
+	// A refusal may be all that the stream hears before the old place goes. It does not show that the new one works.
+	if to := moveTo(additions); !c.welcomed && to != "" && to != s.state.Inbox.HostPort {
+		c.followAddress(to)
+	}
 	var cause error = refusal.Code
 	switch refusal.Code {
 	case ErrLost:

@@ -61,7 +61,7 @@ const (
 	tagSecret    = 2 // in the hello of a stream that an earlier version began: its secret and expiry
 	// TagFile is a progress's Position of the last finished attachment. A finished upload's welcome names the one that it answers.
 	TagFile = 3
-	// TagMoveTo is a welcome's HOST:PORT that is to be the inbox's address from now on.
+	// TagMoveTo is a welcome's or a refusal's HOST:PORT that is to be the inbox's address from now on.
 	TagMoveTo = 4
 	// TagPlaces holds the HOST:PORT of some of the inbox's processes, with spaces between. A welcome or a pong
 	// names spares, ErrMoved the one to go to, and a prekey the one that holds it.

@@ -134,14 +134,27 @@ func (c *connection) followKey() {
 
 // follow is called with the lock held, at a connection's first welcome. It takes the inbox's places from there.
 func (c *connection) follow(additions Additions) {
+	c.stream.places = places{current: c.place.hostPort, works: true, spares: hostPorts(additions.Get(TagPlaces))}
+	c.followAddress(moveTo(additions))
+}
+
+// moveTo returns the new address that a frame names, or "".
+func moveTo(additions Additions) string {
+	if named := hostPorts(additions.Get(TagMoveTo)); len(named) > 0 {
+		return named[0]
+	}
+	return ""
+}
+
+// followAddress is called with the lock held. It keeps the address that has answered, to fall back on if the inbox is moving to another.
+func (c *connection) followAddress(to string) {
 	state, reached := &c.stream.state, c.place.hostPort
 	hostPort, former := state.Inbox.HostPort, state.Former
-	c.stream.places = places{current: reached, works: true, spares: hostPorts(additions.Get(TagPlaces))}
 	if reached == state.Inbox.HostPort || reached == state.Former {
 		state.Inbox.HostPort, state.Former = reached, ""
 	}
-	if moveTo := hostPorts(additions.Get(TagMoveTo)); len(moveTo) > 0 && moveTo[0] != state.Inbox.HostPort {
-		state.Inbox.HostPort, state.Former = moveTo[0], state.Inbox.HostPort
+	if to != "" && to != state.Inbox.HostPort {
+		state.Inbox.HostPort, state.Former = to, state.Inbox.HostPort
 	}
 	if hostPort != state.Inbox.HostPort || former != state.Former {
 		state.moves++

@@ -95,7 +95,7 @@ func (s *Stream) noteFailure(err error, denied bool) {
 	defer s.mu.Unlock()
 	s.trouble = err
 	s.announce()
-	neverReached := s.welcome == nil && s.state.Saved.Number == 0
+	neverReached := s.welcome == nil && s.state.Saved.Number == 0 && s.state.Former == ""
 	if errors.Is(err, ErrProtocol) || errors.Is(err, ErrTooLarge) || neverReached && denied {
 		s.end(err, nil)
 	}
