@@ -76,7 +76,7 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversati
 		}
 	}
 
-	s := source{client, file, &patience{timeout: c.Timeout}}
+	s := newSource(client, file, c.Timeout)
 	defer s.reportTrouble(ctx)()
 	sending, err := file.Begin(ctx, text, attachmentsOf(files))
 	if err == nil {

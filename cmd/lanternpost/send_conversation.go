@@ -90,6 +90,12 @@ type source struct {
 	patience *patience
 }
 
+func newSource(client *lanternpost.Client, file *conversation.File, timeout time.Duration) source {
+	s := source{client, file, &patience{timeout: timeout}}
+	file.AwaitTurn = s.takeTurn
+	return s
+}
+
 var errBusyConversation = errors.New("another command is still using this conversation")
 
 // takeTurn waits for other commands to finish a job, and says so if that takes long. Their progress counts as its own.

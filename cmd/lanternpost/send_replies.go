@@ -36,7 +36,7 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer func() { _ = stop() }() // nothing was sent
-	s := source{client, file, &patience{timeout: c.Timeout}}
+	s := newSource(client, file, c.Timeout)
 	defer s.reportTrouble(ctx)()
 	return s.advise(ctx, s.showReplies(ctx, c.All, c.Wait, c.Into), "Run the same command again to carry on")
 }

@@ -37,16 +37,23 @@ func (s *Sending) End() error {
 
 // Finish follows End, and the command must then exit at once. Not even a power cut lets a later
 // command pass for a repeat of this one. If this one is killed in Finish, every later one is told that it MayDouble.
+// If it fails, the note stays, since whoever sees the command fail may run it again.
 func (s *Sending) Finish() error {
 	err := s.note().Blank()
-	s.Close()
-	return errors.Join(err, s.note().Remove())
+	if s.Close(); err != nil {
+		return err
+	}
+	return s.note().Remove()
 }
 
 // withDead makes a change that is given the IDs of the records whose commands have died. Their notes
 // are back in the file by then, and those of earlier rounds are closed.
 func (f *File) withDead(ctx context.Context, change func(c *Conversation, dead []string) error) error {
-	done, err := f.TakeTurn(ctx, "records")
+	await := f.AwaitTurn
+	if await == nil {
+		await = f.TakeTurn
+	}
+	done, err := await(ctx, "records")
 	if err != nil {
 		return err
 	}

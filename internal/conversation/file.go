@@ -22,6 +22,8 @@ var ErrNotConversation = errors.New("if it is a conversation all the same, delet
 type File struct {
 	// Conversation is what the file held when this command last read or changed it.
 	Conversation
+	// AwaitTurn, if set, stands in for TakeTurn where the File itself needs a turn, so that its command can limit the wait.
+	AwaitTurn func(ctx context.Context, job string) (done func(), err error)
 
 	path string
 	key  *Key // nil unless the file is locked

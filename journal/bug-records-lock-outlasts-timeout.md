@@ -1,0 +1,16 @@
+# A suspended command held up others past their timeout
+
+Status: fixed
+
+**Found by** a model, a tester, by reading the code. It was shown by a test, and not on the programs.
+
+**How it showed.** If a command was suspended while it looked through the records of unfinished sends, every other `send` of the conversation waited without end, whatever its `--timeout`. So did a `replies` that had a reply to show beside an unfinished send.
+
+**Cause.** `File.withDead` waited for its turn with no limit.
+
+**Fix.** It waits as for the command's other turns: it says so after two seconds, and gives up after `--timeout`.
+A limit on the whole of `Begin` would have been wrong, since that may rightly wait four seconds for a reply to be shown.
+
+**Test.** `TestACommandGivesUpOnOneThatIsSuspendedAmongTheRecords`.
+
+**What remains.** A command that is suspended in the middle of writing the file holds others up for a minute at each write, even if their timeout is shorter.
