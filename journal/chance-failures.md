@@ -69,13 +69,14 @@ No failure showed lost data or a wrong answer.
 | `TestAFoundingWaitsIfItsWitnessesAreTooFew` | All relays published at once, and drills begin when the witnesses are reached. With five others still missing, the witnesses are enough: the survey then founded the network on all of 2,000 seeds, and on none with every relay. | The others are reached first. |
 | `TestVolunteers/cap_and_quota` | It read the status between the relay's stop and the next plan, which adds the last 2 kB. And 2% of its quota was 0.16 s of traffic, which a pause used up in 2 runs of 48. | It waits for the next step. The quota is 6 MB, of which 5 are spent at the start, so the same 2% is a second. |
 | `TestRelaysComeChangeAndGo` | The newcomer was not listed in a minute. With epochs of 1 s, a drill is left out if agreement takes over 1.75 s. That cause comes from reading the code. | Epochs last 4 s, which allows 4.75 s. Drills are as far apart as before. |
-| `TestAFullStoreGetsItsSpaceBack` | Five rounds of filling and rewriting the store shared one minute. | Each round must add something within a minute, up to the same 630 MiB. |
 | `TestTheTestnetsPageSaysWhyInABrowser` | Its founding, which takes under 10 s on an idle machine, took over a minute. | It waits as long as `testnet up` does. |
-| Tests with a standby | PostgreSQL syncs every file after a crash, which took over a minute. | A server has five minutes to start. |
-| `TestSourceIsToldTheTruth/many_files…` | The 64 small files before the one that stalls took over a minute. | The wait for the stall is five minutes. |
+
+A second helper checked these. The quota's 2% is now 120 kB and not 20, so a fixed overshoot of 60 kB would pass, but one of 5% is still caught.
 
 These were not mended.
 
+- Three fault tests passed their minute at such loads: `TestAFullStoreGetsItsSpaceBack` as it filled its store, the tests with a standby while a crashed PostgreSQL synced its files, and `TestSourceIsToldTheTruth/many_files…` in its first 64 uploads.
+  We raised their limits, and the checker rejected that: with stalls put into the product, two of them no longer failed. The old limits are back.
 - A plain dial fails as "the exit relay does not answer" if the whole test process stops for about half a second while it is under way. That is the rule for a silent exit, and any test that dials once is open to it. With pauses of up to 1.5 s, `TestProxy` failed so in about one run of 25.
 - `TestAnIdleStreamsWatcherHearsThatItsInboxIsDown` once saw "the consensus is out of date". With epochs of 2 s, a relay refuses a build that comes 0.75 s after its epoch.
 - At the worst load, `TestNoRelayLearnsBothEnds`, `TestTheProcessKeepsToItsMemory` and many of the authority's tests ran out of time. They were not traced further.

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/lab/testkit"
@@ -68,7 +67,7 @@ func (p *tips) startStalled(args ...string) (kill func()) {
 	kill = p.start(args...)
 	select {
 	case <-p.stalled:
-	case <-time.After(5 * testkit.Patience): // dozens of small files may come first, each with its syncs
+	case <-testkit.Context(p).Done():
 		p.Fatalf("%q moved no file", args)
 	}
 	return kill

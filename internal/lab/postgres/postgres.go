@@ -89,10 +89,10 @@ func (s Server) SQL(statement string) (string, error) {
 	return fault.Run(filepath.Join(s.Bin, "psql"), "-XAt", "-d", URL("postgres", s)+"&connect_timeout=2", "-c", statement)
 }
 
-// Await returns once the server answers, or after five minutes. A server that crashed first syncs a thousand files, one by one.
+// Await returns once the server answers, or after a minute.
 func (s Server) Await() error {
 	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
-		if _, err := s.SQL("select 1"); err == nil || time.Since(start) > 5*time.Minute {
+		if _, err := s.SQL("select 1"); err == nil || time.Since(start) > time.Minute {
 			return err
 		}
 	}

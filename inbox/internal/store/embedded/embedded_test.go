@@ -97,16 +97,13 @@ func TestAFullStoreGetsItsSpaceBack(t *testing.T) {
 	db := testkit.Must(disk.open())
 	defer db.Close()
 	blobs := 0
-	for blobs < 630 { // each round rewrites the store, which takes as long as the machine needs
-		testkit.Eventually(t, "the disk to take 630 MiB", func() bool { // less while compaction lags
-			before := blobs
-			for ; testkit.Must(db.Free()) > 2<<20; blobs++ {
-				testkit.Must(0, change(t, db, blobs, true))
-			}
-			testkit.Must(0, db.Reclaim(t.Context()))
-			return blobs > before
-		})
-	}
+	testkit.Eventually(t, "the disk to take 630 MiB", func() bool { // less while compaction lags
+		for ; testkit.Must(db.Free()) > 2<<20; blobs++ {
+			testkit.Must(0, change(t, db, blobs, true))
+		}
+		testkit.Must(0, db.Reclaim(t.Context()))
+		return blobs >= 630
+	})
 
 	before := disk.written.Load()
 	testkit.Must(0, errors.Join(change(t, db, 0, false), db.Reclaim(t.Context())))
