@@ -5,7 +5,6 @@ package conversation
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"slices"
 
 	"lanternpost/internal/message"
 )
@@ -38,17 +37,15 @@ func (c *Conversation) Answered() bool {
 // has then not been asked for that one, and may have another in its place.
 func (c *Conversation) AdoptInto(reached *message.State, held message.Position) {
 	if held.Number > reached.Saved.Number && reached.Saved == c.State.Saved {
-		c.passOver(reached.Saved)
+		c.passOver()
 		reached.Adopt(held)
 	}
 }
 
-// passOver follows the news that the inbox has a message after this place, for which no command has had a receipt.
-// Unless a record has its text, an interrupted send of version 1 may have left it, and no later send can tell if it repeats that.
-func (c *Conversation) passOver(after message.Position) {
-	isThere := func(p part) bool { return p.isText() && p.Name != anyText && p.After == after }
-	recorded := slices.ContainsFunc(c.sends, func(r record) bool { return slices.ContainsFunc(r.Parts, isThere) })
-	if beganInVersion1 := c.State.Expiry != 0; beganInVersion1 && !recorded {
+// passOver follows the news that the inbox has a message for which no command has had a receipt. An interrupted send of
+// version 1 may have left it, and no later send can tell if it repeats that. A text that is recorded in its place may never have arrived.
+func (c *Conversation) passOver() {
+	if beganInVersion1 := c.State.Expiry != 0; beganInVersion1 {
 		c.unrepeatable = true
 	}
 }

@@ -58,10 +58,10 @@ func TestASendIsToldOfADoubleOnceATextOfVersion1IsPassedOver(t *testing.T) {
 		between func(*File)
 		told    bool
 	}{
-		"by replies":             {replies, true},
-		"by another text":        {func(file *File) { send(file, message.ErrForked, nil) }, true},
-		"there was none":         {func(file *File) { send(file, nil) }, false},
-		"it is a recorded one's": {func(file *File) { send(file, context.Canceled); replies(file) }, false},
+		"by replies":          {replies, true},
+		"by another text":     {func(file *File) { send(file, message.ErrForked, nil) }, true},
+		"there was none":      {func(file *File) { send(file, nil) }, false},
+		"after a failed send": {func(file *File) { send(file, context.Canceled); replies(file) }, true},
 	} {
 		for _, version1 := range []bool{true, false} {
 			state := newState()

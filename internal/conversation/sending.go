@@ -152,7 +152,7 @@ func (s *Sending) SendText(deliver func(Attempt) error) error {
 		case attempt.Again && errors.Is(err, message.ErrForgotten):
 			return errors.Join(message.ErrForgotten, s.file.Update(drop))
 		case errors.Is(err, message.ErrForked): // another text has the place, so this one was never saved
-			if err := s.file.Update(func(c *Conversation) { drop(c); c.passOver(attempt.From.Saved) }); err != nil {
+			if err := s.file.Update(func(c *Conversation) { drop(c); c.passOver() }); err != nil {
 				return err
 			}
 		case !attempt.Again && errors.Is(err, message.ErrRefused):
