@@ -16,3 +16,29 @@ func TestKnownBugManyResentFilesHideALostOne(t *testing.T) {
 	}
 	checkResentFiles(t, "draft"+resent, "minutes"+resent, false, message.LossError{EarlierFiles: true})
 }
+
+// A state of the third release has no fingerprint but that of its last file.
+func TestKnownBugHeldFilesOfAnOldStateAreCalledLost(t *testing.T) {
+	r := newRestorable(t)
+	source := r.source()
+	attach := func(names ...string) {
+		for _, name := range names {
+			check(source.Attach(r.ctx, file(name, []byte(name), name)))
+		}
+		check(source.Close())
+	}
+	attach("one", "two")
+	state, old := stored(source), r.newState()
+	old.Secret, old.Marks = state.Secret, state.Marks
+	monday := r.snapshot()
+	source = r.resume(old)
+	attach("draft", "photo")
+	tuesday := r.snapshot()
+	monday()
+	source, _ = r.comeBack(stored(source))
+	attach("photo", "draft")
+	tuesday()
+	if _, loss := r.comeBack(stored(source)); loss != (message.LossError{}) {
+		t.Errorf("the inbox has every file, and the source was told %+v", loss)
+	}
+}

@@ -67,6 +67,36 @@ func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
 	}
 }
 
+// A store that has every file, and the last in its place, refuses nothing. So only the retry shows that it has another order.
+func TestARetryInAnotherFilesPlaceHidesNoLossOfThatOne(t *testing.T) {
+	r := newRestorable(t)
+	source := r.source()
+	check(r.send(source, "hello"))
+	attach := func(names string) {
+		for name := range strings.FieldsSeq(names) {
+			check(source.Attach(r.ctx, file(name, []byte(name), name)))
+		}
+	}
+	restore := func(backup func()) (loss message.LossError) {
+		check(source.Close())
+		backup()
+		source, loss = r.comeBack(stored(source))
+		return loss
+	}
+	empty := r.snapshot()
+	var backups []func()
+	for _, names := range []string{"cover minutes last", "cover photo last", "photo cover last"} {
+		restore(empty)
+		attach(names)
+		backups = append(backups, r.snapshot())
+	}
+	restore(backups[1])
+	attach("cover")
+	if loss := restore(backups[0]); loss != (message.LossError{EarlierFiles: true}) {
+		t.Errorf("the photo is gone, and the source was told %+v", loss)
+	}
+}
+
 // checkResentFiles saves two lists of files from the same backup on, and then restores the store that has the first.
 func checkResentFiles(t *testing.T, theirs, own string, stateGoesBack bool, want message.LossError) {
 	r := newRestorable(t)

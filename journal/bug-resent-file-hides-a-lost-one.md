@@ -36,3 +36,9 @@ A file that was confirmed before this fix, or by an earlier inbox, has no seal, 
 A second ring would also take the largest state past 4 kB. A new ID for a file that is sent again would have a service act twice on it after any restore.
 
 By reading, the tester also saw that every hello would be refused if an earlier release had dropped the record of a stream's last file. The last file now always counts as held (`TestTheLastFileIsHeldEvenWithoutItsRecord`).
+
+**Found by the tester of the second fix,** a model. A restored store had all of a source's files in another order, and the last in its place, so it refused nothing. A retry was then answered with another file's place, and erased that file's fingerprint, whose later loss went untold.
+The two fingerprints now change places (`TestARetryInAnotherFilesPlaceHidesNoLossOfThatOne`). If the source has no fingerprint of the file that it retries, the other's is still erased.
+
+**Left open from the same tester.** A state from fde07fa has no fingerprint of its earlier files. If a restore then brings later files back in another order, the source gets `EarlierFiles` although the inbox has them all (`TestKnownBugHeldFilesOfAnOldStateAreCalledLost`).
+The oldest file with a fingerprint could vouch for those before it. But that one may itself have been sent again under its key, after other files. The two histories look alike, so the false alarm would become an untold loss.

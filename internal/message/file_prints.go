@@ -25,6 +25,21 @@ func (p *Prints) setFile(file Position, seal Seal) {
 	}
 }
 
+// swapInto is for a file that a store holds in the place of another. That one takes the place which the file had, so it is not forgotten.
+func (p *Prints) swapInto(file Position) {
+	other := p.at(file.Number)
+	if other == (fingerprint{}) || file.Number == p.Last || p.hasFile(file) {
+		return
+	}
+	for number := p.Last - 1; p.covers(number); number-- { // the store has the last in its place
+		if p.hasFile(Position{Number: number, Hash: file.Hash}) {
+			p.set(file.Number, p.at(number))
+			p.set(number, other)
+			return
+		}
+	}
+}
+
 // endFiles is End, but leaves the seal that the file has.
 func (p *Prints) endFiles(file Position) {
 	own := p.at(file.Number)

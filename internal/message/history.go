@@ -179,6 +179,7 @@ func (s *State) fileSaved(file Position) {
 	s.disorder.widen(disorder{file.Number, s.File.Number})
 	s.File = furthest(s.File, file)
 	s.files.endFiles(s.File)
+	s.files.swapInto(file)
 	s.files.setFile(file, Seal{})
 	starts := s.freshStarts.items()
 	if len(starts) == 0 {
