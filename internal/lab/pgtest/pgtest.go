@@ -116,6 +116,17 @@ func (s *Server) Destroy() {
 	s.check(os.RemoveAll(s.self.Host))
 }
 
+// Snapshot copies the disk of a stopped server. It returns a function that puts the copy in the disk's place, while the server is stopped.
+func (s *Server) Snapshot() (putBack func()) {
+	snapshot := s.self.Data + ".snapshot"
+	_, err := fault.Run("cp", "-a", s.self.Data, snapshot)
+	s.check(err)
+	return func() {
+		s.check(os.RemoveAll(s.self.Data))
+		s.check(os.Rename(snapshot, s.self.Data))
+	}
+}
+
 // Promote makes a standby the primary.
 func (s *Server) Promote() { s.check(s.self.Promote()) }
 

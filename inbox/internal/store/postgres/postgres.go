@@ -67,6 +67,7 @@ var sessionSettings = map[string]string{
 type DB struct {
 	keys     *keyring
 	finder   *finder
+	lineage  lineage
 	pool     *pgxpool.Pool
 	failures atomic.Uint64
 	newsLost atomic.Bool  // a commit may have taken effect, and told nobody, so the next in any lane must
@@ -113,6 +114,13 @@ func New(url string, key [32]byte) (*DB, error) {
 		_, err := d.finder.pin(ctx, config)
 		return err
 	}
+	d.lineage.finder = d.finder
+	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		_, err := d.admit(ctx, conn, false)
+		return err
+	}
 	for i := range d.writers {
 		d.writers[i].DB = d
 	}
@@ -121,22 +129,33 @@ func New(url string, key [32]byte) (*DB, error) {
 }
 
 // connectWriter refuses a server on which no commit could count, before anything is written.
-func (d *DB) connectWriter(ctx context.Context) (*pgx.Conn, error) {
+func (d *DB) connectWriter(ctx context.Context) (_ *pgx.Conn, to run, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 4*d.finder.config.ConnectTimeout) // a search takes up to two
 	defer cancel()
 	conn, err := d.finder.connect(ctx, func(config *pgx.ConnConfig) { config.RuntimeParams["lock_timeout"] = turnPatience })
 	if err != nil {
-		return nil, err
+		return nil, to, err
 	}
 	var now settings
 	if err = now.scan(conn.QueryRow(ctx, checkSettings)); err == nil {
 		err = now.refusal(d.alone)
 	}
+	if err == nil {
+		to, err = d.admit(ctx, conn, true)
+	}
 	if err != nil {
 		conn.Close(ctx)
-		return nil, err
+		return nil, to, err
 	}
-	return conn, nil
+	return conn, to, nil
+}
+
+// admit vets a new connection. Where no standby is required, older files are a restore like any other.
+func (d *DB) admit(ctx context.Context, conn *pgx.Conn, writes bool) (run, error) {
+	if d.alone {
+		return run{}, nil
+	}
+	return d.lineage.admit(ctx, conn, writes)
 }
 
 // dropIdle gives up every connection that is not in use. A machine that vanishes

@@ -48,7 +48,7 @@ func (d *DB) RenewKey(ctx context.Context, age time.Duration) error {
 
 // asRenewer does some work and erases old statistics, unless another process is at either. It leaves to a later call what a backup is in the way of.
 func (d *DB) asRenewer(ctx context.Context, work func(*pgx.Conn) error) error {
-	conn, err := d.connectWriter(ctx)
+	conn, _, err := d.connectWriter(ctx)
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (d *DB) Prepare(ctx context.Context) error {
 
 // onNewWriter does a step of opening, for as long as the server stays the primary.
 func (d *DB) onNewWriter(ctx context.Context, step func(*pgx.Conn) error) error {
-	conn, err := d.connectWriter(ctx)
+	conn, _, err := d.connectWriter(ctx)
 	if err == nil {
 		defer conn.Close(ctx)
 		defer d.finder.watch(ctx)()

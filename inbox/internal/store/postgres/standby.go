@@ -90,9 +90,11 @@ func (w *writer) seeWaiting(ctx context.Context) error {
 	return nil
 }
 
-// queueWait adds a transaction that waits until all before it is on the disks.
-func queueWait(batch *pgx.Batch) {
+// queueWait adds a transaction that waits until all before it is on the disks. Its ID is known once the batch has run.
+func queueWait(batch *pgx.Batch) (id *int64) {
+	id = new(int64)
 	batch.Queue(beginAfresh)
-	batch.Queue(awaitDisks)
+	batch.Queue(awaitDisks).QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, id) })
 	batch.Queue("commit")
+	return id
 }

@@ -47,14 +47,14 @@ const (
 	// an empty record in the server's log, whose commit waits until all before it is on both disks.
 	// That covers what the transaction has read too, which may have been visible and not yet durable.
 	awaitDisks = "select set_config('synchronous_commit', 'on', true), " +
-		"set_config('" + awaited + "', pg_logical_emit_message(true, '" + channel + "', '')::text, false)"
+		"set_config('" + awaited + "', pg_logical_emit_message(true, '" + channel + "', '')::text, false), pg_current_xact_id()::text::bigint"
 	// awaited is a setting of the session, which holds that record's place in the log.
 	awaited = "lanternpost.awaited"
 
 	// checkSettings is asked after a commit, since the settings that count are those in force
 	// while it waited for the disks.
 	checkSettings = `select current_setting('fsync')::bool, current_setting('synchronous_standby_names') <> '',
-		exists (select from pg_stat_get_wal_senders()), pg_conf_load_time(),
+		` + listClients + `, ` + clientAhead + `, pg_conf_load_time(),
 		case when current_setting('synchronous_standby_names') like '%*%' then (` + askHolder + `) else '` + heldByStandby + `' end`
 
 	// News follows the commit, in a transaction of its own, because those that notify commit one at a
@@ -104,6 +104,7 @@ type writer struct {
 	*DB
 	mu      sync.Mutex
 	conn    *pgx.Conn
+	run     run           // to which it leads
 	proven  bool          // this connection has committed
 	heeded  time.Time     // the settings under which it has been seen to wait for a standby
 	missing time.Time     // since when the table is gone
@@ -159,7 +160,7 @@ func (w *writer) drop() {
 func (w *writer) begin(ctx context.Context, turn kv.Turn, expect [][]byte) (tx kv.Tx, table tableState, err error) {
 	if w.conn == nil {
 		w.born = w.failures.Load()
-		if w.conn, err = w.connectWriter(ctx); err != nil {
+		if w.conn, w.run, err = w.connectWriter(ctx); err != nil {
 			return tx, table, err
 		}
 	}
@@ -250,7 +251,7 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		if !written {
 			batch.Queue("commit").Exec(func(pgconn.CommandTag) error { written = true; return nil })
 		}
-		queueWait(&batch)
+		wait := queueWait(&batch)
 		var now settings
 		batch.Queue(checkSettings).QueryRow(now.scan)
 		makesUp := w.newsLost.Swap(false)
@@ -276,31 +277,43 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 			return fmt.Errorf("the commit may not be durable: %s", notes[lastWarning])
 		case now.refusal(w.alone) != nil:
 			return now.refusal(w.alone)
-		case !now.standbyConnected && !w.alone:
+		case now.outrun && !w.alone:
+			return w.lineage.refuse(w.run, errAheadOfIt)
+		case len(now.clients) == 0 && !w.alone:
 			return errStandbyGone
+		case !w.alone && !w.lineage.recall().covers(w.run, now.clients):
+			if _, err := w.admit(ctx, w.conn, true); err != nil {
+				return err
+			}
 		case !w.alone && !now.loaded.Equal(w.heeded):
 			if err := w.seeWaiting(ctx); err != nil {
 				return err
 			}
 			w.heeded = now.loaded
 		case now.loaded.Equal(loaded):
-			return w.awaitStandby(ctx, now.holder)
+			if err := w.awaitStandby(ctx, now.holder); err != nil {
+				return err
+			}
+			return w.lineage.confirm(w.run, *wait)
 		}
 		// The wait proves nothing. Settings that are new to this session may have been different for a
-		// moment, which ends every wait with success. Another commit waits for this one too.
+		// moment, which ends every wait with success. Or a client that is new to this process has ended it.
+		// Another commit waits for this one too.
 		changes, loaded = kv.Changes{}, now.loaded
 	}
 }
 
 // settings are what makes a server's commits durable.
 type settings struct {
-	fsync, standbyNamed, standbyConnected bool
-	loaded                                time.Time
-	holder                                string // see askHolder
+	fsync, standbyNamed bool
+	clients             []int32 // of the log
+	outrun              bool    // see clientAhead
+	loaded              time.Time
+	holder              string // see askHolder
 }
 
 func (s *settings) scan(row pgx.Row) error {
-	return row.Scan(&s.fsync, &s.standbyNamed, &s.standbyConnected, &s.loaded, &s.holder)
+	return row.Scan(&s.fsync, &s.standbyNamed, &s.clients, &s.outrun, &s.loaded, &s.holder)
 }
 
 // refusal returns what the operator has to change, if anything.
