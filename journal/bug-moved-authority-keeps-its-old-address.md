@@ -18,4 +18,10 @@ A public address never gives way to a private one, since the command may run bes
 
 **Cost.** Nothing where the addresses agree. Otherwise it is one request each time, and a wait of up to 6 s while the authority is silent.
 
-**Limits.** A host name counts as public. If the signed one works only where the command runs, and the file's fails there, the renewed file has the signed one. Relays of earlier releases need the renewed file, and so do all relays if an authority has moved from a public address to a private one in these ways.
+**What a tester of the fix found.** Both showed on real processes, and each has a row in the first test that failed before its mend.
+
+- A file that had once been renewed with the dead address was never mended. Its epoch is then past the last handover, so the reader's roster was the file's own, and nothing differed. The signed address now comes from the document.
+- The fix brought a bug. An authority was signed at 100.64.0.7, and the file had its public address, which did not work from inside. A renewal there handed out the inside one, since only RFC 1918 and loopback counted as private.
+  The test for a public address is now the one that exits use, and a host name is looked up for it.
+
+**Limits.** If the signed address is public but works only where the command runs, and the file's fails there, the renewed file has the signed one. Relays of earlier releases need the renewed file, and so do all relays if an authority has moved from a public address to a private one in these ways.

@@ -13,8 +13,8 @@ import (
 
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/fetch"
+	"lanternpost/internal/directory/network"
 	"lanternpost/internal/message"
-	"lanternpost/internal/relay"
 )
 
 var errPrivateDestination = errors.New("the destination is at a private address")
@@ -67,15 +67,15 @@ func (r Rules) checkHosts() error {
 
 // destinationDialer keeps whoever controls a destination's name from pointing this machine at its own network.
 func (r Rules) destinationDialer(dial fetch.Dial) fetch.Dial {
-	return func(ctx context.Context, network, destination string) (conn net.Conn, err error) {
+	return func(ctx context.Context, protocol, destination string) (conn net.Conn, err error) {
 		host, port, _ := net.SplitHostPort(destination)
 		addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 		for _, addr := range addrs {
-			if !r.PrivateNetwork && !relay.Public(addr) {
+			if !r.PrivateNetwork && !network.Public(addr) {
 				err = errPrivateDestination
 				continue
 			}
-			conn, err = dial(ctx, network, net.JoinHostPort(addr.Unmap().String(), port))
+			conn, err = dial(ctx, protocol, net.JoinHostPort(addr.Unmap().String(), port))
 			if err == nil {
 				break
 			}

@@ -10,7 +10,7 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
-	"lanternpost/internal/relay"
+	"lanternpost/internal/directory/network"
 )
 
 // MaxWitnesses is how many a charter may name, so that a vote has room for them.
@@ -26,7 +26,7 @@ func (r Rules) LacksWitnesses() bool { return len(r.Witnesses) == 0 && !r.Privat
 // admit returns why this authority will not vouch for a relay, or nil. Without witnesses
 // nothing bounds a cheat, so only the hosts of the operators' own network may join.
 func (c Charter) admit(d directory.Descriptor) error {
-	if len(c.Witnesses) == 0 && c.PrivateNetwork && relay.Public(d.Addr.Addr()) {
+	if len(c.Witnesses) == 0 && c.PrivateNetwork && network.Public(d.Addr.Addr()) {
 		return errors.New("this private network lists no public addresses until its authorities name witnesses")
 	}
 	return c.terms().Admit(d)
@@ -47,7 +47,7 @@ func (r Rules) checkWitnesses(state *ledger.State) error {
 		inForce += capacity * uint64(count(slices.Contains(state.Terms.Witnesses, line.ID)))
 	}
 	if len(r.Witnesses) == 0 { // which suits only a network that no stranger can join
-		if r.PrivateNetwork && !slices.ContainsFunc(doc.Relays, func(line consensus.Relay) bool { return relay.Public(line.Addr.Addr()) }) {
+		if r.PrivateNetwork && !slices.ContainsFunc(doc.Relays, func(line consensus.Relay) bool { return network.Public(line.Addr.Addr()) }) {
 			return nil
 		}
 	} else if 2*named >= all || len(state.Terms.Witnesses) > 0 && named >= inForce {

@@ -3,6 +3,8 @@ package directory
 import (
 	"context"
 	"crypto/rand"
+	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -18,21 +20,31 @@ const addressPatience = 3 * time.Second
 // they differ and no move is on record. The file may know a better way, or be from before a move that came ahead of
 // the founding, or while the authority was no member. So an address that fails gives way to one that works.
 func (t *Tracker) CheckAddresses(ctx context.Context) {
-	known, given := t.roster.Load(), t.signers(nil)
+	newest := t.view.Load().newest().document()
+	if newest == nil {
+		return
+	}
+	// A file that was renewed after the last handover overrules it in the roster, so ask the document.
+	signed, known, given := newest.Roster(consensus.Roster{}), t.roster.Load(), t.signers(nil)
 	next := roster{known.Roster, slices.Clone(known.authorities)}
 	var checking sync.WaitGroup
 	for i, member := range known.Members {
-		used, other := &next.authorities[i], member.Authority
+		used, other := &next.authorities[i], signed.Lookup(member.ID).Authority
 		filed := addressBy(given, member)
-		// A private address may work from here alone, and a renewed file would hand it to everyone.
-		if filed == member.Address || member.Address == "" || network.IsPrivate(member.Address) && !network.IsPrivate(filed) {
+		if other.Address == filed || other.Address == "" {
 			continue
 		}
 		if *used == other {
 			other.Address = filed
 		}
 		checking.Go(func() {
-			if !t.answers(ctx, *used) && t.answers(ctx, other) {
+			if t.answers(ctx, *used) || !t.answers(ctx, other) {
+				return
+			}
+			// An inside address may work from here alone, and a renewed file would hand it to everyone.
+			inside, err := isInside(ctx, other.Address)
+			filedInside, _ := isInside(ctx, filed) // a name that is gone may have been public
+			if other.Address == filed || filedInside || err == nil && !inside {
 				*used = other
 			}
 		})
@@ -50,4 +62,11 @@ func (t *Tracker) answers(ctx context.Context, authority consensus.Authority) bo
 	challenge := challengeFor([]nonce{own})
 	signed := t.askTime(ctx, authority, challenge)
 	return signed != nil && signed.answers(challenge)
+}
+
+// isInside reports whether the host of a host:port has an address that is not on the public Internet.
+func isInside(ctx context.Context, address string) (bool, error) {
+	host, _, _ := net.SplitHostPort(address)
+	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	return slices.ContainsFunc(found, func(addr netip.Addr) bool { return !network.Public(addr) }), err
 }

@@ -16,25 +16,31 @@ import (
 // The roster records no move of the first authority, and its address is not the network file's.
 func TestAFilesAddressGivesWayOnlyToASignedOneThatWorks(t *testing.T) {
 	t.Parallel()
-	const filed = "authority:1"
+	const filed, moved = "198.20.0.1:1", "198.20.0.2:1"
 	for name, c := range map[string]struct {
 		signed, want string
 		at           []string
-		taken        bool // another authority has the file's address
+		taken        bool   // another authority has the file's address
+		epoch        uint64 // of the file
 	}{
-		"it has moved":                      {signed: "new:1", at: []string{"new:1"}, want: "new:1"},
-		"another has its old address":       {signed: "new:1", at: []string{"new:1"}, taken: true, want: "new:1"},
-		"both work":                         {signed: "new:1", at: []string{"new:1", filed}, want: filed},
-		"it is down":                        {signed: "new:1", want: filed},
-		"only a private address reaches it": {signed: "10.0.0.1:1", at: []string{"10.0.0.1:1"}, want: filed},
+		"it has moved":                           {signed: moved, at: []string{moved}, want: moved},
+		"another has its old address":            {signed: moved, at: []string{moved}, taken: true, want: moved},
+		"both work":                              {signed: moved, at: []string{moved, filed}, want: filed},
+		"it is down":                             {signed: moved, want: filed},
+		"only a private address reaches it":      {signed: "10.0.0.1:1", at: []string{"10.0.0.1:1"}, want: filed},
+		"only a carrier's address reaches it":    {signed: "100.64.0.7:1", at: []string{"100.64.0.7:1"}, want: filed},
+		"only a name of the inside reaches it":   {signed: "localhost:1", at: []string{"localhost:1"}, want: filed},
+		"the file was renewed with the dead one": {signed: moved, at: []string{moved}, epoch: 2, want: moved},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDynasty(1)
-			roster := consensus.RosterOf(2, d.authorities(1))
+			want := d.authorities(1)
+			want[0].Address = filed
+			roster := consensus.RosterOf(2, want)
 			roster.Members[0].Address = c.signed
 			doc := document(d.docs[1], end(d.docs[1]))
 			doc.Handovers = []consensus.Handover{{Roster: roster}}
-			tracker := testkit.Must(NewTracker(TrackerConfig{Authorities: d.authorities(1), Clock: func() time.Time { return doc.Start }}))
+			tracker := testkit.Must(NewTracker(TrackerConfig{Authorities: slices.Clone(want), Epoch: c.epoch, Clock: func() time.Time { return doc.Start }}))
 			testkit.Must(0, tracker.apply([]item{d.item(d.docs[1], 1), d.item(doc, 1)}, fetched))
 			hosts := map[string]*keys.Identity{}
 			for _, address := range c.at {
@@ -44,7 +50,6 @@ func TestAFilesAddressGivesWayOnlyToASignedOneThatWorks(t *testing.T) {
 				hosts[filed] = d.identities[1]
 			}
 			tracker.client = &http.Client{Transport: authoritiesAt{tracker, hosts}}
-			want := d.authorities(1)
 			check := func(address string) {
 				t.Helper()
 				want[0].Address = address

@@ -8,37 +8,14 @@ import (
 	"syscall"
 
 	"lanternpost/internal/base/reason"
+	"lanternpost/internal/directory/network"
 )
-
-// special are the ranges that are not the public Internet, beside those that netip knows.
-var special = []netip.Prefix{
-	netip.MustParsePrefix("0.0.0.0/8"),
-	netip.MustParsePrefix("100.64.0.0/10"),
-	netip.MustParsePrefix("192.0.0.0/24"),
-	netip.MustParsePrefix("198.18.0.0/15"),
-	netip.MustParsePrefix("240.0.0.0/4"),
-	netip.MustParsePrefix("::/96"),
-	netip.MustParsePrefix("64:ff9b::/32"), // these three embed IPv4 addresses
-	netip.MustParsePrefix("2001::/32"),
-	netip.MustParsePrefix("2002::/16"),
-	netip.MustParsePrefix("fec0::/10"),
-}
-
-// Public reports whether addr is on the public Internet.
-func Public(addr netip.Addr) bool {
-	addr = addr.Unmap().WithZone("")
-	return addr.IsGlobalUnicast() && !addr.IsPrivate() && !within(special, addr)
-}
-
-func within(prefixes []netip.Prefix, addr netip.Addr) bool {
-	return slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Contains(addr) })
-}
 
 // MayConnect reports whether an exit may connect to addr: if the operator allows it,
 // or if it is public and none of the exit's own, which lie behind its firewall.
 func MayConnect(addr netip.Addr, own []netip.Addr, allowed []netip.Prefix) bool {
 	addr = addr.Unmap().WithZone("")
-	return within(allowed, addr) || Public(addr) && !slices.Contains(own, addr)
+	return network.Within(allowed, addr) || network.Public(addr) && !slices.Contains(own, addr)
 }
 
 // OwnAddresses returns this machine's addresses, and those that a relay publishes, which may be its router's.
@@ -82,7 +59,7 @@ func (r *Relay) checkAddress(destination string) func(_, address string, _ sysca
 			if self := r.config.Directory.Lookup(r.responder.ID); self != nil {
 				own = []netip.Addr{self.Addr.Addr().Unmap(), self.Addr6.Addr()}
 			}
-			if addr := to.Addr().Unmap().WithZone(""); Public(addr) && isLocal(netip.AddrPortFrom(addr, to.Port()), routedHere) {
+			if addr := to.Addr().Unmap().WithZone(""); network.Public(addr) && isLocal(netip.AddrPortFrom(addr, to.Port()), routedHere) {
 				own = append(own, addr)
 			}
 		}

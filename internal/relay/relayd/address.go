@@ -67,7 +67,7 @@ func sourceFor(ctx context.Context, address string) (netip.Addr, error) {
 
 // behindNAT reports whether a relay would publish an address that it found, and that is not public.
 func behindNAT(cfg Config, address netip.AddrPort) bool {
-	return cfg.Address == "" && !relay.Public(address.Addr()) && !address.Addr().IsLoopback()
+	return cfg.Address == "" && !network.Public(address.Addr()) && !address.Addr().IsLoopback()
 }
 
 // addressProblems says why others may not reach a relay at the addresses that it would publish.
@@ -77,7 +77,7 @@ func addressProblems(cfg Config, address netip.AddrPort) (problems []string) {
 	case behindNAT(cfg, address):
 		problems = append(problems, "the address is private; behind NAT, set `address` to the router's and forward the port")
 	case address.Addr().IsLoopback():
-	case !relay.Public(address.Addr()):
+	case !network.Public(address.Addr()):
 		problems = append(problems, "`address` is private, which only a private network lists; set it to the router's public address")
 	case bound.Addr().IsLoopback():
 		problems = append(problems, "`listen` is a loopback address, which nothing from outside reaches; set it to \":port\"")

@@ -21,7 +21,6 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/lab/scenario"
-	"lanternpost/internal/relay"
 	"lanternpost/internal/relay/relayd"
 )
 
@@ -120,7 +119,7 @@ func (n *Network) Charter() (authority.Charter, error) {
 	}
 	rules := n.Rules
 	relays := slices.DeleteFunc(slices.Clone(n.Nodes), func(node Node) bool { return node.Kind != scenario.Relay })
-	if slices.ContainsFunc(relays, func(node Node) bool { return relay.Public(node.Addr.Addr()) }) { // only witnesses let those be listed
+	if slices.ContainsFunc(relays, func(node Node) bool { return network.Public(node.Addr.Addr()) }) { // only witnesses let those be listed
 		slices.SortStableFunc(relays, func(a, b Node) int { return cmp.Compare(b.Mbit, a.Mbit) })
 		for _, node := range relays[:min(len(relays), authority.MaxWitnesses)] {
 			rules.Witnesses = append(rules.Witnesses, n.Identity(node).ID())
