@@ -131,6 +131,7 @@ func TestNothingIsWrittenToAnOldDiskWhileTheStandbyIsDown(t *testing.T) {
 	defer db.Close()
 	outcome := make(chan error, 1)
 	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	go func() {
 		outcome <- db.Update(ctx, kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: []kv.Pair{row(3, 0)}}, nil })
 	}()
