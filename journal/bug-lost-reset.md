@@ -42,7 +42,11 @@ The client held those legs for sound, since it judges a leg only against others 
 An aborted circuit now builds a leg anew when that has brought no answer for 30 s, unless its entry is silent or its link crowded. It blames no relay for that, and draws none.
 
 `TestResetsReachAnExitThatWasSilentUnderHundredsOfThem` leaves 68 to 93 of 500 destinations open without the fix. In the tester's script, 11 of 900 were open 70 s after the pause, and with the fix none after 10 s and 29 s, in two runs.
-It costs a handshake for each leg every 30 s, until the reset is answered or the lease ends.
+It costs a handshake for each leg every 20 to 30 s, until the reset is answered or the lease ends.
+
+**A bug that the third fix brought.** Its tester, a model, aborted 128 connections at a dead exit. All their legs went at once after 30 s, and a circuit that then queued without one counted as owing nothing, and so as answered.
+Its lease began again, and the user's next dial went back to the dead exit and failed, in 10 runs of 12. An aborted circuit now owes its reset while it queues, and each draws its patience from 20 to 30 s.
+Without that, `TestHundredsOfUnansweredResetsEndAtTheirLease` left 60 to 81 of 300 circuits after the lease, on three seeds of four.
 
 **What failed.** The tester let such a circuit make test legs, which cleared all within 60 s but shows the user to another entry, and a test through its own entry, which did not help.
 The fix's first form also judged legs that were down, which put off their retry at each review, and no reset arrived at all.

@@ -59,6 +59,7 @@ type Conn struct {
 	carried           atomic.Uint64 // see Carried
 	onDeserted        func()
 	replaced, aborted bool
+	resetPatience     time.Duration // for which an aborted circuit keeps a leg that brings no answer
 
 	queued    place
 	askedLegs int  // as its entry last counted them
@@ -157,6 +158,7 @@ func (c *Conn) abortLocked() {
 	if c.built() && !c.reusable {
 		c.linger()
 		c.dropTest()
+		c.resetPatience = c.client.jitter(2 * joinPatience)
 		if c.Outcome() == nil {
 			c.user.resetting = append(c.user.stillResetting(), c)
 		}

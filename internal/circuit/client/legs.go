@@ -127,9 +127,9 @@ func (c *Conn) failsAt(slot int, now clock.Time) (clock.Time, reason.Code) {
 		return l.since + joinPatience + slack, reason.PathLost
 	case l.state == joined && works && suspectSince != 0:
 		return max(suspectSince, l.since) + legPatience + slack, reason.PathLost
-	case l.state != down && c.aborted && c.monitor.waiting && !c.guard.crowded():
+	case l.state != down && c.resetPatience > 0 && c.monitor.waiting && !c.guard.crowded():
 		// A full relay may have dropped its Join, or the word of its end, and no test leg mends that.
-		return max(l.since, c.monitor.since) + 3*joinPatience, reason.EntryLost
+		return max(l.since, c.monitor.since) + c.resetPatience, reason.EntryLost
 	}
 	return clock.Never, reason.None
 }

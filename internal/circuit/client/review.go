@@ -34,7 +34,7 @@ func (c *Conn) owed(now clock.Time) bool {
 	case c.build == nil: // it was refused, and waits to ask again
 		return false
 	case c.count(joined) == 0:
-		return c.hasLeg() || c.urgent() || c.queued == notQueued
+		return c.hasLeg() || c.urgent() || c.aborted || c.queued == notQueued
 	}
 	// An exit whose destination has paused owes only the answers to questions.
 	return c.Stream.InFlight() > 0 && !c.Stream.Paused() || c.Stream.Awaiting() || c.missingFrames()-c.missingBefore >= heldFrames

@@ -241,3 +241,26 @@ func TestResetsReachAnExitThatWasSilentUnderHundredsOfThem(t *testing.T) {
 		}
 	})
 }
+
+// They queue for their new legs, and one that has none meanwhile has still not been answered.
+func TestHundredsOfUnansweredResetsEndAtTheirLease(t *testing.T) {
+	t.Parallel()
+	Simulate(t, withEntries(1), func(t *testing.T, n *Network) {
+		session, _ := n.newSession()
+		address := n.Host(echoStream)
+		conns := make([]*client.Conn, 300)
+		for i := range conns {
+			conns[i] = dial(t, session, address)
+			echo(t, conns[i], 10, nil)
+		}
+		path := conns[0].Path()
+		n.Node(path.Exit.ID).Cut()
+		for _, conn := range conns {
+			conn.Abort()
+		}
+		time.Sleep(onion.Lease + 5*time.Second)
+		if kept := n.Node(path.Entry.ID).Stats().EntryCircuits; kept != 0 {
+			t.Errorf("the entry still has %d circuits", kept)
+		}
+	})
+}
