@@ -62,7 +62,9 @@ func (t *txn) compare(m *openMarks, s *stream, highest uint64) (result compariso
 		return result, false
 	}
 	compared, first := m.values(nameOf(markCompared, s.id, 0)), last+1
-	for first-1 > s.Inherited && replies.knows(first-1) && !slices.Contains(compared, shortTag(replies.position(first-1).Hash)) {
+	// Of an older reply, one trail may have the tag although the other has forgotten the key.
+	passedOver := max(s.Inherited, max(s.Replies.Count, remembered)-remembered)
+	for first-1 > passedOver && !slices.Contains(compared, shortTag(replies.position(first-1).Hash)) {
 		first--
 	}
 	if first > last {

@@ -117,3 +117,21 @@ func TestALateProcessComparesEveryStreamOfAListing(t *testing.T) {
 		t.Errorf("it tells of %d", lost)
 	}
 }
+
+// A few replies without keys make the trail of keys forget its oldest page before that of replies does.
+func TestHeldRepliesAreNotCalledLostOnceTheirKeysAreForgotten(t *testing.T) {
+	m := newMachines(t)
+	p := m.run(nil, "only")
+	p.send(m.ann, []byte("hello"))
+	drafts := make([]Draft, remembered+2*trailPage)
+	for i := range drafts {
+		if drafts[i].Stream = m.ann.id; i >= trailPage-1 {
+			drafts[i].Key = fmt.Sprint(i)
+		}
+	}
+	p.ReplyAll(t.Context(), drafts)
+	if got := m.summary(); got.Replies != uint64(len(drafts)) {
+		t.Fatalf("the stream is %+v", got)
+	}
+	m.wantLost(0, 0)
+}
