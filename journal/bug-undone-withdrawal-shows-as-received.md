@@ -32,6 +32,8 @@ It costs one more commit for each page of replies that waited through a process'
 The tester of the core, a model, found that a restored file stayed waiting although its source had passed it as deleted, since only texts were marked. A file is now marked as its source is told of the deletion, and not before, since the source may have its name already (`TestARestoredFileIsDeletedAgainOnlyIfItsSourcePassedItAsDeleted`).
 
 **What is left.** A late process still deletes such a reply if the row could not be written for a full database, or a second restore took it back.
+It also does so if the sender's folder has no mark of the deletion, and a clock that is behind dates the sending's term no later than the deletion's. The checker of changed tests, a model, showed that in the store's tests, not on the real programs (`TestKnownBugALateProcessDeletesAReplyThatItsSourceHas`).
+A restored store knows nothing of the term that it lost, so only the clock orders the two. No other order was tried.
 
 Without the marks, only the source knows. Its state and its hello would have to carry what it passed, and that was not tried.
 
