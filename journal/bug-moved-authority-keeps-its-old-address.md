@@ -23,5 +23,7 @@ A public address never gives way to a private one, since the command may run bes
 - A file that had once been renewed with the dead address was never mended. Its epoch is then past the last handover, so the reader's roster was the file's own, and nothing differed. The signed address now comes from the document.
 - The fix brought a bug. An authority was signed at 100.64.0.7, and the file had its public address, which did not work from inside. A renewal there handed out the inside one, since only RFC 1918 and loopback counted as private.
   The test for a public address is now the one that exits use, and a host name is looked up for it.
+- That mend brought another, which the next tester found. It looked the file's name up too, and on the authority's own machine a hosts file often gives that as 127.0.1.1. The name then counted as private, and gave way to 10.0.0.7.
+  Only the signed name is now looked up. We had also changed the test's names into IP addresses, to keep it off the resolver, and so lost the row that would have shown this. The names are back, with a resolver of the test's own.
 
 **Limits.** If the signed address is public but works only where the command runs, and the file's fails there, the renewed file has the signed one. Relays of earlier releases need the renewed file, and so do all relays if an authority has moved from a public address to a private one in these ways.

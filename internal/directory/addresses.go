@@ -42,9 +42,7 @@ func (t *Tracker) CheckAddresses(ctx context.Context) {
 				return
 			}
 			// An inside address may work from here alone, and a renewed file would hand it to everyone.
-			inside, err := isInside(ctx, other.Address)
-			filedInside, _ := isInside(ctx, filed) // a name that is gone may have been public
-			if other.Address == filed || filedInside || err == nil && !inside {
+			if other.Address == filed || network.IsPrivate(filed) || t.isPublic(ctx, other.Address) {
 				*used = other
 			}
 		})
@@ -64,9 +62,9 @@ func (t *Tracker) answers(ctx context.Context, authority consensus.Authority) bo
 	return signed != nil && signed.answers(challenge)
 }
 
-// isInside reports whether the host of a host:port has an address that is not on the public Internet.
-func isInside(ctx context.Context, address string) (bool, error) {
+// isPublic reports whether the host of a host:port leads only to the public Internet.
+func (t *Tracker) isPublic(ctx context.Context, address string) bool {
 	host, _, _ := net.SplitHostPort(address)
-	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	return slices.ContainsFunc(found, func(addr netip.Addr) bool { return !network.Public(addr) }), err
+	found, err := t.lookup(ctx, "ip", host)
+	return err == nil && !slices.ContainsFunc(found, func(addr netip.Addr) bool { return !network.Public(addr) })
 }

@@ -1,9 +1,12 @@
 package directory
 
 import (
+	"cmp"
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +19,7 @@ import (
 // The roster records no move of the first authority, and its address is not the network file's.
 func TestAFilesAddressGivesWayOnlyToASignedOneThatWorks(t *testing.T) {
 	t.Parallel()
-	const filed, moved = "198.20.0.1:1", "198.20.0.2:1"
+	const filed, moved = "authority:1", "new:1"
 	for name, c := range map[string]struct {
 		signed, want string
 		at           []string
@@ -29,7 +32,8 @@ func TestAFilesAddressGivesWayOnlyToASignedOneThatWorks(t *testing.T) {
 		"it is down":                             {signed: moved, want: filed},
 		"only a private address reaches it":      {signed: "10.0.0.1:1", at: []string{"10.0.0.1:1"}, want: filed},
 		"only a carrier's address reaches it":    {signed: "100.64.0.7:1", at: []string{"100.64.0.7:1"}, want: filed},
-		"only a name of the inside reaches it":   {signed: "localhost:1", at: []string{"localhost:1"}, want: filed},
+		"it has moved to an IP address":          {signed: "198.20.0.2:1", at: []string{"198.20.0.2:1"}, want: "198.20.0.2:1"},
+		"only a name of the inside reaches it":   {signed: "inside:1", at: []string{"inside:1"}, want: filed},
 		"the file was renewed with the dead one": {signed: moved, at: []string{moved}, epoch: 2, want: moved},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -50,6 +54,12 @@ func TestAFilesAddressGivesWayOnlyToASignedOneThatWorks(t *testing.T) {
 				hosts[filed] = d.identities[1]
 			}
 			tracker.client = &http.Client{Transport: authoritiesAt{tracker, hosts}}
+			tracker.lookup = func(_ context.Context, _, host string) ([]netip.Addr, error) {
+				// The command runs on the authority, whose hosts file has its own name.
+				known := map[string]string{"authority": "127.0.1.1", "new": "198.20.0.2", "inside": "10.0.0.1"}
+				addr, err := netip.ParseAddr(cmp.Or(known[host], host))
+				return []netip.Addr{addr}, err
+			}
 			check := func(address string) {
 				t.Helper()
 				want[0].Address = address

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,7 @@ type TrackerConfig struct {
 type Tracker struct {
 	cfg    TrackerConfig
 	client *http.Client
+	lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	fixed  bool
 
 	roster    atomic.Pointer[roster]
@@ -112,7 +114,7 @@ func newTracker(cfg TrackerConfig) *Tracker {
 	if cfg.KeptEntries == nil {
 		cfg.KeptEntries = func() []keys.ID { return nil }
 	}
-	t := &Tracker{cfg: cfg, client: fetch.NewClient(cfg.Dial), asked: make(chan struct{}, 1)}
+	t := &Tracker{cfg: cfg, client: fetch.NewClient(cfg.Dial), lookup: net.DefaultResolver.LookupNetIP, asked: make(chan struct{}, 1)}
 	t.roster.Store(&roster{consensus.RosterOf(cfg.Epoch, cfg.Authorities), cfg.Authorities})
 	t.wanted.Store(new(consensus.Header))
 	t.announce(outcome{})
