@@ -14,3 +14,6 @@ The same went for the new key and for `succession.pem`.
 **Test.** `TestARotationErasesWhatKilledOnesLeft` fails without the fix.
 
 **Cost.** None. The leftovers stay until a rotation is run again.
+
+**Brought by the fix,** and found by its tester, a model. Of two rotations at once, the first erased the key that the second was still writing. The second then claimed the name `identity.key.next`, failed to rename, and left that empty file, which refused every later rotation.
+A write of a new file now gives its name back if the rename fails (`TestANewFileThatCannotBePlacedLeavesItsNameFree`).

@@ -109,7 +109,11 @@ func placeNew(path string, content io.WriterTo, perm fs.FileMode) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(claim.Close(), os.Rename(temporary, path))
+		closeErr := claim.Close()
+		if err := os.Rename(temporary, path); err != nil { // the empty file would refuse every later try
+			return errors.Join(err, os.Remove(path))
+		}
+		return closeErr
 	})
 }
 
