@@ -101,7 +101,8 @@ type Config struct {
 	// Logger is quiet by default. It never gets a message, a stream or an address.
 	Logger *slog.Logger `toml:"-"`
 
-	ledger string // see store.Options
+	ledger  string   // see store.Options
+	sealKey [32]byte // likewise
 }
 
 // LoadConfig reads an inbox.toml. The file's folder becomes Dir.

@@ -23,6 +23,7 @@ import (
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/accept"
+	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/base/threads"
@@ -80,6 +81,11 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
+	storeKey, err := c.storeKey(identity)
+	if err != nil {
+		return nil, err
+	}
+	c.sealKey = crypt.Secret(storeKey).Derive("lanternpost file seals 1")
 	dbs, err := openDatabases(ctx, c, identity)
 	if err != nil {
 		return nil, err
@@ -133,7 +139,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, dbs []kv.DB, 
 		return nil, errors.Join(err, closeAll(dbs))
 	}
 	in.server.Alone, in.server.Place = c.Postgres == "", c.OwnAddress
-	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, Ledger: c.ledger, OnReply: in.onReply, OnEvent: in.listeners.tell}
+	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, Ledger: c.ledger, SealKey: c.sealKey, OnReply: in.onReply, OnEvent: in.listeners.tell}
 	options.OnChange, options.OnAnnounce, options.Others = in.onChange, in.onAnnounce, in.peers.othersHeard
 	if c.Postgres == "" { // a database's round trips set a beat of their own
 		options.Gather = func() { in.beat.gather(in.server.Queueing) }

@@ -1,9 +1,12 @@
 package inbox
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/message"
 )
@@ -41,7 +44,7 @@ func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
 // A file that was found in another place is still one that the source counts on.
 func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
 	r := newRestorable(t)
-	source := r.source()
+	source := r.fixedSource()
 	check(r.send(source, "hello"))
 	empty := r.snapshot()
 	var backups []func()
@@ -70,7 +73,7 @@ func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
 // A store that has every file, and the last in its place, refuses nothing. So only the retry shows that it has another order.
 func TestARetryInAnotherFilesPlaceHidesNoLossOfThatOne(t *testing.T) {
 	r := newRestorable(t)
-	source := r.source()
+	source := r.fixedSource()
 	check(r.send(source, "hello"))
 	attach := func(names string) {
 		for name := range strings.FieldsSeq(names) {
@@ -100,7 +103,7 @@ func TestARetryInAnotherFilesPlaceHidesNoLossOfThatOne(t *testing.T) {
 // checkResentFiles saves two lists of files from the same backup on, and then restores the store that has the first.
 func checkResentFiles(t *testing.T, theirs, own string, stateGoesBack bool, want message.LossError) {
 	r := newRestorable(t)
-	source := r.source()
+	source := r.fixedSource()
 	attach := func(names string) {
 		for name := range strings.FieldsSeq(names) {
 			key, _, _ := strings.Cut(name, "#") // what follows changes only the content
@@ -128,4 +131,31 @@ func checkResentFiles(t *testing.T, theirs, own string, stateGoesBack bool, want
 	if _, loss := r.comeBack(stored(source)); loss != (message.LossError{}) {
 		t.Errorf("the source was told again: %+v", loss)
 	}
+}
+
+func TestAFileThatWasSentAgainToAnEmptyStoreIsFoundInTheBackup(t *testing.T) {
+	for content, want := range map[string]message.LossError{"first": {}, "edited": {Files: 1}} {
+		r := newRestorable(t)
+		source := r.fixedSource()
+		check(source.Attach(r.ctx, file("report", []byte("first"), "report")))
+		check(source.Close())
+		r.backUp()
+		r.disk = vfs.NewCrashableMem()
+		r.restart()
+		source, _ = r.comeBack(stored(source))
+		check(source.Attach(r.ctx, file("report", []byte(content), "report")))
+		check(source.Close())
+		r.restore()
+		if _, loss := r.comeBack(stored(source)); loss != want {
+			t.Errorf("of the %s report, the source was told %+v", content, loss)
+		}
+	}
+}
+
+// fixedSource has the same fingerprints and seals in every run, so that no two of 16 bits are equal by chance.
+func (r *rig) fixedSource() *message.Stream {
+	state := r.newState()
+	copy(state.Secret[:], strings.Repeat("s", len(state.Secret)))
+	state.Name = StreamID(must(hex.DecodeString("121e5810d4878443f431b0773c313c4d"))) // follows from the secret
+	return r.resume(state)
 }

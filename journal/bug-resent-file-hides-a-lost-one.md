@@ -28,8 +28,7 @@ And files that were sent again in another order were called lost although the re
 A refusal also says in which place the inbox has found each file. The source counts as gone only the last files that were not found, and moves the others' fingerprints to their new places, so that a later loss of one is told.
 No stored format changes. `TestAFileThatIsSentAgainHidesNoLostOne` has both cases, which were known-bug tests before, and `TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost` has the third restore.
 
-**Its cost.** The hello has its 395 bytes from the first file on, and a refusal has 384 more. An edit goes unnoticed in 2 of 65,536 cases, and so the tests of edits can fail that often. The source itself knows a file by 16 bits and its place, where it had 32.
-A store that starts empty has another secret, as has each upgrade of a backup of the first two releases. A file that was sent again to such a store is called lost if an earlier backup returns, even one that holds the same content. To send it again under its key then adds nothing.
+**Its cost.** The hello has its 395 bytes from the first file on, and a refusal has 384 more. An edit goes unnoticed in 2 of 65,536 cases. The tests use a fixed stream and key, so that they cannot meet one by chance. The source itself knows a file by 16 bits and its place, where it had 32.
 A file that was confirmed before this fix, or by an earlier inbox, has no seal, so the loss of its edit still goes untold.
 
 **Not taken.** A fingerprint of the content's own hash needs no secret. But a state has the stream's secret and the last file's ID, so whoever seized it could confirm a guess at that file, which the manual rules out.
@@ -42,3 +41,7 @@ The two fingerprints now change places (`TestARetryInAnotherFilesPlaceHidesNoLos
 
 **Left open from the same tester.** A state from fde07fa has no fingerprint of its earlier files. If a restore then brings later files back in another order, the source gets `EarlierFiles` although the inbox has them all (`TestKnownBugHeldFilesOfAnOldStateAreCalledLost`).
 The oldest file with a fingerprint could vouch for those before it. But that one may itself have been sent again under its key, after other files. The two histories look alike, so the false alarm would become an untold loss.
+
+**Brought by the second fix,** and found by the same tester. A store that starts empty draws another secret. So a file that was sent again to it had another seal, and was called lost when an earlier backup returned with that very file.
+The seal's key is now derived from `store.key`, or from the identity while there is none, and outlasts the store (`TestAFileThatWasSentAgainToAnEmptyStoreIsFoundInTheBackup`).
+The cost is that an inbox with the embedded store now reads `store.key` too. It does not start if that file is damaged. If the file is lost after a rotation, sources are told that files are lost which the store holds.

@@ -3,7 +3,7 @@ package message
 // A file's position has only its ID, and under one key two copies of the store can hold different content. So the second
 // half of a file's fingerprint has its Seal mixed in, and the source, which knows other files only by ID, goes by the first.
 
-// Seal is a digest of a finished attachment's content under the store's secret. A source cannot work it out, so its state
+// Seal is a digest of a finished attachment's content under a secret of the inbox. A source cannot work it out, so its state
 // confirms no guess at the file. An inbox of an earlier release gives none, which is zero.
 type Seal [2]byte
 

@@ -59,7 +59,7 @@ func (t *txn) forgetFiles(s *stream) {
 
 // sealOf returns the seal of a finished attachment.
 func (t *txn) sealOf(s *stream, closed closedRecord) message.Seal {
-	digest := t.names.digest(tableClosed, s.id, closed.Hash)
+	digest := t.seals.digest(tableClosed, s.id, closed.Hash)
 	return message.Seal(digest[:])
 }
 

@@ -40,6 +40,8 @@ type shard struct {
 	undeleting  sync.Mutex
 	undeletedIn Cursor // see offerUndeleted
 
+	seals *names // under SealKey
+
 	machineNow func() time.Time // whereas Now is the database's, if it has a clock
 
 	sweeping sync.Mutex
@@ -58,6 +60,7 @@ type shard struct {
 func startShard(db kv.DB, options Options, place shardPlace, log *mergedLog) *shard {
 	options.Capacity, options.Burst = options.Capacity/int64(place.Count), options.Burst/int(place.Count)
 	s := &shard{Options: options, place: place, log: log, db: db, origin: randomID(), seriesSalt: randomID(), lanes: make([]*lane, 1)}
+	s.seals = newNames(options.SealKey)
 	s.doubts.Interval = time.Minute
 	s.takeServersClock()
 	s.ctx, s.stop = context.WithCancel(context.Background())

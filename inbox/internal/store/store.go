@@ -45,6 +45,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Ledger, if set, is a file outside the databases in which to keep what a restore makes them forget.
 	Ledger string
+	// SealKey is the key of files' seals. It must outlast the databases, so that one which starts empty gives the same seals.
+	SealKey [32]byte
 	// OnEvent hears what sources do.
 	OnEvent func(Event)
 	// OnReply hears that a stream may have a new reply, or with the zero ID that

@@ -70,6 +70,7 @@ type txn struct {
 	ledger         *ledger
 	numbers        *markFile
 	names          *names
+	seals          *names
 	seriesSalt     *[16]byte
 	limits         Limits
 	// The clocks may disagree. What is saved is dated by the later, and what is
