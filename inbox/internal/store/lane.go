@@ -69,15 +69,26 @@ func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn
 	var result T
 	var refusal error
 	var leftovers bool
+	var marking *txn // if apply has added to its marks
 	op.apply = func(t *txn) {
-		before := t.leftovers
+		before, told := t.leftovers, len(t.told)
 		if result, refusal = *new(T), op.abandoned(ctx); refusal == nil {
 			result, refusal = apply(t)
 		}
 		leftovers = t.leftovers > before
+		if marking = nil; len(t.told) > told {
+			marking = t
+		}
 	}
 	if err := l.submit(ctx, &op); err != nil {
 		return none, err
+	}
+	if marking != nil && marking.synced != nil {
+		select {
+		case <-marking.synced:
+		case <-ctx.Done():
+			return none, context.Cause(ctx)
+		}
 	}
 	if leftovers && !op.fromSource { // a source does not wait for it, and a sweep follows
 		if err := l.eraseLeftovers(ctx); err != nil {
@@ -355,7 +366,12 @@ func (l *lane) committed(t *txn, before, now sight) {
 		l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
 	}
 	l.log.see(t.Head)
-	l.log.numbers.record(t.told)
+	if len(t.told) > 0 && l.db.Shared() { // the folder's disk is not the database's, and must not hold up the lane
+		l.log.numbers.add(t.told)
+		t.synced = l.log.numbers.syncSoon(&l.running)
+	} else {
+		l.log.numbers.record(t.told)
+	}
 	l.names.Store(t.names)
 	if t.deleted {
 		l.deleted.Store(true)

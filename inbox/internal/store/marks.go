@@ -66,8 +66,9 @@ type markFile struct {
 
 	syncFile func(*os.File) error // which a test replaces
 	named    atomic.Bool          // its name has been synced
-	behind   sync.Mutex           // held during a sync that nobody waits for
-	queued   atomic.Bool          // another of those has yet to begin
+	behind   sync.Mutex           // held during a sync in the background
+	queue    sync.Mutex           // for next
+	next     chan struct{}        // of another such sync, if one has yet to begin
 }
 
 // sync makes all marks that have been written outlast a power cut. Writers do not wait for it.
@@ -80,17 +81,24 @@ func (f *markFile) sync() {
 	}))
 }
 
-// syncSoon does not wait. All calls that come during one sync share the next.
-func (f *markFile) syncSoon(running *sync.WaitGroup) {
-	if f.path == "" || f.queued.Swap(true) {
-		return
+// syncSoon does not wait. All calls that come during one sync share the next, whose end closes the result.
+func (f *markFile) syncSoon(running *sync.WaitGroup) <-chan struct{} {
+	f.queue.Lock()
+	defer f.queue.Unlock()
+	if f.next == nil {
+		done := make(chan struct{})
+		f.next = done
+		running.Go(func() {
+			defer close(done)
+			f.behind.Lock()
+			defer f.behind.Unlock()
+			f.queue.Lock()
+			f.next = nil
+			f.queue.Unlock()
+			f.sync()
+		})
 	}
-	running.Go(func() {
-		f.behind.Lock()
-		defer f.behind.Unlock()
-		f.queued.Store(false)
-		f.sync()
-	})
+	return f.next
 }
 
 // read calls look unless there is no file yet.

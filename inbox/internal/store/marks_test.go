@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"io"
 	"os"
 	"sync"
@@ -92,5 +94,31 @@ func TestMarksThatAreHeardAreSyncedAndHoldUpNoNews(t *testing.T) {
 	cutPower()
 	if m.run(restore, "hearer"); m.summary().RepliesLost != 3 {
 		t.Errorf("the stream is %+v", m.summary())
+	}
+}
+
+func TestASlowFolderHoldsUpOnlyThoseWhoseMarksItSyncs(t *testing.T) {
+	m := newMachines(t)
+	m.begin("only")
+	p, syncing, disk := m.running[0], make(chan struct{}), make(chan struct{})
+	defer close(disk)
+	begin := sync.OnceFunc(func() { close(syncing) })
+	p.log.numbers.syncFile = func(*os.File) error {
+		begin()
+		<-disk
+		return nil
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	posted := make(chan error, 1)
+	go func() {
+		_, err := p.Reply(ctx, m.ann.id, []byte("text"), "")
+		posted <- err
+	}()
+	<-syncing
+	testkit.Must(p.Append(testkit.Context(t), Batch{Stream: m.ann.id, First: true})) // in the same lane
+	cancel()
+	if err := <-posted; !errors.Is(err, context.Canceled) {
+		t.Errorf("a reply whose mark was not synced gave %v", err)
 	}
 }

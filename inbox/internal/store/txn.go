@@ -89,11 +89,12 @@ type txn struct {
 	written   map[string]int // where a key is in writes
 	notices   []notice
 	told      []replyMark
-	admitted  int   // new streams
-	lastMoved key   // by an upgrade
-	unwritten int64 // how much more the open spools are yet to write
-	erased    int64 // bytes of pieces
-	leftovers int   // bodies that it has deleted, and not all of whose pieces it could
+	synced    <-chan struct{} // if set by the commit, closed once those marks are durable
+	admitted  int             // new streams
+	lastMoved key             // by an upgrade
+	unwritten int64           // how much more the open spools are yet to write
+	erased    int64           // bytes of pieces
+	leftovers int             // bodies that it has deleted, and not all of whose pieces it could
 	deleted   bool
 	short     bool
 	crowded   bool
