@@ -42,3 +42,39 @@ func TestKnownBugHeldFilesOfAnOldStateAreCalledLost(t *testing.T) {
 		t.Errorf("the inbox has every file, and the source was told %+v", loss)
 	}
 }
+
+// The app dies after it has sent the cover, so its state has no place to which the photo's fingerprint could move.
+func TestKnownBugARetryOfAnUnnotedFileHidesALostOne(t *testing.T) {
+	r := newRestorable(t)
+	source := r.fixedSource()
+	check(r.send(source, "hello"))
+	attach := func(names ...string) {
+		for _, name := range names {
+			check(source.Attach(r.ctx, file(name, []byte(name), name)))
+		}
+	}
+	restore := func(backup func()) (loss message.LossError) {
+		check(source.Close())
+		backup()
+		source, loss = r.comeBack(stored(source))
+		return loss
+	}
+	empty := r.snapshot()
+	attach("cover", "minutes", "last")
+	withoutPhoto := r.snapshot()
+	restore(empty)
+	attach("cover", "photo", "last")
+	withPhoto := r.snapshot()
+	restore(empty)
+	attach("photo")
+	before := stored(source)
+	attach("cover")
+	check(source.Close())
+	source = r.resume(before)
+	attach("last")
+	told := restore(withPhoto)
+	attach("cover")
+	if loss := restore(withoutPhoto); told == (message.LossError{}) && loss == (message.LossError{}) {
+		t.Error("the photo is gone, and the source was told nothing")
+	}
+}

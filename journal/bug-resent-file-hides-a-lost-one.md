@@ -45,3 +45,5 @@ The oldest file with a fingerprint could vouch for those before it. But that one
 **Brought by the second fix,** and found by the same tester. A store that starts empty draws another secret. So a file that was sent again to it had another seal, and was called lost when an earlier backup returned with that very file.
 The seal's key is now derived from `store.key`, or from the identity while there is none, and outlasts the store (`TestAFileThatWasSentAgainToAnEmptyStoreIsFoundInTheBackup`).
 The cost is that an inbox with the embedded store now reads `store.key` too. It does not start if that file is damaged. If the file is lost after a rotation, sources are told that files are lost which the store holds.
+
+**Also left open.** The next tester, a model, had the app die before it noted a file, and retry that file after another restore. The state then has no place to which the displaced fingerprint could move, so it is erased, and that file's loss goes untold (`TestKnownBugARetryOfAnUnnotedFileHidesALostOne`). An empty place of the ring could take it. There was no time to try that.

@@ -123,7 +123,8 @@ func (d *DB) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change f
 	reused := w.conn != nil
 	tx, table, err := w.begin(ctx, turn, expect)
 	if err != nil && reused && w.conn.IsClosed() && ctx.Err() == nil {
-		w.drop() // it broke while it was idle, and nothing has been written
+		w.drop()       // it broke while it was idle, and nothing has been written
+		d.pool.Reset() // those have likely broken with it, and the pool checks none that was used in the last second
 		tx, table, err = w.begin(ctx, turn, expect)
 	}
 	if err == nil {
