@@ -19,6 +19,7 @@ import (
 	"lanternpost/internal/authority"
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/relay/relayd"
@@ -145,7 +146,22 @@ func (n *Network) Write(dir string, node Node) error {
 	case scenario.Destination:
 		return n.writeInbox(dir, node)
 	}
-	return errors.Join(err, network.Save(filepath.Join(dir, NetworkFile), charter.Authorities()))
+	file := network.File{Authorities: charter.Authorities()}
+	if node.Kind == scenario.Client && !network.IsPrivate(file.Authorities[0].Address) { // only in a private network may a client ask an authority
+		file.Entries = n.startingEntries()
+	}
+	return errors.Join(err, file.Save(filepath.Join(dir, NetworkFile)))
+}
+
+// startingEntries returns some of the relays that have offered to be entries, since no consensus says yet which are.
+func (n *Network) startingEntries() (entries []consensus.Relay) {
+	const most = 32
+	for _, node := range n.Nodes {
+		if node.Kind == scenario.Relay && node.Entry && len(entries) < most {
+			entries = append(entries, consensus.Relay{ID: n.Identity(node).ID(), Addr: node.Addr})
+		}
+	}
+	return entries
 }
 
 func (n *Network) writeAuthority(dir string, node Node) error {
