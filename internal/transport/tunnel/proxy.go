@@ -11,8 +11,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/textproto"
 	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"golang.org/x/net/proxy"
@@ -126,10 +128,16 @@ func askProxy(ctx context.Context, conn net.Conn, via *url.URL, address string) 
 		return nil, err
 	}
 	through, err := socks.Dial("tcp", address)
-	if err != nil && strings.Contains(err.Error(), "authentication") { // the package has no values for these errors
-		return nil, loginError(via.User)
+	if err == nil {
+		return through, nil
 	}
-	return through, err
+	switch withoutAddresses(err).Error() { // the package has no values for these errors
+	case "no acceptable authentication methods", "username/password authentication failed":
+		return nil, loginError(via.User)
+	case fmt.Sprint("unexpected protocol version ", 'H'):
+		return nil, errors.New("it answers in HTTP; begin its URL with http://")
+	}
+	return nil, err
 }
 
 func loginError(user *url.Userinfo) error {
@@ -141,7 +149,6 @@ func loginError(user *url.Userinfo) error {
 
 // httpConnect reads no further than the answer's head, since the client speaks first after it.
 func httpConnect(conn net.Conn, user *url.Userinfo, address string) error {
-	const maxHead = 16 << 10
 	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{"User-Agent": {""}}}
 	if user != nil {
 		password, _ := user.Password()
@@ -150,21 +157,66 @@ func httpConnect(conn net.Conn, user *url.Userinfo, address string) error {
 	if err := request.Write(conn); err != nil {
 		return err
 	}
-	for answers := bufio.NewReader(io.LimitReader(conn, maxHead)); ; {
-		response, err := http.ReadResponse(answers, request) //nolint:bodyclose // the body is the tunnel
+	limited := &io.LimitedReader{R: conn, N: maxHead}
+	for answers := bufio.NewReader(limited); ; {
+		status, header, err := readHead(answers)
 		switch {
+		case err != nil && limited.N == 0:
+			return errors.New("its answer is too long")
+		case errors.Is(err, io.EOF) && limited.N < maxHead:
+			return errors.New("it hung up in the middle of its answer")
+		case errors.Is(err, io.EOF):
+			return errors.New("it hung up without an answer")
 		case err != nil:
-			return errors.New("its answer is not HTTP; if it is a SOCKS proxy, begin its URL with socks5://")
-		case response.StatusCode/100 == 1: // the final answer follows (RFC 9110, section 15.2)
-			continue
-		case response.StatusCode == http.StatusProxyAuthRequired:
-			if ways := strings.Join(response.Header.Values("Proxy-Authenticate"), ","); ways != "" && !strings.Contains(strings.ToLower(ways), "basic") {
-				return fmt.Errorf("%w; it does not offer basic authentication, the only kind that this program has", loginError(user))
-			}
-			return loginError(user)
-		case response.StatusCode/100 != 2:
-			return fmt.Errorf("HTTP status %d; many proxies allow only entries on port 443", response.StatusCode)
+			return err
+		case status/100 != 1: // or else the final answer follows (RFC 9110, section 15.2)
+			return connectError(status, header, user, address)
 		}
-		return nil
 	}
+}
+
+const maxHead = 16 << 10
+
+var statusLine = regexp.MustCompile(`^HTTP/\d\.\d +(\d{3})( |$)`)
+
+// readHead reads an answer to CONNECT. Unlike http.ReadResponse, it ignores what the head says of a body (RFC 9110, section 9.3.6).
+func readHead(answers *bufio.Reader) (status int, header textproto.MIMEHeader, _ error) {
+	errNotHTTP := errors.New("its answer is not HTTP; if it is a SOCKS proxy, begin its URL with socks5://")
+	if first, err := answers.Peek(1); err != nil {
+		return 0, nil, err
+	} else if first[0] != 'H' {
+		return 0, nil, errNotHTTP
+	}
+	line, err := answers.ReadString('\n')
+	if err != nil {
+		return 0, nil, err
+	}
+	parts := statusLine.FindStringSubmatch(strings.TrimRight(line, "\r\n"))
+	if parts == nil {
+		return 0, nil, errNotHTTP
+	}
+	status, _ = strconv.Atoi(parts[1]) // it is three digits
+	header, err = textproto.NewReader(answers).ReadMIMEHeader()
+	if errors.As(err, new(textproto.ProtocolError)) { // whose text may name the address
+		err = errors.New("its answer has a malformed header")
+	}
+	return status, header, err
+}
+
+// connectError says what a final status means, and returns nil for success.
+func connectError(status int, header textproto.MIMEHeader, user *url.Userinfo, address string) error {
+	switch {
+	case status/100 == 2:
+		return nil
+	case status == http.StatusProxyAuthRequired:
+		if ways := strings.Join(header.Values("Proxy-Authenticate"), ","); ways != "" && !strings.Contains(strings.ToLower(ways), "basic") {
+			return fmt.Errorf("%w; it does not offer basic authentication, the only kind that this program has", loginError(user))
+		}
+		return loginError(user)
+	case status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout:
+		return fmt.Errorf("HTTP status %d, so it could not reach the entry", status)
+	case strings.HasSuffix(address, ":443"):
+		return fmt.Errorf("HTTP status %d", status)
+	}
+	return fmt.Errorf("HTTP status %d; many proxies allow only entries on port 443", status)
 }

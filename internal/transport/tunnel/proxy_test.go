@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -69,6 +70,63 @@ func answering(answer string, requests *atomic.Int64) DialFunc {
 func TestAnInterimAnswerToConnectIsSkipped(t *testing.T) {
 	dial := Through(must(ParseProxy("gate.test")), answering("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 102 Processing\r\n\r\nHTTP/1.1 200 OK\r\n\r\n", new(atomic.Int64)))
 	must(dial(t.Context(), "tcp", "192.0.2.1:443")).Close()
+}
+
+func TestAProxysFailureIsCalledWhatItIs(t *testing.T) {
+	for answer, want := range map[string]string{
+		"HTTP/1.1 200 OK\r\nTransfer-Encoding: identity\r\n\r\n": "",
+		"HTTP/1.0 200\nContent-Length: many\n\n":                 "",
+		"":                                                       "hung up without an answer",
+		"HTTP/1.1 2":                                             "in the middle",
+		"HTTP/1.1 200 OK\r\nVia: gate\r\n":                       "in the middle",
+		"HTTP/1.1 200 OK\r\n" + strings.Repeat("Via: gate\r\n", 2000) + "\r\n": "too long",
+		"HTTP/1.1 200 OK\r\nno way to 192.0.2.1\r\n\r\n":                       "malformed header",
+		"\x05\xff":                       "socks5://",
+		"Hello\r\n":                      "socks5://",
+		"HTTP/1.1 403 Forbidden\r\n\r\n": "port 443",
+		"HTTP/1.1 503 Service Unavailable\r\n\r\n": "could not reach the entry",
+	} {
+		conn, err := Through(must(ParseProxy("gate.test")), answering(answer, new(atomic.Int64)))(t.Context(), "tcp", "192.0.2.1:8443")
+		if err == nil {
+			conn.Close()
+		}
+		if (err == nil) != (want == "") || err != nil && (!strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "192.0")) {
+			t.Errorf("the answer %.60q gave %v, want %q", answer, err, want)
+		}
+	}
+}
+
+func TestASOCKSProxysFailureIsCalledWhatItIs(t *testing.T) {
+	for answers, want := range map[string]string{
+		"\x05\x00|\x05\x04\x00\x01": "host unreachable",
+		"\x05\xff":                  "wants a user name",
+		"HT":                        "http://",
+	} {
+		dial := Through(must(ParseProxy("socks5://authentication.test")), func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				for answer := range strings.SplitSeq(answers, "|") {
+					_, _ = far.Read(make([]byte, 100))
+					_, _ = io.WriteString(far, answer)
+				}
+			}()
+			return near, nil
+		})
+		if _, err := dial(t.Context(), "tcp", "192.0.2.1:443"); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("the answers %q gave %v, want %q", answers, err, want)
+		}
+	}
+}
+
+func FuzzAnswerToConnect(f *testing.F) {
+	f.Add("HTTP/1.1 407 No\r\nProxy-Authenticate: NTLM\r\n\r\n")
+	f.Fuzz(func(t *testing.T, answer string) {
+		status, _, err := readHead(bufio.NewReader(strings.NewReader(answer)))
+		if err == nil && (!strings.HasPrefix(answer, "HTTP/") || !strings.Contains(answer, fmt.Sprintf(" %03d", status))) {
+			t.Errorf("%q was read as status %d", answer, status)
+		}
+	})
 }
 
 func TestARefusedPasswordIsSeldomTriedAgain(t *testing.T) {
