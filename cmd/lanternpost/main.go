@@ -3,10 +3,13 @@ package main
 
 import (
 	"context"
+	"log"
 	"log/slog"
 	"os"
 
 	"github.com/alecthomas/kong"
+
+	"lanternpost/internal/base/logqueue"
 )
 
 // commands is the grammar. A command's Run method may ask for a context.Context,
@@ -42,8 +45,26 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))...)
 
-	ctx := handleSignals(parsed.Selected().Target.Addr().Interface())
-	parsed.BindTo(ctx, (*context.Context)(nil))
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cli.LogLevel}))
+	daemon := isDaemon(parsed.Selected().Target.Addr().Interface())
+	parsed.BindTo(handleSignals(daemon), (*context.Context)(nil))
+	if daemon {
+		queue := logqueue.New(os.Stderr)
+		defer queue.Close()
+		log.SetOutput(queue) // which libraries write to
+		parsed.Stderr, parsed.Exit = queue, func(status int) {
+			queue.Close()
+			os.Exit(status)
+		}
+	}
+	logger := slog.New(slog.NewTextHandler(parsed.Stderr, &slog.HandlerOptions{Level: cli.LogLevel}))
 	parsed.FatalIfErrorf(parsed.Run(logger))
+}
+
+// isDaemon reports whether a command must go on working when the reader of its log has stalled or gone.
+func isDaemon(command any) bool {
+	switch command.(type) {
+	case *relayRunCommand, *authorityRunCommand, *inboxRunCommand, *proxyCommand:
+		return true
+	}
+	return false
 }

@@ -5,21 +5,41 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"lanternpost/internal/lab/testkit"
 )
 
 func TestADaemonOutlivesTheReaderOfItsLog(t *testing.T) {
 	t.Parallel()
+	serveAndStop(t, func(reader, _ *os.File) error { return reader.Close() })
+}
+
+func TestADaemonWorksWhileItsLogIsNotRead(t *testing.T) {
+	t.Parallel()
+	serveAndStop(t, func(_, log *os.File) error {
+		_ = log.SetWriteDeadline(time.Now().Add(time.Second))
+		if _, err := log.Write(make([]byte, 1<<24)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return fmt.Errorf("the pipe did not fill: %w", err)
+		}
+		return nil
+	})
+}
+
+// serveAndStop runs an inbox whose log is a pipe, which spoil is given first.
+func serveAndStop(t *testing.T, spoil func(reader, log *os.File) error) {
 	n := newsroom{T: t, dir: t.TempDir()}
 	n.run(`\S+@\S+`, "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())
 	reader, log, err := os.Pipe()
 	n.check(err)
-	n.check(reader.Close())
+	defer reader.Close()
+	n.check(spoil(reader, log))
 	daemon := n.command("--log-level", "debug", "inbox", "run")
 	daemon.Stderr = log
 	n.check(daemon.Start())
