@@ -165,8 +165,8 @@ func httpConnect(conn net.Conn, user *url.Userinfo, address string) error {
 			return errors.New("its answer is too long")
 		case errors.Is(err, io.EOF) && limited.N < maxHead:
 			return errors.New("it hung up in the middle of its answer")
-		case errors.Is(err, io.EOF):
-			return errors.New("it hung up without an answer")
+		case err != nil && limited.N == maxHead:
+			return errors.New("it hung up without an answer; if it is a SOCKS proxy, begin its URL with socks5://")
 		case err != nil:
 			return err
 		case status/100 != 1: // or else the final answer follows (RFC 9110, section 15.2)
