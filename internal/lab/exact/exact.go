@@ -21,6 +21,9 @@ import (
 
 const seedVariable = "EXACT_SEED"
 
+// runnerVariable may hold a command that starts each exact run, such as a taskset that keeps it off the cores of tests in real time.
+const runnerVariable = "EXACT_RUNNER"
+
 // Build compiles a main package of the current module, and returns the program's path in dir.
 func Build(ctx context.Context, dir, pkg string) (string, error) {
 	return compile(ctx, dir, pkg, "build", "-ldflags=-X=testing.testBinary=1") // which cryptotest asks for
@@ -66,7 +69,8 @@ func linkGoRoot(ctx context.Context) (string, error) {
 // Command runs a program from Build under a seed. Each run needs a process of its own,
 // because packages set themselves up on first use.
 func Command(ctx context.Context, program string, seed uint64, args ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, program, args...)
+	line := slices.Concat(strings.Fields(os.Getenv(runnerVariable)), []string{program}, args)
+	command := exec.CommandContext(ctx, line[0], line[1:]...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", fmt.Sprint(seedVariable, "=", seed))
 	return command
 }
