@@ -41,11 +41,15 @@ func TestAVolunteersQuestionsInABrowser(t *testing.T) {
 	}
 	b.MustSetViewport(360, 640, 1, false)
 
+	b.Open(pageOf(dying))
+	b.Expect("#weight", "of a full")
 	dying.capacity.Store(0)
 	leaver.descriptor.Leaving = true
 	n.publish(leaver)
-	awaits(pageOf(dying), "h1", "listed, but not answering")
+	b.Revisit("the open view to show the silence", `document.querySelector("h1").innerText.includes("listed, but not answering")`)
 	b.Expect("#standing", "its silence")
+	b.Open(home)
+	b.Expect("#silent", "1 not answering")
 	awaits(pageOf(firewalled), ".fault", "over TCP at 127.1.0.1:8443")
 	fitsAPhone()
 	awaits(pageOf(middle), "#facts", "because it offers to be neither")
@@ -56,6 +60,7 @@ func TestAVolunteersQuestionsInABrowser(t *testing.T) {
 	key := leaver.identity.ID().String()
 	awaits(home, "#gone", leaver.descriptor.Addr.String())
 	fitsAPhone()
+	b.Expect("#gone", "it is leaving")
 	b.Expect("#positions", "Mbit/s")
 	b.Holds("nothing routine comes before the figures", `document.querySelector(".tiles").getBoundingClientRect().bottom < innerHeight && !document.querySelector("#concentration").open`)
 	for _, text := range []string{key[:8], "127.6.0.6"} {
@@ -70,8 +75,17 @@ func TestAVolunteersQuestionsInABrowser(t *testing.T) {
 	b.Click("#left")
 	b.Expect("#gone", "127.6.0.6:8443")
 
+	newcomer := n.relays[testRelays]
+	newcomer.capacity.Store(0)
+	n.publish(newcomer)
+	for _, text := range []string{newcomer.identity.ID().String()[:8], newcomer.descriptor.Addr.String()} {
+		awaits(home+"/relays?q="+text, "#newcomers", "cannot reach it over UDP")
+		fitsAPhone()
+	}
+
 	n.members[3].stop()
 	awaits(home, "#council", "is not voting: "+n.members[3].seat.Address+". If one more fails")
+	b.Expect("#signers", n.members[3].seat.Address)
 	n.members[2].stop()
 	awaits(home, "#late", "2 ballots of the 3 needed")
 	b.Expect("#council", "2 of 4 authorities are not voting")

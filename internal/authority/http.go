@@ -46,7 +46,13 @@ func (a *authority) serve(ctx context.Context, listener net.Listener, extra func
 	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, a.status()) })
 	mux.Handle("GET /metrics", a.metrics())
 	// An old disk must not speak for the network. But a relay that cannot be reached must hear so.
-	mux.Handle("GET /v1/relay/{key}", once(func() bool { return !a.knownBehind() }, http.HandlerFunc(a.serveStanding)))
+	for pattern, serve := range map[string]http.HandlerFunc{
+		"GET /v1/relay/{key}": a.serveStanding,
+		"GET /v1/silent":      func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, a.silent()) },
+		"GET /v1/unlisted":    func(w http.ResponseWriter, r *http.Request) { writeJSON(w, a.unlisted(r.FormValue("q"))) },
+	} {
+		mux.Handle(pattern, once(func() bool { return !a.knownBehind() }, serve))
+	}
 	mux.Handle("/", once(a.upToDate, public))
 
 	server := &http.Server{

@@ -41,8 +41,12 @@ func (s *surveyor) greet(ctx context.Context, relay weights.Candidate) {
 		result = unanswered
 	}
 	s.registry.checked(relay, result, time.Now())
-	if result == answered {
-		s.registry.setClosedPorts(relay, closedPorts(ctx, s.prober, relay))
+	if result != answered {
+		return
+	}
+	// A port is closed only if the relay still answers afterwards. It may have died in between.
+	if closed := closedPorts(ctx, s.prober, relay); len(closed) == 0 || s.handshake(ctx, relay) == answered {
+		s.registry.setClosedPorts(relay, closed)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"lanternpost/internal/authority/ledger"
 	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 )
 
@@ -376,4 +377,15 @@ func (g *registry) lookup(id keys.ID) (registered, bool) {
 		return *held, true
 	}
 	return registered{}, false
+}
+
+func (g *registry) sightings(wanted func(*registered) bool) (relays []directory.Sighting) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for id, held := range g.relays {
+		if wanted(held) {
+			relays = append(relays, directory.Sighting{ID: id, Addr: held.Addr, Addr6: held.Addr6})
+		}
+	}
+	return relays
 }

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"lanternpost/internal/authority/weights"
@@ -34,8 +35,10 @@ func (a *authority) standing(id keys.ID) directory.Standing {
 	reading := a.surveyor.reading(id)
 	standing.Known, standing.Reachable = count(known), count(held.answered && held.failingSince.IsZero())
 	standing.Measured = count(reading > 0)
-	for _, port := range held.closedPorts {
-		standing.Faults = append(standing.Faults, port.advice())
+	if standing.Reachable > 0 && !held.Leaving { // a relay that is down, or going down, has no port to open
+		for _, port := range held.closedPorts {
+			standing.Faults = append(standing.Faults, port.advice())
+		}
 	}
 	if held.Outdated {
 		standing.Faults = []string{errOutdatedRelay.Error()}
@@ -46,14 +49,18 @@ func (a *authority) standing(id keys.ID) directory.Standing {
 	case agreed.Listed && !held.failingSince.IsZero():
 		standing.HeldBy = "its silence at " + held.Addr.String() + "; if that lasts, it will be left out"
 		standing.EpochsToFull, standing.FullAt = 0, time.Time{}
+	case agreed.Listed && known && agreed.HeldBy == "" && weights.FillsClaim(agreed.CapacityKbit, held.Bandwidth):
+		standing.HeldBy = weights.HeldByClaim
 	case agreed.Listed:
+	case !known && agreed.Known:
+		standing.HeldBy = "the authorities no longer hear from it"
 	case !known:
 		standing.HeldBy = "the authorities have no descriptor from it"
 	case held.Leaving:
 		standing.HeldBy = "its descriptor says that it is leaving"
 	case !held.answered && held.failingSince.IsZero():
 		standing.HeldBy = "it has not been tried yet"
-	case !held.reachable:
+	case !held.reachable || !held.failingSince.IsZero():
 		standing.HeldBy = "the authorities cannot reach it over UDP at " + held.Addr.String()
 	case reading == 0 && a.surveyor.unwitnessed() != "":
 		standing.HeldBy = "the network has not been founded, because its authorities are waiting for witnesses"
@@ -65,6 +72,25 @@ func (a *authority) standing(id keys.ID) directory.Standing {
 		standing.HeldBy = "it has to wait for the next consensus"
 	}
 	return standing
+}
+
+// silent returns the relays of the consensus in force that failed their last handshake.
+func (a *authority) silent() (silent []keys.ID) {
+	doc := a.tracker.Current()
+	for _, relay := range a.registry.sightings(func(held *registered) bool { return !held.failingSince.IsZero() }) {
+		if doc != nil && doc.Lookup(relay.ID) != nil {
+			silent = append(silent, relay.ID)
+		}
+	}
+	return silent
+}
+
+// unlisted returns the first relays that match text, and that the consensus in force leaves out.
+func (a *authority) unlisted(text string) []directory.Sighting {
+	doc, all := a.tracker.Current(), a.registry.sightings(func(*registered) bool { return true })
+	return directory.FirstSightings(slices.DeleteFunc(all, func(relay directory.Sighting) bool {
+		return doc != nil && doc.Lookup(relay.ID) != nil || !relay.Matches(text)
+	}))
 }
 
 func count(yes bool) int {

@@ -40,8 +40,11 @@ type Standing struct {
 	FullAt       time.Time // zero unless EpochsToFull is positive
 }
 
+// maxAnswerBytes bounds what an authority says to people.
+const maxAnswerBytes = 16 << 10
+
 // askAll gets a JSON page from every authority. Those that fail leave nil.
-func askAll[T any](ctx context.Context, authorities []consensus.Authority, path string) ([]*T, error) {
+func askAll[T any](ctx context.Context, authorities []consensus.Authority, path string, limit int64) ([]*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, stragglerWait)
 	defer cancel()
 	client := fetch.NewClient(nil)
@@ -50,7 +53,7 @@ func askAll[T any](ctx context.Context, authorities []consensus.Authority, path 
 	for i, authority := range authorities {
 		asking.Go(func() {
 			var answer T
-			body, err := fetch.Get(ctx, client, authority.Address, path, 16<<10)
+			body, err := fetch.Get(ctx, client, authority.Address, path, limit)
 			if err == nil {
 				err = json.Unmarshal(body, &answer)
 			}
@@ -69,7 +72,7 @@ var ErrCatchingUp = errors.New("the authorities are catching up after a restart"
 
 // Explain asks every authority about a relay. The answers are unsigned, and for people only.
 func Explain(ctx context.Context, authorities []consensus.Authority, relay keys.ID) (Standing, error) {
-	all, err := askAll[Standing](ctx, authorities, "/v1/relay/"+relay.String())
+	all, err := askAll[Standing](ctx, authorities, "/v1/relay/"+relay.String(), maxAnswerBytes)
 	var answers []Standing
 	var faults [][]string
 	for _, answer := range all {
@@ -104,7 +107,7 @@ func NetworkProblems(ctx context.Context, authorities []consensus.Authority) []s
 		Version int
 		Members []keys.ID
 		NoPath  string
-	}](ctx, authorities, "/v1/status")
+	}](ctx, authorities, "/v1/status", maxAnswerBytes)
 	var faults [][]string
 	for _, status := range statuses {
 		if status == nil {

@@ -1,19 +1,25 @@
 package page
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/go-rod/rod/lib/input"
+
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/lab/browser"
 	"lanternpost/internal/lab/testkit"
 )
 
 func TestInABrowser(t *testing.T) {
+	t.Parallel()
 	const hostile = `"></title><marquee><script>window.ran = true</script>`
 	b := browser.New(t)
 	n := newNetwork(120, func(n *network, cfg *Config) {
@@ -38,7 +44,7 @@ func TestInABrowser(t *testing.T) {
 	defer server.Close()
 	sound := func() {
 		t.Helper()
-		b.Holds("text stays text", `!window.ran && !document.querySelector("marquee, script")`)
+		b.Holds("text stays text", `!window.ran && !document.querySelector("marquee, main script") && document.scripts.length <= 1`)
 		b.Holds("the style applies", `getComputedStyle(document.querySelector("header")).display == "flex"`)
 		b.Holds("lines are drawn", `[...document.querySelectorAll("figure g > path")].every(p => p.getAttribute("d") && p.getBoundingClientRect().x > 0)`)
 		for _, width := range []int{360, 1280} {
@@ -102,4 +108,106 @@ func TestInABrowser(t *testing.T) {
 	b.Holds("text stays text", `!window.ran && !document.querySelector("marquee")`)
 
 	b.Holds("the policy stops a script", `(document.body.append(Object.assign(document.createElement("script"), {text: "window.ran = true"})), !window.ran)`)
+}
+
+func TestAViewThatCannotBeRefreshedSaysSo(t *testing.T) {
+	t.Parallel()
+	b, n := browser.New(t), newNetwork(12, nil)
+	n.publish()
+	var fault atomic.Value
+	fault.Store("")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch fault.Load() {
+		case "dies":
+			panic(http.ErrAbortHandler)
+		case "refuses":
+			http.Error(w, "catching up", http.StatusServiceUnavailable)
+		case "hangs":
+			<-r.Context().Done()
+		default:
+			n.mux.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	defer server.CloseClientConnections()
+	const warns = `document.querySelector("#stale").checkVisibility() && document.title.startsWith("Out of date")`
+	for how, target := range map[string]string{"dies": "/", "refuses": "/relays", "hangs": "/relay/" + n.relays[0].ID.String()} {
+		b.Open(server.URL + target)
+		b.Holds("a fresh view has no warning", `!document.querySelector("#stale").checkVisibility()`)
+		read := n.Now().UTC().Format("2006-01-02 15:04:05")
+		fault.Store(how)
+		b.Revisit("a warning when the server "+how, warns)
+		b.Expect("#stale", "last read at "+read)
+		b.Holds("nothing is still green", `getComputedStyle(document.querySelector("main").lastElementChild).filter == "grayscale(1)"`)
+		n.publish()
+		fault.Store("")
+		b.Revisit("the warning to go", `!document.querySelector("#stale").checkVisibility() && !document.title.startsWith("Out")`)
+		b.Expect("#read", n.Now().UTC().Format("2006-01-02 15:04:05"))
+	}
+	b.Click("#toggle")
+	b.Holds("it is paused", `document.scripts.length == 0`)
+}
+
+func TestTheKeyboardStaysOnItsRelayWhileOthersComeAndGo(t *testing.T) {
+	t.Parallel()
+	b, n := browser.New(t), newNetwork(9, nil)
+	n.publish()
+	server := httptest.NewServer(n.mux)
+	defer server.Close()
+	change := func(change func()) {
+		change()
+		n.publish()
+		b.Revisit("the next epoch", fmt.Sprintf(`document.querySelector("#epoch").innerText == "%d"`, n.Current().Epoch))
+		var want []string
+		for _, r := range n.page.snapshot().ranked {
+			want = append(want, "/relay/"+r.Key)
+		}
+		b.Holds("the rows are in order", `[...document.querySelectorAll("#relays a")].map(a => a.pathname).join() == "`+strings.Join(want, ",")+`"`)
+	}
+	chosen := "/relay/" + n.relays[4].ID.String()
+	focus := func() {
+		b.Open(server.URL)
+		b.MustElement(`#relays a[href="` + chosen + `"]`).MustFocus()
+	}
+	focus()
+	change(func() { n.relays = n.relays[:8] })
+	change(func() { n.relays[4].EndWeight = 20_000 })
+	change(func() { n.relays[4].EndWeight, n.relays[4].MiddleWeight = 100, 100 })
+	b.Follow(func() { b.Keyboard.MustType(input.Enter) })
+	b.Holds("Enter opens the chosen relay", `location.pathname == "`+chosen+`"`)
+
+	focus()
+	change(func() { n.relays = slices.Delete(n.relays, 4, 5) })
+	b.Holds("no other relay inherits the focus", `document.activeElement == document.body`)
+}
+
+func TestNamesTellHostsApartOnAPhone(t *testing.T) {
+	t.Parallel()
+	b := browser.New(t)
+	n := newNetwork(12, func(n *network, cfg *Config) {
+		cfg.Names = map[keys.ID]string{{7}: "relay-never"}
+		for i, a := range n.authorities {
+			cfg.Names[a.ID] = fmt.Sprint("authority-", i)
+		}
+		for i, r := range n.relays {
+			cfg.Names[r.ID] = fmt.Sprint("relay-00", i)
+		}
+		cfg.Agreement = func() Agreement { return Agreement{Absent: []keys.ID{n.authorities[3].ID}} }
+		cfg.Silent = func() []keys.ID { return []keys.ID{n.relays[11].ID} }
+	})
+	n.publish(3)
+	server := httptest.NewServer(n.mux)
+	defer server.Close()
+	b.MustSetViewport(360, 640, 1, false)
+	b.Open(server.URL)
+	b.Holds("no name or number is cut off", `[document.documentElement, ...document.querySelectorAll(".card, td a")].every(e => e.scrollWidth <= e.clientWidth)`)
+	b.Expect("#council", "authority-3")
+	b.Expect("#signers tbody tr:last-child", "authority-3")
+	b.MustElement("#concentration summary").MustClick()
+	b.Expect("#concentration", "Relay relay-0011 holds 40.0% of the "+consensus.Exit.String())
+	b.Holds("the search box offers names", `document.querySelector("[type=search]").placeholder.includes("name")`)
+	b.Search("Relay-N")
+	b.Expect("#newcomers", "relay-never")
+	b.Search("authority")
+	b.Holds("no authority passes for a relay", `!document.querySelector("#newcomers")`)
 }

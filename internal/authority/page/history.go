@@ -115,6 +115,10 @@ func (e *epoch) lookup(id keys.ID) *listing {
 	return &e.listings[i]
 }
 
+func (h history) lists(id keys.ID) bool {
+	return slices.ContainsFunc(h, func(e *epoch) bool { return e.lookup(id) != nil })
+}
+
 // departed returns the relays that earlier epochs list and the current one does not, the latest to leave first.
 func (h history) departed(cfg Config) (rows []*row) {
 	seen := make(map[unique.Handle[identity]]bool, len(h.current().listings))

@@ -37,7 +37,13 @@ type network struct {
 }
 
 func (n *network) Current() *consensus.Document { return n.current.Load() }
-func (n *network) Now() time.Time               { return n.Current().Start.Add(n.late) }
+
+func (n *network) Now() time.Time {
+	if doc := n.Current(); doc != nil {
+		return doc.Start.Add(n.late)
+	}
+	return time.UnixMilli(1.8e12)
+}
 
 // newNetwork has relays whose capacity, in Mbit/s, is their place from 1. A third
 // are entries and a third exits, and each has half its capacity as a middle.

@@ -2,13 +2,11 @@ package page
 
 import (
 	"fmt"
-	"html/template"
 	"net/http"
 	"strings"
 	"time"
 
 	"lanternpost/internal/base/plot"
-	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 )
 
@@ -18,54 +16,47 @@ const shownRelays, shownDestinations = 10, 20
 var pathOrder = []consensus.Side{consensus.Entry, consensus.MiddleOnly, consensus.Exit}
 
 type overview struct {
-	*snapshot
-	Summary, NoPath, Holders func() (template.HTML, error)
-	Entries, Exits           int
-	Signed                   int // 0 if the header was not to be had
-	Council                  council
-	Left, Overdue            time.Duration // until the epoch's end, or since
-	Live                     *live
-	Still                    bool
+	*present
+	Entries, Exits int
+	Signed         int           // 0 if the header was not to be had
+	Left           time.Duration // until the epoch's end
+	Live           *live
+	Heaviest       []row
+	Gone           []row // the latest to leave
+	AllGone        int
+
+	Allowed     []string
+	MoreAllowed int
 }
 
-func (p *Page) overview(s *snapshot, r *http.Request) view {
+func (p *Page) overview(s *present, _ *http.Request) view {
 	o := overview{
-		snapshot: s, Summary: s.summary, NoPath: s.noPath, Holders: s.holders,
-		Entries: s.Serving(consensus.Entry), Exits: s.Serving(consensus.Exit),
-		Council: p.council(), Still: r.URL.Query().Has("still"),
+		present: s, Entries: s.Serving(consensus.Entry), Exits: s.Serving(consensus.Exit),
+		Left:     max(s.Start.Add(s.Length).Sub(p.cfg.Directory.Now()).Round(time.Second), 0),
+		Heaviest: s.marked(first(s.ranked, shownRelays)), Gone: p.explained(first(s.gone(), shownRelays)), AllGone: len(s.gone()),
+		Allowed: first(s.Destinations, shownDestinations), MoreAllowed: max(0, len(s.Destinations)-shownDestinations),
 	}
 	for _, signed := range s.history.current().signers {
 		if signed {
 			o.Signed++
 		}
 	}
-	now := p.cfg.Directory.Now()
-	o.Left, o.Overdue = max(s.Start.Add(s.Length).Sub(now).Round(time.Second), 0), directory.Late(s.Document, now).Round(time.Second)
 	if p.cfg.Live != nil {
 		o.Live = newLive(p.cfg.Live())
 	}
-	return view{title: "Overview", template: "overview", data: o, follows: o.Live != nil && !o.Still}
+	return view{title: "Overview", template: "overview", data: o}
 }
+
+func first[T any](items []T, most int) []T { return items[:min(len(items), most)] }
+
+// Span counts the epochs in the history.
+func (s *snapshot) Span() int { return len(s.history) }
 
 type summary struct {
 	*snapshot
-	Charts    []plot.Chart
-	Tiers     []tier
-	Signers   []signer
-	Positions []position
-	Heaviest  []*row
-	Gone      []*row // the latest to leave
-	AllGone   int
-	Span      int // epochs in the history
-
-	Allowed     []string
-	MoreAllowed int
-}
-
-type position struct {
-	Side             consensus.Side
-	Relays           int
-	Capacity, Weight uint64 // kbit/s
+	Charts  []plot.Chart
+	Tiers   []tier
+	Signers []signer
 }
 
 type tier struct {
@@ -83,16 +74,9 @@ type signer struct {
 }
 
 func (s *snapshot) summarise(cfg Config) summary {
-	out := summary{snapshot: s, Charts: s.charts(), Tiers: s.tiers(), Heaviest: s.ranked[:min(len(s.ranked), shownRelays)], Span: len(s.history)}
-	out.AllGone, out.Gone = len(s.gone()), s.gone()[:min(len(s.gone()), shownRelays)]
-	for _, side := range pathOrder {
-		e := s.history.current()
-		out.Positions = append(out.Positions, position{side, e.serving[side], e.capacity[side], e.weight[side]})
-	}
-	out.Allowed = s.Destinations[:min(len(s.Destinations), shownDestinations)]
-	out.MoreAllowed = len(s.Destinations) - len(out.Allowed)
+	out := summary{snapshot: s, Charts: s.charts(), Tiers: s.tiers()}
 	for i, a := range cfg.Authorities {
-		who := signer{Key: a.ID.String(), Label: label(cfg.Names[a.ID], a.ID.String()), Address: a.Address}
+		who := signer{Key: a.ID.String(), Label: cfg.nameOf(a), Address: a.Address}
 		var marks, misses strings.Builder
 		for x, e := range s.history {
 			if e == nil || e.signers == nil {

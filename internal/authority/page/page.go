@@ -1,5 +1,5 @@
 // Package page serves the network page: relays, weights, tiers and signatures, from
-// public data alone. Each view is one response, and only one that keeps itself current has a script.
+// public data alone. Each view is one response, with one script that keeps it current.
 package page
 
 import (
@@ -35,6 +35,10 @@ type Config struct {
 
 	// Explain gives the authorities' own word on a relay.
 	Explain func(keys.ID) directory.Standing
+	// Silent returns the listed relays that failed their last handshake.
+	Silent func() []keys.ID
+	// Unlisted returns relays that the authorities know of and do not list, by directory.Sighting.Matches.
+	Unlisted func(text string) []directory.Sighting
 	// Agreement says which authorities are missing, and what holds up the next consensus.
 	Agreement func() Agreement
 	// Names are a testnet's names for its relays and authorities.
@@ -64,7 +68,7 @@ func (p *Page) Routes(mux *http.ServeMux) {
 	mux.Handle("GET /relay/{key}", p.handle(p.relay))
 }
 
-func (p *Page) handle(show func(*snapshot, *http.Request) view) http.HandlerFunc {
+func (p *Page) handle(show func(*present, *http.Request) view) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		protect(w.Header())
 		if !p.visitors.admit(r.RemoteAddr) {
@@ -75,11 +79,13 @@ func (p *Page) handle(show func(*snapshot, *http.Request) view) http.HandlerFunc
 		}
 		var v view
 		if s := p.snapshot(); s != nil {
-			v = show(s, r)
+			now := p.present(s)
+			v = show(now, r)
+			v.now = now
 		} else {
-			v = view{status: http.StatusServiceUnavailable, title: "No consensus yet", template: "founding", data: p.council(), follows: true}
+			v = view{status: http.StatusServiceUnavailable, title: "No consensus yet", template: "founding", data: p.council()}
 		}
-		if err := p.write(w, v); err != nil {
+		if err := p.write(w, r, v); err != nil {
 			http.Error(w, fmt.Sprint("cannot draw the page: ", err), http.StatusInternalServerError)
 		}
 	}

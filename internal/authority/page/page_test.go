@@ -43,16 +43,13 @@ func TestOverviewShowsTiersAndWhoSigned(t *testing.T) {
 	n.publish()
 	n.publish(0)
 	n.publish(2)
-	who := func(i int) string { return n.authorities[i].ID.String()[:12] + " authority.example:7300 " }
+	who := func(i int) string { return "authority.example:7300 " + n.authorities[i].ID.String()[:12] + " " }
 	n.expect(t, "/", http.StatusOK,
 		"Epoch 3 1h0m0s left", "Relays 12 4 serve as entries, 4 as exits", "Capacity 78 Mbit/s", "Signatures 3 of 4 3 are needed",
 		"entry 4 26 Mbit/s 13 Mbit/s", "middle 12 78 Mbit/s 39 Mbit/s", "exit 4 30 Mbit/s 15 Mbit/s",
 		"Tier 1 3 1.00 – 3.00 3 Mbit/s 7.7%", "Tier 4 3 10.00 – 12.00 16.5 Mbit/s 42.3%",
 		who(0)+"signed 2/3", who(1)+"signed 3/3", who(2)+"absent 2/3",
 		n.Current().Hash().String(), "inbox.example:7400", "NOT late", "NOT Live traffic")
-	if strings.Contains(n.visit("/").Body.String(), "<script>") {
-		t.Error("an authority's overview has a script")
-	}
 	n.late = 3 * time.Hour
 	n.expect(t, "/", http.StatusOK, "The next consensus is 2h0m0s late")
 }
@@ -94,6 +91,67 @@ func TestAnAuthorityExplainsARelayThatWasNeverListed(t *testing.T) {
 	})
 	n.publish()
 	n.expect(t, "/relay/"+keys.ID{}.String(), http.StatusOK, "not listed", "Reachable no", "Left out because a firewall")
+}
+
+func TestEveryViewSaysWhenItWasReadAndFollowsUnlessPaused(t *testing.T) {
+	n := newNetwork(12, nil)
+	n.expect(t, "/", http.StatusServiceUnavailable, "Read at 2027-01-15 08:00:00 UTC. Pause")
+	n.publish()
+	n.late = 3 * time.Hour
+	for _, target := range []string{"/?", "/relays?q=198", "/relay/" + n.relays[0].ID.String() + "?"} {
+		n.expect(t, target, http.StatusOK, "Read at 2027-01-15 11:00:00 UTC. Pause", "The next consensus is 2h0m0s late")
+		n.expect(t, target+"&still", http.StatusOK, "Read at 2027-01-15 11:00:00 UTC. Follow")
+		if body := n.visit(target).Body.String(); !strings.Contains(body, "<script>") || !strings.Contains(body, `data-every="30000"`) ||
+			strings.Contains(n.visit(target+"&still").Body.String(), "<script>") {
+			t.Errorf("%s should keep itself current unless it is paused", target)
+		}
+	}
+}
+
+func TestEveryViewShowsSilenceBeforeTheConsensusDoes(t *testing.T) {
+	silent := []keys.ID{{1}} // which is not listed
+	n := newNetwork(12, func(_ *network, cfg *Config) {
+		cfg.Silent = func() []keys.ID { return silent }
+		cfg.Explain = func(keys.ID) directory.Standing {
+			return directory.Standing{Answered: 1, Known: 1, Epoch: 1, Listed: true, Weight: 2000, FullWeight: 2100}
+		}
+	})
+	n.publish()
+	entry := "/relay/" + n.relays[1].ID.String()
+	n.expect(t, "/", http.StatusOK, "NOT not answering")
+	n.expect(t, entry, http.StatusOK, "Weight 2 Mbit/s, of a full 2.1 Mbit/s Held back by nothing", "NOT not answering")
+
+	silent = append(silent, n.relays[2].ID, n.relays[5].ID)
+	n.expect(t, "/", http.StatusOK, "2 of 4 exit relays are not answering, with 30.0% of the exit weight", "4 as exits 2 not answering",
+		"exit 4 2 not answering", "NOT no path", "NOT entry relays")
+	n.expect(t, "/relays", http.StatusOK, n.relays[5].ID.String()[:12]+" not answering")
+	n.expect(t, "/relay/"+n.relays[5].ID.String(), http.StatusOK, "listed, but not answering")
+
+	silent = append(silent, n.relays[8].ID, n.relays[11].ID)
+	for _, target := range []string{"/", "/relays", entry} {
+		n.expect(t, target, http.StatusOK, "4 of 4 exit relays", "Clients have no path through the relays that answer")
+	}
+	n.expect(t, entry, http.StatusOK, "Held back by the network, in which clients have no path")
+
+	n.relays = slices.DeleteFunc(n.relays, func(r consensus.Relay) bool { return r.Side == consensus.Exit })
+	n.publish()
+	n.expect(t, entry, http.StatusOK, "no relay serves as an exit", "Held back by the network", "NOT not answering")
+}
+
+func TestAFallInWeightIsShownForAWhileWithItsReason(t *testing.T) {
+	n := newNetwork(12, func(_ *network, cfg *Config) {
+		cfg.Explain = func(keys.ID) directory.Standing { return directory.Standing{Answered: 1, HeldBy: "a firewall"} }
+	})
+	n.publish()
+	n.publish()
+	n.relays = n.relays[:11]
+	for range fallEpochs {
+		n.publish()
+		n.expect(t, "/", http.StatusOK, "The exit weight has fallen from 15 Mbit/s in epoch 2 to 9 Mbit/s", "NOT middle weight has fallen", "12.00 2 a firewall")
+	}
+	n.publish()
+	n.expect(t, "/", http.StatusOK, "NOT has fallen")
+	n.expect(t, "/relays?gone=1", http.StatusOK, "12.00 2 a firewall")
 }
 
 func TestSearchAndPaging(t *testing.T) {
@@ -197,9 +255,6 @@ func TestATestnetShowsItsTraffic(t *testing.T) {
 	n.expect(t, "/", http.StatusOK, "420 ms of 40; 2 pending over 1 s", "1-5 3 25.0% 50.0%", "Wait of small messages")
 	moments[1].Waits, moments[1].Overdue = Waits{}, 0
 	n.expect(t, "/", http.StatusOK, "Waits appear when simulated users send", "NOT Wait of small messages")
-	if !strings.Contains(n.visit("/").Body.String(), "<script>") || strings.Contains(n.visit("/?still").Body.String(), "<script>") {
-		t.Error("the overview should keep itself current unless it is paused")
-	}
 }
 
 func FuzzQuery(f *testing.F) {

@@ -18,6 +18,8 @@ type relay struct {
 	Epoch       uint64
 	Row         *row // nil if it is not listed now
 	Relays      int
+	Silent      bool
+	NoPath      bool // for clients, through any relay
 	Last        *row // its last listing, if it is gone
 	Standing    *directory.Standing
 	Authorities []authority
@@ -38,12 +40,12 @@ type change struct {
 	listing  listing
 }
 
-func (p *Page) relay(s *snapshot, r *http.Request) view {
+func (p *Page) relay(s *present, r *http.Request) view {
 	id, err := keys.ParseID(r.PathValue("key"))
 	if err != nil {
 		return notice(http.StatusBadRequest, "That is not a relay's key", "A key has 64 hexadecimal digits. The search above also takes the start of one, or an address.")
 	}
-	out := relay{Key: id.String(), Label: label(p.cfg.Names[id], id.String()), Epoch: s.Epoch, Relays: len(s.rows)}
+	out := relay{Key: id.String(), Label: label(p.cfg.Names[id], id.String()), Epoch: s.Epoch, Relays: len(s.rows), Silent: s.silent[id], NoPath: s.NoPath != "" || s.Severed}
 	if i := s.Index(id); i >= 0 {
 		out.Row = s.rows[i]
 	}

@@ -61,8 +61,8 @@ type view struct {
 	status          int // 0 is OK
 	title, template string
 	data            any
-	search          string // for the search box
-	follows         bool   // it keeps itself current
+	search          string   // for the search box
+	now             *present // nil before the first consensus
 }
 
 func notice(status int, title, text string) view {
@@ -82,8 +82,33 @@ func render(name string, data any) (template.HTML, error) {
 	return template.HTML(out.String()), err
 }
 
+// A view is read again twenty times an epoch, within these bounds. The longest lets 600 open tabs share totalRate.
+const soonestRefresh, latestRefresh = 3 * time.Second, 30 * time.Second
+
+// reading is when a view was read, and how it stays current.
+type reading struct {
+	At     time.Time
+	Every  time.Duration // 0 if it is paused
+	Toggle string        // the link that pauses it, or makes it follow again
+}
+
+func (p *Page) reading(r *http.Request, v view) reading {
+	out, query := reading{At: p.cfg.Directory.Now()}, r.URL.Query()
+	if query.Has("still") {
+		query.Del("still")
+	} else {
+		query.Set("still", "")
+		out.Every = soonestRefresh
+		if v.now != nil && p.cfg.Live == nil {
+			out.Every = min(max(v.now.Length/20, soonestRefresh), latestRefresh)
+		}
+	}
+	out.Toggle = "?" + query.Encode()
+	return out
+}
+
 // write writes nothing if it returns an error.
-func (p *Page) write(w http.ResponseWriter, v view) error {
+func (p *Page) write(w http.ResponseWriter, r *http.Request, v view) error {
 	if v.redirect != "" {
 		w.Header().Set("Location", v.redirect)
 		w.WriteHeader(http.StatusSeeOther)
@@ -95,7 +120,7 @@ func (p *Page) write(w http.ResponseWriter, v view) error {
 	}
 	whole, err := render("layout", map[string]any{
 		"Network": p.cfg.Network, "Title": v.title, "View": v.template, "Search": v.search, "Style": template.CSS(style), "Content": content,
-		"Follows": v.follows, "Follow": template.JS(follow),
+		"Now": v.now, "Reading": p.reading(r, v), "Follow": template.JS(follow), "HasNames": len(p.cfg.Names) > 0,
 	})
 	if err != nil {
 		return err

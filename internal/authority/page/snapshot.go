@@ -19,7 +19,9 @@ type snapshot struct {
 	// gone returns the relays of the history that are no longer listed.
 	gone func() []*row
 	// These parts of the overview depend on the epoch alone.
-	summary, noPath, holders func() (template.HTML, error)
+	Summary, Holders func() (template.HTML, error)
+	NoPath           string
+	Falls            []fall
 }
 
 // row is a relay, ready for showing and searching.
@@ -28,6 +30,8 @@ type row struct {
 	Key, Name, Address, Address6 string
 	Rank                         int    // from 1
 	LastListed                   uint64 // the epoch, for a relay that is gone
+	Silent                       bool   // in a copy for one view
+	Why                          string // it is not listed, in a copy for one view
 	// EndShare and MiddleShare are its parts of all the weight in its two positions.
 	EndShare, MiddleShare float64
 }
@@ -60,7 +64,7 @@ func newRow(cfg Config, r *consensus.Relay) *row {
 }
 
 func newSnapshot(cfg Config, doc *consensus.Document, h history) *snapshot {
-	s := &snapshot{Document: doc, history: h, rows: make([]*row, len(doc.Relays))}
+	s := &snapshot{Document: doc, history: h, NoPath: health.NoPath(doc), Falls: h.falls(), rows: make([]*row, len(doc.Relays))}
 	totals := h.current().weight
 	for i := range doc.Relays {
 		r := &doc.Relays[i]
@@ -71,11 +75,27 @@ func newSnapshot(cfg Config, doc *consensus.Document, h history) *snapshot {
 	for i, r := range s.ranked {
 		r.Rank = i + 1
 	}
-	s.summary = sync.OnceValues(func() (template.HTML, error) { return render("summary", s.summarise(cfg)) })
+	s.Summary = sync.OnceValues(func() (template.HTML, error) { return render("summary", s.summarise(cfg)) })
 	s.gone = sync.OnceValue(func() []*row { return h.departed(cfg) })
-	s.noPath = sync.OnceValues(func() (template.HTML, error) { return render("no path", health.NoPath(doc)) })
-	s.holders = sync.OnceValues(func() (template.HTML, error) { return render("holders", health.Concentrations(doc)) })
+	s.Holders = sync.OnceValues(func() (template.HTML, error) { return render("holders", s.holders()) })
 	return s
+}
+
+// holder is a health.Concentration, with its relay if it is one.
+type holder struct {
+	health.Concentration
+	Row *row
+}
+
+func (s *snapshot) holders() (holders []holder) {
+	for _, c := range health.Concentrations(s.Document) {
+		h := holder{Concentration: c}
+		if i := slices.IndexFunc(s.rows, func(r *row) bool { return r.Key == c.Holder }); i >= 0 {
+			h.Row = s.rows[i]
+		}
+		holders = append(holders, h)
+	}
+	return holders
 }
 
 func share(weight uint32, total uint64) float64 {

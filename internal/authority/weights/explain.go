@@ -54,7 +54,7 @@ var limitNames = map[Limit]string{byClaim: HeldByClaim, byService: HeldByService
 // If none took anything to speak of, it is the relay's own setting, provided that its link filled that.
 func (m *member) tightestLimit(allocated, capped *Offer) Limit {
 	limit, most := noLimit, allocated.Capacity*capacitySlack/100
-	if claim := Kbit(m.candidate.Bandwidth); m.CapacityKbit >= claim-claim*capacitySlack/100 {
+	if FillsClaim(m.CapacityKbit, m.candidate.Bandwidth) {
 		limit = byClaim
 	}
 	left := allocated.Capacity
@@ -73,6 +73,12 @@ func (m *member) tightestLimit(allocated, capped *Offer) Limit {
 	return limit
 }
 
+// FillsClaim reports whether a capacity is all that its relay's own setting, in bits a second, allows.
+func FillsClaim(capacityKbit uint32, bandwidth int64) bool {
+	claim := Kbit(bandwidth)
+	return capacityKbit >= claim-claim*capacitySlack/100
+}
+
 // Explain returns a relay's standing in the state's epoch.
 func (s State) Explain(id keys.ID) Standing {
 	r := s.Lookup(id)
@@ -89,6 +95,8 @@ func (s State) Explain(id keys.ID) Standing {
 	}
 	standing.Weight = r.EndWeight + r.MiddleWeight
 	switch {
+	case standing.EpochsToFull == 0 && r.Limit == byReserve && standing.Weight >= r.CapacityKbit:
+		// A new entry lends the middle more than its reserve takes.
 	case standing.EpochsToFull == 0 || r.Limit == byService:
 		standing.HeldBy = limitNames[r.Limit]
 	case r.Service.Warned:

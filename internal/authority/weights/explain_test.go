@@ -27,6 +27,16 @@ func TestTheCauseThatIsNamedIsTheOneThatHoldsTheWeightBack(t *testing.T) {
 	}
 }
 
+func TestTheReserveIsNotBlamedForWeightsThatExceedTheCapacity(t *testing.T) {
+	n := newNetwork().crowd(12, 20)
+	n.run(t, 1)
+	newcomer := n.add(20, true, false)
+	n.run(t, 20)
+	if s := n.state.Explain(newcomer.ID); n.state.Lookup(newcomer.ID).Limit != byReserve || s.Weight <= s.CapacityKbit || s.HeldBy != "" {
+		t.Errorf("got %+v", s)
+	}
+}
+
 func TestAWeightThatAFailedRoundStopsIsNotBlamedOnTheGrowthLimit(t *testing.T) {
 	n := newNetwork().crowd(30, 50)
 	n.run(t, 1)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/go-rod/rod"
 	"github.com/go-rod/rod/lib/input"
@@ -86,6 +87,19 @@ func (b *Tab) Holds(what, condition string) {
 	if !b.MustEval("() => " + condition).Bool() {
 		b.t.Errorf("%s: not true that %s", b.MustInfo().URL, what)
 	}
+}
+
+// Revisit keeps coming back to the tab, as from another, until a condition in JavaScript holds.
+func (b *Tab) Revisit(what, condition string) {
+	b.t.Helper()
+	testkit.Eventually(b.t, what, func() bool {
+		if b.MustEval("() => " + condition).Bool() {
+			return true
+		}
+		b.MustEval(`() => document.dispatchEvent(new Event("visibilitychange"))`)
+		time.Sleep(500 * time.Millisecond) // the page rations its views
+		return false
+	})
 }
 
 // Heard returns the URLs that the tab has asked for, and its complaints.

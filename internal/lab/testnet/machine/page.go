@@ -23,6 +23,12 @@ import (
 // pagePatience is how long a view waits for an authority, which may be paused or cut off.
 const pagePatience = time.Second
 
+func patiently[T any](ctx context.Context, ask func(context.Context) T) T {
+	ctx, cancel := context.WithTimeout(ctx, pagePatience)
+	defer cancel()
+	return ask(ctx)
+}
+
 // servePage serves the network page until the machine stops, if Config.Page asks for it.
 func (m *Machine) servePage() error {
 	if m.Page == "" {
@@ -41,20 +47,28 @@ func (m *Machine) servePage() error {
 
 	names, mux := map[keys.ID]string{}, http.NewServeMux()
 	for _, n := range m.Network.Nodes {
-		names[m.Network.Identity(n).ID()] = n.Name
+		if n.Kind == scenario.Relay || n.Kind == scenario.Authority {
+			names[m.Network.Identity(n).ID()] = n.Name
+		}
 	}
 	page.New(page.Config{
 		Network: "testnet", Authorities: charter.Authorities(), Directory: m.Tracker, Archive: m.archived, Names: names,
 		Explain: func(id keys.ID) directory.Standing {
-			ctx, cancel := context.WithTimeout(m.ctx, pagePatience)
-			defer cancel()
-			standing, _ := directory.Explain(ctx, charter.Authorities(), id) // which the page shows as no answer
-			return standing
+			return patiently(m.ctx, func(ctx context.Context) directory.Standing {
+				standing, _ := directory.Explain(ctx, charter.Authorities(), id) // which the page shows as no answer
+				return standing
+			})
+		},
+		Silent: func() []keys.ID {
+			return patiently(m.ctx, func(ctx context.Context) []keys.ID { return directory.Silent(ctx, charter.Authorities()) })
+		},
+		Unlisted: func(text string) []directory.Sighting {
+			return patiently(m.ctx, func(ctx context.Context) []directory.Sighting {
+				return directory.FindUnlisted(ctx, charter.Authorities(), text)
+			})
 		},
 		Agreement: func() page.Agreement {
-			ctx, cancel := context.WithTimeout(m.ctx, pagePatience)
-			defer cancel()
-			roll := charter.CallRoll(ctx)
+			roll := patiently(m.ctx, charter.CallRoll)
 			agreement := page.Agreement{Absent: roll.Absent()}
 			for _, answer := range roll {
 				agreement.Stalled = cmp.Or(agreement.Stalled, answer.Status.Stalled)
