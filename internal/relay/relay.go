@@ -28,6 +28,8 @@ import (
 type Config struct {
 	Identity *keys.Identity
 	Socket   udp.Socket
+	// OpenPort, if set, opens a further socket, for links to relays that do not answer the first.
+	OpenPort func() (udp.Socket, error)
 	// Bandwidth is the access link's rate in bits a second, each way.
 	Bandwidth int64
 	// Memory is the budget of the whole process, in bytes. See SocketMemory for what an exit needs beside it.
@@ -104,6 +106,7 @@ func New(config Config) (*Relay, error) {
 		Socket: config.Socket, Handler: (*handler)(r), Key: new(crypt.NewPair(config.Identity.LinkSecret())),
 		Bandwidth: config.Bandwidth, Memory: r.part,
 	})
+	r.endpoint.OpenPort = config.OpenPort
 	r.readBuffers, r.writeBuffers = newSocketBudgets(r.part)
 	r.readBuffers.lendable = r.lendable
 	r.memory.Cells = &r.endpoint.Cells

@@ -41,6 +41,11 @@ func New(identity *keys.Identity, socket udp.Socket, bandwidth int64) *Prober {
 	return p
 }
 
+// UsePorts lets the Prober try further ports, which open returns, for relays that do not answer its own.
+func (p *Prober) UsePorts(open func() (udp.Socket, error)) {
+	p.locked(func() { p.endpoint.OpenPort = open })
+}
+
 // Close ends all probes and closes the socket.
 func (p *Prober) Close() {
 	_ = p.endpoint.Close()

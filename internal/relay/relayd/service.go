@@ -47,11 +47,12 @@ func startService(cfg Config, setup setup, hooks Hooks, tracker *directory.Track
 		return nil, err
 	}
 	s.bound = socket.LocalAddr()
+	openPort := udp.AnyPortOf(s.bound.Addr())
 	if hooks.WrapSocket != nil {
-		socket = hooks.WrapSocket(socket)
+		socket, openPort = hooks.WrapSocket(socket), nil // an emulated line knows one port
 	}
 	s.relay, err = relay.New(relay.Config{
-		Identity: setup.identity, Socket: socket, Bandwidth: bandwidth, Memory: setup.limits.relay,
+		Identity: setup.identity, Socket: socket, OpenPort: openPort, Bandwidth: bandwidth, Memory: setup.limits.relay,
 		Directory: tracker, MayExit: cfg.Exit, AllowPrivate: cfg.AllowPrivate,
 		FirstRun: setup.firstRun, Sockets: setup.limits.destinations, WrapDestination: hooks.WrapDestination, Lanes: hooks.Lanes,
 	})

@@ -75,6 +75,9 @@ type Counters struct {
 
 // Endpoint is one node's end of all its links.
 type Endpoint struct {
+	// OpenPort, if set before the first Dial, opens a socket on a new port: see detour.
+	OpenPort func() (udp.Socket, error)
+
 	socket       udp.Socket
 	handler      Handler
 	key          *crypt.Pair
@@ -98,6 +101,8 @@ type Endpoint struct {
 	heardAt, cutOffUntil clock.Time
 	deadline             clock.Time // the socket's
 	reachedAt            netip.Addr // by the packet that is being read
+	reachedBy            *detour    // the same, or nil for the own port
+	detours              []*detour  // oldest first
 	sweeper              clock.Timer
 	// links are in an order that depends only on what has happened.
 	links      []*Link
@@ -118,6 +123,7 @@ type Endpoint struct {
 	access    access
 	scheduler scheduler
 	outbox    []udp.Datagram
+	outboxBy  *detour                     // by which all of it leaves, or nil
 	ranges    [maxRanges * rangeSize]byte // of the report that is being sealed
 }
 
@@ -190,6 +196,7 @@ func (e *Endpoint) Close() error {
 	}
 	e.scheduler.closed = true // so that no External waits
 	e.work()
+	e.closeDetours()
 	e.leave()
 	return e.socket.Close()
 }
@@ -232,14 +239,27 @@ func (e *Endpoint) packet() []byte {
 func (e *Endpoint) answer(to netip.AddrPort, packet []byte) { e.post(e.reachedAt, to, packet) }
 
 func (e *Endpoint) post(local netip.Addr, to netip.AddrPort, packet []byte) {
-	e.outbox = append(e.outbox, udp.Datagram{Addr: to, Local: local, Data: packet})
-	e.spend(wireSize(to, packet))
+	e.postBy(nil, udp.Datagram{Addr: to, Local: local, Data: packet})
+}
+
+// postBy posts a datagram by a detour, or by the own port if that is nil.
+func (e *Endpoint) postBy(by *detour, d udp.Datagram) {
+	if by != e.outboxBy {
+		e.flush()
+		e.outboxBy, d.Data = by, append(e.packet(), d.Data...) // which moves it to the first buffer
+	}
+	e.outbox = append(e.outbox, d)
+	e.spend(wireSize(d.Addr, d.Data))
 	e.Counters.PacketsOut++
 }
 
 func (e *Endpoint) flush() {
 	if len(e.outbox) > 0 {
-		e.socket.Write(e.outbox)
+		socket := e.socket
+		if e.outboxBy != nil {
+			socket = e.outboxBy.socket
+		}
+		socket.Write(e.outbox)
 		e.outbox = e.outbox[:0]
 	}
 }
@@ -257,6 +277,7 @@ func (s *sweeper) Wake(now clock.Time) {
 		l.sweep(now)
 	}
 	e.sweepIdentities()
+	e.closeDetours()
 	e.handler.Sweep(now)
 	e.Timers.WakeBy(&e.sweeper, s, clock.Lazy(now+SweepPeriod))
 }

@@ -86,7 +86,7 @@ func (e *Endpoint) Dial(addr netip.AddrPort, peerKey [crypt.PublicSize]byte, pol
 }
 
 func (l *Link) sendOpening() {
-	l.endpoint.post(l.local, l.addr, append(l.endpoint.packet(), l.opening.message...))
+	l.post(l.local, l.addr, append(l.endpoint.packet(), l.opening.message...))
 }
 
 func (l *Link) retryHello(now clock.Time) {
@@ -97,6 +97,7 @@ func (l *Link) retryHello(now clock.Time) {
 	if !l.closed {
 		l.sendOpening()
 		l.knock()
+		l.tryDetour()
 		gap := helloGap << min(l.repair.probes, 3)
 		if l.Whole || l.Measuring { // someone is waiting
 			gap = min(gap, 4*helloGap)
@@ -168,6 +169,7 @@ func (l *Link) onWelcome(packet []byte) bool {
 	if _, err := o.handshake.Read(message); err != nil {
 		return false
 	}
+	l.detour = e.reachedBy // the ticket is bound to that port
 	l.setKeys(o.handshake.Backward, o.handshake.Forward)
 	if e.key == nil {
 		l.startAliases(o.handshake.Forward)
@@ -229,6 +231,7 @@ func (l *Link) onCookie(packet []byte) bool {
 	}
 	o := l.opening
 	copy(o.message[len(o.message)-cookieSize:], packet[prefixSize:])
+	l.detour = l.endpoint.reachedBy
 	o.cookies++
 	if o.cookies == 1 {
 		l.sendOpening()

@@ -10,6 +10,7 @@ import (
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/pace"
+	"lanternpost/internal/transport/udp"
 )
 
 // Policy is how a link is treated. The Handler may change it at any time.
@@ -38,6 +39,7 @@ type Link struct {
 	addr     netip.AddrPort
 	// local is the address at which the peer opened the link. Its firewall expects no other.
 	local       netip.Addr
+	detour      *detour // nil if it uses the own port
 	peerKey     [crypt.PublicSize]byte
 	listed      *identity
 	opening     *opening // until the peer has answered under the link's keys
@@ -209,6 +211,10 @@ func (l *Link) challenge(addr netip.AddrPort, shown alias, requestSize int) {
 	}
 	l.move.alias, l.move.askedAt = shown, now
 	l.sendOnce(addr, l.endpoint.Cells.New(cell.Challenge, 0).Append(l.move.challenge[:]...))
+}
+
+func (l *Link) post(local netip.Addr, to netip.AddrPort, packet []byte) {
+	l.endpoint.postBy(l.detour, udp.Datagram{Addr: to, Local: local, Data: packet})
 }
 
 // localForReply is the own address from which to answer the packet that is being read.

@@ -52,16 +52,19 @@ func (e *Endpoint) receiveAll(batch []udp.Datagram) {
 		e.readUntil = e.now
 	}
 	for _, d := range batch {
-		arrived := e.now
-		if !d.Arrived.IsZero() {
-			arrived = min(d.Arrived.Sub(e.started), e.now)
-		}
-		e.readUntil, e.reachedAt = max(e.readUntil, arrived), d.Local
+		e.readUntil, e.reachedAt = max(e.readUntil, e.arrivalOf(d)), d.Local
 		e.access.waited(e.now - e.readUntil)
 		e.access.packets++
 		e.receive(d.Addr, d.Data)
 	}
 	e.backlogged = e.now-e.readUntil > mostUnread
+}
+
+func (e *Endpoint) arrivalOf(d udp.Datagram) clock.Time {
+	if d.Arrived.IsZero() {
+		return e.now
+	}
+	return min(d.Arrived.Sub(e.started), e.now)
 }
 
 func (e *Endpoint) receive(from netip.AddrPort, packet []byte) {

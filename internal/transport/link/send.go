@@ -381,9 +381,9 @@ func (l *Link) seal(to netip.AddrPort, cells *cell.FIFO, wait time.Duration) (si
 	packet = packet[:clearSize+len(out.key.Seal(out.counter, packet[clearSize:], packet[:clearSize]))]
 	out.echo = [echoSize]byte(packet[len(packet)-echoSize:])
 	if to == l.addr {
-		e.post(l.local, to, packet)
+		l.post(l.local, to, packet)
 	} else {
-		e.post(l.localForReply(), to, packet)
+		l.post(l.localForReply(), to, packet)
 	}
 	if !r.partial {
 		in.ackBy, in.unacked = clock.Never, 0

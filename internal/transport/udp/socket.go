@@ -24,6 +24,11 @@ func Listen(addr netip.AddrPort) (Socket, error) {
 	return s, nil
 }
 
+// AnyPortOf returns a function that opens a socket on a new port of addr.
+func AnyPortOf(addr netip.Addr) func() (Socket, error) {
+	return func() (Socket, error) { return Listen(netip.AddrPortFrom(addr, 0)) }
+}
+
 // ListenDedicated is Listen for a node that has its process to itself. When busy, the
 // socket holds a thread, and delays packets by a few milliseconds to save CPU.
 //
