@@ -12,11 +12,11 @@ import (
 
 // The kinds of [Error]. Test for them with errors.Is.
 var (
-	// ErrOverloaded means that a relay takes no new circuits for now, or that a dial had no answer from beyond a sound link to its entry.
+	// ErrOverloaded means that a relay takes no new circuits for now, that exits could not connect through faults of their own, or that a dial had no answer from beyond a sound link to its entry.
 	ErrOverloaded = errors.New("the network is overloaded")
 	// ErrNotAllowed means that exits may not connect to the destination.
 	ErrNotAllowed = errors.New("the destination is not allowed")
-	// ErrUnreachable means that the exit could not resolve or reach the destination.
+	// ErrUnreachable means that the destination's name does not exist, or that it refused the exit or did not answer.
 	ErrUnreachable = errors.New("the destination is unreachable")
 	// ErrStaleDirectory means that the client could not get the current consensus.
 	ErrStaleDirectory = errors.New("no current consensus")
@@ -91,7 +91,7 @@ func publicError(err error) error {
 
 func kindOf(code reason.Code) error {
 	switch code {
-	case reason.Overloaded, reason.Draining:
+	case reason.Overloaded, reason.Draining, reason.ExitUnable:
 		return ErrOverloaded
 	case reason.NotAllowed:
 		return ErrNotAllowed

@@ -44,6 +44,9 @@ func newNetworkProber(cfg Config, rules Rules, identity *keys.Identity, tracker 
 		probes, circuits = hooks.WrapSocket(probes), hooks.WrapSocket(circuits)
 	}
 	p := &networkProber{Prober: probe.New(identity, probes, int64(cfg.Bandwidth)), dial: hooks.Dial, local: address.Addr()}
+	if hooks.WrapSocket == nil { // an emulated line knows one port
+		p.UsePorts(udp.AnyPortOf(address.Addr()))
+	}
 	p.client = client.New(client.Config{Socket: circuits, Directory: tracker})
 	p.service = probe.NewService(p.client, tracker, rules.destinationDialer(hooks.Dial))
 	return p, nil
@@ -78,7 +81,7 @@ func (p *networkProber) TryCircuit(ctx context.Context, attempt survey.ServicePr
 	switch {
 	case err == nil:
 		return true, true, nil
-	case errors.Is(err, reason.Unreachable) && attempt.Target != route.Exit.ID, errors.Is(err, reason.StaleEpoch):
+	case (errors.Is(err, reason.Unreachable) || errors.Is(err, reason.ExitUnable)) && attempt.Target != route.Exit.ID, errors.Is(err, reason.StaleEpoch):
 		return false, false, err
 	case attempt.Leg < 0:
 		return false, false, nil

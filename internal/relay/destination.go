@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"net"
 	"time"
 
@@ -56,12 +55,12 @@ func (x *exitCircuit) connect(address string, persist bool) {
 func (x *exitCircuit) connected(conn TCPConn, err error) {
 	r, d := x.relay, x.destination
 	d.cancel = nil
-	r.stats.Destinations.count(err)
-	if err != nil {
-		why := reason.Unreachable
-		if errors.Is(err, reason.NotAllowed) {
-			why = reason.NotAllowed
+	if why := r.stats.Destinations.count(err); why != reason.None {
+		if why == reason.NotAllowed {
 			r.stats.Refusals.NotAllowed++
+		}
+		if why == reason.ExitUnable {
+			r.stats.Refusals.Unable++
 		}
 		if x.request.Reusable && x.Err() == nil {
 			x.endConnection(why)

@@ -2,11 +2,7 @@ package relay
 
 import (
 	"context"
-	"errors"
-	"net"
 	"time"
-
-	"lanternpost/internal/base/reason"
 )
 
 // A circuit that asks the exit to persist waits this long for its destination, which is tried once in retryGap.
@@ -40,11 +36,6 @@ func (r *Relay) dialDestination(ctx context.Context, address string, persist boo
 		r.leaveOutage(address, o, err == nil)
 	}
 	return conn, err
-}
-
-// mayPass reports whether err is a failure that trying again could mend.
-func mayPass(err error) bool {
-	return err != nil && !errors.Is(err, reason.NotAllowed) && !errors.As(err, new(*net.DNSError))
 }
 
 // pause reports whether there is time for another try.

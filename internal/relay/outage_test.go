@@ -55,7 +55,7 @@ func TestCircuitsThatWaitForADestinationTakeTurnsToTryIt(t *testing.T) {
 func TestAnExitKnowsItsOwnAddressesWithoutAListOfThem(t *testing.T) {
 	noNetlink := func(netip.AddrPort) (bool, error) { return false, syscall.EAFNOSUPPORT }
 	for text, want := range map[string]bool{"127.0.0.1": true, "203.0.113.10": false} {
-		if got := isLocal(netip.MustParseAddrPort(text+":80"), noNetlink); got != want {
+		if got := testkit.Must(isLocal(netip.MustParseAddrPort(text+":80"), noNetlink)); got != want {
 			t.Errorf("%s is local: %v", text, got)
 		}
 	}

@@ -34,16 +34,18 @@ func OwnAddresses(published ...netip.AddrPort) ([]netip.Addr, error) {
 }
 
 // isLocal reports whether an address may be this machine's. Sandboxes often forbid asking for
-// its route, and then an address counts as local unless it cannot be bound.
-func isLocal(to netip.AddrPort, routedHere func(netip.AddrPort) (bool, error)) bool {
+// its route, and then an address counts as local unless it cannot be bound. The error is a shortage that leaves it unknown.
+func isLocal(to netip.AddrPort, routedHere func(netip.AddrPort) (bool, error)) (bool, error) {
 	if local, err := routedHere(to); err == nil {
-		return local
+		return local, nil
 	}
 	probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(to.Addr(), 0)))
 	if err == nil {
 		_ = probe.Close()
+	} else if isAny(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM) {
+		return true, err
 	}
-	return !errors.Is(err, syscall.EADDRNOTAVAIL)
+	return !errors.Is(err, syscall.EADDRNOTAVAIL), nil
 }
 
 // checkAddress returns the check of each address that a destination resolves to. It runs without the lock.
@@ -59,8 +61,14 @@ func (r *Relay) checkAddress(destination string) func(_, address string, _ sysca
 			if self := r.config.Directory.Lookup(r.responder.ID); self != nil {
 				own = []netip.Addr{self.Addr.Addr().Unmap(), self.Addr6.Addr()}
 			}
-			if addr := to.Addr().Unmap().WithZone(""); network.Public(addr) && isLocal(netip.AddrPortFrom(addr, to.Port()), routedHere) {
-				own = append(own, addr)
+			if addr := to.Addr().Unmap().WithZone(""); network.Public(addr) {
+				local, err := isLocal(netip.AddrPortFrom(addr, to.Port()), routedHere)
+				if err != nil {
+					return err
+				}
+				if local {
+					own = append(own, addr)
+				}
 			}
 		}
 		if !MayConnect(to.Addr(), own, r.config.AllowPrivate) {

@@ -1,11 +1,6 @@
 package relay
 
 import (
-	"context"
-	"errors"
-	"net"
-
-	"lanternpost/internal/base/reason"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
 )
@@ -41,31 +36,14 @@ type Stats struct {
 	Drops        Drops        `json:"drops"`
 }
 
-// Destinations counts an exit's attempts to connect, by outcome.
-type Destinations struct {
-	Connected    uint64 `json:"connected"`
-	LookupFailed uint64 `json:"lookup_failed"`
-	Unreachable  uint64 `json:"unreachable"`
-}
-
-func (d *Destinations) count(err error) {
-	switch {
-	case err == nil:
-		d.Connected++
-	case errors.Is(err, context.Canceled), errors.Is(err, reason.NotAllowed):
-	case errors.As(err, new(*net.DNSError)):
-		d.LookupFailed++
-	default:
-		d.Unreachable++
-	}
-}
-
 // Refusals counts refused builds by reason.
 type Refusals struct {
 	Overloaded uint64 `json:"overloaded"`
 	Draining   uint64 `json:"draining"`
 	StaleEpoch uint64 `json:"stale_epoch"`
 	NotAllowed uint64 `json:"not_allowed"`
+	// Unable counts the connections that an exit could not make through a fault of its own.
+	Unable uint64 `json:"unable"`
 }
 
 // Drops counts what was discarded, by reason.

@@ -57,7 +57,7 @@ func (r *Relay) dialKernel(ctx context.Context, address string) (TCPConn, error)
 	dialer.SetMultipathTCP(false)
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
-		return nil, err
+		return nil, noteNoRoute(err)
 	}
 	kernel := kernelConn{tcp.Wrap(conn.(*net.TCPConn))}
 	return kernel.budgeted(kernel.outlasting(onion.Hold), r.writeBuffers), nil

@@ -30,7 +30,26 @@ const (
 	Unknown
 	ExitSilent
 	Version
+	// ExitUnable is an exit's word that it could not connect through a fault of its own. See Detailed.
+	ExitUnable
 )
+
+// Detailed returns an ending's reason as it travels, with a detail that readers may skip.
+// One that does so takes ExitUnable for Unreachable, and also leaves that exit.
+func (c Code) Detailed() (code, detail byte) {
+	if c == ExitUnable {
+		return byte(Unreachable), 1
+	}
+	return byte(c), 0
+}
+
+// WithDetail undoes Detailed. The detail is the first byte of rest, if that has any.
+func (c Code) WithDetail(rest []byte) Code {
+	if c == Unreachable && len(rest) > 0 && rest[0] == 1 {
+		return ExitUnable
+	}
+	return c
+}
 
 var texts = [...]string{
 	None:        "no error",
@@ -51,6 +70,7 @@ var texts = [...]string{
 	Unknown:     "the relay does not know this circuit",
 	Version:     "the relay speaks another version of the protocol: upgrade the older program",
 	ExitSilent:  "a middle relay has stopped hearing the exit",
+	ExitUnable:  "the exit relay is short of ports, files or memory, or its resolver or route has failed",
 }
 
 func (c Code) Error() string {

@@ -294,6 +294,8 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 		c.client.catchUp(verdict.Header)
 	case reason.Draining:
 		c.giveUpExit(path.Witnessed)
+	case reason.ExitUnable:
+		c.giveUpExit(path.Destination)
 	case reason.Overloaded:
 		c.beTentative(now)
 		if c.term != nil {
@@ -307,6 +309,22 @@ func (c *Conn) refused(now clock.Time, verdict onion.Verdict) {
 		c.Fail(c.whyUnbuilt())
 	}
 	c.reviewBy(c.restartAt)
+}
+
+// restartElsewhere takes an exit's word that it was unable to connect for a refusal, and reports whether it has.
+func (c *Conn) restartElsewhere(why reason.Code) bool {
+	if why != reason.ExitUnable || !c.Stream.MayRestart {
+		return false
+	}
+	now, verdict := c.client.endpoint.Now(), onion.Verdict{Code: why}
+	if c.restarts > 0 { // the term allows no further exit sooner
+		verdict.RetryAfter = path.DestinationGap
+	}
+	c.Stream.Restart(now)
+	c.answered(now)
+	c.accepted, c.missingBefore, c.surveyFrom, c.surveyAt = false, 0, 0, 0
+	c.refused(now, verdict)
+	return true
 }
 
 func (c *Conn) noteRefusal(verdict onion.Verdict) {

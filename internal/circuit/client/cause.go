@@ -83,6 +83,9 @@ func (c *Conn) failForgotten() {
 
 // MayDeliver reports whether what was written has left or still can, and the exit has not said that it went nowhere.
 func (c *Conn) MayDeliver() (may bool) {
-	c.client.locked(func() { may = (c.sentData || c.Stream.ClosedBy() == 0) && !unreached(c.Stream.ClosedBy()) })
+	c.client.locked(func() {
+		turnedAway := c.Pipe.Err() != nil && unreached(c.refusal.Code)
+		may = (c.sentData || c.Stream.ClosedBy() == 0 && !turnedAway) && !unreached(c.Stream.ClosedBy())
+	})
 	return may
 }

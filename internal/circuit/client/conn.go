@@ -96,6 +96,9 @@ func (c *Conn) open() error {
 	c.Init(e, &c.client.memory, (*carrier)(c))
 	c.Stream.FirstHop = (*carrier)(c)
 	c.Stream.TakesSignals = c.reusable
+	if c.session != nil && !c.reusable {
+		c.Stream.MayRestart, c.OnFarewell = true, c.restartElsewhere
+	}
 	if c.session != nil {
 		c.user.circuits++
 		c.user.shedResets()

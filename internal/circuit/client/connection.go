@@ -173,4 +173,6 @@ func (c *Conn) endConnection(why reason.Code) {
 }
 
 // unreached reports whether a reason is the exit's word that it could not connect.
-func unreached(why reason.Code) bool { return why == reason.Unreachable || why == reason.NotAllowed }
+func unreached(why reason.Code) bool {
+	return why == reason.Unreachable || why == reason.ExitUnable || why == reason.NotAllowed
+}

@@ -151,7 +151,7 @@ func (c *Conn) finish() {
 	switch c.Stream.ClosedBy() {
 	case reason.Draining:
 		c.giveUpExit(path.Witnessed)
-	case reason.Unreachable, reason.NotAllowed, reason.Protocol:
+	case reason.Unreachable, reason.ExitUnable, reason.NotAllowed, reason.Protocol:
 		c.giveUpExit(path.Destination)
 	}
 	if c.lingering {

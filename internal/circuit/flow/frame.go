@@ -117,8 +117,9 @@ func padded(size int) int {
 func (f *frame) encode(c *cell.Cell) {
 	body := c.Resize(padded(max(f.size(), f.leastSize)))
 	b := be.AppendUint32(append(body[:0], f.flags), f.stamp)
+	code, detail := f.code.Detailed()
 	if f.flags&isClose != 0 {
-		b = append(b, byte(f.code))
+		b = append(b, code)
 	}
 	if a := &f.ack; f.flags&hasAck != 0 {
 		held := a.held & heldMask
@@ -145,6 +146,9 @@ func (f *frame) encode(c *cell.Cell) {
 			length |= signalBit
 		}
 		b = append(be.AppendUint16(be.AppendUint32(b, f.seq), length), f.data...)
+	}
+	if detail != 0 { // a farewell has no data, so there is room
+		b = append(b, detail)
 	}
 	clear(body[len(b):])
 }
@@ -178,6 +182,8 @@ func (f *frame) decode(c *cell.Cell) bool {
 			return false
 		}
 		f.seq, f.data, f.signal = be.Uint32(b), c.Resize(length), be.Uint16(b[4:])&signalBit != 0
+	} else {
+		f.code = f.code.WithDetail(c.Body())
 	}
 	return true
 }

@@ -199,7 +199,7 @@ func (s *Stream) onAck(now clock.Time, a *ack) bool {
 	s.timeBacklog(now, a, n)
 	for i := range n {
 		seg := snd.segments.Pop()
-		s.memory.Cells.Free(seg.data)
+		s.retire(seg)
 		if seg.bulk {
 			s.spell.activeAt = now
 		}

@@ -41,6 +41,8 @@ type Stream struct {
 	FirstHop interface{ ShortOfCPU() bool }
 	// TakesSignals is set if the reader looks for signals. Otherwise they are skipped.
 	TakesSignals bool
+	// MayRestart, if set before the first write, keeps what was written for a Restart. The peer's first cell clears it.
+	MayRestart bool
 
 	memory *Memory
 	began  clock.Time
@@ -48,6 +50,7 @@ type Stream struct {
 	recv   receiver
 	legs   legs
 	spell  spell
+	kept   []segment // acknowledged, while MayRestart
 
 	ping, survey, ask bool       // to be sent
 	pingAt            clock.Time // the earliest time for the next
@@ -90,6 +93,9 @@ func (s *Stream) Receive(now clock.Time, c *cell.Cell, slot int, first bool) boo
 			s.countMoved(now, len(f.data))
 		}
 		kept := ok && f.flags&hasData != 0 && s.store(now, &f, c)
+		if s.MayRestart && s.Begun() {
+			s.forgoRestart()
+		}
 		if f.ack.covered && int32(s.recv.next-f.seq) <= 0 { // it is not in order, and its sender has no timer
 			s.ask = true
 		}
@@ -283,6 +289,7 @@ func (s *Stream) Shrink(now clock.Time) {
 // StopSending discards what has not been acknowledged, and the cache. What has
 // arrived in order can still be read.
 func (s *Stream) StopSending() {
+	s.forgoRestart()
 	for s.send.segments.Len() > 0 {
 		s.memory.Cells.Free(s.send.segments.Pop().data)
 	}

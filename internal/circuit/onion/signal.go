@@ -33,7 +33,10 @@ func ParseSignal(note []byte) (destination string, persist, connect bool) {
 }
 
 // EndSignal is the exit's word that a connection has ended. Closed means that the destination ended it cleanly.
-func EndSignal(why reason.Code) []byte { return []byte{byte(why)} }
+func EndSignal(why reason.Code) []byte {
+	code, detail := why.Detailed()
+	return []byte{code, detail}
+}
 
 // ParseEndSignal reads the exit's signal, which is never empty.
-func ParseEndSignal(note []byte) reason.Code { return reason.Code(note[0]) }
+func ParseEndSignal(note []byte) reason.Code { return reason.Code(note[0]).WithDetail(note[1:]) }

@@ -39,6 +39,8 @@ type Pipe struct {
 	Stream flow.Stream
 	// OnReadable, if set, is called whenever a Read would not block.
 	OnReadable func()
+	// OnFarewell, if set, hears the peer's reason for ending, and reports whether it has restarted the stream.
+	OnFarewell func(reason.Code) bool
 
 	endpoint         *link.Endpoint
 	carrier          Carrier
@@ -80,7 +82,9 @@ func (p *Pipe) Receive(c *cell.Cell, slot int, first bool) {
 		return
 	}
 	if why := p.Stream.ClosedBy(); why != reason.None {
-		p.Fail(&reason.Error{Code: why})
+		if p.OnFarewell == nil || !p.OnFarewell(why) {
+			p.Fail(&reason.Error{Code: why})
+		}
 		return
 	}
 	switch readable := p.Stream.Readable(); {

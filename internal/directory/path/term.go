@@ -12,8 +12,8 @@ import (
 const (
 	// TermLife is the mean time for which a draw serves new circuits.
 	TermLife = 10 * time.Minute
-	// A destination that is down costs a redraw at most this often.
-	destinationGap = 4 * time.Second
+	// DestinationGap is how often, at most, a destination that is down costs a redraw.
+	DestinationGap = 4 * time.Second
 	// An exit that was gone is tried again at most this often.
 	absenceGap = 15 * time.Second
 	maxAvoided = 16
@@ -162,7 +162,7 @@ func (t *Term) mayMove(now time.Time, redraws *Budget) bool {
 	case !t.exitStandbyUsed:
 		t.exitStandbyUsed = true
 		return true
-	case t.failing.evidence == Destination && now.Sub(t.movedAt).Abs() < destinationGap:
+	case t.failing.evidence == Destination && now.Sub(t.movedAt).Abs() < DestinationGap:
 		return false
 	}
 	return redraws.Spend(now)

@@ -4,6 +4,7 @@ package circuittest
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -51,6 +52,8 @@ type Spec struct {
 	Wrap func(udp.Socket) udp.Socket
 	// Sockets, if set, bounds an exit's connections.
 	Sockets int
+	// BeforeDial, if set, is called before an exit on the wire connects. Its error fails the attempt.
+	BeforeDial func() error
 }
 
 // Standard returns an entry, an exit, and perTier middles in each of four tiers.
@@ -165,6 +168,14 @@ func (node *Node) run() {
 		}
 		if node.Wrap != nil {
 			c.Socket = node.Wrap(c.Socket)
+		}
+		if dial := c.Dial; node.BeforeDial != nil {
+			c.Dial = func(ctx context.Context, address string) (relay.TCPConn, error) {
+				if err := node.BeforeDial(); err != nil {
+					return nil, err
+				}
+				return dial(ctx, address)
+			}
 		}
 		if node.PublicOnly { // the kernel's dialler refuses before it sends anything
 			c.Dial = nil

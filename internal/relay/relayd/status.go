@@ -73,7 +73,9 @@ func (d *daemon) status() Status {
 		}
 	}
 	address, problem := d.publisher.state()
-	d.troubles.count(s, time.Now())
+	for _, trouble := range d.troubles.count(s, time.Now()) {
+		d.log.Warn(trouble)
+	}
 	s.Address, s.Problems = address, slices.Concat(sentences(d.exit.problems()), d.troubles.recent(time.Now()), d.warnings)
 	if problem != nil {
 		s.PublishProblem = problem.Error()

@@ -15,6 +15,10 @@ func TestWorkThatIsTurnedAwayIsAProblemForAnHour(t *testing.T) {
 		"from one address": func(s *Status) { s.Tunnels.RefusedCrowded++ },
 		"all its places":   func(s *Status) { s.Tunnels.Refused++ },
 		"for load":         func(s *Status) { s.Relay.Refusals.Overloaded++ },
+		"no local port":    func(s *Status) { s.Relay.Destinations.NoPort++ },
+		"no open file":     func(s *Status) { s.Relay.Destinations.NoFile++ },
+		"no memory":        func(s *Status) { s.Relay.Destinations.NoMemory++ },
+		"no route":         func(s *Status) { s.Relay.Destinations.NoRoute++ },
 	} {
 		var seen troubles
 		var status Status

@@ -28,7 +28,7 @@ type detour struct {
 
 // tryDetour repeats the Hello from another port, unless a Cookie has shown that the peer is only busy.
 func (l *Link) tryDetour() {
-	e, missed := l.endpoint, int(l.repair.probes)
+	e, missed := l.endpoint, l.repair.probes
 	if e.OpenPort == nil || missed < detourProbes || (missed-detourProbes)%2 != 0 || l.opening.cookies > 0 {
 		return
 	}

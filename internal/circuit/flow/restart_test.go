@@ -1,0 +1,32 @@
+package flow
+
+import (
+	"testing"
+
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/transport/cell"
+)
+
+func TestAnExitsOwnFaultIsUnreachableToAReaderThatSkipsTheDetail(t *testing.T) {
+	var exit Stream
+	exit.Init(&Memory{Cells: &cell.Pool{Limit: 100}}, 0)
+	c := exit.Farewell(0, reason.ExitUnable)
+	plain := reason.Code(c.Body()[headSize])
+	var f frame
+	if !f.decode(c) || f.code != reason.ExitUnable || plain != reason.Unreachable {
+		t.Errorf("got %q, and without the detail %q", f.code, plain)
+	}
+}
+
+func TestAPeerThatNeverBeginsCannotMakeAStreamKeepMore(t *testing.T) {
+	var s Stream
+	cells := &cell.Pool{Limit: 1000}
+	s.Init(&Memory{Cells: cells}, 0)
+	s.MayRestart = true
+	for n := 1; n <= 2*mostKept; n++ {
+		s.retire(segment{data: cells.New(cell.Data, 0)})
+		if s.MayRestart != (n <= mostKept) || s.MayRestart && cells.InUse() != n || !s.MayRestart && cells.InUse() != 0 {
+			t.Fatalf("after %d cells it holds %d, and may restart: %v", n, cells.InUse(), s.MayRestart)
+		}
+	}
+}
