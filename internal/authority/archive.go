@@ -7,7 +7,6 @@ import (
 
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/directory"
-	"lanternpost/internal/directory/consensus"
 )
 
 // archivedEpochs is how many past documents an authority serves.
@@ -57,16 +56,6 @@ func (a archive) newestHeader() []byte {
 		return nil
 	}
 	return signed.Header.Encode()
-}
-
-// relaysBefore returns the relays of the last document before an epoch that lists any.
-func (a archive) relaysBefore(epoch uint64) []consensus.Relay {
-	for back := uint64(1); back < min(archivedEpochs, epoch); back++ {
-		if signed, err := a.get(epoch - back); err == nil && len(signed.Document.Relays) > 0 {
-			return signed.Document.Relays
-		}
-	}
-	return nil
 }
 
 // Archived reads from an authority's disk the consensus that it serves for an epoch.

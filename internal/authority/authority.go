@@ -61,8 +61,6 @@ type authority struct {
 	started  time.Time
 	// trustsDisk is Config.TrustDisk.
 	trustsDisk bool
-	// formerRelaysVouch is what askFormerRelays has found.
-	formerRelaysVouch atomic.Bool
 
 	log      *engine.Log
 	tracker  *directory.Tracker
@@ -165,7 +163,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
 	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, charter.destinationDialer(hooks.Dial)) }
-	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.askFormerRelays, a.surveyor.drill, a.surveyor.tryCircuits} {
+	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.drill, a.surveyor.tryCircuits} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

@@ -50,7 +50,7 @@ func (a *authority) checkHistory() error {
 			newest.Epoch, a.agreed.value().Weights.Epoch)
 	}
 	state := a.agreed.value()
-	if allTried, most := a.registry.vouchers(state.Latest(), state.Weights.Epoch); !allTried || !most && !a.trustsDisk && !a.formerRelaysVouch.Load() {
+	if allTried, most := a.registry.vouchers(state.Latest(), state.Weights.Epoch); !allTried || !most && !a.trustsDisk {
 		return fmt.Errorf("%w, until most relays have answered it over UDP", engine.ErrUnconfirmed)
 	}
 	return nil

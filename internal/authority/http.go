@@ -24,8 +24,6 @@ const (
 	spareDescriptors = 512
 )
 
-var errOutdatedRelay = errors.New("the relay runs an older release than the network; upgrade it")
-
 func (a *authority) serve(ctx context.Context, listener net.Listener, extra func(*http.ServeMux)) error {
 	descriptors := accept.Descriptors()
 	if descriptors < spareDescriptors*3/2 {
@@ -89,10 +87,7 @@ func (a *authority) takeDescriptor(w http.ResponseWriter, r *http.Request) {
 	signed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, directory.MaxDescriptorBytes))
 	var d directory.Descriptor
 	if err == nil {
-		d, err = directory.OpenDescriptor(signed)
-	}
-	if err == nil && d.Outdated {
-		err = errOutdatedRelay
+		d, err = directory.OpenOffer(signed)
 	}
 	if err == nil {
 		err = a.charter.admit(d)

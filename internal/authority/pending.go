@@ -36,7 +36,7 @@ func (a *authority) loadPending() {
 		a.logger.Warn("cannot read the descriptors that wait for a vote; their relays will repeat them", "error", err)
 	}
 	for _, signed := range a.pending.saved {
-		if d, err := directory.OpenDescriptor(signed); err == nil && a.charter.admit(d) == nil {
+		if d, err := directory.OpenOffer(signed); err == nil && a.charter.admit(d) == nil {
 			_ = a.registry.offer(ledger.Relay{Descriptor: d, Signed: signed}, time.Now()) // a newer one may have been agreed
 		}
 	}

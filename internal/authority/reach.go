@@ -2,12 +2,10 @@ package authority
 
 import (
 	"context"
-	"net/netip"
 	"sync"
 	"time"
 
 	"lanternpost/internal/authority/weights"
-	"lanternpost/internal/base/keys"
 )
 
 // Handshakes go in bursts of this many, a tick apart.
@@ -50,24 +48,16 @@ func (s *surveyor) greet(ctx context.Context, relay weights.Candidate) {
 	}
 }
 
+// handshake also witnesses the header that the relay shows.
 func (s *surveyor) handshake(ctx context.Context, relay weights.Candidate) outcome {
-	header, err := s.ask(ctx, relay.ID, relay.Addr)
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+	header, err := s.prober.Reach(ctx, relay.ID, relay.Addr)
 	if err != nil {
 		return failed
 	}
-	s.registry.setShown(relay.ID, header)
+	s.registry.setShown(relay.ID, s.witness(header))
 	return answered
-}
-
-// ask completes a handshake, and witnesses the header that the relay shows.
-func (s *surveyor) ask(ctx context.Context, id keys.ID, addr netip.AddrPort) (shown, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
-	defer cancel()
-	header, err := s.prober.Reach(ctx, id, addr)
-	if err != nil {
-		return shown{}, err
-	}
-	return s.witness(header), nil
 }
 
 // connection is the last test of whether this authority hears others.

@@ -40,12 +40,7 @@ func (a *authority) standing(id keys.ID) directory.Standing {
 			standing.Faults = append(standing.Faults, port.advice())
 		}
 	}
-	if held.Outdated {
-		standing.Faults = []string{errOutdatedRelay.Error()}
-	}
 	switch {
-	case held.Outdated && !agreed.Listed:
-		standing.HeldBy = "it runs an older release, and must be upgraded"
 	case agreed.Listed && !held.failingSince.IsZero():
 		standing.HeldBy = "its silence at " + held.Addr.String() + "; if that lasts, it will be left out"
 		standing.EpochsToFull, standing.FullAt = 0, time.Time{}

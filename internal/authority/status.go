@@ -19,7 +19,7 @@ import (
 
 // Status is what GET /v1/status answers.
 type Status struct {
-	// Version is directory.Version. Earlier releases leave it out.
+	// Version is directory.Version.
 	Version int
 	Network string
 	Key     keys.ID
@@ -111,19 +111,20 @@ func ReadStatus(ctx context.Context, member Member) (status Status, err error) {
 	if err == nil && status.Key != member.Key {
 		err = fmt.Errorf("another authority answers there: %s", status.Key)
 	}
+	if err == nil && status.Version != directory.Version {
+		err = consensus.ErrVersion
+	}
 	return status, err
 }
 
 // Voting reports whether the authority counts towards a quorum.
 func (s Status) Voting() bool {
-	return s.Version >= directory.Version && s.CaughtUp && s.Trouble == "" && slices.Contains(s.Members, s.Key)
+	return s.CaughtUp && s.Trouble == "" && slices.Contains(s.Members, s.Key)
 }
 
 // Summary says in a few words what the authority is doing.
 func (s Status) Summary() string {
 	switch {
-	case s.Version < directory.Version:
-		return "it runs an older release than this program; upgrade it"
 	case s.Retired && s.Unfollowed:
 		return "handed over; keep it running until the relays have learnt of that"
 	case s.Retired:
@@ -252,9 +253,6 @@ func (r RollCall) Problem() error {
 			}
 		}
 		return last, witnesses > consensus.Faulty(len(members))
-	}
-	if _, yes := vouched(func(s Status) bool { return s.Version < directory.Version }); yes {
-		return errors.New("authorities run an older release than this program; upgrade them all")
 	}
 	if r.Spare() < 0 {
 		return errors.New("too few authorities are voting for a new consensus to be agreed")

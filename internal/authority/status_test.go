@@ -3,6 +3,7 @@ package authority
 import (
 	"crypto/ed25519"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -70,8 +71,10 @@ func TestARelayOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {
 }
 
 func TestAuthoritiesOfAnEarlierReleaseAreToldToUpgrade(t *testing.T) {
-	old := Status{CaughtUp: true, Epoch: 9}
-	if err := (RollCall{{Status: old}}).Problem(); !strings.Contains(text(err), "upgrade") || !strings.Contains(old.Summary(), "upgrade") {
-		t.Errorf("%s: %v", old.Summary(), err)
+	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, Status{CaughtUp: true, Epoch: 9}) }))
+	defer old.Close()
+	roll := Charter{Members: []Member{{Address: old.Listener.Addr().String()}}}.CallRoll(t.Context())
+	if !strings.Contains(text(roll[0].Err), "upgrade") || len(roll.Absent()) != 1 || roll.Problem() == nil {
+		t.Errorf("got %+v", roll)
 	}
 }

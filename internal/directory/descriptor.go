@@ -51,8 +51,6 @@ type Descriptor struct {
 	Features consensus.Features
 	// Additions are what later programs have added, in at most consensus.MaxRelayAdditions bytes.
 	Additions fields.List
-	// Outdated says that a release before Version wrote it, whose relays cannot take part.
-	Outdated bool
 
 	// Revision orders one relay's descriptors.
 	Revision uint64
@@ -91,6 +89,14 @@ func (d Descriptor) encode() []byte {
 	return b.BytesOrPanic()
 }
 
+// OpenOffer is OpenDescriptor for one that a relay offers, which must be of this Version.
+func OpenOffer(signed []byte) (Descriptor, error) {
+	if len(signed) > 0 && signed[0] != Version {
+		return Descriptor{}, consensus.ErrVersion
+	}
+	return OpenDescriptor(signed)
+}
+
 // OpenDescriptor parses a signed descriptor and checks its signatures.
 func OpenDescriptor(signed []byte) (Descriptor, error) {
 	d, err := ParseDescriptor(signed)
@@ -120,7 +126,7 @@ func ParseDescriptor(signed []byte) (Descriptor, error) {
 		(flags&flagFamily == 0 || s.CopyBytes(d.Family[:]) && s.CopyBytes(d.FamilyProof[:])) &&
 		(version < Version || s.ReadUint32((*uint32)(&d.Features))) && len(s) >= ed25519.SignatureSize
 	if ok {
-		d.Additions, d.Outdated = fields.List(s[:len(s)-ed25519.SignatureSize]), version < Version
+		d.Additions = fields.List(s[:len(s)-ed25519.SignatureSize])
 	}
 	d.Bandwidth, d.WillEnter, d.WillExit, d.Leaving = int64(bandwidth), flags&flagEnter != 0, flags&flagExit != 0, flags&flagLeaving != 0
 	switch {

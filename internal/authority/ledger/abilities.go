@@ -15,8 +15,7 @@ import (
 // that way takes the next number, and keeps to the old way until a quorum of votes names the new.
 const rules = 4
 
-// hastyRules differ from the earlier ones only while a network's first seed is late. Only then does a vote
-// name them, so that no other network has to upgrade its last authorities for them.
+// hastyRules give a network a first seed before every secret is in. Stored and older votes may name the rules before them.
 const hastyRules = 4
 
 // ErrLaterRules means that the other authorities make documents in a way that this program does not know.

@@ -62,9 +62,6 @@ func (s *State) Vote(author *keys.Identity, v Vote) []byte {
 		d, _ := directory.ParseDescriptor(signed)
 		return d.ID
 	})
-	if v.Rules == hastyRules && !s.standIns.firstIsLate(s.Weights.Epoch) {
-		v.Rules--
-	}
 	var b cryptobyte.Builder
 	b.AddUint64(uint64(v.Start.UnixMilli()))
 	addBytes(&b, v.Terms.encode())

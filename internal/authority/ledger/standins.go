@@ -22,11 +22,6 @@ type standIns struct {
 	NextWeights map[keys.ID]uint32
 }
 
-// firstIsLate reports whether a network has no seed after the epoch that should have revealed it.
-func (s standIns) firstIsLate(epoch uint64) bool {
-	return s.Seed == [32]byte{} && s.Drawing != nil && epoch > s.Drawing.Epoch
-}
-
 // after returns what follows a bundle of votes, and writes the seed and the weights into their document.
 // A draw that is overdue makes do with the secrets that it has, if one is surely honest.
 func (s standIns) after(doc *consensus.Document, ballots []ballot, faulty int, hasty bool) standIns {

@@ -150,19 +150,14 @@ func TestALiarCannotKeepANetworkWithoutASeed(t *testing.T) {
 	}
 }
 
-func TestOnlyALateFirstSeedAsksForTheRulesThatHastenIt(t *testing.T) {
+func TestOnlyAQuorumOfVotesHastensTheFirstSeed(t *testing.T) {
 	c := newCouncil(4, 6)
 	c.honest.Abilities = OwnAbilities()
-	state := c.genesis
-	for range 4 {
-		if vote := testkit.Must(state.open(c.ballots(state)[0])).vote; vote.Rules >= hastyRules {
-			t.Errorf("after epoch %d, a vote would stop the authorities of earlier releases", state.Weights.Epoch)
-		}
-		state = c.epoch(state)
-	}
 	late := c.epoch(c.genesis)
-	late = c.epochOf(late, c.ballots(late)[:3]...)
 	votes := c.ballots(late)[:3]
+	if c.epochOf(late, votes...).Latest().StandInSeed == [32]byte{} {
+		t.Error("a quorum's secrets made no seed")
+	}
 	c.honest.Rules = hastyRules - 1
 	if votes[2] = c.ballots(late)[2]; c.epochOf(late, votes...).Latest().StandInSeed != [32]byte{} {
 		t.Error("under a quorum of votes changed the rules")

@@ -96,7 +96,6 @@ func (l *Link) retryHello(now clock.Time) {
 	l.missRoundTrip()
 	if !l.closed {
 		l.sendOpening()
-		l.knock()
 		l.tryDetour()
 		gap := helloGap << min(l.repair.probes, 3)
 		if l.Whole || l.Measuring { // someone is waiting
@@ -242,7 +241,7 @@ func (l *Link) onCookie(packet []byte) bool {
 // onOtherVersion refuses a Hello of another version, and notes such a refusal of our own.
 func (e *Endpoint) onOtherVersion(from netip.AddrPort, id uint32, kind byte) bool {
 	switch l := e.byID[id]; {
-	case (kind&0xf == typeVersion&0xf || kind == firstReset) && l != nil && !l.keyed:
+	case kind&0xf == typeVersion&0xf && l != nil && !l.keyed:
 		l.opening.peerVersion = int(kind >> 4)
 	case IsHello([]byte{kind}) && e.key != nil && e.mayAnswer(from):
 		if kind < typeHello {

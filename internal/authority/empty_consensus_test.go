@@ -43,44 +43,35 @@ func emptyNetwork(t *testing.T) (*testNetwork, *testMember) {
 	return n, n.members[0]
 }
 
-// startWithoutDescriptors starts an authority as on a disk of the third release. No relay calls in.
-func (n *testNetwork) startWithoutDescriptors(m *testMember, header []byte) *authority {
+// restartAlone starts an authority that knows of no relay, and then has the founders call in and show a header.
+func (n *testNetwork) restartAlone(m *testMember, header []byte) *authority {
 	prober := &showingProber{testNetwork: n, header: header}
 	prober.cut.Store(true)
 	m.prober = prober
 	n.start(m)
 	a := m.running.Load()
 	a.registry.mu.Lock()
-	defer a.registry.mu.Unlock()
 	clear(a.registry.relays)
+	a.registry.mu.Unlock()
+	if err := a.checkHistory(); !errors.Is(err, engine.ErrUnconfirmed) {
+		n.t.Errorf("before any relay has called in: %v", err)
+	}
 	prober.cut.Store(false)
+	for _, r := range n.relays[:testRelays] {
+		r.descriptor.Leaving, r.descriptor.Revision = false, directory.NewRevision()
+	}
+	n.publishFounders()
 	return a
 }
 
-func TestTheRelaysThatWereListedLastVouchForAnEmptyConsensus(t *testing.T) {
+func TestRelaysThatCallInVouchForAnEmptyConsensus(t *testing.T) {
 	n, m := emptyNetwork(t)
-	n.startWithoutDescriptors(m, n.tracker.NewestHeader())
+	n.restartAlone(m, n.tracker.NewestHeader())
 	n.advance(3)
 }
 
-func TestTheRelaysThatWereListedLastStopADiskThatWentBackToAnEmptyConsensus(t *testing.T) {
+func TestRelaysThatCallInStopADiskThatWentBackToAnEmptyConsensus(t *testing.T) {
 	n, m := emptyNetwork(t)
-	a := n.startWithoutDescriptors(m, laterHeader(m.seat.Identity))
+	a := n.restartAlone(m, laterHeader(m.seat.Identity))
 	testkit.Eventually(t, "it to learn of the later epoch", func() bool { return strings.Contains(text(a.checkHistory()), "was signed") })
-}
-
-func TestFormerRelaysVouchOnlyWithMostOfTheCapacityAndNoUnknownHistory(t *testing.T) {
-	n, m := emptyNetwork(t)
-	a := n.startWithoutDescriptors(m, laterHeader(keys.Generate()))
-	former := a.archive.relaysBefore(m.epoch())
-	if len(former) == 0 || a.surveyor.mostVouch(t.Context(), former) || !errors.Is(a.checkHistory(), engine.ErrUnconfirmed) {
-		t.Errorf("%d relays of an unknown history: %v", len(former), a.checkHistory())
-	}
-	m.stop()
-	for _, r := range n.relays[1:] {
-		r.capacity.Store(0)
-	}
-	if a = n.startWithoutDescriptors(m, nil); a.surveyor.mostVouch(t.Context(), n.seen[1].Relays) {
-		t.Errorf("one relay of %d vouches", testRelays)
-	}
 }
