@@ -13,6 +13,12 @@ import (
 // Emit reports one figure. label is empty, or a name and a value.
 type Emit func(name, help string, value float64, label ...string)
 
+// Rate reports bits a second in bytes, as Prometheus expects, and in bits under the name that dashboards already use.
+func (gauge Emit) Rate(name, help string, bits float64, label ...string) {
+	gauge(name+"_bytes_per_second", help, bits/8, label...)
+	gauge(name+"_bits_per_second", "Deprecated: use "+name+"_bytes_per_second.", bits, label...)
+}
+
 // Flag is 1 for true, and 0 for false.
 func Flag(set bool) float64 {
 	if set {
