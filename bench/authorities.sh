@@ -4,6 +4,7 @@
 #   bench/authorities.sh full-disk [TRIES]    two disks are full for 7 s
 #   bench/authorities.sh old-disks            three start on old disks while the fourth is down
 #   bench/authorities.sh upgrade OLD-PROGRAM  a network that OLD-PROGRAM founded carries on, from an epoch in which a relay left
+#   bench/authorities.sh rolling OLD-PROGRAM  such a network is upgraded one host at a time, while old and new sources send
 #   bench/authorities.sh replace              all four are replaced, and nobody gets a new network file
 #
 # It runs the lanternpost on PATH, and exits 0 only if that behaves.
@@ -26,7 +27,7 @@ listed() { grep -o 'consensus published.* relays=[0-9]*' "a$1.log" | tail -1 | s
 
 # await_epoch N waits until every authority holds epoch N.
 await_epoch() {
-	local deadline=$((SECONDS + 90))
+	local a deadline=$((SECONDS + 90))
 	for a in "${authorities[@]}"; do
 		until [ "$(epoch "$a")" -ge "$1" ]; do
 			[ $SECONDS -lt $deadline ] || fail "authority $a is at epoch $(epoch "$a"), not $1"
@@ -125,6 +126,29 @@ upgrade() {
 	"$program" authority status --dir a1
 }
 
+rolling() {
+	local old=$program inbox
+	inbox=$("$old" inbox --dir tips init --address 127.0.0.1:7400 --listen 127.0.0.1:7400)
+	"$old" inbox --dir tips run >>inbox.log 2>&1 &
+	"$old" network-file --out shipped.toml >/dev/null
+	program=lanternpost
+	for a in "${authorities[@]}"; do
+		stop "a$a"
+		start_authority "$a"
+		for r in $((2 * a - 1)) $((2 * a)); do
+			stop "r$r"
+			start_relay "$r"
+		done
+		await_epoch $(($(epoch "$a") + 3))
+		[ "$(listed "$a")" = ${#relays[@]} ] || fail "only $(listed "$a") relays are listed"
+		for each in old program; do
+			"${!each}" authority status --dir a1 >/dev/null
+			"${!each}" send --network shipped.toml --state-dir "$each" --conversation "$each.toml" --to "$inbox" --timeout 60s "hello $a"
+		done
+		echo "$a authorities and $((2 * a)) relays are upgraded by epoch $(epoch "$a")"
+	done
+}
+
 replace() {
 	local inbox
 	inbox=$("$program" inbox --dir tips init --address 127.0.0.1:7400 --listen 127.0.0.1:7400)
@@ -163,7 +187,8 @@ full-disk) found; full_disk "${2:-}" ;;
 replace) found; replace ;;
 old-disks) found; old_disks ;;
 upgrade) program=$2; found; upgrade ;;
-*) sed -n '2,9s/^# \?//p' "$0"; exit 2 ;;
+rolling) program=$2; found; rolling ;;
+*) sed -n '2,10s/^# \?//p' "$0"; exit 2 ;;
 esac
 check_one_history
 echo PASSED
