@@ -15,10 +15,10 @@ To ration the stand-ins that a feigned move shows would bring back [entries-run-
 A stall by the user's network would keep it on stand-ins across restarts.
 
 **Narrowed: a network's first seed.** A liar that held its secret back left a new network without a seed for 24 epochs. Clients then used each document's hash, which the liar could steer freely.
-Now a first seed that is an epoch late has a stand-in of its own: the hash of the secrets that are in, once there are more than f. The draw goes on as before, and its result takes over.
+Now a first seed that is late has a stand-in of its own: the hash of the secrets that are in, once there are more than f. The draw goes on as before, and its result takes over.
 The liar can choose only which of the committed secrets count, and users meet two lists in those epochs where they met 24. `TestALiarCannotKeepANetworkWithoutASeed` had 23 further epochs without a seed, and now has one.
 
-This changes how a document is made, so it is number 4 of the rules. Votes name that number only while a first seed is late, and only in that case must the authorities that run an earlier release upgrade.
+This changes how a document is made, so it is number 4 of the rules. Every vote names that number, so authorities of the third release must upgrade together.
 Liars can hold the old rules in place while they propose, or while an honest authority is down. They can also still put off every finished seed by 24 epochs, and choose between two, which `TestKnownBugLiarsPutOffTheSeed` shows in part. Ending that takes verifiable secret sharing.
 On real processes, one of four authorities was killed after the first epoch. The seed came in the third epoch in three runs and in the second in one, and the killed authority caught up later. Before the change there was none by the fourth. No lying process was tried.
 

@@ -272,7 +272,14 @@ func (c *authorityStatusCommand) Run(ctx context.Context) error {
 		}
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%s\n", status.Epoch, start, status.Listed, status.Reachable, status.Measured, status.Summary())
 	}
-	if err := cmp.Or(table.Flush(), roll.Problem()); err != nil {
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	reports, signedTwice := roll.SignedTwice()
+	for _, report := range reports {
+		fmt.Fprintf(os.Stderr, "Warning: %s.\n", report)
+	}
+	if err := cmp.Or(roll.Problem(), signedTwice); err != nil {
 		return err
 	}
 	if len(roll.Absent()) > 0 && roll.Spare() == 0 {

@@ -39,6 +39,7 @@ func (a *authority) collect(gauge, counter metrics.Emit) {
 	}
 	voting := len(slices.DeleteFunc(slices.Clone(s.Members), func(id keys.ID) bool { return slices.Contains(s.Absent, id) }))
 	gauge("spare_authorities", "How many more authorities can fail before no consensus can be agreed.", float64(voting-consensus.Quorum(len(s.Members))))
+	gauge("members_signed_twice", "Authorities whose keys it has seen on contradicting votes since its start.", float64(len(s.SignedTwice)))
 	for _, member := range a.charter.Members {
 		gauge("member_voting", "1 if that authority was voting when last asked.", metrics.Flag(!slices.Contains(s.Absent, member.Key)), "member", member.Key.String())
 	}
@@ -49,7 +50,7 @@ func (a *authority) collect(gauge, counter metrics.Emit) {
 			for i := range doc.Relays {
 				kbit += float64(doc.Relays[i].Weight(position))
 			}
-			gauge("weight_bits_per_second", "The weight of all relays in a position.", 1000*kbit, "position", position.String())
+			gauge.Rate("weight", "The weight of all relays in a position.", 1000*kbit, "position", position.String())
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -45,6 +46,8 @@ type Status struct {
 	Addresses, Moves []consensus.Authority
 	// Absent are those of its charter's members, and of those in force, that were silent, or not voting, when it last asked.
 	Absent []keys.ID
+	// SignedTwice are the members in force whose keys it has seen on contradicting votes since its start.
+	SignedTwice []keys.ID
 	// ClockError is how far its own clock is ahead of the authorities' median, which it follows.
 	ClockError time.Duration
 	Members    []keys.ID // in force
@@ -69,6 +72,7 @@ func (a *authority) status() Status {
 		Reachable: len(reports), Measured: countMeasured(reports), ClockError: a.log.ClockError(),
 		NoPath: state.noPath, Trouble: text(a.log.Trouble()), Stalled: a.stall(), Unpublished: text(a.unpublished.value()),
 		Unwitnessed: a.surveyor.unwitnessed(), Addresses: a.wantedAddresses(state.State), Moves: a.wantedMoves(state.State),
+		SignedTwice: a.log.SignedTwice(),
 	}
 	if doc := state.Latest(); doc != nil {
 		status.Epoch, status.Start, status.Listed = doc.Epoch, doc.Start, len(doc.Relays)
@@ -204,6 +208,29 @@ func (r RollCall) Absent() (absent []keys.ID) {
 		}
 	}
 	return absent
+}
+
+// SignedTwice returns a sentence for each member whose key is said to have signed contradicting votes.
+// It is certain if that member says so itself, or more than f others do. A single one may be lying.
+func (r RollCall) SignedTwice() (reports []string, certain error) {
+	members := r.inForce()
+	for _, id := range members {
+		var witnesses []string
+		admitted := false
+		for _, answer := range r {
+			if slices.Contains(members, answer.Key) && slices.Contains(answer.Status.SignedTwice, id) {
+				witnesses, admitted = append(witnesses, fmt.Sprintf("%.8s", answer.Key)), admitted || answer.Key == id
+			}
+		}
+		if len(witnesses) == 0 {
+			continue
+		}
+		reports = append(reports, fmt.Sprintf("the key of %.8s has signed contradicting votes, by the word of %s", id, strings.Join(witnesses, ", ")))
+		if admitted || len(witnesses) > consensus.Faulty(len(members)) {
+			certain = fmt.Errorf("authority %.8s has signed twice; stop any second process with its key, and replace the key if it may be stolen", id)
+		}
+	}
+	return reports, certain
 }
 
 // inForce returns the members in force as most of the voting ones name them, or the charter's if none votes.

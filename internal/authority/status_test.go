@@ -2,12 +2,14 @@ package authority
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/lab/testkit"
 )
@@ -36,7 +38,12 @@ func TestStatusAndMetricsShowOnlyAWorkingNetworkAsWorking(t *testing.T) {
 	}
 	n.found()
 	n.problem("")
-	n.reports(n.members[0], "voting 1", "spare_authorities 1", `relays{state="listed"} 12`, "clients_have_path 1")
+	n.reports(n.members[0], "voting 1", "spare_authorities 1", `relays{state="listed"} 12`, "clients_have_path 1", "members_signed_twice 0")
+	testkit.Eventually(t, "the exits' weight in bytes", func() bool {
+		page, _ := get(t, n.members[0].seat.Address, "/metrics")
+		kbit := float64(n.tracker.Current().Pools().Exits.Total())
+		return strings.Contains(string(page), fmt.Sprintf("weight_bytes_per_second{position=\"exit\"} %v\n", kbit*125))
+	})
 
 	n.members[3].stop()
 	n.reports(n.members[0], "spare_authorities 0", `member_voting{member="`+n.members[3].seat.Identity.ID().String()+`"} 0`)
@@ -76,5 +83,30 @@ func TestAuthoritiesOfAnEarlierReleaseAreToldToUpgrade(t *testing.T) {
 	roll := Charter{Members: []Member{{Address: old.Listener.Addr().String()}}}.CallRoll(t.Context())
 	if !strings.Contains(text(roll[0].Err), "upgrade") || len(roll.Absent()) != 1 || roll.Problem() == nil {
 		t.Errorf("got %+v", roll)
+	}
+}
+
+func TestAKeyThatSignedTwiceIsNamedAndOneAccuserIsNotEnough(t *testing.T) {
+	members := []keys.ID{{0xa0}, {0xa1}, {0xa2}, {0xa3}}
+	for _, c := range []struct {
+		accusers []int
+		report   string
+		certain  bool
+	}{
+		{nil, "", false},
+		{[]int{0}, "the key of a3000000 has signed contradicting votes, by the word of a0000000", false},
+		{[]int{0, 2}, "the key of a3000000 has signed contradicting votes, by the word of a0000000, a2000000", true},
+		{[]int{3}, "the key of a3000000 has signed contradicting votes, by the word of a3000000", true},
+	} {
+		var roll RollCall
+		for _, id := range members {
+			roll = append(roll, Answer{Member: Member{Key: id}, Status: Status{Key: id, CaughtUp: true, Members: members}})
+		}
+		for _, i := range c.accusers {
+			roll[i].Status.SignedTwice = members[3:]
+		}
+		if reports, certain := roll.SignedTwice(); strings.Join(reports, "") != c.report || (certain != nil) != c.certain {
+			t.Errorf("accused by %v: %q, %v", c.accusers, reports, certain)
+		}
 	}
 }

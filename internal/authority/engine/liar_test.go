@@ -204,4 +204,29 @@ func TestALiarInsideTheRoundsNeitherSplitsNorStopsTheOthers(t *testing.T) {
 			return len(lacking) == 0
 		})
 	}
+	var accused []keys.ID
+	for _, member := range honest {
+		accused = append(accused, member.SignedTwice()...)
+	}
+	if !slices.Equal(slices.Compact(accused), []keys.ID{council[3].ID()}) {
+		t.Errorf("these were seen to sign twice: %v", accused)
+	}
+}
+
+func TestAMemberNoticesAnotherProcessWithItsKey(t *testing.T) {
+	l := openCouncil(t, func(int, minutes) {})[0]
+	n := testkit.Must(l.startNode())
+	defer n.stop()
+	key, machine := l.nodeKey().PrivKey, l.machine.Load()
+	index, _ := machine.GetRoundState().Validators.GetByAddress(key.PubKey().Address())
+	for block := range byte(2) {
+		hash := append(make([]byte, 31), block)
+		vote := &types.Vote{
+			Type: cmtproto.PrevoteType, Height: 1, BlockID: types.BlockID{Hash: hash, PartSetHeader: types.PartSetHeader{Total: 1, Hash: hash}},
+			Timestamp: time.Now().UTC(), ValidatorAddress: key.PubKey().Address(), ValidatorIndex: index,
+		}
+		vote.Signature = testkit.Must(key.Sign(types.VoteSignBytes(l.cfg.Name, vote.ToProto())))
+		testkit.Must(machine.AddVote(vote, "another member"))
+	}
+	testkit.Eventually(t, "it to notice", func() bool { return slices.Equal(l.SignedTwice(), []keys.ID{council[0].ID()}) })
 }

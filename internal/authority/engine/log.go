@@ -101,6 +101,8 @@ type Log struct {
 	signed    signedRecord
 	isolated  atomic.Bool // the others have agreed without it, and its reactor has had no peer since
 
+	signedTwice sync.Map // of keys.ID
+
 	replica *replica // Run's alone
 
 	mu       sync.Mutex

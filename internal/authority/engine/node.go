@@ -13,7 +13,6 @@ import (
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
-	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
 
@@ -67,12 +66,12 @@ func (l *Log) startNode() (*node, error) {
 		return nil, errors.Join(err, port.Close())
 	}
 	n := &node{members: l.peers(), started: time.Now(), events: types.NewEventBus(), done: make(chan struct{}), failed: make(chan error, 1)}
-	logger := cometLogger{l.cfg.Logger, n.failed}
+	logger := cometLogger{l.cfg.Logger, n.failed, func() { l.noteSignedTwice(l.cfg.Identity.ID()) }}
 	if err := n.listen(l.cfg, key); err != nil {
 		return nil, errors.Join(err, port.Close(), wal.Stop())
 	}
 
-	machine := cmtconsensus.NewState(l.timing(), state, l.replica.executor, l.replica, notifier(l.available), sm.EmptyEvidencePool{})
+	machine := cmtconsensus.NewState(l.timing(), state, l.replica.executor, l.replica, notifier(l.available), conflicts{l, n.members})
 	wal.install(machine)
 	machine.SetLogger(logger)
 	machine.SetPrivValidator(signer)
