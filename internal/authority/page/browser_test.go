@@ -192,13 +192,14 @@ func TestNamesTellHostsApartOnAPhone(t *testing.T) {
 		for i, r := range n.relays {
 			cfg.Names[r.ID] = fmt.Sprint("relay-00", i)
 		}
+		n.relays[10].CapacityKbit, n.relays[10].EndWeight = 117_630, 107_440
 		cfg.Agreement = func() Agreement { return Agreement{Absent: []keys.ID{n.authorities[3].ID}} }
 		cfg.Silent = func() []keys.ID { return []keys.ID{n.relays[11].ID} }
 	})
 	n.publish(3)
 	server := httptest.NewServer(n.mux)
 	defer server.Close()
-	b.MustSetViewport(360, 640, 1, false)
+	b.MustSetViewport(345, 640, 1, false)
 	b.Open(server.URL)
 	b.Holds("no name or number is cut off", `[document.documentElement, ...document.querySelectorAll(".card, td a")].every(e => e.scrollWidth <= e.clientWidth)`)
 	b.Expect("#council", "authority-3")
