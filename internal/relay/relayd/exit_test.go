@@ -75,16 +75,12 @@ func TestTheVerdictNamesWhatIsInTheWay(t *testing.T) {
 		"refusing new circuits":       func(f *findings) { f.local.Relay.Overloaded = true },
 		"consensus is overdue":        func(f *findings) { f.local.Stale, f.standing.Epoch = true, 6 },
 		"the authorities are late":    func(f *findings) { f.local.Stale = true },
-		"to upgrade it":               func(f *findings) { f.local.Version, f.standing = 1, directory.Standing{Known: 1} },
-		"until they upgrade": func(f *findings) {
-			f.network, f.local.PublishProblem = []string{directory.OutdatedNetwork}, "malformed"
-		},
-		"shutting down":             func(f *findings) { f.local.State = "draining" },
-		"catching up":               func(f *findings) { f.standingErr = directory.ErrCatchingUp },
-		"no consensus yet":          func(f *findings) { f.standing.Epoch, f.standing.Listed = 0, false },
-		"until it has a consensus":  func(f *findings) { f.local.Epoch = 0 },
-		"only 1 of the 4":           func(f *findings) { f.authorities, f.standing.Answered, f.standing.Listed = 4, 4, false },
-		"this machine's connection": func(f *findings) { f.standingErr = errors.New("no answer") },
+		"shutting down":               func(f *findings) { f.local.State = "draining" },
+		"catching up":                 func(f *findings) { f.standingErr = directory.ErrCatchingUp },
+		"no consensus yet":            func(f *findings) { f.standing.Epoch, f.standing.Listed = 0, false },
+		"until it has a consensus":    func(f *findings) { f.local.Epoch = 0 },
+		"only 1 of the 4":             func(f *findings) { f.authorities, f.standing.Answered, f.standing.Listed = 4, 4, false },
+		"this machine's connection":   func(f *findings) { f.standingErr = errors.New("no answer") },
 	} {
 		f := findings{
 			cfg:      Defaults(),

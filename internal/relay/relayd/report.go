@@ -227,10 +227,6 @@ func (f findings) verdict() (text string, serving bool) {
 	switch {
 	case errors.Is(f.localErr, ErrNotRunning):
 		return "Start the relay with `lanternpost relay run`.", false
-	case slices.Contains(f.network, directory.OutdatedNetwork):
-		return "The relay is out of service: " + directory.OutdatedNetwork + ".", false
-	case f.localErr == nil && f.local.Version < directory.Version:
-		return "The running relay is of an older release, which the network no longer takes. Restart it with this program to upgrade it.", false
 	case f.localErr == nil && f.local.QuotaPhase == quota.Unrecorded.String():
 		return "The relay cannot record its use of the quota, and has paused. Free some space in " + f.cfg.StateDir + ", and it comes back by itself.", false
 	case f.localErr == nil && f.local.QuotaPhase != quota.Open.String():
