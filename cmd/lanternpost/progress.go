@@ -12,7 +12,7 @@ import (
 // transfer moves a file for as long as the command makes progress. Of a large one, it shows how far it has got.
 func (l *line) transfer(ctx context.Context, name string, size int64, move func(ctx context.Context, report func(done int64)) error) error {
 	shown := size > smallFile
-	meter := progress{name: inert.Line(name), size: size, terminal: shown && isTerminal(os.Stderr)}
+	meter := progress{name: inert.Name(name), size: size, terminal: shown && isTerminal(os.Stderr)}
 	defer meter.clear()
 	return l.patience.limit(ctx, l.inner.TransfersMoved, func(ctx context.Context) error {
 		return move(ctx, func(done int64) {

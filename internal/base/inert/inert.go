@@ -4,10 +4,12 @@ package inert
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"path"
 	"strings"
 	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"golang.org/x/text/width"
@@ -24,7 +26,7 @@ func Line(text string) string {
 		switch {
 		case r == utf8.RuneError && size == 1:
 			fmt.Fprintf(&line, `\x%02x`, text[0])
-		case unicode.IsGraphic(r) || r == '\u200c' || r == '\u200d': // Persian and emoji need the joiners
+		case isHarmless(r):
 			line.WriteRune(r)
 		default:
 			line.WriteString(strings.Trim(fmt.Sprintf("%+q", r), "'"))
@@ -34,15 +36,38 @@ func Line(text string) string {
 	return line.String()
 }
 
+// isHarmless allows the two joiners, which Persian and emoji need.
+func isHarmless(r rune) bool { return unicode.IsGraphic(r) || r == '\u200c' || r == '\u200d' }
+
+// Name is Line with each backslash doubled, so that no text can pass for the escapes of another.
+func Name(text string) string { return Line(strings.ReplaceAll(text, `\`, `\\`)) }
+
+// JSON returns value as one line of JSON, in which all that Line would escape is escaped.
+func JSON(value any) (string, error) {
+	encoded, err := json.Marshal(value)
+	var line strings.Builder
+	for _, r := range string(encoded) {
+		if isHarmless(r) {
+			line.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&line, `\u%04x`, unit)
+		}
+	}
+	return line.String(), err
+}
+
 const bar = "  | "
 
 // Quote returns text with a bar before each line, so that none of it can pass
-// for the program's own output. For a terminal, Fold it.
+// for the program's own output. It keeps apart any two texts that differ in more than
+// tabs, line endings and a byte order mark. For a terminal, Fold it.
 func Quote(text string) string {
 	var quoted strings.Builder
 	for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
 		line = strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
-		quoted.WriteString(bar + Line(strings.ReplaceAll(line, "\t", "    ")) + "\n")
+		quoted.WriteString(bar + Name(strings.ReplaceAll(line, "\t", "    ")) + "\n")
 	}
 	return quoted.String()
 }

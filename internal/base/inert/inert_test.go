@@ -1,7 +1,9 @@
 package inert
 
 import (
+	"encoding/json"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"unicode"
@@ -12,6 +14,7 @@ func TestQuote(t *testing.T) {
 	for text, want := range map[string]string{
 		"\ufeffone\r\n\r\ntwo\r\n": "  | one\n  | \n  | two\n",
 		"\x1b]0;title\a\rfake":     `  | \x1b]0;title\a\rfake` + "\n",
+		"\xd6 " + `\xd6`:           `  | \xd6 \\xd6` + "\n",
 		"\u009b2J \x9b \u202egpj":  `  | \u009b2J \x9b \u202egpj` + "\n",
 		"می\u200cخواهم 你好":         "  | می\u200cخواهم 你好\n",
 	} {
@@ -37,12 +40,20 @@ func TestFileName(t *testing.T) {
 
 func FuzzInert(f *testing.F) {
 	f.Add("a\x1b[2J\n../b\xff\u2028\u2066")
+	f.Add("\\xd6 \"\u009b\x7f\U000e0041\u202e")
 	f.Fuzz(func(t *testing.T, text string) {
 		acts := func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) }
 		for line := range strings.Lines(Fold(Quote(text), 20)) {
 			if !strings.HasPrefix(line, "  | ") || !utf8.ValidString(line) || strings.ContainsFunc(line[:len(line)-1], acts) {
 				t.Errorf("line %q", line)
 			}
+		}
+		if back, err := strconv.Unquote(`"` + strings.ReplaceAll(Name(text), `"`, `\"`) + `"`); back != text {
+			t.Errorf("Name reads back as %q, %v", back, err)
+		}
+		var back string
+		if line, err := JSON(text); err != nil || strings.ContainsFunc(line, acts) || json.Unmarshal([]byte(line), &back) != nil || utf8.ValidString(text) && back != text {
+			t.Errorf("JSON %q, %v", line, err)
 		}
 		if name := FileName("7", text); !filepath.IsLocal(name) || strings.ContainsAny(name, `/\: `) || len(name) > 120 {
 			t.Errorf("name %q", name)
