@@ -63,6 +63,9 @@ func closeFiles(files []steady.File) {
 func readTextBeside(ctx context.Context, argument *string, files []steady.File) ([]byte, error) {
 	switch {
 	case argument != nil:
+		if err := checkNotPath(*argument, pathsOf(files)); err != nil {
+			return nil, err
+		}
 		return readText(ctx, *argument)
 	case len(files) == 0:
 		return readText(ctx, "-")
@@ -71,10 +74,10 @@ func readTextBeside(ctx context.Context, argument *string, files []steady.File) 
 }
 
 func showFile(name string, size int64) string {
-	return fmt.Sprintf("%s (%s)", inert.Line(name), showSize(size))
+	return fmt.Sprintf("%s (%s)", inert.Name(name), showSize(size))
 }
 
 // fileLine stands for a file among a conversation's texts.
 func fileLine(name string, size int64) string {
-	return inert.Fold(fmt.Sprintf("  file, %s: %s", showSize(size), inert.Line(name)), columns())
+	return inert.Fold(fmt.Sprintf("  file, %s: %s", showSize(size), inert.Name(name)), columns())
 }

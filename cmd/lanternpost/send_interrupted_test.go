@@ -154,6 +154,7 @@ func testFileAsText(p *tips) {
 	for _, args := range [][]string{{"a.pdf"}, {"leaks/"}, {"--file", "a.pdf", "b.pdf"}} {
 		p.run("error.*names a file or folder.*--file", append([]string{"send", "--to", p.address}, args...)...)
 	}
+	p.run("error.*looks like the path.*nothing was sent", "send", "--to", p.address, "--file", "a.pdf", "leaks/budgte.pdf")
 	p.run("error.*no conversation", "replies")
 	command := p.command("send", "--to", p.address)
 	command.Stdin = strings.NewReader("a.pdf")

@@ -38,9 +38,6 @@ func readText(ctx context.Context, argument string) (text []byte, err error) {
 		if isTerminal(os.Stdin) && err == nil {
 			err = checkTyped(text)
 		}
-	} else if _, err := os.Lstat(argument); err == nil {
-		return nil, fmt.Errorf("%q names a file or folder here, so nothing was sent. Put --file before each file to attach. "+
-			"To send those very words, give them on standard input", argument)
 	}
 	switch {
 	case err == nil && len(text) == 0:
