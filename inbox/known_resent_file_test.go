@@ -29,7 +29,7 @@ func TestKnownBugHeldFilesOfAnOldStateAreCalledLost(t *testing.T) {
 	}
 	attach("one", "two")
 	state, old := stored(source), r.newState()
-	old.Secret, old.Marks = state.Secret, state.Marks
+	old.Secret, old.Had = state.Secret, state.Had
 	monday := r.snapshot()
 	source = r.resume(old)
 	attach("draft", "photo")

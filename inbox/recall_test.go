@@ -40,7 +40,7 @@ func FuzzRecall(f *testing.F) {
 		kind, body, err := message.ReadFrame(conn, func(int) error { return nil })
 		if check(err); kind == message.KindRefusal {
 			refusal, additions, _ := message.DecodeWithAdditions[message.Refusal](body)
-			remains, _, _ := message.Decode[message.Remains](additions.Get(message.TagRemains))
+			remains, _, _ := message.Decode[message.OldRemains](additions.Get(message.TagRemains))
 			if had := remains.Had; refusal.Code != message.ErrLost && refusal.Code != message.ErrRecall || had.Number > replies || had != held[had.Number] {
 				t.Errorf("the answer is %v, with %+v", refusal.Code, remains)
 			}

@@ -58,7 +58,7 @@ func (s *session) takeBatch() (_ store.Batch, _ loan, confirm bool) {
 			s.batch.After = incoming.Position
 		}
 	}
-	s.batch.Messages, s.batch.First, s.batch.Rejoin, s.batch.Recall = nil, false, nil, message.Recall{}
+	s.batch.Messages, s.batch.First, s.batch.Recent = nil, false, nil
 	s.loan, s.due, s.confirm = loan{}, false, false
 	s.checkedAt, s.batch.Arriving = time.Now(), false
 	if batch.First || batch.Arriving || len(batch.Messages) > 0 {
@@ -81,7 +81,7 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 	if outcome.Refusal == 0 && (confirm || outcome.File != 0) {
 		s.out.welcome, s.out.found = new(outcome.Welcome), nil
 		if outcome.File != 0 {
-			s.out.found = s.out.found.With(message.TagFile, message.Encode(nil, batch.File)).With(message.TagSeal, outcome.Seal[:])
+			s.out.found = s.out.found.With(message.TagFile, message.Encode(nil, batch.File)).With(message.TagSeal, outcome.Print[:])
 		}
 		s.out.welcomed, s.out.last = true, outcome.Replies
 		s.out.due = s.out.due || outcome.Replies > s.out.sent.Number

@@ -216,10 +216,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 	if err == nil {
 		s.batch = store.Batch{
 			Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, Download: hello.Download,
-			Work: hello.Work, First: true, After: hello.Saved, Marks: hello.Marks, Recall: hello.Recall, Finished: hello.Finished, Age: hello.Age,
-		}
-		if hello.Rejoin != 0 {
-			s.batch.Rejoin = new(hello.Rejoin - 1)
+			Work: hello.Work, First: true, After: hello.Saved, Had: hello.Had, Finished: hello.Finished, Age: hello.Age,
 		}
 		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true
 		if s.in.peers.draining.Load() {
@@ -367,7 +364,7 @@ func (s *session) readProgress(size int) error {
 	progress, additions, err := message.DecodeWithAdditions[message.Progress](body)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	marks := message.Marks{Taken: progress.Taken, Kept: progress.Kept, File: s.batch.File}
+	marks := message.Had{Taken: progress.Taken, Kept: progress.Kept, File: s.batch.File}
 	if file := additions.Get(message.TagFile); file != nil {
 		marks.File, _, err = message.Decode[message.Position](file)
 	}
@@ -380,7 +377,7 @@ func (s *session) readProgress(size int) error {
 		s.seat.rest()
 	}
 	changed := marks.Kept != s.batch.Kept || marks.File != s.batch.File
-	s.batch.Marks, s.confirm = marks, s.confirm || progress.Confirm
+	s.batch.Had, s.confirm = marks, s.confirm || progress.Confirm
 	if changed || progress.Confirm {
 		s.save()
 	}

@@ -13,11 +13,6 @@ type Age struct {
 	Undated bool
 }
 
-// age is called with the lock held. It leaves out what the rest of a hello says.
-func (s *Stream) age() Age {
-	return Age{Heard: s.heardFences, WantsFence: s.route.Resumed || s.repeated}
-}
-
 func (a Age) addTo(hello Frame) Frame {
 	additions := Additions(hello.Payload).With(tagWantsFence, Encode(nil, a.WantsFence))
 	if a.Heard != 0 {

@@ -44,7 +44,7 @@ func (c *connection) attribute(err error) error {
 func (s *Stream) knowsInbox() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	answered := s.welcome != nil || s.state.Saved.Number != 0 || s.state.Marks != Marks{} || s.state.Losses != 0 || s.state.Download.Number != 0
+	answered := s.welcome != nil || s.state.Saved.Number != 0 || s.state.Had != Had{} || s.state.Losses != 0 || s.state.Download.Number != 0
 	return answered || s.parent != nil && s.parent.knowsInbox()
 }
 

@@ -7,16 +7,16 @@ type Hello struct {
 	Attachment AttachmentID
 	Download   Position // a reply whose file this connection fetches, as a sequence of replies
 	Saved      Position // the last message that the source has a receipt for
-	Marks
+	Had
 	Work uint64 // the answer to a Challenge, if there was one
 	// Rejoin is zero, or the number of the first message that the source has been told is
 	// lost. It lets the inbox skip from there to Saved.
 	Rejoin uint64
 }
 
-// Marks are what a source has had from the inbox, beside its receipts. An inbox
+// Had are what a source has had from the inbox, beside its receipts. An inbox
 // that lacks any of it has lost data.
-type Marks struct {
+type Had struct {
 	Taken Position // the last reply that was handed to the application
 	Kept  uint64   // the last that the application has stored
 	File  Position // the last finished attachment: its place among them, and its ID
@@ -68,7 +68,7 @@ const (
 	TagPlaces = 5
 	// TagChallenge is the Challenge of ErrWork.
 	TagChallenge = 6
-	// TagRemains is the Remains of ErrLost.
+	// TagRemains is the OldRemains of ErrLost.
 	TagRemains = 7
 	// These three are a hello's Recall.
 	tagSeries, tagFirstFiles, tagUnchecked = 8, 9, 10

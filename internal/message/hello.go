@@ -33,30 +33,11 @@ type secretProof struct {
 	Expiry Day
 }
 
-// HelloFrame returns the hello for a connection that Handshake has secured, or that may use early data.
-func (s State) HelloFrame(secure net.Conn) Frame { return s.helloFrame(secure, false, 0) }
-
-func (s State) helloFrame(secure net.Conn, wholeRecall bool, finished uint64) Frame {
-	var proof Additions
-	if s.Signs() {
-		key := s.Secret.signingKey()
-		signature := [ed25519.SignatureSize]byte(key.Sign(helloPurpose, binding(secure)))
-		proof = proof.With(tagSignature, Encode(nil, signatureProof{key.ID(), signature}))
-	} else {
-		proof = proof.With(tagSecret, Encode(nil, secretProof{s.Secret, s.Expiry}))
-	}
-	if s.Attachment != (AttachmentID{}) {
-		proof = proof.With(tagFinished, Encode(nil, max(finished, s.File.Number)))
-	}
-	return Frame{Kind: KindHello, Fields: s.Hello, Payload: proof.withRecall(s.recall(wholeRecall))}
-}
-
 // Greeting is a hello whose proof has been checked.
 type Greeting struct {
 	Hello
 	Stream StreamID
 	Expiry Day // zero, unless version 1 began the stream
-	Recall Recall
 	// Finished is how many attachments an upload's source has heard of. It is nil if that cannot take ErrStale.
 	Finished *uint64
 	Age      Age
@@ -71,7 +52,7 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 	if err != nil {
 		return Greeting{}, err
 	}
-	greeting := Greeting{Hello: hello, Recall: additions.recall()}
+	greeting := Greeting{Hello: hello}
 	if finished, _, err := Decode[uint64](additions.Get(tagFinished)); err == nil {
 		greeting.Finished = &finished
 	}

@@ -22,7 +22,7 @@ func TestAStateStaysSmallWhateverItHasBeenThrough(t *testing.T) {
 		state.fileSaved(next)
 		state.fileSaved(Position{next.Number + 1, next.Hash})
 		state.Saved = next
-		_ = state.rejoin(Remains{File: next, Had: next})
+		_ = state.rejoin(OldRemains{File: next, Had: next})
 	}
 	state.Kept = state.Taken.Number
 	if text := state.Text(); len(text) > 3500 || testkit.Must(ParseState(text)) != state {
@@ -38,17 +38,17 @@ func FuzzHistory(f *testing.F) {
 	state, last := NewState(Address{HostPort: "inbox.test:1"}, time.Unix(0, 0)), Position{5, Hash{1}}
 	state.take(last)
 	state.Saved, state.File = last, last
-	_ = state.rejoin(Remains{})
+	_ = state.rejoin(OldRemains{})
 	state.fileSaved(last)
 	raw := testkit.Must(base64.RawURLEncoding.DecodeString(strings.TrimPrefix(state.Text(), statePrefix)))
-	f.Add(raw[:len(raw)-crc32.Size], Encode(nil, Remains{Saved: last, File: last, Had: last, LacksFile: 1}))
+	f.Add(raw[:len(raw)-crc32.Size], Encode(nil, OldRemains{Saved: last, File: last, Had: last, LacksFile: 1}))
 	f.Fuzz(func(t *testing.T, raw, answer []byte) {
 		raw = binary.BigEndian.AppendUint32(raw[:len(raw):len(raw)], crc32.ChecksumIEEE(raw))
 		state, err := ParseState(statePrefix + base64.RawURLEncoding.EncodeToString(raw))
 		if err != nil {
 			return
 		}
-		remains, _, _ := Decode[Remains](answer)
+		remains, _, _ := Decode[OldRemains](answer)
 		before := state
 		if loss := state.rejoin(remains); state.Received() != before.Received() || loss.FirstMessage > loss.LastMessage || loss.Files > before.File.Number {
 			t.Errorf("reply %d became %d, with the loss %+v", before.Received(), state.Received(), *loss)

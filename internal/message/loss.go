@@ -8,9 +8,9 @@ import (
 	"strings"
 )
 
-// Remains is what an inbox holds of a stream, when its store is not the one that the source was
+// OldRemains is what an inbox holds of a stream, when its store is not the one that the source was
 // last served from. All of it is zero for a stream that the inbox does not know.
-type Remains struct {
+type OldRemains struct {
 	HasSaved, HasFile bool     // it holds the hello's Saved, and its File
 	Saved, File       Position // its own last message, and last attachment
 	Had               Position // the last of its replies that the source has had
@@ -22,8 +22,8 @@ type Remains struct {
 }
 
 // decodeRemains takes what the value lacks at its end for zero. It reports whether there was a value.
-func decodeRemains(value []byte) (Remains, bool) {
-	remains, _, _ := Decode[Remains](append(value, make([]byte, binary.Size(Remains{}))...)) // there are enough bytes
+func decodeRemains(value []byte) (OldRemains, bool) {
+	remains, _, _ := Decode[OldRemains](append(value, make([]byte, binary.Size(OldRemains{}))...)) // there are enough bytes
 	return remains, value != nil
 }
 
@@ -91,7 +91,7 @@ func (e *LossError) Unwrap() error { return ErrLost }
 
 // meetLoss is called with the lock held. The state stays before the loss until Tell, so that a copy which
 // is stored meanwhile meets the loss again.
-func (s *Stream) meetLoss(remains Remains) *LossError {
+func (s *Stream) meetLoss(remains OldRemains) *LossError {
 	past := s.state
 	s.loss, s.untold = past.rejoin(remains), &remains
 	return s.loss
@@ -139,7 +139,7 @@ func (s *Stream) askAgain() {
 
 // rejoin moves the state to where the inbox will take it again, and returns what that gives up.
 // remains is the answer to its hello.
-func (s *State) rejoin(remains Remains) *LossError {
+func (s *State) rejoin(remains OldRemains) *LossError {
 	loss := &LossError{}
 	s.Losses, s.fileAtLoss = s.Losses+1, s.File.Number
 	if !remains.HasSaved && s.Saved.Number != 0 {
@@ -160,7 +160,7 @@ func (s *State) rejoin(remains Remains) *LossError {
 }
 
 // rejoinMessages goes on from an inbox that lacks the last message. It counts none as surviving without a fingerprint that shows it.
-func (s *State) rejoinMessages(remains Remains, loss *LossError) {
+func (s *State) rejoinMessages(remains OldRemains, loss *LossError) {
 	s.messages.End(s.Saved)
 	held, theirs := remains.Saved, remains.Messages
 	beyond := min(held.Number, s.Saved.Number-1) + 1 // from here on the inbox has others, or none

@@ -3,7 +3,7 @@ package message
 import "slices"
 
 // rejoinFiles counts the files that are gone, and goes on with those that the inbox has.
-func (s *State) rejoinFiles(remains Remains, loss *LossError) {
+func (s *State) rejoinFiles(remains OldRemains, loss *LossError) {
 	s.files.endFiles(s.File) // as in the hello
 	inPlace, vouched := s.filesInPlace(remains)
 	held := s.lastFileHeld(&remains.Files, inPlace)
@@ -19,7 +19,7 @@ func (s *State) rejoinFiles(remains Remains, loss *LossError) {
 
 // filesInPlace returns how many of the first files can be in the same places at the inbox, and for how many a file that both
 // have in one place vouches. The inbox's count alone tells neither, since it may hold others in their places.
-func (s *State) filesInPlace(remains Remains) (most, vouched uint64) {
+func (s *State) filesInPlace(remains OldRemains) (most, vouched uint64) {
 	if remains.HasFile {
 		return s.File.Number, s.File.Number
 	}
@@ -59,7 +59,7 @@ func (s *State) filesFound(found *Findings, after, upTo uint64) bool {
 
 // adoptFiles takes the inbox's last attachment, and moves each fingerprint to the place that the file has there.
 // vouched says that those which it has not looked for may stay.
-func (s *State) adoptFiles(remains Remains, held uint64, vouched bool) {
+func (s *State) adoptFiles(remains OldRemains, held uint64, vouched bool) {
 	if s.disorder.To = min(s.disorder.To, held); s.disorder.To <= s.disorder.From {
 		s.disorder = disorder{}
 	}

@@ -110,7 +110,7 @@ func (s State) Merge(other State) State {
 		merged.mergeFiles(s)
 		merged.Kept = max(other.Kept, s.Kept)
 	} else if s.Losses > other.Losses { // The loss may have passed other by, which has then gone on in the restored store.
-		merged.Marks, merged.History = s.Marks, s.History
+		merged.Had, merged.History = s.Had, s.History
 		merged.mergeFiles(other)
 		if _, had := s.seriesWith(other.Taken); !had && other.Taken.Number > max(s.Taken.Number, s.forgotten) {
 			merged.take(other.Taken)

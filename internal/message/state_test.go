@@ -54,8 +54,8 @@ func TestOfTwoCopiesThatMetOneLossTheOneWithMoreRepliesCounts(t *testing.T) {
 	slower := State{}
 	faster, second := slower, Position{Number: 2, Hash: Hash{1}}
 	faster.take(second)
-	_ = faster.rejoin(Remains{})
-	_ = slower.rejoin(Remains{})
+	_ = faster.rejoin(OldRemains{})
+	_ = slower.rejoin(OldRemains{})
 	for _, merged := range []State{faster.Merge(slower), slower.Merge(faster)} {
 		if merged.Received() != 2 || !merged.recall(true).Has(second) {
 			t.Errorf("the merged state has had %d replies, and recalls %v", merged.Received(), merged.Series())

@@ -104,7 +104,7 @@ func ParseState(text string) (State, error) {
 	return State{
 		Hello: Hello{
 			Version: Version, Saved: stored.V2.Saved, Rejoin: stored.Rejoin,
-			Marks: Marks{Taken: stored.V2.Taken, Kept: stored.V2.Taken.Number, File: stored.V2.File},
+			Had: Had{Taken: stored.V2.Taken, Kept: stored.V2.Taken.Number, File: stored.V2.File},
 		},
 		History: history, Secret: stored.V2.Secret, Name: stored.Name, Expiry: stored.V2.Expiry,
 		Inbox: inbox, Former: strings.TrimSpace(former), Expires: stored.V2.Expires, handovers: whole.Handovers, moves: whole.Moves,

@@ -67,7 +67,7 @@ type Stream struct {
 	trouble     error           // why the last connection failed; nil once one works
 	unsaved     error           // the outcome of the oldest message that the stream's end left without a receipt
 	loss        *LossError      // that ended the stream
-	untold      *Remains        // of that loss, until a call has returned it
+	untold      *OldRemains     // of that loss, until a call has returned it
 	finishing   []*Position     // the attachments that the inbox has whole, and that the state has yet to show
 	seal        Seal            // of the finished upload, from the latest welcome
 	foundBeside Position        // the attachment that the latest welcome shows the inbox to hold

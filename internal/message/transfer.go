@@ -61,7 +61,7 @@ func (l lending) ReadAt(p []byte, offset int64) (int, error) {
 // sideState is the state of a sequence that runs beside the stream's own.
 func (s *Stream) sideState() State {
 	state := s.State()
-	state.Saved, state.Marks, state.Rejoin, state.History = Position{}, Marks{}, 0, History{}
+	state.Saved, state.Had, state.Rejoin, state.History = Position{}, Had{}, 0, History{}
 	return state
 }
 

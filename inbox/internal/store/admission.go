@@ -57,7 +57,7 @@ func (s *shard) admit(t *txn, stream *stream, batch Batch) (message.Code, messag
 	switch {
 	case batch.Expiry != 0 && !t.earliest.Before(batch.Expiry.Start()):
 		return message.ErrExpired, message.Challenge{}
-	case batch.Rejoin == nil && max(batch.After.Number, batch.Taken.Number, batch.File.Number, batch.Download.Number) > 0:
+	case !t.knows(stream, batch.Shown):
 		t.LossClaims++
 		return message.ErrLost, message.Challenge{}
 	case !t.hasRoom(streamCost) || streamCost > t.free():

@@ -17,12 +17,14 @@ type Batch struct {
 	Work       uint64
 	First      bool             // of its connection
 	After      message.Position // what the messages follow
-	// Rejoin, if set, is the number of the last message that the source was told the store still
-	// has. If that is still so, the stream goes on from After, and skips the numbers between.
-	Rejoin *uint64
-	message.Marks
-	Recall   message.Recall // of a connection's first
-	Finished *uint64        // as in message.Greeting
+	// Shown is the connection's set of marks. It is message.OldMark for a program from before there were marks.
+	Shown message.MarkSet
+	// Recent is set in a connection's first batch, if its hello answers message.ErrRecall.
+	Recent *message.Recent
+	// Old says that the source is a program from before there were marks.
+	Old bool
+	message.Had
+	Finished *uint64 // as in message.Greeting
 	Age      message.Age
 	Messages []Incoming
 	// Arriving says that more of the attachment, or else of the body Spool, is slowly coming in.
@@ -57,7 +59,9 @@ type Outcome struct {
 	Fenced    bool             // no connection that exists by now can save what it refuses
 	Fences    uint64           // how many refusals of the stream have been fenced
 	Challenge message.Challenge
-	Seal      message.Seal    // of a finished attachment
+	Mark      message.Mark    // the stream's newest, which replaces the batch's Shown if Checked is set
+	Checked   bool            // the stream has all of the batch's Shown
+	Print     message.Print   // of a finished attachment
 	Remains   message.Remains // with ErrLost
 	Known     bool            // the stream has exchanged something or begun to, and did not come with a flood
 }
@@ -112,21 +116,16 @@ func (t *txn) messages(s *stream) openTrail {
 }
 
 func (t *txn) append(s *stream, batch Batch) Outcome {
-	if refusal := t.recallFetched(s, batch.Recall); refusal != 0 {
-		return Outcome{Saved: batch.After, Refusal: refusal}
-	}
 	switch {
-	case !t.holdsLastFile(s, batch), !t.holdsFiles(s, batch.Recall.Unchecked), t.findFiles(s, batch.Recall).Lacks != message.Lacking{}:
+	case !t.knows(s, batch.Shown):
 		return t.lost(s, batch)
 	case batch.Download.Number != 0:
 		return t.noteDownload(s, batch)
 	case batch.Attachment != message.AttachmentID{}:
 		return t.appendChunks(s, batch)
-	case t.lastHad(s, batch) != batch.Taken:
-		return t.lost(s, batch)
 	}
 	messages := t.messages(s)
-	if batch.Rejoin != nil && *batch.Rejoin == messages.Count && messages.Count < batch.After.Number && batch.After.Number < maxRejoin {
+	if messages.Count < batch.After.Number && batch.After.Number < maxRejoin {
 		// Anyone can claim a loss, so what is remembered of it must fit as a message would.
 		if growth := messages.growthTo(batch.After.Number); growth > 0 && t.fitsStore(s, &s.Sent, growth) != 0 {
 			return Outcome{Saved: batch.After, Refusal: message.ErrFull}
@@ -139,8 +138,6 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 	}
 	if batch.First {
 		t.announce(noticeConnected, s, 0)
-		t.restoreFetched(s)
-		t.withdrawPassed(s, batch.Marks)
 	}
 	if batch.Arriving {
 		t.touchSpool(s, batch.Spool)

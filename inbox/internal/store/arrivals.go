@@ -139,3 +139,10 @@ func (s *shard) listUnfetched(ctx context.Context) error {
 		}), nil
 	})
 }
+
+// forgetReplies removes what a stream that holds no reply remembers of them.
+func (t *txn) forgetReplies(s *stream) {
+	t.replies(s).restart(0)
+	t.keys(s).restart(0)
+	t.changeArrivals(s, func(a *arrivals) { *a = arrivals{} })
+}

@@ -43,7 +43,7 @@ func TestAReplyIsTakenOnlyIfItsSourceConfirmedItBeforeItWasDeleted(test *testing
 			},
 			"download": func(*rapid.T) {
 				r, position := anyReply()
-				testkit.Must(p.Append(ctx, Batch{Stream: s.id, Download: position, Marks: message.Marks{Kept: 1}}))
+				testkit.Must(p.Append(ctx, Batch{Stream: s.id, Download: position, Had: message.Had{Kept: 1}}))
 				r.taken = r.taken || r.file && !r.withdrawn
 			},
 			"withdraw": func(*rapid.T) {

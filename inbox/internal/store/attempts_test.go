@@ -232,7 +232,7 @@ func TestNoTransactionDeletesMuchOfAFile(t *testing.T) {
 			testkit.Must(p.replyFile(s, strings.Repeat("x", chunks*message.ChunkSize), ""))
 			p.trimAll()
 			file := testkit.Must(p.Pending(t.Context(), s.id, s.Taken, 1))[0]
-			p.want("a download", p.offer(Batch{Stream: s.id, Download: file.Position, Marks: message.Marks{Kept: chunks}}), 0)
+			p.want("a download", p.offer(Batch{Stream: s.id, Download: file.Position, Had: message.Had{Kept: chunks}}), 0)
 			p.pass(0)
 		},
 	} {

@@ -13,7 +13,7 @@ import (
 //
 // They grow in small steps within a term. A term ends whenever the store could have been
 // restored, and the next starts far ahead, so that no lost cursor is issued again.
-type Cursor uint64
+type Cursor = Place
 
 // Newest is past every cursor, for DeleteStream.
 const Newest Cursor = math.MaxInt64

@@ -89,7 +89,6 @@ func (s *shard) trim(ctx context.Context, through Cursor, settled span) error {
 				return s.removal(pair.Key, entry), err
 			})
 		},
-		func() error { return s.each(ctx, untrimmedFrom(from), untrimmedFrom(through+1), check, s.dismissal) },
 	}
 	if err := together(len(sweeps), func(i int) error { return sweeps[i]() }); err != nil {
 		return err
@@ -100,22 +99,6 @@ func (s *shard) trim(ctx context.Context, through Cursor, settled span) error {
 	s.trimmed = span{settled.from, max(from, emptied)}
 	s.mu.Unlock()
 	return nil
-}
-
-// dismissal returns the task that dismisses a list of replies.
-func (s *shard) dismissal(pair kv.Pair) (task, error) {
-	id := listID(pair.Key[1:])
-	list, err := decode[replyList](pair.Value)
-	work := task{lane: s.lanes[id.lane()], size: len(list), expect: []key{pair.Key}, apply: func(t *txn) {
-		for reply := range t.list(id) {
-			t.dismiss(t.stream(reply.stream), reply.number)
-		}
-	}}
-	for reply := range list {
-		a := s.alias(reply.stream)
-		work.expect = append(work.expect, streamKey(a), replyKey(a, reply.number))
-	}
-	return work, err
 }
 
 // DeleteStream deletes a stream's entries up to and including a cursor, and its

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -29,38 +28,15 @@ type Reply struct {
 // message.ErrLost if the store no longer holds that one.
 func (store *Store) Pending(ctx context.Context, id message.StreamID, sent message.Position, limit int) ([]Reply, error) {
 	s := store.of(id)
-	type page struct {
-		replies []Reply
-		sending
-	}
-	read := func(looks bool) (page, error) {
-		op := operation{looks: looks, fromSource: true, expect: []key{replyKey(s.alias(id), sent.Number+1)}}
-		if !looks {
-			op.only = &id
+	op := operation{looks: true, fromSource: true, expect: []key{replyKey(s.alias(id), sent.Number+1)}}
+	return onStream(ctx, s, id, op, func(t *txn, stream *stream) ([]Reply, error) {
+		if stream.Banned {
+			return nil, message.ErrBanned
+		} else if !t.holdsReply(stream, sent) {
+			return nil, message.ErrLost
 		}
-		return onStream(ctx, s, id, op, func(t *txn, stream *stream) (p page, _ error) {
-			if stream.Banned {
-				return p, message.ErrBanned
-			} else if !t.holdsReply(stream, sent) {
-				return p, message.ErrLost
-			}
-			p.replies = t.repliesAfter(stream, sent.Number, limit)
-			if p.sending = t.sendingOf(stream, p.replies); !looks {
-				t.noteSending(stream, p.sending)
-			}
-			return p, nil
-		})
-	}
-	seen, err := read(true)
-	if seen.isEmpty() {
-		return seen.replies, err
-	}
-	noted, err := read(false)
-	if errors.Is(err, kv.ErrFull) { // a source can still read
-		s.log.numbers.record(seen.marks)
-		return seen.replies, nil
-	}
-	return noted.replies, err
+		return t.repliesAfter(stream, sent.Number, limit), nil
+	})
 }
 
 // Replies returns the next replies after the one numbered after, with their bodies: at
@@ -154,7 +130,6 @@ func (t *txn) keep(s *stream, kept uint64) {
 	}
 	first := s.Kept + 1
 	s.Kept = kept
-	t.tellKept(s, first)
 	for number := first; number <= min(kept, s.Dismissed) && s.Received.Bytes > 0; number++ {
 		if record, held := t.reply(s, number); held && !record.File {
 			t.withdraw(s, number)
@@ -171,7 +146,7 @@ func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 	length := message.DownloadLength(record.Size)
 	switch {
 	case !t.holdsReply(s, batch.Download):
-		return t.lost(s, batch)
+		return Outcome{Saved: batch.After, Refusal: message.ErrLost}
 	case !held:
 		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
 	case !record.File || batch.Kept > length || len(batch.Messages) > 0:
@@ -179,10 +154,27 @@ func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
 	}
 	if batch.Kept > record.Fetched {
 		t.setFetched(s, number, record, batch.Kept)
-	} else if batch.Kept == length { // the first commit's process may have died before it marked the file
-		t.told = append(t.told, fetchedMark(s.id, number, record))
 	}
 	return Outcome{Welcome: message.Welcome{Replies: length, Kept: batch.Kept}, Saved: batch.After}
+}
+
+// setFetched records that the source has stored more chunks of a file.
+func (t *txn) setFetched(s *stream, number uint64, record replyRecord, chunks uint64) {
+	record.Fetched = chunks
+	t.save(replyKey(s.alias, number), &record)
+	if chunks < message.DownloadLength(record.Size) {
+		return
+	}
+	t.changeArrivals(s, func(a *arrivals) { a.fetched(number) })
+	t.announce(noticeFetched, s, number)
+	if number <= s.Dismissed {
+		t.withdraw(s, number)
+	}
+}
+
+// hasReply reports whether the stream has had the reply of an ItemReply or an ItemDownload.
+func (t *txn) hasReply(s *stream, item message.Item) bool {
+	return message.ReplyItem(item.Kind, t.replyPosition(s, item.Number)) == item
 }
 
 // dismiss deletes the replies up to a number that are taken, and the rest as soon as they are.
@@ -190,8 +182,6 @@ func (t *txn) dismiss(s *stream, through uint64) {
 	for number := s.Dismissed + 1; number <= through && s.Received.Bytes > 0; number++ {
 		if record, held := t.reply(s, number); held && record.taken(number, s.Kept) {
 			t.withdraw(s, number)
-		} else if held {
-			delete(t.list(record.List), listed{s.id, number})
 		}
 	}
 	s.Dismissed = max(s.Dismissed, through)
@@ -206,18 +196,12 @@ func (t *txn) withdraw(s *stream, number uint64) {
 	taken := record.taken(number, s.Kept)
 	if !taken {
 		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
-		if !record.File { // a file is marked only as its source is told, since that may have its name already
-			t.told = append(t.told, withdrawnMark(s.id, message.Position{Number: number, Hash: record.Tag}, max(t.termDate(), record.SentIn)))
-		}
 	}
 	if record.inPieces() {
 		t.release(record.content)
 		if !taken {
 			t.announce(noticeChange, s, 0)
 		}
-	}
-	if number > s.Dismissed {
-		delete(t.list(record.List), listed{s.id, number})
 	}
 	t.releaseKey(s, number, record)
 	t.refund(&s.Received, record.cost())
@@ -236,11 +220,7 @@ func (store *Store) WithdrawKeyed(ctx context.Context, id message.StreamID, numb
 		if number == 0 || number > stream.Replies.Count {
 			return ErrNotFound
 		}
-		if reply, held := t.reply(stream, number); idempotency == "" && held {
-			if err := t.numbers.check(markOf(id, number, reply)); err != nil {
-				return err
-			}
-		} else if idempotency != "" && idempotency != PresentReply && t.keyOf(stream, t.names.idempotency(id, idempotency)).Number != number {
+		if idempotency != "" && idempotency != PresentReply && t.keyOf(stream, t.names.idempotency(id, idempotency)).Number != number {
 			return ErrNotFound
 		}
 		t.withdraw(stream, number)

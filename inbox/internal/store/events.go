@@ -59,7 +59,7 @@ const (
 	noticeConnected
 	noticeTaken
 	noticeFetched
-	noticeNumbers
+	// Kind 9 is not to be used again.
 )
 
 var eventKinds = map[uint8]EventKind{noticeMissed: Missed, noticeConnected: Connected, noticeTaken: Taken, noticeFetched: Fetched}
@@ -110,11 +110,11 @@ func inDoubt(notices []notice) (safe []notice) {
 }
 
 // news packs notices for a shared database. Each item starts with this process's origin.
-func (s *shard) news(notices []notice, told []replyMark) (items [][]byte) {
+func (s *shard) news(notices []notice) (items [][]byte) {
 	if !s.db.Shared() {
 		return nil
 	}
-	for _, n := range append(numberNotices(told), notices...) {
+	for _, n := range notices {
 		if len(items) == 0 || len(items[len(items)-1]) > kv.MaxNews-2*MaxAnnouncement {
 			items = append(items, bytes.Clone(s.origin[:]))
 		}
@@ -196,9 +196,6 @@ func (s *shard) heard(n notice) {
 		tell(s.OnReply, n.stream)
 	case noticeChange:
 		tell(s.OnChange, n.stream)
-	case noticeNumbers:
-		s.log.numbers.add(marksOf(n))
-		s.log.numbers.syncSoon(&s.running) // further news must not wait for the disk
 	case noticeText:
 		if s.OnAnnounce != nil {
 			s.OnAnnounce(int(s.place.Index), string(n.text))

@@ -53,9 +53,7 @@ func (f *fences) count() uint64 {
 // stop reports whether a batch's connection may be older than a refusal of its sequence.
 func (f *fences) stop(batch Batch) bool {
 	age := batch.Age
-	if age.Undated && batch.First {
-		return false
-	} else if age.Heard > f.count() { // from another copy of the store
+	if age.Heard > f.count() { // from another copy of the store
 		age.Heard = 0
 	}
 	stops := func(f fence) bool { return age.Heard < f.Refusal && age.Reached <= f.Reached }
@@ -80,9 +78,7 @@ func (s *stream) putUpFence(batch Batch) {
 
 // saveUnlessFenced has save take a new message, and puts up a fence if there is no room and the source asks for one.
 func (s *stream) saveUnlessFenced(batch Batch, save func() message.Code) (_ message.Code, fenced bool) {
-	if stopped := s.Fences.stop(batch); stopped && batch.Age.Undated {
-		return message.ErrBusy, false
-	} else if stopped {
+	if s.Fences.stop(batch) {
 		return message.ErrFenced, false
 	}
 	refusal := save()

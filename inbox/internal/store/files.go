@@ -58,31 +58,7 @@ func (t *txn) forgetFiles(s *stream) {
 }
 
 // sealOf returns the seal of a finished attachment.
-func (t *txn) sealOf(s *stream, closed closedRecord) message.Seal {
+func (t *txn) sealOf(s *stream, closed closedRecord) message.Print {
 	digest := t.seals.digest(tableClosed, s.id, closed.Hash)
-	return message.Seal(digest[:])
-}
-
-// findFiles looks for each of a source's last attachments, in any place.
-func (t *txn) findFiles(s *stream, recall message.Recall) message.Findings {
-	if recall.Files == nil {
-		return message.Findings{}
-	}
-	ended := []message.Hash{s.LastFile.Hash} // of which an earlier release may have kept nothing else
-	for trail, number := t.files(s), s.Files.forgotten()+1; number <= s.Files.Count; number++ {
-		ended = append(ended, trail.position(number).Hash)
-	}
-	if s.Files.forgotten() > 0 {
-		spared, _ := load[sparedFiles](t, sparedKey(s.alias))
-		for _, file := range spared {
-			ended = append(ended, file.Hash)
-		}
-	}
-	return recall.Files.Check(ended, func(attachment message.Hash) (uint64, message.Seal) {
-		closed, _ := load[closedRecord](t, closedKey(s.alias, attachment))
-		if closed.Place == 0 && attachment == s.LastFile.Hash {
-			return s.LastFile.Number, message.Seal{}
-		}
-		return closed.Place, t.sealOf(s, closed)
-	}, func(place uint64) bool { return !s.isRecentFile(place) })
+	return message.Print(digest[:])
 }

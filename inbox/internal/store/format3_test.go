@@ -60,7 +60,7 @@ func TestAFileOfFormat3IsReceivedOnlyOnceItIsFetched(t *testing.T) {
 	old := asFormat3(db)
 	for fetched := range uint64(2) {
 		p = start(t, old, roomy)
-		p.want("the download", p.offer(Batch{Stream: s.id, Download: file.Position, Marks: message.Marks{Kept: fetched}}), 0)
+		p.want("the download", p.offer(Batch{Stream: s.id, Download: file.Position, Had: message.Had{Kept: fetched}}), 0)
 		if got := testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1))[0]; got.RepliesTaken != 1 || got.RepliesReceived != fetched {
 			t.Errorf("with %d files fetched, the stream is %+v", fetched, got)
 		}

@@ -69,26 +69,15 @@ func transact[T any](ctx context.Context, l *lane, op operation, apply func(*txn
 	var result T
 	var refusal error
 	var leftovers bool
-	var marking *txn // if apply has added to its marks
 	op.apply = func(t *txn) {
-		before, told := t.leftovers, len(t.told)
+		before := t.leftovers
 		if result, refusal = *new(T), op.abandoned(ctx); refusal == nil {
 			result, refusal = apply(t)
 		}
 		leftovers = t.leftovers > before
-		if marking = nil; len(t.told) > told {
-			marking = t
-		}
 	}
 	if err := l.submit(ctx, &op); err != nil {
 		return none, err
-	}
-	if marking != nil && marking.synced != nil {
-		select {
-		case <-marking.synced:
-		case <-ctx.Done():
-			return none, context.Cause(ctx)
-		}
 	}
 	if leftovers && !op.fromSource { // a source does not wait for it, and a sweep follows
 		if err := l.eraseLeftovers(ctx); err != nil {
@@ -261,7 +250,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			l.upgraded = nil // the database may have gone back to before that place
 		}
 		for {
-			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, elsewhere: l.log.newestSeen(), ledger: l.log.ledger, numbers: &l.log.numbers, names: l.names.Load(), seals: l.seals, seriesSalt: &l.seriesSalt, limits: l.Limits, room: free - l.Reserve - l.unwritten}
+			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, elsewhere: l.log.newestSeen(), ledger: l.log.ledger, names: l.names.Load(), seals: l.seals, limits: l.Limits, room: free - l.Reserve - l.unwritten}
 			t.begin(max(len(group), len(expect)/2))
 			if len(turn.Claims) > 0 && t.names.secret != named.secret {
 				t.needAllLanes() // the claims name no stream
@@ -282,7 +271,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 				return kv.Changes{}, t.err
 			} else {
 				l.owed = append(l.owed, t.notices...)
-				return kv.Changes{Writes: writes, News: l.news(l.owed, t.told)}, nil
+				return kv.Changes{Writes: writes, News: l.news(l.owed)}, nil
 			}
 		}
 	})
@@ -366,23 +355,12 @@ func (l *lane) committed(t *txn, before, now sight) {
 		l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
 	}
 	l.log.see(t.Head)
-	if len(t.told) > 0 && l.db.Shared() { // the folder's disk is not the database's, and must not hold up the lane
-		l.log.numbers.add(t.told)
-		t.synced = l.log.numbers.syncSoon(&l.running)
-	} else {
-		l.log.numbers.record(t.told)
-	}
 	l.names.Store(t.names)
 	if t.deleted {
 		l.deleted.Store(true)
 	}
 	if t.crowded {
 		l.sweeper.crowded.Store(true)
-	}
-	if t.uncompared {
-		l.doubts.Do(func() {
-			l.Logger.Warn("a reply was taken for a repeat of one from before the upgrade, though too little is left of that to compare them; new content needs a new key")
-		})
 	}
 	if t.short {
 		l.short.Store(true)

@@ -43,6 +43,10 @@ const (
 	tableLeftover  = 'p' // body → leftoverRecord, while a deleted body still has pieces
 	tableSpared    = 'q' // alias → sparedFiles, if it has any
 	tableUnlisted  = 'r' // → 1, until the arrivals have what format 3 held or had deleted
+	tableMark      = 's' // the marks that a stream has had
+	tableUntaken   = 'u' // the runs of a stream's replies that its source lacks
+	tableFileReply = 'v' // a held file reply's ID → its number
+	tableConsumer  = 'x' // a consumer's runs of acknowledged places
 	// Earlier versions may have left one row in table 'z'.
 )
 
@@ -89,7 +93,6 @@ func arrivalsKey(a alias) key               { return in(tableArrivals).id(a) }
 func sparedKey(a alias) key                 { return in(tableSpared).id(a) }
 func leftoverKey(body BodyID) key           { return in(tableLeftover).id(body) }
 func laneKey(lane int) key                  { return in(tableLane).byte(byte(lane)) }
-func untrimmedFrom(head Cursor) keyBuilder  { return in(tableUntrimmed).cursor(head) }
 
 // alias is a stream's ID, enciphered under the store's secret.
 type alias [16]byte

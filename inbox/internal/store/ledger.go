@@ -39,7 +39,6 @@ type ledger struct {
 	blocked atomic.Bool   // another process held them at the last try
 
 	unread unread
-	old    oldIDs
 }
 
 type ledgerRecord struct {

@@ -10,7 +10,7 @@ const inRecord = 4
 
 // publish adds an entry to the log.
 func (t *txn) publish(s *stream, entry entryRecord) {
-	entry.Stream, entry.Time = s.id, t.now.UnixMilli()
+	entry.Stream, entry.Time = s.id, t.stamp()
 	t.enter(s, t.nextCursor(), entry)
 }
 
@@ -19,13 +19,13 @@ func (t *txn) enter(s *stream, cursor Cursor, entry entryRecord) {
 	t.save(logKey(cursor), &entry)
 	s.Entries, s.Newest = s.Entries+1, append(s.Newest, indexed{cursor, indexRecord{entry.Time}})
 	if len(s.Newest) > inRecord {
-		t.save(indexKey(s.alias, s.Newest[0].Cursor), &s.Newest[0].indexRecord)
+		t.save(indexKey(s.alias, s.Newest[0].Place), &s.Newest[0].indexRecord)
 		s.Newest = s.Newest[1:]
 	}
 }
 
 func (s *stream) placeInRecord(cursor Cursor) int {
-	return slices.IndexFunc(s.Newest, func(entry indexed) bool { return entry.Cursor == cursor })
+	return slices.IndexFunc(s.Newest, func(entry indexed) bool { return entry.Place == cursor })
 }
 
 // active returns when the newest entry that a stream still holds was saved, or 0.

@@ -17,7 +17,6 @@ import (
 type mergedLog struct {
 	dbs      []kv.DB
 	ledger   *ledger
-	numbers  markFile
 	surveyed atomic.Bool                // this process has seen every database's place and head
 	readable atomic.Pointer[settledLog] // the last that Read has seen
 
@@ -209,11 +208,11 @@ func (store *Store) Read(ctx context.Context, after Cursor, limit int) ([]Entry,
 			err = store.noteGiven(ctx, log, span{log.after, log.after})
 		}
 		if err == nil {
-			err = store.pairOldIDs(ctx, entries)
+			_ = entries
 		}
 		if err == nil {
 			store.log.ledger.unread.notePage(log.after, entries)
-			return log.Numbering.show(store.log.ledger.keepOldIDs(entries)), nil
+			return log.Numbering.show(entries), nil
 		} else if !errors.Is(err, errNewTerm) {
 			return nil, err
 		}

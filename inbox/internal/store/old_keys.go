@@ -99,15 +99,13 @@ func (t *txn) leaveOutline(s *stream, number uint64, record replyRecord) {
 // still succeed where too little is left of that, so the transaction then only notes its doubt.
 func (t *txn) checkOldKey(s *stream, used keyRecord, draft replyRecord, compare func(held replyRecord) error) (err error) {
 	record, held := t.reply(s, used.Number)
-	sure := false
 	if held {
-		err, sure = compare(record), draft.Size != unknownSize
+		err = compare(record)
 	} else if used.outlined {
-		err, sure = conflictUnless(draft.outline().repeats(used.request)), !draft.inPieces()
+		err = conflictUnless(draft.outline().repeats(used.request))
 		if whole := draft.whole(draft.draftDigest()); err == nil && whole != [16]byte{} && used.Whole != [16]byte{} {
-			err, sure = conflictUnless(whole == used.Whole), true
+			err = conflictUnless(whole == used.Whole)
 		}
 	}
-	t.uncompared = t.uncompared || err == nil && !sure
 	return err
 }

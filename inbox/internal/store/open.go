@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -22,8 +21,6 @@ var errUnsurveyed = fmt.Errorf("%w: it is empty, and must wait until this proces
 func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs, ledger: openLedger(options.Ledger, options.Logger)}}
 	if options.Ledger != "" {
-		store.log.numbers.path, store.log.numbers.ledger = options.Ledger+".replies", store.log.ledger
-		store.log.numbers.syncFile = (*os.File).Sync
 		store.log.ledger.unread.open(options)
 	}
 	if len(dbs) > 1 {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -64,7 +63,7 @@ func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after C
 		return pairs, true, err
 	})
 	store.log.ledger.unread.noteStreamPage(entries)
-	return n.show(store.log.ledger.keepOldIDs(entries)), err
+	return n.show(entries), err
 }
 
 // entriesAtOnce bounds the memory of ReadStream, since each entry may be as large as a chunk.
@@ -88,8 +87,8 @@ func (s *shard) cursorsOf(ctx context.Context, id message.StreamID, from func(*t
 			}
 		}
 		for _, entry := range stored.Newest {
-			if entry.Cursor > after && entry.Cursor <= through && len(cursors) < limit {
-				cursors = append(cursors, entry.Cursor)
+			if entry.Place > after && entry.Place <= through && len(cursors) < limit {
+				cursors = append(cursors, entry.Place)
 			}
 		}
 		return cursors, nil
@@ -174,115 +173,4 @@ func (store *Store) Chunk(ctx context.Context, attachment Entry, index int64) ([
 		return nil, io.EOF
 	}
 	return s.need(ctx, pieceKey(attachment.parts, index))
-}
-
-// Summary describes a stream.
-type Summary struct {
-	ID           message.StreamID `json:"id"`
-	Messages     int64            `json:"messages"`      // held now, attachments included
-	Bytes        int64            `json:"bytes"`         // of its messages and replies
-	ReplyBytes   int64            `json:"reply_bytes"`   // of those, the replies', which have a quota of their own
-	Replies      uint64           `json:"replies"`       // ever made
-	RepliesTaken uint64           `json:"replies_taken"` // the last that the source's application has stored, or stored word of
-	// RepliesReceived counts those that it has whole. That leaves out one that was deleted first, and a file until it is downloaded.
-	RepliesReceived uint64    `json:"replies_received"`
-	KeysForgotten   uint64    `json:"keys_forgotten"` // how many of its replies' first keys may count as new if they come again
-	Lost            uint64    `json:"lost"`           // messages that a restore took, and that the source went on after
-	Active          time.Time `json:"active"`         // of the newest message held, or zero
-	Expires         time.Time `json:"expires"`
-	Banned          bool      `json:"banned"`
-	// RepliesLost counts the confirmed replies that restores took, as far as this machine's folder recalls them.
-	// One that has been posted again under its key, and has its old number, does not count.
-	RepliesLost    uint64 `json:"replies_lost"`
-	FirstReplyLost uint64 `json:"first_reply_lost"` // the lowest number that one of those had
-}
-
-// Streams returns the next streams in the order of their IDs.
-func (store *Store) Streams(ctx context.Context, last message.StreamID, limit int) ([]Summary, error) {
-	parts := make([][]Summary, len(store.shards))
-	if err := store.inAll(func(i int, s *shard) (err error) {
-		parts[i], err = s.streams(ctx, last, limit)
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	all := slices.Concat(parts...)
-	slices.SortFunc(all, func(a, b Summary) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	return all[:min(len(all), limit)], nil
-}
-
-func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (summaries []Summary, _ error) {
-	for from := after(rosterKey(last)); len(summaries) < limit; {
-		roster, err := s.db.Scan(ctx, from, in(tableRoster).end(), max(limit, deleteStep))
-		if len(roster) == 0 {
-			return summaries, err
-		}
-		from = after(roster[len(roster)-1].Key)
-		op, ids := operation{looks: true}, make([]message.StreamID, len(roster))
-		for i, pair := range roster {
-			ids[i] = message.StreamID(pair.Key[1:])
-			a := s.alias(ids[i])
-			op.expect = append(op.expect, streamKey(a), arrivalsKey(a))
-		}
-		if err := s.markUnheard(ctx, ids); err != nil {
-			return nil, err
-		}
-		pasts := s.log.numbers.pastOf(ids)
-		page, err := transact(ctx, s.onlooker, op, func(t *txn) (page []Summary, _ error) {
-			for i, id := range ids {
-				if r := t.stream(id); r.exists() {
-					lost, firstLost := pasts[i].lost(r.Replies.Count)
-					page = append(page, Summary{
-						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.keysForgotten(), r.Lost,
-						timeOf(r.active()), r.Expiry.Start(), r.Banned, lost, firstLost,
-					})
-				}
-			}
-			return page, nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		summaries = append(summaries, page...)
-	}
-	return summaries[:limit], nil
-}
-
-// Status describes the whole store.
-type Status struct {
-	Head Cursor `json:"head"` // the newest cursor
-	// Restored is 0 until a restore makes the inbox renumber its log, and then what it has added to every cursor.
-	Restored Cursor `json:"restored"`
-	Bytes    int64  `json:"bytes"` // all that is stored, which counts against the capacity
-	// Remembered is the part of Bytes that deleting does not free: the streams' own records, and
-	// what recognises the retries of their last messages, replies and files.
-	Remembered int64 `json:"remembered"`
-	Room       int64 `json:"room"` // bytes that it will still accept
-	// LossClaims counts connections that showed a receipt for something that the
-	// store does not have. Anyone can claim one falsely.
-	LossClaims uint64 `json:"loss_claims"`
-	// WorkBits is the proof of work that this process asks of a new stream, or 0.
-	WorkBits uint8 `json:"work_bits"`
-}
-
-// Status returns the store's totals.
-func (store *Store) Status(ctx context.Context) (Status, error) {
-	log, err := store.newestCursor(ctx)
-	if err != nil {
-		return Status{}, err
-	}
-	sum := Status{Head: log.head + log.Numbering.shift(), Restored: log.Numbering.shift()}
-	for _, s := range store.shards {
-		part, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (Status, error) {
-			return Status{0, 0, t.Bytes, t.Remembered, t.free(), t.LossClaims, s.price(t)}, nil
-		})
-		if err != nil {
-			return Status{}, err
-		}
-		sum = Status{
-			sum.Head, sum.Restored, sum.Bytes + part.Bytes, sum.Remembered + part.Remembered, sum.Room + part.Room,
-			sum.LossClaims + part.LossClaims, max(sum.WorkBits, part.WorkBits),
-		}
-	}
-	return sum, nil
 }

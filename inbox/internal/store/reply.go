@@ -3,10 +3,17 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"lanternpost/internal/message"
 )
+
+// PresentReply stands in for a key, and names whichever reply has the number now.
+const PresentReply = "(present)"
+
+// ErrNumberReused is the answer to a number that another reply has had.
+var ErrNumberReused = errors.New("a restore has lost another reply that had this number")
 
 // InlineSize is the largest reply that is stored in one piece with its record.
 const InlineSize = 4 << 10
@@ -70,7 +77,7 @@ func (t *txn) addDraft(s *stream, d Draft, digest [16]byte, ahead error) (uint64
 	} else if len(d.Body) > message.MaxSize {
 		return 0, message.ErrTooLarge
 	}
-	record := replyRecord{Key: digest, keyMark: keyMarkOf(s.id, d.Key), content: content{Size: int64(len(d.Body))}, Tail: d.Body}
+	record := replyRecord{Key: digest, content: content{Size: int64(len(d.Body))}, Tail: d.Body}
 	if earlier, err := t.checkDraft(s, record, d.request, func(held replyRecord) error { return conflictUnless(t.says(held, d.Body)) }); earlier != 0 || err != nil {
 		return earlier, err
 	} else if ahead != nil {
@@ -104,14 +111,13 @@ func (t *txn) says(reply replyRecord, body []byte) bool {
 // addReply stores a reply that has been charged for, and whose pieces, if it has any, are in place.
 func (t *txn) addReply(s *stream, record replyRecord, asked request) uint64 {
 	number := s.Replies.Count + 1
-	record.Tag, record.Time, record.List = t.newTag(s), t.now.UnixMilli(), t.enlist(s, number, max(t.reach(), t.elsewhere))
+	record.Tag, record.Time = randomID(), t.stamp()
 	t.replies(s).add(slices.Concat(record.Tag[:], make([]byte, len(record.Key))))
-	record.KeyPlace = t.addKey(s, record.Key, keyRecord{Number: number, request: asked, Mark: record.keyMark})
+	record.KeyPlace = t.addKey(s, record.Key, keyRecord{Number: number, request: asked})
 	t.save(replyKey(s.alias, number), &record)
 	if record.File {
 		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
 	}
 	t.announce(noticeReply, s, number)
-	t.tellNumber(s, number, record)
 	return number
 }

@@ -22,7 +22,6 @@ type storedFile struct {
 // original returns the file that a FileRef names, or nil, and what saves a change to its content.
 func (t *txn) original(ref FileRef) (_ *storedFile, save func(content), _ error) {
 	if ref.Cursor != 0 {
-		ref.Cursor = t.entryNamed(ref.Cursor)
 		entry, found := load[entryRecord](t, logKey(ref.Cursor))
 		if !found || entry.Number != 0 {
 			return nil, nil, nil
@@ -36,10 +35,6 @@ func (t *txn) original(ref FileRef) (_ *storedFile, save func(content), _ error)
 	reply, _ := load[replyRecord](t, k)
 	if !reply.File || ref.Key != "" && ref.Key != PresentReply && reply.Key != t.names.idempotency(ref.Stream, ref.Key) {
 		return nil, nil, nil
-	} else if ref.Key == "" {
-		if err := t.numbers.check(markOf(ref.Stream, ref.Number, reply)); err != nil {
-			return nil, nil, err
-		}
 	}
 	return &storedFile{reply.content, cmp.Or(reply.Origin, origin(reply.Tag)), reply.Digested}, func(c content) {
 		reply.content = c
@@ -63,7 +58,7 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 		file, save, unavailable = t.copyOf(d.foreign)
 	}
 	asked := fileRequest(d.Key, *d.File, file)
-	record := replyRecord{Key: digest, keyMark: keyMarkOf(s.id, d.Key), File: true, content: content{Size: unknownSize}, Tail: []byte(d.File.Name)}
+	record := replyRecord{Key: digest, File: true, content: content{Size: unknownSize}, Tail: []byte(d.File.Name)}
 	if file != nil {
 		record.content, record.Origin, record.Digested = file.content, file.origin, file.digested
 	}
@@ -144,7 +139,7 @@ func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name str
 	return onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (uint64, error) {
 		// The same reply can be asked for again by naming it as a stored file.
 		record, asked := file, fileRequest(idempotency, FileRef{Name: name, Stream: id, Number: stream.Replies.Count + 1}, &storedFile{origin: file.Origin})
-		record.Key, record.keyMark = t.names.idempotency(id, idempotency), keyMarkOf(id, idempotency)
+		record.Key = t.names.idempotency(id, idempotency)
 		if earlier, err := t.checkDraft(stream, record, asked, func(held replyRecord) error {
 			return conflictUnless(held.File && held.Body == alike && string(held.Tail) == name)
 		}); earlier != 0 || err != nil {

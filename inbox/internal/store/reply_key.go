@@ -91,7 +91,6 @@ func (t *txn) checkDraft(s *stream, draft replyRecord, asked request, compare fu
 	if err != nil {
 		return 0, err
 	}
-	t.tellNumber(s, used.Number, draft)
 	t.announce(noticeReply, s, used.Number) // the first call's process may have died before it did
 	return used.Number, nil
 }

@@ -158,7 +158,7 @@ func (p process) trimAll() { testkit.Must(0, p.Trim(p.t.Context(), p.status().He
 type source struct {
 	id    message.StreamID
 	saved message.Position
-	message.Marks
+	message.Had
 }
 
 func newSource(number int) *source {
@@ -175,7 +175,7 @@ func chained(last message.Position, bodies ...[]byte) (messages []Incoming) {
 }
 
 func (s *source) batch(bodies ...[]byte) Batch {
-	return Batch{Stream: s.id, After: s.saved, Marks: s.Marks, Messages: chained(s.saved, bodies...)}
+	return Batch{Stream: s.id, After: s.saved, Had: s.Had, Messages: chained(s.saved, bodies...)}
 }
 
 func (p process) send(s *source, bodies ...[]byte) Outcome {
@@ -199,7 +199,7 @@ func (p process) take(s *source) []Reply {
 			replies[i].Body = testkit.Must(p.Piece(p.t.Context(), s.id, reply.Position, 0))
 		}
 		if reply.File {
-			testkit.Must(p.Append(p.t.Context(), Batch{Stream: s.id, Download: reply.Position, Marks: message.Marks{Kept: 1}}))
+			testkit.Must(p.Append(p.t.Context(), Batch{Stream: s.id, Download: reply.Position, Had: message.Had{Kept: 1}}))
 		}
 	}
 	p.send(s)

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
@@ -19,23 +17,21 @@ import (
 // own part of the store's.
 type shard struct {
 	Options
-	place      shardPlace
-	log        *mergedLog
-	db         kv.DB
-	lanes      []*lane
-	onlooker   *lane                 // for operations that only look, and need not wait for a lane's turn
-	names      atomic.Pointer[names] // as last seen
-	named      atomic.Pointer[namedTerm]
-	origin     [16]byte // marks this process's news
-	others     silences
-	seriesSalt [16]byte // see newTag
-	ctx        context.Context
-	stop       context.CancelFunc
-	running    sync.WaitGroup
-	fresh      bool
-	deleted    atomic.Bool // since the last Reclaim, something was deleted
-	short      atomic.Bool // and something was refused for want of disk
-	doubts     rate.Sometimes
+	place    shardPlace
+	log      *mergedLog
+	db       kv.DB
+	lanes    []*lane
+	onlooker *lane                 // for operations that only look, and need not wait for a lane's turn
+	names    atomic.Pointer[names] // as last seen
+	named    atomic.Pointer[namedTerm]
+	origin   [16]byte // marks this process's news
+	others   silences
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	fresh    bool
+	deleted  atomic.Bool // since the last Reclaim, something was deleted
+	short    atomic.Bool // and something was refused for want of disk
 
 	undeleting  sync.Mutex
 	undeletedIn Cursor // see offerUndeleted
@@ -59,9 +55,8 @@ type shard struct {
 // startShard closes db when it is closed.
 func startShard(db kv.DB, options Options, place shardPlace, log *mergedLog) *shard {
 	options.Capacity, options.Burst = options.Capacity/int64(place.Count), options.Burst/int(place.Count)
-	s := &shard{Options: options, place: place, log: log, db: db, origin: randomID(), seriesSalt: randomID(), lanes: make([]*lane, 1)}
+	s := &shard{Options: options, place: place, log: log, db: db, origin: randomID(), lanes: make([]*lane, 1)}
 	s.seals = newNames(options.SealKey)
-	s.doubts.Interval = time.Minute
 	s.takeServersClock()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	var secret [32]byte // in case the store has none yet

@@ -34,6 +34,7 @@ type Limits struct {
 	Capacity  int64         // bytes that the store may hold
 	Reserve   int64         // bytes to leave free on the disk
 	Retention time.Duration // how long a message or a reply is kept
+	TimeStep  time.Duration // what the stored times of messages, files and replies are rounded down to
 	Burst     int           // the most new streams that are admitted at once without work
 }
 
@@ -45,7 +46,7 @@ type Options struct {
 	Logger *slog.Logger
 	// Ledger, if set, is a file outside the databases in which to keep what a restore makes them forget.
 	Ledger string
-	// SealKey is the key of files' seals. It must outlast the databases, so that one which starts empty gives the same seals.
+	// SealKey is the key of files' prints and replies' IDs. It must outlast the databases, so that one which starts empty gives the same.
 	SealKey [32]byte
 	// OnEvent hears what sources do.
 	OnEvent func(Event)

@@ -51,7 +51,7 @@ func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error)
 	if clockError, err = s.expire(ctx); err != nil && s.db.Shared() {
 		return clockError, err
 	}
-	return clockError, errors.Join(err, s.keepLedger(ctx), s.reclaim(ctx))
+	return clockError, errors.Join(err, s.reclaim(ctx))
 }
 
 // expire deletes what is too old.
@@ -256,11 +256,10 @@ func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
 
 // forget removes all of a stream that holds nothing, but its place in the roster.
 func (t *txn) forget(s *stream) {
-	for _, trail := range []openTrail{t.messages(s), t.replies(s), t.keys(s)} {
-		trail.restart(0)
-	}
+	t.messages(s).restart(0)
 	t.forgetFiles(s)
-	t.changeArrivals(s, func(a *arrivals) { *a = arrivals{} })
+	t.forgetReplies(s)
+	t.forgetMarks(s)
 	t.save(rosterKey(s.id), &rosterRecord{Ended: s.Expiry})
 	t.remember(rowCost - streamCost)
 	t.announce(noticeChange, s, 0)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -68,10 +67,8 @@ type txn struct {
 	place          shardPlace
 	elsewhere      Cursor // the newest that this process has seen any other database issue
 	ledger         *ledger
-	numbers        *markFile
 	names          *names
 	seals          *names
-	seriesSalt     *[16]byte
 	limits         Limits
 	// The clocks may disagree. What is saved is dated by the later, and what is
 	// deleted or refused for its age is judged by the earlier.
@@ -83,24 +80,18 @@ type txn struct {
 	sumBefore, ownRow laneRecord
 
 	streams   map[message.StreamID]*stream
-	lists     map[listID]replyList
-	salt      [8]byte
 	writes    []kv.Pair
 	written   map[string]int // where a key is in writes
 	notices   []notice
-	told      []replyMark
-	synced    <-chan struct{} // if set by the commit, closed once those marks are durable
-	admitted  int             // new streams
-	lastMoved key             // by an upgrade
-	unwritten int64           // how much more the open spools are yet to write
-	erased    int64           // bytes of pieces
-	leftovers int             // bodies that it has deleted, and not all of whose pieces it could
+	admitted  int   // new streams
+	lastMoved key   // by an upgrade
+	unwritten int64 // how much more the open spools are yet to write
+	erased    int64 // bytes of pieces
+	leftovers int   // bodies that it has deleted, and not all of whose pieces it could
 	deleted   bool
 	short     bool
 	crowded   bool
 	err       error
-
-	uncompared bool // it has taken a draft for a repeat without being sure
 }
 
 // stream is a record that the transaction writes back if it has changed.
@@ -115,8 +106,7 @@ func (s *stream) exists() bool { return s.Expiry != 0 }
 
 // begin reads the header and the totals, and makes room for about size operations.
 func (t *txn) begin(size int) {
-	rand.Read(t.salt[:])
-	t.streams, t.lists, t.written = make(map[message.StreamID]*stream, size), map[listID]replyList{}, make(map[string]int, 2*size)
+	t.streams, t.written = make(map[message.StreamID]*stream, size), make(map[string]int, 2*size)
 	for tally := range t.tallies {
 		row, _ := load[laneRecord](t, laneKey(tally))
 		t.laneRecord = laneRecord{max(t.Head, row.Head), max(t.Floor, row.Floor), t.Bytes + row.Bytes, t.Remembered + row.Remembered, t.LossClaims + row.LossClaims}
@@ -156,10 +146,6 @@ func (t *txn) finish() []kv.Pair {
 			t.put(streamKey(s.alias), value)
 		}
 	}
-	if len(t.turn.Claims) > 0 && len(t.lists) > 0 { // a list belongs to many streams
-		t.needAllLanes()
-	}
-	t.saveLists()
 	if t.header != t.headerBefore {
 		if t.tally != 0 {
 			t.needAllLanes()

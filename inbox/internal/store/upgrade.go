@@ -296,7 +296,6 @@ func (t *txn) moveReply(s *stream, number uint64, old replyRecordV2, tail []byte
 	if record.inPieces() && !record.File {
 		record.Tail = nil
 	}
-	record.List = t.enlist(s, number, old.Head)
 	if s.Received.Bytes == 0 {
 		s.Dismissed = number - 1 // all before it are gone
 	}

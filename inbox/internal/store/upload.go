@@ -33,15 +33,6 @@ func (t *txn) mayHaveForgottenFile(s *stream, file message.Position) bool {
 	return file.Number != 0 && !s.isRecentFile(file.Number) && t.get(closedKey(s.alias, file.Hash)) == nil
 }
 
-// holdsLastFile is holdsFile for a batch's own file. Places are used again after a loss, so a source that has had one
-// may have saved that file in another copy of the store. Only a hello that tells all can rule that out.
-func (t *txn) holdsLastFile(s *stream, batch Batch) bool {
-	if batch.opensStream() && t.mayHaveForgottenFile(s, batch.File) {
-		return batch.Recall.Whole && len(batch.Recall.FirstFiles) == 0
-	}
-	return t.holdsFile(s, batch.File)
-}
-
 // isStale reports whether an upload's hello is so old that its file may have been saved by another
 // connection, and forgotten. Half of what is remembered is left for a file that was saved before that hello.
 func (s *stream) isStale(batch Batch) bool {
@@ -69,7 +60,7 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 		t.publish(s, entryRecord{ID: newMessageID(s.id, batch.Attachment, chunks.last()), content: upload.content, Tail: upload.Name})
 		s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(batch.Attachment)}
 		closed := closedRecord{Place: s.LastFile.Number, Hash: chunks.last().Hash}
-		outcome.File, outcome.Seal = closed.Place, t.sealOf(s, closed)
+		outcome.File, outcome.Print = closed.Place, t.sealOf(s, closed)
 		t.closeUpload(s, batch.Attachment, &upload, closed)
 	} else if chunks.Count != before || begun && batch.Arriving {
 		upload.Active = t.now.UnixMilli()
@@ -113,7 +104,7 @@ func (t *txn) repeatedUpload(s *stream, r closedRecord, batch Batch) Outcome {
 	if r.Removed {
 		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
 	}
-	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Place}, Saved: batch.After, Seal: t.sealOf(s, r)}
+	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Place}, Saved: batch.After, Print: t.sealOf(s, r)}
 	if count := len(batch.Messages); count > 0 {
 		outcome.Saved = batch.Messages[count-1].Position
 	}

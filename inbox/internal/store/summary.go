@@ -1,0 +1,73 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"lanternpost/internal/message"
+)
+
+// Summary describes a stream.
+type Summary struct {
+	ID           message.StreamID `json:"id"`
+	Messages     int64            `json:"messages"`      // held now, attachments included
+	Bytes        int64            `json:"bytes"`         // of its messages and replies
+	ReplyBytes   int64            `json:"reply_bytes"`   // of those, the replies', which have a quota of their own
+	Replies      uint64           `json:"replies"`       // ever made
+	RepliesTaken uint64           `json:"replies_taken"` // the last that the source's application has stored, or stored word of
+	// RepliesReceived counts those that it has whole. That leaves out one that was deleted first, and a file until it is downloaded.
+	RepliesReceived uint64    `json:"replies_received"`
+	KeysForgotten   uint64    `json:"keys_forgotten"` // how many of its replies' first keys may count as new if they come again
+	Lost            uint64    `json:"lost"`           // messages that a restore took, and that the source went on after
+	Active          time.Time `json:"active"`         // of the newest message held, or zero
+	Expires         time.Time `json:"expires"`
+	Banned          bool      `json:"banned"`
+}
+
+// Streams returns the next streams in the order of their IDs.
+func (store *Store) Streams(ctx context.Context, last message.StreamID, limit int) ([]Summary, error) {
+	parts := make([][]Summary, len(store.shards))
+	if err := store.inAll(func(i int, s *shard) (err error) {
+		parts[i], err = s.streams(ctx, last, limit)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	all := slices.Concat(parts...)
+	slices.SortFunc(all, func(a, b Summary) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	return all[:min(len(all), limit)], nil
+}
+
+func (s *shard) streams(ctx context.Context, last message.StreamID, limit int) (summaries []Summary, _ error) {
+	for from := after(rosterKey(last)); len(summaries) < limit; {
+		roster, err := s.db.Scan(ctx, from, in(tableRoster).end(), max(limit, deleteStep))
+		if len(roster) == 0 {
+			return summaries, err
+		}
+		from = after(roster[len(roster)-1].Key)
+		op, ids := operation{looks: true}, make([]message.StreamID, len(roster))
+		for i, pair := range roster {
+			ids[i] = message.StreamID(pair.Key[1:])
+			a := s.alias(ids[i])
+			op.expect = append(op.expect, streamKey(a), arrivalsKey(a))
+		}
+		page, err := transact(ctx, s.onlooker, op, func(t *txn) (page []Summary, _ error) {
+			for _, id := range ids {
+				if r := t.stream(id); r.exists() {
+					page = append(page, Summary{
+						r.id, r.Entries, r.Sent.Bytes + r.Received.Bytes, r.Received.Bytes, r.Replies.Count, r.Kept, t.arrivals(r).count(r.Kept), r.keysForgotten(), r.Lost,
+						timeOf(r.active()), r.Expiry.Start(), r.Banned,
+					})
+				}
+			}
+			return page, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, page...)
+	}
+	return summaries[:limit], nil
+}
