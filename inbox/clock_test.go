@@ -63,7 +63,7 @@ func testRetentionOutlastsAWrongClock(_ *testing.T, r *rig) {
 		r.wantEmpty()
 	}
 
-	// Time spent stopped counts, since the clock is synchronised.
+	// Time spent stopped counts, since the machine ran on.
 	check(r.send(source, "old"))
 	check(r.Close())
 	r.passed.Add(int64(31 * day))

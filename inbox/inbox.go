@@ -239,7 +239,7 @@ func (in *Inbox) sweep() {
 		in.metrics.clockError.Set(clockError.Seconds())
 		if clockError > 0 {
 			clockWarnings.Do(func() {
-				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock, and keep it synchronised, or the retention leaves out the time for which the machine was off", "by", clockError.Round(time.Minute))
+				in.logger.Warn("the clock has jumped, or the inbox was stopped; check the clock; the retention leaves out jumps, and any time for which the machine was off", "by", clockError.Round(time.Minute))
 			})
 		}
 		select {

@@ -93,6 +93,9 @@ func newRigAt(t testing.TB, open func() (kv.DB, error), c Config, shift time.Dur
 	return r
 }
 
+// booted is when every rig's machine started.
+var booted = time.Now()
+
 func (r *rig) start() {
 	r.config.Dir = cmp.Or(r.config.Dir, ".")
 	system := store.SystemClocks()
@@ -100,8 +103,7 @@ func (r *rig) start() {
 	in := must(start(r.ctx, must(r.config.complete()), r.identity, r.databases(), store.Clocks{
 		Now:    func() time.Time { return system.Now().Add(time.Duration(r.passed.Load() + r.wrongBy.Load())) },
 		Uptime: func() time.Duration { return system.Uptime() + time.Duration(r.passed.Load()) },
-
-		Synchronised: func() bool { return r.wrongBy.Load() == 0 },
+		Boot:   func() store.Boot { return store.Boot{Up: time.Since(booted) + time.Duration(r.passed.Load())} },
 	}))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	r.Inbox = in

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -11,46 +10,42 @@ import (
 )
 
 const (
-	// A smaller change of the machine's clock than leastJump is followed at once, and so is
-	// the least of more than maxJumps.
+	// Changes of the machine's clock count as a jump once they add up to leastJump.
 	leastJump = 5 * time.Second
 	maxJumps  = 64
 )
 
-// Boot is a reading of a clock that nobody can set. Only readings with the same ID can be compared.
+// Boot is a reading of a clock that nobody can set or speed up. Only readings with the same ID can be compared.
 type Boot struct {
 	ID [16]byte
 	Up time.Duration
 }
 
-// ageing is what the retention knows of the machine's clock.
+// ageing is what the retention knows of the machine's clock. It counts only time that it has seen pass.
 //
-// Within one boot it sees each jump, and leaves that out until it is as old as the retention. By then all
+// It leaves each jump out until that is as old as the retention. By then all
 // that was dated before the jump is due anyway, and nothing that was dated after it has been due yet.
 // The clock is the one that dates things, which follows a jump back only gradually. What it dates while it
 // is behind seems too old once it is put right, so no jump back makes up for a later one ahead.
 //
-// Time between boots looks like a jump, and counts as one unless the clock is synchronised both before and after.
+// Time between boots counts as a jump, since a wrong time server can feign it, and deleting cannot be undone.
 type ageing struct {
 	Boot  Boot
 	Wall  int64  // the date that was given at that reading
 	Jumps []jump // the oldest first
-	Sure  bool   // that date was a synchronised clock's
 	// Counted is the dates' advance without the jumps that a reading has measured. By it, the processes of a database
 	// tell where each other's readings fall on their own clocks.
 	Counted time.Duration
+	Crept   time.Duration // ahead, in changes that are each too small for a jump
 }
 
-type jump struct {
-	By, Age time.Duration
-	Off     bool // it is between boots, and from a date that was sure
-}
+type jump struct{ By, Age time.Duration }
 
 func (a *ageing) fields(c *codec) {
 	count := uint8(len(a.Jumps))
 	c.array(a.Boot.ID[:])
 	numbers(c, &a.Wall)
-	var lag time.Duration // time between boots, which was once made up gradually
+	var lag time.Duration // time between boots, which format 3 made up gradually
 	numbers(c, &a.Boot.Up, &lag)
 	if c.byte(&count); c.reading {
 		a.Jumps = make([]jump, count)
@@ -59,13 +54,12 @@ func (a *ageing) fields(c *codec) {
 		numbers(c, &a.Jumps[i].By, &a.Jumps[i].Age)
 	}
 	if !c.reading || len(c.data) > 0 {
-		c.flags(&a.Sure)
-		for i := range a.Jumps {
-			c.flags(&a.Jumps[i].Off)
-		}
+		c.array(make([]byte, 1+len(a.Jumps))) // no longer used
 	}
-	if a.Counted != 0 || c.reading && len(c.data) > 0 {
-		numbers(c, &a.Counted)
+	for _, field := range []*time.Duration{&a.Counted, &a.Crept} {
+		if !c.reading || len(c.data) > 0 {
+			numbers(c, field)
+		}
 	}
 	if lag > 0 {
 		a.Jumps = append(a.Jumps, jump{By: lag})
@@ -73,8 +67,8 @@ func (a *ageing) fields(c *codec) {
 }
 
 // at returns what is known after another reading.
-func (a ageing) at(boot Boot, wall time.Time, sure bool, retention time.Duration) ageing {
-	next := ageing{Boot: boot, Wall: wall.UnixMilli(), Sure: sure}
+func (a ageing) at(boot Boot, wall time.Time, retention time.Duration) ageing {
+	next := ageing{Boot: boot, Wall: wall.UnixMilli(), Crept: a.Crept}
 	moved, elapsed := time.UnixMilli(next.Wall).Sub(time.UnixMilli(a.Wall)), time.Duration(0)
 	sameBoot := boot.ID == a.Boot.ID && boot.Up >= a.Boot.Up
 	if sameBoot {
@@ -85,10 +79,6 @@ func (a ageing) at(boot Boot, wall time.Time, sure bool, retention time.Duration
 		next.Counted += moved
 	}
 	for _, j := range a.Jumps {
-		if j.Off && moved < 0 { // a clock that is set back first takes back what may be believed later
-			back := min(j.By, -moved)
-			j.By, moved = j.By-back, moved+back
-		}
 		if j.Age += elapsed; j.Age < retention {
 			next.Jumps = append(next.Jumps, j)
 		}
@@ -96,39 +86,36 @@ func (a ageing) at(boot Boot, wall time.Time, sure bool, retention time.Duration
 	if last := len(next.Jumps) - 1; moved < 0 && last >= 0 && next.Jumps[last].By < 0 {
 		next.Jumps[last].By += moved
 	} else if moved.Abs() >= leastJump {
-		next.Jumps = append(next.Jumps, jump{By: moved, Off: !sameBoot && a.Sure && moved > 0})
-	}
-	if sure {
-		next.believeTimeOff(retention)
+		next.Jumps = append(next.Jumps, jump{By: moved})
+	} else if next.Crept = max(0, next.Crept+moved); next.Crept >= leastJump { // as when a time server has the clock run fast
+		next.Jumps, next.Crept = append(next.Jumps, jump{By: next.Crept}), 0
 	}
 	for len(next.Jumps) > maxJumps {
-		next.Jumps = withOneFewer(next.Jumps)
+		next.Jumps = withOneFewer(next.Jumps, retention)
 	}
 	return next
 }
 
-// withOneFewer joins a jump ahead with the jump back that follows it, which leaves the doubt as it is. There are many
-// such while several processes follow a clock back, each at its own pace. If there is none, it drops the least.
-func withOneFewer(jumps []jump) []jump {
+// withOneFewer never lessens the doubt. It joins a jump ahead with the jump back that follows it, of which there are many
+// while several processes follow a clock back. Failing that, it adds one to the next, where that leaves the shortest gap in their ages.
+func withOneFewer(jumps []jump, retention time.Duration) []jump {
 	for i := len(jumps) - 1; i > 0; i-- {
-		if ahead := &jumps[i-1]; ahead.By > 0 && !ahead.Off && jumps[i].By < 0 {
-			ahead.By += jumps[i].By
+		if jumps[i-1].By > 0 && jumps[i].By <= 0 {
+			jumps[i-1].By += jumps[i].By
 			return slices.Delete(jumps, i, i+1)
 		}
 	}
-	least := slices.Index(jumps, slices.MinFunc(jumps, func(a, b jump) int { return cmp.Compare(a.By.Abs(), b.By.Abs()) }))
-	return slices.Delete(jumps, least, least+1)
-}
-
-// believeTimeOff counts the time between boots that a synchronised clock vouches for. It also ages the jumps before it.
-func (a *ageing) believeTimeOff(retention time.Duration) {
-	var since time.Duration
-	for i, j := range slices.Backward(a.Jumps) {
-		if a.Jumps[i].Age += since; j.Off {
-			since += j.By
+	if jumps[0].By <= 0 { // it has nothing to take back
+		return jumps[1:]
+	}
+	joined, shortest := 0, retention-jumps[1].Age
+	for i := 1; i < len(jumps)-1; i++ {
+		if gap := jumps[i-1].Age - jumps[i+1].Age; gap < shortest {
+			joined, shortest = i, gap
 		}
 	}
-	a.Jumps = slices.DeleteFunc(a.Jumps, func(j jump) bool { return j.Off || j.Age >= retention })
+	jumps[joined+1].By += jumps[joined].By
+	return slices.Delete(jumps, joined, joined+1)
 }
 
 // now returns the time by which ages are judged.
@@ -165,10 +152,9 @@ func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration)
 		last = own.continuing(t.savedAgeing(row))
 	}
 	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
-		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli(), Sure: true}
+		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli()}
 	}
-	sure := s.Synchronised != nil && s.Synchronised() && t.now.Sub(s.machineNow()).Abs() < leastJump // in this order, since it may be set meanwhile
-	next := last.at(boot, t.now, sure, doubtFor)
+	next := last.at(boot, t.now, doubtFor)
 	if t.hasRoom(0) {
 		t.save(row, &next)
 	}

@@ -13,20 +13,6 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-func TestTimeSpentOffAlsoEndsTheDoubtOfAnEarlierStop(t *testing.T) {
-	m := newMachine(t, 2*aDay)
-	old := m.newMessage(1)
-	m.synchronised.Store(true)
-	m.offFor(30 * aDay)
-	recent := m.newMessage(2)
-	if m.offFor(2*aDay - time.Minute); !m.holds(old) || !m.holds(recent) {
-		t.Error("a message went early")
-	}
-	if m.offFor(2 * time.Minute); m.holds(old) || m.holds(recent) {
-		t.Error("a message is late")
-	}
-}
-
 func TestTimeWithoutARetentionIsNotTakenForTimeSpentOff(t *testing.T) {
 	m := newMachine(t, 2*aDay)
 	m.retention = math.MaxInt64

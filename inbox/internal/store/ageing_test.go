@@ -20,7 +20,6 @@ type machine struct {
 	retention       time.Duration
 	passed, wrongBy atomic.Int64
 	boot            [16]byte
-	synchronised    atomic.Bool
 }
 
 func newMachine(t *testing.T, retention time.Duration) *machine {
@@ -37,8 +36,6 @@ func (m *machine) start() {
 		Now:    func() time.Time { return time.Unix(1.8e9, m.passed.Load()+m.wrongBy.Load()) },
 		Uptime: func() time.Duration { return time.Duration(m.passed.Load() - began) },
 		Boot:   func() Boot { return Boot{boot, time.Duration(m.passed.Load())} },
-
-		Synchronised: m.synchronised.Load,
 	}}))
 	m.run(0)
 }

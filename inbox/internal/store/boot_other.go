@@ -7,5 +7,3 @@ import "time"
 func bootID() (_ [16]byte, known bool) { return [16]byte{}, false }
 
 func sinceBoot() time.Duration { return 0 }
-
-func synchronised() bool { return false }

@@ -21,8 +21,6 @@ type Clocks struct {
 	Now    func() time.Time     // which may be set to anything
 	Uptime func() time.Duration // which only counts
 	Boot   func() Boot          // which also counts between processes, or nil
-	// Synchronised reports whether a time server vouches for Now. It may be nil.
-	Synchronised func() bool
 }
 
 // SystemClocks returns this machine's clocks.
@@ -30,7 +28,7 @@ func SystemClocks() Clocks {
 	start := time.Now()
 	clocks := Clocks{Now: time.Now, Uptime: func() time.Duration { return time.Since(start) }}
 	if id, known := bootID(); known {
-		clocks.Boot, clocks.Synchronised = func() Boot { return Boot{id, sinceBoot()} }, synchronised
+		clocks.Boot = func() Boot { return Boot{id, sinceBoot()} }
 	}
 	return clocks
 }

@@ -4,7 +4,7 @@ package store
 
 import "testing"
 
-// Without a synchronised clock, the store sees the same as in TestAMachineThatStartsWithItsClockAheadDeletesNothingEarly.
+// The store sees the same as in TestAMachineThatStartsWithItsClockAheadDeletesNothingEarly.
 func TestKnownBugRetentionLate(t *testing.T) {
 	m := newMachine(t, 2*aDay)
 	s := m.newMessage(1)
