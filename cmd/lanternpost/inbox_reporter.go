@@ -144,10 +144,7 @@ func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		if s.Lost > 0 {
 			note += fmt.Sprintf("\t%d lost in a restore", s.Lost)
 		}
-		if s.RepliesLost > 0 {
-			note += fmt.Sprintf("\t%d of your replies lost in a restore, from number %d", s.RepliesLost, s.FirstReplyLost)
-		}
-		if s.Bytes > 0 || s.Banned || s.RepliesLost > 0 || c.All {
+		if s.Bytes > 0 || s.Banned || c.All {
 			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d of %d%s\n",
 				shortID(s.ID), showTime(s.Active), s.Messages, showSize(s.Bytes), s.RepliesReceived, s.Replies, note)
 		}
