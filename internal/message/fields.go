@@ -86,4 +86,6 @@ const (
 	tagFiles = 16
 	// TagSeal is the Seal in a finished upload's welcome.
 	TagSeal = 17
+	// These have their encoders in mark_frames.go.
+	tagShown, tagRecent, tagRemains, tagPrint = 18, 19, 20, 21
 )

@@ -55,10 +55,15 @@ const (
 	KindDigest
 	// KindArriving tells a source that the inbox has read another ArrivalStep, or more, of a message that is taking long.
 	KindArriving
+
+	// KindMark is a Replacement, which the inbox sends before whatever depends on it.
+	KindMark
+	// KindKey comes from the source, and gives its next message a name.
+	KindKey
 )
 
 // Known reports whether this version has the kind. A reader skips any other frame.
-func (k Kind) Known() bool { return k >= KindHello && k <= KindArriving || k == KindProbe }
+func (k Kind) Known() bool { return k >= KindHello && k <= KindKey || k == KindProbe }
 
 const (
 	// HeaderSize is that of a frame's kind and length.

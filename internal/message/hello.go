@@ -41,6 +41,12 @@ type Greeting struct {
 	// Finished is how many attachments an upload's source has heard of. It is nil if that cannot take ErrStale.
 	Finished *uint64
 	Age      Age
+	// Shown is the source's marks. Replay is the last of the replies that it is sent only if they are untaken.
+	Shown  MarkSet
+	Replay uint64
+	Recent *Recent // if the hello answers ErrRecall
+	// Old says that the source is a program from before there were marks. It counts as showing OldMark.
+	Old bool
 }
 
 // ParseHello reads the body of a hello that arrived on secure, which Server.Accept returned.
@@ -57,16 +63,29 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 		greeting.Finished = &finished
 	}
 	greeting.Age = greeting.age(additions)
-	if old, _, err := Decode[secretProof](additions.Get(tagSecret)); err == nil {
-		greeting.Stream, greeting.Expiry = IDOf(old.Secret, old.Expiry), old.Expiry
+	if greeting.Stream, greeting.Expiry, err = additions.provenStream(secure); err != nil {
+		return Greeting{}, err
+	}
+	if greeting.Old = additions.Get(tagShown) == nil; greeting.Old {
+		greeting.Shown = SetOf(OldMark)
 		return greeting, nil
 	}
-	proof, _, err := Decode[signatureProof](additions.Get(tagSignature))
-	if bound := binding(secure); err != nil || bound == nil || !proof.Key.Verify(helloPurpose, bound, proof.Signature[:]) {
-		return Greeting{}, errUnsigned
+	if greeting.Shown, greeting.Replay, err = additions.Shown(); err == nil {
+		greeting.Recent, err = additions.Recent()
 	}
-	greeting.Stream = idOfKey(proof.Key)
-	return greeting, nil
+	return greeting, err
+}
+
+// provenStream checks a hello's proof, and returns whose it is.
+func (a Additions) provenStream(secure net.Conn) (_ StreamID, expiry Day, _ error) {
+	if old, _, err := Decode[secretProof](a.Get(tagSecret)); err == nil {
+		return IDOf(old.Secret, old.Expiry), old.Expiry, nil
+	}
+	proof, _, err := Decode[signatureProof](a.Get(tagSignature))
+	if bound := binding(secure); err != nil || bound == nil || !proof.Key.Verify(helloPurpose, bound, proof.Signature[:]) {
+		return StreamID{}, 0, errUnsigned
+	}
+	return idOfKey(proof.Key), 0, nil
 }
 
 // binding returns what both ends of a connection know, and nobody can bring to another. It is

@@ -32,9 +32,10 @@ func MessageItem(saved Position) Item {
 	return Item{ItemMessage, saved.Number, Print(sum[:])}
 }
 
-// ReplyItem returns the Item of a reply or of its download. Its print starts the reply's ID.
+// ReplyItem returns the Item of a reply or of its download. Its print ends the reply's ID, since the
+// replies that an earlier release stored begin alike.
 func ReplyItem(kind ItemKind, reply Position) Item {
-	return Item{kind, reply.Number, Print(reply.Hash[:])}
+	return Item{kind, reply.Number, Print(reply.Hash[HashSize-len(Print{}):])}
 }
 
 // Recent is what a source tells an inbox that has refused it with ErrRecall.
