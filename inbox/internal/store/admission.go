@@ -49,23 +49,26 @@ func (s *shard) price(t *txn) uint8 {
 	return s.admission.price(max(leastBurst, min(t.free()/burstBytes, int64(s.Burst))), t.admitted, s.Uptime())
 }
 
-// admit lets a batch's stream in, and creates it if it is new. Otherwise it says why not.
-func (s *shard) admit(t *txn, stream *stream, batch Batch) (message.Code, message.Challenge) {
-	if stream.exists() || t.ended(stream.id) {
-		return t.standing(stream), message.Challenge{}
+// bars returns why a batch's stream is over or shut out, or 0.
+func (t *txn) bars(s *stream, batch Batch) message.Code {
+	if s.exists() || t.ended(s.id) {
+		return t.standing(s)
+	} else if batch.Expiry != 0 && !t.earliest.Before(batch.Expiry.Start()) {
+		return message.ErrExpired
 	}
-	switch {
-	case batch.Expiry != 0 && !t.earliest.Before(batch.Expiry.Start()):
-		return message.ErrExpired, message.Challenge{}
-	case !t.knows(stream, batch.Shown):
-		t.LossClaims++
-		return message.ErrLost, message.Challenge{}
-	case !t.hasRoom(streamCost) || streamCost > t.free():
+	return 0
+}
+
+// admit creates a stream if it is new, or says why not.
+func (s *shard) admit(t *txn, stream *stream, work uint64) (message.Code, message.Challenge) {
+	if stream.exists() {
+		return 0, message.Challenge{}
+	} else if !t.hasRoom(streamCost) || streamCost > t.free() {
 		return message.ErrFull, message.Challenge{}
 	}
 	bits := s.price(t)
 	challenge, previous := message.Challenge{Seed: t.Seeds[0], Bits: bits}, message.Challenge{Seed: t.Seeds[1], Bits: bits}
-	if !challenge.Met(stream.id, batch.Work) && !previous.Met(stream.id, batch.Work) {
+	if !challenge.Met(stream.id, work) && !previous.Met(stream.id, work) {
 		return message.ErrWork, challenge
 	}
 	t.admitted++

@@ -24,7 +24,6 @@ type Batch struct {
 	// Old says that the source is a program from before there were marks.
 	Old bool
 	message.Had
-	Finished *uint64 // as in message.Greeting
 	Age      message.Age
 	Messages []Incoming
 	// Arriving says that more of the attachment, or else of the body Spool, is slowly coming in.
@@ -32,10 +31,9 @@ type Batch struct {
 	Spool    BodyID
 }
 
-// opensStream reports whether a batch has the hello of a connection for messages and replies.
-func (b Batch) opensStream() bool {
-	own := message.Hello{Attachment: b.Attachment, Download: b.Download}
-	return b.First && !own.Side()
+// isTransfer reports whether a batch is that of an upload or a download.
+func (b Batch) isTransfer() bool {
+	return message.Hello{Attachment: b.Attachment, Download: b.Download}.Side()
 }
 
 // Incoming is a message and its place in the chain, or one piece of a large message.
@@ -43,6 +41,7 @@ func (b Batch) opensStream() bool {
 type Incoming struct {
 	message.Position
 	Body []byte
+	Name [16]byte // from the message's key, or zero
 	// These are set for a piece.
 	Of           BodyID
 	Offset, Size int64
@@ -62,7 +61,7 @@ type Outcome struct {
 	Mark      message.Mark    // the stream's newest, which replaces the batch's Shown if Checked is set
 	Checked   bool            // the stream has all of the batch's Shown
 	Print     message.Print   // of a finished attachment
-	Remains   message.Remains // with ErrLost
+	Remains   message.Remains // with ErrLost, unless it is Checked: that is a transfer whose own start or file is gone
 	Known     bool            // the stream has exchanged something or begun to, and did not come with a flood
 }
 
@@ -71,33 +70,49 @@ type Outcome struct {
 // The messages' bodies may be reused only if it returns no error.
 func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 	s := store.of(batch.Stream)
-	op := operation{fromSource: true, only: &batch.Stream, expect: s.expectedBy(batch)}
-	for _, incoming := range batch.Messages {
-		op.bytes += len(incoming.Body)
+	outcome, err := s.append(ctx, batch, true)
+	if errors.Is(err, kv.ErrFull) && len(batch.Messages) == 0 { // a source can still read, if that needs no other write
+		outcome, err = s.append(ctx, batch, false)
 	}
-	op.chat = batch.Attachment == (message.AttachmentID{}) && op.bytes <= len(batch.Messages)*bulkSize
-	outcome, err := onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
-		if refusal, challenge := s.admit(t, stream, batch); refusal != 0 {
-			return Outcome{Saved: batch.After, Refusal: refusal, Challenge: challenge}, nil
-		}
-		stream.Late = stream.Late && t.spaceIsShort()
-		stream.lastUntil(message.DayOf(t.now.Add(message.Lifetime)) + 1)
-		outcome := t.append(stream, batch)
-		outcome.Fences = stream.Fences.count()
-		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)
-		return outcome, nil
-	})
 	if errors.Is(err, kv.ErrFull) {
 		return Outcome{Saved: batch.After, Refusal: message.ErrFull}, nil
 	}
 	return outcome, err
 }
 
-func (s *shard) expectedBy(batch Batch) (expect []key) {
+func (s *shard) append(ctx context.Context, batch Batch, agesMarks bool) (Outcome, error) {
+	op := operation{fromSource: true, only: &batch.Stream, expect: s.expectedBy(batch)}
+	for _, incoming := range batch.Messages {
+		op.bytes += len(incoming.Body)
+	}
+	op.chat = batch.Attachment == (message.AttachmentID{}) && op.bytes <= len(batch.Messages)*bulkSize
+	return onStream(ctx, s, batch.Stream, op, func(t *txn, stream *stream) (Outcome, error) {
+		if refusal := t.bars(stream, batch); refusal != 0 {
+			return Outcome{Saved: batch.After, Refusal: refusal}, nil
+		}
+		if t.markUnmarked(stream); !t.accepts(stream, batch, batch.Shown) {
+			return t.refuseUnknown(stream, batch), nil
+		} else if refusal, challenge := s.admit(t, stream, batch.Work); refusal != 0 {
+			return Outcome{Saved: batch.After, Refusal: refusal, Challenge: challenge}, nil
+		}
+		stream.Late = stream.Late && t.spaceIsShort()
+		stream.lastUntil(message.DayOf(t.now.Add(message.Lifetime)) + 1)
+		outcome := t.append(stream, batch)
+		if agesMarks {
+			t.ageMarks(stream, batch)
+		}
+		outcome.Mark, outcome.Checked, outcome.Fences = stream.newestMark(), true, stream.Fences.count()
+		outcome.Expires, outcome.Known = stream.Expiry, !stream.Late && (stream.Messages.Count+stream.Replies.Count > 0 || stream.Sent.Bytes > 0)
+		return outcome, nil
+	})
+}
+
+func (s *shard) expectedBy(batch Batch) []key {
 	if !s.db.Shared() {
 		return nil
 	}
 	a := s.alias(batch.Stream)
+	expect := pagesExpectedFor(a, batch.Shown)
 	switch {
 	case batch.Attachment != message.AttachmentID{}:
 		expect = append(expect, uploadKey(a, batch.Attachment), closedKey(a, batch.Attachment))
@@ -115,26 +130,19 @@ func (t *txn) messages(s *stream) openTrail {
 	return openTrail{trail: &s.Messages, trailKind: messageTrail, t: t, owner: s.alias}
 }
 
+// append applies a batch whose marks the stream has.
 func (t *txn) append(s *stream, batch Batch) Outcome {
 	switch {
-	case !t.knows(s, batch.Shown):
-		return t.lost(s, batch)
 	case batch.Download.Number != 0:
 		return t.noteDownload(s, batch)
 	case batch.Attachment != message.AttachmentID{}:
 		return t.appendChunks(s, batch)
-	}
-	messages := t.messages(s)
-	if messages.Count < batch.After.Number && batch.After.Number < maxRejoin {
-		// Anyone can claim a loss, so what is remembered of it must fit as a message would.
-		if growth := messages.growthTo(batch.After.Number); growth > 0 && t.fitsStore(s, &s.Sent, growth) != 0 {
-			return Outcome{Saved: batch.After, Refusal: message.ErrFull}
+	case batch.Taken.Number > s.Replies.Count: // a reply never comes without its mark
+		return Outcome{Saved: batch.After, Refusal: message.ErrProtocol}
+	case len(batch.Messages) > 0:
+		if refusal := t.skipLost(s, batch.After); refusal != 0 {
+			return Outcome{Saved: batch.After, Refusal: refusal}
 		}
-		s.Lost += batch.After.Number - messages.Count
-		messages.skipTo(batch.After)
-	}
-	if !messages.leadsTo(batch.After) {
-		return t.lost(s, batch)
 	}
 	if batch.First {
 		t.announce(noticeConnected, s, 0)
@@ -143,7 +151,7 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 		t.touchSpool(s, batch.Spool)
 	}
 	t.keep(s, min(batch.Kept, batch.Taken.Number))
-	outcome := t.extend(s, messages, batch, func(incoming Incoming) message.Code { return t.saveMessage(s, incoming) })
+	outcome := t.extend(s, t.messages(s), batch, func(incoming Incoming) message.Code { return t.saveMessage(s, incoming) })
 	outcome.Replies, outcome.Kept = s.Replies.Count, s.Kept
 	return outcome
 }
@@ -164,7 +172,7 @@ func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 	}
 	if incoming.Size == 0 {
 		t.charge(s, &s.Sent, size+entryCost)
-		t.publish(s, entryRecord{Number: incoming.Number, ID: newMessageID(s.id, message.AttachmentID{}, incoming.Position), Tail: incoming.Body})
+		t.saveEntry(s, entryRecord{Number: incoming.Number, ID: incoming.id(s.id), Tail: incoming.Body})
 		return 0
 	} else if incoming.Offset == 0 {
 		t.openSpool(s, incoming.Of, spoolRecord{Size: size})
@@ -174,9 +182,15 @@ func (t *txn) saveMessage(s *stream, incoming Incoming) message.Code {
 	}
 	if incoming.Ends() {
 		t.delete(spoolKey(s.alias, incoming.Of))
-		t.publish(s, entryRecord{Number: incoming.Number, ID: newMessageID(s.id, message.AttachmentID{}, incoming.Position), content: content{Body: incoming.Of, Size: size}})
+		t.saveEntry(s, entryRecord{Number: incoming.Number, ID: incoming.id(s.id), content: content{Body: incoming.Of, Size: size}})
 	}
 	return 0
+}
+
+// saveEntry adds a whole message or file, for which its source will get a receipt.
+func (t *txn) saveEntry(s *stream, entry entryRecord) {
+	t.publish(s, entry)
+	t.mark(s)
 }
 
 // extend is the exactly-once rule. A message that the trail has reached must be the one

@@ -57,8 +57,45 @@ func (t *txn) forgetFiles(s *stream) {
 	t.files(s).restart(0)
 }
 
-// sealOf returns the seal of a finished attachment.
-func (t *txn) sealOf(s *stream, closed closedRecord) message.Print {
-	digest := t.seals.digest(tableClosed, s.id, closed.Hash)
-	return message.Print(digest[:])
+// printStart is the first half of a file's fingerprint. It needs only the attachment's ID, so a search reads few rows.
+type printStart [len(message.Print{}) / 2]byte
+
+func (t *txn) printStartOf(attachment [16]byte) printStart {
+	enciphered := t.seals.alias(attachment)
+	return printStart(enciphered[:])
+}
+
+// filePrint returns the fingerprint of a finished attachment. The second half covers its content. Its key
+// outlasts the store, and no source has it, so a seized state confirms no guess at a file.
+func (t *txn) filePrint(s *stream, attachment [16]byte, closed closedRecord) (whole message.Print) {
+	start, digest := t.printStartOf(attachment), t.seals.digest(tableClosed, s.id, closed.Hash)
+	copy(whole[copy(whole[:], start[:]):], digest[:])
+	return whole
+}
+
+// findFiles returns the fingerprints of those files among some items that a stream has. A file
+// that was sent again has another place in each copy of the store, so places count for nothing.
+func (t *txn) findFiles(s *stream, items []message.Item) map[message.Print]bool {
+	wanted := map[printStart]bool{}
+	for _, item := range items {
+		if item.Kind == message.ItemFile {
+			wanted[printStart(item.Print[:])] = true
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	ended, _ := load[sparedFiles](t, sparedKey(s.alias))
+	for trail, number := t.files(s), s.Files.forgotten()+1; number <= s.Files.Count; number++ {
+		ended = append(ended, trail.position(number))
+	}
+	found := map[message.Print]bool{}
+	for _, file := range ended {
+		if !wanted[t.printStartOf(file.Hash)] {
+			continue
+		} else if closed, _ := load[closedRecord](t, closedKey(s.alias, file.Hash)); closed.Place != 0 {
+			found[t.filePrint(s, file.Hash, closed)] = true
+		}
+	}
+	return found
 }

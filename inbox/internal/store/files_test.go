@@ -66,8 +66,7 @@ func TestTheLastFileIsHeldEvenWithoutItsRecord(t *testing.T) {
 	db, files := oldStoreWithFiles(2, s, 2)
 	delete(db.rows, string(in('O').id(s.id).id(files[1])))
 	last := message.Position{Number: 2, Hash: message.Hash(files[1])}
-	hello := Batch{Stream: s.id, First: true, Had: message.Had{File: last}, Recall: message.Recall{Files: new(message.Prints)}}
-	hello.Recall.Files.End(last)
+	hello := Batch{Stream: s.id, First: true, Shown: oldMarkAlone, Had: message.Had{File: last}}
 	if refusal := testkit.Must(start(t, db, roomy).Append(t.Context(), hello)).Refusal; refusal != 0 {
 		t.Errorf("the hello was refused: %v", refusal)
 	}

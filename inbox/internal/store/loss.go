@@ -7,10 +7,82 @@ import (
 // maxRejoin bounds the number that a stream may go on from after a loss, so that none overflows.
 const maxRejoin = 1 << 48
 
-// lost refuses a batch from a source that has been served from another copy of the store, and says what this one has.
-func (t *txn) lost(s *stream, batch Batch) Outcome {
-	t.LossClaims++
-	return Outcome{Saved: batch.After, Refusal: message.ErrLost}
+var oldMarkAlone = message.SetOf(message.OldMark)
+
+// accepts is knows, for marks that a batch brings. They may include the old mark.
+func (t *txn) accepts(s *stream, batch Batch, marks message.MarkSet) bool {
+	if marks.Has(message.OldMark) {
+		return t.knows(s, marks.Without(oldMarkAlone)) && batch.Shown.Has(message.OldMark) && t.holdsOldPast(s, batch)
+	}
+	return t.knows(s, marks)
+}
+
+// holdsOldPast reports whether the store has the last message, file and reply of a state from before there
+// were marks. A transfer's hello names only the file, since its other positions are the transfer's own.
+func (t *txn) holdsOldPast(s *stream, batch Batch) bool {
+	return t.holdsFile(s, batch.File) && (batch.isTransfer() || t.messages(s).leadsTo(batch.After) && t.holdsReply(s, batch.Taken))
+}
+
+// refuseUnknown answers a batch with a mark that the stream lacks. The last refusal that its source
+// gets for that counts as a claim of a loss, unless the mark is merely too old to be known.
+func (t *txn) refuseUnknown(s *stream, batch Batch) Outcome {
+	outcome := Outcome{Saved: batch.After, Refusal: message.ErrRecall}
+	switch {
+	case batch.Old && !batch.Shown.Has(message.OldMark):
+		outcome.Refusal = message.ErrBusy // its next hello shows whether it has had what is gone
+		return outcome
+	case batch.Old:
+		outcome.Refusal = message.ErrVersion
+	case batch.Recent != nil:
+		outcome.Refusal, outcome.Remains = message.ErrLost, t.remains(s, batch)
+	default:
+		return outcome
+	}
+	for mark := range batch.Shown.All() {
+		if !s.Marks.hasDropped(mark) && !t.accepts(s, batch, message.SetOf(mark)) {
+			t.LossClaims++
+			break
+		}
+	}
+	return outcome
+}
+
+// remains says what the store has of a source's recent list. What it has forgotten, it lacks.
+func (t *txn) remains(s *stream, batch Batch) message.Remains {
+	items := batch.Recent.Items
+	remains := message.Remains{
+		Mark: s.newestMark(), Messages: s.Messages.Count, Files: s.LastFile.Number, Replies: s.Replies.Count,
+		HasBase: t.accepts(s, batch, batch.Recent.Base), Has: make([]bool, len(items)),
+	}
+	files := t.findFiles(s, items)
+	for i, item := range items {
+		switch item.Kind {
+		case message.ItemMessage:
+			remains.Has[i] = t.messages(s).knows(item.Number) && message.MessageItem(t.messages(s).position(item.Number)) == item
+		case message.ItemFile:
+			remains.Has[i] = files[item.Print]
+		case message.ItemReply, message.ItemDownload:
+			remains.Has[i] = t.hasReply(s, item)
+		}
+	}
+	return remains
+}
+
+// skipLost lets a stream go on from a message that the store lacks. A source whose marks are known has been told that it is gone.
+func (t *txn) skipLost(s *stream, last message.Position) message.Code {
+	messages := t.messages(s)
+	if last.Number <= messages.Count {
+		return 0
+	} else if last.Number >= maxRejoin {
+		return message.ErrProtocol
+	}
+	// Anyone can claim a loss, so what is remembered of it must fit as a message would.
+	if growth := messages.growthTo(last.Number); growth > 0 && t.fitsStore(s, &s.Sent, growth) != 0 {
+		return message.ErrFull
+	}
+	s.Lost += last.Number - messages.Count
+	messages.skipTo(last)
+	return 0
 }
 
 // leadsTo reports whether a source may go on from a position, which is held or was skipped to.

@@ -1,28 +1,155 @@
 package store
 
-import "lanternpost/internal/message"
+import (
+	"slices"
 
-// streamMarks is what a stream's record keeps of its marks.
+	"lanternpost/internal/message"
+)
+
+// A store cannot tell that it was restored. So each change that a source relies on comes with a new, random
+// mark, and the source shows its marks in every transaction. A copy of the store that has them has those changes.
+
+const (
+	// marksKept is how many of a stream's last marks are sure to be known.
+	marksKept = 4096
+	// markPage is how many marks share a row.
+	markPage = 16
+	// maxDroppedPages bounds the work of one transaction, since replies can add any number of marks.
+	maxDroppedPages = 64
+	// maxSpared is the most marks that a stream keeps apart from its pages.
+	maxSpared = 2 * message.MaxMarks
+
+	markRandom = len(message.Mark{}.Random)
+	markCost   = int64(markRandom + rowCost/markPage)
+)
+
+// streamMarks is what a stream's record keeps of its marks. The newest are in the record, which is
+// written anyway, so most marks cost no row. Those before are in pages.
 type streamMarks struct {
-	Newest message.Mark
+	Count   uint64
+	Dropped uint64          // how many of the first pages are gone
+	Tail    []byte          // the random parts of the last page, which may be full
+	Spared  message.MarkSet // what the source may still show, however old it gets
+
+	fresh bool // this transaction has made the newest
 }
 
-func (r *streamMarks) any() bool { return r.Newest != message.Mark{} }
+func (r *streamMarks) any() bool { return r.Count > 0 }
+
+// pageOf returns which page has the mark with a count.
+func pageOf(count uint64) uint64 { return (max(count, 1) - 1) / markPage }
+
+func markPageKey(a alias, page uint64) key { return in(tableMark).id(a).number(page) }
 
 func (r *streamMarks) fields(c *codec) {
-	numbers(c, &r.Newest.Count)
-	c.array(r.Newest.Random[:])
+	numbers(c, &r.Count, &r.Dropped)
+	c.slice(&r.Tail, int(r.Count-pageOf(r.Count)*markPage)*markRandom)
+	count, spared := uint8(r.Spared.Len()), []byte(r.Spared)
+	c.byte(&count)
+	if c.slice(&spared, int(count)*message.MarkSize); c.reading {
+		r.Spared = message.MarkSet(spared)
+		c.damaged = c.damaged || r.Dropped > pageOf(r.Count) || r.Count == 0 && count > 0
+	}
 }
 
-func (s *stream) newestMark() message.Mark { return s.Marks.Newest }
+// newestMark returns the mark that stands for all that a stream has had.
+func (s *stream) newestMark() message.Mark {
+	mark := message.Mark{Count: s.Marks.Count}
+	copy(mark.Random[:], s.Marks.Tail[max(0, len(s.Marks.Tail)-markRandom):])
+	return mark
+}
 
-// mark gives a stream a new mark, for a change that its source will rely on.
-func (t *txn) mark(s *stream) { s.Marks.Newest = s.Marks.Newest.Next() }
+// mark gives a stream a new mark, for a change that its source will rely on. One serves a whole transaction.
+func (t *txn) mark(s *stream) {
+	m := &s.Marks
+	if m.fresh {
+		return
+	}
+	next := s.newestMark().Next()
+	if len(m.Tail) == markPage*markRandom {
+		t.put(markPageKey(s.alias, pageOf(m.Count)), m.Tail)
+		m.Tail = nil
+	}
+	m.Count, m.Tail, m.fresh = next.Count, append(m.Tail, next.Random[:]...), true
+	t.remember(markCost)
+}
 
-// knows reports whether a stream has all of some marks.
+// markUnmarked gives its first mark to a stream that has had something before there were marks.
+func (t *txn) markUnmarked(s *stream) {
+	if !s.Marks.any() && max(s.Messages.Count, s.Replies.Count, s.LastFile.Number) > 0 {
+		t.mark(s)
+	}
+}
+
+// knows reports whether a stream has all of some marks. It never has message.OldMark, which only a batch can show.
 func (t *txn) knows(s *stream, marks message.MarkSet) bool {
-	return marks.Without(message.SetOf(s.newestMark())) == ""
+	all := true
+	for mark := range marks.All() {
+		all = t.hasMark(s, mark) && all // so that all their pages are read together
+	}
+	return all
+}
+
+func (t *txn) hasMark(s *stream, mark message.Mark) bool {
+	m := &s.Marks
+	if m.Spared.Has(mark) {
+		return true
+	} else if mark.Count == 0 || mark.Count > m.Count || m.hasDropped(mark) {
+		return false
+	}
+	page, at := m.Tail, int((mark.Count-1)%markPage)*markRandom
+	if pageOf(mark.Count) < pageOf(m.Count) {
+		page = t.get(markPageKey(s.alias, pageOf(mark.Count)))
+	}
+	return len(page) >= at+markRandom && slices.Equal(page[at:at+markRandom], mark.Random[:])
+}
+
+// hasDropped reports whether a mark is too old for the pages to say anything of it.
+func (r *streamMarks) hasDropped(mark message.Mark) bool {
+	return mark.Count > 0 && pageOf(mark.Count) < r.Dropped
+}
+
+// pagesExpectedFor returns the pages that checking a connection's marks may well read. Those are
+// seldom more than a few behind, so only a mark near the end of its page has left the record.
+func pagesExpectedFor(a alias, marks message.MarkSet) (expect []key) {
+	for mark := range marks.All() {
+		if pageOf(mark.Count+markPage/4) > pageOf(mark.Count) {
+			expect = append(expect, markPageKey(a, pageOf(mark.Count)))
+		}
+	}
+	return expect
+}
+
+// ageMarks drops old marks, but for those of the last hello, and those of a batch whose answer may never arrive.
+// It follows only a batch whose marks are known, so no number of replies can age those of an absent source.
+func (t *txn) ageMarks(s *stream, batch Batch) {
+	m, shown := &s.Marks, batch.Shown.Without(oldMarkAlone)
+	spared := m.Spared
+	if batch.First && shown != "" {
+		spared = shown
+	}
+	t.dropMarkPages(s, min(m.Dropped+maxDroppedPages, (max(m.Count, marksKept)-marksKept)/markPage))
+	for mark := range shown.All() {
+		if m.hasDropped(mark) && spared.Len() < maxSpared {
+			spared = spared.With(message.SetOf(mark))
+		}
+	}
+	t.remember(int64(len(spared) - len(m.Spared)))
+	m.Spared = spared
+}
+
+// dropMarkPages deletes the pages before one.
+func (t *txn) dropMarkPages(s *stream, before uint64) {
+	for m := &s.Marks; m.Dropped < before; m.Dropped++ {
+		t.delete(markPageKey(s.alias, m.Dropped))
+		t.remember(-markPage * markCost)
+	}
 }
 
 // forgetMarks removes all of a stream's marks.
-func (t *txn) forgetMarks(s *stream) { s.Marks = streamMarks{} }
+func (t *txn) forgetMarks(s *stream) {
+	m := &s.Marks
+	t.dropMarkPages(s, pageOf(m.Count))
+	t.remember(-int64(len(m.Tail)/markRandom)*markCost - int64(len(m.Spared)))
+	*m = streamMarks{}
+}

@@ -8,7 +8,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-// MessageID names a message or an attachment, where a Cursor names one saving of it. If a restore
+// MessageID names a message or an attachment, where a Place names one saving of it. If a restore
 // loses it and its source's retry saves it again, it has the same ID. Its text form is hexadecimal.
 type MessageID [16]byte
 
@@ -19,17 +19,25 @@ func newMessageID(stream message.StreamID, attachment message.AttachmentID, last
 	return MessageID(sum[:])
 }
 
-// id returns an entry's ID. One that was saved without any goes by its cursor.
-func (r entryRecord) id(cursor Cursor) MessageID {
+// id returns a message's ID. One with a name keeps it under any number.
+func (i Incoming) id(stream message.StreamID) MessageID {
+	if i.Name != [16]byte{} {
+		return newMessageID(stream, i.Name, message.Position{}) // no attachment ends at zero
+	}
+	return newMessageID(stream, message.AttachmentID{}, i.Position)
+}
+
+// id returns an entry's ID. One that was saved without any goes by its place.
+func (r entryRecord) id(place Place) MessageID {
 	if r.ID != (MessageID{}) {
 		return r.ID
 	}
-	return IDByCursor(r.Stream, cursor)
+	return IDByCursor(r.Stream, place)
 }
 
 // IDByCursor returns the ID of a message that an earlier release saved.
-func IDByCursor(stream message.StreamID, cursor Cursor) MessageID {
-	return newMessageID(stream, message.AttachmentID{}, message.Position{Number: uint64(cursor)})
+func IDByCursor(stream message.StreamID, place Place) MessageID {
+	return newMessageID(stream, message.AttachmentID{}, message.Position{Number: uint64(place)})
 }
 
 func (id MessageID) String() string { return hex.EncodeToString(id[:]) }

@@ -14,7 +14,7 @@ func TestClaimsOfLossesLeaveRoomForOthersToChat(t *testing.T) {
 	p, honest := start(t, newMemory(), limits), newSource(0)
 	p.send(honest, []byte("first"))
 	for number := 1; number < leastBurst; number++ {
-		claim := Batch{Stream: newSource(number).id, First: true, After: message.Position{Number: 5000, Hash: message.Hash{1}}, Rejoin: new(uint64)}
+		claim := Batch{Stream: newSource(number).id, First: true, After: message.Position{Number: 5000, Hash: message.Hash{1}}, Messages: []Incoming{{Position: message.Position{Number: 5001}}}}
 		testkit.Must(p.Append(t.Context(), claim))
 	}
 	if status := p.status(); status.Bytes > limits.Capacity {

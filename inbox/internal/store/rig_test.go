@@ -111,6 +111,13 @@ func (m *memory) copy() map[string][]byte {
 	return maps.Clone(m.rows)
 }
 
+// restore puts a copy in place of the rows, and leaves that copy as it is.
+func (m *memory) restore(backup map[string][]byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.rows = maps.Clone(backup)
+}
+
 // size returns the rows, and their bytes, in the given tables, or else in all.
 func (m *memory) size(tables ...byte) (rows int, size int64) {
 	for k, value := range m.copy() {
@@ -158,6 +165,7 @@ func (p process) trimAll() { testkit.Must(0, p.Trim(p.t.Context(), p.status().He
 type source struct {
 	id    message.StreamID
 	saved message.Position
+	marks message.MarkSet
 	message.Had
 }
 
@@ -175,19 +183,33 @@ func chained(last message.Position, bodies ...[]byte) (messages []Incoming) {
 }
 
 func (s *source) batch(bodies ...[]byte) Batch {
-	return Batch{Stream: s.id, After: s.saved, Had: s.Had, Messages: chained(s.saved, bodies...)}
+	return Batch{Stream: s.id, After: s.saved, Shown: s.marks, Had: s.Had, Messages: chained(s.saved, bodies...)}
+}
+
+// show appends a batch with a source's marks, which the answer then replaces.
+func (p process) show(s *source, batch Batch) Outcome {
+	batch.Stream, batch.Shown = s.id, s.marks
+	outcome := testkit.Must(p.Append(p.t.Context(), batch))
+	if outcome.Checked {
+		s.marks = s.marks.Replace(batch.Shown, outcome.Mark)
+	}
+	return outcome
 }
 
 func (p process) send(s *source, bodies ...[]byte) Outcome {
-	outcome := testkit.Must(p.Append(p.t.Context(), s.batch(bodies...)))
+	outcome := p.show(s, s.batch(bodies...))
 	s.saved = outcome.Saved
 	return outcome
 }
 
-// attach uploads a file of at most one chunk, which is not empty.
+// uploadOf returns the batch of a file of at most one chunk, which is not empty. Its hello is never stale.
+func uploadOf(id message.AttachmentID, content []byte) Batch {
+	chunks := chained(message.Position{}, message.Encode(nil, int64(len(content))), content)
+	return Batch{Attachment: id, Messages: chunks, Age: message.Age{Reached: math.MaxUint64}}
+}
+
 func (p process) attach(s *source, id message.AttachmentID, content []byte) Outcome {
-	batch := Batch{Stream: s.id, Attachment: id, Messages: chained(message.Position{}, message.Encode(nil, int64(len(content))), content)}
-	return testkit.Must(p.Append(p.t.Context(), batch))
+	return p.show(s, uploadOf(id, content))
 }
 
 // take fetches and keeps all of a source's replies, with their files.
@@ -199,7 +221,7 @@ func (p process) take(s *source) []Reply {
 			replies[i].Body = testkit.Must(p.Piece(p.t.Context(), s.id, reply.Position, 0))
 		}
 		if reply.File {
-			testkit.Must(p.Append(p.t.Context(), Batch{Stream: s.id, Download: reply.Position, Had: message.Had{Kept: 1}}))
+			p.show(s, Batch{Download: reply.Position, Had: message.Had{Kept: 1}})
 		}
 	}
 	p.send(s)

@@ -192,16 +192,15 @@ func TestAStreamGoesOnAfterARestore(t *testing.T) {
 		kept := p.send(s, []byte("kept")).Saved
 		backup := db.copy()
 		p.send(s, repeated(lost, "lost")...)
-		db.mu.Lock()
-		db.rows = backup
-		db.mu.Unlock()
+		db.restore(backup)
 
-		outcome := p.send(s, []byte("next"))
-		if outcome.Refusal != message.ErrLost || outcome.Remains.Saved != kept || outcome.Remains.HasSaved {
+		batch := s.batch([]byte("next"))
+		batch.Recent = new(message.Recent)
+		outcome := testkit.Must(p.Append(t.Context(), batch))
+		if outcome.Refusal != message.ErrLost || outcome.Remains.Messages != kept.Number {
 			t.Fatalf("got %+v", outcome)
 		}
-		batch := s.batch([]byte("next"))
-		batch.Rejoin = &kept.Number
+		batch.Shown = message.SetOf(outcome.Remains.Mark)
 		for range 2 {
 			if outcome := testkit.Must(p.Append(t.Context(), batch)); outcome.Refusal != 0 {
 				t.Fatal(outcome.Refusal)

@@ -76,6 +76,7 @@ func (r *streamRecord) fields(c *codec) {
 	if marked {
 		r.Marks.fields(c)
 		r.Answers.fields(c)
+		c.damaged = c.damaged || !r.Marks.any() && r.Answers == streamAnswers{}
 	}
 	count := uint8(len(r.Newest))
 	if c.byte(&count); c.reading {

@@ -25,18 +25,14 @@ func (t *txn) holdsFile(s *stream, file message.Position) bool {
 	if file.Number == 0 || file == s.LastFile {
 		return true
 	}
-	closed, _ := load[closedRecord](t, closedKey(s.alias, file.Hash))
-	return closed.Place == file.Number || t.mayHaveForgottenFile(s, file)
-}
-
-func (t *txn) mayHaveForgottenFile(s *stream, file message.Position) bool {
-	return file.Number != 0 && !s.isRecentFile(file.Number) && t.get(closedKey(s.alias, file.Hash)) == nil
+	closed, found := load[closedRecord](t, closedKey(s.alias, file.Hash))
+	return closed.Place == file.Number || !found && !s.isRecentFile(file.Number)
 }
 
 // isStale reports whether an upload's hello is so old that its file may have been saved by another
 // connection, and forgotten. Half of what is remembered is left for a file that was saved before that hello.
 func (s *stream) isStale(batch Batch) bool {
-	return batch.Finished != nil && s.LastFile.Number >= remembered && *batch.Finished <= s.LastFile.Number-remembered/2
+	return s.LastFile.Number >= remembered && batch.Age.Reached <= s.LastFile.Number-remembered/2
 }
 
 func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
@@ -48,8 +44,8 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 		upload.Body = NewBodyID()
 	}
 	chunks := t.chunks(&upload)
-	if !chunks.holds(batch.After) {
-		return t.lost(s, batch)
+	if !chunks.holds(batch.After) { // its start has given way or gone back, which loses no file, and it can begin again
+		return Outcome{Saved: batch.After, Refusal: message.ErrLost}
 	}
 	if !begun && len(batch.Messages) > 0 && s.isStale(batch) {
 		return Outcome{Welcome: message.Welcome{Held: s.LastFile}, Saved: batch.After, Refusal: message.ErrStale}
@@ -57,10 +53,10 @@ func (t *txn) appendChunks(s *stream, batch Batch) Outcome {
 	before := chunks.Count
 	outcome := t.extend(s, chunks, batch, func(incoming Incoming) message.Code { return t.saveChunk(s, batch.Attachment, &upload, incoming) })
 	if chunks.Count > 0 && upload.Received == upload.Size {
-		t.publish(s, entryRecord{ID: newMessageID(s.id, batch.Attachment, chunks.last()), content: upload.content, Tail: upload.Name})
+		t.saveEntry(s, entryRecord{ID: newMessageID(s.id, batch.Attachment, chunks.last()), content: upload.content, Tail: upload.Name})
 		s.LastFile = message.Position{Number: s.LastFile.Number + 1, Hash: message.Hash(batch.Attachment)}
 		closed := closedRecord{Place: s.LastFile.Number, Hash: chunks.last().Hash}
-		outcome.File, outcome.Print = closed.Place, t.sealOf(s, closed)
+		outcome.File, outcome.Print = closed.Place, t.filePrint(s, batch.Attachment, closed)
 		t.closeUpload(s, batch.Attachment, &upload, closed)
 	} else if chunks.Count != before || begun && batch.Arriving {
 		upload.Active = t.now.UnixMilli()
@@ -104,7 +100,7 @@ func (t *txn) repeatedUpload(s *stream, r closedRecord, batch Batch) Outcome {
 	if r.Removed {
 		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
 	}
-	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Place}, Saved: batch.After, Print: t.sealOf(s, r)}
+	outcome := Outcome{Welcome: message.Welcome{Held: message.Position{Hash: r.Hash}, File: r.Place}, Saved: batch.After, Print: t.filePrint(s, batch.Attachment, r)}
 	if count := len(batch.Messages); count > 0 {
 		outcome.Saved = batch.Messages[count-1].Position
 	}
