@@ -42,6 +42,7 @@ const (
 	defaultQuota       = 2_000_000_000
 	defaultReserve     = 250_000_000
 	defaultConnections = 50_000
+	defaultTimeStep    = 10 * time.Minute
 )
 
 type (
@@ -79,6 +80,10 @@ type Config struct {
 	// Retention is how long messages and replies are kept. By default they are kept
 	// until the service deletes them.
 	Retention Duration `toml:"retention"`
+	// TimeStep is what the stored times of messages, files and replies are rounded down to, so that a seized store
+	// cannot be matched with a log of packets. Retention counts from the step's end. It is whole seconds,
+	// and at most a day. The default is ten minutes, or a sixth of Retention if that is less.
+	TimeStep Duration `toml:"time_step"`
 	// Quota is the most that one stream may hold from its source, and again of replies. The default is 2 GB.
 	Quota Size `toml:"quota"`
 	// Capacity is the most that all streams may hold. By default only the disk limits it.
@@ -128,7 +133,7 @@ func (c Config) checkWritten(written map[string]any) error {
 		return errors.New(`it has no settings, as if it had been emptied: restore it, or to run on the defaults write listen = ":7400"`)
 	}
 	zero := map[string]bool{
-		"retention": c.Retention == 0, "quota": c.Quota == 0, "capacity": c.Capacity == 0,
+		"retention": c.Retention == 0, "time_step": c.TimeStep == 0, "quota": c.Quota == 0, "capacity": c.Capacity == 0,
 		"reserve": c.Reserve == 0, "memory": c.Memory == 0, "connections": c.Connections == 0,
 	}
 	for key, value := range written {
@@ -160,6 +165,8 @@ func (c Config) complete() (Config, error) {
 		return c, errors.New("an inbox needs a folder")
 	case c.Retention < 0 || c.Quota < 0 || c.Capacity < 0 || c.Reserve < 0 || c.Connections < 0:
 		return c, errors.New("retention, quota, capacity, reserve and connections cannot be negative")
+	case c.TimeStep < 0 || time.Duration(c.TimeStep) > store.MaxTimeStep || time.Duration(c.TimeStep)%time.Second != 0:
+		return c, fmt.Errorf(`time_step = %q: want whole seconds, from "1s" to "1d"`, c.TimeStep)
 	case c.MoveTo != "" && message.CheckHostPort(c.MoveTo) != nil:
 		return c, fmt.Errorf("move_to = %q: want HOST:PORT", c.MoveTo)
 	case c.OwnAddress != "" && message.CheckHostPort(c.OwnAddress) != nil:
@@ -183,18 +190,20 @@ func (c Config) place() string {
 }
 
 func (c Config) limits() store.Limits {
+	retention := cmp.Or(time.Duration(c.Retention), math.MaxInt64)
 	return store.Limits{
 		Quota:     int64(c.Quota),
 		Capacity:  cmp.Or(int64(c.Capacity), math.MaxInt64),
 		Reserve:   int64(c.Reserve),
-		Retention: cmp.Or(time.Duration(c.Retention), math.MaxInt64),
+		Retention: retention,
+		TimeStep:  cmp.Or(time.Duration(c.TimeStep), min(defaultTimeStep, (retention / 6).Truncate(time.Second))),
 	}
 }
 
 // syncFolder makes a folder that has just been restored outlast a power cut. The embedded store syncs its own files.
 func (c Config) syncFolder() error {
 	var paths []string
-	for _, name := range []string{ConfigFile, keyFile, successionFile, tokenFile, storeDir, ledgerFile, storeKeyFile, countFile, sealedFile} {
+	for _, name := range []string{ConfigFile, keyFile, successionFile, tokenFile, storeDir, storeKeyFile, countFile} {
 		paths = append(paths, filepath.Join(c.Dir, name))
 	}
 	return config.SyncFound(paths...)
@@ -214,9 +223,6 @@ func (c Config) identity() (_ *keys.Identity, made bool, _ error) {
 		if _, err := os.Stat(filepath.Join(c.Dir, name)); err == nil {
 			return nil, false, fmt.Errorf("%s is missing; restore it from a backup, since sources accept no other key", path)
 		}
-	}
-	if err := c.noteBeganSealed(); err != nil {
-		return nil, false, err
 	}
 	identity = keys.Generate()
 	return identity, true, identity.Save(path)
@@ -277,6 +283,9 @@ postgres = %s
 %s
 # Delete messages and replies at this age, read or not. Unset, they are kept.
 # retention = "90d"
+
+# Round the stored times of messages and replies down to this, so that they do not betray a source.
+# time_step = "10m"
 
 # The most that one source's stream may hold, and all streams together.
 quota = %q

@@ -24,17 +24,8 @@ import (
 	"lanternpost/internal/message"
 )
 
-const (
-	// countFile says how many PostgreSQL databases the inbox has, which empty ones cannot.
-	countFile = "database.count"
-	// sealedFile is made with an inbox's first key, and so shows that no store from before there were seals is its own.
-	sealedFile = "database.sealed"
-	// lastFile says where the store was when the inbox last started. An upgrade finds its own in the same place.
-	lastFile = "database.last"
-)
-
-var errTaken = errors.New("the database holds an inbox of an earlier release, which a new key would lock out: " +
-	"run that inbox from its own folder, or name an empty database")
+// countFile says how many PostgreSQL databases the inbox has, which empty ones cannot.
+const countFile = "database.count"
 
 func (c Config) urls() []string {
 	if c.Postgres == "" {
@@ -57,8 +48,7 @@ func (c Config) hasIdentity() bool {
 	return c.Identity != nil || !errors.Is(err, fs.ErrNotExist)
 }
 
-// refuseEarlierStores comes before a new inbox gets its key. Nothing in a store from before
-// there were seals says whose it is, and opening it seals it.
+// refuseEarlierStores comes before a new inbox gets its key, so that Seal cannot give it another's store.
 func (c Config) refuseEarlierStores(ctx context.Context) error {
 	for i, url := range c.urls() {
 		db, err := postgres.New(url, [32]byte{})
@@ -68,28 +58,13 @@ func (c Config) refuseEarlierStores(ctx context.Context) error {
 		contents, err := db.Inspect(ctx)
 		switch contents {
 		case postgres.Unsealed:
-			err = errTaken
+			err = ErrUnsealed
 		case postgres.Sealed:
 			err = nil // only its own key opens that
 		}
 		if err := errors.Join(err, db.Close()); err != nil {
 			return c.ofDatabase(i, err)
 		}
-	}
-	return nil
-}
-
-func (c Config) noteBeganSealed() error {
-	return config.WriteAtomic(filepath.Join(c.Dir, sealedFile), nil, 0o600)
-}
-
-// mayOwnEarlierStore fails if the inbox is too new for a store without seals, or has had its own in another place.
-func (c Config) mayOwnEarlierStore(place string) error {
-	sealed, last := filepath.Join(c.Dir, sealedFile), filepath.Join(c.Dir, lastFile)
-	if _, err := os.Stat(sealed); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; if an earlier release has used this folder for it, delete %s", errTaken, sealed)
-	} else if text, err := config.ReadText(last); !errors.Is(err, fs.ErrNotExist) && strings.TrimSpace(text) != place {
-		return fmt.Errorf("%w; this inbox last used another database, so if its own store has been moved here, delete %s", errTaken, last)
 	}
 	return nil
 }
@@ -103,9 +78,6 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 			return nil, err
 		}
 		db, err := embedded.Open(vfs.Default, dir, c.budget().store, c.Logger)
-		if err == nil {
-			_ = c.keepLine(lastFile, storeDir) // a full disk must not keep it from starting
-		}
 		return []kv.DB{db}, err
 	}
 	key, err := c.storeKey(identity)
@@ -124,7 +96,7 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 		return nil, errors.Join(err, closeAll(dbs))
 	}
 	// Only now is it known to be the right key.
-	if err := errors.Join(c.keepStoreKey(identity), c.keepLine(countFile, len(servers)), c.keepLine(lastFile, servers[0].Place())); err != nil {
+	if err := errors.Join(c.keepStoreKey(identity), c.keepLine(countFile, len(servers))); err != nil {
 		c.Logger.Warn("could not write to the inbox's folder; without store.key, keep the inbox's first key for good", "error", err)
 	}
 	return dbs, nil
@@ -171,10 +143,8 @@ func (c Config) checkDatabase(ctx context.Context, db *postgres.DB, index, count
 		return false, err
 	case contents == postgres.Sealed:
 		return store.CheckPlace(ctx, db, index, count)
-	case count > 1:
-		return false, errors.New("it holds a store of an earlier release, which can only be an inbox's one database")
 	}
-	return true, c.mayOwnEarlierStore(db.Place())
+	return false, ErrUnsealed
 }
 
 // checkCount refuses a list that is not as long as when the folder was last used.

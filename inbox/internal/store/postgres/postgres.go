@@ -48,7 +48,7 @@ var misconfigured = []string{"28", "3D", "3F", "42"}
 var errTLS = errors.New("give the server a certificate and the URL its sslrootcert, or name another sslmode there")
 
 // judged are the errors that say themselves whether they may pass.
-var judged = []error{kv.ErrUnavailable, errSeal, errNoSync, errNoStandby, errTLS}
+var judged = []error{kv.ErrUnavailable, errSeal, ErrUnsealed, errNoSync, errNoStandby, errTLS}
 
 // sessionSettings hold for every connection, whatever the server's or the role's are.
 var sessionSettings = map[string]string{

@@ -25,7 +25,9 @@ const (
 	askTable  = "select to_regclass('lanternpost_data') is not null"
 )
 
-var errUnsealed = errors.New("the database holds a store of an earlier release, which only a starting inbox upgrades")
+// ErrUnsealed refuses a store from before there were seals, since nothing in it says whose it is.
+var ErrUnsealed = errors.New("the database holds the store of an earlier release, which is not sealed yet: " +
+	"check the URL, and run `lanternpost inbox seal` in the folder of the inbox that it belongs to")
 
 // Contents is what a database holds.
 type Contents int
@@ -33,7 +35,7 @@ type Contents int
 // The kinds of Contents.
 const (
 	Nothing  Contents = iota
-	Unsealed          // an earlier release's store, which Prepare seals under whatever key it has
+	Unsealed          // an earlier release's store, which Seal seals under whatever key it has
 	Sealed            // a store, perhaps still empty, that this key opens
 )
 
@@ -61,8 +63,13 @@ func (d *DB) Inspect(ctx context.Context) (contents Contents, _ error) {
 	return contents, err
 }
 
-// Prepare creates the table if need be. It may take long, since it seals all that an earlier release has stored.
+// Prepare creates the table if need be.
 func (d *DB) Prepare(ctx context.Context) error {
+	return d.onNewWriter(ctx, func(conn *pgx.Conn) error { return prepareTable(ctx, conn, d.keys, false) })
+}
+
+// Seal is Prepare, but also seals all that an earlier release has stored, in one transaction that may take long.
+func (d *DB) Seal(ctx context.Context) error {
 	return d.onNewWriter(ctx, func(conn *pgx.Conn) error { return prepareTable(ctx, conn, d.keys, true) })
 }
 
@@ -104,7 +111,7 @@ func prepareTable(ctx context.Context, conn *pgx.Conn, keys *keyring, maySeal bo
 		if key == nil {
 			if seals := keys.queueNewKey(&batch); version != nil && *version < sealVersion {
 				if !maySeal {
-					return errUnsealed
+					return ErrUnsealed
 				}
 				if err := sealTable(ctx, tx, seals); err != nil {
 					return err

@@ -48,7 +48,13 @@ func (d *DB) Place() string {
 	}
 	slices.Sort(hosts)
 	c := d.finder.config
-	return fmt.Sprintf("%s@%s/%s/%s/%q", c.User, strings.Join(slices.Compact(hosts), ","), cmp.Or(c.Database, c.User), c.RuntimeParams["search_path"], c.RuntimeParams["options"])
+	place := fmt.Sprintf("%s@%s/%s", c.User, strings.Join(slices.Compact(hosts), ","), cmp.Or(c.Database, c.User))
+	for _, name := range []string{"search_path", "options"} {
+		if value := c.RuntimeParams[name]; value != "" {
+			place += fmt.Sprintf(" %s=%q", name, value)
+		}
+	}
+	return place
 }
 
 // verifyTLS gives every host on another machine the sslmode verify-full. The default,

@@ -1,0 +1,48 @@
+package inbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"lanternpost/inbox/internal/store/postgres"
+)
+
+// ErrUnsealed means that a PostgreSQL database holds a store from before there were seals. See [Seal].
+var ErrUnsealed = postgres.ErrUnsealed
+
+// Seal seals the PostgreSQL store of an earlier release under the inbox's key, which [Open] requires. Nothing in such
+// a store says whose it is, and afterwards only this inbox opens it. So Seal first names the database to confirm,
+// and changes nothing if that fails. Stop the earlier release's processes first. If there is nothing to seal, it returns false.
+func Seal(ctx context.Context, c Config, confirm func(database string) error) (sealed bool, err error) {
+	if c, err = c.complete(); err != nil || c.Postgres == "" {
+		return false, err
+	} else if !c.hasIdentity() {
+		return false, fmt.Errorf("%s is missing, and a new key would lock the store's inbox out", filepath.Join(c.Dir, keyFile))
+	}
+	identity, _, err := c.identity()
+	if err != nil {
+		return false, err
+	}
+	key, err := c.storeKey(identity)
+	if err != nil {
+		return false, err
+	}
+	db, err := postgres.New(c.Postgres, key)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	if contents, err := db.Inspect(ctx); err != nil || contents != postgres.Unsealed {
+		return false, err
+	} else if len(c.MorePostgres) > 0 {
+		return false, errors.New("the store of an earlier release can only be an inbox's one database, so take out more_postgres")
+	} else if err := confirm(db.Place()); err != nil {
+		return false, err
+	} else if err := c.keepStoreKey(identity); err != nil { // first, since the identity may be replaced
+		return false, err
+	}
+	err = db.Seal(ctx)
+	return err == nil, err
+}
