@@ -1,10 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
@@ -14,184 +14,99 @@ import (
 // a page, so that deleting what one call has read is one step.
 const deleteStep = 1024
 
-// Delete deletes the entry at a cursor. A retry of it is still recognised.
-func (store *Store) Delete(ctx context.Context, cursor Cursor) error {
-	s := store.issuer(cursor)
-	entry, cursor, err := s.entry(ctx, cursor)
+// Delete deletes the entry that a ref names. A retry of it is still recognised.
+func (store *Store) Delete(ctx context.Context, ref Ref) error {
+	s := store.issuer(ref.Place())
+	entry, err := s.entry(ctx, ref)
 	if err != nil {
 		return err
 	}
-	s.log.ledger.unread.noteDeleting(span{cursor, cursor})
-	return s.update(ctx, entry.Stream, operation{expect: []key{logKey(cursor)}}, func(t *txn, _ *stream) error {
-		if !t.remove(cursor) {
+	return s.update(ctx, entry.Stream, operation{expect: []key{logKey(ref.Place())}}, func(t *txn, _ *stream) error {
+		if !t.removeSame(ref.Place(), entry) {
 			return ErrNotFound
 		}
 		return nil
 	})
 }
 
-// Trim deletes every entry up to and including a cursor, and dismisses the replies that
-// were made before any later entry. It spares one that is offered under a later cursor.
-func (store *Store) Trim(ctx context.Context, through Cursor) error {
-	for {
-		log, err := store.settled(ctx, through)
-		if err != nil {
-			return err
-		}
-		if err := store.inAll(func(i int, s *shard) error { return s.trim(ctx, log.after, log.spans[i]) }); !errors.Is(err, errNewTerm) {
-			if err == nil {
-				store.log.ledger.unread.noteTrimmed(log.after)
-			}
-			return err
-		}
-	}
-}
-
-// errNewTerm means that what a scan has seen may have been undone since.
-var errNewTerm = errors.New("the term has ended")
-
-// confirmScans makes sure that the rows which scans have not found during a term are gone for good.
-// Another call may have deleted them, in a commit that was not yet durable.
-func (s *shard) confirmScans(ctx context.Context, term Cursor) error {
-	now, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (Cursor, error) { return t.Term.Start, nil })
-	if err == nil && now != term {
-		return errNewTerm
-	}
-	return err
-}
-
-func (s *shard) trim(ctx context.Context, through Cursor, settled span) error {
-	// A scan is slow over rows that were deleted a moment ago, so it starts after the last trim.
-	s.mu.Lock()
-	from := s.trimmed.to
-	if s.trimmed.from != settled.from {
-		from = 0
-	}
-	s.mu.Unlock()
-	spared, emptied := map[Cursor]bool{}, min(through, settled.to)
-	for _, o := range s.log.ledger.unread.owed(through) {
-		spared[o.Own], emptied = true, min(emptied, o.Own-1)
-	}
-	// A cursor from before a restore must not delete what came with it or after it.
-	check := func(t *txn) error {
-		if t.Term.Start != settled.from {
-			return errNewTerm
-		}
+// deleteAll deletes the entries that some refs name, and ignores the other refs.
+func (s *shard) deleteAll(ctx context.Context, refs sortedRefs) error {
+	if len(refs) == 0 {
 		return nil
 	}
-	sweeps := []func() error{
-		func() error {
-			return s.each(ctx, logKey(from+1), logKey(through+1), check, func(pair kv.Pair) (task, error) {
-				if spared[Cursor(lastNumber(pair.Key))] {
-					return task{}, nil
-				}
-				entry, err := decode[entryRecord](pair.Value)
-				return s.removal(pair.Key, entry), err
-			})
-		},
+	rows, err := s.named(ctx, refs)
+	tasks := make([]task, len(rows))
+	for i, row := range rows {
+		entry, _ := decode[entryRecord](row.Value) // as named has
+		tasks[i] = s.removal(row.Key, entry)
 	}
-	if err := together(len(sweeps), func(i int) error { return sweeps[i]() }); err != nil {
-		return err
-	} else if err := s.confirmScans(ctx, settled.from); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	s.trimmed = span{settled.from, max(from, emptied)}
-	s.mu.Unlock()
-	return nil
+	return cmp.Or(err, s.performAll(ctx, tasks, nil))
 }
 
-// DeleteStream deletes a stream's entries up to and including a cursor, and its
-// unfinished attachments. It dismisses its replies. The cursor may be Newest.
-// Any other spares an entry that is offered under a later cursor, until pages of the log and then of the stream have held it.
-func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, through Cursor) (err error) {
-	defer func() { store.log.ledger.unread.noteRewound(err) }()
+// DeleteStream deletes a stream's unfinished attachments, and its entries unless it is to keep
+// them. It dismisses its replies. What comes during the call is spared, so that it ends.
+func (store *Store) DeleteStream(ctx context.Context, id message.StreamID, keepMessages bool) error {
 	s := store.of(id)
-	if through != Newest {
-		if err := store.checkForHoles(ctx, s, through); err != nil {
-			return err
-		} else if err := store.checkElsewhere(ctx, s, through); err != nil {
-			return err
-		}
-	}
-	// What comes during the call is spared, so that it ends.
-	last, err := onStream(ctx, s, id, operation{expect: []key{in(tableCopy)}}, func(t *txn, stream *stream) (extent, error) {
-		last := extent{t.copy().Numbering, t.Head, stream.Replies.Count, t.Term.Start}
-		if !stream.exists() {
-			return last, ErrNotFound
-		} else if through == Newest {
-			return last, nil
-		}
-		_, cursor, err := t.stored(through)
-		last.cursor = min(cursor, t.Head)
-		return last, err
-	})
-	for term := Cursor(0); err == nil && term != last.term; { // see confirmScans
-		term = last.term
-		var spared map[Cursor]bool
-		if through != Newest {
-			if _, err := s.offerUndeleted(ctx, term); err != nil {
-				return err
+	for { // rows that a scan has not found may have been deleted in a commit that a failover has undone
+		reconnections := s.reconnections.Load()
+		last, err := onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (last extent, _ error) {
+			if !stream.exists() {
+				return last, ErrNotFound
+			} else if !keepMessages {
+				last.place = t.Head
 			}
-			spared = s.log.ledger.unread.spared(last.cursor)
+			last.reply = stream.Replies.Count
+			return last, nil
+		})
+		if err == nil {
+			err = s.deleteStream(ctx, id, last)
 		}
-		last.term, err = s.deleteStream(ctx, id, last, spared)
+		if err != nil || s.reconnections.Load() == reconnections {
+			return err
+		}
 	}
-	return err
 }
 
-// extent is how far a stream had come, and in which term.
+// extent is how far a stream had come.
 type extent struct {
-	numbering
-	cursor Cursor
-	reply  uint64
-	term   Cursor
+	place Place
+	reply uint64
 }
 
-// deleteStream returns the term of its last commit, which follows all its scans.
-func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last extent, spared map[Cursor]bool) (term Cursor, _ error) {
-	check := func(t *txn) error { return t.checkCursor(last.numbering, last.cursor) }
+// deleteStream ends with a commit that follows all its scans.
+func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last extent) error {
 	uploads := in(tableUpload).id(s.alias(id))
-	if err := s.each(ctx, uploads, uploads.end(), check, func(pair kv.Pair) (task, error) {
+	if err := s.each(ctx, uploads, uploads.end(), nil, func(pair kv.Pair) (task, error) {
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.abandon(stream, [16]byte(pair.Key[17:]), math.MaxInt64) }), nil
 	}); err != nil {
-		return 0, err
+		return err
 	}
 	if err := s.discardPaused(ctx, id); err != nil {
-		return 0, err
+		return err
 	}
-	for from := Cursor(0); term == 0; {
-		cursors, err := s.cursorsOf(ctx, id, func(*txn) (Cursor, error) { return from, nil }, last.cursor, deleteStep)
+	for from, done := Place(0), false; !done; {
+		places, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) ([]Place, error) {
+			return t.placesOf(stream, from, last.place, deleteStep), nil
+		})
 		if err != nil {
-			return 0, err
+			return err
+		} else if len(places) > 0 {
+			from = places[len(places)-1]
 		}
-		more := len(cursors) == deleteStep
-		if more {
-			from = cursors[deleteStep-1]
-		}
-		cursors = slices.DeleteFunc(cursors, func(c Cursor) bool { return spared[c] })
-		spans := make([]span, len(cursors))
-		for i, cursor := range cursors {
-			spans[i] = span{cursor, cursor}
-		}
-		s.log.ledger.unread.noteDeleting(spans...)
-		if term, err = onStream(ctx, s, id, operation{bytes: groupBytes / 4}, func(t *txn, stream *stream) (Cursor, error) {
-			if err := check(t); err != nil {
-				return 0, err
-			}
-			for _, cursor := range cursors {
-				t.remove(cursor)
+		if done, err = onStream(ctx, s, id, operation{bytes: groupBytes / 4}, func(t *txn, stream *stream) (bool, error) {
+			for _, place := range places {
+				if entry, _ := load[entryRecord](t, logKey(place)); entry.Stream == id {
+					t.remove(place, entry)
+				}
 			}
 			through := min(last.reply, stream.Replies.Count)
-			if t.dismiss(stream, min(through, stream.Dismissed+deleteStep)); more || stream.Dismissed < through {
-				return 0, nil
-			}
-			return t.Term.Start, nil
+			t.dismiss(stream, min(through, stream.Dismissed+deleteStep))
+			return len(places) < deleteStep && stream.Dismissed >= through, nil
 		}); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return term, nil
+	return nil
 }
 
 // A task is work on a row that was found outside any transaction, so it must read the row again.
@@ -200,7 +115,6 @@ type task struct {
 	size   int   // how many things it deletes, if more than one
 	expect []key
 	apply  func(*txn)
-	clears Cursor // the log is deleted up to here
 }
 
 // streamTask returns a task for a row whose key has an alias after the table's byte.
@@ -210,19 +124,17 @@ func (s *shard) streamTask(k key, apply func(*txn, *stream)) task {
 }
 
 // entryTask returns a task for a row of the log.
-func (s *shard) entryTask(k key, entry entryRecord, apply func(*txn, Cursor)) task {
+func (s *shard) entryTask(k key, entry entryRecord, apply func(*txn, Place)) task {
 	const piecesAsOne = 16 // deleting a piece needs no read
 	return task{
 		lane: s.laneOf(entry.Stream), size: int(message.Chunks(entry.Size) / piecesAsOne),
-		expect: []key{k, streamKey(s.alias(entry.Stream))}, apply: func(t *txn) { apply(t, Cursor(lastNumber(k))) },
+		expect: []key{k, streamKey(s.alias(entry.Stream))}, apply: func(t *txn) { apply(t, Place(lastNumber(k))) },
 	}
 }
 
-// removal returns the task that deletes the oldest row of the log.
+// removal returns the task that deletes a row of the log.
 func (s *shard) removal(k key, entry entryRecord) task {
-	work := s.entryTask(k, entry, func(t *txn, cursor Cursor) { t.remove(cursor) })
-	work.clears = Cursor(lastNumber(k))
-	return work
+	return s.entryTask(k, entry, func(t *txn, place Place) { t.removeSame(place, entry) })
 }
 
 // each performs the tasks for all the rows in [from, to), a page at a time. check may be nil.
@@ -251,19 +163,20 @@ func (s *shard) onePage(ctx context.Context, from, to key, limit int, check func
 		next = after(pairs[len(pairs)-1].Key)
 	}
 	var tasks []task
-	var cleared span
 	for _, pair := range pairs {
 		if work, err := taskOf(pair); !result.note(err) {
 			return nil, 0, result.err()
 		} else if work.lane != nil {
-			tasks, cleared.to = append(tasks, work), max(cleared.to, work.clears)
+			tasks = append(tasks, work)
 		}
 	}
-	s.log.ledger.unread.noteDeleting(cleared)
-	result.note(inLanes(s, tasks, func(work task) *lane { return work.lane }, func(l *lane, tasks []task) error {
-		return l.perform(ctx, tasks, check)
-	}))
+	result.note(s.performAll(ctx, tasks, check))
 	return next, len(tasks), result.err()
+}
+
+// performAll commits tasks in all their lanes at once.
+func (s *shard) performAll(ctx context.Context, tasks []task, check func(*txn) error) error {
+	return inLanes(s, tasks, func(work task) *lane { return work.lane }, func(l *lane, tasks []task) error { return l.perform(ctx, tasks, check) })
 }
 
 // perform commits tasks in order, a deleteStep at a time.

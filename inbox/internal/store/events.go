@@ -80,14 +80,9 @@ func (s *shard) announce(ctx context.Context, text string) error {
 	if len(text) > MaxAnnouncement {
 		return fmt.Errorf("%w: an announcement has at most %d bytes", ErrInvalid, MaxAnnouncement)
 	}
-	newest, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) (span, error) {
+	return s.lanes[0].change(ctx, operation{}, func(t *txn) {
 		t.notices = append(t.notices, notice{kind: noticeText, text: []byte(text)})
-		return span{t.Term.Start, t.Head}, nil
 	})
-	if err != nil || s.place.Count == 1 {
-		return err
-	}
-	return s.recordTerms(ctx, newest) // another process may have begun one, and a kill may come before the next sweep
 }
 
 // inDoubt returns what is safe to say of commits that may or may not have taken effect.
@@ -188,10 +183,9 @@ func (s *shard) heard(n notice) {
 	case noticeUnknown:
 		tell(s.OnReply, message.StreamID{})
 		tell(s.OnEvent, Event{Kind: Missed})
-		s.log.wakeReaders()
+		s.grown.raise()
 	case noticeLog:
-		s.log.see(Cursor(n.number))
-		s.log.wakeReaders()
+		s.grown.raise()
 	case noticeReply:
 		tell(s.OnReply, n.stream)
 	case noticeChange:

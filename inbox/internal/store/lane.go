@@ -55,7 +55,7 @@ type lane struct {
 // sight is what a transaction has seen of the database.
 type sight struct {
 	instance string
-	head     Cursor
+	head     Place
 }
 
 // replaces reports whether the database shows signs of having been restored since an earlier sight.
@@ -250,7 +250,7 @@ func (l *lane) attempt(turn kv.Turn, named *names, group []*operation) (upgradin
 			l.upgraded = nil // the database may have gone back to before that place
 		}
 		for {
-			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, elsewhere: l.log.newestSeen(), ledger: l.log.ledger, names: l.names.Load(), seals: l.seals, limits: l.Limits, room: free - l.Reserve - l.unwritten}
+			t = &txn{snapshot: read, turn: turn, lanes: len(l.lanes), tallies: l.tallies(), tally: l.tallyOf(turn), place: l.place, names: l.names.Load(), seals: l.seals, limits: l.Limits, room: free - l.Reserve - l.unwritten}
 			t.begin(max(len(group), len(expect)/2))
 			if len(turn.Claims) > 0 && t.names.secret != named.secret {
 				t.needAllLanes() // the claims name no stream
@@ -314,7 +314,7 @@ func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
 	l.mu.Lock()
 	t.earliest, t.now = l.clock.read(t.Clock, l.Now(), l.Uptime())
 	l.mu.Unlock()
-	if !l.unbroken || replaced || t.Term.Start == 0 {
+	if !l.unbroken || replaced || t.headerBefore.Version == 0 {
 		l.restart(t, replaced)
 	}
 	for _, op := range group {
@@ -329,7 +329,7 @@ func (l *lane) run(t *txn, replaced bool, group []*operation) (upgrading bool) {
 // been replaced by an old copy, or by an empty one.
 func (l *lane) restart(t *txn, replaced bool) {
 	t.needAllLanes()
-	t.endTerm(l.Now())
+	l.reconnections.Add(1)
 	if t.Clock.Time == 0 {
 		t.Clock = l.clockRecord()
 		t.Seeds = [2][16]byte{randomID(), randomID()}
@@ -354,7 +354,6 @@ func (l *lane) committed(t *txn, before, now sight) {
 	if !l.db.Shared() {
 		l.unwritten = max(0, l.unwritten+t.unwritten) // those of an earlier process were never counted
 	}
-	l.log.see(t.Head)
 	l.names.Store(t.names)
 	if t.deleted {
 		l.deleted.Store(true)
@@ -370,9 +369,6 @@ func (l *lane) committed(t *txn, before, now sight) {
 		l.seen = sight{now.instance, t.Head}
 	}
 	l.admission.recent += float64(t.admitted)
-	if l.readable.from != t.Term.Start {
-		l.readable = span{}
-	}
 	l.mu.Unlock()
 	for _, n := range l.owed {
 		if n.kind != noticeText || !l.db.Shared() {

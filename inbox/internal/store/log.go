@@ -11,21 +11,21 @@ const inRecord = 4
 // publish adds an entry to the log.
 func (t *txn) publish(s *stream, entry entryRecord) {
 	entry.Stream, entry.Time = s.id, t.stamp()
-	t.enter(s, t.nextCursor(), entry)
+	t.enter(s, t.nextPlace(), entry)
 }
 
 // enter stores an entry that is newer than all of its stream's.
-func (t *txn) enter(s *stream, cursor Cursor, entry entryRecord) {
-	t.save(logKey(cursor), &entry)
-	s.Entries, s.Newest = s.Entries+1, append(s.Newest, indexed{cursor, indexRecord{entry.Time}})
+func (t *txn) enter(s *stream, place Place, entry entryRecord) {
+	t.save(logKey(place), &entry)
+	s.Entries, s.Newest = s.Entries+1, append(s.Newest, indexed{place, indexRecord{entry.Time}})
 	if len(s.Newest) > inRecord {
 		t.save(indexKey(s.alias, s.Newest[0].Place), &s.Newest[0].indexRecord)
 		s.Newest = s.Newest[1:]
 	}
 }
 
-func (s *stream) placeInRecord(cursor Cursor) int {
-	return slices.IndexFunc(s.Newest, func(entry indexed) bool { return entry.Place == cursor })
+func (s *stream) inRecordAt(place Place) int {
+	return slices.IndexFunc(s.Newest, func(entry indexed) bool { return entry.Place == place })
 }
 
 // active returns when the newest entry that a stream still holds was saved, or 0.
@@ -36,28 +36,33 @@ func (r *streamRecord) active() int64 {
 	return r.Newest[len(r.Newest)-1].Time
 }
 
-// remove deletes an entry, and reports whether it was there.
-func (t *txn) remove(cursor Cursor) bool {
-	entry, found := load[entryRecord](t, logKey(cursor))
-	if !found {
-		return false
+// removeSame deletes an entry that was read before the transaction, and reports whether it was still
+// in its place. A restore may have given that to another.
+func (t *txn) removeSame(place Place, seen entryRecord) bool {
+	entry, found := load[entryRecord](t, logKey(place))
+	if found = found && entry.id(place) == seen.id(place); found {
+		t.remove(place, entry)
 	}
+	return found
+}
+
+// remove deletes the entry that a place holds.
+func (t *txn) remove(place Place, entry entryRecord) {
 	s := t.stream(entry.Stream)
-	t.unlist(s, cursor)
+	t.unlist(s, place)
 	if entry.Body != (BodyID{}) {
 		t.release(entry.content)
 	}
 	t.refund(&s.Sent, entry.cost())
-	return true
 }
 
 // unlist undoes enter.
-func (t *txn) unlist(s *stream, cursor Cursor) {
+func (t *txn) unlist(s *stream, place Place) {
 	s.Entries--
-	t.delete(logKey(cursor))
-	if place := s.placeInRecord(cursor); place < 0 {
-		t.delete(indexKey(s.alias, cursor))
-	} else if s.Newest = slices.Delete(s.Newest, place, place+1); len(s.Newest) == 0 && s.Entries > 0 {
+	t.delete(logKey(place))
+	if i := s.inRecordAt(place); i < 0 {
+		t.delete(indexKey(s.alias, place))
+	} else if s.Newest = slices.Delete(s.Newest, i, i+1); len(s.Newest) == 0 && s.Entries > 0 {
 		t.refillNewest(s)
 	}
 }
@@ -95,22 +100,22 @@ func (t *txn) refillNewest(s *stream) {
 		return
 	}
 	record, _ := load[indexRecord](t, newest)
-	s.Newest = []indexed{{Cursor(lastNumber(newest)), record}}
+	s.Newest = []indexed{{Place(lastNumber(newest)), record}}
 	t.delete(newest)
 }
 
 // redate gives an entry that still has a wrong time the present one, or latest if that is earlier.
-func (t *txn) redate(cursor Cursor, wrong, latest int64) {
-	entry, found := load[entryRecord](t, logKey(cursor))
+func (t *txn) redate(place Place, wrong, latest int64) {
+	entry, found := load[entryRecord](t, logKey(place))
 	if !found || entry.Time != wrong {
 		return
 	}
 	entry.Time = min(latest, t.now.UnixMilli())
-	t.save(logKey(cursor), &entry)
+	t.save(logKey(place), &entry)
 	s := t.stream(entry.Stream)
-	if place := s.placeInRecord(cursor); place >= 0 {
-		s.Newest[place].Time = entry.Time
+	if i := s.inRecordAt(place); i >= 0 {
+		s.Newest[i].Time = entry.Time
 	} else {
-		t.save(indexKey(s.alias, cursor), &indexRecord{entry.Time})
+		t.save(indexKey(s.alias, place), &indexRecord{entry.Time})
 	}
 }

@@ -19,15 +19,9 @@ var errUnsurveyed = fmt.Errorf("%w: it is empty, and must wait until this proces
 // They must be the same, in the same order, as when they were empty. If only some
 // are unavailable, it serves the others' streams, and takes them in when they are back.
 func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
-	store := &Store{Options: options, shards: make([]*shard, len(dbs)), log: mergedLog{dbs: dbs, ledger: openLedger(options.Ledger, options.Logger)}}
-	if options.Ledger != "" {
-		store.log.ledger.unread.open(options)
-	}
-	if len(dbs) > 1 {
-		store.log.ledger.checkStamp()
-	}
+	store := &Store{Options: options, shards: make([]*shard, len(dbs))}
 	for i, db := range dbs {
-		store.shards[i] = startShard(db, options, shardPlace{uint8(i), uint8(len(dbs))}, &store.log)
+		store.shards[i] = startShard(db, options, shardPlace{uint8(i), uint8(len(dbs))}, &store.common)
 	}
 	unseen := store.survey(ctx)
 	if isFinal(unseen) {
@@ -40,11 +34,8 @@ func Open(ctx context.Context, dbs []kv.DB, options Options) (*Store, error) {
 	} else if !slices.Contains(failures, nil) {
 		return nil, errors.Join(cmp.Or(unseen, failures[0]), store.Close())
 	}
-	if unseen == nil && cmp.Or(failures...) == nil {
-		store.settleUnread()
-	}
 	if len(dbs) == 1 { // its place is checked as it is opened
-		store.log.surveyed.Store(true)
+		store.surveyed.Store(true)
 	}
 	store.fresh = slices.ContainsFunc(store.shards, func(s *shard) bool { return s.fresh })
 	for i, s := range store.shards {
@@ -60,9 +51,9 @@ func isFinal(err error) bool { return err != nil && !errors.Is(err, kv.ErrUnavai
 // Fresh reports whether Open found a database empty.
 func (store *Store) Fresh() bool { return store.fresh }
 
-// survey checks the places of several databases, and looks at their heads.
+// survey checks the places of several databases.
 func (store *Store) survey(ctx context.Context) error {
-	if store.log.surveyed.Load() || len(store.shards) == 1 {
+	if store.surveyed.Load() || len(store.shards) == 1 {
 		return nil
 	}
 	err := store.inAll(func(i int, s *shard) error {
@@ -70,10 +61,7 @@ func (store *Store) survey(ctx context.Context) error {
 		return err
 	})
 	if err == nil {
-		_, err = store.log.lookAtHeads(ctx)
-	}
-	if err == nil {
-		store.log.surveyed.Store(true)
+		store.surveyed.Store(true)
 	}
 	return err
 }
@@ -96,9 +84,7 @@ func (store *Store) catchUp(s *shard, opened bool) {
 // checkInstance comes before a lane's first transaction since the database could have been restored. An empty
 // one gets its place for good, so it waits until the process has checked the list against all the others.
 func (l *lane) checkInstance(t *txn) {
-	if l.log.surveyed.Load() {
-		t.elsewhere = max(t.elsewhere, l.log.newestSeen()) // the survey may have only just ended
-	} else if l.place.Count > 1 && t.headerBefore.Version == 0 {
+	if !l.surveyed.Load() && l.place.Count > 1 && t.headerBefore.Version == 0 {
 		t.note(errUnsurveyed)
 	}
 }

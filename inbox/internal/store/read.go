@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"time"
@@ -11,9 +11,12 @@ import (
 	"lanternpost/internal/message"
 )
 
+// entriesAtOnce bounds the memory of one read by keys, since each entry may be as large as a chunk.
+const entriesAtOnce = 4 * kv.ScanBytes / message.ChunkSize
+
 // Entry is a message, or a finished attachment.
 type Entry struct {
-	Cursor Cursor
+	Place  Place
 	ID     MessageID
 	Stream message.StreamID
 	Time   time.Time
@@ -21,9 +24,10 @@ type Entry struct {
 	Body   []byte // for an attachment, its name
 	Size   int64  // of an attachment, or of a message that is stored in pieces
 	parts  BodyID
-
-	byCursor bool // its ID is
 }
+
+// Ref returns what names the entry.
+func (e Entry) Ref() Ref { return NewRef(uint64(e.Place), e.ID) }
 
 // timeOf turns a stored time into a time.Time, and 0 into the zero Time.
 func timeOf(stored int64) time.Time {
@@ -33,137 +37,172 @@ func timeOf(stored int64) time.Time {
 	return time.UnixMilli(stored).UTC()
 }
 
-func (r entryRecord) at(cursor Cursor) Entry {
-	return Entry{cursor, r.id(cursor), r.Stream, timeOf(r.Time), r.Number, r.Tail, r.Size, r.Body, r.ID == MessageID{}}
+func (r entryRecord) at(place Place) Entry {
+	return Entry{place, r.id(place), r.Stream, timeOf(r.Time), r.Number, r.Tail, r.Size, r.Body}
 }
 
-// ReadStream is Read for one stream.
-func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after Cursor, limit int) ([]Entry, error) {
-	s := store.of(id)
-	if err := store.checkElsewhere(ctx, s, after); err != nil {
-		return nil, err
+// isNamedBy is for the entry in the ref's place.
+func (r entryRecord) isNamedBy(ref Ref) bool { return ref.Names(r.id(ref.Place())) }
+
+// placeOf returns the place of a row of the log, or of a stream's index.
+func placeOf(row kv.Pair) Place { return Place(lastNumber(row.Key)) }
+
+// rowsAt returns the log's rows in some places, without those that are empty.
+func rowsAt(ctx context.Context, from kv.Reader, places []Place) (rows []kv.Pair, _ error) {
+	keys := make([]key, len(places))
+	for i, place := range places {
+		keys[i] = logKey(place)
 	}
-	var n numbering
-	entries, _, err := s.page(ctx, 0, func(deleted Cursor) (pairs []kv.Pair, _ bool, _ error) {
-		cursors, err := s.cursorsOf(ctx, id, func(t *txn) (from Cursor, err error) {
-			n, from, err = t.stored(after)
-			return max(from, deleted), err
-		}, maxCursor, limit)
-		for size := 0; err == nil && len(pairs) < len(cursors) && size < kv.ScanBytes; {
-			var keys []key
-			for _, cursor := range cursors[len(pairs):min(len(cursors), len(pairs)+entriesAtOnce)] {
-				keys = append(keys, logKey(cursor))
-			}
-			var values [][]byte
-			values, err = s.db.Get(ctx, keys...)
-			for i, value := range values {
-				pairs, size = append(pairs, kv.Pair{Key: keys[i], Value: value}), size+len(value)
-			}
-		}
-		return pairs, true, err
-	})
-	store.log.ledger.unread.noteStreamPage(entries)
-	return n.show(entries), err
-}
-
-// entriesAtOnce bounds the memory of ReadStream, since each entry may be as large as a chunk.
-const entriesAtOnce = 4 * kv.ScanBytes / message.ChunkSize
-
-// cursorsOf returns the first cursors of a stream's entries that are after the one that from returns, and up to another.
-func (s *shard) cursorsOf(ctx context.Context, id message.StreamID, from func(*txn) (Cursor, error), through Cursor, limit int) ([]Cursor, error) {
-	var term span
-	cursors, err := onStream(ctx, s, id, operation{looks: true, expect: []key{in(tableCopy)}}, func(t *txn, stream *stream) (cursors []Cursor, _ error) {
-		term = span{t.Term.Start, t.Head}
-		after, err := from(t)
-		if err != nil {
-			return nil, err
-		} else if !stream.exists() {
-			return nil, ErrNotFound
-		}
-		stored, _ := decode[streamRecord](stream.stored) // as a scan sees it, without this commit's changes
-		if stored.Entries > int64(len(stored.Newest)) {
-			for _, pair := range t.scan(indexKey(stream.alias, after+1), indexKey(stream.alias, through+1), limit) {
-				cursors = append(cursors, Cursor(lastNumber(pair.Key)))
-			}
-		}
-		for _, entry := range stored.Newest {
-			if entry.Place > after && entry.Place <= through && len(cursors) < limit {
-				cursors = append(cursors, entry.Place)
-			}
-		}
-		return cursors, nil
-	})
+	values, err := from.Get(ctx, keys...)
 	if err != nil {
 		return nil, err
 	}
-	return cursors, s.recordTerms(ctx, term)
+	for i, value := range values {
+		if value != nil {
+			rows = append(rows, kv.Pair{Key: keys[i], Value: value})
+		}
+	}
+	return rows, nil
 }
 
-// page returns the first entries that next finds in the log after a cursor, with their bodies. Both report
-// whether there may be more.
-func (s *shard) page(ctx context.Context, after Cursor, next func(after Cursor) ([]kv.Pair, bool, error)) (entries []Entry, more bool, _ error) {
-	for len(entries) == 0 { // again if all that it found was deleted meanwhile
-		pairs, stopped, err := next(after)
-		if len(pairs) == 0 || err != nil {
-			return nil, false, err
-		}
-		var large []int
-		var bodies []content
-		for i, size := 0, 0; i < len(pairs) && size < kv.ScanBytes; i++ {
-			after = Cursor(lastNumber(pairs[i].Key))
-			record, err := decode[entryRecord](pairs[i].Value)
-			if err != nil {
-				return nil, false, err
-			} else if pairs[i].Value == nil {
-				continue
-			}
-			if record.Number != 0 && record.Size != 0 {
-				large, bodies, size = append(large, len(entries)), append(bodies, record.content), size+int(record.Size)
-			}
-			entries, size = append(entries, record.at(after)), size+len(record.Tail)
-		}
-		more = stopped || after != Cursor(lastNumber(pairs[len(pairs)-1].Key))
-		joined, err := s.join(ctx, bodies)
+// stoppedShort reports whether a scan may have ended before its range did.
+func stoppedShort(pairs []kv.Pair, limit int) bool {
+	size := 0
+	for _, pair := range pairs {
+		size += len(pair.Value)
+	}
+	return len(pairs) == limit || size >= kv.ScanBytes/2 // a database may count sizes with its own overhead
+}
+
+// entriesIn returns the entries in the log's first rows, about 4 MiB with their bodies. It leaves out one whose body has just been deleted.
+func (s *shard) entriesIn(ctx context.Context, rows []kv.Pair) (entries []Entry, _ error) {
+	var large []int
+	var bodies []content
+	for i, size := 0, 0; i < len(rows) && size < kv.ScanBytes; i++ {
+		record, err := decode[entryRecord](rows[i].Value)
 		if err != nil {
-			return nil, false, err
+			return nil, err
+		} else if record.Number != 0 && record.Size != 0 {
+			large, bodies, size = append(large, i), append(bodies, record.content), size+int(record.Size)
 		}
-		for i, body := range slices.Backward(joined) {
-			if entries[large[i]].Body = body; body == nil {
-				entries = slices.Delete(entries, large[i], large[i]+1)
+		entries, size = append(entries, record.at(placeOf(rows[i]))), size+len(record.Tail)
+	}
+	joined, err := s.join(ctx, bodies)
+	if err != nil {
+		return nil, err
+	}
+	for i, body := range slices.Backward(joined) {
+		if entries[large[i]].Body = body; body == nil {
+			entries = slices.Delete(entries, large[i], large[i]+1)
+		}
+	}
+	return entries, nil
+}
+
+// ReadStream returns a stream's next entries after one, or with the zero Ref its first: at most limit, and about
+// 4 MiB. That one may have been deleted. If its place shows that a restore has taken it, the stream is read from the
+// start. But a restore need not show, so only Next promises every message.
+func (store *Store) ReadStream(ctx context.Context, id message.StreamID, after Ref, limit int) ([]Entry, error) {
+	s := store.of(id)
+	if after != (Ref{}) {
+		if err := after.check(); err != nil {
+			return nil, err
+		}
+	}
+	for passed := Place(0); ; { // again if all that it found was deleted meanwhile
+		places, err := onStream(ctx, s, id, operation{looks: true, expect: []key{logKey(after.Place())}}, func(t *txn, stream *stream) ([]Place, error) {
+			if !stream.exists() {
+				return nil, ErrNotFound
+			}
+			from := after.Place()
+			if entry, held := load[entryRecord](t, logKey(from)); held && (entry.Stream != id || !entry.isNamedBy(after)) || from > t.Head || store.issuer(from) != s {
+				from = 0
+			}
+			return t.placesOf(stream, max(from, passed), t.Head, limit), nil
+		})
+		if len(places) == 0 || err != nil {
+			return nil, err
+		}
+		var rows []kv.Pair
+		passed = places[0]
+		for size := 0; len(places) > 0 && size < kv.ScanBytes; {
+			part := places[:min(len(places), entriesAtOnce)]
+			more, err := rowsAt(ctx, s.db, part)
+			if err != nil {
+				return nil, err
+			}
+			for _, row := range more {
+				rows, size = append(rows, row), size+len(row.Value)
+			}
+			places = places[len(part):]
+		}
+		entries, err := s.entriesIn(ctx, rows)
+		// A restore between the reads may have given a place to another stream.
+		if entries = slices.DeleteFunc(entries, func(e Entry) bool { return e.Stream != id }); len(entries) > 0 || err != nil {
+			return entries, err
+		}
+	}
+}
+
+// placesOf returns the first places of a stream's entries after one and up to another, without this commit's changes.
+func (t *txn) placesOf(s *stream, after, through Place, limit int) (places []Place) {
+	stored, _ := decode[streamRecord](s.stored) // as a scan sees it
+	if stored.Entries > int64(len(stored.Newest)) {
+		for _, row := range t.scan(indexKey(s.alias, after+1), indexKey(s.alias, through+1), limit) {
+			places = append(places, placeOf(row))
+		}
+	}
+	for _, entry := range stored.Newest {
+		if entry.Place > after && entry.Place <= through && len(places) < limit {
+			places = append(places, entry.Place)
+		}
+	}
+	return places
+}
+
+// named returns the rows of the log that some refs name. A deletion must be durable before it is
+// reported, so if any ref names nothing, they are looked for again in a transaction.
+func (s *shard) named(ctx context.Context, refs sortedRefs) ([]kv.Pair, error) {
+	lookUp := func(ctx context.Context, from kv.Reader) (named []kv.Pair, _ error) {
+		rows, err := rowsAt(ctx, from, refs.places())
+		for _, row := range rows {
+			if is, err := refs.name(row); err != nil {
+				return nil, err
+			} else if is {
+				named = append(named, row)
 			}
 		}
+		return named, err
 	}
-	return entries, more, nil
-}
-
-// entry returns the entry that a reader names, and its stored cursor. A deletion must be durable before it is reported.
-func (s *shard) entry(ctx context.Context, shown Cursor) (entry entryRecord, stored Cursor, err error) {
-	if entry, err = fetch[entryRecord](ctx, s, logKey(shown)); !errors.Is(err, ErrNotFound) {
-		return entry, shown, err
+	if rows, err := lookUp(ctx, s.db); len(rows) == len(refs) || err != nil {
+		return rows, err
 	}
-	type named struct {
-		entry  entryRecord
-		stored Cursor
-	}
-	found, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (named, error) {
-		stored := t.entryNamed(shown)
-		if entry, found := load[entryRecord](t, logKey(stored)); found {
-			return named{entry, stored}, nil
-		}
-		return named{}, ErrNotFound
+	return transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) ([]kv.Pair, error) {
+		rows, err := lookUp(t.snapshot.ctx, t.snapshot.from)
+		t.note(err)
+		return rows, nil
 	})
-	return found.entry, found.stored, err
 }
 
-// Attachment returns the attachment at a cursor.
-func (store *Store) Attachment(ctx context.Context, cursor Cursor) (Entry, error) {
-	record, stored, err := store.issuer(cursor).entry(ctx, cursor)
+// entry returns the entry that a ref names.
+func (s *shard) entry(ctx context.Context, ref Ref) (none entryRecord, _ error) {
+	if err := ref.check(); err != nil {
+		return none, err
+	}
+	rows, err := s.named(ctx, sortedRefs{ref})
+	if len(rows) == 0 || err != nil {
+		return none, cmp.Or(err, ErrNotFound)
+	}
+	return decode[entryRecord](rows[0].Value)
+}
+
+// Attachment returns the attachment that a ref names.
+func (store *Store) Attachment(ctx context.Context, ref Ref) (Entry, error) {
+	record, err := store.issuer(ref.Place()).entry(ctx, ref)
 	if err == nil && record.Number != 0 {
 		err = ErrNotFound
 	}
-	entry := record.at(stored)
-	entry.Cursor = cursor
-	return entry, err
+	return record.at(ref.Place()), err
 }
 
 // Chunk returns one piece of an attachment's content, or io.EOF after the last.

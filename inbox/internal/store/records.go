@@ -11,9 +11,7 @@ type header struct {
 	Secret    [32]byte
 	Place     shardPlace
 	Clock     clockRecord
-	// Term is the newest term. Until that has an entry, the head is still in Former.
-	Term, Former termRecord
-	Seeds        [2][16]byte // of the challenges in force, newest first
+	Seeds     [2][16]byte // of the challenges in force, newest first
 }
 
 func (h *header) fields(c *codec) {
@@ -24,22 +22,25 @@ func (h *header) fields(c *codec) {
 	c.byte(&h.Place.Count)
 	numbers(c, &h.Clock.Time)
 	numbers(c, &h.Clock.Disagreement)
-	numbers(c, &h.Term.Start, new(Cursor), &h.Former.Start, new(Cursor)) // two are no longer used
+	c.array(make([]byte, 32)) // unused since format 6
 	c.array(h.Seeds[0][:])
 	c.array(h.Seeds[1][:])
 }
 
 // laneRecord is a tally: what one lane, or those in one seat, have added to the store's totals.
 type laneRecord struct {
-	Head       Cursor // the last that it issued
-	Floor      Cursor // another database has come this far, and this one issues only later cursors
+	Head       Place // the last that it issued, or a later one that it has seen
 	Bytes      int64
 	Remembered int64 // of those, what deleting does not free
 	LossClaims uint64
 }
 
 func (r *laneRecord) fields(c *codec) {
-	numbers(c, &r.Head, &r.Floor)
+	var floor Place // before format 6, how far another shard had come; a service may skip to there
+	numbers(c, &r.Head, &floor)
+	if c.reading {
+		r.Head = max(r.Head, floor)
+	}
 	numbers(c, &r.Bytes, &r.Remembered)
 	numbers(c, &r.LossClaims)
 }

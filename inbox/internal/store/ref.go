@@ -44,6 +44,14 @@ func (r Ref) Place() Place { return Place(r.Number) }
 // HasID is false for a bare number, which names nothing by itself.
 func (r Ref) HasID() bool { return r.digits > 0 }
 
+// check refuses a bare number.
+func (r Ref) check() error {
+	if !r.HasID() {
+		return fmt.Errorf("%w: %d is not a ref: a place names no message without its id", ErrInvalid, r.Number)
+	}
+	return nil
+}
+
 // Names reports whether it is the ref of what now has its number, given the ID of that.
 func (r Ref) Names(id MessageID) bool { return r.HasID() && NewRef(r.Number, id).cut(r.digits) == r }
 

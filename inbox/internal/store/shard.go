@@ -17,14 +17,13 @@ import (
 // own part of the store's.
 type shard struct {
 	Options
+	*common
 	place    shardPlace
-	log      *mergedLog
 	db       kv.DB
 	lanes    []*lane
 	onlooker *lane                 // for operations that only look, and need not wait for a lane's turn
 	names    atomic.Pointer[names] // as last seen
-	named    atomic.Pointer[namedTerm]
-	origin   [16]byte // marks this process's news
+	origin   [16]byte              // marks this process's news
 	others   silences
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -33,8 +32,9 @@ type shard struct {
 	deleted  atomic.Bool // since the last Reclaim, something was deleted
 	short    atomic.Bool // and something was refused for want of disk
 
-	undeleting  sync.Mutex
-	undeletedIn Cursor // see offerUndeleted
+	reconnections atomic.Uint64              // counts the moments at which the database could have been replaced
+	settled       atomic.Pointer[settlement] // the last that was found
+	backlog       atomic.Bool                // the last page that was read was full
 
 	seals *names // under SealKey
 
@@ -48,14 +48,12 @@ type shard struct {
 	admission admission
 	seen      sight // by the last commits
 	failing   int   // lanes whose last commit failed
-	readable  span  // cursors that Read may follow without asking
-	trimmed   span  // no entry is left up to its end, if the term that it starts with goes on
 }
 
 // startShard closes db when it is closed.
-func startShard(db kv.DB, options Options, place shardPlace, log *mergedLog) *shard {
+func startShard(db kv.DB, options Options, place shardPlace, all *common) *shard {
 	options.Capacity, options.Burst = options.Capacity/int64(place.Count), options.Burst/int(place.Count)
-	s := &shard{Options: options, place: place, log: log, db: db, origin: randomID(), lanes: make([]*lane, 1)}
+	s := &shard{Options: options, common: all, place: place, db: db, origin: randomID(), lanes: make([]*lane, 1)}
 	s.seals = newNames(options.SealKey)
 	s.takeServersClock()
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -80,7 +78,7 @@ func (s *shard) open(ctx context.Context) error {
 	for _, l := range append([]*lane{s.lanes[0], s.onlooker}, s.lanes[1:]...) {
 		fresh, err := transact(ctx, l, operation{}, func(t *txn) (bool, error) {
 			if l.number == 0 && s.db.Shared() { // so that the others miss this process if it dies in a later commit
-				t.notices = append(t.notices, notice{kind: noticeLog, number: uint64(t.Head)})
+				t.notices = append(t.notices, notice{kind: noticeLog})
 			}
 			return t.headerBefore.Version == 0, nil
 		})
@@ -90,10 +88,7 @@ func (s *shard) open(ctx context.Context) error {
 		s.fresh = s.fresh || fresh
 	}
 	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
-	if err := s.listOldArrivals(ctx); err != nil {
-		return err
-	}
-	if err := s.nameCopy(ctx); err != nil || s.db.Shared() {
+	if err := s.upgradeInPlace(ctx); err != nil || s.db.Shared() {
 		return err
 	}
 	return s.discardAll(ctx)

@@ -1,13 +1,16 @@
 package store
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // Status describes the whole store.
 type Status struct {
-	Head Cursor `json:"head"` // the newest cursor
-	// Restored is 0 until a restore makes the inbox renumber its log, and then what it has added to every cursor.
-	Restored Cursor `json:"restored"`
-	Bytes    int64  `json:"bytes"` // all that is stored, which counts against the capacity
+	Shards int `json:"shards"`
+	// Consumers are the names of those that have acknowledged something, in order.
+	Consumers []string `json:"consumers"`
+	Bytes     int64    `json:"bytes"` // all that is stored, which counts against the capacity
 	// Remembered is the part of Bytes that deleting does not free: the streams' own records, and
 	// what recognises the retries of their last messages, replies and files.
 	Remembered int64 `json:"remembered"`
@@ -21,22 +24,27 @@ type Status struct {
 
 // Status returns the store's totals.
 func (store *Store) Status(ctx context.Context) (Status, error) {
-	log, err := store.newestCursor(ctx)
-	if err != nil {
-		return Status{}, err
-	}
-	sum := Status{Head: log.head + log.Numbering.shift(), Restored: log.Numbering.shift()}
+	sum := Status{Shards: len(store.shards), Consumers: []string{}}
 	for _, s := range store.shards {
 		part, err := transact(ctx, s.onlooker, operation{looks: true}, func(t *txn) (Status, error) {
-			return Status{0, 0, t.Bytes, t.Remembered, t.free(), t.LossClaims, s.price(t)}, nil
+			return Status{Bytes: t.Bytes, Remembered: t.Remembered, Room: t.free(), LossClaims: t.LossClaims, WorkBits: s.price(t)}, nil
 		})
 		if err != nil {
 			return Status{}, err
 		}
+		consumers, err := consumersIn(ctx, s.db)
+		if err = unlessDamage(err); err != nil {
+			return Status{}, err
+		}
+		for _, record := range consumers {
+			sum.Consumers = append(sum.Consumers, string(record.Name))
+		}
 		sum = Status{
-			sum.Head, sum.Restored, sum.Bytes + part.Bytes, sum.Remembered + part.Remembered, sum.Room + part.Room,
-			sum.LossClaims + part.LossClaims, max(sum.WorkBits, part.WorkBits),
+			sum.Shards, sum.Consumers, sum.Bytes + part.Bytes, sum.Remembered + part.Remembered,
+			sum.Room + part.Room, sum.LossClaims + part.LossClaims, max(sum.WorkBits, part.WorkBits),
 		}
 	}
+	slices.Sort(sum.Consumers)
+	sum.Consumers = slices.Compact(sum.Consumers)
 	return sum, nil
 }

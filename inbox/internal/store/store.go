@@ -8,17 +8,15 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/message"
 )
 
-// MaxDatabases bounds how far cursors, which step over those of every other lane, can outrun the clock.
+// MaxDatabases is the most shards that a store has.
 const MaxDatabases = 16
-
-// WritersOfSeveral is how many tallies each of several shared databases has. It is a power of two.
-const WritersOfSeveral = kv.Lanes/2 + kv.Seats
 
 // Errors that the service may meet.
 var (
@@ -44,7 +42,7 @@ type Options struct {
 	Limits
 	Clocks
 	Logger *slog.Logger
-	// Ledger, if set, is a file outside the databases in which to keep what a restore makes them forget.
+	// Ledger, if set, is the path of the side files that earlier formats kept outside the databases.
 	Ledger string
 	// SealKey is the key of files' prints and replies' IDs. It must outlast the databases, so that one which starts empty gives the same.
 	SealKey [32]byte
@@ -65,13 +63,19 @@ type Options struct {
 	Gather func()
 }
 
-// Store spreads streams over its databases by their IDs, and merges their logs. No transaction spans
+// Store spreads streams over its databases, the shards, by their IDs. No transaction spans
 // two of them. It is safe for concurrent use. Nothing that it returns can be undone by a crash.
 type Store struct {
 	Options
+	common
 	shards []*shard
-	log    mergedLog
 	fresh  bool
+}
+
+// common is all that a process's shards share.
+type common struct {
+	surveyed atomic.Bool // it has checked every database's place in the list
+	grown    signal      // there may be more to read
 }
 
 // shardPlace is a database's place in the list, from 0, and the list's length.
@@ -94,13 +98,6 @@ func (p shardPlace) String() string { return fmt.Sprintf("database %d of %d", p.
 
 // Close stops the store. No other call may be in progress.
 func (store *Store) Close() error {
-	if store.log.surveyed.Load() {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		defer cancel()
-		_ = store.inAll(func(_ int, s *shard) error { return s.keepLedger(ctx) }) // a ledger may lack any term
-	}
-	store.log.ledger.flush()
-	store.log.ledger.unread.flush()
 	return store.inAll(func(_ int, s *shard) error { return s.Close() })
 }
 
@@ -116,9 +113,8 @@ func (store *Store) of(id message.StreamID) *shard {
 	return store.shards[DatabaseOf(id, len(store.shards))]
 }
 
-func (store *Store) issuer(cursor Cursor) *shard {
-	return store.shards[cursor%Cursor(len(store.shards))]
-}
+// Databases returns how many there are.
+func (store *Store) Databases() int { return len(store.shards) }
 
 // Announce passes a text to OnAnnounce in every process, and stores nothing. In a shared
 // database, this process too hears it only by way of the database.
@@ -129,14 +125,10 @@ func (store *Store) Announce(ctx context.Context, text string) error {
 // Sweep applies the retention, forgets expired streams, and frees the space of
 // what was deleted. It returns how far the machine's clock is from the store's.
 func (store *Store) Sweep(ctx context.Context) (clockError time.Duration, _ error) {
-	store.log.ledger.keepUp()
 	clockErrors := make([]time.Duration, len(store.shards))
 	err := store.inAll(func(i int, s *shard) (err error) {
 		clockErrors[i], err = s.sweep(ctx)
 		return err
 	})
-	if err == nil {
-		store.settleUnread()
-	}
 	return slices.Max(clockErrors), err
 }

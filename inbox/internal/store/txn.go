@@ -65,8 +65,6 @@ type txn struct {
 	lanes          int
 	tallies, tally int // how many rows of totals there are, and which is its own
 	place          shardPlace
-	elsewhere      Cursor // the newest that this process has seen any other database issue
-	ledger         *ledger
 	names          *names
 	seals          *names
 	limits         Limits
@@ -109,7 +107,7 @@ func (t *txn) begin(size int) {
 	t.streams, t.written = make(map[message.StreamID]*stream, size), make(map[string]int, 2*size)
 	for tally := range t.tallies {
 		row, _ := load[laneRecord](t, laneKey(tally))
-		t.laneRecord = laneRecord{max(t.Head, row.Head), max(t.Floor, row.Floor), t.Bytes + row.Bytes, t.Remembered + row.Remembered, t.LossClaims + row.LossClaims}
+		t.laneRecord = laneRecord{max(t.Head, row.Head), t.Bytes + row.Bytes, t.Remembered + row.Remembered, t.LossClaims + row.LossClaims}
 		if tally == t.tally {
 			t.ownRow = row
 		}
@@ -158,12 +156,12 @@ func (t *txn) finish() []kv.Pair {
 	}
 	if t.laneRecord != t.sumBefore {
 		t.save(laneKey(t.tally), &laneRecord{
-			t.Head, t.Floor, t.ownRow.Bytes + grown, t.ownRow.Remembered + t.Remembered - t.sumBefore.Remembered,
+			t.Head, t.ownRow.Bytes + grown, t.ownRow.Remembered + t.Remembered - t.sumBefore.Remembered,
 			t.ownRow.LossClaims + t.LossClaims - t.sumBefore.LossClaims,
 		})
 	}
 	if t.Head != t.sumBefore.Head {
-		t.notices = append(t.notices, notice{kind: noticeLog, number: uint64(t.Head)})
+		t.notices = append(t.notices, notice{kind: noticeLog})
 	}
 	return t.writes
 }

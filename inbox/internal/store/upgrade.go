@@ -116,7 +116,6 @@ func padded(value []byte, size int) []byte {
 func (t *txn) upgradeHeader(value []byte) {
 	old, _ := decodeOld[headerV2](t, padded(value, binary.Size(headerV2{})))
 	t.Upgrading, t.Clock, t.Head, t.LossClaims = true, old.Clock, old.Head, old.LossClaims
-	t.Term = termRecord{Start: old.Head}
 }
 
 // upgrade moves some rows, from the given one on if it is set, and clears Upgrading after the last.
@@ -139,11 +138,6 @@ func (t *txn) upgrade(from key, wall time.Time) {
 		}
 		if len(pairs) > 0 {
 			return
-		}
-	}
-	for gaps := t.scan(in(tableGap), in(tableGap).end(), deleteStep); len(gaps) > 0; gaps = t.scan(after(gaps[len(gaps)-1].Key), in(tableGap).end(), deleteStep) {
-		for _, gap := range gaps {
-			t.put(gap.Key, padded(gap.Value, len(encode(&gapRecord{}))))
 		}
 	}
 	if t.Clock.Time == 0 {

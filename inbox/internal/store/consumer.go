@@ -1,0 +1,184 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lanternpost/internal/base/kv"
+	"lanternpost/internal/message"
+)
+
+// A consumer is a named reader. Each shard has a row for it, with the places that it has acknowledged. So a restore
+// takes its progress back or forward together with the messages, and nothing has to notice the restore.
+
+const (
+	// MaxConsumers is the most consumers that may have a row at once.
+	MaxConsumers = 1024
+	// TemporaryConsumer starts the name of one that may be dropped to make room, since its program may have been killed.
+	TemporaryConsumer = "tmp-"
+	// maxRuns bounds a row. It is over MaxPage, so only acknowledging what Next has not given can reach it.
+	maxRuns = 4096
+)
+
+var (
+	consumerName        = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+	errTooManyConsumers = fmt.Errorf("%w: an inbox has at most %d consumers; its status lists them, so drop one that is not in use", ErrInvalid, MaxConsumers)
+	errTooManyRuns      = fmt.Errorf("%w: a consumer may leave at most %d gaps among what it has acknowledged; acknowledge older messages first", ErrInvalid, maxRuns)
+)
+
+// consumer is a name that has been checked.
+type consumer string
+
+func consumerNamed(name string) (consumer, error) {
+	if !consumerName.MatchString(name) {
+		return "", fmt.Errorf("%w: a consumer's name has 1 to 64 ASCII letters, digits, dots, hyphens and underscores, and starts with a letter or a digit", ErrInvalid)
+	}
+	return consumer(name), nil
+}
+
+func (c consumer) hash() [16]byte {
+	sum := sha256.Sum256([]byte(c))
+	return [16]byte(sum[:])
+}
+
+func (c consumer) key(n *names) key {
+	return in(tableConsumer).id(n.digest(tableConsumer, message.StreamID{}, c.hash()))
+}
+
+// lane returns the lane that alone changes the consumer's row.
+func (c consumer) lane(s *shard) *lane { return s.laneOf(c.hash()) }
+
+type consumerRecord struct {
+	Acked runs[Place] // places whose messages it has acknowledged, and settled places that are empty
+	Name  []byte
+}
+
+func (r *consumerRecord) fields(c *codec) {
+	count := uint64(len(r.Acked))
+	if numbers(c, &count); c.reading {
+		c.damaged = c.damaged || count > maxRuns
+		r.Acked = make(runs[Place], min(count, maxRuns))
+	}
+	for i := range r.Acked {
+		numbers(c, &r.Acked[i][0], &r.Acked[i][1])
+	}
+	c.rest(&r.Name)
+}
+
+func (t *txn) acked(c consumer) runs[Place] {
+	record, _ := load[consumerRecord](t, c.key(t.names))
+	return record.Acked
+}
+
+// setAcked stores a consumer's row, unless that would pass a bound.
+func (t *txn) setAcked(c consumer, acked runs[Place]) error {
+	before := t.acked(c)
+	switch {
+	case slices.Equal(acked, before):
+		return nil
+	case len(acked) > maxRuns:
+		return errTooManyRuns
+	case len(before) == 0:
+		if err := t.roomForConsumer(); err != nil {
+			return err
+		}
+	}
+	t.save(c.key(t.names), &consumerRecord{acked, []byte(c)})
+	return nil
+}
+
+// roomForConsumer drops the temporary consumer that is furthest behind, if there is no other room.
+func (t *txn) roomForConsumer() error {
+	if t.needAllLanes(); t.err != nil {
+		return t.err
+	}
+	all, err := consumersIn(t.snapshot.ctx, t.snapshot.from)
+	t.note(err)
+	for _, pair := range t.writes {
+		if pair.Key[0] != tableConsumer {
+			continue
+		} else if all[string(pair.Key)], _ = decode[consumerRecord](pair.Value); pair.Value == nil {
+			delete(all, string(pair.Key))
+		}
+	}
+	if len(all) < MaxConsumers {
+		return nil
+	}
+	temporary := slices.DeleteFunc(slices.Collect(maps.Values(all)), func(r consumerRecord) bool { return !strings.HasPrefix(string(r.Name), TemporaryConsumer) })
+	if len(temporary) == 0 {
+		return errTooManyConsumers
+	}
+	last := slices.MinFunc(temporary, func(a, b consumerRecord) int { return cmp.Compare(a.Acked.countTo(All), b.Acked.countTo(All)) })
+	t.delete(consumer(last.Name).key(t.names))
+	return nil
+}
+
+// consumersIn returns a database's consumers by their keys.
+func consumersIn(ctx context.Context, db kv.Reader) (map[string]consumerRecord, error) {
+	all := map[string]consumerRecord{}
+	for from := key(in(tableConsumer)); ; {
+		rows, err := db.Scan(ctx, from, in(tableConsumer).end(), MaxConsumers)
+		for _, row := range rows {
+			record, damage := decode[consumerRecord](row.Value)
+			all[string(row.Key)], from, err = record, after(row.Key), cmp.Or(err, damage)
+		}
+		if err != nil || !stoppedShort(rows, MaxConsumers) {
+			return all, err
+		}
+	}
+}
+
+// Skip acknowledges, in every shard, all that was saved before the call and is in a place up to the given one, which
+// may be All. After an error it may have done so in some shards.
+func (store *Store) Skip(ctx context.Context, name string, through Place) error {
+	c, err := consumerNamed(name)
+	if err != nil {
+		return err
+	}
+	return store.inAll(func(_ int, s *shard) error {
+		for {
+			if err := s.skip(ctx, c, through); !errors.Is(err, errReconnected) {
+				return err
+			}
+		}
+	})
+}
+
+func (s *shard) skip(ctx context.Context, c consumer, through Place) error {
+	settled, err := s.settle(ctx)
+	if err != nil || through == 0 {
+		return err
+	}
+	_, err = transact(ctx, c.lane(s), operation{expect: []key{c.key(s.names.Load())}}, func(t *txn) (any, error) {
+		if !s.stillHolds(settled) {
+			return nil, errReconnected
+		}
+		acked := t.acked(c)
+		if settled.through > 0 {
+			acked.add(1, min(through, settled.through))
+		}
+		return nil, t.setAcked(c, acked)
+	})
+	return err
+}
+
+// DropConsumer forgets what a consumer has acknowledged. It is no error if there is none of that name.
+func (store *Store) DropConsumer(ctx context.Context, name string) error {
+	c, err := consumerNamed(name)
+	if err != nil {
+		return err
+	}
+	return store.inAll(func(_ int, s *shard) error {
+		return c.lane(s).change(ctx, operation{}, func(t *txn) {
+			t.delete(c.key(t.names))
+			t.notices = append(t.notices, notice{kind: noticeLog}) // a call that waits under this name has more to give
+		})
+	})
+}

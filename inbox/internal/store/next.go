@@ -1,0 +1,148 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"lanternpost/internal/base/kv"
+)
+
+// MaxPage is the most entries that Next returns, and the most refs that it takes.
+const MaxPage = 1000
+
+// Step is what a consumer asks of Next.
+type Step struct {
+	// Ack names messages that the consumer has acted on. A ref that names none any more is ignored.
+	Ack []Ref
+	// Delete deletes those messages, for everyone.
+	Delete bool
+	// Shard is the one to read, from 1. With 0 they take turns.
+	Shard int
+	// Limit is the most messages to return. It is MaxPage if it is not from 1 to that.
+	Limit int
+}
+
+// Next stores a consumer's acknowledgements, and returns the oldest messages of one shard that it has not
+// acknowledged: at most the limit, and about 4 MiB. Those of one stream are in order. An empty page means that
+// every shard which was to be read has answered, and has none. To wait for one, use Grown. After
+// an error other than ErrIncomplete, only some of the refs may have counted.
+func (store *Store) Next(ctx context.Context, name string, step Step) ([]Entry, error) {
+	c, err := consumerNamed(name)
+	if err = cmp.Or(err, step.check(len(store.shards))); err != nil {
+		return nil, err
+	}
+	if step.Limit <= 0 || step.Limit > MaxPage {
+		step.Limit = MaxPage
+	}
+	if len(store.shards) == 1 {
+		step.Shard = 1
+	}
+	acks, turn := make([][]Ref, len(store.shards)), rand.N(len(store.shards))
+	for _, ref := range step.Ack {
+		i := int(store.issuer(ref.Place()).place.Index)
+		acks[i], turn = append(acks[i], ref), i+1
+	}
+	if err := store.inAll(func(i int, s *shard) (err error) {
+		if len(acks[i]) > 0 && i != step.Shard-1 { // the shard that is read takes its own with the page
+			_, err = s.next(ctx, c, Step{Ack: acks[i], Delete: step.Delete})
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	} else if step.Shard == 0 {
+		return firstPage(ctx, slices.Concat(store.shards[turn:], store.shards[:turn]), c, step.Limit)
+	}
+	step.Ack = acks[step.Shard-1]
+	return store.shards[step.Shard-1].next(ctx, c, step)
+}
+
+func (step Step) check(shards int) error {
+	if step.Shard < 0 || step.Shard > shards {
+		return fmt.Errorf("%w: there is no shard %d: the inbox has %d, counted from 1", ErrInvalid, step.Shard, shards)
+	} else if len(step.Ack) > MaxPage {
+		return fmt.Errorf("%w: one call acknowledges at most %d messages", ErrInvalid, MaxPage)
+	}
+	for _, ref := range step.Ack {
+		if err := ref.check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// next takes a step at once. Its refs are all the shard's own, and with a limit of 0 it reads nothing.
+func (s *shard) next(ctx context.Context, c consumer, step Step) ([]Entry, error) {
+	refs := sortRefs(step.Ack)
+	if step.Delete {
+		if err := s.deleteAll(ctx, refs); err != nil {
+			return nil, err
+		}
+	}
+	// Visiting every lane is dear, and a consumer that is a whole page behind the last visit needs no other.
+	settled := s.settled.Load()
+	if settled != nil && (step.Limit > 0 && !s.backlog.Load() || refs.within(settled.through+1, All)) {
+		settled = nil
+	}
+	for bodiless := Place(0); ; settled = nil {
+		var err error
+		fresh := settled == nil
+		if fresh {
+			if settled, err = s.settle(ctx); err != nil {
+				return nil, err
+			}
+		}
+		found, err := s.review(ctx, c, refs, step.Limit, settled)
+		switch {
+		case errors.Is(err, errReconnected):
+			continue
+		case step.Delete && len(refs) > 0 && (errors.Is(err, kv.ErrFull) || errors.Is(err, ErrInvalid)):
+			refs = nil // what is deleted does not come again, even if the row cannot say so
+			continue
+		case err != nil || step.Limit == 0:
+			return nil, err
+		}
+		if refs = nil; !s.noteBacklog(found) && !fresh {
+			continue
+		} else if len(found.page) == 0 {
+			return nil, found.obstacle()
+		} else if page, err := s.entriesIn(ctx, found.page); len(page) > 0 || err != nil {
+			return page, err
+		} else if placeOf(found.page[0]) == bodiless {
+			return nil, errDamaged
+		}
+		bodiless = placeOf(found.page[0]) // it has just been deleted
+	}
+}
+
+func (s *shard) noteBacklog(found *review) bool {
+	s.backlog.Store(found.full())
+	return found.full()
+}
+
+// review makes the one transaction of a step. Without refs it writes nothing, and holds up no lane.
+func (s *shard) review(ctx context.Context, c consumer, refs sortedRefs, limit int, settled *settlement) (*review, error) {
+	l, op := c.lane(s), operation{expect: []key{c.key(s.names.Load())}, bytes: bulkSize, looks: len(refs) == 0}
+	if op.looks {
+		l = s.onlooker
+	}
+	var r *review
+	var walked *snapshot // the rest of a group may have this run again, and one walk is enough
+	var before runs[Place]
+	return transact(ctx, l, op, func(t *txn) (*review, error) {
+		if !s.stillHolds(settled) {
+			return nil, errReconnected
+		}
+		if acked := t.acked(c); t.snapshot != walked || !slices.Equal(acked, before) {
+			r, walked, before = &review{refs: refs, limit: limit, acked: slices.Clone(acked)}, t.snapshot, acked
+			r.err = r.walk(t.snapshot.ctx, t.snapshot.from, settled.through)
+		}
+		if t.note(r.err); op.looks {
+			return r, nil
+		}
+		return r, t.setAcked(c, r.acked)
+	})
+}

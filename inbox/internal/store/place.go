@@ -1,0 +1,57 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+)
+
+// Cursor is a Place.
+type Cursor = Place
+
+// All is past every place, for Skip.
+const All Place = math.MaxInt64
+
+// errReconnected means that the database may have been replaced since what a call relies on was seen.
+var errReconnected = errors.New("the process has lost sight of the database")
+
+// nextPlace returns a place after all that any lane has committed. Each tally of each shard
+// has a remainder of its own, so no other turn can issue it.
+func (t *txn) nextPlace() Place {
+	step, own := Place(t.tallies)*Place(t.place.Count), Place(t.tally)*Place(t.place.Count)+Place(t.place.Index)
+	least := t.Head + 1
+	t.Head = least + (own+step-least%step)%step
+	return t.Head
+}
+
+// issuer returns the shard that a place belongs to.
+func (store *Store) issuer(place Place) *shard { return store.shards[place%Place(len(store.shards))] }
+
+// settlement says that a shard's log is durable up to a place, and will gain no entry there.
+type settlement struct {
+	through       Place
+	reconnections uint64 // before it was found
+}
+
+// settle returns a settlement that covers all that was saved before the call.
+//
+// In a turn that is not shared, a lane has committed all that it has issued, and will only issue places after
+// the head that it sees. So the log is settled up to the oldest head that any lane sees.
+func (s *shard) settle(ctx context.Context) (*settlement, error) {
+	reconnections, heads := s.reconnections.Load(), make([]Place, len(s.lanes))
+	if err := together(len(s.lanes), func(i int) (err error) {
+		heads[i], err = transact(ctx, s.lanes[i], operation{looks: true}, func(t *txn) (Place, error) { return t.Head, nil })
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	settled := &settlement{slices.Min(heads), reconnections}
+	s.settled.Store(settled)
+	return settled, nil
+}
+
+// stillHolds must be asked within the transaction that relies on a settlement. A restore can fill a place that was settled.
+func (s *shard) stillHolds(settled *settlement) bool {
+	return s.reconnections.Load() == settled.reconnections
+}
