@@ -141,7 +141,36 @@ func (a ageing) continuing(saved ageing) ageing {
 	return saved
 }
 
-// takeReading goes on from the last reading of any process, and keeps the new one in a row for the next.
+// watches are an ageing for each age at which something is deleted, since that is how long a jump is in doubt.
+type watches struct{ retention, streams, uploads ageing }
+
+func retentionWatchKey() key { return in(tableAgeing) }
+func streamsWatchKey() key   { return in(tableAgeing).byte('e') }
+func uploadsWatchKey() key   { return in(tableAgeing).byte('u') }
+
+// readWatches reads the retention's even if there is none, since one may be set later.
+func (s *shard) readWatches(t *txn, own watches) watches {
+	return watches{
+		s.takeReading(t, retentionWatchKey(), own.retention, s.Retention),
+		s.takeReading(t, streamsWatchKey(), own.streams, longestIdle),
+		s.takeReading(t, uploadsWatchKey(), own.uploads, maxUploadPause),
+	}
+}
+
+func (w watches) save(t *txn) {
+	t.save(retentionWatchKey(), &w.retention)
+	t.save(streamsWatchKey(), &w.streams)
+	t.save(uploadsWatchKey(), &w.uploads)
+}
+
+func (w watches) sameJumps(other watches) bool {
+	same := func(a, b ageing) bool {
+		return slices.EqualFunc(a.Jumps, b.Jumps, func(a, b jump) bool { return a.By == b.By })
+	}
+	return same(w.retention, other.retention) && same(w.streams, other.streams) && same(w.uploads, other.uploads)
+}
+
+// takeReading goes on from the last reading of any process.
 func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration) ageing {
 	boot := Boot{s.origin, s.Uptime()}
 	if s.Boot != nil {
@@ -154,11 +183,7 @@ func (s *shard) takeReading(t *txn, row key, own ageing, doubtFor time.Duration)
 	if last.Wall == 0 { // the steadyClock has started from the last time at which the store ran
 		last = ageing{Boot: Boot{Up: math.MaxInt64}, Wall: t.now.Add(-s.clockLag()).UnixMilli()}
 	}
-	next := last.at(boot, t.now, doubtFor)
-	if t.hasRoom(0) {
-		t.save(row, &next)
-	}
-	return next
+	return last.at(boot, t.now, doubtFor)
 }
 
 // savedAgeing returns the last reading of an earlier process, or zero. If that is damaged, all earlier time is in doubt.

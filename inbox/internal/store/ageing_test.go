@@ -17,7 +17,7 @@ const aDay = 24 * time.Hour
 type machine struct {
 	process
 	db              kv.DB
-	retention       time.Duration
+	retention, step time.Duration
 	passed, wrongBy atomic.Int64
 	boot            [16]byte
 }
@@ -31,7 +31,7 @@ func newMachine(t *testing.T, retention time.Duration) *machine {
 
 func (m *machine) start() {
 	limits, began, boot := roomy, m.passed.Load(), m.boot
-	limits.Retention = m.retention
+	limits.Retention, limits.TimeStep = m.retention, m.step
 	m.Store = testkit.Must(Open(m.t.Context(), []kv.DB{m.db}, Options{Limits: limits, Logger: slog.New(slog.DiscardHandler), Clocks: Clocks{
 		Now:    func() time.Time { return time.Unix(1.8e9, m.passed.Load()+m.wrongBy.Load()) },
 		Uptime: func() time.Duration { return time.Duration(m.passed.Load() - began) },
@@ -52,7 +52,7 @@ func (m *machine) stopFor(d time.Duration) {
 }
 
 func (m *machine) holds(s *source) bool {
-	return len(testkit.Must(m.ReadStream(m.t.Context(), s.id, 0, 1))) > 0
+	return len(testkit.Must(m.ReadStream(m.t.Context(), s.id, Ref{}, 1))) > 0
 }
 
 func (m *machine) newMessage(number int) *source {
@@ -113,7 +113,7 @@ func TestASweepFindsAnOldReplyAmongMany(t *testing.T) {
 	var drafts []Draft
 	for number := range 16 {
 		s := m.newMessage(number)
-		testkit.Must(m.Reply(t.Context(), s.id, []byte("old"), ""))
+		testkit.Must(m.Reply(t.Context(), Draft{Stream: s.id, Body: []byte("old")}))
 		for range walkStep / 4 {
 			drafts = append(drafts, Draft{Stream: s.id, Body: []byte("new")})
 		}

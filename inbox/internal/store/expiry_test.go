@@ -18,8 +18,8 @@ func TestAnIdleStreamLastsItsYearHoweverTheClockIsPutForward(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				m := newMachine(t, math.MaxInt64)
 				back, gone := m.newMessage(1), m.newMessage(2)
-				testkit.Must(0, m.DeleteStream(t.Context(), back.id, 0))
-				testkit.Must(m.Reply(t.Context(), back.id, []byte("waiting"), ""))
+				testkit.Must(0, m.DeleteStream(t.Context(), back.id, true))
+				testkit.Must(m.Reply(t.Context(), Draft{Stream: back.id, Body: []byte("waiting")}))
 				m.wrongBy.Store(days * int64(aDay))
 				putForward(m)
 				for range 36 {

@@ -11,9 +11,9 @@ import (
 )
 
 // formatVersion covers every key in this file and every record in records.go. upgrade.go
-// reads versions 1 and 2. Versions 4 and 5 only add to version 3, whose rows stay as they are.
+// reads versions 1 and 2. Later ones only add to version 3, whose rows stay in place.
 const (
-	formatVersion = 5
+	formatVersion = 6
 	oldestInPlace = 3
 )
 
@@ -22,17 +22,18 @@ const (
 // Elsewhere a stream goes by its alias, and a body by a random ID that is deleted with it.
 const (
 	tableHeader    = 'A' // → header
-	tableGap       = 'B' // the first cursor of a term → gapRecord
-	tableCopy      = 'C' // → copyRecord
-	tableAgeing    = 'D' // → ageing, and 'e' → that of streams' expiry
+	tableOldTerms  = 'B' // of earlier formats, which tidy deletes
+	tableOldCopy   = 'C' // likewise
+	tableAgeing    = 'D' // → ageing, and after 'e' and 'u' the other watches
+	tableUntidy    = 'E' // → the key from which tidy goes on, until it has ended
 	tableLane      = 'a' // tally → laneRecord
 	tableRoster    = 'b' // stream ID → rosterRecord
 	tableStream    = 'c' // alias → streamRecord
-	tableLog       = 'd' // cursor → entryRecord
-	tableIndex     = 'e' // alias, cursor → indexRecord, unless the stream's record lists it
+	tableLog       = 'd' // place → entryRecord
+	tableIndex     = 'e' // alias, place → indexRecord, unless the stream's record lists it
 	tableReply     = 'f' // alias, number → replyRecord, until the reply is deleted
 	tableKey       = 'g' // keyed digest of a stream and an idempotency key → keyRecord
-	tableUntrimmed = 'h' // the head when they were made, lane, salt → a list of replies
+	tableOldTrims  = 'h' // of earlier formats, which tidy deletes
 	tableUpload    = 'i' // alias, attachment → uploadRecord, while it is unfinished
 	tableClosed    = 'j' // alias, attachment → closedRecord, afterwards
 	tableSpool     = 'k' // alias, body → spoolRecord, while its pieces arrive
@@ -60,7 +61,7 @@ func in(table byte) keyBuilder { return append(make(keyBuilder, 0, 33), table) }
 func (k keyBuilder) id(id [16]byte) keyBuilder  { return append(k, id[:]...) }
 func (k keyBuilder) byte(b byte) keyBuilder     { return append(k, b) }
 func (k keyBuilder) number(n uint64) keyBuilder { return binary.BigEndian.AppendUint64(k, n) }
-func (k keyBuilder) cursor(c Cursor) keyBuilder { return k.number(uint64(c)) }
+func (k keyBuilder) cursor(c Place) keyBuilder  { return k.number(uint64(c)) }
 
 // end returns the first key after all those that start with k.
 func (k keyBuilder) end() key {
@@ -78,10 +79,10 @@ func after(k key) key { return append(k[:len(k):len(k)], 0) }
 // lastNumber returns the number that ends k.
 func lastNumber(k key) uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }
 
-func logKey(cursor Cursor) key              { return in(tableLog).cursor(cursor) }
+func logKey(place Place) key                { return in(tableLog).number(uint64(place)) }
 func replyKey(a alias, number uint64) key   { return in(tableReply).id(a).number(number) }
 func pieceKey(body BodyID, index int64) key { return in(tablePiece).id(body).number(uint64(index)) }
-func indexKey(a alias, cursor Cursor) key   { return in(tableIndex).id(a).cursor(cursor) }
+func indexKey(a alias, place Place) key     { return in(tableIndex).id(a).number(uint64(place)) }
 func spoolKey(a alias, body BodyID) key     { return in(tableSpool).id(a).id(body) }
 func rosterKey(stream message.StreamID) key { return in(tableRoster).id(stream) }
 func idempotencyKey(digest [16]byte) key    { return in(tableKey).id(digest) }

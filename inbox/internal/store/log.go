@@ -103,19 +103,3 @@ func (t *txn) refillNewest(s *stream) {
 	s.Newest = []indexed{{Place(lastNumber(newest)), record}}
 	t.delete(newest)
 }
-
-// redate gives an entry that still has a wrong time the present one, or latest if that is earlier.
-func (t *txn) redate(place Place, wrong, latest int64) {
-	entry, found := load[entryRecord](t, logKey(place))
-	if !found || entry.Time != wrong {
-		return
-	}
-	entry.Time = min(latest, t.now.UnixMilli())
-	t.save(logKey(place), &entry)
-	s := t.stream(entry.Stream)
-	if i := s.inRecordAt(place); i >= 0 {
-		s.Newest[i].Time = entry.Time
-	} else {
-		t.save(indexKey(s.alias, place), &indexRecord{entry.Time})
-	}
-}

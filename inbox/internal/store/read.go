@@ -29,14 +29,6 @@ type Entry struct {
 // Ref returns what names the entry.
 func (e Entry) Ref() Ref { return NewRef(uint64(e.Place), e.ID) }
 
-// timeOf turns a stored time into a time.Time, and 0 into the zero Time.
-func timeOf(stored int64) time.Time {
-	if stored == 0 {
-		return time.Time{}
-	}
-	return time.UnixMilli(stored).UTC()
-}
-
 func (r entryRecord) at(place Place) Entry {
 	return Entry{place, r.id(place), r.Stream, timeOf(r.Time), r.Number, r.Tail, r.Size, r.Body}
 }

@@ -40,8 +40,8 @@ type sweeper struct {
 	places      map[byte]key  // where the walk of each table goes on
 	seeded      time.Duration // by Uptime, as is nextReclaim
 	nextReclaim time.Duration
-	ageing      ageing      // as last read
-	idling      ageing      // the same, of idlingKey
+	watches     watches     // as last read
+	savedIn     time.Time   // the period in which they were last saved
 	crowded     atomic.Bool // a commit has since refused something while space was short
 }
 
@@ -51,37 +51,52 @@ func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error)
 	if clockError, err = s.expire(ctx); err != nil && s.db.Shared() {
 		return clockError, err
 	}
-	return clockError, errors.Join(err, s.reclaim(ctx))
+	return clockError, errors.Join(err, s.tidy(ctx), s.reclaim(ctx))
 }
 
 // expire deletes what is too old.
 func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) {
-	// Old challenges are retired, so that work cannot be done far in advance.
-	reseed := s.Uptime()-s.sweeper.seeded > seedLifetime
-	var aged, idled ageing
-	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) ([2]time.Time, error) {
-		if t.hasRoom(0) {
-			if t.Clock = s.clockRecord(); reseed {
-				t.Seeds = [2][16]byte{randomID(), t.Seeds[0]}
-			}
-		}
-		aged = s.takeReading(t, in(tableAgeing), s.sweeper.ageing, s.Retention) // also with no retention, since one may be set later
-		idled = s.takeReading(t, idlingKey(), s.sweeper.idling, longestIdle)
-		return [2]time.Time{t.earliest, t.now}, nil
-	})
+	earliest, latest, err := s.readClocks(ctx)
 	if err != nil {
 		return 0, err
-	} else if reseed {
-		s.sweeper.seeded = s.Uptime()
 	}
-	earliest, latest := now[0], now[1]
-	s.sweeper.ageing, s.sweeper.idling = aged, idled
 	if latest.Sub(earliest) >= clockTolerance {
 		clockError = latest.Sub(earliest)
 	}
-	kept := min(aged.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
+	kept := min(s.sweeper.watches.retention.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
 	due := deadlines{s, earliest, kept, latest.Add(clockTolerance).UnixMilli()}
 	return clockError, due.apply(ctx)
+}
+
+// readClocks moves the watches on, and retires old challenges, so that work cannot be done far in advance.
+//
+// The embedded store's files keep the order of writes, so a write in every sweep would date the messages between them.
+// There it writes only as a step begins, or a challenge's life does if that is shorter, or when the clock has jumped.
+func (s *shard) readClocks(ctx context.Context) (earliest, latest time.Time, _ error) {
+	var read watches
+	var period time.Time
+	var saved, reseeded bool
+	if err := s.lanes[0].change(ctx, operation{}, func(t *txn) {
+		earliest, latest, period = t.earliest, t.now, t.now.Truncate(min(s.TimeStep, seedLifetime))
+		read = s.readWatches(t, s.sweeper.watches)
+		saved = t.hasRoom(0) && (s.db.Shared() || !period.Equal(s.sweeper.savedIn) || !read.sameJumps(s.sweeper.watches))
+		if reseeded = saved && s.Uptime()-s.sweeper.seeded > seedLifetime*9/10; reseeded {
+			t.Seeds = [2][16]byte{randomID(), t.Seeds[0]}
+		}
+		if saved {
+			t.Clock = s.clockRecord()
+			read.save(t)
+		}
+	}); err != nil {
+		return time.Time{}, time.Time{}, err
+	}
+	if s.sweeper.watches = read; saved {
+		s.sweeper.savedIn = period
+	}
+	if reseeded {
+		s.sweeper.seeded = s.Uptime()
+	}
+	return earliest, latest, nil
 }
 
 // apply does all that is due. One part's failure holds up no other.
@@ -135,6 +150,17 @@ type deadlines struct {
 	misdated int64
 }
 
+func (d deadlines) isDue(stamp int64) bool      { return stepEnd(stamp) < d.kept }
+func (d deadlines) isMisdated(stamp int64) bool { return stepStart(stamp) > d.misdated }
+
+// by returns the time by which a watch judges ages.
+func (d deadlines) by(watch ageing) time.Time {
+	if watch.now().Before(d.now) {
+		return watch.now()
+	}
+	return d.now
+}
+
 // sweepLog works through the log's oldest entries, for as long as they are due.
 func (d deadlines) sweepLog(ctx context.Context) (err error) {
 	var result outcome
@@ -143,41 +169,48 @@ func (d deadlines) sweepLog(ctx context.Context) (err error) {
 	for from, limit := key(in(tableLog)), 1; from != nil && !reached && result.failure == nil; limit = min(8*limit, walkStep) {
 		from, _, err = d.onePage(ctx, from, in(tableLog).end(), limit, nil, func(pair kv.Pair) (task, error) {
 			entry, err := decode[entryRecord](pair.Value)
-			switch reached = reached || entry.Time >= d.kept && entry.Time <= d.misdated; {
+			switch reached = reached || !d.isDue(entry.Time) && !d.isMisdated(entry.Time); {
 			case reached || err != nil:
 				return task{}, err
-			case entry.Time < d.kept:
+			case d.isDue(entry.Time):
 				return d.removal(pair.Key, entry), nil
 			case bytes.Compare(next.key, pair.Key) < 0:
 				if next, err = d.nextDated(ctx, pair.Key); err != nil {
 					return task{}, err
 				}
 			}
-			latest := next.time
-			return d.entryTask(pair.Key, entry, func(t *txn, cursor Cursor) { t.redate(cursor, entry.Time, latest) }), nil
+			latest := next
+			return d.entryTask(pair.Key, entry, func(t *txn, place Place) { t.restampEntry(place, entry.Time, latest.orEarlier(t.stamp())) }), nil
 		})
 		result.note(err)
 	}
 	return result.err()
 }
 
-// dated is a place in the log, and a date by which all before it had been saved.
+// dated is a place in the log, and a stamp by whose end all before it had been saved, or 0.
 type dated struct {
-	key  key
-	time int64
+	key   key
+	stamp int64
 }
 
-// nextDated returns the log's first entry after k that is not misdated, or else the log's end with no date.
-// Whatever was saved before that entry is due when it is, so its date deletes nothing early.
+func (d dated) orEarlier(stamp int64) int64 {
+	if d.stamp == 0 || stepEnd(stamp) < stepEnd(d.stamp) {
+		return stamp
+	}
+	return d.stamp
+}
+
+// nextDated returns the log's first entry after k that is not misdated, or else the log's end with no stamp.
+// Whatever was saved before that entry is due when it is, so its stamp deletes nothing early.
 func (d deadlines) nextDated(ctx context.Context, k key) (dated, error) {
 	var result outcome
 	end := in(tableLog).end()
-	next := dated{end, math.MaxInt64}
-	for from, limit := after(k), 1; from != nil && next.time > d.misdated && result.failure == nil; limit = min(8*limit, walkStep) {
+	next := dated{key: end}
+	for from, limit := after(k), 1; from != nil && next.stamp == 0 && result.failure == nil; limit = min(8*limit, walkStep) {
 		var err error
 		from, _, err = d.onePage(ctx, from, end, limit, nil, func(pair kv.Pair) (task, error) {
 			entry, err := decode[entryRecord](pair.Value)
-			if err == nil && next.time > d.misdated && entry.Time <= d.misdated {
+			if err == nil && next.stamp == 0 && !d.isMisdated(entry.Time) {
 				next = dated{pair.Key, entry.Time}
 			}
 			return task{}, err
@@ -188,47 +221,57 @@ func (d deadlines) nextDated(ctx context.Context, k key) (dated, error) {
 }
 
 func (d deadlines) reply(pair kv.Pair) (task, error) {
-	if record, err := decode[replyRecord](pair.Value); err != nil || record.Time >= d.kept && record.Time <= d.misdated {
+	if record, err := decode[replyRecord](pair.Value); err != nil || !d.isDue(record.Time) && !d.isMisdated(record.Time) {
 		return task{}, err
 	}
 	return d.streamTask(pair.Key, func(t *txn, s *stream) {
-		if record, held := t.reply(s, lastNumber(pair.Key)); held && record.Time < d.kept {
+		if record, held := t.reply(s, lastNumber(pair.Key)); held && d.isDue(record.Time) {
 			t.withdraw(s, lastNumber(pair.Key))
-		} else if held && record.Time > d.misdated {
-			record.Time = t.now.UnixMilli()
-			t.save(pair.Key, &record)
+		} else if held && d.isMisdated(record.Time) {
+			t.restampReply(pair.Key, record.Time, t.stamp())
 		}
 	}), nil
 }
 
+func (d deadlines) blurred(active int64) int64 { return blurred(active, d.TimeStep, d.now) }
+
 func (d deadlines) upload(pair kv.Pair) (task, error) {
-	idle := max(d.kept, d.now.Add(-maxUploadPause).UnixMilli())
-	if record, err := decode[uploadRecord](pair.Value); err != nil || record.Active > idle && record.Active <= d.misdated {
+	idle := max(d.kept, d.by(d.sweeper.watches.uploads).Add(-maxUploadPause).UnixMilli())
+	record, err := decode[uploadRecord](pair.Value)
+	if err != nil || record.Active > idle && record.Active <= d.misdated && d.blurred(record.Active) == record.Active {
 		return task{}, err
 	}
-	return d.streamTask(pair.Key, func(t *txn, s *stream) { t.abandon(s, [16]byte(pair.Key[17:]), idle) }), nil
+	return d.streamTask(pair.Key, func(t *txn, s *stream) {
+		t.abandon(s, [16]byte(pair.Key[17:]), idle)
+		if record, found := load[uploadRecord](t, pair.Key); found {
+			record.Active = d.blurred(record.Active)
+			t.save(pair.Key, &record)
+		}
+	}), nil
 }
 
 func (d deadlines) spool(pair kv.Pair) (task, error) {
 	stale := func(r spoolRecord) bool {
 		return r.Active < d.now.Add(-maxSpoolPause).UnixMilli() || r.Active > d.misdated
 	}
-	if record, err := decode[spoolRecord](pair.Value); err != nil || !stale(record) {
+	if record, err := decode[spoolRecord](pair.Value); err != nil || !stale(record) && d.blurred(record.Active) == record.Active {
 		return task{}, err
 	}
 	return d.streamTask(pair.Key, func(t *txn, s *stream) {
 		if record, _ := load[spoolRecord](t, pair.Key); stale(record) {
 			t.discard(s, BodyID(pair.Key[17:]))
+		} else {
+			record.Active = d.blurred(record.Active)
+			t.save(pair.Key, &record)
 		}
 	}), nil
 }
 
 // stream forgets an expired stream, once the service has deleted its messages.
 func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
-	idled := d.sweeper.idling.now()
+	now := d.by(d.sweeper.watches.streams)
 	over := func(r *streamRecord) bool {
-		due := r.Expiry.Start().Add(forgetAfter)
-		return r.Expiry != 0 && due.Before(d.now) && due.Before(idled) && r.Sent.Bytes == 0
+		return r.Expiry != 0 && r.Expiry.Start().Add(forgetAfter).Before(now) && r.Sent.Bytes == 0
 	}
 	return func(pair kv.Pair) (task, error) {
 		record, err := decode[streamRecord](pair.Value)
@@ -267,7 +310,8 @@ func (t *txn) forget(s *stream) {
 }
 
 func (d deadlines) ended(pair kv.Pair) (task, error) {
-	over := func(r rosterRecord) bool { return r.Ended != 0 && r.Ended.Start().Before(d.now.Add(-endedLifetime)) }
+	since := d.by(d.sweeper.watches.streams).Add(-endedLifetime)
+	over := func(r rosterRecord) bool { return r.Ended != 0 && r.Ended.Start().Before(since) }
 	if record, err := decode[rosterRecord](pair.Value); err != nil || !over(record) {
 		return task{}, err
 	}

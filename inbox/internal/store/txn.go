@@ -123,8 +123,8 @@ func (t *txn) begin(size int) {
 		t.upgradeHeader(value)
 	default:
 		t.header, _ = load[header](t, in(tableHeader))
-		if t.headerBefore, t.Version = t.header, formatVersion; value[0] == oldestInPlace {
-			t.put(in(tableUnlisted), []byte{1})
+		if t.headerBefore, t.Version = t.header, formatVersion; value[0] < formatVersion {
+			t.beginUpgradeInPlace(value[0])
 		}
 	}
 	t.note(t.place.check(t.Place))

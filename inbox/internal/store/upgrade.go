@@ -15,17 +15,17 @@ import (
 type (
 	headerV2 struct {
 		Version    uint8
-		Head       Cursor
+		Head       Place
 		Bytes      int64
 		LossClaims uint64
 		// Format 1 ends here.
 		Upgrading bool
 		Clock     clockRecord
-		Next      Cursor
+		Next      Place
 		NextBlind bool
 		Blind     bool
 		Vouched   bool
-		Safe      Cursor
+		Safe      Place
 	}
 	streamRecordV1 struct {
 		Expiry                 message.Day
@@ -65,7 +65,7 @@ type (
 	replyRecordV2 struct {
 		Tag                       message.Hash
 		Time                      int64
-		Head                      Cursor
+		Head                      Place
 		Size                      int64
 		Fetched                   uint64
 		File, Unwanted, Withdrawn bool
@@ -143,7 +143,7 @@ func (t *txn) upgrade(from key, wall time.Time) {
 	if t.Clock.Time == 0 {
 		t.Clock.Time = wall.UnixMilli()
 	}
-	t.put(in(tableUnlisted), []byte{1})
+	t.beginUpgradeInPlace(oldestInPlace)
 	t.Upgrading, t.Seeds = false, [2][16]byte{randomID(), randomID()}
 }
 
@@ -200,7 +200,7 @@ func (t *txn) upgradeEntry(pair kv.Pair) {
 	if old.Number == 0 || old.Size != 0 {
 		entry.content = content{Body: t.oldBody(s, old.Parts), Size: old.Size}
 	}
-	t.enter(s, Cursor(lastNumber(pair.Key)), entry)
+	t.enter(s, Place(lastNumber(pair.Key)), entry)
 	t.count(&s.Sent, entry.cost())
 }
 
