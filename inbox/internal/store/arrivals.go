@@ -1,25 +1,22 @@
 package store
 
-import (
-	"context"
-	"errors"
-
-	"lanternpost/internal/base/kv"
-)
+// arrivalsPage is how many of a stream's replies share a row of arrivals.
+const arrivalsPage = 1024
 
 // arrivals says where a stream's Kept misleads about what its source has. That passes a file as
 // soon as the source has its name, and a deleted reply as soon as the source has word of that.
+// A row has the runs of one page of replies, so no run is ever joined to another, or dropped.
 type arrivals struct {
 	Lacked  runs[uint64] // files that are yet to be fetched, and replies that were deleted before they were taken
-	Fetched runs[uint64] // files that are, though Kept has yet to pass them
+	Fetched runs[uint64] // files that are, though Kept had yet to pass them
 }
 
 func (a *arrivals) fields(c *codec) {
 	for _, s := range []*runs[uint64]{&a.Lacked, &a.Fetched} {
 		count := uint64(len(*s))
 		if numbers(c, &count); c.reading {
-			c.damaged = c.damaged || count > remembered
-			*s = make(runs[uint64], min(count, remembered))
+			*s = make(runs[uint64], min(count, uint64(len(c.data))/16))
+			c.damaged = c.damaged || uint64(len(*s)) != count
 		}
 		for i := range *s {
 			numbers(c, &(*s)[i][0], &(*s)[i][1])
@@ -27,14 +24,9 @@ func (a *arrivals) fields(c *codec) {
 	}
 }
 
-// taken reports whether the source has a reply.
+// taken reports whether the source has one of the row's replies.
 func (a arrivals) taken(number, kept uint64) bool {
 	return (number <= kept || a.Fetched.has(number)) && !a.Lacked.has(number)
-}
-
-// count returns how many replies the source has.
-func (a arrivals) count(kept uint64) uint64 {
-	return kept - a.Lacked.countTo(kept) + a.Fetched.countTo(1<<63) - a.Fetched.countTo(kept)
 }
 
 func (a *arrivals) lack(number uint64) { a.Lacked.add(number, number) }
@@ -44,16 +36,14 @@ func (a *arrivals) fetched(number uint64) {
 	a.Fetched.add(number, number)
 }
 
-// bound keeps each set to as many runs as a trail has items. It forgets the oldest, and in
-// such a way that no reply counts as taken that was not.
-func (a *arrivals) bound(kept uint64) {
-	if len(a.Lacked) > remembered {
-		a.Lacked[1][0] = a.Lacked[0][0]
-		a.Lacked = a.Lacked[1:]
+// reach returns the last number in any run, or 0.
+func (a arrivals) reach() (last uint64) {
+	for _, s := range []runs[uint64]{a.Lacked, a.Fetched} {
+		if len(s) > 0 {
+			last = max(last, s[len(s)-1][1])
+		}
 	}
-	for len(a.Fetched) > remembered || len(a.Fetched) > 0 && a.Fetched[0][1] <= kept {
-		a.Fetched = a.Fetched[1:]
-	}
+	return last
 }
 
 // cost is what the row counts for. It is not stored while it is empty.
@@ -64,85 +54,82 @@ func (a arrivals) cost() int64 {
 	return 0
 }
 
-func (t *txn) arrivals(s *stream) arrivals {
-	a, _ := load[arrivals](t, arrivalsKey(s.alias))
-	return a
+// arrivalsRow is a row of arrivals, and the last reply that it is for.
+type arrivalsRow struct {
+	arrivals
+	key  key
+	last uint64
 }
 
-func (t *txn) changeArrivals(s *stream, change func(*arrivals)) {
-	a := t.arrivals(s)
-	before := a.cost()
-	change(&a)
-	a.bound(s.Kept)
-	if t.remember(a.cost() - before); a.cost() > 0 {
-		t.save(arrivalsKey(s.alias), &a)
+// arrivalsOf returns the row for a reply. The first page's has the key of the only row that a stream
+// had before format 6, so it goes on for as far as its runs do.
+func (t *txn) arrivalsOf(s *stream, number uint64) arrivalsRow {
+	row := arrivalsRow{key: arrivalsKey(s.alias)}
+	row.arrivals, _ = load[arrivals](t, row.key)
+	if row.last = max(arrivalsPage, row.reach()); number > row.last {
+		page := (number - 1) / arrivalsPage
+		row.key, row.last = in(tableUntaken).id(s.alias).number(page), (page+1)*arrivalsPage
+		row.arrivals, _ = load[arrivals](t, row.key)
+	}
+	return row
+}
+
+// allArrivals returns the rows for all of a stream's replies.
+func (t *txn) allArrivals(s *stream) (rows []arrivalsRow) {
+	for number := uint64(1); number <= s.Replies.Count; number = rows[len(rows)-1].last + 1 {
+		rows = append(rows, t.arrivalsOf(s, number))
+	}
+	return rows
+}
+
+// noteArrival changes what is known of one reply.
+func (t *txn) noteArrival(s *stream, number uint64, change func(*arrivals, uint64)) {
+	row := t.arrivalsOf(s, number)
+	before := row.cost()
+	change(&row.arrivals, number)
+	row.Fetched.cut(1, s.Kept)
+	if t.remember(row.cost() - before); row.cost() > 0 {
+		t.save(row.key, &row.arrivals)
 	} else if before > 0 {
-		t.delete(arrivalsKey(s.alias))
+		t.delete(row.key)
 	}
 }
 
-// lackUnlessKept notes a reply that an earlier release has deleted. Of one that Kept has passed, nothing says which came first.
-func (t *txn) lackUnlessKept(s *stream, number uint64) {
-	if number > s.Kept && !t.arrivals(s).Fetched.has(number) {
-		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
-	}
-}
-
-// listOldArrivals fills in the arrivals and the digests for old keys, which an earlier format lacks, unless that is done.
-func (s *shard) listOldArrivals(ctx context.Context) error {
-	if _, err := s.need(ctx, in(tableUnlisted)); errors.Is(err, ErrNotFound) || errors.Is(err, kv.ErrDamaged) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	for _, list := range []func(context.Context) error{s.listUnfetched, s.listDeletedUnread, s.digestOldReplies} {
-		if err := unlessDamage(list(ctx)); err != nil {
-			return err
-		}
-	}
-	return s.lanes[0].change(ctx, operation{}, func(t *txn) { t.delete(in(tableUnlisted)) })
-}
-
-func (s *shard) listDeletedUnread(ctx context.Context) error {
-	return s.each(ctx, in(tableStream), in(tableStream).end(), nil, func(pair kv.Pair) (task, error) {
-		record, err := decode[streamRecord](pair.Value)
-		var steps []task
-		for after := record.Kept; after < record.Replies.Count; after += deleteStep {
-			last := min(after+deleteStep, record.Replies.Count)
-			step := s.streamTask(pair.Key, func(t *txn, stream *stream) {
-				for number := after + 1; number <= min(last, stream.Replies.Count); number++ {
-					if _, held := t.reply(stream, number); !held {
-						t.lackUnlessKept(stream, number)
-					}
-				}
-			})
-			step.size = int(last - after)
-			steps = append(steps, step)
-		}
-		if len(steps) == 0 {
-			return task{}, err
-		}
-		return steps[0], steps[0].lane.perform(ctx, steps[1:], nil) // most streams have one, which shares a commit
-	})
-}
-
-func (s *shard) listUnfetched(ctx context.Context) error {
-	unfetched := func(r replyRecord) bool { return r.File && !r.taken(0, 0) }
-	return s.each(ctx, in(tableReply), in(tableReply).end(), nil, func(pair kv.Pair) (task, error) {
-		if record, err := decode[replyRecord](pair.Value); err != nil || !unfetched(record) {
-			return task{}, err
-		}
-		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
-			if record, _ := t.reply(stream, lastNumber(pair.Key)); unfetched(record) {
-				t.changeArrivals(stream, func(a *arrivals) { a.lack(lastNumber(pair.Key)) })
-			}
-		}), nil
-	})
+// changeArrivals changes the first row.
+func (t *txn) changeArrivals(s *stream, change func(*arrivals)) {
+	t.noteArrival(s, 1, func(a *arrivals, _ uint64) { change(a) })
 }
 
 // forgetReplies removes what a stream that holds no reply remembers of them.
 func (t *txn) forgetReplies(s *stream) {
+	for _, row := range t.allArrivals(s) {
+		if cost := row.cost(); cost > 0 {
+			t.delete(row.key)
+			t.remember(-cost)
+		}
+	}
 	t.replies(s).restart(0)
 	t.keys(s).restart(0)
-	t.changeArrivals(s, func(a *arrivals) { *a = arrivals{} })
+}
+
+// nextLacked returns the first number from one on that the source may lack, or else one past Kept.
+func (t *txn) nextLacked(s *stream, number uint64) uint64 {
+	for number <= s.Kept {
+		row := t.arrivalsOf(s, number)
+		last := min(row.last, s.Kept)
+		if first, end := row.Lacked.overlapping(number, last); first < end {
+			return max(number, row.Lacked[first][0])
+		}
+		number = last + 1
+	}
+	return number
+}
+
+// repliesReceived returns how many replies the source has.
+func (t *txn) repliesReceived(s *stream) uint64 {
+	count := s.Kept
+	for _, row := range t.allArrivals(s) {
+		count += row.Fetched.countTo(row.last) - row.Fetched.countTo(s.Kept) - row.Lacked.countTo(s.Kept)
+	}
+	return count
 }

@@ -49,7 +49,7 @@ func (c fileCopies) find(ctx context.Context, drafts []Draft, places []int) map[
 	keys, err := transact(ctx, c.to.onlooker, operation{looks: true}, func(t *txn) (map[int]keyRecord, error) {
 		keys := map[int]keyRecord{}
 		for i, d := range foreign {
-			if used, err := t.usedKey(t.stream(d.Stream), t.names.idempotency(d.Stream, d.Key)); err == nil {
+			if used, err := t.usedKey(t.stream(d.Stream), t.withDigest(d)); err == nil {
 				keys[i] = used
 			}
 		}
@@ -81,8 +81,8 @@ func (c fileCopies) compare(ctx context.Context, d *Draft, number uint64) {
 // lookUp returns nil for a file of the recipients' own database.
 func (c fileCopies) lookUp(ctx context.Context, ref FileRef) *foreignFile {
 	from := c.store.of(ref.Stream)
-	if ref.Name = ""; ref.Cursor != 0 {
-		from = c.store.issuer(ref.Cursor)
+	if ref.Name = ""; ref.isAttachment() {
+		from = c.store.issuer(ref.Ref.Place())
 	}
 	if from == c.to || c.files[ref] != nil {
 		return c.files[ref]

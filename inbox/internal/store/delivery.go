@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"lanternpost/internal/base/kv"
@@ -10,44 +11,90 @@ import (
 
 // Reply is a stored reply.
 type Reply struct {
-	message.Position
-	Time      time.Time // zero once it is withdrawn
-	Body      []byte    // for a file, its name
-	Size      int64
-	InPieces  bool // the content is not in Body, and Piece returns it
-	File      bool
-	Digest    message.Digest // of a file
-	Fetched   int64          // bytes of a file that the source has stored
-	Taken     bool           // the source confirmed it while it was held
-	Withdrawn bool
+	message.Position           // as its source knows it
+	ID               MessageID // zero once it is withdrawn and 1,024 replies old, as is the position's Hash
+	Time             time.Time // zero once it is withdrawn, as is After
+	After            Place     // it was made after its stream's messages up to here, and before the rest
+	Body             []byte    // for a file, its name
+	Size             int64
+	InPieces         bool // the content is not in Body, and Piece returns it
+	File             bool
+	Digest           message.Digest // of a file
+	Fetched          int64          // bytes of a file that the source has stored
+	Taken            bool           // the source confirmed it while it was held
+	Withdrawn        bool
 
 	content content
 }
 
-// Pending returns the next replies after one that a connection has sent. It returns
-// message.ErrLost if the store no longer holds that one.
-func (store *Store) Pending(ctx context.Context, id message.StreamID, sent message.Position, limit int) ([]Reply, error) {
+// Ref has only the number of a reply whose ID is forgotten.
+func (r Reply) Ref() Ref {
+	if r.ID == (MessageID{}) {
+		return Ref{Number: r.Number}
+	}
+	return NewRef(r.Number, r.ID)
+}
+
+// gone returns what is shown of a reply whose content is not.
+func (r Reply) gone() Reply {
+	return Reply{Position: r.Position, ID: r.ID, Body: []byte{}, Taken: r.Taken, Withdrawn: true}
+}
+
+// Pending returns the next replies for a connection, fewer than limit only if there are no more, and the mark that
+// replaces those shown. It returns message.ErrRecall if the stream lacks one of those. Up to replay it leaves out
+// the replies that are taken or deleted, but returns that last one as withdrawn, so that the source gets there.
+func (store *Store) Pending(ctx context.Context, id message.StreamID, shown message.MarkSet, after, replay uint64, limit int) (replies []Reply, newest message.Mark, _ error) {
 	s := store.of(id)
-	op := operation{looks: true, fromSource: true, expect: []key{replyKey(s.alias(id), sent.Number+1)}}
-	return onStream(ctx, s, id, op, func(t *txn, stream *stream) ([]Reply, error) {
-		if stream.Banned {
-			return nil, message.ErrBanned
-		} else if !t.holdsReply(stream, sent) {
-			return nil, message.ErrLost
+	a := s.alias(id)
+	type page struct {
+		replies       []Reply
+		reached, last uint64
+		newest        message.Mark
+	}
+	// A shared database reads all that a transaction may look at, so that grows only while too little is found.
+	for looks := limit; ; looks = max(looks, min(2*looks, deleteStep)) {
+		from, marks, wanted := after, shown, limit-len(replies) // the commit may outlast a cancelled call
+		op := operation{looks: true, fromSource: true, expect: append(pagesExpectedFor(a, marks), replyKey(a, from+1))}
+		next, err := onStream(ctx, s, id, op, func(t *txn, stream *stream) (page, error) {
+			if stream.Banned {
+				return page{}, message.ErrBanned
+			} else if !t.knows(stream, marks) {
+				return page{}, message.ErrRecall
+			}
+			p := page{reached: from, last: stream.Replies.Count, newest: stream.newestMark()}
+			for looked := 0; looked < looks && len(p.replies) < wanted && p.reached < p.last; looked++ {
+				if p.reached++; p.reached < replay {
+					p.reached = min(t.nextLacked(stream, p.reached), replay, p.last)
+				}
+				if reply := t.replyAt(stream, p.reached); p.reached > replay || !reply.Taken && !reply.Withdrawn {
+					p.replies = append(p.replies, reply)
+				} else if p.reached == replay {
+					p.replies = append(p.replies, reply.gone())
+				}
+			}
+			return p, nil
+		})
+		if err != nil {
+			return nil, message.Mark{}, err
+		} else if replies = append(replies, next.replies...); len(replies) >= limit || next.reached >= next.last {
+			return replies, next.newest, nil
 		}
-		return t.repliesAfter(stream, sent.Number, limit), nil
-	})
+		after, shown = next.reached, message.SetOf(next.newest) // so that all the replies are from one copy of the store
+	}
 }
 
 // Replies returns the next replies after the one numbered after, with their bodies: at
 // most limit, and about 4 MiB.
 func (store *Store) Replies(ctx context.Context, id message.StreamID, after uint64, limit int) ([]Reply, error) {
 	s := store.of(id)
-	replies, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) ([]Reply, error) {
+	replies, err := onStream(ctx, s, id, operation{looks: true}, func(t *txn, stream *stream) (replies []Reply, _ error) {
 		if !stream.exists() {
 			return nil, ErrNotFound
 		}
-		return t.repliesAfter(stream, after, limit), nil
+		for number := min(after, stream.Replies.Count) + 1; number <= stream.Replies.Count && len(replies) < limit; number++ {
+			replies = append(replies, t.replyAt(stream, number))
+		}
+		return replies, nil
 	})
 	if err != nil {
 		return nil, err
@@ -66,74 +113,60 @@ func (store *Store) Replies(ctx context.Context, id message.StreamID, after uint
 	joined, err := s.join(ctx, bodies)
 	for i, body := range joined {
 		if large[i].Body = body; body == nil {
-			*large[i] = Reply{Position: large[i].Position, Body: []byte{}, Taken: large[i].Taken, Withdrawn: true}
+			*large[i] = large[i].gone()
 		}
 	}
 	return replies, err
 }
 
-func (t *txn) repliesAfter(s *stream, after uint64, limit int) (replies []Reply) {
-	var deleted *arrivals
-	for number := min(after, s.Replies.Count) + 1; number <= s.Replies.Count && len(replies) < limit; number++ {
-		record, held := t.reply(s, number)
-		taken := record.taken(number, s.Kept)
-		if !held {
-			if deleted == nil {
-				deleted = new(t.arrivals(s))
-			}
-			record.Tag, taken = t.replies(s).position(number).Hash, deleted.taken(number, s.Kept)
+// replyAt returns a reply that the stream has had.
+func (t *txn) replyAt(s *stream, number uint64) Reply {
+	record, held := t.reply(s, number)
+	if !held {
+		position := t.replies(s).position(number)
+		return Reply{Position: position, ID: s.idOf(position), Taken: t.arrivalsOf(s, number).taken(number, s.Kept)}.gone()
+	}
+	reply := Reply{
+		Position: message.Position{Number: number, Hash: record.Tag}, Time: timeOf(record.Time), After: record.After,
+		Body: append([]byte{}, record.Tail...), Size: record.Size, InPieces: record.inPieces(), File: record.File,
+		Fetched: min(record.Size, int64(record.Fetched)*message.ChunkSize), Taken: record.taken(number, s.Kept), content: record.content,
+	}
+	if reply.ID = s.idOf(reply.Position); record.Digested {
+		reply.Digest = message.Digest(record.Origin)
+	}
+	return reply
+}
+
+// PieceByID returns one piece of a reply, or ErrNotFound once that is deleted. An empty file has one empty piece.
+func (store *Store) PieceByID(ctx context.Context, id message.StreamID, reply message.Position, index int64) ([]byte, error) {
+	s := store.of(id)
+	record, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), reply.Number))
+	if errors.Is(err, ErrNotFound) || err == nil && record.Tag != reply.Hash { // as in heldReply
+		var moved numberRecord
+		if moved, err = fetch[numberRecord](ctx, s, s.names.Load().fileReplyKey(id, reply.Hash)); err == nil {
+			record, err = fetch[replyRecord](ctx, s, replyKey(s.alias(id), moved.Number))
 		}
-		replies = append(replies, Reply{
-			Position: message.Position{Number: number, Hash: record.Tag}, Time: timeOf(record.Time),
-			Body: append([]byte{}, record.Tail...), Size: record.Size, InPieces: record.inPieces(), File: record.File, Digest: record.digest(),
-			Fetched: min(record.Size, int64(record.Fetched)*message.ChunkSize),
-			Taken:   taken, Withdrawn: !held, content: record.content,
-		})
 	}
-	return replies
-}
-
-func (r replyRecord) digest() message.Digest {
-	if !r.Digested {
-		return message.Digest{}
+	switch {
+	case err != nil:
+		return nil, err
+	case record.Tag != reply.Hash:
+		return nil, ErrNotFound
+	case record.Size == 0 && index == 0:
+		return []byte{}, nil
 	}
-	return message.Digest(r.Origin)
+	return s.need(ctx, pieceKey(record.Body, index))
 }
 
-// taken reports whether the source has stored a reply that is held, or for a file its content.
-func (r replyRecord) taken(number, kept uint64) bool {
-	if r.File {
-		return r.Fetched == message.DownloadLength(r.Size)
-	}
-	return number <= kept
-}
-
-// replyPosition returns a reply's number and tag. The tag is zero if the store does not know it.
-func (t *txn) replyPosition(s *stream, number uint64) message.Position {
-	if number == 0 || number > s.Replies.forgotten() {
-		return t.replies(s).position(number)
-	}
-	record, _ := t.reply(s, number)
-	return message.Position{Number: number, Hash: record.Tag}
-}
-
-// holdsReply reports whether a reply that a source has been sent agrees with the store, as far as that can tell.
-func (t *txn) holdsReply(s *stream, position message.Position) bool {
-	own := t.replyPosition(s, position.Number)
-	return position.Number <= s.Replies.Count && (own == position || own.Hash == message.Hash{})
-}
-
-// keep notes that the source has stored the replies up to a number.
+// keep notes that the source has stored the replies up to a number. That needs no mark, since its next hello says it again.
 func (t *txn) keep(s *stream, kept uint64) {
-	if kept <= s.Kept {
+	if kept = min(kept, s.Replies.Count); kept <= s.Kept {
 		return
 	}
 	first := s.Kept + 1
 	s.Kept = kept
-	for number := first; number <= min(kept, s.Dismissed) && s.Received.Bytes > 0; number++ {
-		if record, held := t.reply(s, number); held && !record.File {
-			t.withdraw(s, number)
-		}
+	for number := first; number <= min(kept, max(s.Dismissed, s.Answers.LastToErase)) && s.Received.Bytes > 0; number++ {
+		t.eraseIfDue(s, number)
 	}
 	t.announce(noticeTaken, s, kept)
 }
@@ -141,89 +174,33 @@ func (t *txn) keep(s *stream, kept uint64) {
 // noteDownload records how much of a file the source has stored. The outcome's
 // Replies is how many chunks there are.
 func (t *txn) noteDownload(s *stream, batch Batch) Outcome {
-	number := batch.Download.Number
-	record, held := t.reply(s, number)
+	record, number := t.heldReply(s, batch.Download)
 	length := message.DownloadLength(record.Size)
 	switch {
-	case !t.holdsReply(s, batch.Download):
-		return Outcome{Saved: batch.After, Refusal: message.ErrLost}
-	case !held:
-		return Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
+	case number == 0:
+		return t.refuseDownload(s, batch)
 	case !record.File || batch.Kept > length || len(batch.Messages) > 0:
 		return Outcome{Saved: batch.After, Refusal: message.ErrProtocol}
-	}
-	if batch.Kept > record.Fetched {
-		t.setFetched(s, number, record, batch.Kept)
+	case batch.Kept > record.Fetched:
+		record.Fetched = batch.Kept
+		if t.save(replyKey(s.alias, number), &record); record.Fetched == length {
+			t.noteArrival(s, number, (*arrivals).fetched)
+			t.mark(s)
+			t.announce(noticeFetched, s, number)
+			t.eraseIfDue(s, number)
+		}
 	}
 	return Outcome{Welcome: message.Welcome{Replies: length, Kept: batch.Kept}, Saved: batch.After}
 }
 
-// setFetched records that the source has stored more chunks of a file.
-func (t *txn) setFetched(s *stream, number uint64, record replyRecord, chunks uint64) {
-	record.Fetched = chunks
-	t.save(replyKey(s.alias, number), &record)
-	if chunks < message.DownloadLength(record.Size) {
-		return
+// refuseDownload answers for a file that is not held. Held is the download's position if the source had taken it.
+func (t *txn) refuseDownload(s *stream, batch Batch) Outcome {
+	outcome := Outcome{Saved: batch.After, Refusal: message.ErrRemoved}
+	number := t.numberOf(s, batch.Download)
+	if number != 0 && t.replyAt(s, number).Taken {
+		outcome.Held = batch.Download
+	} else if number == 0 && !t.holdsReply(s, batch.Download) {
+		outcome.Refusal = message.ErrLost
 	}
-	t.changeArrivals(s, func(a *arrivals) { a.fetched(number) })
-	t.announce(noticeFetched, s, number)
-	if number <= s.Dismissed {
-		t.withdraw(s, number)
-	}
-}
-
-// hasReply reports whether the stream has had the reply of an ItemReply or an ItemDownload.
-func (t *txn) hasReply(s *stream, item message.Item) bool {
-	return message.ReplyItem(item.Kind, t.replyPosition(s, item.Number)) == item
-}
-
-// dismiss deletes the replies up to a number that are taken, and the rest as soon as they are.
-func (t *txn) dismiss(s *stream, through uint64) {
-	for number := s.Dismissed + 1; number <= through && s.Received.Bytes > 0; number++ {
-		if record, held := t.reply(s, number); held && record.taken(number, s.Kept) {
-			t.withdraw(s, number)
-		}
-	}
-	s.Dismissed = max(s.Dismissed, through)
-}
-
-// withdraw deletes a reply, if it is held. Its tag and key stay for as long as they are in their trails.
-func (t *txn) withdraw(s *stream, number uint64) {
-	record, held := t.reply(s, number)
-	if !held {
-		return
-	}
-	taken := record.taken(number, s.Kept)
-	if !taken {
-		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
-	}
-	if record.inPieces() {
-		t.release(record.content)
-		if !taken {
-			t.announce(noticeChange, s, 0)
-		}
-	}
-	t.releaseKey(s, number, record)
-	t.refund(&s.Received, record.cost())
-	t.delete(replyKey(s.alias, number))
-}
-
-// Withdraw deletes a reply, whether or not the source has it.
-func (store *Store) Withdraw(ctx context.Context, id message.StreamID, number uint64) error {
-	return store.WithdrawKeyed(ctx, id, number, "")
-}
-
-// WithdrawKeyed is Withdraw for a reply that must have a key, unless that is empty.
-func (store *Store) WithdrawKeyed(ctx context.Context, id message.StreamID, number uint64, idempotency string) error {
-	s := store.of(id)
-	return s.update(ctx, id, operation{expect: []key{replyKey(s.alias(id), number)}}, func(t *txn, stream *stream) error {
-		if number == 0 || number > stream.Replies.Count {
-			return ErrNotFound
-		}
-		if idempotency != "" && idempotency != PresentReply && t.keyOf(stream, t.names.idempotency(id, idempotency)).Number != number {
-			return ErrNotFound
-		}
-		t.withdraw(stream, number)
-		return nil
-	})
+	return outcome
 }

@@ -3,17 +3,10 @@ package store
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 
 	"lanternpost/internal/message"
 )
-
-// PresentReply stands in for a key, and names whichever reply has the number now.
-const PresentReply = "(present)"
-
-// ErrNumberReused is the answer to a number that another reply has had.
-var ErrNumberReused = errors.New("a restore has lost another reply that had this number")
 
 // InlineSize is the largest reply that is stored in one piece with its record.
 const InlineSize = 4 << 10
@@ -22,76 +15,67 @@ const InlineSize = 4 << 10
 type Draft struct {
 	Stream message.StreamID
 	Body   []byte
-	// Key, unless it is empty, makes a repeat add nothing.
+	// Key, unless it is empty, makes a repeat add nothing, and gives the reply the same ID in every copy of the store.
 	Key string
+	// Serial, unless it is zero, is a count that grows with each of the stream's keys, and stays the same in
+	// a retry. A repeat then gets ErrKeyExpired once its key is forgotten, where it would have been added again.
+	Serial uint64
+	// Erase deletes the reply as soon as it is taken.
+	Erase bool
 	// File, if set, is sent in place of Body.
 	File *FileRef
 
-	request request      // for a Body
+	digest  [16]byte // of Key
+	request request
 	foreign *foreignFile // File, if that is in another database
-	alike   BodyID       // of the reply under a bare Key, if that has been seen to equal the foreign file
+	alike   BodyID       // of the reply under a bare Key, if that has been seen to equal the draft's file
 }
 
-// FileRef names a file that the store holds already: a source's attachment by its Cursor, or
-// else a reply by its Stream and Number. All who are sent it share one copy.
+// FileRef names a file that the store holds already: a source's attachment by its Ref, or else
+// a reply to Stream, as Withdraw names one. All who are sent it share one copy.
 type FileRef struct {
 	Name   string
-	Cursor Cursor
+	Ref    Ref
 	Stream message.StreamID
-	Number uint64
-	Key    string // unless it is empty, that reply must have it
+	Key    string
 }
 
-// Result is the number that a Draft got, now or earlier, or why it has none.
+func (f FileRef) isAttachment() bool { return f.Stream == message.StreamID{} }
+
+// Result is the ref that a Draft got, now or earlier, or why it has none.
 type Result struct {
-	Number uint64
-	Err    error
+	Ref Ref
+	Err error
 }
 
-func (r replyRecord) inPieces() bool { return r.File || r.Size > InlineSize }
-
-func (r replyRecord) cost() int64 {
-	if r.File {
-		return r.Size + int64(len(r.Tail)) + entryCost
-	}
-	return r.Size + entryCost
+// Reply adds a reply to a stream.
+func (store *Store) Reply(ctx context.Context, d Draft) (Ref, error) {
+	result := store.ReplyAll(ctx, []Draft{d})[0]
+	return result.Ref, result.Err
 }
 
-func (t *txn) reply(s *stream, number uint64) (_ replyRecord, held bool) {
-	if s.Received.Bytes == 0 {
-		return replyRecord{}, false
-	}
-	return load[replyRecord](t, replyKey(s.alias, number))
-}
-
-// Reply adds a reply to a stream, and returns its number.
-func (store *Store) Reply(ctx context.Context, id message.StreamID, body []byte, idempotency string) (uint64, error) {
-	result := store.ReplyAll(ctx, []Draft{{Stream: id, Body: body, Key: idempotency}})[0]
-	return result.Number, result.Err
-}
-
-// addDraft returns a draft's number. If ahead is set, a draft that is no repeat fails with it.
-func (t *txn) addDraft(s *stream, d Draft, digest [16]byte, ahead error) (uint64, error) {
+// addDraft returns a draft's ref. If ahead is set, a draft that is no repeat fails with it.
+func (t *txn) addDraft(s *stream, d Draft, ahead error) (Ref, error) {
 	if d.File != nil {
-		return t.forward(s, d, digest, ahead)
+		return t.forward(s, d, ahead)
 	} else if len(d.Body) > message.MaxSize {
-		return 0, message.ErrTooLarge
+		return Ref{}, message.ErrTooLarge
 	}
-	record := replyRecord{Key: digest, content: content{Size: int64(len(d.Body))}, Tail: d.Body}
-	if earlier, err := t.checkDraft(s, record, d.request, func(held replyRecord) error { return conflictUnless(t.says(held, d.Body)) }); earlier != 0 || err != nil {
+	if earlier, err := t.checkDraft(s, d, func(held replyRecord) error { return conflictUnless(t.says(held, d.Body)) }); earlier.Number != 0 || err != nil {
 		return earlier, err
 	} else if ahead != nil {
-		return 0, ahead
+		return Ref{}, ahead
 	}
+	record := replyRecord{content: content{Size: int64(len(d.Body))}, Tail: d.Body}
 	if refusal := t.makeRoom(s, need{account: &s.Received, size: record.cost()}); refusal != 0 {
-		return 0, refusal
+		return Ref{}, refusal
 	}
 	t.charge(s, &s.Received, record.cost())
 	if record.inPieces() {
 		record.Body, record.Tail = NewBodyID(), nil
 		t.putPieces(record.Body, 0, d.Body)
 	}
-	return t.addReply(s, record, d.request), nil
+	return t.addReply(s, d, record), nil
 }
 
 // says reports whether a reply has the given body.
@@ -108,16 +92,32 @@ func (t *txn) says(reply replyRecord, body []byte) bool {
 	return same
 }
 
-// addReply stores a reply that has been charged for, and whose pieces, if it has any, are in place.
-func (t *txn) addReply(s *stream, record replyRecord, asked request) uint64 {
-	number := s.Replies.Count + 1
-	record.Tag, record.Time = randomID(), t.stamp()
-	t.replies(s).add(slices.Concat(record.Tag[:], make([]byte, len(record.Key))))
-	record.KeyPlace = t.addKey(s, record.Key, keyRecord{Number: number, request: asked})
-	t.save(replyKey(s.alias, number), &record)
-	if record.File {
-		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
+// newestPlace returns the place of the newest message that a stream still holds, or 0.
+func (s *stream) newestPlace() Place {
+	if len(s.Newest) == 0 {
+		return 0
 	}
+	return s.Newest[len(s.Newest)-1].Place
+}
+
+// addReply stores a draft's content, which has been charged for, and whose pieces, if it has any, are in place.
+func (t *txn) addReply(s *stream, d Draft, record replyRecord) Ref {
+	number := s.Replies.Count + 1
+	record.Tag, record.Key, record.Time, record.Erase = t.replyID(d), d.digest, t.stamp(), d.Erase
+	record.After = s.newestPlace()
+	t.replies(s).add(slices.Concat(record.Tag[:], make([]byte, len(record.Key))))
+	record.KeyPlace = t.addKey(s, record.Key, keyRecord{number, d.request, d.Serial})
+	t.save(replyKey(s.alias, number), &record)
+	if record.isIndexed() {
+		t.save(t.names.fileReplyKey(s.id, record.Tag), &numberRecord{number})
+	}
+	if record.File {
+		t.noteArrival(s, number, (*arrivals).lack)
+	} else if record.Erase {
+		s.Answers.LastToErase = number
+	}
+	s.Answers.Untagged++
+	t.mark(s)
 	t.announce(noticeReply, s, number)
-	return number
+	return NewRef(number, MessageID(record.Tag))
 }

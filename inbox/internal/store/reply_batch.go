@@ -95,7 +95,7 @@ func (b replyBatch) addStep(ctx context.Context, l *lane, places []int) error {
 
 // stallAfter returns what a stream's later drafts fail with, or nil if they overtake nothing.
 func stallAfter(err error) error {
-	for _, final := range []error{nil, ErrNotFound, ErrConflict, ErrNumberReused, ErrInvalid, message.ErrTooLarge, message.ErrBanned, message.ErrExpired} {
+	for _, final := range []error{nil, ErrNotFound, ErrConflict, ErrKeyExpired, ErrInvalid, message.ErrTooLarge, message.ErrBanned, message.ErrExpired} {
 		if errors.Is(err, final) {
 			return nil
 		}
@@ -106,7 +106,7 @@ func stallAfter(err error) error {
 // addDrafts adds replies in one commit. It takes over the slice.
 func (l *lane) addDrafts(ctx context.Context, drafts []Draft, stalled map[message.StreamID]error) ([]Result, error) {
 	var op operation
-	named, digests := l.names.Load(), make([][16]byte, len(drafts))
+	named := l.names.Load()
 	for i := range drafts {
 		d := &drafts[i]
 		// The commit may outlast a cancelled call.
@@ -116,18 +116,17 @@ func (l *lane) addDrafts(ctx context.Context, drafts []Draft, stalled map[messag
 		if d.foreign != nil {
 			d.foreign = new(*d.foreign)
 		}
-		digests[i], d.request = named.idempotency(d.Stream, d.Key), textRequest(d.Key, d.Body)
+		d.digest, d.request = named.idempotency(d.Stream, d.Key), textRequest(d.Key, d.Body)
 		op.bytes += len(d.Body)
-		op.expect = append(op.expect, streamKey(named.alias(d.Stream)), idempotencyKey(digests[i]))
+		op.expect = append(op.expect, streamKey(named.alias(d.Stream)), idempotencyKey(d.digest))
 	}
 	return transact(ctx, l, op, func(t *txn) ([]Result, error) {
 		results, stalled := make([]Result, len(drafts)), maps.Clone(stalled)
 		for i, d := range drafts {
-			digest := digests[i]
 			if t.names != named {
-				digest = t.names.idempotency(d.Stream, d.Key)
+				d = t.withDigest(d)
 			}
-			results[i].Number, results[i].Err = t.addDraft(t.stream(d.Stream), d, digest, stalled[d.Stream])
+			results[i].Ref, results[i].Err = t.addDraft(t.stream(d.Stream), d, stalled[d.Stream])
 			stalled[d.Stream] = cmp.Or(stalled[d.Stream], stallAfter(results[i].Err))
 		}
 		return results, nil

@@ -21,33 +21,37 @@ type storedFile struct {
 
 // original returns the file that a FileRef names, or nil, and what saves a change to its content.
 func (t *txn) original(ref FileRef) (_ *storedFile, save func(content), _ error) {
-	if ref.Cursor != 0 {
-		entry, found := load[entryRecord](t, logKey(ref.Cursor))
-		if !found || entry.Number != 0 {
+	if ref.isAttachment() {
+		k := logKey(ref.Ref.Place())
+		entry, found := load[entryRecord](t, k)
+		if !ref.Ref.HasID() {
+			return nil, nil, fmt.Errorf("%w: a place alone names no file, so give its ref", ErrInvalid)
+		} else if !found || entry.Number != 0 || !entry.isNamedBy(ref.Ref) {
 			return nil, nil, nil
 		}
-		return &storedFile{entry.content, origin(entry.id(ref.Cursor)), false}, func(c content) {
+		return &storedFile{entry.content, origin(entry.id(ref.Ref.Place())), false}, func(c content) {
 			entry.content = c
-			t.save(logKey(ref.Cursor), &entry)
+			t.save(k, &entry)
 		}, nil
 	}
-	k := replyKey(t.names.alias(ref.Stream), ref.Number)
-	reply, _ := load[replyRecord](t, k)
-	if !reply.File || ref.Key != "" && ref.Key != PresentReply && reply.Key != t.names.idempotency(ref.Stream, ref.Key) {
-		return nil, nil, nil
+	s := t.stream(ref.Stream)
+	named, err := t.namesReply(s, ref.Ref, ref.Key)
+	reply, _ := t.reply(s, ref.Ref.Number)
+	if !named || !reply.File {
+		return nil, nil, err
 	}
 	return &storedFile{reply.content, cmp.Or(reply.Origin, origin(reply.Tag)), reply.Digested}, func(c content) {
 		reply.content = c
-		t.save(k, &reply)
+		t.save(replyKey(s.alias, ref.Ref.Number), &reply)
 	}, nil
 }
 
 // forward is addDraft, for a reply that shares a stored file. A repeat succeeds even if that file
 // has been deleted since, or its database does not answer.
-func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64, error) {
+func (t *txn) forward(s *stream, d Draft, ahead error) (Ref, error) {
 	t.needAllLanes()
 	if len(d.File.Name) > message.MaxNameSize {
-		return 0, fmt.Errorf("%w: a file's name has at most %d bytes", ErrInvalid, message.MaxNameSize)
+		return Ref{}, fmt.Errorf("%w: a file's name has at most %d bytes", ErrInvalid, message.MaxNameSize)
 	}
 	var file *storedFile
 	var save func(content)
@@ -57,17 +61,16 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 	} else {
 		file, save, unavailable = t.copyOf(d.foreign)
 	}
-	asked := fileRequest(d.Key, *d.File, file)
-	record := replyRecord{Key: digest, File: true, content: content{Size: unknownSize}, Tail: []byte(d.File.Name)}
-	if file != nil {
-		record.content, record.Origin, record.Digested = file.content, file.origin, file.digested
+	if errors.Is(unavailable, ErrInvalid) {
+		return Ref{}, unavailable
 	}
-	earlier, err := t.checkDraft(s, record, asked, func(held replyRecord) error {
+	d.request = fileRequest(d.Key, *d.File, file)
+	earlier, err := t.checkDraft(s, d, func(held replyRecord) error {
 		switch {
 		case !held.File || string(held.Tail) != d.File.Name:
 			return ErrConflict
 		case file == nil:
-			return unavailable
+			return cmp.Or(unavailable, ErrKeyExpired)
 		case held.Body == file.Body || held.Body == d.alike:
 			return nil
 		case d.foreign != nil && d.foreign.err != nil:
@@ -77,102 +80,83 @@ func (t *txn) forward(s *stream, d Draft, digest [16]byte, ahead error) (uint64,
 	})
 	switch {
 	case errors.Is(err, ErrConflict) && file == nil:
-		return 0, cmp.Or(unavailable, err) // only the file itself can say that it is another
-	case earlier != 0 || err != nil:
+		return Ref{}, cmp.Or(unavailable, err) // only the file itself can say that it is another
+	case earlier.Number != 0 || err != nil:
 		return earlier, err
 	case file == nil || ahead != nil:
-		return 0, cmp.Or(ahead, unavailable, ErrNotFound)
+		return Ref{}, cmp.Or(ahead, unavailable, ErrNotFound)
 	}
+	record := replyRecord{File: true, content: file.content, Origin: file.origin, Digested: file.digested, Tail: []byte(d.File.Name)}
 	if refusal := t.makeRoom(s, need{account: &s.Received, size: record.cost(), shared: record.Size}); refusal != 0 {
-		return 0, refusal
+		return Ref{}, refusal
 	} else if unavailable != nil {
-		return 0, unavailable
+		return Ref{}, unavailable
 	}
 	t.share(&s.Received, &record.content)
 	save(record.content)
 	t.charge(s, &s.Received, record.cost()-record.Size)
-	return t.addReply(s, record, asked), nil
+	return t.addReply(s, d, record), nil
 }
 
-// ReplyFile is Reply for size bytes of content, which the source will download. A repeat
-// of its key stores nothing, but its content is read, to see that it is the same.
-func (store *Store) ReplyFile(ctx context.Context, id message.StreamID, name string, size int64, from io.Reader, idempotency string) (uint64, error) {
-	s := store.of(id)
+// ReplyFile is Reply for size bytes of content, which the source will download, in place of the draft's
+// Body and File. A repeat of its key stores nothing, but its content is read, to see that it is the same.
+func (store *Store) ReplyFile(ctx context.Context, d Draft, name string, size int64, from io.Reader) (Ref, error) {
+	s := store.of(d.Stream)
 	if size < 0 || len(name) > message.MaxNameSize {
-		return 0, fmt.Errorf("%w: a file needs a size, and a name of at most %d bytes", ErrInvalid, message.MaxNameSize)
+		return Ref{}, fmt.Errorf("%w: a file needs a size, and a name of at most %d bytes", ErrInvalid, message.MaxNameSize)
 	}
 	file := replyRecord{File: true, content: content{Body: NewBodyID(), Size: size}, Tail: []byte(name)}
-	defer s.discard(context.WithoutCancel(ctx), id, file.Body) //nolint:errcheck // else a sweep does
-	used, err := onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (keyRecord, error) {
-		digest := t.names.idempotency(id, idempotency)
-		if used, err := t.usedKey(stream, digest); used.Number != 0 || err != nil {
+	defer s.discard(context.WithoutCancel(ctx), d.Stream, file.Body) //nolint:errcheck // else a sweep does
+	used, err := onStream(ctx, s, d.Stream, operation{}, func(t *txn, stream *stream) (keyRecord, error) {
+		d := t.withDigest(d)
+		if used, err := t.usedKey(stream, d); used.Number != 0 || err != nil {
 			return used, err
 		}
 		if refusal := t.makeRoom(stream, need{
 			account: &stream.Received, size: min(size, math.MaxInt64/2) + int64(len(name)) + entryCost,
-			replaces: func(spool spoolRecord) bool { return idempotency != "" && spool.Key == digest },
+			replaces: func(spool spoolRecord) bool { return d.Key != "" && spool.Key == d.digest },
 		}); refusal != 0 {
 			return keyRecord{}, refusal
 		}
-		t.openSpool(stream, file.Body, spoolRecord{Size: size, Reply: true, Key: digest})
+		t.openSpool(stream, file.Body, spoolRecord{Size: size, Reply: true, Key: d.digest})
 		return keyRecord{}, nil
 	})
 	if err != nil {
-		return 0, err
+		return Ref{}, err
 	}
 	sum := sha256.New()
 	if from = io.TeeReader(from, sum); used.Number != 0 {
 		err = readFile(from, size, func(int64, []byte) error { return nil })
 	} else {
-		err = s.spoolFile(ctx, id, file.content, from)
+		err = s.spoolFile(ctx, d.Stream, file.content, from)
+	}
+	if file.Origin, file.Digested = origin(sum.Sum(nil)), true; err == nil && used.isBare() {
+		d.alike, err = s.bodyIfAlike(ctx, d.Stream, used.Number, file.Origin)
 	}
 	if err != nil {
-		return 0, err
+		return Ref{}, err
 	}
-	file.Origin, file.Digested = origin(sum.Sum(nil)), true
-	var alike BodyID
-	if used.isBare() {
-		if alike, err = s.bodyIfAlike(ctx, id, used.Number, file.Origin); err != nil {
-			return 0, err
-		}
-	}
-	return onStream(ctx, s, id, operation{}, func(t *txn, stream *stream) (uint64, error) {
-		// The same reply can be asked for again by naming it as a stored file.
-		record, asked := file, fileRequest(idempotency, FileRef{Name: name, Stream: id, Number: stream.Replies.Count + 1}, &storedFile{origin: file.Origin})
-		record.Key = t.names.idempotency(id, idempotency)
-		if earlier, err := t.checkDraft(stream, record, asked, func(held replyRecord) error {
-			return conflictUnless(held.File && held.Body == alike && string(held.Tail) == name)
-		}); earlier != 0 || err != nil {
-			return earlier, err
-		}
-		if spool, found := load[spoolRecord](t, spoolKey(stream.alias, file.Body)); !found || spool.Received != size {
-			return 0, message.ErrBusy // a retry, a sweep or a restore has taken all or part of it
-		}
-		t.delete(spoolKey(stream.alias, file.Body)) // the reply takes its place
-		t.count(&stream.Received, int64(len(name)))
-		return t.addReply(stream, record, asked), nil
-	})
+	return onStream(ctx, s, d.Stream, operation{}, func(t *txn, stream *stream) (Ref, error) { return t.addSpooled(stream, t.withDigest(d), file) })
 }
 
-// bodyIfAlike returns the body of a reply that is held and is a file with the given digest, or else zero.
-func (s *shard) bodyIfAlike(ctx context.Context, id message.StreamID, number uint64, digest origin) (BodyID, error) {
-	var own origin
-	held, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), number))
-	if err == nil && held.File {
-		own, err = s.digestOf(ctx, held.content)
+// addSpooled is addDraft, for a file that is in a spool unless the draft is a repeat.
+func (t *txn) addSpooled(s *stream, d Draft, file replyRecord) (Ref, error) {
+	// The same reply can be asked for again by naming it as a stored file.
+	self, stored := FileRef{Name: string(file.Tail), Stream: s.id}, &storedFile{origin: file.Origin}
+	d.request = fileRequest(d.Key, self, stored)
+	self.Ref = NewRef(0, MessageID(t.replyID(d)))
+	d.request = fileRequest(d.Key, self, stored)
+	if earlier, err := t.checkDraft(s, d, func(held replyRecord) error {
+		return conflictUnless(held.File && held.Body == d.alike && string(held.Tail) == self.Name)
+	}); earlier.Number != 0 || err != nil {
+		return earlier, err
 	}
-	if err == nil && own == digest {
-		return held.Body, nil
-	} else if errors.Is(err, ErrNotFound) {
-		err = nil
+	if spool, found := load[spoolRecord](t, spoolKey(s.alias, file.Body)); !found || spool.Received != file.Size {
+		return Ref{}, message.ErrBusy // a retry, a sweep or a restore has taken all or part of it
 	}
-	return BodyID{}, err
-}
-
-func (s *shard) digestOf(ctx context.Context, c content) (origin, error) {
-	sum := sha256.New()
-	_, err := io.Copy(sum, &bodyReader{ctx: ctx, from: s, content: c})
-	return origin(sum.Sum(nil)), err
+	t.delete(spoolKey(s.alias, file.Body)) // the reply takes its place
+	t.count(&s.Received, int64(len(file.Tail)))
+	return t.addReply(s, d, file), nil
 }
 
 func (s *shard) spoolFile(ctx context.Context, id message.StreamID, file content, from io.Reader) error {

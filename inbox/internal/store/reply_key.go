@@ -4,13 +4,18 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"fmt"
 )
+
+// ErrKeyExpired is the answer to a key of which the store can no longer say whether the request repeats it.
+var ErrKeyExpired = errors.New("this key is too old for the inbox to tell whether the reply is a repeat, so nothing was added")
 
 // request is what a key was used for, which outlasts the reply. Its digests are keyed with the key's
 // text, which is not stored. So they confirm no guess at a deleted reply without a guess at its key.
 type request struct {
 	Content [16]byte // a text, or a file's name and origin
-	Ref     [16]byte // a stored file's name and FileRef, which still tell once that file is deleted
+	Ref     [16]byte // a stored file's name and ID, which still tell once that file is deleted
 }
 
 // origin is the same for two files only if they have the same content. It is the digest of a file
@@ -32,32 +37,47 @@ func textRequest(key string, body []byte) request {
 	return request{Content: digestUnder(key, 't', nil, body)}
 }
 
-// fileRequest has no Content if the file is nil, as once it has been deleted.
+// fileRequest has no Content if the file is nil, as once it has been deleted. Its Ref leaves out the file's
+// place or number, which a restore can change, and has no more of the ID than every ref gives.
 func fileRequest(key string, ref FileRef, file *storedFile) (r request) {
 	if file != nil {
 		r.Content = digestUnder(key, 'f', file.origin[:], []byte(ref.Name))
 	}
-	r.Ref = digestUnder(key, 'r', keyBuilder(nil).cursor(ref.Cursor).id(ref.Stream).number(ref.Number), []byte(ref.Name))
+	which := [16]byte(ref.Ref.Short().id)
+	if !ref.Ref.HasID() {
+		which = digestUnder(ref.Key, 'k', nil, nil)
+	}
+	r.Ref = digestUnder(key, 'i', keyBuilder(nil).id(ref.Stream).id(which), []byte(ref.Name))
 	return r
 }
 
-func (r request) repeats(earlier request) bool {
-	if r.Content == [16]byte{} {
-		return r.Ref == earlier.Ref
+// repeats reports whether a draft asks for what its key was used for.
+func (d Draft) repeats(earlier request) bool {
+	if d.request.Content == [16]byte{} {
+		return d.request.Ref == earlier.Ref || d.oldRef() == earlier.Ref
 	}
-	return r.Content == earlier.Content
+	return d.request.Content == earlier.Content
 }
 
-// usedKey returns what a key was used for, or else why the stream can get no more. The Number of a
-// key that is new is 0.
-func (t *txn) usedKey(s *stream, digest [16]byte) (keyRecord, error) {
-	if !s.exists() {
+// withDigest gives a draft the digest of its key under the transaction's secret.
+func (t *txn) withDigest(d Draft) Draft {
+	d.digest = t.names.idempotency(d.Stream, d.Key)
+	return d
+}
+
+// usedKey returns what a draft's key was used for, or else why the draft cannot be added. The Number
+// of a key that is new is 0.
+func (t *txn) usedKey(s *stream, d Draft) (keyRecord, error) {
+	if d.Serial != 0 && d.Key == "" {
+		return keyRecord{}, fmt.Errorf("%w: a reply with a serial needs a key", ErrInvalid)
+	} else if !s.exists() {
 		return keyRecord{}, ErrNotFound
 	}
-	if used := t.keyOf(s, digest); used.Number != 0 {
+	if used := t.keyOf(s, d.digest); used.Number != 0 {
 		return used, nil
-	}
-	if refusal := t.standing(s); refusal != 0 {
+	} else if d.Serial != 0 && d.Serial <= s.Answers.ForgottenSerial {
+		return keyRecord{}, ErrKeyExpired
+	} else if refusal := t.standing(s); refusal != 0 {
 		return keyRecord{}, refusal
 	}
 	return keyRecord{}, nil
@@ -70,29 +90,33 @@ func (t *txn) keyOf(s *stream, digest [16]byte) keyRecord {
 	}
 	used, found := load[keyRecord](t, idempotencyKey(digest))
 	if !found && s.Outlined {
-		used, found = load[keyRecord](t, idempotencyKey(outlinePlace(digest)))
-		used.outlined = found
+		return t.outlinedKey(digest)
 	}
 	return used
 }
 
-// checkDraft returns the number of the reply that a request repeats, if any, or why it can have none.
-// Only a key from before format 4 needs the draft itself.
-func (t *txn) checkDraft(s *stream, draft replyRecord, asked request, compare func(held replyRecord) error) (earlier uint64, _ error) {
-	used, err := t.usedKey(s, draft.Key)
-	switch {
-	case used.Number == 0:
-		return 0, err
-	case used.isBare() || used.outlined:
-		err = t.checkOldKey(s, used, draft, compare)
-	default:
-		err = conflictUnless(asked.repeats(used.request))
+// checkDraft returns the ref of the reply that a draft repeats, if any, or why it can have none.
+// Only a key from before format 4 needs the draft to be compared with the reply itself.
+func (t *txn) checkDraft(s *stream, d Draft, compare func(held replyRecord) error) (earlier Ref, _ error) {
+	used, err := t.usedKey(s, d)
+	if used.Number == 0 {
+		return Ref{}, err
+	} else if !used.isBare() {
+		err = conflictUnless(d.repeats(used.request))
+	} else if record, held := t.reply(s, used.Number); held {
+		err = compare(record)
+	} else {
+		err = ErrKeyExpired
 	}
 	if err != nil {
-		return 0, err
+		return Ref{}, err
 	}
 	t.announce(noticeReply, s, used.Number) // the first call's process may have died before it did
-	return used.Number, nil
+	id := s.idOf(t.replyPosition(s, used.Number))
+	if d.request = used.request; id == (MessageID{}) {
+		id = MessageID(t.replyID(d))
+	}
+	return NewRef(used.Number, id), nil
 }
 
 func conflictUnless(same bool) error {
@@ -137,7 +161,7 @@ func (t *txn) dropKeyUnlessHeld(s *stream, digest [16]byte, number uint64) {
 		return
 	}
 	if _, held := t.reply(s, number); !held {
-		t.dropKey(digest)
+		t.dropKey(s, digest)
 	}
 }
 
@@ -148,13 +172,14 @@ func (t *txn) releaseKey(s *stream, number uint64, record replyRecord) {
 		forgotten = number <= s.Replies.forgotten()
 	}
 	if forgotten && record.Key != [16]byte{} {
-		t.dropKey(record.Key)
-	} else if record.KeyPlace == 0 && record.Key != [16]byte{} {
-		t.leaveOutline(s, number, record)
+		t.dropKey(s, record.Key)
 	}
 }
 
-func (t *txn) dropKey(digest [16]byte) {
+// dropKey forgets a key, and keeps the highest serial of all that it has forgotten.
+func (t *txn) dropKey(s *stream, digest [16]byte) {
+	used, _ := load[keyRecord](t, idempotencyKey(digest))
+	s.Answers.ForgottenSerial = max(s.Answers.ForgottenSerial, used.Serial)
 	t.delete(idempotencyKey(digest))
 	t.remember(-rowCost)
 }

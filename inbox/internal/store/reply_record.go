@@ -5,22 +5,27 @@ import "lanternpost/internal/message"
 // streamAnswers is what a stream's record keeps for the rules of its replies.
 type streamAnswers struct {
 	ForgottenSerial uint64 // the highest serial of a key that it has forgotten
+	LastToErase     uint64 // the last text that is deleted once it is taken
+	Untagged        uint64 // how many of its last replies were made with IDs, and not with the tags of earlier formats
+	Doubted         uint64 // see doubt
 }
 
-func (r *streamAnswers) fields(c *codec) { numbers(c, &r.ForgottenSerial) }
+func (r *streamAnswers) fields(c *codec) {
+	numbers(c, &r.ForgottenSerial, &r.LastToErase, &r.Untagged, &r.Doubted)
+}
 
 type replyRecord struct {
-	Tag      message.Hash // its series and random bytes, so that a restored inbox cannot repeat a position
+	Tag      message.Hash // its ID
 	Key      [16]byte     // the digest of its idempotency key, or zero
 	Time     int64
-	List     [17]byte // unused
-	Fetched  uint64   // the chunks of a file that the source has stored
+	After    Place  // that its stream had reached, or before format 6 the whole log
+	Fetched  uint64 // the chunks of a file that the source has stored
 	File     bool
+	Erase    bool   // it is deleted once it is taken
 	content         // only its Size, for a reply that is not in pieces
 	KeyPlace uint64 // in the stream's Keys, or zero if it was made before format 4
-	Origin   origin // of a file; for a reply from before format 4, zero or the digest that its outline will need
+	Origin   origin // of a file
 	Digested bool   // Origin is the digest of the content
-	SentIn   uint32 // unused
 	Tail     []byte // a reply that is not in pieces, or a file's name
 }
 
@@ -28,10 +33,11 @@ func (r *replyRecord) fields(c *codec) {
 	c.array(r.Tag[:])
 	c.array(r.Key[:])
 	numbers(c, &r.Time)
-	c.array(r.List[:])
+	numbers(c, &r.After)
+	c.array(make([]byte, 9)) // no longer used, nor is the date that format 5 could add
 	numbers(c, &r.Fetched)
-	hasPlace, hasOrigin, sent := r.KeyPlace != 0, r.Origin != origin{}, r.SentIn != 0
-	c.flags(&r.File, &hasPlace, &hasOrigin, &r.Digested, &sent)
+	hasPlace, hasOrigin, dated := r.KeyPlace != 0, r.Origin != origin{}, false
+	c.flags(&r.File, &hasPlace, &hasOrigin, &r.Digested, &dated, &r.Erase)
 	r.content.fields(c)
 	if hasPlace {
 		numbers(c, &r.KeyPlace)
@@ -39,19 +45,41 @@ func (r *replyRecord) fields(c *codec) {
 	if hasOrigin {
 		c.array(r.Origin[:])
 	}
-	if sent {
-		numbers(c, &r.SentIn)
+	if dated {
+		numbers(c, new(uint64))
 	}
 	c.rest(&r.Tail)
 }
 
+func (r replyRecord) inPieces() bool { return r.File || r.Size > InlineSize }
+
+func (r replyRecord) cost() int64 {
+	if r.File {
+		return r.Size + int64(len(r.Tail)) + entryCost
+	}
+	return r.Size + entryCost
+}
+
+// taken reports whether the source has stored a reply that is held, or for a file its content.
+func (r replyRecord) taken(number, kept uint64) bool {
+	if r.File {
+		return r.Fetched == message.DownloadLength(r.Size)
+	}
+	return number <= kept
+}
+
+// reply returns a reply's record, if it is held.
+func (t *txn) reply(s *stream, number uint64) (_ replyRecord, held bool) {
+	if s.Received.Bytes == 0 {
+		return replyRecord{}, false
+	}
+	return load[replyRecord](t, replyKey(s.alias, number))
+}
+
 type keyRecord struct {
 	Number  uint64
-	request          // zero if the key was used before format 4, or then its reply's outline
-	Whole   [16]byte // with an outline of a reply in pieces, a digest of all its content, if that is known
-	Mark    uint32   // see keyMarkOf; zero if the key was used before format 5
-
-	outlined bool // which its place says
+	request // zero if the key was used before format 4
+	Serial  uint64
 }
 
 func (r *keyRecord) fields(c *codec) {
@@ -59,10 +87,16 @@ func (r *keyRecord) fields(c *codec) {
 		c.array(r.Content[:])
 		c.array(r.Ref[:])
 	}
-	if r.Whole != [16]byte{} || c.reading && len(c.data) >= len(r.Whole) {
-		c.array(r.Whole[:])
-	}
-	if r.Mark != 0 || c.reading && len(c.data) > 0 {
-		numbers(c, &r.Mark)
+	// Formats 4 and 5 could add fields of 8 or 16 bytes, so one more byte tells a serial from those.
+	if r.Serial != 0 || c.reading && len(c.data) == 9 {
+		numbers(c, &r.Serial)
+		c.byte(new(uint8))
+	} else if c.reading && len(c.data)%8 == 0 {
+		c.rest(new([]byte))
 	}
 }
+
+// numberRecord is a row of the index of file replies.
+type numberRecord struct{ Number uint64 }
+
+func (r *numberRecord) fields(c *codec) { numbers(c, &r.Number) }
