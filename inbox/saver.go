@@ -53,6 +53,7 @@ func (s *session) runSaver() {
 
 func (s *session) takeBatch() (_ store.Batch, _ loan, confirm bool) {
 	batch, borrowed, confirm := s.batch, s.loan, s.confirm
+	batch.Shown = s.marks.set
 	for _, incoming := range batch.Messages {
 		if incoming.Ends() {
 			s.batch.After = incoming.Position
@@ -75,14 +76,11 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 			s.spools = slices.DeleteFunc(s.spools, func(body store.BodyID) bool { return body == incoming.Of })
 		}
 	}
-	if batch.First && batch.Age.Undated { // it is at least older than any later refusal
-		s.batch.Age.Heard = outcome.Fences
+	if outcome.Checked {
+		s.marks.replace(batch.Shown, outcome.Mark)
 	}
 	if outcome.Refusal == 0 && (confirm || outcome.File != 0) {
-		s.out.welcome, s.out.found = new(outcome.Welcome), nil
-		if outcome.File != 0 {
-			s.out.found = s.out.found.With(message.TagFile, message.Encode(nil, batch.File)).With(message.TagSeal, outcome.Print[:])
-		}
+		s.out.welcome, s.out.print = new(outcome.Welcome), outcome.Print
 		s.out.welcomed, s.out.last = true, outcome.Replies
 		s.out.due = s.out.due || outcome.Replies > s.out.sent.Number
 	}
@@ -91,14 +89,21 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 		s.in.metrics.receipts.Add(float64(outcome.Saved.Number - batch.After.Number))
 	}
 	if outcome.Refusal != 0 {
-		var additions message.Additions
-		if outcome.Refusal == message.ErrWork {
-			additions = additions.With(message.TagChallenge, message.Encode(nil, outcome.Challenge))
-		} else if outcome.Refusal == message.ErrLost && !s.side {
-			additions = additions.With(message.TagRemains, message.Encode(nil, outcome.Remains))
-		} else if outcome.Refusal == message.ErrFenced || outcome.Fenced {
-			additions = additions.With(message.TagFence, message.Encode(nil, outcome.Fences))
-		}
-		s.refuse(message.Refusal{Code: outcome.Refusal, Held: outcome.Held}, additions)
+		s.refuse(refusalOf(batch, outcome))
 	}
+}
+
+func refusalOf(batch store.Batch, outcome store.Outcome) (_ message.Refusal, additions message.Additions) {
+	code := outcome.Refusal
+	switch {
+	case code == message.ErrWork:
+		additions = additions.With(message.TagChallenge, message.Encode(nil, outcome.Challenge))
+	case code == message.ErrLost && batch.Recent != nil && !outcome.Checked:
+		additions = additions.WithRemains(outcome.Remains)
+	case code == message.ErrFenced || outcome.Fenced:
+		additions = additions.With(message.TagFence, message.Encode(nil, outcome.Fences))
+	case code == message.ErrVersion && !batch.First:
+		code = message.ErrBusy // an old program may have had nothing of what is lost, which its next hello shows
+	}
+	return message.Refusal{Code: code, Held: outcome.Held}, additions
 }

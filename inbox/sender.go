@@ -22,8 +22,8 @@ const (
 // outbox is what a session has to send. It is under the session's lock.
 type outbox struct {
 	welcome *message.Welcome
-	found   message.Additions // of a finished upload's welcome: the other attachment that its commit found
-	receipt message.Position  // or zero
+	print   message.Print    // of the file, if the welcome is a finished upload's
+	receipt message.Position // or zero
 	refusal *message.Frame
 	// cut says that a reply under way is not finished first, and linger hangs up after the refusal.
 	cut      bool
@@ -142,7 +142,7 @@ func (s *session) mayReply() bool {
 }
 
 func (s *session) hasAnswer() bool {
-	return s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.arriving || s.out.pong && s.in.peers.storeAnswers(s.stream)
+	return s.marks.awaited || s.out.welcome != nil || s.out.receipt.Number != 0 || s.out.refusal != nil || s.out.arriving || s.out.pong && s.in.peers.storeAnswers(s.stream)
 }
 
 // claimSender is called with the lock held. If it returns true, the caller must run send.
@@ -180,22 +180,27 @@ func (s *session) send() {
 		s.mu.Lock()
 		if errors.Is(err, message.ErrBanned) || errors.Is(err, store.ErrNotFound) {
 			s.save() // the saver gives the reason, after any receipt that is due
+		} else if errors.Is(err, message.ErrRecall) && !s.batch.Old {
+			s.refuse(message.Refusal{Code: message.ErrRecall}, nil)
 		} else if err != nil {
-			// After a loss, the next hello shows whether the source has taken what is gone.
 			s.refuse(message.Refusal{Code: message.ErrBusy}, nil)
 		}
 	}
 	s.out.running = false
 }
 
-// takeAnswer is called with the lock held.
+// takeAnswer is called with the lock held. It starts with the marks, on which all that follows may depend.
 func (s *session) takeAnswer() (frames []message.Frame) {
 	var spares message.Additions
 	if edition := s.in.peers.edition.Load(); edition != s.out.edition && s.out.welcomed {
 		s.out.edition, spares = edition, s.in.peers.spares(message.MaxSpares)
 	}
 	if s.out.welcome != nil {
-		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: s.out.welcome, Payload: append(spares.With(message.TagMoveTo, s.in.moveTo), s.out.found...)})
+		additions := spares.With(message.TagMoveTo, s.in.moveTo)
+		if s.out.welcome.File != 0 {
+			additions = additions.WithPrint(s.out.print)
+		}
+		frames = append(frames, message.Frame{Kind: message.KindWelcome, Fields: s.out.welcome, Payload: additions})
 		spares = nil
 	}
 	if s.out.receipt.Number != 0 {
@@ -208,7 +213,7 @@ func (s *session) takeAnswer() (frames []message.Frame) {
 		frames = append(frames, message.Frame{Kind: message.KindArriving})
 	}
 	s.out.welcome, s.out.receipt, s.out.pong, s.out.arriving = nil, message.Position{}, false, false
-	return frames
+	return append(s.marks.tell(), frames...)
 }
 
 func (s *session) sendAnswer() error {
@@ -251,8 +256,14 @@ func (s *session) sendReplies() error {
 	if err := pool.Acquire(s.ctx, pageMemory); err != nil {
 		return err
 	}
-	replies, err := s.in.store.Pending(s.ctx, s.stream, s.out.sent, limit)
 	s.mu.Lock()
+	shown := s.marks.set
+	s.mu.Unlock()
+	replies, mark, err := s.in.store.Pending(s.ctx, s.stream, shown, s.out.sent.Number, s.replay, limit)
+	s.mu.Lock()
+	if len(replies) > 0 { // otherwise nothing depends on the mark
+		s.marks.replace(shown, mark)
+	}
 	piece := withinPiece(replies)
 	s.out.due, s.out.page = s.out.due || len(replies) == limit, min(4*len(replies), mostReplies)
 	if len(piece) < len(replies) {

@@ -55,6 +55,7 @@ type session struct {
 	stream   StreamID
 	side     bool             // it carries an attachment or a download
 	download message.Position // the reply whose file it sends
+	replay   uint64           // up to this one, only untaken replies are sent
 
 	// untoldSince is the reader's: when the message began, or its source last heard that it is arriving.
 	untoldSince time.Time
@@ -71,6 +72,7 @@ type session struct {
 	greeted   bool      // the handshake is over, so frames can be written
 	saving    bool
 	ended     bool // nothing more is saved
+	marks     sessionMarks
 	out       outbox
 }
 
@@ -172,8 +174,16 @@ func (s *session) readHello() (_ message.Greeting, accompanied bool, _ error) {
 	arrived := bytes.NewBuffer(record[:n])
 	s.frames = io.MultiReader(arrived, secure)
 	hello, err := s.parseHello()
-	kind, size, cutShort := message.ReadHeader(bytes.NewReader(arrived.Bytes()))
-	return hello, cutShort == nil && kind == message.KindMessage && message.HeaderSize+size <= arrived.Len(), err
+	return hello, startsWithMessage(arrived.Bytes()), err
+}
+
+// startsWithMessage reports whether frames begin with a whole message, which its key may precede.
+func startsWithMessage(frames []byte) bool {
+	kind, size, err := message.ReadHeader(bytes.NewReader(frames))
+	if err != nil || message.HeaderSize+size > len(frames) {
+		return false
+	}
+	return kind == message.KindMessage || kind == message.KindKey && startsWithMessage(frames[message.HeaderSize+size:])
 }
 
 func (s *session) parseHello() (message.Greeting, error) {
@@ -207,7 +217,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 	greeting.Go(func() { hello, accompanied, err = s.readHello() })
 	greeting.Wait()
 	if err == nil {
-		s.stream, s.download, s.side = hello.Stream, hello.Download, hello.Side()
+		s.stream, s.download, s.side, s.replay = hello.Stream, hello.Download, hello.Side(), hello.Replay
 		s.in.subscribe(s)
 	}
 	s.mu.Lock()
@@ -216,8 +226,9 @@ func (s *session) greet() (hello message.Greeting, err error) {
 	if err == nil {
 		s.batch = store.Batch{
 			Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, Download: hello.Download,
-			Work: hello.Work, First: true, After: hello.Saved, Had: hello.Had, Finished: hello.Finished, Age: hello.Age,
+			Work: hello.Work, First: true, After: hello.Saved, Had: hello.Had, Age: hello.Age, Recent: hello.Recent, Old: hello.Old,
 		}
+		s.marks.show(hello.Shown)
 		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true
 		if s.in.peers.draining.Load() {
 			s.refuse(message.Refusal{Code: message.ErrMoved}, s.in.peers.spares(1))
@@ -235,24 +246,35 @@ func (s *session) read() error {
 	if err != nil {
 		return err
 	}
-	for number := hello.Saved.Number + 1; ; {
+	for next := (store.Incoming{Position: message.Position{Number: hello.Saved.Number + 1}}); ; {
 		kind, size, err := message.ReadHeader(s.frames)
 		switch {
 		case err != nil:
 		case kind == message.KindProgress:
 			err = s.readProgress(size)
+		case kind == message.KindKey && !s.side:
+			next.Name, _, err = readFields[[16]byte](s.frames, size)
 		case kind == message.KindPing || !kind.Known():
 			err = s.skip(kind, size)
 		case kind != message.KindMessage, size < message.HashSize, s.side && size > message.HashSize+message.ChunkSize:
 			err = message.ErrProtocol
 		default:
-			err = s.readMessage(number, size-message.HashSize)
-			number++
+			err = s.readMessage(next, size-message.HashSize)
+			next.Number, next.Name = next.Number+1, [16]byte{}
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// readFields reads the body of a frame that has fixed fields, and then additions.
+func readFields[Fields any](frames io.Reader, size int) (none Fields, _ message.Additions, _ error) {
+	body := make([]byte, size)
+	if _, err := io.ReadFull(frames, body); err != nil {
+		return none, nil, err
+	}
+	return message.DecodeWithAdditions[Fields](body)
 }
 
 // skip passes over a frame's body, and answers a ping.
@@ -270,13 +292,12 @@ func (s *session) skip(kind message.Kind, size int) error {
 
 // readMessage passes on a message, a large one piece by piece. Its hash is the source's
 // own affair, since a wrong one confuses only that source.
-func (s *session) readMessage(number uint64, size int) error {
+func (s *session) readMessage(incoming store.Incoming, size int) error {
 	var hash message.Hash
 	if _, err := io.ReadFull(s.frames, hash[:]); err != nil {
 		return err
 	}
 	s.untoldSince = time.Now()
-	incoming := store.Incoming{Position: message.Position{Number: number}}
 	if size > message.ChunkSize {
 		incoming.Of, incoming.Size = store.NewBodyID(), int64(size)
 	}
@@ -357,31 +378,33 @@ func (s *session) onMessage(incoming store.Incoming, borrowed loan) error {
 }
 
 func (s *session) readProgress(size int) error {
-	body := make([]byte, size)
-	if _, err := io.ReadFull(s.frames, body); err != nil {
+	progress, additions, err := readFields[message.Progress](s.frames, size)
+	if err != nil {
 		return err
 	}
-	progress, additions, err := message.DecodeWithAdditions[message.Progress](body)
+	shown, _, err := additions.Shown()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	marks := message.Had{Taken: progress.Taken, Kept: progress.Kept, File: s.batch.File}
-	if file := additions.Get(message.TagFile); file != nil {
-		marks.File, _, err = message.Decode[message.Position](file)
-	}
 	if err != nil || !s.out.acknowledge(progress) {
 		return message.ErrProtocol
+	} else if s.ended {
+		return message.ErrBusy // already refused, so this only starts the discarding
 	}
 	if s.side {
 		s.seat.busyFor(stallTimeout)
 	} else if s.out.takenBytes == s.out.sentBytes {
 		s.seat.rest()
 	}
-	changed := marks.Kept != s.batch.Kept || marks.File != s.batch.File
-	s.batch.Had, s.confirm = marks, s.confirm || progress.Confirm
+	s.marks.show(shown.Without(message.SetOf(message.OldMark))) // only a hello has what that is checked against
+	changed := progress.Kept != s.batch.Kept || len(additions) > 0
+	s.batch.Taken, s.batch.Kept, s.confirm = progress.Taken, progress.Kept, s.confirm || progress.Confirm
 	if changed || progress.Confirm {
 		s.save()
 	}
 	s.startSender()
+	for !s.ended && s.marks.set.Len() > message.MaxMarks {
+		s.progress.Wait()
+	}
 	return nil
 }
 
