@@ -102,8 +102,6 @@ func refusalOf(batch store.Batch, outcome store.Outcome) (_ message.Refusal, add
 		additions = additions.WithRemains(outcome.Remains)
 	case code == message.ErrFenced || outcome.Fenced:
 		additions = additions.With(message.TagFence, message.Encode(nil, outcome.Fences))
-	case code == message.ErrVersion && !batch.First:
-		code = message.ErrBusy // an old program may have had nothing of what is lost, which its next hello shows
 	}
 	return message.Refusal{Code: code, Held: outcome.Held}, additions
 }

@@ -131,7 +131,9 @@ func (s *session) refuse(refusal message.Refusal, additions message.Additions) {
 		return
 	}
 	s.end()
-	s.in.noteRefusal(refusal.Code)
+	if !s.side || refusal.Code != message.ErrLost { // a transfer that must begin again has lost nothing that was confirmed
+		s.in.noteRefusal(refusal.Code)
+	}
 	s.out.cut = refusal.Code == message.ErrBanned || refusal.Code == message.ErrMoved // the next hello gets an answer
 	s.out.refusal = &message.Frame{Kind: message.KindRefusal, Fields: refusal, Payload: additions.With(message.TagMoveTo, s.in.moveTo)}
 	s.startSender()

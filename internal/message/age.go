@@ -9,8 +9,6 @@ type Age struct {
 	Reached uint64
 	// WantsFence says that other copies of what follows may be on their way, which a refusal must stop.
 	WantsFence bool
-	// Undated is set for a source of an earlier release, which cannot take ErrFenced.
-	Undated bool
 }
 
 func (a Age) addTo(hello Frame) Frame {
@@ -22,15 +20,13 @@ func (a Age) addTo(hello Frame) Frame {
 	return hello
 }
 
-func (g Greeting) age(additions Additions) Age {
-	wants, _, absent := Decode[bool](additions.Get(tagWantsFence))
-	age := Age{Reached: g.Saved.Number, WantsFence: wants, Undated: absent != nil}
-	age.Heard, _, _ = Decode[uint64](additions.Get(TagFence)) // or else zero
-	if g.Side() {
-		age.Reached = 0
-		if g.Finished != nil {
-			age.Reached = *g.Finished
-		}
+// age takes an addition that is missing for zero.
+func (h Hello) age(additions Additions) Age {
+	age := Age{Reached: h.Saved.Number}
+	age.WantsFence, _, _ = Decode[bool](additions.Get(tagWantsFence))
+	age.Heard, _, _ = Decode[uint64](additions.Get(TagFence))
+	if h.Side() {
+		age.Reached, _, _ = Decode[uint64](additions.Get(tagFinished))
 	}
 	return age
 }

@@ -56,7 +56,7 @@ var codes = map[Code]struct{ name, text string }{
 	ErrBanned:    {"banned", "the service refuses this stream"},
 	ErrMoved:     {"moved", "the inbox has sent the stream to another of its processes"},
 	ErrForgotten: {"forgotten", "the message's number is too far back for the inbox to tell whether it is a repeat"},
-	ErrRecall:    {"recall", "the inbox has another copy of its store, and asks what the source has had"},
+	ErrRecall:    {"recall", "the inbox lacks one of the source's marks, and asks what the source has had"},
 	ErrStale:     {"stale", "the upload was begun so many files ago that it may be a late copy of one that is saved"},
 	ErrFenced:    {"fenced", "the inbox has refused this before, and asks whether it is being sent anew"},
 }

@@ -78,7 +78,7 @@ const (
 	tagFetched = 12
 	// tagFinished dates an upload's hello, by how many attachments the source has been told are finished.
 	tagFinished = 13
-	// tagWantsFence is in each hello of a source that can take ErrFenced, and holds its Age's WantsFence.
+	// tagWantsFence holds the WantsFence of a hello's Age.
 	tagWantsFence = 14
 	// TagFence counts the refusals that the inbox has fenced. It is in those, in ErrFenced, and in the hellos after that.
 	TagFence = 15

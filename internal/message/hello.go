@@ -38,8 +38,6 @@ type Greeting struct {
 	Hello
 	Stream StreamID
 	Expiry Day // zero, unless version 1 began the stream
-	// Finished is how many attachments an upload's source has heard of. It is nil if that cannot take ErrStale.
-	Finished *uint64
 	Age      Age
 	// Shown is the source's marks. Replay is the last of the replies that it is sent only if they are untaken.
 	Shown  MarkSet
@@ -58,11 +56,7 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 	if err != nil {
 		return Greeting{}, err
 	}
-	greeting := Greeting{Hello: hello}
-	if finished, _, err := Decode[uint64](additions.Get(tagFinished)); err == nil {
-		greeting.Finished = &finished
-	}
-	greeting.Age = greeting.age(additions)
+	greeting := Greeting{Hello: hello, Age: hello.age(additions)}
 	if greeting.Stream, greeting.Expiry, err = additions.provenStream(secure); err != nil {
 		return Greeting{}, err
 	}
