@@ -26,7 +26,7 @@ func withRoomFor(chunks int64) map[message.Code]Limits {
 func (s *source) pieces(chunks int) (batches []Batch) {
 	whole, body := chained(s.saved, make([]byte, chunks*message.ChunkSize))[0], NewBodyID()
 	for i := range int64(chunks) {
-		piece := Incoming{whole.Position, whole.Body[:message.ChunkSize], body, i * message.ChunkSize, int64(len(whole.Body))}
+		piece := Incoming{Position: whole.Position, Body: whole.Body[:message.ChunkSize], Of: body, Offset: i * message.ChunkSize, Size: int64(len(whole.Body))}
 		batches = append(batches, Batch{Stream: s.id, After: s.saved, Messages: []Incoming{piece}})
 	}
 	return batches
