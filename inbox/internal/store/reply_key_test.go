@@ -2,16 +2,11 @@ package store
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 )
-
-func (p process) replyFile(s *source, content, key string) (uint64, error) {
-	return p.ReplyFile(p.t.Context(), s.id, "plan.txt", int64(len(content)), strings.NewReader(content), key)
-}
 
 func TestAKeyStandsForOneContentWhetherOrNotItsReplyIsHeld(t *testing.T) {
 	for _, databases := range []int{1, 2} {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -159,13 +160,33 @@ func (p process) pass(d time.Duration) {
 
 func (p process) status() Status { return testkit.Must(p.Status(p.t.Context())) }
 
-func (p process) trimAll() { testkit.Must(0, p.Trim(p.t.Context(), p.status().Head)) }
+// trimAll deletes every message, and every reply as soon as it is taken.
+func (p process) trimAll() {
+	ctx := p.t.Context()
+	for _, summary := range testkit.Must(p.Streams(ctx, message.StreamID{}, math.MaxInt32)) {
+		testkit.Must(0, p.of(summary.ID).update(ctx, summary.ID, operation{}, func(t *txn, s *stream) error {
+			t.dismiss(s, s.Replies.Count)
+			return nil
+		}))
+	}
+	for step := (Step{Delete: true}); ; {
+		page := testkit.Must(p.Next(ctx, "trim", step))
+		if step.Ack = nil; len(page) == 0 {
+			testkit.Must(0, p.DropConsumer(ctx, "trim"))
+			return
+		}
+		for _, entry := range page {
+			step.Ack = append(step.Ack, entry.Ref())
+		}
+	}
+}
 
 // source is what a stream's own end knows.
 type source struct {
-	id    message.StreamID
-	saved message.Position
-	marks message.MarkSet
+	id     message.StreamID
+	saved  message.Position
+	marks  message.MarkSet
+	replay uint64
 	message.Had
 }
 
@@ -212,9 +233,35 @@ func (p process) attach(s *source, id message.AttachmentID, content []byte) Outc
 	return p.show(s, uploadOf(id, content))
 }
 
+func (p process) reply(s *source, body []byte, key string) (number uint64, _ error) {
+	ref, err := p.Reply(p.t.Context(), Draft{Stream: s.id, Body: body, Key: key})
+	return ref.Number, err
+}
+
+func (p process) replyFile(s *source, content, key string) (number uint64, _ error) {
+	ref, err := p.ReplyFile(p.t.Context(), Draft{Stream: s.id, Key: key}, "plan.txt", int64(len(content)), strings.NewReader(content))
+	return ref.Number, err
+}
+
+// replyNumbered returns the reply that has a number now.
+func (p process) replyNumbered(s *source, number uint64) Reply {
+	return testkit.Must(p.Replies(p.t.Context(), s.id, number-1, 1))[0]
+}
+
+func (p process) withdraw(s *source, number uint64) error {
+	return p.Withdraw(p.t.Context(), s.id, p.replyNumbered(s, number).Ref(), "")
+}
+
+// pending returns the replies that follow those that a source has taken, and gives it their mark.
+func (p process) pending(s *source, limit int) []Reply {
+	replies, newest, err := p.Pending(p.t.Context(), s.id, s.marks, s.Taken.Number, s.replay, limit)
+	s.marks = s.marks.Replace(s.marks, testkit.Must(newest, err))
+	return replies
+}
+
 // take fetches and keeps all of a source's replies, with their files.
 func (p process) take(s *source) []Reply {
-	replies := testkit.Must(p.Pending(p.t.Context(), s.id, s.Taken, math.MaxInt))
+	replies := p.pending(s, math.MaxInt)
 	for i, reply := range replies {
 		s.Taken, s.Kept = reply.Position, reply.Number
 		if reply.InPieces {
