@@ -146,6 +146,7 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 	}
 	if batch.First {
 		t.announce(noticeConnected, s, 0)
+		t.settleDoubts(s, batch.Taken.Number)
 	}
 	if batch.Arriving {
 		t.touchSpool(s, batch.Spool)

@@ -137,8 +137,8 @@ func (t *txn) replyAt(s *stream, number uint64) Reply {
 	return reply
 }
 
-// PieceByID returns one piece of a reply, or ErrNotFound once that is deleted. An empty file has one empty piece.
-func (store *Store) PieceByID(ctx context.Context, id message.StreamID, reply message.Position, index int64) ([]byte, error) {
+// Piece returns one piece of a reply, or ErrNotFound once that is deleted. An empty file has one empty piece.
+func (store *Store) Piece(ctx context.Context, id message.StreamID, reply message.Position, index int64) ([]byte, error) {
 	s := store.of(id)
 	record, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), reply.Number))
 	if errors.Is(err, ErrNotFound) || err == nil && record.Tag != reply.Hash { // as in heldReply

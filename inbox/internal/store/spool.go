@@ -138,21 +138,6 @@ func (s *shard) discard(ctx context.Context, id message.StreamID, body BodyID) e
 	})
 }
 
-// Piece returns one piece of a reply, or ErrNotFound once that is deleted. An empty file has one empty piece.
-func (store *Store) Piece(ctx context.Context, id message.StreamID, reply message.Position, index int64) ([]byte, error) {
-	s := store.of(id)
-	record, err := fetch[replyRecord](ctx, s, replyKey(s.alias(id), reply.Number))
-	switch {
-	case err != nil:
-		return nil, err
-	case record.Tag != reply.Hash:
-		return nil, ErrNotFound
-	case record.Size == 0 && index == 0:
-		return []byte{}, nil
-	}
-	return s.need(ctx, pieceKey(record.Body, index))
-}
-
 // need reads a value outside any transaction, or returns ErrNotFound.
 func (s *shard) need(ctx context.Context, k key) ([]byte, error) {
 	values, err := s.db.Get(ctx, k)
