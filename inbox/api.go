@@ -20,7 +20,6 @@ import (
 
 const (
 	minToken = 16
-	maxWait  = 5 * time.Minute
 	// maxBatchBytes bounds the JSON of one request for many replies.
 	maxBatchBytes = postedBytes
 	// pageTimeout is how long a caller may take over 64 KiB of a page, for whose memory others may wait.
@@ -45,7 +44,7 @@ var apiErrors = []struct {
 	{errUnauthorized, "unauthorized", http.StatusUnauthorized},
 	{ErrNotFound, "not_found", http.StatusNotFound},
 	{ErrConflict, "conflict", http.StatusConflict},
-	{ErrNumberReused, "number_reused", http.StatusConflict},
+	{ErrKeyExpired, "key_expired", http.StatusConflict},
 	{ErrExpired, "expired", http.StatusGone},
 	{ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{ErrFull, "full", http.StatusInsufficientStorage},
@@ -53,28 +52,21 @@ var apiErrors = []struct {
 	{ErrBanned, "banned", http.StatusForbidden},
 }
 
-const (
-	codeBadRequest = "bad_request"
-	codeLost       = "unknown_cursor"
-)
+const codeBadRequest = "bad_request"
 
 type errorBody struct {
-	Code     string  `json:"code"`
-	Error    string  `json:"error"`
-	Resume   *Cursor `json:"resume,omitempty"`
-	Restored Cursor  `json:"restored,omitzero"`
+	Code  string `json:"code,omitzero"`
+	Error string `json:"error,omitzero"`
 }
 
-type replyNumber struct {
-	Number uint64 `json:"number"`
-}
-
-// sentBody is a Sent in JSON: a number or an error.
+// sentBody is a Sent in JSON: a number and a ref, or an error.
 type sentBody struct {
 	Number uint64 `json:"number,omitzero"`
-	Code   string `json:"code,omitzero"`
-	Error  string `json:"error,omitzero"`
+	Ref    Ref    `json:"ref,omitzero"`
+	errorBody
 }
+
+func sentAs(ref Ref) sentBody { return sentBody{Number: ref.Number, Ref: ref} }
 
 // Handler returns the HTTP API, which docs/inbox.md describes. It refuses every
 // request that lacks the token, and every request at all if the token is shorter
@@ -89,22 +81,24 @@ func (in *Inbox) Handler(token string) http.Handler {
 			call.respond(result, err)
 		})
 	}
-	route("/", func(*request) (any, error) { return nil, fmt.Errorf("%w: no such method and path", errBadRequest) })
+	route("/", refuseWith(fmt.Errorf("%w: no such method and path", errBadRequest)))
+	route("GET /v1/messages", refuseWith(errCursors))
+	route("DELETE /v1/messages", refuseWith(errTrims))
 	route("GET /v1/status", func(r *request) (any, error) {
 		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Status(ctx) })
 	})
-	route("GET /v1/messages", in.serveMessages)
-	route("DELETE /v1/messages", func(r *request) (any, error) {
-		through := r.cursor("through", Cursor(r.required("through")))
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Trim(ctx, through) })
+	route("POST /v1/consumers/{name}/next", in.serveNext)
+	route("PUT /v1/consumers/{name}", in.serveSkip)
+	route("DELETE /v1/consumers/{name}", func(r *request) (any, error) {
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.DropConsumer(ctx, r.value("name")) })
 	})
-	route("DELETE /v1/messages/{cursor}", func(r *request) (any, error) {
-		cursor := Cursor(r.required("cursor"))
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Delete(ctx, cursor) })
+	route("DELETE /v1/messages/{ref}", func(r *request) (any, error) {
+		ref := r.message("ref")
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Delete(ctx, ref) })
 	})
-	route("GET /v1/messages/{cursor}/attachment", func(r *request) (any, error) {
-		cursor := Cursor(r.required("cursor"))
-		return r.unlessBad(func(ctx context.Context) (any, error) { return in.OpenAttachment(ctx, cursor) })
+	route("GET /v1/messages/{ref}/attachment", func(r *request) (any, error) {
+		ref := r.message("ref")
+		return r.unlessBad(func(ctx context.Context) (any, error) { return in.OpenAttachment(ctx, ref) })
 	})
 	route("GET /v1/streams", func(r *request) (any, error) {
 		after, limit := r.stream("after"), r.limit()
@@ -114,11 +108,16 @@ func (in *Inbox) Handler(token string) http.Handler {
 		})
 	})
 	route("DELETE /v1/streams/{stream}", func(r *request) (any, error) {
-		stream, through := r.stream("stream"), r.cursor("through", Newest)
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.DeleteStream(ctx, stream, through) })
+		stream, remove := r.stream("stream"), in.DeleteStream
+		if r.unread.Has("through") {
+			return nil, errThrough
+		} else if r.choice("messages", "delete", "keep") {
+			remove = in.DeleteAllButMessages
+		}
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, remove(ctx, stream) })
 	})
 	route("GET /v1/streams/{stream}/messages", func(r *request) (any, error) {
-		stream, after, limit := r.stream("stream"), r.cursor("after", 0), r.limit()
+		stream, after, limit := r.stream("stream"), r.message("after"), r.limit()
 		return r.unlessBad(func(ctx context.Context) (any, error) {
 			if err := r.pages.reserve(ctx, in.transit, 1); err != nil {
 				return nil, err
@@ -127,7 +126,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 		})
 	})
 	route("GET /v1/streams/{stream}/replies", func(r *request) (any, error) {
-		stream, after, limit := r.stream("stream"), r.number("after", 0), r.limit()
+		stream, after, limit := r.stream("stream"), r.refOrNumber("after").Number, r.limit()
 		return r.unlessBad(func(ctx context.Context) (any, error) {
 			if err := r.pages.reserve(ctx, in.transit, 1); err != nil {
 				return nil, err
@@ -138,9 +137,9 @@ func (in *Inbox) Handler(token string) http.Handler {
 	route("POST /v1/streams/{stream}/replies", in.serveReply)
 	route("POST /v1/streams/{stream}/files", in.serveFile)
 	route("POST /v1/replies", in.serveReplyAll)
-	route("DELETE /v1/streams/{stream}/replies/{number}", func(r *request) (any, error) {
-		stream, number, key := r.stream("stream"), r.required("number"), r.value("key")
-		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.WithdrawKeyed(ctx, stream, number, key) })
+	route("DELETE /v1/streams/{stream}/replies/{ref}", func(r *request) (any, error) {
+		stream, ref, key := r.stream("stream"), r.refOrNumber("ref"), r.value("key")
+		return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.withdraw(ctx, stream, ref, key) })
 	})
 	for _, method := range []string{http.MethodPut, http.MethodDelete} {
 		route(method+" /v1/streams/{stream}/ban", func(r *request) (any, error) {
@@ -168,26 +167,6 @@ func (in *Inbox) Handler(token string) http.Handler {
 	})
 }
 
-func (in *Inbox) serveMessages(r *request) (any, error) {
-	after, limit, seconds := r.cursor("after", 0), r.limit(), r.number("wait", 0)
-	return r.unlessBad(func(ctx context.Context) (any, error) {
-		read := func() ([]Message, error) {
-			if err := r.pages.reserve(ctx, in.transit, in.store.Databases()); err != nil {
-				return nil, err
-			}
-			messages, err := in.Read(ctx, after, limit)
-			if len(messages) == 0 {
-				r.pages.keep(0)
-			}
-			return messages, err
-		}
-		if seconds == 0 {
-			return read()
-		}
-		return in.await(ctx, time.After(time.Duration(min(seconds, uint64(maxWait/time.Second)))*time.Second), read)
-	})
-}
-
 // withBody reads a request's body, of at most limit bytes, once there is memory for it.
 func (in *Inbox) withBody(r *request, limit int64, call func(context.Context, []byte) (any, error)) (any, error) {
 	return r.unlessBad(func(ctx context.Context) (any, error) {
@@ -208,15 +187,16 @@ func (in *Inbox) withBody(r *request, limit int64, call func(context.Context, []
 }
 
 func (in *Inbox) serveReply(r *request) (any, error) {
-	stream, key := r.stream("stream"), r.value("key")
+	reply := r.outgoing()
 	return in.withBody(r, MaxMessageSize, func(ctx context.Context, body []byte) (any, error) {
-		number, err := in.Reply(ctx, stream, body, key)
-		return replyNumber{number}, err
+		reply.Body = body
+		ref, err := in.Post(ctx, reply)
+		return sentAs(ref), err
 	})
 }
 
 func (in *Inbox) serveFile(r *request) (any, error) {
-	stream, name, key := r.stream("stream"), r.value("name"), r.value("key")
+	reply, name := r.outgoing(), r.value("name")
 	return r.unlessBad(func(ctx context.Context) (any, error) {
 		if r.ContentLength <= 0 && r.Header.Get("Content-Length") == "" {
 			return nil, fmt.Errorf("%w: a file needs the header Content-Length", errBadRequest)
@@ -226,11 +206,11 @@ func (in *Inbox) serveFile(r *request) (any, error) {
 			return nil, err
 		}
 		defer release()
-		number, err := in.ReplyFile(ctx, stream, Attachment{name, r.ContentLength}, timelyBody{r}, key)
+		ref, err := in.PostFile(ctx, reply, Attachment{name, r.ContentLength}, timelyBody{r})
 		if errors.Is(err, ErrClosed) {
 			_ = r.control.SetReadDeadline(time.Now()) // a read that is under way would hold up the answer
 		}
-		return replyNumber{number}, err
+		return sentAs(ref), err
 	})
 }
 
@@ -243,10 +223,8 @@ func (in *Inbox) serveReplyAll(r *request) (any, error) {
 		results, err := in.ReplyAll(ctx, replies)
 		bodies := make([]sentBody, len(results))
 		for i, result := range results {
-			bodies[i].Number = result.Number
-			if result.Err != nil {
-				_, failure := describe(result.Err)
-				bodies[i].Code, bodies[i].Error = failure.Code, failure.Error
+			if bodies[i] = sentAs(result.Ref); result.Err != nil {
+				_, bodies[i].errorBody = describe(result.Err)
 			}
 		}
 		return bodies, err
@@ -291,9 +269,6 @@ func (r *request) respond(result any, err error) {
 }
 
 func describe(err error) (int, errorBody) {
-	if lost, ok := errors.AsType[*LostError](err); ok {
-		return http.StatusConflict, errorBody{codeLost, err.Error(), &lost.Resume, lost.Restored}
-	}
 	for _, known := range apiErrors {
 		if errors.Is(err, known.err) {
 			return known.status, errorBody{Code: known.code, Error: err.Error()}

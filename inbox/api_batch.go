@@ -10,28 +10,51 @@ import (
 	"strings"
 )
 
-var errLongBatch = fmt.Errorf("%w: a batch has at most %d replies", ErrTooLarge, MaxPage)
+var errLongBatch = fmt.Errorf("%w: a request has at most %d replies or refs", ErrTooLarge, MaxPage)
 
 // parseBatch reads the JSON of many replies.
-func parseBatch(body []byte) (replies []Outgoing, err error) {
+func parseBatch(body []byte) ([]Outgoing, error) {
+	var items []struct {
+		Outgoing
+		File *struct {
+			StoredFile
+			Cursor json.RawMessage `json:"cursor"`
+		} `json:"file"`
+	}
 	if !isUnicode(body) {
 		return nil, errNotUTF8
-	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err = checkBatch(body); errors.Is(err, errLongBatch) {
+	} else if err := decodeStrictly(body, &items, "a JSON array of replies"); err != nil {
 		return nil, err
-	} else if err == nil {
-		err = decoder.Decode(&replies)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: want a JSON array of replies: %w", errBadRequest, err)
+	replies := make([]Outgoing, len(items))
+	for i, item := range items {
+		if replies[i] = item.Outgoing; item.File == nil {
+			continue
+		} else if item.File.Cursor != nil {
+			return nil, errBareCursor
+		}
+		replies[i].File = &item.File.StoredFile
 	}
 	return replies, nil
 }
 
-// checkBatch refuses what decoding would take in silence, or at too great a cost.
-func checkBatch(body []byte) error {
+// decodeStrictly reads a request's JSON, which wanted describes.
+func decodeStrictly(body []byte, into any, wanted string) (err error) {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err = checkJSON(body); errors.Is(err, errLongBatch) {
+		return err
+	} else if err == nil {
+		err = decoder.Decode(into)
+	}
+	if err == nil || errors.Is(err, errBadRequest) {
+		return err
+	}
+	return fmt.Errorf("%w: want %s: %w", errBadRequest, wanted, err)
+}
+
+// checkJSON refuses what decoding would take in silence, or at too great a cost.
+func checkJSON(body []byte) error {
 	const deepest = 3 // the array, a reply, and its file or its body
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	if err := checkValue(decoder, deepest); err != nil {

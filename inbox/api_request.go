@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,33 +47,72 @@ func (r *request) value(name string) string {
 	return value
 }
 
-func (r *request) required(name string) uint64 {
-	number, err := strconv.ParseUint(r.value(name), 10, 63)
+// refuse remembers the first thing that is wrong.
+func (r *request) refuse(err error) { r.bad = cmp.Or(r.bad, err) }
+
+// whole reads a whole number, and complains of anything else.
+func (r *request) whole(text, complaint string) uint64 {
+	number, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
-		r.bad = fmt.Errorf("%w: %s must be a whole number", errBadRequest, name)
+		r.refuse(fmt.Errorf("%w: %s", errBadRequest, complaint))
 	}
 	return number
 }
 
-func (r *request) number(name string, otherwise uint64) uint64 {
+// number returns 0 for a parameter that is left out.
+func (r *request) number(name string) uint64 {
 	if !r.unread.Has(name) {
-		return otherwise
+		return 0
 	}
-	return r.required(name)
+	return r.whole(r.value(name), name+" must be a whole number")
 }
 
-func (r *request) limit() int { return int(min(r.number("limit", 0), MaxPage)) }
+func (r *request) limit() int { return int(min(r.number("limit"), MaxPage)) }
 
-// cursor reads a place in the log. A reader may send back the `restored` of an error with it, which the cursor itself shows.
-func (r *request) cursor(name string, otherwise Cursor) Cursor {
-	r.number("restored", 0)
-	return Cursor(r.number(name, uint64(otherwise)))
+// choice reads a parameter that has one of two values, and reports whether it has the one that is not the default.
+func (r *request) choice(name, usual, other string) bool {
+	if !r.unread.Has(name) {
+		return false
+	}
+	value := r.value(name)
+	if value != usual && value != other {
+		r.refuse(fmt.Errorf("%w: %s must be %s or %s", errBadRequest, name, usual, other))
+	}
+	return value == other
+}
+
+// refOrNumber reads a ref or a bare number. One that is left out is 0.
+func (r *request) refOrNumber(name string) Ref {
+	if r.PathValue(name) == "" && !r.unread.Has(name) {
+		return Ref{}
+	}
+	text := r.value(name)
+	if number, err := strconv.ParseUint(text, 10, 63); err == nil {
+		return Ref{Number: number}
+	}
+	ref, err := ParseRef(text)
+	r.refuse(err)
+	return ref
+}
+
+// message reads a message's ref, or 0 for none.
+func (r *request) message(name string) Ref {
+	ref := r.refOrNumber(name)
+	if ref.Number != 0 && !ref.HasID() {
+		r.refuse(errBareCursor)
+	}
+	return ref
+}
+
+// outgoing reads all of a reply but its content.
+func (r *request) outgoing() Outgoing {
+	return Outgoing{Stream: r.stream("stream"), Key: r.value("key"), Serial: r.number("serial"), Erase: r.choice("erase", "false", "true")}
 }
 
 func (r *request) stream(name string) (id StreamID) {
 	if text := r.value(name); text != "" {
 		if err := id.UnmarshalText([]byte(text)); err != nil {
-			r.bad = fmt.Errorf("%w: %w", errBadRequest, err)
+			r.refuse(fmt.Errorf("%w: %w", errBadRequest, err))
 		}
 	}
 	return id
@@ -82,7 +122,7 @@ func (r *request) stream(name string) (id StreamID) {
 // widen a deletion, or repeat a reply.
 func (r *request) unlessBad(call func(context.Context) (any, error)) (any, error) {
 	for name := range r.unread {
-		r.bad = fmt.Errorf("%w: the parameter %q is unknown here, or repeated", errBadRequest, name)
+		r.refuse(fmt.Errorf("%w: the parameter %q is unknown here, or repeated", errBadRequest, name))
 	}
 	if r.bad != nil {
 		return nil, r.bad

@@ -19,9 +19,9 @@ const (
 	busyTurns  = 40
 	busyWindow = 200 * time.Millisecond
 
-	// A service is behind if it reads messages that are this old, or if it makes the same number of
-	// calls in lockstepBeats beats in a row, each waiting for the last. It then gets hurryFor without a beat.
-	staleAfter    = 100 * time.Millisecond
+	// A service is behind if it reads a full page, which gives it catchUpFor without a beat. It is also behind if it makes
+	// the same number of calls in lockstepBeats beats in a row, each waiting for the last, which gives it hurryFor.
+	catchUpFor    = 100 * time.Millisecond
 	lockstepBeats = 8
 	hurryFor      = time.Second
 )
@@ -85,11 +85,8 @@ func (b *beat) update(change func(*rhythm)) {
 	change(&b.rhythm)
 }
 
-// noteRead takes the time of the oldest message that the service has just been handed.
-func (b *beat) noteRead(saved time.Time) {
-	if now := time.Now(); now.Sub(saved) > staleAfter {
-		b.update(func(r *rhythm) { r.hurryUntil = now.Add(staleAfter) })
-	}
+func (b *beat) noteFullPage() {
+	b.update(func(r *rhythm) { r.hurryUntil = time.Now().Add(catchUpFor) })
 }
 
 func (b *beat) noteCall() { b.update(func(r *rhythm) { r.calls++ }) }

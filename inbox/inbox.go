@@ -1,6 +1,6 @@
 // Package inbox is the destination of Lanternpost message streams. It saves each
 // message once and in order before it issues the receipt, and lets a service read
-// by cursor and reply.
+// and reply.
 //
 // A Go service embeds it with [Open] and [Inbox.Serve]. [Run] is the whole
 // daemon, with the HTTP API that [Connect] and other languages use.

@@ -16,8 +16,6 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
-
-	"lanternpost/inbox/internal/store"
 )
 
 // Remote reaches a running inbox through its HTTP API. Its methods are those of [Inbox].
@@ -93,9 +91,6 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	defer response.Body.Close()
 	var failure errorBody
 	_ = json.NewDecoder(response.Body).Decode(&failure)
-	if failure.Code == codeLost && failure.Resume != nil {
-		return nil, &LostError{Resume: *failure.Resume, Restored: failure.Restored}
-	}
 	if response.StatusCode == http.StatusUnauthorized {
 		return nil, fmt.Errorf("the server at %s refused this inbox's token: it is another inbox, or %s has changed since it started", r.base, tokenFile)
 	}
@@ -136,45 +131,57 @@ func (r *Remote) delete(ctx context.Context, format string, args ...any) error {
 	return err
 }
 
-// messages gets a page. An inbox that has yet to be upgraded gives no IDs, and a service would
-// take all its messages for the same one. So they get those that it will give them later.
-func (r *Remote) messages(ctx context.Context, format string, args ...any) ([]Message, error) {
-	page, err := get[[]Message](ctx, r, format, args...)
-	for i, m := range page {
-		if m.ID == (MessageID{}) {
-			page[i].ID = store.IDByCursor(m.Stream, m.Cursor)
+func (r *Remote) put(ctx context.Context, format string, args ...any) error {
+	_, err := fetch[any](ctx, r, http.MethodPut, fmt.Sprintf(format, args...), nil)
+	return err
+}
+
+func postJSON[T any](ctx context.Context, r *Remote, path string, request any) (result T, _ error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return result, err
+	}
+	return fetch[T](ctx, r, http.MethodPost, path, bytes.NewReader(body))
+}
+
+// Next is [Inbox.Next].
+func (r *Remote) Next(ctx context.Context, name string, step Step) ([]Message, error) {
+	const longestCall = time.Minute
+	body := stepBody{Ack: step.Ack, Delete: step.Delete, Shard: step.Shard, Limit: page(step.Limit)}
+	for left := max(step.Wait, 0); ; left, body.Ack, body.Delete = left-longestCall, nil, false {
+		body.Wait = min(left, longestCall).Seconds()
+		messages, err := postJSON[[]Message](ctx, r, "consumers/"+url.PathEscape(name)+"/next", body)
+		if len(messages) > 0 || err != nil || left <= longestCall {
+			return messages, err
 		}
 	}
-	return page, err
 }
 
-// Read is [Inbox.Read].
-func (r *Remote) Read(ctx context.Context, after Cursor, limit int) ([]Message, error) {
-	return r.messages(ctx, "messages?after=%d&limit=%d", after, page(limit))
+// Skip is [Inbox.Skip].
+func (r *Remote) Skip(ctx context.Context, name string, through Place) error {
+	if through >= All {
+		return r.put(ctx, "consumers/%s?skip=%s", url.PathEscape(name), skipAll)
+	}
+	return r.put(ctx, "consumers/%s?skip=%d", url.PathEscape(name), through)
 }
 
-// Wait is [Inbox.Wait].
-func (r *Remote) Wait(ctx context.Context, after Cursor, limit int) (messages []Message, err error) {
-	for len(messages) == 0 && err == nil {
-		messages, err = r.messages(ctx, "messages?after=%d&limit=%d&wait=60", after, page(limit))
+// DropConsumer is [Inbox.DropConsumer].
+func (r *Remote) DropConsumer(ctx context.Context, name string) error {
+	return r.delete(ctx, "consumers/%s", url.PathEscape(name))
+}
+
+// ReadStream is [Inbox.ReadStream].
+func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Ref, limit int) ([]Message, error) {
+	messages, err := get[[]Message](ctx, r, "streams/%s/messages?after=%s&limit=%d", stream, after, page(limit))
+	if len(messages) > 0 && !messages[0].Ref.HasID() { // its caller would ask for the first page without end
+		return nil, fmt.Errorf("the inbox at %s runs an earlier release: upgrade and restart it", r.base)
 	}
 	return messages, err
 }
 
-// Follow is [Inbox.Follow].
-func (r *Remote) Follow(ctx context.Context, at Bookmark, limit int) ([]Message, error) {
-	messages, err := r.Wait(ctx, at.After, limit)
-	return at.checked(ctx, messages, err, r.Status)
-}
-
-// ReadStream is [Inbox.ReadStream].
-func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Cursor, limit int) ([]Message, error) {
-	return r.messages(ctx, "streams/%s/messages?after=%d&limit=%d", stream, after, page(limit))
-}
-
 // OpenAttachment is [Inbox.OpenAttachment].
-func (r *Remote) OpenAttachment(ctx context.Context, cursor Cursor) (*File, error) {
-	answer, err := r.open(ctx, http.MethodGet, fmt.Sprintf("messages/%d/attachment", cursor), nil)
+func (r *Remote) OpenAttachment(ctx context.Context, ref Ref) (*File, error) {
+	answer, err := r.open(ctx, http.MethodGet, fmt.Sprintf("messages/%s/attachment", ref), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -185,30 +192,56 @@ func (r *Remote) OpenAttachment(ctx context.Context, cursor Cursor) (*File, erro
 	return &File{Attachment{name, answer.ContentLength}, answer.Body}, nil
 }
 
+// Post is [Inbox.Post].
+func (r *Remote) Post(ctx context.Context, reply Outgoing) (Ref, error) {
+	if reply.File != nil {
+		results, err := r.ReplyAll(ctx, []Outgoing{reply})
+		if err != nil {
+			return Ref{}, err
+		}
+		return results[0].Ref, results[0].Err
+	} else if len(reply.Body) > MaxMessageSize {
+		return Ref{}, ErrTooLarge
+	}
+	return r.post(ctx, reply, "replies", url.Values{}, bytes.NewReader(reply.Body))
+}
+
+// PostFile is [Inbox.PostFile].
+func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, content io.Reader) (Ref, error) {
+	var body io.Reader = &sizedBody{content: content, size: file.Size}
+	switch {
+	case len(reply.Body) > 0 || reply.File != nil:
+		return Ref{}, errTwoContents
+	case file.Size < 0:
+		return Ref{}, fmt.Errorf("%w: a file needs a size", errBadRequest)
+	case file.Size == 0:
+		if _, err := io.Copy(io.Discard, body); err != nil {
+			return Ref{}, err
+		}
+		body = nil
+	}
+	return r.post(ctx, reply, "files", url.Values{"name": {file.Name}}, body)
+}
+
+func (r *Remote) post(ctx context.Context, reply Outgoing, kind string, query url.Values, body io.Reader) (Ref, error) {
+	if query.Set("key", reply.Key); reply.Serial != 0 {
+		query.Set("serial", strconv.FormatUint(reply.Serial, 10))
+	}
+	if reply.Erase {
+		query.Set("erase", "true")
+	}
+	answer, err := fetch[sentBody](ctx, r, http.MethodPost, fmt.Sprintf("streams/%s/%s?%s", reply.Stream, kind, query.Encode()), body)
+	return cmp.Or(answer.Ref, Ref{Number: answer.Number}), err
+}
+
 // Reply is [Inbox.Reply].
 func (r *Remote) Reply(ctx context.Context, stream StreamID, body []byte, key string) (uint64, error) {
-	if len(body) > MaxMessageSize {
-		return 0, ErrTooLarge
-	}
-	path := fmt.Sprintf("streams/%s/replies?key=%s", stream, url.QueryEscape(key))
-	answer, err := fetch[replyNumber](ctx, r, http.MethodPost, path, bytes.NewReader(body))
-	return answer.Number, err
+	return numberOf(r.Post(ctx, Outgoing{Stream: stream, Body: body, Key: key}))
 }
 
 // ReplyFile is [Inbox.ReplyFile].
 func (r *Remote) ReplyFile(ctx context.Context, stream StreamID, file Attachment, content io.Reader, key string) (uint64, error) {
-	var body io.Reader = &sizedBody{content: content, size: file.Size}
-	if file.Size < 0 {
-		return 0, fmt.Errorf("%w: a file needs a size", errBadRequest)
-	} else if file.Size == 0 {
-		if _, err := io.Copy(io.Discard, body); err != nil {
-			return 0, err
-		}
-		body = nil
-	}
-	path := fmt.Sprintf("streams/%s/files?name=%s&key=%s", stream, url.QueryEscape(file.Name), url.QueryEscape(key))
-	answer, err := fetch[replyNumber](ctx, r, http.MethodPost, path, body)
-	return answer.Number, err
+	return numberOf(r.PostFile(ctx, Outgoing{Stream: stream, Key: key}, file, content))
 }
 
 // ReplyAll is [Inbox.ReplyAll].
@@ -218,11 +251,7 @@ func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 	}) {
 		return nil, errNotUTF8
 	}
-	body, err := json.Marshal(replies)
-	if err != nil {
-		return nil, err
-	}
-	answers, err := fetch[[]sentBody](ctx, r, http.MethodPost, "replies", bytes.NewReader(body))
+	answers, err := postJSON[[]sentBody](ctx, r, "replies", replies)
 	if err != nil {
 		return nil, err
 	} else if len(answers) != len(replies) {
@@ -230,8 +259,7 @@ func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 	}
 	results := make([]Sent, len(answers))
 	for i, answer := range answers {
-		results[i].Number = answer.Number
-		if answer.Code != "" {
+		if results[i] = (Sent{Number: answer.Number, Ref: answer.Ref}); answer.Code != "" {
 			results[i].Err = errorOf(answer.Code, strconv.Quote(answer.Error))
 		}
 	}
@@ -239,8 +267,8 @@ func (r *Remote) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 }
 
 // Withdraw is [Inbox.Withdraw].
-func (r *Remote) Withdraw(ctx context.Context, stream StreamID, number uint64) error {
-	return r.delete(ctx, "streams/%s/replies/%d", stream, number)
+func (r *Remote) Withdraw(ctx context.Context, stream StreamID, ref Ref) error {
+	return r.delete(ctx, "streams/%s/replies/%s", stream, ref)
 }
 
 // WithdrawKeyed is [Inbox.WithdrawKeyed].
@@ -250,12 +278,10 @@ func (r *Remote) WithdrawKeyed(ctx context.Context, stream StreamID, number uint
 
 // Ban is [Inbox.Ban].
 func (r *Remote) Ban(ctx context.Context, stream StreamID, banned bool) error {
-	method := http.MethodDelete
 	if banned {
-		method = http.MethodPut
+		return r.put(ctx, "streams/%s/ban", stream)
 	}
-	_, err := fetch[any](ctx, r, method, fmt.Sprintf("streams/%s/ban", stream), nil)
-	return err
+	return r.delete(ctx, "streams/%s/ban", stream)
 }
 
 // Events is [Inbox.Events]. It also ends if the connection does.
@@ -286,35 +312,21 @@ func (r *Remote) Replies(ctx context.Context, stream StreamID, after uint64, lim
 
 // Streams is [Inbox.Streams].
 func (r *Remote) Streams(ctx context.Context, after StreamID, limit int) ([]Stream, error) {
-	listed, err := get[[]struct {
-		Stream
-		Received *uint64 `json:"replies_received"`
-	}](ctx, r, "streams?after=%s&limit=%d", after, page(limit))
-	streams := make([]Stream, len(listed))
-	for i, one := range listed {
-		streams[i] = one.Stream
-		streams[i].RepliesReceived = *cmp.Or(one.Received, &one.RepliesTaken) // all that an inbox knows until it is upgraded
-	}
-	return streams, err
+	return get[[]Stream](ctx, r, "streams?after=%s&limit=%d", after, page(limit))
 }
 
 // Status is [Inbox.Status].
 func (r *Remote) Status(ctx context.Context) (Status, error) { return get[Status](ctx, r, "status") }
 
 // Delete is [Inbox.Delete].
-func (r *Remote) Delete(ctx context.Context, cursor Cursor) error {
-	return r.delete(ctx, "messages/%d", cursor)
-}
-
-// Trim is [Inbox.Trim].
-func (r *Remote) Trim(ctx context.Context, through Cursor) error {
-	return r.delete(ctx, "messages?through=%d", through)
-}
-
-// TrimFollowed is [Inbox.TrimFollowed].
-func (r *Remote) TrimFollowed(ctx context.Context, at Bookmark) error { return r.Trim(ctx, at.After) }
+func (r *Remote) Delete(ctx context.Context, ref Ref) error { return r.delete(ctx, "messages/%s", ref) }
 
 // DeleteStream is [Inbox.DeleteStream].
-func (r *Remote) DeleteStream(ctx context.Context, stream StreamID, through Cursor) error {
-	return r.delete(ctx, "streams/%s?through=%d", stream, through)
+func (r *Remote) DeleteStream(ctx context.Context, stream StreamID) error {
+	return r.delete(ctx, "streams/%s", stream)
+}
+
+// DeleteAllButMessages is [Inbox.DeleteAllButMessages].
+func (r *Remote) DeleteAllButMessages(ctx context.Context, stream StreamID) error {
+	return r.delete(ctx, "streams/%s?messages=keep", stream)
 }

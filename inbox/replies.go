@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,7 +15,9 @@ import (
 // Reply is a reply that the service has made.
 type Reply struct {
 	Number     uint64      `json:"number"`
-	Time       time.Time   `json:"time"` // zero once it is withdrawn
+	Ref        Ref         `json:"ref,omitzero"`
+	After      Place       `json:"after"` // the place that its stream's messages had reached, or 0 once it is withdrawn
+	Time       time.Time   `json:"time"`  // zero once it is withdrawn
 	Body       []byte      `json:"body"`
 	Attachment *Attachment `json:"attachment,omitzero"` // for a file, in place of Body
 	Fetched    int64       `json:"fetched,omitzero"`    // bytes of the file that the source has stored
@@ -22,54 +25,103 @@ type Reply struct {
 	Withdrawn  bool        `json:"withdrawn"`           // its body is deleted
 }
 
-// Outgoing is one reply for [Inbox.ReplyAll].
+// Outgoing is a reply to be made.
 type Outgoing struct {
-	Stream StreamID    `json:"stream"`
-	Body   []byte      `json:"body"`
-	Key    string      `json:"key,omitzero"`
-	File   *StoredFile `json:"file,omitzero"` // in place of Body
+	Stream StreamID `json:"stream"`
+	Body   []byte   `json:"body"`
+	// Key, unless it is empty, makes a retry safe: a repeat adds nothing, and other content gets ErrConflict.
+	// That holds until the reply has been deleted and its stream has had 1,024 later keys. An older repeat is
+	// sent again, under its first ID.
+	Key  string      `json:"key,omitzero"`
+	File *StoredFile `json:"file,omitzero"` // in place of Body
+	// Serial, if set beside a key, is a count that grows with each reply and stays the same in a retry.
+	// A repeat that is too old to be recognised then gets ErrKeyExpired.
+	Serial uint64 `json:"serial,omitzero"`
+	// Erase deletes the reply as soon as it is taken.
+	Erase bool `json:"erase,omitzero"`
 }
 
-// StoredFile is a file that the inbox holds already, to be sent on under Name. It is a source's
-// attachment at Cursor, or else the file in reply Number to Stream. However many streams are
-// sent it, it is stored once, until the last of them has no more need of it. If the inbox has
+// StoredFile is a file that the inbox holds already, to be sent on under Name. However many streams
+// are sent it, it is stored once, until the last of them has no more need of it. If the inbox has
 // several databases, each call stores a copy in each other database that has a recipient.
 type StoredFile struct {
-	Name   string   `json:"name"`
-	Cursor Cursor   `json:"cursor,omitzero"`
+	Name string `json:"name"`
+	// Ref names a source's attachment or, if Stream is set, one of that stream's replies.
+	Ref    Ref      `json:"ref,omitzero"`
 	Stream StreamID `json:"stream,omitzero"`
-	Number uint64   `json:"number,omitzero"`
-	// Key is that reply's, if it has one. Give it, since after a restore the number alone can get ErrNumberReused.
-	Key string `json:"key,omitzero"`
+	// Number and Key together can name that reply in place of Ref.
+	Number uint64 `json:"number,omitzero"`
+	Key    string `json:"key,omitzero"`
 }
 
-// Sent is what [Inbox.Reply] would have returned for an Outgoing.
+// Sent is the outcome of an Outgoing.
 type Sent struct {
 	Number uint64
+	Ref    Ref
 	Err    error
 }
 
-// Reply saves a reply for a stream's source, who gets it now or on coming back,
-// and returns its number. If key is not empty, a repeat with the same key adds
-// nothing, which makes a retry safe, and other content under that key gets ErrConflict.
-// That holds until the reply has been deleted and its stream has had 1,024 later keys.
-// A stream can be answered once it has connected.
-func (in *Inbox) Reply(ctx context.Context, stream StreamID, body []byte, key string) (uint64, error) {
-	return in.reply(ctx, func(ctx context.Context) (uint64, error) { return in.store.Reply(ctx, stream, body, key) })
+func (o Outgoing) draft() (store.Draft, error) {
+	draft, file := store.Draft{Stream: o.Stream, Body: o.Body, Key: o.Key, Serial: o.Serial, Erase: o.Erase}, o.File
+	switch {
+	case file == nil:
+		return draft, nil
+	case len(o.Body) > 0 || file.Ref.HasID() == (file.Number != 0) || file.Stream == StreamID{} && (file.Number != 0 || file.Key != ""):
+		return draft, fmt.Errorf("%w: a reply with a file has no body, and names the file by a ref, by a stream and a ref, or by a stream, a number and a key", errBadRequest)
+	}
+	ref := cmp.Or(file.Ref, Ref{Number: file.Number})
+	draft.File = &store.FileRef{Name: file.Name, Ref: ref, Stream: file.Stream, Key: file.Key}
+	return draft, checkReplyName(ref, file.Key)
 }
 
-// ReplyFile is Reply for a file of any size that fits the quota. The source hears of it
+// checkReplyName refuses a bare number, which a restore can give to another reply.
+func checkReplyName(ref Ref, key string) error {
+	if !ref.HasID() && (key == "" || key == presentKey) {
+		return errBareNumber
+	}
+	return nil
+}
+
+// Post saves a reply for a stream's source, who gets it now or on coming back.
+// A stream can be answered once it has connected.
+func (in *Inbox) Post(ctx context.Context, reply Outgoing) (Ref, error) {
+	draft, err := reply.draft()
+	if err != nil {
+		return Ref{}, err
+	}
+	return in.post(ctx, func(ctx context.Context) (Ref, error) { return in.store.Reply(ctx, draft) })
+}
+
+var errTwoContents = fmt.Errorf("%w: a reply whose file is being posted has no body and no stored file", errBadRequest)
+
+// PostFile is Post for a file of any size that fits the quota. The source hears of it
 // in its turn, and downloads it beside its chat. A repeat must give the content again. If ctx ends
 // or the inbox closes while a read of content blocks, the call returns without waiting for that read.
-func (in *Inbox) ReplyFile(ctx context.Context, stream StreamID, file Attachment, content io.Reader, key string) (uint64, error) {
-	return in.reply(ctx, func(ctx context.Context) (uint64, error) {
-		number, err := in.store.ReplyFile(ctx, stream, file.Name, file.Size, &abandonable{ctx: ctx, from: content}, key)
+func (in *Inbox) PostFile(ctx context.Context, reply Outgoing, file Attachment, content io.Reader) (Ref, error) {
+	draft, _ := reply.draft() // only a stored file can fail it
+	if len(reply.Body) > 0 || reply.File != nil {
+		return Ref{}, errTwoContents
+	}
+	return in.post(ctx, func(ctx context.Context) (Ref, error) {
+		ref, err := in.store.ReplyFile(ctx, draft, file.Name, file.Size, &abandonable{ctx: ctx, from: content})
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		return number, err
+		return ref, err
 	})
 }
+
+// Reply is a short form of Post, which returns the reply's number.
+func (in *Inbox) Reply(ctx context.Context, stream StreamID, body []byte, key string) (uint64, error) {
+	return numberOf(in.Post(ctx, Outgoing{Stream: stream, Body: body, Key: key}))
+}
+
+// ReplyFile is a short form of PostFile, which returns the reply's number.
+func (in *Inbox) ReplyFile(ctx context.Context, stream StreamID, file Attachment, content io.Reader, key string) (uint64, error) {
+	return numberOf(in.PostFile(ctx, Outgoing{Stream: stream, Key: key}, file, content))
+}
+
+func numberOf(ref Ref, err error) (uint64, error) { return ref.Number, err }
 
 // abandonable is a reader that gives up when its context ends, even in a read that blocks.
 type abandonable struct {
@@ -99,16 +151,16 @@ func (r *abandonable) Read(p []byte) (int, error) {
 	}
 }
 
-func (in *Inbox) reply(ctx context.Context, save func(context.Context) (uint64, error)) (uint64, error) {
+func (in *Inbox) post(ctx context.Context, save func(context.Context) (Ref, error)) (Ref, error) {
 	in.beat.noteCall()
-	number, err := using(ctx, in, save)
+	ref, err := using(ctx, in, save)
 	if err == nil {
 		in.metrics.replies.Inc()
 	}
-	return number, err
+	return ref, err
 }
 
-// ReplyAll is Reply for up to MaxPage replies, which share their syncs. Each succeeds or
+// ReplyAll is Post for up to MaxPage replies, which share their syncs. Each succeeds or
 // fails by itself, but those to one stream keep their order. So once one has failed in a way that
 // a retry could mend, such as ErrFull, that stream's later ones fail alike, unless they are repeats.
 func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, error) {
@@ -117,16 +169,15 @@ func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 	}
 	drafts := make([]store.Draft, len(replies))
 	for i, reply := range replies {
-		drafts[i] = store.Draft{Stream: reply.Stream, Body: reply.Body, Key: reply.Key, File: (*store.FileRef)(reply.File)}
-		if file := reply.File; file != nil && (len(reply.Body) > 0 || (file.Cursor == 0) == (file.Number == 0) || file.Cursor != 0 && file.Key != "") {
-			return nil, fmt.Errorf("%w: reply %d of the batch has a file, so it needs no body, and either a cursor or a stream and a number", errBadRequest, i+1)
+		var err error
+		if drafts[i], err = reply.draft(); err != nil {
+			return nil, fmt.Errorf("reply %d of the batch: %w", i+1, err)
 		}
 	}
 	return using(ctx, in, func(ctx context.Context) ([]Sent, error) {
 		results := make([]Sent, len(replies))
 		for i, result := range in.store.ReplyAll(ctx, drafts) {
-			result.Err = withErrFull(result.Err)
-			if results[i] = Sent(result); result.Err == nil {
+			if results[i] = (Sent{result.Ref.Number, result.Ref, withErrFull(result.Err)}); result.Err == nil {
 				in.metrics.replies.Inc()
 			}
 		}
@@ -143,7 +194,7 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 		}
 		replies := make([]Reply, len(stored))
 		for i, reply := range stored {
-			replies[i] = Reply{reply.Number, reply.Time, reply.Body, nil, reply.Fetched, reply.Taken, reply.Withdrawn}
+			replies[i] = Reply{reply.Number, reply.Ref(), reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Taken, reply.Withdrawn}
 			if reply.File {
 				replies[i].Body, replies[i].Attachment = []byte{}, &Attachment{string(reply.Body), reply.Size}
 			}
@@ -153,14 +204,19 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 }
 
 // Withdraw deletes a reply. A source that has yet to fetch it sees only that there was
-// one. What has already left the inbox cannot be called back. It returns ErrNumberReused
-// if a restore has lost another reply that had the number.
-func (in *Inbox) Withdraw(ctx context.Context, stream StreamID, number uint64) error {
-	return in.WithdrawKeyed(ctx, stream, number, "")
+// one. What has already left the inbox cannot be called back.
+func (in *Inbox) Withdraw(ctx context.Context, stream StreamID, ref Ref) error {
+	return in.withdraw(ctx, stream, ref, "")
 }
 
-// WithdrawKeyed is Withdraw, but returns ErrNotFound if the reply has another key, as when a restore
-// has lost the one that had its number. An empty key is not checked.
+// WithdrawKeyed is Withdraw, by a reply's number and key. It returns ErrNotFound if the reply that has the number has another key.
 func (in *Inbox) WithdrawKeyed(ctx context.Context, stream StreamID, number uint64, key string) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.WithdrawKeyed(ctx, stream, number, key) })
+	return in.withdraw(ctx, stream, Ref{Number: number}, key)
+}
+
+func (in *Inbox) withdraw(ctx context.Context, stream StreamID, ref Ref, key string) error {
+	if err := checkReplyName(ref, key); err != nil {
+		return err
+	}
+	return in.do(ctx, func(ctx context.Context) error { return in.store.Withdraw(ctx, stream, ref, key) })
 }

@@ -15,19 +15,16 @@ const (
 	// MaxPage is the most items that one call returns, and what a limit of 0 means.
 	// A call also stops once it has about 4 MiB, so only an empty page is the end.
 	MaxPage = 1000
-	// Newest is past every cursor, for DeleteStream.
-	Newest = store.Newest
-	// PresentReply stands in for a reply's key after [ErrNumberReused], and names whichever reply has the number now.
-	PresentReply = store.PresentReply
 )
 
 type (
-	// Cursor is a place in the order in which messages were saved. Cursors only
-	// grow, with gaps, and stay below 2^53. Zero is before everything. With several databases,
-	// the order of two streams' messages is exact only if the service read the log between them.
-	Cursor = store.Cursor
-	// MessageID names a message. Unlike its cursor, it stays the same if the message is saved
-	// again after a restore. Its text form is hexadecimal.
+	// Place is where a message stands in the order in which its shard saved them. A restore can give it to another.
+	Place = store.Place
+	// Ref names a message by its place, or a reply by its number, for as long as that has the same ID.
+	// Its text form is NUMBER-ID, in which the ID's first eight digits are enough.
+	Ref = store.Ref
+	// MessageID is the lasting name of a message or a reply. Unlike a ref, it stays the same if that is
+	// saved again after a restore. Its text form is hexadecimal.
 	MessageID = store.MessageID
 	// StreamID names a source's stream. Its text form is hexadecimal.
 	StreamID = message.StreamID
@@ -35,30 +32,27 @@ type (
 	Stream = store.Summary
 	// Status describes the whole inbox.
 	Status = store.Status
-	// LostError is the answer to a cursor that the inbox cannot go on from, as after
-	// it came back with an old or empty disk.
-	LostError = store.LostError
 )
 
 // Errors of the service's calls.
 var (
-	ErrNotFound           = store.ErrNotFound
-	ErrConflict           = store.ErrConflict
-	ErrNumberReused       = store.ErrNumberReused
-	ErrClosed             = store.ErrClosed
-	ErrTooLarge     error = message.ErrTooLarge
-	ErrFull         error = message.ErrFull
-	ErrQuota        error = message.ErrQuota
-	ErrExpired      error = message.ErrExpired
-	ErrBanned       error = message.ErrBanned
+	ErrNotFound         = store.ErrNotFound
+	ErrConflict         = store.ErrConflict
+	ErrKeyExpired       = store.ErrKeyExpired
+	ErrClosed           = store.ErrClosed
+	ErrTooLarge   error = message.ErrTooLarge
+	ErrFull       error = message.ErrFull
+	ErrQuota      error = message.ErrQuota
+	ErrExpired    error = message.ErrExpired
+	ErrBanned     error = message.ErrBanned
 )
 
 // Message is a saved message or attachment. Body and the attachment's name are
 // whatever bytes the source chose.
 type Message struct {
-	Cursor     Cursor      `json:"cursor"`
+	Ref        Ref         `json:"ref"`
 	Stream     StreamID    `json:"stream"`
-	Time       time.Time   `json:"time"`
+	Time       time.Time   `json:"time"`            // rounded down to the setting time_step
 	Number     uint64      `json:"number,omitzero"` // within the stream, from 1; 0 for an attachment
 	Body       []byte      `json:"body,omitzero"`
 	Attachment *Attachment `json:"attachment,omitzero"`
@@ -71,6 +65,9 @@ type Attachment struct {
 	Size int64  `json:"size"`
 }
 
+// ParseRef reads the text form of a ref.
+func ParseRef(text string) (Ref, error) { return store.ParseRef(text) }
+
 func page(limit int) int {
 	if limit <= 0 {
 		return MaxPage
@@ -78,18 +75,10 @@ func page(limit int) int {
 	return min(limit, MaxPage)
 }
 
-// nextMessages is toMessages, for a service that follows the log.
-func (in *Inbox) nextMessages(entries []store.Entry, err error) ([]Message, error) {
-	if len(entries) > 0 {
-		in.beat.noteRead(entries[0].Time)
-	}
-	return toMessages(entries, err)
-}
-
 func toMessages(entries []store.Entry, err error) ([]Message, error) {
 	messages := make([]Message, len(entries))
 	for i, entry := range entries {
-		messages[i] = Message{entry.Cursor, entry.Stream, entry.Time, entry.Number, entry.Body, nil, entry.ID}
+		messages[i] = Message{entry.Ref(), entry.Stream, entry.Time, entry.Number, entry.Body, nil, entry.ID}
 		if entry.Number == 0 {
 			messages[i].Body, messages[i].Attachment = nil, &Attachment{string(entry.Body), entry.Size}
 		}
@@ -97,49 +86,9 @@ func toMessages(entries []store.Entry, err error) ([]Message, error) {
 	return messages, err
 }
 
-// Read returns the messages that follow a cursor, oldest first. After a [LostError], read on from
-// its Resume. To act on each message exactly once, store its ID and its cursor in the same
-// transaction as the action, and skip one whose ID is stored already.
-func (in *Inbox) Read(ctx context.Context, after Cursor, limit int) ([]Message, error) {
-	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
-		return in.nextMessages(in.store.Read(ctx, after, page(limit)))
-	})
-}
-
-// Wait is Read, but waits until there is a message.
-func (in *Inbox) Wait(ctx context.Context, after Cursor, limit int) ([]Message, error) {
-	return in.await(ctx, nil, func() ([]Message, error) { return in.Read(ctx, after, limit) })
-}
-
-// Follow is Wait for a reader with a Bookmark. It also returns a [LostError] if the Bookmark
-// has yet to hear that the log has been renumbered.
-func (in *Inbox) Follow(ctx context.Context, at Bookmark, limit int) ([]Message, error) {
-	messages, err := in.Wait(ctx, at.After, limit)
-	return at.checked(ctx, messages, err, in.Status)
-}
-
-// await reads until there is a message. Once the time is up, it returns what one more read finds,
-// so an empty page is always the store's own answer.
-func (in *Inbox) await(ctx context.Context, timeUp <-chan time.Time, read func() ([]Message, error)) ([]Message, error) {
-	for {
-		grown := in.store.Grown()
-		if messages, err := read(); len(messages) > 0 || err != nil {
-			return messages, err
-		}
-		select {
-		case <-grown:
-		case <-timeUp:
-			return read()
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case <-in.ctx.Done():
-			return nil, ErrClosed
-		}
-	}
-}
-
-// ReadStream is Read for one stream. It returns ErrNotFound if the inbox does not know the stream.
-func (in *Inbox) ReadStream(ctx context.Context, stream StreamID, after Cursor, limit int) ([]Message, error) {
+// ReadStream returns a stream's messages that follow one, or its first ones for the zero Ref. Its pages promise
+// nothing across a restore, so a service reads with [Inbox.Next]. An unknown stream gets ErrNotFound.
+func (in *Inbox) ReadStream(ctx context.Context, stream StreamID, after Ref, limit int) ([]Message, error) {
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
 		return toMessages(in.store.ReadStream(ctx, stream, after, page(limit)))
 	})
@@ -151,10 +100,10 @@ type File struct {
 	io.ReadCloser
 }
 
-// OpenAttachment opens the attachment at a cursor. ctx covers the reading too.
-func (in *Inbox) OpenAttachment(ctx context.Context, cursor Cursor) (*File, error) {
+// OpenAttachment opens an attachment. ctx covers the reading too.
+func (in *Inbox) OpenAttachment(ctx context.Context, ref Ref) (*File, error) {
 	return using(ctx, in, func(call context.Context) (*File, error) {
-		entry, err := in.store.Attachment(call, cursor)
+		entry, err := in.store.Attachment(call, ref)
 		if err != nil {
 			return nil, err
 		}
@@ -191,28 +140,21 @@ func (in *Inbox) Streams(ctx context.Context, after StreamID, limit int) ([]Stre
 // Status returns the inbox's totals.
 func (in *Inbox) Status(ctx context.Context) (Status, error) { return using(ctx, in, in.store.Status) }
 
-// Delete deletes the message or attachment at a cursor. A source's retry does not
-// bring it back.
-func (in *Inbox) Delete(ctx context.Context, cursor Cursor) error {
+// Delete deletes a message or an attachment. A source's retry does not bring it back.
+func (in *Inbox) Delete(ctx context.Context, ref Ref) error {
 	in.beat.noteCall()
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Delete(ctx, cursor) })
+	return in.do(ctx, func(ctx context.Context) error { return in.store.Delete(ctx, ref) })
 }
 
-// Trim deletes every message and attachment up to and including a cursor, and the
-// replies that were made before the next one. A reply that its source has yet to
-// take is deleted as soon as it is taken.
-func (in *Inbox) Trim(ctx context.Context, through Cursor) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Trim(ctx, through) })
+// DeleteStream deletes a stream's messages, its unfinished attachments, and its replies. A reply
+// that the source has yet to take is deleted as soon as it is taken. The source can write again.
+func (in *Inbox) DeleteStream(ctx context.Context, stream StreamID) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStream(ctx, stream, false) })
 }
 
-// TrimFollowed is Trim, through a Bookmark's place.
-func (in *Inbox) TrimFollowed(ctx context.Context, at Bookmark) error { return in.Trim(ctx, at.After) }
-
-// DeleteStream deletes a stream's messages up to and including a cursor, its
-// unfinished attachments, and its replies. A reply that the source has yet to take is
-// deleted as soon as it is taken. The source can write again.
-func (in *Inbox) DeleteStream(ctx context.Context, stream StreamID, through Cursor) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStream(ctx, stream, through) })
+// DeleteAllButMessages is DeleteStream, but spares the messages and whole attachments, one of which may have just come.
+func (in *Inbox) DeleteAllButMessages(ctx context.Context, stream StreamID) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStream(ctx, stream, true) })
 }
 
 // Ban refuses all of a stream's connections, those that are open too, or lifts that. It

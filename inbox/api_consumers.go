@@ -1,0 +1,69 @@
+package inbox
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+)
+
+const (
+	maxWait = 5 * time.Minute
+	// maxStepBytes leaves room for white space around a page's refs.
+	maxStepBytes = 256 * MaxPage
+	skipAll      = "all"
+)
+
+// stepBody is a Step in JSON.
+type stepBody struct {
+	Ack    []Ref   `json:"ack,omitzero"`
+	Delete bool    `json:"delete,omitzero"`
+	Shard  int     `json:"shard,omitzero"`
+	Limit  int     `json:"limit,omitzero"`
+	Wait   float64 `json:"wait,omitzero"` // seconds
+}
+
+// parseStep reads the JSON of a step, which may be left out.
+func parseStep(body []byte) (Step, error) {
+	var s stepBody
+	if len(bytes.TrimSpace(body)) == 0 {
+		return Step{}, nil
+	} else if err := decodeStrictly(body, &s, "a JSON object with ack, delete, shard, limit or wait"); err != nil {
+		return Step{}, err
+	} else if s.Shard < 0 || s.Limit < 0 || s.Wait < 0 {
+		return Step{}, fmt.Errorf("%w: shard, limit and wait cannot be negative", errBadRequest)
+	}
+	for _, ref := range s.Ack {
+		if !ref.HasID() {
+			return Step{}, fmt.Errorf("%w: ack has a null in place of a ref", errBadRequest)
+		}
+	}
+	return Step{s.Ack, s.Delete, s.Shard, s.Limit, time.Duration(min(s.Wait, maxWait.Seconds()) * float64(time.Second))}, nil
+}
+
+// serveNext holds no memory of a request or a page while it waits.
+func (in *Inbox) serveNext(r *request) (any, error) {
+	name := r.value("name")
+	step, err := in.withBody(r, maxStepBytes, func(_ context.Context, body []byte) (any, error) { return parseStep(body) })
+	if err != nil {
+		return nil, err
+	}
+	return in.await(r.Context(), step.(Step), func(step Step) ([]Message, error) {
+		if err := r.pages.reserve(r.Context(), in.transit, 1); err != nil {
+			return nil, err
+		}
+		messages, err := in.nextNow(r.Context(), name, step)
+		if len(messages) == 0 {
+			r.pages.keep(0)
+		}
+		return messages, err
+	})
+}
+
+func (in *Inbox) serveSkip(r *request) (any, error) {
+	name, through := r.value("name"), All
+	if text := r.value("skip"); text != skipAll {
+		through = Place(r.whole(text, "skip must be a place, or "+skipAll))
+	}
+	return r.unlessBad(func(ctx context.Context) (any, error) { return nil, in.Skip(ctx, name, through) })
+}

@@ -1,0 +1,93 @@
+package inbox
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lanternpost/inbox/internal/store"
+)
+
+// All is past every place, for [Inbox.Skip].
+const All = store.All
+
+var errManyAcks = fmt.Errorf("%w: a step acknowledges at most %d messages", ErrTooLarge, MaxPage)
+
+// Step is what a consumer has done, and what it wants next.
+type Step struct {
+	// Ack names up to MaxPage messages that have been acted on. A ref that names nothing, as after
+	// a restore or a deletion, is ignored. So a step that failed can be repeated.
+	Ack []Ref
+	// Delete also deletes those messages, for every consumer.
+	Delete bool
+	// Shard is the database to read, from 1 to Status.Shards. 0 takes turns among those that answer.
+	Shard int
+	// Limit is the most messages to return. 0 means MaxPage.
+	Limit int
+	// Wait is how long to wait for a message, if there is none.
+	Wait time.Duration
+}
+
+// Refs returns the refs of some messages, for [Step.Ack].
+func Refs(messages []Message) []Ref {
+	refs := make([]Ref, len(messages))
+	for i, m := range messages {
+		refs[i] = m.Ref
+	}
+	return refs
+}
+
+// Next acknowledges a step's messages, and returns the oldest that the named consumer has yet to
+// acknowledge, in order within each stream. A new name has acknowledged nothing. Two workers with one
+// name would get the same page, so a busy service runs one for each shard.
+//
+// Acknowledge a message only once you have acted on it. It can come again after a crash or a restore.
+// To act only once, store its ID in the same transaction as the action, and skip one whose ID is stored.
+func (in *Inbox) Next(ctx context.Context, name string, step Step) ([]Message, error) {
+	return in.await(ctx, step, func(step Step) ([]Message, error) { return in.nextNow(ctx, name, step) })
+}
+
+// nextNow is Next, without the wait.
+func (in *Inbox) nextNow(ctx context.Context, name string, step Step) ([]Message, error) {
+	if len(step.Ack) > MaxPage {
+		return nil, errManyAcks
+	}
+	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
+		entries, err := in.store.Next(ctx, name, store.Step{Ack: step.Ack, Delete: step.Delete, Shard: step.Shard, Limit: page(step.Limit)})
+		if len(entries) == page(step.Limit) {
+			in.beat.noteFullPage()
+		}
+		return toMessages(entries, err)
+	})
+}
+
+// await takes a step, and reads again until there is a message. Once the time is up, it returns what
+// one more read finds, so an empty page is always the store's own answer.
+func (in *Inbox) await(ctx context.Context, step Step, take func(Step) ([]Message, error)) ([]Message, error) {
+	for timeUp := time.After(step.Wait); ; step.Ack, step.Delete = nil, false {
+		grown := in.store.Grown()
+		if messages, err := take(step); len(messages) > 0 || err != nil || step.Wait <= 0 {
+			return messages, err
+		}
+		select {
+		case <-grown:
+		case <-timeUp:
+			step.Wait = 0
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-in.ctx.Done():
+			return nil, ErrClosed
+		}
+	}
+}
+
+// Skip makes a consumer acknowledge every message that has been saved up to a place, which may be All.
+// It goes by place alone, so a restore can make it pass a message that the consumer never had.
+func (in *Inbox) Skip(ctx context.Context, name string, through Place) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.Skip(ctx, name, through) })
+}
+
+// DropConsumer forgets what a consumer has acknowledged. It deletes no message.
+func (in *Inbox) DropConsumer(ctx context.Context, name string) error {
+	return in.do(ctx, func(ctx context.Context) error { return in.store.DropConsumer(ctx, name) })
+}
