@@ -33,11 +33,6 @@ func parseStep(body []byte) (Step, error) {
 	} else if s.Shard < 0 || s.Limit < 0 || s.Wait < 0 {
 		return Step{}, fmt.Errorf("%w: shard, limit and wait cannot be negative", errBadRequest)
 	}
-	for _, ref := range s.Ack {
-		if !ref.HasID() {
-			return Step{}, fmt.Errorf("%w: ack has a null in place of a ref", errBadRequest)
-		}
-	}
 	return Step{s.Ack, s.Delete, s.Shard, s.Limit, time.Duration(min(s.Wait, maxWait.Seconds()) * float64(time.Second))}, nil
 }
 

@@ -196,7 +196,7 @@ func (c Config) limits() store.Limits {
 		Capacity:  cmp.Or(int64(c.Capacity), math.MaxInt64),
 		Reserve:   int64(c.Reserve),
 		Retention: retention,
-		TimeStep:  cmp.Or(time.Duration(c.TimeStep), min(defaultTimeStep, (retention / 6).Truncate(time.Second))),
+		TimeStep:  cmp.Or(time.Duration(c.TimeStep), min(defaultTimeStep, (retention/6).Truncate(time.Second))),
 	}
 }
 

@@ -2,16 +2,18 @@ package inbox
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"time"
 
 	"lanternpost/inbox/internal/store"
 )
 
-// All is past every place, for [Inbox.Skip].
-const All = store.All
-
-var errManyAcks = fmt.Errorf("%w: a step acknowledges at most %d messages", ErrTooLarge, MaxPage)
+const (
+	// All is past every place, for [Inbox.Skip].
+	All = store.All
+	// TemporaryConsumer starts the name of a consumer that the inbox may drop to make room for another. It has room for 1,024.
+	TemporaryConsumer = store.TemporaryConsumer
+)
 
 // Step is what a consumer has done, and what it wants next.
 type Step struct {
@@ -39,7 +41,8 @@ func Refs(messages []Message) []Ref {
 
 // Next acknowledges a step's messages, and returns the oldest that the named consumer has yet to
 // acknowledge, in order within each stream. A new name has acknowledged nothing. Two workers with one
-// name would get the same page, so a busy service runs one for each shard.
+// name would get the same page, so a busy service runs one for each shard. A name has 1 to 64 ASCII
+// letters, digits, dots, hyphens and underscores, and starts with a letter or a digit.
 //
 // Acknowledge a message only once you have acted on it. It can come again after a crash or a restore.
 // To act only once, store its ID in the same transaction as the action, and skip one whose ID is stored.
@@ -49,9 +52,6 @@ func (in *Inbox) Next(ctx context.Context, name string, step Step) ([]Message, e
 
 // nextNow is Next, without the wait.
 func (in *Inbox) nextNow(ctx context.Context, name string, step Step) ([]Message, error) {
-	if len(step.Ack) > MaxPage {
-		return nil, errManyAcks
-	}
 	return using(ctx, in, func(ctx context.Context) ([]Message, error) {
 		entries, err := in.store.Next(ctx, name, store.Step{Ack: step.Ack, Delete: step.Delete, Shard: step.Shard, Limit: page(step.Limit)})
 		if len(entries) == page(step.Limit) {
@@ -62,11 +62,12 @@ func (in *Inbox) nextNow(ctx context.Context, name string, step Step) ([]Message
 }
 
 // await takes a step, and reads again until there is a message. Once the time is up, it returns what
-// one more read finds, so an empty page is always the store's own answer.
+// one more read finds, so an empty page is always the store's own answer. A shard that is down
+// ends no wait for the others' messages.
 func (in *Inbox) await(ctx context.Context, step Step, take func(Step) ([]Message, error)) ([]Message, error) {
 	for timeUp := time.After(step.Wait); ; step.Ack, step.Delete = nil, false {
 		grown := in.store.Grown()
-		if messages, err := take(step); len(messages) > 0 || err != nil || step.Wait <= 0 {
+		if messages, err := take(step); len(messages) > 0 || err != nil && !errors.Is(err, store.ErrIncomplete) || step.Wait <= 0 {
 			return messages, err
 		}
 		select {

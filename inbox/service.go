@@ -14,7 +14,7 @@ const (
 	MaxMessageSize = message.MaxSize
 	// MaxPage is the most items that one call returns, and what a limit of 0 means.
 	// A call also stops once it has about 4 MiB, so only an empty page is the end.
-	MaxPage = 1000
+	MaxPage = store.MaxPage
 )
 
 type (

@@ -220,14 +220,14 @@ func verify(ctx context.Context, config inbox.Config, sources []*source, large [
 		return err
 	}
 	seen := map[inbox.StreamID]uint64{}
-	for after := inbox.Cursor(0); ; {
-		page, err := remote.Read(ctx, after, 0)
+	for name, step := fmt.Sprint(inbox.TemporaryConsumer, rand.Uint64()), (inbox.Step{}); ; {
+		page, err := remote.Next(ctx, name, step)
 		if err != nil {
 			return err
 		} else if len(page) == 0 {
 			break
 		}
-		after = page[len(page)-1].Cursor
+		step.Ack = inbox.Refs(page)
 		for _, m := range page {
 			if m.Attachment != nil {
 				continue

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/authority"
@@ -29,7 +30,7 @@ type inboxCommand struct {
 	Withdraw inboxWithdrawCommand `cmd:"" help:"Delete one of your replies."`
 	Events   inboxEventsCommand   `cmd:"" help:"Show when sources connect and receive replies."`
 	Ban      inboxBanCommand      `cmd:"" help:"Refuse all that a stream sends."`
-	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, or one message."`
+	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, some messages, or a consumer."`
 
 	RotateKey inboxRotateKeyCommand `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
 }
@@ -148,6 +149,12 @@ func (inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
 	text := fmt.Sprintf("holds      %s\nremembers  %s, to recognise streams and retries", showSize(status.Bytes-status.Remembered), showSize(status.Remembered))
 	if cfg.Postgres == "" || cfg.Capacity > 0 {
 		text += "\nroom for   " + showSize(status.Room)
+	}
+	if status.Shards > 1 {
+		text += fmt.Sprintf("\nshards     %d", status.Shards)
+	}
+	if len(status.Consumers) > 0 {
+		text += "\nconsumers  " + strings.Join(status.Consumers, ", ")
 	}
 	if status.LossClaims > 0 {
 		text += fmt.Sprintf("\nwarning    %d times a source has claimed a receipt for something that is not here.\n"+

@@ -5,33 +5,69 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
 )
 
+// deletionsAtOnce lets deletions share their syncs, and is half of the fewest connections that the API takes.
+const deletionsAtOnce = 8
+
 type inboxDeleteCommand struct {
-	Stream  string        `arg:"" optional:"" help:"The start of the stream's ID."`
-	Through *inbox.Cursor `placeholder:"CURSOR" xor:"extent" help:"Keep the stream's messages that came after this one."`
-	Message inbox.Cursor  `placeholder:"CURSOR" xor:"extent" help:"Delete only this message or attachment."`
-	Yes     bool          `short:"y" help:"Do not ask."`
+	Stream   string   `arg:"" optional:"" help:"The start of the stream's ID."`
+	Message  []string `placeholder:"REF" help:"Delete only this message or attachment. May be repeated."`
+	Consumer string   `placeholder:"NAME" help:"Only forget what this consumer has read."`
+	Yes      bool     `short:"y" help:"Do not ask."`
+	Through  *string  `hidden:""`
 }
 
 func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	if (c.Stream == "") == (c.Message == 0) {
-		return errors.New("name either a stream or a --message")
-	}
-	if c.Stream != "" {
+	switch stream, messages, consumer := c.Stream != "", len(c.Message) > 0, c.Consumer != ""; {
+	case c.Through != nil:
+		return errors.New("--through has gone with cursors. Delete each message with --message REF, or the whole stream without it")
+	case stream && !messages && !consumer:
 		return c.deleteStream(ctx, parent)
+	case stream || messages == consumer:
+		return errors.New("name one of a stream, --message and --consumer")
 	}
 	remote, err := parent.connect()
 	if err != nil {
 		return err
+	} else if c.Consumer != "" {
+		return c.dropConsumer(ctx, remote)
 	}
-	if err := remote.Delete(ctx, c.Message); err != nil {
+	return c.deleteMessages(ctx, remote)
+}
+
+func (c *inboxDeleteCommand) dropConsumer(ctx context.Context, remote *inbox.Remote) error {
+	if status, err := remote.Status(ctx); err != nil {
+		return err
+	} else if !slices.Contains(status.Consumers, c.Consumer) {
+		return fmt.Errorf("there is no consumer %q: `lanternpost inbox status` lists them", c.Consumer)
+	} else if err := remote.DropConsumer(ctx, c.Consumer); err != nil {
 		return err
 	}
-	return printLine("Deleted message %d.", c.Message)
+	return printLine("Dropped the consumer %s.", c.Consumer)
+}
+
+func (c *inboxDeleteCommand) deleteMessages(ctx context.Context, remote *inbox.Remote) (err error) {
+	refs := make([]inbox.Ref, len(c.Message))
+	for i, text := range c.Message {
+		if refs[i], err = parseRef(text); err != nil {
+			return err
+		}
+	}
+	for _, ref := range refs {
+		if err := remote.Delete(ctx, ref); err != nil {
+			return fmt.Errorf("message %s: %w", ref, err)
+		} else if err := printLine("Deleted message %s.", ref); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // deleteStream deletes what it has counted, and so spares a message that arrives while it asks.
@@ -40,53 +76,45 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent *inboxComm
 	if err != nil {
 		return err
 	}
-	if c.Through != nil { // a mistyped cursor must not stand for the whole stream
-		if _, err := remote.ReadStream(ctx, id, *c.Through, 1); err != nil {
-			return err
-		}
-	}
-	var texts, files int
-	var last inbox.Cursor
+	var refs []inbox.Ref
+	files := 0
 	for m, err := range messagesOf(ctx, remote, id) {
 		if err != nil {
 			return err
-		} else if c.Through != nil && m.Cursor > *c.Through {
-			break
-		}
-		last = m.Cursor
-		if m.Attachment != nil {
+		} else if refs = append(refs, m.Ref); m.Attachment != nil {
 			files++
-		} else {
-			texts++
 		}
 	}
-	extent := fmt.Sprintf("%s and %s of stream %s", count(texts, "message"), count(files, "file"), shortID(id))
-	exact := c.Through != nil || len(strings.TrimSpace(c.Stream)) >= shortDigits
+	extent := fmt.Sprintf("%s and %s of stream %s", count(len(refs)-files, "message"), count(files, "file"), shortID(id))
 	switch {
 	case c.Yes:
 	case isTerminal(os.Stdin):
 		if err := confirm(ctx, "Delete "+extent+", with its unfinished uploads and your replies, for good?"); err != nil {
 			return err
 		}
-	case !exact:
+	case len(strings.TrimSpace(c.Stream)) < shortDigits:
 		return fmt.Errorf("this would delete %s: add --yes, or give the whole ID", extent)
 	}
-	if err := remote.DeleteStream(ctx, id, last); err != nil {
+	if err := deleteAll(ctx, remote, refs); err != nil {
 		return err
-	} else if err := deleteSpared(ctx, remote, id, last); err != nil {
+	} else if err := remote.DeleteAllButMessages(ctx, id); err != nil {
 		return err
 	}
 	return printLine("Deleted %s.", extent)
 }
 
-// deleteSpared deletes the messages that a restore has brought back, and that the inbox has kept for the log's reader.
-func deleteSpared(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, last inbox.Cursor) error {
-	for m, err := range messagesOf(ctx, remote, id) {
-		if err != nil || m.Cursor > last {
-			return err
-		} else if err := remote.Delete(ctx, m.Cursor); err != nil && !errors.Is(err, inbox.ErrNotFound) {
-			return err
-		}
+// deleteAll passes over the messages that have gone already.
+func deleteAll(ctx context.Context, remote *inbox.Remote, refs []inbox.Ref) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for part := range slices.Chunk(refs, len(refs)/deletionsAtOnce+1) {
+		calls.Go(func() error {
+			for _, ref := range part {
+				if err := remote.Delete(ctx, ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {
+					return err
+				}
+			}
+			return nil
+		})
 	}
-	return nil
+	return calls.Wait()
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"strconv"
 
 	"lanternpost/inbox"
 )
@@ -39,21 +40,22 @@ func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error
 		warnOfForgottenKeys(ctx, remote, id)
 	}
 	if text != nil {
-		number, err := remote.Reply(ctx, id, text, key)
+		ref, err := remote.Post(ctx, inbox.Outgoing{Stream: id, Body: text, Key: key})
 		if err != nil {
 			return adviseReply(err, key)
 		}
-		if err := printSaved(ctx, remote, id, number, ""); err != nil {
+		if err := printSaved(ctx, remote, id, ref, ""); err != nil {
 			return adviseReply(err, key)
 		}
 	}
 	for i, file := range files {
 		attachment := inbox.Attachment{Name: file.Name(), Size: file.Size()}
-		number, err := remote.ReplyFile(ctx, id, attachment, io.NewSectionReader(file, 0, math.MaxInt64), fmt.Sprintf("%s file %d", key, i+1))
+		reply := inbox.Outgoing{Stream: id, Key: fmt.Sprintf("%s file %d", key, i+1)}
+		ref, err := remote.PostFile(ctx, reply, attachment, io.NewSectionReader(file, 0, math.MaxInt64))
 		if err != nil {
 			return adviseReply(err, key)
 		}
-		if err := printSaved(ctx, remote, id, number, ": "+showFile(attachment.Name, attachment.Size)); err != nil {
+		if err := printSaved(ctx, remote, id, ref, ": "+showFile(attachment.Name, attachment.Size)); err != nil {
 			return adviseReply(err, key)
 		}
 	}
@@ -65,19 +67,19 @@ func warnOfForgottenKeys(ctx context.Context, remote *inbox.Remote, id inbox.Str
 	before := id
 	clear(before[len(id)/2:])                                       // the first half is all that `list` shows
 	if streams, err := remote.Streams(ctx, before, 1); err != nil { // as when another stream's database is down
-		fmt.Fprintln(os.Stderr, "The inbox did not say which keys it has forgotten. If the stream has had 1,024 since yours, this arrives twice.")
+		fmt.Fprintln(os.Stderr, "The inbox did not say which keys it has forgotten. If the stream has had 1,024 since yours, it is sent again, under its first ID.")
 	} else if len(streams) > 0 && streams[0].ID == id && streams[0].KeysForgotten > 0 {
-		fmt.Fprintf(os.Stderr, "The inbox may have forgotten this stream's first %d keys. If yours is one of those, this arrives twice.\n", streams[0].KeysForgotten)
+		fmt.Fprintf(os.Stderr, "The inbox may have forgotten this stream's first %d keys. If yours is one of those, it is sent again, under its first ID.\n", streams[0].KeysForgotten)
 	}
 }
 
 // printSaved tells of a reply that is saved. If its key was used before, it may be long gone.
-func printSaved(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, number uint64, detail string) error {
-	replies, err := remote.Replies(ctx, id, number-1, 1)
+func printSaved(ctx context.Context, remote *inbox.Remote, id inbox.StreamID, ref inbox.Ref, detail string) error {
+	replies, err := remote.Replies(ctx, id, ref.Number-1, 1)
 	if err != nil {
-		return fmt.Errorf("reply %d was saved, but the inbox did not say whether it still has it: %w", number, err)
+		return fmt.Errorf("reply %d was saved, but the inbox did not say whether it still has it: %w", ref.Number, err)
 	}
-	return printLine("%s%s.", showSaved(number, replies), detail)
+	return printLine("%s%s. Its ref is %s.", showSaved(ref.Number, replies), detail, ref.Short())
 }
 
 func showSaved(number uint64, replies []inbox.Reply) string {
@@ -96,7 +98,7 @@ func showSaved(number uint64, replies []inbox.Reply) string {
 
 // adviseReply says how to try again without sending twice, unless no retry can help.
 func adviseReply(err error, key string) error {
-	for _, final := range []error{inbox.ErrNotFound, inbox.ErrConflict, inbox.ErrExpired, inbox.ErrBanned} {
+	for _, final := range []error{inbox.ErrNotFound, inbox.ErrConflict, inbox.ErrKeyExpired, inbox.ErrExpired, inbox.ErrBanned} {
 		if errors.Is(err, final) {
 			return err
 		}
@@ -106,30 +108,36 @@ func adviseReply(err error, key string) error {
 
 type inboxWithdrawCommand struct {
 	Stream  string `arg:"" help:"The start of the stream's ID."`
-	Number  uint64 `arg:"" help:"The reply's number."`
-	Present bool   `help:"Withdraw the reply that has the number now, though a restore has lost another that had it."`
+	Ref     string `arg:"" help:"The reply's ref, or with --key its number."`
+	Key     string `help:"The key that the reply was saved under."`
+	Present bool   `hidden:""` // an earlier release's, whose user is told to give the ref
 }
 
 func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	ref, err := parseRef(c.Ref)
+	if number, numberErr := strconv.ParseUint(c.Ref, 10, 63); c.Key != "" && numberErr == nil {
+		ref = inbox.Ref{Number: number}
+	} else if err != nil {
+		return err
+	}
 	remote, id, err := parent.find(ctx, c.Stream)
 	if err != nil {
 		return err
 	}
-	key := ""
-	if c.Present {
-		key = inbox.PresentReply
+	if ref.HasID() {
+		err = remote.Withdraw(ctx, id, ref)
+	} else {
+		err = remote.WithdrawKeyed(ctx, id, ref.Number, c.Key)
 	}
-	if err := remote.WithdrawKeyed(ctx, id, c.Number, key); errors.Is(err, inbox.ErrNumberReused) {
-		return fmt.Errorf("nothing was withdrawn: a restore has lost another reply that had number %d. If 'inbox read %s' shows the one that you mean, add --present", c.Number, shortID(id))
-	} else if errors.Is(err, inbox.ErrNotFound) {
-		return fmt.Errorf("stream %s has no reply %d", shortID(id), c.Number)
+	if errors.Is(err, inbox.ErrNotFound) {
+		return fmt.Errorf("stream %s has no such reply: `lanternpost inbox read` shows those that it has", shortID(id))
 	} else if err != nil {
 		return err
 	}
-	if err := printLine("Reply %d is deleted.", c.Number); err != nil {
+	if err := printLine("Reply %d is deleted.", ref.Number); err != nil {
 		return err
 	}
-	replies, err := remote.Replies(ctx, id, c.Number-1, 1)
+	replies, err := remote.Replies(ctx, id, ref.Number-1, 1)
 	if err != nil {
 		return err
 	} else if len(replies) == 1 && replies[0].Taken {

@@ -45,7 +45,7 @@ func allStreams(ctx context.Context, remote *inbox.Remote) (streams []inbox.Stre
 // messagesOf yields a stream's messages, oldest first, and ends with an error if a page fails.
 func messagesOf(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) iter.Seq2[inbox.Message, error] {
 	return func(yield func(inbox.Message, error) bool) {
-		for after := inbox.Cursor(0); ; {
+		for after := (inbox.Ref{}); ; {
 			page, err := remote.ReadStream(ctx, id, after, 0)
 			if err != nil {
 				yield(inbox.Message{}, err)
@@ -57,7 +57,7 @@ func messagesOf(ctx context.Context, remote *inbox.Remote, id inbox.StreamID) it
 				if !yield(m, nil) {
 					return
 				}
-				after = m.Cursor
+				after = m.Ref
 			}
 		}
 	}
@@ -89,12 +89,21 @@ func (c *inboxCommand) find(ctx context.Context, prefix string) (_ *inbox.Remote
 	}
 }
 
+// parseRef reads a ref that the user has copied.
+func parseRef(text string) (inbox.Ref, error) {
+	ref, err := inbox.ParseRef(text)
+	if err != nil {
+		err = fmt.Errorf("%q is not a ref, and a number alone names nothing: give the NUMBER-ID that `lanternpost inbox read` shows", text)
+	}
+	return ref, err
+}
+
 func printMessage(m inbox.Message) error {
-	return printEntry(fmt.Sprintf("%s  from %s  cursor %d", showTime(m.Time), shortID(m.Stream), m.Cursor), m.Attachment, m.Body)
+	return printEntry(fmt.Sprintf("%s  from %s  ref %s", showTime(m.Time), shortID(m.Stream), m.Ref.Short()), m.Attachment, m.Body)
 }
 
 func printReply(r inbox.Reply) error {
-	return printEntry(fmt.Sprintf("%s  your reply %d, %s", showTime(r.Time), r.Number, replyState(r)), r.Attachment, r.Body)
+	return printEntry(fmt.Sprintf("%s  your reply %d, %s  ref %s", showTime(r.Time), r.Number, replyState(r), r.Ref.Short()), r.Attachment, r.Body)
 }
 
 func printEntry(heading string, file *inbox.Attachment, body []byte) error {
@@ -133,7 +142,9 @@ func (c *inboxListCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(streams, func(a, b inbox.Stream) int { return a.Active.Compare(b.Active) })
+	slices.SortFunc(streams, func(a, b inbox.Stream) int {
+		return cmp.Or(a.Active.Compare(b.Active), cmp.Compare(a.Newest, b.Newest))
+	})
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "STREAM\tLAST HEARD\tMESSAGES\tSIZE\tREPLIES RECEIVED")
 	for _, s := range streams {
@@ -176,7 +187,7 @@ func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error 
 		if err != nil {
 			return err
 		}
-		for ; len(replies) > 0 && replies[0].Time.Before(m.Time); replies = replies[1:] {
+		for ; len(replies) > 0 && replies[0].After < m.Ref.Place(); replies = replies[1:] {
 			if err := printReply(replies[0]); err != nil {
 				return err
 			}
@@ -193,57 +204,21 @@ func (c *inboxReadCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	return nil
 }
 
-type inboxFollowCommand struct {
-	After *inbox.Cursor `placeholder:"CURSOR" help:"Start after this cursor, or from the oldest message with 0 (default: from now)."`
-}
-
-func (c *inboxFollowCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	remote, err := parent.connect()
-	if err != nil {
-		return err
-	}
-	status, err := remote.Status(ctx)
-	if err != nil {
-		return err
-	}
-	place := inbox.Bookmark{Restored: status.Restored}
-	place.Pass(*cmp.Or(c.After, &status.Head))
-	for said := ""; ; {
-		messages, err := remote.Follow(ctx, place, 0)
-		if ctx.Err() != nil {
-			return nil
-		}
-		for _, m := range messages {
-			if said = ""; !place.Pass(m.Cursor) {
-				continue
-			} else if err := printMessage(m); err != nil {
-				return err
-			}
-		}
-		if lost, ok := errors.AsType[*inbox.LostError](err); ok {
-			place.Rewind(lost)
-		}
-		if err != nil {
-			if err.Error() != said {
-				said = err.Error()
-				fmt.Fprintln(os.Stderr, "Still following:", said)
-			}
-			time.Sleep(500 * time.Millisecond)
-		}
-	}
-}
-
 type inboxSaveCommand struct {
-	Cursor inbox.Cursor `arg:"" help:"The attachment's cursor."`
-	Into   string       `default:"." type:"path" help:"The folder to put it in, which is made if need be."`
+	Ref  string `arg:"" help:"The attachment's ref."`
+	Into string `default:"." type:"path" help:"The folder to put it in, which is made if need be."`
 }
 
 func (c *inboxSaveCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	ref, err := parseRef(c.Ref)
+	if err != nil {
+		return err
+	}
 	remote, err := parent.connect()
 	if err != nil {
 		return err
 	}
-	content, err := remote.OpenAttachment(ctx, c.Cursor)
+	content, err := remote.OpenAttachment(ctx, ref)
 	if err != nil {
 		return err
 	}
@@ -251,7 +226,7 @@ func (c *inboxSaveCommand) Run(ctx context.Context, parent *inboxCommand) error 
 	if err := makeFolder(c.Into); err != nil {
 		return err
 	}
-	path := filepath.Join(c.Into, inert.FileName(fmt.Sprint(c.Cursor), content.Name))
+	path := filepath.Join(c.Into, inert.FileName(ref.Short().String(), content.Name))
 	exists := fmt.Errorf("%s exists already", path)
 	if _, err := os.Lstat(path); err == nil {
 		return exists

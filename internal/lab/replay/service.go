@@ -4,19 +4,20 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 
 	"lanternpost/inbox"
 	"lanternpost/internal/lab/history"
 	"lanternpost/internal/rig"
 )
 
-// service reads a destination's inbox and replies. Its cursor outlives the host's deaths.
+// service reads a destination's inbox and replies. Its record of what it has acted on outlives the host's deaths.
 type service struct {
-	post   *post
-	host   *host
-	disk   disk
-	cursor inbox.Cursor
-	gone   chan struct{} // closed when its last life has ended
+	post  *post
+	host  *host
+	disk  disk
+	acted map[inbox.Ref]bool // by ref, so that a message which is saved twice shows as a repeat
+	gone  chan struct{}      // closed when its last life has ended
 }
 
 func (s *service) run(ctx context.Context) {
@@ -43,24 +44,30 @@ func (s *service) run(ctx context.Context) {
 }
 
 func (s *service) read(ctx context.Context, in *inbox.Inbox) error {
-	for {
-		page, err := in.Wait(ctx, s.cursor, 0)
+	if s.acted == nil {
+		s.acted = map[inbox.Ref]bool{}
+	}
+	for step := (inbox.Step{Wait: math.MaxInt64}); ; {
+		page, err := in.Next(ctx, "service", step)
 		if err != nil {
 			return err
 		}
 		for _, m := range page {
-			if err := s.handle(ctx, in, m); err != nil {
+			if s.acted[m.Ref] {
+				continue
+			} else if err := s.handle(ctx, in, m); err != nil {
 				return err
 			}
-			s.cursor = m.Cursor
+			s.acted[m.Ref] = true
 		}
+		step.Ack = inbox.Refs(page)
 	}
 }
 
 // handle may be cut short and repeated, since a reply has a key.
 func (s *service) handle(ctx context.Context, in *inbox.Inbox, m inbox.Message) error {
 	if m.Attachment != nil {
-		file, err := in.OpenAttachment(ctx, m.Cursor)
+		file, err := in.OpenAttachment(ctx, m.Ref)
 		if err != nil {
 			return err
 		}

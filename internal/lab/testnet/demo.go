@@ -210,15 +210,15 @@ func (d *demo) verify(ctx context.Context, sent []string) error {
 		return err
 	}
 	var held []string
-	for cursor := inbox.Cursor(0); ; {
-		page, err := service.Read(ctx, cursor, 0)
+	for step := (inbox.Step{}); ; {
+		page, err := service.Next(ctx, "demo", step)
 		if err != nil {
 			return err
 		}
 		for _, m := range page {
-			held, cursor = append(held, string(m.Body)), m.Cursor
+			held = append(held, string(m.Body))
 		}
-		if len(page) > 0 {
+		if step.Ack = inbox.Refs(page); len(page) > 0 {
 			continue
 		}
 		if !slices.Equal(held, sent) {

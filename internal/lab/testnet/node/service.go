@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -20,8 +21,9 @@ import (
 )
 
 const (
-	maxReplying  = 8192
-	trimInterval = 10 * time.Second
+	maxReplying    = 8192
+	deleteInterval = 10 * time.Second
+	consumer       = "service"
 )
 
 func (n *node) runInbox(ctx context.Context) error {
@@ -54,8 +56,9 @@ func (n *node) runInbox(ctx context.Context) error {
 	return s.tasks.Wait()
 }
 
-// service reads an inbox as a messaging service would: by cursor, which it commits
-// with its own effect, the journal's line. It answers the messages that ask for a reply.
+// service reads an inbox as a messaging service would: as a consumer, which skips what its journal
+// shows it to have read. It goes by place, so that a message which is saved twice shows as a repeat.
+// It answers the messages that ask for a reply.
 type service struct {
 	*node
 	inbox   *inbox.Inbox
@@ -68,9 +71,10 @@ type service struct {
 	round    *round
 }
 
-// round is the messages read since the last trim.
+// round is the messages read since the last deletion.
 type round struct {
 	began   time.Time
+	read    []inbox.Ref
 	replies sync.WaitGroup
 }
 
@@ -84,12 +88,25 @@ func (s *service) recall(ctx context.Context) (err error) {
 	if s.DisksLost > s.before.DisksLost {
 		s.before = messages.NewReadings()
 		s.journal.Add(journal.Event{Kind: journal.DiskLost, Number: s.DisksLost})
-		return nil
-	}
-	if _, err := s.inbox.Read(ctx, inbox.Cursor(s.before.Cursor), 1); err != nil {
+	} else if err := s.findLastRead(ctx); err != nil {
 		return fmt.Errorf("the inbox kept its disk, but not what the service had read: %w", err)
 	}
-	return nil
+	return s.inbox.DropConsumer(ctx, consumer)
+}
+
+// findLastRead looks for the last message that the journal has, which is never deleted.
+func (s *service) findLastRead(ctx context.Context) error {
+	last := inbox.Place(s.before.Place)
+	if last == 0 {
+		return nil
+	} else if err := errors.Join(s.inbox.DropConsumer(ctx, consumer), s.inbox.Skip(ctx, consumer, last-1)); err != nil {
+		return err
+	}
+	page, err := s.inbox.Next(ctx, consumer, inbox.Step{Limit: 1})
+	if err == nil && (len(page) == 0 || page[0].Ref.Place() != last) {
+		err = inbox.ErrNotFound
+	}
+	return err
 }
 
 // run starts from the oldest message held, since a reply to one that was read may be unsent.
@@ -97,10 +114,10 @@ func (s *service) run(ctx context.Context) error {
 	waiting, stop := context.WithCancel(ctx)
 	defer context.AfterFunc(s.finish, stop)()
 	s.round = &round{began: time.Now()}
-	for cursor := inbox.Cursor(0); ; {
-		page, err := s.inbox.Wait(waiting, cursor, 0)
+	for read := []inbox.Ref(nil); ; {
+		page, err := s.inbox.Next(waiting, consumer, inbox.Step{Ack: read, Wait: deleteInterval})
 		if s.finish.Err() != nil {
-			if page, err = s.inbox.Read(ctx, cursor, 0); err == nil && len(page) == 0 {
+			if page, err = s.inbox.Next(ctx, consumer, inbox.Step{Ack: read}); err == nil && len(page) == 0 {
 				s.notify(Notice{Done: true})
 				return nil
 			}
@@ -110,21 +127,22 @@ func (s *service) run(ctx context.Context) error {
 		}
 		for _, m := range page {
 			s.take(ctx, m)
-			cursor = m.Cursor
 		}
-		if !s.KeepAll && time.Since(s.round.began) > trimInterval {
-			s.trim(ctx, cursor)
+		if read = inbox.Refs(page); s.KeepAll {
+			continue
+		} else if s.round.read = append(s.round.read, read...); len(page) > 0 && time.Since(s.round.began) > deleteInterval {
+			s.deleteRound(ctx)
 		}
 	}
 }
 
 func (s *service) take(ctx context.Context, m inbox.Message) {
 	f, intact := messages.ParseFrame(m.Body)
-	if uint64(m.Cursor) > s.before.Cursor {
+	if m.Ref.Number > s.before.Place {
 		if !intact {
 			s.journal.Add(journal.Event{Kind: journal.Corrupt, Tag: f.Tag})
 		}
-		s.journal.Add(journal.Event{Kind: journal.Read, Tag: f.Tag, Cursor: uint64(m.Cursor)})
+		s.journal.Add(journal.Event{Kind: journal.Read, Tag: f.Tag, Cursor: m.Ref.Number})
 	}
 	earlier := s.before.Views[f.Stream]
 	answered := earlier != nil && len(history.Runs{{f.Reply, f.Reply}}.Without(earlier.Replied)) == 0
@@ -147,7 +165,7 @@ func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame
 		if f.ReplyAt > 0 && !traffic.Sleep(s.finish, time.Until(s.zero().Add(f.ReplyAt))) {
 			return nil
 		}
-		_, err := s.inbox.Reply(ctx, to, f.Answer(time.Since(s.zero())), strconv.Itoa(int(f.Number)))
+		_, err := s.inbox.Post(ctx, inbox.Outgoing{Stream: to, Body: f.Answer(time.Since(s.zero())), Key: strconv.Itoa(int(f.Number)), Erase: !s.KeepAll})
 		if err != nil && !errors.Is(err, inbox.ErrConflict) { // an earlier life's answer holds another time
 			return err
 		}
@@ -156,17 +174,23 @@ func (s *service) reply(ctx context.Context, to inbox.StreamID, f messages.Frame
 	})
 }
 
-// trim frees the disk of what is read and answered, so that a long run fits on it.
-func (s *service) trim(ctx context.Context, through inbox.Cursor) {
-	ended, next := s.round, &round{began: time.Now()}
+// deleteRound frees the disk of what is read and answered, so that a long run fits on it. It leaves the last message to the next round.
+func (s *service) deleteRound(ctx context.Context) {
+	ended, last := s.round, len(s.round.read)-1
+	next := &round{began: time.Now(), read: []inbox.Ref{ended.read[last]}}
 	s.round = next
-	next.replies.Add(1) // so that trims keep their order
+	next.replies.Add(1) // so that deletions keep their order
 	s.tasks.Go(func() error {
 		defer next.replies.Done()
 		ended.replies.Wait()
 		if err := s.journal.Sync(); err != nil {
 			return err
 		}
-		return s.inbox.Trim(ctx, through)
+		for refs := range slices.Chunk(ended.read[:last], inbox.MaxPage) {
+			if _, err := s.inbox.Next(ctx, consumer, inbox.Step{Ack: refs, Delete: true, Limit: 1}); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }

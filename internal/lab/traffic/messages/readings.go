@@ -8,8 +8,8 @@ import (
 // Readings is a service's journal, folded. It covers the inbox's present disk.
 type Readings struct {
 	Views map[history.StreamID]*history.ServiceView
-	// Cursor is that of the last message read.
-	Cursor    uint64
+	// Place is that of the last message read.
+	Place     uint64
 	DisksLost uint64
 }
 
@@ -31,7 +31,7 @@ func (s *Readings) Apply(e journal.Event) {
 	switch e.Kind {
 	case journal.Read:
 		view.Stored.Append(e.Tag.Number)
-		s.Cursor = e.Cursor
+		s.Place = e.Cursor
 	case journal.Posted:
 		view.Replied.Append(e.Tag.Reply)
 	case journal.Corrupt:
