@@ -255,7 +255,7 @@ func (in *Inbox) noteRefusal(code message.Code) {
 	if in.ctx.Err() == nil {
 		in.metrics.refusals.WithLabelValues(code.Name()).Inc()
 	}
-	if in.ctx.Err() == nil && code != message.ErrMoved {
+	if in.ctx.Err() == nil && code != message.ErrMoved && code != message.ErrRecall {
 		in.warned[code].Do(func() { in.logger.Warn("refused a source", "reason", code.Error()) })
 	}
 }

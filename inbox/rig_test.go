@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -175,13 +177,31 @@ func (r *rig) send(stream *message.Stream, texts ...string) error {
 	return stream.Flush(r.ctx)
 }
 
+// all returns the messages in the order of their places. It stores nothing unless a shard may have several pages.
 func (r *rig) all() (messages []Message) {
-	for after := Cursor(0); ; after = messages[len(messages)-1].Cursor {
-		page := must(r.Read(r.ctx, after, 0))
-		if len(page) == 0 {
-			return messages
+	name, acknowledged := fmt.Sprint("rig-", rand.Uint64()), false
+	for shard := range r.databases() {
+		for step := (Step{Shard: shard + 1}); ; acknowledged = true {
+			page, size := must(r.Next(r.ctx, name, step)), 0
+			for _, m := range page {
+				size += len(m.Body) + frameCost
+			}
+			if messages, step.Ack = append(messages, page...), Refs(page); len(page) < MaxPage && size < kv.ScanBytes/2 {
+				break
+			}
 		}
-		messages = append(messages, page...)
+	}
+	if acknowledged {
+		check(r.DropConsumer(r.ctx, name))
+	}
+	slices.SortFunc(messages, func(a, b Message) int { return cmp.Compare(a.Ref.Place(), b.Ref.Place()) })
+	return messages
+}
+
+// deleteAll deletes messages as a service would that has acted on them.
+func (r *rig) deleteAll(messages ...Message) {
+	for part := range slices.Chunk(messages, MaxPage) {
+		must(r.Next(r.ctx, "rig", Step{Ack: Refs(part), Delete: true, Limit: 1}))
 	}
 }
 
@@ -224,8 +244,12 @@ func (r *rig) rows() (rows []kv.Pair) {
 func (r *rig) wantTexts(want ...string) {
 	r.t.Helper()
 	var got []string
+	shards := map[int]bool{}
 	for _, m := range r.all() {
-		got = append(got, string(m.Body))
+		got, shards[store.DatabaseOf(m.Stream, len(r.databases()))] = append(got, string(m.Body)), true
+	}
+	if len(shards) > 1 { // shards have no common order
+		got, want = slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))
 	}
 	if !slices.Equal(got, want) {
 		r.t.Fatalf("the inbox holds %.40q, want %.40q", got, want)

@@ -32,6 +32,7 @@ type inboxCommand struct {
 	Ban      inboxBanCommand      `cmd:"" help:"Refuse all that a stream sends."`
 	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, some messages, or a consumer."`
 
+	Seal      inboxSealCommand      `cmd:"" help:"Seal the PostgreSQL store of an earlier release under the key of this inbox."`
 	RotateKey inboxRotateKeyCommand `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
 }
 
