@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -87,7 +86,7 @@ func TestAFileReplyTakesTheRoomOfItsEarlierAttempt(t *testing.T) {
 			killed, p := start(t, db, limits), start(t, db, limits)
 			p.send(s)
 			dying := readerFunc(func([]byte) (int, error) { return 0, errors.Join(io.ErrClosedPipe, killed.Close()) })
-			if _, err := killed.ReplyFile(t.Context(), s.id, "", size, dying, key); err == nil {
+			if _, err := killed.ReplyFile(t.Context(), Draft{Stream: s.id, Key: key}, "", size, dying); err == nil {
 				t.Fatal("the first attempt succeeded")
 			}
 			_, err := p.replyFile(s, strings.Repeat("x", size), key)
@@ -168,7 +167,7 @@ func TestDeletingAStreamDeletesItsBrokenMessages(t *testing.T) {
 	p := start(t, db, roomy)
 	p.want("half a message", p.offer(s.pieces(4)[:2]...), 0)
 	p.pass(MaxAttemptPause)
-	testkit.Must(0, p.DeleteStream(t.Context(), s.id, math.MaxInt64))
+	testkit.Must(0, p.DeleteStream(t.Context(), s.id, false))
 	p.wantNothingHeld(db)
 }
 
@@ -211,7 +210,7 @@ func TestLargeMessagesUnderWayLeaveTheDisksReserveForChat(t *testing.T) {
 			t.Fatalf("%d bytes are left", free)
 		}
 	}
-	if saved := len(testkit.Must(p.Read(t.Context(), 0, senders))); saved != 6 {
+	if saved := len(p.entries()); saved != 6 {
 		t.Errorf("%d were saved, where 6 fit", saved)
 	}
 }
@@ -219,19 +218,19 @@ func TestLargeMessagesUnderWayLeaveTheDisksReserveForChat(t *testing.T) {
 func TestNoTransactionDeletesMuchOfAFile(t *testing.T) {
 	const chunks = 3 * eraseBytes / message.ChunkSize
 	for name, deleteFiles := range map[string]func(process, *source){
-		"a trim of many": func(p process, s *source) {
+		"deleting many": func(p process, s *source) {
 			for i := range 24 {
 				p.want("a file", p.offer(s.chunks(byte(i+1), chunks/24)...), 0)
 			}
 			p.trimAll()
 		},
 		"a withdrawal": func(p process, s *source) {
-			testkit.Must(0, p.Withdraw(t.Context(), s.id, testkit.Must(p.replyFile(s, strings.Repeat("x", chunks*message.ChunkSize), ""))))
+			testkit.Must(0, p.withdraw(s, testkit.Must(p.replyFile(s, strings.Repeat("x", chunks*message.ChunkSize), ""))))
 		},
 		"a download": func(p process, s *source) {
 			testkit.Must(p.replyFile(s, strings.Repeat("x", chunks*message.ChunkSize), ""))
 			p.trimAll()
-			file := testkit.Must(p.Pending(t.Context(), s.id, s.Taken, 1))[0]
+			file := p.pending(s, 1)[0]
 			p.want("a download", p.offer(Batch{Stream: s.id, Download: file.Position, Had: message.Had{Kept: chunks}}), 0)
 			p.pass(0)
 		},

@@ -91,7 +91,7 @@ func TestAStoreSaysWhatItNoLongerRecognises(t *testing.T) {
 	p, s := start(t, newMemory(), roomy), newSource(1)
 	first := p.outliveFirstKeyAndFile(s)
 	forgotten := testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1))[0].KeysForgotten
-	if next := testkit.Must(p.Reply(t.Context(), s.id, nil, fmt.Sprint(forgotten))); forgotten == 0 || next != forgotten+1 {
+	if next := testkit.Must(p.reply(s, nil, fmt.Sprint(forgotten))); forgotten == 0 || next != forgotten+1 {
 		t.Errorf("%d keys are forgotten, and the next gave reply %d", forgotten, next)
 	}
 	if p.attach(s, message.AttachmentID{1}, []byte("x")); !slices.Equal(p.ids(), []MessageID{first}) {

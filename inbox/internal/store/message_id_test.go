@@ -1,18 +1,15 @@
 package store
 
 import (
-	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
-	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 )
 
 func (p process) ids() (ids []MessageID) {
-	for _, entry := range testkit.Must(p.Read(p.t.Context(), 0, 100)) {
+	for _, entry := range p.entries() {
 		ids = append(ids, entry.ID)
 	}
 	return ids
@@ -40,7 +37,7 @@ func TestAMessageHasTheSameIDInEveryStoreAndNoOtherHasIt(t *testing.T) {
 	}
 }
 
-func TestEntriesOfFormat3GoByTheirCursors(t *testing.T) {
+func TestEntriesOfFormat3GoByTheirPlaces(t *testing.T) {
 	db := newMemory()
 	p := start(t, db, roomy)
 	p.send(newSource(1), repeated(2, "yes")...)
@@ -56,7 +53,7 @@ func TestEntriesOfFormat3GoByTheirCursors(t *testing.T) {
 		}
 	}
 	p = start(t, db, roomy)
-	entries := testkit.Must(p.Read(t.Context(), 0, 100))
+	entries := p.entries()
 	if len(entries) != 2 || string(entries[0].Body) != "yes" || entries[0].ID == entries[1].ID {
 		t.Fatalf("got %+v", entries)
 	}
@@ -65,29 +62,20 @@ func TestEntriesOfFormat3GoByTheirCursors(t *testing.T) {
 	}
 }
 
-// The third text takes a lost one's place, and is another message.
-func TestAnOldTextKeepsItsIDWhenARestoreLosesIt(t *testing.T) {
-	ledger, upgraded := filepath.Join(t.TempDir(), "ledger"), newMemory()
-	p := startWithLedger(t, []kv.DB{upgraded}, ledger, time.Now())
-	p.send(newSource(1), repeated(20, "pay")...)
-	for k, value := range upgraded.copy() {
-		if k[0] == tableLog {
-			entry := testkit.Must(decode[entryRecord](value))
-			entry.ID = MessageID{} // as an earlier release saved it
-			upgraded.rows[k] = encode(&entry)
+func TestANamedMessageKeepsItsIDUnderAnyNumber(t *testing.T) {
+	p, s, other := start(t, newMemory(), roomy), newSource(1), newSource(2)
+	send := func(s *source, name byte, inPieces bool) {
+		batch := s.batch(make([]byte, message.ChunkSize))
+		if batch.Messages[0].Name = [16]byte{name}; inPieces {
+			batch.Messages[0].Of, batch.Messages[0].Size = NewBodyID(), message.ChunkSize
 		}
+		s.saved = p.show(s, batch).Saved
 	}
-	other := startWithLedger(t, memories(1), ledger, time.Now().Add(time.Hour))
-	first := p.ids()
-	p.trimAll()
-	testkit.Must(0, p.Close())
-	p = other // it began before the pairs were written
-	p.send(newSource(1), []byte("pay"), []byte("pay"), []byte("other"), []byte("pay"))
-	again := p.ids()
-	if !slices.Equal(again[:2], first[:2]) || slices.Contains(first, again[2]) || slices.Contains(first, again[3]) {
-		t.Errorf("the IDs were %v, and then %v", first, again)
-	}
-	if inStream := testkit.Must(p.ReadStream(t.Context(), newSource(1).id, 0, 1))[0].ID; inStream != first[0] {
-		t.Errorf("its stream shows the ID %v, and not %v", inStream, first[0])
+	send(s, 1, false)
+	send(s, 1, true)
+	send(s, 2, false)
+	send(other, 1, false)
+	if ids := p.ids(); ids[0] != ids[1] || ids[0] == ids[2] || ids[0] == ids[3] {
+		t.Errorf("the IDs are %v", ids)
 	}
 }

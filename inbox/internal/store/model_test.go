@@ -37,12 +37,16 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 		}
 		anyProcess := func() process { return both[rapid.IntRange(0, 1).Draw(t, "process")] }
 		anySource := func() *source { return sources[rapid.IntRange(0, 2).Draw(t, "source")] }
+		logOf := func(s *source) []held {
+			return slices.DeleteFunc(slices.Clone(log), func(h held) bool { return h.stream != s.id })
+		}
 		anyEntry := func() (int, Entry) {
 			if len(log) == 0 {
 				t.Skip()
 			}
 			i := rapid.IntRange(0, len(log)-1).Draw(t, "entry")
-			return i, testkit.Must(anyProcess().Read(ctx, 0, i+1))[i]
+			earlier := slices.DeleteFunc(slices.Clone(log[:i]), func(h held) bool { return h.stream != log[i].stream })
+			return i, testkit.Must(anyProcess().ReadStream(ctx, log[i].stream, Ref{}, i+1))[len(earlier)]
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"send": func(t *rapid.T) {
@@ -62,7 +66,7 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 				s, body := anySource(), text()
 				replies[s.id] = append(replies[s.id], body)
 				for range 2 {
-					if number := testkit.Must(anyProcess().Reply(ctx, s.id, body, string(body))); number != uint64(len(replies[s.id])) {
+					if number := testkit.Must(anyProcess().reply(s, body, string(body))); number != uint64(len(replies[s.id])) {
 						t.Fatalf("a reply got number %d", number)
 					}
 				}
@@ -70,7 +74,7 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 			"forward": func(t *rapid.T) {
 				i, entry := anyEntry()
 				s := anySource()
-				result := anyProcess().ReplyAll(ctx, []Draft{{Stream: s.id, File: &FileRef{Cursor: entry.Cursor}}})[0]
+				result := anyProcess().ReplyAll(ctx, []Draft{{Stream: s.id, File: &FileRef{Ref: entry.Ref()}}})[0]
 				if (result.Err == nil) != (entry.Number == 0) {
 					t.Fatalf("forwarding number %d gave %v", entry.Number, result.Err)
 				} else if result.Err == nil {
@@ -89,38 +93,40 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 				if s := anySource(); len(replies[s.id]) > 0 {
 					i := rapid.IntRange(0, len(replies[s.id])-1).Draw(t, "reply")
 					replies[s.id][i] = nil
-					testkit.Must(0, anyProcess().Withdraw(ctx, s.id, uint64(i+1)))
+					testkit.Must(0, anyProcess().withdraw(s, uint64(i+1)))
 				}
 			},
 			"delete": func(*rapid.T) {
 				i, entry := anyEntry()
 				log = slices.Delete(log, i, i+1)
-				testkit.Must(0, anyProcess().Delete(ctx, entry.Cursor))
+				testkit.Must(0, anyProcess().Delete(ctx, entry.Ref()))
 			},
-			"trim": func(*rapid.T) {
+			"acknowledge and delete": func(*rapid.T) {
 				i, entry := anyEntry()
-				log = log[i+1:]
-				testkit.Must(0, anyProcess().Trim(ctx, entry.Cursor))
+				log = slices.Delete(log, i, i+1)
+				testkit.Must(anyProcess().Next(ctx, "desk", Step{Ack: []Ref{entry.Ref()}, Delete: true}))
 			},
 			"delete a stream": func(*rapid.T) {
 				s := anySource()
 				log = slices.DeleteFunc(log, func(h held) bool { return h.stream == s.id })
-				testkit.Must(0, anyProcess().DeleteStream(ctx, s.id, Newest))
+				testkit.Must(0, anyProcess().DeleteStream(ctx, s.id, false))
 			},
 			"": func(t *rapid.T) {
-				p, s := anyProcess(), anySource()
-				entries := testkit.Must(p.Read(ctx, 0, 1000))
-				if !slices.EqualFunc(entries, log, func(entry Entry, want held) bool {
-					if entry.Number == 0 {
-						entry.Body = testkit.Must(p.Chunk(ctx, entry, 0))
+				p := anyProcess()
+				all := p.entries()
+				for _, s := range sources {
+					entries := slices.DeleteFunc(slices.Clone(all), func(entry Entry) bool { return entry.Stream != s.id })
+					if !slices.EqualFunc(entries, logOf(s), func(entry Entry, want held) bool {
+						if entry.Number == 0 {
+							entry.Body = testkit.Must(p.Chunk(ctx, entry, 0))
+						}
+						return bytes.Equal(entry.Body, want.content)
+					}) {
+						t.Fatalf("the log has %d entries of a stream, and should have %d others", len(entries), len(logOf(s)))
 					}
-					return entry.Stream == want.stream && bytes.Equal(entry.Body, want.content)
-				}) {
-					t.Fatalf("the log has %d entries, and should have %d others", len(entries), len(log))
-				}
-				entries = slices.DeleteFunc(entries, func(entry Entry) bool { return entry.Stream != s.id })
-				if own := testkit.Must(p.ReadStream(ctx, s.id, 0, 1000)); !slices.EqualFunc(own, entries, func(a, b Entry) bool { return a.Cursor == b.Cursor }) {
-					t.Fatalf("a stream has %d entries of the log's %d", len(own), len(entries))
+					if own := testkit.Must(p.ReadStream(ctx, s.id, Ref{}, 1000)); !slices.EqualFunc(own, entries, func(a, b Entry) bool { return a.Ref() == b.Ref() }) {
+						t.Fatalf("a stream has %d entries of the log's %d", len(own), len(entries))
+					}
 				}
 			},
 		})
@@ -128,11 +134,12 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 		p := both[0]
 		p.take(sources[0])
 		p.trimAll()
+		testkit.Must(0, p.DropConsumer(ctx, "desk"))
 		p.pass(2 * message.Lifetime)
 		rows := 0
 		for _, db := range dbs {
 			all, _ := db.(*memory).size()
-			fixed, _ := db.(*memory).size(tableHeader, tableGap, tableCopy, tableAgeing, tableLane)
+			fixed, _ := db.(*memory).size(tableHeader, tableAgeing, tableLane)
 			rows += all - fixed
 		}
 		if status := p.status(); rows != len(sources) || status.Bytes != int64(len(sources))*rowCost || status.Remembered != status.Bytes {
@@ -147,6 +154,7 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 
 func FuzzRecords(f *testing.F) {
 	f.Add(encode(&streamRecord{Expiry: 1}))
+	f.Add(encode(&streamRecord{Marks: streamMarks{Count: 1, Tail: make([]byte, markRandom), Spared: oldMarkAlone}}))
 	f.Add(encode(&uploadRecord{Name: []byte("name")}))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if record, err := decode[streamRecord](value); err == nil && len(value) > 0 && len(encode(&record)) != len(value) {
@@ -155,11 +163,11 @@ func FuzzRecords(f *testing.F) {
 		_, _ = decode[uploadRecord](value)
 		_, _ = decode[replyRecord](value)
 		_, _ = decode[entryRecord](value)
-		_, _ = decode[replyList](value)
+		_, _ = decode[consumerRecord](value)
 		_, _ = decode[spoolRecord](value)
 		_, _ = decode[sparedFiles](value)
 		_, _ = decode[keyRecord](value)
 		_, _ = decode[arrivals](value)
-		(&shard{log: new(mergedLog)}).heardNews(value)
+		new(shard).heardNews(value)
 	})
 }

@@ -169,11 +169,19 @@ func (p process) trimAll() {
 			return nil
 		}))
 	}
-	for step := (Step{Delete: true}); ; {
-		page := testkit.Must(p.Next(ctx, "trim", step))
-		if step.Ack = nil; len(page) == 0 {
-			testkit.Must(0, p.DropConsumer(ctx, "trim"))
-			return
+	p.readAll(true)
+}
+
+// entries returns all that the store holds, as a new consumer gets it.
+func (p process) entries() []Entry { return p.readAll(false) }
+
+func (p process) readAll(deletes bool) (entries []Entry) {
+	name := MessageID(randomID()).String()
+	for step := (Step{Delete: deletes}); ; {
+		page := testkit.Must(p.Next(p.t.Context(), name, step))
+		if step.Ack, entries = nil, append(entries, page...); len(page) == 0 {
+			testkit.Must(0, p.DropConsumer(p.t.Context(), name))
+			return entries
 		}
 		for _, entry := range page {
 			step.Ack = append(step.Ack, entry.Ref())

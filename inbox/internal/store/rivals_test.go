@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 )
@@ -32,7 +33,7 @@ func TestOfTwoMovingUploadsThatNoLongerBothFitOneFinishes(t *testing.T) {
 			if slices.Sort(refusals[:]); refusals != [2]message.Code{0, limit} {
 				t.Errorf("uploads of %v chunks ended with %v", sizes, refusals)
 			}
-			testkit.Must(0, p.DeleteStream(t.Context(), s.id, Newest))
+			testkit.Must(0, p.DeleteStream(t.Context(), s.id, false))
 			p.wantNothingHeld(db)
 		}
 	}
@@ -42,7 +43,7 @@ func TestABrokenCopyGivesItsRoomToTheRetry(t *testing.T) {
 	limits := roomy
 	limits.Capacity = 4 << 20
 	c := startCopying(t, limits, 1<<20)
-	killed := startOn(t, c.log.dbs, limits)
+	killed := startOn(t, []kv.DB{c.first, c.shards[1].db}, limits)
 	c.first.beforePiece.Store(new(func() error { return errors.Join(ErrClosed, killed.Close()) }))
 	if got := killed.ReplyAll(t.Context(), []Draft{c.file})[0]; got.Err == nil {
 		t.Fatal("the first attempt succeeded")
@@ -52,7 +53,7 @@ func TestABrokenCopyGivesItsRoomToTheRetry(t *testing.T) {
 		t.Errorf("while the copy could still be moving, got %v", got)
 	}
 	c.passed.Add(int64(MaxAttemptPause))
-	if got := c.ReplyAll(t.Context(), []Draft{c.file})[0]; got != (Result{Number: 1}) {
+	if got := c.ReplyAll(t.Context(), []Draft{c.file})[0]; got.Err != nil || got.Ref.Number != 1 {
 		t.Errorf("the retry gave %v", got)
 	}
 }

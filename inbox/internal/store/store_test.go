@@ -19,10 +19,12 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 	db := newMemory()
 	p, s := start(t, db, roomy), newSource(1)
 	first, count := *s, 0
+	p.send(s)
 	var rows [3]int
 	var sizes [3]int64
 	for round := range rows {
 		const each = remembered + 2*trailPage
+		p.addMarks(s, marksKept) // so that every round ends with as many
 		p.send(s, repeated(each, "hello")...)
 		var drafts []Draft
 		for range each {
@@ -32,6 +34,8 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 		}
 		p.ReplyAll(t.Context(), drafts)
 		p.take(s)
+		p.addMarks(s, markPage-int(p.send(s).Mark.Count%markPage)) // and with a full page
+		p.hello(s)
 		p.trimAll()
 		rows[round], sizes[round] = db.size()
 	}
@@ -40,7 +44,7 @@ func TestWhatIsDeletedLeavesABoundedAmountThatIsCounted(t *testing.T) {
 		t.Errorf("rounds left %v rows of %v bytes, and the status is %+v", rows, sizes, status)
 	}
 
-	if number := testkit.Must(p.Reply(t.Context(), s.id, nil, fmt.Sprint(count-remembered+1))); number != uint64(count-remembered+1) {
+	if number := testkit.Must(p.reply(s, nil, fmt.Sprint(count-remembered+1))); number != uint64(count-remembered+1) {
 		t.Errorf("a key among the last %d gave reply %d", remembered, number)
 	}
 	if outcome := p.send(&first, []byte("hello")); outcome.Refusal != message.ErrForgotten || outcome.Held != s.saved {
@@ -57,7 +61,7 @@ func TestAKeyIsRecognisedForAsLongAsItsReplyIsHeld(t *testing.T) {
 	}
 	for range 2 {
 		for i, result := range p.ReplyAll(t.Context(), drafts) {
-			if result != (Result{Number: uint64(i + 1)}) {
+			if result.Err != nil || result.Ref.Number != uint64(i + 1) {
 				t.Fatalf("reply %d gave %+v", i+1, result)
 			}
 		}
@@ -84,7 +88,7 @@ func TestAReaderSkipsNothingThatASlowLaneCommits(t *testing.T) {
 	db := newMemory()
 	p, q, slow, quick := start(t, seatsApart{db}, roomy), start(t, db, roomy), newSource(1), newSource(2)
 	p.send(quick, []byte("first"))
-	after := testkit.Must(q.Read(t.Context(), 0, 10))[0].Cursor
+	step := Step{Ack: []Ref{testkit.Must(q.Next(t.Context(), "desk", Step{}))[0].Ref()}}
 	stalled, resume := make(chan struct{}), make(chan struct{})
 	db.beforeCommit.Store(new(func(kv.Changes) {
 		db.beforeCommit.Store(nil)
@@ -95,10 +99,10 @@ func TestAReaderSkipsNothingThatASlowLaneCommits(t *testing.T) {
 	calls.Go(func() { p.send(slow, []byte("slow")) })
 	<-stalled
 	for err := errSeatTaken; errors.Is(err, errSeatTaken); {
-		_, err = p.Append(t.Context(), quick.batch([]byte("a"), []byte("b"))) // which the slow lane does not hold up, and which gets later cursors
+		_, err = p.Append(t.Context(), quick.batch([]byte("a"), []byte("b"))) // which the slow lane does not hold up, and which gets later places
 	}
 	time.AfterFunc(20*time.Millisecond, func() { close(resume) })
-	if entries := testkit.Must(q.Read(t.Context(), after, 10)); len(entries) != 3 {
+	if entries := testkit.Must(q.Next(t.Context(), "desk", step)); len(entries) != 3 {
 		t.Errorf("read %d entries of 3", len(entries))
 	}
 	calls.Wait()
@@ -122,16 +126,17 @@ func TestAFileForManyStreamsIsStoredOnce(t *testing.T) {
 	db := newMemory()
 	p, content := start(t, db, roomy), testkit.Random(message.ChunkSize)
 	p.attach(newSource(100), randomID(), content)
+	photo := p.entries()[0].Ref()
 	var group []*source
 	var drafts []Draft
 	for i := range 50 {
 		group = append(group, newSource(i))
 		p.send(group[i])
-		drafts = append(drafts, Draft{Stream: group[i].id, Key: "photo", File: &FileRef{Name: "photo.jpg", Cursor: p.status().Head}})
+		drafts = append(drafts, Draft{Stream: group[i].id, Key: "photo", File: &FileRef{Name: "photo.jpg", Ref: photo}})
 	}
 	for range 2 { // the second time, the original is gone
 		for _, result := range p.ReplyAll(t.Context(), drafts) {
-			if result != (Result{Number: 1}) {
+			if result.Err != nil || result.Ref.Number != 1 {
 				t.Fatalf("got %+v", result)
 			}
 		}
@@ -140,8 +145,8 @@ func TestAFileForManyStreamsIsStoredOnce(t *testing.T) {
 	if pieces, _ := db.size(tablePiece); pieces != 1 || p.status().Bytes > 2*message.ChunkSize {
 		t.Errorf("there are %d pieces, and the status is %+v", pieces, p.status())
 	}
-	withdrawn := testkit.Must(p.Pending(t.Context(), group[0].id, message.Position{}, 1))[0]
-	testkit.Must(0, p.Withdraw(t.Context(), group[0].id, 1))
+	withdrawn := p.pending(group[0], 1)[0]
+	testkit.Must(0, p.withdraw(group[0], 1))
 	if _, err := p.Piece(t.Context(), group[0].id, withdrawn.Position, 0); !errors.Is(err, ErrNotFound) {
 		t.Errorf("a piece of a withdrawn file gave %v", err)
 	}
@@ -162,7 +167,7 @@ func TestRepliesDoNotStopTheirStreamFromSending(t *testing.T) {
 		p.send(s)
 		for _, size := range []int{60_000, 1000, 0} {
 			for err := error(nil); err == nil; {
-				_, err = p.Reply(t.Context(), s.id, make([]byte, size), "")
+				_, err = p.reply(s, make([]byte, size), "")
 			}
 		}
 		if outcome := p.send(s, make([]byte, 5000)); outcome.Refusal != 0 {
@@ -206,7 +211,7 @@ func TestAStreamGoesOnAfterARestore(t *testing.T) {
 				t.Fatal(outcome.Refusal)
 			}
 		}
-		entries, summary := testkit.Must(p.Read(t.Context(), 0, 10)), testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1))[0]
+		entries, summary := p.entries(), testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1))[0]
 		if len(entries) != 2 || entries[1].Number != uint64(lost+2) || summary.Lost != uint64(lost) {
 			t.Errorf("the log has %d entries, and the stream is %+v", len(entries), summary)
 		}
@@ -254,7 +259,7 @@ func TestAnOldStateGetsNoWrongAnswer(t *testing.T) {
 			t.Fatalf("from %d back, a repeat gave %+v, and another text %+v", len(states)-i, repeat, fork)
 		}
 	}
-	if entries := testkit.Must(p.Read(t.Context(), 0, 2*len(states))); len(entries) != len(states) {
+	if entries := p.entries(); len(entries) != len(states) {
 		t.Errorf("the log has %d of %d messages", len(entries), len(states))
 	}
 }
