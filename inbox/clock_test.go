@@ -12,7 +12,7 @@ func testAClockFarAheadDeletesNothing(t *testing.T, r *rig) {
 	first := r.resume(start)
 	check(r.send(first, "deleted"))
 	first.Close() // or it may reconnect under the wrong clock, which renews it by that
-	check(r.DeleteStream(r.ctx, start.ID(), Newest))
+	check(r.DeleteStream(r.ctx, start.ID()))
 	check(r.send(source, "unread"))
 	must(r.Reply(r.ctx, source.State().ID(), []byte("waiting"), ""))
 
@@ -41,7 +41,7 @@ func testAClockFarAheadDeletesNothing(t *testing.T, r *rig) {
 		return r.send(retry, "deleted")
 	}
 	check(retryAfter(0))
-	if held := must(r.ReadStream(r.ctx, start.ID(), 0, 0)); len(held) > 0 {
+	if held := must(r.ReadStream(r.ctx, start.ID(), Ref{}, 0)); len(held) > 0 {
 		t.Error("a retry was saved again")
 	}
 	r.wantError(retryAfter(message.Lifetime+100*day), message.ErrRefused, message.ErrExpired)

@@ -3,9 +3,11 @@
 package inbox
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -47,37 +49,48 @@ func TestANewInboxLeavesAnEarlierReleasesStoreAlone(t *testing.T) {
 	server := oldPostgresStore(t, 2)
 	c := Config{Dir: t.TempDir(), Postgres: pgtest.URL("postgres", server) + alone}
 	for range 2 {
-		if _, err := Init(c.Dir, InitOptions{Address: "127.0.0.1:7400", Postgres: c.Postgres}); err == nil || openAndClose(t, c) == nil {
-			t.Fatal("a new inbox took the store")
+		_, initErr := Init(c.Dir, InitOptions{Address: "127.0.0.1:7400", Postgres: c.Postgres})
+		openErr := openAndClose(t, c)
+		if _, err := Seal(t.Context(), c, func(string) error { return nil }); !errors.Is(initErr, ErrUnsealed) || !errors.Is(openErr, ErrUnsealed) || err == nil {
+			t.Fatalf("a new inbox got %v, %v and %v", initErr, openErr, err)
 		}
 	}
-	checkFormat2(t, "postgres.json", inPostgres(c.Postgres))
+	checkFormat2(t, "postgres.json", sealedInPostgres(t, c.Postgres))
 }
 
-func TestAnInboxThatBeganSealedLeavesAnEarlierReleasesStoreAlone(t *testing.T) {
+// Two inboxes are from an earlier release, and one is started with the other's URL.
+func TestOnlySealGivesAnEarlierReleasesStoreItsKey(t *testing.T) {
 	t.Parallel()
 	url := pgtest.URL("postgres", oldPostgresStore(t, 2)) + alone
-	c := Config{Dir: t.TempDir()}
-	check(openAndClose(t, c))
-	if c.Postgres = url; openAndClose(t, c) == nil {
-		t.Fatal("an inbox took the store when its URL was changed")
-	}
-	checkFormat2(t, "postgres.json", inPostgres(url))
-}
-
-func TestAnInboxThatHasRunElsewhereLeavesAnEarlierReleasesStoreAlone(t *testing.T) {
-	t.Parallel()
-	own, other := pgtest.URL("postgres", oldPostgresStore(t, 2))+alone, pgtest.URL("postgres", oldPostgresStore(t, 2))+alone
-	var c Config
-	for _, first := range []string{"", own} {
-		c = Config{Dir: t.TempDir(), Postgres: first, Identity: keys.Generate().Ed25519()}
-		check(openAndClose(t, c))
-		if c.Postgres = other; openAndClose(t, c) == nil {
-			t.Fatal("an inbox took the store when its URL was changed")
+	owner, other := Config{Dir: t.TempDir(), Postgres: url + "&password=secret"}, Config{Dir: t.TempDir(), Postgres: url}
+	for _, c := range []Config{other, owner} {
+		check(keys.Generate().Save(filepath.Join(c.Dir, keyFile)))
+		if err := openAndClose(t, c); !errors.Is(err, ErrUnsealed) {
+			t.Fatalf("an unsealed store gave %v", err)
 		}
 	}
-	check(os.Remove(filepath.Join(c.Dir, lastFile))) // as the error says, for a store that is its own
-	check(openAndClose(t, c))
+	if sealed, err := Seal(t.Context(), other, func(string) error { return errCut }); sealed || !errors.Is(err, errCut) {
+		t.Fatalf("with no for an answer, it sealed: %t, %v", sealed, err)
+	}
+	var named []string
+	for _, first := range []bool{true, false} {
+		if must(Seal(t.Context(), owner, func(database string) error { named = append(named, database); return nil })) != first {
+			t.Errorf("only the first call is to seal")
+		}
+	}
+	if len(named) != 1 || !strings.HasSuffix(named[0], "/postgres") || strings.Contains(named[0], "secret") {
+		t.Errorf("it asked about %q", named)
+	}
+	if _, err := Seal(t.Context(), other, func(string) error { return nil }); err == nil || openAndClose(t, other) == nil {
+		t.Error("another inbox took the store")
+	}
+	check(os.Remove(filepath.Join(owner.Dir, keyFile))) // as an earlier release's rotate-key does
+	check(keys.Generate().Save(filepath.Join(owner.Dir, keyFile)))
+	in := must(Open(t.Context(), owner))
+	defer in.Close()
+	if len(must(in.Next(t.Context(), "service", Step{}))) == 0 {
+		t.Error("the owner finds no messages")
+	}
 }
 
 func TestADatabaseThatComesBackWithAnEarlierReleasesStoreIsLeftAlone(t *testing.T) {
@@ -95,7 +108,7 @@ func TestADatabaseThatComesBackWithAnEarlierReleasesStoreIsLeftAlone(t *testing.
 	if check(in.Close()); err == nil {
 		t.Error("the inbox took the store")
 	}
-	checkFormat2(t, "postgres.json", inPostgres(url))
+	checkFormat2(t, "postgres.json", sealedInPostgres(t, url))
 }
 
 // Restoring an earlier release's dump leaves the table of keys, which that release does not know.
@@ -107,7 +120,7 @@ func TestAKeyThatARestoreLeftBehindDoesNoHarm(t *testing.T) {
 	conn := must(pgx.Connect(t.Context(), url))
 	defer conn.Close(t.Context())
 	must(conn.Exec(t.Context(), "drop table lanternpost_data;"+string(must(fs.ReadFile(oldStores(t, 2), "postgres.sql")))))
-	checkFormat2(t, "postgres.json", inPostgres(url+alone))
+	checkFormat2(t, "postgres.json", sealedInPostgres(t, url+alone))
 }
 
 func TestAWrongListChangesNoEmptyDatabase(t *testing.T) {
