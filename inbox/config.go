@@ -33,7 +33,6 @@ const (
 	successionFile = "succession.pem"
 	tokenFile      = "api.token"
 	storeDir       = "store"
-	ledgerFile     = "cursors.json"
 )
 
 const (
@@ -106,8 +105,7 @@ type Config struct {
 	// Logger is quiet by default. It never gets a message, a stream or an address.
 	Logger *slog.Logger `toml:"-"`
 
-	ledger  string   // see store.Options
-	sealKey [32]byte // likewise
+	sealKey [32]byte // see store.Options
 }
 
 // LoadConfig reads an inbox.toml. The file's folder becomes Dir.

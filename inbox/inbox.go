@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -90,7 +89,6 @@ func Open(ctx context.Context, c Config) (*Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.ledger = filepath.Join(c.Dir, ledgerFile)
 	in, err := start(ctx, c, identity, dbs, store.SystemClocks())
 	if err == nil && in.store.Fresh() && !made {
 		c.Logger.Warn("the store is empty but the key is not new: if this inbox has run before, what it held is lost, and sources with receipts will be told so")
@@ -139,7 +137,7 @@ func start(ctx context.Context, c Config, identity *keys.Identity, dbs []kv.DB, 
 		return nil, errors.Join(err, closeAll(dbs))
 	}
 	in.server.Alone, in.server.Place = c.Postgres == "", c.OwnAddress
-	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, Ledger: c.ledger, SealKey: c.sealKey, OnReply: in.onReply, OnEvent: in.listeners.tell}
+	options := store.Options{Limits: c.limits(), Clocks: clocks, Logger: c.Logger, SealKey: c.sealKey, OnReply: in.onReply, OnEvent: in.listeners.tell}
 	options.OnChange, options.OnAnnounce, options.Others = in.onChange, in.onAnnounce, in.peers.othersHeard
 	if c.Postgres == "" { // a database's round trips set a beat of their own
 		options.Gather = func() { in.beat.gather(in.server.Queueing) }
@@ -154,6 +152,10 @@ func start(ctx context.Context, c Config, identity *keys.Identity, dbs []kv.DB, 
 	if err != nil {
 		in.beat.close()
 		return nil, err
+	}
+	if err := c.retireSideFiles(ctx, in.store); err != nil {
+		defer in.beat.close()
+		return nil, errors.Join(err, in.store.Close())
 	}
 	in.ctx, in.stop = context.WithCancelCause(context.Background())
 	in.close = sync.OnceValue(func() error {

@@ -17,8 +17,7 @@ func TestAnUpgradeOnPostgresReusesTheRoomOfWhatItHasMoved(t *testing.T) {
 	size := func() int { return must(strconv.Atoi(server.SQL("select pg_total_relation_size('lanternpost_data')"))) }
 	server.SQL(`insert into lanternpost_data select overlay(key placing int4send(1000 + number) from length(key) - 3), convert_to(repeat('x', 1000), 'utf8')
 		from (select key from lanternpost_data where get_byte(key, 0) = ascii('Q') limit 1) piece, generate_series(1, 20000) number`)
-	open := inPostgres(pgtest.URL("postgres", server) + alone)
-	check(must(open()).Close()) // which seals the rows
+	open := sealedInPostgres(t, pgtest.URL("postgres", server)+alone)
 	before := size()
 	check(newRig(t, open, Config{}).Close())
 	if after := size(); after > before*7/4 {

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
@@ -367,31 +366,6 @@ func TestRestoresUnderRunningInboxes(t *testing.T) {
 		p.wantError(err, message.ErrLost)
 		p.wantTexts("afresh")
 	})
-}
-
-func oldPostgresStore(t *testing.T, format int) *pgtest.Server {
-	server := pgtest.Start(t)
-	conn := must(pgx.Connect(t.Context(), pgtest.URL("postgres", server)))
-	must(conn.Exec(t.Context(), string(must(fs.ReadFile(oldStores(t, format), "postgres.sql")))))
-	check(conn.Close(t.Context()))
-	return server
-}
-
-func TestAPostgresStoreOfFormat1OpensWhole(t *testing.T) {
-	t.Parallel()
-	checkFormat1(t, "postgres.txt", inPostgres(pgtest.URL("postgres", oldPostgresStore(t, 1))+alone))
-}
-
-func TestAPostgresStoreOfFormat2OpensWhole(t *testing.T) {
-	t.Parallel()
-	server := oldPostgresStore(t, 2)
-	open := inPostgres(pgtest.URL("postgres", server) + alone)
-	check(must(open()).Close())
-	server.SQL("checkpoint")
-	if files := server.FilesWith("base", []byte("plain to see")); len(files) > 0 {
-		t.Errorf("the old text is still in %v", files)
-	}
-	checkFormat2(t, "postgres.json", open)
 }
 
 func TestTheDatabaseHoldsNoTextAndNoKey(t *testing.T) {

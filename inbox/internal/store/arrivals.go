@@ -95,11 +95,6 @@ func (t *txn) noteArrival(s *stream, number uint64, change func(*arrivals, uint6
 	}
 }
 
-// changeArrivals changes the first row.
-func (t *txn) changeArrivals(s *stream, change func(*arrivals)) {
-	t.noteArrival(s, 1, func(a *arrivals, _ uint64) { change(a) })
-}
-
 // forgetReplies removes what a stream that holds no reply remembers of them.
 func (t *txn) forgetReplies(s *stream) {
 	for _, row := range t.allArrivals(s) {

@@ -40,13 +40,13 @@ const (
 	tablePiece     = 'l' // body, number → part of a file, or of a large message or reply
 	tableShare     = 'm' // body → shareRecord, if several replies or entries have held it
 	tableTrail     = 'n' // alias or body, kind, page → part of a trail
-	tableArrivals  = 'o' // alias → arrivals, unless the stream's Kept says it all
+	tableArrivals  = 'o' // alias → the first page of arrivals, unless the stream's Kept says it all
 	tableLeftover  = 'p' // body → leftoverRecord, while a deleted body still has pieces
 	tableSpared    = 'q' // alias → sparedFiles, if it has any
 	tableUnlisted  = 'r' // → 1, until the arrivals have what format 3 held or had deleted
-	tableMark      = 's' // the marks that a stream has had
-	tableUntaken   = 'u' // the runs of a stream's replies that its source lacks
-	tableFileReply = 'v' // a held file reply's ID → its number
+	tableMark      = 's' // alias, page → marks that a stream has had
+	tableUntaken   = 'u' // alias, page → the arrivals of 1,024 replies, after the first page
+	tableFileReply = 'v' // keyed digest of a stream and a held, keyed file reply's ID → numberRecord
 	tableConsumer  = 'x' // a consumer's runs of acknowledged places
 	// Earlier versions may have left one row in table 'z'.
 )
@@ -61,7 +61,6 @@ func in(table byte) keyBuilder { return append(make(keyBuilder, 0, 33), table) }
 func (k keyBuilder) id(id [16]byte) keyBuilder  { return append(k, id[:]...) }
 func (k keyBuilder) byte(b byte) keyBuilder     { return append(k, b) }
 func (k keyBuilder) number(n uint64) keyBuilder { return binary.BigEndian.AppendUint64(k, n) }
-func (k keyBuilder) cursor(c Place) keyBuilder  { return k.number(uint64(c)) }
 
 // end returns the first key after all those that start with k.
 func (k keyBuilder) end() key {

@@ -22,8 +22,6 @@ func (s *shard) upgradeReplies(ctx context.Context) error {
 	return s.lanes[0].change(ctx, operation{}, func(t *txn) { t.delete(in(tableUnlisted)) })
 }
 
-func (s *shard) listOldArrivals(ctx context.Context) error { return s.upgradeReplies(ctx) }
-
 func (s *shard) listUnfetched(ctx context.Context) error {
 	unfetched := func(r replyRecord) bool { return r.File && !r.taken(0, 0) }
 	return s.each(ctx, in(tableReply), in(tableReply).end(), nil, func(pair kv.Pair) (task, error) {

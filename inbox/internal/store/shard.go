@@ -88,7 +88,7 @@ func (s *shard) open(ctx context.Context) error {
 		s.fresh = s.fresh || fresh
 	}
 	s.deleted.Store(!s.fresh) // the last process may have ended before it could reclaim
-	if err := s.listOldArrivals(ctx); err != nil || s.db.Shared() {
+	if err := s.upgradeReplies(ctx); err != nil || s.db.Shared() {
 		return err
 	}
 	return s.discardAll(ctx)

@@ -42,8 +42,6 @@ type Options struct {
 	Limits
 	Clocks
 	Logger *slog.Logger
-	// Ledger, if set, is the path of the side files that earlier formats kept outside the databases.
-	Ledger string
 	// SealKey is the key of files' prints and replies' IDs. It must outlast the databases, so that one which starts empty gives the same.
 	SealKey [32]byte
 	// OnEvent hears what sources do.

@@ -274,7 +274,10 @@ func (t *txn) upgradeReplyV1(pair kv.Pair) {
 
 func (t *txn) upgradeReplyV2(pair kv.Pair) {
 	old, tail := decodeOld[replyRecordV2](t, pair.Value)
-	t.moveReply(t.oldStream(pair), lastNumber(pair.Key), old, tail)
+	s, number := t.oldStream(pair), lastNumber(pair.Key)
+	if t.moveReply(s, number, old, tail); old.Withdrawn {
+		s.doubt(number)
+	}
 }
 
 func (t *txn) moveReply(s *stream, number uint64, old replyRecordV2, tail []byte) {
@@ -283,7 +286,7 @@ func (t *txn) moveReply(s *stream, number uint64, old replyRecordV2, tail []byte
 		t.lackUnlessKept(s, number)
 		return
 	}
-	record := replyRecord{Tag: old.Tag, Time: old.Time, Fetched: old.Fetched, File: old.File, content: content{Size: old.Size}, Tail: tail}
+	record := replyRecord{Tag: old.Tag, Time: old.Time, After: old.Head, Fetched: old.Fetched, File: old.File, content: content{Size: old.Size}, Tail: tail}
 	if record.inPieces() {
 		record.Body = t.oldBody(s, old.Tag)
 	}
@@ -295,9 +298,6 @@ func (t *txn) moveReply(s *stream, number uint64, old replyRecordV2, tail []byte
 	}
 	t.count(&s.Received, record.cost())
 	t.save(replyKey(s.alias, number), &record)
-	if record.File && !record.taken(number, s.Kept) {
-		t.changeArrivals(s, func(a *arrivals) { a.lack(number) })
-	}
 	if old.Unwanted {
 		t.dismiss(s, number)
 	}
