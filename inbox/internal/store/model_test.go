@@ -168,6 +168,6 @@ func FuzzRecords(f *testing.F) {
 		_, _ = decode[sparedFiles](value)
 		_, _ = decode[keyRecord](value)
 		_, _ = decode[arrivals](value)
-		new(shard).heardNews(value)
+		(&shard{common: new(common)}).heardNews(value)
 	})
 }
