@@ -59,12 +59,13 @@ type Destination interface {
 // start, it goes on from there. If it can then read to, and finds that it differs from the file's digest,
 // it fetches all of the file again. progress, if set, is told how many bytes to holds.
 //
-// It returns nil once to is whole and synced. Only then does the service see the file as
-// taken, whatever Keep was told. If to is not whole, it returns ErrRemoved when the service has
-// deleted the file, and ErrInboxLost when a restore has. If the file is gone and an earlier call has left
-// to at full length, it reads to and compares it with the file's digest. It returns ErrUnchecked if to
-// cannot be read or there is no digest, as for a source's file that the service has sent on.
-// After any other error, call it again, even if to is whole.
+// It returns nil once to is whole and synced. Only then does the service see the file as taken, whatever Keep was
+// told. Store the State then. It returns ErrRemoved when the service has deleted the file, and ErrInboxLost when a
+// restore has. After any other error, call it again, even if to is whole.
+//
+// Use one destination for each File. If the file is gone and an earlier call has left to at full length, Download
+// compares it with the file's digest. If to cannot be read or there is no digest, as for a source's file that the service has
+// sent on, it returns nil if the inbox knows that a download was finished, and otherwise adds ErrUnchecked to its error.
 //
 // Eight of a stream's downloads move at once, and the others wait their turn.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {

@@ -2,17 +2,8 @@ package lanternpost
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
-)
-
-// The values that Status.Warning had in the last release.
-//
-// Deprecated: no failure makes a client leave or suspect an entry any more, so neither is reported.
-var (
-	ErrEntryLeft    = errors.New("too many paths failed through the entry relay, so the client has left it")
-	ErrEntrySuspect = errors.New("too many paths fail through the entry relay")
 )
 
 // State is what to tell the user about the client, in a word.

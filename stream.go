@@ -2,6 +2,7 @@ package lanternpost
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -51,8 +52,8 @@ var (
 	// ErrRemoved means that the inbox deleted an unfinished attachment, which can be sent
 	// under a new ResumeKey, or a file that was to be downloaded.
 	ErrRemoved error = message.ErrRemoved
-	// ErrUnchecked means that Download found its destination at full length and the file gone from the inbox, and could
-	// not check the content. Keep it, and do not call again. It is whole, unless power failed before its last Sync returned.
+	// ErrUnchecked comes together with ErrRemoved or ErrInboxLost, if Download found its destination at full length
+	// and could not check the content. Keep it. It is whole, unless power failed before its last Sync returned.
 	ErrUnchecked = message.ErrUnchecked
 	// ErrBanned means that the service refuses this stream.
 	ErrBanned error = message.ErrBanned
@@ -66,12 +67,11 @@ var (
 	ErrStreamClosed = message.ErrClosed
 )
 
-// LossError is an [ErrInboxLost] that says what is lost. Its fields are FirstMessage and
-// LastMessage (the numbers of the lost messages, or zero), Files (how many of the last
-// attachments) and four warnings. SomeMayRemain says that the first messages of the range may
-// not be lost. EarlierMessages and EarlierFiles say that the stream could not check those before
-// the ones named, as after a loss of about a hundred. RepliesMayRepeat is set only if the inbox has gone back past more than 32
-// replies that it made in different runs or processes.
+// LossError is an [ErrInboxLost] that says what is lost. Its fields are FirstMessage and LastMessage (the numbers
+// of the lost messages, or zero), Files (how many of the last attachments) and four warnings. SomeMayRemain says that the
+// inbox has some messages of that range. EarlierMessages and EarlierFiles say that others may be gone too, as after a
+// loss of about a hundred. RepliesMayRepeat is set if the stream has ever had a reply. The stream drops a repeat of any of
+// its last hundred or so, and [Reply.ID] shows an older one.
 type LossError = message.LossError
 
 var errEmptyState = errors.New("the stream state is empty")
@@ -158,8 +158,15 @@ func (s *Stream) ID() string { return s.inner.State().ID().String() }
 // blocks only while 1,024 messages or 4 MiB are waiting for theirs. An error
 // from Send itself wraps ErrRefused, or ErrUnknown if an earlier run may have sent this number.
 func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
+	return s.SendKeyed(ctx, "", body)
+}
+
+// SendKeyed is Send for a message whose ID at the service follows from its stream, key and body, and not from its
+// number. So the service can tell a repeat even after ErrForked or a loss. Give each message a key of its own, such as
+// [crypto/rand.Text], and the same one whenever it is sent again. The inbox never sees the key. An empty key is none.
+func (s *Stream) SendKeyed(ctx context.Context, key string, body []byte) (*Delivery, error) {
 	s.client.core.health.setAsleep(false)
-	delivery, err := s.inner.Send(ctx, body)
+	delivery, err := s.inner.SendKeyed(ctx, key, body)
 	return (*Delivery)(delivery), err
 }
 
@@ -169,7 +176,10 @@ func (s *Stream) Flush(ctx context.Context) error { return s.inner.Flush(ctx) }
 
 // Reply is a message from the service.
 type Reply struct {
-	Number    uint64 // from 1, without gaps
+	Number uint64 // from 1, without gaps
+	// ID is the name by which the service knows the reply. It stays the same if the reply comes again after a
+	// loss, under a new Number. It is empty for one that was withdrawn long ago.
+	ID        string
 	Body      []byte
 	File      *File // set, in place of Body, for a file to pass to [Stream.Download]
 	Withdrawn bool  // the inbox deleted it before it was fetched, so Body is empty
@@ -179,7 +189,11 @@ type Reply struct {
 // receives again the replies that came after it. Call [Stream.Keep] once it is stored.
 func (s *Stream) Receive(ctx context.Context) (Reply, error) {
 	reply, err := s.inner.Receive(ctx)
-	return Reply{Number: reply.Number, Body: reply.Body, File: publicFile(reply.File), Withdrawn: reply.Withdrawn}, err
+	public := Reply{Number: reply.Number, Body: reply.Body, File: publicFile(reply.File), Withdrawn: reply.Withdrawn}
+	if reply.Hash != (message.Hash{}) {
+		public.ID = hex.EncodeToString(reply.Hash[:])
+	}
+	return public, err
 }
 
 // Keep says that the application has stored the replies up to number. Only then does the
@@ -189,7 +203,8 @@ func (s *Stream) Receive(ctx context.Context) (Reply, error) {
 func (s *Stream) Keep(number uint64) { s.inner.Keep(number) }
 
 // Waiting asks the inbox, and returns how many of the replies that it holds at that
-// moment have yet to be received.
+// moment have yet to be received. Soon after a loss, it may count too few if hundreds of
+// replies or megabytes wait, but never none.
 func (s *Stream) Waiting(ctx context.Context) (int, error) {
 	waiting, err := s.inner.Waiting(ctx)
 	return int(waiting), err
@@ -198,7 +213,7 @@ func (s *Stream) Waiting(ctx context.Context) (int, error) {
 // State returns the point that the stream has reached. It works after Close too. It moves with each
 // receipt and each Receive, on any goroutine, so go by its numbers: store it only together with the
 // replies up to its Received, and drop from the outbox exactly the messages up to its Saved.
-// Store it after Attach too, and when its Address has changed.
+// Store it after Attach and Download too, and when its Address has changed.
 func (s *Stream) State() StreamState {
 	s.tellWatchedEnd()
 	return publicState(s.inner.State())

@@ -2,6 +2,7 @@ package lanternpost
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -10,29 +11,52 @@ import (
 	"lanternpost/internal/message"
 )
 
-// StreamState is what an application stores to carry on a stream later. It holds
-// no message text, but whoever has it can write as the source and read the
-// replies, so keep it as you would a key. Only MarshalText shows it, and so
-// does json.Marshal of a struct that has it in an exported field, unless the JSON encoder of slog,
-// zap, zerolog or logrus makes that call with none of the application's code, such as a MarshalJSON, in between.
+// StreamState is what an application stores to carry on a stream later. It holds no message text, but
+// whoever has it can write as the source and read the replies, so keep it as you would a key.
+//
+// Only [StreamState.Export] shows it. It prints and logs as a placeholder, and an encoder such as json.Marshal fails on it.
 type StreamState struct {
+	// Sealed has nothing to read. It is there so that an encoder fails, and does not store an empty struct.
+	Sealed sealedState
+}
+
+type sealedState struct {
 	// In another struct's unexported field, package fmt skips Format and prints by reflection. It never follows
 	// a pointer to an interface, and a handle is one that equal states share.
 	held unique.Handle[any]
 }
 
+var errNotExported = errors.New("a lanternpost.StreamState is secret and is never encoded: store the text from its Export, and read that with ParseStreamState")
+
+// MarshalText fails. It is not StreamState's own method, so that a direct call, whose error may be dropped, does not compile.
+func (sealedState) MarshalText() ([]byte, error) { return nil, errNotExported }
+
 func publicState(state message.State) StreamState {
 	if state == (message.State{}) {
 		return StreamState{}
 	}
-	return StreamState{unique.Make[any](state)}
+	return StreamState{sealedState{unique.Make[any](state)}}
 }
 
 func (s StreamState) inner() message.State {
 	if s == (StreamState{}) {
 		return message.State{}
 	}
-	return s.held.Value().(message.State)
+	return s.Sealed.held.Value().(message.State)
+}
+
+// Export returns the state as one line of under 4 kB, secret included. It is empty for the zero state.
+func (s StreamState) Export() string {
+	if s == (StreamState{}) {
+		return ""
+	}
+	return s.inner().Text()
+}
+
+// ParseStreamState reads what Export returned, or what any earlier release encoded.
+func ParseStreamState(text string) (StreamState, error) {
+	state, err := message.ParseState(text)
+	return publicState(state), err
 }
 
 // Saved returns the number of the last message known to be saved.
@@ -67,17 +91,8 @@ func (s StreamState) Format(f fmt.State, verb rune) { s.inner().Secret.Format(f,
 // LogValue implements slog.LogValuer, and hides the state.
 func (s StreamState) LogValue() slog.Value { return s.inner().Secret.LogValue() }
 
-// MarshalText implements encoding.TextMarshaler.
-func (s StreamState) MarshalText() ([]byte, error) {
-	if encodedForLog() {
-		return []byte(s.LogValue().String()), nil
-	}
-	return []byte(s.inner().Text()), nil
-}
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (s *StreamState) UnmarshalText(text []byte) error {
-	state, err := message.ParseState(string(text))
-	*s = publicState(state)
+// UnmarshalText is ParseStreamState, so that what an encoder stored with an earlier release still opens.
+func (s *StreamState) UnmarshalText(text []byte) (err error) {
+	*s, err = ParseStreamState(string(text))
 	return err
 }

@@ -125,8 +125,6 @@ type Status struct {
 	State string
 	// Problem says why it is starting or failing, or is empty.
 	Problem string
-	// Warning is always empty. It remains for apps that read it.
-	Warning string
 	// Stale means that a newer consensus is overdue.
 	Stale bool
 	// Tunnelled means that the entry is reached over TLS.

@@ -15,6 +15,7 @@ const (
 	CauseInboxLost  = "inbox_lost"
 	CauseExpired    = "expired"
 	CauseRemoved    = "removed"
+	CauseUnchecked  = "unchecked"
 	CauseBanned     = "banned"
 	CauseTooLarge   = "too_large"
 	CauseWrongInbox = "wrong_inbox"
@@ -33,6 +34,7 @@ var causes = []struct {
 }{
 	{context.DeadlineExceeded, CauseTimeout},
 	{context.Canceled, CauseCancelled},
+	{lanternpost.ErrUnchecked, CauseUnchecked}, // which comes with one of the others
 	{lanternpost.ErrInboxFull, CauseInboxFull},
 	{lanternpost.ErrQuota, CauseQuota},
 	{lanternpost.ErrForked, CauseForked},

@@ -50,11 +50,11 @@ type State struct{ inner lanternpost.StreamState }
 
 // NewState reads the Secret of a stored State.
 func NewState(secret string) (*State, error) {
-	state := new(State)
-	if err := state.inner.UnmarshalText([]byte(secret)); err != nil {
+	state, err := lanternpost.ParseStreamState(secret)
+	if err != nil {
 		return nil, err
 	}
-	return state, nil
+	return &State{state}, nil
 }
 
 // State returns what the app must store to carry on later. It works after Close too. Store it only together
@@ -63,10 +63,7 @@ func (s *Stream) State() *State { return &State{s.inner.State()} }
 
 // Secret is the whole State as text. Whoever has it can write as the user and read
 // the replies, so keep it as you would a key.
-func (s *State) Secret() string {
-	text, _ := s.inner.MarshalText() // it cannot fail
-	return string(text)
-}
+func (s *State) Secret() string { return s.inner.Export() }
 
 // Saved is the number of the last message known to be saved.
 func (s *State) Saved() int64 { return int64(s.inner.Saved()) }
@@ -103,7 +100,12 @@ func NewDelivery(stream *Stream, scope *Scope, body []byte) (*Delivery, error) {
 
 // Send queues a copy of body, and returns without waiting for the receipt.
 func (s *Stream) Send(scope *Scope, body []byte) (*Delivery, error) {
-	delivery, err := s.inner.Send(scope.context(), body)
+	return s.SendKeyed(scope, "", body)
+}
+
+// SendKeyed is Send for a message that the service knows by the same ID whenever it is sent with this key and body.
+func (s *Stream) SendKeyed(scope *Scope, key string, body []byte) (*Delivery, error) {
+	delivery, err := s.inner.SendKeyed(scope.context(), key, body)
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +125,8 @@ func (s *Stream) Flush(scope *Scope) error { return s.inner.Flush(scope.context(
 // Reply is a message or a file from the service.
 type Reply struct {
 	Number int64
+	// ID stays the same if the reply comes again after a loss.
+	ID string
 	// Body is null if it is empty, as every empty array is in Java and Objective-C.
 	Body []byte
 	// File is null unless the reply is a file to Download.
@@ -137,7 +141,7 @@ func (s *Stream) Receive(scope *Scope) (*Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reply{int64(reply.Number), reply.Body, newRemoteFile(reply.File), reply.Withdrawn}, nil
+	return &Reply{int64(reply.Number), reply.ID, reply.Body, newRemoteFile(reply.File), reply.Withdrawn}, nil
 }
 
 // Keep tells the service that the app has stored the replies up to number.

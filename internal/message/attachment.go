@@ -98,16 +98,19 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) (err error) {
 	defer turn.release()
 	a.Content = lending{a.Content, turn}
 
-	state := s.sideState()
+	var id AttachmentID
 	if a.ResumeKey == "" {
-		rand.Read(state.Attachment[:])
+		rand.Read(id[:])
 	} else {
-		digest := sha256.Sum256(append(state.Secret[:], a.ResumeKey...))
-		state.Attachment = AttachmentID(digest[:16])
+		secret := s.State().Secret
+		digest := sha256.Sum256(append(secret[:], a.ResumeKey...))
+		id = AttachmentID(digest[:16])
 	}
 	for begun := a.ResumeKey != ""; ; begun = true {
-		err := s.attach(ctx, a, state, begun)
-		if !errors.Is(err, ErrLost) {
+		err := s.attach(ctx, a, id, begun)
+		if errors.Is(err, errManyMarks) {
+			continue
+		} else if !errors.Is(err, ErrLost) {
 			return err
 		}
 		if loss := s.ownLoss(ctx); loss != nil && errors.Is(err, ErrRefused) {
@@ -120,7 +123,7 @@ func (s *Stream) Attach(ctx context.Context, a Attachment) (err error) {
 }
 
 // attach makes one attempt, which a loss of the stream ends. begun says that the inbox may have some of the file.
-func (s *Stream) attach(ctx context.Context, a Attachment, state State, begun bool) error {
+func (s *Stream) attach(ctx context.Context, a Attachment, id AttachmentID, begun bool) error {
 	untilLoss, stop := context.WithCancelCause(s.life)
 	defer stop(ErrClosed)
 	stopAtLoss := func() {
@@ -130,11 +133,11 @@ func (s *Stream) attach(ctx context.Context, a Attachment, state State, begun bo
 	}
 	stopAtLoss()
 	defer context.AfterFunc(s.ctx, stopAtLoss)()
-	state.File = s.State().File
+	hello := Hello{Attachment: id}
 	s.mu.Lock()
 	repeated := s.mayRepeat(a.ResumeKey)
 	s.mu.Unlock()
-	upload := s.openSide(untilLoss, state, repeated)
+	upload := s.openSide(untilLoss, hello, repeated)
 	defer func() { upload.Close() }()
 
 	if begun && a.Size > resendBytes {
@@ -151,22 +154,54 @@ func (s *Stream) attach(ctx context.Context, a Attachment, state State, begun bo
 			upload.Close()
 		}
 		if held.Number > 0 {
-			if err := a.verify(ctx, NewChain(state.Secret, state.Attachment), held); err != nil {
+			if err := a.verify(ctx, NewChain(s.State().Secret, id), held); err != nil {
 				return err
 			}
 			a.report(held.Number)
-			state.Saved = held
+			hello.Saved = held
 		}
 		if welcome.File != 0 {
-			return s.finish(ctx, upload, held)
+			return s.finish(upload, held)
 		} else if held.Number > 0 {
-			upload = s.openSide(untilLoss, state, repeated)
+			upload = s.openSide(untilLoss, hello, repeated)
 		}
 	}
-	if err := a.send(ctx, upload, state.Saved.Number); err != nil {
+	if err := a.send(ctx, upload, hello.Saved.Number); err != nil {
 		return err
 	}
-	return s.finish(ctx, upload, upload.State().Saved)
+	return s.finish(upload, upload.State().Saved)
+}
+
+// errManyMarks means that the state has no room for an upload's mark. Another try shows all that it has, and so replaces them.
+var errManyMarks = errors.New("too many uploads have finished side by side")
+
+// finish adds a whole attachment to the state. last is the position of its last message.
+func (s *Stream) finish(upload *Stream, last Position) error {
+	upload.mu.Lock()
+	defer upload.mu.Unlock()
+	var welcome Welcome
+	if upload.welcome != nil {
+		welcome = *upload.welcome
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case welcome.File == 0 && welcome.Held.Number == 0: // a later connection has found another store
+		return unknown(ErrLost)
+	case welcome.File == 0:
+		return unknown(fmt.Errorf("%w: a whole file did not count as finished", ErrProtocol))
+	case welcome.Held.Hash != last.Hash:
+		return refused(ErrForked)
+	case s.loss != nil:
+		return unknown(s.loss)
+	case s.life.Err() != nil: // the application may have taken its last state
+		return unknown(context.Cause(s.life))
+	case s.state.Marks.Without(upload.inherited).Len() >= MaxMarks/2:
+		return errManyMarks
+	}
+	s.takeMarks(upload)
+	s.state.noteTransfer(Item{ItemFile, welcome.File, upload.print}, upload.state.Attachment)
+	return nil
 }
 
 // verify checks that what the inbox holds is the start of this very file.
@@ -207,7 +242,7 @@ func (a Attachment) send(ctx context.Context, upload *Stream, saved uint64) erro
 		if err != nil {
 			return refused(err)
 		}
-		delivery, err := upload.send(ctx, body)
+		delivery, err := upload.send(ctx, Salt{}, body)
 		if err != nil {
 			return err
 		}

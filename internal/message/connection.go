@@ -54,10 +54,12 @@ type connection struct {
 	written     int // how many of the queue were handed to this connection
 	beat        heartbeat
 	told        Progress // what the inbox last heard
-	toldFile    Position
-	asked       uint64 // the Kept that it was last asked to confirm
-	polled      bool   // it has asked for a welcome, and had none since
-	poll        uint64 // the stream's lastPoll at that request, or at the hello
+	shown       MarkSet  // the marks that the inbox holds for this connection, or will
+	marked      bool     // a mark has arrived
+	recalled    *State   // whose recent list its hello had, if any
+	asked       uint64   // the Kept that it was last asked to confirm
+	polled      bool     // it has asked for a welcome, and had none since
+	poll        uint64   // the stream's lastPoll at that request, or at the hello
 	lastReply   uint64
 	replyBytes  uint64     // of all the replies that arrived on this connection
 	lastWaiting uint64     // the last reply that the inbox has announced

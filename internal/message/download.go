@@ -40,16 +40,6 @@ type Destination interface {
 // Download fetches what to lacks of file, on a circuit of its own. It returns nil once all is known
 // to be synced, and the inbox has recorded that or no longer has the file. An error is the download's own.
 func (s *Stream) Download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
-	err := s.download(ctx, file, to, progress)
-	if err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.state.noteFetched(SeriesUpTo(file.Reply))
-	}
-	return err
-}
-
-func (s *Stream) download(ctx context.Context, file File, to Destination, progress func(have int64)) error {
 	turn := &turn{ctx: ctx, stream: s, places: s.downloads}
 	if err := turn.take(); err != nil {
 		return err
@@ -73,48 +63,82 @@ func (s *Stream) download(ctx context.Context, file File, to Destination, progre
 var errWrongStart = errors.New("the destination began with other content")
 
 func (s *Stream) downloadAfter(ctx context.Context, file File, skipped uint64, to Destination, progress func(have int64)) error {
-	state := s.sideState()
-	state.Download, state.Taken.Number = file.Reply, skipped
-	download := s.openSide(s.life, state, false)
-	defer download.Close()
-
+	download := s.openSide(s.life, Hello{Download: file.Reply, Had: Had{Taken: Position{Number: skipped}}}, false)
 	err := download.copyChunks(ctx, file, skipped, to, progress)
 	copied := err == nil
 	if copied {
 		err = download.Flush(ctx)
 	}
+	download.Close()
 	// An inbox may delete a file the moment that it is taken. If word of that was lost or
 	// repeated, in this call or an earlier one, the answer is that the file is gone.
-	if !errors.Is(err, ErrRemoved) && !errors.Is(err, ErrLost) {
-		return err
-	} else if copied {
-		return nil
+	if isGone(err) && copied {
+		err = nil
+	} else if isGone(err) {
+		err = settleWithout(file, to, err, download.wasTaken)
 	}
-	return settleWithout(file, to, err)
+	return s.endDownload(download, err)
 }
 
-// settleWithout returns the outcome of a download whose file is gone, for the reason given. Another call may
-// have finished it. The length does not show that, since a length can reach the disk before the content.
-func settleWithout(file File, to Destination, gone error) error {
+func isGone(err error) bool { return errors.Is(err, ErrRemoved) || errors.Is(err, ErrLost) }
+
+// endDownload takes what a closed download has learnt into the state, and returns its outcome.
+func (s *Stream) endDownload(download *Stream, outcome error) error {
+	download.mu.Lock()
+	defer download.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.Err() != nil { // the application may have taken its last state
+		return cmp.Or(outcome, context.Cause(s.life))
+	}
+	if outcome == nil || isGone(outcome) {
+		s.takeMarks(download)
+	}
+	if outcome == nil {
+		s.state.noteTransfer(ReplyItem(ItemDownload, download.state.Download), AttachmentID{})
+	}
+	return outcome
+}
+
+// confirmAgain tells the inbox that the source has all of a file, which a restore has made it forget.
+func (s *Stream) confirmAgain(file File) error {
+	length := DownloadLength(file.Size)
+	download := s.openSide(s.ctx, Hello{Download: file.Reply, Had: Had{Taken: Position{Number: length}, Kept: length}}, false)
+	download.Keep(length)
+	err := download.Flush(s.ctx)
+	if err != nil {
+		err = context.Cause(download.ctx)
+	}
+	if download.Close(); isGone(err) {
+		err = nil
+	}
+	return s.endDownload(download, err)
+}
+
+// settleWithout returns the outcome of a download whose file is gone, for the reason given. Another call may have finished it.
+// The length does not show that, since a length can reach the disk before the content. The digest does, or else
+// the inbox's word that the file was taken, since a source says so only after its last sync.
+func settleWithout(file File, to Destination, gone error, taken bool) error {
 	have, err := to.Seek(0, io.SeekEnd)
 	if err != nil || have != file.Size {
 		return cmp.Or(err, gone)
 	}
-	if file.Size > 0 {
-		if differs, err := file.differsFrom(to, nil); err != nil {
-			return cmp.Or(to.Sync(), err) // the copy is kept, so it must last
-		} else if differs {
-			return gone
-		}
+	differs, unchecked := file.differsFrom(to, nil)
+	if differs {
+		return gone
+	} else if err := to.Sync(); err != nil || unchecked == nil || taken { // the copy is kept, so it must last
+		return err
 	}
-	return to.Sync()
+	return fmt.Errorf("%w: %w", unchecked, gone)
 }
 
 // differsFrom compares the file's digest with what a destination holds before an end that it is yet to be given.
 // It fails with ErrUnchecked if it cannot.
 func (f File) differsFrom(to Destination, end []byte) (bool, error) {
 	content, readable := to.(io.ReaderAt)
-	if !readable || f.Digest == (Digest{}) {
+	if f.Size == 0 {
+		return false, nil
+	} else if !readable || f.Digest == (Digest{}) {
 		return false, ErrUnchecked
 	}
 	sum := sha256.New()

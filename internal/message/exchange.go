@@ -2,6 +2,7 @@ package message
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -12,14 +13,10 @@ func (c *connection) greet() Frame {
 	s := c.stream
 	s.mu.Lock()
 	s.replies, s.replyBytes = nil, 0
-	if s.parent != nil && s.state.Download.Number == 0 { // a store that has lost a file must not give its place to this one
-		s.state.File = s.parent.State().File
-	}
-	c.told, c.toldFile = Progress{Taken: s.state.Taken, Kept: s.state.Kept}, s.state.File
-	c.lastReply, c.poll, s.carrier = s.state.Taken.Number, s.lastPoll, c
-	state, recalling, finished, age := s.state, s.recalling, s.finished, s.age()
+	c.poll, s.carrier = s.lastPoll, c
+	hello := c.hello()
 	s.mu.Unlock()
-	return age.addTo(state.helloFrame(c.secure, recalling, finished))
+	return hello()
 }
 
 // collect appends what is due to frames, and counts the messages in flight.
@@ -37,11 +34,11 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 		if progress.Confirm {
 			c.asked, c.polled, c.poll = progress.Kept, true, s.lastPoll
 		}
-		var file Additions
-		if c.fileDue() {
-			c.toldFile, file = s.state.File, file.With(TagFile, Encode(nil, s.state.File))
+		var marks Additions
+		if added := c.unshown(); added != "" {
+			c.shown, marks = c.shown.With(added), marks.WithShown(added, s.state.Replay)
 		}
-		frames = append(frames, Frame{Kind: KindProgress, Fields: progress, Payload: file})
+		frames = append(frames, Frame{Kind: KindProgress, Fields: progress, Payload: marks})
 	}
 	first := c.written == 0 && len(s.queue) > 0 && !draining
 	if !draining && c.written < len(s.queue) {
@@ -49,7 +46,7 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 			if delivery.firstSent == nil {
 				delivery.firstSent = c
 			}
-			frames = append(frames, Frame{Kind: KindMessage, Fields: &delivery.position.Hash, Payload: delivery.body})
+			frames = delivery.appendFrames(frames)
 		}
 		c.written = len(s.queue)
 		s.announce()
@@ -64,14 +61,20 @@ func (c *connection) collect(frames []Frame, retiring, draining bool) ([]Frame, 
 	return frames, c.written
 }
 
+func (d *Delivery) appendFrames(frames []Frame) []Frame {
+	if d.name != (Salt{}) {
+		frames = append(frames, KeyFrame(d.name))
+	}
+	return append(frames, Frame{Kind: KindMessage, Fields: &d.position.Hash, Payload: d.body})
+}
+
 // owed reports whether the inbox owes an answer, and how many bytes must reach it first.
 func (c *connection) owed() (bytes int, _ bool) {
 	s := c.stream
 	if c.written > 0 && len(s.queue) > 0 {
 		return len(s.queue[0].body), true
 	}
-	finding := s.parent != nil && c.toldFile != s.foundBeside
-	return 0, !c.welcomed || finding || c.polled || c.beat.pinged || c.asked > s.confirmed() || c.lastReply < c.lastWaiting && len(s.replies) == 0
+	return 0, !c.welcomed || c.polled || c.beat.pinged || c.asked > s.confirmed() || c.lastReply < c.lastWaiting && len(s.replies) == 0
 }
 
 func (c *connection) read(from io.Reader) error {
@@ -106,7 +109,13 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 	if s.midFrame = false; !c.welcomed { // a refusal or a receipt may come first
 		c.followKey()
 	}
+	if !c.marked && (kind == KindWelcome || kind == KindReceipt) { // nothing would tell of a loss
+		s.end(ErrVersion, nil)
+		return ErrVersion
+	}
 	switch kind {
+	case KindMark:
+		err = c.onMark(body)
 	case KindWelcome:
 		err = c.onWelcome(body)
 	case KindReceipt:
@@ -133,6 +142,24 @@ func (c *connection) handle(kind Kind, body []byte) (err error) {
 	return err
 }
 
+func (c *connection) onMark(body []byte) error {
+	mark, err := ParseReplacement(body)
+	if err != nil {
+		return err
+	}
+	c.marked, c.shown = true, fitted(c.shown.Replace(mark.Checked, mark.Newest), 2*MaxMarks)
+	c.stream.state.replaceMarks(mark.Checked, SetOf(mark.Newest))
+	return nil
+}
+
+// unshown is called with the lock held. It returns the marks that transfers have added since the inbox last heard.
+func (c *connection) unshown() MarkSet {
+	if !c.welcomed {
+		return ""
+	}
+	return c.stream.state.Marks.Without(c.shown)
+}
+
 func (c *connection) onWelcome(body []byte) error {
 	s := c.stream
 	welcome, additions, err := DecodeWithAdditions[Welcome](body)
@@ -141,16 +168,16 @@ func (c *connection) onWelcome(body []byte) error {
 	}
 	if !c.welcomed {
 		c.follow(additions)
-		s.state.filesChecked()
 		s.askingAgain, s.recalling, c.watchdog.askedAt = false, false, time.Time{}
 	}
-	c.welcomed, c.polled, c.lastWaiting, s.foundBeside = true, false, welcome.Replies, c.toldFile
-	if found, _, err := Decode[Position](additions.Get(TagFile)); err == nil { // it may have crossed a progress frame
-		s.foundBeside = found
+	if welcome.File != 0 {
+		if s.print, err = additions.Print(); err != nil {
+			return err
+		}
 	}
-	s.seal, _, _ = Decode[Seal](additions.Get(TagSeal)) // zero if there is none
+	c.welcomed, c.polled, c.lastWaiting = true, false, welcome.Replies
 	s.answeredPoll, s.toldKept = max(s.answeredPoll, c.poll), c.told.Kept
-	s.welcome, s.trouble, s.state.Expires, s.state.Work, s.state.Rejoin = &welcome, nil, welcome.Expires, 0, 0
+	s.welcome, s.trouble, s.state.Expires, s.state.Work = &welcome, nil, welcome.Expires, 0
 	if _, due := c.progress(); due {
 		s.wakeWriter()
 	}
@@ -188,19 +215,26 @@ func (c *connection) onRefusal(body []byte) error {
 	if to := moveTo(additions); !c.welcomed && to != "" && to != s.state.Inbox.HostPort {
 		c.followAddress(to)
 	}
-	var cause error = refusal.Code
-	switch refusal.Code {
+	code := refusal.Code
+	if code == ErrRecall && s.state.Attachment != (AttachmentID{}) {
+		code = ErrLost // the stream's own connection finds out what is
+	}
+	var cause error = code
+	switch code {
 	case ErrLost:
-		remains, told := decodeRemains(additions.Get(TagRemains))
-		if told && c.welcomed {
-			return ErrBusy // the state may have moved since the inbox looked, so the next hello asks again
-		} else if told {
-			cause = s.meetLoss(remains)
+		if !s.state.Side() {
+			if cause = c.onLost(additions); errors.Is(cause, ErrBusy) {
+				return cause
+			}
 		}
 	case ErrRecall:
-		if s.recalling = true; !c.repeats && !c.welcomed {
+		if s.state.Side() { // a download is of use from any store that has its file
+			s.state.Marks, s.inherited = "", ""
+		} else if s.recalling = true; !c.repeats && !c.welcomed {
 			c.reassign(nil) // no copy is on its way
 		}
+	case ErrRemoved:
+		s.wasTaken = refusal.Held.Number != 0
 	case ErrStale:
 		s.finished = refusal.Held.Number
 	case ErrFenced:
@@ -235,10 +269,10 @@ func (c *connection) onRefusal(body []byte) error {
 	if c.repeats && refusal.Code != ErrQuota && refusal.Code != ErrForked {
 		c.reassign(new(connection))
 	}
-	if !refusal.Code.Temporary() {
+	if !code.Temporary() {
 		s.end(cause, c)
 	}
-	return refusal.Code
+	return code
 }
 
 // reassign changes which connection counts as the first to carry what this one was first to.

@@ -9,26 +9,24 @@ type Hello struct {
 	Saved      Position // the last message that the source has a receipt for
 	Had
 	Work uint64 // the answer to a Challenge, if there was one
-	// Rejoin is zero, or the number of the first message that the source has been told is
-	// lost. It lets the inbox skip from there to Saved.
+	// Rejoin counts only with OldMark. It is zero, or the number of the first message that
+	// an earlier release has told the source is lost.
 	Rejoin uint64
 }
 
-// Had are what a source has had from the inbox, beside its receipts. An inbox
-// that lacks any of it has lost data.
+// Had is what a source has had from the inbox, beside its receipts. The hashes count only with OldMark.
 type Had struct {
-	Taken Position // the last reply that was handed to the application
+	Taken Position // the last reply that was handed to the application, or passed over
 	Kept  uint64   // the last that the application has stored
 	File  Position // the last finished attachment: its place among them, and its ID
 }
 
-// Progress moves a connection's marks on. If the File has changed, that is an addition.
-// Without, it fits the smallest cell.
+// Progress moves a connection on. Marks that transfers have added are an addition. Without, it fits the smallest cell.
 type Progress struct {
 	Taken   Position
 	Kept    uint64
 	Bytes   uint64 // of the replies taken on this connection
-	Confirm bool   // asks for a Welcome, once the marks are on disk
+	Confirm bool   // asks for a Welcome, once this is on disk
 }
 
 // Welcome says what the inbox holds. It answers a Hello and a Progress that asks for
@@ -59,8 +57,6 @@ type Refusal struct {
 const (
 	tagSignature = 1 // in a hello: the stream's public key, and its signature
 	tagSecret    = 2 // in the hello of a stream that an earlier version began: its secret and expiry
-	// TagFile is a progress's Position of the last finished attachment. A finished upload's welcome names the one that it answers.
-	TagFile = 3
 	// TagMoveTo is a welcome's or a refusal's HOST:PORT that is to be the inbox's address from now on.
 	TagMoveTo = 4
 	// TagPlaces holds the HOST:PORT of some of the inbox's processes, with spaces between. A welcome or a pong
@@ -68,24 +64,14 @@ const (
 	TagPlaces = 5
 	// TagChallenge is the Challenge of ErrWork.
 	TagChallenge = 6
-	// TagRemains is the OldRemains of ErrLost.
-	TagRemains = 7
-	// These three are a hello's Recall.
-	tagSeries, tagFirstFiles, tagUnchecked = 8, 9, 10
 	// tagSuccession is a prekey's newest certificates from Endorse, one after another.
 	tagSuccession = 11
-	// tagFetched is the Fetched of a hello's Recall.
-	tagFetched = 12
 	// tagFinished dates an upload's hello, by how many attachments the source has been told are finished.
 	tagFinished = 13
 	// tagWantsFence holds the WantsFence of a hello's Age.
 	tagWantsFence = 14
 	// TagFence counts the refusals that the inbox has fenced. It is in those, in ErrFenced, and in the hellos after that.
 	TagFence = 15
-	// tagFiles is the Files of a hello's Recall.
-	tagFiles = 16
-	// TagSeal is the Seal in a finished upload's welcome.
-	TagSeal = 17
 	// These have their encoders in mark_frames.go.
 	tagShown, tagRecent, tagRemains, tagPrint = 18, 19, 20, 21
 )

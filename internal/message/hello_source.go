@@ -6,9 +6,9 @@ import (
 )
 
 // HelloFrame returns the hello for a connection that Handshake has secured, or that may use early data.
-func (s State) HelloFrame(secure net.Conn) Frame { return s.helloFrame(secure, false, 0) }
+func (s State) HelloFrame(secure net.Conn) Frame { return s.helloFrame(secure, false, s.File.Number) }
 
-func (s State) helloFrame(secure net.Conn, wholeRecall bool, finished uint64) Frame {
+func (s State) helloFrame(secure net.Conn, recalling bool, finished uint64) Frame {
 	var proof Additions
 	if s.Signs() {
 		key := s.Secret.signingKey()
@@ -18,12 +18,23 @@ func (s State) helloFrame(secure net.Conn, wholeRecall bool, finished uint64) Fr
 		proof = proof.With(tagSecret, Encode(nil, secretProof{s.Secret, s.Expiry}))
 	}
 	if s.Attachment != (AttachmentID{}) {
-		proof = proof.With(tagFinished, Encode(nil, max(finished, s.File.Number)))
+		proof = proof.With(tagFinished, Encode(nil, finished))
 	}
-	return Frame{Kind: KindHello, Fields: s.Hello, Payload: proof.withRecall(s.recall(wholeRecall))}
+	if recalling {
+		proof = proof.WithRecent(Recent{s.recent.base, s.Recent()})
+	}
+	return Frame{Kind: KindHello, Fields: s.Hello, Payload: proof.WithShown(s.Marks, s.Replay)}
 }
 
-// age is called with the lock held. It leaves out what the rest of a hello says.
-func (s *Stream) age() Age {
-	return Age{Heard: s.heardFences, WantsFence: s.route.Resumed || s.repeated}
+// hello is called with the lock held. It notes what the connection tells the inbox, and returns a
+// function that makes the frame, which may have to wait for the handshake.
+func (c *connection) hello() func() Frame {
+	s := c.stream
+	state, recalling, finished := s.state, s.recalling, s.finished
+	c.told, c.lastReply, c.shown = Progress{Taken: state.Taken, Kept: state.Kept}, state.Taken.Number, state.Marks
+	if recalling {
+		c.recalled = new(state)
+	}
+	age := Age{Heard: s.heardFences, WantsFence: s.route.Resumed || s.repeated}
+	return func() Frame { return age.addTo(state.helloFrame(c.secure, recalling, finished)) }
 }

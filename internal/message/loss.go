@@ -2,30 +2,11 @@ package message
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
-
-// OldRemains is what an inbox holds of a stream, when its store is not the one that the source was
-// last served from. All of it is zero for a stream that the inbox does not know.
-type OldRemains struct {
-	HasSaved, HasFile bool     // it holds the hello's Saved, and its File
-	Saved, File       Position // its own last message, and last attachment
-	Had               Position // the last of its replies that the source has had
-	LacksFile         uint64   // the first of the recall's FirstFiles that it lacks, or zero
-	// An inbox of an earlier release sends none of the rest.
-	LacksUnchecked bool     // it lacks one of the recall's Unchecked
-	Messages       Prints   // of its own, up to the number of the hello's Saved
-	Files          Findings // of the recall's Files
-}
-
-// decodeRemains takes what the value lacks at its end for zero. It reports whether there was a value.
-func decodeRemains(value []byte) (OldRemains, bool) {
-	remains, _, _ := Decode[OldRemains](append(value, make([]byte, binary.Size(OldRemains{}))...)) // there are enough bytes
-	return remains, value != nil
-}
 
 // LossError says what an inbox has lost of a stream. It wraps ErrLost. Replies that the
 // source had yet to fetch may be lost too, and nobody is left who knows of those.
@@ -33,17 +14,14 @@ type LossError struct {
 	// FirstMessage and LastMessage are the numbers of the messages that had a receipt and
 	// are gone. Both are zero if none is.
 	FirstMessage, LastMessage uint64
-	// SomeMayRemain is set if the inbox has other messages in the place of the last, and nobody
-	// knows where the two began to differ. The first of the range may then still be there.
+	// SomeMayRemain is set if the inbox has some of the messages between those two.
 	SomeMayRemain bool
 	// Files is how many attachments at least are gone. They are the last that were saved.
 	Files uint64
-	// EarlierMessages and EarlierFiles are set if the source could not make sure that the inbox has all
-	// before those. That takes a loss of about a hundred, a state that missed some, or files that were confirmed
-	// in another order than they were saved, as a retry's may be. With EarlierFiles
-	// and no Files, the last attachment is there, and at least one other is gone.
+	// EarlierMessages and EarlierFiles are set if others than those may be gone too. That takes a loss of about a
+	// hundred, a state from an earlier release, or a lost file that was confirmed before one which remains.
 	EarlierMessages, EarlierFiles bool
-	// RepliesMayRepeat is set if some replies that were received long ago may come again.
+	// RepliesMayRepeat is set if the source has ever had a reply. One that is not among the last hundred or so may come again.
 	RepliesMayRepeat bool
 }
 
@@ -51,11 +29,13 @@ func (e *LossError) Error() string {
 	var messages, files string
 	switch {
 	case e.SomeMayRemain:
-		messages = fmt.Sprintf("message %d, and perhaps any before it", e.LastMessage)
+		messages = fmt.Sprintf("some of messages %d to %d", e.FirstMessage, e.LastMessage)
 	case e.FirstMessage != e.LastMessage:
 		messages = fmt.Sprintf("messages %d to %d", e.FirstMessage, e.LastMessage)
 	case e.FirstMessage != 0:
 		messages = fmt.Sprintf("message %d", e.FirstMessage)
+	case e.EarlierMessages:
+		messages = "perhaps some messages"
 	}
 	switch {
 	case e.Files > 1:
@@ -63,13 +43,13 @@ func (e *LossError) Error() string {
 	case e.Files == 1:
 		files = "the last file"
 	case e.EarlierFiles:
-		files = "one or more files"
+		files = "perhaps some files"
 	}
 	var lost []string
 	for _, part := range []struct {
 		what    string
 		earlier bool
-	}{{messages, e.EarlierMessages}, {files, e.EarlierFiles && e.Files > 0}} {
+	}{{messages, e.EarlierMessages && e.FirstMessage != 0}, {files, e.EarlierFiles && e.Files > 0}} {
 		if part.earlier {
 			lost = append(lost, part.what+" (perhaps earlier ones too)")
 		} else if part.what != "" {
@@ -89,12 +69,84 @@ func (e *LossError) Error() string {
 // Unwrap returns ErrLost.
 func (e *LossError) Unwrap() error { return ErrLost }
 
-// meetLoss is called with the lock held. The state stays before the loss until Tell, so that a copy which
-// is stored meanwhile meets the loss again.
-func (s *Stream) meetLoss(remains OldRemains) *LossError {
-	past := s.state
-	s.loss, s.untold = past.rejoin(remains), &remains
+// finding is an inbox's answer to a state whose marks it lacks.
+type finding struct {
+	Remains
+	shown   MarkSet
+	missing []Item // the messages and files of the recent list that are gone
+}
+
+// onLost is called with the lock held. It returns the cause of the stream's end, or ErrBusy if the inbox must be asked again.
+// The state stays before the loss until Tell, so that a copy which is stored meanwhile meets the loss again.
+func (c *connection) onLost(additions Additions) error {
+	s := c.stream
+	if c.recalled == nil {
+		return ErrVersion // only an inbox from before there were marks says so unasked
+	}
+	remains, err := additions.Remains(len(c.recalled.Recent()))
+	if err != nil {
+		return err
+	} else if remains == nil {
+		return ErrVersion
+	} else if !s.state.isAt(c.recalled) {
+		return ErrBusy
+	}
+	s.loss, s.untold = s.state.assess(*remains)
 	return s.loss
+}
+
+// assess works out what is gone, from the answer to the state's recent list.
+func (s *State) assess(remains Remains) (*LossError, *finding) {
+	loss, found := &LossError{RepliesMayRepeat: s.received > 0}, &finding{Remains: remains, shown: s.Marks}
+	var held []uint64 // the numbers of the messages that remain
+	fileRemains := false
+	for i, item := range s.Recent() {
+		switch has := remains.Has[i]; {
+		case item.Kind == ItemMessage && has:
+			held = append(held, item.Number)
+		case item.Kind == ItemMessage:
+			found.missing = append(found.missing, item)
+			loss.cover(item.Number, item.Number)
+		case item.Kind == ItemFile && has:
+			fileRemains, loss.EarlierFiles, loss.Files = true, loss.EarlierFiles || loss.Files > 0, 0
+		case item.Kind == ItemFile:
+			found.missing = append(found.missing, item)
+			loss.Files++
+		}
+	}
+	if !remains.HasBase {
+		loss.EarlierMessages, loss.EarlierFiles = s.Saved.Number > 0, loss.EarlierFiles || s.File.Number > 0
+		if remains.Messages < s.Saved.Number {
+			loss.cover(remains.Messages+1, s.Saved.Number)
+		}
+		if remains.Files < s.File.Number && !fileRemains {
+			loss.Files = max(loss.Files, s.File.Number-remains.Files)
+		}
+	}
+	loss.SomeMayRemain = slices.ContainsFunc(held, func(number uint64) bool { return loss.FirstMessage <= number && number <= loss.LastMessage })
+	return loss, found
+}
+
+// cover widens the range of lost messages.
+func (e *LossError) cover(first, last uint64) {
+	if e.FirstMessage == 0 || first < e.FirstMessage {
+		e.FirstMessage = first
+	}
+	e.LastMessage = max(e.LastMessage, last)
+}
+
+// pass moves the state on to the store that the inbox has now. It keeps its message number, since the service may have seen the lost ones.
+func (s *State) pass(found *finding) {
+	s.replaceMarks(found.shown, SetOf(found.Mark))
+	s.recent.remove(found.missing...)
+	if !found.HasBase {
+		s.recent.base = SetOf(found.Mark)
+	}
+	if s.received > 0 {
+		s.recent.beforeLoss = groups
+	}
+	s.Had, s.unkept = Had{File: Position{Number: found.Files}}, 0
+	s.Replay, s.Losses = found.Replies, s.Losses+1
 }
 
 // Tell takes an error that the application is being given, and returns it. If it holds the stream's loss, the state moves past that.
@@ -103,13 +155,14 @@ func (s *Stream) Tell(err error) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.untold != nil && loss == s.loss {
-			_, s.untold = s.state.rejoin(*s.untold), nil
+			s.state.pass(s.untold)
+			s.untold, s.runs = nil, nil
 		}
 	}
 	return err
 }
 
-// ownLoss follows an upload's ErrLost, which counts the upload's pieces and does not move the stream's state.
+// ownLoss follows an upload's ErrLost, which may be about its own pieces, and does not move the stream's state.
 // It has the stream ask for itself, and returns its loss, or nil if the inbox still takes it.
 func (s *Stream) ownLoss(ctx context.Context) error {
 	s.mu.Lock()
@@ -135,66 +188,4 @@ func (s *Stream) askAgain() {
 	}
 	s.announce()
 	s.wakeWriter()
-}
-
-// rejoin moves the state to where the inbox will take it again, and returns what that gives up.
-// remains is the answer to its hello.
-func (s *State) rejoin(remains OldRemains) *LossError {
-	loss := &LossError{}
-	s.Losses, s.fileAtLoss = s.Losses+1, s.File.Number
-	if !remains.HasSaved && s.Saved.Number != 0 {
-		s.rejoinMessages(remains, loss)
-	}
-	if s.File.Number != 0 {
-		s.rejoinFiles(remains, loss)
-	}
-	if remains.LacksUnchecked {
-		loss.EarlierFiles, s.unchecked = true, ""
-	}
-	if remains.Had != s.Taken {
-		loss.RepliesMayRepeat = remains.Had.Number < s.forgotten
-		// Going forward passes only replies that the application has had, but Keep has the say on those.
-		s.Shift, s.Taken, s.Kept = s.Received()-remains.Had.Number, remains.Had, min(s.Kept, remains.Had.Number)
-	}
-	return loss
-}
-
-// rejoinMessages goes on from an inbox that lacks the last message. It counts none as surviving without a fingerprint that shows it.
-func (s *State) rejoinMessages(remains OldRemains, loss *LossError) {
-	s.messages.End(s.Saved)
-	held, theirs := remains.Saved, remains.Messages
-	beyond := min(held.Number, s.Saved.Number-1) + 1 // from here on the inbox has others, or none
-	kept, gone := uint64(0), beyond                  // the last that it surely has, and the first that it surely lacks
-	for number := beyond - 1; kept == 0 && s.messages.covers(number); number-- {
-		own, their := s.messages.at(number), theirs.at(number)
-		if number == held.Number {
-			their = printOf(held)
-		}
-		switch {
-		case own == fingerprint{}, number != held.Number && !theirs.covers(number):
-		case own == their:
-			kept = number
-		default:
-			gone = number
-		}
-	}
-	behind := held.Number < s.Saved.Number
-	loss.FirstMessage, loss.LastMessage = gone, s.Saved.Number
-	if unsure := gone != kept+1; unsure && behind && gone == beyond {
-		loss.EarlierMessages = true
-	} else if unsure {
-		loss.FirstMessage, loss.SomeMayRemain = kept+1, true
-	}
-	if behind { // The lost numbers are skipped, since the service may have seen them.
-		s.Rejoin = held.Number + 1
-		return
-	}
-	for number := s.Saved.Number; number > kept && s.messages.covers(number); number-- {
-		s.messages.set(number, theirs.at(number))
-	}
-	if kept == 0 {
-		s.messages = theirs
-	}
-	s.Saved, s.Rejoin = held, 0
-	s.messages.End(held)
 }

@@ -129,7 +129,7 @@ func (s *Stream) pause(err error, failures int, outage, spread time.Duration) {
 func (s *Stream) activity() (waiting, inUse bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	waiting = len(s.queue) > 0 || s.midFrame || s.askingAgain || s.parent != nil || s.polling() ||
+	waiting = len(s.queue) > 0 || s.midFrame || s.askingAgain || s.parent != nil || s.polls > 0 ||
 		s.keepDue() || s.welcome == nil || s.welcome.Replies > s.state.Taken.Number
 	return waiting, len(s.queue) > 0 || time.Since(s.sentAt) < inUseFor
 }

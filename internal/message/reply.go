@@ -18,21 +18,31 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	defer func() { err = s.Tell(err) }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.await(ctx, func() bool { return len(s.replies) > 0 }); err != nil {
+	if err := s.await(ctx, func() bool { return len(s.replies) > 0 && !s.passing() }); err != nil {
 		return Reply{}, err
 	}
-	reply := s.replies[0]
-	s.replies[0] = Reply{}
+	reply := s.takeOldest()
+	s.state.received, s.state.unkept = s.state.received+1, s.state.unkept+1
+	s.noteRun(run{s.state.received, reply.Number})
+	if reply.Number = s.state.received; !reply.Withdrawn && !s.state.Side() {
+		s.state.recent.add(ReplyItem(ItemReply, reply.Position), s.state.Marks)
+	}
+	s.passRepeats()
+	return reply, nil
+}
+
+func (s *Stream) takeOldest() Reply {
+	reply := s.replies[0].Reply
+	s.replies[0] = arrival{}
 	s.replies = s.replies[1:]
 	s.replyBytes -= len(reply.Body)
-	s.state.take(reply.Position)
-	reply.Number = s.state.Received()
+	s.state.Taken = reply.Position
 	// With the last reply at hand taken, the inbox may owe the next, and the writer starts the watchdog.
 	_, owed := s.carrier.owed()
 	if _, due := s.carrier.progress(); due || owed && !s.carrier.watchdog.running {
 		s.wakeWriter()
 	}
-	return reply, nil
+	return reply
 }
 
 // Keep tells the inbox that the application has stored the replies up to number.
@@ -40,17 +50,27 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 func (s *Stream) Keep(number uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	unkept := s.state.Received() - min(number, s.state.Received())
-	s.keeping = max(s.keeping, s.state.Taken.Number-min(unkept, s.state.Taken.Number))
-	s.state.Kept = max(s.state.Kept, s.keeping)
+	if s.state.unkept = min(s.state.unkept, s.state.received-min(number, s.state.received)); s.state.unkept == 0 {
+		s.runs = s.runs[:0]
+		s.keepThrough(s.state.Taken.Number)
+	} else {
+		s.keepThrough(s.lastBefore(s.state.received - s.state.unkept + 1))
+	}
+}
+
+// keepThrough takes the inbox's number.
+func (s *Stream) keepThrough(number uint64) {
+	s.state.Kept = max(s.state.Kept, number)
+	s.keeping = s.state.Kept
 	if s.route.Sleep.IsSet() {
 		s.announce()
 	}
 	s.ride.await(s.wakeWriter)
 }
 
-// Waiting asks the inbox, and returns how many of the replies that it then holds have yet to be received.
-func (s *Stream) Waiting(ctx context.Context) (_ uint64, err error) {
+// Waiting asks the inbox, and returns how many of the replies that it then holds have yet to be received. While some may be
+// repeats, it can count only those that fit half a window, so it may say too few. It never says none if there are any.
+func (s *Stream) Waiting(ctx context.Context) (count uint64, err error) {
 	defer func() { err = s.Tell(err) }()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -58,13 +78,18 @@ func (s *Stream) Waiting(ctx context.Context) (_ uint64, err error) {
 	own := s.lastPoll
 	s.announce() // for a stream that sleeps
 	s.wakeWriter()
-	err = s.await(ctx, func() bool { return s.answeredPoll >= own })
+	err = s.await(ctx, func() (counted bool) {
+		if s.answeredPoll >= own {
+			count, counted = s.countWaiting()
+		}
+		return counted
+	})
 	s.polls--
 	s.doze()
 	if err != nil {
 		return 0, err
 	}
-	return s.welcome.Replies - min(s.welcome.Replies, s.state.Taken.Number), nil
+	return count, nil
 }
 
 // polling reports whether a call of Waiting needs a new welcome.
@@ -89,6 +114,9 @@ func (s *Stream) flushKept(ctx context.Context) error {
 	defer s.mu.Unlock()
 	if s.loss != nil {
 		return unknown(s.loss)
+	}
+	if err := s.await(ctx, func() bool { return !s.passing() }); err != nil {
+		return unknown(err)
 	}
 	kept := s.keeping
 	s.confirming = kept
@@ -116,12 +144,8 @@ func (c *connection) progress() (_ Progress, due bool) {
 	// One question is out at a time, since the inbox may answer two with one welcome, and nothing would show which.
 	now.Confirm = c.welcomed && !c.polled && (s.toConfirm() > max(c.asked, s.confirmed()) || s.polling())
 	wide := !WindowOpen(4*int(now.Taken.Number-c.told.Taken.Number), 4*int(now.Bytes-c.told.Bytes))
-	return now, now.Confirm || wide || now.Kept != c.told.Kept || c.fileDue()
+	return now, now.Confirm || wide || now.Kept != c.told.Kept || c.unshown() != ""
 }
-
-// fileDue reports whether the inbox should be asked for another attachment. That waits for the first welcome,
-// since the inbox would otherwise look for it in place of the hello's.
-func (c *connection) fileDue() bool { return c.welcomed && c.stream.state.File != c.toldFile }
 
 func (c *connection) onReply(kind Kind, body []byte) error {
 	s := c.stream
@@ -129,11 +153,9 @@ func (c *connection) onReply(kind Kind, body []byte) error {
 	if err != nil {
 		return err
 	}
-	if position.Number != c.lastReply+1 || !WindowOpen(len(s.replies), s.replyBytes) {
+	inTurn := position.Number == c.lastReply+1 || position.Number > c.lastReply && position.Number <= s.state.Replay
+	if !inTurn || !WindowOpen(len(s.replies), s.replyBytes) {
 		return fmt.Errorf("%w: a reply out of turn", ErrProtocol)
-	}
-	if _, had := s.state.seriesWith(position); had && len(s.replies) == 0 {
-		return ErrBusy // the store was replaced under this connection, which the next hello shows
 	}
 	reply := Reply{Position: position, Withdrawn: kind == KindWithdrawn}
 	switch kind {
@@ -149,10 +171,15 @@ func (c *connection) onReply(kind Kind, body []byte) error {
 			reply.File.Digest = c.digest.Digest
 		}
 	}
+	if position.Number != c.lastReply+1 && len(s.replies) == 0 { // a gap must not hold the window shut
+		s.passOver(Position{Number: position.Number - 1})
+	}
 	c.lastReply = position.Number
 	c.noteDelivery()
 	c.replyBytes += uint64(len(reply.Body))
-	s.replies = append(s.replies, reply)
-	s.replyBytes += len(reply.Body)
+	s.replies = append(s.replies, s.state.judge(reply))
+	if s.replyBytes += len(reply.Body); s.passing() {
+		s.passRepeats()
+	}
 	return nil
 }

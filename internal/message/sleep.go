@@ -61,7 +61,7 @@ func (s *Stream) sleepy() bool { return s.route.Sleep.IsSet() && s.idle() }
 
 // idle is called with the lock held. It reports whether the stream's user waits for nothing but replies.
 func (s *Stream) idle() bool {
-	return len(s.queue) == 0 && !s.keepDue() && !s.askingAgain && !s.polling()
+	return len(s.queue) == 0 && !s.keepDue() && !s.askingAgain && s.polls == 0
 }
 
 // doze is called with the lock held. It closes the connection and the spare circuits that sleep makes needless.

@@ -1,7 +1,6 @@
 package message
 
 import (
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -64,7 +63,7 @@ func (a Address) String() string { return a.Key.String() + "@" + a.HostPort }
 // State is all that a source needs to carry on a stream. It holds no message text.
 type State struct {
 	Hello
-	History
+	Past
 	Secret  Secret
 	Name    StreamID // the hash of its signing key; zero if version 1 or 2 began the stream
 	Expiry  Day      // zero, unless version 1 began the stream
@@ -73,6 +72,8 @@ type State struct {
 	Expires Day    // as the inbox last said, or a guess until it has answered
 	// handovers and moves count how often Inbox's key and its place have changed, which shows the newer of two copies.
 	handovers, moves uint32
+	// unkept counts the last replies that were received, and that Keep has yet to cover. It is not stored.
+	unkept uint64
 }
 
 // NewState returns the state of a new stream to inbox. now serves only to guess its expiry.
@@ -96,51 +97,9 @@ func (s State) ID() StreamID {
 	return IDOf(s.Secret, s.Expiry)
 }
 
-// Merge returns other, a later copy of the same stream's state, with the furthest
-// positions and the newer address of the two.
-func (s State) Merge(other State) State {
-	merged := other
-	downloads := s.History
-	downloads.LearnFetched(other.History)
-	if s.Losses == other.Losses {
-		// Each may have met the loss by itself, which leaves their replies in Shift and not in Taken.
-		if cmp.Or(cmp.Compare(s.Received(), other.Received()), cmp.Compare(s.Taken.Number, other.Taken.Number)) > 0 {
-			merged.Taken, merged.Shift, merged.series, merged.forgotten = s.Taken, s.Shift, s.series, s.forgotten
-		}
-		merged.mergeFiles(s)
-		merged.Kept = max(other.Kept, s.Kept)
-	} else if s.Losses > other.Losses { // The loss may have passed other by, which has then gone on in the restored store.
-		merged.Had, merged.History = s.Had, s.History
-		merged.mergeFiles(other)
-		if _, had := s.seriesWith(other.Taken); !had && other.Taken.Number > max(s.Taken.Number, s.forgotten) {
-			merged.take(other.Taken)
-			merged.Kept = max(other.Kept, s.Kept)
-		}
-	} else if s.File.Number > other.fileAtLoss { // Positions from before a loss count only beyond what it told of.
-		merged.mergeFiles(s)
-	}
-	merged.learnSeries(s.History)
-	merged.learnSeries(other.History)
-	// Rejoin stays with its Saved, since it would let the inbox skip to a later one, of whose loss nobody was told.
-	if s.Saved.Number > other.Saved.Number || s.Saved.Number == other.Saved.Number && s.Losses > other.Losses {
-		other = s
-	}
-	merged.Saved, merged.messages, merged.Rejoin = other.Saved, other.messages, other.Rejoin
-	merged.fetched = downloads.fetched
-	merged.learnInbox(&s)
-	return merged
-}
-
 // learnInbox takes another copy's address, if that is newer.
 func (s *State) learnInbox(other *State) {
 	if other.handovers > s.handovers || other.handovers == s.handovers && other.moves > s.moves {
 		s.Inbox, s.Former, s.handovers, s.moves = other.Inbox, other.Former, other.handovers, other.moves
 	}
-}
-
-func furthest(a, b Position) Position {
-	if b.Number > a.Number {
-		return b
-	}
-	return a
 }

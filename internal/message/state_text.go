@@ -1,154 +1,145 @@
 package message
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
 	"strings"
+
+	"lanternpost/internal/base/keys"
 )
 
-const (
-	statePrefix   = "lanternpost-stream-v6:"
-	statePrefixV5 = "lanternpost-stream-v5:"
-	statePrefixV4 = "lanternpost-stream-v4:"
-	statePrefixV3 = "lanternpost-stream-v3:"
-	statePrefixV2 = "lanternpost-stream-v2:"
-	statePrefixV1 = "lanternpost-stream-v1:"
-)
+const statePrefix = "lanternpost-stream-v7:"
 
-var errDamagedState = errors.New("not a stream state of version 1 to 6, or damaged")
+var errDamagedState = errors.New("not a stream state of version 1 to 7, or damaged")
 
-// storedState is the start of a state's text. The history's lists follow it, then the
-// inbox's address, and then a space and the former HOST:PORT if there is one.
+// storedState starts a state's text. The marks follow it, then the base, each group's marks and items, the inbox's
+// HOST:PORT, and a space and the former one if there is any. A CRC-32 ends it.
 type storedState struct {
-	V5       storedStateV5
-	Disorder disorder
-}
-
-type storedStateV5 struct {
-	V4          storedStateV4
-	FetchedSize uint16
-}
-
-type storedStateV4 struct {
-	V3               storedStateV3
-	Handovers, Moves uint32
-	Messages, Files  Prints
-	FileAtLoss       uint64
-}
-
-// In version 3 the last list held sequels, and not the unchecked files.
-type storedStateV3 struct {
-	V2                       storedStateV2
+	Secret                   Secret
 	Name                     StreamID
-	Losses                   uint32
-	Rejoin, Shift, Forgotten uint64
-	ListSizes                [3]uint16
-}
-
-// sequel has the fingerprints of the messages that followed a loss.
-type sequel struct {
-	After  uint64
-	Prints [16]fingerprint
-}
-
-type storedStateV2 struct {
-	Secret             Secret
-	Expiry, Expires    Day
-	Saved, Taken, File Position
-}
-
-type storedStateV1 struct {
-	Version      uint8
-	Secret       Secret
-	Expiry       Day
-	Attachment   AttachmentID
-	Saved, Taken Position
+	Inbox                    keys.ID
+	Expiry, Expires          Day
+	Saved, Taken, File       Position
+	Rejoin, Replay, Received uint64
+	Losses, Handovers, Moves uint32
+	BeforeLoss               uint8
 }
 
 // Text returns the state as one line, secret included.
 func (s State) Text() string {
-	raw := Encode(nil, storedState{storedStateV5{storedStateV4{storedStateV3{
-		storedStateV2{s.Secret, s.Expiry, s.Expires, s.Saved, s.Taken, s.File},
-		s.Name, s.Losses, s.Rejoin, s.Shift, s.forgotten, [3]uint16{uint16(len(s.series)), uint16(len(s.freshStarts)), uint16(len(s.unchecked))},
-	}, s.handovers, s.moves, s.messages, s.files, s.fileAtLoss}, uint16(len(s.fetched))}, s.disorder})
-	raw = append(raw, string(s.series)+string(s.freshStarts)+string(s.unchecked)+string(s.fetched)...)
-	raw = append(raw, strings.TrimSpace(s.Inbox.String()+" "+s.Former)...)
-	raw = binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw))
-	return statePrefix + base64.RawURLEncoding.EncodeToString(raw)
+	raw := Encode(nil, storedState{
+		s.Secret, s.Name, s.Inbox.Key, s.Expiry, s.Expires, s.Saved, s.Taken, s.File,
+		s.Rejoin, s.Replay, s.received, s.Losses, s.handovers, s.moves, s.recent.beforeLoss,
+	})
+	raw = appendMarks(appendMarks(raw, s.Marks), s.recent.base)
+	last := map[ItemKind]uint64{} // an item has its number's distance from the last of its kind, which keeps the text under 4 kB
+	for _, group := range s.recent.groups {
+		items := group.items()
+		raw = append(appendMarks(raw, group.marks), byte(len(items)))
+		for _, item := range items {
+			raw = append(binary.AppendVarint(append(raw, byte(item.Kind)), int64(item.Number-last[item.Kind])), item.Print[:]...)
+			last[item.Kind] = item.Number
+		}
+	}
+	raw = append(raw, strings.TrimSpace(s.Inbox.HostPort+" "+s.Former)...)
+	return statePrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
+}
+
+func appendMarks(raw []byte, set MarkSet) []byte {
+	raw = append(raw, byte(set.Len()))
+	for mark := range set.All() {
+		raw = append(binary.AppendUvarint(raw, mark.Count), mark.Random[:]...)
+	}
+	return raw
 }
 
 // ParseState reads what Text wrote, now or in an earlier version. An application that stored
 // the state has kept the replies that it had taken by then.
 func ParseState(text string) (State, error) {
-	text = strings.Trim(text, "\ufeff \t\r\n")
-	latest, rest, err := decodeState(text)
-	if err != nil {
-		return State{}, errDamagedState
-	}
-	whole, stored := latest.V5.V4, latest.V5.V4.V3
-	var lists [4]string
-	for i, size := range append(stored.ListSizes[:], latest.V5.FetchedSize) {
-		if int(size) > len(rest) {
-			return State{}, errDamagedState
-		}
-		lists[i], rest = string(rest[:size]), rest[size:]
-	}
-	history := History{stored.Losses, stored.Shift, packed[takenSeries](lists[0]), stored.Forgotten, packed[freshStart](lists[1]), whole.Messages, whole.Files, whole.FileAtLoss, packed[Position](lists[2]), packed[Series](lists[3]), latest.Disorder}
-	if strings.HasPrefix(text, statePrefixV3) {
-		history.messages, history.unchecked = printsOfSequels(packed[sequel](lists[2]), stored.V2.Saved), ""
-	}
-	address, former, _ := strings.Cut(string(rest), " ")
-	inbox, err := parseAddress(address, checkStoredHostPort)
-	return State{
-		Hello: Hello{
-			Version: Version, Saved: stored.V2.Saved, Rejoin: stored.Rejoin,
-			Had: Had{Taken: stored.V2.Taken, Kept: stored.V2.Taken.Number, File: stored.V2.File},
-		},
-		History: history, Secret: stored.V2.Secret, Name: stored.Name, Expiry: stored.V2.Expiry,
-		Inbox: inbox, Former: strings.TrimSpace(former), Expires: stored.V2.Expires, handovers: whole.Handovers, moves: whole.Moves,
-	}, err
-}
-
-func printsOfSequels(sequels packed[sequel], saved Position) Prints {
-	prints := Prints{Last: saved.Number}
-	for _, sequel := range sequels.items() {
-		for i, known := range sequel.Prints {
-			prints.set(sequel.After+1+uint64(i), known)
-		}
-	}
-	return prints
-}
-
-func decodeState(text string) (_ storedState, rest []byte, _ error) {
-	tag, encoded, _ := strings.Cut(text, ":")
+	version, encoded, _ := strings.Cut(strings.Trim(text, "\ufeff \t\r\n"), ":")
 	raw, err := base64.RawURLEncoding.DecodeString(encoded)
 	end := len(raw) - crc32.Size
 	if err != nil || end < 0 || crc32.ChecksumIEEE(raw[:end]) != binary.BigEndian.Uint32(raw[end:]) {
-		return storedState{}, nil, errDamagedState
+		return State{}, errDamagedState
 	}
-	switch tag + ":" {
-	case statePrefix:
-		return Decode[storedState](raw[:end])
-	case statePrefixV5:
-		old, rest, err := Decode[storedStateV5](raw[:end])
-		return storedState{V5: old}, rest, err
-	case statePrefixV4:
-		old, rest, err := Decode[storedStateV4](raw[:end])
-		return stateOfV4(old), rest, err
-	case statePrefixV3:
-		old, rest, err := Decode[storedStateV3](raw[:end])
-		return stateOfV4(storedStateV4{V3: old}), rest, err
-	case statePrefixV2:
-		old, addresses, err := Decode[storedStateV2](raw[:end])
-		return stateOfV4(storedStateV4{V3: storedStateV3{V2: old, Forgotten: old.Taken.Number}}), addresses, err
-	case statePrefixV1:
-		old, address, err := Decode[storedStateV1](raw[:end])
-		v2 := storedStateV2{Secret: old.Secret, Expiry: old.Expiry, Expires: old.Expiry, Saved: old.Saved, Taken: old.Taken}
-		return stateOfV4(storedStateV4{V3: storedStateV3{V2: v2, Forgotten: old.Taken.Number}}), address, err
+	var state State
+	var addresses string
+	if version+":" == statePrefix {
+		state, addresses, err = decodeState(raw[:end])
+	} else {
+		state, addresses, err = decodeOldState(version, raw[:end])
 	}
-	return storedState{}, nil, errDamagedState
+	if err != nil {
+		return State{}, errDamagedState
+	}
+	address, former, _ := strings.Cut(addresses, " ")
+	if state.Inbox, err = parseAddress(address, checkStoredHostPort); err != nil {
+		return State{}, err
+	}
+	state.Version, state.Kept, state.Former = Version, state.Taken.Number, strings.TrimSpace(former)
+	return state, nil
 }
 
-func stateOfV4(old storedStateV4) storedState { return storedState{V5: storedStateV5{V4: old}} }
+func decodeState(raw []byte) (_ State, addresses string, _ error) {
+	stored, rest, err := Decode[storedState](raw)
+	s := State{
+		Hello:  Hello{Saved: stored.Saved, Had: Had{Taken: stored.Taken, File: stored.File}, Rejoin: stored.Rejoin},
+		Past:   Past{Replay: stored.Replay, Losses: stored.Losses, received: stored.Received},
+		Secret: stored.Secret, Name: stored.Name, Expiry: stored.Expiry, Expires: stored.Expires,
+		handovers: stored.Handovers, moves: stored.Moves,
+	}
+	r := stateReader{bytes.NewBuffer(rest), err}
+	s.Marks, s.recent.base, s.recent.beforeLoss = r.marks(), r.marks(), stored.BeforeLoss
+	last := map[ItemKind]uint64{}
+	for i := range s.recent.groups {
+		s.recent.groups[i].marks = r.marks()
+		for range r.count(groupSize) {
+			kind := ItemKind(r.count(byte(ItemDownload)))
+			distance, err := binary.ReadVarint(r)
+			r.check(err)
+			last[kind] += uint64(distance)
+			s.recent.groups[i].add(Item{kind, last[kind], r.eight()})
+		}
+	}
+	return s, stored.Inbox.String() + "@" + r.String(), r.failure
+}
+
+// stateReader goes on after a failure, and keeps it.
+type stateReader struct {
+	*bytes.Buffer
+	failure error
+}
+
+func (r *stateReader) check(err error) {
+	if err != nil {
+		r.failure = err
+	}
+}
+
+func (r *stateReader) count(most byte) byte {
+	count, err := r.ReadByte()
+	if r.check(err); count > most {
+		r.check(errDamagedState)
+	}
+	return count
+}
+
+func (r *stateReader) eight() (raw [8]byte) {
+	_, err := io.ReadFull(r, raw[:])
+	r.check(err)
+	return raw
+}
+
+func (r *stateReader) marks() MarkSet {
+	var marks []Mark
+	for range r.count(MaxMarks) {
+		count, err := binary.ReadUvarint(r)
+		r.check(err)
+		marks = append(marks, Mark{count, r.eight()})
+	}
+	return SetOf(marks...)
+}

@@ -1,7 +1,6 @@
 package message
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -31,23 +30,26 @@ type Stream struct {
 	// These hold a token for each transfer whose turn it is.
 	uploads, downloads chan struct{}
 
-	mu         sync.Mutex
-	changed    chan struct{} // closed at any change that a caller may wait for; made on demand
-	state      State
-	chain      *Chain
-	carrier    *connection     // the latest
-	awake      context.Context // see keepingContext
-	fallAsleep context.CancelFunc
-	sentAt     time.Time // of the latest message
-	ride       ride
-	queue      []*Delivery // without a receipt, oldest first
-	queueBytes int
-	replies    []Reply // arrived and not yet taken
-	replyBytes int
-	keeping    uint64 // the highest number given to Keep
-	toldKept   uint64 // the highest that has gone out on a connection which the inbox has welcomed
-	confirming uint64 // the highest that Flush has waited for
-	polls      int    // the calls of Waiting that are under way
+	mu              sync.Mutex
+	changed         chan struct{} // closed at any change that a caller may wait for; made on demand
+	state           State
+	chain           *Chain
+	carrier         *connection     // the latest
+	awake           context.Context // see keepingContext
+	fallAsleep      context.CancelFunc
+	sentAt          time.Time // of the latest message
+	ride            ride
+	queue           []*Delivery // without a receipt, oldest first
+	queueBytes      int
+	replies         []arrival // not yet taken
+	replyBytes      int
+	runs            []run    // of the replies that were received and are not yet kept
+	confirmingAgain bool     // the download of a reply that has come again is being confirmed
+	confirmedAgain  Position // the last such reply
+	keeping         uint64   // the inbox's number of the last reply that Keep has covered
+	toldKept        uint64   // the highest that has gone out on a connection which the inbox has welcomed
+	confirming      uint64   // the highest that Flush has waited for
+	polls           int      // the calls of Waiting that are under way
 	// Those calls are numbered. answeredPoll is the last that began before the latest welcome was asked for.
 	lastPoll, answeredPoll uint64
 	challenge              *Challenge // what the next hello must answer
@@ -58,8 +60,8 @@ type Stream struct {
 	hungUpAt    string
 	welcome     *Welcome        // the latest
 	askingAgain bool            // a transfer has met a loss, and no new connection has been welcomed since
-	recalling   bool            // the inbox has asked for a whole Recall
-	finished    uint64          // the attachments that ErrStale has told an upload of
+	recalling   bool            // the inbox has asked for the recent list
+	finished    uint64          // how many attachments an upload has heard of, from its stream or by ErrStale
 	heardFences uint64          // the count that ErrFenced last gave
 	fenced      bool            // the refusal that ended the stream stops every copy of what it refused
 	midFrame    bool            // a frame has begun to arrive, and neither it nor a later one has ended
@@ -67,10 +69,10 @@ type Stream struct {
 	trouble     error           // why the last connection failed; nil once one works
 	unsaved     error           // the outcome of the oldest message that the stream's end left without a receipt
 	loss        *LossError      // that ended the stream
-	untold      *OldRemains     // of that loss, until a call has returned it
-	finishing   []*Position     // the attachments that the inbox has whole, and that the state has yet to show
-	seal        Seal            // of the finished upload, from the latest welcome
-	foundBeside Position        // the attachment that the latest welcome shows the inbox to hold
+	untold      *finding        // of that loss, until a call has returned it
+	inherited   MarkSet         // the marks of a transfer's stream, for which its own stand
+	print       Print           // of the finished upload, from the latest welcome
+	wasTaken    bool            // the inbox no longer has the download's file, and says that the source had all of it
 	transfers   []*Stream       // that are running
 	tried       map[string]bool // the resume keys of the uploads that are saved, or may be
 	headway     Headway         // of a transfer
@@ -80,6 +82,7 @@ type Stream struct {
 type Delivery struct {
 	stream   *Stream
 	position Position
+	name     Salt // zero unless it has a key
 	done     chan struct{}
 
 	// Under the stream's lock.
@@ -114,6 +117,9 @@ func newStream(ctx context.Context, state State, route Route) *Stream {
 		tried:   map[string]bool{},
 		chain:   NewChain(state.Secret, state.Attachment),
 	}
+	if state.unkept == state.Taken.Number-state.Kept { // or else they are kept only all at once
+		s.runs = []run{{state.received - state.unkept + 1, state.Kept + 1}}
+	}
 	s.life, s.endLife = context.WithCancelCause(ctx)
 	s.ctx, s.cancel = context.WithCancelCause(s.life)
 	return s
@@ -121,14 +127,10 @@ func newStream(ctx context.Context, state State, route Route) *Stream {
 
 // Send queues a copy of body, waiting while the window is full.
 func (s *Stream) Send(ctx context.Context, body []byte) (*Delivery, error) {
-	if len(body) > MaxSize {
-		return nil, refused(ErrTooLarge)
-	}
-	delivery, err := s.send(ctx, bytes.Clone(body))
-	return delivery, s.Tell(err)
+	return s.SendKeyed(ctx, "", body)
 }
 
-func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
+func (s *Stream) send(ctx context.Context, name Salt, body []byte) (*Delivery, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.await(ctx, func() bool {
@@ -140,7 +142,11 @@ func (s *Stream) send(ctx context.Context, body []byte) (*Delivery, error) {
 	if len(s.queue) > 0 {
 		last = s.queue[len(s.queue)-1].position
 	}
-	delivery := &Delivery{stream: s, position: s.chain.Next(last, body), done: make(chan struct{}), body: body}
+	chain := s.chain
+	if name != (Salt{}) {
+		chain = name.Chain(s.state.Secret)
+	}
+	delivery := &Delivery{stream: s, position: chain.Next(last, body), name: name, done: make(chan struct{}), body: body}
 	s.queue = append(s.queue, delivery)
 	s.queueBytes += len(body)
 	s.sentAt = time.Now()
@@ -276,7 +282,9 @@ func (s *Stream) settle(outcome error) {
 	s.queue = s.queue[1:]
 	s.queueBytes -= len(delivery.body)
 	if outcome == nil {
-		s.state.Adopt(delivery.position)
+		if s.state.Adopt(delivery.position); !s.state.Side() {
+			s.state.recent.add(MessageItem(delivery.position), s.state.Marks)
+		}
 	}
 	delivery.body, delivery.firstSent, delivery.outcome = nil, nil, outcome
 	close(delivery.done)

@@ -172,19 +172,18 @@ func (c *connection) sendAhead() error {
 	}
 	s := c.stream
 	s.mu.Lock()
-	state, finished, age, frames, size := s.state, s.finished, s.age(), []Frame{{}}, 0
-	c.ahead, c.lastReply = &state, state.Taken.Number
-	c.told, c.toldFile = Progress{Taken: state.Taken, Kept: state.Kept}, state.File
+	hello, frames, size := c.hello(), []Frame{{}}, 0
+	c.ahead = new(s.state)
 	for _, delivery := range s.queue {
 		if size += len(delivery.body); size > mostAhead {
 			break
 		}
 		delivery.firstSent = new(connection) // neither connection's refusal speaks for both copies
-		frames = append(frames, delivery.frame())
+		frames = delivery.appendFrames(frames)
 		c.written++
 	}
 	s.mu.Unlock()
-	frames[0] = age.addTo(state.helloFrame(c.secure, false, finished))
+	frames[0] = hello()
 	err := WriteFrames(c.secure, frames...)
 	if err == nil {
 		err = c.secure.(*earlySource).awaitHandshake()
@@ -199,10 +198,6 @@ func (c *connection) sendAhead() error {
 func (c *connection) outdated() bool {
 	s := c.stream
 	return c.ahead != nil && (c.ahead.Saved != s.state.Saved || c.ahead.Taken != s.state.Taken || len(s.replies) > 0)
-}
-
-func (d *Delivery) frame() Frame {
-	return Frame{Kind: KindMessage, Fields: &d.position.Hash, Payload: d.body}
 }
 
 // judge tells the circuit of a failure that its entry or its exit may have caused. A connection that

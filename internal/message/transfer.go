@@ -58,18 +58,15 @@ func (l lending) ReadAt(p []byte, offset int64) (int, error) {
 	return read, err
 }
 
-// sideState is the state of a sequence that runs beside the stream's own.
-func (s *Stream) sideState() State {
-	state := s.State()
-	state.Saved, state.Had, state.Rejoin, state.History = Position{}, Had{}, 0, History{}
-	return state
-}
-
-// openSide starts such a sequence, at the process that the stream itself uses. It ends with ctx.
+// openSide starts a sequence that runs beside the stream's own, at the process that the stream itself uses. It ends with ctx.
 // repeated says that an earlier upload may have had its key.
-func (s *Stream) openSide(ctx context.Context, state State, repeated bool) *Stream {
+func (s *Stream) openSide(ctx context.Context, hello Hello, repeated bool) *Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	state := s.state
+	hello.Version, hello.Work = Version, state.Work
+	// Only the stream's own hello has what OldMark is checked against.
+	state.Hello, state.Past, state.unkept = hello, Past{Marks: state.Marks.Without(SetOf(OldMark)), received: hello.Taken.Number}, 0
 	known := places{spares: s.places.spares}
 	if s.places.works && s.trouble == nil {
 		known.current, known.works = s.places.current, true
@@ -79,6 +76,7 @@ func (s *Stream) openSide(ctx context.Context, state State, repeated bool) *Stre
 	route.Resumed = false // Attach allows for that
 	side := newStream(ctx, state, route)
 	side.parent, side.places, side.repeated = s, known, repeated
+	side.inherited, side.finished = state.Marks, s.state.File.Number
 	s.transfers = append(s.transfers, side)
 	go func() {
 		side.run()
@@ -87,6 +85,28 @@ func (s *Stream) openSide(ctx context.Context, state State, repeated bool) *Stre
 		s.transfers = slices.DeleteFunc(s.transfers, func(other *Stream) bool { return other == side })
 	}()
 	return side
+}
+
+// takeMarks is called with both locks held, as a transfer ends.
+func (s *Stream) takeMarks(transfer *Stream) {
+	if transfer.state.Marks != transfer.inherited || transfer.welcome != nil {
+		s.state.replaceMarks(transfer.inherited, transfer.state.Marks)
+		s.wakeWriter()
+	}
+}
+
+// GiveWay is for a stream that is being resumed from state. If it has ended, it stops its transfers, since no state that the
+// application goes on with would show a file that it finished later. It returns state with the transfers that it has finished.
+func (s *Stream) GiveWay(state State) State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil {
+		return state
+	}
+	if s.endLife(ErrClosed); s.state.Losses == state.Losses {
+		state.LearnTransfers(s.state)
+	}
+	return state
 }
 
 // Side reports whether the hello is that of an attachment or a download.

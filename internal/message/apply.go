@@ -1,0 +1,88 @@
+package message
+
+import (
+	"errors"
+	"slices"
+)
+
+// ErrOvertaken means that a loss has come between a stream and the stored state that it was opened from. Open it again from that.
+var ErrOvertaken = errors.New("the stored state and this stream have not passed the same losses")
+
+// Apply takes in what a stream has done between two of its states, where other streams share s. With ErrOvertaken, it has
+// left out either all, since the stream's loss was not worked out from s, or the place among the replies, which a loss of s has reset.
+func (s *State) Apply(before, after State) error {
+	s.learnInbox(&after)
+	s.Expires = max(s.Expires, after.Expires)
+	switch {
+	case s.isAt(&before):
+		s.Hello, s.Past, s.unkept = after.Hello, after.Past, after.unkept
+		return nil
+	case after.Losses != before.Losses:
+		return ErrOvertaken
+	case !after.isAt(&before):
+		s.applyChange(&before, &after)
+	}
+	if s.Losses != before.Losses {
+		return ErrOvertaken
+	}
+	return nil
+}
+
+func (s *State) applyChange(before, after *State) {
+	old := SetOf(OldMark)
+	// The inbox has checked OldMark against before's numbers, which says nothing of later ones.
+	if before.Marks.Has(OldMark) && !after.Marks.Has(OldMark) && s.Saved == before.Saved && s.Taken == before.Taken && s.File == before.File {
+		s.replaceMarks(old, after.recent.base)
+	}
+	s.replaceMarks(before.Marks.Without(old), after.Marks.Without(old))
+	had, listed := before.Recent(), s.Recent()
+	s.takeItems(&before.recent, &after.recent, func(item Item) bool {
+		// A listed download would drop its reply, which s may have yet to be given.
+		reply := Item{Kind: ItemReply, Print: item.Print}
+		early := item.Kind == ItemDownload && slices.ContainsFunc(had, reply.is) && !slices.ContainsFunc(listed, reply.is) && s.received < before.received
+		return !early && !slices.Contains(had, item)
+	})
+	if after.Saved != before.Saved && after.Saved.Number > s.Saved.Number {
+		s.Adopt(after.Saved)
+	}
+	if after.File != before.File {
+		s.raiseFile(after.File)
+	}
+	if after.received != before.received {
+		s.received = max(s.received, after.received)
+	}
+	if s.Losses != before.Losses {
+		s.recent.beforeLoss = groups
+	} else if after.Taken.Number > s.Taken.Number && (after.received != before.received || s.Taken.Number >= before.Taken.Number) {
+		s.Taken, s.Kept, s.unkept = after.Taken, after.Kept, after.unkept
+	}
+}
+
+// takeItems adds the wanted items of a list that has grown from another. s has the marks for them.
+func (s *State) takeItems(from, grown *recentList, wanted func(Item) bool) {
+	if grown.outgrew(from) { // only the marks vouch for what came and left in between
+		s.recent = recentList{base: fitted(s.Marks, maxGroupMarks), beforeLoss: s.recent.beforeLoss}
+	}
+	for _, item := range grown.items() {
+		if wanted(item) {
+			s.recent.renew(item, s.Marks)
+		}
+	}
+}
+
+// outgrew reports whether the list may have gained and lost items since it was an earlier one.
+func (l *recentList) outgrew(earlier *recentList) bool {
+	items := l.items()
+	return l.base != earlier.base && len(items) > 0 && !earlier.has(items[0])
+}
+
+// LearnTransfers adds the files and downloads that only another copy of the state has, with its marks.
+func (s *State) LearnTransfers(other State) {
+	own := s.recent
+	wanted := func(item Item) bool { return (item.Kind == ItemFile || item.Kind == ItemDownload) && !own.has(item) }
+	if slices.ContainsFunc(other.Recent(), wanted) || other.recent.outgrew(&own) {
+		s.replaceMarks("", other.Marks.Without(SetOf(OldMark)))
+		s.takeItems(&own, &other.recent, wanted)
+		s.raiseFile(other.File)
+	}
+}

@@ -1,0 +1,77 @@
+package message
+
+import "slices"
+
+// Past is what lets a stream find out whether the inbox still has all that it confirmed, and go on if it has not.
+type Past struct {
+	// Marks vouch for all that the source has had: a store that knows them holds it.
+	Marks MarkSet
+	// Replay is how many replies the inbox had at the last loss. Of those it sends only the untaken.
+	Replay uint64
+	Losses uint32 // how many the state has passed
+
+	// received counts the replies that the application was given. After a loss, the inbox's numbers differ.
+	received uint64
+	// recent has the application's number in a reply's item.
+	recent recentList
+}
+
+// Received returns the application's number for the last reply that it was handed.
+func (s State) Received() uint64 { return s.received }
+
+// Recent returns the state's last items, oldest first.
+func (s State) Recent() []Item { return s.recent.items() }
+
+// NumberOf returns the number that the application was given with a reply, or a guess if that was long ago.
+func (s State) NumberOf(reply Position) uint64 {
+	items := s.Recent()
+	if i := slices.IndexFunc(items, ReplyItem(ItemReply, reply).is); i >= 0 {
+		return items[i].Number
+	}
+	return reply.Number
+}
+
+// Rewound returns a state that receives again all that the inbox holds. It is not for storing.
+func (s State) Rewound() State {
+	s.Taken, s.Kept, s.Replay, s.received, s.unkept, s.recent = Position{}, 0, 0, 0, 0, recentList{base: s.recent.base}
+	return s
+}
+
+// Adopt moves the state on to a message that the inbox holds.
+func (s *State) Adopt(message Position) { s.Saved, s.Rejoin = message, 0 }
+
+// isAt reports whether two copies of a state have had the same from the inbox.
+func (s *State) isAt(other *State) bool {
+	return s.Past == other.Past && s.Saved == other.Saved && s.Taken == other.Taken && s.File == other.File
+}
+
+// replaceMarks follows the news that a store which knew some marks also has others. OldMark outlasts
+// any other mark that it meets, unless it was checked itself.
+func (s *State) replaceMarks(checked, by MarkSet) {
+	if checked.Has(OldMark) && s.Marks.Has(OldMark) {
+		s.recent.replaceOldMark(by)
+		s.Rejoin = 0
+	}
+	s.Marks = fitted(s.Marks.Without(checked).With(by), MaxMarks)
+}
+
+// noteTransfer adds a saved file or a finished download, once the state has its mark.
+func (s *State) noteTransfer(item Item, file AttachmentID) {
+	if s.recent.renew(item, s.Marks); item.Kind == ItemFile {
+		s.raiseFile(Position{item.Number, Hash(file)})
+	}
+}
+
+// raiseFile leaves in place a file that OldMark has yet to be checked against.
+func (s *State) raiseFile(file Position) {
+	if s.File.Number == 0 || !s.Marks.Has(OldMark) {
+		s.File = furthest(s.File, file)
+	}
+}
+
+func furthest(a, b Position) Position {
+	if b.Number > a.Number {
+		return b
+	}
+	return a
+}
