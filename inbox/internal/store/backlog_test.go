@@ -37,9 +37,9 @@ func TestABacklogOfChatPassesFiles(t *testing.T) {
 	for range 3 {
 		testkit.Must(0, <-finished)
 	}
-	first, ahead := testkit.Must(p.ReadStream(t.Context(), behind.id, 0, 1))[0].Cursor, 0
+	first, ahead := testkit.Must(p.ReadStream(t.Context(), behind.id, Ref{}, 1))[0].Place, 0
 	for i := range files {
-		if testkit.Must(p.ReadStream(t.Context(), inOneLane(2+i).id, 0, 1))[0].Cursor < first {
+		if testkit.Must(p.ReadStream(t.Context(), inOneLane(2+i).id, Ref{}, 1))[0].Place < first {
 			ahead++
 		}
 	}

@@ -50,7 +50,7 @@ func TestAProcessThatIsCutOffAmongItsClaimsLosesItsTurn(t *testing.T) {
 	testkit.Eventually(t, "it to have its turn", func() bool {
 		return server.SQL("select count(*) from pg_locks where locktype = 'advisory' and mode = 'ShareLock' and objid = 0") != "0"
 	})
-	if _, err := healthy.Read(t.Context(), 0, 1); err != nil {
+	if _, err := healthy.Next(t.Context(), "desk", Step{}); err != nil {
 		t.Errorf("the service could not read: %v", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,7 +69,7 @@ func TestDamageFailsOnlyItsOwnStreams(t *testing.T) {
 	var whole []*source
 	for _, s := range sources {
 		drafts = append(drafts, Draft{Stream: s.id, Body: testkit.Random(40)})
-		if _, err := p.ReadStream(t.Context(), s.id, 0, 1); err == nil {
+		if _, err := p.ReadStream(t.Context(), s.id, Ref{}, 1); err == nil {
 			whole = append(whole, s)
 		}
 	}
@@ -89,7 +90,7 @@ func TestDamageFailsOnlyItsOwnStreams(t *testing.T) {
 		t.Errorf("the sweep gave %v", err)
 	}
 	for _, s := range whole {
-		if entries := testkit.Must(p.ReadStream(t.Context(), s.id, 0, 1)); len(entries) > 0 {
+		if entries := testkit.Must(p.ReadStream(t.Context(), s.id, Ref{}, 1)); len(entries) > 0 {
 			t.Fatal("a whole stream's message has outlasted the retention")
 		}
 	}
@@ -112,12 +113,32 @@ func TestRetentionGoesOnPastADamagedBlockOfMessages(t *testing.T) {
 	}
 	var served []string
 	for i, s := range append(sources, later) {
-		if entries, _ := p.ReadStream(t.Context(), s.id, 0, 1); len(entries) > 0 {
+		if entries, _ := p.ReadStream(t.Context(), s.id, Ref{}, 1); len(entries) > 0 {
 			served = append(served, fmt.Sprint(i))
 		}
 	}
 	if len(served) > 0 {
 		t.Errorf("the messages of streams %v have outlasted the retention", served)
+	}
+}
+
+func TestAConsumerIsToldHowToPassADamagedBlockOfMessages(t *testing.T) {
+	p, _, sources := damagedStore(t, tableLog, roomy)
+	p.send(newSource(len(sources)), []byte("later"))
+	before := p.step("desk", Step{})
+	_, err := p.Next(t.Context(), "desk", Step{Ack: ackOf(before...)})
+	var place Place
+	if _, advice, _ := strings.Cut(fmt.Sprint(err), "skip to place "); !errors.Is(err, kv.ErrDamaged) || len(before) == 0 || testkit.Must(fmt.Sscan(advice, &place)) != 1 {
+		t.Fatalf("after %d messages came %v", len(before), err)
+	}
+	testkit.Must(0, p.Skip(t.Context(), "desk", place))
+	whole := 1
+	for _, s := range sources {
+		entries, _ := p.ReadStream(t.Context(), s.id, Ref{}, 1)
+		whole += len(entries)
+	}
+	if got := len(before) + len(p.consume("desk")); got != whole {
+		t.Errorf("it got %d of the %d messages that are whole", got, whole)
 	}
 }
 
@@ -128,7 +149,7 @@ func TestClosingErasesWhatWasDeleted(t *testing.T) {
 	if len(holders(dir, secret)) == 0 {
 		t.Fatal("the text cannot be found even before it is deleted")
 	}
-	testkit.Must(0, errors.Join(p.DeleteStream(t.Context(), s.id, Newest), p.Close()))
+	testkit.Must(0, errors.Join(p.DeleteStream(t.Context(), s.id, false), p.Close()))
 	if found := holders(dir, secret); len(found) > 0 {
 		t.Errorf("the deleted text is still in %s", found)
 	}

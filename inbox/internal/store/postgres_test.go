@@ -86,18 +86,24 @@ func TestABatchTakesAFixedNumberOfRoundTrips(t *testing.T) {
 		}
 		const commit, everyLane = 3, kv.Lanes // one round trip of a commit is for reads that it did not expect
 		count("saving", commit, func() { p.send(busy, repeated(size/2, "hello")...) })
-		count("reading", 2*everyLane+1, func() { testkit.Must(p.Read(t.Context(), 0, size)) })
-		count("reading a stream's", commit+2, func() { testkit.Must(p.ReadStream(t.Context(), busy.id, 0, size)) })
+		var page []Entry
+		count("reading", 2*everyLane+commit, func() { page = p.step("desk", Step{Shard: 1}) })
+		count("reading a stream's", commit+2, func() { testkit.Must(p.ReadStream(t.Context(), busy.id, Ref{}, size)) })
 		count("listing the streams of", commit, func() { testkit.Must(p.Streams(t.Context(), message.StreamID{}, min(size, len(sources)))) })
 		count("replying to", commit*everyLane, func() { p.ReplyAll(t.Context(), drafts) })
 		count("repeating", commit*everyLane, func() { p.ReplyAll(t.Context(), drafts) })
 		count("taking", 2*commit, func() { p.take(busy) })
-		head := p.status().Head
-		count("trimming", (2+2*commit)*everyLane+2, func() { testkit.Must(0, p.Trim(t.Context(), head)) })
+		var alternate []Ref
+		for i := 0; i < len(page); i += 2 {
+			alternate = append(alternate, page[i].Ref())
+		}
+		count("acknowledging every other of", 2*everyLane+commit, func() { p.step("desk", Step{Ack: alternate}) })
+		count("deleting", (2+commit)*everyLane+2*commit, func() { p.step("desk", Step{Ack: ackOf(page...), Delete: true}) })
+		p.trimAll()
 		p.send(busy, repeated(size, "hello")...)
 		p.ReplyAll(t.Context(), drafts)
 		p.take(busy)
-		count("deleting a stream's", 4*commit+1, func() { testkit.Must(0, p.DeleteStream(t.Context(), busy.id, Newest)) })
+		count("deleting a stream's", 4*commit+1, func() { testkit.Must(0, p.DeleteStream(t.Context(), busy.id, false)) })
 	}
 }
 
@@ -172,14 +178,13 @@ func TestProcessesThatShareATurnSaveEachMessageOnce(t *testing.T) {
 			}
 		})
 	}
-	last, after := map[message.StreamID]uint64{}, Cursor(0)
+	last := map[message.StreamID]uint64{}
 	read := func() (count int) {
-		entries := testkit.Must(all[0].Read(t.Context(), after, streams*each))
+		entries := all[0].consume("desk")
 		for _, entry := range entries {
 			if last[entry.Stream]++; entry.Number != last[entry.Stream] {
 				t.Fatalf("message %d came in place of %d", entry.Number, last[entry.Stream])
 			}
-			after = entry.Cursor
 		}
 		return len(entries)
 	}

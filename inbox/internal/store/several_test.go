@@ -1,14 +1,12 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/lab/testkit"
@@ -18,20 +16,7 @@ import (
 // sourceIn returns a source whose stream is in a given database.
 func sourceIn(database, number int) *source { return newSource(database<<8 | number) }
 
-// readOn returns the texts after a cursor, in small pages, and the last cursor.
-func (p process) readOn(after Cursor) (texts []string, _ Cursor, _ error) {
-	for {
-		page, err := p.Read(p.t.Context(), after, 150)
-		if len(page) == 0 {
-			return texts, after, err
-		}
-		for _, entry := range page {
-			texts, after = append(texts, string(entry.Body)), entry.Cursor
-		}
-	}
-}
-
-// Each database has a process of its own, so none sees the others' cursors, and some are far busier.
+// Each database has a process of its own, and some are far busier.
 func TestAReaderOfSeveralDatabasesMissesNothing(t *testing.T) {
 	dbs := memories(3)
 	reader := startOn(t, dbs, roomy)
@@ -50,60 +35,19 @@ func TestAReaderOfSeveralDatabasesMissesNothing(t *testing.T) {
 	}
 	written := make(chan struct{})
 	go func() { writers.Wait(); close(written) }()
-	for after, last := Cursor(0), false; !last; {
+	for last := false; !last; {
 		select {
 		case <-written:
 			last = true
 		default:
 		}
-		texts, next, err := reader.readOn(after)
-		got, after = append(got, testkit.Must(texts, err)...), next
+		for _, entry := range reader.consume("desk") {
+			got = append(got, string(entry.Body))
+		}
 	}
 	slices.Sort(want)
 	if slices.Sort(got); !slices.Equal(got, want) {
 		t.Errorf("the reader got %d of %d messages", len(got), len(want))
-	}
-}
-
-// Any of three databases come back from backups of different ages, perhaps under a slow clock.
-func TestRestoringSomeDatabasesMakesAReaderSkipNothing(t *testing.T) {
-	for restored := 1; restored < 1<<3; restored++ {
-		for _, slowBy := range []time.Duration{0, time.Hour} {
-			dbs := memories(3)
-			p := startOn(t, dbs, roomy)
-			var backups []map[string][]byte
-			var cursor Cursor
-			for round := range 4 {
-				for database := range dbs {
-					p.send(sourceIn(database, round), []byte("old"))
-				}
-				if _, cursor, _ = p.readOn(cursor); round < len(dbs) {
-					backups = append(backups, dbs[round].(*memory).copy())
-				}
-			}
-			testkit.Must(0, p.Close())
-			for database, db := range dbs {
-				if restored>>database&1 != 0 {
-					db.(*memory).rows = backups[database]
-				}
-			}
-			p = startAt(t, dbs, roomy, -slowBy)
-			for database := range dbs {
-				p.send(sourceIn(database, 9), []byte("new"))
-			}
-			// The cursor is the last database's, and is refused only if that has lost it.
-			err := p.Trim(t.Context(), cursor)
-			if _, told := errors.AsType[*LostError](err); told != (restored>>2 != 0) {
-				t.Errorf("with databases %03b restored, trimming gave %v", restored, err)
-			}
-			texts, _, err := p.readOn(cursor)
-			for lost := new(LostError); errors.As(err, &lost); {
-				texts, _, err = p.readOn(lost.Resume)
-			}
-			if fresh := strings.Count(strings.Join(texts, " "), "new"); fresh != len(dbs) || err != nil {
-				t.Errorf("with databases %03b restored and a clock slow by %v, the reader got %q, %v", restored, slowBy, texts, err)
-			}
-		}
 	}
 }
 
@@ -125,17 +69,20 @@ func TestAChangedListOfDatabasesIsRefused(t *testing.T) {
 func TestAFileForManyStreamsIsStoredOnceInEachDatabase(t *testing.T) {
 	dbs, content := memories(3), strings.Repeat("photo", 600_000)
 	p := startOn(t, dbs, roomy)
-	var sources []*source
+	sources := []*source{sourceIn(0, 0)}
+	p.send(sources[0])
+	file := testkit.Must(p.ReplyFile(t.Context(), Draft{Stream: sources[0].id, Key: "key"}, "", int64(len(content)), strings.NewReader(content)))
 	var drafts []Draft
 	for i := range 50 {
 		s := sourceIn(i%len(dbs), i)
-		p.send(s)
-		sources, drafts = append(sources, s), append(drafts, Draft{Stream: s.id, Key: "key", File: &FileRef{Stream: sourceIn(0, 0).id, Number: 1}})
+		if drafts = append(drafts, Draft{Stream: s.id, Key: "key", File: &FileRef{Stream: sources[0].id, Ref: file}}); i > 0 {
+			p.send(s)
+			sources = append(sources, s)
+		}
 	}
-	testkit.Must(p.ReplyFile(t.Context(), sources[0].id, "", int64(len(content)), strings.NewReader(content), "key"))
 	sendToAll := func() {
 		for i, result := range p.ReplyAll(t.Context(), drafts) {
-			if result != (Result{Number: 1}) {
+			if result.Err != nil || result.Ref.Number != 1 {
 				t.Fatalf("stream %d gave %+v", i, result)
 			}
 		}
@@ -146,11 +93,11 @@ func TestAFileForManyStreamsIsStoredOnceInEachDatabase(t *testing.T) {
 		t.Errorf("the store holds %d bytes", held)
 	}
 	for _, s := range sources {
-		reply, last := testkit.Must(p.Pending(t.Context(), s.id, s.Taken, 1))[0], message.Chunks(int64(len(content)))-1
+		reply, last := p.pending(s, 1)[0], message.Chunks(int64(len(content)))-1
 		if piece := testkit.Must(p.Piece(t.Context(), s.id, reply.Position, last)); string(piece) != content[last*message.ChunkSize:] {
 			t.Fatalf("a file ends in %.20q", piece)
 		}
-		testkit.Must(0, p.Withdraw(t.Context(), s.id, 1))
+		testkit.Must(0, p.withdraw(s, 1))
 	}
 	sendToAll() // the keys are still known, though the file is gone
 	if status := p.status(); status.Bytes != status.Remembered {
