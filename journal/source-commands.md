@@ -85,3 +85,35 @@ The guess was that `testnet` and `sim` made the start slow, but their packages t
 
 The default stays at 25 s. Behind a NAT that forgets a port in 30 s, a longer one would hold every reply until the next heartbeat, while the user is looking at the screen.
 An app in the background can sleep, or choose 100 s. TCP's own keep-alives, every 15 s from both ends of a tunnel, were found by reading, since this count cannot see them.
+
+## A path that is given as the text
+
+**Problem.** `send --file a.pdf b.pdf` was refused only if `b.pdf` existed. With a slip in it, the path went to the newsroom as the message, with the source's login name, and the command reported success.
+
+| Option | Against |
+| --- | --- |
+| Refuse any text argument beside `--file` | It breaks a documented form, and misses `send ./budgte.pdf`. |
+| Ask | Scripts cannot answer, and people answer yes. |
+| **Refuse what has the shape of a path, or is one slip from a file nearby** | It is a guess, so a few real texts, such as "see report.pdf" beside another file, must come on standard input. |
+
+Only the last was built. A wrong refusal costs one command, and a path that was sent cannot be called back. A bare word that is far from every file's name still goes as text, and shows no folder.
+
+## Telling a source what to send again
+
+**Problem.** A loss named "messages 2 to 3", and `send` had never shown a number.
+
+| Option | Against |
+| --- | --- |
+| Keep each text, or its start, size or time | A seized conversation file would show them. |
+| Show the inbox's numbers | It uses a file's or a reply's number again after a restore. |
+| **Number files and replies in the conversation, by their fingerprints, and count from the end where that is true** | A source still needs its own copy of what it sent. |
+
+Marks also report a restore that took only a reply, which was mostly unseen before. To fail each such command would teach sources to ignore the error, so one that took nothing of theirs only warns.
+
+A command that meets a loss never reports it from its own state, which lacks what other commands have done. It asks again with the file's state, at the cost of one more connection for each loss.
+That replaced three paths, one for each way in which its state could differ.
+
+## Output for programs
+
+Two replies printed alike, the byte 0xd6 and the four characters of its escape. Backslashes are now doubled. Tabs and line endings are still shown as a reader expects them, so `--json` gives the exact bytes.
+It escapes the same characters as the plain output, since JSON is often read in a terminal too.

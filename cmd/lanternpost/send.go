@@ -25,6 +25,7 @@ type sendCommand struct {
 	To    string   `placeholder:"KEY@HOST:PORT" help:"The inbox's address. Needed only the first time."`
 	Moved bool     `help:"The conversation's inbox has moved to the address in --to. Whoever holds that address can then write as you, and read your replies."`
 	File  []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
+	Key   string   `help:"Name this send, so that the inbox gives its text and files the same ids however often it is repeated."`
 	Lock  bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
 	Wait  bool     `help:"Then wait for a reply."`
 	Text  *string  `arg:"" optional:"" type:"bytes" help:"The message, or - to read it from standard input (the default without --file)."`
@@ -76,9 +77,9 @@ func (c *sendCommand) run(ctx context.Context, logger *slog.Logger) (*conversati
 		}
 	}
 
-	s := newSource(client, file, c.Timeout)
+	s := c.newSource(client, file)
 	defer s.reportTrouble(ctx)()
-	sending, err := file.Begin(ctx, text, attachmentsOf(files))
+	sending, err := file.BeginUnder(ctx, c.Key, text, attachmentsOf(files))
 	if err == nil {
 		err = s.send(ctx, sending, text, files)
 	}

@@ -73,15 +73,13 @@ func isLocal(err error) bool {
 // adviceFor says what to do about err. answered is whether the conversation has ever reached its inbox.
 func adviceFor(err error, answered bool, again string) string {
 	then := "Then " + strings.ToLower(again[:1]) + again[1:]
-	switch loss, lost := errors.AsType[*message.LossError](err); {
-	case lost && loss.LastMessage == 0 && loss.Files == 0 && !loss.EarlierFiles && errors.As(err, new(wholeLoss)):
-		return "Nothing that you sent is gone. The conversation itself goes on, but this command stopped short. " + then
-	case lost:
+	switch {
+	case errors.As(err, new(*conversation.Loss)):
 		return "If you need what is gone to arrive, send it again. The conversation itself goes on, but this command stopped short. " + then
 	case errors.Is(err, message.ErrForgotten):
 		return "An earlier run has probably delivered this text. The same command would now send it as a new message"
 	case errors.Is(err, lanternpost.ErrInboxLost):
-		return "It has lost a file that it was sending you. The conversation itself goes on. " + then
+		return "The conversation itself goes on, once the inbox has settled on one copy of its store. " + then
 	case errors.Is(err, lanternpost.ErrStreamExpired):
 		return "Start a new conversation, with --to and a new --conversation file"
 	case errors.Is(err, lanternpost.ErrQuota), errors.Is(err, lanternpost.ErrInboxFull):

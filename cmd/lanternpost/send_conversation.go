@@ -29,6 +29,7 @@ type sourceFlags struct {
 	clientFlags
 	conversationFlags
 	Timeout time.Duration `default:"5m" help:"Give up after this long without progress."`
+	JSON    bool          `name:"json" help:"Print what is saved, received or lost as JSON, one object a line."`
 }
 
 // noConversation is the error for a missing conversation file, and for no other file.
@@ -88,10 +89,14 @@ type source struct {
 	client   *lanternpost.Client
 	file     *conversation.File
 	patience *patience
+	output   output
 }
 
-func newSource(client *lanternpost.Client, file *conversation.File, timeout time.Duration) source {
-	s := source{client, file, &patience{timeout: timeout}}
+func (f sourceFlags) newSource(client *lanternpost.Client, file *conversation.File) source {
+	s := source{client, file, &patience{timeout: f.Timeout}, inWords{}}
+	if f.JSON {
+		s.output = inJSON{}
+	}
 	file.AwaitTurn = s.takeTurn
 	return s
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -16,9 +15,9 @@ import (
 	"lanternpost/internal/message"
 )
 
-// savedPrefix starts the name of a reply's file. The random end of its position keeps apart the files of two conversations.
-func savedPrefix(reply message.Position) string {
-	return fmt.Sprintf("reply-%d-%s", reply.Number, hex.EncodeToString(reply.Hash[len(reply.Hash)-4:]))
+// savedPrefix starts the name of a reply's file. The end of its ID keeps apart the files of two conversations.
+func savedPrefix(number uint64, id message.Hash) string {
+	return fmt.Sprintf("reply-%d-%x", number, id[len(id)-4:])
 }
 
 // download saves a reply's file in a folder, and has the inbox record that. It returns the
@@ -76,10 +75,10 @@ func isFile(path string) bool {
 
 // earlierCopies returns the paths of what an earlier run saved of a reply that has since been deleted. It removes a copy
 // that can now never be whole. If the inbox has forgotten the reply's code, they are those of any reply with its number.
-func earlierCopies(reply message.Position, into string) (paths []string, _ error) {
-	prefix := savedPrefix(reply)
-	if isForgotten(reply) {
-		prefix = fmt.Sprintf("reply-%d-", reply.Number)
+func earlierCopies(reply received, into string) (paths []string, _ error) {
+	prefix := savedPrefix(reply.as.Number, reply.id)
+	if reply.isForgotten() {
+		prefix = fmt.Sprintf("reply-%d-", reply.as.Number)
 	}
 	entries, err := os.ReadDir(into)
 	for _, entry := range entries {
@@ -89,15 +88,11 @@ func earlierCopies(reply message.Position, into string) (paths []string, _ error
 		path := filepath.Join(into, strings.TrimSuffix(entry.Name(), partSuffix))
 		if err = errors.Join(err, finishIfWhole(path)); isFile(path) {
 			paths = append(paths, path)
-		} else if err == nil && !isForgotten(reply) {
+		} else if err == nil && !reply.isForgotten() {
 			err = dropPart(path)
 		}
 	}
 	return slices.Compact(paths), err
-}
-
-func isForgotten(reply message.Position) bool {
-	return savedPrefix(reply) == savedPrefix(message.Position{Number: reply.Number})
 }
 
 // savedFile stands in for a file that an earlier run saved, perhaps without the inbox's hearing

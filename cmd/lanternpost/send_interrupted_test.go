@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -23,14 +25,16 @@ type tips struct {
 	newsroom
 	inbox   *inbox.Inbox
 	address string
-	after   inbox.Cursor
+	reader  string // its consumer
 	stall   atomic.Bool
 	stalled chan struct{}
 }
 
 func newTips(t *testing.T, network *lanterntest.Network) *tips {
 	p := &tips{newsroom: newsroom{t, t.TempDir(), network.NetworkFile}, inbox: network.Inbox}
-	p.after = testkit.Must(p.inbox.Status(t.Context())).Head
+	p.reader = rand.Text()
+	p.check(p.inbox.Skip(t.Context(), p.reader, inbox.All))
+	t.Cleanup(func() { _ = p.inbox.DropConsumer(context.Background(), p.reader) })
 	p.gate(network.InboxAddress)
 	return p
 }
@@ -73,15 +77,36 @@ func (p *tips) startStalled(args ...string) (kill func()) {
 	return kill
 }
 
+// next returns what the inbox has had since the last call.
+func (p *tips) next() (all []inbox.Message) {
+	for step := (inbox.Step{}); ; {
+		page := testkit.Must(p.inbox.Next(p.Context(), p.reader, step))
+		if len(page) == 0 {
+			return all
+		}
+		all, step.Ack = append(all, page...), nil
+		for _, m := range page {
+			step.Ack = append(step.Ack, m.Ref)
+		}
+	}
+}
+
 // arrived returns the texts and file names that the inbox has had since the last call.
-func (p *tips) arrived() (contents []string, streams []inbox.StreamID) {
-	for _, m := range testkit.Must(p.inbox.Read(p.Context(), p.after, 0)) {
+func (p *tips) arrived() (contents []string, streams []inbox.StreamID) { return contentsOf(p.next()) }
+
+func contentsOf(messages []inbox.Message) (contents []string, streams []inbox.StreamID) {
+	for _, m := range messages {
 		if m.Attachment != nil {
 			m.Body = []byte(m.Attachment.Name)
 		}
-		contents, streams, p.after = append(contents, string(m.Body)), append(streams, m.Stream), m.Cursor
+		contents, streams = append(contents, string(m.Body)), append(streams, m.Stream)
 	}
 	return contents, slices.Compact(streams)
+}
+
+// withdraw deletes a stream's reply by its number.
+func (p *tips) withdraw(stream inbox.StreamID, number uint64) {
+	p.check(p.inbox.Withdraw(p.Context(), stream, testkit.Must(p.inbox.Replies(p.Context(), stream, number-1, 1))[0].Ref))
 }
 
 func (p *tips) expect(want ...string) inbox.StreamID {
@@ -174,7 +199,7 @@ func testUnshownReply(p *tips) {
 	p.run("Saved", "send", "meanwhile") // time enough for the inbox to hear of the reply
 	p.check(command.Process.Kill())
 	_ = command.Wait()
-	p.check(p.inbox.DeleteStream(p.Context(), stream, inbox.Newest)) // this spares a reply that is not taken
+	p.check(p.inbox.DeleteStream(p.Context(), stream)) // this spares a reply that is not taken
 	p.run("The end", "replies")
 	if replies := testkit.Must(p.inbox.Replies(p.Context(), stream, 0, 0)); !replies[0].Taken {
 		p.Error("the inbox was not told that the reply was shown")
@@ -189,7 +214,7 @@ func testFileDown(p *tips) {
 	}
 	reply("../\x1b[2J form.pdf")
 	p.run(`file, 1.05 MB: \.\./\\x1b.*--all --into`, "replies")
-	p.check(p.inbox.DeleteStream(p.Context(), stream, inbox.Newest)) // this spares a file that is not saved
+	p.check(p.inbox.DeleteStream(p.Context(), stream)) // this spares a file that is not saved
 	if saved := testkit.Must(filepath.Glob(filepath.Join(p.dir, "*form*"))); saved != nil {
 		p.Errorf("saved without being asked to: %q", saved)
 	}
@@ -204,7 +229,7 @@ func testFileDown(p *tips) {
 	}
 
 	reply("withdrawn.pdf")
-	p.check(p.inbox.Withdraw(p.Context(), stream, 2))
+	p.withdraw(stream, 2)
 	p.run("Reply 2 has been deleted", "replies", "--into", ".")
 }
 

@@ -21,13 +21,13 @@ type line struct {
 	following sync.WaitGroup
 
 	mu     sync.Mutex
-	stored message.State // the stream's, when the file last took its address
+	stored message.State // the stream's, when the file last took its changes
 }
 
 // open starts to connect, from state.
 func (s source) open(state message.State) (*line, error) {
-	var public lanternpost.StreamState
-	if err := public.UnmarshalText([]byte(state.Text())); err != nil {
+	public, err := lanternpost.ParseStreamState(state.Text())
+	if err != nil {
 		return nil, err
 	}
 	stream, err := s.client.ResumeStream(public)
@@ -46,13 +46,18 @@ func (s source) open(state message.State) (*line, error) {
 	return l, nil
 }
 
-// connect opens the conversation as its file now has it, and stores what the inbox then says: its key
-// and place, and its last message, for which no command may have had a receipt. It returns how many replies wait.
-func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
+// openCurrent opens the conversation as its file now has it.
+func (s source) openCurrent() (*line, error) {
 	if err := s.file.Reload(); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	l, err := s.open(s.file.State)
+	return s.open(s.file.State)
+}
+
+// connect is openCurrent, and stores what the inbox then says: its mark, its key and
+// place, and its last message, for which no command may have had a receipt. It returns how many replies wait.
+func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
+	l, err := s.openCurrent()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -64,8 +69,8 @@ func (s source) connect(ctx context.Context) (_ *line, waiting int, _ error) {
 		})
 	}
 	if err != nil {
-		defer l.close()
-		return nil, 0, l.acceptLoss(ctx, err)
+		l.close()
+		return nil, 0, err
 	}
 	return l, waiting, nil
 }
@@ -90,36 +95,49 @@ func (l *line) close() {
 
 // state is as it would be read back from the file.
 func (l *line) state() message.State {
-	// Neither can fail on a stream's own state.
-	text, _ := l.State().MarshalText()
-	state, _ := message.ParseState(string(text))
+	state, _ := message.ParseState(l.State().Export()) // it cannot fail on a stream's own
 	return state
 }
 
-// store makes a change to the file that takes the stream's address into it.
-func (l *line) store(file *conversation.File, change func(c *conversation.Conversation, began, reached message.State) error) error {
+// store makes a change, under the file's lock, that takes in what the stream has done since the last.
+func (l *line) store(change func(c *conversation.Conversation, began, reached message.State) error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	reached := l.state()
-	err := file.Try(func(c *conversation.Conversation) error { return change(c, l.stored, reached) })
+	err := l.file.Try(func(c *conversation.Conversation) error { return change(c, l.stored, reached) })
 	if err == nil {
 		l.stored = reached
 	}
 	return err
 }
 
+// follow stores only the stream's address.
 func (l *line) follow(file *conversation.File) error {
-	return l.store(file, (*conversation.Conversation).Follow)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	reached := l.state()
+	err := file.Try(func(c *conversation.Conversation) error { return c.Follow(l.stored, reached) })
+	if err == nil {
+		l.stored.Inbox, l.stored.Former = reached.Inbox, reached.Former
+	}
+	return err
 }
 
-// progress is store for a change that moves the file's positions, which waits while another command settles a loss.
+// lastStored returns the stream's state as it was when the file last took it in.
+func (l *line) lastStored() message.State {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.stored
+}
+
+// progress is store that first waits while another command settles a loss.
 func (l *line) progress(change func(c *conversation.Conversation, began, reached message.State) error) error {
 	done, err := l.file.AskTurn(context.Background(), progressJob, settleTime) // an interrupted command stores too
 	if err != nil {
 		return err
 	}
 	defer done()
-	return l.store(l.file, change)
+	return l.store(change)
 }
 
 // advance stores how far the stream has got.

@@ -59,7 +59,7 @@ func testSavedFileIsTaken(p *tips) {
 	}
 	// This is what a run leaves that is stopped as the file gets its name.
 	p.run("Reply 2", "replies")
-	second := "new/folder/" + savedPrefix(testkit.Must(conversation.Open(filepath.Join(p.dir, "conversation.toml"), nil)).State.Taken) + "-form"
+	second := "new/folder/" + savedPrefix(2, testkit.Must(conversation.Open(filepath.Join(p.dir, "conversation.toml"), nil)).State.Taken.Hash) + "-form"
 	p.check(os.MkdirAll(filepath.Join(p.dir, "new", "folder"), 0o700))
 	p.check(os.Symlink("unplugged/form", filepath.Join(p.dir, second)))
 	p.run("error.*is in the way", "replies", "--all", "--into", "new/folder")
@@ -78,7 +78,7 @@ func testSavedFileIsTaken(p *tips) {
 	}
 	p.run("Saved as .*/other/new/reply-1", "replies", "--all", "--into", "other/new")
 	p.run("error.*is a file, not a folder", "replies", "--into", second)
-	p.check(p.inbox.Withdraw(p.Context(), stream, 2))
+	p.withdraw(stream, 2)
 	p.run("Reply 2 has been deleted at the inbox.\n  Saved as .*"+second, "replies", "--all", "--into", "new/folder")
 }
 

@@ -13,6 +13,9 @@ import (
 	"lanternpost/internal/message"
 )
 
+// mostRestarts allows for a file that has been sent under one --key with that many other contents.
+const mostRestarts = 16
+
 const toHaveItTwice = " To send the same anew, run this once more when it has succeeded."
 
 // send delivers the text and then each file, and records each part before it leaves. So a second run of an
@@ -22,118 +25,147 @@ func (s source) send(ctx context.Context, sending *conversation.Sending, text []
 		fmt.Fprintln(os.Stderr, "Another send of this conversation was once interrupted, or failed. If this one has the same text or file, that may arrive twice.")
 	}
 	if text != nil {
-		if err := s.sendText(ctx, sending, text); err != nil {
+		var number uint64
+		err := s.throughLosses(ctx, func() (err error) {
+			number, err = s.sendText(ctx, sending, text)
+			return err
+		})
+		if err == nil {
+			err = s.output.savedText(number)
+		}
+		if err != nil {
 			return err
 		}
-		fmt.Println("Saved: your message.")
 	}
 	if len(files) == 0 {
 		return nil
-	} else if sending.Repeats && s.file.State.File.Number > conversation.MaxFiles { // which leaves room for files that it has not heard of
+	} else if sending.Repeats && s.file.FilesSaved() > conversation.MaxFiles { // which leaves room for files that it has not heard of
 		fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. The inbox recognises only a conversation's last 1,024 files, so if more have been sent since that run began, all that it delivered may arrive twice.")
 	} else if sending.Repeats {
 		fmt.Fprintln(os.Stderr, "An earlier run of this command was interrupted. A file that it delivered from the same path is not delivered again."+toHaveItTwice)
 	}
-	return s.sendFiles(ctx, sending, files)
+	return s.throughLosses(ctx, func() error {
+		saved, err := s.sendFiles(ctx, sending, files)
+		files = files[saved:]
+		return err
+	})
 }
 
-func (s source) sendText(ctx context.Context, sending *conversation.Sending, text []byte) error {
+// sendText returns the message's number.
+func (s source) sendText(ctx context.Context, sending *conversation.Sending, text []byte) (number uint64, _ error) {
 	done, err := s.takeTurn(ctx, "send")
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer done()
-	return sending.SendText(func(attempt conversation.Attempt) error { return s.deliver(ctx, text, attempt) })
+	err = sending.SendText(func(attempt conversation.Attempt) error {
+		number = attempt.From.Saved.Number + 1
+		behind := attempt.From.Saved != s.file.State.Saved
+		err := s.deliver(ctx, text, attempt, behind)
+		switch {
+		case err != nil || !attempt.Again || !sending.Repeats && !attempt.Guessed:
+		case behind:
+			fmt.Fprintln(os.Stderr, "An earlier run had delivered this text, so it was not delivered again."+toHaveItTwice)
+		case attempt.Guessed:
+			fmt.Fprintln(os.Stderr, "An earlier release left this upload unfinished. If it sent this text with it, and another text later, this one arrives twice.")
+		default:
+			fmt.Fprintln(os.Stderr, "An earlier run was interrupted as it sent this text, and the two runs deliver it only once."+toHaveItTwice)
+		}
+		return err
+	})
+	return number, err
 }
 
-func (s source) deliver(ctx context.Context, text []byte, attempt conversation.Attempt) error {
-	// An earlier run's place can lie behind the conversation's end, and only that end shows all that an inbox has lost.
-	behind := attempt.From.Saved != s.file.State.Saved
-	if behind {
+// deliver is told whether the text has an earlier run's place, which is behind the conversation's end.
+func (s source) deliver(ctx context.Context, text []byte, attempt conversation.Attempt, behind bool) error {
+	if behind { // An earlier release's state has no mark yet, so only its end shows whether the inbox has lost some of it.
 		l, _, err := s.connect(ctx)
 		if err != nil {
 			return err
 		}
 		l.close()
-		attempt.From.Inbox, attempt.From.Former = s.file.State.Inbox, s.file.State.Former
+		place := attempt.From.Saved
+		attempt.From = s.file.State
+		attempt.From.Saved = place
 	}
 	l, err := s.open(attempt.From)
 	if err != nil {
 		return err
 	}
 	defer l.close()
-	if l.inner.SetSalt(attempt.Salt); !attempt.Again {
+	if !attempt.Again {
 		l.inner.FirstTry()
 	}
-	err = l.await(ctx, func(ctx context.Context) error {
-		delivery, err := l.Send(ctx, text)
+	err = l.await(ctx, func(ctx context.Context) (err error) {
+		var delivery *lanternpost.Delivery
+		if attempt.Key != "" {
+			delivery, err = l.SendKeyed(ctx, attempt.Key, text)
+		} else {
+			l.inner.SetSalt(attempt.Salt)
+			delivery, err = l.Send(ctx, text)
+		}
 		if err != nil {
 			return err
 		}
 		return delivery.Wait(ctx)
 	})
-	switch {
-	case behind && errors.Is(err, message.ErrLost): // the place is among those that the source was told of
-		return message.ErrForked
-	case err != nil && !errors.Is(err, message.ErrForked):
-		return l.acceptLoss(ctx, err)
-	}
-	if !behind || err == nil { // a fork at an earlier place does not show that the inbox has the conversation's end
-		if err := l.advance(); err != nil {
-			return err
-		}
+	if err != nil && !errors.Is(err, message.ErrForked) {
+		return err
+	} else if err := l.advance(); err != nil {
+		return err
 	}
 	if unsalted := (message.Salt{}).Chain(attempt.From.Secret); err != nil && l.state().Saved == unsalted.Next(attempt.From.Saved, text) {
 		fmt.Fprintln(os.Stderr, "The inbox's last message has the same text, from an earlier release. This one counts as new, so the text arrives twice.")
-	} else if behind && err == nil {
-		fmt.Fprintln(os.Stderr, "An earlier run had delivered this text, so it was not delivered again."+toHaveItTwice)
-	} else if attempt.Guessed && err == nil {
-		fmt.Fprintln(os.Stderr, "An earlier release left this upload unfinished. If it sent this text with it, and another text later, this one arrives twice.")
-	} else if attempt.Again && err == nil {
-		fmt.Fprintln(os.Stderr, "An earlier run was interrupted as it sent this text, and the two runs deliver it only once."+toHaveItTwice)
 	}
 	return err
 }
 
-// sendFiles sends one file at a time, so that they arrive in order.
-func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, files []steady.File) error {
+// sendFiles sends one file at a time, so that they arrive in order. It returns how many are saved.
+func (s source) sendFiles(ctx context.Context, sending *conversation.Sending, files []steady.File) (saved int, _ error) {
 	l, _, err := s.connect(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer l.close()
 	uploads, err := sending.BeginFiles(pathsOf(files)...)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for i, file := range files {
-		if err := l.sendFile(ctx, sending, file, uploads[i]); err != nil {
-			return l.acceptLoss(ctx, err)
+		number, err := l.sendFile(ctx, sending, file, uploads[i])
+		if err == nil {
+			err = s.output.savedFile(number, file.Name(), file.Size())
 		}
-		fmt.Printf("Saved: %s.\n", showFile(file.Name(), file.Size()))
+		if err != nil {
+			return i, err
+		}
 	}
-	return nil
+	return len(files), nil
 }
 
-// sendFile returns nil once the conversation's file shows the file as saved.
-func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file steady.File, upload conversation.Upload) error {
+// sendFile returns the file's number, once the conversation's file shows it as saved.
+func (l *line) sendFile(ctx context.Context, sending *conversation.Sending, file steady.File, upload conversation.Upload) (number uint64, _ error) {
 	err := l.upload(ctx, sending, file, upload)
-	spoilt := errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved)
-	if spoilt {
-		fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
-	}
-	if spoilt || errors.Is(err, conversation.ErrOthersUpload) {
+	for restarts := range mostRestarts {
+		spoilt := errors.Is(err, lanternpost.ErrForked) || errors.Is(err, lanternpost.ErrRemoved)
+		if !spoilt && !errors.Is(err, conversation.ErrOthersUpload) {
+			break
+		} else if spoilt && restarts == 0 {
+			fmt.Fprintln(os.Stderr, "The file has changed, or the inbox no longer has its start. Sending all of it.")
+		}
 		if upload, err = sending.RestartFile(file.Path()); err == nil {
 			err = l.upload(ctx, sending, file, upload)
 		}
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return l.progress(func(c *conversation.Conversation, began, reached message.State) error {
+	err = l.progress(func(c *conversation.Conversation, began, reached message.State) error {
 		sending.FileSaved(c, file.Path())
+		number = c.NumberLastFile(reached)
 		return c.Advance(began, reached)
 	})
+	return number, err
 }
 
 // upload carries on another command's upload only if the inbox holds it unfinished. It says so only of a large file.

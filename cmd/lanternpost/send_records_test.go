@@ -25,7 +25,7 @@ func TestACommandGivesUpOnOneThatIsSuspendedAmongTheRecords(t *testing.T) {
 		testkit.Must(unfinished.BeginFiles("minutes"))
 		defer testkit.Must(file.TakeTurn(ctx, "records"))()
 
-		other := newSource(nil, file.Another(), timeout)
+		other := sourceFlags{Timeout: timeout}.newSource(nil, file.Another())
 		if _, err := other.file.Begin(ctx, []byte("text"), nil); !errors.Is(err, errBusyConversation) {
 			t.Errorf("a send: %v", err)
 		}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,7 +13,6 @@ import (
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/base/inert"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 )
@@ -36,7 +37,7 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer func() { _ = stop() }() // nothing was sent
-	s := newSource(client, file, c.Timeout)
+	s := c.newSource(client, file)
 	defer s.reportTrouble(ctx)()
 	return s.advise(ctx, s.showReplies(ctx, c.All, c.Wait, c.Into), "Run the same command again to carry on")
 }
@@ -54,88 +55,123 @@ func makeFolder(path string) error {
 // showReplies prints the new replies, or all, and if wait is set and none is
 // new, the next to arrive. It saves their files in the folder into, unless that is "".
 func (s source) showReplies(ctx context.Context, all, wait bool, into string) error {
-	l, waiting, err := s.connect(ctx)
+	r := &reader{source: s, all: all, wait: wait, into: into}
+	err := s.throughLosses(ctx, func() error { return r.read(ctx) })
+	if err == nil && !r.shownNew {
+		fmt.Fprintln(os.Stderr, "No new replies.")
+	}
+	return err
+}
+
+// reader is one command's reading of replies, over however many connections it takes.
+type reader struct {
+	source
+	all, wait bool
+	into      string
+
+	numbers             *conversation.Reading
+	shownNew, saidWaits bool
+}
+
+func (r *reader) read(ctx context.Context) error {
+	l, waiting, err := r.connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer l.close()
-	if state := l.state(); all && state.Taken.Number > 0 {
-		if err := s.showAgain(ctx, state, into); errors.Is(err, lanternpost.ErrInboxLost) {
-			return s.askWhatIsLost(ctx, err)
-		} else if err != nil {
+	began := l.lastStored()
+	r.numbers = r.file.BeginReading()
+	if r.all {
+		if err := r.showAgain(ctx, began); err != nil {
 			return err
 		}
+		r.all = false
 	}
-	if waiting == 0 && !wait {
-		fmt.Fprintln(os.Stderr, "No new replies.")
-		return nil
-	} else if waiting == 0 {
-		fmt.Fprintln(os.Stderr, "Waiting for a reply. It is safe to stop, and come back with `lanternpost replies`.")
-	}
-	for left := max(waiting, 1); left > 0; {
-		replies, err := l.receiveSome(ctx, left, waiting > 0)
-		if showErr := l.showNew(ctx, replies, into); showErr != nil {
-			return showErr // the stream's state is past these replies, so the next command tells of any loss
-		} else if err != nil {
-			return l.acceptLoss(ctx, err)
+	askAgain := began.Losses > 0 // Waiting may then count too few
+	for waiting > 0 || r.wait && !r.shownNew {
+		if waiting == 0 && !r.saidWaits {
+			r.saidWaits = true
+			fmt.Fprintln(os.Stderr, "Waiting for a reply. It is safe to stop, and come back with `lanternpost replies`.")
 		}
-		left -= len(replies)
+		replies, err := l.receiveSome(ctx, waiting, func(reply *received) {
+			reply.as, reply.seen = r.numbers.Take(reply.id, reply.Withdrawn)
+		})
+		if err := cmp.Or(r.showNew(ctx, l, replies), err); err != nil {
+			return err
+		}
+		if waiting = max(waiting-len(replies), 0); waiting == 0 && askAgain {
+			if waiting, err = l.waiting(ctx); err != nil {
+				return err
+			}
+			askAgain = waiting > 0
+		}
 	}
 	brief, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	if err := l.Flush(brief); errors.Is(err, lanternpost.ErrInboxLost) { // after any other failure, the next command tells the inbox
-		return l.acceptLoss(ctx, err)
+		return err
+	} else if l.state() == l.lastStored() {
+		return nil
 	}
-	return nil
+	return l.advance()
 }
 
-// showNew prints replies that the source has not had, and stores that it has.
-func (l *line) showNew(ctx context.Context, replies []received, into string) error {
+// showNew prints the replies that the source has not had, and stores that it has.
+func (r *reader) showNew(ctx context.Context, l *line, replies []received) error {
 	if len(replies) == 0 {
 		return nil
 	} else if err := l.follow(l.file); err != nil {
 		return err
 	}
-	var printed []message.Position
-	shown, err := l.showBatch(ctx, replies, into, func(reply received, paths []string) error {
-		if err := l.file.BeforeShowing(ctx, reply.state, conversation.ReplyWait); err != nil {
+	shown, err := l.showBatch(ctx, replies, r.into, func(reply received, paths []string) error {
+		if reply.seen && (paths == nil || reply.Withdrawn) { // a restored inbox has sent it again
+			return nil
+		} else if reply.seen {
+			return r.output.reply(reply, paths)
+		} else if err := l.file.BeforeReply(ctx, conversation.ReplyWait); err != nil {
 			return err
 		}
-		reply.repeated = l.file.WasShown(reply.state)
 		began := time.Now()
-		err := printForSource(reply, paths)
+		err := r.output.reply(reply, paths)
 		if err == nil && time.Since(began) >= conversation.ReplyWait { // a pager or a paused terminal shows it only now
-			err = l.file.BeforeShowing(ctx, reply.state, 0)
+			err = l.file.BeforeReply(ctx, 0)
 		}
-		if err == nil {
-			printed = append(printed, reply.state.Taken)
-		}
+		r.shownNew = true
 		return err
 	})
-	return errors.Join(err, l.record(shown, printed))
+	return errors.Join(err, l.record(replies[:shown], replies[len(replies)-1].state))
 }
 
 // showAgain prints the replies that state has had, under the numbers that they had then. The inbox has accepted state.
-func (s source) showAgain(ctx context.Context, state message.State, into string) error {
-	l, err := s.open(state.Rewound())
+func (r *reader) showAgain(ctx context.Context, state message.State) error {
+	through := max(state.Taken.Number, state.Replay)
+	if through == 0 {
+		return nil
+	}
+	l, err := r.open(state.Rewound())
 	if err != nil {
 		return err
 	}
 	defer l.close()
 	waiting, err := l.waiting(ctx)
-	for left := min(waiting, int(state.Taken.Number)); left > 0 && err == nil; {
-		replies, receiveErr := l.receiveSome(ctx, left, true)
-		for i := range replies {
-			replies[i].Number = state.NumberOf(replies[i].state.Taken)
-		}
-		_, err = l.showBatch(ctx, replies, into, printForSource)
-		err, left = errors.Join(err, receiveErr), left-len(replies)
+	for left := min(waiting, int(through)); left > 0 && err == nil; {
+		replies, receiveErr := l.receiveSome(ctx, left, func(reply *received) {
+			at := reply.state.Taken
+			if reply.as.Number, reply.seen = r.numbers.Find(reply.id); !reply.seen && at.Number <= state.Taken.Number {
+				reply.as.Number, reply.seen = state.NumberOf(at), true
+			}
+		})
+		left -= len(replies)
+		_, err = l.showBatch(ctx, slices.DeleteFunc(replies, func(reply received) bool { return !reply.seen }), r.into, r.output.reply)
+		err = errors.Join(err, receiveErr)
 	}
-	if into == "" {
+	if r.into == "" {
 		return err
 	}
-	return errors.Join(err, l.progress(func(c *conversation.Conversation, _, now message.State) error {
-		c.State.LearnFetched(now.History)
+	return errors.Join(err, l.progress(func(c *conversation.Conversation, began, now message.State) error {
+		if c.State.Losses == began.Losses { // or else its marks may be among those that were lost
+			c.State.LearnTransfers(now)
+		}
 		return nil
 	}))
 }
@@ -143,26 +179,34 @@ func (s source) showAgain(ctx context.Context, state message.State, into string)
 // received is a reply, with the stream's state just after it.
 type received struct {
 	lanternpost.Reply
-	state    message.State
-	repeated bool // it has been shown before, under another number
+	id    message.Hash
+	state message.State
+	as    conversation.Numbered // how the source knows it
+	seen  bool                  // it has been shown before
 }
 
-// receiveSome takes up to most replies, and ends with the first text, so that it holds little and keeps no text waiting.
-// It waits without a limit, unless the inbox has announced them.
-func (l *line) receiveSome(ctx context.Context, most int, announced bool) (replies []received, err error) {
+// isForgotten reports whether the reply was deleted so long ago that the inbox no longer has its ID.
+func (r received) isForgotten() bool { return r.id == message.Hash{} }
+
+// receiveSome takes up to as many replies as the inbox has announced, or if that is none, waits for one without
+// a limit. It ends with the first text, so that it holds little and keeps no text waiting.
+func (l *line) receiveSome(ctx context.Context, announced int, number func(*received)) (replies []received, err error) {
 	receive := func(ctx context.Context) error {
-		for range min(most, conversation.MaxFiles) {
+		for range min(max(announced, 1), conversation.MaxFiles) {
 			reply, err := l.Receive(ctx)
 			if err != nil {
 				return err
 			}
-			if replies = append(replies, received{Reply: reply, state: l.state()}); reply.File == nil {
+			next := received{Reply: reply, state: l.state()}
+			_, _ = hex.Decode(next.id[:], []byte(reply.ID)) // the library has encoded it
+			number(&next)
+			if replies = append(replies, next); reply.File == nil {
 				break
 			}
 		}
 		return nil
 	}
-	if announced {
+	if announced > 0 {
 		err = l.await(ctx, receive)
 	} else {
 		err = receive(ctx)
@@ -170,12 +214,12 @@ func (l *line) receiveSome(ctx context.Context, most int, announced bool) (repli
 	return replies, err
 }
 
-// showBatch saves the replies' files if into names a folder, has show print the replies in order, and returns the last that it printed.
-func (l *line) showBatch(ctx context.Context, replies []received, into string, show func(received, []string) error) (shown *received, _ error) {
+// showBatch saves the replies' files if into names a folder, has show print the replies in order, and returns how many it printed.
+func (l *line) showBatch(ctx context.Context, replies []received, into string, show func(received, []string) error) (shown int, _ error) {
 	if into != "" && slices.ContainsFunc(replies, func(r received) bool { return r.File != nil || r.Withdrawn }) {
 		done, err := l.takeTurn(ctx, "download")
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		defer done()
 	}
@@ -184,9 +228,9 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string, s
 		var paths []string
 		move := func(ctx context.Context) (err error) {
 			if into != "" && reply.Withdrawn {
-				paths, err = earlierCopies(reply.state.Taken, into)
+				paths, err = earlierCopies(reply, into)
 			} else if into != "" && reply.File != nil {
-				paths, err = l.download(ctx, *reply.File, savedPrefix(reply.state.Taken), into)
+				paths, err = l.download(ctx, *reply.File, savedPrefix(reply.as.Number, reply.id), into)
 				reply.Withdrawn = paths == nil && err == nil
 			}
 			return err
@@ -196,7 +240,7 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string, s
 				err = errors.Join(err, show(reply, paths))
 			}
 			if err == nil {
-				shown = &reply
+				shown++
 			}
 			return err
 		}})
@@ -205,48 +249,31 @@ func (l *line) showBatch(ctx context.Context, replies []received, into string, s
 	return shown, err
 }
 
-// printForSource prints a reply. paths has where its file is saved, if it is.
-func printForSource(reply received, paths []string) error {
-	text := fmt.Sprintf("Reply %d:\n%s", reply.Number, quote(reply.Body))
-	if reply.repeated {
-		text = fmt.Sprintf("Reply %d is one that you have seen, which the restored inbox has sent again.\n", reply.Number)
-	} else if reply.Withdrawn {
-		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.Number)
-	} else if reply.File != nil {
-		text += fileLine(reply.File.Name, reply.File.Size) + "\n"
-	}
-	for _, path := range paths {
-		text += "  Saved as " + inert.Line(path) + "\n"
-	}
-	if paths != nil && isForgotten(reply.state.Taken) {
-		text += "  Only the number shows that, so it may be another conversation's file.\n"
-	} else if paths == nil && reply.File != nil && !reply.Withdrawn && !reply.repeated {
-		text += "  To save it, run `lanternpost replies --all --into FOLDER`.\n"
-	}
-	_, err := fmt.Println(text)
-	return err
-}
-
-// record stores that the replies up to one, if any, were shown, once they are on disk if the output is a file.
-func (l *line) record(shown *received, printed []message.Position) error {
-	if shown == nil {
+// record stores that replies were shown, once they are on disk if the output is a file. latest is the state after the last that
+// was received, shown or not. It returns message.ErrOvertaken if another command has stored a loss since the line opened.
+func (l *line) record(shown []received, latest message.State) error {
+	if len(shown) == 0 {
 		return nil
-	} else if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
-		if err := os.Stdout.Sync(); err != nil {
-			return err
-		}
+	} else if err := syncOutput(); err != nil {
+		return err
 	}
+	last := shown[len(shown)-1]
 	err := l.progress(func(c *conversation.Conversation, began, now message.State) error {
-		for _, reply := range printed {
-			c.NoteShown(reply)
+		for _, reply := range shown {
+			c.NoteShown(reply.as)
 		}
-		reached := shown.state
+		if latest == last.state {
+			return c.Advance(began, now)
+		}
+		reached := last.state
 		reached.Inbox, reached.Former = now.Inbox, now.Former
-		reached.LearnFetched(now.History)
-		return c.Advance(began, reached)
+		latest.Inbox, latest.Former = now.Inbox, now.Former
+		return errors.Join(c.Advance(began, reached), c.Advance(latest, now)) // the second has only the downloads
 	})
-	if err == nil {
-		l.Keep(shown.Number)
+	if err != nil {
+		return err
+	} else if l.Keep(last.Number); l.file.State.Losses != l.lastStored().Losses {
+		return message.ErrOvertaken
 	}
-	return err
+	return nil
 }

@@ -63,9 +63,20 @@ func (n newsroom) start(args ...string) (kill func()) {
 // with "error" expects a failure.
 func (n newsroom) run(want string, args ...string) []string {
 	n.Helper()
+	return n.match(want, strings.HasPrefix(want, "error"), args)
+}
+
+// fails is run for a failure, with a want that may match before the error.
+func (n newsroom) fails(want string, args ...string) {
+	n.Helper()
+	n.match(want, true, args)
+}
+
+func (n newsroom) match(want string, fails bool, args []string) []string {
+	n.Helper()
 	output, err := n.command(args...).CombinedOutput()
 	match := regexp.MustCompile("(?s)" + want).FindStringSubmatch(string(output))
-	if match == nil || (err != nil) != strings.HasPrefix(want, "error") || bytes.ContainsAny(output, "\x1b\a\r") {
+	if match == nil || (err != nil) != fails || bytes.ContainsAny(output, "\x1b\a\r") {
 		n.Fatalf("%q: %v\n%s\nwant %s", args, err, output, want)
 	}
 	return match

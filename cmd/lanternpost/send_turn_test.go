@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,7 +18,7 @@ func TestACommandWaitsForAnothersTurnWhileThatMoves(t *testing.T) {
 	file := testkit.Must(conversation.Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
 	synctest.Test(t, func(t *testing.T) {
 		const timeout, moving = time.Second, 5 * time.Second
-		first, second := source{nil, file, &patience{timeout: timeout}}, source{nil, file.Another(), &patience{timeout: timeout}}
+		first, second := sourceFlags{Timeout: timeout}.newSource(nil, file), sourceFlags{Timeout: timeout}.newSource(nil, file.Another())
 		defer testkit.Must(first.takeTurn(t.Context(), "send"))()
 		began := time.Now()
 		var err error
@@ -37,17 +36,6 @@ func TestACommandWaitsForAnothersTurnWhileThatMoves(t *testing.T) {
 			t.Errorf("after %v: %v", took, err)
 		}
 	})
-}
-
-func TestOnlyALossOfWhatWasSentAdvisesSendingAgain(t *testing.T) {
-	for loss, want := range map[message.LossError]bool{
-		{}: false, {RepliesMayRepeat: true}: false,
-		{FirstMessage: 2, LastMessage: 2}: true, {Files: 1}: true, {EarlierFiles: true}: true,
-	} {
-		if advice := adviceFor(wholeLoss{&loss}, true, sendAgain); strings.Contains(advice, "send it again") != want {
-			t.Errorf("for %q the advice is %q", &loss, advice)
-		}
-	}
 }
 
 // Download syncs a copy that it could not check, too.

@@ -5,6 +5,7 @@ package conversation
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 
 	"lanternpost/internal/message"
 )
@@ -12,6 +13,8 @@ import (
 // Conversation is what the file holds.
 type Conversation struct {
 	State message.State
+	// These number the replies that were shown, and the files that were saved.
+	replies, files numbering
 	// These have digests of the addresses and the keys from which the inbox has handed over, oldest first.
 	former, formerKeys []string
 	// sends has the records of the sends that have yet to save all their parts, oldest first.
@@ -20,7 +23,6 @@ type Conversation struct {
 	round uint64
 	// unrepeatable is set once the record of an interrupted send is gone. It stays set, since nothing is left to show which later send is its repeat.
 	unrepeatable bool
-	shown        shownReplies
 }
 
 func (c *Conversation) digest(of string) string {
@@ -30,37 +32,38 @@ func (c *Conversation) digest(of string) string {
 
 // Answered reports whether the inbox is known to have had anything of the conversation.
 func (c *Conversation) Answered() bool {
-	return c.State.Saved.Number > 0 || c.State.Taken.Number > 0 || c.State.File.Number > 0
+	return c.State.Saved.Number > 0 || c.replies.last > 0 || c.files.last > 0
 }
 
 // AdoptInto moves a state on to the inbox's last message, unless another command has saved one since. The inbox
 // has then not been asked for that one, and may have another in its place.
 func (c *Conversation) AdoptInto(reached *message.State, held message.Position) {
 	if held.Number > reached.Saved.Number && reached.Saved == c.State.Saved {
-		c.passOver()
+		if held.Number > reached.Saved.Number+1 || !c.beganInVersion1() || !c.doubtTextsAfter(reached.Saved) {
+			c.passOver()
+		}
 		reached.Adopt(held)
 	}
 }
 
+func (c *Conversation) beganInVersion1() bool { return c.State.Expiry != 0 }
+
 // passOver follows the news that the inbox has a message for which no command has had a receipt. An interrupted send of
-// version 1 may have left it, and no later send can tell if it repeats that. A text that is recorded in its place may never have arrived.
+// version 1 may have left it, and no later send can tell if it repeats that.
 func (c *Conversation) passOver() {
-	if beganInVersion1 := c.State.Expiry != 0; beganInVersion1 {
-		c.unrepeatable = true
-	}
+	c.unrepeatable = c.unrepeatable || c.beganInVersion1()
 }
 
-// Advance takes from reached what is further on, since another command may have got further still.
-// began is the state that reached grew from, or an earlier reached that Advance has accepted.
+// Advance adds what one command has done, from began to reached, to what the others have. If one of
+// them has stored a loss meanwhile, or reached has passed one that the file is ahead of, their Losses differ afterwards.
 func (c *Conversation) Advance(began, reached message.State) error {
 	if err := c.Follow(began, reached); err != nil {
 		return err
 	}
-	// The loss was worked out from began, which lacks what other commands have done since. A stream that is opened afresh tells it all.
-	if reached.Losses > min(began.Losses, c.State.Losses) && !began.Covers(c.State) {
-		return nil
+	inbox, former := c.State.Inbox, c.State.Former
+	err := c.State.Apply(began, reached)
+	if c.State.Inbox, c.State.Former = inbox, former; errors.Is(err, message.ErrOvertaken) {
+		return nil // it has taken all that is safe
 	}
-	reached.Inbox, reached.Former = c.State.Inbox, c.State.Former
-	c.State = c.State.Merge(reached)
-	return nil
+	return err
 }

@@ -38,6 +38,25 @@ func TestVersion1OpensWhole(t *testing.T) {
 	}
 }
 
+// Its send had recorded a text after message 1, and a file, when it was stopped. Three replies and two files came before.
+func TestVersion4OpensWhole(t *testing.T) {
+	dir := t.TempDir()
+	testkit.Must(0, os.CopyFS(dir, os.DirFS("testdata/version4")))
+	for range 2 { // the second time, from what the first wrote
+		file := testkit.Must(Open(filepath.Join(dir, "conversation.toml"), nil))
+		sending := testkit.Must(file.Begin(t.Context(), []byte("stopped"), at("/tip/stopped")))
+		var text Attempt
+		testkit.Must(0, sending.SendText(func(a Attempt) error { text = a; return nil }))
+		upload := testkit.Must(sending.BeginFiles("/tip/stopped"))[0]
+		sending.Close()
+		reply, _ := file.BeginReading().Take(message.Hash{15: 1}, false)
+		got := fmt.Sprintf("%t %d %q %x %v %d %d", sending.Repeats, text.From.Saved.Number, text.Key, text.Salt, upload, reply.Number, file.FilesSaved())
+		if got != `true 1 "" 22ce1480eab70a20a5e7858545ab1d19 {JPDUXGO542R6RTXGFCI34KS3F2 false} 4 2` {
+			t.Errorf("it holds %s", got)
+		}
+	}
+}
+
 func TestACommandNeverWritesOverAnotherConversationOrLock(t *testing.T) {
 	for name, meanwhile := range map[string]func(path string){
 		"forgotten": func(path string) { testkit.Must(Erase(path)) },
@@ -67,6 +86,7 @@ func TestTheFileStaysReadableHoweverManySendsAreAbandoned(t *testing.T) {
 		defer sending.Close()
 		return testkit.Must(sending.BeginFiles(paths...))
 	}
+	testkit.Must(0, file.Update(func(c *Conversation) { c.replies, c.files = fullNumbering(maxReplies), fullNumbering(maxFiles) }))
 	var latest []Upload
 	for send := range 10 {
 		latest = begin(send)
@@ -125,7 +145,9 @@ func TestALossIsPassedOnlyIfAllOfItWasTold(t *testing.T) {
 
 func FuzzDocument(f *testing.F) {
 	seed := Conversation{State: newState(), round: 1, sends: []record{{ID: "ID", Command: "command", Round: 1, Parts: []part{{Name: "text"}, {Name: "file", ResumeKey: "key", Saved: true}}}}}
+	seed.NoteShown(Numbered{message.Print{1}, 3})
 	f.Add(string(testkit.Must(seed.encode())))
+	f.Add(string(testkit.Must(os.ReadFile("testdata/version4/conversation.toml"))))
 	f.Add(string(testkit.Must(os.ReadFile("testdata/version1.toml"))))
 	decode := func(text string) (Conversation, error) {
 		d, err := parseDocument(text)
@@ -140,7 +162,7 @@ func FuzzDocument(f *testing.F) {
 			return
 		}
 		second, err := decode(string(testkit.Must(first.encode())))
-		if err != nil || first.State != second.State || !reflect.DeepEqual(first.sends, second.sends) && len(first.sends) > 0 {
+		if err != nil || first.State != second.State || !reflect.DeepEqual(first.replies, second.replies) || !reflect.DeepEqual(first.sends, second.sends) && len(first.sends) > 0 {
 			t.Errorf("%+v came back as %+v, %v", first, second, err)
 		}
 	})

@@ -12,22 +12,24 @@ import (
 	"lanternpost/internal/message"
 )
 
-const version = 4
+const version = 5
 
 // document is the file's TOML. A locked one has only Version, Salt and Sealed,
 // which opens to an unlocked document.
 type document struct {
-	Version      int           `toml:"version"`
-	Salt         string        `toml:"salt,omitempty"`
-	Sealed       string        `toml:"sealed,omitempty"`
-	Stream       string        `toml:"stream,omitempty"`
-	Former       []string      `toml:"former_addresses,omitempty"`
-	FormerKeys   []string      `toml:"former_keys,omitempty"`
-	Round        uint64        `toml:"round,omitzero"`
-	Unrepeatable bool          `toml:"unrepeatable,omitempty"`
-	Shown        string        `toml:"shown,omitempty"`
-	Sends        []savedRecord `toml:"send,omitempty"`
+	Version      int             `toml:"version"`
+	Salt         string          `toml:"salt,omitempty"`
+	Sealed       string          `toml:"sealed,omitempty"`
+	Stream       string          `toml:"stream,omitempty"`
+	Former       []string        `toml:"former_addresses,omitempty"`
+	FormerKeys   []string        `toml:"former_keys,omitempty"`
+	Round        uint64          `toml:"round,omitzero"`
+	Unrepeatable bool            `toml:"unrepeatable,omitempty"`
+	Replies      *savedNumbering `toml:"replies,omitempty"`
+	Files        *savedNumbering `toml:"files,omitempty"`
+	Sends        []savedRecord   `toml:"send,omitempty"`
 
+	Shown      string            `toml:"shown,omitempty"`      // version 4's series of replies, which nothing reads
 	Unfinished []savedPart       `toml:"unfinished,omitempty"` // of versions 2 and 3, which name no command
 	Uploads    map[string]string `toml:"uploads,omitempty"`    // version 1's resume keys, by name
 }
@@ -46,6 +48,9 @@ type savedPart struct {
 	Base      string `toml:"base,omitempty"`
 	Identity  string `toml:"identity,omitempty"`
 	After     string `toml:"after,omitempty"`
+	Keyed     bool   `toml:"keyed,omitempty"`
+	Lost      bool   `toml:"lost,omitempty"`
+	Doubted   bool   `toml:"doubted,omitempty"`
 	Salt      string `toml:"salt,omitempty"`
 	ResumeKey string `toml:"resume_key,omitempty"`
 	Saved     bool   `toml:"saved,omitempty"`
@@ -69,7 +74,12 @@ func (d document) conversation() (c Conversation, err error) {
 	if c.State, err = message.ParseState(d.Stream); err != nil {
 		return c, err
 	}
-	if c.shown, err = parseShown(d.Shown, c.State); err != nil {
+	if d.Version < 5 {
+		d.Replies, d.Files = &savedNumbering{Last: c.State.Received(), Partial: true}, &savedNumbering{Last: c.State.File.Number, Partial: true}
+	}
+	if c.replies, err = d.Replies.load(); err != nil {
+		return c, err
+	} else if c.files, err = d.Files.load(); err != nil {
 		return c, err
 	}
 	c.former, c.formerKeys, c.round, c.unrepeatable = d.Former, d.FormerKeys, d.Round, d.Unrepeatable
@@ -94,7 +104,7 @@ func (d document) conversation() (c Conversation, err error) {
 
 func (c *Conversation) encode() ([]byte, error) {
 	d := document{Version: version, Stream: c.State.Text(), Former: c.former, FormerKeys: c.formerKeys, Round: c.round, Unrepeatable: c.unrepeatable}
-	d.Shown = c.shown.beyond(c.State)
+	d.Replies, d.Files = c.replies.save(), c.files.save()
 	for _, r := range c.sends {
 		d.Sends = append(d.Sends, r.save())
 	}
@@ -107,7 +117,7 @@ func (saved savedRecord) load() (r record, err error) {
 	}
 	r = record{ID: saved.ID, Command: saved.Command, Anywhere: saved.Anywhere, Round: saved.Round, MayDouble: saved.MayDouble}
 	for _, s := range saved.Parts {
-		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
+		p := part{Name: s.Name, Base: s.Base, Identity: s.Identity, Keyed: s.Keyed, Lost: s.Lost, Doubted: s.Doubted, ResumeKey: s.ResumeKey, Saved: s.Saved, Inherited: s.Inherited}
 		if p.isText() {
 			raw, hexErr := hex.DecodeString(s.After)
 			if p.After, _, err = message.Decode[message.Position](raw); hexErr != nil || err != nil {
@@ -126,9 +136,12 @@ func (saved savedRecord) load() (r record, err error) {
 func (r record) save() savedRecord {
 	saved := savedRecord{ID: r.ID, Command: r.Command, Anywhere: r.Anywhere, Round: r.Round, MayDouble: r.MayDouble}
 	for _, p := range r.Parts {
-		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
+		s := savedPart{Name: p.Name, Base: p.Base, Identity: p.Identity, Keyed: p.Keyed, Lost: p.Lost, Doubted: p.Doubted, ResumeKey: p.ResumeKey, Saved: p.Saved, Inherited: p.Inherited}
 		if p.isText() {
-			s.After, s.Salt = hex.EncodeToString(message.Encode(nil, p.After)), hex.EncodeToString(p.Salt[:])
+			s.After = hex.EncodeToString(message.Encode(nil, p.After))
+		}
+		if p.Salt != (message.Salt{}) {
+			s.Salt = hex.EncodeToString(p.Salt[:])
 		}
 		saved.Parts = append(saved.Parts, s)
 	}

@@ -23,7 +23,7 @@ func TestATextOfVersion1IsRepeatedWithItsFiles(t *testing.T) {
 		testkit.Must(0, opened.Update(func(c *Conversation) { c.State.Saved.Number++ })) // as `replies` does
 		sending := testkit.Must(opened.Begin(t.Context(), []byte("tip"), at(file)))
 		testkit.Must(0, sending.SendText(func(a Attempt) error {
-			if (a.From.Saved == after) != repeats || (a.Salt == message.Salt{}) != repeats {
+			if (a.From.Saved == after) != repeats || (a.Key == "") != repeats || a.Salt != (message.Salt{}) {
 				t.Errorf("with %s, the text follows message %d with the salt %x", file, a.From.Saved.Number, a.Salt)
 			}
 			if a.Guessed != repeats {

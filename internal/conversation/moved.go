@@ -14,10 +14,10 @@ type Attachment struct {
 }
 
 // partOf returns the digests by which a record knows a file.
-func (c *Conversation) partOf(file Attachment) part {
-	p := part{Name: c.digest(file.Path), Base: c.baseDigest(file.Path)}
+func (s *Sending) partOf(file Attachment) part {
+	p := part{Name: s.nameOf(file.Path), Base: s.file.baseDigest(file.Path)}
 	if file.Identity != "" {
-		p.Identity = c.digest("\x03" + filepath.Base(file.Path) + "\x00" + file.Identity)
+		p.Identity = s.nameOf("\x03" + filepath.Base(file.Path) + "\x00" + file.Identity)
 	}
 	return p
 }

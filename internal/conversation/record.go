@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"iter"
 	"slices"
 
 	"lanternpost/internal/message"
@@ -36,13 +37,18 @@ type part struct {
 	Base      string           // a digest of the last element of a file's path
 	Identity  string           // a digest of that and of a file's identity, as the command's last run found it
 	After     message.Position // what a text follows in the stream
-	Salt      message.Salt     // keeps a text apart from another command's equal one
+	Keyed     bool             // a text goes under its send's key, which keeps it apart from another command's equal one
+	Salt      message.Salt     // did that before version 5
+	Lost      bool             // the source has been told that the message in a text's place is gone
+	Doubted   bool             // the inbox has a message in a text's place, which may be one that version 1 left
 	ResumeKey string           // a file's, and empty for a text
 	Saved     bool             // the inbox has had all of the file
 	Inherited bool             // the key was another command's, which may have finished the file; or a text's place is that of anyText
 }
 
 func (p part) isText() bool { return p.ResumeKey == "" }
+
+func (p part) follows(place message.Position) bool { return p.isText() && !p.Lost && p.After == place }
 
 func (r *record) part(name string) *part {
 	if i := slices.IndexFunc(r.Parts, func(p part) bool { return p.Name == name }); i >= 0 {
@@ -91,7 +97,39 @@ func (c *Conversation) record(id string) *record {
 func (c *Conversation) placeTaken(id string, after message.Position) {
 	for i := range c.sends {
 		if r := &c.sends[i]; r.ID != id {
-			r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.isText() && p.After == after })
+			r.Parts = slices.DeleteFunc(r.Parts, func(p part) bool { return p.follows(after) })
+		}
+	}
+}
+
+// doubtTextsAfter reports whether a send has recorded a text in a place that the inbox has filled.
+// Until one of them has its receipt, every send is told that it may double.
+func (c *Conversation) doubtTextsAfter(place message.Position) (found bool) {
+	for p := range c.parts() {
+		if p.follows(place) {
+			p.Doubted, found = true, true
+		}
+	}
+	return found
+}
+
+func (c *Conversation) hasDoubts() bool {
+	for p := range c.parts() {
+		if p.Doubted {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Conversation) parts() iter.Seq[*part] {
+	return func(yield func(*part) bool) {
+		for _, r := range c.sends {
+			for i := range r.Parts {
+				if !yield(&r.Parts[i]) {
+					return
+				}
+			}
 		}
 	}
 }

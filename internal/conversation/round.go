@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternpost/internal/base/config"
-	"lanternpost/internal/message"
 )
 
 const (
@@ -53,14 +52,6 @@ func (f *File) BeforeReply(ctx context.Context, wait time.Duration) error {
 		})
 	}
 	return err
-}
-
-// BeforeShowing is BeforeReply for the reply that a state has just taken. One that is only named as seen before asks nothing new.
-func (f *File) BeforeShowing(ctx context.Context, state message.State, wait time.Duration) error {
-	if err := f.Reload(); err != nil || f.WasShown(state) {
-		return err
-	}
-	return f.BeforeReply(ctx, wait)
 }
 
 // Overtaken reports whether a reply has been shown since the send began to deliver, so that its next run is new.

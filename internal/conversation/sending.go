@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ type Sending struct {
 
 	file     *File
 	head     record // without its parts
+	key      string // a digest of the one that the source gave, if any
 	textName string
 	files    []part // with only their digests
 	unlock   func()
@@ -33,21 +35,30 @@ type Sending struct {
 
 // Begin starts a send of text, which is nil if there is none, and of files. Call Close in the end.
 func (f *File) Begin(ctx context.Context, text []byte, files []Attachment) (*Sending, error) {
+	return f.BeginUnder(ctx, "", text, files)
+}
+
+// BeginUnder is Begin with a key, unless that is empty. Whenever the same text or
+// file is sent under the same key, the service knows it by the same id.
+func (f *File) BeginUnder(ctx context.Context, key string, text []byte, files []Attachment) (*Sending, error) {
 	s := &Sending{file: f, unlock: func() {}}
+	if key != "" {
+		s.key = f.digest("\x07" + key)
+	}
 	var names, bases []string
 	if text != nil {
-		s.textName = f.digest("\x00" + string(text)) // no path holds a zero byte
+		s.textName = s.nameOf("\x00" + string(text)) // no path holds a zero byte
 		names = append(names, s.textName)
 	}
 	for _, file := range files {
-		p := f.partOf(file)
+		p := s.partOf(file)
 		s.files, names, bases = append(s.files, p), append(names, p.Name), append(bases, p.Base)
 	}
 	s.head = record{ID: rand.Text(), Command: f.digest("\x01" + strings.Join(slices.Sorted(slices.Values(names)), "")), Anywhere: s.anywhere()}
 	err := f.withDead(ctx, func(c *Conversation, dead []string) (err error) {
 		s.claim(c, dead, names, bases)
 		s.noteIdentities(c)
-		s.MayDouble = s.head.MayDouble || c.unrepeatable
+		s.MayDouble = s.head.MayDouble || (c.unrepeatable || c.hasDoubts()) && s.key == ""
 		s.unlock, err = config.Lock(ctx, f.path, s.head.ID)
 		return err
 	})
@@ -61,6 +72,14 @@ func (f *File) Begin(ctx context.Context, text []byte, files []Attachment) (*Sen
 	return s, nil
 }
 
+// nameOf returns the digest by which records know a part. Sends under different keys have none in common.
+func (s *Sending) nameOf(what string) string {
+	if s.key != "" {
+		what = "\x08" + s.key + what
+	}
+	return s.file.digest(what)
+}
+
 func (c *Conversation) baseDigest(path string) string { return c.digest("\x02" + filepath.Base(path)) }
 
 // claim takes over the record of the dead command that this one repeats. Without one, it takes over unfinished uploads of its files.
@@ -72,6 +91,8 @@ func (s *Sending) claim(c *Conversation, dead, names, bases []string) {
 				c.keepUpload(r.ID, p.ResumeKey)
 			}
 		}
+		return
+	} else if s.key != "" { // the key alone finds its uploads, and names what comes twice
 		return
 	}
 	// Under another path, a file of the same name may be another, or may have moved.
@@ -130,6 +151,7 @@ func (s *Sending) Close() { s.unlock() }
 // Attempt is how to send the text once.
 type Attempt struct {
 	From  message.State // which is just before the text's place
+	Key   string        // is empty if an earlier version began the text, which then goes with its Salt
 	Salt  message.Salt
 	Again bool // an earlier run may have sent it
 	// Guessed is set if version 1 left only the place, which it moved on with any text that it sent later.
@@ -139,7 +161,12 @@ type Attempt struct {
 // SendText gives the text its place in the stream, on disk, and has deliver send it and store
 // the state that it reaches. Commands must take turns at this.
 func (s *Sending) SendText(deliver func(Attempt) error) error {
-	drop := func(c *Conversation) { s.record(c).drop(s.textName) }
+	drop := func(c *Conversation) {
+		if p := s.record(c).part(s.textName); p != nil && p.Doubted {
+			c.passOver()
+		}
+		s.record(c).drop(s.textName)
+	}
 	for {
 		var attempt Attempt
 		if err := s.file.Update(func(c *Conversation) { attempt = s.place(c) }); err != nil {
@@ -148,7 +175,12 @@ func (s *Sending) SendText(deliver func(Attempt) error) error {
 		err := deliver(attempt)
 		switch {
 		case err == nil:
-			return s.file.Update(func(c *Conversation) { c.placeTaken(s.head.ID, attempt.From.Saved) })
+			return s.file.Update(func(c *Conversation) {
+				if p := s.record(c).part(s.textName); p != nil {
+					p.Doubted = false
+				}
+				c.placeTaken(s.head.ID, attempt.From.Saved)
+			})
 		case attempt.Again && errors.Is(err, message.ErrForgotten):
 			return errors.Join(message.ErrForgotten, s.file.Update(drop))
 		case errors.Is(err, message.ErrForked): // another text has the place, so this one was never saved
@@ -163,15 +195,21 @@ func (s *Sending) SendText(deliver func(Attempt) error) error {
 	}
 }
 
-// place records the text at the stream's end, unless an earlier run has recorded it.
+// place records the text at the stream's end, unless an earlier run has recorded it in a place that is not lost.
 func (s *Sending) place(c *Conversation) Attempt {
 	own := s.record(c)
-	attempt := Attempt{From: c.State, Again: own.part(s.textName) != nil}
+	earlier := own.part(s.textName)
+	attempt := Attempt{From: c.State, Again: earlier != nil && !earlier.Lost}
 	if !attempt.Again {
-		rand.Read(attempt.Salt[:])
-		own.set(part{Name: s.textName, After: c.State.Saved, Salt: attempt.Salt})
+		if earlier != nil && earlier.Doubted {
+			c.passOver()
+		}
+		own.set(part{Name: s.textName, After: c.State.Saved, Keyed: true})
 	}
 	text := own.part(s.textName)
+	if text.Keyed { // the record's ID is random, and lasts from run to run
+		attempt.Key = cmp.Or(s.key, own.ID)
+	}
 	attempt.From.Saved, attempt.Salt, attempt.Guessed = text.After, text.Salt, text.Inherited
 	return attempt
 }
@@ -197,13 +235,31 @@ func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
 	return uploads, s.file.Update(func(c *Conversation) {
 		own := s.record(c)
 		for i, path := range paths {
-			name := c.digest(path)
-			if afresh || own.part(name) == nil {
-				own.set(part{Name: name, Base: c.baseDigest(path), Identity: s.identityOf(name), ResumeKey: rand.Text()})
+			name := s.nameOf(path)
+			if old := own.part(name); afresh || old == nil {
+				own.set(part{Name: name, Base: c.baseDigest(path), Identity: s.identityOf(name), ResumeKey: s.resumeKey(name, old)})
 			}
 			uploads[i] = Upload{own.part(name).ResumeKey, own.part(name).Inherited}
 		}
 	})
+}
+
+// resumeKey returns the key of a file's first upload, or of the one that follows spoilt. Under the source's
+// own key, every run tries the same ones in the same order, wherever the file is by then.
+func (s *Sending) resumeKey(name string, spoilt *part) string {
+	switch {
+	case s.key == "":
+		return rand.Text()
+	case spoilt != nil:
+		return s.nameOf("\x09" + spoilt.ResumeKey)
+	}
+	namesakes := map[string]int{}
+	for _, file := range s.files {
+		if namesakes[file.Base]++; file.Name == name {
+			return s.nameOf(fmt.Sprint("\x0a", file.Base, namesakes[file.Base]))
+		}
+	}
+	panic("conversation: not a file of this send")
 }
 
 // CarriesOn records that the inbox holds an inherited upload unfinished. From then on it is this command's own.
@@ -211,7 +267,7 @@ func (s *Sending) uploads(paths []string, afresh bool) ([]Upload, error) {
 func (s *Sending) CarriesOn(path string) error {
 	taken := ErrOthersUpload
 	err := s.file.Update(func(c *Conversation) {
-		if p := s.record(c).part(c.digest(path)); p != nil {
+		if p := s.record(c).part(s.nameOf(path)); p != nil {
 			p.Inherited, taken = false, nil
 			c.keepUpload(s.head.ID, p.ResumeKey)
 		}
@@ -221,7 +277,7 @@ func (s *Sending) CarriesOn(path string) error {
 
 // FileSaved is the change which records that the inbox has had the file at path from this command.
 func (s *Sending) FileSaved(c *Conversation, path string) {
-	if p := s.record(c).part(c.digest(path)); p != nil {
+	if p := s.record(c).part(s.nameOf(path)); p != nil {
 		p.Saved, p.Inherited = true, false
 	}
 }

@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"crypto/sha256"
 	"errors"
 	"os"
 	"path/filepath"
@@ -23,7 +24,8 @@ type inbox struct {
 
 // deliver returns the number under which it holds text.
 func (in *inbox) deliver(a Attempt, text string) (message.Position, error) {
-	next := a.Salt.Chain(a.From.Secret).Next(a.From.Saved, []byte(text))
+	salt := sha256.Sum256([]byte(a.Key))
+	next := message.Salt(salt[:]).Chain(a.From.Secret).Next(a.From.Saved, []byte(text))
 	if int(next.Number) == len(in.positions)+1 {
 		in.texts, in.positions = append(in.texts, text), append(in.positions, next)
 	}
@@ -169,13 +171,13 @@ func TestSendsThatVersion3LeftAreRepeatedUntilAReply(t *testing.T) {
 		for number, send := range [][2]string{{"ended", "7ZTTFDYMHMUAKPWLDEMJ54O25G"}, {"stopped", "HCWQNNBYJPCQ55HI2E2CZQ3CT3"}} {
 			sending := testkit.Must(file.Begin(t.Context(), []byte(send[0]), at("/tip/"+send[0])))
 			var after uint64
-			var salted bool
+			var keyed bool
 			testkit.Must(0, sending.SendText(func(a Attempt) error {
-				after, salted = a.From.Saved.Number, a.Salt != message.Salt{}
+				after, keyed = a.From.Saved.Number, a.Key != ""
 				return nil
 			}))
 			upload := testkit.Must(sending.BeginFiles("/tip/" + send[0]))[0]
-			if sending.Repeats == replied || salted != replied || (after == uint64(number)) == replied || upload != (Upload{send[1], replied}) {
+			if sending.Repeats == replied || keyed != replied || (after == uint64(number)) == replied || upload != (Upload{send[1], replied}) {
 				t.Errorf("with a reply: %v, %q follows message %d, with %v", replied, send[0], after, upload)
 			}
 			testkit.Must(0, errors.Join(sending.End(), sending.Finish()))

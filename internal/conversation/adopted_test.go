@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package conversation
 
 import (
@@ -13,7 +11,7 @@ import (
 )
 
 // A command that reads replies finds the text at the inbox before its send has stored the receipt.
-func TestKnownBugASendThatSucceedsBringsTheWarningOfADouble(t *testing.T) {
+func TestASendThatSucceedsBringsNoWarningOfADouble(t *testing.T) {
 	state := testkit.Must(message.ParseState(testkit.Must(parseDocument(testkit.Must(config.ReadText("testdata/version1.toml")))).Stream))
 	file := testkit.Must(Create(filepath.Join(t.TempDir(), "conversation.toml"), state, nil))
 	first := testkit.Must(file.Begin(t.Context(), []byte("first"), nil))

@@ -1,0 +1,228 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+func (r *restorable) remote() (*inbox.Remote, inbox.StreamID) {
+	remote := testkit.Must(inbox.Connect(testkit.Must(inbox.LoadConfig(filepath.Join(r.dir, "tips", inbox.ConfigFile)))))
+	r.Cleanup(func() { _ = remote.Close() })
+	return remote, testkit.Must(remote.Streams(r.Context(), inbox.StreamID{}, 1))[0].ID
+}
+
+// held returns the texts and file names that the inbox has.
+func (r *restorable) held() string {
+	remote, stream := r.remote()
+	contents, _ := contentsOf(testkit.Must(remote.ReadStream(r.Context(), stream, inbox.Ref{}, 0)))
+	return strings.Join(contents, " ")
+}
+
+func (r *restorable) expectHeld(want string) {
+	if r.Helper(); r.held() != want {
+		r.Errorf("the inbox has %q, want %q", r.held(), want)
+	}
+}
+
+func (r *restorable) expectAllTaken() {
+	r.Helper()
+	remote, stream := r.remote()
+	for _, reply := range testkit.Must(remote.Replies(r.Context(), stream, 0, 0)) {
+		if !reply.Taken {
+			r.Fatalf("the source has reply %d, and the inbox still waits", reply.Number)
+		}
+	}
+}
+
+func TestASourceAcrossARestore(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]func(*restorable){
+		"it can tell what to send again":                 testWhatToSendAgain,
+		"a program can tell what to send again":          testLossInJSON,
+		"a loss beyond the recent list is told":          testLongLoss,
+		"a loss of nothing that was sent stops nothing":  testHarmlessLoss,
+		"a waiting command tells of another's message":   testLossBesideAWait,
+		"a repeat delivers its lost text once":           testLostTextOfARepeat,
+		"a text that was lost without a receipt arrives": testLostTextWithoutAReceipt,
+		"no reply is shown as new twice":                 testRepliesComeOnce,
+		"a saved file shows as received":                 func(r *restorable) { testFetchedFile(r, false) },
+		"a file that was saved later shows as received":  func(r *restorable) { testFetchedFile(r, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(newRestorable(t))
+		})
+	}
+}
+
+func testWhatToSendAgain(r *restorable) {
+	for _, name := range []string{"a", "b", "c"} {
+		r.write(name, []byte(name))
+	}
+	r.run(`It is file 1\.`, "send", "--file", "a")
+	r.backUp()
+	r.run(`^Saved: your message\. It is message 2\.\nSaved: b \(1 B\)\. It is file 2\.\n$`, "send", "two", "--file", "b")
+	r.run(`It is message 3\.`, "send", "three")
+	r.restore()
+	r.fails(`Send again your last 2 messages \(messages 2 to 3\)\.\nSend again your last file \(file 2\)\.\n`, "send", "four")
+
+	// No number comes twice, though the inbox gives this file the place of the lost one.
+	r.run(`It is message 4\..*It is file 3\.`, "send", "four", "--file", "c")
+	r.expectHeld("one a four c")
+	r.restore()
+	r.fails(`Send again your last message \(message 4\)\.\nSend again your last file \(file 3\)\.\n`, "replies")
+}
+
+func testLossInJSON(r *restorable) {
+	r.backUp()
+	r.run("Saved", "send", "two", "--file", "big")
+	r.restore()
+	out, err := r.command("replies", "--json").Output()
+	if want := `{"earlier_files":false,"earlier_messages":false,"event":"lost","files":[[1,1]],"messages":[[2,2]],"replies_may_repeat":false}` + "\n"; err == nil || string(out) != want {
+		r.Errorf("%v: %s", err, out)
+	}
+}
+
+func testLongLoss(r *restorable) {
+	r.backUp()
+	send := []string{"send", "two"}
+	for i := range message.MaxRecent + 2 {
+		r.write(fmt.Sprint("page", i), []byte{1})
+		send = append(send, "--file", fmt.Sprint("page", i))
+	}
+	r.run("Saved", send...)
+	r.restore()
+	r.fails(`your last message \(message 2\)\. Earlier.*your last 130 files \(files 1 to 130\)`, "replies")
+	r.run("^No new replies", "replies")
+}
+
+func testHarmlessLoss(r *restorable) {
+	for _, args := range [][]string{{"replies"}, {"send", "--file", "big"}, {"send", "two"}} {
+		r.backUp()
+		r.run("is saved", "inbox", "reply", r.stream, "thanks")
+		r.run("thanks", "replies")
+		r.restore()
+		r.run(`^Warning: [^\n]*may have lost replies\.\nNothing that you sent is gone\.\n(No new replies|(big: [^\n]*\n)*Saved)`, args...)
+	}
+	r.expectHeld("one big two")
+}
+
+func testLossBesideAWait(r *restorable) {
+	r.backUp()
+	r.run("is saved", "inbox", "reply", r.stream, "Send the rest.")
+	r.run("the rest", "replies")
+	_, rest := r.startWaiting("replies", "--wait")
+	r.run("Saved", "send", "the rest")
+	r.restore()
+	if said := rest(); strings.Contains(said, "Nothing that you sent is gone") || !strings.Contains(said, "Send again your last message (message 2)") {
+		r.Errorf("it said: %s", said)
+	}
+}
+
+func testLostTextOfARepeat(r *restorable) {
+	r.backUp()
+	send := []string{"send", "two", "--file", "big"}
+	r.startStalled(send...)()
+	r.restore()
+	r.fails("message 2", send...)
+	r.run(`^Saved: your message\. It is message 3\..*Saved: big`, send...)
+	r.expectHeld("one two big")
+}
+
+// The older file is what a command leaves that dies just before its receipt.
+func testLostTextWithoutAReceipt(r *restorable) {
+	r.backUp()
+	var older []byte
+	r.restart(func() {
+		r.fails("no progress", "send", "--timeout", "100ms", "two")
+		older = r.read("conversation.toml")
+	})
+	r.run("It is message 2", "send", "two")
+	r.write("conversation.toml", older)
+	r.run("No new replies", "replies")
+	r.restore()
+	r.run("Nothing that you sent is gone.*It is message 3", "send", "three")
+	r.run("It is message 4", "send", "two")
+	r.expectHeld("one three two")
+}
+
+func testRepliesComeOnce(r *restorable) {
+	// The source never gets this reply, whose number then goes to another.
+	r.copyStore("tips/store", "empty")
+	r.run("is saved", "inbox", "reply", r.stream, "the rival")
+	r.copyStore("tips/store", "rival")
+	r.copyStore("empty", "tips/store")
+
+	const many = message.MaxRecent + 40
+	post := func(numbers ...int) {
+		remote, stream := r.remote()
+		var replies []inbox.Outgoing
+		for _, n := range numbers {
+			replies = append(replies, inbox.Outgoing{Stream: stream, Body: fmt.Append(nil, "text ", n), Key: fmt.Sprint(n)})
+		}
+		testkit.Must(remote.ReplyAll(r.Context(), replies))
+	}
+	for n := range many {
+		post(n + 1)
+	}
+	r.backUp()
+	post(many + 1)
+	r.run(fmt.Sprintf("text 1\n.*Reply %d:", many+1), "replies")
+	r.restore()
+	post(many+2, many+1)
+	r.run(fmt.Sprintf(`replies\.\nNothing[^\n]*\nReply %d:\n  \| text %[1]d\n\n$`, many+2), "replies")
+	r.expectAllTaken()
+	r.run(fmt.Sprintf(`^Reply 1:\n  \| text 1\n.*Reply %d:\n  \| text %[1]d\n\nReply %d:\n  \| text %[2]d\n\nNo new`, many+2, many+1), "replies", "--all")
+
+	r.copyStore("rival", "tips/store")
+	post(1)
+	r.run(fmt.Sprintf(`\nReply %d:\n  \| the rival\n\n$`, many+3), "replies")
+	r.expectAllTaken()
+}
+
+func testFetchedFile(r *restorable, later bool) {
+	r.run("is saved", "inbox", "reply", r.stream, "--file", "big")
+	r.backUp()
+	if later {
+		r.run("To save it", "replies")
+	}
+	r.run("Saved as", "replies", "--all", "--into", "saved")
+	r.restore()
+	r.run("No new replies", "replies")
+	r.expectAllTaken()
+}
+
+func TestALossIsPutInWords(t *testing.T) {
+	for want, gone := range map[string]conversation.Gone{
+		"":                            {},
+		"Send again file 4.":          {Runs: [][2]uint64{{4, 4}}},
+		"Send again files 2, 4 to 6.": {Runs: [][2]uint64{{2, 2}, {4, 6}}},
+		"Send again your last 3 files (files 4 to 6). Earlier files may be gone too.": {Runs: [][2]uint64{{4, 6}}, Latest: true, More: true},
+		"Some of your files may be gone, and it is not known which.":                  {More: true},
+	} {
+		if got := strings.TrimSpace(toSendAgain(gone, "file")); got != want {
+			t.Errorf("%q, want %q", got, want)
+		}
+	}
+}
+
+func TestAnOldRetryOfFilesIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	send := []string{"send", "--file", "big"}
+	r.startStalled(send...)()
+	file := testkit.Must(conversation.Open(filepath.Join(r.dir, "conversation.toml"), nil))
+	r.check(file.Update(func(c *conversation.Conversation) {
+		for range 1100 {
+			c.NumberLastFile(message.State{})
+		}
+	}))
+	r.run("all that it delivered may arrive twice", send...)
+}

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"unicode/utf8"
+
+	"lanternpost/internal/base/inert"
+	"lanternpost/internal/conversation"
+)
+
+// output tells what a source's command has achieved. Progress, advice and errors go to standard error in words.
+type output interface {
+	savedText(number uint64) error
+	savedFile(number uint64, name string, size int64) error
+	// reply is given the paths at which the reply's file is saved.
+	reply(reply received, paths []string) error
+	lost(loss *conversation.Loss) error
+}
+
+// inWords is the output for people.
+type inWords struct{}
+
+func (inWords) savedText(number uint64) error {
+	_, err := fmt.Printf("Saved: your message. It is message %d.\n", number)
+	return err
+}
+
+func (inWords) savedFile(number uint64, name string, size int64) error {
+	_, err := fmt.Printf("Saved: %s. It is file %d.\n", showFile(name, size), number)
+	return err
+}
+
+func (inWords) reply(reply received, paths []string) error {
+	text := fmt.Sprintf("Reply %d:\n%s", reply.as.Number, quote(reply.Body))
+	if reply.Withdrawn {
+		text = fmt.Sprintf("Reply %d has been deleted at the inbox.\n", reply.as.Number)
+	} else if reply.File != nil {
+		text += fileLine(reply.File.Name, reply.File.Size) + "\n"
+	}
+	for _, path := range paths {
+		text += "  Saved as " + inert.Line(path) + "\n"
+	}
+	if paths != nil && reply.isForgotten() {
+		text += "  Only the number shows that, so it may be another conversation's file.\n"
+	} else if paths == nil && reply.File != nil && !reply.Withdrawn {
+		text += "  To save it, run `lanternpost replies --all --into FOLDER`.\n"
+	}
+	_, err := fmt.Println(text)
+	return err
+}
+
+func (inWords) lost(loss *conversation.Loss) error {
+	advice := "Nothing that you sent is gone.\n"
+	if !loss.Harmless() {
+		advice = toSendAgain(loss.GoneMessages, "message") + toSendAgain(loss.GoneFiles, "file")
+	}
+	_, err := fmt.Fprintf(os.Stderr, "Warning: %v.\n%s", loss, advice)
+	return err
+}
+
+// toSendAgain counts from the end where it can, since a source may no longer have the numbers that it was shown.
+func toSendAgain(gone conversation.Gone, thing string) string {
+	var runs []string
+	for _, run := range gone.Runs {
+		if run[0] == run[1] {
+			runs = append(runs, fmt.Sprint(run[0]))
+		} else {
+			runs = append(runs, fmt.Sprintf("%d to %d", run[0], run[1]))
+		}
+	}
+	which, last := thing+" "+strings.Join(runs, ", "), thing
+	if gone.Count() > 1 {
+		which, last = thing+"s "+strings.Join(runs, ", "), count(gone.Count(), thing)
+	}
+	if gone.Latest {
+		which = fmt.Sprintf("your last %s (%s)", last, which)
+	}
+	switch {
+	case runs != nil && gone.More:
+		return fmt.Sprintf("Send again %s. Earlier %ss may be gone too.\n", which, thing)
+	case runs != nil:
+		return fmt.Sprintf("Send again %s.\n", which)
+	case gone.More:
+		return fmt.Sprintf("Some of your %ss may be gone, and it is not known which.\n", thing)
+	}
+	return ""
+}
+
+// inJSON is the output for programs: an object a line, with the names that the inbox's API uses.
+type inJSON struct{}
+
+type fields map[string]any
+
+// withText adds a string, which JSON can hold only if it is UTF-8. Any other comes in base64 too.
+func (f fields) withText(name, text string) fields {
+	if f[name] = text; !utf8.ValidString(text) {
+		f[name+"_bytes"] = []byte(text)
+	}
+	return f
+}
+
+func (f fields) print(event string) error {
+	f["event"] = event
+	line, err := inert.JSON(f)
+	if err == nil {
+		_, err = fmt.Println(line)
+	}
+	return err
+}
+
+func attachmentFields(name string, size int64) fields {
+	return fields{"size": size}.withText("name", name)
+}
+
+func (inJSON) savedText(number uint64) error { return fields{"message": number}.print("saved") }
+
+func (inJSON) savedFile(number uint64, name string, size int64) error {
+	return fields{"file": number, "attachment": attachmentFields(name, size)}.print("saved")
+}
+
+func (inJSON) reply(reply received, paths []string) error {
+	f := fields{"number": reply.as.Number, "seen": reply.seen, "withdrawn": reply.Withdrawn}
+	if !reply.isForgotten() {
+		f["id"] = reply.ID
+	}
+	if paths != nil && !reply.isForgotten() { // or else it may be another conversation's
+		f.withText("path", paths[0])
+	}
+	if reply.File != nil {
+		f["attachment"] = attachmentFields(reply.File.Name, reply.File.Size)
+	} else if !reply.Withdrawn {
+		if f["body"] = append([]byte{}, reply.Body...); utf8.Valid(reply.Body) {
+			f["text"] = string(reply.Body)
+		}
+	}
+	return f.print("reply")
+}
+
+func (inJSON) lost(loss *conversation.Loss) error {
+	return fields{
+		"messages": append([][2]uint64{}, loss.GoneMessages.Runs...), "earlier_messages": loss.GoneMessages.More,
+		"files": append([][2]uint64{}, loss.GoneFiles.Runs...), "earlier_files": loss.GoneFiles.More,
+		"replies_may_repeat": loss.RepliesMayRepeat,
+	}.print("lost")
+}
+
+// syncOutput returns once what was printed is on disk, if the output is a file.
+func syncOutput() error {
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
+		return os.Stdout.Sync()
+	}
+	return nil
+}

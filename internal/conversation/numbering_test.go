@@ -1,0 +1,72 @@
+package conversation
+
+import (
+	"encoding/binary"
+	"reflect"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// idOf returns IDs that begin alike, as those of an earlier release's replies do.
+func idOf(n uint64) (id message.Hash) {
+	binary.BigEndian.PutUint64(id[8:], n)
+	return id
+}
+
+func fullNumbering(size int) (n numbering) {
+	for n.last < uint64(size) {
+		n.last++
+		n.known = append(n.known, Numbered{replyPrint(idOf(n.last), false), n.last})
+	}
+	return n
+}
+
+func TestOnlyTheLatestRepliesAreKnownAndTheyComeBack(t *testing.T) {
+	c := Conversation{replies: fullNumbering(maxReplies)}
+	next, _ := c.BeginReading().Take(idOf(maxReplies+1), false)
+	c.NoteShown(next)
+	if again := testkit.Must(c.replies.save().load()); !reflect.DeepEqual(again, c.replies) || !again.partial || len(again.known) != maxReplies {
+		t.Errorf("%d replies came back", len(again.known))
+	}
+	_, first := c.BeginReading().Find(idOf(1))
+	if number, second := c.BeginReading().Find(idOf(2)); first || !second || number != 2 {
+		t.Errorf("the first is known: %t, and the second: %t, as %d", first, second, number)
+	}
+}
+
+func TestAReplyKeepsItsNumber(t *testing.T) {
+	var c Conversation
+	for i, step := range []struct {
+		id      uint64
+		deleted bool
+		number  uint64
+		before  bool
+	}{
+		{1, false, 1, false}, {1, false, 1, true}, {1, true, 1, true},
+		{2, true, 2, false}, {2, true, 2, true}, {2, false, 3, false}, // a restore has undone its deletion
+		{0, true, 4, false}, {0, true, 5, false}, // the inbox has forgotten their IDs
+	} {
+		beside := c.BeginReading()
+		reply, before := c.BeginReading().Take(idOf(step.id), step.deleted)
+		c.NoteShown(reply)
+		same, _ := beside.Take(idOf(step.id), step.deleted)
+		if c.NoteShown(same); reply.Number != step.number || before != step.before || same != reply {
+			t.Errorf("step %d: %v, before: %t, and to another command %v", i, reply, before, same)
+		}
+	}
+}
+
+func FuzzNumbering(f *testing.F) {
+	f.Add(new(fullNumbering(3)).save().Known)
+	f.Fuzz(func(t *testing.T, text string) {
+		first, err := (&savedNumbering{Last: 1, Known: text}).load()
+		if err != nil {
+			return
+		}
+		if again, err := first.save().load(); err != nil || !reflect.DeepEqual(again, first) {
+			t.Errorf("%v became %v, %v", first, again, err)
+		}
+	})
+}
