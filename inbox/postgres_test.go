@@ -19,8 +19,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/kv"

@@ -18,10 +18,10 @@ The store dates by a clock that follows a jump back at a day an hour, and the tw
 Older messages are then kept longer, by 23 times as long as the clock was behind and by at most one retention. That clock is read at each sweep, so a message from the last 10 s before the correction can go up to four minutes early.
 
 **Between boots.** A machine that starts with its clock a year ahead looks like one that was off for a year, and that time was still made up at a day an hour. Now it is left out like any other jump.
-It is believed, and then at once, only if Linux calls the clock synchronised both before and after. Of more than 64 jumps the least is believed. It was the oldest, so that many restarts would have let a year through.
+For a while it was believed if Linux called the clock synchronised, and so was the least of more than 64 jumps. [Neither is now](stored-times.md#one-wrong-time-server).
 The tests are `TestAMachineThatStartsWithItsClockAheadDeletesNothingEarly`, `TestManyStartsDoNotMakeAWrongClockBelieved` and `TestNoSequenceOfBootsDeletesEarly`. They replace the test that wanted the gradual making up.
 
-The cost is that [the retention is later](bug-retention-late.md) on a machine without such a clock. And a time server that is wrong just after a boot is believed at once, where it took an hour for each day.
+The cost is that [the retention is later](bug-retention-late.md) on a machine that is often off.
 
 **Found by the tester of that fix.** One damaged bit in the row with the last reading failed every sweep after a restart, so nothing expired again. Now all earlier time is then in doubt, once (`TestADamagedReadingOfTheClockDelaysTheRetentionOnce`).
 

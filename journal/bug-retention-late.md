@@ -6,32 +6,28 @@ Status: partly fixed
 
 **Causes.** Time spent stopped was made up at a day an hour. And a sweep looked at only 2,048 replies unless many were due, so a round of a million took over an hour.
 
-**Fix.** Within one boot of Linux the retention [knows how long a stop was](bug-fast-clock-deletes.md), and applies at the first sweep. So it does after a boot, once the clock is synchronised. A sweep goes on through the replies for half a second.
+**Fix.** Within one boot of Linux the retention [knows how long a stop was](bug-fast-clock-deletes.md), and applies at the first sweep. A sweep goes on through the replies for half a second.
 
-**Tests.** `TestRetentionKeepsTimeWithinOneBoot`, `TestTimeSpentOffCountsOnceTheClockIsSynchronised` and `TestASweepFindsAnOldReplyAmongMany`.
+**Tests.** `TestRetentionKeepsTimeWithinOneBoot` and `TestASweepFindsAnOldReplyAmongMany`.
 
 **Cost.** With a retention and many replies, up to a twentieth of the time goes to reading them.
 
-**What stays.** Without a synchronised clock, time between boots is not counted, and nor is any stop outside Linux: `TestKnownBugRetentionLate`. No fix is possible there, since a year off and a clock that starts a year ahead look alike, and deleting cannot be undone.
+**What stays.** Time between boots is not counted, and nor is any stop outside Linux: `TestKnownBugRetentionLate`. No fix is possible there, since a year off and a clock that starts a year ahead look alike, and deleting cannot be undone.
 A reply can be late by about twenty times as long as it takes to read all replies.
 
-**Found by the tester of that fix.** A stop that was in doubt aged only while the machine ran. So after one month off, a machine that was on briefly each day kept a message for a week and more with a retention of two days, though its clock was synchronised.
-Time that is believed now ages earlier jumps too (`TestTimeSpentOffAlsoEndsTheDoubtOfAnEarlierStop`).
-And if the retention was taken out and later put back after a boot, all the time between counted as time spent off. A store now takes its readings without one too (`TestTimeWithoutARetentionIsNotTakenForTimeSpentOff`).
+**A synchronised clock, tried and undone.** dadca897 believed the time between boots if Linux called the clock synchronised before and after. One wrong time server then [deleted early](stored-times.md#one-wrong-time-server).
+
+**Found by the tester of that fix.** If the retention was taken out and later put back after a boot, all the time between counted as time spent off. A store now takes its readings without one too (`TestTimeWithoutARetentionIsNotTakenForTimeSpentOff`).
 The first remedy was to drop the last reading, which [deleted messages early](bug-fast-clock-deletes.md).
 
 What stays is worse than in fde07fa for a machine that is often off. That release deleted an expired message within 45 s of a stop of 20 minutes, and this one still served it.
-A machine that is on for a third of each day keeps messages up to three times as long, and late by at most its 64 longest stops. The old bug was worse, since it deleted unread messages.
-
-**Containers.** The inbox did not ask about the clock under any filter of system calls, since systemd's usual one kills a process for that. But a container's filter allows the call, or only refuses it.
-Now the process forks once, and the copy asks first. If the copy lives, the inbox asks too (`TestTheClockIsAskedAboutUnlessAFilterWouldKillForThat`).
-The copy makes three raw calls and dumps no core. Running the program again would be plainer, but the inbox is also a library in other people's programs. Under a filter that kills, the system's log gets one line about that copy.
+A machine that is on for a third of each day keeps messages up to three times as long. The old bug was worse, since it deleted unread messages.
 
 **A second clock, tried and undone.** On PostgreSQL the [dates are the server's](bug-processes-keep-own-clocks.md). If the server had run on while the inbox's machine booted, ddcae425 took them for two machines, and believed a stop that both had seen.
 But the last reading may be of another machine or container, and the new process may share the server's clock. The tester of that fix so had one wrong clock delete a message of 13 s (`TestAProcessThatStartsUnderTheServersWrongClockDeletesNothingEarly`).
 
 **Witnesses that do not serve.** An inbox has no network file, so it cannot check a consensus, and anyone can pose as an exit or a source. The hardware clock is where a boot's clock comes from.
-A clock that is a year ahead runs on as steadily as a right one. So an embedded store on a machine with no time server has one witness, and is late rather than early.
+A clock that is a year ahead runs on as steadily as a right one. So an embedded store has one witness, and is late rather than early.
 
 **A misdated message holds later ones back,** as a tester of the last changes, a model, showed on the real programs. fde07fa does that too. A sweep stops at the first entry that is not due, so it met a misdated one a retention late, and gave it the present date then.
 It now gives it the date of the next entry that is not misdated, if there is one. That was saved later, so whenever it is due, the misdated one is too.
