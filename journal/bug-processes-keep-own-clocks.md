@@ -29,4 +29,4 @@ The cause of all these was that each process kept a history of its own. Now each
 
 **Tests.** `TestNoPauseBesideAWrongServersClockDeletesEarly` and `TestCorrectingAServersClockThatWasLongAheadMakesNoLaterMessageLate` fail with the row. The first passed once with 300 seeds, and `TestProcessesThatTakeTurnsKeepTheRetention` with 400.
 
-**Cost.** A process that starts on another machine doubts the time since the last sweep, and now all do, unless the clocks are synchronised. What was saved while the clock was ahead is still [late](bug-retention-late.md), in these tests by up to two and a half hours after errors of up to nine.
+**Cost.** A process that starts on another machine doubts the time since the last sweep, and now all do. What was saved while the clock was ahead is still [late](bug-retention-late.md), in these tests by up to two and a half hours after errors of up to nine.
