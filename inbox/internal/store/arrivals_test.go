@@ -1,6 +1,10 @@
 package store
 
 import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -25,7 +29,7 @@ func TestAReplyIsTakenOnlyIfItsSourceConfirmedItBeforeItWasDeleted(test *testing
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"text": func(*rapid.T) {
-				testkit.Must(p.Reply(ctx, s.id, []byte("text"), ""))
+				testkit.Must(p.reply(s, []byte("text"), ""))
 				model = append(model, reply{})
 			},
 			"file": func(*rapid.T) {
@@ -49,7 +53,7 @@ func TestAReplyIsTakenOnlyIfItsSourceConfirmedItBeforeItWasDeleted(test *testing
 			"withdraw": func(*rapid.T) {
 				r, position := anyReply()
 				r.withdrawn = true
-				testkit.Must(0, p.Withdraw(ctx, s.id, position.Number))
+				testkit.Must(0, p.withdraw(s, position.Number))
 			},
 			"trim": func(*rapid.T) { p.trimAll() },
 			"": func(t *rapid.T) {
@@ -69,17 +73,50 @@ func TestAReplyIsTakenOnlyIfItsSourceConfirmedItBeforeItWasDeleted(test *testing
 	})
 }
 
-func TestArrivalsStayBoundedAndNeverOverstate(t *testing.T) {
-	const last = 6 * remembered
-	var a arrivals
-	for number := uint64(2); number <= last; number += 2 {
-		a.lack(number)
-		a.bound(last)
-	}
-	a = testkit.Must(decode[arrivals](encode(&a)))
-	for number := uint64(1); number <= last; number++ {
-		if taken := a.taken(number, last); taken && number%2 == 0 || !taken && number%2 == 1 && number > last-remembered {
-			t.Fatalf("reply %d gave %v", number, taken)
+func TestAnyNumberOfUntakenRunsLeavesTheOthersTaken(t *testing.T) {
+	const texts = 2*remembered + 10
+	p, db, s := answerable(t)
+	file := Draft{Stream: s.id, File: &FileRef{Ref: p.twoAttachments(s)[0].Ref()}}
+	p.ReplyAll(t.Context(), slices.Repeat([]Draft{file, {Stream: s.id, Erase: true}}, texts))
+	s.Taken, s.Kept = p.pending(s, math.MaxInt)[2*texts-1].Position, 2*texts
+	p.send(s)
+	for _, reply := range testkit.Must(p.Replies(t.Context(), s.id, 0, math.MaxInt)) {
+		if reply.Taken != (reply.Number%2 == 0) {
+			t.Fatalf("the source has every text and no file, and %+v", reply)
 		}
+	}
+	if received := p.summary().RepliesReceived; received != texts {
+		t.Errorf("%d of %d texts count as received", received, texts)
+	}
+	p.trimAll()
+	p.pass(2 * message.Lifetime)
+	if rows, _ := db.size(tableArrivals, tableUntaken); rows != 0 || p.status().Bytes != rowCost {
+		t.Errorf("the stream has left %d rows, and the status is %+v", rows, p.status())
+	}
+}
+
+func TestTheOneRowOfFormat5StillAnswersForAllItsRuns(t *testing.T) {
+	const old = 2*arrivalsPage + 5
+	p, db, s := answerable(t)
+	p.ReplyAll(t.Context(), slices.Repeat([]Draft{{Stream: s.id}}, old-1))
+	p.postFile(Draft{Stream: s.id}, "plan")
+	testkit.Must(0, p.withdraw(s, arrivalsPage+1))
+	rows, a := db.copy(), p.of(s.id).alias(s.id)
+	maps.DeleteFunc(rows, func(k string, _ []byte) bool { return k[0] == tableUntaken })
+	rows[string(arrivalsKey(a))] = encode(&arrivals{Lacked: runs[uint64]{{arrivalsPage + 1, arrivalsPage + 1}, {old, old}}})
+	db.restore(rows)
+
+	p.post(Draft{Stream: s.id})
+	testkit.Must(0, errors.Join(p.withdraw(s, old+1), p.withdraw(s, old-1)))
+	p.take(s)
+	p.trimAll()
+	var untaken []uint64
+	for _, reply := range testkit.Must(p.Replies(t.Context(), s.id, 0, math.MaxInt)) {
+		if !reply.Taken {
+			untaken = append(untaken, reply.Number)
+		}
+	}
+	if !slices.Equal(untaken, []uint64{arrivalsPage + 1, old - 1, old + 1}) || p.summary().RepliesReceived != old-2 {
+		t.Errorf("%v are not taken, and the stream is %+v", untaken, p.summary())
 	}
 }

@@ -39,7 +39,7 @@ func TestAFormat3DatabaseThatWasDownAtTheStartListsItsUnfetchedFiles(t *testing.
 	p.send(s) // before the store has looked at it again
 	testkit.Eventually(t, "the file to be listed as unfetched", func() bool {
 		return testkit.Must(onStream(t.Context(), p.of(s.id), s.id, operation{}, func(t *txn, stream *stream) (bool, error) {
-			return t.arrivals(stream).Lacked.has(1), nil
+			return t.arrivalsOf(stream, 1).Lacked.has(1), nil
 		}))
 	})
 }

@@ -2,7 +2,7 @@ package store
 
 import (
 	"errors"
-	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,44 +11,10 @@ import (
 	"lanternpost/internal/message"
 )
 
-func TestAKeyOfFormat3OutlastsItsReplyAsAnOutline(t *testing.T) {
-	s, long := newSource(1), strings.Repeat("x", InlineSize+1)
-	text := func(body string) func(process) (uint64, error) {
-		return func(p process) (uint64, error) { return p.Reply(t.Context(), s.id, []byte(body), "key") }
-	}
-	file := func(content string) func(process) (uint64, error) {
-		return func(p process) (uint64, error) { return p.replyFile(s, content, "key") }
-	}
-	posts := []func(process) (uint64, error){text("gate A"), text("gate B"), text(""), text(long), text(long + "x"), file("gate A"), file(""), file(long)}
-	for first := range posts {
-		db, key := oldStoreWithAKey(t, s, posts[first])
-		p := start(t, db, roomy)
-		for range 2 {
-			testkit.Must(0, p.WithdrawKeyed(t.Context(), s.id, 1, "key"))
-		}
-		for second, post := range posts {
-			if number, err := post(p); second == first && number != 1 || second != first && !errors.Is(err, ErrConflict) {
-				t.Errorf("post %d after post %d gave %d, %v", second, first, number, err)
-			}
-		}
-		for k, value := range db.copy() {
-			if strings.Contains(k+string(value), string(key[:])) {
-				t.Errorf("table %c holds what the outline is keyed with", k[0])
-			}
-		}
-		p.pass(2 * message.Lifetime)
-		if rows, _ := db.size(tableKey); rows != 0 {
-			t.Error("an outline has outlasted its stream")
-		}
-	}
-}
-
-// oldStoreWithAKey returns a store of format 3 that holds one reply, and the digest of its key.
-func oldStoreWithAKey(t *testing.T, s *source, post func(process) (uint64, error)) (_ *memory, digest [16]byte) {
-	db := newMemory()
-	p := start(t, db, roomy)
-	p.send(s)
-	testkit.Must(post(p))
+// oldStoreWithAKey returns a store of format 3 that has had one reply, and the digest of its key.
+func oldStoreWithAKey(t *testing.T, post func(process, *source) (uint64, error)) (_ *memory, _ *source, digest [16]byte) {
+	p, db, s := answerable(t)
+	testkit.Must(post(p, s))
 	testkit.Must(0, p.of(s.id).update(t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
 		record, _ := t.reply(stream, 1)
 		digest, record.KeyPlace, record.Origin, stream.Keys = record.Key, 0, origin{}, trail{}
@@ -57,83 +23,148 @@ func oldStoreWithAKey(t *testing.T, s *source, post func(process) (uint64, error
 		stream.Inherited = 1
 		return nil
 	}))
-	return asFormat3(db), digest
+	return asFormat3(db), s, digest
 }
 
-func TestARepeatThatCannotBeComparedIsLogged(t *testing.T) {
-	db, s := newMemory(), newSource(1)
-	p := start(t, db, roomy)
-	p.send(s)
-	testkit.Must(0, p.Withdraw(t.Context(), s.id, testkit.Must(p.Reply(t.Context(), s.id, []byte("gate A"), "key"))))
-	var log strings.Builder
-	store := testkit.Must(Open(t.Context(), []kv.DB{asFormat3(db)}, Options{Limits: roomy, Clocks: SystemClocks(), Logger: slog.New(slog.NewTextHandler(&log, nil))}))
-	number, err := store.Reply(t.Context(), s.id, []byte("gate A"), "key")
-	if testkit.Must(0, store.Close()); number != 1 || !strings.Contains(log.String(), "taken for a repeat") {
-		t.Errorf("a repeat gave %d, %v, and the log has %q", number, err, log.String())
+func postsText(body string) func(process, *source) (uint64, error) {
+	return func(p process, s *source) (uint64, error) { return p.reply(s, []byte(body), "key") }
+}
+
+func postsFile(content string) func(process, *source) (uint64, error) {
+	return func(p process, s *source) (uint64, error) { return p.replyFile(s, content, "key") }
+}
+
+func TestAKeyOfFormat3IsComparedWhileItsReplyIsHeldAndThenExpires(t *testing.T) {
+	long := strings.Repeat("x", InlineSize+1)
+	posts := []func(process, *source) (uint64, error){
+		postsText("gate A"), postsText("gate B"), postsText(""), postsText(long + "A"), postsText(long + "B"), postsFile("gate A"), postsFile("gate B"), postsFile(""),
 	}
+	for first := range posts {
+		db, s, _ := oldStoreWithAKey(t, posts[first])
+		p := start(t, db, roomy)
+		for second, post := range posts {
+			if number, err := post(p, s); second == first && number != 1 || second != first && !errors.Is(err, ErrConflict) {
+				t.Errorf("post %d after post %d gave %d, %v", second, first, number, err)
+			}
+		}
+		for range 2 {
+			testkit.Must(0, p.Withdraw(t.Context(), s.id, Ref{Number: 1}, "key"))
+		}
+		for second, post := range posts {
+			if number, err := post(p, s); !errors.Is(err, ErrKeyExpired) {
+				t.Errorf("post %d after post %d, which is deleted, gave %d, %v", second, first, number, err)
+			}
+		}
+	}
+}
+
+// Format 3 kept nothing of a deleted reply's content. Formats 4 and 5 moved such a key's row.
+func TestAKeyWhoseReplyAnEarlierReleaseDeletedSwallowsNothing(t *testing.T) {
+	for _, outlined := range []bool{false, true} {
+		db, s, digest := oldStoreWithAKey(t, postsText("gate A"))
+		p := start(t, db, roomy)
+		testkit.Must(0, p.withdraw(s, 1))
+		testkit.Must(0, p.of(s.id).update(t.Context(), s.id, operation{}, func(t *txn, stream *stream) error {
+			if stream.Outlined = outlined; outlined {
+				place := digestUnder(string(digest[:]), 'p', nil, nil)
+				t.delete(idempotencyKey(digest))
+				t.put(idempotencyKey(place), slices.Concat(keyBuilder(nil).number(1), slices.Repeat([]byte{7}, 48)))
+				t.replies(stream).set(1, len(digest), place)
+			}
+			return nil
+		}))
+		if number, err := p.reply(s, []byte("gate B"), "key"); !errors.Is(err, ErrKeyExpired) {
+			t.Errorf("other content under the key gave %d, %v", number, err)
+		}
+		p.pass(2 * message.Lifetime)
+		if rows, _ := db.size(tableKey); rows != 0 {
+			t.Error("the key has outlasted its stream")
+		}
+	}
+}
+
+func TestAStoreSaysThatItHasForgottenAKeyOfFormat3(t *testing.T) {
+	db, s, _ := oldStoreWithAKey(t, postsText("gate A"))
+	p := start(t, db, roomy)
+	testkit.Must(0, p.withdraw(s, 1))
+	for range remembered + trailPage {
+		if _, err := postsText("gate A")(p, s); p.summary().KeysForgotten != 0 || !errors.Is(err, ErrKeyExpired) {
+			t.Fatalf("the key gave %v, and the stream is %+v", err, p.summary())
+		}
+		p.post(Draft{Stream: s.id})
+	}
+	if forgotten := p.summary().KeysForgotten; forgotten != 1 {
+		t.Errorf("%d keys count as forgotten", forgotten)
+	}
+}
+
+// twoAttachments has a source send two files that differ only in their content.
+func (p process) twoAttachments(sender *source) []Entry {
+	p.attach(sender, randomID(), []byte("gate A"))
+	p.attach(sender, randomID(), []byte("gate B"))
+	return testkit.Must(p.ReadStream(p.t.Context(), sender.id, Ref{}, 2))
+}
+
+func (p process) forward(s *source, attachment Ref) (uint64, error) {
+	ref, err := p.Reply(p.t.Context(), Draft{Stream: s.id, Key: "key", File: &FileRef{Name: "plan.txt", Ref: attachment}})
+	return ref.Number, err
 }
 
 func TestAKeyOfFormat3IsComparedWithAFileInAnyDatabase(t *testing.T) {
 	for _, databases := range []int{1, 2} {
-		dbs, sender, s := memories(databases), sourceIn(databases-1, 100), sourceIn(0, 1)
+		dbs, s := memories(databases), sourceIn(0, 1)
 		p := startOn(t, dbs, roomy)
 		p.send(s)
-		p.attach(sender, randomID(), []byte("gate A"))
-		p.attach(sender, randomID(), []byte("gate B"))
-		attachments := testkit.Must(p.Read(t.Context(), 0, 2))
-		forward := func(entry Entry) Result {
-			return p.ReplyAll(t.Context(), []Draft{{Stream: s.id, Key: "key", File: &FileRef{Name: "plan.txt", Cursor: entry.Cursor}}})[0]
-		}
-		testkit.Must(0, forward(attachments[0]).Err)
+		attachments := p.twoAttachments(sourceIn(databases-1, 100))
+		testkit.Must(p.forward(s, attachments[0].Ref()))
 
 		var old []kv.DB
 		for _, db := range dbs {
 			old = append(old, asFormat3(db.(*memory)))
 		}
 		p = startOn(t, old, roomy)
-		if repeat, other := forward(attachments[0]), forward(attachments[1]); repeat != (Result{Number: 1}) || !errors.Is(other.Err, ErrConflict) {
-			t.Errorf("with %d databases, a repeat gave %v, and another file %v", databases, repeat, other)
+		if _, err := p.forward(s, attachments[1].Ref()); !errors.Is(err, ErrConflict) || testkit.Must(p.forward(s, attachments[0].Ref())) != 1 {
+			t.Errorf("with %d databases, another file gave %v, or a repeat was added", databases, err)
 		}
-		testkit.Must(0, p.Delete(t.Context(), attachments[0].Cursor))
-		if repeat := forward(attachments[0]); repeat != (Result{Number: 1}) {
-			t.Errorf("with %d databases, a repeat of a file that has been deleted gave %v", databases, repeat)
-		}
-	}
-}
-
-func TestAReplyThatAnEarlierReleaseDeletedUnreadIsNeverTaken(t *testing.T) {
-	for _, format := range []uint8{1, 2, 3} {
-		s := newSource(1)
-		p := start(t, oldStoreWithAWithdrawal(t, format, s), roomy)
-		p.take(s)
-		replies := testkit.Must(p.Replies(t.Context(), s.id, 0, 2))
-		summary := testkit.Must(p.Streams(t.Context(), message.StreamID{}, 1))[0]
-		if replies[0].Taken || !replies[1].Taken || summary.RepliesReceived != 1 {
-			t.Errorf("from format %d, the replies are %+v, and the stream is %+v", format, replies, summary)
+		testkit.Must(0, p.Delete(t.Context(), attachments[1].Ref()))
+		if number, err := p.forward(s, attachments[1].Ref()); !errors.Is(err, ErrKeyExpired) {
+			t.Errorf("with %d databases, another file that has been deleted gave %d, %v", databases, number, err)
 		}
 	}
 }
 
-// oldStoreWithAWithdrawal returns a store in which a source has taken neither of two replies, and the first is deleted.
-func oldStoreWithAWithdrawal(t *testing.T, format uint8, s *source) *memory {
-	db, expiry, last := newMemory(), message.DayOf(SystemClocks().Now())+100, message.Position{Number: 2, Hash: message.Hash{2}}
-	put := func(k key, record any) { db.rows[string(k)] = message.Encode(nil, record) }
-	switch format {
-	case 1:
-		put(in('C').id(s.id), streamRecordV1{Expiry: expiry, LastReply: last})
-		put(in('H').id(s.id).number(1), replyRecordV1{Tag: message.Hash{1}, Withdrawn: true})
-		put(in('H').id(s.id).number(2), replyRecordV1{Tag: last.Hash})
-	case 2:
-		put(in('N').id(s.id), streamRecordV2{Expiry: expiry, LastReply: last})
-		put(in('P').id(s.id).number(1), replyRecordV2{Tag: message.Hash{1}, Withdrawn: true})
-		put(in('P').id(s.id).number(2), replyRecordV2{Tag: last.Hash})
-	default:
-		p := start(t, db, roomy)
-		p.send(s)
-		p.ReplyAll(t.Context(), []Draft{{Stream: s.id}, {Stream: s.id}})
-		testkit.Must(0, p.Withdraw(t.Context(), s.id, 1))
-		return asFormat3(db)
+func TestAForwardOfFormat5IsStillRecognisedOnceItsFileIsDeleted(t *testing.T) {
+	p, db, s := answerable(t)
+	attachments := p.twoAttachments(s)
+	testkit.Must(p.forward(s, attachments[0].Ref()))
+	byPlace := digestUnder("key", 'r', keyBuilder(nil).number(uint64(attachments[0].Place)).id([16]byte{}).number(0), []byte("plan.txt"))
+	rows := db.copy()
+	for k, value := range rows {
+		if k[0] == tableKey {
+			rows[k] = slices.Concat(value[:24], byPlace[:], keyBuilder(nil).number(77)) // which ends with a field that is gone
+		}
 	}
-	put(in(tableHeader), headerV2{Version: format})
-	return db
+	db.restore(rows)
+	p.trimAll()
+	if _, err := p.forward(s, attachments[1].Ref()); !errors.Is(err, ErrConflict) || testkit.Must(p.forward(s, attachments[0].Ref())) != 1 {
+		t.Errorf("another file gave %v, or a repeat was added", err)
+	}
+}
+
+func TestTheShortRefsOfRepliesFromBeforeFormat6DifferWithinASeries(t *testing.T) {
+	db, s := newMemory(), newSource(1)
+	tags := []message.Hash{{0: 7, 8: 1}, {0: 7, 8: 2}}
+	db.rows[string(in(tableHeader))] = message.Encode(nil, headerV2{Version: 2})
+	db.rows[string(in('N').id(s.id))] = message.Encode(nil, streamRecordV2{Expiry: message.DayOf(SystemClocks().Now()) + 100, LastReply: message.Position{Number: 2, Hash: tags[1]}})
+	for i, tag := range tags {
+		db.rows[string(in('P').id(s.id).number(uint64(i+1)))] = message.Encode(nil, replyRecordV2{Tag: tag})
+	}
+	p := start(t, db, roomy)
+	added, first := p.post(Draft{Stream: s.id}), p.replyNumbered(s, 1)
+	mistyped := first.Ref().Short()
+	mistyped.Number = 2
+	if err := p.Withdraw(t.Context(), s.id, mistyped, ""); !errors.Is(err, ErrNotFound) || first.Hash != tags[0] || p.replyNumbered(s, 3).Hash != message.Hash(added.id) {
+		t.Errorf("the first's ID under the second's number gave %v, or a source is sent other IDs", err)
+	}
+	testkit.Must(0, errors.Join(p.Withdraw(t.Context(), s.id, first.Ref().Short(), ""), p.Withdraw(t.Context(), s.id, added.Short(), "")))
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 )
 
@@ -28,6 +27,19 @@ func (w *watched) Get(ctx context.Context, keys ...[]byte) ([][]byte, error) {
 	return w.memory.Get(ctx, keys...)
 }
 
+// numbered is a Result without its ID.
+type numbered struct {
+	Number uint64
+	Err    error
+}
+
+func numbersOf(results []Result) (numbers []numbered) {
+	for _, result := range results {
+		numbers = append(numbers, numbered{result.Ref.Number, result.Err})
+	}
+	return numbers
+}
+
 // copying is a store with a file in its first database, and a recipient in its second.
 type copying struct {
 	process
@@ -41,8 +53,8 @@ func startCopying(t *testing.T, limits Limits, size int) copying {
 	c := copying{process: startOn(t, []kv.DB{first, newMemory()}, limits), first: first, recipient: sourceIn(1, 2)}
 	c.send(owner)
 	c.send(c.recipient)
-	testkit.Must(c.replyFile(owner, strings.Repeat("x", size), ""))
-	c.file = Draft{Stream: c.recipient.id, Key: "file", File: &FileRef{Stream: owner.id, Number: 1}}
+	file := c.postFile(Draft{Stream: owner.id}, strings.Repeat("x", size))
+	c.file = Draft{Stream: c.recipient.id, Key: "file", File: &FileRef{Stream: owner.id, Ref: file}}
 	return c
 }
 
@@ -55,7 +67,7 @@ func TestNoReplyOvertakesOneThatWillBeRetried(t *testing.T) {
 		t.Errorf("while the copy fails, got %v", got)
 	}
 	c.first.beforePiece.Store(nil)
-	if got := c.ReplyAll(t.Context(), drafts); !slices.Equal(got, []Result{{Number: 1}, {Number: 2}, {Number: 1}}) {
+	if got := c.ReplyAll(t.Context(), drafts); !slices.Equal(numbersOf(got), []numbered{{Number: 1}, {Number: 2}, {Number: 1}}) {
 		t.Errorf("the retry gave %v", got)
 	}
 }
@@ -70,8 +82,8 @@ func TestNoReplyOvertakesOneThatHadNoRoom(t *testing.T) {
 		{Stream: s.id, Key: "a", Body: large}, {Stream: s.id, Key: "a"}, {Stream: s.id, Key: "b"},
 		{Stream: s.id, Body: large}, {Stream: s.id, Key: "c"}, {Stream: s.id, Key: "b"},
 	})
-	for i, want := range []Result{{1, nil}, {0, ErrConflict}, {2, nil}, {0, message.ErrQuota}, {0, message.ErrQuota}, {2, nil}} {
-		if got[i].Number != want.Number || !errors.Is(got[i].Err, want.Err) {
+	for i, want := range []numbered{{1, nil}, {0, ErrConflict}, {2, nil}, {0, message.ErrQuota}, {0, message.ErrQuota}, {2, nil}} {
+		if got[i].Ref.Number != want.Number || !errors.Is(got[i].Err, want.Err) {
 			t.Errorf("item %d gave %v", i, got[i])
 		}
 	}
@@ -82,7 +94,7 @@ func TestARepeatNeedsNoCopy(t *testing.T) {
 	limits.Capacity = 4 << 20
 	c := startCopying(t, limits, 1<<20)
 	for range 2 {
-		if got := c.ReplyAll(t.Context(), []Draft{c.file})[0]; got != (Result{Number: 1}) {
+		if got := c.ReplyAll(t.Context(), []Draft{c.file})[0]; got.Ref.Number != 1 {
 			t.Fatalf("got %v", got)
 		}
 		c.first.beforePiece.Store(new(func() error { return kv.ErrUnavailable }))
@@ -91,8 +103,8 @@ func TestARepeatNeedsNoCopy(t *testing.T) {
 
 func TestACopyThatWasSweptIsNotCalledDeleted(t *testing.T) {
 	c, owner := startCopying(t, roomy, 100), sourceIn(0, 1)
-	testkit.Must(c.replyFile(owner, "second", ""))
-	drafts := []Draft{c.file, {Stream: c.recipient.id, Key: "second", File: &FileRef{Stream: owner.id, Number: 2}}, c.file}
+	second := c.postFile(Draft{Stream: owner.id}, "second")
+	drafts := []Draft{c.file, {Stream: c.recipient.id, Key: "second", File: &FileRef{Stream: owner.id, Ref: second}}, c.file}
 	drafts[2].Stream = sourceIn(1, 3).id
 	c.send(sourceIn(1, 3))
 	reads := 0
@@ -102,10 +114,10 @@ func TestACopyThatWasSweptIsNotCalledDeleted(t *testing.T) {
 		}
 		return nil
 	}))
-	if got := c.ReplyAll(t.Context(), drafts); !slices.Equal(got, []Result{{Number: 1}, {Err: message.ErrBusy}, {Err: message.ErrBusy}}) {
+	if got := c.ReplyAll(t.Context(), drafts); !slices.Equal(numbersOf(got), []numbered{{Number: 1}, {Err: message.ErrBusy}, {Err: message.ErrBusy}}) {
 		t.Errorf("got %v", got)
 	}
-	if got := c.ReplyAll(t.Context(), drafts); !slices.Equal(got, []Result{{Number: 1}, {Number: 2}, {Number: 1}}) {
+	if got := c.ReplyAll(t.Context(), drafts); !slices.Equal(numbersOf(got), []numbered{{Number: 1}, {Number: 2}, {Number: 1}}) {
 		t.Errorf("the retry gave %v", got)
 	}
 }
@@ -116,12 +128,12 @@ func TestASharedFileLeavesItsRecipientTheLoan(t *testing.T) {
 	p, owner, recipient := start(t, newMemory(), limits), newSource(1), newSource(2)
 	p.send(owner)
 	p.send(recipient)
-	testkit.Must(p.replyFile(owner, strings.Repeat("x", 2*earlyLoan), ""))
+	file := p.postFile(Draft{Stream: owner.id}, strings.Repeat("x", 2*earlyLoan))
 	for err := error(nil); err == nil; {
-		_, err = p.Reply(t.Context(), owner.id, make([]byte, 10_000), "")
+		_, err = p.reply(owner, make([]byte, 10_000), "")
 	}
-	got := p.ReplyAll(t.Context(), []Draft{{Stream: recipient.id, File: &FileRef{Stream: owner.id, Number: 1}}, {Stream: recipient.id, Body: []byte("hi")}})
-	if !slices.Equal(got, []Result{{Number: 1}, {Number: 2}}) {
+	got := p.ReplyAll(t.Context(), []Draft{{Stream: recipient.id, File: &FileRef{Stream: owner.id, Ref: file}}, {Stream: recipient.id, Body: []byte("hi")}})
+	if !slices.Equal(numbersOf(got), []numbered{{Number: 1}, {Number: 2}}) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -10,36 +10,22 @@ import (
 
 func TestAKeyStandsForOneContentWhetherOrNotItsReplyIsHeld(t *testing.T) {
 	for _, databases := range []int{1, 2} {
-		p, sender := startOn(t, memories(databases), roomy), sourceIn(databases-1, 100)
-		p.attach(sender, randomID(), []byte("gate A"))
-		p.attach(sender, randomID(), []byte("gate B"))
-		attachments := testkit.Must(p.Read(t.Context(), 0, 2))
-		text := func(body string) func(*source) (uint64, error) {
-			return func(s *source) (uint64, error) { return p.Reply(t.Context(), s.id, []byte(body), "key") }
-		}
-		file := func(content string) func(*source) (uint64, error) {
-			return func(s *source) (uint64, error) { return p.replyFile(s, content, "key") }
-		}
-		stored := func(entry Entry) func(*source) (uint64, error) {
-			return func(s *source) (uint64, error) {
-				result := p.ReplyAll(t.Context(), []Draft{{Stream: s.id, Key: "key", File: &FileRef{Name: "plan.txt", Cursor: entry.Cursor}}})[0]
-				return result.Number, result.Err
-			}
-		}
-		posts := []func(*source) (uint64, error){
-			text("gate A"), text("gate B"), text(""), file("gate A"), file("gate B"), file(""), stored(attachments[0]), stored(attachments[1]),
+		p := startOn(t, memories(databases), roomy)
+		posts := []func(process, *source) (uint64, error){postsText("gate A"), postsText("gate B"), postsText(""), postsFile("gate A"), postsFile("gate B"), postsFile("")}
+		for _, attachment := range p.twoAttachments(sourceIn(databases-1, 100)) {
+			posts = append(posts, func(p process, s *source) (uint64, error) { return p.forward(s, attachment.Ref()) })
 		}
 		for first := range posts {
 			s := sourceIn(0, first)
 			p.send(s)
-			testkit.Must(posts[first](s))
+			testkit.Must(posts[first](p, s))
 			for _, state := range []string{"held", "deleted"} {
 				for second, post := range posts {
-					if number, err := post(s); second == first && number != 1 || second != first && !errors.Is(err, ErrConflict) {
+					if number, err := post(p, s); second == first && number != 1 || second != first && !errors.Is(err, ErrConflict) {
 						t.Errorf("with %d databases, post %d after post %d, which is %s, gave %d, %v", databases, second, first, state, number, err)
 					}
 				}
-				testkit.Must(0, p.Withdraw(t.Context(), s.id, 1))
+				testkit.Must(0, p.withdraw(s, 1))
 			}
 		}
 	}
@@ -53,14 +39,31 @@ func TestRepliesWithoutKeysPushNoKeyOut(t *testing.T) {
 		drafts[i].Stream = s.id
 	}
 	drafts[0].Key = "only"
-	p.ReplyAll(t.Context(), drafts)
+	first := p.ReplyAll(t.Context(), drafts)[0].Ref
 	p.take(s)
 	p.trimAll()
-	if number := testkit.Must(p.Reply(t.Context(), s.id, nil, "only")); number != 1 {
-		t.Errorf("the stream's only key gave reply %d", number)
+	if ref := p.post(drafts[0]); ref != first {
+		t.Errorf("the stream's only key gave reply %v", ref)
 	}
 	p.pass(2 * message.Lifetime)
 	if status := p.status(); status.Bytes != rowCost {
 		t.Errorf("in the end the status is %+v", status)
+	}
+}
+
+func TestARepeatedForwardGoesByItsFilesIDAndNotItsPlace(t *testing.T) {
+	p, _, s := answerable(t)
+	attachments := p.twoAttachments(s)
+	file, inItsPlace := attachments[0], NewRef(uint64(attachments[0].Place), attachments[1].ID)
+	for ref, want := range map[Ref]error{inItsPlace: ErrNotFound, {Number: uint64(file.Place)}: ErrInvalid} {
+		if _, err := p.forward(s, ref); !errors.Is(err, want) {
+			t.Errorf("%v gave %v", ref, err)
+		}
+	}
+	testkit.Must(p.forward(s, file.Ref()))
+	p.trimAll()
+	elsewhere := NewRef(uint64(file.Place)+100, file.ID).Short()
+	if _, err := p.forward(s, inItsPlace); !errors.Is(err, ErrConflict) || testkit.Must(p.forward(s, elsewhere)) != 1 {
+		t.Errorf("once it is deleted, another file in its place gave %v, or its own ID added a reply", err)
 	}
 }
