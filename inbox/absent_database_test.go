@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/lab/pgtest"
@@ -37,15 +38,20 @@ func TestAProcessStartsWhileOneDatabaseIsDown(t *testing.T) {
 		check(must(source.Send(ctx, []byte("hello"))).Wait(ctx))
 	}
 	sendTo(1)
-	if _, err := in.Read(t.Context(), 0, 0); err == nil {
-		t.Error("the log was read without one of its databases")
+	next := func(step Step) ([]Message, error) { return in.Next(testkit.Context(t), "service", step) }
+	first := must(next(Step{}))
+	if _, err := next(Step{Ack: Refs(first), Wait: time.Millisecond}); len(first) != 1 || err == nil {
+		t.Errorf("without one of its databases, the inbox gave %v and then %v", first, err)
 	}
-	servers[0].Resume()
-	sendTo(0)
-	testkit.Eventually(t, "both messages to be read", func() bool {
-		messages, _ := in.Read(t.Context(), 0, 0)
-		return len(messages) == 2
-	})
+	for _, database := range []int{1, 0} { // a wait outlasts the absence
+		waited := make(chan []Message)
+		go func() { waited <- must(next(Step{Wait: time.Hour})) }()
+		if database == 0 {
+			servers[0].Resume()
+		}
+		sendTo(database)
+		must(next(Step{Ack: Refs(<-waited), Shard: database + 1}))
+	}
 	check(in.Close())
 
 	// One that has been restored starts too.

@@ -82,13 +82,15 @@ func TestSlowCallersShareTheMemoryForPages(t *testing.T) {
 	check(r.send(r.source(), string(noise(MaxMessageSize))))
 	stream := r.all()[0].Stream
 	must(r.Reply(r.ctx, stream, noise(MaxMessageSize), ""))
-	for _, path := range []string{"messages", "messages?wait=1", fmt.Sprint("streams/", stream, "/messages"), fmt.Sprint("streams/", stream, "/replies")} {
+	ofStream := fmt.Sprint("GET streams/", stream)
+	for _, call := range []string{"POST consumers/a/next", `POST consumers/a/next {"wait":1}`, ofStream + "/messages", ofStream + "/replies"} {
+		parts := append(strings.Fields(call), "")
 		goOn, letGo := context.WithCancel(r.ctx)
 		var holding atomic.Int64
 		var calls sync.WaitGroup
 		for range 12 {
 			calls.Go(func() {
-				request := httptest.NewRequestWithContext(r.ctx, http.MethodGet, "/v1/"+path, nil)
+				request := httptest.NewRequestWithContext(r.ctx, parts[0], "/v1/"+parts[1], strings.NewReader(parts[2]))
 				request.Header.Set("Authorization", "Bearer "+readingToken)
 				r.Handler(readingToken).ServeHTTP(stalledCaller{httptest.NewRecorder(), &holding, goOn}, request)
 			})
@@ -96,7 +98,7 @@ func TestSlowCallersShareTheMemoryForPages(t *testing.T) {
 		r.eventually("a caller has its page", func() bool { return holding.Load() > 1 })
 		time.Sleep(300 * time.Millisecond)
 		if held := holding.Load() * MaxMessageSize; held > leastMemory/10 {
-			t.Errorf("callers of %s hold %d MiB", path, held>>20)
+			t.Errorf("callers of %s hold %d MiB", call, held>>20)
 		}
 		letGo()
 		calls.Wait()
@@ -114,7 +116,7 @@ func TestALongBatchIsRefusedBeforeItIsDecoded(t *testing.T) {
 }
 
 func FuzzBatch(f *testing.F) {
-	f.Add([]byte(`[{"stream":"f964430e4d5a0f55a1c07e3b9d2f6481","body":"","key":"1","file":{"name":"a","cursor":1}}]`))
+	f.Add([]byte(`[{"stream":"f964430e4d5a0f55a1c07e3b9d2f6481","body":"","key":"1","file":{"name":"a","ref":"1-5b0e7c1d"}}]`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if replies, err := parseBatch(body); len(replies) > MaxPage || err != nil && replies != nil {
 			t.Errorf("got %d replies, and %v", len(replies), err)

@@ -13,6 +13,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -32,19 +33,19 @@ func (r *rig) remote() *Remote {
 func testAPI(t *testing.T, r *rig) {
 	remote := r.remote()
 	followed := make(chan []Message)
-	go func() { followed <- must(remote.Wait(r.ctx, 0, 1)) }()
+	go func() { followed <- must(remote.Next(r.ctx, "service", Step{Limit: 1, Wait: time.Hour})) }()
 	source, name, content := r.source(), "a\r\nb: c/é.html", noise(200_000)
 	check(r.send(source, "\xff<b>", ""))
 	check(source.Attach(r.ctx, file(name, content, "")))
-	check(r.send(r.source(), "someone else"))
 	id, all := source.State().ID(), r.all()
 	if got := <-followed; !reflect.DeepEqual(got, all[:1]) {
 		t.Errorf("followed %+v", got)
 	}
-	if got := must(remote.ReadStream(r.ctx, id, all[0].Cursor, 0)); !reflect.DeepEqual(got, all[1:3]) {
+	check(r.send(r.source(), "someone else"))
+	if got := must(remote.ReadStream(r.ctx, id, all[0].Ref, 0)); !reflect.DeepEqual(got, all[1:3]) {
 		t.Errorf("read %+v, want %+v", got, all[1:3])
 	}
-	opened := must(remote.OpenAttachment(r.ctx, all[2].Cursor))
+	opened := must(remote.OpenAttachment(r.ctx, all[2].Ref))
 	if opened.Attachment != *all[2].Attachment || !bytes.Equal(must(io.ReadAll(opened)), content) {
 		t.Errorf("opened %+v", opened.Attachment)
 	}
@@ -62,19 +63,16 @@ func testAPI(t *testing.T, r *rig) {
 	if replies := must(remote.Replies(r.ctx, id, 0, 0)); len(replies) != 1 || string(replies[0].Body) != "thanks" {
 		t.Errorf("replies %+v", replies)
 	}
-	resume := must(remote.Status(r.ctx)).Head
-	_, err = remote.Read(r.ctx, all[3].Cursor+3, 0) // of the same database, if there are three
-	if lost, ok := errors.AsType[*LostError](err); !ok || lost.Resume != resume {
-		t.Errorf("a cursor from the future gave %v", err)
-	}
 
-	check(remote.Delete(r.ctx, all[2].Cursor))
-	r.wantError(remote.Delete(r.ctx, all[2].Cursor), ErrNotFound)
-	check(remote.DeleteStream(r.ctx, id, all[0].Cursor))
-	r.wantTexts("", "someone else")
-	check(remote.Trim(r.ctx, all[3].Cursor))
-	check(remote.Withdraw(r.ctx, id, 1))
-	r.wantError(remote.Withdraw(r.ctx, id, 2), ErrNotFound)
+	check(remote.Delete(r.ctx, all[2].Ref))
+	r.wantError(remote.Delete(r.ctx, all[2].Ref), ErrNotFound)
+	check(remote.DeleteAllButMessages(r.ctx, id))
+	r.wantTexts("\xff<b>", "", "someone else")
+	check(remote.DeleteStream(r.ctx, id))
+	r.wantTexts("someone else")
+	must(remote.Next(r.ctx, "service", Step{Ack: Refs(r.all()), Delete: true}))
+	check(remote.WithdrawKeyed(r.ctx, id, 1, "a&b"))
+	r.wantError(remote.WithdrawKeyed(r.ctx, id, 2, "a&b"), ErrNotFound)
 	r.wantEmpty()
 }
 
@@ -87,18 +85,20 @@ func TestAPIRefusals(t *testing.T) {
 		token, given, method, path string
 		want                       int
 	}{
-		{testToken, "", "GET", "/v1/messages", 401},
-		{testToken, testToken[1:], "GET", "/v1/messages", 401},
-		{"", "", "GET", "/v1/messages", 401},
-		{testToken, testToken, "GET", "/v1/messages?after=-1", 400},
+		{testToken, "", "POST", "/v1/consumers/a/next", 401},
+		{testToken, testToken[1:], "POST", "/v1/consumers/a/next", 401},
+		{"", "", "POST", "/v1/consumers/a/next", 401},
+		{testToken, testToken, "GET", stream + "/messages?after=-1", 400},
 		{testToken, testToken, "DELETE", "/v1/messages", 400},
-		{testToken, testToken, "DELETE", stream + "?through=", 400},
+		{testToken, testToken, "DELETE", stream + "?messages=", 400},
 		{testToken, testToken, "DELETE", "/v1/streams/xyz", 400},
-		{testToken, testToken, "DELETE", stream + "?thru=1", 400},
-		{testToken, testToken, "DELETE", stream + "?through=1;", 400},
-		{testToken, testToken, "DELETE", stream + "?through=1&through=2", 400},
-		{testToken, testToken, "DELETE", stream + " through=1", 400},
+		{testToken, testToken, "DELETE", stream + "?mesages=keep", 400},
+		{testToken, testToken, "DELETE", stream + "?messages=keep;", 400},
+		{testToken, testToken, "DELETE", stream + "?messages=delete&messages=keep", 400},
+		{testToken, testToken, "DELETE", stream + " messages=keep", 400},
 		{testToken, testToken, "POST", stream + "/replies?kee=1", 400},
+		{testToken, testToken, "POST", stream + "/replies?erase=yes", 400},
+		{testToken, testToken, "POST", stream + "/replies?key=a&serial=x", 400},
 		{testToken, testToken, "POST", stream + "/replies", 413},
 		{testToken, testToken, "POST", "/v1/replies", 400},
 		{testToken, testToken, "POST", stream + "/files?name=" + strings.Repeat("n", 256), 400},
@@ -156,7 +156,7 @@ func TestRemoteFollowsNoRedirect(t *testing.T) {
 	defer proxy.Close()
 	remote := NewRemote(proxy.URL, testToken)
 	defer remote.Close()
-	if remote.Delete(t.Context(), 1) == nil {
+	if remote.DeleteStream(t.Context(), StreamID{1}) == nil {
 		t.Error("a redirect passed for a deletion")
 	}
 }

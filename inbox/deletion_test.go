@@ -27,7 +27,7 @@ func testAReplyIsTakenOnlyOnceKept(t *testing.T, r *rig) {
 	}
 	check(r.send(source, "so the inbox has heard all that it will"))
 	check(source.Close())
-	check(r.DeleteStream(r.ctx, id, Newest))
+	check(r.DeleteStream(r.ctx, id))
 
 	source = r.resume(beforeCrash)
 	if reply := must(source.Receive(r.ctx)); string(reply.Body) != "first" || r.summary(id).RepliesTaken != 0 {
@@ -62,25 +62,24 @@ func testRepliesCountAgainstTheLimits(t *testing.T, r *rig) {
 	if count != 3 || more != 1 { // a second would take the space that is kept for chat
 		t.Errorf("%d and %d replies fitted", count, more)
 	}
-	check(r.Withdraw(r.ctx, first.State().ID(), 1))
+	check(r.Withdraw(r.ctx, first.State().ID(), must(r.Replies(r.ctx, first.State().ID(), 0, 1))[0].Ref))
 	must(r.Reply(r.ctx, second.State().ID(), noise(1_000_000), ""))
 }
 
 func testDeletionsReachReplies(t *testing.T, r *rig) {
 	source := r.source()
 	check(errors.Join(r.send(source, "ask"), source.Close()))
-	id, cursor := source.State().ID(), r.all()[0].Cursor
+	id := source.State().ID()
 	for _, body := range [][]byte{[]byte("to the wrong source"), noise(100_000), []byte("unread")} {
 		must(r.Reply(r.ctx, id, body, ""))
 	}
-	check(r.Withdraw(r.ctx, id, 1))
+	check(r.Withdraw(r.ctx, id, must(r.Replies(r.ctx, id, 0, 1))[0].Ref))
 	source = r.resume(source.State())
 	if reply := must(source.Receive(r.ctx)); !reply.Withdrawn || len(reply.Body) > 0 {
 		t.Fatalf("got %+v", reply)
 	}
 	source.Keep(must(source.Receive(r.ctx)).Number)
 	check(r.send(source, "ask again"))
-	must(r.Reply(r.ctx, id, []byte("after the cursor"), ""))
 
 	wantHeld := func(want ...uint64) {
 		t.Helper()
@@ -94,14 +93,16 @@ func testDeletionsReachReplies(t *testing.T, r *rig) {
 			t.Fatalf("the inbox holds replies %v, want %v", held, want)
 		}
 	}
-	wantHeld(2, 3, 4)
-	check(r.Trim(r.ctx, cursor))
+	wantHeld(2, 3)
+	check(r.DeleteAllButMessages(r.ctx, id))
+	must(r.Reply(r.ctx, id, []byte("after the deletion"), ""))
 	wantHeld(3, 4)
 	must(source.Receive(r.ctx))
 	source.Keep(must(source.Receive(r.ctx)).Number)
 	check(source.Flush(r.ctx))
 	wantHeld(4)
-	check(r.Trim(r.ctx, r.all()[0].Cursor))
+	r.wantTexts("ask", "ask again")
+	check(r.DeleteStream(r.ctx, id))
 	r.wantEmpty()
 }
 
@@ -121,16 +122,14 @@ func testNothingLeftDatesASource(t *testing.T, r *rig) {
 		source.Keep(must(source.Receive(r.ctx)).Number)
 		check(errors.Join(source.Flush(r.ctx), source.Close()))
 		saved := r.all()[0].Time
-		check(r.DeleteStream(r.ctx, id, Newest))
+		check(r.DeleteStream(r.ctx, id))
 		r.pass(20 * day)
 
 		for _, row := range r.rows() {
 			if bytes.Contains(row.Key, id[:]) {
 				shapes[i] = append(shapes[i], len(row.Key), len(row.Value))
 			}
-			if row.Key[0] != 'B' { // which dates a start of the inbox
-				wantNoTrace(t, row, saved, size)
-			}
+			wantNoTrace(t, row, saved, size)
 		}
 	}
 	streams := must(r.Streams(r.ctx, StreamID{}, 0))
@@ -144,7 +143,7 @@ func testNothingLeftDatesASource(t *testing.T, r *rig) {
 	check(r.send(source, "older"))
 	r.pass(day)
 	check(r.send(source, "newer"))
-	check(r.Delete(r.ctx, r.all()[1].Cursor))
+	check(r.Delete(r.ctx, r.all()[1].Ref))
 	if active := r.summary(source.State().ID()).Active; active != r.all()[0].Time {
 		t.Errorf("the stream was last active at %v", active)
 	}
@@ -189,7 +188,7 @@ func testNoFileKeepsADeletedKey(t *testing.T, inTables bool) {
 			t.Errorf("a key of table %c names the stream", row.Key[0])
 		}
 	}
-	check(r.DeleteStream(r.ctx, id, Newest))
+	check(r.DeleteStream(r.ctx, id))
 	r.pass(day)
 	r.wantEmpty()
 	for _, row := range r.rows() {

@@ -19,7 +19,7 @@ func TestDeletedTextLeavesTheFilesWithinTenSeconds(t *testing.T) {
 			if time.Sleep(pause); copiesIn(disk, secret[10:30]) == 0 {
 				r.t.Fatal("the text cannot be found even before it is deleted")
 			}
-			check(r.DeleteStream(r.ctx, state.ID(), Newest))
+			check(r.DeleteStream(r.ctx, state.ID()))
 			if time.Sleep(10*time.Second + 100*time.Millisecond); copiesIn(disk, secret[10:30]) > 0 {
 				r.t.Errorf("text that was deleted after %v is still in the files", pause)
 			}

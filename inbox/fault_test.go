@@ -133,14 +133,15 @@ func TestOldOrEmptyDisk(t *testing.T) {
 		source, reader := r.source(), r.source()
 		check(r.send(source, "one"))
 		check(r.send(reader, "ask"))
-		backup, kept, resume := vfs.NewCrashableMem(), []string(nil), Cursor(0)
+		backup, kept := vfs.NewCrashableMem(), []string(nil)
 		if old {
-			backup, kept, resume = disk.CrashClone(vfs.CrashCloneCfg{}), []string{"one", "ask"}, r.all()[1].Cursor
+			backup, kept = disk.CrashClone(vfs.CrashCloneCfg{}), []string{"one", "ask"}
 		}
 		check(r.send(source, "two"))
 		must(r.Reply(r.ctx, reader.State().ID(), []byte("first"), ""))
 		must(reader.Receive(r.ctx))
-		seen := r.all()[2].Cursor
+		seen := Refs(r.all())
+		must(r.Next(r.ctx, "service", Step{Ack: seen}))
 		check(errors.Join(source.Close(), reader.Close()))
 		disk = backup
 		r.restart()
@@ -154,17 +155,11 @@ func TestOldOrEmptyDisk(t *testing.T) {
 		if status := must(r.Status(r.ctx)); status.LossClaims != 2 {
 			t.Errorf("status %+v", status)
 		}
-		// The service is told, before new messages arrive and after.
-		for range 2 {
-			_, err := r.Read(r.ctx, seen, 0)
-			if lost, ok := errors.AsType[*LostError](err); !ok || lost.Resume != resume {
-				t.Fatalf("got %v, want to resume from %d", err, resume)
-			}
-			check(r.send(r.source(), "a", "b"))
-			kept = append(kept, "a", "b")
-		}
-		if r.Trim(r.ctx, seen) == nil {
-			t.Error("trimmed by a lost cursor")
+		// The service gets the messages that take the lost ones' places, and its old refs delete none of them.
+		check(r.send(r.source(), "a", "b", "c", "d"))
+		kept = append(kept, "a", "b", "c", "d")
+		if page := must(r.Next(r.ctx, "service", Step{Ack: seen[2:], Delete: true})); len(page) != len(kept) {
+			t.Errorf("the service was given %v", page)
 		}
 		r.wantTexts(kept...)
 	}
@@ -181,7 +176,7 @@ func TestFullDiskRefusesAndStillDeletes(t *testing.T) {
 	free = defaultReserve - 1
 	r.restart()
 	r.wantError(r.send(r.resume(source.State()), "two"), message.ErrRefused, ErrFull)
-	check(r.Delete(r.ctx, r.all()[0].Cursor))
+	check(r.Delete(r.ctx, r.all()[0].Ref))
 	r.pass(0)
 	r.wantEmpty()
 }
@@ -216,7 +211,7 @@ func TestDeletedTextLeavesTheFiles(t *testing.T) {
 		if holders() == 0 {
 			t.Fatal("the text cannot be found even before it is deleted")
 		}
-		check(r.DeleteStream(r.ctx, source.State().ID(), Newest))
+		check(r.DeleteStream(r.ctx, source.State().ID()))
 		r.pass(time.Hour)
 		r.eventually("no file holds the text", func() bool { return holders() == 0 })
 	}

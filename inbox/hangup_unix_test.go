@@ -42,6 +42,7 @@ func TestACallWhoseCallerHasLeftChangesNothing(t *testing.T) {
 	for _, call := range []struct{ method, path, body string }{
 		{"POST", fmt.Sprintf("streams/%s/replies?key=1", id), "text"},
 		{"POST", fmt.Sprintf("streams/%s/files?name=plan&key=2", id), "file"},
+		{"POST", "consumers/a/next", fmt.Sprintf(`{"ack": [%q], "delete": true}`, r.all()[0].Ref)},
 		{"PUT", fmt.Sprintf("streams/%s/ban", id), ""},
 		{"DELETE", fmt.Sprintf("streams/%s", id), ""},
 	} {

@@ -68,9 +68,9 @@ func destroyUnderLoad(t *testing.T, open func() (kv.DB, error), primary, standby
 
 	// A follower on one hears of a message that another saved.
 	followed := make(chan []Message)
-	go func() { followed <- must(rigs[0].Wait(rigs[0].ctx, 0, 0)) }()
+	go func() { followed <- must(rigs[0].Next(rigs[0].ctx, "service", Step{Wait: time.Hour})) }()
 	check(rigs[1].send(rigs[1].source(), "across"))
-	check(rigs[2].Delete(rigs[2].ctx, (<-followed)[0].Cursor))
+	check(rigs[2].Delete(rigs[2].ctx, (<-followed)[0].Ref))
 
 	var turn atomic.Uint32
 	anyInbox := func(ctx context.Context) (net.Conn, error) { return rigs[turn.Add(1)%3].dial(ctx) }
@@ -143,7 +143,7 @@ func TestNoReceiptWithoutTheStandby(t *testing.T) {
 	}
 	brief, cancel := context.WithTimeout(r.ctx, 2*time.Second)
 	defer cancel()
-	if messages, err := r.Read(brief, 0, 0); err == nil {
+	if messages, err := r.Next(brief, "service", Step{}); err == nil {
 		t.Fatalf("the service read %d messages while there was no standby", len(messages))
 	}
 	r.wantError(delivery.Wait(brief), message.ErrUnknown)
@@ -286,17 +286,21 @@ func TestRestoresUnderRunningInboxes(t *testing.T) {
 	open := inPostgres(pgtest.URL("postgres", server) + alone)
 	p, q := newRig(t, open, Config{}), newRig(t, open, Config{})
 
-	t.Run("a cursor from one skips nothing that the other saves", func(t *testing.T) {
+	t.Run("a service that reads at one skips nothing that the other saves", func(t *testing.T) {
 		for _, slowBy := range []time.Duration{0, time.Hour} {
 			q.wrongBy.Store(int64(-slowBy))
-			check(errors.Join(p.send(p.source(), "p"), q.send(q.source(), "q")))
-			before := len(p.all())
+			check(errors.Join(p.send(p.source(), "p"), q.send(q.source(), "q"), p.Skip(p.ctx, "service", All)))
 			restore := backUp(server)
 			check(p.send(p.source(), "1", "2", "3", "4", "5"))
-			seen := p.all()[before+4].Cursor
+			seen := Refs(must(p.Next(p.ctx, "service", Step{})))
+			must(p.Next(p.ctx, "service", Step{Ack: seen[:3]}))
 			restore()
 			check(q.send(q.source(), "a", "b", "c", "d", "e", "f", "g", "h"))
-			if got := textsAfterLoss(q, seen); got != "abcdefgh" {
+			got := ""
+			for _, m := range must(p.Next(p.ctx, "service", Step{Ack: seen[3:], Delete: true})) {
+				got += string(m.Body)
+			}
+			if got != "abcdefgh" {
 				t.Errorf("with a clock slow by %v, the service read %q", slowBy, got)
 			}
 		}
@@ -336,7 +340,7 @@ func TestRestoresUnderRunningInboxes(t *testing.T) {
 		if taken := p.summary(source.State().ID()).RepliesTaken; taken != 0 {
 			t.Errorf("%d replies count as taken", taken)
 		}
-		if got := must(p.resume(stored(source)).Receive(p.ctx)); string(got.Body) != "new 1" { // the restore has ended the series
+		if got := must(p.resume(stored(source)).Receive(p.ctx)); string(got.Body) != "new 1" {
 			t.Errorf("after the loss the source got %q", got.Body)
 		}
 		// One that had taken none of the lost replies gets all of the new ones.

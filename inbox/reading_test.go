@@ -2,11 +2,9 @@ package inbox
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -45,22 +43,13 @@ func (r *rig) ask(method, path, body string) *httptest.ResponseRecorder {
 // The manual's recipe: the service stores each message's ID with its action, and uses it as its reply's key.
 func TestTheRecipeActsOnceAcrossRestores(t *testing.T) {
 	r := newRestorable(t)
-	var cursor Cursor
 	acted, actions := map[MessageID]bool{}, ""
 	serve := func() {
 		_, remote := r.serveAPI()
-		for {
-			page, err := remote.Read(r.ctx, cursor, 1)
-			if lost, ok := errors.AsType[*LostError](err); ok {
-				cursor = lost.Resume
-				continue
-			} else if len(must(page, err)) == 0 {
-				return
-			}
+		for page := must(remote.Next(r.ctx, "service", Step{})); len(page) > 0; page = must(remote.Next(r.ctx, "service", Step{Ack: Refs(page[:1])})) {
 			if m := page[0]; !acted[m.ID] {
 				acted[m.ID], actions = true, actions+contentOf(m)
 			}
-			cursor = page[0].Cursor
 		}
 	}
 	source := r.source()
@@ -81,66 +70,18 @@ func TestTheRecipeActsOnceAcrossRestores(t *testing.T) {
 	}
 }
 
-func TestAnotherReaderDoesNotHideARestoreFromTheService(t *testing.T) {
-	s := newDatabasesStory(t, "two readers", true, restorableDisk(), restorableDisk())
-	s.hideAndBringBack(false)
-	_, remote := s.serveAPI()
-	old := s.place.After
-	other, texts := Bookmark{After: old}, ""
-	for len(texts) < s.made {
-		page, err := remote.Follow(s.ctx, other, 1)
-		if lost, ok := errors.AsType[*LostError](err); ok {
-			other.Rewind(lost)
-		} else if other.Pass(must(page, err)[0].Cursor) {
-			texts += string(page[0].Body)
-		}
-	}
-	s.readAll()
-	if _, err := remote.Follow(s.ctx, Bookmark{After: old}, 1); texts != "1234" || !errors.As(err, new(*LostError)) {
-		t.Errorf("one reader got %q, and a later one %v", texts, err)
-	}
-}
-
-// Any number of databases take turns, and one lacks its last messages at first.
-func TestABookmarkKnowsExactlyWhatItHasPassed(t *testing.T) {
-	for databases := 1; databases <= 20; databases++ {
-		random := rand.New(rand.NewPCG(uint64(databases), 3))
-		var log []Cursor
-		for cursor := Cursor(1 << 50); len(log) < 3000; log = append(log, cursor) {
-			if cursor += 1 + Cursor(random.IntN(200)); len(log)%10 == 0 && len(log) < 2700 {
-				cursor += 2 * cursorsApart
-			}
-		}
-		hidden := func(i int) bool { return i > 2800 && log[i]%Cursor(databases) == 0 }
-		var place Bookmark
-		for round := range 3 {
-			for i, cursor := range log {
-				if round == 0 && hidden(i) {
-					continue
-				} else if isNew := place.Pass(cursor); isNew != (round == 0 || round == 1 && hidden(i)) {
-					t.Fatalf("with %d databases, reading %d takes message %d for new: %v", databases, round, i, isNew)
-				}
-			}
-			text := must(json.Marshal(place))
-			place = Bookmark{}
-			check(json.Unmarshal(text, &place))
-			place.Rewind(&LostError{})
-		}
-	}
-}
-
-func TestAnEarlierReleasesBookmarkStillHolds(t *testing.T) {
-	var place Bookmark
-	check(json.Unmarshal([]byte(`{"after":150,"read":[[900000,900100],[100,150]]}`), &place))
-	if !place.Pass(151) || place.Pass(123) || place.Pass(900050) || place.Pass(151) || !place.Pass(900101) {
-		t.Errorf("the bookmark is %+v", place)
-	}
-}
-
 // slowDB fails, but only after a while.
 type slowDB struct {
 	kv.DB
 	failing *atomic.Bool
+}
+
+func (d slowDB) Update(ctx context.Context, turn kv.Turn, expect [][]byte, change func(kv.Tx) (kv.Changes, error)) error {
+	if !d.failing.Load() {
+		return d.DB.Update(ctx, turn, expect, change)
+	}
+	_, err := d.Scan(ctx, nil, nil, 0)
+	return err
 }
 
 func (d slowDB) Scan(ctx context.Context, from, to []byte, limit int) ([]kv.Pair, error) {
@@ -158,12 +99,12 @@ func TestWaitDoesNotTakeASilentStoreForAnEmptyOne(t *testing.T) {
 	t.Parallel()
 	var failing atomic.Bool
 	r := newRig(t, func() (kv.DB, error) { return slowDB{must(onDisk(vfs.NewMem())()), &failing}, nil }, Config{})
-	if answer := r.ask(http.MethodGet, "messages?wait=1", ""); answer.Code != http.StatusOK || answer.Body.String() != "[]\n" {
+	if answer := r.ask(http.MethodPost, "consumers/a/next", `{"wait": 1}`); answer.Code != http.StatusOK || answer.Body.String() != "[]\n" {
 		t.Errorf("an empty inbox gave %d %s", answer.Code, answer.Body)
 	}
 	check(r.send(r.source(), "unread"))
 	failing.Store(true)
-	if answer := r.ask(http.MethodGet, "messages?wait=1", ""); answer.Code != http.StatusServiceUnavailable {
+	if answer := r.ask(http.MethodPost, "consumers/a/next", `{"wait": 1}`); answer.Code != http.StatusServiceUnavailable {
 		t.Errorf("a silent store gave %d %s", answer.Code, answer.Body)
 	}
 }
@@ -177,13 +118,13 @@ func TestTheAPIRefusesWhatTheManualRefuses(t *testing.T) {
 		method, path, body string
 		want               int
 	}{
-		{http.MethodDelete, fmt.Sprint(stream, "?through=", m.Cursor, "1"), "", http.StatusConflict},
+		{http.MethodDelete, fmt.Sprint("messages/", m.Ref, "1"), "", http.StatusBadRequest},
 		{http.MethodGet, "streams/" + StreamID{2}.String() + "/messages", "", http.StatusNotFound},
 		{http.MethodGet, "streams/" + StreamID{2}.String() + "/replies", "", http.StatusNotFound},
 		{http.MethodPost, stream + "/files?name=x", "", http.StatusBadRequest},
 		{http.MethodPost, "replies", "[" + strings.Repeat(item+"},", MaxPage) + item + "}]", http.StatusRequestEntityTooLarge},
 		{http.MethodPost, "replies", "[" + item + `,"Body":""}]`, http.StatusBadRequest},
-		{http.MethodPost, "replies", "[" + item + `,"file":{"cursor":1,"cursor":2}}]`, http.StatusBadRequest},
+		{http.MethodPost, "replies", "[" + item + `,"file":{"number":1,"number":2}}]`, http.StatusBadRequest},
 		{http.MethodPost, "replies", "[" + item + "}]]", http.StatusBadRequest},
 	} {
 		if answer := r.ask(call.method, call.path, call.body); answer.Code != call.want {

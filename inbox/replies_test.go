@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"os"
@@ -39,7 +40,7 @@ func testFileDown(t *testing.T, r *rig) {
 	must(remote.ReplyFile(r.ctx, id, Attachment{Name: "empty"}, strings.NewReader(""), ""))
 	file, empty := *must(source.Receive(r.ctx)).File, *must(source.Receive(r.ctx)).File
 	source.Keep(2)
-	check(errors.Join(source.Flush(r.ctx), r.DeleteStream(r.ctx, id, Newest)))
+	check(errors.Join(source.Flush(r.ctx), r.DeleteStream(r.ctx, id)))
 
 	// Chat goes on while the download stands still, and then its process is killed.
 	to := emptyFile(t)
@@ -67,7 +68,7 @@ func testFileDown(t *testing.T, r *rig) {
 	}
 	check(source.Download(r.ctx, empty, emptyFile(t), nil))
 	r.wantError(source.Download(r.ctx, file, emptyFile(t), nil), message.ErrRemoved)
-	check(r.DeleteStream(r.ctx, id, Newest))
+	check(r.DeleteStream(r.ctx, id))
 	r.wantEmpty()
 }
 
@@ -120,10 +121,11 @@ func testRepliesToManyAndEvents(t *testing.T, r *rig) {
 	}
 	must(other.Welcome(r.ctx))
 	results := must(remote.ReplyAll(r.ctx, []Outgoing{
-		{id, []byte("first"), "a", nil}, {StreamID{1}, nil, "", nil}, {other.State().ID(), []byte("other"), "a", nil},
-		{id, []byte("second"), "", nil}, {id, []byte("first"), "a", nil},
+		{Stream: id, Body: []byte("first"), Key: "a"}, {Stream: StreamID{1}}, {Stream: other.State().ID(), Body: []byte("other"), Key: "a"},
+		{Stream: id, Body: []byte("second")}, {Stream: id, Body: []byte("first"), Key: "a"},
 	}))
-	if want := []Sent{{1, nil}, {0, ErrNotFound}, {1, nil}, {2, nil}, {1, nil}}; !slices.Equal(results, want) {
+	own, others := must(remote.Replies(r.ctx, id, 0, 0)), must(remote.Replies(r.ctx, other.State().ID(), 0, 0))
+	if want := []Sent{{1, own[0].Ref, nil}, {Err: ErrNotFound}, {1, others[0].Ref, nil}, {2, own[1].Ref, nil}, {1, own[0].Ref, nil}}; !slices.Equal(results, want) {
 		t.Errorf("got %v", results)
 	}
 	if first, second := must(silent.Receive(r.ctx)), must(silent.Receive(r.ctx)); string(first.Body)+string(second.Body) != "firstsecond" {
@@ -132,6 +134,41 @@ func testRepliesToManyAndEvents(t *testing.T, r *rig) {
 	silent.Keep(2)
 	if event := next(id); event != (Event{Kind: Taken, Stream: id, Number: 2}) {
 		t.Errorf("got %v", event)
+	}
+}
+
+func testSerialsAndErasing(t *testing.T, r *rig) {
+	source, remote := r.source(), r.remote()
+	must(source.Welcome(r.ctx))
+	reply := func(serial int) Outgoing {
+		return Outgoing{Stream: source.State().ID(), Key: fmt.Sprint("reply ", serial), Serial: uint64(serial), Erase: true}
+	}
+	must(remote.Post(r.ctx, reply(1)))
+	must(remote.PostFile(r.ctx, reply(2), Attachment{"a", 1}, strings.NewReader("a")))
+	const last = 1100
+	var later []Outgoing
+	for serial := 3; serial <= last; serial++ {
+		later = append(later, reply(serial))
+	}
+	for batch := range slices.Chunk(later, MaxPage) {
+		must(remote.ReplyAll(r.ctx, batch))
+	}
+	for range last {
+		if got := must(source.Receive(r.ctx)); got.File != nil {
+			check(source.Download(r.ctx, *got.File, emptyFile(t), nil))
+		}
+	}
+	source.Keep(last)
+	check(source.Flush(r.ctx))
+	r.eventually("every reply is erased", func() bool { return r.summary(source.State().ID()).ReplyBytes == 0 })
+
+	_, err := remote.Post(r.ctx, reply(1))
+	r.wantError(err, ErrKeyExpired)
+	_, err = remote.PostFile(r.ctx, reply(2), Attachment{"a", 1}, strings.NewReader("a"))
+	r.wantError(err, ErrKeyExpired)
+	sent := must(remote.ReplyAll(r.ctx, []Outgoing{reply(3), reply(last), reply(last + 1)}))
+	if !errors.Is(sent[0].Err, ErrKeyExpired) || sent[1].Number != last || sent[2].Number != last+1 {
+		t.Errorf("got %v", sent)
 	}
 }
 

@@ -4,31 +4,40 @@ import (
 	"errors"
 	"strings"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// checkOldNumber posts a file, loses it in a restore, and posts another. It then forwards and withdraws the first.
-func checkOldNumber(t *testing.T, key string) {
-	disk := vfs.NewCrashableMem()
-	r := newRig(t, onDisk(disk), Config{})
-	ann, bob := r.source(), r.source()
-	check(errors.Join(r.send(ann, "ann"), r.send(bob, "bob"), ann.Close(), bob.Close(), r.Close()))
-	id, backup := ann.State().ID(), disk.CrashClone(vfs.CrashCloneCfg{})
-	r.start()
-	lost := must(r.ReplyFile(r.ctx, id, Attachment{"rules", 5}, strings.NewReader("rules"), key))
-	r.open = onDisk(backup)
-	r.restart()
-	remote := r.remote()
-	private := must(r.ReplyFile(r.ctx, id, Attachment{"private", 7}, strings.NewReader("private"), "a & b"))
-	use := func(number uint64, key string) (forward, withdrawal error) {
-		sent := must(remote.ReplyAll(r.ctx, []Outgoing{{Stream: bob.State().ID(), File: &StoredFile{Stream: id, Number: number, Key: key}}}))
-		return sent[0].Err, remote.WithdrawKeyed(r.ctx, id, number, key)
+// A file is posted and lost in a restore, and another gets its number. The first is then forwarded and withdrawn.
+func TestNothingThatNamedALostReplyNamesAnother(t *testing.T) {
+	for _, key := range []string{"rules", ""} {
+		r := newRestorable(t)
+		ann, bob := r.source(), r.source()
+		check(errors.Join(r.send(ann, "ann"), r.send(bob, "bob"), ann.Close(), bob.Close()))
+		id := ann.State().ID()
+		post := func(text, key string) Ref {
+			return must(r.PostFile(r.ctx, Outgoing{Stream: id, Key: key}, Attachment{text, int64(len(text))}, strings.NewReader(text)))
+		}
+		r.backUp()
+		lost := post("rules", key)
+		r.restore()
+		private, second, remote := post("private", "a & b"), post("second", ""), r.remote()
+		use := func(file StoredFile, want error) {
+			t.Helper()
+			file.Stream = id
+			_, forward := remote.Post(r.ctx, Outgoing{Stream: bob.State().ID(), File: &file})
+			var withdrawal error
+			if file.Number != 0 {
+				withdrawal = remote.WithdrawKeyed(r.ctx, id, file.Number, file.Key)
+			} else {
+				withdrawal = remote.Withdraw(r.ctx, id, file.Ref)
+			}
+			if !errors.Is(forward, want) || !errors.Is(withdrawal, want) {
+				t.Fatalf("forwarding %+v gave %v, and withdrawing it %v", file, forward, withdrawal)
+			}
+		}
+		use(StoredFile{Ref: lost}, ErrNotFound)
+		use(StoredFile{Number: lost.Number, Key: "rules"}, ErrNotFound)
+		use(StoredFile{Number: lost.Number}, errBadRequest)
+		use(StoredFile{Number: private.Number, Key: "a & b"}, nil)
+		use(StoredFile{Ref: second.Short()}, nil)
 	}
-	if forward, withdrawal := use(lost, key); !errors.Is(forward, ErrNotFound) || !errors.Is(withdrawal, ErrNotFound) {
-		t.Fatalf("forwarding the lost reply gave %v, and withdrawing it %v", forward, withdrawal)
-	}
-	check(errors.Join(use(private, "a & b")))
 }
-
-func TestANumberWithItsKeyNamesNoOtherReplyAfterARestore(t *testing.T) { checkOldNumber(t, "rules") }

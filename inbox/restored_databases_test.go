@@ -1,10 +1,12 @@
+//go:build unix
+
 package inbox
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,24 +24,19 @@ type restorableDatabase struct {
 	wipe   func()
 }
 
-// namedCopy can tell when it has been loaded from a backup, as PostgreSQL can.
-type namedCopy struct {
-	kv.DB
-	name string
-}
-
-func (c namedCopy) CopyName(context.Context) (string, error) { return c.name, nil }
-
-func restorableDisk() restorableDatabase {
-	disk, loads := vfs.NewCrashableMem(), 0
-	return restorableDatabase{
-		open: func() (kv.DB, error) { return namedCopy{must(onDisk(disk)()), fmt.Sprint(loads)}, nil },
-		backUp: func() func() {
-			backup := disk.CrashClone(vfs.CrashCloneCfg{})
-			return func() { disk, loads = backup.CrashClone(vfs.CrashCloneCfg{}), loads+1 }
-		},
-		wipe: func() { disk, loads = vfs.NewCrashableMem(), loads+1 },
+func restorableDisks(count int) (databases []restorableDatabase) {
+	for range count {
+		disk := vfs.NewCrashableMem()
+		databases = append(databases, restorableDatabase{
+			open: func() (kv.DB, error) { return onDisk(disk)() },
+			backUp: func() func() {
+				backup := disk.CrashClone(vfs.CrashCloneCfg{})
+				return func() { disk = backup.CrashClone(vfs.CrashCloneCfg{}) }
+			},
+			wipe: func() { disk = vfs.NewCrashableMem() },
+		})
 	}
+	return databases
 }
 
 func restorableServer(t *testing.T) restorableDatabase {
@@ -54,34 +51,34 @@ func restorableServer(t *testing.T) restorableDatabase {
 // databasesStory is a service, and an inbox whose databases are restored one by one or together.
 type databasesStory struct {
 	*rig
-	name      string
 	databases []restorableDatabase
 	made      int
-	place     Bookmark
-	bare      bool // it keeps only place.After
-	once      bool // it must be given nothing twice
-	disturbed bool // before each step, another may read the log, or a page may be lost
-	given     map[string]bool
+	acted     map[MessageID]bool
+	done      []Ref // all that the service has acted on, any of whose acknowledgements may come late
 }
 
-func newDatabasesStory(t *testing.T, name string, bare bool, databases ...restorableDatabase) *databasesStory {
+func newDatabasesStory(t *testing.T, databases ...restorableDatabase) *databasesStory {
 	var opens []func() (kv.DB, error)
 	for _, database := range databases {
 		database.wipe()
 		opens = append(opens, database.open)
 	}
-	return &databasesStory{rig: newRig(t, spreadOver(opens...), Config{}), name: name, databases: databases, bare: bare, given: map[string]bool{}}
+	return &databasesStory{rig: newRig(t, spreadOver(opens...), Config{}), databases: databases, acted: map[MessageID]bool{}}
 }
 
-// write saves a message in one of the databases.
-func (s *databasesStory) write(database int) {
+// write saves some messages of a new stream in one of the databases.
+func (s *databasesStory) write(database, count int) StreamID {
 	state := s.newState()
 	for store.DatabaseOf(state.ID(), len(s.databases)) != database {
 		state = s.newState()
 	}
-	s.made++
 	source := s.resume(state)
-	check(errors.Join(s.send(source, fmt.Sprint(s.made)), source.Close()))
+	for range count {
+		s.made++
+		check(s.send(source, fmt.Sprint(s.made)))
+	}
+	check(source.Close())
+	return state.ID()
 }
 
 func (s *databasesStory) stopped(changes ...func()) {
@@ -93,92 +90,92 @@ func (s *databasesStory) stopped(changes ...func()) {
 	s.start()
 }
 
-// held looks at the streams, so that it does not count as reading the log.
-func (s *databasesStory) held() map[string]bool {
-	texts := map[string]bool{}
+// held goes by the streams, and so by no consumer.
+func (s *databasesStory) held() (messages []Message) {
 	for _, stream := range must(s.Streams(s.ctx, StreamID{}, 0)) {
-		for _, m := range must(s.ReadStream(s.ctx, stream.ID, 0, 0)) {
-			texts[string(m.Body)] = true
+		messages = append(messages, must(s.ReadStream(s.ctx, stream.ID, Ref{}, 0))...)
+	}
+	return messages
+}
+
+func (s *databasesStory) unread() []Message {
+	return slices.DeleteFunc(s.held(), func(m Message) bool { return s.acted[m.ID] })
+}
+
+// act takes a step, and acts on its page.
+func (s *databasesStory) act(step Step) []Message {
+	before := s.unread()
+	page := must(s.Next(s.ctx, "service", step))
+	if after := s.unread(); len(after) != len(before) {
+		s.t.Fatalf("an acknowledgement has deleted %d unread messages", len(before)-len(after))
+	}
+	for _, m := range page {
+		s.acted[m.ID], s.done = true, append(s.done, m.Ref)
+	}
+	return page
+}
+
+// catchUp returns the texts that the service is given.
+func (s *databasesStory) catchUp() (texts string) {
+	s.t.Helper()
+	for page := s.act(Step{Limit: 2}); len(page) > 0; page = s.act(Step{Ack: Refs(page), Limit: 2}) {
+		for _, m := range page {
+			texts += string(m.Body)
 		}
+	}
+	if skipped := s.unread(); len(skipped) > 0 {
+		s.t.Fatalf("the service has skipped message %s", skipped[0].Body)
 	}
 	return texts
 }
 
-// readPage reports whether the service may have more to read.
-func (s *databasesStory) readPage(limit int) (more bool) {
-	if s.place.After == 0 && !s.bare {
-		s.place.Restored = must(s.Status(s.ctx)).Restored
-	}
-	page, err := s.Read(s.ctx, s.place.After, limit)
-	if lost, ok := errors.AsType[*LostError](err); ok {
-		if s.place.After = lost.Resume; !s.bare {
-			s.place.Rewind(lost)
-		}
-		return true
-	}
-	for _, m := range must(page, err) {
-		text := string(m.Body)
-		if isNew := s.place.Pass(m.Cursor); isNew == s.given[text] && !s.bare || s.once && s.given[text] {
-			s.t.Fatalf("%s: the bookmark says of message %s that new is %v", s.name, text, isNew)
-		}
-		s.given[text] = true
-	}
-	return len(page) > 0
-}
-
-func (s *databasesStory) readAll() {
-	for s.readPage(2) {
-	}
-	for text := range s.held() {
-		if !s.given[text] {
-			s.t.Fatalf("%s: the service has skipped message %s", s.name, text)
-		}
+func (s *databasesStory) wantGiven(want string) {
+	s.t.Helper()
+	if got := s.catchUp(); got != want {
+		s.t.Fatalf("the service was given %q, want %q", got, want)
 	}
 }
 
-func (s *databasesStory) trim() {
-	before := s.held()
-	if err := s.Trim(s.ctx, s.place.After); !errors.As(err, new(*LostError)) {
-		check(err)
-	}
-	after := s.held()
-	for text := range before {
-		if !after[text] && !s.given[text] {
-			s.t.Fatalf("%s: a trim has deleted message %s unread", s.name, text)
+// readAsAnother has another consumer read all.
+func (s *databasesStory) readAsAnother() {
+	for step := (Step{}); ; {
+		if step.Ack = Refs(must(s.Next(s.ctx, "another", step))); len(step.Ack) == 0 {
+			return
 		}
 	}
 }
 
 func (s *databasesStory) play(seed uint64, steps int) {
-	random := rand.New(rand.NewPCG(seed, 29))
-	backups := make([][]func(), len(s.databases))
+	random, count := rand.New(rand.NewPCG(seed, 29)), len(s.databases)
+	backups := make([][]func(), count)
 	for i, database := range s.databases {
 		backups[i] = []func(){database.wipe}
 	}
-	others := rand.New(rand.NewPCG(seed, 41))
 	for range steps {
-		if s.disturbed && others.IntN(3) == 0 {
-			s.all()
-		} else if s.disturbed {
-			_, _ = s.Read(s.ctx, s.place.After, 0)
-		}
-		switch step, some := random.IntN(24), 1+random.IntN(1<<len(s.databases)-1); {
+		switch step, some := random.IntN(30), 1+random.IntN(1<<count-1); {
 		case step < 9:
-			s.write(random.IntN(len(s.databases)))
-		case step < 11:
-			s.readPage(1 + random.IntN(3))
-		case step < 14:
-			s.readAll()
-		case step < 15:
-			s.trim()
-		case step < 19:
+			s.write(random.IntN(count), 1+random.IntN(2))
+		case step < 13: // old acknowledgements come late, and the service dies after its page
+			late := slices.DeleteFunc(slices.Clone(s.done), func(Ref) bool { return random.IntN(2) == 0 })
+			s.act(Step{Ack: late, Delete: step == 9, Shard: random.IntN(count + 1), Limit: 1 + random.IntN(3)})
+		case step < 16:
+			s.catchUp()
+		case step < 17:
+			must(s.Next(s.ctx, "service", Step{})) // a page that is lost
+		case step < 18:
+			s.readAsAnother()
+		case step < 20:
+			if unread := s.unread(); len(unread) > 0 {
+				check(s.Delete(s.ctx, unread[random.IntN(len(unread))].Ref))
+			}
+		case step < 25:
 			for i, database := range s.databases {
 				backups[i] = append(backups[i], database.backUp())
 			}
 		default:
 			var restores []func()
 			for i := range s.databases {
-				if restore := backups[i][random.IntN(len(backups[i]))]; some>>i&1 != 0 && step < 23 {
+				if restore := backups[i][random.IntN(len(backups[i]))]; some>>i&1 != 0 && step < 29 {
 					restores = append(restores, restore)
 				}
 			}
@@ -188,46 +185,36 @@ func (s *databasesStory) play(seed uint64, steps int) {
 			s.stopped(restores...)
 		}
 	}
-	s.readAll()
+	s.catchUp()
+	s.stopped()
+	s.wantGiven("")
 	check(s.Close())
 }
 
 // Any of the databases come back empty or from any backup, at times under a wrong clock.
 func TestAServiceSkipsNothingWhicheverDatabasesAreRestored(t *testing.T) {
 	for count := 1; count <= 3; count++ {
-		for _, bare := range []bool{true, false} {
-			t.Run(fmt.Sprint(count, " databases, bare cursor ", bare), func(t *testing.T) {
+		for seed := range 2 * *restoreSeeds {
+			t.Run(fmt.Sprint(count, " databases, seed ", seed), func(t *testing.T) {
 				t.Parallel()
-				for seed := range *restoreSeeds {
-					databases := []restorableDatabase{restorableDisk(), restorableDisk(), restorableDisk()}[:count]
-					newDatabasesStory(t, fmt.Sprint("seed ", seed), bare, databases...).play(seed, 60)
-				}
+				newDatabasesStory(t, restorableDisks(count)...).play(seed, 80)
 			})
 		}
 	}
+	t.Run("on PostgreSQL", func(t *testing.T) {
+		t.Parallel()
+		databases := []restorableDatabase{restorableServer(t), restorableServer(t)}
+		for seed := range max(*restoreSeeds/10, 1) {
+			newDatabasesStory(t, databases...).play(seed, 80)
+		}
+	})
 }
 
-// hideAndBringBack has the service read past a message while its database is an older copy. It reads nothing newer,
-// so its cursor stays one that every database knows.
-func (s *databasesStory) hideAndBringBack(everyDatabase bool) {
-	s.write(1)
-	s.readAll()
-	older := s.databases[1].backUp()
-	s.write(0)
-	s.write(1)
-	s.write(0)
-	newest := []func(){s.databases[1].backUp()}
-	if everyDatabase {
-		newest = append(newest, s.databases[0].backUp())
-	}
-	s.stopped(older)
-	s.readAll()
-	s.stopped(newest...)
-}
-
+// The service reads past a message while its database is an older copy. Then every database
+// goes forward again, and another program reads before the service does.
 func TestAMessageThatComesBackBehindTheServiceIsRead(t *testing.T) {
 	for name, two := range map[string]func(*testing.T) []restorableDatabase{
-		"on disks": func(*testing.T) []restorableDatabase { return []restorableDatabase{restorableDisk(), restorableDisk()} },
+		"on disks": func(*testing.T) []restorableDatabase { return restorableDisks(2) },
 		"on PostgreSQL": func(t *testing.T) []restorableDatabase {
 			return []restorableDatabase{restorableServer(t), restorableServer(t)}
 		},
@@ -235,24 +222,70 @@ func TestAMessageThatComesBackBehindTheServiceIsRead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			databases := two(t)
-			for variant := range 4 {
-				s := newDatabasesStory(t, fmt.Sprint("variant ", variant), variant&1 == 0, databases...)
-				s.hideAndBringBack(variant&2 != 0)
-				must(s.Read(s.ctx, must(s.Status(s.ctx)).Head, 0)) // the head is no cursor in doubt
-				s.trim()
-				s.readAll()
-				s.stopped() // a restart is no restore
-				must(s.Read(s.ctx, s.place.After, 0))
+			for restored := 1; restored <= 2; restored++ {
+				s := newDatabasesStory(t, databases...)
+				s.write(0, 1)
+				s.wantGiven("1")
+				older := databases[0].backUp()
+				s.write(1, 1)
+				s.write(0, 1)
+				s.write(1, 1)
+				newest := []func(){databases[0].backUp(), databases[1].backUp()}
+				s.stopped(older)
+				s.wantGiven("24")
+				s.stopped(newest[:restored]...)
+				s.readAsAnother()
+				s.act(Step{Ack: s.done, Delete: true, Shard: 2})
+				s.wantGiven("3")
 				check(s.Close())
 			}
 		})
 	}
 }
 
-// A server that comes back from its own files cannot tell that it has.
-func TestTheOtherDatabasesNoticeARestore(t *testing.T) {
-	s := newDatabasesStory(t, "from its own files", true, restorableDisk(), fromOwnFiles(1)[0])
-	s.hideAndBringBack(false)
-	s.trim()
-	s.readAll()
+func TestAMessageThatWasDeletedUnreadComesAfterARestore(t *testing.T) {
+	database := restorableDisks(1)[0]
+	s := newDatabasesStory(t, database)
+	id := s.write(0, 1)
+	s.wantGiven("1")
+	hidden := must(s.ReadStream(s.ctx, s.write(0, 2), Ref{}, 0))[0]
+	backup := database.backUp()
+	check(s.Delete(s.ctx, hidden.Ref))
+	s.readAsAnother()
+	s.wantGiven("3")
+	s.stopped(backup)
+	s.readAsAnother()
+	if page := s.act(Step{Ack: s.done, Delete: true}); len(page) != 1 || page[0].Ref != hidden.Ref || s.summary(id).Messages != 0 {
+		t.Errorf("the service was given %v, and not only %v", page, hidden)
+	}
+}
+
+// A restore gives a lost message's place to another.
+func TestARefNamesNoOtherMessageAfterARestore(t *testing.T) {
+	r := newRestorable(t)
+	r.backUp()
+	attach := func(name string) Message {
+		r.restore()
+		source := r.source()
+		check(errors.Join(source.Attach(r.ctx, file(name, []byte(name), "")), source.Close()))
+		return r.all()[0]
+	}
+	lost, private := attach("lost"), attach("private")
+	if lost.Ref.Place() != private.Ref.Place() {
+		t.Fatalf("the files are at %v and %v", lost.Ref, private.Ref)
+	}
+	remote := r.remote()
+	for _, ref := range []Ref{lost.Ref, lost.Ref.Short()} {
+		_, err := remote.OpenAttachment(r.ctx, ref)
+		r.wantError(err, ErrNotFound)
+		_, err = remote.Post(r.ctx, Outgoing{Stream: private.Stream, File: &StoredFile{Name: "copy", Ref: ref}})
+		r.wantError(err, ErrNotFound)
+		r.wantError(remote.Delete(r.ctx, ref), ErrNotFound)
+		if page := must(remote.Next(r.ctx, "service", Step{Ack: []Ref{ref}, Delete: true})); len(page) != 1 {
+			t.Errorf("a stale ref has acknowledged another message")
+		} else if page := must(remote.ReadStream(r.ctx, private.Stream, ref, 0)); len(page) != 1 {
+			t.Errorf("a stale ref has passed another message")
+		}
+	}
+	check(remote.Delete(r.ctx, private.Ref.Short()))
 }

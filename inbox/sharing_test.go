@@ -19,25 +19,25 @@ func TestAFileForFiftyStreamsIsStoredOnce(t *testing.T) {
 	remote, content := NewRemote(server.URL, token), noise(3_000_000)
 	defer remote.Close()
 	check(r.source().Attach(r.ctx, file("photo.jpg", content, "")))
-	cursor := r.all()[0].Cursor
+	ref := r.all()[0].Ref
 	var group []*message.Stream
 	var letters []Outgoing
 	for range 50 {
 		member := r.source()
 		must(member.Welcome(r.ctx))
-		shared := &StoredFile{Name: "shared.jpg", Cursor: cursor}
+		shared := &StoredFile{Name: "shared.jpg", Ref: ref}
 		if len(group) > 25 {
-			shared = &StoredFile{Name: "shared.jpg", Stream: group[0].State().ID(), Number: 1}
+			shared = &StoredFile{Name: "shared.jpg", Stream: group[0].State().ID(), Number: 1, Key: "photo"}
 		}
-		group, letters = append(group, member), append(letters, Outgoing{Stream: member.State().ID(), File: shared})
+		group, letters = append(group, member), append(letters, Outgoing{Stream: member.State().ID(), File: shared, Key: "photo"})
 	}
 	for _, half := range [][]Outgoing{letters[:25], letters[25:]} {
 		for _, sent := range must(remote.ReplyAll(r.ctx, half)) {
 			check(sent.Err)
 		}
 	}
-	check(r.Delete(r.ctx, cursor))
-	check(r.Withdraw(r.ctx, group[0].State().ID(), 1))
+	check(r.Delete(r.ctx, ref))
+	check(r.WithdrawKeyed(r.ctx, group[0].State().ID(), 1, "photo"))
 	if held := must(r.Status(r.ctx)).Bytes; held > 3_100_000 {
 		t.Errorf("the inbox holds %d bytes", held)
 	}

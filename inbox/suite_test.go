@@ -50,6 +50,8 @@ var suite = []struct {
 	{"Ban", Config{}, testBan},
 	{"AFloodStopsNobody", Config{Capacity: 12 << 20}, testAFloodStopsNobody},
 	{"API", Config{}, testAPI},
+	{"Consumers", Config{}, testConsumers},
+	{"SerialsAndErasing", Config{}, testSerialsAndErasing},
 	{"BrokenCircuitsAndRestarts", Config{}, func(t *testing.T, r *rig) { crowd(t, r, r.dial, 3, r.restart) }},
 }
 
@@ -117,7 +119,7 @@ func testConversation(t *testing.T, r *rig) {
 	// Deleting the conversation spares the reply that the source has yet to fetch.
 	check(source.Close())
 	must(r.Reply(r.ctx, id, []byte("later"), ""))
-	check(r.DeleteStream(r.ctx, id, Newest))
+	check(r.DeleteStream(r.ctx, id))
 	r.wantTexts()
 	source = r.resume(source.State())
 	if reply := must(source.Receive(r.ctx)); reply.Number != 2 || string(reply.Body) != "later" {
@@ -151,7 +153,7 @@ func testRetryAfterRestartAndDeletion(_ *testing.T, r *rig) {
 	check(r.send(source, "one"))
 	stored := source.State()
 	check(r.send(source, "two", "three"))
-	check(r.Trim(r.ctx, r.all()[1].Cursor))
+	r.deleteAll(r.all()[:2]...)
 	r.restart()
 
 	again := r.resume(stored)
@@ -253,7 +255,7 @@ func testAttachmentResumes(t *testing.T, r *rig) {
 		t.Fatalf("the inbox holds %+v", messages)
 	}
 	for i, want := range [][]byte{content, {}} {
-		if got := must(io.ReadAll(must(r.OpenAttachment(r.ctx, messages[i].Cursor)))); !bytes.Equal(got, want) {
+		if got := must(io.ReadAll(must(r.OpenAttachment(r.ctx, messages[i].Ref)))); !bytes.Equal(got, want) {
 			t.Fatalf("attachment %d changed on its way", i)
 		}
 	}
@@ -262,7 +264,7 @@ func testAttachmentResumes(t *testing.T, r *rig) {
 	r.pass(2 * day)
 	r.wantError(source.Attach(r.ctx, file("b.pdf", content, "abandoned")), message.ErrRefused, message.ErrRemoved)
 	r.interrupt(source, file("c.pdf", content, "deleted"))
-	check(r.DeleteStream(r.ctx, source.State().ID(), Newest))
+	check(r.DeleteStream(r.ctx, source.State().ID()))
 	r.wantEmpty()
 }
 
@@ -283,7 +285,7 @@ func testASmallAttachmentIsSentAgainWithoutAsking(t *testing.T, r *rig) {
 		r.wantError(again.Attach(r.ctx, file("a.pdf", changed, "key")), message.ErrRefused, message.ErrForked)
 	}
 	messages := r.all()
-	if len(messages) != 1 || !bytes.Equal(must(io.ReadAll(must(r.OpenAttachment(r.ctx, messages[0].Cursor)))), content) {
+	if len(messages) != 1 || !bytes.Equal(must(io.ReadAll(must(r.OpenAttachment(r.ctx, messages[0].Ref)))), content) {
 		t.Errorf("the inbox holds %+v", messages)
 	}
 }
@@ -291,7 +293,7 @@ func testASmallAttachmentIsSentAgainWithoutAsking(t *testing.T, r *rig) {
 // Chunks that are still on their way must not bring a deleted upload back.
 func testDeletionDuringAnUpload(t *testing.T, r *rig) {
 	source, upload := r.source(), file("a.pdf", noise(12<<20), "")
-	deletion := sync.OnceFunc(func() { check(r.DeleteStream(r.ctx, source.State().ID(), Newest)) })
+	deletion := sync.OnceFunc(func() { check(r.DeleteStream(r.ctx, source.State().ID())) })
 	upload.Progress = func(saved int64) {
 		if saved > 0 {
 			deletion()
@@ -314,7 +316,7 @@ func testQuota(t *testing.T, r *rig) {
 		t.Errorf("status %+v", status)
 	}
 
-	check(r.Delete(r.ctx, r.all()[0].Cursor))
+	check(r.Delete(r.ctx, r.all()[0].Ref))
 	check(r.send(r.resume(source.State()), big, "small"))
 	r.wantTexts(big, big, "small")
 }
@@ -351,7 +353,7 @@ func testExpiry(t *testing.T, r *rig) {
 	must(r.Reply(r.ctx, start.ID(), []byte("reply"), "key"))
 	r.pass(time.Until(must(r.Streams(r.ctx, StreamID{}, 0))[0].Expires) + 10*day)
 	r.wantTexts("one") // expiry deletes no message
-	check(r.Trim(r.ctx, r.all()[0].Cursor))
+	check(r.DeleteStream(r.ctx, start.ID()))
 	r.pass(10 * day)
 	if streams := must(r.Streams(r.ctx, StreamID{}, 0)); len(streams) != 0 {
 		t.Fatalf("the inbox still knows %v", streams)
