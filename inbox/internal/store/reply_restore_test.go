@@ -27,9 +27,12 @@ func (p process) comeBack(s *source) (lost bool) {
 	return false
 }
 
-// download confirms all of a file of one chunk. After a recall it dials again with only the zero mark.
-func (p process) download(s *source, file message.Position) Outcome {
-	batch := Batch{Stream: s.id, Download: file, Had: message.Had{Kept: 1}}
+// download confirms all of a file of one chunk.
+func (p process) download(s *source, file message.Position) Outcome { return p.fetched(s, file, 1) }
+
+// fetched says how many chunks of a file a source has. After a recall it dials again with only the zero mark.
+func (p process) fetched(s *source, file message.Position, chunks uint64) Outcome {
+	batch := Batch{Stream: s.id, Download: file, Had: message.Had{Kept: chunks}}
 	outcome := p.show(s, batch)
 	if outcome.Refusal == message.ErrRecall {
 		if outcome = testkit.Must(p.Append(p.t.Context(), batch)); outcome.Checked {
@@ -297,7 +300,8 @@ func (h *replyHistory) downloadNext() {
 	if len(h.files) == 0 {
 		return
 	}
-	if _, err := h.Piece(h.t.Context(), h.id, h.files[0].Position, 0); err == nil {
+	if h.fetched(&h.source, h.files[0].Position, 0).Refusal == 0 {
+		testkit.Must(h.Piece(h.t.Context(), h.id, h.files[0].Position, 0))
 		h.everHad[h.files[0].ID] = true
 		h.download(&h.source, h.files[0].Position)
 	}
