@@ -141,7 +141,7 @@ func TestCommandsThatOverlap(t *testing.T) {
 		"a lost download does not end the conversation": func(r *restorable) {
 			r.backUp()
 			r.run("is saved", "inbox", "reply", r.stream, "--file", "big")
-			if said := r.across(r.command("replies", "--into", "got"), r.restore); !strings.Contains(said, "conversation itself goes on") {
+			if said := r.across(r.command("replies", "--into", "got"), r.restore); !strings.Contains(said, "Nothing that you sent is gone.\nNo new replies") {
 				r.Error(said)
 			}
 			r.run("^Saved", "send", "two")

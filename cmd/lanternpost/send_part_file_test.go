@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/internal/message"
 )
@@ -25,7 +26,7 @@ func TestAWholeDownloadIsFoundAfterItsReplyIsDeleted(t *testing.T) {
 		"spoilt by a power cut":       {reply, []string{"min", "utes"}, true, false},
 	} {
 		into := t.TempDir()
-		final := filepath.Join(into, savedPrefix(reply)+"-minutes")
+		final := filepath.Join(into, savedPrefix(reply.Number, reply.Hash)+"-minutes")
 		part := &partialFile{File: testkit.Must(os.Create(final + partSuffix)), final: final, size: int64(len("minutes"))}
 		for _, piece := range c.written {
 			testkit.Must(part.Write([]byte(piece)))
@@ -34,7 +35,7 @@ func TestAWholeDownloadIsFoundAfterItsReplyIsDeleted(t *testing.T) {
 			testkit.Must(part.WriteAt(make([]byte, 4), 3))
 		}
 		closeErr := part.Close()
-		paths, err := earlierCopies(c.asked, into)
+		paths, err := earlierCopies(received{id: c.asked.Hash, as: conversation.Numbered{Number: c.asked.Number}}, into)
 		if left := testkit.Must(os.ReadDir(into)); errors.Join(closeErr, err) != nil || slices.Equal(paths, []string{final}) != c.found || len(left) != len(paths) {
 			t.Errorf("%s: %q, %v, and the folder holds %v", name, paths, err, left)
 		}

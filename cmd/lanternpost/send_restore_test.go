@@ -46,7 +46,7 @@ func TestCommandsAcrossRestores(t *testing.T) {
 
 	swap("empty", "full")
 	p.run("is saved", "inbox", "reply", stream, "new")
-	p.run("error.*messages 2 to 4", "replies")
+	p.run("error.*: message 4\\.", "replies") // it has been told of 2 and 3
 	p.run("^Reply 4:\n[^\n]*new\n\n$", "replies")
 	p.run("^Reply 1:.*old.*Reply 2:.*unread.*Reply 4:.*new", "replies", "--all")
 }

@@ -45,7 +45,7 @@ func TestATextKeepsItsRandomKeyUntilItsSendHasFinished(t *testing.T) {
 	withCommands(t, func(c commands) {
 		var keys []string
 		for range 2 {
-			sending := testkit.Must(testkit.Must(Open(c.path, nil)).Begin(t.Context(), []byte("tip"), nil))
+			sending := testkit.Must(testkit.Must(Open(c.path, nil)).Begin(c.Context(), []byte("tip"), nil))
 			_ = sending.SendText(func(a Attempt) error { keys = append(keys, a.Key); return context.Canceled })
 			sending.Close()
 		}

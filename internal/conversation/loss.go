@@ -75,7 +75,7 @@ func (c *Conversation) Explain(told message.LossError, after message.State) *Los
 	loss.RepliesMayRepeat = told.RepliesMayRepeat && c.replies.partial
 
 	unlisted := told.LastMessage
-	if listed := itemsOf(c.State, message.ItemMessage); listed != nil {
+	if listed := itemsOf(c.State, message.ItemMessage); len(listed) > 0 {
 		unlisted = min(unlisted, slices.MinFunc(listed, func(a, b message.Item) int { return cmp.Compare(a.Number, b.Number) }).Number-1)
 	}
 	if told.FirstMessage != 0 && told.FirstMessage <= unlisted {

@@ -142,7 +142,7 @@ func (c *Conversation) FilesSaved() uint64 { return c.files.last }
 // NumberLastFile returns the number of the file that reached has last had a receipt for.
 func (c *Conversation) NumberLastFile(reached message.State) uint64 {
 	var last message.Print
-	if files := itemsOf(reached, message.ItemFile); files != nil {
+	if files := itemsOf(reached, message.ItemFile); len(files) > 0 {
 		last = files[len(files)-1].Print
 	}
 	number, _ := c.files.take(last, maxFiles)
