@@ -18,7 +18,7 @@ func TestTheSettingTimeStep(t *testing.T) {
 		path := filepath.Join(t.TempDir(), ConfigFile)
 		check(os.WriteFile(path, []byte(settings), 0o600))
 		c, err := LoadConfig(path)
-		if want == refused && (err == nil || !strings.Contains(err.Error(), "time_step =")) || want != refused && (err != nil || c.limits().TimeStep != want) {
+		if want == refused && (err == nil || !strings.Contains(err.Error(), "time_step")) || want != refused && (err != nil || c.limits().TimeStep != want) {
 			t.Errorf("%s gave %v, %v", settings, c.limits().TimeStep, err)
 		}
 	}

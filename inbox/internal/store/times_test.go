@@ -111,6 +111,7 @@ func TestAnUpgradeRoundsOldTimesAndDeletesOldRows(t *testing.T) {
 	m.step = 10 * time.Minute
 	m.passed.Add(int64(8 * time.Minute))
 	m.start()
+	m.run(time.Minute) // in which the store's clock makes up for the stop
 	m.wantTimes(s, began)
 	m.wantNoTimeNear(at)
 	if rows, _ := db.size(tableOldTerms, tableOldCopy, tableOldTrims, tableUntidy); rows > 0 {
