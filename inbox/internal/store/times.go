@@ -11,8 +11,8 @@ const stampTimeBits = 44
 const MaxTimeStep = 24 * time.Hour
 
 func stampOf(at time.Time, step time.Duration) int64 {
-	seconds := step / time.Second
-	return int64(seconds)<<stampTimeBits | max(1, at.Truncate(seconds*time.Second).UnixMilli())
+	step = step.Truncate(time.Second)
+	return int64(step.Seconds())<<stampTimeBits | max(1, at.Truncate(step).UnixMilli())
 }
 
 // stamp returns the time to store with a message, a file or a reply.
