@@ -15,7 +15,8 @@ import (
 // Reply is a reply that the service has made.
 type Reply struct {
 	Number     uint64      `json:"number"`
-	Ref        Ref         `json:"ref,omitzero"`
+	Ref        Ref         `json:"ref"`
+	ID         MessageID   `json:"id"`    // zero once it is withdrawn and 1,024 replies old
 	After      Place       `json:"after"` // the place that its stream's messages had reached, or 0 once it is withdrawn
 	Time       time.Time   `json:"time"`  // zero once it is withdrawn
 	Body       []byte      `json:"body"`
@@ -194,7 +195,7 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 		}
 		replies := make([]Reply, len(stored))
 		for i, reply := range stored {
-			replies[i] = Reply{reply.Number, reply.Ref(), reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Taken, reply.Withdrawn}
+			replies[i] = Reply{reply.Number, reply.Ref(), reply.ID, reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Taken, reply.Withdrawn}
 			if reply.File {
 				replies[i].Body, replies[i].Attachment = []byte{}, &Attachment{string(reply.Body), reply.Size}
 			}

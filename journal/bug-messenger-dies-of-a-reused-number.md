@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the tester of the clients, a model. The fix of [reply-number-names-another](bug-reply-number-names-another.md) brought it.
+**Found by** the tester of the clients, a model. The fix of reply-number-names-another brought it.
 
 **How it showed.** A user took a letter whose reply had a lost one's number. `messenger serve` then exited at every start while the inbox was full.
 

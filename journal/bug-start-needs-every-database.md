@@ -10,7 +10,7 @@ Status: fixed
 and "server refused TLS" among them was taken for the cause.
 
 **Fix.** Each attempt is judged by itself, and a failure is final only if every host's is. A process serves each database that it reaches, and takes in the rest when they are back.
-If one had been restored, and has saved messages behind a reader meanwhile, the log is [renumbered](bug-databases-skip.md) before it is read. An empty database still waits, since it would get its place for good.
+If one had been restored, and has saved messages behind a reader meanwhile, the log is renumbered before it is read. An empty database still waits, since it would get its place for good.
 
 **What did not work.** At first a process served only those databases that could not have been restored. A restart looks like a return from an old disk, so that left out every server that had restarted.
 

@@ -7,7 +7,7 @@ Reading a stream after its cursor, or deleting one through it, still got `unknow
 
 **Cause.** Older cursors were in doubt unless a request carried `restored`. Adding that parameter to the HTTP requests left out the Go methods and `inbox delete`.
 
-**Fix.** [No cursor is in doubt any more](bug-databases-skip.md), so a cursor that the log has just given works in every request.
+**Fix.** No cursor is in doubt any more, so a cursor that the log has just given works in every request.
 
 **Test.** `TestAStreamsRequestsTakeOnlyTheCursorsSinceARenumbering`.
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"lanternpost/inbox"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
@@ -18,7 +19,7 @@ func TestMessagesOutliveAMiddle(t *testing.T) {
 		testkit.Must(0, stream.Flush(ctx))
 		defer network.CutMiddle()()
 	}
-	if saved := testkit.Must(network.Inbox.Read(ctx, 0, 0)); len(saved) != 2 || string(saved[1].Body) != "second" {
+	if saved := testkit.Must(network.Inbox.Next(ctx, "test", inbox.Step{})); len(saved) != 2 || string(saved[1].Body) != "second" {
 		t.Errorf("saved %v", saved)
 	}
 	testkit.Must(0, network.Close())

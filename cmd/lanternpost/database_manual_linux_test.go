@@ -221,7 +221,7 @@ func (o *operator) wantTexts(want string) {
 	defer remote.Close()
 	var texts []string
 	o.awaitBytes(0)
-	for _, m := range testkit.Must(remote.Read(o.Context(), 0, 0)) {
+	for _, m := range testkit.Must(remote.Next(o.Context(), "test", inbox.Step{})) {
 		texts = append(texts, string(m.Body))
 	}
 	if got := strings.Join(texts, " "); got != want {

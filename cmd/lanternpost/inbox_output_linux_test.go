@@ -23,7 +23,7 @@ func TestAReportersCommandFailsIfItsOutputDoes(t *testing.T) {
 	stream := n.run(`\n([0-9a-f]{16}) `, "inbox", "list")[1]
 	full := testkit.Must(os.OpenFile("/dev/full", os.O_WRONLY, 0))
 	defer full.Close()
-	for _, args := range []string{"read " + stream, "follow --after 0", "events", "status", "reply " + stream + " hello", "withdraw " + stream + " 1"} {
+	for _, args := range []string{"read " + stream, "follow --all", "events", "status", "reply " + stream + " hello --key k", "withdraw " + stream + " 1 --key k"} {
 		var complaint strings.Builder
 		command := n.command(strings.Fields("inbox " + args)...)
 		command.Stdout, command.Stderr = full, &complaint
@@ -35,6 +35,4 @@ func TestAReportersCommandFailsIfItsOutputDoes(t *testing.T) {
 		}
 		cancel()
 	}
-	n.run("error.*does not know this cursor", "inbox", "delete", stream, "--through", "17992262827300211")
-	n.run("the only copy", "inbox", "read", stream)
 }

@@ -59,14 +59,18 @@ func (p *inboxProcess) connections(token string) int {
 // echo answers each message with its text, and checks that each stream's come once and in order.
 func echo(ctx context.Context, t *testing.T, service *inbox.Inbox) {
 	last := map[inbox.StreamID]uint64{}
-	for cursor := inbox.Cursor(0); ctx.Err() == nil; {
-		page, _ := service.Wait(ctx, cursor, 0)
+	for step := (inbox.Step{Wait: time.Hour}); ctx.Err() == nil; {
+		page, err := service.Next(ctx, "echo", step)
+		if err != nil {
+			continue
+		}
+		step.Ack = inbox.Refs(page)
 		var replies []inbox.Outgoing
 		for _, m := range page {
 			if last[m.Stream]++; string(m.Body) != fmt.Sprint(last[m.Stream]) {
 				t.Errorf("the service read %s where %d was due", m.Body, last[m.Stream])
 			}
-			cursor, replies = m.Cursor, append(replies, inbox.Outgoing{Stream: m.Stream, Body: m.Body, Key: string(m.Body)})
+			replies = append(replies, inbox.Outgoing{Stream: m.Stream, Body: m.Body, Key: string(m.Body)})
 		}
 		for failed := true; failed && ctx.Err() == nil; {
 			results, err := service.ReplyAll(ctx, replies)

@@ -3,11 +3,9 @@ package main
 import (
 	"fmt"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/conversation"
 	"lanternpost/internal/lab/testkit"
 )
 
@@ -26,13 +24,5 @@ func TestAnOldRetryIsWarnedOf(t *testing.T) {
 		}
 		testkit.Must(remote.ReplyAll(t.Context(), later))
 	}
-	r.run("first 16 keys.*arrives twice", reply...)
-
-	send := []string{"send", "--file", "big"}
-	r.startStalled(send...)()
-	file := testkit.Must(conversation.Open(filepath.Join(r.dir, "conversation.toml"), nil))
-	r.check(file.Update(func(c *conversation.Conversation) { c.State.File.Number = 1100 }))
-	if said, _ := r.command(send...).CombinedOutput(); !strings.Contains(string(said), "all that it delivered may arrive twice") { // the inbox lacks those files
-		t.Errorf("the repeat said: %s", said)
-	}
+	r.run("first 16 keys.*under its first ID", reply...)
 }

@@ -5,9 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"lanternpost/internal/lab/testkit"
-	"lanternpost/internal/message"
 )
 
 // desk is an inbox with one conversation, whose whole folder can be backed up and put back.
@@ -38,15 +35,6 @@ func (d desk) replies() string {
 	return string(first) + d.run(".*", "replies")[0]
 }
 
-func TestTheListNamesTheRepliesThatARestoreLost(t *testing.T) {
-	d := newDesk(t)
-	d.run("is saved", "inbox", "reply", d.stream, "Come at noon.")
-	d.copy("backup", "tips")
-	d.run("is saved", "inbox", "reply", d.stream, "Do not come.")
-	d.restoreStore()
-	d.run("1 of your replies lost in a restore, from number 2", "inbox", "list")
-}
-
 func (d desk) restoreStore() {
 	d.restart(func() {
 		d.check(os.RemoveAll(filepath.Join(d.dir, "tips", "store")))
@@ -59,8 +47,6 @@ func TestDeletingAStreamAgainAfterARestoreLeavesNothing(t *testing.T) {
 	d.copy("backup", "tips")
 	d.run("Deleted 1 message", "inbox", "delete", "--yes", d.stream)
 	d.run("Saved", "send", "later")
-	remote := testkit.Must((&inboxCommand{Dir: filepath.Join(d.dir, "tips")}).connect())
-	testkit.Must(remote.Read(t.Context(), 0, 0))
 	d.restoreStore()
 	d.run("Deleted 1 message", "inbox", "delete", "--yes", d.stream)
 	if shown := d.run("(?s).*", "inbox", "read", d.stream)[0]; strings.Contains(shown, "hello") {
@@ -68,52 +54,29 @@ func TestDeletingAStreamAgainAfterARestoreLeavesNothing(t *testing.T) {
 	}
 }
 
-func TestAFetchedFileShowsAsReceivedAfterARestore(t *testing.T) {
-	checkFetchedAfterRestore(t, func(d desk) { d.run("Saved as", "replies", "--into", "saved") })
-}
-
-func TestAFileThatWasSavedOnlyLaterShowsAsReceivedAfterARestore(t *testing.T) {
-	checkFetchedAfterRestore(t, func(d desk) {
-		d.run("To save it", "replies")
-		d.run("Saved as", "replies", "--all", "--into", "saved")
-	})
-}
-
-func checkFetchedAfterRestore(t *testing.T, fetch func(desk)) {
+func TestAnOldRefWithdrawsNoOtherReplyAfterARestore(t *testing.T) {
 	d := newDesk(t)
-	d.check(os.WriteFile(filepath.Join(d.dir, "form.pdf"), testkit.Random(1000), 0o600))
-	d.run("is saved", "inbox", "reply", d.stream, "--file", "form.pdf")
 	d.copy("backup", "tips")
-	fetch(d)
-	d.copy("tips", "backup")
-	d.replies()
-	if shown := d.run(`reply 1, \w+`, "inbox", "read", d.stream)[0]; !strings.HasSuffix(shown, "received") {
-		t.Errorf("the source has the file, and the inbox shows %q", shown)
-	}
+	lost := d.run(`Its ref is (1-[0-9a-f]{8})\.`, "inbox", "reply", d.stream, "Come at noon.")[1]
+	d.restoreStore()
+	present := d.run(`Its ref is (1-[0-9a-f]{8})\.`, "inbox", "reply", d.stream, "Do not come.")[1]
+	d.run("error.*no such reply", "inbox", "withdraw", d.stream, lost)
+	d.run("your reply 1, waiting for the source  ref "+present+"\n", "inbox", "read", d.stream)
+	d.run("Reply 1 is deleted", "inbox", "withdraw", d.stream, strings.ToUpper(present))
 }
 
-func TestALossThatWasNotCheckedAgainstTheConversationBringsNoAssurance(t *testing.T) {
-	if advice := adviceFor(&message.LossError{}, true, "Try again"); strings.Contains(advice, "Nothing that you sent is gone") {
-		t.Error(advice)
+// The backup equals a store that never had the reply, so only its author can bring it back.
+func TestAReplyThatIsPostedAgainAfterARestoreArrivesOnce(t *testing.T) {
+	d := newDesk(t)
+	d.copy("backup", "tips")
+	reply, shown := []string{"inbox", "reply", d.stream, "--key", "k", "Do not come."}, ""
+	d.run("is saved", reply...)
+	for range 2 { // before the source has had it, and after
+		d.copy("tips", "backup")
+		d.run("is saved", reply...)
+		shown += d.replies()
 	}
-}
-
-func TestACommandSaysThatNothingIsGoneOnlyIfItKnowsAllThatWasSent(t *testing.T) {
-	for name, beside := range map[string]bool{"alone": false, "beside a send": true} {
-		t.Run(name, func(t *testing.T) {
-			d := newDesk(t)
-			d.copy("backup", "tips")
-			d.run("is saved", "inbox", "reply", d.stream, "Send the rest.")
-			d.run("the rest", "replies")
-			kill, rest := d.startWaiting("replies", "--wait")
-			defer kill()
-			if beside {
-				d.run("Saved", "send", "the rest")
-			}
-			d.copy("tips", "backup")
-			if said := rest(); strings.Contains(said, "Nothing that you sent is gone") == beside || strings.Contains(said, "send it again") != beside {
-				t.Errorf("it said: %s", said)
-			}
-		})
+	if strings.Count(shown, "Do not come") != 1 {
+		t.Errorf("the source was shown %q", shown)
 	}
 }
