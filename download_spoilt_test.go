@@ -15,7 +15,7 @@ func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
 	t.Parallel()
 	content, ctx := testkit.Random(200_000), testkit.Context(t)
 	stream, file := offer(t, content)
-	testkit.Must(0, sharedNetwork(t).Inbox.Withdraw(ctx, streamID(stream), 1))
+	withdrawFirst(t, stream)
 	earlierRelease := lanternpost.File{Name: file.Name, Size: file.Size, ID: file.ID[:48]}
 	zeros := make([]byte, len(content)) // the length has reached the disk, and not the content
 	lastByteSpoilt := append(bytes.Clone(content[:len(content)-1]), ^content[len(content)-1])
@@ -35,7 +35,8 @@ func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
 		testkit.Must(0, os.WriteFile(path, test.has, 0o600))
 		to := testkit.Must(os.OpenFile(path, test.flag, 0))
 		err := stream.Download(ctx, test.file, to, nil)
-		if to.Close(); !errors.Is(err, test.want) || errors.Is(err, lanternpost.ErrUnchecked) && errors.Is(err, lanternpost.ErrRemoved) {
+		unchecked := errors.Is(test.want, lanternpost.ErrUnchecked)
+		if to.Close(); !errors.Is(err, test.want) || errors.Is(err, lanternpost.ErrUnchecked) != unchecked || unchecked && !errors.Is(err, lanternpost.ErrRemoved) {
 			t.Errorf("%s: got %v, want %v", name, err, test.want)
 		}
 	}
@@ -58,6 +59,25 @@ func TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked(t *testing.T) {
 	defer failing.Close()
 	if err := stream.Download(ctx, earlierRelease, failing, nil); !errors.Is(err, errUnsynced) || errors.Is(err, lanternpost.ErrUnchecked) {
 		t.Errorf("an unchecked copy that cannot be synced gave %v", err)
+	}
+}
+
+func TestARepeatOfAFinishedDownloadSucceedsThoughItCannotBeChecked(t *testing.T) {
+	t.Parallel()
+	content, ctx := testkit.Random(200_000), testkit.Context(t)
+	stream, file := offer(t, content)
+	stored := stream.State()
+	to := testkit.Must(os.OpenFile(filepath.Join(t.TempDir(), "a.pdf"), os.O_WRONLY|os.O_CREATE, 0o600))
+	defer to.Close()
+	testkit.Must(0, errors.Join(stream.Download(ctx, file, to, nil), stream.Close()))
+	withdrawFirst(t, stream)
+	resumed := testkit.Must(sharedNetwork(t).NewClient(t).ResumeStream(stored))
+	if err := resumed.Download(ctx, file, to, nil); err != nil {
+		t.Error(err)
+	}
+	testkit.Must(0, to.Truncate(file.Size-1))
+	if err := resumed.Download(ctx, file, to, nil); !errors.Is(err, lanternpost.ErrRemoved) {
+		t.Errorf("a short copy gave %v", err)
 	}
 }
 

@@ -31,11 +31,16 @@ func offer(t *testing.T, content []byte) (*lanternpost.Stream, lanternpost.File)
 	return stream, *testkit.Must(stream.Receive(ctx)).File
 }
 
+func withdrawFirst(t *testing.T, stream *lanternpost.Stream) {
+	in, ctx := sharedNetwork(t).Inbox, testkit.Context(t)
+	testkit.Must(0, in.Withdraw(ctx, streamID(stream), testkit.Must(in.Replies(ctx, streamID(stream), 0, 1))[0].Ref))
+}
+
 func TestOverlappingDownloadsKeepTheFile(t *testing.T) {
 	t.Parallel()
 	content, ctx := testkit.Random(100_000), testkit.Context(t)
 	stream, file := offer(t, content)
-	testkit.Must(0, sharedNetwork(t).Inbox.DeleteStream(ctx, streamID(stream), inbox.Newest)) // so the file goes once it is taken
+	testkit.Must(0, sharedNetwork(t).Inbox.DeleteStream(ctx, streamID(stream))) // so the file goes once it is taken
 	path := filepath.Join(t.TempDir(), strings.Repeat("n", 255))
 
 	// The second call begins as the first is about to write its last piece.
@@ -69,7 +74,7 @@ func TestADownloadThatWasNeverSyncedDoesNotPassForWhole(t *testing.T) {
 		}
 		testkit.Must(0, os.Truncate(path, file.Size)) // the length has reached the disk, and not the content
 		if withdrawn {
-			testkit.Must(0, sharedNetwork(t).Inbox.Withdraw(ctx, streamID(stream), 1))
+			withdrawFirst(t, stream)
 		}
 		err := stream.DownloadFile(ctx, file, path, nil)
 		got, _ := os.ReadFile(path)

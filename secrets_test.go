@@ -17,7 +17,7 @@ func TestNoWayOfPrintingShowsAStreamsSecret(t *testing.T) {
 	delivery, state := testkit.Must(stream.Send(t.Context(), nil)), stream.State()
 	testkit.Must(0, stream.Flush(t.Context()))
 	stream.Close()
-	_, encoded, _ := strings.Cut(string(testkit.Must(state.MarshalText())), ":")
+	_, encoded, _ := strings.Cut(state.Export(), ":")
 	secret := testkit.Must(base64.RawURLEncoding.DecodeString(encoded))[:8]
 	type account struct {
 		state    lanternpost.StreamState

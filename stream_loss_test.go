@@ -17,9 +17,8 @@ func TestAWatcherIsToldOfALossOnlyOnceItReads(t *testing.T) {
 	client := network.NewClient(t)
 	// The inbox knows nothing of this state's message, as after an empty start.
 	ahead := message.NewState(testkit.Must(message.ParseAddress(network.InboxAddress)), time.Now())
-	ahead.Saved.Number = 1
-	var state lanternpost.StreamState
-	testkit.Must(0, state.UnmarshalText([]byte(ahead.Text())))
+	ahead.Saved.Number, ahead.Marks = 1, message.SetOf(message.Mark{}.Next())
+	state := testkit.Must(lanternpost.ParseStreamState(ahead.Text()))
 
 	unread := testkit.Must(client.ResumeStream(state))
 	updates := unread.Watch(ctx)

@@ -18,7 +18,7 @@ import (
 
 // record is all that a chat app stores, in one transaction.
 type record struct {
-	State   lanternpost.StreamState
+	Secret  string            // the state
 	Outbox  map[uint64]string // by the message's number
 	Last    uint64            // the number of the last message that it has put there
 	Replies []string
@@ -32,6 +32,7 @@ type chatApp struct {
 
 	mu sync.Mutex
 	record
+	State   lanternpost.StreamState
 	disk    []byte
 	commits int // that are left before it crashes
 }
@@ -69,7 +70,7 @@ func (a *chatApp) saveState() {
 	if leapt {
 		a.deliveries.Clear() // their numbers are no longer the outbox's
 	}
-	a.State, a.Outbox, a.Last = state, outbox, next-1
+	a.State, a.Secret, a.Outbox, a.Last = state, state.Export(), outbox, next-1
 }
 
 func (a *chatApp) run(ctx context.Context, total uint64) {
@@ -110,7 +111,7 @@ func TestTheOutboxStepsLoseAndRepeatNothing(t *testing.T) {
 	network, ctx, random := sharedNetwork(t), testkit.Context(t), rand.New(rand.NewPCG(1, 2))
 	client := network.NewClient(t)
 	stream := openStream(t, client, network.InboxAddress)
-	disk := testkit.Must(json.Marshal(record{State: stream.State(), Outbox: map[uint64]string{}}))
+	disk := testkit.Must(json.Marshal(record{Secret: stream.State().Export(), Outbox: map[uint64]string{}}))
 	testkit.Must(stream.Waiting(ctx))
 	stream.Close()
 	var want []string
@@ -121,6 +122,7 @@ func TestTheOutboxStepsLoseAndRepeatNothing(t *testing.T) {
 	for done := false; !done; {
 		app := &chatApp{disk: disk, commits: 1 + random.IntN(30)}
 		testkit.Must(0, json.Unmarshal(disk, &app.record))
+		app.State = testkit.Must(lanternpost.ParseStreamState(app.Secret))
 		done = app.State.Saved() == total && len(app.Replies) == total
 		if !slices.Equal(app.Replies, want[:len(app.Replies)]) || ctx.Err() != nil {
 			t.Fatalf("the app has %d receipts, and the replies %q", app.State.Saved(), app.Replies)
@@ -148,7 +150,7 @@ func TestTheOutboxStepsHoldWhenAStreamEndsWithAReplyInHand(t *testing.T) {
 	client := network.NewClient(t)
 	for _, end := range []error{lanternpost.ErrStreamClosed, lanternpost.ErrForked} {
 		other := openStream(t, client, network.InboxAddress)
-		app := &chatApp{record: record{State: other.State(), Outbox: map[uint64]string{1: "own"}, Last: 1}, commits: 1}
+		app := &chatApp{State: other.State(), record: record{Outbox: map[uint64]string{1: "own"}, Last: 1}, commits: 1}
 		testkit.Must(0, testkit.Must(other.Send(ctx, []byte("other"))).Wait(ctx))
 		testkit.Must(network.Inbox.Reply(ctx, streamID(other), []byte("reply"), ""))
 		other.Close()

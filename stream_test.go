@@ -3,7 +3,6 @@ package lanternpost_test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +23,7 @@ func received(ctx context.Context, stream *lanternpost.Stream) []inbox.Message {
 	if err := id.UnmarshalText([]byte(stream.ID())); err != nil {
 		log.Fatal(err)
 	}
-	messages, err := exampleNetwork().Inbox.ReadStream(ctx, id, 0, 0)
+	messages, err := exampleNetwork().Inbox.ReadStream(ctx, id, inbox.Ref{}, 0)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -81,13 +80,13 @@ func ExampleClient_ResumeStream() {
 		log.Fatal(err)
 	}
 	outbox := []string{"one", "two", "three"}
-	stored, _ := json.Marshal(stream.State())
+	stored := stream.State().Export()
 	stream.Close()
 
 	// The app is killed twice before it can store a newer state.
 	for range 3 {
-		var state lanternpost.StreamState
-		if err := json.Unmarshal(stored, &state); err != nil {
+		state, err := lanternpost.ParseStreamState(stored)
+		if err != nil {
 			log.Fatal(err)
 		}
 		if stream, err = client.ResumeStream(state); err != nil {
@@ -172,7 +171,7 @@ func TestAttachmentOutlivesAMiddle(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
-	file, err := network.Inbox.OpenAttachment(ctx, received(ctx, stream)[0].Cursor)
+	file, err := network.Inbox.OpenAttachment(ctx, received(ctx, stream)[0].Ref)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"lanternpost"
 	"lanternpost/inbox"
@@ -17,17 +18,18 @@ import (
 
 // echo sends each message and file back, until ctx ends.
 func echo(ctx context.Context, in *inbox.Inbox) error {
-	for after := inbox.Cursor(0); ; {
-		messages, err := in.Wait(ctx, after, 1)
+	for done := []inbox.Ref(nil); ; {
+		messages, err := in.Next(ctx, "echo", inbox.Step{Ack: done, Limit: 1, Wait: time.Minute})
 		if err != nil {
 			return err
+		} else if done = inbox.Refs(messages); len(messages) == 0 {
+			continue
 		}
 		m := messages[0]
-		after = m.Cursor
 		if m.Attachment == nil {
 			_, err = in.Reply(ctx, m.Stream, m.Body, "")
 		} else {
-			file := testkit.Must(in.OpenAttachment(ctx, m.Cursor))
+			file := testkit.Must(in.OpenAttachment(ctx, m.Ref))
 			_, err = in.ReplyFile(ctx, m.Stream, file.Attachment, file, "")
 			err = errors.Join(err, file.Close())
 		}
@@ -57,5 +59,11 @@ func TestATimeoutIsNotMistakenForTheLastAttemptsFailure(t *testing.T) {
 	err := fmt.Errorf("%w: %w; the last attempt failed: %w", lanternpost.ErrUnknown, context.DeadlineExceeded, lanternpost.ErrWrongInbox)
 	if cause := mobile.Cause(err); cause != mobile.CauseTimeout || mobile.Refused(err) {
 		t.Errorf("the cause is %s, and refused is %v", cause, mobile.Refused(err))
+	}
+}
+
+func TestAnUncheckedCopyIsNotCalledRemoved(t *testing.T) {
+	if cause := mobile.Cause(errors.Join(lanternpost.ErrRemoved, lanternpost.ErrUnchecked)); cause != mobile.CauseUnchecked {
+		t.Errorf("the cause is %s", cause)
 	}
 }

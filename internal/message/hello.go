@@ -38,7 +38,7 @@ type Greeting struct {
 	Hello
 	Stream StreamID
 	Expiry Day // zero, unless version 1 began the stream
-	Age      Age
+	Age    Age
 	// Shown is the source's marks. Replay is the last of the replies that it is sent only if they are untaken.
 	Shown  MarkSet
 	Replay uint64

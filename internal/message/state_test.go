@@ -1,42 +1,18 @@
 package message
 
 import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"lanternpost/internal/lab/testkit"
 )
-
-func TestPrintsKnowOnlyTheEndOfTheirOwnHistory(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var prints Prints
-		var history []Position // with gaps
-		for i, number := range rapid.SliceOf(rapid.Uint64Range(1, 3*PrintsKept)).Draw(t, "ends") {
-			end := Position{number, Hash{HashSize - 2: byte(i), HashSize - 1: 1}}
-			for len(history) > 0 && history[len(history)-1].Number >= number {
-				history = history[:len(history)-1]
-			}
-			history = append(history, end)
-			prints.End(end)
-			known := 0
-			for _, position := range history {
-				if prints.at(position.Number) == printOf(position) {
-					known++
-				}
-			}
-			for number := range uint64(4 * PrintsKept) {
-				if prints.at(number) != (fingerprint{}) {
-					known--
-				}
-			}
-			if known != 0 || prints.at(end.Number) != printOf(end) {
-				t.Fatalf("after %v, %d fingerprints are of another history", history, -known)
-			}
-		}
-	})
-}
 
 func TestAnAddressMustBePrintableUnlessItIsStored(t *testing.T) {
 	for _, hostPort := range []string{"x\u009b8m:7400", "x\u202eelpmaxe:7400", "x\x9b:7400"} {
@@ -50,15 +26,75 @@ func TestAnAddressMustBePrintableUnlessItIsStored(t *testing.T) {
 	}
 }
 
-func TestOfTwoCopiesThatMetOneLossTheOneWithMoreRepliesCounts(t *testing.T) {
-	slower := State{}
-	faster, second := slower, Position{Number: 2, Hash: Hash{1}}
-	faster.take(second)
-	_ = faster.rejoin(OldRemains{})
-	_ = slower.rejoin(OldRemains{})
-	for _, merged := range []State{faster.Merge(slower), slower.Merge(faster)} {
-		if merged.Received() != 2 || !merged.recall(true).Has(second) {
-			t.Errorf("the merged state has had %d replies, and recalls %v", merged.Received(), merged.Series())
+// Each file was written by the last commit that had its version.
+func TestEveryEarlierStateOpensWhole(t *testing.T) {
+	for version, want := range map[int]string{
+		1: "7 5 5 0 0 ", 2: "7 5 5 0 0 ", 3: "7 5 5 0 0 ", 4: "", 5: "7 3 5 2 5 former.test:2", 6: "7 3 5 2 5 former.test:2",
+	} {
+		s := testkit.Must(ParseState(string(testkit.Must(os.ReadFile(fmt.Sprintf("testdata/state-v%d.txt", version))))))
+		if got := fmt.Sprint(s.Saved.Number, s.Kept, s.Received(), s.File.Number, s.Rejoin, " ", s.Former); got != want {
+			t.Errorf("version %d has %q", version, got)
+		}
+		if s.Secret != (Secret{1}) || s.Inbox.HostPort != "inbox.test:1" || s.Marks != SetOf(OldMark) || s.recent.base != s.Marks || s.Signs() != (version > 2) {
+			t.Errorf("version %d has the wrong secret, address or marks", version)
+		}
+		if testkit.Must(ParseState(s.Text())) != s {
+			t.Errorf("version %d changed as it was stored again", version)
 		}
 	}
+}
+
+// fullState has the longest addresses, the most marks and a full list.
+func fullState() State {
+	longest := strings.Repeat("h", maxHost) + ":65535"
+	state := NewState(Address{HostPort: longest}, time.Now())
+	state.Former = longest
+	marks := func(count int) (set MarkSet) {
+		for range count {
+			set = set.With(SetOf(Mark{Count: 1 << 27}.Next()))
+		}
+		return set
+	}
+	for number := range uint64(2 * MaxRecent) {
+		state.recent.add(Item{ItemKind(1 + number%4), 1<<40 + number, Print(testkit.Random(8))}, marks(maxGroupMarks))
+	}
+	state.Marks, state.Replay, state.received, state.Losses, state.recent.beforeLoss = marks(MaxMarks), 1, 2, 3, groups
+	return state
+}
+
+func TestAStateStaysSmallWhateverItHasBeenThrough(t *testing.T) {
+	state := fullState()
+	if text := state.Text(); len(text) >= 4000 || len(state.Recent()) != MaxRecent || testkit.Must(ParseState(text)) != state {
+		t.Errorf("a state of %d bytes did not come back, or is too long", len(text))
+	}
+	hello := state.helloFrame(&declined{}, true, 0)
+	if size := len(Encode(nil, hello.Fields)) + len(hello.Payload); size > maxOtherSize-64 {
+		t.Errorf("its hello has %d bytes", size)
+	}
+}
+
+// The checksum hides a state's content from FuzzParseState, so here it is always right.
+func FuzzStateContent(f *testing.F) {
+	for _, text := range []string{fullState().Text(), string(testkit.Must(os.ReadFile("testdata/state-v6.txt")))} {
+		prefix, encoded, _ := strings.Cut(strings.TrimSpace(text), ":")
+		raw := testkit.Must(base64.RawURLEncoding.DecodeString(encoded))
+		f.Add(prefix[len(prefix)-1], raw[:len(raw)-crc32.Size])
+	}
+	f.Fuzz(func(t *testing.T, version byte, raw []byte) {
+		raw = binary.BigEndian.AppendUint32(slices.Clip(raw), crc32.ChecksumIEEE(raw))
+		state, err := ParseState(fmt.Sprintf("lanternpost-stream-v%c:%s", version, base64.RawURLEncoding.EncodeToString(raw)))
+		if err != nil {
+			return
+		}
+		loss, found := state.assess(Remains{Has: make([]bool, len(state.Recent()))})
+		passed := state
+		if passed.pass(found); passed.Received() != state.Received() || loss.FirstMessage > loss.LastMessage {
+			t.Errorf("reply %d became %d, with the loss %+v", state.Received(), passed.Received(), *loss)
+		}
+		for _, state := range []State{state, passed} {
+			if again, err := ParseState(state.Text()); err != nil || again != state {
+				t.Errorf("the state did not survive: %v", err)
+			}
+		}
+	})
 }

@@ -30,14 +30,18 @@ type script struct {
 	greet func(circuit int, conn net.Conn)
 	// The source knows a prekey, and if stale, one that the inbox has lost.
 	prekeyed, stale, alone bool
-	onCircuits             bool
-	keepAlive              time.Duration
-	sleep                  *Sleep
-	hung                   atomic.Bool  // it answers no ping
-	asks                   atomic.Int32 // of its circuits
+	markless               bool // it sends no mark but what greet does
+	// begin, if set, changes the state that the stream is opened with.
+	begin      func(*State)
+	onCircuits bool
+	keepAlive  time.Duration
+	sleep      *Sleep
+	hung       atomic.Bool  // it answers no ping
+	asks       atomic.Int32 // of its circuits
 
 	mu       sync.Mutex
 	dialed   []time.Time
+	hellos   []Greeting
 	arrivals []uint64
 	pings    int
 	kept     uint64
@@ -71,7 +75,12 @@ func (s *script) open(t *testing.T) *Stream {
 		}
 		return aging{near, time.Now()}, nil
 	}
-	stream := OpenAt(t.Context(), NewState(Address{identity.ID(), "inbox.test:1"}, time.Now()), route)
+	state := NewState(Address{}, time.Now())
+	if s.begin != nil {
+		s.begin(&state)
+	}
+	state.Inbox = Address{identity.ID(), "inbox.test:1"}
+	stream := OpenAt(t.Context(), state, route)
 	t.Cleanup(func() {
 		stream.Close()
 		time.Sleep(time.Minute) // for the writes in flight
@@ -115,6 +124,12 @@ func (s *script) serve(server *Server, raw net.Conn, circuit int) {
 				return
 			}
 			last = hello.Saved
+			s.mu.Lock()
+			s.hellos = append(s.hellos, hello)
+			s.mu.Unlock()
+			if !s.markless {
+				_ = WriteFrames(conn, Replacement{}.Frame())
+			}
 			if s.greet != nil {
 				s.greet(circuit, conn)
 			} else {
@@ -357,7 +372,7 @@ func TestFramesSurviveTheWire(t *testing.T) {
 func FuzzInboxFrames(f *testing.F) {
 	saved := NewChain(Secret{}, AttachmentID{}).Next(Position{}, nil)
 	var seed bytes.Buffer
-	_ = WriteFrames(&seed, Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: Additions(nil).With(TagMoveTo, []byte("new.test:1"))},
+	_ = WriteFrames(&seed, Replacement{Newest: Mark{Count: 1}}.Frame(), Frame{Kind: KindWelcome, Fields: Welcome{}, Payload: Additions(nil).With(TagMoveTo, []byte("new.test:1"))},
 		Frame{Kind: KindReply, Fields: Position{Number: 1}, Payload: []byte("x")},
 		Frame{Kind: KindFile, Fields: Position{Number: 2}, Payload: append(Encode(nil, int64(5)), "name"...)},
 		Frame{Kind: KindReceipt, Fields: saved}, Frame{Kind: KindRefusal, Fields: Refusal{Code: ErrWork}, Payload: Additions(nil).With(TagChallenge, Encode(nil, Challenge{}))})
@@ -367,6 +382,7 @@ func FuzzInboxFrames(f *testing.F) {
 		s.ctx, s.cancel = context.WithCancelCause(t.Context())
 		delivery, _ := s.Send(t.Context(), nil)
 		c := &connection{stream: s, circuit: direct{}, ctx: s.ctx}
+		s.carrier, s.state.Replay = c, 1
 		defer s.cancel(nil)
 		c.collect(nil, false, false)
 		_ = c.read(bytes.NewReader(input))

@@ -52,7 +52,7 @@ public class App {
         CountDownLatch heard = new CountDownLatch(1), connected = new CountDownLatch(1);
         client.watch(scope, status -> { if (status.getState().equals("ready")) heard.countDown(); });
         String text = "caf\u00e9 \ud83c\udfee";
-        first.send(scope, text.getBytes(UTF_8)).awaitReceipt(scope);
+        first.sendKeyed(scope, "text-1", text.getBytes(UTF_8)).awaitReceipt(scope);
         heard.await();
 
         Exception tooLarge = failure(() -> first.send(null, new byte[(int) Mobile.MaxMessageSize + 1]));
@@ -68,6 +68,7 @@ public class App {
         check(!stream.state().toString().contains("lanternpost-stream"), "a State does not print its secret");
         Reply echo = stream.receive(scope);
         check(new String(echo.getBody(), UTF_8).equals(text) && echo.getFile() == null, "the text comes back");
+        check(echo.getID().length() == 32, "a reply has an ID");
         stream.keep(echo.getNumber());
         check(Mobile.cause(failure(() -> stream.receive(new Scope(50)))).equals(Mobile.CauseTimeout), "a timeout");
 

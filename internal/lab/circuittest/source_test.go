@@ -39,16 +39,16 @@ func (n *Network) hostInboxThat(answers func() bool) message.Address {
 			if err != nil {
 				return
 			}
-			answer := message.Frame{Kind: message.KindPong}
+			answer := []message.Frame{{Kind: message.KindPong}}
 			switch kind {
 			case message.KindHello:
 				hello, _, _ := message.Decode[message.Hello](body)
-				last, answer = hello.Saved, message.Frame{Kind: message.KindWelcome, Fields: message.Welcome{}}
+				last, answer = hello.Saved, []message.Frame{message.Replacement{}.Frame(), {Kind: message.KindWelcome, Fields: message.Welcome{}}}
 			case message.KindMessage:
 				last = message.Position{Number: last.Number + 1, Hash: message.Hash(body)}
-				answer = message.Frame{Kind: message.KindReceipt, Fields: last}
+				answer = []message.Frame{{Kind: message.KindReceipt, Fields: last}}
 			}
-			if answers() && message.WriteFrames(conn, answer) != nil {
+			if answers() && message.WriteFrames(conn, answer...) != nil {
 				return
 			}
 		}
