@@ -23,7 +23,7 @@ func TestDoingALetterAgainChangesNothing(t *testing.T) {
 	serveAll := func() {
 		testkit.Eventually(t, "the inbox", func() bool { _, err := remote.Status(t.Context()); return err == nil })
 		defer daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })()
-		testkit.Eventually(t, "an empty log", func() bool { return len(testkit.Must(remote.Read(t.Context(), 0, 1))) == 0 })
+		testkit.Eventually(t, "an empty log", func() bool { return len(testkit.Must(remote.Next(t.Context(), consumer, inbox.Step{}))) == 0 })
 	}
 
 	// The service bounces a letter, and crashes before it deletes it. Then Bob can be reached.
@@ -31,7 +31,7 @@ func TestDoingALetterAgainChangesNothing(t *testing.T) {
 	testkit.Must(0, bobsID.UnmarshalText([]byte(bob.address)))
 	testkit.Must(0, remote.Ban(t.Context(), bobsID, true))
 	testkit.Must(0, ann.write(testkit.Patience, letter{Peer: bob.address, Text: "bounced"}))
-	testkit.Must(forward(t.Context(), remote, testkit.Must(remote.Read(t.Context(), 0, 0)), false))
+	testkit.Must(forward(t.Context(), remote, testkit.Must(remote.Next(t.Context(), consumer, inbox.Step{})), false))
 	testkit.Must(0, remote.Ban(t.Context(), bobsID, false))
 	serveAll()
 	ann.expect("service not delivered: " + inbox.ErrBanned.Error())

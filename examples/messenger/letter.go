@@ -11,6 +11,7 @@ import (
 type letter struct {
 	Peer, Text, File string
 	Key              string            // tells a letter from an equal one
+	Keyed            bool              // false in an outbox that an earlier release stored
 	Due              *lanternpost.File // yet to be downloaded
 }
 

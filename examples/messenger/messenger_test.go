@@ -116,7 +116,7 @@ func TestUsersWriteToEachOther(t *testing.T) {
 	// The service crashes after it has forwarded the first, and starts again.
 	remote := testkit.Must(inbox.Connect(cfg))
 	defer remote.Close()
-	first := testkit.Must(remote.Read(t.Context(), 0, 1))[0]
+	first := testkit.Must(remote.Next(t.Context(), consumer, inbox.Step{}))[0]
 	testkit.Must(0, testkit.Must(remote.ReplyAll(t.Context(), []inbox.Outgoing{readdress(first)}))[0].Err)
 	daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })
 

@@ -46,9 +46,9 @@ func (o *office) start() {
 }
 
 func (o *office) forwardAll() {
-	page := testkit.Must(o.remote.Read(o.Context(), 0, 0))
+	page := testkit.Must(o.remote.Next(o.Context(), consumer, inbox.Step{}))
 	done := testkit.Must(forward(o.Context(), o.remote, page, false))
-	testkit.Must(0, o.remote.Trim(o.Context(), page[done-1].Cursor))
+	testkit.Must(0, remove(o.Context(), o.remote, page[:done]))
 }
 
 func TestALetterThatFitsFollowsAFileThatDoesNot(t *testing.T) {
@@ -76,7 +76,7 @@ func TestAFileThatComesAgainFinishesUnderThePathThatWasShown(t *testing.T) {
 	o.stop()
 	testkit.Must(0, os.CopyFS(backup, os.DirFS(filepath.Join(o.dir, "store"))))
 	o.start()
-	shown := (&user{dir: o.bob.dir}).pathFor(1, testkit.Must(o.remote.Read(t.Context(), 0, 1))[0].ID.String())
+	shown := (&user{dir: o.bob.dir}).pathFor(1, testkit.Must(o.remote.Next(t.Context(), consumer, inbox.Step{}))[0].ID.String())
 	o.forwardAll()
 	// A folder in its place stops the download.
 	testkit.Must(0, os.Mkdir(shown, 0o700))
@@ -107,15 +107,14 @@ func TestAReplyThatTookALostOnesNumberIsFreed(t *testing.T) {
 	testkit.Must(0, os.CopyFS(store, os.DirFS(backup)))
 	o.start()
 	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "Hello, Bob."}))
-	testkit.Must(forward(t.Context(), o.remote, testkit.Must(o.remote.Read(t.Context(), 0, 0)), false))
+	testkit.Must(forward(t.Context(), o.remote, testkit.Must(o.remote.Next(t.Context(), consumer, inbox.Step{})), false))
 	o.bob.expect(o.ann.address + " Hello, Bob.")
 	testkit.Eventually(t, "the reply to be freed", func() bool {
-		testkit.Must(0, overflow{in: o.remote}.freeReplies(t.Context()))
 		return testkit.Must(o.remote.Replies(t.Context(), bob, 0, 1))[0].Withdrawn
 	})
 }
 
-// A restore takes the letters that the service has set aside, and their cursors.
+// A restore takes the letters that the service has set aside.
 func TestLettersThatAreSetAsideOutlastARestore(t *testing.T) {
 	o, backup := newOffice(t), t.TempDir()
 	store := filepath.Join(o.dir, "store")
@@ -167,7 +166,7 @@ func TestALetterThatWasLeftWithoutAKeyIsStillARepeat(t *testing.T) {
 		testkit.Must(0, u.store())
 		o.ann.expect()
 	}
-	if page := testkit.Must(o.remote.Read(t.Context(), 0, 0)); len(page) != 1 || string(page[0].Body) != o.bob.address+" yes" {
+	if page := testkit.Must(o.remote.Next(t.Context(), consumer, inbox.Step{})); len(page) != 1 || string(page[0].Body) != o.bob.address+" yes" {
 		t.Errorf("the inbox has %v", page)
 	}
 }

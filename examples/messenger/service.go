@@ -8,9 +8,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"lanternpost/inbox"
 )
+
+// consumer is the name under which the service reads.
+const consumer = "messenger"
 
 // serve forwards messages a page at a time. While there is room it keeps no state: what is still
 // in the inbox is still to do, and a reply's key makes it harmless to do twice.
@@ -24,24 +28,20 @@ func serve(ctx context.Context, dir string) error {
 		return err
 	}
 	aside := overflow{in, filepath.Join(dir, "overflow.json")}
-	// A page may have been begun before. Letters that are set aside come first, even after an error.
-	for again := true; ; {
+	// Letters that are set aside come first, even after an error.
+	for again := true; err == nil; { // a page may have been begun before
 		if err = aside.empty(ctx); err == nil {
 			again, err = serveNext(ctx, in, aside, again)
 		}
-		if errors.As(err, new(*inbox.LostError)) { // the inbox has been restored, so read it again
-			again = true
-		} else if err != nil {
-			return err
-		}
 	}
+	return err
 }
 
 // serveNext forwards what it can of the next page, or sets that aside if the inbox is full.
 func serveNext(ctx context.Context, in *inbox.Remote, aside overflow, again bool) (unfinished bool, _ error) {
-	page, err := in.Wait(ctx, 0, 0)
-	if err != nil {
-		return true, err
+	page, err := in.Next(ctx, consumer, inbox.Step{Wait: time.Minute})
+	if len(page) == 0 {
+		return again, err
 	}
 	done, err := forward(ctx, in, page, again)
 	if errors.Is(err, inbox.ErrFull) {
@@ -49,7 +49,13 @@ func serveNext(ctx context.Context, in *inbox.Remote, aside overflow, again bool
 	} else if err != nil {
 		return true, err
 	}
-	return done < len(page), in.Trim(ctx, page[done-1].Cursor)
+	return done < len(page), remove(ctx, in, page[:done])
+}
+
+// remove acknowledges letters, and deletes them from the inbox.
+func remove(ctx context.Context, in *inbox.Remote, letters []inbox.Message) error {
+	_, err := in.Next(ctx, consumer, inbox.Step{Ack: inbox.Refs(letters), Delete: true, Limit: 1})
+	return err
 }
 
 // forward sends on the first letters, and tells the senders what could not be delivered. It returns how many are
@@ -88,7 +94,8 @@ func forward(ctx context.Context, in *inbox.Remote, page []inbox.Message, again 
 			overQuota[to] = true
 		}
 		if refused(err) && !bounced[m.ID] {
-			_, err = in.Reply(ctx, m.Stream, fmt.Appendf(nil, "service/%s not delivered: %v", m.ID, err), bounceKey(m))
+			bounce := fmt.Appendf(nil, "service/%s not delivered: %v", m.ID, err)
+			_, err = in.Post(ctx, inbox.Outgoing{Stream: m.Stream, Body: bounce, Key: bounceKey(m), Erase: true})
 		}
 		if err != nil && !refused(err) {
 			return i, err
@@ -104,7 +111,7 @@ func bounceKey(m inbox.Message) string { return "bounce " + m.ID.String() }
 func bouncedAmong(ctx context.Context, in *inbox.Remote, page []inbox.Message) (map[inbox.MessageID]bool, error) {
 	probes, bounced := make([]inbox.Outgoing, len(page)), map[inbox.MessageID]bool{}
 	for i, m := range page {
-		probes[i] = inbox.Outgoing{Stream: m.Stream, Key: bounceKey(m), File: &inbox.StoredFile{Stream: m.Stream, Number: math.MaxInt64}}
+		probes[i] = inbox.Outgoing{Stream: m.Stream, Key: bounceKey(m), File: &inbox.StoredFile{Stream: m.Stream, Number: math.MaxInt32, Key: "none"}}
 	}
 	results, err := in.ReplyAll(ctx, probes)
 	for i, result := range results {
@@ -122,14 +129,14 @@ func readdress(m inbox.Message) inbox.Outgoing {
 	if m.Attachment != nil {
 		m.Body = []byte(strings.ToValidUTF8(m.Attachment.Name, "?"))
 	}
-	letter := inbox.Outgoing{Key: m.ID.String()}
+	letter := inbox.Outgoing{Key: m.ID.String(), Erase: true}
 	peer, text, spaced := strings.Cut(string(m.Body), " ")
 	peer, _, _ = strings.Cut(peer, "/") // the sender's key
 	if !spaced || letter.Stream.UnmarshalText([]byte(peer)) != nil {
 		return letter
 	}
 	if text = fmt.Sprintf("%s/%s %s", m.Stream, m.ID, text); m.Attachment != nil {
-		letter.File = &inbox.StoredFile{Name: strings.ToValidUTF8(text[:min(len(text), maxName)], ""), Cursor: m.Cursor}
+		letter.File = &inbox.StoredFile{Name: strings.ToValidUTF8(text[:min(len(text), maxName)], ""), Ref: m.Ref}
 	} else {
 		letter.Body = []byte(text)
 	}

@@ -21,7 +21,7 @@ import (
 
 // user is one file, so that letters and the stream's state always change together.
 type user struct {
-	State            lanternpost.StreamState `json:",omitzero"`
+	State            string // as exported, which is as secret as a key
 	Outbox, Received []letter
 	Address          string
 	dir              string
@@ -41,16 +41,13 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 	if err := cmp.Or(lock.Lock(), u.load()); err != nil {
 		return err
 	}
-	stream, err := client.ResumeStream(u.State)
-	if u.Address == "" {
-		stream, err = client.OpenStream(inboxAddress)
-	}
+	stream, err := u.open(client, inboxAddress)
 	if err != nil {
 		return err
 	}
-	u.State, u.Address = stream.State(), stream.ID()
+	u.State, u.Address = stream.State().Export(), stream.ID()
 	for _, l := range letters {
-		l.Key = rand.Text()
+		l.Key, l.Keyed = rand.Text(), true
 		u.Outbox = append(u.Outbox, l)
 	}
 	if err := u.store(); err != nil {
@@ -67,13 +64,24 @@ func (u *user) act(ctx context.Context, inboxAddress string, letters ...letter) 
 		} else if !errors.Is(err, lanternpost.ErrForked) || !errors.Is(stream.Status().Problem, lanternpost.ErrForked) { // a file's own ends no stream
 			return err
 		}
-		u.State = stream.State()
-		if stream, err = client.ResumeStream(u.State); err != nil {
+		u.State = stream.State().Export()
+		if stream, err = u.open(client, ""); err != nil {
 			return err
 		} else if err := u.store(); err != nil {
 			return err
 		}
 	}
+}
+
+func (u *user) open(client *lanternpost.Client, inboxAddress string) (*lanternpost.Stream, error) {
+	if u.State == "" {
+		return client.OpenStream(inboxAddress)
+	}
+	state, err := lanternpost.ParseStreamState(u.State)
+	if err != nil {
+		return nil, err
+	}
+	return client.ResumeStream(state)
 }
 
 // sync fetches first, so that a letter which cannot be sent keeps none from arriving.
@@ -89,7 +97,7 @@ func (u *user) sync(ctx context.Context, stream *lanternpost.Stream) error {
 func (u *user) sendOutbox(ctx context.Context, stream *lanternpost.Stream) (err error) {
 	for len(u.Outbox) > 0 && err == nil {
 		if err = deliver(ctx, stream, u.Outbox[0]); err == nil {
-			u.State, u.Outbox = stream.State(), u.Outbox[1:]
+			u.State, u.Outbox = stream.State().Export(), u.Outbox[1:]
 			err = u.store()
 		}
 	}
@@ -98,8 +106,8 @@ func (u *user) sendOutbox(ctx context.Context, stream *lanternpost.Stream) (err 
 
 func (u *user) fetch(ctx context.Context, stream *lanternpost.Stream) error {
 	waiting, err := stream.Waiting(ctx)
-	if err == nil && stream.State().Address() != u.State.Address() { // so that the inbox's old key is no longer trusted
-		u.State = stream.State()
+	if err == nil && stream.State().Export() != u.State { // so that an old key of the inbox is no longer trusted
+		u.State = stream.State().Export()
 		err = u.store()
 	}
 	for ; waiting > 0 && err == nil; waiting-- {
@@ -126,11 +134,12 @@ func deliver(ctx context.Context, stream *lanternpost.Stream, l letter) error {
 	if l.File != "" {
 		return stream.AttachFile(ctx, l.File, lanternpost.Attachment{Name: l.Peer + " " + filepath.Base(l.File), ResumeKey: l.Key})
 	}
-	// The inbox takes equal bytes from an old copy of user.json for a repeat, so a text carries its key.
-	if l.Key != "" {
-		l.Peer += "/" + l.Key
+	var err error
+	if l.Keyed { // so that an equal text from an old copy of user.json is no repeat
+		_, err = stream.SendKeyed(ctx, l.Key, []byte(l.Peer+" "+l.Text))
+	} else { // it must go as it may have gone before
+		_, err = stream.Send(ctx, []byte(strings.TrimSuffix(l.Peer+"/"+l.Key, "/")+" "+l.Text))
 	}
-	_, err := stream.Send(ctx, []byte(l.Peer+" "+l.Text))
 	return errors.Join(err, stream.Flush(ctx))
 }
 
@@ -144,7 +153,7 @@ func (u *user) take(ctx context.Context, stream *lanternpost.Stream) error {
 		if _, err := fmt.Printf("warning: the service no longer has letter %d\n", reply.Number); err != nil {
 			return err
 		}
-		u.State = stream.State()
+		u.State = stream.State().Export()
 		if err = u.store(); err == nil {
 			stream.Keep(reply.Number)
 		}
@@ -162,7 +171,7 @@ func (u *user) take(ctx context.Context, stream *lanternpost.Stream) error {
 	// A restored inbox forwards some letters again. A file is then fetched anew, since its first copy may be gone.
 	had := slices.IndexFunc(u.Received, func(earlier letter) bool { return l.Key != "" && earlier.Key == l.Key })
 	shown := false
-	if u.State = stream.State(); had < 0 {
+	if u.State = stream.State().Export(); had < 0 {
 		u.Received = append(u.Received, l)
 	} else {
 		if u.Received[had].Due != nil { // the same content goes on where it was begun
