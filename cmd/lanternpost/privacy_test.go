@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -56,8 +57,8 @@ func testNoTextLeft(p *tips) {
 	if guess := message.NewChain(state.Secret, message.AttachmentID{}).Next(message.Position{}, []byte(text)); guess == state.Saved {
 		p.Error("the file confirms a guess of the text")
 	}
-	if bytes.Count(p.read("conversation.toml"), []byte("\n")) != 2 {
-		p.Errorf("the file holds more than its version and the stream:\n%s", p.read("conversation.toml"))
+	if !regexp.MustCompile(`^version = 5\nstream = \S+\n\n\[files\]\nlast = 1\nknown = "[\w-]{12}"\n$`).Match(p.read("conversation.toml")) {
+		p.Errorf("the file holds more than its version, the stream and the numbers of its files:\n%s", p.read("conversation.toml"))
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // bookmark is what an application stores to carry on a stream.
 type bookmark struct {
 	ID       history.StreamID
-	State    lanternpost.StreamState
-	Attached uint32 // files saved
+	State    lanternpost.StreamState `json:"-"`
+	Attached uint32                  // files saved
 	// Outbox lists the messages that follow State.Saved(), by their place in the schedule.
 	Outbox []uint32 `json:"-"`
 }
@@ -25,7 +25,8 @@ type bookmark struct {
 // slot is a bookmark on disk.
 type slot struct {
 	bookmark
-	Runs history.Runs
+	Exported string
+	Runs     history.Runs
 }
 
 // slotBytes is a page, so that neither a kill nor a backup can tear a slot. A zero byte ends its text.
@@ -57,6 +58,8 @@ func openDisk(dir string) (d *disk, err error) {
 		var s slot
 		if err := json.Unmarshal(text, &s); err != nil {
 			return nil, err
+		} else if s.State, err = lanternpost.ParseStreamState(s.Exported); err != nil {
+			return nil, err
 		}
 		for _, run := range s.Runs {
 			for number := run[0]; number <= run[1]; number++ {
@@ -73,7 +76,7 @@ func (d *disk) save(b bookmark) error {
 	if d.file == nil {
 		return nil
 	}
-	s := slot{bookmark: b}
+	s := slot{bookmark: b, Exported: b.State.Export()}
 	for _, number := range b.Outbox {
 		s.Runs.Append(number)
 	}
