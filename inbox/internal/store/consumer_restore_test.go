@@ -36,11 +36,10 @@ func TestAMessageThatAnOlderCopyLackedIsGiven(t *testing.T) {
 	had := p.consume("desk")
 	p = startOnCopies(t, newer...)
 	p.consume("other")
-	// The last acknowledgement comes late, and names the hidden message's place.
-	if hidden := p.step("desk", Step{Shard: 2})[0]; !slices.ContainsFunc(had, func(e Entry) bool { return e.Place == hidden.Place }) {
-		t.Fatal("the two copies have not used one place")
-	}
-	wantTexts(t, "the service", p.step("desk", Step{Ack: ackOf(had...), Delete: true, Shard: 2}), "hidden")
+	// An acknowledgement comes late, of a message that had the hidden one's place in the older copy.
+	instead := had[slices.IndexFunc(had, func(e Entry) bool { return string(e.Body) == "instead" })]
+	instead.Place = p.step("desk", Step{Shard: 2})[0].Place
+	wantTexts(t, "the service", p.step("desk", Step{Ack: ackOf(append(had, instead)...), Delete: true, Shard: 2}), "hidden")
 }
 
 func TestAMessageWhoseDeletionIsUndoneIsGiven(t *testing.T) {

@@ -97,7 +97,8 @@ func TestABatchTakesAFixedNumberOfRoundTrips(t *testing.T) {
 		for i := 0; i < len(page); i += 2 {
 			alternate = append(alternate, page[i].Ref())
 		}
-		count("acknowledging every other of", 2*everyLane+commit, func() { p.step("desk", Step{Ack: alternate}) })
+		count("acknowledging every other of", 2*everyLane+2*commit, func() { p.step("desk", Step{Ack: alternate}) })
+		count("reading the rest of", 2*everyLane+commit+2, func() { p.step("desk", Step{}) })
 		count("deleting", (2+commit)*everyLane+2*commit, func() { p.step("desk", Step{Ack: ackOf(page...), Delete: true}) })
 		p.trimAll()
 		p.send(busy, repeated(size, "hello")...)

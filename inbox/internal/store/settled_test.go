@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
-	"lanternpost/internal/lab/testkit"
 )
 
 // failingOver shows reads outside a transaction a commit that never becomes durable.
