@@ -16,7 +16,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-var consumerHistories = flag.Int("consumer-histories", 60, "how many seeded histories of a consumer to play")
+var consumerHistories = flag.Int("consumer-histories", 300, "how many seeded histories of a consumer to play")
 
 // desk makes the calls of a seeded history, and checks that its one consumer has had, or will be given, every
 // message that a copy of the store holds. Calls may overlap, and any may fail while its database is restored.
@@ -126,7 +126,7 @@ func (d *desk) checkWhatIsLeft() {
 
 func TestAConsumerSkipsNothingWhicheverFoldersAreRestored(t *testing.T) {
 	t.Parallel()
-	for seed := range max(1, *consumerHistories/30) {
+	for seed := range max(1, *consumerHistories/150) {
 		d, dir := newDesk(t, seed), t.TempDir()
 		// restart backs up the folder, and goes on from a copy of any backup, or from nothing.
 		backups := []string{t.TempDir()}

@@ -26,7 +26,7 @@ func TestAConsumerSkipsNothingWhicheverDumpsAreLoaded(t *testing.T) {
 	load := func(server *pgtest.Server, dump int) {
 		server.SQL(fmt.Sprint("truncate lanternpost_data; insert into lanternpost_data select * from dump", dump))
 	}
-	dumps := max(1, *consumerHistories/6)
+	dumps := max(1, *consumerHistories/30)
 	for dump := range dumps {
 		var calls []func()
 		for _, server := range servers {

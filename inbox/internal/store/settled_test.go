@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lanternpost/internal/base/kv"
+	"lanternpost/internal/lab/testkit"
 )
 
 // failingOver shows reads outside a transaction a commit that never becomes durable.
@@ -44,4 +45,20 @@ func TestADeletionThatAFailoverUndoesIsNotReported(t *testing.T) {
 	if rows, _ := db.size(tableLog); rows != 0 {
 		t.Error("a deletion was confirmed, and its entry is there")
 	}
+}
+
+func TestASkipThatARestoreInterruptsPassesNoLaterMessage(t *testing.T) {
+	db := newMemory()
+	p := start(t, db, roomy)
+	backup := db.copy()
+	p.say(newSource(1), "a b c")
+	var visits atomic.Int64
+	db.beforeCommit.Store(new(func(kv.Changes) {
+		if visits.Add(1) == kv.Lanes {
+			db.restore(backup)
+		}
+	}))
+	testkit.Must(0, p.Skip(t.Context(), "desk", All))
+	p.say(newSource(2), "later")
+	wantTexts(t, "after the skip", p.step("desk", Step{}), "later")
 }
