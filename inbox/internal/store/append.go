@@ -71,7 +71,7 @@ type Outcome struct {
 func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 	s := store.of(batch.Stream)
 	outcome, err := s.append(ctx, batch, true)
-	if errors.Is(err, kv.ErrFull) && len(batch.Messages) == 0 { // a source can still read, if that needs no other write
+	if errors.Is(err, kv.ErrFull) && len(batch.Messages) == 0 { // a source can still read, or learn of a loss
 		outcome, err = s.append(ctx, batch, false)
 	}
 	if errors.Is(err, kv.ErrFull) {
@@ -80,7 +80,8 @@ func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 	return outcome, err
 }
 
-func (s *shard) append(ctx context.Context, batch Batch, agesMarks bool) (Outcome, error) {
+// append makes one attempt. Without upkeep, it leaves out the writes that the source does not need.
+func (s *shard) append(ctx context.Context, batch Batch, upkeep bool) (Outcome, error) {
 	op := operation{fromSource: true, only: &batch.Stream, expect: s.expectedBy(batch)}
 	for _, incoming := range batch.Messages {
 		op.bytes += len(incoming.Body)
@@ -91,14 +92,18 @@ func (s *shard) append(ctx context.Context, batch Batch, agesMarks bool) (Outcom
 			return Outcome{Saved: batch.After, Refusal: refusal}, nil
 		}
 		if t.markUnmarked(stream); !t.accepts(stream, batch, batch.Shown) {
-			return t.refuseUnknown(stream, batch), nil
+			outcome := t.refuseUnknown(stream, batch)
+			if upkeep {
+				t.countClaim(stream, batch, outcome.Refusal)
+			}
+			return outcome, nil
 		} else if refusal, challenge := s.admit(t, stream, batch.Work); refusal != 0 {
 			return Outcome{Saved: batch.After, Refusal: refusal, Challenge: challenge}, nil
 		}
 		stream.Late = stream.Late && t.spaceIsShort()
 		stream.lastUntil(message.DayOf(t.now.Add(message.Lifetime)) + 1)
 		outcome := t.append(stream, batch)
-		if agesMarks {
+		if upkeep {
 			t.ageMarks(stream, batch)
 		}
 		outcome.Mark, outcome.Checked, outcome.Fences = stream.newestMark(), true, stream.Fences.count()

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"lanternpost/internal/message"
 )
 
@@ -23,28 +25,28 @@ func (t *txn) holdsOldPast(s *stream, batch Batch) bool {
 	return t.holdsFile(s, batch.File) && (batch.isTransfer() || t.messages(s).leadsTo(batch.After) && t.holdsReply(s, batch.Taken))
 }
 
-// refuseUnknown answers a batch with a mark that the stream lacks. The last refusal that its source
-// gets for that counts as a claim of a loss, unless the mark is merely too old to be known.
+// refuseUnknown answers a batch with a mark that the stream lacks.
 func (t *txn) refuseUnknown(s *stream, batch Batch) Outcome {
 	outcome := Outcome{Saved: batch.After, Refusal: message.ErrRecall}
 	switch {
-	case batch.Old && !batch.Shown.Has(message.OldMark):
-		outcome.Refusal = message.ErrBusy // its next hello shows whether it has had what is gone
-		return outcome
-	case batch.Old:
+	case batch.Old && batch.Shown.Has(message.OldMark):
 		outcome.Refusal = message.ErrVersion
+	case batch.Old:
+		outcome.Refusal = message.ErrBusy // its next hello shows whether it has had what is gone
 	case batch.Recent != nil:
 		outcome.Refusal, outcome.Remains = message.ErrLost, t.remains(s, batch)
-	default:
-		return outcome
-	}
-	for mark := range batch.Shown.All() {
-		if !s.Marks.hasDropped(mark) && !t.accepts(s, batch, message.SetOf(mark)) {
-			t.LossClaims++
-			break
-		}
 	}
 	return outcome
+}
+
+// countClaim counts a loss by the last refusal that its source gets for it, unless the marks are merely too old to be known.
+func (t *txn) countClaim(s *stream, batch Batch, refusal message.Code) {
+	lacks := func(mark message.Mark) bool {
+		return !s.Marks.hasDropped(mark) && !t.accepts(s, batch, message.SetOf(mark))
+	}
+	if (refusal == message.ErrLost || refusal == message.ErrVersion) && slices.ContainsFunc(slices.Collect(batch.Shown.All()), lacks) {
+		t.LossClaims++
+	}
 }
 
 // remains says what the store has of a source's recent list. What it has forgotten, it lacks.

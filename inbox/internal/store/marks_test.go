@@ -172,13 +172,15 @@ func TestMarksAreBoundedCountedAndForgottenWithTheirStream(t *testing.T) {
 	}
 }
 
-func TestASourceConnectsToADatabaseThatCannotNoteItsHello(t *testing.T) {
+func TestASourceConnectsAndLearnsOfALossWhileTheDatabaseIsFull(t *testing.T) {
 	db := &countedReads{memory: newMemory()}
 	p, s := start(t, db, roomy), newSource(1)
 	p.send(s, []byte("question"))
 	db.full.Store(true)
 	p.want("a hello", p.hello(s).Refusal, 0)
 	p.want("a message", p.send(s, []byte("more")).Refusal, message.ErrFull)
+	s.marks = message.SetOf(message.Mark{}.Next())
+	p.recall(s, "")
 }
 
 func TestEveryKindOfBatchIsCheckedAndAnUnknownMarkChangesNothing(t *testing.T) {
@@ -192,7 +194,7 @@ func TestEveryKindOfBatchIsCheckedAndAnUnknownMarkChangesNothing(t *testing.T) {
 	p.attach(newSource(1), randomID(), []byte("which takes the lost mark's count"))
 	for _, backup := range []map[string][]byte{db.copy(), early, empty} {
 		db.restore(backup)
-		for _, shown := range []message.MarkSet{s.marks, s.marks.With(known), message.SetOf(message.Mark{Random: [8]byte{9}})} {
+		for _, shown := range []message.MarkSet{s.marks, s.marks.With(known), known.With(message.SetOf(message.Mark{Random: [8]byte{9}}))} {
 			for what, batch := range map[string]Batch{
 				"a hello": {First: true}, "a message": s.batch([]byte("third")), "progress": {},
 				"an upload": uploadOf(randomID(), []byte("x")), "a download": {Download: message.Position{Number: 1}},
