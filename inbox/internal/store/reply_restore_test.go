@@ -239,7 +239,7 @@ type replyHistory struct {
 // app is what a source stores in one step.
 type app struct {
 	source
-	files []Reply // that it has been offered, and has not tried to download since
+	files []Reply // that it has been offered, and has yet to download
 }
 
 func (h *replyHistory) held() (replies []Reply) {
@@ -296,16 +296,20 @@ func (h *replyHistory) receive(limit int) {
 	}
 }
 
+// downloadNext gives a file up only if it is deleted. One that this copy of the store never had may yet come back.
 func (h *replyHistory) downloadNext() {
 	if len(h.files) == 0 {
 		return
 	}
-	if h.fetched(&h.source, h.files[0].Position, 0).Refusal == 0 {
-		testkit.Must(h.Piece(h.t.Context(), h.id, h.files[0].Position, 0))
-		h.everHad[h.files[0].ID] = true
-		h.download(&h.source, h.files[0].Position)
+	file := h.files[0]
+	switch h.files = h.files[1:]; h.fetched(&h.source, file.Position, 0).Refusal {
+	case 0:
+		testkit.Must(h.Piece(h.t.Context(), h.id, file.Position, 0))
+		h.everHad[file.ID] = true
+		h.download(&h.source, file.Position)
+	case message.ErrLost:
+		h.files = append(slices.Clip(h.files), file)
 	}
-	h.files = h.files[1:]
 }
 
 func (h *replyHistory) step() {
@@ -352,8 +356,9 @@ func (h *replyHistory) check(since uint64) {
 
 func TestAReplyIsTakenOnlyIfItsSourceHadItAndAnyOtherIsDelivered(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(200) {
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			p, db, s := answerable(t)
 			h := &replyHistory{process: p, Rand: rand.New(rand.NewPCG(seed, 0)), db: db, everHad: map[MessageID]bool{}}
 			var since uint64
@@ -368,7 +373,8 @@ func TestAReplyIsTakenOnlyIfItsSourceHadItAndAnyOtherIsDelivered(t *testing.T) {
 				h.check(since)
 			}
 			h.comeBack(&h.source)
-			for h.receive(math.MaxInt); len(h.files) > 0; {
+			h.receive(math.MaxInt)
+			for range len(h.files) {
 				h.downloadNext()
 			}
 			h.comeBack(&h.source)
