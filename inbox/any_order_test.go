@@ -18,7 +18,7 @@ import (
 var restoreSeeds = flag.Uint64("restore-seeds", 12, "how many sequences of restores to play")
 
 // Backups, empty disks and restores of any earlier backup fall at random, and sources crash before they have stored their
-// state. Each source gets exactly the replies that it has not had, and is told of exactly what is gone. The service reads each message once.
+// state. Each source gets the replies that it has not had, and is told of exactly what is gone. The service reads each message, under one ID.
 func TestRestoresSkipNoReplyAndHideNoLoss(t *testing.T) {
 	t.Parallel()
 	for seed := range *restoreSeeds {
@@ -30,6 +30,9 @@ func TestRestoresSkipNoReplyAndHideNoLoss(t *testing.T) {
 		check(r.Close())
 	}
 }
+
+// leastRecent is the fewest items that follow one which has left a recent list.
+const leastRecent = message.MaxRecent - 32
 
 // holding is what a store should hold of one stream.
 type holding struct {
@@ -47,10 +50,11 @@ func (h holding) clone() holding {
 // visitor is a source's app, with all that it has stored.
 type visitor struct {
 	state    message.State
-	had      map[string]bool // replies
+	items    int             // how many have entered its recent list
+	had      map[string]int  // replies, with the count of items when each came
 	toldLost map[uint64]bool // messages
-	toldGone map[string]bool // files
-	files    []string        // by their places at the inbox
+	files    []string        // that it counts on
+	warned   bool            // that replies may repeat
 	restored bool            // since it last had a welcome
 }
 
@@ -62,17 +66,16 @@ type restoreStory struct {
 	held     []holding
 	visitors []visitor
 	made     int
-	place    Bookmark
-	read     map[string]int
-	sent     map[string]int
+	refs     map[string]Ref       // of replies
+	read     map[string]MessageID // by the service
 }
 
 func playRestores(r *rig, seed uint64, snapshot func() (restore func()), wipe func()) {
 	const sources, steps = 3, 90
-	s := &restoreStory{rig: r, seed: seed, random: rand.New(rand.NewPCG(seed, 23)), read: map[string]int{}, sent: map[string]int{}}
+	s := &restoreStory{rig: r, seed: seed, random: rand.New(rand.NewPCG(seed, 23)), refs: map[string]Ref{}, read: map[string]MessageID{}}
 	for range sources {
 		s.held = append(s.held, holding{withdrawn: map[string]bool{}, messages: map[uint64]bool{}})
-		s.visitors = append(s.visitors, visitor{state: r.newState(), had: map[string]bool{}, toldLost: map[uint64]bool{}, toldGone: map[string]bool{}})
+		s.visitors = append(s.visitors, visitor{state: r.newState(), had: map[string]int{}, toldLost: map[uint64]bool{}})
 	}
 	backups := []func(){s.withModel(wipe)}
 	for range steps {
@@ -129,37 +132,32 @@ func (s *restoreStory) answer(who int) {
 		held.replies = append(held.replies, s.fresh())
 		replies = append(replies, Outgoing{Stream: id, Body: []byte(held.replies[len(held.replies)-1])})
 	}
-	must(s.ReplyAll(s.ctx, replies))
+	for i, sent := range must(s.ReplyAll(s.ctx, replies)) {
+		s.refs[string(replies[i].Body)] = sent.Ref
+	}
 	if i := s.random.IntN(4 * len(held.replies)); i < len(held.replies) {
 		held.withdrawn[held.replies[i]] = true
-		check(s.Withdraw(s.ctx, id, uint64(i+1)))
+		check(s.Withdraw(s.ctx, id, s.refs[held.replies[i]]))
 	}
 }
 
 // serve reads on, and at times deletes what it has read.
 func (s *restoreStory) serve() {
-	for {
-		page, err := s.Read(s.ctx, s.place.After, 0)
-		if lost, ok := errors.AsType[*LostError](err); ok {
-			s.place.Rewind(lost)
-			continue
-		} else if len(must(page, err)) == 0 {
-			break
-		}
+	step := Step{Delete: s.random.IntN(3) == 0}
+	for more := true; more; more = len(step.Ack) > 0 {
+		page := must(s.Next(s.ctx, "desk", step))
 		for _, m := range page {
-			if s.place.Pass(m.Cursor) {
-				s.read[contentOf(m)]++
+			if first, read := s.read[contentOf(m)]; read && first != m.ID {
+				s.fail("%q has come under a second ID", contentOf(m))
 			}
+			s.read[contentOf(m)] = m.ID
 		}
+		step.Ack = Refs(page)
 	}
 	for _, m := range s.all() {
-		// Only a message that its source has sent to two stores can come twice, under one number.
-		if content := contentOf(m); s.read[content] == 0 || s.read[content] > s.sent[content] {
-			s.fail("the service has read %q %d times", content, s.read[content])
+		if s.read[contentOf(m)] != m.ID {
+			s.fail("the service has skipped %q", contentOf(m))
 		}
-	}
-	if s.random.IntN(3) == 0 {
-		check(s.Trim(s.ctx, s.place.After))
 	}
 }
 
@@ -176,35 +174,32 @@ func (s *restoreStory) visit(who int) {
 	defer func() { source.Close() }()
 	if _, err := source.Welcome(s.ctx); err != nil {
 		loss, ok := errors.AsType[*message.LossError](err)
-		if !ok || !v.restored || loss.RepliesMayRepeat {
+		if !ok || !v.restored {
 			s.fail("the source was told: %v", err)
 		} else if crashes {
 			return
 		}
 		s.acceptLoss(v, held, *loss)
-		if v.state = v.state.Merge(stored(source)); s.random.IntN(4) == 0 {
+		if v.state = stored(source); s.random.IntN(4) == 0 {
 			return
 		}
 		source = s.resume(v.state)
 	}
-	welcome := must(source.Welcome(s.ctx))
+	must(source.Welcome(s.ctx))
 	v.restored, held.known = false, true
 	for number := uint64(1); number <= v.state.Saved.Number; number++ {
 		if !held.messages[number] && !v.toldLost[number] {
 			s.fail("nobody told of the loss of message %d", number)
 		}
 	}
-	if len(v.files) > len(held.files) || !slices.Equal(v.files, held.files[:len(v.files)]) {
+	if slices.ContainsFunc(v.files, held.lacksFile) {
 		s.fail("the source counts on the files %v, and the store has %v", v.files, held.files)
 	}
-	taken := s.receive(v, held, source, welcome)
+	taken, items := s.receive(v, held, source), 0
 	for range s.random.IntN(3) {
 		number := source.State().Saved.Number + 1
-		text := fmt.Sprint("message ", number, " of ", who)
-		if check(s.send(source, text)); !held.messages[number] {
-			held.messages[number] = true
-			s.sent[text]++
-		}
+		check(s.send(source, fmt.Sprint("message ", number, " of ", who)))
+		held.messages[number], items = true, items+1
 	}
 	if crashes {
 		return
@@ -212,49 +207,62 @@ func (s *restoreStory) visit(who int) {
 	for range s.random.IntN(3) {
 		name := s.fresh()
 		check(source.Attach(s.ctx, file(name, []byte("x"), "")))
-		held.files, s.sent[name] = append(held.files, name), 1
-		v.files = slices.Clone(held.files)
+		held.files, v.files, items = append(held.files, name), append(v.files, name), items+1
 	}
 	for _, reply := range taken {
-		v.had[reply] = true
+		v.items++
+		v.had[reply] = v.items
 	}
+	v.items += items
 	if v.state = stored(source); s.random.IntN(2) == 0 {
 		source.Keep(v.state.Received())
 		check(source.Flush(s.ctx))
 	}
+	for _, reply := range must(s.Replies(s.ctx, v.state.ID(), 0, 0)) {
+		if text := held.replies[reply.Number-1]; reply.Taken && v.had[text] == 0 {
+			s.fail("reply %q counts as taken", text)
+		}
+	}
 }
+
+func (h holding) lacksFile(name string) bool { return !slices.Contains(h.files, name) }
 
 func (s *restoreStory) acceptLoss(v *visitor, held *holding, loss message.LossError) {
-	for number := max(loss.FirstMessage, 1); number <= loss.LastMessage; number++ {
-		if v.toldLost[number] = true; held.messages[number] {
+	if (loss.EarlierMessages || loss.EarlierFiles) && v.items < message.MaxRecent || loss.RepliesMayRepeat && v.state.Received() == 0 {
+		s.fail("after %d items the source was told %+v", v.items, loss)
+	}
+	for number := uint64(1); number <= v.state.Saved.Number; number++ {
+		named := loss.FirstMessage <= number && number <= loss.LastMessage
+		if named && held.messages[number] && !loss.SomeMayRemain {
 			s.fail("message %d is called lost", number)
 		}
+		v.toldLost[number] = v.toldLost[number] || named || loss.EarlierMessages && !held.messages[number]
 	}
-	for i, name := range v.files {
-		gone, told := !slices.Contains(held.files, name), i >= len(v.files)-int(loss.Files)
-		if told && !gone || gone && !told && !v.toldGone[name] {
-			s.fail("of the files %v the store has %v, and the source was told %+v", v.files, held.files, loss)
-		} else if told {
-			v.toldGone[name] = true
-		}
+	left := slices.DeleteFunc(slices.Clone(v.files), held.lacksFile)
+	if gone := uint64(len(v.files) - len(left)); loss.Files > gone || loss.Files < gone && !loss.EarlierFiles {
+		s.fail("of the files %v the store has %v, and the source was told %+v", v.files, held.files, loss)
 	}
-	if loss.Files > 0 {
-		v.files = slices.Clone(held.files)
-	}
+	v.files, v.warned = left, v.warned || loss.RepliesMayRepeat
 }
 
-// receive takes some of the replies that wait, which must be those that the app has not had.
-func (s *restoreStory) receive(v *visitor, held *holding, source *message.Stream, welcome message.Welcome) []string {
-	due := slices.DeleteFunc(slices.Clone(held.replies), func(reply string) bool { return v.had[reply] })
-	if waiting := welcome.Replies - source.State().Taken.Number; waiting != uint64(len(due)) {
-		s.fail("%d replies wait, and %d are new", waiting, len(due))
-	}
+// receive takes some of the replies that the app has not had, which must come in order. It returns those and any repeats.
+func (s *restoreStory) receive(v *visitor, held *holding, source *message.Stream) (taken []string) {
+	due := slices.DeleteFunc(slices.Clone(held.replies), func(reply string) bool { return v.had[reply] != 0 || held.withdrawn[reply] })
 	due = due[:min(len(due), s.random.IntN(2*len(due)+1))]
-	for i, want := range due {
+	for number := v.state.Received() + 1; len(due) > 0; number++ {
 		reply := must(source.Receive(s.ctx))
-		if reply.Number != uint64(len(v.had)+1+i) || reply.Withdrawn != held.withdrawn[want] || !reply.Withdrawn && string(reply.Body) != want {
-			s.fail("got %+v, want %q as number %d", reply, want, len(v.had)+1+i)
+		text := string(reply.Body)
+		switch at := v.had[text]; {
+		case reply.Number != number || held.withdrawn[text]:
+			s.fail("got %+v as number %d", reply, number)
+		case reply.Withdrawn:
+			continue
+		case text == due[0]:
+			due = due[1:]
+		case at == 0 || !v.warned || v.items+len(taken)-at < leastRecent:
+			s.fail("got %q, which was item %d of %d, and want %q", text, at, v.items, due[0])
 		}
+		taken = append(taken, text)
 	}
-	return due
+	return taken
 }

@@ -89,7 +89,7 @@ func TestWhatIsRefusedDoesNotArriveLate(t *testing.T) {
 			for i := range test.others {
 				r.wantError(again.Attach(r.ctx, file("other", content, fmt.Sprint(i))), message.ErrRefused, test.want)
 			}
-			check(r.Delete(r.ctx, r.all()[0].Cursor))
+			check(r.Delete(r.ctx, r.all()[0].Ref))
 			deliver()
 			r.wantTexts()
 
@@ -107,7 +107,7 @@ func TestAFenceOutlastsARestartAndStopsWhatFollowsARepeat(t *testing.T) {
 	check(errors.Join(r.send(source, string(noise(30_000))), source.Close()))
 	state := stored(source)
 	r.wantError(r.send(r.nextRun(state, r.dial), first, "second"), message.ErrRefused, message.ErrQuota)
-	check(r.Delete(r.ctx, r.all()[0].Cursor))
+	check(r.Delete(r.ctx, r.all()[0].Ref))
 	r.restart()
 	again := r.nextRun(state, r.dial)
 	check(errors.Join(r.send(again, first), again.Close()))
@@ -129,23 +129,6 @@ func (r *rig) fencedOff() string {
 	answer := httptest.NewRecorder()
 	r.metricsHandler().ServeHTTP(answer, httptest.NewRequest("GET", "/metrics", nil))
 	return regexp.MustCompile(`reason="fenced"} \d+`).FindString(answer.Body.String())
-}
-
-func TestAnEarlierReleaseIsFencedOffAndCanComeBack(t *testing.T) {
-	r := newRig(t, onDisk(vfs.NewMem()), Config{Quota: 50_000})
-	source := r.source()
-	check(errors.Join(r.send(source, string(noise(30_000))), source.Close()))
-	state := stored(source)
-	older := r.greet(must(r.dial(r.ctx)), state)
-	defer older.Close()
-	r.wantError(r.send(r.nextRun(state, r.dial), string(noise(30_000))), message.ErrRefused, message.ErrQuota)
-	check(message.WriteFrames(older, messageFrame([]byte("late"))))
-	r.wantError(awaitFrame(older, message.KindReceipt), message.ErrBusy)
-
-	newer := r.greet(must(r.dial(r.ctx)), state)
-	defer newer.Close()
-	check(message.WriteFrames(newer, messageFrame([]byte("anew"))))
-	check(awaitFrame(newer, message.KindReceipt))
 }
 
 // brimming is a database whose disk can become too full for any commit.

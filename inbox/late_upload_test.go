@@ -23,7 +23,7 @@ func TestALateCopyOfAFileIsNotSavedAgain(t *testing.T) {
 	send := func(conn net.Conn) (message.Kind, error) {
 		err := message.WriteFrames(conn, attachmentStart(0))
 		for {
-			if kind, _, failure := message.ReadFrame(conn, func(int) error { return nil }); failure != nil || kind != message.KindWelcome {
+			if kind, _, failure := message.ReadFrame(conn, func(int) error { return nil }); failure != nil || kind != message.KindWelcome && kind != message.KindMark {
 				return kind, errors.Join(err, failure)
 			}
 		}
@@ -37,7 +37,7 @@ func TestALateCopyOfAFileIsNotSavedAgain(t *testing.T) {
 	uploads.SetLimit(32)
 	for i := range later {
 		uploads.Go(func() error {
-			_, err := r.store.Append(r.ctx, store.Batch{Stream: old.ID(), Attachment: message.AttachmentID{2, byte(i), byte(i >> 8)}, Messages: []store.Incoming{
+			_, err := r.store.Append(r.ctx, store.Batch{Stream: old.ID(), Attachment: message.AttachmentID{2, byte(i), byte(i >> 8)}, Age: message.Age{Reached: later}, Messages: []store.Incoming{
 				{Position: message.Position{Number: 1}, Body: message.Encode(nil, int64(0))},
 			}})
 			return err

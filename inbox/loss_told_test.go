@@ -145,6 +145,14 @@ func TestEveryFileThatWasCalledSavedIsThereOrToldLost(t *testing.T) {
 	}
 }
 
+// applied returns a shared file's state, once a command has stored its change.
+func applied(file, before, after message.State) message.State {
+	if err := file.Apply(before, after); !errors.Is(err, message.ErrOvertaken) {
+		check(err)
+	}
+	return must(message.ParseState(file.Text()))
+}
+
 // Two commands share a conversation. One saves a file that is then lost, and the other saves two in the restored store.
 func TestMergingStatesHidesNoLostFile(t *testing.T) {
 	for _, restored := range []bool{false, true} {
@@ -160,7 +168,7 @@ func TestMergingStatesHidesNoLostFile(t *testing.T) {
 		second := r.resume(start)
 		check(errors.Join(second.Attach(r.ctx, file("b", noise(10), "")), second.Attach(r.ctx, file("c", noise(10), ""))))
 
-		source, loss := r.comeBack(must(message.ParseState(stored(first).Merge(stored(second)).Text())))
+		source, loss := r.comeBack(applied(stored(first), start, stored(second)))
 		if told := loss != (message.LossError{}); told != restored {
 			t.Errorf("restored: %v, and the source was told %+v", restored, loss)
 		}
@@ -184,17 +192,19 @@ func TestMergingStatesWidensNoLoss(t *testing.T) {
 	_, err := slow.Welcome(r.ctx)
 	r.wantError(err, message.ErrLost)
 
-	for _, merged := range []message.State{stored(source).Merge(stored(slow)), stored(slow).Merge(stored(source))} {
-		r.restore()
-		if _, loss := r.comeBack(merged); loss != (message.LossError{FirstMessage: 2, LastMessage: 3, Files: 1}) {
-			t.Errorf("the source was then told %+v", loss)
+	for want, merged := range map[message.LossError]message.State{
+		{FirstMessage: 2, LastMessage: 3, Files: 1}: applied(stored(source), older, stored(slow)),
+		{FirstMessage: 3, LastMessage: 3, Files: 1}: applied(stored(slow), older, stored(source)),
+	} {
+		if _, loss := r.comeBack(merged); loss != want {
+			t.Errorf("the source was then told %+v, want %+v", loss, want)
 		}
 	}
 }
 
 // Both ends have gone back, and the source has sent other messages. Then the first store returns.
 func TestMessagesOfAnotherHistoryAreNotTakenForTheSourcesOwn(t *testing.T) {
-	const many = message.PrintsKept + 10
+	const many = message.MaxRecent + 10
 	for _, test := range []struct {
 		theirs, own int
 		want        message.LossError
@@ -215,7 +225,7 @@ func TestMessagesOfAnotherHistoryAreNotTakenForTheSourcesOwn(t *testing.T) {
 		check(errors.Join(r.send(source, slices.Repeat([]string{"own"}, test.own)...), source.Close()))
 		r.restore()
 		source, loss := r.comeBack(stored(source))
-		if check(r.send(source, "next")); loss != test.want {
+		if r.sendAfterFork(source, "next"); loss != test.want {
 			t.Errorf("with %d others in the place of %d, the source was told %+v", test.theirs, test.own, loss)
 		}
 	}
@@ -245,7 +255,7 @@ func TestATransferDoesNotTakeItsStreamsError(t *testing.T) {
 		t.Fatalf("a file that is still there gave %v", err)
 	}
 	must(got.ReadFrom(io.NewSectionReader(to, 0, answer.Size)))
-	if _, loss := r.comeBack(stored(source)); !bytes.Equal(got.Bytes(), content) || loss != (message.LossError{FirstMessage: 3, LastMessage: 3, Files: 1}) {
+	if _, loss := r.comeBack(stored(source)); !bytes.Equal(got.Bytes(), content) || loss != (message.LossError{FirstMessage: 3, LastMessage: 3, Files: 1, RepliesMayRepeat: true}) {
 		t.Errorf("the download has %d bytes, and the source was then told %+v", got.Len(), loss)
 	}
 }

@@ -1,49 +1,159 @@
 package inbox
 
 import (
+	"crypto/tls"
 	"errors"
-	"math"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/internal/base/fields"
 	"lanternpost/internal/message"
 )
 
-// Whatever a hello recalls, the inbox answers. It sends the source only to a reply that it holds, and takes none for kept.
+const tagShown, tagRecent = 18, 19
+
+// helloWith connects as a state does, but with other additions in place of its marks.
+func (r *rig) helloWith(state message.State, additions message.Additions, more ...message.Frame) *tls.Conn {
+	conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
+	r.t.Cleanup(func() { conn.Close() })
+	hello := state.HelloFrame(conn)
+	for tag, value := range fields.List(hello.Payload).All() {
+		if tag != tagShown {
+			additions = additions.With(tag, []byte(value))
+		}
+	}
+	hello.Payload = additions
+	check(message.WriteFrames(conn, append([]message.Frame{hello}, more...)...))
+	return conn
+}
+
+func showing(marks ...message.Mark) message.Additions {
+	return message.Additions(nil).WithShown(message.SetOf(marks...), 0)
+}
+
+func progressWith(additions message.Additions) message.Frame {
+	return message.Frame{Kind: message.KindProgress, Fields: message.Progress{}, Payload: additions}
+}
+
+// expect reads a frame of each kind, and returns the last mark frame among them.
+func (r *rig) expect(conn *tls.Conn, kinds ...message.Kind) (last message.Replacement) {
+	r.t.Helper()
+	for _, want := range kinds {
+		kind, body, err := message.ReadFrame(conn, anyFrame)
+		if check(err); kind != want {
+			r.t.Fatalf("got a frame of kind %d, want %d: %x", kind, want, body)
+		} else if kind == message.KindMark {
+			last = must(message.ParseReplacement(body))
+		}
+	}
+	return last
+}
+
+func TestAMarkPrecedesWhateverDependsOnIt(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	state := r.newState()
+	conn := r.helloWith(state, showing())
+	last := r.expect(conn, message.KindMark, message.KindWelcome)
+	replacedBefore := func(kind message.Kind) {
+		t.Helper()
+		next := r.expect(conn, message.KindMark, kind)
+		if next.Newest.Count <= last.Newest.Count || next.Checked != message.SetOf(last.Newest) {
+			t.Errorf("after %+v came %+v", last, next)
+		}
+		last = next
+	}
+	check(message.WriteFrames(conn, messageFrame([]byte("text"))))
+	replacedBefore(message.KindReceipt)
+	r.postMany(state.ID(), 1, "reply")
+	replacedBefore(message.KindReply)
+
+	upload := state
+	upload.Attachment, upload.Saved = message.AttachmentID{1}, message.Position{}
+	uploaded := r.expect(r.helloWith(upload, showing(), attachmentStart(0)), message.KindMark, message.KindWelcome, message.KindReceipt)
+	check(message.WriteFrames(conn, progressWith(showing(uploaded.Newest))))
+	if answer := r.expect(conn, message.KindMark); answer != (message.Replacement{Newest: uploaded.Newest, Checked: message.SetOf(last.Newest)}) {
+		t.Errorf("an upload's mark was answered with %+v", answer)
+	}
+	check(message.WriteFrames(conn, message.Frame{Kind: message.KindProgress, Fields: message.Progress{Confirm: true}}))
+	r.expect(conn, message.KindWelcome) // nothing has changed
+
+	check(message.WriteFrames(conn, progressWith(showing(last.Newest.Next())), messageFrame([]byte("unsaved"))))
+	r.wantError(refusalOn(conn), message.ErrRecall)
+	if count := r.summary(state.ID()).Messages; count != 2 {
+		t.Errorf("the stream has %d messages", count)
+	}
+}
+
+func TestAKeyedMessageSharesItsSyncWithTheWelcome(t *testing.T) {
+	key, text := message.KeyFrame([16]byte{1}), messageFrame([]byte("text"))
+	whole := encoded(key, text)
+	for want, inputs := range map[bool][][]byte{true: {encoded(text), whole}, false: {nil, encoded(key), whole[:len(whole)-1]}} {
+		for _, input := range inputs {
+			if startsWithMessage(input) != want {
+				t.Errorf("%x starts with a message: %v", input, !want)
+			}
+		}
+	}
+}
+
+func TestAProgramWithoutMarksWorksUntilItsPastIsGone(t *testing.T) {
+	r := newRestorable(t)
+	state := r.asker()
+	r.backUp()
+	conn := r.helloWith(state, nil, messageFrame([]byte("text")))
+	check(awaitFrame(conn, message.KindReceipt))
+	r.postMany(state.ID(), 1, "reply")
+	check(awaitFrame(conn, message.KindReply))
+
+	// Its finished upload asks for another welcome with tag 3.
+	upload := state
+	upload.Attachment, upload.Saved = message.AttachmentID{1}, message.Position{}
+	conn = r.helloWith(upload, nil, attachmentStart(0))
+	check(awaitFrame(conn, message.KindReceipt))
+	check(message.WriteFrames(conn, progressWith(message.Additions(nil).With(3, message.Encode(nil, message.Position{})))))
+	check(awaitFrame(conn, message.KindWelcome))
+
+	r.restore()
+	check(awaitFrame(r.helloWith(state, nil), message.KindWelcome))
+	state.Saved = message.Position{Number: 2, Hash: message.Hash{1}}
+	r.wantError(refusalOn(r.helloWith(state, nil, messageFrame([]byte("after a gap")))), message.ErrVersion)
+	r.wantTexts("question")
+}
+
+// Whatever a hello shows and recalls, the inbox answers. It vouches only for what it holds, and takes no reply for kept.
 func FuzzRecall(f *testing.F) {
-	const replies, tagSeries, tagFirstFiles = 6, 8, 9
 	r := newRig(f, onDisk(vfs.NewMem()), Config{})
 	source := r.source()
 	check(errors.Join(r.send(source, "tip"), source.Attach(r.ctx, file("a.pdf", noise(10), ""))))
-	state, held := stored(source), []message.Position{{}}
-	for range replies {
-		must(r.Reply(r.ctx, state.ID(), []byte("reply"), ""))
-		held = append(held, must(source.Receive(r.ctx)).Position)
+	for range r.postMany(source.State().ID(), 6, "reply") {
+		must(source.Receive(r.ctx))
 	}
 	check(source.Close())
-	for _, number := range []uint64{0, 3, math.MaxUint64} {
-		series := message.Encode(message.Encode([]byte{1}, number), message.Series{ID: message.SeriesID(held[1].Hash[:]), Last: number})
-		f.Add(number, series, message.Encode(nil, message.Position{Number: number}))
+	state := stored(source)
+	held := state.Recent()
+	for _, shown := range []message.Additions{showing(), showing(message.OldMark), showing(message.Mark{}.Next())} {
+		f.Add(shown.Get(tagShown), shown.WithRecent(message.Recent{Items: held}).Get(tagRecent))
+		f.Add(shown.Get(tagShown), []byte(nil))
 	}
-	f.Fuzz(func(t *testing.T, taken uint64, series, files []byte) {
+	f.Fuzz(func(t *testing.T, shown, recent []byte) {
 		r.t, r.ctx = t, t.Context()
-		state.Taken.Number = taken
-		conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
-		defer conn.Close()
-		hello := state.HelloFrame(conn)
-		hello.Payload = message.Additions(hello.Payload).With(tagSeries, series).With(tagFirstFiles, files)
-		if len(hello.Payload) > smallFrame/2 {
+		additions := message.Additions(nil).With(tagShown, shown).With(tagRecent, recent)
+		if len(additions) > smallFrame-512 {
 			return
 		}
-		check(message.WriteFrames(conn, hello))
-		kind, body, err := message.ReadFrame(conn, func(int) error { return nil })
-		if check(err); kind == message.KindRefusal {
-			refusal, additions, _ := message.DecodeWithAdditions[message.Refusal](body)
-			remains, _, _ := message.Decode[message.OldRemains](additions.Get(message.TagRemains))
-			if had := remains.Had; refusal.Code != message.ErrLost && refusal.Code != message.ErrRecall || had.Number > replies || had != held[had.Number] {
-				t.Errorf("the answer is %v, with %+v", refusal.Code, remains)
+		kind, body, err := message.ReadFrame(r.helloWith(state, additions), anyFrame)
+		check(err)
+		if refusal, answer, _ := message.DecodeWithAdditions[message.Refusal](body); kind == message.KindRefusal && refusal.Code == message.ErrLost {
+			items := must(additions.Recent()).Items
+			for i, has := range must(answer.Remains(len(items))).Has {
+				if has != slices.Contains(held, items[i]) && (!has || !slices.ContainsFunc(held, func(own message.Item) bool { return own.Print == items[i].Print })) {
+					t.Errorf("the inbox has %+v: %v", items[i], has)
+				}
 			}
+		} else if kind != message.KindMark && kind != message.KindRefusal {
+			t.Errorf("the first frame is of kind %d", kind)
 		}
 		if kept := r.summary(state.ID()).RepliesTaken; kept != 0 {
 			t.Errorf("%d replies count as kept", kept)

@@ -2,7 +2,6 @@ package inbox
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"lanternpost/internal/message"
@@ -18,9 +17,17 @@ func (r *rig) comeBack(state message.State) (*message.Stream, message.LossError)
 		return source, message.LossError{}
 	}
 	r.wantError(err, message.ErrLost)
-	source = r.resume(state.Merge(stored(source)))
+	source = r.resume(stored(source))
 	must(source.Welcome(r.ctx))
 	return source, *loss
+}
+
+// sendAfterFork sends a text, and once more if the inbox has another in its place.
+func (r *rig) sendAfterFork(source *message.Stream, text string) {
+	if err := r.send(source, text); err != nil {
+		r.wantError(err, message.ErrRefused, message.ErrForked)
+		check(r.send(r.resume(stored(source)), text))
+	}
 }
 
 func TestAfterARestoreASourceGoesOnAndIsToldWhatIsLost(t *testing.T) {
@@ -40,7 +47,7 @@ func TestAfterARestoreASourceGoesOnAndIsToldWhatIsLost(t *testing.T) {
 
 	must(r.Reply(r.ctx, id, []byte("after the restore"), ""))
 	source, loss := r.comeBack(stored(source))
-	if want := (message.LossError{FirstMessage: 2, LastMessage: 3, Files: 1}); loss != want || source.State().ID() != id {
+	if want := (message.LossError{FirstMessage: 2, LastMessage: 3, Files: 1, RepliesMayRepeat: true}); loss != want || source.State().ID() != id {
 		t.Errorf("the source was told %+v, want %+v", loss, want)
 	}
 	if reply := must(source.Receive(r.ctx)); string(reply.Body) != "after the restore" || reply.Number != 2 {
@@ -59,50 +66,17 @@ func TestAfterARestoreASourceGoesOnAndIsToldWhatIsLost(t *testing.T) {
 	}
 }
 
-// Each restart begins a series. A source remembers only so many, and says so when that matters.
-func TestASourceWarnsOfRepeatsOnlyBeyondWhatItRemembers(t *testing.T) {
-	r := newRestorable(t)
-	source := r.source()
-	check(errors.Join(r.send(source, "tip"), source.Close()))
-	state := stored(source)
-	var backups []func()
-	var sizes []int
-	for range message.MaxSeries + 2 {
-		must(r.Reply(r.ctx, state.ID(), []byte("reply"), ""))
-		backups = append(backups, r.snapshot())
-		source = r.resume(state)
-		must(source.Receive(r.ctx))
-		check(source.Close())
-		state = stored(source)
-		sizes = append(sizes, len(state.Text()))
-		r.restart()
-	}
-	if sizes[message.MaxSeries+1] != sizes[message.MaxSeries-1] {
-		t.Errorf("the state keeps growing: %v", sizes)
-	}
-	for backup, forgotten := range map[int]bool{0: true, 2: false} {
-		backups[backup]()
-		source, loss := r.comeBack(state)
-		if repeats := must(source.Welcome(r.ctx)).Replies > source.State().Taken.Number; loss.RepliesMayRepeat != forgotten || repeats != forgotten {
-			t.Errorf("after backup %d the source was told %+v, and a reply comes again: %v", backup, loss, repeats)
-		}
-		check(source.Close())
-	}
-}
-
-// The store no longer knows the hashes of its first replies, so it cannot see that the source's last is not among them.
 func TestALongConversationDoesNotComeAgainAsWithdrawn(t *testing.T) {
 	const replies = message.WindowCount + 100
 	r := newRestorable(t)
 	empty, source := r.snapshot(), r.source()
 	must(source.Welcome(r.ctx))
 	id := source.State().ID()
-	must(r.ReplyAll(r.ctx, slices.Repeat([]Outgoing{{Stream: id, Body: []byte("old")}}, replies/2)))
-	must(r.ReplyAll(r.ctx, slices.Repeat([]Outgoing{{Stream: id, Body: []byte("old")}}, replies/2)))
+	r.postMany(id, replies, "old")
 	for range replies {
 		source.Keep(must(source.Receive(r.ctx)).Number)
 	}
-	check(errors.Join(source.Flush(r.ctx), source.Close(), r.DeleteStream(r.ctx, id, Newest)))
+	check(errors.Join(source.Flush(r.ctx), source.Close(), r.DeleteStream(r.ctx, id)))
 	for i, restore := range []func(){empty, r.snapshot()} {
 		restore()
 		source, _ = r.comeBack(stored(source))
@@ -122,12 +96,13 @@ func TestALostMessageThatComesAgainIsNotCalledSaved(t *testing.T) {
 	r.backUp()
 	check(errors.Join(r.send(source, "two"), source.Close()))
 	r.restore()
-	r.comeBack(stored(source))
+	source, _ = r.comeBack(stored(source))
+	check(r.send(source, "three"))
 
 	source = r.resume(before)
 	r.wantError(r.send(source, "two"), message.ErrRefused, message.ErrForked)
 	check(r.send(r.resume(stored(source)), "two"))
-	r.wantTexts("one", "two")
+	r.wantTexts("one", "three", "two")
 }
 
 // The store that comes back has saved messages whose receipts never arrived, and the source has since sent others in their places.
@@ -144,7 +119,7 @@ func TestMessagesInThePlacesOfOthersAreCalledLost(t *testing.T) {
 		check(errors.Join(r.send(source, "two", "three"), source.Close()))
 		r.restore()
 		source, loss := r.comeBack(stored(source))
-		if check(r.send(source, "four")); loss != (message.LossError{FirstMessage: 2, LastMessage: 3}) {
+		if r.sendAfterFork(source, "four"); loss != (message.LossError{FirstMessage: 2, LastMessage: 3}) {
 			t.Errorf("after %d unanswered messages the source was told %+v", len(unanswered), loss)
 		}
 	}

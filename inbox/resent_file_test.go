@@ -1,7 +1,7 @@
 package inbox
 
 import (
-	"encoding/hex"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,151 +11,228 @@ import (
 	"lanternpost/internal/message"
 )
 
-// A file keeps its ID under its key, so two copies of the store can have it in one place, after different files.
+// resender is an app that attaches files under keys, while the inbox goes from backup to backup.
+type resender struct {
+	*restorable
+	stream *message.Stream
+}
+
+func newResender(t *testing.T) *resender {
+	r := newRestorable(t)
+	return &resender{r, r.resume(r.asker())}
+}
+
+// attach takes the files' keys. What follows a # changes only the content.
+func (r *resender) attach(names string) {
+	for name := range strings.FieldsSeq(names) {
+		key, _, _ := strings.Cut(name, "#")
+		check(r.stream.Attach(r.ctx, file(key, []byte(name), key)))
+	}
+}
+
+// after returns what the app is told once the inbox has been restored.
+func (r *resender) after(restore func()) (loss message.LossError) {
+	check(r.stream.Close())
+	restore()
+	r.stream, loss = r.comeBack(stored(r.stream))
+	return loss
+}
+
+func numbered(name string, count int) (names string) {
+	for i := range count {
+		names += fmt.Sprint(" ", name, i)
+	}
+	return names
+}
+
+// Two lists of files are saved from the same backup on, and the store that has the first comes back.
+// A file keeps its ID under its key, so both copies can have it in one place, after different files.
 func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
+	some, many := numbered("photo", 96), numbered("photo", message.MaxRecent)
 	for _, test := range []struct {
 		theirs, own   string
 		stateGoesBack bool // so that the source meets no loss at first
 		want          message.LossError
 	}{
-		{"draft photo", "minutes photo", false, message.LossError{EarlierFiles: true}},
-		{"draft photo", "minutes photo", true, message.LossError{EarlierFiles: true}},
-		{"cover draft photo", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
-		{"cover draft photo more", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
-		{"cover draft photo", "cover minutes photo last", false, message.LossError{Files: 1, EarlierFiles: true}},
+		{"draft photo", "minutes photo", false, message.LossError{Files: 1}},
+		{"draft photo", "minutes photo", true, message.LossError{Files: 1}},
+		{"cover draft photo", "cover minutes photo", false, message.LossError{Files: 1}},
+		{"cover draft photo more", "cover minutes photo", false, message.LossError{Files: 1}},
+		{"cover draft photo", "cover minutes photo last", false, message.LossError{Files: 2}},
 		{"cover photo", "cover photo last", false, message.LossError{Files: 1}},
 		{"cover draft photo", "draft cover photo", false, message.LossError{}},
 		{"draft photo", "draft photo", false, message.LossError{}},
 		{"report#first", "report#edited", false, message.LossError{Files: 1}},
 		{"report#first", "report#edited", true, message.LossError{Files: 1}},
-		{"report#first photo", "report#edited photo", false, message.LossError{EarlierFiles: true}},
+		{"report#first photo", "report#edited photo", false, message.LossError{Files: 1}},
 		{"cover report#first", "report#edited", false, message.LossError{Files: 1}},
 		{"draft photo", "photo draft", false, message.LossError{}},
 		{"draft photo", "photo", false, message.LossError{}},
 		{"draft photo", "photo draft last", false, message.LossError{Files: 1}},
-		{"draft photo", "minutes photo draft", false, message.LossError{EarlierFiles: true}},
+		{"draft photo", "minutes photo draft", false, message.LossError{Files: 1}},
+		{"draft" + some, "minutes" + some, false, message.LossError{Files: 1}},
+		{"draft" + many, "minutes" + many, false, message.LossError{EarlierMessages: true, EarlierFiles: true}},
 	} {
-		t.Run(fmt.Sprint(test.theirs, " for ", test.own), func(t *testing.T) {
-			checkResentFiles(t, test.theirs, test.own, test.stateGoesBack, test.want)
+		t.Run(fmt.Sprintf("%.25s for %.25s", test.theirs, test.own), func(t *testing.T) {
+			t.Parallel()
+			r := newResender(t)
+			early, monday := stored(r.stream), r.snapshot()
+			r.attach(test.theirs)
+			tuesday := r.snapshot()
+			if r.after(monday); test.stateGoesBack {
+				r.stream = r.resume(early)
+			}
+			r.attach(test.own)
+			if loss := r.after(tuesday); loss != test.want {
+				t.Errorf("the source was told %+v", loss)
+			}
+			r.attach("later")
+			if loss := r.after(r.restart); loss != (message.LossError{}) {
+				t.Errorf("the source was told again: %+v", loss)
+			}
 		})
 	}
 }
 
-// A file that was found in another place is still one that the source counts on.
-func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
-	r := newRestorable(t)
-	source := r.fixedSource()
-	check(r.send(source, "hello"))
+// copies returns a backup for each list of files, which is saved in a store that has no others.
+func (r *resender) copies(lists ...string) (backups []func()) {
 	empty := r.snapshot()
-	var backups []func()
-	for _, names := range [][]string{{"minutes", "photo"}, {"draft", "photo"}, {"photo", "draft"}} {
-		check(source.Close())
-		empty()
-		source, _ = r.comeBack(stored(source))
-		for _, name := range names {
-			check(source.Attach(r.ctx, file(name, []byte(name), name)))
-		}
+	for _, names := range lists {
+		r.after(empty)
+		r.attach(names)
 		backups = append(backups, r.snapshot())
 	}
-	for _, step := range []struct {
-		restore func()
-		want    message.LossError
-	}{{backups[1], message.LossError{}}, {backups[0], message.LossError{EarlierFiles: true}}} {
-		check(source.Close())
-		step.restore()
-		var loss message.LossError
-		if source, loss = r.comeBack(stored(source)); loss != step.want {
-			t.Errorf("the source was told %+v, want %+v", loss, step.want)
+	return backups
+}
+
+// A store that has every file, in another order, has lost nothing. The source still counts on each, also after a retry.
+func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
+	for _, retry := range []string{"", "cover"} {
+		r := newResender(t)
+		backups := r.copies("cover minutes last", "cover photo last", "photo cover last")
+		if loss := r.after(backups[1]); loss != (message.LossError{}) {
+			t.Errorf("the inbox has every file, and the source was told %+v", loss)
+		}
+		r.attach(retry)
+		if loss := r.after(backups[0]); loss != (message.LossError{Files: 1}) {
+			t.Errorf("the photo is gone, and the source was told %+v", loss)
 		}
 	}
 }
 
-// A store that has every file, and the last in its place, refuses nothing. So only the retry shows that it has another order.
-func TestARetryInAnotherFilesPlaceHidesNoLossOfThatOne(t *testing.T) {
-	r := newRestorable(t)
-	source := r.fixedSource()
-	check(r.send(source, "hello"))
-	attach := func(names string) {
-		for name := range strings.FieldsSeq(names) {
-			check(source.Attach(r.ctx, file(name, []byte(name), name)))
-		}
-	}
-	restore := func(backup func()) (loss message.LossError) {
-		check(source.Close())
-		backup()
-		source, loss = r.comeBack(stored(source))
-		return loss
-	}
-	empty := r.snapshot()
-	var backups []func()
-	for _, names := range []string{"cover minutes last", "cover photo last", "photo cover last"} {
-		restore(empty)
-		attach(names)
-		backups = append(backups, r.snapshot())
-	}
-	restore(backups[1])
-	attach("cover")
-	if loss := restore(backups[0]); loss != (message.LossError{EarlierFiles: true}) {
+// The app dies after it has sent the cover, so its state has never had that file.
+func TestARetryOfAnUnnotedFileHidesNoLostOne(t *testing.T) {
+	r := newResender(t)
+	backups := r.copies("cover minutes last", "cover photo last", "photo")
+	before := stored(r.stream)
+	r.attach("cover")
+	r.stream = r.resume(before)
+	r.attach("last")
+	r.after(backups[1])
+	r.attach("cover")
+	if loss := r.after(backups[0]); loss != (message.LossError{Files: 1}) {
 		t.Errorf("the photo is gone, and the source was told %+v", loss)
 	}
 }
 
-// checkResentFiles saves two lists of files from the same backup on, and then restores the store that has the first.
-func checkResentFiles(t *testing.T, theirs, own string, stateGoesBack bool, want message.LossError) {
-	r := newRestorable(t)
-	source := r.fixedSource()
-	attach := func(names string) {
-		for name := range strings.FieldsSeq(names) {
-			key, _, _ := strings.Cut(name, "#") // what follows changes only the content
-			check(source.Attach(r.ctx, file(key, []byte(name), key)))
-		}
-		check(source.Close())
-	}
-	check(r.send(source, "hello"))
-	early, monday := stored(source), r.snapshot()
-	attach(theirs)
-	tuesday := r.snapshot()
-	monday()
-	if stateGoesBack {
-		source = r.resume(early)
-	} else {
-		source, _ = r.comeBack(stored(source))
-	}
-	attach(own)
-	tuesday()
-	source, loss := r.comeBack(stored(source))
-	if loss != want {
-		t.Errorf("the source was told %+v", loss)
-	}
-	attach("later")
-	if _, loss := r.comeBack(stored(source)); loss != (message.LossError{}) {
-		t.Errorf("the source was told again: %+v", loss)
-	}
-}
-
 func TestAFileThatWasSentAgainToAnEmptyStoreIsFoundInTheBackup(t *testing.T) {
-	for content, want := range map[string]message.LossError{"first": {}, "edited": {Files: 1}} {
-		r := newRestorable(t)
-		source := r.fixedSource()
-		check(source.Attach(r.ctx, file("report", []byte("first"), "report")))
-		check(source.Close())
+	for name, want := range map[string]message.LossError{"report#first": {}, "report#edited": {Files: 1}} {
+		r := newResender(t)
+		r.attach("report#first")
 		r.backUp()
-		r.disk = vfs.NewCrashableMem()
-		r.restart()
-		source, _ = r.comeBack(stored(source))
-		check(source.Attach(r.ctx, file("report", []byte(content), "report")))
-		check(source.Close())
-		r.restore()
-		if _, loss := r.comeBack(stored(source)); loss != want {
-			t.Errorf("of the %s report, the source was told %+v", content, loss)
+		r.after(func() {
+			r.disk = vfs.NewCrashableMem()
+			r.restart()
+		})
+		r.attach(name)
+		if loss := r.after(r.restore); loss != want {
+			t.Errorf("of %s, the source was told %+v", name, loss)
 		}
 	}
 }
 
-// fixedSource has the same fingerprints and seals in every run, so that no two of 16 bits are equal by chance.
-func (r *rig) fixedSource() *message.Stream {
-	state := r.newState()
-	copy(state.Secret[:], strings.Repeat("s", len(state.Secret)))
-	state.Name = StreamID(must(hex.DecodeString("121e5810d4878443f431b0773c313c4d"))) // follows from the secret
-	return r.resume(state)
+// The first file's receipt is lost, so the source hears of it only from a retry after the second.
+func TestALossCountsFilesWhoseReceiptsCameInAnotherOrder(t *testing.T) {
+	r := newResender(t)
+	before := stored(r.stream)
+	r.attach("first")
+	betweenBoth := r.snapshot()
+	r.stream = r.resume(before)
+	r.attach("second first")
+	afterBoth := r.snapshot()
+	r.attach("third")
+	for _, restore := range []func(){afterBoth, betweenBoth} {
+		if loss := r.after(restore); loss != (message.LossError{Files: 1}) {
+			t.Errorf("one file is lost, and the source is told %+v", loss)
+		}
+	}
+}
+
+func TestALostFileIsToldHoweverManyTheStreamHasHad(t *testing.T) {
+	for name, c := range map[string]struct{ beforeMonday, beforeTuesday int }{
+		"before both backups": {beyondMemory, 2},
+		"between the backups": {1, beyondMemory},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newResender(t)
+			r.attach("first")
+			oldCopy := stored(r.stream)
+			r.attach(numbered("monday", c.beforeMonday))
+			monday := r.snapshot()
+			r.attach(numbered("tuesday", c.beforeTuesday))
+			tuesday := r.snapshot()
+			if _, loss := r.comeBack(oldCopy); loss != (message.LossError{}) {
+				t.Errorf("with no restore, an old copy of the state is told: %v", &loss)
+			}
+
+			r.after(monday)
+			r.attach("last")
+			if loss := r.after(tuesday); loss.Files == 0 {
+				t.Error("the file that was saved after the first restore is lost untold")
+			}
+			if loss := r.after(r.restart); loss != (message.LossError{}) {
+				t.Errorf("the source is told again: %v", &loss)
+			}
+		})
+	}
+}
+
+// A source's state goes back with the inbox, and the inbox then goes forward again.
+func TestAKeyedMessageKeepsItsIDUnderAnotherNumber(t *testing.T) {
+	for _, tip := range [][]byte{[]byte("tip"), noise(3 * message.ChunkSize)} {
+		r := newRestorable(t)
+		send := func(from message.State, texts ...string) message.State {
+			source := r.resume(from)
+			check(errors.Join(r.send(source, texts...), source.Close()))
+			return stored(source)
+		}
+		sendTip := func(source *message.Stream) error {
+			delivery, err := source.SendKeyed(r.ctx, "key", tip)
+			if err != nil {
+				return err
+			}
+			return delivery.Wait(r.ctx)
+		}
+		last := func() Message { return r.all()[len(r.all())-1] }
+
+		early, older := r.asker(), r.snapshot()
+		send(early, "2", "3", "4")
+		newer := r.snapshot()
+		older()
+		beforeTip := send(early, "b")
+		check(sendTip(r.resume(beforeTip))) // whose receipt the app does not store
+		first := last()
+		newer()
+		source, _ := r.comeBack(beforeTip)
+		if err := sendTip(source); err != nil {
+			r.wantError(err, message.ErrForked)
+			source = r.resume(stored(source))
+			check(sendTip(source))
+		}
+		again := last()
+		if check(r.send(source, string(tip))); again.ID != first.ID || again.Number == first.Number || last().ID == first.ID {
+			t.Errorf("message %d had the ID %v, and comes again as %d with %v. The next has %v", first.Number, first.ID, again.Number, again.ID, last().ID)
+		}
+	}
 }

@@ -61,6 +61,10 @@ func TestBadInputIsRefusedByName(t *testing.T) {
 		{3, 0, []byte{byte(message.KindMessage), 0, 0, 15}, message.ErrProtocol},
 		{3, 0, []byte{byte(message.KindReceipt), 0, 0, 0}, message.ErrProtocol},
 		{3, 0, encoded(message.Frame{Kind: message.KindProgress, Fields: message.Progress{Bytes: 1}}), message.ErrProtocol},
+		{3, 0, encoded(progressWith(message.Additions(nil).With(tagShown, make([]byte, 9)))), message.ErrProtocol},
+		{3, 0, encoded(message.Frame{Kind: message.KindKey, Payload: make([]byte, 15)}), message.ErrProtocol},
+		{3, 0, encoded(message.Replacement{}.Frame()), message.ErrProtocol},
+		{3, 1, encoded(message.KeyFrame([16]byte{1})), message.ErrProtocol},
 		{3, 1, []byte{byte(message.KindMessage), 1, 0, 17}, message.ErrProtocol},
 		{3, 1, encoded(attachmentStart(-1)), message.ErrProtocol},
 		{3, 1, encoded(attachmentStart(math.MaxInt64)), message.ErrQuota},
@@ -101,7 +105,7 @@ func TestFlightsAndRecordSizes(t *testing.T) {
 	r.eventually("the reply is taken", func() bool { return r.summary(source.State().ID()).RepliesTaken == 1 })
 	check(source.Close())
 	// The first receipt comes with the welcome, and the last record says that the reply is kept.
-	if len(up) != 4 || up[2] != 10_042 || up[3] != 67 || !slices.Equal(down[len(down)-3:], []int{106, 50, 50}) {
+	if len(up) != 4 || up[2] != 10_042 || up[3] != 67 || !slices.Equal(down[len(down)-3:], []int{126, 86, 86}) {
 		t.Errorf("wrote %v and read %v", up, down)
 	}
 	t.Logf("wrote %v and read %v", up, down)
@@ -110,6 +114,7 @@ func TestFlightsAndRecordSizes(t *testing.T) {
 // Whatever follows a hello, the inbox survives, and deleting the stream frees all that it took.
 func FuzzSession(f *testing.F) {
 	f.Add(false, encoded(messageFrame([]byte("x")), message.Frame{Kind: message.KindProgress, Fields: message.Progress{Confirm: true}}))
+	f.Add(false, encoded(message.KeyFrame([16]byte{1}), messageFrame([]byte("x")), progressWith(showing(message.OldMark, message.Mark{}.Next()))))
 	f.Add(true, encoded(attachmentStart(1), messageFrame([]byte("x"))))
 	r := newRig(f, onDisk(vfs.NewMem()), Config{})
 	f.Fuzz(func(t *testing.T, attachment bool, input []byte) {
@@ -126,7 +131,7 @@ func FuzzSession(f *testing.F) {
 		}
 		conn.Close()
 		r.eventually("the session ends", func() bool { return r.seats.taken() == 0 })
-		if err := r.DeleteStream(r.ctx, hello.ID(), Newest); !errors.Is(err, ErrNotFound) {
+		if err := r.DeleteStream(r.ctx, hello.ID()); !errors.Is(err, ErrNotFound) {
 			check(err)
 		}
 		r.wantEmpty()

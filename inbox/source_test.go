@@ -117,7 +117,7 @@ func TestANewKeyIsNeverTakenBack(t *testing.T) {
 	})
 	r.eventually("the stream dials", func() bool { return dials.Load() == 1 })
 	check(source.Attach(r.ctx, file("a.pdf", noise(10), "")))
-	for name, state := range map[string]message.State{"the stream": stored(source), "a merge": stored(source).Merge(old), "the other merge": old.Merge(stored(source))} {
+	for name, state := range map[string]message.State{"the stream": stored(source), "a file that it changes": applied(old, old, stored(source)), "a file that an older copy changes": applied(stored(source), old, old)} {
 		if state.Inbox.String() != address {
 			t.Errorf("%s has the old key", name)
 		}

@@ -34,7 +34,7 @@ func TestAWholeDownloadIsNeverCalledRemoved(t *testing.T) {
 		content, to := noise(size), destination(t)
 		source, file := r.offer(content)
 		id := source.State().ID()
-		check(r.DeleteStream(r.ctx, id, Newest)) // so the file goes the moment that it is taken
+		check(r.DeleteStream(r.ctx, id)) // so the file goes the moment that it is taken
 		check(source.Download(r.ctx, file, to, func(have int64) {
 			for have == file.Size && !must(r.Replies(r.ctx, id, 0, 0))[0].Withdrawn {
 				time.Sleep(time.Millisecond)
@@ -66,7 +66,7 @@ func TestABanOrAWithdrawalEndsADownload(t *testing.T) {
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	for want, end := range map[error]func(StreamID) error{
 		ErrBanned:          func(id StreamID) error { return r.Ban(r.ctx, id, true) },
-		message.ErrRemoved: func(id StreamID) error { return r.Withdraw(r.ctx, id, 1) },
+		message.ErrRemoved: func(id StreamID) error { return r.Withdraw(r.ctx, id, must(r.Replies(r.ctx, id, 0, 1))[0].Ref) },
 	} {
 		source, file := r.offer(make([]byte, 3*message.WindowBytes))
 		id, ended := source.State().ID(), false
@@ -92,7 +92,7 @@ func TestNamesAndKeysThatAreNotUTF8AreKeptOrRefused(t *testing.T) {
 	id := source.State().ID()
 	must(remote.ReplyFile(r.ctx, id, Attachment{Name: name}, bytes.NewReader(nil), ""))
 	for _, got := range []string{
-		must(remote.Read(r.ctx, 0, 0))[0].Attachment.Name, must(remote.Replies(r.ctx, id, 0, 0))[0].Attachment.Name, must(source.Receive(r.ctx)).File.Name,
+		must(remote.Next(r.ctx, "desk", Step{}))[0].Attachment.Name, must(remote.Replies(r.ctx, id, 0, 0))[0].Attachment.Name, must(source.Receive(r.ctx)).File.Name,
 	} {
 		if got != name {
 			t.Errorf("the name became %q", got)

@@ -1,47 +1,35 @@
 package inbox
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/message"
 )
 
-// An inbox sends no welcome if it refuses part of a connection's first batch. The state then moves as by Adopt.
+// An inbox sends no welcome if it refuses part of a connection's first batch.
 func TestAReceiptWithoutAWelcomeHidesNoLaterLoss(t *testing.T) {
-	r := newRestorable(t)
-	source := r.source()
-	check(r.send(source, "one"))
+	r := newRestorableWith(t, Config{Quota: 2000})
+	state := r.asker()
 	r.backUp()
-	check(errors.Join(r.send(source, "two"), source.Close()))
+	conn := r.helloWith(state, showing(), messageFrame([]byte("fits")), messageFrame(noise(3000)))
+	change := r.expect(conn, message.KindMark, message.KindReceipt, message.KindRefusal)
 	r.restore()
-	source = r.resume(stored(source))
-	_, err := source.Welcome(r.ctx)
-	r.wantError(err, message.ErrLost)
-	state := stored(source)
-	source = r.resume(state)
-	check(errors.Join(r.send(source, "three"), source.Close()))
-	state.Adopt(stored(source).Saved)
-	r.restore()
-	if _, loss := r.comeBack(state); loss.LastMessage != 3 {
-		t.Errorf("the source was told %+v", loss)
-	}
+	r.wantError(refusalOn(r.helloWith(state, showing(change.Newest))), message.ErrRecall)
 }
 
 func TestARefusedStreamTakesTheInboxsNewKey(t *testing.T) {
 	dir := t.TempDir()
 	must(Init(dir, InitOptions{Address: "inbox.test:1"}))
-	r := newRig(t, onDisk(vfs.NewMem()), Config{Dir: dir})
-	r.identity = must(keys.Load(filepath.Join(dir, keyFile)))
-	state := r.newState()
-	state.Saved.Number = 1 // which the inbox lacks
-	address := must(RotateKey(dir))
+	r := newRestorableWith(t, Config{Dir: dir})
 	r.identity = must(keys.Load(filepath.Join(dir, keyFile)))
 	r.restart()
+	r.backUp()
+	state := r.asker()
+	address := must(RotateKey(dir))
+	r.identity = must(keys.Load(filepath.Join(dir, keyFile)))
+	r.restore()
 	source := r.resume(state)
 	_, err := source.Welcome(r.ctx)
 	if r.wantError(err, message.ErrLost); source.State().Inbox.String() != address {
