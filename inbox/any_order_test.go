@@ -228,7 +228,7 @@ func (s *restoreStory) visit(who int) {
 func (h holding) lacksFile(name string) bool { return !slices.Contains(h.files, name) }
 
 func (s *restoreStory) acceptLoss(v *visitor, held *holding, loss message.LossError) {
-	if (loss.EarlierMessages || loss.EarlierFiles) && v.items < message.MaxRecent || loss.RepliesMayRepeat && v.state.Received() == 0 {
+	if loss.EarlierMessages && v.items < message.MaxRecent || loss.RepliesMayRepeat && v.state.Received() == 0 {
 		s.fail("after %d items the source was told %+v", v.items, loss)
 	}
 	for number := uint64(1); number <= v.state.Saved.Number; number++ {
@@ -239,7 +239,8 @@ func (s *restoreStory) acceptLoss(v *visitor, held *holding, loss message.LossEr
 		v.toldLost[number] = v.toldLost[number] || named || loss.EarlierMessages && !held.messages[number]
 	}
 	left := slices.DeleteFunc(slices.Clone(v.files), held.lacksFile)
-	if gone := uint64(len(v.files) - len(left)); loss.Files > gone || loss.Files < gone && !loss.EarlierFiles {
+	gone := uint64(len(v.files) - len(left))
+	if exact := loss.Files == gone; loss.Files > gone || !exact && !loss.EarlierFiles || exact && loss.EarlierFiles && v.items < message.MaxRecent {
 		s.fail("of the files %v the store has %v, and the source was told %+v", v.files, held.files, loss)
 	}
 	v.files, v.warned = left, v.warned || loss.RepliesMayRepeat

@@ -54,23 +54,23 @@ func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
 		stateGoesBack bool // so that the source meets no loss at first
 		want          message.LossError
 	}{
-		{"draft photo", "minutes photo", false, message.LossError{Files: 1}},
-		{"draft photo", "minutes photo", true, message.LossError{Files: 1}},
-		{"cover draft photo", "cover minutes photo", false, message.LossError{Files: 1}},
-		{"cover draft photo more", "cover minutes photo", false, message.LossError{Files: 1}},
-		{"cover draft photo", "cover minutes photo last", false, message.LossError{Files: 2}},
+		{"draft photo", "minutes photo", false, message.LossError{EarlierFiles: true}},
+		{"draft photo", "minutes photo", true, message.LossError{EarlierFiles: true}},
+		{"cover draft photo", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
+		{"cover draft photo more", "cover minutes photo", false, message.LossError{EarlierFiles: true}},
+		{"cover draft photo", "cover minutes photo last", false, message.LossError{Files: 1, EarlierFiles: true}},
 		{"cover photo", "cover photo last", false, message.LossError{Files: 1}},
 		{"cover draft photo", "draft cover photo", false, message.LossError{}},
 		{"draft photo", "draft photo", false, message.LossError{}},
 		{"report#first", "report#edited", false, message.LossError{Files: 1}},
 		{"report#first", "report#edited", true, message.LossError{Files: 1}},
-		{"report#first photo", "report#edited photo", false, message.LossError{Files: 1}},
+		{"report#first photo", "report#edited photo", false, message.LossError{EarlierFiles: true}},
 		{"cover report#first", "report#edited", false, message.LossError{Files: 1}},
 		{"draft photo", "photo draft", false, message.LossError{}},
 		{"draft photo", "photo", false, message.LossError{}},
 		{"draft photo", "photo draft last", false, message.LossError{Files: 1}},
-		{"draft photo", "minutes photo draft", false, message.LossError{Files: 1}},
-		{"draft" + some, "minutes" + some, false, message.LossError{Files: 1}},
+		{"draft photo", "minutes photo draft", false, message.LossError{EarlierFiles: true}},
+		{"draft" + some, "minutes" + some, false, message.LossError{EarlierFiles: true}},
 		{"draft" + many, "minutes" + many, false, message.LossError{EarlierMessages: true, EarlierFiles: true}},
 	} {
 		t.Run(fmt.Sprintf("%.25s for %.25s", test.theirs, test.own), func(t *testing.T) {
@@ -114,7 +114,7 @@ func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
 			t.Errorf("the inbox has every file, and the source was told %+v", loss)
 		}
 		r.attach(retry)
-		if loss := r.after(backups[0]); loss != (message.LossError{Files: 1}) {
+		if loss := r.after(backups[0]); loss != (message.LossError{EarlierFiles: true}) {
 			t.Errorf("the photo is gone, and the source was told %+v", loss)
 		}
 	}
@@ -130,7 +130,7 @@ func TestARetryOfAnUnnotedFileHidesNoLostOne(t *testing.T) {
 	r.attach("last")
 	r.after(backups[1])
 	r.attach("cover")
-	if loss := r.after(backups[0]); loss != (message.LossError{Files: 1}) {
+	if loss := r.after(backups[0]); loss != (message.LossError{EarlierFiles: true}) {
 		t.Errorf("the photo is gone, and the source was told %+v", loss)
 	}
 }
@@ -152,7 +152,7 @@ func TestAFileThatWasSentAgainToAnEmptyStoreIsFoundInTheBackup(t *testing.T) {
 }
 
 // The first file's receipt is lost, so the source hears of it only from a retry after the second.
-func TestALossCountsFilesWhoseReceiptsCameInAnotherOrder(t *testing.T) {
+func TestALossDoesNotNameTheLastFileIfReceiptsCameInAnotherOrder(t *testing.T) {
 	r := newResender(t)
 	before := stored(r.stream)
 	r.attach("first")
@@ -161,10 +161,11 @@ func TestALossCountsFilesWhoseReceiptsCameInAnotherOrder(t *testing.T) {
 	r.attach("second first")
 	afterBoth := r.snapshot()
 	r.attach("third")
-	for _, restore := range []func(){afterBoth, betweenBoth} {
-		if loss := r.after(restore); loss != (message.LossError{Files: 1}) {
-			t.Errorf("one file is lost, and the source is told %+v", loss)
-		}
+	if loss := r.after(afterBoth); loss != (message.LossError{Files: 1}) {
+		t.Errorf("only the third is lost, and the source is told %+v", loss)
+	}
+	if loss := r.after(betweenBoth); loss != (message.LossError{EarlierFiles: true}) {
+		t.Errorf("the second is lost, though the first was confirmed later, and the source is told %+v", loss)
 	}
 }
 
