@@ -22,7 +22,7 @@ back_up() { stop_inbox && tar -cf backup.tar tips/store && start_inbox; }
 restore() { stop_inbox && rm -r tips/store && tar -xf backup.tar && start_inbox; }
 try() { on cl timeout 60 "$1" "$3" --conversation "$2.toml" --state-dir "state-$1" "${@:4}" &>said; } # PROGRAM SOURCE COMMAND...
 old() { try old-lanternpost "$@" && ! grep -q Warning said || fail "the old program's ${*:2} failed, or warned"; }
-shown() { [ "$(grep -oP '\breply-\w+' said | paste -sd' ')" = "$*" ] || fail "the source was not shown exactly: $*"; }
+shown() { [ "$(grep -oP '\breply-[a-z]+' said | paste -sd' ')" = "$*" ] || fail "the source was not shown exactly: $*"; }
 stream_of() { for id in $(desk list | grep -oE '\b[0-9a-f]{16}\b'); do desk read "$id" | grep -q "$1" && echo "$id"; done; }
 holds() { # STREAM PATTERN COUNT: so many different texts or files, each once
 	desk read "$1" >said
