@@ -80,9 +80,7 @@ func TestNewStreamsPayInAFloodAndOthersDoNot(t *testing.T) {
 	}
 	again := r.rawHello(established.State())
 	defer again.Close()
-	if kind, _, err := message.ReadFrame(again, func(int) error { return nil }); kind != message.KindWelcome {
-		t.Errorf("an established stream got frame %d, %v", kind, err)
-	}
+	r.expect(again, message.KindMark, message.KindWelcome)
 	check(r.send(r.source(), "newcomer"))
 	if r.pass(time.Minute); must(r.Status(r.ctx)).WorkBits != 0 {
 		t.Error("the price outlasts the flood")

@@ -18,8 +18,8 @@ func TestAFileIsOfferedWithItsDigestOrWithNone(t *testing.T) {
 	id := source.State().ID()
 	check(source.Attach(r.ctx, file("scan.pdf", content, "")))
 	for _, result := range must(r.ReplyAll(r.ctx, []Outgoing{
-		{Stream: id, File: &StoredFile{Stream: id, Number: 1}},
-		{Stream: id, File: &StoredFile{Cursor: r.all()[1].Cursor}},
+		{Stream: id, File: &StoredFile{Stream: id, Ref: must(r.Replies(r.ctx, id, 0, 1))[0].Ref}},
+		{Stream: id, File: &StoredFile{Ref: r.all()[1].Ref}},
 	})) {
 		check(result.Err)
 	}

@@ -16,6 +16,7 @@ func TestAConnectionIsIdleOnceItsLongReplyHasArrived(t *testing.T) {
 			check(message.WriteFrames(conn, messageFrame([]byte("hello"))))
 			check(awaitFrame(conn, message.KindReceipt))
 			must(r.Reply(r.ctx, state.ID(), body, ""))
+			r.expect(conn, message.KindMark)
 			_, reply, err := message.ReadFrame(conn, anyFrame)
 			check(err)
 			word := message.Frame{Kind: message.KindPing}

@@ -95,7 +95,7 @@ func TestStalledUploadsHoldUpNobody(t *testing.T) {
 	check(chat.Close())
 	r.wantMemoryBack()
 	r.eventually("the sessions end", func() bool { return r.seats.taken() == 0 })
-	check(r.DeleteStream(r.ctx, chat.State().ID(), Newest))
+	check(r.DeleteStream(r.ctx, chat.State().ID()))
 	r.wantEmpty()
 }
 

@@ -3,6 +3,7 @@ package inbox
 import (
 	"crypto/tls"
 	"errors"
+	"net"
 	"slices"
 	"testing"
 
@@ -38,7 +39,7 @@ func progressWith(additions message.Additions) message.Frame {
 }
 
 // expect reads a frame of each kind, and returns the last mark frame among them.
-func (r *rig) expect(conn *tls.Conn, kinds ...message.Kind) (last message.Replacement) {
+func (r *rig) expect(conn net.Conn, kinds ...message.Kind) (last message.Replacement) {
 	r.t.Helper()
 	for _, want := range kinds {
 		kind, body, err := message.ReadFrame(conn, anyFrame)

@@ -122,6 +122,7 @@ func TestALargeMessageAndALargeReplyCrossASlowLine(t *testing.T) {
 			r.t.Fatal("the message: ", err)
 		}
 		must(r.Reply(r.ctx, state.ID(), body, ""))
+		r.expect(conn, message.KindMark)
 		if _, got, err := message.ReadFrame(conn, anyFrame); !bytes.HasSuffix(got, body) {
 			r.t.Fatal("the reply: ", err)
 		}
