@@ -97,10 +97,11 @@ func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 	r.restore()
 	close(open)
 	for range 4 {
-		err := <-outcomes
-		if loss, _ := errors.AsType[*message.LossError](err); loss == nil || *loss != (message.LossError{Files: 2}) {
-			t.Errorf("an upload ended with %v", err)
-		}
+		check(<-outcomes) // they began before the lost files, so the store knows their marks
+	}
+	_, loss := r.comeBack(stored(source))
+	if held := r.contents(); len(held) != 5 || loss != (message.LossError{EarlierFiles: true}) {
+		t.Errorf("the inbox holds %q, and the source was told %+v", held, loss)
 	}
 }
 
@@ -211,7 +212,7 @@ func TestMessagesOfAnotherHistoryAreNotTakenForTheSourcesOwn(t *testing.T) {
 	}{
 		{1, 2, message.LossError{FirstMessage: 2, LastMessage: 3}},
 		{4, 2, message.LossError{FirstMessage: 2, LastMessage: 3}},
-		{many - 1, many, message.LossError{FirstMessage: 1, LastMessage: many + 1, SomeMayRemain: true}},
+		{many - 1, many, message.LossError{FirstMessage: 33, LastMessage: many + 1, EarlierMessages: true}},
 		{1, many, message.LossError{FirstMessage: 3, LastMessage: many + 1, EarlierMessages: true}},
 	} {
 		r := newRestorable(t)

@@ -87,6 +87,22 @@ func TestAMarkPrecedesWhateverDependsOnIt(t *testing.T) {
 	}
 }
 
+// The store has lost a mark of an open connection, as when a database is restored under a running inbox.
+func TestRepliesAreReadOnlyForAConnectionWhoseMarksAreKnown(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	state := r.asker()
+	for want, additions := range map[message.Code]message.Additions{message.ErrRecall: showing(), message.ErrBusy: nil} {
+		conn := r.helloWith(state, additions)
+		check(awaitFrame(conn, message.KindWelcome))
+		for range r.summary(state.ID()).Replies {
+			check(awaitFrame(conn, message.KindReply))
+		}
+		r.sessionsOf(state.ID(), func(s *session) { s.marks.set = message.SetOf(message.Mark{}.Next()) })
+		r.postMany(state.ID(), 1, "reply")
+		r.wantError(awaitFrame(conn, message.KindReply), want)
+	}
+}
+
 func TestAKeyedMessageSharesItsSyncWithTheWelcome(t *testing.T) {
 	key, text := message.KeyFrame([16]byte{1}), messageFrame([]byte("text"))
 	whole := encoded(key, text)
@@ -132,7 +148,7 @@ func FuzzRecall(f *testing.F) {
 		must(source.Receive(r.ctx))
 	}
 	check(source.Close())
-	state := stored(source)
+	state := source.State()
 	held := state.Recent()
 	for _, shown := range []message.Additions{showing(), showing(message.OldMark), showing(message.Mark{}.Next())} {
 		f.Add(shown.Get(tagShown), shown.WithRecent(message.Recent{Items: held}).Get(tagRecent))
