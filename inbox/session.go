@@ -226,7 +226,7 @@ func (s *session) greet() (hello message.Greeting, err error) {
 	if err == nil {
 		s.batch = store.Batch{
 			Stream: s.stream, Expiry: hello.Expiry, Attachment: hello.Attachment, Download: hello.Download,
-			Work: hello.Work, First: true, After: hello.Saved, Had: hello.Had, Age: hello.Age, Recent: hello.Recent, Old: hello.Old,
+			Work: hello.Work, First: true, After: hello.Saved, Rejoin: hello.Rejoin, Had: hello.Had, Age: hello.Age, Recent: hello.Recent, Old: hello.Old,
 		}
 		s.marks.show(hello.Shown)
 		s.out.sent, s.out.taken, s.confirm = hello.Taken, hello.Taken.Number, true

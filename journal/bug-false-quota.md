@@ -16,7 +16,7 @@ A session tells the store every 15 s that a slow piece is still coming. The embe
 
 **Tests.** Those of `attempts_test.go`, `TestASlowUploadKeepsItsSeatAndItsRoom`, `TestARepeatNeedsNoCopy` and `TestASharedFileLeavesItsRecipientTheLoan`.
 
-**Cost.** Up to a minute of `busy`, and two scans for each call near a limit. A paused upload can lose its start to another of its stream, or in a full store to anyone. If its connection is still open, that counts in `loss_claims`.
+**Cost.** Up to a minute of `busy`, and two scans for each call near a limit. A paused upload can lose its start to another of its stream, or in a full store to anyone.
 
 **Wrong guesses.** Reserving declared sizes for good would let a paused upload block its stream. Evicting other streams' uploads at any refusal would let one frame that declares a huge file undo them all. Evicting at every retry makes racing connections undo each other. Adding freed bytes to the room of PostgreSQL's unseen disk overflowed, which the new tests caught.
 

@@ -23,6 +23,8 @@ type Batch struct {
 	Recent *message.Recent
 	// Old says that the source is a program from before there were marks.
 	Old bool
+	// Rejoin goes with the old mark. It is zero, or the first of the messages up to After whose loss the source has been told of.
+	Rejoin uint64
 	message.Had
 	Age      message.Age
 	Messages []Incoming
@@ -144,7 +146,7 @@ func (t *txn) append(s *stream, batch Batch) Outcome {
 		return t.appendChunks(s, batch)
 	case batch.Taken.Number > s.Replies.Count: // a reply never comes without its mark
 		return Outcome{Saved: batch.After, Refusal: message.ErrProtocol}
-	case len(batch.Messages) > 0:
+	case len(batch.Messages) > 0, batch.Old: // such a program shows its Rejoin only until it is welcome
 		if refusal := t.skipLost(s, batch.After); refusal != 0 {
 			return Outcome{Saved: batch.After, Refusal: refusal}
 		}

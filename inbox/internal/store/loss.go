@@ -22,7 +22,8 @@ func (t *txn) accepts(s *stream, batch Batch, marks message.MarkSet) bool {
 // holdsOldPast reports whether the store has the last message, file and reply of a state from before there
 // were marks. A transfer's hello names only the file, since its other positions are the transfer's own.
 func (t *txn) holdsOldPast(s *stream, batch Batch) bool {
-	return t.holdsFile(s, batch.File) && (batch.isTransfer() || t.messages(s).leadsTo(batch.After) && t.holdsReply(s, batch.Taken))
+	told := batch.Rejoin == s.Messages.Count+1 && batch.Rejoin <= batch.After.Number
+	return t.holdsFile(s, batch.File) && (batch.isTransfer() || (told || t.messages(s).leadsTo(batch.After)) && t.holdsReply(s, batch.Taken))
 }
 
 // refuseUnknown answers a batch with a mark that the stream lacks.

@@ -297,3 +297,24 @@ func TestAnOldProgramWorksUntilTheStoreLacksWhatItHasHad(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldStateGoesOnAfterALossThatItHasBeenToldOf(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		db := newMemory()
+		p := start(t, db, roomy)
+		s, _ := p.oldStream(db)
+		s.saved = chained(s.saved, repeated(3, "lost")...)[2].Position
+		connect := func(rejoin uint64) Outcome {
+			batch := s.batch()
+			if batch.Old, batch.Rejoin = old, rejoin; old {
+				s.marks = oldMarkAlone
+			}
+			return p.show(s, batch)
+		}
+		if connect(3).Checked {
+			t.Error("it went on, though the store lacks one more than it was told of")
+		}
+		p.want("its hello", connect(2).Refusal, 0)
+		p.want("its next", connect(0).Refusal, 0)
+	}
+}

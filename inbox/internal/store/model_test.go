@@ -164,6 +164,7 @@ func FuzzRecords(f *testing.F) {
 		_, _ = decode[replyRecord](value)
 		_, _ = decode[entryRecord](value)
 		_, _ = decode[consumerRecord](value)
+		_, _ = decode[numberRecord](value)
 		_, _ = decode[spoolRecord](value)
 		_, _ = decode[sparedFiles](value)
 		_, _ = decode[keyRecord](value)
