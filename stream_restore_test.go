@@ -162,3 +162,22 @@ func TestManyUploadsAtOnceTellOfNoLoss(t *testing.T) {
 		t.Errorf("the inbox has %d messages and files: %v", len(d.messages()), err)
 	}
 }
+
+func TestAFileThatWasLostBeforeItsDownloadIsOfferedAgain(t *testing.T) {
+	t.Parallel()
+	d, ctx, path := newDesk(t), testkit.Context(t), filepath.Join(t.TempDir(), "file")
+	d.send("", "ask")
+	post := func() {
+		testkit.Must(d.ReplyFile(ctx, streamID(d.stream), inbox.Attachment{Size: 4}, strings.NewReader("scan"), "key"))
+	}
+	restore := d.backUp()
+	post()
+	first := testkit.Must(d.stream.Receive(ctx))
+	restore()
+	if err := d.stream.DownloadFile(ctx, *first.File, path, nil); !errors.Is(err, lanternpost.ErrInboxLost) {
+		t.Fatalf("the download gave %v", err)
+	}
+	if post(); testkit.Must(d.stream.Waiting(ctx)) != 1 || testkit.Must(d.stream.Receive(ctx)).ID != first.ID {
+		t.Error("the file was passed over")
+	}
+}

@@ -55,7 +55,16 @@ func TestARefusalAfterARestartDoesNotDenyAnEarlyCopy(t *testing.T) {
 	for _, code := range []Code{ErrBanned, ErrFull, ErrExpired, ErrLost} {
 		for inbox, want := range map[*script]error{{prekeyed: true}: ErrRefused, {stale: true, alone: true}: ErrUnknown} {
 			synctest.Test(t, func(t *testing.T) {
-				inbox.answer = func(int, Position) []Frame { return []Frame{{Kind: KindRefusal, Fields: Refusal{Code: code}}} }
+				inbox.answer = func(int, Position) []Frame {
+					return []Frame{{Kind: KindRefusal, Fields: Refusal{Code: code}, Payload: Additions{}.WithRemains(Remains{})}}
+				}
+				inbox.greet = func(circuit int, conn net.Conn) {
+					if code == ErrLost && circuit == 1 {
+						refuse(conn, ErrRecall, nil)
+					} else {
+						_ = WriteFrames(conn, Frame{Kind: KindWelcome, Fields: Welcome{}})
+					}
+				}
 				if err := send(t, inbox.open(t)).Wait(t.Context()); !errors.Is(err, want) || !errors.Is(err, code) {
 					t.Errorf("stale %v: %v", inbox.stale, err)
 				}

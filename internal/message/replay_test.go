@@ -42,7 +42,7 @@ func TestRepeatsAreNeitherGivenNorCountedNorKeptEarly(t *testing.T) {
 		withdrawn := Frame{Kind: KindWithdrawn, Fields: Position{Number: 9}}
 		inbox := replaying(9, 12, replyWithID(2, 'a'), replyWithID(4, 'c'), replyWithID(7, 'd'), withdrawn, replyWithID(10, 'b'), replyWithID(11, 'e'), replyWithID(12, 'a'))
 		stream := inbox.open(t)
-		if waiting := testkit.Must(stream.Waiting(t.Context())); waiting != 3 || inbox.keptSoon() != 2 {
+		if waiting := testkit.Must(stream.Waiting(t.Context())); waiting != 3 || inbox.keptSoon() != 3 {
 			t.Errorf("%d are waiting, and %d are kept", waiting, inbox.keptSoon())
 		}
 		for i, id := range []byte("cde") {
