@@ -7,9 +7,6 @@ import (
 	"slices"
 )
 
-// Cursor is a Place.
-type Cursor = Place
-
 // All is past every place, for Skip.
 const All Place = math.MaxInt64
 
