@@ -13,4 +13,6 @@ That sync alone would have given a spoilt part of `replies --into` its final nam
 
 **Tests.** `TestADownloadOfAFileThatIsGoneConfirmsOnlyWhatItHasChecked` and `TestASyncAloneGivesNoPartItsFinalName`.
 
-**Rejected.** A program that follows the third release's manual repeats `Download` on `ErrUnchecked`, until it takes the upgrade step. The only answers that stop it are nil, which may be false, and `ErrRemoved`, on which it deletes what may be the only copy.
+**A loop that followed.** A program that follows the third release's manual repeats `Download` after any error but `ErrRemoved` and `ErrInboxLost`, so `ErrUnchecked` kept it calling for ever. We first accepted that, since nil might be false and `ErrRemoved` may make it delete its copy.
+But the inbox knows whether the file was taken, and a source says so only after its last sync. So an unchecked copy of a taken file gives nil, which relies on the app using one destination for each file. For any other, no download was ever confirmed, and `ErrUnchecked` comes together with the cause that ends the loop.
+The test is `TestARepeatOfAFinishedDownloadSucceedsThoughItCannotBeChecked`.

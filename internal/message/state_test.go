@@ -29,7 +29,7 @@ func TestAnAddressMustBePrintableUnlessItIsStored(t *testing.T) {
 // Each file was written by the last commit that had its version.
 func TestEveryEarlierStateOpensWhole(t *testing.T) {
 	for version, want := range map[int]string{
-		1: "7 5 5 0 0 ", 2: "7 5 5 0 0 ", 3: "7 5 5 0 0 ", 4: "", 5: "7 3 5 2 5 former.test:2", 6: "7 3 5 2 5 former.test:2",
+		1: "7 5 5 0 0 ", 2: "7 5 5 0 0 ", 3: "7 5 5 0 0 ", 4: "7 3 3 0 0 ", 5: "7 3 5 2 5 former.test:2", 6: "7 3 5 2 5 former.test:2",
 	} {
 		s := testkit.Must(ParseState(string(testkit.Must(os.ReadFile(fmt.Sprintf("testdata/state-v%d.txt", version))))))
 		if got := fmt.Sprint(s.Saved.Number, s.Kept, s.Received(), s.File.Number, s.Rejoin, " ", s.Former); got != want {
