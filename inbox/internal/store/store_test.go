@@ -61,7 +61,7 @@ func TestAKeyIsRecognisedForAsLongAsItsReplyIsHeld(t *testing.T) {
 	}
 	for range 2 {
 		for i, result := range p.ReplyAll(t.Context(), drafts) {
-			if result.Err != nil || result.Ref.Number != uint64(i + 1) {
+			if result.Err != nil || result.Ref.Number != uint64(i+1) {
 				t.Fatalf("reply %d gave %+v", i+1, result)
 			}
 		}
