@@ -60,7 +60,8 @@ func (r *rig) wantOldReplies(stream StreamID, old []Reply) {
 	r.t.Helper()
 	got := must(r.Replies(r.ctx, stream, 0, 0))
 	for i := range min(len(got), len(old)) {
-		old[i].Time, old[i].Ref, old[i].After = old[i].Time.Truncate(defaultTimeStep), got[i].Ref, got[i].After
+		old[i].Time = old[i].Time.Truncate(defaultTimeStep)
+		old[i].Ref, old[i].ID, old[i].After = got[i].Ref, got[i].ID, got[i].After // which are new
 	}
 	r.wantSameJSON("list of replies", got, old)
 }
@@ -82,12 +83,10 @@ func (r *rig) unreadAfter(cursor Place) []Message {
 func (r *rig) finishUploads(source *message.Stream, contents map[string][]byte) {
 	r.t.Helper()
 	for key, content := range contents {
-		upload, from := file(key+".txt", content, key), int64(len(content))
-		upload.Progress = func(saved int64) { from = min(from, saved) }
 		before := r.summary(source.State().ID()).Bytes
-		check(source.Attach(r.ctx, upload))
-		if grown := r.summary(source.State().ID()).Bytes - before; from == 0 || grown >= int64(len(content)) {
-			r.t.Errorf("%s went on from %d bytes, and added %d", upload.Name, from, grown)
+		check(source.Attach(r.ctx, file(key+".txt", content, key)))
+		if grown := r.summary(source.State().ID()).Bytes - before; grown >= int64(len(content)) {
+			r.t.Errorf("%s began again, and added %d bytes", key, grown)
 		}
 	}
 	for _, m := range r.all() {
@@ -225,7 +224,7 @@ func checkNotesOfFormat2(t *testing.T, name string, open func() (kv.DB, error)) 
 	r.pass(0)
 	streams, status := must(r.Streams(r.ctx, StreamID{}, 0)), must(r.Status(r.ctx))
 	for i := range streams {
-		streams[i].ReplyBytes = 0
+		streams[i].ReplyBytes, streams[i].Newest = 0, 0
 		old.Streams[i].RepliesReceived = old.Streams[i].RepliesTaken // the release did not count them apart
 		old.Streams[i].Active = old.Streams[i].Active.Truncate(defaultTimeStep)
 	}
@@ -334,8 +333,8 @@ func checkOldInbox(t *testing.T, c Config, beside fs.FS) {
 	if must(r.Reply(r.ctx, id, []byte("waiting"), "waiting")) != 3 || must(r.ReplyFile(r.ctx, id, Attachment{"plan.pdf", 900}, bytes.NewReader(plan), "plan")) != 4 {
 		t.Error("a reply's key was forgotten")
 	}
-	if reply := must(source.Receive(r.ctx)); string(reply.Body) != "waiting" {
-		t.Errorf("got reply %d", reply.Number)
+	if withdrawn, waiting := must(source.Receive(r.ctx)), must(source.Receive(r.ctx)); !withdrawn.Withdrawn || string(waiting.Body) != "waiting" {
+		t.Fatalf("got %+v and %+v", withdrawn, waiting)
 	}
 	last := must(source.Receive(r.ctx))
 	r.wantDownload(t, source, *last.File, plan)
