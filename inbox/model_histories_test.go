@@ -15,6 +15,7 @@ import (
 
 // That rule acknowledges by place alone, or keeps acknowledgements outside the store.
 func TestAnAcknowledgementNeverPassesTheNextMessageInItsPlace(t *testing.T) {
+	t.Parallel()
 	for _, late := range []bool{false, true} {
 		r := newRestorable(t)
 		r.backUp()
@@ -36,6 +37,7 @@ func TestAnAcknowledgementNeverPassesTheNextMessageInItsPlace(t *testing.T) {
 
 // That rule acknowledges all up to a ref.
 func TestALateAcknowledgementPassesNoMessageThatARestoreBroughtBack(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	check(r.send(r.source(), "deleted", "read"))
 	r.backUp()
@@ -49,6 +51,7 @@ func TestALateAcknowledgementPassesNoMessageThatARestoreBroughtBack(t *testing.T
 
 // That rule makes a reply's ID from its key alone.
 func TestOtherContentUnderALostRepliesKeyIsDelivered(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	source := r.source()
 	id := source.State().ID()
@@ -76,6 +79,7 @@ func (h *holdUp) pass([]byte) error {
 
 // That rule keeps one mark, the last that came.
 func TestALateMarkHidesNoLaterFile(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	var own holdUp
 	var dials atomic.Int64

@@ -15,6 +15,7 @@ import (
 
 // An earlier release let the succession grow past what a handshake can carry.
 func TestManyRotationsShutNoSourceOut(t *testing.T) {
+	t.Parallel()
 	const rotations, reach = 1510, 1400
 	dir := t.TempDir()
 	must(Init(dir, InitOptions{Address: "inbox.test:1"}))

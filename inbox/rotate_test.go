@@ -15,6 +15,7 @@ import (
 )
 
 func TestStreamsOutliveAChangeOfKey(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	published := must(message.ParseAddress(must(Init(dir, InitOptions{Address: "inbox.test:1"}))))
 	r := newRig(t, onDisk(vfs.NewMem()), Config{Dir: dir})
@@ -55,6 +56,7 @@ func TestStreamsOutliveAChangeOfKey(t *testing.T) {
 }
 
 func TestARotationErasesWhatKilledOnesLeft(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	must(Init(dir, InitOptions{Address: "inbox.test:1"}))
 	must(RotateKey(dir))
@@ -73,6 +75,7 @@ func TestARotationErasesWhatKilledOnesLeft(t *testing.T) {
 }
 
 func TestStreamsFollowAChangeOfAddress(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{MoveTo: "New.test:2"})
 	var reachable atomic.Value
 	visit := func(state message.State, place string) message.State {
@@ -96,6 +99,7 @@ func TestStreamsFollowAChangeOfAddress(t *testing.T) {
 }
 
 func TestARefusedStreamLearnsTheNewAddress(t *testing.T) {
+	t.Parallel()
 	for _, refusal := range []message.Code{message.ErrLost, message.ErrQuota} {
 		t.Run(refusal.Error(), func(t *testing.T) {
 			r := newRestorable(t)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestTheSettingTimeStep(t *testing.T) {
+	t.Parallel()
 	const refused = -1
 	for settings, want := range map[string]time.Duration{
 		`listen = ":1"`: 10 * time.Minute, `retention = "1h"`: 10 * time.Minute, `retention = "0h1m"`: 10 * time.Second,

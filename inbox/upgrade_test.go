@@ -125,14 +125,17 @@ func oldEmbeddedStore(t *testing.T, format int) func() (kv.DB, error) {
 }
 
 func TestAnEmbeddedStoreOfFormat1OpensWhole(t *testing.T) {
+	t.Parallel()
 	checkFormat1(t, "embedded.txt", oldEmbeddedStore(t, 1))
 }
 
 func TestAnEmbeddedStoreOfFormat2OpensWhole(t *testing.T) {
+	t.Parallel()
 	checkFormat2(t, "embedded.json", oldEmbeddedStore(t, 2))
 }
 
 func TestAnEmbeddedStoreOfFormat3OpensWhole(t *testing.T) {
+	t.Parallel()
 	checkNotesOfFormat2(t, "embedded.json", oldEmbeddedStore(t, 3))
 }
 
@@ -282,6 +285,7 @@ func oldInbox(t *testing.T, format int, kind string) (dir string, beside fs.FS) 
 }
 
 func TestAnEmbeddedInboxOfFormat3Or5OpensWhole(t *testing.T) {
+	t.Parallel()
 	for _, format := range []int{3, 5} {
 		t.Run(fmt.Sprint(format), func(t *testing.T) {
 			t.Parallel()
