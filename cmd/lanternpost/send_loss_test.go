@@ -71,13 +71,13 @@ func testWhatToSendAgain(r *restorable) {
 	r.run(`^Saved: your message\. It is message 2\.\nSaved: b \(1 B\)\. It is file 2\.\n$`, "send", "two", "--file", "b")
 	r.run(`It is message 3\.`, "send", "three")
 	r.restore()
-	r.fails(`Send again your last 2 messages \(messages 2 to 3\)\.\nSend again your last file \(file 2\)\.\n`, "send", "four")
+	r.fails(`Send again the last 2 messages saved \(messages 2 to 3\)\.\nSend again the last file saved \(file 2\)\.\n`, "send", "four")
 
 	// No number comes twice, though the inbox gives this file the place of the lost one.
 	r.run(`It is message 4\..*It is file 3\.`, "send", "four", "--file", "c")
 	r.expectHeld("one a four c")
 	r.restore()
-	r.fails(`Send again your last message \(message 4\)\.\nSend again your last file \(file 3\)\.\n`, "replies")
+	r.fails(`Send again the last message saved \(message 4\)\.\nSend again the last file saved \(file 3\)\.\n`, "replies")
 }
 
 func testLossInJSON(r *restorable) {
@@ -85,7 +85,7 @@ func testLossInJSON(r *restorable) {
 	r.run("Saved", "send", "two", "--file", "big")
 	r.restore()
 	out, err := r.command("replies", "--json").Output()
-	if want := `{"earlier_files":false,"earlier_messages":false,"event":"lost","files":[[1,1]],"messages":[[2,2]],"replies_may_repeat":false}` + "\n"; err == nil || string(out) != want {
+	if want := `{"event":"lost","files":[[1,1]],"messages":[[2,2]],"replies_may_repeat":false,"unsure_files":0,"unsure_messages":0}` + "\n"; err == nil || string(out) != want {
 		r.Errorf("%v: %s", err, out)
 	}
 }
@@ -99,7 +99,7 @@ func testLongLoss(r *restorable) {
 	}
 	r.run("Saved", send...)
 	r.restore()
-	r.fails(`your last message \(message 2\)\. Earlier.*your last 130 files \(files 1 to 130\)`, "replies")
+	r.fails(`the last message saved \(message 2\)\.\nIt cannot be checked whether the inbox has message 1\..*\nSend again the last 130 files saved \(files 1 to 130\)\.\nlanternpost`, "replies")
 	r.run("^No new replies", "replies")
 }
 
@@ -121,7 +121,7 @@ func testLossBesideAWait(r *restorable) {
 	_, rest := r.startWaiting("replies", "--wait")
 	r.run("Saved", "send", "the rest")
 	r.restore()
-	if said := rest(); strings.Contains(said, "Nothing that you sent is gone") || !strings.Contains(said, "Send again your last message (message 2)") {
+	if said := rest(); strings.Contains(said, "Nothing that you sent is gone") || !strings.Contains(said, "Send again the last message saved (message 2)") {
 		r.Errorf("it said: %s", said)
 	}
 }
@@ -173,8 +173,9 @@ func testRepliesComeOnce(r *restorable) {
 		post(n + 1)
 	}
 	r.backUp()
+	r.run(fmt.Sprintf("text 1\n.*Reply %d:", many), "replies")
 	post(many + 1)
-	r.run(fmt.Sprintf("text 1\n.*Reply %d:", many+1), "replies")
+	r.run(fmt.Sprintf("^Reply %d:", many+1), "replies")
 	r.restore()
 	post(many+2, many+1)
 	r.run(fmt.Sprintf(`replies\.\nNothing[^\n]*\nReply %d:\n  \| text %[1]d\n\n$`, many+2), "replies")
@@ -183,7 +184,8 @@ func testRepliesComeOnce(r *restorable) {
 
 	r.copyStore("rival", "tips/store")
 	post(1)
-	r.run(fmt.Sprintf(`\nReply %d:\n  \| the rival\n\n$`, many+3), "replies")
+	r.fails("whether the inbox has message 1", "replies")
+	r.run(fmt.Sprintf(`^Reply %d:\n  \| the rival\n\n$`, many+3), "replies")
 	r.expectAllTaken()
 }
 
@@ -202,10 +204,10 @@ func testFetchedFile(r *restorable, later bool) {
 func TestALossIsPutInWords(t *testing.T) {
 	for want, gone := range map[string]conversation.Gone{
 		"":                            {},
-		"Send again file 4.":          {Runs: [][2]uint64{{4, 4}}},
-		"Send again files 2, 4 to 6.": {Runs: [][2]uint64{{2, 2}, {4, 6}}},
-		"Send again your last 3 files (files 4 to 6). Earlier files may be gone too.": {Runs: [][2]uint64{{4, 6}}, Latest: true, More: true},
-		"Some of your files may be gone, and it is not known which.":                  {More: true},
+		"Send again file 4.":          {Runs: []conversation.Run{{4, 4}}},
+		"Send again files 2, 4 to 6.": {Runs: []conversation.Run{{2, 2}, {4, 6}}},
+		"Send again the last 3 files saved (files 4 to 6).":                                                           {Runs: []conversation.Run{{4, 6}}, Latest: true},
+		"It cannot be checked whether the inbox has files 1 to 3. Ask the newsroom, or send again what matters.": {Unsure: 3},
 	} {
 		if got := strings.TrimSpace(toSendAgain(gone, "file")); got != want {
 			t.Errorf("%q, want %q", got, want)

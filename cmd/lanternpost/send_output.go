@@ -61,31 +61,36 @@ func (inWords) lost(loss *conversation.Loss) error {
 }
 
 // toSendAgain counts from the end where it can, since a source may no longer have the numbers that it was shown.
-func toSendAgain(gone conversation.Gone, thing string) string {
-	var runs []string
-	for _, run := range gone.Runs {
+func toSendAgain(gone conversation.Gone, thing string) (advice string) {
+	which := nameRuns(thing, gone.Runs...)
+	switch {
+	case gone.Latest && gone.Count() == 1:
+		advice = fmt.Sprintf("Send again the last %s saved (%s).\n", thing, which)
+	case gone.Latest:
+		advice = fmt.Sprintf("Send again the last %s saved (%s).\n", count(gone.Count(), thing), which)
+	case gone.Runs != nil:
+		advice = fmt.Sprintf("Send again %s.\n", which)
+	}
+	if gone.Unsure > 0 {
+		advice += fmt.Sprintf("It cannot be checked whether the inbox has %s. Ask the newsroom, or send again what matters.\n", nameRuns(thing, conversation.Run{1, gone.Unsure}))
+	}
+	return advice
+}
+
+// nameRuns returns "file 2", or "files 2, 4 to 6".
+func nameRuns(thing string, runs ...conversation.Run) string {
+	var names []string
+	for _, run := range runs {
 		if run[0] == run[1] {
-			runs = append(runs, fmt.Sprint(run[0]))
+			names = append(names, fmt.Sprint(run[0]))
 		} else {
-			runs = append(runs, fmt.Sprintf("%d to %d", run[0], run[1]))
+			names = append(names, fmt.Sprintf("%d to %d", run[0], run[1]))
 		}
 	}
-	which, last := thing+" "+strings.Join(runs, ", "), thing
-	if gone.Count() > 1 {
-		which, last = thing+"s "+strings.Join(runs, ", "), count(gone.Count(), thing)
+	if (conversation.Gone{Runs: runs}).Count() > 1 {
+		thing += "s"
 	}
-	if gone.Latest {
-		which = fmt.Sprintf("your last %s (%s)", last, which)
-	}
-	switch {
-	case runs != nil && gone.More:
-		return fmt.Sprintf("Send again %s. Earlier %ss may be gone too.\n", which, thing)
-	case runs != nil:
-		return fmt.Sprintf("Send again %s.\n", which)
-	case gone.More:
-		return fmt.Sprintf("Some of your %ss may be gone, and it is not known which.\n", thing)
-	}
-	return ""
+	return thing + " " + strings.Join(names, ", ")
 }
 
 // inJSON is the output for programs: an object a line, with the names that the inbox's API uses.
@@ -140,8 +145,8 @@ func (inJSON) reply(reply received, paths []string) error {
 
 func (inJSON) lost(loss *conversation.Loss) error {
 	return fields{
-		"messages": append([][2]uint64{}, loss.GoneMessages.Runs...), "earlier_messages": loss.GoneMessages.More,
-		"files": append([][2]uint64{}, loss.GoneFiles.Runs...), "earlier_files": loss.GoneFiles.More,
+		"messages": append([]conversation.Run{}, loss.GoneMessages.Runs...), "unsure_messages": loss.GoneMessages.Unsure,
+		"files": append([]conversation.Run{}, loss.GoneFiles.Runs...), "unsure_files": loss.GoneFiles.Unsure,
 		"replies_may_repeat": loss.RepliesMayRepeat,
 	}.print("lost")
 }

@@ -125,13 +125,13 @@ func TestNewsroom(t *testing.T) {
 	n.run("No new replies", "replies")
 
 	stream := n.run(`\n([0-9a-f]{16}) +\S+ \S+ +2 `, "inbox", "list")[1]
-	cursor := n.run(`\| first\n  \| \\x1b\]0;owned\\a\n.*cursor (\d+)\n  file, 12.6 MB: -\\x1b`, "inbox", "read", stream[:6])[1]
-	saved, err := os.ReadFile(n.run(`\S*/`+cursor+`--__2J___x___leak.pdf`, "inbox", "save", cursor)[0])
+	ref := n.run(`\| first\n  \| \\x1b\]0;owned\\a\n.*ref (\S+)\n  file, 12.6 MB: -\\x1b`, "inbox", "read", stream[:6])[1]
+	saved, err := os.ReadFile(n.run(`\S*/`+ref+`--__2J___x___leak.pdf`, "inbox", "save", ref)[0])
 	if err != nil || !bytes.Equal(saved, content) {
 		t.Fatalf("saved %d bytes, %v", len(saved), err)
 	}
-	n.run("error.*exists", "inbox", "save", cursor)
-	n.run(`new.folder.`+cursor, "inbox", "save", cursor, "--into", "new/folder")
+	n.run("error.*exists", "inbox", "save", ref)
+	n.run(`new.folder.`+ref, "inbox", "save", ref, "--into", "new/folder")
 
 	n.run("Reply 1 is saved", "inbox", "reply", stream, "Thanks.\x1b[H")
 	n.run(`Reply 1:\n  \| Thanks.\\x1b\[H`, "replies")
@@ -153,13 +153,15 @@ func TestNewsroom(t *testing.T) {
 
 	n.check(os.WriteFile(filepath.Join(n.dir, "form.txt"), []byte("a form"), 0o600))
 	n.run("error.*names a file", "inbox", "reply", stream, "form.txt")
+	n.run("error.*looks like the path", "inbox", "reply", stream, "from.txt")
+	var second string
 	for range 2 {
-		n.run(`Reply 2 is saved.*Reply 3 is saved.*form.txt \(6 B\)`, "inbox", "reply", stream, "Fill this in.", "--file", "form.txt", "--key", "k")
+		second = n.run(`Reply 2 is saved.*ref is (2-\w+).*Reply 3 is saved.*form.txt \(6 B\)`, "inbox", "reply", stream, "Fill this in.", "--file", "form.txt", "--key", "k")[1]
 	}
-	n.run("Reply 2 is deleted.*had not confirmed", "inbox", "withdraw", stream, "2")
-	n.run("error.*no reply 9", "inbox", "withdraw", stream, "9")
+	n.run("Reply 2 is deleted.*had not confirmed", "inbox", "withdraw", stream, second)
+	n.run("error.*no such reply", "inbox", "withdraw", stream, "9"+second[1:])
 	n.run("Reply 2 has been deleted.*Saved as.*form.txt", "replies", "--into", ".")
-	n.run("reply 3, received\n  file, 6 B: form.txt", "inbox", "read", stream)
+	n.run("reply 3, received  ref \\S+\n  file, 6 B: form.txt", "inbox", "read", stream)
 	n.run("is banned", "inbox", "ban", stream)
 	n.run("2 of 3 +banned", "inbox", "list")
 	n.run("error.*refuses this stream", "replies")
@@ -167,8 +169,8 @@ func TestNewsroom(t *testing.T) {
 	n.run("No new replies", "replies")
 
 	n.run("error.*would delete 4 messages and 1 file.*--yes", "inbox", "delete", stream[:6])
-	n.run("^Deleted 1 message and 1 file", "inbox", "delete", stream[:6], "--through", cursor)
-	n.run("^Deleted 3 messages and 0 files", "inbox", "delete", stream)
+	n.run("^Deleted message "+ref, "inbox", "delete", "--message", ref)
+	n.run("^Deleted 4 messages and 0 files", "inbox", "delete", stream, "--yes")
 	n.run("^$", "inbox", "read", stream)
 	n.run(`holds +0 B`, "inbox", "status")
 }

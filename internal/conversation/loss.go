@@ -13,17 +13,43 @@ type Loss struct {
 	GoneMessages, GoneFiles Gone
 }
 
-// Gone is the lost messages, or the lost files.
-type Gone struct {
-	// Runs has the first and the last number of each run, in order.
-	Runs [][2]uint64
-	// Latest is set if they are the very last that were saved.
-	Latest bool
-	// More is set if earlier ones may be gone too, whose numbers are not known.
-	More bool
+// Run is the first and the last of some numbers.
+type Run [2]uint64
+
+type runs []Run
+
+// joined returns the same numbers in as few runs as can be, in order.
+func (all runs) joined() (joined runs) {
+	for _, run := range slices.SortedFunc(slices.Values(all), func(a, b Run) int { return cmp.Compare(a[0], b[0]) }) {
+		if last := len(joined) - 1; last >= 0 && run[0] <= joined[last][1]+1 {
+			joined[last][1] = max(joined[last][1], run[1])
+		} else {
+			joined = append(joined, run)
+		}
+	}
+	return joined
 }
 
-// Count returns how many have a number.
+// highestBeside returns the highest number up to top that is not among them, or zero.
+func (all runs) highestBeside(top uint64) uint64 {
+	for _, run := range slices.Backward(all.joined()) {
+		if run[0] <= top && top <= run[1] {
+			top = run[0] - 1
+		}
+	}
+	return top
+}
+
+// Gone is the lost messages, or the lost files.
+type Gone struct {
+	Runs []Run // in order
+	// Latest is set if they are the very last that were saved.
+	Latest bool
+	// Unsure, unless it is zero, is a number up to which others may be gone too.
+	Unsure uint64
+}
+
+// Count returns how many are surely gone.
 func (g Gone) Count() (count uint64) {
 	for _, run := range g.Runs {
 		count += run[1] - run[0] + 1
@@ -31,29 +57,11 @@ func (g Gone) Count() (count uint64) {
 	return count
 }
 
-// add takes runs in rising order.
-func (g *Gone) add(first, last uint64) {
-	if n := len(g.Runs); n > 0 && first <= g.Runs[n-1][1]+1 {
-		g.Runs[n-1][1] = max(g.Runs[n-1][1], last)
-	} else {
-		g.Runs = append(g.Runs, [2]uint64{first, last})
-	}
-}
-
-func (g *Gone) addAll(numbers []uint64, latest uint64) {
-	for _, number := range slices.Sorted(slices.Values(numbers)) {
-		g.add(number, number)
-	}
-	g.Latest = len(g.Runs) == 1 && g.Runs[0][1] == latest
-}
-
-func (g Gone) has(number uint64) bool {
-	return slices.ContainsFunc(g.Runs, func(run [2]uint64) bool { return run[0] <= number && number <= run[1] })
-}
+func (g Gone) has(number uint64) bool { return runs(g.Runs).highestBeside(number) != number }
 
 // Harmless reports whether all that the source has sent is still there.
 func (l *Loss) Harmless() bool {
-	return l.GoneMessages.Runs == nil && l.GoneFiles.Runs == nil && !l.GoneMessages.More && !l.GoneFiles.More
+	return l.GoneMessages.Runs == nil && l.GoneFiles.Runs == nil && !l.EarlierMessages && !l.EarlierFiles
 }
 
 func (l *Loss) Unwrap() error { return &l.LossError }
@@ -63,41 +71,49 @@ func itemsOf(state message.State, kind message.ItemKind) []message.Item {
 	return slices.DeleteFunc(state.Recent(), func(item message.Item) bool { return item.Kind != kind })
 }
 
-// missing returns the items that a loss has taken from the recent list.
-func missing(before, after message.State, kind message.ItemKind) []message.Item {
+// compare returns the numbers that the recent list has of one kind, and those that a loss has taken from it.
+func (c *Conversation) compare(after message.State, kind message.ItemKind) (listed, missing runs) {
 	left := itemsOf(after, kind)
-	return slices.DeleteFunc(itemsOf(before, kind), func(item message.Item) bool { return slices.Contains(left, item) })
+	for _, item := range itemsOf(c.State, kind) {
+		number := item.Number
+		if kind == message.ItemFile {
+			number, _ = c.files.numberOf(item.Print)
+		}
+		if number == 0 {
+			continue
+		} else if listed = append(listed, Run{number, number}); !slices.Contains(left, item) {
+			missing = append(missing, Run{number, number})
+		}
+	}
+	return listed, missing
+}
+
+// goneOf is given the number of the last that was saved, and whether any that are not listed may be gone.
+func goneOf(listed, missing runs, last uint64, unlisted bool) Gone {
+	gone := Gone{Runs: missing.joined()}
+	if gone.Latest = len(gone.Runs) == 1 && gone.Runs[0][1] == last; unlisted {
+		gone.Unsure = slices.Concat(listed, missing).highestBeside(last)
+	}
+	return gone
 }
 
 // Explain describes the loss that took the conversation's own state to after.
 func (c *Conversation) Explain(told message.LossError, after message.State) *Loss {
-	loss := &Loss{LossError: told, GoneMessages: Gone{More: told.EarlierMessages}, GoneFiles: Gone{More: told.EarlierFiles}}
+	loss := &Loss{LossError: told}
+	listed, missing := c.compare(after, message.ItemMessage)
+	if last := listed.highestBeside(told.LastMessage); told.EarlierMessages && !told.SomeMayRemain && told.FirstMessage != 0 && told.FirstMessage <= last {
+		missing = append(missing, Run{told.FirstMessage, last}) // it has lost more than the list has
+	}
+	loss.GoneMessages = goneOf(listed, missing, c.State.Saved.Number, told.EarlierMessages)
+
+	listed, missing = c.compare(after, message.ItemFile)
+	if count := min(told.Files, c.files.last); count > uint64(len(missing)) {
+		missing = append(missing, Run{c.files.last - count + 1, c.files.last})
+	}
+	loss.GoneFiles = goneOf(listed, missing, c.files.last, told.EarlierFiles)
+
+	loss.EarlierMessages, loss.EarlierFiles = loss.GoneMessages.Unsure > 0, loss.GoneFiles.Unsure > 0 || loss.GoneFiles.Count() > told.Files
 	loss.RepliesMayRepeat = told.RepliesMayRepeat && c.replies.partial
-
-	unlisted := told.LastMessage
-	if listed := itemsOf(c.State, message.ItemMessage); len(listed) > 0 {
-		unlisted = min(unlisted, slices.MinFunc(listed, func(a, b message.Item) int { return cmp.Compare(a.Number, b.Number) }).Number-1)
-	}
-	if told.FirstMessage != 0 && told.FirstMessage <= unlisted {
-		loss.GoneMessages.add(told.FirstMessage, unlisted)
-	}
-	var messages, files []uint64
-	for _, item := range missing(c.State, after, message.ItemMessage) {
-		messages = append(messages, item.Number)
-	}
-	loss.GoneMessages.addAll(messages, c.State.Saved.Number)
-
-	for _, item := range missing(c.State, after, message.ItemFile) {
-		if number, known := c.files.numberOf(item.Print); known {
-			files = append(files, number)
-		}
-	}
-	if told.Files > uint64(len(files)) { // it has lost more than the list has
-		for back := range min(told.Files, c.files.last) {
-			files = append(files, c.files.last-back)
-		}
-	}
-	loss.GoneFiles.addAll(files, c.files.last)
 	return loss
 }
 
