@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -343,8 +342,11 @@ func TestRestoresUnderRunningInboxes(t *testing.T) {
 		if got := must(p.resume(stored(source)).Receive(p.ctx)); string(got.Body) != "new 1" {
 			t.Errorf("after the loss the source got %q", got.Body)
 		}
-		// One that had taken none of the lost replies gets all of the new ones.
-		p.eventually("the other source has connected again", func() bool { return !slices.Contains([]*session{first, nil}, p.session(unread)) })
+		// One that had taken none of the lost replies is told that nothing of its own is gone, and gets all of the new ones.
+		if loss, told := errors.AsType[*message.LossError](p.send(unread, "ask again")); !told || *loss != (message.LossError{}) {
+			t.Errorf("the other source was told %v", loss)
+		}
+		unread = p.resume(stored(unread))
 		for _, want := range []string{"new 1", "new 2", "new 3"} {
 			if got := must(unread.Receive(p.ctx)); string(got.Body) != want {
 				t.Errorf("got %q, want %q", got.Body, want)
