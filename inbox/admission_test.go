@@ -97,6 +97,7 @@ func (g *guest) dismiss() { g.dismissed = true }
 func (g *guest) hangUp()  { g.hungUp = true }
 
 func TestStrangersGiveUpTheirSeatsFirstAndThenTheIdle(t *testing.T) {
+	t.Parallel()
 	s, now := newSeats(4), time.Unix(0, 0)
 	arrive := func() *guest {
 		g := new(guest)
@@ -125,6 +126,7 @@ func TestStrangersGiveUpTheirSeatsFirstAndThenTheIdle(t *testing.T) {
 }
 
 func TestAnInboxFullOfSilentConnectionsLetsANewcomerIn(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{Connections: 32})
 	known := r.source()
 	check(r.send(known, "before"))

@@ -11,6 +11,7 @@ import (
 
 // A wrong digest would have a whole copy called spoilt.
 func TestAFileIsOfferedWithItsDigestOrWithNone(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	content := noise(3 * message.ChunkSize)
 	sum := sha256.Sum256(content)

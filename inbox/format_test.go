@@ -13,6 +13,7 @@ import (
 func anyFrame(int) error { return nil }
 
 func TestAnInboxSkipsWhatALaterSourceAdds(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	conn := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
 	defer conn.Close()
@@ -31,6 +32,7 @@ func TestAnInboxSkipsWhatALaterSourceAdds(t *testing.T) {
 }
 
 func TestAHelloIsGoodForOneConnectionOnly(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	first := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))
 	second := must(message.Handshake(r.ctx, must(r.dial(r.ctx)), r.identity.ID()))

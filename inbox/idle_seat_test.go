@@ -8,6 +8,7 @@ import (
 )
 
 func TestAConnectionIsIdleOnceItsLongReplyHasArrived(t *testing.T) {
+	t.Parallel()
 	for _, confirms := range []bool{true, false} {
 		onFakeTime(t, Config{Connections: 2}, func(r *rig, l lines) {
 			state, body := r.newState(), noise(10_000)

@@ -58,6 +58,7 @@ func (r *rig) crash(state message.State, helloToo bool, send func(*message.Strea
 
 // An app has crashed with something on its way, which the exit delivers only after the next run has been refused.
 func TestWhatIsRefusedDoesNotArriveLate(t *testing.T) {
+	t.Parallel()
 	content := noise(30_000)
 	for name, test := range map[string]struct {
 		config        Config
@@ -72,6 +73,7 @@ func TestWhatIsRefusedDoesNotArriveLate(t *testing.T) {
 		"a message, after as many files": {config: Config{Quota: 50_000}, others: 20, want: message.ErrQuota},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, onDisk(vfs.NewMem()), test.config)
 			send := func(source *message.Stream) error {
 				if test.upload {
@@ -102,6 +104,7 @@ func TestWhatIsRefusedDoesNotArriveLate(t *testing.T) {
 }
 
 func TestAFenceOutlastsARestartAndStopsWhatFollowsARepeat(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{Quota: 50_000})
 	source, first := r.source(), string(noise(30_000))
 	check(errors.Join(r.send(source, string(noise(30_000))), source.Close()))
@@ -145,6 +148,7 @@ func (b brimming) Update(ctx context.Context, turn kv.Turn, expect [][]byte, app
 }
 
 func TestAResumedStreamCallsNothingRefusedThatIsNotFenced(t *testing.T) {
+	t.Parallel()
 	var full atomic.Bool
 	open := onDisk(vfs.NewMem())
 	r := newRig(t, func() (kv.DB, error) { return brimming{must(open()), &full}, nil }, Config{})

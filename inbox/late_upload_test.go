@@ -15,6 +15,7 @@ import (
 
 // A hung process still has the first copy of a file, and comes to it after the store has forgotten that file.
 func TestALateCopyOfAFileIsNotSavedAgain(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	source := r.source()
 	check(r.send(source, "hello"))

@@ -32,6 +32,7 @@ func (r *rig) contents() (contents []string) {
 }
 
 func TestAStatePassesALossOnlyOnceACallHasReturnedIt(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	source := r.source()
 	check(r.send(source, "one"))
@@ -156,6 +157,7 @@ func applied(file, before, after message.State) message.State {
 
 // Two commands share a conversation. One saves a file that is then lost, and the other saves two in the restored store.
 func TestMergingStatesHidesNoLostFile(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []bool{false, true} {
 		r := newRestorable(t)
 		first := r.source()
@@ -181,6 +183,7 @@ func TestMergingStatesHidesNoLostFile(t *testing.T) {
 
 // A command with an older copy of the state meets the loss, while another has sent more.
 func TestMergingStatesWidensNoLoss(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	source := r.source()
 	check(r.send(source, "one"))
@@ -205,6 +208,7 @@ func TestMergingStatesWidensNoLoss(t *testing.T) {
 
 // Both ends have gone back, and the source has sent other messages. Then the first store returns.
 func TestMessagesOfAnotherHistoryAreNotTakenForTheSourcesOwn(t *testing.T) {
+	t.Parallel()
 	const many = message.MaxRecent + 10
 	for _, test := range []struct {
 		theirs, own int
@@ -233,6 +237,7 @@ func TestMessagesOfAnotherHistoryAreNotTakenForTheSourcesOwn(t *testing.T) {
 }
 
 func TestATransferDoesNotTakeItsStreamsError(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	content, scan := noise(3*message.ChunkSize), file("scan.pdf", noise(3*message.ChunkSize), "key")
 	source, answer := r.offer(content)

@@ -24,6 +24,7 @@ func (g *garbler) Write(p []byte) (int, error) {
 }
 
 func TestAnExitCannotEndAStreamByGarblingItsOpening(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	r.publishPrekey()
 	// These are in the prekey's ID, both halves of the encapsulated key, and the ClientHello's random.

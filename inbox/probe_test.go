@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnAuthoritysProbeIsAnsweredWithinItsLimit(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	raw := must(r.dial(r.ctx))
 	defer raw.Close()

@@ -53,6 +53,7 @@ func (r *rig) expect(conn net.Conn, kinds ...message.Kind) (last message.Replace
 }
 
 func TestAMarkPrecedesWhateverDependsOnIt(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	state := r.newState()
 	conn := r.helloWith(state, showing())
@@ -89,6 +90,7 @@ func TestAMarkPrecedesWhateverDependsOnIt(t *testing.T) {
 
 // The store has lost a mark of an open connection, as when a database is restored under a running inbox.
 func TestRepliesAreReadOnlyForAConnectionWhoseMarksAreKnown(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	state := r.asker()
 	for want, additions := range map[message.Code]message.Additions{message.ErrRecall: showing(), message.ErrBusy: nil} {
@@ -104,6 +106,7 @@ func TestRepliesAreReadOnlyForAConnectionWhoseMarksAreKnown(t *testing.T) {
 }
 
 func TestAKeyedMessageSharesItsSyncWithTheWelcome(t *testing.T) {
+	t.Parallel()
 	key, text := message.KeyFrame([16]byte{1}), messageFrame([]byte("text"))
 	whole := encoded(key, text)
 	for want, inputs := range map[bool][][]byte{true: {encoded(text), whole}, false: {nil, encoded(key), whole[:len(whole)-1]}} {
@@ -116,6 +119,7 @@ func TestAKeyedMessageSharesItsSyncWithTheWelcome(t *testing.T) {
 }
 
 func TestAProgramWithoutMarksWorksUntilItsPastIsGone(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	state := r.asker()
 	r.backUp()

@@ -14,6 +14,7 @@ import (
 )
 
 func TestARefusalFollowsALongReplyOnASlowLine(t *testing.T) {
+	t.Parallel()
 	onFakeTime(t, Config{Quota: 400_000}, func(r *rig, l lines) {
 		state := r.newState()
 		conn := r.greet(l.line(100*time.Millisecond), state)
@@ -28,6 +29,7 @@ func TestARefusalFollowsALongReplyOnASlowLine(t *testing.T) {
 
 // The replies pass what may go early, so the refusal needs the handshake's end.
 func TestARefusalFollowsRepliesToEarlyData(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	old := r.newState()
 	source := r.resume(old)
@@ -48,6 +50,7 @@ func TestARefusalFollowsRepliesToEarlyData(t *testing.T) {
 
 // The source is still talking, so a hang-up would reset away what the kernel has yet to send.
 func TestARefusedConnectionStaysOpenWhileRepliesDrain(t *testing.T) {
+	t.Parallel()
 	onFakeTime(t, Config{Quota: 50_000}, func(r *rig, l lines) {
 		state := r.newState()
 		conn := r.greet(l.line(0), state)

@@ -31,6 +31,7 @@ func (r *rig) sendAfterFork(source *message.Stream, text string) {
 }
 
 func TestAfterARestoreASourceGoesOnAndIsToldWhatIsLost(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	source := r.source()
 	id := source.State().ID()
@@ -67,6 +68,7 @@ func TestAfterARestoreASourceGoesOnAndIsToldWhatIsLost(t *testing.T) {
 }
 
 func TestALongConversationDoesNotComeAgainAsWithdrawn(t *testing.T) {
+	t.Parallel()
 	const replies = message.WindowCount + 100
 	r := newRestorable(t)
 	empty, source := r.snapshot(), r.source()
@@ -89,6 +91,7 @@ func TestALongConversationDoesNotComeAgainAsWithdrawn(t *testing.T) {
 }
 
 func TestALostMessageThatComesAgainIsNotCalledSaved(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	source := r.source()
 	check(r.send(source, "one"))
@@ -107,6 +110,7 @@ func TestALostMessageThatComesAgainIsNotCalledSaved(t *testing.T) {
 
 // The store that comes back has saved messages whose receipts never arrived, and the source has since sent others in their places.
 func TestMessagesInThePlacesOfOthersAreCalledLost(t *testing.T) {
+	t.Parallel()
 	for _, unanswered := range [][]string{{"x"}, {"x", "x", "x"}} {
 		r := newRestorable(t)
 		empty, source := r.snapshot(), r.source()

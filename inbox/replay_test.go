@@ -167,6 +167,7 @@ func TestAReplayPassesOverWhatIsTakenOrDeleted(t *testing.T) {
 
 // The source has had five replies. The store gives some of their numbers to others, and forgets the IDs of those that it deletes.
 func TestAReplyWithAForgottenIDVouchesForNoneBeforeIt(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		backedUp int
 		deleted  []int
@@ -205,6 +206,7 @@ func TestAReplyWithAForgottenIDVouchesForNoneBeforeIt(t *testing.T) {
 }
 
 func TestAReplyThatARestoreBringsBackIsDeliveredBeforeItCountsAsTaken(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ seen, kept uint64 }{ // of the three replies, before the restore
 		"it has kept the deletion":   {3, 3},
 		"it has only seen that":      {3, 0},

@@ -12,6 +12,7 @@ import (
 )
 
 func TestASourceThatStallsInABacklogHoldsOnePiece(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	listener := make(pipes)
 	defer close(listener)

@@ -48,6 +48,7 @@ func numbered(name string, count int) (names string) {
 // Two lists of files are saved from the same backup on, and the store that has the first comes back.
 // A file keeps its ID under its key, so both copies can have it in one place, after different files.
 func TestAFileThatIsSentAgainHidesNoLostOne(t *testing.T) {
+	t.Parallel()
 	some, many := numbered("photo", 96), numbered("photo", message.MaxRecent)
 	for _, test := range []struct {
 		theirs, own   string
@@ -107,6 +108,7 @@ func (r *resender) copies(lists ...string) (backups []func()) {
 
 // A store that has every file, in another order, has lost nothing. The source still counts on each, also after a retry.
 func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
+	t.Parallel()
 	for _, retry := range []string{"", "cover"} {
 		r := newResender(t)
 		backups := r.copies("cover minutes last", "cover photo last", "photo cover last")
@@ -122,6 +124,7 @@ func TestAFileThatWasFoundInAnotherPlaceIsToldWhenItIsLost(t *testing.T) {
 
 // The app dies after it has sent the cover, so its state has never had that file.
 func TestARetryOfAnUnnotedFileHidesNoLostOne(t *testing.T) {
+	t.Parallel()
 	r := newResender(t)
 	backups := r.copies("cover minutes last", "cover photo last", "photo")
 	before := stored(r.stream)
@@ -136,6 +139,7 @@ func TestARetryOfAnUnnotedFileHidesNoLostOne(t *testing.T) {
 }
 
 func TestAFileThatWasSentAgainToAnEmptyStoreIsFoundInTheBackup(t *testing.T) {
+	t.Parallel()
 	for name, want := range map[string]message.LossError{"report#first": {}, "report#edited": {Files: 1}} {
 		r := newResender(t)
 		r.attach("report#first")
@@ -153,6 +157,7 @@ func TestAFileThatWasSentAgainToAnEmptyStoreIsFoundInTheBackup(t *testing.T) {
 
 // The first file's receipt is lost, so the source hears of it only from a retry after the second.
 func TestALossDoesNotNameTheLastFileIfReceiptsCameInAnotherOrder(t *testing.T) {
+	t.Parallel()
 	r := newResender(t)
 	before := stored(r.stream)
 	r.attach("first")
@@ -170,6 +175,7 @@ func TestALossDoesNotNameTheLastFileIfReceiptsCameInAnotherOrder(t *testing.T) {
 }
 
 func TestALostFileIsToldHoweverManyTheStreamHasHad(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ beforeMonday, beforeTuesday int }{
 		"before both backups": {beyondMemory, 2},
 		"between the backups": {1, beyondMemory},
@@ -201,6 +207,7 @@ func TestALostFileIsToldHoweverManyTheStreamHasHad(t *testing.T) {
 
 // A source's state goes back with the inbox, and the inbox then goes forward again.
 func TestAKeyedMessageKeepsItsIDUnderAnotherNumber(t *testing.T) {
+	t.Parallel()
 	for _, tip := range [][]byte{[]byte("tip"), noise(3 * message.ChunkSize)} {
 		r := newRestorable(t)
 		send := func(from message.State, texts ...string) message.State {

@@ -36,6 +36,7 @@ func (r *restorable) snapshot() (restore func()) {
 func (r *restorable) backUp() { r.restore = r.snapshot() }
 
 func TestALostAttachmentIsReported(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	source := r.source()
 	check(r.send(source, "one"))

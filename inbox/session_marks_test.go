@@ -60,6 +60,7 @@ func (w *markWorld) hear(t *testing.T) int {
 }
 
 func TestAConnectionsMarksStandForAllThatItsSourceWasTold(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2000) {
 		w := &markWorld{random: rand.New(rand.NewPCG(seed, 7)), holds: map[message.Mark]uint64{}}
 		restores := seed%2 == 0
@@ -103,6 +104,7 @@ func TestAConnectionsMarksStandForAllThatItsSourceWasTold(t *testing.T) {
 }
 
 func TestASourceThatShowsMarksAndDoesNotReadHoldsOneFrame(t *testing.T) {
+	t.Parallel()
 	var marks sessionMarks
 	var mark message.Mark
 	for range 10 * message.MaxMarks {

@@ -47,6 +47,7 @@ func messageFrame(body []byte) message.Frame {
 }
 
 func TestBadInputIsRefusedByName(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	chunk := messageFrame([]byte("12345"))
 	for _, test := range []struct {

@@ -114,6 +114,7 @@ func sendAndAwaitReceipt(conn net.Conn, body []byte) error {
 }
 
 func TestALargeMessageAndALargeReplyCrossASlowLine(t *testing.T) {
+	t.Parallel()
 	onFakeTime(t, Config{}, func(r *rig, l lines) {
 		state, body := r.newState(), noise(150_000)
 		conn := r.greet(l.line(8*time.Second), state)
@@ -130,6 +131,7 @@ func TestALargeMessageAndALargeReplyCrossASlowLine(t *testing.T) {
 }
 
 func TestASlowUploadKeepsItsSeatAndItsRoom(t *testing.T) {
+	t.Parallel()
 	onFakeTime(t, Config{Connections: 2, Quota: 100_000}, func(r *rig, l lines) {
 		state := r.newState()
 		state.Attachment = message.AttachmentID{1}
@@ -156,6 +158,7 @@ func TestASlowUploadKeepsItsSeatAndItsRoom(t *testing.T) {
 }
 
 func TestAFrameThatStandsStillEndsItsConnection(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		defer far.Close()

@@ -29,6 +29,7 @@ func (f failing) ReadAt(p []byte, _ int64) (int, error) {
 }
 
 func TestContentThatCannotBeReadIsNotSaved(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	source := r.source()
 	r.wantError(source.Attach(r.ctx, message.Attachment{Name: "empty", Content: failing{}}), message.ErrRefused, errUnreadable)
@@ -93,6 +94,7 @@ func (r *rig) connections(source *message.Stream) int {
 }
 
 func TestANewKeyIsNeverTakenBack(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	must(Init(dir, InitOptions{Address: "inbox.test:1"}))
 	r := newRig(t, onDisk(vfs.NewMem()), Config{Dir: dir})

@@ -9,6 +9,7 @@ import (
 
 // Each process acts on what the others had a round ago, as it does in life.
 func TestProcessesComeToBeEquallyFullAndThenRest(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		var all []presence
 		total, room := 0, 0

@@ -27,6 +27,7 @@ func (r *rig) resumeSlowly(state message.State) *message.Stream {
 }
 
 func TestATransferThatMeetsALossFirstTellsAllOfItOnce(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	source := r.source()
 	check(r.send(source, "one"))
@@ -46,6 +47,7 @@ func TestATransferThatMeetsALossFirstTellsAllOfItOnce(t *testing.T) {
 
 // A file's pieces have numbers of their own, which must not pass for those of lost messages.
 func TestARestoreDuringAnUploadCostsOnlyTime(t *testing.T) {
+	t.Parallel()
 	r := newRestorable(t)
 	source := r.source()
 	check(r.send(source, "one"))

@@ -29,6 +29,7 @@ func destination(t *testing.T) *os.File {
 }
 
 func TestAWholeDownloadIsNeverCalledRemoved(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	for _, size := range []int{0, 100, 3 * message.ChunkSize} {
 		content, to := noise(size), destination(t)
@@ -52,6 +53,7 @@ func TestAWholeDownloadIsNeverCalledRemoved(t *testing.T) {
 }
 
 func TestADownloadThatWasWholeButUnconfirmedIsTakenAtTheNextTry(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	content, to := noise(1000), destination(t)
 	source, file := r.offer(content)
@@ -82,6 +84,7 @@ func TestABanOrAWithdrawalEndsADownload(t *testing.T) {
 }
 
 func TestNamesAndKeysThatAreNotUTF8AreKeptOrRefused(t *testing.T) {
+	t.Parallel()
 	const name, token = "caf\xe9.pdf", "0123456789abcdef"
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	server := httptest.NewServer(r.Handler(token))

@@ -10,6 +10,7 @@ import (
 
 // An inbox sends no welcome if it refuses part of a connection's first batch.
 func TestAReceiptWithoutAWelcomeHidesNoLaterLoss(t *testing.T) {
+	t.Parallel()
 	r := newRestorableWith(t, Config{Quota: 2000})
 	state := r.asker()
 	r.backUp()
@@ -20,6 +21,7 @@ func TestAReceiptWithoutAWelcomeHidesNoLaterLoss(t *testing.T) {
 }
 
 func TestARefusedStreamTakesTheInboxsNewKey(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	must(Init(dir, InitOptions{Address: "inbox.test:1"}))
 	r := newRestorableWith(t, Config{Dir: dir})

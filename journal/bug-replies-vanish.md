@@ -21,7 +21,7 @@ A service that goes by number alone can take the successor's `taken` for the los
 
 **Tests.** `TestAStreamSaysWhichRepliesARestoreLost`, `TestAReplyThatIsBeingAddedNeverLooksLost` and `TestTheListNamesTheRepliesThatARestoreLost`.
 
-**Cost.** Each reply takes two more reads and one more write of the file, which each commit [syncs](bug-fetched-file-waits-after-restore.md), and each listed stream up to four reads.
+**Cost.** Each reply takes two more reads and one more write of the file, which each commit syncs, and each listed stream up to four reads.
 
 **What is left.** Nothing is told if the folder goes back too, if this machine was down or cut off while another posted the reply. A stream that began after the backup is listed only once its source connects.
 No fix is possible when the folder goes back, since every byte is then as it was. `TestKnownBugRepliesVanish` shows that.

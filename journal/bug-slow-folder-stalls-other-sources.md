@@ -6,7 +6,7 @@ Status: fixed, and never released
 
 **How it showed.** With syncs of 25 s in the inbox's folder, four sources kept a reply. Then 9 of 16 other sources' texts took 22 s, in place of about one.
 
-**Cause.** A commit [synced its marks](bug-fetched-file-waits-after-restore.md) while it held its lane's turn.
+**Cause.** A commit synced a file in the folder while it held its lane's turn.
 
 **Fix.** On a shared database the commit writes the marks and starts a sync in the background. Only the callers that added marks wait for it. The embedded store waits for a disk in each commit anyway, and is as before.
 
