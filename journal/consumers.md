@@ -14,7 +14,7 @@ A reader that passed a deleted message shows the same cursor as one that had it.
 | Offering undeleted messages under new cursors | Another reader, or a second process, withdrew the offer. |
 
 **Choice.** Each shard holds each consumer's acknowledged places, so a restore moves progress and messages together, and nothing has to notice it. An acknowledgement names a place and an `id`, since a restore can give the place to another message.
-About 1,900 lines went, with four side files, and about 750 came.
+About 2,300 lines went, with the ledger and its two companion files, and about 1,000 came.
 
 **How a step works.** One transaction walks the settled places that the consumer has not acknowledged. That walk checks the refs, stretches the runs over empty places, and gathers the page.
 
