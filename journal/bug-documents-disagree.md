@@ -11,10 +11,10 @@ Status: fixed. Where the code breaks the stronger statement, that bug stays open
 | Place | Outcome | Still open |
 | --- | --- | --- |
 | X1, bytes while the exit lives | The pages agree, and the promises name the exception. | [entries-run-out](bug-entries-run-out.md) |
-| X2 and X4, retries from over 1,024 back | The page on databases now says that a reply which is still held keeps its key. | [old-retry-counts-as-new](bug-old-retry-counts-as-new.md) |
+| X2 and X4, retries from over 1,024 back | The page on databases now says that a reply which is still held keeps its key. | [old-retry-counts-as-new](naming-replies.md) |
 | X3, once after a restore | All say that a message may come again, under the same `id`. | databases-skip |
 | X5, a repeated `send` | Both name the two exceptions. | [send-repeats](bug-send-repeats.md) |
-| X6, clean ends and repeated replies | Windows is mended. The inbox's page now mentions the warning. | [replies-repeat](bug-replies-repeat.md) |
+| X6, clean ends and repeated replies | Windows is mended. The inbox's page now mentions the warning. | [replies-repeat](naming-replies.md) |
 | X7, X8, X10, X12 and X16 | They agree. | |
 | X9, a dial's limits | SOCKS reply 6 now says which wait takes a minute. | |
 | X11, a cheat's gain | Both say twice for a relay that stalls. | [cheats-gain](bug-cheats-gain.md) |

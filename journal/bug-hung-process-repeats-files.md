@@ -6,7 +6,7 @@ Status: fixed
 
 **How it showed.** One of two processes was paused while an app attached 1,300 small files. When it went on, three to six of them arrived again, though the app had repeated nothing.
 
-**Cause.** The first copies were still in its sockets. By then the store had [forgotten those files](bug-old-retry-counts-as-new.md), and took the copies for new uploads.
+**Cause.** The first copies were still in its sockets. By then the store had [forgotten those files](naming-replies.md), and took the copies for new uploads.
 
 **Fix.** An upload's hello says how many finished files its source has heard of. The store begins no upload on a hello that is 512 behind, and answers *stale* with its own count.
 A living source dials again with that, so one whose state is that old still gets through. A late copy has nobody to do so.

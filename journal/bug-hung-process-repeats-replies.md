@@ -1,13 +1,13 @@
 # A hung process saved replies a second time
 
-Status: partly fixed. The rest is [old-retry-counts-as-new](bug-old-retry-counts-as-new.md).
+Status: partly fixed. The rest is [old-retry-counts-as-new](naming-replies.md).
 
 **Found by** the tester of the fix for [late copies of files](bug-hung-process-repeats-files.md), a model, on the real programs.
 
 **How it showed.** One of two processes was paused. A service gave up on it, and at once posted its 20 replies to the other, under the same keys. It then posted 1,100 more and deleted them.
 When the first process went on, the source got 7 to 11 of the 20 again.
 
-**Cause.** The first requests were still in that process's sockets, and the store had [forgotten their keys](bug-old-retry-counts-as-new.md). The HTTP server notices a closed connection only in a race with the commit, and a cancelled call stayed in the queue.
+**Cause.** The first requests were still in that process's sockets, and the store had [forgotten their keys](naming-replies.md). The HTTP server notices a closed connection only in a race with the commit, and a cancelled call stayed in the queue.
 
 **Fix.** Each change of the service's asks, in its own transaction, whether its caller still waits. It looks at the socket itself, and at the call's context. That holds for a late ban or deletion too.
 

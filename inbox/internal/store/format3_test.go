@@ -107,3 +107,19 @@ func TestAReplyThatFormat3DeletedBeforeAnyTrimIsNeverTaken(t *testing.T) {
 		t.Errorf("the stream is %+v", p.summary())
 	}
 }
+
+func TestAReplyThatIsWithdrawnAfterTheUpgradeIsNotMistakenForAFetchedFile(t *testing.T) {
+	p, db, s := answerable(t)
+	p.post(Draft{Stream: s.id})
+	p.postFile(Draft{Stream: s.id}, "plan")
+	p.trimAll()
+	file := p.pending(s, 2)[1].Position
+	p.download(s, file)
+
+	p = start(t, asFormat3(db), roomy)
+	testkit.Must(0, p.withdraw(s, 1))
+	s.Taken, s.Kept, s.marks = file, 2, message.SetOf(message.OldMark)
+	if p.comeBack(s); p.replyNumbered(s, 1).Taken || p.summary().RepliesTaken != 2 {
+		t.Errorf("the stream is %+v", p.summary())
+	}
+}
