@@ -30,7 +30,7 @@ func TestADamagedSpoolDoesNotKeepTheStoreShut(t *testing.T) {
 	content[bytes.Index(content, row)] ^= 1
 	testkit.Must(0, os.WriteFile(tables[0], content, 0o600))
 
-	if entries := testkit.Must(start(t, openFolder(dir), roomy).Read(t.Context(), 0, 2)); len(entries) != 1 {
+	if entries := start(t, openFolder(dir), roomy).entries(); len(entries) != 1 {
 		t.Errorf("the store has %d messages", len(entries))
 	}
 }
@@ -62,7 +62,7 @@ func TestAReplyThatIsSavedIsNotRefusedAsFull(t *testing.T) {
 	p.passed.Add(int64(MaxAttemptPause))
 
 	db.full.Store(true)
-	_, err := p.Reply(t.Context(), s.id, []byte("text"), "")
+	_, err := p.reply(s, []byte("text"), "")
 	db.full.Store(false)
 	if saved := testkit.Must(p.Replies(t.Context(), s.id, 0, 1)); len(saved) != 1 || errors.Is(err, kv.ErrFull) {
 		t.Errorf("%d replies are saved, and the call gave %v", len(saved), err)
