@@ -15,8 +15,6 @@ func (s runs[N]) overlapping(from, to N) (first, end int) {
 	return first, end
 }
 
-func (s runs[N]) last(count int) runs[N] { return s[max(0, len(s)-count):] }
-
 func (s runs[N]) has(number N) bool {
 	first, end := s.overlapping(number, number)
 	return first < end
