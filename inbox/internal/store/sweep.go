@@ -38,11 +38,17 @@ const (
 // sweeper is what a sweep leaves for the next.
 type sweeper struct {
 	places      map[byte]key  // where the walk of each table goes on
-	seeded      time.Duration // by Uptime, as is nextReclaim
-	nextReclaim time.Duration
-	watches     watches     // as last read
-	savedIn     time.Time   // the period in which they were last saved
-	crowded     atomic.Bool // a commit has since refused something while space was short
+	nextReclaim time.Duration // by Uptime
+	clocks      clockReading  // the last
+	crowded     atomic.Bool   // a commit has since refused something while space was short
+}
+
+// clockReading is what a sweep has seen of the clocks.
+type clockReading struct {
+	watches
+	earliest, latest time.Time     // as in txn
+	savedIn          time.Time     // the period in which the watches were last saved
+	seeded           time.Duration // by Uptime
 }
 
 func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error) {
@@ -56,15 +62,16 @@ func (s *shard) sweep(ctx context.Context) (clockError time.Duration, err error)
 
 // expire deletes what is too old.
 func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) {
-	earliest, latest, err := s.readClocks(ctx)
+	last := s.sweeper.clocks
+	now, err := transact(ctx, s.lanes[0], operation{}, func(t *txn) (clockReading, error) { return s.readClocks(t, last), nil })
 	if err != nil {
 		return 0, err
 	}
-	if latest.Sub(earliest) >= clockTolerance {
-		clockError = latest.Sub(earliest)
+	if s.sweeper.clocks = now; now.latest.Sub(now.earliest) >= clockTolerance {
+		clockError = now.latest.Sub(now.earliest)
 	}
-	kept := min(s.sweeper.watches.retention.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
-	due := deadlines{s, earliest, kept, latest.Add(clockTolerance).UnixMilli()}
+	kept := min(now.retention.now().Add(-s.Retention).UnixMilli(), s.Now().Add(-s.Retention).UnixMilli())
+	due := deadlines{s, now.watches, now.earliest, kept, now.latest.Add(clockTolerance).UnixMilli()}
 	return clockError, due.apply(ctx)
 }
 
@@ -72,31 +79,18 @@ func (s *shard) expire(ctx context.Context) (clockError time.Duration, _ error) 
 //
 // The embedded store's files keep the order of writes, so a write in every sweep would date the messages between them.
 // There it writes only as a step begins, or a challenge's life does if that is shorter, or when the clock has jumped.
-func (s *shard) readClocks(ctx context.Context) (earliest, latest time.Time, _ error) {
-	var read watches
-	var period time.Time
-	var saved, reseeded bool
-	if err := s.lanes[0].change(ctx, operation{}, func(t *txn) {
-		earliest, latest, period = t.earliest, t.now, t.now.Truncate(min(s.TimeStep, seedLifetime))
-		read = s.readWatches(t, s.sweeper.watches)
-		saved = t.hasRoom(0) && (s.db.Shared() || !period.Equal(s.sweeper.savedIn) || !read.sameJumps(s.sweeper.watches))
-		if reseeded = saved && s.Uptime()-s.sweeper.seeded > seedLifetime*9/10; reseeded {
-			t.Seeds = [2][16]byte{randomID(), t.Seeds[0]}
-		}
-		if saved {
-			t.Clock = s.clockRecord()
-			read.save(t)
-		}
-	}); err != nil {
-		return time.Time{}, time.Time{}, err
+func (s *shard) readClocks(t *txn, last clockReading) clockReading {
+	now := clockReading{s.readWatches(t, last.watches), t.earliest, t.now, last.savedIn, last.seeded}
+	period := t.now.Truncate(min(s.TimeStep, seedLifetime))
+	if !t.hasRoom(0) || !s.db.Shared() && period.Equal(last.savedIn) && now.sameJumps(last.watches) {
+		return now
 	}
-	if s.sweeper.watches = read; saved {
-		s.sweeper.savedIn = period
+	t.Clock, now.savedIn = s.clockRecord(), period
+	now.save(t)
+	if s.Uptime()-last.seeded > seedLifetime*9/10 { // since periods begin a little more or less than that apart
+		t.Seeds, now.seeded = [2][16]byte{randomID(), t.Seeds[0]}, s.Uptime()
 	}
-	if reseeded {
-		s.sweeper.seeded = s.Uptime()
-	}
-	return earliest, latest, nil
+	return now
 }
 
 // apply does all that is due. One part's failure holds up no other.
@@ -144,8 +138,9 @@ func (s *shard) walk(ctx context.Context, table byte, taskOf func(kv.Pair) (task
 // deadlines says which rows a sweep has to act on.
 type deadlines struct {
 	*shard
-	now  time.Time
-	kept int64 // what is dated before this has passed the retention
+	watches watches
+	now     time.Time
+	kept    int64 // what is dated before this has passed the retention
 	// misdated is a time after which something can only have been saved under a clock that was ahead.
 	misdated int64
 }
@@ -236,7 +231,7 @@ func (d deadlines) reply(pair kv.Pair) (task, error) {
 func (d deadlines) blurred(active int64) int64 { return blurred(active, d.TimeStep, d.now) }
 
 func (d deadlines) upload(pair kv.Pair) (task, error) {
-	idle := max(d.kept, d.by(d.sweeper.watches.uploads).Add(-maxUploadPause).UnixMilli())
+	idle := max(d.kept, d.by(d.watches.uploads).Add(-maxUploadPause).UnixMilli())
 	record, err := decode[uploadRecord](pair.Value)
 	if err != nil || record.Active > idle && record.Active <= d.misdated && d.blurred(record.Active) == record.Active {
 		return task{}, err
@@ -269,7 +264,7 @@ func (d deadlines) spool(pair kv.Pair) (task, error) {
 
 // stream forgets an expired stream, once the service has deleted its messages.
 func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
-	now := d.by(d.sweeper.watches.streams)
+	now := d.by(d.watches.streams)
 	over := func(r *streamRecord) bool {
 		return r.Expiry != 0 && r.Expiry.Start().Add(forgetAfter).Before(now) && r.Sent.Bytes == 0
 	}
@@ -310,7 +305,7 @@ func (t *txn) forget(s *stream) {
 }
 
 func (d deadlines) ended(pair kv.Pair) (task, error) {
-	since := d.by(d.sweeper.watches.streams).Add(-endedLifetime)
+	since := d.by(d.watches.streams).Add(-endedLifetime)
 	over := func(r rosterRecord) bool { return r.Ended != 0 && r.Ended.Start().Before(since) }
 	if record, err := decode[rosterRecord](pair.Value); err != nil || !over(record) {
 		return task{}, err
