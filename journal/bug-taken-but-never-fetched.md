@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** One row for each stream lists, as runs of numbers, where `Kept` misleads. `taken` and the new `replies_received`, which `list` shows, allow for it. `replies_taken` and the `taken` event stay a place in the order, since services compare them with `replies`.
 
-**Tests.** `TestAReplyIsTakenOnlyIfItsSourceConfirmedItBeforeItWasDeleted`, `TestArrivalsStayBoundedAndNeverOverstate`.
+**Tests.** `TestAReplyIsTakenOnlyIfItsSourceConfirmedItBeforeItWasDeleted`, `TestAnyNumberOfUntakenRunsLeavesTheOthersTaken`.
 
 **Cost.** A row is written for each file reply, and for each deletion of an untaken reply. Beyond 1,024 separate runs the oldest merge, so a very old deleted reply can show as not taken.
 Nothing records what became of replies that an earlier release deleted.
