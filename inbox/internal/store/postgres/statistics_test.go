@@ -42,7 +42,9 @@ func TestStatisticsKeepNoTextFromBeforeTheSeal(t *testing.T) {
 			backup := testkit.Must(conn.BeginTx(t.Context(), pgx.TxOptions{IsoLevel: pgx.RepeatableRead}))
 			testkit.Must(backup.Exec(t.Context(), "select 1"))
 
-			db := open(t, server)
+			db := testkit.Must(New(pgtest.URL("postgres", server)+"&standby=none", [32]byte{1}))
+			defer db.Close()
+			testkit.Must(0, db.Seal(t.Context()))
 			testkit.Must(0, db.RenewKey(t.Context(), 1<<60)) // for which the server must still keep them
 			testkit.Must(0, backup.Commit(t.Context()))
 			awaitErased(t, server, db, secret)
