@@ -18,47 +18,46 @@ type LossError struct {
 	SomeMayRemain bool
 	// Files is how many attachments at least are gone. They are the last that were saved.
 	Files uint64
-	// EarlierMessages and EarlierFiles are set if others than those may be gone too. That takes a loss of about a
-	// hundred, a state from an earlier release, or a lost file that was confirmed before one which remains.
+	// EarlierMessages and EarlierFiles are set if others than those may be gone too, which takes a loss of about a hundred
+	// or a state from an earlier release. EarlierFiles alone says that a file is gone although a later one remains.
 	EarlierMessages, EarlierFiles bool
 	// RepliesMayRepeat is set if the source has ever had a reply. One that is not among the last hundred or so may come again.
 	RepliesMayRepeat bool
 }
 
 func (e *LossError) Error() string {
-	var messages, files string
+	var lost []string
+	name := func(what string, earlier bool) {
+		if earlier {
+			what += " (perhaps earlier ones too)"
+		}
+		lost = append(lost, what)
+	}
 	switch {
 	case e.SomeMayRemain:
-		messages = fmt.Sprintf("some of messages %d to %d", e.FirstMessage, e.LastMessage)
+		name(fmt.Sprintf("some of messages %d to %d", e.FirstMessage, e.LastMessage), e.EarlierMessages)
 	case e.FirstMessage != e.LastMessage:
-		messages = fmt.Sprintf("messages %d to %d", e.FirstMessage, e.LastMessage)
+		name(fmt.Sprintf("messages %d to %d", e.FirstMessage, e.LastMessage), e.EarlierMessages)
 	case e.FirstMessage != 0:
-		messages = fmt.Sprintf("message %d", e.FirstMessage)
-	case e.EarlierMessages:
-		messages = "perhaps some messages"
+		name(fmt.Sprintf("message %d", e.FirstMessage), e.EarlierMessages)
 	}
 	switch {
 	case e.Files > 1:
-		files = fmt.Sprintf("the last %d files", e.Files)
+		name(fmt.Sprintf("the last %d files", e.Files), e.EarlierFiles)
 	case e.Files == 1:
-		files = "the last file"
-	case e.EarlierFiles:
-		files = "perhaps some files"
-	}
-	var lost []string
-	for _, part := range []struct {
-		what    string
-		earlier bool
-	}{{messages, e.EarlierMessages && e.FirstMessage != 0}, {files, e.EarlierFiles && e.Files > 0}} {
-		if part.earlier {
-			lost = append(lost, part.what+" (perhaps earlier ones too)")
-		} else if part.what != "" {
-			lost = append(lost, part.what)
-		}
+		name("the last file", e.EarlierFiles)
+	case e.EarlierFiles && !e.EarlierMessages:
+		name("one or more files", false)
 	}
 	text := "the inbox has gone back to an older copy of its store, and may have lost replies"
 	if lost != nil {
 		text = fmt.Sprintf("%v: %s", ErrLost, strings.Join(lost, ", and "))
+	}
+	if e.EarlierMessages && e.FirstMessage == 0 {
+		text += "; any messages from long ago may be gone"
+	}
+	if e.EarlierMessages && e.EarlierFiles && e.Files == 0 {
+		text += "; one or more files may be gone"
 	}
 	if e.RepliesMayRepeat {
 		text += "; replies from long ago may come again"
@@ -115,7 +114,7 @@ func (s *State) assess(remains Remains) (*LossError, *finding) {
 		}
 	}
 	if !remains.HasBase {
-		loss.EarlierMessages, loss.EarlierFiles = s.Saved.Number > 0, loss.EarlierFiles || s.File.Number > 0
+		loss.EarlierMessages, loss.EarlierFiles = s.Saved.Number > 0 || s.File.Number > 0, loss.EarlierFiles || s.File.Number > 0
 		if remains.Messages < s.Saved.Number {
 			loss.cover(remains.Messages+1, s.Saved.Number)
 		}

@@ -33,7 +33,7 @@ func (n *Network) hostInboxThat(answers func() bool) message.Address {
 	identity := keys.Generate()
 	config := testkit.Must(message.ServerTLS(identity))
 	return message.Address{Key: identity.ID(), HostPort: n.Host(func(raw net.Conn) {
-		conn := tls.Server(raw, config)
+		conn, mark := tls.Server(raw, config), message.Replacement{}.Frame()
 		for last := (message.Position{}); ; {
 			kind, body, err := message.ReadFrame(conn, func(int) error { return nil })
 			if err != nil {
@@ -43,10 +43,10 @@ func (n *Network) hostInboxThat(answers func() bool) message.Address {
 			switch kind {
 			case message.KindHello:
 				hello, _, _ := message.Decode[message.Hello](body)
-				last, answer = hello.Saved, []message.Frame{message.Replacement{}.Frame(), {Kind: message.KindWelcome, Fields: message.Welcome{}}}
+				last, answer = hello.Saved, []message.Frame{mark, {Kind: message.KindWelcome, Fields: message.Welcome{}}}
 			case message.KindMessage:
 				last = message.Position{Number: last.Number + 1, Hash: message.Hash(body)}
-				answer = []message.Frame{{Kind: message.KindReceipt, Fields: last}}
+				answer = []message.Frame{mark, {Kind: message.KindReceipt, Fields: last}}
 			}
 			if answers() && message.WriteFrames(conn, answer...) != nil {
 				return
