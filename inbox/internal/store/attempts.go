@@ -85,7 +85,7 @@ func (t *txn) hasPaused(active int64) bool {
 // discardPaused deletes those of a stream's spools that have paused, as when their process has died.
 func (s *shard) discardPaused(ctx context.Context, id message.StreamID) error {
 	spools := in(tableSpool).id(s.alias(id))
-	return s.each(ctx, spools, spools.end(), nil, func(pair kv.Pair) (task, error) {
+	return s.each(ctx, spools, spools.end(), func(pair kv.Pair) (task, error) {
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) {
 			if spool, _ := load[spoolRecord](t, pair.Key); t.hasPaused(spool.Active) {
 				t.discard(stream, BodyID(pair.Key[17:]))
@@ -137,7 +137,7 @@ func (s *shard) evictPaused(ctx context.Context) error {
 		return nil
 	}
 	since := s.Now().Add(-maxCrowdedPause).UnixMilli()
-	return s.each(ctx, in(tableUpload), in(tableUpload).end(), nil, func(pair kv.Pair) (task, error) {
+	return s.each(ctx, in(tableUpload), in(tableUpload).end(), func(pair kv.Pair) (task, error) {
 		if upload, err := decode[uploadRecord](pair.Value); err != nil || upload.Active > since {
 			return task{}, err
 		}

@@ -40,7 +40,7 @@ func (s *shard) deleteAll(ctx context.Context, refs sortedRefs) error {
 		entry, _ := decode[entryRecord](row.Value) // as named has
 		tasks[i] = s.removal(row.Key, entry)
 	}
-	return cmp.Or(err, s.performAll(ctx, tasks, nil))
+	return cmp.Or(err, s.performAll(ctx, tasks))
 }
 
 // DeleteStream deletes a stream's unfinished attachments, and its entries unless it is to keep
@@ -76,7 +76,7 @@ type extent struct {
 // deleteStream ends with a commit that follows all its scans.
 func (s *shard) deleteStream(ctx context.Context, id message.StreamID, last extent) error {
 	uploads := in(tableUpload).id(s.alias(id))
-	if err := s.each(ctx, uploads, uploads.end(), nil, func(pair kv.Pair) (task, error) {
+	if err := s.each(ctx, uploads, uploads.end(), func(pair kv.Pair) (task, error) {
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.abandon(stream, [16]byte(pair.Key[17:]), math.MaxInt64) }), nil
 	}); err != nil {
 		return err
@@ -137,11 +137,11 @@ func (s *shard) removal(k key, entry entryRecord) task {
 	return s.entryTask(k, entry, func(t *txn, place Place) { t.removeSame(place, entry) })
 }
 
-// each performs the tasks for all the rows in [from, to), a page at a time. check may be nil.
-func (s *shard) each(ctx context.Context, from, to key, check func(*txn) error, taskOf func(kv.Pair) (task, error)) error {
+// each performs the tasks for all the rows in [from, to), a page at a time.
+func (s *shard) each(ctx context.Context, from, to key, taskOf func(kv.Pair) (task, error)) error {
 	var result outcome
 	for from != nil {
-		next, _, err := s.onePage(ctx, from, to, deleteStep*len(s.lanes), check, taskOf)
+		next, _, err := s.onePage(ctx, from, to, deleteStep*len(s.lanes), taskOf)
 		if from = next; !result.note(err) {
 			break
 		}
@@ -151,7 +151,7 @@ func (s *shard) each(ctx context.Context, from, to key, check func(*txn) error, 
 
 // onePage performs the tasks for the first rows in [from, to). It returns where the rest begin,
 // or nil, and how many tasks there were. It does so with kv.ErrDamaged too, having done all that it could.
-func (s *shard) onePage(ctx context.Context, from, to key, limit int, check func(*txn) error, taskOf func(kv.Pair) (task, error)) (next key, count int, _ error) {
+func (s *shard) onePage(ctx context.Context, from, to key, limit int, taskOf func(kv.Pair) (task, error)) (next key, count int, _ error) {
 	var result outcome
 	pairs, err := s.db.Scan(ctx, from, to, limit)
 	result.note(err)
@@ -170,40 +170,35 @@ func (s *shard) onePage(ctx context.Context, from, to key, limit int, check func
 			tasks = append(tasks, work)
 		}
 	}
-	result.note(s.performAll(ctx, tasks, check))
+	result.note(s.performAll(ctx, tasks))
 	return next, len(tasks), result.err()
 }
 
 // performAll commits tasks in all their lanes at once.
-func (s *shard) performAll(ctx context.Context, tasks []task, check func(*txn) error) error {
-	return inLanes(s, tasks, func(work task) *lane { return work.lane }, func(l *lane, tasks []task) error { return l.perform(ctx, tasks, check) })
+func (s *shard) performAll(ctx context.Context, tasks []task) error {
+	return inLanes(s, tasks, func(work task) *lane { return work.lane }, func(l *lane, tasks []task) error { return l.perform(ctx, tasks) })
 }
 
 // perform commits tasks in order, a deleteStep at a time.
-func (l *lane) perform(ctx context.Context, tasks []task, check func(*txn) error) error {
+func (l *lane) perform(ctx context.Context, tasks []task) error {
 	var result outcome
 	for len(tasks) > 0 && result.failure == nil {
 		count := 0
 		for size := 0; count < len(tasks) && size < l.place.part(deleteStep); count++ {
 			size += max(tasks[count].size, 1)
 		}
-		aroundDamage(tasks[:count], func(step []task) error { return l.performStep(ctx, step, check) }, func(_ []task, err error) { result.note(err) })
+		aroundDamage(tasks[:count], func(step []task) error { return l.performStep(ctx, step) }, func(_ []task, err error) { result.note(err) })
 		tasks = tasks[count:]
 	}
 	return result.err()
 }
 
-func (l *lane) performStep(ctx context.Context, step []task, check func(*txn) error) error {
+func (l *lane) performStep(ctx context.Context, step []task) error {
 	var op operation
 	for _, work := range step {
 		op.expect, op.bytes = append(op.expect, work.expect...), op.bytes+max(work.size, 1)*groupBytes/4/deleteStep
 	}
 	_, err := transact(ctx, l, op, func(t *txn) (any, error) {
-		if check != nil {
-			if err := check(t); err != nil {
-				return nil, err
-			}
-		}
 		for _, work := range step {
 			work.apply(t)
 		}

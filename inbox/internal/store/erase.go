@@ -34,7 +34,7 @@ func (t *txn) erase(c content) bool {
 // eraseLeftovers returns once no deleted body has any pieces left.
 func (s *shard) eraseLeftovers(ctx context.Context) error {
 	for {
-		_, count, err := s.onePage(ctx, in(tableLeftover), in(tableLeftover).end(), deleteStep, nil, s.erasing)
+		_, count, err := s.onePage(ctx, in(tableLeftover), in(tableLeftover).end(), deleteStep, s.erasing)
 		if errors.Is(err, kv.ErrFull) { // which would tell a caller that its own commit was refused
 			return fmt.Errorf("%w: it has no room to erase what was deleted", kv.ErrUnavailable)
 		} else if count == 0 || err != nil {

@@ -24,7 +24,7 @@ func (s *shard) upgradeReplies(ctx context.Context) error {
 
 func (s *shard) listUnfetched(ctx context.Context) error {
 	unfetched := func(r replyRecord) bool { return r.File && !r.taken(0, 0) }
-	return s.each(ctx, in(tableReply), in(tableReply).end(), nil, func(pair kv.Pair) (task, error) {
+	return s.each(ctx, in(tableReply), in(tableReply).end(), func(pair kv.Pair) (task, error) {
 		if record, err := decode[replyRecord](pair.Value); err != nil || !unfetched(record) {
 			return task{}, err
 		}
@@ -37,7 +37,7 @@ func (s *shard) listUnfetched(ctx context.Context) error {
 }
 
 func (s *shard) listDeleted(ctx context.Context) error {
-	return s.each(ctx, in(tableStream), in(tableStream).end(), nil, func(pair kv.Pair) (task, error) {
+	return s.each(ctx, in(tableStream), in(tableStream).end(), func(pair kv.Pair) (task, error) {
 		record, err := decode[streamRecord](pair.Value)
 		var steps []task
 		for after := record.Kept; after < record.Replies.Count; after += deleteStep {
@@ -55,7 +55,7 @@ func (s *shard) listDeleted(ctx context.Context) error {
 		if len(steps) == 0 {
 			return task{}, err
 		}
-		return steps[0], steps[0].lane.perform(ctx, steps[1:], nil) // most streams have one, which shares a commit
+		return steps[0], steps[0].lane.perform(ctx, steps[1:]) // most streams have one, which shares a commit
 	})
 }
 

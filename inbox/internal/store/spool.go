@@ -121,7 +121,7 @@ func (t *txn) discard(s *stream, body BodyID) {
 
 // discardAll deletes every spool. It is for a database that no other process can be writing to.
 func (s *shard) discardAll(ctx context.Context) error {
-	return unlessDamage(s.each(ctx, in(tableSpool), in(tableSpool).end(), nil, func(pair kv.Pair) (task, error) {
+	return unlessDamage(s.each(ctx, in(tableSpool), in(tableSpool).end(), func(pair kv.Pair) (task, error) {
 		return s.streamTask(pair.Key, func(t *txn, stream *stream) { t.discard(stream, BodyID(pair.Key[17:])) }), nil
 	}))
 }

@@ -122,7 +122,7 @@ func (s *shard) walk(ctx context.Context, table byte, taskOf func(kv.Pair) (task
 	}
 	for _, part := range [][2]key{{start, in(table).end()}, {in(table), start}} {
 		for from := part[0]; from != nil; {
-			next, count, err := s.onePage(ctx, from, part[1], walkStep, nil, taskOf)
+			next, count, err := s.onePage(ctx, from, part[1], walkStep, taskOf)
 			if !result.note(err) {
 				return result.err()
 			}
@@ -162,7 +162,7 @@ func (d deadlines) sweepLog(ctx context.Context) (err error) {
 	reached := false
 	var next dated
 	for from, limit := key(in(tableLog)), 1; from != nil && !reached && result.failure == nil; limit = min(8*limit, walkStep) {
-		from, _, err = d.onePage(ctx, from, in(tableLog).end(), limit, nil, func(pair kv.Pair) (task, error) {
+		from, _, err = d.onePage(ctx, from, in(tableLog).end(), limit, func(pair kv.Pair) (task, error) {
 			entry, err := decode[entryRecord](pair.Value)
 			switch reached = reached || !d.isDue(entry.Time) && !d.isMisdated(entry.Time); {
 			case reached || err != nil:
@@ -203,7 +203,7 @@ func (d deadlines) nextDated(ctx context.Context, k key) (dated, error) {
 	next := dated{key: end}
 	for from, limit := after(k), 1; from != nil && next.stamp == 0 && result.failure == nil; limit = min(8*limit, walkStep) {
 		var err error
-		from, _, err = d.onePage(ctx, from, end, limit, nil, func(pair kv.Pair) (task, error) {
+		from, _, err = d.onePage(ctx, from, end, limit, func(pair kv.Pair) (task, error) {
 			entry, err := decode[entryRecord](pair.Value)
 			if err == nil && next.stamp == 0 && !d.isMisdated(entry.Time) {
 				next = dated{pair.Key, entry.Time}
@@ -274,7 +274,7 @@ func (d deadlines) stream(ctx context.Context) func(kv.Pair) (task, error) {
 			return task{}, err
 		}
 		if replies := in(tableReply).id(alias(pair.Key[1:])); record.Received.Bytes > 0 {
-			err = d.each(ctx, replies, replies.end(), nil, func(reply kv.Pair) (task, error) {
+			err = d.each(ctx, replies, replies.end(), func(reply kv.Pair) (task, error) {
 				return d.streamTask(reply.Key, func(t *txn, s *stream) {
 					if over(&s.streamRecord) {
 						t.withdraw(s, lastNumber(reply.Key))

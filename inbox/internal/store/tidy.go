@@ -25,7 +25,7 @@ func (s *shard) tidy(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		next, _, err := s.onePage(ctx, from, in(from[0]).end(), walkStep, nil, s.tidying)
+		next, _, err := s.onePage(ctx, from, in(from[0]).end(), walkStep, s.tidying)
 		if err := unlessDamage(err); err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ func (t *txn) beginUpgradeInPlace(from uint8) {
 // ChangeIDs gives each held message whose ID is among the keys the ID beside that. It needs every database.
 func (store *Store) ChangeIDs(ctx context.Context, ids map[MessageID]MessageID) error {
 	return store.inAll(func(_ int, s *shard) error {
-		return unlessDamage(s.each(ctx, in(tableLog), in(tableLog).end(), nil, func(pair kv.Pair) (task, error) {
+		return unlessDamage(s.each(ctx, in(tableLog), in(tableLog).end(), func(pair kv.Pair) (task, error) {
 			found, err := decode[entryRecord](pair.Value)
 			id := ids[found.ID]
 			if err != nil || id == (MessageID{}) {
