@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -174,7 +175,7 @@ func TestALateLossIsAskedForAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := storeCopy{marks: map[Mark]bool{}, prints: map[Print]bool{}}
 		inbox := &script{markless: true, begin: func(s *State) { store.save(s, ItemMessage, Hash{1}) }}
-		var stream *Stream
+		var opened atomic.Pointer[Stream]
 		inbox.greet = func(circuit int, conn net.Conn) {
 			inbox.mu.Lock()
 			recent := inbox.hellos[circuit-1].Recent
@@ -183,13 +184,15 @@ func TestALateLossIsAskedForAgain(t *testing.T) {
 				refuse(conn, ErrRecall, nil)
 				return
 			}
+			stream := opened.Load()
 			if stream.mu.Lock(); circuit == 2 { // an upload's receipt overtakes the answer
 				store.save(&stream.state, ItemFile, Hash{2})
 			}
 			stream.mu.Unlock()
 			refuse(conn, ErrLost, Additions{}.WithRemains(Remains{HasBase: true, Has: make([]bool, len(recent.Items))}))
 		}
-		stream = inbox.open(t)
+		stream := inbox.open(t)
+		opened.Store(stream)
 		if time.Sleep(time.Minute); stream.State().Losses != 0 {
 			t.Error("the state has passed a loss that no call has returned")
 		}
