@@ -15,7 +15,9 @@ func TestAReceiptWithoutAWelcomeHidesNoLaterLoss(t *testing.T) {
 	state := r.asker()
 	r.backUp()
 	conn := r.helloWith(state, showing(), messageFrame([]byte("fits")), messageFrame(noise(3000)))
-	change := r.expect(conn, message.KindMark, message.KindReceipt, message.KindRefusal)
+	change := r.expect(conn, message.KindMark)
+	check(awaitFrame(conn, message.KindReceipt)) // after a welcome only if the two messages were saved apart
+	r.wantError(refusalOn(conn), message.ErrQuota)
 	r.restore()
 	r.wantError(refusalOn(r.helloWith(state, showing(change.Newest))), message.ErrRecall)
 }
