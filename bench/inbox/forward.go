@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -16,10 +18,11 @@ import (
 )
 
 // forward is the service of the users command. It sends each message on to the stream whose ID
-// it starts with, and then deletes it. It has a worker for each shard.
+// it starts with, and then deletes it. It has a reader for each shard.
 type forward struct {
 	Dir     string        `required:"" help:"The inbox's folder."`
 	Library bool          `help:"Open the store in this process, in place of calling the HTTP API."`
+	Serial  bool          `help:"Read, reply to and delete one page at a time, in place of doing all three at once."`
 	Idle    time.Duration `default:"20s" help:"End after this long without a message, once there has been one."`
 }
 
@@ -29,6 +32,18 @@ type service interface {
 	ReplyAll(context.Context, []inbox.Outgoing) ([]inbox.Sent, error)
 	Status(context.Context) (inbox.Status, error)
 	Close() error
+}
+
+// pagesAhead is how far a stage may get ahead of the next.
+const pagesAhead = 128
+
+// worker forwards one shard's messages.
+type worker struct {
+	forward
+	in       service
+	consumer string
+	shard    int
+	given    *atomic.Int64 // to all workers
 }
 
 func (f forward) open(ctx context.Context) (service, error) {
@@ -56,15 +71,16 @@ func (f forward) Run(ctx context.Context) error {
 	if err := retry(ctx, askStatus); err != nil {
 		return err
 	}
-	var forwarded atomic.Int64
+	var given atomic.Int64
+	consumer := inbox.TemporaryConsumer + rand.Text() // a run that reads ahead starts from all that is held
 	workers, working := errgroup.WithContext(ctx)
 	for shard := range status.Shards {
-		workers.Go(func() error { return f.work(working, in, shard+1, &forwarded) })
+		workers.Go(func() error { return worker{f, in, consumer, shard + 1, &given}.work(working) })
 	}
 	if err := workers.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("forwarded %d messages: each came once, in order\n", forwarded.Load())
+	fmt.Printf("forwarded %d messages: each came once, in order\n", given.Load())
 	if err = askStatus(); err == nil && status.Bytes != status.Remembered {
 		err = fmt.Errorf("the inbox still holds %d bytes of messages and replies", status.Bytes-status.Remembered)
 	}
@@ -72,45 +88,122 @@ func (f forward) Run(ctx context.Context) error {
 	return err
 }
 
-// work forwards one shard's messages, having checked that each stream's come once and in order.
-func (f forward) work(ctx context.Context, in service, shard int, forwarded *atomic.Int64) error {
+// work has each stage take all that the one before has finished.
+func (w worker) work(ctx context.Context) error {
+	if w.Serial {
+		return w.read(ctx, func(page []inbox.Message) error { return w.reply(ctx, page) })
+	}
+	stages, ctx := errgroup.WithContext(ctx)
+	unanswered, answered := make(chan []inbox.Message, pagesAhead), make(chan []inbox.Message, pagesAhead)
+	stages.Go(func() error {
+		defer close(unanswered)
+		return w.read(ctx, func(page []inbox.Message) error { return pass(ctx, unanswered, page) })
+	})
+	stages.Go(func() error {
+		defer close(answered)
+		for messages := range gathered(unanswered) {
+			if err := w.reply(ctx, messages); err != nil {
+				return err
+			} else if err := pass(ctx, answered, messages); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	stages.Go(func() error {
+		for messages := range gathered(answered) {
+			for part := range slices.Chunk(messages, inbox.MaxPage) {
+				if _, err := w.next(ctx, inbox.Step{Ack: inbox.Refs(part), Delete: true, Shard: w.shard, Limit: 1}); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return stages.Wait()
+}
+
+func pass(ctx context.Context, to chan<- []inbox.Message, messages []inbox.Message) error {
+	select {
+	case to <- messages:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// gathered joins the pages that are waiting.
+func gathered(pages <-chan []inbox.Message) iter.Seq[[]inbox.Message] {
+	return func(yield func([]inbox.Message) bool) {
+		for messages := range pages {
+			for range len(pages) {
+				messages = append(messages, <-pages...)
+			}
+			if !yield(messages) {
+				return
+			}
+		}
+	}
+}
+
+func (w worker) next(ctx context.Context, step inbox.Step) (page []inbox.Message, _ error) {
+	err := retry(ctx, func() (err error) {
+		page, err = w.in.Next(ctx, w.consumer, step)
+		return err
+	})
+	return page, err
+}
+
+// read hands on every page, having checked that each stream's messages come once and in order.
+func (w worker) read(ctx context.Context, handle func([]inbox.Message) error) error {
 	last := map[inbox.StreamID]uint64{}
-	for step := (inbox.Step{Delete: true, Shard: shard, Wait: f.Idle}); ; {
-		var page []inbox.Message
-		before := forwarded.Load()
-		if err := retry(ctx, func() (err error) {
-			page, err = in.Next(ctx, "forward", step)
+	for step := (inbox.Step{Delete: w.Serial, Shard: w.shard, Wait: w.Idle}); ; {
+		before := w.given.Load()
+		page, err := w.next(ctx, step)
+		if err != nil || len(page) == 0 && before > 0 && w.given.Load() == before {
 			return err
-		}); err != nil {
-			return err
-		} else if len(page) == 0 && before > 0 && forwarded.Load() == before {
-			return nil
 		}
 		for _, m := range page {
 			if last[m.Stream]++; m.Number != last[m.Stream] || len(m.Body) < len(inbox.StreamID{}) {
 				return errors.New("a message is missing, repeated or out of order; the inbox must start empty")
 			}
 		}
-		if err := replyTo(ctx, in, page); err != nil {
+		w.given.Add(int64(len(page)))
+		step.Ack = inbox.Refs(page)
+		if err := handle(page); err != nil {
 			return err
 		}
-		forwarded.Add(int64(len(page)))
-		step.Ack = inbox.Refs(page)
 	}
 }
 
-func replyTo(ctx context.Context, in service, page []inbox.Message) error {
-	replies := make([]inbox.Outgoing, len(page))
-	for i, m := range page {
-		replies[i] = inbox.Outgoing{Stream: inbox.StreamID(m.Body), Body: m.Body, Key: m.ID.String(), Erase: true}
+// reply forwards messages in several calls at once. All for one stream go in order.
+func (w worker) reply(ctx context.Context, messages []inbox.Message) error {
+	parts := make([][]inbox.Outgoing, 2*len(messages)/inbox.MaxPage+1)
+	if len(messages) <= inbox.MaxPage {
+		parts = parts[:1]
 	}
-	return retry(ctx, func() error {
-		results, err := in.ReplyAll(ctx, replies)
-		if i := slices.IndexFunc(results, func(sent inbox.Sent) bool { return sent.Err != nil }); i >= 0 {
-			return results[i].Err
-		}
-		return err
-	})
+	for _, m := range messages {
+		to := inbox.StreamID(m.Body)
+		part := &parts[int(to[0])%len(parts)]
+		*part = append(*part, inbox.Outgoing{Stream: to, Body: m.Body, Key: m.ID.String(), Erase: true})
+	}
+	var calls errgroup.Group
+	for _, part := range parts {
+		calls.Go(func() error {
+			for replies := range slices.Chunk(part, inbox.MaxPage) {
+				if err := retry(ctx, func() error {
+					results, err := w.in.ReplyAll(ctx, replies)
+					if i := slices.IndexFunc(results, func(sent inbox.Sent) bool { return sent.Err != nil }); i >= 0 {
+						return results[i].Err
+					}
+					return err
+				}); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
 }
 
 // retry rides out a minute of failures, as of a database that fails over.
