@@ -15,8 +15,8 @@ import (
 // Reply is a reply that the service has made.
 type Reply struct {
 	Number     uint64      `json:"number"`
-	Ref        Ref         `json:"ref"`
-	ID         MessageID   `json:"id"`    // zero once it is withdrawn and 1,024 replies old
+	Ref        Ref         `json:"ref,omitzero"` // zero once it is withdrawn and 1,024 replies old, as is ID
+	ID         MessageID   `json:"id,omitzero"`
 	After      Place       `json:"after"` // the place that its stream's messages had reached, or 0 once it is withdrawn
 	Time       time.Time   `json:"time"`  // zero once it is withdrawn
 	Body       []byte      `json:"body"`
@@ -196,6 +196,9 @@ func (in *Inbox) Replies(ctx context.Context, stream StreamID, after uint64, lim
 		replies := make([]Reply, len(stored))
 		for i, reply := range stored {
 			replies[i] = Reply{reply.Number, reply.Ref(), reply.ID, reply.After, reply.Time, reply.Body, nil, reply.Fetched, reply.Taken, reply.Withdrawn}
+			if !reply.Ref().HasID() {
+				replies[i].Ref = Ref{}
+			}
 			if reply.File {
 				replies[i].Body, replies[i].Attachment = []byte{}, &Attachment{string(reply.Body), reply.Size}
 			}
