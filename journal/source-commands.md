@@ -117,3 +117,9 @@ That replaced three paths, one for each way in which its state could differ.
 
 Two replies printed alike, the byte 0xd6 and the four characters of its escape. Backslashes are now doubled. Tabs and line endings are still shown as a reader expects them, so `--json` gives the exact bytes.
 It escapes the same characters as the plain output, since JSON is often read in a terminal too.
+
+## Many commands at once
+
+Commands that run side by side each add a mark to the file, and a state with no room left for marks tells of a loss. A test of 40 processes did not show that, since their files shared transactions, and so marks.
+With 34 files saved one after another it did (`TestMoreCommandsThanAStateHasMarksTellOfNoLoss`). A limit on commands would have made them wait for each other's uploads.
+So the command that stores the eighth mark connects once more while the others wait, and the inbox replaces them all by one.

@@ -5,11 +5,19 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/conversation"
 	"lanternpost/internal/message"
 	"lanternpost/internal/rig"
+)
+
+const (
+	// manyMarks is fewer than a recent list can hold for its items.
+	manyMarks = message.MaxTransfers
+	// gatherTime is the longest that other commands are kept waiting for gatherMarks.
+	gatherTime = 5 * time.Second
 )
 
 // line is an open stream of a conversation. A new key or place that it learns is stored at once.
@@ -137,7 +145,25 @@ func (l *line) progress(change func(c *conversation.Conversation, began, reached
 		return err
 	}
 	defer done()
-	return l.store(change)
+	if err = l.store(change); err == nil && l.file.State.Marks.Len() >= manyMarks {
+		l.gatherMarks()
+	}
+	return err
+}
+
+// gatherMarks has the inbox replace the file's marks by one. Each command that runs beside
+// others adds its own, and a state that ran out of room for them would tell of a loss that never was.
+func (s source) gatherMarks() {
+	ctx, cancel := context.WithTimeout(context.Background(), gatherTime)
+	defer cancel()
+	l, err := s.openCurrent()
+	if err != nil {
+		return
+	}
+	defer l.close()
+	if _, err := l.Waiting(ctx); err == nil { // or else the next connection does it, or tells of the loss
+		_ = l.store((*conversation.Conversation).Advance)
+	}
 }
 
 // advance stores how far the stream has got.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/conversation"
 	"lanternpost/internal/lab/testkit"
 	"lanternpost/lanterntest"
 )
@@ -19,6 +20,9 @@ type event struct {
 	Body                  []byte
 	Text                  *string
 	Seen, Withdrawn       bool
+	Messages, Files       []conversation.Run
+	UnsureMessages        uint64 `json:"unsure_messages"`
+	UnsureFiles           uint64 `json:"unsure_files"`
 	Attachment            struct {
 		Name      string
 		NameBytes []byte `json:"name_bytes"`

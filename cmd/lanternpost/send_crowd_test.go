@@ -1,0 +1,139 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternpost"
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/lab/testkit"
+	"lanternpost/internal/message"
+)
+
+// crowd runs commands of one conversation at once, and records what they print.
+type crowd struct {
+	*restorable
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	saved  []savedPart
+	losses []event
+}
+
+type savedPart struct {
+	content       string
+	message, file uint64
+}
+
+// insist runs a command again after each loss, as its error advises.
+func (c *crowd) insist(text string, args ...string) {
+	c.running.Go(func() {
+		for lost := true; lost; {
+			var said bytes.Buffer
+			command := c.command(append(args, "--json")...)
+			command.Stderr = &said
+			out, err := command.Output()
+			if c.note(text, out); err != nil && !strings.Contains(said.String(), "has lost") {
+				c.Errorf("%q: %v: %s", args, err, &said)
+				return
+			}
+			lost = err != nil
+		}
+	})
+}
+
+func (c *crowd) note(text string, out []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for line := range bytes.Lines(out) {
+		switch e := (event{}); {
+		case json.Unmarshal(line, &e) != nil:
+			c.Errorf("a line is %s", line)
+		case e.Event == "lost":
+			c.losses = append(c.losses, e)
+		case e.Event == "saved" && e.Message != 0:
+			c.saved = append(c.saved, savedPart{text, e.Message, 0})
+		case e.Event == "saved":
+			c.saved = append(c.saved, savedPart{e.Attachment.Name, 0, e.File})
+		}
+	}
+}
+
+func (c *crowd) send(name string, files int) {
+	args := []string{"send", "text-" + name}
+	for i := range files {
+		args = append(args, "--file", fmt.Sprint("file-", name, "-", i))
+		c.write(args[len(args)-1], []byte(name))
+	}
+	c.insist(args[1], args...)
+}
+
+func (c *crowd) wasTold(part savedPart) bool {
+	covers := func(runs []conversation.Run, unsure, number uint64) bool {
+		return number != 0 && (number <= unsure || slices.ContainsFunc(runs, func(run conversation.Run) bool { return run[0] <= number && number <= run[1] }))
+	}
+	return slices.ContainsFunc(c.losses, func(e event) bool {
+		return covers(e.Messages, e.UnsureMessages, part.message) || covers(e.Files, e.UnsureFiles, part.file)
+	})
+}
+
+func TestCommandsAtOnceTellOfEveryLossByItsNumber(t *testing.T) {
+	t.Parallel()
+	c, random := &crowd{restorable: newRestorable(t)}, rand.New(rand.NewPCG(1, 2))
+	pause := func() { time.Sleep(time.Duration(random.IntN(800)) * time.Millisecond) }
+	for round := range 4 {
+		c.backUp()
+		c.send(fmt.Sprint(round, "-lost"), 1)
+		c.running.Wait()
+		for i := range 4 {
+			c.send(fmt.Sprint(round, "-", i), 4)
+		}
+		c.insist("", "replies")
+		pause()
+		c.restore()
+		c.running.Wait()
+		c.insist("", "replies")
+		c.running.Wait()
+
+		held := strings.Fields(c.held())
+		for _, part := range c.saved {
+			if !slices.Contains(held, part.content) && !c.wasTold(part) {
+				t.Errorf("%+v is gone, and the losses were %+v", part, c.losses)
+			}
+		}
+		if slices.Sort(held); len(slices.Compact(slices.Clone(held))) != len(held) {
+			t.Errorf("the inbox has something twice: %q", held)
+		}
+	}
+}
+
+// Each line stands for a command. All have connected before any stores its file, so none has shown another's mark.
+func TestMoreCommandsThanAStateHasMarksTellOfNoLoss(t *testing.T) {
+	t.Parallel()
+	r := newRestorable(t)
+	client, stop, err := clientFlags{Network: r.network, MemoryOnly: true}.open(slog.New(slog.DiscardHandler))
+	r.check(err)
+	defer func() { r.check(stop()) }()
+	var lines []*line
+	for range message.MaxMarks + 2 {
+		file := testkit.Must(conversation.Open(filepath.Join(r.dir, "conversation.toml"), nil))
+		l, _, err := sourceFlags{Timeout: time.Minute}.newSource(client, file).connect(t.Context())
+		r.check(err)
+		defer l.close()
+		lines = append(lines, l)
+	}
+	for _, l := range lines {
+		r.check(l.Attach(t.Context(), lanternpost.Attachment{Name: "page", Content: strings.NewReader("x"), Size: 1}))
+		r.check(l.advance())
+	}
+	r.run("^No new replies", "replies")
+}
