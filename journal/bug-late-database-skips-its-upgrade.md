@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `TestAFormat3DatabaseThatWasDownAtTheStartListsItsUnfetchedFiles`.
 
-**Limit.** The listing begins up to half a second after the database is back. A reply that the earlier release deleted unread shows as taken if its source connects first, as in [key-swallows-reply](bug-key-swallows-reply.md).
+**Limit.** The listing begins up to half a second after the database is back. A reply that the earlier release deleted unread shows as taken if its source connects first.
 
 **Cost.** None.
