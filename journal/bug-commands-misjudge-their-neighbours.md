@@ -6,6 +6,6 @@ Status: fixed
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| A loss of replies alone advised "send it again". | Every loss had one advice. | It says that nothing sent is gone. | `TestOnlyALossOfWhatWasSentAdvisesSendingAgain` |
-| After a reply that was only named as seen before, an interrupted send delivered twice. | The round ended before the reply was looked up. | Only a new reply ends it. | `TestOnlyANewReplyEndsTheRoundOfAnInterruptedSend` |
+| A loss of replies alone advised "send it again". | Every loss had one advice. | It says that nothing sent is gone. | `TestASourceAcrossARestore` |
+| After a reply that was only named as seen before, an interrupted send delivered twice. | The round ended before the reply was looked up. | Only a new reply ends it. | `TestASourceAcrossARestore` |
 | A command behind another's long text or download gave up after `--timeout`. | It could not see the other's progress. | The holder of a turn changes the time of the lock's file as it moves, to dates in 1990 that tell nothing. | `TestACommandWaitsForAnothersTurnWhileThatMoves` |

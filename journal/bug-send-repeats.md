@@ -1,6 +1,6 @@
 # A repeated `send` can deliver twice
 
-Status: partly fixed. For what remains no fix is possible, and the source is told, but for the last instant.
+Status: what remains is a limit, since no process can erase its record and exit in one step. Under `send --key`, a repeat keeps its `id`.
 
 **Found by** the project's own measurement (K5), the manual (K6, the script sources/k6), and the script clients/load.
 
@@ -36,7 +36,7 @@ At first the next `send` used the flag up, and two testers got untold repeats fr
 The second run of a command that was warned is now warned too (`TestEveryRunThatMayDoubleIsTold`). A kill between the note's removal and the exit goes untold.
 The cost is a line of warning from each `send`, for the rest of such a conversation. [Hints](#the-warning-goes-to-every-send) would end that, at too high a price.
 
-**Test.** `TestKnownBugSendRepeats` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
+**Test.** `TestASendThatIsKilledAfterItSaidSavedDeliversOnce` shows the first case, and `go test ./cmd/lanternpost -v -run KillsAround -kills 300` measures the second.
 
 ## Found after the fix
 
@@ -97,7 +97,7 @@ So the rule by which fde07fa delivered once is the one by which it [lost an answ
 Those runs also showed two doubles that were not told: after `replies`, which fde07fa did not double, and after a `send` of another text. Either moves the file on past the text, so that its repeat meets no fork.
 In a stream that the first release began, moving past a message that no record explains now sets the flag (`TestASendIsToldOfADoubleOnceATextOfVersion1IsPassedOver`), and both are told on the real programs.
 A tester, a model, then showed that a record explains nothing: a later `send` that had timed out while the inbox was down had recorded its text in the same place, and the first release's text doubled untold.
-The conversation keeps no text, so it cannot tell the two apart, and any message without a receipt now sets the flag. The test expected no warning in that history, and now expects one. The cost is that in a stream of the first release, a text that was interrupted after it had arrived can bring the warning for good. The next tester showed that a `send` which succeeds does so too, if `replies` sees its text before it has its receipt (`TestKnownBugASendThatSucceedsBringsTheWarningOfADouble`). We kept the fix, since an untold double is worse than a false warning.
+The conversation keeps no text, so it cannot tell the two apart, and any message without a receipt now sets the flag. The test expected no warning in that history, and now expects one. The cost is that in a stream of the first release, a text that was interrupted after it had arrived can bring the warning for good. The next tester showed that a `send` which succeeds does so too, if `replies` sees its text before it has its receipt. So a text that is recorded in that place now only casts doubt, which its own receipt ends (`TestASendThatSucceedsBringsNoWarningOfADouble`).
 The cost is the line of warning from each later `send` of such a conversation.
 
 ## An assurance beside the warning

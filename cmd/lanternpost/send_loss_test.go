@@ -187,6 +187,15 @@ func testRepliesComeOnce(r *restorable) {
 	r.fails("whether the inbox has message 1", "replies")
 	r.run(fmt.Sprintf(`^Reply %d:\n  \| the rival\n\n$`, many+3), "replies")
 	r.expectAllTaken()
+
+	// Replies that are not shown ask nothing, so the same command is still a repeat.
+	r.restore()
+	r.fails("whether the inbox has message 1", "replies")
+	send := []string{"send", "yes", "--file", "big"}
+	r.startStalled(send...)()
+	r.run("^No new replies", "replies")
+	r.run("Saved: big", send...)
+	r.expectHeld("one yes big")
 }
 
 func testFetchedFile(r *restorable, later bool) {
