@@ -11,7 +11,7 @@ A reply had only its number, and a restored store gives lost numbers out again. 
 - A retry from over 1,024 keys back counted as new.
 - After 1,024 runs of untaken replies, the oldest were joined, so 1,100 received texts counted as 1,024.
 
-The first three were patched with a hash table of 4 MiB in the inbox's folder. It failed whenever the folder went back too, or its process was down. [The rules for restores](restores.md) replace it. This page has the choices that those leave open.
+The first three were patched with a hash table of 4 MiB in the inbox's folder. It failed whenever the folder went back too, or its process was down. [The rules for restores](restores-by-series.md) replace it. This page has the choices that those leave open.
 
 ## IDs
 

@@ -1,52 +1,69 @@
-# Going on after a restore
+# A store never judges whether it was restored
 
-**Problem.** After a backup was restored, a source that had a receipt for something newer was refused for good. Its ID is its address in a messenger,
-and replies to it were accepted and never delivered. The choices below were settled by sequences of events, which `inbox/any_order_test.go` plays at random.
+## The problem
 
-**Tell, and then go on.** Going on silently would turn "saved" into a lie. So the stream ends once with an error that says what is gone, and its state
-has moved on, as it does after a fork. An app that crashes before it stores that state is told again.
+At dadca897 the README listed 17 ways to lose data or get a wrong answer, and 13 of them needed a restore. Each round of testing had found more,
+and each had been patched. The patches came to about 2,500 lines in 21 files, and to five side files beside the store.
 
-**Messages skip forward.** The source could go back to the inbox's last number. But the service may have read the lost messages, and knows a repeat by its stream and number,
-so it would drop the new ones. The inbox skips to the source's number instead. It does so only from the gap that the source was told of, so a second, older restore is reported too.
+| Patch | What it guessed, and from what | What then broke it |
+| --- | --- | --- |
+| Terms of cursors | That a cursor was from a lost copy, by a gap that the clock made at each start | A slow clock, and several databases with one order |
+| `Bookmark` | What a reader had had, by the stretches of cursors that it had read | A service with a bare cursor, a dump with a hole, and over 256 stretches |
+| `cursors.json`, and renumbering | That every database had gone back, by a file that had not | The folder went back too |
+| The stamp of that file | That the file itself was no copy, by its inode | A kill between the file's write and the stamp's |
+| The record of unread messages, and offers | That a deleted message had come back behind a reader | A second reader, a second process, and a stream's own pages |
+| `cursors.json.replies` | Which replies had been lost, withdrawn, fetched or kept, by a hash table of 4 MiB | The folder went back, a process was down, or a bucket overflowed |
+| [Series and fingerprints](restores-by-series.md) | Which replies and files a source had had, by the last 32 and 96 | A longer history, and a file that was sent again under its key |
 
-The skipped number holds a changed hash. With the true one, a stopped `send` that was run again got a receipt for a message that was gone.
+## Why they could not converge
 
-**Replies go to the last that both know.** The inbox may already have used the lost numbers for new replies, so the source has to move, and adds an offset to keep the app's numbers in order.
-The question is where to.
+A restored store is, bit for bit, a store that was once right. So no function of the store can tell the two apart, and every patch had to look at something else:
+a clock, a file, or another database. Each of those can go back too, or can be behind in a process that was down. A patch therefore only moved the fault to the case in which its witness also failed,
+and the next patch added a witness for the witness. The stamp was the third layer.
 
-| Go to | What goes wrong |
+A cursor has a second fault that no witness mends. A reader that passed a deleted message shows the same cursor as one that had it.
+
+## The options
+
+| Option | Result |
 | --- | --- |
-| The last reply that the backup knows to be stored | Replies that were fetched after the backup come twice. |
-| The last reply that is no newer than the source's own | With a slow clock after the restore, new replies are skipped without a word. The device would also hold a time. |
-| The last that matches one of the source's 16 latest fingerprints (until 153de37) | Going back forgot the rest. The black box's seed 7401 emptied a store and then restored it, and old replies came again, some as withdrawn. So did any restore past 16 replies. |
-| That, and each position that the source has left | It mends seed 7401, but not a backup from the middle of an abandoned run. This was not built. |
-| **The last that is in one of the source's 32 latest series** | It costs 24 bytes of state for each series, and one more connection for most losses. |
+| Go on patching | A model of dadca897's rules, without the folder, fails in each of seven searches, after 4 to 7 steps. |
+| Have the operator say that there was a restore | It was not built. A snapshot of a machine can go back with nobody at hand, and a forgotten command would hide a loss. |
+| **Keep each party's knowledge where it goes back together with what it is about** | The model held in 24 searches, of 74 million states in all and up to 29 steps deep. Each of 13 mutants of the rules fails. |
 
-The wrong guess was that a store only goes back. Its copies form a tree, and a restore can land anywhere in it. What the source has had is a part of that tree, so one
-number for each unbranched run describes it exactly. A series is such a run. It ends whenever a term of cursors does, and its salt is only in memory, so the store cannot date a deleted reply by it.
-A hello is no larger until there has been a loss, and shrinks again once the stream has passed the abandoned numbers.
+The chosen rules have two halves.
 
-No bounded state is exact for ever, since an old reply that is not yet known to be stored looks just like one that was made after the restore. So past 32 series the source goes by what the
-backup knows to be stored, and warns. With many processes each reply can be a series of its own, which is still twice the old reach.
+- A source has what the store may lose, so it brings the evidence. The store makes a random *mark* with each change, and the source shows its last ones. A store that lacks one is another copy, whichever way it went.
+- A reader must go back with the store, so its acknowledgements are rows in the same shard. A restore undoes both together, and a message comes again under its `id`.
 
-**Counts mislead in the same way.** Another copy may hold other files, or other messages, under the same numbers. So the source keeps the first file after each of its last eight losses, and
-fingerprints of the first 16 messages. One case is left. A store can hold a message whose receipt never arrived, and the source can send another in its place without having seen a loss, or more than 16 messages after one.
-If that store then comes back, the source is told of the loss, but its range starts too late. An app that sends the same bytes again, as `ResumeStream` asks, never meets this.
+[Storing marks](storing-marks.md), [consumers](consumers.md), [naming replies](naming-replies.md), [stored times](stored-times.md), [unsealed stores](unsealed-stores.md) and [exporting a state](exporting-a-state.md) have the parts, with their costs.
 
-The black box then met it by another way (seed 20203). A source and its inbox had both gone back to message 102, and the source had sent 91 others. The first store returned with 423, and the source was told of one lost message.
-Where the store is ahead, the source now knows that it cannot know, and says that any may be gone. **Where the other copy is shorter, the range still starts too late,** since it looks like an ordinary backup.
-Telling those apart takes the source's own hash at the store's last number. Sparse checkpoints would only narrow the gap, and a fingerprint of every message has no bound. It needs an app that sends other bytes under an old number, and two restores of the inbox.
+## Wrong guesses
 
-**The service.** A cursor names one place, so it cannot say that a reader left a backup's last messages unread and went on in another copy.
+The model found these before any code was written.
 
-| Option | Against |
+- That one mark is enough. Uploads run beside the stream's own connection, so a state needs a set, in which a newer mark replaces only those that its transaction checked.
+- That a source need only warn of repeated replies if the store lacks a recent one. A reply can be posted again after the recent list has turned over, which takes five steps.
+- That a late *lost* can be applied. The state may have moved since its hello.
+- That a consumer's run may span any empty place. Another lane may yet fill it, and what was settled before a restore is not settled after it.
+
+Building the rules found these.
+
+- That a reply's fingerprint can be the start of its ID. An old reply's tag starts with its series, so a whole run would have been dropped as repeats. It is the end.
+- That a reply which a source has had can always be dropped when it comes again. A file whose download was lost must be offered anew, so it leaves the recent list. The changed model held in the eight searches that were run again.
+- That `taken` always reaches `replay`. The last replies may all be taken, so the inbox ends a replay with a withdrawn frame, which the source drops.
+
+## What no rule can mend
+
+| Limit | Why |
 | --- | --- |
-| Always resume from 0, or from a mark of how far the backup had been read | Every ordinary restore would repeat messages, in services that now get none twice. The mark also makes each read a write. |
-| Mark the cursors of a store that has been restored | A store does not know that until it is told, and issues cursors meanwhile. |
-| **Let the reader keep the stretches that it has read** | A service that keeps a bare cursor must be started from 0 by its operator, after a second restore. |
+| A restore loses the replies that were posted since. | The backup equals a store that never had them. Posting them again is safe. |
+| A service can be given a message twice. | Its action and its acknowledgement are two commits. |
+| A killed `send` can deliver twice. | No process can erase its record and exit in one step. |
+| A message from before format 6 can change its `id`. | A backup from before the upgrade has no trace of the `id`. |
+| A quorum that is cut off unlists relays. | Dead relays and a cut sound the same. |
 
-Only the last was built, as `inbox.Bookmark`. `inbox follow` uses it, and a service that deletes what it has read can always read from 0.
+## The price
 
-`go test ./inbox -run 'SkipNoReply|AnyOrder' -restore-seeds 300` passed 300 sequences of 90 steps on the embedded store, and 30 on PostgreSQL. The earlier code fails the first.
-With a rule for one reply under two numbers, the black box's seed 7401 breaks it 207 times on bf47de4, and never on 5f4bdb1.
-Seed 7612 first failed for another reason. Its inbox has several processes, so states soon held many series and outgrew the simulated users' slots of 1 kB. A state can reach 3.2 kB.
+Every service that read by cursor has to change, which the changelog describes. A small message writes 4.38 rows where it wrote 4.25.
+A reader that deletes nothing is about half as fast, since a page now costs a commit.
