@@ -25,33 +25,29 @@ const (
 
 	// askProgress returns a progress. A transaction's age is counted from the next ID, and takes none.
 	askProgress = `select run.*, (pg_current_wal_insert_lsn() - '0/0')::bigint, (pg_current_wal_flush_lsn() - '0/0')::bigint,
-			ended::text::bigint + age(ended::xid), ` + listClients + `, ` + clientAhead + `
+			ended::text::bigint + age(ended::xid), ` + listClients + `, ` + clientAhead + `, pg_last_wal_receive_lsn() is not null
 		from (` + askRun + `) run, pg_snapshot_xmax(pg_current_snapshot()) ended`
 
-	// standbyPause is the time between two looks for a standby.
-	standbyPause = 250 * time.Millisecond
-
-	oldDiskAdvice = `keep the standbys running, and follow "A primary on an old disk" in docs/database.md`
+	// A connection waits for standbyPatience before it says what is awaited. That is longer than a standby takes to
+	// connect again, and shorter than a commit may take.
+	standbyPause, standbyPatience = 250 * time.Millisecond, 6 * time.Second
 )
 
 var (
-	errOldDisk   = fmt.Errorf("%w: the primary has come back on older files, and lacks what was acknowledged since", kv.ErrUnavailable)
-	errNoReplay  = fmt.Errorf("%w: no standby replays the primary's log", kv.ErrUnavailable)
-	errAheadOfIt = oldDisk("a standby reports a later place in the log")
+	errOldDisk = fmt.Errorf("%w: the primary has come back on older files, and lacks what was acknowledged since", kv.ErrUnavailable)
+	errAwaited = fmt.Errorf("%w: the primary must first be compared with every standby", kv.ErrUnavailable)
 )
 
-func oldDisk(sign string) error { return fmt.Errorf("%w (%s): %s", errOldDisk, sign, oldDiskAdvice) }
-
-// history is a cluster's timeline. Along one, places in the log and transaction IDs only grow.
-type history struct {
-	cluster  int64
-	timeline string
+func oldDisk(sign string) error {
+	return fmt.Errorf(`%w (%s): keep the standbys running, and follow "A primary on an old disk" in docs/database.md; `+
+		"or, to lose that for good, copy the standbys anew and run `lanternpost inbox accept-restore`", errOldDisk, sign)
 }
 
 // run is a primary from one start or promotion until it stops.
 type run struct {
-	history
-	started int64
+	Cluster  int64
+	Timeline string
+	Started  int64
 }
 
 // progress is how far a primary is.
@@ -61,137 +57,89 @@ type progress struct {
 	next             int64   // transaction ID
 	clients          []int32 // of the log, by their sessions
 	outrun           bool    // see clientAhead
+	promoted         bool    // since its start
 }
 
 func progressOf(ctx context.Context, conn *pgx.Conn) (p progress, _ error) {
 	var started time.Time
-	err := conn.QueryRow(ctx, askProgress).Scan(&started, &p.cluster, &p.timeline, &p.written, &p.flushed, &p.next, &p.clients, &p.outrun)
-	p.started = started.UnixMicro()
+	err := conn.QueryRow(ctx, askProgress).Scan(&started, &p.Cluster, &p.Timeline, &p.written, &p.flushed, &p.next, &p.clients, &p.outrun, &p.promoted)
+	p.Started = started.UnixMicro()
 	return p, err
 }
 
-// lineage keeps a process from a primary that is behind its own history. An idle primary's log grows by itself, and
-// so hides that in time. Its transaction IDs hardly do, so nothing is written to a run until the standbys have been compared with it.
+// lineage keeps a process from a primary that is behind its own history. A run is used only once it has been compared
+// with every standby, and a commit counts only if this process has compared it again since each client of its log connected.
 type lineage struct {
 	finder      *finder
+	memory      memory
 	comparisons singleflight.Group
 
-	mu    sync.Mutex
-	known knowledge
+	mu      sync.Mutex
+	covered progress // as the last comparison that succeeded began
 }
 
-type knowledge struct {
-	history history
-	reached int64 // the next transaction ID in that history is at least this
-
-	readable, writable run     // the last that was compared with the standbys, and the last that had clients then
-	clients            []int32 // those
-	refused            run
-	refusal            error
-}
-
-// covers tells whether a run has been compared with the standbys since each of these clients connected.
-func (k knowledge) covers(r run, clients []int32) bool {
-	return r == k.writable && !slices.ContainsFunc(clients, func(client int32) bool { return !slices.Contains(k.clients, client) })
-}
-
-func (l *lineage) recall() knowledge {
+func (l *lineage) covers(r run, clients []int32) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.known
+	return r == l.covered.run && !slices.ContainsFunc(clients, func(client int32) bool { return !slices.Contains(l.covered.clients, client) })
 }
 
-// confirm notes a commit that is about to be acknowledged, unless its run has been refused meanwhile.
+// confirm notes a commit that is about to be acknowledged, unless its primary has been refused meanwhile.
 func (l *lineage) confirm(r run, transaction int64) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.known.refusal != nil && l.known.refused == r {
-		return l.known.refusal
-	} else if l.known.history != r.history {
-		l.known.history, l.known.reached = r.history, 0
+	known := l.memory.recall()[r.Cluster]
+	return l.memory.add(r.Cluster, knowledge{Accepted: known.Accepted, Timeline: r.Timeline, Reached: transaction + 1}).refusal(r)
+}
+
+// refuse gives up a primary until the operator accepts it, since the sign that it is behind may pass.
+func (l *lineage) refuse(known knowledge, r run, sign string) error {
+	l.memory.add(r.Cluster, knowledge{Accepted: known.Accepted, Refused: r.Timeline, Sign: sign})
+	l.finder.moved()
+	return errors.Join(oldDisk(sign), l.memory.save())
+}
+
+const signOfAClient = "a standby or its slot reports a later place in the log"
+
+// vet refuses a primary that is behind what was known before its progress was asked.
+func (l *lineage) vet(known knowledge, now progress) error {
+	switch {
+	case known.refusal(now.run) != nil:
+		return known.refusal(now.run)
+	case now.Timeline < known.Timeline:
+		return l.refuse(known, now.run, "a standby has been promoted in its place")
+	case now.next < known.Reached:
+		return l.refuse(known, now.run, "this inbox has had a later commit confirmed")
+	case now.outrun:
+		return l.refuse(known, now.run, signOfAClient)
 	}
-	l.known.reached = max(l.known.reached, transaction+1)
 	return nil
 }
 
-// refuse gives up a run for good, since the sign that it is behind may pass.
-func (l *lineage) refuse(r run, refusal error) error {
-	l.mu.Lock()
-	l.known.refused, l.known.refusal = r, refusal
-	l.mu.Unlock()
-	l.finder.moved()
-	return refusal
-}
-
-// admit returns the run to which a connection leads, if that may be used. It waits for standbys that are slow to replay,
-// and for a writer also for the run's first standby.
-func (l *lineage) admit(ctx context.Context, conn *pgx.Conn, writes bool) (run, error) {
-	var stuck error
-	for pause := time.Duration(0); ; pause = standbyPause {
-		known := l.recall() // first, so that a healthy primary is past it
+// admit returns the run to which a connection leads, if that may be used.
+func (l *lineage) admit(ctx context.Context, conn *pgx.Conn) (run, error) {
+	var awaited error
+	for began, pause := time.Now(), time.Duration(0); ; pause = standbyPause {
+		known := l.memory.recall()
 		now, err := progressOf(ctx, conn)
-		switch {
-		case err != nil:
-			return run{}, errors.Join(stuck, err)
-		case now.run == known.refused:
-			return run{}, known.refusal
-		case now.history == known.history && now.next < known.reached:
-			return run{}, l.refuse(now.run, oldDisk("this process has had a later commit confirmed"))
-		case now.outrun:
-			return run{}, l.refuse(now.run, errAheadOfIt)
-		case known.covers(now.run, now.clients) || now.run == known.readable && !writes:
+		if err != nil {
+			return run{}, errors.Join(awaited, err)
+		} else if l.vet(known[now.Cluster], now) == nil && l.covers(now.run, now.clients) {
 			return now.run, nil
+		} else if awaited != nil && time.Since(began) > standbyPatience {
+			return run{}, awaited
 		}
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
 		}
+		// Like a search, a comparison is apart from any caller's deadline. It also learns whether a refusal has been lifted.
+		patient := awaited != nil
 		select {
-		case result := <-l.comparisons.DoChan("", func() (any, error) { return nil, l.compare() }):
-			if stuck = result.Err; stuck != nil && !errors.Is(stuck, errNoReplay) {
+		case result := <-l.comparisons.DoChan("", func() (any, error) { return nil, l.compare(l.finder.ctx, terms{patient: patient}) }):
+			if awaited = result.Err; awaited != nil && !errors.Is(awaited, errAwaited) {
 				return run{}, result.Err
 			}
 		case <-ctx.Done():
-			return run{}, errors.Join(stuck, fmt.Errorf("waiting for a standby to follow the primary: %w", context.Cause(ctx)))
+			return run{}, errors.Join(awaited, fmt.Errorf("comparing the primary with its standbys: %w", context.Cause(ctx)))
 		}
 	}
-}
-
-// compare holds the present primary against the standbys among the URL's hosts. Like a search, it is apart from any caller's deadline.
-func (l *lineage) compare() error {
-	ctx, cancel := context.WithTimeout(l.finder.ctx, 4*l.finder.config.ConnectTimeout)
-	defer cancel()
-	conn, err := l.finder.connect(ctx, func(*pgx.ConnConfig) {})
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	before, err := progressOf(ctx, conn)
-	if err != nil {
-		return err
-	}
-	standbys := askStandbys(ctx, l.finder.config, l.finder.chosen.Load().way, before)
-	after, err := progressOf(ctx, conn) // last, so that no healthy standby is past it
-	if err != nil {
-		return err
-	}
-	var stuck error
-	replays := false
-	for _, s := range standbys {
-		if s.held > after.written || s.next > after.next {
-			return l.refuse(after.run, oldDisk("the standby at "+s.address+" is further on"))
-		} else if replays = replays || s.replays; s.stuck() {
-			stuck = fmt.Errorf("%w, though the one at %s receives it: if that lasts, the primary may have come back on older files, so %s",
-				errNoReplay, s.address, oldDiskAdvice)
-		}
-	}
-	if stuck != nil && !replays {
-		return stuck
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.known.readable = after.run; len(before.clients) > 0 {
-		l.known.writable, l.known.clients = after.run, before.clients
-	}
-	return nil
 }

@@ -48,7 +48,7 @@ var misconfigured = []string{"28", "3D", "3F", "42"}
 var errTLS = errors.New("give the server a certificate and the URL its sslrootcert, or name another sslmode there")
 
 // judged are the errors that say themselves whether they may pass.
-var judged = []error{kv.ErrUnavailable, errSeal, ErrUnsealed, errNoSync, errNoStandby, errTLS}
+var judged = []error{kv.ErrUnavailable, errSeal, ErrUnsealed, errNoSync, errNoStandby, errLeftOut, errTLS}
 
 // sessionSettings hold for every connection, whatever the server's or the role's are.
 var sessionSettings = map[string]string{
@@ -118,7 +118,7 @@ func New(url string, key [32]byte) (*DB, error) {
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
-		_, err := d.admit(ctx, conn, false)
+		_, err := d.admit(ctx, conn)
 		return err
 	}
 	for i := range d.writers {
@@ -141,7 +141,7 @@ func (d *DB) connectWriter(ctx context.Context) (_ *pgx.Conn, to run, _ error) {
 		err = now.refusal(d.alone)
 	}
 	if err == nil {
-		to, err = d.admit(ctx, conn, true)
+		to, err = d.admit(ctx, conn)
 	}
 	if err != nil {
 		conn.Close(ctx)
@@ -151,11 +151,11 @@ func (d *DB) connectWriter(ctx context.Context) (_ *pgx.Conn, to run, _ error) {
 }
 
 // admit vets a new connection. Where no standby is required, older files are a restore like any other.
-func (d *DB) admit(ctx context.Context, conn *pgx.Conn, writes bool) (run, error) {
+func (d *DB) admit(ctx context.Context, conn *pgx.Conn) (run, error) {
 	if d.alone {
 		return run{}, nil
 	}
-	return d.lineage.admit(ctx, conn, writes)
+	return d.lineage.admit(ctx, conn)
 }
 
 // dropIdle gives up every connection that is not in use. A machine that vanishes
@@ -228,5 +228,6 @@ func (d *DB) Close() error {
 	}
 	d.finder.stop()
 	d.pool.Close()
+	d.lineage.memory.saver.Wait()
 	return nil
 }

@@ -2,8 +2,12 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,73 +16,122 @@ import (
 )
 
 const (
-	// askReplay returns a standby's history and a replay. Its timeline is that of its last restart point, or a later one.
-	askReplay = `select system_identifier, upper(lpad(to_hex(greatest(timeline_id, min_recovery_end_timeline)), 8, '0')),
+	askServer = "select pg_postmaster_start_time(), system_identifier, pg_is_in_recovery() from pg_control_system()"
+	// askReplay returns a replay. A standby's timeline is that of its last restart point, or a later one.
+	askReplay = `select upper(lpad(to_hex(greatest(timeline_id, min_recovery_end_timeline)), 8, '0')),
 			(greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0')::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint,
-			pg_snapshot_xmax(pg_current_snapshot())::text::bigint, exists (select from pg_stat_wal_receiver),
+			pg_snapshot_xmax(pg_current_snapshot())::text::bigint, pg_last_wal_receive_lsn() is not null, exists (select from pg_stat_wal_receiver),
 			pg_is_wal_replay_paused() or current_setting('recovery_min_apply_delay') <> '0'
-		from pg_control_system(), pg_control_checkpoint(), pg_control_recovery()`
+		from pg_control_checkpoint(), pg_control_recovery()`
 
 	// A standby is watched for replayLooks pauses, until it is seen to replay.
 	replayLooks, replayPause = 20, 25 * time.Millisecond
 )
 
+var (
+	errStranger = errors.New("is of another cluster")
+	errPrimary  = errors.New("runs as a primary")
+	errSameRun  = errors.New("is the primary under another name")
+)
+
 // replay is what a standby says of itself.
 type replay struct {
-	address        string
+	timeline       string
 	held, replayed int64 // places in the log
 	next           int64 // no transaction with this ID or a later one has ended
+	streams        bool  // it has read all of its own log, which it does first after a start
 	receives       bool
 	restrained     bool // by its operator
-	replays        bool // it has caught up with the primary, or moved on
+	replays        bool // it has caught up with the primary, or moved on, which it cannot in the log of another history
 }
 
-// stuck tells whether the standby takes a log that it does not replay, as it does with that of another history.
-func (r replay) stuck() bool {
-	return !r.replays && !r.restrained && (r.receives || r.held > r.replayed)
+// agrees tells whether a standby that is not ahead of the primary shares its history, as far as it can show that.
+func (r replay) agrees() bool { return r.replays || r.restrained && r.streams }
+
+// stuck tells whether a standby that does not agree takes the log all the same.
+func (r replay) stuck() bool { return r.receives || r.held > r.replayed }
+
+// other is a host of the URL that is not the primary.
+type other struct {
+	name    string
+	started int64
+	failure error // why it has no replay
+	replay
 }
 
-// askStandbys returns the answers of the primary's standbys among the other hosts. Once one replays, the others have rivalWait.
-func askStandbys(ctx context.Context, config *pgx.ConnConfig, skip *pgconn.FallbackConfig, primary progress) []replay {
-	ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout)
+// why says what keeps the host from being compared.
+func (o other) why() string {
+	if o.failure == nil {
+		return o.name + " does not follow the primary"
+	}
+	return o.name + " " + strings.Join(strings.Fields(o.failure.Error()), " ")
+}
+
+func nameOf(way *pgconn.FallbackConfig) string {
+	return net.JoinHostPort(way.Host, strconv.Itoa(int(way.Port)))
+}
+
+// askOthers asks all at once.
+func askOthers(ctx context.Context, config *pgx.ConnConfig, patience time.Duration, skip string, primary progress) []other {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	hosts := hostsOf(&config.Config)
-	answers := make([]replay, len(hosts))
+	hosts := slices.DeleteFunc(hostsOf(&config.Config), func(h host) bool { return nameOf(h[0]) == skip })
+	others := make([]other, len(hosts))
 	var tries sync.WaitGroup
 	for i, h := range hosts {
-		if h[0].Host != skip.Host || h[0].Port != skip.Port {
-			tries.Go(func() {
-				if answers[i] = h.watchReplay(ctx, config.Copy(), primary); answers[i].replays {
-					time.AfterFunc(rivalWait, cancel)
-				}
-			})
-		}
+		tries.Go(func() {
+			o := &others[i]
+			o.name = nameOf(h[0])
+			o.failure = o.ask(ctx, h, config.Copy(), primary)
+		})
 	}
 	tries.Wait()
-	return slices.DeleteFunc(answers, func(r replay) bool { return r == replay{} })
+	return slices.DeleteFunc(others, func(o other) bool { return errors.Is(o.failure, errSameRun) })
 }
 
-// watchReplay returns nothing for a host that is down, or no standby, or of another cluster, or left behind by a promotion.
-func (h host) watchReplay(ctx context.Context, config *pgx.ConnConfig, primary progress) (last replay) {
-	config.Host, config.Port, config.TLSConfig, config.Fallbacks = h[0].Host, h[0].Port, h[0].TLSConfig, h[1:]
-	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsStandby
+func (o *other) ask(ctx context.Context, h host, config *pgx.ConnConfig, primary progress) error {
+	config.Host, config.Port, config.TLSConfig, config.Fallbacks, config.ValidateConnect = h[0].Host, h[0].Port, h[0].TLSConfig, h[1:], nil
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
-		return last
+		return noAnswer(err)
 	}
 	defer conn.Close(ctx)
+	var started time.Time
+	var cluster int64
+	var isStandby bool
+	err = conn.QueryRow(ctx, askServer).Scan(&started, &cluster, &isStandby)
+	switch o.started = started.UnixMicro(); {
+	case err != nil:
+		return noAnswer(err)
+	case cluster != primary.Cluster:
+		return errStranger
+	case !isStandby && o.started == primary.Started:
+		return errSameRun
+	case !isStandby:
+		return errPrimary
+	}
 	for look := range replayLooks {
-		var its history
-		now := replay{address: fmt.Sprintf("%s:%d", config.Host, config.Port)}
-		err := conn.QueryRow(ctx, askReplay).Scan(&its.cluster, &its.timeline, &now.held, &now.replayed, &now.next, &now.receives, &now.restrained)
-		if err != nil || its.cluster != primary.cluster || its.timeline < primary.timeline {
+		var now replay
+		err := conn.QueryRow(ctx, askReplay).Scan(&now.timeline, &now.held, &now.replayed, &now.next, &now.streams, &now.receives, &now.restrained)
+		if err != nil && look == 0 {
+			return noAnswer(err)
+		} else if err != nil {
 			break
 		}
-		now.replays = now.replayed >= primary.flushed || look > 0 && now.replayed > last.replayed
-		if last = now; !now.stuck() {
+		now.replays = now.streams && now.replayed >= primary.flushed || o.streams && now.replayed > o.replayed
+		if o.replay = now; now.agrees() || !now.stuck() {
 			break
 		}
 		time.Sleep(replayPause)
 	}
-	return last
+	return nil
+}
+
+func noAnswer(err error) error {
+	if refusal, answered := errors.AsType[*pgconn.PgError](err); answered {
+		return fmt.Errorf("does not let the inbox in (%w)", refusal)
+	} else if failure, failed := errors.AsType[*net.OpError](err); failed {
+		err = failure.Err
+	}
+	return fmt.Errorf("does not answer (%w)", err)
 }

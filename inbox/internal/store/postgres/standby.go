@@ -24,11 +24,12 @@ const (
 			when bool_or(standby and held >= nullif(current_setting('` + awaited + `', true), '')::pg_lsn) then '` + heldByStandby + `'
 			when bool_or(standby and held is not null) then '` + standbyBehind + `'
 			else '' end
-		from (select coalesce(flush_lsn, restart_lsn) as held, activity.datid is null and
-				(replay_lsn is not null or application_name ~ '^db[0-9]+$' or
-					application_name in ('walreceiver', nullif(current_setting('cluster_name'), ''))) is true as standby
-			from pg_stat_get_wal_senders() sender cross join pg_stat_get_activity(sender.pid) activity
-			left join pg_get_replication_slots() on active_pid = sender.pid) senders`
+		from (` + listSenders + `) senders`
+	listSenders = `select application_name, coalesce(flush_lsn, restart_lsn) as held, activity.datid is null and
+			(replay_lsn is not null or application_name ~ '^db[0-9]+$' or
+				application_name in ('walreceiver', nullif(current_setting('cluster_name'), ''))) is true as standby
+		from pg_stat_get_wal_senders() sender cross join pg_stat_get_activity(sender.pid) activity
+		left join pg_get_replication_slots() on active_pid = sender.pid`
 
 	heldByStandby, standbyBehind = "held", "behind"
 

@@ -279,11 +279,11 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 		case now.refusal(w.alone) != nil:
 			return now.refusal(w.alone)
 		case now.outrun && !w.alone:
-			return w.lineage.refuse(w.run, errAheadOfIt)
+			return w.lineage.refuse(w.lineage.memory.recall()[w.run.Cluster], w.run, signOfAClient)
 		case len(now.clients) == 0 && !w.alone:
 			return errStandbyGone
-		case !w.alone && !w.lineage.recall().covers(w.run, now.clients):
-			if _, err := w.admit(ctx, w.conn, true); err != nil {
+		case !w.alone && !w.lineage.covers(w.run, now.clients):
+			if _, err := w.admit(ctx, w.conn); err != nil {
 				return err
 			}
 		case !w.alone && !now.loaded.Equal(w.heeded):
@@ -292,7 +292,7 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 			}
 			w.heeded = now.loaded
 		case now.loaded.Equal(loaded):
-			if err := w.awaitStandby(ctx, now.holder); err != nil {
+			if err := w.awaitStandby(ctx, now.holder); err != nil || w.alone {
 				return err
 			}
 			return w.lineage.confirm(w.run, *wait)

@@ -1,0 +1,185 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// terms are those of one comparison.
+type terms struct {
+	patient bool     // with hosts that are slow to answer, even if the run has a verdict
+	gone    []string // hosts that the operator excuses
+	accept  bool     // the operator accepts a restore
+	dry     bool     // nothing is written
+}
+
+// compare holds the present primary against the URL's other hosts, and records the verdict.
+func (l *lineage) compare(ctx context.Context, t terms) error {
+	ctx, cancel := context.WithTimeout(ctx, 4*l.finder.config.ConnectTimeout)
+	defer cancel()
+	conn, err := l.finder.connect(ctx, func(*pgx.ConnConfig) {})
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	primary, clusters := nameOf(l.finder.chosen.Load().way), l.memory.recall()
+	before, err := progressOf(ctx, conn)
+	if err != nil {
+		return err
+	}
+	stored, err := readRecord(ctx, conn)
+	if err != nil {
+		return err
+	}
+	known := clusters[before.Cluster].with(knowledge{Accepted: stored.Accepted})
+	if t.accept {
+		known = knowledge{Accepted: max(time.Now().UnixMicro(), known.Accepted+1)}
+	}
+	l.memory.add(before.Cluster, knowledge{Accepted: known.Accepted})
+	if err := l.vet(known, before); err != nil {
+		return err
+	}
+	listed, err := rosterOf(ctx, conn)
+	if err != nil {
+		return err
+	}
+
+	found := stored.Verdict
+	if found.Run != before.run && known.Verdict.Run == before.run {
+		found = known.Verdict
+	}
+	judged, excused := found.Run == before.run, t.gone
+	if judged {
+		excused = found.Gone
+	} else if before.promoted && found.Run.Cluster == before.Cluster && found.Run.Timeline < before.Timeline {
+		excused = append(excused, found.Primary) // to promote a standby is to name its primary as gone
+	}
+	patience := l.finder.config.ConnectTimeout
+	if judged && !t.patient {
+		patience = rivalWait
+	}
+	others := askOthers(ctx, l.finder.config, patience, primary, before)
+	after, err := progressOf(ctx, conn) // last, so that no healthy standby is past it
+	if err != nil {
+		return err
+	}
+	for i, o := range others {
+		switch {
+		case o.held <= after.written && o.next <= after.next:
+		case o.timeline < after.Timeline: // it may be a former primary, with commits that nobody was told of
+			others[i].replays, others[i].restrained = false, false
+		default:
+			l.memory.add(after.Cluster, knowledge{Accepted: known.Accepted, Reached: o.next}) // which a promoted standby must have too
+			return l.refuse(known, after.run, "the standby at "+o.name+" is further on")
+		}
+	}
+	if t.accept {
+		if err := (record{stored.Verdict, known.Accepted}).write(ctx, conn); err != nil {
+			return err
+		}
+	}
+	if err := listed.check(others); err != nil {
+		return err
+	}
+	gone, err := await(others, judged, excused, listed.connected)
+	if err != nil || t.dry {
+		return err
+	}
+	reached := record{verdict{before.run, primary, gone}, known.Accepted}
+	if judged {
+		reached.Verdict.Primary = found.Primary // another process's URL may spell it otherwise
+	}
+	if !reflect.DeepEqual(reached, stored) {
+		// A server whose disk is full can still be read. Other processes then compare it for themselves.
+		if err := reached.write(ctx, conn); err != nil && (t.gone != nil || !hasCode(err, diskFull)) {
+			return err
+		}
+	}
+	l.memory.add(before.Cluster, knowledge{Accepted: known.Accepted, Verdict: reached.Verdict})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.covered = before
+	return nil
+}
+
+// await says which hosts stand in the way of a run, or else returns those that remain excused.
+// Before its verdict, each must share the primary's history. Afterwards, none that may not must be able to confirm a commit.
+func await(others []other, judged bool, excused []string, connected int) (gone []string, _ error) {
+	var reasons, absent, silent []string
+	anyReplays := slices.ContainsFunc(others, func(o other) bool { return o.replays })
+	for _, o := range others {
+		if o.receives {
+			connected--
+		}
+		isExcused := slices.Contains(excused, o.name)
+		switch {
+		case o.agrees():
+		case o.stuck() && (isExcused || !judged || !anyReplays):
+			reasons = append(reasons, o.name+" receives the primary's log but does not replay it; if that lasts, the primary may be on older files, "+
+				`so follow "A primary on an old disk" in docs/database.md, or else stop that standby or copy it anew`)
+		case isExcused:
+			if gone = append(gone, o.name); o.failure != nil {
+				silent = append(silent, o.why())
+			}
+		case !judged:
+			reasons, absent = append(reasons, o.why()), append(absent, o.name)
+		}
+	}
+	if absent != nil {
+		named := slices.Concat(absent, gone)
+		reasons = append(reasons, fmt.Sprintf("start or mend each, or, if you are sure that the primary is on its latest disk, run `lanternpost inbox standby-gone %s`", strings.Join(named, " ")))
+	} else if connected > 0 && silent != nil {
+		reasons = append(reasons, "a standby that counts as gone may be confirming commits, but "+strings.Join(silent, ", and ")+"; let the inbox in there, or stop that standby")
+	}
+	if reasons != nil {
+		return nil, fmt.Errorf("%w: %s", errAwaited, strings.Join(reasons, "; "))
+	}
+	return gone, nil
+}
+
+// Hindrance returns what the standbys, or the primary's disk, need of the operator. It changes nothing, and reports no other failure.
+func (d *DB) Hindrance(ctx context.Context) error {
+	if d.alone {
+		return nil
+	}
+	err := d.lineage.compare(ctx, terms{dry: true})
+	if errors.Is(err, errAwaited) || errors.Is(err, errOldDisk) || errors.Is(err, errLeftOut) {
+		return err
+	}
+	return nil
+}
+
+// Hosts returns those of the URL's hosts that have a name, with or without its port, unless the URL has standby=none.
+func (d *DB) Hosts(name string) (names []string) {
+	for _, h := range hostsOf(&d.finder.config.Config) {
+		if !d.alone && (strings.EqualFold(name, h[0].Host) || strings.EqualFold(name, nameOf(h[0]))) {
+			names = append(names, nameOf(h[0]))
+		}
+	}
+	return names
+}
+
+// Excuse lets every process use the primary, until its next start, without some of the Hosts. It fails if others are awaited too.
+func (d *DB) Excuse(ctx context.Context, hosts []string) error {
+	return d.lineage.compare(ctx, terms{gone: hosts})
+}
+
+// AcceptRestore makes every process forget how far the primary once was. It fails while a standby is further on.
+// A Hindrance may remain.
+func (d *DB) AcceptRestore(ctx context.Context) error {
+	if d.alone {
+		return errors.New("the URL has standby=none, with which no restore is refused")
+	}
+	err := d.lineage.compare(ctx, terms{accept: true, patient: true})
+	if errors.Is(err, errAwaited) || errors.Is(err, errLeftOut) {
+		return nil
+	}
+	return err
+}
