@@ -91,9 +91,15 @@ func openDatabases(ctx context.Context, c Config, identity *keys.Identity) (dbs 
 			return nil, errors.Join(c.ofDatabase(i, err), closeAll(dbs))
 		}
 		dbs, servers = append(dbs, db), append(servers, db)
+		if err := db.Remember(c.primaryFile(i)); err != nil {
+			return nil, errors.Join(err, closeAll(dbs))
+		}
 	}
 	if err := c.prepareDatabases(ctx, servers); err != nil {
 		return nil, errors.Join(err, closeAll(dbs))
+	}
+	for i, db := range servers { // until now, such errors were the caller's to report
+		db.ReportTo(func(err error) { c.Logger.Error("the database needs its operator", "error", c.ofDatabase(i, err)) })
 	}
 	// Only now is it known to be the right key.
 	if err := errors.Join(c.keepStoreKey(identity), c.keepLine(countFile, len(servers))); err != nil {

@@ -163,7 +163,7 @@ func TestACancelledWaitForTheStandbyIsNoCommit(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	standby := server.Standby()
-	db := must(inPostgres(pgtest.URL("postgres", server) + "&client_min_messages=error")())
+	db := must(inPostgres(pgtest.URL("postgres", server, standby) + "&client_min_messages=error")())
 	defer db.Close()
 	standby.Stop()
 	saved := make(chan error, 1)
@@ -234,8 +234,7 @@ func TestAServerWithoutAStandbyIsRefused(t *testing.T) {
 	}
 
 	// The setting is also dropped under a running inbox.
-	primary.Standby()
-	r := newRig(t, inPostgres(c.Postgres), Config{})
+	r := newRig(t, inPostgres(pgtest.URL("postgres", primary, primary.Standby())), Config{})
 	source := r.source()
 	check(r.send(source, "one"))
 	primary.SQL("alter system reset synchronous_standby_names")
@@ -376,7 +375,7 @@ func TestTheDatabaseHoldsNoTextAndNoKey(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t)
 	standby := primary.Standby()
-	dir, url := t.TempDir(), pgtest.URL("postgres", primary)
+	dir, url := t.TempDir(), pgtest.URL("postgres", primary, standby)
 	must(Init(dir, InitOptions{Address: "127.0.0.1:7400", Postgres: url}))
 	c := must(LoadConfig(filepath.Join(dir, ConfigFile)))
 	asConfigured := func() (kv.DB, error) {
@@ -415,7 +414,7 @@ func TestAWaitThatEndsWithTheSettingIsNoCommit(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	standby := server.Standby()
-	db := must(inPostgres(pgtest.URL("postgres", server))())
+	db := must(inPostgres(pgtest.URL("postgres", server, standby))())
 	defer db.Close()
 	check(commitNothing(t, db))
 	standby.Stop()
@@ -456,7 +455,7 @@ func TestNoCommitCountsBeforeTheServerHeedsItsStandby(t *testing.T) {
 	server.SQL("select pg_reload_conf()")
 	testkit.Eventually(t, "the setting to show", func() bool { return server.SQL("show synchronous_standby_names") == "walreceiver" })
 
-	db := must(inPostgres(strings.Replace(pgtest.URL("postgres", server), "user=postgres", "user=plain", 1))())
+	db := must(inPostgres(strings.Replace(pgtest.URL("postgres", server, standby), "user=postgres", "user=plain", 1))())
 	defer db.Close()
 	brief, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lanternpost/inbox/internal/store/postgres"
 	"lanternpost/internal/base/kv"
 )
 
@@ -22,10 +23,13 @@ const (
 // openPatiently is Open, but waits for a database that is down or a disk that is full. It returns nothing if ctx ends first.
 func openPatiently(ctx context.Context, c Config) (*Inbox, error) {
 	warnings := rate.Sometimes{Interval: warnInterval}
-	for {
+	for hindrance := ""; ; {
 		in, err := Open(ctx, c)
 		if !errors.Is(err, kv.ErrUnavailable) && !errors.Is(err, kv.ErrFull) && !errors.Is(err, syscall.ENOSPC) {
 			return in, err
+		}
+		if postgres.IsHindrance(err) && err.Error() != hindrance {
+			hindrance, warnings = err.Error(), rate.Sometimes{Interval: warnInterval}
 		}
 		warnings.Do(func() { c.Logger.Warn("waiting for the store", "error", err) })
 		select {

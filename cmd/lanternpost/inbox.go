@@ -32,8 +32,10 @@ type inboxCommand struct {
 	Ban      inboxBanCommand      `cmd:"" help:"Refuse all that a stream sends."`
 	Delete   inboxDeleteCommand   `cmd:"" help:"Delete a stream's messages, some messages, or a consumer."`
 
-	Seal      inboxSealCommand      `cmd:"" help:"Seal the PostgreSQL store of an earlier release under the key of this inbox."`
-	RotateKey inboxRotateKeyCommand `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
+	Seal          inboxSealCommand          `cmd:"" help:"Seal the PostgreSQL store of an earlier release under the key of this inbox."`
+	StandbyGone   inboxStandbyGoneCommand   `cmd:"" help:"Use a PostgreSQL primary that has started, without comparing it with standbys that are gone."`
+	AcceptRestore inboxAcceptRestoreCommand `cmd:"" help:"Use a PostgreSQL primary that has gone back to older files, and lose what it lacks."`
+	RotateKey     inboxRotateKeyCommand     `cmd:"" help:"Give the inbox a new key, which its sources follow, and print its new address."`
 }
 
 func (c *inboxCommand) load() (inbox.Config, error) {
@@ -137,6 +139,8 @@ func (inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
 		retention = cfg.Retention.String()
 	}
 	if err := printLine("address    %s\nretention  %s\nquota      %s a stream", address, retention, cfg.Quota); err != nil {
+		return err
+	} else if err := inbox.CheckPrimaries(ctx, cfg); err != nil {
 		return err
 	}
 	remote, err := inbox.Connect(cfg)

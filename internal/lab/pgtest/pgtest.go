@@ -127,6 +127,12 @@ func (s *Server) Snapshot() (putBack func()) {
 	}
 }
 
+// CopyAnew starts a stopped standby on a new copy of its primary.
+func (s *Server) CopyAnew() {
+	s.check(os.Remove(filepath.Join(s.self.Data, "global", "pg_control")))
+	s.Resume()
+}
+
 // Promote makes a standby the primary.
 func (s *Server) Promote() { s.check(s.self.Promote()) }
 

@@ -105,7 +105,7 @@ func (l *lineage) compare(ctx context.Context, t terms) error {
 	l.memory.add(before.Cluster, knowledge{Accepted: known.Accepted, Verdict: reached.Verdict})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.covered = before
+	l.covered, l.reported = before, ""
 	return nil
 }
 
@@ -149,11 +149,15 @@ func (d *DB) Hindrance(ctx context.Context) error {
 	if d.alone {
 		return nil
 	}
-	err := d.lineage.compare(ctx, terms{dry: true})
-	if errors.Is(err, errAwaited) || errors.Is(err, errOldDisk) || errors.Is(err, errLeftOut) {
+	if err := d.lineage.compare(ctx, terms{dry: true, patient: true}); IsHindrance(err) {
 		return err
 	}
 	return nil
+}
+
+// IsHindrance tells whether an error is one that Hindrance reports.
+func IsHindrance(err error) bool {
+	return errors.Is(err, errAwaited) || errors.Is(err, errOldDisk) || errors.Is(err, errLeftOut)
 }
 
 // Hosts returns those of the URL's hosts that have a name, with or without its port, unless the URL has standby=none.

@@ -17,7 +17,9 @@ import (
 // PostgreSQL lets a standby connect to a primary that has come back on older files. The standby then reports
 // its old place in the log, which ends every commit's wait, although it can replay nothing of the new history.
 const (
-	listClients = "array(select pid from pg_stat_get_wal_senders())"
+	// listClients names each client of the log by its session. One that has come and gone shows in its slot, which has moved.
+	listClients = `array(select pid::text from pg_stat_get_wal_senders() union all
+		select concat(slot_name, ' ', restart_lsn) from pg_get_replication_slots() where slot_type = 'physical' and not active)`
 	// clientAhead tells whether a client of the log has reported a place that the server has not reached.
 	// Any role sees that of a client with a slot.
 	clientAhead = `exists (select from (select restart_lsn from pg_get_replication_slots() where slot_type = 'physical'
@@ -53,11 +55,11 @@ type run struct {
 // progress is how far a primary is.
 type progress struct {
 	run
-	written, flushed int64   // places in the log
-	next             int64   // transaction ID
-	clients          []int32 // of the log, by their sessions
-	outrun           bool    // see clientAhead
-	promoted         bool    // since its start
+	written, flushed int64    // places in the log
+	next             int64    // transaction ID
+	clients          []string // see listClients
+	outrun           bool     // see clientAhead
+	promoted         bool     // since its start
 }
 
 func progressOf(ctx context.Context, conn *pgx.Conn) (p progress, _ error) {
@@ -74,20 +76,42 @@ type lineage struct {
 	memory      memory
 	comparisons singleflight.Group
 
-	mu      sync.Mutex
-	covered progress // as the last comparison that succeeded began
+	mu       sync.Mutex
+	covered  progress // as the last comparison that succeeded began
+	listener func(error)
+	reported string // since then
 }
 
-func (l *lineage) covers(r run, clients []int32) bool {
+// ReportTo has a listener hear of each new Hindrance that a call meets, and of a failure to Remember.
+func (d *DB) ReportTo(listener func(error)) {
+	d.lineage.mu.Lock()
+	defer d.lineage.mu.Unlock()
+	d.lineage.listener = listener
+}
+
+func (l *lineage) report(err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return r == l.covered.run && !slices.ContainsFunc(clients, func(client int32) bool { return !slices.Contains(l.covered.clients, client) })
+	if l.listener != nil && err.Error() != l.reported {
+		l.reported = err.Error()
+		l.listener(err)
+	}
+}
+
+func (l *lineage) covers(r run, clients []string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return r == l.covered.run && !slices.ContainsFunc(clients, func(client string) bool { return !slices.Contains(l.covered.clients, client) })
 }
 
 // confirm notes a commit that is about to be acknowledged, unless its primary has been refused meanwhile.
 func (l *lineage) confirm(r run, transaction int64) error {
 	known := l.memory.recall()[r.Cluster]
-	return l.memory.add(r.Cluster, knowledge{Accepted: known.Accepted, Timeline: r.Timeline, Reached: transaction + 1}).refusal(r)
+	if err := known.refusal(r); err != nil {
+		return err
+	}
+	l.memory.add(r.Cluster, knowledge{Accepted: known.Accepted, Timeline: r.Timeline, Reached: transaction + 1})
+	return nil
 }
 
 // refuse gives up a primary until the operator accepts it, since the sign that it is behind may pass.
@@ -115,7 +139,12 @@ func (l *lineage) vet(known knowledge, now progress) error {
 }
 
 // admit returns the run to which a connection leads, if that may be used.
-func (l *lineage) admit(ctx context.Context, conn *pgx.Conn) (run, error) {
+func (l *lineage) admit(ctx context.Context, conn *pgx.Conn) (_ run, err error) {
+	defer func() {
+		if IsHindrance(err) {
+			l.report(err)
+		}
+	}()
 	var awaited error
 	for began, pause := time.Now(), time.Duration(0); ; pause = standbyPause {
 		known := l.memory.recall()

@@ -3,8 +3,9 @@
 package postgres
 
 import (
-	"context"
 	"errors"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,70 @@ import (
 type pair struct {
 	primary, standby *pgtest.Server
 	both, primaryURL string
+}
+
+const asPlain = "&user=plain&connect_timeout=60"
+
+func (p pair) with(spare *pgtest.Server) string {
+	return pgtest.URL("postgres", p.primary, p.standby, spare) + asPlain
+}
+
+func (p pair) restartPrimary() {
+	p.primary.Stop()
+	p.primary.Resume()
+}
+
+// stick waits until the standby has overwritten its log with the old disk's.
+func (p pair) stick(t *testing.T) {
+	testkit.Eventually(t, "the standby to receive", func() bool {
+		return p.standby.SQL("select pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()") == "t"
+	})
+}
+
+func newFolder(t *testing.T) string { return filepath.Join(t.TempDir(), "primary.json") }
+
+// process has not connected yet.
+func process(t *testing.T, url, folder string) *DB {
+	db := testkit.Must(New(url, [32]byte{1}))
+	t.Cleanup(func() { db.Close() })
+	testkit.Must(0, db.Remember(folder))
+	return db
+}
+
+// nameGone is the operator's command, in a folder of its own.
+func nameGone(t *testing.T, url string, servers ...*pgtest.Server) error {
+	db := process(t, url, newFolder(t))
+	var hosts []string
+	for _, s := range servers {
+		hosts = append(hosts, db.Hosts(filepath.Dir(s.Socket()))...)
+	}
+	return db.Excuse(t.Context(), hosts)
+}
+
+// wantNoUse expects an error of a commit, and a read to fail too.
+func wantNoUse(t *testing.T, db *DB, want error) error {
+	t.Helper()
+	read := make(chan error, 1)
+	go func() {
+		_, err := db.Get(t.Context(), row(2, 0).Key)
+		read <- err
+	}()
+	err := writeWithin(t, 30*time.Second, db, kv.Changes{Writes: []kv.Pair{row(3, 0)}})
+	if readErr := <-read; !errors.Is(err, want) || !errors.Is(readErr, kv.ErrUnavailable) {
+		t.Fatalf("a commit gave %v, and a read %v", err, readErr)
+	}
+	return err
+}
+
+func awaitCommit(t *testing.T, db *DB) {
+	t.Helper()
+	testkit.Eventually(t, "a commit", func() bool {
+		err := writeWithin(t, testkit.Patience, db, kv.Changes{Writes: []kv.Pair{row(4, 0)}})
+		if err != nil {
+			t.Log(err)
+		}
+		return err == nil
+	})
 }
 
 func startPair(t *testing.T) pair { return pairOf(pgtest.Start(t)) }
@@ -40,13 +105,14 @@ func pairOf(primary *pgtest.Server) pair {
 	standby.Resume()
 	primary.Stop()
 	primary.Resume()
-	const options = "&user=plain&connect_timeout=60"
-	return pair{primary, standby, pgtest.URL("postgres", primary, standby) + options, pgtest.URL("postgres", primary) + options}
+	return pair{primary, standby, pgtest.URL("postgres", primary, standby) + asPlain, pgtest.URL("postgres", primary) + asPlain}
 }
 
 // loseARow has a row confirmed, and leaves the primary stopped on a disk from before that. It returns the process that wrote it.
-func (p pair) loseARow(t *testing.T) *DB {
-	db := openURL(t, p.both)
+func (p pair) loseARow(t *testing.T) *DB { return p.loseARowOf(t, openURL(t, p.both)) }
+
+func (p pair) loseARowOf(t *testing.T, db *DB) *DB {
+	testkit.Must(0, db.Prepare(t.Context()))
 	write(t, db, row(1, 0))
 	p.primary.Stop()
 	putBack := p.primary.Snapshot()
@@ -99,9 +165,7 @@ func TestAPrimaryOnAnOldDiskIsNotUsed(t *testing.T) {
 	refused("a new process, once the log has grown,", firstCommit(t, p.both))
 	p.outgrow("10000")
 	refused("a running process, once the IDs have,", writeWithin(t, testkit.Patience, db, kv.Changes{}))
-	testkit.Eventually(t, "the standby to receive", func() bool {
-		return p.standby.SQL("select pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()") == "t"
-	})
+	p.stick(t)
 	late := testkit.Must(New(p.both, [32]byte{1}))
 	defer late.Close()
 	testkit.Eventually(t, "a new process to see that the standby is stuck", func() bool {
@@ -109,7 +173,7 @@ func TestAPrimaryOnAnOldDiskIsNotUsed(t *testing.T) {
 		if err == nil {
 			t.Fatal("a stuck standby confirmed a commit")
 		}
-		return errors.Is(err, errNoReplay)
+		return errors.Is(err, errAwaited) && strings.Contains(err.Error(), "does not replay")
 	})
 	if p.standby.SQL("select count(*) from lanternpost_data where key = 'r2'") != "1" {
 		t.Error("the standby lacks the row")
@@ -127,16 +191,8 @@ func TestNothingIsWrittenToAnOldDiskWhileTheStandbyIsDown(t *testing.T) {
 	}
 	const askNext = "select pg_snapshot_xmax(pg_current_snapshot())"
 	next := p.primary.SQL(askNext)
-	db := testkit.Must(New(p.both, [32]byte{1}))
-	defer db.Close()
-	outcome := make(chan error, 1)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	go func() {
-		outcome <- db.Update(ctx, kv.Turn{}, nil, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: []kv.Pair{row(3, 0)}}, nil })
-	}()
-	testkit.Eventually(t, "a look for the standby", func() bool { return db.lineage.recall().readable != run{} })
-	if cancel(); <-outcome == nil || p.primary.SQL(askNext) != next {
+	wantNoUse(t, process(t, p.both, newFolder(t)), errAwaited)
+	if p.primary.SQL(askNext) != next {
 		t.Error("the primary was written to")
 	}
 
@@ -158,14 +214,17 @@ func TestAStandbyThatReturnsToAnOldDiskConfirmsNothing(t *testing.T) {
 			t.Parallel()
 			p, spare := startPairAndSpare(t)
 			p.loseARow(t)
-			url := p.primaryURL
 			if shownBy == "itself" {
-				url = p.both
 				p.standby.SQL("alter system reset primary_slot_name")
 			}
 			p.standby.Stop()
+			url := p.with(spare)
+			if shownBy == "its slot" { // the inbox cannot reach it
+				url = strings.Replace(url, "5432,5432,", "5432,1,", 1)
+			}
 			p.primary.Resume()
 			spare.Resume()
+			testkit.Eventually(t, "the standby to count as gone", func() bool { return nameGone(t, url, p.standby) == nil })
 			db := openURL(t, url)
 			write(t, db, row(3, 0))
 			spare.Stop()

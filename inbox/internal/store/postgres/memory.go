@@ -67,7 +67,7 @@ func (m *memory) recall() map[int64]knowledge {
 	return m.clusters
 }
 
-func (m *memory) add(cluster int64, more knowledge) knowledge {
+func (m *memory) add(cluster int64, more knowledge) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	clusters := map[int64]knowledge{}
@@ -75,7 +75,6 @@ func (m *memory) add(cluster int64, more knowledge) knowledge {
 	clusters[cluster] = clusters[cluster].with(more)
 	m.clusters = clusters
 	m.unsaved.Store(true)
-	return clusters[cluster]
 }
 
 func readMemory(path string) (map[int64]knowledge, error) {
@@ -129,8 +128,7 @@ func (d *DB) Recall(path string) (err error) {
 }
 
 // Remember is Recall, and then keeps in the file how far the primary has come, and whether it is refused.
-// failed hears of the first of each series of failures to do so.
-func (d *DB) Remember(path string, failed func(error)) error {
+func (d *DB) Remember(path string) error {
 	if err := d.Recall(path); err != nil || d.alone {
 		return err
 	}
@@ -147,7 +145,7 @@ func (d *DB) Remember(path string, failed func(error)) error {
 			if m.unsaved.Load() {
 				err := m.save()
 				if err != nil && last == nil {
-					failed(err)
+					d.lineage.report(err)
 				}
 				last = err
 			}

@@ -113,7 +113,7 @@ func pooled[T any](ctx context.Context, d *DB, read func(context.Context, reader
 	limited, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	for range 2 {
-		if result, err = read(limited, reader{d.keys, d.pool}); err == nil || ctx.Err() != nil {
+		if result, err = read(limited, reader{d.keys, d.pool}); err == nil || ctx.Err() != nil || errors.Is(err, errAwaited) {
 			break
 		} else if errors.Is(err, kv.ErrUnavailable) {
 			d.finder.doubt()

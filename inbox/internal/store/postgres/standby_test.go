@@ -47,7 +47,7 @@ func pause(t *testing.T, pid string) (resume func()) {
 // commitPastArchivers makes a commit while the standby is paused. Each archiver ends a wait, and has left before the session goes on.
 func commitPastArchivers(t *testing.T, archivers int) {
 	server, standby := admitAnyClient(t)
-	db := openURL(t, pgtest.URL("postgres", server)+"&user=plain")
+	db := openURL(t, pgtest.URL("postgres", server, standby)+"&user=plain")
 	t.Logf("a commit before the pause: %v", writeWithin(t, time.Minute, db, kv.Changes{}))
 	pause(t, standby.SQL("select pid from pg_stat_wal_receiver"))
 	ctx, cancel := context.WithCancel(t.Context())
@@ -92,8 +92,8 @@ func TestTwoArchiversInTurnAreNoStandby(t *testing.T) {
 
 func TestAStandbyThatShowsNoPositionCountsOnceItIsNamed(t *testing.T) {
 	t.Parallel()
-	server, _ := admitAnyClient(t)
-	db := openURL(t, pgtest.URL("postgres", server)+"&user=plain")
+	server, standby := admitAnyClient(t)
+	db := openURL(t, pgtest.URL("postgres", server, standby)+"&user=plain")
 	if err := writeWithin(t, time.Minute, db, kv.Changes{}); !errors.Is(err, errAnyClient) {
 		t.Errorf("a commit with a * gave %v", err)
 	}
@@ -123,7 +123,7 @@ func TestAnArchiverIsNoStandby(t *testing.T) {
 			standby.Stop()
 			standby.Resume()
 			testkit.Eventually(t, "the standby to follow", func() bool { return server.SQL("select state from pg_stat_replication") == "streaming" })
-			db := openURL(t, pgtest.URL("postgres", server)+"&user=plain")
+			db := openURL(t, pgtest.URL("postgres", server, standby)+"&user=plain")
 			if shownBy != "nothing" {
 				write(t, db, row(1, 0))
 			}

@@ -54,7 +54,7 @@ const (
 	// checkSettings is asked after a commit, since the settings that count are those in force
 	// while it waited for the disks.
 	checkSettings = `select current_setting('fsync')::bool, current_setting('synchronous_standby_names') <> '',
-		` + listClients + `, ` + clientAhead + `, pg_conf_load_time(),
+		` + listClients + `, exists (select from pg_stat_get_wal_senders()), ` + clientAhead + `, pg_conf_load_time(),
 		case when current_setting('synchronous_standby_names') like '%*%' then (` + askHolder + `) else '` + heldByStandby + `' end`
 
 	// News follows the commit, in a transaction of its own, because those that notify commit one at a
@@ -280,7 +280,7 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 			return now.refusal(w.alone)
 		case now.outrun && !w.alone:
 			return w.lineage.refuse(w.lineage.memory.recall()[w.run.Cluster], w.run, signOfAClient)
-		case len(now.clients) == 0 && !w.alone:
+		case !now.followed && !w.alone:
 			return errStandbyGone
 		case !w.alone && !w.lineage.covers(w.run, now.clients):
 			if _, err := w.admit(ctx, w.conn); err != nil {
@@ -307,14 +307,15 @@ func (w *writer) commit(ctx context.Context, changes kv.Changes, table tableStat
 // settings are what makes a server's commits durable.
 type settings struct {
 	fsync, standbyNamed bool
-	clients             []int32 // of the log
-	outrun              bool    // see clientAhead
+	clients             []string // see listClients
+	followed            bool     // by any of them now
+	outrun              bool     // see clientAhead
 	loaded              time.Time
 	holder              string // see askHolder
 }
 
 func (s *settings) scan(row pgx.Row) error {
-	return row.Scan(&s.fsync, &s.standbyNamed, &s.clients, &s.outrun, &s.loaded, &s.holder)
+	return row.Scan(&s.fsync, &s.standbyNamed, &s.clients, &s.followed, &s.outrun, &s.loaded, &s.holder)
 }
 
 // refusal returns what the operator has to change, if anything.

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lanternpost/internal/lab/testkit"
+)
+
+// startLoggingInbox does not wait for the inbox to open. It returns what waits for a text in its log.
+func (o *operator) startLoggingInbox() (awaitLog func(string)) {
+	log := testkit.Must(os.Create(filepath.Join(o.TempDir(), "log")))
+	defer log.Close()
+	command := o.command("inbox", "run")
+	command.Stderr = log
+	o.check(command.Start())
+	o.stopInbox = func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	}
+	o.Cleanup(o.stopInbox)
+	return func(text string) {
+		o.Helper()
+		testkit.Eventually(o, "the log to say "+text, func() bool { return strings.Contains(string(testkit.Must(os.ReadFile(log.Name()))), text) })
+	}
+}
+
+func TestTheManualsStepsForAGoneStandbyAndAnOldDisk(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.setUpPostgres()
+	o.makeInbox()
+	o.send("one")
+	start := func(machine string) { o.on(machine, o.says("data start", codeSpan)) }
+
+	// Only the inbox restarts while db3 is down.
+	o.lose("db3")
+	o.stopInbox()
+	awaitLog := o.startLoggingInbox()
+	o.awaitBytes(0)
+	o.send("two")
+
+	o.lose("db1")
+	o.on("db1", "cp -a data snapshot")
+	start("db1")
+	advice := "`lanternpost inbox standby-gone " + machines["db3"] + ":" + o.port + "`"
+	awaitLog(advice)
+	o.fails(advice, "inbox", "status")
+	o.fails("no host", "inbox", "standby-gone", "db4")
+	o.shell(strings.Replace(o.says("standby-gone"), "db3", machines["db3"], 1))
+	o.send("three")
+	start("db3")
+	o.wantTexts("one two three")
+
+	o.lose("db1")
+	o.on("db1", "rm -r data && mv snapshot data")
+	start("db1")
+	awaitLog("older files")
+	o.stopInbox()
+	o.copyAnew("db2", "db1")
+	o.copyAnew("db3", "db1")
+	awaitLog = o.startLoggingInbox()
+	awaitLog("older files")
+	o.fails("older files.*accept-restore", "inbox", "status")
+	o.fails("nothing was accepted", "inbox", "accept-restore")
+	o.shell("echo y | " + o.says("accept-restore"))
+	o.wantTexts("one two")
+	o.run("holds", "inbox", "status")
+}
