@@ -118,7 +118,7 @@ func await(others []other, judged bool, excused []string, connected int) (gone [
 		if o.receives {
 			connected--
 		}
-		isExcused := slices.Contains(excused, o.name)
+		isExcused := slices.Contains(excused, o.name) && !o.informed
 		switch {
 		case o.agrees():
 		case o.stuck() && (isExcused || !judged || !anyReplays):

@@ -53,9 +53,10 @@ func (r replay) stuck() bool { return r.receives || r.held > r.replayed }
 
 // other is a host of the URL that is not the primary.
 type other struct {
-	name    string
-	started int64
-	failure error // why it has no replay
+	name     string
+	started  int64
+	failure  error // why it has no replay
+	informed bool  // it holds the verdict on this run, so it is of its history
 	replay
 }
 
@@ -110,6 +111,8 @@ func (o *other) ask(ctx context.Context, h host, config *pgx.ConnConfig, primary
 	case !isStandby:
 		return errPrimary
 	}
+	held, err := readRecord(ctx, conn)
+	o.informed = err == nil && held.Verdict.Run == primary.run
 	for look := range replayLooks {
 		var now replay
 		err := conn.QueryRow(ctx, askReplay).Scan(&now.timeline, &now.held, &now.replayed, &now.next, &now.streams, &now.receives, &now.restrained)

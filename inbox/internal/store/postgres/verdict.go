@@ -11,7 +11,7 @@ import (
 type verdict struct {
 	Run     run
 	Primary string   // its host
-	Gone    []string // the hosts that were excused, and have not been seen to replay since
+	Gone    []string // the hosts that were excused, and have not been seen to share its history since
 }
 
 // record is the one row of lanternpost_run.

@@ -1,0 +1,45 @@
+# A primary is used only once every standby has been compared with it
+
+**The problem.** A tester, a model, put a primary back on a snapshot. The inbox used it at once, so what was saved since was gone, although both standbys had it. New messages got "Saved", and a promotion lost those too.
+A standby asks for the log from the start of its segment, so PostgreSQL lets it follow a primary that is behind it. It reports its old, higher place, which ends every commit's wait.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Compare places in the log | Not enough. With `archive_timeout`, or after a `pg_basebackup`, an idle primary's log soon passes the standbys'. Transaction IDs stand still while nothing writes, so both are compared. |
+| Compare with the standbys that answer, and refuse in memory | The first fix. It left the four cases below. We had thought that waiting for all standbys must stop a healthy cluster with one down, but that is so only just after a start. |
+| Wait for all, and note the verdict in each folder | Not built. A new or stopped process would wait for a standby that the others had compared, and the operator would have to visit each machine. |
+| Wait for all, and note the verdict in the database | Chosen. The verdict names the primary's start, so an old disk's is void. |
+| Count a standby as gone until it returns | Not built. A disk from before its return would excuse the very standby that knows better. So the word holds for one run. |
+
+## The rules
+
+- A standby agrees if it is not ahead, and is seen to replay the primary's log. Not being ahead proves nothing alone, since the primary may have overtaken it. One that is paused or delayed on purpose cannot show more, and counts.
+- The verdict names the primary's host, and reaches the standbys. So one that has just been promoted knows which host to excuse, and the manual's steps need no command. Excusing any one absent host could have excused the standby with the last commits.
+- A primary shows no addresses to a plain role, so the URL is checked by counting names, slots and connections.
+- The folder keeps the last confirmed transaction ID, every 5 s and at a stop, and a refusal at once. A refusal alone is too little: the standbys may overwrite their log and restart before any process has looked.
+- `accept-restore` writes a growing number in the database. It voids what any folder knew under a smaller one, also that of a process which is stopped meanwhile.
+
+| Case that the first fix left | Test |
+| --- | --- |
+| The standby with the later commits is down, and another follows | `TestAnOldDiskWaitsForTheOneStandbyThatKnowsBetter` |
+| It returns once the primary has overtaken it | `TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing` |
+| The standbys and the inbox restart after a refusal | `TestAnOldDiskStaysRefusedOnceEverythingHasRestarted` |
+| The URL leaves out a standby | `TestAURLThatLeavesOutAStandbyIsRefused` |
+| A new process reads while no standby answers | `TestNothingIsReadAfterAStartWhileNoStandbyAnswers` |
+
+## What failed
+
+- We expected an overtaken standby to stay connected. It takes the log, confirms it, and hangs up at the first record that it cannot read. In two tries of three it had ended a commit's wait by then, and the list of clients no longer showed it.
+  So the places of idle slots are now part of that list. Without a slot such a visit leaves no trace.
+- A former primary that was copied anew, and hung before it was seen to replay, stopped all receipts in the manual's test. A standby that holds the present verdict now needs no other proof.
+- The manual once chose the standby to dump by its place in the log, and so dumped one that had been copied from the old disk. It compares transaction IDs, and `TestTheManualChoosesTheStandbyWithWhatAnOldDiskLacks` runs its query.
+- When PostgreSQL came back within a second, a writer replaced its own connection, but watched its commit through a broken one from the pool. It now empties the pool too.
+
+## Cost and limit
+
+A primary that restarts while a standby is down serves nothing until that returns or the operator acts. Each commit reads the list of slots. A process's start, and each standby that connects, costs a connection to every other host.
+If one is silent, that takes half a second, or five for a run's first comparison.
+
+PostgreSQL cannot keep standbys from overwriting their log, so the manual recovers by a dump. An old disk can go unnoticed only if no folder has noted a later commit, and every standby that had one has been named as gone, put back too, or has already overwritten its log.
