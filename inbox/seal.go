@@ -34,7 +34,9 @@ func Seal(ctx context.Context, c Config, confirm func(database string) error) (s
 		return false, err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	if contents, err := db.Inspect(ctx); err != nil || contents != postgres.Unsealed {
+	if err := db.Recall(c.primaryFile(0)); err != nil {
+		return false, err
+	} else if contents, err := db.Inspect(ctx); err != nil || contents != postgres.Unsealed {
 		return false, err
 	} else if len(c.MorePostgres) > 0 {
 		return false, errors.New("the store of an earlier release can only be an inbox's one database, so take out more_postgres")
