@@ -59,7 +59,7 @@ func nameGone(t *testing.T, url string, servers ...*pgtest.Server) error {
 }
 
 // wantNoUse expects an error of a commit, and a read to fail too.
-func wantNoUse(t *testing.T, db *DB, want error) error {
+func wantNoUse(t *testing.T, db *DB, want error) (text string) {
 	t.Helper()
 	read := make(chan error, 1)
 	go func() {
@@ -70,7 +70,7 @@ func wantNoUse(t *testing.T, db *DB, want error) error {
 	if readErr := <-read; !errors.Is(err, want) || !errors.Is(readErr, kv.ErrUnavailable) {
 		t.Fatalf("a commit gave %v, and a read %v", err, readErr)
 	}
-	return err
+	return err.Error()
 }
 
 func awaitCommit(t *testing.T, db *DB) {

@@ -16,17 +16,22 @@ import (
 	"lanternpost/internal/lab/testkit"
 )
 
-// The process that had the row confirmed has ended, its folder is lost, and a standby without the row follows the primary.
-func TestAnOldDiskWaitsForTheOneStandbyThatKnowsBetter(t *testing.T) {
-	t.Parallel()
+// startOldDiskAndSpare leaves the standby with the lost row down, and the spare following the primary. No folder knows of the row.
+func startOldDiskAndSpare(t *testing.T) (pair, *pgtest.Server) {
 	p, spare := startPairAndSpare(t)
 	p.loseARow(t).Close()
 	p.standby.Stop()
 	p.primary.Resume()
 	spare.Resume()
+	return p, spare
+}
+
+func TestAnOldDiskWaitsForTheOneStandbyThatKnowsBetter(t *testing.T) {
+	t.Parallel()
+	p, spare := startOldDiskAndSpare(t)
 	db := process(t, p.with(spare), newFolder(t))
-	if err := wantNoUse(t, db, errAwaited); !strings.Contains(err.Error(), "standby-gone "+filepath.Dir(p.standby.Socket())) {
-		t.Errorf("the error does not say what to do: %v", err)
+	if text := wantNoUse(t, db, errAwaited); !strings.Contains(text, "standby-gone "+filepath.Dir(p.standby.Socket())) {
+		t.Errorf("the error does not say what to do: %s", text)
 	}
 	p.standby.Resume()
 	wantNoUse(t, db, errOldDisk)
@@ -118,11 +123,7 @@ func FuzzNamesIn(f *testing.F) {
 // Its old place in the log would end a commit's wait, and by now no number shows that it is of another history.
 func TestAGoneStandbyThatReturnsTooLateToBeAheadConfirmsNothing(t *testing.T) {
 	t.Parallel()
-	p, spare := startPairAndSpare(t)
-	p.loseARow(t).Close()
-	p.standby.Stop()
-	p.primary.Resume()
-	spare.Resume()
+	p, spare := startOldDiskAndSpare(t)
 	url := p.with(spare)
 	testkit.Eventually(t, "the standby to count as gone", func() bool { return nameGone(t, url, p.standby) == nil })
 	db := openURL(t, url)
