@@ -3,6 +3,8 @@ package inbox
 import (
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // play offers a batch from one of several streams at each gap for a second, and commits whenever the
@@ -43,5 +45,22 @@ func TestOnlyACrowdThatKeepsUpWaitsForTheBeat(t *testing.T) {
 		if longest > test.beat || test.beat > 0 && commits > int(time.Second/2/test.beat)+1 {
 			t.Errorf("%s: %d commits in half a second, held for up to %v", name, commits, longest)
 		}
+	}
+}
+
+func TestOnlyAReaderThatIsBehindStopsTheBeat(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	check(r.send(r.source(), "1", "2", "3", "4", "5"))
+	refs := Refs(r.all())
+	for _, test := range []struct {
+		step   Step
+		behind bool
+	}{{Step{}, false}, {Step{Ack: refs[:2], Delete: true, Limit: 1}, false}, {Step{Ack: refs[2:3], Limit: 1}, true}} {
+		must(r.Next(r.ctx, "service", test.step))
+		r.beat.update(func(now *rhythm) {
+			if now.hurryUntil.IsZero() == test.behind {
+				t.Errorf("after %+v, the beat stops until %v", test.step, now.hurryUntil)
+			}
+		})
 	}
 }

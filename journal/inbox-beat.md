@@ -66,3 +66,6 @@ A connection that has carried a message of 16 KiB or more holds 35 kB, because G
 A handshake costs about 0.6 ms. When thousands ran side by side, each of their steps queued behind all the others, so all finished last, and so did every receipt.
 A turnstile now lets a few begin in each round of the scheduler. When the sources' own cores were crowded as well, the return of 9,000 took from 5 to 36 s, and one of 16,000 had not ended after about a minute.
 We did not find out how much of that was the sources'.
+
+**Since stored times are rounded,** a service counts as behind when it gets a full page. The first version also counted a call that only deletes, and asks for one message.
+That turned the beat off for good: with `bench/inbox forward` at 2,000 a second, receipts took 28 to 40 ms (p50), against 10 to 17 once a page that is shorter than its call's refs no longer counted.
