@@ -37,7 +37,7 @@ want=$(printf 'reply-%s\n' ${1:+old} new)
 got=$(on cl timeout 60 lanternpost replies 2>&1 | grep -o 'reply-\w*')
 [ "$got" = "$want" ] || fail "the source read" $got
 mkdir saved
-for cursor in $(reporter read "$(stream)" | grep -B1 minutes.pdf | grep -oE '\b[0-9]{16}\b'); do reporter save "$cursor" --into saved &>/dev/null; done
+for ref in $(reporter read "$(stream)" | grep -B1 minutes.pdf | grep -oP '\bref \K\S+'); do reporter save "$ref" --into saved &>/dev/null; done
 [ "$(ls saved | wc -l)" = $((1 + $#)) ] || fail "the reporter saved" $(ls saved)
 for file in saved/*; do cmp "$file" minutes.pdf || fail "$file differs"; done
 echo "Every text, file and reply arrived once."

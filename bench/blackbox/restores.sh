@@ -1,19 +1,23 @@
 #!/bin/bash
 # restores.sh [ROUNDS] restores an inbox in the middle of `send` commands with many files, of the lanternpost on PATH.
-# Whatever was called saved must then be in the inbox once, or some command must have said that it is gone. It needs root.
+# Whatever was called saved must then be in the inbox once, or some command must have named it as gone. It needs root.
 . "$(dirname "$0")/../networks/lab.sh"
 fail() { echo "FAILED: $*"; exit 1; }
-wrong() { cat "$1.log"; fail "$1: ${*:2}"; }
+wrong() { cat "$1.log" "$1.json"; fail "$1: ${*:2}"; }
 reporter() { on inbox lanternpost inbox --dir tips "$@"; }
 stop_inbox() { kill "-$1" "$(cat inbox.pid)" && tail --pid "$(cat inbox.pid)" -s 0.05 -f /dev/null; }
 start_inbox() { start inbox inbox lanternpost inbox --dir tips run; }
-as() { on cl timeout 200 lanternpost "$2" --conversation "$1.toml" --state-dir "state-${1#*-}" "${@:3}" 2>&1 | tee -a "$1.log"; return "${PIPESTATUS[0]}"; }
+# as SOURCE COMMAND ARGS... adds the command's last argument, which is a send's text, to each line of its output.
+as() {
+	on cl timeout 200 lanternpost "$2" --json --conversation "$1.toml" --state-dir "state-${1#*-}" "${@:3}" | sed -u "s/^{/{\"sent\":\"${!#}\",/" >>"$1.json"
+	return "${PIPESTATUS[0]}"
+}
 # insist repeats a command that stops at a loss, as its error advises.
 insist() {
 	local said
 	for _ in 1 2 3; do
-		said=$(as "$@") && return
-		grep -q 'error: .*the inbox has lost' <<<"$said" || break
+		said=$(as "$@" 2>&1) && return
+		tee -a "$1.log" <<<"$said" | grep 'error: .*the inbox has lost' >/dev/null || break
 	done
 	wrong "$1" "$2 keeps failing"
 }
@@ -36,18 +40,33 @@ upload() {
 	wait $!
 }
 finish() { insist "$1" replies; insist "$1" send "$1-text-last"; }
-# settle compares what is gone with what the source was told.
+# settle compares what is gone with what the source was told, number by number.
 settle() {
-	local held gone told warnings texts=$((4 - ${1#*-} % 2))
-	warnings=$(grep '^Warning: ' "$1.log" | sort -u)
-	held=$(grep -oP "\b$1-(text|file)-\w+" held.log | sort)
-	[ -z "$(uniq -d <<<"$held")" ] || wrong "$1" "the inbox has twice" $(uniq -d <<<"$held")
-	gone=$((12 * (texts - 2) - $(grep -c file <<<"$held")))
-	told=$(($(grep -oP 'the last (\K\d+(?= files)|\Kfile)' <<<"$warnings" | sed 's/file/1/' | paste -sd+) + 0))
-	[ "$gone" -le "$told" ] || grep -qP 'files? \(perhaps earlier|one or more files' <<<"$warnings" || wrong "$1" "$gone saved files are gone, and it was told of $told"
-	gone=$((texts - $(grep -c text <<<"$held")))
-	told=$(($(grep -oP ': messages? \K\d+( to \d+)?' <<<"$warnings" | awk '{ print $NF - $1 + 1 }' | paste -sd+) + 0))
-	[ "$gone" -le "$told" ] || grep -q 'perhaps any before it' <<<"$warnings" || wrong "$1" "$gone saved texts are gone, and it was told of $told"
+	local found
+	found=$(python3 - "$1" $((4 - ${1#*-} % 2)) <<'END'
+import collections, json, re, sys
+source, texts = sys.argv[1], int(sys.argv[2])
+held = collections.Counter(re.findall(rf"\b{source}-(?:text|file)-\w+", open("held.log").read()))
+saved, gone, unsure = collections.defaultdict(list), collections.Counter(), set()
+for line in map(json.loads, open(source + ".json")):
+    for kind in "message", "file":
+        if line["event"] == "saved" and kind in line:
+            saved[kind, line[kind]].append(line["attachment"]["name"] if kind == "file" else line["sent"])
+        elif line["event"] == "lost":
+            gone.update((kind, n) for first, last in line[kind + "s"] for n in range(first, last + 1))
+            unsure.update((kind, n + 1) for n in range(line[f"unsure_{kind}s"]))
+savings = collections.Counter(sum(saved.values(), []))
+if len(savings) != texts + 12 * (texts - 2):
+    print(f"only {len(savings)} texts and files were called saved.")
+for number, names in saved.items():  # a lost file's number may go to another
+    if any(held[name] > 1 for name in names):
+        print(f"the inbox has {names} twice.")
+    elif sum(not held[name] for name in set(names)) > gone[number] and number not in unsure:
+        print(f"{number} is gone, and no command said so.")
+    elif gone[number] and all(held[name] == savings[name] for name in names):
+        print(f"{number} was called gone, and is there.")
+END
+	) && [ -z "$found" ] || wrong "$1" "$found"
 }
 
 prepare && launch
@@ -58,13 +77,13 @@ for round in $(seq "${1:-3}"); do
 	stop_inbox TERM && tar -cf backup.tar tips/store && start_inbox
 	each upload &
 	uploads=$!
-	while [ "$(cat "round$round"-*.log | grep -c '^Saved: .*-file-')" -lt $((8 * round)) ] && kill -0 $uploads; do sleep 0.05; done
+	while [ "$(cat "round$round"-*.json | grep -c '"attachment"')" -lt $((8 * round)) ] && kill -0 $uploads; do sleep 0.05; done
 	stop_inbox KILL && rm -r tips/store && tar -xf backup.tar && start_inbox
 	wait $uploads || exit 1
 	each finish
 	for stream in $(reporter list | grep -oE '\b[0-9a-f]{16}\b'); do reporter read "$stream"; done >held.log
 	for source in "${sources[@]}"; do settle "$source"; done
 done
-told=$(grep -l '^Warning: .*file' round*.log | wc -l)
+told=$(grep -l '"files":\[\[' round*.json | wc -l)
 [ "$told" -gt 0 ] || fail "no restore took a file, so the run proves nothing"
-echo "Nothing arrived twice, and every loss was told. $told sources lost files."
+echo "Nothing arrived twice, every loss was told, and none without a cause. $told sources lost files."

@@ -11,37 +11,35 @@ import (
 
 var web = &http.Client{Timeout: 20 * time.Second}
 
-// Run answers under each message's cursor, so a message that was saved twice is echoed twice.
+// Run answers under each message's ref, so a message that was saved twice is echoed twice.
 func (c serviceCommand) Run() error {
-	for cursor := uint64(0); ; {
+	for acted := []string{}; ; {
 		var page []struct {
-			Cursor     uint64
-			Stream     string
-			Body       []byte
-			Attachment *struct{ Name string }
+			Ref, Stream string
+			Body        []byte
+			Attachment  *struct{ Name string }
 		}
-		answer, err := c.insist(http.MethodGet, fmt.Sprintf("messages?after=%d&wait=5", cursor), nil)
+		step, _ := json.Marshal(map[string]any{"ack": acted, "delete": true, "wait": 5}) // it holds only plain values
+		answer, err := c.insist(http.MethodPost, "consumers/echo/next", step)
 		if err != nil {
 			return err
 		}
 		if err := json.Unmarshal(answer, &page); err != nil {
 			return err
 		}
+		acted = acted[:0]
 		for _, m := range page {
-			cursor = m.Cursor
-			path := fmt.Sprintf("streams/%s/replies?key=%d", m.Stream, cursor)
+			path := fmt.Sprintf("streams/%s/replies?erase=true&key=%s", m.Stream, m.Ref)
 			if m.Attachment != nil {
-				path = fmt.Sprintf("streams/%s/files?key=%d&name=%s", m.Stream, cursor, m.Attachment.Name)
-				if m.Body, err = c.insist(http.MethodGet, fmt.Sprintf("messages/%d/attachment", cursor), nil); err != nil {
+				path = fmt.Sprintf("streams/%s/files?erase=true&key=%s&name=%s", m.Stream, m.Ref, m.Attachment.Name)
+				if m.Body, err = c.insist(http.MethodGet, "messages/"+m.Ref+"/attachment", nil); err != nil {
 					return err
 				}
 			}
 			if _, err := c.insist(http.MethodPost, path, m.Body); err != nil {
 				return err
 			}
-		}
-		if _, err := c.insist(http.MethodDelete, fmt.Sprint("messages?through=", cursor), nil); err != nil {
-			return err
+			acted = append(acted, m.Ref)
 		}
 	}
 }
