@@ -1,6 +1,6 @@
 # A restore loses confirmed replies, and nobody was told
 
-Status: partly fixed. The service and the operator are told, unless the inbox's folder has no record.
+Status: a limit. The patches below are gone, and [the present rules](restores.md#what-no-rule-can-mend) say why it stays.
 
 **Found** by reading, and shown by the stores' tester (the script stores/k3). A reply that was posted after the backup is gone, and the next one gets its number.
 

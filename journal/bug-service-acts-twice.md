@@ -1,6 +1,6 @@
 # After a restore, a service acted twice
 
-Status: partly fixed; for the rest no fix is possible
+Status: a limit. The patches below are gone, and [the present rules](restores.md#what-no-rule-can-mend) say why it stays.
 
 **Found by** the testers of the stores and of PostgreSQL (the scripts stores/k10 and postgres/11).
 
