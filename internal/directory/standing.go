@@ -97,9 +97,6 @@ func Explain(ctx context.Context, authorities []consensus.Authority, relay keys.
 	return result, nil
 }
 
-// OutdatedNetwork is the problem of authorities that run a release before Version.
-const OutdatedNetwork = "the network's authorities run an older release than this program; run theirs until they upgrade"
-
 // NetworkProblems says what is wrong with the authorities that a relay follows, or with
 // their network, and what to do. Like Explain, it is for people only.
 func NetworkProblems(ctx context.Context, authorities []consensus.Authority) []string {
@@ -114,8 +111,8 @@ func NetworkProblems(ctx context.Context, authorities []consensus.Authority) []s
 			continue
 		}
 		var found []string
-		if status.Version < Version {
-			found = append(found, OutdatedNetwork)
+		if status.Version != Version {
+			found = append(found, consensus.ErrVersion.Error())
 		}
 		known := slices.DeleteFunc(slices.Clone(authorities), func(a consensus.Authority) bool { return !slices.Contains(status.Members, a.ID) })
 		if len(known) < consensus.Quorum(len(authorities)) {
