@@ -66,7 +66,11 @@ func wantNoUse(t *testing.T, db *DB, want error) (text string) {
 		_, err := db.Get(t.Context(), row(2, 0).Key)
 		read <- err
 	}()
-	err := writeWithin(t, 30*time.Second, db, kv.Changes{Writes: []kv.Pair{row(3, 0)}})
+	var err error
+	testkit.Eventually(t, "a commit to reach the primary", func() bool { // the read's search may close its connection
+		err = writeWithin(t, 30*time.Second, db, kv.Changes{Writes: []kv.Pair{row(3, 0)}})
+		return err == nil || IsHindrance(err)
+	})
 	if readErr := <-read; !errors.Is(err, want) || !errors.Is(readErr, kv.ErrUnavailable) {
 		t.Fatalf("a commit gave %v, and a read %v", err, readErr)
 	}
