@@ -129,9 +129,12 @@ upgrade() {
 rolling() {
 	local old=$program inbox
 	inbox=$("$old" inbox --dir tips init --address 127.0.0.1:7400 --listen 127.0.0.1:7400)
-	"$old" inbox --dir tips run >>inbox.log 2>&1 &
+	"$old" inbox --dir tips run >>inbox.log 2>&1 & pid[inbox]=$!
 	"$old" network-file --out shipped.toml >/dev/null
+	"$old" send --network shipped.toml --state-dir old --conversation old.toml --to "$inbox" --timeout 60s hello
 	program=lanternpost
+	stop inbox # which goes before its sources
+	"$program" inbox --dir tips run >>inbox.log 2>&1 &
 	for a in "${authorities[@]}"; do
 		stop "a$a"
 		start_authority "$a"

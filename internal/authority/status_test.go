@@ -63,7 +63,7 @@ func TestStatusAndMetricsShowOnlyAWorkingNetworkAsWorking(t *testing.T) {
 	n.reports(n.members[0], "stalled 1")
 }
 
-func TestARelayOfTheFirstReleaseIsNamed(t *testing.T) {
+func TestARelayOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.start(n.members...)
 	r := n.relays[0]
