@@ -21,7 +21,7 @@ type inboxCommand struct {
 
 	Init     inboxInitCommand     `cmd:"" help:"Make a new inbox in the folder, and print its address."`
 	Run      inboxRunCommand      `cmd:"" help:"Receive messages, and serve the HTTP API."`
-	Status   inboxStatusCommand   `cmd:"" help:"Show the address, and how full the inbox is."`
+	Status   inboxStatusCommand   `cmd:"" help:"Show the address, whether exits may reach it, and how full the inbox is."`
 	List     inboxListCommand     `cmd:"" help:"List the sources' streams, most recent last."`
 	Read     inboxReadCommand     `cmd:"" help:"Show one stream's messages and replies."`
 	Follow   inboxFollowCommand   `cmd:"" help:"Show messages as they arrive."`
@@ -103,6 +103,7 @@ func (inboxRotateKeyCommand) Run(parent *inboxCommand) error {
 }
 
 type inboxRunCommand struct {
+	listingFlags
 	OwnAddress string `placeholder:"HOST:PORT" help:"Where exits reach this process, if the inbox has several. It listens on that port."`
 	Listen     string `placeholder:"HOST:PORT" help:"Where to listen, in place of the setting."`
 	API        string `name:"api" placeholder:"HOST:PORT" help:"Where to serve the HTTP API, in place of the setting."`
@@ -120,12 +121,15 @@ func (c *inboxRunCommand) Run(ctx context.Context, logger *slog.Logger, parent *
 	cfg.OwnAddress, cfg.Listen, cfg.API = cmp.Or(c.OwnAddress, cfg.OwnAddress), cmp.Or(c.Listen, cfg.Listen), cmp.Or(c.API, cfg.API)
 	cfg.Logger = logger
 	cfg.OwnsProcess = true
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.watchListing(ctx, cfg, logger)
 	return inbox.Run(ctx, cfg)
 }
 
-type inboxStatusCommand struct{}
+type inboxStatusCommand struct{ listingFlags }
 
-func (inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
+func (c *inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
 	cfg, err := parent.load()
 	if err != nil {
 		return err
@@ -165,5 +169,8 @@ func (inboxStatusCommand) Run(ctx context.Context, parent *inboxCommand) error {
 		text += fmt.Sprintf("\nwarning    %d times a source has claimed a receipt for something that is not here.\n"+
 			"           If the inbox came back with an old or empty disk, those messages are lost.", status.LossClaims)
 	}
-	return printLine("%s", text)
+	if err := printLine("%s", text); err != nil {
+		return err
+	}
+	return c.printListing(ctx, cfg)
 }

@@ -70,6 +70,9 @@ func isLocal(err error) bool {
 	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, steady.ErrChanged) || errors.Is(err, errBusyConversation)
 }
 
+const notAllowedAdvice = "This network does not let its relays connect to that address, whether or not an inbox is there. " +
+	"If the address and the network file are as published, tell the newsroom: it needs a public address that the network's authorities have listed"
+
 // adviceFor says what to do about err. answered is whether the conversation has ever reached its inbox.
 func adviceFor(err error, answered bool, again string) string {
 	then := "Then " + strings.ToLower(again[:1]) + again[1:]
@@ -104,6 +107,10 @@ func adviceFor(err error, answered bool, again string) string {
 		return "Check the proxy that --proxy, HTTPS_PROXY, ALL_PROXY or HTTP_PROXY names. " + then
 	case errors.Is(err, lanternpost.ErrCrowdedAddress):
 		return "Your connection and your network file are fine. Wait a while, or move to another network or one that passes UDP. " + then
+	case errors.Is(err, lanternpost.ErrNotAllowed) && !answered:
+		return notAllowedAdvice + ". " + then
+	case errors.Is(err, lanternpost.ErrNotAllowed):
+		return notAllowedAdvice + ". If it has published a new address, use `lanternpost send --to ADDRESS --moved`. " + then
 	case isWrongAddress(err) && !answered:
 		return "Check the inbox's address"
 	case isWrongAddress(err), errors.Is(err, lanternpost.ErrUnreachable) && answered:

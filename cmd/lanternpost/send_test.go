@@ -107,7 +107,7 @@ func TestNewsroom(t *testing.T) {
 	n.awaitBytes(0)
 
 	// A mistyped address does not stand in the way of the right one.
-	n.run("error.*Check the inbox's address", "send", "--to", strings.Split(address, "@")[0]+"@127.0.0.2:1", "x")
+	n.run("error.*does not let.*If the address.*as published", "send", "--to", strings.Split(address, "@")[0]+"@127.0.0.2:1", "x")
 
 	// The source and the inbox are both killed in mid-file.
 	name, text := "-\x1b[2J $(x), leak.pdf", "first\r\n\x1b]0;owned\a"
