@@ -1,6 +1,7 @@
 package lanternpost_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"io"
@@ -11,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -51,16 +51,14 @@ func startBigNetwork(t *testing.T) *bigNetwork {
 	n.tracker.Routes(routes, n.authority)
 	testkit.Must(0, network.Save(n.file, authorities))
 
-	var daemons sync.WaitGroup
 	dir := t.TempDir()
-	t.Cleanup(daemons.Wait)
 	for i := range running {
 		cfg := relayd.Defaults()
 		cfg.Network, cfg.StateDir, cfg.Listen = n.file, filepath.Join(dir, fmt.Sprint(i)), "127.0.0.1:0"
 		cfg.Bandwidth, cfg.Entry, cfg.Exit, cfg.Drain = 20e6, i == 0, i == 1, 0
 		cfg.AllowPrivate = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
 		testkit.Must(relayd.LoadOrCreateKey(relayd.IdentityPath(cfg)))
-		daemons.Go(func() { testkit.Must(0, relayd.Run(t.Context(), cfg, relayd.Hooks{})) })
+		testkit.Daemon(t, func(ctx context.Context) error { return relayd.Run(ctx, cfg, relayd.Hooks{}) })
 		d := <-descriptors
 		line := consensus.Relay{ID: d.ID, OnionKey: d.OnionKey, Addr: d.Addr, CapacityKbit: 20000}
 		if i < 2 {

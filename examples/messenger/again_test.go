@@ -16,13 +16,13 @@ func TestDoingALetterAgainChangesNothing(t *testing.T) {
 	address := testkit.Must(inbox.Init(dir, inbox.InitOptions{Listen: testkit.ServerAddress(), API: testkit.ServerAddress()}))
 	cfg := testkit.Must(inbox.LoadConfig(filepath.Join(dir, inbox.ConfigFile)))
 	runInbox := func(ctx context.Context) error { return inbox.Run(ctx, cfg) }
-	stopInbox := daemon(t, runInbox)
+	stopInbox := testkit.Daemon(t, runInbox)
 	ann, bob := join(t, network.NetworkFile, address), join(t, network.NetworkFile, address)
 	remote := testkit.Must(inbox.Connect(cfg))
 	defer remote.Close()
 	serveAll := func() {
 		testkit.Eventually(t, "the inbox", func() bool { _, err := remote.Status(t.Context()); return err == nil })
-		defer daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })()
+		defer testkit.Daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })()
 		testkit.Eventually(t, "an empty log", func() bool { return len(testkit.Must(remote.Next(t.Context(), consumer, inbox.Step{}))) == 0 })
 	}
 
@@ -41,13 +41,13 @@ func TestDoingALetterAgainChangesNothing(t *testing.T) {
 	testkit.Must(0, ann.write(testkit.Patience, letter{Peer: bob.address, Text: text}))
 	stopInbox()
 	testkit.Must(0, os.CopyFS(backup, os.DirFS(filepath.Join(dir, "store"))))
-	stopInbox = daemon(t, runInbox)
+	stopInbox = testkit.Daemon(t, runInbox)
 	serveAll()
 	bob.expect(ann.address + " " + text)
 	stopInbox()
 	testkit.Must(0, os.RemoveAll(filepath.Join(dir, "store")))
 	testkit.Must(0, os.CopyFS(filepath.Join(dir, "store"), os.DirFS(backup)))
-	daemon(t, runInbox)
+	testkit.Daemon(t, runInbox)
 	testkit.Must(0, ann.write(testkit.Patience, letter{Peer: bob.address, Text: "last"}))
 	serveAll()
 	bob.expect(ann.address+" "+text, ann.address+" last")

@@ -16,33 +16,6 @@ import (
 	"lanternpost/lanterntest"
 )
 
-// daemon runs until stop is called or the test ends. The last to start is then the first to stop,
-// so a service never outlives its inbox. The test's own context would end them in any order.
-func daemon(t *testing.T, run func(context.Context) error) (stop func()) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if err := run(ctx); ctx.Err() == nil {
-			t.Errorf("a daemon ended: %v", err)
-		}
-	}()
-	stop = func() { cancel(); <-done }
-	t.Cleanup(stop)
-	return stop
-}
-
-func TestADaemonOutlivesThoseThatStartedAfterIt(t *testing.T) {
-	first := make(chan context.Context, 1)
-	daemon(t, func(ctx context.Context) error { first <- ctx; <-ctx.Done(); return nil })
-	earlier := <-first
-	t.Cleanup(func() { // where a later daemon would be stopped
-		if earlier.Err() != nil {
-			t.Error("it was stopped before its turn")
-		}
-	})
-}
-
 type person struct {
 	*testing.T
 	dir, address string
@@ -93,7 +66,7 @@ func TestUsersWriteToEachOther(t *testing.T) {
 	address := testkit.Must(inbox.Init(dir, inbox.InitOptions{Listen: testkit.ServerAddress(), API: testkit.ServerAddress()}))
 	cfg := testkit.Must(inbox.LoadConfig(filepath.Join(dir, inbox.ConfigFile)))
 	runInbox := func(ctx context.Context) error { return inbox.Run(ctx, cfg) }
-	stopInbox := daemon(t, runInbox)
+	stopInbox := testkit.Daemon(t, runInbox)
 	ann, bob := join(t, network.NetworkFile, address), join(t, network.NetworkFile, address)
 
 	// While the inbox is down, Ann's letters wait in her outbox.
@@ -104,7 +77,7 @@ func TestUsersWriteToEachOther(t *testing.T) {
 	if textErr == nil || fileErr == nil {
 		t.Fatalf("with the inbox down: %v, and %v", textErr, fileErr)
 	}
-	daemon(t, runInbox)
+	testkit.Daemon(t, runInbox)
 
 	// She sends them, crashes before she can store that, and sends them again.
 	file := filepath.Join(ann.dir, "user.json")
@@ -118,7 +91,7 @@ func TestUsersWriteToEachOther(t *testing.T) {
 	defer remote.Close()
 	first := testkit.Must(remote.Next(t.Context(), consumer, inbox.Step{}))[0]
 	testkit.Must(0, testkit.Must(remote.ReplyAll(t.Context(), []inbox.Outgoing{readdress(first)}))[0].Err)
-	daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })
+	testkit.Daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })
 
 	// Bob was offline all along.
 	got := bob.expect(ann.address+" Hello, Bob.", ann.address+" photo.jpg")

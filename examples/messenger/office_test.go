@@ -35,7 +35,7 @@ func newOffice(t *testing.T) *office {
 }
 
 func (o *office) start() {
-	o.stop = daemon(o.T, func(ctx context.Context) error { return inbox.Run(ctx, o.cfg) })
+	o.stop = testkit.Daemon(o.T, func(ctx context.Context) error { return inbox.Run(ctx, o.cfg) })
 	testkit.Eventually(o, "the inbox", func() bool {
 		var err error
 		if o.remote, err = inbox.Connect(o.cfg); err == nil {
@@ -129,7 +129,7 @@ func TestLettersThatAreSetAsideOutlastARestore(t *testing.T) {
 	testkit.Must(0, os.RemoveAll(store))
 	testkit.Must(0, os.CopyFS(store, os.DirFS(backup)))
 	o.start()
-	daemon(t, func(ctx context.Context) error { return serve(ctx, o.dir) })
+	testkit.Daemon(t, func(ctx context.Context) error { return serve(ctx, o.dir) })
 	testkit.Must(0, o.ann.write(testkit.Patience, letter{Peer: o.bob.address, Text: "three"}))
 	o.bob.expect(o.ann.address+" one", o.ann.address+" two", o.ann.address+" three")
 }

@@ -17,7 +17,7 @@ func TestLettersLeaveAFullInboxInOrder(t *testing.T) {
 	address := testkit.Must(inbox.Init(dir, inbox.InitOptions{Listen: testkit.ServerAddress(), API: testkit.ServerAddress()}))
 	cfg := testkit.Must(inbox.LoadConfig(filepath.Join(dir, inbox.ConfigFile)))
 	cfg.Capacity = 1_000_000
-	daemon(t, func(ctx context.Context) error { return inbox.Run(ctx, cfg) })
+	testkit.Daemon(t, func(ctx context.Context) error { return inbox.Run(ctx, cfg) })
 	ann, bob := join(t, network.NetworkFile, address), join(t, network.NetworkFile, address)
 	var want []string
 	for i := range 8 { // there is no room for a second copy of a long one
@@ -25,7 +25,7 @@ func TestLettersLeaveAFullInboxInOrder(t *testing.T) {
 		testkit.Must(0, ann.write(testkit.Patience, letter{Peer: bob.address, Text: text}))
 		want = append(want, ann.address+" "+text)
 	}
-	daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })
+	testkit.Daemon(t, func(ctx context.Context) error { return serve(ctx, dir) })
 	bob.expect(want...)
 
 	remote := testkit.Must(inbox.Connect(cfg))

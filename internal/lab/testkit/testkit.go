@@ -47,9 +47,10 @@ func Eventually(t testing.TB, what string, done func() bool) {
 
 // Serve runs a TCP server on loopback until the test ends, and returns its address.
 func Serve(t testing.TB, handle func(*net.TCPConn)) string {
-	listener, done := Must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
-	go func() { done <- accept.Serve(t.Context(), listener, func(c net.Conn) { handle(c.(*net.TCPConn)) }) }()
-	t.Cleanup(func() { Must(0, <-done) })
+	listener := Must(net.Listen("tcp", "127.0.0.1:0"))
+	Daemon(t, func(ctx context.Context) error {
+		return accept.Serve(ctx, listener, func(c net.Conn) { handle(c.(*net.TCPConn)) })
+	})
 	return listener.Addr().String()
 }
 
