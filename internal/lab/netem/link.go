@@ -24,6 +24,10 @@ type Geography struct {
 	// Listed says that peers find this host's own address in their Delay.
 	Listed bool
 	Trunk  *Trunk // or nil
+	// Switch, if set, takes all the host's datagrams. Its peers must then have switches too.
+	Switch netip.AddrPort
+	// Nearest is the least delay to any peer.
+	Nearest time.Duration
 }
 
 // Link is one host's access link, shared by every socket that it wraps. An idle

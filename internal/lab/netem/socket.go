@@ -20,7 +20,8 @@ const (
 
 type socket struct {
 	udp.Socket
-	link *Link
+	link      *Link
+	viaSwitch *viaSwitch // or nil
 
 	// The reader's. A packet travels to the downlink, and arrives once it has crossed it.
 	// The kernel's stamps time both, so a reader that is late adds no queue to its link.
@@ -51,6 +52,9 @@ type socket struct {
 // WrapSocket puts a UDP socket behind the link. Its MTU is 1500.
 func (l *Link) WrapSocket(inner udp.Socket) udp.Socket {
 	s := &socket{Socket: inner, link: l}
+	if l.geography.Switch.IsValid() {
+		s.viaSwitch = newViaSwitch(l)
+	}
 	s.write.timer = time.AfterFunc(math.MaxInt64, s.flush)
 	return s
 }
@@ -82,6 +86,8 @@ func (s *socket) Write(batch []udp.Datagram) {
 		}
 		switch {
 		case !ok:
+		case s.viaSwitch != nil:
+			w.prompt = s.viaSwitch.label(w.prompt, d, due)
 		case due <= now+timerSlack && due < armed && !w.sending:
 			w.prompt = append(w.prompt, d)
 		default:
@@ -141,11 +147,15 @@ func (s *socket) Read(batch []udp.Datagram) (int, error) {
 		if err := s.wakeForNextDue(); err != nil {
 			return 0, err
 		}
-		n, err := s.Socket.Read(batch)
+		room := batch
+		if s.viaSwitch != nil {
+			room = s.viaSwitch.room(len(batch))
+		}
+		n, err := s.Socket.Read(room)
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return 0, err
 		}
-		s.dispatch(batch[:n], n == len(batch))
+		s.dispatch(room[:n], n == len(batch))
 		expired = n < len(batch) && s.pastDeadline()
 	}
 }
@@ -162,8 +172,12 @@ func (s *socket) dispatch(batch []udp.Datagram, more bool) {
 		if more {
 			s.seenUntil = at
 		}
+		sent := at
+		if s.viaSwitch != nil {
+			d, sent = s.viaSwitch.unlabel(d, at)
+		}
 		if len(d.Data) <= maxDatagram {
-			s.travelling.put(at+link.geography.Delay(d.Addr), newPacket(d))
+			s.travelling.put(max(sent+link.geography.Delay(d.Addr), at), newPacket(d))
 		}
 	}
 	for s.travelling.next() <= s.seenUntil+timerSlack/2 {

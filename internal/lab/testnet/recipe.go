@@ -50,6 +50,7 @@ type Recipe struct {
 	ProbeRate     config.Rate     `help:"Each authority's link, in place of the scenario's."`
 	SpareWeights  bool            `help:"As a control, weigh relays by the capacity that was spare in the last epoch."`
 	Lanes         int             `help:"Spread the legs between two relays over this many links, as sparse as in a network so many times larger."`
+	Bundles       bool            `help:"Carry datagrams between machines in bundles, which needs Linux and an MTU of 60,000."`
 	Turnover      config.Duration `help:"Mean time after which each stream moves to a new circuit."`
 	WarmUp        config.Duration `help:"Time over which the warm streams open (default: up to 8s)."`
 	Drain         config.Duration `default:"30s" help:"Time after the last send in which answers still count."`
@@ -59,7 +60,7 @@ type Recipe struct {
 func (r Recipe) Plan(machines Machines, alone config.Rate) (*plan.Plan, error) {
 	settings := plan.Settings{
 		Name: filepath.Base(r.Scenario), Seed: r.Seed, Machines: len(machines), Cores: machines, AloneMbit: float64(alone) / 1e6,
-		Epoch: r.Epoch, Drain: r.Drain, Turnover: r.Turnover, WarmUp: r.WarmUp, SpareWeights: r.SpareWeights, Lanes: r.Lanes,
+		Epoch: r.Epoch, Drain: r.Drain, Turnover: r.Turnover, WarmUp: r.WarmUp, SpareWeights: r.SpareWeights, Lanes: r.Lanes, Bundles: r.Bundles,
 	}
 	s, err := r.scenario(&settings)
 	if err != nil {

@@ -68,7 +68,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 }
 
 // playApart plays two machines, and returns their records.
-func playApart(t *testing.T, p *plan.Plan, planDir string, start Start) (r *report.Report, paths []string) {
+func playApart(t *testing.T, p *plan.Plan, planDir string, start Start, addresses ...netip.Addr) (r *report.Report, paths []string) {
 	first, release, err := reservePorts(p.Ports(), 0)
 	if err = errors.Join(err, p.Write(planDir)); err != nil {
 		t.Fatal(err)
@@ -78,7 +78,7 @@ func playApart(t *testing.T, p *plan.Plan, planDir string, start Start) (r *repo
 	paths = []string{filepath.Join(out, "0"+RecordSuffix), filepath.Join(out, "1"+RecordSuffix)}
 	var machines errgroup.Group
 	for index, path := range paths {
-		cfg := machine.Config{PlanDir: planDir, Dir: t.TempDir(), Addresses: []netip.Addr{loopback, loopback}, Index: index, FirstPort: first, Logger: logTo(t)}
+		cfg := machine.Config{PlanDir: planDir, Dir: t.TempDir(), Addresses: addresses, Index: index, FirstPort: first, Logger: logTo(t)}
 		machines.Go(func() error {
 			record, err := Part(t.Context(), cfg, start)
 			if err != nil {
@@ -104,9 +104,9 @@ func playApart(t *testing.T, p *plan.Plan, planDir string, start Start) (r *repo
 func TestMachinesPlayAloneAndPlantedFaultsAreFound(t *testing.T) {
 	t.Parallel()
 	p, planDir := small(t, 2, func(r *Recipe) { r.Duration, r.Drain, r.Epoch = seconds(4), seconds(10), seconds(12) }), t.TempDir()
-	r, paths := playApart(t, p, planDir, Start{AfterFounding: 8 * time.Second})
+	r, paths := playApart(t, p, planDir, Start{AfterFounding: 8 * time.Second}, loopback, loopback)
 	if r.Messages.Saved == 0 { // it broke no promise, but the network was founded too late to keep one
-		r, paths = playApart(t, p, planDir, Start{At: time.Now().Add(90 * time.Second)})
+		r, paths = playApart(t, p, planDir, Start{At: time.Now().Add(90 * time.Second)}, loopback, loopback)
 	}
 	if r.Messages.Saved == 0 || r.Users != 40 {
 		t.Fatal(r.Text())

@@ -73,6 +73,7 @@ type Machine struct {
 	PageURL string             // empty without Config.Page
 	started time.Time
 	hosts   []*host         // the local ones
+	carrier *carrier        // nil without bundles
 	ctx     context.Context // ends at Stop
 	stop    context.CancelFunc
 	working sync.WaitGroup
@@ -109,6 +110,9 @@ func Start(cfg Config) (_ *Machine, err error) {
 		}
 	}
 	if err := m.servePage(); err != nil {
+		return nil, err
+	}
+	if err := m.startSwitch(); err != nil {
 		return nil, err
 	}
 	for _, kind := range []scenario.Kind{scenario.Authority, scenario.Destination, scenario.Relay} {
@@ -160,6 +164,9 @@ func (m *Machine) describe() error {
 		return err
 	}
 	m.Network, m.Atlas = n, node.NewAtlas(p.Scenario, n)
+	if p.Bundles {
+		m.Atlas.Switch = m.switchConfig().Addr()
+	}
 	if m.Tracker, err = directory.NewTracker(directory.TrackerConfig{Authorities: charter.Authorities()}); err != nil {
 		return err
 	}
@@ -311,6 +318,7 @@ func (m *Machine) Stop() {
 	for _, h := range m.hosts {
 		stopping.Go(h.Kill)
 	}
+	stopping.Go(m.carrier.stop)
 	stopping.Wait()
 	m.working.Wait()
 }

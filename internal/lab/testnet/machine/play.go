@@ -68,6 +68,7 @@ func (m *Machine) tell(order node.Order) {
 	for _, h := range m.hosts {
 		h.tell(order)
 	}
+	m.carrier.tell(order)
 }
 
 func (m *Machine) awaitAll(ctx context.Context, hosts []*host, reached func(*host) bool) error {

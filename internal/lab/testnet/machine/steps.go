@@ -63,6 +63,7 @@ func (m *Machine) meterSteps(ctx context.Context, zero time.Time) {
 				}
 				steps, h.step = append(steps, h.step), hostStep{}
 			}
+			effort.Switch = m.carrier.takeStep()
 			m.record.Effort[step] = effort
 		})
 		if m.Plan.Machines > 1 {
@@ -81,6 +82,10 @@ func (m *Machine) logStep(from time.Duration, effort report.Effort, hosts []host
 		}
 	}
 	small := waits.Waits()
-	m.Logger.Info("step", "second", from.Seconds(), "busy", math.Round(100*effort.Busy), "packets_out", effort.Out, "dropped", effort.Dropped, "shedding", effort.Shedding,
+	logger := m.Logger
+	if m.Plan.Bundles {
+		logger = logger.With("switch_late_p99_ms", effort.Switch.LateMillis(0.01), "switch_lost", effort.Switch.Lost+effort.Switch.Overflows)
+	}
+	logger.Info("step", "second", from.Seconds(), "busy", math.Round(100*effort.Busy), "packets_out", effort.Out, "dropped", effort.Dropped, "shedding", effort.Shedding,
 		"offered_mbit", math.Round(offered), "carried_mbit", math.Round(carried), "p50_ms", small.P50, "p99_ms", small.P99, "overdue", overdue)
 }

@@ -53,6 +53,9 @@ func Main(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("a node is started by `lanternpost testnet`: %w", err)
 	}
+	if n.Switch != nil {
+		return n.runSwitch(ctx, orders)
+	}
 	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: n.LogLevel}))
 	if n.atlas, err = readAtlas(n.Atlas); err != nil {
 		return err

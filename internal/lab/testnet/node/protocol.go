@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/netem/bundle"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/relay"
 )
@@ -16,6 +17,9 @@ const NoticeFD = 3
 // Spec is the first line of a node's standard input. Each later line is an Order,
 // and the end of the input ends the node.
 type Spec struct {
+	// Switch, if set, makes the process its machine's switch, and nothing else here counts.
+	Switch *bundle.Config `json:",omitempty"`
+
 	Index    int
 	Host     scenario.Host
 	Addr     netip.AddrPort
@@ -66,7 +70,7 @@ const (
 // Notice is one of the things that a node can say.
 type Notice struct {
 	Unopened int     `json:",omitempty"` // how many warm streams a client host still waits for
-	Ready    bool    `json:",omitempty"` // a client host's warm streams are open
+	Ready    bool    `json:",omitempty"` // a client host's warm streams are open, or a switch listens
 	Done     bool    `json:",omitempty"` // a client host awaits nothing more, or a service has finished
 	Sample   *Sample `json:",omitempty"`
 }
@@ -81,5 +85,6 @@ type Sample struct {
 	Datagrams, Resent int64
 	CPU               time.Duration
 	PeakRSS           int64
-	Relay             *relay.Stats `json:",omitempty"` // since the process started
+	Relay             *relay.Stats  `json:",omitempty"` // since the process started
+	Switch            *bundle.Stats `json:",omitempty"`
 }

@@ -2,11 +2,13 @@ package plan
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"net/netip"
 	"slices"
 
+	"lanternpost/internal/lab/netem/bundle"
 	"lanternpost/internal/lab/scenario"
 	"lanternpost/internal/lab/testnet/layout"
 )
@@ -115,20 +117,36 @@ func (p *Plan) Ports() (n int) {
 	for _, h := range p.Hosts {
 		n += layout.Ports(h.Kind)
 	}
-	return n
+	return n + p.switchPorts()
 }
 
-// Nodes gives each host its address, from the machines' addresses. Machines may share one.
+// switchPorts is how many of a machine's first ports its switch takes.
+func (p *Plan) switchPorts() int {
+	if p.Bundles {
+		return bundle.Ports
+	}
+	return 0
+}
+
+// Nodes gives each host its address, from the machines' addresses. Without bundles, machines may share one.
 func (p *Plan) Nodes(machines []netip.Addr, firstPort int) ([]layout.Node, error) {
 	if len(machines) != p.Machines {
 		return nil, fmt.Errorf("the plan is for %d machines, but the host list has %d", p.Machines, len(machines))
 	}
+	if p.Bundles && len(slices.Compact(slices.SortedFunc(slices.Values(machines), netip.Addr.Compare))) < len(machines) {
+		return nil, errors.New("with bundles, each machine needs an address of its own")
+	}
+	firstPort += p.switchPorts()
 	nodes, used := make([]layout.Node, len(p.Hosts)), map[netip.Addr]int{}
 	for i, h := range p.Hosts {
 		addr := machines[p.Placement[i]]
-		port := firstPort + used[addr]
-		used[addr] += layout.Ports(h.Kind)
-		if firstPort < 1 || firstPort+used[addr] > PortLimit {
+		system := addr
+		if addr.IsLoopback() { // all of them share the ports that nodes bind on 127.0.0.1
+			system = netip.Addr{}
+		}
+		port := firstPort + used[system]
+		used[system] += layout.Ports(h.Kind)
+		if firstPort <= p.switchPorts() || firstPort+used[system] > PortLimit {
 			return nil, fmt.Errorf("the ports from %d to %d are too few for the nodes at %v", firstPort, PortLimit-1, addr)
 		}
 		if h.Kind == scenario.Client {

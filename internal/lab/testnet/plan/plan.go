@@ -44,6 +44,10 @@ type Settings struct {
 	SpareWeights bool `json:"spare_weights,omitempty"`
 	// Lanes spreads each pair of relays' legs over this many links, as sparse as in a network so many times larger.
 	Lanes int `json:"lanes,omitempty"`
+	// Bundles has a switch on each machine carry all datagrams, many in one packet, which saves most of
+	// the packets between machines. It is off because it needs Linux and a large MTU, and shuts out clients
+	// from outside. Turn it on where those packets set the limit. See journal/bundles.md.
+	Bundles bool `json:"bundles,omitempty"`
 	// Turnover is the mean time after which a stream moves to a new circuit. Zero is never.
 	Turnover config.Duration `json:"turnover,omitzero"`
 	// WarmUp is the time over which each client host opens its warm streams. Zero is a few seconds.

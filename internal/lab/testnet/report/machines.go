@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternpost/internal/lab/figures"
+	"lanternpost/internal/lab/netem/bundle"
 	"lanternpost/internal/lab/procfs"
 	"lanternpost/internal/lab/testnet/plan"
 )
@@ -23,6 +24,8 @@ type Machine struct {
 	Cores int     `json:"cores"`
 	Busy  float64 `json:"busy"` // whoever used them; 0 where the system does not say
 	Ours  float64 `json:"busy_with_testnet"`
+	// SwitchCores is its switch's part of that, in cores.
+	SwitchCores float64 `json:"switch_cores,omitempty"`
 	// These are of the interface that faces the other machines, a second.
 	PacketsOut float64 `json:"packets_out_per_second"`
 	PacketsIn  float64 `json:"packets_in_per_second"`
@@ -36,8 +39,9 @@ type Effort struct {
 	procfs.Packets
 	Dropped int64 `json:",omitempty"` // by its system
 	// Reorder adds up the most that each relay held out of order when it was sampled, and ReorderPeaks their own peaks since they started.
-	Reorder, ReorderPeaks int64 `json:",omitempty"`
-	Shedding              int   `json:",omitempty"` // relays that closed a good part of their links to bulk
+	Reorder, ReorderPeaks int64        `json:",omitempty"`
+	Shedding              int          `json:",omitempty"` // relays that closed a good part of their links to bulk
+	Switch                bundle.Stats `json:",omitzero"`
 }
 
 // MachinesStep is what all machines did in one step of the timeline.
@@ -49,22 +53,27 @@ type MachinesStep struct {
 	MostOut   float64 `json:"most_packets_out_per_second"`
 	Lost      float64 `json:"share_lost_between"`
 	// These are sums of each machine's Effort.
-	Dropped      int64 `json:"dropped_by_systems"`
-	Reorder      int64 `json:"reorder_bytes"`
-	ReorderPeaks int64 `json:"reorder_sum_of_peaks_bytes"`
-	Shedding     int   `json:"relays_shedding"`
+	Dropped       int64 `json:"dropped_by_systems"`
+	Reorder       int64 `json:"reorder_bytes"`
+	ReorderPeaks  int64 `json:"reorder_sum_of_peaks_bytes"`
+	Shedding      int   `json:"relays_shedding"`
+	SwitchLateP99 int   `json:"switch_late_p99_ms,omitempty"`
+	SwitchLost    int64 `json:"lost_by_switches,omitempty"`
 }
 
 func machinesStep(records []*Record, step int, length time.Duration) (s MachinesStep) {
 	var busy, rates []float64
 	var out, in float64
+	var switches bundle.Stats
 	for _, record := range records {
 		e := record.Effort[step]
+		switches.Add(e.Switch)
 		busy, rates = append(busy, e.Busy), append(rates, figures.Ratio(float64(e.Out), length.Seconds()))
 		out, in = out+float64(e.Out), in+float64(e.In)
 		s.Dropped, s.Shedding = s.Dropped+e.Dropped, s.Shedding+e.Shedding
 		s.Reorder, s.ReorderPeaks = s.Reorder+e.Reorder, s.ReorderPeaks+e.ReorderPeaks
 	}
+	s.SwitchLateP99, s.SwitchLost = switches.LateMillis(0.01), switches.Lost+switches.Overflows
 	slices.Sort(busy)
 	slices.Sort(rates)
 	s.MedianBusy, s.MostBusy = figures.Quantile(busy, 0.5), figures.Quantile(busy, 1)
@@ -76,7 +85,7 @@ func (r *Report) addMachines(p *plan.Plan, records []*Record) {
 	var out, in float64
 	busy := 0
 	for _, record := range records {
-		cpu := record.CPU
+		cpu := record.CPU + record.SwitchCPU
 		for _, h := range record.Hosts {
 			cpu += h.CPU
 		}
@@ -84,9 +93,11 @@ func (r *Report) addMachines(p *plan.Plan, records []*Record) {
 		r.Machines = append(r.Machines, Machine{
 			Index: record.Machine, Cores: record.Cores, Busy: record.Busy, Ours: figures.Ratio(cpu.Seconds(), r.Seconds*float64(record.Cores)),
 			PacketsOut: figures.Ratio(sent, r.Seconds), PacketsIn: figures.Ratio(received, r.Seconds), Drops: record.Drops,
+			SwitchCores: figures.Ratio(record.SwitchCPU.Seconds(), r.Seconds),
 		})
 		out, in = out+sent, in+received
 		r.Cost.AllCores += r.perGbit(record.Busy * float64(record.Cores) * r.Seconds)
+		r.Cost.Switches, r.Cost.Supervisors = r.Cost.Switches+r.perGbit(record.SwitchCPU.Seconds()), r.Cost.Supervisors+r.perGbit(record.CPU.Seconds())
 		if record.Busy > maxBusy {
 			busy++
 		}

@@ -13,6 +13,7 @@ import (
 	"lanternpost/internal/lab/figures"
 	"lanternpost/internal/lab/history"
 	"lanternpost/internal/lab/netem"
+	"lanternpost/internal/lab/netem/bundle"
 	"lanternpost/internal/lab/procfs"
 	"lanternpost/internal/lab/testnet/layout"
 	"lanternpost/internal/lab/traffic/messages"
@@ -34,6 +35,9 @@ type Record struct {
 	Packets procfs.Packets
 	Drops   map[string]int64
 	Effort  map[int]Effort // by step of the timeline
+	// Switch and SwitchCPU are of that time too.
+	Switch    bundle.Stats  `json:",omitzero"`
+	SwitchCPU time.Duration `json:",omitempty"`
 
 	Hosts     map[int]*HostRecord
 	Periods   map[int64]time.Duration // how long each epoch overlapped the traffic

@@ -83,7 +83,8 @@ type Report struct {
 	ResentShare float64 `json:"resent_share"` // of the relays' datagrams
 	Cost        Cost    `json:"cost_per_gbit"`
 	// LostBetween is the share of the packets that machines sent which no machine received.
-	LostBetween float64 `json:"share_lost_between_machines"`
+	LostBetween float64   `json:"share_lost_between_machines"`
+	Switches    *Switches `json:"switches,omitempty"`
 
 	SenderP99Ms float64        `json:"sender_lateness_p99_ms"`
 	Machines    []Machine      `json:"machines"`
@@ -132,6 +133,7 @@ func New(p *plan.Plan, records []*Record) (*Report, error) {
 	r.addChecks(p, all)
 	r.addUse(p, all)
 	r.addMachines(p, records)
+	r.addSwitches(p, records)
 	r.addPhases(p, all.Traffic)
 	return r, nil
 }

@@ -36,9 +36,12 @@ type Memory struct {
 type Cost struct {
 	Cores       float64                   `json:"cores"` // of relays, clients and inboxes, with their emulated links
 	CoresByKind map[scenario.Kind]float64 `json:"cores_by_kind"`
-	AllCores    float64                   `json:"cores_with_kernel_and_others"`
-	Datagrams   float64                   `json:"datagrams_per_second"` // written by all hosts
-	Packets     float64                   `json:"packets_between_machines_per_second"`
+	// The rig's own processes are not in Cores. AllCores has them, and whatever else kept the machines busy.
+	Switches    float64 `json:"cores_of_switches"`
+	Supervisors float64 `json:"cores_of_supervisors"`
+	AllCores    float64 `json:"cores_with_kernel_and_others"`
+	Datagrams   float64 `json:"datagrams_per_second"` // written by all hosts
+	Packets     float64 `json:"packets_between_machines_per_second"`
 }
 
 // perGbit turns a count over the run into a rate for each Gbit/s of goodput.
